@@ -39,8 +39,16 @@ type Case struct {
 // hearing is the scratch space of one call of Decide.
 type hearing struct {
 	batch   sig.Batch
-	reports []wire.Report // in the order of batch
+	reports []screened
 	message []byte
+}
+
+// screened is a report whose signatures are in the batch.
+type screened struct {
+	wire.Report
+	// signed is the index of the verifier's signature. If answers is set, the next two are the subject's.
+	signed  int
+	answers bool
 }
 
 var hearings = sync.Pool{New: func() any { return new(hearing) }}
@@ -54,20 +62,22 @@ func Decide(cases ...Case) {
 	h.batch.Reset()
 	h.reports = h.reports[:0]
 	for _, c := range cases {
+		// All of a case's answers share one checker, and so one multiplication by the key. It is
+		// nil for a key for which anyone can sign, and no answer is then valid.
+		subject, _ := sig.NewChecker(c.Record.Challenge.SubjectKey)
 		for i := range c.Record.Witnesses {
 			w := &c.Record.Witnesses[i]
-			w.Discard, w.RadiusKm = h.screen(c, i), 0
+			w.Discard, w.RadiusKm = h.screen(c, i, subject), 0
 		}
 	}
-	signed, reports := h.batch.Check(), h.reports
+	good, reports := h.batch.Check(), h.reports
 	for _, c := range cases {
-		used := c.judge(reports, signed)
-		signed, reports = signed[used:], reports[used:]
+		reports = reports[c.judge(reports, good):]
 	}
 }
 
-// screen returns why witness i is out of the question, or else queues its signature.
-func (h *hearing) screen(c Case, i int) api.Discard {
+// screen returns why witness i is out of the question, or else queues its signatures.
+func (h *hearing) screen(c Case, i int, subject *sig.Checker) api.Discard {
 	terms, w := &c.Record.Challenge, &c.Record.Witnesses[i]
 	if w.Health != "" {
 		return w.Health
@@ -80,13 +90,20 @@ func (h *hearing) screen(c Case, i int) api.Discard {
 		return api.DiscardBadSignature
 	}
 	h.message = report.AppendSigned(h.message[:0], terms.ID, terms.SubjectKey)
-	h.batch.Add(c.Verifiers[i].Checker, h.message, report.Signature)
-	h.reports = append(h.reports, report)
+	signed := h.batch.Add(c.Verifiers[i].Checker, h.message, report.Signature)
+	answers := subject != nil && report.Status == wire.Measured && report.Run == terms.Picks[i].Run
+	if answers {
+		for _, a := range report.Answers {
+			h.message = wire.AppendAnswerSigned(h.message[:0], terms.ID, report.Verifier, a.Nonce)
+			h.batch.Add(subject, h.message, a.Signature)
+		}
+	}
+	h.reports = append(h.reports, screened{report, signed, answers})
 	return ""
 }
 
 // judge decides one case from the front of the screened reports, and returns how many were its own.
-func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
+func (c Case) judge(reports []screened, good []bool) (used int) {
 	terms := &c.Record.Challenge
 	valid := make([]judge.Measurement, 0, api.MaxVerifiers)
 	from := make([]*Witness, 0, api.MaxVerifiers)
@@ -95,8 +112,8 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 		if w.Discard != "" {
 			continue
 		}
-		report, listing := reports[used], c.Verifiers[i]
-		w.Discard = discardOf(report, signed[used], terms.Picks[i].Run)
+		report, listing := &reports[used], c.Verifiers[i]
+		w.Discard = report.discard(good, terms.Picks[i].Run)
 		used++
 		if w.Discard != "" {
 			continue
@@ -125,13 +142,13 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 	return used
 }
 
-func discardOf(report wire.Report, signed bool, run uint64) api.Discard {
+func (report *screened) discard(good []bool, run uint64) api.Discard {
 	switch {
-	case !signed:
+	case !good[report.signed]:
 		return api.DiscardBadSignature
 	case report.Run != run:
 		return api.DiscardRestarted
-	case report.Status == wire.Measured:
+	case report.answers && good[report.signed+1] && good[report.signed+2]:
 		return ""
 	case report.Status == wire.Stalled:
 		return api.DiscardPaused

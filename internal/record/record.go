@@ -69,7 +69,7 @@ func readWord[T any](r *codec.Reader, list []T) T { return list[r.Below(len(list
 
 // Encode returns the record as the ledger stores it.
 func (rec *Record) Encode() []byte {
-	b := append(make([]byte, 0, len(rec.Challenge.Body)+112*len(rec.Witnesses)+48), formatVersion)
+	b := append(make([]byte, 0, len(rec.Challenge.Body)+276*len(rec.Witnesses)+48), formatVersion)
 	b = codec.AppendBytes(b, rec.Challenge.Body)
 	for _, w := range rec.Witnesses {
 		b = appendWord(b, discards, w.Health)

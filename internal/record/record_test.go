@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/challenge"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/record"
 	"regioncheck/internal/record/recordtest"
+	"regioncheck/internal/sig"
 	"regioncheck/internal/wire"
 )
 
@@ -41,19 +43,38 @@ func TestAnUnfitReportNeverCounts(t *testing.T) {
 			rec.Witnesses[abq].Report = colorado.Sign(abq, &rec.Challenge, report)
 		}
 	}
+	answer := func(report []byte, n int) wire.Answer {
+		parsed, err := wire.ParseReport(report)
+		require.NoError(t, err)
+		return parsed.Answers[n]
+	}
+	stale := answer(colorado.Check(recordtest.Denver).Record.Witnesses[abq].Report, 0)
 	for name, test := range map[string]struct {
 		spoil func(*record.Record)
 		want  api.Discard
 	}{
-		"withheld":     {func(r *record.Record) { r.Witnesses[abq].Report = nil }, api.DiscardMissing},
-		"known paused": {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardPaused }, api.DiscardPaused},
-		"known down":   {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardDown }, api.DiscardDown},
-		"revoked":      {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardRevoked }, api.DiscardRevoked},
-		"stalled":      {resigned(func(r *wire.Report) { r.Status = wire.Stalled }), api.DiscardPaused},
-		"clock jumped": {resigned(func(r *wire.Report) { r.Status = wire.ClockJumped }), api.DiscardClockJumped},
-		"unanswered":   {resigned(func(r *wire.Report) { r.Status = wire.TooFewAnswers }), api.DiscardTooFewAnswers},
-		"another run":  {resigned(func(r *wire.Report) { r.Run++ }), api.DiscardRestarted},
-		"slow":         {resigned(func(r *wire.Report) { r.RTT = time.Second }), api.DiscardTooSlow},
+		"withheld":                        {func(r *record.Record) { r.Witnesses[abq].Report = nil }, api.DiscardMissing},
+		"known paused":                    {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardPaused }, api.DiscardPaused},
+		"known down":                      {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardDown }, api.DiscardDown},
+		"revoked":                         {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardRevoked }, api.DiscardRevoked},
+		"stalled":                         {resigned(func(r *wire.Report) { r.Status = wire.Stalled }), api.DiscardPaused},
+		"clock jumped":                    {resigned(func(r *wire.Report) { r.Status = wire.ClockJumped }), api.DiscardClockJumped},
+		"unanswered":                      {resigned(func(r *wire.Report) { r.Status = wire.TooFewAnswers }), api.DiscardTooFewAnswers},
+		"another run":                     {resigned(func(r *wire.Report) { r.Run++ }), api.DiscardRestarted},
+		"slow":                            {resigned(func(r *wire.Report) { r.RTT = time.Second }), api.DiscardTooSlow},
+		"fastest answer echoed":           {resigned(func(r *wire.Report) { r.Answers[0].Nonce[0] = 1 }), api.DiscardTooFewAnswers},
+		"second answer echoed":            {resigned(func(r *wire.Report) { r.Answers[1].Nonce[0] = 1 }), api.DiscardTooFewAnswers},
+		"an answer for another challenge": {resigned(func(r *wire.Report) { r.Answers[0] = stale }), api.DiscardTooFewAnswers},
+		"an answer for another verifier": {func(rec *record.Record) {
+			resigned(func(r *wire.Report) { r.Answers[1] = answer(rec.Witnesses[0].Report, 1) })(rec)
+		}, api.DiscardTooFewAnswers},
+		"an echo signed afterwards": {func(rec *record.Record) {
+			late := answer(rec.Witnesses[abq].Report, 0)
+			resigned(func(r *wire.Report) { r.Answers[0].Nonce = late.Nonce })(rec)
+			report, _ := wire.ParseReport(rec.Witnesses[abq].Report)
+			report.Answers[0] = late
+			rec.Witnesses[abq].Report = report.Append(nil)
+		}, api.DiscardBadSignature},
 		"another verifier's": {
 			func(r *record.Record) { r.Witnesses[abq].Report = r.Witnesses[0].Report }, api.DiscardBadSignature,
 		},
@@ -79,6 +100,17 @@ func TestAnUnfitReportNeverCounts(t *testing.T) {
 			assert.Equal(t, api.Confirmed, after.Record.Judgement.Outcome)
 		})
 	}
+}
+
+func TestAKeyThatAnyoneCanSignForIsNeverMeasured(t *testing.T) {
+	colorado := recordtest.NewColorado(t)
+	// It is the identity, for which R = identity and s = 0 always holds.
+	c := colorado.Check(recordtest.Denver, func(terms *challenge.Terms) { terms.SubjectKey = sig.PublicKey{1} })
+	report := colorado.Report(0, recordtest.Denver)
+	report.Answers[0].Signature[0], report.Answers[1].Signature[0] = 1, 1
+	c.Record.Witnesses[0].Report = colorado.Sign(0, &c.Record.Challenge, report)
+	record.Decide(c)
+	assert.Equal(t, api.DiscardTooFewAnswers, c.Record.Witnesses[0].Discard)
 }
 
 func TestNoAlteredByteOfAReportCounts(t *testing.T) {

@@ -49,7 +49,7 @@ func (e *equation) decode(c *Checker, message []byte, signature *[Size]byte) boo
 	if _, err := e.s.SetBits(s); err != nil {
 		return false
 	}
-	var buffer [256]byte // keeps the usual short messages off the heap
+	var buffer [448]byte // keeps the usual short messages off the heap
 	digest := sha512.Sum512(append(append(append(buffer[:0], r...), c.key[:]...), message...))
 	_, err := e.k.SetBytesModOrderWide(digest[:])
 	e.checker = c

@@ -128,10 +128,13 @@ func (f *fleet) timeFrom(ctx context.Context, metro []*member, subject *member) 
 
 // exchange is an ordinary check's exchange, with a verifier as the prover. The
 // report is signed by the timer, so the prover that carries it cannot alter it.
+// The timer has not checked the answers: without the prover's key in them, they
+// could be anyone's echoes.
 func (f *fleet) exchange(ctx context.Context, timer, prover *member) (Trip, bool) {
 	lease, up := timer.live.Lease()
 	checker, err := timer.checker()
-	if !up || err != nil {
+	subject, subjectErr := prover.checker()
+	if !up || err != nil || subjectErr != nil {
 		return Trip{}, false
 	}
 	patience := time.Duration(float64(slowestTrip) * judge.Slowdown(f.speed))
@@ -151,6 +154,6 @@ func (f *fleet) exchange(ctx context.Context, timer, prover *member) (Trip, bool
 	}
 	report, err := wire.ParseReport(encoded)
 	good := err == nil && report.Status == wire.Measured && report.Verifier == timer.Verifier && report.Run == lease.Run &&
-		checker.Check(report.AppendSigned(nil, id, prover.key), report.Signature)
+		checker.Check(report.AppendSigned(nil, id, prover.key), report.Signature) && report.Answered(id, subject)
 	return Trip{Timer: timer.Verifier, Prover: prover.Verifier, RTT: report.RTT}, good
 }

@@ -56,6 +56,8 @@ type node struct {
 	forges bool
 	// deaf makes it time nobody.
 	deaf bool
+	// echoed has something beside it, with no key, answer its probes at once.
+	echoed bool
 }
 
 func newWorld(t *testing.T, lab bool, sites ...site) *world {
@@ -137,6 +139,15 @@ func (w *world) probe(prover *node, o beat.Order) []byte {
 	}
 	if prover.forges {
 		report.RTT, signer = time.Second, prover.signer
+	}
+	for i := range report.Answers {
+		a := &report.Answers[i]
+		if a.Nonce[0] = byte(i); !timer.echoed {
+			a.Signature = prover.signer.Sign(wire.AppendAnswerSigned(nil, o.Challenge, o.Peer, a.Nonce))
+		}
+	}
+	if timer.echoed {
+		report.RTT = 0
 	}
 	report.Signature = signer.Sign(report.AppendSigned(nil, o.Challenge, prover.signer.Public()))
 	return report.Append(nil)
@@ -242,6 +253,16 @@ func TestASilentMetroIsWaitedForButNotForEver(t *testing.T) {
 func TestForgedReportsEndNoProbation(t *testing.T) {
 	w := settled(t)
 	w.join(&node{site: listedIn("Pretoria", "pry-1", "").reallyIn("Bucharest"), forges: true})
+	w.awaitNote("pry-1", noteTooFewMetros, 0)
+	require.False(t, w.entry("pry-1").Pickable())
+}
+
+func TestEchoesAreNoRoundTrips(t *testing.T) {
+	w := settled(t)
+	for _, s := range honest("", five...) {
+		w.edit(s.Verifier, func(n *node) { n.echoed = true })
+	}
+	w.join(&node{site: listedIn("Pretoria", "pry-1", "")})
 	w.awaitNote("pry-1", noteTooFewMetros, 0)
 	require.False(t, w.entry("pry-1").Pickable())
 }

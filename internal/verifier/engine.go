@@ -60,6 +60,7 @@ type engine struct {
 	spare      []*exchange
 	timeouts   calendar // of open
 	remembered map[wire.ChallengeID]outcome
+	answers    shelf         // of remembered
 	expiries   calendar      // of remembered
 	refused    [4096]refusal // the latest, by the end of the challenge's id
 }
@@ -105,7 +106,10 @@ func (e *engine) look(due time.Duration) {
 	e.now = r.After
 	e.load.advance(e.now)
 	for _, id := range e.expiries.due(e.now, forgetBatch) {
-		delete(e.remembered, id)
+		if o, ok := e.remembered[id]; ok {
+			e.answers.release(o.answers)
+			delete(e.remembered, id)
+		}
 	}
 }
 
@@ -240,6 +244,7 @@ func (e *engine) conclude(out *outbox) {
 	e.look(never)
 	for _, x := range out.ended {
 		id := x.pass.Challenge
+		x.outcome.answers = e.answers.put(&x.fastest)
 		if !x.silent {
 			e.sendReport(x.peer, id, &x.outcome, out)
 		}
@@ -254,7 +259,8 @@ func (e *engine) conclude(out *outbox) {
 
 func (e *engine) sendReport(to peer, id wire.ChallengeID, o *outcome, out *outbox) {
 	var buffer [wire.MaxReport]byte
-	out.send(to, wire.Packet{Kind: wire.KindReport, Challenge: id, Report: o.report(e.name, e.run).Append(buffer[:0])}, false)
+	report := o.report(e.name, e.run, e.answers.at(o.answers))
+	out.send(to, wire.Packet{Kind: wire.KindReport, Challenge: id, Report: report.Append(buffer[:0])}, false)
 }
 
 // status looks at the clocks first, so that the beat after a stall tells of it.

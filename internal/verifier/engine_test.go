@@ -61,6 +61,7 @@ func TestAnAbandonedExchangeSpendsItsPassAndIsForgotten(t *testing.T) {
 		r.engine.status()
 		assert.Empty(t, r.engine.remembered)
 		assert.Empty(t, r.engine.expiries.pages)
+		assert.Len(t, r.engine.answers.free, int(r.engine.answers.used))
 	}
 }
 

@@ -33,6 +33,7 @@ type exchange struct {
 	// report, so that is kept and not sent.
 	silent  bool
 	outcome outcome
+	fastest [2]wire.Answer
 }
 
 // probe is one nonce and the first answer that repeated it. A later answer is
@@ -52,14 +53,15 @@ type outcome struct {
 	rtt       time.Duration
 	addr      [16]byte
 	signature [sig.Size]byte
+	answers   uint32 // their place on the engine's shelf
 	status    wire.Status
 	// reachable says that the address answered a probe, and so was not forged.
 	reachable bool
 }
 
-func (o *outcome) report(verifier string, run uint64) wire.Report {
+func (o *outcome) report(verifier string, run uint64, answers *[2]wire.Answer) wire.Report {
 	return wire.Report{
-		Verifier: verifier, Run: run, Status: o.status, RTT: o.rtt,
+		Verifier: verifier, Run: run, Status: o.status, RTT: o.rtt, Answers: *answers,
 		Addr: netip.AddrFrom16(o.addr).Unmap(), Signature: o.signature,
 	}
 }

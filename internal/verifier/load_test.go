@@ -58,7 +58,7 @@ func offer(t *testing.T, rate float64, rtt time.Duration) (o offered) {
 			o.priorityRefused++
 		case last.Kind == wire.KindRefusal:
 			o.refused++
-		case wire.Status(last.Report[1]) != wire.TooFewAnswers:
+		case wire.Status(last.Report[1]) != wire.Measured:
 			o.void++
 		case c.pass.Priority:
 			o.priority++

@@ -39,7 +39,7 @@ func TestAPassBuysItsProbesWithinTheBudget(t *testing.T) {
 func TestTheBoundOfManyProbesIsTheSecondFastestValidAnswer(t *testing.T) {
 	const apart = 100 * time.Microsecond
 	for shift := range uint8(wire.MaxProbes) {
-		for forged, want := range []time.Duration{2 * apart, 2 * apart, apart} {
+		for forged := range 3 {
 			p := newRig(t).client(0)
 			p.pass.Probes = wire.MaxProbes
 			p.onProbe = func(probe wire.Packet) {
@@ -49,7 +49,11 @@ func TestTheBoundOfManyProbesIsTheSecondFastestValidAnswer(t *testing.T) {
 				}
 				p.send(p.answer(probe), ms+time.Duration(rank)*apart)
 			}
-			requireMeasured(t, ms+want, p.measure())
+			if report := p.measure(); forged < 2 {
+				assert.Equal(t, wire.TooFewAnswers, report.Status)
+			} else {
+				requireMeasured(t, ms+apart, report)
+			}
 		}
 	}
 }

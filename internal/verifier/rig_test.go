@@ -150,6 +150,7 @@ func (c *client) measure() wire.Report {
 }
 
 // report returns the last reply, which must be a report with a good signature.
+// One with a bad answer is made void, as its reader would.
 func (c *client) report() wire.Report {
 	tb, last := c.rig.tb, c.last()
 	require.Equal(tb, wire.KindReport, last.Kind)
@@ -157,6 +158,9 @@ func (c *client) report() wire.Report {
 	require.NoError(tb, err)
 	key := c.rig.engine.signer.Public()
 	require.True(tb, ed25519.Verify(key[:], report.AppendSigned(nil, c.pass.Challenge, c.pass.SubjectKey), report.Signature[:]))
+	if checker, err := sig.NewChecker(c.pass.SubjectKey); report.Status == wire.Measured && (err != nil || !report.Answered(c.pass.Challenge, checker)) {
+		report.Status, report.RTT = wire.TooFewAnswers, 0
+	}
 	return report
 }
 

@@ -4,24 +4,13 @@ import (
 	"cmp"
 	"slices"
 
-	"regioncheck/internal/sig"
 	"regioncheck/internal/wire"
 )
 
-// settler does the costly part of an exchange: it checks the answers and signs
-// the report. It holds only scratch space, for one goroutine.
+// settler does the costly part of an exchange: it signs the report. It holds
+// only scratch space, for one goroutine.
 type settler struct {
-	batch   sig.Batch
-	claims  []claim
 	message []byte
-}
-
-// claim is an exchange's answers, fastest first, on their way through checking.
-type claim struct {
-	*exchange
-	checker *sig.Checker
-	answers []probe
-	first   int // the fastest answer's index in the batch
 }
 
 // settle gives each of out's ended exchanges its signed outcome, and has the
@@ -30,57 +19,28 @@ func (s *settler) settle(e *engine, out *outbox) {
 	if len(out.ended) == 0 {
 		return
 	}
-	s.batch.Reset()
-	s.claims = s.claims[:0]
 	for _, x := range out.ended {
 		if x.outcome.status == 0 {
-			x.outcome.status = wire.TooFewAnswers
-			s.add(e.name, x)
+			x.choose()
 		}
-	}
-	good := s.batch.Check()
-	for i := range s.claims {
-		c := &s.claims[i]
-		// The bound is the second fastest valid answer. A clock that stood still
-		// can have shortened one trip, but not two, since they never overlap.
-		var bound *probe
-		switch fastest, second := good[c.first], good[c.first+1]; {
-		case fastest && second:
-			bound = &c.answers[1]
-		case (fastest || second) && len(c.answers) > 2 && c.checker.Check(s.signed(e.name, c, 2), c.answers[2].signature):
-			bound = &c.answers[2]
-		default:
-			continue
-		}
-		c.outcome.status, c.outcome.rtt = wire.Measured, bound.trip()
-	}
-	for _, x := range out.ended {
-		s.message = x.outcome.report(e.name, e.run).AppendSigned(s.message[:0], x.pass.Challenge, x.pass.SubjectKey)
+		s.message = x.outcome.report(e.name, e.run, &x.fastest).AppendSigned(s.message[:0], x.pass.Challenge, x.pass.SubjectKey)
 		x.outcome.signature = e.signer.Sign(s.message)
 	}
 	e.conclude(out)
 }
 
-// add puts the exchange's two fastest answers in the batch.
-func (s *settler) add(verifier string, x *exchange) {
+// choose takes the two fastest answers, for the report's reader to check. The
+// bound is the slower: a clock that stood still can have shortened one trip, but
+// not two, since they never overlap.
+func (x *exchange) choose() {
 	answers := slices.DeleteFunc(x.probes[:x.answered], func(p probe) bool { return p.trip() <= 0 })
-	if len(answers) < 2 {
+	if len(answers) < len(x.fastest) {
+		x.outcome.status = wire.TooFewAnswers
 		return
 	}
-	checker, err := sig.NewChecker(x.pass.SubjectKey)
-	if err != nil {
-		return // no answer is valid under a key for which anyone can sign
-	}
 	slices.SortFunc(answers, func(a, b probe) int { return cmp.Compare(a.trip(), b.trip()) })
-	c := claim{exchange: x, checker: checker, answers: answers, first: s.batch.Len()}
-	for n := range 2 {
-		s.batch.Add(checker, s.signed(verifier, &c, n), answers[n].signature)
+	for i := range x.fastest {
+		x.fastest[i] = wire.Answer{Nonce: answers[i].nonce, Signature: answers[i].signature}
 	}
-	s.claims = append(s.claims, c)
-}
-
-// signed returns the message that an answer must have signed.
-func (s *settler) signed(verifier string, c *claim, n int) []byte {
-	s.message = wire.AppendAnswerSigned(s.message[:0], c.pass.Challenge, verifier, c.answers[n].nonce)
-	return s.message
+	x.outcome.status, x.outcome.rtt = wire.Measured, answers[1].trip()
 }

@@ -70,7 +70,7 @@ func (e *engine) serveStream(w http.ResponseWriter, r *http.Request, stream uint
 		_ = conn.Close(websocket.StatusPolicyViolation, "ask for the subprotocol "+wire.Subprotocol)
 		return
 	}
-	conn.SetReadLimit(wire.MaxPacket)
+	conn.SetReadLimit(int64(wire.MaxPacket))
 	ctx, cancel := context.WithTimeout(r.Context(), min(2*e.life, api.ChallengeLife))
 	defer cancel()
 

@@ -26,7 +26,7 @@ const (
 	HeaderSize = 2 + len(ChallengeID{})
 	// MaxPacket is the length of a hello, which is padded so that no reply is
 	// longer: a verifier is then no use as an amplifier.
-	MaxPacket = 192
+	MaxPacket = HeaderSize + MaxReport
 )
 
 // Subprotocol names the exchange in a WebSocket handshake.

@@ -15,7 +15,7 @@ const (
 	// MaxName is the longest name that a verifier can have, in bytes.
 	MaxName = 64
 	// MaxReport is the length of the longest report.
-	MaxReport = 2 + 8 + 4 + 1 + 16 + 1 + MaxName + sig.Size
+	MaxReport = 2 + 8 + 4 + 1 + 16 + 1 + MaxName + 2*(len(Nonce{})+sig.Size) + sig.Size
 	// MaxRTT is the longest round trip that a report can hold, over an hour.
 	MaxRTT = math.MaxUint32 * time.Microsecond
 )
@@ -25,13 +25,14 @@ type Status uint8
 
 // The statuses. Only a Measured report has a round trip.
 const (
-	// Measured means that at least two answers were valid.
+	// Measured means that at least two probes were answered. The verifier has not
+	// checked the answers, so the report proves nothing until its reader has.
 	Measured Status = iota + 1
 	// Stalled means that the verifier stopped running during the exchange.
 	Stalled
 	// ClockJumped means that the verifier's clocks parted during the exchange.
 	ClockJumped
-	// TooFewAnswers means that fewer than two answers were valid.
+	// TooFewAnswers means that fewer than two probes were answered.
 	TooFewAnswers
 )
 
@@ -50,14 +51,22 @@ func (s Status) String() string {
 	return "unknown"
 }
 
+// Answer is a nonce, and the signature in the packet that stopped its clock.
+type Answer struct {
+	Nonce     Nonce
+	Signature [sig.Size]byte
+}
+
 // Report is a verifier's signed account of one exchange.
 type Report struct {
 	Verifier string
 	Run      uint64
 	Status   Status
-	// RTT is the second fastest valid round trip. It is encoded in whole
-	// microseconds, rounded up.
+	// RTT is the round trip of the slower of Answers. It is a bound only if both
+	// are valid. It is encoded in whole microseconds, rounded up.
 	RTT time.Duration
+	// Answers are the two fastest, unchecked. Only a Measured report has them.
+	Answers [2]Answer
 	// Addr is where the probes went and the answers came from.
 	Addr netip.Addr
 	// Signature is the verifier's signature of AppendSigned.
@@ -76,17 +85,35 @@ func (r Report) AppendSigned(b []byte, challenge ChallengeID, subject sig.Public
 	return r.appendBody(append(append(b, challenge[:]...), subject[:]...))
 }
 
-func (r Report) appendBody(b []byte) []byte {
+// Answered reports whether the subject signed both answers of a Measured report,
+// which makes RTT the second fastest valid round trip. It does not check the
+// verifier's signature.
+func (r Report) Answered(challenge ChallengeID, subject *sig.Checker) bool {
+	for _, a := range r.Answers {
+		if !subject.Check(AppendAnswerSigned(nil, challenge, r.Verifier, a.Nonce), a.Signature) {
+			return false
+		}
+	}
+	return r.Status == Measured
+}
+
+func (r *Report) appendBody(b []byte) []byte {
 	micros := (min(max(r.RTT, 0), MaxRTT) + time.Microsecond - 1) / time.Microsecond
 	b = binary.BigEndian.AppendUint64(append(b, Version, byte(r.Status)), r.Run)
 	b = binary.BigEndian.AppendUint32(b, uint32(micros))
 	addr := r.Addr.Unmap()
 	full, size := addr.As16(), addr.BitLen()/8
 	b = append(append(b, byte(size)), full[len(full)-size:]...)
-	return append(append(b, byte(len(r.Verifier))), r.Verifier...)
+	b = append(append(b, byte(len(r.Verifier))), r.Verifier...)
+	if r.Status == Measured {
+		for i := range r.Answers {
+			b = append(append(b, r.Answers[i].Nonce[:]...), r.Answers[i].Signature[:]...)
+		}
+	}
+	return b
 }
 
-// ParseReport decodes a report, and does not check its signature. Every report
+// ParseReport decodes a report, and checks no signature. Every report
 // has one encoding: Append gives back the same bytes.
 func ParseReport(b []byte) (Report, error) {
 	if len(b) > 0 && b[0] != Version {
@@ -99,7 +126,13 @@ func ParseReport(b []byte) (Report, error) {
 	)
 	s := cryptobyte.String(b)
 	ok := s.Skip(1) && s.ReadUint8((*uint8)(&r.Status)) && s.ReadUint64(&r.Run) && s.ReadUint32(&micros) &&
-		s.ReadUint8LengthPrefixed(&addr) && s.ReadUint8LengthPrefixed(&name) && s.CopyBytes(r.Signature[:]) && s.Empty()
+		s.ReadUint8LengthPrefixed(&addr) && s.ReadUint8LengthPrefixed(&name)
+	if r.Status == Measured {
+		for i := range r.Answers {
+			ok = ok && s.CopyBytes(r.Answers[i].Nonce[:]) && s.CopyBytes(r.Answers[i].Signature[:])
+		}
+	}
+	ok = ok && s.CopyBytes(r.Signature[:]) && s.Empty()
 	if !ok || r.Status < Measured || r.Status > TooFewAnswers || len(name) == 0 || len(name) > MaxName {
 		return Report{}, ErrMalformed
 	}

@@ -51,6 +51,9 @@ func vectors() map[string][]byte {
 	issued := wire.NewPassIssuer(passKey).Issue(pass)
 	answerSigned := wire.AppendAnswerSigned(nil, challenge, verifier, nonce)
 	report := wire.Report{Verifier: verifier, Run: run, Status: wire.Measured, RTT: 1234 * time.Microsecond, Addr: netip.MustParseAddr("192.0.2.7")}
+	for i, n := range []wire.Nonce{nonce, wire.Nonce(counting(0x90, 16))} {
+		report.Answers[i] = wire.Answer{Nonce: n, Signature: subject.Sign(wire.AppendAnswerSigned(nil, challenge, verifier, n))}
+	}
 	reportSigned := report.AppendSigned(nil, challenge, subjectKey)
 	report.Signature = reporter.Sign(reportSigned)
 	return map[string][]byte{

@@ -47,7 +47,7 @@ func FuzzParseReport(f *testing.F) {
 }
 
 func longestReport() wire.Report {
-	return wire.Report{Verifier: strings.Repeat("v", wire.MaxName), Status: wire.Stalled, Addr: netip.MustParseAddr("2001:db8::1")}
+	return wire.Report{Verifier: strings.Repeat("v", wire.MaxName), Status: wire.Measured, Addr: netip.MustParseAddr("2001:db8::1")}
 }
 
 func TestNoReplyIsLongerThanAHello(t *testing.T) {

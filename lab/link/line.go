@@ -154,7 +154,7 @@ func (l *line) wrap(to receiver, tag int, data []byte) *parcel {
 	if n := len(l.spare); n > 0 {
 		p, l.spare = l.spare[n-1], l.spare[:n-1]
 	} else {
-		p = &parcel{data: make([]byte, 0, 256)}
+		p = &parcel{data: make([]byte, 0, 384)}
 	}
 	p.to, p.tag, p.data = to, tag, append(p.data[:0], data...)
 	return p

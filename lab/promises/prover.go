@@ -21,11 +21,12 @@ const (
 	kindRefusal
 
 	headerSize = 26
-	helloSize  = 192
+	helloSize  = 346
 	probeSize  = 43
 
 	statusMeasured = 1
-	rttOffset      = 10 // in a report
+	rttOffset      = 10  // in a report
+	answersSize    = 160 // in a measured one
 )
 
 // A prover stands at a position by holding each answer for as long as the signal would take.
@@ -62,7 +63,7 @@ func (p prover) exchange(id []byte, t target) exchange {
 	last := make([]byte, helloSize)
 	copy(last, slices.Concat([]byte{1, kindHello}, id, p.key.Public().(ed25519.PublicKey), t.Pass))
 	send(last)
-	buffer, number := make([]byte, 256), byte(0)
+	buffer, number := make([]byte, 512), byte(0)
 	for silences := 0; silences < tries; {
 		_ = socket.SetReadDeadline(time.Now().Add(repeatAfter))
 		n, err := socket.Read(buffer)
@@ -109,12 +110,16 @@ func parseReport(b []byte) (report, bool) {
 		return report{}, false
 	}
 	name := addressOffset + 1 + int(b[addressOffset])
-	if len(b) <= name || len(b) != name+1+int(b[name])+ed25519.SignatureSize {
+	tail := ed25519.SignatureSize
+	if b[1] == statusMeasured {
+		tail += answersSize
+	}
+	if len(b) <= name || len(b) != name+1+int(b[name])+tail {
 		return report{}, false
 	}
 	return report{
 		status: b[1], rttUs: int64(binary.BigEndian.Uint32(b[rttOffset:])),
-		verifier: string(b[name+1 : len(b)-ed25519.SignatureSize]),
+		verifier: string(b[name+1 : len(b)-tail]),
 	}, true
 }
 

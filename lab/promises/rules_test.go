@@ -79,6 +79,9 @@ func (f *fake) measure(at point, verifiers ...string) *check {
 func signedReport(c *check, verifier string, status byte, rtt instant) []byte {
 	body := slices.Concat([]byte{1, status}, make([]byte, 8), binary.BigEndian.AppendUint32(nil, uint32(rtt)),
 		[]byte{4, 127, 0, 0, 1, byte(len(verifier))}, []byte(verifier))
+	if status == statusMeasured {
+		body = append(body, make([]byte, answersSize)...)
+	}
 	return append(body, ed25519.Sign(testKey, reportMessage(c, body))...)
 }
 
@@ -238,7 +241,7 @@ func TestADegreeOfLatitude(t *testing.T) {
 // The vector is that of docs/protocol.md.
 func TestTheDocumentedReportIsRead(t *testing.T) {
 	body, _ := hex.DecodeString("01010102030405060708000004d204c00002070564656e2d31")
-	signed := slices.Concat(body, make([]byte, ed25519.SignatureSize))
+	signed := slices.Concat(body, make([]byte, answersSize+ed25519.SignatureSize))
 	if got, _ := parseReport(signed); got != (report{statusMeasured, 1234, "den-1"}) {
 		t.Errorf("got %+v", got)
 	}

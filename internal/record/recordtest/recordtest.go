@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"net/netip"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,12 +57,17 @@ func NewColorado(tb testing.TB) *Colorado {
 	return c
 }
 
-// NewSigner returns a signer with a new key.
+// subjects has every signer that NewSigner made, by its public key.
+var subjects sync.Map
+
+// NewSigner returns a signer with a new key, for which Sign can answer probes.
 func NewSigner(tb testing.TB) *sig.Signer {
 	tb.Helper()
 	_, key, err := ed25519.GenerateKey(nil)
 	require.NoError(tb, err)
-	return sig.NewSigner(key)
+	signer := sig.NewSigner(key)
+	subjects.Store(signer.Public(), signer)
+	return signer
 }
 
 // Check returns the undecided case of a prover at a position, on straight fibre. Edits change the
@@ -95,8 +101,17 @@ func (c *Colorado) Report(i int, at geo.Point) wire.Report {
 	}
 }
 
-// Sign returns the report as verifier i would give it for the challenge.
+// Sign returns the report as verifier i would give it for the challenge. Answers that are
+// blank are made by the subject, if its key is from NewSigner.
 func (c *Colorado) Sign(i int, terms *challenge.Challenge, report wire.Report) []byte {
+	if subject, ok := subjects.Load(terms.SubjectKey); ok {
+		for n := range report.Answers {
+			if a := &report.Answers[n]; *a == (wire.Answer{}) {
+				_, _ = rand.Read(a.Nonce[:]) // never fails
+				a.Signature = subject.(*sig.Signer).Sign(wire.AppendAnswerSigned(nil, terms.ID, report.Verifier, a.Nonce))
+			}
+		}
+	}
 	report.Signature = c.signers[i].Sign(report.AppendSigned(nil, terms.ID, terms.SubjectKey))
 	return report.Append(nil)
 }

@@ -134,6 +134,7 @@ func (c *Cluster) Judge(submission api.Submission) *api.Verdict {
 	}
 	id, _ := wire.ParseChallengeID(submission.Token)
 	subject, _ := sig.ParsePublicKey(ask.SubjectKey)
+	checker, _ := sig.NewChecker(subject)
 	colorado, _ := world.Region(Region)
 	input, evidence := judge.Input{Region: colorado, Speed: judge.DefaultSpeed / float64(Slow)}, new(api.Evidence)
 	for i, v := range c.verifiers {
@@ -141,7 +142,8 @@ func (c *Cluster) Judge(submission api.Submission) *api.Verdict {
 		var r wire.Report
 		if slices.ContainsFunc(submission.Reports, func(b []byte) bool {
 			r, _ = wire.ParseReport(b)
-			return r.Status == wire.Measured && r.Verifier == at.ID && ed25519.Verify(key[:], r.AppendSigned(nil, id, subject), r.Signature[:])
+			return r.Status == wire.Measured && r.Verifier == at.ID && ed25519.Verify(key[:], r.AppendSigned(nil, id, subject), r.Signature[:]) &&
+				r.Answered(id, checker)
 		}) {
 			input.Valid = append(input.Valid, judge.Measurement{
 				Metro: at.Metro, Position: at.Position, ErrorKm: world.PositionErrorKm, RTT: r.RTT, Addr: r.Addr,
