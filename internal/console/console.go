@@ -18,6 +18,7 @@ import (
 	"regioncheck/internal/catalog"
 	"regioncheck/internal/enrol"
 	"regioncheck/internal/identity"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/web"
 )
 
@@ -36,6 +37,7 @@ var contentTypes = map[string]string{
 // Ledger is the part of a ledger.Client that the console reads.
 type Ledger interface {
 	audit.Ledger
+	Latest(ctx context.Context, tenant string, limit int) (ledger.Page, error)
 	NowMs() int64
 }
 

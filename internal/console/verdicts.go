@@ -2,14 +2,12 @@ package console
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/audit"
 	"regioncheck/internal/catalog"
 	"regioncheck/internal/explain"
-	"regioncheck/internal/ledger"
 	"regioncheck/internal/verdict"
 	"regioncheck/internal/web"
 )
@@ -31,11 +29,7 @@ func (s *service) latest(r *web.Request) (any, error) {
 	if err := r.NeedTenant(); err != nil {
 		return nil, err
 	}
-	head, err := s.Ledger.Head(r.Context(), r.Tenant)
-	if err != nil {
-		return nil, err
-	}
-	page, err := s.Ledger.Read(r.Context(), ledger.Query{Tenant: r.Tenant, After: head.Seq - min(head.Seq, latestCount), Limit: latestCount})
+	page, err := s.Ledger.Latest(r.Context(), r.Tenant, latestCount)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +42,6 @@ func (s *service) latest(r *web.Request) (any, error) {
 		v, _ := verdict.Unsigned(saved, rec, false)
 		verdicts[i] = listed{v.Finding, v.Subject, v.SavedAt, max(0, saved.TimeMs-rec.Challenge.IssuedMs)}
 	}
-	slices.Reverse(verdicts)
 	return verdicts, nil
 }
 

@@ -33,6 +33,12 @@ func (c *Client) Read(ctx context.Context, q Query) (Page, error) {
 	return c.page(ctx, rpc.KindRead, rpc.EncodeQuery(q))
 }
 
+// Latest returns a tenant's last verdicts, the newest first: up to limit, and no more than fit a page.
+// Sequence numbers jump at a restore, so counting back from the head does not find them.
+func (c *Client) Latest(ctx context.Context, tenant string, limit int) (Page, error) {
+	return c.page(ctx, rpc.KindLatest, rpc.EncodeQuery(Query{Tenant: tenant, Limit: limit}))
+}
+
 func (c *Client) page(ctx context.Context, kind rpc.Kind, request []byte) (Page, error) {
 	reply, err := c.call(ctx, kind, request)
 	if err != nil {

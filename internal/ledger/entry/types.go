@@ -39,7 +39,7 @@ type Proposal struct {
 type Saved struct {
 	ID     wire.ChallengeID
 	Tenant string
-	// Seq counts the tenant's verdicts from 1.
+	// Seq counts the tenant's verdicts from 1, and jumps at a restore.
 	Seq uint64
 	// TimeMs is the ledger's time when the verdict was saved.
 	TimeMs int64

@@ -56,6 +56,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindFind:    (*engine).find,
 		rpc.KindHead:    (*engine).head,
 		rpc.KindRead:    (*engine).read,
+		rpc.KindLatest:  (*engine).latest,
 		rpc.KindTxn:     (*engine).txn,
 		rpc.KindChanges: (*engine).changes,
 		rpc.KindSeat:    (*engine).seat,

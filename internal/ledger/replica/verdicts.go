@@ -112,10 +112,35 @@ func (e *engine) head(_ *call, tenant []byte) ([]byte, error) {
 	return rpc.EncodeHead(h), e.failed(err)
 }
 
-func (e *engine) read(c *call, request []byte) ([]byte, error) {
+func decodeQuery(request []byte) (entry.Query, error) {
 	q, err := rpc.DecodeQuery(request)
 	if err != nil || q.Tenant == "" || len(q.Tenant) > entry.MaxName {
-		return nil, fmt.Errorf("%w: a query needs a tenant of 1 to %d bytes", entry.ErrInvalid, entry.MaxName)
+		return q, fmt.Errorf("%w: a query needs a tenant of 1 to %d bytes", entry.ErrInvalid, entry.MaxName)
+	}
+	return q, nil
+}
+
+func (e *engine) latest(c *call, request []byte) ([]byte, error) {
+	q, err := decodeQuery(request)
+	if err == nil {
+		err = e.linearize()
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.holdPage()
+	var page entry.Page
+	err = e.mending(func() (err error) {
+		page.Saved, err = e.store.Latest(q.Tenant, q.Limit)
+		return err
+	})
+	return rpc.EncodePage(page), err
+}
+
+func (e *engine) read(c *call, request []byte) ([]byte, error) {
+	q, err := decodeQuery(request)
+	if err != nil {
+		return nil, err
 	}
 	var page entry.Page
 	err = e.poll(c, q.Wait, func() <-chan struct{} { return e.store.NextVerdict(q.Tenant) }, func() (bool, error) {

@@ -51,6 +51,7 @@ const (
 	KindForce   Kind = 26
 	KindEntries Kind = 27
 	KindApplied Kind = 28
+	KindLatest  Kind = 29
 )
 
 // A Frame is one message.

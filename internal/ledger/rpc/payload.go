@@ -108,7 +108,7 @@ func DecodeHead(payload []byte) (entry.Head, error) {
 	return entry.Head{Seq: s.Seq, TimeMs: s.TimeMs, Chain: s.Chain}, r.Close()
 }
 
-// EncodeQuery returns the request of KindRead.
+// EncodeQuery returns the request of KindRead and KindLatest.
 func EncodeQuery(q entry.Query) []byte {
 	b := codec.AppendBytes(codec.AppendBytes(nil, q.Tenant), q.Subject)
 	return codec.AppendUvarints(b, q.After, uint64(q.Limit), uint64(q.FromMs), uint64(q.ToMs), uint64(q.Wait))
@@ -124,7 +124,7 @@ func DecodeQuery(payload []byte) (entry.Query, error) {
 	return q, r.Close()
 }
 
-// EncodePage returns the reply to KindRead and KindFind.
+// EncodePage returns the reply to KindRead, KindLatest and KindFind.
 func EncodePage(p entry.Page) []byte {
 	size := 32
 	for i := range p.Saved {
