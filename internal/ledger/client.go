@@ -27,6 +27,7 @@ type Client struct {
 	seeds  []string
 	closed chan struct{}
 	saves  batcher
+	memory memory
 
 	mu      sync.Mutex
 	servers map[string]*server // by address; nil once closed
@@ -183,7 +184,7 @@ func (c *Client) call(ctx context.Context, kind rpc.Kind, payload []byte) ([]byt
 	for ctx.Err() == nil {
 		link, changed := c.route(kind)
 		if link != nil {
-			reply, err := link.Call(ctx, changed, kind, payload)
+			reply, err := c.callMarked(ctx, link, changed, kind, payload)
 			if !errors.Is(err, rpc.ErrElsewhere) {
 				return reply, err
 			}
@@ -210,6 +211,9 @@ func (c *Client) pause(ctx context.Context, news <-chan struct{}) error {
 
 // gaveUp explains a call whose context ended.
 func (c *Client) gaveUp(ctx context.Context) error {
+	if _, refusal := c.memory.recall(); refusal != nil {
+		return fmt.Errorf("%w: %w", refusal, ctx.Err())
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.leader != nil {

@@ -144,8 +144,10 @@ type Member struct {
 	Waiting []string `json:"waiting,omitempty"`
 	// Problem says why it cannot work, such as a full disk.
 	Problem string `json:"problem,omitempty"`
-	Term    uint64 `json:"term"`
-	Applied uint64 `json:"applied"`
+	// ForcedMs is the ledger's time when an operator forced its recovery, if that was since it started.
+	ForcedMs int64  `json:"forced_ms,omitzero"`
+	Term     uint64 `json:"term"`
+	Applied  uint64 `json:"applied"`
 	// Lag is how many log entries it is behind the most advanced replica.
 	Lag       uint64 `json:"lag"`
 	Verdicts  uint64 `json:"verdicts"`

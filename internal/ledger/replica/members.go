@@ -70,7 +70,14 @@ func (e *engine) changeRoll(change func(entry.Roll) (entry.Roll, error)) ([]byte
 }
 
 func (e *engine) force(*call, []byte) ([]byte, error) {
-	refusal, err := ask(e, e.node.Force)
+	refusal, err := ask(e, func() error {
+		waiting := len(e.node.Waiting()) > 0
+		err := e.node.Force()
+		if waiting && err == nil {
+			e.forcedMs.Store(e.clock.NowMs())
+		}
+		return err
+	})
 	if refusal != nil {
 		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, refusal)
 	}

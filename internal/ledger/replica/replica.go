@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +66,7 @@ type Replica struct {
 	clock    *clock.Clock
 	peers    peers
 	metrics  *metrics
+	forcedMs atomic.Int64
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -176,7 +178,7 @@ func (r *Replica) currentStatus() consensus.Status {
 // member is the replica's account of itself.
 func (r *Replica) member() entry.Member {
 	status := r.currentStatus()
-	m := entry.Member{Name: r.cfg.Identity.Name, Up: true, Recovering: status.Recovering, Term: status.Term}
+	m := entry.Member{Name: r.cfg.Identity.Name, Up: true, Recovering: status.Recovering, Term: status.Term, ForcedMs: r.forcedMs.Load()}
 	seat, _ := status.Roll.Seat(m.Name)
 	m.Learner = seat.Learner
 	problem := r.use(func(e *engine) {

@@ -31,6 +31,8 @@ type call struct {
 	// pages has a place for each large reply that is being made or sent.
 	pages   chan struct{}
 	holding bool
+	// mark is the ledger's, once the request has been carried out.
+	mark entry.Mark
 }
 
 // holdPage waits for room for a large reply. It is given back by dropPage, or once the reply is sent.
@@ -116,6 +118,9 @@ func (r *Replica) serve(raw net.Conn) {
 			c := &call{closed: ctx.Done(), pages: pages}
 			defer c.dropPage()
 			reply := rpc.Frame{Kind: rpc.KindReply, ID: f.ID}
+			if f.Mark != nil {
+				reply.Mark = &c.mark
+			}
 			var err error
 			if reply.Payload, err = r.answer(c, peer.Role, f); err != nil {
 				reply.Kind, reply.Payload = rpc.KindError, rpc.AppendError(nil, err)
@@ -145,7 +150,16 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 	if handle == nil {
 		return nil, fmt.Errorf("%w: a %s may not make a request of kind %d", entry.ErrInvalid, role, f.Kind)
 	}
-	if problem := r.use(func(e *engine) { reply, err = handle(e, c, f.Payload) }); problem != nil {
+	problem := r.use(func(e *engine) {
+		if f.Mark != nil {
+			err = e.honour(*f.Mark)
+		}
+		if err == nil {
+			reply, err = handle(e, c, f.Payload)
+			c.mark = e.store.Mark()
+		}
+	})
+	if problem != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrElsewhere, problem)
 	}
 	return reply, err

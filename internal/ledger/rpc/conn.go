@@ -17,9 +17,11 @@ import (
 )
 
 // A frame is a version (1), a kind (1), a request's number (8), a length (4) and the payload.
+// In version 2 a mark comes before the payload. A reply is of its request's version.
 const (
-	version    = 1
-	headerSize = 14
+	plainVersion  = 1
+	markedVersion = 2
+	headerSize    = 14
 	// maxPayload admits the largest Txn with a page of other things round it.
 	maxPayload = entry.MaxTxn + 16<<20
 
@@ -56,8 +58,11 @@ const (
 
 // A Frame is one message.
 type Frame struct {
-	Kind    Kind
-	ID      uint64
+	Kind Kind
+	ID   uint64
+	// Mark may be nil. A request's is the latest that the client has seen. A reply's is at or
+	// past all that the reply shows, or zero if the request was not carried out.
+	Mark    *entry.Mark
 	Payload []byte
 }
 
@@ -98,14 +103,35 @@ func readFrame(r io.Reader) (Frame, error) {
 	}
 	size := binary.BigEndian.Uint32(h[10:])
 	switch {
-	case h[0] != version:
-		return Frame{}, fmt.Errorf("the peer speaks version %d of the ledger's protocol, not %d", h[0], version)
+	case h[0] != plainVersion && h[0] != markedVersion:
+		return Frame{}, fmt.Errorf("the peer speaks version %d of the ledger's protocol, not %d or %d", h[0], plainVersion, markedVersion)
 	case size > maxPayload:
 		return Frame{}, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, maxPayload)
 	}
 	f := Frame{Kind: Kind(h[1]), ID: binary.BigEndian.Uint64(h[2:]), Payload: make([]byte, size)}
+	if h[0] == markedVersion {
+		m := make([]uint64, 4)
+		if err := binary.Read(r, binary.BigEndian, m); err != nil {
+			return Frame{}, err
+		}
+		f.Mark = &entry.Mark{Position: entry.Position{Term: m[0], Index: m[1]}, TimeMs: int64(m[2]), FenceMs: int64(m[3])}
+	}
 	_, err := io.ReadFull(r, f.Payload)
 	return f, err
+}
+
+// appendHeader appends all of the frame but its payload.
+func (f Frame) appendHeader(b []byte) []byte {
+	version, mark := byte(plainVersion), []uint64(nil)
+	if m := f.Mark; m != nil {
+		version, mark = markedVersion, []uint64{m.Term, m.Index, uint64(m.TimeMs), uint64(m.FenceMs)}
+	}
+	b = binary.BigEndian.AppendUint64(append(b, version, byte(f.Kind)), f.ID)
+	b = binary.BigEndian.AppendUint32(b, uint32(len(f.Payload)))
+	for _, n := range mark {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	return b
 }
 
 // Write sends frames. After an error the connection is closed.
@@ -114,9 +140,8 @@ func (c *Conn) Write(frames ...Frame) error {
 	defer c.mu.Unlock()
 	_ = c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only once Write will too
 	for _, f := range frames {
-		h := binary.BigEndian.AppendUint64(append(c.writer.AvailableBuffer(), version, byte(f.Kind)), f.ID)
 		// The writer keeps its first error for Flush.
-		_, _ = c.writer.Write(binary.BigEndian.AppendUint32(h, uint32(len(f.Payload))))
+		_, _ = c.writer.Write(f.appendHeader(c.writer.AvailableBuffer()))
 		_, _ = c.writer.Write(f.Payload)
 	}
 	if err := c.writer.Flush(); err != nil {

@@ -10,8 +10,11 @@ import (
 // ErrElsewhere means that the request should be made again, to whichever replica then leads.
 var ErrElsewhere = errors.New("no leader has answered")
 
+// ErrRolledBack means that the request was not carried out, since the ledger lacks its mark.
+var ErrRolledBack = errors.New("the ledger has been rolled back")
+
 // coded lists the errors that keep their meaning on the wire. The code is the place in the list, from 1.
-var coded = []error{ErrElsewhere, entry.ErrExpired, entry.ErrConflict, entry.ErrInvalid}
+var coded = []error{ErrElsewhere, entry.ErrExpired, entry.ErrConflict, entry.ErrInvalid, ErrRolledBack}
 
 // AppendError appends the payload of an error frame: a code, or 0, and the text.
 func AppendError(b []byte, err error) []byte {

@@ -167,15 +167,21 @@ func (l *Link) Send(kind Kind, payload []byte) {
 // Call makes one request. It returns ErrElsewhere if the link is down or
 // breaks, or when abort closes; the request may have been carried out even so.
 func (l *Link) Call(ctx context.Context, abort <-chan struct{}, kind Kind, payload []byte) ([]byte, error) {
+	reply, err := l.Exchange(ctx, abort, Frame{Kind: kind, Payload: payload})
+	return reply.Payload, err
+}
+
+// Exchange is Call for whole frames. It numbers the request. A refusal's frame has only its mark.
+func (l *Link) Exchange(ctx context.Context, abort <-chan struct{}, request Frame) (Frame, error) {
 	reply := make(chan Frame, 1)
 	l.mu.Lock()
 	s := l.session
 	if s == nil {
 		defer l.mu.Unlock()
-		return nil, fmt.Errorf("%w: %s: %w", ErrElsewhere, l.addr, l.lastErr)
+		return Frame{}, fmt.Errorf("%w: %s: %w", ErrElsewhere, l.addr, l.lastErr)
 	}
 	s.nextID++
-	request := Frame{Kind: kind, ID: s.nextID, Payload: payload}
+	request.ID = s.nextID
 	s.calls[request.ID] = reply
 	l.mu.Unlock()
 	defer l.deliver(s, Frame{ID: request.ID})
@@ -185,15 +191,15 @@ func (l *Link) Call(ctx context.Context, abort <-chan struct{}, kind Kind, paylo
 		case queue <- request:
 		case f := <-reply:
 			if f.Kind == KindError {
-				return nil, decodeError(f.Payload)
+				return Frame{Mark: f.Mark}, decodeError(f.Payload)
 			}
-			return f.Payload, nil
+			return f, nil
 		case <-s.broken:
-			return nil, fmt.Errorf("%w: the connection to %s broke", ErrElsewhere, l.addr)
+			return Frame{}, fmt.Errorf("%w: the connection to %s broke", ErrElsewhere, l.addr)
 		case <-abort:
-			return nil, ErrElsewhere
+			return Frame{}, ErrElsewhere
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return Frame{}, ctx.Err()
 		}
 	}
 }

@@ -24,6 +24,7 @@ func FuzzPayloads(f *testing.F) {
 	f.Add(EncodeQuery(entry.Query{Tenant: "north", Limit: -1}))
 	f.Add(EncodeChanges(entry.Changes{Put: []entry.Entry{{Key: "a"}}, Deleted: []string{"b"}}, true))
 	f.Add(EncodeResults([]entry.Result{{Saved: saved}, {Saved: entry.Saved{First: true}}, {Err: entry.ErrExpired}}))
+	f.Add(Frame{Kind: KindSave, Mark: &entry.Mark{TimeMs: 4}}.appendHeader(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, DecodeBeacon, Beacon.Encode)
 		roundTrip(t, b, DecodeHead, EncodeHead)
@@ -40,13 +41,14 @@ func FuzzPayloads(f *testing.F) {
 		}
 		if frame, err := readFrame(bytes.NewReader(b)); err == nil {
 			require.LessOrEqual(t, headerSize+len(frame.Payload), len(b))
+			require.True(t, bytes.HasPrefix(b, append(frame.appendHeader(nil), frame.Payload...)))
 		}
 	})
 }
 
 func TestFrameRefusals(t *testing.T) {
-	_, err := readFrame(bytes.NewReader(append([]byte{2}, make([]byte, 13)...)))
-	require.ErrorContains(t, err, "speaks version 2")
+	_, err := readFrame(bytes.NewReader(append([]byte{3}, make([]byte, 13)...)))
+	require.ErrorContains(t, err, "speaks version 3")
 	_, err = readFrame(bytes.NewReader(append([]byte{1}, bytes.Repeat([]byte{255}, 13)...)))
 	require.ErrorContains(t, err, "over the limit")
 }

@@ -55,7 +55,7 @@ func (s *Store) Apply(e *raftpb.Entry) (Outcome, error) {
 	var outcome Outcome
 	if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
 		var err error
-		if outcome, err = s.applyCommand(batch, &next, e.GetData()); err != nil {
+		if outcome, err = s.applyCommand(batch, &next, e); err != nil {
 			return Outcome{}, fmt.Errorf("apply entry %d: %w", next.Index, err)
 		}
 	}
@@ -79,8 +79,8 @@ func (s *Store) Apply(e *raftpb.Entry) (Outcome, error) {
 // set cannot fail: only an indexed batch returns errors.
 func set(batch *pebble.Batch, key, value []byte) { _ = batch.Set(key, value, nil) }
 
-func (s *Store) applyCommand(batch *pebble.Batch, next *Applied, data []byte) (Outcome, error) {
-	command, err := entry.DecodeCommand(data)
+func (s *Store) applyCommand(batch *pebble.Batch, next *Applied, e *raftpb.Entry) (Outcome, error) {
+	command, err := entry.DecodeCommand(e.GetData())
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -93,6 +93,8 @@ func (s *Store) applyCommand(batch *pebble.Batch, next *Applied, data []byte) (O
 		next.Restoring, next.fenceMs = false, next.TimeMs
 		next.Rev = max(next.Rev, next.floor())
 	}
+	// The mark moves first, so that no read is ahead of it.
+	s.mark.Store(&entry.Mark{Position: entry.Position{Term: e.GetTerm(), Index: next.Index}, TimeMs: command.TimeMs, FenceMs: next.fenceMs})
 	if command.Kind == entry.KindTxn {
 		return s.applyTxn(batch, next, command.Payload)
 	}

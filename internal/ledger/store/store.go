@@ -19,6 +19,7 @@ import (
 
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
 )
 
 // UnfinishedFile is in a data folder for as long as a restore is filling it.
@@ -45,6 +46,7 @@ type Store struct {
 	state consensus.State
 
 	applied atomic.Pointer[Applied]
+	mark    atomic.Pointer[entry.Mark]
 	applier applier
 	watch   watch
 	recent  recent

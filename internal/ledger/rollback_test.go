@@ -1,0 +1,123 @@
+package ledger_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/identity"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/ledgertest"
+)
+
+// copyDisks copies the nodes' disks, and returns a function that starts them again from the copies.
+func copyDisks(nodes ...*ledgertest.Node) (rollBack func()) {
+	disks := make([]*vfs.MemFS, len(nodes))
+	for i, n := range nodes {
+		disks[i] = n.Snapshot(100)
+	}
+	return func() {
+		ledgertest.PowerCut(0, nodes...)
+		for i, n := range nodes {
+			n.Disk = disks[i].CrashClone(vfs.CrashCloneCfg{})
+			n.Start()
+		}
+	}
+}
+
+func requireRefusal(t *testing.T, c *ledger.Client, p ledger.Proposal) {
+	t.Helper()
+	for deadline := time.Now().Add(ledgertest.Patience); ; {
+		second, err := c.Save(within(t, 200*time.Millisecond), p)
+		require.ErrorIs(t, err, context.DeadlineExceeded, "the challenge got a second verdict, numbered %d", second.Seq)
+		if strings.Contains(err.Error(), "rolled back") || time.Now().After(deadline) {
+			require.Regexp(t, "rolled back.*take a backup and restore it", err.Error())
+			break
+		}
+	}
+	_, err := c.Changes(within(t, 200*time.Millisecond), 0, 0)
+	require.ErrorIs(t, err, context.DeadlineExceeded, "a coordinator is ready while it can read the catalog")
+}
+
+func TestClientShunsARolledBackLedgerUntilItIsRestored(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	writer, reader := cluster.Client(), cluster.NewClient(identity.Coordinator)
+	// On its first roll, the old ledger would be shunned after the restore as one founded again.
+	require.NoError(t, writer.AddMember(patient(t), "ledger-4", cluster.NewNode().Addr))
+	rollBack := copyDisks(cluster.Nodes[:3]...)
+	p := proposal(writer, "north", "ann")
+	lost := save(t, writer, p)
+	_, _, err := reader.Find(patient(t), p.ID)
+	require.NoError(t, err)
+	rollBack()
+	requireRefusal(t, writer, p)
+	requireRefusal(t, reader, p)
+
+	tape, n := vfs.NewMem(), cluster.Nodes[0]
+	_, err = backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+	require.NoError(t, err)
+	for _, each := range cluster.Nodes {
+		each.Wipe()
+	}
+	_, err = restore(t, tape, n)
+	require.NoError(t, err)
+	n.Start()
+	_, err = writer.Save(patient(t), p)
+	require.ErrorIs(t, err, ledger.ErrExpired)
+	p = proposal(writer, "north", "ann")
+	require.Greater(t, save(t, writer, p).Seq, lost.Seq)
+
+	rollBack() // to the ledger that the restore replaced
+	requireRefusal(t, writer, p)
+}
+
+// The rolled-back ledger has an entry of the same index and the same term as the lost one.
+func TestClientShunsARolledBackLedgerThatHasGrownSince(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	c := cluster.Client()
+	rollBack := copyDisks(cluster.Nodes...)
+	rollBack()
+	p := proposal(c, "north", "ann")
+	save(t, c, p)
+	rollBack()
+	newcomer := cluster.NewClient(identity.Coordinator)
+	for range 10 {
+		save(t, newcomer, proposal(c, "north", "bob"))
+	}
+	requireRefusal(t, c, p)
+}
+
+func TestClientAcceptsALossThatAnOperatorForced(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	c, dead, old := cluster.Client(), cluster.Leader(), cluster.Followers()
+	rollBack := copyDisks(old...)
+	save(t, c, proposal(c, "north", "ann"))
+	dead.Kill()
+	force := func() {
+		rollBack()
+		for _, n := range old {
+			awaitProblem(cluster, n, "waiting to hear from "+dead.Name)
+		}
+		operator := cluster.NewClient(identity.Ledger)
+		for _, n := range old {
+			cluster.Await(func() error { return operator.ForceRecovery(patient(t), n.Name) })
+		}
+	}
+	force()
+	p := proposal(c, "north", "bob")
+	require.EqualValues(t, 1, save(t, c, p).Seq)
+
+	// The operator's word covered that loss alone.
+	dead.Wipe()
+	rollBack()
+	dead.Start()
+	requireRefusal(t, c, p)
+}
