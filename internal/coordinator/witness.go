@@ -103,6 +103,8 @@ func healthOf(snapshot *catalog.Snapshot, listing *listed, pick challenge.Pick) 
 		return api.DiscardRestarted
 	case roster.Paused:
 		return api.DiscardPaused
+	case roster.SlowClock:
+		return api.DiscardClockJumped
 	default:
 		return api.DiscardDown
 	}

@@ -18,10 +18,11 @@ const (
 	Up                      // nothing is known against it
 	Restarted               // it is in another run
 	Paused                  // it says that it has stalled since
+	SlowClock               // its clock runs slow, or has since
 )
 
 func (h Health) String() string {
-	return [...]string{Down: "down", Up: "up", Restarted: "restarted", Paused: "paused"}[h]
+	return [...]string{Down: "down", Up: "up", Restarted: "restarted", Paused: "paused", SlowClock: "slow clock"}[h]
 }
 
 // Member is one verifier, whether or not it has ever been heard. Its methods
@@ -35,6 +36,7 @@ type Member struct {
 	streams  []*stream // of the current run, oldest first
 	round    uint64    // the latest roll call that it has answered
 	expected bool
+	gauges   gauges
 }
 
 // A view is a member's state at one moment. It is replaced, never changed.
@@ -45,10 +47,12 @@ type view struct {
 	connected bool
 	present   bool          // heard, and not given up since
 	lostUntil time.Duration // on the verifier's clock: earlier passes span an outage
+	slow      bool          // its clock is known to run slow
+	slowUntil time.Duration // on the verifier's clock: when that was last so
 }
 
 func (v *view) up() bool     { return v.connected && v.present }
-func (v *view) usable() bool { return v.up() && !v.Stopping }
+func (v *view) usable() bool { return v.up() && !v.Stopping && !v.slow }
 
 // overdue is how long ago the next beat should have been heard.
 func (v *view) overdue(now time.Duration) time.Duration { return now - v.heardAt - v.Interval() }
@@ -63,7 +67,7 @@ func (m *Member) Status() (status beat.Status, up bool) {
 }
 
 // Load reports how busy the verifier is, from 0 to 1, and whether it can be
-// picked: it is up, is not stopping, and signs with the key that is listed.
+// picked: it is up, is not stopping, keeps time, and signs with the key that is listed.
 func (m *Member) Load(key sig.PublicKey) (busy float64, up bool) {
 	v := m.view.Load()
 	return min(v.Busy, 1), v.usable() && v.Key == key
@@ -112,6 +116,8 @@ func (m *Member) Health(run uint64, issuedClock time.Duration) Health {
 		return Restarted
 	case v.StalledUntil > issuedClock:
 		return Paused
+	case v.slow || v.slowUntil > issuedClock:
+		return SlowClock
 	case v.lostUntil > issuedClock:
 		return Down
 	}

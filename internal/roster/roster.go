@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"regioncheck/internal/beat"
+	"regioncheck/internal/stamp"
 )
 
 const (
@@ -48,7 +49,8 @@ type Config struct {
 type Roster struct {
 	cfg    Config
 	now    func() time.Duration
-	byName sync.Map // of *Member
+	raw    func() time.Duration // no time daemon steers it
+	byName sync.Map             // of *Member
 
 	// readyUntil is pushed on by each tick outside a roll call. After a stall
 	// it has lapsed already, before any tick can run.
@@ -61,6 +63,8 @@ type Roster struct {
 	round        uint64    // numbers the roll calls
 	call         *rollCall // nil when none is under way
 	accepted     uint64    // numbers the streams
+	windowEnds   [len(scales)]time.Duration
+	ownClock     gauge // against the verifiers' median
 }
 
 type rollCall struct {
@@ -73,7 +77,12 @@ type rollCall struct {
 func New(cfg Config) *Roster {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	start := time.Now()
-	return &Roster{cfg: cfg, now: func() time.Duration { return time.Since(start) }}
+	r := &Roster{cfg: cfg, now: func() time.Duration { return time.Since(start) }}
+	r.raw = r.now
+	if clock := stamp.SystemClock(); clock != nil {
+		r.raw = func() time.Duration { return clock().After }
+	}
+	return r
 }
 
 // ErrRollCall is why a roster is not Ready.
@@ -132,6 +141,7 @@ func (r *Roster) watch() {
 		r.beginRollCall(now)
 	}
 	r.lastTick = now
+	r.compareClocks(now)
 	if r.call != nil && !r.rollCallOver(now) {
 		return
 	}

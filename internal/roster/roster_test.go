@@ -46,6 +46,7 @@ func coldRig(t *testing.T, n int) *rig {
 	t.Helper()
 	r := &rig{Roster: New(Config{Log: quiet}), t: t, clock: time.Minute}
 	r.now = func() time.Duration { return r.clock }
+	r.raw = r.now
 	var names []string
 	for i := range n {
 		f := &fake{Member: r.Member(fmt.Sprint("v", i))}

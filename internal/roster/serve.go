@@ -143,6 +143,7 @@ func (r *Roster) receive(conn net.Conn, m *Member, s *stream) error {
 
 // hear takes in one beat.
 func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
+	heardAt := r.raw()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now, v := r.now(), *m.view.Load()
@@ -154,8 +155,10 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 			return errReplaced // the last words of an earlier run
 		}
 		m.keepStreams(0, s)
-		v, m.round = view{issuer: wire.NewPassIssuer(b.PassKey)}, 0
+		v, m.round = view{issuer: wire.NewPassIssuer(b.PassKey), slow: v.slow}, 0
+		m.gauges.restart()
 	}
+	m.gauges.hear(heardAt, b.Clock)
 	if !slices.Contains(m.streams, s) {
 		m.keepStreams(maxStreams-1, s)
 		m.streams = append(m.streams, s)

@@ -1,0 +1,148 @@
+package roster
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// A verifier whose clock runs slow shortens every round trip by the same share. Its beats show it:
+// their lag, the coordinator's clock on hearing one less the clock in it, grows without end.
+//
+// Delay adds to the lag too. But queues leave the least lag of a window alone, and a new route or a
+// pause raises it only once. So a clock is slow if its least lag rises window after window. The rise
+// is taken against the median of all clocks, since it may be the coordinator's that is wrong.
+
+// A scale is a length of window, and the rise in one that counts.
+type scale struct{ window, rise time.Duration }
+
+// The short windows find a gross error soon, and the long ones a small error through jitter.
+var scales = [...]scale{
+	{300 * time.Millisecond, 25 * time.Millisecond},
+	{1200 * time.Millisecond, 15 * time.Millisecond},
+	{5 * time.Second, 7500 * time.Microsecond},
+}
+
+const (
+	// So many windows in a row set a verifier aside, and bring it back.
+	risesToBlame, calmsToClear = 4, 3
+	// aboveNoise is how many times the median clock's unsteadiness a rise must also be.
+	// An overloaded coordinator hears every beat late by chance.
+	aboveNoise = 4
+)
+
+// A sample is one beat's lag, and when it was heard by the raw clock. The zero sample is none.
+type sample struct{ at, lag time.Duration }
+
+// A gauge follows one clock at one scale.
+type gauge struct {
+	least, previous sample // of this window, and of the last that had a beat
+	rises, calms    int    // in a row
+	slow            bool
+}
+
+type gauges [len(scales)]gauge
+
+func (gs *gauges) hear(at, clock time.Duration) {
+	for i := range gs {
+		if g := &gs[i]; g.least.at == 0 || at-clock < g.least.lag {
+			g.least = sample{at, at - clock}
+		}
+	}
+}
+
+// restart forgets the readings of an earlier run, but not what they showed: the machine is the same.
+func (gs *gauges) restart() {
+	for i := range gs {
+		gs[i].least, gs[i].previous = sample{}, sample{}
+	}
+}
+
+func (gs *gauges) slow() bool {
+	return slices.ContainsFunc(gs[:], func(g gauge) bool { return g.slow })
+}
+
+// A step is how a clock's least lag has changed since the window before.
+type step struct {
+	member     *Member
+	took, rise float64
+}
+
+// endWindow returns the window's step, if it has one.
+func (g *gauge) endWindow(m *Member) (step, bool) {
+	least, previous := g.least, g.previous
+	if least.at == 0 {
+		return step{}, false
+	}
+	g.least, g.previous = sample{}, least
+	return step{m, float64(least.at - previous.at), float64(least.lag - previous.lag)}, previous.at != 0 && least.at > previous.at
+}
+
+// count takes in one window. A rise that is over the limit but within the noise is evidence of nothing.
+func (g *gauge) count(rise, limit, noise float64) {
+	switch {
+	case rise <= limit:
+		g.rises, g.calms = 0, g.calms+1
+	case rise > noise:
+		g.rises, g.calms = g.rises+1, 0
+	default:
+		g.rises, g.calms = 0, 0
+	}
+	g.slow = g.rises >= risesToBlame || g.slow && g.calms < calmsToClear
+}
+
+// compareClocks ends the windows that are due. The caller holds r.mu.
+func (r *Roster) compareClocks(now time.Duration) {
+	for i, s := range scales {
+		if now >= r.windowEnds[i] {
+			r.windowEnds[i] = now + s.window
+			r.endWindows(i)
+		}
+	}
+}
+
+func (r *Roster) endWindows(i int) {
+	steps := make([]step, 0, len(r.members))
+	for _, m := range r.members {
+		if s, ok := m.gauges[i].endWindow(m); ok {
+			steps = append(steps, s)
+		}
+	}
+	drift := median(steps, func(s step) float64 { return s.rise / s.took })
+	noise := aboveNoise * median(steps, func(s step) float64 { return math.Abs(s.rise - drift*s.took) })
+	window, limit := float64(scales[i].window), float64(scales[i].rise)
+	for _, s := range steps {
+		s.member.gauges[i].count(s.rise-drift*s.took, limit*max(1, s.took/window), noise)
+		r.noteClock(s.member, s.rise/s.took-drift)
+	}
+	if i == len(scales)-1 {
+		agreed := !r.ownClock.slow
+		if r.ownClock.count(math.Abs(drift)*window, limit, 0); agreed && r.ownClock.slow {
+			r.cfg.Log.Error("either this coordinator's clock is wrong, or most verifiers' are", "verifiers_lose_percent", 100*drift)
+		}
+	}
+}
+
+// median includes the coordinator's own clock, as a zero, and gives it the last word in a tie.
+func median(steps []step, of func(step) float64) float64 {
+	values := make([]float64, 1, len(steps)+1)
+	for _, s := range steps {
+		values = append(values, of(s))
+	}
+	slices.Sort(values)
+	return max(values[(len(values)-1)/2], min(0, values[len(values)/2]))
+}
+
+// noteClock publishes a change in what the member's gauges say.
+func (r *Roster) noteClock(m *Member, loses float64) {
+	slow := m.gauges.slow()
+	if slow == m.view.Load().slow {
+		return
+	}
+	if slow {
+		r.cfg.Log.Error("verifier is set aside, since its clock runs slow; check its clock source", "verifier", m.name, "loses_percent", 100*loses)
+	} else {
+		r.cfg.Log.Info("verifier's clock keeps time again", "verifier", m.name)
+	}
+	m.change(func(v *view) { v.slow, v.slowUntil = slow, v.Clock })
+}
