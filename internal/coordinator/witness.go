@@ -99,12 +99,12 @@ func healthOf(snapshot *catalog.Snapshot, listing *listed, pick challenge.Pick) 
 	switch listing.member.Health(pick.Run, pick.Clock) {
 	case roster.Up:
 		return ""
+	case roster.SlowClock:
+		return api.DiscardClockJumped
 	case roster.Restarted:
 		return api.DiscardRestarted
 	case roster.Paused:
 		return api.DiscardPaused
-	case roster.SlowClock:
-		return api.DiscardClockJumped
 	default:
 		return api.DiscardDown
 	}
