@@ -23,6 +23,8 @@ of the whole fleet and of the picked verifiers alone. It needs no cluster.
 
 "whole fleet" and "confirmed" are shares of all honest checks. "of fleet" is the second over
 the first, and "one lost" is the same when one picked verifier's report is missing.
+"best eight" is the same for the best set of eight that a long search finds, knowing the map and
+where provers are, but not the luck of their routes. It takes --best-eight.
 "p99 flight" is the time on the wire for the slowest picked verifier.`,
 		Example: `  regionlab picking --map fibre,backbone
   regionlab picking US-OH --down 'cmh-*' --noise 200us`,
@@ -63,6 +65,7 @@ the first, and "one lost" is the same when one picked verifier's report is missi
 	flags.Uint64Var(&study.Seed, "seed", 1, "the seed of the provers and their links")
 	flags.DurationVar(&study.Noise, "noise", 50*time.Microsecond, "added to every round trip")
 	flags.DurationVar(&study.NoiseSpread, "noise-spread", 0, "the most that is added to each round trip besides, at random")
+	flags.BoolVar(&study.BestEight, "best-eight", false, "also search for the best sets of eight, which takes minutes")
 	flags.IntVar(&study.Policy.MinVerifiers, "min-verifiers", api.MinVerifiers, "policy: how many reports must count")
 	flags.BoolVar(&study.Policy.SurviveLiar, "survive-liar", false, "policy: containment with any one report left out")
 	flags.BoolVar(&study.Policy.Anchor, "anchor", false, "policy: one disc wholly inside the region")
@@ -75,6 +78,8 @@ func (s *Study) check() error {
 		return errors.New("--provers must be at least 1")
 	case s.Noise < 0 || s.NoiseSpread < 0:
 		return errors.New("noise cannot be negative")
+	case s.BestEight && (s.Policy.SurviveLiar || s.Policy.Anchor):
+		return errors.New("--best-eight cannot be combined with --survive-liar or --anchor")
 	case s.Policy.MinVerifiers < api.MinVerifiers || s.Policy.MinVerifiers > api.MaxVerifiers:
 		return fmt.Errorf("--min-verifiers must be from %d to %d", api.MinVerifiers, api.MaxVerifiers)
 	}

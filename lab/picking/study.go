@@ -31,6 +31,8 @@ type Study struct {
 	Seed    uint64
 	// Every report is slower than its link by Noise, and by up to NoiseSpread more.
 	Noise, NoiseSpread time.Duration
+	// BestEight also searches for the best sets of eight, which is slow.
+	BestEight bool
 }
 
 // Result counts one region's honest provers.
@@ -45,6 +47,8 @@ type Result struct {
 // Picks is what the picked sets achieved.
 type Picks struct {
 	Confirmed int
+	// BestEight is how many of the provable the best set of eight would have placed inside.
+	BestEight int
 	// OneLost is how many were still confirmed without one report, drawn at random.
 	OneLost   int
 	Verifiers int // in all sets
@@ -58,7 +62,10 @@ func (s *Study) Run(id string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	draw := provers(id, r)
+	return s.measure(id, r, provers(id, r)), nil
+}
+
+func (s *Study) measure(id string, r *region.Region, draw func(*rand.Rand) geo.Point) Result {
 	picker := pick.New(r, listed(s.Fleet), judge.DefaultSpeed).Seed(s.Seed)
 	rng := rand.New(rand.NewPCG(s.Seed, 0))
 	result := Result{Region: id, Provers: s.Provers}
@@ -70,12 +77,19 @@ func (s *Study) Run(id string) (Result, error) {
 		}
 	}
 	load := func(i int) (float64, bool) { return s.Busy, usable[i] }
+	var best *yardstick
+	if s.BestEight {
+		best = newYardstick(s, r, up, draw)
+	}
 
 	for range s.Provers {
 		at := draw(rng)
 		reports := s.reports(at, rng)
 		if s.confirms(r, choose(reports, up)) {
 			result.Provable++
+			if best != nil {
+				best.count(&result, at, reports)
+			}
 		}
 		lost := rng.Uint()
 		hint := geo.Destination(at, 360*rng.Float64(), world.HintErrorKm*rng.Float64())
@@ -85,13 +99,13 @@ func (s *Study) Run(id string) (Result, error) {
 			}
 		}
 	}
-	return result, nil
+	return result
 }
 
-func choose(reports []judge.Measurement, set []int) []judge.Measurement {
-	chosen := make([]judge.Measurement, len(set))
+func choose[T any](all []T, set []int) []T {
+	chosen := make([]T, len(set))
 	for i, verifier := range set {
-		chosen[i] = reports[verifier]
+		chosen[i] = all[verifier]
 	}
 	return chosen
 }

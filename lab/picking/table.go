@@ -39,6 +39,7 @@ func Sum(name string, results []Result) Result {
 
 func (p *Picks) pool(q Picks) {
 	p.Confirmed += q.Confirmed
+	p.BestEight += q.BestEight
 	p.OneLost += q.OneLost
 	p.Verifiers += q.Verifiers
 	p.Flights = append(p.Flights, q.Flights...)
@@ -47,8 +48,8 @@ func (p *Picks) pool(q Picks) {
 // writeTable gives a row for each region, and one that sums the states and one the countries.
 func writeTable(w io.Writer, results []Result) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	const picks = "confirmed\tof fleet\tone lost\tverifiers\tp99 flight\t"
-	fmt.Fprint(table, "\twhole\twith a hint:\t\t\t\t\twith none:\t\t\t\t\t\n", "region\tfleet\t", picks, picks, "\n")
+	const picks = "confirmed\tof fleet\tbest eight\tone lost\tverifiers\tp99 flight\t"
+	fmt.Fprint(table, "\twhole\twith a hint:\t\t\t\t\t\twith none:\t\t\t\t\t\t\n", "region\tfleet\t", picks, picks, "\n")
 	for _, group := range []string{"states", "countries"} {
 		rows := slices.DeleteFunc(slices.Clone(results), func(r Result) bool {
 			return strings.Contains(r.Region, "-") != (group == "states")
@@ -65,11 +66,15 @@ func writeTable(w io.Writer, results []Result) error {
 
 func (p *Picks) cells(r Result) string {
 	if len(p.Flights) == 0 {
-		return "no set\t\t\t\t\t"
+		return "no set\t\t\t\t\t\t"
 	}
 	p99 := slices.Sorted(slices.Values(p.Flights))[len(p.Flights)*99/100]
-	return fmt.Sprintf("%s\t%s\t%s\t%.2f\t%d ms\t", percent(p.Confirmed, r.Provers), percent(p.Confirmed, r.Provable),
-		percent(p.OneLost, r.Provable), float64(p.Verifiers)/float64(len(p.Flights)), p99.Milliseconds())
+	best := "-"
+	if p.BestEight > 0 {
+		best = percent(p.BestEight, r.Provable)
+	}
+	return fmt.Sprintf("%s\t%s\t%s\t%s\t%.2f\t%d ms\t", percent(p.Confirmed, r.Provers), percent(p.Confirmed, r.Provable),
+		best, percent(p.OneLost, r.Provable), float64(p.Verifiers)/float64(len(p.Flights)), p99.Milliseconds())
 }
 
 func percent(part, whole int) string {
