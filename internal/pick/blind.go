@@ -3,7 +3,6 @@ package pick
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -17,14 +16,15 @@ const (
 	blindVariants = 4
 	// standIns is how many verifiers are listed for each seat.
 	standIns = 32
-	// swapRounds is how often every seat is reconsidered after one is added.
+	// swapRounds is how often every seat is reconsidered, at most.
 	swapRounds = 2
-	// A plan's points are shares of its whole crowd, so it has prices of its own.
-	blindSeatPrice = 1.5
-	blindKmPrice   = 0.001
-	// blindLoyalty multiplies a stand-in's loss. That is reckoned with all other seats as planned,
-	// and several stand-ins lose more than their sum.
-	blindLoyalty = 3
+	// A plan has lower prices than a pick with a hint. Real provers bunch in places that the crowd
+	// does not know of, and there a seat gains several times what it does in the crowd.
+	blindSeatPrice = 0.25
+	blindKmPrice   = 0.0005
+	// blindLoyalty multiplies a stand-in's loss, for that reason and because several stand-ins
+	// lose more than their sum.
+	blindLoyalty = 15
 )
 
 // seat lists who may fill one place in a set, best first.
@@ -48,7 +48,7 @@ func blindVariant(policy api.Policy) int {
 
 func (p *Picker) prepareBlindPlans() {
 	for _, policy := range []api.Policy{{}, {SurviveLiar: true}, {Anchor: true}, {SurviveLiar: true, Anchor: true}} {
-		p.blind[blindVariant(policy)] = sync.OnceValue(func() []seat { return p.imagineCrowd(policy).plan() })
+		p.blind[blindVariant(policy)] = sync.OnceValue(func() []seat { return (&rehearsal{p.imagineCrowd(), policy}).plan() })
 	}
 }
 
@@ -71,113 +71,82 @@ func (d *draft) seatBlindPlan() {
 	}
 }
 
-// plan grows a set one seat at a time, improving it by swaps, while a seat pays for itself.
-func (c *crowd) plan() []seat {
-	var set []*witness
-	score := math.Inf(-1)
-	for len(set) < min(api.MaxVerifiers, len(c.witnesses)) {
-		larger, largerScore := c.improve(append(slices.Clone(set), nil))
-		if len(set) > api.MinVerifiers && largerScore < score+blindSeatPrice {
+// plan fills all eight seats, and then gives up those that do not pay for themselves.
+func (r *rehearsal) plan() []seat {
+	var set []int
+	for len(set) < min(api.MaxVerifiers, len(r.witnesses)) {
+		set = append(set, r.rank(set)[0].witness)
+	}
+	rankings := r.improve(set)
+	for len(set) > api.MinVerifiers+1 {
+		idlest := 0
+		for i := range rankings {
+			if rankings[i].pay() < rankings[idlest].pay() {
+				idlest = i
+			}
+		}
+		if rankings[idlest].pay() >= blindSeatPrice {
 			break
 		}
-		set, score = larger, largerScore
+		set = without(set, idlest)
+		rankings = r.improve(set)
 	}
 
+	seats := make([]seat, len(set))
+	for i, ranking := range rankings {
+		for _, rated := range ranking[:min(standIns, len(ranking))] {
+			seats[i] = append(seats[i], standIn{r.witnesses[rated.witness].member, blindLoyalty * (ranking.pay() - rated.pay)})
+		}
+	}
 	// Those who surround the centre sit first, so that no seat has to be held back for them.
 	var faced compass
-	seats := make([]seat, len(set))
-	for i := range set {
-		slices.SortStableFunc(set[i:], func(a, b *witness) int {
-			return cmp.Compare((b.faces &^ faced).count(), (a.faces &^ faced).count())
+	for i := range seats {
+		slices.SortStableFunc(seats[i:], func(a, b seat) int {
+			return cmp.Compare((b[0].faces &^ faced).count(), (a[0].faces &^ faced).count())
 		})
-		faced |= set[i].faces
-	}
-	for i := range set {
-		ranked := c.rank(set, i)
-		slices.SortStableFunc(ranked, func(a, b rating) int { return cmp.Compare(b.score, a.score) })
-		for _, r := range ranked[:min(standIns, len(ranked))] {
-			seats[i] = append(seats[i], standIn{r.member, blindLoyalty * (ranked[0].score - r.score)})
-		}
+		faced |= seats[i][0].faces
 	}
 	return seats
 }
 
-// improve fills the set's last seat, and then swaps members while that raises the score.
-func (c *crowd) improve(set []*witness) (_ []*witness, score float64) {
-	unchanged := 0
-	for step := 0; step <= swapRounds*len(set) && unchanged < len(set); step++ {
-		i := (len(set) - 1 + step) % len(set)
-		best := slices.MaxFunc(c.rank(set, i), func(a, b rating) int { return cmp.Compare(a.score, b.score) })
-		if best.witness != set[i] {
-			unchanged = 0
+func without(set []int, i int) []int { return slices.Delete(slices.Clone(set), i, i+1) }
+
+// improve swaps members of the set while that raises its score. It returns each seat's ranking.
+func (r *rehearsal) improve(set []int) []ranking {
+	rankings := make([]ranking, len(set))
+	for step, unchanged := 0, 0; step < swapRounds*len(set) && unchanged < len(set); step++ {
+		i := step % len(set)
+		rankings[i] = r.rank(without(set, i))
+		if best := rankings[i][0].witness; best != set[i] {
+			set[i], unchanged = best, 0
 		}
 		unchanged++
-		set[i], score = best.witness, best.score
 	}
-	return set, score
+	return rankings
 }
+
+// ranking lists the witnesses that could take a seat, best first.
+type ranking []rating
+
+func (r ranking) pay() float64 { return r[0].pay }
 
 type rating struct {
-	*witness
-	score float64
+	witness int
+	pay     float64 // the points that it adds to the others
 }
 
-// rank scores the set with each witness that could take its seat i.
-func (c *crowd) rank(set []*witness, i int) []rating {
+func (r *rehearsal) rank(others []int) ranking {
 	var faced compass
-	var km float64
-	once, twice := make([]claims, len(c.needs)), make([]claims, len(c.needs))
-	for j, w := range set {
-		if j == i {
-			continue
-		}
-		faced |= w.faces
-		km += w.km
-		for p, claims := range w.claims {
-			twice[p] |= once[p] & claims
-			once[p] |= claims
+	for _, w := range others {
+		faced |= r.witnesses[w].faces
+	}
+	gains := r.gains(others)
+	ratings := make(ranking, 0, len(gains))
+	for i, w := range r.witnesses {
+		if !slices.Contains(others, i) {
+			ratings = append(ratings, rating{i, gains[i] + urgent*facePrice*(w.faces&^faced).count() - blindKmPrice*w.km})
 		}
 	}
-	// For each prover, what one more witness could settle, and what no one witness can.
-	var near []nearProof
-	var base float64
-	for p, need := range c.needs {
-		open, lost := need&^once[p], claims(0)
-		if c.policy.SurviveLiar {
-			open, lost = open|need&^twice[p]&^anchored, open&^anchored
-		}
-		base += c.credit[bits.OnesCount64(uint64(open))+bits.OnesCount64(uint64(lost))]
-		if open != 0 {
-			near = append(near, nearProof{p, open, bits.OnesCount64(uint64(lost))})
-		}
-	}
-	var settled float64
-	for _, n := range near {
-		settled += c.credit[bits.OnesCount64(uint64(n.open))+n.lost]
-	}
-
-	ranked := make([]rating, 0, len(c.witnesses))
-	for j := range c.witnesses {
-		w := &c.witnesses[j]
-		if at := slices.Index(set, w); at >= 0 && at != i {
-			continue
-		}
-		score := base
-		if w.claims != nil {
-			score -= settled
-			for _, n := range near {
-				score += c.credit[bits.OnesCount64(uint64(n.open&^w.claims[n.prover]))+n.lost]
-			}
-		}
-		score -= urgent*facePrice*(^(faced | w.faces)).count() + blindKmPrice*(km+w.km)
-		ranked = append(ranked, rating{w, score})
-	}
-	return ranked
-}
-
-// nearProof is an imagined prover whom the rest of a set does not confirm.
-type nearProof struct {
-	prover int
-	open   claims // one more disc would count towards these
-	lost   int    // how many of them need two more
+	slices.SortFunc(ratings, func(a, b rating) int { return cmp.Compare(b.pay, a.pay) })
+	return ratings
 }

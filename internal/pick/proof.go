@@ -11,10 +11,8 @@ import (
 // mostMisses is how many threats may prove past helping before the proof is left as it is.
 const mostMisses = 2
 
-// claims is a set of things to prove of one prover: a bit for each threat, and one for an anchor.
+// claims is a set of one prover's threats, with a bit for each.
 type claims uint64
-
-const anchored claims = 1 << sectors
 
 // threat is a point of the border that some disc must rule out.
 type threat struct {

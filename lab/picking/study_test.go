@@ -49,6 +49,26 @@ func TestPicksConfirmNearlyAllThatTheFleetCould(t *testing.T) {
 	}
 }
 
+func TestPicksWithNoHintConfirmMostOfTheStates(t *testing.T) {
+	for mapName, least := range map[string]float64{"fibre": 0.945, "backbone": 0.9} {
+		s := study(t, mapName, 300)
+		s.Seed, s.Busy = 2, 0.2
+		_, blind := ofFleet(t, s, states()...)
+		assert.GreaterOrEqual(t, blind, least, mapName)
+	}
+}
+
+// Virginia's bettors live far from its verifiers, which a set must be told of to do well.
+func TestTheBestEightLiesBetweenThePickAndTheFleet(t *testing.T) {
+	s := study(t, "fibre", 30)
+	s.BestEight = true
+	r, err := s.Run("US-VA")
+	require.NoError(t, err)
+	assert.Greater(t, r.Blind.BestEight, r.Blind.Confirmed)
+	assert.GreaterOrEqual(t, r.Hinted.BestEight, r.Hinted.Confirmed)
+	assert.LessOrEqual(t, r.Hinted.BestEight, r.Provable)
+}
+
 func TestPicksServeThePolicy(t *testing.T) {
 	for _, policy := range []api.Policy{
 		{MinVerifiers: 8}, {SurviveLiar: true}, {Anchor: true}, {MinVerifiers: 6, SurviveLiar: true, Anchor: true},
