@@ -1,7 +1,6 @@
 package pick
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -9,30 +8,24 @@ import (
 	"regioncheck/api"
 )
 
-// With no hint, every check in a region wants the same set: the one that confirms the most of an
-// imagined crowd. It is worked out once for each kind of proof, as seats with stand-ins.
-
 const (
 	blindVariants = 4
-	// standIns is how many verifiers are listed for each seat.
-	standIns = 32
-	// swapRounds is how often every seat is reconsidered, at most.
-	swapRounds = 2
-	// A plan has lower prices than a pick with a hint. Real provers bunch in places that the crowd
-	// does not know of, and there a seat gains several times what it does in the crowd.
-	blindSeatPrice = 0.25
-	blindKmPrice   = 0.0005
-	// blindLoyalty multiplies a stand-in's loss, for that reason and because several stand-ins
-	// lose more than their sum.
-	blindLoyalty = 15
+	// mostLostMetros bounds the plans that are kept. Past it, stand-ins make do.
+	mostLostMetros = 2
 )
 
-// seat lists who may fill one place in a set, best first.
-type seat []standIn
+// blindPlan is the set that every check in a region wants when it has no hint: the one that
+// confirms the most of an imagined crowd. It is worked out on first use, for each kind of proof.
+type blindPlan struct {
+	seats []seat
+	// fallbacks are the plans for when a metro of this one is down. Stand-ins are chosen one at a
+	// time, with all the others present, so they make up for a whole metro poorly.
+	fallbacks []fallback
+}
 
-type standIn struct {
-	*member
-	loss float64 // points, against the first choice
+type fallback struct {
+	metro int
+	plan  func() *blindPlan
 }
 
 func blindVariant(policy api.Policy) int {
@@ -48,13 +41,37 @@ func blindVariant(policy api.Policy) int {
 
 func (p *Picker) prepareBlindPlans() {
 	for _, policy := range []api.Policy{{}, {SurviveLiar: true}, {Anchor: true}, {SurviveLiar: true, Anchor: true}} {
-		p.blind[blindVariant(policy)] = sync.OnceValue(func() []seat { return (&rehearsal{p.imagineCrowd(), policy}).plan() })
+		p.blind[blindVariant(policy)] = p.planWithout(nil, policy)
 	}
+}
+
+// planWithout returns a function that plans for the fleet less some metros, the first time it is called.
+func (p *Picker) planWithout(lost []int, policy api.Policy) func() *blindPlan {
+	return sync.OnceValue(func() *blindPlan {
+		plan := &blindPlan{seats: (&rehearsal{p.imagineCrowd(lost), policy}).seating()}
+		for _, seat := range plan.seats {
+			metro := seat[0].metro
+			if len(lost) < mostLostMetros && !slices.ContainsFunc(plan.fallbacks, func(f fallback) bool { return f.metro == metro }) {
+				plan.fallbacks = append(plan.fallbacks, fallback{metro, p.planWithout(append(slices.Clone(lost), metro), policy)})
+			}
+		}
+		return plan
+	})
+}
+
+// follow returns the plan that fits the metros that are up.
+func (d *draft) follow(plan *blindPlan) *blindPlan {
+	for _, f := range plan.fallbacks {
+		if !d.isUp(&d.metros[f.metro]) {
+			return d.follow(f.plan())
+		}
+	}
+	return plan
 }
 
 // seatBlindPlan fills each seat with the stand-in that costs least, load included.
 func (d *draft) seatBlindPlan() {
-	for _, seat := range d.blind[blindVariant(d.policy)]() {
+	for _, seat := range d.follow(d.blind[blindVariant(d.policy)]()).seats {
 		var best *member
 		least := math.Inf(1)
 		for _, s := range seat {
@@ -69,84 +86,4 @@ func (d *draft) seatBlindPlan() {
 			d.add(best)
 		}
 	}
-}
-
-// plan fills all eight seats, and then gives up those that do not pay for themselves.
-func (r *rehearsal) plan() []seat {
-	var set []int
-	for len(set) < min(api.MaxVerifiers, len(r.witnesses)) {
-		set = append(set, r.rank(set)[0].witness)
-	}
-	rankings := r.improve(set)
-	for len(set) > api.MinVerifiers+1 {
-		idlest := 0
-		for i := range rankings {
-			if rankings[i].pay() < rankings[idlest].pay() {
-				idlest = i
-			}
-		}
-		if rankings[idlest].pay() >= blindSeatPrice {
-			break
-		}
-		set = without(set, idlest)
-		rankings = r.improve(set)
-	}
-
-	seats := make([]seat, len(set))
-	for i, ranking := range rankings {
-		for _, rated := range ranking[:min(standIns, len(ranking))] {
-			seats[i] = append(seats[i], standIn{r.witnesses[rated.witness].member, blindLoyalty * (ranking.pay() - rated.pay)})
-		}
-	}
-	// Those who surround the centre sit first, so that no seat has to be held back for them.
-	var faced compass
-	for i := range seats {
-		slices.SortStableFunc(seats[i:], func(a, b seat) int {
-			return cmp.Compare((b[0].faces &^ faced).count(), (a[0].faces &^ faced).count())
-		})
-		faced |= seats[i][0].faces
-	}
-	return seats
-}
-
-func without(set []int, i int) []int { return slices.Delete(slices.Clone(set), i, i+1) }
-
-// improve swaps members of the set while that raises its score. It returns each seat's ranking.
-func (r *rehearsal) improve(set []int) []ranking {
-	rankings := make([]ranking, len(set))
-	for step, unchanged := 0, 0; step < swapRounds*len(set) && unchanged < len(set); step++ {
-		i := step % len(set)
-		rankings[i] = r.rank(without(set, i))
-		if best := rankings[i][0].witness; best != set[i] {
-			set[i], unchanged = best, 0
-		}
-		unchanged++
-	}
-	return rankings
-}
-
-// ranking lists the witnesses that could take a seat, best first.
-type ranking []rating
-
-func (r ranking) pay() float64 { return r[0].pay }
-
-type rating struct {
-	witness int
-	pay     float64 // the points that it adds to the others
-}
-
-func (r *rehearsal) rank(others []int) ranking {
-	var faced compass
-	for _, w := range others {
-		faced |= r.witnesses[w].faces
-	}
-	gains := r.gains(others)
-	ratings := make(ranking, 0, len(gains))
-	for i, w := range r.witnesses {
-		if !slices.Contains(others, i) {
-			ratings = append(ratings, rating{i, gains[i] + urgent*facePrice*(w.faces&^faced).count() - blindKmPrice*w.km})
-		}
-	}
-	slices.SortFunc(ratings, func(a, b rating) int { return cmp.Compare(b.pay, a.pay) })
-	return ratings
 }

@@ -2,24 +2,18 @@ package pick
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/golang/geo/r3"
-
-	"regioncheck/internal/geo"
 )
 
 const (
-	// crowdSize is how many provers are imagined.
-	crowdSize = 400
-	// Operators put verifiers where their provers are. So this share of the crowd lives round a
-	// verifier's metro, scattered by townKm each way, and the rest anywhere in the region.
-	townShare = 0.5
-	townKm    = 20.0
+	// A crowd is crowdSize provers that the fleet could confirm, or all among the first mostImagined.
+	crowdSize    = 400
+	mostImagined = 1200
 	// Verifiers farther than this from every imagined prover serve only to surround the centre.
-	witnessKm = 400.0
+	witnessKm = 500.0
 	// Access delay and noise add from leastDelayKm to mostDelayKm to all of a prover's discs.
 	leastDelayKm = 7.0
 	mostDelayKm  = 32.0
@@ -45,50 +39,52 @@ type imagined struct {
 	threats [][]float32 // how far each is from each witness
 }
 
-func (p *Picker) imagineCrowd() *crowd {
+// imagineCrowd takes no witnesses from the lost metros. People still live there.
+func (p *Picker) imagineCrowd(lost []int) *crowd {
 	c := &crowd{}
-	for i := range p.metros {
-		for j := range p.metros[i].members {
-			v := &p.metros[i].members[j]
-			c.witnesses = append(c.witnesses, witness{v, apart(v.at, p.centre)})
+	for _, m := range p.metros {
+		if !slices.Contains(lost, m.number) {
+			for i := range m.members {
+				c.witnesses = append(c.witnesses, witness{&m.members[i], apart(m.members[i].at, p.centre)})
+			}
 		}
 	}
+	homes := p.newHomes()
 	slices.SortStableFunc(c.witnesses, func(a, b witness) int { return cmp.Compare(a.km, b.km) })
-	spanKm := p.region.FarthestKm(p.region.Centre())
-	var towns []geo.Point
 	for _, w := range c.witnesses {
-		if w.km < spanKm+witnessKm {
+		if w.km < homes.spanKm+witnessKm {
 			c.depths = append(c.depths, float32(w.depthKm))
-		}
-		if w.km < spanKm+3*townKm {
-			towns = append(towns, place(p.metros[w.metro].at))
 		}
 	}
 
 	random := rand.New(rand.NewPCG(1, 2)) // a fixed seed gives every coordinator the same plan
 	known := map[r3.Vector][]float32{}    // provers share their threats
 	var threats []threat
-	var spread evenSpread
-	for i := range crowdSize {
-		for range 100 { // a thin region may get a smaller crowd
-			distance, bearing, town := spread.next()
-			from, km := p.region.Centre(), spanKm*math.Sqrt(distance)
-			if float64(i) < townShare*crowdSize && len(towns) > 0 {
-				from, km = towns[int(town*float64(len(towns)))], townKm*math.Sqrt(-2*math.Log(1-distance))
-			}
-			at := geo.Destination(from, 360*bearing, km)
-			if !p.region.Contains(at) {
-				continue
-			}
-			prover := locate(at)
-			threats = p.border.threats(prover, groundAt(prover), threats)
-			if !slices.ContainsFunc(threats, func(t threat) bool { return t.km < leastDelayKm }) {
-				c.provers = append(c.provers, imagined{c.radii(p, prover, random), c.distances(threats, known)})
-				break
-			}
+	for i := 0; i < mostImagined && len(c.provers) < crowdSize; i++ {
+		prover, found := homes.next()
+		if !found {
+			continue
+		}
+		threats = p.border.threats(prover, groundAt(prover), threats)
+		if im := (imagined{c.radii(p, prover, random), c.distances(threats, known)}); im.provable() {
+			c.provers = append(c.provers, im)
 		}
 	}
 	return c
+}
+
+// provable reports whether all the witnesses together could confirm the prover.
+func (p *imagined) provable() bool {
+	for _, limits := range p.threats {
+		w := 0
+		for w < len(limits) && limits[w]-p.radii[w] < leastDelayKm {
+			w++
+		}
+		if w == len(limits) {
+			return false
+		}
+	}
+	return true
 }
 
 // radii draws a route from the prover to each metro.
@@ -116,17 +112,4 @@ func (c *crowd) distances(threats []threat, known map[r3.Vector][]float32) [][]f
 		}
 	}
 	return lists
-}
-
-// evenSpread gives points of the unit cube that, unlike random ones, leave no clumps or holes.
-// It is Roberts's additive sequence.
-type evenSpread struct{ n float64 }
-
-func (s *evenSpread) next() (x, y, z float64) {
-	const g = 1.2207440846057595 // the root of g⁴ = g + 1
-	s.n++
-	_, x = math.Modf(s.n / g)
-	_, y = math.Modf(s.n / (g * g))
-	_, z = math.Modf(s.n / (g * g * g))
-	return x, y, z
 }

@@ -18,7 +18,7 @@ type draft struct {
 
 	prover    r3.Vector
 	ground    ground      // at the prover
-	nearest   []neighbour // every metro, nearest to the prover first
+	nearest   []neighbour // sorted on first use, which a pick with no hint seldom makes
 	shortlist []neighbour // drawn by the first search
 	threats   []threat
 	ceiling   float64 // the tolerance that the weakest threat allows, as far as is known
@@ -35,10 +35,17 @@ func (d *draft) begin(prover r3.Vector, policy api.Policy, load Load) {
 		prover: prover, ground: groundAt(prover), ceiling: math.Inf(1), farthestKm: freeKm,
 		nearest: d.nearest[:0], shortlist: d.shortlist[:0], threats: d.threats[:0], chosen: d.chosen[:0],
 	}
-	for i := range d.metros {
-		d.nearest = append(d.nearest, newNeighbour(i, apart(prover, d.metros[i].at)))
+}
+
+// neighbours returns every metro, nearest to the prover first.
+func (d *draft) neighbours() []neighbour {
+	if len(d.nearest) == 0 {
+		for i := range d.metros {
+			d.nearest = append(d.nearest, newNeighbour(i, apart(d.prover, d.metros[i].at)))
+		}
+		slices.Sort(d.nearest)
 	}
-	slices.Sort(d.nearest)
+	return d.nearest
 }
 
 func (d *draft) add(v *member) {
@@ -61,6 +68,8 @@ func (d *draft) usable(v member) bool {
 	_, usable := d.load(v.index)
 	return usable
 }
+
+func (d *draft) isUp(m *metro) bool { return slices.ContainsFunc(m.members, d.usable) }
 
 func (d *draft) hasMetro(metro int) bool {
 	return slices.ContainsFunc(d.chosen, func(v *member) bool { return v.metro == metro })

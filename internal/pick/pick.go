@@ -53,7 +53,7 @@ type Picker struct {
 	// between prover and verifier.
 	reach float64
 
-	blind  [blindVariants]func() []seat // plans for checks with no hint, each made on first use
+	blind  [blindVariants]func() *blindPlan
 	drafts sync.Pool
 	random func() uint64
 }

@@ -18,7 +18,7 @@ const noSlack = -500
 // that a search can climb towards a proof that takes several more witnesses.
 func chance(slackKm float32) float32 {
 	share := (slackKm - leastDelayKm) * (1 / (mostDelayKm - leastDelayKm))
-	return max(share, 0.1*share)
+	return max(share, 0.03*share)
 }
 
 // weakness is something that a set proves of a prover with less than mostDelayKm of slack.

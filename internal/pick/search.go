@@ -1,9 +1,6 @@
 package pick
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 const (
 	// The shortlist holds the nearest few metros that are up, and the nearest in each direction
@@ -33,10 +30,10 @@ func (n neighbour) km() float64 { return float64(n>>32) * 0.001 }
 // drawShortlist leaves out the metros that lie behind a nearer one, which does all that they could.
 func (d *draft) drawShortlist() {
 	var taken [directions]bool
-	for _, n := range d.nearest[:min(longestList, len(d.nearest))] {
+	for _, n := range d.neighbours()[:min(longestList, len(d.metros))] {
 		m := &d.metros[n.metro()]
 		direction := d.ground.sector(m.at, directions)
-		if len(d.shortlist) >= nearestFew && taken[direction] || !slices.ContainsFunc(m.members, d.usable) {
+		if len(d.shortlist) >= nearestFew && taken[direction] || !d.isUp(m) {
 			continue
 		}
 		d.shortlist = append(d.shortlist, n)
@@ -58,8 +55,8 @@ func (d *draft) search(w *wish) *member {
 		d.drawShortlist()
 	}
 	d.weigh(w, d.shortlist, &best)
-	for i := 0; best.member == nil && i < len(d.nearest); i += longestList {
-		d.weigh(w, d.nearest[i:min(i+longestList, len(d.nearest))], &best)
+	for i := 0; best.member == nil && i < len(d.metros); i += longestList {
+		d.weigh(w, d.neighbours()[i:min(i+longestList, len(d.metros))], &best)
 	}
 	return best.member
 }

@@ -155,7 +155,7 @@ func (d *draft) splitGap() *member {
 		}
 		return math.Inf(1)
 	}
-	for _, n := range d.nearest {
+	for _, n := range d.neighbours() {
 		if v, _ := d.cheapest(&d.metros[n.metro()], math.Inf(1), cost); v != nil {
 			return v
 		}
