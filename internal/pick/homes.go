@@ -12,7 +12,7 @@ import (
 const (
 	// Operators put verifiers where their provers are. So this share of imagined provers lives round
 	// a verifier's metro, scattered by townKm each way, and the rest anywhere in the region.
-	townShare = 0.6
+	townShare = 0.5
 	townKm    = 20.0
 	// homeTries is how many places may fall outside the region. A thin one gets a smaller crowd.
 	homeTries = 30
