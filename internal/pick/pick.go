@@ -124,7 +124,11 @@ func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {
 	if cramped {
 		d.prove()
 	}
-	return d.fill()
+	if err := d.fill(); err != nil {
+		return err
+	}
+	d.addTwins()
+	return nil
 }
 
 // beginAt starts a draft for a prover at the hint, unless the hint is of no use.

@@ -67,7 +67,7 @@ func (r *rehearsal) seating() []seat {
 	return seats
 }
 
-func without(set []int, i int) []int { return slices.Delete(slices.Clone(set), i, i+1) }
+func without[T any](set []T, i int) []T { return slices.Delete(slices.Clone(set), i, i+1) }
 
 // improve swaps members of the set while that raises its score. It returns each seat's ranking.
 func (r *rehearsal) improve(set []int) []ranking {

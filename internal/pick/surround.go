@@ -42,36 +42,41 @@ func (d *draft) surroundPay(faces compass, urgency float64) float64 {
 	return urgency*facePrice*(faces&^d.once).count() + sparePrice*(faces&^d.twice).count()
 }
 
-// gap returns the widest gap in bearing among the set, as its start and width. It is exact where
-// the compass is coarse.
-func (d *draft) gap() (from, width float64) {
-	for _, a := range d.chosen {
+// gap is an arc round the region's centre that holds no verifier of a set, in degrees.
+type gap struct{ from, width float64 }
+
+// gapAmong returns the widest gap in a set. It is exact where the compass is coarse.
+func gapAmong(set []*member) gap {
+	var widest gap
+	for _, a := range set {
 		if a.faces == 0 {
 			continue
 		}
 		next := 360.0
-		for _, b := range d.chosen {
+		for _, b := range set {
 			if angle := turn(a.bearing, b.bearing); b.faces != 0 && angle > 0 {
 				next = min(next, angle)
 			}
 		}
-		if next > width {
-			from, width = a.bearing, next
+		if next > widest.width {
+			widest = gap{a.bearing, next}
 		}
 	}
-	if width == 0 {
-		return 0, 360
+	if widest.width == 0 {
+		return gap{0, 360}
 	}
-	return from, width
+	return widest
 }
 
-func (d *draft) surrounds() bool {
-	if ^d.once == 0 {
-		return true
-	}
-	_, width := d.gap()
-	return width < widestGap
+func (g gap) narrow() bool { return g.width < widestGap }
+
+// split says how far into the gap v is, and whether what it leaves on each side is narrow.
+func (g gap) split(v *member) (angle float64, fromStart, fromEnd bool) {
+	angle = turn(g.from, v.bearing)
+	return angle, angle < widestGap, g.width-angle < widestGap
 }
+
+func (d *draft) surrounds() bool { return ^d.once == 0 || gapAmong(d.chosen).narrow() }
 
 // size is the least that the set will hold: what must count, and one to lose.
 func (d *draft) size() int {
@@ -135,13 +140,12 @@ func (d *draft) fill() error {
 // splitGap returns a verifier that closes the widest gap, alone or with one more, from no farther
 // away than it must. It returns nil if the usable fleet cannot close the gap.
 func (d *draft) splitGap() *member {
-	from, width := d.gap()
+	g := gapAmong(d.chosen)
 	// The verifiers that reach deepest into the gap from its start and from its end.
 	var early *member
-	earlyAngle, lateAngle := 0.0, width
+	earlyAngle, lateAngle := 0.0, g.width
 	cost := func(v *member) float64 {
-		angle := turn(from, v.bearing)
-		fromStart, fromEnd := angle < widestGap, width-angle < widestGap
+		angle, fromStart, fromEnd := g.split(v)
 		if v.faces == 0 {
 			return math.Inf(1)
 		}

@@ -69,6 +69,12 @@ func TestTheBestEightLiesBetweenThePickAndTheFleet(t *testing.T) {
 	assert.LessOrEqual(t, r.Hinted.BestEight, r.Provable)
 }
 
+// These countries are surrounded from other continents, whose reports often come too late to count.
+func TestFarVerifiersHaveTwins(t *testing.T) {
+	hinted, _ := ofFleet(t, study(t, "internet", 400), "ES", "ZA")
+	assert.GreaterOrEqual(t, hinted, 0.75)
+}
+
 func TestPicksServeThePolicy(t *testing.T) {
 	for _, policy := range []api.Policy{
 		{MinVerifiers: 8}, {SurviveLiar: true}, {Anchor: true}, {MinVerifiers: 6, SurviveLiar: true, Anchor: true},
