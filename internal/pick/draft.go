@@ -18,7 +18,7 @@ type draft struct {
 
 	prover    r3.Vector
 	ground    ground      // at the prover
-	nearest   []neighbour // sorted on first use, which a pick with no hint seldom makes
+	nearest   []neighbour // the metros nearest to the prover, as many as have been asked for
 	shortlist []neighbour // drawn by the first search
 	threats   []threat
 	ceiling   float64 // the tolerance that the weakest threat allows, as far as is known
@@ -37,17 +37,6 @@ func (d *draft) begin(prover r3.Vector, policy api.Policy, load Load) {
 	}
 }
 
-// neighbours returns every metro, nearest to the prover first.
-func (d *draft) neighbours() []neighbour {
-	if len(d.nearest) == 0 {
-		for i := range d.metros {
-			d.nearest = append(d.nearest, newNeighbour(i, apart(d.prover, d.metros[i].at)))
-		}
-		slices.Sort(d.nearest)
-	}
-	return d.nearest
-}
-
 func (d *draft) add(v *member) {
 	newMetro := !d.hasMetro(v.metro)
 	if newMetro {
@@ -64,12 +53,19 @@ func (d *draft) add(v *member) {
 	d.chosen = append(d.chosen, v)
 }
 
-func (d *draft) usable(v member) bool {
+func (d *draft) usable(v *member) bool {
 	_, usable := d.load(v.index)
 	return usable
 }
 
-func (d *draft) isUp(m *metro) bool { return slices.ContainsFunc(m.members, d.usable) }
+func (d *draft) isUp(m *metro) bool {
+	for i := range m.members {
+		if d.usable(&m.members[i]) {
+			return true
+		}
+	}
+	return false
+}
 
 func (d *draft) hasMetro(metro int) bool {
 	return slices.ContainsFunc(d.chosen, func(v *member) bool { return v.metro == metro })

@@ -51,7 +51,7 @@ func worth(tolerance float64) float64 {
 // Prices, in the same points.
 const (
 	// seatPrice is what a verifier must add to be picked when the set does not need another.
-	seatPrice = 1
+	seatPrice = 2
 	// kmPrice makes near verifiers win: 100 km adds about 4 ms to a check.
 	kmPrice = 0.004
 	// waitPrice is paid besides by the farthest verifier, whom the check waits for, beyond freeKm.

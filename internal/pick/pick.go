@@ -45,10 +45,11 @@ type Load = func(i int) (busy float64, usable bool)
 // Picker picks for one region from one fleet. It is safe for concurrent use, and its memory
 // does not grow with use.
 type Picker struct {
-	region *region.Region
-	centre r3.Vector
-	border border
-	metros []metro
+	region  *region.Region
+	centre  r3.Vector
+	border  border
+	metros  []metro
+	central []neighbour // every metro, nearest to the centre first
 	// reach is how many kilometres a disc's radius grows, on straight fibre, for each kilometre
 	// between prover and verifier.
 	reach float64
@@ -68,6 +69,7 @@ func New(r *region.Region, fleet []Verifier, speed float64) *Picker {
 		reach:  fibreReach(speed),
 		random: rand.Uint64,
 	}
+	p.central = byDistance(p.metros, p.centre)
 	p.drafts.New = func() any { return &draft{Picker: p} }
 	p.prepareBlindPlans()
 	return p

@@ -7,6 +7,8 @@ import "regioncheck/internal/wire"
 const (
 	// A proof is marginal if its weakest threat has a tolerance from hopeless up to this.
 	comfortable = 1
+	// A threat held this little better than the weakest may turn out to be the weakest.
+	nearlyWeakest = 0.2
 	// A disc this near to the best against a threat may turn out to be the best.
 	rival = 0.1
 	// A verifier this busy has better uses for its time.
@@ -42,7 +44,7 @@ func (d *draft) decides(v *member, proof float64) bool {
 	km := apart(v.at, d.prover)
 	for i := range d.threats {
 		t := &d.threats[i]
-		if held := t.held(d.policy.SurviveLiar); held < proof+headroom && d.tolerance(v, km, t) > held-rival {
+		if held := t.held(d.policy.SurviveLiar); held < proof+nearlyWeakest && d.tolerance(v, km, t) > held-rival {
 			return true
 		}
 	}

@@ -70,8 +70,9 @@ func (d *draft) weakest(spare bool, skip claims) *threat {
 	least := math.Inf(1)
 	for i := range d.threats {
 		// Among untouched threats the nearest comes first.
-		if t := &d.threats[i]; t.held(spare)+1e-6*t.km < least && skip&t.claim == 0 {
-			weakest, least = t, t.held(spare)+1e-6*t.km
+		t := &d.threats[i]
+		if held := t.held(spare) + 1e-6*t.km; held < least && skip&t.claim == 0 {
+			weakest, least = t, held
 		}
 	}
 	return weakest
@@ -89,12 +90,8 @@ func (d *draft) prove() (cramped bool) {
 		}
 		w := d.proofWish(t, spare)
 		v := d.search(&w)
-		if v == nil {
-			break
-		}
-		km := apart(v.at, d.prover)
 		switch {
-		case w.gain(d.tolerance(v, km, t), km, !d.hasMetro(v.metro)) < seatPrice:
+		case v == nil:
 			misses++
 			settled |= t.claim
 			d.ceiling = min(d.ceiling, t.held(spare))

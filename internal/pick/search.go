@@ -5,8 +5,8 @@ import "math"
 const (
 	// The shortlist holds the nearest few metros that are up, and the nearest in each direction
 	// that those leave open, out of the first longestList.
-	nearestFew  = 7
-	directions  = 8
+	nearestFew  = 9
+	directions  = 12
 	longestList = 32
 
 	// A search rates each metro of the shortlist as a whole, and then looks at the members of the
@@ -19,18 +19,10 @@ const (
 	optimism = 0.7
 )
 
-// neighbour packs a metro's distance in metres above its number, so that it sorts fast.
-type neighbour int64
-
-func newNeighbour(metro int, km float64) neighbour { return neighbour(km*1000)<<32 | neighbour(metro) }
-
-func (n neighbour) metro() int  { return int(uint32(n)) }
-func (n neighbour) km() float64 { return float64(n>>32) * 0.001 }
-
 // drawShortlist leaves out the metros that lie behind a nearer one, which does all that they could.
 func (d *draft) drawShortlist() {
 	var taken [directions]bool
-	for _, n := range d.neighbours()[:min(longestList, len(d.metros))] {
+	for _, n := range d.nearestMetros(longestList) {
 		m := &d.metros[n.metro()]
 		direction := d.ground.sector(m.at, directions)
 		if len(d.shortlist) >= nearestFew && taken[direction] || !d.isUp(m) {
@@ -51,12 +43,18 @@ type offer struct {
 // search returns a usable verifier that scores well for w, or nil if there is none.
 func (d *draft) search(w *wish) *member {
 	best := offer{score: math.Inf(-1), price: math.Inf(1)}
+	if w.least > 0 {
+		best.score = 0 // a verifier that the set can do without must also outweigh its load
+	}
 	if len(d.shortlist) == 0 {
 		d.drawShortlist()
 	}
 	d.weigh(w, d.shortlist, &best)
+	if w.least > 0 && len(d.shortlist) > 0 {
+		return best.member // what the shortlist cannot prove, those behind it cannot
+	}
 	for i := 0; best.member == nil && i < len(d.metros); i += longestList {
-		d.weigh(w, d.neighbours()[i:min(i+longestList, len(d.metros))], &best)
+		d.weigh(w, d.nearestMetros(len(d.metros))[i:min(i+longestList, len(d.metros))], &best)
 	}
 	return best.member
 }

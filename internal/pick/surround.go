@@ -83,26 +83,18 @@ func (d *draft) size() int {
 	return min(max(d.policy.MinVerifiers, api.MinVerifiers)+1, api.MaxVerifiers)
 }
 
-// seatsOwed is the most seats that surrounding the centre and reaching enough metros can take.
-// If the fleet surrounds the centre, any one bearing does so with two more.
-func (d *draft) seatsOwed() int {
-	owed := max(0, judge.MinMetros-d.metroCount)
-	switch {
-	case d.once == 0:
-		owed += 3
-	case !d.surrounds():
-		owed += 2
-	}
-	return owed
-}
-
 // leavesRoom reports whether the set can still be completed if v takes a seat.
 func (d *draft) leavesRoom(v *member) bool {
-	with := draft{chosen: append(d.chosen, v), once: d.once | v.faces, metroCount: d.metroCount}
+	with, metros := append(d.chosen, v), d.metroCount
 	if !d.hasMetro(v.metro) {
-		with.metroCount++
+		metros++
 	}
-	return len(with.chosen)+with.seatsOwed() <= api.MaxVerifiers
+	// If the fleet surrounds the centre, any one bearing does so with two more.
+	spare := api.MaxVerifiers - len(with) - max(0, judge.MinMetros-metros)
+	if d.once|v.faces == 0 {
+		return spare >= 3
+	}
+	return spare >= 2 || spare >= 0 && gapAmong(with).narrow()
 }
 
 // surround adds verifiers until the set surrounds the centre.
@@ -152,15 +144,15 @@ func (d *draft) splitGap() *member {
 		if d.once == 0 || fromStart && fromEnd {
 			return 0
 		}
-		if usable := d.usable(*v); usable && fromStart && angle > earlyAngle {
+		if usable := d.usable(v); usable && fromStart && angle > earlyAngle {
 			early, earlyAngle = v, angle
 		} else if usable && fromEnd && angle < lateAngle {
 			lateAngle = angle
 		}
 		return math.Inf(1)
 	}
-	for _, n := range d.neighbours() {
-		if v, _ := d.cheapest(&d.metros[n.metro()], math.Inf(1), cost); v != nil {
+	for m := range d.outwards() {
+		if v, _ := d.cheapest(m, math.Inf(1), cost); v != nil {
 			return v
 		}
 		if early != nil && lateAngle-earlyAngle < widestGap {
@@ -176,8 +168,8 @@ func (d *draft) shortage() error {
 	var verifiers, metros int
 	for _, m := range d.metros {
 		before := verifiers
-		for _, v := range m.members {
-			if d.usable(v) {
+		for i := range m.members {
+			if d.usable(&m.members[i]) {
 				verifiers++
 			}
 		}

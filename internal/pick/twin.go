@@ -32,9 +32,9 @@ func (d *draft) closeGap(g gap) *member {
 		}
 		return math.Inf(1)
 	}
-	for _, n := range d.neighbours() {
-		if !d.hasMetro(n.metro()) {
-			if v, _ := d.cheapest(&d.metros[n.metro()], math.Inf(1), cost); v != nil {
+	for m := range d.outwards() {
+		if !d.hasMetro(m.number) {
+			if v, _ := d.cheapest(m, math.Inf(1), cost); v != nil {
 				return v
 			}
 		}
