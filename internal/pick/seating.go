@@ -2,6 +2,7 @@ package pick
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"regioncheck/api"
@@ -16,10 +17,12 @@ const (
 	// does not know of, and there a seat gains several times what it does in the crowd.
 	blindSeatPrice = 0.25
 	blindKmPrice   = 0.0005
-	// blindLoyalty multiplies a stand-in's loss, for that reason and because several stand-ins
-	// lose more than their sum.
-	blindLoyalty = 15
 )
+
+// loyalty turns what a stand-in loses of the crowd into points against a price for load. Small losses
+// count for more, because several stand-ins lose more than their sum. Large ones must still give way
+// to a verifier that is full.
+func loyalty(loss float64) float64 { return 6 * math.Sqrt(loss) }
 
 // seat lists who may fill one place in a set, best first.
 type seat []standIn
@@ -53,7 +56,7 @@ func (r *rehearsal) seating() []seat {
 	seats := make([]seat, len(set))
 	for i, ranking := range rankings {
 		for _, rated := range ranking[:min(standIns, len(ranking))] {
-			seats[i] = append(seats[i], standIn{r.witnesses[rated.witness].member, blindLoyalty * (ranking.pay() - rated.pay)})
+			seats[i] = append(seats[i], standIn{r.witnesses[rated.witness].member, loyalty(ranking.pay() - rated.pay)})
 		}
 	}
 	// Those who surround the centre sit first, so that no seat has to be held back for them.

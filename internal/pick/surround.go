@@ -85,7 +85,8 @@ func (d *draft) size() int {
 
 // leavesRoom reports whether the set can still be completed if v takes a seat.
 func (d *draft) leavesRoom(v *member) bool {
-	with, metros := append(d.chosen, v), d.metroCount
+	var buf [api.MaxVerifiers + 1]*member
+	with, metros := append(append(buf[:0], d.chosen...), v), d.metroCount
 	if !d.hasMetro(v.metro) {
 		metros++
 	}

@@ -20,7 +20,7 @@ import (
 
 const (
 	// How many draws of one prover's links are rehearsed, and how many provers of a whole region.
-	linkRehearsals, crowdRehearsals = 300, 5000
+	linkRehearsals, crowdRehearsals = 200, 3000
 	// restarts is how many random sets the search climbs from.
 	restarts = 8
 	// The border is tried every half kilometre, or at this share of its distance from the prover.

@@ -13,6 +13,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/pick"
 	"regioncheck/lab/world"
 )
 
@@ -87,18 +88,64 @@ func TestPicksServeThePolicy(t *testing.T) {
 	}
 }
 
+func studyWithout(t *testing.T, metros ...string) *Study {
+	t.Helper()
+	s := study(t, "fibre", 500)
+	s.Down = slices.DeleteFunc(slices.Clone(s.Fleet), func(v world.Verifier) bool { return !slices.Contains(metros, v.Metro) })
+	return s
+}
+
 // The picker is built on the whole fleet, and learns of the loss only from the load.
 func TestLosingAMetroCostsOnlyItsGeometry(t *testing.T) {
 	for id, metros := range map[string][]string{
 		"US-OH": {"Columbus", "Cleveland"}, "US-PA": {"Pittsburgh", "Harrisburg"}, "US-AZ": {"Phoenix"}, "US-CO": {"Denver"},
 	} {
 		for _, metro := range metros {
-			s := study(t, "fibre", 500)
-			s.Down = slices.DeleteFunc(slices.Clone(s.Fleet), func(v world.Verifier) bool { return v.Metro != metro })
-			hinted, _ := ofFleet(t, s, id)
+			hinted, _ := ofFleet(t, studyWithout(t, metro), id)
 			assert.GreaterOrEqual(t, hinted, 0.98, "%s without %s", id, metro)
 		}
 	}
+}
+
+// Stand-ins alone confirm under two thirds of these.
+func TestLosingMetrosWithNoHintGetsANewPlan(t *testing.T) {
+	for _, metros := range [][]string{{"Chicago"}, {"Chicago", "St. Louis"}} {
+		_, blind := ofFleet(t, studyWithout(t, metros...), "US-IL")
+		assert.GreaterOrEqual(t, blind, 0.93, "without %v", metros)
+	}
+}
+
+// Every check wants the same set, and there are far more than one verifier can take.
+func TestChecksWithNoHintAreSpread(t *testing.T) {
+	const beats, checksABeat, capacity = 12, 700, 400
+	for _, id := range []string{"US-OH", "US-NY", "US-NJ"} {
+		picker, _ := pickerFor(t, id)
+		heard := make([]float64, len(world.Verifiers()))
+		for beat := range beats {
+			picked := playBeat(t, picker, heard, capacity, checksABeat, func() *geo.Point { return nil }, func([]int) {})
+			if beat > 4 {
+				assert.LessOrEqual(t, slices.Max(picked), float64(capacity), "%s, beat %d", id, beat)
+			}
+		}
+	}
+}
+
+// playBeat counts each verifier's picks under the loads that were last heard, and then updates those.
+func playBeat(t *testing.T, picker *pick.Picker, heard []float64, capacity float64, checks int, hint func() *geo.Point, see func(set []int)) []float64 {
+	t.Helper()
+	picked := make([]float64, len(heard))
+	for range checks {
+		set, err := picker.Pick(hint(), api.Policy{}, func(i int) (float64, bool) { return heard[i] / capacity, true })
+		require.NoError(t, err)
+		for _, i := range set {
+			picked[i]++
+		}
+		see(set)
+	}
+	for i := range heard {
+		heard[i] = (heard[i] + picked[i]) / 2
+	}
+	return picked
 }
 
 // All provers live in Columbus, and the picker hears the verifiers' loads one beat late.
@@ -109,18 +156,17 @@ func TestAHotTownIsSpreadOverItsMetro(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	heard := make([]float64, len(s.Fleet))
 	for beat := range beats {
-		picked := make([]float64, len(s.Fleet))
-		for check := range checksABeat {
-			at := geo.Destination(geo.Point{Lat: 39.96, Lon: -83}, 360*rng.Float64(), 8*rng.Float64())
-			set, err := picker.Pick(&at, api.Policy{}, func(i int) (float64, bool) { return heard[i] / capacity, true })
-			require.NoError(t, err)
-			for _, i := range set {
-				picked[i]++
-			}
+		var at geo.Point
+		check := 0
+		picked := playBeat(t, picker, heard, capacity, checksABeat, func() *geo.Point {
+			at = geo.Destination(geo.Point{Lat: 39.96, Lon: -83}, 360*rng.Float64(), 8*rng.Float64())
+			return &at
+		}, func(set []int) {
 			if check%50 == 0 {
 				require.True(t, s.confirms(r, choose(s.reports(at, rng), set)))
 			}
-		}
+			check++
+		})
 		var columbus []float64
 		for i, v := range s.Fleet {
 			if v.Metro == "Columbus" {
@@ -131,9 +177,6 @@ func TestAHotTownIsSpreadOverItsMetro(t *testing.T) {
 		if beat > 2 {
 			assert.LessOrEqual(t, slices.Max(picked), float64(capacity))
 			assert.Positive(t, slices.Min(columbus))
-		}
-		for i := range heard {
-			heard[i] = (heard[i] + picked[i]) / 2
 		}
 	}
 }
@@ -153,7 +196,7 @@ func TestCommand(t *testing.T) {
 	assert.Contains(t, out, "396 verifiers up")
 	assert.Regexp(t, `DE +100.0% +100.0% +100.0%`, out)
 
-	for _, args := range [][]string{{"XX"}, {"--map", "moon"}, {"--provers", "0"}, {"--down", "xyz-*"}, {"--min-verifiers", "9"}} {
+	for _, args := range [][]string{{"XX"}, {"--map", "moon"}, {"--provers", "0"}, {"--down", "xyz-*"}, {"--min-verifiers", "9"}, {"--best-eight", "--anchor"}} {
 		_, err := run(args...)
 		assert.Error(t, err, "%v", args)
 	}
