@@ -24,13 +24,11 @@ type homes struct {
 	spanKm float64     // from the centre to the farthest point
 	towns  []geo.Point // a metro is listed once for each member
 
-	heard []geo.Point
-
 	given, tried float64
 }
 
 func (p *Picker) newHomes() *homes {
-	h := &homes{region: p.region, heard: p.heard, spanKm: p.region.FarthestKm(p.region.Centre())}
+	h := &homes{region: p.region, spanKm: p.region.FarthestKm(p.region.Centre())}
 	for _, m := range p.metros {
 		for _, v := range m.members {
 			if apart(v.at, p.centre) < h.spanKm+3*townKm {
@@ -43,11 +41,6 @@ func (p *Picker) newHomes() *homes {
 
 func (h *homes) next() (at r3.Vector, found bool) {
 	h.given++
-	if len(h.heard) > 0 && int(h.given)%4 != 0 { // a quarter is still guessed, in case the hints are lies
-		home := h.heard[0]
-		h.heard = h.heard[1:]
-		return locate(home), h.region.Contains(home)
-	}
 	inTown := fraction(h.given*math.Phi) < townShare && len(h.towns) > 0
 	for range homeTries {
 		// Roberts's sequence, unlike random numbers, leaves no clumps or holes. g⁴ = g + 1.

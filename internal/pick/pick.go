@@ -55,7 +55,6 @@ type Picker struct {
 	reach float64
 
 	blind  [blindVariants]func() *blindPlan
-	heard  []geo.Point
 	drafts sync.Pool
 	random func() uint64
 }
@@ -75,9 +74,6 @@ func New(r *region.Region, fleet []Verifier, speed float64) *Picker {
 	p.prepareBlindPlans()
 	return p
 }
-
-// Expect makes p plan for provers like those who sent these hints. Call it before the first pick.
-func (p *Picker) Expect(hints []geo.Point) { p.heard = hints }
 
 // Seed makes p's picks repeatable, for measurements. It is then no longer safe for concurrent use.
 func (p *Picker) Seed(seed uint64) *Picker {

@@ -68,11 +68,6 @@ func (s *Study) Run(id string) (Result, error) {
 func (s *Study) measure(id string, r *region.Region, draw func(*rand.Rand) geo.Point) Result {
 	picker := pick.New(r, listed(s.Fleet), judge.DefaultSpeed).Seed(s.Seed)
 	rng := rand.New(rand.NewPCG(s.Seed, 0))
-	var earlier []geo.Point
-	for past := rand.New(rand.NewPCG(s.Seed, 2)); len(earlier) < 1000; {
-		earlier = append(earlier, draw(past))
-	}
-	picker.Expect(earlier)
 	result := Result{Region: id, Provers: s.Provers}
 	var up []int
 	usable := make([]bool, len(s.Fleet))
