@@ -63,5 +63,103 @@ The randomness costs a little when the whole fleet is busy, most of it on slower
 - Raising the pay for a new metro from 0.5 to 2 points raised "one lost" from 62% to 65%, with fewer verifiers.
 - The worth of a disc first stopped rising too early for the `internet` map, where access delay is most of a disc. Letting
   it rise further took the states there from 92% to 98%, and the countries from 77% to 82%.
-- Virginia Beach and Västerås stay short. Their misses are fixed by one more metro, but a different one each time: whichever
-  happens to have the straightest route.
+- Virginia Beach and Västerås stayed short, and that was put down to whichever metro happens to have the straightest route.
+  The next section shows that this was wrong.
+
+## Luck, or a poor pick?
+
+`--best-eight` (3f402b0) searches for the best set with full knowledge of everything but each prover's routes. On fibre it
+reached 99% in Virginia and 100% in Sweden with a hint, and 98% of all states with none, where the picker had 97%, 80% and
+92%. So hardly any miss was luck. Its first version chose among the nearest 192 verifiers, and lost to the picker in North
+Carolina, which needs metros beyond those.
+
+Options below were compared with a throwaway harness: seed 11, 3,000 or 4,000 provers a region, every verifier 15% full.
+It had three groups:
+
+- **States:** the 14.
+- **Moved:** the same, with each verifier moved at random within its metro.
+- **Others:** 22 boundaries that are not in the lab (18 more states from Natural Earth, and four of the 14 from other
+  sources), with people drawn from GeoNames towns. They were watched while choosing, and settled three close calls:
+  twelve directions, the towns' share and how far a plan looks for verifiers.
+
+Seed 77 was used only at the end:
+
+| Seed 77, before → after | States | Moved | Others |
+|---|---|---|---|
+| With a hint | 99.5 → 99.7% | 99.4 → 99.6% | 97.8 → 98.8% |
+| With none | 91.5 → 95.3% | 91.3 → 95.7% | 94.4 → 96.5% |
+
+Among the others, Alabama and Florida stay near 60% with no hint. The cause was not traced.
+
+## No hint
+
+| Plan | States | Moved | Backbone | Seats | A plan takes |
+|---|---|---|---|---|---|
+| One draw of each prover's delay, pass or fail (40114b9) | 91.5% | 92.9% | 81% | 5.5 | 6 to 9 ms |
+| The same, always eight seats | 92.6% | 94.3% | 87% | 8.0 | the same |
+| The same, with a crowd of 6,000 | 92.3% | 93.2% | 85% | 5.3 | 125 ms |
+| The same crowd of 400, cheaper seats, fewer in towns, more loyalty | 93.5% | 94.7% | 89% | 6.9 | the same |
+| **Each prover's slack, and those changes** (4bfcbf6, 335c60c) | 95.3% | 96.5% | 95% | 7.1 | 9 to 11 ms |
+| The same, with a seat price of 0.5 (an early version: 95.7% at 0.25) | 95.4% | 96.4% | 91% | 6.5 | the same |
+| Three quarters of the crowd from earlier hints (de4d089; seed 1, idle) | 97.5% | | | 6.9 | |
+
+The guess was that more seats would do it. They gave one point: the plan was following the noise of its own crowd. Slack
+counts every delay at once. The 1.6 further seats cost about 240 µs on a check with no hint, and also raise "one lost" from
+61% to 81%. The price is paid on `internet`, where slack past 32 km counts for nothing: Germany fell from 55% to 0 and Ohio
+from 52% to 17%, though states and countries as groups rose. Valuing slow links in full cost 0.8 points on fibre.
+
+**Earlier hints win, and were not kept.** They take New York from 72% to 93% and Virginia from 75% to 92%, which is about
+0.25% of all provable checks when one in ten has no hint. But tenants that upload the same shape share a picker. One
+tenant's hints would steer another's checks, and show through the sets. Coordinators would also hold people's positions.
+With a picker for each tenant, or a tenant's own list of where its people live, this is the next gain.
+
+No better guess of the population was found. Towns' shares from 0.35 to 0.7, scatters of 12 to 35 km and weighting metros by
+a power of their size all stayed within about a point. Looking 600 km beyond the region in place of 500 gained 0.4 points,
+and raised p99 flight from 38 to 46 ms. With `survive_liar` the new plan is barely better than the old (88.0% against
+87.5%), and seeding its search with an ordinary plan did not help.
+
+### Loyalty against load
+
+A stand-in's loss is weighed against the price of load. The last column is the busiest verifier when 1,000 checks a beat all
+come with no hint and a verifier can take 400, from the best to the worst of five states.
+
+| Weight of a loss x | States, 15% full | 90% full | Busiest |
+|---|---|---|---|
+| The earlier plan, 3x | 91.5% | 85% | 359 to 506 |
+| 4x | 95.0% | 89% | 351 to 458 |
+| 15x (b6a18ce) | 95.3% | 94% | 574 to 731 |
+| 3x, with load nearly free when idle | 95.3% | 87% | 611 to 721 |
+| **6√x** | 95.3% | 88% | 384 to 432 |
+
+A full verifier means a refused check, so spreading came before the last points. The steeper price stampeded, as it had
+with hints.
+
+### A metro down
+
+With stand-ins alone (4bfcbf6), Illinois without Chicago confirmed 60% of what the remaining fleet could; the earlier plan
+had 47%. Each stand-in is ranked with the other seats filled as planned, and several of those were in Chicago too. A plan
+made without the metro gives 99%. New Jersey without Atlantic City went from 42% to 67%, where the best eight reach 90%.
+
+## With a hint
+
+| Change, each on top of the last | States | Virginia | Others | Backbone | Mean size |
+|---|---|---|---|---|---|
+| Before | 99.44% | 97.2% | 97.9% | 98.1% | 5.17 |
+| Ten near metros in place of seven | 99.52% | 98.0% | 97.9% | 98.1% | 5.17 |
+| Nine, twelve directions, more headroom and noise, a finer border | 99.62% | 98.3% | 99.0% | 98.4% | 5.25 |
+| Only verifiers that pay, at a price of 2, with the old noise | 99.68% | 98.4% | 99.1% | 98.7% | 5.25 |
+| **The old border, and a verifier must outweigh its load** (b6a18ce; 2,000 provers) | 99.63% | 98.6% | | 98.7% | 5.22 |
+
+Without that last condition the only verifier that paid was taken however full it was, and the hot town's busiest verifier
+got 470 checks of a capacity of 400. The longer list and finer border made a pick 25% slower. Giving the border up, and
+sorting only the nearest 32 metros by insertion, brought it back to 8 µs on a quiet machine, as before. Early exits in
+scoring and a table of seated metros gained nothing.
+
+Countries on `internet` were not short of geometry: their misses were `too_slow`, because a surrounding verifier on another
+continent missed the physical bound. A twin for it (7ad516e) took them from 82% to 92%, for 0.7 more verifiers and 40 ms
+more at p99 on fibre. The states never need one.
+
+Sweden stays at 79%. Its best set has four metros to the south-west, each 1,100 km or more away, where a route's luck is
+worth more than the whole margin. The picker reckons with means. Assuming a stretch of 1.035 or 1.04 gave from 73% to 93%,
+depending on other constants, and marking far discs down gave from 52% to 87%. Neither was steady, and both would have been
+fitted to one site.

@@ -14,7 +14,7 @@ const (
 	// swapRounds is how often every seat is reconsidered, at most.
 	swapRounds = 2
 	// A plan has lower prices than a pick with a hint. Real provers bunch in places that the crowd
-	// does not know of, and there a seat gains several times what it does in the crowd.
+	// does not know of, so a seat that helps a few of the crowd may help many of them.
 	blindSeatPrice = 0.25
 	blindKmPrice   = 0.0005
 )

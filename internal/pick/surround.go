@@ -83,7 +83,8 @@ func (d *draft) size() int {
 	return min(max(d.policy.MinVerifiers, api.MinVerifiers)+1, api.MaxVerifiers)
 }
 
-// leavesRoom reports whether the set can still be completed if v takes a seat.
+// leavesRoom reports whether the set can still reach enough metros and surround the centre if v
+// takes a seat.
 func (d *draft) leavesRoom(v *member) bool {
 	var buf [api.MaxVerifiers + 1]*member
 	with, metros := append(append(buf[:0], d.chosen...), v), d.metroCount
