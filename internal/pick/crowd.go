@@ -1,125 +1,115 @@
 package pick
 
 import (
-	"math"
+	"cmp"
 	"math/rand/v2"
+	"slices"
 
-	"regioncheck/api"
-	"regioncheck/internal/geo"
+	"github.com/golang/geo/r3"
 )
 
 const (
-	// crowdSize is how many provers are imagined.
-	crowdSize = 400
-	// Operators put verifiers where their provers are. So this share of the crowd lives round a
-	// verifier's metro, scattered by townKm each way, and the rest anywhere in the region.
-	townShare = 0.75
-	townKm    = 20.0
+	// A crowd is crowdSize provers that the fleet could confirm, or all among the first mostImagined.
+	crowdSize    = 400
+	mostImagined = 1200
 	// Verifiers farther than this from every imagined prover serve only to surround the centre.
 	witnessKm = 500.0
+	// Access delay and noise add from leastDelayKm to mostDelayKm to all of a prover's discs.
+	leastDelayKm = 7.0
+	mostDelayKm  = 32.0
 )
 
-// crowd is a sample of the provers that a region is likely to have, and what each verifier would
-// prove of each of them.
+// crowd is a sample of the provers that a region is likely to have. It is not changed once made.
 type crowd struct {
-	policy    api.Policy
-	needs     []claims // for each prover that the fleet could confirm
-	witnesses []witness
-	// credit is the points for a prover with so many claims open. A near miss earns a little, so
-	// that a search can climb towards a proof that takes several verifiers.
-	credit [2*sectors + 2]float64
+	witnesses []witness // nearest to the centre first
+	// depths is how far inside the region each near witness is. Those come first in witnesses,
+	// and the provers' lists have an entry for each of them too.
+	depths  []float32
+	provers []imagined
 }
 
 type witness struct {
 	*member
-	km     float64  // from the region's centre
-	claims []claims // for each prover; nil if it is too far away to help
+	km float64 // from the region's centre
 }
 
-func (p *Picker) imagineCrowd(policy api.Policy) *crowd {
-	c := &crowd{policy: policy}
-	spanKm := p.region.FarthestKm(p.region.Centre())
-	var towns []geo.Point
-	for i := range p.metros {
-		m := &p.metros[i]
-		for j := range m.members {
-			w := witness{member: &m.members[j], km: apart(m.members[j].at, p.centre)}
-			if w.km < spanKm+witnessKm {
-				w.claims = make([]claims, 0, crowdSize)
-				towns = append(towns, place(m.at))
+// imagined is one prover of a crowd, with routes drawn at random and no other delay.
+type imagined struct {
+	radii   []float32   // of each witness's disc
+	threats [][]float32 // how far each is from each witness
+}
+
+// imagineCrowd takes no witnesses from the lost metros. People still live there.
+func (p *Picker) imagineCrowd(lost []int) *crowd {
+	c := &crowd{}
+	for _, m := range p.metros {
+		if !slices.Contains(lost, m.number) {
+			for i := range m.members {
+				c.witnesses = append(c.witnesses, witness{&m.members[i], apart(m.members[i].at, p.centre)})
 			}
-			c.witnesses = append(c.witnesses, w)
+		}
+	}
+	homes := p.newHomes()
+	slices.SortStableFunc(c.witnesses, func(a, b witness) int { return cmp.Compare(a.km, b.km) })
+	for _, w := range c.witnesses {
+		if w.km < homes.spanKm+witnessKm {
+			c.depths = append(c.depths, float32(w.depthKm))
 		}
 	}
 
-	// A fixed seed gives every coordinator the same plan.
-	random := rand.New(rand.NewPCG(1, 2))
-	for i := range crowdSize {
-		inTown := float64(i) < townShare*crowdSize && len(towns) > 0
-		for range 100 { // a thin region may get a smaller crowd
-			from, km := p.region.Centre(), spanKm*math.Sqrt(random.Float64())
-			if inTown {
-				from, km = towns[random.IntN(len(towns))], townKm*math.Sqrt(2*random.ExpFloat64())
-			}
-			if at := geo.Destination(from, 360*random.Float64(), km); p.region.Contains(at) {
-				c.imagine(p, at, random)
-				break
-			}
+	random := rand.New(rand.NewPCG(1, 2)) // a fixed seed gives every coordinator the same plan
+	known := map[r3.Vector][]float32{}    // provers share their threats
+	var threats []threat
+	for i := 0; i < mostImagined && len(c.provers) < crowdSize; i++ {
+		prover, found := homes.next()
+		if !found {
+			continue
 		}
-	}
-	c.credit[0] = 100 / float64(max(1, len(c.needs)))
-	for open := 1; open < len(c.credit); open++ {
-		c.credit[open] = c.credit[0] * 0.5 / float64(open+1)
+		threats = p.border.threats(prover, groundAt(prover), threats)
+		if im := (imagined{c.radii(p, prover, random), c.distances(threats, known)}); im.provable() {
+			c.provers = append(c.provers, im)
+		}
 	}
 	return c
 }
 
-// imagine adds a prover with links drawn at random, unless the whole fleet could not confirm it.
-func (c *crowd) imagine(p *Picker, at geo.Point, random *rand.Rand) {
-	prover := locate(at)
-	threats := p.border.threats(prover, groundAt(prover), make([]threat, 0, sectors))
-	delayKm := accessKm * (hopeless + (1-hopeless)*random.Float64())
-	need := claims(1)<<len(threats) - 1
-	if c.policy.Anchor {
-		need |= anchored
-	}
-
-	var proved claims
-	metro, reach := -1, 0.0
-	for i := range c.witnesses {
-		w := &c.witnesses[i]
-		if w.claims == nil {
-			continue
+// provable reports whether all the witnesses together could confirm the prover.
+func (p *imagined) provable() bool {
+	for _, limits := range p.threats {
+		w := 0
+		for w < len(limits) && limits[w]-p.radii[w] < leastDelayKm {
+			w++
 		}
-		if w.metro != metro { // witnesses are in the order of their metros
-			metro, reach = w.metro, p.reach*(1+routeSpread*(2*random.Float64()-1))
-		}
-		radius := reach*apart(w.at, prover) + w.errorKm + delayKm
-		chord := chordSquare(radius)
-		var proves claims
-		for j := range threats {
-			if w.at.Sub(threats[j].at).Norm2() > chord {
-				proves |= threats[j].claim
-			}
-		}
-		if radius < w.depthKm {
-			proves |= anchored
-		}
-		w.claims = append(w.claims[:len(c.needs)], proves)
-		proved |= proves
-	}
-	if need&^proved == 0 {
-		c.needs = append(c.needs, need)
-	}
-	for i := range c.witnesses {
-		if w := &c.witnesses[i]; w.claims != nil {
-			w.claims = w.claims[:len(c.needs)]
+		if w == len(limits) {
+			return false
 		}
 	}
+	return true
 }
 
-// chordSquare is the square of the chord under an arc of the Earth.
-func chordSquare(km float64) float64 {
-	chord := 2 * geo.EarthRadiusKm * math.Sin(min(km/(2*geo.EarthRadiusKm), math.Pi/2))
-	return chord * chord
+// radii draws a route from the prover to each metro.
+func (c *crowd) radii(p *Picker, prover r3.Vector, random *rand.Rand) []float32 {
+	reach := make([]float64, len(p.metros))
+	for m := range reach {
+		reach[m] = p.reach * (1 + routeSpread*(2*random.Float64()-1))
+	}
+	radii := make([]float32, len(c.depths))
+	for i, w := range c.witnesses[:len(radii)] {
+		radii[i] = float32(reach[w.metro]*apart(w.at, prover) + w.errorKm)
+	}
+	return radii
+}
+
+func (c *crowd) distances(threats []threat, known map[r3.Vector][]float32) [][]float32 {
+	lists := make([][]float32, len(threats))
+	for i, t := range threats {
+		if lists[i] = known[t.at]; lists[i] == nil {
+			lists[i] = make([]float32, len(c.depths))
+			for j, w := range c.witnesses[:len(c.depths)] {
+				lists[i][j] = float32(apart(w.at, t.at))
+			}
+			known[t.at] = lists[i]
+		}
+	}
+	return lists
 }

@@ -18,7 +18,7 @@ type draft struct {
 
 	prover    r3.Vector
 	ground    ground      // at the prover
-	nearest   []neighbour // every metro, nearest to the prover first
+	nearest   []neighbour // the metros nearest to the prover, as many as have been asked for
 	shortlist []neighbour // drawn by the first search
 	threats   []threat
 	ceiling   float64 // the tolerance that the weakest threat allows, as far as is known
@@ -35,10 +35,6 @@ func (d *draft) begin(prover r3.Vector, policy api.Policy, load Load) {
 		prover: prover, ground: groundAt(prover), ceiling: math.Inf(1), farthestKm: freeKm,
 		nearest: d.nearest[:0], shortlist: d.shortlist[:0], threats: d.threats[:0], chosen: d.chosen[:0],
 	}
-	for i := range d.metros {
-		d.nearest = append(d.nearest, newNeighbour(i, apart(prover, d.metros[i].at)))
-	}
-	slices.Sort(d.nearest)
 }
 
 func (d *draft) add(v *member) {
@@ -57,9 +53,18 @@ func (d *draft) add(v *member) {
 	d.chosen = append(d.chosen, v)
 }
 
-func (d *draft) usable(v member) bool {
+func (d *draft) usable(v *member) bool {
 	_, usable := d.load(v.index)
 	return usable
+}
+
+func (d *draft) isUp(m *metro) bool {
+	for i := range m.members {
+		if d.usable(&m.members[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *draft) hasMetro(metro int) bool {

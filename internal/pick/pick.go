@@ -45,15 +45,16 @@ type Load = func(i int) (busy float64, usable bool)
 // Picker picks for one region from one fleet. It is safe for concurrent use, and its memory
 // does not grow with use.
 type Picker struct {
-	region *region.Region
-	centre r3.Vector
-	border border
-	metros []metro
+	region  *region.Region
+	centre  r3.Vector
+	border  border
+	metros  []metro
+	central []neighbour // every metro, nearest to the centre first
 	// reach is how many kilometres a disc's radius grows, on straight fibre, for each kilometre
 	// between prover and verifier.
 	reach float64
 
-	blind  [blindVariants]func() []seat // plans for checks with no hint, each made on first use
+	blind  [blindVariants]func() *blindPlan
 	drafts sync.Pool
 	random func() uint64
 }
@@ -68,6 +69,7 @@ func New(r *region.Region, fleet []Verifier, speed float64) *Picker {
 		reach:  fibreReach(speed),
 		random: rand.Uint64,
 	}
+	p.central = byDistance(p.metros, p.centre)
 	p.drafts.New = func() any { return &draft{Picker: p} }
 	p.prepareBlindPlans()
 	return p
@@ -124,7 +126,11 @@ func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {
 	if cramped {
 		d.prove()
 	}
-	return d.fill()
+	if err := d.fill(); err != nil {
+		return err
+	}
+	d.addTwins()
+	return nil
 }
 
 // beginAt starts a draft for a prover at the hint, unless the hint is of no use.

@@ -11,10 +11,8 @@ import (
 // mostMisses is how many threats may prove past helping before the proof is left as it is.
 const mostMisses = 2
 
-// claims is a set of things to prove of one prover: a bit for each threat, and one for an anchor.
+// claims is a set of one prover's threats, with a bit for each.
 type claims uint64
-
-const anchored claims = 1 << sectors
 
 // threat is a point of the border that some disc must rule out.
 type threat struct {
@@ -72,8 +70,9 @@ func (d *draft) weakest(spare bool, skip claims) *threat {
 	least := math.Inf(1)
 	for i := range d.threats {
 		// Among untouched threats the nearest comes first.
-		if t := &d.threats[i]; t.held(spare)+1e-6*t.km < least && skip&t.claim == 0 {
-			weakest, least = t, t.held(spare)+1e-6*t.km
+		t := &d.threats[i]
+		if held := t.held(spare) + 1e-6*t.km; held < least && skip&t.claim == 0 {
+			weakest, least = t, held
 		}
 	}
 	return weakest
@@ -91,12 +90,8 @@ func (d *draft) prove() (cramped bool) {
 		}
 		w := d.proofWish(t, spare)
 		v := d.search(&w)
-		if v == nil {
-			break
-		}
-		km := apart(v.at, d.prover)
 		switch {
-		case w.gain(d.tolerance(v, km, t), km, !d.hasMetro(v.metro)) < seatPrice:
+		case v == nil:
 			misses++
 			settled |= t.claim
 			d.ceiling = min(d.ceiling, t.held(spare))

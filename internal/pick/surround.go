@@ -42,62 +42,61 @@ func (d *draft) surroundPay(faces compass, urgency float64) float64 {
 	return urgency*facePrice*(faces&^d.once).count() + sparePrice*(faces&^d.twice).count()
 }
 
-// gap returns the widest gap in bearing among the set, as its start and width. It is exact where
-// the compass is coarse.
-func (d *draft) gap() (from, width float64) {
-	for _, a := range d.chosen {
+// gap is an arc round the region's centre that holds no verifier of a set, in degrees.
+type gap struct{ from, width float64 }
+
+// gapAmong returns the widest gap in a set. It is exact where the compass is coarse.
+func gapAmong(set []*member) gap {
+	var widest gap
+	for _, a := range set {
 		if a.faces == 0 {
 			continue
 		}
 		next := 360.0
-		for _, b := range d.chosen {
+		for _, b := range set {
 			if angle := turn(a.bearing, b.bearing); b.faces != 0 && angle > 0 {
 				next = min(next, angle)
 			}
 		}
-		if next > width {
-			from, width = a.bearing, next
+		if next > widest.width {
+			widest = gap{a.bearing, next}
 		}
 	}
-	if width == 0 {
-		return 0, 360
+	if widest.width == 0 {
+		return gap{0, 360}
 	}
-	return from, width
+	return widest
 }
 
-func (d *draft) surrounds() bool {
-	if ^d.once == 0 {
-		return true
-	}
-	_, width := d.gap()
-	return width < widestGap
+func (g gap) narrow() bool { return g.width < widestGap }
+
+// split says how far into the gap v is, and whether what it leaves on each side is narrow.
+func (g gap) split(v *member) (angle float64, fromStart, fromEnd bool) {
+	angle = turn(g.from, v.bearing)
+	return angle, angle < widestGap, g.width-angle < widestGap
 }
+
+func (d *draft) surrounds() bool { return ^d.once == 0 || gapAmong(d.chosen).narrow() }
 
 // size is the least that the set will hold: what must count, and one to lose.
 func (d *draft) size() int {
 	return min(max(d.policy.MinVerifiers, api.MinVerifiers)+1, api.MaxVerifiers)
 }
 
-// seatsOwed is the most seats that surrounding the centre and reaching enough metros can take.
-// If the fleet surrounds the centre, any one bearing does so with two more.
-func (d *draft) seatsOwed() int {
-	owed := max(0, judge.MinMetros-d.metroCount)
-	switch {
-	case d.once == 0:
-		owed += 3
-	case !d.surrounds():
-		owed += 2
-	}
-	return owed
-}
-
-// leavesRoom reports whether the set can still be completed if v takes a seat.
+// leavesRoom reports whether the set can still reach enough metros and surround the centre if v
+// takes a seat.
 func (d *draft) leavesRoom(v *member) bool {
-	with := draft{chosen: append(d.chosen, v), once: d.once | v.faces, metroCount: d.metroCount}
+	var buf [api.MaxVerifiers + 1]*member
+	with, metros := append(append(buf[:0], d.chosen...), v), d.metroCount
 	if !d.hasMetro(v.metro) {
-		with.metroCount++
+		metros++
 	}
-	return len(with.chosen)+with.seatsOwed() <= api.MaxVerifiers
+	// If the fleet surrounds the centre, any one bearing does so with two more.
+	spare := api.MaxVerifiers - len(with) - max(0, judge.MinMetros-metros)
+	if d.once|v.faces == 0 {
+		return spare >= 3
+	}
+	return spare >= 2 || spare >= 0 && gapAmong(with).narrow()
 }
 
 // surround adds verifiers until the set surrounds the centre.
@@ -135,28 +134,27 @@ func (d *draft) fill() error {
 // splitGap returns a verifier that closes the widest gap, alone or with one more, from no farther
 // away than it must. It returns nil if the usable fleet cannot close the gap.
 func (d *draft) splitGap() *member {
-	from, width := d.gap()
+	g := gapAmong(d.chosen)
 	// The verifiers that reach deepest into the gap from its start and from its end.
 	var early *member
-	earlyAngle, lateAngle := 0.0, width
+	earlyAngle, lateAngle := 0.0, g.width
 	cost := func(v *member) float64 {
-		angle := turn(from, v.bearing)
-		fromStart, fromEnd := angle < widestGap, width-angle < widestGap
+		angle, fromStart, fromEnd := g.split(v)
 		if v.faces == 0 {
 			return math.Inf(1)
 		}
 		if d.once == 0 || fromStart && fromEnd {
 			return 0
 		}
-		if usable := d.usable(*v); usable && fromStart && angle > earlyAngle {
+		if usable := d.usable(v); usable && fromStart && angle > earlyAngle {
 			early, earlyAngle = v, angle
 		} else if usable && fromEnd && angle < lateAngle {
 			lateAngle = angle
 		}
 		return math.Inf(1)
 	}
-	for _, n := range d.nearest {
-		if v, _ := d.cheapest(&d.metros[n.metro()], math.Inf(1), cost); v != nil {
+	for m := range d.outwards() {
+		if v, _ := d.cheapest(m, math.Inf(1), cost); v != nil {
 			return v
 		}
 		if early != nil && lateAngle-earlyAngle < widestGap {
@@ -172,8 +170,8 @@ func (d *draft) shortage() error {
 	var verifiers, metros int
 	for _, m := range d.metros {
 		before := verifiers
-		for _, v := range m.members {
-			if d.usable(v) {
+		for i := range m.members {
+			if d.usable(&m.members[i]) {
 				verifiers++
 			}
 		}
