@@ -26,8 +26,8 @@ type Config struct {
 	Dir string
 	// Logs gets each node's log.
 	Logs string
-	// VerifierCPUs is how many cores each verifier may use, or 0 for all.
-	VerifierCPUs int
+	// VerifierCPUs and CoordinatorCPUs are how many cores each node of that role may use, or 0 for all.
+	VerifierCPUs, CoordinatorCPUs int
 	// LinkCPUs is how many cores to keep free for the link. It must leave some.
 	LinkCPUs int
 	// CutUDP is told when a verifier is cut off or comes back, since its UDP crosses the link and no proxy.

@@ -98,6 +98,11 @@ func TestVerifiersKeepToTheirCores(t *testing.T) {
 	assert.Positive(t, c.Usage("den-1").CPU)
 }
 
+func TestCoordinatorsKeepToTheirCores(t *testing.T) {
+	c := newCluster(t, Config{CoordinatorCPUs: 1})
+	assert.Regexp(t, `^\d+$`, status(t, c.member("coordinator-1"), "Cpus_allowed_list"))
+}
+
 func TestACutIsSilenceForItsVictimAlone(t *testing.T) {
 	udp := map[string]bool{}
 	c := newCluster(t, Config{CutUDP: func(verifier string, cut bool) { udp[verifier] = cut }}, scenario.Verifier)

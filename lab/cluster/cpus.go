@@ -14,10 +14,10 @@ import (
 	"regioncheck/lab/scenario"
 )
 
-// shareCPUs sets cores aside for the link, and gives each verifier its own. All else keeps off the link's, and off the
-// verifiers' too if they leave at least half of the rest.
+// shareCPUs sets cores aside for the link, and gives coordinators and verifiers their own. All else keeps off the link's,
+// and off each role's too if that leaves at least half of the rest.
 func (c *Cluster) shareCPUs() error {
-	if c.config.VerifierCPUs == 0 && c.config.LinkCPUs == 0 {
+	if c.config.VerifierCPUs == 0 && c.config.CoordinatorCPUs == 0 && c.config.LinkCPUs == 0 {
 		return nil
 	}
 	cpus, err := usableCPUs()
@@ -28,22 +28,29 @@ func (c *Cluster) shareCPUs() error {
 	first := rand.N(len(cpus))
 	cpus = slices.Concat(cpus[first:], cpus[:first])
 	c.linkCPUs, cpus = cpus[:c.config.LinkCPUs], cpus[c.config.LinkCPUs:]
-	each, taken := cmp.Or(c.config.VerifierCPUs, c.fairShare(len(cpus))), 0
-	for _, m := range c.members {
-		for m.Role == scenario.Verifier && len(m.cpus) < min(each, len(cpus)) {
-			m.cpus = append(m.cpus, cpus[taken%len(cpus)])
-			taken++
-		}
-	}
-	if c.spareCPUs = cpus; taken <= len(cpus)/2 {
-		c.spareCPUs = cpus[taken:]
-	}
+	cpus = c.deal(cpus, scenario.Coordinator, c.config.CoordinatorCPUs)
+	c.spareCPUs = c.deal(cpus, scenario.Verifier, cmp.Or(c.config.VerifierCPUs, c.fairShare(len(cpus))))
 	for _, m := range c.members {
 		if m.cpus == nil {
 			m.cpus = c.spareCPUs
 		}
 	}
 	return nil
+}
+
+// deal gives each node of a role so many cores, and returns those that other nodes may use.
+func (c *Cluster) deal(cpus []int, role scenario.Role, each int) []int {
+	taken := 0
+	for _, m := range c.members {
+		for m.Role == role && len(m.cpus) < min(each, len(cpus)) {
+			m.cpus = append(m.cpus, cpus[taken%len(cpus)])
+			taken++
+		}
+	}
+	if taken > len(cpus)/2 {
+		return cpus
+	}
+	return cpus[taken:]
 }
 
 // fairShare returns how many of so many cores each verifier gets when the scenario does not say, or 0 if they are too
@@ -65,7 +72,7 @@ func (c *Cluster) fairShare(cpus int) int {
 // LinkCPUs returns the cores that no node uses.
 func (c *Cluster) LinkCPUs() []int { return c.linkCPUs }
 
-// KeepToSpareCPUs moves this whole process, for good, off the cores that the link and verifiers have to themselves.
+// KeepToSpareCPUs moves this whole process, for good, off the cores that the link and nodes have to themselves.
 func (c *Cluster) KeepToSpareCPUs() error {
 	if c.spareCPUs == nil {
 		return nil

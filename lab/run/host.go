@@ -89,7 +89,7 @@ func (h *host) open(runID string) (err error) {
 	}
 	h.cluster, err = cluster.New(cluster.Config{
 		Program: h.Program, Layout: h.Layout, Host: h.Name, Dir: h.dir, Logs: filepath.Join(h.Out, logsDir),
-		VerifierCPUs: h.Scenario.VerifierCPUs, LinkCPUs: h.linkCPUs(), CutUDP: h.fleet.SetCut,
+		VerifierCPUs: h.Scenario.VerifierCPUs, CoordinatorCPUs: h.Scenario.CoordinatorCPUs, LinkCPUs: h.linkCPUs(), CutUDP: h.fleet.SetCut,
 	})
 	if err != nil {
 		return err

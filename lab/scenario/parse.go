@@ -56,8 +56,8 @@ func (s *Scenario) check() error {
 		return fmt.Errorf("seconds must be above 0, and at most %d", maxSeconds)
 	case s.Coordinators < 1 || s.Replicas < 1:
 		return errors.New("coordinators and replicas must be at least 1")
-	case s.VerifierCPUs < 0:
-		return errors.New("verifier_cpus must not be negative")
+	case s.VerifierCPUs < 0 || s.CoordinatorCPUs < 0:
+		return errors.New("verifier_cpus and coordinator_cpus must not be negative")
 	case len(s.Load) == 0:
 		return errors.New("load must have at least one stream")
 	}

@@ -15,12 +15,13 @@ type Scenario struct {
 	Seconds float64 `json:"seconds"`
 	Map     string  `json:"map"`
 	// Verifiers holds ids or patterns such as "cmh-*". Empty means the whole world.
-	Verifiers    []string `json:"verifiers,omitempty"`
-	VerifierCPUs int      `json:"verifier_cpus,omitzero"`
-	Coordinators int      `json:"coordinators"`
-	Replicas     int      `json:"replicas"`
-	Load         []Stream `json:"load"`
-	Faults       []Fault  `json:"faults,omitempty"`
+	Verifiers       []string `json:"verifiers,omitempty"`
+	VerifierCPUs    int      `json:"verifier_cpus,omitzero"`
+	CoordinatorCPUs int      `json:"coordinator_cpus,omitzero"`
+	Coordinators    int      `json:"coordinators"`
+	Replicas        int      `json:"replicas"`
+	Load            []Stream `json:"load"`
+	Faults          []Fault  `json:"faults,omitempty"`
 }
 
 // Where a stream's provers come from.
