@@ -31,6 +31,8 @@ type Config struct {
 	Verifiers, Regions     []string
 	Tenants                []string
 	Coordinators, Replicas int
+	// CoordinatorCPUs is how many cores each coordinator may use, or 0 for all.
+	CoordinatorCPUs int
 	// Map is honest provers' delay map. Slow multiplies every delay, which makes a busy machine matter less.
 	Map  string
 	Slow float64
@@ -76,6 +78,7 @@ func Start(ctx context.Context, program, dir string, config Config) (*Sandbox, e
 	if err == nil {
 		err = s.start(ctx, listings, cluster.Config{
 			Program: program, Layout: layout, Dir: filepath.Join(dir, "nodes"), Logs: filepath.Join(dir, "logs"), CutUDP: s.Fleet.SetCut,
+			CoordinatorCPUs: config.CoordinatorCPUs,
 		})
 	}
 	if err != nil {
