@@ -58,7 +58,7 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	c := &Coordinator{Config: config, metrics: newMetrics(config.Metrics)}
 	c.submissions.Pace, c.submissions.Most, c.submissions.Run = submitPace, api.MaxBatch, c.submitAll
-	processor := newCandidates()
+	processor := newProcessorLoad()
 	c.gate = admit.New(admit.Config{Pressure: func() float64 {
 		pressure := max(processor.read(), c.Ledger.Pressure())
 		c.metrics.pressure.Set(pressure)
