@@ -85,12 +85,20 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{http: &http.Client{Transport: transport}, header: header, coordinators: coordinators}
 	c.asks = newBatched[api.Challenge](c, "/v1/challenges", config.Unbatched)
-	c.submissions = newBatched[api.Verdict](c, "/v1/verdicts", config.Unbatched)
+	submitter := *c
+	if config.Unbatched && !config.Sticky {
+		// A flood of asks takes every connection, and checks that have begun must not queue behind it.
+		submitter.http = &http.Client{Transport: transport.Clone()}
+	}
+	c.submissions = newBatched[api.Verdict](&submitter, "/v1/verdicts", config.Unbatched)
 	return c, nil
 }
 
 // Close releases the client's connections. A later call makes new ones.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.http.CloseIdleConnections()
+	c.submissions.client.http.CloseIdleConnections()
+}
 
 // Do makes any call of the API. It sends in as JSON, or as it is if it is a []byte, and decodes
 // the answer into out, or stores it there if out is a *[]byte. Either may be nil.

@@ -149,3 +149,33 @@ func TestAStickyClientKeepsToOneCoordinatorUntilItFails(t *testing.T) {
 		failed.Store(verdict.Subject)
 	}
 }
+
+func TestAsksThatTakeEveryConnectionDoNotHoldUpASubmission(t *testing.T) {
+	const connections = 256
+	var waiting atomic.Int32
+	answer := make(chan struct{})
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/challenges") {
+			waiting.Add(1)
+			<-answer
+			return
+		}
+		coordinator(saved).ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	config := client.Config{URLs: []string{server.URL}, RootCAs: x509.NewCertPool(), Unbatched: true}
+	config.RootCAs.AddCert(server.Certificate())
+	c, err := client.New(config)
+	require.NoError(t, err)
+	defer c.Close()
+	var asks sync.WaitGroup
+	defer asks.Wait()
+	defer close(answer)
+	for range connections {
+		// Do waits longer than a submission, so no ask gives up its connection in time.
+		asks.Go(func() { _ = c.Do(t.Context(), http.MethodPost, "/v1/challenges", nil, nil) })
+	}
+	require.Eventually(t, func() bool { return waiting.Load() == connections }, 10*time.Second, time.Millisecond)
+	_, err = c.SubmitOnce(t.Context(), api.Submission{})
+	assert.NoError(t, err)
+}
