@@ -42,6 +42,7 @@ type Config struct {
 type Coordinator struct {
 	Config
 	gate        *admit.Gate
+	processor   *processor
 	metrics     *metrics
 	repeats     repeats
 	submissions gather.Gatherer[*api.Submission, *api.Verdict]
@@ -56,11 +57,10 @@ type Coordinator struct {
 
 // New returns a coordinator. Mount gives it routes.
 func New(config Config) *Coordinator {
-	c := &Coordinator{Config: config, metrics: newMetrics(config.Metrics)}
+	c := &Coordinator{Config: config, processor: newProcessor(), metrics: newMetrics(config.Metrics)}
 	c.submissions.Pace, c.submissions.Most, c.submissions.Run = submitPace, api.MaxBatch, c.submitAll
-	processor := newProcessorLoad()
 	c.gate = admit.New(admit.Config{Pressure: func() float64 {
-		pressure := max(processor.read(), c.Ledger.Pressure())
+		pressure := max(c.processor.read(), c.Ledger.Pressure())
 		c.metrics.pressure.Set(pressure)
 		return pressure
 	}})

@@ -41,6 +41,7 @@ func (c *Coordinator) issue(ctx context.Context, tenantName string, ask *api.Ask
 	}
 	// Admission comes before everything costly, so that refusing is cheap.
 	if refusal := c.gate.Admit(tenantName, ask.Subject, tenant.SubjectRate); refusal.Refused() {
+		c.processor.note(refusal)
 		return nil, problemOf(refusal)
 	}
 	terms, err := termsOf(ask)

@@ -1,48 +1,68 @@
 package coordinator
 
 import (
-	runtimemetrics "runtime/metrics"
-	"slices"
+	"runtime"
+	"sync/atomic"
 	"time"
+
+	"regioncheck/internal/admit"
 )
 
-// fullWait is the mean wait for a core at which the coordinator counts as full. A check waits for
-// one several times on its way through.
-const fullWait = 10 * time.Millisecond
+const (
+	// saturated is the share of the cores in use at which none is ever idle.
+	saturated = 0.97
+	// The share cannot pass 1. The load is 1 higher for so long a backlog, or for being saturated so long.
+	fullBacklog = 300 * time.Millisecond
+	fullSpell   = time.Second
 
-// longestWait is the most that one wait counts for, since one stall of the whole process is not
-// overload. It is many times fullWait because hand-overs within a request skip the queue: on a
-// full core, as few as one wait in ten is long.
-const longestWait = 15 * fullWait
+	// Catching up after a stall of 100 ms leaves a backlog, and saturates the cores, for less than these.
+	// While that is all that is seen, and nobody is being refused, the load reads at most coping.
+	hiccupBacklog = 60 * time.Millisecond
+	hiccupSpell   = 500 * time.Millisecond
+	coping        = 0.8
+)
 
-// processorLoad reads how long goroutines wait for a core. Unlike the share of CPU in use, this
-// also rises when other programs take the machine.
-type processorLoad struct {
-	sample []runtimemetrics.Sample
-	last   []uint64
+// processor reads the load on the coordinator's own cores. Its base is the share of them in use,
+// which follows the rate of checks and so can be steered steadily. That also shows a queue that is
+// in the callers, as when each has only so many connections.
+type processor struct {
+	turns    *turns
+	waits    *coreWaits
+	refusing atomic.Bool // since the last reading
+
+	// Only read uses the rest.
+	at    time.Time
+	cpu   time.Duration
+	spell time.Duration // for which the cores have been saturated
 }
 
-func newProcessorLoad() *processorLoad {
-	p := &processorLoad{sample: []runtimemetrics.Sample{{Name: "/sched/latencies:seconds"}}}
-	p.last = slices.Clone(p.histogram().Counts)
-	return p
+func newProcessor() *processor {
+	return &processor{turns: newTurns(runtime.GOMAXPROCS(0)), waits: newCoreWaits(), at: time.Now(), cpu: cpuTime()}
 }
 
-func (p *processorLoad) histogram() *runtimemetrics.Float64Histogram {
-	runtimemetrics.Read(p.sample)
-	return p.sample[0].Value.Float64Histogram()
-}
-
-// read returns the load since the last call, where 1 is full.
-func (p *processorLoad) read() float64 { return p.advanceTo(p.histogram()) }
-
-func (p *processorLoad) advanceTo(histogram *runtimemetrics.Float64Histogram) float64 {
-	var waits, seconds float64
-	for i, count := range histogram.Counts {
-		n := float64(count - p.last[i])
-		waits += n
-		seconds += n * min(max(histogram.Buckets[i], 0), longestWait.Seconds())
+// note is told of each refusal by the gate.
+func (p *processor) note(refusal admit.Refusal) {
+	if refusal.Cause == admit.CoordinatorBusy {
+		p.refusing.Store(true)
 	}
-	copy(p.last, histogram.Counts)
-	return seconds / max(waits, 1) / fullWait.Seconds()
+}
+
+// read returns the load since the last call, where 1 is full. Calls must not overlap.
+func (p *processor) read() float64 {
+	now, cpu := time.Now(), cpuTime()
+	span := now.Sub(p.at)
+	share := float64(cpu-p.cpu) / float64(max(span, 1)) / float64(runtime.GOMAXPROCS(0))
+	p.at, p.cpu = now, cpu
+	return max(p.load(span, share, p.turns.backlog()), p.waits.read())
+}
+
+func (p *processor) load(span time.Duration, share float64, backlog time.Duration) float64 {
+	if p.spell = min(p.spell+span, fullSpell); share < saturated {
+		p.spell = 0
+	}
+	load := share + max(float64(backlog)/float64(fullBacklog), float64(p.spell)/float64(fullSpell))
+	if refusing := p.refusing.Swap(false); !refusing && backlog < hiccupBacklog && p.spell < hiccupSpell {
+		return min(load, coping)
+	}
+	return load
 }

@@ -1,17 +1,46 @@
 package coordinator
 
 import (
-	runtimemetrics "runtime/metrics"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"regioncheck/internal/admit"
 )
 
-func TestAQueueIsFullThoughMostWaitsSkipIt(t *testing.T) {
-	load := func(instant, long uint64, seconds float64) float64 {
-		p := processorLoad{last: make([]uint64, 2)}
-		return p.advanceTo(&runtimemetrics.Float64Histogram{Counts: []uint64{instant, long}, Buckets: []float64{0, seconds, 2 * seconds}})
+const reading = 100 * time.Millisecond
+
+func TestCatchingUpAfterAHiccupIsNotFull(t *testing.T) {
+	var p processor
+	for range 3 {
+		assert.InDelta(t, 0.35, p.load(2*reading, 0.35, 0), 0.01, "the stall")
+		for _, backlog := range []time.Duration{40, 25, 10, 0} {
+			p.note(admit.Refusal{Cause: admit.SubjectLimit})
+			assert.LessOrEqual(t, p.load(reading, 1, backlog*time.Millisecond), coping)
+		}
 	}
-	assert.Greater(t, load(90, 10, 0.2), 1.0, "a queue of 200 ms")
-	assert.Less(t, load(98, 2, 5), 0.5, "a stall that caught a few")
+}
+
+func TestABacklogIsFullAtOnce(t *testing.T) {
+	var p processor
+	short := p.load(reading, 1, 80*time.Millisecond)
+	assert.Greater(t, short, 1.0)
+	assert.Greater(t, p.load(reading, 1, 400*time.Millisecond), short+1)
+}
+
+func TestCoresThatStaySaturatedAreFullWithNoQueueInSight(t *testing.T) {
+	var p processor
+	for range 4 {
+		p.load(reading, 1, 0)
+	}
+	assert.Greater(t, p.load(reading, 1, 0), 1.4)
+	assert.InDelta(t, 0.5, p.load(reading, 0.5, 0), 0.01, "and forget it at once")
+}
+
+func TestWhileRefusingTheLoadFollowsTheShareInUse(t *testing.T) {
+	var p processor
+	p.note(admit.Refusal{Cause: admit.CoordinatorBusy})
+	assert.InDelta(t, 0.96, p.load(reading, 0.96, 0), 0.001)
+	assert.InDelta(t, coping, p.load(reading, 0.96, 0), 0.001)
 }

@@ -60,7 +60,7 @@ func (c *Coordinator) submitAll(submissions []*api.Submission) []answer {
 			ready = append(ready, pending{hearing, submission.WithEvidence, &answers[i]})
 		}
 	}
-	c.judgeAndSave(ctx, ready)
+	c.judgeAndSave(ready)
 	lookups.Wait()
 	for _, a := range answers {
 		c.metrics.countSubmission(time.Since(began), a.Err)
@@ -97,18 +97,24 @@ func (c *Coordinator) savedOr(ctx context.Context, terms *challenge.Challenge, w
 	return verdict.Of(saved, nil, c.Keys, withEvidence)
 }
 
-func (c *Coordinator) judgeAndSave(ctx context.Context, batch []pending) {
+func (c *Coordinator) judgeAndSave(batch []pending) {
+	if len(batch) == 0 {
+		return
+	}
 	cases, proposals := make([]record.Case, len(batch)), make([]ledger.Proposal, len(batch))
 	for i, p := range batch {
 		cases[i] = p.Case
 	}
-	record.Decide(cases...)
+	c.processor.turns.take(func() { record.Decide(cases...) })
 	for i, p := range batch {
 		terms := &p.Record.Challenge
 		proposals[i] = ledger.Proposal{
 			ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject, ExpiresMs: terms.ExpiresMs(), Body: p.Record.Encode(),
 		}
 	}
+	// The wait for a turn is not the ledger's, and must not waste the judging.
+	ctx, cancel := context.WithTimeout(context.Background(), ledgerWait)
+	defer cancel()
 	for i, result := range c.Ledger.SaveAll(ctx, proposals) {
 		batch[i].answer.Value, batch[i].answer.Err = c.conclude(batch[i], proposals[i].Body, result)
 	}
