@@ -36,7 +36,8 @@ type fleet struct {
 	revision   uint64
 	speed      float64
 	candidates []candidate
-	plans      sync.Map // *catalog.Shape to func() (*plan, error)
+	plans      sync.Map      // a shape's id to func() (*plan, error)
+	swept      atomic.Uint64 // the regions' revision when plans last lost its replaced versions
 }
 
 // plan is what a fleet has worked out for one version of a region.
@@ -107,10 +108,27 @@ func (f *fleet) load(i int) (busy float64, usable bool) {
 	return v.member.Load(v.Checker.Key())
 }
 
-func (f *fleet) plan(shape *catalog.Shape) (*plan, error) {
-	build, ok := f.plans.Load(shape)
+// forgetReplaced drops the plans of versions that are no longer any region's current one.
+func (f *fleet) forgetReplaced(snapshot *catalog.Snapshot) {
+	revision, swept := catalog.Regions.Revision(snapshot), f.swept.Load()
+	if revision <= swept || !f.swept.CompareAndSwap(swept, revision) {
+		return
+	}
+	current := map[any]bool{}
+	for _, entry := range catalog.Regions.All(snapshot, "") {
+		current[entry.Current()] = true
+	}
+	for id := range f.plans.Range {
+		if !current[id] {
+			f.plans.Delete(id)
+		}
+	}
+}
+
+func (f *fleet) plan(id string, shape *catalog.Shape) (*plan, error) {
+	build, ok := f.plans.Load(id)
 	if !ok {
-		build, _ = f.plans.LoadOrStore(shape, sync.OnceValues(func() (*plan, error) { return f.newPlan(shape) }))
+		build, _ = f.plans.LoadOrStore(id, sync.OnceValues(func() (*plan, error) { return f.newPlan(shape) }))
 	}
 	return build.(func() (*plan, error))()
 }

@@ -92,7 +92,8 @@ func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, 
 	if err != nil {
 		return nil, err
 	}
-	return fleet.plan(shape)
+	fleet.forgetReplaced(snapshot)
+	return fleet.plan(entry.Current(), shape)
 }
 
 // seat is a picked candidate.

@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/catalog"
+	"regioncheck/internal/catalog/catalogtest"
+	"regioncheck/internal/record/recordtest"
+	"regioncheck/internal/region"
+)
+
+func TestOnlyThePlansOfCurrentVersionsAreKept(t *testing.T) {
+	c := &Coordinator{Config: Config{Catalog: catalog.New(catalogtest.New())}}
+	c.fleet.Store(&fleet{speed: api.LeastSpeed})
+	put := func(name string, shape *region.Region) *plan {
+		require.NoError(t, c.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			catalog.PutRegion(tx, catalog.RegionID("", name), shape, time.Now())
+			return nil
+		}))
+		p, err := c.planFor(t.Context(), "northline", name)
+		require.NoError(t, err)
+		return p
+	}
+	square, err := region.Parse([]byte(`{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,1],[0,0]]]}`), region.Options{})
+	require.NoError(t, err)
+	colorado := recordtest.NewColorado(t).Region
+
+	first := put("a", colorado)
+	put("b", colorado)
+	put("a", square)
+	assert.Same(t, first, put("b", colorado), "another region still has that version")
+	put("b", square)
+	_, kept := c.fleet.Load().plans.Load(catalog.ShapeID(colorado.Hash()))
+	assert.False(t, kept)
+}
