@@ -1,6 +1,7 @@
 package sig
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha512"
 	"fmt"
@@ -168,6 +169,34 @@ func BenchmarkCheck(b *testing.B) {
 					batch.Reset()
 				}
 			}
+		})
+	}
+}
+
+// BenchmarkBatch does a coordinator's work: many signatures by a few keys that it knows.
+func BenchmarkBatch(b *testing.B) {
+	for _, c := range []struct{ size, keys, bad int }{
+		{80, 5, 0}, {200, 5, 0}, {320, 5, 0}, {384, 100, 0}, {80, 5, 1}, {320, 5, 1}, {320, 5, 4}, {320, 5, 320},
+	} {
+		b.Run(fmt.Sprintf("%d by %d keys, %d bad", c.size, c.keys, c.bad), func(b *testing.B) {
+			checkers, signatures := make([]*Checker, c.size), make([][Size]byte, c.size)
+			for i := range c.size {
+				key, checker := newKey(b, i%c.keys)
+				checkers[i] = cmp.Or(checkers[i%c.keys], checker)
+				signatures[i] = NewSigner(key).Sign(fmt.Append(nil, i))
+			}
+			for i := range c.bad {
+				signatures[i*c.size/c.bad][32] ^= 1
+			}
+			var batch Batch
+			for b.Loop() {
+				batch.Reset()
+				for i := range c.size {
+					batch.Add(checkers[i], fmt.Append(nil, i), signatures[i])
+				}
+				batch.Check()
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*c.size), "µs/signature")
 		})
 	}
 }
