@@ -1,6 +1,7 @@
 package web
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -66,7 +67,9 @@ func (r *Request) ReadBody(limit int64) ([]byte, error) {
 	}
 	// The server lifts the deadline at the body's end. If it cannot be set, the server's own holds.
 	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(timeout))
-	body, err := io.ReadAll(io.LimitReader(r.Body, limit+1))
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), 128<<10)+bytes.MinRead))
+	_, err := buffer.ReadFrom(io.LimitReader(r.Body, limit+1))
+	body := buffer.Bytes()
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, api.Refuse(api.CodeSlowBody, "only %d bytes of the body came in %v", len(body), timeout)
