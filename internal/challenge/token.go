@@ -6,8 +6,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
-	"hash"
-	"sync"
 )
 
 // A token is the sealing key's id, the body and a tag, in unpadded base64url.
@@ -46,16 +44,8 @@ func Open(token string, keyOf func(id uint32) ([]byte, bool)) (Challenge, error)
 	return Decode(sealed[keyIDSize:])
 }
 
-var macs sync.Map
-
 func tag(key, sealed []byte) []byte {
-	pool, ok := macs.Load([32]byte(key))
-	if !ok {
-		pool, _ = macs.LoadOrStore([32]byte(key), &sync.Pool{New: func() any { return hmac.New(sha256.New, key) }})
-	}
-	mac := pool.(*sync.Pool).Get().(hash.Hash)
-	defer pool.(*sync.Pool).Put(mac)
-	mac.Reset()
+	mac := hmac.New(sha256.New, key)
 	mac.Write(sealed)
 	return mac.Sum(nil)[:tagSize]
 }

@@ -31,13 +31,9 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 	if err := NeedFresh(rt.catalog); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout)
+	defer cancel()
 	hash := catalog.HashSecret(strings.TrimSpace(secret))
-	ctx := r.Context()
-	if _, known := catalog.APIKeys.Get(rt.catalog.Snapshot(), hash); !known || r.Header.Get(api.TenantHeader) != "" {
-		var cancel func()
-		ctx, cancel = context.WithTimeout(ctx, lookupTimeout)
-		defer cancel()
-	}
 	key, known, err := catalog.APIKeys.Find(ctx, rt.catalog, hash)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package web
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -67,9 +66,7 @@ func (r *Request) ReadBody(limit int64) ([]byte, error) {
 	}
 	// The server lifts the deadline at the body's end. If it cannot be set, the server's own holds.
 	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(timeout))
-	buffer := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), 128<<10)+bytes.MinRead))
-	_, err := buffer.ReadFrom(io.LimitReader(r.Body, limit+1))
-	body := buffer.Bytes()
+	body, err := io.ReadAll(io.LimitReader(r.Body, limit+1))
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, api.Refuse(api.CodeSlowBody, "only %d bytes of the body came in %v", len(body), timeout)
