@@ -15,9 +15,9 @@ func TestCatchingUpAfterAHiccupIsNotFull(t *testing.T) {
 	var p processor
 	for range 3 {
 		assert.InDelta(t, 0.35, p.load(2*reading, 0.35, 0), 0.01, "the stall")
-		for _, backlog := range []time.Duration{40, 25, 10, 0} {
+		for _, ms := range []int{40, 25, 10, 0} {
 			p.note(admit.Refusal{Cause: admit.SubjectLimit})
-			assert.LessOrEqual(t, p.load(reading, 1, backlog*time.Millisecond), coping)
+			assert.LessOrEqual(t, p.load(reading, 1, time.Duration(ms)*time.Millisecond), coping)
 		}
 	}
 }
