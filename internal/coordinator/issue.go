@@ -41,6 +41,7 @@ func (c *Coordinator) issue(ctx context.Context, tenantName string, ask *api.Ask
 	}
 	// Admission comes before everything costly, so that refusing is cheap.
 	if refusal := c.gate.Admit(tenantName, ask.Subject, tenant.SubjectRate); refusal.Refused() {
+		c.processor.note(refusal)
 		return nil, problemOf(refusal)
 	}
 	terms, err := termsOf(ask)
@@ -91,7 +92,8 @@ func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, 
 	if err != nil {
 		return nil, err
 	}
-	return fleet.plan(shape)
+	fleet.forgetReplaced(snapshot)
+	return fleet.plan(entry.Current(), shape)
 }
 
 // seat is a picked candidate.
