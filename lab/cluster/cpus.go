@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,7 +14,7 @@ import (
 )
 
 // shareCPUs sets cores aside for the link, and gives coordinators and verifiers their own. All else keeps off the link's,
-// and off each role's too if that leaves at least half of the rest.
+// and off each role's too if they are no more than a role's share.
 func (c *Cluster) shareCPUs() error {
 	if c.config.VerifierCPUs == 0 && c.config.CoordinatorCPUs == 0 && c.config.LinkCPUs == 0 {
 		return nil
@@ -28,8 +27,12 @@ func (c *Cluster) shareCPUs() error {
 	first := rand.N(len(cpus))
 	cpus = slices.Concat(cpus[first:], cpus[:first])
 	c.linkCPUs, cpus = cpus[:c.config.LinkCPUs], cpus[c.config.LinkCPUs:]
-	cpus = c.deal(cpus, scenario.Coordinator, c.config.CoordinatorCPUs)
-	c.spareCPUs = c.deal(cpus, scenario.Verifier, cmp.Or(c.config.VerifierCPUs, c.fairShare(len(cpus))))
+	cpus = deal(cpus, c.membersOf(scenario.Coordinator), c.config.CoordinatorCPUs)
+	if verifiers := c.membersOf(scenario.Verifier); c.config.VerifierCPUs > 0 {
+		c.spareCPUs = deal(cpus, verifiers, c.config.VerifierCPUs)
+	} else {
+		c.spareCPUs = setApart(cpus, verifiers)
+	}
 	for _, m := range c.members {
 		if m.cpus == nil {
 			m.cpus = c.spareCPUs
@@ -38,35 +41,43 @@ func (c *Cluster) shareCPUs() error {
 	return nil
 }
 
-// deal gives each node of a role so many cores, and returns those that other nodes may use.
-func (c *Cluster) deal(cpus []int, role scenario.Role, each int) []int {
+func (c *Cluster) membersOf(role scenario.Role) []*member {
+	return slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m.Role != role })
+}
+
+// roleShare is how many of so many cores one role may have to itself. It is the verifiers' part of a check's work.
+func roleShare(cpus []int) int { return len(cpus) * 3 / 5 }
+
+// deal gives each member so many cores, and returns those that other nodes may use.
+func deal(cpus []int, members []*member, each int) []int {
 	taken := 0
-	for _, m := range c.members {
-		for m.Role == role && len(m.cpus) < min(each, len(cpus)) {
+	for _, m := range members {
+		for len(m.cpus) < min(each, len(cpus)) {
 			m.cpus = append(m.cpus, cpus[taken%len(cpus)])
 			taken++
 		}
 	}
-	if taken > len(cpus)/2 {
+	if taken > roleShare(cpus) {
 		return cpus
 	}
 	return cpus[taken:]
 }
 
-// fairShare returns how many of so many cores each verifier gets when the scenario does not say, or 0 if they are too
-// many to have their own. A few busy verifiers that share cores wait for one as long as they run.
-func (c *Cluster) fairShare(cpus int) int {
-	verifiers := 0
-	for _, m := range c.members {
-		if m.Role == scenario.Verifier {
-			verifiers++
-		}
-	}
+// setApart gives verifiers a role's share of the cores, and returns the rest. A few get their own, since busy ones that
+// share cores wait as long as they run. Many share them all, where their waking interrupts no coordinator or replica.
+func setApart(cpus []int, verifiers []*member) []int {
 	const least, most = 2, 4
-	if each := cpus / 2 / max(1, verifiers); each >= least {
-		return min(each, most)
+	share := roleShare(cpus)
+	if len(verifiers) == 0 || share < least {
+		return cpus
 	}
-	return 0
+	if each := share / len(verifiers); each >= least {
+		return deal(cpus, verifiers, min(each, most))
+	}
+	for _, m := range verifiers {
+		m.cpus = cpus[:share]
+	}
+	return cpus[share:]
 }
 
 // LinkCPUs returns the cores that no node uses.

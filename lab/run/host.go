@@ -103,7 +103,7 @@ func (h *host) open(runID string) (err error) {
 func (h *host) linkCPUs() int {
 	most := runtime.GOMAXPROCS(0) * 5 / 8
 	if len(h.Hosts) == 1 || slices.ContainsFunc(h.Layout, func(n cluster.Node) bool { return n.Host == h.Name }) {
-		most = runtime.GOMAXPROCS(0) / 4 // nodes run here too
+		most = (runtime.GOMAXPROCS(0) + 2) / 5 // nodes run here too
 	}
 	lines := min(load.Lines(h.Scenario, h.Scale/float64(len(h.loadHosts()))), most)
 	if !h.Load || lines < 2 {

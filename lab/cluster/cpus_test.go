@@ -1,0 +1,31 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestVerifiersAreSetApart(t *testing.T) {
+	cpus := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+	for name, want := range map[string]struct {
+		cpus      []int
+		verifiers [][]int
+		rest      []int
+	}{
+		"none":            {cpus, nil, cpus},
+		"one":             {cpus, [][]int{{0, 1, 2, 3}}, cpus[4:]},
+		"a few":           {cpus, [][]int{{0, 1}, {2, 3}, {4, 5}}, cpus[6:]},
+		"many":            {cpus, [][]int{cpus[:6], cpus[:6], cpus[:6], cpus[:6]}, cpus[6:]},
+		"a small machine": {cpus[:3], [][]int{nil, nil}, cpus[:3]},
+	} {
+		var verifiers []*member
+		for range want.verifiers {
+			verifiers = append(verifiers, new(member))
+		}
+		assert.Equal(t, want.rest, setApart(want.cpus, verifiers), name)
+		for i, m := range verifiers {
+			assert.Equal(t, want.verifiers[i], m.cpus, name)
+		}
+	}
+}
