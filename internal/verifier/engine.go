@@ -72,8 +72,8 @@ type refusal struct {
 
 // counts are totals for this run.
 type counts struct {
-	begun, busy, badPasses, junk uint64
-	reports                      [wire.TooFewAnswers + 1]uint64 // by status
+	begun, busy, stale, badPasses, junk uint64
+	reports                             [wire.TooFewAnswers + 1]uint64 // by status
 }
 
 func newEngine(name string, signer *sig.Signer, slowdown float64, lanes int, clock stamp.Clock, wake func(time.Duration)) *engine {
@@ -164,7 +164,11 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	}
 	if e.stopping || len(e.open) >= maxOpen || len(e.remembered) >= maxRemembered || !e.load.admit(e.now, e.now-arrived, pass.Priority) {
 		*recent = refusal{p.Challenge, e.now}
-		refuse(wire.Busy, &e.counts.busy)
+		count := &e.counts.busy
+		if arrived < e.watch.stalledUntil {
+			count = &e.counts.stale // beats leave these out, since they say nothing of the load
+		}
+		refuse(wire.Busy, count)
 		return
 	}
 

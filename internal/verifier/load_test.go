@@ -101,3 +101,23 @@ func TestMoreCoresAreUsedOnlyUnderLoad(t *testing.T) {
 	assert.Equal(t, []int{1}, offer(t, capacity/10, 10*ms).cores)
 	assert.Equal(t, []int{1, 4, 1}, offer(t, capacity/2, 10*ms).cores)
 }
+
+func TestAPauseIsNotToldAsOverload(t *testing.T) {
+	r := newRig(t)
+	r.client(ms).measure()
+	first, waiting := r.client(ms), r.client(ms)
+	first.send(first.hello(), 0)
+	waiting.send(waiting.hello(), time.Second)
+	sent := r.Sent
+	r.Sent = func(d stamp.Datagram) { // frozen in the middle of a turn
+		r.Sent = sent
+		r.Pass(3 * time.Second)
+	}
+	r.run(3*time.Second + 2*step)
+
+	assert.Equal(t, wire.Busy, waiting.last().Refusal)
+	status := r.engine.status()
+	assert.NotZero(t, status.StalledUntil)
+	assert.Zero(t, status.Refused)
+	assert.Less(t, status.Busy, saturated)
+}

@@ -33,6 +33,7 @@ func (e *engine) collect(ch chan<- prometheus.Metric) {
 	}
 	count(hellosDesc, counts.begun, "begun")
 	count(hellosDesc, counts.busy, "busy")
+	count(hellosDesc, counts.stale, "stale")
 	count(hellosDesc, counts.badPasses, "bad_pass")
 	for status := wire.Measured; status <= wire.TooFewAnswers; status++ {
 		count(reportsDesc, counts.reports[status], status.String())

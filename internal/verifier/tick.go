@@ -7,7 +7,7 @@ import "time"
 func (e *engine) worked(d time.Duration, packets int) (cores float64, lanes int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.load.worked += d
+	e.load.worked += min(d, stallLimit) // the rest was a stall
 	e.load.packets += packets
 	return e.load.cores, e.load.lanes
 }
