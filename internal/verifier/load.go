@@ -26,7 +26,7 @@ const (
 	// a packet or a signature. So steady traffic is served in turns, as far apart
 	// as gatherPackets take to come but at most longestPeriod. With fewer than
 	// fewestPackets to expect in a turn, each is served as it comes.
-	gatherPackets = 128
+	gatherPackets = 64
 	fewestPackets = 1
 	longestPeriod = 5 * time.Millisecond
 
