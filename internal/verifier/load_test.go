@@ -119,5 +119,5 @@ func TestAPauseIsNotToldAsOverload(t *testing.T) {
 	status := r.engine.status()
 	assert.NotZero(t, status.StalledUntil)
 	assert.Zero(t, status.Refused)
-	assert.Less(t, status.Busy, saturated)
+	assert.Less(t, status.Busy, crowded)
 }
