@@ -226,13 +226,14 @@ func (r *recorder) hand(ctx context.Context, handings []handing) {
 }
 
 // flood keeps adding streams of asks until the service says that it is overloaded, however fast its machines are.
-func (r *recorder) flood(ctx context.Context) {
+func (r *recorder) flood(ctx context.Context, seeds *rand.Rand) {
 	const wave, waveGap = 96, 100 * time.Millisecond
 	var all sync.WaitGroup
 	var overloaded atomic.Bool
 	for more := true; more; more = sleep(ctx, waveGap) && !overloaded.Load() {
 		for range wave {
-			all.Go(func() { r.askInVain(ctx, &overloaded) })
+			random := rand.New(rand.NewPCG(seeds.Uint64(), 0))
+			all.Go(func() { r.askInVain(ctx, random, &overloaded) })
 		}
 	}
 	all.Wait()
@@ -240,8 +241,8 @@ func (r *recorder) flood(ctx context.Context) {
 
 // askInVain asks as fast as the coordinators answer, whatever they say, and uses none of the challenges.
 // Of each batch, only the last refusal is kept.
-func (r *recorder) askInVain(ctx context.Context, overloaded *atomic.Bool) {
-	v := visit{random: rand.New(rand.NewPCG(rand.Uint64(), 0)), prover: prover{at: centre}}
+func (r *recorder) askInVain(ctx context.Context, random *rand.Rand, overloaded *atomic.Bool) {
+	v := visit{random: random, prover: prover{at: centre}}
 	_, v.prover.key, _ = ed25519.GenerateKey(nil)
 	asks := make([]ask, 64)
 	for sleep(ctx, 10*time.Millisecond) {

@@ -101,9 +101,9 @@ func (r *recorder) play(ctx, starting context.Context, load workload) {
 		})
 	}
 	all.Go(func() {
-		for wait := floodAfter; sleep(starting, wait); wait = floodEvery {
+		for n, wait := uint64(0), floodAfter; sleep(starting, wait); n, wait = n+1, floodEvery {
 			flooding, stop := context.WithTimeout(starting, floodFor)
-			r.flood(flooding)
+			r.flood(flooding, rand.New(rand.NewPCG(load.seed, 1<<61+n)))
 			stop()
 		}
 	})
