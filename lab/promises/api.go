@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -127,9 +128,10 @@ func (s *service) call(ctx context.Context, path, apiKey string, body, answer an
 		method = http.MethodPost
 		payload, _ = json.Marshal(body) // the types above cannot fail
 	}
-	r.Sent = now()
+	via := rand.IntN(len(s.urls))
+	r.Sent, r.Via = now(), fmt.Sprint("c", via+1)
 	defer func() { r.Ended = now() }()
-	request, err := http.NewRequestWithContext(ctx, method, s.urls[rand.IntN(len(s.urls))]+path, bytes.NewReader(payload))
+	request, err := http.NewRequestWithContext(ctx, method, s.urls[via]+path, bytes.NewReader(payload))
 	if err != nil {
 		return r
 	}

@@ -240,7 +240,6 @@ func (r *recorder) flood(ctx context.Context, seeds *rand.Rand) {
 }
 
 // askInVain asks as fast as the coordinators answer, whatever they say, and uses none of the challenges.
-// Of each batch, only the last refusal is kept.
 func (r *recorder) askInVain(ctx context.Context, random *rand.Rand, overloaded *atomic.Bool) {
 	v := visit{random: random, prover: prover{at: centre}}
 	_, v.prover.key, _ = ed25519.GenerateKey(nil)
@@ -251,10 +250,11 @@ func (r *recorder) askInVain(ctx context.Context, random *rand.Rand, overloaded 
 			asks[i].Subject = asks[i].Context
 		}
 		replies, _ := callEach[ask, struct{}](ctx, r.service, "/v1/challenges", r.keys[tenants[0]], asks)
-		if refusals := slices.DeleteFunc(replies, reply.ok); len(refusals) > 0 {
-			last := refusals[len(refusals)-1]
-			overloaded.CompareAndSwap(false, last.Code == "overloaded")
-			r.note(func(t *trace) { t.Refused = append(t.Refused, last) })
+		done := batch{replies[0], len(asks), len(asks)}
+		for _, refusal := range slices.DeleteFunc(replies, reply.ok) {
+			done.reply, done.Issued = refusal, done.Issued-1
 		}
+		overloaded.CompareAndSwap(false, done.Code == "overloaded")
+		r.note(func(t *trace) { t.Flood = append(t.Flood, done) })
 	}
 }

@@ -147,6 +147,7 @@ func (f *findings) print(w io.Writer) {
 	for _, what := range slices.Sorted(maps.Keys(f.seen)) {
 		fmt.Fprintf(w, "%8d %s\n", f.seen[what], what)
 	}
+	f.printWaits(w)
 	for _, rule := range slices.Sorted(maps.Keys(f.broken)) {
 		examples := f.broken[rule]
 		fmt.Fprintf(w, "BROKEN %d times: %s\n", len(examples), rule)

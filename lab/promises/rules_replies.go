@@ -15,6 +15,11 @@ func (f *findings) judgeReplies() {
 	for _, r := range f.Refused {
 		f.judgeRefusal("asks", r)
 	}
+	for _, b := range f.Flood {
+		if !b.ok() {
+			f.judgeRefusal("asks", b.reply)
+		}
+	}
 	for _, r := range f.Reads {
 		if !r.ok() && (r.Kind != readOne || r.Status != http.StatusNotFound) {
 			f.judgeRefusal("reads", r.reply)

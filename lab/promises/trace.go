@@ -33,7 +33,8 @@ type trace struct {
 	AuditKey string // from init, and not from the service
 	Replicas int
 	Checks   []*check
-	Refused  []reply // asks that got no challenge
+	Refused  []reply // clients' asks that got no challenge
+	Flood    []batch
 	Reads    []read
 	Faults   []fault
 
@@ -49,8 +50,15 @@ type trace struct {
 type reply struct {
 	Sent, Ended instant
 	Status      int
+	Via         string // the coordinator
 	Code        string `json:",omitempty"`
 	RetryAfter  bool   `json:",omitempty"`
+}
+
+// A batch is one request of the flood. Its reply is that of the last ask that got no challenge, if there is one.
+type batch struct {
+	reply
+	Asks, Issued int
 }
 
 // A check is one challenge's life.

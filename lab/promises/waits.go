@@ -1,0 +1,43 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+)
+
+// printWaits reports how asks ended, and how long that took. No rule rests on it: it depends on the machine.
+func (t *trace) printWaits(w io.Writer) {
+	waits := t.waits()
+	fmt.Fprintf(w, "Asks to a coordinator that was not dead or frozen:\n%-32s %9s %9s %9s %9s\n", "", "asks", "median ms", "p99 ms", "most ms")
+	for _, end := range slices.Sorted(maps.Keys(waits)) {
+		took := waits[end]
+		slices.Sort(took)
+		percentile := func(p int) instant { return took[(len(took)*p+99)/100-1] / millisecond }
+		fmt.Fprintf(w, "%-32s %9d %9d %9d %9d\n", end, len(took), percentile(50), percentile(99), percentile(100))
+	}
+}
+
+// waits gives the time that each ask took, by who made it and how it ended.
+func (t *trace) waits() map[string][]instant {
+	waits := map[string][]instant{}
+	add := func(end string, r reply, asks int) {
+		harmed := slices.ContainsFunc(t.Faults, func(f fault) bool { return f.Node == r.Via && f.From < r.Ended && r.Sent < f.To })
+		if asks > 0 && !harmed {
+			waits[end] = append(waits[end], slices.Repeat([]instant{r.Ended - r.Sent}, asks)...)
+		}
+	}
+	for _, c := range t.Checks {
+		add("clients: issued", c.Asked, 1)
+	}
+	for _, r := range t.Refused {
+		add("clients: "+cmp.Or(r.Code, "unanswered"), r, 1)
+	}
+	for _, b := range t.Flood {
+		add("flood: issued", b.reply, b.Issued)
+		add("flood: "+cmp.Or(b.Code, "unanswered"), b.reply, b.Asks-b.Issued)
+	}
+	return waits
+}
