@@ -3,7 +3,8 @@
 // It was written from the user docs alone, and imports nothing of this module: its prover,
 // geometry, chain and signature checks are its own, so that it cannot share a mistake with the product.
 //
-//	promises local   --dir DIR    install, record under faults and check, all on this machine
+//	promises local   --dir DIR [--scenario three|five|rollback]
+//	                              install, record under faults and check, all on this machine
 //	promises install --dir DIR --ledgers HOSTS --coordinators HOSTS --verifiers HOSTS
 //	promises record  --dir DIR    play the clients of a running cluster, and write DIR/trace.json.gz
 //	promises check   --dir DIR [--faults FILE]
@@ -51,6 +52,7 @@ func run(ctx context.Context, args []string) error {
 	flags.DurationVar(&load.length, "for", 100*time.Second, "record, local: how long new checks start")
 	flags.IntVar(&load.rate, "rate", 100, "record, local: clients that start each second")
 	flags.Uint64Var(&load.seed, "seed", 1, "record, local: draws the clients and the faults")
+	scenario := flags.String("scenario", "three", "local: the replicas and their faults: three, five or rollback")
 	ledgers := flags.String("ledgers", "", "install: a host for each replica, separated by commas")
 	coordinators := flags.String("coordinators", "", "install: a host for each coordinator")
 	verifiers := flags.String("verifiers", "", "install: hosts, over which the eleven verifiers are dealt")
@@ -70,8 +72,9 @@ func run(ctx context.Context, args []string) error {
 		if err := site.open(); err != nil {
 			return err
 		}
-		return record(ctx, &site, load, func(context.Context) ([]fault, error) { return nil, nil })
+		return record(ctx, &site, load, func(context.Context) (harm, error) { return harm{}, nil })
 	case "local":
+		load.scenario = *scenario
 		if err := runLocally(ctx, &site, load); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -120,13 +121,17 @@ func (n *nodes) pause(names ...string) {
 
 // runLocally installs a cluster on a loopback address of its own, and records it under faults.
 func runLocally(ctx context.Context, s *site, load workload) error {
+	plan, known := scenarios[load.scenario]
+	if !known {
+		return fmt.Errorf("unknown scenario %q", load.scenario)
+	}
 	host := fmt.Sprintf("127.44.%d.%d", os.Getpid()/250%250, 1+os.Getpid()%250)
 	three := []string{host, host, host}
-	if err := s.install(ctx, three, three, three); err != nil {
+	if err := s.install(ctx, slices.Repeat([]string{host}, len(plan.replicas)), three, three); err != nil {
 		return err
 	}
 	n := &nodes{site: s, byName: map[string]*node{}}
-	for role, names := range map[string][]string{"ledger": replicaNames, "coordinator": coordinatorNames, "verifier": verifierNames} {
+	for role, names := range map[string][]string{"ledger": plan.replicas, "coordinator": coordinatorNames, "verifier": verifierNames} {
 		for _, name := range names {
 			n.byName[name] = &node{role: role}
 		}
@@ -136,5 +141,5 @@ func runLocally(ctx context.Context, s *site, load workload) error {
 	if n.err != nil {
 		return n.err
 	}
-	return record(ctx, s, load, func(ctx context.Context) ([]fault, error) { return n.injure(ctx, load.seed) })
+	return record(ctx, s, load, func(ctx context.Context) (harm, error) { return n.injure(ctx, plan, load.seed) })
 }

@@ -11,9 +11,10 @@ import (
 )
 
 type workload struct {
-	length time.Duration
-	rate   int
-	seed   uint64
+	length   time.Duration
+	rate     int
+	seed     uint64
+	scenario string
 }
 
 // A recorder plays the clients. It judges nothing.
@@ -35,17 +36,18 @@ func (r *recorder) note(change func(*trace)) {
 
 // record plays the workload against a cluster that has no verdicts yet, while injure runs, and writes the trace.
 // Once its context ends, injure must leave every node running.
-func record(ctx context.Context, s *site, load workload, injure func(context.Context) ([]fault, error)) error {
+func record(ctx context.Context, s *site, load workload, injure func(context.Context) (harm, error)) error {
 	r, err := newRecorder(ctx, s)
 	if err != nil {
 		return err
 	}
+	r.trace.Scenario = load.scenario
 	fmt.Printf("recording for %v from %s\n", load.length, time.Now().Format(time.TimeOnly))
 	starting, stopStarting := context.WithTimeout(ctx, load.length)
 	defer stopStarting()
 	var faults sync.WaitGroup
 	var injureErr error
-	faults.Go(func() { r.trace.Faults, injureErr = injure(starting) })
+	faults.Go(func() { r.trace.harm, injureErr = injure(starting) })
 	r.play(ctx, starting, load)
 	faults.Wait()
 	if err := ctx.Err(); err != nil {

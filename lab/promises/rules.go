@@ -72,6 +72,7 @@ func judgeTrace(t *trace) *findings {
 	f.judgeLogs()
 	f.judgeReads()
 	f.judgeReplies()
+	f.judgeSpells()
 	f.judgeMeasurements()
 	return f
 }
@@ -135,7 +136,7 @@ func (f *findings) requireCoverage() {
 	if len(f.Faults) > 0 {
 		needed = append(needed, "reports that a kill must void", "reports that a pause must void")
 	}
-	for _, what := range needed {
+	for _, what := range append(needed, scenarios[f.Scenario].tests...) {
 		if f.seen[what] == 0 {
 			f.breaks("0 the run tests every promise", "it had no %s", what)
 		}

@@ -137,7 +137,9 @@ func TestAGoodTracePasses(t *testing.T) {
 		{"l1", paused, 0, 300 * second},                          // a minority
 	}
 	f.Refused = []reply{{Status: 429, Code: "overloaded", RetryAfter: true}, {}}
+	f.Spells = []spell{{rolledBack, 70 * second, 80 * second, 50 * second}, {Kind: broughtBack, From: 120 * second, To: 125 * second}}
 	f.resubmit(f.Checks[0].Submissions[0])
+	f.resubmit(submission{reply: reply{Sent: 71 * second, Ended: 72 * second, Status: 503, Code: "unavailable", RetryAfter: true}})
 	path := filepath.Join(t.TempDir(), traceFile)
 	if err := f.write(path); err != nil {
 		t.Fatal(err)
@@ -149,6 +151,9 @@ func TestAGoodTracePasses(t *testing.T) {
 	found := judgeTrace(reread)
 	if len(found.broken) > 0 {
 		t.Fatal(found.broken)
+	}
+	if found.seen[lostResubmitted] != 1 {
+		t.Errorf("it saw %v", found.seen)
 	}
 	if found.requireCoverage(); len(found.broken) == 0 {
 		t.Error("two checks were taken to test every promise")
@@ -194,6 +199,20 @@ var plants = []struct {
 	{"3 a challenge has one verdict", func(f *fake) { f.resubmit(submission{reply: replyAt(130 * second), Verdict: &f.log()[1]}) }},
 	{"3 expired means no verdict", func(f *fake) { f.resubmit(submission{reply: reply{Status: 410, Code: "challenge_expired"}}) }},
 	{"3 a verdict comes from one submission", func(f *fake) { s := &f.Checks[0].Submissions[0]; s.Reports = s.Reports[1:] }},
+	{"3 a rolled-back ledger is refused", func(f *fake) { f.Spells = []spell{{Kind: rolledBack, From: 62 * second, To: 64 * second}} }},
+	{"3 a rolled-back ledger is refused", func(f *fake) { f.Spells = []spell{{Kind: rolledBack, From: 149 * second, To: 151 * second}} }},
+	{"3 a rolled-back ledger is refused", func(f *fake) {
+		f.Spells = []spell{{Kind: rolledBack, From: 220 * second, To: 222 * second}}
+		f.measure(denver).Submissions = []submission{{reply: reply{Sent: 220 * second, Ended: 221 * second, Status: 410, Code: "challenge_expired"}}}
+	}},
+	{"4 the ledger serves when the docs say so", func(f *fake) { f.Spells = []spell{{Kind: twoDead, From: 64 * second, To: 122 * second}} }},
+	{"4 the ledger serves when the docs say so", func(f *fake) { // an old verdict is no proof
+		f.Spells = []spell{{Kind: broughtBack, From: 70 * second, To: 75 * second}}
+		f.resubmit(submission{reply: replyAt(71 * second), Verdict: &f.log()[0]})
+	}},
+	{"4 a verdict needs a majority", func(f *fake) {
+		f.Replicas, f.Faults = 5, []fault{{"l1", paused, 0, 99 * second}, {"l4", killed, 0, 99 * second}, {"l5", killed, 0, 99 * second}}
+	}},
 	{"4 a returned verdict is in the log", func(f *fake) { f.Logs[tenants[0]] = f.log()[:1] }},
 	{"4 the log has no gaps and is in order", func(f *fake) { slices.Reverse(f.log()) }},
 	{"4 the chain covers every record", func(f *fake) { f.log()[0].Evidence.Record[0]++ }},
@@ -227,6 +246,20 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 				t.Errorf("found only %q", slices.Collect(maps.Keys(found.broken)))
 			}
 		})
+	}
+}
+
+func TestARunMustReachItsScenario(t *testing.T) {
+	for name, plan := range scenarios {
+		f := newFake()
+		f.Scenario = name
+		found := judgeTrace(&f.trace)
+		found.requireCoverage()
+		for _, what := range plan.tests {
+			if !slices.Contains(found.broken["0 the run tests every promise"], "it had no "+what) {
+				t.Errorf("%s passed with no %s", name, what)
+			}
+		}
 	}
 }
 

@@ -32,11 +32,12 @@ type trace struct {
 	Version  int
 	AuditKey string // from init, and not from the service
 	Replicas int
+	Scenario string // if the faults were made by the check itself
 	Checks   []*check
 	Refused  []reply // clients' asks that got no challenge
 	Flood    []batch
 	Reads    []read
-	Faults   []fault
+	harm
 
 	// Read once the faults have ended.
 	Keys     []signingKey
@@ -120,6 +121,27 @@ type entry struct {
 	Outcome   string `json:"outcome"`
 	Chain     string `json:"chain"`
 }
+
+// harm is what was done to the nodes.
+type harm struct {
+	Faults []fault
+	Spells []spell
+}
+
+// A spell is a time throughout which the ledger was in a state of which the docs make a promise.
+type spell struct {
+	Kind     string
+	From, To instant
+	Copied   instant `json:",omitempty"` // of a rollback: when the old disks were current
+}
+
+// The kinds of spell. The ledger must be refused in the first, and must serve in the others.
+const (
+	rolledBack  = "with every disk rolled back"
+	broughtBack = "with the newer disks brought back"
+	oneNewDisk  = "after all but one disk was rolled back"
+	twoDead     = "with two of five dead, after a third restarted"
+)
 
 // A fault is a time throughout which a node is known to have been dead or frozen.
 type fault struct {
