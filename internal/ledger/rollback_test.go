@@ -94,6 +94,26 @@ func TestClientShunsARolledBackLedgerThatHasGrownSince(t *testing.T) {
 	requireRefusal(t, c, p)
 }
 
+// A client whose mark is older than the old disks cannot tell, and from then on belongs to their history.
+func TestNewerDisksServeOnlyTheClientsThatShunnedTheOld(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	writer, idle := cluster.Client(), cluster.NewClient(identity.Coordinator)
+	_, err := idle.Changes(patient(t), 0, 0)
+	require.NoError(t, err)
+	rollBack := copyDisks(cluster.Nodes...)
+	p := proposal(writer, "north", "ann")
+	first := save(t, writer, p)
+	bringBack := copyDisks(cluster.Nodes...)
+	rollBack()
+	requireRefusal(t, writer, p)
+	require.Equal(t, first.Seq, save(t, idle, proposal(idle, "north", "bob")).Seq)
+
+	bringBack()
+	require.Equal(t, first.Chain, save(t, writer, p).Chain)
+	requireRefusal(t, idle, p)
+}
+
 func TestClientAcceptsALossThatAnOperatorForced(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, 3)
