@@ -7,7 +7,7 @@ it does.
 ## Every run
 
 All have seed 1. "One" is a shared 32-core EPYC at a load of 25 to 60, for 100 s. "Eleven" is eleven virtual machines,
-with one core for each coordinator, for 350 s.
+with one core for each coordinator, for 350 s. "Eight" is eight cores of "One", at a load of 4 to 14.
 
 | Run | Machines | Code | Challenges | Result |
 |---|---|---|---|---|
@@ -22,6 +22,14 @@ with one core for each coordinator, for 350 s.
 | 9 | One | f51be00, with the change for D | 9,544 | Passed |
 | 10 | Eleven | As run 9 | 38,040 | Passed |
 | 11 | Eleven, new ones | 8761196, with the check and the faults of run 10 | 38,314 | Passed |
+| 12 | Eight | cc569aa | 9,607 | Passed |
+| 13 | Eight, `rollback` | 39d04ef | 10,461 | Passed |
+| 14 | Eight, `five` | 39d04ef | 9,722 | Passed |
+| 15 | Eight, `rollback`, 40 s | Planted: every mark is honoured | 4,557 | **Failed**, as it should: 2,954 answers from the rolled-back ledger, 1,116 that differed from the log |
+| 16 | Eight, `five`, 70 s, beside run 15 | Planted: a recovery waits for every voter | 6,984 | **Failed**, as it should: the restarted replica never took part. Neither run was `overloaded`. |
+| 17 | Eight | a5466be | 9,698 | Passed |
+| 18 | Eight, `five` | a5466be | 9,683 | Passed |
+| 19 | Eight, `rollback` | a5466be | 10,616 | Passed |
 
 One more run had four bugs planted in the product at once: a reused nonce, great-circle edges, discs 1.6% too small, and no
 recovery rule. It broke 14 rules, with 343 outsiders confirmed, 122 returned verdicts lost and 2,240 answers that differed
@@ -53,6 +61,17 @@ timed out, so most floods grew a long way first. It had the busy loops too, and 
 change. A reading of the queue itself, such as the number of runnable goroutines, is the next thing to try.
 Run 11 was much the same: 2,865 `overloaded` answers, and 24,905 asks unanswered.
 
+Later runs time the flood's asks, and count each ask of a batch, where earlier figures count requests. Why run 17 was so
+much quicker is not known.
+
+| Run | `overloaded` in ms: median, p99, most | Unanswered |
+|---|---|---|
+| 13 | 284, 1,145, 1,682 | 356,224 of 1,991,424 |
+| 14 | 574, 1,868, 2,214 | 284,672 of 1,161,920 |
+| 17 | 2, 13, 48 | 4,288 of 2,409,344 |
+| 18 | 303, 1,310, 1,555 | 420,096 of 1,760,320 |
+| 19 | 155, 812, 1,380 | 390,656 of 2,367,936 |
+
 ## Changes to the check
 
 No rule or limit was changed. The workload was added to, where a run had failed for not testing something:
@@ -61,6 +80,8 @@ No rule or limit was changed. The workload was added to, where a run had failed 
   prover, and the map had no such pair.
 - After run 4, busy loops on the coordinators' machines for 9 s. They made little difference.
 - After run 7, the flood grows until the service says `overloaded`. It had been 96 streams.
+
+After run 12 the flood's asks got their seed back, and the scenarios `five` and `rollback` came with a rule each.
 
 ## A second look at three tests that were changed after failing
 
@@ -87,3 +108,23 @@ These were read, not run. None removes an assertion about the product or moves a
 | The agent's fake service is locked (9bfa742) | As strict: the same assertions. |
 
 `make promises` was then repeated on one machine at a69e76e, whose code is that of 8761196. It passed, with 9,100 verdicts.
+
+## A second look at rollback marks and slow clocks
+
+No healthy ledger was refused in runs 12, 14, 17 and 18, nor in a test of 20 turns of killed, stopped and wiped leaders,
+power cuts and clock steps. In runs 13 and 19 each coordinator logged one refusal for each rollback of every disk. No
+verifier was set aside in any of the six. A mark moves only when a committed entry is applied.
+
+These were reproduced, the last four in the simulation of `drift_test.go` with one seed. None was changed.
+
+| Case | What happens | Why it stays |
+|---|---|---|
+| A coordinator cannot tell a rollback, since it started after it or was cut off since the old disks were copied. The newer disks come back. | It refuses them until it is restarted, though its log says not to, and even if it only read the catalog (`TestNewerDisksServeOnlyTheClientsThatShunnedTheOld`) | It may have given verdicts from the old disks |
+| The replicas' clocks are stepped an hour forward and back. The survivors restart on disks from before that, and are forced. | Coordinators refuse the loss until restarted: the force is dated before their mark | Dating it by its age instead would accept a rollback when the forced replica's machine had been frozen |
+| Five of seven verifiers' clocks run 0.3% fast | A good one is set aside for as long as that lasts | It looks the same as a slow coordinator and a slow verifier |
+| One path alone has 300 ms of jitter | Its verifier is set aside nine times an hour, for 2 s each. Never at 200 ms. | It passes, and costs only reports |
+| A queue of 300 ms drains on every path but one | That one's verifier is set aside for 1.5 s | The same |
+| A clock is known to be 0.3% slow, and then all beats have 300 ms of jitter | After 6 minutes noise clears it, and it is not found again. Not so at 0.6%. | It is within the judge's margin, and asking for quiet would keep a mended clock aside on a noisy network |
+
+`TestFrameRefusals` now takes 3 for the unknown version, and is as strict: it fails without the check of the version,
+with version 3 allowed, and without the limit on size.
