@@ -45,6 +45,19 @@ func TestOverload(t *testing.T) {
 	}
 }
 
+func TestAWanderingCapacityIsFollowedWithoutSwinging(t *testing.T) {
+	five := models(5, 9000)
+	for _, m := range five {
+		m.wander = 0.04
+	}
+	flood := &flow{tenant: "northline", rate: overload, verifiers: five}
+	(&sim{seed: 7, seconds: 30, fleet: five, flows: []*flow{flood}}).run()
+	worst, best := float64(slices.Min(flood.good[12:30])), float64(slices.Max(flood.good[12:30]))
+	t.Logf("worst second %.0f, best %.0f", worst, best)
+	assert.GreaterOrEqual(t, worst, 0.9*best)
+	assert.GreaterOrEqual(t, worst, 0.8*9000)
+}
+
 func TestAFloodFromIdleIsHeldWithinASecond(t *testing.T) {
 	five := models(5, 10000)
 	flood := &flow{tenant: "northline", rate: steady(2, 8, 100000), verifiers: five}

@@ -26,6 +26,8 @@ const (
 type model struct {
 	capacity    float64 // exchanges a second
 	pace        float64 // its speed just now, as a share of capacity
+	wander      float64 // how far its speed strays for about a second, as on a shared host
+	strayed     float64
 	stalls      func(now time.Duration) bool
 	queue       time.Duration
 	worked      time.Duration // since the last beat
@@ -61,6 +63,11 @@ func (m *model) advance(beatDue bool, rng *rand.Rand) {
 		m.heard = m.live
 		m.live.Busy += (float64(m.worked)/float64(beat.Interval) - m.live.Busy) * 0.7
 		m.heard.Busy, m.worked, m.pace = m.live.Busy, 0, 1+0.03*rng.NormFloat64()
+		if m.wander > 0 {
+			const kept = 0.85
+			m.strayed = kept*m.strayed + m.wander*math.Sqrt(1-kept*kept)*rng.NormFloat64()
+			m.pace += m.strayed
+		}
 	}
 }
 

@@ -14,8 +14,10 @@ const (
 	// gain is the share of the error that one step corrects. A reading is up to
 	// three steps old, so correcting more would overshoot.
 	gain = 0.3
-	// deepestCut bounds one step's fall.
-	deepestCut = 0.7
+	// deepestCut bounds the fall as a valve closes, as gain does afterwards.
+	deepestCut = 1 - gain
+	// leastLoad stands in for the reading of an empty queue.
+	leastLoad = 0.01
 	// A step may raise the budget by firstRise, and by riseGrowth more for each
 	// step since the load was last over the target. A queue reads as empty right
 	// up to its capacity, so a low reading alone is no reason to leap.
@@ -127,17 +129,21 @@ func (v *valve) steer(now time.Duration, load float64, sure bool) {
 }
 
 func (v *valve) setBudget(load float64, sure bool) {
+	// The smoothed rate is about as old as the reading, so together they give the rate that fits.
+	// Cutting the budget itself would cut again for every reading that predates the last cut.
+	fits := v.rate * target / max(load, leastLoad)
 	switch {
 	case v.budget == 0 && (load <= target || !sure):
 		return
 	case v.budget == 0:
-		v.budget, v.rises, v.calm = v.rate*max(deepestCut, target/load), 0, 0
+		v.budget, v.rises, v.calm = max(fits, deepestCut*v.rate), 0, 0
 	case load > target:
 		// Cut from what is really used, or the cut would change nothing.
-		v.budget = min(v.budget, 1.1*v.rate) * max(deepestCut, math.Pow(target/load, gain))
+		v.budget = min(v.budget, 1.1*v.rate)
+		v.budget += gain * min(0, fits-v.budget)
 		v.rises, v.calm = 0, 0
 	default:
-		v.budget *= min(math.Pow(target/load, gain), 1+firstRise+riseGrowth*float64(v.rises))
+		v.budget += min(gain*(fits-v.budget), v.budget*(firstRise+riseGrowth*float64(v.rises)))
 		if load < roomy {
 			v.budget = max(v.budget, 1.1*v.usual)
 		}
