@@ -143,7 +143,9 @@ func (v *valve) setBudget(load float64, sure bool) {
 		v.budget += gain * min(0, fits-v.budget)
 		v.rises, v.calm = 0, 0
 	default:
-		v.budget += min(gain*(fits-v.budget), v.budget*(firstRise+riseGrowth*float64(v.rises)))
+		// A little room is mostly a machine's lucky moment, so the budget is slow to follow it.
+		eagerness := min(1, (target-load)/(target-roomy))
+		v.budget += min(eagerness*gain*(fits-v.budget), v.budget*(firstRise+riseGrowth*float64(v.rises)))
 		if load < roomy {
 			v.budget = max(v.budget, 1.1*v.usual)
 		}
