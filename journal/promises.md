@@ -30,6 +30,11 @@ with one core for each coordinator, for 350 s. "Eight" is eight cores of "One", 
 | 17 | Eight | a5466be | 9,698 | Passed |
 | 18 | Eight, `five` | a5466be | 9,683 | Passed |
 | 19 | Eight, `rollback` | a5466be | 10,616 | Passed |
+| 20 | Eleven, new ones. More clock steps and verifier faults than run 11; no full disk or busy loops. | fdb55c2 | 36,678 | Passed, but two floods of eight were never told `overloaded` (E) |
+| 21 | The same, 22 s, no faults, to sample the coordinators | fdb55c2 | 2,586 | No promise broken. **Failed** because it was too short for a challenge to expire. |
+| 22 | Eight, at a load of 12 to over 22 | fdb55c2 | 9,575 | Passed |
+| 23 | The same, `five` | fdb55c2 | 9,664 | Passed |
+| 24 | The same, `rollback` | fdb55c2 | 10,655 | Passed |
 
 One more run had four bugs planted in the product at once: a reused nonce, great-circle edges, discs 1.6% too small, and no
 recovery rule. It broke 14 rules, with 343 outsiders confirmed, 122 returned verdicts lost and 2,240 answers that differed
@@ -71,6 +76,30 @@ much quicker is not known.
 | 17 | 2, 13, 48 | 4,288 of 2,409,344 |
 | 18 | 303, 1,310, 1,555 | 420,096 of 1,760,320 |
 | 19 | 155, 812, 1,380 | 390,656 of 2,367,936 |
+| 20 | 607, 2,093, 2,902 | 1,419,136 of 4,230,784 |
+| 21 | 766, 1,456, 1,456 | 207,424 of 549,504 |
+| 22 | 2, 17, 96 | 3,712 of 2,499,968 |
+| 23 | 123, 1,360, 1,694 | 217,728 of 1,592,192 |
+| 24 | 38, 479, 732 | 67,328 of 3,259,136 |
+
+**E. A coordinator that shares its core still does not see that it is full.** This is D again, after
+[the new reading](coordinator.md), and is not mended. In run 20 the first `overloaded` came 1.9 to 3.0 s into six floods, and
+never in the other two. Counted as in run 11, 22,873 requests were unanswered. Run 21 sampled the three coordinators through
+a flood, with no faults:
+
+| Idle | The coordinator's share | Taken by the host | Goroutines | Pressure in the first 2 s | First `overloaded` |
+|---|---|---|---|---|---|
+| 0% | 59 to 78% | 7 to 16% | Up to 1,043 | 0.53 to 0.8 | After 3.4 s |
+
+The rest of the core probably went to the machine's network tunnel and the sampler. The reading takes the cores for saturated only
+when the process itself has 97% of them, and a flood of asks leaves no backlog of judging. So only the scheduling latency could
+pass the valve's target, and it did so late and briefly. Other clients' asks waited up to 2.9 s, and 14 were told `unavailable`.
+
+## With a machine for each verifier
+
+`regionlab` played `kickoff` for 40 s at fdb55c2, with no faults, on 430 virtual machines with 768 cores: once unslowed and
+once slowed 50 times. Each run gave all 546,471 checks a verdict, confirmed no cheater, and kept the four promises by
+[the lab's rules](../docs/lab.md#the-history-checker). No coordinator logged a warning or an error.
 
 ## Changes to the check
 
@@ -113,7 +142,9 @@ These were read, not run. None removes an assertion about the product or moves a
 
 No healthy ledger was refused in runs 12, 14, 17 and 18, nor in a test of 20 turns of killed, stopped and wiped leaders,
 power cuts and clock steps. In runs 13 and 19 each coordinator logged one refusal for each rollback of every disk. No
-verifier was set aside in any of the six. A mark moves only when a committed entry is applied.
+verifier was set aside in any of the six. Runs 20 to 24 had no false alarm of either kind: the only refusals were in run 24,
+one from each coordinator for each of its four rollbacks.
+A mark moves only when a committed entry is applied.
 
 These were reproduced, the last four in the simulation of `drift_test.go` with one seed. None was changed.
 
