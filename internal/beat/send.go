@@ -46,6 +46,8 @@ type Config struct {
 	Coordinators []string
 	// Status is called for every beat, from several goroutines.
 	Status func() Status
+	// Urgent, if set, yields when a beat should go before its time.
+	Urgent <-chan struct{}
 	// Probe carries out an order and returns the peer's report, or nil.
 	// Without it, orders are answered with no report.
 	Probe func(context.Context, Order) []byte
@@ -99,6 +101,7 @@ func (s *sender) pace(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-next.C:
+		case <-s.Urgent:
 		}
 		status := s.Status()
 		next.Reset(status.Interval())

@@ -115,6 +115,17 @@ func TestBeatsAreRegularAndRepeatTheRound(t *testing.T) {
 	})
 }
 
+func TestAnUrgentBeatGoesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, urgent := &listener{}, make(chan struct{})
+		cfg := Config{Coordinators: []string{"a"}, Urgent: urgent, Status: func() Status { return Status{Run: 1} }}
+		go send(t.Context(), cfg, func(ctx context.Context, _ string) (net.Conn, error) { return a.dial(ctx) })
+		require.Empty(t, a.heard(IdleInterval/2))
+		time.AfterFunc(time.Millisecond, func() { urgent <- struct{}{} })
+		require.Len(t, a.heard(time.Millisecond), 1)
+	})
+}
+
 func TestAnIdleVerifierBeatsLessOften(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := &listener{}

@@ -69,7 +69,8 @@ func (n *node) runWithKey(ctx context.Context) error {
 	startBeats := func() (stop func()) {
 		return background(ctx, func(ctx context.Context) {
 			beat.Send(ctx, beat.Config{
-				Identity: n.id, Coordinators: n.keeper.state.Load().Cluster.Heartbeats, Status: status, Probe: v.Probe, Log: n.Log,
+				Identity: n.id, Coordinators: n.keeper.state.Load().Cluster.Heartbeats, Status: status, Urgent: v.Stalled(),
+				Probe: v.Probe, Log: n.Log,
 			})
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/beat"
@@ -46,6 +47,9 @@ type engine struct {
 	life, agreement, budget time.Duration
 	// wake asks for one call of tick, in place of any that was asked for before.
 	wake func(after time.Duration)
+	// stalled asks for a beat once a stall is noticed, and untold is set until one is made.
+	stalled chan struct{}
+	untold  atomic.Bool
 
 	mu        sync.Mutex
 	now       time.Duration // of the latest reading
@@ -78,7 +82,7 @@ type counts struct {
 
 func newEngine(name string, signer *sig.Signer, slowdown float64, lanes int, clock stamp.Clock, wake func(time.Duration)) *engine {
 	e := &engine{
-		name: name, signer: signer, clock: clock, wake: wake, tickAfter: never,
+		name: name, signer: signer, clock: clock, wake: wake, stalled: make(chan struct{}, 1), tickAfter: never,
 		life:       time.Duration(float64(exchangeLife) * max(1, slowdown)),
 		agreement:  time.Duration(float64(agreement) * max(1, slowdown)),
 		budget:     time.Duration(float64(probeBudget) * max(1, slowdown)),
@@ -101,7 +105,13 @@ func (e *engine) look(due time.Duration) {
 		due = min(due, e.watch.last.After+every)
 	}
 	r := e.clock()
-	e.watch.observe(r, due)
+	if e.watch.observe(r, due) {
+		e.untold.Store(true)
+		select {
+		case e.stalled <- struct{}{}:
+		default:
+		}
+	}
 	e.now = r.After
 	e.load.advance(e.now)
 	for _, id := range e.expiries.due(e.now, forgetBatch) {
@@ -237,11 +247,21 @@ func (e *engine) end(x *exchange, out *outbox) {
 }
 
 // conclude takes back out's ended exchanges once they are settled, and puts
-// their reports in their place.
-func (e *engine) conclude(out *outbox) {
+// their reports in their place. If a fault since their end has voided any, it
+// changes their outcomes instead, and returns false to have them signed again.
+func (e *engine) conclude(out *outbox) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.look(never)
+	standing := true
+	for _, x := range out.ended {
+		if void := e.watch.voids(x.faults); void != 0 && x.outcome.status == wire.Measured {
+			x.outcome.status, x.outcome.rtt, standing = void, 0, false
+		}
+	}
+	if !standing {
+		return false
+	}
 	for _, x := range out.ended {
 		id := x.pass.Challenge
 		if !x.silent {
@@ -254,6 +274,7 @@ func (e *engine) conclude(out *outbox) {
 		delete(e.open, id)
 	}
 	e.spare, out.ended = append(e.spare, out.ended...), out.ended[:0]
+	return true
 }
 
 func (e *engine) sendReport(to peer, id wire.ChallengeID, o *outcome, out *outbox) {
@@ -266,6 +287,7 @@ func (e *engine) status() beat.Status {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.look(never)
+	e.untold.Store(false)
 	return beat.Status{
 		Run: e.run, PassKey: e.passKey, Key: e.signer.Public(),
 		Clock: e.now, StalledUntil: e.watch.stalledUntil,

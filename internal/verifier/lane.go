@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"runtime"
 	"time"
 
 	"regioncheck/internal/stamp"
@@ -42,6 +43,7 @@ func (l *lane) turn() time.Duration {
 		}
 		in := l.socket.Read()
 		l.engine.receive(in, 0, &l.out)
+		l.giveWay()
 		if len(l.out.packets) > 0 {
 			l.socket.Write(l.out.packets)
 			l.engine.departed(l.out.packets)
@@ -55,6 +57,7 @@ func (l *lane) turn() time.Duration {
 		}
 		now := l.socket.Now()
 		cores, lanes := l.engine.worked(now-since, len(in))
+		l.giveWay()
 		if l.several = lanes > 1; l.loaded != nil {
 			l.loaded(now, cores, lanes)
 		}
@@ -62,5 +65,13 @@ func (l *lane) turn() time.Duration {
 			return l.engine.rest(l.number, now-began)
 		}
 		since = now
+	}
+}
+
+// giveWay lets a beat tell of a stall before the backlog is served, and so before
+// a prover can submit a report that the stall held up.
+func (l *lane) giveWay() {
+	if l.engine.untold.Load() {
+		runtime.Gosched()
 	}
 }

@@ -54,11 +54,12 @@ func (s *settler) settle(e *engine, out *outbox) {
 		}
 		c.outcome.status, c.outcome.rtt = wire.Measured, bound.trip()
 	}
-	for _, x := range out.ended {
-		s.message = x.outcome.report(e.name, e.run).AppendSigned(s.message[:0], x.pass.Challenge, x.pass.SubjectKey)
-		x.outcome.signature = e.signer.Sign(s.message)
+	for concluded := false; !concluded; concluded = e.conclude(out) {
+		for _, x := range out.ended {
+			s.message = x.outcome.report(e.name, e.run).AppendSigned(s.message[:0], x.pass.Challenge, x.pass.SubjectKey)
+			x.outcome.signature = e.signer.Sign(s.message)
+		}
 	}
-	e.conclude(out)
 }
 
 // add puts the exchange's two fastest answers in the batch.

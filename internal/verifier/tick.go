@@ -7,7 +7,11 @@ import "time"
 func (e *engine) worked(d time.Duration, packets int) (cores float64, lanes int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.load.worked += min(d, stallLimit) // the rest was a stall
+	if d < stallLimit {
+		e.load.worked += d
+	} else {
+		e.look(0) // that was a stall and no work, and reports may just have left late
+	}
 	e.load.packets += packets
 	return e.load.cores, e.load.lanes
 }

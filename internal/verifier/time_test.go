@@ -153,6 +153,40 @@ func TestAStallVoidsOpenExchangesAndIsInTheNextBeat(t *testing.T) {
 	requireMeasured(t, 10*ms, r.client(10*ms).measure())
 }
 
+func TestAPauseWhileAnswersAreCheckedVoidsTheReport(t *testing.T) {
+	r := newRig(t)
+	c := r.client(10 * ms)
+	r.Between = func() {
+		if len(r.lane.out.ended) > 0 {
+			r.Between = nil
+			r.Pass(120 * ms)
+		}
+	}
+	report := c.measure()
+	assert.Equal(t, wire.Stalled, report.Status)
+	assert.Zero(t, report.RTT)
+	assert.Equal(t, report, c.measure(), "a repeated hello gets the same")
+}
+
+func TestAPauseAsAReportLeavesAsksForABeatAtOnce(t *testing.T) {
+	r := newRig(t)
+	c := r.client(10 * ms)
+	r.Between = func() {
+		if len(r.engine.remembered) > 0 {
+			r.Between = nil
+			assert.Empty(t, r.engine.stalled)
+			r.Pass(60 * ms)
+		}
+	}
+	c.send(c.hello(), 0)
+	for r.Between != nil {
+		r.run(ms)
+	}
+	requireMeasured(t, 10*ms, c.report())
+	assert.Len(t, r.engine.stalled, 1)
+	assert.NotZero(t, r.engine.status().StalledUntil)
+}
+
 func TestAPauseAfterAnExchangeIsInTheNextBeat(t *testing.T) {
 	for idle := time.Duration(0); idle < 20*time.Second; idle += 1013 * ms {
 		r := newRig(t)

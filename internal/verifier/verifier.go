@@ -116,6 +116,10 @@ func (v *Verifier) WebSocketAddr() netip.AddrPort {
 // Status returns what its next heartbeat would say.
 func (v *Verifier) Status() beat.Status { return v.engine.status() }
 
+// Stalled yields when a stall has been noticed. A beat should then go at once: a report
+// that was about to leave as the stall began says nothing of it.
+func (v *Verifier) Stalled() <-chan struct{} { return v.engine.stalled }
+
 // Run serves until ctx ends. It then refuses new exchanges, says so in its
 // Status, and finishes those that it began. Keep sending beats until it returns.
 func (v *Verifier) Run(ctx context.Context) error {

@@ -36,8 +36,8 @@ type faults struct {
 // observe takes a reading, and the time by which the verifier should have run.
 // Work that waited only because other work was being done is no stall: the
 // delay counts from the last reading at the earliest.
-func (w *watch) observe(r stamp.Reading, due time.Duration) {
-	if r.After-max(due, w.last.After) >= stallLimit {
+func (w *watch) observe(r stamp.Reading, due time.Duration) (stalled bool) {
+	if stalled = r.After-max(due, w.last.After) >= stallLimit; stalled {
 		w.faults.stalls++
 		w.stalledUntil = r.After
 	}
@@ -45,6 +45,7 @@ func (w *watch) observe(r stamp.Reading, due time.Duration) {
 		w.faults.jumps++
 	}
 	w.last = r
+	return stalled
 }
 
 // voids returns the status of an exchange that began at those counts, if it is
