@@ -53,6 +53,9 @@ func (p *processor) read() float64 {
 	span := now.Sub(p.at)
 	share := float64(cpu-p.cpu) / float64(max(span, 1)) / float64(runtime.GOMAXPROCS(0))
 	p.at, p.cpu = now, cpu
+	if crowded() {
+		share = 1 // of what other programs leave it
+	}
 	return max(p.load(span, share, p.turns.backlog()), p.waits.read())
 }
 

@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +39,23 @@ func TestCoresThatStaySaturatedAreFullWithNoQueueInSight(t *testing.T) {
 	}
 	assert.Greater(t, p.load(reading, 1, 0), 1.4)
 	assert.InDelta(t, 0.5, p.load(reading, 0.5, 0), 0.01, "and forget it at once")
+}
+
+func TestGoroutinesThatQueueForACoreAreACrowd(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var done atomic.Bool
+	var waiting sync.WaitGroup
+	for range 64 {
+		waiting.Go(func() {
+			for !done.Load() {
+				runtime.Gosched()
+			}
+		})
+	}
+	assert.True(t, crowded())
+	done.Store(true)
+	waiting.Wait()
+	assert.False(t, crowded())
 }
 
 func TestWhileRefusingTheLoadFollowsTheShareInUse(t *testing.T) {

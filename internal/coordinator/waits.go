@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"runtime"
 	runtimemetrics "runtime/metrics"
 	"slices"
 	"time"
@@ -45,4 +46,12 @@ func (p *coreWaits) advanceTo(histogram *runtimemetrics.Float64Histogram) float6
 	}
 	copy(p.last, histogram.Counts)
 	return seconds / max(waits, 1) / fullWait.Seconds()
+}
+
+// crowded reports whether so many goroutines wait for a core that the process can have none to spare.
+func crowded() bool {
+	const perCore = 16
+	sample := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	runtimemetrics.Read(sample)
+	return sample[0].Value.Uint64() >= uint64(perCore*runtime.GOMAXPROCS(0))
 }
