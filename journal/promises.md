@@ -35,6 +35,10 @@ with one core for each coordinator, for 350 s. "Eight" is eight cores of "One", 
 | 22 | Eight, at a load of 12 to over 22 | fdb55c2 | 9,575 | Passed |
 | 23 | The same, `five` | fdb55c2 | 9,664 | Passed |
 | 24 | The same, `rollback` | fdb55c2 | 10,655 | Passed |
+| 25 | Eleven, new ones, 250 s. 590 pauses of verifiers of 120 to 400 ms, and 39 kills; no replaced machine, paused coordinator or power loss on every node. | b937939 | 27,565 | **Failed.** One INCONCLUSIVE for a submission 35.8 s after issue (G). Not repeated. |
+| 26 | Eight, at a load of 10 to 18 | b937939 | 9,616 | Passed |
+| 27 | The same, `five` | b937939 | 9,732 | Passed |
+| 28 | The same, `rollback` | b937939 | 10,617 | Passed |
 
 One more run had four bugs planted in the product at once: a reused nonce, great-circle edges, discs 1.6% too small, and no
 recovery rule. It broke 14 rules, with 343 outsiders confirmed, 122 returned verdicts lost and 2,240 answers that differed
@@ -81,9 +85,13 @@ much quicker is not known.
 | 22 | 2, 17, 96 | 3,712 of 2,499,968 |
 | 23 | 123, 1,360, 1,694 | 217,728 of 1,592,192 |
 | 24 | 38, 479, 732 | 67,328 of 3,259,136 |
+| 25 | 120, 1,263, 2,051 | 382,592 of 4,581,376 |
+| 26 | 8, 47, 137 | 3,136 of 2,630,784 |
+| 27 | 123, 773, 1,163 | 143,872 of 2,348,864 |
+| 28 | 95, 574, 944 | 88,448 of 2,225,920 |
 
-**E. A coordinator that shares its core still does not see that it is full.** This is D again, after
-[the new reading](coordinator.md), and is not mended. In run 20 the first `overloaded` came 1.9 to 3.0 s into six floods, and
+**E. A coordinator that shared its core still did not see that it was full.** This is D again, after
+[the new reading](coordinator.md). In run 20 the first `overloaded` came 1.9 to 3.0 s into six floods, and
 never in the other two. Counted as in run 11, 22,873 requests were unanswered. Run 21 sampled the three coordinators through
 a flood, with no faults:
 
@@ -91,9 +99,29 @@ a flood, with no faults:
 |---|---|---|---|---|---|
 | 0% | 59 to 78% | 7 to 16% | Up to 1,043 | 0.53 to 0.8 | After 3.4 s |
 
-The rest of the core probably went to the machine's network tunnel and the sampler. The reading takes the cores for saturated only
-when the process itself has 97% of them, and a flood of asks leaves no backlog of judging. So only the scheduling latency could
+The rest of the core probably went to the machine's network tunnel and the sampler. The reading took the cores for saturated only
+when the process itself had 97% of them, and a flood of asks leaves no backlog of judging. So only the scheduling latency could
 pass the valve's target, and it did so late and briefly. Other clients' asks waited up to 2.9 s, and 14 were told `unavailable`.
+
+E has been worked on since: b937939 also counts the goroutines that queue for a core, and [coordinator.md](coordinator.md) has the
+figures. In run 25 all six floods were told `overloaded`, after 0.6 to 1.4 s, and 8% of their asks were unanswered where run 20
+had 34%. Other clients waited up to 1.5 s for a challenge. That is one run on other machines, and on one machine run 28 was
+slower than run 24.
+
+**F. A report that a pause held up could count.** The lab found this, and not this check: see [pauses.md](pauses.md). The rules here
+cannot see it, since they excuse a pause that begins after the last answer and under a second before the submission. So runs 25 to 28
+show only that the fix (a8374cc) broke nothing else. The check also trims faults from other machines, and so judged few of run 25's
+pauses. Its record was checked once more with pauses trimmed by 20 ms instead of 100: 11,721 reports had to be void for a pause,
+where 3,445 had, and all were.
+
+**G. A challenge outlived its 30 s again.** This is what the fix for C leaves, and is not mended. In run 25 the replicas' clocks were
+stepped an hour forward and back, and then all lost power for 8 s. A challenge issued 2 s after they started again was submitted 35.8 s later,
+which by its own dates was under 30 s. Its coordinator had probably counted seconds that the ledger missed. All five of its verifiers had been
+killed and restarted in between, so `outlived` had no clock to ask and let it through. No report counted, for the same reason, and the
+verdict was INCONCLUSIVE. No other verdict came later than 31.0 s.
+
+A worse case was read, not run. A verifier that is dead and has not restarted votes "young" with its last beat, and a tie is not
+outlived. So after such an outage, four dead verifiers of eight would let the other four confirm late, by up to the outage's length.
 
 ## With a machine for each verifier
 
@@ -159,3 +187,17 @@ These were reproduced, the last four in the simulation of `drift_test.go` with o
 
 `TestFrameRefusals` now takes 3 for the unknown version, and is as strict: it fails without the check of the version,
 with version 3 allowed, and without the limit on size.
+
+Runs 25 to 28 had no false alarm either: the only refusals were in run 28, four from each coordinator.
+
+## A second look at the fix for pauses
+
+a8374cc was read, not run, for these.
+
+| Question | Finding |
+|---|---|
+| Can it shorten a trip? | No. It only turns a measured outcome into a void one, whose time is not used. |
+| Can two reports leave for one pass? | No. The first signature is overwritten before anything is sent or remembered, and until then the exchange is open and ended, so hellos and answers get nothing. |
+| Can it loop for ever? | No. Each further round voids at least one measured outcome, and none comes back. An urgent beat needs a new stall of 50 ms. |
+| Can lanes race? | None was found. Outcomes change under the lock, and only by their owner. A coordinator ignores a beat older than its last, so a crossed one cannot undo a stall. |
+| What is left? | A pause between the last look and the send still lets a measured report leave. The urgent beat then races the submission, and loses if its path is slower: `Gosched` does not wait for it. Over WebSocket the look comes before the write, so that beat waits for the next tick. The measurement itself is complete and true. |
