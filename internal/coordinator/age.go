@@ -12,18 +12,18 @@ import (
 // beatAge is more than the age of any beat from which a challenge is issued.
 const beatAge = time.Second
 
-// outlived reports whether a challenge is past its life on most of its verifiers' own clocks, of those
-// that are still in the same run. One verifier that lies about its clock thus blocks nobody.
+// outlived reports whether a challenge may be past its life: it is so on most of the clocks of its verifiers
+// that can tell, or none can. One verifier that lies about its clock thus blocks nobody.
 func outlived(picks []challenge.Pick, since func(challenge.Pick) (time.Duration, bool)) bool {
-	lead := 0
+	old, young := 0, 0
 	for _, pick := range picks {
 		if age, known := since(pick); known && age > api.ChallengeLife+beatAge {
-			lead++
+			old++
 		} else if known {
-			lead--
+			young++
 		}
 	}
-	return lead > 0
+	return old > young || young == 0
 }
 
 // holdBack keeps an outlived challenge from the ledger until that too would refuse it. The ledger's time misses
@@ -40,11 +40,11 @@ func (c *Coordinator) holdBack(ctx context.Context, terms *challenge.Challenge) 
 	if terms.ExpiresMs() < head.TimeMs {
 		return nil
 	}
-	return web.Unavailable("the challenge is too old for a verdict, and the ledger has yet to expire it")
+	return web.Unavailable("the challenge is too old for a verdict, or none of its verifiers is left to tell, and the ledger has yet to expire it")
 }
 
-// since is the time from a pick to its verifier's last beat, if that was in the same run.
+// since is the time from a pick to its verifier's last beat, if it is up and in the same run.
 func (c *Coordinator) since(pick challenge.Pick) (time.Duration, bool) {
-	status, _ := c.Roster.Member(pick.Verifier).Status()
-	return status.Clock - pick.Clock, status.Run == pick.Run
+	status, up := c.Roster.Member(pick.Verifier).Status()
+	return status.Clock - pick.Clock, up && status.Run == pick.Run
 }

@@ -11,6 +11,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/challenge"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/roster"
 )
 
 func TestMostVerifiersDecideThatAChallengeIsOutlived(t *testing.T) {
@@ -23,7 +24,8 @@ func TestMostVerifiersDecideThatAChallengeIsOutlived(t *testing.T) {
 		{[]time.Duration{time.Hour, young, young, young}, false},
 		{[]time.Duration{old, old, old, young}, true},
 		{[]time.Duration{old, restarted, restarted, restarted}, true},
-		{[]time.Duration{restarted, restarted, restarted, restarted}, false},
+		{[]time.Duration{restarted, restarted, restarted, restarted}, true},
+		{[]time.Duration{young, restarted, restarted, restarted}, false},
 	} {
 		var picks []challenge.Pick
 		for _, age := range c.ages {
@@ -32,6 +34,12 @@ func TestMostVerifiersDecideThatAChallengeIsOutlived(t *testing.T) {
 		got := outlived(picks, func(p challenge.Pick) (time.Duration, bool) { return p.Clock, p.Clock != restarted })
 		assert.Equal(t, c.want, got, c.ages)
 	}
+}
+
+func TestAVerifierThatIsDownCannotTellAChallengesAge(t *testing.T) {
+	c := &Coordinator{Config: Config{Roster: roster.New(roster.Config{})}}
+	_, known := c.since(challenge.Pick{Verifier: "den-1"}) // of the same run, 0, as one never heard
+	assert.False(t, known)
 }
 
 type laggingLedger struct {
