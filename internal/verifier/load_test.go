@@ -109,7 +109,7 @@ func TestAPauseIsNotToldAsOverload(t *testing.T) {
 	first.send(first.hello(), 0)
 	waiting.send(waiting.hello(), time.Second)
 	sent := r.Sent
-	r.Sent = func(d stamp.Datagram) { // frozen in the middle of a turn
+	r.Sent = func(stamp.Datagram) { // frozen in the middle of a turn
 		r.Sent = sent
 		r.Pass(3 * time.Second)
 	}
