@@ -1,4 +1,5 @@
 package admit
+import "regioncheck/internal/knob"
 
 import (
 	"math"
@@ -137,7 +138,7 @@ func (v *valve) setBudget(load float64, sure bool) {
 		v.budget = min(v.budget, 1.1*v.rate) * max(deepestCut, math.Pow(target/load, gain))
 		v.rises, v.calm = 0, 0
 	default:
-		v.budget *= min(math.Pow(target/load, gain), 1+firstRise+riseGrowth*float64(v.rises))
+		v.budget *= min(math.Pow(max(1, xd/load), gain), 1+firstRise+riseGrowth*float64(v.rises))
 		if load < roomy {
 			v.budget = max(v.budget, 1.1*v.usual)
 		}
@@ -153,6 +154,7 @@ func (v *valve) setBudget(load float64, sure bool) {
 	v.budget = max(v.budget, v.floor)
 }
 
+var xd = knob.F("XD",0.95)
 // waterLevel returns the limit for each tenant that divides budget max-min
 // fairly: those who ask for less get all of it, and the rest share equally.
 func waterLevel(demands []float64, budget float64) float64 {

@@ -1,4 +1,5 @@
 package verifier
+import "regioncheck/internal/knob"
 
 import (
 	"crypto/rand"
@@ -81,7 +82,7 @@ func newEngine(name string, signer *sig.Signer, slowdown float64, lanes int, clo
 		name: name, signer: signer, clock: clock, wake: wake, tickAfter: never,
 		life:       time.Duration(float64(exchangeLife) * max(1, slowdown)),
 		agreement:  time.Duration(float64(agreement) * max(1, slowdown)),
-		budget:     time.Duration(float64(probeBudget) * max(1, slowdown)),
+		budget:     time.Duration(knob.F("XB",30)*1e6 * max(1, slowdown)),
 		watch:      watch{last: clock()},
 		load:       load{most: lanes, lanes: 1},
 		open:       map[wire.ChallengeID]*exchange{},

@@ -1,4 +1,5 @@
 package verifier
+import "regioncheck/internal/knob"
 
 import (
 	"math"
@@ -100,8 +101,9 @@ func (l *load) period() time.Duration {
 	if rate*longestPeriod.Seconds() < fewestPackets {
 		return 0
 	}
-	return min(longestPeriod, time.Duration(gatherPackets/rate*float64(time.Second)))
+	return min(longestPeriod, time.Duration(xg/rate*float64(time.Second)))
 }
+var xg = knob.F("XG",128)
 
 // admit decides on a hello that has waited so long to be read. A priority pass
 // uses up the ration but is not held to it.

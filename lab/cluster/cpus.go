@@ -1,4 +1,5 @@
 package cluster
+import "regioncheck/internal/knob"
 
 import (
 	"cmp"
@@ -28,7 +29,7 @@ func (c *Cluster) shareCPUs() error {
 	first := rand.N(len(cpus))
 	cpus = slices.Concat(cpus[first:], cpus[:first])
 	c.linkCPUs, cpus = cpus[:c.config.LinkCPUs], cpus[c.config.LinkCPUs:]
-	each, taken := cmp.Or(c.config.VerifierCPUs, c.fairShare(len(cpus))), 0
+	each, taken := cmp.Or(c.config.VerifierCPUs, int(knob.F("XE",0)), c.fairShare(len(cpus))), 0
 	for _, m := range c.members {
 		for m.Role == scenario.Verifier && len(m.cpus) < min(each, len(cpus)) {
 			m.cpus = append(m.cpus, cpus[taken%len(cpus)])
@@ -38,6 +39,15 @@ func (c *Cluster) shareCPUs() error {
 	if c.spareCPUs = cpus; taken <= len(cpus)/2 {
 		c.spareCPUs = cpus[taken:]
 	}
+	if n := int(knob.F("XV",0)); n > 0 {
+		for _, m := range c.members {
+			if m.Role == scenario.Verifier {
+				m.cpus = cpus[:n]
+			}
+		}
+		c.spareCPUs = cpus[n:]
+	}
+	if knob.F("XE",0) > 0 { c.spareCPUs = cpus[taken:] }
 	for _, m := range c.members {
 		if m.cpus == nil {
 			m.cpus = c.spareCPUs

@@ -1,4 +1,5 @@
 package run
+import "regioncheck/internal/knob"
 
 import (
 	"cmp"
@@ -106,6 +107,7 @@ func (h *host) linkCPUs() int {
 		most = runtime.GOMAXPROCS(0) / 4 // nodes run here too
 	}
 	lines := min(load.Lines(h.Scenario, h.Scale/float64(len(h.loadHosts()))), most)
+	lines = int(knob.F("XL", float64(lines)))
 	if !h.Load || lines < 2 {
 		return 0
 	}
