@@ -40,3 +40,23 @@ These runs shared a 32-core machine with other work, at a load of 50 to 120. The
   peak. But the rate swung between 2,900 and 7,300 a second and only 82% of provable checks with a verdict were
   confirmed. The kernel's scheduler statistics give the cause: each verifier waited for its one core up to 60% of the
   time. In the two seconds when that wait fell to 5%, the rate was at its best.
+
+## The swing in overload
+
+`overload` asks that no second be more than 10% under the best. At 40114b9 the worst was 20 to 28% under. Each cut of the budget was
+repeated for every reading that predated it, and the valve chased the machine's fast moments, which overfilled it in the slow ones.
+
+| Rule | Swing in simulation, with a capacity that wanders by 4% | By 8% | Three real runs |
+|---|---|---|---|
+| Cut and raise the budget by the error | 8.6% | 15.7% | |
+| Steer towards the rate that fits (bc3ff53) | 7.3% | 13.0% | 19, 17 and 19% |
+| **The same, rising slowly into a little room** (fdb55c2) | | | 19, 8 and 19% |
+| A dead band from 85% of the load, in two other runs | | | 19 and 26%, against 16 and 18% |
+
+The slow rise passes the simulation's test of a wandering capacity, which the rule before it failed. The real runs cannot tell the two apart.
+
+In three alternating runs on a faster guest, fdb55c2 had 13 to 17% and 40114b9 had 20 to 28% ([baseline.md](baseline.md)). The rest is
+probably the machine. During `overload`, a loop that only signed, on a core of its own, did 51,017 to 63,662 a second: a swing of 20%. A valve could
+hide that only by always admitting what the slowest second can serve, which would refuse checks for the sake of a flat line.
+
+I had guessed that the valve caused the whole swing, and tuned it before running that control.

@@ -72,6 +72,20 @@ A brake in the gate was tried and not committed: while the valve is closed and r
 cut the budget 7% a step. At 30,000 batched it gave 9,103, 34, 10/498, and at 18,000 unbatched 4,452, 422, 10/625. Acting on one
 reading, with the valve still open, gave 9,430, 15, 9/170 and 4,585, 283, 9/282, but refused 1.5% in the simulated hiccups.
 
+## When another program has part of the core
+
+[Finding E](promises.md) was a coordinator whose machine's network took a third of its one core. Its own share never reached 97%, so it
+never counted as saturated. Since b937939, sixteen runnable goroutines for each core count as a full share. With a busy loop on the core:
+
+| Flood | Before | After |
+|---|---|---|
+| Unbatched 14,000 | About 2,000 done and 10,700 lost a second; refusal p99 2.9 s | 1,300 to 1,700 done, none lost; 0.8 to 1.0 s |
+| 25,000 asks that are never submitted | 7,000 to 9,000 lost a second | None lost |
+| Batched 20,000 | 5,966 done; 55 ms | 5,331 done; 93 ms |
+| 3,000, which fits | 0.3% refused | 2.6% refused |
+
+It costs rate on a shared core, and was kept because an answer of retry-later is better than none.
+
 ## Wrong guesses
 
 - A semaphore alone would make a queue. On one core each holder finished before anybody else ran, and the backlog read 0.

@@ -1,7 +1,8 @@
 # Five verifiers under the whole peak
 
 `hot-five` was refused above 13,000 checks a second with its busiest verifier at 1.55 cores, and `overload` had never held
-at full rate. `overload` now meets all but its limit on the swing. `hot-five` reaches about 14,000 of its 18,000.
+at full rate. `overload` now meets all but its limit on the swing. `hot-five` reached about 14,000 of its 18,000 with lanes, and all of it
+with [a third core](#a-third-core) for each verifier.
 
 Everything here ran on 32-core AMD EPYC KVM guests. "Idle" guests ran nothing else, but their hosts did: "host wait" is the
 seconds that the guest's cores waited for the host's in one pair of runs, and it explains most of the spread.
@@ -48,7 +49,7 @@ In the last six runs of `overload` the small tenant got all its verdicts. At 067
 coordinator 93 MB, and the worst second was 36%, 12% and 16% under the best, against a limit of 10%. In a run of all 50 s on
 a shared guest, refusals ended in the second that the flood did.
 
-`hot-five` does not fit this machine. In its best run a check cost 584 µs in verifiers, 272 in coordinators, 119 in replicas
+`hot-five` did not fit this machine at 067c6dd. In its best run a check cost 584 µs in verifiers, 272 in coordinators, 119 in replicas
 and 187 in the generator. At 18,000 a second that is 21 cores, beside the link's 10, and each verifier would need 2.1 cores
 of its 2. Of a verifier's time, signatures are half and the kernel's sockets over a third.
 
@@ -99,8 +100,38 @@ Single runs of `hot-five`, with other work keeping the load at 20 to 30. None of
 The last was kept because it was the cheapest and adds no second way to wait. Fixed cores are worse when others use them: at
 a load of 50 or more, runs with two or three cores each gave 3,600 to 4,700.
 
+## A third core
+
+The link had a third of the machine, and two thirds of a line's time was spinning. Commit d36c76f makes the layout a setting. Two runs
+each, on an idle guest of EPYC family 25:
+
+| `hot-five` | p99 ms |
+|---|---|
+| Two cores for each verifier | Endless: 14,714 and 16,028 verdicts a second |
+| Three each, 8 lines | 191; endless |
+| Three each, 7 lines | 158; 159 |
+| The same, with turns of 64 packets instead of 128 | 127; 145 |
+| **Three each, 6 lines** | 101; 103 |
+
+| `kickoff --scale 0.5` | p99 ms |
+|---|---|
+| 7 lines, every node on the other cores | 235; 81 |
+| 5 lines | 84; 96 |
+| **5 lines, and the verifiers on cores apart from the other nodes** | 71; 70 |
+| 5 lines, and 20 ms for extra probes instead of 30 | 89; 72, and 0.6 points fewer confirmed |
+
+So turns are of 64 packets, the link gets a fifth of the machine, and verifiers three fifths of the rest. **This is a gain in the lab's layout, and not in the
+product:** a check costs the same CPU as before. Real verifiers never share cores with coordinators, so it is also the truer layout.
+
+Two more were tried and not committed. A timer descriptor straight in the poller saved about 1% of a verifier's CPU. Less luck in picking
+saved none, and failed the test of a hot town.
+
+A verifier also reported its pauses as load: frozen time counted as work, and the hellos that lay through it as refusals. Coordinators
+then refused up to half of a region's checks for 1.1 s after its return. Since 6e0e652 they refuse none.
+
 ## Wrong guesses
 
+- **`hot-five` needed a cheaper verifier.** It needed the cores that the lab was spinning on.
 - **The loop was the limit.** It was one of three, and lanes alone left the busiest verifier at the same 1.5 cores.
 - **Refusing 47,000 asks a second would swamp the coordinators.** Their pressure stayed under 0.03, and a refusal costs them
   about 20 µs.

@@ -28,11 +28,23 @@ batch: 13 km at the median and 66 km at p99. Kept.
 **Batched checks.** Two signatures by a new key took 62 µs singly, 51 µs as a pair, 32 µs in a batch of four exchanges
 and 27 µs in one of sixteen (`BenchmarkCheck` in `internal/sig`, on the machine when idle). Kept.
 
-**Checking at the coordinator.** Only the costs were built: the verifier skips the checks and signs the two answers into
-its report, and `BenchmarkCoordinatorChecksAnswers` checks twelve signatures by one key. Six verifiers save 260 to
-490 µs a check and the coordinator pays 160 to 190 µs, so a check saves 70 to 330 µs of about 4,000 across all
-roles. Against that, it takes most of the coordinator's 250 µs goal, adds 960 bytes to a stored verdict, and makes a
-report longer than a hello. Not taken.
+**Checking at the coordinator.** Commit 19693f0 is a working version: the verifier checks nothing, and signs its two fastest
+answers into its report. It ran alternately with 40114b9 on an idle 32-core EPYC of family 25, three times each.
+
+| | At the verifier | At the coordinator |
+|---|---|---|
+| `hot-five`, verdicts a second of 18,000 | 14,068; 16,009; 16,353 | 17,702; 17,809; 17,964 |
+| Its p99 in ms | Endless | Endless; 385; 285 |
+| Its µs a check: verifiers, coordinators | 533, 243 | 297, 405 |
+| `kickoff --scale 0.5`, p99 in ms | 360; 89; 98 | 103; 81; 107 |
+| Its µs a check: verifiers, coordinators | 1,355, 435 | 966, 611 |
+| Bytes of a record, and on disk | 845, 1,070 | 1,648, 1,882 |
+| Bytes of a hello, which no reply may exceed | 192 | 346 |
+| A coordinator's µs for a check with bad answers | 305 | 969 |
+
+It saves 10 to 12% of the two roles' CPU, and it was the first version to fit `hot-five`. It was not kept. Every verdict is stored for
+ten years on five replicas, so 76% more disk is about 540 TB. Coordinators would miss their goal of 250 µs, and any prover could triple
+their cost. A third core for each hot verifier gave the same rate ([hot-verifiers.md](hot-verifiers.md#a-third-core)).
 
 **MACs** would save a verifier 42 to 86 µs an exchange, 23 to 39%, and a prover 16 µs an answer. Agreeing on the key is
 not counted. That is the price of having no secret that can be handed to a proxy.
