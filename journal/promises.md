@@ -39,6 +39,12 @@ with one core for each coordinator, for 350 s. "Eight" is eight cores of "One", 
 | 26 | Eight, at a load of 10 to 18 | b937939 | 9,616 | Passed |
 | 27 | The same, `five` | b937939 | 9,732 | Passed |
 | 28 | The same, `rollback` | b937939 | 10,617 | Passed |
+| 29 | Eight, at a load of about 5 | fabb623 | 9,614 | Passed |
+| 30 | The same, `five` | fabb623 | 9,725 | Passed |
+| 31 | The same, `rollback` | fabb623 | 10,631 | Passed |
+| 32 | Eleven, new ones, 342 s. The kinds of fault of run 25, with 699 pauses and 81 kills of verifiers, two pauses of a coordinator, and G's outage four times. | fabb623 | 34,101 | Passed |
+| 33 | The same machines and faults, as a control | b937939 | 34,312 | **Failed**, as it should: 201 INCONCLUSIVE for submissions up to 39.9 s after issue (G) |
+| 34 | The same machines, 95 s. G's outage once, and then all that verifiers send is delayed. | fabb623 | 7,638 | **Failed.** Two INCONCLUSIVE for submissions 34.2 s after issue (H). It also had no pause or kill of a verifier to judge. Not repeated. |
 
 One more run had four bugs planted in the product at once: a reused nonce, great-circle edges, discs 1.6% too small, and no
 recovery rule. It broke 14 rules, with 343 outsiders confirmed, 122 returned verdicts lost and 2,240 answers that differed
@@ -89,6 +95,12 @@ much quicker is not known.
 | 26 | 8, 47, 137 | 3,136 of 2,630,784 |
 | 27 | 123, 773, 1,163 | 143,872 of 2,348,864 |
 | 28 | 95, 574, 944 | 88,448 of 2,225,920 |
+| 29 | 6, 50, 169 | 4,544 of 2,889,344 |
+| 30 | 53, 761, 1,250 | 121,600 of 2,711,488 |
+| 31 | 38, 351, 871 | 53,312 of 4,331,840 |
+| 32 | 98, 1,261, 2,368 | 411,968 of 5,566,208 |
+| 33 | 73, 1,460, 2,736 | 324,928 of 4,641,408 |
+| 34 | 112, 1,229, 1,653 | 114,240 of 1,309,632 |
 
 **E. A coordinator that shared its core still did not see that it was full.** This is D again, after
 [the new reading](coordinator.md). In run 20 the first `overloaded` came 1.9 to 3.0 s into six floods, and
@@ -106,7 +118,7 @@ pass the valve's target, and it did so late and briefly. Other clients' asks wai
 E has been worked on since: b937939 also counts the goroutines that queue for a core, and [coordinator.md](coordinator.md) has the
 figures. In run 25 all six floods were told `overloaded`, after 0.6 to 1.4 s, and 8% of their asks were unanswered where run 20
 had 34%. Other clients waited up to 1.5 s for a challenge. That is one run on other machines, and on one machine run 28 was
-slower than run 24.
+slower than run 24. In run 32, with the same reading, two floods of eight waited over 2 s for their first `overloaded`.
 
 **F. A report that a pause held up could count.** The lab found this, and not this check: see [pauses.md](pauses.md). The rules here
 cannot see it, since they excuse a pause that begins after the last answer and under a second before the submission. So runs 25 to 28
@@ -114,14 +126,37 @@ show only that the fix (a8374cc) broke nothing else. The check also trims faults
 pauses. Its record was checked once more with pauses trimmed by 20 ms instead of 100: 11,721 reports had to be void for a pause,
 where 3,445 had, and all were.
 
-**G. A challenge outlived its 30 s again.** This is what the fix for C leaves, and is not mended. In run 25 the replicas' clocks were
-stepped an hour forward and back, and then all lost power for 8 s. A challenge issued 2 s after they started again was submitted 35.8 s later,
-which by its own dates was under 30 s. Its coordinator had probably counted seconds that the ledger missed. All five of its verifiers had been
-killed and restarted in between, so `outlived` had no clock to ask and let it through. No report counted, for the same reason, and the
-verdict was INCONCLUSIVE. No other verdict came later than 31.0 s.
+**G. A challenge outlived its 30 s again.** This is what the fix for C left. In run 25 the replicas' clocks were stepped an hour
+forward and back, and then all lost power for 8 s. A challenge issued 2 s after they started again was submitted 35.8 s later, which by its
+own dates was under 30 s: its coordinator had counted seconds that the ledger missed. All five of its verifiers had restarted, so
+`outlived` had no clock to ask and let it through. A dead verifier also voted "young" with its last beat.
 
-A worse case was read, not run. A verifier that is dead and has not restarted votes "young" with its last beat, and a tie is not
-outlived. So after such an outage, four dead verifiers of eight would let the other four confirm late, by up to the outage's length.
+Since fabb623 only verifiers that are up and in the same run vote, and with none left the challenge is held back. Runs 32 and 33 made
+that outage four times each. After two, all verifiers were killed and restarted; after the others, six of the eleven were left dead for 37 s.
+These are the challenges issued before such an outage or within 6 s of its end, and first submitted after it at an age of 34 to 40 s:
+
+| Its verifiers at the submission | fabb623: submissions | Verdicts | b937939: submissions | Verdicts |
+|---|---|---|---|---|
+| All restarted | 109 | 0 | 110 | 94 |
+| Some dead, and no more than that still in the same run | 117 | 0 | 114 | 101 |
+| Any other | 59 | 0 | 60 | 5 |
+
+In run 32, 253 of the 285 were told `unavailable` and then `challenge_expired`, and the other 32 `challenge_expired` at once. No first
+submission got a verdict after 31.0 s, and no retry after 33 s. In run 33 every late verdict was INCONCLUSIVE. A late CONFIRMED
+there needed eight verifiers, and only one challenge in a thousand had eight, so that case is still only read.
+
+The fix has a price. In run 32, 180 submissions under 29 s old had lost all their verifiers. They were told retry-later until they expired,
+which with the client's waits took up to 43 s. In run 33 the 173 like them had an INCONCLUSIVE within 1.5 s, and could have asked again.
+
+**H. A late beat says that a challenge is young.** This is what the fix for G leaves, and is not mended. `since` takes the clock in
+the last beat for the verifier's present, however long the beat was on its way. Run 34 was made to try that: after G's outage, the delay
+of all that verifiers send rose by 200 ms a second, to 5 s. Of 63 submissions like those above, two got an INCONCLUSIVE, at 34.2 s. So did two
+retries, at 33.1 and 33.6 s, which the rule does not judge. The beats came unevenly, so the coordinators had given those verifiers up and
+discarded their reports, but took their votes once they were heard again. One verifier was also set aside as slow.
+
+A late CONFIRMED was read, not seen. It needs the outage, and beats that fall behind with none 400 ms overdue, on enough paths that the
+median moves with them. Or it needs eight verifiers, four of them up with clocks that stood still or that lie, since a tie is not outlived.
+Letting only verifiers whose reports could count vote would have stopped run 34's four, but not the smooth case.
 
 ## With a machine for each verifier
 
@@ -188,7 +223,8 @@ These were reproduced, the last four in the simulation of `drift_test.go` with o
 `TestFrameRefusals` now takes 3 for the unknown version, and is as strict: it fails without the check of the version,
 with version 3 allowed, and without the limit on size.
 
-Runs 25 to 28 had no false alarm either: the only refusals were in run 28, four from each coordinator.
+Runs 25 to 28 had no false alarm either: the only refusals were in run 28, four from each coordinator. Nor had runs 29 to 32, whose only
+refusals were twelve in run 31.
 
 ## A second look at the fix for pauses
 
@@ -201,3 +237,16 @@ a8374cc was read, not run, for these.
 | Can it loop for ever? | No. Each further round voids at least one measured outcome, and none comes back. An urgent beat needs a new stall of 50 ms. |
 | Can lanes race? | None was found. Outcomes change under the lock, and only by their owner. A coordinator ignores a beat older than its last, so a crossed one cannot undo a stall. |
 | What is left? | A pause between the last look and the send still lets a measured report leave. The urgent beat then races the submission, and loses if its path is slower: `Gosched` does not wait for it. Over WebSocket the look comes before the write, so that beat waits for the next tick. The measurement itself is complete and true. |
+
+## A second look at the fix for G
+
+fabb623 was read, and its tests were run with faults planted.
+
+| Question | Finding |
+|---|---|
+| Is the changed test as strict? | On safety it is stricter: all restarted must now be outlived, and undoing either half of the fix fails a test. But the old row was the only tie. `old >= young` now passes, where its like failed before. |
+| What does no test hold? | The comparison of runs in `since`: the coordinator's tests pass without it. And the call of `outlived` in `prepare`: the tests of `internal`, `client` and `cmd/regioncheck` pass without it. |
+| Can it give a wrong verdict? | No. It only turns a judging into retry-later, and the judge's inputs are the same. |
+| Can it lose a saved one? | No. A submission that is held back looks for the saved verdict first. In run 32 every verdict came again at the end, after all verifiers had restarted. |
+| Can it hold up honest checks? | None that could be confirmed, since it newly holds a challenge in its life only if no report of it can count. G has the wait for the others. Each held submission also costs two reads of the ledger. The first is made in turn inside its batch of up to 64, so its neighbours wait; that was not measured. |
+| What is left? | H |
