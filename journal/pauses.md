@@ -12,6 +12,8 @@ A busy verifier spends half its time checking signatures, after an exchange has 
 left a finished measurement, which was sent on waking. The prover submitted it at once, and the beat that told of
 the stall came up to 100 ms later. The round trips were true, so nobody outside could pass. But the promise says discarded.
 
+A later `hot-five` at 40114b9 bore this out: the rule broke 20 times, and the three that were printed had ended within 2 ms of the verifier's waking.
+
 ## Options
 
 | Version | Runs that broke `faulty_verifier_counted` |

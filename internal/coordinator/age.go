@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"regioncheck/api"
@@ -12,8 +13,12 @@ import (
 // beatAge is more than the age of any beat from which a challenge is issued.
 const beatAge = time.Second
 
-// outlived reports whether a challenge may be past its life: it is so on most of the clocks of its verifiers
-// that can tell, or none can. One verifier that lies about its clock thus blocks nobody.
+// errOutlived keeps a challenge from the ledger. The ledger's time misses an outage of all its
+// replicas if their wall clocks are behind it, and old measurements would then pass as fresh.
+var errOutlived = errors.New("the challenge is too old for a verdict, or none of its verifiers is left to tell")
+
+// outlived reports whether a challenge may be past its life: it is young only if most of its
+// verifiers that can tell say so. One that lies about its clock thus blocks no confirmation.
 func outlived(picks []challenge.Pick, since func(challenge.Pick) (time.Duration, bool)) bool {
 	old, young := 0, 0
 	for _, pick := range picks {
@@ -23,28 +28,26 @@ func outlived(picks []challenge.Pick, since func(challenge.Pick) (time.Duration,
 			young++
 		}
 	}
-	return old > young || young == 0
+	return old >= young
 }
 
-// holdBack keeps an outlived challenge from the ledger until that too would refuse it. The ledger's time misses
-// an outage of all its replicas if their wall clocks are behind it, and old measurements would then pass as fresh.
-func (c *Coordinator) holdBack(ctx context.Context, terms *challenge.Challenge) error {
-	if terms.ExpiresMs() < c.ledgerPassedMs.Load() {
-		return nil
-	}
+func (c *Coordinator) since(pick challenge.Pick) (time.Duration, bool) {
+	return c.Roster.Member(pick.Verifier).Since(pick.Run, pick.Clock)
+}
+
+// refuseOutlived returns what to tell an outlived challenge if a later read finds no verdict for it.
+// Only the ledger can promise that there never will be one.
+func (c *Coordinator) refuseOutlived(ctx context.Context, terms *challenge.Challenge) error {
 	head, err := c.Ledger.Head(ctx, terms.Tenant)
 	if err != nil {
 		return err
 	}
-	c.ledgerPassedMs.Store(head.TimeMs)
 	if terms.ExpiresMs() < head.TimeMs {
-		return nil
+		return expired()
 	}
-	return web.Unavailable("the challenge is too old for a verdict, or none of its verifiers is left to tell, and the ledger has yet to expire it")
+	return web.Unavailable(errOutlived.Error() + ", and the ledger has yet to expire it")
 }
 
-// since is the time from a pick to its verifier's last beat, if it is up and in the same run.
-func (c *Coordinator) since(pick challenge.Pick) (time.Duration, bool) {
-	status, up := c.Roster.Member(pick.Verifier).Status()
-	return status.Clock - pick.Clock, up && status.Run == pick.Run
+func expired() error {
+	return api.Refuse(api.CodeExpired, "the challenge is over %v old and has no verdict: ask for a new one", api.ChallengeLife)
 }

@@ -11,7 +11,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/challenge"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/roster"
 )
 
 func TestMostVerifiersDecideThatAChallengeIsOutlived(t *testing.T) {
@@ -23,6 +22,7 @@ func TestMostVerifiersDecideThatAChallengeIsOutlived(t *testing.T) {
 		{[]time.Duration{young, young, young, young}, false},
 		{[]time.Duration{time.Hour, young, young, young}, false},
 		{[]time.Duration{old, old, old, young}, true},
+		{[]time.Duration{old, old, young, young}, true},
 		{[]time.Duration{old, restarted, restarted, restarted}, true},
 		{[]time.Duration{restarted, restarted, restarted, restarted}, true},
 		{[]time.Duration{young, restarted, restarted, restarted}, false},
@@ -36,20 +36,12 @@ func TestMostVerifiersDecideThatAChallengeIsOutlived(t *testing.T) {
 	}
 }
 
-func TestAVerifierThatIsDownCannotTellAChallengesAge(t *testing.T) {
-	c := &Coordinator{Config: Config{Roster: roster.New(roster.Config{})}}
-	_, known := c.since(challenge.Pick{Verifier: "den-1"}) // of the same run, 0, as one never heard
-	assert.False(t, known)
-}
-
 type laggingLedger struct {
 	Ledger
 	timeMs int64
-	reads  int
 }
 
 func (l *laggingLedger) Head(context.Context, string) (ledger.Head, error) {
-	l.reads++
 	return ledger.Head{TimeMs: l.timeMs}, nil
 }
 
@@ -58,12 +50,10 @@ func TestAnOutlivedChallengeWaitsForTheLedgerToExpireIt(t *testing.T) {
 	lagging := &laggingLedger{timeMs: terms.ExpiresMs()}
 	c := &Coordinator{Config: Config{Ledger: lagging}}
 	var problem *api.Problem
-	require.ErrorAs(t, c.holdBack(t.Context(), &terms), &problem)
+	require.ErrorAs(t, c.refuseOutlived(t.Context(), &terms), &problem)
 	assert.Equal(t, api.CodeUnavailable, problem.Code)
 
 	lagging.timeMs++
-	for range 3 {
-		require.NoError(t, c.holdBack(t.Context(), &terms))
-	}
-	assert.Equal(t, 2, lagging.reads)
+	require.ErrorAs(t, c.refuseOutlived(t.Context(), &terms), &problem)
+	assert.Equal(t, api.CodeExpired, problem.Code)
 }

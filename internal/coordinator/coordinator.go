@@ -48,8 +48,6 @@ type Coordinator struct {
 	submissions gather.Gatherer[*api.Submission, *api.Verdict]
 	waiting     atomic.Int64 // submissions that are not answered yet
 
-	ledgerPassedMs atomic.Int64 // a time that the ledger is known to have reached
-
 	fleet     atomic.Pointer[fleet]
 	refreshed sync.Mutex
 	listings  sync.Map // challenge.ListingID to *listed

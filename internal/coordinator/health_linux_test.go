@@ -18,20 +18,36 @@ import (
 	"regioncheck/prover"
 )
 
+// A bettor is checked for Colorado, and tries again when told to.
+type bettor struct {
+	t      *testing.T
+	tenant *client.Client
+}
+
+func (b bettor) measure() api.Submission {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	issued, err := client.Retry(b.t.Context(), 10*time.Second, func(ctx context.Context) (*api.Challenge, error) {
+		return b.tenant.Challenge(ctx, api.Ask{Region: "US-CO", Subject: "alice", SubjectKey: sig.NewSigner(key).Public().String()})
+	})
+	require.NoError(b.t, err)
+	reports, err := prover.Measure(b.t.Context(), issued, key)
+	require.NoError(b.t, err)
+	return api.Submission{Token: issued.Token, Reports: reports, WithEvidence: true}
+}
+
+func (b bettor) submit(submission api.Submission) *api.Verdict {
+	verdict, err := client.Retry(b.t.Context(), 10*time.Second, func(ctx context.Context) (*api.Verdict, error) {
+		return b.tenant.Submit(ctx, submission)
+	})
+	require.NoError(b.t, err)
+	return verdict
+}
+
 // The victim's report is good. What happens to the victim afterwards must keep
 // it from counting.
 func TestAVerifierThatFailsBeforeTheVerdictDoesNotCount(t *testing.T) {
 	lab := labtest.Start(t, sandbox.Config{})
-	tenant, key := lab.As(lab.APIKeys[sandbox.Tenant]), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	measure := func() (*api.Challenge, [][]byte) {
-		issued, err := client.Retry(t.Context(), 10*time.Second, func(ctx context.Context) (*api.Challenge, error) {
-			return tenant.Challenge(ctx, api.Ask{Region: "US-CO", Subject: "alice", SubjectKey: sig.NewSigner(key).Public().String()})
-		})
-		require.NoError(t, err)
-		reports, err := prover.Measure(t.Context(), issued, key)
-		require.NoError(t, err)
-		return issued, reports
-	}
+	alice := bettor{t, lab.As(lab.APIKeys[sandbox.Tenant])}
 	const victim = "abq-1" // Colorado is not surrounded without it, so it is always picked
 	for _, fault := range []func(){
 		func() {
@@ -41,13 +57,10 @@ func TestAVerifierThatFailsBeforeTheVerdictDoesNotCount(t *testing.T) {
 		},
 		func() { require.True(t, lab.Injure(scenario.Kill, victim)) },
 	} {
-		issued, reports := measure()
+		submission := alice.measure()
 		fault()
 		time.Sleep(time.Second) // for the coordinator to hear of it, or to miss the beats
-		verdict, err := client.Retry(t.Context(), 10*time.Second, func(ctx context.Context) (*api.Verdict, error) {
-			return tenant.Submit(ctx, api.Submission{Token: issued.Token, Reports: reports, WithEvidence: true})
-		})
-		require.NoError(t, err)
+		verdict := alice.submit(submission)
 		reasons := map[string]api.Discard{}
 		for _, m := range verdict.Evidence.Measurements {
 			if !m.Counted {
@@ -57,4 +70,26 @@ func TestAVerifierThatFailsBeforeTheVerdictDoesNotCount(t *testing.T) {
 		// On a busy machine its report may never have come.
 		assert.Contains(t, []api.Discard{api.DiscardPaused, api.DiscardDown, api.DiscardMissing}, reasons[victim])
 	}
+}
+
+func TestAChallengeWhoseAgeNobodyCanTellGetsNoNewVerdict(t *testing.T) {
+	// Colorado needs every one of these, so a new challenge shows that all have been heard.
+	verifiers := []string{"den-1", "abq-1", "cpr-1", "ict-1"}
+	lab := labtest.Start(t, sandbox.Config{Verifiers: verifiers, Regions: []string{"US-CO"}, Coordinators: 1})
+	alice := bettor{t, lab.As(lab.APIKeys[sandbox.Tenant])}
+	judged, open := alice.measure(), alice.measure()
+	saved := alice.submit(judged)
+	for _, name := range verifiers {
+		require.True(t, lab.Injure(scenario.Kill, name))
+	}
+	for _, name := range verifiers {
+		require.NoError(t, lab.Heal(scenario.Kill, name))
+	}
+	alice.submit(alice.measure())
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // the client would wait for its expiry
+	defer cancel()
+	_, err := alice.tenant.Submit(ctx, open)
+	require.ErrorContains(t, err, "none of its verifiers is left to tell")
+	assert.Equal(t, saved.Token, alice.submit(judged).Token)
 }

@@ -87,6 +87,9 @@ func (c *Coordinator) open(token string, full bool) (challenge.Challenge, error)
 
 // savedOr returns the challenge's saved verdict, or with none the obstacle to judging it now.
 func (c *Coordinator) savedOr(ctx context.Context, terms *challenge.Challenge, withEvidence bool, obstacle error) (*api.Verdict, error) {
+	if errors.Is(obstacle, errOutlived) {
+		obstacle = c.refuseOutlived(ctx, terms)
+	}
 	saved, found, err := c.Ledger.Find(ctx, terms.ID)
 	if err != nil {
 		return nil, err
@@ -123,7 +126,7 @@ func (c *Coordinator) judgeAndSave(batch []pending) {
 // conclude signs what the ledger holds, whoever proposed it.
 func (c *Coordinator) conclude(p pending, proposed []byte, result ledger.Result) (*api.Verdict, error) {
 	if errors.Is(result.Err, ledger.ErrExpired) {
-		return nil, api.Refuse(api.CodeExpired, "the challenge is over %v old and has no verdict: ask for a new one", api.ChallengeLife)
+		return nil, expired()
 	}
 	if result.Err != nil {
 		return nil, result.Err

@@ -35,9 +35,7 @@ func (c *Coordinator) prepare(ctx context.Context, terms challenge.Challenge, re
 		return record.Case{}, err
 	}
 	if outlived(terms.Picks, c.since) {
-		if err := c.holdBack(ctx, &terms); err != nil {
-			return record.Case{}, err
-		}
+		return record.Case{}, errOutlived
 	}
 	unheard := slices.ContainsFunc(rec.Witnesses, func(w record.Witness) bool { return w.Health == api.DiscardDown })
 	if unheard && !c.Roster.Ready() {

@@ -35,6 +35,8 @@ const (
 	// covers a verifier's failed attempt to connect and its next one.
 	rollCallQuiet = time.Second
 	rollCallLimit = 3 * time.Second
+	// roundLife is how often a verifier's clock is timed anew: too soon for two clocks to drift apart.
+	roundLife = 10 * time.Second
 	// crowd is the fewest verifiers whose joint silence casts doubt on the listener.
 	crowd = 3
 )
@@ -179,13 +181,28 @@ func (r *Roster) beginRollCall(now time.Duration) {
 	r.call = &rollCall{began: now}
 	for _, m := range r.members {
 		for _, s := range m.streams {
-			s.post(r.callMessage())
+			r.callOn(s, now)
 		}
 	}
 }
 
-func (r *Roster) callMessage() beat.Call {
-	return beat.Call{Round: r.round, Coordinators: r.coordinators}
+// callOn posts a call. A new round in it makes the verifier beat at once.
+func (r *Roster) callOn(s *stream, now time.Duration) {
+	if s.round.number == 0 || s.round.rollCall != r.round || now-s.round.began >= roundLife {
+		s.round = round{number: s.round.number + 1, rollCall: r.round, began: now}
+	}
+	s.post(beat.Call{Round: s.round.number, Coordinators: r.coordinators})
+}
+
+// answer notes that a verifier has been heard since the latest roll call began.
+func (r *Roster) answer(m *Member, now time.Duration) {
+	if c := r.call; c != nil && m.round != r.round {
+		if !c.answered {
+			c.answered, c.firstAnswer = true, now
+		}
+		c.lastAnswer = now
+	}
+	m.round = r.round
 }
 
 func (r *Roster) rollCallOver(now time.Duration) bool {

@@ -68,12 +68,14 @@ func (r *rig) kill(f *fake) {
 	r.detach(f.Member, f.stream)
 }
 
-func (r *rig) beat(f *fake) {
+func (r *rig) beat(f *fake) { require.NoError(r.t, r.hear(f.Member, f.stream, r.nextBeat(f))) }
+
+func (r *rig) nextBeat(f *fake) beat.Beat {
 	for len(f.stream.outbox) > 0 {
 		f.round = (<-f.stream.outbox).(beat.Call).Round
 	}
 	f.status.Clock = r.clock - f.born
-	require.NoError(r.t, r.hear(f.Member, f.stream, beat.Beat{Status: f.status, Round: f.round}))
+	return beat.Beat{Status: f.status, Round: f.round}
 }
 
 func (r *rig) run(d time.Duration) {

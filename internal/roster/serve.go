@@ -35,7 +35,16 @@ type stream struct {
 
 	// Guarded by roster.mu.
 	callDue time.Duration // on the verifier's clock
+	round   round
 	waiting map[wire.ChallengeID]chan []byte
+}
+
+// A round is a number that a stream's calls carry. A beat that repeats it was sent after it began.
+type round struct {
+	number   uint64
+	rollCall uint64        // the latest when it began
+	began    time.Duration // on the roster's clock
+	repeated bool
 }
 
 // post queues a message unless the verifier has stopped reading.
@@ -163,18 +172,18 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		m.keepStreams(maxStreams-1, s)
 		m.streams = append(m.streams, s)
 	}
-	if b.Clock >= s.callDue {
-		s.post(r.callMessage())
-		s.callDue = b.Clock.Truncate(beat.CallEvery) + beat.CallEvery
-	}
-	if b.Round == r.round && m.round != r.round {
-		m.round = r.round
-		if c := r.call; c != nil {
-			if !c.answered {
-				c.answered, c.firstAnswer = true, now
-			}
-			c.lastAnswer = now
+	if s.round.number > 0 && b.Round == s.round.number {
+		if !s.round.repeated {
+			s.round.repeated, v.timed, v.lead = true, true, b.Clock-s.round.began
 		}
+		if s.round.rollCall == r.round {
+			r.answer(m, now)
+		}
+	}
+	v.lead = max(v.lead, b.Clock-now) // its clock may be the faster
+	if b.Clock >= s.callDue {
+		r.callOn(s, now)
+		s.callDue = b.Clock.Truncate(beat.CallEvery) + beat.CallEvery
 	}
 	if b.Clock >= v.Clock { // beats on two streams can cross
 		if !v.present && v.lostUntil > 0 {
