@@ -45,6 +45,15 @@ with one core for each coordinator, for 350 s. "Eight" is eight cores of "One", 
 | 32 | Eleven, new ones, 342 s. The kinds of fault of run 25, with 699 pauses and 81 kills of verifiers, two pauses of a coordinator, and G's outage four times. | fabb623 | 34,101 | Passed |
 | 33 | The same machines and faults, as a control | b937939 | 34,312 | **Failed**, as it should: 201 INCONCLUSIVE for submissions up to 39.9 s after issue (G) |
 | 34 | The same machines, 95 s. G's outage once, and then all that verifiers send is delayed. | fabb623 | 7,638 | **Failed.** Two INCONCLUSIVE for submissions 34.2 s after issue (H). It also had no pause or kill of a verifier to judge. Not repeated. |
+| 35 | Eight, at a load of about 10 | 3ebe2c1 | 9,638 | Passed |
+| 36 | The same, `five` | 3ebe2c1 | 9,764 | Passed |
+| 37 | The same, `rollback` | 3ebe2c1 | 10,634 | Passed |
+| 38 | Eleven, new ones, with the faults of run 32 | 3ebe2c1 | 34,098 | Passed |
+| 39 | The same machines, 125 s. Run 34's faults, and then 68 pauses and 11 kills of verifiers. | 3ebe2c1 | 10,149 | Passed |
+
+Runs 38 and 39 took their pauses, kills and clock steps from the script of runs 32 and 34. The plans of power losses, partitions and
+delays had not been kept, and were rebuilt from the records. The outages and the rising delay match within half a second. The sides
+and directions of some partitions are inferred, and run 39's delay ended 5 s later than run 34's.
 
 One more run had four bugs planted in the product at once: a reused nonce, great-circle edges, discs 1.6% too small, and no
 recovery rule. It broke 14 rules, with 343 outsiders confirmed, 122 returned verdicts lost and 2,240 answers that differed
@@ -101,6 +110,11 @@ much quicker is not known.
 | 32 | 98, 1,261, 2,368 | 411,968 of 5,566,208 |
 | 33 | 73, 1,460, 2,736 | 324,928 of 4,641,408 |
 | 34 | 112, 1,229, 1,653 | 114,240 of 1,309,632 |
+| 35 | 7, 56, 126 | 6,720 of 2,693,056 |
+| 36 | 42, 1,148, 1,686 | 127,168 of 2,678,976 |
+| 37 | 35, 349, 655 | 56,000 of 3,903,616 |
+| 38 | 116, 1,253, 1,992 | 389,184 of 5,343,296 |
+| 39 | 110, 1,401, 2,228 | 245,760 of 2,633,472 |
 
 **E. A coordinator that shared its core still did not see that it was full.** This is D again, after
 [the new reading](coordinator.md). In run 20 the first `overloaded` came 1.9 to 3.0 s into six floods, and
@@ -131,7 +145,7 @@ forward and back, and then all lost power for 8 s. A challenge issued 2 s after 
 own dates was under 30 s: its coordinator had counted seconds that the ledger missed. All five of its verifiers had restarted, so
 `outlived` had no clock to ask and let it through. A dead verifier also voted "young" with its last beat.
 
-Since fabb623 only verifiers that are up and in the same run vote, and with none left the challenge is held back. Runs 32 and 33 made
+In fabb623 only verifiers that were up and in the same run voted, and with none left the challenge was held back. Runs 32 and 33 made
 that outage four times each. After two, all verifiers were killed and restarted; after the others, six of the eleven were left dead for 37 s.
 These are the challenges issued before such an outage or within 6 s of its end, and first submitted after it at an age of 34 to 40 s:
 
@@ -148,15 +162,39 @@ there needed eight verifiers, and only one challenge in a thousand had eight, so
 The fix has a price. In run 32, 180 submissions under 29 s old had lost all their verifiers. They were told retry-later until they expired,
 which with the client's waits took up to 43 s. In run 33 the 173 like them had an INCONCLUSIVE within 1.5 s, and could have asked again.
 
-**H. A late beat says that a challenge is young.** This is what the fix for G leaves, and is not mended. `since` takes the clock in
+**H. A late beat said that a challenge was young.** This is what the fix for G left. `since` took the clock in
 the last beat for the verifier's present, however long the beat was on its way. Run 34 was made to try that: after G's outage, the delay
 of all that verifiers send rose by 200 ms a second, to 5 s. Of 63 submissions like those above, two got an INCONCLUSIVE, at 34.2 s. So did two
 retries, at 33.1 and 33.6 s, which the rule does not judge. The beats came unevenly, so the coordinators had given those verifiers up and
 discarded their reports, but took their votes once they were heard again. One verifier was also set aside as slow.
 
-A late CONFIRMED was read, not seen. It needs the outage, and beats that fall behind with none 400 ms overdue, on enough paths that the
-median moves with them. Or it needs eight verifiers, four of them up with clocks that stood still or that lie, since a tie is not outlived.
-Letting only verifiers whose reports could count vote would have stopped run 34's four, but not the smooth case.
+A late CONFIRMED was read, not seen. It needed the outage, and beats that fell behind with none 400 ms overdue, or eight verifiers of which
+four had clocks that stood still or lied.
+
+3ebe2c1 mends it, as [freshness.md](freshness.md) tells. These are the challenges that met G's or H's conditions afterwards. All ended in
+`challenge_expired`, and no request in either run earned a verdict after 31.0 s.
+
+| Run | First submissions at 34 to 40 s | Told `unavailable` first | Retries at 31.5 to 41 s, of any challenge that the outage lengthened | Verdicts |
+|---|---|---|---|---|
+| 38 (G) | 285: 109 with all verifiers restarted, 114 with some dead, and 62 others | 264 | 3,833 | 0 |
+| 39 (H) | 61 | 54 | 655 | 0 |
+
+G's price is still paid. In run 38, 181 submissions under 29 s old had lost all their verifiers, and all waited for their expiry:
+
+| Their verifiers | Submissions | Median wait | Most | Run 32: submissions, median, most |
+|---|---|---|---|---|
+| All restarted | 168 | 33 s | 45 s | 167, 30 s, 43 s |
+| All dead | 12 | 36 s | 45 s | 13, 31 s, 34 s |
+| Some of each | 1 | 45 s | 45 s | None |
+
+The dead could have told the age, but the whole fleet was dead, so a roll call was under way, and they restarted within a second. No run
+shows a prompt INCONCLUSIVE from verifiers that stay dead. The waits were longer after the first outage, whose challenges were dated
+3.5 s further ahead than in run 32; 3ebe2c1 does not touch the dating.
+
+The record does not say why a request was told `unavailable`, so false alarms were found by elimination: requests under 30 s old, with a
+verifier still in its run, that were refused promptly while the ledger was up and their coordinator told no ask the same. Run 38 had none among 58,784.
+Run 39 had 43 among 17,182, all over 29 s old and issued from beats 1 to 5 s late, and all then expired. Few clients submit between
+21 and 29 s; by the code a beat 5 s late leaves 26 s. As in run 34, the rising delay made each coordinator log that a clock was wrong.
 
 ## With a machine for each verifier
 
@@ -250,3 +288,18 @@ fabb623 was read, and its tests were run with faults planted.
 | Can it lose a saved one? | No. A submission that is held back looks for the saved verdict first. In run 32 every verdict came again at the end, after all verifiers had restarted. |
 | Can it hold up honest checks? | None that could be confirmed, since it newly holds a challenge in its life only if no report of it can count. G has the wait for the others. Each held submission also costs two reads of the ledger. The first is made in turn inside its batch of up to 64, so its neighbours wait; that was not measured. |
 | What is left? | H |
+
+## A second look at the fix for H
+
+3ebe2c1 was read, and the tests of the roster and the coordinator were run with 13 faults planted, one at a time. They caught ten.
+
+| Question | Finding |
+|---|---|
+| Are the tests as strict? | Stricter. A tie, the comparison of runs and the call of `outlived` are now held. The test of a down verifier had only tried one never heard; its successor requires the true age of a dead one, and no answer from one that is untimed or restarted. The test of waiting keeps its boundary, and lost only the count of reads, with the cache that it counted. |
+| What does no test hold? | That `savedOr` reads the ledger's time before it looks for the verdict. The other order could say `challenge_expired` of a saved one. And `max(v.lead, b.Clock-now)`. The third survivor, the check that a round belongs to the latest roll call, seems redundant. |
+| Is the bound in `Since` sound? | Against any delay, yes, with the two exceptions below. Both were reproduced in the roster's simulation. |
+| If the coordinator's clock stands still? | The bound stands still too, until each verifier's next beat, and for good if it is dead. After a minute's suspension it told 0.1 s, with the verifier up and the roster ready. A submission that overtakes the beats could be CONFIRMED late, if the ledger's time missed that minute too. |
+| Is an answer's clock always read after the call? | No. `pace` reads the status, and `outlet.beat` then loads the round. A stall between the two pairs an old clock with a new round. The bound is then short by the stall, which a stream survives for 1.5 s at most. The next beat cuts the error to that beat's delay. |
+| Are roll calls weaker? | No. Each gives every stream a new number, and only a beat that repeats it on that stream answers. A roll call of over 10 s can ignore an answer in flight, which costs a round trip. |
+| Can `challenge_expired` be wrong? | No. The head's time is one that has been applied, so no later entry can save the verdict, and the linearizable lookup that follows sees every earlier one. No challenge in runs 38 and 39 got both. |
+| Can it hold up honest checks? | Near the end of their life. The age is overstated by the delay of the beat that a challenge was issued from, and for up to 10 s by the time that a call took to be answered. A coordinator that has just started tells no age for a round trip. Each held submission costs two reads of the ledger, even after its expiry, but no longer in turn. |
