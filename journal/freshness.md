@@ -27,9 +27,14 @@ The mistake in both was the direction of the bound. A beat shows the least that 
 Only the last was built. Beats already repeated a roll call's number, so no format changed: each stream now gets a new number every 10 s
 too. That is one more beat in 33 from an idle verifier.
 
-It also gives back some of what fabb623 cost. A challenge whose verifiers are all dead gets its INCONCLUSIVE at once, and only one whose
-verifiers have all restarted waits for its expiry.
+A dead verifier can now vote, but a challenge whose verifiers have all restarted still waits for its expiry. In the outside check those that
+had all died restarted within a second, so none was spared the wait.
+
+The review found that a beat's clock was read before its round, so a stall between the two could pair an old clock with a new round, and
+shorten the bound by up to 1.5 s. The round is now read first.
 
 ## What is left
 
 After such an outage, a challenge is late if most of its verifiers that can tell lie about their clocks, or had clocks that stood still.
+It is also late if the replicas and its coordinator are all suspended, with their clocks standing still, and it is judged in the 300 ms before
+their first beats. Closing that would make every check wait for a beat. Its measurements were still made within its 30 s, since passes expire.

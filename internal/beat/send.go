@@ -88,25 +88,26 @@ type outlet struct {
 	round atomic.Uint64 // of the last call
 }
 
-func (o *outlet) beat(status Status) error {
-	return Write(o.conn, Beat{Status: status, Round: o.round.Load()})
-}
-
 // pace beats on all streams from one goroutine, since waking threads is most of
 // an idle verifier's cost. No stream can hold up another: one that is not read
 // brings no calls, and is closed long before its buffer fills.
 func (s *sender) pace(ctx context.Context) {
-	for next := time.NewTimer(0); ; {
+	rounds := map[*outlet]uint64{}
+	for next := time.NewTimer(0); ; clear(rounds) {
 		select {
 		case <-ctx.Done():
 			return
 		case <-next.C:
 		case <-s.Urgent:
 		}
+		for key := range s.outlets.Range { // first, since a round vouches that the status is no older
+			o, _ := key.(*outlet)
+			rounds[o] = o.round.Load()
+		}
 		status := s.Status()
 		next.Reset(status.Interval())
-		for key := range s.outlets.Range {
-			if o, _ := key.(*outlet); o.beat(status) != nil {
+		for o, round := range rounds {
+			if Write(o.conn, Beat{Status: status, Round: round}) != nil {
 				_ = o.conn.Close() // its reader reports the failure
 			}
 		}
@@ -215,7 +216,7 @@ func (s *sender) connect(ctx context.Context, addr string, attempts chan attempt
 // stream has beats sent on conn and obeys what comes back, until either fails.
 func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call)) error {
 	out := &outlet{conn: conn}
-	if err := out.beat(s.Status()); err != nil {
+	if err := Write(conn, Beat{Status: s.Status()}); err != nil {
 		return errors.Join(err, conn.Close())
 	}
 	s.outlets.Store(out, nil)
@@ -237,7 +238,7 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call)) e
 			case Call:
 				called(m)
 				if out.round.Swap(m.Round) != m.Round {
-					err = out.beat(s.Status())
+					err = Write(conn, Beat{Status: s.Status(), Round: m.Round})
 				}
 			case Order:
 				if s.Probe == nil || !g.TryGo(func() error { return Write(conn, Result{m.Challenge, s.Probe(ctx, m)}) }) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -112,6 +113,33 @@ func TestBeatsAreRegularAndRepeatTheRound(t *testing.T) {
 		})
 		synctest.Wait()
 		a.with(func() { require.EqualValues(t, 2, a.beats[len(a.beats)-1].Round, "a new round is answered at once") })
+	})
+}
+
+func TestAStatusThatAStallHeldUpDoesNotCarryALaterRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, start := &listener{}, time.Now()
+		var stall atomic.Bool
+		status := func() Status {
+			s := Status{Run: 1, Clock: time.Since(start)}
+			if stall.Swap(false) {
+				time.Sleep(IdleInterval)
+			}
+			return s
+		}
+		go send(t.Context(), Config{Coordinators: []string{"a"}, Status: status}, func(ctx context.Context, _ string) (net.Conn, error) { return a.dial(ctx) })
+		a.heard(IdleInterval / 2)
+		stall.Store(true)
+		a.heard(IdleInterval)
+
+		called := time.Since(start)
+		a.with(func() {
+			a.round = 2
+			go func(conn net.Conn) { _ = Write(conn, Call{Round: 2}) }(a.conn)
+		})
+		beats := a.heard(IdleInterval)
+		require.Less(t, beats[0].Clock, called)
+		require.NotEqualValues(t, 2, beats[0].Round)
 	})
 }
 

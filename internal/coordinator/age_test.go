@@ -11,6 +11,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/challenge"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/wire"
 )
 
 func TestMostVerifiersDecideThatAChallengeIsOutlived(t *testing.T) {
@@ -36,24 +37,32 @@ func TestMostVerifiersDecideThatAChallengeIsOutlived(t *testing.T) {
 	}
 }
 
+// A laggingLedger has no verdicts, and notes how it is read.
 type laggingLedger struct {
 	Ledger
 	timeMs int64
+	reads  []string
 }
 
 func (l *laggingLedger) Head(context.Context, string) (ledger.Head, error) {
+	l.reads = append(l.reads, "time")
 	return ledger.Head{TimeMs: l.timeMs}, nil
+}
+
+func (l *laggingLedger) Find(context.Context, wire.ChallengeID) (ledger.Saved, bool, error) {
+	l.reads = append(l.reads, "verdict")
+	return ledger.Saved{}, false, nil
 }
 
 func TestAnOutlivedChallengeWaitsForTheLedgerToExpireIt(t *testing.T) {
 	var terms challenge.Challenge
-	lagging := &laggingLedger{timeMs: terms.ExpiresMs()}
-	c := &Coordinator{Config: Config{Ledger: lagging}}
-	var problem *api.Problem
-	require.ErrorAs(t, c.refuseOutlived(t.Context(), &terms), &problem)
-	assert.Equal(t, api.CodeUnavailable, problem.Code)
-
-	lagging.timeMs++
-	require.ErrorAs(t, c.refuseOutlived(t.Context(), &terms), &problem)
-	assert.Equal(t, api.CodeExpired, problem.Code)
+	for timeMs, want := range map[int64]api.Code{terms.ExpiresMs(): api.CodeUnavailable, terms.ExpiresMs() + 1: api.CodeExpired} {
+		lagging := &laggingLedger{timeMs: timeMs}
+		c := &Coordinator{Config: Config{Ledger: lagging}}
+		_, err := c.savedOr(t.Context(), &terms, false, errOutlived)
+		var problem *api.Problem
+		require.ErrorAs(t, err, &problem)
+		assert.Equal(t, want, problem.Code)
+		assert.Equal(t, []string{"time", "verdict"}, lagging.reads, "the other order misses a verdict that is saved between them")
+	}
 }

@@ -76,3 +76,12 @@ func TestAVerifiersClockIsTimedAgainAsItDrifts(t *testing.T) {
 		assert.InDelta(t, r.clock-f.born-lease.Clock, most, float64(2*beat.Interval))
 	}
 }
+
+func TestABeatMendsAnAgeThatTheRostersOwnClockMissed(t *testing.T) {
+	r := newRig(t, 1)
+	f := r.fleet[0]
+	lease := r.lease(f)
+	f.born -= time.Minute
+	r.beat(f)
+	requireAge(r, f, lease)
+}
