@@ -50,10 +50,16 @@ with one core for each coordinator, for 350 s. "Eight" is eight cores of "One", 
 | 37 | The same, `rollback` | 3ebe2c1 | 10,634 | Passed |
 | 38 | Eleven, new ones, with the faults of run 32 | 3ebe2c1 | 34,098 | Passed |
 | 39 | The same machines, 125 s. Run 34's faults, and then 68 pauses and 11 kills of verifiers. | 3ebe2c1 | 10,149 | Passed |
+| 40 | Eight | 0b7e3c9 | 9,666 | Passed |
+| 41 | The same, `five` | 0b7e3c9 | 9,698 | Passed |
+| 42 | The same, `rollback` | 0b7e3c9 | 10,629 | Passed |
+| 43 | Eleven, new ones, with the faults of run 38 | 0b7e3c9 | 34,093 | Passed |
+| 44 | The same machines, with the faults of run 39 | 0b7e3c9 | 9,418 | Passed |
 
 Runs 38 and 39 took their pauses, kills and clock steps from the script of runs 32 and 34. The plans of power losses, partitions and
 delays had not been kept, and were rebuilt from the records. The outages and the rising delay match within half a second. The sides
-and directions of some partitions are inferred, and run 39's delay ended 5 s later than run 34's.
+and directions of some partitions are inferred, and run 39's delay ended 5 s later than run 34's. Runs 43 and 44 were rebuilt from 38
+and 39 in the same way, so a partition that left no mark in the records would be missing.
 
 One more run had four bugs planted in the product at once: a reused nonce, great-circle edges, discs 1.6% too small, and no
 recovery rule. It broke 14 rules, with 343 outsiders confirmed, 122 returned verdicts lost and 2,240 answers that differed
@@ -115,6 +121,11 @@ much quicker is not known.
 | 37 | 35, 349, 655 | 56,000 of 3,903,616 |
 | 38 | 116, 1,253, 1,992 | 389,184 of 5,343,296 |
 | 39 | 110, 1,401, 2,228 | 245,760 of 2,633,472 |
+| 40 | 6, 30, 87 | 1,600 of 3,273,792 |
+| 41 | 43, 625, 1,230 | 111,936 of 3,654,400 |
+| 42 | 36, 315, 1,170 | 79,360 of 4,049,152 |
+| 43 | 150, 1,414, 2,924 | 464,000 of 4,436,800 |
+| 44 | 262, 1,285, 1,715 | 216,448 of 1,834,048 |
 
 **E. A coordinator that shared its core still did not see that it was full.** This is D again, after
 [the new reading](coordinator.md). In run 20 the first `overloaded` came 1.9 to 3.0 s into six floods, and
@@ -172,12 +183,16 @@ A late CONFIRMED was read, not seen. It needed the outage, and beats that fell b
 four had clocks that stood still or lied.
 
 3ebe2c1 mends it, as [freshness.md](freshness.md) tells. These are the challenges that met G's or H's conditions afterwards. All ended in
-`challenge_expired`, and no request in either run earned a verdict after 31.0 s.
+`challenge_expired`, and no request in these runs earned a verdict after 31.0 s.
 
 | Run | First submissions at 34 to 40 s | Told `unavailable` first | Retries at 31.5 to 41 s, of any challenge that the outage lengthened | Verdicts |
 |---|---|---|---|---|
 | 38 (G) | 285: 109 with all verifiers restarted, 114 with some dead, and 62 others | 264 | 3,833 | 0 |
 | 39 (H) | 61 | 54 | 655 | 0 |
+| 43 (G) | 287: 111, 111 and 65 | 267 | 3,858 | 0 |
+| 44 (H) | 62 | 55 | 721 | 0 |
+
+In run 43 three retries got a verdict at 33.1 to 33.6 s. Their first submissions had saved it at 29.1 to 29.9 s, as a partition cut off the ledger's answers.
 
 G's price is still paid. In run 38, 181 submissions under 29 s old had lost all their verifiers, and all waited for their expiry:
 
@@ -195,6 +210,10 @@ The record does not say why a request was told `unavailable`, so false alarms we
 verifier still in its run, that were refused promptly while the ledger was up and their coordinator told no ask the same. Run 38 had none among 58,784.
 Run 39 had 43 among 17,182, all over 29 s old and issued from beats 1 to 5 s late, and all then expired. Few clients submit between
 21 and 29 s; by the code a beat 5 s late leaves 26 s. As in run 34, the rising delay made each coordinator log that a clock was wrong.
+
+Runs 43 and 44 were much the same. In run 43, 166 submissions waited for their expiry, 32 s at the median and 44 s at most, and four whose verifiers
+were all dead or restarted got an INCONCLUSIVE within a second. It had no false alarm among 60,310 requests, and run 44 had 50 among 17,057. In run 44 one
+coordinator also set a good verifier aside as slow, as in run 34.
 
 ## With a machine for each verifier
 
@@ -296,10 +315,21 @@ fabb623 was read, and its tests were run with faults planted.
 | Question | Finding |
 |---|---|
 | Are the tests as strict? | Stricter. A tie, the comparison of runs and the call of `outlived` are now held. The test of a down verifier had only tried one never heard; its successor requires the true age of a dead one, and no answer from one that is untimed or restarted. The test of waiting keeps its boundary, and lost only the count of reads, with the cache that it counted. |
-| What does no test hold? | That `savedOr` reads the ledger's time before it looks for the verdict. The other order could say `challenge_expired` of a saved one. And `max(v.lead, b.Clock-now)`. The third survivor, the check that a round belongs to the latest roll call, seems redundant. |
+| What does no test hold? | **The first two are closed by 0b7e3c9.** That `savedOr` reads the ledger's time before it looks for the verdict. The other order could say `challenge_expired` of a saved one. And `max(v.lead, b.Clock-now)`. The third survivor, the check that a round belongs to the latest roll call, seems redundant. |
 | Is the bound in `Since` sound? | Against any delay, yes, with the two exceptions below. Both were reproduced in the roster's simulation. |
-| If the coordinator's clock stands still? | The bound stands still too, until each verifier's next beat, and for good if it is dead. After a minute's suspension it told 0.1 s, with the verifier up and the roster ready. A submission that overtakes the beats could be CONFIRMED late, if the ledger's time missed that minute too. |
-| Is an answer's clock always read after the call? | No. `pace` reads the status, and `outlet.beat` then loads the round. A stall between the two pairs an old clock with a new round. The bound is then short by the stall, which a stream survives for 1.5 s at most. The next beat cuts the error to that beat's delay. |
+| If the coordinator's clock stands still? | **Open, and a stated limit.** The bound stands still too, until each verifier's next beat, and for good if it is dead. After a minute's suspension it told 0.1 s, with the verifier up and the roster ready. A submission that overtakes the beats could be CONFIRMED late, if the ledger's time missed that minute too. |
+| Is an answer's clock always read after the call? | **Closed by 0b7e3c9.** No. `pace` reads the status, and `outlet.beat` then loads the round. A stall between the two pairs an old clock with a new round. The bound is then short by the stall, which a stream survives for 1.5 s at most. The next beat cuts the error to that beat's delay. |
 | Are roll calls weaker? | No. Each gives every stream a new number, and only a beat that repeats it on that stream answers. A roll call of over 10 s can ignore an answer in flight, which costs a round trip. |
 | Can `challenge_expired` be wrong? | No. The head's time is one that has been applied, so no later entry can save the verdict, and the linearizable lookup that follows sees every earlier one. No challenge in runs 38 and 39 got both. |
 | Can it hold up honest checks? | Near the end of their life. The age is overstated by the delay of the beat that a challenge was issued from, and for up to 10 s by the time that a call took to be answered. A coordinator that has just started tells no age for a round trip. Each held submission costs two reads of the ledger, even after its expiry, but no longer in turn. |
+
+## A second look at the order of a beat's reads
+
+0b7e3c9 was read, and tests were run with eight faults planted, one at a time. They caught six.
+
+| Question | Finding |
+|---|---|
+| Is the race closed? | Yes, for all three kinds of beat. A stream's first has no round, an answer reads the clock after its call, and `pace` reads the rounds first. The old order fails the new test. |
+| Can a beat be lost or late? | Not newly. A stream that opens between the two reads misses that one beat, but has just sent its first, and answers its first call with a fresh status. A beat with a stale round still counts as a beat, and the stream's own answer carries the new round. |
+| Is the test of waiting as strict? | Stricter. It keeps both sides of the boundary, and now goes through `savedOr`. It fails with the boundary moved, the reads swapped or the refusal skipped. |
+| What does no test of `internal/beat` hold? | That `pace`'s beats carry the round: with 0 they pass, since the answer to a call is enough. And `clear(rounds)`, without which closed streams would pile up. Neither bears on a promise. |
