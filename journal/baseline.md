@@ -1,4 +1,4 @@
-# The baseline, and the final version beside it
+# The baseline, and release 0.1.0 beside it
 
 The baseline is commit 754d95a, the first with one check working end to end. The later version is 6f0c086. They ran
 alternately on an otherwise idle 32-core AMD EPYC guest, with all 400 verifiers:
@@ -43,7 +43,7 @@ These short runs flatter the tail. The whole 75 s of `kickoff --scale 0.5`, alte
 | 34ea073 | 2 | 56 | 102 | 98.8% |
 
 On a quiet host the later commit gains 3.5 points of confirmations and loses about 9 ms at p99, which takes it over the limit
-on this machine. The next thing to try is a smaller `probeBudget` in the verifier.
+on this machine. A smaller `probeBudget` [did not help](hot-verifiers.md#a-third-core). [kickoff.md](kickoff.md) has the later runs.
 
 ## What the comparison does and does not show
 

@@ -45,6 +45,9 @@ That comparison flattered the ledger. etcd 3.7.5, built from its module and run 
 26,265, 26,286 and 25,773 a second in 10 s runs. The ledger took 123,504 between the first two; its other two turns did not
 start, by a mistake in my script. Earlier, on the busy machine, it took 127,358, 116,954 and 122,807.
 
+On a faster guest, with etcd's own benchmark and plain puts, three alternating runs gave etcd 56,186, 57,164 and 51,677 a second, and the ledger
+228,253, 219,009 and 213,732.
+
 ## Growth
 
 `ledgerbench -dir DIR fill:1000000 rate:0:10s fill:10000000 rate:0:10s start export`, one run:

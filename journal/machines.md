@@ -33,9 +33,19 @@ p99 of the wait less the emulated flight time, at the peak and outside faults.
 | fdb55c2 | 75, 588 | 1 | | 90,287 | 89,961 | | 168 | 5.3 |
 | fdb55c2 | 430, 768 | 1 | | 18,073 | 18,074 | 13.4% | 50 | 1.1, 2.3 |
 | fdb55c2 | 430, 768 | 50 | | 18,073 | 18,037 | 96.3% | 78 | |
+| 0b7e3c9 | 75, 588, new ones | 50 | three | 18,062 | 18,021 | 97.6% | 147 | 0.8, 2.1 |
+| 0b7e3c9 | 75, 588 | 1 | three | 18,062 | 18,063 | 22.0% | 49 | 0.8, 1.9 |
+| 0b7e3c9 | 75, 588 | 30 | three | 18,062 | 18,053 | 94.8% | 101 | 0.8, 2.1 |
+| 0b7e3c9 | 75, 588 | 1 | | 54,191 | 54,132 | 2.4% | 75 | 2.9, 7.6 |
+| 0b7e3c9 | 75, 588 | 1 | | 72,243 | 72,233 | 1.4% | 244 | 4.4, 11 |
 
 **The later runs are better because of their hosts, and not the code.** They had EPYC family 26 throughout, and of the 75
 hosts, 33 were for the load where the 33 had 14. 40114b9 did as well as fdb55c2 on the same cluster. Blank cells were not kept.
+
+0b7e3c9 missed the wait that fdb55c2 had met when slowed 50 times. The slowing of 30 was chosen after seeing that, and missed both limits
+narrowly. The extra wait was all in measuring, and grew with the slowing, as the wait after a lost packet does. Emulated loss already touches
+about 2% of checks, so a little real loss would move the p99 a long way; the tunnels' loss was not measured. The code is not the cause on one
+machine: `kickoff --scale 0.3 --slow 50 --seconds 35`, alternating, gave 54.5 and 54.7 ms at fdb55c2, and 54.6 and 54.1 at 0b7e3c9.
 
 On a map slowed 200 times, verdicts trail what is due by the seconds that a check takes; they are not refused. A fifth of
 Cobalt's checks expire there, since their flight alone is over 30 s.
