@@ -181,16 +181,14 @@ func (r *Roster) beginRollCall(now time.Duration) {
 	r.call = &rollCall{began: now}
 	for _, m := range r.members {
 		for _, s := range m.streams {
-			r.callOn(s, now)
+			s.beginRound(now)
+			r.callOn(s)
 		}
 	}
 }
 
 // callOn posts a call. A new round in it makes the verifier beat at once.
-func (r *Roster) callOn(s *stream, now time.Duration) {
-	if s.round.number == 0 || s.round.rollCall != r.round || now-s.round.began >= roundLife {
-		s.round = round{number: s.round.number + 1, rollCall: r.round, began: now}
-	}
+func (r *Roster) callOn(s *stream) {
 	s.post(beat.Call{Round: s.round.number, Coordinators: r.coordinators})
 }
 

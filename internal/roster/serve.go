@@ -39,12 +39,16 @@ type stream struct {
 	waiting map[wire.ChallengeID]chan []byte
 }
 
-// A round is a number that a stream's calls carry. A beat that repeats it was sent after it began.
+// A round is a number that a stream's calls carry. A beat that repeats it was sent after it began,
+// and so after the latest roll call, which begins a round on every stream.
 type round struct {
 	number   uint64
-	rollCall uint64        // the latest when it began
 	began    time.Duration // on the roster's clock
 	repeated bool
+}
+
+func (s *stream) beginRound(now time.Duration) {
+	s.round = round{number: s.round.number + 1, began: now}
 }
 
 // post queues a message unless the verifier has stopped reading.
@@ -176,13 +180,14 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		if !s.round.repeated {
 			s.round.repeated, v.timed, v.lead = true, true, b.Clock-s.round.began
 		}
-		if s.round.rollCall == r.round {
-			r.answer(m, now)
-		}
+		r.answer(m, now)
 	}
 	v.lead = max(v.lead, b.Clock-now) // its clock may be the faster
 	if b.Clock >= s.callDue {
-		r.callOn(s, now)
+		if s.round.number == 0 || now-s.round.began >= roundLife {
+			s.beginRound(now)
+		}
+		r.callOn(s)
 		s.callDue = b.Clock.Truncate(beat.CallEvery) + beat.CallEvery
 	}
 	if b.Clock >= v.Clock { // beats on two streams can cross
