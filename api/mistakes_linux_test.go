@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/lab/sandbox"
+	"regioncheck/lab/cluster/sandbox"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
-	"regioncheck/lab/sandbox"
 )
 
 // server is a real cluster, all of whose answers are held to the description.

@@ -16,9 +16,9 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/agent"
-	"regioncheck/internal/record/recordtest"
+	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
-	"regioncheck/lab/sandbox"
 )
 
 // none stands for an answer that the test does not look into.

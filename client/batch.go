@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/gather"
+	"regioncheck/internal/base/gather"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/sleep"
+	"regioncheck/internal/base/sleep"
 )
 
 // lostPause is the mean wait before a call that no coordinator answered is repeated.

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/evidence"
+	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
 	"regioncheck/lab/load"
-	"regioncheck/lab/sandbox"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 )
 
 // BenchmarkExport fills a real cluster with a minute of checks. It then exports them over and

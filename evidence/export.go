@@ -10,8 +10,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/challenge"
-	"regioncheck/internal/record"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/evidence"
-	"regioncheck/internal/challenge"
-	"regioncheck/internal/record"
-	"regioncheck/internal/record/recordtest"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/record/recordtest"
 )
 
 func (s *service) export(options evidence.ExportOptions) []byte {

@@ -8,8 +8,8 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"regioncheck/api"
-	"regioncheck/internal/chain"
-	"regioncheck/internal/record"
+	"regioncheck/internal/protocol/chain"
+	"regioncheck/internal/protocol/record"
 )
 
 const exportVersion = 1

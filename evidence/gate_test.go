@@ -13,9 +13,9 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/evidence"
-	"regioncheck/internal/challenge"
-	"regioncheck/internal/record/recordtest"
-	"regioncheck/internal/verdict"
+	"regioncheck/internal/coordinator/verdict"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record/recordtest"
 )
 
 var wager = evidence.Want{Tenant: "northline", Subject: "alice", Region: "US-CO", Context: "wager 7"}

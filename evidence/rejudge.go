@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"regioncheck/api"
-	"regioncheck/internal/challenge"
-	"regioncheck/internal/record"
-	"regioncheck/internal/region"
+	"regioncheck/internal/geo/region"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
 )
 
 // library holds an export's listings and regions by their hashes, which is how verdicts name them.

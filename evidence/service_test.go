@@ -19,14 +19,14 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/chain"
-	"regioncheck/internal/challenge"
+	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/keyring"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/record"
-	"regioncheck/internal/record/recordtest"
-	"regioncheck/internal/verdict"
+	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/protocol/chain"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/record/recordtest"
 )
 
 // service stands in for a cluster. Unlike a real one it will save and sign whatever it is given.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/pki/sig"
 )
 
 const (

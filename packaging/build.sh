@@ -8,7 +8,7 @@ cd "$(dirname "$0")/.."
 
 go=${GO:-go}
 arch=$($go env GOARCH)
-version=$(sed -n 's/^const Release = "\(.*\)"$/\1/p' internal/version/version.go)
+version=$(sed -n 's/^const Release = "\(.*\)"$/\1/p' internal/base/version/version.go)
 root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
 chmod 755 "$root"
@@ -18,7 +18,7 @@ CGO_ENABLED=0 GOOS=linux $go build -trimpath -o "$root/usr/bin/" ./cmd/...
 doc=$root/usr/share/doc/regioncheck
 units=$root/usr/lib/systemd/system
 mkdir -p "$doc" "$units" "$root/usr/lib/sysusers.d"
-cp -R README.md CHANGELOG.md LICENSE internal/atlas/NOTICE docs "$doc/"
+cp -R README.md CHANGELOG.md LICENSE internal/draw/atlas/NOTICE docs "$doc/"
 cp packaging/systemd/sysusers.conf "$root/usr/lib/sysusers.d/regioncheck.conf"
 
 # unit ROLE OPS_PORT [DATA_FOLDER]

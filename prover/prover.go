@@ -15,7 +15,7 @@ import (
 	"net/netip"
 
 	"regioncheck/api"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/pki/sig"
 )
 
 // ErrWrongKey means that the challenge was issued for another key.

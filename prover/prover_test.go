@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 	"regioncheck/prover"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/sig"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
 )
 
 const (

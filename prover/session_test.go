@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/sig"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
 	"regioncheck/prover"
 )
 

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/parallel"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/protocol/wire"
 )
 
 // lookupTimeout is how long a verifier's host name has to resolve.

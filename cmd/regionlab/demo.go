@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/lab/cluster"
-	"regioncheck/lab/demo"
+	"regioncheck/lab/show/demo"
 )
 
 func demoCommand() *cobra.Command {

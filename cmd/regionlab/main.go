@@ -13,12 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regioncheck/internal/version"
-	"regioncheck/lab/cobalt"
-	"regioncheck/lab/demo"
-	"regioncheck/lab/picking"
-	"regioncheck/lab/relay"
-	"regioncheck/lab/replay"
+	"regioncheck/internal/base/version"
+	"regioncheck/lab/link/relay"
+	"regioncheck/lab/show/cobalt"
+	"regioncheck/lab/show/demo"
+	"regioncheck/lab/study/picking"
+	"regioncheck/lab/study/replay"
 )
 
 // errBroken ends a run whose summary has said what was wrong.

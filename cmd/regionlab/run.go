@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/lab/cluster"
-	"regioncheck/lab/faults"
-	"regioncheck/lab/report"
+	"regioncheck/lab/cluster/faults"
 	"regioncheck/lab/run"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/report"
+	"regioncheck/lab/run/scenario"
 )
 
 func runCommand() *cobra.Command {

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/cluster"
-	"regioncheck/lab/history"
 	"regioncheck/lab/labtest"
 )
 

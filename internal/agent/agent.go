@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/sig"
-	"regioncheck/internal/sleep"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/pki/sig"
 )
 
 const (

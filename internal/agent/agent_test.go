@@ -15,7 +15,7 @@ import (
 	"golang.org/x/crypto/nacl/box"
 
 	"regioncheck/api"
-	"regioncheck/internal/record/recordtest"
+	"regioncheck/internal/protocol/record/recordtest"
 )
 
 const interval = time.Minute

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/crypto/nacl/box"
 
 	"regioncheck/api"
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 )
 
 const askPurpose = "regioncheck agent ask v1\x00"

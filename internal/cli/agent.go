@@ -12,9 +12,9 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/agent"
-	"regioncheck/internal/catalog"
-	"regioncheck/internal/keyfile"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/pki/keyfile"
+	"regioncheck/internal/pki/sig"
 	"regioncheck/prover"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
-	"regioncheck/lab/sandbox"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 )
 
 func TestForceBackupAndRestore(t *testing.T) {

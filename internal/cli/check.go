@@ -11,7 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/pki/sig"
 	"regioncheck/prover"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
-	"regioncheck/lab/sandbox"
 )
 
 func TestACheckFromRequestToAudit(t *testing.T) {

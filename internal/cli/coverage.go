@@ -12,9 +12,9 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/coverage"
-	"regioncheck/internal/glob"
-	"regioncheck/internal/region"
+	"regioncheck/internal/base/glob"
+	"regioncheck/internal/cli/coverage"
+	"regioncheck/internal/geo/region"
 )
 
 // The slowest link that coverage takes. Nobody is confirmed long before either.

@@ -11,10 +11,10 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/explain"
-	"regioncheck/internal/record"
-	"regioncheck/internal/region"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/draw/explain"
+	"regioncheck/internal/geo/region"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/wire"
 )
 
 // explanation is what `explain` prints.

@@ -15,9 +15,9 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
+	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
-	"regioncheck/lab/sandbox"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 )
 
 func TestAFleetFromEnrolmentToReport(t *testing.T) {

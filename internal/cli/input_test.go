@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
-	"regioncheck/internal/identity"
+	"regioncheck/internal/pki/identity"
 )
 
 // keyedService answers the routes of "verifiers verdicts", which connects twice, and only to that API key.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/client"
-	"regioncheck/internal/install"
+	"regioncheck/internal/cli/install"
 )
 
 func (a *app) initCommand() *cobra.Command {

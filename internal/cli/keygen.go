@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regioncheck/internal/keyfile"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/pki/keyfile"
+	"regioncheck/internal/pki/sig"
 )
 
 func (a *app) keygenCommand() *cobra.Command {

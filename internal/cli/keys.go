@@ -12,8 +12,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/keyfile"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/pki/keyfile"
+	"regioncheck/internal/pki/sig"
 )
 
 func (a *app) keysCommand() *cobra.Command {

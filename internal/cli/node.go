@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regioncheck/internal/identity"
 	"regioncheck/internal/node"
+	"regioncheck/internal/pki/identity"
 )
 
 // verifierThreads is the most cores that a verifier uses unless GOMAXPROCS says otherwise. They

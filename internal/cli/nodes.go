@@ -10,7 +10,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/identity"
+	"regioncheck/internal/pki/identity"
 )
 
 func (a *app) nodesCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
-	"regioncheck/internal/sleep"
+	"regioncheck/internal/base/sleep"
 )
 
 // defaultPatience is how long a command waits for the cluster. It outlasts the longest wait that

@@ -8,7 +8,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/recall"
+	"regioncheck/internal/cli/recall"
 )
 
 func (a *app) verifiersVerdictsCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/region"
+	"regioncheck/internal/geo/region"
 )
 
 // inspection is what `region inspect` prints.

@@ -8,7 +8,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/region"
+	"regioncheck/internal/geo/region"
 )
 
 func (a *app) regionUploadCommand() *cobra.Command {

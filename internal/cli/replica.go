@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
-	"regioncheck/internal/identity"
+	"regioncheck/internal/pki/identity"
 )
 
 func (a *app) replicaCommand() *cobra.Command {

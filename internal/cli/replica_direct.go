@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regioncheck/internal/admin"
-	"regioncheck/internal/credentials"
-	"regioncheck/internal/identity"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/coordinator/admin"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/pki/identity"
 )
 
 // replicaPatience is how long the replicas have to answer at all.

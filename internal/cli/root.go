@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regioncheck/internal/version"
+	"regioncheck/internal/base/version"
 )
 
 // The headings under which help lists the commands.

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
-	"regioncheck/internal/version"
+	"regioncheck/internal/base/version"
 )
 
 func TestEveryCommandHasAnExample(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/identity"
+	"regioncheck/internal/pki/identity"
 )
 
 func (a *app) verifiersCommand() *cobra.Command {

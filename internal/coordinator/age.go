@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/challenge"
-	"regioncheck/internal/web"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/protocol/challenge"
 )
 
 // beatAge is more than the age of any beat from which a challenge is issued.

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/challenge"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/wire"
 )
 
 func TestMostVerifiersDecideThatAChallengeIsOutlived(t *testing.T) {

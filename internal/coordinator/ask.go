@@ -4,9 +4,9 @@ import (
 	"net/netip"
 
 	"regioncheck/api"
-	"regioncheck/internal/challenge"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/challenge"
 )
 
 // checkAsk refuses an ask that is malformed, in all that is cheap to see.

@@ -2,8 +2,8 @@ package coordinator
 
 import (
 	"regioncheck/api"
-	"regioncheck/internal/gather"
-	"regioncheck/internal/web"
+	"regioncheck/internal/base/gather"
+	"regioncheck/internal/coordinator/web"
 )
 
 // serveBatch answers a JSON array of requests with an array of their results. handle gets the

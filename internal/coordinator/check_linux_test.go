@@ -18,9 +18,9 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/evidence"
-	"regioncheck/internal/record/recordtest"
+	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
-	"regioncheck/lab/sandbox"
 )
 
 type cluster struct {

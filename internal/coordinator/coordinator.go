@@ -11,13 +11,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regioncheck/api"
-	"regioncheck/internal/admit"
-	"regioncheck/internal/catalog"
-	"regioncheck/internal/gather"
-	"regioncheck/internal/keyring"
+	"regioncheck/internal/base/gather"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/admit"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/roster"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/protocol/wire"
 )
 
 // Ledger is the part of a ledger.Client that a check needs.

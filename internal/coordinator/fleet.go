@@ -7,14 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regioncheck/internal/catalog"
-	"regioncheck/internal/challenge"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/pick"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/judge"
-	"regioncheck/internal/pick"
-	"regioncheck/internal/record"
-	"regioncheck/internal/region"
-	"regioncheck/internal/roster"
+	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/geo/region"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
 )
 
 // listed is a listing made ready for use. A listing never changes, so neither does this.

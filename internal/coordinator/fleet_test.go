@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/catalog"
-	"regioncheck/internal/catalog/catalogtest"
-	"regioncheck/internal/record/recordtest"
-	"regioncheck/internal/region"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/geo/region"
+	"regioncheck/internal/protocol/record/recordtest"
 )
 
 func TestOnlyThePlansOfCurrentVersionsAreKept(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
-	"regioncheck/lab/sandbox"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/prover"
 )
 

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/admit"
-	"regioncheck/internal/catalog"
-	"regioncheck/internal/challenge"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/admit"
+	"regioncheck/internal/coordinator/pick"
+	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/pick"
-	"regioncheck/internal/roster"
-	"regioncheck/internal/web"
+	"regioncheck/internal/protocol/challenge"
 )
 
 // Issue returns a new challenge for the tenant's ask. It stores nothing.

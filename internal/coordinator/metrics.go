@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"regioncheck/api"
-	"regioncheck/internal/record"
+	"regioncheck/internal/protocol/record"
 )
 
 type metrics struct {

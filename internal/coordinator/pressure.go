@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regioncheck/internal/admit"
+	"regioncheck/internal/coordinator/admit"
 )
 
 const (

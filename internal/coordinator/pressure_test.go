@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"regioncheck/internal/admit"
+	"regioncheck/internal/coordinator/admit"
 )
 
 const reading = 100 * time.Millisecond

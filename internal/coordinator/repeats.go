@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 // maxRepeats is how often in a second one coordinator judges the same challenge. Submitting needs

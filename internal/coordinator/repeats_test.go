@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 func TestALoopingSubmitterIsHeldBackAlone(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"regioncheck/api"
-	"regioncheck/internal/web"
+	"regioncheck/internal/coordinator/web"
 )
 
 // Mount adds the routes of a check.

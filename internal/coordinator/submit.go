@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/challenge"
-	"regioncheck/internal/gather"
+	"regioncheck/internal/base/gather"
+	"regioncheck/internal/coordinator/verdict"
+	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/record"
-	"regioncheck/internal/verdict"
-	"regioncheck/internal/web"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"slices"
 
 	"regioncheck/api"
-	"regioncheck/internal/catalog"
-	"regioncheck/internal/challenge"
-	"regioncheck/internal/record"
-	"regioncheck/internal/roster"
-	"regioncheck/internal/web"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/wire"
 )
 
 var errUnknownShape = errors.New("the catalog does not have the region version")

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/catalog"
-	"regioncheck/internal/catalog/catalogtest"
-	"regioncheck/internal/challenge"
-	"regioncheck/internal/roster"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/protocol/challenge"
 )
 
 // An operator can put a verifier that was set aside back on probation while challenges still name it.

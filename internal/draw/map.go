@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"regioncheck/internal/atlas"
+	"regioncheck/internal/draw/atlas"
 	"regioncheck/internal/geo"
 )
 

@@ -6,13 +6,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/chain"
-	"regioncheck/internal/identity"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/protocol/chain"
 )
 
 func quietly(uint64, uint64) {}

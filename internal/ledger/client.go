@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"regioncheck/internal/identity"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/pki/identity"
 )
 
 // retryPause is the longest that a call waits for news of a leader before it tries again.

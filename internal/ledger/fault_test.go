@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/identity"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/pki/identity"
 )
 
 func TestLeaderFails(t *testing.T) {

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/chain"
-	"regioncheck/internal/identity"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/protocol/chain"
+	"regioncheck/internal/protocol/wire"
 )
 
 var challenges atomic.Uint64

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/identity"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/pki/identity"
 )
 
 // A load saves verdicts, each raced by a rival, and remembers every answer.

@@ -8,11 +8,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/identity"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/protocol/wire"
 )
 
 func wipeAndStart(nodes ...*ledgertest.Node) {

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"regioncheck/internal/ledger/rpc"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 // Every read is linearizable: it sees all that was saved before it began.

@@ -9,10 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/identity"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/pki/identity"
 )
 
 // copyDisks copies the nodes' disks, and returns a function that starts them again from the copies.

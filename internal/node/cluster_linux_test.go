@@ -24,8 +24,8 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/cli"
+	"regioncheck/internal/cli/install"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/install"
 	"regioncheck/internal/node"
 )
 

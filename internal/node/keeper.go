@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"regioncheck/internal/credentials"
-	"regioncheck/internal/enrol"
-	"regioncheck/internal/identity"
-	"regioncheck/internal/keyring"
-	"regioncheck/internal/sleep"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/keyring"
 )
 
 const (

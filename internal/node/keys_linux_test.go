@@ -11,7 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/apitest"
+	"regioncheck/internal/base/apitest"
 )
 
 func (c *cluster) activeKey(kind api.KeyKind) string {

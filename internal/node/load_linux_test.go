@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/pki/sig"
 	"regioncheck/prover"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/apitest"
+	"regioncheck/internal/base/apitest"
 )
 
 func TestVerifiersJoinDrainAndRetire(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"regioncheck/internal/credentials"
-	"regioncheck/internal/identity"
-	"regioncheck/internal/version"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/pki/identity"
 )
 
 // Config says how to run a node. An empty address to listen on is worked out from the one that

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"regioncheck/internal/version"
+	"regioncheck/internal/base/version"
 )
 
 func (n *node) newMetrics() *prometheus.Registry {

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/lab/history"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
 	"regioncheck/lab/load"
-	"regioncheck/lab/sandbox"
 )
 
 // Each node is its own process here, and is stopped with SIGTERM as soon as status says that is safe.

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/web"
 )
 
 func TestTheRoutesAndTheirScopesAreThoseDescribed(t *testing.T) {

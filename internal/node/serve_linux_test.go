@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/identity"
 	"regioncheck/internal/node"
+	"regioncheck/internal/pki/identity"
 )
 
 func TestMetricsAndHealth(t *testing.T) {

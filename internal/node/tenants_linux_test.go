@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/catalog"
-	"regioncheck/internal/record"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/protocol/record"
 )
 
 func TestAPIKeysAreScopedAndRevocable(t *testing.T) {

@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/credentials"
-	"regioncheck/internal/enrol"
-	"regioncheck/internal/identity"
+	"regioncheck/internal/cli/recall"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/recall"
+	"regioncheck/internal/pki/identity"
 )
 
 func (c *cluster) credentialsOf(name string) (*identity.Identity, credentials.State) {

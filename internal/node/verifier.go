@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regioncheck/api"
-	"regioncheck/internal/beat"
-	"regioncheck/internal/credentials"
-	"regioncheck/internal/judge"
-	"regioncheck/internal/sleep"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/verifier"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"regioncheck/internal/beat"
+	"regioncheck/internal/protocol/beat"
 )
 
 const (

@@ -3,7 +3,7 @@ package verifier
 import (
 	"time"
 
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 // page is the span of time whose challenges fall due together.

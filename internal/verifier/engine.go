@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regioncheck/internal/beat"
-	"regioncheck/internal/sig"
-	"regioncheck/internal/stamp"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/sig"
-	"regioncheck/internal/stamp"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
 )
 
 func TestAReportSaysWhoWasSeenWhere(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"time"
 
-	"regioncheck/internal/sig"
-	"regioncheck/internal/stamp"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
 )
 
 // peer is where an exchange's probes go, and the only source of its answers.

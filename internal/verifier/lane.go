@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"regioncheck/internal/stamp"
+	"regioncheck/internal/verifier/stamp"
 )
 
 // settleBatch is how many ended exchanges may wait while packets keep coming.

@@ -3,7 +3,7 @@ package verifier
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 func describe(name, help string, labels ...string) *prometheus.Desc {

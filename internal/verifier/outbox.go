@@ -1,8 +1,8 @@
 package verifier
 
 import (
-	"regioncheck/internal/stamp"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
 )
 
 // outbox collects the work that the engine leaves to its caller, to be done

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/sig"
-	"regioncheck/internal/stamp"
-	"regioncheck/internal/stamp/stamptest"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
+	"regioncheck/internal/verifier/stamp/stamptest"
 )
 
 const (

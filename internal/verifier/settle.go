@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"regioncheck/internal/sig"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
 )
 
 // settler does the costly part of an exchange: it checks the answers and signs

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/beat"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/protocol/wire"
 	"regioncheck/prover"
 )
 

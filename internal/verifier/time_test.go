@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/stamp"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
 )
 
 func TestTheBoundIsTheSecondFastestValidAnswer(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"regioncheck/internal/stamp"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
 )
 
 const (

@@ -21,10 +21,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"regioncheck/internal/beat"
-	"regioncheck/internal/sig"
-	"regioncheck/internal/stamp"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
 )
 
 // Config describes one verifier.

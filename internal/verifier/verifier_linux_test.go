@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/beat"
-	"regioncheck/internal/sig"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/protocol/wire"
 	"regioncheck/prover"
 )
 

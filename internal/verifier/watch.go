@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"regioncheck/internal/stamp"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
 )
 
 const (

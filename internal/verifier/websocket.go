@@ -14,8 +14,8 @@ import (
 	"golang.org/x/net/netutil"
 
 	"regioncheck/api"
-	"regioncheck/internal/stamp"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/install"
-	"regioncheck/lab/scenario"
+	"regioncheck/internal/cli/install"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 

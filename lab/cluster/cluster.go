@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 )
 
 // Config says which nodes to run here, and how.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 )
 
 // shareCPUs sets cores aside for the link, and gives coordinators and verifiers their own. All else keeps off the link's,

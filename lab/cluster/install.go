@@ -7,10 +7,10 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
-	"regioncheck/internal/identity"
-	"regioncheck/internal/install"
-	"regioncheck/internal/judge"
-	"regioncheck/lab/scenario"
+	"regioncheck/internal/cli/install"
+	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"regioncheck/lab/link"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 

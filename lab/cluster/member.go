@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 )
 
 // A member is a node that runs on this machine. Faults may overlap on it, so it counts them, and runs only when none

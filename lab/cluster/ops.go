@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"time"
 
-	"regioncheck/internal/sleep"
+	"regioncheck/internal/base/sleep"
 )
 
 // pollEvery is the wait between two looks at something that is starting.

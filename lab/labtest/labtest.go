@@ -20,9 +20,9 @@ import (
 
 	"regioncheck/client"
 	"regioncheck/internal/geo"
-	"regioncheck/lab/history"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/load"
-	"regioncheck/lab/sandbox"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"regioncheck/internal/geo"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 // Prover is the far end of a call, such as a *prover.Session. Its methods run on a line's thread, and the times that

@@ -7,7 +7,7 @@ import (
 	"net/netip"
 
 	"regioncheck/api"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 	"regioncheck/prover"
 )
 

@@ -14,9 +14,9 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/sig"
-	"regioncheck/internal/wire"
-	"regioncheck/lab/history"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
 	"regioncheck/lab/link/linktest"
 	"regioncheck/lab/world"

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"regioncheck/internal/wire"
-	"regioncheck/lab/history"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/lab/check/history"
 )
 
 // record is what the link saw of one exchange.

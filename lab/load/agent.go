@@ -5,7 +5,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/pki/sig"
 )
 
 // Machine is an honest prover's key and links, for a caller that gets its own challenges. It is not safe for concurrent use.

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"regioncheck/internal/sleep"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/lab/link"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 )
 
 // arrival is one check that is due.

@@ -11,12 +11,12 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/sig"
-	"regioncheck/internal/sleep"
-	"regioncheck/lab/cheat"
-	"regioncheck/lab/history"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
+	"regioncheck/lab/load/cheat"
 	"regioncheck/lab/world"
 )
 

@@ -9,11 +9,11 @@ import (
 	"strconv"
 
 	"regioncheck/internal/geo"
-	"regioncheck/internal/region"
-	"regioncheck/lab/cheat"
-	"regioncheck/lab/history"
+	"regioncheck/internal/geo/region"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/load/cheat"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 

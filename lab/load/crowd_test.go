@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/sig"
-	"regioncheck/lab/history"
-	"regioncheck/lab/scenario"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 

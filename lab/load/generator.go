@@ -13,9 +13,9 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/geo"
-	"regioncheck/lab/history"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
-	"regioncheck/internal/sig"
+	"regioncheck/internal/pki/sig"
 )
 
 // product is a random number, and the base point times it.

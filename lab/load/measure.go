@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/lab/cheat"
-	"regioncheck/lab/history"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
+	"regioncheck/lab/load/cheat"
 )
 
 // Any program that can play a load, a test included, can also be one of its lines.

@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/judge"
-	"regioncheck/internal/parallel"
-	"regioncheck/lab/history"
+	"regioncheck/internal/geo/judge"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/world"
 )
 

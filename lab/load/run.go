@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regioncheck/api"
-	"regioncheck/lab/history"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 )
 
 // lastSubmitters is how many of the resubmissions after the last fault are open at once.

@@ -13,7 +13,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
-	"regioncheck/lab/history"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/link/linktest"
 )
 

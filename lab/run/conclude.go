@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regioncheck/internal/geo"
-	"regioncheck/lab/auditor"
-	"regioncheck/lab/history"
-	"regioncheck/lab/report"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/run/auditor"
+	"regioncheck/lab/run/report"
 	"regioncheck/lab/world"
 )
 

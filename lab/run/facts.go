@@ -10,9 +10,9 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"regioncheck/lab/bulletin"
-	"regioncheck/lab/history"
-	"regioncheck/lab/report"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/run/bulletin"
+	"regioncheck/lab/run/report"
 )
 
 // A fact is one thing that hosts tell each other on the board.

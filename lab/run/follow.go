@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"regioncheck/lab/faults"
+	"regioncheck/lab/cluster/faults"
 )
 
 // auditPatience is how many times the run's length the first host may take to read the audit log.

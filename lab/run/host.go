@@ -13,13 +13,13 @@ import (
 	"sync"
 	"time"
 
-	"regioncheck/lab/bulletin"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/cluster"
-	"regioncheck/lab/faults"
-	"regioncheck/lab/history"
+	"regioncheck/lab/cluster/faults"
 	"regioncheck/lab/link"
 	"regioncheck/lab/load"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/bulletin"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"regioncheck/lab/cluster"
-	"regioncheck/lab/faults"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/cluster/faults"
+	"regioncheck/lab/run/scenario"
 )
 
 const (

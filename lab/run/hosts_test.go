@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/lab/cluster"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 )
 
 func planOf(tb testing.TB, name string) *Plan {

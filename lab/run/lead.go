@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"regioncheck/lab/auditor"
-	"regioncheck/lab/bulletin"
+	"regioncheck/lab/check/history"
 	"regioncheck/lab/cluster"
-	"regioncheck/lab/faults"
-	"regioncheck/lab/history"
+	"regioncheck/lab/cluster/faults"
 	"regioncheck/lab/load"
-	"regioncheck/lab/report"
+	"regioncheck/lab/run/auditor"
+	"regioncheck/lab/run/bulletin"
+	"regioncheck/lab/run/report"
 )
 
 const (

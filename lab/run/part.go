@@ -11,10 +11,10 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"regioncheck/internal/identity"
-	"regioncheck/lab/bulletin"
+	"regioncheck/internal/pki/identity"
 	"regioncheck/lab/cluster"
-	"regioncheck/lab/report"
+	"regioncheck/lab/run/bulletin"
+	"regioncheck/lab/run/report"
 )
 
 // partVersion covers a part's file and the facts that parts post.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"regioncheck/lab/cluster"
-	"regioncheck/lab/faults"
+	"regioncheck/lab/cluster/faults"
 	"regioncheck/lab/load"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 

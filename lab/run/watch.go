@@ -14,10 +14,10 @@ import (
 	"sync"
 	"time"
 
-	"regioncheck/internal/sleep"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/lab/cluster"
-	"regioncheck/lab/report"
-	"regioncheck/lab/scenario"
+	"regioncheck/lab/run/report"
+	"regioncheck/lab/run/scenario"
 )
 
 const maxProfileSeconds = 10

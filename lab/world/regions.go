@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"regioncheck/internal/geo"
-	"regioncheck/internal/region"
+	"regioncheck/internal/geo/region"
 )
 
 // RegionIDs returns the ids of all regions, such as "US-CO" and "DE", in the order of their file names.

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"sync"
 
+	"regioncheck/internal/base/glob"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/glob"
 )
 
 //go:embed data

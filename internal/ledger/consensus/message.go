@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 )
 

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 )
 
 // A Kind says what a command does. The log is kept for ever, so a kind's

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 )
 
 // A Position names an entry of the log.

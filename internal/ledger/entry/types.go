@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 // Limits on what may be proposed.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/identity"
-	"regioncheck/internal/identity/identitytest"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
 )
 
 // Patience is how long a test waits for something that must happen.

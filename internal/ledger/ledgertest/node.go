@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/identity"
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/replica"
+	"regioncheck/internal/pki/identity"
 )
 
 // Dir is each node's data folder on its own disk.

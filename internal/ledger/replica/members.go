@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"net"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 )

@@ -3,11 +3,11 @@ package replica
 import (
 	"sync"
 
-	"regioncheck/internal/identity"
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/pki/identity"
 )
 
 // peers keeps a link to each other replica. Messages go out on it, and that

@@ -20,12 +20,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"regioncheck/internal/identity"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/store"
-	"regioncheck/internal/sleep"
+	"regioncheck/internal/pki/identity"
 )
 
 const (

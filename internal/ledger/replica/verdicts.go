@@ -6,7 +6,7 @@ import (
 
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package rpc
 import (
 	"errors"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 )
 

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"regioncheck/internal/identity"
-	"regioncheck/internal/sleep"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/pki/identity"
 )
 
 const (

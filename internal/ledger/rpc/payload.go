@@ -3,7 +3,7 @@ package rpc
 import (
 	"time"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/entry"
 )

@@ -3,10 +3,10 @@ package store
 import (
 	"encoding/binary"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 // Applied is the state of the ledger after some entry.

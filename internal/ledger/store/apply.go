@@ -8,10 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"regioncheck/internal/chain"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/chain"
+	"regioncheck/internal/protocol/wire"
 )
 
 // flushEvery bounds how much of the log a start has to apply again.

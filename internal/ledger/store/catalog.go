@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 )
 

@@ -4,9 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/disklog"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 // The index's tables, each named by the first byte of its keys.

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
 )

@@ -8,7 +8,7 @@ import (
 
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
-	"regioncheck/internal/wire"
+	"regioncheck/internal/protocol/wire"
 )
 
 // A page ends after this many bytes of verdicts, or spans of the subject table.

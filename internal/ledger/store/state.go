@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io/fs"
 
-	"regioncheck/internal/codec"
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
 )

@@ -21,10 +21,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/judge"
-	"regioncheck/internal/sig"
+	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/verifier"
-	"regioncheck/internal/wire"
 	"regioncheck/lab/link"
 	"regioncheck/lab/world"
 )

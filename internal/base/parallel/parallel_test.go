@@ -1,0 +1,23 @@
+package parallel_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/parallel"
+)
+
+func TestEachItemIsDoneOnceWithSoManyAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, items := time.Now(), make([]int, 7)
+		parallel.AtMost(3, items, func(i int, item *int) {
+			time.Sleep(time.Second)
+			*item += i + 1
+		})
+		require.Equal(t, []int{1, 2, 3, 4, 5, 6, 7}, items)
+		require.Equal(t, 3*time.Second, time.Since(began))
+	})
+}

@@ -1,0 +1,134 @@
+// Package recall finds the verdicts that rested on a verifier, and says what each would have been
+// without it. Saved verdicts never change, so this is what a tenant is told after a revocation.
+package recall
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/geo/region"
+	"regioncheck/internal/protocol/record"
+)
+
+// Verdict is one verdict whose evidence has a valid report from the verifier.
+type Verdict struct {
+	Tenant    string      `json:"tenant"`
+	Seq       uint64      `json:"seq"`
+	Challenge string      `json:"challenge"`
+	SavedAt   time.Time   `json:"saved_at"`
+	Subject   string      `json:"subject"`
+	Region    string      `json:"region"`
+	Outcome   api.Outcome `json:"outcome"`
+	// Without is the outcome with the reports of this verifier, and of any revoked one, left out.
+	Without api.Outcome `json:"outcome_without"`
+}
+
+// Search reads one tenant's log for the verdicts saved between From and To.
+type Search struct {
+	// Client acts for the tenant.
+	Client   *client.Client
+	Verifier string
+	From, To time.Time
+
+	listings map[string]listing
+	regions  map[[32]byte]*region.Region
+}
+
+type listing struct {
+	*record.Verifier
+	distrusted bool
+}
+
+// Run calls found with each verdict, in the order of the log.
+func (s *Search) Run(ctx context.Context, found func(Verdict) error) error {
+	s.regions = map[[32]byte]*region.Region{}
+	query := api.AuditQuery{From: s.From, To: s.To, Limit: api.MaxAuditLimit}
+	for {
+		page, err := s.Client.Records(ctx, query)
+		if err != nil {
+			return err
+		}
+		for _, stored := range page.Records {
+			if err := s.examine(ctx, stored, found); err != nil {
+				return fmt.Errorf("verdict %d: %w", stored.Seq, err)
+			}
+		}
+		if query.After = page.Next; !page.More {
+			return nil
+		}
+	}
+}
+
+func (s *Search) examine(ctx context.Context, stored api.Record, found func(Verdict) error) error {
+	rec, err := record.Decode(stored.Body)
+	if err != nil {
+		return err
+	}
+	terms, rested := &rec.Challenge, false
+	for i, pick := range terms.Picks {
+		// A report that was too slow to count has still narrowed the possible area.
+		rested = rested || pick.Verifier == s.Verifier && slices.Contains([]api.Discard{"", api.DiscardTooSlow}, rec.Witnesses[i].Discard)
+	}
+	if !rested {
+		return nil
+	}
+	verdict := Verdict{
+		Tenant: terms.Tenant, Seq: stored.Seq, Challenge: terms.ID.String(), SavedAt: time.UnixMilli(stored.SavedMs).UTC(),
+		Subject: terms.Subject, Region: terms.Region, Outcome: rec.Judgement.Outcome,
+	}
+	again := record.Case{Record: rec}
+	if again.Region, err = s.region(ctx, terms.RegionHash); err != nil {
+		return err
+	}
+	for i, pick := range terms.Picks {
+		listed, err := s.listing(ctx, pick.Listing.String())
+		if err != nil {
+			return err
+		}
+		if again.Verifiers = append(again.Verifiers, listed.Verifier); listed.distrusted {
+			rec.Witnesses[i].Health = api.DiscardRevoked
+		}
+	}
+	record.Decide(again)
+	verdict.Without = rec.Judgement.Outcome
+	return found(verdict)
+}
+
+func (s *Search) region(ctx context.Context, hash [32]byte) (*region.Region, error) {
+	if s.regions[hash] != nil {
+		return s.regions[hash], nil
+	}
+	encoded, err := s.Client.Shape(ctx, hex.EncodeToString(hash[:]))
+	if err == nil {
+		s.regions[hash], err = region.Decode(encoded)
+	}
+	return s.regions[hash], err
+}
+
+func (s *Search) listing(ctx context.Context, id string) (listing, error) {
+	if known, ok := s.listings[id]; ok {
+		return known, nil
+	}
+	all, err := s.Client.Listings(ctx)
+	if err != nil {
+		return listing{}, err
+	}
+	s.listings = map[string]listing{}
+	for _, entry := range all {
+		verifier, err := record.NewVerifier(entry.Listing)
+		if err != nil {
+			return listing{}, err
+		}
+		s.listings[entry.ID] = listing{verifier, entry.Verifier == s.Verifier || !entry.RevokedAt.IsZero()}
+	}
+	known, ok := s.listings[id]
+	if !ok {
+		return known, fmt.Errorf("the catalog has no listing %s", id)
+	}
+	return known, nil
+}

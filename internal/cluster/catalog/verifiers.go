@@ -1,0 +1,71 @@
+package catalog
+
+import (
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/protocol/challenge"
+)
+
+var (
+	// Verifiers are kept by name.
+	Verifiers = NewKind[Verifier]("verifier")
+	// Listings are kept by their id. None is ever removed, as verdicts name them.
+	Listings = NewKind[Listing]("listing")
+)
+
+// Standing is what the survey has found of a verifier's stated position.
+type Standing string
+
+// The standings.
+const (
+	Probation Standing = "probation"
+	Active    Standing = "active"
+	SetAside  Standing = "set_aside"
+)
+
+// Surveys reports whether a verifier with that PeerUDP is surveyed. Only a lab can leave one
+// out: there, without a link to emulate distance, every verifier is next to every other.
+func (s Settings) Surveys(peerUDP string) bool { return !s.Lab || peerUDP != "" }
+
+// FirstStanding is the standing of a verifier that has just joined or has stated a new position.
+func (s Settings) FirstStanding(peerUDP string) Standing {
+	if s.Surveys(peerUDP) {
+		return Probation
+	}
+	return Active
+}
+
+// Verifier is a member of the fleet.
+type Verifier struct {
+	// Listing is the id of its current Listing.
+	Listing string `json:"listing"`
+	// UDP and WebSocket are where provers reach it. PeerUDP, if set, is where other verifiers do.
+	UDP       string   `json:"udp"`
+	WebSocket string   `json:"websocket,omitzero"`
+	PeerUDP   string   `json:"peer_udp,omitzero"`
+	Standing  Standing `json:"standing"`
+	// Note says why it is set aside or still on probation, or with whom it is in dispute.
+	Note string `json:"note,omitzero"`
+	// Draining keeps it out of new challenges. Its reports still count.
+	Draining bool `json:"draining,omitzero"`
+}
+
+// Pickable reports whether new challenges may name the verifier.
+func (v *Verifier) Pickable() bool { return v.Standing == Active && !v.Draining }
+
+// Listing is a verifier's key and position. Only Revoked ever changes.
+type Listing struct {
+	api.Listing
+	Created time.Time `json:"created"`
+	Revoked time.Time `json:"revoked,omitzero"`
+}
+
+// PutListing stores the listing, unless it is there already, and returns its id.
+func PutListing(tx *Tx, listing api.Listing, now time.Time) string {
+	id := challenge.ListingIDOf(listing).String()
+	if _, stored := Listings.Read(tx, id); !stored {
+		Listings.Put(tx, id, Listing{Listing: listing, Created: now})
+	}
+	return id
+}

@@ -1,0 +1,159 @@
+package enrol
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/keyring"
+)
+
+// CheckInPath takes a CheckIn over mutual TLS and answers with News.
+const CheckInPath = "/v1/check-in"
+
+// These keep a node whose keys are in other hands from flooding the catalog.
+const (
+	// changeBurst is how many check-ins in a row may ask the ledger. After that, one a second may.
+	changeBurst = 10
+	// maxUnused is how many certificates a node can be given without using one. It then waits unusedPause.
+	maxUnused   = 3
+	unusedPause = time.Hour
+)
+
+// CheckIn is what a running node says of itself every few seconds.
+type CheckIn struct {
+	// Trusts holds the ids of the authorities that it trusts.
+	Trusts []string `json:"trusts"`
+	// PublicKey is the public half of its newest secret, which it has saved.
+	PublicKey []byte `json:"public_key,omitzero"`
+	// CertificateKey answers News.Renew, in the form of JoinRequest.CertificateKey.
+	CertificateKey []byte `json:"certificate_key,omitzero"`
+}
+
+// News answers a CheckIn. It depends only on the state of the two sides, so a lost one costs nothing.
+type News struct {
+	Cluster Cluster `json:"cluster"`
+	// Renew asks for a CheckIn with a CertificateKey, which is answered with Certificate.
+	Renew       bool   `json:"renew,omitzero"`
+	Certificate []byte `json:"certificate,omitzero"`
+	// NewSecret asks the node to replace its secret.
+	NewSecret bool `json:"new_secret,omitzero"`
+}
+
+var errNotAMember = api.Refuse(api.CodeUnauthorized, "this node has been removed, or its certificate is revoked or not on record")
+
+// CheckIn notes what a node says, and tells it what to do. In the usual case, when nothing has
+// changed, it does not ask the ledger.
+func (r *Registry) CheckIn(ctx context.Context, peer identity.Peer, in CheckIn) (News, error) {
+	var news News
+	if !r.settled(r.Catalog.Snapshot(), peer, in) {
+		limiter, _ := r.limiters.LoadOrStore(peer.Name, rate.NewLimiter(1, changeBurst))
+		if !limiter.(*rate.Limiter).Allow() {
+			return news, api.RetryLater(api.CodeOverloaded, time.Second, "this node checks in too often")
+		}
+		err := r.Catalog.Update(ctx, func(tx *catalog.Tx) (err error) {
+			news, err = r.advance(tx, peer, in)
+			return err
+		})
+		if err != nil {
+			return news, err
+		}
+	}
+	var err error
+	news.Cluster, err = r.cluster(r.Catalog.Snapshot(), peer.Role)
+	return news, err
+}
+
+func (r *Registry) settled(s *catalog.Snapshot, peer identity.Peer, in CheckIn) bool {
+	keys, err := r.Keys(s)
+	node, member := Nodes.Get(s, peer.Name)
+	return err == nil && member && r.Catalog.Fresh() && node.InUse.Fingerprint == peer.Fingerprint &&
+		!node.Rotating() && !node.due(keys) && slices.Equal(node.Trusts, known(in.Trusts, keys))
+}
+
+// known keeps a node from filling the catalog with ids of its own invention.
+func known(trusts []string, keys *keyring.Keys) []string {
+	return slices.DeleteFunc(keys.TrustedIDs(), func(id string) bool { return !slices.Contains(trusts, id) })
+}
+
+// due reports whether the certificate in use should be replaced. Half of its life is left for a
+// node that is switched off.
+func (n *Node) due(keys *keyring.Keys) bool {
+	return n.InUse.Authority != keys.Active(api.KeyAuthority).ID ||
+		time.Until(n.InUse.Expires) < identity.CertificateLife/2 ||
+		slices.ContainsFunc(n.Certificates, func(c Certificate) bool { return c.Stale && c.Fingerprint == n.InUse.Fingerprint })
+}
+
+func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News, error) {
+	var news News
+	node, _ := Read(tx, peer.Name)
+	// A good signature is not enough: whoever stole an authority's key could then follow a rotation.
+	shown := slices.IndexFunc(node.Certificates, func(c Certificate) bool { return c.Fingerprint == peer.Fingerprint })
+	if shown < 0 {
+		return news, errNotAMember
+	}
+	keys, err := r.guardedKeys(tx)
+	if err != nil {
+		return news, err
+	}
+	trusts := known(in.Trusts, keys)
+	changed := node.InUse.Fingerprint != peer.Fingerprint || !slices.Equal(node.Trusts, trusts)
+	node.Trusts, node.InUse = trusts, node.Certificates[shown]
+
+	switch due := node.due(keys); {
+	case due && in.CertificateKey == nil:
+		news.Renew = true
+	case due:
+		if news.Certificate, err = renew(tx, &node, node.Certificates[shown+1:], keys, in.CertificateKey); err != nil {
+			return news, err
+		}
+		changed = true
+	case slices.ContainsFunc(node.Certificates, isStale):
+		revoke(tx, &node, isStale)
+		changed = true
+	}
+
+	if node.StaleKey && !bytes.Equal(in.PublicKey, node.PublicKey) {
+		if err := checkPublicKey(peer.Role, in.PublicKey); err != nil {
+			return news, err
+		}
+		node.PublicKey, node.StaleKey = in.PublicKey, false
+		return news, r.putWithKey(tx, node)
+	}
+	news.NewSecret = node.StaleKey
+	if changed {
+		Nodes.Put(tx, peer.Name, node)
+	}
+	return news, nil
+}
+
+func isStale(c Certificate) bool { return c.Stale }
+
+// renew issues a certificate. unused are those issued after the one in use.
+func renew(tx *catalog.Tx, node *Node, unused []Certificate, keys *keyring.Keys, point []byte) ([]byte, error) {
+	if len(unused) >= maxUnused {
+		if wait := time.Until(unused[len(unused)-1].Expires.Add(unusedPause - identity.CertificateLife)); wait > 0 {
+			return nil, api.RetryLater(api.CodeOverloaded, wait, "this node has not used the certificates that it was given")
+		}
+		revoke(tx, node, func(c Certificate) bool { return c.Fingerprint != node.InUse.Fingerprint })
+	}
+	key, err := parseKey(point)
+	if err != nil {
+		return nil, err
+	}
+	cert, err := Issue(keys, node.Spec, key)
+	if err != nil {
+		return nil, err
+	}
+	node.Certificates = slices.DeleteFunc(node.Certificates, func(c Certificate) bool {
+		return time.Since(c.Expires) > identity.Backdate
+	})
+	node.Certificates = append(node.Certificates, describe(cert, keys.Active(api.KeyAuthority).ID))
+	return cert.Raw, nil
+}

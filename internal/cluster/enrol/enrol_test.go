@@ -1,0 +1,190 @@
+package enrol_test
+
+import (
+	"crypto/x509"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/apitest"
+	"regioncheck/internal/cli/install"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/pki/sig"
+)
+
+var denver = api.NodeSpec{
+	Name: "den-1", Role: "verifier", Address: "den-1.example.com:7402", Metro: "Denver", Position: api.Point{Lat: 39.7, Lon: -105}, ErrorKm: 1,
+}
+
+// office is the registry of a new cluster, in simulated time.
+type office struct {
+	*enrol.Registry
+	t *testing.T
+}
+
+func withOffice(t *testing.T, test func(*testing.T, office)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		t.Helper()
+		in, err := install.Init(t.TempDir(), install.Plan{Nodes: []api.NodeSpec{
+			{Name: "l1", Role: "ledger", Address: "l1.example.com:7400"},
+			{Name: "c1", Role: "coordinator", Address: "c1.example.com:8443", NodeAddress: "c1.example.com:7401"},
+		}})
+		require.NoError(t, err)
+		_, state, err := credentials.Load(in.Credentials("c1"))
+		require.NoError(t, err)
+		registry := &enrol.Registry{
+			Catalog: catalog.New(catalogtest.New()),
+			Decrypt: func(e *keyring.Encrypted) (*keyring.Keys, error) { return e.Decrypt("c1", state.Secrets) },
+		}
+		require.NoError(t, state.Seed.Plant(t.Context(), registry.Catalog))
+		test(t, office{registry, t})
+	})
+}
+
+func (o office) newPoint() []byte {
+	key, err := identity.NewKey()
+	require.NoError(o.t, err)
+	point, err := key.PublicKey.Bytes()
+	require.NoError(o.t, err)
+	return point
+}
+
+func (o office) invite(invitation api.Invitation) enrol.JoinRequest {
+	token, err := o.Invite(o.t.Context(), invitation)
+	require.NoError(o.t, err)
+	return enrol.JoinRequest{Token: token.Token, CertificateKey: o.newPoint(), ReportKey: credentials.ReportSigner(credentials.NewSecret()).Public()}
+}
+
+func (o office) join(invitation api.Invitation) identity.Peer {
+	welcome, err := o.Join(o.t.Context(), o.invite(invitation))
+	require.NoError(o.t, err)
+	return o.holder(welcome.Certificate)
+}
+
+func (o office) holder(der []byte) identity.Peer {
+	cert, err := x509.ParseCertificate(der)
+	require.NoError(o.t, err)
+	return identity.Peer{Name: denver.Name, Role: identity.Verifier, Fingerprint: identity.Fingerprint(cert)}
+}
+
+// checkIn lets a few seconds pass first, as a node does.
+func (o office) checkIn(peer identity.Peer, in enrol.CheckIn) (enrol.News, error) {
+	time.Sleep(2 * time.Second)
+	return o.CheckIn(o.t.Context(), peer, in)
+}
+
+func TestATokenServesOneMachineForAShortTime(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		late := o.invite(api.Invitation{Node: denver})
+		time.Sleep(api.DefaultJoinLife + time.Second)
+		_, err := o.Join(t.Context(), late)
+		apitest.RequireProblem(t, err, api.CodeUnauthorized)
+		_, err = o.Invite(t.Context(), api.Invitation{Node: denver, LifeSeconds: 2 * 24 * 3600})
+		apitest.RequireProblem(t, err, api.CodeBadRequest)
+
+		request := o.invite(api.Invitation{Node: denver})
+		weak := request
+		weak.ReportKey = sig.PublicKey{}
+		_, err = o.Join(t.Context(), weak)
+		apitest.RequireProblem(t, err, api.CodeBadRequest)
+
+		first, err := o.Join(t.Context(), request)
+		require.NoError(t, err)
+		again, err := o.Join(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, first, again, "the answer may have been lost")
+		request.CertificateKey = o.newPoint()
+		_, err = o.Join(t.Context(), request)
+		apitest.RequireProblem(t, err, api.CodeUnauthorized)
+
+		verifier, _ := catalog.Verifiers.Get(o.Catalog.Snapshot(), denver.Name)
+		require.Equal(t, catalog.Probation, verifier.Standing)
+	})
+}
+
+func TestACertificateIsRenewedAtHalfItsLife(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		peer := o.join(api.Invitation{Node: denver})
+		for range 4 {
+			time.Sleep(identity.CertificateLife/2 - time.Hour)
+			news, err := o.checkIn(peer, enrol.CheckIn{CertificateKey: o.newPoint()})
+			require.NoError(t, err)
+			require.False(t, news.Renew)
+			require.Nil(t, news.Certificate, "none is given unasked")
+
+			time.Sleep(2 * time.Hour)
+			news, err = o.checkIn(peer, enrol.CheckIn{})
+			require.NoError(t, err)
+			require.True(t, news.Renew)
+			for range 2 { // the first answer is lost
+				news, err = o.checkIn(peer, enrol.CheckIn{CertificateKey: o.newPoint()})
+				require.NoError(t, err)
+			}
+			peer = o.holder(news.Certificate)
+		}
+	})
+}
+
+func TestOnlyACertificateOnRecordChecksIn(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		old := o.join(api.Invitation{Node: denver})
+		minted := old
+		minted.Fingerprint = "made with a stolen authority"
+		_, err := o.checkIn(minted, enrol.CheckIn{})
+		apitest.RequireProblem(t, err, api.CodeUnauthorized)
+
+		replacement := o.join(api.Invitation{Node: denver, Replace: true})
+		_, err = o.checkIn(old, enrol.CheckIn{})
+		apitest.RequireProblem(t, err, api.CodeUnauthorized)
+		_, err = o.checkIn(replacement, enrol.CheckIn{})
+		require.NoError(t, err)
+	})
+}
+
+func TestANodeCannotRelistItselfOrFloodTheCatalog(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		peer := o.join(api.Invitation{Node: denver})
+		listing := func() string {
+			verifier, _ := catalog.Verifiers.Get(o.Catalog.Snapshot(), denver.Name)
+			return verifier.Listing
+		}
+		before, other := listing(), credentials.ReportSigner(credentials.NewSecret()).Public()
+		_, err := o.checkIn(peer, enrol.CheckIn{PublicKey: other[:]})
+		require.NoError(t, err)
+		require.Equal(t, before, listing())
+
+		require.NoError(t, o.Rotate(t.Context(), denver.Name))
+		_, err = o.checkIn(peer, enrol.CheckIn{PublicKey: other[:]})
+		require.NoError(t, err)
+		require.NotEqual(t, before, listing())
+
+		var issued int
+		for range 50 {
+			if news, _ := o.checkIn(peer, enrol.CheckIn{CertificateKey: o.newPoint()}); news.Certificate != nil {
+				issued++
+			}
+		}
+		require.Equal(t, 3, issued)
+		for range 20 {
+			_, err = o.CheckIn(t.Context(), peer, enrol.CheckIn{})
+		}
+		apitest.RequireProblem(t, err, api.CodeOverloaded)
+		time.Sleep(time.Hour)
+		news, err := o.checkIn(peer, enrol.CheckIn{CertificateKey: o.newPoint()})
+		require.NoError(t, err)
+		require.NotNil(t, news.Certificate)
+	})
+}

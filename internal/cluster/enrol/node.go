@@ -1,0 +1,136 @@
+// Package enrol keeps the catalog's record of the cluster's nodes: it admits them, issues and
+// renews their certificates, and tells them whom to trust.
+package enrol
+
+import (
+	"crypto/ecdsa"
+	"crypto/x509"
+	"slices"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/pki/sig"
+)
+
+var (
+	// Nodes are kept by name.
+	Nodes = catalog.NewKind[Node]("node")
+
+	// revocations are kept by the certificate's fingerprint.
+	revocations = catalog.NewKind[revocation]("revocation")
+)
+
+// Node is a member of the cluster.
+type Node struct {
+	Spec api.NodeSpec `json:"spec"`
+	// PublicKey is a verifier's report key, or the key that a coordinator's copy of the keyring
+	// is encrypted to. StaleKey asks the node for another.
+	PublicKey []byte `json:"public_key,omitzero"`
+	StaleKey  bool   `json:"stale_key,omitzero"`
+	// Certificates are those that are still good, oldest first. InUse is the last that it showed.
+	Certificates []Certificate `json:"certificates"`
+	InUse        Certificate   `json:"in_use"`
+	// Trusts holds the ids of the authorities that it last said it trusts.
+	Trusts []string `json:"trusts"`
+	// DrainedAt is when a verifier was last drained or undrained.
+	DrainedAt time.Time `json:"drained_at,omitzero"`
+}
+
+// Certificate is what the catalog keeps of a node's certificate.
+type Certificate struct {
+	Fingerprint string    `json:"fingerprint"`
+	Authority   string    `json:"authority"`
+	Expires     time.Time `json:"expires"`
+	// Stale has it revoked as soon as the node uses a newer one.
+	Stale bool `json:"stale,omitzero"`
+}
+
+type revocation struct {
+	Role    identity.Role `json:"role"`
+	Expires time.Time     `json:"expires"`
+}
+
+// NewNode returns the entry of a node that has just been given its first certificate.
+func NewNode(spec api.NodeSpec, publicKey []byte, cert *x509.Certificate, keys *keyring.Keys) Node {
+	first := describe(cert, keys.Active(api.KeyAuthority).ID)
+	return Node{Spec: spec, PublicKey: publicKey, Certificates: []Certificate{first}, InUse: first, Trusts: keys.TrustedIDs()}
+}
+
+func describe(cert *x509.Certificate, authority string) Certificate {
+	return Certificate{Fingerprint: identity.Fingerprint(cert), Authority: authority, Expires: cert.NotAfter}
+}
+
+// Role returns the node's role.
+func (n *Node) Role() identity.Role { return identity.Role(n.Spec.Role) }
+
+// Rotating reports whether the node has yet to replace keys that it was told to.
+func (n *Node) Rotating() bool {
+	return n.StaleKey || slices.ContainsFunc(n.Certificates, isStale)
+}
+
+// WithRole returns the nodes that have a role, in the order of their names.
+func WithRole(s *catalog.Snapshot, role identity.Role) []*Node {
+	var nodes []*Node
+	for _, node := range Nodes.All(s, "") {
+		if node.Role() == role {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// Read returns the node for a change, or the problem that there is none.
+func Read(tx *catalog.Tx, name string) (Node, error) {
+	node, ok := Nodes.Read(tx, name)
+	if !ok {
+		return node, api.Refuse(api.CodeNotFound, "there is no node %.80q", name)
+	}
+	node.Certificates = slices.Clone(node.Certificates)
+	return node, nil
+}
+
+// Issue certifies a node's key with the active authority.
+func Issue(keys *keyring.Keys, spec api.NodeSpec, key *ecdsa.PublicKey) (*x509.Certificate, error) {
+	authority, err := keys.Authority()
+	if err != nil {
+		return nil, err
+	}
+	return authority.Issue(identity.Role(spec.Role), spec.Name, publicHosts(spec), key)
+}
+
+// list stores a verifier's place in the fleet. What the survey has found of it holds as long as
+// its position does.
+func list(tx *catalog.Tx, node *Node, settings *catalog.Settings) {
+	spec := node.Spec
+	verifier, known := catalog.Verifiers.Read(tx, spec.Name)
+	if old, _ := catalog.Listings.Get(tx.Snapshot(), verifier.Listing); !known || old.Position != spec.Position || old.ErrorKm != spec.ErrorKm {
+		verifier.Standing, verifier.Note = settings.FirstStanding(spec.PeerUDP), ""
+	}
+	verifier.UDP, verifier.WebSocket, verifier.PeerUDP = spec.Address, spec.WebSocket, spec.PeerUDP
+	verifier.Listing = catalog.PutListing(tx, api.Listing{
+		Verifier: spec.Name, Metro: spec.Metro, Position: spec.Position, ErrorKm: spec.ErrorKm,
+		Key: sig.PublicKey(node.PublicKey).String(),
+	}, time.Now().UTC())
+	catalog.Verifiers.Put(tx, spec.Name, verifier)
+}
+
+// revoke refuses those of the node's certificates that match from now on, and forgets
+// revocations that have outlived their certificates.
+func revoke(tx *catalog.Tx, node *Node, match func(Certificate) bool) {
+	for fingerprint, r := range revocations.All(tx.Snapshot(), "") {
+		if time.Since(r.Expires) > identity.Backdate {
+			revocations.Delete(tx, fingerprint)
+		}
+	}
+	node.Certificates = slices.DeleteFunc(node.Certificates, func(c Certificate) bool {
+		if match(c) {
+			revocations.Put(tx, c.Fingerprint, revocation{Role: node.Role(), Expires: c.Expires})
+		}
+		return match(c)
+	})
+}
+
+func every(Certificate) bool { return true }

@@ -1,0 +1,161 @@
+package enrol
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/keyring"
+)
+
+// keyrings holds one entry, with the id keyringID.
+var keyrings = catalog.NewKind[keyring.Encrypted]("keyring")
+
+const keyringID = "shared"
+
+// Registry is one coordinator's access to the record of nodes and to the keyring.
+type Registry struct {
+	Catalog *catalog.Catalog
+	// Decrypt opens this coordinator's copy of the keyring.
+	Decrypt func(*keyring.Encrypted) (*keyring.Keys, error)
+
+	opened   atomic.Pointer[opened]
+	board    atomic.Pointer[board]
+	limiters sync.Map // of *rate.Limiter, by node
+}
+
+type opened struct {
+	from *keyring.Encrypted
+	keys *keyring.Keys
+}
+
+var errNotSeeded = errors.New("the ledger holds no cluster: start a founding coordinator, or restore a backup")
+
+// Keys returns the keyring of a snapshot, which must not be changed.
+// It is the same pointer for as long as the keyring is the same.
+func (r *Registry) Keys(s *catalog.Snapshot) (*keyring.Keys, error) {
+	encrypted, ok := keyrings.Get(s, keyringID)
+	if !ok {
+		return nil, errNotSeeded
+	}
+	if last := r.opened.Load(); last != nil && last.from == encrypted {
+		return last.keys, nil
+	}
+	keys, err := r.Decrypt(encrypted)
+	if err == nil {
+		r.opened.Store(&opened{encrypted, keys})
+	}
+	return keys, err
+}
+
+// guardedKeys is Keys for a change that must not outlive them.
+func (r *Registry) guardedKeys(tx *catalog.Tx) (*keyring.Keys, error) {
+	keyrings.Read(tx, keyringID)
+	return r.Keys(tx.Snapshot())
+}
+
+// ChangeKeys stores the keyring as change leaves it.
+func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) error {
+	encrypted, ok := keyrings.Read(tx, keyringID)
+	if !ok {
+		return errNotSeeded
+	}
+	keys, err := r.Decrypt(&encrypted)
+	if err != nil {
+		return err
+	}
+	if err := change(keys); err != nil {
+		return err
+	}
+	changed, err := keys.Encrypt()
+	if err == nil {
+		keyrings.Put(tx, keyringID, *changed)
+	}
+	return err
+}
+
+// putWithKey stores a node whose PublicKey is new, and puts that key to use.
+func (r *Registry) putWithKey(tx *catalog.Tx, node Node) error {
+	Nodes.Put(tx, node.Spec.Name, node)
+	switch node.Role() {
+	case identity.Verifier:
+		settings, _ := catalog.Cluster.Get(tx.Snapshot(), catalog.SettingsID)
+		list(tx, &node, settings)
+	case identity.Coordinator:
+		return r.ChangeKeys(tx, func(keys *keyring.Keys) error {
+			keys.Readers[node.Spec.Name] = node.PublicKey
+			return nil
+		})
+	}
+	return nil
+}
+
+// Remove takes a node out of the catalog, and revokes its certificates and its join tokens.
+func (r *Registry) Remove(tx *catalog.Tx, node Node) error {
+	name := node.Spec.Name
+	revoke(tx, &node, every)
+	Nodes.Delete(tx, name)
+	dropTokens(tx, name)
+	switch node.Role() {
+	case identity.Verifier:
+		catalog.Verifiers.Delete(tx, name)
+	case identity.Coordinator:
+		return r.ChangeKeys(tx, func(keys *keyring.Keys) error {
+			if delete(keys.Readers, name); len(keys.Readers) == 0 {
+				return api.Refuse(api.CodeConflict, "%s is the last coordinator, and the keyring would be lost with it", name)
+			}
+			return nil
+		})
+	}
+	return nil
+}
+
+// Rotate asks a node to replace its own keys. It hears so at its next check-in.
+func (r *Registry) Rotate(ctx context.Context, name string) error {
+	return r.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+		node, err := Read(tx, name)
+		if err != nil {
+			return err
+		}
+		node.StaleKey = node.PublicKey != nil
+		for i := range node.Certificates {
+			node.Certificates[i].Stale = true
+		}
+		Nodes.Put(tx, name, node)
+		return nil
+	})
+}
+
+// Seed is the first content of a cluster's catalog. It holds no secret in the clear.
+type Seed struct {
+	Settings catalog.Settings `json:"settings"`
+	// APIKeys are kept by their hashes, as in the catalog.
+	APIKeys map[string]catalog.APIKey `json:"api_keys"`
+	Keyring *keyring.Encrypted        `json:"keyring"`
+	Nodes   []Node                    `json:"nodes"`
+}
+
+// Plant fills the catalog, unless another coordinator has.
+func (s *Seed) Plant(ctx context.Context, c *catalog.Catalog) error {
+	return c.Update(ctx, func(tx *catalog.Tx) error {
+		if _, planted := catalog.Cluster.Read(tx, catalog.SettingsID); planted {
+			return nil
+		}
+		catalog.Cluster.Put(tx, catalog.SettingsID, s.Settings)
+		keyrings.Put(tx, keyringID, *s.Keyring)
+		for hash, key := range s.APIKeys {
+			catalog.APIKeys.Put(tx, hash, key)
+		}
+		for _, node := range s.Nodes {
+			Nodes.Put(tx, node.Spec.Name, node)
+			if node.Role() == identity.Verifier {
+				list(tx, &node, &s.Settings)
+			}
+		}
+		return nil
+	})
+}

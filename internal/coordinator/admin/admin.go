@@ -1,0 +1,106 @@
+// Package admin is the part of the HTTP API that changes and describes the cluster itself:
+// tenants, API keys, regions, nodes and the keyring.
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/pki/identity"
+)
+
+// maxBodyBytes bounds every request but a region's upload.
+const maxBodyBytes = 64 << 10
+
+// Replicas is the part of the ledger that says and changes who its replicas are.
+type Replicas interface {
+	Status(ctx context.Context) (ledger.Status, error)
+	AddMember(ctx context.Context, name, addr string) error
+	RemoveMember(ctx context.Context, name string) error
+}
+
+// Config holds the parts of a coordinator that the routes use.
+type Config struct {
+	Identity *identity.Identity
+	Catalog  *catalog.Catalog
+	Registry *enrol.Registry
+	Roster   *roster.Roster
+	Replicas Replicas
+	// Ready says why this coordinator takes no checks, if it does not.
+	Ready func() error
+	Log   *slog.Logger
+}
+
+type service struct {
+	Config
+	peers *enrol.Caller
+}
+
+// Mount adds the routes.
+func Mount(rt *web.Router, config Config) {
+	s := &service{Config: config, peers: enrol.NewCaller(config.Identity)}
+
+	rt.JSON("GET /v1/tenants", api.ScopeMonitor, s.tenants)
+	rt.JSON("PUT /v1/tenants/{name}", api.ScopeAdmin, s.logged(s.putTenant))
+	rt.JSON("GET /v1/api-keys", api.ScopeAdmin, s.apiKeys)
+	rt.JSON("POST /v1/api-keys", api.ScopeAdmin, s.logged(s.createAPIKey))
+	rt.JSON("DELETE /v1/api-keys/{id}", api.ScopeAdmin, s.logged(s.revokeAPIKey))
+
+	rt.JSON("GET /v1/regions", web.AnyKey, s.regions)
+	rt.JSON("GET /v1/regions/{name}", web.AnyKey, s.region)
+	rt.JSON("PUT /v1/regions/{name}", api.ScopeRegions, s.logged(s.putRegion))
+	rt.JSON("GET /v1/shapes/{hash}", web.AnyKey, s.shape)
+
+	rt.JSON("GET /v1/status", api.ScopeMonitor, s.status)
+	rt.JSON("GET /v1/impact", api.ScopeMonitor, s.impact)
+	rt.JSON("GET /v1/nodes", api.ScopeMonitor, s.nodes)
+	rt.JSON("GET /v1/listings", web.AnyKey, s.listings)
+	rt.JSON("GET /v1/in-service", web.AnyKey, s.inService)
+	rt.JSON("POST /v1/join-tokens", api.ScopeAdmin, s.logged(s.invite))
+	rt.JSON("DELETE /v1/nodes/{name}", api.ScopeAdmin, s.logged(s.removeNode))
+	rt.JSON("POST /v1/nodes/{name}/rotate", api.ScopeAdmin, s.logged(s.rotateNode))
+	rt.JSON("POST /v1/nodes/{name}/revoke", api.ScopeAdmin, s.logged(s.revokeVerifier))
+	rt.JSON("POST /v1/nodes/{name}/resurvey", api.ScopeAdmin, s.logged(s.resurvey))
+	rt.JSON("POST /v1/drain", api.ScopeAdmin, s.logged(s.drain))
+	rt.JSON("POST /v1/undrain", api.ScopeAdmin, s.logged(s.undrain))
+
+	rt.JSON("GET /v1/keyring", api.ScopeMonitor, s.keyring)
+	rt.JSON("POST /v1/keyring", api.ScopeAdmin, s.logged(s.stageKey))
+	rt.JSON("PUT /v1/keyring/endorsements", api.ScopeAdmin, s.logged(s.endorse))
+	rt.JSON("POST /v1/keyring/{id}/activate", api.ScopeAdmin, s.logged(s.activateKey))
+	rt.JSON("POST /v1/keyring/{id}/revoke", api.ScopeAdmin, s.logged(s.revokeKey))
+
+	// These take a join token or a node's certificate in place of an API key.
+	rt.JSON(http.MethodPost+" "+enrol.JoinPath, web.Public, s.join)
+	rt.JSON(http.MethodPost+" "+enrol.CheckInPath, web.Public, s.checkIn)
+	rt.JSON(http.MethodPost+" "+healthPath, web.Public, s.health)
+}
+
+type handler = func(*web.Request) (any, error)
+
+// logged records who made each change that succeeded.
+func (s *service) logged(change handler) handler {
+	return func(r *web.Request) (any, error) {
+		answer, err := change(r)
+		if err == nil {
+			s.Log.Info("changed by request", "method", r.Method, "url", r.URL.RequestURI(), "tenant", r.Tenant,
+				"key", r.KeyHash[:idDigits], "from", r.RemoteAddr)
+		}
+		return answer, err
+	}
+}
+
+// done is the answer of a route that has nothing to say.
+type done struct{}
+
+func forced(r *web.Request) bool { return r.URL.Query().Get("force") == "true" }
+
+func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }

@@ -1,0 +1,125 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/web"
+)
+
+// APIKeyPrefix begins every API key.
+const APIKeyPrefix = "rck"
+
+const (
+	idDigits      = 12
+	maxLabelBytes = 200
+)
+
+var (
+	tenantScopes   = []api.Scope{api.ScopeCheck, api.ScopeAudit, api.ScopeRegions, api.ScopeFleet}
+	operatorScopes = []api.Scope{api.ScopeMonitor, api.ScopeAdmin}
+)
+
+func describeAPIKey(hash string, key *catalog.APIKey) api.APIKey {
+	return api.APIKey{
+		ID: hash[:idDigits], NewAPIKey: api.NewAPIKey{Tenant: key.Tenant, Scopes: key.Scopes, Label: key.Label},
+		CreatedAt: key.Created, RevokedAt: key.Revoked,
+	}
+}
+
+func (s *service) apiKeys(r *web.Request) (any, error) {
+	snapshot, err := s.Catalog.Sync(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	var keys []api.APIKey
+	for hash, key := range catalog.APIKeys.All(snapshot, "") {
+		if r.Tenant == "" || key.Tenant == r.Tenant {
+			keys = append(keys, describeAPIKey(hash, key))
+		}
+	}
+	slices.SortStableFunc(keys, func(a, b api.APIKey) int { return a.CreatedAt.Compare(b.CreatedAt) })
+	return keys, nil
+}
+
+func checkAPIKey(wanted api.NewAPIKey) error {
+	allowed, holder := tenantScopes, "a tenant's key"
+	if wanted.Tenant == "" {
+		allowed, holder = operatorScopes, "a key with no tenant"
+	}
+	if len(wanted.Scopes) == 0 || slices.ContainsFunc(wanted.Scopes, func(s api.Scope) bool { return !slices.Contains(allowed, s) }) {
+		return api.Refuse(api.CodeBadRequest, "%s needs one or more of the scopes %v, and no other", holder, allowed)
+	}
+	if len(wanted.Label) > maxLabelBytes || strings.ContainsFunc(wanted.Label, unicode.IsControl) {
+		return api.Refuse(api.CodeBadRequest, "a label is one line of at most %d bytes", maxLabelBytes)
+	}
+	return nil
+}
+
+func (s *service) createAPIKey(r *web.Request) (any, error) {
+	var wanted api.NewAPIKey
+	if err := r.Decode(&wanted, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	wanted.Tenant = cmp.Or(wanted.Tenant, r.Tenant)
+	if err := checkAPIKey(wanted); err != nil {
+		return nil, err
+	}
+	secret := catalog.NewSecret(APIKeyPrefix)
+	hash := catalog.HashSecret(secret)
+	key := catalog.APIKey{
+		Tenant: wanted.Tenant, Label: wanted.Label, Scopes: slices.Compact(slices.Sorted(slices.Values(wanted.Scopes))), Created: now(),
+	}
+	err := s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
+		if _, ok := catalog.Tenants.Read(tx, key.Tenant); !ok && key.Tenant != "" {
+			return api.Refuse(api.CodeNotFound, "there is no tenant %.80q", key.Tenant)
+		}
+		catalog.APIKeys.Put(tx, hash, key)
+		return nil
+	})
+	created := describeAPIKey(hash, &key)
+	created.Secret = secret
+	return created, err
+}
+
+func (s *service) revokeAPIKey(r *web.Request) (any, error) {
+	id := r.PathValue("id")
+	var revoked api.APIKey
+	err := s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
+		for hash := range catalog.APIKeys.All(tx.Snapshot(), id) {
+			if len(id) != idDigits {
+				break
+			}
+			key, _ := catalog.APIKeys.Read(tx, hash)
+			if isAdmin(&key) && !hasOtherAdmin(tx, hash) {
+				return api.Refuse(api.CodeConflict, "this is the last admin key: create another first")
+			}
+			key.Revoked = cmp.Or(key.Revoked, now())
+			catalog.APIKeys.Put(tx, hash, key)
+			revoked = describeAPIKey(hash, &key)
+			return nil
+		}
+		return api.Refuse(api.CodeNotFound, "no API key has that id")
+	})
+	return revoked, err
+}
+
+func isAdmin(key *catalog.APIKey) bool {
+	return key.Revoked.IsZero() && slices.Contains(key.Scopes, api.ScopeAdmin)
+}
+
+// hasOtherAdmin also makes the change depend on the key that it finds, so two admin keys cannot
+// revoke each other.
+func hasOtherAdmin(tx *catalog.Tx, except string) bool {
+	for hash, key := range catalog.APIKeys.All(tx.Snapshot(), "") {
+		if hash != except && isAdmin(key) {
+			catalog.APIKeys.Read(tx, hash)
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/pki/identity"
+)
+
+func (s *service) nodes(r *web.Request) (any, error) {
+	snapshot, err := s.Catalog.Sync(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	var nodes []api.Node
+	for _, node := range enrol.Nodes.All(snapshot, "") {
+		nodes = append(nodes, api.Node{
+			NodeSpec: node.Spec, Authority: node.InUse.Authority, CertificateExpires: node.InUse.Expires, Rotating: node.Rotating(),
+		})
+	}
+	return nodes, nil
+}
+
+func (s *service) invite(r *web.Request) (any, error) {
+	var invitation api.Invitation
+	if err := r.Decode(&invitation, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	return s.Registry.Invite(r.Context(), invitation)
+}
+
+func (s *service) join(r *web.Request) (any, error) {
+	var request enrol.JoinRequest
+	if err := r.Decode(&request, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	welcome, err := s.Registry.Join(r.Context(), request)
+	if err != nil {
+		return nil, err
+	}
+	spec := welcome.Spec
+	if spec.Role == string(identity.Ledger) {
+		// It has no vote until it has started and copied the ledger.
+		if err := s.setMember(r.Context(), spec, true); err != nil {
+			return nil, err
+		}
+	}
+	s.Log.Info("a node joined", "name", spec.Name, "its_role", spec.Role, "from", r.RemoteAddr)
+	return welcome, nil
+}
+
+// setMember makes the node a replica of the ledger, or none. It is safe to repeat.
+func (s *service) setMember(ctx context.Context, spec api.NodeSpec, member bool) error {
+	status, err := s.Replicas.Status(ctx)
+	switch {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Name == spec.Name }) == member:
+		return nil
+	case member:
+		err = s.Replicas.AddMember(ctx, spec.Name, spec.Address)
+	default:
+		err = s.Replicas.RemoveMember(ctx, spec.Name)
+	}
+	if errors.Is(err, ledger.ErrInvalid) {
+		return api.Refuse(api.CodeConflict, "%v", err)
+	}
+	return err
+}
+
+func peerOf(r *web.Request) (identity.Peer, error) {
+	peer, err := identity.PeerOfState(r.TLS)
+	if err != nil {
+		return peer, api.Refuse(api.CodeUnauthorized, "only the cluster's nodes may call this")
+	}
+	return peer, nil
+}
+
+func (s *service) checkIn(r *web.Request) (any, error) {
+	peer, err := peerOf(r)
+	if err != nil {
+		return nil, err
+	}
+	var in enrol.CheckIn
+	if err := r.Decode(&in, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	return s.Registry.CheckIn(r.Context(), peer, in)
+}
+
+func (s *service) rotateNode(r *web.Request) (any, error) {
+	return done{}, s.Registry.Rotate(r.Context(), r.PathValue("name"))
+}
+
+func (s *service) removeNode(r *web.Request) (any, error) {
+	ctx, name := r.Context(), r.PathValue("name")
+	node, known, err := enrol.Nodes.Find(ctx, s.Catalog, name)
+	if err != nil {
+		return nil, err
+	}
+	if !known {
+		return nil, api.Refuse(api.CodeNotFound, "there is no node %.80q", name)
+	}
+	if name == s.Identity.Name {
+		return nil, web.Unavailable("a coordinator cannot remove itself: ask another")
+	}
+	if !forced(r) {
+		if err := s.checkRemoval(ctx, name); err != nil {
+			return nil, err
+		}
+	}
+	// A replica needs its certificate for as long as it is a member.
+	if node.Role() == identity.Ledger {
+		if err := s.setMember(ctx, node.Spec, false); err != nil {
+			return nil, err
+		}
+	}
+	return done{}, s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+		node, err := enrol.Read(tx, name)
+		if err != nil {
+			return err
+		}
+		return s.Registry.Remove(tx, node)
+	})
+}
+
+// checkRemoval refuses to remove a node that the service, or a check in flight, depends on.
+func (s *service) checkRemoval(ctx context.Context, name string) error {
+	view, err := s.look(ctx)
+	if err != nil {
+		return err
+	}
+	if impact := view.impact([]string{name}); !impact.Safe {
+		return refuseImpact(impact)
+	}
+	i := slices.IndexFunc(view.Verifiers, func(v api.VerifierStatus) bool { return v.Name == name })
+	if i < 0 || !view.Verifiers[i].Up {
+		return nil
+	}
+	if !view.Verifiers[i].Draining {
+		return api.Refuse(api.CodeConflict, "%s is running and not drained: drain it first", name)
+	}
+	node, _ := enrol.Nodes.Get(view.snapshot, name)
+	return waitUntil(node.DrainedAt.Add(api.ChallengeLife), "challenges that name "+name+" may still be in flight")
+}
+
+func refuseImpact(impact api.Impact) error {
+	return api.Refuse(api.CodeConflict, "without %s, %s", strings.Join(impact.Nodes, ", "), strings.Join(impact.Reasons, "; "))
+}
+
+// waitUntil returns retry-later if the time has not come.
+func waitUntil(then time.Time, why string) error {
+	if wait := time.Until(then); wait > 0 {
+		return api.RetryLater(api.CodeUnavailable, wait+time.Millisecond, why)
+	}
+	return nil
+}

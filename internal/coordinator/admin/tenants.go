@@ -1,0 +1,52 @@
+package admin
+
+import (
+	"cmp"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/web"
+)
+
+// Limits on a tenant's settings.
+const (
+	maxFreshSeconds = 24 * 60 * 60
+	maxSubjectRate  = 1e6
+)
+
+func describeTenant(name string, t *catalog.Tenant) api.Tenant {
+	return api.Tenant{Name: name, TenantSettings: api.TenantSettings{FreshSeconds: t.FreshSeconds, SubjectRate: t.SubjectRate}, CreatedAt: t.Created}
+}
+
+func (s *service) tenants(r *web.Request) (any, error) {
+	snapshot, err := s.Catalog.Sync(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	var tenants []api.Tenant
+	for name, tenant := range catalog.Tenants.All(snapshot, "") {
+		tenants = append(tenants, describeTenant(name, tenant))
+	}
+	return tenants, nil
+}
+
+func (s *service) putTenant(r *web.Request) (any, error) {
+	name := r.PathValue("name")
+	var settings api.TenantSettings
+	if err := cmp.Or(catalog.CheckName("the tenant's name", name), r.Decode(&settings, maxBodyBytes)); err != nil {
+		return nil, err
+	}
+	if settings.FreshSeconds > maxFreshSeconds || settings.SubjectRate < 0 || settings.SubjectRate > maxSubjectRate {
+		return nil, api.Refuse(api.CodeBadRequest, "fresh_seconds is at most %d, and subject_rate from 0 to %.0f", maxFreshSeconds, maxSubjectRate)
+	}
+	var tenant catalog.Tenant
+	err := s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
+		tenant, _ = catalog.Tenants.Read(tx, name)
+		tenant.Created = cmp.Or(tenant.Created, now())
+		tenant.FreshSeconds = cmp.Or(settings.FreshSeconds, tenant.FreshSeconds, catalog.DefaultFreshSeconds)
+		tenant.SubjectRate = cmp.Or(settings.SubjectRate, tenant.SubjectRate, catalog.DefaultSubjectRate)
+		catalog.Tenants.Put(tx, name, tenant)
+		return nil
+	})
+	return describeTenant(name, &tenant), err
+}

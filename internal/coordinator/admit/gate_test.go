@@ -1,0 +1,206 @@
+package admit
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/protocol/beat"
+)
+
+// overload is the rate of the large tenant in scenarios/overload.json.
+var overload = [][2]float64{{0, 3000}, {10, 3000}, {12, 54000}, {30, 54000}, {31, 3000}, {50, 3000}}
+
+func TestOverload(t *testing.T) {
+	for _, capacity := range []float64{5000, 10000, 20000} {
+		t.Run(fmt.Sprint(capacity), func(t *testing.T) {
+			t.Parallel()
+			five := models(5, capacity)
+			large := &flow{tenant: "northline", rate: overload, verifiers: five}
+			small := &flow{tenant: "eastline", rate: steady(0, 50, 100), verifiers: five}
+			(&sim{seed: 7, seconds: 50, fleet: five, flows: []*flow{large, small}}).run()
+
+			best, held := float64(slices.Max(large.good[:])), sum(large.good, 12, 30)/18
+			served := sum(large.good, 10, 31) / sum(large.admitted, 10, 31)
+			t.Logf("best second %.0f, held %.0f, worst second %d, served %.4f of those admitted, small tenant %.4f",
+				best, held, slices.Min(large.good[12:30]), served, small.goodShare(0, 50))
+			assert.GreaterOrEqual(t, held, 0.9*best)
+			assert.GreaterOrEqual(t, held, 0.8*capacity)
+			assert.GreaterOrEqual(t, served, 0.95)
+			assert.GreaterOrEqual(t, small.goodShare(10, 31), 0.99)
+			assert.Equal(t, 1.0, large.goodShare(0, 10))
+			assert.Equal(t, 1.0, large.goodShare(32, 50), "normal a second after the peak")
+
+			refused := sum(large.asked, 0, 50) - sum(large.admitted, 0, 50)
+			require.Len(t, large.waits, retrySpread)
+			for wait, n := range large.waits {
+				assert.InEpsilon(t, refused/retrySpread, n, 0.05, "Retry-After %v", wait)
+			}
+		})
+	}
+}
+
+func TestAWanderingCapacityIsFollowedWithoutSwinging(t *testing.T) {
+	five := models(5, 9000)
+	for _, m := range five {
+		m.wander = 0.04
+	}
+	flood := &flow{tenant: "northline", rate: overload, verifiers: five}
+	(&sim{seed: 7, seconds: 30, fleet: five, flows: []*flow{flood}}).run()
+	worst, best := float64(slices.Min(flood.good[12:30])), float64(slices.Max(flood.good[12:30]))
+	t.Logf("worst second %.0f, best %.0f", worst, best)
+	assert.GreaterOrEqual(t, worst, 0.9*best)
+	assert.GreaterOrEqual(t, worst, 0.8*9000)
+}
+
+func TestAFloodFromIdleIsHeldWithinASecond(t *testing.T) {
+	five := models(5, 10000)
+	flood := &flow{tenant: "northline", rate: steady(2, 8, 100000), verifiers: five}
+	(&sim{seed: 1, seconds: 8, fleet: five, flows: []*flow{flood}}).run()
+	t.Log("good", flood.good[2:8], "admitted", flood.admitted[2:8])
+	for second := 3; second < 8; second++ {
+		assert.Greater(t, flood.good[second], 7500)
+		assert.InEpsilon(t, flood.admitted[second], flood.good[second], 0.05)
+	}
+}
+
+func TestLoadThatFitsIsNotRefused(t *testing.T) {
+	five := models(5, 22000)
+	peak := &flow{tenant: "northline", rate: [][2]float64{{0, 400}, {5, 18000}, {20, 18000}}, verifiers: five}
+	(&sim{seed: 4, seconds: 20, fleet: five, flows: []*flow{peak}}).run()
+	assert.GreaterOrEqual(t, peak.goodShare(0, 20), 0.999)
+}
+
+func TestAFullLedgerIsSharedFairly(t *testing.T) {
+	fleet := models(1, 1e6)
+	s := &sim{seed: 2, seconds: 20, fleet: fleet, ledger: models(1, 20000)[0]}
+	for i, rate := range []float64{100, 15000, 45000} {
+		s.flows = append(s.flows, &flow{tenant: strconv.Itoa(i), rate: [][2]float64{{0, rate / 10}, {2, rate}, {20, rate}}, verifiers: fleet})
+	}
+	s.run()
+	medium, large := sum(s.flows[1].good, 4, 20)/16, sum(s.flows[2].good, 4, 20)/16
+	t.Logf("small %.4f, medium %.0f, large %.0f", s.flows[0].goodShare(4, 20), medium, large)
+	assert.GreaterOrEqual(t, s.flows[0].goodShare(4, 20), 0.99)
+	assert.InEpsilon(t, large, medium, 0.1)
+	assert.Greater(t, medium+large, 0.8*20000)
+}
+
+func TestAHiccupIsNotOverload(t *testing.T) {
+	fleet, ledger := models(1, 1e6), models(1, 40000)[0]
+	ledger.stalls = func(now time.Duration) bool { return now%(1030*time.Millisecond) < 80*time.Millisecond }
+	peak := &flow{tenant: "northline", rate: steady(0, 15, 18000), verifiers: fleet}
+	(&sim{seed: 8, seconds: 15, fleet: fleet, ledger: ledger, flows: []*flow{peak}}).run()
+	assert.GreaterOrEqual(t, peak.goodShare(0, 15), 0.999)
+}
+
+func TestServiceReturnsSoonAfterAFailover(t *testing.T) {
+	fleet, ledger := models(1, 1e6), models(1, 40000)[0]
+	ledger.stalls = func(now time.Duration) bool { return now >= 8*time.Second && now < 8700*time.Millisecond }
+	peak := &flow{tenant: "northline", rate: steady(0, 13, 18000), verifiers: fleet}
+	(&sim{seed: 9, seconds: 13, fleet: fleet, ledger: ledger, flows: []*flow{peak}}).run()
+	t.Log("admitted", peak.admitted[7:13])
+	assert.GreaterOrEqual(t, peak.goodShare(9, 10), 0.85)
+	assert.GreaterOrEqual(t, peak.goodShare(10, 13), 0.999)
+}
+
+// cobalt has 9,000 servers ask in the same two seconds, a sixth of them through
+// Sydney's few verifiers. Another tenant is overloading those of the last flow.
+func cobalt(capacity float64, retries bool, seconds int) []*flow {
+	fleet := models(18, capacity)
+	flows := []*flow{
+		{tenant: "cobalt", rate: steady(5, 7, 750), verifiers: fleet[:6], retries: retries},
+		{tenant: "cobalt", rate: steady(5, 7, 1750), verifiers: fleet[6:12], retries: retries},
+		{tenant: "cobalt", rate: steady(5, 7, 2000), verifiers: fleet[12:], retries: retries},
+		{tenant: "northline", rate: steady(0, float64(seconds), 3*capacity), verifiers: fleet[12:]},
+	}
+	(&sim{seed: 3, seconds: seconds, fleet: fleet, flows: flows}).run()
+	return flows[:3]
+}
+
+func TestAFleetThatAsksAtOnceIsServedAtOnce(t *testing.T) {
+	for _, f := range cobalt(10000, false, 10) {
+		assert.Empty(t, f.waits, "refusals")
+		assert.Equal(t, 1.0, f.goodShare(0, 10))
+	}
+}
+
+func TestAFleetTooLargeToServeAtOnceIsSpreadOut(t *testing.T) {
+	for _, f := range cobalt(1000, true, 40) {
+		t.Logf("served %.4f, refusals %v", f.goodShare(0, 40), f.waits)
+		assert.Equal(t, sum(f.asked, 0, 40), sum(f.admitted, 0, 40))
+		assert.GreaterOrEqual(t, f.goodShare(0, 40), 0.95)
+	}
+}
+
+func TestALoopingSubjectStarvesNobody(t *testing.T) {
+	five := models(5, 5000)
+	loop := &flow{tenant: "northline", subject: "loop", rate: steady(0, 10, 50000), verifiers: five}
+	same := &flow{tenant: "northline", rate: steady(0, 10, 2000), verifiers: five}
+	other := &flow{tenant: "eastline", subject: "loop", rate: steady(0, 10, 100), verifiers: five}
+	(&sim{seed: 5, seconds: 10, fleet: five, flows: []*flow{loop, same, other}}).run()
+	assert.InEpsilon(t, coordinators*200, sum(loop.admitted, 1, 10)/9, 0.01)
+	assert.Equal(t, 1.0, same.goodShare(1, 10))
+	assert.Equal(t, 1.0, other.goodShare(1, 10), "another tenant's subject of the same name is another subject")
+}
+
+func TestAFullTownDoesNotTurnAwayTheRestOfItsRegion(t *testing.T) {
+	fleet := models(12, 5000)
+	hot := &flow{tenant: "northline", rate: steady(0, 10, 30000), verifiers: fleet[:6]}
+	rest := &flow{tenant: "northline", rate: steady(0, 10, 1000), verifiers: fleet[6:]}
+	(&sim{seed: 6, seconds: 10, fleet: fleet, flows: []*flow{hot, rest}}).run()
+	t.Logf("the rest: %.4f", rest.goodShare(0, 10))
+	assert.GreaterOrEqual(t, rest.goodShare(0, 10), 0.99)
+}
+
+func stoppedGate() (*Gate, *time.Duration) {
+	g, now := New(Config{}), new(time.Duration)
+	g.now = func() time.Duration { return *now }
+	return g, now
+}
+
+func TestASubjectIsToldHowLongToWait(t *testing.T) {
+	g, now := stoppedGate()
+	ask := func(subject string) Refusal { return g.Admit("northline", subject, 1.0/60) }
+	for range subjectBurst {
+		require.False(t, ask("slow").Refused())
+	}
+	for i := range 4 * subjectSets * subjectWays {
+		require.False(t, ask(strconv.Itoa(i)).Refused(), "a crowd is not refused in its place")
+	}
+	refusal := ask("slow")
+	require.Equal(t, SubjectLimit, refusal.Cause, "nor does a crowd free it")
+	*now += refusal.RetryAfter
+	require.False(t, ask("slow").Refused())
+}
+
+func TestMemoryDoesNotGrowWithPastTenants(t *testing.T) {
+	g, now := stoppedGate()
+	full := []*model{{heard: beat.Status{Busy: 1}}}
+	for i := range 100000 {
+		*now += time.Millisecond
+		tenant := strconv.Itoa(i / 100)
+		require.False(t, g.Admit(tenant, strconv.Itoa(i), 200).Refused())
+		Place(g, tenant, full)
+	}
+	require.Less(t, len(g.own.shares), 30)
+	require.Less(t, len(g.verifiers[full[0]].shares), 30)
+}
+
+func TestWaterLevel(t *testing.T) {
+	assert.Equal(t, 450.0, waterLevel([]float64{5000, 100, 600}, 1000))
+	assert.Equal(t, 900.0, waterLevel([]float64{100, 200}, 1000), "the largest may grow into what is left")
+	assert.Equal(t, 1000.0, waterLevel(nil, 1000))
+}
+
+func BenchmarkAdmitAndPlace(b *testing.B) {
+	g, six := New(Config{}), models(6, 1)
+	for i := 0; b.Loop(); i++ {
+		g.Admit("northline", strconv.Itoa(i), 200)
+		Place(g, "northline", six)
+	}
+}

@@ -1,0 +1,95 @@
+// Package console serves a read-only web page about the cluster and its tenants.
+//
+// The page itself is public and holds no data. It sends an API key in a header with each call, to
+// the API's own routes and to those here, so a key sees only what its scopes allow.
+package console
+
+import (
+	"context"
+	"embed"
+	"io/fs"
+	"net/http"
+	"path"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/coordinator/audit"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/pki/identity"
+)
+
+// contentPolicy lets the page load only from its own coordinator, and run only its own files.
+const contentPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+//go:embed page/*.html page/*.css page/*.js page/*.svg
+var page embed.FS
+
+// contentTypes are fixed here, since the mime package takes the machine's word for them.
+var contentTypes = map[string]string{
+	".html": "text/html; charset=utf-8", ".css": "text/css; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".svg": "image/svg+xml",
+}
+
+// Ledger is the part of a ledger.Client that the console reads.
+type Ledger interface {
+	audit.Ledger
+	Latest(ctx context.Context, tenant string, limit int) (ledger.Page, error)
+	NowMs() int64
+}
+
+// Config holds the parts of a coordinator that the console reads.
+type Config struct {
+	Identity *identity.Identity
+	Ledger   Ledger
+	Catalog  *catalog.Catalog
+	Metrics  prometheus.Gatherer
+}
+
+type service struct {
+	Config
+	peers   *enrol.Caller
+	history *history
+	easel   *easel
+}
+
+// Mount adds the page and its routes, and keeps the history of checks until ctx ends.
+func Mount(ctx context.Context, rt *web.Router, config Config) {
+	s := &service{Config: config, peers: enrol.NewCaller(config.Identity), history: new(history), easel: newEasel()}
+	go s.history.keep(ctx, config.Metrics, config.Ledger.NowMs)
+
+	rt.Stream("GET /console/{file...}", web.Public, serveFile)
+	rt.JSON("GET /v1/console/key", web.AnyKey, func(r *web.Request) (any, error) {
+		return api.NewAPIKey{Tenant: r.Key.Tenant, Scopes: r.Key.Scopes, Label: r.Key.Label}, nil
+	})
+	rt.JSON("GET /v1/console/activity", web.AnyKey, s.activity)
+	rt.JSON("GET /v1/console/verdicts", api.ScopeAudit, s.latest)
+	rt.Stream("GET /v1/console/verdicts/{challenge}", api.ScopeAudit, s.easel.route(s.verdict))
+	rt.Stream("POST /v1/console/map", web.AnyKey, s.easel.route(placesMap))
+	// This takes a coordinator's certificate in place of an API key.
+	rt.JSON(http.MethodPost+" "+peerPath, web.Public, s.peerSlots)
+}
+
+func serveFile(w http.ResponseWriter, r *web.Request) error {
+	name := r.PathValue("file")
+	if name == "" {
+		name = "index.html"
+	}
+	content, err := fs.ReadFile(page, "page/"+name)
+	if err != nil {
+		return api.Refuse(api.CodeNotFound, "there is nothing at %.200q", r.URL.Path)
+	}
+	send(w, contentTypes[path.Ext(name)], content)
+	return nil
+}
+
+func send(w http.ResponseWriter, contentType string, content []byte) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Security-Policy", contentPolicy)
+	w.Header().Set("Cross-Origin-Opener-Policy", "same-origin")
+	w.Header().Set("Referrer-Policy", "no-referrer")
+	_, _ = w.Write(content) // A caller that has gone needs no answer.
+}

@@ -1,0 +1,153 @@
+package console_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/draw/drawtest"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/cluster/sandbox"
+	"regioncheck/lab/labtest"
+	"regioncheck/lab/load"
+)
+
+const markup = `<b x="1">&amp;</b>`
+
+// call returns an answer, or the code of its refusal.
+func call(t *testing.T, as *client.Client, method, path string, body any) ([]byte, api.Code) {
+	t.Helper()
+	var answer []byte
+	err := as.Do(t.Context(), method, path, body, &answer)
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
+		return nil, problem.Code
+	}
+	require.NoError(t, err)
+	return answer, ""
+}
+
+func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
+	lab := labtest.Start(t, sandbox.Config{Tenants: []string{sandbox.Tenant, "other"}, Coordinators: 2})
+	var challenge string
+	for i := range 6 {
+		result, err := lab.Provers.One(t.Context(), load.Prover{Tenant: sandbox.Tenant, Region: "US-CO", Subject: markup + strconv.Itoa(i), Kind: history.Honest, Position: labtest.Denver})
+		require.NoError(t, err)
+		challenge = result.Verdict.Challenge
+	}
+	admin, own, other := lab.As(lab.AdminKey), lab.As(lab.APIKeys[sandbox.Tenant]), lab.As(lab.APIKeys["other"])
+	keyWith := func(tenant string, scope api.Scope) *client.Client {
+		key, err := admin.CreateAPIKey(t.Context(), api.NewAPIKey{Tenant: tenant, Scopes: []api.Scope{scope}})
+		require.NoError(t, err)
+		return lab.As(key.Secret)
+	}
+	monitor, checker := keyWith("", api.ScopeMonitor), keyWith(sandbox.Tenant, api.ScopeCheck)
+	drawn := "/v1/console/verdicts/" + challenge
+
+	t.Run("each key sees only what its scopes allow", func(t *testing.T) {
+		const no, who = api.CodeForbidden, api.CodeUnauthorized
+		for path, want := range map[string][]api.Code{
+			"/console/":            {"", "", "", "", ""},
+			"/console/types.d.ts":  {api.CodeNotFound, api.CodeNotFound, api.CodeNotFound, api.CodeNotFound, api.CodeNotFound},
+			"/v1/console/key":      {who, "", "", "", ""},
+			"/v1/console/activity": {who, no, "", "", ""},
+			"/v1/console/verdicts": {who, no, no, "", ""},
+			drawn:                  {who, no, no, api.CodeNotFound, ""},
+		} {
+			for i, as := range []*client.Client{lab.As(""), checker, monitor, other, own} {
+				_, code := call(t, as, http.MethodGet, path, nil)
+				assert.Equal(t, want[i], code, "%s with key %d", path, i)
+			}
+		}
+		_, code := call(t, admin, http.MethodPost, "/v1/console/peer-activity", struct{}{})
+		assert.Equal(t, no, code)
+		list, _ := call(t, other, http.MethodGet, "/v1/console/verdicts", nil)
+		assert.JSONEq(t, "[]", string(list))
+	})
+
+	t.Run("activity adds up every coordinator", func(t *testing.T) {
+		totalFor := func(as *client.Client) (verdicts int, p99Ms float64) {
+			var activity struct {
+				Total struct {
+					Outcomes map[string]int `json:"outcomes"`
+					P99Ms    float64        `json:"p99_ms"`
+				} `json:"total"`
+			}
+			require.NoError(t, as.Do(t.Context(), http.MethodGet, "/v1/console/activity", nil, &activity))
+			return activity.Total.Outcomes["CONFIRMED"] + activity.Total.Outcomes["INCONCLUSIVE"], activity.Total.P99Ms
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.NoError(t, lab.Await(ctx, func(context.Context) error {
+			if n, p99Ms := totalFor(monitor); n != 6 || p99Ms == 0 {
+				return errors.New("the verdicts are not all in the history")
+			}
+			if n, _ := totalFor(own); n != 6 {
+				return errors.New("the tenant does not see its own")
+			}
+			return nil
+		}))
+		n, p99Ms := totalFor(other)
+		assert.Zero(t, n)
+		assert.Zero(t, p99Ms)
+	})
+
+	t.Run("a map takes only places", func(t *testing.T) {
+		label, _ := json.Marshal(markup)
+		svg, _ := call(t, own, http.MethodPost, "/v1/console/map", []byte(`[{"label":`+string(label)+`,"position":{"lat":90,"lon":180},"counts":[1,0,0,0,2]}]`))
+		assert.Equal(t, "3 "+markup, drawtest.Read(t, svg).Words())
+		for body, want := range map[string]api.Code{
+			`[]`: api.CodeBadRequest, `{`: api.CodeBadRequest, `[{"position":{"lat":91}}]`: api.CodeBadRequest, `[{"counts":[-1,0,0,0,0]}]`: api.CodeBadRequest,
+			"[" + strings.Repeat("{},", 5000) + "{}]": api.CodeBadRequest, strings.Repeat(" ", 1<<20+1): api.CodeTooLarge,
+		} {
+			_, code := call(t, own, http.MethodPost, "/v1/console/map", []byte(body))
+			assert.Equal(t, want, code, "%.40s", body)
+		}
+	})
+
+	dir := t.TempDir()
+	run := func(t *testing.T, code int, args ...string) string {
+		t.Helper()
+		command := lab.Command(lab.Env(lab.APIKeys[sandbox.Tenant]), args...)
+		command.Dir = dir
+		out, _ := command.CombinedOutput()
+		require.Equal(t, code, command.ProcessState.ExitCode(), "%v\n%s", args, out)
+		return string(out)
+	}
+	t.Run("explain draws what the console draws", func(t *testing.T) {
+		svg, _ := call(t, own, http.MethodGet, drawn, nil)
+		assert.Contains(t, drawtest.Read(t, svg).Words(), "Subject: "+markup)
+		assert.Contains(t, run(t, 0, "explain", challenge), "Drawn in "+challenge+".svg")
+		written, err := os.ReadFile(filepath.Join(dir, challenge+".svg"))
+		require.NoError(t, err)
+		assert.Equal(t, string(svg), string(written))
+		assert.Equal(t, string(svg), run(t, 0, "explain", challenge, "--svg", "-"))
+		assert.Contains(t, run(t, 0, "explain", challenge, "--json"), `"sentence": "`)
+		run(t, 2, "explain", "../"+challenge)
+		run(t, 1, "explain", strings.Repeat("0", len(challenge)))
+	})
+	t.Run("coverage uses the verifiers in service", func(t *testing.T) {
+		assert.Regexp(t, `abq-1 +no challenge is issued: a single point of failure`, run(t, 0, "coverage", "US-CO"))
+		assert.FileExists(t, filepath.Join(dir, "US-CO-coverage.svg"))
+		assert.Contains(t, run(t, 3, "coverage", "US-CO", "--without", "abq-*", "--json"), `"not_surrounded": 1`)
+		_, err := admin.Drain(t.Context(), true, "abq-1")
+		require.NoError(t, err)
+		assert.Contains(t, run(t, 3, "coverage", "US-CO"), "No challenge is issued for US-CO")
+		run(t, 1, "coverage", "US-CO", "--without", "albuquerque")
+		run(t, 1, "coverage", "US-ZZ")
+		for _, flag := range []string{"--stretch=0.9", "--stretch=NaN", "--access=-1ms", "--access=3", "--min-verifiers=9"} {
+			run(t, 2, "coverage", "US-CO", flag)
+		}
+	})
+}

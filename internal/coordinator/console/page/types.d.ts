@@ -1,0 +1,101 @@
+// What the page reads of the Go types in api/ and internal/coordinator/console/.
+
+export interface Point {
+  lat: number;
+  lon: number;
+}
+
+export interface Key {
+  tenant?: string;
+  scopes: string[];
+  label?: string;
+}
+
+export interface Verifier {
+  name: string;
+  metro: string;
+  position: Point;
+  up: boolean;
+  in_service: boolean;
+  standing: string;
+  note?: string;
+  draining: boolean;
+  busy: number;
+}
+
+export interface Status {
+  replicas: { name: string; leader: boolean; problem?: string; safe_to_stop: boolean }[];
+  coordinators: { name: string; problem?: string; safe_to_stop: boolean }[];
+  verifiers: Verifier[];
+  unsurrounded: string[];
+}
+
+export interface Slot {
+  end_ms: number;
+  outcomes: Partial<Record<string, number>>;
+  p50_ms?: number;
+  p99_ms?: number;
+}
+
+export interface Activity {
+  slot_ms: number;
+  slots: Slot[];
+  total: Slot;
+  reasons: { outcome: string; reason: string; count: number }[];
+  missing: string[];
+}
+
+export interface Verdict {
+  challenge: string;
+  region: string;
+  outcome: string;
+  reason: string;
+  subject: string;
+  saved_at: string;
+  took_ms: number;
+}
+
+export interface Tally {
+  states: Partial<Record<string, number>>;
+  flagged: number;
+}
+
+export interface Site extends Tally {
+  site: string;
+  region: string;
+  position: Point;
+}
+
+export interface Server {
+  name: string;
+  region: string;
+  site: string;
+  state: string;
+  cause?: string;
+  challenge?: string;
+  checked_at?: string;
+}
+
+export interface Fleet extends Tally {
+  sites: Site[];
+  servers: Server[];
+  outages: { region?: string; from: string }[];
+}
+
+/** A class of console.css that gives a colour. */
+export type Tone = "good" | "accent" | "idle" | "unsure" | "bad";
+
+/** So many things of one tone at one place on a map. */
+export interface Mark {
+  label: string;
+  position: Point;
+  tone: Tone;
+  count: number;
+}
+
+/** One page of the console. `refresh` fills in `nodes`, at first and then every `everyMs`. */
+export interface View {
+  nodes: Node[];
+  refresh: () => Promise<unknown>;
+  everyMs: number;
+}

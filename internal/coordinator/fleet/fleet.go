@@ -1,0 +1,119 @@
+// Package fleet watches a tenant's servers: it enrols them, gives their agents challenges, and
+// says where each stands.
+//
+// A server's state is a function of three things in the ledger: its enrolment, the tenant's
+// verdicts, and the record of the service's own outages. So every coordinator reaches the same
+// one. docs/cobalt.md has the rules.
+package fleet
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/gather"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
+)
+
+// Ledger is the part of a ledger.Client that a fleet needs.
+type Ledger interface {
+	Head(ctx context.Context, tenant string) (ledger.Head, error)
+	Read(ctx context.Context, query ledger.Query) (ledger.Page, error)
+	NowMs() int64
+}
+
+// Checks is the part of a coordinator that a fleet needs.
+type Checks interface {
+	Issue(ctx context.Context, tenant string, ask *api.Ask) (*api.Challenge, error)
+	Covers(ctx context.Context, tenant, region string, hint api.Point) bool
+	Ready() error
+}
+
+// Config holds what a Service works with. Whoever made each part keeps it running.
+type Config struct {
+	Ledger  Ledger
+	Catalog *catalog.Catalog
+	Checks  Checks
+	Log     *slog.Logger
+}
+
+// Service is one coordinator's part in watching all tenants' fleets. It is safe for concurrent use.
+type Service struct {
+	Config
+	changing  *semaphore.Weighted
+	joins     gather.Gatherer[*api.FleetJoin, api.Server]
+	followers sync.Map // tenant to *follower
+	refused   sync.Map // the areas in which an agent was turned away since the last pulse
+	// reportVerdicts is about the most that one report reads. It takes a second or two.
+	reportVerdicts int
+}
+
+// New returns a service. Mount gives it routes, and Run must be running for them to be right.
+func New(config Config) *Service {
+	s := &Service{Config: config, changing: semaphore.NewWeighted(1), reportVerdicts: 250_000}
+	s.joins.Pace, s.joins.Most, s.joins.Run = joinPace, joinBatch, s.joinAll
+	return s
+}
+
+// Mount adds the routes of tenants and of agents.
+func (s *Service) Mount(router *web.Router) {
+	forTenant := func(pattern string, scope api.Scope, handle func(*web.Request) (any, error)) {
+		router.JSON(pattern, scope, func(r *web.Request) (any, error) {
+			if err := r.NeedTenant(); err != nil {
+				return nil, err
+			}
+			return handle(r)
+		})
+	}
+	forTenant("POST /v1/fleet/servers", api.ScopeFleet, s.postServers)
+	forTenant("POST /v1/fleet/csv", api.ScopeFleet, s.postCSV)
+	forTenant("PATCH /v1/fleet/servers/{name}", api.ScopeFleet, s.patchServer)
+	forTenant("POST /v1/fleet/removals", api.ScopeFleet, s.postRemovals)
+	forTenant("POST /v1/fleet/tokens", api.ScopeFleet, s.postToken)
+	forTenant("GET /v1/fleet/tokens", api.ScopeFleet, s.getTokens)
+	forTenant("DELETE /v1/fleet/tokens/{id}", api.ScopeFleet, s.deleteToken)
+	forTenant("GET /v1/fleet/status", api.ScopeAudit, s.getStatus)
+	forTenant("GET /v1/fleet/report", api.ScopeAudit, s.getReport)
+	router.Stream("GET /v1/fleet/metrics", api.ScopeAudit, s.getMetrics)
+	// An agent's credential is its join token, and then its own key.
+	router.JSON("POST /v1/agent/join", web.Public, s.postJoin)
+	router.JSON("GET /v1/agent/time", web.Public, s.getTime)
+	router.JSON("POST /v1/agent/challenges", web.Public, s.postAsk)
+}
+
+// Run records the service's outages and follows the verdicts of tenants with servers, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var jobs sync.WaitGroup
+	jobs.Go(func() { s.every(ctx, pulseTick, "record a pulse", (&pulser{Service: s}).tick) })
+	jobs.Go(func() { s.every(ctx, followEvery, "follow verdicts", s.followAll) })
+	jobs.Wait()
+}
+
+func (s *Service) every(ctx context.Context, period time.Duration, what string, job func(context.Context) error) {
+	for ticks := time.Tick(period); ctx.Err() == nil; {
+		// A coordinator that is not ready says why elsewhere.
+		if s.Checks.Ready() == nil {
+			if err := job(ctx); err != nil && ctx.Err() == nil {
+				s.Log.Warn("fleet: cannot "+what, "error", err)
+			}
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// instant turns the ledger's milliseconds into a time, and zero into the zero time.
+func instant(ms int64) time.Time {
+	if ms == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(ms).UTC()
+}

@@ -1,0 +1,84 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+)
+
+// outage is a time in which the service could not be relied on in an area.
+type outage struct {
+	Area   string `json:"area"`
+	FromMs int64  `json:"from_ms"`
+	ToMs   int64  `json:"to_ms"`
+}
+
+// outages is the record of one tenant's outages, up to some moment.
+type outages struct {
+	tenant   string
+	all      []outage // by start
+	open     []api.Outage
+	byRegion map[string]downtime
+}
+
+func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages {
+	record := &outages{tenant: tenant, byRegion: map[string]downtime{}}
+	for _, o := range pastOutages.All(snapshot, "") {
+		record.all = append(record.all, *o)
+	}
+	if last, ok := pulses.Get(snapshot, pulseID); ok {
+		for _, o := range last.openAt(nowMs) {
+			record.all = append(record.all, o)
+			if region, own := strings.CutPrefix(o.Area, scoped(tenant, "")); own || o.Area == everywhere {
+				record.open = append(record.open, api.Outage{Region: region, From: instant(o.FromMs), To: instant(o.ToMs)})
+			}
+		}
+	}
+	slices.SortFunc(record.all, func(a, b outage) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	return record
+}
+
+// in returns the times when one region was not served.
+func (record *outages) in(region string) downtime {
+	down, known := record.byRegion[region]
+	if known {
+		return down
+	}
+	area := scoped(record.tenant, region)
+	for _, o := range record.all {
+		switch n := len(down) - 1; {
+		case o.Area != everywhere && o.Area != area:
+		case n >= 0 && o.FromMs <= down[n].ToMs:
+			down[n].ToMs = max(down[n].ToMs, o.ToMs)
+		default:
+			down = append(down, o)
+		}
+	}
+	record.byRegion[region] = down
+	return down
+}
+
+// downtime is outages in order, with no two touching.
+type downtime []outage
+
+// since leaves out the outages that ended before a time.
+func (d downtime) since(ms int64) downtime {
+	first, _ := slices.BinarySearchFunc(d, ms, func(o outage, ms int64) int { return cmp.Compare(o.ToMs, ms) })
+	return d[first:]
+}
+
+func (d downtime) covers(ms int64) bool {
+	rest := d.since(ms)
+	return len(rest) > 0 && rest[0].FromMs <= ms
+}
+
+// between returns how much of a period was outage.
+func (d downtime) between(fromMs, toMs int64) (ms int64) {
+	for _, o := range d.since(fromMs) {
+		ms += max(0, min(o.ToMs, toMs)-max(o.FromMs, fromMs))
+	}
+	return ms
+}

@@ -1,0 +1,155 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+)
+
+// An outage cannot be recorded while it lasts, so the opposite is: any coordinator that can serve
+// checks writes a pulse to the ledger, and the time from a pulse to a late one is an outage.
+const (
+	pulseTick   = 250 * time.Millisecond
+	pulseID     = "pulse"
+	pulseWait   = 2 * time.Second
+	slowestBeat = 10 * time.Second
+	// beatsPerInterval keeps an outage that is too short to notice from making any server silent.
+	beatsPerInterval = 5
+	keptOutages      = 5000
+	// everywhere is the area of an outage in all regions. Any other is a tenant and a region.
+	everywhere = ""
+)
+
+var (
+	pulses = catalog.NewKind[pulse]("fleetpulse")
+	// pastOutages have ids that sort by their ends.
+	pastOutages = catalog.NewKind[outage]("fleetoutage")
+)
+
+type pulse struct {
+	AtMs int64 `json:"at_ms"`
+	// DueMs is when the next pulse is late.
+	DueMs int64 `json:"due_ms"`
+	// Open says since when each area has not been served.
+	Open map[string]int64 `json:"open,omitzero"`
+}
+
+// pulser belongs to one goroutine.
+type pulser struct {
+	*Service
+	wroteMs int64
+
+	// What the servers need, as of a revision of them.
+	revision uint64
+	beat     time.Duration
+	areas    map[string]sample
+}
+
+// sample is one place in an area that has servers.
+type sample struct {
+	tenant, region string
+	at             api.Point
+}
+
+func (p *pulser) survey(snapshot *catalog.Snapshot) {
+	if p.areas != nil && p.revision == servers.Revision(snapshot) {
+		return
+	}
+	p.revision, p.beat, p.areas = servers.Revision(snapshot), slowestBeat, map[string]sample{}
+	for tenant := range fleets.All(snapshot, "") {
+		for _, s := range servers.All(snapshot, scoped(tenant, "")) {
+			p.beat = min(p.beat, s.Interval()/beatsPerInterval)
+			p.areas[scoped(tenant, s.Region)] = sample{tenant, s.Region, s.Position}
+		}
+	}
+}
+
+// due reports whether nobody has written a pulse lately, or this coordinator has refusals to own up to.
+func (p *pulser) due(last *pulse) bool {
+	lately := p.Ledger.NowMs() - p.beat.Milliseconds()
+	if last == nil || last.AtMs <= lately || p.Ledger.NowMs() > (last.AtMs+last.DueMs)/2 {
+		return true
+	}
+	for range p.refused.Range {
+		return p.wroteMs <= lately
+	}
+	return false
+}
+
+func (p *pulser) tick(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pulseWait)
+	defer cancel()
+	snapshot := p.Catalog.Snapshot()
+	p.survey(snapshot)
+	last, _ := pulses.Get(snapshot, pulseID)
+	switch {
+	case len(p.areas) == 0 && last != nil:
+		return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+			pulses.Delete(tx, pulseID)
+			return nil
+		})
+	case len(p.areas) == 0 || !p.due(last):
+		return nil
+	}
+	var unserved []string
+	for area, s := range p.areas {
+		if _, refused := p.refused.LoadAndDelete(area); refused || !p.Checks.Covers(ctx, s.tenant, s.region, s.at) {
+			unserved = append(unserved, area)
+		}
+	}
+	p.refused.Range(func(area, _ any) bool {
+		if _, watched := p.areas[area.(string)]; !watched {
+			p.refused.Delete(area)
+		}
+		return true
+	})
+	return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+		if last, known := pulses.Read(tx, pulseID); !known {
+			p.write(tx, pulse{AtMs: p.Ledger.NowMs(), DueMs: p.Ledger.NowMs() + p.beat.Milliseconds()}, unserved)
+		} else if len(unserved) > 0 || p.due(&last) {
+			p.write(tx, last, unserved)
+		}
+		return nil
+	})
+}
+
+func (p *pulser) write(tx *catalog.Tx, last pulse, unserved []string) {
+	now := max(p.Ledger.NowMs(), last.AtMs)
+	next := pulse{AtMs: now, DueMs: now + (2*p.beat + pulseTick).Milliseconds(), Open: map[string]int64{}}
+	for _, area := range unserved {
+		next.Open[area] = last.AtMs
+	}
+	ended := 0
+	for _, o := range last.openAt(now) {
+		if _, goesOn := next.Open[o.Area]; goesOn {
+			next.Open[o.Area] = o.FromMs
+		} else {
+			pastOutages.Put(tx, fmt.Sprintf("%015d/%s", now, o.Area), o)
+			ended++
+		}
+	}
+	if ended > 0 {
+		ids := slices.Sorted(maps.Keys(maps.Collect(pastOutages.All(tx.Snapshot(), ""))))
+		for _, id := range ids[:max(0, len(ids)-keptOutages)] {
+			pastOutages.Delete(tx, id)
+		}
+	}
+	pulses.Put(tx, pulseID, next)
+	p.wroteMs = now
+}
+
+// openAt returns the outages that have not been seen to end.
+func (p *pulse) openAt(nowMs int64) (open []outage) {
+	if nowMs > p.DueMs {
+		open = append(open, outage{everywhere, p.AtMs, nowMs})
+	}
+	for _, area := range slices.Sorted(maps.Keys(p.Open)) {
+		open = append(open, outage{area, p.Open[area], max(nowMs, p.AtMs)})
+	}
+	return open
+}

@@ -1,0 +1,108 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/record"
+)
+
+// reportTime keeps an answer from a busy ledger within the request's time.
+const reportTime = 4 * time.Second
+
+func (s *Service) getReport(r *web.Request) (any, error) {
+	query, err := r.Query("from", "to")
+	if err != nil {
+		return nil, err
+	}
+	period := map[string]int64{"to": s.Ledger.NowMs()}
+	for name, given := range query {
+		t, err := time.Parse(time.RFC3339, given[0])
+		if err != nil {
+			return nil, api.Refuse(api.CodeBadRequest, "%s must be a time such as 2027-01-31T18:00:00Z, with any + written as %%2B", name)
+		}
+		period[name] = max(t.UnixMilli(), 1) // To the ledger, 0 is no limit.
+	}
+	fromMs, toMs := period["from"], min(period["to"], s.Ledger.NowMs())
+	if fromMs == 0 || fromMs >= toMs {
+		return nil, api.Refuse(api.CodeBadRequest, "from is needed, and must be in the past and before to")
+	}
+	return s.report(r.Context(), r.Tenant, fromMs, toMs)
+}
+
+// tallied is an enrolment's row while its verdicts are counted.
+type tallied struct {
+	server *server
+	api.ServerReport
+}
+
+// report covers the period, or as much of its start as one answer may read.
+func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64) (*api.FleetReport, error) {
+	snapshot, err := s.Catalog.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rows := map[string]*tallied{}
+	for _, kind := range []catalog.Kind[server]{formerServers, servers} {
+		for _, enrolled := range kind.All(snapshot, scoped(tenant, "")) {
+			rows[enrolled.context()] = &tallied{enrolled, api.ServerReport{
+				Server: enrolled.Server, Enrolment: enrolled.Stamp, From: instant(max(fromMs, enrolled.SinceMs)),
+			}}
+		}
+	}
+	report := &api.FleetReport{Tenant: tenant, From: instant(fromMs)}
+	lastMs, most, enough := int64(0), s.reportVerdicts, time.Now().Add(reportTime)
+	err = s.read(ctx, ledger.Query{Tenant: tenant, FromMs: fromMs, ToMs: toMs}, func(saved ledger.Saved, rec *record.Record) (bool, error) {
+		if most--; lastMs != 0 && saved.TimeMs > lastMs && (most < 0 || time.Now().After(enough)) {
+			toMs, report.More = saved.TimeMs, true
+			return false, nil
+		}
+		if row := rows[rec.Challenge.Context]; row != nil && row.server.owns(rec) {
+			row.count(saved.TimeMs, rec.Judgement.Outcome)
+		}
+		lastMs = saved.TimeMs
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	report.To = instant(toMs)
+	outages := outagesOf(snapshot, tenant, s.Ledger.NowMs())
+	for _, row := range rows {
+		if row.To = instant(min(toMs, cmp.Or(row.server.UntilMs, toMs))); row.To.After(row.From) {
+			row.noteGap(row.To)
+			row.OutageMs = outages.in(row.Region).between(row.From.UnixMilli(), row.To.UnixMilli())
+			report.Servers = append(report.Servers, row.ServerReport)
+		}
+	}
+	slices.SortFunc(report.Servers, func(a, b api.ServerReport) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.From.Compare(b.From)) })
+	return report, nil
+}
+
+func (row *tallied) count(savedMs int64, outcome api.Outcome) {
+	if until := row.server.UntilMs; until != 0 && savedMs >= until {
+		return
+	}
+	at := instant(savedMs)
+	row.noteGap(at)
+	row.FirstCheck, row.LastCheck = cmp.Or(row.FirstCheck, at), at
+	row.Checks++
+	switch outcome {
+	case api.Confirmed:
+		row.Confirmed++
+	case api.Rejected:
+		row.Rejected++
+	case api.Inconclusive:
+		row.Inconclusive++
+	}
+}
+
+func (row *tallied) noteGap(until time.Time) {
+	row.LongestGapMs = max(row.LongestGapMs, until.Sub(cmp.Or(row.LastCheck, row.From)).Milliseconds())
+}

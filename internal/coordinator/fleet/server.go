@@ -1,0 +1,93 @@
+package fleet
+
+import (
+	"cmp"
+	"strings"
+	"unicode"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/record"
+)
+
+var (
+	// servers are kept by tenant and name.
+	servers = catalog.NewKind[server]("server")
+	// formerServers are enrolments that have ended, by tenant and stamp. Reports need them.
+	formerServers = catalog.NewKind[server]("formerserver")
+	// fleets has an entry for each tenant with servers. Every change to them writes it, so two
+	// changes never pass each other.
+	fleets = catalog.NewKind[struct{}]("fleet")
+)
+
+func scoped(tenant, id string) string { return tenant + "/" + id }
+
+// server is one enrolment: a name under one key, region and position.
+type server struct {
+	api.Server
+	// Stamp is random. It is the context of the server's challenges, so that a verdict earned
+	// under another enrolment never counts for this one.
+	Stamp   string `json:"stamp"`
+	SinceMs int64  `json:"since_ms"`
+	UntilMs int64  `json:"until_ms,omitzero"`
+	// An agent learns of a shorter interval only at its next check. OldSeconds is the one that it
+	// may still be waiting out, if its last check was before ShortenedMs.
+	OldSeconds  int   `json:"old_seconds,omitzero"`
+	ShortenedMs int64 `json:"shortened_ms,omitzero"`
+}
+
+func (s *server) context() string { return "fleet:" + s.Stamp }
+
+// owns reports whether a verdict counts for the server.
+func (s *server) owns(rec *record.Record) bool {
+	terms := &rec.Challenge
+	return terms.Subject == s.Name && terms.Context == s.context() && terms.Region == s.Region && terms.SubjectKey.String() == s.Key
+}
+
+// intervalAfterMs is how long the agent may wait after a check that was saved at that time.
+func (s *server) intervalAfterMs(checkedMs int64) int64 {
+	seconds := s.IntervalSeconds
+	if checkedMs <= s.ShortenedMs+api.ChallengeLife.Milliseconds() {
+		seconds = max(seconds, s.OldSeconds)
+	}
+	return 1000 * int64(seconds)
+}
+
+// checkServer refuses a server that cannot be enrolled, and fills in the default interval.
+func checkServer(snapshot *catalog.Snapshot, tenant string, s *api.Server) error {
+	if err := catalog.CheckName("the server's name", s.Name); err != nil {
+		return err
+	}
+	if s.Key != "" {
+		if _, err := sig.ParsePublicKey(s.Key); err != nil {
+			return api.Refuse(api.CodeBadKey, "the key: %v", err)
+		}
+	}
+	return checkPlacement(snapshot, tenant, &s.Placement)
+}
+
+func checkPlacement(snapshot *catalog.Snapshot, tenant string, p *api.Placement) error {
+	p.IntervalSeconds = cmp.Or(p.IntervalSeconds, int(api.DefaultInterval.Seconds()))
+	switch {
+	case p.Site == "" || len(p.Site) > api.MaxSiteBytes || strings.ContainsFunc(p.Site, unicode.IsControl):
+		return api.Refuse(api.CodeBadRequest, "the site %.80q must be one line of 1 to %d bytes", p.Site, api.MaxSiteBytes)
+	case p.IntervalSeconds < int(api.MinInterval.Seconds()) || p.IntervalSeconds > int(api.MaxInterval.Seconds()):
+		return api.Refuse(api.CodeBadRequest, "the interval of %d s must be from %v to %v", p.IntervalSeconds, api.MinInterval, api.MaxInterval)
+	case !geo.Point(p.Position).Valid():
+		return api.Refuse(api.CodeBadRequest, "the position %v,%v needs a latitude from -90 to 90 and a longitude from -180 to 180",
+			p.Position.Lat, p.Position.Lon)
+	}
+	entry, ok := catalog.RegionFor(snapshot, tenant, p.Region)
+	if !ok {
+		return catalog.NoRegion(p.Region)
+	}
+	r, err := entry.Decode(snapshot)
+	if err != nil || r.Contains(geo.Point(p.Position)) {
+		return err
+	}
+	_, km := r.NearestBorder(geo.Point(p.Position))
+	return api.Refuse(api.CodeBadRequest, "the site %q at latitude %v, longitude %v is %.1f km outside the promised region %s",
+		p.Site, p.Position.Lat, p.Position.Lon, km, p.Region)
+}

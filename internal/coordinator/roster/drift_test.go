@@ -1,0 +1,190 @@
+package roster
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/protocol/beat"
+)
+
+const ms = time.Millisecond
+
+// A world is a rig whose idle verifiers have clocks of their own, and whose beats take time to arrive.
+type world struct {
+	*rig
+	random   *rand.Rand
+	machines []*machine
+	// jitter is the most that any beat is delayed beyond its path.
+	jitter time.Duration
+	// slew and fast are the shares by which the coordinator's monotonic clock, and both its clocks, gain.
+	slew, fast float64
+	stalled    bool
+	time       time.Duration // the truth
+	rawClock   time.Duration
+}
+
+type machine struct {
+	*fake
+	slow     float64 // the share of the time that its clock loses
+	path     time.Duration
+	paused   bool
+	own, due time.Duration // on its clock
+	sent     []sentBeat
+}
+
+type sentBeat struct{ clock, arrives time.Duration }
+
+func newWorld(t *testing.T, n int, jitter time.Duration) *world {
+	t.Helper()
+	w := &world{rig: coldRig(t, n), random: rand.New(rand.NewPCG(1, uint64(n))), jitter: jitter}
+	w.raw = func() time.Duration { return w.rawClock }
+	for _, f := range w.fleet {
+		f.status.Busy = 0
+		w.machines = append(w.machines, &machine{fake: f, path: w.upTo(100 * ms), due: w.upTo(beat.IdleInterval)})
+	}
+	return w
+}
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.random.Float64() * float64(d))
+}
+
+func scaled(d time.Duration, gain float64) time.Duration {
+	return time.Duration(float64(d) * (1 + gain))
+}
+
+func (w *world) step() {
+	w.time += tick
+	w.clock += scaled(tick, w.fast+w.slew)
+	for _, m := range w.machines {
+		if m.own += scaled(tick, -m.slow); m.own >= m.due && !m.paused {
+			m.sent, m.due = append(m.sent, sentBeat{m.own, w.time + m.path + w.upTo(w.jitter)}), m.own+beat.IdleInterval
+		}
+		for ; len(m.sent) > 0 && m.sent[0].arrives <= w.time && !w.stalled; m.sent = m.sent[1:] {
+			// A beat is heard as it arrives, unless it has lain in a queue.
+			w.rawClock = scaled(max(m.sent[0].arrives, w.time-tick), w.fast)
+			m.born = w.clock - m.sent[0].clock
+			w.beat(m.fake)
+		}
+	}
+	if !w.stalled {
+		w.watch()
+	}
+}
+
+// until runs the world until done, and returns how long that took. It gives up after limit.
+func (w *world) until(limit time.Duration, done func() bool) time.Duration {
+	began := w.time
+	for w.time-began < limit && !done() {
+		w.step()
+	}
+	return w.time - began
+}
+
+func (m *machine) setAside() bool { return m.view.Load().slow }
+
+// blameNobody runs the world, and fails if a verifier with a good clock is set aside.
+func (w *world) blameNobody(d time.Duration) {
+	w.t.Helper()
+	w.until(d, func() bool {
+		for _, m := range w.machines {
+			if m.slow == 0 && m.setAside() {
+				w.t.Fatalf("%s was set aside at %v", m.Name(), w.time)
+			}
+		}
+		return false
+	})
+}
+
+func TestASlowClockIsFoundAndCountsForNothing(t *testing.T) {
+	for _, c := range []struct {
+		slow           float64
+		jitter, within time.Duration
+	}{
+		{0.003, 2 * ms, 30 * time.Second},
+		{0.003, 30 * ms, 60 * time.Second},
+		{0.02, 2 * ms, 8 * time.Second},
+		{0.1, 2 * ms, 2 * time.Second},
+		{0.3, 30 * ms, 3 * time.Second},
+	} {
+		for _, healthyFor := range []time.Duration{0, time.Minute} {
+			w := newWorld(t, 7, c.jitter)
+			w.blameNobody(healthyFor)
+			m := w.machines[0]
+			m.slow = c.slow
+			w.until(time.Second, m.pickable)
+			before := w.lease(m.fake)
+			took := w.until(c.within, func() bool { return !m.pickable() })
+			require.Less(t, took, c.within, "%+v", c)
+			require.Equal(t, SlowClock, m.since(before))
+			require.Equal(t, 2*time.Minute, w.until(2*time.Minute, m.pickable), "%+v stays aside", c)
+
+			elsewhere := Lease{Run: m.status.Run, Clock: m.status.Clock}
+			m.slow = 0
+			require.Less(t, w.until(30*time.Second, m.pickable), 30*time.Second, "a mended clock serves again")
+			require.Equal(t, SlowClock, m.since(elsewhere), "but not for what it measured before")
+			require.Equal(t, Up, m.since(w.lease(m.fake)))
+			w.blameNobody(time.Second)
+		}
+	}
+}
+
+func TestARestartDoesNotClearASlowClock(t *testing.T) {
+	w := newWorld(t, 7, 2*ms)
+	m := w.machines[0]
+	m.slow = 0.01
+	w.blameNobody(30 * time.Second)
+	for range 10 {
+		w.kill(m.fake)
+		w.start(m.fake)
+		m.own, m.due, m.sent, m.status.Busy = 0, 0, nil, 0
+		require.Equal(t, 7*time.Second, w.until(7*time.Second, m.pickable))
+	}
+}
+
+func TestASlowClockIsFoundWhateverTheCoordinatorsDoes(t *testing.T) {
+	for _, c := range [][2]float64{{0.08, 0}, {-0.08, 0}, {0, 0.01}, {0, -0.01}} {
+		w := newWorld(t, 7, 2*ms)
+		w.slew, w.fast, w.machines[0].slow = c[0], c[1], 0.003
+		w.blameNobody(35 * time.Second)
+		require.False(t, w.machines[0].pickable(), c)
+	}
+}
+
+func TestGoodClocksAreNotBlamed(t *testing.T) {
+	for name, upset := range map[string]func(w *world, m *machine, on bool){
+		"jitter":              func(*world, *machine, bool) {},
+		"a longer route":      func(_ *world, m *machine, on bool) { m.path += when(on, 80*ms) },
+		"a queue on one path": func(_ *world, m *machine, on bool) { m.path = when(on, 350*ms) },
+		"a pause":             func(_ *world, m *machine, on bool) { m.paused = on },
+		"a pause that stops the clock": func(_ *world, m *machine, on bool) {
+			m.own, m.due = m.own-when(on, 2*time.Second), m.due-when(on, 2*time.Second)
+		},
+		"a coordinator's stall":    func(w *world, _ *machine, on bool) { w.stalled = on },
+		"a coordinator's overload": func(w *world, _ *machine, on bool) { w.jitter = 50*ms + when(on, 250*ms) },
+		"a coordinator's slew":     func(w *world, _ *machine, on bool) { w.slew = when(on, 0.08) },
+		"a fast coordinator":       func(w *world, _ *machine, _ bool) { w.fast = 0.01 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, n := range []int{4, 400} {
+				w := newWorld(t, n, 50*ms)
+				for range 4 {
+					upset(w, w.machines[0], true)
+					w.blameNobody(3 * time.Second)
+					upset(w, w.machines[0], false)
+					w.blameNobody(30 * time.Second)
+				}
+			}
+		})
+	}
+}
+
+func when[T any](on bool, value T) (otherwise T) {
+	if on {
+		return value
+	}
+	return otherwise
+}

@@ -1,0 +1,141 @@
+package roster
+
+import (
+	"sync/atomic"
+	"time"
+
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/protocol/wire"
+)
+
+// Health is what a coordinator knows of a verifier since a pass was issued.
+type Health uint8
+
+// The zero Health is Down, so that a forgotten case counts no report.
+const (
+	Down      Health = iota // its stream is closed or silent, or has been since
+	Up                      // nothing is known against it
+	Restarted               // it is in another run
+	Paused                  // it says that it has stalled since
+	SlowClock               // its clock runs slow, or has since
+)
+
+func (h Health) String() string {
+	return [...]string{Down: "down", Up: "up", Restarted: "restarted", Paused: "paused", SlowClock: "slow clock"}[h]
+}
+
+// Member is one verifier, whether or not it has ever been heard. Its methods
+// take no lock.
+type Member struct {
+	name   string
+	roster *Roster
+	view   atomic.Pointer[view]
+
+	// Guarded by roster.mu.
+	streams  []*stream // of the current run, oldest first
+	round    uint64    // the latest roll call that it has answered
+	expected bool
+	gauges   gauges
+}
+
+// A view is a member's state at one moment. It is replaced, never changed.
+type view struct {
+	beat.Status
+	issuer    *wire.PassIssuer
+	heardAt   time.Duration // on the roster's clock
+	connected bool
+	present   bool          // heard, and not given up since
+	lostUntil time.Duration // on the verifier's clock: earlier passes span an outage
+	slow      bool          // its clock is known to run slow
+	slowUntil time.Duration // on the verifier's clock: when that was last so
+	lead      time.Duration // the most that its clock can be ahead of the roster's, if timed
+	timed     bool          // it has repeated a round in this run
+}
+
+func (v *view) up() bool     { return v.connected && v.present }
+func (v *view) usable() bool { return v.up() && !v.Stopping && !v.slow }
+
+// overdue is how long ago the next beat should have been heard.
+func (v *view) overdue(now time.Duration) time.Duration { return now - v.heardAt - v.Interval() }
+
+// Name is the name in the verifier's certificate.
+func (m *Member) Name() string { return m.name }
+
+// Status returns the last status heard, and whether the verifier is up.
+func (m *Member) Status() (status beat.Status, up bool) {
+	v := m.view.Load()
+	return v.Status, v.up()
+}
+
+// Load reports how busy the verifier is, from 0 to 1, and whether it can be
+// picked: it is up, is not stopping, keeps time, and signs with the key that is listed.
+func (m *Member) Load(key sig.PublicKey) (busy float64, up bool) {
+	v := m.view.Load()
+	return min(v.Busy, 1), v.usable() && v.Key == key
+}
+
+// Lease is the right to make passes for one run of a verifier. Health needs
+// its Run and Clock later.
+type Lease struct {
+	Run   uint64
+	Clock time.Duration // the verifier's, at its last beat
+
+	issuer *wire.PassIssuer
+	age    time.Duration // of that beat
+}
+
+// Lease returns a lease, to be used at once, if the verifier can be picked.
+func (m *Member) Lease() (Lease, bool) {
+	v := m.view.Load()
+	return Lease{Run: v.Run, Clock: v.Clock, issuer: v.issuer, age: m.roster.now() - v.heardAt}, v.usable()
+}
+
+// Pass makes a pass that is good for at most life. The beat's time in transit
+// is not known, and can only shorten it.
+func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priority bool, probes uint8, life time.Duration) []byte {
+	return l.issuer.Issue(wire.Pass{
+		Challenge:  challenge,
+		SubjectKey: subjectKey,
+		Run:        l.Run,
+		Deadline:   l.Clock + l.age + life,
+		Priority:   priority,
+		Probes:     probes,
+	})
+}
+
+// Health says what has happened to the verifier since any coordinator's Lease
+// gave run and issuedClock. It compares only readings of the verifier's
+// own clock. Ask Ready after it: while that is false, Down may only mean that
+// this coordinator has not been listening.
+func (m *Member) Health(run uint64, issuedClock time.Duration) Health {
+	switch v := m.view.Load(); {
+	case !v.up():
+		return Down
+	case v.overdue(m.roster.now()) > silenceLimit && !m.roster.Ready():
+		return Down // a roll call gives nobody up, but must not vouch for the silent either
+	case v.Run != run:
+		return Restarted
+	case v.StalledUntil > issuedClock:
+		return Paused
+	case v.slow || v.slowUntil > issuedClock:
+		return SlowClock
+	case v.lostUntil > issuedClock:
+		return Down
+	}
+	return Up
+}
+
+// Since returns the most time that can have passed on the verifier's clock since it read issuedClock,
+// however late its beats are, and even if it is down. That is known only for the run last heard.
+func (m *Member) Since(run uint64, issuedClock time.Duration) (most time.Duration, known bool) {
+	v := m.view.Load()
+	return m.roster.now() + v.lead - issuedClock, v.timed && v.Run == run
+}
+
+// change publishes an edited copy of the view. The caller holds roster.mu.
+func (m *Member) change(edit func(*view)) {
+	v := *m.view.Load()
+	edit(&v)
+	m.view.Store(&v)
+}

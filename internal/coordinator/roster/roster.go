@@ -1,0 +1,228 @@
+// Package roster is a coordinator's knowledge of the verifiers: who is up, how
+// busy each is, and what has happened to each since a pass was issued.
+//
+// Silence is ambiguous, since the coordinator may be the one that is not
+// listening. So after its start, after its own stall, and when most verifiers
+// fall silent together, the roster holds a roll call. Until that ends it gives
+// nobody up, and Ready is false.
+package roster
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/verifier/stamp"
+)
+
+const (
+	// tick is how often the roster looks for silence.
+	tick = 25 * time.Millisecond
+	// stallLimit is the longest gap between ticks that is not a stall.
+	stallLimit = 250 * time.Millisecond
+	// lateLimit is how overdue most verifiers' beats must be to start a roll call.
+	lateLimit = 250 * time.Millisecond
+	// silenceLimit is how overdue a verifier's beat must be for it to be given
+	// up. It is well over the other two, so a roll call comes first.
+	silenceLimit = 400 * time.Millisecond
+	// A roll call ends when all have answered, when nobody new has for
+	// rollCallQuiet, or rollCallLimit after the first answer. The quiet time
+	// covers a verifier's failed attempt to connect and its next one.
+	rollCallQuiet = time.Second
+	rollCallLimit = 3 * time.Second
+	// roundLife is how often a verifier's clock is timed anew: too soon for two clocks to drift apart.
+	roundLife = 10 * time.Second
+	// crowd is the fewest verifiers whose joint silence casts doubt on the listener.
+	crowd = 3
+)
+
+// Config holds a roster's optional settings.
+type Config struct {
+	// Log defaults to slog.Default.
+	Log *slog.Logger
+}
+
+// Roster tracks verifiers from their beats. It is safe for concurrent use.
+type Roster struct {
+	cfg    Config
+	now    func() time.Duration
+	raw    func() time.Duration // no time daemon steers it
+	byName sync.Map             // of *Member
+
+	// readyUntil is pushed on by each tick outside a roll call. After a stall
+	// it has lapsed already, before any tick can run.
+	readyUntil atomic.Int64
+
+	mu           sync.Mutex
+	members      []*Member
+	coordinators []string
+	lastTick     time.Duration
+	round        uint64    // numbers the roll calls
+	call         *rollCall // nil when none is under way
+	accepted     uint64    // numbers the streams
+	windowEnds   [len(scales)]time.Duration
+	ownClock     gauge // against the verifiers' median
+}
+
+type rollCall struct {
+	began                   time.Duration
+	answered                bool
+	firstAnswer, lastAnswer time.Duration
+}
+
+// New returns a roster that knows nobody. Serve brings it to life.
+func New(cfg Config) *Roster {
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	start := time.Now()
+	r := &Roster{cfg: cfg, now: func() time.Duration { return time.Since(start) }}
+	r.raw = r.now
+	if clock := stamp.SystemClock(); clock != nil {
+		r.raw = func() time.Duration { return clock().After }
+	}
+	return r
+}
+
+// ErrRollCall is why a roster is not Ready.
+var ErrRollCall = errors.New("this coordinator is still finding out which verifiers are up")
+
+// Ready reports whether the roster can be believed when it says that a
+// verifier is down.
+func (r *Roster) Ready() bool {
+	return r.now() < time.Duration(r.readyUntil.Load())
+}
+
+// Member returns the verifier of that name, always as the same pointer.
+func (r *Roster) Member(name string) *Member {
+	if m, ok := r.byName.Load(name); ok {
+		return m.(*Member)
+	}
+	m := &Member{name: name, roster: r}
+	m.view.Store(&view{})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if first, raced := r.byName.LoadOrStore(name, m); raced {
+		return first.(*Member)
+	}
+	r.members = append(r.members, m)
+	return m
+}
+
+// Expect names the verifiers that should be running, so that the first roll
+// call can end as soon as they have all answered.
+func (r *Roster) Expect(names []string) {
+	expected := make(map[*Member]bool, len(names))
+	for _, name := range names {
+		expected[r.Member(name)] = true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.members {
+		m.expected = expected[m]
+	}
+}
+
+// SetCoordinators sets the heartbeat addresses that verifiers are told to use.
+func (r *Roster) SetCoordinators(addrs []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.coordinators = slices.Clone(addrs)
+}
+
+// watch runs once a tick. It alone gives verifiers up, so no verifier is
+// blamed for a time in which the coordinator was not running.
+func (r *Roster) watch() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.now()
+	if r.round == 0 || now-r.lastTick > stallLimit || r.call == nil && r.mostAreLate(now) {
+		r.beginRollCall(now)
+	}
+	r.lastTick = now
+	r.compareClocks(now)
+	if r.call != nil && !r.rollCallOver(now) {
+		return
+	}
+	r.call = nil
+	for _, m := range r.members {
+		if v := m.view.Load(); v.present && v.overdue(now) > silenceLimit {
+			r.cfg.Log.Warn("verifier is down", "verifier", m.name)
+			m.change(func(v *view) {
+				// Another coordinator may have heard a beat or two more. A pass
+				// from a later beat than this was issued after the return.
+				v.present, v.lostUntil = false, v.Clock+v.Interval()+silenceLimit-beat.Interval
+			})
+		}
+	}
+	r.readyUntil.Store(int64(now + stallLimit))
+}
+
+func (r *Roster) mostAreLate(now time.Duration) bool {
+	present, late := 0, 0
+	for _, m := range r.members {
+		// Those that the last roll call missed are known to be silent already.
+		if v := m.view.Load(); v.present && !v.Stopping && m.round == r.round {
+			present++
+			if !v.connected || v.overdue(now) > lateLimit {
+				late++
+			}
+		}
+	}
+	return late >= crowd && 2*late > present
+}
+
+func (r *Roster) beginRollCall(now time.Duration) {
+	r.readyUntil.Store(0)
+	r.round++
+	r.call = &rollCall{began: now}
+	for _, m := range r.members {
+		for _, s := range m.streams {
+			s.beginRound(now)
+			r.callOn(s)
+		}
+	}
+}
+
+// callOn posts a call. A new round in it makes the verifier beat at once.
+func (r *Roster) callOn(s *stream) {
+	s.post(beat.Call{Round: s.round.number, Coordinators: r.coordinators})
+}
+
+// answer notes that a verifier has been heard since the latest roll call began.
+func (r *Roster) answer(m *Member, now time.Duration) {
+	if c := r.call; c != nil && m.round != r.round {
+		if !c.answered {
+			c.answered, c.firstAnswer = true, now
+		}
+		c.lastAnswer = now
+	}
+	m.round = r.round
+}
+
+func (r *Roster) rollCallOver(now time.Duration) bool {
+	var present, missing int
+	knowsFleet := r.round > 1 // after the first call, those present are the fleet
+	for _, m := range r.members {
+		v := m.view.Load()
+		if v.present {
+			present++
+		}
+		knowsFleet = knowsFleet || m.expected
+		if awaited := v.present || m.expected && r.round == 1; awaited && m.round != r.round {
+			missing++
+		}
+	}
+	switch c := r.call; {
+	case knowsFleet && missing == 0:
+		return true
+	case c.answered:
+		return now-c.lastAnswer > rollCallQuiet || now-c.firstAnswer > rollCallLimit
+	default:
+		// If a whole fleet stays silent, it is the coordinator that is cut off.
+		return present < crowd && now-c.began > rollCallQuiet
+	}
+}

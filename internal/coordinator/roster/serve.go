@@ -1,0 +1,223 @@
+package roster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/protocol/wire"
+)
+
+const (
+	// idleLimit closes a stream whose other end has vanished.
+	idleLimit = 10 * time.Second
+	// maxStreams bounds one verifier's streams. It may well have a few: it can
+	// know a coordinator by two addresses, or have left one behind in a partition.
+	maxStreams = 4
+	// outboxSize is far more than a verifier that reads its stream is ever owed.
+	outboxSize = 64
+)
+
+var errReplaced = errors.New("a newer stream has replaced it")
+
+// A stream is one connection from a verifier.
+type stream struct {
+	number uint64
+	outbox chan beat.Message
+	ctx    context.Context // ends with the stream
+	stop   context.CancelCauseFunc
+
+	// Guarded by roster.mu.
+	callDue time.Duration // on the verifier's clock
+	round   round
+	waiting map[wire.ChallengeID]chan []byte
+}
+
+// A round is a number that a stream's calls carry. A beat that repeats it was sent after it began,
+// and so after the latest roll call, which begins a round on every stream.
+type round struct {
+	number   uint64
+	began    time.Duration // on the roster's clock
+	repeated bool
+}
+
+func (s *stream) beginRound(now time.Duration) {
+	s.round = round{number: s.round.number + 1, began: now}
+}
+
+// post queues a message unless the verifier has stopped reading.
+func (s *stream) post(m beat.Message) bool {
+	select {
+	case s.outbox <- m:
+		return true
+	default:
+		return false
+	}
+}
+
+// Serve takes verifiers' streams from a listener made by Identity.Listen, which
+// also ends the streams of revoked verifiers.
+// When the listener is closed, it closes them and returns nil.
+func (r *Roster) Serve(l net.Listener) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	defer func() {
+		cancel()
+		running.Wait()
+	}()
+	running.Go(func() {
+		defer r.readyUntil.Store(0)
+		for ticks := time.Tick(tick); ctx.Err() == nil; <-ticks {
+			r.watch()
+		}
+	})
+	for {
+		conn, err := l.Accept()
+		var netErr net.Error
+		switch {
+		case err == nil:
+			running.Go(func() { r.serveConn(ctx, conn) })
+		case errors.Is(err, net.ErrClosed):
+			r.mu.Lock()
+			r.beginRollCall(r.now()) // the streams are about to close through no fault of theirs
+			r.mu.Unlock()
+			return nil
+		case errors.As(err, &netErr):
+			r.cfg.Log.Warn("cannot accept a heartbeat stream", "error", err) // out of descriptors, say
+			time.Sleep(beat.Interval)
+		default:
+			return err
+		}
+	}
+}
+
+func (r *Roster) serveConn(ctx context.Context, conn net.Conn) {
+	s := r.newStream(ctx)
+	defer s.stop(nil)
+	context.AfterFunc(s.ctx, func() { _ = conn.Close() })
+	peer, err := identity.PeerOf(conn)
+	if err != nil || peer.Role != identity.Verifier {
+		r.cfg.Log.Debug("refused a heartbeat stream", "from", conn.RemoteAddr(), "error", err)
+		return
+	}
+	m := r.Member(peer.Name)
+	defer r.detach(m, s)
+	go func() {
+		for s.ctx.Err() == nil {
+			select {
+			case <-s.ctx.Done():
+			case msg := <-s.outbox:
+				// A failed write is left for the reader to find, after the beats before it.
+				_ = beat.Write(conn, msg)
+			}
+		}
+	}()
+	for s.ctx.Err() == nil {
+		if err := r.receive(conn, m, s); err != nil {
+			s.stop(err)
+		}
+	}
+	r.cfg.Log.Debug("heartbeat stream ended", "verifier", m.name, "cause", context.Cause(s.ctx))
+}
+
+func (r *Roster) newStream(ctx context.Context) *stream {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.accepted++
+	s := &stream{number: r.accepted, outbox: make(chan beat.Message, outboxSize), waiting: map[wire.ChallengeID]chan []byte{}}
+	s.ctx, s.stop = context.WithCancelCause(ctx)
+	return s
+}
+
+func (r *Roster) receive(conn net.Conn, m *Member, s *stream) error {
+	if err := conn.SetReadDeadline(time.Now().Add(idleLimit)); err != nil {
+		return err
+	}
+	msg, err := beat.Read(conn)
+	if err != nil {
+		return err
+	}
+	switch msg := msg.(type) {
+	case beat.Beat:
+		return r.hear(m, s, msg)
+	case beat.Result:
+		r.deliver(s, msg)
+		return nil
+	default:
+		return fmt.Errorf("%w: a verifier sent a %T", beat.ErrMalformed, msg)
+	}
+}
+
+// hear takes in one beat.
+func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
+	heardAt := r.raw()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, v := r.now(), *m.view.Load()
+	if s.ctx.Err() != nil {
+		return errReplaced
+	}
+	if v.issuer == nil || b.Run != v.Run {
+		if slices.ContainsFunc(m.streams, func(other *stream) bool { return other.number > s.number }) {
+			return errReplaced // the last words of an earlier run
+		}
+		m.keepStreams(0, s)
+		v, m.round = view{issuer: wire.NewPassIssuer(b.PassKey), slow: v.slow}, 0
+		m.gauges.restart()
+	}
+	m.gauges.hear(heardAt, b.Clock)
+	if !slices.Contains(m.streams, s) {
+		m.keepStreams(maxStreams-1, s)
+		m.streams = append(m.streams, s)
+	}
+	if s.round.number > 0 && b.Round == s.round.number {
+		if !s.round.repeated {
+			s.round.repeated, v.timed, v.lead = true, true, b.Clock-s.round.began
+		}
+		r.answer(m, now)
+	}
+	v.lead = max(v.lead, b.Clock-now) // its clock may be the faster
+	if b.Clock >= s.callDue {
+		if s.round.number == 0 || now-s.round.began >= roundLife {
+			s.beginRound(now)
+		}
+		r.callOn(s)
+		s.callDue = b.Clock.Truncate(beat.CallEvery) + beat.CallEvery
+	}
+	if b.Clock >= v.Clock { // beats on two streams can cross
+		if !v.present && v.lostUntil > 0 {
+			r.cfg.Log.Info("verifier is back", "verifier", m.name)
+		}
+		v.Status, v.heardAt, v.present = b.Status, now, true
+	}
+	v.connected = true
+	m.view.Store(&v)
+	return nil
+}
+
+// keepStreams forgets all but the newest n streams, and ends them unless they
+// are the one in use.
+func (m *Member) keepStreams(n int, inUse *stream) {
+	for ; len(m.streams) > n; m.streams = m.streams[1:] {
+		if m.streams[0] != inUse {
+			m.streams[0].stop(errReplaced)
+		}
+	}
+}
+
+// detach notes the end of a stream. The kernel closes a killed verifier's
+// streams, so it is known to be down at once.
+func (r *Roster) detach(m *Member, s *stream) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m.streams = slices.DeleteFunc(m.streams, func(other *stream) bool { return other == s })
+	if len(m.streams) == 0 {
+		m.change(func(v *view) { v.connected = false })
+	}
+}

@@ -1,0 +1,70 @@
+package survey
+
+import (
+	"cmp"
+	"sync"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/pki/sig"
+)
+
+// A fleet is the verifiers that take part in the survey, at one revision of
+// the catalog.
+type fleet struct {
+	speed   float64
+	members map[string]*member // by name
+	metros  map[string][]*member
+}
+
+type member struct {
+	Host
+	listing string // the id of Host.Listing
+	udp     string // where its peers reach it
+	key     sig.PublicKey
+	checker func() (*sig.Checker, error)
+	live    *roster.Member
+}
+
+// readFleet leaves out verifiers that are set aside, revoked or exempt.
+func readFleet(s *catalog.Snapshot, r *roster.Roster) *fleet {
+	f := &fleet{members: map[string]*member{}, metros: map[string][]*member{}}
+	settings, ok := catalog.Cluster.Get(s, catalog.SettingsID)
+	if !ok {
+		return f
+	}
+	f.speed = settings.Speed
+	for name, v := range catalog.Verifiers.All(s, "") {
+		listing, listed := catalog.Listings.Get(s, v.Listing)
+		if !listed || !listing.Revoked.IsZero() || v.Standing == catalog.SetAside || !settings.Surveys(v.PeerUDP) {
+			continue
+		}
+		key, err := sig.ParsePublicKey(listing.Key)
+		if err != nil {
+			continue // no verifier can be up with such a key
+		}
+		m := &member{
+			Host: Host{Listing: listing.Listing, Standing: v.Standing}, listing: v.Listing, udp: cmp.Or(v.PeerUDP, v.UDP),
+			key: key, checker: sync.OnceValues(func() (*sig.Checker, error) { return sig.NewChecker(key) }),
+			live: r.Member(name),
+		}
+		f.members[name], f.metros[m.Metro] = m, append(f.metros[m.Metro], m)
+	}
+	return f
+}
+
+// has reports whether the fleet has a verifier of that name under that listing.
+func (f *fleet) has(name, listing string) bool {
+	m := f.members[name]
+	return m != nil && m.listing == listing
+}
+
+func (f *fleet) impossible(t Trip) bool {
+	return shortfallKm(f.members[t.Timer].Listing, f.members[t.Prover].Listing, t.RTT, f.speed) > 0
+}
+
+// run returns the verifier's current run, if it is up and has its listed key.
+func (m *member) run() (run uint64, up bool) {
+	status, up := m.live.Status()
+	return status.Run, up && !status.Stopping && status.Key == m.key
+}

@@ -1,0 +1,156 @@
+package survey
+
+import (
+	"context"
+	crand "crypto/rand"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/protocol/wire"
+)
+
+const (
+	// metrosAtOnce stays within the orders that a verifier takes on one stream.
+	metrosAtOnce = 48
+	// stagger spaces a subject's exchanges. Begun together they would queue at the
+	// subject, and the near ones, which can tell most, would be over before it cleared.
+	stagger = 10 * time.Millisecond
+	// triesPerMetro is how many of a metro's verifiers are asked while none has
+	// given a possible time. It lets one metro supply a quorum of witnesses.
+	triesPerMetro = quorum + 1
+	// beyondDoubt is how many metros must contradict a verifier for their own
+	// standing not to matter. Surveying them all would take a large part of the fleet.
+	beyondDoubt = 6
+	// slowestTrip is more than a round trip to the far side of the Earth.
+	slowestTrip = 500 * time.Millisecond
+	// tripsPerExchange covers the hello, three probes and a lost packet or two.
+	tripsPerExchange = 6
+)
+
+// A sighting is the outcome of surveying one verifier.
+type sighting struct {
+	*member
+	seenRun uint64 // its run when the survey began
+	trips   []Trip
+	// whole says that every metro timed it.
+	whole bool
+}
+
+// measure surveys the subjects, then each verifier that conflicts with one of
+// them, and so on. Without that, an honest verifier next to two misplaced ones
+// would look worse than they do.
+func (f *fleet) measure(ctx context.Context, subjects []*member) []sighting {
+	var sightings []sighting
+	taken := map[*member]bool{}
+	for _, m := range subjects {
+		taken[m] = true
+	}
+	for len(subjects) > 0 {
+		wave := make([]sighting, len(subjects))
+		parallel.AtMost(batchSize, wave, func(i int, s *sighting) { *s = f.sight(ctx, subjects[i]) })
+		sightings, subjects = append(sightings, wave...), nil
+		for _, s := range wave {
+			for _, timer := range f.doubtfulAccusers(s) {
+				if !taken[timer] {
+					taken[timer], subjects = true, append(subjects, timer)
+				}
+			}
+		}
+	}
+	return sightings
+}
+
+// doubtfulAccusers returns the verifiers that contradict the subject, unless
+// there are too many for them to be the ones at fault.
+func (f *fleet) doubtfulAccusers(s sighting) (accusers []*member) {
+	metros := map[string]bool{}
+	for _, t := range s.trips {
+		if timer := f.members[t.Timer]; f.impossible(t) {
+			accusers, metros[timer.Metro] = append(accusers, timer), true
+		}
+	}
+	if len(metros) >= beyondDoubt {
+		return nil
+	}
+	return accusers
+}
+
+// sight has every metro time the subject. Its conflicts are with the peers
+// near where it really is, and that could be anywhere.
+func (f *fleet) sight(ctx context.Context, subject *member) sighting {
+	s := sighting{member: subject, whole: true}
+	s.seenRun, _ = subject.run()
+	var mu sync.Mutex
+	var g errgroup.Group
+	g.SetLimit(metrosAtOnce)
+	for _, metro := range f.metros {
+		if len(metro) == 1 && metro[0] == subject {
+			continue
+		}
+		time.Sleep(stagger)
+		g.Go(func() error {
+			trips := f.timeFrom(ctx, metro, subject)
+			mu.Lock()
+			defer mu.Unlock()
+			s.trips, s.whole = append(s.trips, trips...), s.whole && len(trips) > 0
+			return nil
+		})
+	}
+	_ = g.Wait() // none fails
+	return s
+}
+
+// timeFrom has a metro's verifiers time the subject, in random order, until
+// one gives a possible time.
+func (f *fleet) timeFrom(ctx context.Context, metro []*member, subject *member) (trips []Trip) {
+	tries := 0
+	for _, i := range rand.Perm(len(metro)) {
+		if _, up := metro[i].run(); !up || metro[i] == subject {
+			continue
+		}
+		t, ok := f.exchange(ctx, metro[i], subject)
+		if ok {
+			trips = append(trips, t)
+		}
+		if tries++; tries == triesPerMetro || ok && !f.impossible(t) {
+			break
+		}
+	}
+	return trips
+}
+
+// exchange is an ordinary check's exchange, with a verifier as the prover. The
+// report is signed by the timer, so the prover that carries it cannot alter it.
+func (f *fleet) exchange(ctx context.Context, timer, prover *member) (Trip, bool) {
+	lease, up := timer.live.Lease()
+	checker, err := timer.checker()
+	if !up || err != nil {
+		return Trip{}, false
+	}
+	patience := time.Duration(float64(slowestTrip) * judge.Slowdown(f.speed))
+	life := min(tripsPerExchange*patience, api.ChallengeLife)
+	ctx, cancel := context.WithTimeout(ctx, life)
+	defer cancel()
+
+	var id wire.ChallengeID
+	_, _ = crand.Read(id[:]) // never fails
+	encoded, err := prover.live.Order(ctx, beat.Order{
+		Challenge: id, Peer: timer.Verifier, UDP: timer.udp, Pass: lease.Pass(id, prover.key, true, 0, life),
+		Expect:   time.Duration(2 * distanceKm(timer.Listing, prover.Listing) / f.speed * float64(time.Millisecond)),
+		Patience: patience,
+	})
+	if err != nil {
+		return Trip{}, false
+	}
+	report, err := wire.ParseReport(encoded)
+	good := err == nil && report.Status == wire.Measured && report.Verifier == timer.Verifier && report.Run == lease.Run &&
+		checker.Check(report.AppendSigned(nil, id, prover.key), report.Signature)
+	return Trip{Timer: timer.Verifier, Prover: prover.Verifier, RTT: report.RTT}, good
+}

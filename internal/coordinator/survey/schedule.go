@@ -1,0 +1,98 @@
+package survey
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"regioncheck/internal/cluster/catalog"
+)
+
+const (
+	// period is the longest time between two surveys of a verifier.
+	period = time.Hour
+	// The wait for the next survey starts at firstRetry and doubles each time. On
+	// probation it stops at longestProbationRetry. After a survey that every metro
+	// answered it is at least secondLook: not yet the whole period, since one busy
+	// moment can hide a conflict.
+	secondLook            = time.Minute
+	firstRetry            = 500 * time.Millisecond
+	longestProbationRetry = 30 * time.Second
+	// Until the wait has grown to lastFullRetry, probation ends only when every
+	// metro has answered. The missing one may be the one that would object, and
+	// in a new cluster it is probably just starting.
+	lastFullRetry = 4 * time.Second
+	// claimLife is how long a coordinator that has died holds up its subjects.
+	// One that is merely slower than this only causes a second survey.
+	claimLife = 15 * time.Second
+)
+
+// appointments are kept by the verifier's name, apart from catalog.Verifiers,
+// whose every change makes coordinators prepare their picking again.
+var appointments = catalog.NewKind[appointment]("survey")
+
+// An appointment says when a verifier is next surveyed. A new listing or a new
+// run makes it due at once, since a machine is restarted when it is moved.
+type appointment struct {
+	Listing string `json:"listing"`
+	Run     uint64 `json:"run,string"`
+	DueMs   int64  `json:"due_ms"`
+	// RetryMs is the last wait, before it was spread.
+	RetryMs int64 `json:"retry_ms,omitzero"`
+}
+
+// due returns up to batchSize verifiers that are up and due, those on
+// probation first, and otherwise in no fixed order.
+func (f *fleet) due(s *catalog.Snapshot, nowMs int64) []*member {
+	var waiting, active []*member
+	for name, m := range f.members {
+		run, up := m.run()
+		a, booked := appointments.Get(s, name)
+		switch {
+		case !up || booked && a.Listing == m.listing && a.Run == run && nowMs < a.DueMs:
+		case m.Standing == catalog.Active:
+			active = append(active, m)
+		default:
+			waiting = append(waiting, m)
+		}
+	}
+	waiting = append(waiting, active...)
+	return waiting[:min(len(waiting), batchSize)]
+}
+
+// claim keeps other coordinators off the verifiers that it returns.
+func (f *fleet) claim(tx *catalog.Tx, nowMs int64) []*member {
+	subjects := f.due(tx.Snapshot(), nowMs)
+	for _, m := range subjects {
+		a, _ := appointments.Read(tx, m.Verifier)
+		if run, _ := m.run(); a.Listing != m.listing || a.Run != run {
+			a = appointment{Listing: m.listing, Run: run}
+		}
+		a.DueMs = nowMs + claimLife.Milliseconds()
+		appointments.Put(tx, m.Verifier, a)
+	}
+	return subjects
+}
+
+// early reports whether the sighting missed a metro that is still waited for.
+func (s sighting) early(snapshot *catalog.Snapshot) bool {
+	a, booked := appointments.Get(snapshot, s.Verifier)
+	return !s.whole && (!booked || a.RetryMs < lastFullRetry.Milliseconds())
+}
+
+// book makes the appointment that follows a sighting.
+func book(tx *catalog.Tx, s sighting, standing catalog.Standing, nowMs int64) {
+	a, _ := appointments.Read(tx, s.Verifier)
+	retry := max(firstRetry, 2*time.Duration(a.RetryMs)*time.Millisecond)
+	switch {
+	case standing != catalog.Active:
+		retry = min(retry, longestProbationRetry)
+	case s.whole:
+		retry = max(retry, secondLook)
+	}
+	retry = min(retry, period)
+	// The spread keeps a fleet that started together from falling due together.
+	wait := retry - rand.N(retry/2)
+	appointments.Put(tx, s.Verifier, appointment{
+		Listing: s.listing, Run: s.seenRun, DueMs: nowMs + wait.Milliseconds(), RetryMs: retry.Milliseconds(),
+	})
+}

@@ -1,0 +1,121 @@
+package survey
+
+import (
+	"slices"
+	"time"
+
+	"regioncheck/internal/cluster/catalog"
+)
+
+// disputeLife is how long a conflict is remembered after it was last seen. A
+// later, slower trip does not refute it, and remembering it stops a liar from
+// accusing one verifier after another. Forgetting it in the end stops rare
+// faults, years apart, from adding up against an honest verifier.
+const disputeLife = 24 * time.Hour
+
+// disputes are the conflicts that have set nobody aside, kept by "timer/prover".
+var disputes = catalog.NewKind[dispute]("dispute")
+
+type dispute struct {
+	Timer         string `json:"timer"`
+	TimerListing  string `json:"timer_listing"`
+	Prover        string `json:"prover"`
+	ProverListing string `json:"prover_listing"`
+	RTTNanos      int64  `json:"rtt_ns"`
+	SeenMs        int64  `json:"seen_ms"`
+}
+
+func (d *dispute) trip() Trip { return Trip{d.Timer, d.Prover, time.Duration(d.RTTNanos)} }
+
+// stillListed drops what was measured of verifiers whose listing has changed since.
+func (f *fleet) stillListed(sightings []sighting, measured *fleet) (kept []sighting) {
+	for _, s := range sightings {
+		if f.has(s.Verifier, s.listing) {
+			s.trips = slices.DeleteFunc(slices.Clone(s.trips), func(t Trip) bool {
+				return !f.has(t.Timer, measured.members[t.Timer].listing)
+			})
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
+// settle decides from the sightings and the open disputes, writes the result,
+// and returns the findings that changed a verifier's entry.
+func (f *fleet) settle(tx *catalog.Tx, sightings []sighting, nowMs int64) map[string]Finding {
+	open, trips := f.openDisputes(tx.Snapshot(), sightings, nowMs), []Trip(nil)
+	for _, d := range open {
+		trips = append(trips, d.trip())
+	}
+	sighted, early := map[string]bool{}, map[string]bool{}
+	for _, s := range sightings {
+		trips = append(trips, s.trips...)
+		sighted[s.Verifier], early[s.Verifier] = true, s.early(tx.Snapshot())
+	}
+	hosts := make([]Host, 0, len(f.members))
+	for name, m := range f.members {
+		hosts = append(hosts, Host{Listing: m.Listing, Standing: m.Standing, Early: early[name]})
+	}
+	findings := Decide(hosts, trips, f.speed)
+
+	saveDisputes(tx, open, findings)
+	for _, s := range sightings {
+		if standing := findings[s.Verifier].Standing; standing != catalog.SetAside {
+			book(tx, s, standing, nowMs)
+		}
+	}
+	changed := map[string]Finding{}
+	for name, finding := range findings {
+		v, _ := catalog.Verifiers.Get(tx.Snapshot(), name)
+		notYetSurveyed := finding.Note == noteTooFewMetros && !sighted[name]
+		if notYetSurveyed || finding == (Finding{v.Standing, v.Note}) {
+			continue
+		}
+		entry, _ := catalog.Verifiers.Read(tx, name)
+		entry.Standing, entry.Note = finding.Standing, finding.Note
+		catalog.Verifiers.Put(tx, name, entry)
+		if finding.Standing == catalog.SetAside {
+			appointments.Delete(tx, name) // so that it is due as soon as it is back on probation
+		}
+		changed[name] = finding
+	}
+	return changed
+}
+
+// openDisputes returns the stored disputes that still stand, and the new conflicts.
+func (f *fleet) openDisputes(s *catalog.Snapshot, sightings []sighting, nowMs int64) map[string]dispute {
+	open := map[string]dispute{}
+	for id, d := range disputes.All(s, "") {
+		if f.has(d.Timer, d.TimerListing) && f.has(d.Prover, d.ProverListing) && nowMs-d.SeenMs < disputeLife.Milliseconds() {
+			open[id] = *d
+		}
+	}
+	for _, s := range sightings {
+		for _, t := range s.trips {
+			if f.impossible(t) {
+				open[t.Timer+"/"+t.Prover] = dispute{
+					Timer: t.Timer, TimerListing: f.members[t.Timer].listing, Prover: t.Prover, ProverListing: s.listing,
+					RTTNanos: int64(t.RTT), SeenMs: nowMs,
+				}
+			}
+		}
+	}
+	return open
+}
+
+// saveDisputes makes the catalog hold the open disputes that the findings have not ended.
+func saveDisputes(tx *catalog.Tx, open map[string]dispute, findings map[string]Finding) {
+	for id, d := range open {
+		if findings[d.Timer].Standing == catalog.SetAside || findings[d.Prover].Standing == catalog.SetAside {
+			delete(open, id)
+		} else if stored, _ := disputes.Read(tx, id); stored != d {
+			disputes.Put(tx, id, d)
+		}
+	}
+	for id := range disputes.All(tx.Snapshot(), "") {
+		if _, stands := open[id]; !stands {
+			disputes.Read(tx, id)
+			disputes.Delete(tx, id)
+		}
+	}
+}

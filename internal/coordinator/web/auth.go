@@ -1,0 +1,82 @@
+package web
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+)
+
+const (
+	// Public is the scope of a route that needs no API key.
+	Public api.Scope = ""
+	// AnyKey is the scope of a route that any valid API key may use.
+	AnyKey api.Scope = "*"
+)
+
+const lookupTimeout = 2 * time.Second
+
+func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) {
+	if scope == Public {
+		return &Request{Request: r}, nil
+	}
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, api.Refuse(api.CodeUnauthorized, "send an API key as the header Authorization: Bearer KEY, or with --api-key-file or $REGIONCHECK_API_KEY")
+	}
+	if err := NeedFresh(rt.catalog); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout)
+	defer cancel()
+	hash := catalog.HashSecret(strings.TrimSpace(secret))
+	key, known, err := catalog.APIKeys.Find(ctx, rt.catalog, hash)
+	if err != nil {
+		return nil, err
+	}
+	if !known || !key.Revoked.IsZero() {
+		return nil, api.Refuse(api.CodeUnauthorized, "the API key is unknown or revoked")
+	}
+	request := &Request{Request: r, Key: key, KeyHash: hash, Tenant: key.Tenant}
+	if scope != AnyKey && !request.Allows(scope) {
+		return nil, api.Refuse(api.CodeForbidden, "the API key lacks the scope %q", scope)
+	}
+	if named := r.Header.Get(api.TenantHeader); named != "" && named != key.Tenant {
+		if !request.Allows(api.ScopeAdmin) {
+			return nil, api.Refuse(api.CodeForbidden, "only an admin key can act for another tenant")
+		}
+		if _, known, err = catalog.Tenants.Find(ctx, rt.catalog, named); err != nil {
+			return nil, err
+		}
+		if !known {
+			return nil, api.Refuse(api.CodeNotFound, "there is no tenant %.80q", named)
+		}
+		request.Tenant = named
+	}
+	return request, nil
+}
+
+// Allows reports whether the request's key has the scope.
+func (r *Request) Allows(scope api.Scope) bool {
+	return slices.Contains(r.Key.Scopes, scope) || slices.Contains(r.Key.Scopes, api.ScopeAdmin)
+}
+
+// NeedTenant refuses an operator's request that names no tenant.
+func (r *Request) NeedTenant() error {
+	if r.Tenant == "" {
+		return api.Refuse(api.CodeBadRequest, "this is the operator's key: name a tenant with --tenant or the header %s", api.TenantHeader)
+	}
+	return nil
+}
+
+// NeedFresh returns retry-later unless the ledger has lately vouched for the catalog.
+func NeedFresh(c *catalog.Catalog) error {
+	if !c.Fresh() {
+		return Unavailable(catalog.ErrStale.Error())
+	}
+	return nil
+}

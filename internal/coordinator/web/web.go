@@ -1,0 +1,203 @@
+// Package web is what every route of the HTTP API shares: API keys, JSON and problems.
+package web
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/time/rate"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+)
+
+// requestTimeout bounds a request's wait for the ledger, unless its route is a stream. It counts
+// from the arrival of a body that took long.
+const requestTimeout = 10 * time.Second
+
+// Router sends each request to its route once its API key has been checked.
+type Router struct {
+	mux     *http.ServeMux
+	catalog *catalog.Catalog
+	routes  map[string]api.Scope
+	uploads uploads
+}
+
+// Request is a request whose key allows its route.
+type Request struct {
+	*http.Request
+	// Key is nil on a Public route.
+	Key *catalog.APIKey
+	// KeyHash is its id in the catalog.
+	KeyHash string
+	// Tenant is the key's tenant or, for an operator's key, the one that the header
+	// api.TenantHeader names. Only there can it be empty.
+	Tenant string
+
+	writer  http.ResponseWriter
+	uploads *uploads
+	// untimed is a JSON route's context before its time limit.
+	untimed context.Context
+	// cleanups run once the request is answered.
+	cleanups []func()
+}
+
+// NewRouter returns a router with no routes.
+func NewRouter(c *catalog.Catalog) *Router {
+	return &Router{
+		mux: http.NewServeMux(), catalog: c, routes: map[string]api.Scope{}, uploads: uploads{slots: make(chan struct{}, maxUploads)},
+	}
+}
+
+// JSON adds a route that answers 200 with what handle returns. Its pattern is one of http.ServeMux.
+// An *api.Problem is sent as it is, and any other error becomes retry-later.
+func (rt *Router) JSON(pattern string, scope api.Scope, handle func(r *Request) (any, error)) {
+	rt.Stream(pattern, scope, func(w http.ResponseWriter, r *Request) error {
+		r.untimed = r.Context()
+		r.startClock()
+		answer, err := handle(r)
+		if err != nil {
+			return err
+		}
+		return WriteJSON(w, answer)
+	})
+}
+
+func (r *Request) startClock() {
+	ctx, cancel := context.WithTimeout(r.untimed, requestTimeout)
+	r.Request, r.cleanups = r.WithContext(ctx), append(r.cleanups, cancel)
+}
+
+func (r *Request) cleanUp() {
+	for _, cleanup := range r.cleanups {
+		cleanup()
+	}
+}
+
+// Stream adds a route that writes its own answer and sets its own time limit.
+// It may return an error only before it has written.
+func (rt *Router) Stream(pattern string, scope api.Scope, handle func(w http.ResponseWriter, r *Request) error) {
+	rt.routes[pattern] = scope
+	rt.mux.HandleFunc(pattern, func(w http.ResponseWriter, plain *http.Request) {
+		r, err := rt.authorize(plain, scope)
+		if err == nil {
+			r.writer, r.uploads = w, &rt.uploads
+			defer r.cleanUp()
+			err = handle(w, r)
+		}
+		if err != nil {
+			writeProblem(w, ProblemOf(err))
+		}
+	})
+}
+
+// Routes returns the scope of each route, by its pattern.
+func (rt *Router) Routes() map[string]api.Scope { return maps.Clone(rt.routes) }
+
+func (rt *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	// The mux would redirect a doubled slash, and few callers follow that with their body.
+	if strings.Contains(r.URL.EscapedPath(), "//") {
+		writeProblem(w, api.Refuse(api.CodeNotFound, "there is nothing at %.200q: it has a doubled slash", r.URL.Path))
+	} else if _, pattern := rt.mux.Handler(r); pattern == "" {
+		writeProblem(w, rt.noRoute(w, r))
+	} else {
+		rt.mux.ServeHTTP(w, r)
+	}
+}
+
+var methods = []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
+
+func (rt *Router) noRoute(w http.ResponseWriter, r *http.Request) *api.Problem {
+	var allowed []string
+	other := r.Clone(r.Context())
+	for _, other.Method = range methods {
+		if _, pattern := rt.mux.Handler(other); pattern != "" {
+			allowed = append(allowed, other.Method)
+		}
+	}
+	switch path := r.URL.Path; {
+	case allowed != nil:
+		w.Header().Set("Allow", strings.Join(allowed, ", "))
+		return api.Refuse(api.CodeMethodNotAllowed, "%.200q takes %s, and not %.20s", path, strings.Join(allowed, " or "), r.Method)
+	case path != "/" && strings.HasSuffix(path, "/"):
+		return api.Refuse(api.CodeNotFound, "there is nothing at %.200q: no path of the API ends with a slash", path)
+	default:
+		return api.Refuse(api.CodeNotFound, "there is nothing at %.200q: /v1/openapi.yaml lists the routes", path)
+	}
+}
+
+// Query returns the request's parameters. It refuses any that is repeated or not known, since a
+// misspelt filter must not pass as none.
+func (r *Request) Query(known ...string) (url.Values, error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, api.Refuse(api.CodeBadRequest, "the query is malformed: %.200v", err)
+	}
+	for name, given := range query {
+		if !slices.Contains(known, name) || len(given) > 1 {
+			return nil, api.Refuse(api.CodeBadRequest, "%.40q: the parameters are %s, each at most once", name, strings.Join(known, ", "))
+		}
+	}
+	return query, nil
+}
+
+// WriteJSON answers 200 with value.
+func WriteJSON(w http.ResponseWriter, value any) error {
+	return write(w, http.StatusOK, "application/json", value)
+}
+
+// ProblemOf returns err's problem. An error that is none leaves the result unknown, so it is
+// logged and becomes retry-later.
+func ProblemOf(err error) *api.Problem {
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
+		return problem
+	}
+	if !errors.Is(err, context.Canceled) {
+		logFailure.Do(func() { slog.Warn("answering retry-later", "error", err) })
+	}
+	return Unavailable("the ledger did not answer, so the result is unknown")
+}
+
+// Unavailable returns retry-later with a short wait, spread so that callers do not return together.
+func Unavailable(detail string) *api.Problem {
+	const least, spread = 100 * time.Millisecond, 400 * time.Millisecond
+	return api.RetryLater(api.CodeUnavailable, least+rand.N(spread), detail)
+}
+
+func writeProblem(w http.ResponseWriter, problem *api.Problem) {
+	if problem.Temporary() {
+		w.Header().Set("Retry-After", strconv.FormatInt(max(1, (problem.RetryAfterMs+999)/1000), 10))
+	}
+	if problem.Code == api.CodeUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	_ = write(w, problem.Status, "application/problem+json", problem) // A problem always encodes.
+}
+
+func write(w http.ResponseWriter, status int, contentType string, value any) error {
+	// A problem's detail may quote bytes of the request that are not UTF-8.
+	body, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
+	w.WriteHeader(status)
+	_, _ = w.Write(append(body, '\n')) // A caller that has gone needs no answer.
+	return nil
+}
+
+var logFailure = rate.Sometimes{Interval: time.Second}

@@ -1,0 +1,65 @@
+// Package explain shows why a verdict came out as it did.
+package explain
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"regioncheck/api"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/geo/region"
+)
+
+// wholeEarthKm is the radius from which the judge takes a disc to rule out nothing.
+const wholeEarthKm = geo.HalfTurnKm / 2
+
+// Case is a verdict with the things that it names by hash.
+type Case struct {
+	// Verdict must have its Evidence.
+	Verdict *api.Verdict
+	Region  *region.Region
+	// Listings has an entry for each of the evidence's measurements.
+	Listings []api.Listing
+}
+
+// Sentence gives the verdict's reason and what it proves. Bounds are rounded up, so that they stay true.
+func Sentence(v *api.Verdict) string {
+	text := v.Reason.Sentence()
+	switch {
+	case v.Within == nil:
+		return text
+	case v.Within.RadiusKm >= geo.HalfTurnKm:
+		return text + " The key could be anywhere."
+	}
+	text += fmt.Sprintf(" The key is within %.0f km of %.4f,%.4f", math.Ceil(v.Within.RadiusKm+0.01), v.Within.Centre.Lat, v.Within.Centre.Lon)
+	if v.MaxKmOutside != nil && *v.MaxKmOutside > 0 {
+		text += fmt.Sprintf(", and at most %.0f km outside", math.Ceil(*v.MaxKmOutside))
+	}
+	return text + "."
+}
+
+// disc returns the disc of measurement i, unless it has none or that rules out nothing.
+func (c *Case) disc(i int) (geo.Circle, bool) {
+	km := c.Verdict.Evidence.Measurements[i].RadiusKm
+	return geo.Circle{Centre: geo.Point(c.Listings[i].Position), RadiusKm: km}, km > 0 && km < wholeEarthKm
+}
+
+// area returns the rings of the possible area, of which the whole Earth has none, and whether there is one.
+func (c *Case) area() (rings [][]geo.Point, exists bool) {
+	if c.Verdict.Within == nil {
+		return nil, false
+	}
+	var discs []geo.Circle
+	for i := range c.Listings {
+		if disc, ok := c.disc(i); ok {
+			discs = append(discs, disc)
+		}
+	}
+	outline, everywhere := judge.Area(discs)
+	if len(outline) == 0 {
+		return nil, everywhere
+	}
+	return [][]geo.Point{slices.Concat(outline, outline[:1])}, true
+}

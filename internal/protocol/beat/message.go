@@ -1,0 +1,243 @@
+// Package beat is the stream between a verifier and a coordinator: its
+// messages, and the verifier's end of it. The coordinator's end is package
+// roster.
+package beat
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
+)
+
+const (
+	// Interval is the time between two beats of a verifier that has work to
+	// speak of, since admission steers by them.
+	Interval = 100 * time.Millisecond
+	// IdleInterval is the time between two beats of any other. Most of a large
+	// fleet is idle, and each beat wakes a process at both ends.
+	IdleInterval = 3 * Interval
+	// idleBelow is the Busy at which a verifier changes from one to the other.
+	idleBelow = 0.25
+)
+
+// Status is what a verifier says of itself in every beat. Its times are on
+// the verifier's own monotonic clock, and mean nothing outside one run.
+type Status struct {
+	Run          uint64        // random for each start of the process
+	PassKey      wire.PassKey  // makes the passes that this run accepts
+	Key          sig.PublicKey // checks its reports
+	Clock        time.Duration // now
+	StalledUntil time.Duration // the end of the last stall
+	Busy         float64       // the recent share of its capacity in use
+	Exchanges    uint64        // exchanges begun in this run
+	Refused      uint64        // hellos answered "busy" in this run, but for those that lay through a stall
+	Stopping     bool          // it wants no new exchanges
+}
+
+// Interval returns how soon the beat after this one is due.
+func (s Status) Interval() time.Duration {
+	if s.Busy < idleBelow {
+		return IdleInterval
+	}
+	return Interval
+}
+
+// Message is a Beat or a Result from a verifier, or a Call or an Order from a
+// coordinator.
+type Message interface {
+	build(b *cryptobyte.Builder)
+}
+
+// Beat carries a verifier's status.
+type Beat struct {
+	Status
+	// Round repeats the last Call's, which shows that this beat was sent
+	// after that call and has not been lying in a buffer since before it.
+	Round uint64
+}
+
+// Call tells a verifier that the coordinator is listening.
+type Call struct {
+	Round        uint64
+	Coordinators []string // where every coordinator takes beats
+}
+
+// Order asks a verifier to act as a prover against a peer, with its own key.
+type Order struct {
+	Challenge wire.ChallengeID
+	Peer      string
+	UDP       string
+	Pass      []byte
+	Expect    time.Duration // the likely round trip
+	Patience  time.Duration // the longest round trip worth waiting for
+}
+
+// Result answers an Order with the peer's signed report, or with none.
+type Result struct {
+	Challenge wire.ChallengeID
+	Report    []byte
+}
+
+// A frame is a 16-bit length, then the version, the kind and the fields.
+const version = 1
+
+const (
+	kindBeat = iota + 1
+	kindCall
+	kindOrder
+	kindResult
+)
+
+// ErrMalformed marks a frame that is no message of this version.
+var ErrMalformed = errors.New("malformed heartbeat frame")
+
+func (m Beat) build(b *cryptobyte.Builder) {
+	b.AddUint8(kindBeat)
+	b.AddBytes(m.PassKey[:])
+	b.AddBytes(m.Key[:])
+	for _, v := range [...]uint64{
+		m.Round, m.Run, uint64(m.Clock), uint64(m.StalledUntil), math.Float64bits(m.Busy), m.Exchanges, m.Refused,
+	} {
+		b.AddUint64(v)
+	}
+	var stopping uint8
+	if m.Stopping {
+		stopping = 1
+	}
+	b.AddUint8(stopping)
+}
+
+func (m *Beat) parse(s *cryptobyte.String) bool {
+	var busy uint64
+	var stopping uint8
+	ok := s.CopyBytes(m.PassKey[:]) && s.CopyBytes(m.Key[:]) && s.ReadUint64(&m.Round) && s.ReadUint64(&m.Run) &&
+		readDuration(s, &m.Clock) && readDuration(s, &m.StalledUntil) && s.ReadUint64(&busy) &&
+		s.ReadUint64(&m.Exchanges) && s.ReadUint64(&m.Refused) && s.ReadUint8(&stopping)
+	m.Busy, m.Stopping = math.Float64frombits(busy), stopping == 1
+	// The comparisons also keep NaN out of admission's arithmetic.
+	return ok && stopping <= 1 && m.Busy >= 0 && m.Busy <= math.MaxFloat32
+}
+
+func (m Call) build(b *cryptobyte.Builder) {
+	b.AddUint8(kindCall)
+	b.AddUint64(m.Round)
+	for _, addr := range m.Coordinators {
+		addField(b, []byte(addr))
+	}
+}
+
+func (m *Call) parse(s *cryptobyte.String) bool {
+	if !s.ReadUint64(&m.Round) {
+		return false
+	}
+	for !s.Empty() {
+		var addr string
+		if !readField(s, &addr) {
+			return false
+		}
+		m.Coordinators = append(m.Coordinators, addr)
+	}
+	return true
+}
+
+func (m Order) build(b *cryptobyte.Builder) {
+	b.AddUint8(kindOrder)
+	b.AddBytes(m.Challenge[:])
+	addField(b, []byte(m.Peer))
+	addField(b, []byte(m.UDP))
+	addField(b, m.Pass)
+	b.AddUint64(uint64(m.Expect))
+	b.AddUint64(uint64(m.Patience))
+}
+
+func (m *Order) parse(s *cryptobyte.String) bool {
+	return s.CopyBytes(m.Challenge[:]) && readField(s, &m.Peer) && readField(s, &m.UDP) && readField(s, &m.Pass) &&
+		readDuration(s, &m.Expect) && readDuration(s, &m.Patience)
+}
+
+func (m Result) build(b *cryptobyte.Builder) {
+	b.AddUint8(kindResult)
+	b.AddBytes(m.Challenge[:])
+	addField(b, m.Report)
+}
+
+func (m *Result) parse(s *cryptobyte.String) bool {
+	return s.CopyBytes(m.Challenge[:]) && readField(s, &m.Report)
+}
+
+func addField(b *cryptobyte.Builder, field []byte) {
+	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(field) })
+}
+
+func readField[T string | []byte](s *cryptobyte.String, out *T) bool {
+	var field cryptobyte.String
+	ok := s.ReadUint16LengthPrefixed(&field)
+	*out = T(field)
+	return ok
+}
+
+func readDuration(s *cryptobyte.String, out *time.Duration) bool {
+	var v uint64
+	ok := s.ReadUint64(&v)
+	*out = time.Duration(v)
+	return ok && *out >= 0
+}
+
+// Write sends one message in a single write, so goroutines may share a
+// net.Conn.
+func Write(w io.Writer, m Message) error {
+	b := cryptobyte.NewBuilder(make([]byte, 0, 128))
+	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
+		b.AddUint8(version)
+		m.build(b)
+	})
+	frame, err := b.Bytes()
+	if err != nil {
+		return err
+	}
+	_, err = w.Write(frame)
+	return err
+}
+
+// Read returns the next message.
+func Read(r io.Reader) (Message, error) {
+	var size [2]byte
+	if _, err := io.ReadFull(r, size[:]); err != nil {
+		return nil, err
+	}
+	s := make(cryptobyte.String, binary.BigEndian.Uint16(size[:]))
+	if _, err := io.ReadFull(r, s); err != nil {
+		return nil, err
+	}
+	var v, kind uint8
+	if !s.ReadUint8(&v) || v != version || !s.ReadUint8(&kind) {
+		return nil, fmt.Errorf("%w: version %d, and this build speaks %d", ErrMalformed, v, version)
+	}
+	switch kind {
+	case kindBeat:
+		return parseWhole(s, (*Beat).parse)
+	case kindCall:
+		return parseWhole(s, (*Call).parse)
+	case kindOrder:
+		return parseWhole(s, (*Order).parse)
+	case kindResult:
+		return parseWhole(s, (*Result).parse)
+	}
+	return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, kind)
+}
+
+func parseWhole[M Message](s cryptobyte.String, parse func(*M, *cryptobyte.String) bool) (Message, error) {
+	var m M
+	if !parse(&m, &s) || !s.Empty() {
+		return nil, fmt.Errorf("%w: bad %T", ErrMalformed, m)
+	}
+	return m, nil
+}

@@ -1,0 +1,256 @@
+package beat
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/pki/identity"
+)
+
+const (
+	// CallEvery is the time between two calls. It is counted on the verifier's
+	// clock, so that all coordinators call at once and wake it once.
+	CallEvery = 2 * IdleInterval
+	// callTimeout gives up a stream that has brought no call. Left alone, TCP
+	// would come back from a partition only after its own long back-off.
+	callTimeout = 1500 * time.Millisecond
+	// redialPause is the longest wait after an attempt to connect has failed.
+	redialPause = 2 * Interval
+	// An attempt that hangs is joined by another after dialEvery, so that a healed
+	// partition is noticed soon. It keeps going for dialTimeout, so that a distant
+	// or busy coordinator can finish.
+	dialEvery   = time.Second
+	dialTimeout = 3 * time.Second
+	// maxOrders bounds the probes that one coordinator can have running.
+	maxOrders = 64
+)
+
+var errNoAnswer = errors.New("no answer yet")
+
+// Config says what a verifier sends, and to whom.
+type Config struct {
+	Identity *identity.Identity
+	// Coordinators are the addresses to start from. Others are learnt from them.
+	Coordinators []string
+	// Status is called for every beat, from several goroutines.
+	Status func() Status
+	// Urgent, if set, yields when a beat should go before its time.
+	Urgent <-chan struct{}
+	// Probe carries out an order and returns the peer's report, or nil.
+	// Without it, orders are answered with no report.
+	Probe func(context.Context, Order) []byte
+	// Log defaults to slog.Default.
+	Log *slog.Logger
+}
+
+// Send keeps a stream of beats to every coordinator until ctx ends.
+func Send(ctx context.Context, cfg Config) {
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	send(ctx, cfg, func(ctx context.Context, addr string) (net.Conn, error) {
+		return cfg.Identity.Dial(ctx, addr, identity.Coordinator)
+	})
+}
+
+type dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+func send(ctx context.Context, cfg Config, dial dialer) {
+	s := &sender{Config: cfg, dial: dial, links: map[string]*link{}}
+	s.learn(ctx, nil, nil)
+	s.pace(ctx)
+	s.running.Wait()
+}
+
+type sender struct {
+	Config
+	dial    dialer
+	running sync.WaitGroup
+	outlets sync.Map // the set of open *outlet
+
+	mu    sync.Mutex
+	links map[string]*link // by address
+}
+
+// An outlet is the sending side of one stream.
+type outlet struct {
+	conn  net.Conn
+	round atomic.Uint64 // of the last call
+}
+
+// pace beats on all streams from one goroutine, since waking threads is most of
+// an idle verifier's cost. No stream can hold up another: one that is not read
+// brings no calls, and is closed long before its buffer fills.
+func (s *sender) pace(ctx context.Context) {
+	rounds := map[*outlet]uint64{}
+	for next := time.NewTimer(0); ; clear(rounds) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-next.C:
+		case <-s.Urgent:
+		}
+		for key := range s.outlets.Range { // first, since a round vouches that the status is no older
+			o, _ := key.(*outlet)
+			rounds[o] = o.round.Load()
+		}
+		status := s.Status()
+		next.Reset(status.Interval())
+		for o, round := range rounds {
+			if Write(o.conn, Beat{Status: status, Round: round}) != nil {
+				_ = o.conn.Close() // its reader reports the failure
+			}
+		}
+	}
+}
+
+// A link is the lasting attempt to reach one coordinator.
+type link struct {
+	addr  string
+	stop  context.CancelFunc
+	named []string // the coordinators that it last listed
+}
+
+// learn notes the coordinators that from has listed, and keeps a link to each
+// address that is configured or that some coordinator lists. Their lists
+// differ while a change spreads, and the union keeps links from flapping.
+func (s *sender) learn(ctx context.Context, from *link, named []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if from != nil {
+		if slices.Equal(from.named, named) {
+			return
+		}
+		from.named = named
+	}
+	wanted := slices.Clone(s.Coordinators)
+	for _, l := range s.links {
+		wanted = append(wanted, l.named...)
+	}
+	for addr, l := range s.links {
+		if !slices.Contains(wanted, addr) {
+			l.stop()
+			delete(s.links, addr)
+		}
+	}
+	for _, addr := range wanted {
+		if s.links[addr] == nil {
+			linkCtx, stop := context.WithCancel(ctx)
+			l := &link{addr: addr, stop: stop}
+			s.links[addr] = l
+			s.running.Go(func() { s.keep(linkCtx, l.addr, func(named []string) { s.learn(ctx, l, named) }) })
+		}
+	}
+}
+
+// keep dials addr again whenever its stream ends. It tells learn each list of
+// coordinators, and an empty one once the last has had time to go stale.
+func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
+	const forgetAfter = 100 // failures in a row
+	attempts := make(chan attempt)
+	for failures := 0; ; failures++ {
+		conn, err := s.connect(ctx, addr, attempts)
+		if err == nil {
+			err = s.stream(ctx, conn, func(c Call) {
+				failures = 0
+				learn(c.Coordinators)
+			})
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		switch failures {
+		case 0:
+			s.Log.Warn("no heartbeat stream to a coordinator; retrying", "addr", addr, "error", err)
+		case forgetAfter:
+			learn(nil)
+		}
+		if sleep.For(ctx, redialPause/2+rand.N(redialPause/2)) != nil {
+			return
+		}
+	}
+}
+
+type attempt struct {
+	conn net.Conn
+	err  error
+}
+
+// connect starts an attempt, and waits a while for it or an earlier one to end.
+func (s *sender) connect(ctx context.Context, addr string, attempts chan attempt) (net.Conn, error) {
+	s.running.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		conn, err := s.dial(ctx, addr)
+		if ctx.Err() == nil {
+			select {
+			case attempts <- attempt{conn, err}:
+				return
+			case <-ctx.Done():
+			}
+		}
+		if err == nil {
+			_ = conn.Close()
+		}
+	})
+	select {
+	case a := <-attempts:
+		return a.conn, a.err
+	case <-time.After(dialEvery):
+		return nil, errNoAnswer
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// stream has beats sent on conn and obeys what comes back, until either fails.
+func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call)) error {
+	out := &outlet{conn: conn}
+	if err := Write(conn, Beat{Status: s.Status()}); err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	s.outlets.Store(out, nil)
+	defer s.outlets.Delete(out)
+
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(2 + maxOrders)
+	g.Go(func() error {
+		<-ctx.Done()
+		return conn.Close()
+	})
+	g.Go(func() error {
+		for {
+			if err := conn.SetDeadline(time.Now().Add(callTimeout)); err != nil {
+				return err
+			}
+			m, err := Read(conn)
+			switch m := m.(type) {
+			case Call:
+				called(m)
+				if out.round.Swap(m.Round) != m.Round {
+					err = Write(conn, Beat{Status: s.Status(), Round: m.Round})
+				}
+			case Order:
+				if s.Probe == nil || !g.TryGo(func() error { return Write(conn, Result{m.Challenge, s.Probe(ctx, m)}) }) {
+					err = Write(conn, Result{Challenge: m.Challenge})
+				}
+			case Beat, Result:
+				err = fmt.Errorf("%w: a coordinator sent a %T", ErrMalformed, m)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	})
+	return g.Wait()
+}

@@ -1,0 +1,159 @@
+// Package challenge defines what a coordinator decides when it issues a challenge, and seals it
+// into a token, so that no coordinator has to remember it.
+package challenge
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
+)
+
+const formatVersion = 1
+
+// Terms are everything that a challenge's verdict depends on, but for the reports.
+type Terms struct {
+	Random   [16]byte
+	IssuedMs int64
+	// FreshSeconds is how long after IssuedMs the verdict is fresh.
+	FreshSeconds uint32
+	// Speed is the signal speed, in km per ms.
+	Speed      float64
+	Tenant     string
+	Region     string
+	RegionHash [32]byte
+	Subject    string
+	SubjectKey sig.PublicKey
+	Context    string
+	Hint       *api.Point
+	ExpectAddr netip.Addr
+	Policy     api.Policy
+	Picks      []Pick
+}
+
+// Pick is one verifier that was picked.
+type Pick struct {
+	Verifier string
+	Listing  ListingID
+	// Run and Clock are the verifier's run and its own monotonic clock at the challenge's issue.
+	Run   uint64
+	Clock time.Duration
+}
+
+// Challenge is a set of terms with their canonical encoding and the id that follows from it.
+type Challenge struct {
+	Terms
+	ID   wire.ChallengeID
+	Body []byte
+}
+
+// New encodes the terms and names them.
+func New(terms Terms) Challenge {
+	body := terms.append(make([]byte, 0, 448))
+	return Challenge{Terms: terms, ID: idOf(terms.IssuedMs, body), Body: body}
+}
+
+// ExpiresMs is the last time, in Unix milliseconds, at which the ledger takes a first verdict.
+func (t *Terms) ExpiresMs() int64 { return t.IssuedMs + api.ChallengeLife.Milliseconds() }
+
+// idOf starts the id with the time, so that the ledger's index of ids grows at one end.
+func idOf(issuedMs int64, body []byte) (id wire.ChallengeID) {
+	const timeBytes = 6
+	binary.BigEndian.PutUint64(id[:], uint64(issuedMs)<<(64-8*timeBytes))
+	sum := sha256.Sum256(body)
+	copy(id[timeBytes:], sum[:])
+	return id
+}
+
+func (t *Terms) append(b []byte) []byte {
+	b = append(b, formatVersion)
+	b = append(b, t.Random[:]...)
+	b = binary.AppendUvarint(b, uint64(t.IssuedMs))
+	b = binary.AppendUvarint(b, uint64(t.FreshSeconds))
+	b = codec.AppendFloat(b, t.Speed)
+	b = codec.AppendBytes(b, t.Tenant)
+	b = codec.AppendBytes(b, t.Region)
+	b = append(b, t.RegionHash[:]...)
+	b = codec.AppendBytes(b, t.Subject)
+	b = append(b, t.SubjectKey[:]...)
+	b = codec.AppendBytes(b, t.Context)
+	if b = codec.AppendBool(b, t.Hint != nil); t.Hint != nil {
+		b = codec.AppendFloat(codec.AppendFloat(b, t.Hint.Lat), t.Hint.Lon)
+	}
+	b = codec.AppendBytes(b, t.ExpectAddr.AsSlice())
+	b = append(b, byte(t.Policy.MinVerifiers))
+	b = codec.AppendBool(codec.AppendBool(b, t.Policy.SurviveLiar), t.Policy.Anchor)
+	b = append(b, byte(len(t.Picks)))
+	for _, pick := range t.Picks {
+		b = codec.AppendBytes(b, pick.Verifier)
+		b = append(b, pick.Listing[:]...)
+		b = binary.BigEndian.AppendUint64(b, pick.Run)
+		b = binary.AppendUvarint(b, uint64(pick.Clock))
+	}
+	return b
+}
+
+// Decode reads a challenge's Body, which the result keeps.
+func Decode(body []byte) (Challenge, error) {
+	if len(body) > 0 && body[0] != formatVersion {
+		return Challenge{}, fmt.Errorf("challenge format %d is unknown to this version", body[0])
+	}
+	var t Terms
+	r := codec.NewReader(body)
+	r.Below(formatVersion + 1)
+	r.Fill(t.Random[:])
+	t.IssuedMs = int64(r.Uvarint())
+	fresh := r.Uvarint()
+	t.FreshSeconds = uint32(fresh)
+	r.Require(uint64(t.FreshSeconds) == fresh)
+	t.Speed = r.Float()
+	t.Tenant = string(r.Bytes())
+	t.Region = string(r.Bytes())
+	r.Fill(t.RegionHash[:])
+	t.Subject = string(r.Bytes())
+	r.Fill(t.SubjectKey[:])
+	t.Context = string(r.Bytes())
+	if r.Bool() {
+		t.Hint = &api.Point{Lat: r.Float(), Lon: r.Float()}
+	}
+	if addr := r.Bytes(); len(addr) > 0 {
+		t.ExpectAddr, _ = netip.AddrFromSlice(addr)
+		r.Require(t.ExpectAddr.IsValid())
+	}
+	t.Policy = api.Policy{MinVerifiers: r.Below(api.MaxVerifiers + 1), SurviveLiar: r.Bool(), Anchor: r.Bool()}
+	t.Picks = make([]Pick, r.Below(api.MaxVerifiers+1))
+	for i := range t.Picks {
+		pick := &t.Picks[i]
+		pick.Verifier = string(r.Bytes())
+		r.Fill(pick.Listing[:])
+		pick.Run = r.Uint64()
+		pick.Clock = time.Duration(r.Uvarint())
+	}
+	if err := r.Close(); err != nil {
+		return Challenge{}, fmt.Errorf("the challenge is %w", err)
+	}
+	return Challenge{Terms: t, ID: idOf(t.IssuedMs, body), Body: body}, nil
+}
+
+// ListingID names a verifier's listing by its contents.
+type ListingID [12]byte
+
+// ListingIDOf returns the listing's id.
+func ListingIDOf(l api.Listing) ListingID {
+	b := []byte("regioncheck listing v1")
+	b = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, l.Verifier), l.Metro), l.Key)
+	for _, f := range []float64{l.Position.Lat, l.Position.Lon, l.ErrorKm} {
+		b = codec.AppendFloat(b, f+0) // Adding zero turns -0, which JSON may not keep, into 0.
+	}
+	sum := sha256.Sum256(b)
+	return ListingID(sum[:])
+}
+
+func (id ListingID) String() string { return hex.EncodeToString(id[:]) }

@@ -1,0 +1,139 @@
+package record_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/internal/protocol/wire"
+)
+
+func TestOutcomeFollowsThePosition(t *testing.T) {
+	colorado := recordtest.NewColorado(t)
+	want := map[geo.Point]api.Outcome{
+		recordtest.Denver: api.Confirmed, recordtest.Cheyenne: api.Inconclusive, recordtest.Casper: api.Rejected,
+	}
+	for at, outcome := range want {
+		c := colorado.Check(at)
+		record.Decide(c)
+		j := c.Record.Judgement
+		assert.Equal(t, outcome, j.Outcome, at)
+		assert.LessOrEqual(t, geo.DistanceKm(at, geo.Point(j.Within.Centre)), j.Within.RadiusKm)
+	}
+}
+
+// Colorado is not surrounded without Albuquerque, so losing that one report must cost the verdict.
+func TestAnUnfitReportNeverCounts(t *testing.T) {
+	const abq = 2
+	colorado := recordtest.NewColorado(t)
+	resigned := func(edit func(*wire.Report)) func(*record.Record) {
+		return func(rec *record.Record) {
+			report := colorado.Report(abq, recordtest.Denver)
+			edit(&report)
+			rec.Witnesses[abq].Report = colorado.Sign(abq, &rec.Challenge, report)
+		}
+	}
+	for name, test := range map[string]struct {
+		spoil func(*record.Record)
+		want  api.Discard
+	}{
+		"withheld":     {func(r *record.Record) { r.Witnesses[abq].Report = nil }, api.DiscardMissing},
+		"known paused": {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardPaused }, api.DiscardPaused},
+		"known down":   {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardDown }, api.DiscardDown},
+		"revoked":      {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardRevoked }, api.DiscardRevoked},
+		"stalled":      {resigned(func(r *wire.Report) { r.Status = wire.Stalled }), api.DiscardPaused},
+		"clock jumped": {resigned(func(r *wire.Report) { r.Status = wire.ClockJumped }), api.DiscardClockJumped},
+		"unanswered":   {resigned(func(r *wire.Report) { r.Status = wire.TooFewAnswers }), api.DiscardTooFewAnswers},
+		"another run":  {resigned(func(r *wire.Report) { r.Run++ }), api.DiscardRestarted},
+		"slow":         {resigned(func(r *wire.Report) { r.RTT = time.Second }), api.DiscardTooSlow},
+		"another verifier's": {
+			func(r *record.Record) { r.Witnesses[abq].Report = r.Witnesses[0].Report }, api.DiscardBadSignature,
+		},
+		"signed by another verifier": {func(r *record.Record) {
+			r.Witnesses[abq].Report = colorado.Sign(0, &r.Challenge, colorado.Report(abq, recordtest.Denver))
+		}, api.DiscardBadSignature},
+		"another challenge's": {func(r *record.Record) {
+			r.Witnesses[abq] = colorado.Check(recordtest.Denver).Record.Witnesses[abq]
+		}, api.DiscardBadSignature},
+		"another subject key's": {func(r *record.Record) {
+			other := r.Challenge
+			other.SubjectKey = recordtest.NewSigner(t).Public()
+			r.Witnesses[abq].Report = colorado.Sign(abq, &other, colorado.Report(abq, recordtest.Denver))
+		}, api.DiscardBadSignature},
+	} {
+		t.Run(name, func(t *testing.T) {
+			before, spoilt, after := colorado.Check(recordtest.Denver), colorado.Check(recordtest.Denver), colorado.Check(recordtest.Denver)
+			test.spoil(spoilt.Record)
+			record.Decide(before, spoilt, after)
+			assert.Equal(t, test.want, spoilt.Record.Witnesses[abq].Discard)
+			assert.Equal(t, api.Inconclusive, spoilt.Record.Judgement.Outcome)
+			assert.Equal(t, api.Confirmed, before.Record.Judgement.Outcome, "its neighbours in the batch are unharmed")
+			assert.Equal(t, api.Confirmed, after.Record.Judgement.Outcome)
+		})
+	}
+}
+
+func TestNoAlteredByteOfAReportCounts(t *testing.T) {
+	c := recordtest.NewColorado(t).Check(recordtest.Denver)
+	w := &c.Record.Witnesses[0]
+	honest := w.Report
+	for i := range honest {
+		w.Report = slices.Clone(honest)
+		w.Report[i] ^= 1
+		record.Decide(c)
+		require.Equal(t, api.DiscardBadSignature, w.Discard, "byte %d", i)
+	}
+}
+
+func TestEncodingKeepsEverything(t *testing.T) {
+	c := recordtest.NewColorado(t).Check(recordtest.Cheyenne)
+	c.Record.Witnesses[3].Health = api.DiscardSetAside
+	record.Decide(c)
+	body := c.Record.Encode()
+	decoded, err := record.Decode(body)
+	require.NoError(t, err)
+	assert.Equal(t, c.Record, decoded)
+	for size := range body {
+		_, err := record.Decode(body[:size])
+		require.Error(t, err, "cut to %d bytes", size)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	colorado := recordtest.NewColorado(f)
+	c := colorado.Check(recordtest.Denver)
+	record.Decide(c)
+	f.Add(c.Record.Encode())
+	f.Fuzz(func(t *testing.T, body []byte) {
+		rec, err := record.Decode(body)
+		if err != nil {
+			return
+		}
+		require.Equal(t, body, rec.Encode(), "a record has one encoding")
+		require.Len(t, rec.Evidence(body).Measurements, rec.Claims(body, record.Place{}).Picked)
+	})
+}
+
+func BenchmarkDecide(b *testing.B) {
+	colorado := recordtest.NewColorado(b)
+	for _, together := range []int{1, 4, 16, 64} {
+		b.Run(fmt.Sprint(together), func(b *testing.B) {
+			cases := make([]record.Case, together)
+			for i := range cases {
+				cases[i] = colorado.Check(recordtest.Denver)
+			}
+			for b.Loop() {
+				record.Decide(cases...)
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*together), "µs/check")
+		})
+	}
+}

@@ -1,0 +1,164 @@
+// Package wire encodes what provers and verifiers say to each other: packets,
+// the passes that buy an exchange, and the signed reports that end one.
+// docs/protocol.md describes the formats.
+package wire
+
+import (
+	"encoding/hex"
+	"errors"
+
+	"regioncheck/internal/pki/sig"
+)
+
+// Version is the first byte of every packet and report.
+const Version = 1
+
+// An exchange has up to UsualProbes nonces, or up to MaxProbes if its pass asks
+// for more. They are numbered from 1.
+const (
+	UsualProbes = 3
+	MaxProbes   = 8
+)
+
+const (
+	// HeaderSize is the length of the version, kind and challenge id, with
+	// which every packet starts.
+	HeaderSize = 2 + len(ChallengeID{})
+	// MaxPacket is the length of a hello, which is padded so that no reply is
+	// longer: a verifier is then no use as an amplifier.
+	MaxPacket = 192
+)
+
+// Subprotocol names the exchange in a WebSocket handshake.
+const Subprotocol = "regioncheck.v1"
+
+// Errors from the parsers.
+var (
+	ErrMalformed   = errors.New("malformed packet or report")
+	ErrVersion     = errors.New("unknown protocol version")
+	ErrChallengeID = errors.New("a challenge id is 48 hexadecimal digits")
+)
+
+// ChallengeID names a challenge: 6 bytes of Unix milliseconds, then 18 of hash.
+type ChallengeID [24]byte
+
+// ParseChallengeID reads the form that String writes.
+func ParseChallengeID(text string) (ChallengeID, error) {
+	var id ChallengeID
+	if len(text) != 2*len(id) {
+		return ChallengeID{}, ErrChallengeID
+	}
+	if _, err := hex.Decode(id[:], []byte(text)); err != nil {
+		return ChallengeID{}, ErrChallengeID
+	}
+	return id, nil
+}
+
+// String returns the id in hexadecimal.
+func (id ChallengeID) String() string { return hex.EncodeToString(id[:]) }
+
+// Nonce is the random number that a probe asks the prover to sign.
+type Nonce [16]byte
+
+// Kind says what a packet is.
+type Kind uint8
+
+// The kinds of packet. Provers send hellos and answers, and verifiers the rest.
+const (
+	KindHello Kind = iota + 1
+	KindProbe
+	KindAnswer
+	KindReport
+	KindRefusal
+)
+
+// Refusal says why a verifier will not start an exchange.
+type Refusal uint8
+
+// The refusals. None of them spends the pass.
+const (
+	// Busy means that the verifier is falling behind, or is stopping.
+	Busy Refusal = iota + 1
+	// BadPass means that the pass is forged, expired or for an earlier run.
+	BadPass
+)
+
+// Packet is one datagram or WebSocket message. Kind says which of the fields
+// after Challenge it uses.
+type Packet struct {
+	Kind      Kind
+	Challenge ChallengeID
+
+	SubjectKey sig.PublicKey  // hello
+	Pass       []byte         // hello; PassSize bytes
+	Number     uint8          // probe and answer; from 1 to MaxProbes
+	Nonce      Nonce          // probe and answer
+	Signature  [sig.Size]byte // answer; of AppendAnswerSigned
+	Report     []byte         // report; for ParseReport
+	Refusal    Refusal        // refusal
+}
+
+// Append appends the encoded packet to b.
+func (p *Packet) Append(b []byte) []byte {
+	start := len(b)
+	b = append(append(b, Version, byte(p.Kind)), p.Challenge[:]...)
+	switch p.Kind {
+	case KindHello:
+		b = append(append(b, p.SubjectKey[:]...), p.Pass...)
+		var padding [MaxPacket]byte
+		b = append(b, padding[min(len(b)-start, MaxPacket):]...)
+	case KindProbe:
+		b = append(append(b, p.Number), p.Nonce[:]...)
+	case KindAnswer:
+		b = append(append(append(b, p.Number), p.Nonce[:]...), p.Signature[:]...)
+	case KindReport:
+		b = append(b, p.Report...)
+	case KindRefusal:
+		b = append(b, byte(p.Refusal))
+	}
+	return b
+}
+
+// ParsePacket decodes a packet. Its Pass and Report are parts of b.
+func ParsePacket(b []byte) (Packet, error) {
+	if len(b) <= HeaderSize || len(b) > MaxPacket {
+		return Packet{}, ErrMalformed
+	}
+	if b[0] != Version {
+		return Packet{}, ErrVersion
+	}
+	p := Packet{Kind: Kind(b[1]), Challenge: ChallengeID(b[2:])}
+	const probeSize = 1 + len(p.Nonce)
+	body := b[HeaderSize:]
+	numbered := body[0] >= 1 && body[0] <= MaxProbes
+	switch {
+	case p.Kind == KindHello && len(b) == MaxPacket:
+		p.SubjectKey, p.Pass = sig.PublicKey(body), body[len(p.SubjectKey):][:PassSize]
+	case p.Kind == KindProbe && len(body) == probeSize && numbered:
+		p.Number, p.Nonce = body[0], Nonce(body[1:])
+	case p.Kind == KindAnswer && len(body) == probeSize+sig.Size && numbered:
+		p.Number, p.Nonce, p.Signature = body[0], Nonce(body[1:]), [sig.Size]byte(body[probeSize:])
+	case p.Kind == KindReport:
+		p.Report = body
+	case p.Kind == KindRefusal && len(body) == 1:
+		p.Refusal = Refusal(body[0])
+	default:
+		return Packet{}, ErrMalformed
+	}
+	return p, nil
+}
+
+// AppendAnswerSigned appends the message that a prover signs to answer a probe.
+// It names its purpose, so the signature is of no use anywhere else.
+func AppendAnswerSigned(b []byte, challenge ChallengeID, verifier string, nonce Nonce) []byte {
+	b = append(b, "regioncheck answer v1\x00"...)
+	return append(append(append(b, challenge[:]...), nonce[:]...), verifier...)
+}
+
+// Peek returns a packet's kind and challenge without decoding the rest.
+func Peek(b []byte) (Kind, ChallengeID, bool) {
+	if len(b) <= HeaderSize || b[0] != Version {
+		return 0, ChallengeID{}, false
+	}
+	return Kind(b[1]), ChallengeID(b[2:]), true
+}

@@ -1,0 +1,105 @@
+package wire
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"sync"
+	"time"
+
+	"regioncheck/internal/pki/sig"
+)
+
+const (
+	passTermsSize = 1 + 8 // flags, deadline
+	passTagSize   = 16
+	priorityFlag  = 1
+	probesShift   = 4 // the flags' high half is the number of probes
+
+	// PassSize is the length of an encoded pass.
+	PassSize = passTermsSize + passTagSize
+)
+
+// PassKey authenticates passes. A verifier draws a new one for each run and
+// tells it to the coordinators.
+type PassKey [32]byte
+
+// Pass buys one exchange with one verifier.
+type Pass struct {
+	Challenge  ChallengeID
+	SubjectKey sig.PublicKey
+	// Run is the verifier's current run, so that a restart voids the pass.
+	Run uint64
+	// Deadline is on the verifier's own monotonic clock.
+	Deadline time.Duration
+	// Priority marks a tenant under its fair share, which is shed last.
+	Priority bool
+	// Probes asks for that many, up to MaxProbes, as time allows. With 0 the
+	// verifier makes as few as will do.
+	Probes uint8
+}
+
+// PassIssuer issues and opens the passes of one key. It is safe for concurrent
+// use.
+type PassIssuer struct {
+	macs sync.Pool // of *passMAC
+}
+
+// passMAC is a keyed hash with a buffer, as anything passed to it escapes.
+type passMAC struct {
+	hash   hash.Hash
+	buffer [128]byte
+}
+
+// NewPassIssuer returns an issuer for the key.
+func NewPassIssuer(key PassKey) *PassIssuer {
+	return &PassIssuer{macs: sync.Pool{New: func() any {
+		return &passMAC{hash: hmac.New(sha256.New, key[:])}
+	}}}
+}
+
+// Issue encodes a pass. The bytes bind the challenge, the subject's key and the
+// run but omit them, since the verifier has all three.
+func (i *PassIssuer) Issue(p Pass) []byte {
+	b := make([]byte, PassSize)
+	b[0] = min(p.Probes, MaxProbes) << probesShift
+	if p.Priority {
+		b[0] |= priorityFlag
+	}
+	binary.BigEndian.PutUint64(b[1:], uint64(p.Deadline))
+	tag := i.tag(&p, b[:passTermsSize])
+	copy(b[passTermsSize:], tag[:])
+	return b
+}
+
+// Open returns the pass in a hello, if it was issued for that hello's challenge
+// and key and for this run. The caller checks the deadline.
+func (i *PassIssuer) Open(hello *Packet, run uint64) (Pass, bool) {
+	b := hello.Pass
+	if len(b) != PassSize {
+		return Pass{}, false
+	}
+	p := Pass{
+		Challenge:  hello.Challenge,
+		SubjectKey: hello.SubjectKey,
+		Run:        run,
+		Deadline:   time.Duration(binary.BigEndian.Uint64(b[1:])),
+		Priority:   b[0]&priorityFlag != 0,
+		Probes:     min(b[0]>>probesShift, MaxProbes),
+	}
+	if tag := i.tag(&p, b[:passTermsSize]); !hmac.Equal(tag[:], b[passTermsSize:]) {
+		return Pass{}, false
+	}
+	return p, true
+}
+
+func (i *PassIssuer) tag(p *Pass, terms []byte) [passTagSize]byte {
+	mac, _ := i.macs.Get().(*passMAC)
+	defer i.macs.Put(mac)
+	b := append(append(append(mac.buffer[:0], Version), p.Challenge[:]...), p.SubjectKey[:]...)
+	b = append(binary.BigEndian.AppendUint64(b, p.Run), terms...)
+	mac.hash.Reset()
+	mac.hash.Write(b)
+	return [passTagSize]byte(mac.hash.Sum(b[:0]))
+}

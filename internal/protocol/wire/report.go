@@ -1,0 +1,111 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"net/netip"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"regioncheck/internal/pki/sig"
+)
+
+const (
+	// MaxName is the longest name that a verifier can have, in bytes.
+	MaxName = 64
+	// MaxReport is the length of the longest report.
+	MaxReport = 2 + 8 + 4 + 1 + 16 + 1 + MaxName + sig.Size
+	// MaxRTT is the longest round trip that a report can hold, over an hour.
+	MaxRTT = math.MaxUint32 * time.Microsecond
+)
+
+// Status says how an exchange ended.
+type Status uint8
+
+// The statuses. Only a Measured report has a round trip.
+const (
+	// Measured means that at least two answers were valid.
+	Measured Status = iota + 1
+	// Stalled means that the verifier stopped running during the exchange.
+	Stalled
+	// ClockJumped means that the verifier's clocks parted during the exchange.
+	ClockJumped
+	// TooFewAnswers means that fewer than two answers were valid.
+	TooFewAnswers
+)
+
+// String returns the status as a word for logs and metrics.
+func (s Status) String() string {
+	switch s {
+	case Measured:
+		return "measured"
+	case Stalled:
+		return "stalled"
+	case ClockJumped:
+		return "clock_jumped"
+	case TooFewAnswers:
+		return "too_few_answers"
+	}
+	return "unknown"
+}
+
+// Report is a verifier's signed account of one exchange.
+type Report struct {
+	Verifier string
+	Run      uint64
+	Status   Status
+	// RTT is the second fastest valid round trip. It is encoded in whole
+	// microseconds, rounded up.
+	RTT time.Duration
+	// Addr is where the probes went and the answers came from.
+	Addr netip.Addr
+	// Signature is the verifier's signature of AppendSigned.
+	Signature [sig.Size]byte
+}
+
+// Append appends the encoded report to b. The bytes omit the challenge and the
+// subject's key, which whoever checks the signature must already know.
+func (r Report) Append(b []byte) []byte {
+	return append(r.appendBody(b), r.Signature[:]...)
+}
+
+// AppendSigned appends the message that the report's signature covers.
+func (r Report) AppendSigned(b []byte, challenge ChallengeID, subject sig.PublicKey) []byte {
+	b = append(b, "regioncheck report v1\x00"...)
+	return r.appendBody(append(append(b, challenge[:]...), subject[:]...))
+}
+
+func (r Report) appendBody(b []byte) []byte {
+	micros := (min(max(r.RTT, 0), MaxRTT) + time.Microsecond - 1) / time.Microsecond
+	b = binary.BigEndian.AppendUint64(append(b, Version, byte(r.Status)), r.Run)
+	b = binary.BigEndian.AppendUint32(b, uint32(micros))
+	addr := r.Addr.Unmap()
+	full, size := addr.As16(), addr.BitLen()/8
+	b = append(append(b, byte(size)), full[len(full)-size:]...)
+	return append(append(b, byte(len(r.Verifier))), r.Verifier...)
+}
+
+// ParseReport decodes a report, and does not check its signature. Every report
+// has one encoding: Append gives back the same bytes.
+func ParseReport(b []byte) (Report, error) {
+	if len(b) > 0 && b[0] != Version {
+		return Report{}, ErrVersion
+	}
+	var (
+		r          Report
+		micros     uint32
+		addr, name cryptobyte.String
+	)
+	s := cryptobyte.String(b)
+	ok := s.Skip(1) && s.ReadUint8((*uint8)(&r.Status)) && s.ReadUint64(&r.Run) && s.ReadUint32(&micros) &&
+		s.ReadUint8LengthPrefixed(&addr) && s.ReadUint8LengthPrefixed(&name) && s.CopyBytes(r.Signature[:]) && s.Empty()
+	if !ok || r.Status < Measured || r.Status > TooFewAnswers || len(name) == 0 || len(name) > MaxName {
+		return Report{}, ErrMalformed
+	}
+	if r.Addr, ok = netip.AddrFromSlice(addr); !ok || r.Addr.Is4In6() {
+		return Report{}, ErrMalformed
+	}
+	r.Verifier, r.RTT = string(name), time.Duration(micros)*time.Microsecond
+	return r, nil
+}

@@ -1,0 +1,118 @@
+// Package cheat plays provers that are outside the region that they claim. Each has the best link that there can be,
+// takes no time to sign, and knows where every verifier is. None sees a packet before the link delivers it.
+package cheat
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"regioncheck/api"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/region"
+	"regioncheck/lab/link"
+	"regioncheck/lab/world"
+	"regioncheck/prover"
+)
+
+// Replay is the kind of cheater that needs Cheater.Stolen.
+const Replay = "replay"
+
+// Cheater is a prover outside the region that it claims.
+type Cheater struct {
+	Kind string
+	// Position is the truth, and Disguise the point inside that it gives as its hint.
+	Position, Disguise geo.Point
+	Slow               float64
+	// Stolen has the reports of another challenge, honestly measured at the disguise.
+	Stolen [][]byte
+}
+
+// Attempt is what a cheater has to show for one challenge.
+type Attempt struct {
+	// Submissions has the cheater's best try first, and then any others for when it submits again.
+	Submissions []api.Submission
+	Call        *link.Call
+}
+
+// game is one attempt in the making.
+type game struct {
+	*Cheater
+	Attempt
+	fleet     *link.Fleet
+	path      link.Path
+	challenge *api.Challenge
+	key       prover.Signer
+	rng       *rand.Rand
+	earned    [][]byte // the reports that the verifiers really gave
+}
+
+var kinds = map[string]func(*game, context.Context) error{
+	"outside":  (*game).outside,
+	"delay":    (*game).delay,
+	"relay":    (*game).relay,
+	"guess":    (*game).guess,
+	Replay:     (*game).replay,
+	"withhold": (*game).withhold,
+	"forge":    (*game).forge,
+}
+
+// New returns a cheater of one of scenario.CheaterKinds, with the disguise that suits it best.
+func New(kind string, r *region.Region, position geo.Point, fleet *link.Fleet, slow float64) (*Cheater, error) {
+	c := &Cheater{Kind: kind, Position: position, Slow: slow}
+	switch {
+	case kinds[kind] == nil:
+		return nil, fmt.Errorf("no cheater is called %q", kind)
+	case kind == "relay":
+		c.Disguise = proxySite(r, position, fleet)
+	default:
+		c.Disguise = Disguise(r, position)
+	}
+	return c, nil
+}
+
+// Attack plays a challenge up to the point of submitting. The random numbers choose among the ways to play one kind.
+func (c *Cheater) Attack(ctx context.Context, network *link.Network, challenge *api.Challenge, key prover.Signer, rng *rand.Rand) (Attempt, error) {
+	g := &game{
+		Cheater: c, fleet: network.Fleet(), challenge: challenge, key: key, rng: rng,
+		path: link.Path{Map: world.BestMap(), Position: c.Position, Slow: c.Slow},
+	}
+	var err error
+	if g.Call, err = network.Dial(g.path, challenge); err == nil {
+		err = kinds[c.Kind](g, ctx)
+	}
+	return g.Attempt, err
+}
+
+// measure runs the honest protocol with the cheater's own way of sending, and submits all that it earns. The
+// verifiers at the ignored indexes hear nothing.
+func (g *game) measure(ctx context.Context, send func(verifier int, packet []byte), ignored ...int) error {
+	session, err := prover.NewSession(g.challenge, g.key, send)
+	if err != nil {
+		return err
+	}
+	for _, verifier := range ignored {
+		session.Leave(verifier)
+	}
+	if err := g.Call.Run(ctx, session); err != nil {
+		return err
+	}
+	g.earned = session.Reports()
+	g.prefer(g.earned)
+	return nil
+}
+
+// prefer puts a submission ahead of those that there are.
+func (g *game) prefer(reports [][]byte) {
+	g.Submissions = append([]api.Submission{{Token: g.challenge.Token, Reports: reports}}, g.Submissions...)
+}
+
+// disguiseKm is how far a verifier is from the disguise.
+func (g *game) disguiseKm(verifier string) float64 {
+	return geo.DistanceKm(g.fleet.Find(verifier).Position, g.Disguise)
+}
+
+// surplusKm is how much nearer to a verifier the cheater is than its disguise. Delay can hide that, but not its opposite.
+func (g *game) surplusKm(verifier string) float64 {
+	return g.disguiseKm(verifier) - geo.DistanceKm(g.fleet.Find(verifier).Position, g.Position)
+}

@@ -1,0 +1,119 @@
+package report
+
+import (
+	"encoding/xml"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/run/scenario"
+)
+
+// steady is ten seconds of confirmed checks, evenly spaced. Each waits 25 ms, of which 20 are flight.
+func steady(checks int) *history.Record {
+	r := &history.Record{}
+	for i := range checks {
+		at, id := float64(10_000*i)/float64(checks), strconv.Itoa(i)
+		r.Checks = append(r.Checks, history.Check{
+			Challenge: id, Tenant: "t", Region: "R", Kind: history.Honest, Hint: true, Provable: true,
+			StartMs: at, IssuedMs: at + 1, FlightMs: 20,
+			Answers: []history.Answer{{SentMs: at + 22, GotMs: at + 25, Outcome: history.Confirmed}},
+			Links:   []history.Link{{Verifier: "v", InjectedUs: 1000, LateUs: 40}},
+		})
+		r.Audit = append(r.Audit, history.Verdict{Challenge: id, Evidence: history.Evidence{
+			Measurements: []history.Measurement{{Verifier: "v", RTTUs: 1050}},
+		}})
+	}
+	return r
+}
+
+func build(record *history.Record, usage Usage) *Report {
+	s := &scenario.Scenario{Seconds: 10, Load: []scenario.Stream{{Rate: scenario.Rate{{0, 50}, {2, 100}}}}}
+	return Build(Setting{Scenario: s, Scale: 1, Slow: 1}, record, usage, nil)
+}
+
+func TestFiguresOfASteadyRun(t *testing.T) {
+	usage := Usage{}
+	for second := range 10 {
+		usage.Add("verifier", second, Sample{Cores: 0.01, Busiest: 0.01, PeakMB: 20})
+		usage.Add("verifier", second, Sample{Cores: 0.03, Busiest: 0.03, PeakMB: 10})
+	}
+	r := build(steady(1000), usage)
+	assert.Equal(t, Share{1000, 1000}, r.Honest.Hinted)
+	assert.Equal(t, Peak{Seconds: 8, Due: 100, Verdicts: 100, Worst: 100, Best: 100}, r.Peak)
+	assert.Equal(t, Spread{800, 25, 25, 25, 25, 25, 25}, r.Waits.Peak)
+	assert.Equal(t, Ms(5), r.Waits.PeakOverFlight.P99)
+	assert.Equal(t, 3, r.MostInFlight)
+	assert.InDelta(t, 0.04, float64(r.Inflation.Lab.P99), 1e-9)
+	assert.InDelta(t, 0.01, float64(r.Inflation.Product.P99), 1e-9)
+	assert.InDelta(t, 400, r.Costs[0].PeakCPUMicros, 1e-6)
+	assert.InDelta(t, 20, r.Costs[0].MemoryMB, 0)
+
+	lines := strings.Split(strings.TrimSpace(string(r.Summary())), "\n")
+	assert.Regexp(t, `^RESULT ok checks=1000 .* p99_ms=25.0 .* verifier_us=400 `, lines[len(lines)-1])
+	assert.NoError(t, xml.Unmarshal(r.Plot(), new(struct{})))
+}
+
+func TestACheckWithNoVerdictWaitsForever(t *testing.T) {
+	record := steady(1000)
+	for i := range 11 {
+		c := &record.Checks[500+i]
+		c.Challenge, c.Answers = "", []history.Answer{{GotMs: c.StartMs + 2, Outcome: history.RetryLater, RetryAfterMs: float64(100 * (i + 1))}}
+	}
+	r := build(record, nil)
+	assert.Equal(t, Ms(25), r.Waits.Honest.P90)
+	assert.Equal(t, Ms(endless), r.Waits.Honest.P99)
+	assert.Equal(t, Share{989, 1000}, r.Honest.Hinted)
+	assert.Equal(t, Share{989, 989}, r.Honest.OfIssued)
+	assert.Equal(t, Spread{11, 100, 600, 1000, 1100, 1100, 1100}, r.RetryLater.After)
+	assert.Equal(t, 11, r.Timeline[5].RetryLater)
+	text, err := json.Marshal(r)
+	require.NoError(t, err)
+	assert.Contains(t, string(text), `"p99_ms":"endless"`)
+}
+
+func TestWhatAFaultCost(t *testing.T) {
+	record := steady(1000)
+	record.Faults = []history.Fault{{FromMs: 3000, ToMs: 3200, Do: "kill", Node: "a"}, {FromMs: 3002, ToMs: 3203, Do: "kill", Node: "b"}}
+	for i := 300; i < 370; i++ {
+		record.Checks[i].Answers[0] = history.Answer{GotMs: 3720, Outcome: history.Inconclusive}
+	}
+	r := build(record, nil)
+	assert.Equal(t, []Outage{{
+		FromMs: 3000, ToMs: 3200, Do: "kill", Nodes: []string{"a", "b"}, Pause: 705, Hinted: Share{0, 20}, NormalAfter: 500,
+	}}, r.Faults)
+	assert.Equal(t, Ms(25), r.Waits.Calm.Max)
+	assert.Equal(t, 72, r.MostInFlight)
+
+	for i := 300; i < 1000; i++ {
+		record.Checks[i].Answers[0].Outcome = history.Lost
+	}
+	r = build(record, nil)
+	assert.Equal(t, Ms(endless), r.Faults[0].Pause)
+	assert.Equal(t, Ms(endless), r.Faults[0].NormalAfter)
+}
+
+func TestARunWithNoChecksStillReports(t *testing.T) {
+	r := build(&history.Record{}, nil)
+	_, err := json.Marshal(r)
+	require.NoError(t, err)
+	assert.Contains(t, string(r.Summary()), "checks=0")
+	assert.NotContains(t, string(r.Plot()), "NaN")
+}
+
+func TestSharesRoundDown(t *testing.T) {
+	assert.Equal(t, "99.99%", Share{999_999, 1_000_000}.String())
+}
+
+func BenchmarkWholeKickOff(b *testing.B) {
+	record := steady(1_200_000)
+	record.Faults = []history.Fault{{FromMs: 3000, ToMs: 4000}}
+	for b.Loop() {
+		build(record, nil)
+	}
+}

@@ -1,0 +1,242 @@
+// Package cobalt shows a tenant's fleet being watched: the world's servers, each with the real agent.
+package cobalt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/lab/cluster/sandbox"
+	"regioncheck/lab/link"
+	"regioncheck/lab/load"
+	"regioncheck/lab/run/scenario"
+	"regioncheck/lab/world"
+)
+
+const (
+	tenant       = "cobalt"
+	coordinators = 3
+	// A line carries about 1,400 checks a second, and the start brings 4,500.
+	mostLines = 8
+)
+
+// ErrWrong ends a run whose output has said what was wrong.
+var ErrWrong = errors.New("the fleet was not shown as it should be")
+
+type options struct {
+	program, delays string
+	interval        time.Duration
+	share, slow     float64
+}
+
+type show struct {
+	options
+	*sandbox.Sandbox
+	out     io.Writer
+	log     *slog.Logger
+	tenant  *client.Client
+	servers []*server
+	// stopped is the server whose agent is stopped after its first check.
+	stopped *server
+	wrong   bool
+}
+
+func run(ctx context.Context, out io.Writer, o options) (err error) {
+	dir, err := os.MkdirTemp("", "regionlab-fleet-")
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil && ctx.Err() == nil {
+			fmt.Fprintln(out, "The agents' and the nodes' logs are in", dir)
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, "nodes")))
+		} else {
+			err = errors.Join(err, os.RemoveAll(dir))
+		}
+	}()
+	log, err := os.Create(filepath.Join(dir, "agents.log"))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	countries := map[string]bool{}
+	for _, site := range world.Sites() {
+		countries[site.Promised] = true
+	}
+	s := &show{options: o, out: out, log: slog.New(slog.NewJSONHandler(log, nil))}
+	if s.Sandbox, err = sandbox.Start(ctx, o.program, dir, sandbox.Config{
+		Verifiers: []string{"*"}, Regions: slices.Sorted(maps.Keys(countries)), Tenants: []string{tenant},
+		Coordinators: coordinators, Replicas: 3, Slow: o.slow,
+	}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	links, err := load.New(load.Config{
+		Fleet: s.Fleet, Map: o.delays, Slow: o.slow, Seed: 1, LinkCPUs: slices.Repeat([]int{link.AnyCPU}, min(mostLines, 1+runtime.NumCPU()/4)),
+	})
+	if err != nil {
+		return err
+	}
+	defer links.Close()
+	if s.tenant, err = s.Client(s.APIKeys[tenant]); err != nil {
+		return err
+	}
+	defer s.tenant.Close()
+	if s.servers, err = newServers(links, o.share); err != nil {
+		return err
+	}
+
+	var agents sync.WaitGroup
+	defer agents.Wait()
+	running, stopAgents := context.WithCancel(ctx)
+	defer stopAgents()
+	for _, step := range []func(context.Context) error{
+		s.enrol, func(ctx context.Context) error { return s.startAgents(ctx, &agents) }, s.watch, s.rideOutage, s.report,
+	} {
+		if err := step(running); err != nil {
+			return err
+		}
+	}
+	if s.wrong {
+		return ErrWrong
+	}
+	return nil
+}
+
+func (s *show) enrol(ctx context.Context) error {
+	file, err := sheetOf(s.servers, s.interval)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	result, err := s.tenant.EnrolCSV(ctx, file)
+	if err != nil {
+		return err
+	}
+	s.expect(result.Added == len(s.servers), "enrolled %d servers from a CSV file in %v", result.Added, since(began))
+	return nil
+}
+
+func (s *show) startAgents(ctx context.Context, agents *sync.WaitGroup) error {
+	began, checked := time.Now(), make(chan *server, len(s.servers))
+	for _, each := range s.servers {
+		each.checked = func() { checked <- each }
+		if err := each.start(ctx, client.Config{URLs: s.URLs, RootCAs: s.Roots(), Sticky: true}, s.log, agents); err != nil {
+			return err
+		}
+	}
+	var waits []time.Duration
+	var sydney time.Duration
+	for late := time.After(2 * s.interval); len(waits) < len(s.servers); {
+		select {
+		case done := <-checked:
+			if waits = append(waits, done.firstCheck); done.truth.Promised == "AU" {
+				sydney = max(sydney, done.firstCheck)
+			}
+			if s.stopped == nil && !done.misplaced() {
+				s.stopped = done
+				done.stop()
+			}
+		case <-late:
+			s.expect(false, "only %d of %d had a verdict after two intervals", len(waits), len(s.servers))
+			return ErrWrong
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	slices.Sort(waits)
+	s.expect(true, "all started within 2 s, and had a verdict after %v; from first ask to verdict p50 %v, p99 %v, Sydney's longest %v",
+		since(began), round(waits[len(waits)/2]), round(waits[len(waits)*99/100]), round(sydney))
+	return sleep.Until(ctx, began.Add(2*s.interval))
+}
+
+// watch looks at the fleet two intervals after the start, and again when the stopped agent is due to be silent.
+func (s *show) watch(ctx context.Context) error {
+	began := time.Now()
+	status, err := s.tenant.FleetStatus(ctx, api.FleetQuery{})
+	if err != nil {
+		return err
+	}
+	took := since(began)
+	s.table(&status)
+	s.expect(took < time.Second, "the status of all %d took %v", len(status.Servers), took)
+	s.judge("after two intervals", &status)
+
+	lastHeard := statesOf(&status)[s.stopped.name].CheckedAt
+	if err := sleep.For(ctx, lastHeard.Add(2*s.interval+time.Second).Sub(status.At)); err != nil {
+		return err
+	}
+	// Any outage of the service since then is added to the wait.
+	silent := statesOf(&status)[s.stopped.name]
+	for silent.State != api.StateSilent && status.At.Sub(lastHeard) < 3*s.interval {
+		if status, err = s.tenant.FleetStatus(ctx, api.FleetQuery{Site: s.stopped.stated.Name}); err != nil {
+			return err
+		}
+		silent = statesOf(&status)[s.stopped.name]
+		time.Sleep(time.Second / 4)
+	}
+	s.expect(silent.State == api.StateSilent, "the stopped agent's server is %s, %v after its last verdict", silent.State, round(status.At.Sub(lastHeard)))
+	return nil
+}
+
+func (s *show) rideOutage(ctx context.Context) error {
+	names := make([]string, coordinators)
+	for i := range names {
+		names[i] = fmt.Sprintf("coordinator-%d", i+1)
+		s.Injure(scenario.Kill, names[i])
+	}
+	length := 2*s.interval + 2*time.Second
+	err := sleep.For(ctx, length)
+	began := time.Now()
+	for _, name := range names {
+		err = errors.Join(err, s.Heal(scenario.Kill, name))
+	}
+	if err != nil {
+		return err
+	}
+	status, err := client.Retry(ctx, time.Minute, func(ctx context.Context) (api.FleetStatus, error) {
+		return s.tenant.FleetStatus(ctx, api.FleetQuery{})
+	})
+	if err != nil {
+		return err
+	}
+	s.judge(fmt.Sprintf("%v after all coordinators return from %v down", since(began), length), &status)
+	if err := sleep.For(ctx, s.interval); err != nil {
+		return err
+	}
+	if status, err = s.tenant.FleetStatus(ctx, api.FleetQuery{}); err != nil {
+		return err
+	}
+	s.judge("one interval later", &status)
+	return nil
+}
+
+func (s *show) report(ctx context.Context) error {
+	began := time.Now()
+	report, err := s.tenant.FleetReport(ctx, began.Add(-time.Hour), time.Time{}, func(time.Time) {})
+	if err != nil {
+		return err
+	}
+	checks := 0
+	for _, row := range report.Servers {
+		checks += row.Checks
+	}
+	s.expect(len(report.Servers) == len(s.servers), "a report of %d servers and %d checks took %v", len(report.Servers), checks, since(began))
+	return nil
+}
+
+func round(d time.Duration) time.Duration { return d.Round(time.Millisecond) }
+
+func since(t time.Time) time.Duration { return round(time.Since(t)) }

@@ -1,0 +1,99 @@
+//go:build linux
+
+// Ledgerbench measures the ledger alone: three replica processes on real
+// disks and mutual TLS, driven through the real client. It runs the steps
+// that are named on its command line, in order:
+//
+//	go run ./lab/study/ledgerbench -dir /var/tmp/bench rate:18000:20s rate:0:30s start export failover rebuild
+//
+//	rate:N:TIME  saves N verdicts a second without waiting for answers; with 0, as many as it can
+//	fill:N       saves as fast as it can until N are stored
+//	start        kills a follower, and times its return
+//	rebuild      empties a follower's folder, and times its catching up under 18,000 a second
+//	export       reads the audit log at 18,000 saves a second
+//	failover     kills, then pauses, the leader under 6,000 a second, and times the silence
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"regioncheck/internal/base/sleep"
+)
+
+func main() {
+	dir := flag.String("dir", "", "a new folder for the data, which is deleted afterwards")
+	bodySize := flag.Int("body", 1000, "bytes in each verdict")
+	serve := flag.String("serve", "", "run as the replica of this name; the benchmark starts these itself")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	var err error
+	switch {
+	case *serve != "":
+		err = serveReplica(ctx, *dir, *serve, flag.Args())
+	case *dir == "" || flag.NArg() == 0:
+		err = errors.New("usage: ledgerbench -dir FOLDER STEP...; see go doc ./lab/study/ledgerbench")
+	default:
+		err = run(ctx, *dir, *bodySize, flag.Args())
+	}
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "ledgerbench:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, dir string, bodySize int, steps []string) error {
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	b := &bench{dir: dir, bodySize: bodySize}
+	defer b.stop()
+	if err := b.start(ctx); err != nil {
+		return err
+	}
+	for _, step := range steps {
+		fmt.Println(step)
+		if err := errors.Join(b.step(ctx, strings.Split(step, ":")), ctx.Err()); err != nil {
+			return fmt.Errorf("%s: %w", step, err)
+		}
+	}
+	return nil
+}
+
+func (b *bench) step(ctx context.Context, words []string) error {
+	plain := map[string]func(context.Context) error{"start": b.restart, "rebuild": b.rebuild, "export": b.export, "failover": b.failover}
+	switch {
+	case len(words) == 1 && plain[words[0]] != nil:
+		return plain[words[0]](ctx)
+	case len(words) == 2 && words[0] == "fill":
+		goal, err := strconv.ParseInt(words[1], 10, 64)
+		if err != nil {
+			return err
+		}
+		return b.measure(ctx, 0, func() error { return await(ctx, func() bool { return b.saved.Load() >= goal }) })
+	case len(words) == 3 && words[0] == "rate":
+		rate, badRate := strconv.Atoi(words[1])
+		lasting, badTime := time.ParseDuration(words[2])
+		if err := errors.Join(badRate, badTime); err != nil {
+			return err
+		}
+		return b.measure(ctx, rate, func() error { return sleep.For(ctx, lasting) })
+	}
+	return errors.New("no such step")
+}
+
+func await(ctx context.Context, done func() bool) (err error) {
+	for err == nil && !done() {
+		err = sleep.For(ctx, 10*time.Millisecond)
+	}
+	return err
+}

@@ -1,0 +1,77 @@
+package picking
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/coordinator/pick"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/geo/region"
+	"regioncheck/lab/world"
+)
+
+func pickerFor(tb testing.TB, id string) (*pick.Picker, *region.Region) {
+	tb.Helper()
+	r, err := world.Region(id)
+	require.NoError(tb, err)
+	return pick.New(r, listed(world.Verifiers()), judge.DefaultSpeed).Seed(1), r
+}
+
+// BenchmarkPick picks for the bettors of all the states in turn.
+func BenchmarkPick(b *testing.B) {
+	type ask struct {
+		picker *pick.Picker
+		hint   *geo.Point
+	}
+	var hinted, blind []ask
+	rng := rand.New(rand.NewPCG(1, 1))
+	for _, id := range states() {
+		picker, r := pickerFor(b, id)
+		draw := provers(id, r)
+		for range 300 {
+			hinted, blind = append(hinted, ask{picker, new(draw(rng))}), append(blind, ask{picker, nil})
+		}
+	}
+	run := func(name string, asks []ask, policy api.Policy, busy float64) {
+		load := func(i int) (float64, bool) { return busy + 0.01*float64(i%7), true }
+		rng.Shuffle(len(asks), func(i, j int) { asks[i], asks[j] = asks[j], asks[i] })
+		b.Run(name, func(b *testing.B) {
+			for _, a := range asks { // the first pick with no hint makes a plan
+				_, err := a.picker.Pick(a.hint, policy, load)
+				require.NoError(b, err)
+			}
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				a := asks[i%len(asks)]
+				_, _ = a.picker.Pick(a.hint, policy, load)
+			}
+		})
+	}
+	run("hint", hinted, api.Policy{}, 0.3)
+	run("hint,survive_liar", hinted, api.Policy{SurviveLiar: true}, 0.3)
+	run("hint,anchor", hinted, api.Policy{Anchor: true}, 0.3)
+	run("hint,all_busy", hinted, api.Policy{}, 0.9)
+	run("none", blind, api.Policy{}, 0.3)
+}
+
+// BenchmarkPrepare is what a change to a region or the fleet costs.
+func BenchmarkPrepare(b *testing.B) {
+	for _, id := range []string{"US-OH", "US", "CA"} {
+		b.Run(id+"/new", func(b *testing.B) {
+			for b.Loop() {
+				pickerFor(b, id)
+			}
+		})
+		b.Run(id+"/new+plan", func(b *testing.B) {
+			for b.Loop() {
+				picker, _ := pickerFor(b, id)
+				_, err := picker.Pick(nil, api.Policy{}, func(int) (float64, bool) { return 0, true })
+				require.NoError(b, err)
+			}
+		})
+	}
+}
