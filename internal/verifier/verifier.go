@@ -95,7 +95,7 @@ func (v *Verifier) listen() (err error) {
 		return errors.Join(err, v.port.First.Close())
 	}
 	if v.cfg.WebSocket != "" {
-		if v.streams, err = net.Listen("tcp", v.cfg.WebSocket); err != nil {
+		if v.streams, err = listenStreams(v.cfg.WebSocket); err != nil {
 			return errors.Join(err, v.port.First.Close())
 		}
 	}

@@ -26,6 +26,14 @@ const (
 	maxStreamPackets = 64
 )
 
+// listenStreams refuses Multipath TCP, which Go accepts by default. With it a
+// prover could connect from one address and be timed from others.
+func listenStreams(address string) (net.Listener, error) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", address)
+}
+
 // serveWebSocket serves browsers until ctx ends.
 func (v *Verifier) serveWebSocket(ctx context.Context) error {
 	e, config := v.engine, v.cfg.TLS.Clone()
