@@ -54,7 +54,7 @@ func (n Node) spec(listing Listing) api.NodeSpec {
 		spec.NodeAddress = n.public(portSecond)
 	case scenario.Verifier:
 		spec.WebSocket, spec.PeerUDP = "wss://"+n.public(portSecond), listing.PeerUDP
-		spec.Metro, spec.Position, spec.ErrorKm = listing.Metro, api.Point(listing.Position), world.PositionErrorKm
+		spec.Metro, spec.Position, spec.ErrorKm = listing.Metro, api.Point(listing.Position), listing.ErrorKm
 	}
 	return spec
 }

@@ -92,7 +92,7 @@ func (l Layout) Fleet(sites []world.Verifier) (*link.Fleet, error) {
 	for i, site := range sites {
 		n, _ := l.Find(site.ID)
 		udp := netip.AddrPortFrom(addresses[n.Name], uint16(n.Port+portService))
-		verifiers[i] = link.Verifier{ID: site.ID, Metro: site.Metro, Position: site.Position, UDP: udp}
+		verifiers[i] = link.Verifier{ID: site.ID, Metro: site.Metro, Position: site.Position, ErrorKm: site.ErrorKm, UDP: udp}
 	}
 	return link.NewFleet(verifiers), nil
 }

@@ -17,6 +17,8 @@ type Verifier struct {
 	Metro string
 	// Position is where the verifier really is, whatever its listing says.
 	Position geo.Point
+	// ErrorKm is the position error that it states.
+	ErrorKm float64
 	// UDP is where it listens. Its own survey probes come from the same IP address.
 	UDP netip.AddrPort
 }

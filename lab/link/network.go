@@ -79,7 +79,9 @@ func (n *Network) Measure(ctx context.Context, path Path, challenge *api.Challen
 	if err != nil {
 		return nil, nil, err
 	}
-	session, err := prover.NewSession(challenge, key, call.Send)
+	session, err := prover.NewSession(challenge, key, func(verifier int, packet []byte) {
+		call.SendAfter(path.Signing(), verifier, packet)
+	})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -24,10 +24,15 @@ func (p *Path) RoundTrip(v *Verifier) time.Duration {
 	return p.roundTrip(v.Position, hashName(v.Metro))
 }
 
-// TypicalRoundTrip adds the jitter that is expected in the second fastest of three probes.
+// TypicalRoundTrip adds the prover's signing, and the jitter that is expected in the second fastest of three probes.
 func (p *Path) TypicalRoundTrip(v *Verifier) time.Duration {
 	const secondOfThree = 1.0/3 + 1.0/2 // in means of an exponential
-	return p.RoundTrip(v) + p.delay(secondOfThree*p.Map.JitterMs)
+	return p.RoundTrip(v) + p.Signing() + p.delay(secondOfThree*p.Map.JitterMs)
+}
+
+// Signing is how long an honest prover takes to sign an answer.
+func (p *Path) Signing() time.Duration {
+	return p.delay(float64(world.SigningTime) / float64(time.Millisecond))
 }
 
 // Flight is the delay over a distance and back on straight fibre.

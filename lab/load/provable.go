@@ -13,7 +13,8 @@ import (
 	"regioncheck/lab/world"
 )
 
-// MarkProvable says of each check whether the whole fleet, on that prover's links and without load, could confirm it.
+// MarkProvable says of each check whether the whole fleet, on that prover's links and without load, could confirm it
+// under the default rule.
 func (g *Generator) MarkProvable(checks []history.Check) {
 	type prover struct {
 		region   string
@@ -48,9 +49,10 @@ func (g *Generator) provable(check *history.Check) bool {
 	for i := range all {
 		v := fleet.At(i)
 		all[i] = judge.Measurement{
-			Metro: v.Metro, Position: v.Position, ErrorKm: world.PositionErrorKm, RTT: path.TypicalRoundTrip(v), Addr: netip.IPv6Loopback(),
+			Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm, RTT: path.TypicalRoundTrip(v), Addr: netip.IPv6Loopback(),
 		}
 	}
 	slices.SortFunc(all, func(a, b judge.Measurement) int { return cmp.Compare(a.RTT, b.RTT) })
-	return judge.Judge(judge.Input{Region: r, Speed: judge.DefaultSpeed / g.config.Slow, Valid: all}).Outcome == api.Confirmed
+	rule := api.Policy{Anchor: true, SurviveLiar: true}
+	return judge.Judge(judge.Input{Region: r, Speed: judge.DefaultSpeed / g.config.Slow, Policy: rule, Valid: all}).Outcome == api.Confirmed
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/places"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/run/auditor"
 	"regioncheck/lab/run/report"
@@ -28,6 +29,7 @@ const (
 	historyFile = "history.jsonl"
 	auditFile   = "audit.jsonl"
 	faultsFile  = "faults.jsonl"
+	fleetFile   = "verifiers.csv"
 	keysFile    = "keys.json"
 	reportFile  = "report.json"
 	summaryFile = "summary.txt"
@@ -42,7 +44,7 @@ const maxFullAudit = 100_000
 // clearResults removes what an earlier run left in a folder, which could pass for this one's.
 func clearResults(dir string) error {
 	for _, pattern := range []string{
-		historyFile, auditFile, faultsFile, keysFile, reportFile, summaryFile, plotFile, logsDir + "/*.log", profilesDir + "/*.pprof",
+		historyFile, auditFile, faultsFile, fleetFile, keysFile, reportFile, summaryFile, plotFile, logsDir + "/*.log", profilesDir + "/*.pprof",
 	} {
 		names, _ := fs.Glob(os.DirFS(dir), pattern) // The patterns are well formed.
 		for _, name := range names {
@@ -98,7 +100,7 @@ func (l *leader) conclude(ctx context.Context) (*report.Report, error) {
 		Checks: all.Checks, Audit: l.audit.Verdicts, Reads: l.reads, Faults: all.Faults, SkewMs: history.Ms(2 * all.Doubt),
 		Sites: map[string]history.Site{}, Centres: map[string]geo.Point{},
 	}
-	for _, v := range l.verifiers {
+	for _, v := range l.Verifiers {
 		record.Sites[v.ID] = history.Site{Metro: v.Metro, Position: v.Position}
 	}
 	for _, id := range world.RegionIDs() {
@@ -125,6 +127,7 @@ func (l *leader) conclude(ctx context.Context) (*report.Report, error) {
 	write(historyFile, func(w io.Writer) error { return history.WriteLines(w, record.Checks) })
 	write(faultsFile, func(w io.Writer) error { return history.WriteLines(w, record.Faults) })
 	write(keysFile, text(l.audit.keys))
+	write(fleetFile, text(places.WriteVerifiers(l.Verifiers)))
 	write(auditFile, func(w io.Writer) error {
 		if len(record.Checks) <= maxFullAudit {
 			return history.WriteLines(w, l.audit.Lines)

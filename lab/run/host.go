@@ -20,7 +20,6 @@ import (
 	"regioncheck/lab/load"
 	"regioncheck/lab/run/bulletin"
 	"regioncheck/lab/run/scenario"
-	"regioncheck/lab/world"
 )
 
 // DefaultWait is the usual Options.Wait.
@@ -56,10 +55,9 @@ type host struct {
 	began   time.Time
 	found   history.Violations
 
-	dir       string // for the nodes
-	verifiers []world.Verifier
-	fleet     *link.Fleet
-	cluster   *cluster.Cluster
+	dir     string // for the nodes
+	fleet   *link.Fleet
+	cluster *cluster.Cluster
 
 	generator *load.Generator // nil unless it plays load
 	epoch     time.Time
@@ -75,10 +73,7 @@ func newHost(plan *Plan, n int, install *cluster.Installation, board bulletin.Bo
 func (h *host) open(runID string) (err error) {
 	h.dir = filepath.Join(cmp.Or(h.Data, h.Out), "nodes-"+runID+h.Name)
 	h.result.Cores = runtime.NumCPU()
-	if h.verifiers, err = world.MatchVerifiers(h.Scenario.Verifiers...); err != nil {
-		return err
-	}
-	if h.fleet, err = h.Layout.Fleet(h.verifiers); err != nil {
+	if h.fleet, err = h.Layout.Fleet(h.Verifiers); err != nil {
 		return err
 	}
 	// A host that is rejoining the run has the folder already, and keeps its logs.

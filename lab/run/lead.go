@@ -112,7 +112,7 @@ func (l *leader) welcome(ctx context.Context) error {
 		return err
 	}
 	var w welcome
-	if w.APIKeys, w.JoinTokens, err = l.cluster.SetUp(ctx, l.install, l.tenants(), regions, cluster.Listings(l.verifiers)); err != nil {
+	if w.APIKeys, w.JoinTokens, err = l.cluster.SetUp(ctx, l.install, l.tenants(), regions, cluster.Listings(l.Verifiers)); err != nil {
 		return err
 	}
 	for _, tenant := range l.tenants() {

@@ -24,6 +24,8 @@ type Plan struct {
 	Scale  float64        `json:"scale"`
 	Slow   float64        `json:"slow"`
 	Layout cluster.Layout `json:"layout"`
+	// Verifiers are those that run. Only the first host has the file that they may come from.
+	Verifiers []world.Verifier `json:"verifiers"`
 	// Hosts start with the one that leads. The only host of a run on one machine has no name.
 	Hosts []Host `json:"hosts"`
 }
@@ -40,7 +42,7 @@ func NewPlan(s *scenario.Scenario, scale, slow float64) (*Plan, error) {
 	if !(scale > 0) || !(slow >= 1) || math.IsInf(scale+slow, 0) {
 		return nil, errors.New("the scale must be above 0, and the slowing at least 1")
 	}
-	verifiers, err := world.MatchVerifiers(s.Verifiers...)
+	verifiers, err := world.Fleet(s.Fleet, s.Verifiers...)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +52,7 @@ func NewPlan(s *scenario.Scenario, scale, slow float64) (*Plan, error) {
 	if _, err := load.Regions(s); err != nil {
 		return nil, err
 	}
-	p := &Plan{Scenario: s, Scale: scale, Slow: slow, Layout: cluster.NewLayout(verifiers, s.Coordinators, s.Replicas)}
+	p := &Plan{Scenario: s, Scale: scale, Slow: slow, Verifiers: verifiers, Layout: cluster.NewLayout(verifiers, s.Coordinators, s.Replicas)}
 	if err := faults.Check(s, p.Layout); err != nil {
 		return nil, err
 	}

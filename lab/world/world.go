@@ -10,26 +10,19 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"time"
 
-	"regioncheck/internal/base/glob"
 	"regioncheck/internal/geo"
 )
 
 //go:embed data
 var data embed.FS
 
-// PositionErrorKm is the position error that every verifier in the lab states.
-const PositionErrorKm = 1
-
 // HintErrorKm is how far from the truth an honest prover's hint may be.
 const HintErrorKm = 1
 
-// Verifier is one of the world's verifiers.
-type Verifier struct {
-	ID       string
-	Metro    string
-	Position geo.Point
-}
+// SigningTime is what the lab adds to each answer of an honest prover, for signing it. docs/link.md has its source.
+const SigningTime = 20 * time.Microsecond
 
 // Place is a town where bettors live.
 type Place struct {
@@ -48,10 +41,7 @@ type Site struct {
 }
 
 var (
-	verifiers = table("verifiers.csv", func(f []string) Verifier {
-		return Verifier{ID: f[0], Metro: f[1], Position: point(f[2], f[3])}
-	})
-	places = table("places.csv", func(f []string) Place {
+	towns = table("places.csv", func(f []string) Place {
 		return Place{Region: f[0], Town: f[1], Position: point(f[2], f[3]), Population: must(strconv.Atoi(f[4]))}
 	})
 	sites = table("sites.csv", func(f []string) Site {
@@ -59,28 +49,11 @@ var (
 	})
 )
 
-// Verifiers returns all 400 verifiers.
-func Verifiers() []Verifier { return verifiers() }
-
 // Places returns the towns of all the states.
-func Places() []Place { return places() }
+func Places() []Place { return towns() }
 
 // Sites returns all the server sites.
 func Sites() []Site { return sites() }
-
-// MatchVerifiers returns, in the world's order, the verifiers that match any of the ids or patterns such as "cmh-*".
-// No patterns means all verifiers. A pattern that matches nothing is an error.
-func MatchVerifiers(patterns ...string) ([]Verifier, error) {
-	all := Verifiers()
-	if len(patterns) == 0 {
-		return all, nil
-	}
-	selected, idle := glob.Select(all, func(v Verifier) string { return v.ID }, patterns...)
-	if len(idle) > 0 {
-		return nil, fmt.Errorf("no verifier matches %q", idle[0])
-	}
-	return selected, nil
-}
 
 // table returns a function that parses an embedded CSV file, without its header, on first use.
 func table[T any](name string, row func(fields []string) T) func() []T {

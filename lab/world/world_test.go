@@ -2,10 +2,13 @@ package world_test
 
 import (
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/geo"
 	"regioncheck/lab/world"
 )
 
@@ -74,4 +77,18 @@ func TestMapNamed(t *testing.T) {
 	require.Equal(t, [2]float64{8, 15}, m.AccessMs)
 	_, err = world.MapNamed("dialup")
 	require.ErrorContains(t, err, "fibre")
+}
+
+func TestAFleetFromAFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "fleet.csv")
+	require.NoError(t, os.WriteFile(path, []byte("id;metro;lat;lon;error_km\r\na-1;A;1,5;2;\r\nb-1;B;3;4;0,1\r\n"), 0o600))
+	fleet, err := world.Fleet(path)
+	require.NoError(t, err)
+	require.Equal(t, []world.Verifier{
+		{ID: "a-1", Metro: "A", Position: geo.Point{Lat: 1.5, Lon: 2}, ErrorKm: 1},
+		{ID: "b-1", Metro: "B", Position: geo.Point{Lat: 3, Lon: 4}, ErrorKm: 0.1},
+	}, fleet)
+
+	_, err = world.Fleet("second")
+	require.ErrorContains(t, err, "not first, planned or a file")
 }

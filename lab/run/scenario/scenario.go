@@ -14,7 +14,9 @@ type Scenario struct {
 	Seed    uint64  `json:"seed"`
 	Seconds float64 `json:"seconds"`
 	Map     string  `json:"map"`
-	// Verifiers holds ids or patterns such as "cmh-*". Empty means the whole world.
+	// Fleet is "first", "planned" or the path of a file. Empty means first.
+	Fleet string `json:"fleet,omitempty"`
+	// Verifiers holds ids or patterns such as "cmh-*". Empty means the whole fleet.
 	Verifiers       []string `json:"verifiers,omitempty"`
 	VerifierCPUs    int      `json:"verifier_cpus,omitzero"`
 	CoordinatorCPUs int      `json:"coordinator_cpus,omitzero"`

@@ -132,7 +132,7 @@ func (s *Study) reports(at geo.Point, rng *rand.Rand) []judge.Measurement {
 	for i, v := range s.Fleet {
 		rtt := path.TypicalRoundTrip(&link.Verifier{Metro: v.Metro, Position: v.Position})
 		reports[i] = judge.Measurement{
-			Metro: v.Metro, Position: v.Position, ErrorKm: world.PositionErrorKm,
+			Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm,
 			RTT: rtt + s.Noise + time.Duration(rng.Float64()*float64(s.NoiseSpread)),
 		}
 	}
@@ -164,7 +164,7 @@ func provers(id string, r *region.Region) func(*rand.Rand) geo.Point {
 func listed(verifiers []world.Verifier) []pick.Verifier {
 	fleet := make([]pick.Verifier, len(verifiers))
 	for i, v := range verifiers {
-		fleet[i] = pick.Verifier{Metro: v.Metro, Position: v.Position, ErrorKm: world.PositionErrorKm}
+		fleet[i] = pick.Verifier{Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm}
 	}
 	return fleet
 }

@@ -1,0 +1,61 @@
+package world
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"sync"
+
+	"regioncheck/internal/base/glob"
+	"regioncheck/internal/geo/places"
+)
+
+// PositionErrorKm is the position error of a verifier whose file states none, as the first fleet's does not.
+const PositionErrorKm = 1
+
+// Verifier is a member of a fleet.
+type Verifier = places.Verifier
+
+var fleets = map[string]func() []Verifier{"first": builtIn("verifiers.csv"), "planned": builtIn("planned.csv")}
+
+func builtIn(file string) func() []Verifier {
+	return sync.OnceValue(func() []Verifier { return must(places.ReadVerifiers(File(file), PositionErrorKm)) })
+}
+
+// File returns one of the world's files, such as hosting.csv.
+func File(name string) []byte { return must(data.ReadFile("data/" + name)) }
+
+// Verifiers returns the first fleet.
+func Verifiers() []Verifier { return fleets["first"]() }
+
+// MatchVerifiers is Fleet for the first fleet.
+func MatchVerifiers(patterns ...string) ([]Verifier, error) { return Fleet("first", patterns...) }
+
+// Fleet returns the fleet "first" (also for no name) or "planned", or else the one in the file of that name. With ids or
+// patterns such as "cmh-*", it keeps those that match any, in the fleet's order. A pattern that matches nothing is an error.
+func Fleet(name string, patterns ...string) ([]Verifier, error) {
+	all, err := wholeFleet(cmp.Or(name, "first"))
+	if err != nil || len(patterns) == 0 {
+		return all, err
+	}
+	selected, idle := glob.Select(all, func(v Verifier) string { return v.ID }, patterns...)
+	if len(idle) > 0 {
+		return nil, fmt.Errorf("no verifier matches %q", idle[0])
+	}
+	return selected, nil
+}
+
+func wholeFleet(name string) ([]Verifier, error) {
+	if fleet, ok := fleets[name]; ok {
+		return fleet(), nil
+	}
+	file, err := os.ReadFile(name)
+	if err != nil {
+		return nil, fmt.Errorf("the fleet is not first, planned or a file: %w", err)
+	}
+	fleet, err := places.ReadVerifiers(file, PositionErrorKm)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return fleet, nil
+}
