@@ -36,6 +36,8 @@ cp packaging/systemd/regioncheck-agent.service "$units/"
 name=regioncheck-$version-linux-$arch
 tar -C "$root" --owner=0 --group=0 --sort=name --transform "s|^usr|$name|" -czf "$out/$name.tar.gz" usr
 
+# To Debian, a tilde marks what comes before a release, and a hyphen what comes after.
+version=$(echo "$version" | tr - '~')
 mkdir "$root/DEBIAN"
 sed -e "s/@VERSION@/$version/" -e "s/@ARCH@/$arch/" packaging/debian/control.in >"$root/DEBIAN/control"
 install -m 755 packaging/debian/postinst packaging/debian/prerm "$root/DEBIAN/"

@@ -3,8 +3,8 @@ package version
 
 import "runtime/debug"
 
-// Release is the newest entry of CHANGELOG.md. The Makefile reads this line.
-const Release = "0.1.0"
+// Release is the newest entry of CHANGELOG.md, with -dev until it is released. packaging/build.sh reads this line.
+const Release = "0.2.0-dev"
 
 // String returns the release, with the commit if the build recorded it.
 func String() string {

@@ -1,0 +1,168 @@
+package released_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/ledger"
+)
+
+func TestAnExportVerifies(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		t := c.t
+		sameAnswer(t, c.read("answers/verify.json"), c.must("verify", c.path("export.jsonl"), "--key", c.read("audit.pub")))
+	})
+}
+
+func TestCredentialsReadTheSame(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		t := c.t
+		for _, dir := range []string{"founder", "cluster/nodes/c1", "cluster/nodes/l1", "cluster/nodes/v1"} {
+			_, state, err := credentials.Load(c.path(dir))
+			require.NoError(t, err)
+			sameAnswer(t, c.read(dir+"/node.json"), encode(t, state))
+		}
+	})
+}
+
+func TestDataFoldersReadTheSame(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		t := c.t
+		c.prepare()
+		c.start("l1", "l2", "l3")
+		sameCatalog(t, c)
+		c.start("c1")
+		sameAnswers(t, c)
+		// The release's backup and export can be added to.
+		c.must("audit", "export", c.path("export.jsonl"), "--tenant", "northline")
+		c.must("verify", c.path("export.jsonl"), "--key", c.read("audit.pub"))
+		c.must("backup", c.path("backup"), "--credentials", c.credentials("l1"))
+		c.must("backup", "check", c.path("backup"))
+	})
+}
+
+func TestABackupIsRestored(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		t := c.t
+		c.prepare()
+		require.NoError(t, os.RemoveAll(c.path("data")))
+		c.must("restore", c.path("backup"), "--credentials", c.credentials("l1"), "--data", c.path("data/l1"))
+		c.start("l1", "c1")
+		sameAnswers(t, c)
+	})
+}
+
+// sameAnswers asks what the release was asked. Verdicts come with their tokens, so this also opens the keyring.
+func sameAnswers(t *testing.T, c *cluster) {
+	t.Helper()
+	c.await("audit", "--tenant", "northline", "--limit", "1")
+	for name, command := range map[string]string{
+		"audit": "audit --tenant northline", "tenants": "tenants list", "api-keys": "api-keys list",
+		"regions": "region list --tenant northline", "keys": "keys list",
+	} {
+		sameAnswer(t, c.read("answers/"+name+".json"), c.must(strings.Fields(command)...))
+	}
+	c.must("audit", "export", c.path("again.jsonl"), "--tenant", "northline")
+	summary := c.must("verify", c.path("again.jsonl"), "--key", c.read("audit.pub"))
+	assert.Equal(t, values(t, c.read("answers/verify.json"))[0].(map[string]any)["outcomes"], values(t, summary)[0].(map[string]any)["outcomes"])
+}
+
+// sameCatalog shows that decoding an entry of any kind loses none of its fields.
+func sameCatalog(t *testing.T, c *cluster) {
+	t.Helper()
+	id, state, err := credentials.Load(c.credentials("c1"))
+	require.NoError(t, err)
+	client := ledger.NewClient(id, slices.Collect(maps.Values(state.Cluster.Replicas)))
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	changes, err := client.Changes(ctx, 0, 0)
+	require.NoError(t, err)
+	kinds := map[string]bool{}
+	for _, entry := range changes.Put {
+		kind, _, _ := strings.Cut(entry.Key, "/")
+		kinds[kind] = true
+		value, err := catalog.Decode(entry)
+		require.NoError(t, err, entry.Key)
+		sameAnswer(t, string(entry.Value[1:]), encode(t, value))
+	}
+	assert.Subset(t, slices.Collect(maps.Keys(kinds)), strings.Fields(`apikey cluster dispute fleet fleetcheckpoint fleetoutage
+		fleetpulse fleettoken formerserver keyring listing node nodetoken region revocation server shape survey tenant verifier`))
+}
+
+// sameAnswer compares two streams of JSON. The newer may have more fields.
+func sameAnswer(t *testing.T, old, now string) {
+	t.Helper()
+	assert.NoError(t, covers(values(t, old), values(t, now)), "%.200s", old)
+}
+
+func covers(old, now any) error {
+	var err error
+	switch old := old.(type) {
+	case map[string]any:
+		fields, _ := now.(map[string]any)
+		for name, value := range old {
+			if differs := covers(value, fields[name]); differs != nil {
+				err = errors.Join(err, fmt.Errorf("%s: %w", name, differs))
+			}
+		}
+	case []any:
+		items, _ := now.([]any)
+		if len(items) != len(old) {
+			return fmt.Errorf("had %d items and has %d", len(old), len(items))
+		}
+		for i := range old {
+			err = errors.Join(err, covers(old[i], items[i]))
+		}
+	default:
+		if old != now {
+			return fmt.Errorf("was %v and is %v", old, now)
+		}
+	}
+	return err
+}
+
+func values(t *testing.T, stream string) (all []any) {
+	t.Helper()
+	for decoder := jsontext.NewDecoder(strings.NewReader(stream)); ; {
+		var value any
+		err := json.UnmarshalDecode(decoder, &value)
+		if errors.Is(err, io.EOF) {
+			return all
+		}
+		require.NoError(t, err)
+		all = append(all, value)
+	}
+}
+
+func encode(t *testing.T, value any) string {
+	t.Helper()
+	encoded, err := json.Marshal(value)
+	require.NoError(t, err)
+	return string(encoded)
+}
+
+func TestTheKeyringOpens(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		t := c.t
+		_, founder, err := credentials.Load(c.path("founder"))
+		require.NoError(t, err)
+		keys, err := founder.Seed.Keyring.Decrypt("c1", founder.Secrets)
+		require.NoError(t, err)
+		assert.Equal(t, c.read("audit.pub"), keys.AuditKey.String())
+	})
+}

@@ -1,0 +1,99 @@
+#!/bin/bash
+# Fills a new folder with what a release stores. Run it once for each release, with that release's
+# regioncheck on the PATH:  make.sh 0.1.1
+set -euo pipefail
+umask 077
+mkdir "$1" && out=$(cd "$1" && pwd)
+work=$(mktemp -d)
+trap 'jobs -p | xargs -r kill; wait; rm -rf "$work"' EXIT
+cd "$work"
+
+start() { regioncheck "$1" --credentials "cluster/nodes/$2" --data "data/$2" 2>> "$2.log" & echo $! > "$2.pid"; }
+stop() { kill "$(cat "$1.pid")" && wait "$(cat "$1.pid")" && rm "$1.pid"; }
+retry() { for _ in $(seq 30); do "$@" && return; sleep 0.5; done; return 1; }
+outcome() { (regioncheck check "${@:2}" || true) | grep "$1"; }
+verifier() {
+	printf '{"name": "v%s", "role": "verifier", "address": "127.0.77.2%s:17402", "metro": "M%s",
+		"position": {"lat": %s, "lon": %s}, "error_km": %s}' "$1" "$1" "$@"
+}
+box() { printf '[[[%s,%s],[%s,%s],[%s,%s],[%s,%s],[%s,%s]]]' "$1" "$2" "$3" "$2" "$3" "$4" "$1" "$4" "$1" "$2"; }
+region() { echo "{\"type\": \"Polygon\", \"coordinates\": $2}" | regioncheck region upload "$1" - "${@:3}"; }
+
+# The prover seems to be near v1 and v2. v6 and v7 are listed too far from each other alone, which makes a dispute.
+cat > plan.json <<END
+{"nodes": [
+  {"name": "l1", "role": "ledger", "address": "127.0.77.1:17400"},
+  {"name": "l2", "role": "ledger", "address": "127.0.77.2:17400"},
+  {"name": "l3", "role": "ledger", "address": "127.0.77.3:17400"},
+  {"name": "c1", "role": "coordinator", "address": "127.0.77.11:17443", "node_address": "127.0.77.11:17401"},
+  $(verifier 1 13 10 60), $(verifier 2 13.05 10 60), $(verifier 3 8 13 900), $(verifier 4 7 10 900),
+  $(verifier 5 8 7 900), $(verifier 6 13 9.3 40), $(verifier 7 13 10.7 40)]}
+END
+regioncheck init cluster --plan plan.json --json > init.json
+cp -r cluster/nodes/c1 "$out/founder"
+export REGIONCHECK_URL=https://127.0.77.11:17443 REGIONCHECK_CA=cluster/ca.pem REGIONCHECK_API_KEY_FILE=cluster/admin.key
+for n in l1 l2 l3; do start ledger $n; done
+start coordinator c1
+for n in 1 2 3 4 5 6 7; do start verifier v$n; done
+retry regioncheck tenants add northline
+regioncheck tenants add cobalt
+regioncheck api-keys create --tenant northline --scope check,audit,regions,fleet --label backend > cluster/northline.key
+spare=$(regioncheck api-keys create --tenant cobalt --scope audit --label spare)
+regioncheck api-keys revoke "$(printf %s "$spare" | sha256sum | cut -c 1-12)"
+region wide "$(box -10 -10 30 30)" --centre 10,10
+region edge "$(box 9 9 11 13)" --centre 10,10
+region far "$(box 9 9 11 11)" --centre 10,10 --tenant northline
+
+sleep 5
+for n in v6 v7; do regioncheck verifiers drain $n --force; done
+as=(--api-key-file cluster/northline.key)
+retry outcome CONFIRMED wide --subject alice --context 'wager 1' --hint 10,10 --anchor "${as[@]}"
+retry outcome INCONCLUSIVE edge --subject 'bób' "${as[@]}"
+retry outcome REJECTED far --subject carol --min-verifiers 5 "${as[@]}"
+region wide "$(box -10 -10 31 31)" --centre 10,10
+regioncheck keys rotate sealing --force
+regioncheck keys rotate signing --force --audit-key cluster/audit.key
+regioncheck keys stage authority
+regioncheck nodes rotate c1 l2
+retry outcome CONFIRMED wide --subject alice --survive-liar "${as[@]}"
+
+printf 'name,country,site,lat,lon,interval,key\nweb-1,wide,Here,13,10,5s,\nweb-2,wide,Here,13,10,1h,\n' > servers.csv
+regioncheck fleet enrol servers.csv "${as[@]}"
+regioncheck fleet tokens create --uses 2 "${as[@]}" > fleet.token
+agent() { regioncheck agent --tenant northline --name web-1 --key server.key --join-token-file fleet.token --once; }
+retry agent
+regioncheck fleet remove web-2 "${as[@]}"
+
+# A restore leaves its mark in the log and an outage in the catalog, and its jump in the sequence brings on a checkpoint.
+regioncheck backup before --credentials cluster/nodes/l1
+for n in l1 l2 l3; do stop $n; rm -r data/$n; done
+sleep 3
+regioncheck restore before --credentials cluster/nodes/l1 --data data/l1
+start ledger l1
+for n in l2 l3; do
+	retry regioncheck replica replace $n > token
+	rm -r cluster/nodes/$n && regioncheck join cluster/nodes/$n --token-file token
+	start ledger $n
+done
+retry agent
+retry outcome REJECTED far --subject carol --min-verifiers 5 "${as[@]}"
+regioncheck verifiers add v8 --address 127.0.77.28:17402 --metro M8 --position 10,10 --error-km 100 > /dev/null
+sleep 6
+
+mkdir "$out/answers"
+answer() { regioncheck "${@:2}" --json > "$out/answers/$1.json"; }
+answer audit audit --tenant northline
+answer tenants tenants list
+answer api-keys api-keys list
+answer regions region list --tenant northline
+answer keys keys list
+regioncheck audit export "$out/export.jsonl" --tenant northline
+regioncheck verify "$out/export.jsonl" --key "$(jq -r .audit_key init.json)" --json > "$out/answers/verify.json"
+jq -r .audit_key init.json > "$out/audit.pub"
+stop c1
+regioncheck backup "$out/backup" --credentials cluster/nodes/l1
+# One replica is killed, so that its index is behind its log.
+kill -9 "$(cat l3.pid)" && rm l3.pid
+for file in *.pid; do stop "${file%.pid}"; done
+rm -r cluster/nodes/v[2-7]
+cp -r cluster data "$out"
