@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 )
@@ -19,37 +20,70 @@ type memory struct {
 	asking sync.Mutex // held while the replicas are asked whether a loss was accepted
 
 	mu      sync.Mutex
-	seen    entry.Mark // the latest that any reply has carried
-	refusal error      // set while the ledger lacks it
+	seen    entry.Mark   // the latest that any reply has carried
+	owed    []entry.Mark // other clients' marks, until the ledger has shown that it has them
+	refusal error        // set while the ledger lacks one of these
 }
 
-func (m *memory) recall() (seen entry.Mark, refusal error) {
+// recall returns the marks that the ledger must have, with the client's own first.
+func (m *memory) recall() (marks []entry.Mark, refusal error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.seen, m.refusal
+	return append([]entry.Mark{m.seen}, m.owed...), m.refusal
 }
 
-func (m *memory) note(mark entry.Mark) {
+// note takes the mark of a ledger that had all the given ones, and so stands for them.
+func (m *memory) note(mark entry.Mark, had []entry.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.refusal = nil; m.seen.Before(mark) {
 		m.seen = mark
+	}
+	m.owed = slices.DeleteFunc(m.owed, func(owed entry.Mark) bool { return slices.Contains(had, owed) })
+}
+
+// Mark names the latest commit that this client knows of, for another's Require. It is nil if there is none.
+func (c *Client) Mark() []byte {
+	marks, _ := c.memory.recall()
+	if marks[0].Index == 0 {
+		marks = marks[1:]
+	}
+	if len(marks) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(marks, func(a, b entry.Mark) int {
+		if a.Before(b) {
+			return -1
+		}
+		return 1
+	}).Append(nil)
+}
+
+// Require makes every later call fail on a ledger that lacks another client's Mark, unless an
+// operator has restored or forced it since. It ignores what is not a mark.
+func (c *Client) Require(encoded []byte) {
+	r, m := codec.NewReader(encoded), &c.memory
+	mark := entry.ReadMark(&r)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if r.Close() == nil && mark != m.seen && !slices.Contains(m.owed, mark) && len(m.owed) < rpc.MaxMarks-1 {
+		m.owed = append(m.owed, mark)
 	}
 }
 
 // callMarked makes a request that only a ledger with all that this client has seen will carry out.
 func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan struct{}, kind rpc.Kind, payload []byte) ([]byte, error) {
 	if kind == rpc.KindApplied {
-		return link.Call(ctx, abort, kind, payload) // a backup is of whatever is there, and of replicas not yet upgraded
+		return link.Call(ctx, abort, kind, payload) // a backup is of whatever is there
 	}
-	seen, _ := c.memory.recall()
-	reply, err := link.Exchange(ctx, abort, rpc.Frame{Kind: kind, Mark: &seen, Payload: payload})
+	marks, _ := c.memory.recall()
+	reply, err := link.Exchange(ctx, abort, rpc.Frame{Kind: kind, Marks: marks, Payload: payload})
 	if errors.Is(err, rpc.ErrRolledBack) {
-		c.faceLoss(ctx, seen)
+		c.faceLoss(ctx, marks[0])
 		return nil, rpc.ErrElsewhere
 	}
-	if reply.Mark != nil && reply.Mark.Index > 0 {
-		c.memory.note(*reply.Mark)
+	if len(reply.Marks) > 0 {
+		c.memory.note(reply.Marks[0], marks)
 	}
 	return reply.Payload, err
 }
@@ -70,7 +104,7 @@ func (c *Client) faceLoss(ctx context.Context, lost entry.Mark) {
 	switch {
 	case m.seen != lost:
 	case accepted:
-		m.seen, m.refusal = entry.Mark{}, nil
+		m.seen, m.owed, m.refusal = entry.Mark{}, nil, nil
 		slog.Warn("a forced recovery has lost commits; their challenges and sequence numbers can be used again", "last_seen", at)
 	case m.refusal == nil:
 		m.refusal = fmt.Errorf("%w, and lacks entry %d of %s: bring back the newer disks, or take a backup and restore it", rpc.ErrRolledBack, lost.Index, at)

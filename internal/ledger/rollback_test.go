@@ -141,3 +141,19 @@ func TestClientAcceptsALossThatAnOperatorForced(t *testing.T) {
 	dead.Start()
 	requireRefusal(t, c, p)
 }
+
+func TestNewClientShunsALedgerThatLacksAnothersMark(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	writer := cluster.Client()
+	rollBack, early := copyDisks(cluster.Nodes...), writer.Mark()
+	p := proposal(writer, "north", "ann")
+	save(t, writer, p)
+	rollBack()
+	newcomer := cluster.NewClient(identity.Coordinator)
+	require.Nil(t, newcomer.Mark())
+	newcomer.Require(early)
+	save(t, newcomer, proposal(newcomer, "north", "bob"))
+	newcomer.Require(writer.Mark())
+	requireRefusal(t, newcomer, p)
+}

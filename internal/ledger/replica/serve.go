@@ -31,8 +31,8 @@ type call struct {
 	// pages has a place for each large reply that is being made or sent.
 	pages   chan struct{}
 	holding bool
-	// mark is the ledger's, once the request has been carried out.
-	mark entry.Mark
+	// marks has the ledger's, once the request has been carried out.
+	marks []entry.Mark
 }
 
 // holdPage waits for room for a large reply. It is given back by dropPage, or once the reply is sent.
@@ -118,13 +118,11 @@ func (r *Replica) serve(raw net.Conn) {
 			c := &call{closed: ctx.Done(), pages: pages}
 			defer c.dropPage()
 			reply := rpc.Frame{Kind: rpc.KindReply, ID: f.ID}
-			if f.Mark != nil {
-				reply.Mark = &c.mark
-			}
 			var err error
 			if reply.Payload, err = r.answer(c, peer.Role, f); err != nil {
 				reply.Kind, reply.Payload = rpc.KindError, rpc.AppendError(nil, err)
 			}
+			reply.Marks = c.marks
 			_ = conn.Write(reply) // a failure closes the connection, which ends the loop
 		})
 	}
@@ -151,13 +149,13 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 		return nil, fmt.Errorf("%w: a %s may not make a request of kind %d", entry.ErrInvalid, role, f.Kind)
 	}
 	problem := r.use(func(e *engine) {
-		if f.Mark != nil {
-			err = e.honour(*f.Mark)
+		for _, mark := range f.Marks {
+			if err = e.honour(mark); err != nil {
+				return
+			}
 		}
-		if err == nil {
-			reply, err = handle(e, c, f.Payload)
-			c.mark = e.store.Mark()
-		}
+		reply, err = handle(e, c, f.Payload)
+		c.marks = []entry.Mark{e.store.Mark()}
 	})
 	if problem != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrElsewhere, problem)

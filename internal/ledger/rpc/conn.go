@@ -13,16 +13,18 @@ import (
 	"sync"
 	"time"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 )
 
-// A frame is a version (1), a kind (1), a request's number (8), a length (4) and the payload.
-// In version 2 a mark comes before the payload. A reply is of its request's version.
+// A frame is a version (1), a kind (1), a request's number (8), the lengths of its marks (2)
+// and its payload (4), the marks and the payload.
 const (
-	plainVersion  = 1
-	markedVersion = 2
-	headerSize    = 14
-	// maxPayload admits the largest Txn with a page of other things round it.
+	version    = 3
+	headerSize = 16
+	// MaxMarks bounds a frame's marks, so that their length fits.
+	MaxMarks = 1024
+	// maxPayload admits the largest Txn with a page of other things around it.
 	maxPayload = entry.MaxTxn + 16<<20
 
 	writeTimeout = 10 * time.Second
@@ -60,9 +62,9 @@ const (
 type Frame struct {
 	Kind Kind
 	ID   uint64
-	// Mark may be nil. A request's is the latest that the client has seen. A reply's is at or
-	// past all that the reply shows, or zero if the request was not carried out.
-	Mark    *entry.Mark
+	// Marks of a request are commands that the ledger must have. A reply has one, at or past
+	// all that it shows, if the request was carried out.
+	Marks   []entry.Mark
 	Payload []byte
 }
 
@@ -101,37 +103,36 @@ func readFrame(r io.Reader) (Frame, error) {
 	if _, err := io.ReadFull(r, h[:]); err != nil {
 		return Frame{}, err
 	}
-	size := binary.BigEndian.Uint32(h[10:])
+	marks, size := int(binary.BigEndian.Uint16(h[10:])), binary.BigEndian.Uint32(h[12:])
 	switch {
-	case h[0] != plainVersion && h[0] != markedVersion:
-		return Frame{}, fmt.Errorf("the peer speaks version %d of the ledger's protocol, not %d or %d", h[0], plainVersion, markedVersion)
+	case h[0] != version:
+		return Frame{}, fmt.Errorf("the peer speaks version %d of the ledger's protocol, not %d: run one release on all replicas and coordinators", h[0], version)
 	case size > maxPayload:
 		return Frame{}, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, maxPayload)
 	}
-	f := Frame{Kind: Kind(h[1]), ID: binary.BigEndian.Uint64(h[2:]), Payload: make([]byte, size)}
-	if h[0] == markedVersion {
-		m := make([]uint64, 4)
-		if err := binary.Read(r, binary.BigEndian, m); err != nil {
-			return Frame{}, err
-		}
-		f.Mark = &entry.Mark{Position: entry.Position{Term: m[0], Index: m[1]}, TimeMs: int64(m[2]), FenceMs: int64(m[3])}
+	body := make([]byte, marks+int(size))
+	if _, err := io.ReadFull(r, body); err != nil {
+		return Frame{}, err
 	}
-	_, err := io.ReadFull(r, f.Payload)
-	return f, err
+	f := Frame{Kind: Kind(h[1]), ID: binary.BigEndian.Uint64(h[2:]), Payload: body[marks:]}
+	if marks == 0 {
+		return f, nil
+	}
+	list := codec.NewReader(body[:marks])
+	f.Marks = codec.List(&list, func() entry.Mark { return entry.ReadMark(&list) })
+	list.Require(len(f.Marks) > 0)
+	return f, list.Close()
 }
 
 // appendHeader appends all of the frame but its payload.
 func (f Frame) appendHeader(b []byte) []byte {
-	version, mark := byte(plainVersion), []uint64(nil)
-	if m := f.Mark; m != nil {
-		version, mark = markedVersion, []uint64{m.Term, m.Index, uint64(m.TimeMs), uint64(m.FenceMs)}
+	var marks []byte
+	if len(f.Marks) > 0 {
+		marks = codec.AppendList(nil, f.Marks, func(b []byte, m entry.Mark) []byte { return m.Append(b) })
 	}
 	b = binary.BigEndian.AppendUint64(append(b, version, byte(f.Kind)), f.ID)
-	b = binary.BigEndian.AppendUint32(b, uint32(len(f.Payload)))
-	for _, n := range mark {
-		b = binary.BigEndian.AppendUint64(b, n)
-	}
-	return b
+	b = binary.BigEndian.AppendUint16(b, uint16(len(marks)))
+	return append(binary.BigEndian.AppendUint32(b, uint32(len(f.Payload))), marks...)
 }
 
 // Write sends frames. After an error the connection is closed.

@@ -191,7 +191,7 @@ func (l *Link) Exchange(ctx context.Context, abort <-chan struct{}, request Fram
 		case queue <- request:
 		case f := <-reply:
 			if f.Kind == KindError {
-				return Frame{Mark: f.Mark}, decodeError(f.Payload)
+				return Frame{Marks: f.Marks}, decodeError(f.Payload)
 			}
 			return f, nil
 		case <-s.broken:

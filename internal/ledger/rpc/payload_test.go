@@ -24,7 +24,7 @@ func FuzzPayloads(f *testing.F) {
 	f.Add(EncodeQuery(entry.Query{Tenant: "north", Limit: -1}))
 	f.Add(EncodeChanges(entry.Changes{Put: []entry.Entry{{Key: "a"}}, Deleted: []string{"b"}}, true))
 	f.Add(EncodeResults([]entry.Result{{Saved: saved}, {Saved: entry.Saved{First: true}}, {Err: entry.ErrExpired}}))
-	f.Add(Frame{Kind: KindSave, Mark: &entry.Mark{TimeMs: 4}}.appendHeader(nil))
+	f.Add(Frame{Kind: KindSave, Marks: []entry.Mark{{TimeMs: 4}}}.appendHeader(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, DecodeBeacon, Beacon.Encode)
 		roundTrip(t, b, DecodeHead, EncodeHead)
@@ -47,8 +47,8 @@ func FuzzPayloads(f *testing.F) {
 }
 
 func TestFrameRefusals(t *testing.T) {
-	_, err := readFrame(bytes.NewReader(append([]byte{3}, make([]byte, 13)...)))
-	require.ErrorContains(t, err, "speaks version 3")
-	_, err = readFrame(bytes.NewReader(append([]byte{1}, bytes.Repeat([]byte{255}, 13)...)))
+	_, err := readFrame(bytes.NewReader(append([]byte{1}, make([]byte, 15)...)))
+	require.ErrorContains(t, err, "speaks version 1")
+	_, err = readFrame(bytes.NewReader(append([]byte{version}, bytes.Repeat([]byte{255}, 15)...)))
 	require.ErrorContains(t, err, "over the limit")
 }
