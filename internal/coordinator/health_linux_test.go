@@ -72,7 +72,7 @@ func TestAVerifierThatFailsBeforeTheVerdictDoesNotCount(t *testing.T) {
 	}
 }
 
-func TestAChallengeWhoseAgeNobodyCanTellGetsNoNewVerdict(t *testing.T) {
+func TestAChallengeWhoseVerifiersHaveAllRestartedIsInconclusiveAtOnce(t *testing.T) {
 	// Colorado needs every one of these, so a new challenge shows that all have been heard.
 	verifiers := []string{"den-1", "abq-1", "cpr-1", "ict-1"}
 	lab := labtest.Start(t, sandbox.Config{Verifiers: verifiers, Regions: []string{"US-CO"}, Coordinators: 1})
@@ -87,9 +87,6 @@ func TestAChallengeWhoseAgeNobodyCanTellGetsNoNewVerdict(t *testing.T) {
 	}
 	alice.submit(alice.measure())
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // the client would wait for its expiry
-	defer cancel()
-	_, err := alice.tenant.Submit(ctx, open)
-	require.ErrorContains(t, err, "none of its verifiers is left to tell")
+	assert.Equal(t, api.Inconclusive, alice.submit(open).Outcome)
 	assert.Equal(t, saved.Token, alice.submit(judged).Token)
 }

@@ -31,6 +31,10 @@ func (c *Coordinator) issue(ctx context.Context, tenantName string, ask *api.Ask
 	if err := web.NeedFresh(c.Catalog); err != nil {
 		return nil, err
 	}
+	now, err := c.now()
+	if err != nil {
+		return nil, err
+	}
 	tenant, ok := catalog.Tenants.Get(c.Catalog.Snapshot(), tenantName)
 	if !ok {
 		return nil, api.Refuse(api.CodeForbidden, "there is no tenant %.80q", tenantName)
@@ -66,7 +70,7 @@ func (c *Coordinator) issue(ctx context.Context, tenantName string, ask *api.Ask
 	_, _ = rand.Read(terms.Random[:]) // never fails
 	terms.Tenant, terms.FreshSeconds = tenantName, tenant.FreshSeconds
 	terms.RegionHash, terms.Speed = plan.region.Hash(), plan.speed
-	terms.IssuedMs = c.Ledger.NowMs()
+	terms.Epoch, terms.IssuedMs = now.Epoch, now.Ms
 	return c.present(challenge.New(terms), plan, seats, priority), nil
 }
 

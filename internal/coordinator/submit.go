@@ -87,9 +87,6 @@ func (c *Coordinator) open(token string, full bool) (challenge.Challenge, error)
 
 // savedOr returns the challenge's saved verdict, or with none the obstacle to judging it now.
 func (c *Coordinator) savedOr(ctx context.Context, terms *challenge.Challenge, withEvidence bool, obstacle error) (*api.Verdict, error) {
-	if errors.Is(obstacle, errOutlived) {
-		obstacle = c.refuseOutlived(ctx, terms)
-	}
 	saved, found, err := c.Ledger.Find(ctx, terms.ID)
 	if err != nil {
 		return nil, err
@@ -112,7 +109,8 @@ func (c *Coordinator) judgeAndSave(batch []pending) {
 	for i, p := range batch {
 		terms := &p.Record.Challenge
 		proposals[i] = ledger.Proposal{
-			ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject, ExpiresMs: terms.ExpiresMs(), Body: p.Record.Encode(),
+			ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject,
+			Epoch: terms.Epoch, ExpiresMs: terms.ExpiresMs(), Body: p.Record.Encode(),
 		}
 	}
 	// The wait for a turn is not the ledger's, and must not waste the judging.
@@ -126,7 +124,8 @@ func (c *Coordinator) judgeAndSave(batch []pending) {
 // conclude signs what the ledger holds, whoever proposed it.
 func (c *Coordinator) conclude(p pending, proposed []byte, result ledger.Result) (*api.Verdict, error) {
 	if errors.Is(result.Err, ledger.ErrExpired) {
-		return nil, expired()
+		return nil, api.Refuse(api.CodeExpired,
+			"the challenge has no verdict, and is over %v old or from before the ledger last set its time: ask for a new one", api.ChallengeLife)
 	}
 	if result.Err != nil {
 		return nil, result.Err

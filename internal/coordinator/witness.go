@@ -34,9 +34,6 @@ func (c *Coordinator) prepare(ctx context.Context, terms challenge.Challenge, re
 	if err := cmp.Or(err, failure); err != nil {
 		return record.Case{}, err
 	}
-	if outlived(terms.Picks, c.since) {
-		return record.Case{}, errOutlived
-	}
 	unheard := slices.ContainsFunc(rec.Witnesses, func(w record.Witness) bool { return w.Health == api.DiscardDown })
 	if unheard && !c.Roster.Ready() {
 		return record.Case{}, web.Unavailable(roster.ErrRollCall.Error())

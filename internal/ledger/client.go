@@ -35,9 +35,7 @@ type Client struct {
 	leader  *server
 	cluster uint64        // of the last leader
 	changed chan struct{} // closes when leader does change
-	ledAt   time.Time     // when the leader was last heard
-	ledger  time.Duration // its time then
-	givenMs int64         // the highest result of NowMs
+	time    leaderTime
 }
 
 // A server is one address. Its fields are under the client's lock.
@@ -133,7 +131,8 @@ func (c *Client) hear(from *server, name string, b *rpc.Beacon) {
 		return
 	}
 	if from == leader {
-		c.cluster, c.ledAt, c.ledger = b.Cluster, time.Now(), b.Clock.Ledger
+		c.cluster = b.Cluster
+		c.time.hear(b.Clock)
 	}
 	newer := b.Roll.Version > c.roll.Version || len(c.roll.Seats) == 0
 	if (from == leader || leader == nil && newer) && !slices.Equal(b.Roll.Seats, c.roll.Seats) {
@@ -149,19 +148,6 @@ func (c *Client) refounded(b *rpc.Beacon) bool {
 }
 
 func (s *server) leads() bool { return s != nil && s.beacon != nil && s.beacon.Leader }
-
-// NowMs returns the ledger's time, as last heard and since counted on the
-// monotonic clock. It never decreases. Until a leader has been heard, which
-// any successful call implies, it is this machine's time.
-func (c *Client) NowMs() int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.ledAt.IsZero() {
-		return time.Now().UnixMilli()
-	}
-	c.givenMs = max(c.givenMs, (c.ledger + time.Since(c.ledAt)).Milliseconds())
-	return c.givenMs
-}
 
 // route returns the link for a request, or nil, and a channel that closes when that changes.
 func (c *Client) route(kind rpc.Kind) (*rpc.Link, <-chan struct{}) {

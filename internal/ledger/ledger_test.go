@@ -26,10 +26,12 @@ var challenges atomic.Uint64
 // proposal returns a proposal for a new challenge, issued now by the ledger's time.
 func proposal(c *ledger.Client, tenant, subject string) ledger.Proposal {
 	var id wire.ChallengeID
-	now, n := c.NowMs(), challenges.Add(1)
-	binary.BigEndian.PutUint64(id[:], uint64(now)<<16)
+	now, n := ledgertest.Now(c), challenges.Add(1)
+	binary.BigEndian.PutUint64(id[:], uint64(now.Ms)<<16)
 	binary.BigEndian.PutUint64(id[8:], n)
-	return ledger.Proposal{ID: id, Tenant: tenant, Subject: subject, ExpiresMs: now + 600_000, Body: fmt.Appendf(nil, "verdict %08d", n)}
+	return ledger.Proposal{
+		ID: id, Tenant: tenant, Subject: subject, Epoch: now.Epoch, ExpiresMs: now.Ms + 600_000, Body: fmt.Appendf(nil, "verdict %08d", n),
+	}
 }
 
 func within(t *testing.T, d time.Duration) context.Context {

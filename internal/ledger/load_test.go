@@ -40,7 +40,7 @@ func startLoad(t *testing.T, cluster *ledgertest.Cluster) *load {
 				p := proposal(cluster.Client(), "north", "ann")
 				rival := p
 				rival.Body = []byte("rival")
-				l.note(ctx, c.SaveAll(ctx, []ledger.Proposal{p, rival}))
+				l.note(ctx, c, p.Epoch, c.SaveAll(ctx, []ledger.Proposal{p, rival}))
 			}
 		})
 	}
@@ -48,7 +48,12 @@ func startLoad(t *testing.T, cluster *ledgertest.Cluster) *load {
 	return l
 }
 
-func (l *load) note(ctx context.Context, results []ledger.Result) {
+func (l *load) note(ctx context.Context, c *ledger.Client, epoch uint64, results []ledger.Result) {
+	if errors.Is(results[0].Err, ledger.ErrExpired) {
+		assert.Eventually(l.t, func() bool { return c.Now().Epoch != epoch }, ledgertest.Patience, time.Millisecond, "expired within its epoch")
+		assert.ErrorIs(l.t, results[1].Err, ledger.ErrExpired)
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, r := range results {

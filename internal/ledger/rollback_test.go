@@ -84,12 +84,13 @@ func TestClientShunsARolledBackLedgerThatHasGrownSince(t *testing.T) {
 	c := cluster.Client()
 	rollBack := copyDisks(cluster.Nodes...)
 	rollBack()
+	cluster.AwaitReady()
 	p := proposal(c, "north", "ann")
 	save(t, c, p)
 	rollBack()
 	newcomer := cluster.NewClient(identity.Coordinator)
 	for range 10 {
-		save(t, newcomer, proposal(c, "north", "bob"))
+		save(t, newcomer, proposal(newcomer, "north", "bob"))
 	}
 	requireRefusal(t, c, p)
 }
@@ -132,6 +133,7 @@ func TestClientAcceptsALossThatAnOperatorForced(t *testing.T) {
 		}
 	}
 	force()
+	cluster.AwaitReady()
 	p := proposal(c, "north", "bob")
 	require.EqualValues(t, 1, save(t, c, p).Seq)
 

@@ -129,7 +129,7 @@ func (b *batcher) add(proposals []Proposal, results []Result) []ticket {
 		}
 		open := b.open()
 		tickets[i] = ticket{open, open.count}
-		open.payload = proposals[i].Append(open.payload)
+		open.payload = rpc.AppendSave(open.payload, &proposals[i])
 		open.count, open.waiters, b.waiting = open.count+1, open.waiters+1, b.waiting+1
 	}
 	b.dispatch()

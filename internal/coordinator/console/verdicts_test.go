@@ -42,7 +42,9 @@ func TestTheLatestVerdictsReachBackAcrossRestores(t *testing.T) {
 			check := colorado.Check(recordtest.Denver, func(terms *challenge.Terms) { terms.Subject = strconv.Itoa(saved) })
 			record.Decide(check)
 			terms := check.Record.Challenge
-			_, err := c.Save(t.Context(), ledger.Proposal{ID: terms.ID, Tenant: terms.Tenant, ExpiresMs: terms.ExpiresMs(), Body: check.Record.Encode()})
+			_, err := c.Save(t.Context(), ledger.Proposal{
+				ID: terms.ID, Tenant: terms.Tenant, Epoch: ledgertest.Now(c).Epoch, ExpiresMs: terms.ExpiresMs(), Body: check.Record.Encode(),
+			})
 			require.NoError(t, err)
 		}
 		s := service{Config: Config{Ledger: c}}

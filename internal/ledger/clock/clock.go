@@ -1,9 +1,9 @@
 // Package clock keeps the ledger's time on one replica.
 //
-// The time runs on the monotonic clock and never goes back. It jumps forward
-// only to what a majority of the voters' wall clocks have reached, or to a
-// peer's ledger time, and it slows down when a majority say that it is ahead.
-// So no minority of wall clocks moves it, however far they are stepped.
+// The time is counted in epochs. Within one it runs on the monotonic clock, passes from replica
+// to replica, and never goes back, so it measures a challenge's age. It also keeps near a majority
+// of the voters' wall clocks, so it serves as a date. A replica that cannot have both has lost the
+// epoch, and if it leads it starts another.
 package clock
 
 import (
@@ -15,13 +15,21 @@ import (
 const (
 	// freshFor is how long a peer's reading is believed.
 	freshFor = 2 * time.Second
-	// The time loses one part in slowBy while it is more than tolerance ahead.
+	// The time loses one part in slowBy while it is more than tolerance ahead of most wall clocks.
 	slowBy    = 20
 	tolerance = 100 * time.Millisecond
+	// maxGap is how far from most wall clocks the time can be within an epoch.
+	maxGap = 2 * time.Second
+	// aheadFor is how long the time must be that far ahead. A late reading makes it seem so for a moment.
+	aheadFor = time.Second
 )
 
 // A Reading is one replica's two clocks, as times since 1970.
-type Reading struct{ Wall, Ledger time.Duration }
+type Reading struct {
+	Wall, Ledger time.Duration
+	// Epoch is the one that Ledger is counted in. If it is 0, Ledger is only a guess.
+	Epoch uint64
+}
 
 // A Source reads this machine's clocks. The monotonic one may start anywhere.
 type Source func() (wall, monotonic time.Duration)
@@ -41,14 +49,17 @@ type Clock struct {
 	source Source
 	name   string
 
-	mu     sync.Mutex
-	ledger time.Duration
-	at     time.Duration // the monotonic time at which ledger was right
-	voters []string
-	walls  map[string]heard
+	mu       sync.Mutex
+	epoch    uint64 // the log's
+	counting bool   // ledger is the time of that epoch
+	ledger   time.Duration
+	at       time.Duration // the monotonic time at which ledger was right
+	nearAt   time.Duration // when it was last not known to be over maxGap ahead
+	voters   []string
+	walls    map[string]heard
 }
 
-// New returns the named replica's clock, which stands at 1970 until it is told better.
+// New returns the named replica's clock, which is in no epoch.
 func New(name string, source Source) *Clock {
 	_, now := source()
 	return &Clock{source: source, name: name, at: now, walls: map[string]heard{}}
@@ -61,54 +72,97 @@ func (c *Clock) SetVoters(voters []string) {
 	c.voters = voters
 }
 
-// Hear takes a peer's reading. One that is late errs behind, which does no harm.
+// Hear takes a peer's reading. One that is late errs behind, and the wall clocks make that up.
 func (c *Clock) Hear(peer string, r Reading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.advance()
 	c.walls[peer] = heard{r.Wall, c.at}
-	if slices.Contains(c.voters, peer) {
-		c.ledger = max(c.ledger, r.Ledger)
+	if r.Epoch == 0 || r.Epoch != c.epoch || !slices.Contains(c.voters, peer) {
+		return
 	}
+	c.ledger, c.counting = max(c.ledger, r.Ledger), true
 }
 
-// AtLeast moves the time up to one that the ledger has recorded.
-func (c *Clock) AtLeast(timeMs int64) {
+// Follow takes the epoch and the time that the log has reached. The log does not say how long ago
+// that was, so only Start or a peer sets the clock counting in a new epoch.
+func (c *Clock) Follow(epoch uint64, timeMs int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.advance()
+	if epoch != c.epoch {
+		c.epoch, c.counting, c.ledger = epoch, false, 0
+	}
 	c.ledger = max(c.ledger, time.Duration(timeMs)*time.Millisecond)
+}
+
+// FirstMs returns the time at which a new epoch should start, if a majority of the voters has been heard.
+func (c *Clock) FirstMs() (int64, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.advance()
+	reached, notPassed, known := c.majority()
+	return max(reached, min(c.ledger, notPassed)).Milliseconds(), known
+}
+
+// Start begins to count an epoch. Only its proposer may call it, once, when the log has it.
+func (c *Clock) Start(epoch uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.advance()
+	if reached, _, _ := c.majority(); epoch == c.epoch {
+		c.ledger, c.counting, c.nearAt = max(c.ledger, reached), true, c.at
+	}
 }
 
 // Read returns this replica's clocks.
 func (c *Clock) Read() Reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Reading{Wall: c.advance(), Ledger: c.ledger}
+	c.advance()
+	r := Reading{Wall: c.walls[c.name].wall, Ledger: c.ledger}
+	if c.counting {
+		r.Epoch = c.epoch
+	}
+	return r
 }
 
 // NowMs returns the ledger's time in Unix milliseconds.
 func (c *Clock) NowMs() int64 { return c.Read().Ledger.Milliseconds() }
 
-func (c *Clock) advance() (wall time.Duration) {
+func (c *Clock) advance() {
 	wall, now := c.source()
 	elapsed := now - c.at
 	c.ledger, c.at, c.walls[c.name] = c.ledger+elapsed, now, heard{wall, now}
 
-	walls := make([]time.Duration, 0, 8)
+	reached, notPassed, known := c.majority()
+	if !known || c.ledger <= notPassed+maxGap {
+		c.nearAt = now
+	}
+	switch {
+	case !known || !c.counting:
+	case c.ledger < reached-maxGap || now-c.nearAt > aheadFor:
+		c.counting = false
+	case c.ledger > notPassed+tolerance:
+		c.ledger -= elapsed / slowBy
+	default:
+		c.ledger = max(c.ledger, reached)
+	}
+}
+
+// majority returns the latest time that a majority of the voters' wall clocks have reached, and the
+// earliest that a majority have not passed. No minority of clocks, however wrong, moves a time between the two.
+func (c *Clock) majority() (reached, notPassed time.Duration, known bool) {
+	walls := make([]time.Duration, 0, 9)
 	for _, voter := range c.voters {
-		if h, ok := c.walls[voter]; ok && now-h.at < freshFor {
-			walls = append(walls, h.wall+now-h.at)
+		if h, ok := c.walls[voter]; ok && c.at-h.at < freshFor {
+			walls = append(walls, h.wall+c.at-h.at)
 		}
 	}
 	quorum := len(c.voters)/2 + 1
 	if len(walls) < quorum {
-		return wall
+		return 0, 0, false
 	}
 	slices.Sort(walls)
-	if walls[quorum-1]+tolerance < c.ledger {
-		c.ledger -= elapsed / slowBy
-	}
-	c.ledger = max(c.ledger, walls[len(walls)-quorum])
-	return wall
+	return walls[len(walls)-quorum], walls[quorum-1], true
 }

@@ -8,48 +8,67 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const epoch = 1_800_000_000 * time.Second
+const (
+	today = 1_800_000_000 * time.Second
+	day   = 24 * time.Hour
+)
 
-// A site is some replicas whose wall clocks are each off by a step.
+// A site is some replicas whose wall clocks are each off by a step. The first leads.
 type site struct {
 	now    time.Duration
+	epoch  uint64
 	names  []string
 	steps  []time.Duration
 	clocks []*Clock
 }
 
-func newSite(steps ...time.Duration) *site {
-	s := &site{names: []string{"a", "b", "c", "d", "e"}[:len(steps)], steps: steps}
-	for i, name := range s.names {
-		c := New(name, func() (time.Duration, time.Duration) { return epoch + s.now + s.steps[i], s.now })
-		c.SetVoters(s.names)
-		s.clocks = append(s.clocks, c)
+func newSite(t *testing.T, steps ...time.Duration) *site {
+	t.Helper()
+	s := &site{names: []string{"a", "b", "c", "d", "e"}[:len(steps)], steps: steps, clocks: make([]*Clock, len(steps))}
+	for i := range steps {
+		s.restart(i)
 	}
+	s.run(t, len(steps), time.Second)
+	require.EqualValues(t, 1, s.epoch)
 	return s
 }
 
-// run lets the first so many replicas exchange readings, and checks that no time goes back.
+func (s *site) restart(i int) {
+	s.clocks[i] = New(s.names[i], func() (time.Duration, time.Duration) { return today + s.now + s.steps[i], s.now })
+	s.clocks[i].SetVoters(s.names)
+	s.clocks[i].Follow(s.epoch, today.Milliseconds())
+}
+
+// run lets the first so many replicas exchange readings, and checks that no time goes back within an epoch.
 func (s *site) run(t *testing.T, alive int, lasting time.Duration) {
 	t.Helper()
+	leader := s.clocks[0]
 	for end := s.now + lasting; s.now < end; {
-		before := s.clocks[0].Read().Ledger
+		before := leader.Read()
 		s.now += 100 * time.Millisecond
 		for from := range alive {
 			for to := range alive {
 				s.clocks[to].Hear(s.names[from], s.clocks[from].Read())
 			}
 		}
-		require.Greater(t, s.clocks[0].Read().Ledger, before)
+		if after := leader.Read(); after.Epoch != 0 {
+			require.Greater(t, after.Ledger, before.Ledger)
+		} else if first, known := leader.FirstMs(); known {
+			s.epoch++
+			for _, c := range s.clocks {
+				c.Follow(s.epoch, first)
+			}
+			leader.Start(s.epoch)
+		}
 	}
 }
 
-func (s *site) errorOf(i int) time.Duration { return s.clocks[i].Read().Ledger - epoch - s.now }
+func (s *site) errorOf(i int) time.Duration { return s.clocks[i].Read().Ledger - today - s.now }
 
 func TestAMinorityOfClocksMovesNothing(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, replicas := range []int{3, 5} {
-		s := newSite(make([]time.Duration, replicas)...)
-		s.run(t, replicas, time.Second)
+		s := newSite(t, make([]time.Duration, replicas)...)
 		for range 50 {
 			clear(s.steps)
 			s.run(t, replicas, time.Second)
@@ -63,29 +82,64 @@ func TestAMinorityOfClocksMovesNothing(t *testing.T) {
 				require.Zero(t, s.errorOf(i))
 			}
 		}
+		require.EqualValues(t, 1, s.epoch)
 	}
 }
 
 func TestStartWithAWrongClock(t *testing.T) {
 	for _, step := range []time.Duration{5 * time.Hour, -5 * time.Hour} {
-		s := newSite(step, 0, 0)
-		s.run(t, 3, time.Second)
-		require.Zero(t, s.errorOf(0))
+		require.Zero(t, newSite(t, step, 0, 0).errorOf(0))
 	}
 }
 
-func TestAMajorityIsFollowed(t *testing.T) {
-	s := newSite(0, 10*time.Second, 10*time.Second)
+func TestASmallStepIsFollowedWithinTheEpoch(t *testing.T) {
+	s := newSite(t, 0, 0, 0)
+	s.steps[1], s.steps[2] = time.Second, time.Second
 	s.run(t, 3, time.Second)
-	require.Equal(t, 10*time.Second, s.errorOf(0))
+	require.Equal(t, time.Second, s.errorOf(0))
 	clear(s.steps)
-	s.run(t, 3, 10*time.Second*slowBy)
+	s.run(t, 3, time.Second*slowBy)
 	require.InDelta(t, 0, s.errorOf(0), float64(2*tolerance))
+	require.EqualValues(t, 1, s.epoch)
 }
 
-func TestRecordedTimeIsAFloor(t *testing.T) {
-	s := newSite(-time.Hour)
-	s.clocks[0].AtLeast(epoch.Milliseconds())
-	s.run(t, 1, time.Second)
-	require.Greater(t, s.clocks[0].NowMs(), epoch.Milliseconds())
+func TestALargeStepStartsAnEpochEachWay(t *testing.T) {
+	s := newSite(t, 0, 0, 0)
+	s.steps[1], s.steps[2] = day, day
+	s.run(t, 3, 5*time.Second)
+	require.Equal(t, day, s.errorOf(0))
+	clear(s.steps)
+	s.run(t, 3, 2*aheadFor)
+	require.EqualValues(t, 3, s.epoch)
+	for i := range s.clocks {
+		require.Zero(t, s.errorOf(i))
+	}
+}
+
+func TestLateReadingsEndNoEpoch(t *testing.T) {
+	s := newSite(t, 0, 0, 0)
+	for _, peer := range s.names[1:] {
+		s.clocks[0].Hear(peer, Reading{Wall: today - time.Minute})
+	}
+	s.run(t, 3, 2*aheadFor)
+	require.EqualValues(t, 1, s.epoch)
+}
+
+func TestAnEpochLastsWhileOneReplicaKeepsRunning(t *testing.T) {
+	s := newSite(t, 0, 0, 0)
+	s.restart(0)
+	s.restart(1)
+	s.run(t, 3, time.Second)
+	require.EqualValues(t, 1, s.epoch)
+	for i := range s.clocks {
+		s.restart(i)
+	}
+	s.run(t, 3, time.Second)
+	require.EqualValues(t, 2, s.epoch)
+}
+
+func TestAnotherEpochsTimeIsIgnored(t *testing.T) {
+	s := newSite(t, 0, 0, 0)
+	s.clocks[0].Hear("b", Reading{Wall: today + s.now, Ledger: today + day, Epoch: 7})
+	require.Zero(t, s.errorOf(0))
 }

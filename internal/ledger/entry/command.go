@@ -19,6 +19,8 @@ const (
 	KindTxn Kind = 2
 	// KindRestore marks where a restored ledger leaves its backup.
 	KindRestore Kind = 3
+	// KindEpoch holds the random id of a new epoch, and sets the ledger's time, forward or back.
+	KindEpoch Kind = 16
 )
 
 // HeaderSize is the length of a command before its payload.
@@ -44,7 +46,7 @@ func DecodeCommand(data []byte) (Command, error) {
 		return Command{}, codec.ErrMalformed
 	}
 	c := Command{Kind: Kind(data[0]), TimeMs: int64(binary.BigEndian.Uint64(data[1:])), Payload: data[HeaderSize:]}
-	if c.Kind < KindSave || c.Kind > KindRestore {
+	if c.Kind < KindSave || c.Kind > KindRestore && c.Kind != KindEpoch {
 		return Command{}, fmt.Errorf("command of kind %d needs a newer version of this program", c.Kind)
 	}
 	return c, nil

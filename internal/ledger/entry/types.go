@@ -30,7 +30,9 @@ var (
 type Proposal struct {
 	ID              wire.ChallengeID
 	Tenant, Subject string
-	// ExpiresMs is the last ledger time at which this may become the first verdict.
+	// Epoch is the challenge's, and it can become a first verdict in no other. The log leaves it out.
+	Epoch uint64
+	// ExpiresMs is the last time in that epoch at which this may become the first verdict.
 	ExpiresMs int64
 	Body      []byte
 }
@@ -60,7 +62,7 @@ type Result struct {
 type Head struct {
 	Seq   uint64
 	Chain [32]byte
-	// TimeMs is the ledger's time at the read: no later verdict has an earlier one.
+	// TimeMs is the ledger's time at the read: no later verdict of its epoch has an earlier one.
 	TimeMs int64
 }
 

@@ -10,7 +10,7 @@ func (e *engine) txn(_ *call, request []byte) ([]byte, error) {
 	if _, _, err := entry.DecodeTxn(request); err != nil {
 		return nil, err
 	}
-	outcome, err := e.propose(entry.KindTxn, request, 0)
+	outcome, err := e.propose(entry.KindTxn, request)
 	if err != nil {
 		return nil, err
 	}

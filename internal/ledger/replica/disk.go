@@ -71,7 +71,7 @@ func (e *engine) applyLoop() error {
 					return err
 				}
 			}
-			e.clock.AtLeast(e.store.Applied().TimeMs)
+			e.followLog()
 			signal(e.applied)
 			e.post(func() {
 				for i, next := range a.Entries {

@@ -61,7 +61,7 @@ func newEngine(r *Replica) (*engine, error) {
 	var seed [32]byte
 	rand.Read(seed[:])
 	applied := e.store.Applied()
-	e.clock.AtLeast(applied.TimeMs)
+	e.followLog()
 	e.reads.applied = applied.Index
 	e.node, err = consensus.New(consensus.Config{
 		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: mendingLog{e.store, e}, State: e.store.State(),

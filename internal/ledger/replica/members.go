@@ -74,7 +74,7 @@ func (e *engine) force(*call, []byte) ([]byte, error) {
 		waiting := len(e.node.Waiting()) > 0
 		err := e.node.Force()
 		if waiting && err == nil {
-			e.forcedMs.Store(e.clock.NowMs())
+			e.forcedMs.Store(e.clock.Read().Wall.Milliseconds())
 		}
 		return err
 	})

@@ -14,6 +14,7 @@ const metricPrefix = "regioncheck_ledger_"
 type metrics struct {
 	first, repeated, expired     prometheus.Counter
 	elections, failures, damaged prometheus.Counter
+	epochs                       prometheus.Counter
 	syncs, commits               prometheus.Histogram
 }
 
@@ -54,6 +55,7 @@ func newMetrics(r *Replica) *metrics {
 	return &metrics{
 		first: saves.WithLabelValues("first"), repeated: saves.WithLabelValues("repeated"), expired: saves.WithLabelValues("expired"),
 		elections: counter("elections_won_total", "Times that this replica became the leader."),
+		epochs:    counter("epochs_started_total", "Epochs that this replica started. Each expires every open challenge."),
 		failures:  counter("disk_failures_total", "Times that the data folder stopped working."),
 		damaged:   counter("damaged_entries_total", "Tries at mending an entry of the log that failed its checksum."),
 		syncs:     seconds("sync_seconds", "Time to write and sync entries."),

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"regioncheck/internal/ledger/consensus"
@@ -20,7 +21,8 @@ const (
 type proposal struct {
 	kind    entry.Kind
 	payload []byte
-	count   int // of the saves in payload
+	count   int    // of the saves in payload
+	epoch   uint64 // of those saves
 	done    chan decision
 }
 
@@ -40,11 +42,18 @@ type proposals struct {
 	proposed map[entry.Position][]*proposal
 	lastAt   time.Time // when the last entry was made
 	timer    *time.Timer
+	// appliedTerm is that of the last entry applied.
+	appliedTerm uint64
+	epoch       *newEpoch
 }
 
 // propose returns the outcome of a command once it is applied.
-func (e *engine) propose(kind entry.Kind, payload []byte, count int) (store.Outcome, error) {
-	p := &proposal{kind: kind, payload: payload, count: count, done: make(chan decision, 1)}
+func (e *engine) propose(kind entry.Kind, payload []byte) (store.Outcome, error) {
+	return e.submit(&proposal{kind: kind, payload: payload})
+}
+
+func (e *engine) submit(p *proposal) (store.Outcome, error) {
+	p.done = make(chan decision, 1)
 	e.post(func() { e.proposals.pending = append(e.proposals.pending, p) })
 	return e.decided(p)
 }
@@ -60,6 +69,10 @@ func (e *engine) decided(p *proposal) (store.Outcome, error) {
 // proposePending makes entries of what is due. Saves share an entry; anything else has its own.
 func (e *engine) proposePending() {
 	ps := &e.proposals
+	if e.status.Leader && !e.keepEpoch() {
+		return
+	}
+	ps.turnAway(e.store.Applied().Epoch)
 	for len(ps.pending) > 0 && len(ps.proposed) < entriesInFlight {
 		kind, n, size := ps.pending[0].kind, 1, len(ps.pending[0].payload)
 		for ; kind == entry.KindSave && size < entryBytes && n < len(ps.pending) && ps.pending[n].kind == kind; n++ {
@@ -78,6 +91,17 @@ func (e *engine) proposePending() {
 		at, err := e.node.Propose(data)
 		ps.track(at, err, sharing...)
 	}
+}
+
+// turnAway has saves sent again if their epoch ended while they waited.
+func (ps *proposals) turnAway(epoch uint64) {
+	ps.pending = slices.DeleteFunc(ps.pending, func(p *proposal) bool {
+		late := p.count > 0 && p.epoch != epoch
+		if late {
+			p.done <- decision{err: errNewEpoch}
+		}
+		return late
+	})
 }
 
 // due reports whether an entry that is not full should go. If only time stands in the way, it sets the timer.
@@ -109,6 +133,7 @@ func (ps *proposals) applied(at entry.Position, outcome store.Outcome) {
 		p.done <- decision{outcome: outcome}
 	}
 	delete(ps.proposed, at)
+	ps.appliedTerm = at.Term
 }
 
 // abandon sends every proposer to the next leader. Their entries may yet be committed.

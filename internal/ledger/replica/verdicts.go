@@ -26,9 +26,10 @@ func (e *engine) save(_ *call, request []byte) ([]byte, error) {
 	applied := e.store.Applied()
 	var results []entry.Result
 	var undecided []int
+	var otherEpochs bool
 	fresh := request[:0] // never overtakes what is still to be read
 	for rest := request; len(rest) > 0; {
-		p, size, err := entry.NextProposal(rest)
+		p, logged, next, err := rpc.NextSave(rest)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, err)
 		}
@@ -37,16 +38,23 @@ func (e *engine) save(_ *call, request []byte) ([]byte, error) {
 		case err != nil:
 			return nil, e.failed(err)
 		case taken:
+		case p.Epoch != applied.Epoch || p.Epoch == 0:
+			result.Err, otherEpochs = entry.ErrExpired, true
 		case applied.Expired(&p):
 			result.Err = entry.ErrExpired
 		default:
-			undecided, fresh = append(undecided, len(results)), append(fresh, rest[:size]...)
+			undecided, fresh = append(undecided, len(results)), append(fresh, logged...)
 		}
-		results, rest = append(results, result), rest[size:]
+		results, rest = append(results, result), next
+	}
+	if otherEpochs {
+		if err := e.confirmEpoch(applied.Epoch); err != nil {
+			return nil, err
+		}
 	}
 	if len(undecided) > 0 {
 		began := time.Now()
-		outcome, err := e.propose(entry.KindSave, fresh, len(undecided))
+		outcome, err := e.submit(&proposal{kind: entry.KindSave, payload: fresh, count: len(undecided), epoch: applied.Epoch})
 		if err != nil {
 			return nil, err
 		}
@@ -103,7 +111,7 @@ func (e *engine) find(_ *call, request []byte) ([]byte, error) {
 func (e *engine) head(_ *call, tenant []byte) ([]byte, error) {
 	err := e.linearize()
 	if err == nil && e.clock.NowMs()-e.store.Applied().TimeMs > headAgeMs {
-		_, err = e.propose(entry.KindSave, nil, 0)
+		_, err = e.propose(entry.KindSave, nil)
 	}
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"encoding/binary"
 	"time"
 
 	"regioncheck/internal/base/codec"
@@ -19,7 +20,7 @@ type Beacon struct {
 
 // Encode returns the beacon's payload.
 func (b Beacon) Encode() []byte {
-	numbers := codec.AppendUvarints(nil, b.Cluster, b.Term, uint64(b.Clock.Wall), uint64(b.Clock.Ledger))
+	numbers := codec.AppendUvarints(nil, b.Cluster, b.Term, uint64(b.Clock.Wall), uint64(b.Clock.Ledger), b.Clock.Epoch)
 	return b.Roll.Append(codec.AppendBool(numbers, b.Leader))
 }
 
@@ -27,10 +28,25 @@ func (b Beacon) Encode() []byte {
 func DecodeBeacon(payload []byte) (Beacon, error) {
 	r := codec.NewReader(payload)
 	b := Beacon{
-		Cluster: r.Uvarint(), Term: r.Uvarint(), Clock: clock.Reading{Wall: time.Duration(r.Uvarint()), Ledger: time.Duration(r.Uvarint())},
+		Cluster: r.Uvarint(), Term: r.Uvarint(),
+		Clock:  clock.Reading{Wall: time.Duration(r.Uvarint()), Ledger: time.Duration(r.Uvarint()), Epoch: r.Uvarint()},
 		Leader: r.Bool(), Roll: entry.ReadRoll(&r),
 	}
 	return b, r.Close()
+}
+
+// AppendSave adds a proposal to the request of KindSave.
+func AppendSave(b []byte, p *entry.Proposal) []byte {
+	return p.Append(binary.BigEndian.AppendUint64(b, p.Epoch))
+}
+
+// NextSave reads the first proposal of such a request. It also returns the proposal as the log holds it, and the rest.
+func NextSave(request []byte) (p entry.Proposal, logged, rest []byte, err error) {
+	r := codec.NewReader(request)
+	epoch, rest := r.Uint64(), r.Rest()
+	p, size, err := entry.NextProposal(rest)
+	p.Epoch = epoch
+	return p, rest[:size], rest[size:], err
 }
 
 func appendSaved(b []byte, s entry.Saved) []byte {

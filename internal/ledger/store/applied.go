@@ -12,7 +12,9 @@ import (
 // Applied is the state of the ledger after some entry.
 type Applied struct {
 	Index uint64
-	// TimeMs is the ledger's time. It never decreases.
+	// Epoch is what TimeMs is counted in, or 0 before the first and after a restore.
+	Epoch uint64
+	// TimeMs is the ledger's time. It never decreases within an epoch.
 	TimeMs   int64
 	Verdicts uint64
 	// Rev is the catalog's revision.
@@ -20,8 +22,8 @@ type Applied struct {
 	Roll entry.Roll
 	// Restoring is set from a restore to the next command, whose time becomes fenceMs.
 	Restoring bool
-	// fenceMs is when the ledger was last restored. Older challenges may have had
-	// verdicts that the backup lacks, so they get none.
+	// fenceMs is when the ledger was last restored. In a log from before
+	// there were epochs, it expires older challenges.
 	fenceMs int64
 
 	logBytes uint64
@@ -29,23 +31,27 @@ type Applied struct {
 }
 
 // indexVersion changes with the layout of any table. An index of another
-// version is made again from the log.
-const indexVersion = 1
+// version is made again from the log, but version 1 is version 2 with no epoch.
+const indexVersion = 2
 
 func (a *Applied) encode() []byte {
 	b := []byte{indexVersion}
 	for _, n := range []uint64{a.Index, uint64(a.TimeMs), a.Verdicts, a.Rev, uint64(a.fenceMs), a.logBytes} {
 		b = appendNumber(b, n)
 	}
-	return a.Roll.Append(appendPlace(codec.AppendBool(b, a.Restoring), a.at))
+	return appendNumber(a.Roll.Append(appendPlace(codec.AppendBool(b, a.Restoring), a.at)), a.Epoch)
 }
 
 func decodeApplied(b []byte) (Applied, error) {
 	r := codec.NewReader(b)
-	r.Require(r.Below(256) == indexVersion)
+	version := r.Below(indexVersion + 1)
+	r.Require(version > 0)
 	a := Applied{
 		Index: r.Uint64(), TimeMs: int64(r.Uint64()), Verdicts: r.Uint64(), Rev: r.Uint64(),
 		fenceMs: int64(r.Uint64()), logBytes: r.Uint64(), Restoring: r.Bool(), at: readPlace(&r), Roll: entry.ReadRoll(&r),
+	}
+	if version > 1 {
+		a.Epoch = r.Uint64()
 	}
 	return a, r.Close()
 }
@@ -55,9 +61,9 @@ func decodeApplied(b []byte) (Applied, error) {
 // even by another restore of the same backup.
 func (a *Applied) floor() uint64 { return uint64(a.fenceMs) * 1000 }
 
-// Expired reports whether the proposal can no longer become a first verdict.
+// Expired reports whether a proposal of this epoch can no longer become a first verdict.
 func (a *Applied) Expired(p *entry.Proposal) bool {
-	return p.ExpiresMs < a.TimeMs || issuedMs(p.ID) < a.fenceMs
+	return p.ExpiresMs < a.TimeMs || a.Epoch == 0 && issuedMs(p.ID) < a.fenceMs
 }
 
 func issuedMs(id wire.ChallengeID) int64 { return int64(binary.BigEndian.Uint64(id[:]) >> 16) }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/chain"
@@ -86,7 +87,7 @@ func (s *Store) applyCommand(batch *pebble.Batch, next *Applied, e *raftpb.Entry
 	}
 	next.TimeMs = max(next.TimeMs, command.TimeMs)
 	if command.Kind == entry.KindRestore {
-		next.Restoring = true
+		next.Restoring, next.Epoch = true, 0
 		return Outcome{}, nil
 	}
 	if next.Restoring {
@@ -95,6 +96,12 @@ func (s *Store) applyCommand(batch *pebble.Batch, next *Applied, e *raftpb.Entry
 	}
 	// The mark moves first, so that no read is ahead of it.
 	s.mark.Store(&entry.Mark{Position: entry.Position{Term: e.GetTerm(), Index: next.Index}, TimeMs: command.TimeMs, FenceMs: next.fenceMs})
+	if command.Kind == entry.KindEpoch {
+		r := codec.NewReader(command.Payload)
+		next.Epoch, next.TimeMs = r.Uint64(), command.TimeMs
+		set(batch, numberKey(tableEpoch, next.Index), nil)
+		return Outcome{}, r.Close()
+	}
 	if command.Kind == entry.KindTxn {
 		return s.applyTxn(batch, next, command.Payload)
 	}

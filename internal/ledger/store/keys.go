@@ -12,6 +12,7 @@ import (
 // The index's tables, each named by the first byte of its keys.
 const (
 	tableApplied  = 'a' // nothing -> applied
+	tableEpoch    = 'e' // log index at which an epoch starts -> nothing
 	tableID       = 'i' // challenge id -> the key in tableVerdict
 	tableKey      = 'k' // catalog key -> revision, and whether it is live
 	tableEntry    = 'l' // log index -> place and term

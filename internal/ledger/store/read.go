@@ -61,13 +61,16 @@ func (s *Store) scanVerdicts(tenant string, use func(*pebble.Iterator) error) er
 // Head returns the end of a tenant's chain.
 func (s *Store) Head(tenant string) (entry.Head, error) {
 	// The time is read first, so that no verdict after the head is earlier.
-	h := entry.Head{TimeMs: s.Applied().TimeMs}
+	applied := s.Applied()
+	h := entry.Head{TimeMs: applied.TimeMs}
 	err := s.scanVerdicts(tenant, func(it *pebble.Iterator) error {
 		if !it.Last() {
 			return nil
 		}
 		v, err := decodeRow(it.Value())
-		h = entry.Head{Seq: lastNumber(it.Key()), Chain: v.chain, TimeMs: max(h.TimeMs, v.timeMs)}
+		if h.Seq, h.Chain = lastNumber(it.Key()), v.chain; v.index > applied.Index {
+			h.TimeMs = v.timeMs
+		}
 		return err
 	})
 	return h, err
@@ -102,39 +105,35 @@ type reader struct {
 	store    *Store
 	query    entry.Query
 	verdicts *pebble.Iterator
-	last     uint64 // the last sequence number within the query's times
+	last     uint64 // the last sequence number within the query's times, in the epoch at hand
 	page     entry.Page
 	bytes    int
 }
 
-func (r *reader) read() (err error) {
+func (r *reader) read() error {
 	if !r.verdicts.Last() {
 		return nil
 	}
-	r.last = lastNumber(r.verdicts.Key())
-	if r.query.ToMs != 0 {
-		if r.last, err = r.lastBefore(r.query.ToMs); err != nil {
+	for end := lastNumber(r.verdicts.Key()); r.page.Next < end; {
+		epochEnd, err := r.narrow(end)
+		if err == nil {
+			err = r.readRange()
+		}
+		if r.page.More = r.page.Next < r.last; err != nil || r.page.More || epochEnd == end {
 			return err
 		}
+		r.page.Next = epochEnd
 	}
-	if r.query.FromMs != 0 {
-		skip, err := r.lastBefore(r.query.FromMs)
-		if err != nil {
-			return err
-		}
-		r.page.Next = max(r.page.Next, skip)
-	}
-	if r.page.Next >= r.last {
-		return nil
-	}
+	return nil
+}
+
+func (r *reader) readRange() (err error) {
 	if r.query.Subject != "" {
-		err = scan(r.store.index, []byte{tableSubject}, []byte{tableSubject + 1}, r.readSubject)
-	} else {
-		for r.seek(r.page.Next + 1); err == nil && r.verdicts.Valid() && r.wantsMore(); r.verdicts.Next() {
-			err = r.take()
-		}
+		return scan(r.store.index, []byte{tableSubject}, []byte{tableSubject + 1}, r.readSubject)
 	}
-	r.page.More = r.page.Next < r.last
+	for r.seek(r.page.Next + 1); err == nil && r.verdicts.Valid() && r.wantsMore(); r.verdicts.Next() {
+		err = r.take()
+	}
 	return err
 }
 
@@ -158,28 +157,6 @@ func (r *reader) take() error {
 		r.page.Saved = append(r.page.Saved, saved)
 	}
 	return nil
-}
-
-// lastBefore returns the number of the last verdict saved before a time, or 0.
-// Times never decrease, so it bisects; numbers jump at a restore.
-func (r *reader) lastBefore(timeMs int64) (uint64, error) {
-	lo, hi := uint64(0), r.last
-	for lo < hi {
-		middle := lo + (hi-lo+1)/2
-		if !r.seek(middle) {
-			return 0, r.verdicts.Error()
-		}
-		v, err := decodeRow(r.verdicts.Value())
-		if err != nil {
-			return 0, err
-		}
-		if seq := lastNumber(r.verdicts.Key()); v.timeMs < timeMs && seq <= hi {
-			lo = seq
-		} else {
-			hi = middle - 1
-		}
-	}
-	return lo, nil
 }
 
 func (r *reader) readSubject(subjects *pebble.Iterator) error {

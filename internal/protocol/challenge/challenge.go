@@ -20,7 +20,9 @@ const formatVersion = 1
 
 // Terms are everything that a challenge's verdict depends on, but for the reports.
 type Terms struct {
-	Random   [16]byte
+	// Epoch is the ledger's, in which IssuedMs is counted. In records from before there were epochs it is random.
+	Epoch    uint64
+	Random   [8]byte
 	IssuedMs int64
 	// FreshSeconds is how long after IssuedMs the verdict is fresh.
 	FreshSeconds uint32
@@ -74,7 +76,7 @@ func idOf(issuedMs int64, body []byte) (id wire.ChallengeID) {
 
 func (t *Terms) append(b []byte) []byte {
 	b = append(b, formatVersion)
-	b = append(b, t.Random[:]...)
+	b = append(binary.BigEndian.AppendUint64(b, t.Epoch), t.Random[:]...)
 	b = binary.AppendUvarint(b, uint64(t.IssuedMs))
 	b = binary.AppendUvarint(b, uint64(t.FreshSeconds))
 	b = codec.AppendFloat(b, t.Speed)
@@ -108,6 +110,7 @@ func Decode(body []byte) (Challenge, error) {
 	var t Terms
 	r := codec.NewReader(body)
 	r.Below(formatVersion + 1)
+	t.Epoch = r.Uint64()
 	r.Fill(t.Random[:])
 	t.IssuedMs = int64(r.Uvarint())
 	fresh := r.Uvarint()

@@ -19,7 +19,7 @@ func keyOf(id uint32) ([]byte, bool) { return key, id == 7 }
 
 func example() challenge.Challenge {
 	return challenge.New(challenge.Terms{
-		Random: [16]byte{1}, IssuedMs: 1_800_000_000_000, FreshSeconds: 300, Speed: 205, Tenant: "northline",
+		Epoch: 1 << 56, IssuedMs: 1_800_000_000_000, FreshSeconds: 300, Speed: 205, Tenant: "northline",
 		Region: "US-OH", RegionHash: [32]byte{2}, Subject: "zoë", SubjectKey: [32]byte{3}, Context: "wager 7",
 		Hint: &api.Point{Lat: 39.96, Lon: -83}, ExpectAddr: netip.MustParseAddr("2001:db8::1"),
 		Policy: api.Policy{MinVerifiers: 5, Anchor: true},

@@ -37,8 +37,9 @@ type tally struct {
 func (b *bench) saveOne(due time.Time, body []byte, t *tally) {
 	c := b.clients[rand.IntN(clients)]
 	// A challenge is a little older than its verdict.
-	issued := c.NowMs() - rand.Int64N(50)
-	p := ledger.Proposal{Tenant: tenant, Subject: "bettor-" + strconv.Itoa(rand.IntN(subjects)), ExpiresMs: issued + 30_000, Body: body}
+	at := c.Now()
+	issued := at.Ms - rand.Int64N(50)
+	p := ledger.Proposal{Tenant: tenant, Subject: "bettor-" + strconv.Itoa(rand.IntN(subjects)), Epoch: at.Epoch, ExpiresMs: issued + 30_000, Body: body}
 	binary.BigEndian.PutUint64(p.ID[:], uint64(issued)<<16|rand.Uint64N(1<<16))
 	binary.BigEndian.PutUint64(p.ID[8:], rand.Uint64())
 	binary.BigEndian.PutUint64(p.ID[16:], rand.Uint64())

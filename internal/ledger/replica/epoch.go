@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/rpc"
+)
+
+var errNewEpoch = fmt.Errorf("%w: an epoch has just started", rpc.ErrElsewhere)
+
+// A newEpoch is one that this leader has proposed, and that is not yet applied.
+type newEpoch struct {
+	id       uint64
+	proposal *proposal
+}
+
+// keepEpoch reports whether the leader's clock is counting in the epoch that its next entry would
+// fall in. If the clock has lost the log's epoch, it proposes another.
+func (e *engine) keepEpoch() bool {
+	ps := &e.proposals
+	if next := ps.epoch; next != nil {
+		select {
+		case d := <-next.proposal.done:
+			if ps.epoch = nil; d.err == nil {
+				e.clock.Start(next.id)
+				e.publish(e.status)
+				e.metrics.epochs.Inc()
+				e.cfg.Log.Info("started an epoch, which expires every open challenge", "time", time.UnixMilli(e.clock.NowMs()).UTC())
+			}
+		default:
+			return false
+		}
+	}
+	if ps.appliedTerm != e.status.Term {
+		return false // an earlier leader's entries may yet change the epoch
+	}
+	if e.clock.Read().Epoch != 0 {
+		return true
+	}
+	if timeMs, known := e.clock.FirstMs(); known {
+		ps.epoch = &newEpoch{rand.Uint64() | 1, &proposal{done: make(chan decision, 1)}}
+		command := entry.Command{Kind: entry.KindEpoch, TimeMs: timeMs, Payload: binary.BigEndian.AppendUint64(nil, ps.epoch.id)}
+		at, err := e.node.Propose(command.Append(nil))
+		ps.track(at, err, ps.epoch.proposal)
+	}
+	return false
+}
+
+// confirmEpoch returns nil if the epoch is still the ledger's, so that any other that a request names is over.
+func (e *engine) confirmEpoch(epoch uint64) error {
+	if err := e.linearize(); err != nil || e.store.Applied().Epoch == epoch {
+		return err
+	}
+	return errNewEpoch
+}
+
+// followLog tells the clock what has been applied.
+func (e *engine) followLog() {
+	applied := e.store.Applied()
+	e.clock.Follow(applied.Epoch, applied.TimeMs)
+}
