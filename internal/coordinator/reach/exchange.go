@@ -1,0 +1,183 @@
+package reach
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/prover"
+)
+
+// expectedTrip paces an exchange's repeats.
+const expectedTrip = 100 * time.Millisecond
+
+// lookupSuffix ends the name of the route that stands for looking up a transport's host.
+const lookupSuffix = "/dns"
+
+func isLookup(route string) bool { return strings.HasSuffix(route, lookupSuffix) }
+
+var errWrongService = errors.New("something other than this verifier answers")
+
+// A subject is a verifier to test.
+type subject struct {
+	name  string
+	entry *catalog.Verifier
+	pass  func(id wire.ChallengeID, key sig.PublicKey, priority bool, probes uint8, life time.Duration) []byte
+}
+
+// A tester is the prover that a coordinator plays.
+type tester struct {
+	key         *sig.Signer
+	source      netip.Addr
+	authorities func() []*x509.Certificate
+	lookUp      func(ctx context.Context, network, host string) ([]netip.Addr, error)
+}
+
+// tryAll tries each transport that the subject lists, at once.
+func (t *tester) tryAll(ctx context.Context, s subject) []outcome {
+	outcomes := make([][]outcome, len(transports))
+	parallel.AtMost(len(transports), transports, func(i int, by *transport) {
+		if listed := by.listed(s.entry); listed != "" {
+			outcomes[i] = t.tryTransport(ctx, s, by, listed)
+		}
+	})
+	return slices.Concat(outcomes...)
+}
+
+// tryTransport tries the first address of each IP version, as provers do.
+func (t *tester) tryTransport(ctx context.Context, s subject, by *transport, listed string) []outcome {
+	host, port := hostAndPort(listed)
+	var lookup []outcome
+	ip, err := netip.ParseAddr(host)
+	ips := []netip.Addr{ip}
+	if err != nil {
+		lookup = []outcome{{RouteProblem: api.RouteProblem{Route: by.name + lookupSuffix}}}
+		if ips, err = t.lookUp(ctx, "ip", host); err != nil {
+			lookup[0].Cause, lookup[0].Detail = api.RouteNoAddress, err.Error()
+			return lookup
+		}
+	}
+	var ends []endpoint
+	for _, ip := range ips {
+		if ip = ip.Unmap(); !slices.ContainsFunc(ends, func(e endpoint) bool { return e.addr.Addr().Is4() == ip.Is4() }) {
+			ends = append(ends, endpoint{listed: listed, addr: netip.AddrPortFrom(ip, port), authorities: t.authorities})
+		}
+	}
+	slices.SortFunc(ends, func(a, b endpoint) int { return a.addr.Compare(b.addr) })
+	outcomes := make([]outcome, len(ends))
+	parallel.AtMost(len(ends), ends, func(i int, end *endpoint) { outcomes[i] = t.try(ctx, s, by, *end) })
+	return append(lookup, outcomes...)
+}
+
+func (t *tester) try(ctx context.Context, s subject, by *transport, end endpoint) (o outcome) {
+	if o.Route = by.name + "/ipv6"; end.addr.Addr().Is4() {
+		o.Route = by.name + "/ipv4"
+	}
+	var err error
+	if o.sent, err = t.sourceFor(end.addr); err != nil {
+		o.Cause, o.Detail = api.RouteUntested, fmt.Sprintf("this coordinator cannot send to %s: %v", end.addr, plainest(err))
+		return o
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	end.from = o.sent
+	link, err := by.dial(ctx, end)
+	if err == nil {
+		defer link.close()
+		o.seen, err = t.exchange(ctx, s, link)
+	}
+	if err != nil {
+		o.Cause, o.Detail = causeOf(err), fmt.Sprintf("at %s: %v", end.addr, plainest(err))
+	}
+	return o
+}
+
+// sourceFor asks the system which local address reaches another. It sends nothing.
+func (t *tester) sourceFor(to netip.AddrPort) (netip.Addr, error) {
+	from := &net.UDPAddr{}
+	if t.source.Is4() == to.Addr().Is4() {
+		from.IP = t.source.AsSlice()
+	}
+	conn, err := net.DialUDP("udp", from, net.UDPAddrFromAddrPort(to))
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(), conn.Close()
+}
+
+// exchange returns the address that the verifier saw, or none if it was too busy: that is admission's business.
+func (t *tester) exchange(ctx context.Context, s subject, link *link) (seen netip.Addr, err error) {
+	var id wire.ChallengeID
+	_, _ = rand.Read(id[:]) // never fails
+	session, err := prover.NewSession(&api.Challenge{
+		ID: id.String(), SubjectKey: t.key.Public().String(),
+		Verifiers: []api.Target{{
+			ID: s.name, Pass: s.pass(id, t.key.Public(), true, 0, 2*testTimeout),
+			ExpectMicros: expectedTrip.Microseconds(), BoundMicros: testTimeout.Microseconds(),
+		}},
+	}, t.key, func(_ int, packet []byte) { link.send(packet) })
+	if err != nil {
+		return seen, err
+	}
+	packets, failed := link.listen(ctx)
+	began := time.Now()
+	for session.Tick(0); !session.Done(); {
+		select {
+		case <-ctx.Done():
+			return seen, ctx.Err()
+		case err := <-failed:
+			return seen, err
+		case <-time.After(session.Deadline() - time.Since(began)):
+			session.Tick(time.Since(began))
+		case packet := <-packets:
+			if p, err := wire.ParsePacket(packet); err == nil && p.Refusal == wire.BadPass {
+				return seen, errWrongService
+			}
+			session.Receive(time.Since(began), 0, packet)
+		}
+	}
+	if len(session.Reports()) == 0 {
+		return seen, nil
+	}
+	report, err := wire.ParseReport(session.Reports()[0])
+	return report.Addr, err
+}
+
+func causeOf(err error) api.RouteCause {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	switch {
+	case untrusted:
+		return api.RouteCertificate
+	case errors.Is(err, errWrongService):
+		return api.RouteWrongService
+	}
+	return api.RouteNoReply
+}
+
+// plainest drops the layers that libraries wrap around a cause.
+func plainest(err error) error {
+	if untrusted, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return untrusted.Err
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("no report within %v", testTimeout)
+	}
+	return err
+}

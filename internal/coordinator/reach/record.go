@@ -1,0 +1,167 @@
+package reach
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"regioncheck/api"
+)
+
+// A test is one try of every route to a verifier.
+type test struct {
+	name, metro string
+	began       time.Time
+	outcomes    []outcome
+}
+
+// An outcome is how one route did. It has no Cause if the route worked.
+type outcome struct {
+	api.RouteProblem
+	// sent is the address that the exchange left from, and seen the one in the verifier's report, if there was one.
+	sent, seen netip.Addr
+}
+
+// A finding is what the tests say of one verifier.
+type finding struct {
+	problems []api.RouteProblem
+	unusable bool
+}
+
+// record holds the latest tests, and tells a verifier's fault from the coordinator's own. It has no I/O and no clock.
+type record struct {
+	verifiers map[string]*tested
+	// worked is, for each route, when the latest test began in which some verifier answered on it.
+	worked map[string]time.Time
+}
+
+type tested struct {
+	metro  string
+	routes []route
+}
+
+type route struct {
+	outcome
+	failures int       // in a row
+	repeated time.Time // when the second of them began
+}
+
+func newRecord() *record {
+	return &record{verifiers: map[string]*tested{}, worked: map[string]time.Time{}}
+}
+
+// keep forgets the verifiers for which listed is false.
+func (r *record) keep(listed func(name string) bool) {
+	maps.DeleteFunc(r.verifiers, func(name string, _ *tested) bool { return !listed(name) })
+}
+
+// failures is the shortest run of failures among a verifier's failing routes, or 0.
+func (r *record) failures(name string) (fewest int) {
+	if v := r.verifiers[name]; v != nil {
+		for _, route := range v.routes {
+			if route.failures > 0 && (fewest == 0 || route.failures < fewest) {
+				fewest = route.failures
+			}
+		}
+	}
+	return fewest
+}
+
+func (r *record) add(t test) {
+	if len(t.outcomes) == 0 {
+		return
+	}
+	earlier := map[string]route{}
+	if v := r.verifiers[t.name]; v != nil {
+		for _, route := range v.routes {
+			earlier[route.Route] = route
+		}
+	}
+	v := &tested{metro: t.metro}
+	for _, o := range t.outcomes {
+		v.routes = append(v.routes, route{outcome: o})
+	}
+	r.verifiers[t.name] = v
+	for i := range v.routes {
+		route := &v.routes[i]
+		if route.Cause == "" && t.began.After(r.worked[route.Route]) {
+			r.worked[route.Route] = t.began
+		}
+		if route.seen.IsValid() && !r.isOwn(route.outcome) {
+			route.Cause, route.Detail = api.RouteRewritten, fmt.Sprintf("it sees this coordinator at %s, so a forwarder stands in front of it", route.seen)
+		}
+		if route.Cause == "" || route.Cause == api.RouteUntested {
+			continue
+		}
+		route.failures, route.repeated = earlier[route.Route].failures+1, earlier[route.Route].repeated
+		if route.failures == 2 {
+			route.repeated = t.began
+		}
+	}
+}
+
+// isOwn reports whether a verifier saw an address of this coordinator. Behind a NAT, only other verifiers can tell.
+func (r *record) isOwn(o outcome) bool {
+	if o.seen == o.sent {
+		return true
+	}
+	metros, usual := map[netip.Addr]map[string]bool{}, o
+	for _, v := range r.verifiers {
+		for _, other := range v.routes {
+			if other.Route != o.Route || !other.seen.IsValid() {
+				continue
+			}
+			if metros[other.seen] == nil {
+				metros[other.seen] = map[string]bool{}
+			}
+			if metros[other.seen][v.metro] = true; len(metros[other.seen]) > len(metros[usual.seen]) {
+				usual = other.outcome
+			}
+		}
+	}
+	if len(metros[o.seen]) == len(metros[usual.seen]) {
+		return true
+	}
+	// A NAT may have several addresses. Forwarders in two metros may share one too, but only a private one.
+	return usual.seen != usual.sent && len(metros[o.seen]) > 1 && isPublic(o.seen) == isPublic(usual.seen)
+}
+
+func isPublic(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !ip.IsPrivate() }
+
+// blames reports whether a route's failure is known to be the verifier's. Silence may be this coordinator's own
+// network, so it counts only once another verifier has answered on that route since.
+func (r *record) blames(route route) bool {
+	silent := route.Cause == api.RouteNoReply || route.Cause == api.RouteNoAddress
+	return route.failures > 1 && (!silent || !r.worked[route.Route].Before(route.repeated))
+}
+
+// findings returns what is known of each verifier that has been tested.
+//
+// A verifier with a failing route is left out of challenges, since an ask does not say how its prover will connect.
+// But if most of the fleet fails on that route, as when a shared certificate expires, leaving them out would help
+// nobody and would stop the provers that use another.
+func (r *record) findings() map[string]*finding {
+	failing := map[string]int{}
+	for _, v := range r.verifiers {
+		for _, route := range v.routes {
+			if r.blames(route) {
+				failing[route.Route]++
+			}
+		}
+	}
+	findings := make(map[string]*finding, len(r.verifiers))
+	for name, v := range r.verifiers {
+		f := new(finding)
+		works := slices.ContainsFunc(v.routes, func(r route) bool { return r.failures < 2 && !isLookup(r.Route) })
+		for _, route := range v.routes {
+			if route.failures > 1 || route.Cause == api.RouteUntested {
+				f.problems = append(f.problems, route.RouteProblem)
+			}
+			f.unusable = f.unusable || r.blames(route) && (!works || 2*failing[route.Route] <= len(r.verifiers))
+		}
+		findings[name] = f
+	}
+	return findings
+}
