@@ -2095,6 +2095,18 @@ components:
       properties:
         ok: {$ref: '#/components/schemas/Verdict'}
         problem: {$ref: '#/components/schemas/Problem'}
+    RouteCause:
+      description: Why provers cannot use one of a verifier's addresses.
+      type: string
+      enum: [no_reply, no_address, certificate, wrong_service, address_rewritten, untested]
+    RouteProblem:
+      description: A way to a verifier on which a coordinator, acting as a prover, could not get a good report.
+      type: object
+      required: [route, cause, detail]
+      properties:
+        route: {type: string, description: 'A transport and an IP version, such as udp/ipv6, or udp/dns for the lookup of its host.'}
+        cause: {$ref: '#/components/schemas/RouteCause'}
+        detail: {type: string}
     VerifierStatus:
       description: The state of one verifier.
       type: object
@@ -2108,6 +2120,10 @@ components:
           description: 'Says that its heartbeats arrive, that it is not stopping and that it has its listed key.'
           type: boolean
         in_service: {type: boolean, description: Says that new challenges may name it.}
+        problems:
+          description: The routes on which provers cannot use it.
+          type: array
+          items: {$ref: '#/components/schemas/RouteProblem'}
         standing: {type: string, enum: [probation, active, set_aside]}
         note: {type: string}
         draining: {type: boolean}

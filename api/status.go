@@ -53,6 +53,8 @@ type VerifierStatus struct {
 	Up bool `json:"up"`
 	// InService says that new challenges may name it.
 	InService bool `json:"in_service"`
+	// Problems are the routes on which provers cannot use it.
+	Problems []RouteProblem `json:"problems,omitempty"`
 	// Standing is "probation", "active" or "set_aside", and Note says why it was set aside.
 	Standing string `json:"standing"`
 	Note     string `json:"note,omitzero"`

@@ -36,3 +36,48 @@ groups:
         expr: increase(regioncheck_verifier_stalls_total[10m]) > 10
         annotations:
           summary: "{{ $labels.instance }} keeps stalling, which voids its reports. Give it a core of its own."
+      - alert: RegioncheckVerifierUnreachable
+        expr: max by (verifier, route, cause) (regioncheck_verifier_route_failing{cause!="untested"}) == 1
+        for: 30s
+        annotations:
+          summary: "Provers cannot use {{ $labels.verifier }} by {{ $labels.route }}: {{ $labels.cause }}. See regioncheck status."
+      - alert: RegioncheckRouteUntested
+        expr: count by (instance, route) (regioncheck_verifier_route_failing{cause="untested"}) > 0
+        for: 1h
+        annotations:
+          summary: "{{ $labels.instance }} has no network for {{ $labels.route }}, so it would not notice a verifier failing there."
+      - alert: RegioncheckFewVerifiers
+        expr: |
+          sum by (instance) (regioncheck_verifiers{state="in_service"})
+            / sum by (instance) (regioncheck_verifiers{state!="draining"}) < 0.9
+        for: 2m
+        annotations:
+          summary: "{{ $labels.instance }} has under 90% of the verifiers in service. See regioncheck status."
+      - alert: RegioncheckRegionNotSurrounded
+        expr: min by (region) (regioncheck_region_surrounded == 0 and max_over_time(regioncheck_region_surrounded[7d]) == 1)
+        for: 30s
+        annotations:
+          summary: "{{ $labels.region }} has stopped being surrounded, so nobody can be confirmed there."
+      - record: regioncheck:verdicts:rate5m
+        expr: sum by (tenant, region) (rate(regioncheck_verdicts_total[5m]))
+      - record: regioncheck:confirmed_share:5m
+        expr: |
+          (sum by (tenant, region) (rate(regioncheck_verdicts_total{outcome="CONFIRMED"}[5m])) or 0 * regioncheck:verdicts:rate5m)
+            / (regioncheck:verdicts:rate5m > 0.1)
+      - alert: RegioncheckFewerConfirmed
+        expr: regioncheck:confirmed_share:5m < 0.75 * avg_over_time(regioncheck:confirmed_share:5m[1d]) or regioncheck:confirmed_share:5m == 0
+        for: 2m
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of {{ $labels.tenant }}'s checks in {{ $labels.region }} are confirmed."
+      - alert: RegioncheckDiskFilling
+        expr: |
+          regioncheck_ledger_disk_free_bytes <= 0.1 * regioncheck_ledger_disk_size_bytes
+            or predict_linear(regioncheck_ledger_disk_free_bytes[1d], 7 * 86400) < 0
+        for: 10m
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is 90% full, or will be full within a week."
+      - alert: RegioncheckClockOffset
+        expr: abs(regioncheck_node_time_seconds - timestamp(regioncheck_node_time_seconds)) > 1
+        for: 5m
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over a second from Prometheus's. Is its time daemon running?"

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -52,8 +53,12 @@ func writeImpact(w io.Writer, impact api.Impact) {
 func healthy(s api.Status) bool {
 	return !slices.ContainsFunc(s.Replicas, func(r api.ReplicaStatus) bool { return r.Problem != "" }) &&
 		!slices.ContainsFunc(s.Coordinators, func(c api.CoordinatorStatus) bool { return !c.Ready }) &&
-		!slices.ContainsFunc(s.Verifiers, func(v api.VerifierStatus) bool { return !v.InService && !v.Draining })
+		!slices.ContainsFunc(s.Verifiers, func(v api.VerifierStatus) bool {
+			return !v.Draining && (!v.InService || slices.ContainsFunc(v.Problems, failed))
+		})
 }
+
+func failed(p api.RouteProblem) bool { return p.Cause != api.RouteUntested }
 
 func writeStatus(w io.Writer, s api.Status) {
 	fmt.Fprintln(w, "REPLICA\tADDRESS\tSTATE\tLAG\tVERDICTS\tDISK\tSAFE TO STOP")
@@ -70,8 +75,27 @@ func writeStatus(w io.Writer, s api.Status) {
 	if len(out) > 0 {
 		writeVerifiers(w, out)
 	}
+	writeRouteProblems(w, s.Verifiers)
 	if len(s.Unsurrounded) > 0 {
 		fmt.Fprintf(w, "\nNot surrounded, so nobody can be confirmed there: %s.\n", strings.Join(s.Unsurrounded, ", "))
+	}
+}
+
+// writeRouteProblems lists each route that fails, and counts those that could not be tested.
+func writeRouteProblems(w io.Writer, verifiers []api.VerifierStatus) {
+	heading, untested := "\nPROVERS CANNOT USE\tBY\tSTILL PICKED\tCAUSE\n", map[string]int{}
+	for _, v := range verifiers {
+		for _, p := range v.Problems {
+			if !failed(p) {
+				untested[p.Route]++
+				continue
+			}
+			fmt.Fprintf(w, "%s%s\t%s\t%s\t%s: %s\n", heading, v.Name, p.Route, yesNo(v.InService), p.Cause, cell(p.Detail))
+			heading = ""
+		}
+	}
+	for _, route := range slices.Sorted(maps.Keys(untested)) {
+		fmt.Fprintf(w, "\nThis coordinator has no network for %s, so that is untested for %d of the verifiers.\n", route, untested[route])
 	}
 }
 

@@ -60,7 +60,10 @@ func (a *app) verifiersListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.print(cmd, status.Verifiers, func(w io.Writer) { writeVerifiers(w, status.Verifiers) })
+			return a.print(cmd, status.Verifiers, func(w io.Writer) {
+				writeVerifiers(w, status.Verifiers)
+				writeRouteProblems(w, status.Verifiers)
+			})
 		}),
 	}
 }

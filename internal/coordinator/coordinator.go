@@ -14,6 +14,7 @@ import (
 	"regioncheck/internal/base/gather"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/admit"
+	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
@@ -34,6 +35,7 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Keys    *keyring.Ring
 	Roster  *roster.Roster
+	Reach   *reach.Monitor
 	Metrics prometheus.Registerer
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/pick"
+	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
@@ -29,6 +30,7 @@ type listed struct {
 type candidate struct {
 	*listed
 	udp, webSocket string
+	reach          *reach.Verifier
 }
 
 // fleet is the candidates at one revision of the catalog.
@@ -96,7 +98,7 @@ func (c *Coordinator) currentFleet() (*fleet, error) {
 		if err != nil {
 			return nil, err
 		}
-		f.candidates = append(f.candidates, candidate{listing, v.UDP, v.WebSocket})
+		f.candidates = append(f.candidates, candidate{listing, v.UDP, v.WebSocket, c.Reach.Verifier(entry.Verifier)})
 	}
 	c.fleet.Store(f)
 	return f, nil
@@ -105,7 +107,8 @@ func (c *Coordinator) currentFleet() (*fleet, error) {
 // load is the picker's view of candidate i.
 func (f *fleet) load(i int) (busy float64, usable bool) {
 	v := &f.candidates[i]
-	return v.member.Load(v.Checker.Key())
+	busy, up := v.member.Load(v.Checker.Key())
+	return busy, up && v.reach.Usable()
 }
 
 // forgetReplaced drops the plans of versions that are no longer any region's current one.

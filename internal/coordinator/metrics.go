@@ -31,7 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Submissions, repeats included, by ok or the problem's code.", "result"),
 		verdicts: counter("verdicts_total",
 			"Verdicts saved. Over all coordinators, asks that were ok less these are the abandoned challenges.",
-			"tenant", "outcome", "reason"),
+			"tenant", "region", "outcome", "reason"),
 		discards: counter("discards_total", "Picked verifiers that did not count in a saved verdict.", "reason"),
 		wait: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "regioncheck_submission_seconds", Help: "Time from a submission to its answer.",
@@ -53,7 +53,7 @@ func (m *metrics) countSubmission(wait time.Duration, err error) {
 }
 
 func (m *metrics) countVerdict(rec *record.Record) {
-	m.verdicts.WithLabelValues(rec.Challenge.Tenant, string(rec.Judgement.Outcome), string(rec.Judgement.Reason)).Inc()
+	m.verdicts.WithLabelValues(rec.Challenge.Tenant, rec.Challenge.Region, string(rec.Judgement.Outcome), string(rec.Judgement.Reason)).Inc()
 	for _, w := range rec.Witnesses {
 		if w.Discard != "" {
 			m.discards.WithLabelValues(string(w.Discard)).Inc()

@@ -132,6 +132,7 @@ func (c *Coordinator) conclude(p pending, proposed []byte, result ledger.Result)
 	}
 	if result.Saved.First {
 		c.metrics.countVerdict(p.Record)
+		c.doubt(p.Record)
 	}
 	if !bytes.Equal(result.Saved.Body, proposed) {
 		p.Record = nil

@@ -19,6 +19,7 @@ import (
 	"regioncheck/internal/coordinator/audit"
 	"regioncheck/internal/coordinator/console"
 	"regioncheck/internal/coordinator/fleet"
+	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/survey"
 	"regioncheck/internal/coordinator/web"
@@ -42,6 +43,7 @@ type parts struct {
 	registry *enrol.Registry
 	ring     *keyring.Ring
 	roster   *roster.Roster
+	reach    *reach.Monitor
 }
 
 func (n *node) runCoordinator(ctx context.Context) error {
@@ -75,6 +77,8 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer background(ctx, func(ctx context.Context) {
 		survey.Run(ctx, survey.Config{Catalog: p.catalog, Roster: p.roster, NowMs: p.ledger.NowMs, Log: n.Log})
 	})()
+	p.reach = reach.New(reach.Config{Catalog: p.catalog, Roster: p.roster, Authorities: n.id.Trusted, SourceIP: n.SourceIP, Log: n.Log})
+	defer background(ctx, p.reach.Run)()
 
 	server, err := n.serveHTTP(ctx, n.Listen, n.id.AlsoForNodes(secure), n.routes(ctx, p))
 	if err != nil {
@@ -102,7 +106,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 
 func (n *node) routes(ctx context.Context, p *parts) *web.Router {
 	router := web.NewRouter(p.catalog)
-	checks := coordinator.New(coordinator.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Roster: p.roster, Metrics: n.metrics})
+	checks := coordinator.New(coordinator.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Roster: p.roster, Reach: p.reach, Metrics: n.metrics})
 	n.part.Store(&part{ready: checks.Ready})
 	ready := func() error { return n.ready(ctx) }
 
@@ -113,6 +117,7 @@ func (n *node) routes(ctx context.Context, p *parts) *web.Router {
 	go servers.Run(ctx)
 	admin.Mount(router, admin.Config{
 		Identity: n.id, Catalog: p.catalog, Registry: p.registry, Roster: p.roster, Replicas: p.ledger, Ready: ready, Log: n.Log,
+		Reach: p.reach, Metrics: n.metrics,
 	})
 	console.Mount(ctx, router, console.Config{Identity: n.id, Ledger: p.ledger, Catalog: p.catalog, Metrics: n.metrics})
 	return router

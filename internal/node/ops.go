@@ -33,6 +33,7 @@ func (n *node) newMetrics() *prometheus.Registry {
 		}),
 		gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", nil,
 			func() float64 { return float64(n.id.Certificate().NotAfter.Unix()) }),
+		gauge("time_seconds", "The node's wall clock. Less the time of the scrape, it is the clock's offset.", nil, wallSeconds),
 		gauge("check_in_timestamp_seconds", "When the node last heard whom to trust, or 0.", nil,
 			func() float64 { return float64(n.keeper.heard.Load()) }),
 	)

@@ -18,6 +18,7 @@ func (n *node) runReplica(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.watchDisk()
 	n.part.Store(&part{ready: r.Ready})
 	n.keeper.used = r.Used
 	n.keeper.runRemote(ctx)

@@ -8,9 +8,12 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
@@ -33,10 +36,12 @@ type Config struct {
 	Catalog  *catalog.Catalog
 	Registry *enrol.Registry
 	Roster   *roster.Roster
+	Reach    *reach.Monitor
 	Replicas Replicas
 	// Ready says why this coordinator takes no checks, if it does not.
-	Ready func() error
-	Log   *slog.Logger
+	Ready   func() error
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 type service struct {
@@ -47,6 +52,7 @@ type service struct {
 // Mount adds the routes.
 func Mount(rt *web.Router, config Config) {
 	s := &service{Config: config, peers: enrol.NewCaller(config.Identity)}
+	config.Metrics.MustRegister(statusMetrics{s})
 
 	rt.JSON("GET /v1/tenants", api.ScopeMonitor, s.tenants)
 	rt.JSON("PUT /v1/tenants/{name}", api.ScopeAdmin, s.logged(s.putTenant))

@@ -95,8 +95,10 @@ func (s *service) verifierStatuses(snapshot *catalog.Snapshot) []api.VerifierSta
 		spec := node.Spec
 		verifier, _ := catalog.Verifiers.Get(snapshot, spec.Name)
 		busy, up := s.Roster.Member(spec.Name).Load(sig.PublicKey(node.PublicKey))
+		reach := s.Reach.Verifier(spec.Name)
 		statuses = append(statuses, api.VerifierStatus{
-			Name: spec.Name, Address: spec.Address, Metro: spec.Metro, Position: spec.Position, Up: up, InService: up && verifier.Pickable(),
+			Name: spec.Name, Address: spec.Address, Metro: spec.Metro, Position: spec.Position, Up: up,
+			InService: up && verifier.Pickable() && reach.Usable(), Problems: reach.Problems(),
 			Standing: string(verifier.Standing), Note: verifier.Note, Draining: verifier.Draining, Busy: busy,
 		})
 	}

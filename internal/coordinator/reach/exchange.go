@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unicode"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
@@ -101,7 +102,7 @@ func (t *tester) try(ctx context.Context, s subject, by *transport, end endpoint
 		o.seen, err = t.exchange(ctx, s, link)
 	}
 	if err != nil {
-		o.Cause, o.Detail = causeOf(err), fmt.Sprintf("at %s: %v", end.addr, plainest(err))
+		o.Cause, o.Detail = causeOf(err), strings.Map(printable, fmt.Sprintf("at %s: %.200v", end.addr, plainest(err)))
 	}
 	return o
 }
@@ -166,6 +167,14 @@ func causeOf(err error) api.RouteCause {
 		return api.RouteWrongService
 	}
 	return api.RouteNoReply
+}
+
+// printable keeps a stranger's text, such as the names in a certificate, from steering a terminal.
+func printable(r rune) rune {
+	if !unicode.IsPrint(r) {
+		return unicode.ReplacementChar
+	}
+	return r
 }
 
 // plainest drops the layers that libraries wrap around a cause.

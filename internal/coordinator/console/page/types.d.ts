@@ -17,6 +17,7 @@ export interface Verifier {
   position: Point;
   up: boolean;
   in_service: boolean;
+  problems?: { route: string; cause: string; detail: string }[];
   standing: string;
   note?: string;
   draining: boolean;

@@ -3,11 +3,12 @@
 import { badge, bar, card, el, fill, legend, quoted, search, table } from "./dom.js";
 import { PlaceMap } from "./map.js";
 
-/** @type {Record<"in service" | "probation" | "draining" | "set aside" | "down", Tone>} */
-export const healthTones = { "in service": "good", probation: "accent", draining: "idle", "set aside": "unsure", down: "bad" };
+/** @type {Record<"in service" | "probation" | "draining" | "set aside" | "unreachable" | "down", Tone>} */
+export const healthTones = { "in service": "good", probation: "accent", draining: "idle", "set aside": "unsure", unreachable: "bad", down: "bad" };
 
 /** @param {Verifier} verifier */
 function health(verifier) {
+  if (verifier.up && !verifier.draining && verifier.problems?.some((p) => p.cause !== "untested")) return "unreachable";
   if (verifier.in_service) return "in service";
   if (!verifier.up) return "down";
   if (verifier.standing === "set_aside") return "set aside";
@@ -42,9 +43,9 @@ export function verifiersView(session) {
       badge(healthTones[health(v)], health(v)),
       bar([[v.busy > 0.8 ? "unsure" : "accent", Math.min(v.busy, 1)]]),
       `${Math.round(100 * v.busy)}%`,
-      quoted(v.note ?? ""),
+      quoted([v.note ?? [], (v.problems ?? []).map((p) => `${p.route}: ${p.cause}: ${p.detail}`)].flat().join("; ")),
     ];
-    const sorted = found.toSorted((a, b) => Number(a.in_service) - Number(b.in_service));
+    const sorted = found.toSorted((a, b) => Number(health(a) === "in service") - Number(health(b) === "in service"));
     fill(list, table(["Verifier", "Metro", "State", "Load", "#", "Note"], sorted, cells, "No verifier was found."));
     return map.show(found.map(markOf));
   }

@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+)
+
+var (
+	verifiersMetric = prometheus.NewDesc("regioncheck_verifiers",
+		"Verifiers as this coordinator sees them: in_service, draining, down, unreachable, probation or set_aside.", []string{"state"}, nil)
+	routeMetric = prometheus.NewDesc("regioncheck_verifier_route_failing",
+		"1 for each route on which this coordinator, as a prover, cannot use a verifier.", []string{"verifier", "route", "cause"}, nil)
+	surroundedMetric = prometheus.NewDesc("regioncheck_region_surrounded",
+		"1 if the verifiers in service surround the region. If not, nobody can be confirmed there.", []string{"region"}, nil)
+)
+
+// statusMetrics exports what status says of verifiers and regions.
+type statusMetrics struct{ *service }
+
+func (statusMetrics) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, d := range []*prometheus.Desc{verifiersMetric, routeMetric, surroundedMetric} {
+		descriptions <- d
+	}
+}
+
+// Collect gives nothing while the coordinator has not heard from the fleet, since all would seem to be down.
+func (s statusMetrics) Collect(metrics chan<- prometheus.Metric) {
+	if !s.Roster.Ready() {
+		return
+	}
+	gauge := func(d *prometheus.Desc, value float64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, labels...)
+	}
+	snapshot := s.Catalog.Snapshot()
+	v := &view{snapshot: snapshot, Status: api.Status{Verifiers: s.verifierStatuses(snapshot)}}
+	states := map[string]float64{"in_service": 0}
+	for _, verifier := range v.Verifiers {
+		states[stateOf(verifier)]++
+		for _, problem := range verifier.Problems {
+			gauge(routeMetric, 1, verifier.Name, problem.Route, string(problem.Cause))
+		}
+	}
+	for state, count := range states {
+		gauge(verifiersMetric, count, state)
+	}
+	var err error
+	if v.regions, err = centres(snapshot); err != nil {
+		metrics <- prometheus.NewInvalidMetric(surroundedMetric, err)
+	}
+	unsurrounded := v.unsurrounded(nil)
+	for _, region := range v.regions {
+		if slices.Contains(unsurrounded, region.name) {
+			gauge(surroundedMetric, 0, region.name)
+		} else {
+			gauge(surroundedMetric, 1, region.name)
+		}
+	}
+}
+
+func stateOf(v api.VerifierStatus) string {
+	switch {
+	case v.InService:
+		return "in_service"
+	case v.Draining:
+		return "draining"
+	case !v.Up:
+		return "down"
+	case v.Standing == string(catalog.Active):
+		return "unreachable"
+	}
+	return v.Standing
+}
