@@ -1,16 +1,18 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
+	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/cli/install"
+	"regioncheck/internal/coordinator/web"
 )
 
 func (a *app) initCommand() *cobra.Command {
@@ -39,14 +41,11 @@ holds for fibre. Up to 300 also holds against microwave links, and confirms fewe
 		Example: "  regioncheck init cluster --plan plan.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			text, err := readText(cmd, planFile)
+			plan, err := readPlan(cmd, planFile)
 			if err != nil {
 				return err
 			}
-			plan := install.Plan{Lab: lab}
-			if err := json.Unmarshal(text, &plan, json.RejectUnknownMembers(true)); err != nil {
-				return fmt.Errorf("%s: %w", planFile, err)
-			}
+			plan.Lab = lab
 			in, err := install.Init(args[0], plan)
 			if err != nil {
 				return err
@@ -64,6 +63,19 @@ holds for fibre. Up to 300 also holds against microwave links, and confirms fewe
 	command.Flags().BoolVar(&lab, "lab", false, "allow a speed below 205, for an emulated map; such verdicts prove nothing")
 	needFlags(command, "plan")
 	return command
+}
+
+// readPlan is as strict as the API, so that a position with no longitude is not put at Greenwich.
+func readPlan(cmd *cobra.Command, file string) (plan install.Plan, err error) {
+	text, err := readText(cmd, file)
+	if err != nil {
+		return plan, err
+	}
+	err = web.Unmarshal(text, &plan)
+	if problem, refused := errors.AsType[*api.Problem](err); refused {
+		return plan, fmt.Errorf("%s: %s", file, strings.Replace(problem.Detail, "the body", "the plan", 1))
+	}
+	return plan, err
 }
 
 func (a *app) joinCommand() *cobra.Command {

@@ -32,6 +32,10 @@ type Target struct {
 	FS   vfs.FS
 	Dir  string
 	Seat entry.Seat
+	// Learners are further replicas, which copy the ledger from the first.
+	Learners []entry.Seat
+	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog.
+	Use func(*Content) error
 }
 
 // Restore fills an empty data folder from a backup. The result is a new
@@ -64,7 +68,7 @@ func Restore(ctx context.Context, fs vfs.FS, dir string, to Target, progress Pro
 	}
 	var restored Restored
 	if err = m.walk(ctx, fs, dir, progress, r.add); err == nil {
-		restored, err = r.finish(to.Seat)
+		restored, err = r.finish(to)
 	}
 	if err := errors.Join(err, r.store.Close()); err != nil {
 		return Restored{}, err
@@ -98,9 +102,14 @@ func (r *restorer) flush() error {
 }
 
 // finish ends the old ledger's log with the entries that begin the new one.
-func (r *restorer) finish(seat entry.Seat) (Restored, error) {
+func (r *restorer) finish(to Target) (Restored, error) {
 	if err := r.flush(); err != nil {
 		return Restored{}, err
+	}
+	if to.Use != nil {
+		if err := to.Use(&Content{r}); err != nil {
+			return Restored{}, err
+		}
 	}
 	applied := r.store.Applied()
 	restored := Restored{Verdicts: applied.Verdicts, AsOf: time.UnixMilli(applied.TimeMs).UTC()}
@@ -111,6 +120,6 @@ func (r *restorer) finish(seat entry.Seat) (Restored, error) {
 	term, index := r.last.Term+1, r.last.Index+1
 	r.state.Term = term
 	mark := &raftpb.Entry{Term: &term, Index: &index, Data: entry.Command{Kind: entry.KindRestore, TimeMs: time.Now().UnixMilli()}.Append(nil)}
-	roll := entry.Roll{Version: applied.Roll.Version + 1, Seats: []entry.Seat{seat}}.Entry(term, index+1)
+	roll := entry.Roll{Version: applied.Roll.Version + 1, Seats: append([]entry.Seat{to.Seat}, to.Learners...)}.Entry(term, index+1)
 	return restored, errors.Join(r.add(mark), r.add(roll), r.flush())
 }

@@ -27,7 +27,7 @@ const (
 
 // Taken describes a finished backup.
 type Taken struct {
-	// From is the replica that was read.
+	// From is the replica that was read last.
 	From string `json:"from"`
 	// Complete says that the backup has every verdict that was returned before it
 	// began. Without a leader, that cannot be known.
@@ -53,7 +53,7 @@ func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, progr
 		return Taken{}, err
 	}
 	for checkpoint := uint64(checkpointBytes); ; {
-		if err := t.fetch(ctx); err != nil {
+		if err := t.fetchFromAny(ctx); err != nil {
 			return Taken{}, err
 		}
 		progress(t.manifest.Entries, goal)
@@ -77,6 +77,8 @@ type taker struct {
 	dir      string
 	log      *disklog.Log
 	manifest manifest
+	// sources are the replicas that have data.
+	sources []string
 	// unchecked is the backup's last entry, until the ledger has shown that it has the same.
 	unchecked *raftpb.Entry
 }
@@ -100,6 +102,9 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	}
 	t.From = front.Name
 	for _, m := range status.Members {
+		if m.Applied > 0 {
+			t.sources = append(t.sources, m.Name)
+		}
 		if t.Complete && m.Up && !m.Recovering && !m.Learner && m.Problem == "" && m.Name != status.Leader && m.Lag < 1000 {
 			t.From = m.Name
 		}
@@ -143,6 +148,21 @@ func (t *taker) reached(e *raftpb.Entry, at disklog.Place) {
 
 var errAnotherLedger = errors.New("this backup is of another ledger, or of this one before a restore: begin a new one in an empty folder")
 
+var errNotFetched = errors.New("cannot fetch entry")
+
+// fetchFromAny turns to the next replica when one has a damaged entry, or stops answering.
+func (t *taker) fetchFromAny(ctx context.Context) (failures error) {
+	for range t.sources {
+		err := t.fetch(ctx)
+		if !errors.Is(err, errNotFetched) || ctx.Err() != nil {
+			return err
+		}
+		failures = errors.Join(failures, err)
+		t.From = t.sources[(slices.Index(t.sources, t.From)+1)%len(t.sources)]
+	}
+	return failures
+}
+
 // fetch copies one run of entries, and waits a little if there were none.
 func (t *taker) fetch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -157,7 +177,7 @@ func (t *taker) fetch(ctx context.Context) error {
 		run, err = t.client.Entries(ctx, t.From, next)
 	}
 	if err != nil {
-		return fmt.Errorf("fetch entry %d from %s: %w", next, t.From, err)
+		return fmt.Errorf("%w %d from %s: %w", errNotFetched, next, t.From, err)
 	}
 	if !t.sameCluster(run.Cluster) {
 		return errAnotherLedger

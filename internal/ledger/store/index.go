@@ -3,7 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -58,6 +60,11 @@ func (s *Store) openIndex() (Applied, error) {
 	}
 	var err error
 	if s.index, err = pebble.Open(s.path("index"), opts); err != nil {
+		// Pebble has no one kind of error for a file that is missing or cut short. So whatever is
+		// not the disk's own failure is taken for damage, which costs only time.
+		if _, ofDisk := errors.AsType[syscall.Errno](err); !ofDisk || errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w: %w", errIndexDamaged, err)
+		}
 		return Applied{}, err
 	}
 	var applied Applied

@@ -1,0 +1,77 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// Content is a backup's verdicts and catalog, as a restore has laid them out. Its methods are a
+// ledger client's, for one goroutine.
+type Content struct{ r *restorer }
+
+// Read returns a page of a tenant's verdicts.
+func (c *Content) Read(q entry.Query) (entry.Page, error) { return c.r.store.Read(q) }
+
+// Changes returns what the catalog gained and lost after a revision.
+func (c *Content) Changes(_ context.Context, afterRev uint64, _ time.Duration) (entry.Changes, error) {
+	all, more, err := c.r.store.Changes(afterRev, false)
+	for more && err == nil {
+		var page entry.Changes
+		page, more, err = c.r.store.Changes(all.Rev, true)
+		all.Rev, all.Put, all.Deleted = page.Rev, append(all.Put, page.Put...), append(all.Deleted, page.Deleted...)
+	}
+	return all, err
+}
+
+// Txn changes the catalog of the restored ledger. The backup stays as it is.
+func (c *Content) Txn(_ context.Context, txn entry.Txn) (uint64, error) {
+	var id entry.TxnID
+	rand.Read(id[:])
+	before := c.r.store.Applied()
+	term, index := c.r.last.Term+1, c.r.last.Index+1
+	command := entry.Command{Kind: entry.KindTxn, TimeMs: before.TimeMs, Payload: txn.Append(nil, id)}
+	if err := errors.Join(c.r.add(&raftpb.Entry{Term: &term, Index: &index, Data: command.Append(nil)}), c.r.flush()); err != nil {
+		return 0, err
+	}
+	if rev := c.r.store.Applied().Rev; rev != before.Rev {
+		return rev, nil
+	}
+	return 0, entry.ErrConflict
+}
+
+var errFound = errors.New("found")
+
+// EverPut reports whether the backup has a change to the catalog, made or refused, that puts an
+// entry which matches. It writes nothing, and reads no further than the first.
+func EverPut(ctx context.Context, fs vfs.FS, dir string, match func(entry.KV) bool) (bool, error) {
+	m, err := readManifest(fs, dir)
+	if err != nil {
+		return false, err
+	}
+	err = m.walk(ctx, fs, dir, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
+		if e.GetType() != raftpb.EntryNormal || len(e.GetData()) == 0 {
+			return nil
+		}
+		command, err := entry.DecodeCommand(e.GetData())
+		if err != nil || command.Kind != entry.KindTxn {
+			return err
+		}
+		txn, _, err := entry.DecodeTxn(command.Payload)
+		if slices.ContainsFunc(txn.Put, match) {
+			return errFound
+		}
+		return err
+	})
+	if errors.Is(err, errFound) {
+		return true, nil
+	}
+	return false, err
+}
