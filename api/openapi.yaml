@@ -330,12 +330,13 @@ paths:
       tags: [regions]
       summary: Upload a version of a region
       description: >-
-        GeoJSON of at most 1,000,000 points and 20,000 rings, whatever its Content-Type. Challenges in flight keep
-        their version. An admin key that names no tenant uploads for all tenants.
+        GeoJSON, TopoJSON, KML or a zipped Shapefile, of at most 1,000,000 points and 20,000 rings, whatever its
+        Content-Type. Challenges in flight keep their version. An admin key that names no tenant uploads for all tenants.
       security: [{apiKey: [regions]}]
       parameters:
         - $ref: '#/components/parameters/name'
-        - {name: where, in: query, schema: {type: string}, description: PROPERTY=VALUE chooses features. Without it all are joined.}
+        - {name: where, in: query, schema: {type: array, items: {type: string}}, description: Each PROPERTY=VALUE chooses features. Without it all are joined.}
+        - {name: layer, in: query, schema: {type: string}, description: A member of a zip or an object of a TopoJSON file.}
         - {name: centre, in: query, schema: {type: string}, description: 'LAT,LON of the point that verifiers must surround.'}
         - $ref: '#/components/parameters/tenant'
       requestBody:
@@ -1823,6 +1824,10 @@ components:
           description: In the order of upload. New challenges use the last.
           type: array
           items: {$ref: '#/components/schemas/RegionVersion'}
+        notes:
+          description: In the answer to an upload, what was repaired or ignored.
+          type: array
+          items: {type: string}
     RegionVersion:
       description: One upload of a region.
       type: object

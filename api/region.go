@@ -2,10 +2,12 @@ package api
 
 import "time"
 
-// RegionOptions say how to read an uploaded GeoJSON file.
+// RegionOptions say how to read an uploaded boundary file.
 type RegionOptions struct {
-	// Where, as PROPERTY=VALUE, chooses features of a collection. Without it all are joined.
-	Where string
+	// Where chooses the features that match any of its conditions, each PROPERTY=VALUE. Without it all are joined.
+	Where []string
+	// Layer chooses a member of a zip, or an object of a TopoJSON file.
+	Layer string
 	// Centre overrides the file's own centre, or the derived one.
 	Centre *Point
 }
@@ -17,6 +19,8 @@ type Region struct {
 	Tenant string `json:"tenant,omitzero"`
 	// Versions are in the order of upload. New challenges use the last.
 	Versions []RegionVersion `json:"versions"`
+	// Notes, in the answer to an upload, say what was repaired or ignored.
+	Notes []string `json:"notes,omitzero"`
 }
 
 // RegionVersion is one upload of a region.

@@ -13,18 +13,18 @@ import (
 // uploadTimeout is as long as a coordinator waits for a request's body.
 const uploadTimeout = 2 * time.Minute
 
-// PutRegion uploads GeoJSON as the region's next version. With an admin key and no Config.Tenant,
+// PutRegion uploads a boundary file as the region's next version. With an admin key and no Config.Tenant,
 // the region is one that all tenants share.
-func (c *Client) PutRegion(ctx context.Context, name string, geoJSON []byte, options api.RegionOptions) (api.Region, error) {
-	query := url.Values{}
-	if options.Where != "" {
-		query.Set("where", options.Where)
+func (c *Client) PutRegion(ctx context.Context, name string, file []byte, options api.RegionOptions) (api.Region, error) {
+	query := url.Values{"where": options.Where}
+	if options.Layer != "" {
+		query.Set("layer", options.Layer)
 	}
 	if centre := options.Centre; centre != nil {
 		query.Set("centre", fmt.Sprintf("%v,%v", centre.Lat, centre.Lon))
 	}
 	var stored api.Region
-	err := c.call(ctx, uploadTimeout, http.MethodPut, "/v1/regions/"+url.PathEscape(name)+"?"+query.Encode(), geoJSON, &stored)
+	err := c.call(ctx, uploadTimeout, http.MethodPut, "/v1/regions/"+url.PathEscape(name)+"?"+query.Encode(), file, &stored)
 	return stored, err
 }
 

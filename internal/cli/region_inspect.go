@@ -19,6 +19,7 @@ type inspection struct {
 	Points   int       `json:"points"`
 	Centre   api.Point `json:"centre"`
 	ReachKm  float64   `json:"reach_km"`
+	Notes    []string  `json:"notes,omitzero"`
 	Contains *placing  `json:"contains,omitzero"`
 }
 
@@ -32,12 +33,13 @@ type placing struct {
 
 func (a *app) regionInspectCommand() *cobra.Command {
 	var contains, centre pointFlag
-	var where string
+	var options region.Options
 	command := &cobra.Command{
 		Use:   "inspect FILE",
-		Short: "Read a GeoJSON file as the service would; needs no cluster",
-		Long: `Read a GeoJSON file, or with - standard input, as the service would, and describe the
-region or say why it would be refused. Needs no cluster.
+		Short: "Read a boundary file as the service would; needs no cluster",
+		Long: `Read a boundary file, or with - standard input, as the service would, and describe the
+region or say why it would be refused. Needs no cluster. The file may be GeoJSON, TopoJSON,
+KML or a zipped Shapefile, and may be compressed.
 
 With --contains, the last line is "inside" or "outside", and the exit code is 0 for both.
 Positions on the command line have the latitude first; GeoJSON has the longitude first.`,
@@ -50,7 +52,8 @@ Positions on the command line have the latitude first; GeoJSON has the longitude
 			if err != nil {
 				return err
 			}
-			r, err := region.Parse(data, region.Options{Centre: centre.point, Where: where})
+			options.Centre = centre.point
+			r, err := region.Parse(data, options)
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
@@ -59,12 +62,12 @@ Positions on the command line have the latitude first; GeoJSON has the longitude
 		},
 	}
 	command.Flags().Var(&contains, "contains", "say whether this point is inside")
-	addRegionFlags(command, &where, &centre)
+	addRegionFlags(command, &options.Where, &options.Layer, &centre)
 	return command
 }
 
 func inspect(r *region.Region, point *geo.Point) inspection {
-	found := inspection{Hash: fmt.Sprintf("%x", r.Hash()), Centre: api.Point(r.Centre()), ReachKm: r.ReachKm()}
+	found := inspection{Hash: fmt.Sprintf("%x", r.Hash()), Centre: api.Point(r.Centre()), ReachKm: r.ReachKm(), Notes: r.Notes()}
 	found.Parts, found.Holes, found.Points = r.Count()
 	if point != nil {
 		nearest, km := r.NearestBorder(*point)
@@ -74,6 +77,7 @@ func inspect(r *region.Region, point *geo.Point) inspection {
 }
 
 func (i inspection) write(w io.Writer) {
+	writeNotes(w, i.Notes)
 	fmt.Fprintf(w, "hash\t%s\nparts\t%d\nholes\t%d\npoints\t%d\n", i.Hash, i.Parts, i.Holes, i.Points)
 	fmt.Fprintf(w, "centre\t%.4f,%.4f\nreach\t%.1f km from the centre\n", i.Centre.Lat, i.Centre.Lon, i.ReachKm)
 	if c := i.Contains; c != nil {

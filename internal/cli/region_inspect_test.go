@@ -19,13 +19,14 @@ func TestRegionInspect(t *testing.T) {
 		code int
 		text string
 	}{
-		"--contains 41.03,-105.5":                       {0, "\ninside\n$"},
-		"--contains 41.03,-105.5 --where name=Colorado": {0, "\nborder +3.336 km .*\noutside\n$"},
-		"--contains -41,105 --json":                     {0, `"inside": false`},
-		"--centre 40,-105":                              {0, "parts +1\nholes +0\npoints +8\ncentre +40.0000,-105.0000\n"},
-		"--centre 30,-105":                              {1, "not inside the region"},
-		"--where name=Utah":                             {1, `the values are \["Colorado" "Wyoming"\]`},
-		"--contains -105.5,41.03":                       {2, "latitude from -90 to 90"},
+		"--contains 41.03,-105.5":                                       {0, "\ninside\n$"},
+		"--contains 41.03,-105.5 --where name=Colorado":                 {0, "\nborder +3.336 km .*\noutside\n$"},
+		"--contains 39,-105 --where name=Colorado --where name=Wyoming": {0, "points +8\n(?s:.*)\ninside\n$"},
+		"--contains -41,105 --json":                                     {0, `"inside": false`},
+		"--centre 40,-105":                                              {0, "parts +1\nholes +0\npoints +8\ncentre +40.0000,-105.0000\n"},
+		"--centre 30,-105":                                              {1, "not inside the region"},
+		"--where name=Utah":                                             {1, `the values are \["Colorado" "Wyoming"\]`},
+		"--contains -105.5,41.03":                                       {2, "latitude from -90 to 90"},
 	} {
 		var out strings.Builder
 		code := cli.Run(t.Context(), strings.Fields("region inspect - "+flags), strings.NewReader(states), &out, &out)

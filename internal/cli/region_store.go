@@ -16,8 +16,8 @@ func (a *app) regionUploadCommand() *cobra.Command {
 	var options api.RegionOptions
 	command := &cobra.Command{
 		Use:   "upload NAME FILE",
-		Short: "Upload a GeoJSON file as a region's next version",
-		Long: `Upload a GeoJSON file, or with - standard input, as a region's next version. Challenges in
+		Short: "Upload a boundary file as a region's next version",
+		Long: `Upload a boundary file, or with - standard input, as a region's next version. Challenges in
 flight and old verdicts keep the version that they began with.
 
 A tenant's key uploads the tenant's own region. An admin key with no --tenant uploads one that all
@@ -34,10 +34,13 @@ tenants share. A tenant's own region hides a shared one of the same name.`,
 			if err != nil {
 				return err
 			}
-			return a.print(cmd, stored, func(w io.Writer) { writeRegions(w, stored) })
+			return a.print(cmd, stored, func(w io.Writer) {
+				writeRegions(w, stored)
+				writeNotes(w, stored.Notes)
+			})
 		}),
 	}
-	addRegionFlags(command, &options.Where, &centre)
+	addRegionFlags(command, &options.Where, &options.Layer, &centre)
 	return command
 }
 
@@ -107,8 +110,15 @@ func (a *app) regionFetchCommand() *cobra.Command {
 	return command
 }
 
-// addRegionFlags adds the flags that say how to read a GeoJSON file.
-func addRegionFlags(command *cobra.Command, where *string, centre *pointFlag) {
-	command.Flags().StringVar(where, "where", "", "use only the features with this `PROPERTY=VALUE`; default: the union of all")
+func writeNotes(w io.Writer, notes []string) {
+	for _, note := range notes {
+		fmt.Fprintf(w, "note: %s\n", note)
+	}
+}
+
+// addRegionFlags adds the flags that say how to read a boundary file.
+func addRegionFlags(command *cobra.Command, where *[]string, layer *string, centre *pointFlag) {
+	command.Flags().StringArrayVar(where, "where", nil, "use the features with this `PROPERTY=VALUE`; repeat it to add others; default: all")
+	command.Flags().StringVar(layer, "layer", "", "use this member of a zip, or object of a TopoJSON file")
 	command.Flags().Var(centre, "centre", "the point that verifiers must surround; default: the file's centre property, or derived")
 }

@@ -108,16 +108,18 @@ func (s *service) putRegion(r *web.Request) (any, error) {
 		entry = catalog.PutRegion(tx, id, shape, now())
 		return nil
 	})
-	return describeRegion(id, &entry), err
+	stored := describeRegion(id, &entry)
+	stored.Notes = shape.Notes()
+	return stored, err
 }
 
 func parseUpload(r *web.Request) (*region.Region, error) {
 	// A misspelt "where" would join every feature of the file into one region.
-	query, err := r.Query("where", "centre")
+	query, err := r.Query("where...", "layer", "centre")
 	if err != nil {
 		return nil, err
 	}
-	options := region.Options{Where: query.Get("where")}
+	options := region.Options{Where: query["where"], Layer: query.Get("layer")}
 	if query.Has("centre") {
 		centre, err := geo.ParsePoint(query.Get("centre"))
 		if err != nil {

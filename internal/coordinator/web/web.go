@@ -141,14 +141,15 @@ func (rt *Router) noRoute(w http.ResponseWriter, r *http.Request) *api.Problem {
 
 // Query returns the request's parameters. It refuses any that is repeated or not known, since a
 // misspelt filter must not pass as none.
+// A known name that is followed by "..." may be repeated.
 func (r *Request) Query(known ...string) (url.Values, error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "the query is malformed: %.200v", err)
 	}
 	for name, given := range query {
-		if !slices.Contains(known, name) || len(given) > 1 {
-			return nil, api.Refuse(api.CodeBadRequest, "%.40q: the parameters are %s, each at most once", name, strings.Join(known, ", "))
+		if !slices.Contains(known, name+"...") && (!slices.Contains(known, name) || len(given) > 1 || strings.HasSuffix(name, "...")) {
+			return nil, api.Refuse(api.CodeBadRequest, "%.40q: the parameters are %s, and only one with dots after it may be repeated", name, strings.Join(known, ", "))
 		}
 	}
 	return query, nil

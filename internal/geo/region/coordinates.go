@@ -1,58 +1,18 @@
 package region
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
-
-	"github.com/go-json-experiment/json"
 )
-
-const reproject = "convert the file, for example with ogr2ogr -t_srs EPSG:4326"
 
 // position is a longitude, a latitude and perhaps a height. Pointers tell null from 0.
 type position []*float64
 
-func (c *contents) addPolygons(g *object, name string) error {
-	// Counting brackets refuses a huge geometry before it takes any memory.
-	// A ring adds its own, its closing position's and perhaps two for its polygon.
-	if c.arrays += bytes.Count(g.Coordinates, []byte("[")); c.arrays > MaxPoints+4*MaxRings {
-		return errTooLarge
-	}
-	parts := make([][][]position, 1)
-	target, shape := any(&parts[0]), "a list of rings"
-	if g.Type == "MultiPolygon" {
-		target, shape = &parts, "a list of polygons, each a list of rings"
-	}
-	if err := json.Unmarshal(g.Coordinates, target); err != nil {
-		at := ""
-		if meaning, ok := errors.AsType[*json.SemanticError](err); ok {
-			at = string(meaning.JSONPointer)
-		}
-		return fmt.Errorf("%s: coordinates%s is wrong: a %s has %s, and a ring is a list of [longitude, latitude] in numbers",
-			name, at, g.Type, shape)
-	}
-	for i, part := range parts {
-		p := polygon{name: name}
-		if len(parts) > 1 {
-			p.name = fmt.Sprintf("%s, polygon %d", name, i+1)
-		}
-		for j, positions := range part {
-			r, err := readRing(positions)
-			if err != nil {
-				return fmt.Errorf("%s, ring %d: %w", p.name, j+1, err)
-			}
-			if c.rings++; c.rings > MaxRings {
-				return errTooLarge
-			}
-			p.rings = append(p.rings, r)
-		}
-		if len(p.rings) > 0 {
-			c.polygons = append(c.polygons, p)
-		}
-	}
-	return nil
+func positionAt(lon, lat float64) position { return position{&lon, &lat} }
+
+func (p position) complete() bool {
+	return len(p) >= 2 && p[0] != nil && p[1] != nil && !math.IsNaN(*p[0]+*p[1])
 }
 
 func readRing(positions []position) (ring, error) {
@@ -74,13 +34,13 @@ func readRing(positions []position) (ring, error) {
 }
 
 func (p position) vertex() (vertex, error) {
-	if len(p) < 2 || p[0] == nil || p[1] == nil {
+	if !p.complete() {
 		return vertex{}, errors.New("needs a longitude and a latitude")
 	}
 	lon, lat := *p[0], *p[1]
 	if math.Abs(lon) > 360 || math.Abs(lat) > 180 {
-		return vertex{}, fmt.Errorf("is [%.10g, %.10g], which looks like metres or feet, but longitude and latitude in degrees are needed: %s",
-			lon, lat, reproject)
+		return vertex{}, fmt.Errorf("is [%.10g, %.10g], which looks like metres or feet, but longitude and latitude in degrees are needed: "+
+			"convert the file with ogr2ogr -s_srs EPSG:CODE -t_srs EPSG:4326 out.geojson FILE, where CODE is that of its coordinate system", lon, lat)
 	}
 	v := snap(lon*stepsPerDegree, lat*stepsPerDegree)
 	if abs(v.y) > mapNorth {

@@ -5,85 +5,92 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 )
 
-// feature is a geometry and its properties. A bare geometry is a feature too.
+// feature is a geometry and its properties, in any format. A bare geometry is a feature too.
 type feature struct {
-	geometry   *object
-	number     int // from 1, in the file's order
-	properties map[string]jsontext.Value
+	geometry   geometry
+	number     int               // from 1, in the file's order
+	layer      string            // the member of a zip or a topology that it is from
+	properties map[string]string // as someone would type them
 }
 
-func newFeature(o *object, number int) (feature, error) {
-	f := feature{geometry: o, number: number, properties: map[string]jsontext.Value{}}
-	if o == nil {
-		return f, nil
-	}
-	if o.Type == "Feature" {
-		f.geometry = o.Geometry
-	}
-	if len(o.ID) > 0 {
-		f.properties["id"] = o.ID
-	}
-	// Some exporters write an empty list for no properties.
-	if o.Properties.Kind() == '{' {
-		if err := json.Unmarshal(o.Properties, &f.properties, lenient); err != nil {
-			return f, fmt.Errorf("%s: %w", f.label(), err)
-		}
-	}
-	if err := o.checkCRS(); err != nil {
-		return f, fmt.Errorf("%s: %w", f.label(), err)
-	}
-	return f, nil
-}
-
-// text returns a property as someone would type it.
-func (f feature) text(property string) (text string, found bool) {
-	value, found := f.properties[property]
-	if value.Kind() != '"' || json.Unmarshal(value, &text, lenient) != nil {
-		text = string(value)
-	}
-	return text, found
+// geometry is read only if its feature is chosen, so the limits and errors of other features do not matter.
+type geometry interface {
+	addTo(c *contents, name string) error
 }
 
 // label names the feature in a message.
 func (f feature) label() string {
 	for _, property := range []string{"name", "NAME", "Name", "id"} {
-		if name, found := f.text(property); found {
+		if name, found := f.properties[property]; found {
 			return fmt.Sprintf("feature %d (%.40q)", f.number, name)
 		}
 	}
 	return fmt.Sprintf("feature %d", f.number)
 }
 
-// choose returns the features that match "PROPERTY=VALUE", or says what would have.
-func choose(features []feature, where string) ([]feature, error) {
-	property, want, ok := strings.Cut(where, "=")
-	if !ok {
-		return nil, fmt.Errorf("features are chosen by PROPERTY=VALUE, not by %.80q", where)
+// choose returns the features of the layer that match any of the conditions.
+func choose(features []feature, options Options) ([]feature, error) {
+	if options.Layer != "" {
+		layers := map[string]bool{}
+		features = slices.DeleteFunc(features, func(f feature) bool {
+			layers[f.layer] = true
+			return f.layer != options.Layer
+		})
+		if delete(layers, ""); len(features) == 0 {
+			return nil, fmt.Errorf("there is no layer %.80q; the file has %s", options.Layer, some(layers, options.Layer))
+		}
+	}
+	if len(options.Where) == 0 {
+		return features, nil
+	} else if len(options.Where) > maxConditions {
+		return nil, fmt.Errorf("features are chosen by at most %d conditions", maxConditions)
+	}
+	matched := make([]bool, len(features))
+	for _, where := range options.Where {
+		if err := match(features, where, matched); err != nil {
+			return nil, err
+		}
 	}
 	var chosen []feature
-	properties, values := map[string]bool{}, map[string]bool{}
-	for _, f := range features {
-		if value, found := f.text(property); found {
-			if values[value] = true; value == want {
-				chosen = append(chosen, f)
-			}
+	for i, f := range features {
+		if matched[i] {
+			chosen = append(chosen, f)
 		}
-		for name := range f.properties {
-			properties[name] = true
-		}
-	}
-	switch {
-	case len(values) == 0:
-		return nil, fmt.Errorf("no feature has the property %.80q; the file has %s", property, some(properties, property))
-	case len(chosen) == 0:
-		return nil, fmt.Errorf("no feature has %.80q; the values are %s", where, some(values, want))
 	}
 	return chosen, nil
+}
+
+const maxConditions = 256
+
+// match marks the features that have "PROPERTY=VALUE", or says what would have matched.
+func match(features []feature, where string, matched []bool) error {
+	property, want, ok := strings.Cut(where, "=")
+	if !ok {
+		return fmt.Errorf("features are chosen by PROPERTY=VALUE, not by %.80q", where)
+	}
+	found := false
+	for i, f := range features {
+		if value, has := f.properties[property]; has && value == want {
+			matched[i], found = true, true
+		}
+	}
+	if found {
+		return nil
+	}
+	properties, values := map[string]bool{}, map[string]bool{}
+	for _, f := range features {
+		for name, value := range f.properties {
+			if properties[name] = true; name == property {
+				values[value] = true
+			}
+		}
+	}
+	if len(values) == 0 {
+		return fmt.Errorf("no feature has the property %.80q; the file has %s", property, some(properties, property))
+	}
+	return fmt.Errorf("no feature has %.80q; the values are %s", where, some(values, want))
 }
 
 // some lists a few of names, beginning with those that resemble wanted.

@@ -12,15 +12,18 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
-	"regioncheck/internal/geo"
+	xtransform "golang.org/x/text/transform"
 )
 
-// maxObjects limits the JSON objects in a file, each of which takes far more memory than text.
+// maxObjects limits the objects in a file, each of which takes far more memory than text.
 const maxObjects = 1_000_000
 
-// object is any GeoJSON object. Members that may not be needed stay as text.
+var (
+	errTooManyObjects = fmt.Errorf("the file is over the limit of %d objects: save the region alone", maxObjects)
+	errUntyped        = errors.New(`the file has no "type" member, so it is not GeoJSON: if it is Esri JSON, convert it with ` + convert)
+)
+
+// object is any GeoJSON or TopoJSON object. Members that may not be needed stay as text.
 type object struct {
 	Type        string         `json:"type"`
 	ID          jsontext.Value `json:"id"`
@@ -30,6 +33,10 @@ type object struct {
 	Geometry    *object        `json:"geometry"`
 	Geometries  []*object      `json:"geometries"`
 	Coordinates jsontext.Value `json:"coordinates"`
+
+	Objects   map[string]*object `json:"objects"`
+	Arcs      jsontext.Value     `json:"arcs"`
+	Transform *transform         `json:"transform"`
 }
 
 // crs is the member by which GeoJSON before RFC 7946 named its coordinate system.
@@ -47,70 +54,80 @@ var likeWGS84 = regexp.MustCompile(`(?i)(^|[:/#])(CRS:?8[34]h?|WGS ?84|4326|4979
 // lenient lets through the names in old code pages that converted shapefiles have.
 var lenient = jsontext.AllowInvalidUTF8(true)
 
-// contents is what was chosen from a file.
-type contents struct {
-	polygons []polygon
-	centres  []geo.Point
-	// How many of each have been read.
-	arrays, rings int
-}
-
-func readGeoJSON(data []byte, where string) (*contents, error) {
-	features, err := readFeatures(data)
+// decodeText turns a file with a byte order mark into UTF-8.
+func decodeText(data []byte) ([]byte, error) {
+	text, _, err := xtransform.Bytes(unicode.BOMOverride(xtransform.Nop), data)
 	if err != nil {
-		return nil, err
-	}
-	if where != "" {
-		if features, err = choose(features, where); err != nil {
-			return nil, err
-		}
-	}
-	c := new(contents)
-	for _, f := range features {
-		if err := c.addGeometry(f.geometry, f.label()); err != nil {
-			return nil, err
-		}
-		if text := f.properties["centre"]; len(text) > 0 && text.Kind() != 'n' {
-			var centre []float64
-			if json.Unmarshal(text, &centre) != nil || len(centre) < 2 {
-				return nil, fmt.Errorf("%s: the centre property must be [longitude, latitude]", f.label())
-			}
-			c.centres = append(c.centres, geo.Point{Lat: centre[1], Lon: centre[0]})
-		}
-	}
-	return c, nil
-}
-
-// readFeatures returns the features of a file, which may hold one object to a line.
-func readFeatures(data []byte) (features []feature, err error) {
-	if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
 		return nil, fmt.Errorf("the file is not text: %w", err)
 	}
-	if bytes.Count(data, []byte("{")) > maxObjects {
-		return nil, fmt.Errorf("the file is over the limit of %d objects: save the region alone", maxObjects)
+	return text, nil
+}
+
+// readJSON returns the features of a file, which may hold one object to a line.
+func readJSON(text []byte) (features []feature, err error) {
+	if bytes.Count(text, []byte("{")) > maxObjects {
+		return nil, errTooManyObjects
 	}
-	for in := jsontext.NewDecoder(bytes.NewBuffer(data), lenient); ; {
+	text = bytes.ReplaceAll(text, []byte("\x1e"), []byte(" ")) // the record separator of RFC 8142
+	for in := jsontext.NewDecoder(bytes.NewBuffer(text), lenient); ; {
 		var top object
 		if err := json.UnmarshalDecode(in, &top); errors.Is(err, io.EOF) {
 			return features, nil
 		} else if err != nil {
-			return nil, explainJSON(data, err)
+			return nil, explainJSON(text, err)
 		}
 		if err := top.checkCRS(); err != nil {
 			return nil, err
 		}
 		members := []*object{&top}
-		if top.Type == "FeatureCollection" {
+		switch top.Type {
+		case "":
+			return nil, errUntyped
+		case "Topology":
+			found, err := readTopology(&top)
+			if err != nil {
+				return nil, err
+			}
+			features, members = append(features, found...), nil
+		case "FeatureCollection":
 			members = top.Features
 		}
 		for _, member := range members {
-			f, err := newFeature(member, len(features)+1)
+			f, err := cmp.Or(member, &object{Type: "Feature"}).feature(len(features) + 1)
 			if err != nil {
 				return nil, err
 			}
 			features = append(features, f)
 		}
 	}
+}
+
+func (o *object) feature(number int) (feature, error) {
+	f := feature{geometry: o, number: number, properties: map[string]string{}}
+	if o.Type == "Feature" {
+		f.geometry = o.Geometry
+	}
+	values := map[string]jsontext.Value{}
+	if len(o.ID) > 0 {
+		values["id"] = o.ID
+	}
+	// Some exporters write an empty list for no properties.
+	if o.Properties.Kind() == '{' {
+		if err := json.Unmarshal(o.Properties, &values, lenient); err != nil {
+			return f, fmt.Errorf("%s: %w", f.label(), err)
+		}
+	}
+	for name, value := range values {
+		text := string(value)
+		if value.Kind() == '"' {
+			_ = json.Unmarshal(value, &text, lenient) // the decoder has checked it
+		}
+		f.properties[name] = text
+	}
+	if err := o.checkCRS(); err != nil {
+		return f, fmt.Errorf("%s: %w", f.label(), err)
+	}
+	return f, nil
 }
 
 // explainJSON turns the decoder's byte offset into a line and column.
@@ -133,40 +150,68 @@ func (o *object) checkCRS() error {
 	}
 	name := cmp.Or(o.CRS.Properties.Name, strings.Trim(string(o.CRS.Properties.Code), `"`))
 	if !likeWGS84.MatchString(name) {
-		return fmt.Errorf("the crs member names %.80q, but longitude and latitude on WGS 84 are needed: %s", name, reproject)
+		return fmt.Errorf("the crs member names %.80q, but longitude and latitude on WGS 84 are needed: convert the file with %s", name, convert)
 	}
 	return nil
 }
 
-func (c *contents) addGeometry(g *object, name string) error {
-	if g == nil {
+func (o *object) addTo(c *contents, name string) error {
+	return o.eachPolygonal(c, name, func(g *object, name string) error {
+		// Counting brackets refuses a huge geometry before it takes any memory.
+		if err := c.reserve(bytes.Count(g.Coordinates, []byte("["))); err != nil {
+			return err
+		}
+		parts, err := unmarshalParts[position](g.Type, g.Coordinates)
+		if err == nil {
+			return c.addParts(parts, name, byOrder)
+		}
+		at, shape := "", "a list of rings"
+		if meaning, ok := errors.AsType[*json.SemanticError](err); ok {
+			at = string(meaning.JSONPointer)
+		}
+		if g.Type == "MultiPolygon" {
+			shape = "a list of polygons, each a list of rings"
+		}
+		return fmt.Errorf("%s: coordinates%s is wrong: a %s has %s, and a ring is a list of [longitude, latitude] in numbers",
+			name, at, g.Type, shape)
+	})
+}
+
+// unmarshalParts reads a Polygon or a MultiPolygon as a list of polygons.
+func unmarshalParts[T any](kind string, text jsontext.Value) ([][][]T, error) {
+	parts := make([][][]T, 1)
+	target := any(&parts[0])
+	if kind == "MultiPolygon" {
+		target = &parts
+	}
+	err := json.Unmarshal(text, target)
+	return parts, err
+}
+
+// eachPolygonal calls add with each Polygon and MultiPolygon of a geometry, and counts its lines.
+func (o *object) eachPolygonal(c *contents, name string, add func(g *object, name string) error) error {
+	if o == nil {
 		return nil
 	}
-	if err := g.checkCRS(); err != nil {
+	if err := o.checkCRS(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	switch g.Type {
+	switch o.Type {
 	case "Polygon", "MultiPolygon":
-		return c.addPolygons(g, name)
+		return add(o, name)
 	case "GeometryCollection":
-		for i, member := range g.Geometries {
-			if member != nil && member.Type == g.Type {
-				return fmt.Errorf("%s has a GeometryCollection inside another: flatten it", name)
-			}
-			if err := c.addGeometry(member, fmt.Sprintf("%s, geometry %d", name, i+1)); err != nil {
+		for i, member := range o.Geometries {
+			if err := member.eachPolygonal(c, fmt.Sprintf("%.200s, geometry %d", name, i+1), add); err != nil {
 				return err
 			}
 		}
-		return nil
 	case "Point", "MultiPoint": // labels and capitals, which exports of a boundary often have
-		return nil
 	case "LineString", "MultiLineString":
-		return fmt.Errorf("%s is a %s, which has no inside: make it a Polygon, or choose other features", name, g.Type)
-	case "Topology":
-		return errors.New("the file is TopoJSON: convert it to GeoJSON, for example with topo2geo")
+		c.lines++
 	case "":
 		return fmt.Errorf(`%s has no "type" member, so it is not GeoJSON`, name)
 	default:
-		return fmt.Errorf("%s has the type %.40q, where a Polygon or MultiPolygon is needed", name, g.Type)
+		return fmt.Errorf("%s has the type %.40q, where a Polygon or MultiPolygon is needed", name, o.Type)
 	}
+	return nil
 }

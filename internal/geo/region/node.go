@@ -2,7 +2,6 @@ package region
 
 import (
 	"cmp"
-	"fmt"
 	"math/big"
 	"slices"
 
@@ -20,11 +19,11 @@ type meetings struct {
 
 // node adds vertices until edges meet only at their ends, and returns where they
 // meet. A crossing is rounded to the grid, which bends its edges and may make new ones.
-func (o *overlay) node(rings []ring, onePolygon bool) ([]ring, map[vertex]bool, error) {
-	for round := range maxRounds {
+func (o *overlay) node(rings []ring, s stage) ([]ring, map[vertex]bool, error) {
+	for round := range s.rounds {
 		// A corner that lay on a neighbour's edge may have been rounded a step off it,
 		// and the crack between them would be border.
-		m, err := o.findMeetings(rings, onePolygon, !onePolygon && round == 0)
+		m, err := o.findMeetings(rings, s.closeCracks && round == 0)
 		if err != nil || len(m.cuts) == 0 {
 			return rings, m.junctions, err
 		}
@@ -39,7 +38,7 @@ func (o *overlay) node(rings []ring, onePolygon bool) ([]ring, map[vertex]bool, 
 	return nil, nil, errTangled
 }
 
-func (o *overlay) findMeetings(rings []ring, refuseCrossings, closeCracks bool) (meetings, error) {
+func (o *overlay) findMeetings(rings []ring, closeCracks bool) (meetings, error) {
 	var edges []edge
 	var following []int // the index of each edge's successor
 	var items []rtree.BulkItem
@@ -65,10 +64,6 @@ func (o *overlay) findMeetings(rings []ring, refuseCrossings, closeCracks bool) 
 			}
 			if i < j && e.straddles(f) && f.straddles(e) {
 				at := e.crossing(f)
-				if refuseCrossings {
-					return fmt.Errorf("the border crosses itself at %v, where the edge from %v to %v meets the edge from %v to %v",
-						at, e.a, e.b, f.a, f.b)
-				}
 				o.crossings++
 				m.add(e, at)
 				m.add(f, at)

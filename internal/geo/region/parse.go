@@ -3,6 +3,7 @@ package region
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"regioncheck/internal/geo"
 )
@@ -12,21 +13,27 @@ type Options struct {
 	// Centre overrides the file's "centre" property. With neither, or if several
 	// features have one, it is derived.
 	Centre *geo.Point
-	// Where is "PROPERTY=VALUE", and keeps only the features that match.
-	Where string
+	// Where has conditions of the form "PROPERTY=VALUE". If there are any, only features that match one are kept.
+	Where []string
+	// Layer chooses a member of a zip, or an object of a TopoJSON file.
+	Layer string
 }
 
-// Parse reads a GeoJSON geometry, feature or collection as the union of its
-// polygons. Its errors are for the file's author, and name the cause and the place.
+// Parse reads a boundary file as the union of its polygons. Its errors are for
+// the file's author, and name the cause and the place.
 func Parse(data []byte, options Options) (*Region, error) {
-	if len(data) > MaxBytes {
-		return nil, fmt.Errorf("the file is over the limit of %d MiB: simplify it, or save the region alone", MaxBytes>>20)
-	}
-	file, err := readGeoJSON(data, options.Where)
+	features, err := readFile(data)
 	if err != nil {
 		return nil, err
 	}
-	rings, err := unite(file.polygons)
+	if features, err = choose(features, options); err != nil {
+		return nil, err
+	}
+	file, err := collect(features)
+	if err != nil {
+		return nil, err
+	}
+	rings, repairs, err := unite(file.polygons)
 	if err != nil {
 		return nil, err
 	}
@@ -40,6 +47,7 @@ func Parse(data []byte, options Options) (*Region, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.notes = slices.Concat(repairs, file.notes)
 	var centre geo.Point
 	switch {
 	case options.Centre != nil:

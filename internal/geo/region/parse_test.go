@@ -145,6 +145,9 @@ func TestOneRegionHoweverWritten(t *testing.T) {
 		"overlapping parts":              partsOf(`[[0,0],[8,0],[3,10],[0,10],[0,0]]`, `[[1,0],[10,0],[10,10],[2,10],[1,0]]`),
 		"the same part twice":            partsOf(square, square, hole),
 		"a hole and what fills it":       `{"type":"GeometryCollection","geometries":[` + polygonOf(square, hole) + `,` + polygonOf(hole) + `]}`,
+		"another kind of centre":         featureOf(`{"centre":"Springfield"}`, plain),
+		"a line left by a repair":        `{"type":"GeometryCollection","geometries":[{"type":"LineString","coordinates":[[10,0],[12,0]]},` + plain + `]}`,
+		"record separators":              "\x1e" + featureOf("{}", polygonOf(westHalf)) + "\n\x1e" + featureOf("{}", polygonOf(eastHalf)) + "\n",
 		"with a label and a blank":       collectionOf(featureOf("{}", `{"type":"Point","coordinates":[50,50]}`), featureOf("{}", "null"), featureOf("{}", plain)),
 	} {
 		t.Run(name, func(t *testing.T) { require.Equal(t, want, mustParse(t, text).Hash()) })
@@ -153,10 +156,10 @@ func TestOneRegionHoweverWritten(t *testing.T) {
 
 var refusals = map[string]struct{ text, want string }{
 	"bow-tie":                 {polygonOf(`[[0,0],[0,1],[1,0],[1,1],[0,0]]`), "crosses itself at [0.5, 0.5]"},
-	"bow-tie with a vertex":   {polygonOf(`[[0,0],[0,2],[1,1],[4,-1],[4,3],[1,1],[0,0]]`), "at [1, 1] a hole lies outside"},
-	"twice round":             {polygonOf(`[[0,0],[9,0],[9,9],[0,9],[0,0],[3,1],[1,3],[0,0]]`), "at [0, 0] a ring goes twice round"},
+	"bow-tie with a vertex":   {polygonOf(`[[0,0],[0,2],[1,1],[4,-1],[4,3],[1,1],[0,0]]`), "crosses itself at [1, 1]"},
+	"twice round":             {polygonOf(`[[0,0],[9,0],[9,9],[0,9],[0,0],[3,1],[1,3],[0,0]]`), "at [0, 0], or goes twice around"},
 	"hole outside":            {polygonOf(hole, square), "a hole lies outside"},
-	"hole across the edge":    {polygonOf(square, `[[9,4],[11,4],[11,6],[9,6],[9,4]]`), "crosses itself at [10, "},
+	"hole across the edge":    {polygonOf(square, `[[9,4],[11,4],[11,6],[9,6],[9,4]]`), "at [10, 4] a hole lies outside"},
 	"uncut":                   {polygonOf(`[[177,-19],[-178,-19],[-178,-16],[177,-16],[177,-19]]`), "cut the polygon at 180°"},
 	"stitched across the cut": {polygonOf(`[[179,0],[180,1],[-180,1],[-179,0],[-179,-1],[-180,-2],[180,-2],[179,-1],[179,0]]`), "cut the polygon at 180°"},
 	"past 180":                {polygonOf(`[[177,-19],[182,-19],[182,-16],[177,-19]]`), "position 2 is [182, -19]"},
@@ -168,7 +171,7 @@ var refusals = map[string]struct{ text, want string }{
 	"quoted coordinate":       {polygonOf(`[[0,0],[1,"0"],[1,1],[0,0]]`), "coordinates/0/1/1 is wrong"},
 	"a level missing":         {`{"type":"Polygon","coordinates":` + square + `}`, "a Polygon has a list of rings"},
 	"line":                    {`{"type":"LineString","coordinates":` + square + `}`, "is a LineString"},
-	"TopoJSON":                {`{"type":"Topology","objects":{}}`, "TopoJSON"},
+	"TopoJSON":                {`{"type":"Topology","objects":{"a":{"type":"Polygon","arcs":[[0]]}}}`, "there is no arc 0"},
 	"other JSON":              {`{"rings":[]}`, `no "type"`},
 	"a list":                  {`[1]`, "the top level has the wrong type"},
 	"bad syntax":              {"{\n\"type\": Polygon}", "line 2, column 9"},
@@ -177,7 +180,7 @@ var refusals = map[string]struct{ text, want string }{
 	"no area":                 {polygonOf(`[[0,0],[1,1],[2,2],[0,0]]`), "no polygon"},
 	"whole Earth":             {polygonOf(`[[-180,-90],[180,-90],[180,90],[-180,90],[-180,-90]]`), "whole Earth"},
 	"centre outside":          {featureOf(`{"centre":[5,5]}`, polygonOf(square, hole)), "is not inside"},
-	"centre as text":          {featureOf(`{"centre":"5,5"}`, polygonOf(square)), "[longitude, latitude]"},
+	"centre as text":          {featureOf(`{"centre":["5","5"]}`, polygonOf(square)), "[longitude, latitude]"},
 }
 
 func TestRefusals(t *testing.T) {
@@ -217,7 +220,7 @@ func TestWhere(t *testing.T) {
 		`{"type":"Feature","id":"e","properties":{"name":"East=Ost"},"geometry":`+polygonOf(eastHalf)+`}`,
 		featureOf(`{"name":"Broken"}`, polygonOf(`[[0,0],[0,1],[1,0],[1,1],[0,0]]`))))
 	for where, west := range map[string]bool{"name=West": true, "code=8": true, "name=East=Ost": false, "id=e": false} {
-		r, err := Parse(text, Options{Where: where})
+		r, err := Parse(text, Options{Where: strings.Fields(where)})
 		require.NoError(t, err)
 		require.Equal(t, west, r.Contains(lonLat(2, 5)))
 		require.Equal(t, !west, r.Contains(lonLat(7, 5)))
@@ -226,7 +229,7 @@ func TestWhere(t *testing.T) {
 	for where, want := range map[string]string{
 		"name=west": `the values are ["West" `, "NAME=West": `the file has ["name" `, "West": "PROPERTY=VALUE", "": `feature 3 ("Broken")`,
 	} {
-		_, err := Parse(text, Options{Where: where})
+		_, err := Parse(text, Options{Where: strings.Fields(where)})
 		require.ErrorContains(t, err, want)
 	}
 }
@@ -237,6 +240,9 @@ func FuzzParse(f *testing.F) {
 	}
 	for _, c := range refusals {
 		f.Add([]byte(c.text))
+	}
+	for _, data := range squares(f) {
+		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, err := Parse(data, Options{})

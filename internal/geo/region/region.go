@@ -15,7 +15,7 @@ import (
 
 // The limits of a region.
 const (
-	// MaxBytes is the size of the largest GeoJSON file.
+	// MaxBytes is the size of the largest file, packed or unpacked.
 	MaxBytes = 64 << 20
 	// MaxPoints and MaxRings count what is chosen from the file.
 	MaxPoints = 1_000_000
@@ -36,6 +36,7 @@ type Region struct {
 	centre  geo.Point
 	hash    [32]byte
 	reachKm float64
+	notes   []string
 
 	inside *winding
 	lines  [][]geo.Vec
@@ -62,6 +63,9 @@ func (r *Region) setCentre(centre geo.Point) error {
 
 // Hash is the SHA-256 of Encode, and names this version of the region.
 func (r *Region) Hash() [32]byte { return r.hash }
+
+// Notes say what Parse repaired or ignored. They are not stored.
+func (r *Region) Notes() []string { return r.notes }
 
 // Centre is the interior point that verifiers must surround.
 func (r *Region) Centre() geo.Point { return r.centre }

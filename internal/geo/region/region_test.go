@@ -83,17 +83,20 @@ func TestUnionOfRandomTriangles(t *testing.T) {
 		var polygons []polygon
 		var each []ring
 		for range 2 + random.IntN(6) {
-			r := make(ring, 3)
-			for i := range r {
-				r[i] = vertex{random.Int64N(7) * scale, random.Int64N(7) * scale}
+			corner := func() vertex { return vertex{random.Int64N(7) * scale, random.Int64N(7) * scale} }
+			r := ring{corner(), corner(), corner()}
+			polygons = append(polygons, polygon{outers: []ring{r}})
+			if r.area() < 0 {
+				r = r.reversed()
 			}
-			polygons = append(polygons, polygon{rings: []ring{r}})
-			each = append(each, polygons[len(polygons)-1].oriented()...)
+			if r.area() > 0 {
+				each = append(each, r)
+			}
 		}
-		rings, err := unite(polygons)
+		rings, _, err := unite(polygons)
 		require.NoError(t, err)
 		slices.Reverse(polygons)
-		again, err := unite(polygons)
+		again, _, err := unite(polygons)
 		require.NoError(t, err)
 		require.Equal(t, canonical(rings), canonical(again))
 

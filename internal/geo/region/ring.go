@@ -69,6 +69,12 @@ func (r ring) edges() iter.Seq2[vertex, vertex] {
 	}
 }
 
+func (r ring) reversed() ring {
+	r = slices.Clone(r)
+	slices.Reverse(r)
+	return r
+}
+
 // area is the ring's area on the map in square steps, positive if it winds anticlockwise.
 func (r ring) area() float64 {
 	var sum float64

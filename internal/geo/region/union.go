@@ -11,91 +11,102 @@ import (
 const (
 	maxWork      = 100_000_000 // edges compared
 	maxCrossings = 100_000
-	// Each round moves an edge by a centimetre or so, which BorderError allows for.
-	maxRounds = 12
 )
 
 var errTangled = errors.New("too many edges overlap or cross: dissolve the features into one, or simplify them")
 
-// polygon is an outer ring and its holes, as the file has them.
+// A stage is one of the three steps from a file's rings to its outline. Each of its rounds but the last
+// may move an edge by 8 mm, and BorderError allows for all of them.
+type stage struct {
+	rounds      int
+	closeCracks bool
+}
+
+var (
+	withinPolygon   = stage{rounds: 4} // for each ring, and again for rings together
+	betweenPolygons = stage{rounds: 12, closeCracks: true}
+)
+
+// polygon is outer rings and their holes, as the file has them.
 type polygon struct {
-	name  string // where it is in the file
-	rings []ring
+	name          string // where it is in the file
+	outers, holes []ring
 }
 
 // overlay finds the outline of what rings enclose, in exact arithmetic.
 type overlay struct {
 	work, crossings int
+	flaws           []flaw
 }
 
-// unite returns the outline of the polygons' union, with the inside on its left.
-func unite(polygons []polygon) ([]ring, error) {
+// unite returns the outline of the polygons' union, with the inside on its left, and says what it repaired.
+func unite(polygons []polygon) (all []ring, repairs []string, err error) {
 	var o overlay
-	var all []ring
 	for _, p := range polygons {
-		rings, err := o.outline(p.oriented(), true)
+		rings, err := o.resolve(p)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", p.name, err)
+			return nil, nil, fmt.Errorf("%s: %w", p.name, err)
 		}
 		all = append(all, rings...)
 	}
-	if len(polygons) == 1 {
-		return all, nil
+	if len(polygons) > 1 {
+		paths, err := o.arrange(all, betweenPolygons)
+		if err != nil {
+			return nil, nil, err
+		}
+		all = outline(paths, func(winding int) bool { return winding > 0 })
 	}
-	return o.outline(all, false)
+	repairs, err = weigh(o.flaws, all)
+	return all, repairs, err
 }
 
-// oriented returns the rings that have an area, the outer one anticlockwise and
-// holes clockwise. Files wind them either way, so only their order is believed.
-func (p polygon) oriented() (rings []ring) {
-	for i, r := range p.rings {
-		if r = r.corners(); r == nil {
-			continue
-		}
-		if (r.area() > 0) != (i == 0) {
-			slices.Reverse(r)
-		}
-		rings = append(rings, r)
-	}
-	return rings
+// stretch is a part of a ring that nothing meets between its ends, with how often the rings wind around each side.
+type stretch struct {
+	vertices    []vertex
+	left, right int
 }
 
-// outline returns the edges that have the inside on their left and the outside
-// on their right, as rings. With onePolygon, rings may touch themselves and each
-// other but not cross or overlap, since programs disagree on what that means.
-func (o *overlay) outline(rings []ring, onePolygon bool) ([]ring, error) {
-	rings, junctions, err := o.node(rings, onePolygon)
+// arrange cuts rings where they meet.
+func (o *overlay) arrange(rings []ring, s stage) ([]stretch, error) {
+	rings, junctions, err := o.node(rings, s)
 	if err != nil {
 		return nil, err
 	}
 	inside := newWinding(rings)
-	var kept [][]vertex
-	for _, path := range unshared(splitAt(rings, junctions)) {
-		// Nothing meets a path between its ends, so its first edge speaks for it.
-		left, workLeft := inside.leftOf(path[0], path[1])
-		right, workRight := inside.leftOf(path[1], path[0])
-		switch o.work += workLeft + workRight; {
-		case o.work > maxWork:
+	var paths []stretch
+	for _, vertices := range unshared(splitAt(rings, junctions)) {
+		// The first edge speaks for the whole path.
+		left, workLeft := inside.leftOf(vertices[0], vertices[1])
+		right, workRight := inside.leftOf(vertices[1], vertices[0])
+		if o.work += workLeft + workRight; o.work > maxWork {
 			return nil, errTangled
-		case onePolygon && min(left, right) < 0:
-			return nil, fmt.Errorf("at %v a hole lies outside the outer ring or in another hole, or a ring crosses itself", path[0])
-		case onePolygon && max(left, right) > 1:
-			return nil, fmt.Errorf("at %v a ring goes twice round the same area", path[0])
-		case left > 0 && right <= 0:
-			kept = append(kept, path)
+		}
+		paths = append(paths, stretch{vertices, left, right})
+	}
+	return paths, nil
+}
+
+// outline returns the rings around the area whose winding number passes the test, with that area on their left.
+func outline(paths []stretch, within func(winding int) bool) (rings []ring) {
+	var kept [][]vertex
+	for _, p := range paths {
+		switch left, right := within(p.left), within(p.right); {
+		case left && !right:
+			kept = append(kept, p.vertices)
+		case right && !left:
+			kept = append(kept, ring(p.vertices).reversed())
 		}
 	}
 	// Sorting brings edges that coincide together, and makes the file's order irrelevant.
 	slices.SortFunc(kept, func(a, b []vertex) int { return slices.CompareFunc(a, b, vertex.compare) })
-	var outline []ring
 	for _, loop := range link(slices.CompactFunc(kept, slices.Equal), func(v vertex) vertex { return v }) {
 		var r ring
-		for _, path := range loop {
-			r = append(r, path[:len(path)-1]...)
+		for _, vertices := range loop {
+			r = append(r, vertices[:len(vertices)-1]...)
 		}
-		outline = append(outline, r)
+		rings = append(rings, r)
 	}
-	return outline, nil
+	return rings
 }
 
 // unshared drops the edges that run as often one way as the other, as those

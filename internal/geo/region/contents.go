@@ -1,0 +1,108 @@
+package region
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/internal/geo"
+)
+
+// contents is what was chosen from a file.
+type contents struct {
+	polygons []polygon
+	centres  []geo.Point
+	notes    []string
+	// How many of each have been read.
+	positions, rings, lines int
+}
+
+// collect reads the geometries of the chosen features.
+func collect(features []feature) (*contents, error) {
+	c, layers := new(contents), map[string]bool{}
+	for _, f := range features {
+		before := len(c.polygons)
+		if err := f.geometry.addTo(c, f.label()); err != nil {
+			return nil, err
+		}
+		if len(c.polygons) > before {
+			layers[f.layer] = true
+		}
+		// Layers such as states, counties and the nation cover one another, so their union is seldom meant.
+		if len(layers) > 1 {
+			return nil, fmt.Errorf("the file has polygons in several layers, such as %s: choose one with --layer", some(layers, ""))
+		}
+		// A property of that name that is no list is something else, such as the name of a town.
+		if text := f.properties["centre"]; strings.HasPrefix(text, "[") {
+			var centre []float64
+			if json.Unmarshal([]byte(text), &centre) != nil || len(centre) < 2 {
+				return nil, fmt.Errorf("%s: the centre property must be [longitude, latitude]", f.label())
+			}
+			c.centres = append(c.centres, geo.Point{Lat: centre[1], Lon: centre[0]})
+		} else if text != "" && text != "null" && c.notes == nil {
+			c.notes = []string{fmt.Sprintf("ignored the centre property %.40q, which is not [longitude, latitude]", text)}
+		}
+	}
+	if c.lines > 0 && len(c.polygons) == 0 {
+		return nil, errors.New("the boundary is a LineString, which has no inside: make it a Polygon, or choose other features")
+	} else if c.lines > 0 {
+		c.notes = append(c.notes, fmt.Sprintf("ignored lines, which have no inside: %d", c.lines))
+	}
+	return c, nil
+}
+
+// reserve counts positions before they take memory. A ring may count as four more.
+func (c *contents) reserve(positions int) error {
+	if c.positions += positions; c.positions > MaxPoints+4*MaxRings {
+		return errTooLarge
+	}
+	return nil
+}
+
+// addParts adds polygons, each a list of rings. The format's rule tells their holes.
+func (c *contents) addParts(parts [][][]position, name string, rule func([]ring) polygon) error {
+	for i, part := range parts {
+		name := name
+		if len(parts) > 1 {
+			name = fmt.Sprintf("%s, polygon %d", name, i+1)
+		}
+		var rings []ring
+		for j, positions := range part {
+			r, err := readRing(positions)
+			if err != nil {
+				return fmt.Errorf("%s, ring %d: %w", name, j+1, err)
+			}
+			if c.rings++; c.rings > MaxRings {
+				return errTooLarge
+			}
+			rings = append(rings, r)
+		}
+		if len(rings) > 0 {
+			p := rule(rings)
+			p.name = name
+			c.polygons = append(c.polygons, p)
+		}
+	}
+	return nil
+}
+
+// byOrder takes every ring after the first as a hole. Files wind them either way.
+func byOrder(rings []ring) polygon { return polygon{outers: rings[:1], holes: rings[1:]} }
+
+// byWinding takes as holes the rings that wind against the whole, as a Shapefile's do.
+func byWinding(rings []ring) (p polygon) {
+	var whole float64
+	for _, r := range rings {
+		whole += r.area()
+	}
+	for _, r := range rings {
+		if r.area()*whole < 0 {
+			p.holes = append(p.holes, r)
+		} else {
+			p.outers = append(p.outers, r)
+		}
+	}
+	return p
+}

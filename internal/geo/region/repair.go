@@ -1,0 +1,92 @@
+package region
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"regioncheck/internal/geo"
+)
+
+// Where rings cross, programs disagree on what is inside. Such an area is always left out, so a repair
+// never enlarges a region. A file is refused unless all of them together are tiny.
+const maxRepairedShare = 0.001
+
+// flaw is an area that may or may not have been meant as inside.
+type flaw struct {
+	polygon, cause string // cause has a verb for the place
+	at             vertex
+	km2            float64
+}
+
+const (
+	ringCrosses = "the border crosses itself at %v, or goes twice around the same area"
+	holeStrays  = "at %v a hole lies outside the outer ring or in another hole, or outer rings overlap"
+)
+
+func once(winding int) bool { return winding == 1 }
+
+// resolve returns the outline of what is surely inside a polygon.
+func (o *overlay) resolve(p polygon) (all []ring, err error) {
+	for i, r := range slices.Concat(p.outers, p.holes) {
+		if r = r.corners(); r == nil {
+			continue
+		}
+		if r.area() < 0 {
+			r = r.reversed()
+		}
+		paths, err := o.arrangeNoting([]ring{r}, p.name, ringCrosses)
+		if err != nil {
+			return nil, err
+		}
+		if i < len(p.outers) {
+			all = append(all, outline(paths, once)...)
+			continue
+		}
+		for _, hole := range outline(paths, func(winding int) bool { return winding != 0 }) {
+			all = append(all, hole.reversed())
+		}
+	}
+	if len(p.outers)+len(p.holes) == 1 {
+		return all, nil
+	}
+	paths, err := o.arrangeNoting(all, p.name, holeStrays)
+	return outline(paths, once), err
+}
+
+// arrangeNoting arranges rings that should wind at most once around any place, and notes where they do not.
+func (o *overlay) arrangeNoting(rings []ring, polygon, cause string) ([]stretch, error) {
+	paths, err := o.arrange(rings, withinPolygon)
+	for _, r := range outline(paths, func(winding int) bool { return winding < 0 || winding > 1 }) {
+		o.flaws = append(o.flaws, flaw{polygon, cause, r[0], r.km2()})
+	}
+	return paths, err
+}
+
+// weigh refuses flaws that are not tiny beside the region, and otherwise describes their repair.
+func weigh(flaws []flaw, region []ring) ([]string, error) {
+	if len(flaws) == 0 {
+		return nil, nil
+	}
+	var whole, flawed float64
+	for _, r := range region {
+		whole += r.km2()
+	}
+	for _, f := range flaws {
+		flawed += f.km2
+	}
+	worst := slices.MaxFunc(flaws, func(a, b flaw) int { return cmp.Compare(a.km2, b.km2) })
+	cause := worst.polygon + ": " + fmt.Sprintf(worst.cause, worst.at)
+	if flawed > maxRepairedShare*whole {
+		return nil, fmt.Errorf("%s; %.3g km² is in doubt, which is too much to repair", cause, flawed)
+	}
+	return []string{fmt.Sprintf("repaired by leaving out %.3g km² that is in doubt; flaws: %d; the largest is in %s", flawed, len(flaws), cause)}, nil
+}
+
+// km2 is the ring's area on the globe, positive if it winds anticlockwise. It is close enough for weighing flaws.
+func (r ring) km2() float64 {
+	const kmPerStep = geo.EarthRadiusKm * geo.RadiansPerDegree / stepsPerDegree
+	box := boxOf(r...)
+	return r.area() * kmPerStep * kmPerStep * math.Cos((box.MinY+box.MaxY)/2/stepsPerDegree*geo.RadiansPerDegree)
+}

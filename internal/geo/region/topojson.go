@@ -1,0 +1,106 @@
+package region
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+)
+
+// maxArcPoints limits the arcs of a TopoJSON file, which are all read whichever features are chosen.
+const maxArcPoints = 2 * MaxPoints
+
+// transform says how a quantised topology's whole numbers become degrees.
+type transform struct {
+	Scale     [2]float64 `json:"scale"`
+	Translate [2]float64 `json:"translate"`
+}
+
+// readTopology returns the features of a TopoJSON file. Each of its named objects is a layer.
+func readTopology(top *object) (features []feature, err error) {
+	if bytes.Count(top.Arcs, []byte("[")) > maxArcPoints {
+		return nil, errTooLarge
+	}
+	var arcs [][]position
+	if len(top.Arcs) > 0 && json.Unmarshal(top.Arcs, &arcs) != nil {
+		return nil, fmt.Errorf("the arcs of a Topology are lists of positions, but these are %.40q", top.Arcs)
+	}
+	if t := top.Transform; t != nil {
+		for _, arc := range arcs {
+			var x, y float64
+			for _, p := range arc {
+				if p.complete() { // others are refused if they are used
+					x, y = x+*p[0], y+*p[1]
+					*p[0], *p[1] = x*t.Scale[0]+t.Translate[0], y*t.Scale[1]+t.Translate[1]
+				}
+			}
+		}
+	}
+	for _, layer := range slices.Sorted(maps.Keys(top.Objects)) {
+		members := []*object{top.Objects[layer]}
+		if o := members[0]; o != nil && o.Type == "GeometryCollection" {
+			members = o.Geometries
+		}
+		for i, member := range members {
+			if member == nil || member.Type == "" { // a feature with no geometry
+				continue
+			}
+			f, err := member.feature(i + 1)
+			if err != nil {
+				return nil, err
+			}
+			f.layer, f.geometry = layer, topoGeometry{member, arcs}
+			features = append(features, f)
+		}
+	}
+	return features, nil
+}
+
+// topoGeometry is a geometry whose rings are lists of a topology's arcs.
+type topoGeometry struct {
+	*object
+	arcs [][]position
+}
+
+func (g topoGeometry) addTo(c *contents, name string) error {
+	return g.eachPolygonal(c, name, func(o *object, name string) error {
+		if err := c.reserve(bytes.Count(o.Arcs, []byte("["))); err != nil {
+			return err
+		}
+		indexes, err := unmarshalParts[int32](o.Type, o.Arcs)
+		if err != nil {
+			return fmt.Errorf("%s: a %s needs lists of the numbers of arcs", name, o.Type)
+		}
+		parts := make([][][]position, len(indexes))
+		for i, part := range indexes {
+			for _, numbers := range part {
+				r, err := g.join(c, numbers)
+				if err != nil {
+					return fmt.Errorf("%s: %w", name, err)
+				}
+				parts[i] = append(parts[i], r)
+			}
+		}
+		return c.addParts(parts, name, byOrder)
+	})
+}
+
+// join puts arcs end to end. A negative number is the ones' complement of an arc that runs backwards.
+func (g topoGeometry) join(c *contents, numbers []int32) (r []position, err error) {
+	for _, number := range numbers {
+		index := int(max(number, ^number))
+		if index >= len(g.arcs) {
+			return nil, fmt.Errorf("there is no arc %d", index)
+		}
+		if err := c.reserve(max(1, len(g.arcs[index])-1)); err != nil {
+			return nil, err
+		}
+		r = append(r, g.arcs[index]...)
+		if number < 0 {
+			slices.Reverse(r[len(r)-len(g.arcs[index]):])
+		}
+	}
+	return r, nil
+}
