@@ -2,6 +2,7 @@ package evidence_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -165,6 +166,24 @@ func TestAKeptVerdictShowsACutOrRewrittenTail(t *testing.T) {
 	s.requireFlaw(s.export(evidence.ExportOptions{}), options, "tail is cut")
 	s.grow(4)
 	s.requireFlaw(s.export(evidence.ExportOptions{}), options, "not the one that the kept verdict was signed for")
+}
+
+func TestAKeptHeadLinksOneExportToTheNext(t *testing.T) {
+	s := newService(t)
+	s.grow(4)
+	var last struct{ End struct{ Head string } }
+	lines := slices.Collect(bytes.Lines(s.export(evidence.ExportOptions{})))
+	require.NoError(t, json.Unmarshal(lines[len(lines)-1], &last))
+	s.grow(3)
+	for _, after := range []uint64{0, 4} {
+		_, err := s.verify(s.export(evidence.ExportOptions{After: after}), evidence.VerifyOptions{After: after, Kept: []string{last.End.Head}})
+		require.NoError(t, err)
+	}
+	s.log = s.log[:3]
+	s.grow(4)
+	for _, after := range []uint64{0, 4} {
+		s.requireFlaw(s.export(evidence.ExportOptions{After: after}), evidence.VerifyOptions{After: after, Kept: []string{last.End.Head}}, "not the one that")
+	}
 }
 
 func TestAnExportResumesFromAnyPoint(t *testing.T) {

@@ -29,7 +29,7 @@ type VerifyOptions struct {
 	AuditKey string
 	// After is the sequence number that the export may start after. With 0 it must start at the first.
 	After uint64
-	// Kept are tokens of verdicts that the tenant kept. The export must hold each of them.
+	// Kept are tokens of verdicts or heads that the tenant kept. The export must agree with each of them.
 	Kept []string
 	// Lab accepts verdicts from a slowed map.
 	Lab bool

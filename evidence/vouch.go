@@ -35,7 +35,7 @@ func (v *verification) finish() error {
 	if err := v.checkHead(); err != nil {
 		return err
 	}
-	v.summary.Last = v.at.seq
+	v.summary.Last, v.chains[v.start.After] = v.at.seq, v.start.Chain
 	for _, token := range v.Kept {
 		if err := v.checkKept(token); err != nil {
 			return err
@@ -74,8 +74,13 @@ func (v *verification) checkHead() error {
 	return nil
 }
 
+// checkKept holds the export to a verdict or a head that was signed earlier. Both state a place in the log.
 func (v *verification) checkKept(token string) error {
-	kept, err := open[api.Claims](token, api.VerdictType, v.end.Keys)
+	tokenType := api.VerdictType
+	if unverified, _, err := parser.ParseUnverified(token, new(payload[api.HeadClaims])); err == nil && unverified.Header["typ"] == api.HeadType {
+		tokenType = api.HeadType
+	}
+	kept, err := open[api.HeadClaims](token, tokenType, v.end.Keys)
 	switch {
 	case err != nil:
 		return fmt.Errorf("a kept verdict cannot be checked with the export's keys, so it is forged or later than the export: %w", err)
@@ -83,7 +88,7 @@ func (v *verification) checkKept(token string) error {
 		return fmt.Errorf("a kept verdict is of the tenant %q", kept.Tenant)
 	case kept.Seq > v.at.seq:
 		return fmt.Errorf("the export ends at %d, before the kept verdict %d: its tail is cut, or it was made earlier", v.at.seq, kept.Seq)
-	case kept.Seq <= v.start.After:
+	case kept.Seq < v.start.After, kept.Seq == v.start.After && v.start.Challenge != "":
 		return fmt.Errorf("the kept verdict %d comes before the export's start", kept.Seq)
 	case kept.Chain != v.chains[kept.Seq]:
 		return fmt.Errorf("the history up to verdict %d is not the one that the kept verdict was signed for", kept.Seq)

@@ -40,7 +40,7 @@ With - the export is read from standard input. The exit code is 3 if it does not
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.AuditKey, "key", "", "the cluster's audit key, got from its operator and not from the export")
-	flags.StringArrayVar(&keptFiles, "kept", nil, "file with a verdict, or its token, that the export must hold; may be repeated")
+	flags.StringArrayVar(&keptFiles, "kept", nil, "file with a verdict or a head, or its token, that the export must agree with; may be repeated")
 	flags.Uint64Var(&options.After, "after", 0, "accept an export that starts after this sequence number")
 	flags.BoolVar(&options.Lab, "lab", false, "accept verdicts from a lab's slowed map")
 	needFlags(command, "key")
