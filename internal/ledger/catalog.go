@@ -25,11 +25,20 @@ func (c *Client) Txn(ctx context.Context, txn Txn) (uint64, error) {
 	return rpc.DecodeNumber(reply)
 }
 
-// Changes returns what the catalog gained and lost after a revision. If that
-// is nothing, it waits for a change for as long as given.
-func (c *Client) Changes(ctx context.Context, afterRev uint64, wait time.Duration) (Changes, error) {
+// Scan returns the first page of a range of the catalog. It may be empty and still have a Next.
+func (c *Client) Scan(ctx context.Context, r Range) (Rows, error) {
+	reply, err := c.call(ctx, rpc.KindScan, rpc.EncodeRange(r))
+	if err != nil {
+		return Rows{}, err
+	}
+	return rpc.DecodeRows(reply)
+}
+
+// Changes returns what the catalog gained and lost after a revision, apart from keys with a
+// prefix in skip. If the revision is the latest, it waits for another for as long as given.
+func (c *Client) Changes(ctx context.Context, afterRev uint64, wait time.Duration, skip ...string) (Changes, error) {
 	var all Changes
-	for request := (rpc.ChangesRequest{After: afterRev, Wait: wait}); ; {
+	for request := (rpc.ChangesRequest{After: afterRev, Wait: wait, Skip: skip}); ; {
 		reply, err := c.call(ctx, rpc.KindChanges, request.Encode())
 		if err != nil {
 			return Changes{}, err
@@ -38,11 +47,31 @@ func (c *Client) Changes(ctx context.Context, afterRev uint64, wait time.Duratio
 		if err != nil {
 			return Changes{}, err
 		}
-		if all = merge(all, page); !more {
+		if page.Full {
+			// The pages of a scan are of different moments. The changes since it began make them one.
+			all, more = page, page.Rev != 0
+			if all.Put, err = c.scanAll(ctx, skip, more); err != nil {
+				return Changes{}, err
+			}
+		} else {
+			all = merge(all, page)
+		}
+		if !more {
 			return all, nil
 		}
-		request = rpc.ChangesRequest{After: page.Rev, Continued: true}
+		request = rpc.ChangesRequest{After: page.Rev, Skip: skip}
 	}
+}
+
+func (c *Client) scanAll(ctx context.Context, skip []string, more bool) (all []Entry, err error) {
+	for r := (Range{To: LastKey, Skip: skip}); more; more = r.From != "" {
+		page, err := c.Scan(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		all, r.From = append(all, page.Entries...), page.Next
+	}
+	return all, nil
 }
 
 // merge lays a page over those before. A key that changed between them is in both.
@@ -54,7 +83,7 @@ func merge(all, page Changes) Changes {
 	for _, key := range page.Deleted {
 		newer[key] = true
 	}
-	all.Rev, all.Full = page.Rev, all.Full || page.Full
+	all.Rev = page.Rev
 	all.Put = append(slices.DeleteFunc(all.Put, func(e Entry) bool { return newer[e.Key] }), page.Put...)
 	if !all.Full {
 		all.Deleted = append(slices.DeleteFunc(all.Deleted, func(key string) bool { return newer[key] }), page.Deleted...)

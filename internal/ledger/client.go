@@ -157,7 +157,7 @@ func (c *Client) route(kind rpc.Kind) (*rpc.Link, <-chan struct{}) {
 	switch {
 	case s == nil:
 		return nil, c.changed
-	case kind != rpc.KindRead && kind != rpc.KindLatest && kind != rpc.KindTxn && kind != rpc.KindChanges:
+	case kind != rpc.KindRead && kind != rpc.KindLatest && kind != rpc.KindTxn && kind != rpc.KindChanges && kind != rpc.KindScan:
 		return s.link, c.changed
 	case s.bulk == nil:
 		s.bulk = rpc.NewLink(c.id, s.link.Addr(), func(string, *rpc.Beacon) {})

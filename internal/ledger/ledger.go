@@ -30,11 +30,18 @@ type (
 	Entry = entry.Entry
 	// Changes bring a copy of the catalog up to date.
 	Changes = entry.Changes
+	// A Range selects keys of the catalog.
+	Range = entry.Range
+	// Rows are a page of a Range.
+	Rows = entry.Rows
 	// Status describes the replicas.
 	Status = entry.Status
 	// A Member is one replica.
 	Member = entry.Member
 )
+
+// LastKey sorts after every key of the catalog.
+const LastKey = entry.LastKey
 
 // These errors are definite: nothing was changed. After any other error the
 // result is unknown, and the call may be repeated.

@@ -28,7 +28,7 @@ const (
 // Store is the part of the ledger that holds the catalog.
 type Store interface {
 	Txn(ctx context.Context, txn ledger.Txn) (uint64, error)
-	Changes(ctx context.Context, afterRev uint64, wait time.Duration) (ledger.Changes, error)
+	Changes(ctx context.Context, afterRev uint64, wait time.Duration, skip ...string) (ledger.Changes, error)
 }
 
 // Catalog follows the ledger's catalog. It is safe for concurrent use.

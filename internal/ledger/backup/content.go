@@ -20,15 +20,20 @@ type Content struct{ r *restorer }
 // Read returns a page of a tenant's verdicts.
 func (c *Content) Read(q entry.Query) (entry.Page, error) { return c.r.store.Read(q) }
 
-// Changes returns what the catalog gained and lost after a revision.
-func (c *Content) Changes(_ context.Context, afterRev uint64, _ time.Duration) (entry.Changes, error) {
-	all, more, err := c.r.store.Changes(afterRev, false)
-	for more && err == nil {
-		var page entry.Changes
-		page, more, err = c.r.store.Changes(all.Rev, true)
-		all.Rev, all.Put, all.Deleted = page.Rev, append(all.Put, page.Put...), append(all.Deleted, page.Deleted...)
+// Scan returns the first page of a range of the catalog.
+func (c *Content) Scan(_ context.Context, r entry.Range) (entry.Rows, error) {
+	return c.r.store.Scan(r)
+}
+
+// Changes always returns the whole catalog, apart from keys with a prefix in skip.
+func (c *Content) Changes(_ context.Context, _ uint64, _ time.Duration, skip ...string) (entry.Changes, error) {
+	all := entry.Changes{Rev: c.r.store.Applied().Rev, Full: true}
+	for keys := (entry.Range{To: entry.LastKey, Skip: skip}); ; {
+		page, err := c.r.store.Scan(keys)
+		if all.Put, keys.From = append(all.Put, page.Entries...), page.Next; err != nil || page.Next == "" {
+			return all, err
+		}
 	}
-	return all, err
 }
 
 // Txn changes the catalog of the restored ledger. The backup stays as it is.

@@ -25,8 +25,21 @@ func (e *engine) changes(c *call, request []byte) ([]byte, error) {
 	var page entry.Changes
 	var more bool
 	err = e.poll(c, q.Wait, e.store.NextChange, func() (_ bool, err error) {
-		page, more, err = e.store.Changes(q.After, q.Continued)
+		page, more, err = e.store.Changes(q.After, q.Skip)
 		return page.Rev != q.After, e.failed(err)
 	})
 	return rpc.EncodeChanges(page, more), err
+}
+
+func (e *engine) scan(c *call, request []byte) ([]byte, error) {
+	r, err := rpc.DecodeRange(request)
+	if err != nil {
+		return nil, entry.ErrInvalid
+	}
+	if err := e.linearize(); err != nil {
+		return nil, err
+	}
+	c.holdPage()
+	page, err := e.store.Scan(r)
+	return rpc.EncodeRows(page), e.failed(err)
 }

@@ -61,6 +61,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindLatest:  (*engine).latest,
 		rpc.KindTxn:     (*engine).txn,
 		rpc.KindChanges: (*engine).changes,
+		rpc.KindScan:    (*engine).scan,
 		rpc.KindSeat:    (*engine).seat,
 		rpc.KindUnseat:  (*engine).unseat,
 	},

@@ -56,6 +56,7 @@ const (
 	KindEntries Kind = 27
 	KindApplied Kind = 28
 	KindLatest  Kind = 29
+	KindScan    Kind = 40
 )
 
 // A Frame is one message.

@@ -160,38 +160,70 @@ func DecodePage(payload []byte) (entry.Page, error) {
 type ChangesRequest struct {
 	After uint64
 	Wait  time.Duration
-	// Continued says that After is the end of the page before.
-	Continued bool
+	// Skip holds the prefixes of keys that are not wanted.
+	Skip []string
 }
 
 // Encode returns the request's payload.
 func (c ChangesRequest) Encode() []byte {
-	return codec.AppendBool(codec.AppendUvarints(nil, c.After, uint64(c.Wait)), c.Continued)
+	return codec.AppendList(codec.AppendUvarints(nil, c.After, uint64(c.Wait)), c.Skip, codec.AppendBytes[string])
 }
 
 // DecodeChangesRequest reads what Encode wrote.
 func DecodeChangesRequest(payload []byte) (ChangesRequest, error) {
 	r := codec.NewReader(payload)
-	c := ChangesRequest{After: r.Uvarint(), Wait: time.Duration(r.Uvarint()), Continued: r.Bool()}
+	c := ChangesRequest{After: r.Uvarint(), Wait: time.Duration(r.Uvarint()), Skip: readKeys(&r)}
 	return c, r.Close()
 }
 
 // EncodeChanges returns the reply to KindChanges.
 func EncodeChanges(c entry.Changes, more bool) []byte {
 	b := codec.AppendBool(codec.AppendBool(codec.AppendUvarints(nil, c.Rev), c.Full), more)
-	b = codec.AppendList(b, c.Put, func(b []byte, e entry.Entry) []byte {
-		return codec.AppendUvarints(codec.AppendBytes(codec.AppendBytes(b, e.Key), e.Value), e.Rev)
-	})
-	return codec.AppendList(b, c.Deleted, codec.AppendBytes[string])
+	return codec.AppendList(codec.AppendList(b, c.Put, appendEntry), c.Deleted, codec.AppendBytes[string])
 }
 
 // DecodeChanges reads what EncodeChanges wrote.
 func DecodeChanges(payload []byte) (c entry.Changes, more bool, err error) {
 	r := codec.NewReader(payload)
 	c.Rev, c.Full, more = r.Uvarint(), r.Bool(), r.Bool()
-	c.Put = codec.List(&r, func() entry.Entry { return entry.Entry{Key: string(r.Bytes()), Value: r.Bytes(), Rev: r.Uvarint()} })
-	c.Deleted = codec.List(&r, func() string { return string(r.Bytes()) })
+	c.Put, c.Deleted = readEntries(&r), readKeys(&r)
 	return c, more, r.Close()
+}
+
+func appendEntry(b []byte, e entry.Entry) []byte {
+	return codec.AppendUvarints(codec.AppendBytes(codec.AppendBytes(b, e.Key), e.Value), e.Rev)
+}
+
+func readEntries(r *codec.Reader) []entry.Entry {
+	return codec.List(r, func() entry.Entry { return entry.Entry{Key: string(r.Bytes()), Value: r.Bytes(), Rev: r.Uvarint()} })
+}
+
+func readKeys(r *codec.Reader) []string {
+	return codec.List(r, func() string { return string(r.Bytes()) })
+}
+
+// EncodeRange returns the request of KindScan.
+func EncodeRange(r entry.Range) []byte {
+	return codec.AppendList(codec.AppendBytes(codec.AppendBytes(nil, r.From), r.To), r.Skip, codec.AppendBytes[string])
+}
+
+// DecodeRange reads what EncodeRange wrote.
+func DecodeRange(payload []byte) (entry.Range, error) {
+	r := codec.NewReader(payload)
+	keys := entry.Range{From: string(r.Bytes()), To: string(r.Bytes()), Skip: readKeys(&r)}
+	return keys, r.Close()
+}
+
+// EncodeRows returns the reply to KindScan.
+func EncodeRows(page entry.Rows) []byte {
+	return codec.AppendList(codec.AppendBytes(nil, page.Next), page.Entries, appendEntry)
+}
+
+// DecodeRows reads what EncodeRows wrote.
+func DecodeRows(payload []byte) (entry.Rows, error) {
+	r := codec.NewReader(payload)
+	page := entry.Rows{Next: string(r.Bytes()), Entries: readEntries(&r)}
+	return page, r.Close()
 }
 
 // EncodeNumber returns the reply to KindTxn and the request of KindEntries.

@@ -33,6 +33,8 @@ func FuzzPayloads(f *testing.F) {
 		roundTrip(t, b, DecodeNumber, EncodeNumber)
 		roundTrip(t, b, DecodeEntries, Entries.Encode)
 		roundTrip(t, b, DecodeChangesRequest, ChangesRequest.Encode)
+		roundTrip(t, b, DecodeRange, EncodeRange)
+		roundTrip(t, b, DecodeRows, EncodeRows)
 		if changes, more, err := DecodeChanges(b); err == nil {
 			require.Equal(t, b, EncodeChanges(changes, more))
 		}

@@ -88,7 +88,8 @@ func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint6
 
 // Changes returns a page of what the catalog gained after a revision. If there
 // is more, the next page continues from this one's Rev, and overrides it.
-func (s *Store) Changes(after uint64, continued bool) (page entry.Changes, more bool, err error) {
+// A page that is Full has no entries: they are for Scan to find.
+func (s *Store) Changes(after uint64, skip []string) (page entry.Changes, more bool, err error) {
 	// One iterator is one moment, so the revision is read through it too.
 	err = scan(s.index, nil, []byte{tableRevision + 1}, func(it *pebble.Iterator) error {
 		var applied Applied
@@ -99,8 +100,9 @@ func (s *Store) Changes(after uint64, continued bool) (page entry.Changes, more 
 			return err // the next seek would clear the iterator's
 		}
 		// A copy from before a restore may hold changes that the ledger has lost.
-		if !continued && (after == 0 || after > applied.Rev || after < applied.floor()) {
-			page.Full, after = true, 0
+		if after == 0 || after > applied.Rev || after < applied.floor() {
+			page = entry.Changes{Rev: applied.Rev, Full: true}
+			return nil
 		}
 		size := 0
 		for it.SeekGE(numberKey(tableRevision, after+1)); it.Valid(); it.Next() {
@@ -109,9 +111,12 @@ func (s *Store) Changes(after uint64, continued bool) (page entry.Changes, more 
 				return nil
 			}
 			page.Rev, size = rev, size+len(key)+len(value)
+			if _, skip := skipped(key, skip); skip {
+				continue
+			}
 			if value[0] == 1 {
 				page.Put = append(page.Put, entry.Entry{Key: key, Value: bytes.Clone(value[1:]), Rev: rev})
-			} else if !page.Full {
+			} else {
 				page.Deleted = append(page.Deleted, key)
 			}
 		}

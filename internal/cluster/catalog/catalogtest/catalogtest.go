@@ -39,7 +39,7 @@ func (s *Store) Txn(_ context.Context, txn ledger.Txn) (uint64, error) {
 }
 
 // Changes always returns the whole catalog.
-func (s *Store) Changes(_ context.Context, _ uint64, wait time.Duration) (ledger.Changes, error) {
+func (s *Store) Changes(_ context.Context, _ uint64, wait time.Duration, _ ...string) (ledger.Changes, error) {
 	time.Sleep(min(wait, 10*time.Millisecond))
 	s.mu.Lock()
 	defer s.mu.Unlock()
