@@ -8,16 +8,23 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
+
+	"regioncheck/internal/base/fair"
+	"regioncheck/internal/coordinator/web"
 )
 
 const (
-	// maxConnections bounds a server's memory. Further callers wait in the kernel's queue.
-	maxConnections = 32768
+	// maxConnections bounds a server's memory. Beyond it, the address with the most loses its idlest.
+	maxConnections = 16384
+	// These bound what one HTTP/2 connection makes the server hold before a route reads it.
+	maxFrameBytes  = 16 << 10
+	maxUnreadBytes = 256 << 10
+
 	maxHeaderBytes = 16 << 10
 	headerTimeout  = 10 * time.Second
 	// exchangeTimeout leaves room for a region's upload and for the longest wait on the audit log.
@@ -36,9 +43,9 @@ func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, h
 	if err != nil {
 		return nil, err
 	}
-	listener = netutil.LimitListener(listener, maxConnections)
 	server := &http.Server{
-		Handler: handler, TLSConfig: secure, MaxHeaderBytes: maxHeaderBytes,
+		Handler: handler, TLSConfig: secure, MaxHeaderBytes: maxHeaderBytes, ConnState: limitConnections(maxConnections),
+		HTTP2: &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes},
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: exchangeTimeout, WriteTimeout: exchangeTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(&sparing{Handler: n.Log.Handler(), limit: rate.NewLimiter(1, 10)}, slog.LevelWarn),
 	}
@@ -54,6 +61,33 @@ func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, h
 		}
 	}()
 	return server, nil
+}
+
+// limitConnections returns a server's ConnState.
+func limitConnections(most int64) func(net.Conn, http.ConnState) {
+	pool := fair.NewPool(most)
+	var holdings sync.Map // by connection
+	return func(conn net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			raw := conn
+			if secure, ok := conn.(*tls.Conn); ok {
+				raw = secure.NetConn() // A TLS goodbye would wait for a stalled peer.
+			}
+			holding := pool.Hold(web.Source(conn.RemoteAddr().String()), func() { _ = raw.Close() })
+			if holdings.Store(conn, holding); !holding.Grow(1) {
+				_ = raw.Close()
+			}
+		case http.StateClosed, http.StateHijacked:
+			if holding, ok := holdings.LoadAndDelete(conn); ok {
+				holding.(*fair.Holding).Release()
+			}
+		default:
+			if holding, ok := holdings.Load(conn); ok {
+				holding.(*fair.Holding).Touch()
+			}
+		}
+	}
 }
 
 // sparing drops log lines over a rate. Anyone can cause one with a failed handshake.

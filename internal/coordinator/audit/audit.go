@@ -6,11 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
-	"runtime"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -40,13 +36,12 @@ type Config struct {
 
 type service struct {
 	Config
-	// signing has a place for each goroutine that signs a page, so that readers leave cores for checks.
-	signing *semaphore.Weighted
+	tails *tails
 }
 
 // Mount adds the audit routes.
 func Mount(router *web.Router, config Config) {
-	s := &service{config, semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4)))}
+	s := &service{config, &tails{ledger: config.Ledger, watches: map[string]*watch{}}}
 	router.JSON("GET /v1/verdicts/{challenge}", api.ScopeAudit, s.find)
 	router.Stream("GET /v1/audit", api.ScopeAudit, s.paged(s.verdicts))
 	router.Stream("GET /v1/audit/records", api.ScopeAudit, s.paged(records))
@@ -72,7 +67,12 @@ func Named(ctx context.Context, from Ledger, r *web.Request) (ledger.Saved, erro
 	if err != nil {
 		return ledger.Saved{}, api.Refuse(api.CodeBadRequest, "%.80q is not a challenge's id", r.PathValue("challenge"))
 	}
-	saved, found, err := from.Find(ctx, id)
+	var saved ledger.Saved
+	var found bool
+	err = r.Aside(func() (err error) {
+		saved, found, err = from.Find(ctx, id)
+		return err
+	})
 	if err != nil {
 		return ledger.Saved{}, err
 	}
@@ -83,7 +83,7 @@ func Named(ctx context.Context, from Ledger, r *web.Request) (ledger.Saved, erro
 }
 
 // paged returns a route that reads the page that its query selects, and answers with what present makes of it.
-func (s *service) paged(present func(context.Context, ledger.Page) (any, error)) func(http.ResponseWriter, *web.Request) error {
+func (s *service) paged(present func(ledger.Page) (any, error)) func(http.ResponseWriter, *web.Request) error {
 	return func(w http.ResponseWriter, r *web.Request) error {
 		query, err := parseQuery(r)
 		if err != nil {
@@ -91,11 +91,11 @@ func (s *service) paged(present func(context.Context, ledger.Page) (any, error))
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), query.Wait+readTimeout)
 		defer cancel()
-		page, err := s.Ledger.Read(ctx, query)
+		page, err := s.tails.read(ctx, r, query)
 		if err != nil {
 			return err
 		}
-		answer, err := present(ctx, page)
+		answer, err := present(page)
 		if err != nil {
 			return err
 		}
@@ -103,30 +103,19 @@ func (s *service) paged(present func(context.Context, ledger.Page) (any, error))
 	}
 }
 
-func (s *service) verdicts(ctx context.Context, page ledger.Page) (any, error) {
-	const share = 100
+func (s *service) verdicts(page ledger.Page) (any, error) {
 	verdicts := make([]api.Verdict, len(page.Saved))
-	var group errgroup.Group
-	for first := 0; first < len(verdicts); first += share {
-		group.Go(func() error {
-			if err := s.signing.Acquire(ctx, 1); err != nil {
-				return err
-			}
-			defer s.signing.Release(1)
-			for i := first; i < min(first+share, len(verdicts)); i++ {
-				signed, err := verdict.Of(page.Saved[i], nil, s.Keys, true)
-				if err != nil {
-					return err
-				}
-				verdicts[i] = *signed
-			}
-			return nil
-		})
+	for i, saved := range page.Saved {
+		signed, err := verdict.Of(saved, nil, s.Keys, true)
+		if err != nil {
+			return nil, err
+		}
+		verdicts[i] = *signed
 	}
-	return &api.AuditPage{Verdicts: verdicts, Next: page.Next, More: page.More}, group.Wait()
+	return &api.AuditPage{Verdicts: verdicts, Next: page.Next, More: page.More}, nil
 }
 
-func records(_ context.Context, page ledger.Page) (any, error) {
+func records(page ledger.Page) (any, error) {
 	records := make([]api.Record, len(page.Saved))
 	for i, saved := range page.Saved {
 		records[i] = api.Record{Seq: saved.Seq, SavedMs: saved.TimeMs, Chain: hex.EncodeToString(saved.Chain[:]), Body: saved.Body}
@@ -138,7 +127,11 @@ func (s *service) head(r *web.Request) (any, error) {
 	if err := r.NeedTenant(); err != nil {
 		return nil, err
 	}
-	head, err := s.Ledger.Head(r.Context(), r.Tenant)
+	var head ledger.Head
+	err := r.Aside(func() (err error) {
+		head, err = s.Ledger.Head(r.Context(), r.Tenant)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

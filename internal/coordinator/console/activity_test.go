@@ -1,15 +1,9 @@
 package console
 
 import (
-	"context"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"regioncheck/api"
 )
 
 func TestHistoryIsKeptByTenantAndForgotten(t *testing.T) {
@@ -32,32 +26,4 @@ func TestHistoryIsKeptByTenantAndForgotten(t *testing.T) {
 
 	h.note((keptSlots+3)*slotMs, h.totals)
 	assert.Empty(t, h.rises)
-}
-
-func TestDrawingKeepsToItsShareOfOneCore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const cost, period = 50 * time.Millisecond, time.Minute
-		e, spent, refusals := newEasel(), time.Duration(0), make(chan error, 100_000)
-		for range 50 {
-			go func() {
-				for began := time.Now(); time.Since(began) < period; {
-					ctx, cancel := context.WithTimeout(t.Context(), patience)
-					_, err := e.inTurn(ctx, func() ([]byte, error) {
-						time.Sleep(cost)
-						spent += cost
-						return nil, nil
-					})
-					if cancel(); err != nil {
-						refusals <- err
-					}
-				}
-			}()
-		}
-		time.Sleep(2 * period)
-		<-e.turn
-		assert.InDelta(t, period/drawingShare+drawingBurst, spent, float64(patience/drawingShare+2*cost))
-		var problem *api.Problem
-		require.ErrorAs(t, <-refusals, &problem)
-		assert.True(t, problem.Temporary())
-	})
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -53,12 +54,11 @@ type service struct {
 	Config
 	peers   *enrol.Caller
 	history *history
-	easel   *easel
 }
 
 // Mount adds the page and its routes, and keeps the history of checks until ctx ends.
 func Mount(ctx context.Context, rt *web.Router, config Config) {
-	s := &service{Config: config, peers: enrol.NewCaller(config.Identity), history: new(history), easel: newEasel()}
+	s := &service{Config: config, peers: enrol.NewCaller(config.Identity), history: new(history)}
 	go s.history.keep(ctx, config.Metrics, config.Ledger.NowMs)
 
 	rt.Stream("GET /console/{file...}", web.Public, serveFile)
@@ -67,10 +67,26 @@ func Mount(ctx context.Context, rt *web.Router, config Config) {
 	})
 	rt.JSON("GET /v1/console/activity", web.AnyKey, s.activity)
 	rt.JSON("GET /v1/console/verdicts", api.ScopeAudit, s.latest)
-	rt.Stream("GET /v1/console/verdicts/{challenge}", api.ScopeAudit, s.easel.route(s.verdict))
-	rt.Stream("POST /v1/console/map", web.AnyKey, s.easel.route(placesMap))
+	rt.Stream("GET /v1/console/verdicts/{challenge}", api.ScopeAudit, picture(s.verdict))
+	rt.Stream("POST /v1/console/map", web.AnyKey, picture(placesMap))
 	// This takes a coordinator's certificate in place of an API key.
 	rt.JSON(http.MethodPost+" "+peerPath, web.Public, s.peerSlots)
+}
+
+// pictureTimeout bounds a picture's wait for the ledger.
+const pictureTimeout = 5 * time.Second
+
+// picture returns a route that answers with an SVG.
+func picture(draw func(context.Context, *web.Request) ([]byte, error)) func(http.ResponseWriter, *web.Request) error {
+	return func(w http.ResponseWriter, r *web.Request) error {
+		ctx, cancel := context.WithTimeout(r.Context(), pictureTimeout)
+		defer cancel()
+		svg, err := draw(ctx, r)
+		if err == nil {
+			send(w, contentTypes[".svg"], svg)
+		}
+		return err
+	}
 }
 
 func serveFile(w http.ResponseWriter, r *web.Request) error {

@@ -51,27 +51,21 @@ type bubble struct {
 	total  float64
 }
 
-func placesMap(_ context.Context, r *web.Request) (painter, error) {
-	body, err := r.ReadBody(maxPlacesBytes)
-	if err != nil {
+func placesMap(_ context.Context, r *web.Request) ([]byte, error) {
+	var places []place
+	if err := r.Decode(&places, maxPlacesBytes); err != nil {
 		return nil, err
 	}
-	return func() ([]byte, error) {
-		var places []place
-		if err := web.Unmarshal(body, &places); err != nil {
-			return nil, err
+	if len(places) == 0 || len(places) > maxPlaces {
+		return nil, api.Refuse(api.CodeBadRequest, "a map shows from 1 to %d places, not %d", maxPlaces, len(places))
+	}
+	points := make([]geo.Point, len(places))
+	for i, p := range places {
+		if points[i] = geo.Point(p.Position); !points[i].Valid() {
+			return nil, api.Refuse(api.CodeBadRequest, "%.80q is not on Earth", p.Label)
 		}
-		if len(places) == 0 || len(places) > maxPlaces {
-			return nil, api.Refuse(api.CodeBadRequest, "a map shows from 1 to %d places, not %d", maxPlaces, len(places))
-		}
-		points := make([]geo.Point, len(places))
-		for i, p := range places {
-			if points[i] = geo.Point(p.Position); !points[i].Valid() {
-				return nil, api.Refuse(api.CodeBadRequest, "%.80q is not on Earth", p.Label)
-			}
-		}
-		return drawPlaces(places, points), nil
-	}, nil
+	}
+	return drawPlaces(places, points), nil
 }
 
 func drawPlaces(places []place, points []geo.Point) []byte {

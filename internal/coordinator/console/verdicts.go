@@ -45,7 +45,7 @@ func (s *service) latest(r *web.Request) (any, error) {
 	return verdicts, nil
 }
 
-func (s *service) verdict(ctx context.Context, r *web.Request) (painter, error) {
+func (s *service) verdict(ctx context.Context, r *web.Request) ([]byte, error) {
 	saved, err := audit.Named(ctx, s.Ledger, r)
 	if err != nil {
 		return nil, err
@@ -67,12 +67,10 @@ func (s *service) verdict(ctx context.Context, r *web.Request) (painter, error) 
 	if !found {
 		return nil, lacking("version of "+v.Region, err)
 	}
-	return func() (_ []byte, err error) {
-		if c.Region, err = shape.Region(); err != nil {
-			return nil, err
-		}
-		return c.Picture(), nil
-	}, nil
+	if c.Region, err = shape.Region(); err != nil {
+		return nil, err
+	}
+	return c.Picture(), nil
 }
 
 func lacking(what string, err error) error {

@@ -1,13 +1,11 @@
 package web
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strings"
-	"sync"
 	"time"
 
 	"regioncheck/api"
@@ -16,35 +14,11 @@ import (
 const (
 	// An upload is a body that may be over uploadBytes, such as a region or a list of servers.
 	uploadBytes = 2 << 20
-	// maxUploads bounds the memory and the cores that uploads take from checks. The worst region
-	// needs a core for 6 s, and 1 GB.
-	maxUploads = 2
 
 	// A body must arrive within these times.
 	bodyTimeout   = 5 * time.Second
 	uploadTimeout = 90 * time.Second
 )
-
-// uploads gives each upload a slot until it is answered. A tenant has one at a time, so its slow
-// link cannot keep the others out.
-type uploads struct {
-	slots   chan struct{}
-	tenants sync.Map // to a chan struct{} with room for one
-}
-
-// queue waits for the tenant's turn, and then for a slot.
-func (r *Request) queue(ctx context.Context) error {
-	turn, _ := r.uploads.tenants.LoadOrStore(r.Tenant, make(chan struct{}, 1))
-	for _, room := range []chan struct{}{turn.(chan struct{}), r.uploads.slots} {
-		select {
-		case room <- struct{}{}:
-			r.cleanups = append(r.cleanups, func() { <-room })
-		case <-ctx.Done():
-			return Unavailable("this coordinator is busy with other uploads")
-		}
-	}
-	return nil
-}
 
 // ReadBody returns the request's body, refusing one that is slow or has more than limit bytes.
 func (r *Request) ReadBody(limit int64) ([]byte, error) {
@@ -57,26 +31,52 @@ func (r *Request) ReadBody(limit int64) ([]byte, error) {
 	case r.ContentLength > limit:
 		return nil, tooLarge(limit)
 	}
-	began, timeout := time.Now(), bodyTimeout
-	if limit > uploadBytes {
-		if err := r.queue(r.Context()); err != nil {
-			return nil, err
+	err := r.Aside(func() (err error) {
+		began, timeout := time.Now(), bodyTimeout
+		if account := r.exchange.account; limit > uploadBytes && account != nil {
+			if account.uploading.Acquire(r.Context(), 1) != nil {
+				return Unavailable("this coordinator is busy with another of the tenant's uploads")
+			}
+			r.cleanups, timeout = append(r.cleanups, func() { account.uploading.Release(1) }), uploadTimeout
 		}
-		timeout = uploadTimeout
-	}
+		if r.body, err = r.receive(limit, timeout); r.untimed != nil && time.Since(began) > time.Second {
+			r.startClock()
+		}
+		return err
+	})
+	return r.body, err
+}
+
+func (r *Request) receive(limit int64, timeout time.Duration) ([]byte, error) {
 	// The server lifts the deadline at the body's end. If it cannot be set, the server's own holds.
-	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(timeout))
-	body, err := io.ReadAll(io.LimitReader(r.Body, limit+1))
+	err := r.exchange.unlessEvicted(func() { _ = http.NewResponseController(r.exchange.writer).SetReadDeadline(time.Now().Add(timeout)) })
+	if err != nil {
+		return nil, err
+	}
+	// Room is taken as bytes arrive, so announcing a large body costs the others nothing.
+	if r.ContentLength > 0 {
+		limit = r.ContentLength
+	}
+	var body []byte
+	for err == nil && int64(len(body)) <= limit {
+		if len(body) == cap(body) {
+			size := min(max(4*int64(cap(body)), requestBytes), limit+1)
+			if !r.exchange.holding.Grow(size - int64(cap(body))) {
+				return nil, evicted()
+			}
+			body = append(make([]byte, 0, size), body...)
+		}
+		var n int
+		n, err = r.Body.Read(body[len(body):cap(body)])
+		body = body[:len(body)+n]
+	}
 	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, api.Refuse(api.CodeSlowBody, "only %d bytes of the body came in %v", len(body), timeout)
-	case err != nil:
-		return nil, api.Refuse(api.CodeBadRequest, "cannot read the body: %v", err)
 	case int64(len(body)) > limit:
 		return nil, tooLarge(limit)
-	}
-	if r.untimed != nil && time.Since(began) > time.Second {
-		r.startClock()
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, api.Refuse(api.CodeSlowBody, "only %d bytes of the body came in %v", len(body), timeout)
+	case !errors.Is(err, io.EOF):
+		return nil, api.Refuse(api.CodeBadRequest, "cannot read the body: %v", err)
 	}
 	return body, nil
 }

@@ -1,4 +1,4 @@
-// Package web is what every route of the HTTP API shares: API keys, JSON and problems.
+// Package web is what every route of the HTTP API shares: API keys, limits, JSON and problems.
 package web
 
 import (
@@ -31,7 +31,7 @@ type Router struct {
 	mux     *http.ServeMux
 	catalog *catalog.Catalog
 	routes  map[string]api.Scope
-	uploads uploads
+	limits  *limits
 }
 
 // Request is a request whose key allows its route.
@@ -45,8 +45,8 @@ type Request struct {
 	// api.TenantHeader names. Only there can it be empty.
 	Tenant string
 
-	writer  http.ResponseWriter
-	uploads *uploads
+	exchange *exchange
+	body     []byte
 	// untimed is a JSON route's context before its time limit.
 	untimed context.Context
 	// cleanups run once the request is answered.
@@ -55,9 +55,7 @@ type Request struct {
 
 // NewRouter returns a router with no routes.
 func NewRouter(c *catalog.Catalog) *Router {
-	return &Router{
-		mux: http.NewServeMux(), catalog: c, routes: map[string]api.Scope{}, uploads: uploads{slots: make(chan struct{}, maxUploads)},
-	}
+	return &Router{mux: http.NewServeMux(), catalog: c, routes: map[string]api.Scope{}, limits: newLimits()}
 }
 
 // JSON adds a route that answers 200 with what handle returns. Its pattern is one of http.ServeMux.
@@ -86,20 +84,37 @@ func (r *Request) cleanUp() {
 }
 
 // Stream adds a route that writes its own answer and sets its own time limit.
-// It may return an error only before it has written.
+// The answer is sent once handle has returned, unless that is with an error.
 func (rt *Router) Stream(pattern string, scope api.Scope, handle func(w http.ResponseWriter, r *Request) error) {
 	rt.routes[pattern] = scope
 	rt.mux.HandleFunc(pattern, func(w http.ResponseWriter, plain *http.Request) {
-		r, err := rt.authorize(plain, scope)
-		if err == nil {
-			r.writer, r.uploads = w, &rt.uploads
-			defer r.cleanUp()
-			err = handle(w, r)
-		}
-		if err != nil {
-			writeProblem(w, ProblemOf(err))
-		}
+		ctx, cancel := context.WithCancel(plain.Context())
+		e := &exchange{limits: rt.limits, writer: w, cancel: cancel}
+		defer e.end()
+		e.send(rt.serve(e, plain.WithContext(ctx), scope, handle))
 	})
+}
+
+func (rt *Router) serve(e *exchange, plain *http.Request, scope api.Scope, handle func(http.ResponseWriter, *Request) error) error {
+	if err := e.holdFor(Source(plain.RemoteAddr)); err != nil {
+		return err
+	}
+	r, err := rt.authorize(plain, scope)
+	if err != nil {
+		return err
+	}
+	r.exchange = e
+	defer r.cleanUp()
+	if scope != Public {
+		err = e.holdFor("tenant " + r.Key.Tenant)
+	}
+	if err == nil && scope != Public && scope != api.ScopeCheck {
+		err = r.admit()
+	}
+	if err != nil {
+		return err
+	}
+	return handle(e, r)
 }
 
 // Routes returns the scope of each route, by its pattern.
@@ -195,7 +210,6 @@ func write(w http.ResponseWriter, status int, contentType string, value any) err
 		return err
 	}
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
 	w.WriteHeader(status)
 	_, _ = w.Write(append(body, '\n')) // A caller that has gone needs no answer.
 	return nil

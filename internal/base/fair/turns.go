@@ -1,0 +1,81 @@
+package fair
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"regioncheck/internal/base/sleep"
+)
+
+// Limits say how much of the processor Turns give out.
+type Limits struct {
+	// Each is how many turns one owner has at once, and All how many there are.
+	Each, All int
+	// Cores is how many an owner may keep busy in the long run. It can save up Burst of CPU time.
+	Cores float64
+	Burst time.Duration
+	// Least is the smallest charge for a turn. It stands for work that is done elsewhere.
+	Least time.Duration
+}
+
+// Turns let owners do costly work, and charge each for the CPU time that it takes. An owner waits
+// behind its own work, and behind at most Each turns of any other. It is safe for concurrent use.
+type Turns struct {
+	limits   Limits
+	all      *semaphore.Weighted
+	accounts sync.Map // owner to *account
+}
+
+type account struct {
+	turns *semaphore.Weighted
+
+	mu        sync.Mutex
+	paidUntil time.Time // when its allowance will have covered all that it has used
+}
+
+// NewTurns returns turns for a bounded set of owners.
+func NewTurns(limits Limits) *Turns {
+	return &Turns{limits: limits, all: semaphore.NewWeighted(int64(limits.All))}
+}
+
+// Take waits for a turn. The same goroutine must call end, and only its CPU time is charged.
+func (t *Turns) Take(ctx context.Context, owner string) (end func(), err error) {
+	known, _ := t.accounts.LoadOrStore(owner, &account{turns: semaphore.NewWeighted(int64(t.limits.Each))})
+	a := known.(*account)
+	if err := a.turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if err = sleep.Until(ctx, a.charge(0).Add(-t.timeToEarn(t.limits.Burst))); err == nil {
+		err = t.all.Acquire(ctx, 1)
+	}
+	if err != nil {
+		a.turns.Release(1)
+		return nil, err
+	}
+	runtime.LockOSThread()
+	began := threadTime()
+	return func() {
+		a.charge(t.timeToEarn(max(threadTime()-began, t.limits.Least)))
+		runtime.UnlockOSThread()
+		t.all.Release(1)
+		a.turns.Release(1)
+	}, nil
+}
+
+func (t *Turns) timeToEarn(cpu time.Duration) time.Duration {
+	return time.Duration(float64(cpu) / t.limits.Cores)
+}
+
+func (a *account) charge(d time.Duration) (paidUntil time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if now := time.Now(); a.paidUntil.Before(now) {
+		a.paidUntil = now
+	}
+	a.paidUntil = a.paidUntil.Add(d)
+	return a.paidUntil
+}

@@ -1,0 +1,85 @@
+package audit
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
+)
+
+// log is a ledger that, like the real one, keeps a poll for its whole wait though its caller has left.
+type log struct {
+	Ledger
+	head, polls, reads atomic.Int64
+}
+
+func (l *log) Head(context.Context, string) (ledger.Head, error) {
+	return ledger.Head{Seq: uint64(l.head.Load())}, nil
+}
+
+// Read finds no verdict of any subject.
+func (l *log) Read(_ context.Context, q ledger.Query) (ledger.Page, error) {
+	l.reads.Add(1)
+	if q.Wait > 0 {
+		l.polls.Add(1)
+		defer l.polls.Add(-1)
+	}
+	for until := time.Now().Add(q.Wait); uint64(l.head.Load()) <= q.After && time.Now().Before(until); {
+		time.Sleep(time.Millisecond)
+	}
+	page := ledger.Page{Next: uint64(l.head.Load())}
+	if q.Subject == "" && page.Next > q.After {
+		page.Saved = []ledger.Saved{{Seq: page.Next}}
+	}
+	return page, nil
+}
+
+func TestTailsShareOnePollThatEndsSoonAfterThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, saved := catalog.New(catalogtest.New()), new(log)
+		require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
+			catalog.APIKeys.Put(tx, catalog.HashSecret("key"), catalog.APIKey{Tenant: "a", Scopes: []api.Scope{api.ScopeAudit}})
+			return nil
+		}))
+		router := web.NewRouter(c)
+		Mount(router, Config{Ledger: saved, Catalog: c})
+		callers, leave := context.WithCancel(t.Context())
+		tail := func(query string) *httptest.ResponseRecorder {
+			answer, r := httptest.NewRecorder(), httptest.NewRequestWithContext(callers, http.MethodGet, "/v1/audit/records?wait_ms=30000"+query, nil)
+			r.Header.Set("Authorization", "Bearer key")
+			go router.ServeHTTP(answer, r)
+			return answer
+		}
+		const filtered = 100
+		plain := tail("")
+		for range filtered {
+			tail("&subject=nobody")
+		}
+		time.Sleep(time.Second)
+		assert.EqualValues(t, 1, saved.polls.Load())
+
+		saved.reads.Store(0)
+		for range 1000 {
+			saved.head.Add(1)
+			time.Sleep(time.Millisecond)
+		}
+		assert.Contains(t, plain.Body.String(), `"records":[{"seq":`)
+		assert.Less(t, saved.reads.Load(), int64(filtered*(2+time.Second/rereadPause)))
+
+		leave()
+		time.Sleep(2 * watchWait)
+		assert.Zero(t, saved.polls.Load())
+	})
+}
