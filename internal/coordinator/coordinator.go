@@ -74,5 +74,6 @@ func (c *Coordinator) Ready() error {
 	case !c.Roster.Ready():
 		return roster.ErrRollCall
 	}
-	return nil
+	_, err := c.now()
+	return err
 }

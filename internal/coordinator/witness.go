@@ -34,6 +34,9 @@ func (c *Coordinator) prepare(ctx context.Context, terms challenge.Challenge, re
 	if err := cmp.Or(err, failure); err != nil {
 		return record.Case{}, err
 	}
+	if _, err := c.Roster.NoLater(c.Ledger.Now().Ms); err != nil { // The verdict would be saved at that time.
+		return record.Case{}, web.Unavailable(err.Error())
+	}
 	unheard := slices.ContainsFunc(rec.Witnesses, func(w record.Witness) bool { return w.Health == api.DiscardDown })
 	if unheard && !c.Roster.Ready() {
 		return record.Case{}, web.Unavailable(roster.ErrRollCall.Error())

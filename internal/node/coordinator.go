@@ -38,7 +38,7 @@ const (
 
 // parts are what a coordinator's routes share.
 type parts struct {
-	ledger   *ledger.Client
+	ledger   datedLedger
 	catalog  *catalog.Catalog
 	registry *enrol.Registry
 	ring     *keyring.Ring
@@ -52,19 +52,14 @@ func (n *node) runCoordinator(ctx context.Context) error {
 		return err
 	}
 	state := n.keeper.state.Load()
-	p := &parts{ledger: ledger.NewClient(n.id, slices.Collect(maps.Values(state.Cluster.Replicas))), ring: new(keyring.Ring)}
-	defer p.ledger.Close()
-	p.catalog, p.roster = catalog.New(p.ledger), roster.New(roster.Config{Log: n.Log})
-	p.registry = &enrol.Registry{Catalog: p.catalog, Decrypt: func(encrypted *keyring.Encrypted) (*keyring.Keys, error) {
-		return encrypted.Decrypt(n.id.Name, n.keeper.state.Load().Secrets)
-	}}
-	if err := n.openCatalog(ctx, p); err != nil || ctx.Err() != nil {
+	client := n.newLedgerClient()
+	defer client.Close()
+	p := n.newParts(client, roster.New(roster.Config{Identity: n.id, Marks: client, Log: n.Log}))
+	peers, err := n.lookAround(ctx, p.roster)
+	if err != nil || ctx.Err() != nil {
 		return err
 	}
-	defer background(ctx, p.catalog.Follow)()
-	defer background(ctx, func(ctx context.Context) { n.keeper.run(ctx, n.ownDesk(p.registry)) })()
-
-	beats, err := n.id.Listen(cmp.Or(n.ListenNodes, listenAddress(state.Spec.NodeAddress)), identity.Verifier)
+	beats, err := n.id.Listen(cmp.Or(n.ListenNodes, listenAddress(state.Spec.NodeAddress)), identity.Verifier, identity.Coordinator)
 	if err != nil {
 		return err
 	}
@@ -74,6 +69,12 @@ func (n *node) runCoordinator(ctx context.Context) error {
 			n.Log.Error("no longer taking heartbeats", "error", err)
 		}
 	})()
+	p.roster.Learn(ctx, peers)
+	if err := n.openCatalog(ctx, p); err != nil || ctx.Err() != nil {
+		return err
+	}
+	defer background(ctx, p.catalog.Follow)()
+	defer background(ctx, func(ctx context.Context) { n.keeper.run(ctx, n.ownDesk(p.registry)) })()
 	defer background(ctx, func(ctx context.Context) {
 		survey.Run(ctx, survey.Config{Catalog: p.catalog, Roster: p.roster, NowMs: p.ledger.NowMs, Log: n.Log})
 	})()
@@ -102,6 +103,34 @@ func (n *node) runCoordinator(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+func (n *node) newLedgerClient() *ledger.Client {
+	return ledger.NewClient(n.id, slices.Collect(maps.Values(n.keeper.state.Load().Cluster.Replicas)))
+}
+
+func (n *node) newParts(client *ledger.Client, r *roster.Roster) *parts {
+	p := &parts{ledger: datedLedger{client, r.NoLater}, ring: new(keyring.Ring), roster: r}
+	p.catalog = catalog.New(p.ledger)
+	p.registry = &enrol.Registry{Catalog: p.catalog, Decrypt: func(encrypted *keyring.Encrypted) (*keyring.Keys, error) {
+		return encrypted.Decrypt(n.id.Name, n.keeper.state.Load().Secrets)
+	}}
+	return p
+}
+
+// lookAround tells the roster which verifiers to expect, and returns the other coordinators' addresses.
+// Only those nodes can tell whether the ledger has been rolled back, so all else that it reads is dropped.
+func (n *node) lookAround(ctx context.Context, r *roster.Roster) (peers []string, err error) {
+	client := n.newLedgerClient()
+	defer client.Close()
+	p := n.newParts(client, r)
+	err = n.openCatalog(ctx, p)
+	for _, node := range enrol.WithRole(p.catalog.Snapshot(), identity.Coordinator) {
+		if node.Spec.Name != n.id.Name {
+			peers = append(peers, node.Spec.NodeAddress)
+		}
+	}
+	return peers, err
 }
 
 func (n *node) routes(ctx context.Context, p *parts) *web.Router {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 )
@@ -39,7 +40,7 @@ func TestTheRoutesAndTheirScopesAreThoseDescribed(t *testing.T) {
 	cancel()
 	unconnected := ledger.NewClient(nil, nil)
 	defer unconnected.Close()
-	mounted := (&node{metrics: prometheus.NewRegistry()}).routes(ended, &parts{ledger: unconnected}).Routes()
+	mounted := (&node{metrics: prometheus.NewRegistry()}).routes(ended, &parts{ledger: datedLedger{unconnected, roster.New(roster.Config{}).NoLater}}).Routes()
 	for pattern := range mounted {
 		// The console's pages and data are no part of the API.
 		if strings.Contains(pattern, "/console") {

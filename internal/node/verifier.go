@@ -37,8 +37,8 @@ func (n *node) runVerifier(ctx context.Context) error {
 		}
 		n.ListenWebSocket = listenAddress(net.JoinHostPort(dialled.Hostname(), cmp.Or(dialled.Port(), "443")))
 	}
-	for ctx.Err() == nil {
-		if err := n.runWithKey(ctx); err != nil {
+	for notes := new(beat.Notes); ctx.Err() == nil; {
+		if err := n.runWithKey(ctx, notes); err != nil {
 			return err
 		}
 	}
@@ -46,7 +46,7 @@ func (n *node) runVerifier(ctx context.Context) error {
 }
 
 // runWithKey returns when ctx ends, or when the report key is no longer needed.
-func (n *node) runWithKey(ctx context.Context) error {
+func (n *node) runWithKey(ctx context.Context, notes *beat.Notes) error {
 	secure, err := n.publicTLS()
 	if err != nil {
 		return err
@@ -70,7 +70,7 @@ func (n *node) runWithKey(ctx context.Context) error {
 		return background(ctx, func(ctx context.Context) {
 			beat.Send(ctx, beat.Config{
 				Identity: n.id, Coordinators: n.keeper.state.Load().Cluster.Heartbeats, Status: status, Urgent: v.Stalled(),
-				Probe: v.Probe, Log: n.Log,
+				Probe: v.Probe, Notes: notes, Log: n.Log,
 			})
 		})
 	}

@@ -31,7 +31,7 @@ func BenchmarkTrackAThousand(b *testing.B) {
 		return
 	}
 	authority, dir := identitytest.New(b), b.TempDir()
-	r, addr := serve(b, authority.Issue(identity.Coordinator, "c1"))
+	r, addr := serve(b, Config{Identity: authority.Issue(identity.Coordinator, "c1")})
 	members := make([]*Member, benchFleet)
 	for i := range members {
 		name := strconv.Itoa(i)

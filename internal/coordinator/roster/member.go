@@ -49,8 +49,7 @@ type view struct {
 	lostUntil time.Duration // on the verifier's clock: earlier passes span an outage
 	slow      bool          // its clock is known to run slow
 	slowUntil time.Duration // on the verifier's clock: when that was last so
-	lead      time.Duration // the most that its clock can be ahead of the roster's, if timed
-	timed     bool          // it has repeated a round in this run
+	wall      time.Duration // its wall clock in the last beat
 }
 
 func (v *view) up() bool     { return v.connected && v.present }
@@ -124,13 +123,6 @@ func (m *Member) Health(run uint64, issuedClock time.Duration) Health {
 		return Down
 	}
 	return Up
-}
-
-// Since returns the most time that can have passed on the verifier's clock since it read issuedClock,
-// however late its beats are, and even if it is down. That is known only for the run last heard.
-func (m *Member) Since(run uint64, issuedClock time.Duration) (most time.Duration, known bool) {
-	v := m.view.Load()
-	return m.roster.now() + v.lead - issuedClock, v.timed && v.Run == run
 }
 
 // change publishes an edited copy of the view. The caller holds roster.mu.

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/verifier/stamp"
 )
@@ -35,14 +36,15 @@ const (
 	// covers a verifier's failed attempt to connect and its next one.
 	rollCallQuiet = time.Second
 	rollCallLimit = 3 * time.Second
-	// roundLife is how often a verifier's clock is timed anew: too soon for two clocks to drift apart.
-	roundLife = 10 * time.Second
 	// crowd is the fewest verifiers whose joint silence casts doubt on the listener.
 	crowd = 3
 )
 
 // Config holds a roster's optional settings.
 type Config struct {
+	// Identity signs and checks notes, and Marks gives and takes those about the ledger. Learn needs both.
+	Identity *identity.Identity
+	Marks    Marks
 	// Log defaults to slog.Default.
 	Log *slog.Logger
 }
@@ -57,16 +59,28 @@ type Roster struct {
 	// readyUntil is pushed on by each tick outside a roll call. After a stall
 	// it has lapsed already, before any tick can run.
 	readyUntil atomic.Int64
+	// dateOrigin is the verifiers' date when the roster's clock read 0, or nil if too few are up.
+	dateOrigin atomic.Pointer[time.Duration]
+	// listened closes when the first roll call ends.
+	listened chan struct{}
 
-	mu           sync.Mutex
-	members      []*Member
-	coordinators []string
-	lastTick     time.Duration
-	round        uint64    // numbers the roll calls
-	call         *rollCall // nil when none is under way
-	accepted     uint64    // numbers the streams
-	windowEnds   [len(scales)]time.Duration
-	ownClock     gauge // against the verifiers' median
+	opening sync.Mutex
+	opened  map[[32]byte]bool // digests of notes
+
+	mu                             sync.Mutex
+	members                        []*Member
+	coordinators                   []string
+	lastTick                       time.Duration
+	round                          uint64    // numbers the roll calls
+	call                           *rollCall // nil when none is under way
+	accepted                       uint64    // numbers the streams
+	windowEnds                     [len(scales)]time.Duration
+	ownClock                       gauge // against the verifiers' median
+	datesDue                       time.Duration
+	firstHeard                     time.Duration // 0 until a verifier has been
+	expecting, hasListened, learnt bool
+	told                           map[string]told // by coordinator
+	notes                          ownNotes
 }
 
 type rollCall struct {
@@ -80,6 +94,7 @@ func New(cfg Config) *Roster {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	start := time.Now()
 	r := &Roster{cfg: cfg, now: func() time.Duration { return time.Since(start) }}
+	r.listened, r.opened, r.told = make(chan struct{}), map[[32]byte]bool{}, map[string]told{}
 	r.raw = r.now
 	if clock := stamp.SystemClock(); clock != nil {
 		r.raw = func() time.Duration { return clock().After }
@@ -121,6 +136,7 @@ func (r *Roster) Expect(names []string) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.expecting = true
 	for _, m := range r.members {
 		m.expected = expected[m]
 	}
@@ -144,6 +160,7 @@ func (r *Roster) watch() {
 	}
 	r.lastTick = now
 	r.compareClocks(now)
+	r.writeNotes(now)
 	if r.call != nil && !r.rollCallOver(now) {
 		return
 	}
@@ -158,7 +175,12 @@ func (r *Roster) watch() {
 			})
 		}
 	}
+	r.readDates(now)
 	r.readyUntil.Store(int64(now + stallLimit))
+	if !r.hasListened {
+		r.hasListened = true
+		close(r.listened)
+	}
 }
 
 func (r *Roster) mostAreLate(now time.Duration) bool {
@@ -181,7 +203,6 @@ func (r *Roster) beginRollCall(now time.Duration) {
 	r.call = &rollCall{began: now}
 	for _, m := range r.members {
 		for _, s := range m.streams {
-			s.beginRound(now)
 			r.callOn(s)
 		}
 	}
@@ -189,7 +210,9 @@ func (r *Roster) beginRollCall(now time.Duration) {
 
 // callOn posts a call. A new round in it makes the verifier beat at once.
 func (r *Roster) callOn(s *stream) {
-	s.post(beat.Call{Round: s.round.number, Coordinators: r.coordinators})
+	if s.post(beat.Call{Round: r.round, Notes: r.notes.unsent(s.notes), Coordinators: r.coordinators}) {
+		s.notes = r.notes.versions
+	}
 }
 
 // answer notes that a verifier has been heard since the latest roll call began.
@@ -205,13 +228,12 @@ func (r *Roster) answer(m *Member, now time.Duration) {
 
 func (r *Roster) rollCallOver(now time.Duration) bool {
 	var present, missing int
-	knowsFleet := r.round > 1 // after the first call, those present are the fleet
+	knowsFleet := r.round > 1 || r.expecting // after the first call, those present are the fleet
 	for _, m := range r.members {
 		v := m.view.Load()
 		if v.present {
 			present++
 		}
-		knowsFleet = knowsFleet || m.expected
 		if awaited := v.present || m.expected && r.round == 1; awaited && m.round != r.round {
 			missing++
 		}

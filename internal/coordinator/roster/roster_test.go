@@ -13,6 +13,8 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
+const today = 1_800_000_000 * time.Second
+
 var quiet = slog.New(slog.DiscardHandler)
 
 // A rig drives a roster by hand, on a clock of its own.
@@ -31,6 +33,7 @@ type fake struct {
 	stream *stream
 	round  uint64
 	silent bool
+	wrong  time.Duration // its wall clock's error
 }
 
 // newRig returns a roster that has heard n expected verifiers for a second.
@@ -75,7 +78,7 @@ func (r *rig) nextBeat(f *fake) beat.Beat {
 		f.round = (<-f.stream.outbox).(beat.Call).Round
 	}
 	f.status.Clock = r.clock - f.born
-	return beat.Beat{Status: f.status, Round: f.round}
+	return beat.Beat{Status: f.status, Wall: today + r.clock + f.wrong, Round: f.round}
 }
 
 func (r *rig) run(d time.Duration) {

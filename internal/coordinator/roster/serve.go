@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,27 +29,16 @@ var errReplaced = errors.New("a newer stream has replaced it")
 
 // A stream is one connection from a verifier.
 type stream struct {
-	number uint64
-	outbox chan beat.Message
-	ctx    context.Context // ends with the stream
-	stop   context.CancelCauseFunc
+	number  uint64
+	outbox  chan beat.Message
+	ctx     context.Context // ends with the stream
+	stop    context.CancelCauseFunc
+	relayed int // counts the notes that its reader has had
 
 	// Guarded by roster.mu.
-	callDue time.Duration // on the verifier's clock
-	round   round
+	callDue time.Duration    // on the verifier's clock
+	notes   [beat.Topics]int // the versions that it has been sent
 	waiting map[wire.ChallengeID]chan []byte
-}
-
-// A round is a number that a stream's calls carry. A beat that repeats it was sent after it began,
-// and so after the latest roll call, which begins a round on every stream.
-type round struct {
-	number   uint64
-	began    time.Duration // on the roster's clock
-	repeated bool
-}
-
-func (s *stream) beginRound(now time.Duration) {
-	s.round = round{number: s.round.number + 1, began: now}
 }
 
 // post queues a message unless the verifier has stopped reading.
@@ -62,7 +52,7 @@ func (s *stream) post(m beat.Message) bool {
 }
 
 // Serve takes verifiers' streams from a listener made by Identity.Listen, which
-// also ends the streams of revoked verifiers.
+// also ends the streams of revoked verifiers. Coordinators that connect are given its notes.
 // When the listener is closed, it closes them and returns nil.
 func (r *Roster) Serve(l net.Listener) error {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -102,6 +92,10 @@ func (r *Roster) serveConn(ctx context.Context, conn net.Conn) {
 	defer s.stop(nil)
 	context.AfterFunc(s.ctx, func() { _ = conn.Close() })
 	peer, err := identity.PeerOf(conn)
+	if err == nil && peer.Role == identity.Coordinator {
+		r.answerCoordinator(conn)
+		return
+	}
 	if err != nil || peer.Role != identity.Verifier {
 		r.cfg.Log.Debug("refused a heartbeat stream", "from", conn.RemoteAddr(), "error", err)
 		return
@@ -146,6 +140,12 @@ func (r *Roster) receive(conn net.Conn, m *Member, s *stream) error {
 	switch msg := msg.(type) {
 	case beat.Beat:
 		return r.hear(m, s, msg)
+	case beat.Relay:
+		if s.relayed++; s.relayed > beat.MaxRelayed {
+			return fmt.Errorf("%w: a verifier sent too many notes", beat.ErrMalformed)
+		}
+		r.readNote(msg.Note)
+		return nil
 	case beat.Result:
 		r.deliver(s, msg)
 		return nil
@@ -170,31 +170,28 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		m.keepStreams(0, s)
 		v, m.round = view{issuer: wire.NewPassIssuer(b.PassKey), slow: v.slow}, 0
 		m.gauges.restart()
+		if r.hasListened { // it was out of reach until now, whoever else has heard this run
+			v.lostUntil = max(0, b.Clock-beat.IdleInterval-silenceLimit)
+		}
+		r.firstHeard = cmp.Or(r.firstHeard, now)
 	}
 	m.gauges.hear(heardAt, b.Clock)
 	if !slices.Contains(m.streams, s) {
 		m.keepStreams(maxStreams-1, s)
 		m.streams = append(m.streams, s)
 	}
-	if s.round.number > 0 && b.Round == s.round.number {
-		if !s.round.repeated {
-			s.round.repeated, v.timed, v.lead = true, true, b.Clock-s.round.began
-		}
+	if b.Round == r.round {
 		r.answer(m, now)
 	}
-	v.lead = max(v.lead, b.Clock-now) // its clock may be the faster
 	if b.Clock >= s.callDue {
-		if s.round.number == 0 || now-s.round.began >= roundLife {
-			s.beginRound(now)
-		}
 		r.callOn(s)
 		s.callDue = b.Clock.Truncate(beat.CallEvery) + beat.CallEvery
 	}
 	if b.Clock >= v.Clock { // beats on two streams can cross
-		if !v.present && v.lostUntil > 0 {
+		if !v.present && v.heardAt > 0 {
 			r.cfg.Log.Info("verifier is back", "verifier", m.name)
 		}
-		v.Status, v.heardAt, v.present = b.Status, now, true
+		v.Status, v.wall, v.heardAt, v.present = b.Status, b.Wall, now, true
 	}
 	v.connected = true
 	m.view.Store(&v)

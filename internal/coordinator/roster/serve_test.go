@@ -22,11 +22,12 @@ const (
 )
 
 // serve starts a roster on loopback, and returns its address.
-func serve(tb testing.TB, id *identity.Identity) (*Roster, string) {
+func serve(tb testing.TB, cfg Config) (*Roster, string) {
 	tb.Helper()
-	l, err := id.Listen("127.0.0.1:0", identity.Verifier, identity.Ledger)
+	l, err := cfg.Identity.Listen("127.0.0.1:0", identity.Verifier, identity.Coordinator, identity.Ledger)
 	require.NoError(tb, err)
-	r := New(Config{Log: quiet})
+	cfg.Log = quiet
+	r := New(cfg)
 	var serving sync.WaitGroup
 	serving.Go(func() { assert.NoError(tb, r.Serve(l)) })
 	tb.Cleanup(func() {
@@ -54,8 +55,8 @@ func isUp(m *Member) bool {
 
 func TestAVerifierIsFollowedOverTLS(t *testing.T) {
 	authority := identitytest.New(t)
-	first, firstAddr := serve(t, authority.Issue(identity.Coordinator, "c1"))
-	second, secondAddr := serve(t, authority.Issue(identity.Coordinator, "c2"))
+	first, firstAddr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c1")})
+	second, secondAddr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c2")})
 	first.SetCoordinators([]string{firstAddr, secondAddr})
 	id, m := authority.Issue(identity.Verifier, "den-1"), second.Member("den-1")
 
@@ -77,7 +78,7 @@ func TestAVerifierIsFollowedOverTLS(t *testing.T) {
 
 func TestOnlyAVerifiersBeatsAreHeard(t *testing.T) {
 	authority := identitytest.New(t)
-	r, addr := serve(t, authority.Issue(identity.Coordinator, "c1"))
+	r, addr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c1")})
 	for role, message := range map[identity.Role]beat.Message{
 		identity.Ledger:   beat.Beat{Status: beat.Status{Run: 1}},
 		identity.Verifier: beat.Call{},

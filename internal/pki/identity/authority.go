@@ -17,9 +17,13 @@ const (
 	// CertificateLife is how long a node's certificate is good for.
 	CertificateLife = 365 * 24 * time.Hour
 
-	// Backdate starts a certificate's validity early, so that a node whose
-	// clock is behind still accepts it.
+	// Backdate is how far apart the clocks of two nodes may always be.
 	Backdate = 7 * 24 * time.Hour
+
+	// earlyStart begins a certificate's validity before its issue. A clock that is ahead by less
+	// than a certificate's life then issues none that is refused once the clock is set right.
+	// The whole validity stays under the 825 days that Apple's clients allow.
+	earlyStart = CertificateLife + Backdate
 )
 
 // An Authority issues the certificates of one cluster's nodes.
@@ -39,7 +43,7 @@ func NewAuthority() (*Authority, error) {
 		// Two authorities are trusted together during a rotation, and some
 		// TLS libraries tell them apart by name alone.
 		Subject:               pkix.Name{CommonName: "regioncheck authority " + rand.Text()[:8]},
-		NotBefore:             now.Add(-Backdate),
+		NotBefore:             now.Add(-earlyStart),
 		NotAfter:              now.Add(authorityLife),
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
@@ -77,7 +81,7 @@ func (a *Authority) Issue(role Role, name string, hosts []string, key *ecdsa.Pub
 	now := time.Now()
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
-		NotBefore:   now.Add(-Backdate),
+		NotBefore:   now.Add(-earlyStart),
 		NotAfter:    now.Add(CertificateLife),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

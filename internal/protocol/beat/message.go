@@ -50,7 +50,7 @@ func (s Status) Interval() time.Duration {
 	return Interval
 }
 
-// Message is a Beat or a Result from a verifier, or a Call or an Order from a
+// Message is a Beat, a Result or a Relay from a verifier, or a Call or an Order from a
 // coordinator.
 type Message interface {
 	build(b *cryptobyte.Builder)
@@ -59,6 +59,8 @@ type Message interface {
 // Beat carries a verifier's status.
 type Beat struct {
 	Status
+	// Wall is the verifier's wall clock, since 1970.
+	Wall time.Duration
 	// Round repeats the last Call's, which shows that this beat was sent
 	// after that call and has not been lying in a buffer since before it.
 	Round uint64
@@ -67,8 +69,12 @@ type Beat struct {
 // Call tells a verifier that the coordinator is listening.
 type Call struct {
 	Round        uint64
-	Coordinators []string // where every coordinator takes beats
+	Notes        [Topics][]byte // each is empty if it has not changed
+	Coordinators []string       // where every coordinator takes beats
 }
+
+// Relay carries a coordinator's note to another. They come before a stream's first beat.
+type Relay struct{ Note []byte }
 
 // Order asks a verifier to act as a prover against a peer, with its own key.
 type Order struct {
@@ -87,13 +93,14 @@ type Result struct {
 }
 
 // A frame is a 16-bit length, then the version, the kind and the fields.
-const version = 1
+const version = 2
 
 const (
 	kindBeat = iota + 1
 	kindCall
 	kindOrder
 	kindResult
+	kindRelay
 )
 
 // ErrMalformed marks a frame that is no message of this version.
@@ -104,7 +111,7 @@ func (m Beat) build(b *cryptobyte.Builder) {
 	b.AddBytes(m.PassKey[:])
 	b.AddBytes(m.Key[:])
 	for _, v := range [...]uint64{
-		m.Round, m.Run, uint64(m.Clock), uint64(m.StalledUntil), math.Float64bits(m.Busy), m.Exchanges, m.Refused,
+		m.Round, m.Run, uint64(m.Clock), uint64(m.Wall), uint64(m.StalledUntil), math.Float64bits(m.Busy), m.Exchanges, m.Refused,
 	} {
 		b.AddUint64(v)
 	}
@@ -119,7 +126,7 @@ func (m *Beat) parse(s *cryptobyte.String) bool {
 	var busy uint64
 	var stopping uint8
 	ok := s.CopyBytes(m.PassKey[:]) && s.CopyBytes(m.Key[:]) && s.ReadUint64(&m.Round) && s.ReadUint64(&m.Run) &&
-		readDuration(s, &m.Clock) && readDuration(s, &m.StalledUntil) && s.ReadUint64(&busy) &&
+		readDuration(s, &m.Clock) && readDuration(s, &m.Wall) && readDuration(s, &m.StalledUntil) && s.ReadUint64(&busy) &&
 		s.ReadUint64(&m.Exchanges) && s.ReadUint64(&m.Refused) && s.ReadUint8(&stopping)
 	m.Busy, m.Stopping = math.Float64frombits(busy), stopping == 1
 	// The comparisons also keep NaN out of admission's arithmetic.
@@ -129,6 +136,9 @@ func (m *Beat) parse(s *cryptobyte.String) bool {
 func (m Call) build(b *cryptobyte.Builder) {
 	b.AddUint8(kindCall)
 	b.AddUint64(m.Round)
+	for _, note := range m.Notes {
+		addField(b, note)
+	}
 	for _, addr := range m.Coordinators {
 		addField(b, []byte(addr))
 	}
@@ -137,6 +147,11 @@ func (m Call) build(b *cryptobyte.Builder) {
 func (m *Call) parse(s *cryptobyte.String) bool {
 	if !s.ReadUint64(&m.Round) {
 		return false
+	}
+	for topic := range m.Notes {
+		if !readField(s, &m.Notes[topic]) {
+			return false
+		}
 	}
 	for !s.Empty() {
 		var addr string
@@ -173,6 +188,13 @@ func (m *Result) parse(s *cryptobyte.String) bool {
 	return s.CopyBytes(m.Challenge[:]) && readField(s, &m.Report)
 }
 
+func (m Relay) build(b *cryptobyte.Builder) {
+	b.AddUint8(kindRelay)
+	addField(b, m.Note)
+}
+
+func (m *Relay) parse(s *cryptobyte.String) bool { return readField(s, &m.Note) }
+
 func addField(b *cryptobyte.Builder, field []byte) {
 	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(field) })
 }
@@ -180,7 +202,9 @@ func addField(b *cryptobyte.Builder, field []byte) {
 func readField[T string | []byte](s *cryptobyte.String, out *T) bool {
 	var field cryptobyte.String
 	ok := s.ReadUint16LengthPrefixed(&field)
-	*out = T(field)
+	if len(field) > 0 {
+		*out = T(field)
+	}
 	return ok
 }
 
@@ -191,14 +215,16 @@ func readDuration(s *cryptobyte.String, out *time.Duration) bool {
 	return ok && *out >= 0
 }
 
-// Write sends one message in a single write, so goroutines may share a
+// Write sends the messages in a single write, so goroutines may share a
 // net.Conn.
-func Write(w io.Writer, m Message) error {
+func Write(w io.Writer, messages ...Message) error {
 	b := cryptobyte.NewBuilder(make([]byte, 0, 128))
-	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
-		b.AddUint8(version)
-		m.build(b)
-	})
+	for _, m := range messages {
+		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
+			b.AddUint8(version)
+			m.build(b)
+		})
+	}
 	frame, err := b.Bytes()
 	if err != nil {
 		return err
@@ -230,6 +256,8 @@ func Read(r io.Reader) (Message, error) {
 		return parseWhole(s, (*Order).parse)
 	case kindResult:
 		return parseWhole(s, (*Result).parse)
+	case kindRelay:
+		return parseWhole(s, (*Relay).parse)
 	}
 	return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, kind)
 }

@@ -14,11 +14,13 @@ import (
 )
 
 var samples = []Message{
-	Beat{Round: 3, Status: Status{
+	Beat{Round: 3, Wall: 4, Status: Status{
 		Run: math.MaxUint64, PassKey: wire.PassKey{1}, Key: sig.PublicKey{2}, Clock: time.Hour, StalledUntil: time.Minute,
 		Busy: 0.25, Exchanges: 7, Refused: 5, Stopping: true,
 	}},
 	Call{Round: 9},
+	Call{Notes: [Topics][]byte{1: {7}}},
+	Relay{Note: []byte{7}},
 	Call{Round: 9, Coordinators: []string{"a:1", "b:2"}},
 	Order{Challenge: wire.ChallengeID{4}, Peer: "den-1", UDP: "127.0.0.1:9", Pass: []byte{1, 2}, Expect: 1, Patience: 2},
 	Result{Challenge: wire.ChallengeID{4}, Report: []byte("report")},

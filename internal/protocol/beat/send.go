@@ -51,6 +51,8 @@ type Config struct {
 	// Probe carries out an order and returns the peer's report, or nil.
 	// Without it, orders are answered with no report.
 	Probe func(context.Context, Order) []byte
+	// Notes, if set, outlast this call of Send.
+	Notes *Notes
 	// Log defaults to slog.Default.
 	Log *slog.Logger
 }
@@ -66,6 +68,7 @@ func Send(ctx context.Context, cfg Config) {
 type dialer func(ctx context.Context, addr string) (net.Conn, error)
 
 func send(ctx context.Context, cfg Config, dial dialer) {
+	cfg.Notes = cmp.Or(cfg.Notes, new(Notes))
 	s := &sender{Config: cfg, dial: dial, links: map[string]*link{}}
 	s.learn(ctx, nil, nil)
 	s.pace(ctx)
@@ -104,14 +107,18 @@ func (s *sender) pace(ctx context.Context) {
 			o, _ := key.(*outlet)
 			rounds[o] = o.round.Load()
 		}
-		status := s.Status()
-		next.Reset(status.Interval())
+		beat := s.beat(0)
+		next.Reset(beat.Interval())
 		for o, round := range rounds {
-			if Write(o.conn, Beat{Status: status, Round: round}) != nil {
+			if beat.Round = round; Write(o.conn, beat) != nil {
 				_ = o.conn.Close() // its reader reports the failure
 			}
 		}
 	}
+}
+
+func (s *sender) beat(round uint64) Beat {
+	return Beat{Status: s.Status(), Wall: time.Duration(max(0, time.Now().UnixNano())), Round: round}
 }
 
 // A link is the lasting attempt to reach one coordinator.
@@ -163,6 +170,7 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 		if err == nil {
 			err = s.stream(ctx, conn, func(c Call) {
 				failures = 0
+				s.Notes.keep(addr, c.Notes)
 				learn(c.Coordinators)
 			})
 		}
@@ -216,7 +224,11 @@ func (s *sender) connect(ctx context.Context, addr string, attempts chan attempt
 // stream has beats sent on conn and obeys what comes back, until either fails.
 func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call)) error {
 	out := &outlet{conn: conn}
-	if err := Write(conn, Beat{Status: s.Status()}); err != nil {
+	err := conn.SetDeadline(time.Now().Add(callTimeout))
+	if err == nil {
+		err = Write(conn, append(s.Notes.relays(), s.beat(0))...)
+	}
+	if err != nil {
 		return errors.Join(err, conn.Close())
 	}
 	s.outlets.Store(out, nil)
@@ -238,13 +250,13 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call)) e
 			case Call:
 				called(m)
 				if out.round.Swap(m.Round) != m.Round {
-					err = Write(conn, Beat{Status: s.Status(), Round: m.Round})
+					err = Write(conn, s.beat(m.Round))
 				}
 			case Order:
 				if s.Probe == nil || !g.TryGo(func() error { return Write(conn, Result{m.Challenge, s.Probe(ctx, m)}) }) {
 					err = Write(conn, Result{Challenge: m.Challenge})
 				}
-			case Beat, Result:
+			case Beat, Result, Relay:
 				err = fmt.Errorf("%w: a coordinator sent a %T", ErrMalformed, m)
 			}
 			if err != nil {

@@ -1,0 +1,183 @@
+package roster
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
+	"regioncheck/internal/protocol/beat"
+)
+
+// marks stands in for a ledger's client.
+type marks struct {
+	sync.Mutex
+	own      string
+	required []string
+}
+
+func (m *marks) Mark() []byte { return []byte(m.own) }
+
+func (m *marks) Require(mark []byte) {
+	m.Lock()
+	defer m.Unlock()
+	m.required = append(m.required, string(mark))
+}
+
+func (m *marks) all() []string {
+	m.Lock()
+	defer m.Unlock()
+	return m.required
+}
+
+// learntRig is newRig for a coordinator that leaves notes.
+func learntRig(t *testing.T, id *identity.Identity) *rig {
+	t.Helper()
+	r := newRig(t, 5)
+	r.cfg.Identity, r.cfg.Marks = id, &marks{own: "mark of " + id.Name}
+	r.Learn(t.Context(), nil)
+	r.run(time.Second)
+	return r
+}
+
+// successor starts a coordinator over the same verifiers, which bring it the given notes.
+func (r *rig) successor(id *identity.Identity, notes ...[]byte) *rig {
+	next := coldRig(r.t, len(r.fleet))
+	next.cfg.Identity, next.cfg.Marks, next.clock = id, &marks{}, r.clock
+	for i, f := range r.fleet {
+		next.fleet[i].status, next.fleet[i].born, next.fleet[i].silent = f.status, f.born, f.silent
+	}
+	for _, note := range notes {
+		next.readNote(note)
+	}
+	next.run(2 * time.Second)
+	next.Learn(r.t.Context(), nil)
+	return next
+}
+
+func (r *rig) blameClock(f *fake, slow bool) {
+	f.gauges[0].slow = slow
+	r.noteClock(f.Member, 0)
+	r.notes.due = 0
+	r.writeNotes(r.clock)
+}
+
+func TestANewCoordinatorLearnsWhatAnEarlierOneFound(t *testing.T) {
+	id := identitytest.New(t).Issue(identity.Coordinator, "c1")
+	old := learntRig(t, id)
+	cut, slow, good := old.lease(old.fleet[0]), old.lease(old.fleet[1]), old.lease(old.fleet[2])
+	old.fleet[0].silent = true
+	old.run(time.Second)
+	old.fleet[0].silent = false
+	old.run(time.Second)
+	old.blameClock(old.fleet[1], true)
+
+	r := old.successor(id, old.notes.signed[:]...)
+	require.Equal(t, []string{"mark of c1"}, r.cfg.Marks.(*marks).all())
+	require.Equal(t, Down, r.fleet[0].since(cut))
+	require.Equal(t, Up, r.fleet[0].since(r.lease(r.fleet[0])))
+	require.Equal(t, Up, r.fleet[2].since(good))
+	r.run(5 * time.Second)
+	require.Equal(t, SlowClock, r.fleet[1].since(slow))
+	require.False(t, r.fleet[1].pickable())
+	r.run(20 * time.Second)
+	require.True(t, r.fleet[1].pickable(), "it has been seen to keep time")
+}
+
+func TestAVerifierThatMissedTheStartVoidsItsEarlierPasses(t *testing.T) {
+	id := identitytest.New(t).Issue(identity.Coordinator, "c1")
+	old := learntRig(t, id)
+	before := old.lease(old.fleet[0])
+	old.fleet[0].silent = true
+	r := old.successor(id)
+	f := r.fleet[0]
+	f.silent = false
+	r.run(time.Second)
+	require.Equal(t, Down, f.since(before))
+	require.Equal(t, Up, f.since(r.lease(f)))
+}
+
+func TestOnlyACoordinatorsLatestNoteCounts(t *testing.T) {
+	authority := identitytest.New(t)
+	id := authority.Issue(identity.Coordinator, "c1")
+	blaming := func(writer *identity.Identity) *rig {
+		r := learntRig(t, writer)
+		r.blameClock(r.fleet[1], true)
+		return r
+	}
+	altered := blaming(id).notes.signed
+	for _, note := range altered {
+		note[len(note)-2] ^= 1
+	}
+	revoked := authority.Issue(identity.Coordinator, "c2")
+	id.SetRevoked(func(fingerprint string) bool { return fingerprint == revoked.Self().Fingerprint })
+	old := learntRig(t, id)
+	for name, notes := range map[string][beat.Topics][]byte{
+		"a verifier's":      blaming(authority.Issue(identity.Verifier, "liar")).notes.signed,
+		"another cluster's": blaming(identitytest.New(t).Issue(identity.Coordinator, "c1")).notes.signed,
+		"revoked":           blaming(revoked).notes.signed,
+		"altered":           altered,
+	} {
+		r := old.successor(id, notes[:]...)
+		require.True(t, r.fleet[1].pickable(), name)
+		require.Empty(t, r.cfg.Marks.(*marks).all(), name)
+	}
+
+	old = blaming(id)
+	outdated := old.notes.signed[topicFindings]
+	old.blameClock(old.fleet[1], false)
+	require.True(t, old.successor(id, old.notes.signed[topicFindings], outdated).fleet[1].pickable())
+
+	r := old.successor(id)
+	r.run(rollCallLimit)
+	r.readNote(outdated)
+	require.True(t, r.fleet[1].pickable(), "a running coordinator sees for itself")
+}
+
+func TestNotesReachANewCoordinatorDirectlyOrThroughAVerifier(t *testing.T) {
+	authority := identitytest.New(t)
+	start := func(name string) (*Roster, *marks, string) {
+		m, id := &marks{own: "mark of " + name}, authority.Issue(identity.Coordinator, name)
+		r, addr := serve(t, Config{Identity: id, Marks: m})
+		return r, m, addr
+	}
+	first, _, firstAddr := start("c1")
+	first.Expect(nil)
+	first.Learn(t.Context(), nil)
+
+	second, told, _ := start("c2")
+	second.Expect(nil)
+	second.Learn(t.Context(), []string{firstAddr})
+	require.Equal(t, []string{"mark of c1"}, told.all())
+
+	third, told, thirdAddr := start("c3")
+	first.SetCoordinators([]string{firstAddr, thirdAddr})
+	go beating(t.Context(), authority.Issue(identity.Verifier, "den-1"), 1, firstAddr)
+	require.Eventually(t, func() bool { return isUp(third.Member("den-1")) }, patience, poll)
+	require.Equal(t, []string{"mark of c1"}, told.all())
+}
+
+func TestNoDateIsLaterThanMostVerifiersClocks(t *testing.T) {
+	const day = 24 * time.Hour
+	r := newRig(t, 5)
+	refused := func(ahead time.Duration) bool {
+		r.run(time.Second)
+		got, err := r.NoLater((today + r.clock + ahead).Milliseconds())
+		if err != nil {
+			require.Less(t, got, (today + r.clock + ahead - dateSlack).Milliseconds())
+		}
+		return err != nil
+	}
+	require.False(t, refused(dateSlack-time.Second))
+	require.False(t, refused(-day))
+	require.True(t, refused(dateSlack+time.Second))
+	r.fleet[0].wrong, r.fleet[1].wrong = day, day
+	require.True(t, refused(day), "two liars allow no date")
+	r.fleet[0].wrong, r.fleet[1].wrong = -day, -day
+	require.False(t, refused(0), "nor stop the service")
+	r.fleet[2].wrong = -day
+	require.True(t, refused(0))
+}

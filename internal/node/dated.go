@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/pki/identity"
+)
+
+// A datedLedger keeps a coordinator from using or storing a date from the future.
+type datedLedger struct {
+	*ledger.Client
+	// noLater is roster.Roster.NoLater.
+	noLater func(dateMs int64) (int64, error)
+}
+
+// NowMs returns the ledger's time, or the verifiers' if that is well before it.
+func (d datedLedger) NowMs() int64 {
+	nowMs, _ := d.noLater(d.Client.NowMs())
+	return nowMs
+}
+
+// Head refuses a head that must not be signed.
+func (d datedLedger) Head(ctx context.Context, tenant string) (ledger.Head, error) {
+	head, err := d.Client.Head(ctx, tenant)
+	if _, ahead := d.noLater(head.TimeMs); ahead != nil {
+		return ledger.Head{}, web.Unavailable(ahead.Error())
+	}
+	return head, err
+}
+
+// Txn refuses to change the catalog by a clock that would issue certificates that nobody accepts
+// yet, and drop revocations that still matter.
+func (d datedLedger) Txn(ctx context.Context, txn ledger.Txn) (uint64, error) {
+	if ahead := time.Since(time.UnixMilli(d.NowMs())); ahead > identity.Backdate {
+		return 0, web.Unavailable(fmt.Sprintf("this coordinator's clock is %v ahead of the ledger's or the verifiers': set it", ahead.Round(time.Hour)))
+	}
+	return d.Client.Txn(ctx, txn)
+}

@@ -1,0 +1,49 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/cluster/sandbox"
+	"regioncheck/lab/labtest"
+	"regioncheck/lab/load"
+	"regioncheck/lab/run/scenario"
+)
+
+// Only the verifiers keep running.
+func TestANewCoordinatorRefusesALedgerThatWasRolledBack(t *testing.T) {
+	t.Parallel()
+	const replica, coordinator = "replica-1", "coordinator-1"
+	lab := labtest.Start(t, sandbox.Config{})
+	require.NoError(t, lab.KeepData(scenario.Replica))
+	result, err := lab.Provers.One(t.Context(), load.Prover{
+		Tenant: sandbox.Tenant, Region: "US-CO", Subject: "alice", Kind: history.Honest, Position: labtest.Denver,
+	})
+	require.NoError(t, err)
+	require.NotNil(t, result.Verdict)
+	time.Sleep(2 * time.Second) // for the next note
+
+	require.True(t, lab.Injure(scenario.Kill, coordinator))
+	require.True(t, lab.Injure(scenario.Rewind, replica))
+	require.NoError(t, lab.Heal(scenario.Rewind, replica))
+	require.NoError(t, lab.Heal(scenario.Kill, coordinator))
+	require.NoError(t, lab.Await(t.Context(), func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		defer cancel()
+		_, err := lab.As(lab.APIKeys[sandbox.Tenant]).Audit(ctx, api.AuditQuery{})
+		require.Error(t, err, "the audit log is served without the verdict")
+		if log, _ := os.ReadFile(filepath.Join(lab.Dir, "logs", coordinator+".log")); !strings.Contains(string(log), "rolled back") {
+			return errors.New("the coordinator has not said why it waits")
+		}
+		return nil
+	}))
+}
