@@ -33,8 +33,32 @@ had all died restarted within a second, so none was spared the wait.
 The review found that a beat's clock was read before its round, so a stall between the two could pair an old clock with a new round, and
 shorten the bound by up to 1.5 s. The round is now read first.
 
-## What is left
+## Epochs replace the vote
 
-After such an outage, a challenge is late if most of its verifiers that can tell lie about their clocks, or had clocks that stood still.
-It is also late if the replicas and its coordinator are all suspended, with their clocks standing still, and it is judged in the 300 ms before
-their first beats. Closing that would make every check wait for a beat. Its measurements were still made within its 30 s, since passes expire.
+Four mechanisms now decided a challenge's age: the ledger's time, the fence of a restore, the verifiers' vote, and the timing of their
+clocks. The vote made a client wait 29 s when its verifiers had restarted. And the time could not go back, so most replicas a day ahead
+for 5 s dated verdicts tomorrow for 20 days.
+
+| Option | Why or why not |
+|---|---|
+| Keep the vote, and let the time go back | A challenge that had expired comes back to life. |
+| Coordinators set the ledger's time from the verifiers' clocks | Wrong clocks on replicas would cost nothing, but a coordinator that hears few verifiers could move everyone's time. |
+| Date verdicts by the verifiers, and age them by the ledger | The saved time is in the hash chain, so replicas must agree on it. |
+| **A random epoch, drawn when the time cannot be carried on** | One comparison covers a cold start, a restore, a wrong date and a rollback that nobody noticed. |
+
+Only the last was built. The first table turned it down because a restart of every replica loses the checks in flight. That is still its price:
+they get `challenge_expired` at once, and ask again. Its other objection, that a fence needs a late enough time, went away with a random number.
+
+The epoch takes half of the challenge's 16 random bytes, so no stored format changed, and an old token is simply of another epoch. The leader
+compares epochs as it makes an entry, so the log's saves are as they were. It must first apply an entry of its own term, or it could miss an
+epoch that its predecessor began.
+
+A large step forward also starts an epoch. Without that, a challenge issued before a step of 20 s would be saved with a date from the future.
+
+Reads by time bisected on times that never decreased. They now bisect within each epoch.
+
+Verifiers' wall clocks only veto. Their median is taken from the last beats, with 5 s allowed for beats on their way.
+
+For certificates, passing a trusted time to every place that issues or prunes one would have touched six. A coordinator that is a week ahead
+refuses to change the catalog instead, and a validity that starts a year early covers a site whose clocks are all wrong alike. A fixed start in
+the past would cover any error, but Apple's clients refuse a certificate of over 825 days.

@@ -34,8 +34,20 @@ a loss asks for it. If that replica restarts first, the client goes on refusing,
 The first test of an old ledger returning after a restore passed for the wrong reason: that ledger was on its first roll,
 so the guard against a second founding refused it. The test now changes the roll first, and requires the rollback's message.
 
-## Not built
+## Coordinators that start later
 
-A refusing coordinator could stop the ledger for everyone, which would cover coordinators that start later. But then one
-coordinator that had missed a force could halt the service. Marks are not saved either, since coordinators hold nothing
-about checks.
+A new coordinator had no mark, and accepted a ledger that was rolled back on every disk: 375 challenges got a second verdict. It also counted
+a verifier that had been cut off, and a slow clock.
+
+| Option | Why or why not |
+|---|---|
+| Save marks on the coordinator's disk | A new machine has none, and a site's snapshot rolls it back too |
+| A refusing coordinator stops the ledger | It does nothing once that coordinator has restarted |
+| Keep findings about verifiers in the catalog | Does not help with a rollback, and writes most when the network is worst |
+| **Signed notes, held by verifiers and asked of peers** | Verifiers are elsewhere, so some outlive any one site's fault |
+
+Notes are signed with the node's certificate and not with a shared key, since a rolled-back catalog may lack the newest shared key. A note goes
+in a call only when it has changed, so an idle cluster sends none.
+
+The coordinator needs the catalog to know whom to wait for. Reading it leaves a mark, which on a rolled-back ledger would refuse the newer disks
+when they came back. So it reads the catalog once with a client that it throws away.
