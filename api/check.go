@@ -35,16 +35,6 @@ type Circle struct {
 	RadiusKm float64 `json:"radius_km"`
 }
 
-// Policy asks for more than the usual proof. Nothing asks for less.
-type Policy struct {
-	// MinVerifiers is how many reports must count, from 4 to MaxVerifiers. Zero means 4.
-	MinVerifiers int `json:"min_verifiers,omitzero"`
-	// SurviveLiar requires containment with any one report left out.
-	SurviveLiar bool `json:"survive_liar,omitzero"`
-	// Anchor requires one disc that lies wholly inside the region.
-	Anchor bool `json:"anchor,omitzero"`
-}
-
 // Ask is a tenant's request for a challenge.
 type Ask struct {
 	Region string `json:"region"`
@@ -54,11 +44,14 @@ type Ask struct {
 	SubjectKey string `json:"subject_key"`
 	// Hint is where the subject is thought to be. It steers only which verifiers are picked.
 	Hint *Point `json:"hint,omitzero"`
-	// ExpectAddress, if set, is the IP address that every verifier must see.
-	ExpectAddress string `json:"expect_address,omitzero"`
+	// ExpectAddress, if set, must hold the address that each verifier sees. Without it, they must
+	// all see the same one.
+	ExpectAddress Addresses `json:"expect_address,omitzero"`
 	// Context comes back in the verdict, and ties it to one purpose, such as a wager.
 	Context string `json:"context,omitzero"`
 	Policy  Policy `json:"policy,omitzero"`
+	// FreshSeconds, if set, shortens how long after the challenge's issue its verdict is fresh.
+	FreshSeconds *int `json:"fresh_seconds,omitzero"`
 }
 
 // Challenge is all that a prover needs to be measured and to submit.

@@ -1260,6 +1260,11 @@ components:
           type: integer
           minimum: 0
           maximum: 86400
+    Addresses:
+      description: An IP address or a prefix, or a list of them. No prefix may be wider than /16 in IPv4 or /32 in IPv6.
+      oneOf:
+        - {type: string, minLength: 1}
+        - {type: array, items: {type: string, minLength: 1}, minItems: 1, maxItems: 8}
     Ask:
       description: A tenant's request for a challenge.
       type: object
@@ -1278,7 +1283,13 @@ components:
         hint:
           description: Where the subject is thought to be. It steers only which verifiers are picked.
           $ref: '#/components/schemas/Point'
-        expect_address: {type: string, description: 'If set, the IP address that every verifier must see.'}
+        expect_address:
+          description: 'If set, it must hold the address that each verifier sees. Without it, they must all see the same one.'
+          $ref: '#/components/schemas/Addresses'
+        fresh_seconds:
+          description: Shortens how long after the challenge's issue its verdict is fresh. It never lengthens the tenant's setting.
+          type: integer
+          minimum: 1
         context:
           description: 'Comes back in the verdict, and ties it to one purpose. The limit is in bytes of UTF-8.'
           type: string
@@ -1341,12 +1352,30 @@ components:
         region: {type: string}
         outcome: {$ref: '#/components/schemas/Outcome'}
         reason: {$ref: '#/components/schemas/Reason'}
+        rule:
+          description: >-
+            The version of the rules that it was judged by, now 2. It is absent in the first, whose figures hold neither
+            against copies of a key nor against a lying verifier.
+          type: integer
+        waived:
+          description: The protections that the ask went without. The figures go without them too.
+          type: array
+          items: {$ref: '#/components/schemas/Waiver'}
         within:
-          description: Holds the subject's key. It is absent if the reports leave no possible area.
+          description: >-
+            Holds a holder of the subject's key. It is absent if there is no valid report, or the reason is
+            discs_disagree or address_mismatch.
           $ref: '#/components/schemas/Circle'
         max_km_outside:
-          description: Bounds how far beyond the border the key can be. It comes with within.
+          description: A holder of the key was at most this far from the region. It comes with within.
           type: number
+        min_km_inside:
+          description: A holder of the key was at least this far inside the border. It comes with CONFIRMED.
+          type: number
+        addresses:
+          description: 'Where the verifiers saw the answers come from, each once. They need two valid reports.'
+          type: array
+          items: {type: string}
         anchored: {type: boolean, description: Says that one verifier's disc lies wholly inside the region.}
         iss: {type: string, const: regioncheck}
         sub: {type: string, description: The subject.}
@@ -1761,13 +1790,20 @@ components:
         lat: {type: number, minimum: -90, maximum: 90}
         lon: {type: number, minimum: -180, maximum: 180}
     Policy:
-      description: Asks for more than the usual proof. Nothing asks for less.
+      description: >-
+        Changes what CONFIRMED needs. The default is one disc wholly inside the region (an anchor), and an overlap that
+        stays inside with any one report left out.
       type: object
       additionalProperties: false
       properties:
         min_verifiers: {type: integer, enum: [0, 4, 5, 6, 7, 8], description: How many reports must count. 0 means 4.}
-        survive_liar: {type: boolean, description: Requires containment with any one report left out.}
-        anchor: {type: boolean, description: Requires one disc that lies wholly inside the region.}
+        two_anchors: {type: boolean, description: 'Requires two discs wholly inside, which stops one liar together with copies.'}
+        waive:
+          description: The only way to ask for less. A gate refuses a waiver that it was not told of.
+          type: array
+          items: {$ref: '#/components/schemas/Waiver'}
+        survive_liar: {type: boolean, description: 'In a token, says that this protection applied. In an ask it changes nothing.'}
+        anchor: {type: boolean, description: 'In a token, says that this protection applied. In an ask it changes nothing.'}
     Problem:
       description: 'An error, in the form of RFC 9457. Its type is about:blank, and code tells problems apart.'
       type: object
@@ -2077,12 +2113,30 @@ components:
         region: {type: string}
         outcome: {$ref: '#/components/schemas/Outcome'}
         reason: {$ref: '#/components/schemas/Reason'}
+        rule:
+          description: >-
+            The version of the rules that it was judged by, now 2. It is absent in the first, whose figures hold neither
+            against copies of a key nor against a lying verifier.
+          type: integer
+        waived:
+          description: The protections that the ask went without. The figures go without them too.
+          type: array
+          items: {$ref: '#/components/schemas/Waiver'}
         within:
-          description: Holds the subject's key. It is absent if the reports leave no possible area.
+          description: >-
+            Holds a holder of the subject's key. It is absent if there is no valid report, or the reason is
+            discs_disagree or address_mismatch.
           $ref: '#/components/schemas/Circle'
         max_km_outside:
-          description: Bounds how far beyond the border the key can be. It comes with within.
+          description: A holder of the key was at most this far from the region. It comes with within.
           type: number
+        min_km_inside:
+          description: A holder of the key was at least this far inside the border. It comes with CONFIRMED.
+          type: number
+        addresses:
+          description: 'Where the verifiers saw the answers come from, each once. They need two valid reports.'
+          type: array
+          items: {type: string}
         anchored: {type: boolean, description: Says that one verifier's disc lies wholly inside the region.}
         subject: {type: string}
         saved_at: {type: string, format: date-time}
@@ -2133,3 +2187,9 @@ components:
         note: {type: string}
         draining: {type: boolean}
         busy: {type: number, description: The share of its capacity in use.}
+    Waiver:
+      description: >-
+        A protection that an ask goes without. Without anchor, copies of a key outside can pass. Without survive_liar,
+        one lying verifier can confirm a key outside.
+      type: string
+      enum: [anchor, survive_liar]

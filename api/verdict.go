@@ -45,6 +45,9 @@ const (
 	DiscardTooSlow       Discard = "too_slow"
 )
 
+// CurrentRule is the Rule of new verdicts.
+const CurrentRule = 2
+
 // Finding is what a verdict says. It stands both in the answer and, signed, in its token.
 type Finding struct {
 	Challenge string `json:"challenge"`
@@ -54,10 +57,20 @@ type Finding struct {
 	Region  string  `json:"region"`
 	Outcome Outcome `json:"outcome"`
 	Reason  Reason  `json:"reason"`
-	// Within holds the subject's key. It is absent if the reports leave no possible area.
+	// Rule is the version of the rules that it was judged by. It is absent in the first, whose
+	// figures hold neither against copies of a key nor against a lying verifier.
+	Rule int `json:"rule,omitzero"`
+	// Waived lists the protections that the ask went without. The figures go without them too.
+	Waived []Waiver `json:"waived,omitempty"`
+	// Within holds a holder of the subject's key. It is absent if there is no valid report, or the
+	// reason is ReasonDiscsDisagree or ReasonAddressMismatch.
 	Within *Circle `json:"within,omitzero"`
-	// MaxKmOutside bounds how far beyond the border the key can be. It comes with Within.
+	// MaxKmOutside says that a holder of the key was at most this far from the region. It comes with Within.
 	MaxKmOutside *float64 `json:"max_km_outside,omitzero"`
+	// MinKmInside says that a holder of the key was at least this far inside the border. It comes with Confirmed.
+	MinKmInside *float64 `json:"min_km_inside,omitzero"`
+	// Addresses are where the verifiers saw the answers come from, each once. They need two valid reports.
+	Addresses []string `json:"addresses,omitempty"`
 	// Anchored says that one verifier's disc lies wholly inside the region.
 	Anchored bool `json:"anchored"`
 }

@@ -18,10 +18,14 @@ const (
 	// refetchPause keeps tokens with made-up key ids from turning into requests for the keys.
 	refetchPause = time.Second
 	fetchTimeout = 5 * time.Second
+	// maxNearKm is just short of the distance that all of the Earth is within.
+	maxNearKm     = 20_000
+	firstNearRule = 2
 )
 
-// The errors of Gate.Pass, to be tested with errors.Is. See also NotConfirmedError.
+// The errors of a Gate, to be tested with errors.Is. See also NotConfirmedError and NotNearError.
 var (
+	ErrBadWant  = errors.New("what is wanted of the verdict is not valid")
 	ErrForged   = errors.New("the verdict is not one that the service signed")
 	ErrMismatch = errors.New("the verdict is for something else")
 	ErrStale    = errors.New("the verdict is not fresh")
@@ -29,24 +33,23 @@ var (
 )
 
 // NotConfirmedError is a true, fresh verdict for what was wanted, whose outcome is not CONFIRMED.
-// Its Claims can be trusted, such as Within and MaxKmOutside.
 type NotConfirmedError struct{ Claims *api.Claims }
 
 func (e *NotConfirmedError) Error() string {
 	return fmt.Sprintf("the verdict is %s (%s)", e.Claims.Outcome, e.Claims.Reason)
 }
 
-// Want is what a verdict must be about. The first four fields must equal the verdict's, so an
-// empty Context matches only a verdict without one.
-type Want struct {
-	Tenant, Subject, Region, Context string
-	// Policy is the least that the challenge must have asked for.
-	Policy api.Policy
-	// MaxAge, if set, shortens how long after the challenge's issue the verdict is fresh.
-	MaxAge time.Duration
+// NotNearError is a true, fresh verdict for what was wanted, which proves no holder of the key within Km.
+type NotNearError struct {
+	Claims *api.Claims
+	Km     float64
 }
 
-// Gate lets through only fresh CONFIRMED verdicts. It is safe for concurrent use.
+func (e *NotNearError) Error() string {
+	return fmt.Sprintf("the verdict (%s) does not prove the key within %v km of the region", e.Claims.Reason, e.Km)
+}
+
+// Gate checks verdicts' tokens for a service that relies on them. It is safe for concurrent use.
 type Gate struct {
 	// Keys fetches the published keys, as client.Client.Keys does. The gate keeps them for api.JWKSLife.
 	Keys func(context.Context) (api.JWKS, error)
@@ -66,6 +69,38 @@ type fetchedKeys struct {
 // and otherwise an error. A token passes as often as it is shown: to spend it once, give each
 // challenge a Context that is used once, such as the wager's id.
 func (g *Gate) Pass(ctx context.Context, token string, want Want) (*api.Claims, error) {
+	claims, err := g.read(ctx, token, &want)
+	if err == nil && claims.Outcome != api.Confirmed {
+		return nil, &NotConfirmedError{claims}
+	}
+	return claims, err
+}
+
+// Near returns the claims of a fresh verdict for what is wanted if it proves, with the protections
+// of CONFIRMED, that a holder of the key was within km of the region. That is not CONFIRMED: every
+// neighbouring place is near too, even one that the verdict shows to be outside. Use it only to
+// back or contradict another check of location.
+func (g *Gate) Near(ctx context.Context, token string, want Want, km float64) (*api.Claims, error) {
+	if !(km >= 0 && km <= maxNearKm) {
+		return nil, fmt.Errorf("%w: the distance must be from 0 to %d km", ErrBadWant, maxNearKm)
+	}
+	claims, err := g.read(ctx, token, &want)
+	if err != nil {
+		return nil, err
+	}
+	// Only the first rule gave a bound with address_mismatch, and its bounds have no protection.
+	if claims.Rule < firstNearRule || claims.MaxKmOutside == nil || *claims.MaxKmOutside > km {
+		return nil, &NotNearError{claims, km}
+	}
+	return claims, nil
+}
+
+// read returns the claims of a true, fresh verdict for what is wanted, whatever its outcome.
+func (g *Gate) read(ctx context.Context, token string, want *Want) (*api.Claims, error) {
+	prefixes, err := want.check()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadWant, err)
+	}
 	claims, err := g.open(ctx, token, api.JWKSLife)
 	if errors.Is(err, errUnknownKey) {
 		claims, err = g.open(ctx, token, refetchPause)
@@ -73,8 +108,8 @@ func (g *Gate) Pass(ctx context.Context, token string, want Want) (*api.Claims, 
 	if err != nil {
 		return nil, err
 	}
-	if err := want.match(claims); err != nil {
-		return nil, err
+	if err := want.match(claims, prefixes); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMismatch, err)
 	}
 	now, issued := time.Now(), time.Unix(claims.IssuedAt, 0)
 	switch {
@@ -82,8 +117,6 @@ func (g *Gate) Pass(ctx context.Context, token string, want Want) (*api.Claims, 
 		return nil, fmt.Errorf("%w: its challenge was issued at %s", ErrStale, issued.UTC().Format(time.RFC3339))
 	case claims.Speed < api.LeastSpeed && !g.Lab:
 		return nil, ErrLab
-	case claims.Outcome != api.Confirmed:
-		return nil, &NotConfirmedError{claims}
 	}
 	return claims, nil
 }
@@ -111,24 +144,4 @@ func (g *Gate) open(ctx context.Context, token string, maxAge time.Duration) (*a
 		return nil, fmt.Errorf("%w: %w", ErrForged, err)
 	}
 	return claims, nil
-}
-
-func (w Want) match(claims *api.Claims) error {
-	for _, field := range [...]struct{ name, got, want string }{
-		{"issuer", claims.Issuer, api.Issuer},
-		{"tenant", claims.Tenant, w.Tenant},
-		{"subject", claims.Subject, w.Subject},
-		{"region", claims.Region, w.Region},
-		{"context", claims.Context, w.Context},
-	} {
-		if field.got != field.want {
-			return fmt.Errorf("%w: its %s is %q, not %q", ErrMismatch, field.name, field.got, field.want)
-		}
-	}
-	got := claims.Policy
-	if max(got.MinVerifiers, api.MinVerifiers) < w.Policy.MinVerifiers ||
-		w.Policy.SurviveLiar && !got.SurviveLiar || w.Policy.Anchor && !got.Anchor {
-		return fmt.Errorf("%w: its policy is weaker than the one wanted", ErrMismatch)
-	}
-	return nil
 }

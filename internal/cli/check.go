@@ -49,7 +49,7 @@ The exit code is 0 only for CONFIRMED.`,
 	flags.StringVar(&keyFile, "key", "", "the subject's private key, from 'regioncheck keygen'; default: a new one")
 	flags.Var(&hint, "hint", "where the subject probably is; it steers only which verifiers are picked")
 	flags.StringVar(&ask.Context, "context", "", "text that ties the verdict to one purpose")
-	flags.StringVar(&ask.ExpectAddress, "expect-address", "", "IP address that every verifier must see")
+	flags.StringSliceVar((*[]string)(&ask.ExpectAddress), "expect-address", nil, "IP addresses or prefixes that must hold what each verifier sees")
 	addPolicyFlags(command, &ask.Policy)
 	return command
 }

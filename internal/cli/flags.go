@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,6 +45,13 @@ func timeFlag(flags *pflag.FlagSet, value *time.Time, name, usage string) {
 func addPolicyFlags(command *cobra.Command, policy *api.Policy) {
 	flags := command.Flags()
 	flags.IntVar(&policy.MinVerifiers, "min-verifiers", 0, "how many reports must count, from 4 (the default) to 8")
-	flags.BoolVar(&policy.SurviveLiar, "survive-liar", false, "require a proof that holds with any one report left out")
-	flags.BoolVar(&policy.Anchor, "anchor", false, "require one verifier's disc to lie wholly inside the region")
+	flags.BoolVar(&policy.TwoAnchors, "two-anchors", false, "require two verifiers' discs to lie wholly inside the region")
+	flags.Func("waive", "go without the `PROTECTION` anchor or survive_liar, so that some cheaters pass; may be repeated", func(names string) error {
+		for name := range strings.SplitSeq(names, ",") {
+			policy.Waive = append(policy.Waive, api.Waiver(name))
+		}
+		return api.Policy{Waive: policy.Waive}.Check()
+	})
+	flags.BoolVar(&policy.SurviveLiar, "survive-liar", false, "require a proof that holds with any one report left out, which is the default")
+	flags.BoolVar(&policy.Anchor, "anchor", false, "require one verifier's disc to lie wholly inside the region, which is the default")
 }

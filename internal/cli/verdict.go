@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 	"time"
 
 	"regioncheck/api"
 )
 
-// writeVerdict writes a verdict for a person. Bounds are rounded up, so that they stay true.
+// writeVerdict writes a verdict for a person. Bounds are rounded outwards, so that they stay true.
 func writeVerdict(w io.Writer, v *api.Verdict) {
 	fmt.Fprintf(w, "%s in %s", v.Outcome, v.Region)
 	if v.Reason != "" {
@@ -21,6 +22,15 @@ func writeVerdict(w io.Writer, v *api.Verdict) {
 	if v.Within != nil && v.MaxKmOutside != nil {
 		fmt.Fprintf(w, "within\t%.0f km of %.4f,%.4f\n", math.Ceil(v.Within.RadiusKm+0.01), v.Within.Centre.Lat, v.Within.Centre.Lon)
 		fmt.Fprintf(w, "outside by\tat most %.0f km\n", math.Ceil(*v.MaxKmOutside))
+	}
+	if v.MinKmInside != nil {
+		fmt.Fprintf(w, "inside by\tat least %.0f km\n", math.Floor(*v.MinKmInside))
+	}
+	if len(v.Addresses) > 0 {
+		fmt.Fprintf(w, "seen from\t%s\n", strings.Join(v.Addresses, ", "))
+	}
+	for _, waiver := range v.Waived {
+		fmt.Fprintf(w, "waived\t%s\n", waiver)
 	}
 	if v.Evidence == nil {
 		return

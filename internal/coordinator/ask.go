@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"net/netip"
-
 	"regioncheck/api"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/pki/sig"
@@ -11,7 +9,7 @@ import (
 
 // checkAsk refuses an ask that is malformed, in all that is cheap to see.
 func checkAsk(ask *api.Ask) error {
-	switch policy := ask.Policy; {
+	switch {
 	case ask.Region == "":
 		return api.Refuse(api.CodeBadRequest, "region is missing")
 	case ask.Subject == "":
@@ -24,8 +22,11 @@ func checkAsk(ask *api.Ask) error {
 		return api.Refuse(api.CodeBadRequest, "context is over the limit of %d bytes", api.MaxContextBytes)
 	case ask.Hint != nil && !geo.Point(*ask.Hint).Valid():
 		return api.Refuse(api.CodeBadRequest, "hint needs lat from -90 to 90 and lon from -180 to 180")
-	case policy.MinVerifiers != 0 && (policy.MinVerifiers < api.MinVerifiers || policy.MinVerifiers > api.MaxVerifiers):
-		return api.Refuse(api.CodeBadRequest, "policy.min_verifiers must be from %d to %d", api.MinVerifiers, api.MaxVerifiers)
+	case ask.FreshSeconds != nil && *ask.FreshSeconds < 1:
+		return api.Refuse(api.CodeBadRequest, "fresh_seconds must be 1 or more")
+	}
+	if err := ask.Policy.Check(); err != nil {
+		return api.Refuse(api.CodeBadRequest, "%v", err)
 	}
 	return nil
 }
@@ -37,12 +38,16 @@ func termsOf(ask *api.Ask) (challenge.Terms, error) {
 	if terms.SubjectKey, err = sig.ParsePublicKey(ask.SubjectKey); err != nil {
 		return terms, api.Refuse(api.CodeBadKey, "subject_key: %v", err)
 	}
-	if ask.ExpectAddress != "" {
-		addr, err := netip.ParseAddr(ask.ExpectAddress)
-		if err != nil || addr.Zone() != "" {
-			return terms, api.Refuse(api.CodeBadRequest, "expect_address %.60q is not an IP address without a port", ask.ExpectAddress)
-		}
-		terms.ExpectAddr = addr.Unmap()
+	if terms.Expect, err = ask.ExpectAddress.Prefixes(); err != nil {
+		return terms, api.Refuse(api.CodeBadRequest, "expect_address %v", err)
 	}
 	return terms, nil
+}
+
+// freshSeconds is the life of the ask's verdict. An ask may shorten the tenant's setting.
+func freshSeconds(ask *api.Ask, most uint32) uint32 {
+	if ask.FreshSeconds == nil {
+		return most
+	}
+	return uint32(min(int64(*ask.FreshSeconds), int64(most)))
 }

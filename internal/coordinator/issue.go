@@ -68,7 +68,7 @@ func (c *Coordinator) issue(ctx context.Context, tenantName string, ask *api.Ask
 		return nil, problemOf(refusal)
 	}
 	_, _ = rand.Read(terms.Random[:]) // never fails
-	terms.Tenant, terms.FreshSeconds = tenantName, tenant.FreshSeconds
+	terms.Tenant, terms.FreshSeconds = tenantName, freshSeconds(ask, tenant.FreshSeconds)
 	terms.RegionHash, terms.Speed = plan.region.Hash(), plan.speed
 	terms.Epoch, terms.IssuedMs = now.Epoch, now.Ms
 	return c.present(challenge.New(terms), plan, seats, priority), nil

@@ -65,9 +65,9 @@ func (l *limits) lentKey(t *testing.T) {
 	t.Parallel()
 	owner, borrower := machine{labtest.Cheyenne, oneAddress}, machine{labtest.Denver, another}
 	assert.NotEqual(t, api.Confirmed, l.check(t, api.Ask{}, labtest.Denver, owner).Outcome)
-	assert.Equal(t, api.Confirmed, l.check(t, api.Ask{Policy: api.Policy{Anchor: true}}, labtest.Denver, borrower).Outcome)
+	assert.Equal(t, api.Confirmed, l.check(t, api.Ask{}, labtest.Denver, borrower).Outcome)
 
-	expectOwner := api.Ask{ExpectAddress: owner.address.String()}
+	expectOwner := api.Ask{ExpectAddress: api.Addresses{owner.address.String()}}
 	assert.Equal(t, api.ReasonAddressMismatch, l.check(t, expectOwner, labtest.Denver, borrower).Reason)
 }
 
@@ -79,20 +79,39 @@ func (l *limits) copies(t *testing.T) {
 	assert.Equal(t, api.ReasonAddressMismatch, l.check(t, api.Ask{}, salida, north, machine{claytonNM, another}).Reason)
 
 	shared := l.check(t, api.Ask{}, salida, north, south)
-	assert.Equal(t, api.Confirmed, shared.Outcome)
-	assert.False(t, shared.Anchored)
-	assert.Equal(t, api.ReasonNoAnchor, l.check(t, api.Ask{Policy: api.Policy{Anchor: true}}, salida, north, south).Reason)
+	assert.NotEqual(t, api.Confirmed, shared.Outcome)
+	assert.Greater(t, *shared.MaxKmOutside, 61.0, "the nearer copy is 61 km outside")
+	assert.Equal(t, api.ReasonNoAnchor, l.check(t, waiving(api.WaiveSurviveLiar), salida, north, south).Reason)
+
+	waived := l.check(t, waiving(api.WaiveAnchor, api.WaiveSurviveLiar), salida, north, south)
+	assert.Equal(t, api.Confirmed, waived.Outcome)
+	assert.False(t, waived.Anchored)
+	assert.Equal(t, []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}, waived.Waived)
 }
+
+func waiving(waivers ...api.Waiver) api.Ask { return api.Ask{Policy: api.Policy{Waive: waivers}} }
 
 func (l *limits) liarHelps(t *testing.T) {
 	t.Parallel()
-	helped := func(policy api.Policy) *api.Verdict {
-		issued, reports := l.measure(t, api.Ask{Policy: policy}, labtest.Denver, machine{labtest.Cheyenne, oneAddress})
+	helped := func(ask api.Ask, machines ...machine) *api.Verdict {
+		issued, reports := l.measure(t, ask, labtest.Denver, machines...)
 		return l.submit(t, issued, l.lie(t, "den-1", issued, reports))
 	}
-	assert.Equal(t, api.Confirmed, helped(api.Policy{}).Outcome)
-	assert.Equal(t, api.Confirmed, helped(api.Policy{Anchor: true}).Outcome, "the liar's own disc is an anchor")
-	assert.Equal(t, api.ReasonRestsOnOneVerifier, helped(api.Policy{SurviveLiar: true}).Reason)
+	cheater := machine{labtest.Cheyenne, oneAddress}
+	refused := helped(api.Ask{}, cheater)
+	assert.Equal(t, api.ReasonRestsOnOneVerifier, refused.Reason)
+	assert.Greater(t, *refused.MaxKmOutside, 15.0, "Cheyenne is 15 km outside")
+	assert.Equal(t, api.Confirmed, helped(waiving(api.WaiveSurviveLiar), cheater).Outcome, "the liar's own disc is an anchor")
+
+	var copies []machine
+	for _, id := range []string{"slc-1", "abq-1", "cpr-1", "ict-1"} {
+		copies = append(copies, machine{l.Fleet.Find(id).Position, oneAddress})
+	}
+	assert.Equal(t, api.Confirmed, helped(api.Ask{}, copies...).Outcome, "a liar inside together with copies")
+	_, err := l.tenant.Challenge(t.Context(), api.Ask{
+		Region: "US-CO", Subject: "mallory", SubjectKey: l.key.Public().String(), Policy: api.Policy{TwoAnchors: true},
+	})
+	assert.ErrorContains(t, err, string(api.CodeNoCoverage), "Colorado has one verifier inside")
 }
 
 func (l *limits) liarAccuses(t *testing.T) {

@@ -112,7 +112,7 @@ func (c *check) prepare(ctx context.Context) (j job, hint geo.Point, err error) 
 }
 
 func (c *check) ask(ctx context.Context, subject string, key keyPair, hint geo.Point) (*api.Challenge, error) {
-	ask := api.Ask{Region: c.Region, Subject: subject, SubjectKey: sig.PublicKey(key.Public).String()}
+	ask := api.Ask{Region: c.Region, Subject: subject, SubjectKey: sig.PublicKey(key.Public).String(), Policy: c.Policy}
 	if c.Hint {
 		ask.Hint = (*api.Point)(&hint)
 	}

@@ -125,6 +125,7 @@ type Prover struct {
 	Kind     string
 	Position geo.Point
 	Hint     bool
+	Policy   api.Policy
 }
 
 // Result is how one check went. Verdict is nil if there was none, and then the check's answers say why.

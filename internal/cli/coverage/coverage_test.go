@@ -33,6 +33,7 @@ func question(tb testing.TB, name string, link Link, verifiers ...string) Questi
 
 func TestColorado(t *testing.T) {
 	q := question(t, "US-CO", fibre, "den-1", "slc-1", "abq-1", "cpr-1", "ict-1")
+	q.Policy = api.Policy{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}}
 	r := Study(q)
 	require.InDelta(t, 0.7, r.Confirmed, 0.1)
 	assert.InDelta(t, 1, r.Confirmed+r.Reasons[api.ReasonNearBorder], 0.001)
@@ -75,7 +76,8 @@ func TestColorado(t *testing.T) {
 func TestTheShareIsOfArea(t *testing.T) {
 	r, err := region.Parse([]byte(`{"type":"Polygon","coordinates":[[[-2,-2],[2,-2],[2,2],[-2,2],[-2,-2]]]}`), region.Options{})
 	require.NoError(t, err)
-	q := Question{Region: r, Link: Link{AccessMs: 0.5, Stretch: 1.2}, Policy: api.Policy{Anchor: true}, InService: api.InService{Speed: 205}}
+	q := Question{Region: r, Link: Link{AccessMs: 0.5, Stretch: 1.2}, InService: api.InService{Speed: 205}}
+	q.Policy.Waive = []api.Waiver{api.WaiveSurviveLiar}
 	for i, at := range []api.Point{{}, {Lat: 4}, {Lat: -4}, {Lon: 4}, {Lon: -4}} {
 		q.Verifiers = append(q.Verifiers, api.Listing{Verifier: string(rune('a' + i)), Metro: string(rune('A' + i)), Position: at})
 	}

@@ -138,7 +138,7 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 		run(t, 1, "explain", strings.Repeat("0", len(challenge)))
 	})
 	t.Run("coverage uses the verifiers in service", func(t *testing.T) {
-		assert.Regexp(t, `abq-1 +no challenge is issued: a single point of failure`, run(t, 0, "coverage", "US-CO"))
+		assert.Regexp(t, `abq-1 +no challenge is issued: a single point of failure`, run(t, 0, "coverage", "US-CO", "--access=0.1ms", "--stretch=1.025"))
 		assert.FileExists(t, filepath.Join(dir, "US-CO-coverage.svg"))
 		assert.Contains(t, run(t, 3, "coverage", "US-CO", "--without", "abq-*", "--json"), `"not_surrounded": 1`)
 		_, err := admin.Drain(t.Context(), true, "abq-1")

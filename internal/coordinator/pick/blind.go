@@ -30,17 +30,18 @@ type fallback struct {
 
 func blindVariant(policy api.Policy) int {
 	variant := 0
-	if policy.SurviveLiar {
+	if policy.SurvivesLiar() {
 		variant |= 1
 	}
-	if policy.Anchor {
+	if policy.Anchors() > 0 {
 		variant |= 2
 	}
 	return variant
 }
 
 func (p *Picker) prepareBlindPlans() {
-	for _, policy := range []api.Policy{{}, {SurviveLiar: true}, {Anchor: true}, {SurviveLiar: true, Anchor: true}} {
+	for _, waive := range [][]api.Waiver{nil, {api.WaiveAnchor}, {api.WaiveSurviveLiar}, {api.WaiveAnchor, api.WaiveSurviveLiar}} {
+		policy := api.Policy{Waive: waive}
 		p.blind[blindVariant(policy)] = p.planWithout(nil, policy)
 	}
 }

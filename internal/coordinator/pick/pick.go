@@ -21,10 +21,11 @@ import (
 	"regioncheck/internal/geo/region"
 )
 
-// Both errors mean retry-later: no set of the usable verifiers could lead to CONFIRMED.
+// These errors mean retry-later: no set of the usable verifiers could lead to CONFIRMED.
 var (
 	ErrTooFew        = errors.New("too few verifiers are available")
 	ErrNotSurrounded = errors.New("the available verifiers do not surround the region")
+	ErrNoAnchor      = errors.New("too few available verifiers are inside the region to anchor a proof")
 )
 
 // A hint that is outside the region by more than this is ignored. A nearer one may be an honest
@@ -112,7 +113,7 @@ func (p *Picker) Seats(hint *geo.Point, policy api.Policy, load Load) ([]Seat, e
 func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {
 	var cramped bool
 	if d.beginAt(hint, policy, load) {
-		if policy.Anchor {
+		for range policy.Anchors() {
 			d.addAnchor()
 		}
 		cramped = d.prove()
@@ -128,6 +129,9 @@ func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {
 	}
 	if err := d.fill(); err != nil {
 		return err
+	}
+	if !d.canAnchor() {
+		return ErrNoAnchor
 	}
 	d.addTwins()
 	return nil

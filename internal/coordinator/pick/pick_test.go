@@ -85,7 +85,7 @@ func TestPickFindsASetExactlyWhenOneExists(t *testing.T) {
 					usable = append(usable, i)
 				}
 			}
-			policy := api.Policy{SurviveLiar: trial%4 == 1, Anchor: trial%5 == 1}
+			policy := []api.Policy{waived, {}, waived, {Waive: waived.Waive[:1]}, {TwoAnchors: true}}[trial%5]
 			if random.IntN(3) == 0 {
 				policy.MinVerifiers = 4 + random.IntN(5)
 			}
@@ -96,7 +96,11 @@ func TestPickFindsASetExactlyWhenOneExists(t *testing.T) {
 			}
 
 			set, err := picker.Pick(hint, policy, func(i int) (float64, bool) { return busy[i], slices.Contains(usable, i) })
-			require.Equal(t, shortfall(r, fleet, usable, policy), err, "trial %d", trial)
+			want := shortfall(r, fleet, usable, policy)
+			if want == nil && anchors(r, fleet, usable) < policy.Anchors() {
+				want = pick.ErrNoAnchor
+			}
+			require.Equal(t, want, err, "trial %d", trial)
 			results[err]++
 			if err == nil {
 				require.NoError(t, shortfall(r, fleet, set, policy), "trial %d", trial)
@@ -106,7 +110,7 @@ func TestPickFindsASetExactlyWhenOneExists(t *testing.T) {
 			}
 		}
 	}
-	for _, err := range []error{nil, pick.ErrTooFew, pick.ErrNotSurrounded} {
+	for _, err := range []error{nil, pick.ErrTooFew, pick.ErrNotSurrounded, pick.ErrNoAnchor} {
 		assert.Greater(t, results[err], 1000, "too few trials gave %v", err)
 	}
 }
@@ -115,7 +119,7 @@ func TestGapsNearHalfACircle(t *testing.T) {
 	centre := geo.Point{Lat: 40, Lon: -100}
 	r := box(t, centre, 2)
 	for last, want := range map[float64]error{190.01: nil, 189.99: pick.ErrNotSurrounded} {
-		_, err := pick.New(r, ring(centre, 10, 11, 12, 13, 50, 90, 130, 187, 188, 189, last), judge.DefaultSpeed).Pick(&centre, api.Policy{}, idle)
+		_, err := pick.New(r, ring(centre, 10, 11, 12, 13, 50, 90, 130, 187, 188, 189, last), judge.DefaultSpeed).Pick(&centre, waived, idle)
 		assert.Equal(t, want, err, "last bearing %v", last)
 	}
 }
@@ -124,7 +128,7 @@ func TestEmptyFleet(t *testing.T) {
 	centre := geo.Point{Lat: 40, Lon: -100}
 	picker := pick.New(box(t, centre, 2), nil, judge.DefaultSpeed)
 	for _, hint := range []*geo.Point{nil, &centre} {
-		_, err := picker.Pick(hint, api.Policy{Anchor: true}, idle)
+		_, err := picker.Pick(hint, api.Policy{}, idle)
 		assert.ErrorIs(t, err, pick.ErrTooFew)
 	}
 }
@@ -137,11 +141,23 @@ func TestConcurrentPicks(t *testing.T) {
 	for i := range 8 {
 		pickers.Go(func() {
 			for range 200 {
-				set, err := picker.Pick([]*geo.Point{nil, &centre}[i%2], api.Policy{}, idle)
+				set, err := picker.Pick([]*geo.Point{nil, &centre}[i%2], waived, idle)
 				assert.NoError(t, err)
-				assert.NoError(t, shortfall(r, fleet, set, api.Policy{}))
+				assert.NoError(t, shortfall(r, fleet, set, waived))
 			}
 		})
 	}
 	pickers.Wait()
+}
+
+var waived = api.Policy{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}}
+
+// anchors counts the verifiers of a set whose discs could lie inside the region.
+func anchors(r *region.Region, fleet []pick.Verifier, set []int) (n int) {
+	for _, i := range set {
+		if _, depth := r.NearestBorder(fleet[i].Position); r.Contains(fleet[i].Position) && depth > fleet[i].ErrorKm {
+			n++
+		}
+	}
+	return n
 }

@@ -24,10 +24,10 @@ type Seat struct {
 
 func (d *draft) seats() []Seat {
 	seats := make([]Seat, len(d.chosen))
-	weakest := d.weakest(d.policy.SurviveLiar, 0) // nil with no hint
+	weakest := d.weakest(d.policy.SurvivesLiar(), 0) // nil with no hint
 	for i, v := range d.chosen {
 		seats[i].Index = v.index
-		if weakest != nil && d.decides(v, weakest.held(d.policy.SurviveLiar)) {
+		if weakest != nil && d.decides(v, weakest.held(d.policy.SurvivesLiar())) {
 			if busy, _ := d.load(v.index); busy < tooBusyToLinger {
 				seats[i].Probes = wire.MaxProbes
 			}
@@ -44,7 +44,7 @@ func (d *draft) decides(v *member, proof float64) bool {
 	km := apart(v.at, d.prover)
 	for i := range d.threats {
 		t := &d.threats[i]
-		if held := t.held(d.policy.SurviveLiar); held < proof+nearlyWeakest && d.tolerance(v, km, t) > held-rival {
+		if held := t.held(d.policy.SurvivesLiar()); held < proof+nearlyWeakest && d.tolerance(v, km, t) > held-rival {
 			return true
 		}
 	}

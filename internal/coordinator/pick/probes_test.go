@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/api"
 	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
@@ -30,7 +29,7 @@ func TestOnlyTheVerifierThatHoldsAMarginalProofIsAskedForMoreProbes(t *testing.T
 		"comfortable": {hint: inside(150)},
 		"no hint":     {},
 	} {
-		seats, err := picker.Seats(c.hint, api.Policy{}, func(int) (float64, bool) { return c.busy, true })
+		seats, err := picker.Seats(c.hint, waived, func(int) (float64, bool) { return c.busy, true })
 		require.NoError(t, err)
 		var asked []pick.Seat
 		for _, seat := range seats {

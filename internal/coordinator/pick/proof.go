@@ -81,7 +81,7 @@ func (d *draft) weakest(spare bool, skip claims) *threat {
 // prove adds verifiers for as long as each makes a confirmation enough likelier to pay for itself.
 // It reports whether it stopped because the other seats may be needed to surround the centre.
 func (d *draft) prove() (cramped bool) {
-	spare := d.policy.SurviveLiar
+	spare := d.policy.SurvivesLiar()
 	var settled claims // no verifier outside the set helps these enough
 	for misses := 0; misses < mostMisses && len(d.chosen) < api.MaxVerifiers; {
 		t := d.weakest(spare, settled)

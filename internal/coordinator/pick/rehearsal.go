@@ -54,9 +54,9 @@ func (r *rehearsal) weaknesses(p *imagined, set []int, buf []weakness) []weaknes
 		}
 	}
 	for _, limits := range p.threats {
-		try(limits, r.policy.SurviveLiar)
+		try(limits, r.policy.SurvivesLiar())
 	}
-	if r.policy.Anchor {
+	if r.policy.Anchors() > 0 {
 		try(r.depths, false)
 	}
 	return buf

@@ -32,6 +32,7 @@ func TestAVerifierListedInPretoriaButInBucharest(t *testing.T) {
 		lab.Fleet.SetCut("mil-1", true)
 		result, err := lab.Provers.One(t.Context(), load.Prover{
 			Tenant: sandbox.Tenant, Region: "ZA", Subject: rand.Text(), Kind: "outside", Position: bucharest, Hint: true,
+			Policy: api.Policy{Waive: []api.Waiver{api.WaiveSurviveLiar}}, // or the judge would stop it too
 		})
 		require.NoError(t, err)
 		t.Logf("%+v", result.Check.Answers)

@@ -33,7 +33,7 @@ func Sentence(v *api.Verdict) string {
 	case v.Within.RadiusKm >= geo.HalfTurnKm:
 		return text + " The key could be anywhere."
 	}
-	text += fmt.Sprintf(" The key is within %.0f km of %.4f,%.4f", math.Ceil(v.Within.RadiusKm+0.01), v.Within.Centre.Lat, v.Within.Centre.Lon)
+	text += fmt.Sprintf(" A holder of the key was within %.0f km of %.4f,%.4f", math.Ceil(v.Within.RadiusKm+0.01), v.Within.Centre.Lat, v.Within.Centre.Lon)
 	if v.MaxKmOutside != nil && *v.MaxKmOutside > 0 {
 		text += fmt.Sprintf(", and at most %.0f km outside", math.Ceil(*v.MaxKmOutside))
 	}
@@ -62,4 +62,16 @@ func (c *Case) area() (rings [][]geo.Point, exists bool) {
 		return nil, everywhere
 	}
 	return [][]geo.Point{slices.Concat(outline, outline[:1])}, true
+}
+
+// circleAround returns a circle that holds a ring, to aim a map by.
+func circleAround(ring []geo.Point) geo.Circle {
+	corners := make([]geo.Vec, len(ring))
+	for i, p := range ring {
+		corners[i] = p.Vec()
+	}
+	from, to := geo.Span(corners)
+	centre := from.Add(to).Unit()
+	_, chord := centre.Farthest(corners)
+	return geo.Circle{Centre: centre.Point(), RadiusKm: geo.ChordKm(chord)}
 }

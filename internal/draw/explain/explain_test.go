@@ -35,7 +35,7 @@ func square(tb testing.TB, centre geo.Point, degrees float64) *region.Region {
 // stands at the prover and is missing, so its dot marks the truth.
 func caseOf(r *region.Region, at geo.Point, apartKm, slackKm float64) *Case {
 	c := &Case{Region: r, Listings: []api.Listing{{Verifier: "truth", Position: api.Point(at)}}}
-	in := judge.Input{Region: r, Speed: judge.DefaultSpeed}
+	in := judge.Input{Region: r, Speed: judge.DefaultSpeed, Policy: api.Policy{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}}}
 	for i := range 5 {
 		position := geo.Destination(at, 72*float64(i), apartKm)
 		rtt := time.Duration((apartKm + slackKm) / judge.RadiusKm(time.Millisecond, in.Speed, 0) * float64(time.Millisecond))
@@ -100,7 +100,7 @@ func TestASentenceRoundsItsBoundsUp(t *testing.T) {
 	v := &api.Verdict{Finding: api.Finding{
 		Reason: api.ReasonNearBorder, Within: &api.Circle{Centre: api.Point{Lat: 1, Lon: 2}, RadiusKm: 12.1}, MaxKmOutside: new(0.2),
 	}}
-	assert.Equal(t, v.Reason.Sentence()+" The key is within 13 km of 1.0000,2.0000, and at most 1 km outside.", Sentence(v))
+	assert.Equal(t, v.Reason.Sentence()+" A holder of the key was within 13 km of 1.0000,2.0000, and at most 1 km outside.", Sentence(v))
 }
 
 func BenchmarkPicture(b *testing.B) {

@@ -28,16 +28,19 @@ var (
 type picture struct {
 	*Case
 	*draw.Canvas
-	areaRings [][]geo.Point
-	hasArea   bool
-	areaStyle draw.Style
+	areaRings  [][]geo.Point
+	areaCircle geo.Circle // around the rings, if there are any
+	hasArea    bool
+	areaStyle  draw.Style
 }
 
 // Picture draws the verdict as SVG: the border, the discs and the possible area, from afar and close up.
 func (c *Case) Picture() []byte {
 	v, colour := c.Verdict, outcomeColours[c.Verdict.Outcome]
 	p := picture{Case: c, Canvas: draw.New(width, height, fmt.Sprintf("%s in %s. %s", v.Outcome, v.Region, Sentence(v)))}
-	p.areaRings, p.hasArea = c.area()
+	if p.areaRings, p.hasArea = c.area(); p.areaRings != nil {
+		p.areaCircle = circleAround(p.areaRings[0])
+	}
 	p.areaStyle = draw.Style{Fill: colour, Opacity: 0.3, Stroke: colour, Width: 1.5}
 	p.heading(colour)
 	p.wideMap()
@@ -80,11 +83,11 @@ func (p *picture) closeMap() {
 	const leastKm, mostRadii = 2, 8
 	plane, caption := draw.NewPlane(p.Region.Centre()), "The region"
 	_, view := plane.Extent(p.Region.Rings())
-	if within := p.Verdict.Within; p.areaRings != nil && within.RadiusKm < p.Region.ReachKm() {
-		plane, caption = draw.NewPlane(geo.Point(within.Centre)), "The possible area"
+	if within := p.areaCircle; p.areaRings != nil && within.RadiusKm < p.Region.ReachKm() {
+		plane, caption = draw.NewPlane(within.Centre), "The possible area"
 		_, view = plane.Extent(p.areaRings)
 		view = view.Grown(max(leastKm, within.RadiusKm/3))
-		if border, km := p.Region.NearestBorder(geo.Point(within.Centre)); km < mostRadii*within.RadiusKm {
+		if border, km := p.Region.NearestBorder(within.Centre); km < mostRadii*within.RadiusKm {
 			view = draw.Bounds(append(view.Corners(), plane.XY(border)))
 		}
 	}
@@ -115,8 +118,8 @@ func (p *picture) layers(m *draw.Map) {
 		}
 	}
 	ring(geo.Circle{Centre: p.Region.Centre(), RadiusKm: p.Region.ReachKm()}, draw.Ink)
-	if within := p.Verdict.Within; within != nil {
-		ring(geo.Circle{Centre: geo.Point(within.Centre), RadiusKm: within.RadiusKm}, p.areaStyle.Fill)
+	if p.areaRings != nil {
+		ring(p.areaCircle, p.areaStyle.Fill)
 	}
 	m.ScaleBar()
 	for i, listing := range p.Listings {

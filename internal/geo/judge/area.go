@@ -30,9 +30,9 @@ type area struct {
 	grown []border.Ball
 	// outline is a convex polygon that holds the area. It is empty only if the area is.
 	outline polygon
-	// witness is, if witnessed, a point that is surely in every disc.
-	witness   geo.Vec
-	witnessed bool
+	// point, if located, is one that is surely in every disc.
+	point   geo.Vec
+	located bool
 
 	cutting      []int // the discs that the outline still reaches out of
 	spare, stale polygon
@@ -50,7 +50,7 @@ var areas = sync.Pool{New: func() any { return new(area) }}
 
 func newArea() *area {
 	a, _ := areas.Get().(*area)
-	a.discs, a.grown, a.outline, a.witnessed = a.discs[:0], a.grown[:0], a.outline[:0], false
+	a.discs, a.grown, a.outline, a.located = a.discs[:0], a.grown[:0], a.outline[:0], false
 	return a
 }
 
@@ -91,7 +91,7 @@ func Area(discs []geo.Circle) (outline []geo.Point, everywhere bool) {
 	return outline, len(a.discs) == 0
 }
 
-// enclose finds the outline and the witness. It starts with a polygon round the
+// enclose finds the outline and the point. It starts with a polygon around the
 // smallest disc and cuts off corners along tangents to the discs. No tangent
 // cuts into the area, so the outline holds it wherever the work stops.
 func (a *area) enclose(excess float64) {
@@ -105,8 +105,8 @@ func (a *area) enclose(excess float64) {
 	a.outline = a.smallest().appendSquare(a.outline)
 	for range maxPasses {
 		middle := a.outline.middle()
-		if !a.witnessed && a.holds(middle) {
-			a.witness, a.witnessed = middle, true
+		if !a.located && a.holds(middle) {
+			a.point, a.located = middle, true
 		}
 		if !a.trim(middle, excess) || len(a.outline) == 0 {
 			return
@@ -157,11 +157,11 @@ func (a *area) trim(middle geo.Vec, excess float64) (changed bool) {
 		changed = true
 		// Until the area is located, the first cut of each disc makes most others needless.
 		a.stale = append(a.stale[:0], worst)
-		if a.witnessed {
+		if a.located {
 			a.stale = append(a.stale[:0], a.outline...)
 		}
 		for _, corner := range a.stale {
-			if !a.witnessed || corner.Gap2(d.centre) > limit*limit {
+			if !a.located || corner.Gap2(d.centre) > limit*limit {
 				a.outline, a.spare = a.outline.appendClipped(a.spare[:0], d.tangent(corner)), a.outline
 			}
 		}
@@ -188,7 +188,7 @@ func (d *disc) tangent(p geo.Vec) geo.Vec {
 	return d.centre.Scale(sin).Sub(outward.Scale(cos))
 }
 
-// appendSquare appends the corners of a square round d, anticlockwise.
+// appendSquare appends the corners of a square around d, anticlockwise.
 func (d *disc) appendSquare(p polygon) polygon {
 	north, east := d.Centre.Axes()
 	sin, cos := d.rim()
@@ -198,8 +198,11 @@ func (d *disc) appendSquare(p polygon) polygon {
 	return p
 }
 
-// within returns a circle that holds the outline, which must not be empty.
-func (a *area) within() geo.Circle {
+// circle returns a circle that holds the area, which must not be empty.
+func (a *area) circle(r *region.Region) geo.Circle {
+	if len(a.discs) == 0 {
+		return everywhere(r)
+	}
 	centre := a.outline.circumcentre().Point()
 	_, chord := centre.Vec().Farthest(a.outline)
 	// Only a circle under 90° holds all that lies between the corners, and every disc is one.
@@ -208,4 +211,8 @@ func (a *area) within() geo.Circle {
 		return geo.Circle{Centre: centre, RadiusKm: km}
 	}
 	return smallest
+}
+
+func everywhere(r *region.Region) geo.Circle {
+	return geo.Circle{Centre: r.Centre(), RadiusKm: geo.HalfTurnKm}
 }

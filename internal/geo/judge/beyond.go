@@ -42,10 +42,11 @@ type beyond struct {
 	lookups int
 }
 
-// maxKmOutside bounds the distance from any point of the area to the region.
-func (a *area) maxKmOutside(r *region.Region) float64 {
+// maxKmOutside bounds the distance from any point of the area to the region. It spends no
+// work on bringing the bound below enough, a chord.
+func (a *area) maxKmOutside(r *region.Region, enough float64) float64 {
 	from, to := geo.Span(a.outline)
-	s := beyond{area: a, region: r, slack: float64(from.Gap(to) * (radiusSlack / 2))}
+	s := beyond{area: a, region: r, found: enough, slack: float64(from.Gap(to) * (radiusSlack / 2))}
 	a.corners = a.corners[:0]
 	a.cells = append(a.cells[:0], cell{corners: a.outline, bound: 2})
 	s.sound(&a.cells[0], a.outline.middle())

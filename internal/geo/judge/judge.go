@@ -3,6 +3,7 @@
 // Each round trip gives a disc, and the key is in the possible area, where the
 // discs overlap. That area is convex, so it lies wholly on one side of the border
 // if the border does not enter it, and any one of its points tells which side.
+// Copies of a key, or a verifier that lies, can put the key elsewhere: see figures.go.
 // Every approximation makes the area larger, except in finding that one point.
 // docs/judge.md has the rules.
 //
@@ -42,9 +43,9 @@ type Input struct {
 	// Speed is the signal speed in km per ms.
 	Speed  float64
 	Policy api.Policy
-	// ExpectAddr, if set, is the address that every verifier must have seen.
-	ExpectAddr netip.Addr
-	Valid      []Measurement
+	// Expect, if set, must hold the address that each verifier saw. Otherwise all must have seen the same.
+	Expect []netip.Prefix
+	Valid  []Measurement
 }
 
 // Result is a judgement.
@@ -54,10 +55,13 @@ type Result struct {
 	Reason api.Reason
 	// Counted says for each measurement whether it is within the physical bound.
 	Counted []bool
-	// Within holds the possible area, and is nil if that is empty or nothing was measured.
+	// Within holds a holder of the key. It is nil if nothing was measured, or the reports contradict
+	// one another. It and the two distances are true under the threats that the policy guards against.
 	Within *geo.Circle
-	// MaxKmOutside bounds how far the area reaches beyond the border. It comes with Within.
+	// MaxKmOutside bounds how far from the region a holder was. It comes with Within.
 	MaxKmOutside float64
+	// MinKmInside bounds how far inside the border a holder was. It comes with Confirmed.
+	MinKmInside float64
 	// Anchored says that one disc lies wholly inside the region.
 	Anchored bool
 }
@@ -74,13 +78,48 @@ const (
 
 // Judge decides a case. It is a pure function, and safe for concurrent use.
 func Judge(in Input) Result {
-	result := Result{Outcome: api.Inconclusive, Counted: make([]bool, len(in.Valid))}
-	if len(in.Valid) == 0 {
-		result.Reason = api.ReasonTooFewVerifiers
-		return result
-	}
 	a := newArea()
 	defer a.release()
+	result := in.decide(a)
+	switch result.Reason {
+	case api.ReasonAddressMismatch, api.ReasonDiscsDisagree:
+	default:
+		if len(in.Valid) > 0 {
+			in.addFigures(a, &result)
+		}
+	}
+	return result
+}
+
+// Confirms reports whether Judge would give Confirmed. It saves the work of the figures.
+func Confirms(in Input) bool {
+	a := newArea()
+	defer a.release()
+	return in.decide(a).Outcome == api.Confirmed
+}
+
+// decide gives all of a result but its figures, and leaves the possible area in a.
+func (in *Input) decide(a *area) Result {
+	result, where := in.locate(a)
+	needs := in.Policy.Anchors()
+	anchors := 0
+	// A disc holds the area, so it can be wholly on one side only if the area is.
+	if where == inside || where == nowhere {
+		anchors = a.discsOn(inside, in.Region, max(needs, 1))
+	}
+	result.Anchored = anchors > 0
+	anchored := anchors >= needs
+	if where == outside { // No waiver makes REJECTED easier.
+		needs = max(needs, 1)
+		anchored = a.discsOn(outside, in.Region, needs) == needs
+	}
+	result.conclude(in.reason(a, where, anchored, result.Counted))
+	return result
+}
+
+// locate puts the possible area in a, and says which measurements count and where the area lies.
+func (in *Input) locate(a *area) (Result, side) {
+	result := Result{Counted: make([]bool, len(in.Valid))}
 	for i := range in.Valid {
 		if m := &in.Valid[i]; m.possible(in.Speed) {
 			result.Counted[i] = withinBound(in.Region, m, in.Speed)
@@ -88,27 +127,18 @@ func Judge(in Input) Result {
 		}
 	}
 	a.enclose(judgeExcess)
-	where := a.side(in.Region)
-	switch {
-	case len(a.discs) == 0:
-		result.Within, result.MaxKmOutside = &geo.Circle{Centre: in.Region.Centre(), RadiusKm: geo.HalfTurnKm}, geo.HalfTurnKm
-	case len(a.outline) > 0:
-		result.Within = new(a.within())
-		if where != inside {
-			result.MaxKmOutside = a.maxKmOutside(in.Region)
-		}
-	}
-	// A disc holds the area, so it is not inside if the area reaches outside.
-	result.Anchored = (where == inside || where == nowhere) && a.anchored(in.Region)
+	return result, a.side(in.Region)
+}
 
-	switch result.Reason = in.reason(a, where, &result); result.Reason {
+func (r *Result) conclude(reason api.Reason) {
+	switch r.Reason = reason; reason {
 	case "":
-		result.Outcome = api.Confirmed
+		r.Outcome = api.Confirmed
 	case api.ReasonOutside:
-		result.Outcome = api.Rejected
+		r.Outcome = api.Rejected
 	default:
+		r.Outcome = api.Inconclusive
 	}
-	return result
 }
 
 // possible is false for numbers that no verifier measures. They prove nothing.
@@ -116,42 +146,48 @@ func (m *Measurement) possible(speed float64) bool {
 	return m.Position.Valid() && m.RTT >= 0 && m.ErrorKm >= 0 && speed > 0 && !math.IsInf(speed, 1)
 }
 
-// reason returns the first thing that stands in the way of Confirmed, if any does.
-func (in *Input) reason(a *area, where side, result *Result) api.Reason {
+// reason returns the first thing that stands in the way of Confirmed, if any does. Anchored says
+// that enough discs lie wholly on the area's side of the border.
+func (in *Input) reason(a *area, where side, anchored bool, counted []bool) api.Reason {
 	restsOnOne := func() bool { return in.Region.Border().MeetsAllButOne(a.grown) }
 	switch {
-	case !in.oneAddress():
+	case len(in.Valid) == 0:
+		return api.ReasonTooFewVerifiers
+	case !in.addressesMatch():
 		return api.ReasonAddressMismatch
 	case where == nowhere:
 		return api.ReasonDiscsDisagree
-	case where == outside && !restsOnOne():
+	case where == outside && anchored && !restsOnOne():
 		return api.ReasonOutside
 	}
-	if in.quorum(result.Counted) != "" {
+	if in.quorum(counted) != "" {
 		if reason := in.quorum(nil); reason != "" {
 			return reason
 		}
 		return api.ReasonTooSlow
 	}
 	switch {
-	case where == across && result.Within.RadiusKm > in.Region.ReachKm():
+	case where == across && a.circle(in.Region).RadiusKm > in.Region.ReachKm():
 		return api.ReasonTooSlow // moving away from the border would not help
 	case where == across:
 		return api.ReasonNearBorder
-	case where == outside, in.Policy.SurviveLiar && restsOnOne():
+	case (where == outside || in.Policy.SurvivesLiar()) && restsOnOne():
 		return api.ReasonRestsOnOneVerifier
-	case in.Policy.Anchor && !result.Anchored:
+	case !anchored:
 		return api.ReasonNoAnchor
 	}
 	return ""
 }
 
-func (in *Input) oneAddress() bool {
-	want := in.ExpectAddr
-	if !want.IsValid() {
-		want = in.Valid[0].Addr
+func (in *Input) addressesMatch() bool {
+	for i := range in.Valid {
+		addr := in.Valid[i].Addr.Unmap()
+		if len(in.Expect) == 0 && addr != in.Valid[0].Addr.Unmap() ||
+			len(in.Expect) > 0 && !slices.ContainsFunc(in.Expect, func(p netip.Prefix) bool { return p.Contains(addr) }) {
+			return false
+		}
 	}
-	return !slices.ContainsFunc(in.Valid, func(m Measurement) bool { return m.Addr.Unmap() != want.Unmap() })
+	return true
 }
 
 // quorum says what the counted measurements lack in number or in position.
@@ -179,21 +215,22 @@ func (a *area) side(r *region.Region) side {
 	switch {
 	case len(a.discs) == 0:
 		return across
-	case !a.witnessed:
+	case !a.located:
 		return nowhere
 	case r.Border().MeetsAll(a.grown):
 		return across
-	case r.Contains(a.witness.Point()):
+	case r.Contains(a.point.Point()):
 		return inside
 	}
 	return outside
 }
 
-func (a *area) anchored(r *region.Region) bool {
-	for i, d := range a.discs {
-		if !r.Border().MeetsAll(a.grown[i:i+1]) && r.Contains(d.Centre) {
-			return true
+// discsOn counts the discs that lie wholly on one side of the border, up to enough.
+func (a *area) discsOn(where side, r *region.Region, enough int) (n int) {
+	for i := 0; i < len(a.discs) && n < enough; i++ {
+		if !r.Border().MeetsAll(a.grown[i:i+1]) && r.Contains(a.discs[i].Centre) == (where == inside) {
+			n++
 		}
 	}
-	return false
+	return n
 }

@@ -1,6 +1,7 @@
 package judge_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/netip"
@@ -59,8 +60,19 @@ func with(valid []judge.Measurement, change func(i int, m *judge.Measurement)) [
 	return valid
 }
 
+var (
+	waived   = api.Policy{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}}
+	noAnchor = api.Policy{Waive: []api.Waiver{api.WaiveAnchor}}
+	noLiar   = api.Policy{Waive: []api.Waiver{api.WaiveSurviveLiar}}
+)
+
+func only(addr netip.Addr) []netip.Prefix {
+	return []netip.Prefix{netip.PrefixFrom(addr, addr.BitLen())}
+}
+
+// decide judges by the possible area alone.
 func decide(r *region.Region, valid ...judge.Measurement) judge.Result {
-	return judge.Judge(judge.Input{Region: r, Speed: judge.DefaultSpeed, Valid: valid})
+	return judge.Judge(judge.Input{Region: r, Speed: judge.DefaultSpeed, Policy: waived, Valid: valid})
 }
 
 func TestOutcomesAndReasons(t *testing.T) {
@@ -77,53 +89,65 @@ func TestOutcomesAndReasons(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		valid  []judge.Measurement
-		policy api.Policy
-		expect netip.Addr
+		policy *api.Policy // nil waives both protections
+		expect []netip.Prefix
 		want   api.Reason
 	}{
-		"inside":               {valid: four(centre, 20)},
-		"outside":              {valid: six(abroad, 20), want: api.ReasonOutside},
-		"outside by two":       {valid: round(abroad, 50, 20, 0, 180), want: api.ReasonOutside},
-		"outside by one alone": {valid: append(six(centre, 1100), disc(abroad, 10)), want: api.ReasonRestsOnOneVerifier},
-		"outside by the only":  {valid: round(abroad, 50, 20, 0), want: api.ReasonTooFewVerifiers},
-		"nothing":              {want: api.ReasonTooFewVerifiers},
-		"three":                {valid: round(centre, 300, 20, 0, 120, 240), want: api.ReasonTooFewVerifiers},
+		"inside":                       {valid: four(centre, 20)},
+		"outside":                      {valid: append(six(abroad, 20), disc(abroad, 100)), want: api.ReasonOutside},
+		"outside by the overlap alone": {valid: round(abroad, 1500, 20, 0, 5, 180, 185, 270), want: api.ReasonNoAnchor},
+		"outside by two":               {valid: round(abroad, 50, 20, 0, 180), want: api.ReasonOutside},
+		"outside by one alone":         {valid: append(six(centre, 1100), disc(abroad, 10)), want: api.ReasonRestsOnOneVerifier},
+		"outside by the only":          {valid: round(abroad, 50, 20, 0), want: api.ReasonTooFewVerifiers},
+		"nothing":                      {want: api.ReasonTooFewVerifiers},
+		"three":                        {valid: round(centre, 300, 20, 0, 120, 240), want: api.ReasonTooFewVerifiers},
 		"two metros": {
 			valid: with(four(centre, 20), func(i int, m *judge.Measurement) { m.Metro = fmt.Sprint(i % 2) }),
 			want:  api.ReasonTooFewVerifiers,
 		},
-		"a gap of 180°":          {valid: round(centre, 100, 20, 0, 60, 120, 180), want: api.ReasonNotSurrounded},
-		"a gap of 179°":          {valid: round(centre, 100, 20, 0, 60, 120, 181)},
-		"one past the bound":     {valid: with(four(centre, 20), slowFirst), want: api.ReasonTooSlow},
-		"a spare past the bound": {valid: with(six(centre, 20), slowFirst)},
-		"larger than the region": {valid: six(centre, 1000), want: api.ReasonTooSlow},
-		"the whole Earth":        {valid: six(centre, 9000), want: api.ReasonTooSlow},
-		"near the border":        {valid: six(lonLat(9.9, 5), 20), want: api.ReasonNearBorder},
-		"no overlap":             {valid: four(centre, -0.001), want: api.ReasonDiscsDisagree},
-		"no overlap outside":     {valid: six(abroad, -1), want: api.ReasonDiscsDisagree},
-		"overlap in pairs only":  {valid: slices.Repeat(round(centre, 300, -5, 0, 120, 240), 2), want: api.ReasonDiscsDisagree},
-		"an overlap of 10 cm":    {valid: four(centre, 0.00005)},
-		"a negative round trip":  {valid: append(round(centre, 300, 20, 0, 120, 240), disc(centre, -1)), want: api.ReasonTooSlow},
-		"two addresses":          {valid: with(four(centre, 20), from(home, proxy)), want: api.ReasonAddressMismatch},
-		"two addresses outside":  {valid: with(six(abroad, 20), from(home, proxy)), want: api.ReasonAddressMismatch},
-		"another address":        {valid: with(four(centre, 20), from(proxy, proxy)), expect: home, want: api.ReasonAddressMismatch},
-		"a mapped address":       {valid: with(four(centre, 20), from(netip.AddrFrom16(home.As16()), home)), expect: home},
-		"six of six":             {valid: six(centre, 20), policy: api.Policy{MinVerifiers: 6}},
-		"six of seven":           {valid: six(centre, 20), policy: api.Policy{MinVerifiers: 7}, want: api.ReasonTooFewVerifiers},
-		"a policy of three":      {valid: round(centre, 300, 20, 0, 120, 240), policy: api.Policy{MinVerifiers: 3}, want: api.ReasonTooFewVerifiers},
-		"survives a liar":        {valid: six(centre, 20), policy: api.Policy{SurviveLiar: true}},
-		"rests on one": {
-			valid: append(six(centre, 700), disc(centre, 10)), policy: api.Policy{SurviveLiar: true}, want: api.ReasonRestsOnOneVerifier,
+		"a gap of 180°":                 {valid: round(centre, 100, 20, 0, 60, 120, 180), want: api.ReasonNotSurrounded},
+		"a gap of 179°":                 {valid: round(centre, 100, 20, 0, 60, 120, 181)},
+		"one past the bound":            {valid: with(four(centre, 20), slowFirst), want: api.ReasonTooSlow},
+		"a spare past the bound":        {valid: with(six(centre, 20), slowFirst)},
+		"larger than the region":        {valid: six(centre, 1000), want: api.ReasonTooSlow},
+		"the whole Earth":               {valid: six(centre, 9000), want: api.ReasonTooSlow},
+		"near the border":               {valid: six(lonLat(9.9, 5), 20), want: api.ReasonNearBorder},
+		"no overlap":                    {valid: four(centre, -0.001), want: api.ReasonDiscsDisagree},
+		"no overlap outside":            {valid: six(abroad, -1), want: api.ReasonDiscsDisagree},
+		"overlap in pairs only":         {valid: slices.Repeat(round(centre, 300, -5, 0, 120, 240), 2), want: api.ReasonDiscsDisagree},
+		"an overlap of 10 cm":           {valid: four(centre, 0.00005)},
+		"a negative round trip":         {valid: append(round(centre, 300, 20, 0, 120, 240), disc(centre, -1)), want: api.ReasonTooSlow},
+		"two addresses":                 {valid: with(four(centre, 20), from(home, proxy)), want: api.ReasonAddressMismatch},
+		"two addresses outside":         {valid: with(six(abroad, 20), from(home, proxy)), want: api.ReasonAddressMismatch},
+		"another address":               {valid: with(four(centre, 20), from(proxy, proxy)), expect: only(home), want: api.ReasonAddressMismatch},
+		"a mapped address":              {valid: with(four(centre, 20), from(netip.AddrFrom16(home.As16()), home)), expect: only(home)},
+		"two addresses in a prefix":     {valid: with(four(centre, 20), from(home, proxy)), expect: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/30")}},
+		"two addresses in a list":       {valid: with(four(centre, 20), from(home, proxy)), expect: append(only(home), only(proxy)...)},
+		"one of two addresses":          {valid: with(four(centre, 20), from(home, proxy)), expect: only(home), want: api.ReasonAddressMismatch},
+		"the default":                   {valid: append(six(centre, 20), disc(centre, 50)), policy: &api.Policy{}},
+		"the default without an anchor": {valid: six(centre, 20), policy: &api.Policy{}, want: api.ReasonNoAnchor},
+		"the default on one verifier":   {valid: append(six(centre, 700), disc(centre, 10)), policy: &api.Policy{}, want: api.ReasonRestsOnOneVerifier},
+		"one of two anchors":            {valid: append(six(centre, 20), disc(centre, 50)), policy: &api.Policy{TwoAnchors: true}, want: api.ReasonNoAnchor},
+		"two anchors":                   {valid: append(six(centre, 700), round(centre, 30, 20, 0, 180)...), policy: &api.Policy{TwoAnchors: true}},
+		"one of two discs outside": {
+			valid: append(round(abroad, 1500, 20, 0, 5, 180, 185, 270), disc(abroad, 100)), policy: &api.Policy{TwoAnchors: true}, want: api.ReasonNoAnchor,
 		},
-		"no anchor": {valid: four(centre, 20), policy: api.Policy{Anchor: true}, want: api.ReasonNoAnchor},
-		"an anchor": {valid: append(four(centre, 20), disc(lonLat(6, 5), 120)), policy: api.Policy{Anchor: true}},
+		"six of six":        {valid: six(centre, 20), policy: &api.Policy{MinVerifiers: 6, Waive: waived.Waive}},
+		"six of seven":      {valid: six(centre, 20), policy: &api.Policy{MinVerifiers: 7}, want: api.ReasonTooFewVerifiers},
+		"a policy of three": {valid: round(centre, 300, 20, 0, 120, 240), policy: &api.Policy{MinVerifiers: 3}, want: api.ReasonTooFewVerifiers},
+		"survives a liar":   {valid: six(centre, 20), policy: &noAnchor},
+		"rests on one": {
+			valid: append(six(centre, 700), disc(centre, 10)), policy: &noAnchor, want: api.ReasonRestsOnOneVerifier,
+		},
+		"no anchor": {valid: four(centre, 20), policy: &noLiar, want: api.ReasonNoAnchor},
+		"an anchor": {valid: append(four(centre, 20), disc(lonLat(6, 5), 120)), policy: &noLiar},
 	} {
 		t.Run(name, func(t *testing.T) {
-			got := judge.Judge(judge.Input{Region: r, Speed: judge.DefaultSpeed, Policy: c.policy, ExpectAddr: c.expect, Valid: c.valid})
+			got := judge.Judge(judge.Input{Region: r, Speed: judge.DefaultSpeed, Policy: *cmp.Or(c.policy, &waived), Expect: c.expect, Valid: c.valid})
 			require.Equal(t, c.want, got.Reason)
 			require.Equal(t, c.want == "", got.Outcome == api.Confirmed)
 			require.Equal(t, c.want == api.ReasonOutside, got.Outcome == api.Rejected)
-			require.Equal(t, c.want == api.ReasonDiscsDisagree || c.valid == nil, got.Within == nil)
+			require.Equal(t, c.want == api.ReasonDiscsDisagree || c.want == api.ReasonAddressMismatch || c.valid == nil, got.Within == nil)
 		})
 	}
 }
@@ -145,7 +169,7 @@ func TestNotchBetweenTheCorners(t *testing.T) {
 
 func TestEdgesFollowParallels(t *testing.T) {
 	r := polygon(t, lonLat(-105.5, 39), colorado)
-	require.Equal(t, api.Rejected, decide(r, six(lonLat(-105.5, 41.03), 0.5)...).Outcome)
+	require.Equal(t, api.Rejected, decide(r, append(six(lonLat(-105.5, 41.03), 0.5), disc(lonLat(-105.5, 41.03), 1))...).Outcome)
 	require.Equal(t, api.Confirmed, decide(r, six(lonLat(-105.5, 37.03), 0.5)...).Outcome)
 }
 

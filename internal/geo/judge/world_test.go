@@ -164,7 +164,7 @@ func BenchmarkPolicyCost(b *testing.B) {
 	bettors, servers := population(b, rand.New(rand.NewPCG(2, 2)), 1000)
 	for _, delays := range []string{"fibre", "backbone", "internet"} {
 		for _, policy := range []api.Policy{
-			{}, {MinVerifiers: 6}, {MinVerifiers: 8}, {SurviveLiar: true}, {Anchor: true}, {MinVerifiers: 8, SurviveLiar: true, Anchor: true},
+			{}, {MinVerifiers: 8}, {TwoAnchors: true}, noAnchor, noLiar, waived,
 		} {
 			b.Run(fmt.Sprintf("%s/%+v", delays, policy), func(b *testing.B) {
 				for b.Loop() {
@@ -211,7 +211,7 @@ func TestBoundsAreTrueAndTight(t *testing.T) {
 	for _, delays := range []string{"fibre", "backbone", "internet"} {
 		var excess []float64
 		for _, p := range bettors {
-			in := p.check(random, mapNamed(t, delays), api.Policy{}, false)
+			in := p.check(random, mapNamed(t, delays), waived, false)
 			got := judge.Judge(in)
 			require.NotEqual(t, api.Rejected, got.Outcome)
 			require.Less(t, geo.DistanceKm(p.at, got.Within.Centre), got.Within.RadiusKm)

@@ -16,7 +16,12 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
-const formatVersion = 1
+// A challenge's format is the version of the rules that judge it, and of its record. Format 1 had
+// one expected address, and asked for each protection that it wanted.
+const (
+	FirstFormat   = 1
+	CurrentFormat = api.CurrentRule
+)
 
 // Terms are everything that a challenge's verdict depends on, but for the reports.
 type Terms struct {
@@ -35,7 +40,7 @@ type Terms struct {
 	SubjectKey sig.PublicKey
 	Context    string
 	Hint       *api.Point
-	ExpectAddr netip.Addr
+	Expect     []netip.Prefix
 	Policy     api.Policy
 	Picks      []Pick
 }
@@ -62,6 +67,9 @@ func New(terms Terms) Challenge {
 	return Challenge{Terms: terms, ID: idOf(terms.IssuedMs, body), Body: body}
 }
 
+// Format is the version of the challenge's encoding.
+func (c *Challenge) Format() int { return int(c.Body[0]) }
+
 // ExpiresMs is the last time, in Unix milliseconds, at which the ledger takes a first verdict.
 func (t *Terms) ExpiresMs() int64 { return t.IssuedMs + api.ChallengeLife.Milliseconds() }
 
@@ -75,7 +83,7 @@ func idOf(issuedMs int64, body []byte) (id wire.ChallengeID) {
 }
 
 func (t *Terms) append(b []byte) []byte {
-	b = append(b, formatVersion)
+	b = append(b, CurrentFormat)
 	b = append(binary.BigEndian.AppendUint64(b, t.Epoch), t.Random[:]...)
 	b = binary.AppendUvarint(b, uint64(t.IssuedMs))
 	b = binary.AppendUvarint(b, uint64(t.FreshSeconds))
@@ -89,9 +97,11 @@ func (t *Terms) append(b []byte) []byte {
 	if b = codec.AppendBool(b, t.Hint != nil); t.Hint != nil {
 		b = codec.AppendFloat(codec.AppendFloat(b, t.Hint.Lat), t.Hint.Lon)
 	}
-	b = codec.AppendBytes(b, t.ExpectAddr.AsSlice())
+	b = codec.AppendList(b, t.Expect, func(b []byte, p netip.Prefix) []byte {
+		return append(codec.AppendBytes(b, p.Addr().AsSlice()), byte(p.Bits()))
+	})
 	b = append(b, byte(t.Policy.MinVerifiers))
-	b = codec.AppendBool(codec.AppendBool(b, t.Policy.SurviveLiar), t.Policy.Anchor)
+	b = append(codec.AppendBool(b, t.Policy.SurvivesLiar()), byte(t.Policy.Anchors()))
 	b = append(b, byte(len(t.Picks)))
 	for _, pick := range t.Picks {
 		b = codec.AppendBytes(b, pick.Verifier)
@@ -104,12 +114,12 @@ func (t *Terms) append(b []byte) []byte {
 
 // Decode reads a challenge's Body, which the result keeps.
 func Decode(body []byte) (Challenge, error) {
-	if len(body) > 0 && body[0] != formatVersion {
+	if len(body) > 0 && body[0] != FirstFormat && body[0] != CurrentFormat {
 		return Challenge{}, fmt.Errorf("challenge format %d is unknown to this version", body[0])
 	}
 	var t Terms
 	r := codec.NewReader(body)
-	r.Below(formatVersion + 1)
+	format := r.Below(CurrentFormat + 1)
 	t.Epoch = r.Uint64()
 	r.Fill(t.Random[:])
 	t.IssuedMs = int64(r.Uvarint())
@@ -126,11 +136,7 @@ func Decode(body []byte) (Challenge, error) {
 	if r.Bool() {
 		t.Hint = &api.Point{Lat: r.Float(), Lon: r.Float()}
 	}
-	if addr := r.Bytes(); len(addr) > 0 {
-		t.ExpectAddr, _ = netip.AddrFromSlice(addr)
-		r.Require(t.ExpectAddr.IsValid())
-	}
-	t.Policy = api.Policy{MinVerifiers: r.Below(api.MaxVerifiers + 1), SurviveLiar: r.Bool(), Anchor: r.Bool()}
+	t.Expect, t.Policy = readExpect(&r, format), readPolicy(&r)
 	t.Picks = make([]Pick, r.Below(api.MaxVerifiers+1))
 	for i := range t.Picks {
 		pick := &t.Picks[i]
@@ -143,6 +149,36 @@ func Decode(body []byte) (Challenge, error) {
 		return Challenge{}, fmt.Errorf("the challenge is %w", err)
 	}
 	return Challenge{Terms: t, ID: idOf(t.IssuedMs, body), Body: body}, nil
+}
+
+func readExpect(r *codec.Reader, format int) []netip.Prefix {
+	prefix := func(raw []byte, bits int) netip.Prefix {
+		addr, _ := netip.AddrFromSlice(raw)
+		p := netip.PrefixFrom(addr, bits)
+		r.Require(p.IsValid())
+		return p
+	}
+	if format != FirstFormat {
+		return codec.List(r, func() netip.Prefix { return prefix(r.Bytes(), r.Below(128+1)) })
+	}
+	if raw := r.Bytes(); len(raw) > 0 {
+		return []netip.Prefix{prefix(raw, 8*len(raw))}
+	}
+	return nil
+}
+
+// readPolicy gives each protection as either stated or waived. Both formats have the same bytes.
+func readPolicy(r *codec.Reader) api.Policy {
+	p := api.Policy{MinVerifiers: r.Below(api.MaxVerifiers + 1), SurviveLiar: r.Bool()}
+	anchors := r.Below(2 + 1)
+	if p.Anchor, p.TwoAnchors = anchors > 0, anchors == 2; !p.Anchor {
+		p.Waive = append(p.Waive, api.WaiveAnchor)
+	}
+	if !p.SurviveLiar {
+		p.Waive = append(p.Waive, api.WaiveSurviveLiar)
+	}
+	r.Require(p.SurviveLiar || !p.TwoAnchors)
+	return p
 }
 
 // ListingID names a verifier's listing by its contents.

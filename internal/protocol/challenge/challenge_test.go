@@ -21,8 +21,8 @@ func example() challenge.Challenge {
 	return challenge.New(challenge.Terms{
 		Epoch: 1 << 56, IssuedMs: 1_800_000_000_000, FreshSeconds: 300, Speed: 205, Tenant: "northline",
 		Region: "US-OH", RegionHash: [32]byte{2}, Subject: "zoë", SubjectKey: [32]byte{3}, Context: "wager 7",
-		Hint: &api.Point{Lat: 39.96, Lon: -83}, ExpectAddr: netip.MustParseAddr("2001:db8::1"),
-		Policy: api.Policy{MinVerifiers: 5, Anchor: true},
+		Hint: &api.Point{Lat: 39.96, Lon: -83}, Expect: []netip.Prefix{netip.MustParsePrefix("2001:db8::/48"), netip.MustParsePrefix("192.0.2.1/32")},
+		Policy: api.Policy{MinVerifiers: 5, Anchor: true, Waive: []api.Waiver{api.WaiveSurviveLiar}},
 		Picks:  []challenge.Pick{{Verifier: "cmh-1", Listing: challenge.ListingID{4}, Run: 5, Clock: time.Hour}},
 	})
 }

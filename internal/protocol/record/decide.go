@@ -36,30 +36,30 @@ type Case struct {
 	Verifiers []*Verifier
 }
 
-// hearing is the scratch space of one call of Decide.
-type hearing struct {
+// scratch is the working memory of one call of Decide.
+type scratch struct {
 	batch   sig.Batch
 	reports []wire.Report // in the order of batch
 	message []byte
 }
 
-var hearings = sync.Pool{New: func() any { return new(hearing) }}
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // Decide sets each record's Judgement, and each witness's Discard and RadiusKm, from the
 // challenge and the witnesses' Health and Report alone. Cases do not affect one another: they
 // come together only because signatures are cheaper to check in a batch.
 func Decide(cases ...Case) {
-	h, _ := hearings.Get().(*hearing)
-	defer hearings.Put(h)
-	h.batch.Reset()
-	h.reports = h.reports[:0]
+	s, _ := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	s.batch.Reset()
+	s.reports = s.reports[:0]
 	for _, c := range cases {
 		for i := range c.Record.Witnesses {
 			w := &c.Record.Witnesses[i]
-			w.Discard, w.RadiusKm = h.screen(c, i), 0
+			w.Discard, w.RadiusKm = s.screen(c, i), 0
 		}
 	}
-	signed, reports := h.batch.Check(), h.reports
+	signed, reports := s.batch.Check(), s.reports
 	for _, c := range cases {
 		used := c.judge(reports, signed)
 		signed, reports = signed[used:], reports[used:]
@@ -67,7 +67,7 @@ func Decide(cases ...Case) {
 }
 
 // screen returns why witness i is out of the question, or else queues its signature.
-func (h *hearing) screen(c Case, i int) api.Discard {
+func (s *scratch) screen(c Case, i int) api.Discard {
 	terms, w := &c.Record.Challenge, &c.Record.Witnesses[i]
 	if w.Health != "" {
 		return w.Health
@@ -79,9 +79,9 @@ func (h *hearing) screen(c Case, i int) api.Discard {
 	if err != nil || report.Verifier != terms.Picks[i].Verifier {
 		return api.DiscardBadSignature
 	}
-	h.message = report.AppendSigned(h.message[:0], terms.ID, terms.SubjectKey)
-	h.batch.Add(c.Verifiers[i].Checker, h.message, report.Signature)
-	h.reports = append(h.reports, report)
+	s.message = report.AppendSigned(s.message[:0], terms.ID, terms.SubjectKey)
+	s.batch.Add(c.Verifiers[i].Checker, s.message, report.Signature)
+	s.reports = append(s.reports, report)
 	return ""
 }
 
@@ -108,15 +108,19 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 			RTT: report.RTT, Addr: report.Addr,
 		})
 	}
-	result := judge.Judge(judge.Input{
-		Region: c.Region, Speed: terms.Speed, Policy: terms.Policy, ExpectAddr: terms.ExpectAddr, Valid: valid,
-	})
+	in := judge.Input{Region: c.Region, Speed: terms.Speed, Policy: terms.Policy, Expect: terms.Expect, Valid: valid}
+	var result judge.Result
+	if c.Record.first() {
+		result = judge.ByFirstRule(in)
+	} else {
+		result = judge.Judge(in)
+	}
 	for i, w := range from {
 		if !result.Counted[i] {
 			w.Discard = api.DiscardTooSlow
 		}
 	}
-	j := Judgement{Outcome: result.Outcome, Reason: result.Reason, Anchored: result.Anchored}
+	j := Judgement{Outcome: result.Outcome, Reason: result.Reason, MinKmInside: result.MinKmInside, Anchored: result.Anchored}
 	if result.Within != nil {
 		j.Within = &api.Circle{Centre: api.Point(result.Within.Centre), RadiusKm: result.Within.RadiusKm}
 		j.MaxKmOutside = result.MaxKmOutside

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"math"
+	"net/netip"
+	"slices"
 
 	"regioncheck/api"
 	"regioncheck/internal/protocol/wire"
@@ -18,7 +20,7 @@ type Place struct {
 
 // Claims returns what a verdict's token says. body is the record's encoding, as saved.
 func (rec *Record) Claims(body []byte, place Place) api.Claims {
-	terms, j := &rec.Challenge, rec.Judgement
+	terms, policy, j := &rec.Challenge, rec.Challenge.Policy, rec.Judgement
 	evidenceHash := sha256.Sum256(body)
 	claims := api.Claims{
 		Finding: api.Finding{
@@ -27,7 +29,10 @@ func (rec *Record) Claims(body []byte, place Place) api.Claims {
 		},
 		Issuer: api.Issuer, Subject: terms.Subject, SubjectKey: terms.SubjectKey.String(), Context: terms.Context,
 		IssuedAt: terms.IssuedMs / 1000, Expires: terms.IssuedMs/1000 + int64(terms.FreshSeconds), SavedMs: place.TimeMs,
-		RegionHash: hex.EncodeToString(terms.RegionHash[:]), Policy: terms.Policy, Speed: terms.Speed,
+		RegionHash: hex.EncodeToString(terms.RegionHash[:]), Speed: terms.Speed,
+		Policy: api.Policy{
+			MinVerifiers: policy.MinVerifiers, TwoAnchors: policy.TwoAnchors, SurviveLiar: policy.SurvivesLiar(), Anchor: policy.Anchors() > 0,
+		},
 		Picked:       len(terms.Picks),
 		EvidenceHash: hex.EncodeToString(evidenceHash[:]), Chain: hex.EncodeToString(place.Chain[:]),
 	}
@@ -39,7 +44,46 @@ func (rec *Record) Claims(body []byte, place Place) api.Claims {
 			claims.Counted++
 		}
 	}
+	if rec.hasDepth() {
+		claims.MinKmInside = &j.MinKmInside
+	}
+	if !rec.first() {
+		claims.Rule, claims.Addresses = terms.Format(), rec.addresses()
+		if policy.Anchors() == 0 {
+			claims.Waived = append(claims.Waived, api.WaiveAnchor)
+		}
+		if !policy.SurvivesLiar() {
+			claims.Waived = append(claims.Waived, api.WaiveSurviveLiar)
+		}
+	}
 	return claims
+}
+
+// validReport returns the report if it gives a disc.
+func (w *Witness) validReport() (report wire.Report, valid bool) {
+	if w.Discard != "" && w.Discard != api.DiscardTooSlow {
+		return report, false
+	}
+	report, err := wire.ParseReport(w.Report)
+	return report, err == nil
+}
+
+// addresses lists what the valid reports saw. One report alone gives none, since it could be a liar's.
+func (rec *Record) addresses() (texts []string) {
+	seen := make([]netip.Addr, 0, api.MaxVerifiers)
+	for i := range rec.Witnesses {
+		if report, valid := rec.Witnesses[i].validReport(); valid {
+			seen = append(seen, report.Addr.Unmap())
+		}
+	}
+	if len(seen) < 2 {
+		return nil
+	}
+	slices.SortFunc(seen, netip.Addr.Compare)
+	for _, addr := range slices.Compact(seen) {
+		texts = append(texts, addr.String())
+	}
+	return texts
 }
 
 // Evidence returns the record's evidence in readable form. body is the record's encoding, as saved.
@@ -55,7 +99,7 @@ func (rec *Record) Evidence(body []byte) *api.Evidence {
 			continue
 		}
 		m.Report = w.Report
-		if report, err := wire.ParseReport(w.Report); err == nil && (m.Counted || w.Discard == api.DiscardTooSlow) {
+		if report, valid := w.validReport(); valid {
 			m.RTTMicros, m.Address = report.RTT.Microseconds(), report.Addr.String()
 		}
 	}

@@ -11,9 +11,7 @@ import (
 	"regioncheck/internal/protocol/challenge"
 )
 
-const formatVersion = 1
-
-// Record is one verdict with its evidence.
+// Record is one verdict with its evidence. It has its challenge's format, and is judged by that one's rules.
 type Record struct {
 	Challenge challenge.Challenge
 	// Witnesses has an entry for each of the challenge's picks.
@@ -37,11 +35,17 @@ type Witness struct {
 type Judgement struct {
 	Outcome api.Outcome
 	Reason  api.Reason
-	// Within is nil if there is no possible area, and MaxKmOutside then has no meaning.
+	// Within is nil if nothing is proven of where the key was, and MaxKmOutside then has no meaning.
 	Within       *api.Circle
 	MaxKmOutside float64
-	Anchored     bool
+	// MinKmInside has a meaning only if hasDepth.
+	MinKmInside float64
+	Anchored    bool
 }
+
+func (rec *Record) first() bool { return rec.Challenge.Format() == challenge.FirstFormat }
+
+func (rec *Record) hasDepth() bool { return rec.Judgement.Outcome == api.Confirmed && !rec.first() }
 
 // These words are stored as their positions, so a new one goes at the end of its list.
 var (
@@ -69,7 +73,7 @@ func readWord[T any](r *codec.Reader, list []T) T { return list[r.Below(len(list
 
 // Encode returns the record as the ledger stores it.
 func (rec *Record) Encode() []byte {
-	b := append(make([]byte, 0, len(rec.Challenge.Body)+112*len(rec.Witnesses)+48), formatVersion)
+	b := append(make([]byte, 0, len(rec.Challenge.Body)+112*len(rec.Witnesses)+56), byte(rec.Challenge.Format()))
 	b = codec.AppendBytes(b, rec.Challenge.Body)
 	for _, w := range rec.Witnesses {
 		b = appendWord(b, discards, w.Health)
@@ -85,20 +89,24 @@ func (rec *Record) Encode() []byte {
 			b = codec.AppendFloat(b, f)
 		}
 	}
+	if rec.hasDepth() {
+		b = codec.AppendFloat(b, j.MinKmInside)
+	}
 	return b
 }
 
 // Decode reads what Encode wrote. The result shares memory with body.
 func Decode(body []byte) (*Record, error) {
-	if len(body) > 0 && body[0] != formatVersion {
+	if len(body) > 0 && body[0] != challenge.FirstFormat && body[0] != challenge.CurrentFormat {
 		return nil, fmt.Errorf("record format %d is unknown to this version", body[0])
 	}
 	r := codec.NewReader(body)
-	r.Below(formatVersion + 1)
+	format := r.Below(challenge.CurrentFormat + 1)
 	terms, err := challenge.Decode(r.Bytes())
 	if err != nil {
 		return nil, err
 	}
+	r.Require(format == terms.Format())
 	rec := &Record{Challenge: terms, Witnesses: make([]Witness, len(terms.Picks))}
 	for i := range rec.Witnesses {
 		rec.Witnesses[i] = Witness{
@@ -110,6 +118,9 @@ func Decode(body []byte) (*Record, error) {
 	if r.Bool() {
 		j.Within = &api.Circle{Centre: api.Point{Lat: r.Float(), Lon: r.Float()}, RadiusKm: r.Float()}
 		j.MaxKmOutside = r.Float()
+	}
+	if rec.hasDepth() {
+		j.MinKmInside = r.Float()
 	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("the record is %w", err)

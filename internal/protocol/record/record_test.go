@@ -11,6 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/protocol/wire"
@@ -94,7 +95,7 @@ func TestNoAlteredByteOfAReportCounts(t *testing.T) {
 }
 
 func TestEncodingKeepsEverything(t *testing.T) {
-	c := recordtest.NewColorado(t).Check(recordtest.Cheyenne)
+	c := recordtest.NewColorado(t).Check(recordtest.Denver, func(c *challenge.Terms) { c.Policy = api.Policy{SurviveLiar: true, Anchor: true} })
 	c.Record.Witnesses[3].Health = api.DiscardSetAside
 	record.Decide(c)
 	body := c.Record.Encode()

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regioncheck/api"
+	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/lab/check/oracle"
 )
@@ -121,7 +122,7 @@ func (t *trial) outcomeWith(km float64) api.Outcome {
 // fault says which promise the judge's result breaks, if any.
 func (t *trial) fault(got judge.Result, want api.Outcome, inside bool) string {
 	switch {
-	case got.Outcome == api.Confirmed && !inside && (!t.lied || t.Policy.SurviveLiar):
+	case got.Outcome == api.Confirmed && !inside && (!t.lied || t.Policy.SurvivesLiar()):
 		return "a prover outside was confirmed"
 	case got.Outcome == api.Rejected && inside:
 		return "a prover inside was rejected"
@@ -131,29 +132,33 @@ func (t *trial) fault(got judge.Result, want api.Outcome, inside bool) string {
 		return "no disc is an anchor"
 	case got.Within == nil && got.Outcome != api.Inconclusive:
 		return "a decided outcome has no circle"
-	case got.Within == nil:
+	case got.Within == nil, min(got.Within.RadiusKm, got.MaxKmOutside) >= geo.HalfTurnKm:
 		return ""
 	}
 
-	if fault := t.boundsFault(got, t.prover, 0); fault != "" && !t.lied {
-		return fault
-	}
-	// The prover could be anywhere in the area, so its corners must pass as well. They lie on the
-	// rims of discs, where the oracle's own rounding shows.
-	for _, corner := range t.Landmarks() {
-		if fault := t.boundsFault(got, corner, metre/1000); fault != "" {
-			return fault
+	// Points on the rims of discs show the oracle's own rounding.
+	const rimKm = metre / 1000
+	landmarks := t.Landmarks()
+	for name, holds := range map[string]func(p oracle.Place, roundingKm float64) bool{
+		"within": func(p oracle.Place, roundingKm float64) bool {
+			return p.Km(oracle.Place(got.Within.Centre)) <= got.Within.RadiusKm+roundingKm
+		},
+		"max_km_outside": func(p oracle.Place, roundingKm float64) bool { return t.Shape.Near(p, got.MaxKmOutside+roundingKm) },
+		"min_km_inside": func(p oracle.Place, roundingKm float64) bool {
+			return got.Outcome != api.Confirmed || t.Shape.Deep(p, got.MinKmInside-roundingKm)
+		},
+	} {
+		if (!t.lied || t.Policy.SurvivesLiar()) && !holds(t.prover, 0) {
+			return name + " is false of the prover"
 		}
-	}
-	return ""
-}
-
-func (t *trial) boundsFault(got judge.Result, p oracle.Place, roundingKm float64) string {
-	if beyond := p.Km(oracle.Place(got.Within.Centre)) - got.Within.RadiusKm; beyond > roundingKm {
-		return fmt.Sprintf("within leaves out %v by %g km", p, beyond)
-	}
-	if !t.Shape.Near(p, got.MaxKmOutside+roundingKm) {
-		return fmt.Sprintf("max_km_outside is too small for %v", p)
+		for _, corner := range landmarks {
+			if !holds(corner, rimKm) {
+				return fmt.Sprintf("%s is false of %v", name, corner)
+			}
+		}
+		if !t.HoldsForCopies(func(p oracle.Place) bool { return holds(p, rimKm) }) {
+			return name + " is false of some copies"
+		}
 	}
 	return ""
 }

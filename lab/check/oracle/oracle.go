@@ -15,12 +15,12 @@ import (
 
 // Case is everything that an outcome depends on.
 type Case struct {
-	Shape      *Shape
-	Centre     Place
-	Speed      float64 // km/ms
-	Policy     api.Policy
-	ExpectAddr netip.Addr
-	Reports    []Report
+	Shape   *Shape
+	Centre  Place
+	Speed   float64 // km/ms
+	Policy  api.Policy
+	Expect  []netip.Prefix
+	Reports []Report
 }
 
 // Report is one verifier's valid report.
@@ -34,30 +34,75 @@ type Report struct {
 
 // Outcome applies the rules.
 func (c *Case) Outcome() api.Outcome {
-	if !c.oneAddress() {
+	if !c.addressesMatch() {
 		return api.Inconclusive
 	}
+	anchors, liar := c.protections()
 	discs := c.discs()
 	switch c.Shape.sideOf(newArea(discs...)) {
 	case inside:
-		if c.hasQuorum() && (!c.Policy.Anchor || c.Anchored()) && (!c.Policy.SurviveLiar || c.survivesAnyLoss(discs, inside)) {
+		if c.hasQuorum() && c.discsOn(inside) >= anchors && (!liar || c.survivesAnyLoss(discs, inside)) {
 			return api.Confirmed
 		}
 	case outside:
-		if c.survivesAnyLoss(discs, outside) {
+		if c.discsOn(outside) >= max(anchors, 1) && c.survivesAnyLoss(discs, outside) {
 			return api.Rejected
 		}
 	}
 	return api.Inconclusive
 }
 
-// Anchored reports whether one disc lies wholly inside the region.
-func (c *Case) Anchored() bool {
-	return slices.ContainsFunc(c.discs(), func(d disc) bool { return c.Shape.sideOf(newArea(d)) == inside })
+func (c *Case) protections() (anchors int, liar bool) {
+	if c.Policy.TwoAnchors {
+		return 2, true
+	}
+	if !slices.Contains(c.Policy.Waive, "anchor") {
+		anchors = 1
+	}
+	return anchors, !slices.Contains(c.Policy.Waive, "survive_liar")
 }
 
-// Landmarks returns some points of the possible area, all its corners among them.
-func (c *Case) Landmarks() []Place { return slices.Collect(newArea(c.discs()...).landmarks) }
+// Anchored reports whether one disc lies wholly inside the region.
+func (c *Case) Anchored() bool { return c.discsOn(inside) > 0 }
+
+func (c *Case) discsOn(want side) (n int) {
+	for _, d := range c.discs() {
+		if c.Shape.sideOf(newArea(d)) == want {
+			n++
+		}
+	}
+	return n
+}
+
+// Landmarks returns some points at which a single holder of the key could be: the corners of the
+// possible area and, if the policy allows for a liar, of the area with each report left out.
+func (c *Case) Landmarks() []Place {
+	discs := c.discs()
+	places := slices.Collect(newArea(discs...).landmarks)
+	if _, liar := c.protections(); liar {
+		for i := range discs {
+			places = slices.AppendSeq(places, newArea(slices.Concat(discs[:i], discs[i+1:])...).landmarks)
+		}
+	}
+	return places
+}
+
+// HoldsForCopies reports whether a claim is true of some copy of the key, wherever in its disc each
+// copy is, as far as the policy requires. It tries the centre and some points of the rim of each disc.
+func (c *Case) HoldsForCopies(claim func(Place) bool) bool {
+	missing, _ := c.protections()
+	for i, d := range c.discs() {
+		at := c.Reports[i].Position
+		holds := missing > 0 && claim(at)
+		for bearing := 0.0; holds && bearing < 360; bearing += 30 {
+			holds = claim(at.Move(bearing, min(d.km, 180*degree*earthKm)))
+		}
+		if holds {
+			missing--
+		}
+	}
+	return missing == 0
+}
 
 func (c *Case) discs() []disc {
 	discs := make([]disc, len(c.Reports))
@@ -67,9 +112,12 @@ func (c *Case) discs() []disc {
 	return discs
 }
 
-func (c *Case) oneAddress() bool {
+func (c *Case) addressesMatch() bool {
 	return !slices.ContainsFunc(c.Reports, func(r Report) bool {
-		return r.Addr != c.Reports[0].Addr || c.ExpectAddr.IsValid() && r.Addr != c.ExpectAddr
+		if c.Expect == nil {
+			return r.Addr != c.Reports[0].Addr
+		}
+		return !slices.ContainsFunc(c.Expect, func(p netip.Prefix) bool { return p.Contains(r.Addr) })
 	})
 }
 

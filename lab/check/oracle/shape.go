@@ -128,6 +128,12 @@ func (s *Shape) Near(p Place, km float64) bool {
 	return s.Contains(p) || s.borderMeets(func(v vec) float64 { return v.km(from) - km })
 }
 
+// Deep reports whether p is inside, and no point of the border is within km of it.
+func (s *Shape) Deep(p Place, km float64) bool {
+	from := p.vec()
+	return s.Contains(p) && !s.borderMeets(func(v vec) float64 { return v.km(from) - km })
+}
+
 // reaches reports whether some point of the region is at least km from p.
 func (s *Shape) reaches(p Place, km float64) bool {
 	return km <= 0 || s.Near(p.vec().times(-1).place(), math.Pi*earthKm-km)

@@ -21,6 +21,12 @@ var (
 	elsewhere = netip.MustParseAddr("192.0.2.2")
 )
 
+var policies = []api.Policy{
+	{}, {}, {}, {TwoAnchors: true},
+	{Waive: []api.Waiver{api.WaiveAnchor}}, {Waive: []api.Waiver{api.WaiveSurviveLiar}},
+	{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}},
+}
+
 // trial is a case whose truth is known.
 type trial struct {
 	oracle.Case
@@ -42,8 +48,9 @@ func (a *arena) drawTrial(rng *rand.Rand) *trial {
 	t.Case = oracle.Case{
 		Shape: a.shape, Centre: a.centre,
 		Speed:  oneOf(rng, 205, 205, 205, 300, 20.5, uniform(rng, 5, 300)),
-		Policy: api.Policy{MinVerifiers: oneOf(rng, 0, 0, 0, 4+rng.IntN(5)), SurviveLiar: rng.IntN(4) == 0, Anchor: rng.IntN(4) == 0},
+		Policy: oneOf(rng, policies...),
 	}
+	t.Policy.MinVerifiers = oneOf(rng, 0, 0, 0, 4+rng.IntN(5))
 	t.placeVerifiers(rng)
 	t.measure(rng)
 
@@ -57,7 +64,7 @@ func (a *arena) drawTrial(rng *rand.Rand) *trial {
 	case 0:
 		r.Addr = elsewhere
 	case 1, 2:
-		t.ExpectAddr = oneOf(rng, home, elsewhere)
+		t.Expect = []netip.Prefix{netip.PrefixFrom(oneOf(rng, home, elsewhere), oneOf(rng, 24, 32))}
 	case 3, 4, 5, 6, 7:
 		t.lied = true
 		r.RTT = t.roundTrip(r.Position.Km(t.prover.Move(360*rng.Float64(), logUniform(rng, metre, a.spanKm))) * uniform(rng, 0.8, 1))
@@ -145,7 +152,7 @@ func (t *trial) roundTrip(km float64) time.Duration {
 }
 
 func (t *trial) judge() judge.Result {
-	in := judge.Input{Region: t.arena.region, Speed: t.Speed, Policy: t.Policy, ExpectAddr: t.ExpectAddr}
+	in := judge.Input{Region: t.arena.region, Speed: t.Speed, Policy: t.Policy, Expect: t.Expect}
 	for _, r := range t.Reports {
 		in.Valid = append(in.Valid, judge.Measurement{
 			Metro: r.Metro, Position: geo.Point(r.Position), ErrorKm: r.ErrorKm, RTT: r.RTT, Addr: r.Addr,

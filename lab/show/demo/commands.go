@@ -45,7 +45,7 @@ func (d *demo) showCommands() {
 	d.row("  regioncheck audit\n  regioncheck audit export %s\n  regioncheck verify %s --key %s%s", export, export, d.AuditKey, lab)
 
 	d.row("\nDraw where in Colorado a prover can be confirmed.\n")
-	d.row("  regioncheck coverage %s --svg %s", region, quote(filepath.Join(d.dir, "coverage.svg")))
+	d.row("  regioncheck coverage %s --access 0.1ms --stretch 1.025 --svg %s", region, quote(filepath.Join(d.dir, "coverage.svg")))
 
 	d.row("\nSee the cluster as its operator does. Either key also opens the console in a browser, which will\n"+
 		"warn of the demo's own certificate: %s/console/\n", d.URLs[0])

@@ -52,8 +52,8 @@ func BenchmarkPick(b *testing.B) {
 		})
 	}
 	run("hint", hinted, api.Policy{}, 0.3)
-	run("hint,survive_liar", hinted, api.Policy{SurviveLiar: true}, 0.3)
-	run("hint,anchor", hinted, api.Policy{Anchor: true}, 0.3)
+	run("hint,waived", hinted, waived, 0.3)
+	run("hint,two_anchors", hinted, api.Policy{TwoAnchors: true}, 0.3)
 	run("hint,all_busy", hinted, api.Policy{}, 0.9)
 	run("none", blind, api.Policy{}, 0.3)
 }

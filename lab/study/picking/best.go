@@ -206,6 +206,7 @@ func seatScores(others []int, proofs []proof) (scores [64 * len(team{})]float64)
 
 // contains reports whether the possible area lies inside the region, surrounded or not.
 func (y *yardstick) contains(reports []judge.Measurement) bool {
-	result := judge.Judge(judge.Input{Region: y.region, Speed: judge.DefaultSpeed, Valid: reports})
+	waived := api.Policy{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}}
+	result := judge.Judge(judge.Input{Region: y.region, Speed: judge.DefaultSpeed, Policy: waived, Valid: reports})
 	return result.Within != nil && result.MaxKmOutside == 0
 }

@@ -3,6 +3,7 @@ package picking
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -67,8 +68,13 @@ where provers are, but not the luck of their routes. It takes --best-eight.
 	flags.DurationVar(&study.NoiseSpread, "noise-spread", 0, "the most that is added to each round trip besides, at random")
 	flags.BoolVar(&study.BestEight, "best-eight", false, "also search for the best sets of eight, which takes minutes")
 	flags.IntVar(&study.Policy.MinVerifiers, "min-verifiers", api.MinVerifiers, "policy: how many reports must count")
-	flags.BoolVar(&study.Policy.SurviveLiar, "survive-liar", false, "policy: containment with any one report left out")
-	flags.BoolVar(&study.Policy.Anchor, "anchor", false, "policy: one disc wholly inside the region")
+	flags.BoolVar(&study.Policy.TwoAnchors, "two-anchors", false, "policy: two discs wholly inside the region")
+	flags.Func("waive", "policy: go without these `PROTECTIONS`, of anchor and survive_liar", func(names string) error {
+		for name := range strings.SplitSeq(names, ",") {
+			study.Policy.Waive = append(study.Policy.Waive, api.Waiver(name))
+		}
+		return nil
+	})
 	return cmd
 }
 
@@ -78,10 +84,10 @@ func (s *Study) check() error {
 		return errors.New("--provers must be at least 1")
 	case s.Noise < 0 || s.NoiseSpread < 0:
 		return errors.New("noise cannot be negative")
-	case s.BestEight && (s.Policy.SurviveLiar || s.Policy.Anchor):
-		return errors.New("--best-eight cannot be combined with --survive-liar or --anchor")
+	case s.BestEight && (s.Policy.SurvivesLiar() || s.Policy.Anchors() > 0):
+		return errors.New("--best-eight needs --waive anchor,survive_liar")
 	case s.Policy.MinVerifiers < api.MinVerifiers || s.Policy.MinVerifiers > api.MaxVerifiers:
 		return fmt.Errorf("--min-verifiers must be from %d to %d", api.MinVerifiers, api.MaxVerifiers)
 	}
-	return nil
+	return s.Policy.Check()
 }

@@ -21,11 +21,13 @@ func states() []string {
 	return slices.DeleteFunc(world.RegionIDs(), func(id string) bool { return !strings.HasPrefix(id, "US-") })
 }
 
+var waived = api.Policy{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}}
+
 func study(t *testing.T, mapName string, provers int) *Study {
 	t.Helper()
 	m, err := world.MapNamed(mapName)
 	require.NoError(t, err)
-	return &Study{Fleet: world.Verifiers(), Map: m, Provers: provers, Seed: 1, Noise: 50 * time.Microsecond}
+	return &Study{Fleet: world.Verifiers(), Map: m, Provers: provers, Seed: 1, Noise: 50 * time.Microsecond, Policy: waived}
 }
 
 // ofFleet runs a study, and returns the share of provable provers that were confirmed.
@@ -78,7 +80,7 @@ func TestFarVerifiersHaveTwins(t *testing.T) {
 
 func TestPicksServeThePolicy(t *testing.T) {
 	for _, policy := range []api.Policy{
-		{MinVerifiers: 8}, {SurviveLiar: true}, {Anchor: true}, {MinVerifiers: 6, SurviveLiar: true, Anchor: true},
+		{MinVerifiers: 8, Waive: waived.Waive}, {Waive: waived.Waive[:1]}, {Waive: waived.Waive[1:]}, {MinVerifiers: 6},
 	} {
 		s := study(t, "fibre", 80)
 		s.Policy = policy
@@ -135,7 +137,7 @@ func playBeat(t *testing.T, picker *pick.Picker, heard []float64, capacity float
 	t.Helper()
 	picked := make([]float64, len(heard))
 	for range checks {
-		set, err := picker.Pick(hint(), api.Policy{}, func(i int) (float64, bool) { return heard[i] / capacity, true })
+		set, err := picker.Pick(hint(), waived, func(i int) (float64, bool) { return heard[i] / capacity, true })
 		require.NoError(t, err)
 		for _, i := range set {
 			picked[i]++
@@ -191,12 +193,12 @@ func TestCommand(t *testing.T) {
 		err := cmd.Execute()
 		return out.String(), err
 	}
-	out, err := run("DE", "--map", "fibre", "--provers", "20", "--down", "ber-*")
+	out, err := run("DE", "--map", "fibre", "--provers", "20", "--down", "ber-*", "--waive", "anchor,survive_liar")
 	require.NoError(t, err)
 	assert.Contains(t, out, "396 verifiers up")
 	assert.Regexp(t, `DE +100.0% +100.0% +100.0%`, out)
 
-	for _, args := range [][]string{{"XX"}, {"--map", "moon"}, {"--provers", "0"}, {"--down", "xyz-*"}, {"--min-verifiers", "9"}, {"--best-eight", "--anchor"}} {
+	for _, args := range [][]string{{"XX"}, {"--map", "moon"}, {"--provers", "0"}, {"--down", "xyz-*"}, {"--min-verifiers", "9"}, {"--best-eight"}} {
 		_, err := run(args...)
 		assert.Error(t, err, "%v", args)
 	}

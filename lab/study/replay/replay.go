@@ -124,14 +124,17 @@ func (t *trial) confirms(r *region.Region, prover Host, verifiers []Host, picker
 		}
 	}
 	confirmedBy := func(picked []int) bool {
-		in := judge.Input{Region: r, Speed: t.speed}
+		in := judge.Input{Region: r, Speed: t.speed, Policy: waived}
 		for _, i := range picked {
 			in.Valid = append(in.Valid, reports[i])
 		}
 		return judge.Judge(in).Outcome == api.Confirmed
 	}
 	return confirmedBy(all) || slices.ContainsFunc(hints, func(hint geo.Point) bool {
-		picked, err := picker.Pick(&hint, api.Policy{}, func(i int) (float64, bool) { return 0, timed[i] })
+		picked, err := picker.Pick(&hint, waived, func(i int) (float64, bool) { return 0, timed[i] })
 		return err == nil && confirmedBy(picked)
 	})
 }
+
+// waived leaves a misplaced host to the survey, whose effect is what a replay measures.
+var waived = api.Policy{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}}

@@ -10,13 +10,26 @@ export interface Circle {
   radius_km: number;
 }
 
-/** Asks for more than the usual proof. Nothing asks for less. */
+/** A protection that an ask goes without. */
+export type Waiver = "anchor" | "survive_liar";
+
+/** An IP address or a prefix such as `192.0.2.0/24`, or a list of up to 8. None may be wider than /16, or /32 in IPv6. */
+export type Addresses = string | string[];
+
+/**
+ * Changes what CONFIRMED needs. The default is one disc wholly inside the region (an anchor), and an overlap that
+ * stays inside with any one report left out.
+ */
 export interface Policy {
   /** How many reports must count, from 4 to 8. */
   min_verifiers?: number;
-  /** Requires containment with any one report left out. */
+  /** Requires two discs wholly inside, which stops one liar together with copies of the key. */
+  two_anchors?: boolean;
+  /** The only way to ask for less. A gate refuses a waiver that it was not told of. */
+  waive?: Waiver[];
+  /** In a token, says that this protection applied. In an ask it changes nothing. */
   survive_liar?: boolean;
-  /** Requires one disc that lies wholly inside the region. */
+  /** In a token, says that this protection applied. In an ask it changes nothing. */
   anchor?: boolean;
 }
 
@@ -28,11 +41,13 @@ export interface Ask {
   subject_key: string;
   /** Where the subject is thought to be. It steers only which verifiers are picked. */
   hint?: Point;
-  /** The IP address that every verifier must see. */
-  expect_address?: string;
+  /** Must hold the address that each verifier sees. Without it, they must all see the same one. */
+  expect_address?: Addresses;
   /** Comes back in the verdict, and ties it to one purpose, such as a wager. */
   context?: string;
   policy?: Policy;
+  /** Shortens how long after the challenge's issue its verdict is fresh. */
+  fresh_seconds?: number;
 }
 
 /** One verifier picked for a challenge. */
@@ -71,10 +86,18 @@ export interface Finding {
   outcome: "CONFIRMED" | "REJECTED" | "INCONCLUSIVE";
   /** Why the outcome is not CONFIRMED, such as `near_border`. */
   reason: string;
-  /** Holds the subject's key. It is absent if the reports leave no possible area. */
+  /** The version of the rules that it was judged by. It is absent in the first. */
+  rule?: number;
+  /** The protections that the ask went without. The figures go without them too. */
+  waived?: Waiver[];
+  /** Holds a holder of the key. It is absent with no valid report, `discs_disagree` or `address_mismatch`. */
   within?: Circle;
-  /** Bounds how far beyond the border the key can be. It comes with `within`. */
+  /** A holder of the key was at most this far from the region. It comes with `within`. */
   max_km_outside?: number;
+  /** A holder of the key was at least this far inside the border. It comes with CONFIRMED. */
+  min_km_inside?: number;
+  /** Where the verifiers saw the answers come from, each once. They need two valid reports. */
+  addresses?: string[];
   anchored: boolean;
 }
 

@@ -1,9 +1,8 @@
 import { base64url, compactVerify, createRemoteJWKSet, customFetch, errors, type JSONWebKeySet } from "jose";
 
-import type { Claims, Policy } from "./api.js";
+import type { Claims } from "./api.js";
+import { mismatchOf, mistakeIn, type Want } from "./want.js";
 
-const issuer = "regioncheck";
-const minVerifiers = 4;
 /** The lowest signal speed, in km per ms, that bounds real fibre. */
 const leastSpeed = 205;
 /** How far ahead of this machine's clock a verdict may be dated. */
@@ -12,13 +11,16 @@ const clockSlackMs = 60_000;
 const keysLifeMs = 5 * 60_000;
 /** Keeps tokens with made-up key ids from turning into requests for the keys. */
 const refetchPauseMs = 1000;
+/** Just short of the distance that all of the Earth is within. */
+const maxNearKm = 20_000;
+const firstNearRule = 2;
 
 /** Why the gate stopped a token. */
 export class GateError extends Error {
   override name = "GateError";
 
   constructor(
-    readonly code: "forged" | "mismatch" | "stale" | "lab" | "not_confirmed",
+    readonly code: "bad_want" | "forged" | "mismatch" | "stale" | "lab" | "not_confirmed" | "not_near",
     message: string,
     options?: ErrorOptions,
   ) {
@@ -26,7 +28,7 @@ export class GateError extends Error {
   }
 }
 
-/** A true, fresh verdict for what was wanted, whose outcome is not CONFIRMED. Its claims can be trusted. */
+/** A true, fresh verdict for what was wanted, whose outcome is not CONFIRMED. */
 export class NotConfirmedError extends GateError {
   override name = "NotConfirmedError";
 
@@ -35,16 +37,16 @@ export class NotConfirmedError extends GateError {
   }
 }
 
-/** What a verdict must be about. An empty context matches only a verdict without one. */
-export interface Want {
-  tenant: string;
-  subject: string;
-  region: string;
-  context: string;
-  /** The least that the challenge must have asked for. */
-  policy?: Policy;
-  /** Shortens how long after the challenge's issue the verdict is fresh. */
-  maxAgeMs?: number;
+/** A true, fresh verdict for what was wanted, which proves no holder of the key within `km`. */
+export class NotNearError extends GateError {
+  override name = "NotNearError";
+
+  constructor(
+    readonly claims: Claims,
+    readonly km: number,
+  ) {
+    super("not_near", `the verdict (${claims.reason}) does not prove the key within ${km} km of the region`);
+  }
 }
 
 export interface GateConfig {
@@ -54,7 +56,7 @@ export interface GateConfig {
   lab?: boolean;
 }
 
-/** Lets through only fresh CONFIRMED verdicts. */
+/** Checks verdicts' tokens for a service that relies on them. */
 export class Gate {
   readonly #keys;
   readonly #lab;
@@ -77,8 +79,33 @@ export class Gate {
    * as the wager's id.
    */
   async pass(token: string, want: Want): Promise<Claims> {
+    const claims = await this.#read(token, want);
+    if (claims.outcome !== "CONFIRMED") throw new NotConfirmedError(claims);
+    return claims;
+  }
+
+  /**
+   * Resolves to the claims of a fresh verdict for what is wanted if it proves, with the protections of CONFIRMED, that
+   * a holder of the key was within `km` of the region. That is not CONFIRMED: every neighbouring place is near too,
+   * even one that the verdict shows to be outside. Use it only to back or contradict another check of location.
+   */
+  async near(token: string, want: Want, km: number): Promise<Claims> {
+    if (!(Number.isFinite(km) && km >= 0 && km <= maxNearKm)) {
+      throw new GateError("bad_want", `the distance must be a number from 0 to ${maxNearKm} km`);
+    }
+    const claims = await this.#read(token, want);
+    // Only the first rule gave a bound with address_mismatch, and its bounds have no protection.
+    if ((claims.rule ?? 1) < firstNearRule || (claims.max_km_outside ?? Infinity) > km) throw new NotNearError(claims, km);
+    return claims;
+  }
+
+  /** Resolves to the claims of a true, fresh verdict for what is wanted, whatever its outcome. */
+  async #read(token: string, want: Want): Promise<Claims> {
+    const mistake = mistakeIn(want);
+    if (mistake) throw new GateError("bad_want", mistake);
     const claims = await this.#open(token);
-    match(claims, want);
+    const mismatch = mismatchOf(claims, want);
+    if (mismatch) throw new GateError("mismatch", mismatch);
     const now = Date.now();
     const age = now - claims.iat * 1000;
     if (!(now < claims.exp * 1000 && age >= -clockSlackMs && age <= (want.maxAgeMs ?? Infinity))) {
@@ -87,7 +114,6 @@ export class Gate {
     if (!(claims.speed >= leastSpeed || this.#lab)) {
       throw new GateError("lab", "the verdict comes from a lab, where signals are taken to be slower than in real fibre");
     }
-    if (claims.outcome !== "CONFIRMED") throw new NotConfirmedError(claims);
     return claims;
   }
 
@@ -108,25 +134,4 @@ export class Gate {
     if (base64url.encode(base64url.decode(signature)) !== signature) throw forged("its signature is spelt another way");
     return JSON.parse(new TextDecoder().decode(payload)) as Claims;
   }
-}
-
-function match(claims: Claims, want: Want): void {
-  for (const [name, got, wanted] of [
-    ["issuer", claims.iss, issuer],
-    ["tenant", claims.tenant, want.tenant],
-    ["subject", claims.sub, want.subject],
-    ["region", claims.region, want.region],
-    ["context", claims.context, want.context],
-  ] as const) {
-    if (got !== wanted) {
-      throw new GateError("mismatch", `the verdict's ${name} is ${JSON.stringify(got)}, not ${JSON.stringify(wanted)}`);
-    }
-  }
-  const got = claims.policy ?? {};
-  const wanted = want.policy ?? {};
-  const strictEnough =
-    Math.max(got.min_verifiers ?? 0, minVerifiers) >= (wanted.min_verifiers ?? 0) &&
-    (!wanted.survive_liar || got.survive_liar) &&
-    (!wanted.anchor || got.anchor);
-  if (!strictEnough) throw new GateError("mismatch", "the verdict's policy is weaker than the one wanted");
 }

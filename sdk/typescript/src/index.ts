@@ -1,4 +1,5 @@
 // For a tenant's backend. The prover is in "@regioncheck/sdk/browser".
 export type * from "./api.js";
 export { Client, type ClientConfig, ProblemError } from "./client.js";
-export { Gate, type GateConfig, GateError, NotConfirmedError, type Want } from "./gate.js";
+export { Gate, type GateConfig, GateError, NotConfirmedError, NotNearError } from "./gate.js";
+export type { Want } from "./want.js";

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
-import { type Claims, Gate, NotConfirmedError, type Want } from "@regioncheck/sdk";
+import { type Claims, Gate, NotConfirmedError, NotNearError, type Want } from "@regioncheck/sdk";
 import { base64url, CompactSign, decodeJwt, decodeProtectedHeader, exportJWK, generateKeyPair } from "jose";
 
 import { launch, Tab } from "./chromium.js";
@@ -52,12 +52,16 @@ test("a verdict for anything else is stopped", async () => {
     { region: "US-WY" },
     { context: "wager 2" },
     { context: "" },
-    { context: undefined },
     { policy: { min_verifiers: 5 } },
-    { policy: { survive_liar: true } },
-    { policy: { anchor: true } },
+    { policy: { two_anchors: true } },
+    { subjectKey: "ed25519:other" },
+    { subjectKey: "" },
+    { regionHash: "0".repeat(64) },
+    { address: "192.0.2.1" },
+    { address: ["192.0.2.0/24", "2001:db8::/32"] },
   ]) {
-    await assert.rejects(newGate().pass(token, { ...want, ...other } as Want), { code: "mismatch" }, JSON.stringify(other));
+    await assert.rejects(newGate().pass(token, { ...want, ...other }), { code: "mismatch" }, JSON.stringify(other));
+    await assert.rejects(newGate().near(token, { ...want, ...other }, 100), { code: "mismatch" }, JSON.stringify(other));
   }
   await assert.rejects(ownGate.pass(await signOwn({ iss: "other" }), want), { code: "mismatch" });
 });
@@ -65,7 +69,70 @@ test("a verdict for anything else is stopped", async () => {
 test("a policy that was asked for is met", async () => {
   const policy = { min_verifiers: 5, anchor: true };
   const strict = await tab.check(client, { context: want.context, policy });
-  assert.deepEqual((await newGate().pass(strict.token, { ...want, policy })).policy, policy);
+  assert.deepEqual((await newGate().pass(strict.token, { ...want, policy })).policy, { ...policy, survive_liar: true });
+});
+
+test("a waiver passes only a gate that is told of it", async () => {
+  for (const [waiver, other] of [
+    ["anchor", "survive_liar"],
+    ["survive_liar", "anchor"],
+  ] as const) {
+    const weak = await tab.check(client, { context: want.context, policy: { waive: [waiver] } });
+    await assert.rejects(newGate().pass(weak.token, want), { code: "mismatch" });
+    await assert.rejects(newGate().near(weak.token, want, 100), { code: "mismatch" });
+    await assert.rejects(newGate().pass(weak.token, { ...want, policy: { waive: [other] } }), { code: "mismatch" });
+    assert.deepEqual((await newGate().pass(weak.token, { ...want, policy: { waive: [waiver] } })).waived, [waiver]);
+  }
+  const released = await signOwn({ rule: undefined, policy: undefined });
+  await assert.rejects(ownGate.pass(released, want), { code: "mismatch" });
+});
+
+test("no mistake passes as a weaker check", async () => {
+  for (const mistake of [
+    { context: undefined },
+    { maxAge: 1000 },
+    { subject_key: "ed25519:other" },
+    { subjectKey: undefined },
+    { regionHash: null },
+    { address: undefined },
+    { address: "" },
+    { address: [] },
+    { address: "192.0.2.1:80" },
+    { address: "0.0.0.0/0" },
+    { address: "::ffff:0.0.0.0/96" },
+    { address: "192.0.2.1/33" },
+    { policy: "strict" },
+    { policy: { twoAnchors: true } },
+    { policy: { two_anchors: "yes" } },
+    { policy: { min_verifiers: "many" } },
+    { policy: { waive: "anchor" } },
+    { policy: { waive: ["anchors"] } },
+    { policy: { anchor: true, waive: ["anchor"] } },
+  ]) {
+    await assert.rejects(newGate().pass(token, { ...want, ...mistake } as Want), { code: "bad_want" }, JSON.stringify(mistake));
+  }
+  for (const km of [-1, NaN, Infinity, 20_016, undefined, "50"]) {
+    await assert.rejects(newGate().near(token, want, km as number), { code: "bad_want" }, String(km));
+  }
+});
+
+test("a verdict is bound to its key, its border and every address that was seen", async () => {
+  await newGate().pass(token, { ...want, subjectKey: claims.subject_key, regionHash: claims.region_hash, address: claims.addresses });
+  const behindNat = await signOwn({ addresses: ["192.0.2.1", "192.0.2.9"] });
+  await ownGate.pass(behindNat, { ...want, address: "192.0.2.0/28" });
+  await ownGate.pass(behindNat, { ...want, address: ["::ffff:192.0.2.1", "192.0.2.9"] });
+  await assert.rejects(ownGate.pass(behindNat, { ...want, address: "192.0.2.1" }), { code: "mismatch" });
+  await assert.rejects(ownGate.pass(await signOwn({ addresses: undefined }), { ...want, address: "192.0.2.1" }), { code: "mismatch" });
+});
+
+test("nearness passes up to the signed bound, and never without one that is protected", async () => {
+  const slow = { outcome: "INCONCLUSIVE", reason: "too_slow", max_km_outside: 900 } as const;
+  assert.equal((await ownGate.near(await signOwn(slow), want, 900)).outcome, "INCONCLUSIVE");
+  await assert.rejects(ownGate.near(await signOwn(slow), want, 899), NotNearError);
+  await assert.rejects(ownGate.near(await signOwn({ ...slow, rule: undefined }), want, 900), { code: "not_near" });
+  const elsewhere = await tab.check(client, { context: want.context, expect_address: "192.0.2.1" });
+  assert.equal(elsewhere.reason, "address_mismatch");
+  await assert.rejects(newGate().near(elsewhere.token, want, 20_000), { code: "not_near" });
 });
 
 test("a verdict is fresh from a minute before its issue until it expires", async (t) => {

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A Waiver names a protection that an ask goes without.
+type Waiver string
+
+// The waivers.
+const (
+	// WaiveAnchor lets copies of a key outside the region pass, if they share an address.
+	WaiveAnchor Waiver = "anchor"
+	// WaiveSurviveLiar lets one lying, misplaced or slow-clocked verifier confirm a key outside.
+	WaiveSurviveLiar Waiver = "survive_liar"
+)
+
+// Policy changes what CONFIRMED needs. The zero value is the default rule: one disc wholly inside
+// the region (an anchor), and an overlap that stays inside with any one report left out.
+type Policy struct {
+	// MinVerifiers is how many reports must count, from 4 to MaxVerifiers. Zero means 4.
+	MinVerifiers int `json:"min_verifiers,omitzero"`
+	// TwoAnchors requires two discs wholly inside, which stops one liar together with copies.
+	TwoAnchors bool `json:"two_anchors,omitzero"`
+	// Waive is the only way to ask for less. A gate refuses a waiver that it was not told of.
+	Waive []Waiver `json:"waive,omitempty"`
+	// SurviveLiar and Anchor say, in a verdict's Claims, that the protection applied. In an ask
+	// they change nothing: use SurvivesLiar and Anchors to see what a policy requires.
+	SurviveLiar bool `json:"survive_liar,omitzero"`
+	Anchor      bool `json:"anchor,omitzero"`
+}
+
+// Anchors is how many discs must lie wholly inside the region: 0, 1 or 2.
+func (p Policy) Anchors() int {
+	switch {
+	case p.TwoAnchors:
+		return 2
+	case slices.Contains(p.Waive, WaiveAnchor):
+		return 0
+	}
+	return 1
+}
+
+// SurvivesLiar reports whether the proof must hold with any one report left out.
+func (p Policy) SurvivesLiar() bool {
+	return p.TwoAnchors || !slices.Contains(p.Waive, WaiveSurviveLiar)
+}
+
+// Check returns what is wrong with the policy, if anything is.
+func (p Policy) Check() error {
+	if p.MinVerifiers != 0 && (p.MinVerifiers < MinVerifiers || p.MinVerifiers > MaxVerifiers) {
+		return fmt.Errorf("policy.min_verifiers must be from %d to %d", MinVerifiers, MaxVerifiers)
+	}
+	for _, waiver := range p.Waive {
+		switch {
+		case waiver != WaiveAnchor && waiver != WaiveSurviveLiar:
+			return fmt.Errorf("policy.waive takes %q and %q, not %.40q", WaiveAnchor, WaiveSurviveLiar, waiver)
+		case p.TwoAnchors:
+			return errors.New("policy.two_anchors cannot go with a waiver")
+		case waiver == WaiveAnchor && p.Anchor, waiver == WaiveSurviveLiar && p.SurviveLiar:
+			return fmt.Errorf("policy both requires and waives %s", waiver)
+		}
+	}
+	return nil
+}

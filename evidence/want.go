@@ -1,0 +1,74 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"regioncheck/api"
+)
+
+// Want is what a verdict must be about. The first four fields must equal the verdict's, so an
+// empty Context matches only a verdict without one. The rest are checked unless they are nil or
+// zero, so an empty string among them refuses every verdict and never turns a check off.
+type Want struct {
+	Tenant, Subject, Region, Context string
+	// SubjectKey is the key that the tenant holds for the subject. Without it, the verdict may be of
+	// any key that a challenge was asked for under the subject's name.
+	SubjectKey *string
+	// Address must hold every address that the verifiers saw.
+	Address api.Addresses
+	// RegionHash is the version of the region's border.
+	RegionHash *string
+	// Policy is the least that the challenge must have asked for. Its Waive lists the waivers to accept.
+	Policy api.Policy
+	// MaxAge shortens how long after the challenge's issue the verdict is fresh.
+	MaxAge time.Duration
+}
+
+// check finds mistakes, and parses the address.
+func (w *Want) check() ([]netip.Prefix, error) {
+	prefixes, err := w.Address.Prefixes()
+	if err != nil {
+		return nil, fmt.Errorf("address %w", err)
+	}
+	return prefixes, w.Policy.Check()
+}
+
+func (w *Want) match(claims *api.Claims, prefixes []netip.Prefix) error {
+	for _, field := range [...]struct {
+		name, got string
+		want      *string
+	}{
+		{"issuer", claims.Issuer, new(api.Issuer)},
+		{"tenant", claims.Tenant, &w.Tenant},
+		{"subject", claims.Subject, &w.Subject},
+		{"region", claims.Region, &w.Region},
+		{"context", claims.Context, &w.Context},
+		{"subject key", claims.SubjectKey, w.SubjectKey},
+		{"region hash", claims.RegionHash, w.RegionHash},
+	} {
+		if field.want != nil && field.got != *field.want {
+			return fmt.Errorf("its %s is %q, not %q", field.name, field.got, *field.want)
+		}
+	}
+	elsewhere := func(seen string) bool {
+		addr, _ := netip.ParseAddr(seen) // no prefix holds the zero Addr
+		return !slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Contains(addr) })
+	}
+	if prefixes != nil && (len(claims.Addresses) == 0 || slices.ContainsFunc(claims.Addresses, elsewhere)) {
+		return fmt.Errorf("its verifiers saw %v, not %v", claims.Addresses, w.Address)
+	}
+	// A token states each protection that applied, so one from before they were the default lacks them too.
+	switch got := claims.Policy; {
+	case !got.Anchor && w.Policy.Anchors() > 0:
+		return fmt.Errorf("it goes without %s, and that waiver is not wanted", api.WaiveAnchor)
+	case !got.SurviveLiar && w.Policy.SurvivesLiar():
+		return fmt.Errorf("it goes without %s, and that waiver is not wanted", api.WaiveSurviveLiar)
+	case !got.TwoAnchors && w.Policy.TwoAnchors, max(got.MinVerifiers, api.MinVerifiers) < w.Policy.MinVerifiers:
+		return errors.New("its policy is weaker than the one wanted")
+	}
+	return nil
+}
