@@ -62,11 +62,11 @@ func TestOnlyAColdStartOfEveryReplicaExpiresOpenChallenges(t *testing.T) {
 	c := cluster.Client()
 	first, second := proposal(c, "north", "ann"), proposal(c, "north", "ann")
 	for _, n := range cluster.Nodes {
+		time.Sleep(300 * time.Millisecond) // for the others to have a reading of a peer's clock
 		n.Kill()
 		n.Start()
 		cluster.AwaitReady()
 		save(t, c, proposal(c, "north", "bob"))
-		time.Sleep(300 * time.Millisecond) // for a reading of a peer's clock
 	}
 	saved := save(t, c, first)
 

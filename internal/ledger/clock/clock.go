@@ -42,7 +42,10 @@ func System() (wall, monotonic time.Duration) {
 	return time.Duration(now.UnixNano()), now.Sub(origin)
 }
 
-type heard struct{ wall, at time.Duration }
+type heard struct {
+	Reading
+	at time.Duration
+}
 
 // A Clock is safe for concurrent use.
 type Clock struct {
@@ -56,13 +59,13 @@ type Clock struct {
 	at       time.Duration // the monotonic time at which ledger was right
 	nearAt   time.Duration // when it was last not known to be over maxGap ahead
 	voters   []string
-	walls    map[string]heard
+	last     map[string]heard
 }
 
 // New returns the named replica's clock, which is in no epoch.
 func New(name string, source Source) *Clock {
 	_, now := source()
-	return &Clock{source: source, name: name, at: now, walls: map[string]heard{}}
+	return &Clock{source: source, name: name, at: now, last: map[string]heard{}}
 }
 
 // SetVoters says whose wall clocks count.
@@ -77,11 +80,15 @@ func (c *Clock) Hear(peer string, r Reading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.advance()
-	c.walls[peer] = heard{r.Wall, c.at}
-	if r.Epoch == 0 || r.Epoch != c.epoch || !slices.Contains(c.voters, peer) {
-		return
+	c.last[peer] = heard{r, c.at}
+	c.catchUp(peer)
+}
+
+// catchUp counts on from a voter's last reading, if that is of the log's epoch.
+func (c *Clock) catchUp(peer string) {
+	if h := c.last[peer]; h.Epoch != 0 && h.Epoch == c.epoch && slices.Contains(c.voters, peer) {
+		c.ledger, c.counting = max(c.ledger, h.Ledger+c.at-h.at), true
 	}
-	c.ledger, c.counting = max(c.ledger, r.Ledger), true
 }
 
 // Follow takes the epoch and the time that the log has reached. The log does not say how long ago
@@ -92,6 +99,9 @@ func (c *Clock) Follow(epoch uint64, timeMs int64) {
 	c.advance()
 	if epoch != c.epoch {
 		c.epoch, c.counting, c.ledger = epoch, false, 0
+		for peer := range c.last { // the leader's reading can come before its entry is applied
+			c.catchUp(peer)
+		}
 	}
 	c.ledger = max(c.ledger, time.Duration(timeMs)*time.Millisecond)
 }
@@ -120,7 +130,7 @@ func (c *Clock) Read() Reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.advance()
-	r := Reading{Wall: c.walls[c.name].wall, Ledger: c.ledger}
+	r := Reading{Wall: c.last[c.name].Wall, Ledger: c.ledger}
 	if c.counting {
 		r.Epoch = c.epoch
 	}
@@ -133,7 +143,7 @@ func (c *Clock) NowMs() int64 { return c.Read().Ledger.Milliseconds() }
 func (c *Clock) advance() {
 	wall, now := c.source()
 	elapsed := now - c.at
-	c.ledger, c.at, c.walls[c.name] = c.ledger+elapsed, now, heard{wall, now}
+	c.ledger, c.at, c.last[c.name] = c.ledger+elapsed, now, heard{Reading{Wall: wall}, now}
 
 	reached, notPassed, known := c.majority()
 	if !known || c.ledger <= notPassed+maxGap {
@@ -155,8 +165,8 @@ func (c *Clock) advance() {
 func (c *Clock) majority() (reached, notPassed time.Duration, known bool) {
 	walls := make([]time.Duration, 0, 9)
 	for _, voter := range c.voters {
-		if h, ok := c.walls[voter]; ok && c.at-h.at < freshFor {
-			walls = append(walls, h.wall+c.at-h.at)
+		if h, ok := c.last[voter]; ok && c.at-h.at < freshFor {
+			walls = append(walls, h.Wall+c.at-h.at)
 		}
 	}
 	quorum := len(c.voters)/2 + 1

@@ -143,3 +143,10 @@ func TestAnotherEpochsTimeIsIgnored(t *testing.T) {
 	s.clocks[0].Hear("b", Reading{Wall: today + s.now, Ledger: today + day, Epoch: 7})
 	require.Zero(t, s.errorOf(0))
 }
+
+func TestAReadingThatCameBeforeItsEpochCounts(t *testing.T) {
+	s := newSite(t, 0, 0, 0)
+	s.clocks[1].Hear("a", Reading{Wall: today + s.now, Ledger: today + s.now, Epoch: 7})
+	s.clocks[1].Follow(7, today.Milliseconds())
+	require.EqualValues(t, 7, s.clocks[1].Read().Epoch)
+}
