@@ -18,6 +18,8 @@ type NodeSpec struct {
 	Address string `json:"address"`
 	// Hosts are further names or IP addresses for its certificate, such as a load balancer's.
 	Hosts []string `json:"hosts,omitempty"`
+	// Zone names the data centre of a replica or a coordinator: nodes that may fail together.
+	Zone string `json:"zone,omitzero"`
 
 	// NodeAddress is the HOST:PORT at which a coordinator takes verifiers' heartbeats.
 	NodeAddress string `json:"node_address,omitzero"`

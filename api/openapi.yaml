@@ -1716,6 +1716,7 @@ components:
           description: 'Further names or IP addresses for its certificate, such as a load balancer''s.'
           type: array
           items: {type: string}
+        zone: {type: string, description: 'The data centre of a replica or a coordinator: nodes that may fail together.'}
         node_address: {type: string, description: 'The HOST:PORT at which a coordinator takes verifiers'' heartbeats.'}
         websocket: {type: string, description: 'The wss:// URL at which browsers reach a verifier.'}
         peer_udp: {type: string, description: 'Where other verifiers reach it, if that is not address.'}
@@ -1747,6 +1748,7 @@ components:
           description: 'Further names or IP addresses for its certificate, such as a load balancer''s.'
           type: array
           items: {type: string}
+        zone: {type: string, description: 'The data centre of a replica or a coordinator: nodes that may fail together.'}
         node_address: {type: string, description: 'The HOST:PORT at which a coordinator takes verifiers'' heartbeats.'}
         websocket: {type: string, description: 'The wss:// URL at which browsers reach a verifier.'}
         peer_udp: {type: string, description: 'Where other verifiers reach it, if that is not address.'}

@@ -34,6 +34,7 @@ with the role "load" leads the run, and gets its results.
 	hostsFile := cmd.Flags().String("hosts", "", "`file` that lists the hosts (required)")
 	out := cmd.Flags().String("out", "", "`folder` for the parts (required)")
 	port := cmd.Flags().Int("port", cluster.DefaultPort, fmt.Sprintf("each host's first port; each node takes %d more", cluster.PortsPerNode))
+	realZones := cmd.Flags().Bool("real-zones", false, "add no delay between zones, since the hosts really are that far apart")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *hostsFile == "" || *out == "" {
 			return errors.New("both --hosts FILE and --out DIR are needed")
@@ -42,6 +43,7 @@ with the role "load" leads the run, and gets its results.
 		if err != nil {
 			return err
 		}
+		plan.RealZones = *realZones
 		hosts, err := os.ReadFile(*hostsFile)
 		if err != nil {
 			return err

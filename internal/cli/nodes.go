@@ -25,9 +25,10 @@ func (a *app) nodesListCommand() *cobra.Command {
 		Example: "  regioncheck nodes list",
 		Args:    cobra.NoArgs,
 		RunE: showing(a, (*client.Client).Nodes, func(w io.Writer, nodes []api.Node) {
-			fmt.Fprintln(w, "NODE\tROLE\tADDRESS\tAUTHORITY\tCERTIFICATE EXPIRES\tROTATING")
+			fmt.Fprintln(w, "NODE\tROLE\tZONE\tADDRESS\tAUTHORITY\tCERTIFICATE EXPIRES\tROTATING")
 			for _, n := range nodes {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.Address, n.Authority, timeCell(n.CertificateExpires), yesNo(n.Rotating))
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+					n.Name, n.Role, cell(n.Zone), n.Address, n.Authority, timeCell(n.CertificateExpires), yesNo(n.Rotating))
 			}
 		}),
 	}
@@ -147,6 +148,9 @@ func (a *app) inviting(command *cobra.Command, describe func(*cobra.Command, str
 // adding completes a command that invites a new node. Its own flags fill in the rest of spec.
 func (a *app) adding(role identity.Role, spec *api.NodeSpec, command *cobra.Command) *cobra.Command {
 	command.Flags().StringVar(&spec.Address, "address", "", "`HOST:PORT` at which others reach it")
+	if role != identity.Verifier {
+		command.Flags().StringVar(&spec.Zone, "zone", "", "its data centre, spelt as for the other nodes there")
+	}
 	needFlags(command, "address")
 	return a.inviting(command, func(_ *cobra.Command, name string, _ *client.Client) (api.Invitation, error) {
 		spec.Name, spec.Role = name, string(role)

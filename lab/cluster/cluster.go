@@ -5,8 +5,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -30,7 +28,9 @@ type Config struct {
 	VerifierCPUs, CoordinatorCPUs int
 	// LinkCPUs is how many cores to keep free for the link. It must leave some.
 	LinkCPUs int
-	// CutUDP is told when a verifier is cut off or comes back, since its UDP crosses the link and no proxy.
+	// Zones has the delays that proxies add. Nodes need Layout.Deal for them.
+	Zones scenario.Zones
+	// CutUDP is told when provers lose or regain a verifier, since its UDP crosses the link and no proxy.
 	CutUDP func(verifier string, cut bool)
 }
 
@@ -40,6 +40,7 @@ type Cluster struct {
 	members []*member
 	// addresses has the address of every node in the layout.
 	addresses map[string]netip.Addr
+	byAddress map[netip.Addr]Node
 	spareCPUs []int
 	linkCPUs  []int
 
@@ -58,8 +59,11 @@ func New(config Config) (*Cluster, error) {
 	if err := os.MkdirAll(config.Logs, 0o755); err != nil {
 		return nil, err
 	}
-	c := &Cluster{config: config, addresses: addresses, cuts: newCuts()}
+	c := &Cluster{config: config, addresses: addresses, byAddress: map[netip.Addr]Node{}, cuts: newCuts()}
 	for _, n := range config.Layout {
+		if c.nodeAt(addresses[n.Name]).Role != scenario.Coordinator { // On a shared host, it is the one that calls most nodes.
+			c.byAddress[addresses[n.Name]] = n
+		}
 		if config.Host == "" || n.Host == config.Host {
 			m := &member{Node: n, dir: filepath.Join(config.Dir, n.Name), logPath: filepath.Join(config.Logs, n.Name+".log")}
 			m.argv = append([]string{config.Program}, m.arguments()...)
@@ -90,28 +94,6 @@ func (m *member) arguments() []string {
 		args = append(args, "--source-ip", ip.String())
 	}
 	return args
-}
-
-func (c *Cluster) startProxies() error {
-	var ctx context.Context
-	ctx, c.stopProxies = context.WithCancel(context.Background())
-	for _, m := range c.members {
-		if !m.Proxied {
-			continue
-		}
-		offsets := []int{portService}
-		if m.Role == scenario.Coordinator {
-			offsets = append(offsets, portSecond)
-		}
-		for _, offset := range offsets {
-			listener, err := net.Listen("tcp", m.front(offset))
-			if err != nil {
-				return fmt.Errorf("the proxy of %s: %w", m.Name, err)
-			}
-			c.proxies.Go(func() { proxy{node: m.Name, backend: m.listen(offset), cuts: c.cuts}.serve(ctx, listener) })
-		}
-	}
-	return nil
 }
 
 // each calls do for all the members with a role, or for all if it is empty, at once.
@@ -186,11 +168,11 @@ func (c *Cluster) Usage(node string) Usage { return c.member(node).usage() }
 func (c *Cluster) KeepData(role scenario.Role) error { return c.each(role, (*member).keepData) }
 
 // Injure begins a fault, and returns once it is in force. It reports whether the node runs here. A cut must be told to
-// every host, since each keeps the victim from its own nodes, and needs Layout.AllowCuts.
+// every host, since each keeps the victim from its own nodes, and needs Layout.Allow.
 func (c *Cluster) Injure(action scenario.Action, node string) (here bool) {
 	m := c.member(node)
-	if action == scenario.Cut {
-		c.cut(node, +1)
+	if action.Cuts() {
+		c.cut(action, node, +1)
 	} else if m != nil {
 		m.injure(action)
 	}
@@ -199,19 +181,10 @@ func (c *Cluster) Injure(action scenario.Action, node string) (here bool) {
 
 // Heal ends a fault that Injure began.
 func (c *Cluster) Heal(action scenario.Action, node string) error {
-	if action == scenario.Cut {
-		c.cut(node, -1)
+	if action.Cuts() {
+		c.cut(action, node, -1)
 	} else if m := c.member(node); m != nil {
 		return m.heal(action)
 	}
 	return nil
-}
-
-func (c *Cluster) cut(node string, step int) {
-	c.cutting.Lock()
-	defer c.cutting.Unlock()
-	isCut := c.cuts.add(node, c.addresses[node], step)
-	if n, _ := c.config.Layout.Find(node); n.Role == scenario.Verifier && c.config.CutUDP != nil {
-		c.config.CutUDP(node, isCut)
-	}
 }

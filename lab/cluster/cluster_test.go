@@ -155,3 +155,69 @@ func TestFilesStayInTheirFolder(t *testing.T) {
 	require.Error(t, Files{"../escaped": nil}.Write(filepath.Join(dir, "node")))
 	assert.NoFileExists(t, filepath.Join(dir, "escaped"))
 }
+
+func TestWhoReachesWhomThroughEachCut(t *testing.T) {
+	layout := NewLayout([]world.Verifier{{ID: "den-1"}}, 2, 2)
+	layout.Deal(scenario.Zones{{Name: "east"}, {Name: "west"}})
+	r1, r2, c1, c2, verifier, tenant := layout[0], layout[1], layout[2], layout[3], layout[4], Node{}
+	ways := [][2]Node{{r1, r2}, {c1, r1}, {c2, r1}, {r1, c2}, {c2, r2}, {tenant, c1}, {verifier, c1}, {c2, verifier}}
+	for want, faults := range map[string][]cut{
+		"++++++++": nil,
+		"----++++": {{scenario.Cut, r1.Name}},
+		"+---++++": {{scenario.CutFromCoordinators, r1.Name}},
+		"-+--+--+": {{scenario.CutWithZone, r1.Name}, {scenario.CutWithZone, c1.Name}},
+		"+++++++-": {{scenario.BlockProbes, verifier.Name}},
+	} {
+		c, got := newCuts(), ""
+		for _, f := range faults {
+			c.add(f.action, f.node, 1)
+		}
+		for _, way := range ways {
+			open, _ := c.open(way[0], way[1])
+			got += map[bool]string{true: "+", false: "-"}[open]
+		}
+		assert.Equal(t, want, got, faults)
+	}
+}
+
+func TestZonesDelayBothWays(t *testing.T) {
+	zones := scenario.Zones{{Name: "east"}, {Name: "west", RTTMs: map[string]float64{"east": 200}}}
+	layout := NewLayout(nil, 0, 2)
+	layout.Deal(zones)
+	block, err := ClaimBlock(layout)
+	require.NoError(t, err)
+	defer block.Release()
+	c, err := New(Config{Layout: layout, Zones: zones, Logs: t.TempDir()})
+	require.NoError(t, err)
+	defer func() { _ = c.Stop() }()
+	west, err := net.Listen("tcp", layout[1].listen(portService))
+	require.NoError(t, err)
+	defer west.Close()
+	client, err := net.Dial("tcp", layout[1].Address())
+	require.NoError(t, err)
+	defer client.Close()
+	server, err := west.Accept()
+	require.NoError(t, err)
+	defer server.Close()
+	for _, ends := range [][2]net.Conn{{client, server}, {server, client}} {
+		sent := time.Now()
+		_, err := ends[0].Write([]byte{1})
+		require.NoError(t, err)
+		_, err = ends[1].Read(make([]byte, 1))
+		require.NoError(t, err)
+		assert.GreaterOrEqual(t, time.Since(sent), 100*time.Millisecond)
+	}
+}
+
+func TestASlowDiskHoldsUpEachSync(t *testing.T) {
+	log, on := filepath.Join(t.TempDir(), "log"), new(disk)
+	for slow := range int32(2) {
+		on.slow.Store(slow)
+		began := time.Now()
+		p, err := startProcess([]string{"sh", "-c", `sync "$0" && sync --data "$0"`, log}, log, nil, on)
+		require.NoError(t, err)
+		<-p.ended
+		assert.True(t, p.cmd.ProcessState.Success())
+		assert.GreaterOrEqual(t, time.Since(began), time.Duration(slow)*2*slowSync)
+	}
+}

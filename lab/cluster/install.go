@@ -48,7 +48,7 @@ func productRole(role scenario.Role) identity.Role {
 }
 
 func (n Node) spec(listing Listing) api.NodeSpec {
-	spec := api.NodeSpec{Name: n.Name, Role: string(productRole(n.Role)), Address: n.Address()}
+	spec := api.NodeSpec{Name: n.Name, Role: string(productRole(n.Role)), Address: n.Address(), Zone: n.Zone}
 	switch n.Role {
 	case scenario.Coordinator:
 		spec.NodeAddress = n.public(portSecond)

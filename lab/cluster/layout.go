@@ -36,6 +36,9 @@ type Node struct {
 	Port int    `json:"port"`
 	// Proxied says that a proxy has the node's public ports, and passes traffic on.
 	Proxied bool `json:"proxied,omitzero"`
+	// Slowable says that the lab can slow its disk, which costs each sync a little.
+	Slowable bool   `json:"slowable,omitzero"`
+	Zone     string `json:"zone,omitzero"`
 }
 
 // Layout lists every node of a cluster.
@@ -91,7 +94,7 @@ func (l Layout) Fleet(sites []world.Verifier) (*link.Fleet, error) {
 	verifiers := make([]link.Verifier, len(sites))
 	for i, site := range sites {
 		n, _ := l.Find(site.ID)
-		udp := netip.AddrPortFrom(addresses[n.Name], uint16(n.Port+portService))
+		udp := netip.AddrPortFrom(addresses[n.Name], uint16(n.Port+n.own(portService)))
 		verifiers[i] = link.Verifier{ID: site.ID, Metro: site.Metro, Position: site.Position, ErrorKm: site.ErrorKm, UDP: udp}
 	}
 	return link.NewFleet(verifiers), nil
@@ -123,6 +126,49 @@ func (l Layout) AllowCuts(role scenario.Role) {
 	}
 }
 
+// Allow prepares the nodes for a fault of one with that role.
+func (l Layout) Allow(action scenario.Action, role scenario.Role) {
+	if action.Cuts() && action != scenario.BlockProbes {
+		l.AllowCuts(role)
+	}
+	for i := range l {
+		if n := &l[i]; n.Role == role {
+			n.Proxied, n.Slowable = n.Proxied || action == scenario.BlockProbes, n.Slowable || action == scenario.SlowDisk
+		}
+	}
+}
+
+// Deal puts the coordinators in the zones in turn, and the replicas too. Proxies add the delays.
+func (l Layout) Deal(zones scenario.Zones) {
+	dealt := map[scenario.Role]int{}
+	for i, n := range l {
+		if n.Role != scenario.Verifier {
+			l[i].Zone = zones.Of(dealt[n.Role])
+			l[i].Proxied = n.Proxied || len(zones) > 1
+			dealt[n.Role]++
+		}
+	}
+}
+
+// proxiedPorts returns the offsets of the public ports that a proxy has.
+func (n Node) proxiedPorts() []int {
+	switch {
+	case !n.Proxied:
+		return nil
+	case n.Role == scenario.Replica:
+		return []int{portService}
+	}
+	return []int{portService, portSecond}
+}
+
+// own is the offset of the port on which the node's own process gets a public port's traffic.
+func (n Node) own(offset int) int {
+	if n.Proxied {
+		return offset + portHidden
+	}
+	return offset
+}
+
 // Address is where others reach the node's main service.
 func (n Node) Address() string { return n.public(portService) }
 
@@ -148,10 +194,10 @@ func (n Node) private(offset int) string {
 
 // listen is where the node's own process listens for a public port's traffic.
 func (n Node) listen(offset int) string {
-	if n.Proxied {
-		return n.private(offset + portHidden)
+	if n.Proxied && n.Role != scenario.Verifier { // The link reaches a verifier from other hosts too.
+		return n.private(n.own(offset))
 	}
-	return n.front(offset)
+	return n.front(n.own(offset))
 }
 
 // ListenAddress is what a host listens on to be reached at that port. A real host listens on all its addresses,

@@ -20,6 +20,7 @@ type member struct {
 	cpus    []int
 	dir     string
 	logPath string
+	disk    disk
 
 	mu           sync.Mutex
 	process      *process // nil while it is meant to be down
@@ -43,7 +44,11 @@ func (m *member) startLocked() (err error) {
 	if err := os.MkdirAll(m.dataDir(), 0o700); err != nil {
 		return err
 	}
-	if m.process, err = startProcess(m.argv, m.logPath, m.cpus); err != nil {
+	var on *disk
+	if m.Slowable {
+		on = &m.disk
+	}
+	if m.process, err = startProcess(m.argv, m.logPath, m.cpus, on); err != nil {
 		return fmt.Errorf("starting %s: %w", m.Name, err)
 	}
 	if m.paused > 0 {
@@ -116,11 +121,16 @@ func (m *member) usage() Usage {
 func (m *member) injure(action scenario.Action) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if action != scenario.Pause {
+	switch action {
+	case scenario.SlowDisk:
+		m.disk.slow.Add(1)
+	case scenario.Pause:
+		if m.paused++; m.process != nil {
+			m.process.freeze()
+		}
+	default:
 		m.down++
 		m.end(false)
-	} else if m.paused++; m.process != nil {
-		m.process.freeze()
 	}
 }
 
@@ -128,6 +138,10 @@ func (m *member) injure(action scenario.Action) {
 func (m *member) heal(action scenario.Action) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if action == scenario.SlowDisk {
+		m.disk.slow.Add(-1)
+		return nil
+	}
 	if action == scenario.Pause {
 		if m.paused--; m.paused == 0 && m.process != nil {
 			m.process.signal(syscall.SIGCONT)

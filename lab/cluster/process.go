@@ -29,10 +29,7 @@ var spawner = sync.OnceValue(func() chan<- func() {
 	return jobs
 })
 
-// spawn starts a command that dies with the lab, on those cores if any are given.
 func spawn(cmd *exec.Cmd, cpus []int) error {
-	// Its own process group keeps Ctrl-C from reaching it before the lab has stopped the load.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started := make(chan error)
 	spawner() <- func() { started <- onCPUs(cpus, cmd.Start) }
 	return <-started
@@ -45,8 +42,9 @@ type process struct {
 	ended chan struct{}
 }
 
-// startProcess appends the program's output to the file at logPath.
-func startProcess(argv []string, logPath string, cpus []int) (*process, error) {
+// startProcess starts a program that dies with the lab, on those cores and that disk if any are given. It appends the
+// output to the file at logPath.
+func startProcess(argv []string, logPath string, cpus []int, on *disk) (*process, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -54,7 +52,14 @@ func startProcess(argv []string, logPath string, cpus []int) (*process, error) {
 	defer func() { _ = log.Close() }()
 	p := &process{cmd: exec.Command(argv[0], argv[1:]...), ended: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
-	if err := spawn(p.cmd, cpus); err != nil {
+	// Its own process group keeps Ctrl-C from reaching it before the lab has stopped the load.
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if on == nil {
+		err = spawn(p.cmd, cpus)
+	} else {
+		err = on.spawn(p.cmd, cpus, p.ended)
+	}
+	if err != nil {
 		return nil, err
 	}
 	go func() {

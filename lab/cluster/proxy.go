@@ -1,80 +1,83 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
+	"time"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/lab/run/scenario"
 )
 
-// cuts knows which nodes are cut off. Proxies tell a connection's source by its address.
-type cuts struct {
-	mu      sync.Mutex
-	nodes   map[string]int
-	sources map[netip.Addr]int
-	changed chan struct{}
-}
+const (
+	// chunksInFlight is how many reads one direction of a connection holds back. It is a link's window.
+	chunksInFlight = 1024
+	// flowLife is how long a UDP proxy remembers a caller that gets no reply.
+	flowLife = 10 * time.Second
+)
 
-func newCuts() *cuts {
-	return &cuts{nodes: map[string]int{}, sources: map[netip.Addr]int{}, changed: make(chan struct{})}
-}
-
-// add counts one more cut of a node, or with a step of -1 one fewer. It reports whether the node is now cut off.
-func (c *cuts) add(node string, source netip.Addr, step int) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.nodes[node] += step
-	c.sources[source] += step
-	close(c.changed)
-	c.changed = make(chan struct{})
-	return c.nodes[node] > 0
-}
-
-// pass waits until neither end of a connection is cut off, and is false if ctx ends first.
-func (c *cuts) pass(ctx context.Context, node string, source netip.Addr) bool {
-	for {
-		c.mu.Lock()
-		open, changed := c.nodes[node] == 0 && c.sources[source] == 0, c.changed
-		c.mu.Unlock()
-		if open {
-			return true
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-// A proxy stands in front of one of a node's TCP ports. A cut is silence, as on a real network: nothing is refused or
-// closed, and what was sent meanwhile arrives late, when the cut heals.
+// A proxy stands in front of one of a node's ports, and adds the delay between zones. A cut is silence, as on a real
+// network: nothing is refused or closed, and what TCP sent meanwhile arrives late, when the cut heals.
 type proxy struct {
-	node, backend string
-	cuts          *cuts
+	*Cluster
+	node    Node
+	backend string
 }
 
-// serve returns when ctx has ended and every connection is closed.
-func (p proxy) serve(ctx context.Context, listener net.Listener) {
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	var connections sync.WaitGroup
-	defer connections.Wait()
-	for {
-		conn, err := listener.Accept()
-		if err != nil {
-			return
+func (c *Cluster) startProxies() error {
+	var ctx context.Context
+	ctx, c.stopProxies = context.WithCancel(context.Background())
+	for _, m := range c.members {
+		for _, offset := range m.proxiedPorts() {
+			p, start := proxy{c, m.Node, m.listen(offset)}, proxy.startTCP
+			if m.Role == scenario.Verifier && offset == portService {
+				start = proxy.startUDP
+			}
+			if err := start(p, ctx, m.front(offset)); err != nil {
+				return fmt.Errorf("the proxy of %s: %w", m.Name, err)
+			}
 		}
-		connections.Go(func() { p.carry(ctx, conn) })
 	}
+	return nil
+}
+
+// standIn is the address from which to pass on a caller's traffic. On one machine the node sees the caller's own.
+func standIn(caller netip.AddrPort) net.IP {
+	if ip := caller.Addr().Unmap(); ip.Is4() && ip.IsLoopback() {
+		return ip.AsSlice()
+	}
+	return nil
+}
+
+func (p proxy) startTCP(ctx context.Context, front string) error {
+	listener, err := net.Listen("tcp", front)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	p.proxies.Go(func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			p.proxies.Go(func() { p.carry(ctx, conn) })
+		}
+	})
+	return nil
 }
 
 func (p proxy) carry(ctx context.Context, client net.Conn) {
 	defer func() { _ = client.Close() }()
-	source := client.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-	if !p.cuts.pass(ctx, p.node, source) {
+	source := client.RemoteAddr().(*net.TCPAddr).AddrPort()
+	caller := p.nodeAt(source.Addr())
+	delay := p.config.Zones.OneWay(caller.Zone, p.node.Zone)
+	if sleep.For(ctx, 2*delay) != nil || !p.cuts.pass(ctx, caller, p.node) { // TCP's handshake
 		return
 	}
-	server, err := new(net.Dialer).DialContext(ctx, "tcp", p.backend)
+	server, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: standIn(source)}}).DialContext(ctx, "tcp", p.backend)
 	if err != nil {
 		return
 	}
@@ -82,14 +85,13 @@ func (p proxy) carry(ctx context.Context, client net.Conn) {
 	context.AfterFunc(ctx, func() { _, _ = client.Close(), server.Close() })
 	pump := func(to, from net.Conn) {
 		defer cancel()
-		buffer := make([]byte, 32<<10)
-		for {
-			n, readErr := from.Read(buffer)
+		for read := delayed(ctx, from, delay); ; {
+			data, readErr := read()
 			// The end of a connection is news too, and waits like the rest.
-			if !p.cuts.pass(ctx, p.node, source) {
+			if !p.cuts.pass(ctx, caller, p.node) {
 				return
 			}
-			if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
+			if _, err := to.Write(data); err != nil || readErr != nil {
 				return
 			}
 		}
@@ -98,4 +100,85 @@ func (p proxy) carry(ctx context.Context, client net.Conn) {
 	upstream.Go(func() { pump(server, client) })
 	pump(client, server)
 	upstream.Wait()
+}
+
+// delayed returns a function that gives each read of conn once the delay has passed since its arrival.
+func delayed(ctx context.Context, conn net.Conn, delay time.Duration) func() ([]byte, error) {
+	buffer := make([]byte, 32<<10)
+	read := func() ([]byte, error) {
+		n, err := conn.Read(buffer)
+		return buffer[:n], err
+	}
+	if delay == 0 {
+		return read
+	}
+	type chunk struct {
+		data []byte
+		err  error
+		due  time.Time
+	}
+	chunks := make(chan chunk, chunksInFlight)
+	go func() {
+		for c := (chunk{}); c.err == nil; {
+			c.data, c.err = read()
+			select {
+			case chunks <- chunk{bytes.Clone(c.data), c.err, time.Now().Add(delay)}:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return func() ([]byte, error) {
+		select {
+		case c := <-chunks:
+			time.Sleep(time.Until(c.due))
+			return c.data, c.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// startUDP serves a verifier's listed port, where coordinators test it. The link's provers go straight to the verifier.
+func (p proxy) startUDP(ctx context.Context, front string) error {
+	listener, err := net.ListenPacket("udp", front)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	var flows sync.Map // a net.Conn to the verifier, by the caller's address
+	p.proxies.Go(func() {
+		buffer := make([]byte, 1500)
+		for n, from, err := listener.ReadFrom(buffer); err == nil; n, from, err = listener.ReadFrom(buffer) {
+			source := from.(*net.UDPAddr).AddrPort()
+			if open, _ := p.cuts.open(p.nodeAt(source.Addr()), p.node); !open {
+				continue
+			}
+			flow, known := flows.Load(source)
+			if !known {
+				conn, err := (&net.Dialer{LocalAddr: &net.UDPAddr{IP: standIn(source)}}).Dial("udp", p.backend)
+				if err != nil {
+					continue
+				}
+				flow, _ = flows.LoadOrStore(source, conn)
+				go func() {
+					defer flows.Delete(source)
+					relayReplies(conn, listener, from)
+				}()
+			}
+			_, _ = flow.(net.Conn).Write(buffer[:n])
+		}
+	})
+	return nil
+}
+
+func relayReplies(from net.Conn, by net.PacketConn, to net.Addr) {
+	defer func() { _ = from.Close() }()
+	for buffer := make([]byte, 1500); from.SetReadDeadline(time.Now().Add(flowLife)) == nil; {
+		if n, err := from.Read(buffer); err == nil {
+			_, _ = by.WriteTo(buffer[:n], to)
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
 }

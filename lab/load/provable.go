@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
@@ -14,16 +15,24 @@ import (
 )
 
 // MarkProvable says of each check whether the whole fleet, on that prover's links and without load, could confirm it
-// under the default rule.
-func (g *Generator) MarkProvable(checks []history.Check) {
+// under the default rule. The fleet is without the verifiers that are blocked when the check is due.
+func (g *Generator) MarkProvable(checks []history.Check, blocked ...history.Fault) {
+	without := func(check *history.Check) (names string) {
+		for _, f := range blocked {
+			if f.FromMs <= check.StartMs && check.StartMs < f.ToMs {
+				names += " " + f.Node
+			}
+		}
+		return names
+	}
 	type prover struct {
-		region   string
-		lat, lon float64
+		region, without string
+		lat, lon        float64
 	}
 	// A prover that checks again has the answer of its first check.
 	first, firsts := map[prover]int{}, make([]int, len(checks))
 	for i := range checks {
-		p := prover{checks[i].Region, checks[i].Lat, checks[i].Lon}
+		p := prover{checks[i].Region, without(&checks[i]), checks[i].Lat, checks[i].Lon}
 		if _, seen := first[p]; !seen {
 			first[p] = i
 		}
@@ -31,7 +40,7 @@ func (g *Generator) MarkProvable(checks []history.Check) {
 	}
 	parallel.Each(checks, func(i int, check *history.Check) {
 		if firsts[i] == i {
-			check.Provable = g.provable(check)
+			check.Provable = g.provable(check, strings.Fields(without(check))...)
 		}
 	})
 	for i := range checks {
@@ -39,18 +48,21 @@ func (g *Generator) MarkProvable(checks []history.Check) {
 	}
 }
 
-func (g *Generator) provable(check *history.Check) bool {
+func (g *Generator) provable(check *history.Check, without ...string) bool {
 	r, err := world.Region(check.Region)
 	if err != nil || check.Kind != history.Honest {
 		return false
 	}
 	path, fleet := g.path(geo.Point{Lat: check.Lat, Lon: check.Lon}), g.config.Fleet
-	all := make([]judge.Measurement, fleet.Len())
-	for i := range all {
+	all := make([]judge.Measurement, 0, fleet.Len())
+	for i := range fleet.Len() {
 		v := fleet.At(i)
-		all[i] = judge.Measurement{
-			Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm, RTT: path.TypicalRoundTrip(v), Addr: netip.IPv6Loopback(),
+		if slices.Contains(without, v.ID) {
+			continue
 		}
+		all = append(all, judge.Measurement{
+			Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm, RTT: path.TypicalRoundTrip(v), Addr: netip.IPv6Loopback(),
+		})
 	}
 	slices.SortFunc(all, func(a, b judge.Measurement) int { return cmp.Compare(a.RTT, b.RTT) })
 	rule := api.Policy{Anchor: true, SurviveLiar: true}

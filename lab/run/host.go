@@ -61,6 +61,7 @@ type host struct {
 
 	generator *load.Generator // nil unless it plays load
 	epoch     time.Time
+	blocked   blocked
 	result    result
 }
 
@@ -82,7 +83,12 @@ func (h *host) open(runID string) (err error) {
 			return err
 		}
 	}
+	zones := h.Scenario.Zones
+	if h.RealZones {
+		zones = nil
+	}
 	h.cluster, err = cluster.New(cluster.Config{
+		Zones:   zones,
 		Program: h.Program, Layout: h.Layout, Host: h.Name, Dir: h.dir, Logs: filepath.Join(h.Out, logsDir),
 		VerifierCPUs: h.Scenario.VerifierCPUs, CoordinatorCPUs: h.Scenario.CoordinatorCPUs, LinkCPUs: h.linkCPUs(), CutUDP: h.fleet.SetCut,
 	})
@@ -177,7 +183,7 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	watchers.Go(func() {
 		defer close(healed)
 		var err error
-		h.result.Faults, err = faults.Play(ctx, h.Scenario, start, h.cluster, victims)
+		h.result.Faults, err = faults.Play(ctx, h.Scenario, start, h.cluster, h.blocked.note(h.Scenario, victims))
 		h.found.AddEach(history.FaultNotDone, err)
 	})
 	var err error
@@ -213,6 +219,6 @@ func (h *host) close() {
 	}
 	if h.generator != nil {
 		h.generator.Close()
-		h.generator.MarkProvable(h.result.Checks)
+		h.generator.MarkProvable(h.result.Checks, h.blocked.faults...)
 	}
 }

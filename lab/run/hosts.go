@@ -94,7 +94,7 @@ func (p *Plan) Place(list string, firstPort int) error {
 	for _, h := range hosts {
 		p.Hosts = append(p.Hosts, Host{Name: h.name, Load: slices.Contains(h.roles, loadRole)})
 	}
-	return p.checkCuts(nodesOn)
+	return p.checkCuts()
 }
 
 // placeNamed gives each verifier that is asked for to the first host that asks.
@@ -136,16 +136,30 @@ func (p *Plan) placeRest(hosts []listedHost, role scenario.Role) error {
 	return nil
 }
 
-// checkCuts refuses a cut that would hit more than its victim, since proxies know a node by its host's address.
-func (p *Plan) checkCuts(nodesOn map[string]int) error {
+// checkCuts refuses a cut or a delay that would hit the wrong nodes, since proxies know a node by its host's address.
+func (p *Plan) checkCuts() error {
+	// shares reports whether a node's host has the load, or another node that is unlike it.
+	shares := func(n cluster.Node, unlike func(other cluster.Node) bool) bool {
+		return slices.Contains(p.Hosts, Host{Name: n.Host, Load: true}) ||
+			slices.ContainsFunc(p.Layout, func(other cluster.Node) bool { return other.Host == n.Host && other != n && unlike(other) })
+	}
+	for _, n := range p.Layout {
+		if n.Zone != "" && shares(n, func(other cluster.Node) bool { return other.Zone != n.Zone }) {
+			return fmt.Errorf("%s is in the zone %s, so %s must have nothing that is not", n.Name, n.Zone, n.Host)
+		}
+	}
 	for i, f := range p.Scenario.Faults {
 		_, names, err := faults.Candidates(f, p.Layout)
 		if err != nil {
 			return err
 		}
+		if f.Do == scenario.CutFromCoordinators {
+			names = append(names, p.Layout.Of(scenario.Coordinator).Names()...)
+		} else if f.OnEach() != scenario.Cut {
+			continue
+		}
 		for _, name := range names {
-			n, _ := p.Layout.Find(name)
-			if f.Do == scenario.Cut && (nodesOn[n.Host] > 1 || slices.Contains(p.Hosts, Host{Name: n.Host, Load: true})) {
+			if n, _ := p.Layout.Find(name); shares(n, func(cluster.Node) bool { return true }) {
 				return fmt.Errorf("fault %d may cut off %s, which must then have %s to itself", i+1, name, n.Host)
 			}
 		}

@@ -26,6 +26,8 @@ type Plan struct {
 	Layout cluster.Layout `json:"layout"`
 	// Verifiers are those that run. Only the first host has the file that they may come from.
 	Verifiers []world.Verifier `json:"verifiers"`
+	// RealZones says that the hosts really are as far apart as the zones, so the lab adds no delay.
+	RealZones bool `json:"real_zones,omitzero"`
 	// Hosts start with the one that leads. The only host of a run on one machine has no name.
 	Hosts []Host `json:"hosts"`
 }
@@ -53,11 +55,14 @@ func NewPlan(s *scenario.Scenario, scale, slow float64) (*Plan, error) {
 		return nil, err
 	}
 	p := &Plan{Scenario: s, Scale: scale, Slow: slow, Verifiers: verifiers, Layout: cluster.NewLayout(verifiers, s.Coordinators, s.Replicas)}
+	p.Layout.Deal(s.Zones)
 	if err := faults.Check(s, p.Layout); err != nil {
 		return nil, err
 	}
-	for _, role := range p.rolesHit(scenario.Cut) {
-		p.Layout.AllowCuts(role)
+	for _, action := range scenario.Actions {
+		for _, role := range p.rolesHit(action) {
+			p.Layout.Allow(action, role)
+		}
 	}
 	return p, nil
 }
@@ -66,11 +71,16 @@ func NewPlan(s *scenario.Scenario, scale, slow float64) (*Plan, error) {
 func (p *Plan) rolesHit(action scenario.Action) []scenario.Role {
 	var roles []scenario.Role
 	for _, f := range p.Scenario.Faults {
-		if who, _ := scenario.ParseWho(f.Who); f.Do == action && !slices.Contains(roles, who.Role) {
+		switch who, _ := scenario.ParseWho(f.Who); {
+		case f.Do != action:
+		case who.Zone != "":
+			roles = append(roles, scenario.Coordinator, scenario.Replica)
+		default:
 			roles = append(roles, who.Role)
 		}
 	}
-	return roles
+	slices.Sort(roles)
+	return slices.Compact(roles)
 }
 
 func (p *Plan) tenants() []string {

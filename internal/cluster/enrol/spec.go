@@ -28,6 +28,11 @@ func CheckSpec(spec api.NodeSpec) error {
 	if err := catalog.CheckName("the node's name", spec.Name); err != nil {
 		return err
 	}
+	if spec.Zone != "" {
+		if err := catalog.CheckName("the zone of "+spec.Name, spec.Zone); err != nil {
+			return err
+		}
+	}
 	if fault := faultOf(spec); fault != "" {
 		return api.Refuse(api.CodeBadRequest, "node %s: %s", spec.Name, fault)
 	}
@@ -81,7 +86,7 @@ func faultOf(spec api.NodeSpec) string {
 		fault = cmp.Or(fault, unless(spec.NodeAddress == "", "only a coordinator has a node_address"))
 	}
 	if role == identity.Verifier {
-		return cmp.Or(fault, verifierFault(spec))
+		return cmp.Or(fault, unless(spec.Zone == "", "a verifier has a metro, and no zone"), verifierFault(spec))
 	}
 	placed := spec.Metro+spec.WebSocket+spec.PeerUDP != "" || spec.Position != api.Point{} || spec.ErrorKm != 0
 	return cmp.Or(fault, unless(!placed, "only a verifier has a metro, position, error_km, websocket or peer_udp"))

@@ -92,15 +92,18 @@ func (r *Record) verifyCounted(c *Check, m Measurement, faults []Fault, found *V
 // spoils says whether a verifier's fault must have voided its exchange.
 func (r *Record) spoils(f Fault, c *Check, link *Link) bool {
 	earliest, latest := f.FromMs-r.SkewMs, f.FromMs+r.SkewMs
-	if c.IssuedMs > latest && link.ReportMs < f.ToMs-r.SkewMs {
+	action := scenario.Action(f.Do)
+	if action == scenario.SlowDisk {
+		return false
+	}
+	if action != scenario.CutFromCoordinators && c.IssuedMs > latest && link.ReportMs < f.ToMs-r.SkewMs {
 		return true // The verifier was away for the whole exchange.
 	}
-	if link.ProbeMs >= earliest {
+	if action == scenario.BlockProbes || link.ProbeMs >= earliest && action != scenario.CutFromCoordinators {
 		return false
 	}
 	longGone := c.FirstSentMs() > latest+noticedDeathMs
-	action := scenario.Action(f.Do)
-	if action != scenario.Pause && action != scenario.Cut {
+	if action != scenario.Pause && !action.Cuts() {
 		return longGone // The run that measured had long been dead when the reports were judged.
 	}
 	if action == scenario.Pause && f.ToMs-f.FromMs >= noticedPauseMs && link.ReportMs > f.ToMs {

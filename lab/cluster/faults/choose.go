@@ -46,6 +46,13 @@ func Candidates(f scenario.Fault, layout cluster.Layout) (scenario.Who, []string
 	if err != nil {
 		return who, nil, err
 	}
+	if who.Zone != "" {
+		names := slices.DeleteFunc(slices.Clone(layout), func(n cluster.Node) bool { return n.Zone != who.Zone }).Names()
+		if len(names) == 0 {
+			err = fmt.Errorf("no node is in a zone called %q", who.Zone)
+		}
+		return who, names, err
+	}
 	names, err := scenario.Match(layout.Of(who.Role).Names(), cmp.Or(who.Pattern, "*"))
 	return who, names, err
 }

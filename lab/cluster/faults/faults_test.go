@@ -141,7 +141,7 @@ func TestRandomFaultsCoverEverythingButAMajorityOfDisks(t *testing.T) {
 		}
 		assert.Len(t, disks, (replicas-1)/2)
 		if replicas > 1 {
-			assert.Len(t, kinds, 3*len(scenario.Actions))
+			assert.Len(t, kinds, 3*len(RandomActions))
 		}
 	}
 }

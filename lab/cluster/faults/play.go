@@ -70,7 +70,7 @@ func (p *player) hit(ctx context.Context, f scenario.Fault, node string, due, en
 	if sleep.Until(ctx, due) != nil {
 		return
 	}
-	here := p.stage.Injure(f.Do, node)
+	here := p.stage.Injure(f.OnEach(), node)
 	from := time.Now()
 	if f.For > 0 {
 		end = from.Add(scenario.Duration(f.For)) // One that began late still lasts its time.
@@ -80,7 +80,7 @@ func (p *player) hit(ctx context.Context, f scenario.Fault, node string, due, en
 	if !here {
 		done = nil
 	}
-	p.note(done, p.stage.Heal(f.Do, node))
+	p.note(done, p.stage.Heal(f.OnEach(), node))
 }
 
 func (p *player) note(done *history.Fault, err error) {

@@ -18,7 +18,10 @@ const (
 	calmSeconds = 5
 )
 
-// Random draws faults of every kind, for every kind of node, over the scenario's time. They may overlap and take away
+// RandomActions are the faults that Random draws from. Adding one would change what every seed means.
+var RandomActions = []scenario.Action{scenario.Kill, scenario.Pause, scenario.Cut, scenario.Wipe, scenario.Rewind}
+
+// Random draws faults for every kind of node, over the scenario's time. They may overlap and take away
 // a majority. But only a fixed minority of replicas ever loses its disk, since no ledger survives more.
 func Random(s *scenario.Scenario, seed uint64) []scenario.Fault {
 	rng := rand.New(rand.NewPCG(seed, 0))
@@ -30,7 +33,7 @@ func Random(s *scenario.Scenario, seed uint64) []scenario.Fault {
 	settled := 0.0
 	for at := 1 + rng.Float64(); at+shortestSeconds < last; at += rng.ExpFloat64() * meanGapSeconds {
 		length := shortestSeconds * math.Pow(longestSeconds/shortestSeconds, rng.Float64())
-		f := scenario.Fault{At: round(at), For: round(min(length, last-at)), Do: oneOf(rng, scenario.Actions...)}
+		f := scenario.Fault{At: round(at), For: round(min(length, last-at)), Do: oneOf(rng, RandomActions...)}
 		role := oneOf(rng, scenario.Verifier, scenario.Coordinator, scenario.Replica, scenario.Replica)
 		losesDisk := f.Do == scenario.Wipe || f.Do == scenario.Rewind
 		var who any

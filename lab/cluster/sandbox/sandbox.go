@@ -38,6 +38,10 @@ type Config struct {
 	Slow float64
 	// Cuts lists the kinds of node that may be cut off.
 	Cuts []scenario.Role
+	// Faults lists, for any other fault that needs preparing, the kind of node that may get it.
+	Faults map[scenario.Action]scenario.Role
+	// Zones are dealt the coordinators and the replicas.
+	Zones scenario.Zones
 	// Survey has the verifiers measure one another across the link, and keeps each out of service until it passes.
 	Survey bool
 	// Moved gives the true positions of verifiers that are not where they are listed.
@@ -78,7 +82,7 @@ func Start(ctx context.Context, program, dir string, config Config) (*Sandbox, e
 	if err == nil {
 		err = s.start(ctx, listings, cluster.Config{
 			Program: program, Layout: layout, Dir: filepath.Join(dir, "nodes"), Logs: filepath.Join(dir, "logs"), CutUDP: s.Fleet.SetCut,
-			CoordinatorCPUs: config.CoordinatorCPUs,
+			CoordinatorCPUs: config.CoordinatorCPUs, Zones: config.Zones,
 		})
 	}
 	if err != nil {
@@ -101,6 +105,10 @@ func (s *Sandbox) lay() (cluster.Layout, []cluster.Listing, error) {
 	for _, role := range s.config.Cuts {
 		layout.AllowCuts(role)
 	}
+	for action, role := range s.config.Faults {
+		layout.Allow(action, role)
+	}
+	layout.Deal(s.config.Zones)
 	block, err := cluster.ClaimBlock(layout)
 	if err != nil {
 		return nil, nil, err

@@ -61,6 +61,9 @@ func (s *Scenario) check() error {
 	case len(s.Load) == 0:
 		return errors.New("load must have at least one stream")
 	}
+	if err := s.Zones.check(); err != nil {
+		return err
+	}
 	for i, stream := range s.Load {
 		if err := stream.check(); err != nil {
 			return fmt.Errorf("stream %d: %w", i+1, err)
@@ -128,7 +131,10 @@ func (s *Scenario) checkFault(f Fault) error {
 	case f.For < 0:
 		return errors.New("for must not be negative")
 	}
-	_, err := ParseWho(f.Who)
+	who, err := ParseWho(f.Who)
+	if err == nil && f.Do == BlockProbes && who.Role != Verifier {
+		return errors.New("only a verifier's probes can be blocked")
+	}
 	return err
 }
 

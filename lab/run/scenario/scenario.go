@@ -22,6 +22,7 @@ type Scenario struct {
 	CoordinatorCPUs int      `json:"coordinator_cpus,omitzero"`
 	Coordinators    int      `json:"coordinators"`
 	Replicas        int      `json:"replicas"`
+	Zones           Zones    `json:"zones,omitempty"`
 	Load            []Stream `json:"load"`
 	Faults          []Fault  `json:"faults,omitempty"`
 }
@@ -92,10 +93,22 @@ const (
 	Cut    Action = "cut"    // no traffic to or from it
 	Wipe   Action = "wipe"   // as Kill, but it returns with an empty data folder
 	Rewind Action = "rewind" // as Kill, but it returns with its data as it was before the load
+
+	CutFromCoordinators Action = "cut_from_coordinators" // no traffic between it and any coordinator
+	SlowDisk            Action = "slow_disk"             // each of its syncs takes 300 ms longer
+	BlockProbes         Action = "block_probes"          // no prover reaches the verifier, and its heartbeats go on
+
+	// CutWithZone is what the cut of a zone does to each of its nodes, which still reach each other. No file names it.
+	CutWithZone Action = "cut_with_zone"
 )
 
+// Cuts reports whether the fault is one of the network.
+func (a Action) Cuts() bool {
+	return a == Cut || a == CutWithZone || a == CutFromCoordinators || a == BlockProbes
+}
+
 // Actions lists every fault.
-var Actions = []Action{Kill, Pause, Cut, Wipe, Rewind}
+var Actions = []Action{Kill, Pause, Cut, Wipe, Rewind, CutFromCoordinators, SlowDisk, BlockProbes}
 
 // Fault is one planned failure. Times are seconds from the start of the load.
 type Fault struct {
@@ -104,6 +117,14 @@ type Fault struct {
 	Who string  `json:"who"`
 	// For is zero for a fault that lasts until the load ends.
 	For float64 `json:"for,omitzero"`
+}
+
+// OnEach is what the fault does to each of its victims.
+func (f Fault) OnEach() Action {
+	if who, _ := ParseWho(f.Who); f.Do == Cut && who.Zone != "" {
+		return CutWithZone
+	}
+	return f.Do
 }
 
 // End returns the second at which f heals.

@@ -37,11 +37,13 @@ var choices = map[Role][]string{
 	Replica:     {Any, Leader, Follower},
 }
 
-// Who is a fault's victims: every node of Role whose name matches Pattern, or else the one that Choice picks.
+// Who is a fault's victims: every node of Role whose name matches Pattern, or else the one that Choice picks,
+// or else every node of Zone.
 type Who struct {
 	Role    Role
 	Pattern string
 	Choice  string
+	Zone    string
 }
 
 // ParseWho reads a fault's "who".
@@ -52,6 +54,9 @@ func ParseWho(text string) (Who, error) {
 			return Who{}, fmt.Errorf("%q is not a verifier's id or pattern", text)
 		}
 		return Who{Role: Verifier, Pattern: text}, nil
+	}
+	if before == "zone" && after != "" {
+		return Who{Zone: after}, nil
 	}
 	role := Role(before)
 	allowed, known := choices[role]

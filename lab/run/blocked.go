@@ -1,0 +1,31 @@
+package run
+
+import (
+	"context"
+	"sync"
+
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/cluster/faults"
+	"regioncheck/lab/run/scenario"
+)
+
+// blocked lists when verifiers' probes were blocked, on whichever host they ran.
+type blocked struct {
+	mu     sync.Mutex
+	faults []history.Fault
+}
+
+// note returns victims, with the side effect of listing them.
+func (b *blocked) note(s *scenario.Scenario, victims faults.Victims) faults.Victims {
+	return func(ctx context.Context, n int) ([]string, error) {
+		names, err := victims(ctx, n)
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if f := s.Faults[n]; f.Do == scenario.BlockProbes {
+			for _, name := range names {
+				b.faults = append(b.faults, history.Fault{FromMs: 1000 * f.At, ToMs: 1000 * s.End(f), Node: name})
+			}
+		}
+		return names, err
+	}
+}
