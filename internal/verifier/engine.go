@@ -119,30 +119,30 @@ func (e *engine) look(due time.Duration) {
 	}
 }
 
-// receive takes packets in their order of arrival.
-func (e *engine) receive(in []stamp.Datagram, stream uint64, out *outbox) {
+// receive takes packets in their order of arrival, all from UDP or all from browsers.
+func (e *engine) receive(in []stamp.Datagram, out *outbox) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	due := never
+	due, browsers := never, false
 	if len(in) > 0 {
-		due = in[0].At
+		due, browsers = in[0].At, in[0].Stream != 0
 	}
 	e.look(due)
-	if stream == 0 {
+	if !browsers {
 		e.expire(out)
 	}
 	for i := range in {
 		d := &in[i]
 		switch p, err := wire.ParsePacket(d.Data); {
 		case err == nil && p.Kind == wire.KindHello:
-			e.hello(&p, peer{d.Path, stream}, d.At, out)
+			e.hello(&p, d.Path, d.At, out)
 		case err == nil && p.Kind == wire.KindAnswer:
-			e.answer(&p, peer{d.Path, stream}, d.At, out)
+			e.answer(&p, d.Path, d.At, out)
 		default:
 			e.counts.junk++
 		}
 	}
-	if stream != 0 {
+	if browsers {
 		e.keepTicking()
 	}
 }
@@ -172,7 +172,8 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 		e.sendReport(from, p.Challenge, &o, out)
 		return
 	}
-	if e.stopping || len(e.open) >= maxOpen || len(e.remembered) >= maxRemembered || !e.load.admit(e.now, e.now-arrived, pass.Priority) {
+	admitted := from.Stream != 0 // a browser was, before its handshake
+	if e.stopping || len(e.open) >= maxOpen || len(e.remembered) >= maxRemembered || !admitted && !e.load.admit(e.now, e.now-arrived, pass.Priority) {
 		*recent = refusal{p.Challenge, e.now}
 		count := &e.counts.busy
 		if arrived < e.watch.stalledUntil {

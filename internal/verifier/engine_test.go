@@ -129,7 +129,7 @@ func TestTwoConnectionsNeverShareAnExchange(t *testing.T) {
 	hello := c.hello()
 	for stream, replies := range []int{1, 0} {
 		var out outbox
-		r.engine.receive([]stamp.Datagram{{Path: stamp.Path{Remote: c.addr}, Data: hello.Append(nil), At: r.Clock().After}}, uint64(stream+1), &out)
+		r.engine.receive([]stamp.Datagram{{Path: stamp.Path{Remote: c.addr, Stream: uint64(stream + 1)}, Data: hello.Append(nil), At: r.Clock().After}}, &out)
 		assert.Len(t, out.packets, replies)
 	}
 }

@@ -10,13 +10,9 @@ import (
 	"regioncheck/internal/verifier/stamp"
 )
 
-// peer is where an exchange's probes go, and the only source of its answers.
-type peer struct {
-	stamp.Path
-	// stream numbers a WebSocket, and is 0 for UDP. Two connections never share an
-	// exchange, or one could fetch a nonce that the other had yet to time.
-	stream uint64
-}
+// peer is where an exchange's probes go, and the only source of its answers. Two connections
+// never share an exchange, or one could fetch a nonce that the other had yet to time.
+type peer = stamp.Path
 
 // exchange is what one pass buys: probes one after another, then a report.
 // Once it has ended it belongs to whoever settles it, and nobody else changes it.

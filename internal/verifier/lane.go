@@ -42,7 +42,7 @@ func (l *lane) turn() time.Duration {
 			l.seats.take(l.number)
 		}
 		in := l.socket.Read()
-		l.engine.receive(in, 0, &l.out)
+		l.engine.receive(in, &l.out)
 		l.giveWay()
 		if len(l.out.packets) > 0 {
 			l.socket.Write(l.out.packets)

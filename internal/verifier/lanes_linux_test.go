@@ -21,7 +21,7 @@ func TestARepeatOnAnotherLaneCannotOvertakeItsProbe(t *testing.T) {
 	hello := c.hello()
 	take := func() (out outbox) {
 		r.Pass(ms)
-		r.engine.receive([]stamp.Datagram{{Path: stamp.Path{Remote: c.addr}, Data: hello.Append(nil), At: r.Clock().After}}, 0, &out)
+		r.engine.receive([]stamp.Datagram{{Path: stamp.Path{Remote: c.addr}, Data: hello.Append(nil), At: r.Clock().After}}, &out)
 		return out
 	}
 	first := take()

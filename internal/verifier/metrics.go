@@ -11,7 +11,7 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	hellosDesc     = describe("hellos_total", "Hellos that began an exchange or were refused.", "result")
+	hellosDesc     = describe("hellos_total", "Hellos that began an exchange or were refused, with browsers refused before their handshake.", "result")
 	reportsDesc    = describe("reports_total", "Reports signed.", "status")
 	junkDesc       = describe("junk_packets_total", "Packets that were neither a hello nor an answer.")
 	stallsDesc     = describe("stalls_total", "Times that the verifier ran 50 ms late or more.")

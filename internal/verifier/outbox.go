@@ -16,7 +16,7 @@ type outbox struct {
 func (o *outbox) send(to peer, p wire.Packet, timed bool) {
 	start := len(o.buffer)
 	o.buffer = p.Append(o.buffer)
-	o.packets = append(o.packets, stamp.Datagram{Path: to.Path, Data: o.buffer[start:], Timed: timed})
+	o.packets = append(o.packets, stamp.Datagram{Path: to, Data: o.buffer[start:], Timed: timed})
 }
 
 // sent empties the packets and keeps their memory.

@@ -1,7 +1,7 @@
 // Package verifier times provers and signs what it measured.
 //
 // The engine holds every rule of an exchange and touches no socket. The UDP
-// lanes and the WebSocket handler carry packets to it, and Verifier runs them.
+// lanes and the WebSocket loops carry packets to it, and Verifier runs them.
 // docs/protocol.md and docs/time.md describe the rules.
 package verifier
 
@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"runtime"
 	"time"
@@ -50,12 +49,12 @@ type Config struct {
 
 // Verifier is one run of a verifier. Passes for another run are void.
 type Verifier struct {
-	cfg     Config
-	engine  *engine
-	cores   cores
-	ticker  *time.Timer
-	port    *stamp.Port
-	streams net.Listener // or nil
+	cfg      Config
+	engine   *engine
+	cores    cores
+	ticker   *time.Timer
+	port     *stamp.Port
+	browsers *browsers // or nil
 }
 
 // New opens the verifier's sockets. Run closes them.
@@ -95,7 +94,7 @@ func (v *Verifier) listen() (err error) {
 		return errors.Join(err, v.port.First.Close())
 	}
 	if v.cfg.WebSocket != "" {
-		if v.streams, err = listenStreams(v.cfg.WebSocket); err != nil {
+		if v.browsers, err = listenForBrowsers(v); err != nil {
 			return errors.Join(err, v.port.First.Close())
 		}
 	}
@@ -107,10 +106,10 @@ func (v *Verifier) UDPAddr() netip.AddrPort { return v.port.Addr }
 
 // WebSocketAddr returns the address on which it serves browsers, if it does.
 func (v *Verifier) WebSocketAddr() netip.AddrPort {
-	if v.streams == nil {
+	if v.browsers == nil {
 		return netip.AddrPort{}
 	}
-	return netip.MustParseAddrPort(v.streams.Addr().String())
+	return v.browsers.addr()
 }
 
 // Status returns what its next heartbeat would say.
@@ -137,8 +136,8 @@ func (v *Verifier) Run(ctx context.Context) error {
 		return v.port.First.Close()
 	})
 	g.Go(v.serveUDP)
-	if v.streams != nil {
-		g.Go(func() error { return v.serveWebSocket(serving) })
+	if v.browsers != nil {
+		g.Go(func() error { return v.browsers.serve(serving) })
 	}
 	return g.Wait()
 }

@@ -19,6 +19,8 @@ type Path struct {
 	// Local is set on a socket that listens on every address, so that a reply
 	// leaves from the one that was called.
 	Local netip.Addr
+	// Stream numbers a browser's connection, and is 0 for UDP.
+	Stream uint64
 }
 
 // Datagram is one packet, on its way in or out.

@@ -1,0 +1,120 @@
+package verifier
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/verifier/stamp"
+	"regioncheck/internal/verifier/websocket"
+)
+
+// browsers serves WebSocket, with a loop for each core that the load needs.
+type browsers struct {
+	*Verifier
+	listener *stamp.Listener
+	loops    []*websocket.Loop
+	inUse    int // the first so many take new connections
+}
+
+func listenForBrowsers(v *Verifier) (*browsers, error) {
+	listener, err := stamp.ListenStreams(v.cfg.WebSocket)
+	return &browsers{Verifier: v, listener: listener}, err
+}
+
+func (b *browsers) addr() netip.AddrPort { return b.listener.Addr }
+
+// serve returns when ctx has ended and every connection is closed.
+func (b *browsers) serve(ctx context.Context) (err error) {
+	defer func() {
+		for _, loop := range b.loops {
+			err = errors.Join(err, loop.Close())
+		}
+		err = errors.Join(err, b.listener.Close())
+	}()
+	e := b.engine
+	for range min(b.cores.most, mostLanes) {
+		loop, err := websocket.NewLoop(websocket.Config{
+			Listener: b.listener, TLS: b.cfg.TLS, Clock: e.clock, Life: min(2*e.life, api.ChallengeLife), Admit: e.admitConnection,
+		})
+		if err != nil {
+			return err
+		}
+		b.loops = append(b.loops, loop)
+	}
+	if err := b.use(1); err != nil {
+		return err
+	}
+	var running sync.WaitGroup
+	for _, loop := range b.loops {
+		running.Go(func() { b.run(ctx, loop) })
+	}
+	<-ctx.Done()
+	for _, loop := range b.loops {
+		loop.Wake()
+	}
+	running.Wait()
+	return nil
+}
+
+// use has the first n loops take new connections. The others finish what they have, and sleep.
+func (b *browsers) use(n int) (err error) {
+	for i := min(n, b.inUse); i < max(n, b.inUse); i++ {
+		err = errors.Join(err, b.loops[i].Listen(i < n))
+	}
+	b.inUse = n
+	return err
+}
+
+func (b *browsers) run(ctx context.Context, loop *websocket.Loop) {
+	var (
+		e       = b.engine
+		out     outbox
+		settler settler
+	)
+	for since := loop.Now(); ctx.Err() == nil; {
+		// While work waits, time that goes to the collector or to other programs is capacity in use too.
+		if behind := loop.Wait(); !behind {
+			since = loop.Now()
+		}
+		if in := loop.Read(); len(in) > 0 {
+			e.receive(in, &out)
+			loop.Write(out.packets)
+			e.departed(out.packets)
+			out.sent()
+			settler.settle(e, &out)
+			loop.Write(out.packets)
+			out.sent()
+		}
+		loop.Accept()
+
+		now := loop.Now()
+		cores, needed := e.worked(now-since, 0)
+		if since = now; loop == b.loops[0] {
+			b.cores.adjust(now, cores > crowded)
+			if err := b.use(needed); err != nil {
+				b.cfg.Log.Warn("cannot spread browsers over more cores", "error", err)
+			}
+		}
+	}
+}
+
+// admitConnection decides on a browser before its handshake, which is most of its cost. Open connections are served
+// first, so a long wait means that they take all the time there is.
+func (e *engine) admitConnection(waited time.Duration) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.look(never)
+	switch {
+	case waited < stallLimit:
+		return true
+	case e.now-waited < e.watch.stalledUntil:
+		e.counts.stale++
+	default:
+		e.counts.busy++
+	}
+	return false
+}

@@ -1,0 +1,142 @@
+package verifier
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/protocol/wire"
+	loops "regioncheck/internal/verifier/websocket"
+)
+
+// site is a verifier for browsers, on one core.
+type site struct {
+	*Verifier
+	t      *testing.T
+	client *http.Client
+	// handshake is how long each keeps the verifier at work.
+	handshake atomic.Int64
+}
+
+func startSite(t *testing.T, slowdown float64) *site {
+	t.Helper()
+	certified := httptest.NewTLSServer(nil) // lends its certificate, and a client that trusts it
+	t.Cleanup(certified.Close)
+	s := &site{t: t, client: certified.Client()}
+	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		time.Sleep(time.Duration(s.handshake.Load()))
+		return &certified.TLS.Certificates[0], nil
+	}}
+	s.Verifier = start(t, Config{WebSocket: "127.0.0.1:0", TLS: config, Slowdown: slowdown}, func(v *Verifier) { v.cores.most, v.engine.load.most = 1, 1 })
+	return s
+}
+
+func (s *site) dial() (*websocket.Conn, error) {
+	conn, _, err := websocket.Dial(s.t.Context(), "wss://"+s.WebSocketAddr().String(), &websocket.DialOptions{ //nolint:bodyclose // Dial does
+		HTTPClient: s.client, Subprotocols: []string{wire.Subprotocol},
+	})
+	if err == nil {
+		s.t.Cleanup(func() { _ = conn.CloseNow() })
+	}
+	return conn, err
+}
+
+// exchange returns nil if the verifier refuses the connection.
+func (s *site) exchange(hello wire.Packet) []byte {
+	conn, err := s.dial()
+	if err != nil {
+		return nil
+	}
+	return converse(s.t, hello, 0, func(b []byte) []byte {
+		require.NoError(s.t, conn.Write(s.t.Context(), websocket.MessageBinary, b))
+		_, b, err := conn.Read(s.t.Context())
+		require.NoError(s.t, err)
+		return b
+	})
+}
+
+// idle opens a connection that begins a handshake and goes no further.
+func (s *site) idle() net.Conn {
+	conn, err := net.Dial("tcp", s.WebSocketAddr().String())
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { conn.Close() })
+	_, err = conn.Write([]byte{22})
+	require.NoError(s.t, err)
+	return conn
+}
+
+func closedWithin(conn net.Conn, limit time.Duration) bool {
+	_ = conn.SetReadDeadline(time.Now().Add(limit))
+	_, err := io.ReadAll(conn)
+	return !os.IsTimeout(err)
+}
+
+func TestHandshakesAreLoadAndTheExcessIsRefused(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1)
+	s.handshake.Store(int64(2 * ms))
+	var turnedAway atomic.Bool
+	for range 100 {
+		go func() {
+			for t.Context().Err() == nil {
+				conn, _, err := websocket.Dial(t.Context(), "wss://"+s.WebSocketAddr().String(), &websocket.DialOptions{HTTPClient: s.client}) //nolint:bodyclose // Dial does
+				if err != nil {
+					turnedAway.Store(true)
+					time.Sleep(20 * ms)
+				} else {
+					_ = conn.CloseNow()
+				}
+			}
+		}()
+	}
+	assert.Eventually(t, func() bool { return s.Status().Busy > saturated }, 20*time.Second, ms)
+	assert.Eventually(t, func() bool { return s.Status().Refused > 0 && turnedAway.Load() }, 20*time.Second, ms)
+	assert.Zero(t, s.Status().Exchanges)
+}
+
+func TestIdleConnectionsMakeWay(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 10) // none expires
+	turnedAway := func() uint64 {
+		s.engine.mu.Lock()
+		defer s.engine.mu.Unlock()
+		return s.engine.counts.busy + s.engine.counts.stale
+	}
+	first := s.idle()
+	for opened := uint64(0); opened < loops.MaxOpen+turnedAway(); opened += 64 {
+		for range 64 {
+			s.idle()
+		}
+		unstalled(t, s.Verifier, s.exchange)
+	}
+	assert.Eventually(t, func() bool { s.idle(); return closedWithin(first, 10*ms) }, 10*time.Second, ms)
+	unstalled(t, s.Verifier, s.exchange)
+}
+
+func TestAnIdleConnectionExpires(t *testing.T) {
+	t.Parallel()
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	s := &site{t: t, Verifier: start(t, Config{WebSocket: "127.0.0.1:0", TLS: certified.TLS}, func(v *Verifier) { v.engine.life = 50 * ms })}
+	assert.True(t, closedWithin(s.idle(), 20*time.Second))
+}
+
+func TestAConnectionMaySendOnlySoMuch(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 10)
+	_, _, err := websocket.Dial(t.Context(), "wss://"+s.WebSocketAddr().String(), &websocket.DialOptions{ //nolint:bodyclose // Dial does
+		HTTPClient: s.client, HTTPHeader: http.Header{"Cookie": {string(bytes.Repeat([]byte("c"), 100<<10))}},
+	})
+	assert.Error(t, err)
+}

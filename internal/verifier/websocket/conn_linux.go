@@ -1,0 +1,145 @@
+package websocket
+
+import (
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"io"
+	"iter"
+	"net"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+	"golang.org/x/sys/unix"
+
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
+)
+
+const (
+	// maxBytes is all that a connection may send. It bounds the memory and the work of one, and leaves 8 KiB for headers.
+	maxBytes = 24 << 10
+	// maxMessages is far more than an exchange needs.
+	maxMessages = 64
+)
+
+var upgrader = ws.Upgrader{
+	// Pages of any origin may connect: the pass is the only credential.
+	Protocol:       func(name []byte) bool { return string(name) == wire.Subprotocol },
+	ReadBufferSize: 1024,
+}
+
+// conn is one browser's connection. It is the net.Conn under its own TLS, and a read that would block hands
+// control back to the loop.
+type conn struct {
+	stamp.Stream
+	loop    *Loop
+	number  uint64
+	expires time.Duration
+	place   *list.Element // in the loop's byAge
+	secure  *tls.Conn
+
+	coroutine *coroutine // runs serve
+
+	readable, hungUp bool
+	bytes            int
+}
+
+// serve shakes hands, and then gives each message to the loop.
+func (c *conn) serve() {
+	c.secure = tls.Server(c, c.loop.tls)
+	handshake, err := upgrader.Upgrade(c.secure)
+	if err != nil {
+		return
+	}
+	if handshake.Protocol == "" {
+		c.send(closing(ws.StatusPolicyViolation, "ask for the subprotocol "+wire.Subprotocol))
+		return
+	}
+	control := wsutil.ControlFrameHandler(c.secure, ws.StateServerSide)
+	frames := wsutil.Reader{Source: c.secure, State: ws.StateServerSide, MaxMessageSize: wire.MaxPacket, OnIntermediate: control}
+	for range maxMessages {
+		header, err := frames.NextFrame()
+		switch {
+		case err != nil:
+		case header.OpCode.IsControl():
+			err = control(header, &frames)
+		default:
+			err = c.deliver(&frames)
+		}
+		if errors.Is(err, wsutil.ErrMessageTooLarge) {
+			c.send(closing(ws.StatusMessageTooBig, ""))
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (c *conn) deliver(message io.Reader) error {
+	data, err := io.ReadAll(message)
+	if err == nil {
+		c.loop.in = append(c.loop.in, stamp.Datagram{Path: stamp.Path{Remote: c.Remote, Stream: c.number}, Data: data, At: c.Arrived})
+	}
+	return err
+}
+
+func closing(status ws.StatusCode, reason string) ws.Frame {
+	return ws.NewCloseFrame(ws.NewCloseFrameBody(status, reason))
+}
+
+// send writes frames as one TLS record. If that fails the connection is of no more use, and expires.
+func (c *conn) send(frames ...ws.Frame) {
+	buffer := &c.loop.frames
+	buffer.Reset()
+	for _, frame := range frames {
+		ws.MustWriteFrame(buffer, frame)
+	}
+	_, _ = c.secure.Write(buffer.Bytes())
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	for c.FD >= 0 && c.bytes < maxBytes {
+		if !c.readable {
+			c.coroutine.yield(true)
+			continue
+		}
+		n, err := c.Stream.Read(b)
+		// A short read has emptied the socket, and the loop is told when more comes. It is told of the end only once.
+		c.readable = n == len(b) || n > 0 && c.hungUp
+		if c.bytes += n; !errors.Is(err, unix.EAGAIN) {
+			return n, err
+		}
+	}
+	return 0, net.ErrClosed
+}
+
+// Close leaves the closing to the loop.
+func (*conn) Close() error                     { return nil }
+func (*conn) LocalAddr() net.Addr              { return nil }
+func (c *conn) RemoteAddr() net.Addr           { return net.TCPAddrFromAddrPort(c.Remote) }
+func (*conn) SetDeadline(time.Time) error      { return nil }
+func (*conn) SetReadDeadline(time.Time) error  { return nil }
+func (*conn) SetWriteDeadline(time.Time) error { return nil }
+
+// coroutine serves one connection after another, so that each does not grow a stack anew.
+type coroutine struct {
+	conn *conn
+	// resume runs it until it yields, and returns whether its connection is waiting or has ended.
+	resume func() (waiting, ok bool)
+	yield  func(waiting bool) bool
+	stop   func()
+}
+
+func newCoroutine() *coroutine {
+	r := new(coroutine)
+	r.resume, r.stop = iter.Pull(func(yield func(bool) bool) {
+		r.yield = yield
+		for more := true; more; more = yield(false) {
+			r.conn.serve()
+			r.conn = nil
+		}
+	})
+	return r
+}

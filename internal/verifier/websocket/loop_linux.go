@@ -1,0 +1,208 @@
+package websocket
+
+import (
+	"bytes"
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+	"golang.org/x/sys/unix"
+
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
+)
+
+const (
+	// MaxOpen bounds a loop's connections. The oldest makes way for a new one, so idle ones keep nobody out.
+	MaxOpen = 2048
+	// A turn begins turnHandshakes at most, which keeps it to about 2 ms, and refuses turnRefusals at most.
+	turnHandshakes = 8
+	turnRefusals   = 256
+	// maxSpare is how many idle coroutines are kept.
+	maxSpare = 256
+	// sweepEvery is about how late a connection may expire.
+	sweepEvery = 250 * time.Millisecond
+)
+
+// numbers counts connections, so that no two are ever taken for one.
+var numbers atomic.Uint64
+
+// Config describes a Loop.
+type Config struct {
+	Listener *stamp.Listener
+	TLS      *tls.Config
+	Clock    stamp.Clock
+	// Life is how long a connection may stay open.
+	Life time.Duration
+	// Admit says whether to serve a connection that has waited so long in the kernel's queue.
+	Admit func(waited time.Duration) bool
+}
+
+// Loop works connections. A turn is Wait, Read, any Writes, and Accept. One goroutine makes those calls, and Close.
+type Loop struct {
+	Config
+	tls     *tls.Config
+	poller  *poller
+	streams *stamp.Streams
+
+	byFD     map[int32]*conn
+	byNumber map[uint64]*conn
+	byAge    list.List
+	spare    []*coroutine
+
+	events []unix.EpollEvent
+	queued bool // connections wait to be accepted
+	in     []stamp.Datagram
+	frames bytes.Buffer
+}
+
+// NewLoop returns a loop that takes no connections until it is told to Listen.
+func NewLoop(config Config) (*Loop, error) {
+	p, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	l := &Loop{
+		Config: config, tls: config.TLS.Clone(), poller: p, streams: stamp.NewStreams(config.Clock),
+		byFD: map[int32]*conn{}, byNumber: map[uint64]*conn{},
+	}
+	l.tls.NextProtos = []string{"http/1.1"}
+	// Nothing sent here stays secret for longer than a challenge lives, so a post-quantum key exchange would add only cost.
+	l.tls.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+	// Resuming would save a signature, and cost as much in tickets.
+	l.tls.SessionTicketsDisabled, l.tls.DynamicRecordSizingDisabled = true, true
+	return l, nil
+}
+
+// Listen starts or stops taking new connections. Any goroutine may call it.
+func (l *Loop) Listen(on bool) error {
+	if on {
+		return l.poller.change(unix.EPOLL_CTL_ADD, l.Listener.FD, unix.EPOLLIN)
+	}
+	return l.poller.change(unix.EPOLL_CTL_DEL, l.Listener.FD, 0)
+}
+
+// Wake ends a Wait. Any goroutine may call it.
+func (l *Loop) Wake() { l.poller.ring() }
+
+// Now reads the clock.
+func (l *Loop) Now() time.Duration { return l.streams.Now() }
+
+// Wait returns when there may be work, and says whether there was some from the start.
+func (l *Loop) Wait() (behind bool) {
+	if !l.poller.alarmed && l.byAge.Len() > 0 {
+		for now := l.Now(); l.byAge.Len() > 0 && l.oldest().expires <= now; {
+			l.close(l.oldest())
+		}
+		l.poller.alarm(sweepEvery)
+	}
+	l.events = l.poller.wait()
+	return l.poller.early
+}
+
+// Read moves open connections on, and returns their messages. The slice is valid until the next call.
+func (l *Loop) Read() []stamp.Datagram {
+	for _, event := range l.events {
+		if c := l.byFD[event.Fd]; c != nil {
+			c.readable, c.hungUp = true, c.hungUp || event.Events&unix.EPOLLRDHUP != 0
+			l.resume(c)
+		}
+		l.queued = l.queued || int(event.Fd) == l.Listener.FD
+	}
+	in := l.in
+	l.in = l.in[:0]
+	return in
+}
+
+// Write sends each packet on its connection, and sets its At. Any packet but a probe ends the connection.
+func (l *Loop) Write(out []stamp.Datagram) {
+	for i := range out {
+		d := &out[i]
+		c := l.byNumber[d.Stream]
+		switch kind, _, _ := wire.Peek(d.Data); {
+		case c == nil:
+			d.Timed = false
+		case kind == wire.KindProbe:
+			// If TLS refuses the write, Left stays that of an earlier one.
+			c.send(ws.NewBinaryFrame(d.Data))
+			d.At = c.Left
+		default:
+			c.send(ws.NewBinaryFrame(d.Data), closing(ws.StatusNormalClosure, ""))
+			l.close(c)
+		}
+	}
+}
+
+// Accept begins a few handshakes, unless open connections have more work waiting.
+func (l *Loop) Accept() {
+	queued := l.queued
+	if l.queued = false; !queued || len(l.events) == turnEvents {
+		return
+	}
+	for begun, refused := 0, 0; begun < turnHandshakes && refused < turnRefusals; {
+		stream, err := l.streams.Accept(l.Listener)
+		switch {
+		case errors.Is(err, unix.EMFILE) && l.byAge.Len() > 0:
+			l.close(l.oldest())
+		case err != nil:
+			return
+		case l.Admit(stream.Silence()) && l.poller.change(unix.EPOLL_CTL_ADD, stream.FD, unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLET) == nil:
+			begun++
+			l.open(stream)
+		default:
+			refused++
+			_ = stream.Close()
+		}
+	}
+}
+
+func (l *Loop) open(stream stamp.Stream) {
+	if l.byAge.Len() >= MaxOpen {
+		l.close(l.oldest())
+	}
+	if len(l.spare) == 0 {
+		l.spare = append(l.spare, newCoroutine())
+	}
+	c := &conn{Stream: stream, loop: l, number: numbers.Add(1), expires: l.Now() + l.Life, readable: true}
+	c.coroutine, l.spare = l.spare[len(l.spare)-1], l.spare[:len(l.spare)-1]
+	c.coroutine.conn, c.place = c, l.byAge.PushBack(c)
+	l.byFD[int32(c.FD)], l.byNumber[c.number] = c, c
+	l.resume(c)
+}
+
+func (l *Loop) oldest() *conn { return l.byAge.Front().Value.(*conn) }
+
+func (l *Loop) resume(c *conn) {
+	if waiting, _ := c.coroutine.resume(); !waiting {
+		l.close(c)
+	}
+}
+
+func (l *Loop) close(c *conn) {
+	delete(l.byFD, int32(c.FD))
+	delete(l.byNumber, c.number)
+	l.byAge.Remove(c.place)
+	_ = c.Stream.Close()
+	if c.coroutine.conn != nil {
+		c.coroutine.resume() // its read fails, and it ends
+	}
+	if len(l.spare) < maxSpare {
+		l.spare = append(l.spare, c.coroutine)
+	} else {
+		c.coroutine.stop()
+	}
+}
+
+// Close closes the loop's connections.
+func (l *Loop) Close() error {
+	for l.byAge.Len() > 0 {
+		l.close(l.oldest())
+	}
+	for _, r := range l.spare {
+		r.stop()
+	}
+	return l.poller.close()
+}
