@@ -50,6 +50,8 @@ type Keyring struct {
 	// AuditKey endorses the signing keys, as in JWKS.
 	AuditKey string `json:"audit_key"`
 	Keys     []Key  `json:"keys"`
+	// RecoveryKey is the id of the recovery key, if the cluster has one.
+	RecoveryKey string `json:"recovery_key,omitzero"`
 }
 
 // Endorsements are an audit key's signatures of EndorsedMessage, by signing key id. The audit key

@@ -749,6 +749,28 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/api-keys/recover:
+    post:
+      operationId: recoverAdminKey
+      tags: [operator]
+      summary: Create an admin key with the recovery key
+      description: The answer has the secret, which cannot be shown again.
+      security: []
+      requestBody:
+        required: true
+        x-max-bytes: 65536
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/RecoveryProof'}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/APIKey'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/api-keys/{id}:
     delete:
       operationId: revokeAPIKey
@@ -1001,6 +1023,28 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Done'}
         '409': {$ref: '#/components/responses/Conflict'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/keyring/recovery:
+    put:
+      operationId: setRecoveryKey
+      tags: [operator]
+      summary: Set or replace the recovery key
+      description: Earlier backups still need the key of their day.
+      security: [{apiKey: [admin]}]
+      requestBody:
+        required: true
+        x-max-bytes: 65536
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/RecoveryKey'}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Done'}
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
@@ -1631,6 +1675,7 @@ components:
       properties:
         audit_key: {$ref: '#/components/schemas/PublicKey', description: 'Endorses the signing keys, as in JWKS.'}
         keys: {type: array, items: {$ref: '#/components/schemas/Key'}}
+        recovery_key: {type: string, description: 'The id of the recovery key, if the cluster has one.'}
     Listing:
       description: Ties a verifier's report key to its position. A new key or position is a new listing.
       type: object
@@ -1851,6 +1896,21 @@ components:
         records: {type: array, items: {$ref: '#/components/schemas/Record'}}
         next: {type: integer, format: int64, minimum: 0}
         more: {type: boolean}
+    RecoveryKey:
+      description: What a cluster keeps of the operator's recovery key. Neither part is secret.
+      type: object
+      additionalProperties: false
+      required: [reader, proof_hash]
+      properties:
+        reader: {type: string, contentEncoding: base64, description: The X25519 public key that a copy of the keyring is encrypted to.}
+        proof_hash: {type: string, contentEncoding: base64, description: The SHA-256 of the proof.}
+    RecoveryProof:
+      description: Shows that the caller has the recovery key.
+      type: object
+      additionalProperties: false
+      required: [proof]
+      properties:
+        proof: {type: string, contentEncoding: base64, description: 'The SHA-256 of "proof", a space and the text of the key.'}
     Region:
       description: A named area with its history.
       type: object

@@ -16,6 +16,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/agent"
+	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
@@ -118,6 +119,12 @@ func (s *server) tenantsAndKeys(t *testing.T) {
 
 	ring := ok[api.Keyring](t, s, key, "GET /v1/keyring", nil)
 	ok[none](t, s, key, "PUT /v1/keyring/endorsements", api.Endorsements{AuditKey: ring.AuditKey})
+	recovery := keyring.NewRecoverySecret()
+	public, err := recovery.Public()
+	require.NoError(t, err)
+	s.refused(t, s.request(t, key, "PUT /v1/keyring/recovery", api.RecoveryKey{Reader: public.Reader, ProofHash: []byte("short")}), api.CodeBadRequest, "SHA-256")
+	ok[none](t, s, key, "PUT /v1/keyring/recovery", public)
+	ok[none](t, s, "", "POST /v1/api-keys/recover", recovery.Proof())
 	activate := "POST /v1/keyring/" + ok[api.Key](t, s, key, "POST /v1/keyring?kind=sealing", nil).ID + "/activate"
 	ok[none](t, s, key, activate+"?force=true", nil)
 	ok[none](t, s, key, "POST /v1/keyring/"+ok[api.Key](t, s, key, "POST /v1/keyring?kind=signing", nil).ID+"/revoke", nil)

@@ -12,7 +12,8 @@ import (
 )
 
 func (a *app) apiKeysCommand() *cobra.Command {
-	return parent("api-keys", "Create, list and revoke API keys", a.apiKeysCreateCommand(), a.apiKeysListCommand(), a.apiKeysRevokeCommand())
+	return parent("api-keys", "Create, list and revoke API keys",
+		a.apiKeysCreateCommand(), a.apiKeysListCommand(), a.apiKeysRevokeCommand(), a.apiKeysRecoverCommand())
 }
 
 func (a *app) apiKeysCreateCommand() *cobra.Command {

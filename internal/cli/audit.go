@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"regioncheck/api"
 	"regioncheck/client"
@@ -35,7 +36,7 @@ With --json each is one line, with its token and evidence.`,
   regioncheck audit --after 812 --follow --json`,
 		Args: cobra.NoArgs,
 		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
-			err := a.listVerdicts(cmd, service, query, cmp.Or(limit, math.MaxUint), follow)
+			err := a.listVerdicts(cmd, service.Audit, query, cmp.Or(limit, math.MaxUint), follow)
 			if follow && cmd.Context().Err() != nil {
 				return nil //nolint:nilerr // Ctrl-C is how following ends
 			}
@@ -43,18 +44,24 @@ With --json each is one line, with its token and evidence.`,
 		}),
 	}
 	flags := command.Flags()
-	flags.Uint64Var(&query.After, "after", 0, "start after this sequence number")
+	auditFlags(flags, &query)
 	flags.UintVar(&limit, "limit", 0, "stop after this many; default: all")
-	flags.StringVar(&query.Subject, "subject", "", "only this subject's")
-	timeFlag(flags, &query.From, "from", "only those saved from this date or time")
-	timeFlag(flags, &query.To, "to", "only those saved before this date or time")
 	flags.BoolVarP(&follow, "follow", "f", false, "wait for new verdicts")
 	command.MarkFlagsMutuallyExclusive("follow", "to")
 	command.AddCommand(a.auditShowCommand(), a.auditExportCommand())
 	return command
 }
 
-func (a *app) listVerdicts(cmd *cobra.Command, service *client.Client, query api.AuditQuery, limit uint, follow bool) error {
+func auditFlags(flags *pflag.FlagSet, query *api.AuditQuery) {
+	flags.Uint64Var(&query.After, "after", 0, "start after this sequence number")
+	flags.StringVar(&query.Subject, "subject", "", "only this subject's")
+	timeFlag(flags, &query.From, "from", "only those saved from this date or time")
+	timeFlag(flags, &query.To, "to", "only those saved before this date or time")
+}
+
+type auditReader func(context.Context, api.AuditQuery) (*api.AuditPage, error)
+
+func (a *app) listVerdicts(cmd *cobra.Command, read auditReader, query api.AuditQuery, limit uint, follow bool) error {
 	var patience time.Duration
 	if follow {
 		query.Wait, patience = followWait, followPatience
@@ -62,7 +69,7 @@ func (a *app) listVerdicts(cmd *cobra.Command, service *client.Client, query api
 	for first := true; limit > 0; first = false {
 		query.Limit = int(min(limit, api.MaxAuditLimit))
 		page, err := client.Retry(cmd.Context(), patience, func(ctx context.Context) (*api.AuditPage, error) {
-			return service.Audit(ctx, query)
+			return read(ctx, query)
 		})
 		if err != nil {
 			return err

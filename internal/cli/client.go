@@ -13,13 +13,17 @@ import (
 
 // client connects to the cluster that the shared flags name.
 func (a *app) client(cmd *cobra.Command) (*client.Client, error) {
-	config := client.Config{URLs: a.urls(), Tenant: a.tenantName(), Sticky: true}
+	key, err := a.key(cmd)
+	if err != nil {
+		return nil, err
+	}
+	return a.clientWith(cmd, key)
+}
+
+func (a *app) clientWith(cmd *cobra.Command, apiKey string) (*client.Client, error) {
+	config := client.Config{URLs: a.urls(), APIKey: apiKey, Tenant: a.tenantName(), Sticky: true}
 	if len(config.URLs) == 0 {
 		return nil, usageErrorf("name a coordinator with --url or $REGIONCHECK_URL")
-	}
-	var err error
-	if config.APIKey, err = a.key(cmd); err != nil {
-		return nil, err
 	}
 	if file := cmp.Or(a.ca, os.Getenv("REGIONCHECK_CA")); file != "" {
 		pem, err := readText(cmd, file)

@@ -23,10 +23,11 @@ func (a *app) initCommand() *cobra.Command {
 		Short: "Make a new cluster's keys and its founding nodes' credentials",
 		Long: `Make a new cluster's keys and its founding nodes' credentials in DIR, which must be new or empty:
 
-  ca.pem      the authority that clients trust
-  admin.key   the first admin API key
-  audit.key   the key that endorses signing keys; keep it offline
-  nodes/NAME  each founder's credentials; move each folder to its machine
+  ca.pem        the authority that clients trust
+  admin.key     the first admin API key
+  audit.key     the key that endorses signing keys; keep it offline
+  recovery.key  with a backup, makes the cluster again; keep it offline
+  nodes/NAME    each founder's credentials; move each folder to its machine
 
 The plan is JSON. It needs a replica and a coordinator at least, and other nodes can join later:
 
@@ -50,19 +51,24 @@ holds for fibre. Up to 300 also holds against microwave links, and confirms fewe
 			if err != nil {
 				return err
 			}
-			return a.print(cmd, in, func(w io.Writer) {
-				fmt.Fprintf(w, "Made credentials for %d nodes. Move each of %s to its machine.\n", len(plan.Nodes), in.Credentials("*"))
-				fmt.Fprintf(w, "Give auditors this key to pin: %s\nOnce the nodes run, use:\n\n", in.AuditKey)
-				fmt.Fprintf(w, "  export REGIONCHECK_URL=%s\n", shellWord(strings.Join(in.URLs, ",")))
-				fmt.Fprintf(w, "  export REGIONCHECK_CA=%s\n", shellWord(in.CAFile))
-				fmt.Fprintf(w, "  export REGIONCHECK_API_KEY_FILE=%s\n", shellWord(in.AdminKeyFile))
-			})
+			return a.print(cmd, in, func(w io.Writer) { writeInstallation(w, in) })
 		},
 	}
 	command.Flags().StringVar(&planFile, "plan", "", "JSON file that describes the founding nodes, or - for standard input")
 	command.Flags().BoolVar(&lab, "lab", false, "allow a speed below 205, for an emulated map; such verdicts prove nothing")
 	needFlags(command, "plan")
 	return command
+}
+
+func writeInstallation(w io.Writer, in *install.Installation) {
+	fmt.Fprintf(w, "Made credentials for every node. Move each of %s to its machine.\n", in.Credentials("*"))
+	if in.RecoveryKeyFile != "" {
+		fmt.Fprintf(w, "Keep %s offline: with a backup, it makes the whole cluster again.\n", in.RecoveryKeyFile)
+	}
+	fmt.Fprintf(w, "Give auditors this key to pin: %s\nOnce the nodes run, use:\n\n", in.AuditKey)
+	fmt.Fprintf(w, "  export REGIONCHECK_URL=%s\n", shellWord(strings.Join(in.URLs, ",")))
+	fmt.Fprintf(w, "  export REGIONCHECK_CA=%s\n", shellWord(in.CAFile))
+	fmt.Fprintf(w, "  export REGIONCHECK_API_KEY_FILE=%s\n", shellWord(in.AdminKeyFile))
 }
 
 // readPlan is as strict as the API, so that a position with no longitude is not put at Greenwich.

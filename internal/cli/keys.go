@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/pem"
 	"errors"
@@ -18,7 +19,8 @@ import (
 
 func (a *app) keysCommand() *cobra.Command {
 	command := parent("keys", "List, rotate and revoke the keys that coordinators share",
-		a.keysListCommand(), a.keysStageCommand(), a.keysRotateCommand(), a.keysRevokeCommand(), a.keysEndorseCommand(), a.keysCACommand())
+		a.keysListCommand(), a.keysStageCommand(), a.keysRotateCommand(), a.keysRevokeCommand(), a.keysEndorseCommand(),
+		a.keysRecoveryCommand(), a.keysCACommand())
 	command.Long = `List, rotate and revoke the keys that coordinators share. There are three kinds:
 
   sealing    seals challenge tokens
@@ -43,6 +45,7 @@ func (a *app) keysListCommand() *cobra.Command {
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", key.ID, key.Kind, key.State, timeCell(key.CreatedAt))
 			}
 			fmt.Fprintf(w, "\nAudit key: %s\n", ring.AuditKey)
+			fmt.Fprintf(w, "Recovery key: %s\n", cmp.Or(ring.RecoveryKey, "none; make one with 'regioncheck keys recovery FILE'"))
 		}),
 	}
 }

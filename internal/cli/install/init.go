@@ -1,4 +1,4 @@
-// Package install makes the credentials of a new cluster, and of a node that joins one.
+// Package install makes the credentials of a new or recovered cluster, and of a node that joins one.
 package install
 
 import (
@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,7 +37,7 @@ type Plan struct {
 	Nodes []api.NodeSpec `json:"nodes"`
 }
 
-// Installation is what Init made.
+// Installation is what Init or Recover made.
 type Installation struct {
 	Dir string `json:"dir"`
 	// URLs are the coordinators'.
@@ -51,7 +49,9 @@ type Installation struct {
 	AdminKeyFile string `json:"admin_key_file"`
 	// AuditKey is the public key that auditors pin, and AuditKeyFile holds its private half.
 	AuditKey     string `json:"audit_key"`
-	AuditKeyFile string `json:"audit_key_file"`
+	AuditKeyFile string `json:"audit_key_file,omitzero"`
+	// RecoveryKeyFile holds the recovery key, if one was made.
+	RecoveryKeyFile string `json:"recovery_key_file,omitzero"`
 }
 
 // Credentials returns the named founder's credentials folder.
@@ -64,26 +64,7 @@ func (p *Plan) check() error {
 	case p.Speed < judge.DefaultSpeed && !p.Lab:
 		return fmt.Errorf("signals in fibre beat %v km/ms, so verdicts would be false: only a lab (--lab) may go below %v", p.Speed, judge.DefaultSpeed)
 	}
-	count, names := map[identity.Role]int{}, map[string]bool{}
-	for i, spec := range p.Nodes {
-		err := enrol.CheckSpec(spec)
-		for _, earlier := range p.Nodes[:i] {
-			err = cmp.Or(err, enrol.CheckApart(earlier, spec))
-		}
-		if err != nil {
-			return err
-		}
-		// Each name is also a folder's, and some file systems ignore case.
-		if names[strings.ToLower(spec.Name)] {
-			return fmt.Errorf("two nodes are called %s", spec.Name)
-		}
-		names[strings.ToLower(spec.Name)] = true
-		count[identity.Role(spec.Role)]++
-	}
-	if count[identity.Ledger] == 0 || count[identity.Coordinator] == 0 {
-		return errors.New("a cluster needs at least one ledger node and one coordinator")
-	}
-	return nil
+	return checkNodes(p.Nodes)
 }
 
 // Init makes a cluster's keys and its founders' credentials in dir, which must be new or empty.
@@ -92,11 +73,8 @@ func Init(dir string, plan Plan) (*Installation, error) {
 	if err := cmp.Or(plan.check(), credentials.Vacant(dir)); err != nil {
 		return nil, err
 	}
-	in := &Installation{
-		Dir: dir, CAFile: filepath.Join(dir, identity.TrustFile), Roots: x509.NewCertPool(),
-		AdminKey: catalog.NewSecret(admin.APIKeyPrefix), AdminKeyFile: filepath.Join(dir, "admin.key"),
-		AuditKeyFile: filepath.Join(dir, "audit.key"),
-	}
+	in := newInstallation(dir)
+	in.AuditKeyFile = filepath.Join(dir, "audit.key")
 	auditKey, err := keyfile.EnsureEd25519(in.AuditKeyFile)
 	if err != nil {
 		return nil, err
@@ -105,69 +83,69 @@ func Init(dir string, plan Plan) (*Installation, error) {
 	if err != nil {
 		return nil, err
 	}
-	in.AuditKey = keys.AuditKey.String()
-	trusted, err := keys.Trusted()
+	if err := in.makeRecoveryKey(keys); err != nil {
+		return nil, err
+	}
+	founders, err := enlist(plan.Nodes, plan.Speed, keys)
 	if err != nil {
 		return nil, err
 	}
-	in.Roots.AddCert(trusted[0])
-	for _, spec := range plan.Nodes {
-		if spec.Role == string(identity.Coordinator) {
-			in.URLs = append(in.URLs, "https://"+spec.Address)
+	seed := &enrol.Seed{
+		Settings: catalog.Settings{Speed: plan.Speed, Lab: plan.Lab}, Nodes: founders.nodes(),
+		APIKeys: map[string]catalog.APIKey{catalog.HashSecret(in.AdminKey): catalog.AdminKey("first admin key")},
+	}
+	if seed.Keyring, err = keys.Encrypt(); err != nil {
+		return nil, err
+	}
+	for _, m := range founders {
+		if m.state.Founder = m.node.Role() == identity.Ledger; m.node.Role() == identity.Coordinator {
+			m.state.Seed = seed
 		}
 	}
-	return in, errors.Join(
-		in.found(plan, keys),
+	return in, in.write(keys, founders)
+}
+
+func newInstallation(dir string) *Installation {
+	return &Installation{
+		Dir: dir, CAFile: filepath.Join(dir, identity.TrustFile), Roots: x509.NewCertPool(),
+		AdminKey: catalog.NewSecret(admin.APIKeyPrefix), AdminKeyFile: filepath.Join(dir, "admin.key"),
+	}
+}
+
+// WriteRecoveryKey makes a recovery key in a file.
+func WriteRecoveryKey(file string) (keyring.RecoverySecret, error) {
+	secret := keyring.NewRecoverySecret()
+	return secret, keyfile.Write(file, []byte(secret+"\n"))
+}
+
+func (in *Installation) makeRecoveryKey(keys *keyring.Keys) error {
+	in.RecoveryKeyFile = filepath.Join(in.Dir, "recovery.key")
+	secret, err := WriteRecoveryKey(in.RecoveryKeyFile)
+	if err == nil {
+		keys.Recovery, err = secret.Public()
+	}
+	return err
+}
+
+// write saves the nodes' folders, the authority and the admin key.
+func (in *Installation) write(keys *keyring.Keys, nodes members) error {
+	trusted, err := keys.Trusted()
+	if err != nil {
+		return err
+	}
+	in.AuditKey = keys.AuditKey.String()
+	in.Roots.AddCert(trusted[0])
+	var group errgroup.Group
+	group.SetLimit(writers)
+	for _, m := range nodes {
+		if m.node.Role() == identity.Coordinator {
+			in.URLs = append(in.URLs, "https://"+m.state.Spec.Address)
+		}
+		group.Go(func() error { return credentials.Create(in.Credentials(m.state.Spec.Name), m.state, m.cert, m.key) })
+	}
+	return errors.Join(
+		group.Wait(),
 		keyfile.Write(in.CAFile, identity.EncodeCertificates(trusted...)),
 		keyfile.Write(in.AdminKeyFile, []byte(in.AdminKey+"\n")),
 	)
-}
-
-// found writes the founders' folders.
-func (in *Installation) found(plan Plan, keys *keyring.Keys) error {
-	seed := &enrol.Seed{
-		Settings: catalog.Settings{Speed: plan.Speed, Lab: plan.Lab},
-		APIKeys: map[string]catalog.APIKey{
-			catalog.HashSecret(in.AdminKey): {Label: "first admin key", Scopes: []api.Scope{api.ScopeAdmin}, Created: time.Now().UTC()},
-		},
-	}
-	// Coordinators hold the seed, so nothing is written until it is whole.
-	var writes []func() error
-	for _, spec := range plan.Nodes {
-		role := identity.Role(spec.Role)
-		state := credentials.State{Spec: spec, Founder: role == identity.Ledger}
-		if role != identity.Ledger {
-			state.Secrets = []credentials.Secret{credentials.NewSecret()}
-		}
-		public, err := state.PublicKey()
-		if err != nil {
-			return err
-		}
-		if role == identity.Coordinator {
-			state.Seed, keys.Readers[spec.Name] = seed, public
-		}
-		if state.Cluster, err = enrol.Describe(role, plan.Speed, keys, plan.Nodes); err != nil {
-			return err
-		}
-		key, err := identity.NewKey()
-		if err != nil {
-			return err
-		}
-		cert, err := enrol.Issue(keys, spec, &key.PublicKey)
-		if err != nil {
-			return err
-		}
-		seed.Nodes = append(seed.Nodes, enrol.NewNode(spec, public, cert, keys))
-		writes = append(writes, func() error { return credentials.Create(in.Credentials(spec.Name), state, cert, key) })
-	}
-	var err error
-	if seed.Keyring, err = keys.Encrypt(); err != nil {
-		return err
-	}
-	var group errgroup.Group
-	group.SetLimit(writers)
-	for _, write := range writes {
-		group.Go(write)
-	}
-	return group.Wait()
 }

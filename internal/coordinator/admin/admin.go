@@ -81,10 +81,12 @@ func Mount(rt *web.Router, config Config) {
 	rt.JSON("GET /v1/keyring", api.ScopeMonitor, s.keyring)
 	rt.JSON("POST /v1/keyring", api.ScopeAdmin, s.logged(s.stageKey))
 	rt.JSON("PUT /v1/keyring/endorsements", api.ScopeAdmin, s.logged(s.endorse))
+	rt.JSON("PUT /v1/keyring/recovery", api.ScopeAdmin, s.logged(s.setRecoveryKey))
 	rt.JSON("POST /v1/keyring/{id}/activate", api.ScopeAdmin, s.logged(s.activateKey))
 	rt.JSON("POST /v1/keyring/{id}/revoke", api.ScopeAdmin, s.logged(s.revokeKey))
 
-	// These take a join token or a node's certificate in place of an API key.
+	// These take the recovery key, a join token or a node's certificate in place of an API key.
+	rt.JSON("POST /v1/api-keys/recover", web.Public, s.recoverAdminKey)
 	rt.JSON(http.MethodPost+" "+enrol.JoinPath, web.Public, s.join)
 	rt.JSON(http.MethodPost+" "+enrol.CheckInPath, web.Public, s.checkIn)
 	rt.JSON(http.MethodPost+" "+healthPath, web.Public, s.health)

@@ -28,7 +28,7 @@ func (s *service) keyring(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	described := api.Keyring{AuditKey: keys.AuditKey.String()}
+	described := api.Keyring{AuditKey: keys.AuditKey.String(), RecoveryKey: keys.Recovery.ID()}
 	for _, key := range keys.List {
 		described.Keys = append(described.Keys, key.Key)
 	}

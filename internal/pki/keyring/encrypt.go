@@ -5,6 +5,7 @@ import (
 	"crypto/hpke"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/go-json-experiment/json"
 )
@@ -17,8 +18,8 @@ var (
 	purpose = []byte("regioncheck keyring v1")
 )
 
-// Encrypted is the keyring in the catalog: one HPKE ciphertext for each
-// coordinator. Each is a few kilobytes, so a shared data key would save little.
+// Encrypted is the keyring in the catalog: one HPKE ciphertext for each coordinator,
+// and one for the recovery key. Each is a few kilobytes, so a shared data key would save little.
 type Encrypted struct {
 	Copies map[string][]byte `json:"copies"`
 }
@@ -39,17 +40,25 @@ func (k *Keys) Encrypt() (*Encrypted, error) {
 	if err != nil {
 		return nil, err
 	}
+	readers := maps.Clone(k.Readers)
+	if k.Recovery != nil {
+		readers[recoveryReader] = k.Recovery.Reader
+	}
 	out := &Encrypted{Copies: map[string][]byte{}}
-	for name, public := range k.Readers {
-		key, err := kem.NewPublicKey(public)
-		if err == nil {
-			out.Copies[name], err = hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES256GCM(), purpose, plain)
-		}
-		if err != nil {
+	for name, public := range readers {
+		if out.Copies[name], err = seal(public, plain); err != nil {
 			return nil, fmt.Errorf("encrypt the keyring for %s: %w", name, err)
 		}
 	}
 	return out, nil
+}
+
+func seal(public, plain []byte) ([]byte, error) {
+	key, err := kem.NewPublicKey(public)
+	if err != nil {
+		return nil, err
+	}
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES256GCM(), purpose, plain)
 }
 
 // Decrypt opens the named coordinator's copy with whichever secret fits.

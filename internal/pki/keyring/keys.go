@@ -1,7 +1,7 @@
 // Package keyring holds the secrets that all coordinators share: the keys that
 // seal tokens, sign verdicts and issue certificates. They are kept in the
-// catalog, encrypted to each coordinator's own secret, so neither a replica's
-// disk nor a backup gives them away.
+// catalog, encrypted to each coordinator's own secret and to the recovery key,
+// so neither a replica's disk nor a backup gives them away.
 package keyring
 
 import (
@@ -28,6 +28,8 @@ type Keys struct {
 	List     []Key         `json:"keys"`
 	// Readers holds the public half of each coordinator's secret, by its name.
 	Readers map[string][]byte `json:"readers"`
+	// Recovery is the public half of the operator's RecoverySecret. A cluster of 0.1.1 has none at first.
+	Recovery *api.RecoveryKey `json:"recovery,omitzero"`
 }
 
 // A Key is one shared secret.
