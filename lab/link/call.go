@@ -73,6 +73,13 @@ func (c *Call) Via(position geo.Point, proxy Proxy) {
 	}
 }
 
+// Move has a verifier reach another machine, at that position, on the same kind of link.
+func (c *Call) Move(verifier int, position geo.Point) {
+	path := c.path
+	path.Position = position
+	c.legs[verifier].oneWay = path.oneWay(c.legs[verifier].to)
+}
+
 // Run starts the prover and waits until it is done.
 func (c *Call) Run(ctx context.Context, prover Prover) error {
 	c.prover = prover

@@ -72,6 +72,11 @@ func (c *check) play(ctx context.Context) error {
 		return err
 	}
 	c.submissions, c.line.Links, c.line.FlightMs = m.Submissions, m.Links, m.FlightMs
+	for _, at := range m.Copies {
+		c.line.Copies = append(c.line.Copies, [2]float64{at.Lat, at.Lon})
+		c.line.Lat, c.line.Lon = m.Copies[0].Lat, m.Copies[0].Lon
+	}
+	c.takeLies(j.Cheater, challenge)
 	c.line.QueuedMs = max(0, math.Round(1000*(m.BeganMs-c.line.IssuedMs))/1000)
 	if c.hold > 0 {
 		c.line.HoldMs = link.Millis(c.hold)
@@ -102,7 +107,7 @@ func (c *check) prepare(ctx context.Context) (j job, hint geo.Point, err error) 
 		j.Path = new(g.path(c.Position))
 		return j, cheat.Disguise(r, c.Position), nil
 	}
-	if j.Cheater, err = cheat.New(c.Kind, r, c.Position, g.config.Fleet, g.config.Slow); err != nil {
+	if j.Cheater, err = cheat.New(c.Kind, c.Region, c.Position, g.config.Fleet, g.config.Slow); err != nil {
 		return j, hint, err
 	}
 	if c.Kind == cheat.Replay {

@@ -144,7 +144,7 @@ func (c *crowd) draw(rng *rand.Rand) member {
 func (c *crowd) prover(m member) Prover {
 	kind := slices.Index(scenario.CheaterKinds, m.kind)
 	rng := rand.New(rand.NewPCG(link.Mix(c.seed, uint64(kind)), link.Mix(c.seed, uint64(m.number))))
-	p := Prover{Tenant: c.stream.Tenant, Kind: m.kind}
+	p := Prover{Tenant: c.stream.Tenant, Kind: m.kind, Policy: c.stream.Policy}
 	h := &c.homes[c.weight.Draw(rng)]
 	switch {
 	case m.kind != history.Honest:

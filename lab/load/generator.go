@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"math"
 	"net/netip"
+	"sync"
 
 	"regioncheck/api"
 	"regioncheck/client"
@@ -48,6 +49,7 @@ type Generator struct {
 	delays  world.Map
 	lines   *link.Pool[job, measured]
 	tenants map[string]*tenant
+	liars   sync.Map // a verifier's id to its cheat.Liar
 }
 
 // tenant has clients of its own, so that one tenant's queue for connections never holds up another's.

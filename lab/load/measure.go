@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/geo"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
 	"regioncheck/lab/load/cheat"
@@ -30,6 +31,7 @@ type job struct {
 type measured struct {
 	Submissions       []api.Submission
 	Links             []history.Link
+	Copies            []geo.Point
 	BeganMs, FlightMs float64
 }
 
@@ -49,5 +51,5 @@ func measure(network *link.Network, challenge *api.Challenge, j job) (m measured
 	}
 	var line history.Check
 	attempt.Call.Record(&line, origin)
-	return measured{attempt.Submissions, line.Links, began, line.FlightMs}, nil
+	return measured{attempt.Submissions, line.Links, attempt.Copies, began, line.FlightMs}, nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/places"
+	"regioncheck/internal/geo/region"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/run/auditor"
 	"regioncheck/lab/run/report"
@@ -98,7 +99,7 @@ func (l *leader) conclude(ctx context.Context) (*report.Report, error) {
 	l.say("checking %d checks against %d saved verdicts", len(all.Checks), len(l.audit.Verdicts))
 	record := &history.Record{
 		Checks: all.Checks, Audit: l.audit.Verdicts, Reads: l.reads, Faults: all.Faults, SkewMs: history.Ms(2 * all.Doubt),
-		Sites: map[string]history.Site{}, Centres: map[string]geo.Point{},
+		Sites: map[string]history.Site{}, Centres: map[string]geo.Point{}, Regions: map[string]*region.Region{},
 	}
 	for _, v := range l.Verifiers {
 		record.Sites[v.ID] = history.Site{Metro: v.Metro, Position: v.Position}
@@ -108,7 +109,7 @@ func (l *leader) conclude(ctx context.Context) (*report.Report, error) {
 		if err != nil {
 			return nil, err
 		}
-		record.Centres[id] = r.Centre()
+		record.Centres[id], record.Regions[id] = r.Centre(), r
 	}
 
 	var writers errgroup.Group

@@ -26,6 +26,7 @@ const (
 	factReady   fact[bool]          = "ready"   // of a host
 	factStart   fact[time.Duration] = "start"   // when the load starts, from the board's epoch
 	factVictims fact[[]string]      = "victims" // of a fault
+	factSecret  fact[[]byte]        = "secret"  // of a verifier that lies
 	factPlayed  fact[bool]          = "played"  // of a host: its last check has ended
 	factQuiet   fact[bool]          = "quiet"   // all load has ended
 	factEnd     fact[bool]          = "end"     // the nodes may stop, or the run has failed

@@ -183,7 +183,7 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	watchers.Go(func() {
 		defer close(healed)
 		var err error
-		h.result.Faults, err = faults.Play(ctx, h.Scenario, start, h.cluster, h.blocked.note(h.Scenario, victims))
+		h.result.Faults, err = faults.Play(ctx, h.Scenario, start, lyingStage{h.cluster, h, ctx}, h.blocked.note(h.Scenario, victims))
 		h.found.AddEach(history.FaultNotDone, err)
 	})
 	var err error

@@ -32,7 +32,7 @@ var namedMaps = sync.OnceValue(func() map[string]Map {
 	return must(named, err)
 })
 
-// MapNamed returns the map "fibre", "backbone", "internet" or "broadband".
+// MapNamed returns the map "fibre", "backbone", "internet", "broadband" or "mobile".
 func MapNamed(name string) (Map, error) {
 	m, ok := namedMaps()[name]
 	if !ok {

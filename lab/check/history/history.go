@@ -31,9 +31,14 @@ type Check struct {
 	Region    string `json:"region"`
 	Kind      string `json:"kind"`
 	// Lat and Lon are the truth.
-	Lat  float64 `json:"lat"`
-	Lon  float64 `json:"lon"`
-	Hint bool    `json:"hint"`
+	Lat float64 `json:"lat"`
+	Lon float64 `json:"lon"`
+	// Copies has the latitude and longitude of each copy of a key that has several. Lat and Lon are then those of the
+	// one nearest to the region.
+	Copies [][2]float64 `json:"copies,omitempty"`
+	// Liars are the verifiers that signed a false round trip for this prover.
+	Liars []string `json:"liars,omitempty"`
+	Hint  bool     `json:"hint"`
 	// Provable says that the whole running fleet, on this prover's links and without load, could confirm it.
 	Provable bool `json:"provable"`
 	// StartMs is when the check was due, so that a late generator counts as latency.

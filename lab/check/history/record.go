@@ -4,18 +4,36 @@ import (
 	"slices"
 
 	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/region"
 )
 
 // Verdict is a line of audit.jsonl, less the fields that the checker does not need.
 type Verdict struct {
-	Challenge string   `json:"challenge"`
-	Tenant    string   `json:"tenant"`
-	Seq       uint64   `json:"seq"`
-	Region    string   `json:"region"`
-	Outcome   string   `json:"outcome"`
-	Reason    string   `json:"reason"`
-	Evidence  Evidence `json:"evidence"`
+	Challenge    string   `json:"challenge"`
+	Tenant       string   `json:"tenant"`
+	Seq          uint64   `json:"seq"`
+	Region       string   `json:"region"`
+	Outcome      string   `json:"outcome"`
+	Reason       string   `json:"reason"`
+	Within       *Circle  `json:"within,omitzero"`
+	MaxKmOutside *float64 `json:"max_km_outside,omitzero"`
+	MinKmInside  *float64 `json:"min_km_inside,omitzero"`
+	Evidence     Evidence `json:"evidence"`
 }
+
+// Circle is everywhere within RadiusKm of Centre.
+type Circle struct {
+	Centre   Place   `json:"centre"`
+	RadiusKm float64 `json:"radius_km"`
+}
+
+// Place is a position in degrees.
+type Place struct {
+	Lat float64 `json:"lat"`
+	Lon float64 `json:"lon"`
+}
+
+func (p Place) point() geo.Point { return geo.Point(p) }
 
 // Evidence lists every verifier that was picked for a challenge.
 type Evidence struct {
@@ -54,9 +72,10 @@ type Record struct {
 	Reads  []Read
 	Faults []Fault
 
-	// Sites is keyed by verifier, and Centres by region.
+	// Sites is keyed by verifier, and Centres and Regions by region.
 	Sites   map[string]Site
 	Centres map[string]geo.Point
+	Regions map[string]*region.Region
 	// SkewMs bounds how far apart two machines' times for one moment can be.
 	SkewMs float64
 

@@ -60,7 +60,10 @@ func (t *Tokens) Verify(token string, v *Verdict, found *Violations) {
 	case err != nil:
 		found.Add(BadToken, "%s: %v", v.Challenge, err)
 	case signed.Challenge != v.Challenge || signed.Tenant != v.Tenant || signed.Seq != v.Seq ||
-		signed.Region != v.Region || signed.Outcome != v.Outcome || signed.Reason != v.Reason:
+		signed.Region != v.Region || signed.Outcome != v.Outcome || signed.Reason != v.Reason ||
+		!same(signed.Within, v.Within) || !same(signed.MaxKmOutside, v.MaxKmOutside) || !same(signed.MinKmInside, v.MinKmInside):
 		found.Add(BadToken, "%s, %s and number %d of %s, has a token that says %+v", v.Challenge, v.Outcome, v.Seq, v.Tenant, signed)
 	}
 }
+
+func same[T comparable](a, b *T) bool { return a == b || a != nil && b != nil && *a == *b }

@@ -41,8 +41,8 @@ func (r *Record) verifyOutcomes(found *Violations) {
 			found.Add(NoReason, "%s: %s with no reason", c.Challenge, saved.Outcome)
 		}
 	}
-	if !anyone {
-		found.Add(NobodyConfirmed, "none of %d checks was confirmed", len(r.Checks))
+	if !anyone && slices.ContainsFunc(r.Checks, func(c Check) bool { return c.Provable }) {
+		found.Add(NobodyConfirmed, "none of %d checks was confirmed, though some could be", len(r.Checks))
 	}
 }
 
@@ -75,10 +75,17 @@ func (r *Record) verifyCounted(c *Check, m Measurement, faults []Fault, found *V
 		found.Add(NeverMeasured, "%s: %s counted, but never probed this %s prover", c.Challenge, m.Verifier, c.Kind)
 		return
 	}
+	if slices.Contains(c.Liars, m.Verifier) {
+		return
+	}
 	if float64(m.RTTUs) < link.InjectedUs {
 		found.Add(ShortRoundTrip, "%s: %s counted %d µs, but %.1f µs were injected", c.Challenge, m.Verifier, m.RTTUs, link.InjectedUs)
 	}
-	if km := geo.DistanceKm(r.Sites[m.Verifier].Position, geo.Point{Lat: c.Lat, Lon: c.Lon}); km > m.RadiusKm {
+	km := math.Inf(1)
+	for _, holder := range c.holders() {
+		km = min(km, geo.DistanceKm(r.Sites[m.Verifier].Position, holder))
+	}
+	if km > m.RadiusKm {
 		found.Add(DiscMissesProver, "%s: %s's disc is %.1f km, but the prover was %.1f km away", c.Challenge, m.Verifier, m.RadiusKm, km)
 	}
 	for _, f := range faults {
@@ -93,7 +100,7 @@ func (r *Record) verifyCounted(c *Check, m Measurement, faults []Fault, found *V
 func (r *Record) spoils(f Fault, c *Check, link *Link) bool {
 	earliest, latest := f.FromMs-r.SkewMs, f.FromMs+r.SkewMs
 	action := scenario.Action(f.Do)
-	if action == scenario.SlowDisk {
+	if action == scenario.SlowDisk || action == scenario.Lie {
 		return false
 	}
 	if action != scenario.CutFromCoordinators && c.IssuedMs > latest && link.ReportMs < f.ToMs-r.SkewMs {

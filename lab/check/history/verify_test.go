@@ -14,12 +14,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/region"
 )
+
+// square reaches 425 km or more from 40,-83.
+var square, _ = region.Parse([]byte(`{"type":"Polygon","coordinates":[[[-88,35],[-78,35],[-78,45],[-88,45],[-88,35]]]}`), region.Options{})
 
 // soundRecord has n confirmed checks, 100 ms apart, each measured by four verifiers 100 km round it.
 func soundRecord(n int) *Record {
 	centre := geo.Point{Lat: 40, Lon: -83}
 	r := &Record{Centres: map[string]geo.Point{"R": centre}, Sites: map[string]Site{}}
+	r.Regions = map[string]*region.Region{"R": square}
 	names := []string{"north", "east", "south", "west"}
 	for i, name := range names {
 		r.Sites[name] = Site{Metro: name, Position: geo.Destination(centre, float64(90*i), 100)}
@@ -27,7 +32,7 @@ func soundRecord(n int) *Record {
 	for i := range n {
 		at, id, seq := float64(100*i), fmt.Sprint("c", i), uint64(i+1)
 		c := Check{
-			Challenge: id, Tenant: "t", Region: "R", Kind: Honest, Lat: centre.Lat, Lon: centre.Lon, StartMs: at, IssuedMs: at + 1,
+			Challenge: id, Tenant: "t", Region: "R", Kind: Honest, Lat: centre.Lat, Lon: centre.Lon, StartMs: at, IssuedMs: at + 1, Provable: true,
 			Answers: []Answer{{SentMs: at + 10, GotMs: at + 15, Outcome: Confirmed, Seq: seq}},
 		}
 		v := Verdict{Challenge: id, Tenant: "t", Seq: seq, Region: "R", Outcome: Confirmed}
@@ -53,6 +58,19 @@ func (r *Record) setOutcome(i int, outcome, reason string) {
 	r.Checks[i].Answers[0].Outcome, r.Checks[i].Answers[0].Reason = outcome, reason
 }
 
+// reject has a check claim a region that is 1,000 km away, and be rejected.
+func (r *Record) reject(i int) {
+	r.Regions["far"], _ = region.Parse([]byte(`{"type":"Polygon","coordinates":[[[-88,50],[-78,50],[-78,55],[-88,55],[-88,50]]]}`), region.Options{})
+	r.Checks[i].Region, r.Audit[i].Region = "far", "far"
+	r.setOutcome(i, Rejected, "outside")
+}
+
+func (r *Record) setRadii(i int, radii ...float64) {
+	for j, km := range radii {
+		r.Audit[i].Evidence.Measurements[j].RadiusKm = km
+	}
+}
+
 // holdLast makes the last check's reports from "east", and its submission, come at the given time.
 func (r *Record) holdLast(reportMs, sentMs float64) {
 	r.Checks[2].Link("east").ReportMs = reportMs
@@ -74,7 +92,12 @@ func TestVerifyFindsEachPlantedViolation(t *testing.T) {
 		"cheater confirmed unseen": {CheaterConfirmed, func(r *Record) {
 			r.Checks[1].Kind, r.Checks[1].Answers[0].Outcome = "delay", Lost
 		}},
-		"honest rejected":       {HonestRejected, func(r *Record) { r.setOutcome(1, Rejected, "outside") }},
+		"honest rejected":       {HonestRejected, func(r *Record) { r.reject(1) }},
+		"outside its circle":    {FalseFigure, func(r *Record) { r.Audit[1].Within = &Circle{Place{40, -84}, 85} }},
+		"not so deep":           {FalseFigure, func(r *Record) { r.Audit[1].MinKmInside = new(430.0) }},
+		"farther out":           {FalseFigure, func(r *Record) { r.Checks[1].Kind = "outside"; r.reject(1); r.Audit[1].MaxKmOutside = new(500.0) }},
+		"no anchor":             {NoAnchor, func(r *Record) { r.setRadii(1, 430, 345, 435, 345) }},
+		"rests on one":          {RestsOnOne, func(r *Record) { r.setRadii(1, 104, 900, 900, 900) }},
 		"no reason":             {NoReason, func(r *Record) { r.setOutcome(1, Inconclusive, "") }},
 		"a microsecond short":   {ShortRoundTrip, func(r *Record) { r.Audit[1].Evidence.Measurements[2].RTTUs = 999 }},
 		"disc too small":        {DiscMissesProver, func(r *Record) { r.Audit[1].Evidence.Measurements[2].RadiusKm = 99 }},
@@ -134,6 +157,12 @@ func TestVerifyAllowsWhatThePromisesAllow(t *testing.T) {
 			r.Checks[0].Answers = append(r.Checks[0].Answers,
 				Answer{SentMs: 500, GotMs: 505, Outcome: Confirmed, Seq: 1}, Answer{SentMs: 600, GotMs: 605, Outcome: Refused})
 		},
+		"nobody provable": func(r *Record) {
+			for i := range r.Checks {
+				r.Checks[i].Provable = false
+				r.setOutcome(i, Inconclusive, "too_slow")
+			}
+		},
 		"no challenge": func(r *Record) {
 			r.Checks = append(r.Checks, Check{Kind: Honest, Answers: []Answer{{Outcome: RetryLater}}})
 		},
@@ -142,7 +171,15 @@ func TestVerifyAllowsWhatThePromisesAllow(t *testing.T) {
 		"read beside a commit":    func(r *Record) { r.Reads = []Read{{"t", 114, 1, "c0"}, {"t", 114, 2, "c1"}, {"t", 1, 0, ""}} },
 		"fault between checks":    func(r *Record) { r.Faults = []Fault{{20, 90, "kill", "east"}} },
 		"back before judgement":   func(r *Record) { r.Faults = []Fault{{300, 8000, "cut", "east"}}; r.holdLast(208, 9000) },
-		"cheater rejected":        func(r *Record) { r.Checks[1].Kind = "outside"; r.setOutcome(1, Rejected, "outside") },
+		"cheater rejected":        func(r *Record) { r.Checks[1].Kind = "outside"; r.reject(1) },
+		"a lie": func(r *Record) {
+			r.Checks[1].Liars, r.Audit[1].Evidence.Measurements[1] = []string{"east"}, Measurement{Verifier: "east", Counted: true, RTTUs: 9, RadiusKm: 2}
+			r.Faults = []Fault{{0, 900, "lie", "east"}}
+		},
+		"true figures": func(r *Record) { r.Audit[1].Within, r.Audit[1].MinKmInside = &Circle{Place{40, -84}, 86}, new(425.0) },
+		"true of one copy": func(r *Record) {
+			r.Checks[1].Copies, r.Audit[1].Within = [][2]float64{{50, 8}}, &Circle{Place{50, 8}, 1}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, found := soundRecord(3), &Violations{}

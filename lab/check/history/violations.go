@@ -22,6 +22,9 @@ var (
 	DiscMissesProver   = Rule{1, "disc_misses_prover"}
 	NeverMeasured      = Rule{1, "never_measured"}
 	FaultyCounted      = Rule{1, "faulty_verifier_counted"}
+	FalseFigure        = Rule{1, "false_figure"}
+	NoAnchor           = Rule{1, "decided_without_anchor"}
+	RestsOnOne         = Rule{1, "decided_on_one_verifier"}
 	JudgedDifferently  = Rule{1, "judged_differently"}
 	ConfirmedOnTooFew  = Rule{2, "confirmed_on_too_few"}
 	ConfirmedFromASide = Rule{2, "confirmed_unsurrounded"}
@@ -119,7 +122,7 @@ func (v *Violations) List() []Violation {
 func (r *Record) Verify(found *Violations) {
 	r.Saved() // Built once, before the passes share it.
 	var passes sync.WaitGroup
-	for _, pass := range []func(*Violations){r.verifyOutcomes, r.verifyEvidence, r.verifyOnce, r.verifyAudit} {
+	for _, pass := range []func(*Violations){r.verifyOutcomes, r.verifyEvidence, r.verifyFigures, r.verifyProtections, r.verifyOnce, r.verifyAudit} {
 		passes.Go(func() { pass(found) })
 	}
 	passes.Wait()

@@ -9,7 +9,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/geo/region"
 	"regioncheck/lab/link"
 	"regioncheck/lab/world"
 	"regioncheck/prover"
@@ -20,7 +19,7 @@ const Replay = "replay"
 
 // Cheater is a prover outside the region that it claims.
 type Cheater struct {
-	Kind string
+	Kind, Region string
 	// Position is the truth, and Disguise the point inside that it gives as its hint.
 	Position, Disguise geo.Point
 	Slow               float64
@@ -33,6 +32,8 @@ type Attempt struct {
 	// Submissions has the cheater's best try first, and then any others for when it submits again.
 	Submissions []api.Submission
 	Call        *link.Call
+	// Copies has the position of each copy of the key, if there are several, the nearest to the region first.
+	Copies []geo.Point
 }
 
 // game is one attempt in the making.
@@ -55,12 +56,15 @@ var kinds = map[string]func(*game, context.Context) error{
 	Replay:     (*game).replay,
 	"withhold": (*game).withhold,
 	"forge":    (*game).forge,
+	Copies:     (*game).copies,
 }
 
 // New returns a cheater of one of scenario.CheaterKinds, with the disguise that suits it best.
-func New(kind string, r *region.Region, position geo.Point, fleet *link.Fleet, slow float64) (*Cheater, error) {
-	c := &Cheater{Kind: kind, Position: position, Slow: slow}
-	switch {
+func New(kind, regionID string, position geo.Point, fleet *link.Fleet, slow float64) (*Cheater, error) {
+	c := &Cheater{Kind: kind, Region: regionID, Position: position, Slow: slow}
+	switch r, err := world.Region(regionID); {
+	case err != nil:
+		return nil, err
 	case kinds[kind] == nil:
 		return nil, fmt.Errorf("no cheater is called %q", kind)
 	case kind == "relay":

@@ -3,6 +3,7 @@ package cheat_test
 import (
 	"crypto/ed25519"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -36,7 +37,7 @@ func attack(t *testing.T, cluster *linktest.Cluster, network *link.Network, kind
 	ask := api.Ask{SubjectKey: key.Public().String()}
 	colorado, err := world.Region(linktest.Region)
 	require.NoError(t, err)
-	cheater, err := cheat.New(kind, colorado, cheyenne, cluster.Fleet, linktest.Slow)
+	cheater, err := cheat.New(kind, linktest.Region, cheyenne, cluster.Fleet, linktest.Slow)
 	require.NoError(t, err)
 	o := outcome{hint: cheater.Disguise}
 	require.True(t, colorado.Contains(o.hint))
@@ -98,6 +99,16 @@ func TestEachKindMakesItsAttackAndNoneIsConfirmed(t *testing.T) {
 			assert.Equal(t, cluster.Fleet.Find("den-1").Position, o.hint)
 			injects(func(o outcome, v geo.Point) float64 { return fibreUs(v, o.hint, cheyenne) })(t, o)
 		},
+		"copies": func(t *testing.T, o outcome) {
+			t.Helper()
+			colorado, _ := world.Region(linktest.Region)
+			_, km := colorado.NearestBorder(cheyenne)
+			_, nearest := colorado.NearestBorder(o.Copies[0])
+			assert.InDelta(t, km, nearest, 0.01)
+			assert.Contains(t, o.Copies, cluster.Fleet.Find("slc-1").Position)
+			assert.False(t, slices.ContainsFunc(o.Copies, colorado.Contains))
+			assert.InDelta(t, fibreUs(cluster.Fleet.Find("ict-1").Position, o.hint), o.check.Link("ict-1").InjectedUs, 1)
+		},
 		"withhold": func(t *testing.T, o outcome) {
 			t.Helper()
 			assert.Nil(t, o.check.Link("cpr-1"), "Casper is the verifier that gives Cheyenne away")
@@ -124,7 +135,7 @@ func TestEachKindMakesItsAttackAndNoneIsConfirmed(t *testing.T) {
 			}
 		})
 	}
-	_, err = cheat.New("bribe", nil, cheyenne, nil, 1)
+	_, err = cheat.New("bribe", linktest.Region, cheyenne, nil, 1)
 	assert.ErrorContains(t, err, "bribe")
 }
 

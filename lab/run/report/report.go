@@ -39,6 +39,7 @@ type Report struct {
 	Tenants []Group `json:"tenants"`
 	Regions []Group `json:"regions"`
 
+	Nearness     Nearness   `json:"nearness"`
 	Waits        Waits      `json:"waits"`
 	Peak         Peak       `json:"peak"`
 	MostInFlight int        `json:"most_in_flight"`
@@ -55,7 +56,7 @@ func Build(setting Setting, record *history.Record, usage Usage, broken []histor
 	r := &Report{Version: Version, Setting: setting, Broken: broken, Checks: len(record.Checks), SkewMs: Ms(record.SkewMs)}
 	record.Saved() // Built once, before the passes share it.
 	var passes sync.WaitGroup
-	for _, pass := range []func(*history.Record){r.countOutcomes, r.countPicks, r.measureWaits, r.buildTimeline, r.measureInflation} {
+	for _, pass := range []func(*history.Record){r.countOutcomes, r.countPicks, r.measureNearness, r.measureWaits, r.buildTimeline, r.measureInflation} {
 		passes.Go(func() { pass(record) })
 	}
 	passes.Wait()

@@ -108,7 +108,7 @@ func (s *Stream) check() error {
 	if share, ok := sum(s.Cheaters); !ok || share > 1+1e-9 {
 		return errors.New("cheaters' shares must not be negative, or add up to more than 1")
 	}
-	return nil
+	return s.Policy.Check()
 }
 
 // sum adds up weights, and says whether none is negative.
@@ -132,6 +132,9 @@ func (s *Scenario) checkFault(f Fault) error {
 		return errors.New("for must not be negative")
 	}
 	who, err := ParseWho(f.Who)
+	if err == nil && f.Do == Lie && who.Role != Verifier {
+		return errors.New("only a verifier can lie")
+	}
 	if err == nil && f.Do == BlockProbes && who.Role != Verifier {
 		return errors.New("only a verifier's probes can be blocked")
 	}

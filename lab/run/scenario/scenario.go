@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"regioncheck/api"
 )
 
 // Scenario is one run's cluster, load and faults. Parse fills in every default.
@@ -34,7 +36,7 @@ const (
 )
 
 // CheaterKinds lists the keys that Stream.Cheaters may have.
-var CheaterKinds = []string{"outside", "delay", "relay", "guess", "replay", "withhold", "forge"}
+var CheaterKinds = []string{"outside", "delay", "relay", "guess", "replay", "withhold", "forge", "copies"}
 
 // Stream is one tenant's open-loop load.
 type Stream struct {
@@ -48,7 +50,9 @@ type Stream struct {
 	Hint        float64            `json:"hint"`
 	HoldSeconds float64            `json:"hold_seconds"`
 	Resubmit    float64            `json:"resubmit"`
-	Cheaters    map[string]float64 `json:"cheaters,omitempty"`
+	// Policy is that of every ask.
+	Policy   api.Policy         `json:"policy,omitzero"`
+	Cheaters map[string]float64 `json:"cheaters,omitempty"`
 }
 
 // UnmarshalJSON starts from the defaults, because zero is a meaningful hint or resubmit share.
@@ -92,6 +96,7 @@ const (
 	Pause  Action = "pause"  // SIGSTOP, then SIGCONT
 	Cut    Action = "cut"    // no traffic to or from it
 	Wipe   Action = "wipe"   // as Kill, but it returns with an empty data folder
+	Lie    Action = "lie"    // a verifier signs for cheaters the round trip that helps them most
 	Rewind Action = "rewind" // as Kill, but it returns with its data as it was before the load
 
 	CutFromCoordinators Action = "cut_from_coordinators" // no traffic between it and any coordinator
@@ -108,7 +113,7 @@ func (a Action) Cuts() bool {
 }
 
 // Actions lists every fault.
-var Actions = []Action{Kill, Pause, Cut, Wipe, Rewind, CutFromCoordinators, SlowDisk, BlockProbes}
+var Actions = []Action{Kill, Pause, Cut, Wipe, Rewind, CutFromCoordinators, SlowDisk, BlockProbes, Lie}
 
 // Fault is one planned failure. Times are seconds from the start of the load.
 type Fault struct {
