@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -48,10 +49,14 @@ func (b *batched[T]) call(ctx context.Context, in any) (*T, error) {
 
 func (b *batched[T]) sendAlone(ctx context.Context, body []byte) (*T, error) {
 	answer := new(T)
-	if err := b.client.call(ctx, checkTimeout, http.MethodPost, b.path, body, answer); err != nil {
+	if err := b.client.send(ctx, true, b.request(b.path, body, answer)); err != nil {
 		return nil, err
 	}
 	return answer, nil
+}
+
+func (b *batched[T]) request(url string, body []byte, out any) request {
+	return request{method: http.MethodPost, url: url, header: b.client.header, body: body, out: out, timeout: checkTimeout}
 }
 
 // send gives each body the tries that it would get alone: those that one coordinator could not
@@ -67,10 +72,11 @@ func (b *batched[T]) send(bodies [][]byte) []gather.Result[*T] {
 	for i := range pending {
 		pending[i] = i
 	}
-	err := b.client.coordinators.try(ctx, func(base string) error {
+	err := b.client.coordinators.try(ctx, true, func(ctx context.Context, base string, connected func()) error {
 		var answers []api.Result[T]
-		request := slices.Concat([]byte("["), bytes.Join(bodies, []byte(",")), []byte("]"))
-		if err := b.client.attempt(ctx, checkTimeout, http.MethodPost, base+b.path+"/batch", request, &answers); err != nil {
+		r := b.request(base+b.path+"/batch", slices.Concat([]byte("["), bytes.Join(bodies, []byte(",")), []byte("]")), &answers)
+		r.connected = connected
+		if err := b.client.transport.do(ctx, r); err != nil {
 			return err
 		}
 		if len(answers) != len(bodies) || slices.ContainsFunc(answers, func(r api.Result[T]) bool { return (r.OK == nil) == (r.Problem == nil) }) {
@@ -79,12 +85,12 @@ func (b *batched[T]) send(bodies [][]byte) []gather.Result[*T] {
 		var unserved error
 		left := 0
 		for n, answer := range answers {
-			switch i := pending[n]; {
-			case answer.OK != nil:
-				results[i].Value = answer.OK
-			case answer.Problem.Code != api.CodeUnavailable:
-				results[i].Err = answer.Problem
-			default:
+			i := pending[n]
+			if results[i] = (gather.Result[*T]{Value: answer.OK}); answer.OK != nil {
+				continue
+			}
+			results[i].Err = answer.Problem
+			if code := answer.Problem.Code; code == api.CodeUnavailable || code == api.CodeOverloaded {
 				pending[left], bodies[left], unserved = i, bodies[n], answer.Problem
 				left++
 			}
@@ -93,7 +99,7 @@ func (b *batched[T]) send(bodies [][]byte) []gather.Result[*T] {
 		return unserved
 	})
 	for _, i := range pending {
-		results[i].Err = err
+		results[i].Err = cmp.Or(results[i].Err, err)
 	}
 	return results
 }

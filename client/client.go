@@ -1,17 +1,14 @@
-// Package client calls a regioncheck cluster. It spreads calls over the coordinators and tries
-// another when one fails. A refusal or a retry-later comes back as an *api.Problem.
+// Package client calls a regioncheck cluster. It spreads calls over the nearest coordinators, and tries
+// another when one fails or falls silent. It honours HTTPS_PROXY and NO_PROXY.
+// A refusal or a retry-later comes back as an *api.Problem.
 package client
 
 import (
-	"bytes"
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -22,12 +19,8 @@ import (
 	"regioncheck/api"
 )
 
-const (
-	dialTimeout = time.Second
-	// callTimeout is one coordinator's time for a call that is not part of a check.
-	callTimeout     = 15 * time.Second
-	idleConnections = 256
-)
+// callTimeout is one coordinator's time for a call that is not part of a check.
+const callTimeout = 15 * time.Second
 
 // Config says how to reach a cluster.
 type Config struct {
@@ -39,6 +32,9 @@ type Config struct {
 	Tenant string
 	// RootCAs vouch for the coordinators. Nil means the system's.
 	RootCAs *x509.CertPool
+	// CAFile, if set, is a PEM file to use in place of RootCAs. It is read again as it changes, so that a
+	// rotation of the authority needs no restart.
+	CAFile string
 	// Unbatched gives every ask and submission its own request. By default those made within
 	// 2 ms of another share one, which costs both ends far less.
 	Unbatched bool
@@ -48,9 +44,9 @@ type Config struct {
 
 // Client is safe for concurrent use. Share one, so that calls share its connections.
 type Client struct {
-	http         *http.Client
+	transport    *transport
 	header       http.Header
-	coordinators *pool
+	coordinators *failover
 	asks         *batched[api.Challenge]
 	submissions  *batched[api.Verdict]
 }
@@ -60,12 +56,12 @@ func New(config Config) (*Client, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("no coordinator URL was given")
 	}
-	coordinators := &pool{sticky: config.Sticky, home: rand.N(len(config.URLs))}
+	var urls []string
 	for _, raw := range config.URLs {
 		if parsed, err := url.Parse(raw); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
 			return nil, fmt.Errorf("the coordinator URL %q is not of the form https://HOST:PORT", raw)
 		}
-		coordinators.members = append(coordinators.members, &coordinator{url: strings.TrimSuffix(raw, "/")})
+		urls = append(urls, strings.TrimSuffix(raw, "/"))
 	}
 	header := http.Header{"Content-Type": {"application/json"}}
 	if config.APIKey != "" {
@@ -74,21 +70,19 @@ func New(config Config) (*Client, error) {
 	if config.Tenant != "" {
 		header.Set(api.TenantHeader, config.Tenant)
 	}
-	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS12},
-		TLSHandshakeTimeout: checkTimeout,
-		MaxIdleConnsPerHost: idleConnections,
-		MaxConnsPerHost:     idleConnections,
-		IdleConnTimeout:     time.Minute,
-		DisableCompression:  true,
+	// A flood of asks can take every connection, and neither pings nor checks that have begun may queue behind it.
+	var usual, submissions, pings *transport
+	for _, t := range []**transport{&usual, &submissions, &pings} {
+		var err error
+		if *t, err = newTransport(config); err != nil {
+			return nil, fmt.Errorf("read the authority: %w", err)
+		}
 	}
-	c := &Client{http: &http.Client{Transport: transport}, header: header, coordinators: coordinators}
+	c := &Client{transport: usual, header: header, coordinators: &failover{pool: newPool(urls, config.Sticky), ping: pings}}
 	c.asks = newBatched[api.Challenge](c, "/v1/challenges", config.Unbatched)
 	submitter := *c
 	if config.Unbatched && !config.Sticky {
-		// A flood of asks takes every connection, and checks that have begun must not queue behind it.
-		submitter.http = &http.Client{Transport: transport.Clone()}
+		submitter.transport = submissions
 	}
 	c.submissions = newBatched[api.Verdict](&submitter, "/v1/verdicts", config.Unbatched)
 	return c, nil
@@ -96,8 +90,9 @@ func New(config Config) (*Client, error) {
 
 // Close releases the client's connections. A later call makes new ones.
 func (c *Client) Close() {
-	c.http.CloseIdleConnections()
-	c.submissions.client.http.CloseIdleConnections()
+	c.coordinators.close()
+	c.transport.closeIdle()
+	c.submissions.client.transport.closeIdle()
 }
 
 // Do makes any call of the API. It sends in as JSON, or as it is if it is a []byte, and decodes
@@ -128,23 +123,16 @@ func (c *Client) call(ctx context.Context, timeout time.Duration, method, path s
 	if err != nil {
 		return err
 	}
-	return c.coordinators.try(ctx, func(base string) error { return c.attempt(ctx, timeout, method, base+path, body, out) })
+	return c.send(ctx, false, request{method: method, url: path, header: c.header, body: body, out: out, timeout: timeout})
 }
 
-func (c *Client) attempt(ctx context.Context, timeout time.Duration, method, url string, body []byte, out any) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header = c.header
-	response, err := c.http.Do(request)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = response.Body.Close() }()
-	return decode(response, out)
+// send makes a request whose url is only a path.
+func (c *Client) send(ctx context.Context, repeatable bool, r request) error {
+	return c.coordinators.try(ctx, repeatable, func(ctx context.Context, base string, connected func()) error {
+		sent := r
+		sent.url, sent.connected = base+r.url, connected
+		return c.transport.do(ctx, sent)
+	})
 }
 
 func encode(in any) ([]byte, error) {

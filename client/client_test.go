@@ -25,6 +25,9 @@ type result = api.Result[api.Verdict]
 type coordinator func(token string) result
 
 func (c coordinator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/v1/ready" {
+		return
+	}
 	if strings.HasSuffix(r.URL.Path, "/batch") {
 		var submissions []api.Submission
 		var results []result

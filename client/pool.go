@@ -2,83 +2,177 @@ package client
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
-
-	"regioncheck/api"
 )
 
-// suspectFor is how long a coordinator that failed is tried only after the others.
-const suspectFor = 500 * time.Millisecond
+const (
+	// Coordinators are equally near if their round trips are within nearSlack and a quarter of the shortest.
+	nearSlack = 5 * time.Millisecond
+	// A coordinator with spareCalls more than twice the open calls of another is falling behind.
+	spareCalls = 8
+	// fullFor is how long a coordinator that shed a call shares its work with farther ones.
+	fullFor = 5 * time.Second
+	// failedFor is the least time that one which failed is tried only after the others.
+	failedFor = 500 * time.Millisecond
 
-// pool chooses among coordinators. Preferring the one with the fewest open calls steers traffic
-// off a frozen one before any call to it has timed out.
+	// Each coordinator is pinged every pingEvery while the client is in use, and every hastyPing while one is quiet.
+	pingEvery, hastyPing = time.Second, 40 * time.Millisecond
+	// A coordinator that owes an answer is quiet after leastQuiet and two round trips with no word, and silent once
+	// a ping has waited as long again. If its round trip is not known, it is quiet after firstQuiet.
+	leastQuiet, firstQuiet = 60 * time.Millisecond, 500 * time.Millisecond
+	// inUseFor is how long after its last call a client stops pinging.
+	inUseFor = 5 * time.Second
+)
+
+var errSilent = silenceError{}
+
+type silenceError struct{}
+
+func (silenceError) Error() string { return "the coordinator has fallen silent" }
+func (silenceError) Timeout() bool { return true }
+
+// pool chooses among coordinators. It has no I/O, no clock and no lock: a caller drives it.
 type pool struct {
-	mu      sync.Mutex
 	members []*coordinator
-	// A sticky pool starts looking at home, which moves on when that coordinator fails.
+	// A sticky pool keeps to home until that fails, and pings only when something is wrong.
 	sticky bool
-	home   int
+	home   *coordinator
+	usedAt time.Time
 }
 
 type coordinator struct {
-	url      string
-	open     int
-	failedAt time.Time
+	url  string
+	open int
+	// owed has the calls that should be answered promptly, and how to end each. None has been since owedSince.
+	owed      map[*context.CancelCauseFunc]bool
+	owedSince time.Time
+	heardAt   time.Time
+	// down is set by a failure, and cleared by a later answer.
+	down      bool
+	failedAt  time.Time
+	fullUntil time.Time
+
+	pinging  bool
+	pingedAt time.Time
+	trips    []time.Duration // of the latest pings
 }
 
-// try calls attempt with one coordinator after another, until one gives an answer that another
-// would not better.
-func (p *pool) try(ctx context.Context, attempt func(base string) error) error {
-	var tried []*coordinator
-	var best error
-	for range p.members {
-		next := p.take(tried)
-		err := attempt(next.url)
-		problem, answered := errors.AsType[*api.Problem](err)
-		failed := err != nil && ctx.Err() == nil && (!answered || problem.Code == api.CodeUnavailable)
-		p.release(next, failed)
-		if !failed {
-			return err
-		}
-		if answered || best == nil {
-			best = err
-		}
-		tried = append(tried, next)
+func newPool(urls []string, sticky bool) *pool {
+	p := &pool{sticky: sticky}
+	for _, url := range urls {
+		p.members = append(p.members, &coordinator{url: url, owed: map[*context.CancelCauseFunc]bool{}})
 	}
-	return best
+	return p
 }
 
-func (p *pool) take(tried []*coordinator) *coordinator {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	var best *coordinator
-	var bestSuspect bool
-	if !p.sticky {
-		p.home = rand.N(len(p.members))
+// rtt is the shortest recent round trip, as the longer ones met a queue. One that is not known counts as long.
+func (c *coordinator) rtt() time.Duration {
+	if len(c.trips) == 0 {
+		return time.Hour
 	}
-	for i := range p.members {
-		c := p.members[(p.home+i)%len(p.members)]
-		if slices.Contains(tried, c) {
+	return slices.Min(c.trips)
+}
+
+// take returns the coordinator for a call that has been through those already, or nil if none is left. After one has
+// shed the call, only those that have shed nothing lately are left.
+func (p *pool) take(tried []*coordinator, shed bool, now time.Time) *coordinator {
+	full := func(c *coordinator) bool { return now.Before(c.fullUntil) }
+	left := slices.DeleteFunc(slices.Clone(p.members), func(c *coordinator) bool {
+		return slices.Contains(tried, c) || shed && (c.down || full(c))
+	})
+	if len(left) == 0 {
+		return nil
+	}
+	left = prefer(left, func(c *coordinator) bool { return !c.down })
+	if p.sticky {
+		left = prefer(left, func(c *coordinator) bool { return c == p.home })
+	} else {
+		left = nearest(left, full)
+	}
+	p.home, p.usedAt = left[rand.N(len(left))], now
+	p.home.open++
+	return p.home
+}
+
+// nearest returns those that are about as near as the nearest with room, and are keeping up.
+func nearest(from []*coordinator, full func(*coordinator) bool) []*coordinator {
+	if !slices.ContainsFunc(from, func(c *coordinator) bool { return !full(c) }) {
+		return from
+	}
+	rtt := time.Hour
+	for _, c := range from {
+		if !full(c) {
+			rtt = min(rtt, c.rtt())
+		}
+	}
+	from = prefer(from, func(c *coordinator) bool { return c.rtt() <= rtt+rtt/4+nearSlack })
+	fewest := slices.MinFunc(from, func(a, b *coordinator) int { return a.open - b.open }).open
+	return prefer(from, func(c *coordinator) bool { return c.open <= 2*fewest+spareCalls })
+}
+
+// prefer keeps the coordinators that are good, unless none is.
+func prefer(from []*coordinator, good func(*coordinator) bool) []*coordinator {
+	if !slices.ContainsFunc(from, good) {
+		return from
+	}
+	return slices.DeleteFunc(from, func(c *coordinator) bool { return !good(c) })
+}
+
+func (c *coordinator) owe(end *context.CancelCauseFunc, now time.Time) {
+	if len(c.owed) == 0 {
+		c.owedSince = now
+	}
+	c.owed[end] = true
+}
+
+// hear notes an answer, and whether it shows that the coordinator can serve.
+func (c *coordinator) hear(serving bool, now time.Time) {
+	c.heardAt, c.owedSince = now, now
+	if !serving {
+		c.fail(now)
+	} else if now.Sub(c.failedAt) >= failedFor {
+		c.down = false
+	}
+}
+
+func (c *coordinator) fail(now time.Time) { c.down, c.failedAt = true, now }
+
+func (c *coordinator) noteTrip(trip time.Duration) {
+	const kept = 16
+	c.trips = append(c.trips[max(0, len(c.trips)+1-kept):], trip)
+}
+
+// watch ends the calls to coordinators that have fallen silent, and returns those to ping. A coordinator is silent only
+// if another has answered meanwhile, since it may be the client's own network that is slow.
+func (p *pool) watch(now time.Time) (ping []*coordinator) {
+	hasty := false
+	for _, c := range p.members {
+		patience := firstQuiet
+		if len(c.trips) > 0 && !p.sticky {
+			patience = leastQuiet + 2*c.rtt()
+		}
+		quietAt := c.owedSince.Add(patience)
+		if len(c.owed) == 0 || now.Before(quietAt) {
 			continue
 		}
-		suspect := time.Since(c.failedAt) < suspectFor
-		if best == nil || bestSuspect && !suspect || bestSuspect == suspect && c.open < best.open {
-			best, bestSuspect = c, suspect
+		hasty = true
+		// The wait is counted from a ping, which a stall of the client itself would have put off too.
+		unanswered := c.pinging && now.Sub(c.pingedAt) >= patience || c.down
+		if unanswered && slices.ContainsFunc(p.members, func(other *coordinator) bool { return !other.down && other.heardAt.After(quietAt) }) {
+			c.fail(now)
+			for end := range c.owed {
+				(*end)(errSilent)
+			}
+			clear(c.owed)
 		}
 	}
-	best.open++
-	return best
-}
-
-func (p *pool) release(c *coordinator, failed bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	c.open--
-	if failed {
-		c.failedAt, p.home = time.Now(), slices.Index(p.members, c)+1
+	for _, c := range p.members {
+		since := now.Sub(c.pingedAt)
+		if !c.pinging && (hasty && since >= hastyPing || c.down && since >= failedFor || !p.sticky && since >= pingEvery) {
+			c.pinging, c.pingedAt, ping = true, now, append(ping, c)
+		}
 	}
+	return ping
 }

@@ -10,22 +10,35 @@ import (
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/pki/sig"
 )
 
 // ErrWrongKey means that the challenge was issued for another key.
 var ErrWrongKey = errors.New("the challenge is for a different key")
 
-// Prover measures over UDP. The zero value is ready to use.
+// longestWait outlasts a resolver's first two tries.
+const longestWait, lateWait = 12 * time.Second, 2 * time.Second
+
+// Prover measures over UDP. If no verifier replies, as where only HTTPS may leave, it uses their WebSockets and
+// honours HTTPS_PROXY. The zero value is ready to use.
 type Prover struct {
 	// SourceIP is the local address to send from. By default it is the one that
 	// the system would use to reach the verifiers.
 	SourceIP netip.Addr
+	// Resolver looks up verifiers' names for UDP, and RootCAs vouch for their WebSockets. Nil means the system's.
+	Resolver *net.Resolver
+	RootCAs  *x509.CertPool
 }
 
 // Measure is Prover.Measure with the default settings.
@@ -48,28 +61,41 @@ func (p Prover) Measure(ctx context.Context, challenge *api.Challenge, key crypt
 	ctx, cancel := context.WithTimeout(ctx, api.ChallengeLife)
 	defer cancel()
 
-	var link *udpLink
-	session, err := NewSession(challenge, signer, func(verifier int, packet []byte) { link.send(verifier, packet) })
-	if err != nil {
+	if _, err := NewSession(challenge, signer, nil); err != nil {
 		return nil, err
 	}
-	if link, err = openLink(ctx, p.SourceIP, challenge.Verifiers); err != nil {
-		return nil, err
+	reports, heard, err := p.overUDP(ctx, challenge, signer)
+	if !heard && ctx.Err() == nil {
+		if reports = p.overWebSockets(ctx, challenge, signer); len(reports) > 0 {
+			err = nil
+		}
 	}
-	defer link.conn.Close()
-	defer context.AfterFunc(ctx, func() { link.conn.Close() })()
-
-	if err := cmp.Or(link.drive(session), signer.err); err != nil {
+	if err := cmp.Or(err, signer.err); err != nil || !heard && ctx.Err() != nil {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
-	return session.Reports(), nil
+	return reports, nil
+}
+
+// forMost does a step for each verifier at once. It is patient with a slow network, but not with one slow verifier:
+// once the step has worked for enough to confirm, the rest get only lateWait more.
+func forMost(ctx context.Context, targets []api.Target, step func(context.Context, int, api.Target) (worked bool)) {
+	ctx, cancel := context.WithTimeout(ctx, longestWait)
+	defer cancel()
+	var worked atomic.Int32
+	parallel.AtMost(len(targets), targets, func(i int, target *api.Target) {
+		if step(ctx, i, *target) && worked.Add(1) == api.MinVerifiers {
+			time.AfterFunc(lateWait, cancel)
+		}
+	})
 }
 
 // keySigner adapts a crypto.Signer, and keeps its first error.
 type keySigner struct {
 	key  crypto.Signer
 	fast *sig.Signer // set if the key is in memory
-	err  error
+
+	mu  sync.Mutex
+	err error
 }
 
 func newKeySigner(key crypto.Signer, subjectKey string) (*keySigner, error) {
@@ -88,6 +114,8 @@ func (s *keySigner) Sign(message []byte) (signature [sig.Size]byte) {
 	if s.fast != nil {
 		return s.fast.Sign(message)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	b, err := s.key.Sign(nil, message, crypto.Hash(0))
 	if err != nil && s.err == nil {
 		s.err = fmt.Errorf("sign an answer: %w", err)

@@ -1,6 +1,7 @@
 package prover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,101 +13,99 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/protocol/wire"
 )
-
-// lookupTimeout is how long a verifier's host name has to resolve.
-const lookupTimeout = 2 * time.Second
 
 // udpLink is one socket bound to one address, since every verifier must see
 // the same one. A socket for each could leave by different routes, or be given
 // different addresses by a NAT.
 type udpLink struct {
 	conn  *net.UDPConn
-	addrs []netip.AddrPort // of each verifier; zero if its name did not resolve
+	addrs []netip.AddrPort // of each verifier; zero if it has none of the socket's IP version
+	heard bool             // some verifier has replied
 }
 
-func openLink(ctx context.Context, source netip.Addr, targets []api.Target) (*udpLink, error) {
-	addrs, err := resolveAll(ctx, targets)
-	if err != nil {
-		return nil, err
-	}
-	link := &udpLink{addrs: addrs}
-	if !source.IsValid() {
-		if source, err = chooseSource(slices.DeleteFunc(slices.Clone(addrs), unresolved)); err != nil {
-			return nil, err
+// overUDP tries the IP version that most of the verifiers have, and the other if none replies on that.
+func (p Prover) overUDP(ctx context.Context, challenge *api.Challenge, signer Signer) (reports [][]byte, heard bool, err error) {
+	versions, err := p.resolveAll(ctx, challenge.Verifiers)
+	sent := false
+	for _, addrs := range versions {
+		link := &udpLink{addrs: addrs}
+		if failure := link.open(p.SourceIP); failure != nil {
+			err = cmp.Or(err, failure)
+			continue
+		}
+		session, _ := NewSession(challenge, signer, link.send) // Measure has checked the challenge.
+		stop := context.AfterFunc(ctx, func() { link.conn.Close() })
+		failure := link.drive(session)
+		stop()
+		link.conn.Close()
+		if sent = true; failure != nil || link.heard {
+			return session.Reports(), link.heard, failure
 		}
 	}
-	if link.conn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0))); err != nil {
-		return nil, fmt.Errorf("open a socket to the verifiers: %w", err)
+	if sent {
+		return nil, false, nil
 	}
-	return link, nil
+	return nil, false, err
 }
 
-// resolveAll returns each verifier's address. Names are looked up before any hello, so that takes
-// no part in a round trip. It fails only if no verifier is left.
-func resolveAll(ctx context.Context, targets []api.Target) ([]netip.AddrPort, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	addrs, failures := make([]netip.AddrPort, len(targets)), make([]error, len(targets))
-	parallel.AtMost(len(targets), targets, func(i int, target *api.Target) { addrs[i], failures[i] = resolve(ctx, target.UDP) })
+// resolveAll returns the verifiers' addresses for each IP version that any has, the commoner first. Names are looked
+// up before any hello, so that takes no part in a round trip. It fails only if no verifier is left.
+func (p Prover) resolveAll(ctx context.Context, targets []api.Target) ([][]netip.AddrPort, error) {
+	v4, v6, failures := make([]netip.AddrPort, len(targets)), make([]netip.AddrPort, len(targets)), make([]error, len(targets))
+	forMost(ctx, targets, func(ctx context.Context, i int, target api.Target) bool {
+		v4[i], v6[i], failures[i] = p.resolve(ctx, target.UDP)
+		return failures[i] == nil
+	})
 	if !slices.Contains(failures, nil) {
 		return nil, fmt.Errorf("the address of verifier %q: %w", targets[0].ID, failures[0])
 	}
-	return addrs, nil
+	count := func(addrs []netip.AddrPort) int { return len(slices.DeleteFunc(slices.Clone(addrs), unresolved)) }
+	versions := [][]netip.AddrPort{v4, v6}
+	slices.SortStableFunc(versions, func(a, b []netip.AddrPort) int { return count(b) - count(a) })
+	return slices.DeleteFunc(versions, func(addrs []netip.AddrPort) bool { return count(addrs) == 0 }), nil
 }
 
-// resolve reads HOST:PORT. Of a name's addresses it prefers IPv4, so that verifiers share one version.
-func resolve(ctx context.Context, hostPort string) (none netip.AddrPort, err error) {
-	if addr, err := netip.ParseAddrPort(hostPort); err == nil {
-		return unmap(addr), nil
-	}
+// resolve reads HOST:PORT, and returns its first address of each IP version.
+func (p Prover) resolve(ctx context.Context, hostPort string) (v4, v6 netip.AddrPort, err error) {
 	host, service, err := net.SplitHostPort(hostPort)
 	if err != nil {
-		return none, err
+		return v4, v6, err
 	}
 	port, err := strconv.ParseUint(service, 10, 16)
 	if err != nil {
-		return none, err
+		return v4, v6, err
 	}
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		return none, err
+	ips, err := p.Resolver.LookupNetIP(ctx, "ip", host)
+	for _, ip := range slices.Backward(ips) {
+		if addr := netip.AddrPortFrom(ip.Unmap(), uint16(port)); addr.Addr().Is4() {
+			v4 = addr
+		} else {
+			v6 = addr
+		}
 	}
-	first4 := slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() })
-	return netip.AddrPortFrom(ips[max(first4, 0)].Unmap(), uint16(port)), nil
+	return v4, v6, err
 }
 
 func unresolved(addr netip.AddrPort) bool { return !addr.IsValid() }
 
-// chooseSource asks the system which local address reaches the verifiers,
-// preferring the IP version that most of them have. It sends nothing.
-func chooseSource(addrs []netip.AddrPort) (netip.Addr, error) {
-	v4 := 0
-	for _, addr := range addrs {
-		if addr.Addr().Is4() {
-			v4++
+// open binds the socket to source, or else to the address from which the system would reach the verifiers.
+func (l *udpLink) open(source netip.Addr) (err error) {
+	for _, addr := range slices.DeleteFunc(slices.Clone(l.addrs), unresolved) {
+		var route *net.UDPConn // It sends nothing.
+		if route, err = net.DialUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), net.UDPAddrFromAddrPort(addr)); err != nil {
+			continue
 		}
-	}
-	mostly4 := 2*v4 >= len(addrs)
-	var failure error
-	for _, want4 := range []bool{mostly4, !mostly4} {
-		for _, addr := range addrs {
-			if addr.Addr().Is4() != want4 {
-				continue
-			}
-			conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr))
-			if err != nil {
-				failure = err
-				continue
-			}
-			local, _ := conn.LocalAddr().(*net.UDPAddr)
-			conn.Close()
-			return local.AddrPort().Addr().Unmap(), nil
+		local := *route.LocalAddr().(*net.UDPAddr)
+		route.Close()
+		local.Port = 0
+		if l.conn, err = net.ListenUDP("udp", &local); err != nil {
+			return fmt.Errorf("open a socket to the verifiers: %w", err)
 		}
+		return nil
 	}
-	return netip.Addr{}, fmt.Errorf("no route to any verifier: %w", failure)
+	return fmt.Errorf("no route to any verifier: %w", err)
 }
 
 func unmap(addr netip.AddrPort) netip.AddrPort {
@@ -120,9 +119,8 @@ func (l *udpLink) send(verifier int, packet []byte) {
 
 // drive runs the session to its end, or until the socket is closed.
 func (l *udpLink) drive(session *Session) error {
-	local, _ := l.conn.LocalAddr().(*net.UDPAddr)
 	for i, addr := range l.addrs {
-		if unresolved(addr) || addr.Addr().Is4() != (local.IP.To4() != nil) {
+		if unresolved(addr) {
 			session.Leave(i)
 		}
 	}
@@ -141,6 +139,7 @@ func (l *udpLink) drive(session *Session) error {
 		case err == nil:
 			for i, addr := range l.addrs {
 				if addr == unmap(from) {
+					l.heard = true
 					session.Receive(time.Since(start), i, buffer[:n])
 				}
 			}

@@ -15,7 +15,6 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/pki/keyfile"
 	"regioncheck/internal/pki/sig"
-	"regioncheck/prover"
 )
 
 func (a *app) agentCommand() *cobra.Command {
@@ -55,7 +54,7 @@ standard error.`,
 			}
 			running := &agent.Agent{
 				Service: service, Tenant: tenant, Name: name, Key: sig.NewSigner(key), JoinToken: token,
-				Measure: func(ctx context.Context, c *api.Challenge) ([][]byte, error) { return prover.Measure(ctx, c, key) },
+				Measure: func(ctx context.Context, c *api.Challenge) ([][]byte, error) { return a.measure(ctx, cmd, c, key) },
 				Log:     slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil)),
 			}
 			if once {

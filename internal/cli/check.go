@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"crypto/ed25519"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/pki/sig"
-	"regioncheck/prover"
 )
 
 func (a *app) checkCommand() *cobra.Command {
@@ -37,7 +35,7 @@ The exit code is 0 only for CONFIRMED.`,
 			if err != nil {
 				return err
 			}
-			verdict, err := prove(cmd.Context(), service, challenge, key)
+			verdict, err := a.prove(cmd, service, challenge, key)
 			if err != nil {
 				return err
 			}
@@ -76,7 +74,7 @@ The exit code is 0 only for CONFIRMED.`,
 			if challenge.Token == "" {
 				return fmt.Errorf("%s holds no challenge", args[0])
 			}
-			verdict, err := prove(cmd.Context(), service, &challenge, key)
+			verdict, err := a.prove(cmd, service, &challenge, key)
 			if err != nil {
 				return err
 			}
@@ -88,8 +86,9 @@ The exit code is 0 only for CONFIRMED.`,
 	return command
 }
 
-func prove(ctx context.Context, service *client.Client, challenge *api.Challenge, key ed25519.PrivateKey) (*api.Verdict, error) {
-	reports, err := prover.Measure(ctx, challenge, key)
+func (a *app) prove(cmd *cobra.Command, service *client.Client, challenge *api.Challenge, key ed25519.PrivateKey) (*api.Verdict, error) {
+	ctx := cmd.Context()
+	reports, err := a.measure(ctx, cmd, challenge, key)
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"crypto/x509"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +23,9 @@ func (a *app) clientWith(cmd *cobra.Command, apiKey string) (*client.Client, err
 	if len(config.URLs) == 0 {
 		return nil, usageErrorf("name a coordinator with --url or $REGIONCHECK_URL")
 	}
-	if file := cmp.Or(a.ca, os.Getenv("REGIONCHECK_CA")); file != "" {
+	if file, lasting := a.caFile(); lasting {
+		config.CAFile = file
+	} else if file != "" {
 		pem, err := readText(cmd, file)
 		if err != nil {
 			return nil, fmt.Errorf("read the authority: %w", err)

@@ -43,7 +43,7 @@ func exitCode(err error) int {
 	}
 	// A certificate that is not trusted will not mend itself, and is neither of these.
 	if call, ok := errors.AsType[*url.Error](err); ok {
-		if socket, ok := errors.AsType[*net.OpError](call); call.Timeout() || ok && socket.Op == "dial" {
+		if socket, ok := errors.AsType[*net.OpError](call); call.Timeout() || ok && (socket.Op == "dial" || socket.Op == "proxyconnect") {
 			return exitRetryLater
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/packets"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/prover"
 )
@@ -30,8 +31,6 @@ const expectedTrip = 100 * time.Millisecond
 const lookupSuffix = "/dns"
 
 func isLookup(route string) bool { return strings.HasSuffix(route, lookupSuffix) }
-
-var errWrongService = errors.New("something other than this verifier answers")
 
 // A subject is a verifier to test.
 type subject struct {
@@ -93,13 +92,11 @@ func (t *tester) try(ctx context.Context, s subject, by *transport, end endpoint
 		o.Cause, o.Detail = api.RouteUntested, fmt.Sprintf("this coordinator cannot send to %s: %v", end.addr, plainest(err))
 		return o
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	end.from = o.sent
-	link, err := by.dial(ctx, end)
+	conn, err := by.dial(ctx, end)
 	if err == nil {
-		defer link.close()
-		o.seen, err = t.exchange(ctx, s, link)
+		defer conn.Close()
+		o.seen, err = t.exchange(ctx, s, conn)
 	}
 	if err != nil {
 		o.Cause, o.Detail = causeOf(err), strings.Map(printable, fmt.Sprintf("at %s: %.200v", end.addr, plainest(err)))
@@ -121,7 +118,7 @@ func (t *tester) sourceFor(to netip.AddrPort) (netip.Addr, error) {
 }
 
 // exchange returns the address that the verifier saw, or none if it was too busy: that is admission's business.
-func (t *tester) exchange(ctx context.Context, s subject, link *link) (seen netip.Addr, err error) {
+func (t *tester) exchange(ctx context.Context, s subject, conn *packets.Conn) (seen netip.Addr, err error) {
 	var id wire.ChallengeID
 	_, _ = rand.Read(id[:]) // never fails
 	session, err := prover.NewSession(&api.Challenge{
@@ -130,29 +127,20 @@ func (t *tester) exchange(ctx context.Context, s subject, link *link) (seen neti
 			ID: s.name, Pass: s.pass(id, t.key.Public(), true, 0, 2*testTimeout),
 			ExpectMicros: expectedTrip.Microseconds(), BoundMicros: testTimeout.Microseconds(),
 		}},
-	}, t.key, func(_ int, packet []byte) { link.send(packet) })
+	}, t.key, func(_ int, packet []byte) { conn.Send(packet) })
 	if err != nil {
 		return seen, err
 	}
-	packets, failed := link.listen(ctx)
-	began := time.Now()
-	for session.Tick(0); !session.Done(); {
-		select {
-		case <-ctx.Done():
-			return seen, ctx.Err()
-		case err := <-failed:
-			return seen, err
-		case <-time.After(session.Deadline() - time.Since(began)):
-			session.Tick(time.Since(began))
-		case packet := <-packets:
-			if p, err := wire.ParsePacket(packet); err == nil && p.Refusal == wire.BadPass {
-				return seen, errWrongService
-			}
-			session.Receive(time.Since(began), 0, packet)
+	receive := conn.Receive
+	conn.Receive = func() ([]byte, error) {
+		packet, err := receive()
+		if p, _ := wire.ParsePacket(packet); p.Refusal == wire.BadPass {
+			return nil, packets.ErrWrongService
 		}
+		return packet, err
 	}
-	if len(session.Reports()) == 0 {
-		return seen, nil
+	if err := conn.Drive(ctx, session); err != nil || len(session.Reports()) == 0 {
+		return seen, err
 	}
 	report, err := wire.ParseReport(session.Reports()[0])
 	return report.Addr, err
@@ -163,7 +151,7 @@ func causeOf(err error) api.RouteCause {
 	switch {
 	case untrusted:
 		return api.RouteCertificate
-	case errors.Is(err, errWrongService):
+	case errors.Is(err, packets.ErrWrongService):
 		return api.RouteWrongService
 	}
 	return api.RouteNoReply

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -13,10 +12,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/coder/websocket"
-
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/protocol/packets"
 )
 
 // A transport is one way in which provers talk to a verifier.
@@ -24,7 +21,7 @@ type transport struct {
 	name string
 	// listed returns the verifier's HOST:PORT or URL for it, if it has one.
 	listed func(*catalog.Verifier) string
-	dial   func(context.Context, endpoint) (*link, error)
+	dial   func(context.Context, endpoint) (*packets.Conn, error)
 }
 
 // transports has every one that a challenge can offer.
@@ -63,72 +60,20 @@ func (e endpoint) tlsConfig() *tls.Config {
 	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}
 }
 
-// A link carries one exchange's packets. A packet that cannot be sent is lost.
-type link struct {
-	send    func(packet []byte)
-	receive func() ([]byte, error)
-	close   func()
-}
-
-// listen passes on the packets that arrive until ctx ends, and then the reason that no more will.
-func (l *link) listen(ctx context.Context) (<-chan []byte, <-chan error) {
-	packets, failed := make(chan []byte), make(chan error, 1)
-	go func() {
-		for {
-			packet, err := l.receive()
-			if err != nil {
-				failed <- err
-				return
-			}
-			select {
-			case packets <- packet:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return packets, failed
-}
-
-func dialUDP(_ context.Context, e endpoint) (*link, error) {
+func dialUDP(_ context.Context, e endpoint) (*packets.Conn, error) {
 	conn, err := net.DialUDP("udp", &net.UDPAddr{IP: e.from.AsSlice()}, net.UDPAddrFromAddrPort(e.addr))
 	if err != nil {
 		return nil, err
 	}
-	return &link{
-		send: func(packet []byte) { _, _ = conn.Write(packet) },
-		receive: func() ([]byte, error) {
-			packet := make([]byte, wire.MaxPacket+1)
-			n, err := conn.Read(packet)
-			return packet[:n], err
-		},
-		close: func() { _ = conn.Close() },
-	}, nil
+	return packets.Datagrams(conn), nil
 }
 
-func dialWebSocket(ctx context.Context, e endpoint) (*link, error) {
+func dialWebSocket(ctx context.Context, e endpoint) (*packets.Conn, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: e.from.AsSlice()}}
-	transport := &http.Transport{
-		// The transport would let a dial outlast its request.
-		DialContext: func(context.Context, string, string) (net.Conn, error) {
-			return dialer.DialContext(ctx, "tcp", e.addr.String())
+	return packets.DialWebSocket(ctx, e.listed, &http.Transport{
+		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return dialer.DialContext(ctx, network, e.addr.String())
 		},
 		TLSClientConfig: e.tlsConfig(), TLSHandshakeTimeout: testTimeout,
-	}
-	defer transport.CloseIdleConnections()
-	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	conn, response, err := websocket.Dial(ctx, e.listed, &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{wire.Subprotocol}}) //nolint:bodyclose // Dial closes it
-	if err != nil && response != nil {
-		return nil, fmt.Errorf("%w, with %s", errWrongService, response.Status)
-	} else if err != nil {
-		return nil, err
-	}
-	return &link{
-		send: func(packet []byte) { _ = conn.Write(ctx, websocket.MessageBinary, packet) },
-		receive: func() ([]byte, error) {
-			_, packet, err := conn.Read(ctx)
-			return packet, err
-		},
-		close: func() { _ = conn.CloseNow() },
-	}, nil
+	})
 }

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"regioncheck/api"
+)
+
+const (
+	watchEvery = 20 * time.Millisecond
+	// pingTimeout is soon enough to start afresh, since TCP alone would be slow to notice a healed network.
+	pingTimeout = 2 * time.Second
+)
+
+// failover sends each call to the pool's choice, and on to another if that one fails.
+type failover struct {
+	ping *transport
+
+	mu   sync.Mutex
+	pool *pool
+	stop context.CancelFunc // ends the watch, if there is one
+}
+
+// An attempt is one call to the coordinator at base. It calls connected once it has a connection.
+type attempt func(ctx context.Context, base string, connected func()) error
+
+// try makes attempts until a coordinator gives an answer that another would not better. A silent coordinator is left
+// at once if the call is safe to repeat, and otherwise only while nothing has been sent.
+func (f *failover) try(ctx context.Context, repeatable bool, attempt attempt) error {
+	var tried []*coordinator
+	var best error
+	for shed := false; ; {
+		next, err := f.once(ctx, tried, shed, repeatable, attempt)
+		problem, answered := errors.AsType[*api.Problem](err)
+		switch {
+		case next == nil:
+			return best
+		case err == nil || ctx.Err() != nil:
+			return err
+		case answered && problem.Code == api.CodeOverloaded && repeatable:
+			shed = true
+		case answered && problem.Code != api.CodeUnavailable:
+			return err
+		}
+		if answered || best == nil {
+			best = err
+		}
+		tried = append(tried, next)
+	}
+}
+
+func (f *failover) once(caller context.Context, tried []*coordinator, shed, repeatable bool, attempt attempt) (*coordinator, error) {
+	ctx, end := context.WithCancelCause(caller)
+	defer end(nil)
+	f.mu.Lock()
+	c := f.pool.take(tried, shed, time.Now())
+	if c == nil {
+		f.mu.Unlock()
+		return nil, errSilent
+	}
+	if len(tried)+1 < len(f.pool.members) { // The last one left gets all the time that there is.
+		c.owe(&end, time.Now())
+		f.keepWatch()
+	}
+	f.mu.Unlock()
+
+	err := attempt(ctx, c.url, func() {
+		if !repeatable {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			delete(c.owed, &end)
+		}
+	})
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	c.open--
+	delete(c.owed, &end)
+	switch problem, answered := errors.AsType[*api.Problem](err); {
+	case err == nil || answered:
+		c.hear(!answered || problem.Code != api.CodeUnavailable, time.Now())
+		if answered && problem.Code == api.CodeOverloaded && repeatable {
+			c.fullUntil = time.Now().Add(fullFor)
+		}
+	case caller.Err() == nil:
+		c.fail(time.Now())
+	}
+	return c, err
+}
+
+// keepWatch has the pool watched for as long as it is in use. The caller holds mu.
+func (f *failover) keepWatch() {
+	if f.stop != nil {
+		return
+	}
+	var ctx context.Context
+	ctx, f.stop = context.WithCancel(context.Background())
+	go func() {
+		for ticks := time.Tick(watchEvery); f.watch(ctx); {
+			<-ticks
+		}
+	}()
+}
+
+func (f *failover) watch(ctx context.Context) (again bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if ctx.Err() == nil && time.Since(f.pool.usedAt) > inUseFor {
+		f.endWatch()
+	}
+	if ctx.Err() != nil {
+		return false
+	}
+	for _, c := range f.pool.watch(time.Now()) {
+		go f.pingOne(ctx, c)
+	}
+	return true
+}
+
+// endWatch needs mu.
+func (f *failover) endWatch() {
+	if f.stop != nil {
+		f.stop()
+		f.stop = nil
+	}
+}
+
+func (f *failover) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.endWatch()
+	f.ping.closeIdle()
+}
+
+func (f *failover) pingOne(ctx context.Context, c *coordinator) {
+	var sent time.Time
+	limited, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	err := f.ping.do(limited, request{method: http.MethodGet, url: c.url + "/v1/ready", timeout: pingTimeout, connected: func() { sent = time.Now() }})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	c.pinging = false
+	if problem, answered := errors.AsType[*api.Problem](err); err == nil || answered {
+		c.noteTrip(time.Since(sent))
+		c.hear(!answered || !problem.Temporary(), time.Now())
+	} else if ctx.Err() == nil {
+		c.fail(time.Now())
+	}
+}

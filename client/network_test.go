@@ -1,0 +1,134 @@
+package client_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
+)
+
+// certified returns a coordinator under an authority of its own, and that authority's PEM.
+func certified(t *testing.T) (*httptest.Server, []byte) {
+	t.Helper()
+	id := identitytest.New(t).Issue(identity.Coordinator, "c1")
+	server := httptest.NewUnstartedServer(coordinator(saved))
+	cert, err := id.PublicTLS().GetCertificate(nil)
+	require.NoError(t, err)
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{*cert}}
+	t.Cleanup(server.Close)
+	return server, identity.EncodeCertificates(id.Trusted()...)
+}
+
+func submit(t *testing.T, config client.Config, pem []byte) error {
+	t.Helper()
+	config.RootCAs = x509.NewCertPool()
+	config.RootCAs.AppendCertsFromPEM(pem)
+	c, err := client.New(config)
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.SubmitOnce(t.Context(), api.Submission{})
+	return err
+}
+
+func TestTheProxyInTheEnvironmentIsUsed(t *testing.T) {
+	server, pem := certified(t)
+	server.StartTLS()
+	var asked atomic.Value
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked.Store(r.Method + " " + r.Host)
+		far, err := net.Dial("tcp", server.Listener.Addr().String())
+		assert.NoError(t, err)
+		defer far.Close()
+		near, _, err := http.NewResponseController(w).Hijack()
+		assert.NoError(t, err)
+		defer near.Close()
+		_, _ = io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
+		go func() { _, _ = io.Copy(near, far) }()
+		_, _ = io.Copy(far, near)
+	}))
+	defer proxy.Close()
+	// Loopback is never proxied. This address is, and without a proxy it would still mean the test's own server.
+	url := strings.Replace(server.URL, "127.0.0.1", "0.0.0.0", 1)
+	for _, variable := range []string{"HTTPS_PROXY", "ALL_PROXY"} {
+		for _, other := range []string{"HTTPS_PROXY", "ALL_PROXY", "NO_PROXY"} {
+			t.Setenv(other, "")
+			t.Setenv(strings.ToLower(other), "")
+		}
+		t.Setenv(variable, proxy.URL)
+		asked.Store("")
+		assert.ErrorContains(t, submit(t, client.Config{URLs: []string{url}}, pem), "not 0.0.0.0")
+		assert.Equal(t, "CONNECT "+strings.TrimPrefix(url, "https://"), asked.Load())
+	}
+}
+
+func TestARotatedAuthorityIsTrustedWithoutARestart(t *testing.T) {
+	t.Parallel()
+	server, pem := certified(t)
+	_, old := certified(t)
+	server.StartTLS()
+	file := filepath.Join(t.TempDir(), "ca.pem")
+	require.NoError(t, os.WriteFile(file, old, 0o600))
+	c, err := client.New(client.Config{URLs: []string{server.URL}, CAFile: file})
+	require.NoError(t, err)
+	defer c.Close()
+	trusts := func() bool {
+		_, err := c.SubmitOnce(t.Context(), api.Submission{})
+		return err == nil
+	}
+	require.False(t, trusts())
+	require.NoError(t, os.WriteFile(file, append([]byte("\ufeff"), pem...), 0o600))
+	require.Eventually(t, trusts, time.Minute, 100*time.Millisecond)
+	require.NoError(t, os.WriteFile(file, old, 0o600))
+	require.Eventually(t, func() bool { return !trusts() }, time.Minute, 100*time.Millisecond, "an open connection outlived its authority")
+}
+
+func TestASlowHandshakeIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	server, pem := certified(t)
+	server.TLS.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		time.Sleep(3500 * time.Millisecond) // longer than an answer may take
+		return nil, nil                     //nolint:nilnil // keeps the configuration
+	}
+	server.StartTLS()
+	assert.NoError(t, submit(t, client.Config{URLs: []string{server.URL, server.URL}}, pem))
+}
+
+func TestACallDoesNotWaitOutASilentCoordinator(t *testing.T) {
+	t.Parallel()
+	server, pem := certified(t)
+	server.StartTLS()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	began := time.Now()
+	for range 3 {
+		urls := []string{"https://" + silent.Addr().String(), server.URL, "https://" + silent.Addr().String()}
+		require.NoError(t, submit(t, client.Config{URLs: urls}, pem))
+	}
+	assert.Less(t, time.Since(began), 30*time.Second, "it waited for a connection to time out")
+}
+
+func TestAnAskThatOneCoordinatorShedsGoesToAnotherWithRoom(t *testing.T) {
+	full := result{Problem: api.RetryLater(api.CodeOverloaded, time.Second, "full")}
+	c := connect(t, func(string) result { return full }, saved)
+	for range 20 {
+		_, err := c.SubmitOnce(t.Context(), api.Submission{})
+		require.NoError(t, err)
+	}
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+
+// poolAt returns coordinators a, b, c and so on, at those round trips in ms.
+func poolAt(trips ...float64) *pool {
+	p := newPool([]string{"a", "b", "c", "d"}[:len(trips)], false)
+	for i, ms := range trips {
+		p.members[i].noteTrip(time.Duration(ms * float64(time.Millisecond)))
+	}
+	return p
+}
+
+// shares returns how many of 3,000 calls each coordinator gets.
+func shares(p *pool, now time.Time) map[string]float64 {
+	got := map[string]float64{}
+	for range 3000 {
+		c := p.take(nil, false, now)
+		c.open--
+		got[c.url]++
+	}
+	return got
+}
+
+func TestCallsAreSpreadEvenlyOverTheNearest(t *testing.T) {
+	p := poolAt(0.2, 1.5, 20, 3)
+	p.members[0].open = 4 // as when it has the longer way to the ledger's leader
+	assert.InDeltaMapValues(t, map[string]float64{"a": 1000, "b": 1000, "d": 1000}, shares(p, noon), 200)
+	p.members[0].open = 40
+	assert.InDeltaMapValues(t, map[string]float64{"b": 1500, "d": 1500}, shares(p, noon), 200)
+}
+
+func TestACoordinatorThatShedsSharesItsWorkWithFartherOnes(t *testing.T) {
+	p := poolAt(1, 20, 62)
+	p.members[0].fullUntil = noon.Add(fullFor)
+	assert.InDeltaMapValues(t, map[string]float64{"a": 1500, "b": 1500}, shares(p, noon), 200)
+	assert.Equal(t, map[string]float64{"a": 3000}, shares(p, noon.Add(fullFor)))
+
+	p.members[1].fullUntil, p.members[2].fullUntil = noon.Add(fullFor), noon.Add(fullFor)
+	assert.Nil(t, p.take(p.members[:1], true, noon), "when all are full, a refusal must stay cheap")
+}
+
+func TestASilentCoordinatorIsLeftUntilItAnswersAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		answering []bool
+		left      bool
+	}{
+		"it is cut off":           {[]bool{false, true}, true},
+		"it waits for the ledger": {[]bool{true, true}, false},
+		"the client is cut off":   {[]bool{false, false}, false},
+	} {
+		p, now := poolAt(1, 20), noon
+		call, end := context.WithCancelCause(t.Context())
+		p.take(nil, false, now).owe(&end, now)
+		pass := func(d time.Duration) {
+			for until := now.Add(d); now.Before(until); now = now.Add(watchEvery) {
+				for _, pinged := range p.watch(now) {
+					if c.answering[pinged.url[0]-'a'] {
+						pinged.pinging = false
+						pinged.hear(true, now)
+					}
+				}
+			}
+		}
+		pass(200 * time.Millisecond)
+		assert.Equal(t, c.left, call.Err() != nil, name)
+		if c.left {
+			pass(time.Minute)
+			assert.Equal(t, map[string]float64{"b": 3000}, shares(p, now))
+			c.answering[0], p.members[0].pinging = true, false
+			pass(time.Second)
+			assert.Equal(t, map[string]float64{"a": 3000}, shares(p, now))
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"regioncheck/internal/base/proxy"
+)
+
+const (
+	// connectTimeout allows for a slow resolver, a proxy and several lost packets. A client with another
+	// coordinator to turn to does not wait it out.
+	connectTimeout = 30 * time.Second
+	connections    = 256
+	rereadEvery    = time.Second
+)
+
+// A transport is a set of connections, which it replaces when the authorities in its file change.
+type transport struct {
+	caFile string
+	// setup is how long the latest connection took to make. A slow network needs that long for an answer too.
+	setup atomic.Int64
+
+	mu      sync.Mutex
+	current *http.Transport
+	pem     []byte
+	readAt  time.Time
+}
+
+func newTransport(config Config) (*transport, error) {
+	t := &transport{caFile: config.CAFile, current: &http.Transport{
+		Proxy:               proxy.FromEnvironment(),
+		DialContext:         dial,
+		TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS12},
+		TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: connections,
+		MaxConnsPerHost:     connections,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}}
+	return t, t.reread()
+}
+
+// callKey finds a call's own context in that of its dial, which net/http lets outlive the call.
+type callKey struct{}
+
+// dial gives up on a silent coordinator. Dials that hung would use up its connections for long after its return.
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	call, _ := ctx.Value(callKey{}).(context.Context)
+	defer context.AfterFunc(call, func() {
+		if errors.Is(context.Cause(call), errSilent) {
+			cancel()
+		}
+	})()
+	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
+// reread needs mu.
+func (t *transport) reread() error {
+	if t.caFile == "" || time.Since(t.readAt) < rereadEvery {
+		return nil
+	}
+	t.readAt = time.Now()
+	pem, err := os.ReadFile(t.caFile)
+	if err != nil || t.pem != nil && bytes.Equal(pem, t.pem) {
+		return err
+	}
+	roots := x509.NewCertPool()
+	if text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), pem); !roots.AppendCertsFromPEM(text) {
+		return fmt.Errorf("%s holds no PEM certificate", t.caFile)
+	}
+	t.current.CloseIdleConnections()
+	t.current, t.pem = t.current.Clone(), pem
+	t.current.TLSClientConfig.RootCAs = roots
+	return nil
+}
+
+func (t *transport) get() *http.Transport {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_ = t.reread() // A file that is half written or gone leaves the authorities as they were.
+	return t.current
+}
+
+func (t *transport) closeIdle() { t.get().CloseIdleConnections() }
+
+// A request is one HTTP exchange with one coordinator.
+type request struct {
+	method, url string
+	header      http.Header
+	body        []byte
+	out         any // as for Do
+	// timeout leaves out the making of a connection. connected is called once there is one.
+	timeout   time.Duration
+	connected func()
+}
+
+func (t *transport) do(ctx context.Context, r request) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	began := time.Now()
+	deadline := time.AfterFunc(r.timeout, func() { cancel(context.DeadlineExceeded) })
+	defer deadline.Stop()
+	ctx = httptrace.WithClientTrace(context.WithValue(ctx, callKey{}, ctx), &httptrace.ClientTrace{
+		DNSStart:     func(httptrace.DNSStartInfo) { deadline.Reset(connectTimeout) },
+		ConnectStart: func(string, string) { deadline.Reset(connectTimeout) },
+		GotConn: func(got httptrace.GotConnInfo) {
+			if !got.Reused {
+				t.setup.Store(int64(time.Since(began)))
+			}
+			deadline.Reset(r.timeout + min(time.Duration(t.setup.Load()), connectTimeout))
+			r.connected()
+		},
+	})
+	sent, err := http.NewRequestWithContext(ctx, r.method, r.url, bytes.NewReader(r.body))
+	if err != nil {
+		return err
+	}
+	if r.header != nil {
+		sent.Header = r.header
+	}
+	response, err := (&http.Client{Transport: t.get()}).Do(sent)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	return decode(response, r.out)
+}

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"regioncheck/api"
+	"regioncheck/prover"
+)
+
+// caFile names the file of the cluster's authority, if any, and says whether it can be read again, as a pipe cannot.
+func (a *app) caFile() (file string, lasting bool) {
+	file = cmp.Or(a.ca, os.Getenv("REGIONCHECK_CA"))
+	info, err := os.Stat(file)
+	return file, err == nil && info.Mode().IsRegular() && file != "-"
+}
+
+// measure is prover.Measure. A verifier's WebSocket may show a public certificate or one of the cluster's.
+func (a *app) measure(ctx context.Context, cmd *cobra.Command, challenge *api.Challenge, key ed25519.PrivateKey) ([][]byte, error) {
+	var p prover.Prover
+	if file, lasting := a.caFile(); lasting {
+		if p.RootCAs, _ = x509.SystemCertPool(); p.RootCAs == nil {
+			p.RootCAs = x509.NewCertPool()
+		}
+		pem, _ := readText(cmd, file) // The client has read it, and UDP needs none.
+		p.RootCAs.AppendCertsFromPEM(pem)
+	}
+	return p.Measure(ctx, challenge, key)
+}
