@@ -62,6 +62,7 @@ Exit codes:
 		a.tenantsCommand(),
 		a.apiKeysCommand(),
 		a.verifiersCommand(),
+		a.planCommand(),
 		a.coordinatorsCommand(),
 		a.replicaCommand(),
 		a.backupCommand(),

@@ -29,7 +29,7 @@ func (a *app) verifiersCommand() *cobra.Command {
 func (a *app) verifiersAddCommand() *cobra.Command {
 	spec := new(api.NodeSpec)
 	command := a.adding(identity.Verifier, spec, &cobra.Command{
-		Use:   "add NAME --address HOST:PORT --metro METRO --position LAT,LON --error-km KM",
+		Use:   "add NAME --address HOST:PORT (--plan FILE | --metro METRO --position LAT,LON --error-km KM)",
 		Short: "Invite a new verifier",
 		Long: `Invite a new verifier. It is on probation until other verifiers have timed it.
 Every verdict rests on its position, so --error-km must cover all doubt about it.`,
@@ -45,7 +45,19 @@ Every verdict rests on its position, so --error-km must cover all doubt about it
 	flags.StringVar(&spec.Metro, "metro", "", "its metro, spelt as for the others there")
 	flags.StringVar(&spec.WebSocket, "websocket", "", "wss:// `URL` at which browsers reach it")
 	flags.StringVar(&spec.PeerUDP, "peer-udp", "", "`HOST:PORT` at which other verifiers reach it; default: --address")
-	needFlags(command, "position", "error-km", "metro")
+	planFile := flags.String("plan", "", "take the metro, position and error from NAME's row in this `FILE`, as \"regioncheck plan\" writes it")
+	command.MarkFlagsRequiredTogether("position", "error-km", "metro")
+	command.MarkFlagsOneRequired("plan", "position")
+	command.MarkFlagsMutuallyExclusive("plan", "position")
+	invite := command.RunE
+	command.RunE = func(cmd *cobra.Command, args []string) error {
+		if *planFile != "" {
+			if err := readPlanned(cmd, *planFile, args[0], spec); err != nil {
+				return err
+			}
+		}
+		return invite(cmd, args)
+	}
 	return command
 }
 

@@ -10,6 +10,8 @@ import (
 	"regioncheck/internal/geo/places"
 )
 
+//go:generate ./plan.sh
+
 // PositionErrorKm is the position error of a verifier whose file states none, as the first fleet's does not.
 const PositionErrorKm = 1
 

@@ -99,6 +99,12 @@ func (r Row) Cell(column string) string {
 	return ""
 }
 
+// Has reports whether the table has a column.
+func (r Row) Has(column string) bool {
+	_, ok := r.columns[column]
+	return ok
+}
+
 var plainNumber = strings.NewReplacer(",", ".", "−", "-", "°", "")
 
 // Small reads a number that never has thousands, so that a comma in it is a decimal comma.
@@ -163,8 +169,11 @@ func (l Layout) findHeader(text string) (*table, error) {
 			}
 		}
 	}
-	return nil, fmt.Errorf("the header lacks %s: it needs the columns %s, and may have %s",
-		strings.Join(missing, ", "), strings.Join(names(l.Needed), ", "), strings.Join(names(l.Optional), " and "))
+	problem := fmt.Sprintf("the header lacks %s: it needs the columns %s", strings.Join(missing, ", "), strings.Join(names(l.Needed), ", "))
+	if len(l.Optional) > 0 {
+		problem += ", and may have " + strings.Join(names(l.Optional), " and ")
+	}
+	return nil, errors.New(problem)
 }
 
 func names(columns []string) []string {

@@ -14,7 +14,8 @@ import (
 
 // Command is `regionlab picking`.
 func Command() *cobra.Command {
-	study := Study{Fleet: world.Verifiers()}
+	var study Study
+	var fleet string
 	var maps, down []string
 	cmd := &cobra.Command{
 		Use:   "picking [REGION...]",
@@ -33,8 +34,11 @@ where provers are, but not the luck of their routes. It takes --best-eight.
 			if err := study.check(); err != nil {
 				return err
 			}
+			if study.Fleet, err = world.Fleet(fleet); err != nil {
+				return err
+			}
 			if len(down) > 0 {
-				if study.Down, err = world.MatchVerifiers(down...); err != nil {
+				if study.Down, err = world.Fleet(fleet, down...); err != nil {
 					return err
 				}
 			}
@@ -59,6 +63,7 @@ where provers are, but not the luck of their routes. It takes --best-eight.
 		},
 	}
 	flags := cmd.Flags()
+	flags.StringVar(&fleet, "fleet", "first", "first, planned or a file")
 	flags.StringSliceVar(&maps, "map", []string{"fibre", "backbone", "internet", "broadband"}, "the delay maps")
 	flags.StringSliceVar(&down, "down", nil, "verifiers that are down, as ids or patterns such as 'cmh-*'")
 	flags.Float64Var(&study.Busy, "busy", 0, "how full every verifier is, from 0 to 1")

@@ -1,0 +1,109 @@
+package places
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"regioncheck/internal/base/sheet"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/region"
+)
+
+// TownKm is how far people live from their town's position: the standard deviation each way.
+const TownKm = 4
+
+// Group is the provers at one place.
+type Group struct {
+	// Region is the one that they claim. Empty means any that they are in.
+	Region   string
+	Position geo.Point
+	Count    float64
+	// Town says that they are people who live around the position, and not servers that are at it.
+	Town bool
+}
+
+// People is where provers are.
+type People []Group
+
+var peopleSheet = sheet.Layout{
+	Needed:   []string{sheet.Lat, sheet.Lon},
+	Optional: []string{"region promised", "people population", "servers"},
+}
+
+// ReadPeople reads towns with their people, or sites with their servers. A row with neither count is one prover.
+func ReadPeople(file []byte) (People, error) {
+	return read(file, peopleSheet, func(row sheet.Row, at geo.Point) (g Group, err error) {
+		g = Group{Region: row.Cell("region"), Position: at, Count: 1, Town: row.Has("people")}
+		for _, column := range []string{"servers", "people"} {
+			if row.Has(column) {
+				g.Count, err = count(column, row.Cell(column))
+			}
+		}
+		return g, err
+	})
+}
+
+// A count is whole, so a separator before three digits is for thousands.
+var (
+	wholeNumber = regexp.MustCompile(`^(\d{1,12}|\d{1,3}(?:[,.'’\p{Zs}]\d{3}){1,3})(?:[.,]00?)?$`)
+	notDigits   = regexp.MustCompile(`\D`)
+)
+
+func count(column, text string) (float64, error) {
+	match := wholeNumber.FindStringSubmatch(text)
+	if match == nil {
+		return 0, fmt.Errorf("the %s %.40q is not a whole number, such as 9819", column, text)
+	}
+	return strconv.ParseFloat(notDigits.ReplaceAllString(match[1], ""), 64)
+}
+
+// In returns the groups that have provers in the region of that name. A town that names the region may lie just outside it.
+func (p People) In(name string, r *region.Region) People {
+	return slices.DeleteFunc(slices.Clone(p), func(g Group) bool {
+		switch {
+		case g.Count == 0 || g.Region != "" && !strings.EqualFold(g.Region, name):
+			return true
+		case r.Contains(g.Position):
+			return false
+		}
+		_, km := r.NearestBorder(g.Position)
+		return !g.Town || g.Region == "" || km > TownKm
+	})
+}
+
+// Total counts the provers.
+func (p People) Total() (total float64) {
+	for _, g := range p {
+		total += g.Count
+	}
+	return total
+}
+
+// Draw places n provers, each group getting its share of them to within one. The groups must come from In, and not be none.
+func (p People) Draw(r *region.Region, n int, rng *rand.Rand) []geo.Point {
+	provers := make([]geo.Point, n)
+	step, offset := p.Total()/float64(n), rng.Float64()
+	g, passed := 0, 0.0
+	for i := range provers {
+		for ; g < len(p)-1 && passed+p[g].Count <= (float64(i)+offset)*step; g++ {
+			passed += p[g].Count
+		}
+		provers[i] = p[g].draw(r, rng)
+	}
+	return provers
+}
+
+func (g Group) draw(r *region.Region, rng *rand.Rand) geo.Point {
+	const tries = 100 // A region may be far smaller than a town.
+	for i := 0; g.Town && i < tries; i++ {
+		if home := geo.Destination(g.Position, 360*rng.Float64(), TownKm*math.Hypot(rng.NormFloat64(), rng.NormFloat64())); r.Contains(home) {
+			return home
+		}
+	}
+	return g.Position
+}
