@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"sync"
+
 	"regioncheck/api"
 	"regioncheck/internal/base/gather"
 	"regioncheck/internal/coordinator/web"
@@ -46,4 +48,16 @@ func (c *Coordinator) postChallenges(r *web.Request) (any, error) {
 	})
 }
 
-func (c *Coordinator) postVerdicts(r *web.Request) (any, error) { return serveBatch(r, c.submitAll) }
+func (c *Coordinator) postVerdicts(r *web.Request) (any, error) {
+	return serveBatch(r, func(submissions []*api.Submission) []answer {
+		answers := c.submitAll(submissions)
+		var again sync.WaitGroup
+		for i := range answers {
+			if a := &answers[i]; c.fetchedShape(r.Context(), a.Err) {
+				again.Go(func() { a.Value, a.Err = c.Submit(r.Context(), submissions[i]) })
+			}
+		}
+		again.Wait()
+		return answers
+	})
+}

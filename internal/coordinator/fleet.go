@@ -38,8 +38,6 @@ type fleet struct {
 	revision   uint64
 	speed      float64
 	candidates []candidate
-	plans      sync.Map      // a shape's id to func() (*plan, error)
-	swept      atomic.Uint64 // the regions' revision when plans last lost its replaced versions
 }
 
 // plan is what a fleet has worked out for one version of a region.
@@ -111,41 +109,29 @@ func (f *fleet) load(i int) (busy float64, usable bool) {
 	return busy, up && v.reach.Usable()
 }
 
-// forgetReplaced drops the plans of versions that are no longer any region's current one.
-func (f *fleet) forgetReplaced(snapshot *catalog.Snapshot) {
-	revision, swept := catalog.Regions.Revision(snapshot), f.swept.Load()
-	if revision <= swept || !f.swept.CompareAndSwap(swept, revision) {
-		return
-	}
-	current := map[any]bool{}
-	for _, entry := range catalog.Regions.All(snapshot, "") {
-		current[entry.Current()] = true
-	}
-	for id := range f.plans.Range {
-		if !current[id] {
-			f.plans.Delete(id)
+// planned is what a catalog.Shape holds as its Plan.
+type planned struct {
+	fleet *fleet
+	plan  func() *plan
+}
+
+// plan returns the fleet's plan for a shape, which is built once.
+func (f *fleet) plan(shape *catalog.Shape) *plan {
+	for {
+		old := shape.Plan.Load()
+		if known, ok := old.(*planned); ok && known.fleet == f {
+			return known.plan()
 		}
+		shape.Plan.CompareAndSwap(old, &planned{f, sync.OnceValue(func() *plan { return f.newPlan(shape.Region) })})
 	}
 }
 
-func (f *fleet) plan(id string, shape *catalog.Shape) (*plan, error) {
-	build, ok := f.plans.Load(id)
-	if !ok {
-		build, _ = f.plans.LoadOrStore(id, sync.OnceValues(func() (*plan, error) { return f.newPlan(shape) }))
-	}
-	return build.(func() (*plan, error))()
-}
-
-func (f *fleet) newPlan(shape *catalog.Shape) (*plan, error) {
-	r, err := shape.Region()
-	if err != nil {
-		return nil, err
-	}
+func (f *fleet) newPlan(r *region.Region) *plan {
 	verifiers := make([]pick.Verifier, len(f.candidates))
 	for i, v := range f.candidates {
 		verifiers[i] = pick.Verifier{Metro: v.Metro, Position: geo.Point(v.Position), ErrorKm: v.ErrorKm}
 	}
-	return &plan{fleet: f, region: r, picker: pick.New(r, verifiers, f.speed), bounds: make([]atomic.Int64, len(verifiers))}, nil
+	return &plan{fleet: f, region: r, picker: pick.New(r, verifiers, f.speed), bounds: make([]atomic.Int64, len(verifiers))}
 }
 
 // bound is the longest round trip to candidate i that counts.

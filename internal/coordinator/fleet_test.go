@@ -14,13 +14,12 @@ import (
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
-func TestOnlyThePlansOfCurrentVersionsAreKept(t *testing.T) {
+func TestAPlanIsBuiltOnceForEachShapeAndFleet(t *testing.T) {
 	c := &Coordinator{Config: Config{Catalog: catalog.New(catalogtest.New())}}
 	c.fleet.Store(&fleet{speed: api.LeastSpeed})
 	put := func(name string, shape *region.Region) *plan {
 		require.NoError(t, c.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
-			catalog.PutRegion(tx, catalog.RegionID("", name), shape, time.Now())
-			return nil
+			return catalog.PutRegion(tx, catalog.RegionID("", name), shape, time.Now())
 		}))
 		p, err := c.planFor(t.Context(), "northline", name)
 		require.NoError(t, err)
@@ -31,10 +30,8 @@ func TestOnlyThePlansOfCurrentVersionsAreKept(t *testing.T) {
 	colorado := recordtest.NewColorado(t).Region
 
 	first := put("a", colorado)
-	put("b", colorado)
-	put("a", square)
-	assert.Same(t, first, put("b", colorado), "another region still has that version")
-	put("b", square)
-	_, kept := c.fleet.Load().plans.Load(catalog.ShapeID(colorado.Hash()))
-	assert.False(t, kept)
+	assert.NotSame(t, first, put("a", square))
+	assert.Same(t, first, put("b", colorado))
+	c.fleet.Store(&fleet{speed: api.LeastSpeed})
+	assert.NotSame(t, first, put("b", colorado))
 }

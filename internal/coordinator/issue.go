@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
 	mathrand "math/rand/v2"
 	"time"
 
@@ -75,10 +74,8 @@ func (c *Coordinator) issue(ctx context.Context, tenantName string, ask *api.Ask
 }
 
 func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, error) {
-	var snapshot *catalog.Snapshot
 	var entry *catalog.Region
 	err := c.Catalog.Seek(ctx, func(s *catalog.Snapshot) (found bool) {
-		snapshot = s
 		entry, found = catalog.RegionFor(s, tenant, name)
 		return found
 	})
@@ -88,16 +85,15 @@ func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, 
 	if entry == nil {
 		return nil, api.Refuse(api.CodeUnknownRegion, "there is no region %.80q", name)
 	}
-	shape, ok := catalog.Shapes.Get(snapshot, entry.Current())
-	if !ok {
-		return nil, fmt.Errorf("the catalog lacks the shape of region %q", name)
+	shape, err := c.Catalog.Shape(ctx, tenant, entry.Current())
+	if err != nil {
+		return nil, err
 	}
 	fleet, err := c.currentFleet()
 	if err != nil {
 		return nil, err
 	}
-	fleet.forgetReplaced(snapshot)
-	return fleet.plan(entry.Current(), shape)
+	return fleet.plan(shape), nil
 }
 
 // seat is a picked candidate.

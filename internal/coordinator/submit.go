@@ -37,7 +37,11 @@ type pending struct {
 // Submit returns the challenge's one verdict: the one already saved, or else the one that these
 // reports earn, once a majority of replicas has it.
 func (c *Coordinator) Submit(ctx context.Context, submission *api.Submission) (*api.Verdict, error) {
-	return c.submissions.Do(ctx, submission)
+	saved, err := c.submissions.Do(ctx, submission)
+	if c.fetchedShape(ctx, err) {
+		return c.submissions.Do(ctx, submission)
+	}
+	return saved, err
 }
 
 // submitAll answers each submission as if it came alone. Together their signatures are cheaper to check.
@@ -63,7 +67,9 @@ func (c *Coordinator) submitAll(submissions []*api.Submission) []answer {
 	c.judgeAndSave(ready)
 	lookups.Wait()
 	for _, a := range answers {
-		c.metrics.countSubmission(time.Since(began), a.Err)
+		if _, again := errors.AsType[*shapeNeededError](a.Err); !again {
+			c.metrics.countSubmission(time.Since(began), a.Err)
+		}
 	}
 	return answers
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"regioncheck/api"
@@ -15,8 +14,6 @@ import (
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/wire"
 )
-
-var errUnknownShape = errors.New("the catalog does not have the region version")
 
 // prepare gathers all that the judge needs: the reports, the region, the listings, and what is
 // known of each picked verifier's health.
@@ -29,7 +26,7 @@ func (c *Coordinator) prepare(ctx context.Context, terms challenge.Challenge, re
 	var failure error
 	err := c.Catalog.Seek(ctx, func(snapshot *catalog.Snapshot) bool {
 		hearing, failure = c.lookUp(snapshot, rec)
-		return !errors.Is(failure, errUnknownListing) && !errors.Is(failure, errUnknownShape)
+		return !errors.Is(failure, errUnknownListing)
 	})
 	if err := cmp.Or(err, failure); err != nil {
 		return record.Case{}, err
@@ -65,13 +62,9 @@ func seatReports(rec *record.Record, reports [][]byte) error {
 
 func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, rec *record.Record) (record.Case, error) {
 	id := catalog.ShapeID(rec.Challenge.RegionHash)
-	shape, ok := catalog.Shapes.Get(snapshot, id)
+	shape, ok := c.Catalog.CachedShape(id)
 	if !ok {
-		return record.Case{}, fmt.Errorf("%w %s", errUnknownShape, id)
-	}
-	r, err := shape.Region()
-	if err != nil {
-		return record.Case{}, err
+		return record.Case{}, &shapeNeededError{rec.Challenge.Tenant, id}
 	}
 	verifiers := make([]*record.Verifier, len(rec.Witnesses))
 	for i, pick := range rec.Challenge.Picks {
@@ -82,7 +75,7 @@ func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, rec *record.Record) (re
 		verifiers[i] = listing.Verifier
 		rec.Witnesses[i].Health = healthOf(snapshot, listing, pick)
 	}
-	return record.Case{Record: rec, Region: r, Verifiers: verifiers}, nil
+	return record.Case{Record: rec, Region: shape.Region, Verifiers: verifiers}, nil
 }
 
 // healthOf returns what is known against a verifier since it was picked, or nothing.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"os"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -32,6 +34,9 @@ const (
 	// stopGrace is how long open requests get to finish. Clients repeat any that are cut off.
 	stopGrace = 2 * time.Second
 
+	// heapLimit makes the collector work harder near the 4 GiB of docs/limits.md, in place of letting the heap double.
+	heapLimit = 3 << 30
+
 	openTimeout = 2 * time.Second
 	openPause   = 100 * time.Millisecond
 )
@@ -51,10 +56,13 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if n.OwnsProcess && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(heapLimit)
+	}
 	state := n.keeper.state.Load()
 	client := n.newLedgerClient()
 	defer client.Close()
-	p := n.newParts(client, roster.New(roster.Config{Identity: n.id, Marks: client, Log: n.Log}))
+	p := n.newParts(client, roster.New(roster.Config{Identity: n.id, Marks: client, Log: n.Log}), catalog.New)
 	peers, err := n.lookAround(ctx, p.roster)
 	if err != nil || ctx.Err() != nil {
 		return err
@@ -109,9 +117,9 @@ func (n *node) newLedgerClient() *ledger.Client {
 	return ledger.NewClient(n.id, slices.Collect(maps.Values(n.keeper.state.Load().Cluster.Replicas)))
 }
 
-func (n *node) newParts(client *ledger.Client, r *roster.Roster) *parts {
+func (n *node) newParts(client *ledger.Client, r *roster.Roster, newCatalog func(catalog.Store) *catalog.Catalog) *parts {
 	p := &parts{ledger: datedLedger{client, r.NoLater}, ring: new(keyring.Ring), roster: r}
-	p.catalog = catalog.New(p.ledger)
+	p.catalog = newCatalog(p.ledger)
 	p.registry = &enrol.Registry{Catalog: p.catalog, Decrypt: func(encrypted *keyring.Encrypted) (*keyring.Keys, error) {
 		return encrypted.Decrypt(n.id.Name, n.keeper.state.Load().Secrets)
 	}}
@@ -123,7 +131,7 @@ func (n *node) newParts(client *ledger.Client, r *roster.Roster) *parts {
 func (n *node) lookAround(ctx context.Context, r *roster.Roster) (peers []string, err error) {
 	client := n.newLedgerClient()
 	defer client.Close()
-	p := n.newParts(client, r)
+	p := n.newParts(client, r, catalog.WithoutTenants)
 	err = n.openCatalog(ctx, p)
 	for _, node := range enrol.WithRole(p.catalog.Snapshot(), identity.Coordinator) {
 		if node.Spec.Name != n.id.Name {
@@ -167,6 +175,9 @@ func (n *node) openCatalog(ctx context.Context, p *parts) error {
 }
 
 func (n *node) readCatalog(ctx context.Context, p *parts) error {
+	if err := p.catalog.Load(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	if seed := n.keeper.state.Load().Seed; seed != nil {

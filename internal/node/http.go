@@ -45,7 +45,7 @@ func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, h
 	}
 	server := &http.Server{
 		Handler: handler, TLSConfig: secure, MaxHeaderBytes: maxHeaderBytes, ConnState: limitConnections(maxConnections),
-		HTTP2: &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes},
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes},
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: exchangeTimeout, WriteTimeout: exchangeTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(&sparing{Handler: n.Log.Handler(), limit: rate.NewLimiter(1, 10)}, slog.LevelWarn),
 	}

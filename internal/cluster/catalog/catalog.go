@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 )
@@ -23,29 +25,46 @@ const (
 	// that may have been revoked meanwhile.
 	staleAfter = 5 * time.Second
 	retryPause = 50 * time.Millisecond
+	// loadTimeout is far more than a whole catalog needs, since each try starts over.
+	loadTimeout = 2 * time.Minute
 )
 
 // Store is the part of the ledger that holds the catalog.
 type Store interface {
 	Txn(ctx context.Context, txn ledger.Txn) (uint64, error)
 	Changes(ctx context.Context, afterRev uint64, wait time.Duration, skip ...string) (ledger.Changes, error)
+	Scan(ctx context.Context, keys ledger.Range) (ledger.Rows, error)
 }
 
 // Catalog follows the ledger's catalog. It is safe for concurrent use.
 type Catalog struct {
 	store    Store
+	skip     []string
 	snapshot atomic.Pointer[Snapshot]
 	// confirmed is when the latest successful read began.
 	confirmed atomic.Pointer[time.Time]
 	applying  sync.Mutex
 	syncing   *semaphore.Weighted // a lock whose waiters can give up
+
+	shapes     shapeCache
+	allowances sync.Map // tenant to *rate.Limiter
 }
 
 // New returns an empty catalog. Sync fills it and Follow keeps it current.
 func New(store Store) *Catalog {
-	c := &Catalog{store: store, syncing: semaphore.NewWeighted(1)}
-	c.snapshot.Store(&Snapshot{superseded: make(chan struct{})})
+	c := &Catalog{store: store, skip: bulkPrefixes, syncing: semaphore.NewWeighted(1)}
+	c.shapes.room, c.shapes.decoding = fair.NewPool(decodedBytes), fair.NewTurns(decodingLimits)
+	c.snapshot.Store(&Snapshot{catalog: c, superseded: make(chan struct{})})
 	c.confirmed.Store(&time.Time{})
+	return c
+}
+
+// WithoutTenants is New for a catalog that leaves out every kind with a quota, and so is quick to read.
+func WithoutTenants(store Store) *Catalog {
+	c := New(store)
+	for kind := range quotas {
+		c.skip = append(slices.Clip(c.skip), kind+"/")
+	}
 	return c
 }
 
@@ -61,18 +80,31 @@ func (c *Catalog) Fresh() bool { return time.Since(*c.confirmed.Load()) < staleA
 // Follow applies changes as they happen, until ctx ends.
 func (c *Catalog) Follow(ctx context.Context) {
 	for ctx.Err() == nil {
-		wait := pollWait
-		if !c.Fresh() {
-			wait = 0
+		var err error
+		if c.Fresh() {
+			poll, cancel := context.WithTimeout(ctx, staleAfter)
+			err = c.read(poll, pollWait)
+			cancel()
+		} else {
+			err = c.Load(ctx)
 		}
-		poll, cancel := context.WithTimeout(ctx, wait+pollWait)
-		err := c.read(poll, wait)
-		cancel()
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot read the catalog", "error", err)
 			_ = sleep.For(ctx, retryPause)
 		}
 	}
+}
+
+// Load brings the catalog up to date, however far behind it is. It fails soon if the ledger does not answer.
+func (c *Catalog) Load(ctx context.Context) error {
+	probe, cancel := context.WithTimeout(ctx, 2*pollWait)
+	defer cancel()
+	if _, err := c.store.Scan(probe, ledger.Range{}); err != nil {
+		return fmt.Errorf("read the catalog: %w", err)
+	}
+	ctx, cancel = context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	return c.read(ctx, 0)
 }
 
 // Sync returns a snapshot with every change that was made before the call.
@@ -106,7 +138,7 @@ func (c *Catalog) Seek(ctx context.Context, look func(*Snapshot) (found bool)) e
 
 func (c *Catalog) read(ctx context.Context, wait time.Duration) error {
 	began := time.Now()
-	changes, err := c.store.Changes(ctx, c.Snapshot().rev, wait)
+	changes, err := c.store.Changes(ctx, c.Snapshot().rev, wait, c.skip...)
 	if err != nil {
 		return fmt.Errorf("read the catalog: %w", err)
 	}
@@ -127,32 +159,4 @@ func (c *Catalog) read(ctx context.Context, wait time.Duration) error {
 		c.confirmed.Store(&began)
 	}
 	return nil
-}
-
-// Update runs change against the current catalog and saves what it put and deleted, all or
-// nothing. If an entry that it read through tx changes first, it runs again. On success the
-// snapshot shows the result.
-func (c *Catalog) Update(ctx context.Context, change func(tx *Tx) error) error {
-	for {
-		snapshot, err := c.Sync(ctx)
-		if err != nil {
-			return err
-		}
-		tx := &Tx{snapshot: snapshot}
-		if err := errors.Join(change(tx), tx.err); err != nil {
-			return err
-		}
-		if len(tx.txn.Put)+len(tx.txn.Delete) == 0 {
-			return nil
-		}
-		_, err = c.store.Txn(ctx, tx.txn)
-		if errors.Is(err, ledger.ErrConflict) {
-			continue
-		}
-		if err != nil {
-			return fmt.Errorf("change the catalog: %w", err)
-		}
-		_, err = c.Sync(ctx)
-		return err
-	}
 }

@@ -5,11 +5,15 @@ import (
 	"maps"
 	"strings"
 
+	"github.com/tidwall/btree"
+
+	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/ledger"
 )
 
 // Snapshot is the catalog at one revision. Neither it nor its entries may be changed.
 type Snapshot struct {
+	catalog    *Catalog
 	rev        uint64
 	tables     map[string]table
 	superseded chan struct{}
@@ -17,7 +21,7 @@ type Snapshot struct {
 
 type table struct {
 	rev  uint64
-	rows map[string]row
+	rows *btree.Map[string, row]
 }
 
 type row struct {
@@ -25,40 +29,54 @@ type row struct {
 	value any
 }
 
+var noRows = btree.NewMap[string, row](0)
+
+func (s *Snapshot) rows(kind string) *btree.Map[string, row] {
+	if rows := s.tables[kind].rows; rows != nil {
+		return rows
+	}
+	return noRows
+}
+
 // Superseded is closed once there is a newer snapshot.
 func (s *Snapshot) Superseded() <-chan struct{} { return s.superseded }
 
-// with returns the snapshot after changes. It copies only the tables that they touch.
+// with returns the snapshot after changes. The two share all rows that the changes leave alone.
+// Calls must not overlap.
 func (s *Snapshot) with(changes ledger.Changes) (*Snapshot, error) {
-	next := &Snapshot{rev: changes.Rev, tables: map[string]table{}, superseded: make(chan struct{})}
+	next := &Snapshot{catalog: s.catalog, rev: changes.Rev, tables: map[string]table{}, superseded: make(chan struct{})}
 	if !changes.Full {
 		maps.Copy(next.tables, s.tables)
 	}
-	copied := map[string]bool{}
-	rowsOf := func(kind string) map[string]row {
-		if !copied[kind] {
-			copied[kind] = true
-			rows := make(map[string]row, len(next.tables[kind].rows))
-			maps.Copy(rows, next.tables[kind].rows)
-			next.tables[kind] = table{rev: changes.Rev, rows: rows}
+	rowsOf := func(kind string) *btree.Map[string, row] {
+		if old := next.tables[kind]; old.rows == nil {
+			next.tables[kind] = table{changes.Rev, btree.NewMap[string, row](0)}
+		} else if old.rev != changes.Rev {
+			next.tables[kind] = table{changes.Rev, old.rows.Copy()}
 		}
 		return next.tables[kind].rows
 	}
 	for _, key := range changes.Deleted {
 		kind, id, _ := strings.Cut(key, "/")
-		delete(rowsOf(kind), id)
+		rowsOf(kind).Delete(id)
 	}
-	for _, entry := range changes.Put {
-		kind, id, _ := strings.Cut(entry.Key, "/")
-		decode, declared := decoders[kind]
-		if !declared {
-			continue
+	values, failures := make([]any, len(changes.Put)), make([]error, len(changes.Put))
+	workers := 1 // A change must leave the other cores to checks. No check is served without a whole copy.
+	if changes.Full {
+		workers = 4
+	}
+	parallel.AtMost(workers, changes.Put, func(i int, entry *ledger.Entry) {
+		if kind, _, _ := strings.Cut(entry.Key, "/"); decoders[kind] != nil {
+			values[i], failures[i] = decoders[kind](entry.Value)
 		}
-		value, err := decode(entry.Value)
-		if err != nil {
-			return nil, fmt.Errorf("catalog entry %q: %w", entry.Key, err)
+	})
+	for i, entry := range changes.Put {
+		if failures[i] != nil {
+			return nil, fmt.Errorf("catalog entry %q: %w", entry.Key, failures[i])
 		}
-		rowsOf(kind)[id] = row{rev: entry.Rev, value: value}
+		if kind, id, _ := strings.Cut(entry.Key, "/"); values[i] != nil {
+			rowsOf(kind).Load(id, row{rev: entry.Rev, value: values[i]})
+		}
 	}
 	return next, nil
 }

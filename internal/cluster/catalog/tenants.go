@@ -14,9 +14,9 @@ var (
 	// Cluster holds one entry, with the id SettingsID.
 	Cluster = NewKind[Settings]("cluster")
 	// Tenants are kept by name.
-	Tenants = NewKind[Tenant]("tenant")
+	Tenants = NewKind[Tenant]("tenant").WithQuota(Quota{What: "tenants", All: 10_000})
 	// APIKeys are kept by HashSecret of the key.
-	APIKeys = NewKind[APIKey]("apikey")
+	APIKeys = NewKind[APIKey]("apikey").WithQuota(Quota{What: "API keys, revoked ones included", All: 50_000})
 )
 
 // SettingsID is the id of the cluster's Settings.

@@ -58,8 +58,16 @@ func (o office) newPoint() []byte {
 	return point
 }
 
+func (o office) token(invitation api.Invitation) (token api.JoinToken, err error) {
+	err = o.Catalog.Update(o.t.Context(), func(tx *catalog.Tx) error {
+		token, err = enrol.Invite(tx, invitation)
+		return err
+	})
+	return token, err
+}
+
 func (o office) invite(invitation api.Invitation) enrol.JoinRequest {
-	token, err := o.Invite(o.t.Context(), invitation)
+	token, err := o.token(invitation)
 	require.NoError(o.t, err)
 	return enrol.JoinRequest{Token: token.Token, CertificateKey: o.newPoint(), ReportKey: credentials.ReportSigner(credentials.NewSecret()).Public()}
 }
@@ -89,7 +97,7 @@ func TestATokenServesOneMachineForAShortTime(t *testing.T) {
 		time.Sleep(api.DefaultJoinLife + time.Second)
 		_, err := o.Join(t.Context(), late)
 		apitest.RequireProblem(t, err, api.CodeUnauthorized)
-		_, err = o.Invite(t.Context(), api.Invitation{Node: denver, LifeSeconds: 2 * 24 * 3600})
+		_, err = o.token(api.Invitation{Node: denver, LifeSeconds: 2 * 24 * 3600})
 		apitest.RequireProblem(t, err, api.CodeBadRequest)
 
 		request := o.invite(api.Invitation{Node: denver})
@@ -166,7 +174,7 @@ func TestANodeCannotRelistItselfOrFloodTheCatalog(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, before, listing())
 
-		require.NoError(t, o.Rotate(t.Context(), denver.Name))
+		require.NoError(t, o.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return enrol.Rotate(tx, denver.Name) }))
 		_, err = o.checkIn(peer, enrol.CheckIn{PublicKey: other[:]})
 		require.NoError(t, err)
 		require.NotEqual(t, before, listing())

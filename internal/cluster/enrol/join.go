@@ -46,7 +46,7 @@ type Welcome struct {
 }
 
 // Invite makes a join token.
-func (r *Registry) Invite(ctx context.Context, invitation api.Invitation) (api.JoinToken, error) {
+func Invite(tx *catalog.Tx, invitation api.Invitation) (api.JoinToken, error) {
 	life := cmp.Or(time.Duration(invitation.LifeSeconds)*time.Second, api.DefaultJoinLife)
 	if life > api.MaxJoinLife {
 		return api.JoinToken{}, api.Refuse(api.CodeBadRequest, "a join token lives at most %v", api.MaxJoinLife)
@@ -56,15 +56,12 @@ func (r *Registry) Invite(ctx context.Context, invitation api.Invitation) (api.J
 	}
 	secret := catalog.NewSecret("rcjoin")
 	t := token{Spec: invitation.Node, Replace: invitation.Replace, Expires: time.Now().Add(life).UTC().Truncate(time.Second)}
-	err := r.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		if _, err := t.predecessor(tx); err != nil {
-			return err
-		}
-		dropTokens(tx, t.Spec.Name)
-		tokens.Put(tx, catalog.HashSecret(secret), t)
-		return nil
-	})
-	return api.JoinToken{Node: t.Spec, Token: secret, ExpiresAt: t.Expires}, err
+	if _, err := t.predecessor(tx); err != nil {
+		return api.JoinToken{}, err
+	}
+	dropTokens(tx, t.Spec.Name)
+	tokens.Put(tx, catalog.HashSecret(secret), t)
+	return api.JoinToken{Node: t.Spec, Token: secret, ExpiresAt: t.Expires}, nil
 }
 
 // dropTokens deletes the named node's tokens, and all that have expired.

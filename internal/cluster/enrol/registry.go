@@ -115,19 +115,17 @@ func (r *Registry) Remove(tx *catalog.Tx, node Node) error {
 }
 
 // Rotate asks a node to replace its own keys. It hears so at its next check-in.
-func (r *Registry) Rotate(ctx context.Context, name string) error {
-	return r.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		node, err := Read(tx, name)
-		if err != nil {
-			return err
-		}
-		node.StaleKey = node.PublicKey != nil
-		for i := range node.Certificates {
-			node.Certificates[i].Stale = true
-		}
-		Nodes.Put(tx, name, node)
-		return nil
-	})
+func Rotate(tx *catalog.Tx, name string) error {
+	node, err := Read(tx, name)
+	if err != nil {
+		return err
+	}
+	node.StaleKey = node.PublicKey != nil
+	for i := range node.Certificates {
+		node.Certificates[i].Stale = true
+	}
+	Nodes.Put(tx, name, node)
+	return nil
 }
 
 // Seed is the first content of a cluster's catalog. It holds no secret in the clear.

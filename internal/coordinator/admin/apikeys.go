@@ -74,38 +74,34 @@ func (s *service) createAPIKey(r *web.Request) (any, error) {
 	key := catalog.APIKey{
 		Tenant: wanted.Tenant, Label: wanted.Label, Scopes: slices.Compact(slices.Sorted(slices.Values(wanted.Scopes))), Created: now(),
 	}
-	err := s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
+	return r.Change(func(tx *catalog.Tx) (any, error) {
 		if _, ok := catalog.Tenants.Read(tx, key.Tenant); !ok && key.Tenant != "" {
-			return api.Refuse(api.CodeNotFound, "there is no tenant %.80q", key.Tenant)
+			return nil, api.Refuse(api.CodeNotFound, "there is no tenant %.80q", key.Tenant)
 		}
 		catalog.APIKeys.Put(tx, hash, key)
-		return nil
+		created := describeAPIKey(hash, &key)
+		created.Secret = secret
+		return created, nil
 	})
-	created := describeAPIKey(hash, &key)
-	created.Secret = secret
-	return created, err
 }
 
 func (s *service) revokeAPIKey(r *web.Request) (any, error) {
 	id := r.PathValue("id")
-	var revoked api.APIKey
-	err := s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
+	return r.Change(func(tx *catalog.Tx) (any, error) {
 		for hash := range catalog.APIKeys.All(tx.Snapshot(), id) {
 			if len(id) != idDigits {
 				break
 			}
 			key, _ := catalog.APIKeys.Read(tx, hash)
 			if isAdmin(&key) && !hasOtherAdmin(tx, hash) {
-				return api.Refuse(api.CodeConflict, "this is the last admin key: create another first")
+				return nil, api.Refuse(api.CodeConflict, "this is the last admin key: create another first")
 			}
 			key.Revoked = cmp.Or(key.Revoked, now())
 			catalog.APIKeys.Put(tx, hash, key)
-			revoked = describeAPIKey(hash, &key)
-			return nil
+			return describeAPIKey(hash, &key), nil
 		}
-		return api.Refuse(api.CodeNotFound, "no API key has that id")
+		return nil, api.Refuse(api.CodeNotFound, "no API key has that id")
 	})
-	return revoked, err
 }
 
 func isAdmin(key *catalog.APIKey) bool {

@@ -25,14 +25,14 @@ type centred struct {
 	centre geo.Point
 }
 
-func centres(s *catalog.Snapshot) ([]centred, error) {
+func centres(snapshot *catalog.Snapshot) ([]centred, error) {
 	var regions []centred
-	for id, entry := range catalog.Regions.All(s, "") {
-		decoded, err := entry.Decode(s)
+	for id, entry := range catalog.Regions.All(snapshot, "") {
+		centre, err := snapshot.Centre(entry)
 		if err != nil {
 			return nil, err
 		}
-		regions = append(regions, centred{strings.TrimPrefix(id, "/"), decoded.Centre()})
+		regions = append(regions, centred{strings.TrimPrefix(id, "/"), centre})
 	}
 	return regions, nil
 }
@@ -72,8 +72,11 @@ func namedNodes(r *web.Request, s *catalog.Snapshot) ([]string, error) {
 // impact says what would be lost if the named nodes stopped.
 func (v *view) impact(stopped []string) api.Impact {
 	impact := api.Impact{Nodes: stopped}
-	already := v.unsurrounded(nil)
-	impact.Unsurrounded = slices.DeleteFunc(v.unsurrounded(stopped), func(name string) bool { return slices.Contains(already, name) })
+	already := slices.Sorted(slices.Values(v.unsurrounded(nil)))
+	impact.Unsurrounded = slices.DeleteFunc(v.unsurrounded(stopped), func(name string) bool {
+		_, found := slices.BinarySearch(already, name)
+		return found
+	})
 	if len(impact.Unsurrounded) > 0 {
 		impact.Reasons = []string{strings.Join(impact.Unsurrounded, ", ") + " would stop being surrounded"}
 	}

@@ -35,9 +35,10 @@ func (s *service) keyring(r *web.Request) (any, error) {
 	return described, nil
 }
 
-func (s *service) changeKeys(r *web.Request, change func(*catalog.Snapshot, *keyring.Keys) error) error {
-	return s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
-		return s.Registry.ChangeKeys(tx, func(keys *keyring.Keys) error { return change(tx.Snapshot(), keys) })
+// changeKeys answers with what change leaves in answer.
+func (s *service) changeKeys(r *web.Request, answer any, change func(*catalog.Snapshot, *keyring.Keys) error) (any, error) {
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		return answer, s.Registry.ChangeKeys(tx, func(keys *keyring.Keys) error { return change(tx.Snapshot(), keys) })
 	})
 }
 
@@ -51,14 +52,13 @@ func refusal(code api.Code, err error) error {
 
 func (s *service) stageKey(r *web.Request) (any, error) {
 	var staged api.Key
-	err := s.changeKeys(r, func(_ *catalog.Snapshot, keys *keyring.Keys) error {
+	return s.changeKeys(r, &staged, func(_ *catalog.Snapshot, keys *keyring.Keys) error {
 		key, err := keys.Stage(api.KeyKind(r.URL.Query().Get("kind")))
 		if err == nil {
 			staged = key.Key
 		}
 		return refusal(api.CodeBadRequest, err)
 	})
-	return staged, err
 }
 
 func (s *service) endorse(r *web.Request) (any, error) {
@@ -70,7 +70,7 @@ func (s *service) endorse(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, refusal(api.CodeBadRequest, err)
 	}
-	return done{}, s.changeKeys(r, func(_ *catalog.Snapshot, keys *keyring.Keys) error {
+	return s.changeKeys(r, done{}, func(_ *catalog.Snapshot, keys *keyring.Keys) error {
 		return refusal(api.CodeConflict, keys.Endorse(auditKey, endorsements.Signatures))
 	})
 }
@@ -78,7 +78,7 @@ func (s *service) endorse(r *web.Request) (any, error) {
 // moveKey applies move to the key that the request names.
 func (s *service) moveKey(r *web.Request, move func(*catalog.Snapshot, *keyring.Keys, *keyring.Key) error) (any, error) {
 	var moved api.Key
-	err := s.changeKeys(r, func(snapshot *catalog.Snapshot, keys *keyring.Keys) error {
+	return s.changeKeys(r, &moved, func(snapshot *catalog.Snapshot, keys *keyring.Keys) error {
 		key := keys.Find(r.PathValue("id"))
 		if key == nil {
 			return api.Refuse(api.CodeNotFound, "there is no key %.80q", r.PathValue("id"))
@@ -87,7 +87,6 @@ func (s *service) moveKey(r *web.Request, move func(*catalog.Snapshot, *keyring.
 		moved = key.Key
 		return err
 	})
-	return moved, err
 }
 
 func (s *service) activateKey(r *web.Request) (any, error) {

@@ -1,8 +1,6 @@
 package admin
 
 import (
-	"slices"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regioncheck/api"
@@ -53,7 +51,8 @@ func (s statusMetrics) Collect(metrics chan<- prometheus.Metric) {
 	}
 	unsurrounded := v.unsurrounded(nil)
 	for _, region := range v.regions {
-		if slices.Contains(unsurrounded, region.name) {
+		if len(unsurrounded) > 0 && unsurrounded[0] == region.name { // They are in the same order.
+			unsurrounded = unsurrounded[1:]
 			gauge(surroundedMetric, 0, region.name)
 		} else {
 			gauge(surroundedMetric, 1, region.name)

@@ -34,7 +34,7 @@ func (s *service) invite(r *web.Request) (any, error) {
 	if err := r.Decode(&invitation, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	return s.Registry.Invite(r.Context(), invitation)
+	return r.Change(func(tx *catalog.Tx) (any, error) { return enrol.Invite(tx, invitation) })
 }
 
 func (s *service) join(r *web.Request) (any, error) {
@@ -97,7 +97,7 @@ func (s *service) checkIn(r *web.Request) (any, error) {
 }
 
 func (s *service) rotateNode(r *web.Request) (any, error) {
-	return done{}, s.Registry.Rotate(r.Context(), r.PathValue("name"))
+	return r.Change(func(tx *catalog.Tx) (any, error) { return done{}, enrol.Rotate(tx, r.PathValue("name")) })
 }
 
 func (s *service) removeNode(r *web.Request) (any, error) {
@@ -106,8 +106,10 @@ func (s *service) removeNode(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !known {
-		return nil, api.Refuse(api.CodeNotFound, "there is no node %.80q", name)
+	if !known { // This may repeat the request that removed it.
+		return r.Change(func(*catalog.Tx) (any, error) {
+			return nil, api.Refuse(api.CodeNotFound, "there is no node %.80q", name)
+		})
 	}
 	if name == s.Identity.Name {
 		return nil, web.Unavailable("a coordinator cannot remove itself: ask another")
@@ -123,12 +125,12 @@ func (s *service) removeNode(r *web.Request) (any, error) {
 			return nil, err
 		}
 	}
-	return done{}, s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+	return r.Change(func(tx *catalog.Tx) (any, error) {
 		node, err := enrol.Read(tx, name)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		return s.Registry.Remove(tx, node)
+		return done{}, s.Registry.Remove(tx, node)
 	})
 }
 

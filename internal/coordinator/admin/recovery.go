@@ -12,7 +12,7 @@ func (s *service) setRecoveryKey(r *web.Request) (any, error) {
 	if err := r.Decode(&key, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	return done{}, s.changeKeys(r, func(_ *catalog.Snapshot, keys *keyring.Keys) error {
+	return s.changeKeys(r, done{}, func(_ *catalog.Snapshot, keys *keyring.Keys) error {
 		return refusal(api.CodeBadRequest, keys.SetRecovery(&key))
 	})
 }

@@ -4,7 +4,8 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -13,58 +14,57 @@ import (
 	"regioncheck/internal/geo/region"
 )
 
-// maxTenantBytes bounds all versions of all of one tenant's regions. Every coordinator holds them
-// in memory, and none can be deleted, as verdicts name them.
-const maxTenantBytes = 256 << 20
+// parsing lets one upload be parsed at a time. The worst needs a core for 6 s, and 1 GB.
+var parsing = semaphore.NewWeighted(1)
 
-// regionOverhead is what a version is charged beyond its shape.
-const regionOverhead = 4 << 10
-
-const storeTimeout = 10 * time.Second
-
-func describeRegion(id string, entry *catalog.Region) api.Region {
-	tenant, name, _ := strings.Cut(id, "/")
-	described := api.Region{Name: name, Tenant: tenant}
-	for _, version := range entry.Versions {
-		described.Versions = append(described.Versions, api.RegionVersion{Hash: version.Hash, CreatedAt: version.Created})
-	}
-	return described
-}
-
-// visibleRegions returns the tenant's own regions and then the shared ones. An operator who names
-// no tenant sees everyone's.
-func (s *service) visibleRegions(r *web.Request) ([]api.Region, error) {
-	snapshot, err := s.Catalog.Sync(r.Context())
+// describeRegions returns the regions whose ids start with any of the prefixes, in that order.
+func (s *service) describeRegions(ctx context.Context, prefixes ...string) (regions []api.Region, err error) {
+	snapshot, err := s.Catalog.Sync(ctx)
 	if err != nil {
 		return nil, err
 	}
-	prefixes := []string{catalog.RegionID(r.Tenant, ""), catalog.RegionID("", "")}
-	if r.Tenant == "" {
-		prefixes = []string{""}
-	}
-	var regions []api.Region
 	for _, prefix := range prefixes {
-		for id, entry := range catalog.Regions.All(snapshot, prefix) {
-			regions = append(regions, describeRegion(id, entry))
+		histories, err := s.Catalog.Histories(ctx, snapshot, prefix)
+		if err != nil {
+			return nil, err
+		}
+		for id := range catalog.Regions.All(snapshot, prefix) {
+			tenant, name, _ := strings.Cut(id, "/")
+			described := api.Region{Name: name, Tenant: tenant}
+			for _, version := range histories[id] {
+				described.Versions = append(described.Versions, api.RegionVersion{Hash: version.Hash, CreatedAt: version.Created})
+			}
+			regions = append(regions, described)
 		}
 	}
 	return regions, nil
 }
 
+// visibleRegions returns the tenant's own regions and then the shared ones. An operator who names
+// no tenant sees everyone's.
+func (s *service) visibleRegions(r *web.Request) ([]api.Region, error) {
+	if r.Tenant == "" {
+		return s.describeRegions(r.Context(), "")
+	}
+	return s.describeRegions(r.Context(), catalog.RegionID(r.Tenant, ""), catalog.RegionID("", ""))
+}
+
 func (s *service) regions(r *web.Request) (any, error) { return s.visibleRegions(r) }
 
-func (s *service) region(r *web.Request) (any, error) {
-	regions, err := s.visibleRegions(r)
-	if err != nil {
-		return nil, err
-	}
+func (s *service) region(r *web.Request) (any, error) { return s.namedRegion(r) }
+
+func (s *service) namedRegion(r *web.Request) (api.Region, error) {
 	name := r.PathValue("name")
+	regions, err := s.describeRegions(r.Context(), catalog.RegionID(r.Tenant, name), catalog.RegionID("", name))
+	if err != nil {
+		return api.Region{}, err
+	}
 	for _, found := range regions {
-		if found.Name == name && (found.Tenant == r.Tenant || found.Tenant == "") {
+		if found.Name == name {
 			return found, nil
 		}
 	}
-	return nil, catalog.NoRegion(name)
+	return api.Region{}, catalog.NoRegion(name)
 }
 
 func (s *service) shape(r *web.Request) (any, error) {
@@ -76,15 +76,11 @@ func (s *service) shape(r *web.Request) (any, error) {
 	visible := slices.ContainsFunc(regions, func(found api.Region) bool {
 		return slices.ContainsFunc(found.Versions, func(v api.RegionVersion) bool { return v.Hash == hash })
 	})
-	shape, stored := catalog.Shapes.Get(s.Catalog.Snapshot(), hash)
-	if !visible || !stored {
+	if !visible {
 		return nil, api.Refuse(api.CodeNotFound, "no version of a region has the hash %.80q", hash)
 	}
-	decoded, err := shape.Region()
-	if err != nil {
-		return nil, err
-	}
-	return api.Shape{Hash: hash, Centre: api.Point(decoded.Centre()), Encoded: shape.Encoded}, nil
+	encoded, err := s.Catalog.EncodedShape(r.Context(), hash)
+	return api.Shape{Hash: hash, Centre: api.Point(region.CentreOf(encoded)), Encoded: encoded}, err
 }
 
 func (s *service) putRegion(r *web.Request) (any, error) {
@@ -96,19 +92,13 @@ func (s *service) putRegion(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Parsing a large file may have used up the request's own time by now.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), storeTimeout)
-	defer cancel()
-	id := catalog.RegionID(r.Tenant, name)
-	var entry catalog.Region
-	err = s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		if r.Tenant != "" && regionBytes(tx.Snapshot(), r.Tenant)+len(shape.Encode()) > maxTenantBytes {
-			return api.Refuse(api.CodeTooLarge, "a tenant's regions, with all their versions, take at most %d MiB", maxTenantBytes>>20)
-		}
-		entry = catalog.PutRegion(tx, id, shape, now())
-		return nil
+	_, err = r.Change(func(tx *catalog.Tx) (any, error) {
+		return done{}, catalog.PutRegion(tx, catalog.RegionID(r.Tenant, name), shape, now())
 	})
-	stored := describeRegion(id, &entry)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := s.namedRegion(r)
 	stored.Notes = shape.Notes()
 	return stored, err
 }
@@ -131,20 +121,13 @@ func parseUpload(r *web.Request) (*region.Region, error) {
 	if err != nil {
 		return nil, err
 	}
+	if parsing.Acquire(r.Context(), 1) != nil {
+		return nil, web.Unavailable("this coordinator is busy with other uploads")
+	}
+	defer parsing.Release(1)
 	shape, err := region.Parse(body, options)
 	if err != nil {
 		return nil, api.Refuse(api.CodeBadRegion, "%.1000v", err)
 	}
 	return shape, nil
-}
-
-func regionBytes(s *catalog.Snapshot, tenant string) int {
-	var total int
-	for _, entry := range catalog.Regions.All(s, catalog.RegionID(tenant, "")) {
-		for _, version := range entry.Versions {
-			shape, _ := catalog.Shapes.Get(s, version.Hash)
-			total += len(shape.Encoded) + regionOverhead
-		}
-	}
-	return total
 }

@@ -39,14 +39,12 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 	if settings.FreshSeconds > maxFreshSeconds || settings.SubjectRate < 0 || settings.SubjectRate > maxSubjectRate {
 		return nil, api.Refuse(api.CodeBadRequest, "fresh_seconds is at most %d, and subject_rate from 0 to %.0f", maxFreshSeconds, maxSubjectRate)
 	}
-	var tenant catalog.Tenant
-	err := s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
-		tenant, _ = catalog.Tenants.Read(tx, name)
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		tenant, _ := catalog.Tenants.Read(tx, name)
 		tenant.Created = cmp.Or(tenant.Created, now())
 		tenant.FreshSeconds = cmp.Or(settings.FreshSeconds, tenant.FreshSeconds, catalog.DefaultFreshSeconds)
 		tenant.SubjectRate = cmp.Or(settings.SubjectRate, tenant.SubjectRate, catalog.DefaultSubjectRate)
 		catalog.Tenants.Put(tx, name, tenant)
-		return nil
+		return describeTenant(name, &tenant), nil
 	})
-	return describeTenant(name, &tenant), err
 }

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"context"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -35,7 +34,7 @@ func (s *service) drain(r *web.Request) (any, error) {
 	if len(impact.Unsurrounded) > 0 && !forced(r) {
 		return nil, refuseImpact(impact)
 	}
-	return impact, s.setDraining(r.Context(), impact.Nodes, true)
+	return r.Change(func(tx *catalog.Tx) (any, error) { return impact, setDraining(tx, impact.Nodes, true) })
 }
 
 func (s *service) undrain(r *web.Request) (any, error) {
@@ -47,52 +46,49 @@ func (s *service) undrain(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return names, s.setDraining(r.Context(), names, false)
+	return r.Change(func(tx *catalog.Tx) (any, error) { return names, setDraining(tx, names, false) })
 }
 
-func (s *service) setDraining(ctx context.Context, names []string, draining bool) error {
-	return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		for _, name := range names {
-			verifier, ok := catalog.Verifiers.Read(tx, name)
-			if !ok {
-				return api.Refuse(api.CodeBadRequest, "%s is not a verifier", name)
-			}
-			if verifier.Draining == draining {
-				continue
-			}
-			verifier.Draining = draining
-			catalog.Verifiers.Put(tx, name, verifier)
-			node, _ := enrol.Nodes.Read(tx, name)
-			node.DrainedAt = now()
-			enrol.Nodes.Put(tx, name, node)
+func setDraining(tx *catalog.Tx, names []string, draining bool) error {
+	for _, name := range names {
+		verifier, ok := catalog.Verifiers.Read(tx, name)
+		if !ok {
+			return api.Refuse(api.CodeBadRequest, "%s is not a verifier", name)
 		}
-		return nil
-	})
+		if verifier.Draining == draining {
+			continue
+		}
+		verifier.Draining = draining
+		catalog.Verifiers.Put(tx, name, verifier)
+		node, _ := enrol.Nodes.Read(tx, name)
+		node.DrainedAt = now()
+		enrol.Nodes.Put(tx, name, node)
+	}
+	return nil
 }
 
 // resurvey puts a verifier back on probation, which is the only way out of being set aside.
 func (s *service) resurvey(r *web.Request) (any, error) {
 	name := r.PathValue("name")
-	return done{}, s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
+	return r.Change(func(tx *catalog.Tx) (any, error) {
 		verifier, ok := catalog.Verifiers.Read(tx, name)
 		if !ok {
-			return api.Refuse(api.CodeNotFound, "there is no verifier %.80q", name)
+			return nil, api.Refuse(api.CodeNotFound, "there is no verifier %.80q", name)
 		}
 		if verifier.Standing == catalog.Active {
-			return api.Refuse(api.CodeConflict, "%s is not set aside", name)
+			return nil, api.Refuse(api.CodeConflict, "%s is not set aside", name)
 		}
 		verifier.Standing, verifier.Note = catalog.Probation, ""
 		catalog.Verifiers.Put(tx, name, verifier)
-		return nil
+		return done{}, nil
 	})
 }
 
 // revokeVerifier also works on one that has been retired, whose listings are all that is left.
 func (s *service) revokeVerifier(r *web.Request) (any, error) {
 	name := r.PathValue("name")
-	var revoked []api.ListingRecord
-	err := s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
-		revoked = nil
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		var revoked []api.ListingRecord
 		for id, found := range catalog.Listings.All(tx.Snapshot(), "") {
 			if found.Verifier == name {
 				listing, _ := catalog.Listings.Read(tx, id)
@@ -102,12 +98,11 @@ func (s *service) revokeVerifier(r *web.Request) (any, error) {
 			}
 		}
 		if revoked == nil {
-			return api.Refuse(api.CodeNotFound, "there has been no verifier %.80q", name)
+			return nil, api.Refuse(api.CodeNotFound, "there has been no verifier %.80q", name)
 		}
 		if node, _ := enrol.Read(tx, name); node.Role() == identity.Verifier {
-			return s.Registry.Remove(tx, node)
+			return revoked, s.Registry.Remove(tx, node)
 		}
-		return nil
+		return revoked, nil
 	})
-	return revoked, err
 }

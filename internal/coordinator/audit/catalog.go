@@ -25,14 +25,11 @@ func (s *service) listing(r *web.Request) (any, error) {
 func (s *service) shape(w http.ResponseWriter, r *web.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), readTimeout)
 	defer cancel()
-	shape, found, err := catalog.Shapes.Find(ctx, s.Catalog, r.PathValue("hash"))
+	encoded, err := s.Catalog.EncodedShape(ctx, r.PathValue("hash"))
 	if err != nil {
 		return err
 	}
-	if !found {
-		return api.Refuse(api.CodeNotFound, "there is no region version %.80q", r.PathValue("hash"))
-	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = w.Write(shape.Encoded) // A caller that has gone needs no answer.
+	_, _ = w.Write(encoded) // A caller that has gone needs no answer.
 	return nil
 }

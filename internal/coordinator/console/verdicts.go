@@ -63,13 +63,11 @@ func (s *service) verdict(ctx context.Context, r *web.Request) ([]byte, error) {
 		}
 		c.Listings = append(c.Listings, listing.Listing)
 	}
-	shape, found, err := catalog.Shapes.Find(ctx, s.Catalog, catalog.ShapeID(rec.Challenge.RegionHash))
-	if !found {
-		return nil, lacking("version of "+v.Region, err)
-	}
-	if c.Region, err = shape.Region(); err != nil {
+	shape, err := s.Catalog.Shape(ctx, r.Tenant, catalog.ShapeID(rec.Challenge.RegionHash))
+	if err != nil {
 		return nil, err
 	}
+	c.Region = shape.Region
 	return c.Picture(), nil
 }
 

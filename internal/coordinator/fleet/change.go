@@ -2,16 +2,15 @@ package fleet
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
-	mathrand "math/rand/v2"
-	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/web"
 )
 
-const changeWait = 2 * time.Second
+// partSize is how many servers are saved together. Verdicts are saved between the parts.
+const partSize = 250
 
 // change is one attempt to change a tenant's servers.
 type change struct {
@@ -20,33 +19,47 @@ type change struct {
 	nowMs  int64
 	// all holds the servers as they will be, by name.
 	all     map[string]*server
-	touched bool
+	touched int
+	// whole keeps the change in one part.
+	whole bool
 }
 
-// change saves all that edit does, or nothing.
-func (s *Service) change(ctx context.Context, tenant string, edit func(*change) error) error {
-	// Changes would conflict in the ledger, so they queue here. The wait is short, or in a crowd
-	// each would reach the front with no time left.
-	queueing, cancel := context.WithTimeout(ctx, changeWait)
-	defer cancel()
-	if s.changing.Acquire(queueing, 1) != nil {
-		return api.RetryLater(api.CodeOverloaded, changeWait+mathrand.N(4*changeWait), "many changes to servers are waiting")
-	}
-	defer s.changing.Release(1)
-	return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		fleets.Read(tx, tenant)
-		c := &change{Tx: tx, tenant: tenant, nowMs: s.Ledger.NowMs(), all: serversOf(tx.Snapshot(), tenant)}
-		if err := edit(c); err != nil || !c.touched {
-			return err
+// changeFor saves what edit does for a request, unless it refuses any of it.
+func (s *Service) changeFor(r *web.Request, edit func(*change) (any, error)) (any, error) {
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		c := s.newChange(tx, r.Tenant)
+		answer, err := edit(c)
+		if err != nil {
+			return nil, err
 		}
-		if len(c.all) == 0 {
-			fleets.Delete(tx, tenant)
-			checkpoints.Delete(tx, tenant)
-		} else {
-			fleets.Put(tx, tenant, struct{}{})
-		}
-		return c.check()
+		return answer, c.finish()
 	})
+}
+
+func (s *Service) newChange(tx *catalog.Tx, tenant string) *change {
+	fleets.Read(tx, tenant)
+	return &change{Tx: tx, tenant: tenant, nowMs: s.Ledger.NowMs(), all: serversOf(tx.Snapshot(), tenant)}
+}
+
+// touch comes before each server is written.
+func (c *change) touch() {
+	if c.touched++; c.touched%partSize == 0 && !c.whole {
+		fleets.Put(c.Tx, c.tenant, struct{}{})
+		c.Cut()
+	}
+}
+
+func (c *change) finish() error {
+	switch {
+	case c.touched == 0:
+		return nil
+	case len(c.all) == 0:
+		fleets.Delete(c.Tx, c.tenant)
+		checkpoints.Delete(c.Tx, c.tenant)
+	default:
+		fleets.Put(c.Tx, c.tenant, struct{}{})
+	}
+	return c.check()
 }
 
 func serversOf(snapshot *catalog.Snapshot, tenant string) map[string]*server {
@@ -57,11 +70,8 @@ func serversOf(snapshot *catalog.Snapshot, tenant string) map[string]*server {
 	return all
 }
 
-// check refuses a fleet that is too large, or in which two servers share a key.
+// check refuses a fleet in which two servers share a key.
 func (c *change) check() error {
-	if len(c.all) > api.MaxServers {
-		return api.Refuse(api.CodeTooLarge, "that makes %d servers, and a tenant can have %d", len(c.all), api.MaxServers)
-	}
 	owners := make(map[string]string, len(c.all))
 	for name, s := range c.all {
 		if owner, taken := owners[s.Key]; taken && s.Key != "" {
@@ -74,14 +84,17 @@ func (c *change) check() error {
 
 // put adds or changes a server, and reports whether that made a difference. Call it once for a name.
 func (c *change) put(wanted api.Server) (changed bool, err error) {
-	if err := checkServer(c.Snapshot(), c.tenant, &wanted); err != nil {
+	if err := checkServer(c.Tx, c.tenant, &wanted); err != nil {
 		return false, err
 	}
 	next := server{Stamp: rand.Text()[:16], SinceMs: c.nowMs}
-	if old := c.all[wanted.Name]; old != nil {
+	old := c.all[wanted.Name]
+	if old != nil {
 		if wanted.Key = cmp.Or(wanted.Key, old.Key); wanted == old.Server {
 			return false, nil
 		}
+	}
+	if c.touch(); old != nil {
 		if wanted.Region == old.Region && wanted.Position == old.Position && (wanted.Key == old.Key || old.Key == "") {
 			next.Stamp, next.SinceMs = old.Stamp, old.SinceMs
 		} else {
@@ -97,7 +110,7 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 	}
 	next.Server = wanted
 	servers.Put(c.Tx, scoped(c.tenant, next.Name), next)
-	c.all[next.Name], c.touched = &next, true
+	c.all[next.Name] = &next
 	return true, nil
 }
 
@@ -109,14 +122,14 @@ func (c *change) find(name string) (*server, error) {
 }
 
 func (c *change) remove(old *server) {
+	c.touch()
 	c.end(old)
 	servers.Delete(c.Tx, scoped(c.tenant, old.Name))
 	delete(c.all, old.Name)
-	c.touched = true
 }
 
 func (c *change) end(old *server) {
 	former := *old
 	former.UntilMs = c.nowMs
-	formerServers.Put(c.Tx, scoped(c.tenant, old.Stamp), former)
+	formerServers.Put(c.Tx, formerID(c.tenant, c.nowMs, old.Stamp), former)
 }

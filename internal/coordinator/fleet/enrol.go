@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,15 +17,15 @@ type listed struct {
 }
 
 func (s *Service) postServers(r *web.Request) (any, error) {
-	var given []api.Server
-	if err := r.Decode(&given, api.MaxEnrolmentBytes); err != nil {
+	given, err := decodeServers[api.Server](r)
+	if err != nil {
 		return nil, err
 	}
 	list := make([]listed, len(given))
 	for i, server := range given {
 		list[i] = listed{server, fmt.Sprintf("item %d", i)}
 	}
-	return s.enrol(r.Context(), r.Tenant, list)
+	return s.enrol(r, list, nil)
 }
 
 func (s *Service) postCSV(r *web.Request) (any, error) {
@@ -38,24 +37,23 @@ func (s *Service) postCSV(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "%v", err)
 	}
-	result, err := s.enrol(r.Context(), r.Tenant, list)
-	result.IgnoredColumns = ignored
-	return result, err
+	return s.enrol(r, list, ignored)
 }
 
-func (s *Service) enrol(ctx context.Context, tenant string, list []listed) (result api.Enrolment, err error) {
+func (s *Service) enrol(r *web.Request, list []listed, ignoredColumns []string) (any, error) {
 	if len(list) > api.MaxServers {
-		return result, api.Refuse(api.CodeTooLarge, "the list has %d servers, and a tenant can have %d", len(list), api.MaxServers)
+		return nil, api.Refuse(api.CodeTooLarge, "the list has %d servers, and a tenant can have %d", len(list), api.MaxServers)
 	}
-	err = s.change(ctx, tenant, func(c *change) error {
-		result = api.Enrolment{}
+	var first api.Enrolment
+	return s.changeFor(r, func(c *change) (any, error) {
+		result := api.Enrolment{IgnoredColumns: ignoredColumns}
 		names, keys := map[string]string{}, map[string]string{}
 		for _, item := range list {
-			if first, repeated := names[item.Name]; repeated {
-				return api.Refuse(api.CodeBadRequest, "%s: the name %q is also at %s", item.where, item.Name, first)
+			if earlier, repeated := names[item.Name]; repeated {
+				return nil, api.Refuse(api.CodeBadRequest, "%s: the name %q is also at %s", item.where, item.Name, earlier)
 			}
-			if first, repeated := keys[item.Key]; repeated && item.Key != "" {
-				return api.Refuse(api.CodeBadRequest, "%s: the key is also at %s, and each server needs its own", item.where, first)
+			if earlier, repeated := keys[item.Key]; repeated && item.Key != "" {
+				return nil, api.Refuse(api.CodeBadRequest, "%s: the key is also at %s, and each server needs its own", item.where, earlier)
 			}
 			names[item.Name], keys[item.Key] = item.where, item.where
 			known := c.all[item.Name] != nil
@@ -65,7 +63,7 @@ func (s *Service) enrol(ctx context.Context, tenant string, list []listed) (resu
 			}
 			switch {
 			case err != nil:
-				return err
+				return nil, err
 			case !known:
 				result.Added++
 			case changed:
@@ -77,9 +75,11 @@ func (s *Service) enrol(ctx context.Context, tenant string, list []listed) (resu
 				result.Keyless++
 			}
 		}
-		return nil
+		if !c.Resumed() {
+			first = result
+		}
+		return first, nil
 	})
-	return result, err
 }
 
 func (s *Service) patchServer(r *web.Request) (any, error) {
@@ -87,41 +87,45 @@ func (s *Service) patchServer(r *web.Request) (any, error) {
 	if err := r.Decode(&edit, api.MaxCheckBytes); err != nil {
 		return nil, err
 	}
-	var result api.Server
-	err := s.change(r.Context(), r.Tenant, func(c *change) error {
+	return s.changeFor(r, func(c *change) (any, error) {
 		old, err := c.find(r.PathValue("name"))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		_, err = c.put(api.Server{Name: old.Name, Key: edit.Key, Placement: api.Placement{
 			Region: cmp.Or(edit.Region, old.Region), Site: cmp.Or(edit.Site, old.Site), Position: *cmp.Or(edit.Position, &old.Position),
 			IntervalSeconds: cmp.Or(edit.IntervalSeconds, old.IntervalSeconds),
 		}})
-		result = c.all[old.Name].Server
-		return err
+		return c.all[old.Name].Server, err
 	})
-	return result, err
 }
 
 func (s *Service) postRemovals(r *web.Request) (any, error) {
-	var names []string
-	if err := r.Decode(&names, api.MaxEnrolmentBytes); err != nil {
+	names, err := decodeServers[string](r)
+	if err != nil {
 		return nil, err
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	var removed []api.Server
-	err := s.change(r.Context(), r.Tenant, func(c *change) error {
-		removed = nil
-		for _, name := range names {
-			old, err := c.find(name)
-			if err != nil {
-				return err
+	removed := make([]api.Server, len(names))
+	return s.changeFor(r, func(c *change) (any, error) {
+		for i, name := range names {
+			if old, err := c.find(name); err == nil {
+				c.remove(old)
+				removed[i] = old.Server
+			} else if !c.Resumed() {
+				return nil, err
 			}
-			c.remove(old)
-			removed = append(removed, old.Server)
 		}
-		return nil
+		return removed, nil
 	})
-	return removed, err
+}
+
+// decodeServers reads a JSON array with an item for each of some servers. It counts them first,
+// since a long list of empty ones takes far more memory than its text.
+func decodeServers[T any](r *web.Request) (list []T, err error) {
+	if _, err = r.DecodeList(api.MaxServers, api.MaxEnrolmentBytes); err == nil {
+		err = r.Decode(&list, api.MaxEnrolmentBytes)
+	}
+	return list, err
 }

@@ -12,10 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"regioncheck/api"
-	"regioncheck/internal/base/gather"
+	"regioncheck/internal/base/fair"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
@@ -46,23 +44,24 @@ type Config struct {
 // Service is one coordinator's part in watching all tenants' fleets. It is safe for concurrent use.
 type Service struct {
 	Config
-	changing  *semaphore.Weighted
-	joins     gather.Gatherer[*api.FleetJoin, api.Server]
+	turns     *fair.Turns
+	joins     sync.Map // tenant to *joinQueue
 	followers sync.Map // tenant to *follower
 	refused   sync.Map // the areas in which an agent was turned away since the last pulse
 	// reportVerdicts is about the most that one report reads. It takes a second or two.
 	reportVerdicts int
+	// reportRows is the most former servers that it holds.
+	reportRows int
 }
 
 // New returns a service. Mount gives it routes, and Run must be running for them to be right.
 func New(config Config) *Service {
-	s := &Service{Config: config, changing: semaphore.NewWeighted(1), reportVerdicts: 250_000}
-	s.joins.Pace, s.joins.Most, s.joins.Run = joinPace, joinBatch, s.joinAll
-	return s
+	return &Service{Config: config, reportVerdicts: 250_000, reportRows: 3 * api.MaxServers}
 }
 
 // Mount adds the routes of tenants and of agents.
 func (s *Service) Mount(router *web.Router) {
+	s.turns = router.TenantTurns()
 	forTenant := func(pattern string, scope api.Scope, handle func(*web.Request) (any, error)) {
 		router.JSON(pattern, scope, func(r *web.Request) (any, error) {
 			if err := r.NeedTenant(); err != nil {

@@ -3,8 +3,8 @@ package fleet
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,7 +27,7 @@ const (
 )
 
 // checkpoints are kept by tenant.
-var checkpoints = catalog.NewKind[progress]("fleetcheckpoint")
+var checkpoints = catalog.NewBulk[progress]("fleetcheckpoint")
 
 // progress is the memories, by stamp, after the tenant's verdicts up to Seq.
 type progress struct {
@@ -39,13 +39,21 @@ type progress struct {
 type follower struct {
 	turn *semaphore.Weighted
 	progress
+	// checkpointSeq is that of the last checkpoint that it has seen.
+	checkpointSeq uint64
+	// followed is its Seq, for those who do not have the turn.
+	followed atomic.Uint64
+}
+
+func (s *Service) follower(tenant string) *follower {
+	known, _ := s.followers.LoadOrStore(tenant, &follower{turn: semaphore.NewWeighted(1)})
+	return known.(*follower)
 }
 
 // follow calls use with the tenant's servers and progress, once that holds every verdict saved
 // before the call. The progress is valid only during use.
 func (s *Service) follow(ctx context.Context, tenant string, use func(*catalog.Snapshot, *progress) error) error {
-	known, _ := s.followers.LoadOrStore(tenant, &follower{turn: semaphore.NewWeighted(1)})
-	f := known.(*follower)
+	f := s.follower(tenant)
 	if err := f.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -59,30 +67,35 @@ func (s *Service) follow(ctx context.Context, tenant string, use func(*catalog.S
 	if err != nil {
 		return err
 	}
-	if err := s.resume(ctx, snapshot, tenant, &f.progress); err != nil {
+	if err := s.resume(ctx, tenant, f, head.Seq); err != nil {
 		return err
 	}
 	if err := s.catchUp(ctx, snapshot, tenant, &f.progress, head.Seq); err != nil {
 		return err
 	}
+	f.followed.Store(f.Seq)
 	return use(snapshot, &f.progress)
 }
 
-// resume goes back to the checkpoint if the ledger was restored and has lost verdicts that p
-// holds, and forward to it if p is far behind.
-func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant string, p *progress) error {
-	saved, ok := checkpoints.Get(snapshot, tenant)
-	if !ok {
-		saved = &progress{}
-	}
-	if p.Seq != 0 && p.Seq+checkpointAfter > saved.Seq {
-		page, err := s.Ledger.Read(ctx, ledger.Query{Tenant: tenant, After: p.Seq - 1, Limit: 1})
-		if err != nil || len(page.Saved) == 1 && page.Saved[0].Seq == p.Seq {
+// resume goes back to the checkpoint if the ledger was restored and has lost verdicts that f
+// holds, and forward to it if f is far behind.
+func (s *Service) resume(ctx context.Context, tenant string, f *follower, head uint64) error {
+	var sound bool
+	if f.Seq != 0 {
+		page, err := s.Ledger.Read(ctx, ledger.Query{Tenant: tenant, After: f.Seq - 1, Limit: 1})
+		if sound = len(page.Saved) == 1 && page.Saved[0].Seq == f.Seq; err != nil || sound && head < f.Seq+checkpointAfter {
 			return err
 		}
 	}
-	*p = progress{Seq: saved.Seq, Memories: make(map[string]memory, len(saved.Memories))}
-	maps.Copy(p.Memories, saved.Memories)
+	saved, _, err := checkpoints.Get(ctx, s.Catalog, tenant)
+	if err != nil {
+		return err
+	}
+	if f.checkpointSeq = saved.Seq; !sound || saved.Seq > f.Seq {
+		if f.progress = saved; f.Memories == nil {
+			f.Memories = map[string]memory{}
+		}
+	}
 	return nil
 }
 
@@ -140,19 +153,34 @@ func (s *Service) read(ctx context.Context, query ledger.Query, take func(ledger
 // followAll keeps every fleet's progress current, so that a question about it finds little to read.
 func (s *Service) followAll(ctx context.Context) (err error) {
 	for tenant := range fleets.All(s.Catalog.Snapshot(), "") {
-		ctx, cancel := context.WithTimeout(ctx, followWait)
-		err = errors.Join(err, s.follow(ctx, tenant, func(snapshot *catalog.Snapshot, p *progress) error {
-			return s.checkpoint(ctx, snapshot, tenant, p)
-		}))
-		cancel()
+		err = errors.Join(err, s.keepUp(ctx, tenant))
 	}
 	return err
 }
 
+// keepUp follows a tenant's new verdicts in its turn. If the tenant is busy, it leaves them for next time.
+func (s *Service) keepUp(ctx context.Context, tenant string) error {
+	ctx, cancel := context.WithTimeout(ctx, followWait)
+	defer cancel()
+	f := s.follower(tenant)
+	if head, err := s.Ledger.Head(ctx, tenant); err != nil || head.Seq == f.followed.Load() {
+		return err
+	}
+	queueing, cancel := context.WithTimeout(ctx, followEvery)
+	defer cancel()
+	end, err := s.turns.Take(queueing, tenant)
+	if err != nil {
+		return ctx.Err()
+	}
+	defer end()
+	return s.follow(ctx, tenant, func(snapshot *catalog.Snapshot, _ *progress) error { return s.checkpoint(ctx, snapshot, tenant, f) })
+}
+
 // checkpoint saves the progress if the last one saved is far enough behind.
-func (s *Service) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, tenant string, p *progress) error {
+func (s *Service) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, tenant string, f *follower) error {
+	p := &f.progress
 	gap := uint64(max(checkpointAfter, checkpointPerHead*len(p.Memories)))
-	if last, ok := checkpoints.Get(snapshot, tenant); p.Seq < gap || ok && p.Seq < last.Seq+gap {
+	if p.Seq < f.checkpointSeq+gap {
 		return nil
 	}
 	current := map[string]memory{}
@@ -163,8 +191,10 @@ func (s *Service) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, te
 	}
 	p.Memories = current
 	return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		if last, _ := checkpoints.Read(tx, tenant); p.Seq >= last.Seq+gap {
+		last, _ := checkpoints.Read(tx, tenant)
+		if f.checkpointSeq = last.Seq; p.Seq >= last.Seq+gap {
 			checkpoints.Put(tx, tenant, *p)
+			f.checkpointSeq = p.Seq
 		}
 		return nil
 	})

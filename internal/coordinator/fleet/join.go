@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -38,35 +39,45 @@ func (s *Service) postJoin(r *web.Request) (any, error) {
 	} else if !known {
 		return nil, errBadToken
 	}
-	return s.joins.Do(r.Context(), &join)
+	joins, _ := s.joins.LoadOrStore(join.Tenant, &joinQueue{Pace: joinPace, Most: joinBatch, Run: s.joinAll})
+	return joins.(*joinQueue).Do(r.Context(), &join)
 }
 
-// joinAll answers each join as if it came alone.
+type joinQueue = gather.Gatherer[*api.FleetJoin, api.Server]
+
+// joinAll answers each of one tenant's joins as if it came alone.
 func (s *Service) joinAll(joins []*api.FleetJoin) []gather.Result[api.Server] {
-	ctx, cancel := context.WithTimeout(context.Background(), joinWait)
-	defer cancel()
-	results, byTenant := make([]gather.Result[api.Server], len(joins)), map[string][]int{}
-	for i, join := range joins {
-		byTenant[join.Tenant] = append(byTenant[join.Tenant], i)
-	}
-	for tenant, places := range byTenant {
-		err := s.change(ctx, tenant, func(c *change) error {
-			d := newDoor(c)
-			for _, i := range places {
-				results[i].Value, results[i].Err = d.admit(joins[i])
-			}
-			for id, token := range d.used {
-				tokens.Put(c.Tx, id, token)
-			}
-			return nil
-		})
-		for _, i := range places {
-			if err != nil {
-				results[i].Err = err
-			}
+	results := make([]gather.Result[api.Server], len(joins))
+	if err := s.saveJoins(joins[0].Tenant, joins, results); err != nil {
+		for i := range results {
+			results[i].Err = err
 		}
 	}
 	return results
+}
+
+func (s *Service) saveJoins(tenant string, joins []*api.FleetJoin, results []gather.Result[api.Server]) error {
+	ctx, cancel := context.WithTimeout(context.Background(), joinWait)
+	defer cancel()
+	// The wait is short, or in a crowd each batch would reach the front with no time left.
+	queueing, cancel := context.WithTimeout(ctx, joinWait/4)
+	defer cancel()
+	end, err := s.turns.Take(queueing, tenant)
+	if err != nil {
+		return api.RetryLater(api.CodeOverloaded, joinWait/4+rand.N(joinWait), "many changes to servers are waiting")
+	}
+	defer end()
+	return s.Catalog.UpdateFor(ctx, tenant, func(tx *catalog.Tx) error {
+		d := newDoor(s.newChange(tx, tenant))
+		d.whole = true // No server is saved without its token's use.
+		for i, join := range joins {
+			results[i].Value, results[i].Err = d.admit(join)
+		}
+		for id, token := range d.used {
+			tokens.Put(tx, id, token)
+		}
+		return d.finish()
+	})
 }
 
 // door admits joins to a change. It refuses by itself any that would spoil the change for the rest.

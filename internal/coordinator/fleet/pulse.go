@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"regioncheck/api"
@@ -48,6 +49,14 @@ type pulser struct {
 	revision uint64
 	beat     time.Duration
 	areas    map[string]sample
+	needs    map[string]need // by tenant
+}
+
+// need is what one tenant's servers need, as of a revision of them.
+type need struct {
+	revision uint64
+	beat     time.Duration
+	areas    map[string]sample
 }
 
 // sample is one place in an area that has servers.
@@ -61,12 +70,21 @@ func (p *pulser) survey(snapshot *catalog.Snapshot) {
 		return
 	}
 	p.revision, p.beat, p.areas = servers.Revision(snapshot), slowestBeat, map[string]sample{}
+	needs := map[string]need{}
 	for tenant := range fleets.All(snapshot, "") {
-		for _, s := range servers.All(snapshot, scoped(tenant, "")) {
-			p.beat = min(p.beat, s.Interval()/beatsPerInterval)
-			p.areas[scoped(tenant, s.Region)] = sample{tenant, s.Region, s.Position}
+		n := p.needs[tenant]
+		if revision := fleets.RevisionOf(snapshot, tenant); n.revision != revision {
+			n = need{revision, slowestBeat, map[string]sample{}}
+			for _, s := range servers.All(snapshot, scoped(tenant, "")) {
+				n.beat, n.areas[s.Region] = min(n.beat, s.Interval()/beatsPerInterval), sample{tenant, s.Region, s.Position}
+			}
+		}
+		needs[tenant], p.beat = n, min(p.beat, n.beat)
+		for region, s := range n.areas {
+			p.areas[scoped(tenant, region)] = s
 		}
 	}
+	p.needs = needs
 }
 
 // due reports whether nobody has written a pulse lately, or this coordinator has refusals to own up to.
@@ -97,8 +115,10 @@ func (p *pulser) tick(ctx context.Context) error {
 		return nil
 	}
 	var unserved []string
+	// A late pulse is an outage for every tenant. So areas are tried in random order, while there is time.
+	enough := time.Now().Add(pulseTick)
 	for area, s := range p.areas {
-		if _, refused := p.refused.LoadAndDelete(area); refused || !p.Checks.Covers(ctx, s.tenant, s.region, s.at) {
+		if _, refused := p.refused.LoadAndDelete(area); refused || time.Now().Before(enough) && !p.Checks.Covers(ctx, s.tenant, s.region, s.at) {
 			unserved = append(unserved, area)
 		}
 	}
@@ -134,13 +154,29 @@ func (p *pulser) write(tx *catalog.Tx, last pulse, unserved []string) {
 		}
 	}
 	if ended > 0 {
-		ids := slices.Sorted(maps.Keys(maps.Collect(pastOutages.All(tx.Snapshot(), ""))))
-		for _, id := range ids[:max(0, len(ids)-keptOutages)] {
-			pastOutages.Delete(tx, id)
-		}
+		forgetOutages(tx)
 	}
 	pulses.Put(tx, pulseID, next)
 	p.wroteMs = now
+}
+
+// forgetOutages keeps the record to keptOutages. Whoever has the most loses the oldest.
+func forgetOutages(tx *catalog.Tx) {
+	byTenant, excess := map[string][]string{}, -keptOutages
+	for id, o := range pastOutages.All(tx.Snapshot(), "") {
+		tenant, _, _ := strings.Cut(o.Area, "/")
+		byTenant[tenant], excess = append(byTenant[tenant], id), excess+1
+	}
+	for lists := slices.Collect(maps.Values(byTenant)); excess > 0; excess-- {
+		longest := 0
+		for i := range lists {
+			if len(lists[i]) > len(lists[longest]) {
+				longest = i
+			}
+		}
+		pastOutages.Delete(tx, lists[longest][0])
+		lists[longest] = lists[longest][1:]
+	}
 }
 
 // openAt returns the outages that have not been seen to end.

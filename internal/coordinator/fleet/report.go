@@ -3,11 +3,11 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
@@ -48,15 +48,18 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 	if err != nil {
 		return nil, err
 	}
-	rows := map[string]*tallied{}
-	for _, kind := range []catalog.Kind[server]{formerServers, servers} {
-		for _, enrolled := range kind.All(snapshot, scoped(tenant, "")) {
-			rows[enrolled.context()] = &tallied{enrolled, api.ServerReport{
-				Server: enrolled.Server, Enrolment: enrolled.Stamp, From: instant(max(fromMs, enrolled.SinceMs)),
-			}}
-		}
+	former, endMs, err := s.formerIn(ctx, tenant, fromMs, toMs)
+	if err != nil {
+		return nil, err
 	}
-	report := &api.FleetReport{Tenant: tenant, From: instant(fromMs)}
+	report := &api.FleetReport{Tenant: tenant, From: instant(fromMs), More: endMs < toMs}
+	rows, toMs := map[string]*tallied{}, endMs
+	// One that has ended since the snapshot is in both.
+	for _, enrolled := range append(slices.Collect(maps.Values(serversOf(snapshot, tenant))), former...) {
+		rows[enrolled.context()] = &tallied{enrolled, api.ServerReport{
+			Server: enrolled.Server, Enrolment: enrolled.Stamp, From: instant(max(fromMs, enrolled.SinceMs)),
+		}}
+	}
 	lastMs, most, enough := int64(0), s.reportVerdicts, time.Now().Add(reportTime)
 	err = s.read(ctx, ledger.Query{Tenant: tenant, FromMs: fromMs, ToMs: toMs}, func(saved ledger.Saved, rec *record.Record) (bool, error) {
 		if most--; lastMs != 0 && saved.TimeMs > lastMs && (most < 0 || time.Now().After(enough)) {
@@ -83,6 +86,27 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 	}
 	slices.SortFunc(report.Servers, func(a, b api.ServerReport) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.From.Compare(b.From)) })
 	return report, nil
+}
+
+// formerIn returns the enrolments that have ended and were in force in the period, or if those are
+// too many, in the part of it before endMs.
+func (s *Service) formerIn(ctx context.Context, tenant string, fromMs, toMs int64) (former []*server, endMs int64, err error) {
+	endMs = toMs
+	visit := func(_ string, enrolled *server) {
+		if enrolled.UntilMs <= fromMs || enrolled.SinceMs >= endMs {
+			return
+		}
+		// At most a third of them were in force at any one moment.
+		if former = append(former, enrolled); len(former) > s.reportRows {
+			slices.SortFunc(former, func(a, b *server) int { return cmp.Compare(a.SinceMs, b.SinceMs) })
+			endMs = max(former[2*len(former)/3].SinceMs, fromMs+1)
+			former = slices.DeleteFunc(former, func(later *server) bool { return later.SinceMs >= endMs })
+		}
+	}
+	if err = formerServers.Each(ctx, s.Catalog, scoped(tenant, ""), formerID(tenant, 0, ""), visit); err == nil {
+		err = formerServers.Each(ctx, s.Catalog, formerID(tenant, fromMs, ""), scoped(tenant, ledger.LastKey), visit)
+	}
+	return former, endMs, err
 }
 
 func (row *tallied) count(savedMs int64, outcome api.Outcome) {

@@ -58,8 +58,8 @@ func newRig(tb testing.TB) *rig {
 	r.Service = r.coordinator()
 	r.pulser = &pulser{Service: r.Service}
 	require.NoError(tb, r.Catalog.Update(tb.Context(), func(tx *catalog.Tx) error {
-		catalog.PutRegion(tx, catalog.RegionID("", "US-CO"), r.colorado.Region, time.Time{})
-		catalog.PutRegion(tx, catalog.RegionID("", "twin"), r.colorado.Region, time.Time{})
+		require.NoError(tb, catalog.PutRegion(tx, catalog.RegionID("", "US-CO"), r.colorado.Region, time.Time{}))
+		require.NoError(tb, catalog.PutRegion(tx, catalog.RegionID("", "twin"), r.colorado.Region, time.Time{}))
 		for _, v := range r.colorado.Verifiers {
 			catalog.PutListing(tx, v.Listing, time.Time{})
 		}

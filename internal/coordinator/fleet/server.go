@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"unicode"
 
@@ -14,15 +15,20 @@ import (
 
 var (
 	// servers are kept by tenant and name.
-	servers = catalog.NewKind[server]("server")
-	// formerServers are enrolments that have ended, by tenant and stamp. Reports need them.
-	formerServers = catalog.NewKind[server]("formerserver")
+	servers = catalog.NewKind[server]("server").WithQuota(catalog.Quota{What: "servers", Each: api.MaxServers, All: 5 * api.MaxServers})
+	// formerServers are enrolments that have ended, by formerID. Reports need them.
+	formerServers = catalog.NewBulk[server]("formerserver")
 	// fleets has an entry for each tenant with servers. Every change to them writes it, so two
 	// changes never pass each other.
 	fleets = catalog.NewKind[struct{}]("fleet")
 )
 
 func scoped(tenant, id string) string { return tenant + "/" + id }
+
+// formerID sorts a tenant's former servers by their ends. 0.1.1 used the stamp alone, which sorts before all these.
+func formerID(tenant string, untilMs int64, stamp string) string {
+	return scoped(tenant, fmt.Sprintf("~%015d/%s", untilMs, stamp))
+}
 
 // server is one enrolment: a name under one key, region and position.
 type server struct {
@@ -56,7 +62,7 @@ func (s *server) intervalAfterMs(checkedMs int64) int64 {
 }
 
 // checkServer refuses a server that cannot be enrolled, and fills in the default interval.
-func checkServer(snapshot *catalog.Snapshot, tenant string, s *api.Server) error {
+func checkServer(tx *catalog.Tx, tenant string, s *api.Server) error {
 	if err := catalog.CheckName("the server's name", s.Name); err != nil {
 		return err
 	}
@@ -65,10 +71,10 @@ func checkServer(snapshot *catalog.Snapshot, tenant string, s *api.Server) error
 			return api.Refuse(api.CodeBadKey, "the key: %v", err)
 		}
 	}
-	return checkPlacement(snapshot, tenant, &s.Placement)
+	return checkPlacement(tx, tenant, &s.Placement)
 }
 
-func checkPlacement(snapshot *catalog.Snapshot, tenant string, p *api.Placement) error {
+func checkPlacement(tx *catalog.Tx, tenant string, p *api.Placement) error {
 	p.IntervalSeconds = cmp.Or(p.IntervalSeconds, int(api.DefaultInterval.Seconds()))
 	switch {
 	case p.Site == "" || len(p.Site) > api.MaxSiteBytes || strings.ContainsFunc(p.Site, unicode.IsControl):
@@ -79,15 +85,15 @@ func checkPlacement(snapshot *catalog.Snapshot, tenant string, p *api.Placement)
 		return api.Refuse(api.CodeBadRequest, "the position %v,%v needs a latitude from -90 to 90 and a longitude from -180 to 180",
 			p.Position.Lat, p.Position.Lon)
 	}
-	entry, ok := catalog.RegionFor(snapshot, tenant, p.Region)
+	entry, ok := catalog.RegionFor(tx.Snapshot(), tenant, p.Region)
 	if !ok {
 		return catalog.NoRegion(p.Region)
 	}
-	r, err := entry.Decode(snapshot)
-	if err != nil || r.Contains(geo.Point(p.Position)) {
+	shape, err := tx.Shape(tenant, entry.Current())
+	if err != nil || shape.Region.Contains(geo.Point(p.Position)) {
 		return err
 	}
-	_, km := r.NearestBorder(geo.Point(p.Position))
+	_, km := shape.Region.NearestBorder(geo.Point(p.Position))
 	return api.Refuse(api.CodeBadRequest, "the site %q at latitude %v, longitude %v is %.1f km outside the promised region %s",
 		p.Site, p.Position.Lat, p.Position.Lon, km, p.Region)
 }

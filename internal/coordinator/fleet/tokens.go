@@ -9,7 +9,7 @@ import (
 )
 
 // tokens are kept by tenant and the hash of their secret.
-var tokens = catalog.NewKind[api.FleetToken]("fleettoken")
+var tokens = catalog.NewKind[api.FleetToken]("fleettoken").WithQuota(catalog.Quota{What: "join tokens", Each: 1000, All: 20_000})
 
 const (
 	tokenPrefix   = "rcf"
@@ -34,22 +34,22 @@ func (s *Service) postToken(r *web.Request) (any, error) {
 	token := api.FleetToken{
 		ID: hash[:tokenIDDigits], Placement: wanted.Placement, UsesLeft: wanted.Uses, ExpiresAt: instant(s.Ledger.NowMs() + 1000*int64(life)),
 	}
-	err := s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
+	return r.Change(func(tx *catalog.Tx) (any, error) {
 		for id, old := range tokens.All(tx.Snapshot(), scoped(r.Tenant, "")) {
 			if !works(old, s.Ledger.NowMs()) {
 				tokens.Delete(tx, id)
 			}
 		}
 		if token.Placement != nil {
-			if err := checkPlacement(tx.Snapshot(), r.Tenant, token.Placement); err != nil {
-				return err
+			if err := checkPlacement(tx, r.Tenant, token.Placement); err != nil {
+				return nil, err
 			}
 		}
 		tokens.Put(tx, scoped(r.Tenant, hash), token)
-		return nil
+		created := token
+		created.Secret = secret
+		return created, nil
 	})
-	token.Secret = secret
-	return token, err
 }
 
 func (s *Service) getTokens(r *web.Request) (any, error) {
@@ -67,16 +67,13 @@ func (s *Service) getTokens(r *web.Request) (any, error) {
 }
 
 func (s *Service) deleteToken(r *web.Request) (any, error) {
-	var revoked *api.FleetToken
-	err := s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
+	return r.Change(func(tx *catalog.Tx) (any, error) {
 		for id, token := range tokens.All(tx.Snapshot(), scoped(r.Tenant, "")) {
 			if token.ID == r.PathValue("id") {
-				revoked = token
 				tokens.Delete(tx, id)
-				return nil
+				return token, nil
 			}
 		}
-		return api.Refuse(api.CodeNotFound, "there is no join token %.80q", r.PathValue("id"))
+		return nil, api.Refuse(api.CodeNotFound, "there is no join token %.80q", r.PathValue("id"))
 	})
-	return revoked, err
 }

@@ -33,7 +33,8 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout)
 	defer cancel()
-	hash := catalog.HashSecret(strings.TrimSpace(secret))
+	secret = strings.TrimSpace(secret)
+	hash := catalog.HashSecret(secret)
 	key, known, err := catalog.APIKeys.Find(ctx, rt.catalog, hash)
 	if err != nil {
 		return nil, err
@@ -41,7 +42,7 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 	if !known || !key.Revoked.IsZero() {
 		return nil, api.Refuse(api.CodeUnauthorized, "the API key is unknown or revoked")
 	}
-	request := &Request{Request: r, Key: key, KeyHash: hash, Tenant: key.Tenant}
+	request := &Request{Request: r, Key: key, KeyHash: hash, Tenant: key.Tenant, catalog: rt.catalog, secret: secret}
 	if scope != AnyKey && !request.Allows(scope) {
 		return nil, api.Refuse(api.CodeForbidden, "the API key lacks the scope %q", scope)
 	}

@@ -26,8 +26,8 @@ func (r *Request) ReadBody(limit int64) ([]byte, error) {
 		return nil, api.Refuse(api.CodeWrongMediaType, "the body is encoded as %.40q: send it uncompressed", coding)
 	}
 	switch {
-	case r.ContentLength == 0:
-		return nil, nil
+	case r.ContentLength == 0 || r.body != nil:
+		return r.body, nil
 	case r.ContentLength > limit:
 		return nil, tooLarge(limit)
 	}

@@ -165,7 +165,7 @@ func TestStalledBodiesAndUnreadAnswersMakeRoomForOthers(t *testing.T) {
 					context.AfterFunc(ctx, func() { _ = feed.Close() })
 					go func() {
 						if route == "/stalled" {
-							go post(route, body) //nolint:errcheck,bodyclose // it ends with ctx
+							go post(route, body) //nolint:errcheck // it ends with ctx
 							_, _ = feed.Write(make([]byte, size-1))
 						} else {
 							_, _ = post(route, nil) //nolint:bodyclose // it ends with ctx

@@ -46,6 +46,8 @@ type Request struct {
 	Tenant string
 
 	exchange *exchange
+	catalog  *catalog.Catalog
+	secret   string // the API key
 	body     []byte
 	// untimed is a JSON route's context before its time limit.
 	untimed context.Context

@@ -3,6 +3,8 @@ package catalogtest
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,6 +13,9 @@ import (
 
 // Store is the ledger's catalog, without the ledger.
 type Store struct {
+	// Saved has every change, in order.
+	Saved []ledger.Txn
+
 	mu      sync.Mutex
 	rev     uint64
 	entries map[string]ledger.Entry
@@ -29,6 +34,7 @@ func (s *Store) Txn(_ context.Context, txn ledger.Txn) (uint64, error) {
 		}
 	}
 	s.rev++
+	s.Saved = append(s.Saved, txn)
 	for _, kv := range txn.Put {
 		s.entries[kv.Key] = ledger.Entry{Key: kv.Key, Value: kv.Value, Rev: s.rev}
 	}
@@ -39,13 +45,28 @@ func (s *Store) Txn(_ context.Context, txn ledger.Txn) (uint64, error) {
 }
 
 // Changes always returns the whole catalog.
-func (s *Store) Changes(_ context.Context, _ uint64, wait time.Duration, _ ...string) (ledger.Changes, error) {
+func (s *Store) Changes(_ context.Context, _ uint64, wait time.Duration, skip ...string) (ledger.Changes, error) {
 	time.Sleep(min(wait, 10*time.Millisecond))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	changes := ledger.Changes{Rev: s.rev, Full: true}
 	for _, entry := range s.entries {
-		changes.Put = append(changes.Put, entry)
+		if !slices.ContainsFunc(skip, func(prefix string) bool { return strings.HasPrefix(entry.Key, prefix) }) {
+			changes.Put = append(changes.Put, entry)
+		}
 	}
 	return changes, nil
+}
+
+// Scan returns the whole range as one page, and skips nothing.
+func (s *Store) Scan(_ context.Context, keys ledger.Range) (page ledger.Rows, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, entry := range s.entries {
+		if keys.From <= key && key < keys.To {
+			page.Entries = append(page.Entries, entry)
+		}
+	}
+	slices.SortFunc(page.Entries, func(a, b ledger.Entry) int { return strings.Compare(a.Key, b.Key) })
+	return page, nil
 }

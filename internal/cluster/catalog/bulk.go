@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"regioncheck/internal/ledger"
+)
+
+// bulkPrefixes are the keys that a snapshot leaves out.
+var bulkPrefixes []string
+
+// Bulk is a type of entry that is large, or grows with history. It stays in the ledger, so each
+// read is a call, and is linearizable.
+type Bulk[T any] struct{ format[T] }
+
+// NewBulk declares a kind that stays in the ledger. Call it only to initialise a package variable.
+func NewBulk[T any](name string) Bulk[T] {
+	bulkPrefixes = append(bulkPrefixes, name+"/")
+	return Bulk[T]{declare[T](name)}
+}
+
+// Get returns the entry with that id, or the zero value.
+func (b Bulk[T]) Get(ctx context.Context, c *Catalog, id string) (value T, found bool, err error) {
+	value, rev, err := b.get(ctx, c, id)
+	return value, rev != 0, err
+}
+
+// Read is Get, and makes the change depend on the entry staying as it is. If it fails, so does the change.
+func (b Bulk[T]) Read(tx *Tx, id string) (value T, found bool) {
+	value, rev, err := b.get(tx.ctx, tx.catalog, id)
+	tx.guards, tx.err = append(tx.guards, ledger.Cond{Key: b.key(id), Rev: rev}), errors.Join(tx.err, err)
+	return value, rev != 0
+}
+
+func (b Bulk[T]) get(ctx context.Context, c *Catalog, id string) (value T, rev uint64, err error) {
+	err = b.scan(ctx, c, id, id+"\x00", func(_ string, at uint64, found *T) { value, rev = *found, at })
+	return value, rev, err
+}
+
+// Each calls visit with the entries whose ids are from one to before another, in order.
+func (b Bulk[T]) Each(ctx context.Context, c *Catalog, from, to string, visit func(id string, value *T)) error {
+	return b.scan(ctx, c, from, to, func(id string, _ uint64, value *T) { visit(id, value) })
+}
+
+func (b Bulk[T]) scan(ctx context.Context, c *Catalog, from, to string, visit func(id string, rev uint64, value *T)) error {
+	for keys := (ledger.Range{From: b.key(from), To: b.key(to)}); keys.From != ""; {
+		page, err := c.store.Scan(ctx, keys)
+		if err != nil {
+			return fmt.Errorf("read the catalog: %w", err)
+		}
+		for _, entry := range page.Entries {
+			value, err := decode[T](entry.Value)
+			if err != nil {
+				return fmt.Errorf("catalog entry %q: %w", entry.Key, err)
+			}
+			visit(strings.TrimPrefix(entry.Key, b.key("")), entry.Rev, value)
+		}
+		keys.From = page.Next
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package catalog
+
+import (
+	"context"
+	"encoding/hex"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/fair"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/region"
+)
+
+// shapes are kept by their hash in hexadecimal. None is ever changed or removed, as verdicts name them.
+var shapes = NewBulk[storedShape]("shape")
+
+type storedShape struct {
+	Encoded []byte `json:"encoded"`
+}
+
+const (
+	// decodedBytes bounds the shapes that are kept decoded. Each is charged planBytes for its Plan.
+	decodedBytes = 768 << 20
+	planBytes    = 1 << 20
+)
+
+// decodingLimits are apart from those of requests, so that a tenant's checks never wait for its exports.
+var decodingLimits = fair.Limits{Each: 1, All: 2, Cores: 0.25, Burst: 10 * time.Second}
+
+// ShapeID is the id of the shape with that hash.
+func ShapeID(hash [32]byte) string { return hex.EncodeToString(hash[:]) }
+
+// Shape is the decoded geometry of one version of a region.
+type Shape struct {
+	Region *region.Region
+	// Plan is for what the coordinator works out from the region, so that both are dropped together.
+	Plan atomic.Value
+
+	holding *fair.Holding
+}
+
+type shapeCache struct {
+	room     *fair.Pool
+	decoding *fair.Turns
+	decoded  sync.Map // by id
+	centres  sync.Map // by id, for regions that do not note theirs
+}
+
+// EncodedShape returns a shape as it is stored.
+func (c *Catalog) EncodedShape(ctx context.Context, id string) ([]byte, error) {
+	stored, found, err := shapes.Get(ctx, c, id)
+	if err == nil && !found {
+		err = api.Refuse(api.CodeNotFound, "no version of a region has the hash %.80q", id)
+	}
+	return stored.Encoded, err
+}
+
+// CachedShape returns a shape if that takes no waiting.
+func (c *Catalog) CachedShape(id string) (*Shape, bool) {
+	known, ok := c.shapes.decoded.Load(id)
+	if !ok {
+		return nil, false
+	}
+	shape := known.(*Shape)
+	shape.holding.Touch()
+	return shape, true
+}
+
+// Shape returns a shape. If it must be fetched and decoded, that is in the tenant's turn and room.
+func (c *Catalog) Shape(ctx context.Context, tenant, id string) (*Shape, error) {
+	if shape, ok := c.CachedShape(id); ok {
+		return shape, nil
+	}
+	end, err := c.shapes.decoding.Take(ctx, tenant)
+	if err != nil {
+		return nil, api.RetryLater(api.CodeOverloaded, time.Second, "this tenant uses more large regions than a coordinator keeps ready")
+	}
+	defer end()
+	if shape, ok := c.CachedShape(id); ok {
+		return shape, nil
+	}
+	encoded, err := c.EncodedShape(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	shape := new(Shape)
+	if shape.Region, err = region.Decode(encoded); err != nil {
+		return nil, err
+	}
+	var ready sync.Mutex // An eviction waits until the shape is there to be dropped.
+	ready.Lock()
+	shape.holding = c.shapes.room.Hold(tenant, func() {
+		ready.Lock()
+		defer ready.Unlock()
+		c.shapes.decoded.CompareAndDelete(id, shape)
+		shape.holding.Release()
+	})
+	known, twice := c.shapes.decoded.LoadOrStore(id, shape)
+	ready.Unlock()
+	if twice || !shape.holding.Grow(int64(shape.Region.Footprint())+planBytes) {
+		c.shapes.decoded.CompareAndDelete(id, shape)
+		shape.holding.Release()
+	}
+	return known.(*Shape), nil
+}
+
+// Shape is Catalog.Shape within a change.
+func (tx *Tx) Shape(tenant, id string) (*Shape, error) { return tx.catalog.Shape(tx.ctx, tenant, id) }
+
+// Centre returns the centre of a region's last version, and decodes no border for it.
+// For a region that 0.1.1 stored, the first call asks the ledger.
+func (s *Snapshot) Centre(r *Region) (geo.Point, error) {
+	if r.Centre != nil {
+		return geo.Point(*r.Centre), nil
+	}
+	c := s.catalog
+	if known, ok := c.shapes.centres.Load(r.Current()); ok {
+		return known.(geo.Point), nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), staleAfter)
+	defer cancel()
+	encoded, err := c.EncodedShape(ctx, r.Current())
+	if err != nil {
+		return geo.Point{}, err
+	}
+	centre := region.CentreOf(encoded)
+	c.shapes.centres.Store(r.Current(), centre)
+	return centre, nil
+}

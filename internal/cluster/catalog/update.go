@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"regioncheck/internal/ledger"
+)
+
+// Tx is one attempt at a change. It does not see its own writes.
+type Tx struct {
+	ctx      context.Context
+	catalog  *Catalog
+	snapshot *Snapshot
+	guards   []ledger.Cond
+	parts    []ledger.Txn
+	cut      bool
+	resumed  bool
+	err      error
+}
+
+// Snapshot is what the change starts from. Only entries taken with Read are guarded.
+func (tx *Tx) Snapshot() *Snapshot { return tx.snapshot }
+
+// Cut ends a part of a change that would hold up the saving of verdicts if it were one entry of
+// the log. Parts are saved in order and may be the last, so each must leave the catalog sound.
+func (tx *Tx) Cut() { tx.cut = true }
+
+// Resumed reports whether an earlier attempt saved some of its parts.
+func (tx *Tx) Resumed() bool { return tx.resumed }
+
+// Writes reports whether the change has put or deleted anything.
+func (tx *Tx) Writes() bool { return len(tx.parts) > 0 }
+
+func (tx *Tx) part() *ledger.Txn {
+	if len(tx.parts) == 0 || tx.cut {
+		tx.parts, tx.cut = append(tx.parts, ledger.Txn{}), false
+	}
+	return &tx.parts[len(tx.parts)-1]
+}
+
+// Update runs change against the current catalog and saves what it put and deleted, all or
+// nothing unless it is Cut. If an entry that it read through tx changes first, it runs again.
+// On success the snapshot shows the result.
+func (c *Catalog) Update(ctx context.Context, change func(tx *Tx) error) error {
+	return c.UpdateFor(ctx, "", change)
+}
+
+// UpdateFor is Update at the expense of a tenant's allowance. The empty tenant has no limit.
+func (c *Catalog) UpdateFor(ctx context.Context, tenant string, change func(tx *Tx) error) error {
+	for resumed := false; ; {
+		snapshot, err := c.Sync(ctx)
+		if err != nil {
+			return err
+		}
+		tx := &Tx{ctx: ctx, catalog: c, snapshot: snapshot, resumed: resumed}
+		// What a change made of a failed read means nothing.
+		if err := change(tx); tx.err != nil {
+			return tx.err
+		} else if err != nil || !tx.Writes() {
+			return err
+		}
+		if err := tx.checkQuotas(); err != nil {
+			return err
+		}
+		err = tx.save(tenant)
+		if resumed = tx.resumed; errors.Is(err, ledger.ErrConflict) {
+			continue
+		}
+		if err == nil {
+			_, err = c.Sync(ctx)
+		}
+		return err
+	}
+}
+
+func (tx *Tx) save(tenant string) error {
+	allowance := tx.catalog.allowance(tenant)
+	if err := allowance.check(tx.parts); err != nil {
+		return err
+	}
+	for _, part := range tx.parts {
+		part.If = tx.guards
+		allowance.spend(part)
+		rev, err := tx.catalog.store.Txn(tx.ctx, part)
+		if err != nil {
+			return fmt.Errorf("change the catalog: %w", err)
+		}
+		if tx.resumed = true; len(tx.parts) > 1 {
+			tx.moveGuards(part, rev)
+		}
+	}
+	return nil
+}
+
+// moveGuards makes the following parts depend on what one has written.
+func (tx *Tx) moveGuards(part ledger.Txn, rev uint64) {
+	for i, guard := range tx.guards {
+		if slices.Contains(part.Delete, guard.Key) {
+			tx.guards[i].Rev = 0
+		} else if slices.ContainsFunc(part.Put, func(kv ledger.KV) bool { return kv.Key == guard.Key }) {
+			tx.guards[i].Rev = rev
+		}
+	}
+}

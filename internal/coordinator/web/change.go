@@ -1,0 +1,77 @@
+package web
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha512"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+)
+
+// A receipt is saved with the change of a request that has an api.IdempotencyHeader. Its id and
+// its key come from the request and the API key, so only the same caller's repeat finds and opens it.
+type receipt struct {
+	// Answer is encrypted, since it may hold a new secret. It is empty if it was too long.
+	Answer []byte `json:"answer,omitzero"`
+}
+
+var receipts = catalog.NewBulk[receipt]("receipt")
+
+const maxReceiptBytes = 64 << 10
+
+// Change changes the catalog at the expense of the API key's tenant, and returns what change does.
+// If the request repeats one that has been saved, it changes nothing and returns that one's answer.
+// It is for a JSON route.
+func (r *Request) Change(change func(tx *catalog.Tx) (answer any, err error)) (answer any, err error) {
+	r.startClock() // The work before may have used up the time.
+	id, box := r.receiptKeys()
+	err = r.catalog.UpdateFor(r.Context(), r.Key.Tenant, func(tx *catalog.Tx) (err error) {
+		if box == nil {
+			answer, err = change(tx)
+			return err
+		}
+		if earlier, repeated := receipts.Read(tx, id); repeated {
+			answer, err = earlier.open(box)
+			return err
+		}
+		if answer, err = change(tx); err != nil || !tx.Writes() {
+			return err
+		}
+		var kept receipt
+		encoded, err := json.Marshal(answer)
+		if len(encoded) <= maxReceiptBytes {
+			kept.Answer = box.Seal(nil, nil, encoded, nil)
+		}
+		receipts.Put(tx, id, kept)
+		return err
+	})
+	return answer, err
+}
+
+func (kept receipt) open(box cipher.AEAD) (jsontext.Value, error) {
+	if kept.Answer == nil {
+		return nil, api.Refuse(api.CodeConflict, "this request has been carried out already, and its answer was too long to keep")
+	}
+	return box.Open(nil, nil, kept.Answer, nil)
+}
+
+func (r *Request) receiptKeys() (id string, box cipher.AEAD) {
+	given := r.Header.Get(api.IdempotencyHeader)
+	if given == "" {
+		return "", nil
+	}
+	mac := hmac.New(sha512.New, []byte(r.secret))
+	fmt.Fprintf(mac, "regioncheck receipt 1 %q %q %q %q ", given, r.Tenant, r.Method, r.URL.RequestURI())
+	mac.Write(r.body)
+	sum := mac.Sum(nil)
+	block, _ := aes.NewCipher(sum[32:])          // The key has the right size.
+	box, _ = cipher.NewGCMWithRandomNonce(block) // The cipher is AES.
+	return hex.EncodeToString(sum[:16]), box
+}

@@ -1,0 +1,49 @@
+package web
+
+import (
+	"crypto/rand"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+)
+
+func TestARepeatGetsTheFirstAnswerAndChangesNothing(t *testing.T) {
+	rt := newRouter(t)
+	rt.JSON("POST /{size}", api.ScopeFleet, func(r *Request) (any, error) {
+		if _, err := r.ReadBody(10); err != nil {
+			return nil, err
+		}
+		return r.Change(func(tx *catalog.Tx) (any, error) {
+			secret := rand.Text()
+			catalog.Tenants.Put(tx, secret, catalog.Tenant{})
+			if r.PathValue("size") == "long" {
+				return strings.Repeat(secret, maxReceiptBytes), nil
+			}
+			return secret, nil
+		})
+	})
+	post := func(key, path, body, once string) string {
+		answer, r := httptest.NewRecorder(), request(t.Context(), key, "POST "+path, strings.NewReader(body))
+		r.Header.Set(api.IdempotencyHeader, once)
+		rt.ServeHTTP(answer, r)
+		return answer.Body.String()
+	}
+	first := post("a", "/short", "x", "1")
+	assert.Equal(t, first, post("a", "/short", "x", "1"))
+	others := []string{
+		post("b", "/short", "x", "1"), post("a", "/short?q", "x", "1"), post("a", "/short", "y", "1"), post("a", "/short", "x", "2"),
+		post("a", "/short", "x", ""), post("a", "/short", "x", ""), post("a", "/long", "x", "1"),
+	}
+	assert.NotContains(t, others, first)
+	assert.Contains(t, post("a", "/long", "x", "1"), "carried out already")
+	var made int
+	for range catalog.Tenants.All(rt.catalog.Snapshot(), "") {
+		made++
+	}
+	assert.Equal(t, 1+len(others), made)
+}
