@@ -123,7 +123,7 @@ func (c *Client) call(ctx context.Context, timeout time.Duration, method, path s
 	if err != nil {
 		return err
 	}
-	return c.send(ctx, false, request{method: method, url: path, header: c.header, body: body, out: out, timeout: timeout})
+	return c.send(ctx, false, request{method: method, url: path, header: c.headerFor(ctx, method), body: body, out: out, timeout: timeout})
 }
 
 // send makes a request whose url is only a path.

@@ -16,7 +16,7 @@ const lostPause = 200 * time.Millisecond
 
 // Retry repeats a call until it gets an answer or a refusal, ctx ends, or patience has passed.
 func Retry[T any](ctx context.Context, patience time.Duration, call func(context.Context) (T, error)) (T, error) {
-	giveUp := time.Now().Add(patience)
+	ctx, giveUp := Once(ctx), time.Now().Add(patience)
 	for {
 		answer, err := call(ctx)
 		pause, again := RetryPause(err)

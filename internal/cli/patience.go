@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
+	"regioncheck/client"
 	"regioncheck/internal/base/sleep"
 )
 
@@ -27,6 +28,8 @@ func patiently(cmd *cobra.Command, step func() error) error {
 	if err != nil {
 		return err
 	}
+	defer cmd.SetContext(cmd.Context())
+	cmd.SetContext(client.Once(cmd.Context()))
 	var said string
 	for giveUp := time.Now().Add(patience); ; {
 		err := step()

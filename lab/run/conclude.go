@@ -140,6 +140,7 @@ func (l *leader) conclude(ctx context.Context) (*report.Report, error) {
 	setting := report.Setting{Scenario: l.Scenario, Scale: l.Scale, Slow: l.Slow, Hosts: len(l.Hosts), Cores: all.Cores}
 	r := report.Build(setting, record, all.Usage, l.found.List())
 	r.Rejudged = l.audit.rejudged
+	r.MeasureActs(record, l.acts)
 	write(reportFile, func(w io.Writer) error {
 		return json.MarshalWrite(w, r, jsontext.WithIndent("  "), json.Deterministic(true))
 	})

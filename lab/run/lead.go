@@ -14,9 +14,11 @@ import (
 	"regioncheck/lab/cluster"
 	"regioncheck/lab/cluster/faults"
 	"regioncheck/lab/load"
+	"regioncheck/lab/load/greedy"
 	"regioncheck/lab/run/auditor"
 	"regioncheck/lab/run/bulletin"
 	"regioncheck/lab/run/report"
+	"regioncheck/lab/run/scenario"
 )
 
 const (
@@ -50,6 +52,8 @@ type leader struct {
 	auditors []auditor.Auditor
 	reads    []history.Read
 	audit    audit
+	greedy   *greedy.Tenant // nil unless the scenario has one
+	acts     []report.Act
 }
 
 func (l *leader) lead(ctx context.Context) (*report.Report, error) {
@@ -95,6 +99,12 @@ func (l *leader) conduct(ctx context.Context) error {
 	playing, playingCtx := errgroup.WithContext(ctx)
 	playing.Go(func() error { return l.play(playingCtx, start, victims) })
 	playing.Go(func() error { return l.watch(playingCtx, start) })
+	if g := l.Scenario.Greedy; g != nil {
+		playing.Go(func() error {
+			l.acts = l.greedy.Play(playingCtx, start, scenario.Duration(g.From), scenario.Duration(l.Scenario.Seconds))
+			return nil
+		})
+	}
 	if err := playing.Wait(); err != nil {
 		return err
 	}
@@ -121,6 +131,11 @@ func (l *leader) welcome(ctx context.Context) error {
 			return err
 		}
 		l.auditors = append(l.auditors, auditor.Auditor{Tenant: tenant, Client: client, Found: &l.found})
+	}
+	if g := l.Scenario.Greedy; g != nil {
+		if l.greedy, err = greedy.New(ctx, l.install, w.APIKeys[g.Tenant]); err != nil {
+			return fmt.Errorf("setting up the greedy tenant: %w", err)
+		}
 	}
 	return factWelcome.post(ctx, l.board, w, nil)
 }

@@ -45,6 +45,7 @@ type Report struct {
 	MostInFlight int        `json:"most_in_flight"`
 	RetryLater   RetryLater `json:"retry_later"`
 	Faults       []Outage   `json:"faults"`
+	Greedy       []Act      `json:"greedy,omitzero"`
 	Costs        []Cost     `json:"costs"`
 	Inflation    Inflation  `json:"inflation"`
 	Timeline     []Second   `json:"timeline"`

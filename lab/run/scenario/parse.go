@@ -61,7 +61,7 @@ func (s *Scenario) check() error {
 	case len(s.Load) == 0:
 		return errors.New("load must have at least one stream")
 	}
-	if err := s.Zones.check(); err != nil {
+	if err := errors.Join(s.Zones.check(), s.Greedy.check(s)); err != nil {
 		return err
 	}
 	for i, stream := range s.Load {

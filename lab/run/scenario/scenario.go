@@ -25,6 +25,7 @@ type Scenario struct {
 	Coordinators    int      `json:"coordinators"`
 	Replicas        int      `json:"replicas"`
 	Zones           Zones    `json:"zones,omitempty"`
+	Greedy          *Greedy  `json:"greedy,omitzero"`
 	Load            []Stream `json:"load"`
 	Faults          []Fault  `json:"faults,omitempty"`
 }
