@@ -129,6 +129,22 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/ready:
+    get:
+      operationId: getReady
+      tags: [checks]
+      summary: Whether this coordinator takes checks
+      description: It does no work, so clients time it to find the nearest coordinator and to notice a silent one.
+      security: []
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Done'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/keys:
     get:
       operationId: getKeys
@@ -862,6 +878,32 @@ paths:
         '503': {$ref: '#/components/responses/RetryLater'}
 
   /v1/nodes/{name}:
+    put:
+      operationId: editNode
+      tags: [operator]
+      summary: Change what is said of a node
+      description: >-
+        It keeps its role, and only a verifier can change its address. A verifier with a new position is surveyed again,
+        and a node with new host names gets a new certificate.
+      security: [{apiKey: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/name'
+      requestBody:
+        required: true
+        x-max-bytes: 65536
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/NodeSpec'}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Done'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        '409': {$ref: '#/components/responses/Conflict'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
     delete:
       operationId: removeNode
       tags: [operator]
@@ -2092,7 +2134,7 @@ components:
     Status:
       description: The cluster as one coordinator sees it.
       type: object
-      required: [coordinator, ready, speed, replicas, coordinators, verifiers, unsurrounded]
+      required: [coordinator, ready, speed, replicas, coordinators, verifiers, unsurrounded, zones]
       properties:
         coordinator: {type: string, description: The one that answered.}
         ready: {type: boolean}
@@ -2100,6 +2142,7 @@ components:
         replicas: {type: array, items: {$ref: '#/components/schemas/ReplicaStatus'}}
         coordinators: {type: array, items: {$ref: '#/components/schemas/CoordinatorStatus'}}
         verifiers: {type: array, items: {$ref: '#/components/schemas/VerifierStatus'}}
+        zones: {type: array, items: {$ref: '#/components/schemas/ZoneStatus'}}
         unsurrounded:
           description: The regions that the verifiers in service do not surround. A tenant's own is TENANT/NAME.
           type: array
@@ -2228,6 +2271,15 @@ components:
         route: {type: string, description: 'A transport and an IP version, such as udp/ipv6, or udp/dns for the lookup of its host.'}
         cause: {$ref: '#/components/schemas/RouteCause'}
         detail: {type: string}
+    ZoneStatus:
+      description: Says whether the cluster, as it is now, would survive the loss of one zone.
+      type: object
+      required: [name, nodes, safe_to_lose, reasons]
+      properties:
+        name: {type: string, description: Empty for the replicas and coordinators that name no zone.}
+        nodes: {type: array, items: {type: string}}
+        safe_to_lose: {type: boolean}
+        reasons: {type: array, items: {type: string}, description: Why it is not safe.}
     VerifierStatus:
       description: The state of one verifier.
       type: object

@@ -12,7 +12,18 @@ type Status struct {
 	Verifiers    []VerifierStatus    `json:"verifiers"`
 	// Unsurrounded are the regions that the verifiers in service do not surround. A tenant's own
 	// is TENANT/NAME.
-	Unsurrounded []string `json:"unsurrounded"`
+	Unsurrounded []string     `json:"unsurrounded"`
+	Zones        []ZoneStatus `json:"zones"`
+}
+
+// ZoneStatus says whether the cluster, as it is now, would survive the loss of one zone.
+type ZoneStatus struct {
+	// Name is empty for the replicas and coordinators that name no zone.
+	Name       string   `json:"name"`
+	Nodes      []string `json:"nodes"`
+	SafeToLose bool     `json:"safe_to_lose"`
+	// Reasons say why it is not safe.
+	Reasons []string `json:"reasons"`
 }
 
 // ReplicaStatus is the state of one of the ledger's replicas.

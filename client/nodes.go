@@ -40,6 +40,11 @@ func (c *Client) Invite(ctx context.Context, invitation api.Invitation) (api.Joi
 	return answer[api.JoinToken](ctx, c, http.MethodPost, "/v1/join-tokens", &invitation)
 }
 
+// EditNode changes what is said of a node. It keeps its role, and only a verifier can change its address.
+func (c *Client) EditNode(ctx context.Context, spec api.NodeSpec) error {
+	return c.Do(ctx, http.MethodPut, "/v1/nodes/"+url.PathEscape(spec.Name), &spec, nil)
+}
+
 // RemoveNode takes a node out of the cluster and revokes its certificates. Without force it is
 // refused if that would harm the service.
 func (c *Client) RemoveNode(ctx context.Context, name string, force bool) error {

@@ -57,6 +57,7 @@ Exit codes:
 	)
 	addTo(root, groupOperator,
 		a.initCommand(),
+		a.applyCommand(),
 		a.joinCommand(),
 		a.statusCommand(),
 		a.tenantsCommand(),

@@ -70,6 +70,11 @@ func writeStatus(w io.Writer, s api.Status) {
 	for _, c := range s.Coordinators {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", c.Name, c.Address, cmp.Or(c.Problem, "ready"), cell(c.Version), yesNo(c.SafeToStop))
 	}
+	fmt.Fprintln(w, "\nZONE\tNODES\tSAFE TO LOSE")
+	for _, z := range s.Zones {
+		fmt.Fprintf(w, "%s\t%s\t%s\n", cmp.Or(z.Name, "(none)"), strings.Join(z.Nodes, ", "),
+			strings.TrimSuffix(yesNo(z.SafeToLose)+": "+strings.Join(z.Reasons, "; "), ": "))
+	}
 	out := slices.DeleteFunc(slices.Clone(s.Verifiers), func(v api.VerifierStatus) bool { return v.InService })
 	fmt.Fprintf(w, "\n%d of %d verifiers are in service, as %s sees them.\n", len(s.Verifiers)-len(out), len(s.Verifiers), s.Coordinator)
 	if len(out) > 0 {

@@ -89,7 +89,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	p.reach = reach.New(reach.Config{Catalog: p.catalog, Roster: p.roster, Authorities: n.id.Trusted, SourceIP: n.SourceIP, Log: n.Log})
 	defer background(ctx, p.reach.Run)()
 
-	server, err := n.serveHTTP(ctx, n.Listen, n.id.AlsoForNodes(secure), n.routes(ctx, p))
+	server, err := n.serveHTTP(ctx, n.Listen, n.id.AlsoForNodes(secure), hangingUp(ctx, n.routes(ctx, p)))
 	if err != nil {
 		return err
 	}
@@ -100,6 +100,8 @@ func (n *node) runCoordinator(ctx context.Context) error {
 			_ = server.Close()
 		}
 	}()
+	serving, stopServing := n.afterNotice(ctx)
+	defer stopServing()
 	for {
 		snapshot := p.catalog.Snapshot()
 		if err := p.apply(snapshot); err != nil {
@@ -107,7 +109,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 		}
 		select {
 		case <-snapshot.Superseded():
-		case <-ctx.Done():
+		case <-serving.Done():
 			return nil
 		}
 	}

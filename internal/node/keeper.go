@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -86,6 +87,12 @@ func (k *keeper) checkIn(ctx context.Context, at desk) error {
 	}
 	if err := k.learn(ctx, news.Cluster); err != nil {
 		return err
+	}
+	if news.Spec != nil && !reflect.DeepEqual(*news.Spec, k.state.Load().Spec) {
+		k.log.Info("this node's description has changed: it listens at any new address once it is restarted")
+		if err := k.change(func(s *credentials.State) { s.Spec = *news.Spec }); err != nil {
+			return err
+		}
 	}
 	k.heard.Store(time.Now().Unix())
 	if news.NewSecret {

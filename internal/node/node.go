@@ -50,6 +50,7 @@ type node struct {
 	id      *identity.Identity
 	keeper  *keeper
 	metrics *prometheus.Registry
+	pollers pollers
 
 	// part is the role's own code, once it has started.
 	part atomic.Pointer[part]

@@ -39,6 +39,8 @@ type CheckIn struct {
 // News answers a CheckIn. It depends only on the state of the two sides, so a lost one costs nothing.
 type News struct {
 	Cluster Cluster `json:"cluster"`
+	// Spec is what the operator now says of the node.
+	Spec *api.NodeSpec `json:"spec,omitzero"`
 	// Renew asks for a CheckIn with a CertificateKey, which is answered with Certificate.
 	Renew       bool   `json:"renew,omitzero"`
 	Certificate []byte `json:"certificate,omitzero"`
@@ -64,6 +66,9 @@ func (r *Registry) CheckIn(ctx context.Context, peer identity.Peer, in CheckIn) 
 		if err != nil {
 			return news, err
 		}
+	}
+	if node, member := Nodes.Get(r.Catalog.Snapshot(), peer.Name); member {
+		news.Spec = &node.Spec
 	}
 	var err error
 	news.Cluster, err = r.cluster(r.Catalog.Snapshot(), peer.Role)

@@ -1,0 +1,52 @@
+package enrol
+
+import (
+	"context"
+	"slices"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/pki/identity"
+)
+
+// CheckEdit refuses a change to a node's description that only a new node can make.
+func CheckEdit(old, spec api.NodeSpec) error {
+	switch {
+	case old.Role != spec.Role:
+		return api.Refuse(api.CodeConflict, "%s is a %s node, and cannot become a %s node: give the new one another name", old.Name, old.Role, spec.Role)
+	case old.Role != string(identity.Verifier) && (old.Address != spec.Address || old.NodeAddress != spec.NodeAddress):
+		return api.Refuse(api.CodeConflict, "a %s node keeps its addresses: add one under a new name, then remove %s", old.Role, old.Name)
+	}
+	return CheckSpec(spec)
+}
+
+// Edit changes what is said of a node, which hears of it at its next check-in. A verifier with a new position is
+// surveyed again, and a node with new host names gets a new certificate.
+func (r *Registry) Edit(ctx context.Context, spec api.NodeSpec) error {
+	return r.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+		node, err := Read(tx, spec.Name)
+		if err != nil {
+			return err
+		}
+		if err := CheckEdit(node.Spec, spec); err != nil {
+			return err
+		}
+		for _, other := range Nodes.All(tx.Snapshot(), "") {
+			if err := CheckApart(spec, other.Spec); err != nil {
+				return err
+			}
+		}
+		if !slices.Equal(publicHosts(node.Spec), publicHosts(spec)) {
+			for i := range node.Certificates {
+				node.Certificates[i].Stale = true
+			}
+		}
+		node.Spec = spec
+		Nodes.Put(tx, spec.Name, node)
+		if node.Role() == identity.Verifier {
+			settings, _ := catalog.Cluster.Get(tx.Snapshot(), catalog.SettingsID)
+			list(tx, &node, settings)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,47 @@
+package admin
+
+import (
+	"maps"
+	"slices"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/pki/identity"
+)
+
+// zones says whether the cluster, as it is now, would survive the loss of each zone. Nodes that name none may all be
+// in one place, and are taken to be.
+func (v *view) zones() (zones []api.ZoneStatus) {
+	members := map[string][]string{}
+	for name, node := range enrol.Nodes.All(v.snapshot, "") {
+		if node.Role() != identity.Verifier {
+			members[node.Spec.Zone] = append(members[node.Spec.Zone], name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		nodes := members[name]
+		reasons := slices.DeleteFunc([]string{v.ledgerHarm(nodes), v.coordinatorHarm(nodes)}, func(harm string) bool { return harm == "" })
+		zones = append(zones, api.ZoneStatus{Name: name, Nodes: nodes, SafeToLose: len(reasons) == 0, Reasons: reasons})
+	}
+	return zones
+}
+
+// ready answers clients' pings, and so must cost next to nothing.
+func (s *service) ready(*web.Request) (any, error) {
+	if err := s.Ready(); err != nil {
+		return nil, web.Unavailable(err.Error())
+	}
+	return done{}, nil
+}
+
+func (s *service) editNode(r *web.Request) (any, error) {
+	var spec api.NodeSpec
+	if err := r.Decode(&spec, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	if spec.Name != r.PathValue("name") {
+		return nil, api.Refuse(api.CodeBadRequest, "a node cannot be renamed: the path and the body must name the same one")
+	}
+	return done{}, s.Registry.Edit(r.Context(), spec)
+}
