@@ -1,17 +1,21 @@
 import { once } from "node:events";
-import type { IncomingMessage } from "node:http";
+import type { Agent as AnyAgent, IncomingMessage } from "node:http";
 import { Agent, request } from "node:https";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { HttpsProxyAgent } from "https-proxy-agent";
 import type { JSONWebKeySet } from "jose";
+import { getProxyForUrl } from "proxy-from-env";
 
 import type { Ask, Challenge, Problem, Submission, Verdict } from "./api.js";
+import { type Coordinator, Pool } from "./pool.js";
 
 /** One coordinator's time to answer. It outlasts the coordinator's own wait for the ledger. */
 const callTimeoutMs = 3000;
-/** How long a coordinator that failed is tried only after the others. A frozen one costs a call its whole timeout. */
-const suspectForMs = 10_000;
+/** Allows for a slow resolver, a proxy and several lost packets. With another coordinator to turn to, it is not waited out. */
+const connectTimeoutMs = 30_000;
+const pingTimeoutMs = 2000;
 /** The mean wait before a submission that no coordinator answered is repeated. */
 const lostPauseMs = 200;
 const challengeLifeMs = 30_000;
@@ -43,22 +47,34 @@ export interface ClientConfig {
   ca?: string;
 }
 
-/** Calls a cluster from Node. It spreads calls over the coordinators, and tries another when one fails. */
+/**
+ * Calls a cluster from Node. It spreads calls over the nearest coordinators, and tries another when one fails or falls
+ * silent. It honours HTTPS_PROXY and NO_PROXY.
+ */
 export class Client {
-  readonly #coordinators: { url: string; suspectUntil: number }[];
-  readonly #agent: Agent;
+  readonly #pool: Pool;
+  /** By the coordinator's URL. */
+  readonly #agents = new Map<string, AnyAgent>();
+  readonly #ca: string | undefined;
   readonly #apiKey: string;
-  #turn = 0;
 
   constructor({ urls, apiKey, ca }: ClientConfig) {
     if (urls.length === 0) throw new TypeError("no coordinator URL was given");
-    this.#coordinators = urls.map((url) => {
+    for (const url of urls) {
       if (!URL.canParse(url) || new URL(url).protocol !== "https:") {
         throw new TypeError(`the coordinator URL ${JSON.stringify(url)} is not of the form https://HOST:PORT`);
       }
-      return { url: url.trim().replace(/\/$/, ""), suspectUntil: 0 };
+      const options = { keepAlive: true, timeout: idleMs };
+      const proxy = /^(localhost|127(\.\d+){3}|\[::1\])$/.test(new URL(url).hostname) ? "" : getProxyForUrl(url.trim());
+      // Like curl, it takes a proxy with no scheme to be plain HTTP. The library would take the coordinator's.
+      const plain = Object.values(process.env).includes(proxy) ? proxy : proxy.replace(/^https:/, "http:");
+      this.#agents.set(url.trim().replace(/\/$/, ""), proxy ? new HttpsProxyAgent(plain, options) : new Agent(options));
+    }
+    this.#pool = new Pool([...this.#agents.keys()], async (url) => {
+      const { response, tripMs } = await this.#send(url, "/v1/ready", undefined, AbortSignal.timeout(pingTimeoutMs));
+      return { ready: Number(response.resume().statusCode) < 500, tripMs };
     });
-    this.#agent = new Agent({ keepAlive: true, timeout: idleMs, ca });
+    this.#ca = ca;
     this.#apiKey = apiKey.trim();
   }
 
@@ -92,31 +108,70 @@ export class Client {
 
   /** Tries each coordinator at most once, until one gives an answer that another would not better. */
   async #call<T>(path: string, body?: string): Promise<T> {
-    const first = this.#turn++ % this.#coordinators.length;
-    const now = performance.now();
-    const inTurn = [...this.#coordinators.slice(first), ...this.#coordinators.slice(0, first)];
+    const tried: Coordinator[] = [];
     let failure: unknown;
-    for (const coordinator of inTurn.sort((a, b) => Number(a.suspectUntil > now) - Number(b.suspectUntil > now))) {
+    let shed = false;
+    for (let next; (next = this.#pool.take(tried, shed)); ) {
+      tried.push(next);
+      const call = new AbortController();
+      // The last one left gets all the time that there is.
+      if (tried.length < this.#pool.members.length) {
+        const leave = () => {
+          call.abort(new Error("the coordinator has fallen silent"));
+        };
+        this.#pool.silence(next, call.signal).then(leave, () => undefined);
+      }
+      next.open++;
       try {
-        return (await this.#attempt(coordinator.url + path, body)) as T;
+        const answer = await this.#attempt(next.url, path, body, call.signal);
+        next.hear(true);
+        return answer as T;
       } catch (error) {
-        if (error instanceof ProblemError && error.code !== "unavailable") throw error;
-        coordinator.suspectUntil = performance.now() + suspectForMs;
+        if (error instanceof ProblemError) {
+          next.hear(error.code !== "unavailable");
+          if (error.code === "overloaded") next.shed();
+          else if (error.code !== "unavailable") throw error;
+          shed ||= error.code === "overloaded";
+        } else {
+          next.fail();
+        }
         if (!(failure instanceof ProblemError)) failure = error;
+      } finally {
+        next.open--;
+        call.abort(null);
       }
     }
     throw failure;
   }
 
-  async #attempt(url: string, body?: string): Promise<unknown> {
-    const sent = request(url, {
-      agent: this.#agent,
+  /** Resolves once the answer begins. Its time limit leaves out the making of a connection. */
+  async #send(url: string, path: string, body: string | undefined, signal: AbortSignal) {
+    const began = performance.now();
+    const sent = request(url + path, {
+      agent: this.#agents.get(url),
+      ca: this.#ca,
       method: body === undefined ? "GET" : "POST",
       headers: { "Content-Type": "application/json", Authorization: `Bearer ${this.#apiKey}` },
-      signal: AbortSignal.timeout(callTimeoutMs),
+      signal,
     }).end(body);
-    // A later error also ends the response, and is reported from there.
-    const [response] = (await once(sent.on("error", () => undefined), "response")) as [IncomingMessage];
+    const limit = (ms: number) => setTimeout(() => sent.destroy(new Error(`${url} did not answer in time`)), ms).unref();
+    let timer = limit(connectTimeoutMs);
+    let leftAt = began;
+    sent.on("finish", () => {
+      leftAt = performance.now();
+      clearTimeout(timer);
+      timer = limit(callTimeoutMs + leftAt - began);
+    });
+    sent.on("close", () => {
+      clearTimeout(timer);
+    });
+    // A later error also ends the response, and is reported from there. A request that waits for a proxy reports none.
+    const [response] = (await once(sent.on("error", () => undefined), "response", { signal })) as [IncomingMessage];
+    return { response, tripMs: performance.now() - leftAt };
+  }
+
+  async #attempt(url: string, path: string, body: string | undefined, signal: AbortSignal): Promise<unknown> {
+    const { response } = await this.#send(url, path, body, signal);
     if (response.statusCode === 200) return json(response);
     if (response.headers["content-type"]?.startsWith("application/problem+json")) {
       throw new ProblemError((await json(response)) as Problem);

@@ -13,13 +13,61 @@ const { client, config } = await lab.at(denver);
 const [coordinator = ""] = config.urls;
 const ask = { region, subject: "ann", subject_key: "ed25519:11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo" };
 
-test("a coordinator that is frozen or hangs up is passed over, and then avoided", async () => {
-  let calls = 0;
-  const frozen = await listen(createServer((socket) => (calls++, socket.unref().resume())));
-  const hangsUp = await listen(createServer((socket) => (calls++, socket.destroy())));
-  const patchy = new Client({ ...config, urls: [`https://${frozen}`, `https://${hangsUp}`, coordinator] });
-  for (let i = 0; i < 3; i++) assert.equal((await patchy.challenge(ask)).verifiers.length, 5);
-  assert.equal(calls, 2);
+const port = Number(new URL(coordinator).port);
+
+/** Stands in front of the coordinator, holds each answer back, and counts the bytes of long requests, which pings are not. */
+async function front(delayMs: number) {
+  const way = { url: "", sent: 0, silent: false };
+  const server = createServer((socket) => {
+    const far = connect(port, "127.0.0.1").unref();
+    for (const end of [socket.unref(), far]) end.on("error", () => undefined);
+    socket.on("data", (data: Buffer) => {
+      if (data.length > longSubject.length) way.sent++;
+      far.write(data);
+    });
+    far.on("data", (data: Buffer) => setTimeout(() => way.silent || socket.write(data), delayMs));
+  });
+  way.url = `https://${await listen(server)}`;
+  return way;
+}
+
+const longSubject = "x".repeat(4000);
+
+test("calls go to the nearest coordinator, leave it while it is silent, and return", async () => {
+  const [near, far] = [await front(0), await front(200)];
+  const hangsUp = await listen(createServer((socket) => socket.destroy()));
+  const spread = new Client({ ...config, urls: [far.url, `https://${hangsUp}`, near.url] });
+  const call = () => assert.rejects(spread.challenge({ ...ask, subject: longSubject }), { code: "bad_request" });
+  /** Calls until five in a row have gone by that way alone. */
+  async function settlesOn(way: typeof near) {
+    for (const giveUp = Date.now() + 60_000; Date.now() < giveUp; ) {
+      near.sent = far.sent = 0;
+      for (let i = 0; i < 5; i++) await call();
+      if (way.sent === 5 && near.sent + far.sent === 5) return;
+    }
+    assert.fail("the calls never settled");
+  }
+  await settlesOn(near);
+  near.silent = true;
+  await settlesOn(far);
+  near.silent = false;
+  await settlesOn(near);
+});
+
+test("the proxy in the environment is used", async (t) => {
+  let asked = "";
+  const proxy = createServer((socket) => {
+    socket.once("data", (data: Buffer) => {
+      asked = data.toString();
+      socket.end("HTTP/1.1 403 Forbidden\r\n\r\n");
+    });
+  });
+  const before = { ...process.env };
+  t.after(() => (process.env = before));
+  process.env = { https_proxy: await listen(proxy) };
+  // Loopback is never proxied. This address is, and without a proxy it would still mean the test's own coordinator.
+  await assert.rejects(new Client({ ...config, urls: [`https://0.0.0.0:${String(port)}`] }).keys(), /403/);
+  assert.match(asked, /^CONNECT 0\.0\.0\.0:/);
 });
 
 test("a submission rides out an outage, and a repeat gets the same verdict", async () => {

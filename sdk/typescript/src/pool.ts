@@ -1,0 +1,122 @@
+// Chooses among coordinators by the same rules as the Go client, which docs/api.md gives.
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+/** Coordinators are equally near if their round trips are within this and a quarter of the shortest. */
+const nearSlackMs = 5;
+/** One with this many more than twice the open calls of another is falling behind. */
+const spareCalls = 8;
+/** How long one that shed a call shares its work with farther ones. */
+const fullForMs = 5000;
+/** The least time that one which failed is tried only after the others. */
+const failedForMs = 500;
+const pingEveryMs = 1000;
+const keptTrips = 16;
+/** One that owes an answer is pinged after this and two round trips with no word, or after the second if it is new. */
+const leastQuietMs = 60;
+const firstQuietMs = 500;
+
+export class Coordinator {
+  open = 0;
+  down = false;
+  failedAt = -Infinity;
+  heardAt = -Infinity;
+  fullUntil = -Infinity;
+  pingedAt = -Infinity;
+  pinging = false;
+  trips: number[] = [];
+
+  constructor(readonly url: string) {}
+
+  /** The shortest recent round trip, as the longer ones met a queue. It is infinite until one is known. */
+  get rtt(): number {
+    return Math.min(...this.trips);
+  }
+
+  get full(): boolean {
+    return performance.now() < this.fullUntil;
+  }
+
+  hear(serving: boolean): void {
+    this.heardAt = performance.now();
+    if (!serving) this.fail();
+    else if (this.heardAt - this.failedAt >= failedForMs) this.down = false;
+  }
+
+  fail(): void {
+    this.down = true;
+    this.failedAt = performance.now();
+  }
+
+  shed(): void {
+    this.fullUntil = performance.now() + fullForMs;
+  }
+}
+
+/** Asks a coordinator whether it is ready. It rejects if there is no answer. */
+export type Ping = (url: string) => Promise<{ ready: boolean; tripMs: number }>;
+
+/** Keeps the coordinators that are good, unless none is. */
+function prefer(from: Coordinator[], good: (c: Coordinator) => boolean): Coordinator[] {
+  return from.some(good) ? from.filter(good) : from;
+}
+
+export class Pool {
+  readonly members: Coordinator[];
+  readonly #ask: Ping;
+
+  constructor(urls: string[], ping: Ping) {
+    this.members = urls.map((url) => new Coordinator(url));
+    this.#ask = ping;
+  }
+
+  /** Returns the coordinator for a call. After one has shed the call, only those that have shed nothing lately are left. */
+  take(tried: Coordinator[], shed: boolean): Coordinator | undefined {
+    this.#pingAll(pingEveryMs);
+    let left = this.members.filter((c) => !tried.includes(c) && !(shed && (c.down || c.full)));
+    left = prefer(left, (c) => !c.down);
+    const rtt = Math.min(...left.filter((c) => !c.full).map((c) => c.rtt));
+    left = prefer(left, (c) => c.rtt <= 1.25 * rtt + nearSlackMs);
+    const fewest = Math.min(...left.map((c) => c.open));
+    left = prefer(left, (c) => c.open <= 2 * fewest + spareCalls);
+    return left[Math.floor(Math.random() * left.length)];
+  }
+
+  /**
+   * Resolves once the coordinator has fallen silent, and rejects when the signal aborts. It is silent only if another
+   * has answered meanwhile, since it may be the client's own network that is slow.
+   */
+  async silence(coordinator: Coordinator, signal: AbortSignal): Promise<void> {
+    const patience = () => (coordinator.trips.length > 0 ? leastQuietMs + 2 * coordinator.rtt : firstQuietMs);
+    for (;;) {
+      const since = performance.now();
+      await sleep(patience(), undefined, { signal });
+      const quietAt = performance.now();
+      while (coordinator.heardAt < since) {
+        this.#pingAll(0);
+        await sleep(patience(), undefined, { signal });
+        if (coordinator.heardAt < since && this.members.some((other) => !other.down && other.heardAt > quietAt)) return;
+      }
+    }
+  }
+
+  #pingAll(olderThanMs: number): void {
+    if (this.members.length === 1) return;
+    for (const c of this.members) {
+      if (!c.pinging && performance.now() - c.pingedAt >= olderThanMs) void this.#ping(c);
+    }
+  }
+
+  async #ping(coordinator: Coordinator): Promise<void> {
+    coordinator.pinging = true;
+    coordinator.pingedAt = performance.now();
+    try {
+      const { ready, tripMs } = await this.#ask(coordinator.url);
+      coordinator.trips = [...coordinator.trips, tripMs].slice(-keptTrips);
+      coordinator.hear(ready);
+    } catch {
+      coordinator.fail();
+    }
+    coordinator.pinging = false;
+  }
+}
