@@ -38,7 +38,7 @@ func TestForceBackupAndRestore(t *testing.T) {
 	lab.Injure(scenario.Kill, "replica-3")
 	lab.Injure(scenario.Kill, "replica-2")
 	require.NoError(t, lab.Heal(scenario.Kill, "replica-2"))
-	await(0, "waiting to hear from replica-3 ", "replica", "status", "--credentials", credentials)
+	await(3, "waiting to hear from replica-3 ", "replica", "status", "--credentials", credentials)
 	await(3, "is waiting for replica-3.", "replica", "force", "--credentials", credentials)
 	require.NoError(t, try(0, "goes on without replica-3", "replica", "force", "--credentials", credentials, "--accept-loss"))
 	await(0, "CONFIRMED", check...)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -51,6 +52,7 @@ func (a *app) replicaStatusCommand() *cobra.Command {
 	return asReplica(&cobra.Command{
 		Use:     "status",
 		Short:   "Ask each replica how it is, even when there is no leader",
+		Long:    "Ask each replica how it is, even when there is no leader. The exit code is 3 if there is none, or if a replica reports a problem.",
 		Example: "  regioncheck replica status --credentials /var/lib/regioncheck-ledger",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Seat, replicas *ledger.Client) error {
@@ -58,13 +60,14 @@ func (a *app) replicaStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.print(cmd, status, func(w io.Writer) {
+		well := status.Leader != "" && !slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Problem != "" })
+		return cmp.Or(a.print(cmd, status, func(w io.Writer) {
 			fmt.Fprintln(w, "REPLICA\tADDRESS\tSTATE\tLAG\tVERDICTS")
 			for _, m := range status.Members {
 				r := admin.ReplicaStatus(m, status.Leader)
 				fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\n", r.Name, r.Address, replicaState(r), r.Lag, r.Verdicts)
 			}
-		})
+		}), noUnless(well))
 	})
 }
 
@@ -75,8 +78,9 @@ func (a *app) replicaForceCommand() *cobra.Command {
 		Short: "Let restarted replicas go on without those that do not answer",
 		Long: `Let restarted replicas go on without those that do not answer. A replica cannot tell whether its disk
 has been rolled back, so it waits for the others. If its disk is as it left it, nothing is lost. If
-it is empty or old, verdicts that only the silent replicas hold are lost, and their challenges and
-sequence numbers can be used again. Without --accept-loss, this only says who is waiting for whom.`,
+it is empty, old or damaged, verdicts and catalog changes that only the silent replicas hold are lost.
+Either way, open challenges expire and each tenant's sequence numbers jump, so that nothing is given
+twice. Without --accept-loss, this only says who is waiting for whom.`,
 		Example: "  regioncheck replica force --credentials /var/lib/regioncheck-ledger --accept-loss",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Seat, replicas *ledger.Client) error {
@@ -84,7 +88,7 @@ sequence numbers can be used again. Without --accept-loss, this only says who is
 		if err != nil {
 			return err
 		}
-		stuck := slices.DeleteFunc(status.Members, func(m ledger.Member) bool { return len(m.Waiting) == 0 })
+		stuck := slices.DeleteFunc(status.Members, func(m ledger.Member) bool { return m.Excluded || len(m.Waiting) == 0 && !m.Damaged })
 		lines := []string{"No replica is waiting for another."}
 		if len(stuck) > 0 {
 			lines = nil
@@ -97,7 +101,11 @@ sequence numbers can be used again. Without --accept-loss, this only says who is
 				}
 				state = "goes on without"
 			}
-			lines = append(lines, fmt.Sprintf("%s (%d verdicts on its disk) %s %s.", m.Name, m.Verdicts, state, strings.Join(m.Waiting, ", ")))
+			missing := m.Waiting
+			if m.Damaged {
+				missing = append(missing, "the damaged part of its log")
+			}
+			lines = append(lines, fmt.Sprintf("%s (%d verdicts on its disk) %s %s.", m.Name, m.Verdicts, state, strings.Join(missing, ", ")))
 		}
 		if err := a.say(cmd, stuck, "%s", strings.Join(lines, "\n")); err != nil || accept || len(stuck) == 0 {
 			return err

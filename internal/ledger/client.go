@@ -31,7 +31,7 @@ type Client struct {
 
 	mu      sync.Mutex
 	servers map[string]*server // by address; nil once closed
-	roll    entry.Roll
+	view    entry.View
 	leader  *server
 	cluster uint64        // of the last leader
 	changed chan struct{} // closes when leader does change
@@ -86,7 +86,7 @@ func (s *server) stop() {
 // even when they are not on it: a restored ledger may appear there.
 func (c *Client) connect() {
 	wanted := slices.Clone(c.seeds)
-	for _, seat := range c.roll.Seats {
+	for _, seat := range c.view.Seats {
 		wanted = append(wanted, seat.Addr)
 	}
 	for addr, s := range c.servers {
@@ -114,15 +114,7 @@ func (c *Client) hear(from *server, name string, b *rpc.Beacon) {
 		b = nil
 	}
 	from.name, from.beacon = name, b
-	var leader *server
-	if c.leader.leads() && c.servers[c.leader.link.Addr()] == c.leader {
-		leader = c.leader
-	}
-	for _, s := range c.servers {
-		if s.leads() && (leader == nil || s.beacon.Term > leader.beacon.Term) {
-			leader = s
-		}
-	}
+	leader := c.chooseLeader()
 	if leader != c.leader {
 		close(c.changed)
 		c.leader, c.changed = leader, make(chan struct{})
@@ -134,17 +126,36 @@ func (c *Client) hear(from *server, name string, b *rpc.Beacon) {
 		c.cluster = b.Cluster
 		c.time.hear(b.Clock)
 	}
-	newer := b.Roll.Version > c.roll.Version || len(c.roll.Seats) == 0
-	if (from == leader || leader == nil && newer) && !slices.Equal(b.Roll.Seats, c.roll.Seats) {
-		c.roll = b.Roll
-		c.connect()
+	if from == leader || leader == nil && !b.Excluded && b.View.After(c.view) || len(c.view.Seats) == 0 {
+		moved := !slices.Equal(b.View.Seats, c.view.Seats)
+		if c.view = b.View; moved {
+			c.connect()
+		}
 	}
+}
+
+// chooseLeader returns the leader of the highest term, unless a replica in reach knows that its history has been replaced.
+func (c *Client) chooseLeader() (leader *server) {
+	if c.leader.leads() && c.servers[c.leader.link.Addr()] == c.leader {
+		leader = c.leader
+	}
+	for _, s := range c.servers {
+		if s.leads() && (leader == nil || s.beacon.Term > leader.beacon.Term) {
+			leader = s
+		}
+	}
+	for _, s := range c.servers {
+		if leader != nil && s.beacon != nil && !s.beacon.Excluded && s.beacon.View.History.Replaces(entry.HistoryOf(leader.beacon.Term)) {
+			return nil
+		}
+	}
+	return leader
 }
 
 // refounded reports whether a beacon is from a ledger that began empty in place of the one in
 // use, and so would number verdicts from 1 again. A restored one is never on its first roll.
 func (c *Client) refounded(b *rpc.Beacon) bool {
-	return b.Roll.Version == 1 && c.cluster != 0 && b.Cluster != 0 && b.Cluster != c.cluster
+	return b.View.Version == 1 && c.cluster != 0 && b.Cluster != 0 && b.Cluster != c.cluster
 }
 
 func (s *server) leads() bool { return s != nil && s.beacon != nil && s.beacon.Leader }

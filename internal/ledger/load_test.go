@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,8 +93,9 @@ func (l *load) check() {
 	l.running.Wait()
 	all := audit(l.t, l.cluster.Client())
 	for _, s := range l.returned {
-		require.LessOrEqual(l.t, s.Seq, uint64(len(all)), "a returned verdict is lost")
-		require.Equal(l.t, s, all[s.Seq-1])
+		i, found := slices.BinarySearchFunc(all, s.Seq, func(held ledger.Saved, seq uint64) int { return cmp.Compare(held.Seq, seq) })
+		require.True(l.t, found, "a returned verdict is lost")
+		require.Equal(l.t, s, all[i])
 	}
 }
 

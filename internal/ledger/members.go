@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -40,26 +41,44 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	}
 	asking.Wait()
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
-	front := slices.MaxFunc(members, func(a, b Member) int { return cmp.Compare(a.Applied, b.Applied) }).Applied
+	var front uint64
+	var leaders []string
+	for _, m := range members {
+		if m.Leads {
+			leaders = append(leaders, m.Name)
+		}
+		if !m.Excluded {
+			front = max(front, m.Applied)
+		}
+	}
 	status := Status{Members: members}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i, m := range members {
+	for i := range members {
+		m := &members[i]
 		if m.Up {
-			members[i].Lag = front - m.Applied
-			if c.leader != nil && c.leader.name == m.Name {
-				status.Leader = m.Name
-			}
+			m.Lag = front - min(m.Applied, front)
+		}
+		switch chosen := c.leader != nil && c.leader.name == m.Name; {
+		case m.Up && chosen:
+			status.Leader = m.Name
+		case m.Leads && len(leaders) > 1:
+			m.Problem = fmt.Sprintf("%s each claim to lead; if that lasts, stop this one and keep its data folder", strings.Join(leaders, " and "))
 		}
 	}
 	return status, nil
 }
 
-// seats returns the roll, once any replica has told it.
+// seats returns the roll, once any replica has told it, and any other replica that says that it leads.
 func (c *Client) seats(ctx context.Context) ([]entry.Seat, error) {
 	for {
 		c.mu.Lock()
-		seats := c.roll.Seats
+		seats := slices.Clone(c.view.Seats)
+		for addr, s := range c.servers {
+			if s.leads() && !slices.ContainsFunc(seats, func(seat entry.Seat) bool { return seat.Name == s.name }) {
+				seats = append(seats, entry.Seat{Name: s.name, Addr: addr})
+			}
+		}
 		c.mu.Unlock()
 		if len(seats) > 0 {
 			return seats, nil
@@ -139,8 +158,8 @@ func (c *Client) changeRoll(ctx context.Context, kind rpc.Kind, request []byte) 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.servers != nil && roll.Version > c.roll.Version {
-		c.roll = roll
+	if c.servers != nil && roll.Version > c.view.Version {
+		c.view.Roll = roll
 		c.connect()
 	}
 	return nil
@@ -148,7 +167,7 @@ func (c *Client) changeRoll(ctx context.Context, kind rpc.Kind, request []byte) 
 
 // ForceRecovery makes the named replica take part without waiting for the
 // peers that do not answer. If its disk is empty or old, verdicts that only
-// those peers hold are lost. It needs a replica's identity.
+// those peers hold are lost. It begins a new history. It needs a replica's identity.
 func (c *Client) ForceRecovery(ctx context.Context, name string) error {
 	_, err := c.callOne(ctx, name, rpc.KindForce, nil)
 	return err
@@ -158,6 +177,16 @@ func (c *Client) ForceRecovery(ctx context.Context, name string) error {
 // It needs a replica's identity.
 func (c *Client) Entries(ctx context.Context, name string, from uint64) (rpc.Entries, error) {
 	reply, err := c.callOne(ctx, name, rpc.KindEntries, rpc.EncodeNumber(from))
+	if err != nil {
+		return rpc.Entries{}, err
+	}
+	return rpc.DecodeEntries(reply)
+}
+
+// EntriesAfter returns entries that follow the given one in the named replica's log, committed or
+// not. It needs a replica's identity.
+func (c *Client) EntriesAfter(ctx context.Context, name string, after entry.Position) (rpc.Entries, error) {
+	reply, err := c.callOne(ctx, name, rpc.KindEntriesAfter, rpc.EncodePosition(after))
 	if err != nil {
 		return rpc.Entries{}, err
 	}

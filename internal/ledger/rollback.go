@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"time"
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
@@ -17,8 +16,6 @@ import (
 // memory is what a client remembers of the ledger's history. Replicas that are rolled back
 // together agree with each other, so only a client can tell.
 type memory struct {
-	asking sync.Mutex // held while the replicas are asked whether a loss was accepted
-
 	mu      sync.Mutex
 	seen    entry.Mark   // the latest that any reply has carried
 	owed    []entry.Mark // other clients' marks, until the ledger has shown that it has them
@@ -36,7 +33,7 @@ func (m *memory) recall() (marks []entry.Mark, refusal error) {
 func (m *memory) note(mark entry.Mark, had []entry.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.refusal = nil; m.seen.Before(mark) {
+	if m.refusal = nil; m.seen.Compare(mark) < 0 {
 		m.seen = mark
 	}
 	m.owed = slices.DeleteFunc(m.owed, func(owed entry.Mark) bool { return slices.Contains(had, owed) })
@@ -51,12 +48,7 @@ func (c *Client) Mark() []byte {
 	if len(marks) == 0 {
 		return nil
 	}
-	return slices.MaxFunc(marks, func(a, b entry.Mark) int {
-		if a.Before(b) {
-			return -1
-		}
-		return 1
-	}).Append(nil)
+	return slices.MaxFunc(marks, entry.Mark.Compare).Append(nil)
 }
 
 // Require makes every later call fail on a ledger that lacks another client's Mark, unless an
@@ -66,8 +58,12 @@ func (c *Client) Require(encoded []byte) {
 	mark := entry.ReadMark(&r)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if r.Close() == nil && mark != m.seen && !slices.Contains(m.owed, mark) && len(m.owed) < rpc.MaxMarks-1 {
-		m.owed = append(m.owed, mark)
+	if r.Close() != nil || mark == m.seen || slices.Contains(m.owed, mark) {
+		return
+	}
+	if m.owed = append(m.owed, mark); len(m.owed) == rpc.MaxMarks {
+		slices.SortFunc(m.owed, entry.Mark.Compare)
+		m.owed = slices.Delete(m.owed, 0, 1)
 	}
 }
 
@@ -79,7 +75,7 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 	marks, _ := c.memory.recall()
 	reply, err := link.Exchange(ctx, abort, rpc.Frame{Kind: kind, Marks: marks, Payload: payload})
 	if errors.Is(err, rpc.ErrRolledBack) {
-		c.faceLoss(ctx, marks[0])
+		c.memory.refuse()
 		return nil, rpc.ErrElsewhere
 	}
 	if len(reply.Marks) > 0 {
@@ -88,26 +84,12 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 	return reply.Payload, err
 }
 
-// faceLoss forgets a mark that the ledger lacks if an operator has accepted a loss since, and otherwise says what to do.
-func (c *Client) faceLoss(ctx context.Context, lost entry.Mark) {
-	m := &c.memory
-	if !m.asking.TryLock() {
-		return
-	}
-	defer m.asking.Unlock()
-	status, _ := c.Status(ctx) // without it, the refusal stands
-	accepted := slices.ContainsFunc(status.Members, func(r Member) bool { return r.ForcedMs > lost.TimeMs })
-	at := time.UnixMilli(lost.TimeMs).UTC().Format(time.RFC3339)
-
+// refuse says what to do about a ledger that lacks a mark.
+func (m *memory) refuse() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	switch {
-	case m.seen != lost:
-	case accepted:
-		m.seen, m.owed, m.refusal = entry.Mark{}, nil, nil
-		slog.Warn("a forced recovery has lost commits; their challenges and sequence numbers can be used again", "last_seen", at)
-	case m.refusal == nil:
-		m.refusal = fmt.Errorf("%w, and lacks entry %d of %s: bring back the newer disks, or take a backup and restore it", rpc.ErrRolledBack, lost.Index, at)
-		slog.Error("refusing the ledger; do not restart this coordinator, which would forget why", "error", m.refusal)
+	if m.refusal == nil {
+		m.refusal = fmt.Errorf("%w, and lacks entries that were committed: bring back the newer disks, or take a backup and restore it", rpc.ErrRolledBack)
+		slog.Error("refusing the ledger", "error", m.refusal)
 	}
 }

@@ -74,7 +74,8 @@ func TestClientShunsARolledBackLedgerUntilItIsRestored(t *testing.T) {
 	require.Greater(t, save(t, writer, p).Seq, lost.Seq)
 
 	rollBack() // to the ledger that the restore replaced
-	requireRefusal(t, writer, p)
+	awaitProblem(cluster, n, "old data folders")
+	requireNoVerdict(t, writer, p)
 }
 
 // The rolled-back ledger has an entry of the same index and the same term as the lost one.
@@ -115,32 +116,18 @@ func TestNewerDisksServeOnlyTheClientsThatShunnedTheOld(t *testing.T) {
 	requireRefusal(t, idle, p)
 }
 
-func TestClientAcceptsALossThatAnOperatorForced(t *testing.T) {
+func TestClientAcceptsOnlyTheLossThatAnOperatorForced(t *testing.T) {
 	t.Parallel()
-	cluster := ledgertest.Start(t, 3)
-	c, dead, old := cluster.Client(), cluster.Leader(), cluster.Followers()
-	rollBack := copyDisks(old...)
-	save(t, c, proposal(c, "north", "ann"))
-	dead.Kill()
-	force := func() {
-		rollBack()
-		for _, n := range old {
-			awaitProblem(cluster, n, "waiting to hear from "+dead.Name)
-		}
-		operator := cluster.NewClient(identity.Ledger)
-		for _, n := range old {
-			cluster.Await(func() error { return operator.ForceRecovery(patient(t), n.Name) })
-		}
-	}
-	force()
+	cluster, a, b, dead := forcedLoss(t, func(cluster *ledgertest.Cluster) {
+		save(t, cluster.Client(), proposal(cluster.Client(), "north", "ann"))
+	})
+	c := cluster.Client()
+	wipeAndStart(dead)
 	cluster.AwaitReady()
+	rollBack := copyDisks(a, b, dead)
 	p := proposal(c, "north", "bob")
-	require.EqualValues(t, 1, save(t, c, p).Seq)
-
-	// The operator's word covered that loss alone.
-	dead.Wipe()
+	save(t, c, p)
 	rollBack()
-	dead.Start()
 	requireRefusal(t, c, p)
 }
 

@@ -12,7 +12,7 @@ func (n *node) runReplica(ctx context.Context) error {
 		return errors.New("a replica needs a data folder")
 	}
 	r, err := replica.Start(replica.Config{
-		Identity: n.id, Dir: n.Data, Listen: n.Listen, Members: n.keeper.state.Load().Cluster.Replicas, Log: n.Log, Metrics: n.metrics,
+		Identity: n.id, Dir: n.Data, Credentials: n.Credentials, Listen: n.Listen, Members: n.keeper.state.Load().Cluster.Replicas, Log: n.Log, Metrics: n.metrics,
 		Founder: func() bool { return n.keeper.state.Load().Founder },
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
 )
 
 // Check reads a whole backup against its checksums, and returns how many entries it has.
@@ -16,7 +17,12 @@ func Check(ctx context.Context, fs vfs.FS, dir string, progress Progress) (uint6
 	if err != nil {
 		return 0, err
 	}
-	return m.Entries, m.walk(ctx, fs, dir, progress, func(*raftpb.Entry) error { return nil })
+	var entries uint64
+	err = m.walk(ctx, fs, dir, progress, func(*raftpb.Entry) error {
+		entries++
+		return nil
+	})
+	return entries, err
 }
 
 // walk visits every entry, and fails if there are fewer than the manifest says. It changes nothing.
@@ -27,6 +33,7 @@ func (m *manifest) walk(ctx context.Context, fs vfs.FS, dir string, progress Pro
 	log := disklog.Open(fs, fs.PathJoin(dir, logDir), 0)
 	defer log.Close()
 	var good uint64
+	var last entry.Position
 	_, err := log.Scan(disklog.Start, func(e *raftpb.Entry, _ uint64, _ disklog.Place) error {
 		if good++; e.GetIndex() != good {
 			return fmt.Errorf("the backup is damaged: entry %d is where %d should be", e.GetIndex(), good)
@@ -34,11 +41,18 @@ func (m *manifest) walk(ctx context.Context, fs vfs.FS, dir string, progress Pro
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
+		last = position(e)
 		progress(min(good, m.Entries), m.Entries)
 		return visit(e)
 	})
-	if err == nil && good < m.Entries {
-		err = fmt.Errorf("the backup is damaged or cut short: it has %d good entries of %d", good, m.Entries)
+	if err != nil {
+		return err
+	} else if good < m.Entries {
+		return fmt.Errorf("the backup is damaged or cut short: it has %d good entries of %d", good, m.Entries)
+	}
+	unconfirmed, err := readUnconfirmed(fs, dir, last)
+	for i := 0; i < len(unconfirmed) && err == nil; i++ {
+		err = visit(unconfirmed[i])
 	}
 	return err
 }

@@ -34,8 +34,8 @@ type Target struct {
 	Seat entry.Seat
 	// Learners are further replicas, which copy the ledger from the first.
 	Learners []entry.Seat
-	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog.
-	Use func(*Content) error
+	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog and the seats.
+	Use func(*Content, *Target) error
 }
 
 // Restore fills an empty data folder from a backup. The result is a new
@@ -62,7 +62,7 @@ func Restore(ctx context.Context, fs vfs.FS, dir string, to Target, progress Pro
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := restorer{state: consensus.State{Cluster: rand.Uint64() | 1}}
+	var r restorer
 	if r.store, err = store.Open(store.Options{FS: to.FS, Dir: to.Dir, Log: slog.Default(), Failed: fail}); err != nil {
 		return Restored{}, err
 	}
@@ -86,7 +86,7 @@ type restorer struct {
 }
 
 func (r *restorer) add(e *raftpb.Entry) error {
-	r.last = entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+	r.last = position(e)
 	if r.pending, r.bytes = append(r.pending, e), r.bytes+len(e.GetData())+64; r.bytes < syncBytes {
 		return nil
 	}
@@ -101,25 +101,24 @@ func (r *restorer) flush() error {
 	return r.store.ApplyUpTo(r.last.Index)
 }
 
-// finish ends the old ledger's log with the entries that begin the new one.
+// finish ends the old ledger's log with the entry that begins the new one.
 func (r *restorer) finish(to Target) (Restored, error) {
 	if err := r.flush(); err != nil {
 		return Restored{}, err
 	}
 	if to.Use != nil {
-		if err := to.Use(&Content{r}); err != nil {
+		if err := to.Use(&Content{r}, &to); err != nil {
 			return Restored{}, err
 		}
 	}
 	applied := r.store.Applied()
 	restored := Restored{Verdicts: applied.Verdicts, AsOf: time.UnixMilli(applied.TimeMs).UTC()}
-	// The new ledger tells old challenges by their time, so its clock must be right.
+	// The new history is named by the time, and must come after any that the old ledger went on to.
 	if behind := time.Until(restored.AsOf); behind > time.Second {
 		return Restored{}, fmt.Errorf("this machine's clock is %v behind the backup's: set it, and restore again", behind.Round(time.Second))
 	}
-	term, index := r.last.Term+1, r.last.Index+1
-	r.state.Term = term
-	mark := &raftpb.Entry{Term: &term, Index: &index, Data: entry.Command{Kind: entry.KindRestore, TimeMs: time.Now().UnixMilli()}.Append(nil)}
-	roll := entry.Roll{Version: applied.Roll.Version + 1, Seats: append([]entry.Seat{to.Seat}, to.Learners...)}.Entry(term, index+1)
-	return restored, errors.Join(r.add(mark), r.add(roll), r.flush())
+	var first *raftpb.Entry
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	r.state, first = consensus.Restore(r.last, applied.Roll, append([]entry.Seat{to.Seat}, to.Learners...), time.Now(), random)
+	return restored, errors.Join(r.add(first), r.flush())
 }

@@ -14,6 +14,7 @@ import (
 
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -59,7 +60,8 @@ func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, progr
 		progress(t.manifest.Entries, goal)
 		if t.manifest.Entries >= goal {
 			t.Entries = t.manifest.Entries
-			return t.Taken, t.manifest.write(fs, dir)
+			err := errors.Join(t.manifest.write(fs, dir), t.takeUnconfirmed(ctx))
+			return t.Taken, err
 		}
 		if t.AddedBytes >= checkpoint {
 			if err := t.manifest.write(fs, dir); err != nil {
@@ -77,6 +79,7 @@ type taker struct {
 	dir      string
 	log      *disklog.Log
 	manifest manifest
+	last     entry.Position // of the log
 	// sources are the replicas that have data.
 	sources []string
 	// unchecked is the backup's last entry, until the ledger has shown that it has the same.
@@ -96,15 +99,23 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	front := slices.MaxFunc(status.Members, func(a, b ledger.Member) int { return cmp.Compare(a.Applied, b.Applied) })
+	// A replica that a restore or a force has left behind may have the longest log.
+	members := slices.DeleteFunc(slices.Clone(status.Members), func(m ledger.Member) bool { return m.Excluded || m.Applied == 0 })
+	if len(members) == 0 {
+		members = status.Members
+	}
+	front := slices.MaxFunc(members, func(a, b ledger.Member) int {
+		return cmp.Or(cmp.Compare(a.History.Floor(), b.History.Floor()), cmp.Compare(a.Applied, b.Applied))
+	})
 	if front.Applied == 0 {
 		return 0, errors.New("no replica that answers has any data")
 	}
 	t.From = front.Name
-	for _, m := range status.Members {
-		if m.Applied > 0 {
-			t.sources = append(t.sources, m.Name)
+	for _, m := range members {
+		if m.Applied == 0 || front.History.Replaces(m.History) {
+			continue
 		}
+		t.sources = append(t.sources, m.Name)
 		if t.Complete && m.Up && !m.Recovering && !m.Learner && m.Problem == "" && m.Name != status.Leader && m.Lag < 1000 {
 			t.From = m.Name
 		}
@@ -139,14 +150,18 @@ func (t *taker) open() error {
 		t.reached(e, at)
 		return nil
 	})
+	if _, damaged := errors.AsType[*disklog.GapError](err); damaged {
+		return t.log.SetAside() // it is past the manifest, and is fetched again
+	}
 	return err
 }
 
 func (t *taker) reached(e *raftpb.Entry, at disklog.Place) {
+	t.last = position(e)
 	t.manifest.Entries, t.manifest.Segment, t.manifest.Offset = e.GetIndex(), at.Segment, at.Offset
 }
 
-var errAnotherLedger = errors.New("this backup is of another ledger, or of this one before a restore: begin a new one in an empty folder")
+var errAnotherLedger = errors.New("this backup is of another ledger, or of this one before a restore or a force: begin a new one in an empty folder")
 
 var errNotFetched = errors.New("cannot fetch entry")
 
@@ -183,14 +198,12 @@ func (t *taker) fetch(ctx context.Context) error {
 		return errAnotherLedger
 	}
 	t.manifest.Cluster = run.Cluster
-	for frames := bytes.NewReader(run.Frames); frames.Len() > 0; {
-		e, _, err := disklog.ReadFrame(frames)
-		if err == nil {
-			err = t.add(e)
-		}
-		if err != nil {
-			return err
-		}
+	entries, err := readFrames(run.Frames)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = t.add(entries[i])
+	}
+	if err != nil {
+		return err
 	}
 	return t.log.Sync()
 }

@@ -78,7 +78,7 @@ func (n *Node) tickElection() {
 	if n.role == raft.StateCandidate && e.term == n.state.Term && e.nonce != 0 {
 		n.askVoters()
 	}
-	if e.silent >= e.campaignAt && n.caughtUp() && slices.Contains(n.roll.Voters(), n.cfg.Name) {
+	if e.silent >= e.campaignAt && n.caughtUp() && !n.outdated() && slices.Contains(n.roll.Voters(), n.cfg.Name) {
 		n.campaignSoon()
 		_ = n.raft.Campaign() // never fails
 	}
@@ -141,6 +141,10 @@ func (n *Node) hearRecount(p *peer, m Message) {
 }
 
 func (n *Node) tickLeader() {
+	if n.outdated() {
+		n.raiseTerm(n.state.Term + 1)
+		return
+	}
 	n.heardLeader()
 	n.raft.Tick()
 	if n.ticks-n.appliedAt >= stuckTicks {

@@ -2,52 +2,44 @@ package consensus
 
 import (
 	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
 )
 
-// Force makes a waiting replica go on without the peers that have not
-// answered. If its disk was rolled back, what only they hold is lost.
-func (n *Node) Force() error {
-	waiting := n.Waiting()
-	switch {
-	case len(waiting) == 0:
+// Force makes a waiting replica go on without the peers that have not answered, and without
+// what it cannot read of its own log. What only they hold is lost, so it begins a new history.
+func (n *Node) Force(now time.Time) error {
+	r, silent := &n.recovery, n.silent()
+	switch answered := slices.DeleteFunc(n.known.Voters(), func(name string) bool { return slices.Contains(silent, name) }); {
+	case r.diverged || len(n.Waiting()) == 0 && n.gap == nil:
 		return nil
 	case n.known.Version == 0:
 		return errors.New("no replica that answers has any data: start all the founders, or restore a backup")
-	case !n.majorityAnswered():
+	case len(answered) < n.known.Quorum():
 		return errors.New("fewer than a majority of the replicas answer: start more of them, or restore a backup")
 	}
-	n.cfg.Logger.Warn("recovery forced by an operator", "without", waiting)
-	n.recovery.forced = true
-	n.closeRound()
+	term, best := n.tally()
+	if best.Behind(n.known.At) {
+		return errors.New("no replica that answers can read its log as far as the last change of members: start the others, or restore a backup")
+	}
+	history := max(entry.HistoryOf(term), n.known.History).Next(now, n.cfg.Rand)
+	n.cfg.Logger.Warn("recovery forced by an operator", "without", n.Waiting())
+	n.settle(history.FirstTerm(), best)
 	n.drain()
+	if n.gap != nil {
+		n.abandonGap() // only now, so that the loss is never on disk without the new history
+	}
 	return nil
 }
 
-// contradicts reports whether the leader's log differs from what this replica
-// has applied, as it can after a forced recovery. Raft would acknowledge it unseen.
-func (n *Node) contradicts(m *raftpb.Message) bool {
-	differs := func(index, term uint64) bool {
-		if index > n.applied || n.cfg.skipRecovery {
-			return false
-		}
-		ours, err := n.cfg.Log.Term(index)
-		return err == nil && ours != term
-	}
-	for _, e := range m.GetEntries() {
-		if differs(e.GetIndex(), e.GetTerm()) {
-			return true
-		}
-	}
-	return differs(m.GetIndex(), m.GetLogTerm())
+// Restore returns what turns a copy of a log into a new cluster of the given seats: its state,
+// and the entry that begins its history. The log ends at last, with the given roll.
+func Restore(last entry.Position, roll entry.Roll, seats []entry.Seat, now time.Time, random *rand.Rand) (State, *raftpb.Entry) {
+	state := State{Cluster: random.Uint64() | 1, Term: last.History().Next(now, random).FirstTerm()}
+	return state, entry.Roll{Version: roll.Version + 1, Seats: seats}.Entry(state.Term, last.Index+1)
 }
-
-// diverge takes the replica out of Raft for the rest of its run.
-func (n *Node) diverge() {
-	n.recovery = recovery{diverged: true}
-	n.cfg.Logger.Error(Diverged)
-}
-
-// Diverged is what a replica says when Status.Diverged is set.
-const Diverged = "this replica holds entries that a forced recovery lost: keep its data folder as evidence, and start it on an empty one"

@@ -15,8 +15,11 @@ type kind byte
 const (
 	kindRaft   kind = iota // carries a message of the Raft library
 	kindAsk                // asks for an answer
-	kindAnswer             // gives the sender's standing, and a token
+	kindAnswer             // gives a token
 	kindStale              // says that a Raft message had the wrong token
+	kindRefuse             // answers an ask whose sender has committed other entries
+	kindFetch              // asks for the entries of a gap
+	kindCopy               // answers a fetch, with the entries if the sender has them
 	kinds
 )
 
@@ -29,20 +32,25 @@ type Message struct {
 	run     uint64 // the sender's
 	// token is issued in an answer and shown with each Raft message.
 	token uint64
-	raft  *raftpb.Message
-	// nonce is chosen in an ask and echoed in its answer.
+	// raft also holds the range of a fetch, and the entries of a copy.
+	raft *raftpb.Message
+	// nonce is chosen in an ask or a fetch, and echoed in its answer.
 	nonce    uint64
-	roll     entry.Roll
+	view     entry.View
 	standing standing
 }
 
-// standing is what a replica says of itself in an answer.
+// standing is what a replica says of itself.
 type standing struct {
 	term    uint64
 	last    entry.Position
+	final   fingerprint
 	leader  bool
 	settled bool // its term can be trusted: it has finished asking
 	emptied bool
+	// changing says that its log has a change of the roll that it has not applied.
+	changing bool
+	damaged  bool // its log goes on beyond last, after entries that it cannot read
 }
 
 // Append appends the message's encoding, which leaves out To.
@@ -51,32 +59,29 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 	for _, n := range []uint64{m.cluster, m.run, m.token} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
-	if m.kind == kindRaft {
-		return proto.MarshalOptions{}.MarshalAppend(b, m.raft)
+	if s := m.standing; m.kind != kindRaft {
+		b = codec.AppendUvarints(b, m.nonce, s.term, s.last.Term, s.last.Index, s.final.Term, s.final.Index, s.final.sum)
+		for _, flag := range []bool{s.leader, s.settled, s.emptied, s.changing, s.damaged} {
+			b = codec.AppendBool(b, flag)
+		}
+		b = m.view.Append(b)
 	}
-	s := m.standing
-	for _, n := range []uint64{m.nonce, s.term, s.last.Term, s.last.Index} {
-		b = binary.BigEndian.AppendUint64(b, n)
-	}
-	for _, flag := range []bool{s.leader, s.settled, s.emptied} {
-		b = codec.AppendBool(b, flag)
-	}
-	return m.roll.Append(b), nil
+	return proto.MarshalOptions{}.MarshalAppend(b, m.raft)
 }
 
 // Decode reads what Append wrote. The result shares no memory with b.
 func Decode(b []byte) (Message, error) {
 	r := codec.NewReader(b)
-	m := Message{kind: kind(r.Below(int(kinds))), cluster: r.Uint64(), run: r.Uint64(), token: r.Uint64()}
-	if m.kind == kindRaft {
-		m.raft = new(raftpb.Message)
-		r.Require(proto.Unmarshal(r.Rest(), m.raft) == nil)
-		return m, r.Close()
+	m := Message{kind: kind(r.Below(int(kinds))), cluster: r.Uint64(), run: r.Uint64(), token: r.Uint64(), raft: new(raftpb.Message)}
+	if m.kind != kindRaft {
+		position := func() entry.Position { return entry.Position{Term: r.Uvarint(), Index: r.Uvarint()} }
+		m.nonce = r.Uvarint()
+		m.standing = standing{
+			term: r.Uvarint(), last: position(), final: fingerprint{position(), r.Uvarint()},
+			leader: r.Bool(), settled: r.Bool(), emptied: r.Bool(), changing: r.Bool(), damaged: r.Bool(),
+		}
+		m.view = entry.ReadView(&r)
 	}
-	m.nonce = r.Uint64()
-	m.standing = standing{
-		term: r.Uint64(), last: entry.Position{Term: r.Uint64(), Index: r.Uint64()}, leader: r.Bool(), settled: r.Bool(), emptied: r.Bool(),
-	}
-	m.roll = entry.ReadRoll(&r)
+	r.Require(proto.Unmarshal(r.Rest(), m.raft) == nil)
 	return m, r.Close()
 }

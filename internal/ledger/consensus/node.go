@@ -59,12 +59,17 @@ type Config struct {
 	// Applied is the last applied index, and Roll the roll at that index.
 	Applied uint64
 	Roll    entry.Roll
+	// Remembered is the View of the last Write, kept apart from the log. An old or half-copied log
+	// cannot tell that the cluster has grown since, or been restored.
+	Remembered entry.View
+	// Gap is set if the log ends at damage.
+	Gap Gap
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
 	Logger *slog.Logger
 
 	// The simulation turns rules off, to show that it finds what they prevent.
-	skipRecovery, skipRecount bool
+	skipRecovery, skipRecount, skipConflicts bool
 }
 
 // A Node is one run of one replica.
@@ -85,7 +90,8 @@ type Node struct {
 	ledFrom uint64 // the index of its first entry as leader
 
 	roll      entry.Roll // as of the entries handed out to apply
-	known     entry.Roll // the newest heard of
+	known     entry.View // the newest heard of
+	saved     entry.View // as last handed out to write
 	rollIndex uint64     // of the last entry that proposed one
 	peers     map[uint64]*peer
 
@@ -93,6 +99,7 @@ type Node struct {
 	applied   uint64
 	appliedAt int  // the last tick at which nothing committed was left waiting, or some was applied
 	emptied   bool // it started without its log, and has yet to catch up
+	gap       *gap
 	recovery  recovery
 	election  election
 }
@@ -101,17 +108,18 @@ type Node struct {
 func New(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, id: entry.RaftID(cfg.Name), run: cfg.Rand.Uint64(),
-		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, roll: cfg.Roll, known: cfg.Roll, peers: map[uint64]*peer{},
+		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, roll: cfg.Roll, peers: map[uint64]*peer{},
+		known: cfg.Remembered, saved: cfg.Remembered,
+	}
+	if cfg.Gap != nil {
+		n.gap = &gap{Gap: cfg.Gap, nonce: n.fresh(), lacking: map[string]bool{}}
+	}
+	err := n.readLog()
+	if err != nil {
+		return nil, err
 	}
 	if n.known.Version == 0 {
 		n.known.Seats = cfg.Members
-	}
-	var err error
-	if n.last.Index, err = cfg.Log.LastIndex(); err != nil {
-		return nil, err
-	}
-	if n.last.Term, err = cfg.Log.Term(n.last.Index); err != nil {
-		return nil, err
 	}
 	n.durable, n.emptied = n.last, n.last.Index == 0 && !cfg.Founder
 	n.state.Term = max(n.state.Term, n.last.Term)
@@ -141,6 +149,23 @@ func New(cfg Config) (*Node, error) {
 	return n, nil
 }
 
+// readLog notes the view at the applied index, and what the log has after it.
+func (n *Node) readLog() (err error) {
+	log := n.cfg.Log
+	if n.last.Term, err = log.Term(n.applied); err != nil {
+		return err
+	}
+	n.last.Index = n.applied
+	n.noteApplied(n.last.Term)
+	end, err := log.LastIndex()
+	for err == nil && n.last.Index < end {
+		var entries []*raftpb.Entry
+		entries, err = log.Entries(n.last.Index+1, end+1, maxApplyBytes)
+		n.noteAppended(entries)
+	}
+	return err
+}
+
 // Tick moves the node's time on by TickEvery. Ticks that a starved process
 // misses are to be dropped, so that its own pause does not look like the leader's.
 func (n *Node) Tick() {
@@ -148,6 +173,7 @@ func (n *Node) Tick() {
 		n.appliedAt = n.ticks
 	}
 	n.greet()
+	n.tickGap()
 	n.tickRecovery()
 	switch {
 	case n.role == raft.StateLeader:
@@ -184,28 +210,4 @@ func (n *Node) Read(context []byte) error {
 	n.raft.ReadIndex(context)
 	n.drain()
 	return nil
-}
-
-// Status is a node's account of itself.
-type Status struct {
-	Cluster uint64
-	Term    uint64
-	Leader  bool
-	// Led says that the node is, or has lately heard from, a leader.
-	Led bool
-	// Recovering is set until the node has caught up with what it was told at its start.
-	Recovering bool
-	Diverged   bool
-	// MajorityLost says that so many voters have lost their logs that none may go on.
-	MajorityLost bool
-	// Roll is the newest known. At version 0 it is Config.Members.
-	Roll entry.Roll
-}
-
-// Status returns the node's account of itself.
-func (n *Node) Status() Status {
-	return Status{
-		Cluster: n.state.Cluster, Term: n.state.Term, Leader: n.role == raft.StateLeader, Led: n.leader != raft.None,
-		Recovering: !n.caughtUp(), Diverged: n.recovery.diverged, MajorityLost: n.recovery.majorityLost, Roll: n.known,
-	}
 }

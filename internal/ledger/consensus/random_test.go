@@ -45,11 +45,11 @@ func (s *sim) injure() {
 			s.on(other, func(n *Node) { n.Lost(m.name) })
 		}
 	case 1, 2:
-		if s.mayForget(m) {
+		if !s.keepDisks && s.mayForget(m) {
 			s.forget(m, []*disk{{}, m.old}[s.rand.IntN(2)])
 		}
 	case 3:
-		if len(s.committed) > 1 { // until then the founder may found again, and this would be another ledger's disk
+		if len(s.committed) > 1 && len(m.disk.beyond) == 0 { // until then the founder may found again, and this would be another ledger's disk
 			m.old = m.disk.clone()
 		}
 	case 4:
@@ -177,8 +177,8 @@ func (s *sim) String() string {
 	var b strings.Builder
 	for _, m := range s.machines {
 		if n := m.node; n != nil {
-			fmt.Fprintf(&b, "\n%s: %v, term %d, last %v, commit %d, roll %v, waiting for %v, spent %d, floor %v",
-				m.name, n.role, n.state.Term, n.last, n.commit, n.known, n.Waiting(), n.recovery.spent, n.recovery.floor)
+			fmt.Fprintf(&b, "\n%s: %v, term %d, last %v, commit %d, roll %v, waiting for %v, spent %d, floor %v, cluster %d: %s",
+				m.name, n.role, n.state.Term, n.last, n.commit, n.known, n.Waiting(), n.recovery.spent, n.recovery.floor, n.state.Cluster, n.Problem())
 		}
 	}
 	return b.String()

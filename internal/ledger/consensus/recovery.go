@@ -28,8 +28,7 @@ type recovery struct {
 	nonce   uint64 // of the open round, or 0
 	answers map[string]standing
 	closed  int // the tick at which the last round closed
-	forced  bool
-	// diverged is set, for good, once the leader has contradicted an applied entry.
+	// diverged is set, for good, once another ledger is known to have replaced this log's.
 	diverged bool
 	// majorityLost is set while it is what keeps a round open.
 	majorityLost bool
@@ -65,7 +64,7 @@ func (n *Node) tickRecovery() {
 	r := &n.recovery
 	switch {
 	case r.diverged:
-	case n.caughtUp() && n.last.Index > 0:
+	case n.caughtUp() && n.last.Index > 0 && !n.outdated():
 		r.nonce, r.majorityLost, n.emptied = 0, false, false
 	case r.nonce == 0 && n.leader == raft.None && n.ticks-r.closed >= roundTicks:
 		n.beginRound()
@@ -74,7 +73,7 @@ func (n *Node) tickRecovery() {
 		return
 	}
 	if n.ticks%askTicks == 1 {
-		n.askAll(r.nonce)
+		n.tellAll(Message{kind: kindAsk, nonce: r.nonce})
 	}
 	n.closeRound()
 }
@@ -86,14 +85,20 @@ func (n *Node) hearStanding(p *peer, m Message) {
 	}
 }
 
-// Waiting names the replicas whose silence keeps this one from taking part.
+// Waiting names the replicas that keep this one from taking part: they are silent, or cannot read their logs.
 func (n *Node) Waiting() []string {
+	return n.awaited(func(a standing) bool { return !a.damaged })
+}
+
+func (n *Node) silent() []string { return n.awaited(func(standing) bool { return true }) }
+
+func (n *Node) awaited(counts func(standing) bool) []string {
 	if n.recovery.nonce == 0 {
 		return nil
 	}
 	return slices.DeleteFunc(n.witnesses(), func(name string) bool {
-		_, answered := n.recovery.answers[name]
-		return answered || name == n.cfg.Name
+		a, answered := n.recovery.answers[name]
+		return answered && counts(a) || name == n.cfg.Name
 	})
 }
 
@@ -112,20 +117,28 @@ func (n *Node) witnesses() []string {
 	return names
 }
 
+// tally returns the highest term and the best log among the answers, and this replica's own.
+func (n *Node) tally() (term uint64, best entry.Position) {
+	term, best = n.state.Term, n.last
+	for name, a := range n.recovery.answers {
+		// A learner's log may be longer than any voter's, and has helped to commit only if it holds a promotion.
+		counts := slices.Contains(n.known.Voters(), name) || a.changing && slices.Contains(n.witnesses(), name)
+		if term = max(term, a.term); counts && best.Behind(a.last) {
+			best = a.last
+		}
+	}
+	return term, best
+}
+
 // closeRound settles if the answers allow it.
 func (n *Node) closeRound() {
 	r, voters := &n.recovery, n.known.Voters()
-	if len(voters) == 0 {
+	if len(voters) == 0 || n.gap != nil {
 		return
 	}
-	term, best := n.state.Term, n.last
 	var trusted int
 	var leader standing
 	for name, a := range r.answers {
-		term = max(term, a.term)
-		if best.Behind(a.last) && slices.Contains(n.witnesses(), name) {
-			best = a.last
-		}
 		if a.settled && slices.Contains(voters, name) {
 			trusted++
 		}
@@ -133,25 +146,26 @@ func (n *Node) closeRound() {
 			leader = a
 		}
 	}
+	term, best := n.tally()
+	founding := best.Index == 0 && n.known.Version <= 1 && n.known.History.Floor() == 0
+	old := (best.Behind(n.known.At) || n.known.History.Replaces(best.History())) && !founding && !n.forcedSince(term)
 	r.majorityLost = false
 	switch {
 	case leader.leader && leader.term == term && trusted >= n.known.Quorum():
 		// A majority without this replica knows of no later term, and the leader,
 		// who has every committed entry, has stopped counting its earlier runs.
 		n.settle(term, leader.last)
-	case n.ticks < aloneTicks && (best.Index == 0 || slices.Equal(voters, []string{n.cfg.Name})):
-	case len(n.Waiting()) == 0 && !r.forced && n.emptiedVoters() >= n.known.Quorum():
+	case n.ticks < aloneTicks && (best.Index == 0 || n.alone(n.known.Roll)):
+	case len(n.Waiting()) > 0:
+	case old || n.emptiedVoters() >= n.known.Quorum() && !n.forcedSince(term):
 		r.majorityLost = true
-	case len(n.Waiting()) == 0 || r.forced && n.majorityAnswered():
+	default:
 		n.settle(term, best)
-		if best.Index == 0 && n.known.Version <= 1 && !r.forced && n.cfg.Name == slices.Min(voters) {
+		if founding && n.cfg.Name == slices.Min(voters) {
 			n.found()
 		}
 	}
 }
-
-// MajorityLost is what a replica says when Status.MajorityLost is set.
-const MajorityLost = "a majority of the replicas have empty data folders, and may have held verdicts that no other does: bring the folders back, or restore a backup"
 
 func (n *Node) emptiedVoters() (count int) {
 	for _, name := range n.known.Voters() {
@@ -162,22 +176,21 @@ func (n *Node) emptiedVoters() (count int) {
 	return count
 }
 
-func (n *Node) majorityAnswered() bool {
-	waiting := n.Waiting()
-	return len(slices.DeleteFunc(n.known.Voters(), func(name string) bool { return slices.Contains(waiting, name) })) >= n.known.Quorum()
-}
-
 func (n *Node) settle(term uint64, floor entry.Position) {
 	r := &n.recovery
 	if n.cfg.skipRecovery {
 		term, floor = 0, entry.Position{}
 	}
-	r.nonce, r.closed, r.settled, r.spent, r.floor = 0, n.ticks, true, max(r.spent, term), floor
+	r.nonce, r.closed, r.settled, r.spent, r.floor, r.majorityLost = 0, n.ticks, true, max(r.spent, term), floor, false
+	n.raiseTerm(term)
+	n.campaignSoon()
+}
+
+// raiseTerm also ends this replica's lead. Raft has no call for it, but follows any message to a higher term.
+func (n *Node) raiseTerm(term uint64) {
 	if term > n.state.Term {
-		// Raft has no call that sets the term, but it follows any message to a higher one.
 		n.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
 	}
-	n.campaignSoon()
 }
 
 // found writes the first entry of a new cluster. Only the founder whose name
@@ -185,7 +198,8 @@ func (n *Node) settle(term uint64, floor entry.Position) {
 // roll may be known even so, if it crashed before that entry was on disk.
 func (n *Node) found() {
 	n.state.Cluster = n.fresh()
-	first := entry.Roll{Version: 1, Seats: n.known.Seats}.Entry(1, 1)
+	n.recovery.spent = max(n.recovery.spent, entry.Founded(n.cfg.Rand).FirstTerm())
+	first := entry.Roll{Version: 1, Seats: n.known.Seats}.Entry(n.recovery.spent, 1)
 	n.stepAsLeader(&raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{first}, Commit: new(uint64(1))})
 	n.cfg.Logger.Info("founded a new ledger", "replicas", n.known.Voters())
 }

@@ -44,13 +44,21 @@ func (n *Node) keepsUp(name string) (ok bool) {
 // commitKnownRoll applies a roll that a peer has applied. Without it, a learner
 // that missed its promotion could hold the only log that may win an election.
 func (n *Node) commitKnownRoll() {
-	at := n.known.At
-	if n.leader != raft.None || at.Index <= n.commit || at.Index > min(n.durable.Index, n.last.Index) {
-		return
-	}
-	if term, err := n.cfg.Log.Term(at.Index); err == nil && term == at.Term {
+	if at := n.known.At; n.leader == raft.None && at.Index > n.commit && n.holds(at) {
 		n.stepAsLeader(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Commit: &at.Index})
 	}
+}
+
+// forcedSince reports whether the term is of a force that came after the known view, and may have lost it.
+func (n *Node) forcedSince(term uint64) bool { return entry.HistoryOf(term).Replaces(n.known.History) }
+
+// outdated reports whether the log lacks what the known view shows to be committed. Such a
+// replica must not lead, even if by its own roll it needs no other's vote.
+func (n *Node) outdated() bool {
+	if n.forcedSince(n.state.Term) || n.cfg.skipRecovery {
+		return false
+	}
+	return n.known.History.Replaces(n.last.History()) || n.known.Version > n.roll.Version && !n.holds(n.known.At)
 }
 
 // adoptRoll tells Raft of an applied roll. Only the first roll and a restore
@@ -67,9 +75,6 @@ func (n *Node) adoptRoll(next entry.Roll) {
 		}
 	}
 	n.roll = next
-	if next.Version > n.known.Version {
-		n.known = next
-	}
 }
 
 func addition(seat entry.Seat) raftpb.ConfChangeType {

@@ -29,7 +29,7 @@ func TestFoundingNeedsEveryFounder(t *testing.T) {
 	s.crash(s.machine("c"))
 	require.False(t, s.serves(200))
 	require.Equal(t, []string{"c"}, s.machine("a").node.Waiting())
-	require.ErrorContains(t, s.machine("a").node.Force(), "start all the founders")
+	require.ErrorContains(t, s.machine("a").node.Force(s.clock()), "start all the founders")
 	s.revive()
 	require.True(t, s.serves(200))
 }
@@ -61,11 +61,11 @@ func TestForceEndsAStuckRecovery(t *testing.T) {
 	s.crash(m[1])
 	s.forget(m[2], m[2].disk)
 	s.run(50)
-	require.ErrorContains(t, m[2].node.Force(), "fewer than a majority")
+	require.ErrorContains(t, m[2].node.Force(s.clock()), "fewer than a majority")
 	s.start(m[1])
 	require.False(t, s.serves(200))
 	for _, stuck := range m[1:] {
-		s.on(stuck, func(n *Node) { require.NoError(t, n.Force()) })
+		s.force(stuck)
 	}
 	require.True(t, s.serves(200))
 	s.revive()
@@ -83,10 +83,9 @@ func TestReplicaThatHoldsWhatAForceLostStaysOut(t *testing.T) {
 		}
 		s.crash(m[0])
 		s.forget(m[1], &disk{})
-		s.packets, s.blocked, s.committed = nil, nil, s.committed[:len(m[2].disk.entries)]
+		s.packets, s.blocked = nil, nil
 		s.run(50)
-		s.excused = true
-		s.on(m[1], func(n *Node) { require.NoError(t, n.Force()) })
+		s.force(m[1])
 		require.True(t, s.serves(200))
 		s.start(m[0])
 		for range 50 {
@@ -94,7 +93,7 @@ func TestReplicaThatHoldsWhatAForceLostStaysOut(t *testing.T) {
 			s.run(1)
 		}
 		require.NoError(t, s.violation)
-		require.True(t, m[0].node.Status().Diverged)
+		require.Equal(t, Diverged, m[0].node.Status().Stop)
 		require.Less(t, m[0].node.last.Term, s.leader().node.last.Term)
 	}
 }
@@ -234,7 +233,7 @@ func TestSoleVoterServesNoStaleReadAfterARestart(t *testing.T) {
 		if len(m[0].writes) > 0 {
 			w := m[0].writes[0]
 			m[0].writes = m[0].writes[1:]
-			m[0].disk.write(w)
+			m[0].write(w)
 			s.on(m[0], func(n *Node) { n.Done(w.Receipt) })
 		}
 		s.read(m[0])

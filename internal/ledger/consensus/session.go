@@ -23,6 +23,8 @@ type peer struct {
 	whole bool
 	// foreign is set once it has been reported as belonging to another cluster.
 	foreign bool
+	// conflicts is set from a refusal, by either side, until its next answer.
+	conflicts bool
 }
 
 func (n *Node) peer(name string) *peer {
@@ -39,24 +41,28 @@ func (n *Node) fresh() uint64 { return n.cfg.Rand.Uint64() | 1 }
 // Receive takes a message from the named replica.
 func (n *Node) Receive(from string, m Message) {
 	p := n.peer(from)
-	if from == n.cfg.Name || !n.sameCluster(p, m) {
+	if from == n.cfg.Name || n.recovery.diverged || !n.sameCluster(p, m) {
 		return
 	}
-	switch m.kind {
-	case kindRaft:
+	switch {
+	case m.kind == kindRaft:
 		n.receiveRaft(p, m)
-	case kindStale:
+	case m.kind == kindStale:
 		n.askForToken(p)
-	case kindAsk:
+	case m.kind == kindRefuse || n.excludes(m.standing.final):
+		n.refuse(p, m)
+	case m.kind == kindAsk:
 		n.meet(p, m)
-		n.send(p, Message{kind: kindAnswer, nonce: m.nonce, token: p.gave, roll: n.known, standing: standing{
-			term: n.state.Term, last: n.last, leader: n.role == raft.StateLeader, settled: n.recovery.settled, emptied: n.emptied,
-		}})
-	case kindAnswer:
+		n.tell(p, Message{kind: kindAnswer, nonce: m.nonce, token: p.gave})
+	case m.kind == kindAnswer:
 		n.meet(p, m)
-		p.got, p.whole = m.token, !m.standing.emptied
+		p.got, p.whole, p.conflicts = m.token, !m.standing.emptied && !m.standing.damaged, false
 		n.hearStanding(p, m)
 		n.hearRecount(p, m)
+	case m.kind == kindFetch:
+		n.hearFetch(p, m)
+	case m.kind == kindCopy:
+		n.hearCopy(p, m)
 	}
 	n.drain()
 }
@@ -70,9 +76,9 @@ func (n *Node) sameCluster(p *peer, m Message) bool {
 	case n.state.Cluster == 0 && n.last.Index > 0: // the state file was lost
 		n.state.Cluster = m.cluster
 		return true
-	case n.last.Index == 0 && m.kind != kindRaft && m.kind != kindStale && m.roll.Version >= n.known.Version:
+	case n.last.Index == 0 && m.kind != kindRaft && m.kind != kindStale && !n.known.After(m.view) && n.gap == nil:
 		// An empty replica follows whoever has a log. What it was told before is void.
-		n.state.Cluster, n.known, n.recovery = m.cluster, m.roll, recovery{settled: n.cfg.skipRecovery}
+		n.state.Cluster, n.known, n.recovery = m.cluster, m.view, recovery{settled: n.cfg.skipRecovery}
 		n.beginRound()
 		return true
 	case n.last.Index == 0:
@@ -87,8 +93,8 @@ func (n *Node) sameCluster(p *peer, m Message) bool {
 
 // meet notes the sender's run, and stops counting what another run of it said.
 func (n *Node) meet(p *peer, m Message) {
-	if m.roll.Version > n.known.Version {
-		n.known = m.roll
+	if m.view.After(n.known) {
+		n.known = m.view
 	}
 	if p.run == m.run {
 		return
@@ -137,7 +143,7 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 	case raftpb.MsgVoteResp:
 		n.hearVote(p, m.raft)
 	case raftpb.MsgTimeoutNow:
-		if n.caughtUp() {
+		if n.caughtUp() && !n.outdated() {
 			n.step(m.raft)
 		}
 	case raftpb.MsgAppResp:
@@ -183,15 +189,15 @@ func (n *Node) sendRaft(m *raftpb.Message) {
 // greet tells every peer the roll now and then. One with an empty disk knows no
 // address to which it could say that it is new.
 func (n *Node) greet() {
-	if n.ticks%greetTicks == 0 {
-		n.askAll(0)
+	if n.ticks%greetTicks == 0 && !n.recovery.diverged {
+		n.tellAll(Message{kind: kindAsk})
 	}
 }
 
-func (n *Node) askAll(nonce uint64) {
+func (n *Node) tellAll(m Message) {
 	for _, seat := range n.known.Seats {
 		if seat.Name != n.cfg.Name {
-			n.ask(n.peer(seat.Name), nonce)
+			n.tell(n.peer(seat.Name), m)
 		}
 	}
 }
@@ -203,8 +209,15 @@ func (n *Node) askForToken(p *peer) {
 	}
 }
 
-func (n *Node) ask(p *peer, nonce uint64) {
-	n.send(p, Message{kind: kindAsk, nonce: nonce, roll: n.known})
+func (n *Node) ask(p *peer, nonce uint64) { n.tell(p, Message{kind: kindAsk, nonce: nonce}) }
+
+// tell sends a message with this replica's view and standing.
+func (n *Node) tell(p *peer, m Message) {
+	m.view, m.standing = n.known, standing{
+		term: n.state.Term, last: n.last, final: n.fingerprint(n.final()),
+		leader: n.role == raft.StateLeader, settled: n.recovery.settled, emptied: n.emptied, changing: n.rollIndex > n.applied, damaged: n.gap != nil,
+	}
+	n.send(p, m)
 }
 
 func (n *Node) send(p *peer, m Message) {

@@ -18,9 +18,14 @@ type disk struct {
 	state   State
 	entries []*raftpb.Entry
 	commit  uint64
+	// beyond is the log from its first damaged entry on, and damaged has the indexes of all such.
+	beyond  []*raftpb.Entry
+	damaged []uint64
 }
 
-func (d *disk) clone() *disk { return &disk{d.state, slices.Clone(d.entries), d.commit} }
+func (d *disk) clone() *disk {
+	return &disk{d.state, slices.Clone(d.entries), d.commit, slices.Clone(d.beyond), slices.Clone(d.damaged)}
+}
 
 func (d *disk) LastIndex() (uint64, error) { return uint64(len(d.entries)), nil }
 
@@ -39,8 +44,11 @@ func (d *disk) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
 	return slices.Clone(d.entries[lo-1 : min(hi-1, lo+7)]), nil
 }
 
-func (d *disk) write(w Write) {
-	d.state = w.State
+func (m *machine) write(w Write) {
+	d := m.disk
+	if d.state, m.view = w.State, w.View; w.Abandon {
+		d.beyond, d.damaged, m.forgetful = nil, nil, true
+	}
 	if len(w.Entries) > 0 {
 		d.entries = append(slices.Clip(d.entries[:w.Entries[0].GetIndex()-1]), w.Entries...)
 		d.commit = max(d.commit, min(w.Commit, uint64(len(d.entries))))
@@ -50,8 +58,10 @@ func (d *disk) write(w Write) {
 type machine struct {
 	name    string
 	disk    *disk
-	old     *disk // a copy from some earlier moment
-	node    *Node // nil while it is down
+	old     *disk      // a copy from some earlier moment
+	node    *Node      // nil while it is down
+	view    entry.View // kept with its credentials
+	checked uint64     // how much of its log is known to be the ledger's
 	writes  []Write
 	applies []Apply
 	// forgetful is set from the loss of a disk until the replica has caught up.
@@ -86,9 +96,10 @@ type sim struct {
 	roll      entry.Roll // at the end of committed
 	rolls     []entry.Roll
 	leaders   map[uint64]string
-	reads     []uint64 // how much was committed when each was asked for
-	excused   bool     // a disk is known to hold other entries than the ledger
+	reads     []entry.Position // the end of what was committed when each was asked for
+	excused   bool             // a disk is known to hold other entries than the ledger
 	violation error
+	operations
 }
 
 func newSim(seed uint64, founders, spares int, rules Config) *sim {
@@ -115,6 +126,7 @@ func (s *sim) violate(format string, v ...any) {
 
 func (s *sim) start(m *machine) {
 	cfg := s.rules
+	m.checked = 0
 	cfg.Name, cfg.Log, cfg.State, cfg.Applied = m.name, m.disk, m.disk.state, m.disk.commit
 	cfg.Rand, cfg.Logger = rand.New(rand.NewPCG(s.rand.Uint64(), 2)), slog.New(slog.DiscardHandler)
 	if slices.Contains(s.founders, entry.Seat{Name: m.name}) {
@@ -125,6 +137,12 @@ func (s *sim) start(m *machine) {
 			s.checkApplied(m, e) // a start applies what its log shows to be committed
 		}
 	}
+	if s.without != rememberedView {
+		cfg.Remembered = m.view
+	}
+	if len(m.disk.beyond) > 0 {
+		cfg.Gap = m.disk
+	}
 	var err error
 	if m.node, err = New(cfg); err != nil {
 		s.violate("%s cannot start: %w", m.name, err)
@@ -134,7 +152,7 @@ func (s *sim) start(m *machine) {
 // crash loses all of the unfinished writes but a random few of the first.
 func (s *sim) crash(m *machine) {
 	for _, w := range m.writes[:s.rand.IntN(len(m.writes)+1)] {
-		m.disk.write(w)
+		m.write(w)
 	}
 	m.node, m.writes, m.applies, m.frozen = nil, nil, nil, false
 }
@@ -154,7 +172,7 @@ func (s *sim) on(m *machine, f func(*Node)) {
 	defer func() {
 		if p := recover(); p != nil {
 			// Raft panics at some effects of a forgotten log. The process would be restarted.
-			if !s.rules.skipRecovery {
+			if !s.rules.skipRecovery && s.without == nothing {
 				s.violate("%s panicked: %v", m.name, p)
 			}
 			s.crash(m)
@@ -170,15 +188,21 @@ func (s *sim) on(m *machine, f func(*Node)) {
 		}
 	}
 	for _, read := range out.Reads {
-		if need := s.reads[binary.BigEndian.Uint64(read.RequestCtx)]; read.Index < need {
-			s.violate("stale read: %s was given index %d after %d was applied", m.name, read.Index, need)
+		if need := s.reads[binary.BigEndian.Uint64(read.RequestCtx)]; read.Index < need.Index && s.current(m) && !s.history.Replaces(need.History()) {
+			s.violate("stale read: %s was given index %d after %d was applied", m.name, read.Index, need.Index)
 		}
 	}
 	status := m.node.Status()
-	if status.Diverged && !s.excused {
+	if out.Repair != nil {
+		m.disk.fill(out.Repair)
+		s.crash(m)
+		s.start(m)
+		return
+	}
+	if status.Stop == Diverged && !s.excused && !s.operated {
 		s.violate("lost entry: the leader contradicts what %s applied", m.name)
 	}
-	if other := s.leaders[status.Term]; status.Leader && other != "" && other != m.name && !s.rules.skipRecovery {
+	if other := s.leaders[status.Term]; status.Leader && other != "" && other != m.name && !s.rules.skipRecovery && !s.foreign(m) && s.without == nothing {
 		s.violate("two leaders: %s and %s in term %d", other, m.name, status.Term)
 	} else if status.Leader {
 		s.leaders[status.Term] = m.name
@@ -221,7 +245,7 @@ func (s *sim) work(m *machine) {
 	for len(m.writes) > 0 && !m.frozen && s.now%max(m.slowness, 1) == 0 && s.rand.Float64() >= s.lateness {
 		w := m.writes[0]
 		m.writes = m.writes[1:]
-		m.disk.write(w)
+		m.write(w)
 		s.on(m, func(n *Node) { n.Done(w.Receipt) })
 	}
 	for len(m.applies) > 0 && !m.frozen && s.rand.Float64() >= s.lateness {
@@ -235,16 +259,35 @@ func (s *sim) work(m *machine) {
 }
 
 func (s *sim) checkApplied(m *machine, e *raftpb.Entry) {
-	m.used = true
+	if m.used = true; !s.ofTheLedger(m, e) {
+		return
+	}
 	if e.GetIndex() == uint64(len(s.committed))+1 {
 		s.committed, s.roll = append(s.committed, e), s.roll.After(e)
+		s.noteRevision(e)
 		if s.roll.Version > uint64(len(s.rolls)) {
 			s.rolls = append(s.rolls, s.roll)
 		}
 	}
-	if first := s.committed[e.GetIndex()-1]; first.GetTerm() != e.GetTerm() || !slices.Equal(first.GetData(), e.GetData()) {
-		s.violate("lost entry: %s applied another entry at index %d", m.name, e.GetIndex())
+	for ; m.checked < e.GetIndex() && s.violation == nil; m.checked++ {
+		if m.checked >= uint64(len(s.committed)) || !same(s.committed[m.checked], m.disk.entries[m.checked]) {
+			s.violate("lost entry: %s applied another entry at index %d", m.name, m.checked+1)
+		}
 	}
+	if !same(e, m.disk.entries[e.GetIndex()-1]) {
+		s.violate("lost entry: %s applied another entry at index %d than it wrote", m.name, e.GetIndex())
+	}
+}
+
+func same(a, b *raftpb.Entry) bool {
+	return a.GetTerm() == b.GetTerm() && slices.Equal(a.GetData(), b.GetData())
+}
+
+func end(log []*raftpb.Entry) entry.Position {
+	if len(log) == 0 {
+		return entry.Position{}
+	}
+	return entry.Position{Term: log[len(log)-1].GetTerm(), Index: uint64(len(log))}
 }
 
 func (s *sim) step() {
@@ -278,14 +321,14 @@ func (s *sim) propose(m *machine) {
 }
 
 func (s *sim) read(m *machine) {
-	s.reads = append(s.reads, uint64(len(s.committed)))
+	s.reads = append(s.reads, end(s.committed))
 	s.on(m, func(n *Node) { _ = n.Read(binary.BigEndian.AppendUint64(nil, uint64(len(s.reads)-1))) })
 }
 
 // leader returns the running leader of the highest term, or nil.
 func (s *sim) leader() (leader *machine) {
 	for _, m := range s.machines {
-		if m.node != nil && m.node.Status().Leader && (leader == nil || m.node.state.Term > leader.node.state.Term) {
+		if m.node != nil && m.node.Status().Leader && !s.foreign(m) && (leader == nil || m.node.state.Term > leader.node.state.Term) {
 			leader = m
 		}
 	}
@@ -294,14 +337,17 @@ func (s *sim) leader() (leader *machine) {
 
 // serves reports whether the cluster goes on to commit, with every running member caught up.
 func (s *sim) serves(limit int) bool {
-	goal := uint64(len(s.committed)) + 3
+	goal, history := uint64(len(s.committed))+3, s.history
 	return s.until(limit, func() bool {
+		if history != s.history {
+			goal, history = uint64(len(s.committed))+3, s.history
+		}
 		if leader := s.leader(); leader != nil {
 			s.propose(leader)
 		}
 		return s.violation != nil || s.roll.Version > 0 && !slices.ContainsFunc(s.roll.Seats, func(seat entry.Seat) bool {
 			m := s.machine(seat.Name)
-			return m.node != nil && (m.node.Status().Recovering || m.disk.commit < goal)
+			return m.node != nil && (m.node.Status().Recovering || m.checked < goal || m.disk.commit < goal)
 		})
 	})
 }

@@ -10,6 +10,10 @@ import (
 // A Write must be made durable, after all earlier ones, and then passed to Done.
 type Write struct {
 	State State
+	// View is to be kept for Config.Remembered, before the entries are written.
+	View entry.View
+	// Abandon gives up all that comes after Config.Gap, once the state is written.
+	Abandon bool
 	// Entries replace any in the log from their first index on.
 	Entries []*raftpb.Entry
 	// Commit is the highest index known to be committed.
@@ -37,6 +41,8 @@ type Output struct {
 	Applies  []Apply
 	// Reads answer calls of Read.
 	Reads []raft.ReadState
+	// Repair fills Config.Gap. Once it is written, the node is to be started again.
+	Repair []*raftpb.Entry
 }
 
 // Done reports finished work.
@@ -102,10 +108,35 @@ func (n *Node) drain() {
 			}
 		}
 	}
+	if !n.known.Same(n.saved) {
+		n.push(Write{})
+	}
+}
+
+// push hands out a write, with the latest state and view.
+func (n *Node) push(w Write) {
+	w.State, w.View, w.Commit = n.state, n.known, n.commit
+	n.written, n.saved = n.state, n.known
+	n.out.Writes = append(n.out.Writes, w)
+}
+
+func (n *Node) noteAppended(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		if n.last = (entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}); e.GetType() == raftpb.EntryConfChange {
+			n.rollIndex = e.GetIndex()
+		}
+	}
+}
+
+// noteApplied takes the roll as applied with an entry of the given term, unless a newer one is known.
+func (n *Node) noteApplied(term uint64) {
+	if view := (entry.View{History: entry.HistoryOf(term), Roll: n.roll}); view.Version > 0 && !n.known.After(view) {
+		n.known = view
+	}
 }
 
 func (n *Node) write(m *raftpb.Message) {
-	w := Write{State: n.state, Entries: m.GetEntries(), Commit: n.commit}
+	w := Write{Entries: m.GetEntries()}
 	for _, response := range m.GetResponses() {
 		if response.GetType() == raftpb.MsgPreVoteResp {
 			n.respond(response) // it promises nothing, and behind a slow disk it would miss its round
@@ -114,19 +145,12 @@ func (n *Node) write(m *raftpb.Message) {
 		}
 	}
 	if len(w.Entries) > 0 {
-		last := w.Entries[len(w.Entries)-1]
-		n.last = entry.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+		n.noteAppended(w.Entries)
 		w.last = n.last
-		for _, e := range w.Entries {
-			if e.GetType() == raftpb.EntryConfChange {
-				n.rollIndex = e.GetIndex()
-			}
-		}
-	} else if len(w.responses) == 0 && w.State == n.written {
+	} else if len(w.responses) == 0 && n.state == n.written {
 		return // only the commit index moved, and the next entry will carry it
 	}
-	n.written = w.State
-	n.out.Writes = append(n.out.Writes, w)
+	n.push(w)
 }
 
 func (n *Node) apply(m *raftpb.Message) {
@@ -134,6 +158,7 @@ func (n *Node) apply(m *raftpb.Message) {
 		if next := n.roll.After(e); next.Version != n.roll.Version {
 			n.adoptRoll(next)
 		}
+		n.noteApplied(e.GetTerm())
 	}
 	a := Apply{Entries: m.GetEntries(), Receipt: Receipt{responses: m.GetResponses()}}
 	a.applied = a.Entries[len(a.Entries)-1].GetIndex()

@@ -7,6 +7,8 @@ import (
 	"io"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
 )
 
 // A frame is one entry on disk. All numbers are big-endian.
@@ -42,25 +44,45 @@ const maxData = 64 << 20
 // ReadFrame reads one frame. It returns io.EOF at a clean end, and ErrDamaged
 // for a frame that is cut short or altered.
 func ReadFrame(r io.Reader) (e *raftpb.Entry, commit uint64, err error) {
-	var h [frameHeader]byte
-	if _, err := io.ReadFull(r, h[:]); err != nil {
+	var b [frameHeader]byte
+	if _, err := io.ReadFull(r, b[:]); err != nil {
 		return nil, 0, cutShort(err, io.ErrUnexpectedEOF)
 	}
-	size := binary.BigEndian.Uint32(h[8:])
-	if binary.BigEndian.Uint32(h[:]) != Checksum(h[4:]) || size > maxData {
+	h, ok := readHeader(b[:])
+	if !ok {
 		return nil, 0, ErrDamaged
 	}
-	data := make([]byte, size)
+	data := make([]byte, h.size)
 	if _, err := io.ReadFull(r, data); err != nil {
 		return nil, 0, cutShort(cutShort(err, io.EOF), io.ErrUnexpectedEOF)
 	}
-	if binary.BigEndian.Uint32(h[4:]) != Checksum(data) {
+	if !h.fits(data) {
 		return nil, 0, ErrDamaged
 	}
-	return &raftpb.Entry{
-		Type: raftpb.EntryType(h[12]).Enum(), Data: data,
-		Index: new(binary.BigEndian.Uint64(h[13:])), Term: new(binary.BigEndian.Uint64(h[21:])),
-	}, binary.BigEndian.Uint64(h[29:]), nil
+	return h.entry(data), h.commit, nil
+}
+
+// A header is the part of a frame before its data.
+type header struct {
+	entry.Position
+	kind      raftpb.EntryType
+	size, sum uint32
+	commit    uint64
+}
+
+func readHeader(b []byte) (h header, ok bool) {
+	if len(b) < frameHeader || binary.BigEndian.Uint32(b) != Checksum(b[4:frameHeader]) {
+		return h, false
+	}
+	h.sum, h.size, h.kind = binary.BigEndian.Uint32(b[4:]), binary.BigEndian.Uint32(b[8:]), raftpb.EntryType(b[12])
+	h.Index, h.Term, h.commit = binary.BigEndian.Uint64(b[13:]), binary.BigEndian.Uint64(b[21:]), binary.BigEndian.Uint64(b[29:])
+	return h, h.size <= maxData
+}
+
+func (h header) fits(data []byte) bool { return len(data) == int(h.size) && Checksum(data) == h.sum }
+
+func (h header) entry(data []byte) *raftpb.Entry {
+	return &raftpb.Entry{Type: h.kind.Enum(), Index: &h.Index, Term: &h.Term, Data: data}
 }
 
 // cutShort turns the given way of running out of bytes into ErrDamaged.

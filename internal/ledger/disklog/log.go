@@ -22,6 +22,9 @@ const (
 	segmentHeader = len(magic) + 8
 )
 
+// unsynced is written over the first frame of a write that failed to sync.
+const unsynced = "not synced"
+
 // A Place is where some bytes are in the log.
 type Place struct{ Segment, Offset uint32 }
 
@@ -86,7 +89,7 @@ func (l *Log) Sync() error {
 	if err = l.file.SyncData(); err != nil {
 		// Linux now takes these pages for clean, so Replay would read them and its
 		// own sync would not write them. A spoilt header makes it stop short of them.
-		_, _ = l.file.WriteAt(make([]byte, frameHeader), start) // the first error is the one to tell
+		_, _ = l.file.WriteAt([]byte(unsynced), start) // the first error is the one to tell
 	}
 	return err
 }

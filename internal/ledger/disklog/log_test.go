@@ -25,7 +25,7 @@ func reopen(t *testing.T, fs vfs.FS) (*Log, [][]byte) {
 		seen = append(seen, e.GetData())
 		return nil
 	})
-	if errors.Is(err, ErrCutOff) {
+	if _, damaged := errors.AsType[*GapError](err); damaged {
 		err = l.SetAside()
 	}
 	require.NoError(t, err)
@@ -79,7 +79,7 @@ func TestDamageCutsOffAndKeepsLaterSegments(t *testing.T) {
 	require.Len(t, seen, 1)
 	names, err := fs.List("/log")
 	require.NoError(t, err)
-	require.ElementsMatch(t, []string{"0000000001.log", "0000000002.log.aside", "0000000003.log.aside"}, names)
+	require.ElementsMatch(t, []string{"0000000001.log", "0000000002.log", "0000000002.log.aside", "0000000003.log.aside"}, names)
 }
 
 func TestEveryAlteredBitIsNoticed(t *testing.T) {

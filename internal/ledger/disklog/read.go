@@ -88,10 +88,14 @@ func (l *Log) Entry(index uint64, at Place) (e *raftpb.Entry, err error) {
 
 // Mend writes a good copy of a committed entry over its damaged frame.
 func (l *Log) Mend(e *raftpb.Entry, at Place) error {
+	return l.overwrite(AppendFrame(nil, e, e.GetIndex()), at)
+}
+
+func (l *Log) overwrite(frames []byte, at Place) error {
 	file, err := l.fs.OpenReadWrite(l.path(at.Segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(AppendFrame(nil, e, e.GetIndex()), int64(at.Offset))
+	_, err = file.WriteAt(frames, int64(at.Offset))
 	return errors.Join(err, file.SyncData(), file.Close())
 }

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
+	"slices"
+	"strconv"
+	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
 )
 
 // A Visitor is given a frame and its place.
@@ -19,7 +22,7 @@ type Visitor func(e *raftpb.Entry, commit uint64, at Place) error
 // Scan visits each frame from the given one to the end of the log, or to the
 // first damage, and returns the place after the last. It changes nothing.
 func (l *Log) Scan(from Place, visit Visitor) (end Place, err error) {
-	if _, ok, err := l.header(from.Segment); err != nil || !ok {
+	if _, ok, err := l.header(from.Segment); err != nil || !ok && from == Start {
 		return Place{Segment: from.Segment - 1}, err
 	}
 	for end = from; ; end = (Place{end.Segment + 1, Start.Offset}) {
@@ -36,34 +39,39 @@ func (l *Log) Scan(from Place, visit Visitor) (end Place, err error) {
 	}
 }
 
-// ErrCutOff means that damage parts the log from its later segments.
-var ErrCutOff = errors.New("damage cuts the log off from its later segments")
-
-// Replay is Scan, and makes the log ready to be appended to where that ended.
-// It returns how many bytes it left behind in the last segment. After
-// ErrCutOff, the log may be appended to only once SetAside has been called.
+// Replay is Scan, and makes the log ready to be appended to where that ended. It returns
+// the size of a last write that was cut short. Any other damage is returned as a *GapError.
 func (l *Log) Replay(from Place, visit Visitor) (dropped int64, err error) {
-	if l.end, err = l.Scan(from, visit); err != nil {
-		return 0, err
-	}
-	if l.end.Segment > 0 {
+	var last entry.Position
+	l.end, err = l.Scan(from, func(e *raftpb.Entry, commit uint64, at Place) error {
+		last = entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		return visit(e, commit, at)
+	})
+	if err == nil && l.end.Segment > 0 {
 		// A killed process leaves bytes that can be read but are not yet durable.
-		file, err := l.fs.OpenReadWrite(l.path(l.end.Segment), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return 0, err
-		}
-		info, err := file.Stat()
-		if err := errors.Join(err, file.SyncData(), file.Close()); err != nil {
-			return 0, err
-		}
-		dropped = info.Size() - int64(l.end.Offset)
+		err = l.overwrite(nil, l.end)
 	}
-	if _, err = l.fs.Stat(l.path(l.end.Segment + 1)); err == nil {
-		return dropped, fmt.Errorf("%w, from %s on", ErrCutOff, l.path(l.end.Segment+1))
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return 0, err
 	}
-	return dropped, nil
+	gap, dropped, err := l.diagnose(last)
+	if gap != nil {
+		return 0, gap
+	}
+	return dropped, err
+}
+
+// segmentsAfter lists the segments above the given one, in order.
+func (l *Log) segmentsAfter(segment uint32) (later []uint32, err error) {
+	names, err := l.fs.List(l.dir)
+	for _, name := range names {
+		digits, isLog := strings.CutSuffix(name, ".log")
+		if n, err := strconv.ParseUint(digits, 10, 32); isLog && err == nil && uint32(n) > segment {
+			later = append(later, uint32(n))
+		}
+	}
+	slices.Sort(later)
+	return later, err
 }
 
 // header returns the good length of the segment before the given one. It
@@ -105,24 +113,15 @@ func (l *Log) scanSegment(at Place, limit uint32, visit Visitor) (Place, error) 
 	}
 }
 
-// SetAside renames the segments that Replay found cut off.
+// SetAside gives up all that follows a gap, and renames the later segments.
 func (l *Log) SetAside() error {
 	l.readers.closeAll()
-	segment := l.end.Segment + 1
-	last := segment
-	for ; ; last++ {
-		if _, err := l.fs.Stat(l.path(last)); errors.Is(err, fs.ErrNotExist) {
-			break
-		} else if err != nil {
-			return err
-		}
+	later, err := l.segmentsAfter(l.end.Segment)
+	for _, segment := range later {
+		err = errors.Join(err, l.fs.Rename(l.path(segment), l.path(segment)+".aside"))
 	}
-	// Backwards, so that a crash on the way leaves no segment beyond a gap.
-	for ; last > segment; last-- {
-		path := l.path(last - 1)
-		if err := errors.Join(l.fs.Rename(path, path+".aside"), SyncDir(l.fs, l.dir)); err != nil {
-			return err
-		}
+	if err = errors.Join(err, SyncDir(l.fs, l.dir)); err != nil {
+		return err
 	}
-	return nil
+	return l.nextSegment()
 }

@@ -17,7 +17,7 @@ const (
 	KindSave Kind = 1
 	// KindTxn holds one Txn.
 	KindTxn Kind = 2
-	// KindRestore marks where a restored ledger leaves its backup.
+	// KindRestore marks a restore in a log from before histories had identities.
 	KindRestore Kind = 3
 	// KindEpoch holds the random id of a new epoch, and sets the ledger's time, forward or back.
 	KindEpoch Kind = 16

@@ -41,7 +41,7 @@ type Proposal struct {
 type Saved struct {
 	ID     wire.ChallengeID
 	Tenant string
-	// Seq counts the tenant's verdicts from 1, and jumps at a restore.
+	// Seq counts the tenant's verdicts from 1, and jumps at a restore or a force.
 	Seq uint64
 	// TimeMs is the ledger's time when the verdict was saved.
 	TimeMs int64
@@ -146,10 +146,16 @@ type Member struct {
 	Waiting []string `json:"waiting,omitempty"`
 	// Problem says why it cannot work, such as a full disk.
 	Problem string `json:"problem,omitempty"`
-	// ForcedMs is the ledger's time when an operator forced its recovery, if that was since it started.
-	ForcedMs int64  `json:"forced_ms,omitzero"`
-	Term     uint64 `json:"term"`
-	Applied  uint64 `json:"applied"`
+	// Leads says that it takes itself for the leader.
+	Leads bool `json:"leads,omitzero"`
+	// Excluded says that it has committed other entries than its peers, and takes no part.
+	Excluded bool `json:"excluded,omitzero"`
+	// Damaged says that it cannot read its log to the end.
+	Damaged bool `json:"damaged,omitzero"`
+	// History is that of its last applied entry. Term counts the elections of its latest history.
+	History History `json:"history"`
+	Term    uint64  `json:"term"`
+	Applied uint64  `json:"applied"`
 	// Lag is how many log entries it is behind the most advanced replica.
 	Lag       uint64 `json:"lag"`
 	Verdicts  uint64 `json:"verdicts"`

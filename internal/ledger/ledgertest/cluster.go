@@ -97,6 +97,9 @@ func (c *Cluster) AwaitReady() {
 			if err := n.Ready(); n.Running() && err != nil {
 				return fmt.Errorf("%s: %w", n.Name, err)
 			}
+			if r := n.replica.Load(); r != nil && !r.KeepsTime() {
+				return fmt.Errorf("%s has not heard the ledger's time", n.Name)
+			}
 		}
 		return nil
 	})

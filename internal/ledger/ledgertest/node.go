@@ -30,6 +30,8 @@ type Node struct {
 	Name, Addr string
 	// Disk may be replaced while the node is stopped.
 	Disk *vfs.MemFS
+	// Credentials is a second disk, with what the replica notes beside its credentials.
+	Credentials *vfs.MemFS
 	// Fault, if set, is asked about each operation on the disk.
 	Fault atomic.Pointer[errorfs.InjectorFunc]
 
@@ -46,7 +48,7 @@ type Node struct {
 
 func newNode(tb testing.TB, id *identity.Identity, door *door) *Node {
 	tb.Helper()
-	n := &Node{Name: id.Name, Addr: door.addr(), Disk: vfs.NewCrashableMem(), tb: tb, identity: id, door: door}
+	n := &Node{Name: id.Name, Addr: door.addr(), Disk: vfs.NewCrashableMem(), Credentials: vfs.NewCrashableMem(), tb: tb, identity: id, door: door}
 	id.SourceIP = door.ip
 	n.logger = slog.New(slog.NewTextHandler(&n.log, nil))
 	tb.Cleanup(func() {
@@ -70,7 +72,7 @@ func (n *Node) Start() {
 	}))
 	r, err := replica.Start(replica.Config{
 		Identity: n.identity, Dir: Dir, Listen: "127.0.0.1:0", Members: n.founders, Founder: n.founder, Log: n.logger,
-		FS: faulty, SegmentSize: segmentSize,
+		FS: faulty, Credentials: "/", CredentialsFS: n.Credentials, SegmentSize: segmentSize,
 		Clock: func() (wall, monotonic time.Duration) {
 			wall, monotonic = clock.System()
 			return wall + time.Duration(n.step.Load()), monotonic

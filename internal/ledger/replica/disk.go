@@ -23,6 +23,12 @@ func (e *engine) writeLoop() error {
 	pace := rate.NewLimiter(catchUpRate, catchUpRate/4)
 	for writes := e.writes.takeAll(e.ctx); writes != nil; writes = e.writes.takeAll(e.ctx) {
 		began := time.Now()
+		if view := writes[len(writes)-1].View; !view.Same(e.view) {
+			if err := e.saveView(view); err != nil {
+				return fmt.Errorf("note the ledger's members: %w", err)
+			}
+			e.view = view
+		}
 		if err := e.store.Write(writes); err != nil {
 			return fmt.Errorf("write the log: %w", err)
 		}

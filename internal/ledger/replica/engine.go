@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -32,6 +33,7 @@ type engine struct {
 	applies queue[consensus.Apply]
 	applied chan struct{} // wakes a writer that waits for the applier
 	damage  damage
+	view    entry.View // as last saved; the writer owns it
 
 	// The loop owns the rest.
 	node      *consensus.Node
@@ -53,7 +55,9 @@ func newEngine(r *Replica) (*engine, error) {
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)
 	began := time.Now()
 	var err error
-	e.store, err = store.Open(store.Options{FS: r.cfg.FS, Dir: r.cfg.Dir, Log: r.cfg.Log, SegmentSize: r.cfg.SegmentSize, Failed: e.fail})
+	if e.view, err = r.loadView(); err == nil {
+		e.store, err = store.Open(store.Options{FS: r.cfg.FS, Dir: r.cfg.Dir, Log: r.cfg.Log, SegmentSize: r.cfg.SegmentSize, Failed: e.fail})
+	}
 	if err != nil {
 		e.fail(err)
 		return nil, err
@@ -63,11 +67,15 @@ func newEngine(r *Replica) (*engine, error) {
 	applied := e.store.Applied()
 	e.followLog()
 	e.reads.applied = applied.Index
-	e.node, err = consensus.New(consensus.Config{
+	cfg := consensus.Config{
 		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: mendingLog{e.store, e}, State: e.store.State(),
-		Applied: applied.Index, Roll: applied.Roll, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
-	})
-	if err != nil {
+		Applied: applied.Index, Roll: applied.Roll, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
+	}
+	if gap := e.store.Gap(); gap != nil {
+		cfg.Gap = gap
+		e.metrics.damaged.Inc()
+	}
+	if e.node, err = consensus.New(cfg); err != nil {
 		e.close()
 		return nil, err
 	}
@@ -136,37 +144,42 @@ func (e *engine) dispatch(out consensus.Output) error {
 	e.writes.push(out.Writes)
 	e.applies.push(out.Applies)
 	e.reads.confirmed(out.Reads)
+	if out.Repair != nil {
+		return cmp.Or(e.store.Gap().Fill(out.Repair), errRepaired)
+	}
 	return nil
 }
 
+// errRepaired ends an engine whose log has been repaired, so that the next reads on from there.
+var errRepaired = errors.New("reading the repaired log")
+
 func (e *engine) noteStatus() {
 	old, now := e.status, e.node.Status()
-	if now.Term == old.Term && now.Leader == old.Leader && now.Led == old.Led &&
-		now.Recovering == old.Recovering && now.Diverged == old.Diverged && now.MajorityLost == old.MajorityLost && now.Roll.Version == old.Roll.Version {
+	if now.Same(old) {
 		return
 	}
 	e.status = now
 	e.publish(now)
 	log := e.cfg.Log
 	if old.Leader && (!now.Leader || now.Term != old.Term) {
-		log.Info("no longer the leader", "term", now.Term)
+		log.Info("no longer the leader", "term", entry.Elections(now.Term))
 		e.proposals.abandon()
 		e.reads.abandon()
 	}
 	if now.Leader && (!old.Leader || now.Term != old.Term) {
-		log.Info("became the leader", "term", now.Term)
+		log.Info("became the leader", "term", entry.Elections(now.Term))
 		e.metrics.elections.Inc()
 		e.proposals.pending = append(e.proposals.pending, newTimeProposal())
 	}
-	if now.MajorityLost && !old.MajorityLost {
-		log.Error(consensus.MajorityLost)
+	if now.Stop != old.Stop && now.Stop != consensus.Running {
+		log.Error(e.node.Problem())
 	}
 	if old.Recovering && !now.Recovering {
-		log.Info("caught up", "term", now.Term)
+		log.Info("caught up", "term", entry.Elections(now.Term))
 	}
-	if now.Roll.Version != old.Roll.Version {
+	if !now.View.Same(old.View) {
 		e.reads.abandon() // Raft confirms them when a peer answers, and there may be none left
-		log.Info("the replicas are now", "voters", now.Roll.Voters(), "learners", len(now.Roll.Seats)-len(now.Roll.Voters()))
+		log.Info("the replicas are now", "voters", now.View.Voters(), "learners", len(now.View.Seats)-len(now.View.Voters()))
 	}
 }
 
@@ -177,7 +190,7 @@ func (e *engine) reportWaiting() {
 	if e.ticks++; e.ticks%waitingTicks != 0 {
 		return
 	}
-	if waiting := e.node.Waiting(); len(waiting) > 0 {
+	if waiting := e.node.Waiting(); len(waiting) > 0 && e.status.Stop == consensus.Running {
 		e.cfg.Log.Warn("taking no part until these replicas answer; if they are gone for good, see `regioncheck replica force`", "replicas", waiting)
 	}
 }

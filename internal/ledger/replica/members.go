@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"net"
+	"time"
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/consensus"
@@ -70,14 +71,7 @@ func (e *engine) changeRoll(change func(entry.Roll) (entry.Roll, error)) ([]byte
 }
 
 func (e *engine) force(*call, []byte) ([]byte, error) {
-	refusal, err := ask(e, func() error {
-		waiting := len(e.node.Waiting()) > 0
-		err := e.node.Force()
-		if waiting && err == nil {
-			e.forcedMs.Store(e.clock.Read().Wall.Milliseconds())
-		}
-		return err
-	})
+	refusal, err := ask(e, func() error { return e.node.Force(time.Unix(0, int64(e.clock.Read().Wall))) })
 	if refusal != nil {
 		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, refusal)
 	}

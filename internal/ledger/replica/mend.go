@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,6 +148,26 @@ func (e *engine) entries(_ *call, request []byte) ([]byte, error) {
 		}
 		for _, applied := range entries {
 			run.Frames = disklog.AppendFrame(run.Frames, applied, run.Applied)
+		}
+	}
+	return run.Encode(), nil
+}
+
+// entriesAfter serves what follows an entry, committed or not, if the log has that entry.
+func (e *engine) entriesAfter(_ *call, request []byte) ([]byte, error) {
+	after, err := rpc.DecodePosition(request)
+	if err != nil {
+		return nil, entry.ErrInvalid
+	}
+	var run rpc.Entries
+	if last, _ := e.store.LastIndex(); after.Index < last { // it never fails
+		entries, err := e.store.Entries(after.Index+1, last+1, entriesBytes)
+		term, termErr := e.store.Term(after.Index)
+		if err = cmp.Or(err, termErr); err != nil {
+			return nil, err
+		}
+		for i := 0; i < len(entries) && term == after.Term; i++ {
+			run.Frames = disklog.AppendFrame(run.Frames, entries[i], 0)
 		}
 	}
 	return run.Encode(), nil

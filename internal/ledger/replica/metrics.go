@@ -41,7 +41,7 @@ func newMetrics(r *Replica) *metrics {
 	}
 	flag("leader", "1 if this replica leads.", func() bool { return r.currentStatus().Leader })
 	flag("ready", "1 if this replica has caught up and has a leader.", func() bool { return r.Ready() == nil })
-	gauge("term", "The Raft term.", func() float64 { return float64(r.currentStatus().Term) })
+	gauge("term", "Elections since the founding, or the last restore or force.", func() float64 { return float64(entry.Elections(r.currentStatus().Term)) })
 	gauge("applied_index", "The last applied entry of the log.", func() float64 { return float64(r.member().Applied) })
 	gauge("verdicts", "Verdicts stored.", func() float64 { return float64(r.member().Verdicts) })
 	gauge("disk_bytes", "Size of the log and the index.", func() float64 { return float64(r.member().DiskBytes) })

@@ -3,7 +3,6 @@ package replica
 import (
 	"sync"
 
-	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
@@ -11,10 +10,10 @@ import (
 )
 
 // peers keeps a link to each other replica. Messages go out on it, and that
-// replica's clock readings come back.
+// replica's beacons come back.
 type peers struct {
 	identity *identity.Identity
-	clock    *clock.Clock
+	hear     func(name string, b *rpc.Beacon)
 
 	mu    sync.Mutex
 	links map[string]*rpc.Link
@@ -37,12 +36,6 @@ func (p *peers) follow(roll entry.Roll) {
 		}
 	}
 	p.links = links
-}
-
-func (p *peers) hear(name string, b *rpc.Beacon) {
-	if b != nil {
-		p.clock.Hear(name, b.Clock)
-	}
 }
 
 // all returns the links by name. The map is never changed after it is handed out.

@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +23,7 @@ import (
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
@@ -39,7 +39,9 @@ const (
 type Config struct {
 	Identity *identity.Identity
 	Dir      string
-	Listen   string
+	// Credentials is a folder that does not share the fate of Dir. The replica keeps ViewFile there.
+	Credentials string
+	Listen      string
 	// Members gives each replica's address by name, and is used only while Dir is
 	// empty. With none, the replica waits until another makes contact.
 	Members map[string]string
@@ -51,9 +53,9 @@ type Config struct {
 	Metrics prometheus.Registerer
 
 	// The rest is for tests, and may be zero.
-	FS          vfs.FS
-	Clock       clock.Source
-	SegmentSize uint32
+	FS, CredentialsFS vfs.FS
+	Clock             clock.Source
+	SegmentSize       uint32
 }
 
 // A Replica is a running server. It outlives its disk: after a disk error it
@@ -66,7 +68,6 @@ type Replica struct {
 	clock    *clock.Clock
 	peers    peers
 	metrics  *metrics
-	forcedMs atomic.Int64
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -81,7 +82,7 @@ type Replica struct {
 
 // Start starts a replica. It returns before the data folder has been read; Ready tells the rest.
 func Start(cfg Config) (*Replica, error) {
-	cfg.Log, cfg.FS = cmp.Or(cfg.Log, slog.Default()), cmp.Or(cfg.FS, vfs.Default)
+	cfg.Log, cfg.FS, cfg.CredentialsFS = cmp.Or(cfg.Log, slog.Default()), cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.CredentialsFS, vfs.Default)
 	if cfg.Clock == nil {
 		cfg.Clock = clock.System
 	}
@@ -102,7 +103,7 @@ func Start(cfg Config) (*Replica, error) {
 	if r.listener, err = cfg.Identity.Listen(cfg.Listen, identity.Ledger, identity.Coordinator); err != nil {
 		return nil, errors.Join(err, r.lock.Close())
 	}
-	r.peers = peers{identity: cfg.Identity, clock: r.clock}
+	r.peers = peers{identity: cfg.Identity, hear: r.hear}
 	r.metrics = newMetrics(r)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(r.accept)
@@ -120,8 +121,8 @@ func (r *Replica) supervise() {
 			reported, err = "", e.run()
 		}
 		r.setEngine(nil, err)
-		r.publish(consensus.Status{Recovering: true, Roll: r.currentStatus().Roll})
-		if r.ctx.Err() == nil && err.Error() != reported {
+		r.publish(consensus.Status{Recovering: true, View: r.currentStatus().View})
+		if r.ctx.Err() == nil && !errors.Is(err, errRepaired) && err.Error() != reported {
 			reported = err.Error()
 			r.metrics.failures.Inc()
 			r.cfg.Log.Error("this replica takes no part until its data folder works again", "dir", r.cfg.Dir, "error", err)
@@ -156,12 +157,23 @@ func (r *Replica) use(f func(*engine)) error {
 
 // publish tells the clock, the links and the beacons of a new status.
 func (r *Replica) publish(status consensus.Status) {
-	r.clock.SetVoters(status.Roll.Voters())
-	r.peers.follow(status.Roll)
+	r.clock.SetVoters(status.View.Voters())
+	r.peers.follow(status.View.Roll)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	close(r.news)
 	r.status, r.news = status, make(chan struct{})
+}
+
+// hear takes a peer's beacon.
+func (r *Replica) hear(name string, b *rpc.Beacon) {
+	if b == nil {
+		return
+	}
+	r.clock.Hear(name, b.Clock)
+	if b.Leader && b.Cluster != r.currentStatus().Cluster {
+		_ = r.use(func(e *engine) { e.post(func() { e.node.HearOfLeader(b.Cluster, b.Term) }) }) // with no engine it takes no part
+	}
 }
 
 func (r *Replica) watchStatus() (consensus.Status, <-chan struct{}) {
@@ -178,21 +190,18 @@ func (r *Replica) currentStatus() consensus.Status {
 // member is the replica's account of itself.
 func (r *Replica) member() entry.Member {
 	status := r.currentStatus()
-	m := entry.Member{Name: r.cfg.Identity.Name, Up: true, Recovering: status.Recovering, Term: status.Term, ForcedMs: r.forcedMs.Load()}
-	seat, _ := status.Roll.Seat(m.Name)
+	m := entry.Member{
+		Name: r.cfg.Identity.Name, Up: true, Recovering: status.Recovering, Term: entry.Elections(status.Term), Leads: status.Leader,
+		Excluded: status.Excluded(), Damaged: status.Stop == consensus.Damaged,
+	}
+	seat, _ := status.View.Seat(m.Name)
 	m.Learner = seat.Learner
 	problem := r.use(func(e *engine) {
 		applied := e.store.Applied()
-		m.Applied, m.Verdicts, m.DiskBytes = applied.Index, applied.Verdicts, e.store.DiskBytes()
-		m.Waiting, _ = ask(e, func() []string { return e.node.Waiting() }) // none if the engine has stopped
-		m.Problem = e.damage.problem()
+		m.History, m.Applied, m.Verdicts, m.DiskBytes = applied.History, applied.Index, applied.Verdicts, e.store.DiskBytes()
+		own, _ := ask(e, func() entry.Member { return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem()} }) // none if the engine has stopped
+		m.Waiting, m.Problem = own.Waiting, cmp.Or(own.Problem, e.damage.problem())
 	})
-	if status.Diverged {
-		m.Problem = consensus.Diverged
-	}
-	if status.MajorityLost {
-		m.Problem = consensus.MajorityLost
-	}
 	if problem != nil {
 		m.Problem, m.Recovering = problem.Error(), true
 	}
@@ -208,7 +217,7 @@ func (r *Replica) Ready() error {
 		return fmt.Errorf("waiting to hear from %s", strings.Join(m.Waiting, ", "))
 	}
 	status := r.currentStatus()
-	switch _, seated := status.Roll.Seat(r.cfg.Identity.Name); {
+	switch _, seated := status.View.Seat(r.cfg.Identity.Name); {
 	case !seated:
 		return errors.New("not a member of the ledger")
 	case status.Recovering:
@@ -224,6 +233,9 @@ func (r *Replica) Used() (used bool) {
 	_ = r.use(func(e *engine) { used = e.store.Applied().Index > 0 }) // with no engine it is not known
 	return used
 }
+
+// KeepsTime reports whether the replica could lead without starting an epoch.
+func (r *Replica) KeepsTime() bool { return r.clock.Read().Epoch != 0 }
 
 // Addr returns the address that the replica listens on.
 func (r *Replica) Addr() net.Addr { return r.listener.Addr() }

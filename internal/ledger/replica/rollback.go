@@ -26,5 +26,6 @@ func (e *engine) honour(seen entry.Mark) error {
 	if err := e.mending(look); err != nil || honoured {
 		return err
 	}
+	e.post(func() { e.node.Replaced(seen.History()) })
 	return rpc.ErrRolledBack
 }

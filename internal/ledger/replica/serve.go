@@ -66,9 +66,10 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindUnseat:  (*engine).unseat,
 	},
 	identity.Ledger: {
-		rpc.KindForce:   (*engine).force,
-		rpc.KindEntries: (*engine).entries,
-		rpc.KindApplied: (*engine).appliedIndex,
+		rpc.KindForce:        (*engine).force,
+		rpc.KindEntries:      (*engine).entries,
+		rpc.KindEntriesAfter: (*engine).entriesAfter,
+		rpc.KindApplied:      (*engine).appliedIndex,
 	},
 }
 
@@ -169,7 +170,7 @@ func (r *Replica) sendBeacons(ctx context.Context, conn *rpc.Conn) {
 	defer ticker.Stop()
 	for {
 		status, news := r.watchStatus()
-		beacon := rpc.Beacon{Cluster: status.Cluster, Term: status.Term, Leader: status.Leader, Clock: r.clock.Read(), Roll: status.Roll}
+		beacon := rpc.Beacon{Cluster: status.Cluster, Term: status.Term, Leader: status.Leader, Excluded: status.Excluded(), Clock: r.clock.Read(), View: status.View}
 		if conn.Write(rpc.Frame{Kind: rpc.KindBeacon, Payload: beacon.Encode()}) != nil {
 			return
 		}

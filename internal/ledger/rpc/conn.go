@@ -42,21 +42,22 @@ const (
 
 // Frames to a replica. All but KindPeer get a reply or an error.
 const (
-	KindPeer    Kind = 16
-	KindSave    Kind = 17
-	KindFind    Kind = 18
-	KindHead    Kind = 19
-	KindRead    Kind = 20
-	KindTxn     Kind = 21
-	KindChanges Kind = 22
-	KindStatus  Kind = 23
-	KindSeat    Kind = 24
-	KindUnseat  Kind = 25
-	KindForce   Kind = 26
-	KindEntries Kind = 27
-	KindApplied Kind = 28
-	KindLatest  Kind = 29
-	KindScan    Kind = 40
+	KindPeer         Kind = 16
+	KindSave         Kind = 17
+	KindFind         Kind = 18
+	KindHead         Kind = 19
+	KindRead         Kind = 20
+	KindTxn          Kind = 21
+	KindChanges      Kind = 22
+	KindStatus       Kind = 23
+	KindSeat         Kind = 24
+	KindUnseat       Kind = 25
+	KindForce        Kind = 26
+	KindEntries      Kind = 27
+	KindApplied      Kind = 28
+	KindLatest       Kind = 29
+	KindEntriesAfter Kind = 30
+	KindScan         Kind = 40
 )
 
 // A Frame is one message.

@@ -15,13 +15,15 @@ type Beacon struct {
 	Term    uint64
 	Leader  bool
 	Clock   clock.Reading
-	Roll    entry.Roll
+	View    entry.View
+	// Excluded says that the replica's log is not the ledger's.
+	Excluded bool
 }
 
 // Encode returns the beacon's payload.
 func (b Beacon) Encode() []byte {
 	numbers := codec.AppendUvarints(nil, b.Cluster, b.Term, uint64(b.Clock.Wall), uint64(b.Clock.Ledger), b.Clock.Epoch)
-	return b.Roll.Append(codec.AppendBool(numbers, b.Leader))
+	return b.View.Append(codec.AppendBool(codec.AppendBool(numbers, b.Leader), b.Excluded))
 }
 
 // DecodeBeacon reads what Encode wrote.
@@ -30,7 +32,7 @@ func DecodeBeacon(payload []byte) (Beacon, error) {
 	b := Beacon{
 		Cluster: r.Uvarint(), Term: r.Uvarint(),
 		Clock:  clock.Reading{Wall: time.Duration(r.Uvarint()), Ledger: time.Duration(r.Uvarint()), Epoch: r.Uvarint()},
-		Leader: r.Bool(), Roll: entry.ReadRoll(&r),
+		Leader: r.Bool(), Excluded: r.Bool(), View: entry.ReadView(&r),
 	}
 	return b, r.Close()
 }
@@ -236,7 +238,17 @@ func DecodeNumber(payload []byte) (uint64, error) {
 	return n, r.Close()
 }
 
-// Entries is the reply to KindEntries: a run of applied entries.
+// EncodePosition returns the request of KindEntriesAfter.
+func EncodePosition(p entry.Position) []byte { return codec.AppendUvarints(nil, p.Term, p.Index) }
+
+// DecodePosition reads what EncodePosition wrote.
+func DecodePosition(payload []byte) (entry.Position, error) {
+	r := codec.NewReader(payload)
+	p := entry.Position{Term: r.Uvarint(), Index: r.Uvarint()}
+	return p, r.Close()
+}
+
+// Entries is the reply to KindEntries and KindEntriesAfter: a run of entries.
 type Entries struct {
 	Cluster uint64
 	// Applied is the replica's last applied index.

@@ -12,7 +12,9 @@ import (
 // Applied is the state of the ledger after some entry.
 type Applied struct {
 	Index uint64
-	// Epoch is what TimeMs is counted in, or 0 before the first and after a restore.
+	// History is that entry's.
+	History entry.History
+	// Epoch is what TimeMs is counted in, or 0 before the first and at the start of a history.
 	Epoch uint64
 	// TimeMs is the ledger's time. It never decreases within an epoch.
 	TimeMs   int64
@@ -20,10 +22,9 @@ type Applied struct {
 	// Rev is the catalog's revision.
 	Rev  uint64
 	Roll entry.Roll
-	// Restoring is set from a restore to the next command, whose time becomes fenceMs.
+	// Restoring is set from an entry of KindRestore to the next command, whose time becomes fenceMs.
 	Restoring bool
-	// fenceMs is when the ledger was last restored. In a log from before
-	// there were epochs, it expires older challenges.
+	// fenceMs does for such a restore what a history and an epoch do for a later one.
 	fenceMs int64
 
 	logBytes uint64
@@ -31,7 +32,7 @@ type Applied struct {
 }
 
 // indexVersion changes with the layout of any table. An index of another
-// version is made again from the log, but version 1 is version 2 with no epoch.
+// version is made again from the log, but version 1 is version 2 with no epoch or history.
 const indexVersion = 2
 
 func (a *Applied) encode() []byte {
@@ -39,7 +40,8 @@ func (a *Applied) encode() []byte {
 	for _, n := range []uint64{a.Index, uint64(a.TimeMs), a.Verdicts, a.Rev, uint64(a.fenceMs), a.logBytes} {
 		b = appendNumber(b, n)
 	}
-	return appendNumber(a.Roll.Append(appendPlace(codec.AppendBool(b, a.Restoring), a.at)), a.Epoch)
+	b = a.Roll.Append(appendPlace(codec.AppendBool(b, a.Restoring), a.at))
+	return appendNumber(appendNumber(b, a.Epoch), uint64(a.History))
 }
 
 func decodeApplied(b []byte) (Applied, error) {
@@ -51,15 +53,23 @@ func decodeApplied(b []byte) (Applied, error) {
 		fenceMs: int64(r.Uint64()), logBytes: r.Uint64(), Restoring: r.Bool(), at: readPlace(&r), Roll: entry.ReadRoll(&r),
 	}
 	if version > 1 {
-		a.Epoch = r.Uint64()
+		a.Epoch, a.History = r.Uint64(), entry.History(r.Uint64())
 	}
 	return a, r.Close()
 }
 
-// floor is below every sequence number and revision given since the last
-// restore. Counting microseconds puts it above all that were given before,
-// even by another restore of the same backup.
-func (a *Applied) floor() uint64 { return uint64(a.fenceMs) * 1000 }
+// floor is below every sequence number and revision given since the last restore or force,
+// and above all that were given before.
+func (a *Applied) floor() uint64 { return max(a.History.Floor(), uint64(a.fenceMs)*1000) }
+
+// enter takes the history of the next entry. One that replaces another may have lost verdicts and
+// changes, so it expires every open challenge, and makes every copy of the catalog out of date.
+func (a *Applied) enter(history entry.History) {
+	before := a.History
+	if a.History = history; history.Replaces(before) {
+		a.Epoch, a.Rev = 0, max(a.Rev, a.floor())
+	}
+}
 
 // Expired reports whether a proposal of this epoch can no longer become a first verdict.
 func (a *Applied) Expired(p *entry.Proposal) bool {

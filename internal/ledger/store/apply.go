@@ -49,6 +49,7 @@ func (s *Store) Apply(e *raftpb.Entry) (Outcome, error) {
 		return Outcome{}, fmt.Errorf("entry %d cannot be applied after %d", e.GetIndex(), next.Index)
 	}
 	next.Index, next.at, next.Roll = e.GetIndex(), s.tail.get(e.GetIndex()).at, next.Roll.After(e)
+	next.enter(entry.HistoryOf(e.GetTerm()))
 	next.logBytes += uint64(next.at.Data(len(e.GetData())).Offset - next.at.Offset)
 
 	batch := s.index.NewBatch()
@@ -95,7 +96,7 @@ func (s *Store) applyCommand(batch *pebble.Batch, next *Applied, e *raftpb.Entry
 		next.Rev = max(next.Rev, next.floor())
 	}
 	// The mark moves first, so that no read is ahead of it.
-	s.mark.Store(&entry.Mark{Position: entry.Position{Term: e.GetTerm(), Index: next.Index}, TimeMs: command.TimeMs, FenceMs: next.fenceMs})
+	s.mark.Store(&entry.Mark{Position: entry.Position{Term: e.GetTerm(), Index: next.Index}, TimeMs: command.TimeMs})
 	if command.Kind == entry.KindEpoch {
 		r := codec.NewReader(command.Payload)
 		next.Epoch, next.TimeMs = r.Uint64(), command.TimeMs

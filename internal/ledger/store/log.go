@@ -34,6 +34,11 @@ func (s *Store) Write(writes []consensus.Write) error {
 		}
 	}
 	for _, w := range writes {
+		if w.Abandon {
+			if err := s.log.SetAside(); err != nil {
+				return err
+			}
+		}
 		if len(w.Entries) == 0 {
 			continue
 		}

@@ -11,10 +11,10 @@ func (s *Store) Mark() entry.Mark {
 }
 
 // Honours reports whether nothing given out up to a mark can be given out again: the
-// marked command is applied here, or the ledger has been restored since.
+// marked command is applied here, or the ledger has been restored or forced since.
 func (s *Store) Honours(m entry.Mark) (bool, error) {
 	switch applied := s.Applied(); {
-	case m.Index == 0 || applied.fenceMs > max(m.TimeMs, m.FenceMs):
+	case m.Index == 0 || applied.History.Replaces(m.History()):
 		return true, nil
 	case m.Index > applied.Index:
 		return false, nil

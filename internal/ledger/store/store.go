@@ -44,6 +44,7 @@ type Store struct {
 	index *pebble.DB
 	tail  tail
 	state consensus.State
+	gap   *disklog.GapError
 
 	applied atomic.Pointer[Applied]
 	mark    atomic.Pointer[entry.Mark]
@@ -119,17 +120,12 @@ func (s *Store) load() error {
 	return s.replayLog()
 }
 
-// replayLog applies what the index lacks. What damage has taken from the log is
-// left for the other replicas to supply, so a sole voter must not go on without it.
+// replayLog applies what the index lacks, up to any damage.
 func (s *Store) replayLog() error {
-	const lost = "%w, and there is no other replica: restore a backup"
-	alone := func() bool { return len(s.Applied().Roll.Voters()) == 1 }
 	applied, from := s.Applied(), disklog.Start
 	if applied.Index > 0 {
 		from = applied.at
 		switch _, err := s.log.Entry(applied.Index, from); {
-		case errors.Is(err, disklog.ErrDamaged) && alone():
-			return fmt.Errorf(lost, DamagedError{applied.Index})
 		case errors.Is(err, disklog.ErrDamaged):
 			return fmt.Errorf("%w: it is at entry %d, which the log lacks", errIndexDamaged, applied.Index)
 		case err != nil:
@@ -146,17 +142,18 @@ func (s *Store) replayLog() error {
 		return s.ApplyUpTo(commit)
 	})
 	if dropped > 0 {
-		s.opts.Log.Warn("the log ends in a write that was cut short or is damaged", "dropped_bytes", dropped)
+		s.opts.Log.Warn("the log ends in a write that was cut short", "dropped_bytes", dropped)
 	}
-	switch {
-	case !errors.Is(err, disklog.ErrCutOff):
+	if s.gap, _ = errors.AsType[*disklog.GapError](err); s.gap == nil {
 		return err
-	case alone():
-		return fmt.Errorf(lost, err)
 	}
-	s.opts.Log.Error("the log is damaged; renaming the rest to *.aside, and copying it again from the other replicas", "error", err)
-	return s.log.SetAside()
+	s.opts.Log.Error("the log is damaged; asking the other replicas for a copy", "error", err)
+	return nil
 }
+
+// Gap returns the damage at which the log ended when it was opened, or nil. No entry may be
+// written until a Write abandons it.
+func (s *Store) Gap() *disklog.GapError { return s.gap }
 
 // ApplyUpTo applies the written entries up to a committed index.
 func (s *Store) ApplyUpTo(commit uint64) error {

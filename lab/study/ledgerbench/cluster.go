@@ -46,7 +46,8 @@ func serveReplica(ctx context.Context, dir, name string, addrs []string) error {
 		members[names[i]] = addr
 	}
 	r, err := replica.Start(replica.Config{
-		Identity: id, Dir: filepath.Join(dir, name), Listen: members[name], Members: members, Founder: func() bool { return true },
+		Identity: id, Dir: filepath.Join(dir, name), Credentials: filepath.Join(dir, name),
+		Listen: members[name], Members: members, Founder: func() bool { return true },
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 	if err != nil {

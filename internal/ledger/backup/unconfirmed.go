@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	iofs "io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
+)
+
+// A replica learns that an entry is committed only after its verdicts have been returned. So
+// without a leader, a backup also takes the entries that are not known to be committed. They
+// may yet be replaced, and are kept apart from the log: as frames, after an empty one that
+// names the entry that they follow.
+const unconfirmedFile = "unconfirmed"
+
+func position(e *raftpb.Entry) entry.Position {
+	return entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+}
+
+func readFrames(b []byte) (entries []*raftpb.Entry, err error) {
+	for frames := bytes.NewReader(b); frames.Len() > 0; {
+		e, _, err := disklog.ReadFrame(frames)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+// readUnconfirmed returns the unconfirmed entries that follow a log's last.
+func readUnconfirmed(fs vfs.FS, dir string, last entry.Position) ([]*raftpb.Entry, error) {
+	content, err := disklog.ReadFile(fs, fs.PathJoin(dir, unconfirmedFile))
+	if errors.Is(err, iofs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	entries, err := readFrames(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", fs.PathJoin(dir, unconfirmedFile), err)
+	}
+	for i, e := range entries {
+		if position(e) == last {
+			return entries[i+1:], nil
+		}
+	}
+	return nil, nil
+}
+
+// takeUnconfirmed keeps the most up to date continuation of the backup that it has, or that any source has.
+func (t *taker) takeUnconfirmed(ctx context.Context) error {
+	var best []*raftpb.Entry
+	if !t.Complete {
+		best, _ = readUnconfirmed(t.fs, t.dir, t.last) // a damaged file is replaced
+		for _, name := range t.sources {
+			entries, err := t.fetchUnconfirmed(ctx, name)
+			if err != nil {
+				return fmt.Errorf("fetch the last entries of %s: %w", name, err)
+			}
+			if len(entries) > 0 && (len(best) == 0 || position(best[len(best)-1]).Behind(position(entries[len(entries)-1]))) {
+				best = entries
+			}
+		}
+	}
+	path := t.fs.PathJoin(t.dir, unconfirmedFile)
+	if t.Entries += uint64(len(best)); len(best) == 0 {
+		return t.fs.RemoveAll(path)
+	}
+	frames := disklog.AppendFrame(nil, &raftpb.Entry{Term: &t.last.Term, Index: &t.last.Index}, 0)
+	for _, e := range best {
+		frames = disklog.AppendFrame(frames, e, 0)
+	}
+	return disklog.WriteFile(t.fs, path, frames)
+}
+
+func (t *taker) fetchUnconfirmed(ctx context.Context, name string) (all []*raftpb.Entry, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for after := t.last; ; after = position(all[len(all)-1]) {
+		run, err := t.client.EntriesAfter(ctx, name, after)
+		if err != nil {
+			return nil, err
+		}
+		entries, err := readFrames(run.Frames)
+		if len(entries) == 0 {
+			return all, err
+		}
+		all = append(all, entries...)
+	}
+}

@@ -1,0 +1,136 @@
+package consensus
+
+import (
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// Raft takes for granted that all replicas have committed the same entries. After a force, or
+// when old disks have gone on by themselves, they have not. Such replicas give each other no
+// token, so their Rafts never meet, and the one that has been replaced stops.
+
+// A fingerprint names a committed entry. Old disks use terms and indexes again, so it has a
+// sum of the entry's first bytes, which hold the leader's time. A sum of 0 is unknown.
+type fingerprint struct {
+	entry.Position
+	sum uint64
+}
+
+const fingerprintBytes = 64
+
+func (n *Node) fingerprint(index uint64) fingerprint {
+	term, err := n.cfg.Log.Term(index)
+	if index == 0 || err != nil {
+		return fingerprint{}
+	}
+	f := fingerprint{Position: entry.Position{Term: term, Index: index}}
+	if entries, err := n.cfg.Log.Entries(index, index+1, 0); err == nil {
+		data := entries[0].GetData()
+		f.sum = uint64(crc32.ChecksumIEEE(data[:min(len(data), fingerprintBytes)])) + 1
+	}
+	return f
+}
+
+// final is the last index that nothing may replace. A sole voter commits by writing.
+func (n *Node) final() uint64 {
+	if n.alone(n.roll) && n.rollIndex <= n.applied {
+		return max(n.applied, min(n.durable.Index, n.last.Index))
+	}
+	return n.applied
+}
+
+func (n *Node) alone(roll entry.Roll) bool { return slices.Equal(roll.Voters(), []string{n.cfg.Name}) }
+
+// holds reports whether the written log has the entry.
+func (n *Node) holds(at entry.Position) bool {
+	if at.Index > min(n.durable.Index, n.last.Index) {
+		return false
+	}
+	term, err := n.cfg.Log.Term(at.Index)
+	return err == nil && term == at.Term
+}
+
+// excludes reports whether this log can never come to hold an entry that a peer has committed.
+// Of two logs that conflict, at least the longer or the later can tell.
+func (n *Node) excludes(theirs fingerprint) bool {
+	switch {
+	case theirs.Index == 0 || n.cfg.skipConflicts:
+		return false
+	case theirs.Index > n.final():
+		return n.durable.History().Replaces(theirs.History()) && !n.holds(theirs.Position)
+	}
+	ours := n.fingerprint(theirs.Index)
+	return ours.Term != theirs.Term || ours.sum != theirs.sum && ours.sum != 0 && theirs.sum != 0
+}
+
+// refuse withdraws all that was agreed with a peer whose log conflicts with this one.
+func (n *Node) refuse(p *peer, m Message) {
+	if !p.conflicts {
+		n.cfg.Logger.Error("ignoring a replica that has committed other entries than this one", "peer", p.name)
+	}
+	*p = peer{name: p.name, conflicts: true}
+	delete(n.recovery.answers, p.name)
+	delete(n.election.votes, p.name)
+	if m.kind == kindAsk {
+		n.tell(p, Message{kind: kindRefuse})
+	}
+	// Histories are ordered by clocks, so a later one that has no leader stops nobody.
+	ours := entry.View{History: n.fingerprint(n.final()).History(), Roll: n.roll}
+	if m.view.After(ours) && (m.standing.leader || n.alone(n.roll)) {
+		n.diverge()
+	}
+}
+
+// conflicting names the members whose logs conflict with this one.
+func (n *Node) conflicting() (names []string) {
+	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
+		if p := n.peers[id]; p.conflicts {
+			if _, seated := n.known.Seat(p.name); seated {
+				names = append(names, p.name)
+			}
+		}
+	}
+	return names
+}
+
+// contradicts reports whether the leader's log differs from what this replica has applied,
+// which a force can bring about after they have met. Raft would acknowledge it unseen.
+func (n *Node) contradicts(m *raftpb.Message) bool {
+	differs := func(index, term uint64) bool {
+		return index <= n.applied && !n.cfg.skipConflicts && !n.holds(entry.Position{Term: term, Index: index})
+	}
+	return differs(m.GetIndex(), m.GetLogTerm()) ||
+		slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) })
+}
+
+// HearOfLeader takes the word of a replica that leads in the given cluster and term. A restored
+// ledger does not know the old one's replicas, so this is how they learn of it.
+func (n *Node) HearOfLeader(cluster, term uint64) {
+	if cluster != n.state.Cluster && n.state.Cluster != 0 {
+		n.Replaced(entry.HistoryOf(term))
+	}
+}
+
+// Replaced stops the replica if the given history, which is known to have commits that this
+// log lacks, replaces its own.
+func (n *Node) Replaced(by entry.History) {
+	if n.last.Index > 0 && by.Replaces(entry.HistoryOf(n.state.Term)) {
+		n.diverge()
+		n.drain()
+	}
+}
+
+// diverge takes the replica out of Raft for the rest of its run.
+func (n *Node) diverge() {
+	if n.role == raft.StateLeader {
+		n.raiseTerm(n.state.Term + 1)
+	}
+	_ = n.raft.ForgetLeader() // never fails
+	n.recovery = recovery{diverged: true}
+}

@@ -1,0 +1,86 @@
+package consensus
+
+import (
+	"fmt"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// Status is a node's account of itself.
+type Status struct {
+	Cluster uint64
+	Term    uint64
+	Leader  bool
+	// Led says that the node is, or has lately heard from, a leader.
+	Led bool
+	// Recovering is set until the node has caught up with what it was told at its start.
+	Recovering bool
+	// Stop says why the node takes no part, if that may need an operator.
+	Stop Stop
+	// View is the newest known. At version 0 its roll is Config.Members.
+	View entry.View
+}
+
+// A Stop is a reason to take no part.
+type Stop byte
+
+// The reasons, which Problem explains.
+const (
+	Running Stop = iota
+	Diverged
+	Conflicting
+	Damaged
+	MajorityLost
+)
+
+// Status returns the node's account of itself.
+func (n *Node) Status() Status {
+	s := Status{
+		Cluster: n.state.Cluster, Term: n.state.Term, Leader: n.role == raft.StateLeader, Led: n.leader != raft.None,
+		Recovering: !n.caughtUp(), View: n.known,
+	}
+	switch {
+	case n.recovery.diverged:
+		s.Stop = Diverged
+	case n.gap != nil:
+		s.Stop = Damaged
+	case n.recovery.majorityLost:
+		s.Stop = MajorityLost
+	case !s.Led && (s.Recovering || n.outdated()) && len(n.conflicting()) > 0:
+		s.Stop = Conflicting
+	}
+	return s
+}
+
+// Excluded reports whether the node's log is not the ledger's.
+func (s Status) Excluded() bool { return s.Stop == Diverged || s.Stop == Conflicting }
+
+// Same reports whether nothing has changed between two accounts.
+func (s Status) Same(other Status) bool {
+	return s.Cluster == other.Cluster && s.Term == other.Term && s.Leader == other.Leader && s.Led == other.Led &&
+		s.Recovering == other.Recovering && s.Stop == other.Stop && s.View.Same(other.View)
+}
+
+// Problem explains Status.Stop, with a remedy that loses nothing more. It is empty while the node runs.
+func (n *Node) Problem() string {
+	switch n.Status().Stop {
+	case Diverged:
+		return "this replica's data is of a ledger that has been replaced, and may hold entries that a restore or a forced recovery lost: " +
+			"move its data folder aside as evidence, and start it on an empty one"
+	case Conflicting:
+		return fmt.Sprintf("this replica (on the history of %v) and %s have committed different entries: erase nothing; "+
+			"move aside the data folder of whichever came back last, and start that one on an empty folder",
+			n.last.History(), strings.Join(n.conflicting(), ", "))
+	case Damaged:
+		return fmt.Sprintf("the log is damaged after entry %d, and no replica has supplied a copy: start every replica; "+
+			"if none has one, keep the data folders, and restore a backup or see `regioncheck replica force`", n.last.Index)
+	case MajorityLost:
+		return "a majority of the replicas have empty or old data folders, and may have held verdicts that no other does: " +
+			"bring the folders back, or restore a backup after bringing it up to date from those that are left"
+	case Running:
+	}
+	return ""
+}

@@ -1,0 +1,165 @@
+package disklog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// sector is the least that a disk writes whole. What a power cut leaves unwritten reads as zeros.
+const sector = 512
+
+// A GapError is damage in what had been synced. The log can be appended to only after SetAside.
+type GapError struct {
+	log  *Log
+	at   Place
+	size int // of the frames that are lost
+	from uint64
+	to   entry.Position
+	// header is the lost frame's, if that is whole.
+	header *header
+}
+
+func (g *GapError) Error() string {
+	return fmt.Sprintf("%s is damaged at byte %d", g.log.path(max(g.at.Segment, 1)), g.at.Offset)
+}
+
+// diagnose returns nil if all that follows the last good frame is a write that was cut short.
+func (l *Log) diagnose(last entry.Position) (gap *GapError, dropped int64, err error) {
+	rest, err := l.rest(l.end)
+	later, listErr := l.segmentsAfter(l.end.Segment)
+	if err = errors.Join(err, listErr); err != nil || len(later) == 0 && (len(rest) == 0 || bytes.HasPrefix(rest, []byte(unsynced))) {
+		return nil, int64(len(rest)), err
+	}
+	g := &GapError{log: l, at: l.end, size: len(rest), from: last.Index + 1, to: entry.Position{Term: last.Term, Index: last.Index + 1}}
+	if limit, ok, err := l.header(l.end.Segment + 1); err != nil {
+		return nil, 0, err
+	} else if ok {
+		g.size = int(limit) - int(l.end.Offset)
+	}
+	if h, ok := readHeader(rest); ok {
+		g.size, g.from, g.to, g.header = frameHeader+int(h.size), h.Index, h.Position, &h
+	}
+	placed, committed := g.header != nil, false
+	err = l.salvage(l.end, func(h header, _ []byte, at Place) bool {
+		if !placed {
+			if g.to, placed = h.Position, true; at.Segment == g.at.Segment {
+				g.size = int(at.Offset - g.at.Offset)
+			}
+		}
+		committed = h.commit >= g.from
+		return !committed
+	})
+	if err != nil || len(later) == 0 && !committed && (g.size > len(rest) || g.size < frameHeader || blank(rest[:g.size], g.at.Offset)) {
+		return nil, int64(len(rest)), err
+	}
+	return g, 0, nil
+}
+
+// blank reports whether some sector has only zeros of b, which starts at the given offset.
+func blank(b []byte, offset uint32) bool {
+	for size := sector - int(offset%sector); len(b) > 0; size = sector {
+		size = min(size, len(b))
+		if len(bytes.TrimLeft(b[:size], "\x00")) == 0 {
+			return true
+		}
+		b = b[size:]
+	}
+	return false
+}
+
+// rest returns a segment from a place to its good length.
+func (l *Log) rest(at Place) (b []byte, err error) {
+	if at.Segment == 0 {
+		return nil, nil
+	}
+	limit, ok, err := l.header(at.Segment + 1)
+	if err != nil {
+		return nil, err
+	} else if !ok {
+		limit = math.MaxUint32
+	}
+	err = l.reading(at.Segment, func(file vfs.File) error {
+		b, err = io.ReadAll(io.NewSectionReader(file, int64(at.Offset), max(int64(limit)-int64(at.Offset), 0)))
+		return err
+	})
+	return b, err
+}
+
+// salvage visits the good frames from a place to the end of the log, across any damage.
+func (l *Log) salvage(from Place, visit func(h header, data []byte, at Place) (more bool)) error {
+	later, err := l.segmentsAfter(from.Segment)
+	if err != nil {
+		return err
+	}
+	for at := from; ; at, later = (Place{later[0], Start.Offset}), later[1:] {
+		rest, err := l.rest(at)
+		if err != nil {
+			return err
+		}
+		for len(rest) > 0 {
+			size := 1
+			if h, ok := readHeader(rest); ok {
+				size = min(frameHeader+int(h.size), len(rest))
+				if data := rest[frameHeader:size]; h.fits(data) && !visit(h, data, at) {
+					return nil
+				}
+			}
+			rest, at.Offset = rest[size:], at.Offset+uint32(size)
+		}
+		if len(later) == 0 {
+			return nil
+		}
+	}
+}
+
+// Wanted names the entries that would fill the gap: those from an index to a position. If the
+// lost frame's header is lost too, the last is the next good one, which vouches for the others.
+func (g *GapError) Wanted() (from uint64, to entry.Position) { return g.from, g.to }
+
+// frames returns the first of the entries as frames, if they are exactly what is lost.
+func (g *GapError) frames(entries []*raftpb.Entry) (frames []byte) {
+	for i, e := range entries {
+		if e.GetIndex() != g.from+uint64(i) || g.header != nil && !g.header.fits(e.GetData()) {
+			break
+		}
+		if frames = AppendFrame(frames, e, 0); len(frames) == g.size {
+			return frames
+		}
+	}
+	return nil
+}
+
+// Fits reports whether the entries fill the gap.
+func (g *GapError) Fits(entries []*raftpb.Entry) bool { return g.frames(entries) != nil }
+
+// Fill writes entries that fit over the damage. The log must then be opened again.
+func (g *GapError) Fill(entries []*raftpb.Entry) error {
+	return g.log.overwrite(g.frames(entries), g.at)
+}
+
+// Beyond returns the entries from an index to a position, if they can be read after the gap.
+func (g *GapError) Beyond(from uint64, to entry.Position) (found []*raftpb.Entry) {
+	var run []*raftpb.Entry
+	var next Place
+	_ = g.log.salvage(g.at, func(h header, data []byte, at Place) bool { // what cannot be read is not found
+		if at != next && (at != Place{next.Segment + 1, Start.Offset}) || h.Index < from {
+			run = nil // the frames that were passed over may have replaced it
+		}
+		if next = at.Data(len(data)); h.Index >= from && h.Index <= min(to.Index, from+uint64(len(run))) {
+			if run = append(run[:h.Index-from], h.entry(slices.Clone(data))); h.Position == to {
+				found = run
+			}
+		}
+		return found == nil
+	})
+	return found
+}

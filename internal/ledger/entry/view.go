@@ -1,0 +1,26 @@
+package entry
+
+import "regioncheck/internal/base/codec"
+
+// A View is the roll as some replica has applied it, and the history that it had reached.
+// Versions of the roll are used again after a restore or a force, so only views can be ordered.
+type View struct {
+	History History
+	Roll
+}
+
+// After reports whether v is newer than other.
+func (v View) After(other View) bool {
+	return v.History.Replaces(other.History) || !other.History.Replaces(v.History) && v.Version > other.Version
+}
+
+// Same reports whether two views are of one history and version.
+func (v View) Same(other View) bool { return v.History == other.History && v.Version == other.Version }
+
+// Append appends the view's encoding.
+func (v View) Append(b []byte) []byte {
+	return v.Roll.Append(codec.AppendUvarints(b, uint64(v.History)))
+}
+
+// ReadView reads what Append wrote.
+func ReadView(r *codec.Reader) View { return View{History: History(r.Uvarint()), Roll: ReadRoll(r)} }
