@@ -19,7 +19,7 @@ func (a *app) backupCommand() *cobra.Command {
 		Use:   "backup FOLDER",
 		Short: "Bring a backup of the ledger up to date",
 		Long: `Bring a backup of the ledger up to date, while it runs. Only what is new is copied, and a run that
-was stopped is taken up again. A restore also needs a replica's and a coordinator's credentials.`,
+was stopped is taken up again. With the recovery key, it is all that 'regioncheck recover' needs.`,
 		Example: "  regioncheck backup /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger",
 		Args:    cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, args []string, _ entry.Seat, replicas *ledger.Client) error {
@@ -37,7 +37,7 @@ was stopped is taken up again. A restore also needs a replica's and a coordinato
 			}
 		})
 	})
-	command.AddCommand(&cobra.Command{
+	command.AddCommand(a.backupAuditCommand(), &cobra.Command{
 		Use:     "check FOLDER",
 		Short:   "Read a whole backup against its checksums",
 		Example: "  regioncheck backup check /mnt/backup/ledger",
@@ -63,7 +63,8 @@ func (a *app) restoreCommand() *cobra.Command {
 		Short: "Make a new ledger from a backup",
 		Long: `Make a new ledger from a backup, after a majority of the replicas' disks are lost. Stop every replica
 first. The new ledger has one replica, the one whose credentials are given: start it, and bring the
-others back with 'regioncheck replica replace' and empty data folders.
+others back with 'regioncheck replica replace' and empty data folders. If the other nodes are lost
+too, or any node's keys have changed since the backup, use 'regioncheck recover'.
 
 What was saved after the backup is lost, revocations included. Older challenges get no new verdict,
 and each tenant's sequence numbers jump, so that none is given twice.`,
@@ -73,9 +74,7 @@ and each tenant's sequence numbers jump, so that none is given twice.`,
 		if _, err := replicaStatus(cmd, replicas); err == nil {
 			return errors.New("a replica is still running: stop them all first, or there would be two ledgers")
 		}
-		report := progress(cmd)
-		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], backup.Target{FS: vfs.Default, Dir: data, Seat: self},
-			func(done, total uint64) { report("restored %d of %d entries", done, total) })
+		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], backup.Target{FS: vfs.Default, Dir: data, Seat: self}, restoreProgress(cmd))
 		if err != nil {
 			return err
 		}

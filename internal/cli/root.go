@@ -68,6 +68,7 @@ Exit codes:
 		a.replicaCommand(),
 		a.backupCommand(),
 		a.restoreCommand(),
+		a.recoverCommand(),
 		a.nodesCommand(),
 		a.keysCommand(),
 	)

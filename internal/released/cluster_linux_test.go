@@ -59,9 +59,8 @@ func (c *cluster) read(name string) string {
 	return strings.TrimSpace(string(content))
 }
 
-// prepare makes the cluster ready to run. The stored certificates expire, so each node gets one from a new
-// authority. The addresses are in the stored log, so test runs on one machine take turns at them.
-func (c *cluster) prepare() {
+// awaitAddresses has test runs on one machine take turns at the addresses, which are in the stored log.
+func (c *cluster) awaitAddresses() {
 	require.Eventually(c.t, func() bool {
 		turn, err := net.Listen("tcp", "127.0.77.1:17399")
 		if err == nil {
@@ -69,6 +68,11 @@ func (c *cluster) prepare() {
 		}
 		return err == nil
 	}, 5*patience, tick)
+}
+
+// prepare makes the cluster ready to run. The stored certificates expire, so each node gets one from a new authority.
+func (c *cluster) prepare() {
+	c.awaitAddresses()
 	authority, err := identity.NewAuthority()
 	require.NoError(c.t, err)
 	require.NoError(c.t, os.WriteFile(c.path("cluster/ca.pem"), identity.EncodeCertificates(authority.Certificate), 0o600))
@@ -95,7 +99,7 @@ func (c *cluster) start(names ...string) {
 // command runs regioncheck as the operator.
 func (c *cluster) command(args ...string) (code int, stdout, stderr string) {
 	var out, errs bytes.Buffer
-	args = append(args, "--json", "--url", "https://"+coordinatorHost+":17443", "--ca", c.path("cluster/ca.pem"), "--api-key", c.read("cluster/admin.key"))
+	args = append(args, "--json", "--url", "https://"+coordinatorHost+":17443", "--ca", c.path("cluster/ca.pem"), "--api-key-file", c.path("cluster/admin.key"))
 	code = cli.Run(c.t.Context(), args, nil, &out, &errs)
 	return code, out.String(), errs.String()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/cli/install"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger"
@@ -52,6 +53,10 @@ func TestDataFoldersReadTheSame(t *testing.T) {
 		c.must("verify", c.path("export.jsonl"), "--key", c.read("audit.pub"))
 		c.must("backup", c.path("backup"), "--credentials", c.credentials("l1"))
 		c.must("backup", "check", c.path("backup"))
+		// The cluster can be given a recovery key.
+		c.must("keys", "recovery", c.path("recovery.key"))
+		c.must("backup", c.path("backup"), "--credentials", c.credentials("l1"))
+		c.must("recover", c.path("backup"), c.path("new"), "--recovery-key", c.path("recovery.key"), "--data", c.path("new-data"))
 	})
 }
 
@@ -63,6 +68,25 @@ func TestABackupIsRestored(t *testing.T) {
 		c.must("restore", c.path("backup"), "--credentials", c.credentials("l1"), "--data", c.path("data/l1"))
 		c.start("l1", "c1")
 		sameAnswers(t, c)
+	})
+}
+
+// The stored certificates play no part here, so the result is the same once they have expired.
+func TestAClusterIsRecoveredWithACoordinatorsCredentials(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		t := c.t
+		c.awaitAddresses()
+		require.NoError(t, os.Rename(c.path("cluster"), c.path("old")))
+		require.NoError(t, os.RemoveAll(c.path("data")))
+		c.must("recover", c.path("backup"), c.path("cluster"), "--credentials", c.path("old/nodes/c1"), "--data", c.path("data/l1"))
+		c.start("l1", "l2", "l3", "c1")
+		c.await("api-keys", "recover", "--recovery-key", c.path("cluster/recovery.key"))
+		sameAnswer(t, c.read("answers/audit.json"), c.must("audit", "--tenant", "northline"))
+
+		_, err := install.WriteRecoveryKey(c.path("other.key"))
+		require.NoError(t, err)
+		_, _, refusal := c.command("api-keys", "recover", "--recovery-key", c.path("other.key"))
+		assert.Contains(t, refusal, "not this cluster's recovery key")
 	})
 }
 

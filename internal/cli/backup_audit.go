@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/verdict"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
+)
+
+func (a *app) backupAuditCommand() *cobra.Command {
+	var query api.AuditQuery
+	command := &cobra.Command{
+		Use:   "audit FOLDER --tenant TENANT",
+		Short: "List a tenant's verdicts in a backup, with no cluster and no key",
+		Long: `List a tenant's verdicts in a backup, as 'regioncheck audit' would. It needs no cluster and no key,
+so with --json each line has its evidence but no token. It first indexes a copy of the backup in $TMPDIR.`,
+		Example: "  regioncheck backup audit /mnt/backup/ledger --tenant northline --subject alice --from 2027-01-03",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if a.tenantName() == "" {
+				return usageErrorf("name a tenant with --tenant")
+			}
+			work, err := os.MkdirTemp("", "regioncheck-backup-")
+			if err != nil {
+				return err
+			}
+			err = backup.Read(cmd.Context(), vfs.Default, args[0], work, restoreProgress(cmd), func(content *backup.Content) error {
+				snapshot, err := catalog.New(content).Sync(cmd.Context())
+				if err != nil {
+					return err
+				}
+				if _, known := catalog.Tenants.Get(snapshot, a.tenantName()); !known {
+					return fmt.Errorf("the backup has no tenant %q", a.tenantName())
+				}
+				return a.listVerdicts(cmd, storedAudit(content, a.tenantName()), query, math.MaxUint, false)
+			})
+			return errors.Join(err, os.RemoveAll(work))
+		},
+	}
+	auditFlags(command.Flags(), &query)
+	return command
+}
+
+// storedAudit reads pages of a backup as a client reads them of a cluster.
+func storedAudit(content *backup.Content, tenant string) auditReader {
+	ms := func(t time.Time) int64 {
+		if t.IsZero() {
+			return 0
+		}
+		return max(t.Add(time.Millisecond-1).UnixMilli(), 1)
+	}
+	return func(ctx context.Context, q api.AuditQuery) (*api.AuditPage, error) {
+		stored, err := content.Read(ledger.Query{Tenant: tenant, After: q.After, Limit: q.Limit, Subject: q.Subject, FromMs: ms(q.From), ToMs: ms(q.To)})
+		if err != nil {
+			return nil, err
+		}
+		page := &api.AuditPage{Next: stored.Next, More: stored.More}
+		for _, saved := range stored.Saved {
+			decoded, err := verdict.Decode(saved)
+			if err != nil {
+				return nil, err
+			}
+			unsigned, _ := verdict.Unsigned(saved, decoded, true)
+			page.Verdicts = append(page.Verdicts, *unsigned)
+		}
+		return page, ctx.Err()
+	}
+}

@@ -1,0 +1,146 @@
+package install
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/keyring"
+)
+
+// Recovery says how to make a cluster again from a backup.
+type Recovery struct {
+	Backup string
+	// Open decrypts the backup's keyring.
+	Open func(*keyring.Encrypted) (*keyring.Keys, error)
+	// NewRecoveryKey replaces the recovery key, for an operator who opened the keyring without it.
+	NewRecoveryKey bool
+	// Plan's replicas and coordinators replace the backup's. Its verifiers are added, or replace
+	// their namesakes. Without one, the nodes are the backup's.
+	Plan *Plan
+	// Data is the first replica's data folder.
+	Data     string
+	Progress backup.Progress
+}
+
+// Recovered is what Recover made.
+type Recovered struct {
+	*Installation
+	backup.Restored
+	// Replica is the one whose data folder was filled.
+	Replica string `json:"replica"`
+}
+
+// Recover makes a cluster from a backup: credentials for every node in dir, as Init does, and the first
+// replica's data. The authority and the sealing key are new, so no node or challenge of the old cluster
+// is accepted, whatever was rotated, stolen or left running since the backup.
+func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
+	if err := cmp.Or(credentials.Vacant(dir), r.check(ctx)); err != nil {
+		return nil, err
+	}
+	made := &Recovered{Installation: newInstallation(dir)}
+	use := func(content *backup.Content, to *backup.Target) error {
+		specs, err := made.rebuild(ctx, catalog.New(content), r)
+		for _, spec := range specs {
+			switch {
+			case spec.Role != string(identity.Ledger):
+			case made.Replica == "":
+				made.Replica, to.Seat = spec.Name, entry.Seat{Name: spec.Name, Addr: spec.Address}
+			default:
+				to.Learners = append(to.Learners, entry.Seat{Name: spec.Name, Addr: spec.Address, Learner: true})
+			}
+		}
+		return err
+	}
+	var err error
+	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, backup.Target{FS: vfs.Default, Dir: r.Data, Use: use}, r.Progress)
+	return made, err
+}
+
+// check finds most mistakes before the backup is copied, which can take hours.
+func (r *Recovery) check(ctx context.Context) error {
+	if r.Plan != nil {
+		if err := checkNodes(r.Plan.Nodes); err != nil {
+			return err
+		}
+	}
+	refusal := errors.New("the backup holds no cluster")
+	opens, err := backup.EverPut(ctx, vfs.Default, r.Backup, func(put ledger.KV) bool {
+		if encrypted, ok := enrol.StoredKeyring(put); ok {
+			_, refusal = r.Open(encrypted)
+		}
+		return refusal == nil
+	})
+	if err != nil || opens {
+		return err
+	}
+	return refusal
+}
+
+// nodes returns the new cluster's nodes.
+func (r *Recovery) nodes(s *catalog.Snapshot) (specs []api.NodeSpec) {
+	if r.Plan != nil {
+		specs = slices.Clone(r.Plan.Nodes)
+	}
+	for name, old := range enrol.Nodes.All(s, "") {
+		planned := slices.ContainsFunc(specs, func(spec api.NodeSpec) bool { return spec.Name == name })
+		if r.Plan == nil || !planned && old.Role() == identity.Verifier {
+			specs = append(specs, old.Spec)
+		}
+	}
+	return specs
+}
+
+// rebuild gives the catalog new nodes and keys, writes their files, and returns the nodes.
+func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recovery) ([]api.NodeSpec, error) {
+	before, err := c.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := (&enrol.Registry{Decrypt: r.Open}).Keys(before)
+	if err != nil {
+		return nil, err
+	}
+	settings, _ := catalog.Cluster.Get(before, catalog.SettingsID)
+	if r.Plan != nil && r.Plan.Speed != 0 && r.Plan.Speed != settings.Speed {
+		return nil, fmt.Errorf("the backup's speed is %v km/ms, and a plan cannot change it", settings.Speed)
+	}
+	specs := r.nodes(before)
+	if err := cmp.Or(checkNodes(specs), keys.Renew(api.KeyAuthority), keys.Renew(api.KeySealing)); err != nil {
+		return nil, err
+	}
+	if r.NewRecoveryKey {
+		if err := in.makeRecoveryKey(keys); err != nil {
+			return nil, err
+		}
+	}
+	members, err := enlist(specs, settings.Speed, keys)
+	if err != nil {
+		return nil, err
+	}
+	encrypted, err := keys.Encrypt()
+	if err != nil {
+		return nil, err
+	}
+	err = c.Update(ctx, func(tx *catalog.Tx) error {
+		enrol.Rebuild(tx, encrypted, members.nodes())
+		catalog.APIKeys.Put(tx, catalog.HashSecret(in.AdminKey), catalog.AdminKey("made by a recovery"))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return specs, in.write(keys, members)
+}

@@ -1,0 +1,201 @@
+package cli_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/geo"
+	"regioncheck/lab/labtest"
+)
+
+// An operator runs real programs in one folder, as the runbooks do.
+type operator struct {
+	t       *testing.T
+	dir     string
+	cluster string // the folder that init or recover made
+	url     string
+	running []*exec.Cmd
+}
+
+func (o *operator) command(args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(o.t.Context(), labtest.Program(o.t, "regioncheck"), args...)
+	cmd.Dir = o.dir
+	cmd.Env = []string{"REGIONCHECK_URL=" + o.url, "REGIONCHECK_CA=" + o.cluster + "/ca.pem", "REGIONCHECK_API_KEY_FILE=" + o.cluster + "/admin.key"}
+	return cmd
+}
+
+func (o *operator) try(line string) (string, error) {
+	var stderr bytes.Buffer
+	cmd := o.command(strings.Fields(line)...)
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("%s: %w: %s%s", line, err, out, &stderr)
+	}
+	return string(out), err
+}
+
+func (o *operator) must(line string) string {
+	o.t.Helper()
+	out, err := o.try(line)
+	require.NoError(o.t, err)
+	return out
+}
+
+func (o *operator) refused(why, line string) {
+	o.t.Helper()
+	_, err := o.try(line)
+	require.ErrorContains(o.t, err, why)
+}
+
+func (o *operator) await(line string) {
+	o.t.Helper()
+	require.EventuallyWithT(o.t, func(t *assert.CollectT) {
+		_, err := o.try(line)
+		assert.NoError(t, err)
+	}, time.Minute, 100*time.Millisecond)
+}
+
+func (o *operator) write(name, content string) {
+	require.NoError(o.t, os.WriteFile(filepath.Join(o.dir, name), []byte(content), 0o600))
+}
+
+// plan writes plan.json with nodes on new addresses, and points the commands at them.
+func (o *operator) plan(cluster string, replicas []string, coordinator string, verifiers int) {
+	subnet, hosts := fmt.Sprintf("127.%d.%d", 100+rand.N(150), rand.N(250)), 0
+	host := func() string {
+		hosts++
+		return fmt.Sprint(subnet, ".", hosts)
+	}
+	at := host()
+	nodes := []api.NodeSpec{{Name: coordinator, Role: "coordinator", Address: at + ":17443", NodeAddress: at + ":17401"}}
+	for _, name := range replicas {
+		nodes = append(nodes, api.NodeSpec{Name: name, Role: "ledger", Address: host() + ":17400"})
+	}
+	for i := range verifiers {
+		name, position := fmt.Sprint("v", i+1), geo.Destination(geo.Point{Lat: 10, Lon: 10}, 72*float64(i), 5)
+		nodes = append(nodes, api.NodeSpec{Name: name, Role: "verifier", Address: host() + ":17402", Metro: name, Position: api.Point(position), ErrorKm: 10})
+	}
+	encoded, err := json.Marshal(map[string]any{"nodes": nodes})
+	require.NoError(o.t, err)
+	o.write("plan.json", string(encoded))
+	o.cluster, o.url = cluster, "https://"+at+":17443"
+}
+
+// startAll starts every node that has credentials, and waits for the cluster's health.
+func (o *operator) startAll() {
+	o.t.Helper()
+	nodes, err := os.ReadDir(filepath.Join(o.dir, o.cluster, "nodes"))
+	require.NoError(o.t, err)
+	for _, node := range nodes {
+		name := node.Name()
+		role := map[byte]string{'l': "ledger", 'c': "coordinator", 'v': "verifier"}[name[0]]
+		cmd := o.command(role, "--credentials", o.cluster+"/nodes/"+name, "--data", o.cluster+"-data/"+name)
+		log, err := os.Create(filepath.Join(o.dir, "logs", o.cluster+"-"+name))
+		require.NoError(o.t, err)
+		cmd.Stderr = log
+		require.NoError(o.t, cmd.Start())
+		require.NoError(o.t, log.Close())
+		o.running = append(o.running, cmd)
+	}
+	o.await("status")
+}
+
+func (o *operator) killAll() {
+	for _, cmd := range o.running {
+		_, _ = cmd.Process.Kill(), cmd.Wait() // both report only that it has ended
+	}
+	o.running = nil
+}
+
+func newOperator(t *testing.T) *operator {
+	t.Helper()
+	o := &operator{t: t, dir: t.TempDir()}
+	require.NoError(t, os.Mkdir(filepath.Join(o.dir, "logs"), 0o700))
+	t.Cleanup(func() {
+		o.killAll()
+		labtest.ShowLogsOnFailure(t, filepath.Join(o.dir, "logs"))
+	})
+	return o
+}
+
+func TestTheRecoveryKeyAndABackupAreEnough(t *testing.T) {
+	t.Parallel()
+	const check = "check wide --api-key-file tenant.key"
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 5)
+	o.must("init old --plan plan.json --lab")
+	require.NoError(t, os.Rename(filepath.Join(o.dir, "old/recovery.key"), filepath.Join(o.dir, "recovery.key")))
+	o.startAll()
+	o.must("tenants add northline")
+	o.write("tenant.key", o.must("api-keys create --tenant northline --scope check,audit"))
+	o.write("wide.json", `{"type":"Polygon","coordinates":[[[-50,-50],[70,-50],[70,70],[-50,70],[-50,-50]]]}`)
+	o.must("region upload wide wide.json --centre 10,10")
+	o.await(check)
+
+	// The admin key is lost.
+	require.NoError(t, os.Remove(filepath.Join(o.dir, "old/admin.key")))
+	o.write("other.key", "rcrecovery1_"+strings.Repeat("A", 52))
+	o.refused("not this cluster's recovery key", "api-keys recover --recovery-key other.key")
+	o.refused("not a recovery key", "api-keys recover --recovery-key tenant.key")
+	o.write("old/admin.key", o.must("api-keys recover --recovery-key recovery.key"))
+
+	// Every key is rotated, and then everything but the backup and the recovery key is lost.
+	o.must("keys rotate sealing --force")
+	o.must("keys rotate signing --force --audit-key old/audit.key")
+	o.must("keys stage authority")
+	o.write("old/ca.pem", o.must("keys ca"))
+	o.must("keys rotate authority")
+	o.must("nodes rotate c1 l1")
+	o.await("backup tape --credentials old/nodes/l1")
+	verdicts, published := o.must("audit --tenant northline --json"), o.must("keys list --json")
+	table := o.must("audit --tenant northline")
+	oldCA := o.must("keys ca")
+	o.killAll()
+	for _, lost := range []string{"old", "old-data"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(o.dir, lost)))
+	}
+
+	require.Equal(t, table, o.must("backup audit tape --tenant northline"))
+	require.NotContains(t, o.must("backup audit tape --tenant northline --subject nobody"), "CONFIRMED")
+	o.refused("has no tenant", "backup audit tape --tenant southline")
+
+	// The plan has new names and addresses, and leaves the verifiers as they were.
+	o.plan("new", []string{"l7", "l8", "l9"}, "c7", 0)
+	o.refused("another cluster's", "recover tape new --plan plan.json --data new-data/l7 --recovery-key other.key")
+	require.NoDirExists(t, filepath.Join(o.dir, "new-data"))
+	o.must("recover tape new --plan plan.json --data new-data/l7 --recovery-key recovery.key")
+	o.startAll()
+	require.Equal(t, verdicts, o.must("audit --api-key-file tenant.key --json"))
+	require.NotContains(t, oldCA, o.must("keys ca"), "the old authority may have been stolen since the backup")
+	o.await(check)
+	var before, after api.Keyring
+	require.NoError(t, json.Unmarshal([]byte(published), &before))
+	require.NoError(t, json.Unmarshal([]byte(o.must("keys list --json")), &after))
+	for _, key := range after.Keys[:len(before.Keys)] {
+		require.Equal(t, key.Kind != api.KeySigning, key.State == api.KeyRevoked, "%s %s", key.Kind, key.ID)
+	}
+	o.must("audit export history --tenant northline")
+	o.must("verify history --key " + before.AuditKey)
+	require.NotContains(t, o.must("nodes list"), "c1 ")
+
+	// A new recovery key takes the place of the first.
+	o.must("keys recovery second.key")
+	o.refused("not this cluster's recovery key", "api-keys recover --recovery-key recovery.key")
+	o.must("backup tape-2 --credentials new/nodes/l8")
+	o.refused("another cluster's", "recover tape-2 third --data third-data/l7 --recovery-key recovery.key")
+	require.NoError(t, os.RemoveAll(filepath.Join(o.dir, "third-data")))
+	o.must("recover tape-2 third --data third-data/l7 --recovery-key second.key")
+}

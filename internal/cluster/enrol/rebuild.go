@@ -1,0 +1,43 @@
+package enrol
+
+import (
+	"slices"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/keyring"
+)
+
+// StoredKeyring returns the keyring, if that is what a write to the catalog holds.
+func StoredKeyring(put ledger.KV) (*keyring.Encrypted, bool) {
+	value, err := catalog.Decode(ledger.Entry{Key: put.Key, Value: put.Value})
+	encrypted, ok := value.(*keyring.Encrypted)
+	return encrypted, ok && err == nil
+}
+
+// Rebuild replaces the keyring and every node, for a cluster that is made again from a backup under
+// a new authority. Old listings stay, since verdicts name them.
+func Rebuild(tx *catalog.Tx, keys *keyring.Encrypted, nodes []Node) {
+	before := tx.Snapshot()
+	keyrings.Put(tx, keyringID, *keys)
+	for name, old := range Nodes.All(before, "") {
+		successor := slices.IndexFunc(nodes, func(n Node) bool { return n.Spec.Name == name })
+		if successor < 0 {
+			Nodes.Delete(tx, name)
+		}
+		if old.Role() == identity.Verifier && (successor < 0 || nodes[successor].Role() != identity.Verifier) {
+			catalog.Verifiers.Delete(tx, name)
+		}
+	}
+	for id := range tokens.All(before, "") {
+		tokens.Delete(tx, id)
+	}
+	settings, _ := catalog.Cluster.Get(before, catalog.SettingsID)
+	for _, node := range nodes {
+		Nodes.Put(tx, node.Spec.Name, node)
+		if node.Role() == identity.Verifier {
+			list(tx, &node, settings)
+		}
+	}
+}
