@@ -78,7 +78,7 @@ func (a *app) verify(cmd *cobra.Command, file string, options evidence.VerifyOpt
 			fmt.Fprintf(w, "%s\t%d\n", outcome, summary.Outcomes[outcome])
 		}
 		for _, seq := range summary.RestoredAfter {
-			fmt.Fprintf(w, "The ledger was restored from a backup after verdict %d: any returned just after it are lost.\n", seq)
+			fmt.Fprintf(w, "The ledger was restored from a backup, or forced, after verdict %d: any returned just after it may be lost.\n", seq)
 		}
 		if !summary.CompleteAt.IsZero() {
 			fmt.Fprintln(w, "The service signed that the log ended there at", summary.CompleteAt.Format(time.RFC3339))
