@@ -35,6 +35,10 @@ func asReplica(command *cobra.Command, run func(cmd *cobra.Command, args []strin
 		if id.Role != identity.Ledger {
 			return fmt.Errorf("%s holds a %s's credentials, and this command needs a replica's", *dir, id.Role)
 		}
+		if expires := id.Certificate().NotAfter; time.Now().After(expires) {
+			return fmt.Errorf("the certificate in %s expired on %s: use a running replica's folder, or 'regioncheck recover' if none is left",
+				*dir, expires.Format(time.DateOnly))
+		}
 		replicas := ledger.NewClient(id, append(slices.Collect(maps.Values(state.Cluster.Replicas)), state.Spec.Address))
 		defer replicas.Close()
 		return run(cmd, args, entry.Seat{Name: id.Name, Addr: state.Spec.Address}, replicas)

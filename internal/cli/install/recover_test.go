@@ -2,6 +2,7 @@ package install_test
 
 import (
 	"crypto/x509"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/cli"
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
@@ -24,7 +26,7 @@ import (
 func TestRecoveryAfterEvenTheAuthorityHasExpired(t *testing.T) {
 	dir := t.TempDir()
 	var old *install.Installation
-	synctest.Test(t, func(t *testing.T) { //nolint:thelper // its clock reads the year 2000
+	synctest.Test(t, func(t *testing.T) { // its clock reads the year 2000
 		var err error
 		old, err = install.Init(filepath.Join(dir, "old"), plan())
 		require.NoError(t, err)
@@ -32,6 +34,10 @@ func TestRecoveryAfterEvenTheAuthorityHasExpired(t *testing.T) {
 	id, state, err := credentials.Load(old.Credentials("c1"))
 	require.NoError(t, err)
 	require.Less(t, id.Trusted()[0].NotAfter, time.Now())
+
+	var refusal strings.Builder
+	cli.Run(t.Context(), []string{"restore", dir, "--credentials", old.Credentials("l1"), "--data", dir}, nil, io.Discard, &refusal)
+	require.Contains(t, refusal.String(), "expired on 2000-12-31")
 
 	cluster, quietly := ledgertest.Start(t, 1), func(_, _ uint64) {}
 	require.NoError(t, state.Seed.Plant(t.Context(), catalog.New(cluster.Client())))

@@ -11,13 +11,9 @@ import (
 	"regioncheck/internal/ledger/store"
 )
 
-const (
-	// catchUpRate, in bytes a second, paces a replica that copies old entries,
-	// and so the leader that reads them. It is over twice the rate of 64,000 verdicts.
-	catchUpRate = 160 << 20
-	// reserve is the free space below which a replica stops, while the index can still finish a write.
-	reserve = 256 << 20
-)
+// catchUpRate, in bytes a second, paces a replica that copies old entries,
+// and so the leader that reads them. It is over twice the rate of 64,000 verdicts.
+const catchUpRate = 160 << 20
 
 func (e *engine) writeLoop() error {
 	pace := rate.NewLimiter(catchUpRate, catchUpRate/4)
@@ -89,27 +85,4 @@ func (e *engine) applyLoop() error {
 		}
 	}
 	return nil
-}
-
-func (r *Replica) checkSpace() error {
-	// A file system that cannot tell still fails its writes.
-	if usage, err := r.cfg.FS.GetDiskUsage(r.cfg.Dir); err == nil && usage.AvailBytes < reserve {
-		return fmt.Errorf("the disk is full: less than %d MiB is free", reserve>>20)
-	}
-	return nil
-}
-
-func (e *engine) watchSpace() error {
-	ticker := time.NewTicker(reopenPause)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-e.ctx.Done():
-			return nil
-		case <-ticker.C:
-			if err := e.checkSpace(); err != nil {
-				return err
-			}
-		}
-	}
 }

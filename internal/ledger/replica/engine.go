@@ -41,12 +41,11 @@ type engine struct {
 	status    consensus.Status
 	proposals proposals
 	reads     reads
+	intake    intake
 }
 
 func newEngine(r *Replica) (*engine, error) {
-	if err := r.checkSpace(); err != nil {
-		return nil, err
-	}
+	r.measureSpace()
 	e := &engine{
 		Replica: r, events: make(chan func(), eventQueue), applied: make(chan struct{}, 1),
 		proposals: proposals{proposed: map[entry.Position][]*proposal{}, timer: time.NewTimer(0)},

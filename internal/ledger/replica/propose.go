@@ -53,6 +53,9 @@ func (e *engine) propose(kind entry.Kind, payload []byte) (store.Outcome, error)
 }
 
 func (e *engine) submit(p *proposal) (store.Outcome, error) {
+	if e.full() {
+		return store.Outcome{}, errNoRoom
+	}
 	p.done = make(chan decision, 1)
 	e.post(func() { e.proposals.pending = append(e.proposals.pending, p) })
 	return e.decided(p)
@@ -72,6 +75,7 @@ func (e *engine) proposePending() {
 	if e.status.Leader && !e.keepEpoch() {
 		return
 	}
+	ps.refuseIfStalled()
 	ps.turnAway(e.store.Applied().Epoch)
 	for len(ps.pending) > 0 && len(ps.proposed) < entriesInFlight {
 		kind, n, size := ps.pending[0].kind, 1, len(ps.pending[0].payload)

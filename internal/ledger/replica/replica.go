@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,6 +69,7 @@ type Replica struct {
 	clock    *clock.Clock
 	peers    peers
 	metrics  *metrics
+	free     atomic.Uint64 // bytes on the disk
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -104,6 +106,7 @@ func Start(cfg Config) (*Replica, error) {
 		return nil, errors.Join(err, r.lock.Close())
 	}
 	r.peers = peers{identity: cfg.Identity, hear: r.hear}
+	r.free.Store(reserve)
 	r.metrics = newMetrics(r)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(r.accept)
@@ -202,6 +205,9 @@ func (r *Replica) member() entry.Member {
 		own, _ := ask(e, func() entry.Member { return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem()} }) // none if the engine has stopped
 		m.Waiting, m.Problem = own.Waiting, cmp.Or(own.Problem, e.damage.problem())
 	})
+	if m.Problem == "" && r.full() {
+		m.Problem = errFull.Error()
+	}
 	if problem != nil {
 		m.Problem, m.Recovering = problem.Error(), true
 	}

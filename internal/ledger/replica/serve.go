@@ -137,7 +137,7 @@ func (r *Replica) receive(from string, payload []byte) error {
 	m, err := consensus.Decode(payload)
 	if err == nil {
 		// Without an engine the message is lost, as any may be.
-		_ = r.use(func(e *engine) { e.post(func() { e.node.Receive(from, m) }) })
+		_ = r.use(func(e *engine) { e.post(func() { e.receive(from, m) }) })
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -111,7 +112,9 @@ func (e *engine) find(_ *call, request []byte) ([]byte, error) {
 func (e *engine) head(_ *call, tenant []byte) ([]byte, error) {
 	err := e.linearize()
 	if err == nil && e.clock.NowMs()-e.store.Applied().TimeMs > headAgeMs {
-		_, err = e.propose(entry.KindSave, nil)
+		if _, err = e.propose(entry.KindSave, nil); errors.Is(err, errNoRoom) {
+			err = nil // the head is as true with an older time
+		}
 	}
 	if err != nil {
 		return nil, err

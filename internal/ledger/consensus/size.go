@@ -1,0 +1,19 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// PayloadBytes returns the size of the verdicts and catalog changes that the message would add to a log.
+// The few bytes that a new leader must commit count as none.
+func (m *Message) PayloadBytes() (size int) {
+	const epochBytes = entry.HeaderSize + 8
+	for _, e := range m.raft.GetEntries() {
+		if m.kind == kindRaft && e.GetType() == raftpb.EntryNormal && len(e.GetData()) > epochBytes {
+			size += len(e.GetData())
+		}
+	}
+	return size
+}

@@ -1,0 +1,84 @@
+package ledger_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/pki/identity"
+)
+
+func setFree(free uint64, nodes ...*ledgertest.Node) {
+	for _, n := range nodes {
+		n.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 1 << 40})
+	}
+}
+
+func TestFullDisksStopOnlyWrites(t *testing.T) {
+	t.Parallel()
+	for name, fill := range map[string]func(*ledgertest.Cluster) []*ledgertest.Node{
+		"every disk":         func(c *ledgertest.Cluster) []*ledgertest.Node { return c.Nodes },
+		"all but the leader": (*ledgertest.Cluster).Followers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := ledgertest.Start(t, 3)
+			c := cluster.Client()
+			saved := save(t, c, proposal(c, "north", "ann"))
+			full := fill(cluster)
+			setFree(1<<20, full...)
+			for _, n := range full {
+				awaitProblem(cluster, n, "the disk is full")
+			}
+			readsGoOn := func() {
+				require.Equal(t, []ledger.Saved{saved}, audit(t, c))
+				head, err := c.Head(patient(t), "north")
+				require.NoError(t, err)
+				require.Equal(t, saved.Seq, head.Seq)
+				_, err = c.Changes(patient(t), 0, 0)
+				require.NoError(t, err)
+				taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), vfs.NewMem(), "/backup", quietly)
+				require.NoError(t, err)
+				require.True(t, taken.Complete)
+			}
+			// By the end of this wait the ledger's time is old, and a head would ask to write it.
+			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+			defer cancel()
+			_, err := c.Save(ctx, proposal(c, "north", "bob"))
+			require.Error(t, err)
+			readsGoOn()
+			if leader := cluster.Leader(); slices.Contains(full, leader) {
+				leader.Stop()
+				leader.Start()
+				readsGoOn()
+			}
+			setFree(1<<30, full...)
+			require.Greater(t, save(t, c, proposal(c, "north", "cy")).Seq, saved.Seq)
+		})
+	}
+}
+
+func TestASoleReplicaWithAFullDiskGivesUpItsBallastAndSavesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	c, n := cluster.Client(), cluster.Nodes[0]
+	for _, free := range []uint64{1 << 30, 1} {
+		setFree(free, n)
+		require.Eventually(t, func() bool {
+			_, err := n.Disk.Stat(ledgertest.Dir + "/ballast")
+			return (err == nil) == (free > 1)
+		}, ledgertest.Patience, 10*time.Millisecond)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := c.Save(ctx, proposal(c, "north", "ann"))
+	require.Error(t, err)
+	require.Empty(t, audit(t, c))
+}

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/ledger/consensus"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/rpc"
+)
+
+// A replica whose disk is full goes on voting and serving reads, and stops its log from growing.
+const (
+	// reserve is the free space below which a disk counts as full.
+	reserve = 256 << 20
+	// catchUpBytes is what a full replica still takes in one term, since a new leader serves no read
+	// until a majority has all its log. It takes none with less than leastFree.
+	catchUpBytes = 16 << 20
+	leastFree    = 32 << 20
+	// The ballast file holds space to give back when something else fills the disk, since a start must write.
+	ballastFile  = "ballast"
+	ballastBytes = 64 << 20
+	// stallTime is how long a leader's entries go uncommitted before it takes no more.
+	stallTime = 2 * time.Second
+)
+
+var (
+	errFull   = fmt.Errorf("the disk is full: less than %d MiB is free", reserve>>20)
+	errNoRoom = fmt.Errorf("%w: the ledger takes no writes", rpc.ErrElsewhere)
+)
+
+func (r *Replica) full() bool { return r.free.Load() < reserve }
+
+// measureSpace notes the free space, and makes or gives up the ballast.
+func (r *Replica) measureSpace() {
+	disk, path := r.cfg.FS, r.cfg.FS.PathJoin(r.cfg.Dir, ballastFile)
+	usage, err := disk.GetDiskUsage(r.cfg.Dir)
+	if err != nil {
+		r.free.Store(math.MaxUint64) // a file system that cannot tell still fails its writes
+		return
+	}
+	if wasFull := r.free.Swap(usage.AvailBytes) < reserve; r.full() && !wasFull {
+		r.metrics.failures.Inc()
+		r.cfg.Log.Error("this replica saves no more verdicts, and still serves reads", "dir", r.cfg.Dir, "error", errFull)
+	}
+	switch _, err = disk.Stat(path); {
+	case err == nil && usage.AvailBytes < leastFree:
+		err = disk.Remove(path)
+	case errors.Is(err, fs.ErrNotExist) && usage.AvailBytes > reserve+ballastBytes:
+		err = makeBallast(disk, path)
+	default:
+		return
+	}
+	if err != nil {
+		r.cfg.Log.Warn("cannot set space aside or give it back", "file", path, "error", err)
+	}
+}
+
+func makeBallast(disk vfs.FS, path string) error {
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Preallocate(0, ballastBytes), file.Close())
+}
+
+func (e *engine) watchSpace() error {
+	for sleep.For(e.ctx, reopenPause) == nil {
+		if e.measureSpace(); e.full() && e.currentStatus().Leader && e.othersHaveRoom() {
+			e.post(func() { e.node.HandOver() })
+		}
+	}
+	return context.Cause(e.ctx)
+}
+
+// othersHaveRoom reports whether a majority could save verdicts without this replica.
+func (e *engine) othersHaveRoom() bool {
+	var well int
+	for _, link := range e.peers.all() {
+		ctx, cancel := context.WithTimeout(e.ctx, reopenPause)
+		reply, err := link.Call(ctx, nil, rpc.KindStatus, nil)
+		cancel()
+		var m entry.Member
+		if err == nil && json.Unmarshal(reply, &m) == nil && m.Problem == "" && !m.Learner && !m.Recovering {
+			well++
+		}
+	}
+	return well >= e.currentStatus().View.Quorum()
+}
+
+// intake counts the bytes of entries that a replica has been sent in a term. The loop owns it.
+type intake struct {
+	term  uint64
+	bytes int
+}
+
+// receive gives the node a message, unless there is no room for its entries. Raft sends them again.
+func (e *engine) receive(from string, m consensus.Message) {
+	if e.intake.term != e.status.Term {
+		e.intake = intake{term: e.status.Term}
+	}
+	size := m.PayloadBytes()
+	if size > 0 && e.full() && (e.intake.bytes > catchUpBytes || e.free.Load() < leastFree) {
+		return
+	}
+	e.intake.bytes += size
+	e.node.Receive(from, m)
+}
+
+// refuseIfStalled keeps proposals from piling up at a leader whose followers have no room.
+func (ps *proposals) refuseIfStalled() {
+	if len(ps.proposed) > 0 && time.Since(ps.lastAt) > stallTime {
+		ps.track(entry.Position{}, errNoRoom, ps.pending...)
+		ps.pending = nil
+	}
+}
