@@ -116,6 +116,10 @@ func (p *process) usage() Usage {
 	if usage, err := ProcessUsage(p.cmd.Process.Pid); err == nil && p.running() {
 		return usage
 	}
-	<-p.ended
+	select {
+	case <-p.ended:
+	case <-time.After(time.Second):
+		return Usage{} // it still runs, so it is the reading that failed
+	}
 	return Usage{CPU: p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()}
 }

@@ -17,6 +17,7 @@ type Prover interface {
 	Tick(now time.Duration)
 	Receive(now time.Duration, verifier int, packet []byte)
 	Deadline() time.Duration
+	Leave(verifier int)
 	Done() bool
 }
 
@@ -114,6 +115,7 @@ func (c *Call) SendAfter(wait time.Duration, verifier int, packet []byte) {
 func (c *Call) begin() {
 	c.network.calls[c.challenge] = c
 	c.now = Now()
+	c.openStreams()
 	c.prover.Tick(c.now)
 	c.settle()
 }
@@ -122,6 +124,7 @@ func (c *Call) end() {
 	if !c.over {
 		c.over = true
 		delete(c.network.calls, c.challenge)
+		c.closeStreams()
 		close(c.ended)
 	}
 }
@@ -172,7 +175,7 @@ func (c *Call) deliver(tag int, data []byte, due Time) {
 			c.slip = max(c.slip, now-due)
 			l.noteSent(data, due, now)
 		}
-		c.network.socket.send(data, l.to.UDP)
+		c.transmit(verifier, data)
 	case atProxy:
 		if reply := c.proxy(verifier, data); reply != nil {
 			c.line.hold(due+l.toProxy, c, verifier*stops+atVerifierFromProxy, reply)

@@ -61,6 +61,7 @@ type line struct {
 	spare             []*parcel
 	sources           map[int32]source
 	inbox             *inbox
+	record            [maxPacket]byte // scratch space for streams
 	running           []func()
 	stopping          bool
 }

@@ -15,6 +15,8 @@ import (
 type Network struct {
 	fleet *Fleet
 	line  *line
+	// streams is set in the copy that a browser gets, and has its connection to each verifier of its challenge.
+	streams []stream
 
 	// The line owns these.
 	socket *socket

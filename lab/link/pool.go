@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -15,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sync/semaphore"
 
 	"regioncheck/api"
 )
@@ -36,8 +39,11 @@ type PoolConfig struct {
 // keep waiting for milliseconds. Alone in a process, a line depends on no other thread.
 type Pool[Job, Result any] struct {
 	fleet   *Fleet
+	source  netip.Addr
 	workers []*worker[Job, Result]
 	unwatch func()
+	// descriptors has room for maxConnections.
+	descriptors *semaphore.Weighted
 }
 
 // setup is the first message to a worker.
@@ -48,9 +54,10 @@ type setup struct {
 
 // order is each later message.
 type order[Job, Result any] struct {
-	Number    uint64
-	Challenge *api.Challenge
-	Job       Job
+	Number      uint64
+	Challenge   *api.Challenge
+	Job         Job
+	Connections []Connection // a browser's, whose descriptors go ahead of the order
 
 	replied chan *reply[Result]
 }
@@ -72,12 +79,13 @@ func (r *reply[Result]) err() error {
 // Thousands of checks may wait for one worker, so they wait on channels. With Go 1.26, moving the stack of a goroutine
 // that waits for a mutex takes time in proportion to the number of other waiters.
 type worker[Job, Result any] struct {
-	process *exec.Cmd
-	stdin   io.WriteCloser
-	cuts    *os.File // a pipe of their own, so that cuts never queue behind jobs
-	orders  chan *order[Job, Result]
-	open    atomic.Int64
-	gone    chan struct{}
+	process     *exec.Cmd
+	stdin       io.WriteCloser
+	cuts        *os.File // a pipe of their own, so that cuts never queue behind jobs
+	descriptors *net.UnixConn
+	orders      chan *order[Job, Result]
+	open        atomic.Int64
+	gone        chan struct{}
 
 	mu      sync.Mutex
 	waiting map[uint64]chan *reply[Result]
@@ -85,7 +93,7 @@ type worker[Job, Result any] struct {
 
 // StartPool starts the processes.
 func StartPool[Job, Result any](config PoolConfig) (*Pool[Job, Result], error) {
-	p := &Pool[Job, Result]{fleet: config.Fleet, unwatch: func() {}}
+	p := &Pool[Job, Result]{fleet: config.Fleet, source: config.SourceIP, unwatch: func() {}, descriptors: semaphore.NewWeighted(maxConnections)}
 	first := setup{SourceIP: config.SourceIP}
 	for _, m := range config.Fleet.members {
 		first.Verifiers = append(first.Verifiers, m.Verifier)
@@ -112,8 +120,13 @@ func startWorker[Job, Result any](cpu int, first setup) (*worker[Job, Result], e
 		return nil, err
 	}
 	defer theirs.Close()
+	descriptors, theirDescriptors, err := socketPair()
+	if err != nil {
+		return nil, errors.Join(err, cuts.Close())
+	}
+	defer theirDescriptors.Close()
 	process := exec.Command("/proc/self/exe")
-	process.ExtraFiles = []*os.File{theirs}
+	process.ExtraFiles = []*os.File{theirs, theirDescriptors}
 	process.Args = []string{workerName}
 	process.Env = append(os.Environ(), "GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1", "GOGC=off", "GOMEMLIMIT="+workerMemory)
 	process.Stderr = os.Stderr
@@ -132,11 +145,12 @@ func startWorker[Job, Result any](cpu int, first setup) (*worker[Job, Result], e
 		started <- process.Start()
 	}()
 	if err := <-started; err != nil {
-		return nil, errors.Join(err, cuts.Close())
+		return nil, errors.Join(err, cuts.Close(), descriptors.Close())
 	}
 	ready := make(chan *reply[Result], 1)
 	w := &worker[Job, Result]{
-		process: process, stdin: stdin, cuts: cuts, orders: make(chan *order[Job, Result], 256), gone: make(chan struct{}),
+		process: process, stdin: stdin, cuts: cuts, descriptors: descriptors,
+		orders: make(chan *order[Job, Result], 256), gone: make(chan struct{}),
 		waiting: map[uint64]chan *reply[Result]{0: ready},
 	}
 	go w.listen(gob.NewDecoder(stdout))
@@ -150,6 +164,12 @@ func startWorker[Job, Result any](cpu int, first setup) (*worker[Job, Result], e
 
 // Do gives a challenge to the line with the fewest, and waits for the result.
 func (p *Pool[Job, Result]) Do(ctx context.Context, challenge *api.Challenge, job Job) (Result, error) {
+	return p.DoOver(ctx, nil, challenge, job)
+}
+
+// DoOver is Do over a browser's connections, or over UDP if there are none.
+func (p *Pool[Job, Result]) DoOver(ctx context.Context, connections []Connection, challenge *api.Challenge, job Job) (Result, error) {
+	defer p.descriptors.Release(int64(len(connections)))
 	p.fleet.countExchanges(challenge)
 	w, fewest := p.workers[0], p.workers[0].open.Load()
 	for _, other := range p.workers[1:] {
@@ -159,7 +179,7 @@ func (p *Pool[Job, Result]) Do(ctx context.Context, challenge *api.Challenge, jo
 	}
 	w.open.Add(1)
 	defer w.open.Add(-1)
-	o := &order[Job, Result]{Challenge: challenge, Job: job, replied: make(chan *reply[Result], 1)}
+	o := &order[Job, Result]{Challenge: challenge, Job: job, Connections: connections, replied: make(chan *reply[Result], 1)}
 	select {
 	case w.orders <- o:
 	case <-w.gone:
@@ -200,7 +220,7 @@ func (w *worker[Job, Result]) write(first setup) {
 			w.mu.Lock()
 			w.waiting[number] = o.replied
 			w.mu.Unlock()
-			err = encoder.Encode(o)
+			err = cmp.Or(handOver(w.descriptors, o.Connections), encoder.Encode(o))
 		case <-w.gone:
 			return
 		}
@@ -233,5 +253,5 @@ func (w *worker[Job, Result]) listen(replies *gob.Decoder) {
 func (w *worker[Job, Result]) close() {
 	_ = w.stdin.Close()
 	<-w.gone
-	_ = w.cuts.Close()
+	_, _ = w.cuts.Close(), w.descriptors.Close()
 }

@@ -71,6 +71,7 @@ func (r *record) secondShortest() (injected, kept time.Duration, answered int) {
 // Record writes what the link did into a check, with times counted from start. Call it once Run has returned.
 func (c *Call) Record(check *history.Check, start Time) {
 	check.Links = make([]history.Link, 0, len(c.legs))
+	var handshakes time.Duration
 	for i := range c.legs {
 		l := &c.legs[i]
 		injected, kept, answered := l.secondShortest()
@@ -87,7 +88,11 @@ func (c *Call) Record(check *history.Check, start Time) {
 		if l.reported {
 			// A hello and its report make one more round trip than there are probes.
 			check.FlightMs = max(check.FlightMs, Millis(time.Duration(answered+1)*2*l.oneWay))
+			handshakes = max(handshakes, handshakeTrips*2*l.oneWay)
 		}
+	}
+	if c.network.streams != nil {
+		check.FlightMs += Millis(handshakes)
 	}
 }
 

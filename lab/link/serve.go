@@ -22,8 +22,8 @@ const (
 	// workerMemory is how much a worker allocates before it collects. Little of it is live, so that takes about a
 	// millisecond, a few times a minute.
 	workerMemory = "256MiB"
-	// cutsFile is the descriptor on which a worker hears of cuts.
-	cutsFile = 3
+	// A worker hears of cuts on cutsFile, and gets browsers' connections on descriptorsFile.
+	cutsFile, descriptorsFile = 3, 4
 )
 
 // Serve returns at once, unless a Pool started this process. Then it does the pool's jobs, each in a goroutine that
@@ -80,8 +80,16 @@ func serve[Job, Result any](do func(*Network, *api.Challenge, Job) (Result, erro
 		if err := orders.Decode(o); err != nil {
 			return err
 		}
+		network := n
+		if o.Connections != nil {
+			streams, err := takeOver(descriptorsFile, o.Connections)
+			if err != nil {
+				return err
+			}
+			network = n.overStreams(streams, o.Challenge)
+		}
 		go func() {
-			result, err := do(n, o.Challenge, o.Job)
+			result, err := do(network, o.Challenge, o.Job)
 			answer(o.Number, result, err)
 		}()
 	}

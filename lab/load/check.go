@@ -17,6 +17,7 @@ import (
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
 	"regioncheck/lab/load/cheat"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 
@@ -67,7 +68,14 @@ func (c *check) play(ctx context.Context) error {
 	}
 	issued := link.Now()
 	c.line.Challenge, c.line.IssuedMs, c.expires = challenge.ID, link.Millis(issued-c.origin), issued+api.ChallengeLife
-	m, err := c.generator.lines.Do(ctx, challenge, j)
+	var connections []link.Connection
+	if c.Transport == scenario.Browser {
+		if connections, err = c.generator.lines.Connect(ctx, j.path(), challenge); err != nil {
+			return err
+		}
+	}
+	readyMs := link.Millis(link.Now() - c.origin)
+	m, err := c.generator.lines.DoOver(ctx, connections, challenge, j)
 	if err != nil {
 		return err
 	}
@@ -77,7 +85,7 @@ func (c *check) play(ctx context.Context) error {
 		c.line.Lat, c.line.Lon = m.Copies[0].Lat, m.Copies[0].Lon
 	}
 	c.takeLies(j.Cheater, challenge)
-	c.line.QueuedMs = max(0, math.Round(1000*(m.BeganMs-c.line.IssuedMs))/1000)
+	c.line.QueuedMs = max(0, math.Round(1000*(m.BeganMs-readyMs))/1000)
 	if c.hold > 0 {
 		c.line.HoldMs = link.Millis(c.hold)
 		_ = sleep.For(ctx, c.hold)

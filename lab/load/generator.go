@@ -65,7 +65,9 @@ func Lines(s *scenario.Scenario, scale float64) int {
 	const checksPerLine = 1400 // a second, which keeps a line at work about two thirds of the time
 	total := 0.0
 	for _, stream := range s.Load {
-		total += peak(stream.Rate)
+		if total += peak(stream.Rate); stream.Transport == scenario.Browser {
+			total += peak(stream.Rate) // TCP and TLS cost a line as much again
+		}
 	}
 	return int(math.Ceil(total * scale / checksPerLine))
 }
@@ -127,7 +129,9 @@ type Prover struct {
 	Kind     string
 	Position geo.Point
 	Hint     bool
-	Policy   api.Policy
+	// Transport is scenario.Browser, or else the prover uses UDP.
+	Transport string
+	Policy    api.Policy
 }
 
 // Result is how one check went. Verdict is nil if there was none, and then the check's answers say why.

@@ -27,6 +27,13 @@ type job struct {
 	OriginNs int64
 }
 
+func (j job) path() link.Path {
+	if j.Cheater != nil {
+		return j.Cheater.Path()
+	}
+	return *j.Path
+}
+
 // measured is what a job earned.
 type measured struct {
 	Submissions       []api.Submission

@@ -136,7 +136,7 @@ func (r *run) player(ctx context.Context, c *crowd, first *slot, more <-chan *sl
 
 func (r *run) play(ctx context.Context, crowd *crowd, s *slot) {
 	p := crowd.prover(s.member)
-	p.Hint = s.hint
+	p.Hint, p.Transport = s.hint, crowd.stream.Transport
 	c := r.newCheck(p, r.origin, r.origin+s.at, s.seed)
 	c.hold, c.resubmit = scenario.Duration(crowd.stream.HoldSeconds), s.resubmit
 	if err := c.play(ctx); err != nil {

@@ -75,11 +75,16 @@ func New(kind, regionID string, position geo.Point, fleet *link.Fleet, slow floa
 	return c, nil
 }
 
+// Path returns the cheater's links.
+func (c *Cheater) Path() link.Path {
+	return link.Path{Map: world.BestMap(), Position: c.Position, Slow: c.Slow}
+}
+
 // Attack plays a challenge up to the point of submitting. The random numbers choose among the ways to play one kind.
 func (c *Cheater) Attack(ctx context.Context, network *link.Network, challenge *api.Challenge, key prover.Signer, rng *rand.Rand) (Attempt, error) {
 	g := &game{
 		Cheater: c, fleet: network.Fleet(), challenge: challenge, key: key, rng: rng,
-		path: link.Path{Map: world.BestMap(), Position: c.Position, Slow: c.Slow},
+		path: c.Path(),
 	}
 	var err error
 	if g.Call, err = network.Dial(g.path, challenge); err == nil {

@@ -83,6 +83,8 @@ func (s *Stream) check() error {
 		return errors.New("tenant is missing")
 	case s.From != FromPlaces && s.From != FromSites:
 		return fmt.Errorf("from is %q, not places or sites", s.From)
+	case s.Transport != UDP && s.Transport != Browser:
+		return fmt.Errorf("transport is %q, not udp or browser", s.Transport)
 	case len(s.Rate) == 0:
 		return errors.New("rate needs at least one [second, checks a second] point")
 	case s.Subjects < 1:

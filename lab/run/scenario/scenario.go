@@ -36,6 +36,12 @@ const (
 	FromSites  = "sites"
 )
 
+// How a stream's provers reach verifiers.
+const (
+	UDP     = "udp"
+	Browser = "browser" // WebSocket, with a TLS handshake for every exchange
+)
+
 // CheaterKinds lists the keys that Stream.Cheaters may have.
 var CheaterKinds = []string{"outside", "delay", "relay", "guess", "replay", "withhold", "forge", "copies"}
 
@@ -49,6 +55,7 @@ type Stream struct {
 	Subjects    int                `json:"subjects"`
 	Zipf        float64            `json:"zipf"`
 	Hint        float64            `json:"hint"`
+	Transport   string             `json:"transport"`
 	HoldSeconds float64            `json:"hold_seconds"`
 	Resubmit    float64            `json:"resubmit"`
 	// Policy is that of every ask.
@@ -59,7 +66,7 @@ type Stream struct {
 // UnmarshalJSON starts from the defaults, because zero is a meaningful hint or resubmit share.
 func (s *Stream) UnmarshalJSON(data []byte) error {
 	type plain Stream
-	*s = Stream{From: FromPlaces, Subjects: 1_000_000, Hint: 1, Resubmit: 0.01}
+	*s = Stream{From: FromPlaces, Subjects: 1_000_000, Hint: 1, Transport: UDP, Resubmit: 0.01}
 	return json.Unmarshal(data, (*plain)(s), json.RejectUnknownMembers(true))
 }
 

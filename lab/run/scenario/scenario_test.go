@@ -17,7 +17,7 @@ func TestDefaults(t *testing.T) {
 	s, err := Parse([]byte("\ufeff" + least + "\r\n"))
 	require.NoError(t, err)
 	assert.Equal(t, &Scenario{Seed: 1, Seconds: 10, Map: "fibre", Coordinators: 3, Replicas: 3, Load: []Stream{
-		{Tenant: "t", From: FromPlaces, Rate: Rate{{0, 5}}, Subjects: 1_000_000, Hint: 1, Resubmit: 0.01},
+		{Tenant: "t", From: FromPlaces, Rate: Rate{{0, 5}}, Subjects: 1_000_000, Hint: 1, Transport: UDP, Resubmit: 0.01},
 	}}, s)
 }
 
