@@ -260,7 +260,7 @@ func TestReturnerThatAForceLostNothingOfJoinsUnaided(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c, dead, restarted := cluster.Client(), cluster.Leader(), cluster.Followers()[0]
 	p := proposal(c, "north", "ann")
-	saved := save(t, c, p)
+	saved, open := save(t, c, p), proposal(c, "north", "bob")
 	ledgertest.PowerCut(100, dead, restarted)
 	restarted.Start()
 	awaitProblem(cluster, restarted, "waiting to hear from "+dead.Name)
@@ -268,6 +268,8 @@ func TestReturnerThatAForceLostNothingOfJoinsUnaided(t *testing.T) {
 	_, err := c.Head(patient(t), "north")
 	require.NoError(t, err)
 	require.Equal(t, saved, save(t, c, p))
+	_, err = c.Save(patient(t), open)
+	require.ErrorIs(t, err, ledger.ErrExpired, "nobody can tell that the force lost no verdict of it")
 	dead.Start()
 	cluster.AwaitReady()
 }
@@ -371,6 +373,38 @@ func TestOldLedgerThatReturnsAfterARestoreIsNotFollowed(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestClientFollowsNoOldLeaderWhileTheRestoredLedgerHasNone(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	c, old, tape := cluster.Client(), cluster.Nodes[0], vfs.NewMem()
+	restored, second := cluster.NewNode(), cluster.NewNode()
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+	require.NoError(t, err)
+	old.Kill()
+	_, err = restore(t, tape, restored)
+	require.NoError(t, err)
+	restored.Start()
+	second.Start()
+	operator := cluster.NewClient(identity.Coordinator)
+	require.NoError(t, operator.AddMember(patient(t), second.Name, second.Addr))
+	cluster.Await(func() error {
+		status, err := operator.Status(patient(t))
+		if len(status.Members) < 2 || slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Learner || !m.Up }) {
+			return fmt.Errorf("there is one voter in %+v: %w", status, err)
+		}
+		return nil
+	})
+	ledgertest.PowerCut(100, restored, second)
+	restored.Start()
+	awaitProblem(cluster, restored, "waiting to hear")
+	newcomer := cluster.NewClient(identity.Coordinator)
+	_, err = newcomer.Status(patient(t))
+	require.NoError(t, err)
+	old.Start()
+	cluster.Await(old.Ready)
+	requireNoVerdict(t, newcomer, proposal(c, "north", "ann"))
 }
 
 func TestOldReplicasStopWhenTheyHearTheRestoredLeader(t *testing.T) {

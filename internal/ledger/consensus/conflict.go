@@ -63,7 +63,9 @@ func (n *Node) excludes(theirs fingerprint) bool {
 	case theirs.Index == 0 || n.cfg.skipConflicts:
 		return false
 	case theirs.Index > n.final():
-		return n.durable.History().Replaces(theirs.History()) && !n.holds(theirs.Position)
+		// This log ends in a force that never committed, on a clock that was ahead. It would win an election.
+		return n.durable.History().Replaces(theirs.History()) && !n.holds(theirs.Position) &&
+			theirs.History().Replaces(n.fingerprint(n.final()).History())
 	}
 	ours := n.fingerprint(theirs.Index)
 	return ours.Term != theirs.Term || ours.sum != theirs.sum && ours.sum != 0 && theirs.sum != 0
