@@ -106,7 +106,7 @@ func TestASlowHandshakeIsWaitedFor(t *testing.T) {
 		return nil, nil                     //nolint:nilnil // keeps the configuration
 	}
 	server.StartTLS()
-	assert.NoError(t, submit(t, client.Config{URLs: []string{server.URL, server.URL}}, pem))
+	assert.NoError(t, submit(t, client.Config{URLs: []string{server.URL}}, pem))
 }
 
 func TestACallDoesNotWaitOutASilentCoordinator(t *testing.T) {

@@ -28,6 +28,13 @@ type Outage struct {
 	Hinted Share `json:"confirmed_of_hinted_provable"`
 	// NormalAfter is from its healing until the start of a window of checks that got normal service.
 	NormalAfter Ms `json:"normal_after_ms"`
+	// Answered is the share of the honest checks, due during it or the two seconds after, that got a verdict.
+	Answered Share `json:"answered"`
+	// These are honest checks' waits: in the five seconds before it, from two seconds into it until it heals, and in
+	// the five seconds that start ten after that.
+	Before Spread `json:"wait_before"`
+	During Spread `json:"wait_during"`
+	After  Spread `json:"wait_after"`
 }
 
 func (r *Report) measureOutages(record *history.Record) {
@@ -45,18 +52,19 @@ func (r *Report) measureOutages(record *history.Record) {
 		return
 	}
 	var verdicts []float64
-	var hinted []*history.Check
+	var honest []*history.Check
 	for i := range record.Checks {
 		c := &record.Checks[i]
 		if verdict := c.Verdict(); verdict != nil {
 			verdicts = append(verdicts, verdict.GotMs)
 		}
-		if c.Kind == history.Honest && c.Hint && c.Provable {
-			hinted = append(hinted, c)
+		if c.Kind == history.Honest {
+			honest = append(honest, c)
 		}
 	}
 	slices.Sort(verdicts)
-	slices.SortFunc(hinted, func(a, b *history.Check) int { return cmp.Compare(a.StartMs, b.StartMs) })
+	slices.SortFunc(honest, func(a, b *history.Check) int { return cmp.Compare(a.StartMs, b.StartMs) })
+	hinted := slices.DeleteFunc(slices.Clone(honest), func(c *history.Check) bool { return !c.Hint || !c.Provable })
 	for i := range r.Faults {
 		o := &r.Faults[i]
 		from, to := float64(o.FromMs), float64(o.ToMs)
@@ -65,7 +73,22 @@ func (r *Report) measureOutages(record *history.Record) {
 			o.Hinted.add(isConfirmed(c.Verdict()))
 		}
 		o.NormalAfter = Ms(normalAfter(hinted, to, r.Scenario.Seconds*1000))
+		for _, c := range dueBetween(honest, from, to+afterFaultMs) {
+			o.Answered.add(c.Verdict() != nil)
+		}
+		const spanMs, settleMs = 5000, 10_000
+		o.Before = waitsOf(dueBetween(honest, from-beforeFaultMs-spanMs, from-beforeFaultMs))
+		o.During = waitsOf(dueBetween(honest, min(from+afterFaultMs, to), to))
+		o.After = waitsOf(dueBetween(honest, to+settleMs, to+settleMs+spanMs))
 	}
+}
+
+func waitsOf(checks []*history.Check) Spread {
+	var waits times
+	for _, c := range checks {
+		waits.add(wait(c, c.Verdict()))
+	}
+	return waits.spread()
 }
 
 // longestPause looks at the gaps between verdicts that touch a span. It is endless if the verdicts ended within it.

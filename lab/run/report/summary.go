@@ -115,14 +115,15 @@ func (r *Report) printTimeline(row printer) {
 
 func (r *Report) printFaults(row printer) {
 	if len(r.Faults) > 0 {
-		row("\nFault\tfrom s\tto s\tlongest pause ms\thinted, provable\tnormal after ms")
+		row("\nFault\tfrom s\tto s\tlongest pause ms\thinted, provable\tnormal after ms\tanswered\tp99 before\tduring\tafter")
 	}
 	for _, o := range r.Faults {
 		nodes := slices.Min(o.Nodes)
 		if len(o.Nodes) > 1 {
 			nodes += fmt.Sprintf(" and %d more", len(o.Nodes)-1)
 		}
-		row("%s %s\t%.2f\t%.2f\t%v\t%v\t%v", o.Do, nodes, o.FromMs/1000, o.ToMs/1000, o.Pause, o.Hinted, o.NormalAfter)
+		row("%s %s\t%.2f\t%.2f\t%v\t%v\t%v\t%v\t%v\t%v\t%v",
+			o.Do, nodes, o.FromMs/1000, o.ToMs/1000, o.Pause, o.Hinted, o.NormalAfter, o.Answered, o.Before.P99, o.During.P99, o.After.P99)
 	}
 }
 

@@ -1,0 +1,49 @@
+package coordinator_test
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/lab/cluster/sandbox"
+	"regioncheck/lab/labtest"
+	"regioncheck/lab/run/scenario"
+)
+
+func TestBlockedProbesKeepAVerifierOutOfChallengesUntilTheyPass(t *testing.T) {
+	t.Parallel()
+	const victim = "slc-1"
+	lab := labtest.Start(t, sandbox.Config{Faults: map[scenario.Action]scenario.Role{scenario.BlockProbes: scenario.Verifier}})
+	tenant, key := lab.As(lab.APIKeys[sandbox.Tenant]), sig.NewSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	await := func(picked bool) {
+		require.Eventually(t, func() bool {
+			issued, err := tenant.Challenge(t.Context(), api.Ask{Region: "US-CO", Subject: rand.Text(), SubjectKey: key.Public().String()})
+			return err == nil && slices.ContainsFunc(issued.Verifiers, func(v api.Target) bool { return v.ID == victim }) == picked
+		}, 40*time.Second, 100*time.Millisecond)
+	}
+	await(true)
+	require.True(t, lab.Injure(scenario.BlockProbes, victim))
+	await(false)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		metrics, _ := lab.Ops(t.Context(), "coordinator-1", "/metrics")
+		for _, line := range []string{
+			`regioncheck_verifier_route_failing{cause="no_reply",route="udp/ipv4",verifier="slc-1"} 1`,
+			`regioncheck_verifier_route_failing{cause="no_reply",route="websocket/ipv4",verifier="slc-1"} 1`,
+			`regioncheck_verifiers{state="unreachable"} 1`, `regioncheck_region_surrounded{region="US-CO"} 1`,
+		} {
+			assert.Contains(c, string(metrics), line)
+		}
+	}, 20*time.Second, 100*time.Millisecond)
+	metrics, err := lab.Ops(t.Context(), "replica-1", "/metrics")
+	require.NoError(t, err)
+	assert.Regexp(t, `(?s)regioncheck_ledger_disk_free_bytes [1-9].*regioncheck_node_time_seconds [1-9]`, string(metrics))
+	require.NoError(t, lab.Heal(scenario.BlockProbes, victim))
+	await(true)
+}
