@@ -80,7 +80,7 @@ func (n *Node) refuse(p *peer, m Message) {
 	delete(n.recovery.answers, p.name)
 	delete(n.election.votes, p.name)
 	if m.kind == kindAsk {
-		n.tell(p, Message{kind: kindRefuse})
+		n.tell(p, Message{kind: kindRefuse, nonce: m.run})
 	}
 	// Histories are ordered by clocks, so a later one that has no leader stops nobody.
 	ours := entry.View{History: n.fingerprint(n.final()).History(), Roll: n.roll}

@@ -23,7 +23,7 @@ func (n *Node) Force(now time.Time) error {
 	case len(answered) < n.known.Quorum():
 		return errors.New("fewer than a majority of the replicas answer: start more of them, or restore a backup")
 	}
-	term, best := n.tally()
+	term, best := n.tally(n.known.Voters())
 	if best.Behind(n.known.At) {
 		return errors.New("no replica that answers can read its log as far as the last change of members: start the others, or restore a backup")
 	}

@@ -34,7 +34,7 @@ type Message struct {
 	token uint64
 	// raft also holds the range of a fetch, and the entries of a copy.
 	raft *raftpb.Message
-	// nonce is chosen in an ask or a fetch, and echoed in its answer.
+	// nonce is chosen in an ask or a fetch, and echoed in its answer. A refusal has the asker's run.
 	nonce    uint64
 	view     entry.View
 	standing standing

@@ -378,17 +378,14 @@ func (s *sim) heed(m *machine, tries int) {
 	if _, seated := s.roll.Seat(m.name); !seated {
 		return
 	}
-	switch m.node.Status().Stop {
-	case Conflicting:
-		if s.history.Replaces(end(m.disk.entries).History()) {
-			s.forget(m, &disk{})
-		}
-	case Damaged, MajorityLost:
-		if s.force(m); tries == 4 {
-			s.count("restores that were called for")
-			s.restore(&machine{disk: &disk{entries: s.committed, commit: uint64(len(s.committed))}}, m)
-		}
-	case Running, Diverged:
+	switch stop := m.node.Status().Stop; {
+	case stop == Conflicting && s.history.Replaces(end(m.disk.entries).History()):
+		s.forget(m, &disk{})
+	case stop != Running && tries == 4:
+		s.count("restores that were called for")
+		s.restore(&machine{disk: &disk{entries: s.committed, commit: uint64(len(s.committed))}}, m)
+	case stop == Damaged || len(m.node.Waiting()) > 0 && len(s.roll.Voters()) == 2:
+		s.force(m)
 	}
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -87,8 +88,18 @@ func (n *Node) hearStanding(p *peer, m Message) {
 
 // Waiting names the replicas that keep this one from taking part: they are silent, or cannot read their logs.
 func (n *Node) Waiting() []string {
-	return n.awaited(func(a standing) bool { return !a.damaged })
+	if r := &n.recovery; r.settled && n.leader == raft.None && !n.caughtUp() {
+		// A learner that may have been promoted has the best log, and cannot lead.
+		for _, name := range slices.Sorted(maps.Keys(r.answers)) {
+			if _, best := n.tally(n.known.Voters()); r.answers[name].last == r.floor && best.Behind(r.floor) {
+				return []string{name}
+			}
+		}
+	}
+	return n.awaited(standing.counts)
 }
+
+func (a standing) counts() bool { return !a.damaged }
 
 func (n *Node) silent() []string { return n.awaited(func(standing) bool { return true }) }
 
@@ -118,11 +129,12 @@ func (n *Node) witnesses() []string {
 }
 
 // tally returns the highest term and the best log among the answers, and this replica's own.
-func (n *Node) tally() (term uint64, best entry.Position) {
+// Only the named replicas' logs count.
+func (n *Node) tally(names []string) (term uint64, best entry.Position) {
 	term, best = n.state.Term, n.last
 	for name, a := range n.recovery.answers {
 		// A learner's log may be longer than any voter's, and has helped to commit only if it holds a promotion.
-		counts := slices.Contains(n.known.Voters(), name) || a.changing && slices.Contains(n.witnesses(), name)
+		counts := slices.Contains(names, name) && (a.changing || slices.Contains(n.known.Voters(), name))
 		if term = max(term, a.term); counts && best.Behind(a.last) {
 			best = a.last
 		}
@@ -146,7 +158,7 @@ func (n *Node) closeRound() {
 			leader = a
 		}
 	}
-	term, best := n.tally()
+	term, best := n.tally(n.witnesses())
 	founding := best.Index == 0 && n.known.Version <= 1 && n.known.History.Floor() == 0
 	old := (best.Behind(n.known.At) || n.known.History.Replaces(best.History())) && !founding && !n.forcedSince(term)
 	r.majorityLost = false
@@ -156,7 +168,7 @@ func (n *Node) closeRound() {
 		// who has every committed entry, has stopped counting its earlier runs.
 		n.settle(term, leader.last)
 	case n.ticks < aloneTicks && (best.Index == 0 || n.alone(n.known.Roll)):
-	case len(n.Waiting()) > 0:
+	case len(n.awaited(standing.counts)) > 0:
 	case old || n.emptiedVoters() >= n.known.Quorum() && !n.forcedSince(term):
 		r.majorityLost = true
 	default:

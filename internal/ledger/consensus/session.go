@@ -49,6 +49,7 @@ func (n *Node) Receive(from string, m Message) {
 		n.receiveRaft(p, m)
 	case m.kind == kindStale:
 		n.askForToken(p)
+	case m.kind == kindRefuse && m.nonce != n.run: // it is of an earlier run's log
 	case m.kind == kindRefuse || n.excludes(m.standing.final):
 		n.refuse(p, m)
 	case m.kind == kindAsk:
@@ -93,7 +94,10 @@ func (n *Node) sameCluster(p *peer, m Message) bool {
 
 // meet notes the sender's run, and stops counting what another run of it said.
 func (n *Node) meet(p *peer, m Message) {
-	if m.view.After(n.known) {
+	// A later history is believed only from a replica that holds it, and that leads or has accepted
+	// this log. It may be that of a force on a fast clock, which a later force has replaced.
+	vouched := m.standing.final.History() == m.view.History && (m.standing.leader || m.kind == kindAnswer)
+	if m.view.After(n.known) && (vouched || !m.view.History.Replaces(n.known.History)) {
 		n.known = m.view
 	}
 	if p.run == m.run {
