@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/ledger/backup"
@@ -25,7 +26,15 @@ func TestABackupTurnsToAnotherReplicaAtADamagedEntry(t *testing.T) {
 		n.Start()
 	}
 	cluster.AwaitReady()
+	// A follower that could write would repair the entry, perhaps before the backup came to it.
+	readOnly := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, "0000000001.log") {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})
 	for _, n := range cluster.Followers() {
+		n.Fault.Store(&readOnly)
 		require.Equal(t, 1, damage(t, n.Disk, ledgertest.Dir+"/log", saved.Body))
 	}
 	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
