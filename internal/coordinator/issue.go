@@ -19,7 +19,11 @@ import (
 // Issue returns a new challenge for the tenant's ask. It stores nothing.
 func (c *Coordinator) Issue(ctx context.Context, tenant string, ask *api.Ask) (*api.Challenge, error) {
 	issued, err := c.issue(ctx, tenant, ask)
-	c.metrics.countAsk(tenant, err)
+	region := ask.Region
+	if _, known := catalog.RegionFor(c.Catalog.Snapshot(), tenant, region); !known {
+		region = "" // or a caller could make any number of series
+	}
+	c.metrics.countAsk(tenant, region, err)
 	return issued, err
 }
 

@@ -26,7 +26,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: "regioncheck_" + name, Help: help}, labels)
 	}
 	return &metrics{
-		asks: counter("asks_total", "Requests for a challenge, by ok or the problem's code.", "tenant", "result"),
+		asks: counter("asks_total", "Requests for a challenge, by ok or the problem's code.", "tenant", "region", "result"),
 		submissions: counter("submissions_total",
 			"Submissions, repeats included, by ok or the problem's code.", "result"),
 		verdicts: counter("verdicts_total",
@@ -43,8 +43,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) countAsk(tenant string, err error) {
-	m.asks.WithLabelValues(tenant, resultOf(err)).Inc()
+func (m *metrics) countAsk(tenant, region string, err error) {
+	m.asks.WithLabelValues(tenant, region, resultOf(err)).Inc()
 }
 
 func (m *metrics) countSubmission(wait time.Duration, err error) {

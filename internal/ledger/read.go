@@ -33,10 +33,10 @@ func (c *Client) Read(ctx context.Context, q Query) (Page, error) {
 	return c.page(ctx, rpc.KindRead, rpc.EncodeQuery(q))
 }
 
-// Latest returns a tenant's last verdicts, the newest first: up to limit, and no more than fit a page.
-// Sequence numbers jump at a restore, so counting back from the head does not find them.
-func (c *Client) Latest(ctx context.Context, tenant string, limit int) (Page, error) {
-	return c.page(ctx, rpc.KindLatest, rpc.EncodeQuery(Query{Tenant: tenant, Limit: limit}))
+// Latest is Read from the newest verdict back, without the query's times and wait. Its After and Next are
+// numbers to read before, and zero means the end.
+func (c *Client) Latest(ctx context.Context, q Query) (Page, error) {
+	return c.page(ctx, rpc.KindLatest, rpc.EncodeQuery(q))
 }
 
 func (c *Client) page(ctx context.Context, kind rpc.Kind, request []byte) (Page, error) {

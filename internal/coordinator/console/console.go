@@ -38,7 +38,7 @@ var contentTypes = map[string]string{
 // Ledger is the part of a ledger.Client that the console reads.
 type Ledger interface {
 	audit.Ledger
-	Latest(ctx context.Context, tenant string, limit int) (ledger.Page, error)
+	Latest(ctx context.Context, query ledger.Query) (ledger.Page, error)
 	NowMs() int64
 }
 

@@ -98,7 +98,7 @@ func totalsOf(metrics prometheus.Gatherer) map[series]uint64 {
 			case name == "regioncheck_verdicts_total":
 				totals[series{Tenant: labels["tenant"], Outcome: labels["outcome"], Reason: labels["reason"]}] += count
 			case name == "regioncheck_asks_total" && labels["result"] != "ok":
-				totals[series{Tenant: labels["tenant"], Outcome: refused, Reason: labels["result"]}] = count
+				totals[series{Tenant: labels["tenant"], Outcome: refused, Reason: labels["result"]}] += count
 			case name == "regioncheck_submission_seconds":
 				var quicker uint64
 				for _, bucket := range metric.GetHistogram().GetBucket() {

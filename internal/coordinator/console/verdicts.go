@@ -10,6 +10,7 @@ import (
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/draw/explain"
+	"regioncheck/internal/ledger"
 )
 
 // latestCount is how many verdicts the page lists.
@@ -29,7 +30,7 @@ func (s *service) latest(r *web.Request) (any, error) {
 	if err := r.NeedTenant(); err != nil {
 		return nil, err
 	}
-	page, err := s.Ledger.Latest(r.Context(), r.Tenant, latestCount)
+	page, err := s.Ledger.Latest(r.Context(), ledger.Query{Tenant: r.Tenant, Limit: latestCount})
 	if err != nil {
 		return nil, err
 	}

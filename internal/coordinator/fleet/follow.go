@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/ledger"
@@ -18,6 +19,8 @@ import (
 const (
 	followEvery = 2 * time.Second
 	followWait  = 10 * time.Second
+	// followPause comes between tenants, so that many fleets cost the ledger no more than a hundred do.
+	followPause = 20 * time.Millisecond
 	// A checkpoint is saved after this many verdicts, and this many for each server. A coordinator
 	// that starts reads no more than that, and checkpoints take a few percent of what verdicts do.
 	checkpointAfter   = 10_000
@@ -153,7 +156,9 @@ func (s *Service) read(ctx context.Context, query ledger.Query, take func(ledger
 // followAll keeps every fleet's progress current, so that a question about it finds little to read.
 func (s *Service) followAll(ctx context.Context) (err error) {
 	for tenant := range fleets.All(s.Catalog.Snapshot(), "") {
-		err = errors.Join(err, s.keepUp(ctx, tenant))
+		if err = errors.Join(err, s.keepUp(ctx, tenant)); sleep.For(ctx, followPause) != nil {
+			break
+		}
 	}
 	return err
 }

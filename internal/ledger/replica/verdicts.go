@@ -142,7 +142,7 @@ func (e *engine) latest(c *call, request []byte) ([]byte, error) {
 	c.holdPage()
 	var page entry.Page
 	err = e.mending(func() (err error) {
-		page.Saved, err = e.store.Latest(q.Tenant, q.Limit)
+		page, err = e.store.Latest(q)
 		return err
 	})
 	return rpc.EncodePage(page), err

@@ -87,19 +87,6 @@ func (s *Store) Read(q entry.Query) (page entry.Page, err error) {
 	return page, err
 }
 
-// Latest returns a tenant's last verdicts, the newest first: up to limit, and no more than fit a page.
-func (s *Store) Latest(tenant string, limit int) (saved []entry.Saved, err error) {
-	err = s.scanVerdicts(tenant, func(it *pebble.Iterator) (err error) {
-		r := reader{store: s, verdicts: it}
-		for it.Last(); err == nil && it.Valid() && r.bytes < pageBytes && len(r.page.Saved) < limit; it.Prev() {
-			err = r.take()
-		}
-		saved = r.page.Saved
-		return err
-	})
-	return saved, err
-}
-
 // reader fills one page. Its Next is the last sequence number it has dealt with.
 type reader struct {
 	store    *Store
@@ -141,8 +128,10 @@ func (r *reader) seek(seq uint64) bool {
 	return r.verdicts.SeekGE(verdictKey(nil, r.query.Tenant, seq))
 }
 
-func (r *reader) wantsMore() bool {
-	return r.page.Next < r.last && r.bytes < pageBytes && (r.query.Limit <= 0 || len(r.page.Saved) < r.query.Limit)
+func (r *reader) wantsMore() bool { return r.page.Next < r.last && r.hasRoom() }
+
+func (r *reader) hasRoom() bool {
+	return r.bytes < pageBytes && (r.query.Limit <= 0 || len(r.page.Saved) < r.query.Limit)
 }
 
 // take adds the verdict under the iterator.
