@@ -1,91 +1,140 @@
-// The sportsbook: a bet is opened with a challenge, and taken only if that challenge's verdict passes the gate.
+// The sportsbook. A location check opens a session, and each bet shows the session's verdict to the gate again.
 
 import { randomUUID } from "node:crypto";
 
-import { type Claims, type Client, type Gate, NotConfirmedError } from "@regioncheck/sdk";
+import { type Claims, type Client, type Gate, GateError, NotConfirmedError, NotNearError, type Want } from "@regioncheck/sdk";
 import type { Assignment } from "@regioncheck/sdk/browser";
 import { z } from "zod";
 
-import { weigh } from "./device.js";
+import { type DeviceFinding, weigh } from "./device.js";
 
 const tenant = "northline";
 const region = "US-CO";
 /** A challenge lives 30 s, and its submission may be repeated for as long again. */
 const openForMs = 60_000;
 
+// These stand for a regulator's rules on rechecks.
+/** No session outlasts this, however far from the border it is. */
+const longestSeconds = 240;
+/** A session is rechecked before a car at 120 km/h could reach the border, or after the shortest time. */
+const [msPerKm, shortestMs] = [30_000, 30_000];
+
+const deviceSchema = z.object({ lat: z.number().min(-90).max(90), lon: z.number().min(-180).max(180), accuracy_m: z.number().min(0) });
+// A real backend takes the player from their login.
+const player = z.string().trim().min(1).max(32);
+
+export const visitSchema = z.object({ player, subjectKey: z.string(), device: deviceSchema.optional() });
+export type Visit = z.infer<typeof visitSchema>;
+
+export const proofSchema = z.object({ session: z.string(), reports: z.array(z.string()) });
+export type Proof = z.infer<typeof proofSchema>;
+
 export const slipSchema = z.object({
-  // A real backend takes the player from the session, and the key from the player's enrolled devices.
-  player: z.string().trim().min(1).max(32),
-  subjectKey: z.string(),
+  player,
+  session: z.string(),
   selection: z.string().trim().min(1).max(100),
   stake: z.int().min(1).max(1000),
-  device: z
-    .object({ lat: z.number().min(-90).max(90), lon: z.number().min(-180).max(180), accuracy_m: z.number().min(0) })
-    .optional(),
+  device: deviceSchema.optional(),
 });
 export type Slip = z.infer<typeof slipSchema>;
 
-export const proofSchema = z.object({ wager: z.string(), reports: z.array(z.string()) });
-export type Proof = z.infer<typeof proofSchema>;
-
 export interface Opened {
-  wager: string;
+  session: string;
   assignment: Assignment;
 }
 
-export interface Settled {
+export interface Decision {
   taken: boolean;
-  slip: Slip;
+  /** What timing proves: that the key was inside, that it was within `nearKm`, or neither. */
+  result: "confirmed" | "near" | "neither";
+  nearKm: number;
+  device: DeviceFinding;
+  recheckInSeconds: number;
   claims: Claims;
-  /** What timing makes of the device's location, if the page sent one. */
-  timing?: ReturnType<typeof weigh>;
 }
 
-export class NotOpenError extends Error {
-  override message = "this wager is already settled, or has expired";
+export interface Rules {
+  /** The version of the border that the regulator has approved. */
+  regionHash: string;
+  /** How near to the state timing must put a bettor who is not confirmed. */
+  nearKm: number;
+}
+
+/** The bet needs a new location check first. */
+export class RecheckError extends Error {}
+
+export class OtherDeviceError extends Error {
+  override message = "this player has enrolled another device";
 }
 
 export class Book {
-  /** Stands for a table in the sportsbook's database. */
-  readonly #open = new Map<string, { slip: Slip; token: string }>();
+  // These stand for tables in the sportsbook's database.
+  readonly #keys = new Map<string, string>();
+  readonly #sessions = new Map<string, { challenge: string; verdict?: string }>();
 
   constructor(
     private readonly client: Client,
     private readonly gate: Gate,
+    private readonly rules: Rules,
   ) {}
 
-  async open(slip: Slip): Promise<Opened> {
-    const wager = randomUUID();
+  /** Starts a location check. The address is the one that the request came from. */
+  async open({ player, subjectKey, device }: Visit, address: string): Promise<Opened> {
+    const session = randomUUID();
     const { token, ...assignment } = await this.client.challenge({
       region,
-      subject: slip.player,
-      subject_key: slip.subjectKey,
-      context: wager, // No other wager can use this verdict.
-      hint: slip.device && { lat: slip.device.lat, lon: slip.device.lon },
+      subject: player,
+      subject_key: subjectKey,
+      context: session, // No other session can use this verdict.
+      expect_address: address,
+      fresh_seconds: longestSeconds,
+      hint: device && { lat: device.lat, lon: device.lon },
     });
-    this.#open.set(wager, { slip, token });
-    setTimeout(() => this.#open.delete(wager), openForMs).unref();
-    return { wager, assignment };
+    // A player's first key is enrolled here. A real book enrols a device only after it has checked who holds it.
+    if (!this.#keys.has(player)) this.#keys.set(player, subjectKey);
+    if (this.#keys.get(player) !== subjectKey) throw new OtherDeviceError();
+    this.#sessions.set(session, { challenge: token });
+    setTimeout(() => this.#sessions.delete(session), openForMs + longestSeconds * 1000).unref();
+    return { session, assignment };
   }
 
-  async settle({ wager, reports }: Proof): Promise<Settled> {
-    const open = this.#open.get(wager);
-    if (!open) throw new NotOpenError();
-    const { slip, token } = open;
-    const verdict = await this.client.submit({ token, reports });
+  /** Ends a location check. A challenge has one verdict, so it is safe to repeat. */
+  async prove({ session, reports }: Proof): Promise<void> {
+    const open = this.#sessions.get(session);
+    if (!open) throw new RecheckError("the session has ended");
+    open.verdict = (await this.client.submit({ token: open.challenge, reports })).token;
+  }
 
-    let taken = false;
-    let claims: Claims;
+  async bet({ player, session, device }: Slip, address: string): Promise<Decision> {
+    const [token, subjectKey] = [this.#sessions.get(session)?.verdict, this.#keys.get(player)];
+    if (!token || !subjectKey) throw new RecheckError("there is no session");
+    const { regionHash, nearKm } = this.rules;
+    const { result, claims } = await this.#locate(token, { tenant, region, regionHash, subject: player, subjectKey, address, context: session });
+
+    const lifeMs = Math.max(shortestMs, (claims.min_km_inside ?? 0) * msPerKm);
+    const leftMs = Math.min(claims.iat * 1000 + lifeMs, claims.exp * 1000) - Date.now();
+    if (leftMs <= 0) throw new RecheckError("the bettor may have reached the border since the last check");
+
+    // Nearness alone never takes a bet. Leaving out the location or some reports can only lose a bet that an honest
+    // bettor on a slow link would place.
+    const finding = weigh(claims, device);
+    const taken = result === "confirmed" || (result === "near" && finding === "inside");
+    return { taken, result, nearKm, device: finding, recheckInSeconds: Math.floor(leftMs / 1000), claims };
+  }
+
+  async #locate(token: string, want: Want): Promise<Pick<Decision, "result" | "claims">> {
     try {
-      claims = await this.gate.pass(verdict.token, { tenant, region, subject: slip.player, context: wager });
-      taken = true;
+      return { result: "confirmed", claims: await this.gate.pass(token, want) };
     } catch (error) {
+      // The verdict is too old, or is of another address, key or border.
+      if (error instanceof GateError && ["stale", "mismatch"].includes(error.code)) throw new RecheckError(error.message);
       if (!(error instanceof NotConfirmedError)) throw error;
-      claims = error.claims;
     }
-    // Requests that race all get the same verdict. Only the one that closes the wager spends it. In a database, close
-    // the wager and record the bet in one transaction.
-    if (!this.#open.delete(wager)) throw new NotOpenError();
-    return { taken, slip, claims, timing: slip.device && weigh(claims, slip.device) };
+    try {
+      return { result: "near", claims: await this.gate.near(token, want, this.rules.nearKm) };
+    } catch (error) {
+      if (!(error instanceof NotNearError)) throw error;
+      return { result: "neither", claims: error.claims };
+    }
   }
 }

@@ -1,4 +1,5 @@
-// What timing adds to a device's own account of where it is.
+// The device's own account of where it is. A page's geolocation is easy to fake: a real book uses a product that
+// resists that, and timing then catches the fakes that come from far away.
 
 import type { Claims, Point } from "@regioncheck/sdk";
 
@@ -6,25 +7,20 @@ export interface DeviceLocation extends Point {
   accuracy_m: number;
 }
 
-/** The sportsbook's own choice: timing backs a device only if it keeps the key this close to the state. */
-const backsWithinKm = 50;
+export type DeviceFinding = "missing" | "outside" | "contradicted" | "inside";
+
+const colorado = { south: 37, north: 41, west: -109.04, east: -102.06 };
 /** A device that admits to more error than this is given no more room. */
 const mostErrorKm = 5;
 const earthRadiusKm = 6371.0088;
 
-/**
- * A device can claim any position, while a cheater can only make `within` and `max_km_outside` larger.
- *
- * - "contradicts": the key cannot be where the device says that it is.
- * - "backs": it can be, and it is inside the state or close to it. Whether the device's position is itself inside
- *   is for the device check to say.
- * - "silent": timing rules out too little, as is usual on home broadband and mobile networks.
- */
-export function weigh({ within, max_km_outside }: Claims, device: DeviceLocation): "contradicts" | "backs" | "silent" {
-  if (!within || max_km_outside === undefined) return "silent";
-  const errorKm = Math.min(device.accuracy_m / 1000, mostErrorKm);
-  if (distanceKm(device, within.centre) > within.radius_km + errorKm) return "contradicts";
-  return max_km_outside <= backsWithinKm ? "backs" : "silent";
+/** Says where the device claims to be, unless timing shows that its key was somewhere else. */
+export function weigh({ outcome, within }: Claims, device?: DeviceLocation): DeviceFinding {
+  if (!device) return "missing";
+  const { lat, lon, accuracy_m } = device;
+  if (lat < colorado.south || lat > colorado.north || lon < colorado.west || lon > colorado.east) return "outside";
+  const elsewhere = within && distanceKm(device, within.centre) > within.radius_km + Math.min(accuracy_m / 1000, mostErrorKm);
+  return outcome === "REJECTED" || elsewhere ? "contradicted" : "inside";
 }
 
 function distanceKm(a: Point, b: Point): number {

@@ -1,13 +1,17 @@
 import { Prover } from "@regioncheck/sdk/browser";
 
-import type { Opened, Proof, Settled, Slip } from "./book.js";
+import type { Decision, Opened, Proof, Slip, Visit } from "./book.js";
 
-const timingSays = {
-  contradicts: "Timing contradicts it: the key cannot be there.",
-  backs: "Timing backs it.",
-  silent: "Timing neither backs nor contradicts it.",
+const deviceSays = {
+  missing: "No location given",
+  outside: "Outside Colorado",
+  contradicted: "In Colorado, but timing contradicts it",
+  inside: "In Colorado",
 };
+/** The backend's answer to a bet that needs a new location check. */
+const recheck = 428;
 
+let session = "";
 const prover = new Prover();
 const form = element("slip", HTMLFormElement);
 const fields = element("fields", HTMLFieldSetElement);
@@ -18,7 +22,7 @@ form.onsubmit = async (event) => {
   fields.disabled = true;
   show("waiting", "Checking where you are…");
   try {
-    describe(await placeBet(entered));
+    await placeBet(entered);
   } catch (error) {
     show("refused", "The bet could not be placed", { Cause: (error as Error).message });
   } finally {
@@ -26,15 +30,21 @@ form.onsubmit = async (event) => {
   }
 };
 
-async function placeBet(entered: FormData): Promise<Settled> {
-  const { wager, assignment } = await post<Opened>("/open", {
-    player: entered.get("player") as string,
-    selection: entered.get("selection") as string,
-    stake: Number(entered.get("stake")),
-    subjectKey: await prover.subjectKey(),
-    device: entered.has("locate") ? await locate() : undefined,
-  });
-  return post<Settled>("/settle", { wager, reports: await prover.measure(assignment) });
+async function placeBet(entered: FormData): Promise<void> {
+  const player = entered.get("player") as string;
+  const device = entered.has("locate") ? await locate() : undefined;
+  const slip = { player, device, selection: entered.get("selection") as string, stake: Number(entered.get("stake")) };
+  let answer = await post("/bet", { ...slip, session });
+  const checked = answer.status === recheck;
+  if (checked) {
+    const opened = await read<Opened>(await post("/open", { player, device, subjectKey: await prover.subjectKey() }));
+    session = opened.session;
+    await read(await post("/prove", { session, reports: await prover.measure(opened.assignment) }));
+    answer = await post("/bet", { ...slip, session });
+  }
+  const decision = await read<Decision>(answer);
+  if (!decision.taken) session = ""; // The next try is measured again.
+  describe(`$${slip.stake} on ${slip.selection}, for ${player}`, decision, checked);
 }
 
 /** Resolves to undefined if the user or the device will not say. */
@@ -48,27 +58,29 @@ function locate(): Promise<Slip["device"]> {
   });
 }
 
-async function post<T>(path: string, body: Slip | Proof): Promise<T> {
-  const response = await fetch(path, { method: "POST", body: JSON.stringify(body) });
+function post(path: string, body: Visit | Proof | Slip): Promise<Response> {
+  return fetch(path, { method: "POST", body: JSON.stringify(body) });
+}
+
+async function read<T>(response: Response): Promise<T> {
   const answer: unknown = await response.json();
   if (!response.ok) throw new Error((answer as { error: string }).error);
   return answer as T;
 }
 
-function describe({ taken, slip, claims, timing }: Settled): void {
-  const { within, max_km_outside: outside } = claims;
-  const place = ({ lat, lon }: { lat: number; lon: number }) => `${lat.toFixed(2)}, ${lon.toFixed(2)}`;
-  show(taken ? "taken" : "refused", taken ? "Bet taken" : "Bet not taken", {
-    Bet: `$${slip.stake} on ${slip.selection}, for ${slip.player}`,
+function describe(bet: string, { taken, result, nearKm, device, recheckInSeconds, claims }: Decision, checked: boolean): void {
+  const timingSays = {
+    confirmed: `Confirmed: the key was at least ${Math.floor(claims.min_km_inside ?? 0)} km inside Colorado.`,
+    near: `Near: the key was within ${nearKm} km of Colorado. That rules out a far proxy, but not a neighbouring state.`,
+    neither: `Neither: the key was not proven within ${nearKm} km of Colorado.`,
+  };
+  const title = result === "confirmed" ? "Bet taken" : "Bet taken on the device's own location";
+  show(taken ? "taken" : "refused", taken ? title : "Bet not taken", {
+    Bet: bet,
+    Timing: timingSays[result],
+    Device: deviceSays[device],
     Verdict: claims.reason ? `${claims.outcome} (${claims.reason})` : claims.outcome,
-    Verifiers:
-      claims.counted > 0
-        ? `${claims.counted} of ${claims.picked} counted`
-        : "None counted. Can this browser reach them, and does it trust their certificates?",
-    // The extra kilometre covers rounding the centre.
-    "Key within": within ? `${Math.ceil(within.radius_km + 1)} km of ${place(within.centre)}` : "Unknown",
-    "Beyond the border": outside === undefined ? "Unknown" : `At most ${Math.ceil(outside)} km`,
-    "Device says": slip.device && timing ? `${place(slip.device)}. ${timingSays[timing]}` : "No location given",
+    ...(taken && { Session: `${checked ? "Checked just now" : "Checked earlier"}, and again in ${recheckInSeconds} s` }),
   });
 }
 

@@ -5,37 +5,56 @@ import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 
 import { serve } from "@hono/node-server";
+import { getConnInfo } from "@hono/node-server/conninfo";
 import { serveStatic } from "@hono/node-server/serve-static";
 import { Client, Gate, ProblemError } from "@regioncheck/sdk";
-import { Hono } from "hono";
+import { type Context, Hono } from "hono";
 import { bodyLimit } from "hono/body-limit";
 import { prettifyError, ZodError } from "zod";
 
-import { Book, NotOpenError, proofSchema, slipSchema } from "./book.js";
+import { Book, OtherDeviceError, proofSchema, RecheckError, slipSchema, visitSchema } from "./book.js";
 
-const { values: flags } = parseArgs({ options: { port: { type: "string", default: "8080" }, lab: { type: "boolean" } } });
+const { values: flags } = parseArgs({
+  options: {
+    port: { type: "string", default: "8080" },
+    lab: { type: "boolean" },
+    // The demo's Colorado. `regioncheck region inspect FILE` prints a border's hash.
+    border: { type: "string", default: "f6071603e517dc313dd87d3905dd6c428da0f9827795c00a56f9377e111bde3f" },
+    // 99% of homes on broadband prove this much.
+    "near-km": { type: "string", default: "2500" },
+  },
+});
 const { REGIONCHECK_URL: urls, REGIONCHECK_API_KEY: apiKey, REGIONCHECK_CA: caFile } = process.env;
 if (!urls || !apiKey) {
   console.error("Set REGIONCHECK_URL, REGIONCHECK_API_KEY and REGIONCHECK_CA, as `regionlab demo --stay` prints them.");
   process.exit(2);
 }
 const client = new Client({ urls: urls.split(","), apiKey, ca: caFile ? readFileSync(caFile, "utf8") : undefined });
-const book = new Book(client, new Gate({ keys: () => client.keys(), lab: flags.lab }));
+const gate = new Gate({ keys: () => client.keys(), lab: flags.lab });
+const book = new Book(client, gate, { regionHash: flags.border, nearKm: Number(flags["near-km"]) });
+
+/** Behind a load balancer, use the address that it reports. */
+const addressOf = (c: Context) => getConnInfo(c).remote.address ?? "";
 
 const beside = (path: string, base = import.meta.url) => fileURLToPath(new URL(path, base));
 const proverFolder = beside(".", import.meta.resolve("@regioncheck/sdk/browser"));
 
 const app = new Hono()
   .use(bodyLimit({ maxSize: 8192, onError: (c) => c.json({ error: "a request has at most 8,192 bytes" }, 413) }))
-  .post("/open", async (c) => c.json(await book.open(slipSchema.parse(await c.req.json()))))
-  .post("/settle", async (c) => c.json(await book.settle(proofSchema.parse(await c.req.json()))))
+  .post("/open", async (c) => c.json(await book.open(visitSchema.parse(await c.req.json()), addressOf(c))))
+  .post("/prove", async (c) => {
+    await book.prove(proofSchema.parse(await c.req.json()));
+    return c.json({});
+  })
+  .post("/bet", async (c) => c.json(await book.bet(slipSchema.parse(await c.req.json()), addressOf(c))))
   .get("/", serveStatic({ path: beside("../index.html") }))
   .get("/page.js", serveStatic({ path: beside("page.js") }))
   .get("/prover/*", serveStatic({ root: proverFolder, rewriteRequestPath: (path) => path.slice("/prover".length) }))
   .onError((error, c) => {
     if (error instanceof ZodError) return c.json({ error: prettifyError(error) }, 400);
     if (error instanceof SyntaxError) return c.json({ error: "the request is not JSON" }, 400);
-    if (error instanceof NotOpenError) return c.json({ error: error.message }, 409);
+    if (error instanceof OtherDeviceError) return c.json({ error: error.message }, 403);
+    if (error instanceof RecheckError) return c.json({ error: error.message }, 428);
     if (error instanceof ProblemError && error.retryAfterMs !== undefined) {
       const seconds = String(Math.max(1, Math.ceil(error.retryAfterMs / 1000)));
       return c.json({ error: `the location check is busy: try again in ${seconds} s` }, 503, { "Retry-After": seconds });

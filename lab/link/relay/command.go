@@ -47,7 +47,7 @@ Otherwise it prints those two settings and runs until it is interrupted.`,
 	flags.Float64SliceVar(&o.at, "at", nil, "the position as `LAT,LON`, in degrees")
 	flags.StringVar(&o.urls, "url", "", "coordinators' URLs, separated by commas ($REGIONCHECK_URL)")
 	flags.StringVar(&o.ca, "ca", "", "PEM file of the cluster's authority ($REGIONCHECK_CA)")
-	flags.StringVar(&o.delays, "map", "fibre", "the delay map: fibre, backbone, internet or broadband")
+	flags.StringVar(&o.delays, "map", "fibre", "the delay map: fibre, backbone, internet, broadband or mobile")
 	flags.Float64Var(&o.slow, "slow", 1, "multiply every delay; must be the cluster's own factor")
 	flags.Uint64Var(&o.seed, "seed", 1, "seeds the links' stretch, access delay, jitter and loss")
 	_ = command.MarkFlagRequired("at") // fails only for an unknown flag

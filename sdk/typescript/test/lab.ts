@@ -1,6 +1,6 @@
 // A real cluster for tests, started as a user would: `regionlab demo --stay`, and `regionlab relay` for each position.
 
-import { spawn } from "node:child_process";
+import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
@@ -16,6 +16,10 @@ export const tenant = "northline";
 
 /** On a map slowed this much, a millisecond of a busy machine's delay costs 3 km and not 100. */
 const testSlow = 30;
+
+const children: ChildProcess[] = [];
+// A test file that fails while it sets up runs no hooks.
+process.once("uncaughtExceptionMonitor", () => children.forEach((child) => child.kill()));
 
 export type Env = Record<string, string>;
 
@@ -46,8 +50,8 @@ export class Lab {
     return lab;
   }
 
-  async at({ lat, lon }: Point): Promise<Place> {
-    const env = { ...this.#env, ...exported(await this.#regionlab(["relay", "--at", `${lat},${lon}`], /^export/)) };
+  async at({ lat, lon }: Point, map = "fibre"): Promise<Place> {
+    const env = { ...this.#env, ...exported(await this.#regionlab(["relay", "--at", `${lat},${lon}`, "--map", map], /^export/)) };
     const { REGIONCHECK_URL: urls = "", REGIONCHECK_CA: caFile = "", REGIONCHECK_API_KEY: apiKey = "" } = env;
     const config = { urls: urls.split(","), apiKey, ca: readFileSync(caFile, "utf8") };
     return { env, config, client: new Client(config) };
@@ -57,8 +61,7 @@ export class Lab {
   run(program: string, args: string[], env: Env, ready: RegExp): Promise<string> {
     const child = spawn(program, args, { env: { ...process.env, ...env }, stdio: ["ignore", "pipe", "inherit"] });
     const closed = once(child, "close");
-    // A test file that fails while it sets up runs no hooks.
-    process.once("uncaughtExceptionMonitor", () => child.kill());
+    children.push(child);
     this.#stops.push(() => {
       child.kill();
       return Promise.allSettled([closed]);

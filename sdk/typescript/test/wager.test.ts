@@ -1,6 +1,9 @@
 // The example in examples/wager, used through its page.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type IncomingMessage, request } from "node:http";
+import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 
 import type { Point } from "@regioncheck/sdk";
@@ -14,67 +17,106 @@ const browser = await launch();
 after(() => browser.close());
 
 /** Starts the example behind a relay, and resolves to its URL. */
-async function sportsbook(at: Point): Promise<string> {
-  const args = [inRepository("examples/wager/dist/server.js"), "--port", "0", "--lab"];
-  return /http:\S+/.exec(await lab.run(process.execPath, args, (await lab.at(at)).env, /http:/))?.[0] ?? "";
+async function sportsbook(at: Point, map?: string, ...flags: string[]): Promise<string> {
+  const args = [inRepository("examples/wager/dist/server.js"), "--port", "0", "--lab", ...flags];
+  return /http:\S+/.exec(await lab.run(process.execPath, args, (await lab.at(at, map)).env, /http:/))?.[0] ?? "";
 }
 
 const inDenver = await sportsbook(denver);
-const post = (path: string, body: string) => fetch(inDenver + path, { method: "POST", body });
+const durango = { lat: 37.27, lon: -107.88 };
+let visitors = 0;
 
-async function visit(url: string, device: Point) {
+/** Opens the page in a new profile, which has its own key. */
+async function visit(url: string, device: Point, player = `player ${++visitors}`) {
   const geolocation = { latitude: device.lat, longitude: device.lon, accuracy: 20 };
   const page = await browser.newPage({ geolocation, permissions: ["geolocation"] });
   await page.goto(url);
-  await page.getByLabel("own location").check();
+  await page.getByLabel("Player").fill(player);
   const bet = async () => {
     await page.getByRole("button").click();
-    return page.locator("#result:is(.taken, .refused)").innerText();
+    return page.locator("#result:is(.taken, .refused)").innerText({ timeout: 60_000 });
   };
   return { page, bet };
 }
 
-test("a bet from Denver is taken, and the player's text stays text", async () => {
+test("a bet from Denver is confirmed, and the player's text stays text", async () => {
   const markup = `<img src=x> "Zoë" & <b>co`;
-  const { page, bet } = await visit(inDenver, denver);
-  await page.getByLabel("Player").fill(markup);
+  const { page, bet } = await visit(inDenver, denver, markup);
   await page.getByLabel("Selection").fill(markup);
   const shown = await bet();
-  assert.match(shown, /^Bet taken.*CONFIRMED.*At most 0 km.*Timing backs it/s);
+  assert.match(shown, /^Bet taken\n.*Confirmed: the key was at least [1-9]\d+ km inside.*CONFIRMED/s);
   assert.ok(shown.includes(`$20 on ${markup}, for ${markup}`), shown);
 });
 
-test("a bet from Cheyenne is not taken, though the device says Denver", async () => {
-  const { bet } = await visit(await sportsbook(cheyenne), denver);
-  assert.match(await bet(), /^Bet not taken.*At most [1-9]\d+ km/s);
+test("an honest home is near, and is refused if it sends no location", async () => {
+  const { page, bet } = await visit(await sportsbook(denver, "broadband"), denver);
+  assert.match(await bet(), /^Bet taken on the device's own location.*Near:/s);
+  await page.getByLabel("own location").uncheck();
+  assert.match(await bet(), /^Bet not taken.*Near:.*No location given/s);
 });
 
-test("a device that says it is far from the key is contradicted", async () => {
-  const { bet } = await visit(inDenver, { lat: 37.27, lon: -107.88 });
-  assert.match(await bet(), /Timing contradicts it/);
+test("a browser in Wyoming is never told more than an honest home", async () => {
+  const inCheyenne = await sportsbook(cheyenne);
+  assert.match(await (await visit(inCheyenne, denver)).bet(), /Near:.*not a neighbouring state/s);
+  assert.match(await (await visit(inCheyenne, cheyenne)).bet(), /^Bet not taken.*Outside Colorado/s);
+  assert.match(await (await visit(inCheyenne, durango)).bet(), /^Bet not taken.*timing contradicts it/s);
 });
 
-test("a verdict buys one bet, however many requests race for it", async () => {
+test("a browser that is farther than the book allows is neither, whatever its device says", async () => {
+  const lasVegas = { lat: 36.17, lon: -115.14 };
+  const { bet } = await visit(await sportsbook(lasVegas, "fibre", "--near-km", "500"), denver);
+  assert.match(await bet(), /^Bet not taken.*Neither:/s);
+});
+
+test("an accomplice's key does not pass under a bettor's name", async () => {
+  assert.match(await (await visit(inDenver, denver, "ann")).bet(), /^Bet taken/);
+  assert.match(await (await visit(inDenver, denver, "ann")).bet(), /enrolled another device/);
+});
+
+test("a session serves more bets, but not another address, player or border", async () => {
   const { page, bet } = await visit(inDenver, denver);
-  let answers: string[] = [];
-  await page.route("**/settle", async (route) => {
-    const settle = async () => (await post("settle", route.request().postData() ?? "")).text();
-    answers = await Promise.all(Array.from({ length: 8 }, settle));
-    await route.continue();
-  });
-  assert.match(await bet(), /already settled/);
-  assert.equal(answers.filter((answer) => answer.includes('"taken":true')).length, 1);
-  assert.equal(answers.filter((answer) => answer.includes("already settled")).length, 7);
+  assert.match(await bet(), /Checked just now, and again in 2[0-3]\d s/);
+  const sent = page.waitForRequest("**/bet");
+  assert.match(await bet(), /^Bet taken.*Checked earlier/s);
+  const slip = (await sent).postDataJSON() as object;
+
+  const from = async (localAddress: string, changes = {}) => {
+    const sending = request(inDenver + "bet", { method: "POST", localAddress }).end(JSON.stringify({ ...slip, ...changes }));
+    const [response] = (await once(sending, "response")) as [IncomingMessage];
+    return `${response.statusCode} ${await text(response)}`;
+  };
+  assert.match(await from("127.0.0.1"), /^200 /);
+  assert.match(await from("127.0.0.2"), /^428 .*verifiers saw/);
+  assert.match(await from("127.0.0.1", { player: "ann" }), /^428 /);
+
+  const redrawn = await visit(await sportsbook(denver, "fibre", "--border", "0".repeat(64)), denver);
+  assert.match(await redrawn.bet(), /could not be placed.*region hash/s);
+});
+
+test("a session near the border is rechecked sooner", async (t) => {
+  const issued = Math.floor(Date.now() / 1000);
+  const claims = { iat: issued, exp: issued + 240, outcome: "CONFIRMED", min_km_inside: 2 };
+  const client = { challenge: () => Promise.resolve({ token: "challenge" }), submit: () => Promise.resolve({ token: "verdict" }) };
+  const { Book } = (await import(inRepository("examples/wager/dist/book.js"))) as {
+    Book: new (...parts: object[]) => Record<"open" | "prove" | "bet", (...args: unknown[]) => Promise<{ session: string }>>;
+  };
+  const book = new Book(client, { pass: () => Promise.resolve(claims) }, {});
+  const { session } = await book.open({ player: "ann", subjectKey: "key" });
+  await book.prove({ session });
+  t.mock.method(Date, "now", () => issued * 1000 + 59_000);
+  await book.bet({ player: "ann", session });
+  t.mock.method(Date, "now", () => issued * 1000 + 60_000);
+  await assert.rejects(book.bet({ player: "ann", session }), /may have reached the border/);
 });
 
 test("bad requests are refused with the cause", async () => {
-  for (const [body, status, cause] of [
-    ["{", 400, /not JSON/],
-    ['{"player":"ann","subjectKey":"","selection":"x","stake":-5}', 400, /stake/],
-    ['{"player":"ann","subjectKey":"","selection":"x","stake":5}', 400, /bad_subject_key/],
-    [" ".repeat(9000), 413, /at most/],
+  for (const [path, body, status, cause] of [
+    ["open", "{", 400, /not JSON/],
+    ["bet", '{"player":"bob","session":"","selection":"x","stake":-5}', 400, /stake/],
+    ["open", '{"player":"bob","subjectKey":""}', 400, /bad_subject_key/],
+    ["open", " ".repeat(9000), 413, /at most/],
   ] as const) {
-    const response = await post("open", body);
+    const response = await fetch(inDenver + path, { method: "POST", body });
     assert.equal(response.status, status);
     assert.match(await response.text(), cause);
   }
