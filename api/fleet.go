@@ -25,6 +25,8 @@ type Placement struct {
 	Position Point `json:"position"`
 	// IntervalSeconds is the longest time between checks. Zero means DefaultInterval.
 	IntervalSeconds int `json:"interval_seconds,omitzero"`
+	// ExpectAddress holds the addresses that verifiers may see, for a server behind a NAT with several.
+	ExpectAddress Addresses `json:"expect_address,omitzero"`
 }
 
 // Interval is the longest time between checks.
@@ -51,11 +53,12 @@ type Enrolment struct {
 
 // ServerChange changes a server in the fields that are set.
 type ServerChange struct {
-	Region          string `json:"region,omitzero"`
-	Site            string `json:"site,omitzero"`
-	Position        *Point `json:"position,omitzero"`
-	IntervalSeconds int    `json:"interval_seconds,omitzero"`
-	Key             string `json:"key,omitzero"`
+	Region          string    `json:"region,omitzero"`
+	Site            string    `json:"site,omitzero"`
+	Position        *Point    `json:"position,omitzero"`
+	IntervalSeconds int       `json:"interval_seconds,omitzero"`
+	ExpectAddress   Addresses `json:"expect_address,omitzero"`
+	Key             string    `json:"key,omitzero"`
 }
 
 // NewFleetToken asks for a join token, with which agents enrol their own keys.

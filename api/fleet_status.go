@@ -27,10 +27,11 @@ type Cause string
 
 // The causes of StateUnconfirmed, of StateUnprovable and of StateSilent.
 const (
-	CauseNotAtSite   Cause = "not_at_site"
-	CauseTooFar      Cause = "too_far"
-	CauseSlower      Cause = "slower_than_usual"
-	CauseUnreachable Cause = "verifiers_unreachable"
+	CauseNotAtSite       Cause = "not_at_site"
+	CauseTooFar          Cause = "too_far"
+	CauseSlower          Cause = "slower_than_usual"
+	CauseUnreachable     Cause = "verifiers_unreachable"
+	CauseAddressMismatch Cause = "address_mismatch"
 
 	CauseFitsSite   Cause = "fits_site"
 	CauseRechecking Cause = "rechecking"

@@ -69,6 +69,8 @@ type Impact struct {
 	Reasons []string `json:"reasons"`
 	// Unsurrounded are the regions that would stop being surrounded. A tenant's own is TENANT/NAME.
 	Unsurrounded []string `json:"unsurrounded"`
+	// Unanchored are those that would lose their last verifier inside.
+	Unanchored []string `json:"unanchored"`
 }
 
 // ListingRecord is a listing with its id and its history.

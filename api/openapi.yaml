@@ -1392,8 +1392,8 @@ components:
     Cause:
       description: Why a server is in its state.
       type: string
-      enum: [not_at_site, too_far, slower_than_usual, verifiers_unreachable, fits_site, rechecking, service_outage,
-        new, no_key, never_checked, stopped]
+      enum: [not_at_site, too_far, slower_than_usual, verifiers_unreachable, address_mismatch, fits_site, rechecking,
+        service_outage, new, no_key, never_checked, stopped]
     Challenge:
       description: All that a prover needs to be measured and to submit.
       type: object
@@ -1629,11 +1629,15 @@ components:
     Impact:
       description: What stopping some nodes together would do.
       type: object
-      required: [nodes, safe, reasons, unsurrounded]
+      required: [nodes, safe, reasons, unsurrounded, unanchored]
       properties:
         nodes: {type: array, items: {type: string}}
         safe: {type: boolean, description: Says that the service would carry on for every region that it serves now.}
         reasons: {type: array, items: {type: string}, description: Say why it is not safe.}
+        unanchored:
+          description: The regions that would lose their last verifier inside.
+          type: array
+          items: {type: string}
         unsurrounded:
           description: The regions that would stop being surrounded. A tenant's own is TENANT/NAME.
           type: array
@@ -1865,6 +1869,9 @@ components:
         position:
           description: 'The site''s, which must be in the region. It may be up to 25 km out.'
           $ref: '#/components/schemas/Point'
+        expect_address:
+          description: 'Holds the addresses that verifiers may see, for a server behind a NAT with several.'
+          $ref: '#/components/schemas/Addresses'
         interval_seconds:
           description: 'The longest time between checks. At least 5, or 0 for the default of 300.'
           type: integer
@@ -2008,6 +2015,9 @@ components:
         position:
           description: 'The site''s, which must be in the region. It may be up to 25 km out.'
           $ref: '#/components/schemas/Point'
+        expect_address:
+          description: 'Holds the addresses that verifiers may see, for a server behind a NAT with several.'
+          $ref: '#/components/schemas/Addresses'
         interval_seconds:
           description: 'The longest time between checks. At least 5, or 0 for the default of 300.'
           type: integer
@@ -2024,6 +2034,9 @@ components:
         region: {type: string}
         site: {type: string, maxLength: 128}
         position: {$ref: '#/components/schemas/Point'}
+        expect_address:
+          description: 'Holds the addresses that verifiers may see, for a server behind a NAT with several.'
+          $ref: '#/components/schemas/Addresses'
         interval_seconds:
           description: 'The longest time between checks. At least 5, or 0 for the default of 300.'
           type: integer
@@ -2044,6 +2057,9 @@ components:
         position:
           description: 'The site''s, which must be in the region. It may be up to 25 km out.'
           $ref: '#/components/schemas/Point'
+        expect_address:
+          description: 'Holds the addresses that verifiers may see, for a server behind a NAT with several.'
+          $ref: '#/components/schemas/Addresses'
         interval_seconds:
           description: 'The longest time between checks. At least 5, or 0 for the default of 300.'
           type: integer
@@ -2086,6 +2102,9 @@ components:
         position:
           description: 'The site''s, which must be in the region. It may be up to 25 km out.'
           $ref: '#/components/schemas/Point'
+        expect_address:
+          description: 'Holds the addresses that verifiers may see, for a server behind a NAT with several.'
+          $ref: '#/components/schemas/Addresses'
         interval_seconds:
           description: 'The longest time between checks. At least 5, or 0 for the default of 300.'
           type: integer
@@ -2134,7 +2153,7 @@ components:
     Status:
       description: The cluster as one coordinator sees it.
       type: object
-      required: [coordinator, ready, speed, replicas, coordinators, verifiers, unsurrounded, zones]
+      required: [coordinator, ready, speed, replicas, coordinators, verifiers, unsurrounded, unanchored, zones]
       properties:
         coordinator: {type: string, description: The one that answered.}
         ready: {type: boolean}
@@ -2143,6 +2162,10 @@ components:
         coordinators: {type: array, items: {$ref: '#/components/schemas/CoordinatorStatus'}}
         verifiers: {type: array, items: {$ref: '#/components/schemas/VerifierStatus'}}
         zones: {type: array, items: {$ref: '#/components/schemas/ZoneStatus'}}
+        unanchored:
+          description: 'The regions with no verifier in service inside, where only an ask that waives the anchor is served.'
+          type: array
+          items: {type: string}
         unsurrounded:
           description: The regions that the verifiers in service do not surround. A tenant's own is TENANT/NAME.
           type: array

@@ -12,8 +12,10 @@ type Status struct {
 	Verifiers    []VerifierStatus    `json:"verifiers"`
 	// Unsurrounded are the regions that the verifiers in service do not surround. A tenant's own
 	// is TENANT/NAME.
-	Unsurrounded []string     `json:"unsurrounded"`
-	Zones        []ZoneStatus `json:"zones"`
+	Unsurrounded []string `json:"unsurrounded"`
+	// Unanchored are the regions with no verifier in service inside, where only an ask that waives the anchor is served.
+	Unanchored []string     `json:"unanchored"`
+	Zones      []ZoneStatus `json:"zones"`
 }
 
 // ZoneStatus says whether the cluster, as it is now, would survive the loss of one zone.

@@ -58,6 +58,11 @@ groups:
         for: 30s
         annotations:
           summary: "{{ $labels.region }} has stopped being surrounded, so nobody can be confirmed there."
+      - alert: RegioncheckRegionHasNoVerifierInside
+        expr: min by (region) (regioncheck_region_anchored == 0 and max_over_time(regioncheck_region_anchored[7d]) == 1)
+        for: 30s
+        annotations:
+          summary: "{{ $labels.region }} has lost its last verifier inside, so nobody can be confirmed there."
       - record: regioncheck:verdicts:rate5m
         expr: sum by (tenant, region) (rate(regioncheck_verdicts_total[5m]))
       - record: regioncheck:confirmed_share:5m

@@ -64,6 +64,7 @@ type placementFlags struct {
 	region, site string
 	position     pointFlag
 	interval     time.Duration
+	addresses    []string
 }
 
 func (p *placementFlags) add(command *cobra.Command) {
@@ -72,6 +73,7 @@ func (p *placementFlags) add(command *cobra.Command) {
 	flags.StringVar(&p.site, "site", "", "the site's name")
 	flags.Var(&p.position, "position", "where the site is, to within 25 km")
 	flags.DurationVar(&p.interval, "interval", 0, "the longest time between checks, from 5s to 24h")
+	flags.StringSliceVar(&p.addresses, "expect-address", nil, "the addresses or prefixes that verifiers may see, for a server behind a NAT with several")
 }
 
 // wholeSeconds rounds away from zero, which would mean that none was given.
@@ -84,7 +86,7 @@ func (a *app) fleetChangeCommand() *cobra.Command {
 	var key string
 	command := &cobra.Command{
 		Use:   "change NAME",
-		Short: "Change a server's country, site, position, interval or key",
+		Short: "Change a server's country, site, position, interval, addresses or key",
 		Long:  "Change a server. With a new country, position or key, its earlier verdicts no longer count for its state.",
 		Example: `  regioncheck fleet change fra-web-17 --interval 1m
   regioncheck fleet change fra-web-17 --country FR --site Paris --position 48.85,2.35`,
@@ -92,6 +94,7 @@ func (a *app) fleetChangeCommand() *cobra.Command {
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			s, err := service.ChangeServer(cmd.Context(), args[0], api.ServerChange{
 				Region: to.region, Site: to.site, Position: (*api.Point)(to.position.point), IntervalSeconds: wholeSeconds(to.interval), Key: key,
+				ExpectAddress: to.addresses,
 			})
 			if err != nil {
 				return err
@@ -102,7 +105,7 @@ func (a *app) fleetChangeCommand() *cobra.Command {
 	}
 	to.add(command)
 	command.Flags().StringVar(&key, "key", "", "the server's new public key, as 'regioncheck keygen' prints it")
-	command.MarkFlagsOneRequired("country", "site", "position", "interval", "key")
+	command.MarkFlagsOneRequired("country", "site", "position", "interval", "expect-address", "key")
 	return command
 }
 
@@ -141,9 +144,10 @@ and have no key. It never replaces a key.`,
 			if wanted.LifeSeconds = wholeSeconds(life); at.position.point != nil {
 				wanted.Placement = &api.Placement{
 					Region: at.region, Site: at.site, Position: api.Point(*at.position.point), IntervalSeconds: wholeSeconds(at.interval),
+					ExpectAddress: at.addresses,
 				}
-			} else if at.interval != 0 {
-				return usageErrorf("--interval is for new servers, so it needs --country, --site and --position")
+			} else if at.interval != 0 || at.addresses != nil {
+				return usageErrorf("--interval and --expect-address are for new servers, so they need --country, --site and --position")
 			}
 			token, err := service.CreateFleetToken(cmd.Context(), wanted)
 			if err != nil {

@@ -84,6 +84,9 @@ func writeStatus(w io.Writer, s api.Status) {
 	if len(s.Unsurrounded) > 0 {
 		fmt.Fprintf(w, "\nNot surrounded, so nobody can be confirmed there: %s.\n", strings.Join(s.Unsurrounded, ", "))
 	}
+	if len(s.Unanchored) > 0 {
+		fmt.Fprintf(w, "\nNo verifier inside, so nobody can be confirmed there without a waiver: %s.\n", strings.Join(s.Unanchored, ", "))
+	}
 }
 
 // writeRouteProblems lists each route that fails, and counts those that could not be tested.

@@ -94,9 +94,9 @@ func (a *app) verifiersDrainCommand() *cobra.Command {
 		Use:   "drain NAME...",
 		Short: "Keep verifiers out of new challenges",
 		Long: `Keep verifiers, named or matched by a pattern, out of new challenges. Thirty seconds later no
-check depends on them. If a region would stop being surrounded, say which, change nothing and exit
-with code 3. To ask without draining, use "regioncheck status NAME".`,
-		Example: "  regioncheck verifiers drain den-1\n  regioncheck verifiers drain 'abq-*' --force",
+check depends on them. If a region would stop being surrounded or lose its last verifier inside,
+say which, change nothing and exit with code 3. To ask without draining, use "regioncheck status NAME".`,
+		Example: "  regioncheck verifiers drain cmh-1\n  regioncheck verifiers drain 'abq-*' --force",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			if !force {
@@ -109,13 +109,16 @@ with code 3. To ask without draining, use "regioncheck status NAME".`,
 				return err
 			}
 			effect := "No region stops being surrounded"
-			if !impact.Safe {
+			if len(impact.Unsurrounded) > 0 {
 				effect = "No longer surrounded: " + strings.Join(impact.Unsurrounded, ", ")
+			}
+			if len(impact.Unanchored) > 0 {
+				effect += ". No verifier is left inside " + strings.Join(impact.Unanchored, ", ")
 			}
 			return a.say(cmd, impact, "%s. Draining %s: challenges in flight end within %v.", effect, strings.Join(impact.Nodes, ", "), api.ChallengeLife)
 		}),
 	}
-	command.Flags().BoolVar(&force, "force", false, "drain them even if a region stops being surrounded")
+	command.Flags().BoolVar(&force, "force", false, "drain them even if a region stops being served")
 	return command
 }
 

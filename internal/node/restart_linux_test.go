@@ -49,9 +49,12 @@ func TestARollingRestartLosesNothing(t *testing.T) {
 	}
 
 	for _, node := range lab.Nodes() {
-		require.NoError(t, lab.Await(t.Context(), func(context.Context) error {
-			return lab.Command(lab.Env(lab.AdminKey), "status", node.Name).Run()
-		}))
+		safeToStop := func(context.Context) error { return lab.Command(lab.Env(lab.AdminKey), "status", node.Name).Run() }
+		if node.Name == "den-1" {
+			require.Error(t, safeToStop(t.Context()), "it is Colorado's only verifier inside, and is restarted all the same")
+		} else {
+			require.NoError(t, lab.Await(t.Context(), safeToStop))
+		}
 		require.NoError(t, lab.Restart(node.Name))
 		require.NoError(t, lab.Await(t.Context(), func(context.Context) error {
 			return lab.Command(lab.Env(lab.AdminKey), "status").Run()

@@ -45,6 +45,7 @@ type shapeCache struct {
 	room     *fair.Pool
 	decoding *fair.Turns
 	decoded  sync.Map // by id
+	anchors  sync.Map // by region
 	centres  sync.Map // by id, for regions that do not note theirs
 }
 

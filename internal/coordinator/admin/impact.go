@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -49,7 +50,7 @@ func (s *service) impactOf(r *web.Request) (api.Impact, error) {
 		return api.Impact{}, web.Unavailable(roster.ErrRollCall.Error())
 	}
 	names, err := namedNodes(r, v.snapshot)
-	return v.impact(names), err
+	return v.impact(r.Context(), names), err
 }
 
 // namedNodes returns the nodes that the request's names and patterns match. Each must match one.
@@ -70,15 +71,16 @@ func namedNodes(r *web.Request, s *catalog.Snapshot) ([]string, error) {
 }
 
 // impact says what would be lost if the named nodes stopped.
-func (v *view) impact(stopped []string) api.Impact {
+func (v *view) impact(ctx context.Context, stopped []string) api.Impact {
 	impact := api.Impact{Nodes: stopped}
-	already := slices.Sorted(slices.Values(v.unsurrounded(nil)))
-	impact.Unsurrounded = slices.DeleteFunc(v.unsurrounded(stopped), func(name string) bool {
-		_, found := slices.BinarySearch(already, name)
-		return found
-	})
+	anchors := findAnchors(ctx, v.snapshot)
+	impact.Unsurrounded = newly(v.unsurrounded, stopped)
+	impact.Unanchored = newly(func(stopped []string) []string { return v.unanchored(anchors, stopped) }, stopped)
 	if len(impact.Unsurrounded) > 0 {
-		impact.Reasons = []string{strings.Join(impact.Unsurrounded, ", ") + " would stop being surrounded"}
+		impact.Reasons = append(impact.Reasons, strings.Join(impact.Unsurrounded, ", ")+" would stop being surrounded")
+	}
+	if len(impact.Unanchored) > 0 {
+		impact.Reasons = append(impact.Reasons, strings.Join(impact.Unanchored, ", ")+" would have no verifier inside")
 	}
 	for _, harm := range []string{v.ledgerHarm(stopped), v.coordinatorHarm(stopped)} {
 		if harm != "" {
@@ -87,6 +89,15 @@ func (v *view) impact(stopped []string) api.Impact {
 	}
 	impact.Safe = len(impact.Reasons) == 0
 	return impact
+}
+
+// newly returns the regions that would be lacking without the stopped verifiers, and are not now.
+func newly(lacking func(stopped []string) []string, stopped []string) []string {
+	already := slices.Sorted(slices.Values(lacking(nil)))
+	return slices.DeleteFunc(lacking(stopped), func(name string) bool {
+		_, found := slices.BinarySearch(already, name)
+		return found
+	})
 }
 
 // unsurrounded returns the regions in which the verifiers left in service could confirm nobody.

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"context"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regioncheck/api"
@@ -14,13 +16,15 @@ var (
 		"1 for each route on which this coordinator, as a prover, cannot use a verifier.", []string{"verifier", "route", "cause"}, nil)
 	surroundedMetric = prometheus.NewDesc("regioncheck_region_surrounded",
 		"1 if the verifiers in service surround the region. If not, nobody can be confirmed there.", []string{"region"}, nil)
+	anchoredMetric = prometheus.NewDesc("regioncheck_region_anchored",
+		"0 if no verifier in service is inside the region. Then nobody can be confirmed there without a waiver.", []string{"region"}, nil)
 )
 
 // statusMetrics exports what status says of verifiers and regions.
 type statusMetrics struct{ *service }
 
 func (statusMetrics) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{verifiersMetric, routeMetric, surroundedMetric} {
+	for _, d := range []*prometheus.Desc{verifiersMetric, routeMetric, surroundedMetric, anchoredMetric} {
 		descriptions <- d
 	}
 }
@@ -49,13 +53,16 @@ func (s statusMetrics) Collect(metrics chan<- prometheus.Metric) {
 	if v.regions, err = centres(snapshot); err != nil {
 		metrics <- prometheus.NewInvalidMetric(surroundedMetric, err)
 	}
-	unsurrounded := v.unsurrounded(nil)
-	for _, region := range v.regions {
-		if len(unsurrounded) > 0 && unsurrounded[0] == region.name { // They are in the same order.
-			unsurrounded = unsurrounded[1:]
-			gauge(surroundedMetric, 0, region.name)
-		} else {
-			gauge(surroundedMetric, 1, region.name)
+	for d, lacking := range map[*prometheus.Desc][]string{
+		surroundedMetric: v.unsurrounded(nil), anchoredMetric: v.unanchored(findAnchors(context.Background(), snapshot), nil),
+	} {
+		for _, region := range v.regions {
+			if len(lacking) > 0 && lacking[0] == region.name { // They are in the same order.
+				lacking = lacking[1:]
+				gauge(d, 0, region.name)
+			} else {
+				gauge(d, 1, region.name)
+			}
 		}
 	}
 }

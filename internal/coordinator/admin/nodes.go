@@ -140,7 +140,7 @@ func (s *service) checkRemoval(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if impact := view.impact([]string{name}); !impact.Safe {
+	if impact := view.impact(ctx, []string{name}); !impact.Safe {
 		return refuseImpact(impact)
 	}
 	i := slices.IndexFunc(view.Verifiers, func(v api.VerifierStatus) bool { return v.Name == name })

@@ -35,7 +35,7 @@ func (s *service) status(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.Unsurrounded = v.unsurrounded(nil)
+	v.Unsurrounded, v.Unanchored = v.unsurrounded(nil), v.unanchored(findAnchors(r.Context(), v.snapshot), nil)
 	for i := range v.Replicas {
 		v.Replicas[i].SafeToStop = v.ledgerHarm([]string{v.Replicas[i].Name}) == ""
 	}

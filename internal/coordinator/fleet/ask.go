@@ -58,6 +58,7 @@ func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentC
 	}
 	issued, err := s.Checks.Issue(ctx, ask.Tenant, &api.Ask{
 		Region: asker.Region, Subject: asker.Name, SubjectKey: asker.Key, Hint: &asker.Position, Context: asker.context(),
+		ExpectAddress: asker.ExpectAddress,
 	})
 	if problem, ok := errors.AsType[*api.Problem](err); ok && (problem.Code == api.CodeOverloaded || problem.Code == api.CodeNoCoverage) {
 		s.refused.Store(scoped(ask.Tenant, asker.Region), true)

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"crypto/rand"
+	"reflect"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -90,7 +91,7 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 	next := server{Stamp: rand.Text()[:16], SinceMs: c.nowMs}
 	old := c.all[wanted.Name]
 	if old != nil {
-		if wanted.Key = cmp.Or(wanted.Key, old.Key); wanted == old.Server {
+		if wanted.Key = cmp.Or(wanted.Key, old.Key); reflect.DeepEqual(wanted, old.Server) {
 			return false, nil
 		}
 	}

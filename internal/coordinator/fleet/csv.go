@@ -13,7 +13,7 @@ import (
 
 var serverSheet = sheet.Layout{
 	Needed:   []string{"name server servername host hostname", "country region promised promisedcountry", "site", sheet.Lat, sheet.Lon},
-	Optional: []string{"interval intervalseconds", "key publickey"},
+	Optional: []string{"interval intervalseconds", "key publickey", "expectaddress"},
 }
 
 // parseCSV reads a list of servers as a spreadsheet saves it, and names the columns that it left unread.
@@ -26,6 +26,9 @@ func parseCSV(file []byte) (list []listed, ignored []string, err error) {
 		}
 		if server.IntervalSeconds, err = seconds(row.Cell("interval")); err != nil {
 			return err
+		}
+		if addresses := row.Cell("expectaddress"); addresses != "" {
+			server.ExpectAddress = strings.Fields(strings.NewReplacer(",", " ", ";", " ").Replace(addresses))
 		}
 		if list = append(list, listed{where: fmt.Sprintf("line %d", row.Line), Server: server}); len(list) > api.MaxServers {
 			return sheet.ErrStop

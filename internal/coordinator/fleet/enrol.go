@@ -92,9 +92,13 @@ func (s *Service) patchServer(r *web.Request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
+		addresses := old.ExpectAddress
+		if edit.ExpectAddress != nil {
+			addresses = edit.ExpectAddress
+		}
 		_, err = c.put(api.Server{Name: old.Name, Key: edit.Key, Placement: api.Placement{
 			Region: cmp.Or(edit.Region, old.Region), Site: cmp.Or(edit.Site, old.Site), Position: *cmp.Or(edit.Position, &old.Position),
-			IntervalSeconds: cmp.Or(edit.IntervalSeconds, old.IntervalSeconds),
+			IntervalSeconds: cmp.Or(edit.IntervalSeconds, old.IntervalSeconds), ExpectAddress: addresses,
 		}})
 		return c.all[old.Name].Server, err
 	})

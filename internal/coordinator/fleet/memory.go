@@ -27,6 +27,8 @@ type memory struct {
 	// site, since it was confirmed.
 	OutsideMs   int64 `json:"outside_ms,omitzero"`
 	ElsewhereMs int64 `json:"elsewhere_ms,omitzero"`
+	// MismatchMs is when verifiers last saw it at differing or unexpected addresses, since it was confirmed.
+	MismatchMs int64 `json:"mismatch_ms,omitzero"`
 	// Usual is the reading of its last confirmation, and Recent are its last few, the latest first.
 	Usual  reading    `json:"usual,omitzero"`
 	Recent [3]reading `json:"recent"`
@@ -62,11 +64,13 @@ func (m memory) with(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, 
 	}
 	switch {
 	case rec.Judgement.Outcome == api.Confirmed:
-		m.ConfirmedMs, m.Usual, m.OutsideMs, m.ElsewhereMs, m.Doubted = saved.TimeMs, found.reading, 0, 0, 0
+		m.ConfirmedMs, m.Usual, m.OutsideMs, m.ElsewhereMs, m.MismatchMs, m.Doubted = saved.TimeMs, found.reading, 0, 0, 0, 0
 	case rec.Judgement.Outcome == api.Rejected:
 		m.OutsideMs = saved.TimeMs
 	case found.elsewhere:
 		m.ElsewhereMs = saved.TimeMs
+	case rec.Judgement.Reason == api.ReasonAddressMismatch:
+		m.MismatchMs = saved.TimeMs
 	}
 	return m, nil
 }

@@ -158,6 +158,8 @@ type attempt struct {
 	// lost is what becomes of the first reports, one for each entry.
 	lost  []api.Discard
 	terms func(*challenge.Terms)
+	// nat has every other verifier see a second address.
+	nat bool
 }
 
 func (r *rig) check(name string, a attempt) api.Outcome {
@@ -175,6 +177,9 @@ func (r *rig) check(name string, a attempt) api.Outcome {
 	for i := range c.Record.Witnesses {
 		report := r.colorado.Report(i, at)
 		report.RTT = time.Duration(float64(report.RTT)*max(1, a.stretch)) + a.access
+		if a.nat && i%2 == 1 {
+			report.Addr = report.Addr.Next()
+		}
 		c.Record.Witnesses[i].Report = r.colorado.Sign(i, &c.Record.Challenge, report)
 	}
 	for i, discard := range a.lost {

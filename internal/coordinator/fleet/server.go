@@ -10,6 +10,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
 )
 
@@ -46,9 +47,13 @@ type server struct {
 
 func (s *server) context() string { return "fleet:" + s.Stamp }
 
-// owns reports whether a verdict counts for the server.
+// owns reports whether a verdict counts for the server. One that its tenant asked for with a waiver
+// does not, unless it is from before the protections were the default.
 func (s *server) owns(rec *record.Record) bool {
 	terms := &rec.Challenge
+	if len(terms.Policy.Waive) > 0 && terms.Format() != challenge.FirstFormat {
+		return false
+	}
 	return terms.Subject == s.Name && terms.Context == s.context() && terms.Region == s.Region && terms.SubjectKey.String() == s.Key
 }
 
@@ -84,6 +89,9 @@ func checkPlacement(tx *catalog.Tx, tenant string, p *api.Placement) error {
 	case !geo.Point(p.Position).Valid():
 		return api.Refuse(api.CodeBadRequest, "the position %v,%v needs a latitude from -90 to 90 and a longitude from -180 to 180",
 			p.Position.Lat, p.Position.Lon)
+	}
+	if _, err := p.ExpectAddress.Prefixes(); err != nil {
+		return api.Refuse(api.CodeBadRequest, "expect_address %v", err)
 	}
 	entry, ok := catalog.RegionFor(tx.Snapshot(), tenant, p.Region)
 	if !ok {

@@ -53,6 +53,8 @@ func stateOf(s *server, m memory, c circumstances) (api.ServerState, api.Cause) 
 		return api.StateUnconfirmed, api.CauseNotAtSite
 	case m.ConfirmedMs != 0 && c.nowMs-m.ConfirmedMs <= patience*interval:
 		return api.StateConfirmed, ""
+	case stands(m.MismatchMs):
+		return api.StateUnconfirmed, api.CauseAddressMismatch
 	// A busy machine or link only ever adds delay, so one sound reading outweighs the others.
 	case m.Doubted == len(m.Recent) && !slices.ContainsFunc(m.Recent[:], sound):
 		return api.StateUnconfirmed, latest

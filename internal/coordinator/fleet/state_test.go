@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -31,9 +32,14 @@ func TestTheStateAfterSomeChecks(t *testing.T) {
 		checks []attempt
 		want   string
 	}{
-		"none yet":                      {nil, "silent new"},
-		"honest":                        {[]attempt{honest}, "confirmed"},
-		"on a slow link":                {[]attempt{internet, internet, internet}, "unprovable fits_site"},
+		"none yet":       {nil, "silent new"},
+		"honest":         {[]attempt{honest}, "confirmed"},
+		"on a slow link": {[]attempt{internet, internet, internet}, "unprovable fits_site"},
+		"behind a NAT":   {[]attempt{{nat: true}, internet}, "unconfirmed address_mismatch"},
+		"behind a NAT that is expected": {[]attempt{{nat: true}, {nat: true, terms: func(c *challenge.Terms) {
+			c.Expect = []netip.Prefix{netip.MustParsePrefix("192.0.2.0/30")}
+		}}}, "confirmed"},
+		"confirmed with a waiver":       {[]attempt{{terms: func(c *challenge.Terms) { c.Policy.Waive = []api.Waiver{api.WaiveAnchor} }}}, "silent new"},
 		"rejected":                      {[]attempt{honest, casper}, "outside"},
 		"rejected, then withholding":    {[]attempt{casper, firewalled, internet}, "outside"},
 		"moved back":                    {[]attempt{casper, honest}, "confirmed"},

@@ -100,6 +100,7 @@ export function overviewView(session) {
       fill(
         warnings,
         ...(status?.unsurrounded.length ? [warning(`Not surrounded, so nobody can be confirmed there: ${status.unsurrounded.join(", ")}.`)] : []),
+        ...(status?.unanchored.length ? [warning(`No verifier inside, so nobody can be confirmed there: ${status.unanchored.join(", ")}.`)] : []),
         ...(activity.missing.length ? [warning(`These figures lack the checks of ${activity.missing.join(", ")}: no answer.`)] : []),
       );
       fill(tiles, ...activityTiles(activity), ...(status ? clusterTiles(status, activity.total) : []));

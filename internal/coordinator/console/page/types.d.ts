@@ -29,6 +29,7 @@ export interface Status {
   coordinators: { name: string; problem?: string; safe_to_stop: boolean }[];
   verifiers: Verifier[];
   unsurrounded: string[];
+  unanchored: string[];
 }
 
 export interface Slot {

@@ -1,0 +1,46 @@
+package coordinator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/evidence"
+	"regioncheck/internal/base/apitest"
+	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/lab/cluster/sandbox"
+	"regioncheck/lab/labtest"
+)
+
+func TestARegionWithNoVerifierInsideIsServedOnlyWithAWaiver(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, sandbox.Config{Coordinators: 1})
+	admin, tenant := lab.As(lab.AdminKey), lab.As(lab.APIKeys[sandbox.Tenant])
+	_, err := admin.Drain(t.Context(), false, "den-1")
+	require.ErrorContains(t, err, "US-CO would have no verifier inside")
+	_, err = admin.Drain(t.Context(), true, "den-1")
+	require.NoError(t, err)
+
+	status, err := admin.Status(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, []string{"US-CO"}, status.Unanchored)
+
+	ask := api.Ask{Region: "US-CO", Subject: "ann", SubjectKey: recordtest.NewSigner(t).Public().String()}
+	_, err = tenant.Challenge(t.Context(), ask)
+	apitest.RequireProblem(t, err, api.CodeNoCoverage)
+
+	ask.Policy.Waive, ask.FreshSeconds = []api.Waiver{api.WaiveAnchor}, new(7)
+	issued, err := tenant.Challenge(t.Context(), ask)
+	require.NoError(t, err)
+	verdict, err := tenant.Submit(t.Context(), api.Submission{Token: issued.Token})
+	require.NoError(t, err)
+	assert.Equal(t, ask.Policy.Waive, verdict.Waived)
+
+	want := evidence.Want{Tenant: sandbox.Tenant, Subject: "ann", Region: "US-CO", Policy: ask.Policy}
+	_, err = (&evidence.Gate{Keys: tenant.Keys, Lab: true}).Pass(t.Context(), verdict.Token, want)
+	var unconfirmed *evidence.NotConfirmedError
+	require.ErrorAs(t, err, &unconfirmed)
+	assert.EqualValues(t, 7, unconfirmed.Claims.Expires-unconfirmed.Claims.IssuedAt, "an ask can shorten its verdict's life")
+}
