@@ -42,6 +42,7 @@ func (s *service) status(r *web.Request) (any, error) {
 	for i := range v.Coordinators {
 		v.Coordinators[i].SafeToStop = v.coordinatorHarm([]string{v.Coordinators[i].Name}) == ""
 	}
+	v.Zones = v.zones()
 	return v.Status, nil
 }
 
