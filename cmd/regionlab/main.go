@@ -17,6 +17,7 @@ import (
 	"regioncheck/lab/link/relay"
 	"regioncheck/lab/show/cobalt"
 	"regioncheck/lab/show/demo"
+	"regioncheck/lab/study/browser"
 	"regioncheck/lab/study/picking"
 	"regioncheck/lab/study/replay"
 )
@@ -46,6 +47,7 @@ Exit codes:
 		relay.Command(),
 		replay.Command(),
 		picking.Command(),
+		browser.Command(),
 		cobalt.Command(),
 	)
 	return root
@@ -63,7 +65,7 @@ func main() {
 		os.Exit(relayed.ExitCode())
 	}
 	fmt.Fprintln(os.Stderr, "regionlab:", err)
-	if errors.Is(err, errBroken) || errors.Is(err, demo.ErrWrong) || errors.Is(err, cobalt.ErrWrong) {
+	if errors.Is(err, errBroken) || errors.Is(err, demo.ErrWrong) || errors.Is(err, cobalt.ErrWrong) || errors.Is(err, browser.ErrWrong) {
 		os.Exit(1)
 	}
 	os.Exit(2)

@@ -64,6 +64,7 @@ type line struct {
 	record            [maxPacket]byte // scratch space for streams
 	running           []func()
 	stopping          bool
+	spinning          bool // it never sleeps
 }
 
 func newLine() (*line, error) {
@@ -181,7 +182,7 @@ func (l *line) run() {
 		case l.relaxed.next() <= Now():
 			l.release(&l.relaxed)
 		case l.alone && l.lend():
-		case n == 0:
+		case n == 0 && !l.spinning:
 			l.sleep()
 		}
 	}

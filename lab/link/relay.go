@@ -34,6 +34,14 @@ func StartRelay(fleet *Fleet, path Path) (*Relay, error) {
 	return r, nil
 }
 
+// Spin keeps the relay awake on a core, so that its own waking is in no round trip. With AnyCPU it does nothing.
+func (r *Relay) Spin(cpu int) error {
+	return r.line.call(func() error {
+		r.line.spinning = cpu != AnyCPU
+		return tuneThread(cpu)
+	})
+}
+
 // UDP returns the address that stands for a verifier's.
 func (r *Relay) UDP(id string, actual netip.AddrPort) (netip.AddrPort, error) {
 	to, err := r.fleet.member(id)

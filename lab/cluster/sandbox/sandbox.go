@@ -27,6 +27,8 @@ var Colorado = []string{"den-1", "slc-1", "abq-1", "cpr-1", "ict-1"}
 
 // Config describes a sandbox. The zero value is Colorado on the fibre map, with one coordinator and one replica.
 type Config struct {
+	// Fleet is as in a scenario.
+	Fleet string
 	// Verifiers are the world's ids or patterns, and Regions the ids of the world's regions that all tenants share.
 	Verifiers, Regions     []string
 	Tenants                []string
@@ -94,7 +96,7 @@ func Start(ctx context.Context, program, dir string, config Config) (*Sandbox, e
 
 // lay gives the nodes their addresses, and builds the links between them.
 func (s *Sandbox) lay() (cluster.Layout, []cluster.Listing, error) {
-	listed, err := world.MatchVerifiers(s.config.Verifiers...)
+	listed, err := world.Fleet(cmp.Or(s.config.Fleet, "first"), s.config.Verifiers...)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,0 +1,150 @@
+// Package browser measures what a real browser costs a bettor, against the Go prover on the same links.
+package browser
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"net/url"
+	"slices"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/lab/link"
+	"regioncheck/lab/run/scenario"
+	"regioncheck/lab/world"
+	"regioncheck/prover"
+)
+
+// study checks each bettor once with each prover.
+type study struct {
+	client *client.Client
+	fleet  *link.Fleet
+	// relayCPU is a core that nothing else uses.
+	relayCPU int
+	provers  []*tally
+}
+
+// tally is one prover, and how its checks went.
+type tally struct {
+	name, key string
+	measure   func(context.Context, *api.Challenge) (reports []api.Bytes, ms float64, err error)
+
+	confirmed int
+	// nearest and others are the kilometres that it added to discs, beyond the link's delay.
+	nearest, others []float64
+	ms              []float64
+}
+
+func overUDP() *tally {
+	public, private, _ := ed25519.GenerateKey(nil)
+	return &tally{name: "Go over UDP", key: sig.PublicKey(public).String(), measure: func(ctx context.Context, c *api.Challenge) ([]api.Bytes, float64, error) {
+		began := time.Now()
+		reports, err := prover.Measure(ctx, c, private)
+		return reports, link.Millis(time.Since(began)), err
+	}}
+}
+
+func inBrowser(name string, b *browser, fresh bool) *tally {
+	return &tally{name: name, key: b.key, measure: func(ctx context.Context, c *api.Challenge) ([]api.Bytes, float64, error) {
+		n, err := b.measure(ctx, order{c, fresh})
+		return n.Reports, n.Ms, err
+	}}
+}
+
+// run draws honest bettors as a stream does.
+func (s *study) run(ctx context.Context, stream *scenario.Stream, path link.Path, bettors int, rng *rand.Rand) error {
+	regions := slices.Sorted(maps.Keys(stream.Regions))
+	var weights world.Weights
+	for _, id := range regions {
+		weights.Add(stream.Regions[id])
+	}
+	for n := range bettors {
+		ask := api.Ask{Region: regions[weights.Draw(rng)], Subject: fmt.Sprint("bettor-", n)}
+		towns, err := world.TownsOf(ask.Region)
+		if err != nil {
+			return err
+		}
+		path.Position, path.Seed = towns.Draw(rng), rng.Uint64()
+		if hint := geo.Destination(path.Position, 360*rng.Float64(), world.HintErrorKm*rng.Float64()); rng.Float64() < stream.Hint {
+			ask.Hint = (*api.Point)(&hint)
+		}
+		for _, t := range s.provers {
+			if err := s.check(ctx, t, ask, path); err != nil {
+				return fmt.Errorf("%s: %w", t.name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *study) check(ctx context.Context, t *tally, ask api.Ask, path link.Path) error {
+	relay, err := link.StartRelay(s.fleet, path)
+	if err != nil {
+		return err
+	}
+	defer relay.Close()
+	if err := relay.Spin(s.relayCPU); err != nil {
+		return err
+	}
+	ask.SubjectKey = t.key
+	challenge, err := s.client.Challenge(ctx, ask)
+	if err != nil {
+		return err
+	}
+	for i := range challenge.Verifiers {
+		if err := redirect(relay, &challenge.Verifiers[i]); err != nil {
+			return err
+		}
+	}
+	reports, ms, err := t.measure(ctx, challenge)
+	if err != nil {
+		return err
+	}
+	verdict, err := s.client.Submit(ctx, api.Submission{Token: challenge.Token, Reports: reports, WithEvidence: true})
+	if err != nil {
+		return err
+	}
+	if t.ms = append(t.ms, ms); verdict.Outcome == api.Confirmed {
+		t.confirmed++
+	}
+	return s.noteDiscs(t, path, verdict.Evidence.Measurements)
+}
+
+func redirect(relay *link.Relay, target *api.Target) error {
+	udp, err := relay.UDP(target.ID, netip.MustParseAddrPort(target.UDP))
+	if err != nil {
+		return err
+	}
+	socket, err := url.Parse(target.WebSocket)
+	if err != nil {
+		return err
+	}
+	socket.Host, err = relay.TCP(target.ID, socket.Host)
+	target.UDP, target.WebSocket = udp.String(), socket.String()
+	return err
+}
+
+func (s *study) noteDiscs(t *tally, path link.Path, measurements []api.Measurement) error {
+	injected := func(m api.Measurement) time.Duration { return path.RoundTrip(s.fleet.Find(m.Verifier)) }
+	measurements = slices.DeleteFunc(measurements, func(m api.Measurement) bool { return m.RTTMicros == 0 })
+	slices.SortFunc(measurements, func(a, b api.Measurement) int { return int(injected(a) - injected(b)) })
+	for i, m := range measurements {
+		added := time.Duration(m.RTTMicros)*time.Microsecond - injected(m)
+		switch km := float64(added) / float64(path.Flight(1)); {
+		case added < 0:
+			return fmt.Errorf("%w: %s measured %v less than the link's delay", ErrWrong, m.Verifier, -added)
+		case i == 0:
+			t.nearest = append(t.nearest, km)
+		default:
+			t.others = append(t.others, km)
+		}
+	}
+	return nil
+}
