@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/verifier/stamp"
 	loops "regioncheck/internal/verifier/websocket"
 )
 
@@ -139,4 +140,28 @@ func TestAConnectionMaySendOnlySoMuch(t *testing.T) {
 		HTTPClient: s.client, HTTPHeader: http.Header{"Cookie": {string(bytes.Repeat([]byte("c"), 100<<10))}},
 	})
 	assert.Error(t, err)
+}
+
+func TestANearBrowserGetsEveryProbeWhileThereIsTime(t *testing.T) {
+	for _, c := range []struct {
+		rtt  time.Duration
+		busy float64
+		want int
+	}{{ms, 0, wire.MaxProbes}, {3 * ms / 2, 0, 6}, {5 * ms, 0, 2}, {ms, 1, 2}} {
+		r := newRig(t)
+		p, out, probes := r.client(0), new(outbox), 0
+		r.engine.load.cores = c.busy
+		for packet := p.hello(); ; probes++ {
+			r.engine.receive([]stamp.Datagram{{Path: stamp.Path{Remote: p.addr, Stream: 1}, Data: packet.Append(nil), At: r.Clock().After}}, out)
+			if len(out.ended) > 0 {
+				break
+			}
+			probe, err := wire.ParsePacket(out.packets[0].Data)
+			require.NoError(t, err)
+			out.sent()
+			r.Pass(c.rtt)
+			packet = p.answer(probe)
+		}
+		assert.Equal(t, c.want, probes, "%+v", c)
+	}
 }

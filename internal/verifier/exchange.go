@@ -14,6 +14,13 @@ import (
 // never share an exchange, or one could fetch a nonce that the other had yet to time.
 type peer = stamp.Path
 
+// A browser answers each of its first probes sooner than the last, as its threads and caches warm up. So a verifier
+// that is under eagerLoad gives it every probe that ends within an eagerShare'th of the usual budget.
+const (
+	eagerLoad  = 0.5
+	eagerShare = 3
+)
+
 // exchange is what one pass buys: probes one after another, then a report.
 // Once it has ended it belongs to whoever settles it, and nobody else changes it.
 type exchange struct {
@@ -21,6 +28,8 @@ type exchange struct {
 	peer   peer
 	began  time.Duration
 	faults faults // when it began
+	// eager marks a browser's exchange that began while the verifier had time to spare.
+	eager bool
 
 	probes   [wire.MaxProbes]probe
 	answered int // the probe with this index is the one outstanding
@@ -71,7 +80,10 @@ func (x *exchange) draw(now time.Duration) {
 // second fastest only as far as the faster of the first two. The further probes
 // that a pass asks for are made while they should end within the budget.
 func (x *exchange) enough(agreement, budget time.Duration) bool {
-	if x.answered < int(x.pass.Probes) {
+	if asked := x.answered < int(x.pass.Probes); asked || x.eager && x.answered < wire.MaxProbes {
+		if !asked {
+			budget /= eagerShare
+		}
 		spent := x.probes[x.answered-1].arrived - x.began
 		if spent+spent/time.Duration(x.answered) <= budget {
 			return false
