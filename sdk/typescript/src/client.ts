@@ -9,6 +9,7 @@ import type { JSONWebKeySet } from "jose";
 import { getProxyForUrl } from "proxy-from-env";
 
 import type { Ask, Challenge, Problem, Submission, Verdict } from "./api.js";
+import { Batcher, type Item } from "./batch.js";
 import { type Coordinator, Pool } from "./pool.js";
 
 /** One coordinator's time to answer. It outlasts the coordinator's own wait for the ledger. */
@@ -39,6 +40,12 @@ export class ProblemError extends Error {
   }
 }
 
+/** The answer to one item of a batch. */
+interface Result {
+  ok?: unknown;
+  problem?: Problem;
+}
+
 export interface ClientConfig {
   /** The coordinators' URLs, such as https://c1.example.com:8443. */
   urls: string[];
@@ -49,7 +56,7 @@ export interface ClientConfig {
 
 /**
  * Calls a cluster from Node. It spreads calls over the nearest coordinators, and tries another when one fails or falls
- * silent. It honours HTTPS_PROXY and NO_PROXY.
+ * silent. Calls within 2 ms of one another share a request. It honours HTTPS_PROXY and NO_PROXY.
  */
 export class Client {
   readonly #pool: Pool;
@@ -57,6 +64,8 @@ export class Client {
   readonly #agents = new Map<string, AnyAgent>();
   readonly #ca: string | undefined;
   readonly #apiKey: string;
+  readonly #asks = new Batcher<Challenge>((items) => void this.#callAll("/v1/challenges", items));
+  readonly #submissions = new Batcher<Verdict>((items) => void this.#callAll("/v1/verdicts", items));
 
   constructor({ urls, apiKey, ca }: ClientConfig) {
     if (urls.length === 0) throw new TypeError("no coordinator URL was given");
@@ -80,7 +89,7 @@ export class Client {
 
   /** Asks for a challenge. It does not wait out a retry-later: whether to is the caller's choice. */
   challenge(ask: Ask): Promise<Challenge> {
-    return this.#call("/v1/challenges", JSON.stringify(ask));
+    return this.#asks.add(JSON.stringify(ask));
   }
 
   /**
@@ -92,7 +101,7 @@ export class Client {
     const giveUp = performance.now() + challengeLifeMs;
     for (;;) {
       try {
-        return await this.#call("/v1/verdicts", body);
+        return await this.#submissions.add(body);
       } catch (error) {
         const pause = error instanceof ProblemError ? error.retryAfterMs : lostPauseMs * (0.5 + Math.random());
         if (pause === undefined || performance.now() + pause > giveUp) throw error;
@@ -103,11 +112,40 @@ export class Client {
 
   /** Fetches the keys that verdicts are signed with. */
   keys(): Promise<JSONWebKeySet> {
-    return this.#call("/v1/keys");
+    return this.#call((url, signal) => this.#attempt(url, "/v1/keys", undefined, signal));
+  }
+
+  /** Gives each item the tries that it would get alone: those that one coordinator could not serve go on to the next. */
+  async #callAll(path: string, items: Item[]): Promise<void> {
+    let pending: (Item & { problem?: ProblemError })[] = items;
+    try {
+      await this.#call(async (url, signal) => {
+        const bodies = pending.map(({ body }) => body).join();
+        const results: Result[] =
+          pending.length === 1
+            ? [{ ok: await this.#attempt(url, path, bodies, signal) }]
+            : ((await this.#attempt(url, `${path}/batch`, `[${bodies}]`, signal)) as Result[]);
+        if (results.length !== pending.length || results.some((result) => !("ok" in result || result.problem))) {
+          throw new Error(`${url} did not give one answer to each item of a batch`);
+        }
+        pending = pending.filter((item, i) => {
+          const { ok, problem } = results[i] ?? {};
+          if (!problem) item.resolve(ok);
+          else if (problem.code !== "unavailable" && problem.code !== "overloaded") item.reject(new ProblemError(problem));
+          else return (item.problem = new ProblemError(problem));
+          return false;
+        });
+        if (pending[0]?.problem) throw pending[0].problem;
+      });
+    } catch (error) {
+      // A refusal of the whole request outranks an earlier retry-later.
+      const refused = error instanceof ProblemError && error.retryAfterMs === undefined;
+      for (const item of pending) item.reject(refused ? error : (item.problem ?? error));
+    }
   }
 
   /** Tries each coordinator at most once, until one gives an answer that another would not better. */
-  async #call<T>(path: string, body?: string): Promise<T> {
+  async #call<T>(attempt: (url: string, signal: AbortSignal) => Promise<unknown>): Promise<T> {
     const tried: Coordinator[] = [];
     let failure: unknown;
     let shed = false;
@@ -123,7 +161,7 @@ export class Client {
       }
       next.open++;
       try {
-        const answer = await this.#attempt(next.url, path, body, call.signal);
+        const answer = await attempt(next.url, call.signal);
         next.hear(true);
         return answer as T;
       } catch (error) {

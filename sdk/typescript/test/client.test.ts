@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { connect, createServer } from "node:net";
+import { pipeline } from "node:stream";
 import { after, test } from "node:test";
 
 import { Client, ProblemError } from "@regioncheck/sdk";
@@ -101,4 +102,24 @@ test("retry-later says how long to wait", async () => {
 test("only a trusted coordinator over HTTPS is sent the API key", async () => {
   assert.throws(() => new Client({ ...config, urls: [coordinator.replace("https", "http")] }), /https:\/\/HOST:PORT/);
   await assert.rejects(new Client({ ...config, ca: undefined }).challenge(ask), /certificate/);
+});
+
+test("calls that are made together share requests, and each gets its own answer", async () => {
+  let connections = 0;
+  const counting = createServer((socket) => {
+    connections++;
+    pipeline(socket.unref(), connect(Number(new URL(coordinator).port), "127.0.0.1").unref(), socket, () => undefined);
+  });
+  const busy = new Client({ ...config, urls: [`https://${await listen(counting)}`] });
+  const check = async (n: number) => {
+    const subject = `bettor-${String(n)}`;
+    const odd = { 7: { region: "Atlantis" }, 9: { context: "x".repeat(2 << 20) } }[n];
+    const { token, challenge } = await busy.challenge({ ...ask, subject, ...odd });
+    const verdict = await busy.submit({ token, reports: [] });
+    assert.deepEqual([verdict.challenge, verdict.subject], [challenge, subject]);
+  };
+  const results = await Promise.allSettled(Array.from({ length: 150 }, (_, n) => check(n)));
+  const failed = results.flatMap((result, n) => (result.status === "rejected" ? [n] : []));
+  assert.deepEqual(failed, [7, 9]);
+  assert.ok(connections < 75, `${String(connections)} connections`);
 });

@@ -51,7 +51,15 @@ export class Lab {
   }
 
   async at({ lat, lon }: Point, map = "fibre"): Promise<Place> {
-    const env = { ...this.#env, ...exported(await this.#regionlab(["relay", "--at", `${lat},${lon}`, "--map", map], /^export/)) };
+    return this.#place({ ...this.#env, ...exported(await this.#regionlab(["relay", "--at", `${lat},${lon}`, "--map", map], /^export/)) });
+  }
+
+  /** The way to the coordinators with no relay. */
+  direct(): Place {
+    return this.#place(this.#env);
+  }
+
+  #place(env: Env): Place {
     const { REGIONCHECK_URL: urls = "", REGIONCHECK_CA: caFile = "", REGIONCHECK_API_KEY: apiKey = "" } = env;
     const config = { urls: urls.split(","), apiKey, ca: readFileSync(caFile, "utf8") };
     return { env, config, client: new Client(config) };
