@@ -19,6 +19,8 @@ const (
 
 	// Each coordinator is pinged every pingEvery while the client is in use, and every hastyPing while one is quiet.
 	pingEvery, hastyPing = time.Second, 40 * time.Millisecond
+	// firstTrips are timed hastily too, as any one may have met a queue.
+	firstTrips = 4
 	// A coordinator that owes an answer is quiet after leastQuiet and two round trips with no word, and silent once
 	// a ping has waited as long again. If its round trip is not known, it is quiet after firstQuiet.
 	leastQuiet, firstQuiet = 60 * time.Millisecond, 500 * time.Millisecond
@@ -170,7 +172,8 @@ func (p *pool) watch(now time.Time) (ping []*coordinator) {
 	}
 	for _, c := range p.members {
 		since := now.Sub(c.pingedAt)
-		if !c.pinging && (hasty && since >= hastyPing || c.down && since >= failedFor || !p.sticky && since >= pingEvery) {
+		unsure := !p.sticky && !c.down && len(c.trips) < firstTrips
+		if !c.pinging && ((hasty || unsure) && since >= hastyPing || c.down && since >= failedFor || !p.sticky && since >= pingEvery) {
 			c.pinging, c.pingedAt, ping = true, now, append(ping, c)
 		}
 	}

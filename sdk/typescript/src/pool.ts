@@ -11,6 +11,8 @@ const fullForMs = 5000;
 /** The least time that one which failed is tried only after the others. */
 const failedForMs = 500;
 const pingEveryMs = 1000;
+/** The first few are timed at once, as any one may have met a queue. */
+const firstTrips = 4;
 const keptTrips = 16;
 /** One that owes an answer is pinged after this and two round trips with no word, or after the second if it is new. */
 const leastQuietMs = 60;
@@ -103,7 +105,8 @@ export class Pool {
   #pingAll(olderThanMs: number): void {
     if (this.members.length === 1) return;
     for (const c of this.members) {
-      if (!c.pinging && performance.now() - c.pingedAt >= olderThanMs) void this.#ping(c);
+      const unsure = !c.down && c.trips.length < firstTrips;
+      if (!c.pinging && (unsure || performance.now() - c.pingedAt >= olderThanMs)) void this.#ping(c);
     }
   }
 
