@@ -12,6 +12,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/evidence"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
@@ -44,5 +45,34 @@ func TestNearRefusesAnotherAddress(t *testing.T) {
 	require.Equal(t, api.ReasonAddressMismatch, saved.Reason)
 	assert.Equal(t, []string{"192.0.2.1"}, saved.Addresses)
 	_, err := (&evidence.Gate{Keys: s.keys}).Near(t.Context(), saved.Token, wager, 20_000)
+	require.ErrorAs(t, err, new(*evidence.NotNearError))
+}
+
+func TestOneReportProvesNoAddressAndNoNearness(t *testing.T) {
+	s := newService(t)
+	c := s.Check(recordtest.Denver)
+	clear(c.Record.Witnesses[1:])
+	record.Decide(c)
+	saved := s.save(c.Record)
+	assert.Empty(t, saved.Addresses)
+	_, err := (&evidence.Gate{Keys: s.keys}).Near(t.Context(), saved.Token, wager, 20_000)
+	require.ErrorAs(t, err, new(*evidence.NotNearError))
+}
+
+func TestNearRefusesTheFirstRule(t *testing.T) {
+	s := newService(t)
+	c := s.Check(recordtest.Denver)
+	c.Record.Challenge.Body[0] = challenge.FirstFormat // The formats differ only in how addresses are listed.
+	terms, err := challenge.Decode(c.Record.Challenge.Body)
+	require.NoError(t, err)
+	c.Record.Challenge = terms
+	for i := range c.Record.Witnesses {
+		c.Record.Witnesses[i].Report = s.Sign(i, &terms, s.Report(i, recordtest.Denver))
+	}
+	record.Decide(c)
+	gate, saved := &evidence.Gate{Keys: s.keys}, s.save(c.Record)
+	_, err = gate.Pass(t.Context(), saved.Token, wager)
+	require.NoError(t, err, "it asked for both protections")
+	_, err = gate.Near(t.Context(), saved.Token, wager, 20_000)
 	require.ErrorAs(t, err, new(*evidence.NotNearError))
 }

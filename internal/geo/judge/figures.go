@@ -9,6 +9,7 @@ package judge
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"regioncheck/api"
@@ -41,16 +42,16 @@ func (in *Input) addFigures(a *area, result *Result) {
 		result.Within, result.MaxKmOutside = new(everywhere(r)), geo.HalfTurnKm
 		return
 	}
-	smallest, nearest := make([]rated, 0, usual), make([]rated, 0, usual)
+	smallest := make([]rated, 0, usual)
 	for i := range a.discs {
-		smallest, nearest = append(smallest, rated{i, a.discs[i].RadiusKm}), append(nearest, rated{i, a.discs[i].reachKm(r)})
+		smallest = append(smallest, rated{i, a.discs[i].RadiusKm})
 	}
 	slices.SortFunc(smallest, byKm)
-	slices.SortFunc(nearest, byKm)
+	confirmed := result.Outcome == api.Confirmed
+	nearest := a.leastReaching(r, smallest, confirmed)
 
 	rest := newArea()
 	defer rest.release()
-	confirmed := result.Outcome == api.Confirmed
 	var within geo.Circle
 	var outsideKm float64
 	switch {
@@ -87,12 +88,31 @@ func (in *Input) addFigures(a *area, result *Result) {
 	result.MinKmInside = a.depthKm(r, liar, mostKm)
 }
 
+// leastReaching returns the two discs that reach least far beyond the region, with their reachKm.
+// If onlyInside, it passes over those whose centres are outside.
+func (a *area) leastReaching(r *region.Region, smallestFirst []rated, onlyInside bool) [2]rated {
+	least := [2]rated{{km: math.Inf(1)}, {km: math.Inf(1)}}
+	for _, next := range smallestFirst {
+		d := &a.discs[next.disc]
+		inside := r.Contains(d.Centre)
+		if !inside && (onlyInside || d.RadiusKm >= least[1].km) {
+			continue
+		}
+		if next.km = d.reachKm(r, inside); byKm(next, least[0]) < 0 {
+			least = [2]rated{next, least[0]}
+		} else if byKm(next, least[1]) < 0 {
+			least[1] = next
+		}
+	}
+	return least
+}
+
 // reachKm bounds how far the disc reaches beyond the region. If it is negative, the disc is at
 // least that far inside the border.
-func (d *disc) reachKm(r *region.Region) float64 {
+func (d *disc) reachKm(r *region.Region, inside bool) float64 {
 	tolerance := float64(d.chord * reachTolerance)
 	near := r.Border().Nearest(d.centre, tolerance)
-	if r.Contains(d.Centre) {
+	if inside {
 		return d.RadiusKm - geo.ChordKm(max(near.Gap-tolerance, 0)) + borderErrorKm
 	}
 	return d.RadiusKm + geo.ChordKm(near.Gap+near.Off+region.BorderError) + borderErrorKm
