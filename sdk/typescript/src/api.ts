@@ -73,7 +73,7 @@ export interface Challenge {
 
 export interface Submission {
   token: string;
-  reports: string[];
+  reports?: string[];
   with_evidence?: boolean;
 }
 
@@ -144,6 +144,7 @@ export interface Claims extends Finding {
 
 /** An error answer, in the form of RFC 9457. */
 export interface Problem {
+  title: string;
   status: number;
   code: string;
   detail: string;
