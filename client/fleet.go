@@ -11,7 +11,7 @@ import (
 	"regioncheck/api"
 )
 
-// Enrol adds or changes all of the servers, or none. It needs the scope fleet.
+// Enrol adds or changes the servers, unless it refuses any. It needs the scope fleet.
 func (c *Client) Enrol(ctx context.Context, servers []api.Server) (api.Enrolment, error) {
 	return answer[api.Enrolment](ctx, c, http.MethodPost, "/v1/fleet/servers", servers)
 }
@@ -26,7 +26,7 @@ func (c *Client) ChangeServer(ctx context.Context, name string, change api.Serve
 	return answer[api.Server](ctx, c, http.MethodPatch, "/v1/fleet/servers/"+url.PathEscape(name), &change)
 }
 
-// RemoveServers removes all of the servers, or none. It needs the scope fleet.
+// RemoveServers removes the servers, unless any is unknown. It needs the scope fleet.
 func (c *Client) RemoveServers(ctx context.Context, names []string) ([]api.Server, error) {
 	return answer[[]api.Server](ctx, c, http.MethodPost, "/v1/fleet/removals", names)
 }

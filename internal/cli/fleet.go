@@ -24,8 +24,8 @@ func (a *app) fleetEnrolCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "enrol FILE",
 		Aliases: []string{"enroll"},
-		Short:   "Add or change the servers in a CSV file, all or none",
-		Long: `Add or change the servers in a CSV file, all or none. Servers that it does not list stay.
+		Short:   "Add or change the servers in a CSV file, unless any is refused",
+		Long: `Add or change the servers in a CSV file, unless any is refused. Servers that it does not list stay.
 
   name,country,site,lat,lon,interval,key
   fra-web-17,DE,Frankfurt,50.1155,8.6842,5m,
@@ -112,8 +112,8 @@ func (a *app) fleetChangeCommand() *cobra.Command {
 func (a *app) fleetRemoveCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "remove NAME...",
-		Short:   "Remove servers, all or none",
-		Long:    "Remove servers, all or none. Their keys stop working. Their verdicts stay, and reports still show them.",
+		Short:   "Remove servers, unless any is unknown",
+		Long:    "Remove servers, unless any is unknown. Their keys stop working. Their verdicts stay, and reports still show them.",
 		Example: "  regioncheck fleet remove fra-web-17 fra-web-18",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {

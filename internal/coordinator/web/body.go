@@ -1,17 +1,25 @@
 package web
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"regioncheck/api"
 )
 
 const (
+	// A large body may be over largeBytes. A full batch of real submissions is half that.
+	largeBytes  = 256 << 10
+	largeAtOnce = 32
 	// An upload is a body that may be over uploadBytes, such as a region or a list of servers.
 	uploadBytes = 2 << 20
 
@@ -33,11 +41,15 @@ func (r *Request) ReadBody(limit int64) ([]byte, error) {
 	}
 	err := r.Aside(func() (err error) {
 		began, timeout := time.Now(), bodyTimeout
-		if account := r.exchange.account; limit > uploadBytes && account != nil {
-			if account.uploading.Acquire(r.Context(), 1) != nil {
-				return Unavailable("this coordinator is busy with another of the tenant's uploads")
+		if limit > uploadBytes {
+			timeout = uploadTimeout
+		}
+		if limit > uploadBytes || limit > largeBytes && (r.ContentLength < 0 || r.ContentLength > largeBytes) {
+			done, err := r.exchange.limits.large.wait(r.Context(), r.exchange.owner, limit > uploadBytes)
+			if err != nil {
+				return Unavailable("this coordinator is busy with your other large requests")
 			}
-			r.cleanups, timeout = append(r.cleanups, func() { account.uploading.Release(1) }), uploadTimeout
+			r.cleanups = append(r.cleanups, done)
 		}
 		if r.body, err = r.receive(limit, timeout); r.untimed != nil && time.Since(began) > time.Second {
 			r.startClock()
@@ -79,6 +91,45 @@ func (r *Request) receive(limit int64, timeout time.Duration) ([]byte, error) {
 		return nil, api.Refuse(api.CodeBadRequest, "cannot read the body: %v", err)
 	}
 	return body, nil
+}
+
+// queues let each owner send a few large bodies at a time, or one upload. The rest wait unread, which
+// costs less than to read them and evict them.
+type queues struct {
+	mu     sync.Mutex
+	owners map[string]*queue
+}
+
+type queue struct {
+	places *semaphore.Weighted
+	users  int
+}
+
+func (qs *queues) wait(ctx context.Context, owner string, upload bool) (done func(), err error) {
+	places := int64(largeAtOnce)
+	if upload {
+		owner, places = "upload "+owner, 1
+	}
+	qs.mu.Lock()
+	q := cmp.Or(qs.owners[owner], &queue{places: semaphore.NewWeighted(places)})
+	qs.owners[owner] = q
+	q.users++
+	qs.mu.Unlock()
+	leave := func() {
+		qs.mu.Lock()
+		defer qs.mu.Unlock()
+		if q.users--; q.users == 0 {
+			delete(qs.owners, owner)
+		}
+	}
+	if err := q.places.Acquire(ctx, 1); err != nil {
+		leave()
+		return nil, err
+	}
+	return func() {
+		q.places.Release(1)
+		leave()
+	}, nil
 }
 
 func tooLarge(limit int64) error {

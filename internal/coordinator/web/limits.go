@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"regioncheck/api"
 	"regioncheck/internal/base/fair"
 )
@@ -37,18 +35,15 @@ const (
 type limits struct {
 	transit           *fair.Pool
 	tenants, operator *fair.Turns
-	accounts          sync.Map // an API key's tenant to *account
-}
-
-type account struct {
-	open      atomic.Int32
-	uploading *semaphore.Weighted
+	large             queues
+	open              sync.Map // an API key's tenant to *atomic.Int32
 }
 
 func newLimits() *limits {
 	cores := runtime.GOMAXPROCS(0)
 	each := min(max(cores/4, 1), 4)
 	return &limits{
+		large:    queues{owners: map[string]*queue{}},
 		transit:  fair.NewPool(transitBytes),
 		tenants:  fair.NewTurns(fair.Limits{Each: each, All: 2 * each, Cores: float64(cores) / 4, Burst: 4 * time.Second, Least: time.Millisecond / 2}),
 		operator: fair.NewTurns(fair.Limits{Each: operatorTurns, All: operatorTurns, Cores: operatorTurns, Burst: time.Minute}),
@@ -73,8 +68,9 @@ type exchange struct {
 	writer  http.ResponseWriter
 	cancel  context.CancelFunc
 	holding *fair.Holding
-	account *account // nil unless it runs in turns
-	endTurn func()   // nil outside a turn
+	owner   string
+	open    *atomic.Int32 // nil unless it runs in turns
+	endTurn func()        // nil outside a turn
 	status  int
 	answer  bytes.Buffer
 
@@ -91,7 +87,7 @@ func (e *exchange) holdFor(owner string) error {
 	if e.holding != nil {
 		e.holding.Release()
 	}
-	if e.holding = e.limits.transit.Hold(owner, e.evict); !e.holding.Grow(requestBytes) {
+	if e.owner, e.holding = owner, e.limits.transit.Hold(owner, e.evict); !e.holding.Grow(requestBytes) {
 		return evicted()
 	}
 	return nil
@@ -134,9 +130,8 @@ func (e *exchange) unlessEvicted(do func()) error {
 
 // admit counts the request against its key's tenant, and waits for its turn.
 func (r *Request) admit() error {
-	known, _ := r.exchange.limits.accounts.LoadOrStore(r.Key.Tenant, &account{uploading: semaphore.NewWeighted(1)})
-	r.exchange.account = known.(*account)
-	if r.exchange.account.open.Add(1) > maxOpen {
+	open, _ := r.exchange.limits.open.LoadOrStore(r.Key.Tenant, new(atomic.Int32))
+	if r.exchange.open = open.(*atomic.Int32); r.exchange.open.Add(1) > maxOpen {
 		return overloaded("a tenant may have %d requests open at a coordinator, apart from checks", maxOpen)
 	}
 	return r.takeTurn()
@@ -199,7 +194,7 @@ func (e *exchange) end() {
 	e.mu.Unlock()
 	e.cancel()
 	e.holding.Release()
-	if e.account != nil {
-		e.account.open.Add(-1)
+	if e.open != nil {
+		e.open.Add(-1)
 	}
 }

@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -133,6 +134,31 @@ func TestASlowUploadHoldsUpOnlyTheTenantsUploadsAndStillHasTimeToBeSaved(t *test
 	})
 }
 
+func TestOnlyAFewOfOneCallersLargeBodiesAreReadAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rt := newRouter(t)
+		rt.JSON("POST /", Public, func(r *Request) (any, error) {
+			_, err := r.ReadBody(uploadBytes)
+			return "done", err
+		})
+		post := func(from string, size int, wait time.Duration) *httptest.ResponseRecorder {
+			r := request(t.Context(), "", "POST /", &slowLink{strings.NewReader(strings.Repeat(" ", size)), wait})
+			r.RemoteAddr, r.ContentLength = from, int64(size)
+			return start(rt, r)
+		}
+		for range largeAtOnce {
+			post("192.0.2.1:1", largeBytes+1, time.Second)
+		}
+		queued := post("192.0.2.1:2", largeBytes+1, 0)
+		assert.Empty(t, queued.Body.String())
+		assert.Contains(t, post("192.0.2.1:3", largeBytes, 0).Body.String(), "done")
+		assert.Contains(t, post("192.0.2.2:1", largeBytes+1, 0).Body.String(), "done")
+		time.Sleep(2 * time.Second)
+		assert.Contains(t, queued.Body.String(), "done")
+		assert.Empty(t, rt.limits.large.owners)
+	})
+}
+
 func TestStalledBodiesAndUnreadAnswersMakeRoomForOthers(t *testing.T) {
 	const size, room, callers = 16 << 20, 5 * (16 << 20), 8
 	for _, protocol := range []string{"HTTP/1.1", "HTTP/2.0"} {
@@ -148,6 +174,7 @@ func TestStalledBodiesAndUnreadAnswersMakeRoomForOthers(t *testing.T) {
 					return err
 				})
 				server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					r.RemoteAddr = rand.Text() + ":1" // Each is another stranger.
 					rt.ServeHTTP(w, r)
 					ended <- true
 				}))

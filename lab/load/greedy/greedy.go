@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -69,7 +70,7 @@ func New(ctx context.Context, in *cluster.Installation, key string) (*Tenant, er
 		fleets.Go(func() error {
 			name := fmt.Sprint("small-", n)
 			_, err := admin.PutTenant(ctx, name, api.TenantSettings{})
-			request := t.request(ctx, in.AdminKey, "POST", "/v1/fleet/csv", bytes.NewReader(t.lists[0][:bytes.Index(t.lists[0], []byte("server-00001"))]))
+			request := t.request(ctx, in.AdminKey, "POST", "/v1/fleet/csv", strings.NewReader("name,country,site,lat,lon\nonly,"+home+",Denver,39.7,-105\n"))
 			if request.Header.Set(api.TenantHeader, name); err == nil {
 				err = t.send(request)
 			}
