@@ -10,15 +10,17 @@ info:
     also answers HEAD.
 
     Every error is an RFC 9457 problem with a stable `code`. 429 and 503 are retry-later and carry
-    Retry-After. After a 503 a change may have been saved.
+    Retry-After. After a 503 a change may have been saved. To make a change safe to repeat, send it with
+    the header `Idempotency-Key` and a random value: a repeat changes nothing, and gets the first answer.
 
     **Size.** `x-max-bytes` is the limit on each body, and headers are limited to about 16 KiB. A body
     must arrive within 5 s. An upload, which is a body whose limit is over 2 MiB, has 90 s. A
-    coordinator takes two uploads at a time, one for each tenant, and others wait for up to 10 s.
+    coordinator takes one of a tenant's uploads at a time, and others wait for up to 10 s.
 
     **Rate.** One coordinator gives one subject the tenant's `subject_rate` challenges a second, 200
     by default, and takes one token 32 times a second. A tenant has no fixed rate: when the service is
-    full, those over their fair share get `overloaded` first.
+    full, those over their fair share get `overloaded` first. Its other requests take turns, and get
+    `overloaded` after a wait of 5 s, or beyond 256 open at one coordinator.
 servers:
   - url: /
 tags:
@@ -219,6 +221,7 @@ paths:
         - $ref: '#/components/parameters/after'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/subject'
+        - $ref: '#/components/parameters/context'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
         - $ref: '#/components/parameters/wait_ms'
@@ -242,6 +245,7 @@ paths:
         - $ref: '#/components/parameters/after'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/subject'
+        - $ref: '#/components/parameters/context'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
         - $ref: '#/components/parameters/wait_ms'
@@ -421,7 +425,7 @@ paths:
     post:
       operationId: enrol
       tags: [fleet]
-      summary: 'Add or change all of these servers, or none'
+      summary: 'Add or change these servers, unless any is refused'
       security: [{apiKey: [fleet]}]
       parameters:
         - $ref: '#/components/parameters/tenant'
@@ -495,7 +499,7 @@ paths:
     post:
       operationId: removeServers
       tags: [fleet]
-      summary: 'Remove all of these servers, or none'
+      summary: 'Remove these servers, unless any is unknown'
       security: [{apiKey: [fleet]}]
       parameters:
         - $ref: '#/components/parameters/tenant'
@@ -1229,6 +1233,11 @@ components:
       name: subject
       in: query
       schema: {type: string, minLength: 1, maxLength: 128}
+    context:
+      name: context
+      in: query
+      description: Keeps verdicts with exactly this context. It has no index, so a page may be empty and still have `more`.
+      schema: {type: string, minLength: 1, maxLength: 256}
     from:
       name: from
       in: query

@@ -48,6 +48,9 @@ func encodeQuery(query api.AuditQuery) string {
 	if query.Subject != "" {
 		values.Set("subject", query.Subject)
 	}
+	if query.Context != "" {
+		values.Set("context", query.Context)
+	}
 	if !query.From.IsZero() {
 		values.Set("from", query.From.Format(time.RFC3339Nano))
 	}

@@ -33,6 +33,7 @@ func (a *app) auditCommand() *cobra.Command {
 With --json each is one line, with its token and evidence.`,
 		Example: `  regioncheck audit --limit 20
   regioncheck audit --subject alice --from 2027-01-03 --to 2027-01-04
+  regioncheck audit --context wager-17 --from 2027-01-03
   regioncheck audit --after 812 --follow --json`,
 		Args: cobra.NoArgs,
 		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
@@ -45,6 +46,7 @@ With --json each is one line, with its token and evidence.`,
 	}
 	flags := command.Flags()
 	auditFlags(flags, &query)
+	flags.StringVar(&query.Context, "context", "", "only those with exactly this context; with a long log, give --subject or --from too")
 	flags.UintVar(&limit, "limit", 0, "stop after this many; default: all")
 	flags.BoolVarP(&follow, "follow", "f", false, "wait for new verdicts")
 	command.MarkFlagsMutuallyExclusive("follow", "to")

@@ -85,13 +85,13 @@ func Named(ctx context.Context, from Ledger, r *web.Request) (ledger.Saved, erro
 // paged returns a route that reads the page that its query selects, and answers with what present makes of it.
 func (s *service) paged(present func(ledger.Page) (any, error)) func(http.ResponseWriter, *web.Request) error {
 	return func(w http.ResponseWriter, r *web.Request) error {
-		query, err := parseQuery(r)
+		query, filter, err := ParseQuery(r, "wait_ms")
 		if err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), query.Wait+readTimeout)
 		defer cancel()
-		page, err := s.tails.read(ctx, r, query)
+		page, err := s.tails.read(ctx, r, query, filter)
 		if err != nil {
 			return err
 		}

@@ -11,24 +11,25 @@ import (
 	"regioncheck/internal/ledger"
 )
 
-func parseQuery(r *web.Request) (ledger.Query, error) {
-	query := ledger.Query{Tenant: r.Tenant, Limit: api.DefaultAuditLimit}
+// ParseQuery reads the parameters that select verdicts, and any more of them that the route takes.
+func ParseQuery(r *web.Request, more ...string) (query ledger.Query, f Filter, err error) {
+	query = ledger.Query{Tenant: r.Tenant, Limit: api.DefaultAuditLimit}
 	if err := r.NeedTenant(); err != nil {
-		return query, err
+		return query, f, err
 	}
-	values, err := r.Query("after", "limit", "subject", "from", "to", "wait_ms")
+	values, err := r.Query(append([]string{"after", "limit", "subject", "context", "from", "to"}, more...)...)
 	if err != nil {
-		return query, err
+		return query, f, err
 	}
 	for name, given := range values {
 		if err := setParameter(&query, name, given[0]); err != nil {
-			return query, api.Refuse(api.CodeBadRequest, "%.40s=%.80q: %v", name, given[0], err)
+			return query, f, api.Refuse(api.CodeBadRequest, "%.40s=%.80q: %v", name, given[0], err)
 		}
 	}
 	if query.ToMs != 0 && query.ToMs <= query.FromMs {
-		return query, api.Refuse(api.CodeBadRequest, "from must be before to, which is the first moment that is left out")
+		return query, f, api.Refuse(api.CodeBadRequest, "from must be before to, which is the first moment that is left out")
 	}
-	return query, nil
+	return query, Filter{values.Get("context"), values.Get("region"), values.Get("outcome")}, nil
 }
 
 func setParameter(query *ledger.Query, name, value string) (err error) {
@@ -45,6 +46,10 @@ func setParameter(query *ledger.Query, name, value string) (err error) {
 	case "subject":
 		if query.Subject = value; value == "" || len(value) > api.MaxSubjectBytes {
 			err = fmt.Errorf("a subject has 1 to %d bytes", api.MaxSubjectBytes)
+		}
+	case "context":
+		if value == "" || len(value) > api.MaxContextBytes {
+			err = fmt.Errorf("a context has 1 to %d bytes", api.MaxContextBytes)
 		}
 	case "from":
 		query.FromMs, err = instant(value)

@@ -35,12 +35,12 @@ type watch struct {
 }
 
 // read returns the query's page, or an empty one if no verdict comes within the query's wait.
-func (t *tails) read(ctx context.Context, r *web.Request, query ledger.Query) (ledger.Page, error) {
+func (t *tails) read(ctx context.Context, r *web.Request, query ledger.Query, f Filter) (ledger.Page, error) {
 	waiting, cancel := context.WithTimeout(ctx, query.Wait)
 	defer cancel()
 	query.Wait = 0
 	for pause := time.Duration(0); ; pause = rereadPause {
-		page, err := t.ledger.Read(ctx, query)
+		page, err := Search(ctx, t.ledger.Read, query, f)
 		if err != nil || len(page.Saved) > 0 || page.More || waiting.Err() != nil {
 			return page, err
 		}

@@ -36,8 +36,27 @@ type activity struct {
 	Total slot   `json:"total"`
 	// Reasons divide up what was not confirmed, the commonest first.
 	Reasons []rise `json:"reasons"`
+	// Regions are in the order of their names.
+	Regions []*regionActivity `json:"regions"`
 	// Missing names the coordinators that did not answer, whose checks are left out.
 	Missing []string `json:"missing"`
+}
+
+// regionActivity counts one region's outcomes in the last recentSlots, and in those before.
+type regionActivity struct {
+	Name    string            `json:"name"`
+	Recent  map[string]uint64 `json:"recent"`
+	Earlier map[string]uint64 `json:"earlier"`
+	// Reasons divide up the recent checks that were not confirmed.
+	Reasons map[string]uint64 `json:"reasons"`
+}
+
+func (a *regionActivity) add(r rise, recent bool) {
+	if !recent {
+		a.Earlier[r.Outcome] += r.Count
+	} else if a.Recent[r.Outcome] += r.Count; r.Reason != "" {
+		a.Reasons[r.Reason] += r.Count
+	}
 }
 
 type slot struct {
@@ -100,15 +119,23 @@ func sum(rises []rise, lastMs int64) activity {
 	for i := range a.Slots {
 		a.Slots[i] = newSlot(lastMs - int64(keptSlots-1-i)*slotMs)
 	}
-	reasons := map[series]uint64{}
+	reasons, regions := map[series]uint64{}, map[string]*regionActivity{}
 	for _, r := range rises {
-		if r.EndMs >= a.Slots[0].EndMs && r.EndMs <= lastMs {
+		switch {
+		case r.EndMs < a.Slots[0].EndMs || r.EndMs > lastMs:
+		case r.Region != "":
+			if regions[r.Region] == nil {
+				regions[r.Region] = &regionActivity{r.Region, map[string]uint64{}, map[string]uint64{}, map[string]uint64{}}
+			}
+			regions[r.Region].add(r, r.EndMs > lastMs-recentSlots*slotMs)
+		default:
 			a.Slots[(r.EndMs-a.Slots[0].EndMs)/slotMs].add(r)
 			if a.Total.add(r); r.Reason != "" {
 				reasons[r.series] += r.Count
 			}
 		}
 	}
+	a.Regions = slices.SortedFunc(maps.Values(regions), func(a, b *regionActivity) int { return cmp.Compare(a.Name, b.Name) })
 	for i := range a.Slots {
 		a.Slots[i].rankWaits()
 	}

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -39,6 +38,7 @@ var contentTypes = map[string]string{
 type Ledger interface {
 	audit.Ledger
 	Latest(ctx context.Context, query ledger.Query) (ledger.Page, error)
+	Status(ctx context.Context) (ledger.Status, error)
 	NowMs() int64
 }
 
@@ -62,31 +62,14 @@ func Mount(ctx context.Context, rt *web.Router, config Config) {
 	go s.history.keep(ctx, config.Metrics, config.Ledger.NowMs)
 
 	rt.Stream("GET /console/{file...}", web.Public, serveFile)
-	rt.JSON("GET /v1/console/key", web.AnyKey, func(r *web.Request) (any, error) {
-		return api.NewAPIKey{Tenant: r.Key.Tenant, Scopes: r.Key.Scopes, Label: r.Key.Label}, nil
-	})
+	rt.JSON("GET /v1/console/key", web.LastKnownKey, s.key)
+	rt.JSON("GET /v1/console/ledger", web.LastKnownKey, s.ledgerHealth)
 	rt.JSON("GET /v1/console/activity", web.AnyKey, s.activity)
-	rt.JSON("GET /v1/console/verdicts", api.ScopeAudit, s.latest)
-	rt.Stream("GET /v1/console/verdicts/{challenge}", api.ScopeAudit, picture(s.verdict))
-	rt.Stream("POST /v1/console/map", web.AnyKey, picture(placesMap))
+	rt.JSON("GET /v1/console/verdicts", api.ScopeAudit, s.search)
+	rt.JSON("GET /v1/console/verdicts/{challenge}", api.ScopeAudit, s.verdict)
+	rt.JSON("POST /v1/console/map", web.AnyKey, placesMap)
 	// This takes a coordinator's certificate in place of an API key.
 	rt.JSON(http.MethodPost+" "+peerPath, web.Public, s.peerSlots)
-}
-
-// pictureTimeout bounds a picture's wait for the ledger.
-const pictureTimeout = 5 * time.Second
-
-// picture returns a route that answers with an SVG.
-func picture(draw func(context.Context, *web.Request) ([]byte, error)) func(http.ResponseWriter, *web.Request) error {
-	return func(w http.ResponseWriter, r *web.Request) error {
-		ctx, cancel := context.WithTimeout(r.Context(), pictureTimeout)
-		defer cancel()
-		svg, err := draw(ctx, r)
-		if err == nil {
-			send(w, contentTypes[".svg"], svg)
-		}
-		return err
-	}
 }
 
 func serveFile(w http.ResponseWriter, r *web.Request) error {
@@ -98,14 +81,10 @@ func serveFile(w http.ResponseWriter, r *web.Request) error {
 	if err != nil {
 		return api.Refuse(api.CodeNotFound, "there is nothing at %.200q", r.URL.Path)
 	}
-	send(w, contentTypes[path.Ext(name)], content)
-	return nil
-}
-
-func send(w http.ResponseWriter, contentType string, content []byte) {
-	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Type", contentTypes[path.Ext(name)])
 	w.Header().Set("Content-Security-Policy", contentPolicy)
 	w.Header().Set("Cross-Origin-Opener-Policy", "same-origin")
 	w.Header().Set("Referrer-Policy", "no-referrer")
-	_, _ = w.Write(content) // A caller that has gone needs no answer.
+	_, err = w.Write(content)
+	return err
 }

@@ -39,12 +39,21 @@ func call(t *testing.T, as *client.Client, method, path string, body any) ([]byt
 }
 
 func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
-	lab := labtest.Start(t, sandbox.Config{Tenants: []string{sandbox.Tenant, "other"}, Coordinators: 2})
+	lab := labtest.Start(t, sandbox.Config{Tenants: []string{sandbox.Tenant, "other", "third"}, Coordinators: 2})
 	var challenge string
 	for i := range 6 {
 		result, err := lab.Provers.One(t.Context(), load.Prover{Tenant: sandbox.Tenant, Region: "US-CO", Subject: markup + strconv.Itoa(i), Kind: history.Honest, Position: labtest.Denver})
 		require.NoError(t, err)
 		challenge = result.Verdict.Challenge
+	}
+	for i := range 5 {
+		asker := lab.As(lab.APIKeys["third"])
+		issued, err := asker.Challenge(t.Context(), api.Ask{
+			Region: "US-CO", Subject: markup, Context: "wager-" + strconv.Itoa(i), SubjectKey: "ed25519:11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo",
+		})
+		require.NoError(t, err)
+		_, err = asker.Submit(t.Context(), api.Submission{Token: issued.Token})
+		require.NoError(t, err)
 	}
 	admin, own, other := lab.As(lab.AdminKey), lab.As(lab.APIKeys[sandbox.Tenant]), lab.As(lab.APIKeys["other"])
 	keyWith := func(tenant string, scope api.Scope) *client.Client {
@@ -53,7 +62,7 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 		return lab.As(key.Secret)
 	}
 	monitor, checker := keyWith("", api.ScopeMonitor), keyWith(sandbox.Tenant, api.ScopeCheck)
-	drawn := "/v1/console/verdicts/" + challenge
+	drawn := "/v1/console/verdicts/" + challenge + "?width=400"
 
 	t.Run("each key sees only what its scopes allow", func(t *testing.T) {
 		const no, who = api.CodeForbidden, api.CodeUnauthorized
@@ -73,7 +82,7 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 		_, code := call(t, admin, http.MethodPost, "/v1/console/peer-activity", struct{}{})
 		assert.Equal(t, no, code)
 		list, _ := call(t, other, http.MethodGet, "/v1/console/verdicts", nil)
-		assert.JSONEq(t, "[]", string(list))
+		assert.JSONEq(t, `{"verdicts":[]}`, string(list))
 	})
 
 	t.Run("activity adds up every coordinator", func(t *testing.T) {
@@ -90,7 +99,7 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		require.NoError(t, lab.Await(ctx, func(context.Context) error {
-			if n, p99Ms := totalFor(monitor); n != 6 || p99Ms == 0 {
+			if n, p99Ms := totalFor(monitor); n != 11 || p99Ms == 0 {
 				return errors.New("the verdicts are not all in the history")
 			}
 			if n, _ := totalFor(own); n != 6 {
@@ -105,13 +114,15 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 
 	t.Run("a map takes only places", func(t *testing.T) {
 		label, _ := json.Marshal(markup)
-		svg, _ := call(t, own, http.MethodPost, "/v1/console/map", []byte(`[{"label":`+string(label)+`,"position":{"lat":90,"lon":180},"counts":[1,0,0,0,2]}]`))
-		assert.Equal(t, "3 "+markup, drawtest.Read(t, svg).Words())
+		var svg string
+		require.NoError(t, own.Do(t.Context(), http.MethodPost, "/v1/console/map?width=900",
+			[]byte(`[{"label":`+string(label)+`,"position":{"lat":90,"lon":180},"counts":[1,0,0,0,2]}]`), &svg))
+		assert.Equal(t, "3 "+markup, drawtest.Read(t, []byte(svg)).Words())
 		for body, want := range map[string]api.Code{
 			`[]`: api.CodeBadRequest, `{`: api.CodeBadRequest, `[{"position":{"lat":91}}]`: api.CodeBadRequest, `[{"counts":[-1,0,0,0,0]}]`: api.CodeBadRequest,
 			"[" + strings.Repeat("{},", 5000) + "{}]": api.CodeBadRequest, strings.Repeat(" ", 1<<20+1): api.CodeTooLarge,
 		} {
-			_, code := call(t, own, http.MethodPost, "/v1/console/map", []byte(body))
+			_, code := call(t, own, http.MethodPost, "/v1/console/map?width=900", []byte(body))
 			assert.Equal(t, want, code, "%.40s", body)
 		}
 	})
@@ -125,14 +136,17 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 		require.Equal(t, code, command.ProcessState.ExitCode(), "%v\n%s", args, out)
 		return string(out)
 	}
-	t.Run("explain draws what the console draws", func(t *testing.T) {
-		svg, _ := call(t, own, http.MethodGet, drawn, nil)
-		assert.Contains(t, drawtest.Read(t, svg).Words(), "Subject: "+markup)
+	t.Run("audit finds a context", func(t *testing.T) {
+		third := lab.APIKeys["third"]
+		assert.Equal(t, 2, strings.Count(run(t, 0, "audit", "--context", "wager-3", "--api-key", third), "\n"))
+		assert.Equal(t, 1, strings.Count(run(t, 0, "audit", "--context", "wager", "--api-key", third), "\n"))
+	})
+	t.Run("explain draws a verdict", func(t *testing.T) {
 		assert.Contains(t, run(t, 0, "explain", challenge), "Drawn in "+challenge+".svg")
 		written, err := os.ReadFile(filepath.Join(dir, challenge+".svg"))
 		require.NoError(t, err)
-		assert.Equal(t, string(svg), string(written))
-		assert.Equal(t, string(svg), run(t, 0, "explain", challenge, "--svg", "-"))
+		assert.Contains(t, drawtest.Read(t, written).Words(), "Subject: "+markup)
+		assert.Equal(t, string(written), run(t, 0, "explain", challenge, "--svg", "-"))
 		assert.Contains(t, run(t, 0, "explain", challenge, "--json"), `"sentence": "`)
 		run(t, 2, "explain", "../"+challenge)
 		run(t, 1, "explain", strings.Repeat("0", len(challenge)))

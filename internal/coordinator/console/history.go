@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,14 +16,18 @@ import (
 const (
 	slotMs    = 5000
 	keptSlots = 120
+	// Each region's own counts are kept for regionSlots, and the last recentSlots of them are set against the rest.
+	regionSlots, recentSlots = 24, 3
 	// refused stands in place of an outcome for an ask that got no challenge.
 	refused = "refused"
 )
 
 // A series is one counter of the coordinator's: a tenant's checks with one outcome and reason, or with
 // only WaitMs set, the submissions of all tenants that were answered in at most that time.
+// Checks are counted twice: with their Region, and without.
 type series struct {
 	Tenant  string  `json:"-"`
+	Region  string  `json:"region,omitzero"`
 	Outcome string  `json:"outcome,omitzero"`
 	Reason  string  `json:"reason,omitzero"`
 	WaitMs  float64 `json:"wait_ms,omitzero"`
@@ -57,9 +62,9 @@ func (h *history) keep(ctx context.Context, metrics prometheus.Gatherer, nowMs f
 func (h *history) note(endMs int64, totals map[series]uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for len(h.rises) > 0 && h.rises[0].EndMs < endMs-keptSlots*slotMs {
-		h.rises = h.rises[1:]
-	}
+	h.rises = slices.DeleteFunc(h.rises, func(r rise) bool {
+		return r.EndMs < endMs-keptSlots*slotMs || r.Region != "" && r.EndMs < endMs-regionSlots*slotMs
+	})
 	for s, total := range totals {
 		if total > h.totals[s] {
 			h.rises = append(h.rises, rise{s, endMs, total - h.totals[s]})
@@ -75,7 +80,7 @@ func (h *history) of(q question) (rises []rise) {
 	sums := map[rise]uint64{}
 	for _, r := range h.rises {
 		if r.WaitMs > 0 && q.Waits || r.WaitMs == 0 && (q.Tenant == "" || q.Tenant == r.Tenant) {
-			sums[rise{series: series{Outcome: r.Outcome, Reason: r.Reason, WaitMs: r.WaitMs}, EndMs: r.EndMs}] += r.Count
+			sums[rise{series: series{Region: r.Region, Outcome: r.Outcome, Reason: r.Reason, WaitMs: r.WaitMs}, EndMs: r.EndMs}] += r.Count
 		}
 	}
 	for r, sum := range sums {
@@ -93,12 +98,16 @@ func totalsOf(metrics prometheus.Gatherer) map[series]uint64 {
 			for _, label := range metric.GetLabel() {
 				labels[label.GetName()] = label.GetValue()
 			}
-			count := uint64(metric.GetCounter().GetValue())
+			add := func(outcome, reason string) {
+				for _, region := range slices.Compact([]string{"", labels["region"]}) {
+					totals[series{Tenant: labels["tenant"], Region: region, Outcome: outcome, Reason: reason}] += uint64(metric.GetCounter().GetValue())
+				}
+			}
 			switch name := family.GetName(); {
 			case name == "regioncheck_verdicts_total":
-				totals[series{Tenant: labels["tenant"], Outcome: labels["outcome"], Reason: labels["reason"]}] += count
+				add(labels["outcome"], labels["reason"])
 			case name == "regioncheck_asks_total" && labels["result"] != "ok":
-				totals[series{Tenant: labels["tenant"], Outcome: refused, Reason: labels["result"]}] += count
+				add(refused, labels["result"])
 			case name == "regioncheck_submission_seconds":
 				var quicker uint64
 				for _, bucket := range metric.GetHistogram().GetBucket() {

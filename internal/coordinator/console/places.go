@@ -2,7 +2,6 @@ package console
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -20,7 +19,15 @@ const (
 	maxPlacesBytes = 1 << 20
 )
 
-var mapBox = draw.Box{W: 920, H: 470}
+// widthOf returns how many pixels wide a map is to be. It is drawn at that size, so its text is never scaled.
+func widthOf(r *web.Request) (float64, error) {
+	const least, most = 240, 1600
+	width, err := strconv.Atoi(r.URL.Query().Get("width"))
+	if err != nil {
+		return 0, api.Refuse(api.CodeBadRequest, "width must be a whole number of pixels")
+	}
+	return float64(min(max(width, least), most)), nil
+}
 
 // tones are the colours of a place's counts.
 var tones = [...]draw.Colour{draw.Good, draw.Accent, draw.Idle, draw.Unsure, draw.Bad}
@@ -51,7 +58,11 @@ type bubble struct {
 	total  float64
 }
 
-func placesMap(_ context.Context, r *web.Request) ([]byte, error) {
+func placesMap(r *web.Request) (any, error) {
+	width, err := widthOf(r)
+	if err != nil {
+		return nil, err
+	}
 	var places []place
 	if err := r.Decode(&places, maxPlacesBytes); err != nil {
 		return nil, err
@@ -65,10 +76,10 @@ func placesMap(_ context.Context, r *web.Request) ([]byte, error) {
 			return nil, api.Refuse(api.CodeBadRequest, "%.80q is not on Earth", p.Label)
 		}
 	}
-	return drawPlaces(places, points), nil
+	return string(drawPlaces(draw.Box{W: width, H: max(260, math.Round(width/2))}, places, points)), nil
 }
 
-func drawPlaces(places []place, points []geo.Point) []byte {
+func drawPlaces(mapBox draw.Box, places []place, points []geo.Point) []byte {
 	const aroundKm = 120
 	c := draw.New(mapBox.W, mapBox.H, "A map of the places in the table")
 	m := c.World(mapBox, points, aroundKm)
@@ -112,7 +123,7 @@ func gather(m *draw.Map, places []place) (bubbles []*bubble) {
 
 func (b *bubble) radius() float64 { return 10 + 2.5*min(math.Log10(max(b.total, 1)), 4) }
 
-// draw paints a ring round the count. Every tone that is there at all gets enough of it to be seen.
+// draw paints a ring around the count. Every tone that is there at all gets enough of it to be seen.
 func (b *bubble) draw(c *draw.Canvas) {
 	const leastShare = 0.1
 	var shares [len(tones)]float64

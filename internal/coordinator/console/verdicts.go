@@ -2,6 +2,8 @@ package console
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"time"
 
 	"regioncheck/api"
@@ -11,43 +13,91 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/draw/explain"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/record"
 )
-
-// latestCount is how many verdicts the page lists.
-const latestCount = 100
 
 // listed is a verdict without a token, which the page has no use for and which costs a signature.
 type listed struct {
 	api.Finding
 	Subject string    `json:"subject"`
+	Context string    `json:"context"`
 	SavedAt time.Time `json:"saved_at"`
 	// TookMs is the time from the challenge's issue until the verdict was saved.
 	TookMs int64 `json:"took_ms"`
+	// Why is the reason in plain words.
+	Why string `json:"why"`
 }
 
-// latest answers with the tenant's last verdicts, the newest first.
-func (s *service) latest(r *web.Request) (any, error) {
-	if err := r.NeedTenant(); err != nil {
-		return nil, err
-	}
-	page, err := s.Ledger.Latest(r.Context(), ledger.Query{Tenant: r.Tenant, Limit: latestCount})
+func listedOf(saved ledger.Saved, rec *record.Record, v *api.Verdict) listed {
+	return listed{v.Finding, v.Subject, rec.Challenge.Context, v.SavedAt, max(0, saved.TimeMs-rec.Challenge.IssuedMs), v.Reason.Sentence()}
+}
+
+// found is a page of a search, the newest first.
+type found struct {
+	Verdicts []listed `json:"verdicts"`
+	// Older, unless the search is over, is the "after" of the next page. It is text, as it may not fit a double.
+	Older string `json:"older,omitzero"`
+	// Reached is the time of the oldest verdict that was looked at.
+	Reached time.Time `json:"reached,omitzero"`
+}
+
+// search takes the parameters of the audit log, and reads back in time.
+func (s *service) search(r *web.Request) (any, error) {
+	query, filter, err := audit.ParseQuery(r, "region", "outcome")
 	if err != nil {
 		return nil, err
 	}
-	verdicts := make([]listed, len(page.Saved))
-	for i, saved := range page.Saved {
+	if query.ToMs != 0 && query.After == 0 {
+		later, err := s.Ledger.Read(r.Context(), ledger.Query{Tenant: r.Tenant, FromMs: query.ToMs, Limit: 1})
+		if err != nil {
+			return nil, err
+		}
+		if len(later.Saved) > 0 {
+			query.After = later.Saved[0].Seq
+		}
+	}
+	var answer found
+	page, err := audit.Search(r.Context(), func(ctx context.Context, query ledger.Query) (ledger.Page, error) {
+		page, err := s.Ledger.Latest(ctx, query)
+		if early := slices.IndexFunc(page.Saved, func(v ledger.Saved) bool { return v.TimeMs < query.FromMs }); early >= 0 {
+			page.Saved, page.More = page.Saved[:early], false
+		}
+		if len(page.Saved) > 0 {
+			answer.Reached = time.UnixMilli(page.Saved[len(page.Saved)-1].TimeMs).UTC()
+		}
+		return page, err
+	}, query, filter)
+	if err != nil {
+		return nil, err
+	}
+	if page.More {
+		answer.Older = strconv.FormatUint(page.Next, 10)
+	}
+	for _, saved := range page.Saved {
 		rec, err := verdict.Decode(saved)
 		if err != nil {
 			return nil, err
 		}
 		v, _ := verdict.Unsigned(saved, rec, false)
-		verdicts[i] = listed{v.Finding, v.Subject, v.SavedAt, max(0, saved.TimeMs-rec.Challenge.IssuedMs)}
+		answer.Verdicts = append(answer.Verdicts, listedOf(saved, rec, v))
 	}
-	return verdicts, nil
+	return answer, nil
 }
 
-func (s *service) verdict(ctx context.Context, r *web.Request) ([]byte, error) {
-	saved, err := audit.Named(ctx, s.Ledger, r)
+// explained is one verdict. Only its maps are pictures, so the page can lay out the rest for any screen.
+type explained struct {
+	listed
+	Sentence     string            `json:"sentence"`
+	Measurements []api.Measurement `json:"measurements"`
+	Maps         []string          `json:"maps"`
+}
+
+func (s *service) verdict(r *web.Request) (any, error) {
+	width, err := widthOf(r)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := audit.Named(r.Context(), s.Ledger, r)
 	if err != nil {
 		return nil, err
 	}
@@ -57,24 +107,21 @@ func (s *service) verdict(ctx context.Context, r *web.Request) ([]byte, error) {
 	}
 	v, _ := verdict.Unsigned(saved, rec, true)
 	c := explain.Case{Verdict: v}
-	for _, m := range c.Verdict.Evidence.Measurements {
-		listing, found, err := catalog.Listings.Find(ctx, s.Catalog, m.Listing)
+	for _, m := range v.Evidence.Measurements {
+		listing, found, err := catalog.Listings.Find(r.Context(), s.Catalog, m.Listing)
+		if err != nil {
+			return nil, err
+		}
 		if !found {
-			return nil, lacking("listing "+m.Listing, err)
+			return nil, api.Refuse(api.CodeNotFound, "the catalog lacks the verdict's listing %s", m.Listing)
 		}
 		c.Listings = append(c.Listings, listing.Listing)
 	}
-	shape, err := s.Catalog.Shape(ctx, r.Tenant, catalog.ShapeID(rec.Challenge.RegionHash))
+	shape, err := s.Catalog.Shape(r.Context(), r.Tenant, catalog.ShapeID(rec.Challenge.RegionHash))
 	if err != nil {
 		return nil, err
 	}
 	c.Region = shape.Region
-	return c.Picture(), nil
-}
-
-func lacking(what string, err error) error {
-	if err != nil {
-		return err
-	}
-	return api.Refuse(api.CodeNotFound, "the catalog lacks the verdict's %s", what)
+	wide, near := c.Maps(width, min(width, 480))
+	return explained{listedOf(saved, rec, v), explain.Sentence(v), v.Evidence.Measurements, []string{string(wide), string(near)}}, nil
 }

@@ -5,10 +5,12 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
@@ -20,7 +22,7 @@ import (
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
-func TestTheLatestVerdictsReachBackAcrossRestores(t *testing.T) {
+func TestASearchReachesBackAcrossRestores(t *testing.T) {
 	cluster, colorado := ledgertest.Start(t, 1), recordtest.NewColorado(t)
 	c, n := cluster.Client(), cluster.Nodes[0]
 	restore := func() {
@@ -34,25 +36,50 @@ func TestTheLatestVerdictsReachBackAcrossRestores(t *testing.T) {
 		n.Start()
 		cluster.AwaitReady()
 	}
-	var saved int
+	saved, times := 0, map[int]string{}
 	for _, count := range []int{70, 40, 3} {
 		restore()
 		for range count {
 			saved++
-			check := colorado.Check(recordtest.Denver, func(terms *challenge.Terms) { terms.Subject = strconv.Itoa(saved) })
+			check := colorado.Check(recordtest.Denver, func(terms *challenge.Terms) {
+				terms.Subject, terms.Context = strconv.Itoa(saved%10), strconv.Itoa(saved)
+			})
 			record.Decide(check)
 			terms := check.Record.Challenge
-			_, err := c.Save(t.Context(), ledger.Proposal{
-				ID: terms.ID, Tenant: terms.Tenant, Epoch: ledgertest.Now(c).Epoch, ExpiresMs: terms.ExpiresMs(), Body: check.Record.Encode(),
+			time.Sleep(2 * time.Millisecond)
+			kept, err := c.Save(t.Context(), ledger.Proposal{
+				ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject, Epoch: ledgertest.Now(c).Epoch, ExpiresMs: terms.ExpiresMs(), Body: check.Record.Encode(),
 			})
 			require.NoError(t, err)
+			times[saved] = time.UnixMilli(kept.TimeMs).UTC().Format(time.RFC3339Nano)
 		}
 		s := service{Config: Config{Ledger: c}}
-		answer, err := s.latest(&web.Request{Request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), Tenant: "northline"})
+		answer, err := s.search(&web.Request{Request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), Tenant: "northline"})
 		require.NoError(t, err)
-		require.Equal(t, min(saved, latestCount), len(answer.([]listed)))
-		for i, v := range answer.([]listed) {
-			require.Equal(t, strconv.Itoa(saved-i), v.Subject)
+		require.Equal(t, min(saved, api.DefaultAuditLimit), len(answer.(found).Verdicts))
+		for i, v := range answer.(found).Verdicts {
+			require.Equal(t, strconv.Itoa(saved-i), v.Context)
 		}
+	}
+
+	// contexts pages through a search.
+	contexts := func(query string) (all string) {
+		for after := "0"; after != ""; {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?limit=2&after="+after+"&"+query, nil)
+			answer, err := (&service{Config: Config{Ledger: c}}).search(&web.Request{Request: request, Tenant: "northline"})
+			require.NoError(t, err)
+			for _, v := range answer.(found).Verdicts {
+				all += " " + v.Context
+			}
+			after = answer.(found).Older
+		}
+		return all
+	}
+	for query, want := range map[string]string{
+		"subject=1": " 111 101 91 81 71 61 51 41 31 21 11 1", "subject=none": "", "context=11": " 11", "subject=1&context=12": "",
+		"subject=0&outcome=CONFIRMED&region=US-CO&to=" + times[40]: " 30 20 10", "outcome=REJECTED": "", "region=US": "",
+		"from=" + times[69] + "&to=" + times[72]: " 71 70 69",
+	} {
+		require.Equal(t, want, contexts(query), query)
 	}
 }

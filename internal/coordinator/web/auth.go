@@ -16,6 +16,9 @@ const (
 	Public api.Scope = ""
 	// AnyKey is the scope of a route that any valid API key may use.
 	AnyKey api.Scope = "*"
+	// LastKnownKey is AnyKey for a route that must answer while the ledger is down. The key may have
+	// been revoked since, so the route must tell of no verdict and change nothing.
+	LastKnownKey api.Scope = "**"
 )
 
 const lookupTimeout = 2 * time.Second
@@ -28,7 +31,9 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, api.Refuse(api.CodeUnauthorized, "send an API key as the header Authorization: Bearer KEY, or with --api-key-file or $REGIONCHECK_API_KEY")
 	}
-	if err := NeedFresh(rt.catalog); err != nil {
+	if scope == LastKnownKey {
+		scope = AnyKey
+	} else if err := NeedFresh(rt.catalog); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout)

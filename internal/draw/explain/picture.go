@@ -36,18 +36,31 @@ type picture struct {
 
 // Picture draws the verdict as SVG: the border, the discs and the possible area, from afar and close up.
 func (c *Case) Picture() []byte {
-	v, colour := c.Verdict, outcomeColours[c.Verdict.Outcome]
-	p := picture{Case: c, Canvas: draw.New(width, height, fmt.Sprintf("%s in %s. %s", v.Outcome, v.Region, Sentence(v)))}
+	v := c.Verdict
+	p := c.newPicture(width, height, fmt.Sprintf("%s in %s. %s", v.Outcome, v.Region, Sentence(v)))
+	p.heading(p.areaStyle.Fill)
+	p.wideMap(wideBox)
+	p.closeMap(closeBox)
+	p.table()
+	p.footing()
+	return p.Bytes()
+}
+
+// Maps draws the two maps of Picture alone, each of the given size.
+func (c *Case) Maps(width, height float64) (wide, near []byte) {
+	afar, nearby := c.newPicture(width, height, "The region and the verifiers"), c.newPicture(width, height, "A closer look")
+	afar.wideMap(draw.Box{W: width, H: height})
+	nearby.closeMap(draw.Box{W: width, H: height})
+	return afar.Bytes(), nearby.Bytes()
+}
+
+func (c *Case) newPicture(width, height float64, title string) *picture {
+	p, colour := &picture{Case: c, Canvas: draw.New(width, height, title)}, outcomeColours[c.Verdict.Outcome]
 	if p.areaRings, p.hasArea = c.area(); p.areaRings != nil {
 		p.areaCircle = circleAround(p.areaRings[0])
 	}
 	p.areaStyle = draw.Style{Fill: colour, Opacity: 0.3, Stroke: colour, Width: 1.5}
-	p.heading(colour)
-	p.wideMap()
-	p.closeMap()
-	p.table()
-	p.footing()
-	return p.Bytes()
+	return p
 }
 
 func (p *picture) heading(colour draw.Colour) {
@@ -61,12 +74,12 @@ func (p *picture) heading(colour draw.Colour) {
 }
 
 // wideMap shows the whole region, the verifiers and the area.
-func (p *picture) wideMap() {
+func (p *picture) wideMap(box draw.Box) {
 	plane := draw.NewPlane(p.Region.Centre())
 	var corners []draw.XY
 	include := func(rings [][]geo.Point) {
-		_, box := plane.Extent(rings)
-		corners = append(corners, box.Corners()...)
+		_, extent := plane.Extent(rings)
+		corners = append(corners, extent.Corners()...)
 	}
 	if include(p.Region.Rings()); p.hasArea {
 		include(p.areaRings)
@@ -74,12 +87,12 @@ func (p *picture) wideMap() {
 	for _, listing := range p.Listings {
 		corners = append(corners, plane.XY(geo.Point(listing.Position)))
 	}
-	p.layers(p.Globe(wideBox, plane, draw.Bounds(corners)))
+	p.layers(p.Globe(box, plane, draw.Bounds(corners)))
 }
 
 // closeMap shows the area, with the nearest border if that leaves it large enough to see. If there is
 // no area, or the region is the smaller, it shows the region.
-func (p *picture) closeMap() {
+func (p *picture) closeMap(box draw.Box) {
 	const leastKm, mostRadii = 2, 8
 	plane, caption := draw.NewPlane(p.Region.Centre()), "The region"
 	_, view := plane.Extent(p.Region.Rings())
@@ -91,10 +104,10 @@ func (p *picture) closeMap() {
 			view = draw.Bounds(append(view.Corners(), plane.XY(border)))
 		}
 	}
-	m := p.Globe(closeBox, plane, view)
-	m.Reserve(draw.XY{X: closeBox.X + 60, Y: closeBox.Y - 45}, 72) // for the caption
+	m := p.Globe(box, plane, view)
+	m.Reserve(draw.XY{X: box.X + 60, Y: box.Y - 45}, 72) // for the caption
 	p.layers(m)
-	p.Text(draw.XY{X: closeBox.X + 12, Y: closeBox.Y + 21}, draw.Font{Size: 12, Bold: true, Halo: true}, caption)
+	p.Text(draw.XY{X: box.X + 12, Y: box.Y + 21}, draw.Font{Size: 12, Bold: true, Halo: true}, caption)
 }
 
 func (p *picture) layers(m *draw.Map) {

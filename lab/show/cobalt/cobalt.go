@@ -39,6 +39,7 @@ type options struct {
 	program, delays string
 	interval        time.Duration
 	share, slow     float64
+	stay            bool
 }
 
 type show struct {
@@ -102,9 +103,13 @@ func run(ctx context.Context, out io.Writer, o options) (err error) {
 	defer agents.Wait()
 	running, stopAgents := context.WithCancel(ctx)
 	defer stopAgents()
-	for _, step := range []func(context.Context) error{
-		s.enrol, func(ctx context.Context) error { return s.startAgents(ctx, &agents) }, s.watch, s.rideOutage, s.report,
-	} {
+	steps := []func(context.Context) error{s.enrol, func(ctx context.Context) error { return s.startAgents(ctx, &agents) }}
+	if o.stay {
+		steps = append(steps, s.stayUp)
+	} else {
+		steps = append(steps, s.watch, s.rideOutage, s.report)
+	}
+	for _, step := range steps {
 		if err := step(running); err != nil {
 			return err
 		}
@@ -160,6 +165,16 @@ func (s *show) startAgents(ctx context.Context, agents *sync.WaitGroup) error {
 	s.expect(true, "all started within 2 s, and had a verdict after %v; from first ask to verdict p50 %v, p99 %v, Sydney's longest %v",
 		since(began), round(waits[len(waits)/2]), round(waits[len(waits)*99/100]), round(sydney))
 	return sleep.Until(ctx, began.Add(2*s.interval))
+}
+
+// stayUp says how to reach the cluster, and keeps the agents running until ctx ends.
+func (s *show) stayUp(ctx context.Context) error {
+	for _, variable := range append(sandbox.Env(s.URLs, s.CAFile, s.APIKeys[tenant]), "REGIONCHECK_ADMIN_KEY="+s.AdminKey) {
+		fmt.Fprintln(s.out, "export", variable)
+	}
+	fmt.Fprintf(s.out, "The console is at %s/console/ until you press Ctrl-C.\n", s.URLs[0])
+	<-ctx.Done()
+	return nil
 }
 
 // watch looks at the fleet two intervals after the start, and again when the stopped agent is due to be silent.

@@ -7,13 +7,14 @@ import { after, test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 
 import { launch } from "./chromium.js";
+import { assertReadable, freeze, openConsole } from "./console.js";
 import { denver, inRepository, Lab, region, tenant } from "./lab.js";
 
 const lab = await Lab.start();
 after(() => lab.stop());
 const browser = await launch();
 after(() => browser.close());
-const { env, config } = await lab.at(denver);
+const { env, config, client } = await lab.at(denver);
 const origin = config.urls[0] ?? "";
 const tenantKey = config.apiKey;
 
@@ -28,23 +29,14 @@ function newKey(...args: string[]): { id: string; secret: string } {
   return JSON.parse(regioncheck(lab.adminKey, ["api-keys", "create", "--json", ...args])) as { id: string; secret: string };
 }
 
-/** Signs in. The test fails if the page breaks its policy, throws, asks anyone else, or puts the key in an address. */
-async function signIn(t: TestContext, key: string, view = ""): Promise<Page> {
-  const profile = await browser.newContext({ ignoreHTTPSErrors: true });
-  const page = await profile.newPage();
-  const faults: string[] = [];
-  page.on("pageerror", (error) => faults.push(error.message));
-  page.on("console", (message) => /Content.Security.Policy/.test(message.text()) && faults.push(message.text()));
-  page.on("request", (request) => (!request.url().startsWith(origin) || request.url().includes(key)) && faults.push(request.url()));
-  t.after(async () => {
-    assert.ok(!page.url().includes(key));
-    await profile.close();
-    assert.deepEqual(faults, []);
-  });
-  await page.goto(`${origin}/console/${view}`);
-  await page.getByLabel("API key").fill(key);
-  await page.keyboard.press("Enter");
-  return page;
+function signIn(t: TestContext, key: string, view = "", width?: number): Promise<Page> {
+  return openConsole(t, browser, `${origin}/console/${view}`, key, width);
+}
+
+/** Saves a verdict with no reports. */
+async function saveVerdict(subject: string, context: string): Promise<void> {
+  const { token } = await client.challenge({ region, subject, context, subject_key: "ed25519:11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo" });
+  await client.submit({ token, reports: [] });
 }
 
 async function tabs(page: Page): Promise<string[]> {
@@ -65,7 +57,7 @@ test("a key is needed, lasts through a reload, and is forgotten on signing out",
 });
 
 test("each key is offered what its scopes allow", async (t) => {
-  assert.deepEqual(await tabs(await signIn(t, tenantKey)), ["overview", "fleet", "verdicts"]);
+  assert.deepEqual(await tabs(await signIn(t, tenantKey)), ["overview", "servers", "verdicts"]);
   assert.deepEqual(await tabs(await signIn(t, newKey("--scope", "monitor").secret, "#verdicts")), ["overview", "verifiers"]);
   assert.deepEqual(await tabs(await signIn(t, newKey("--tenant", tenant, "--scope", "check").secret)), []);
 
@@ -78,19 +70,95 @@ test("each key is offered what its scopes allow", async (t) => {
 test("a verdict is listed and drawn, and its subject stays text", async (t) => {
   regioncheck(tenantKey, ["check", region, "--subject", markup]);
   const page = await signIn(t, newKey("--tenant", tenant, "--scope", "audit", "--label", markup).secret, "#verdicts");
-  await page.getByRole("row").filter({ hasText: markup }).getByRole("link").click();
-  const picture = page.getByRole("img", { name: `CONFIRMED in ${region}.` });
-  await picture.getByText(`Subject: ${markup}`).waitFor();
+  await page.getByRole("row").filter({ hasText: markup }).getByRole("link").first().click();
+  await page.getByRole("img", { name: "The region and the verifiers" }).waitFor();
+  await page.getByRole("definition").getByText(markup).waitFor();
   await page.locator(".account").getByText(markup).waitFor();
   assert.equal(await page.locator("#x").count(), 0);
 
+  // The link names its tenant, so it opens for an admin, and says why it does not for another tenant.
+  const { hash } = new URL(page.url());
+  const phone = await signIn(t, lab.adminKey, hash, 390);
+  await phone.getByRole("img", { name: "A closer look" }).waitFor();
+  await phone.getByText("A holder of the key was inside the region.").waitFor();
+  await assertReadable(phone);
+  regioncheck(lab.adminKey, ["tenants", "add", "other"]);
+  await (await signIn(t, newKey("--tenant", "other", "--scope", "audit").secret, hash)).getByText(`This link is for the tenant ${tenant}`).waitFor();
+
+  await page.goBack();
   await page.getByLabel("Challenge").fill(markup);
   await page.keyboard.press("Enter");
   await page.getByRole("alert").getByText("is not a challenge's id").waitFor();
   assert.equal(await page.locator("#x").count(), 0);
 });
 
-test("a fleet is shown by site, and a site's name stays text", async (t) => {
+test("support finds an old check by subject or context, and Back keeps their place", async (t) => {
+  await saveVerdict("bettor", "wager-1");
+  for (let n = 0; n < 120; n++) await saveVerdict("regular", `later-${n}`);
+  const page = await signIn(t, tenantKey, "#verdicts");
+  const search = async (values: Record<string, string>) => {
+    for (const [label, value] of Object.entries(values)) await page.getByLabel(label).fill(value);
+    await page.keyboard.press("Enter");
+  };
+  await search({ Context: "wager-1" });
+  await page.getByText("1 found in all.").waitFor();
+  await page.getByRole("row").filter({ hasText: "bettor" }).getByText("Too few verifiers").waitFor();
+  await search({ Context: "", "Before, UTC": "2020-01-01T00:00" });
+  await page.getByText("No verdict was found.").waitFor();
+
+  await search({ "Before, UTC": "", Subject: "regular" });
+  for (const count of [50, 100]) {
+    await page.getByText(`${count} found, back to`).waitFor();
+    await page.getByRole("button", { name: "Look further back" }).click();
+  }
+  await page.getByText("120 found in all.").waitFor();
+  const link = page.getByRole("row").filter({ hasText: "later-5" }).last().getByRole("link").first();
+  await link.focus();
+  const place = await page.evaluate(() => scrollY);
+  assert.ok(place > 0);
+  await page.keyboard.press("Enter");
+  await page.getByRole("definition").getByText("later-5").waitFor();
+  await page.goBack();
+  await link.and(page.locator(":focus")).waitFor();
+  assert.equal(await page.evaluate(() => scrollY), place);
+  await page.reload();
+  assert.equal(await page.getByLabel("Subject").inputValue(), "regular");
+});
+
+test("the overview names a verifier that is down and the region that suffers, and keeps the focus", async (t) => {
+  const [operator, customer] = [await signIn(t, lab.adminKey, "", 390), await signIn(t, tenantKey)];
+  await operator.getByText("5 of 5").first().waitFor();
+  const asking = setInterval(() => void saveVerdict("bettor", "").catch(() => undefined), 100);
+  t.after(() => clearInterval(asking));
+  const link = customer.getByRole("link", { name: region });
+  await link.focus();
+
+  const thaw = freeze(t, "den-1");
+  await operator.getByText("Verifier down: den-1 (Denver).").waitFor();
+  await operator.getByText(`nobody can be confirmed there: ${region}`).waitFor();
+  await assertReadable(operator);
+  await customer.getByText(`Asks for ${region} are being refused: too few of the verifiers`).waitFor({ timeout: 60_000 });
+  await customer.locator(".tile", { hasText: "Asks confirmed" }).getByText("0%", { exact: true }).waitFor();
+  assert.ok(await link.evaluate((element) => element === document.activeElement));
+  thaw();
+  await operator.getByText("Verifier down").waitFor({ state: "detached" });
+});
+
+test("while the ledger is down, a reload and a new sign-in are told which replicas are silent", async (t) => {
+  const page = await signIn(t, lab.adminKey);
+  await page.getByRole("cell", { name: "leading" }).waitFor();
+  const thaw = freeze(t, "replica-1", "replica-2");
+  await page.getByText("The ledger is not answering").waitFor({ timeout: 60_000 });
+  await page.reload();
+  for (const each of [page, await signIn(t, lab.adminKey)]) await each.getByText("Silent replicas: replica-1, replica-2. That is 2 of 3.").waitFor();
+  const customer = await signIn(t, tenantKey);
+  await customer.getByText("The ledger is not answering").waitFor();
+  assert.equal(await customer.getByText("replica-1").count(), 0);
+  thaw();
+  await page.getByRole("cell", { name: "leading" }).waitFor();
+});
+
+test("servers are shown by site, and a site's name stays text", async (t) => {
   const row = (name: string, site: string) => `${name},${region},"${site.replaceAll('"', '""')}",${denver.lat},${denver.lon}\n`;
   regioncheck(tenantKey, ["fleet", "enrol", "-"], "name,country,site,lat,lon\n" + row("a", markup) + row("b", markup));
   const page = await signIn(t, tenantKey, "#fleet");

@@ -1,6 +1,8 @@
 // The page's building blocks. Every string becomes a text node or an attribute, and never markup.
 
 /** @import { Tone } from "./types.js" */
+import { address, remember } from "./address.js";
+
 /** @typedef {Node | string} Child */
 
 /**
@@ -26,15 +28,65 @@ export function el(tag, attributes = {}, ...children) {
 }
 
 /**
- * Replaces a node's content, unless it is the same: that would lose the reader's selection.
+ * Makes a node's content like children. It keeps every node that it can, so the reader's focus, selection and
+ * scrolling survive a refresh. A node with a data-key is matched only with its namesake.
  * @param {Element} node
- * @param {Node[]} children
+ * @param {Node[]} children They must have no listeners.
  */
 export function fill(node, ...children) {
-  const old = node.childNodes;
-  if (old.length !== children.length || children.some((child, i) => !child.isEqualNode(old[i] ?? null))) {
-    node.replaceChildren(...children);
+  const focused = document.activeElement;
+  morph(node, children);
+  // Moving a node takes the focus from it.
+  if (focused instanceof HTMLElement && focused !== document.activeElement && node.contains(focused)) focused.focus({ preventScroll: true });
+}
+
+/**
+ * @param {Element} parent
+ * @param {Node[]} children
+ */
+function morph(parent, children) {
+  const keyOf = (/** @type {Node} */ node) => `${node.nodeName} ${node instanceof Element ? node.getAttribute("data-key") : ""}`;
+  /** @type {Map<string, ChildNode[]>} */
+  const spare = new Map();
+  for (const old of parent.childNodes) spare.set(keyOf(old), [...(spare.get(keyOf(old)) ?? []), old]);
+  const wanted = children.map((child) => {
+    const old = spare.get(keyOf(child))?.shift();
+    if (old && !old.isEqualNode(child)) copy(old, child);
+    return old ?? child;
+  });
+  for (const unused of [...spare.values()].flat()) unused.remove();
+  let next = parent.firstChild;
+  for (const child of wanted) {
+    if (child === next) next = next.nextSibling;
+    else parent.insertBefore(child, next);
   }
+}
+
+/**
+ * @param {Node} old
+ * @param {Node} fresh
+ */
+function copy(old, fresh) {
+  if (!(old instanceof Element && fresh instanceof Element)) {
+    old.nodeValue = fresh.nodeValue;
+    return;
+  }
+  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) {
+    // The page's policy allows a style only through its property.
+    if (name === "style" && old instanceof HTMLElement) old.style.cssText = value;
+    else if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  }
+  morph(old, [...fresh.childNodes]);
+}
+
+/**
+ * Parses a drawing. The service has escaped its text, and the page's policy lets no script in it run.
+ * @param {string} svg
+ */
+export function drawing(svg) {
+  const picture = document.importNode(new DOMParser().parseFromString(svg, "image/svg+xml").documentElement, true);
+  return build(picture, { "data-key": crypto.randomUUID() }, []);
 }
 
 /**
@@ -80,7 +132,7 @@ export function warning(text) {
 }
 
 /**
- * Someone else's words, which cannot turn their neighbours round or widen their column.
+ * Someone else's words, which cannot turn their neighbours around or widen their column.
  * @param {string} text
  */
 export function quoted(text) {
@@ -100,34 +152,83 @@ export function bar(parts) {
   return el("div", { class: "bar" }, ...pieces.filter((_, i) => parts[i]?.[1]));
 }
 
-const mostRows = 500;
-
 /**
+ * On a narrow screen, a table with more than four columns shows each row as a block.
  * @template Item
- * @param {string[]} headings A heading that begins with # is for numbers.
+ * @param {string[]} headings A heading that begins with # is for numbers, and one with ~ for sentences.
  * @param {Item[]} items
- * @param {(item: Item) => Child[]} cells
+ * @param {(item: Item) => [string, ...Child[]]} row The row's key, and then its cells.
  * @param {string} empty What to say if there is no item.
  */
-export function table(headings, items, cells, empty) {
+export function table(headings, items, row, empty) {
   if (items.length === 0) return note(empty);
-  const kind = (/** @type {number} */ column) => ({ class: headings[column]?.startsWith("#") ? "number" : "" });
-  const head = el("tr", {}, ...headings.map((heading, i) => el("th", kind(i), heading.replace("#", ""))));
-  const rows = items.slice(0, mostRows).map((item) => el("tr", {}, ...cells(item).map((cell, i) => el("td", kind(i), cell))));
-  const more = items.length > mostRows ? [el("caption", {}, `The first ${mostRows} of ${count(items.length)}.`)] : [];
-  return el("table", {}, ...more, el("thead", {}, head), el("tbody", {}, ...rows));
+  const labels = headings.map((heading) => heading.replace(/^[#~]/, ""));
+  const kinds = headings.map((heading) => ({ "#": "number", "~": "sentence" })[heading.charAt(0)] ?? "");
+  const head = el("tr", {}, ...labels.map((label, i) => el("th", { class: kinds[i] ?? "", scope: "col" }, label)));
+  const rows = items.map(row).map(([key, ...cells]) =>
+    el("tr", { "data-key": key }, ...cells.map((cell, i) => el("td", { class: kinds[i] ?? "", "data-label": labels[i] ?? "" }, cell))),
+  );
+  return el("table", { class: headings.length > 4 ? "wide" : "" }, el("thead", {}, head), el("tbody", {}, ...rows));
 }
 
 /**
- * A search box, and a test of whether any of some texts holds what is typed in it.
- * @param {string} label
+ * A button that lengthens a list, with a note of how much of it is shown.
  * @param {() => unknown} changed
  */
-export function search(label, changed) {
-  const input = el("input", { type: "search", placeholder: label, "aria-label": label });
-  input.addEventListener("input", changed);
-  const finds = (/** @type {string[]} */ ...texts) => texts.some((text) => text.toLowerCase().includes(input.value.trim().toLowerCase()));
+export function pager(changed) {
+  const [pageSize, said, button] = [100, el("span"), el("button", {}, "Show more")];
+  let shown = pageSize;
+  button.addEventListener("click", () => {
+    shown += pageSize;
+    changed();
+  });
+  return {
+    node: el("footer", {}, said, button),
+    /** @type {<Item>(items: Item[]) => Item[]} */
+    first(items) {
+      said.textContent = items.length > shown ? `The first ${count(shown)} of ${count(items.length)}.` : `${count(items.length)} in all.`;
+      button.disabled = items.length <= shown;
+      return items.slice(0, shown);
+    },
+  };
+}
+
+/**
+ * A search box that is kept in the address, and a test of whether some texts hold every word that is typed in it.
+ * @param {string} label
+ * @param {string} name Its name in the address.
+ * @param {() => unknown} changed
+ */
+export function search(label, name, changed) {
+  const input = el("input", { type: "search", placeholder: label, "aria-label": label, value: address().query.get(name) ?? "" });
+  input.addEventListener("input", () => {
+    remember(name, input.value);
+    changed();
+  });
+  const finds = (/** @type {string[]} */ ...texts) => {
+    const all = texts.join(" ").toLowerCase();
+    return input.value.toLowerCase().split(/\s+/).every((word) => all.includes(word));
+  };
   return { input, finds };
+}
+
+/**
+ * @param {string} label
+ * @param {Record<string, string>} options The text of each value.
+ * @param {string | null} chosen
+ */
+export function select(label, options, chosen) {
+  const choice = el("select", { "aria-label": label }, ...Object.entries(options).map(([value, text]) => el("option", { value }, text)));
+  if (chosen !== null && Object.hasOwn(options, chosen)) choice.value = chosen;
+  return choice;
+}
+
+/**
+ * Joins names, and counts those past the tenth.
+ * @param {string[]} names
+ */
+export function listOf(names) {
+  return names.slice(0, 10).join(", ") + (names.length > 10 ? ` and ${count(names.length - 10)} more` : "");
 }
 
 /** @param {number} n */
@@ -148,4 +249,12 @@ export function moment(time) {
 /** @param {string} code */
 export function words(code) {
   return code.replaceAll("_", " ").toLowerCase();
+}
+
+/**
+ * The width that a drawing should have to fill a node, in steps, so that a small change does not redraw it.
+ * @param {Element} node
+ */
+export function widthOf(node) {
+  return Math.max(240, Math.floor(node.clientWidth / 20) * 20);
 }

@@ -1,20 +1,30 @@
-// Signs in, and shows the view that the address names, as #VIEW or #VIEW/DETAIL.
+// Signs in, and shows the view that the address names.
 
-/** @import { View } from "./types.js" */
-import { el, fill, note, quoted, warning } from "./dom.js";
-import { fleetView } from "./fleet.js";
+/** @import { LedgerHealth, View } from "./types.js" */
+import { address, hashOf, remember } from "./address.js";
+import { el, fill, listOf, note, quoted, select, warning } from "./dom.js";
 import { overviewView } from "./overview.js";
+import { serversView } from "./servers.js";
 import { explain, Refusal, Session } from "./session.js";
-import { verdictsView } from "./verdicts.js";
+import { verdictView } from "./verdict.js";
+import { searchView } from "./verdicts.js";
 import { verifiersView } from "./verifiers.js";
 
 /** @type {{ name: string, scopes: string[], forTenant?: true, make: (session: Session, detail: string) => View }[]} */
 const views = [
   { name: "overview", scopes: ["monitor", "audit"], make: overviewView },
   { name: "verifiers", scopes: ["monitor"], make: verifiersView },
-  { name: "fleet", scopes: ["audit"], forTenant: true, make: fleetView },
-  { name: "verdicts", scopes: ["audit"], forTenant: true, make: verdictsView },
+  { name: "servers", scopes: ["audit"], forTenant: true, make: serversView },
+  { name: "verdicts", scopes: ["audit"], forTenant: true, make: (session, id) => (id ? verdictView(session, id) : searchView(session)) },
 ];
+
+/**
+ * A view as it was left, for Back and Forward.
+ * @typedef {{ main: HTMLElement, view?: View, restore?: () => void }} Visit
+ * @type {Map<unknown, Visit>} By the state of its step in the history.
+ */
+const visits = new Map();
+const keptVisits = 20;
 
 /** Ends the refreshing of the view on show. */
 let showing = new AbortController();
@@ -26,6 +36,7 @@ function brand() {
 function signOut(why = "") {
   showing.abort();
   sessionStorage.clear();
+  visits.clear();
   // The field has no name, so no submission of the form could put the key in an address.
   const input = el("input", { type: "password", id: "key", autocomplete: "off", required: "" });
   const form = el("form", { class: "card sign-in" }, brand(), el("label", { for: "key" }, "API key"), input, el("button", {}, "Open the console"));
@@ -38,18 +49,39 @@ function signOut(why = "") {
   input.focus();
 }
 
-/** @param {string} secret */
+/**
+ * Only the refusal of the key signs out. After any other failure it tries again.
+ * @param {string} secret
+ */
 async function signIn(secret) {
+  showing.abort();
+  const { signal } = (showing = new AbortController());
   const session = new Session(secret);
+  sessionStorage.setItem("key", secret);
   try {
     await session.open();
+    if (!signal.aborted) show(session);
   } catch (error) {
-    signOut(explain(error));
-    return;
+    if (signal.aborted) return;
+    if (error instanceof Refusal && error.status === 401) {
+      signOut(explain(error));
+      return;
+    }
+    if (!document.querySelector(".waiting")) document.body.replaceChildren(top(signOutButton()), el("main", { class: "waiting", role: "alert" }));
+    fill(document.querySelector(".waiting") ?? el("div"), warning(`${explain(error)} Trying again.`));
+    setTimeout(() => !signal.aborted && signIn(secret), 2000);
   }
-  sessionStorage.setItem("key", secret);
-  session.tenant = session.tenants.find((name) => name === sessionStorage.getItem("tenant")) ?? session.tenant;
-  show(session);
+}
+
+/** @param {Node[]} children */
+function top(...children) {
+  return el("header", { class: "top" }, brand(), ...children);
+}
+
+function signOutButton() {
+  const out = el("button", {}, "Sign out");
+  out.addEventListener("click", () => signOut());
+  return out;
 }
 
 /**
@@ -57,60 +89,111 @@ async function signIn(secret) {
  * @param {Session} session
  */
 function account(session) {
-  const out = el("button", {}, "Sign out");
-  out.addEventListener("click", () => signOut());
-  const choice = el("select", { "aria-label": "Tenant" }, el("option", { value: "" }, "All tenants"));
-  choice.append(...session.tenants.map((name) => el("option", {}, name)));
-  choice.value = session.tenant;
-  choice.addEventListener("change", () => {
-    session.tenant = choice.value;
-    sessionStorage.setItem("tenant", choice.value);
-    show(session);
-  });
+  const choice = select("Tenant", { "": "All tenants", ...Object.fromEntries(session.key.tenants.map((name) => [name, name])) }, session.tenant);
+  choice.addEventListener("change", () => (location.hash = hashOf(address().name, "", [["tenant", choice.value]])));
   const who = session.allows("admin") ? choice : el("strong", {}, session.tenant || "operator");
-  return el("div", { class: "account" }, quoted(session.key.label ?? ""), who, out);
+  return { choice, node: el("div", { class: "account" }, quoted(session.key.label ?? ""), who, signOutButton()) };
 }
 
-/** The view's name and its detail. A mangled detail is taken as none. */
-function address() {
-  const [name = "", detail = ""] = location.hash.slice(1).split("/");
-  try {
-    return { name, detail: decodeURIComponent(detail) };
-  } catch {
-    return { name, detail: "" };
-  }
-}
-
-/** @param {Session} session */
+/**
+ * Shows the header, which stays so that it keeps the focus, and under it each view in turn.
+ * @param {Session} session
+ */
 function show(session) {
-  showing.abort();
-  showing = new AbortController();
-  window.addEventListener("hashchange", () => show(session), { signal: showing.signal });
   const allowed = views.filter(({ scopes }) => scopes.some((scope) => session.allows(scope)));
-  const { name, detail } = address();
-  const chosen = allowed.find((view) => view.name === name) ?? allowed[0];
-  const tabs = allowed.map((view) => el("a", { href: `#${view.name}`, "aria-current": view === chosen ? "page" : "false" }, view.name));
-  const main = el("main");
-  document.body.replaceChildren(el("header", { class: "top" }, brand(), el("nav", {}, ...tabs), account(session)), main);
+  const [nav, { choice, node }, signedIn] = [el("nav"), account(session), showing.signal];
+  let [visit, refreshing] = [/** @type {Visit} */ ({ main: el("main") }), new AbortController()];
+  document.body.replaceChildren(top(nav, node), visit.main);
+
+  function navigate() {
+    refreshing.abort();
+    refreshing = new AbortController();
+    const { name, query } = address();
+    // 0.1.1 called the servers' view "fleet".
+    const chosen = allowed.find((view) => view.name === (name === "fleet" ? "servers" : name)) ?? allowed[0];
+    if (session.allows("admin")) choice.value = session.tenant = query.get("tenant") ?? "";
+    else if (!query.has("tenant")) remember("tenant", session.tenant);
+    fill(nav, ...allowed.map((view) => el("a", { href: session.link(view.name), "aria-current": view === chosen ? "page" : "false" }, view.name)));
+
+    const left = visit;
+    left.restore = placeIn(left.main);
+    if (history.state === null) history.replaceState(crypto.randomUUID(), "");
+    visit = visits.get(history.state) ?? open(session, chosen);
+    visits.set(history.state, visit);
+    for (const old of [...visits.keys()].slice(0, -keptVisits)) visits.delete(old);
+    const hadFocus = left.main.contains(document.activeElement);
+    left.main.replaceWith(visit.main);
+    if (hadFocus) visit.main.focus({ preventScroll: true });
+    window.scrollTo(0, 0);
+    visit.restore?.();
+    if (visit.view) void keepFresh(session, visit.main, visit.view, AbortSignal.any([signedIn, refreshing.signal]));
+  }
+  window.addEventListener("popstate", navigate, { signal: signedIn });
+  navigate();
+}
+
+/**
+ * Returns what puts the focus and the scrolling back as they are now.
+ * @param {HTMLElement} main
+ */
+function placeIn(main) {
+  const [focused, y] = [document.activeElement, window.scrollY];
+  const lists = Array.from(main.querySelectorAll(".scroll"), (list) => ({ list, top: list.scrollTop }));
+  return () => {
+    if (focused instanceof HTMLElement && main.contains(focused)) focused.focus({ preventScroll: true });
+    for (const { list, top } of lists) list.scrollTop = top;
+    window.scrollTo(0, y);
+  };
+}
+
+/**
+ * @param {Session} session
+ * @param {typeof views[number] | undefined} chosen
+ * @returns {Visit}
+ */
+function open(session, chosen) {
+  const [main, { detail, query }] = [el("main", { tabindex: -1 }), address()];
+  const named = query.get("tenant") ?? session.tenant;
   if (!chosen) {
     main.append(warning("This key has nothing to see here. The console needs the scope audit, monitor or admin."));
   } else if (chosen.forTenant && !session.tenant) {
     main.append(note("Choose a tenant at the top right."));
+  } else if (chosen.forTenant && named !== session.tenant) {
+    main.append(warning(`This link is for the tenant ${named}, and your key is for ${session.tenant}.`));
   } else {
-    void keepFresh(main, chosen.make(session, detail), showing.signal);
+    const view = chosen.make(session, detail);
+    main.append(el("div", { role: "alert" }), el("div", { class: "view" }, ...view.nodes));
+    return { main, view };
   }
-  window.scrollTo(0, 0);
+  return { main };
+}
+
+/**
+ * Says why a refresh failed. If the ledger is the cause, it names the replicas.
+ * @param {Session} session
+ * @param {unknown} error
+ */
+async function diagnose(session, error) {
+  const mayBeLedger = !(error instanceof Refusal) || error.status >= 500;
+  const ledger = mayBeLedger ? await /** @type {Promise<LedgerHealth>} */ (session.call("console/ledger")).catch(() => undefined) : undefined;
+  if (!ledger?.down) return [warning(explain(error))];
+  const silent = ledger.replicas.filter((r) => !r.up).map((r) => r.name);
+  return [
+    warning("The ledger is not answering, so no checks can be made and nothing here can be refreshed."),
+    ...(silent.length ? [warning(`Silent replicas: ${listOf(silent)}. That is ${silent.length} of ${ledger.replicas.length}.`)] : []),
+    ...ledger.replicas.filter((r) => r.up && r.problem).map((r) => warning(`${r.name}: ${r.problem}.`)),
+  ];
 }
 
 /**
  * Refreshes a view for as long as it is shown and the tab is in sight. What could not be refreshed is greyed out.
+ * @param {Session} session
  * @param {HTMLElement} main
  * @param {View} view
  * @param {AbortSignal} signal
  */
-async function keepFresh(main, view, signal) {
-  const [failure, content] = [el("div", { role: "alert" }), el("div", { class: "view" }, ...view.nodes)];
-  main.append(failure, content);
+async function keepFresh(session, main, view, signal) {
+  const [failure = main, content = main] = main.children;
   const showsStill = () => !signal.aborted;
   while (showsStill()) {
     try {
@@ -118,14 +201,16 @@ async function keepFresh(main, view, signal) {
       fill(failure);
     } catch (error) {
       if (error instanceof Refusal && error.status === 401 && showsStill()) signOut(explain(error));
-      fill(failure, warning(explain(error)));
+      fill(failure, ...(await diagnose(session, error)));
     }
-    content.classList.toggle("stale", failure.hasChildNodes());
-    await new Promise((resolve) => setTimeout(resolve, view.everyMs));
+    const failed = failure.hasChildNodes();
+    content.classList.toggle("stale", failed);
+    await new Promise((resolve) => setTimeout(resolve, failed ? Math.min(view.everyMs, 5000) : view.everyMs));
     if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
   }
 }
 
+history.scrollRestoration = "manual";
 const kept = sessionStorage.getItem("key");
 if (kept) void signIn(kept);
 else signOut();

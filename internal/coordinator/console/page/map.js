@@ -1,6 +1,6 @@
 /** @import { Mark, Point, Tone } from "./types.js" */
 /** @import { Session } from "./session.js" */
-import { el, fill, note } from "./dom.js";
+import { drawing, el, fill, note, widthOf } from "./dom.js";
 import { explain } from "./session.js";
 
 /** @type {Tone[]} The order of a place's counts. */
@@ -27,15 +27,17 @@ export class PlaceMap {
       const counts = tones.map((other, i) => (places.get(label)?.counts[i] ?? 0) + (other === tone ? count : 0));
       places.set(label, { label, position, counts });
     }
-    this.#wanted = JSON.stringify([...places.values()]);
+    this.#wanted = `${widthOf(this.node)} ${JSON.stringify([...places.values()])}`;
     // One drawing is under way at a time, however fast a search is typed.
     if (this.#drawing) return;
     this.#drawing = true;
     try {
       while (this.#shown !== this.#wanted) {
-        const body = this.#wanted;
-        fill(this.node, body === "[]" ? note("Nothing to show.") : await this.#session.picture("console/map", body));
-        this.#shown = body;
+        const wanted = this.#wanted;
+        const [width, body] = [parseInt(wanted), wanted.slice(wanted.indexOf("["))];
+        const svg = body === "[]" ? "" : await /** @type {Promise<string>} */ (this.#session.call(`console/map?width=${width}`, body));
+        fill(this.node, svg ? drawing(svg) : note("Nothing to show."));
+        this.#shown = wanted;
       }
     } catch (error) {
       this.#shown = "";

@@ -1,25 +1,27 @@
-/** @import { Activity, Slot, Status, Tone, View } from "./types.js" */
+/** @import { Activity, Counts, Slot, Status, Tone, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
+import { activityAlerts, commonest, percent, statusAlerts, total, trouble } from "./alerts.js";
 import { columns } from "./chart.js";
-import { badge, bar, card, count, duration, el, fill, legend, table, tile, warning, words } from "./dom.js";
+import { badge, bar, card, count, duration, el, fill, legend, table, tile, warning, widthOf, words } from "./dom.js";
 import { PlaceMap } from "./map.js";
 import { outcomeTones } from "./verdicts.js";
 import { healthTones, markOf } from "./verifiers.js";
 
 const outcomes = Object.entries({ ...outcomeTones, refused: /** @type {Tone} */ ("idle") });
+/** "Now" is so many slots, as it is for a region's figures. */
+const recentSlots = 3;
 
 /** @param {Activity} activity */
-function activityTiles({ slots, slot_ms, total }) {
-  const verdicts = (/** @type {Slot} */ slot) => Object.keys(outcomeTones).reduce((n, name) => n + (slot.outcomes[name] ?? 0), 0);
-  const { CONFIRMED: confirmed = 0, refused = 0 } = total.outcomes;
-  const latest = slots.at(-1) ?? total;
-  const period = `in ${(slots.length * slot_ms) / 60_000} min`;
-  // Rounded down, so that 100% means all.
-  const share = verdicts(total) ? `${Math.floor((1000 * confirmed) / verdicts(total)) / 10}%` : "–";
+function activityTiles({ slots, slot_ms, total: all }) {
+  /** @type {Counts} */
+  const now = Object.fromEntries(outcomes.map(([name]) => [name, slots.slice(-recentSlots).reduce((n, slot) => n + (slot.outcomes[name] ?? 0), 0)]));
+  const verdicts = (/** @type {Counts} */ counts) => total(counts) - (counts.refused ?? 0);
+  const [seconds, period] = [(recentSlots * slot_ms) / 1000, `in ${(slots.length * slot_ms) / 60_000} min`];
+  const tone = now.refused ? (verdicts(now) ? "unsure" : "bad") : "";
   return [
-    tile("Verdicts a second", count((1000 * verdicts(latest)) / slot_ms), `${count(verdicts(total))} ${period}`),
-    tile("Confirmed", share, `${count(confirmed)} ${period}`),
-    tile("Asks refused", count(refused), period, refused ? "unsure" : ""),
+    tile("Verdicts a second", count(verdicts(now) / seconds), `${count(verdicts(all.outcomes))} ${period}`),
+    tile(`Asks confirmed, in ${seconds} s`, percent(now), `${percent(all.outcomes)} ${period}`, tone),
+    tile(`Asks refused, in ${seconds} s`, count(now.refused ?? 0), `${count(all.outcomes.refused ?? 0)} ${period}`, tone),
   ];
 }
 
@@ -44,9 +46,9 @@ function nodeTable({ coordinators, replicas }) {
     ...replicas.map((node) => ({ ...node, role: node.leader ? "leading" : "following" })),
   ];
   return table(
-    ["Node", "State", "Safe to stop"],
-    nodes,
-    (node) => [node.name, node.problem ? badge("bad", node.problem) : badge("good", node.role), node.safe_to_stop ? "yes" : "no"],
+    ["Node", "~State", "Safe to stop"],
+    nodes.sort((a, b) => Number(!a.problem) - Number(!b.problem)),
+    (node) => [node.name, node.name, node.problem ? badge("bad", node.problem) : badge("good", node.role), node.safe_to_stop ? "yes" : "no"],
     "There is no node.",
   );
 }
@@ -58,7 +60,28 @@ function reasonTable({ reasons }) {
   return table(
     ["Reason", "", "#Checks"],
     reasons,
-    (r) => [badge(toneOf(r.outcome), words(r.reason)), bar([[toneOf(r.outcome), r.count / most]]), count(r.count)],
+    (r) => [r.reason, badge(toneOf(r.outcome), words(r.reason)), bar([[toneOf(r.outcome), r.count / most]]), count(r.count)],
+    "Nothing lately.",
+  );
+}
+
+/**
+ * Regions in trouble come first, and then the busiest.
+ * @param {Session} session
+ * @param {Activity} activity
+ */
+function regionTable(session, { regions }) {
+  const linked = session.tenant && session.allows("audit");
+  return table(
+    ["Region", "#Asks", "#Confirmed", "~Commonest failure"],
+    regions.filter((r) => total(r.recent)).sort((a, b) => Number(!trouble(a)) - Number(!trouble(b)) || total(b.recent) - total(a.recent)),
+    (r) => [
+      r.name,
+      linked ? el("a", { href: session.link("verdicts", "", { region: r.name }) }, r.name) : r.name,
+      count(total(r.recent)),
+      trouble(r) ? badge("bad", percent(r.recent)) : percent(r.recent),
+      words(commonest(r.reasons)),
+    ],
     "Nothing lately.",
   );
 }
@@ -72,17 +95,19 @@ export function overviewView(session) {
   const operator = session.allows("monitor");
   const map = new PlaceMap(session);
   const [warnings, tiles, rates, waits] = [el("div"), el("div", { class: "tiles" }), el("div"), el("div")];
-  const [reasons, nodes] = [el("div", { class: "scroll" }), el("div", { class: "scroll" })];
+  const [regions, reasons, nodes] = [el("div", { class: "scroll" }), el("div"), el("div")];
   const ratesCard = card("Checks a second", legend(outcomes.map(([name, tone]) => [words(name), tone])), rates);
-  const reasonsCard = card("Why not confirmed", "", reasons);
+  const [regionsCard, reasonsCard] = [card("Regions, in the last 15 s", "", regions), card("Why not confirmed", "", reasons)];
   const cards = operator
     ? [
         card("Verifiers", legend(Object.entries(healthTones)), map.node),
-        el("div", { class: "stack" }, reasonsCard, card("Coordinators and replicas", "", nodes)),
+        regionsCard,
         ratesCard,
+        reasonsCard,
         card("Wait for a verdict, in ms", legend([["median", "accent"], ["p99", "idle"]]), waits),
+        card("Coordinators and replicas", "", nodes),
       ]
-    : [ratesCard, reasonsCard];
+    : [ratesCard, regionsCard, reasonsCard];
 
   /** @type {(slot: Slot) => [Tone, number][]} */
   const waitParts = ({ p50_ms = 0, p99_ms = 0 }) => [["accent", p50_ms], ["idle", p99_ms - p50_ms]];
@@ -92,22 +117,18 @@ export function overviewView(session) {
     everyMs: 5000,
     async refresh() {
       const [activity, status] = await Promise.all([
-        /** @type {Promise<Activity>} */ (session.get("console/activity")),
-        operator ? /** @type {Promise<Status>} */ (session.get("status")) : undefined,
+        /** @type {Promise<Activity>} */ (session.call("console/activity")),
+        operator ? /** @type {Promise<Status>} */ (session.call("status")) : undefined,
       ]);
       /** @type {(slot: Slot) => [Tone, number][]} */
       const rateParts = (slot) => outcomes.map(([name, tone]) => [tone, (1000 * (slot.outcomes[name] ?? 0)) / activity.slot_ms]);
-      fill(
-        warnings,
-        ...(status?.unsurrounded.length ? [warning(`Not surrounded, so nobody can be confirmed there: ${status.unsurrounded.join(", ")}.`)] : []),
-        ...(status?.unanchored.length ? [warning(`No verifier inside, so nobody can be confirmed there: ${status.unanchored.join(", ")}.`)] : []),
-        ...(activity.missing.length ? [warning(`These figures lack the checks of ${activity.missing.join(", ")}: no answer.`)] : []),
-      );
+      fill(warnings, ...[...(status ? statusAlerts(status) : []), ...activityAlerts(activity)].map(warning));
       fill(tiles, ...activityTiles(activity), ...(status ? clusterTiles(status, activity.total) : []));
-      fill(rates, columns("Checks a second", [880, operator ? 150 : 320], activity.slots, rateParts, count));
+      fill(rates, columns("Checks a second", [widthOf(rates), operator ? 190 : 320], activity.slots, rateParts, count));
+      fill(regions, regionTable(session, activity));
       fill(reasons, reasonTable(activity));
       if (!status) return;
-      fill(waits, columns("Wait for a verdict", [480, 150], activity.slots, waitParts, count));
+      fill(waits, columns("Wait for a verdict", [widthOf(waits), 190], activity.slots, waitParts, count));
       fill(nodes, nodeTable(status));
       await map.show(status.verifiers.map(markOf));
     },

@@ -1,4 +1,5 @@
 /** @import { Key } from "./types.js" */
+import { hashOf } from "./address.js";
 
 /** The service's own refusal of a call. */
 export class Refusal extends Error {
@@ -16,11 +17,9 @@ export class Refusal extends Error {
 export class Session {
   #secret;
   /** @type {Key} */
-  key = { scopes: [] };
+  key = { scopes: [], tenants: [] };
   /** The key's tenant, or the one that an admin key acts for. */
   tenant = "";
-  /** @type {string[]} The tenants that an admin key can choose from. */
-  tenants = [];
 
   /** @param {string} secret */
   constructor(secret) {
@@ -30,11 +29,8 @@ export class Session {
   /** Finds out what the key may do. */
   async open() {
     if (!/^[!-~]+$/.test(this.#secret)) throw new Refusal(401, "that is not an API key");
-    this.key = await /** @type {Promise<Key>} */ (this.get("console/key"));
+    this.key = await /** @type {Promise<Key>} */ (this.call("console/key"));
     this.tenant = this.key.tenant ?? "";
-    if (this.allows("admin")) {
-      this.tenants = (await /** @type {Promise<{ name: string }[]>} */ (this.get("tenants"))).map(({ name }) => name);
-    }
   }
 
   /** @param {string} scope */
@@ -43,33 +39,27 @@ export class Session {
   }
 
   /**
+   * The address of a view. It names the tenant, so it can be passed on.
+   * @param {string} view
+   * @param {string} [detail]
+   * @param {Record<string, string>} [values]
+   */
+  link(view, detail = "", values = {}) {
+    return hashOf(view, detail, Object.entries({ tenant: this.tenant, ...values }));
+  }
+
+  /**
    * @param {string} path
+   * @param {string} [body] JSON to post.
    * @returns {Promise<unknown>}
    */
-  async get(path) {
-    return (await this.#call(path)).json();
-  }
-
-  /**
-   * Fetches a drawing. The service has escaped its text, and the page's policy lets no script in it run.
-   * @param {string} path
-   * @param {string} [body]
-   */
-  async picture(path, body) {
-    const svg = await (await this.#call(path, body)).text();
-    return document.importNode(new DOMParser().parseFromString(svg, "image/svg+xml").documentElement, true);
-  }
-
-  /**
-   * @param {string} path
-   * @param {string} [body]
-   */
-  async #call(path, body) {
+  async call(path, body) {
     const headers = new Headers({ Authorization: `Bearer ${this.#secret}` });
     if (this.tenant) headers.set("Regioncheck-Tenant", this.tenant);
+    if (body) headers.set("Content-Type", "application/json");
     const method = body === undefined ? "GET" : "POST";
     const response = await fetch(`../v1/${path}`, { method, headers, body, signal: AbortSignal.timeout(12_000) });
-    if (response.ok) return response;
+    if (response.ok) return response.json();
     // A load balancer's answer may not be JSON.
     const problem = await /** @type {Promise<{ detail?: string }>} */ (response.json()).catch(() => undefined);
     throw new Refusal(response.status, problem?.detail ?? `the answer was HTTP ${response.status}`);

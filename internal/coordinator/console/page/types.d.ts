@@ -9,6 +9,7 @@ export interface Key {
   tenant?: string;
   scopes: string[];
   label?: string;
+  tenants: string[];
 }
 
 export interface Verifier {
@@ -32,9 +33,16 @@ export interface Status {
   unanchored: string[];
 }
 
+export interface LedgerHealth {
+  down: boolean;
+  replicas: { name: string; up: boolean; problem?: string }[];
+}
+
+export type Counts = Partial<Record<string, number>>;
+
 export interface Slot {
   end_ms: number;
-  outcomes: Partial<Record<string, number>>;
+  outcomes: Counts;
   p50_ms?: number;
   p99_ms?: number;
 }
@@ -44,6 +52,7 @@ export interface Activity {
   slots: Slot[];
   total: Slot;
   reasons: { outcome: string; reason: string; count: number }[];
+  regions: { name: string; recent: Counts; earlier: Counts; reasons: Counts }[];
   missing: string[];
 }
 
@@ -51,14 +60,38 @@ export interface Verdict {
   challenge: string;
   region: string;
   outcome: string;
-  reason: string;
+  why: string;
+  tenant: string;
   subject: string;
+  context: string;
+  addresses?: string[];
+  waived?: string[];
   saved_at: string;
   took_ms: number;
 }
 
+export interface Found {
+  verdicts: Verdict[];
+  older?: string;
+  reached?: string;
+}
+
+export interface Measurement {
+  verifier: string;
+  counted: boolean;
+  reason?: string;
+  rtt_us?: number;
+  radius_km?: number;
+}
+
+export interface Explained extends Verdict {
+  sentence: string;
+  measurements: Measurement[];
+  maps: string[];
+}
+
 export interface Tally {
-  states: Partial<Record<string, number>>;
+  states: Counts;
   flagged: number;
 }
 

@@ -1,18 +1,23 @@
 /** @import { Mark, Status, Tone, Verifier, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
-import { badge, bar, card, el, fill, legend, quoted, search, table } from "./dom.js";
+import { badge, bar, card, el, fill, legend, quoted, search, table, words } from "./dom.js";
 import { PlaceMap } from "./map.js";
 
 /** @type {Record<"in service" | "probation" | "draining" | "set aside" | "unreachable" | "down", Tone>} */
 export const healthTones = { "in service": "good", probation: "accent", draining: "idle", "set aside": "unsure", unreachable: "bad", down: "bad" };
 
 /** @param {Verifier} verifier */
-function health(verifier) {
+export function health(verifier) {
   if (verifier.up && !verifier.draining && verifier.problems?.some((p) => p.cause !== "untested")) return "unreachable";
   if (verifier.in_service) return "in service";
   if (!verifier.up) return "down";
   if (verifier.standing === "set_aside") return "set aside";
   return verifier.draining ? "draining" : "probation";
+}
+
+/** @param {Verifier} verifier */
+export function causeOf({ note, problems = [] }) {
+  return [note ?? [], problems.map((p) => `${p.route}: ${words(p.cause)}: ${p.detail}`)].flat().join("; ");
 }
 
 /**
@@ -31,22 +36,24 @@ export function markOf(verifier) {
 export function verifiersView(session) {
   const map = new PlaceMap(session);
   const list = el("div", { class: "scroll" });
-  const { input, finds } = search("Find a verifier, metro or state", show);
+  const { input, finds } = search("Find a verifier, metro or state", "find", show);
   /** @type {Verifier[]} */
   let verifiers = [];
 
   function show() {
     const found = verifiers.filter((v) => finds(v.name, v.metro, health(v)));
-    const cells = (/** @type {Verifier} */ v) => [
+    /** @type {(v: Verifier) => [string, ...(Node | string)[]]} */
+    const cells = (v) => [
+      v.name,
       v.name,
       quoted(v.metro),
       badge(healthTones[health(v)], health(v)),
       bar([[v.busy > 0.8 ? "unsure" : "accent", Math.min(v.busy, 1)]]),
       `${Math.round(100 * v.busy)}%`,
-      quoted([v.note ?? [], (v.problems ?? []).map((p) => `${p.route}: ${p.cause}: ${p.detail}`)].flat().join("; ")),
+      causeOf(v),
     ];
     const sorted = found.toSorted((a, b) => Number(health(a) === "in service") - Number(health(b) === "in service"));
-    fill(list, table(["Verifier", "Metro", "State", "Load", "#", "Note"], sorted, cells, "No verifier was found."));
+    fill(list, table(["Verifier", "Metro", "State", "Load", "#", "~Note"], sorted, cells, "No verifier was found."));
     return map.show(found.map(markOf));
   }
 
@@ -54,7 +61,7 @@ export function verifiersView(session) {
     nodes: [el("div", { class: "columns tall" }, card("Map", legend(Object.entries(healthTones)), map.node), card("Verifiers", input, list))],
     everyMs: 5000,
     async refresh() {
-      ({ verifiers } = await /** @type {Promise<Status>} */ (session.get("status")));
+      ({ verifiers } = await /** @type {Promise<Status>} */ (session.call("status")));
       await show();
     },
   };

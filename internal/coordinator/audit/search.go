@@ -1,0 +1,65 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"regioncheck/internal/coordinator/verdict"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/record"
+)
+
+// searchTime is how long one request reads on through verdicts that its filter drops.
+const searchTime = time.Second
+
+// Filter keeps verdicts by what the ledger has no index of. An empty field keeps all.
+type Filter struct {
+	Context, Region, Outcome string
+}
+
+// Keeps reports whether the verdict passes.
+func (f Filter) Keeps(saved ledger.Saved) (bool, error) {
+	// A record holds its context as it is, so most need no decoding.
+	if f == (Filter{}) || !bytes.Contains(saved.Body, []byte(f.Context)) {
+		return f == Filter{}, nil
+	}
+	rec, err := verdict.Decode(saved)
+	return err == nil && f.keeps(rec), err
+}
+
+func (f Filter) keeps(rec *record.Record) bool {
+	fits := func(wanted, found string) bool { return wanted == "" || wanted == found }
+	return fits(f.Context, rec.Challenge.Context) && fits(f.Region, rec.Challenge.Region) && fits(f.Outcome, string(rec.Judgement.Outcome))
+}
+
+// Search is read, for the verdicts that pass a filter. It returns once it has the query's limit, or
+// has read for searchTime, so its page may be short or empty and still have More.
+func Search(ctx context.Context, read func(context.Context, ledger.Query) (ledger.Page, error), query ledger.Query, f Filter) (ledger.Page, error) {
+	if f == (Filter{}) {
+		return read(ctx, query)
+	}
+	var found []ledger.Saved
+	limit := query.Limit
+	query.Limit = 0
+	for enough := time.Now().Add(searchTime); ; {
+		page, err := read(ctx, query)
+		if err != nil {
+			return page, err
+		}
+		for i, saved := range page.Saved {
+			if keeps, err := f.Keeps(saved); err != nil {
+				return page, err
+			} else if keeps {
+				saved.Body = bytes.Clone(saved.Body) // or it would keep its whole page
+				found = append(found, saved)
+			}
+			if len(found) == limit {
+				return ledger.Page{Saved: found, Next: saved.Seq, More: page.More || i < len(page.Saved)-1}, nil
+			}
+		}
+		if query.After, page.Saved = page.Next, found; !page.More || time.Now().After(enough) {
+			return page, nil
+		}
+	}
+}

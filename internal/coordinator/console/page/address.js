@@ -1,0 +1,34 @@
+// The address says all that is shown, as #VIEW/DETAIL?NAME=VALUE, so a link, a reload and Back keep it.
+
+/** A mangled detail is taken as none. */
+export function address() {
+  const [path = "", ...rest] = location.hash.slice(1).split("?");
+  const [name = "", detail = ""] = path.split("/");
+  const query = new URLSearchParams(rest.join("?"));
+  try {
+    return { name, detail: decodeURIComponent(detail), query };
+  } catch {
+    return { name, detail: "", query };
+  }
+}
+
+/**
+ * @param {string} name
+ * @param {string} detail
+ * @param {Iterable<[string, string]>} values Empty ones are left out.
+ */
+export function hashOf(name, detail, values) {
+  const query = new URLSearchParams([...values].filter(([, value]) => value)).toString();
+  return `#${name}${detail && `/${encodeURIComponent(detail)}`}${query && `?${query}`}`;
+}
+
+/**
+ * Changes one value in the address, without a new step in the history.
+ * @param {string} key
+ * @param {string} value
+ */
+export function remember(key, value) {
+  const { name, detail, query } = address();
+  query.set(key, value);
+  history.replaceState(history.state, "", hashOf(name, detail, query));
+}

@@ -1,0 +1,64 @@
+/** @import { Explained, Measurement, View } from "./types.js" */
+/** @import { Session } from "./session.js" */
+import { badge, card, count, drawing, duration, el, fill, moment, note, table, widthOf } from "./dom.js";
+import { outcomeOf } from "./verdicts.js";
+
+/** @type {Partial<Record<string, string>>} Why a measurement did not count. */
+const discards = {
+  missing: "no report",
+  bad_signature: "bad signature",
+  too_few_answers: "too few answers",
+  too_slow: "too slow",
+  clock_jumped: "its clock jumped",
+  set_aside: "set aside",
+};
+
+/** @type {(m: Measurement) => [string, ...(Node | string)[]]} */
+const row = ({ verifier, counted, reason = "", rtt_us = 0, radius_km = 0 }) => [
+  verifier,
+  verifier,
+  radius_km ? `${(rtt_us / 1000).toFixed(3)} ms` : "–",
+  radius_km ? `${count(Math.ceil(radius_km))} km` : "–",
+  counted ? badge("accent", "yes") : badge("idle", discards[reason] ?? reason),
+];
+
+/**
+ * One verdict, with why it came out as it did.
+ * @param {Session} session
+ * @param {string} challenge
+ * @returns {View}
+ */
+export function verdictView(session, challenge) {
+  const [outcome, summary, measurements] = [el("span"), el("div", { class: "summary" }), el("div")];
+  const maps = [el("div", { class: "picture" }), el("div", { class: "picture" })];
+  const key = note("Each circle is as far as one round trip reaches, and is dashed if it was too slow to count. The coloured area is inside them all.");
+  let drawnAt = 0;
+  return {
+    nodes: [
+      el("div", { class: "columns even" }, card("Verdict", outcome, summary), card("Measurements", "", measurements)),
+      card("Where the key could be", "", el("div", { class: "columns even" }, ...maps), key),
+    ],
+    everyMs: 2000,
+    async refresh() {
+      // A verdict never changes, so it is drawn again only for another width.
+      const width = widthOf(maps[0] ?? summary);
+      if (width === drawnAt) return;
+      const v = await /** @type {Promise<Explained>} */ (session.call(`console/verdicts/${encodeURIComponent(challenge)}?width=${width}`));
+      drawnAt = width;
+      const facts = Object.entries({
+        Subject: el("a", { href: session.link("verdicts", "", { subject: v.subject }) }, el("bdi", {}, v.subject)),
+        Context: v.context && el("bdi", {}, v.context),
+        Region: v.region,
+        "Seen from": v.addresses?.join(", "),
+        Waived: v.waived?.join(", "),
+        Saved: `${moment(v.saved_at)} UTC, ${duration(v.took_ms)} after the ask`,
+        Tenant: v.tenant,
+        Challenge: el("span", { class: "id" }, v.challenge),
+      }).flatMap(([name, value]) => (value ? [el("dt", {}, name), el("dd", {}, value)] : []));
+      fill(outcome, outcomeOf(v));
+      fill(summary, el("p", {}, v.sentence), el("dl", {}, ...facts));
+      fill(measurements, table(["Verifier", "#Round trip", "#Reach", "Counted"], v.measurements, row, "No verifier was picked."));
+      maps.forEach((map, i) => fill(map, drawing(v.maps[i] ?? "")));
+    },
+  };
+}
