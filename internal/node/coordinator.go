@@ -49,6 +49,7 @@ type parts struct {
 	ring     *keyring.Ring
 	roster   *roster.Roster
 	reach    *reach.Monitor
+	ready    func() error
 }
 
 func (n *node) runCoordinator(ctx context.Context) error {
@@ -93,6 +94,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.part.Store(&part{ready: p.ready}) // only now, as a load balancer acts on it at once
 	defer func() {
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 		defer cancel()
@@ -146,7 +148,7 @@ func (n *node) lookAround(ctx context.Context, r *roster.Roster) (peers []string
 func (n *node) routes(ctx context.Context, p *parts) *web.Router {
 	router := web.NewRouter(p.catalog)
 	checks := coordinator.New(coordinator.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Roster: p.roster, Reach: p.reach, Metrics: n.metrics})
-	n.part.Store(&part{ready: checks.Ready})
+	p.ready = checks.Ready
 	ready := func() error { return n.ready(ctx) }
 
 	checks.Mount(router)

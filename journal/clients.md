@@ -1,0 +1,50 @@
+# How a client chooses a coordinator
+
+## The problem
+
+The client sent each call to the coordinator with the fewest open calls. That gives each a share in inverse proportion
+to its wait. So one of three equals did half the work if it was a little nearer the ledger's leader, and far zones still
+got nearly half of the calls. A silent coordinator cost some calls their whole 3 s, and was tried again every time that they had timed out.
+
+## Options
+
+| Option | Against |
+|---|---|
+| Rank by the calls' own waits | They include the ledger's wait, which is the same everywhere and is most of it. Far coordinators are measured only by sending checks there. |
+| Send a late call to a second coordinator too | When the ledger pauses every call is late, so the load would multiply just then. |
+| Tell clients their zone | One more setting to get wrong, and it says nothing of silence. |
+| **Ping a route that does no work** | One small request a second to each coordinator. |
+
+A ping tells a coordinator that waits for the ledger from one that is gone. Calls are moved only when another coordinator
+has answered meanwhile, and so the time limits could become long enough for slow networks.
+
+## Measured
+
+Three stand-in coordinators on loopback that only sleep, and 10,000 submissions at 2,000 a second from the Go client. Three runs
+each, on a shared AMD EPYC.
+
+| Case | Fewest open calls (3cd03fd) | Pings |
+|---|---|---|
+| Equally near, and one answers in 1 ms and two in 4 ms: the largest share | 48 to 49% | 34 to 36% |
+| 0, 20 and 62 ms away, with 20 ms of work: p99 | 87 to 90 ms | 24 to 25 ms |
+| The nearest falls silent: the longest wait | 3.09 s | 0.27 to 0.29 s |
+| The same: p99 | 0.09, 0.09 and 3.04 s | 0.22 to 0.24 s |
+
+The last row is the price of keeping to the nearest: when it fails, it has all of the open calls.
+
+With one ping a second from the start, a slow first ping kept an equal coordinator idle for a second, and shares ran
+from 24 to 40%. The first four are now sent at once.
+
+Keeping to the nearest would also have cut capacity to that of one zone. So an `overloaded` answer brings in the next
+nearest for 5 s.
+
+## Stopping behind a load balancer
+
+A coordinator closed its listener as `/readyz` turned. A fixed notice would be too short for one balancer and would slow
+every restart that has none. So it serves on for three of the intervals at which it has been polled. With a balancer that
+polls each second and acts on two failures, restarting two coordinators refused 33 of 4,000 asks at 3cd03fd, and none now (one run each).
+
+## A slow disk without root
+
+A hook in the product was ruled out, FUSE needs a helper program and changes every read and write, and `ptrace` stops the
+node at each signal. A seccomp filter that reports only `fsync` and `fdatasync` to the lab needs none of that.
