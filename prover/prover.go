@@ -22,6 +22,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
 )
 
 // ErrWrongKey means that the challenge was issued for another key.
@@ -49,7 +50,10 @@ func Measure(ctx context.Context, challenge *api.Challenge, key crypto.Signer) (
 // Measure runs an exchange with each of the challenge's verifiers at once, and
 // returns their reports as soon as waiting longer cannot help. The key is an
 // ed25519.PrivateKey, or a signer for such a key kept elsewhere; the time it
-// takes to sign counts as distance, at 1 km for 10 µs.
+// takes to sign counts as distance, at 1 km for 10 µs. So for an
+// ed25519.PrivateKey the signatures' nonces are drawn before the probes come.
+// On a machine whose memory may be cloned in the middle of a check, pass
+// struct{ crypto.Signer }{key}, which signs the usual way.
 //
 // Verifiers that are silent or busy give no report, and that is not an error:
 // submit what there is, even nothing, and the verdict says what was missing.
@@ -91,8 +95,7 @@ func forMost(ctx context.Context, targets []api.Target, step func(context.Contex
 
 // keySigner adapts a crypto.Signer, and keeps its first error.
 type keySigner struct {
-	key  crypto.Signer
-	fast *sig.Signer // set if the key is in memory
+	key crypto.Signer
 
 	mu  sync.Mutex
 	err error
@@ -103,17 +106,23 @@ func newKeySigner(key crypto.Signer, subjectKey string) (*keySigner, error) {
 	if !ok || len(public) != ed25519.PublicKeySize || sig.PublicKey(public).String() != subjectKey {
 		return nil, ErrWrongKey
 	}
-	s := &keySigner{key: key}
-	if private, ok := key.(ed25519.PrivateKey); ok {
-		s.fast = sig.NewSigner(private)
+	return &keySigner{key: key}, nil
+}
+
+// session starts one for a challenge that Measure has checked. With a key in memory, it first does nearly all the work
+// of signing every answer that may be asked for. The caller must call done.
+func (s *keySigner) session(challenge *api.Challenge, send func(verifier int, packet []byte)) (session *Session, done func()) {
+	var signer Signer = s
+	done = func() {}
+	if private, ok := s.key.(ed25519.PrivateKey); ok {
+		ahead := sig.DrawAhead(private, min(len(challenge.Verifiers), api.MaxVerifiers)*wire.MaxProbes)
+		signer, done = ahead, ahead.Discard
 	}
-	return s, nil
+	session, _ = NewSession(challenge, signer, send)
+	return session, done
 }
 
 func (s *keySigner) Sign(message []byte) (signature [sig.Size]byte) {
-	if s.fast != nil {
-		return s.fast.Sign(message)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b, err := s.key.Sign(nil, message, crypto.Hash(0))

@@ -46,7 +46,7 @@ func reply(tb testing.TB, verifier string, b []byte) wire.Packet {
 	require.NoError(tb, err)
 	if p.Kind == wire.KindAnswer {
 		require.Equal(tb, wire.Nonce{p.Number}, p.Nonce)
-		require.Equal(tb, signer.Sign(wire.AppendAnswerSigned(nil, id, verifier, p.Nonce)), p.Signature)
+		require.True(tb, ed25519.Verify(key.Public().(ed25519.PublicKey), wire.AppendAnswerSigned(nil, id, verifier, p.Nonce), p.Signature[:]))
 	}
 	if p.Number < wire.UsualProbes {
 		return wire.Packet{Kind: wire.KindProbe, Challenge: id, Number: p.Number + 1, Nonce: wire.Nonce{p.Number + 1}}

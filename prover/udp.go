@@ -26,7 +26,7 @@ type udpLink struct {
 }
 
 // overUDP tries the IP version that most of the verifiers have, and the other if none replies on that.
-func (p Prover) overUDP(ctx context.Context, challenge *api.Challenge, signer Signer) (reports [][]byte, heard bool, err error) {
+func (p Prover) overUDP(ctx context.Context, challenge *api.Challenge, signer *keySigner) (reports [][]byte, heard bool, err error) {
 	versions, err := p.resolveAll(ctx, challenge.Verifiers)
 	sent := false
 	for _, addrs := range versions {
@@ -35,10 +35,11 @@ func (p Prover) overUDP(ctx context.Context, challenge *api.Challenge, signer Si
 			err = cmp.Or(err, failure)
 			continue
 		}
-		session, _ := NewSession(challenge, signer, link.send) // Measure has checked the challenge.
+		session, done := signer.session(challenge, link.send)
 		stop := context.AfterFunc(ctx, func() { link.conn.Close() })
 		failure := link.drive(session)
 		stop()
+		done()
 		link.conn.Close()
 		if sent = true; failure != nil || link.heard {
 			return session.Reports(), link.heard, failure

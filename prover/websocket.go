@@ -13,7 +13,7 @@ import (
 )
 
 // overWebSockets runs each exchange on a connection of its own, by way of any proxy that the environment names.
-func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, signer Signer) [][]byte {
+func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, signer *keySigner) [][]byte {
 	reports := make([][][]byte, len(challenge.Verifiers))
 	forMost(ctx, challenge.Verifiers, func(ctx context.Context, i int, target api.Target) bool {
 		if target.WebSocket == "" {
@@ -30,8 +30,9 @@ func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, si
 		defer conn.Close()
 		alone := *challenge
 		alone.Verifiers = []api.Target{target}
-		session, _ := NewSession(&alone, signer, func(_ int, packet []byte) { conn.Send(packet) }) // Measure has checked the challenge.
-		_ = conn.Drive(ctx, session)                                                               // A verifier that fails gives no report.
+		session, done := signer.session(&alone, func(_ int, packet []byte) { conn.Send(packet) })
+		defer done()
+		_ = conn.Drive(ctx, session) // A verifier that fails gives no report.
 		reports[i] = session.Reports()
 		return len(reports[i]) > 0
 	})

@@ -22,7 +22,7 @@ var data embed.FS
 const HintErrorKm = 1
 
 // SigningTime is what the lab adds to each answer of an honest prover, for signing it. docs/link.md has its source.
-const SigningTime = 20 * time.Microsecond
+const SigningTime = 4 * time.Microsecond
 
 // Place is a town where bettors live.
 type Place struct {

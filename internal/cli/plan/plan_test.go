@@ -100,10 +100,13 @@ func TestASmallerFleetIsPlannedAlikeOnAnyMachine(t *testing.T) {
 
 func TestAFleetFromNothingHasNamesThatAClusterTakes(t *testing.T) {
 	q := question(t)
+	for _, s := range q.Sites { // Each has a neighbour that is too near.
+		q.Sites = append(q.Sites, places.Site{Position: geo.Destination(s.Position, 0, 1)})
+	}
 	for i := range q.Sites {
 		q.Sites[i].Name = "=東京\t" + string(slices.Repeat([]rune{'é'}, 40))
 	}
-	q.Budget = 8
+	q.Budget = 16
 	p := made(t, q)
 	assert.Greater(t, p.Expected.After, 0.3)
 	assert.GreaterOrEqual(t, p.Metros, 3)
