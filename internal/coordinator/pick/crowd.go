@@ -1,11 +1,10 @@
 package pick
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 
-	"github.com/golang/geo/r3"
+	"regioncheck/internal/geo/approx"
 )
 
 const (
@@ -13,103 +12,160 @@ const (
 	crowdSize    = 400
 	mostImagined = 1200
 	// Verifiers farther than this from every imagined prover serve only to surround the centre.
-	witnessKm = 500.0
+	helpsKm = 400
 	// Access delay and noise add from leastDelayKm to mostDelayKm to all of a prover's discs.
-	leastDelayKm = 7.0
-	mostDelayKm  = 32.0
+	leastDelayKm = 7
+	mostDelayKm  = 32
+	// noSlack stands for a disc that a set does not have.
+	noSlack = -500
 )
 
 // crowd is a sample of the provers that a region is likely to have. It is not changed once made.
+//
+// A prover's slack is how much its discs could grow before its proof fails. The picker does not
+// know the prover's delay, so the more slack, the likelier a confirmation.
 type crowd struct {
-	witnesses []witness // nearest to the centre first
-	// depths is how far inside the region each near witness is. Those come first in witnesses,
-	// and the provers' lists have an entry for each of them too.
+	needs
+	centre    approx.Vec
+	verifiers []*member // those that may help a proof first
+	// depths is how far inside the region each of those is. The provers' lists have an entry for each of them too.
 	depths  []float32
 	provers []imagined
 }
 
-type witness struct {
-	*member
-	km float64 // from the region's centre
-}
-
 // imagined is one prover of a crowd, with routes drawn at random and no other delay.
 type imagined struct {
-	radii   []float32   // of each witness's disc
-	threats [][]float32 // how far each is from each witness
+	radii   []float32   // of each verifier's disc
+	threats [][]float32 // how far each is from each verifier
 }
 
-// imagineCrowd takes no witnesses from the lost metros. People still live there.
-func (p *Picker) imagineCrowd(lost []int) *crowd {
-	c := &crowd{}
-	for _, m := range p.metros {
-		if !slices.Contains(lost, m.number) {
-			for i := range m.members {
-				c.witnesses = append(c.witnesses, witness{&m.members[i], apart(m.members[i].at, p.centre)})
+// imagineCrowd takes no verifiers from the lost metros. People still live there.
+func (p *Picker) imagineCrowd(lost []int, n needs) *crowd {
+	c := &crowd{needs: n, centre: p.centre}
+	var helpers []int
+	for i, m := range p.metros {
+		for j := 0; j < len(m.members) && !slices.Contains(lost, i); j++ {
+			if m.at.Km(p.centre) < float32(p.region.ReachKm())+helpsKm {
+				helpers, c.depths = append(helpers, len(helpers)), append(c.depths, m.members[j].depthKm)
 			}
+			c.verifiers = append(c.verifiers, &m.members[j])
 		}
 	}
 	homes := p.newHomes()
-	slices.SortStableFunc(c.witnesses, func(a, b witness) int { return cmp.Compare(a.km, b.km) })
-	for _, w := range c.witnesses {
-		if w.km < homes.spanKm+witnessKm {
-			c.depths = append(c.depths, float32(w.depthKm))
-		}
-	}
-
 	random := rand.New(rand.NewPCG(1, 2)) // a fixed seed gives every coordinator the same plan
-	known := map[r3.Vector][]float32{}    // provers share their threats
-	var threats []threat
+	known := map[approx.Vec][]float32{}   // provers share their threats
+	var weak []weakness
 	for i := 0; i < mostImagined && len(c.provers) < crowdSize; i++ {
-		prover, found := homes.next()
+		at, found := homes.next()
 		if !found {
 			continue
 		}
-		threats = p.border.threats(prover, groundAt(prover), threats)
-		if im := (imagined{c.radii(p, prover, random), c.distances(threats, known)}); im.provable() {
-			c.provers = append(c.provers, im)
+		prover := imagined{c.radii(p, at, random), c.distances(p.border.AppendNearest(nil, at, sectors), known)}
+		if weak = c.weaknesses(&prover, helpers, weak); len(weak) == 0 || weak[0].slack > leastDelayKm {
+			c.provers = append(c.provers, prover)
 		}
 	}
 	return c
 }
 
-// provable reports whether all the witnesses together could confirm the prover.
-func (p *imagined) provable() bool {
-	for _, limits := range p.threats {
-		w := 0
-		for w < len(limits) && limits[w]-p.radii[w] < leastDelayKm {
-			w++
-		}
-		if w == len(limits) {
-			return false
-		}
-	}
-	return true
-}
-
 // radii draws a route from the prover to each metro.
-func (c *crowd) radii(p *Picker, prover r3.Vector, random *rand.Rand) []float32 {
-	reach := make([]float64, len(p.metros))
+func (c *crowd) radii(p *Picker, prover approx.Vec, random *rand.Rand) []float32 {
+	reach := make([]float32, len(p.metros))
 	for m := range reach {
-		reach[m] = p.reach * (1 + routeSpread*(2*random.Float64()-1))
+		reach[m] = p.reach * (1 + routeSpread*(2*random.Float32()-1))
 	}
 	radii := make([]float32, len(c.depths))
-	for i, w := range c.witnesses[:len(radii)] {
-		radii[i] = float32(reach[w.metro]*apart(w.at, prover) + w.errorKm)
+	for i, v := range c.verifiers[:len(radii)] {
+		radii[i] = reach[v.metro]*v.at.Km(prover) + v.errorKm
 	}
 	return radii
 }
 
-func (c *crowd) distances(threats []threat, known map[r3.Vector][]float32) [][]float32 {
+func (c *crowd) distances(threats []approx.Vec, known map[approx.Vec][]float32) [][]float32 {
 	lists := make([][]float32, len(threats))
 	for i, t := range threats {
-		if lists[i] = known[t.at]; lists[i] == nil {
+		if lists[i] = known[t]; lists[i] == nil {
 			lists[i] = make([]float32, len(c.depths))
-			for j, w := range c.witnesses[:len(c.depths)] {
-				lists[i][j] = float32(apart(w.at, t.at))
+			for j, v := range c.verifiers[:len(c.depths)] {
+				lists[i][j] = v.at.Km(t)
 			}
-			known[t.at] = lists[i]
+			known[t] = lists[i]
 		}
 	}
 	return lists
+}
+
+// likelihood is that of a confirmation, from 0 to 1. Below 0 it goes on falling slowly, so
+// that a search can climb towards a proof that takes several more verifiers.
+func likelihood(slackKm float32) float32 {
+	share := (slackKm - leastDelayKm) * (1.0 / (mostDelayKm - leastDelayKm))
+	return max(share, 0.03*share)
+}
+
+// weakness is something that a set proves of a prover with less than mostDelayKm of slack.
+type weakness struct {
+	limits []float32 // each verifier's disc must be smaller than this
+	slack  float32
+	most   float32 // the slack that one more verifier can raise it to
+}
+
+// weaknesses lists those that a set of helping verifiers leaves, weakest first. It reuses buf.
+func (c *crowd) weaknesses(p *imagined, set []int, buf []weakness) []weakness {
+	buf = buf[:0]
+	try := func(limits []float32, discs int) {
+		best, second := float32(noSlack), float32(noSlack)
+		if discs == 1 {
+			best = mostDelayKm
+		}
+		for _, v := range set {
+			if slack := limits[v] - p.radii[v]; slack > second {
+				if best, second = max(best, slack), min(best, slack); second >= mostDelayKm {
+					return
+				}
+			}
+		}
+		buf = append(buf, weakness{limits, second, min(best, mostDelayKm)})
+		if last := len(buf) - 1; second < buf[0].slack {
+			buf[0], buf[last] = buf[last], buf[0]
+		}
+	}
+	for _, limits := range p.threats {
+		try(limits, c.discs)
+	}
+	if c.anchors > 0 {
+		try(c.depths, c.anchors)
+	}
+	return buf
+}
+
+// gains returns how many more in a hundred of the crowd a set would confirm with each verifier.
+func (c *crowd) gains(set []*member) []float32 {
+	var helpers []int
+	for _, v := range set {
+		if i := slices.Index(c.verifiers, v); i < len(c.depths) {
+			helpers = append(helpers, i)
+		}
+	}
+	each := 100 / float32(max(1, len(c.provers)))
+	gains := make([]float32, len(c.verifiers))
+	var weak []weakness
+	for i := range c.provers {
+		p := &c.provers[i]
+		if weak = c.weaknesses(p, helpers, weak); len(weak) == 0 {
+			continue
+		}
+		weakest, now := weak[0], likelihood(weak[0].slack)
+		for v, radius := range p.radii {
+			slack := weakest.limits[v] - radius
+			if slack <= weakest.slack {
+				continue
+			}
+			slack = min(slack, weakest.most)
+			for _, other := range weak[1:] {
+				slack = min(slack, other.most, max(other.slack, other.limits[v]-radius))
+			}
+			gains[v] += each * (likelihood(slack) - now)
+		}
+	}
+	return gains
 }

@@ -1,56 +1,77 @@
 package pick
 
 import (
-	"math"
 	"slices"
 
-	"github.com/golang/geo/r3"
-
 	"regioncheck/api"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/approx"
 )
 
 // draft is one set in the making. Drafts are reused, so a pick allocates only its result.
 type draft struct {
 	*Picker
-	policy api.Policy
-	load   Load
-	salt   uint64
+	needs   needs
+	quorum  int // how many reports must count
+	load    Load
+	salt    uint64
+	busiest float32 // of the verifiers that it has priced
 
-	prover    r3.Vector
-	ground    ground      // at the prover
-	nearest   []neighbour // the metros nearest to the prover, as many as have been asked for
-	shortlist []neighbour // drawn by the first search
-	threats   []threat
-	ceiling   float64 // the tolerance that the weakest threat allows, as far as is known
+	prover  approx.Vec
+	metroKm []float32 // from the prover to each metro
+	threats []threat  // none without a hint
+	ceiling float32   // the most that the proof can be worth, as far as is known
 
-	chosen      []*member
-	metroCount  int
-	farthestKm  float64 // a verifier within this distance does not make the check longer
-	once, twice compass // the directions that at least one, and at least two, of chosen face
+	set
+	// Scratch space.
+	trial    set
+	promises []float32
+
+	// urgency multiplies the pay for new arcs.
+	urgency float32
+	// complete says that the set surrounds the centre.
+	complete bool
 }
 
-func (d *draft) begin(prover r3.Vector, policy api.Policy, load Load) {
+// begin starts a draft, and reports whether the hint is of use. If not, the prover is taken to be at the centre.
+func (d *draft) begin(hint *geo.Point, policy api.Policy, load Load) (hinted bool) {
 	*d = draft{
-		Picker: d.Picker, policy: policy, load: load, salt: d.random(),
-		prover: prover, ground: groundAt(prover), ceiling: math.Inf(1), farthestKm: freeKm,
-		nearest: d.nearest[:0], shortlist: d.shortlist[:0], threats: d.threats[:0], chosen: d.chosen[:0],
+		Picker: d.Picker, needs: needsOf(policy), quorum: max(policy.MinVerifiers, api.MinVerifiers), load: load, busiest: 1e-6, salt: d.random(),
+		metroKm: d.metroKm[:0], threats: d.threats[:0], trial: d.trial, promises: d.promises, urgency: 1,
+		set: set{chosen: d.chosen[:0], holds: d.holds[:0], farthestKm: freeKm},
 	}
+	if hint != nil && hint.Valid() {
+		d.prover = approx.Locate(*hint)
+		hinted = d.findThreats(*hint)
+	}
+	if !hinted {
+		d.prover = d.centre
+	}
+	for i := range d.metros {
+		d.metroKm = append(d.metroKm, d.metros[i].at.Km(d.prover))
+	}
+	return hinted
 }
 
-func (d *draft) add(v *member) {
-	newMetro := !d.hasMetro(v.metro)
-	if newMetro {
-		d.metroCount++
-	}
-	d.twice |= d.once & v.faces
-	d.once |= v.faces
-	km := apart(v.at, d.prover)
-	d.farthestKm = max(d.farthestKm, km)
-	for i := range d.threats {
-		t := &d.threats[i]
-		t.hold(d.tolerance(v, km, t), km, newMetro)
-	}
-	d.chosen = append(d.chosen, v)
+// size is the least that the set will hold: what must count, and one to lose.
+func (d *draft) size() int { return min(d.quorum+1, api.MaxVerifiers) }
+
+func (d *draft) add(v *member) { d.addTo(&d.set, v) }
+
+func (d *draft) addTo(s *set, v *member) {
+	grown := slices.Grow(s.chosen, 1)[:len(s.chosen)+1]
+	d.rate(&grown[len(s.chosen)], v)
+	s.chosen = grown
+	s.join()
+}
+
+// valueWith is the value that the set would have with v.
+func (d *draft) valueWith(v *member) float32 {
+	d.trial.holds = append(d.trial.holds[:0], d.holds...)
+	with := d.set
+	with.holds = d.trial.holds
+	d.addTo(&with, v)
+	return d.value(&with)
 }
 
 func (d *draft) usable(v *member) bool {
@@ -67,31 +88,26 @@ func (d *draft) isUp(m *metro) bool {
 	return false
 }
 
-func (d *draft) hasMetro(metro int) bool {
-	return slices.ContainsFunc(d.chosen, func(v *member) bool { return v.metro == metro })
-}
-
-// price returns what v's load and luck take off its score, and whether it can join the set.
-func (d *draft) price(v *member) (points float64, free bool) {
-	if slices.Contains(d.chosen, v) {
-		return 0, false
+// price returns what v's load takes off its score, and whether it can join the set.
+func (d *draft) price(v *member) (points float32, free bool) {
+	for i := range d.chosen {
+		if d.chosen[i].member == v {
+			return 0, false
+		}
 	}
 	busy, usable := d.load(v.index)
 	if !(busy > 0) { // NaN too
 		busy = 0
 	}
-	// Load is a moment old, and if every pick went to the idlest, that one would be swamped. Times
-	// luck, a price only sets a verifier's odds among equals, which fall smoothly as it fills.
-	return busyPrice(min(busy, 1)) * d.luck(v), usable
+	if usable {
+		d.busiest = max(d.busiest, float32(min(busy, 1)))
+	}
+	return loadPrice(float32(min(busy, 1)), d.busiest, d.luck(v), v.rank), usable
 }
 
 // luck is a number from 0 to 1 that is fixed for a verifier within one pick.
-func (d *draft) luck(v *member) float64 {
+func (d *draft) luck(v *member) float32 {
 	x := (d.salt + uint64(v.index)) * 0x9e3779b97f4a7c15
 	x = (x ^ x>>32) * 0xd6e8feb86659fd93
-	return float64(x>>40) / (1 << 24)
-}
-
-func (d *draft) distancePrice(km float64) float64 {
-	return kmPrice*km + waitPrice*max(0, km-d.farthestKm)
+	return float32(x>>40) / (1 << 24)
 }

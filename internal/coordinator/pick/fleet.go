@@ -1,90 +1,87 @@
 package pick
 
 import (
-	"math"
+	"cmp"
+	"slices"
 
-	"github.com/golang/geo/r3"
-	"github.com/golang/geo/s2"
-
-	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/approx"
 	"regioncheck/internal/geo/region"
 )
 
 // member is a verifier as one region sees it.
 type member struct {
-	index   int // in the fleet
-	metro   int // the same number for the same metro
-	at      r3.Vector
-	errorKm float64
-	depthKm float64 // to the border from inside, and 0 outside
-	bearing float64 // from the region's centre, in degrees from 0 to 360
-	faces   compass // empty for a verifier at the centre, which has no bearing
+	at      approx.Vec
+	errorKm float32
+	depthKm float32        // to the border from inside, and 0 outside
+	faces   approx.Compass // empty for a verifier at the centre, which has no bearing
+	bearing float64        // from the region's centre, in degrees from 0 to 360
+	index   int            // in the fleet
+	metro   int            // in Picker.metros
+	rank    float32        // its place in its metro's queue for work, from 0 to 1
 }
 
-// metro is a group of members with bounds that hold for all of them, so that a search can pass
-// over it whole.
+// metro is a group of members with bounds that hold for all of them, so that a search can pass over it whole.
 type metro struct {
-	number   int
 	members  []member
-	at       r3.Vector
-	radiusKm float64
-	depthKm  float64
-	faces    compass
+	at       approx.Vec
+	radiusKm float32
+	depthKm  float32
+	faces    approx.Compass
 }
 
 func groupMetros(r *region.Region, fleet []Verifier) []metro {
 	var metros []metro
 	numbers := map[string]int{}
 	for i, v := range fleet {
-		n, known := numbers[v.Metro]
-		if !known {
-			n = len(metros)
-			numbers[v.Metro] = n
-			metros = append(metros, metro{number: n})
+		if _, known := numbers[v.Metro]; !known {
+			numbers[v.Metro], metros = len(metros), append(metros, metro{})
 		}
-		m := member{index: i, metro: n, at: locate(v.Position), errorKm: v.ErrorKm}
+		m := member{index: i, at: approx.Locate(v.Position), errorKm: float32(v.ErrorKm)}
 		if r.Contains(v.Position) {
-			_, m.depthKm = r.NearestBorder(v.Position)
+			_, depth := r.NearestBorder(v.Position)
+			m.depthKm = float32(depth)
 		}
-		if geo.DistanceKm(r.Centre(), v.Position) > atCentreKm {
-			m.bearing = turn(0, geo.Bearing(r.Centre(), v.Position))
-			m.faces = facing(m.bearing)
-		}
-		metros[n].members = append(metros[n].members, m)
+		m.bearing, m.faces = approx.Facing(r.Centre(), v.Position)
+		metros[numbers[v.Metro]].members = append(metros[numbers[v.Metro]].members, m)
 	}
 	for i := range metros {
 		metros[i].summarise()
+	}
+	centre := approx.Locate(r.Centre())
+	slices.SortStableFunc(metros, func(a, b metro) int { return cmp.Compare(a.at.Km(centre), b.at.Km(centre)) })
+	for i, m := range metros {
+		for j := range m.members {
+			m.members[j].metro, m.members[j].rank = i, float32(j)/float32(j+2)
+		}
 	}
 	return metros
 }
 
 func (m *metro) summarise() {
-	for _, v := range m.members {
-		m.at = m.at.Add(v.at)
+	places := make([]approx.Vec, len(m.members))
+	for i, v := range m.members {
+		places[i] = v.at
 	}
-	m.at = m.at.Normalize().Mul(geo.EarthRadiusKm)
+	m.at = approx.Middle(places)
 	for _, v := range m.members {
-		m.radiusKm = max(m.radiusKm, apart(m.at, v.at))
+		m.radiusKm = max(m.radiusKm, m.at.Km(v.at))
 		m.depthKm = max(m.depthKm, v.depthKm)
 		m.faces |= v.faces
 	}
 }
 
-// locate gives a point's place in kilometres from the Earth's centre.
-func locate(p geo.Point) r3.Vector {
-	return s2.PointFromLatLng(s2.LatLngFromDegrees(p.Lat, p.Lon)).Mul(geo.EarthRadiusKm)
-}
-
-// apart estimates the distance over the ground without trigonometry, from the chord and the
-// first term of the arc's series. It is 0.1 km short at 2,000 km, and 2% short at 10,000.
-func apart(a, b r3.Vector) float64 {
-	x, y, z := a.X-b.X, a.Y-b.Y, a.Z-b.Z
-	square := x*x + y*y + z*z
-	return math.Sqrt(square) * (1 + square*(1/(24*geo.EarthRadiusKm*geo.EarthRadiusKm)))
-}
-
-// place undoes locate.
-func place(at r3.Vector) geo.Point {
-	ll := s2.LatLngFromPoint(s2.Point{Vector: at})
-	return geo.Point{Lat: ll.Lat.Degrees(), Lon: ll.Lng.Degrees()}
+// canAnchor reports whether enough usable verifiers are deep enough inside the region for their
+// discs to fit in it. Without them nobody can be confirmed.
+func (d *draft) canAnchor() bool {
+	missing := d.needs.anchors
+	for i := 0; i < len(d.metros) && missing > 0; i++ {
+		if m := &d.metros[i]; m.depthKm > 0 {
+			for j := 0; j < len(m.members) && missing > 0; j++ {
+				if v := &m.members[j]; v.depthKm > v.errorKm && d.usable(v) {
+					missing--
+				}
+			}
+		}
+	}
+	return missing == 0
 }

@@ -3,17 +3,16 @@ package pick
 import (
 	"math"
 
-	"github.com/golang/geo/r3"
-
 	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/approx"
 	"regioncheck/internal/geo/region"
 )
 
 const (
-	// Operators put verifiers where their provers are. So this share of imagined provers lives round
-	// a verifier's metro, scattered by townKm each way, and the rest anywhere in the region.
-	townShare = 0.5
-	townKm    = 20.0
+	// Operators put verifiers where their provers are. So this share of imagined provers lives around
+	// a verifier, scattered by townKm each way, and the rest anywhere in the region.
+	townShare = 0.75
+	townKm    = 10.0
 	// homeTries is how many places may fall outside the region. A thin one gets a smaller crowd.
 	homeTries = 30
 )
@@ -22,24 +21,24 @@ const (
 type homes struct {
 	region *region.Region
 	spanKm float64     // from the centre to the farthest point
-	towns  []geo.Point // a metro is listed once for each member
+	towns  []geo.Point // the verifiers' positions
 
 	given, tried float64
 }
 
 func (p *Picker) newHomes() *homes {
-	h := &homes{region: p.region, spanKm: p.region.FarthestKm(p.region.Centre())}
+	h := &homes{region: p.region, spanKm: p.region.ReachKm()}
 	for _, m := range p.metros {
 		for _, v := range m.members {
-			if apart(v.at, p.centre) < h.spanKm+3*townKm {
-				h.towns = append(h.towns, place(m.at))
+			if float64(v.at.Km(p.centre)) < h.spanKm+3*townKm {
+				h.towns = append(h.towns, v.at.Point())
 			}
 		}
 	}
 	return h
 }
 
-func (h *homes) next() (at r3.Vector, found bool) {
+func (h *homes) next() (at approx.Vec, found bool) {
 	h.given++
 	inTown := fraction(h.given*math.Phi) < townShare && len(h.towns) > 0
 	for range homeTries {
@@ -52,10 +51,10 @@ func (h *homes) next() (at r3.Vector, found bool) {
 			from, km = h.towns[int(town*float64(len(h.towns)))], townKm*math.Sqrt(-2*math.Log(1-distance))
 		}
 		if home := geo.Destination(from, 360*bearing, km); h.region.Contains(home) {
-			return locate(home), true
+			return approx.Locate(home), true
 		}
 	}
-	return r3.Vector{}, false
+	return approx.Vec{}, false
 }
 
 func fraction(x float64) float64 { return x - math.Floor(x) }

@@ -1,6 +1,7 @@
 package pick
 
 import (
+	"math"
 	"time"
 
 	"regioncheck/internal/geo/judge"
@@ -16,7 +17,6 @@ const (
 	routeSpread  = 0.026 // how far a disc's radius strays either way between routes, as a share
 
 	accessKm = 25
-	noiseKm  = 6 // how far two discs from one metro stray apart
 	detour   = 0.38
 
 	// Below hopeless no real prover is quick enough; at certain, any prover on fibre is.
@@ -25,46 +25,82 @@ const (
 )
 
 // fibreReach is the radius of a disc for each kilometre of straight fibre.
-func fibreReach(speed float64) float64 {
+func fibreReach(speed float64) float32 {
 	const km = 1000
 	rtt := 2 * km * fibreStretch / fibreSpeed * judge.Slowdown(speed)
-	return judge.RadiusKm(time.Duration(rtt*float64(time.Millisecond)), speed, 0) / km
+	return float32(judge.RadiusKm(time.Duration(rtt*float64(time.Millisecond)), speed, 0) / km)
 }
 
-// Which piece of the next two functions applies is too random for a processor to predict, so
-// they are written with min and max, which do not branch.
-
-// tolerance rates a disc that, over straight fibre of length km, stops slackKm short of a point.
-func tolerance(slackKm, km float64) float64 {
-	return min(slackKm*(1.0/accessKm), 1+(slackKm-accessKm)/(detour*km+accessKm))
-}
-
-// worth turns a tolerance into points, where one point is one more confirmation in a hundred on
-// fibre. Slower links count for less, and a hopeless disc still lowers max_km_outside.
-func worth(tolerance float64) float64 {
-	const backbone, internet = 2.5, 14
-	const atBackbone = 100 + 10*(backbone-certain)
-	onFibre := max(10*(tolerance-hopeless), 100*(tolerance-hopeless))
-	return min(onFibre, 100+10*(tolerance-certain), atBackbone+6*(min(tolerance, internet)-backbone))
-}
-
-// Prices, in the same points.
 const (
-	// seatPrice is what a verifier must add to be picked when the set does not need another.
-	seatPrice = 2
-	// kmPrice makes near verifiers win: 100 km adds about 4 ms to a check.
-	kmPrice = 0.004
-	// waitPrice is paid besides by the farthest verifier, whom the check waits for, beyond freeKm.
-	waitPrice = 0.01
-	freeKm    = 300
-	// facePrice is paid for each direction that a verifier adds to the surround, and sparePrice
-	// for each that it covers a second time.
-	facePrice  = 0.05
-	sparePrice = 0.08
-	// metroPrice is paid for a metro that is new to the set: metros fail whole.
-	metroPrice = 2
+	// leastWorth is that of a disc that is of no help, and onBackbone that of one that holds on most good backbones.
+	leastWorth = -40
+	onBackbone = 140
 )
 
-// busyPrice is the most that a verifier's load can cost it. It is above zero for an idle one, so
-// that equals take turns. A steeper curve makes picks stampede from one verifier to the next.
-func busyPrice(busy float64) float64 { return 2 + 10*busy + 15*busy*busy*busy }
+// worth rates a disc that, over straight fibre of length km, stops slackKm short of a point. It is in points, where
+// one is one more confirmation in a hundred on fibre. Slower links count for less, and a hopeless disc still lowers
+// max_km_outside. Which piece applies is too random for a processor to predict, so it has no branches.
+func worth(slackKm, km float32) float32 {
+	const backbone, internet = 2.5, 14
+	tolerance := min((slackKm+routeSpread/2*km)/(accessKm+1.5*routeSpread*km), 1+(slackKm-accessKm)/(detour*km+accessKm), internet)
+	onFibre := max(leastWorth, 10*(tolerance-hopeless), 100*(tolerance-hopeless))
+	return min(onFibre, 100+(onBackbone-100)/(backbone-certain)*(tolerance-certain), onBackbone+6*(tolerance-backbone))
+}
+
+// chance is the part of a worth that is confirmations on fibre.
+func chance(worth float32) float32 { return min(max(worth, 0), 100) }
+
+// A risk is a worth on a scale where weaknesses add up: it doubles with every halving points less. So a sum of risks is
+// worth a little less than the weakest of them, as it should be, since the luck of routes may make another the weakest.
+type risk float32
+
+const halving = 8.0
+
+// Both ways go by a float's bits, which are its logarithm to within 0.09.
+const (
+	bitsOfOne   = 127 << 23
+	perDoubling = 1 << 23
+)
+
+func riskOf(worth float32) risk {
+	return risk(math.Float32frombits(uint32(bitsOfOne - int32(worth*(perDoubling/halving)))))
+}
+
+func (r risk) worth() float32 {
+	return float32(bitsOfOne-int32(math.Float32bits(float32(r)))) * (halving / perDoubling)
+}
+
+// Prices, in points.
+const (
+	// extraPrice is what a verifier must add to be picked when the set does not need another.
+	extraPrice float32 = 2
+	// kmPrice makes near verifiers win: 100 km adds about 4 ms to a check.
+	kmPrice = 0.002
+	// waitPrice is paid besides by the farthest verifier, whom the check waits for, beyond freeKm.
+	waitPrice = 0.01
+	freeKm    = 200
+	// facePrice is earned for each arc that a verifier adds to the surround, and sparePrice for each that it faces a
+	// second time.
+	facePrice  = 0.05
+	sparePrice = 0.05
+	// metroPrice is earned for a metro that is new to the set: metros fail whole.
+	metroPrice = 0.5
+	// lossWeight is what a proof is worth without one report, beside its worth with all.
+	lossWeight = 0.06
+)
+
+// While no verifier is as busy as calm, a metro's work goes to its verifiers in a fixed order, since one that is at work
+// answers for less CPU than one that must wake. The last of them pays rankPrice.
+const calm, rankPrice = 0.25, 1
+
+// loadPrice is what a verifier's load costs it, given its luck and its rank from 0 to 1, and the greatest load that the
+// pick has met.
+//
+// Load is a moment old, and if every pick went to the idlest, that one would be swamped. Times luck, a price only sets a
+// verifier's odds among equals, which fall smoothly as it fills. A steeper curve makes picks stampede from one verifier
+// to the next.
+func loadPrice(busy, busiest, luck, rank float32) float32 {
+	strain := min(1, busiest/calm)
+	strain *= strain
+	return strain*luck*(1+8*busy+22*busy*busy*busy) + (1-strain)*rank*rankPrice
+}

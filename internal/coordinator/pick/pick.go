@@ -1,12 +1,11 @@
 // Package pick chooses the verifiers for a challenge.
 //
-// A prover is confirmed when every point of the border lies outside some verifier's disc. So
-// the picker finds the point that the set so far rules out least, adds the verifier that rules
-// it out best, and repeats while that pays. It then fills the set up until it surrounds the
-// region's centre and has a verifier to spare.
+// A prover is confirmed when one disc lies inside the region, and every point of the border lies outside two. So the
+// picker finds the weakest of these needs, adds the verifier that serves it best, and repeats while that pays. It then
+// makes the set surround the region's centre, and backs up the verifiers whose lost report would cost most.
 //
-// Everything here is an estimate. A poor pick costs an honest prover a confirmation, but it
-// cannot make a verdict wrong: the judge uses none of it.
+// Everything here is an estimate. A poor pick costs an honest prover a confirmation, but it cannot make a verdict
+// wrong: the judge uses none of it.
 package pick
 
 import (
@@ -14,10 +13,9 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/golang/geo/r3"
-
 	"regioncheck/api"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/approx"
 	"regioncheck/internal/geo/region"
 )
 
@@ -27,10 +25,6 @@ var (
 	ErrNotSurrounded = errors.New("the available verifiers do not surround the region")
 	ErrNoAnchor      = errors.New("too few available verifiers are inside the region to anchor a proof")
 )
-
-// A hint that is outside the region by more than this is ignored. A nearer one may be an honest
-// position with an error, and gets a set that keeps max_km_outside small.
-const strayHintKm = 50
 
 // Verifier is what the picker needs to know of a member of the fleet.
 type Verifier struct {
@@ -46,16 +40,19 @@ type Load = func(i int) (busy float64, usable bool)
 // Picker picks for one region from one fleet. It is safe for concurrent use, and its memory
 // does not grow with use.
 type Picker struct {
-	region  *region.Region
-	centre  r3.Vector
-	border  border
-	metros  []metro
-	central []neighbour // every metro, nearest to the centre first
+	region *region.Region
+	centre approx.Vec
+	border approx.Border
+	metros []metro // nearest to the centre first
+	// The first nearMetros may help a proof, and face nearFaces.
+	nearMetros int
+	nearFaces  approx.Compass
+	speed      float64
 	// reach is how many kilometres a disc's radius grows, on straight fibre, for each kilometre
 	// between prover and verifier.
-	reach float64
+	reach float32
 
-	blind  [blindVariants]func() *blindPlan
+	plans  map[needs]func() *plan
 	drafts sync.Pool
 	random func() uint64
 }
@@ -64,15 +61,20 @@ type Picker struct {
 func New(r *region.Region, fleet []Verifier, speed float64) *Picker {
 	p := &Picker{
 		region: r,
-		centre: locate(r.Centre()),
-		border: newBorder(r.Rings()),
+		centre: approx.Locate(r.Centre()),
+		border: approx.NewBorder(r.Rings()),
 		metros: groupMetros(r, fleet),
+		speed:  speed,
 		reach:  fibreReach(speed),
 		random: rand.Uint64,
 	}
-	p.central = byDistance(p.metros, p.centre)
+	for _, m := range p.metros {
+		if m.at.Km(p.centre) < float32(r.ReachKm())+max(helpsKm, float32(r.ReachKm())) {
+			p.nearMetros, p.nearFaces = p.nearMetros+1, p.nearFaces|m.faces
+		}
+	}
 	p.drafts.New = func() any { return &draft{Picker: p} }
-	p.prepareBlindPlans()
+	p.preparePlans()
 	return p
 }
 
@@ -84,7 +86,7 @@ func (p *Picker) Seed(seed uint64) *Picker {
 
 // Pick returns the indexes in the fleet of at most api.MaxVerifiers usable verifiers that meet the
 // policy's count, come from enough metros and surround the region's centre. The hint, which may
-// be nil, says where the prover probably is. Equally good verifiers take turns at random.
+// be nil, says where the prover probably is.
 func (p *Picker) Pick(hint *geo.Point, policy api.Policy, load Load) ([]int, error) {
 	d := p.drafts.Get().(*draft)
 	defer p.drafts.Put(d)
@@ -111,15 +113,11 @@ func (p *Picker) Seats(hint *geo.Point, policy api.Policy, load Load) ([]Seat, e
 }
 
 func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {
-	var cramped bool
-	if d.beginAt(hint, policy, load) {
-		for range policy.Anchors() {
-			d.addAnchor()
-		}
+	cramped := false
+	if d.begin(hint, policy, load) {
 		cramped = d.prove()
 	} else {
-		d.begin(d.centre, policy, load)
-		d.seatBlindPlan()
+		d.followPlan()
 	}
 	if err := d.surround(); err != nil {
 		return err
@@ -133,21 +131,7 @@ func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {
 	if !d.canAnchor() {
 		return ErrNoAnchor
 	}
-	d.addTwins()
+	d.backUp()
+	d.prune()
 	return nil
-}
-
-// beginAt starts a draft for a prover at the hint, unless the hint is of no use.
-func (d *draft) beginAt(hint *geo.Point, policy api.Policy, load Load) bool {
-	if hint == nil || !hint.Valid() {
-		return false
-	}
-	d.begin(locate(*hint), policy, load)
-	d.threats = d.border.threats(d.prover, d.ground, d.threats)
-	for i := range d.threats {
-		if d.threats[i].km <= strayHintKm {
-			return true
-		}
-	}
-	return d.region.Contains(*hint)
 }

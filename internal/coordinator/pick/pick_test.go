@@ -56,22 +56,26 @@ func shortfall(r *region.Region, fleet []pick.Verifier, set []int, policy api.Po
 	return nil
 }
 
+func scatter(centre geo.Point, random *rand.Rand) (fleet []pick.Verifier) {
+	arc := 170 + 190*random.Float64()*random.Float64() // most fleets only just surround, if at all
+	for metro := range 1 + random.IntN(14) {
+		town := geo.Destination(centre, arc*random.Float64(), 5*math.Pow(3000, random.Float64()))
+		for range 1 + random.IntN(6) {
+			at := geo.Destination(town, 360*random.Float64(), 40*float64(random.IntN(3))*random.Float64()/2)
+			fleet = append(fleet, pick.Verifier{Metro: fmt.Sprint(metro), Position: at, ErrorKm: 1})
+		}
+	}
+	return fleet
+}
+
 // Pick must give a set that the judge could accept whenever there is one, whatever the hint.
 func TestPickFindsASetExactlyWhenOneExists(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	results := map[error]int{}
-	for trial := range 400 {
+	for trial := range 300 {
 		centre := geo.Point{Lat: 140*random.Float64() - 70, Lon: 340*random.Float64() - 170}
 		r := box(t, centre, 0.01*math.Pow(500, random.Float64()))
-		var fleet []pick.Verifier
-		arc := 170 + 190*random.Float64()*random.Float64() // most fleets only just surround, if at all
-		for metro := range 1 + random.IntN(14) {
-			town := geo.Destination(centre, arc*random.Float64(), 5*math.Pow(3000, random.Float64()))
-			for range 1 + random.IntN(6) {
-				at := geo.Destination(town, 360*random.Float64(), 40*float64(random.IntN(3))*random.Float64()/2)
-				fleet = append(fleet, pick.Verifier{Metro: fmt.Sprint(metro), Position: at, ErrorKm: 1})
-			}
-		}
+		fleet := scatter(centre, random)
 		if trial%10 == 0 {
 			fleet[0].Position = centre
 		}

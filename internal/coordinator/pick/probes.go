@@ -5,12 +5,10 @@ import "regioncheck/internal/protocol/wire"
 // More probes take jitter off a round trip: about 2 km of a disc's radius on fibre. That decides
 // a verdict only if the proof is marginal, and only at the verifiers that hold its weakest points.
 const (
-	// A proof is marginal if its weakest threat has a tolerance from hopeless up to this.
-	comfortable = 1
-	// A threat held this little better than the weakest may turn out to be the weakest.
-	nearlyWeakest = 0.2
-	// A disc this near to the best against a threat may turn out to be the best.
-	rival = 0.1
+	// A proof is marginal if its weakest threat is held with a worth from 0 up to this.
+	comfortable = 90
+	// A disc within so many points of that worth may turn out to be the one that decides.
+	nearlyWeakest = 20
 	// A verifier this busy has better uses for its time.
 	tooBusyToLinger = 0.5
 )
@@ -23,12 +21,16 @@ type Seat struct {
 }
 
 func (d *draft) seats() []Seat {
+	var proof float32 = -1 // with no hint
+	if t := d.weakest(func(_ int, h *hold) risk { return h.second.risk() }); t >= 0 {
+		proof = d.holds[t].second.risk().worth()
+	}
 	seats := make([]Seat, len(d.chosen))
-	weakest := d.weakest(d.policy.SurvivesLiar(), 0) // nil with no hint
-	for i, v := range d.chosen {
-		seats[i].Index = v.index
-		if weakest != nil && d.decides(v, weakest.held(d.policy.SurvivesLiar())) {
-			if busy, _ := d.load(v.index); busy < tooBusyToLinger {
+	for i := range d.chosen {
+		p := &d.chosen[i]
+		seats[i].Index = p.index
+		if proof >= 0 && proof <= comfortable && d.decides(i, proof) {
+			if busy, _ := d.load(p.index); busy < tooBusyToLinger {
 				seats[i].Probes = wire.MaxProbes
 			}
 		}
@@ -36,16 +38,13 @@ func (d *draft) seats() []Seat {
 	return seats
 }
 
-// decides reports whether a proof of this tolerance may hang on a little of v's radius.
-func (d *draft) decides(v *member, proof float64) bool {
-	if proof < hopeless || proof > comfortable {
-		return false
-	}
-	km := apart(v.at, d.prover)
-	for i := range d.threats {
-		t := &d.threats[i]
-		if held := t.held(d.policy.SurvivesLiar()); held < proof+nearlyWeakest && d.tolerance(v, km, t) > held-rival {
-			return true
+// decides reports whether a proof of this worth may hang on a little of the radius of the disc at a place in the set.
+func (d *draft) decides(place int, proof float32) bool {
+	for _, h := range d.holds {
+		for _, disc := range []held{h.first, h.second} {
+			if disc.by() == place && disc.risk().worth() < proof+nearlyWeakest {
+				return true
+			}
 		}
 	}
 	return false

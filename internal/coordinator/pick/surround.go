@@ -1,32 +1,21 @@
 package pick
 
 import (
+	"cmp"
 	"math"
-	"math/bits"
+	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/geo/approx"
 	"regioncheck/internal/geo/judge"
 )
 
 const (
-	// A verifier this near the centre is taken to have no bearing from it.
-	atCentreKm = 0.01
 	// A gap must be narrower than this, which leaves room for the judge to round differently.
 	widestGap = 180 - 1e-4
-	// urgent multiplies the pay for new directions once the set must be made to surround.
+	// urgent multiplies the pay for new arcs once the set must be made to surround.
 	urgent = 10
 )
-
-// compass is a set of the 64 equal arcs round the region's centre. Verifiers surround the centre
-// if every arc is faced by one, and still do after a loss if every arc is faced by two.
-type compass uint64
-
-// facing returns the arcs that lie wholly within 90° of a bearing.
-func facing(bearing float64) compass {
-	return compass(bits.RotateLeft64(1<<31-1, int(bearing*64/360)-15))
-}
-
-func (c compass) count() float64 { return float64(bits.OnesCount64(uint64(c))) }
 
 // turn is the clockwise angle between two bearings, from 0 to 360.
 func turn(from, to float64) float64 {
@@ -37,12 +26,12 @@ func turn(from, to float64) float64 {
 	return angle
 }
 
-// surroundPay is the worth of adding a verifier that faces these arcs.
-func (d *draft) surroundPay(faces compass, urgency float64) float64 {
-	return urgency*facePrice*(faces&^d.once).count() + sparePrice*(faces&^d.twice).count()
+// surroundPay is the worth of facing these arcs.
+func (d *draft) surroundPay(faced approx.Surround) float32 {
+	return d.urgency*facePrice*float32(faced.Once.Count()) + sparePrice*float32(faced.Twice.Count())
 }
 
-// gap is an arc round the region's centre that holds no verifier of a set, in degrees.
+// gap is an arc around the region's centre that holds no verifier of a set, in degrees.
 type gap struct{ from, width float64 }
 
 // gapAmong returns the widest gap in a set. It is exact where the compass is coarse.
@@ -76,56 +65,65 @@ func (g gap) split(v *member) (angle float64, fromStart, fromEnd bool) {
 	return angle, angle < widestGap, g.width-angle < widestGap
 }
 
-func (d *draft) surrounds() bool { return ^d.once == 0 || gapAmong(d.chosen).narrow() }
-
-// size is the least that the set will hold: what must count, and one to lose.
-func (d *draft) size() int {
-	return min(max(d.policy.MinVerifiers, api.MinVerifiers)+1, api.MaxVerifiers)
+// gapWith returns the widest gap in the set, with one more verifier unless that is nil.
+func (d *draft) gapWith(v *member) gap {
+	members := make([]*member, 0, api.MaxVerifiers+1)
+	for i := range d.chosen {
+		members = append(members, d.chosen[i].member)
+	}
+	if v != nil {
+		members = append(members, v)
+	}
+	return gapAmong(members)
 }
 
-// leavesRoom reports whether the set can still reach enough metros and surround the centre if v
-// takes a seat.
+// leavesRoom reports whether the set can still reach enough metros and surround the centre if v joins it.
 func (d *draft) leavesRoom(v *member) bool {
-	var buf [api.MaxVerifiers + 1]*member
-	with, metros := append(append(buf[:0], d.chosen...), v), d.metroCount
-	if !d.hasMetro(v.metro) {
+	metros := d.metroCount
+	if d.inMetro(v.metro) == 0 {
 		metros++
 	}
 	// If the fleet surrounds the centre, any one bearing does so with two more.
-	spare := api.MaxVerifiers - len(with) - max(0, judge.MinMetros-metros)
-	if d.once|v.faces == 0 {
+	spare := api.MaxVerifiers - len(d.chosen) - 1 - max(0, judge.MinMetros-metros)
+	if d.faced.Once|v.faces == 0 {
 		return spare >= 3
 	}
-	return spare >= 2 || spare >= 0 && gapAmong(with).narrow()
+	return spare >= 2 || spare >= 0 && d.gapWith(v).narrow()
 }
 
 // surround adds verifiers until the set surrounds the centre.
 func (d *draft) surround() error {
-	for !d.surrounds() {
-		v := d.search(new(d.spareWish(urgent)))
-		if v == nil || v.faces&^d.once == 0 || !d.leavesRoom(v) {
-			v = d.splitGap()
-		}
-		if v == nil || len(d.chosen) == api.MaxVerifiers {
+	d.urgency = urgent
+	for ^d.faced.Once != 0 && !d.gapWith(nil).narrow() {
+		if len(d.chosen) == api.MaxVerifiers {
 			return d.shortage()
+		}
+		w := d.spareFor(nobody)
+		w.arcs, w.arcsPay = ^d.faced.Once, extraPrice
+		v, _ := d.search(w)
+		if v == nil || v.faces&^d.faced.Once == 0 || !d.leavesRoom(v) {
+			if v = d.splitGap(); v == nil {
+				return d.shortage()
+			}
 		}
 		d.add(v)
 	}
+	d.urgency, d.complete = 1, true
 	return nil
 }
 
 // fill adds the verifiers and metros that the judge still needs, and a spare.
 func (d *draft) fill() error {
-	for len(d.chosen) < d.size() || d.metroCount < judge.MinMetros {
-		w := d.spareWish(1)
+	for len(d.chosen) < api.MaxVerifiers && (len(d.chosen) < d.size() || d.metroCount < judge.MinMetros) {
+		w := d.spareFor(nobody)
 		w.newMetro = d.metroCount < judge.MinMetros
-		v := d.search(&w)
-		if v == nil || len(d.chosen) == api.MaxVerifiers {
+		v, _ := d.search(w)
+		if v == nil {
 			break
 		}
 		d.add(v)
 	}
-	if len(d.chosen) < max(d.policy.MinVerifiers, api.MinVerifiers) || d.metroCount < judge.MinMetros {
+	if len(d.chosen) < d.quorum || d.metroCount < judge.MinMetros {
 		return ErrTooFew
 	}
 	return nil
@@ -134,28 +132,34 @@ func (d *draft) fill() error {
 // splitGap returns a verifier that closes the widest gap, alone or with one more, from no farther
 // away than it must. It returns nil if the usable fleet cannot close the gap.
 func (d *draft) splitGap() *member {
-	g := gapAmong(d.chosen)
+	g := d.gapWith(nil)
 	// The verifiers that reach deepest into the gap from its start and from its end.
 	var early *member
 	earlyAngle, lateAngle := 0.0, g.width
-	cost := func(v *member) float64 {
-		angle, fromStart, fromEnd := g.split(v)
-		if v.faces == 0 {
-			return math.Inf(1)
-		}
-		if d.once == 0 || fromStart && fromEnd {
-			return 0
-		}
-		if usable := d.usable(v); usable && fromStart && angle > earlyAngle {
-			early, earlyAngle = v, angle
-		} else if usable && fromEnd && angle < lateAngle {
-			lateAngle = angle
-		}
-		return math.Inf(1)
+	outwards := make([]int, len(d.metros))
+	for i := range outwards {
+		outwards[i] = i
 	}
-	for m := range d.outwards() {
-		if v, _ := d.cheapest(m, math.Inf(1), cost); v != nil {
-			return v
+	slices.SortStableFunc(outwards, func(a, b int) int { return cmp.Compare(d.metroKm[a], d.metroKm[b]) })
+	for _, m := range outwards {
+		best := offer{price: math.MaxFloat32}
+		for i := range d.metros[m].members {
+			v := &d.metros[m].members[i]
+			price, free := d.price(v)
+			switch angle, fromStart, fromEnd := g.split(v); {
+			case !free || v.faces == 0:
+			case d.faced.Once == 0 || fromStart && fromEnd:
+				if price < best.price {
+					best = offer{member: v, price: price}
+				}
+			case fromStart && angle > earlyAngle:
+				early, earlyAngle = v, angle
+			case fromEnd && angle < lateAngle:
+				lateAngle = angle
+			}
+		}
+		if best.member != nil {
+			return best.member
 		}
 		if early != nil && lateAngle-earlyAngle < widestGap {
 			return early
@@ -178,7 +182,7 @@ func (d *draft) shortage() error {
 		if verifiers > before {
 			metros++
 		}
-		if verifiers >= max(d.policy.MinVerifiers, api.MinVerifiers) && metros >= judge.MinMetros {
+		if verifiers >= d.quorum && metros >= judge.MinMetros {
 			return ErrNotSurrounded
 		}
 	}

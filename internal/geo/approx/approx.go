@@ -73,3 +73,11 @@ func (g *Ground) Sector(offset Vec, count int) int {
 }
 
 func abs(x float32) float32 { return math.Float32frombits(math.Float32bits(x) &^ (1 << 31)) }
+
+// Step returns the place about km from another near the ground's own, towards one of eight points of the compass.
+func (g *Ground) Step(from Vec, point int, km float32) Vec {
+	const half = math.Sqrt2 / 2
+	cosines := [8]float32{1, half, 0, -half, -1, -half, 0, half}
+	x, y := km*cosines[point], km*cosines[(point+6)%8]
+	return Middle([]Vec{{from.X + x*g.across.X + y*g.along.X, from.Y + x*g.across.Y + y*g.along.Y, from.Z + x*g.across.Z + y*g.along.Z}})
+}

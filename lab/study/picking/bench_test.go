@@ -14,11 +14,11 @@ import (
 	"regioncheck/lab/world"
 )
 
-func pickerFor(tb testing.TB, id string) (*pick.Picker, *region.Region) {
+func pickerFor(tb testing.TB, fleetName, id string) (*pick.Picker, *region.Region) {
 	tb.Helper()
 	r, err := world.Region(id)
 	require.NoError(tb, err)
-	return pick.New(r, listed(world.Verifiers()), judge.DefaultSpeed).Seed(1), r
+	return pick.New(r, listed(fleet(tb, fleetName)), judge.DefaultSpeed).Seed(1), r
 }
 
 // BenchmarkPick picks for the bettors of all the states in turn.
@@ -30,7 +30,7 @@ func BenchmarkPick(b *testing.B) {
 	var hinted, blind []ask
 	rng := rand.New(rand.NewPCG(1, 1))
 	for _, id := range states() {
-		picker, r := pickerFor(b, id)
+		picker, r := pickerFor(b, "planned", id)
 		draw := provers(id, r)
 		for range 300 {
 			hinted, blind = append(hinted, ask{picker, new(draw(rng))}), append(blind, ask{picker, nil})
@@ -53,7 +53,6 @@ func BenchmarkPick(b *testing.B) {
 	}
 	run("hint", hinted, api.Policy{}, 0.3)
 	run("hint,waived", hinted, waived, 0.3)
-	run("hint,two_anchors", hinted, api.Policy{TwoAnchors: true}, 0.3)
 	run("hint,all_busy", hinted, api.Policy{}, 0.9)
 	run("none", blind, api.Policy{}, 0.3)
 }
@@ -63,15 +62,22 @@ func BenchmarkPrepare(b *testing.B) {
 	for _, id := range []string{"US-OH", "US", "CA"} {
 		b.Run(id+"/new", func(b *testing.B) {
 			for b.Loop() {
-				pickerFor(b, id)
+				pickerFor(b, "planned", id)
 			}
 		})
 		b.Run(id+"/new+plan", func(b *testing.B) {
 			for b.Loop() {
-				picker, _ := pickerFor(b, id)
+				picker, _ := pickerFor(b, "planned", id)
 				_, err := picker.Pick(nil, api.Policy{}, func(int) (float64, bool) { return 0, true })
 				require.NoError(b, err)
 			}
 		})
 	}
+}
+
+func fleet(tb testing.TB, name string) []world.Verifier {
+	tb.Helper()
+	verifiers, err := world.Fleet(name)
+	require.NoError(tb, err)
+	return verifiers
 }

@@ -23,11 +23,11 @@ func Command() *cobra.Command {
 		Long: `Draws honest provers in each of the world's regions, and judges each one with the reports
 of the whole fleet and of the picked verifiers alone. It needs no cluster.
 
-"whole fleet" and "confirmed" are shares of all honest checks. "of fleet" is the second over
-the first, and "one lost" is the same when one picked verifier's report is missing.
-"best eight" is the same for the best set of eight that a long search finds, knowing the map and
-where provers are, but not the luck of their routes. It takes --best-eight.
-"p99 flight" is the time on the wire for the slowest picked verifier.`,
+"whole fleet" and "confirmed" are shares of all honest checks, and "of fleet" is the second over
+the first. "one lost" is the same when one picked verifier's report is missing from both.
+With no hint, "at once" is "of fleet" after one look, and "second looks" the share of checks
+that take another. "verifiers" and "flight", the time on the wire, count both looks.
+The row "servers" weighs each country by its servers.`,
 		Example: `  regionlab picking --map fibre,backbone
   regionlab picking US-OH --down 'cmh-*' --noise 200us`,
 		RunE: func(cmd *cobra.Command, ids []string) (err error) {
@@ -71,7 +71,6 @@ where provers are, but not the luck of their routes. It takes --best-eight.
 	flags.Uint64Var(&study.Seed, "seed", 1, "the seed of the provers and their links")
 	flags.DurationVar(&study.Noise, "noise", 50*time.Microsecond, "added to every round trip")
 	flags.DurationVar(&study.NoiseSpread, "noise-spread", 0, "the most that is added to each round trip besides, at random")
-	flags.BoolVar(&study.BestEight, "best-eight", false, "also search for the best sets of eight, which takes minutes")
 	flags.IntVar(&study.Policy.MinVerifiers, "min-verifiers", api.MinVerifiers, "policy: how many reports must count")
 	flags.BoolVar(&study.Policy.TwoAnchors, "two-anchors", false, "policy: two discs wholly inside the region")
 	flags.Func("waive", "policy: go without these `PROTECTIONS`, of anchor and survive_liar", func(names string) error {
@@ -89,8 +88,6 @@ func (s *Study) check() error {
 		return errors.New("--provers must be at least 1")
 	case s.Noise < 0 || s.NoiseSpread < 0:
 		return errors.New("noise cannot be negative")
-	case s.BestEight && (s.Policy.SurvivesLiar() || s.Policy.Anchors() > 0):
-		return errors.New("--best-eight needs --waive anchor,survive_liar")
 	case s.Policy.MinVerifiers < api.MinVerifiers || s.Policy.MinVerifiers > api.MaxVerifiers:
 		return fmt.Errorf("--min-verifiers must be from %d to %d", api.MinVerifiers, api.MaxVerifiers)
 	}

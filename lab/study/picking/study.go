@@ -31,8 +31,6 @@ type Study struct {
 	Seed    uint64
 	// Every report is slower than its link by Noise, and by up to NoiseSpread more.
 	Noise, NoiseSpread time.Duration
-	// BestEight also searches for the best sets of eight, which is slow.
-	BestEight bool
 }
 
 // Result counts one region's honest provers.
@@ -46,13 +44,14 @@ type Result struct {
 
 // Picks is what the picked sets achieved.
 type Picks struct {
-	Confirmed int
-	// BestEight is how many of the provable the best set of eight would have placed inside.
-	BestEight int
-	// OneLost is how many were still confirmed without one report, drawn at random.
-	OneLost   int
-	Verifiers int // in all sets
-	// Flights is how long the exchange with the slowest verifier took, for each prover that got a set.
+	// AtOnce is how many the first look confirmed, and Confirmed how many either did.
+	AtOnce, Confirmed int
+	SecondLooks       int
+	// Each of the first look's reports is left out in turn, and counts for its share of one prover. LostProvable is how
+	// many the rest of the fleet would then confirm, and LostConfirmed how many the rest of the set does.
+	LostProvable, LostConfirmed float64
+	Verifiers                   int // in all sets
+	// Flights is how long the exchanges with the slowest verifiers took, for each prover that got a set.
 	Flights []time.Duration
 }
 
@@ -77,29 +76,76 @@ func (s *Study) measure(id string, r *region.Region, draw func(*rand.Rand) geo.P
 		}
 	}
 	load := func(i int) (float64, bool) { return s.Busy, usable[i] }
-	var best *yardstick
-	if s.BestEight {
-		best = newYardstick(s, r, up, draw)
-	}
-
 	for range s.Provers {
 		at := draw(rng)
-		reports := s.reports(at, rng)
-		if s.confirms(r, choose(reports, up)) {
+		c := check{Study: s, region: r, picker: picker, load: load, reports: s.reports(at, rng), up: up, provableWithout: map[int]bool{}}
+		if c.provable = c.confirms(up); c.provable {
 			result.Provable++
-			if best != nil {
-				best.count(&result, at, reports)
-			}
 		}
-		lost := rng.Uint()
-		hint := geo.Destination(at, 360*rng.Float64(), world.HintErrorKm*rng.Float64())
-		for i, picks := range []*Picks{&result.Hinted, &result.Blind} {
-			if set, err := picker.Pick([]*geo.Point{&hint, nil}[i], s.Policy, load); err == nil {
-				picks.add(s, r, choose(reports, set), lost)
-			}
-		}
+		c.play(&result.Hinted, new(geo.Destination(at, 360*rng.Float64(), world.HintErrorKm*rng.Float64())))
+		c.play(&result.Blind, nil)
 	}
 	return result
+}
+
+// check is one prover, with what every verifier would measure of it.
+type check struct {
+	*Study
+	region  *region.Region
+	picker  *pick.Picker
+	load    pick.Load
+	reports []judge.Measurement
+	up      []int
+
+	provable        bool
+	provableWithout map[int]bool
+}
+
+// play gives a prover that sent no hint a second look, if the first one's reports promise enough.
+func (c *check) play(p *Picks, hint *geo.Point) {
+	set, err := c.picker.Pick(hint, c.Policy, c.load)
+	if err != nil {
+		return
+	}
+	confirmed, flight := c.confirms(set), c.flight(set)
+	p.Verifiers += len(set)
+	c.loseEach(p, set, confirmed)
+	if confirmed {
+		p.AtOnce++
+	} else if aim, promising := c.picker.Aim(choose(c.reports, set), c.Policy, c.load); promising && hint == nil {
+		set, _ = c.picker.Pick(&aim, c.Policy, c.load) // a set exists whatever the hint
+		confirmed, flight = c.confirms(set), flight+c.flight(set)
+		p.SecondLooks, p.Verifiers = p.SecondLooks+1, p.Verifiers+len(set)
+	}
+	if p.Flights = append(p.Flights, flight); confirmed {
+		p.Confirmed++
+	}
+}
+
+func (c *check) loseEach(p *Picks, set []int, confirmed bool) {
+	for i := 0; i < len(set) && c.provable; i++ {
+		without := func(all []int) []int {
+			return slices.DeleteFunc(slices.Clone(all), func(v int) bool { return v == set[i] })
+		}
+		if confirmed && c.confirms(without(set)) {
+			c.provableWithout[set[i]] = true
+			p.LostConfirmed += 1 / float64(len(set))
+		} else if _, known := c.provableWithout[set[i]]; !known {
+			c.provableWithout[set[i]] = c.confirms(without(c.up))
+		}
+		if c.provableWithout[set[i]] {
+			p.LostProvable += 1 / float64(len(set))
+		}
+	}
+}
+
+func (c *check) confirms(set []int) bool { return c.Study.confirms(c.region, choose(c.reports, set)) }
+
+func (c *check) flight(set []int) (slowest time.Duration) {
+	for _, v := range set {
+		slowest = max(slowest, c.reports[v].RTT)
+	}
+	return roundTrips * slowest
 }
 
 func choose[T any](all []T, set []int) []T {
@@ -108,21 +154,6 @@ func choose[T any](all []T, set []int) []T {
 		chosen[i] = all[verifier]
 	}
 	return chosen
-}
-
-func (p *Picks) add(s *Study, r *region.Region, picked []judge.Measurement, luck uint) {
-	var slowest time.Duration
-	for _, report := range picked {
-		slowest = max(slowest, report.RTT)
-	}
-	p.Verifiers += len(picked)
-	p.Flights = append(p.Flights, roundTrips*slowest)
-	if s.confirms(r, picked) {
-		p.Confirmed++
-	}
-	if lost := int(luck % uint(len(picked))); s.confirms(r, slices.Delete(picked, lost, lost+1)) {
-		p.OneLost++
-	}
 }
 
 // reports gives what every verifier would measure of a prover.
@@ -140,8 +171,7 @@ func (s *Study) reports(at geo.Point, rng *rand.Rand) []judge.Measurement {
 }
 
 func (s *Study) confirms(r *region.Region, reports []judge.Measurement) bool {
-	in := judge.Input{Region: r, Speed: judge.DefaultSpeed, Policy: s.Policy, Valid: reports}
-	return judge.Judge(in).Outcome == api.Confirmed
+	return judge.Confirms(judge.Input{Region: r, Speed: judge.DefaultSpeed, Policy: s.Policy, Valid: reports})
 }
 
 // provers draws from a state's towns, or else from the sites that are in the country as promised.

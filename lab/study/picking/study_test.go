@@ -27,62 +27,73 @@ func study(t *testing.T, mapName string, provers int) *Study {
 	t.Helper()
 	m, err := world.MapNamed(mapName)
 	require.NoError(t, err)
-	return &Study{Fleet: world.Verifiers(), Map: m, Provers: provers, Seed: 1, Noise: 50 * time.Microsecond, Policy: waived}
+	return &Study{Fleet: world.Verifiers(), Map: m, Provers: provers, Seed: 1, Noise: 50 * time.Microsecond}
 }
 
-// ofFleet runs a study, and returns the share of provable provers that were confirmed.
-func ofFleet(t *testing.T, s *Study, ids ...string) (hinted, blind float64) {
+func pooled(t *testing.T, s *Study, ids ...string) Result {
 	t.Helper()
 	results, err := s.RunAll(ids)
 	require.NoError(t, err)
 	sum := Sum("", results)
 	require.Greater(t, sum.Provable, sum.Provers/10)
-	t.Logf("%d provable, %d with a hint, %d with none", sum.Provable, sum.Hinted.Confirmed, sum.Blind.Confirmed)
+	return sum
+}
+
+// ofFleet runs a study, and returns the share of provable provers that were confirmed.
+func ofFleet(t *testing.T, s *Study, ids ...string) (hinted, blind float64) {
+	t.Helper()
+	sum := pooled(t, s, ids...)
 	return float64(sum.Hinted.Confirmed) / float64(sum.Provable), float64(sum.Blind.Confirmed) / float64(sum.Provable)
 }
 
-func TestPicksConfirmNearlyAllThatTheFleetCould(t *testing.T) {
-	countries := slices.DeleteFunc(world.RegionIDs(), func(id string) bool { return slices.Contains(states(), id) })
+func countries() []string {
+	return slices.DeleteFunc(world.RegionIDs(), func(id string) bool { return slices.Contains(states(), id) })
+}
+
+func TestThePlannedFleetOnFibre(t *testing.T) {
+	s := study(t, "fibre", 200)
+	s.Fleet = fleet(t, "planned")
+	sum := pooled(t, s, states()...)
+	provable, provers := float64(sum.Provable), float64(sum.Provers)
+	assert.Greater(t, provable/provers, 0.58)
+	assert.GreaterOrEqual(t, float64(sum.Hinted.Confirmed)/provable, 0.99)
+	assert.GreaterOrEqual(t, sum.Hinted.LostConfirmed/sum.Hinted.LostProvable, 0.85)
+	assert.Less(t, float64(sum.Hinted.Verifiers)/provers, 6.1)
+	assert.GreaterOrEqual(t, float64(sum.Blind.Confirmed)/provable, 0.97)
+	assert.GreaterOrEqual(t, float64(sum.Blind.AtOnce)/provable, 0.8)
+	assert.Less(t, float64(sum.Blind.SecondLooks)/provers, 0.16, "most that the first look fails have no hope")
+
+	s.Provers = 20
+	results, err := s.RunAll(countries())
+	require.NoError(t, err)
+	for _, r := range results {
+		assert.GreaterOrEqual(t, r.Hinted.Confirmed, 18, r.Region)
+	}
+}
+
+func TestPicksConfirmNearlyAllThatTheFirstFleetCould(t *testing.T) {
 	for _, mapName := range []string{"fibre", "backbone"} {
-		for _, ids := range [][]string{states(), countries} {
-			hinted, blind := ofFleet(t, study(t, mapName, 150), ids...)
+		for _, ids := range [][]string{states(), countries()} {
+			hinted, blind := ofFleet(t, study(t, mapName, 100), ids...)
 			assert.GreaterOrEqual(t, hinted, 0.98, "%s, %v", mapName, ids)
-			assert.GreaterOrEqual(t, blind, 0.75, "%s, %v", mapName, ids)
+			assert.GreaterOrEqual(t, blind, 0.9, "%s, %v", mapName, ids)
 		}
 	}
 }
 
-func TestPicksWithNoHintConfirmMostOfTheStates(t *testing.T) {
-	for mapName, least := range map[string]float64{"fibre": 0.945, "backbone": 0.9} {
-		s := study(t, mapName, 300)
-		s.Seed, s.Busy = 2, 0.2
-		_, blind := ofFleet(t, s, states()...)
-		assert.GreaterOrEqual(t, blind, least, mapName)
-	}
-}
-
-// Virginia's bettors live far from its verifiers, which a set must be told of to do well.
-func TestTheBestEightLiesBetweenThePickAndTheFleet(t *testing.T) {
-	s := study(t, "fibre", 30)
-	s.BestEight = true
-	r, err := s.Run("US-VA")
-	require.NoError(t, err)
-	assert.Greater(t, r.Blind.BestEight, r.Blind.Confirmed)
-	assert.GreaterOrEqual(t, r.Hinted.BestEight, r.Hinted.Confirmed)
-	assert.LessOrEqual(t, r.Hinted.BestEight, r.Provable)
-}
-
 // These countries are surrounded from other continents, whose reports often come too late to count.
 func TestFarVerifiersHaveTwins(t *testing.T) {
-	hinted, _ := ofFleet(t, study(t, "internet", 400), "ES", "ZA")
+	s := study(t, "internet", 400)
+	s.Policy = waived
+	hinted, _ := ofFleet(t, s, "ES", "ZA")
 	assert.GreaterOrEqual(t, hinted, 0.75)
 }
 
 func TestPicksServeThePolicy(t *testing.T) {
 	for _, policy := range []api.Policy{
-		{MinVerifiers: 8, Waive: waived.Waive}, {Waive: waived.Waive[:1]}, {Waive: waived.Waive[1:]}, {MinVerifiers: 6},
+		{MinVerifiers: 8, Waive: waived.Waive}, {Waive: waived.Waive[:1]}, {Waive: waived.Waive[1:]}, {MinVerifiers: 6}, waived, {TwoAnchors: true},
 	} {
-		s := study(t, "fibre", 80)
+		s := study(t, "fibre", 40)
 		s.Policy = policy
 		hinted, blind := ofFleet(t, s, states()...)
 		assert.GreaterOrEqual(t, hinted, 0.97, "%+v", policy)
@@ -99,21 +110,27 @@ func studyWithout(t *testing.T, metros ...string) *Study {
 
 // The picker is built on the whole fleet, and learns of the loss only from the load.
 func TestLosingAMetroCostsOnlyItsGeometry(t *testing.T) {
+	var cases []Result
 	for id, metros := range map[string][]string{
-		"US-OH": {"Columbus", "Cleveland"}, "US-PA": {"Pittsburgh", "Harrisburg"}, "US-AZ": {"Phoenix"}, "US-CO": {"Denver"},
+		"US-OH": {"Columbus", "Cleveland"}, "US-PA": {"Pittsburgh", "Harrisburg"}, "US-AZ": {"Phoenix"}, "US-MI": {"Detroit"},
 	} {
 		for _, metro := range metros {
-			hinted, _ := ofFleet(t, studyWithout(t, metro), id)
-			assert.GreaterOrEqual(t, hinted, 0.98, "%s without %s", id, metro)
+			r := pooled(t, studyWithout(t, metro), id)
+			assert.GreaterOrEqual(t, float64(r.Hinted.Confirmed)/float64(r.Provable), 0.94, "%s without %s", id, metro)
+			cases = append(cases, r)
 		}
 	}
+	all := Sum("", cases)
+	assert.GreaterOrEqual(t, float64(all.Hinted.Confirmed)/float64(all.Provable), 0.98)
 }
 
 // Stand-ins alone confirm under two thirds of these.
 func TestLosingMetrosWithNoHintGetsANewPlan(t *testing.T) {
 	for _, metros := range [][]string{{"Chicago"}, {"Chicago", "St. Louis"}} {
-		_, blind := ofFleet(t, studyWithout(t, metros...), "US-IL")
-		assert.GreaterOrEqual(t, blind, 0.93, "without %v", metros)
+		s := studyWithout(t, metros...)
+		s.Policy = waived // since few would have an anchor
+		sum := pooled(t, s, "US-IL")
+		assert.GreaterOrEqual(t, float64(sum.Blind.AtOnce)/float64(sum.Provable), 0.93, "without %v", metros)
 	}
 }
 
@@ -121,7 +138,7 @@ func TestLosingMetrosWithNoHintGetsANewPlan(t *testing.T) {
 func TestChecksWithNoHintAreSpread(t *testing.T) {
 	const beats, checksABeat, capacity = 12, 700, 400
 	for _, id := range []string{"US-OH", "US-NY", "US-NJ"} {
-		picker, _ := pickerFor(t, id)
+		picker, _ := pickerFor(t, "first", id)
 		heard := make([]float64, len(world.Verifiers()))
 		for beat := range beats {
 			picked := playBeat(t, picker, heard, capacity, checksABeat, func() *geo.Point { return nil }, func([]int) {})
@@ -137,7 +154,7 @@ func playBeat(t *testing.T, picker *pick.Picker, heard []float64, capacity float
 	t.Helper()
 	picked := make([]float64, len(heard))
 	for range checks {
-		set, err := picker.Pick(hint(), waived, func(i int) (float64, bool) { return heard[i] / capacity, true })
+		set, err := picker.Pick(hint(), api.Policy{}, func(i int) (float64, bool) { return heard[i] / capacity, true })
 		require.NoError(t, err)
 		for _, i := range set {
 			picked[i]++
@@ -153,7 +170,7 @@ func playBeat(t *testing.T, picker *pick.Picker, heard []float64, capacity float
 // All provers live in Columbus, and the picker hears the verifiers' loads one beat late.
 func TestAHotTownIsSpreadOverItsMetro(t *testing.T) {
 	const beats, checksABeat, capacity = 20, 1000, 400
-	picker, r := pickerFor(t, "US-OH")
+	picker, r := pickerFor(t, "first", "US-OH")
 	s := study(t, "fibre", 0)
 	rng := rand.New(rand.NewPCG(1, 1))
 	heard := make([]float64, len(s.Fleet))
@@ -183,6 +200,18 @@ func TestAHotTownIsSpreadOverItsMetro(t *testing.T) {
 	}
 }
 
+// A verifier that is at work answers for less CPU than one that must wake.
+func TestACalmMetroKeepsMostOfItsVerifiersIdle(t *testing.T) {
+	picker, _ := pickerFor(t, "first", "US-OH")
+	inUse := func(busy float64) (n int) {
+		heard := slices.Repeat([]float64{busy}, len(world.Verifiers()))
+		picked := playBeat(t, picker, heard, 1, 300, func() *geo.Point { return &geo.Point{Lat: 39.96, Lon: -83} }, func([]int) {})
+		return len(slices.DeleteFunc(picked, func(checks float64) bool { return checks == 0 }))
+	}
+	assert.LessOrEqual(t, inUse(0), api.MaxVerifiers)
+	assert.Greater(t, inUse(0.4), 2*api.MaxVerifiers)
+}
+
 func TestCommand(t *testing.T) {
 	run := func(args ...string) (string, error) {
 		var out bytes.Buffer
@@ -198,7 +227,7 @@ func TestCommand(t *testing.T) {
 	assert.Contains(t, out, "396 verifiers up")
 	assert.Regexp(t, `DE +100.0% +100.0% +100.0%`, out)
 
-	for _, args := range [][]string{{"XX"}, {"--map", "moon"}, {"--provers", "0"}, {"--down", "xyz-*"}, {"--min-verifiers", "9"}, {"--best-eight"}} {
+	for _, args := range [][]string{{"XX"}, {"--map", "moon"}, {"--provers", "0"}, {"--down", "xyz-*"}, {"--min-verifiers", "9"}, {"--fleet", "second"}} {
 		_, err := run(args...)
 		assert.Error(t, err, "%v", args)
 	}

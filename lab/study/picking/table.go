@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"regioncheck/lab/world"
 )
 
 // RunAll measures the regions on all cores.
@@ -38,27 +41,44 @@ func Sum(name string, results []Result) Result {
 }
 
 func (p *Picks) pool(q Picks) {
+	p.AtOnce += q.AtOnce
 	p.Confirmed += q.Confirmed
-	p.BestEight += q.BestEight
-	p.OneLost += q.OneLost
+	p.SecondLooks += q.SecondLooks
+	p.LostProvable += q.LostProvable
+	p.LostConfirmed += q.LostConfirmed
 	p.Verifiers += q.Verifiers
 	p.Flights = append(p.Flights, q.Flights...)
 }
 
-// writeTable gives a row for each region, and one that sums the states and one the countries.
+// byServers pools countries, each once for every 50 of its honest servers.
+func byServers(countries []Result) Result {
+	var repeated []Result
+	for _, site := range world.Sites() {
+		r, _ := world.Region(site.Promised) // the world has every site's country
+		if i := slices.IndexFunc(countries, func(c Result) bool { return c.Region == site.Promised }); i >= 0 && r.Contains(site.Position) {
+			repeated = append(repeated, slices.Repeat(countries[i:i+1], site.Servers/50)...)
+		}
+	}
+	return Sum("servers", repeated)
+}
+
+// writeTable gives a row for each region, and rows that sum the states and the countries.
 func writeTable(w io.Writer, results []Result) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	const picks = "confirmed\tof fleet\tbest eight\tone lost\tverifiers\tp99 flight\t"
-	fmt.Fprint(table, "\twhole\twith a hint:\t\t\t\t\t\twith none:\t\t\t\t\t\t\n", "region\tfleet\t", picks, picks, "\n")
+	const picks = "confirmed\tof fleet\tone lost\tverifiers\tflight p50, p99\t"
+	fmt.Fprint(table, "\twhole\twith a hint:\t\t\t\t\twith none:\t\t\t\t\t\tsecond\t\n", "region\tfleet\t", picks, picks, "at once\tlooks\t\n")
 	for _, group := range []string{"states", "countries"} {
 		rows := slices.DeleteFunc(slices.Clone(results), func(r Result) bool {
 			return strings.Contains(r.Region, "-") != (group == "states")
 		})
-		if len(rows) > 1 {
-			rows = append(rows, Sum(group, rows))
+		if regions := rows; len(regions) > 1 {
+			if rows = append(rows, Sum(group, regions)); group == "countries" {
+				rows = append(rows, byServers(regions))
+			}
 		}
 		for _, r := range rows {
-			fmt.Fprintf(table, "%s\t%s\t%s%s\n", r.Region, percent(r.Provable, r.Provers), r.Hinted.cells(r), r.Blind.cells(r))
+			fmt.Fprintf(table, "%s\t%s\t%s%s%s\t%s\t\n", r.Region, percent(r.Provable, r.Provers), r.Hinted.cells(r), r.Blind.cells(r),
+				percent(r.Blind.AtOnce, r.Provable), percent(r.Blind.SecondLooks, r.Provers))
 		}
 	}
 	return table.Flush()
@@ -66,18 +86,17 @@ func writeTable(w io.Writer, results []Result) error {
 
 func (p *Picks) cells(r Result) string {
 	if len(p.Flights) == 0 {
-		return "no set\t\t\t\t\t\t"
+		return "no set\t\t\t\t\t"
 	}
-	p99 := slices.Sorted(slices.Values(p.Flights))[len(p.Flights)*99/100]
-	best := "-"
-	if p.BestEight > 0 {
-		best = percent(p.BestEight, r.Provable)
+	flights := slices.Sorted(slices.Values(p.Flights))
+	ms := func(percentile int) float64 {
+		return float64(flights[len(flights)*percentile/100]) / float64(time.Millisecond)
 	}
-	return fmt.Sprintf("%s\t%s\t%s\t%s\t%.2f\t%d ms\t", percent(p.Confirmed, r.Provers), percent(p.Confirmed, r.Provable),
-		best, percent(p.OneLost, r.Provable), float64(p.Verifiers)/float64(len(p.Flights)), p99.Milliseconds())
+	return fmt.Sprintf("%s\t%s\t%s\t%.2f\t%.1f, %.0f ms\t", percent(p.Confirmed, r.Provers), percent(p.Confirmed, r.Provable),
+		percent(p.LostConfirmed, p.LostProvable), float64(p.Verifiers)/float64(len(flights)), ms(50), ms(99))
 }
 
-func percent(part, whole int) string {
+func percent[N int | float64](part, whole N) string {
 	if whole == 0 {
 		return "-"
 	}
