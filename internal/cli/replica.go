@@ -12,6 +12,7 @@ func (a *app) replicaCommand() *cobra.Command {
 		a.replicaAddCommand(),
 		a.replicaRemoveCommand(),
 		a.replicaStatusCommand(),
+		a.replicaLeadCommand(),
 		a.replicaForceCommand(),
 		a.replaceCommand(identity.Ledger, "replica replace l2"),
 	)

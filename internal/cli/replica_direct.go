@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/coordinator/admin"
 	"regioncheck/internal/ledger"
@@ -69,10 +70,53 @@ func (a *app) replicaStatusCommand() *cobra.Command {
 			fmt.Fprintln(w, "REPLICA\tADDRESS\tSTATE\tLAG\tVERDICTS")
 			for _, m := range status.Members {
 				r := admin.ReplicaStatus(m, status.Leader)
-				fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\n", r.Name, r.Address, replicaState(r), r.Lag, r.Verdicts)
+				state := replicaState(r)
+				if m.Preferred {
+					state += " (preferred)"
+				}
+				fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\n", r.Name, r.Address, state, r.Lag, r.Verdicts)
 			}
 		}), noUnless(well))
 	})
+}
+
+// leadPatience is how long a replica has to take the lead.
+const leadPatience = 10 * time.Second
+
+func (a *app) replicaLeadCommand() *cobra.Command {
+	var auto bool
+	command := asReplica(&cobra.Command{
+		Use:   "lead {NAME | --auto}",
+		Short: "Choose the ledger's leader, or let the ledger choose",
+		Long: `Choose the ledger's leader. The choice is kept: the lead leaves that replica only while it is down,
+slow or cut off, and then returns. With --auto, the lead goes where verdicts are quickest, as it does
+by default. The exit code is 3 if the replica has not taken the lead within 10 seconds.`,
+		Example: "  regioncheck replica lead l2 --credentials /var/lib/regioncheck-ledger",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if auto {
+				return cobra.ExactArgs(0)(cmd, args)
+			}
+			return cobra.ExactArgs(1)(cmd, args)
+		},
+	}, func(cmd *cobra.Command, args []string, _ entry.Seat, replicas *ledger.Client) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), leadPatience)
+		defer cancel()
+		name := strings.Join(args, "")
+		if err := replicas.Prefer(ctx, name); err != nil {
+			return err
+		}
+		if auto {
+			return a.say(cmd, map[string]string{"preferred": ""}, "The lead goes where verdicts are quickest.")
+		}
+		for sleep.For(ctx, 50*time.Millisecond) == nil {
+			if status, _ := replicas.Status(ctx); status.Leader == name { // an error is no leader
+				return a.say(cmd, map[string]string{"preferred": name}, "%s leads, and will whenever it is fit to.", name)
+			}
+		}
+		return &exitError{code: exitNo, message: name + " is preferred, but is down, behind, slow or cut off: it will lead once it is fit to"}
+	})
+	command.Flags().BoolVar(&auto, "auto", false, "withdraw the choice")
+	return command
 }
 
 func (a *app) replicaForceCommand() *cobra.Command {

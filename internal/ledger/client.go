@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/ledger/entry"
@@ -28,13 +30,16 @@ type Client struct {
 	closed chan struct{}
 	saves  batcher
 	memory memory
+	// savedBytes counts saves since the last report.
+	savedBytes atomic.Uint64
 
 	mu      sync.Mutex
 	servers map[string]*server // by address; nil once closed
 	view    entry.View
 	leader  *server
+	relay   *server       // the follower that requests go through, if the leader is out of reach
 	cluster uint64        // of the last leader
-	changed chan struct{} // closes when leader does change
+	changed chan struct{} // closes when leader or relay does change
 	time    leaderTime
 }
 
@@ -46,6 +51,8 @@ type server struct {
 	name      string
 	beacon    *rpc.Beacon // nil while it is out of reach
 	refounded bool
+	// heardAt is when its last beacon came, and steadyAt when the last one after a silence did.
+	heardAt, steadyAt time.Time
 }
 
 // NewClient starts connecting to the replicas at addrs. It learns of the others from them.
@@ -55,6 +62,9 @@ func NewClient(id *identity.Identity, addrs []string) *Client {
 		servers: map[string]*server{}, changed: make(chan struct{}),
 	}
 	c.saves.start(c)
+	if len(addrs) > 0 && id.Role == identity.Coordinator {
+		go c.report()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.connect()
@@ -71,7 +81,7 @@ func (c *Client) Close() {
 	for _, s := range c.servers {
 		s.stop()
 	}
-	c.servers, c.leader = nil, nil
+	c.servers, c.leader, c.relay = nil, nil, nil
 	close(c.closed)
 }
 
@@ -113,16 +123,22 @@ func (c *Client) hear(from *server, name string, b *rpc.Beacon) {
 	if from.refounded = b != nil && c.refounded(b); from.refounded {
 		b = nil
 	}
-	from.name, from.beacon = name, b
-	leader := c.chooseLeader()
-	if leader != c.leader {
-		close(c.changed)
-		c.leader, c.changed = leader, make(chan struct{})
+	now := time.Now()
+	if now.Sub(from.heardAt) > 3*rpc.BeaconEvery {
+		from.steadyAt = now
 	}
+	from.name, from.beacon, from.heardAt = name, b, now
+	leader := c.chooseLeader()
+	relay := c.chooseRelay(leader, now)
+	if leader != c.leader && relay == nil || relay != c.relay {
+		close(c.changed)
+		c.changed = make(chan struct{})
+	}
+	c.leader, c.relay = leader, relay
 	if b == nil {
 		return
 	}
-	if from == leader {
+	if from == cmp.Or(relay, leader) {
 		c.cluster = b.Cluster
 		c.time.hear(b.Clock)
 	}
@@ -134,24 +150,6 @@ func (c *Client) hear(from *server, name string, b *rpc.Beacon) {
 	}
 }
 
-// chooseLeader returns the leader of the highest term, unless a replica in reach knows that its history has been replaced.
-func (c *Client) chooseLeader() (leader *server) {
-	if c.leader.leads() && c.servers[c.leader.link.Addr()] == c.leader {
-		leader = c.leader
-	}
-	for _, s := range c.servers {
-		if s.leads() && (leader == nil || s.beacon.Term > leader.beacon.Term) {
-			leader = s
-		}
-	}
-	for _, s := range c.servers {
-		if leader != nil && s.beacon != nil && !s.beacon.Excluded && s.beacon.View.History.Replaces(entry.HistoryOf(leader.beacon.Term)) {
-			return nil
-		}
-	}
-	return leader
-}
-
 // refounded reports whether a beacon is from a ledger that began empty in place of the one in
 // use, and so would number verdicts from 1 again. A restored one is never on its first roll.
 func (c *Client) refounded(b *rpc.Beacon) bool {
@@ -160,28 +158,15 @@ func (c *Client) refounded(b *rpc.Beacon) bool {
 
 func (s *server) leads() bool { return s != nil && s.beacon != nil && s.beacon.Leader }
 
-// route returns the link for a request, or nil, and a channel that closes when that changes.
-func (c *Client) route(kind rpc.Kind) (*rpc.Link, <-chan struct{}) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	s := c.leader
-	switch {
-	case s == nil:
-		return nil, c.changed
-	case kind != rpc.KindRead && kind != rpc.KindLatest && kind != rpc.KindTxn && kind != rpc.KindChanges && kind != rpc.KindScan:
-		return s.link, c.changed
-	case s.bulk == nil:
-		s.bulk = rpc.NewLink(c.id, s.link.Addr(), func(string, *rpc.Beacon) {})
-	}
-	return s.bulk, c.changed
-}
-
 // call makes a request of the leader. Every request is safe to make twice.
 func (c *Client) call(ctx context.Context, kind rpc.Kind, payload []byte) ([]byte, error) {
+	if kind == rpc.KindSave {
+		c.savedBytes.Add(uint64(len(payload)))
+	}
 	for ctx.Err() == nil {
-		link, changed := c.route(kind)
+		link, sent, changed := c.route(kind)
 		if link != nil {
-			reply, err := c.callMarked(ctx, link, changed, kind, payload)
+			reply, err := c.callMarked(ctx, link, changed, sent, payload)
 			if !errors.Is(err, rpc.ErrElsewhere) {
 				return reply, err
 			}
@@ -213,7 +198,7 @@ func (c *Client) gaveUp(ctx context.Context) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.leader != nil {
+	if c.leader != nil || c.relay != nil {
 		return fmt.Errorf("the ledger has not answered: %w", ctx.Err())
 	}
 	for addr, s := range c.servers {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -163,6 +164,15 @@ func (c *Client) changeRoll(ctx context.Context, kind rpc.Kind, request []byte) 
 		c.connect()
 	}
 	return nil
+}
+
+// Prefer has the named replica lead whenever it is fit to. With no name, the lead goes where saves
+// are quickest. It needs a replica's identity.
+func (c *Client) Prefer(ctx context.Context, name string) error {
+	var id entry.TxnID
+	rand.Read(id[:])
+	_, err := c.call(ctx, rpc.KindPrefer, append(id[:], name...))
+	return err
 }
 
 // ForceRecovery makes the named replica take part without waiting for the

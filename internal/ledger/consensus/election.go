@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,9 +17,11 @@ import (
 // library draws its timeouts from a source that a simulation cannot seed.
 const (
 	heartbeatTicks = 2
-	// leaseTicks of silence end a follower's loyalty to its leader.
-	leaseTicks = 14
-	// Voters then campaign in the order of the roll, turnTicks apart. Drawn at random,
+	// Silence ends a follower's loyalty to its leader: a round trip, and half as much again as the
+	// longest silence of late, within these bounds. That is forgotten by a tick every forgetTicks.
+	leastLease, mostLease = 7, 14
+	forgetTicks           = 80
+	// Voters then campaign in the leader's order, turnTicks apart. Drawn at random,
 	// turns collide often when the replicas were started, and so tick, together.
 	turnTicks = 2
 	// voteTicks is how long an election gets. Each voter must sync its disk in that
@@ -31,9 +35,12 @@ const (
 )
 
 type election struct {
-	silent     int // ticks since the leader was heard
-	failed     int // elections since then
-	campaignAt int // the value of silent at which to campaign
+	silent   int    // ticks since the leader was heard
+	ledIn    uint64 // the term in which it was
+	failed   int    // elections since then
+	patience int    // ticks to wait beyond the lease and its turn
+	longest  int    // silence that the leader then broke
+	yielded  bool   // it has given another's campaign time since the leader was heard
 
 	// A candidate holds its votes back until a majority of them have been given,
 	// then asks each voter once more. That proves a moment at which a whole
@@ -44,20 +51,53 @@ type election struct {
 	recounted map[string]bool
 }
 
-func (n *Node) turn() int {
-	place := slices.IndexFunc(n.roll.Seats, func(s entry.Seat) bool { return s.Name == n.cfg.Name })
-	return leaseTicks + 1 + turnTicks*max(place, 0)
+// SetNetwork gives the longest round trip to a voter, and the order in which voters should lead.
+func (n *Node) SetNetwork(roundTrip time.Duration, heirs []string) {
+	n.roundTripTicks, n.heirs = int(min(roundTrip, time.Second)/TickEvery), heirs
 }
 
-func (n *Node) heardLeader() {
-	n.election.silent, n.election.failed = 0, 0
-	n.election.campaignAt = n.turn()
+func (n *Node) lease() int {
+	return min(max(n.election.longest*3/2, leastLease), mostLease) + n.roundTripTicks
+}
+
+// succession lists the voters, the leader's heirs first.
+func (n *Node) succession() []string {
+	voters := n.roll.Voters()
+	slices.SortStableFunc(voters, func(a, b string) int {
+		return cmp.Compare(uint(slices.Index(n.heirs, a)), uint(slices.Index(n.heirs, b)))
+	})
+	return voters
+}
+
+// turn leaves out the voters that have fallen silent with the leader.
+func (n *Node) turn() (ticks int) {
+	for _, name := range n.succession() {
+		if name == n.cfg.Name {
+			break
+		}
+		if n.ticks < n.peer(name).silentAt {
+			ticks += turnTicks
+		}
+	}
+	return ticks
+}
+
+func (n *Node) heardLeader(term uint64) {
+	e := &n.election
+	if term == e.ledIn {
+		e.longest = max(e.longest, e.silent)
+	}
+	e.silent, e.failed, e.patience, e.yielded, e.ledIn = 0, 0, 0, false, term
 }
 
 // campaignSoon is harmless while a leader lives: its followers refuse the pre-vote.
-func (n *Node) campaignSoon() {
-	n.election.silent = leaseTicks
-	n.election.campaignAt = n.turn()
+func (n *Node) campaignSoon() { n.election.silent, n.election.patience = n.lease(), 0 }
+
+// yield gives a candidate that can win the time to ask for votes. It does so once, since the candidate may reach nobody else.
+func (n *Node) yield() {
+	if e := &n.election; !e.yielded && n.leader == raft.None {
+		e.yielded, e.patience = true, max(e.patience, e.silent-n.lease()+2*n.roundTripTicks+turnTicks)
+	}
 }
 
 // Lost says that the connection from a peer has closed. If that was the
@@ -65,6 +105,7 @@ func (n *Node) campaignSoon() {
 func (n *Node) Lost(name string) {
 	if n.role == raft.StateFollower && n.leader == entry.RaftID(name) {
 		_ = n.raft.ForgetLeader() // never fails
+		n.peer(name).silentAt = 0
 		n.campaignSoon()
 		n.drain()
 	}
@@ -72,13 +113,16 @@ func (n *Node) Lost(name string) {
 
 func (n *Node) tickElection() {
 	e := &n.election
-	if e.silent++; e.silent >= leaseTicks {
+	if n.ticks%forgetTicks == 0 {
+		e.longest = min(max(e.longest-1, 0), mostLease)
+	}
+	if e.silent++; e.silent >= n.lease() {
 		_ = n.raft.ForgetLeader() // never fails
 	}
 	if n.role == raft.StateCandidate && e.term == n.state.Term && e.nonce != 0 {
 		n.askVoters()
 	}
-	if e.silent >= e.campaignAt && n.caughtUp() && !n.outdated() && slices.Contains(n.roll.Voters(), n.cfg.Name) {
+	if e.silent >= n.lease()+e.patience+n.turn() && n.caughtUp() && !n.outdated() && slices.Contains(n.roll.Voters(), n.cfg.Name) {
 		n.campaignSoon()
 		_ = n.raft.Campaign() // never fails
 	}
@@ -89,7 +133,7 @@ func (n *Node) noteTerm() {
 	n.campaignSoon()
 	patience := voteTicks << min(n.election.failed, maxDoublings)
 	// On slow disks turns are too close to part the candidates, so the growth is drawn at random.
-	n.election.campaignAt += patience + n.cfg.Rand.IntN(patience-voteTicks+1)
+	n.election.patience = patience + 3*n.roundTripTicks + n.cfg.Rand.IntN(patience-voteTicks+1)
 	n.election.failed++
 }
 
@@ -145,7 +189,7 @@ func (n *Node) tickLeader() {
 		n.raiseTerm(n.state.Term + 1)
 		return
 	}
-	n.heardLeader()
+	n.heardLeader(n.state.Term)
 	n.raft.Tick()
 	if n.ticks-n.appliedAt >= stuckTicks {
 		n.HandOver()
@@ -153,10 +197,13 @@ func (n *Node) tickLeader() {
 	n.promote()
 }
 
-// HandOver asks the most advanced follower to lead, and reports whether there is one.
+// HandOver asks the first heir that keeps up, or else the most advanced follower, to lead. It reports whether there is one.
 func (n *Node) HandOver() bool {
 	if n.role != raft.StateLeader {
 		return false
+	}
+	if slices.ContainsFunc(n.heirs, n.HandOverTo) {
+		return true
 	}
 	var heir, match uint64
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -164,10 +211,18 @@ func (n *Node) HandOver() bool {
 			heir, match = id, p.Match
 		}
 	})
-	if heir == raft.None {
-		return false
+	return n.transfer(heir)
+}
+
+// HandOverTo asks the named voter to lead, and reports whether it is far enough to be asked.
+func (n *Node) HandOverTo(name string) bool {
+	return n.role == raft.StateLeader && name != n.cfg.Name && slices.Contains(n.roll.Voters(), name) && n.keepsUp(name) && n.transfer(entry.RaftID(name))
+}
+
+func (n *Node) transfer(heir uint64) bool {
+	if heir != raft.None {
+		n.raft.TransferLeader(heir)
+		n.drain()
 	}
-	n.raft.TransferLeader(heir)
-	n.drain()
-	return true
+	return heir != raft.None
 }

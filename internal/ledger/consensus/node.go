@@ -102,6 +102,9 @@ type Node struct {
 	gap       *gap
 	recovery  recovery
 	election  election
+
+	roundTripTicks int
+	heirs          []string
 }
 
 // New starts a replica's run. It takes no part in Raft until it has recovered.

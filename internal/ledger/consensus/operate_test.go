@@ -76,7 +76,7 @@ func (s *sim) current(m *machine) bool {
 func (s *sim) ofTheLedger(m *machine, e *raftpb.Entry) bool {
 	history, before := entry.HistoryOf(e.GetTerm()), m.disk.entries[:e.GetIndex()-1]
 	switch {
-	case len(s.committed) == 1 && e.GetIndex() == 1 && !s.operated: // the founder may have founded again
+	case len(s.committed) == 1 && e.GetIndex() == 1 && s.cluster == 0: // the founder may have founded again
 		s.begin(0, nil)
 		clear(s.revisions)
 		return true
@@ -243,6 +243,12 @@ func (s *sim) meddle() {
 		}
 	case 8:
 		s.strand(m, pick())
+	case 9: // the first voter returns alone, with the start of its log
+		if first := s.machines[0]; s.mayLoseDisk() && len(first.disk.entries) > 0 {
+			kept := 1 + s.rand.IntN(min(len(first.disk.entries), 8))
+			s.cutOff(first)
+			s.forget(first, &disk{state: first.disk.state, entries: first.disk.entries[:kept], commit: min(uint64(kept), first.disk.commit)})
+		}
 	default:
 		s.remedy(m)
 	}

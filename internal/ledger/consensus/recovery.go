@@ -12,7 +12,7 @@ import (
 
 const (
 	askTicks   = 2
-	greetTicks = 8
+	greetTicks = 4
 	// aloneTicks is how long a replica listens before it believes that it is alone,
 	// or that no ledger exists. What it knows may be from before the cluster grew.
 	aloneTicks = 16
@@ -57,6 +57,9 @@ func (n *Node) hearCandidate(m *raftpb.Message) {
 			Type: raftpb.MsgPreVoteResp.Enum(), From: new(n.id), To: m.From, Term: new(n.state.Term), Reject: new(true),
 		})
 	case !entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Behind(n.recovery.floor):
+		if !(entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}).Behind(n.last) {
+			n.yield()
+		}
 		n.step(m)
 	}
 }
@@ -160,7 +163,7 @@ func (n *Node) closeRound() {
 	}
 	term, best := n.tally(n.witnesses())
 	founding := best.Index == 0 && n.known.Version <= 1 && n.known.History.Floor() == 0
-	old := (best.Behind(n.known.At) || n.known.History.Replaces(best.History())) && !founding && !n.forcedSince(term)
+	old := (best.Behind(n.known.At) || n.known.History.Replaces(best.History())) && !founding && (best.Index == 0 || !n.forcedSince(term))
 	r.majorityLost = false
 	switch {
 	case leader.leader && leader.term == term && trusted >= n.known.Quorum():

@@ -19,6 +19,8 @@ type peer struct {
 	got  uint64 // the token that ours must show, or 0
 	// askAt is the first tick at which it may be asked for a token again.
 	askAt int
+	// silentAt is the tick from which it counts as silent.
+	silentAt int
 	// whole says that by its last answer it had caught up since any start with an empty log.
 	whole bool
 	// foreign is set once it has been reported as belonging to another cluster.
@@ -44,6 +46,7 @@ func (n *Node) Receive(from string, m Message) {
 	if from == n.cfg.Name || n.recovery.diverged || !n.sameCluster(p, m) {
 		return
 	}
+	p.silentAt = n.ticks + greetTicks + 2
 	switch {
 	case m.kind == kindRaft:
 		n.receiveRaft(p, m)
@@ -77,9 +80,11 @@ func (n *Node) sameCluster(p *peer, m Message) bool {
 	case n.state.Cluster == 0 && n.last.Index > 0: // the state file was lost
 		n.state.Cluster = m.cluster
 		return true
-	case n.last.Index == 0 && m.kind != kindRaft && m.kind != kindStale && !n.known.After(m.view) && n.gap == nil:
+	case n.last.Index == 0 && m.kind != kindRaft && m.kind != kindStale && (n.state.Cluster == 0 || !n.known.After(m.view)) && n.gap == nil:
 		// An empty replica follows whoever has a log. What it was told before is void.
-		n.state.Cluster, n.known, n.recovery = m.cluster, m.view, recovery{settled: n.cfg.skipRecovery}
+		if n.state.Cluster, n.recovery = m.cluster, (recovery{settled: n.cfg.skipRecovery}); !n.known.After(m.view) {
+			n.known = m.view
+		}
 		n.beginRound()
 		return true
 	case n.last.Index == 0:
@@ -135,7 +140,7 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 	switch m.raft.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if m.raft.GetTerm() >= n.state.Term {
-			n.heardLeader()
+			n.heardLeader(m.raft.GetTerm())
 			if n.contradicts(m.raft) {
 				n.diverge()
 				return

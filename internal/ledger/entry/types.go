@@ -148,6 +148,8 @@ type Member struct {
 	Problem string `json:"problem,omitempty"`
 	// Leads says that it takes itself for the leader.
 	Leads bool `json:"leads,omitzero"`
+	// Preferred says that an operator wants it to lead.
+	Preferred bool `json:"preferred,omitzero"`
 	// Excluded says that it has committed other entries than its peers, and takes no part.
 	Excluded bool `json:"excluded,omitzero"`
 	// Damaged says that it cannot read its log to the end.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,11 +17,14 @@ type network struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	frozen  map[netip.Addr]bool
-	drops   map[netip.Addr]int // how often each node's connections were dropped
+	// hidden nodes are frozen for clients only.
+	hidden map[netip.Addr]bool
+	delays map[netip.Addr]time.Duration
+	drops  map[netip.Addr]int // how often each node's connections were dropped
 }
 
 func newNetwork() *network {
-	n := &network{frozen: map[netip.Addr]bool{}, drops: map[netip.Addr]int{}}
+	n := &network{frozen: map[netip.Addr]bool{}, hidden: map[netip.Addr]bool{}, delays: map[netip.Addr]time.Duration{}, drops: map[netip.Addr]int{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -55,12 +59,14 @@ func (n *network) newDoor(tb testing.TB, number int) *door {
 
 func (d *door) addr() string { return d.listener.Addr().String() }
 
-func (n *network) freeze(d *door, frozen bool) {
+func (n *network) change(f func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.frozen[d.ip] = frozen
+	f()
 	n.changed.Broadcast()
 }
+
+func (n *network) freeze(d *door, frozen bool) { n.change(func() { n.frozen[d.ip] = frozen }) }
 
 // drop ends a node's connections, and loses what was held back on them.
 func (n *network) drop(d *door) {
@@ -69,11 +75,16 @@ func (n *network) drop(d *door) {
 	n.drops[d.ip]++
 }
 
-// awaitThaw returns a number that changes when the connections of either are dropped.
+// awaitThaw returns a number that changes when the connections of either are dropped. The first is a node.
 func (n *network) awaitThaw(a, b netip.Addr) int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for n.frozen[a] || n.frozen[b] {
+	if delay := n.delays[a] + n.delays[b]; delay > 0 {
+		n.mu.Unlock()
+		time.Sleep(delay)
+		n.mu.Lock()
+	}
+	for n.frozen[a] || n.frozen[b] || n.hidden[a] && b.As4()[2] == 0 {
 		n.changed.Wait()
 	}
 	return n.drops[a] + n.drops[b]

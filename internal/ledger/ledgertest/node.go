@@ -149,6 +149,16 @@ func (n *Node) Freeze() { n.door.network.freeze(n.door, true) }
 // Thaw ends Freeze.
 func (n *Node) Thaw() { n.door.network.freeze(n.door, false) }
 
+// Hide holds back, or lets go, all traffic between the node and clients.
+func (n *Node) Hide(hidden bool) {
+	n.door.network.change(func() { n.door.network.hidden[n.door.ip] = hidden })
+}
+
+// Delay makes all traffic to and from the node take at least so long.
+func (n *Node) Delay(by time.Duration) {
+	n.door.network.change(func() { n.door.network.delays[n.door.ip] = by })
+}
+
 // StepClock sets how far the node's wall clock is from the truth.
 func (n *Node) StepClock(by time.Duration) { n.step.Store(int64(by)) }
 

@@ -43,6 +43,7 @@ func (e *engine) writeLoop() error {
 			return err
 		}
 		e.post(func() {
+			e.syncs.done(len(writes))
 			for _, w := range writes {
 				e.node.Done(w.Receipt)
 			}

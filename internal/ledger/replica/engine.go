@@ -8,10 +8,12 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
 )
@@ -33,7 +35,9 @@ type engine struct {
 	applies queue[consensus.Apply]
 	applied chan struct{} // wakes a writer that waits for the applier
 	damage  damage
-	view    entry.View // as last saved; the writer owns it
+	// preference is the catalog's entry for the preferred leader, with the catalog's revision when it was read.
+	preference atomic.Pointer[entry.Entry]
+	view       entry.View // as last saved; the writer owns it
 
 	// The loop owns the rest.
 	node      *consensus.Node
@@ -42,6 +46,8 @@ type engine struct {
 	proposals proposals
 	reads     reads
 	intake    intake
+	syncs     syncTimer
+	mover     placement.Mover
 }
 
 func newEngine(r *Replica) (*engine, error) {
@@ -115,6 +121,7 @@ func (e *engine) run() (err error) {
 		case <-ticker.C:
 			e.node.Tick()
 			e.reportWaiting()
+			e.place()
 		case <-e.proposals.timer.C:
 		case event := <-e.events:
 			event()
@@ -140,6 +147,7 @@ func (e *engine) dispatch(out consensus.Output) error {
 			return err
 		}
 	}
+	e.syncs.queued(len(out.Writes))
 	e.writes.push(out.Writes)
 	e.applies.push(out.Applies)
 	e.reads.confirmed(out.Reads)

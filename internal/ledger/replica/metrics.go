@@ -14,7 +14,7 @@ const metricPrefix = "regioncheck_ledger_"
 type metrics struct {
 	first, repeated, expired     prometheus.Counter
 	elections, failures, damaged prometheus.Counter
-	epochs                       prometheus.Counter
+	epochs, moves                prometheus.Counter
 	syncs, commits               prometheus.Histogram
 }
 
@@ -56,6 +56,7 @@ func newMetrics(r *Replica) *metrics {
 		first: saves.WithLabelValues("first"), repeated: saves.WithLabelValues("repeated"), expired: saves.WithLabelValues("expired"),
 		elections: counter("elections_won_total", "Times that this replica became the leader."),
 		epochs:    counter("epochs_started_total", "Epochs that this replica started. Each expires every open challenge."),
+		moves:     counter("lead_moves_total", "Times that this replica handed the lead to a quicker or a preferred one."),
 		failures:  counter("disk_failures_total", "Times that the data folder stopped working."),
 		damaged:   counter("damaged_entries_total", "Tries at mending an entry of the log that failed its checksum."),
 		syncs:     seconds("sync_seconds", "Time to write and sync entries."),

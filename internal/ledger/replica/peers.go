@@ -17,6 +17,28 @@ type peers struct {
 
 	mu    sync.Mutex
 	links map[string]*rpc.Link
+	// relays carry coordinators' requests to the leader, apart from Raft's: small ones, and bulk.
+	relays [2]*rpc.Link
+}
+
+// relay returns a link to the named peer, or nil. It is made on first use.
+func (p *peers) relay(name string, bulk bool) *rpc.Link {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	relay := &p.relays[0]
+	if bulk {
+		relay = &p.relays[1]
+	}
+	switch to := p.links[name]; {
+	case to == nil:
+		return nil
+	case *relay == nil || (*relay).Addr() != to.Addr():
+		if *relay != nil {
+			(*relay).Stop()
+		}
+		*relay = rpc.NewLink(p.identity, to.Addr(), func(string, *rpc.Beacon) {})
+	}
+	return *relay
 }
 
 func (p *peers) follow(roll entry.Roll) {
@@ -60,5 +82,10 @@ func (p *peers) send(m *consensus.Message) error {
 func (p *peers) close() {
 	for _, link := range p.all() {
 		link.Close()
+	}
+	for _, link := range p.relays {
+		if link != nil {
+			link.Close()
+		}
 	}
 }

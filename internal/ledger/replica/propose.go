@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// Saves gather while an entry is on its way, and for entryGap after it was made,
+	// Saves gather while the window is full, and for entryGap after an entry was made,
 	// unless they come to entryBytes. An entry costs as much CPU as dozens of saves.
 	entryGap        = 3 * time.Millisecond
 	entryBytes      = 256 << 10
@@ -42,6 +42,8 @@ type proposals struct {
 	proposed map[entry.Position][]*proposal
 	lastAt   time.Time // when the last entry was made
 	timer    *time.Timer
+	// window is how many entries may be on their way: one, and as many as a round trip to a majority holds.
+	window int
 	// appliedTerm is that of the last entry applied.
 	appliedTerm uint64
 	epoch       *newEpoch
@@ -110,7 +112,7 @@ func (ps *proposals) turnAway(epoch uint64) {
 
 // due reports whether an entry that is not full should go. If only time stands in the way, it sets the timer.
 func (ps *proposals) due() bool {
-	if len(ps.proposed) > 0 {
+	if len(ps.proposed) >= max(ps.window, 1) {
 		return false
 	}
 	wait := entryGap - time.Since(ps.lastAt)

@@ -24,6 +24,7 @@ import (
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
@@ -68,6 +69,7 @@ type Replica struct {
 	listener net.Listener
 	clock    *clock.Clock
 	peers    peers
+	measured measurements
 	metrics  *metrics
 	free     atomic.Uint64 // bytes on the disk
 
@@ -107,6 +109,7 @@ func Start(cfg Config) (*Replica, error) {
 	}
 	r.peers = peers{identity: cfg.Identity, hear: r.hear}
 	r.free.Store(reserve)
+	r.measured.beacons, r.measured.reports = map[string]timed[*rpc.Beacon]{}, map[uint64]timed[placement.Coordinator]{}
 	r.metrics = newMetrics(r)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(r.accept)
@@ -170,7 +173,7 @@ func (r *Replica) publish(status consensus.Status) {
 
 // hear takes a peer's beacon.
 func (r *Replica) hear(name string, b *rpc.Beacon) {
-	if b == nil {
+	if r.measured.hear(name, b); b == nil {
 		return
 	}
 	r.clock.Hear(name, b.Clock)
@@ -203,6 +206,7 @@ func (r *Replica) member() entry.Member {
 		applied := e.store.Applied()
 		m.History, m.Applied, m.Verdicts, m.DiskBytes = applied.History, applied.Index, applied.Verdicts, e.store.DiskBytes()
 		own, _ := ask(e, func() entry.Member { return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem()} }) // none if the engine has stopped
+		m.Preferred = e.preferred() == m.Name
 		m.Waiting, m.Problem = own.Waiting, cmp.Or(own.Problem, e.damage.problem())
 	})
 	if m.Problem == "" && r.full() {

@@ -51,7 +51,7 @@ func (c *call) dropPage() {
 type handler func(e *engine, c *call, request []byte) (reply []byte, err error)
 
 // handlers is also the table of rights: a role may make only the requests listed for it.
-// Any connection may ask for the replica's status.
+// Any connection may ask for the replica's status, and ping it.
 var handlers = map[identity.Role]map[rpc.Kind]handler{
 	identity.Coordinator: {
 		rpc.KindSave:    (*engine).save,
@@ -62,6 +62,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindTxn:     (*engine).txn,
 		rpc.KindChanges: (*engine).changes,
 		rpc.KindScan:    (*engine).scan,
+		rpc.KindReport:  (*engine).report,
 		rpc.KindSeat:    (*engine).seat,
 		rpc.KindUnseat:  (*engine).unseat,
 	},
@@ -69,6 +70,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindForce:        (*engine).force,
 		rpc.KindEntries:      (*engine).entries,
 		rpc.KindEntriesAfter: (*engine).entriesAfter,
+		rpc.KindPrefer:       (*engine).prefer,
 		rpc.KindApplied:      (*engine).appliedIndex,
 	},
 }
@@ -121,7 +123,12 @@ func (r *Replica) serve(raw net.Conn) {
 			defer c.dropPage()
 			reply := rpc.Frame{Kind: rpc.KindReply, ID: f.ID}
 			var err error
-			if reply.Payload, err = r.answer(c, peer.Role, f); err != nil {
+			if f.Kind&rpc.Relayed != 0 {
+				reply.Payload, err = r.answerRelayed(c, peer, f)
+			} else if f.Kind != rpc.KindPing {
+				reply.Payload, err = r.answer(c, peer.Role, f)
+			}
+			if err != nil {
 				reply.Kind, reply.Payload = rpc.KindError, rpc.AppendError(nil, err)
 			}
 			reply.Marks = c.marks
@@ -170,7 +177,13 @@ func (r *Replica) sendBeacons(ctx context.Context, conn *rpc.Conn) {
 	defer ticker.Stop()
 	for {
 		status, news := r.watchStatus()
-		beacon := rpc.Beacon{Cluster: status.Cluster, Term: status.Term, Leader: status.Leader, Excluded: status.Excluded(), Clock: r.clock.Read(), View: status.View}
+		beacon := rpc.Beacon{
+			Cluster: status.Cluster, Term: status.Term, Leader: status.Leader, Excluded: status.Excluded(), Clock: r.clock.Read(), View: status.View,
+			Relays: status.Led && r.measured.leader(status.Cluster, status.Term) != "",
+		}
+		r.measured.mu.Lock()
+		beacon.Measured, beacon.Heirs = r.measured.own, r.measured.heirs
+		r.measured.mu.Unlock()
 		if conn.Write(rpc.Frame{Kind: rpc.KindBeacon, Payload: beacon.Encode()}) != nil {
 			return
 		}

@@ -57,8 +57,20 @@ const (
 	KindApplied      Kind = 28
 	KindLatest       Kind = 29
 	KindEntriesAfter Kind = 30
+	KindPing         Kind = 31
+	KindReport       Kind = 32
+	KindPrefer       Kind = 33
 	KindScan         Kind = 40
 )
+
+// Relayed is added to the kind of a coordinator's request that a follower is to pass on to the leader.
+const Relayed Kind = 128
+
+// Bulk reports whether requests of this kind, or their replies, can be so large that saves should not queue behind them.
+func (k Kind) Bulk() bool {
+	k &^= Relayed
+	return k == KindRead || k == KindLatest || k == KindTxn || k == KindChanges || k == KindScan
+}
 
 // A Frame is one message.
 type Frame struct {

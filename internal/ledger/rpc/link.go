@@ -13,7 +13,7 @@ import (
 
 const (
 	// BeaconEvery is how often a replica sends its beacon, apart from when it has news.
-	BeaconEvery = 100 * time.Millisecond
+	BeaconEvery = 50 * time.Millisecond
 	// patience ends a silent connection. TCP alone backs off for many seconds after a partition.
 	patience    = 1500 * time.Millisecond
 	dialTimeout = 2 * time.Second
@@ -39,7 +39,10 @@ type session struct {
 	queue  chan Frame
 	broken chan struct{}
 	nextID uint64
-	calls  map[uint64]chan Frame // under the link's lock
+	// The rest is under the link's lock.
+	calls     map[uint64]chan Frame
+	heardAt   time.Time // of the last beacon
+	roundTrip time.Duration
 }
 
 // NewLink starts connecting. It passes each beacon to heard with the name in
@@ -88,6 +91,7 @@ func (l *Link) connect(ctx context.Context) error {
 	}
 	s := &session{queue: make(chan Frame, queueLength), broken: make(chan struct{}), calls: map[uint64]chan Frame{}}
 	go s.write(conn)
+	go l.ping(ctx, s)
 	defer l.heard(peer.Name, nil)
 	defer close(s.broken)
 	defer l.setSession(nil)
@@ -112,7 +116,9 @@ func (l *Link) connect(ctx context.Context) error {
 func (l *Link) setSession(s *session) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.session = s
+	if l.session = s; s != nil {
+		s.heardAt = time.Now()
+	}
 }
 
 func (l *Link) deliver(s *session, f Frame) {
@@ -173,13 +179,18 @@ func (l *Link) Call(ctx context.Context, abort <-chan struct{}, kind Kind, paylo
 
 // Exchange is Call for whole frames. It numbers the request. A refusal's frame has only its mark.
 func (l *Link) Exchange(ctx context.Context, abort <-chan struct{}, request Frame) (Frame, error) {
+	l.mu.Lock()
+	s, lastErr := l.session, l.lastErr
+	l.mu.Unlock()
+	if s == nil {
+		return Frame{}, fmt.Errorf("%w: %s: %w", ErrElsewhere, l.addr, lastErr)
+	}
+	return l.exchange(ctx, s, abort, request)
+}
+
+func (l *Link) exchange(ctx context.Context, s *session, abort <-chan struct{}, request Frame) (Frame, error) {
 	reply := make(chan Frame, 1)
 	l.mu.Lock()
-	s := l.session
-	if s == nil {
-		defer l.mu.Unlock()
-		return Frame{}, fmt.Errorf("%w: %s: %w", ErrElsewhere, l.addr, l.lastErr)
-	}
 	s.nextID++
 	request.ID = s.nextID
 	s.calls[request.ID] = reply

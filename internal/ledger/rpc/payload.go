@@ -7,6 +7,7 @@ import (
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
 )
 
 // A Beacon is a replica's sign of life.
@@ -18,12 +19,21 @@ type Beacon struct {
 	View    entry.View
 	// Excluded says that the replica's log is not the ledger's.
 	Excluded bool
+	// Relays says that it hears a leader, and will pass requests on.
+	Relays   bool
+	Measured placement.Replica
+	// Heirs are the replicas that could lead, the best first, as a leader ranks them.
+	Heirs []string
 }
 
 // Encode returns the beacon's payload.
 func (b Beacon) Encode() []byte {
 	numbers := codec.AppendUvarints(nil, b.Cluster, b.Term, uint64(b.Clock.Wall), uint64(b.Clock.Ledger), b.Clock.Epoch)
-	return b.View.Append(codec.AppendBool(codec.AppendBool(numbers, b.Leader), b.Excluded))
+	for _, flag := range []bool{b.Leader, b.Excluded, b.Relays, b.Measured.Fit} {
+		numbers = codec.AppendBool(numbers, flag)
+	}
+	numbers = appendRoundTrips(codec.AppendUvarints(numbers, uint64(b.Measured.Sync)), b.Measured.RoundTrips)
+	return b.View.Append(codec.AppendList(numbers, b.Heirs, codec.AppendBytes[string]))
 }
 
 // DecodeBeacon reads what Encode wrote.
@@ -32,7 +42,9 @@ func DecodeBeacon(payload []byte) (Beacon, error) {
 	b := Beacon{
 		Cluster: r.Uvarint(), Term: r.Uvarint(),
 		Clock:  clock.Reading{Wall: time.Duration(r.Uvarint()), Ledger: time.Duration(r.Uvarint()), Epoch: r.Uvarint()},
-		Leader: r.Bool(), Excluded: r.Bool(), View: entry.ReadView(&r),
+		Leader: r.Bool(), Excluded: r.Bool(), Relays: r.Bool(),
+		Measured: placement.Replica{Fit: r.Bool(), Sync: time.Duration(r.Uvarint()), RoundTrips: readRoundTrips(&r)},
+		Heirs:    codec.List(&r, func() string { return string(r.Bytes()) }), View: entry.ReadView(&r),
 	}
 	return b, r.Close()
 }

@@ -31,6 +31,7 @@ func FuzzPayloads(f *testing.F) {
 		roundTrip(t, b, DecodeQuery, EncodeQuery)
 		roundTrip(t, b, DecodePage, EncodePage)
 		roundTrip(t, b, DecodePosition, EncodePosition)
+		roundTrip(t, b, DecodeReport, Report.Encode)
 		roundTrip(t, b, DecodeNumber, EncodeNumber)
 		roundTrip(t, b, DecodeEntries, Entries.Encode)
 		roundTrip(t, b, DecodeChangesRequest, ChangesRequest.Encode)

@@ -1,0 +1,132 @@
+// Package placement works out which replica would save verdicts soonest, and when
+// that is worth a change of leader. It touches no socket or clock.
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// relayPenalty is added for a coordinator that reaches a leader only through a follower.
+	relayPenalty = 200 * time.Millisecond
+	// unreachable is the cost for one that cannot reach it at all.
+	unreachable = time.Second
+	// preference is taken off the cost of the replica that an operator has chosen. It outweighs
+	// the distances of a continent, but not a failing disk or a cut.
+	preference = 150 * time.Millisecond
+
+	// A move must gain leastGain, and a fifth of the leader's cost.
+	leastGain = 8 * time.Millisecond
+	// The usual gain must last a second, and others in proportion, within these bounds.
+	usualGain           = 40 * time.Millisecond
+	leastHold, mostHold = 300 * time.Millisecond, 3 * time.Second
+)
+
+// RoundTrips are one node's, to each replica that it hears, by name.
+type RoundTrips map[string]time.Duration
+
+// A Replica is a voter that is up.
+type Replica struct {
+	// Fit says that it has caught up and can take writes.
+	Fit bool
+	// Sync is how long a write to its log takes.
+	Sync       time.Duration
+	RoundTrips RoundTrips
+}
+
+// A Coordinator is a client of the ledger.
+type Coordinator struct {
+	// Weight is in proportion to its saves.
+	Weight     uint64
+	RoundTrips RoundTrips
+}
+
+// A Network is all that has been measured.
+type Network struct {
+	Replicas     map[string]Replica
+	Coordinators []Coordinator
+	Quorum       int
+	// Preferred is the operator's choice, or empty.
+	Preferred string
+}
+
+// A Candidate is a replica, with the mean time that a save would take if it led.
+type Candidate struct {
+	Name string
+	Cost time.Duration
+}
+
+// Rank returns the replicas that could lead, the best first.
+func (n Network) Rank() (ranked []Candidate) {
+	for name, r := range n.Replicas {
+		if commit, ok := n.commit(r); ok && r.Fit {
+			c := Candidate{name, commit + n.reach(name)}
+			if name == n.Preferred {
+				c.Cost -= preference
+			}
+			ranked = append(ranked, c)
+		}
+	}
+	slices.SortFunc(ranked, func(a, b Candidate) int { return cmp.Or(cmp.Compare(a.Cost, b.Cost), cmp.Compare(a.Name, b.Name)) })
+	return ranked
+}
+
+// commit is the time for a majority to write an entry. A leader applies only what it has written itself.
+func (n Network) commit(leader Replica) (time.Duration, bool) {
+	acks := []time.Duration{0}
+	for name, roundTrip := range leader.RoundTrips {
+		if follower := n.Replicas[name]; follower.Fit {
+			acks = append(acks, roundTrip+follower.Sync)
+		}
+	}
+	if slices.Sort(acks); len(acks) < n.Quorum {
+		return 0, false
+	}
+	return max(leader.Sync, acks[n.Quorum-1]), true
+}
+
+// reach is the coordinators' mean round trip to a leader.
+func (n Network) reach(leader string) time.Duration {
+	var sum, weights float64
+	for _, c := range n.Coordinators {
+		best, direct := c.RoundTrips[leader]
+		if !direct {
+			best = unreachable
+			for name, first := range c.RoundTrips {
+				if second, ok := n.Replicas[name].RoundTrips[leader]; ok {
+					best = min(best, first+second+relayPenalty)
+				}
+			}
+		}
+		weight := float64(c.Weight) + 1
+		sum, weights = sum+weight*float64(best), weights+weight
+	}
+	return time.Duration(sum / max(weights, 1))
+}
+
+// A Mover decides when a leader hands over. The zero value is ready.
+type Mover struct {
+	since time.Time // from when another replica has been better; zero if none is
+}
+
+// Heir returns the replica that the leader should now hand over to, if any.
+func (m *Mover) Heir(now time.Time, leader string, ranked []Candidate) (name string, move bool) {
+	own := slices.IndexFunc(ranked, func(c Candidate) bool { return c.Name == leader })
+	if own <= 0 {
+		m.since = time.Time{}
+		return "", false
+	}
+	gain := ranked[own].Cost - ranked[0].Cost
+	switch hold := min(max(time.Duration(float64(time.Second)*usualGain.Seconds()/max(gain, 1).Seconds()), leastHold), mostHold); {
+	case gain < max(leastGain, ranked[own].Cost/5):
+		m.since = time.Time{}
+	case m.since.IsZero():
+		m.since = now
+	case now.Sub(m.since) >= hold:
+		m.since = time.Time{}
+		return ranked[0].Name, true
+	}
+	return "", false
+}

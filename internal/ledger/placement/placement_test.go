@@ -1,0 +1,67 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const ms = time.Millisecond
+
+// zones has two replicas in the east, two in the centre and one in the west, and most of the load in the east.
+func zones() Network {
+	between := map[string]time.Duration{"ec": 20 * ms, "ew": 62 * ms, "cw": 45 * ms}
+	from := func(node string) RoundTrips {
+		trips := RoundTrips{}
+		for _, name := range []string{"e1", "e2", "c1", "c2", "w1"} {
+			trips[name] = between[node[:1]+name[:1]] + between[name[:1]+node[:1]]
+		}
+		delete(trips, node)
+		return trips
+	}
+	n := Network{Replicas: map[string]Replica{}, Quorum: 3, Coordinators: []Coordinator{{9999, from("e")}, {0, from("w")}}}
+	for name := range from("e") {
+		n.Replicas[name] = Replica{Fit: true, Sync: ms, RoundTrips: from(name)}
+	}
+	return n
+}
+
+func TestRank(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*Network)
+		best   string
+		cost   time.Duration
+	}{
+		"no fault":         {func(*Network) {}, "e1", 21 * ms},
+		"load in the west": {func(n *Network) { n.Coordinators[1].Weight = 1e9 }, "w1", 46 * ms},
+		"a slow disk":      {func(n *Network) { n.Replicas["e1"] = Replica{true, 300 * ms, n.Replicas["e1"].RoundTrips} }, "e2", 21 * ms},
+		"catching up":      {func(n *Network) { n.Replicas["e1"] = Replica{false, ms, n.Replicas["e1"].RoundTrips} }, "e2", 21 * ms},
+		"cut off":          {func(n *Network) { delete(n.Coordinators[0].RoundTrips, "e1") }, "e2", 21 * ms},
+		"preferred":        {func(n *Network) { n.Preferred = "w1" }, "w1", (62+46)*ms - preference},
+		"a zone lost": {func(n *Network) {
+			delete(n.Replicas, "e1")
+			delete(n.Replicas, "e2")
+		}, "c1", 66 * ms},
+	} {
+		n := zones()
+		c.change(&n)
+		best := n.Rank()[0]
+		require.Equal(t, c.best, best.Name, name)
+		require.InDelta(t, c.cost, best.Cost, float64(ms), name)
+	}
+}
+
+func TestALargerGainMovesTheLeadSooner(t *testing.T) {
+	for own, want := range map[time.Duration]time.Duration{25 * ms: 0, 40 * ms: 2 * time.Second, 320 * ms: leastHold} {
+		var m Mover
+		var moved time.Duration
+		for began, at := time.Now(), time.Duration(0); at < time.Minute && moved == 0; at += 50 * ms {
+			if heir, move := m.Heir(began.Add(at), "a", []Candidate{{"b", 20 * ms}, {"a", own}}); move {
+				require.Equal(t, "b", heir)
+				moved = at
+			}
+		}
+		require.Equal(t, want, moved)
+	}
+}

@@ -1,0 +1,86 @@
+package ledger_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/pki/identity"
+)
+
+func awaitLead(cluster *ledgertest.Cluster, n *ledgertest.Node, leads bool) {
+	cluster.Await(func() error {
+		if cluster.Leader() == n != leads {
+			return errors.New("the lead has not moved")
+		}
+		return nil
+	})
+}
+
+func TestLeadLeavesAPreferredReplicaOnlyWhileItIsUnfit(t *testing.T) {
+	t.Parallel()
+	slow := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "/log/") {
+			time.Sleep(300 * time.Millisecond)
+		}
+		return nil
+	})
+	for name, fault := range map[string]func(n *ledgertest.Node, on bool){
+		"slow disk": func(n *ledgertest.Node, on bool) { n.Fault.Store(map[bool]*errorfs.InjectorFunc{true: &slow}[on]) },
+		"cut off":   (*ledgertest.Node).Hide,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := ledgertest.Start(t, 3)
+			l, chosen := startLoad(t, cluster), cluster.Followers()[0]
+			require.NoError(t, cluster.NewClient(identity.Ledger).Prefer(patient(t), chosen.Name))
+			awaitLead(cluster, chosen, true)
+			fault(chosen, true)
+			awaitLog(cluster, chosen, "handing the lead")
+			awaitLead(cluster, chosen, false)
+			l.progress()
+			fault(chosen, false)
+			awaitLead(cluster, chosen, true)
+			l.check()
+		})
+	}
+}
+
+func TestLeadLeavesAFarReplicaOnceItIsNotPreferred(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	operator, far := cluster.NewClient(identity.Ledger), cluster.Followers()[0]
+	require.ErrorIs(t, operator.Prefer(patient(t), "ledger-9"), ledger.ErrInvalid)
+	require.ErrorIs(t, cluster.Client().Prefer(patient(t), far.Name), ledger.ErrInvalid, "a coordinator may not")
+	far.Delay(10 * time.Millisecond)
+	require.NoError(t, operator.Prefer(patient(t), far.Name))
+	awaitLead(cluster, far, true)
+	require.NoError(t, operator.Prefer(patient(t), ""))
+	awaitLead(cluster, far, false)
+}
+
+// The client reaches only a replica with a full disk, which will not take the lead.
+func TestClientSavesThroughAnyReplicaThatHearsTheLeader(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	c, reached := cluster.Client(), cluster.Followers()[0]
+	reached.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
+	awaitProblem(cluster, reached, "the disk is full")
+	for _, n := range cluster.Nodes {
+		n.Hide(n != reached)
+		defer n.Hide(false)
+	}
+	for _, client := range []*ledger.Client{c, cluster.NewClient(identity.Coordinator)} {
+		saved := save(t, client, proposal(client, "north", "ann"))
+		all := audit(t, client)
+		require.Equal(t, saved, all[len(all)-1])
+	}
+	require.NotContains(t, reached.Log(), "became the leader")
+}

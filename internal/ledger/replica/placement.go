@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
+	"regioncheck/internal/ledger/rpc"
+)
+
+const (
+	// placeTicks is how often the network is looked at.
+	placeTicks = 2
+	// reportLife is how long a coordinator's report counts.
+	reportLife = time.Second
+	// syncSamples, one a tick, give the time of a write as their median. So one slow sync moves nothing.
+	syncSamples = 13
+	// preferredKey holds, in the catalog, the name of the replica that an operator wants to lead.
+	preferredKey = "ledger/preferred"
+)
+
+type timed[T any] struct {
+	value T
+	at    time.Time
+}
+
+// measurements are what a replica has been told of the network, and what it tells others.
+type measurements struct {
+	mu      sync.Mutex
+	beacons map[string]timed[*rpc.Beacon]
+	reports map[uint64]timed[placement.Coordinator]
+	own     placement.Replica
+	heirs   []string
+}
+
+func (m *measurements) hear(name string, b *rpc.Beacon) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.beacons[name] = (timed[*rpc.Beacon]{b, time.Now()}); b == nil {
+		delete(m.beacons, name)
+	}
+}
+
+// leader names the peer that is heard to lead in the given cluster and term, or is empty.
+func (m *measurements) leader(cluster, term uint64) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for name, b := range m.beacons {
+		if b.value.Leader && b.value.Cluster == cluster && b.value.Term == term && time.Since(b.at) < rpc.Silence {
+			return name
+		}
+	}
+	return ""
+}
+
+func (e *engine) report(_ *call, request []byte) ([]byte, error) {
+	report, err := rpc.DecodeReport(request)
+	if err != nil {
+		return nil, entry.ErrInvalid
+	}
+	e.measured.mu.Lock()
+	defer e.measured.mu.Unlock()
+	e.measured.reports[report.Client] = timed[placement.Coordinator]{report.Coordinator, time.Now()}
+	return nil, nil
+}
+
+// syncTimer measures how long writes wait for the disk. The loop owns it.
+type syncTimer struct {
+	queuedAt []time.Time // of each write that is not done
+	last     time.Duration
+	samples  [syncSamples]time.Duration
+}
+
+func (t *syncTimer) queued(writes int) {
+	for range writes {
+		t.queuedAt = append(t.queuedAt, time.Now())
+	}
+}
+
+func (t *syncTimer) done(writes int) {
+	t.last, t.queuedAt = time.Since(t.queuedAt[0]), t.queuedAt[writes:]
+}
+
+func (t *syncTimer) sample(tick int) {
+	if t.samples[tick%syncSamples] = t.last; len(t.queuedAt) > 0 {
+		t.samples[tick%syncSamples] = max(t.last, time.Since(t.queuedAt[0]))
+	}
+}
+
+func (t *syncTimer) median() time.Duration {
+	sorted := t.samples
+	slices.Sort(sorted[:])
+	return sorted[syncSamples/2]
+}
+
+// place gives the node the measured network. A leader hands over if another would do better.
+func (e *engine) place() {
+	if e.syncs.sample(e.ticks); e.ticks%placeTicks != 0 {
+		return
+	}
+	name, voters := e.cfg.Identity.Name, e.status.View.Voters()
+	own := placement.Replica{
+		Fit: !e.status.Recovering && !e.full() && e.damage.problem() == "", Sync: e.syncs.median(), RoundTrips: placement.RoundTrips{},
+	}
+	for peer, link := range e.peers.all() {
+		if roundTrip, heard := link.RoundTrip(); heard && slices.Contains(voters, peer) {
+			own.RoundTrips[peer] = roundTrip
+		}
+	}
+	trips := append(slices.Sorted(maps.Values(own.RoundTrips)), 0)
+	if quorum := e.status.View.Quorum(); quorum > 1 && len(trips) >= quorum {
+		e.proposals.window = 1 + int(trips[quorum-2]/entryGap)
+	}
+	network := placement.Network{Replicas: map[string]placement.Replica{name: own}, Quorum: e.status.View.Quorum()}
+	if e.status.Leader {
+		network.Preferred = e.preferred()
+	}
+
+	m, now := &e.measured, time.Now()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.own = own
+	for peer, b := range m.beacons {
+		if now.Sub(b.at) < rpc.Silence && b.value.Term == e.status.Term && slices.Contains(voters, peer) {
+			if network.Replicas[peer] = b.value.Measured; b.value.Leader {
+				m.heirs = b.value.Heirs
+			}
+		}
+	}
+	maps.DeleteFunc(m.reports, func(_ uint64, r timed[placement.Coordinator]) bool { return now.Sub(r.at) > reportLife })
+	for _, r := range m.reports {
+		network.Coordinators = append(network.Coordinators, r.value)
+	}
+	var ranked []placement.Candidate
+	if e.status.Leader {
+		ranked, m.heirs = network.Rank(), nil
+		for _, c := range ranked {
+			m.heirs = append(m.heirs, c.Name)
+		}
+	}
+	e.node.SetNetwork(slices.Max(trips), m.heirs)
+	if heir, move := e.mover.Heir(now, name, ranked); move && e.node.HandOverTo(heir) {
+		e.metrics.moves.Inc()
+		e.cfg.Log.Info("handing the lead to a replica that would save verdicts sooner", "to", heir, "costs", fmt.Sprint(ranked))
+	}
+}
+
+// preferred returns the operator's choice of leader, or "".
+func (e *engine) preferred() string {
+	if e.preference.Load() == nil || e.preference.Load().Rev != e.store.Applied().Rev {
+		choice := entry.Entry{Rev: e.store.Applied().Rev}
+		rows, err := e.store.Scan(entry.Range{From: preferredKey, To: preferredKey + "\x00"})
+		if e.failed(err) == nil && len(rows.Entries) > 0 {
+			choice.Value = rows.Entries[0].Value
+		}
+		e.preference.Store(&choice)
+	}
+	return string(e.preference.Load().Value)
+}
+
+// prefer saves the operator's choice of leader. An empty name withdraws it.
+func (e *engine) prefer(_ *call, request []byte) ([]byte, error) {
+	var id entry.TxnID
+	name := string(request[copy(id[:], request):])
+	txn := entry.Txn{Put: []entry.KV{{Key: preferredKey, Value: []byte(name)}}}
+	if voters := e.currentStatus().View.Voters(); name != "" && !slices.Contains(voters, name) {
+		return nil, fmt.Errorf("%w: %q is not one of the voters %v", entry.ErrInvalid, name, voters)
+	}
+	_, err := e.propose(entry.KindTxn, txn.Append(nil, id))
+	return nil, err
+}

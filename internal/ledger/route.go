@@ -1,0 +1,106 @@
+package ledger
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
+	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/pki/identity"
+)
+
+const reportEvery = 200 * time.Millisecond
+
+// chooseLeader returns the leader of the highest term.
+func (c *Client) chooseLeader() (leader *server) {
+	if c.leader.leads() && c.servers[c.leader.link.Addr()] == c.leader {
+		leader = c.leader
+	}
+	for _, s := range c.servers {
+		if s.leads() && (leader == nil || s.beacon.Term > leader.beacon.Term) {
+			leader = s
+		}
+	}
+	if leader == nil || c.replaced(leader) {
+		return nil
+	}
+	return leader
+}
+
+// replaced reports whether a replica in reach knows of a later history than this one's.
+func (c *Client) replaced(old *server) bool {
+	for _, s := range c.servers {
+		if s.beacon != nil && !s.beacon.Excluded && s.beacon.View.History.Replaces(entry.HistoryOf(old.beacon.Term)) {
+			return true
+		}
+	}
+	return false
+}
+
+// chooseRelay returns the nearest follower that hears a leader which this client does not, or nil.
+func (c *Client) chooseRelay(leader *server, now time.Time) (relay *server) {
+	nearest := time.Duration(0)
+	for _, s := range c.servers {
+		roundTrip, heard := s.link.RoundTrip()
+		// If this process was paused, the leader's beacons are only waiting to be read.
+		steady := now.Sub(s.steadyAt) >= 2*rpc.BeaconEvery
+		if !heard || !steady || s.beacon == nil || !s.beacon.Relays || c.id.Role != identity.Coordinator || c.replaced(s) ||
+			leader != nil && leader.beacon.Term >= s.beacon.Term && now.Sub(leader.heardAt) < rpc.Silence {
+			continue
+		}
+		if s == c.relay {
+			return s
+		}
+		if relay == nil || roundTrip < nearest {
+			relay, nearest = s, roundTrip
+		}
+	}
+	return relay
+}
+
+// route returns the link for a request, or nil, the kind to send on it, and a channel that closes when those change.
+func (c *Client) route(kind rpc.Kind) (*rpc.Link, rpc.Kind, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, sent := c.leader, kind
+	if c.relay != nil {
+		s, sent = c.relay, kind|rpc.Relayed
+	}
+	switch {
+	case s == nil:
+		return nil, sent, c.changed
+	case !kind.Bulk():
+		return s.link, sent, c.changed
+	case s.bulk == nil:
+		s.bulk = rpc.NewLink(c.id, s.link.Addr(), func(string, *rpc.Beacon) {})
+	}
+	return s.bulk, sent, c.changed
+}
+
+// report tells the leader how far each replica is, and how much this client saves, until it is closed.
+func (c *Client) report() {
+	ticker := time.NewTicker(reportEvery)
+	defer ticker.Stop()
+	for id := rand.Uint64(); ; {
+		select {
+		case <-ticker.C:
+		case <-c.closed:
+			return
+		}
+		report := rpc.Report{Client: id, Coordinator: placement.Coordinator{Weight: c.savedBytes.Swap(0), RoundTrips: placement.RoundTrips{}}}
+		c.mu.Lock()
+		for _, s := range c.servers {
+			if roundTrip, heard := s.link.RoundTrip(); heard && s.beacon != nil {
+				report.RoundTrips[s.name] = roundTrip
+			}
+		}
+		c.mu.Unlock()
+		if link, kind, changed := c.route(rpc.KindReport); link != nil {
+			ctx, cancel := context.WithTimeout(context.Background(), reportEvery)
+			_, _ = link.Call(ctx, changed, kind, report.Encode()) // the next will do
+			cancel()
+		}
+	}
+}

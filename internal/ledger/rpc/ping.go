@@ -1,0 +1,83 @@
+package rpc
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/ledger/placement"
+)
+
+const (
+	pingEvery = 100 * time.Millisecond
+	// A round trip is the least of so many pings, since a busy machine only adds to them.
+	pingsKept = 8
+	// Silence is how long a replica's beacons must be missing before it counts as out of reach.
+	Silence = 4 * BeaconEvery
+)
+
+// ping measures the round trip until the session ends.
+func (l *Link) ping(ctx context.Context, s *session) {
+	for pings := make([]time.Duration, 0, pingsKept+1); ; {
+		began := time.Now()
+		if _, err := l.exchange(ctx, s, nil, Frame{Kind: KindPing}); err != nil {
+			return
+		}
+		if pings = append(pings, time.Since(began)); len(pings) > pingsKept {
+			pings = slices.Delete(pings, 0, 1)
+		}
+		l.mu.Lock()
+		s.roundTrip = slices.Min(pings)
+		l.mu.Unlock()
+		_ = sleep.For(ctx, pingEvery) // the next exchange fails too
+	}
+}
+
+// RoundTrip returns the measured round trip, unless the replica is silent.
+func (l *Link) RoundTrip() (time.Duration, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := l.session; s != nil && s.roundTrip > 0 && time.Since(s.heardAt) < Silence {
+		return s.roundTrip, true
+	}
+	return 0, false
+}
+
+// A Report is the request of KindReport: what a coordinator has measured.
+type Report struct {
+	// Client tells one client's reports from another's.
+	Client uint64
+	placement.Coordinator
+}
+
+// Encode returns the request's payload.
+func (r Report) Encode() []byte {
+	return appendRoundTrips(codec.AppendUvarints(nil, r.Client, r.Weight), r.RoundTrips)
+}
+
+// DecodeReport reads what Encode wrote.
+func DecodeReport(payload []byte) (Report, error) {
+	r := codec.NewReader(payload)
+	report := Report{r.Uvarint(), placement.Coordinator{Weight: r.Uvarint(), RoundTrips: readRoundTrips(&r)}}
+	return report, r.Close()
+}
+
+func appendRoundTrips(b []byte, trips placement.RoundTrips) []byte {
+	return codec.AppendList(b, slices.Sorted(maps.Keys(trips)), func(b []byte, name string) []byte {
+		return codec.AppendUvarints(codec.AppendBytes(b, name), uint64(trips[name]))
+	})
+}
+
+func readRoundTrips(r *codec.Reader) placement.RoundTrips {
+	trips := placement.RoundTrips{}
+	names := codec.List(r, func() string {
+		name := string(r.Bytes())
+		trips[name] = time.Duration(r.Uvarint())
+		return name
+	})
+	r.Require(len(names) == len(trips) && slices.IsSorted(names))
+	return trips
+}
