@@ -1,6 +1,7 @@
 package labtest
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -22,6 +23,7 @@ func Program(tb testing.TB, name string) string {
 }
 
 // built builds both programs into bin/test. Every package's tests share that folder, so only the first has to link.
+// A build with a planted bug must not share it, and names another in LABTEST_PROGRAMS.
 var built = sync.OnceValues(func() (string, error) {
 	listed, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f",
 		`{{if and .Module .Module.Main}}{{.Module.Dir}}{{"\t"}}{{.Dir}}{{end}}`, "regioncheck/cmd/...").Output()
@@ -37,7 +39,7 @@ var built = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	dir := filepath.Join(root, "bin", "test")
+	dir := cmp.Or(os.Getenv("LABTEST_PROGRAMS"), filepath.Join(root, "bin", "test"))
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}

@@ -30,11 +30,12 @@ func (t *tester) try(b bug) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	clean, _ := t.clean.LoadOrStore(b.test, sync.OnceValues(func() ([]byte, error) { return goTest(b.test, "") }))
+	clean, _ := t.clean.LoadOrStore(b.test, sync.OnceValues(func() ([]byte, error) { return goTest(b.test) }))
 	if output, err := clean.(func() ([]byte, error))(); err != nil {
 		return "", fmt.Errorf("the test fails with no bug planted:\n%s", output)
 	}
-	output, err := goTest(b.test, "-overlay="+overlay)
+	// The flag is in the environment, so that the programs that a test builds have the bug too.
+	output, err := goTest(b.test, "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "LABTEST_PROGRAMS="+dir)
 	if err == nil {
 		return "", errors.New("it survives go test " + b.test)
 	}
@@ -63,9 +64,8 @@ func writeOverlay(b bug, dir string) (string, error) {
 	return overlay, errors.Join(err, os.WriteFile(changed, []byte(planted), 0o600), os.WriteFile(overlay, index, 0o600))
 }
 
-// goTest passes flags in the environment, so that the programs that a test builds have the bug too.
-func goTest(arguments, flags string) ([]byte, error) {
+func goTest(arguments string, environment ...string) ([]byte, error) {
 	command := exec.Command("go", append([]string{"test", "-vet=off", "-failfast", "-timeout=3m"}, strings.Fields(arguments)...)...)
-	command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+flags)
+	command.Env = append(os.Environ(), environment...)
 	return command.CombinedOutput()
 }
