@@ -89,7 +89,9 @@ export class Client {
 
   /** Asks for a challenge. It does not wait out a retry-later: whether to is the caller's choice. */
   challenge(ask: Ask): Promise<Challenge> {
-    return this.#asks.add(JSON.stringify(ask));
+    // JSON would drop an address that is undefined, and its check with it. The service refuses null.
+    const address = "expect_address" in ask && { expect_address: ask.expect_address ?? null };
+    return this.#asks.add(JSON.stringify({ ...ask, ...address }));
   }
 
   /**
