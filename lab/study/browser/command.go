@@ -33,7 +33,7 @@ type options struct {
 	bettors  int
 	slow     float64
 	fresh    bool
-	sdk      string
+	sdks     []string
 }
 
 // Command returns `regionlab browser`.
@@ -67,7 +67,7 @@ to themselves and the link one. It needs certutil, of libnss3-tools, and the bro
 	flags.IntVar(&o.bettors, "bettors", 500, "how many to draw")
 	flags.Float64Var(&o.slow, "slow", 1, "multiply every delay, which hides what a browser adds")
 	flags.BoolVar(&o.fresh, "fresh", false, "start a new prover for each check, as a new page does")
-	flags.StringVar(&o.sdk, "sdk", "sdk/typescript/dist/browser", "the `folder` of the built browser prover")
+	flags.StringSliceVar(&o.sdks, "sdk", []string{"sdk/typescript/dist/browser"}, "the `folder` of the built browser prover, or several to compare")
 	return command
 }
 
@@ -111,12 +111,18 @@ func (o options) run(ctx context.Context, s *scenario.Scenario, out io.Writer) (
 	defer st.client.Close()
 	browsers := map[string]*browser{}
 	for _, name := range o.browsers {
-		b, err := launch(ctx, kinds[name], cores, filepath.Join(dir, name), lab.CAFile, o.sdk)
-		if err != nil {
-			return err
+		for _, sdk := range o.sdks {
+			b, err := launch(ctx, kinds[name], cores, filepath.Join(dir, fmt.Sprint(len(st.provers))), lab.CAFile, sdk)
+			if err != nil {
+				return err
+			}
+			defer b.close()
+			label := name
+			if len(o.sdks) > 1 {
+				label += " " + sdk
+			}
+			browsers[label], st.provers = b, append(st.provers, inBrowser(label, b, o.fresh))
 		}
-		defer b.close()
-		browsers[name], st.provers = b, append(st.provers, inBrowser(name, b, o.fresh))
 	}
 	time.Sleep(3 * time.Second) // for the browsers to finish starting
 	cpu := map[string]time.Duration{}
