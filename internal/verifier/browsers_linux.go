@@ -18,6 +18,7 @@ type browsers struct {
 	listener *stamp.Listener
 	loops    []*websocket.Loop
 	inUse    int // the first so many take new connections
+	ballast  []byte
 }
 
 func listenForBrowsers(v *Verifier) (*browsers, error) {
@@ -95,10 +96,22 @@ func (b *browsers) run(ctx context.Context, loop *websocket.Loop) {
 		cores, needed := e.worked(now-since, 0)
 		if since = now; loop == b.loops[0] {
 			b.cores.adjust(now, cores > crowded)
+			b.spaceCollections(cores)
 			if err := b.use(needed); err != nil {
 				b.cfg.Log.Warn("cannot spread browsers over more cores", "error", err)
 			}
 		}
+	}
+}
+
+// spaceCollections holds memory that is never touched while there is much to do. A handshake leaves 40 KB of garbage,
+// so with a small heap the collector would run every hundred handshakes.
+func (b *browsers) spaceCollections(cores float64) {
+	switch {
+	case cores < crowded/4:
+		b.ballast = nil
+	case cores > crowded && b.ballast == nil:
+		b.ballast = make([]byte, 24<<20)
 	}
 }
 
