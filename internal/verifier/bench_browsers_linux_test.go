@@ -77,7 +77,7 @@ func BenchmarkBrowsers(b *testing.B) {
 		require.NoError(b, unix.SchedSetaffinity(id, &cores))
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
-	for _, rate := range []float64{30, 500, 1000, 2000, 3000, 4000, 4500, 5000, 12000} {
+	for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 4500, 5000, 12000} {
 		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) { benchmarkBrowsers(b, core, rate) })
 	}
 }
@@ -146,9 +146,6 @@ func benchmarkBrowsers(b *testing.B, core int, rate float64) {
 func browse(site childState) (added time.Duration, measured bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	if os.Getenv("WEBTRANSPORT") != "" {
-		return 0, browseDatagrams(ctx, site)
-	}
 	stamped := new(stampedConn)
 	transport := &http.Transport{DialContext: stamped.dial, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
 	conn, _, err := websocket.Dial(ctx, "wss://"+site.Addr.String(), &websocket.DialOptions{ //nolint:bodyclose // Dial does

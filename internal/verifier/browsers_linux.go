@@ -10,7 +10,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/verifier/stamp"
 	"regioncheck/internal/verifier/websocket"
-	"regioncheck/internal/verifier/webtransport"
 )
 
 // browsers serves WebSocket, with a loop for each core that the load needs.
@@ -54,11 +53,6 @@ func (b *browsers) serve(ctx context.Context) (err error) {
 	for _, loop := range b.loops {
 		running.Go(func() { b.run(ctx, loop) })
 	}
-	running.Go(func() {
-		if err := webtransport.Serve(ctx, b.addr(), e.clock, 2*e.life, e.serveSession); err != nil {
-			b.cfg.Log.Warn("cannot serve WebTransport", "error", err)
-		}
-	})
 	<-ctx.Done()
 	for _, loop := range b.loops {
 		loop.Wake()

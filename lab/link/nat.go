@@ -61,11 +61,7 @@ func (n *nat) open(to *member, actual netip.AddrPort) (addr netip.AddrPort, err 
 		g := n.gates[actual]
 		if g == nil {
 			g = &gate{index: len(n.all), to: to, actual: actual}
-			host := localhost
-			if actual.Addr().IsLoopback() {
-				host = actual.Addr()
-			}
-			g.socket, err = n.line.listen(netip.AddrPortFrom(host, 0), func(packet []byte, from netip.AddrPort, arrived Time) {
+			g.socket, err = n.line.listen(netip.AddrPortFrom(localhost, 0), func(packet []byte, from netip.AddrPort, arrived Time) {
 				if f := n.flowOf(from, actual); f != nil {
 					f.carry(g, outward, packet, arrived)
 				}

@@ -77,15 +77,6 @@ func (s *Streams) read() Reading {
 	return r
 }
 
-// Arrival converts the stamp of a datagram that has just been read. Without one it reads the clock.
-func (s *Streams) Arrival(stamp time.Duration) time.Duration {
-	now := s.read().Before
-	if offset, known := s.history.offsetSince(stamp); known && stamp != 0 {
-		return min(now, stamp+offset)
-	}
-	return now
-}
-
 // Stream is one TCP connection. Where a call would block, it fails with EAGAIN.
 type Stream struct {
 	FD     int

@@ -99,7 +99,7 @@ func (s *study) check(ctx context.Context, t *tally, ask api.Ask, path link.Path
 		return err
 	}
 	for i := range challenge.Verifiers {
-		if err := redirect(ctx, relay, &challenge.Verifiers[i]); err != nil {
+		if err := redirect(relay, &challenge.Verifiers[i]); err != nil {
 			return err
 		}
 	}
@@ -117,7 +117,7 @@ func (s *study) check(ctx context.Context, t *tally, ask api.Ask, path link.Path
 	return s.noteDiscs(t, path, verdict.Evidence.Measurements)
 }
 
-func redirect(ctx context.Context, relay *link.Relay, target *api.Target) error {
+func redirect(relay *link.Relay, target *api.Target) error {
 	udp, err := relay.UDP(target.ID, netip.MustParseAddrPort(target.UDP))
 	if err != nil {
 		return err
@@ -126,12 +126,9 @@ func redirect(ctx context.Context, relay *link.Relay, target *api.Target) error 
 	if err != nil {
 		return err
 	}
-	actual := socket.Host
-	if socket.Host, err = relay.TCP(target.ID, actual); err != nil {
-		return err
-	}
+	socket.Host, err = relay.TCP(target.ID, socket.Host)
 	target.UDP, target.WebSocket = udp.String(), socket.String()
-	return offerWebTransport(ctx, relay, target, actual)
+	return err
 }
 
 func (s *study) noteDiscs(t *tally, path link.Path, measurements []api.Measurement) error {

@@ -1,5 +1,4 @@
 import type { Target } from "../api.js";
-import { Datagrams, preferDatagrams } from "./datagrams.js";
 import type { SubjectKey } from "./key.js";
 import { type Bytes, fromBase64, type Probe, subprotocol, Wire } from "./wire.js";
 
@@ -18,7 +17,7 @@ export class Exchange {
 
   readonly #wire: Wire;
   readonly #hello: Bytes;
-  readonly #socket: Datagrams;
+  readonly #socket: WebSocket;
   #answered = 0;
 
   /** Starts to connect. `changed` is called whenever the fields above may have changed, though not by `begin`. */
@@ -31,11 +30,7 @@ export class Exchange {
     this.#wire = new Wire(challenge, target.id);
     this.#hello = this.#wire.hello(key.publicKey, fromBase64(target.pass));
     this.dueAt = performance.now() + (handshakeTrips * target.expect_us) / 1000;
-    const offer = new URL(target.websocket).searchParams;
-    this.#socket =
-      preferDatagrams && offer.has("webtransport")
-        ? new Datagrams(offer, target.expect_us / 1000)
-        : (new WebSocket(target.websocket, subprotocol) as unknown as Datagrams);
+    this.#socket = new WebSocket(target.websocket, subprotocol);
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
       this.#heard();
