@@ -1,20 +1,19 @@
 package coordinator
 
 import (
-	"sync"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/gather"
 	"regioncheck/internal/coordinator/web"
 )
 
-// serveBatch answers a JSON array of requests with an array of their results. handle gets the
-// items that are well formed, so a bad one costs the others nothing.
-func serveBatch[In, Out any](r *web.Request, handle func([]*In) []gather.Result[*Out]) (any, error) {
-	items, err := r.DecodeList(api.MaxBatch, api.MaxBatch*(api.MaxCheckBytes+1)+1)
-	if err != nil {
-		return nil, err
-	}
+func decodeBatch(r *web.Request) ([]jsontext.Value, error) {
+	return r.DecodeList(api.MaxBatch, api.MaxBatch*(api.MaxCheckBytes+1)+1)
+}
+
+// answerBatch returns a result for each item. handle gets those that are well formed, so a bad one costs the others nothing.
+func answerBatch[In, Out any](items []jsontext.Value, handle func([]*In) []gather.Result[*Out]) []api.Result[Out] {
 	results := make([]api.Result[Out], len(items))
 	inputs, places := make([]*In, 0, len(items)), make([]*api.Result[Out], 0, len(items))
 	for i, item := range items {
@@ -32,32 +31,27 @@ func serveBatch[In, Out any](r *web.Request, handle func([]*In) []gather.Result[
 			places[i].Problem = web.ProblemOf(result.Err)
 		}
 	}
-	return results, nil
+	return results
 }
 
 func (c *Coordinator) postChallenges(r *web.Request) (any, error) {
 	if err := r.NeedTenant(); err != nil {
 		return nil, err
 	}
-	return serveBatch(r, func(asks []*api.Ask) []gather.Result[*api.Challenge] {
-		results := make([]gather.Result[*api.Challenge], len(asks))
-		for i, ask := range asks {
-			results[i].Value, results[i].Err = c.Issue(r.Context(), r.Tenant, ask)
-		}
-		return results
-	})
+	items, err := decodeBatch(r)
+	if err == nil {
+		err = c.refuseUnread(r.Tenant, len(items))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answerBatch(items, func(asks []*api.Ask) []offer { return c.issueAll(r.Context(), r.Tenant, asks) }), nil
 }
 
 func (c *Coordinator) postVerdicts(r *web.Request) (any, error) {
-	return serveBatch(r, func(submissions []*api.Submission) []answer {
-		answers := c.submitAll(submissions)
-		var again sync.WaitGroup
-		for i := range answers {
-			if a := &answers[i]; c.fetchedShape(r.Context(), a.Err) {
-				again.Go(func() { a.Value, a.Err = c.Submit(r.Context(), submissions[i]) })
-			}
-		}
-		again.Wait()
-		return answers
-	})
+	items, err := decodeBatch(r)
+	if err != nil {
+		return nil, err
+	}
+	return answerBatch(items, func(submissions []*api.Submission) []answer { return c.submitAll(r.Context(), submissions) }), nil
 }

@@ -5,6 +5,7 @@ package coordinator
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -14,6 +15,7 @@ import (
 	"regioncheck/internal/base/gather"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/admit"
+	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/ledger"
@@ -26,7 +28,13 @@ type Ledger interface {
 	SaveAll(ctx context.Context, proposals []ledger.Proposal) []ledger.Result
 	Find(ctx context.Context, id wire.ChallengeID) (ledger.Saved, bool, error)
 	Now() ledger.Instant
-	Pressure() float64
+}
+
+// Roster is the part of a roster.Roster that a check needs.
+type Roster interface {
+	Ready() bool
+	NoLater(dateMs int64) (int64, error)
+	Verifier(name string) roster.Verifier
 }
 
 // Config holds what a coordinator works with. Whoever made each part keeps it running.
@@ -34,7 +42,7 @@ type Config struct {
 	Ledger  Ledger
 	Catalog *catalog.Catalog
 	Keys    *keyring.Ring
-	Roster  *roster.Roster
+	Roster  Roster
 	Reach   *reach.Monitor
 	Metrics prometheus.Registerer
 }
@@ -42,12 +50,13 @@ type Config struct {
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
 	Config
-	gate        *admit.Gate
-	processor   *processor
-	metrics     *metrics
-	repeats     repeats
-	submissions gather.Gatherer[*api.Submission, *api.Verdict]
-	waiting     atomic.Int64 // submissions that are not answered yet
+	gate    *admit.Gate
+	queue   *queue.Queue
+	metrics *metrics
+	repeats repeats
+	saves   gather.Gatherer[[]*pending, struct{}]
+	backlog backlog
+	waiting atomic.Int64 // submissions that are not answered yet
 
 	fleet     atomic.Pointer[fleet]
 	refreshed sync.Mutex
@@ -56,13 +65,11 @@ type Coordinator struct {
 
 // New returns a coordinator. Mount gives it routes.
 func New(config Config) *Coordinator {
-	c := &Coordinator{Config: config, processor: newProcessor(), metrics: newMetrics(config.Metrics)}
-	c.submissions.Pace, c.submissions.Most, c.submissions.Run = submitPace, api.MaxBatch, c.submitAll
-	c.gate = admit.New(admit.Config{Pressure: func() float64 {
-		pressure := max(c.processor.read(), c.Ledger.Pressure())
-		c.metrics.pressure.Set(pressure)
-		return pressure
-	}})
+	c := &Coordinator{Config: config, queue: queue.New(runtime.GOMAXPROCS(0), queue.AfterPendingReads)}
+	c.metrics = newMetrics(config.Metrics, func() float64 { return max(c.queue.Load(), c.backlog.load()) })
+	c.gate = admit.New(admit.Config{Pressure: c.backlog.load})
+	c.saves.Pace, c.saves.Most, c.saves.Run = savePace, api.MaxBatch, c.judgeAndSave
+	c.saves.Size = func(request []*pending) int { return len(request) }
 	return c
 }
 

@@ -23,7 +23,7 @@ type listed struct {
 	*record.Verifier
 	id     challenge.ListingID
 	entry  string // its id in the catalog
-	member *roster.Member
+	member roster.Verifier
 }
 
 // candidate is a verifier that new challenges may name.
@@ -63,7 +63,7 @@ func (c *Coordinator) listing(snapshot *catalog.Snapshot, id challenge.ListingID
 	if err != nil {
 		return nil, err
 	}
-	known, _ := c.listings.LoadOrStore(id, &listed{verifier, id, id.String(), c.Roster.Member(entry.Verifier)})
+	known, _ := c.listings.LoadOrStore(id, &listed{verifier, id, id.String(), c.Roster.Verifier(entry.Verifier)})
 	return known.(*listed), nil
 }
 

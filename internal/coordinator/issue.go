@@ -4,30 +4,74 @@ import (
 	"context"
 	"crypto/rand"
 	mathrand "math/rand/v2"
+	"slices"
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/gather"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/admit"
 	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/challenge"
 )
 
-// Issue returns a new challenge for the tenant's ask. It stores nothing.
-func (c *Coordinator) Issue(ctx context.Context, tenant string, ask *api.Ask) (*api.Challenge, error) {
-	issued, err := c.issue(ctx, tenant, ask)
-	region := ask.Region
-	if _, known := catalog.RegionFor(c.Catalog.Snapshot(), tenant, region); !known {
-		region = "" // or a caller could make any number of series
-	}
-	c.metrics.countAsk(tenant, region, err)
-	return issued, err
+type offer = gather.Result[*api.Challenge]
+
+// admitted is an ask that has passed every test that is cheap or may have to wait.
+type admitted struct {
+	*api.Ask
+	tenant string
+	fresh  uint32 // the tenant's FreshSeconds
+	plan   *plan
+	now    ledger.Instant
 }
 
-func (c *Coordinator) issue(ctx context.Context, tenantName string, ask *api.Ask) (*api.Challenge, error) {
+// Issue returns a new challenge for the tenant's ask. It stores nothing.
+func (c *Coordinator) Issue(ctx context.Context, tenant string, ask *api.Ask) (*api.Challenge, error) {
+	o := c.issueAll(ctx, tenant, []*api.Ask{ask})[0]
+	return o.Value, o.Err
+}
+
+// issueAll answers each ask as if it came alone. They share one place in the queue.
+func (c *Coordinator) issueAll(ctx context.Context, tenant string, asks []*api.Ask) []offer {
+	offers, accepted := make([]offer, len(asks)), make([]*admitted, len(asks))
+	for i, ask := range asks {
+		accepted[i], offers[i].Err = c.admit(ctx, tenant, ask)
+	}
+	if slices.ContainsFunc(accepted, func(a *admitted) bool { return a != nil }) {
+		c.queue.Ask(func() {
+			for i, a := range accepted {
+				if a != nil {
+					offers[i].Value, offers[i].Err = c.issue(a)
+				}
+			}
+		})
+	}
+	for i, ask := range asks {
+		region := ask.Region
+		if _, known := catalog.RegionFor(c.Catalog.Snapshot(), tenant, region); !known {
+			region = "" // or a caller could make any number of series
+		}
+		c.metrics.countAsks(tenant, region, offers[i].Err, 1)
+	}
+	return offers
+}
+
+// refuseUnread refuses a request's asks if there is no room for any. In a flood, decoding them would be most of the work.
+func (c *Coordinator) refuseUnread(tenant string, asks int) error {
+	if c.queue.HasRoom(tenant) {
+		return nil
+	}
+	problem := problemOf(admit.Refuse(admit.CoordinatorBusy, 0))
+	c.metrics.countAsks(tenant, "", problem, asks)
+	return problem
+}
+
+func (c *Coordinator) admit(ctx context.Context, tenantName string, ask *api.Ask) (*admitted, error) {
 	if err := checkAsk(ask); err != nil {
 		return nil, err
 	}
@@ -48,9 +92,16 @@ func (c *Coordinator) issue(ctx context.Context, tenantName string, ask *api.Ask
 	}
 	// Admission comes before everything costly, so that refusing is cheap.
 	if refusal := c.gate.Admit(tenantName, ask.Subject, tenant.SubjectRate); refusal.Refused() {
-		c.processor.note(refusal)
 		return nil, problemOf(refusal)
 	}
+	if !c.queue.Admit(tenantName) {
+		return nil, problemOf(admit.Refuse(admit.CoordinatorBusy, 0))
+	}
+	return &admitted{ask, tenantName, tenant.FreshSeconds, plan, now}, nil
+}
+
+func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
+	ask, plan := a.Ask, a.plan
 	terms, err := termsOf(ask)
 	if err != nil {
 		return nil, err
@@ -59,21 +110,21 @@ func (c *Coordinator) issue(ctx context.Context, tenantName string, ask *api.Ask
 	if err != nil {
 		return nil, err
 	}
-	members := make([]*roster.Member, len(seats))
+	members := make([]roster.Verifier, len(seats))
 	terms.Picks = make([]challenge.Pick, len(seats))
 	for i, seat := range seats {
 		v := plan.candidates[seat.Index]
 		members[i] = v.member
 		terms.Picks[i] = challenge.Pick{Verifier: v.Listing.Verifier, Listing: v.id, Run: seat.lease.Run, Clock: seat.lease.Clock}
 	}
-	priority, refusal := admit.Place(c.gate, tenantName, members)
+	priority, refusal := admit.Place(c.gate, a.tenant, members)
 	if refusal.Refused() {
 		return nil, problemOf(refusal)
 	}
 	_, _ = rand.Read(terms.Random[:]) // never fails
-	terms.Tenant, terms.FreshSeconds = tenantName, freshSeconds(ask, tenant.FreshSeconds)
+	terms.Tenant, terms.FreshSeconds = a.tenant, freshSeconds(ask, a.fresh)
 	terms.RegionHash, terms.Speed = plan.region.Hash(), plan.speed
-	terms.Epoch, terms.IssuedMs = now.Epoch, now.Ms
+	terms.Epoch, terms.IssuedMs = a.now.Epoch, a.now.Ms
 	return c.present(challenge.New(terms), plan, seats, priority), nil
 }
 
@@ -149,7 +200,7 @@ func problemOf(refusal admit.Refusal) *api.Problem {
 	case admit.SubjectLimit:
 		return api.RetryLater(api.CodeSubjectLimit, refusal.RetryAfter, "this subject asks for challenges too often")
 	case admit.VerifiersBusy:
-		return api.RetryLater(api.CodeOverloaded, refusal.RetryAfter, "the verifiers round this region are full")
+		return api.RetryLater(api.CodeOverloaded, refusal.RetryAfter, "the verifiers around this region are full")
 	default:
 		return api.RetryLater(api.CodeOverloaded, refusal.RetryAfter, "the service is full")
 	}

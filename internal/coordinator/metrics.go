@@ -17,14 +17,16 @@ type metrics struct {
 	verdicts    *prometheus.CounterVec
 	discards    *prometheus.CounterVec
 	wait        prometheus.Histogram
-	pressure    prometheus.Gauge
 }
 
-func newMetrics(registerer prometheus.Registerer) *metrics {
+func newMetrics(registerer prometheus.Registerer, pressure func() float64) *metrics {
 	factory := promauto.With(registerer)
 	counter := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: "regioncheck_" + name, Help: help}, labels)
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "regioncheck_coordinator_pressure", Help: "The wait for the coordinator's cores or for the ledger, where 1 is too long.",
+	}, pressure)
 	return &metrics{
 		asks: counter("asks_total", "Requests for a challenge, by ok or the problem's code.", "tenant", "region", "result"),
 		submissions: counter("submissions_total",
@@ -37,14 +39,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "regioncheck_submission_seconds", Help: "Time from a submission to its answer.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13),
 		}),
-		pressure: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "regioncheck_coordinator_pressure", Help: "Load on the coordinator or the ledger, where 1 is full.",
-		}),
 	}
 }
 
-func (m *metrics) countAsk(tenant, region string, err error) {
-	m.asks.WithLabelValues(tenant, region, resultOf(err)).Inc()
+func (m *metrics) countAsks(tenant, region string, err error, count int) {
+	m.asks.WithLabelValues(tenant, region, resultOf(err)).Add(float64(count))
 }
 
 func (m *metrics) countSubmission(wait time.Duration, err error) {

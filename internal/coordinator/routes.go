@@ -31,6 +31,9 @@ func (c *Coordinator) postChallenge(r *web.Request) (any, error) {
 	if err := r.NeedTenant(); err != nil {
 		return nil, err
 	}
+	if err := c.refuseUnread(r.Tenant, 1); err != nil {
+		return nil, err
+	}
 	var ask api.Ask
 	if err := r.Decode(&ask, api.MaxCheckBytes); err != nil {
 		return nil, err

@@ -13,63 +13,47 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/challenge"
-	"regioncheck/internal/protocol/record"
 )
 
-const (
-	// ledgerWait outlasts the election of a new leader.
-	ledgerWait = 1500 * time.Millisecond
-	// maxWaiting bounds the memory of submissions that wait for the ledger.
-	maxWaiting = 50_000
-	// submitPace is the most that a submission sent alone waits for others to be checked with.
-	submitPace = 2 * time.Millisecond
-)
+// maxWaiting bounds the memory of submissions that wait for the ledger.
+const maxWaiting = 50_000
 
 type answer = gather.Result[*api.Verdict]
-
-// pending is a submission on its way to the ledger.
-type pending struct {
-	record.Case
-	withEvidence bool
-	answer       *answer
-}
 
 // Submit returns the challenge's one verdict: the one already saved, or else the one that these
 // reports earn, once a majority of replicas has it.
 func (c *Coordinator) Submit(ctx context.Context, submission *api.Submission) (*api.Verdict, error) {
-	saved, err := c.submissions.Do(ctx, submission)
-	if c.fetchedShape(ctx, err) {
-		return c.submissions.Do(ctx, submission)
-	}
-	return saved, err
+	a := c.submitAll(ctx, []*api.Submission{submission})[0]
+	return a.Value, a.Err
 }
 
-// submitAll answers each submission as if it came alone. Together their signatures are cheaper to check.
-func (c *Coordinator) submitAll(submissions []*api.Submission) []answer {
-	ctx, cancel := context.WithTimeout(context.Background(), ledgerWait)
-	defer cancel()
+// submitAll answers each submission as if it came alone.
+func (c *Coordinator) submitAll(ctx context.Context, submissions []*api.Submission) []answer {
 	began, answers := time.Now(), make([]answer, len(submissions))
 	full := c.waiting.Add(int64(len(submissions))) > maxWaiting
 	defer c.waiting.Add(-int64(len(submissions)))
 
 	var lookups sync.WaitGroup
-	ready := make([]pending, 0, len(submissions))
+	ready, places := make([]*pending, 0, len(submissions)), make([]int, 0, len(submissions))
 	for i, submission := range submissions {
 		terms, err := c.open(submission.Token, full)
 		if err != nil {
 			answers[i].Err = err
-		} else if hearing, err := c.prepare(ctx, terms, submission.Reports); err != nil {
+		} else if prepared, err := c.prepare(ctx, terms, submission.Reports); err != nil {
 			lookups.Go(func() { answers[i].Value, answers[i].Err = c.savedOr(ctx, &terms, submission.WithEvidence, err) })
 		} else {
-			ready = append(ready, pending{hearing, submission.WithEvidence, &answers[i]})
+			ready, places = append(ready, &pending{Case: prepared}), append(places, i)
 		}
 	}
-	c.judgeAndSave(ready)
+	if len(ready) > 0 {
+		_, _ = c.saves.Do(context.WithoutCancel(ctx), ready) // each has its own result
+	}
+	for n, i := range places {
+		answers[i].Value, answers[i].Err = c.conclude(ready[n], submissions[i].WithEvidence)
+	}
 	lookups.Wait()
 	for _, a := range answers {
-		if _, again := errors.AsType[*shapeNeededError](a.Err); !again {
-			c.metrics.countSubmission(time.Since(began), a.Err)
-		}
+		c.metrics.countSubmission(time.Since(began), a.Err)
 	}
 	return answers
 }
@@ -93,6 +77,8 @@ func (c *Coordinator) open(token string, full bool) (challenge.Challenge, error)
 
 // savedOr returns the challenge's saved verdict, or with none the obstacle to judging it now.
 func (c *Coordinator) savedOr(ctx context.Context, terms *challenge.Challenge, withEvidence bool, obstacle error) (*api.Verdict, error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerWait)
+	defer cancel()
 	saved, found, err := c.Ledger.Find(ctx, terms.ID)
 	if err != nil {
 		return nil, err
@@ -103,32 +89,9 @@ func (c *Coordinator) savedOr(ctx context.Context, terms *challenge.Challenge, w
 	return verdict.Of(saved, nil, c.Keys, withEvidence)
 }
 
-func (c *Coordinator) judgeAndSave(batch []pending) {
-	if len(batch) == 0 {
-		return
-	}
-	cases, proposals := make([]record.Case, len(batch)), make([]ledger.Proposal, len(batch))
-	for i, p := range batch {
-		cases[i] = p.Case
-	}
-	c.processor.turns.take(func() { record.Decide(cases...) })
-	for i, p := range batch {
-		terms := &p.Record.Challenge
-		proposals[i] = ledger.Proposal{
-			ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject,
-			Epoch: terms.Epoch, ExpiresMs: terms.ExpiresMs(), Body: p.Record.Encode(),
-		}
-	}
-	// The wait for a turn is not the ledger's, and must not waste the judging.
-	ctx, cancel := context.WithTimeout(context.Background(), ledgerWait)
-	defer cancel()
-	for i, result := range c.Ledger.SaveAll(ctx, proposals) {
-		batch[i].answer.Value, batch[i].answer.Err = c.conclude(batch[i], proposals[i].Body, result)
-	}
-}
-
 // conclude signs what the ledger holds, whoever proposed it.
-func (c *Coordinator) conclude(p pending, proposed []byte, result ledger.Result) (*api.Verdict, error) {
+func (c *Coordinator) conclude(p *pending, withEvidence bool) (*api.Verdict, error) {
+	result := p.result
 	if errors.Is(result.Err, ledger.ErrExpired) {
 		return nil, api.Refuse(api.CodeExpired,
 			"the challenge has no verdict, and is over %v old or from before the ledger last set its time: ask for a new one", api.ChallengeLife)
@@ -140,8 +103,8 @@ func (c *Coordinator) conclude(p pending, proposed []byte, result ledger.Result)
 		c.metrics.countVerdict(p.Record)
 		c.doubt(p.Record)
 	}
-	if !bytes.Equal(result.Saved.Body, proposed) {
+	if !bytes.Equal(result.Saved.Body, p.proposed) {
 		p.Record = nil
 	}
-	return verdict.Of(result.Saved, p.Record, c.Keys, p.withEvidence)
+	return verdict.Of(result.Saved, p.Record, c.Keys, withEvidence)
 }

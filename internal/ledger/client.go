@@ -28,7 +28,6 @@ type Client struct {
 	id     *identity.Identity
 	seeds  []string
 	closed chan struct{}
-	saves  batcher
 	memory memory
 	// savedBytes counts saves since the last report.
 	savedBytes atomic.Uint64
@@ -61,7 +60,6 @@ func NewClient(id *identity.Identity, addrs []string) *Client {
 		id: id, seeds: slices.Clone(addrs), closed: make(chan struct{}),
 		servers: map[string]*server{}, changed: make(chan struct{}),
 	}
-	c.saves.start(c)
 	if len(addrs) > 0 && id.Role == identity.Coordinator {
 		go c.report()
 	}

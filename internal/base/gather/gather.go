@@ -7,28 +7,35 @@ import (
 	"time"
 )
 
+// burst is how many batches can start back to back after a quiet time.
+const burst = 8
+
 // Result is one call's outcome.
 type Result[T any] struct {
 	Value T
 	Err   error
 }
 
-// Gatherer starts at most one batch in each Pace, unless one fills sooner. So a lone call waits
-// for nothing, and no call waits for another batch to finish. Set the fields before the first Do.
+// Gatherer starts one batch in each Pace on average, and more only if they fill. So calls that come
+// less often than that go alone and at once, even in clumps, and batches grow with the load. No call
+// waits longer than Pace, or for another batch to finish. Set the fields before the first Do.
 type Gatherer[In, Out any] struct {
 	Pace time.Duration
+	// Most is the size at which a batch is full. An input's is 1 unless Size is set.
 	Most int
+	Size func(In) int
 	// Run returns a result for each input, in order. It must bound its own time.
 	Run func([]In) []Result[Out]
 
-	mu      sync.Mutex
-	open    *batch[In, Out]
-	started time.Time // the latest batch
+	mu   sync.Mutex
+	open *batch[In, Out]
+	due  time.Time // when the next batch may start
 }
 
 type batch[In, Out any] struct {
 	inputs  []In
-	timer   *time.Timer
+	size    int
+	full    chan struct{} // nil if it starts at once
 	results []Result[Out]
 	done    chan struct{}
 }
@@ -38,7 +45,12 @@ func (g *Gatherer[In, Out]) Do(ctx context.Context, in In) (out Out, err error) 
 	if err := ctx.Err(); err != nil {
 		return out, err
 	}
-	b, i := g.join(in)
+	b, i, wait := g.join(in)
+	if i == 0 && ctx.Done() == nil {
+		g.run(b, wait) // which saves waking another thread
+	} else if i == 0 {
+		go g.run(b, wait)
+	}
 	select {
 	case <-b.done:
 		return b.results[i].Value, b.results[i].Err
@@ -47,35 +59,42 @@ func (g *Gatherer[In, Out]) Do(ctx context.Context, in In) (out Out, err error) 
 	}
 }
 
-func (g *Gatherer[In, Out]) join(in In) (b *batch[In, Out], index int) {
+// join adds an input to a batch. The first of each is told how long to wait for others.
+func (g *Gatherer[In, Out]) join(in In) (b *batch[In, Out], index int, wait time.Duration) {
+	size := 1
+	if g.Size != nil {
+		size = g.Size(in)
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if b = g.open; b == nil {
 		b = &batch[In, Out]{done: make(chan struct{})}
-		g.open = b
-		if wait := g.Pace - time.Since(g.started); wait > 0 {
-			b.timer = time.AfterFunc(wait, func() {
-				g.mu.Lock()
-				defer g.mu.Unlock()
-				g.start(b)
-			})
+		now := time.Now()
+		wait = min(max(g.due.Sub(now), -burst*g.Pace), g.Pace)
+		if g.due = now.Add(wait + g.Pace); wait > 0 {
+			g.open, b.full = b, make(chan struct{})
 		}
 	}
-	b.inputs = append(b.inputs, in)
-	if b.timer == nil || len(b.inputs) >= g.Most {
-		g.start(b)
+	b.inputs, b.size = append(b.inputs, in), b.size+size
+	if b == g.open && b.size >= g.Most {
+		g.open = nil
+		close(b.full)
 	}
-	return b, len(b.inputs) - 1
+	return b, len(b.inputs) - 1, wait
 }
 
-// start runs b, unless it has been started. The caller holds mu.
-func (g *Gatherer[In, Out]) start(b *batch[In, Out]) {
-	if g.open != b {
-		return
+func (g *Gatherer[In, Out]) run(b *batch[In, Out], wait time.Duration) {
+	if wait > 0 {
+		select {
+		case <-b.full:
+		case <-time.After(wait):
+		}
+		g.mu.Lock()
+		if g.open == b {
+			g.open = nil
+		}
+		g.mu.Unlock()
 	}
-	g.open, g.started = nil, time.Now()
-	go func() {
-		b.results = g.Run(b.inputs)
-		close(b.done)
-	}()
+	b.results = g.Run(b.inputs)
+	close(b.done)
 }

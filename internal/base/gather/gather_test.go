@@ -2,6 +2,7 @@ package gather_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -25,34 +26,55 @@ func doubler(sizes chan<- int) *gather.Gatherer[int, int] {
 	}}
 }
 
-func TestCallsShareBatchesAndWaitOnlyForThePace(t *testing.T) {
+// offer makes a call after each gap, and returns the batches' sizes and the longest wait for one to start.
+func offer(t *testing.T, gaps []time.Duration) (sizes []int, longest time.Duration) {
+	t.Helper()
+	started := make(chan int, len(gaps))
+	g, waits := doubler(started), make([]time.Duration, len(gaps))
+	var calls sync.WaitGroup
+	for n, gap := range gaps {
+		time.Sleep(gap)
+		calls.Go(func() {
+			began := time.Now()
+			got, err := g.Do(context.Background(), n)
+			assert.NoError(t, err)
+			assert.Equal(t, 2*n, got)
+			waits[n] = time.Since(began) - time.Second
+		})
+		synctest.Wait()
+	}
+	calls.Wait()
+	for len(started) > 0 {
+		sizes = append(sizes, <-started)
+	}
+	return sizes, slices.Max(waits)
+}
+
+func TestClumpsUnderThePaceWaitForNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sizes := make(chan int, 10)
-		g, began := doubler(sizes), time.Now()
-		var calls sync.WaitGroup
-		for n := range 7 {
-			calls.Go(func() {
-				got, err := g.Do(t.Context(), n)
-				assert.NoError(t, err)
-				assert.Equal(t, 2*n, got)
-				if n <= 4 { // The first is alone, and the next four fill a batch.
-					assert.Equal(t, time.Second, time.Since(began))
-				}
-			})
-			synctest.Wait()
-		}
-		calls.Wait()
-		assert.Equal(t, []int{1, 4, 2}, []int{<-sizes, <-sizes, <-sizes})
-		assert.Equal(t, time.Second+time.Millisecond, time.Since(began))
+		sizes, longest := offer(t, slices.Repeat([]time.Duration{5 * time.Millisecond, 0, 0, 0, 0}, 100))
+		assert.Len(t, sizes, 500)
+		assert.Zero(t, longest)
 	})
+}
+
+func TestBatchesGrowWithTheLoadAndWaitOnlyForThePace(t *testing.T) {
+	for gap, want := range map[time.Duration]int{time.Millisecond / 2: 2, time.Millisecond / 3: 3, time.Millisecond / 50: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			sizes, longest := offer(t, slices.Repeat([]time.Duration{gap}, 1200))
+			assert.InDelta(t, 1200/want, len(sizes), 12)
+			assert.LessOrEqual(t, slices.Max(sizes), 4)
+			assert.LessOrEqual(t, longest, time.Millisecond)
+		})
+	}
 }
 
 func TestACallerThatLeavesHarmsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := doubler(make(chan int, 10))
+		g := doubler(make(chan int, 20))
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 		defer cancel()
-		for range 2 {
+		for range 11 { // The last two share a batch with the one that stays.
 			go func() {
 				_, err := g.Do(ctx, 1)
 				assert.ErrorIs(t, err, context.DeadlineExceeded)

@@ -1,7 +1,7 @@
 // Package admit decides which requests for a challenge a coordinator takes on.
 //
 // Each thing that can be overloaded has a valve: every verifier, and the
-// coordinator itself with the ledger behind it. A valve stays open until its
+// ledger. A valve stays open until its
 // load reading passes a target. Then it sets a budget of challenges a second,
 // steers that to hold the reading at the target, and divides it max-min fairly
 // between tenants. Coordinators share nothing, but all see a verifier's one
@@ -45,8 +45,8 @@ type Verifier interface {
 
 // Config holds a gate's optional settings.
 type Config struct {
-	// Pressure is the load on the coordinator and its ledger, where 1 is all
-	// that they can take. It is called about ten times a second, and must not block.
+	// Pressure is the load on the ledger, where 1 is all
+	// that it can take. It is called about ten times a second, and must not block.
 	Pressure func() float64
 }
 
@@ -77,14 +77,14 @@ func New(cfg Config) *Gate {
 }
 
 // Admit is the first step, before verifiers are picked. It holds the subject to
-// subjectRate requests a second, and guards the coordinator.
+// subjectRate requests a second, and guards the ledger.
 func (g *Gate) Admit(tenant, subject string, subjectRate float64) Refusal {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.now()
 	// The subject comes first, so that one in a loop spends nothing of its tenant's share.
 	if wait := g.subjects.take(now, tenant, subject, subjectRate); wait > 0 {
-		return refuse(SubjectLimit, wait)
+		return Refuse(SubjectLimit, wait)
 	}
 	if g.own.due(now) {
 		g.own.steer(now, g.pressure(), false)
@@ -92,7 +92,7 @@ func (g *Gate) Admit(tenant, subject string, subjectRate float64) Refusal {
 	s := g.own.share(tenant)
 	s.asked++
 	if !g.own.hasRoom(now, s) {
-		return refuse(CoordinatorBusy, 0)
+		return Refuse(CoordinatorBusy, 0)
 	}
 	g.own.take(now, s)
 	return Refusal{}
@@ -119,7 +119,7 @@ func Place[V Verifier](g *Gate, tenant string, picked []V) (priority bool, r Ref
 		valves, shares = append(valves, v), append(shares, s)
 	}
 	if full {
-		return false, refuse(VerifiersBusy, 0)
+		return false, Refuse(VerifiersBusy, 0)
 	}
 	for i, v := range valves {
 		v.take(now, shares[i])
@@ -136,7 +136,8 @@ func (g *Gate) valveOf(verifier Verifier) *verifierValve {
 	return v
 }
 
-func refuse(cause Cause, atLeast time.Duration) Refusal {
+// Refuse returns a refusal whose wait is over atLeast.
+func Refuse(cause Cause, atLeast time.Duration) Refusal {
 	return Refusal{cause, atLeast.Truncate(time.Second) + time.Duration(1+rand.IntN(retrySpread))*time.Second}
 }
 

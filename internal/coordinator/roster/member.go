@@ -25,6 +25,17 @@ func (h Health) String() string {
 	return [...]string{Down: "down", Up: "up", Restarted: "restarted", Paused: "paused", SlowClock: "slow clock"}[h]
 }
 
+// Verifier is the part of a Member that a check needs.
+type Verifier interface {
+	Status() (status beat.Status, up bool)
+	Load(key sig.PublicKey) (busy float64, up bool)
+	Lease() (Lease, bool)
+	Health(run uint64, issuedClock time.Duration) Health
+}
+
+// Verifier returns the Member of that name.
+func (r *Roster) Verifier(name string) Verifier { return r.Member(name) }
+
 // Member is one verifier, whether or not it has ever been heard. Its methods
 // take no lock.
 type Member struct {
@@ -77,23 +88,23 @@ func (m *Member) Load(key sig.PublicKey) (busy float64, up bool) {
 // Lease is the right to make passes for one run of a verifier. Health needs
 // its Run and Clock later.
 type Lease struct {
-	Run   uint64
-	Clock time.Duration // the verifier's, at its last beat
+	Run    uint64
+	Clock  time.Duration // the verifier's, at its last beat
+	Issuer *wire.PassIssuer
 
-	issuer *wire.PassIssuer
-	age    time.Duration // of that beat
+	age time.Duration // of that beat
 }
 
 // Lease returns a lease, to be used at once, if the verifier can be picked.
 func (m *Member) Lease() (Lease, bool) {
 	v := m.view.Load()
-	return Lease{Run: v.Run, Clock: v.Clock, issuer: v.issuer, age: m.roster.now() - v.heardAt}, v.usable()
+	return Lease{Run: v.Run, Clock: v.Clock, Issuer: v.issuer, age: m.roster.now() - v.heardAt}, v.usable()
 }
 
 // Pass makes a pass that is good for at most life. The beat's time in transit
 // is not known, and can only shorten it.
 func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priority bool, probes uint8, life time.Duration) []byte {
-	return l.issuer.Issue(wire.Pass{
+	return l.Issuer.Issue(wire.Pass{
 		Challenge:  challenge,
 		SubjectKey: subjectKey,
 		Run:        l.Run,

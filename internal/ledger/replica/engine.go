@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/base/gather"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/placement"
@@ -35,6 +36,7 @@ type engine struct {
 	applies queue[consensus.Apply]
 	applied chan struct{} // wakes a writer that waits for the applier
 	damage  damage
+	saves   *gather.Gatherer[saves, []entry.Result]
 	// preference is the catalog's entry for the preferred leader, with the catalog's revision when it was read.
 	preference atomic.Pointer[entry.Entry]
 	view       entry.View // as last saved; the writer owns it
@@ -54,10 +56,11 @@ func newEngine(r *Replica) (*engine, error) {
 	r.measureSpace()
 	e := &engine{
 		Replica: r, events: make(chan func(), eventQueue), applied: make(chan struct{}, 1),
-		proposals: proposals{proposed: map[entry.Position][]*proposal{}, timer: time.NewTimer(0)},
+		proposals: proposals{proposed: map[entry.Position]*proposal{}},
 		writes:    newQueue[consensus.Write](), applies: newQueue[consensus.Apply](),
 	}
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)
+	e.saves = e.newGatherer()
 	began := time.Now()
 	var err error
 	if e.view, err = r.loadView(); err == nil {
@@ -122,7 +125,6 @@ func (e *engine) run() (err error) {
 			e.node.Tick()
 			e.reportWaiting()
 			e.place()
-		case <-e.proposals.timer.C:
 		case event := <-e.events:
 			event()
 			for range len(e.events) {

@@ -112,9 +112,6 @@ func (e *engine) place() {
 		}
 	}
 	trips := append(slices.Sorted(maps.Values(own.RoundTrips)), 0)
-	if quorum := e.status.View.Quorum(); quorum > 1 && len(trips) >= quorum {
-		e.proposals.window = 1 + int(trips[quorum-2]/entryGap)
-	}
 	network := placement.Network{Replicas: map[string]placement.Replica{name: own}, Quorum: e.status.View.Quorum()}
 	if e.status.Leader {
 		network.Preferred = e.preferred()

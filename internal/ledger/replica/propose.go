@@ -1,28 +1,27 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
+	"regioncheck/internal/base/gather"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/store"
 )
 
 const (
-	// Saves gather while the window is full, and for entryGap after an entry was made,
-	// unless they come to entryBytes. An entry costs as much CPU as dozens of saves.
-	entryGap        = 3 * time.Millisecond
-	entryBytes      = 256 << 10
-	entriesInFlight = 32
+	// An entry costs as much CPU as dozens of saves, so under load they share one, up to entryBytes.
+	entryPace  = 2 * time.Millisecond
+	entryBytes = 256 << 10
+	// entriesInFlight covers half a second at that pace.
+	entriesInFlight = 256
 )
 
-// A proposal is a request's share of an entry.
+// A proposal is a command on its way to the log.
 type proposal struct {
 	kind    entry.Kind
 	payload []byte
-	count   int    // of the saves in payload
-	epoch   uint64 // of those saves
+	epoch   uint64 // of the saves in payload, or 0 if it has none
 	done    chan decision
 }
 
@@ -39,11 +38,9 @@ func newTimeProposal() *proposal {
 // proposals are those that a leader has taken and not yet answered. The loop owns them.
 type proposals struct {
 	pending  []*proposal
-	proposed map[entry.Position][]*proposal
-	lastAt   time.Time // when the last entry was made
-	timer    *time.Timer
-	// window is how many entries may be on their way: one, and as many as a round trip to a majority holds.
-	window int
+	proposed map[entry.Position]*proposal
+	// movedAt is when an entry was last applied, or proposed with none before it.
+	movedAt time.Time
 	// appliedTerm is that of the last entry applied.
 	appliedTerm uint64
 	epoch       *newEpoch
@@ -71,81 +68,83 @@ func (e *engine) decided(p *proposal) (store.Outcome, error) {
 	return d.outcome, err
 }
 
-// proposePending makes entries of what is due. Saves share an entry; anything else has its own.
+// saves are the undecided ones of one request.
+type saves struct {
+	payload []byte
+	count   int
+	epoch   uint64
+}
+
+func (e *engine) newGatherer() *gather.Gatherer[saves, []entry.Result] {
+	return &gather.Gatherer[saves, []entry.Result]{
+		Pace: entryPace, Most: entryBytes, Size: func(s saves) int { return len(s.payload) }, Run: e.proposeSaves,
+	}
+}
+
+// proposeSaves makes one entry of several requests' saves.
+func (e *engine) proposeSaves(requests []saves) []gather.Result[[]entry.Result] {
+	p := &proposal{kind: entry.KindSave, payload: requests[0].payload, epoch: requests[0].epoch}
+	var err error
+	for _, r := range requests[1:] {
+		if p.payload = append(p.payload, r.payload...); r.epoch != p.epoch {
+			err = errNewEpoch
+		}
+	}
+	var outcome store.Outcome
+	if err == nil {
+		outcome, err = e.submit(p)
+	}
+	answers := make([]gather.Result[[]entry.Result], len(requests))
+	for i, r := range requests {
+		if answers[i].Err = err; err == nil {
+			answers[i].Value, outcome.Results = outcome.Results[:r.count], outcome.Results[r.count:]
+		}
+	}
+	return answers
+}
+
+// proposePending makes an entry of each proposal that there is room for.
 func (e *engine) proposePending() {
 	ps := &e.proposals
 	if e.status.Leader && !e.keepEpoch() {
 		return
 	}
 	ps.refuseIfStalled()
-	ps.turnAway(e.store.Applied().Epoch)
-	for len(ps.pending) > 0 && len(ps.proposed) < entriesInFlight {
-		kind, n, size := ps.pending[0].kind, 1, len(ps.pending[0].payload)
-		for ; kind == entry.KindSave && size < entryBytes && n < len(ps.pending) && ps.pending[n].kind == kind; n++ {
-			size += len(ps.pending[n].payload)
-		}
-		if roomy := kind == entry.KindSave && size < entryBytes && n == len(ps.pending); roomy && !ps.due() {
-			return
-		}
-		ps.lastAt = time.Now()
-		sharing := ps.pending[:n:n]
-		ps.pending = append([]*proposal(nil), ps.pending[n:]...)
-		data := entry.Command{Kind: kind, TimeMs: e.clock.NowMs()}.Append(make([]byte, 0, entry.HeaderSize+size))
-		for _, p := range sharing {
-			data = append(data, p.payload...)
-		}
-		at, err := e.node.Propose(data)
-		ps.track(at, err, sharing...)
-	}
-}
-
-// turnAway has saves sent again if their epoch ended while they waited.
-func (ps *proposals) turnAway(epoch uint64) {
-	ps.pending = slices.DeleteFunc(ps.pending, func(p *proposal) bool {
-		late := p.count > 0 && p.epoch != epoch
-		if late {
+	for ; len(ps.pending) > 0 && len(ps.proposed) < entriesInFlight; ps.pending = ps.pending[1:] {
+		p := ps.pending[0]
+		if p.epoch != 0 && p.epoch != e.store.Applied().Epoch { // It ended while they waited.
 			p.done <- decision{err: errNewEpoch}
+			continue
 		}
-		return late
-	})
+		command := entry.Command{Kind: p.kind, TimeMs: e.clock.NowMs(), Payload: p.payload}
+		at, err := e.node.Propose(command.Append(make([]byte, 0, entry.HeaderSize+len(p.payload))))
+		ps.track(at, err, p)
+	}
 }
 
-// due reports whether an entry that is not full should go. If only time stands in the way, it sets the timer.
-func (ps *proposals) due() bool {
-	if len(ps.proposed) >= max(ps.window, 1) {
-		return false
-	}
-	wait := entryGap - time.Since(ps.lastAt)
-	if wait > 0 {
-		ps.timer.Reset(wait)
-	}
-	return wait <= 0
-}
-
-func (ps *proposals) track(at entry.Position, err error, sharing ...*proposal) {
+func (ps *proposals) track(at entry.Position, err error, p *proposal) {
 	if err != nil {
-		for _, p := range sharing {
-			p.done <- decision{err: err}
-		}
+		p.done <- decision{err: err}
 		return
 	}
-	ps.proposed[at] = sharing
+	if len(ps.proposed) == 0 {
+		ps.movedAt = time.Now()
+	}
+	ps.proposed[at] = p
 }
 
 func (ps *proposals) applied(at entry.Position, outcome store.Outcome) {
-	rest := outcome.Results
-	for _, p := range ps.proposed[at] {
-		outcome.Results, rest = rest[:p.count], rest[p.count:]
+	if p := ps.proposed[at]; p != nil {
 		p.done <- decision{outcome: outcome}
 	}
 	delete(ps.proposed, at)
-	ps.appliedTerm = at.Term
+	ps.appliedTerm, ps.movedAt = at.Term, time.Now()
 }
 
 // abandon sends every proposer to the next leader. Their entries may yet be committed.
 func (ps *proposals) abandon() {
-	for at, sharing := range ps.proposed {
-		ps.track(at, consensus.ErrNotLeader, sharing...)
+	for _, p := range ps.proposed {
+		p.done <- decision{err: consensus.ErrNotLeader}
 	}
 	clear(ps.proposed)
 }

@@ -117,8 +117,16 @@ func (e *engine) receive(from string, m consensus.Message) {
 
 // refuseIfStalled keeps proposals from piling up at a leader whose followers have no room.
 func (ps *proposals) refuseIfStalled() {
-	if len(ps.proposed) > 0 && time.Since(ps.lastAt) > stallTime {
-		ps.track(entry.Position{}, errNoRoom, ps.pending...)
+	if len(ps.proposed) > 0 && time.Since(ps.movedAt) > stallTime {
+		for _, p := range ps.pending {
+			p.done <- decision{err: errNoRoom}
+		}
 		ps.pending = nil
+		for at, p := range ps.proposed {
+			if p.kind == entry.KindSave && len(p.payload) == 0 { // A read waits for it, and can do without.
+				p.done <- decision{err: errNoRoom}
+				ps.proposed[at] = &proposal{done: make(chan decision, 1)}
+			}
+		}
 	}
 }

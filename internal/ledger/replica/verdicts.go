@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -55,13 +56,13 @@ func (e *engine) save(_ *call, request []byte) ([]byte, error) {
 	}
 	if len(undecided) > 0 {
 		began := time.Now()
-		outcome, err := e.submit(&proposal{kind: entry.KindSave, payload: fresh, count: len(undecided), epoch: applied.Epoch})
+		decided, err := e.saves.Do(context.Background(), saves{fresh, len(undecided), applied.Epoch})
 		if err != nil {
 			return nil, err
 		}
 		e.metrics.commits.Observe(time.Since(began).Seconds())
 		for i, place := range undecided {
-			results[place] = outcome.Results[i]
+			results[place] = decided[i]
 		}
 	}
 	for i := range results {

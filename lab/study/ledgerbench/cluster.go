@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"regioncheck/internal/base/gather"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/replica"
 	"regioncheck/internal/pki/identity"
@@ -33,6 +34,7 @@ type bench struct {
 	addrs    []string
 	replicas map[string]*exec.Cmd
 	clients  []*ledger.Client
+	savers   []*gather.Gatherer[ledger.Proposal, ledger.Saved]
 	saved    atomic.Int64
 }
 
@@ -83,7 +85,7 @@ func (b *bench) start(ctx context.Context) error {
 	for range clients {
 		c := ledger.NewClient(id, b.addrs)
 		context.AfterFunc(ctx, c.Close)
-		b.clients = append(b.clients, c)
+		b.clients, b.savers = append(b.clients, c), append(b.savers, newSaver(c))
 	}
 	b.replicas = map[string]*exec.Cmd{}
 	for _, name := range names {

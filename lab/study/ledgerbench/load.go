@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"regioncheck/api"
+	"regioncheck/internal/base/gather"
 	"regioncheck/internal/ledger"
 )
 
@@ -33,9 +35,22 @@ type tally struct {
 	err     error
 }
 
+// newSaver gathers saves as a coordinator does.
+func newSaver(c *ledger.Client) *gather.Gatherer[ledger.Proposal, ledger.Saved] {
+	run := func(proposals []ledger.Proposal) []gather.Result[ledger.Saved] {
+		results := make([]gather.Result[ledger.Saved], len(proposals))
+		for i, r := range c.SaveAll(context.Background(), proposals) {
+			results[i].Value, results[i].Err = r.Saved, r.Err
+		}
+		return results
+	}
+	return &gather.Gatherer[ledger.Proposal, ledger.Saved]{Pace: 2 * time.Millisecond, Most: api.MaxBatch, Run: run}
+}
+
 // saveOne counts the wait from when the save was due, so that a late generator counts too.
 func (b *bench) saveOne(due time.Time, body []byte, t *tally) {
-	c := b.clients[rand.IntN(clients)]
+	n := rand.IntN(clients)
+	c := b.clients[n]
 	// A challenge is a little older than its verdict.
 	at := c.Now()
 	issued := at.Ms - rand.Int64N(50)
@@ -43,7 +58,7 @@ func (b *bench) saveOne(due time.Time, body []byte, t *tally) {
 	binary.BigEndian.PutUint64(p.ID[:], uint64(issued)<<16|rand.Uint64N(1<<16))
 	binary.BigEndian.PutUint64(p.ID[8:], rand.Uint64())
 	binary.BigEndian.PutUint64(p.ID[16:], rand.Uint64())
-	_, err := c.Save(context.Background(), p) // a shared context is a contended lock; closing the client ends the call
+	_, err := b.savers[n].Do(context.Background(), p) // a shared context is a contended lock; closing the client ends the call
 	t.Lock()
 	defer t.Unlock()
 	if err != nil {

@@ -19,13 +19,17 @@ import (
 // known of each picked verifier's health.
 func (c *Coordinator) prepare(ctx context.Context, terms challenge.Challenge, reports [][]byte) (record.Case, error) {
 	rec := &record.Record{Challenge: terms, Witnesses: make([]record.Witness, len(terms.Picks))}
-	if err := seatReports(rec, reports); err != nil {
+	if err := placeReports(rec, reports); err != nil {
 		return record.Case{}, err
 	}
-	var hearing record.Case
+	shape, err := c.Catalog.Shape(ctx, terms.Tenant, catalog.ShapeID(terms.RegionHash))
+	if err != nil {
+		return record.Case{}, err
+	}
+	prepared := record.Case{Record: rec, Region: shape.Region}
 	var failure error
-	err := c.Catalog.Seek(ctx, func(snapshot *catalog.Snapshot) bool {
-		hearing, failure = c.lookUp(snapshot, rec)
+	err = c.Catalog.Seek(ctx, func(snapshot *catalog.Snapshot) bool {
+		prepared.Verifiers, failure = c.lookUp(snapshot, rec)
 		return !errors.Is(failure, errUnknownListing)
 	})
 	if err := cmp.Or(err, failure); err != nil {
@@ -38,12 +42,12 @@ func (c *Coordinator) prepare(ctx context.Context, terms challenge.Challenge, re
 	if unheard && !c.Roster.Ready() {
 		return record.Case{}, web.Unavailable(roster.ErrRollCall.Error())
 	}
-	return hearing, nil
+	return prepared, nil
 }
 
-// seatReports gives each picked verifier the first report in its name. Reports in other names
+// placeReports gives each picked verifier the first report in its name. Reports in other names
 // prove nothing about this challenge, and are left out.
-func seatReports(rec *record.Record, reports [][]byte) error {
+func placeReports(rec *record.Record, reports [][]byte) error {
 	if len(reports) > api.MaxVerifiers {
 		return api.Refuse(api.CodeBadReport, "there are %d reports, and a challenge has at most %d", len(reports), api.MaxVerifiers)
 	}
@@ -60,22 +64,17 @@ func seatReports(rec *record.Record, reports [][]byte) error {
 	return nil
 }
 
-func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, rec *record.Record) (record.Case, error) {
-	id := catalog.ShapeID(rec.Challenge.RegionHash)
-	shape, ok := c.Catalog.CachedShape(id)
-	if !ok {
-		return record.Case{}, &shapeNeededError{rec.Challenge.Tenant, id}
-	}
+func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, rec *record.Record) ([]*record.Verifier, error) {
 	verifiers := make([]*record.Verifier, len(rec.Witnesses))
 	for i, pick := range rec.Challenge.Picks {
 		listing, err := c.listing(snapshot, pick.Listing)
 		if err != nil {
-			return record.Case{}, err
+			return nil, err
 		}
 		verifiers[i] = listing.Verifier
 		rec.Witnesses[i].Health = healthOf(snapshot, listing, pick)
 	}
-	return record.Case{Record: rec, Region: shape.Region, Verifiers: verifiers}, nil
+	return verifiers, nil
 }
 
 // healthOf returns what is known against a verifier since it was picked, or nothing.

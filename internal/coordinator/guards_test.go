@@ -1,0 +1,144 @@
+package coordinator
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/coordinator/roster"
+)
+
+func (r *rig) submit(submission *api.Submission) *api.Verdict {
+	r.t.Helper()
+	verdict, err := r.Submit(r.t.Context(), submission)
+	require.NoError(r.t, err)
+	return verdict
+}
+
+func (r *rig) requireUnavailable(submission *api.Submission) {
+	r.t.Helper()
+	_, err := r.Submit(r.t.Context(), submission)
+	require.Equal(r.t, api.CodeUnavailable, codeOf(err))
+}
+
+func TestAReportCountsOnlyFromAVerifierThatStayedWell(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		require.Equal(t, api.Confirmed, r.submit(r.measure()).Outcome)
+		for health, want := range map[roster.Health]api.Discard{
+			roster.SlowClock: api.DiscardClockJumped, roster.Paused: api.DiscardPaused,
+			roster.Restarted: api.DiscardRestarted, roster.Down: api.DiscardDown,
+		} {
+			r.roster.verifiers["den-1"].health = health
+			verdict := r.submit(r.measure())
+			assert.Equal(t, api.Inconclusive, verdict.Outcome)
+			reasons := map[string]api.Discard{}
+			for _, m := range verdict.Evidence.Measurements {
+				reasons[m.Verifier] = m.Reason
+			}
+			assert.Equal(t, want, reasons["den-1"])
+		}
+	})
+}
+
+func TestAsksAreRefusedWhileAVerifierIsFull(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		require.Empty(t, r.refusedIn(300*time.Millisecond))
+		r.roster.verifiers["den-1"].busy = 1
+		require.Positive(t, r.refusedIn(time.Second)[api.CodeOverloaded])
+	})
+}
+
+func TestOnlyALongWaitForTheLedgerRefusesAsks(t *testing.T) {
+	for pause, sheds := range map[time.Duration]bool{700 * time.Millisecond: false, 1400 * time.Millisecond: true} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.ledger.delay = pause
+			var submitting sync.WaitGroup
+			defer submitting.Wait()
+			submission := r.measure()
+			submitting.Go(func() {
+				_, err := r.Submit(t.Context(), submission)
+				assert.NoError(t, err)
+			})
+			require.Equal(t, sheds, r.refusedIn(pause + 200*time.Millisecond)[api.CodeOverloaded] > 0)
+		})
+	}
+}
+
+func TestAsksAreRefusedWhileTheQueueIsLong(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		release := make(chan struct{})
+		for range 2 {
+			go r.queue.Submission(func() { <-release })
+		}
+		time.Sleep(100 * time.Millisecond)
+		time.AfterFunc(time.Millisecond, func() { close(release) })
+		assert.Equal(t, api.CodeOverloaded, codeOf(r.refuseUnread(northline, 1)))
+		_, err := r.ask()
+		assert.Equal(t, api.CodeOverloaded, codeOf(err))
+		time.Sleep(time.Second)
+		require.Empty(t, r.refusedIn(100*time.Millisecond))
+	})
+}
+
+func TestNobodyIsPickedOrBlamedUntilTheVerifiersHaveBeenHeard(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		heard, unheard := r.measure(), r.measure()
+		r.roster.unready = true
+		require.Error(t, r.Ready())
+		_, err := r.ask()
+		require.Equal(t, api.CodeUnavailable, codeOf(err))
+		saved := r.submit(heard)
+
+		r.roster.verifiers["den-1"].health = roster.Down
+		r.requireUnavailable(unheard)
+		require.Equal(t, saved.Token, r.submit(heard).Token)
+	})
+}
+
+func TestNothingIsServedFromAStaleCatalog(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		submission := r.measure()
+		time.Sleep(6 * time.Second)
+		require.Error(t, r.Ready())
+		_, err := r.ask()
+		require.Equal(t, api.CodeUnavailable, codeOf(err))
+		r.requireUnavailable(submission)
+	})
+}
+
+func TestNothingIsDatedWhileTheLedgersTimeIsInDoubt(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		submission := r.measure()
+		r.ledger.epoch = 0
+		_, err := r.ask()
+		require.Equal(t, api.CodeUnavailable, codeOf(err))
+
+		r.ledger.epoch, r.roster.dateErr = 1, errors.New("a day ahead")
+		require.ErrorContains(t, r.Ready(), "a day ahead")
+		_, err = r.ask()
+		require.Equal(t, api.CodeUnavailable, codeOf(err))
+		r.requireUnavailable(submission)
+	})
+}
+
+func TestWaitingSubmissionsAreBounded(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.ledger.delay = time.Second
+		last, over := r.measure(), r.measure()
+		r.waiting.Store(maxWaiting - 1)
+		go func() {
+			_, err := r.Submit(t.Context(), last)
+			assert.NoError(t, err)
+		}()
+		synctest.Wait()
+		r.requireUnavailable(over)
+		time.Sleep(2 * time.Second)
+		r.submit(over)
+	})
+}

@@ -1,0 +1,154 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/coordinator/queue"
+	"regioncheck/internal/coordinator/reach"
+	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/internal/protocol/wire"
+)
+
+const northline = "northline"
+
+// A rig is a coordinator for Colorado, with a roster and a ledger that the test controls, on the clock of synctest.
+type rig struct {
+	*Coordinator
+	t        *testing.T
+	colorado *recordtest.Colorado
+	roster   *fakeRoster
+	ledger   *fakeLedger
+}
+
+func withRig(t *testing.T, test func(*testing.T, *rig)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{t: t, colorado: recordtest.NewColorado(t), roster: &fakeRoster{verifiers: map[string]*fakeVerifier{}}, ledger: &fakeLedger{epoch: 1}}
+		keys, err := keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+		require.NoError(t, err)
+		ring, err := keyring.NewRing(keys)
+		require.NoError(t, err)
+		r.Coordinator = New(Config{Ledger: r.ledger, Catalog: catalog.New(catalogtest.New()), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
+		r.queue = queue.New(1, func(resume func()) { resume() })
+		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			catalog.Cluster.Put(tx, catalog.SettingsID, catalog.Settings{Speed: api.LeastSpeed})
+			catalog.Tenants.Put(tx, northline, catalog.Tenant{FreshSeconds: 300, SubjectRate: 10})
+			for _, v := range r.colorado.Verifiers {
+				listing := catalog.PutListing(tx, v.Listing, time.Now())
+				catalog.Verifiers.Put(tx, v.Verifier, catalog.Verifier{Listing: listing, UDP: "192.0.2.1:1", Standing: catalog.Active})
+				r.roster.verifiers[v.Verifier] = &fakeVerifier{health: roster.Up}
+			}
+			return catalog.PutRegion(tx, catalog.RegionID("", "US-CO"), r.colorado.Region, time.Now())
+		}))
+		test(t, r)
+	})
+}
+
+func (r *rig) ask() (*api.Challenge, error) {
+	return r.Issue(r.t.Context(), northline, &api.Ask{
+		Region: "US-CO", Subject: rand.Text(), SubjectKey: r.colorado.Verifiers[0].Key, Hint: (*api.Point)(&recordtest.Denver),
+	})
+}
+
+// measure returns the submission of an honest prover in Denver.
+func (r *rig) measure() *api.Submission {
+	r.t.Helper()
+	issued, err := r.ask()
+	require.NoError(r.t, err)
+	terms, err := challenge.Open(issued.Token, r.Keys.SealKey)
+	require.NoError(r.t, err)
+	submission := &api.Submission{Token: issued.Token, WithEvidence: true}
+	for i := range r.colorado.Verifiers {
+		submission.Reports = append(submission.Reports, r.colorado.Sign(i, &terms, r.colorado.Report(i, recordtest.Denver)))
+	}
+	return submission
+}
+
+// refusedIn asks every millisecond, and returns the codes of the refusals.
+func (r *rig) refusedIn(span time.Duration) map[api.Code]int {
+	codes := map[api.Code]int{}
+	for range span / time.Millisecond {
+		time.Sleep(time.Millisecond)
+		if _, err := r.ask(); err != nil {
+			codes[codeOf(err)]++
+		}
+	}
+	return codes
+}
+
+func codeOf(err error) api.Code {
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
+		return problem.Code
+	}
+	return ""
+}
+
+type fakeRoster struct {
+	unready   bool
+	dateErr   error
+	verifiers map[string]*fakeVerifier
+}
+
+func (r *fakeRoster) Ready() bool                          { return !r.unready }
+func (r *fakeRoster) NoLater(dateMs int64) (int64, error)  { return dateMs, r.dateErr }
+func (r *fakeRoster) Verifier(name string) roster.Verifier { return r.verifiers[name] }
+
+// A fakeVerifier can always be picked.
+type fakeVerifier struct {
+	busy   float64
+	health roster.Health
+}
+
+func (v *fakeVerifier) Status() (beat.Status, bool)                { return beat.Status{Run: 1, Busy: v.busy}, true }
+func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)         { return v.busy, true }
+func (v *fakeVerifier) Health(uint64, time.Duration) roster.Health { return v.health }
+
+func (v *fakeVerifier) Lease() (roster.Lease, bool) {
+	return roster.Lease{Run: 1, Issuer: wire.NewPassIssuer(wire.PassKey{})}, true
+}
+
+type fakeLedger struct {
+	epoch uint64
+	delay time.Duration // of each save
+	saved sync.Map
+	seq   atomic.Uint64
+}
+
+func (l *fakeLedger) Now() ledger.Instant {
+	return ledger.Instant{Epoch: l.epoch, Ms: time.Now().UnixMilli()}
+}
+
+func (l *fakeLedger) SaveAll(_ context.Context, proposals []ledger.Proposal) []ledger.Result {
+	time.Sleep(l.delay)
+	results := make([]ledger.Result, len(proposals))
+	for i, p := range proposals {
+		saved, _ := l.saved.LoadOrStore(p.ID, ledger.Saved{ID: p.ID, Tenant: p.Tenant, Seq: l.seq.Add(1), TimeMs: l.Now().Ms, Body: p.Body})
+		results[i].Saved = saved.(ledger.Saved)
+	}
+	return results
+}
+
+func (l *fakeLedger) Find(_ context.Context, id wire.ChallengeID) (ledger.Saved, bool, error) {
+	known, found := l.saved.Load(id)
+	saved, _ := known.(ledger.Saved)
+	return saved, found, nil
+}
