@@ -142,16 +142,18 @@ func TestAConnectionMaySendOnlySoMuch(t *testing.T) {
 	assert.Error(t, err)
 }
 
-func TestANearBrowserGetsEveryProbeWhileThereIsTime(t *testing.T) {
+func TestAHelloGetsTheProbesThatItWantsWhileThereIsTime(t *testing.T) {
 	for _, c := range []struct {
-		rtt  time.Duration
-		busy float64
-		want int
-	}{{ms, 0, wire.MaxProbes}, {3 * ms / 2, 0, 6}, {5 * ms, 0, 2}, {ms, 1, 2}} {
+		wanted uint8
+		rtt    time.Duration
+		busy   float64
+		want   int
+	}{{200, ms / 2, 0, wire.MaxWanted}, {5, ms / 2, 0, 5}, {0, ms / 2, 0, 2}, {16, 3 * ms / 2, 0, 6}, {16, 5 * ms, 0, 2}, {16, ms / 2, 1, 2}} {
 		r := newRig(t)
 		p, out, probes := r.client(0), new(outbox), 0
 		r.engine.load.cores = c.busy
-		for packet := p.hello(); ; probes++ {
+		packet := p.hello()
+		for packet.Wanted = c.wanted; ; probes++ {
 			r.engine.receive([]stamp.Datagram{{Path: stamp.Path{Remote: p.addr, Stream: 1}, Data: packet.Append(nil), At: r.Clock().After}}, out)
 			if len(out.ended) > 0 {
 				break

@@ -188,7 +188,10 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	}
 	x := e.spare[len(e.spare)-1]
 	e.spare = e.spare[:len(e.spare)-1]
-	*x = exchange{pass: pass, peer: from, began: e.now, faults: e.watch.faults, eager: from.Stream != 0 && e.load.busy() < eagerLoad}
+	*x = exchange{pass: pass, peer: from, began: e.now, faults: e.watch.faults}
+	if e.load.busy() < spareLoad {
+		x.wanted = min(p.Wanted, wire.MaxWanted)
+	}
 	e.open[p.Challenge] = x
 	e.timeouts.add(e.now+e.life, p.Challenge)
 	e.counts.begun++

@@ -14,11 +14,11 @@ import (
 // never share an exchange, or one could fetch a nonce that the other had yet to time.
 type peer = stamp.Path
 
-// A browser answers each of its first probes sooner than the last, as its threads and caches warm up. So a verifier
-// that is under eagerLoad gives it every probe that ends within an eagerShare'th of the usual budget.
+// A browser answers sooner as its threads and caches warm up, so its hello asks for many probes. A verifier whose
+// load is under spareLoad makes those that end within the usual budget divided by wantedShare.
 const (
-	eagerLoad  = 0.5
-	eagerShare = 3
+	spareLoad   = 0.5
+	wantedShare = 3
 )
 
 // exchange is what one pass buys: probes one after another, then a report.
@@ -28,10 +28,9 @@ type exchange struct {
 	peer   peer
 	began  time.Duration
 	faults faults // when it began
-	// eager marks a browser's exchange that began while the verifier had time to spare.
-	eager bool
+	wanted uint8  // probes, by the hello, if there was time to spare
 
-	probes   [wire.MaxProbes]probe
+	probes   [wire.MaxWanted]probe
 	answered int // the probe with this index is the one outstanding
 	ended    bool
 	// silent marks one that ran out of time. Nobody has just asked for its
@@ -80,9 +79,9 @@ func (x *exchange) draw(now time.Duration) {
 // second fastest only as far as the faster of the first two. The further probes
 // that a pass asks for are made while they should end within the budget.
 func (x *exchange) enough(agreement, budget time.Duration) bool {
-	if asked := x.answered < int(x.pass.Probes); asked || x.eager && x.answered < wire.MaxProbes {
+	if asked := x.answered < int(x.pass.Probes); asked || x.answered < int(x.wanted) {
 		if !asked {
-			budget /= eagerShare
+			budget /= wantedShare
 		}
 		spent := x.probes[x.answered-1].arrived - x.began
 		if spent+spent/time.Duration(x.answered) <= budget {

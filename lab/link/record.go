@@ -12,7 +12,7 @@ import (
 type record struct {
 	firstProbe, firstReport Time
 	reported                bool // the prover waited for the report
-	probes                  [wire.MaxProbes]probeRecord
+	probes                  [wire.MaxWanted]probeRecord
 }
 
 // probeRecord follows one nonce from its first arrival that reached the prover to the first answer that left the link.
@@ -53,7 +53,7 @@ func (r *record) noteSent(packet []byte, due, now Time) {
 // secondShortest returns the round trip that a perfect verifier would report on a perfect link, and on this one, and
 // how many probes were answered.
 func (r *record) secondShortest() (injected, kept time.Duration, answered int) {
-	allInjected, allKept := make([]time.Duration, 0, wire.MaxProbes), make([]time.Duration, 0, wire.MaxProbes)
+	allInjected, allKept := make([]time.Duration, 0, wire.MaxWanted), make([]time.Duration, 0, wire.MaxWanted)
 	for _, probe := range r.probes {
 		if probe.answered {
 			allInjected, allKept = append(allInjected, probe.injected), append(allKept, probe.kept)

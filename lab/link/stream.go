@@ -142,12 +142,17 @@ func (c *Call) transmit(verifier int, packet []byte) {
 	}
 }
 
-// send drops repeats, which a browser does not make.
+// send drops repeats, which a browser does not make, and asks for as many probes as a browser does.
 func (s *stream) send(packet []byte) {
 	if s.fd < 0 || bytes.Equal(packet, s.sent) {
 		return
 	}
 	s.sent = append(s.sent[:0], packet...)
+	if kind, _, _ := wire.Peek(packet); kind == wire.KindHello {
+		hello, _ := wire.ParsePacket(packet)
+		hello.Wanted = wire.MaxWanted
+		packet = hello.Append(nil)
+	}
 	record := bytes.NewBuffer(append(s.call.line.record[:0], applicationData, 3, 3, 0, 0))
 	ws.MustWriteFrame(record, ws.MaskFrameInPlaceWith(ws.NewBinaryFrame(packet), [4]byte{})) // a mask of zeros changes nothing
 	record.WriteByte(applicationData)

@@ -14,10 +14,11 @@ import (
 const Version = 1
 
 // An exchange has up to UsualProbes nonces, or up to MaxProbes if its pass asks
-// for more. They are numbered from 1.
+// for more, or up to MaxWanted if its hello does. They are numbered from 1.
 const (
 	UsualProbes = 3
 	MaxProbes   = 8
+	MaxWanted   = 16
 )
 
 const (
@@ -91,7 +92,8 @@ type Packet struct {
 
 	SubjectKey sig.PublicKey  // hello
 	Pass       []byte         // hello; PassSize bytes
-	Number     uint8          // probe and answer; from 1 to MaxProbes
+	Wanted     uint8          // hello; how many probes the prover would like, or 0
+	Number     uint8          // probe and answer; from 1 to MaxWanted
 	Nonce      Nonce          // probe and answer
 	Signature  [sig.Size]byte // answer; of AppendAnswerSigned
 	Report     []byte         // report; for ParseReport
@@ -104,7 +106,7 @@ func (p *Packet) Append(b []byte) []byte {
 	b = append(append(b, Version, byte(p.Kind)), p.Challenge[:]...)
 	switch p.Kind {
 	case KindHello:
-		b = append(append(b, p.SubjectKey[:]...), p.Pass...)
+		b = append(append(append(b, p.SubjectKey[:]...), p.Pass...), p.Wanted)
 		var padding [MaxPacket]byte
 		b = append(b, padding[min(len(b)-start, MaxPacket):]...)
 	case KindProbe:
@@ -130,10 +132,11 @@ func ParsePacket(b []byte) (Packet, error) {
 	p := Packet{Kind: Kind(b[1]), Challenge: ChallengeID(b[2:])}
 	const probeSize = 1 + len(p.Nonce)
 	body := b[HeaderSize:]
-	numbered := body[0] >= 1 && body[0] <= MaxProbes
+	numbered := body[0] >= 1 && body[0] <= MaxWanted
 	switch {
 	case p.Kind == KindHello && len(b) == MaxPacket:
 		p.SubjectKey, p.Pass = sig.PublicKey(body), body[len(p.SubjectKey):][:PassSize]
+		p.Wanted = body[len(p.SubjectKey)+PassSize]
 	case p.Kind == KindProbe && len(body) == probeSize && numbered:
 		p.Number, p.Nonce = body[0], Nonce(body[1:])
 	case p.Kind == KindAnswer && len(body) == probeSize+sig.Size && numbered:

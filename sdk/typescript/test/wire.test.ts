@@ -21,7 +21,7 @@ const probe: Probe = { kind: "probe", number: 2, nonce: vector("nonce") };
 test("the packets that are sent are the protocol's vectors", () => {
   const [d, x] = [vector("subject_seed"), vector("subject_key")].map((bytes) => Buffer.from(bytes).toString("base64url"));
   const key = createPrivateKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", d, x } });
-  assert.deepEqual(wire.hello(vector("subject_key"), vector("pass")), vector("hello"));
+  assert.deepEqual(wire.hello(vector("subject_key"), vector("pass")), vector("hello").with(83, 16), "it wants 16 probes");
   assert.deepEqual(wire.signed(probe), vector("answer_signed"));
   assert.deepEqual(wire.answer(probe, new Uint8Array(sign(null, wire.signed(probe), key))), vector("answer"));
 });
@@ -32,9 +32,9 @@ test("the protocol's vectors are read", () => {
   assert.deepEqual(wire.parse(vector("refusal")), { kind: "refusal" });
 });
 
-test("probes are numbered from 1 to 8", () => {
-  const read = [0, 1, 8, 9].map((number) => wire.parse(vector("probe").with(26, number)));
-  assert.deepEqual(read, [undefined, { ...probe, number: 1 }, { ...probe, number: 8 }, undefined]);
+test("probes are numbered from 1 to 16", () => {
+  const read = [0, 1, 16, 17].map((number) => wire.parse(vector("probe").with(26, number)));
+  assert.deepEqual(read, [undefined, { ...probe, number: 1 }, { ...probe, number: 16 }, undefined]);
 });
 
 test("a packet of another version, kind, challenge or length is ignored", () => {

@@ -9,7 +9,8 @@ const kinds = { hello: 1, probe: 2, answer: 3, report: 4, refusal: 5 };
 const headerSize = 26;
 const helloSize = 192;
 const probeSize = 43;
-const maxProbes = 8;
+/** A browser answers sooner as it warms up, so the hello asks for as many probes as there can be. */
+const maxProbes = 16;
 const refusalSize = 27;
 const leastReportSize = 111;
 const mostReportSize = 186;
@@ -37,7 +38,7 @@ export class Wire {
 
   hello(subjectKey: Bytes, pass: Bytes): Bytes {
     const packet = new Uint8Array(helloSize);
-    packet.set(concat([version, kinds.hello], this.#challenge, subjectKey, pass));
+    packet.set(concat([version, kinds.hello], this.#challenge, subjectKey, pass, [maxProbes]));
     return packet;
   }
 
