@@ -26,6 +26,7 @@ type batched[T any] struct {
 	client   *Client
 	path     string
 	gatherer *gather.Gatherer[[]byte, *T] // nil if every call goes alone
+	slots    *slots                       // set for asks that go alone
 }
 
 func newBatched[T any](c *Client, path string, alone bool) *batched[T] {
@@ -49,10 +50,17 @@ func (b *batched[T]) call(ctx context.Context, in any) (*T, error) {
 
 func (b *batched[T]) sendAlone(ctx context.Context, body []byte) (*T, error) {
 	answer := new(T)
-	if err := b.client.send(ctx, true, b.request(b.path, body, answer)); err != nil {
+	if err := b.inSlot(ctx, func() error { return b.client.send(ctx, true, b.request(b.path, body, answer)) }); err != nil {
 		return nil, err
 	}
 	return answer, nil
+}
+
+func (b *batched[T]) inSlot(ctx context.Context, call func() error) error {
+	if b.slots == nil {
+		return call()
+	}
+	return b.slots.do(ctx, call)
 }
 
 func (b *batched[T]) request(url string, body []byte, out any) request {

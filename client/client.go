@@ -35,8 +35,8 @@ type Config struct {
 	// CAFile, if set, is a PEM file to use in place of RootCAs. It is read again as it changes, so that a
 	// rotation of the authority needs no restart.
 	CAFile string
-	// Unbatched gives every ask and submission its own request. By default those made within
-	// 2 ms of another share one, which costs both ends far less.
+	// Unbatched gives every ask and submission its own request. By default, above 500 a second,
+	// they wait up to 2 ms to share one, which costs both ends far less.
 	Unbatched bool
 	// Sticky keeps to one coordinator until it fails, so that a caller who makes few calls needs one connection.
 	Sticky bool
@@ -80,6 +80,9 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{transport: usual, header: header, coordinators: &failover{pool: newPool(urls, config.Sticky), ping: pings}}
 	c.asks = newBatched[api.Challenge](c, "/v1/challenges", config.Unbatched)
+	if config.Unbatched {
+		c.asks.slots = &slots{taken: make(chan struct{}, connections)}
+	}
 	submitter := *c
 	if config.Unbatched && !config.Sticky {
 		submitter.transport = submissions

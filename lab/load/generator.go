@@ -36,6 +36,8 @@ type Config struct {
 	APIKeys map[string]string
 	// Unbatched gives each submission its own request, as when provers submit for themselves and not through their tenant.
 	Unbatched bool
+	// SingleAsks does the same for asks.
+	SingleAsks bool
 
 	// SourceIP is the address that verifiers see. By default the kernel chooses.
 	SourceIP netip.Addr
@@ -98,7 +100,9 @@ func New(config Config) (*Generator, error) {
 func newTenant(config Config, apiKey string) (*tenant, error) {
 	var failure error
 	connect := func(apiKey string, urls ...string) *client.Client {
-		c, err := client.New(client.Config{URLs: urls, APIKey: apiKey, RootCAs: config.RootCAs, Unbatched: config.Unbatched && apiKey == ""})
+		c, err := client.New(client.Config{
+			URLs: urls, APIKey: apiKey, RootCAs: config.RootCAs, Unbatched: config.Unbatched && apiKey == "" || config.SingleAsks && apiKey != "",
+		})
 		failure = cmp.Or(failure, err)
 		return c
 	}

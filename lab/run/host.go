@@ -37,8 +37,8 @@ type Options struct {
 	KeepData bool
 	// Profile takes CPU profiles at the peak.
 	Profile bool
-	// Unbatched is load.Config.Unbatched.
-	Unbatched bool
+	// Unbatched and SingleAsks are those of load.Config.
+	Unbatched, SingleAsks bool
 	// Wait is how long the cluster has to start, and other hosts to take each step. Zero means DefaultWait.
 	Wait time.Duration
 	// Progress gets a line for each step.
@@ -152,7 +152,7 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 	if h.Load {
 		h.generator, err = load.New(load.Config{
 			Fleet: h.fleet, Map: h.Scenario.Map, Slow: h.Slow, Seed: h.Scenario.Seed,
-			URLs: h.install.URLs, RootCAs: h.install.Roots(), APIKeys: w.APIKeys, Unbatched: h.Unbatched,
+			URLs: h.install.URLs, RootCAs: h.install.Roots(), APIKeys: w.APIKeys, Unbatched: h.Unbatched, SingleAsks: h.SingleAsks,
 			LinkCPUs: h.cluster.LinkCPUs(),
 		})
 		// A slowed map forgives a late line, and then the nodes need the time more.
