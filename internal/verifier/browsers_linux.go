@@ -12,6 +12,9 @@ import (
 	"regioncheck/internal/verifier/websocket"
 )
 
+// mostLoops can serve about as many exchanges as maxRemembered allows.
+const mostLoops = 16
+
 // browsers serves WebSocket, with a loop for each core that the load needs.
 type browsers struct {
 	*Verifier
@@ -37,7 +40,7 @@ func (b *browsers) serve(ctx context.Context) (err error) {
 		err = errors.Join(err, b.listener.Close())
 	}()
 	e := b.engine
-	for range min(b.cores.most, mostLanes) {
+	for range min(b.cores.most, mostLoops) {
 		loop, err := websocket.NewLoop(websocket.Config{
 			Listener: b.listener, TLS: b.cfg.TLS, Clock: e.clock, Life: min(2*e.life, api.ChallengeLife), Admit: e.admitConnection,
 		})
@@ -75,6 +78,8 @@ func (b *browsers) run(ctx context.Context, loop *websocket.Loop) {
 		e       = b.engine
 		out     outbox
 		settler settler
+		// The load is a share of the cores that UDP may use, and browsers may use more.
+		weight = float64(e.load.most) / float64(len(b.loops))
 	)
 	for since := loop.Now(); ctx.Err() == nil; {
 		// While work waits, time that goes to the collector or to other programs is capacity in use too.
@@ -93,11 +98,16 @@ func (b *browsers) run(ctx context.Context, loop *websocket.Loop) {
 		loop.Accept()
 
 		now := loop.Now()
-		cores, needed := e.worked(now-since, 0)
+		spent := now - since
+		if spent < stallLimit { // a longer turn must be seen as the stall that it may be
+			spent = time.Duration(weight * float64(spent))
+		}
+		cores, _ := e.worked(spent, 0)
 		if since = now; loop == b.loops[0] {
+			cores /= weight
 			b.cores.adjust(now, cores > crowded)
 			b.spaceCollections(cores)
-			if err := b.use(needed); err != nil {
+			if err := b.use(min(1+int(cores/laneLoad), len(b.loops))); err != nil {
 				b.cfg.Log.Warn("cannot spread browsers over more cores", "error", err)
 			}
 		}
