@@ -63,6 +63,7 @@ func planFlags(cmd *cobra.Command) func(scenarioName string) (*run.Plan, error) 
 	slow := flags.Float64("slow", 1, "multiply every delay, and divide the cluster's signal speed")
 	seconds := flags.Float64("seconds", 0, "play this long instead, without the faults that come later")
 	delays := flags.String("map", "", "use this delay map instead: fibre, backbone, internet or broadband")
+	browsers := flags.Bool("browsers", false, "give every stream of bettors the transport browser")
 	coordinators := flags.Uint("coordinators", 0, "run this many coordinators instead")
 	replicas := flags.Uint("replicas", 0, "run this many replicas instead")
 	seed := flags.Uint64("random-faults", 0, "draw faults from this `seed` instead")
@@ -73,6 +74,11 @@ func planFlags(cmd *cobra.Command) func(scenarioName string) (*run.Plan, error) 
 		}
 		s.Map = cmp.Or(*delays, s.Map)
 		s.Coordinators, s.Replicas = cmp.Or(int(*coordinators), s.Coordinators), cmp.Or(int(*replicas), s.Replicas)
+		for i, stream := range s.Load {
+			if *browsers && stream.From == scenario.FromPlaces {
+				s.Load[i].Transport = scenario.Browser
+			}
+		}
 		if flags.Changed("seconds") {
 			if err := s.SetSeconds(*seconds); err != nil {
 				return nil, err

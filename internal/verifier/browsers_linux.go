@@ -12,8 +12,12 @@ import (
 	"regioncheck/internal/verifier/websocket"
 )
 
-// mostLoops can serve about as many exchanges as maxRemembered allows.
-const mostLoops = 16
+const (
+	// mostLoops can serve about as many exchanges as maxRemembered allows.
+	mostLoops = 16
+	// loopConnections is half a second of a full loop's, on a map not slowed.
+	loopConnections = 2048
+)
 
 // browsers serves WebSocket, with a loop for each core that the load needs.
 type browsers struct {
@@ -42,7 +46,8 @@ func (b *browsers) serve(ctx context.Context) (err error) {
 	e := b.engine
 	for range min(b.cores.most, mostLoops) {
 		loop, err := websocket.NewLoop(websocket.Config{
-			Listener: b.listener, TLS: b.cfg.TLS, Clock: e.clock, Life: min(2*e.life, api.ChallengeLife), Admit: e.admitConnection,
+			Listener: b.listener, TLS: b.cfg.TLS, Clock: e.clock, Admit: e.admitConnection,
+			MaxOpen: int(loopConnections * max(1, b.cfg.Slowdown)), Life: min(2*e.life, api.ChallengeLife),
 		})
 		if err != nil {
 			return err

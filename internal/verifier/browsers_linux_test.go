@@ -18,7 +18,6 @@ import (
 
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/verifier/stamp"
-	loops "regioncheck/internal/verifier/websocket"
 )
 
 // site is a verifier for browsers, on one core.
@@ -30,7 +29,7 @@ type site struct {
 	handshake atomic.Int64
 }
 
-func startSite(t *testing.T, slowdown float64) *site {
+func startSite(t *testing.T) *site {
 	t.Helper()
 	certified := httptest.NewTLSServer(nil) // lends its certificate, and a client that trusts it
 	t.Cleanup(certified.Close)
@@ -39,7 +38,10 @@ func startSite(t *testing.T, slowdown float64) *site {
 		time.Sleep(time.Duration(s.handshake.Load()))
 		return &certified.TLS.Certificates[0], nil
 	}}
-	s.Verifier = start(t, Config{WebSocket: "127.0.0.1:0", TLS: config, Slowdown: slowdown}, func(v *Verifier) { v.cores.most, v.engine.load.most = 1, 1 })
+	s.Verifier = start(t, Config{WebSocket: "127.0.0.1:0", TLS: config}, func(v *Verifier) {
+		v.cores.most, v.engine.load.most = 1, 1
+		v.engine.life = time.Minute // no connection expires
+	})
 	return s
 }
 
@@ -85,7 +87,7 @@ func closedWithin(conn net.Conn, limit time.Duration) bool {
 
 func TestHandshakesAreLoadAndTheExcessIsRefused(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, 1)
+	s := startSite(t)
 	s.handshake.Store(int64(2 * ms))
 	var turnedAway atomic.Bool
 	for range 100 {
@@ -108,14 +110,14 @@ func TestHandshakesAreLoadAndTheExcessIsRefused(t *testing.T) {
 
 func TestIdleConnectionsMakeWay(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, 10) // none expires
+	s := startSite(t)
 	turnedAway := func() uint64 {
 		s.engine.mu.Lock()
 		defer s.engine.mu.Unlock()
 		return s.engine.counts.busy + s.engine.counts.stale
 	}
 	first := s.idle()
-	for opened := uint64(0); opened < loops.MaxOpen+turnedAway(); opened += 64 {
+	for opened := uint64(0); opened < loopConnections+turnedAway(); opened += 64 {
 		for range 64 {
 			s.idle()
 		}
@@ -135,7 +137,7 @@ func TestAnIdleConnectionExpires(t *testing.T) {
 
 func TestAConnectionMaySendOnlySoMuch(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, 10)
+	s := startSite(t)
 	_, _, err := websocket.Dial(t.Context(), "wss://"+s.WebSocketAddr().String(), &websocket.DialOptions{ //nolint:bodyclose // Dial does
 		HTTPClient: s.client, HTTPHeader: http.Header{"Cookie": {string(bytes.Repeat([]byte("c"), 100<<10))}},
 	})

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// MaxOpen bounds a loop's connections. The oldest makes way for a new one, so idle ones keep nobody out.
-	MaxOpen = 2048
 	// A turn begins turnHandshakes at most, which keeps it to about 2 ms, and refuses turnRefusals at most.
 	turnHandshakes = 8
 	turnRefusals   = 256
@@ -35,6 +33,8 @@ type Config struct {
 	Listener *stamp.Listener
 	TLS      *tls.Config
 	Clock    stamp.Clock
+	// MaxOpen bounds its connections. The oldest makes way for a new one, so idle ones keep nobody out.
+	MaxOpen int
 	// Life is how long a connection may stay open.
 	Life time.Duration
 	// Admit says whether to serve a connection that has waited so long in the kernel's queue.
@@ -160,7 +160,7 @@ func (l *Loop) Accept() {
 }
 
 func (l *Loop) open(stream stamp.Stream) {
-	if l.byAge.Len() >= MaxOpen {
+	if l.byAge.Len() >= l.MaxOpen {
 		l.close(l.oldest())
 	}
 	if len(l.spare) == 0 {
