@@ -84,6 +84,9 @@ type Verdict struct {
 	// verdict came by way of the subject.
 	Token    string    `json:"token"`
 	Evidence *Evidence `json:"evidence,omitzero"`
+	// RetryHint says that a new challenge, asked with this as its hint, may be confirmed. It comes only in the answer to
+	// a submission whose ask had no hint. It is an estimate, which is neither signed nor saved.
+	RetryHint *Point `json:"retry_hint,omitzero"`
 }
 
 // Issuer is the "iss" claim of every verdict.

@@ -21,9 +21,9 @@ func (a *app) checkCommand() *cobra.Command {
 		Use:   "check REGION",
 		Short: "Check whether this machine is inside a region",
 		Long: `Ask for a challenge, let its verifiers time this machine, and print the saved verdict.
-The exit code is 0 only for CONFIRMED.`,
+With no hint it may check a second time, aimed by the first. The exit code is 0 only for CONFIRMED.`,
 		Example: `  regioncheck check US-OH --subject alice --hint 39.96,-83.00
-  regioncheck check DE --key server.key --anchor --json`,
+  regioncheck check DE --key server.key --json`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			key, err := subjectKey(keyFile)
@@ -31,13 +31,21 @@ The exit code is 0 only for CONFIRMED.`,
 				return err
 			}
 			ask.Region, ask.Hint, ask.SubjectKey = args[0], (*api.Point)(hint.point), sig.NewSigner(key).Public().String()
-			challenge, err := service.Challenge(cmd.Context(), ask)
+			look := func() (*api.Verdict, error) {
+				challenge, err := service.Challenge(cmd.Context(), ask)
+				if err != nil {
+					return nil, err
+				}
+				return a.prove(cmd, service, challenge, key)
+			}
+			verdict, err := look()
 			if err != nil {
 				return err
 			}
-			verdict, err := a.prove(cmd, service, challenge, key)
-			if err != nil {
-				return err
+			if ask.Hint = verdict.RetryHint; ask.Hint != nil {
+				if second, err := look(); err == nil { // Otherwise the first verdict stands.
+					verdict = second
+				}
 			}
 			return a.answer(cmd, verdict)
 		}),

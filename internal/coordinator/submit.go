@@ -104,7 +104,11 @@ func (c *Coordinator) conclude(p *pending, withEvidence bool) (*api.Verdict, err
 		c.doubt(p.Record)
 	}
 	if !bytes.Equal(result.Saved.Body, p.proposed) {
-		p.Record = nil
+		return verdict.Of(result.Saved, nil, c.Keys, withEvidence)
 	}
-	return verdict.Of(result.Saved, p.Record, c.Keys, withEvidence)
+	answer, err := verdict.Of(result.Saved, p.Record, c.Keys, withEvidence)
+	if err == nil {
+		answer.RetryHint = c.retryHint(p.Case)
+	}
+	return answer, err
 }

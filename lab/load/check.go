@@ -36,9 +36,10 @@ type check struct {
 	submissions []api.Submission
 	expires     link.Time
 
-	mu      sync.Mutex // guards the rest while submissions race
-	line    history.Check
-	verdict *api.Verdict
+	mu        sync.Mutex // guards the rest while submissions race
+	line      history.Check
+	verdict   *api.Verdict
+	retryHint *api.Point
 }
 
 func (g *Generator) newCheck(p Prover, origin, due link.Time, seed uint64) *check {
@@ -61,11 +62,35 @@ func (c *check) play(ctx context.Context) error {
 		return err
 	}
 	sent := link.Now()
-	challenge, err := c.ask(ctx, c.Subject, j.Key, hint)
+	challenge, err := c.ask(ctx, c.Subject, j.Key, c.offer(hint))
 	if err != nil {
 		c.note(sent, nil, err)
 		return ctx.Err()
 	}
+	if err := c.look(ctx, j, challenge); err != nil || c.retryHint == nil {
+		return err
+	}
+	// If there is no second challenge, the first verdict stands.
+	if challenge, err = c.ask(ctx, c.Subject, j.Key, c.retryHint); err != nil {
+		return ctx.Err()
+	}
+	first := c.line
+	c.line.FirstLook, c.line.Answers, c.line.Copies, c.line.Liars = &first, nil, nil, nil
+	err = c.look(ctx, j, challenge)
+	c.line.HoldMs += first.HoldMs
+	return err
+}
+
+// offer returns the hint if the check sends one.
+func (c *check) offer(hint geo.Point) *api.Point {
+	if !c.Hint {
+		return nil
+	}
+	return (*api.Point)(&hint)
+}
+
+// look measures for a challenge, and submits.
+func (c *check) look(ctx context.Context, j job, challenge *api.Challenge) (err error) {
 	issued := link.Now()
 	c.line.Challenge, c.line.IssuedMs, c.expires = challenge.ID, link.Millis(issued-c.origin), issued+api.ChallengeLife
 	var connections []link.Connection
@@ -124,11 +149,8 @@ func (c *check) prepare(ctx context.Context) (j job, hint geo.Point, err error) 
 	return j, j.Cheater.Disguise, err
 }
 
-func (c *check) ask(ctx context.Context, subject string, key keyPair, hint geo.Point) (*api.Challenge, error) {
-	ask := api.Ask{Region: c.Region, Subject: subject, SubjectKey: sig.PublicKey(key.Public).String(), Policy: c.Policy}
-	if c.Hint {
-		ask.Hint = (*api.Point)(&hint)
-	}
+func (c *check) ask(ctx context.Context, subject string, key keyPair, hint *api.Point) (*api.Challenge, error) {
+	ask := api.Ask{Region: c.Region, Subject: subject, SubjectKey: sig.PublicKey(key.Public).String(), Policy: c.Policy, Hint: hint}
 	return c.tenant.backend.Challenge(ctx, ask)
 }
 
@@ -140,7 +162,7 @@ func (c *check) steal(ctx context.Context, at geo.Point) ([][]byte, error) {
 		subject += "-friend"
 	}
 	key := c.key(subject)
-	challenge, refusal := c.ask(ctx, subject, key, at)
+	challenge, refusal := c.ask(ctx, subject, key, c.offer(at))
 	if refusal != nil {
 		return nil, ctx.Err()
 	}
@@ -201,6 +223,9 @@ func (c *check) note(sent link.Time, verdict *api.Verdict, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.line.Answers = append(c.line.Answers, answer)
+	if err == nil && verdict.RetryHint != nil {
+		c.retryHint = verdict.RetryHint
+	}
 	if c.withEvidence && err == nil {
 		c.verdict = verdict
 	}

@@ -93,7 +93,7 @@ func (r *Report) measureWaits(record *history.Record) {
 			calm.add(waited)
 			calmOver.add(waited - c.FlightMs)
 		}
-		if verdict != nil {
+		if verdict != nil && c.FirstLook == nil {
 			ask.add(c.IssuedMs - c.StartMs)
 			measure.add(c.FirstSentMs() - c.IssuedMs - c.HoldMs - c.FlightMs)
 			queued.add(c.QueuedMs)

@@ -119,6 +119,8 @@ export interface Verdict extends Finding {
   /** A JWT of the verdict's claims, for `Gate.pass`. */
   token: string;
   evidence?: { measurements: Measurement[]; record: string };
+  /** A new challenge, asked with this as its hint, may be confirmed. It is an estimate, and is not signed. */
+  retry_hint?: Point;
 }
 
 /** The signed contents of a verdict's token. */
