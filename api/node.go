@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Limits on the life of a join token.
 const (
@@ -71,6 +74,27 @@ type Impact struct {
 	Unsurrounded []string `json:"unsurrounded"`
 	// Unanchored are those that would lose their last verifier inside.
 	Unanchored []string `json:"unanchored"`
+	// Drops are other regions, which would lose over a tenth of their confirmed share.
+	Drops []Drop `json:"drops"`
+}
+
+// What a Drop's shares are of.
+const (
+	OfArea   = "area"
+	OfPeople = "people"
+)
+
+// Drop is a region's expected share of confirmations on fibre, from 0 to 1, with some verifiers and without them.
+type Drop struct {
+	Region string  `json:"region"`
+	Of     string  `json:"of"`
+	Before float64 `json:"before"`
+	After  float64 `json:"after"`
+}
+
+// String gives the drop as one of an Impact's Reasons.
+func (d Drop) String() string {
+	return fmt.Sprintf("%s would go from %.0f%% to %.0f%% of its %s confirmed", d.Region, 100*d.Before, 100*d.After, d.Of)
 }
 
 // ListingRecord is a listing with its id and its history.

@@ -1635,11 +1635,24 @@ components:
           description: 'The ledger''s time at the read, in Unix milliseconds. No later verdict is saved earlier.'
           type: integer
           format: int64
+    Drop:
+      description: A region's expected share of confirmations on fibre, from 0 to 1, with some verifiers and without them.
+      type: object
+      required: [region, of, before, after]
+      properties:
+        region: {type: string}
+        of: {type: string, description: 'What the shares are of. The service says area; the command line also says people.'}
+        before: {type: number}
+        after: {type: number}
     Impact:
       description: What stopping some nodes together would do.
       type: object
-      required: [nodes, safe, reasons, unsurrounded, unanchored]
+      required: [nodes, safe, reasons, unsurrounded, unanchored, drops]
       properties:
+        drops:
+          description: Other regions, which would lose over a tenth of their confirmed share.
+          type: array
+          items: {$ref: '#/components/schemas/Drop'}
         nodes: {type: array, items: {type: string}}
         safe: {type: boolean, description: Says that the service would carry on for every region that it serves now.}
         reasons: {type: array, items: {type: string}, description: Say why it is not safe.}
@@ -2283,6 +2296,11 @@ components:
             came by way of the subject.
           type: string
         evidence: {$ref: '#/components/schemas/Evidence'}
+        retry_hint:
+          description: >-
+            A new challenge, asked with this as its hint, may be confirmed. It comes only in the answer to a submission
+            whose ask had no hint. It is an estimate, which is neither signed nor saved.
+          $ref: '#/components/schemas/Point'
     VerdictResult:
       description: What one item of a batch would have got alone. It has one member.
       type: object

@@ -14,6 +14,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/internal/base/glob"
 	"regioncheck/internal/cli/coverage"
+	"regioncheck/internal/geo/places"
 	"regioncheck/internal/geo/region"
 )
 
@@ -47,11 +48,11 @@ It runs the service's picker and judge for about 3,000 places, each given as the
 
   round trip = 2 × distance × stretch / 200 km per ms + access delay
 
-The default link is a good backbone between data centres. Shares are of area, not of people.
+The default link is straight fibre. Shares are of area or, with --people, of people.
 Any API key will do. The exit code is 3 if a prover is confirmed nowhere.`,
 		Example: `  regioncheck coverage US-CO
   regioncheck coverage DE --access 1.7ms --stretch 2.1 --svg germany.svg
-  regioncheck coverage US-OH --without 'chi-*' --survive-liar --json`,
+  regioncheck coverage US-OH --people towns.csv --without 'chi-*' --json`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			q.Name, q.Link.AccessMs = args[0], float64(access)/float64(time.Millisecond)
@@ -67,6 +68,15 @@ Any API key will do. The exit code is 3 if a prover is confirmed nowhere.`,
 			if q.Region, err = currentShape(cmd.Context(), service, q.Name); err != nil {
 				return err
 			}
+			if peopleFile(cmd) != "" {
+				people, err := readTable(cmd, peopleFile(cmd), places.ReadPeople)
+				if err != nil {
+					return err
+				}
+				if q.People = people.In(q.Name, q.Region); len(q.People) == 0 {
+					return fmt.Errorf("nobody in %s is in %s", peopleFile(cmd), q.Name)
+				}
+			}
 			if q.InService, err = service.InService(cmd.Context()); err != nil {
 				return err
 			}
@@ -79,12 +89,12 @@ Any API key will do. The exit code is 3 if a prover is confirmed nowhere.`,
 		}),
 	}
 	flags := command.Flags()
-	flags.DurationVar(&access, "access", time.Duration(coverage.Backbone.AccessMs*float64(time.Millisecond)), "delay that the prover's own link adds to a round trip, such as 0.3ms")
-	flags.Float64Var(&q.Link.Stretch, "stretch", coverage.Backbone.Stretch, "how much longer routes are than the great circle")
+	flags.DurationVar(&access, "access", time.Duration(coverage.Fibre.AccessMs*float64(time.Millisecond)), "delay that the prover's own link adds to a round trip, such as 0.3ms")
+	flags.Float64Var(&q.Link.Stretch, "stretch", coverage.Fibre.Stretch, "how much longer routes are than the great circle")
 	flags.StringArrayVar(&without, "without", nil, "leave out the verifiers that match this `PATTERN`; may be repeated")
 	flags.StringVar(&file, "svg", "", "write the picture to this `FILE`, or with - to standard output; default: REGION-coverage.svg")
 	addPolicyFlags(command, &q.Policy)
-	return command
+	return addPeopleFlag(command)
 }
 
 func currentShape(ctx context.Context, service *client.Client, name string) (*region.Region, error) {
@@ -92,6 +102,10 @@ func currentShape(ctx context.Context, service *client.Client, name string) (*re
 	if err != nil {
 		return nil, err
 	}
+	return shapeOf(ctx, service, stored)
+}
+
+func shapeOf(ctx context.Context, service *client.Client, stored api.Region) (*region.Region, error) {
 	shape, err := service.RegionShape(ctx, stored.Versions[len(stored.Versions)-1].Hash)
 	if err != nil {
 		return nil, err
@@ -108,7 +122,7 @@ func leaveOut(verifiers []api.Listing, patterns []string) ([]api.Listing, error)
 }
 
 func (c coverageAnswer) write(w io.Writer) {
-	fmt.Fprintf(w, "%s\nVerifiers in service: %d. Places tried: %d, %.3g km apart.\n\n", c.Sentence(), c.Verifiers, c.Cells, c.CellKm)
+	fmt.Fprintf(w, "%s\nVerifiers in service: %d. Places tried: %d.\n\n", c.Sentence(), c.Verifiers, c.Cells)
 	fmt.Fprintf(w, "confirmed\t%s\n", coverage.Percent(c.Confirmed))
 	for _, reason := range c.ByShare() {
 		fmt.Fprintf(w, "%s\t%s\n", reason, coverage.Percent(c.Reasons[reason]))

@@ -111,16 +111,6 @@ func rotateNode(cmd *cobra.Command, service *client.Client, name string, force b
 	return node, err
 }
 
-// checkImpact answers no, with the reason, unless the nodes are safe to stop.
-func checkImpact(cmd *cobra.Command, service *client.Client, nodes ...string) error {
-	impact, err := service.Impact(cmd.Context(), nodes...)
-	if err != nil || impact.Safe {
-		return err
-	}
-	writeImpact(cmd.ErrOrStderr(), impact)
-	return &exitError{code: exitNo, message: "nothing was changed; --force overrides this"}
-}
-
 // inviting completes a command that prints a join token for the node that describe returns.
 func (a *app) inviting(command *cobra.Command, describe func(*cobra.Command, string, *client.Client) (api.Invitation, error)) *cobra.Command {
 	var life time.Duration

@@ -15,17 +15,18 @@ import (
 )
 
 func (a *app) statusCommand() *cobra.Command {
-	return &cobra.Command{
+	return addPeopleFlag(&cobra.Command{
 		Use:   "status [NODE...]",
 		Short: "Show the cluster, or whether some nodes are safe to stop",
 		Long: `Show the cluster. The exit code is 3 if a node that should be working is not.
 
 Given nodes, or patterns such as 'abq-*', say whether they can be stopped together: the ledger keeps
-a majority, a coordinator stays ready, and no region stops being surrounded. The exit code is 3 if not.`,
+a majority, a coordinator stays ready, and every region stays surrounded, keeps a verifier inside and keeps
+nine tenths of its confirmed share. The exit code is 3 if not.`,
 		Example: "  regioncheck status\n  regioncheck status l2 && systemctl restart regioncheck-ledger",
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			if len(args) > 0 {
-				impact, err := service.Impact(cmd.Context(), args...)
+				impact, err := impactOf(cmd, service, args...)
 				if err != nil {
 					return err
 				}
@@ -37,16 +38,7 @@ a majority, a coordinator stays ready, and no region stops being surrounded. The
 			}
 			return cmp.Or(a.print(cmd, status, func(w io.Writer) { writeStatus(w, status) }), noUnless(healthy(status)))
 		}),
-	}
-}
-
-func writeImpact(w io.Writer, impact api.Impact) {
-	nodes := strings.Join(impact.Nodes, ", ")
-	if impact.Safe {
-		fmt.Fprintf(w, "Safe to stop: %s.\n", nodes)
-	} else {
-		fmt.Fprintf(w, "Not safe to stop %s: %s.\n", nodes, strings.Join(impact.Reasons, "; "))
-	}
+	})
 }
 
 // healthy leaves out the regions: a tenant can upload one that no fleet surrounds.

@@ -20,7 +20,7 @@ func (a *app) verifiersCommand() *cobra.Command {
 		a.verifiersDrainCommand(),
 		a.verifiersUndrainCommand(),
 		a.verifiersResurveyCommand(),
-		a.verifiersRetireCommand(),
+		addPeopleFlag(a.verifiersRetireCommand()),
 		a.verifiersRevokeCommand(),
 		a.verifiersVerdictsCommand(),
 	)
@@ -94,8 +94,8 @@ func (a *app) verifiersDrainCommand() *cobra.Command {
 		Use:   "drain NAME...",
 		Short: "Keep verifiers out of new challenges",
 		Long: `Keep verifiers, named or matched by a pattern, out of new challenges. Thirty seconds later no
-check depends on them. If a region would stop being surrounded or lose its last verifier inside,
-say which, change nothing and exit with code 3. To ask without draining, use "regioncheck status NAME".`,
+check depends on them. If a region would stop being surrounded, lose its last verifier inside or lose
+over a tenth of its confirmed share, say which, change nothing and exit with code 3. To ask without draining, use "regioncheck status NAME".`,
 		Example: "  regioncheck verifiers drain cmh-1\n  regioncheck verifiers drain 'abq-*' --force",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
@@ -104,7 +104,7 @@ say which, change nothing and exit with code 3. To ask without draining, use "re
 					return err
 				}
 			}
-			impact, err := service.Drain(cmd.Context(), force, args...)
+			impact, err := service.Drain(cmd.Context(), force || peopleFile(cmd) != "", args...) // The service knows only areas.
 			if err != nil {
 				return err
 			}
@@ -119,7 +119,7 @@ say which, change nothing and exit with code 3. To ask without draining, use "re
 		}),
 	}
 	command.Flags().BoolVar(&force, "force", false, "drain them even if a region stops being served")
-	return command
+	return addPeopleFlag(command)
 }
 
 func (a *app) verifiersUndrainCommand() *cobra.Command {

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -48,13 +49,16 @@ func TestARollingRestartLosesNothing(t *testing.T) {
 		})
 	}
 
+	admin := lab.As(lab.AdminKey)
 	for _, node := range lab.Nodes() {
-		safeToStop := func(context.Context) error { return lab.Command(lab.Env(lab.AdminKey), "status", node.Name).Run() }
-		if node.Name == "den-1" {
-			require.Error(t, safeToStop(t.Context()), "it is Colorado's only verifier inside, and is restarted all the same")
-		} else {
-			require.NoError(t, lab.Await(t.Context(), safeToStop))
-		}
+		require.NoError(t, lab.Await(t.Context(), func(ctx context.Context) error {
+			// Some verifiers cost Colorado its anchor or part of its share whenever they stop. They are restarted all the same.
+			impact, err := admin.Impact(ctx, node.Name)
+			if err == nil && len(impact.Reasons) > len(impact.Unanchored)+len(impact.Drops) {
+				err = fmt.Errorf("not safe to stop: %v", impact.Reasons)
+			}
+			return err
+		}))
 		require.NoError(t, lab.Restart(node.Name))
 		require.NoError(t, lab.Await(t.Context(), func(context.Context) error {
 			return lab.Command(lab.Env(lab.AdminKey), "status").Run()

@@ -1,22 +1,20 @@
 // Package coverage works out where in a region an honest prover can be confirmed. It puts a prover
-// in each cell of a grid, and runs the service's own picker and judge on the round trips of a model link.
+// in each cell of a grid, or where people are, and forecasts its check.
 package coverage
 
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
-	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/coordinator/forecast"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/geo/places"
 	"regioncheck/internal/geo/region"
 )
-
-// fibreSpeed is the model's signal speed, in km per ms.
-const fibreSpeed = 200
 
 // Link is how a prover reaches verifiers.
 type Link struct {
@@ -26,18 +24,13 @@ type Link struct {
 	Stretch float64 `json:"stretch"`
 }
 
-// roundTrip is the time to a verifier so many km away, for a cluster with that signal speed.
-func (l Link) roundTrip(km, speed float64) time.Duration {
-	return time.Duration((2*km*l.Stretch/fibreSpeed + l.AccessMs) * judge.Slowdown(speed) * float64(time.Millisecond))
-}
-
-// Backbone is the best long-haul routes between data centres.
-var Backbone = Link{AccessMs: 0.3, Stretch: 1.4}
+// Fibre is straight fibre.
+var Fibre = Link{AccessMs: 0.1, Stretch: 1.025}
 
 // usualLinks are the middles of the lab's delay maps.
 var usualLinks = []Usual{
-	{Name: "straight fibre", Link: Link{AccessMs: 0.1, Stretch: 1.025}},
-	{Name: "backbone", Link: Backbone},
+	{Name: "straight fibre", Link: Fibre},
+	{Name: "backbone", Link: Link{AccessMs: 0.3, Stretch: 1.4}},
 	{Name: "public internet", Link: Link{AccessMs: 1.7, Stretch: 2.1}},
 	{Name: "home broadband", Link: Link{AccessMs: 11.5, Stretch: 2.1}},
 }
@@ -49,18 +42,22 @@ type Question struct {
 	api.InService
 	Link   Link
 	Policy api.Policy
+	// People are those in the region. Without any, provers are spread evenly.
+	People places.People
 }
 
-// Report answers a Question. Every share is of the region's area, from 0 to 1.
+// Report answers a Question. Every share is from 0 to 1.
 type Report struct {
 	Region string     `json:"region"`
 	Link   Link       `json:"link"`
 	Policy api.Policy `json:"policy"`
+	// Of says whether shares are of area or of people.
+	Of string `json:"of"`
 	// Verifiers is how many there are to pick from.
 	Verifiers int `json:"verifiers"`
-	// Cells is how many places were tried, and CellKm how far apart they are.
+	// Cells is how many places were tried, and CellKm how far apart they are, if they are for area.
 	Cells  int     `json:"cells"`
-	CellKm float64 `json:"cell_km"`
+	CellKm float64 `json:"cell_km,omitzero"`
 	// Confirmed is the share in which a prover is confirmed, and Reasons divide up the rest.
 	Confirmed float64                `json:"confirmed"`
 	Reasons   map[api.Reason]float64 `json:"reasons"`
@@ -73,7 +70,7 @@ type Report struct {
 	Sites []Site `json:"sites"`
 
 	study *study
-	base  []result
+	base  []forecast.Result
 }
 
 // Usual is the share confirmed on a common kind of link.
@@ -86,25 +83,32 @@ type Usual struct {
 // Study answers the question, on every core. The same question always gets the same report.
 func Study(q Question) *Report {
 	s := &study{Question: q, grid: newGrid(q.Region)}
-	base := s.try(trial{verifiers: q.Verifiers, link: q.Link}, s.grid.all())
+	of, cellKm := api.OfArea, math.Round(s.grid.km*1000)/1000
+	for _, c := range s.grid.cells {
+		s.provers = append(s.provers, c.point)
+	}
+	if len(q.People) > 0 {
+		of, cellKm, s.provers = api.OfPeople, 0, q.People.Draw(q.Region, wantedCells, rand.New(rand.NewPCG(1, 1)))
+	}
+	base := s.try(trial{verifiers: q.Verifiers, link: q.Link}, s.all())
 	r := &Report{
-		Region: q.Name, Link: q.Link, Policy: q.Policy, Verifiers: len(q.Verifiers), Cells: len(base), CellKm: math.Round(s.grid.km*1000) / 1000,
-		Confirmed: s.share(confirmed(base)), Reasons: map[api.Reason]float64{}, Usual: slices.Clone(usualLinks), study: s, base: base,
+		Region: q.Name, Link: q.Link, Policy: q.Policy, Verifiers: len(q.Verifiers), Cells: len(base), CellKm: cellKm, Of: of,
+		Confirmed: s.share(forecast.Confirmed(base)), Reasons: map[api.Reason]float64{}, Usual: slices.Clone(usualLinks), study: s, base: base,
 	}
 	counts := map[api.Reason]int{}
 	for _, cell := range base {
-		if cell.refusal != nil {
-			r.Refusal = cell.refusal.Error()
+		if cell.Refusal != nil {
+			r.Refusal = cell.Refusal.Error()
 		}
-		if !cell.confirmed() {
-			counts[cell.reason]++
+		if !cell.Confirmed() {
+			counts[cell.Reason]++
 		}
 	}
 	for reason, n := range counts {
 		r.Reasons[reason] = s.share(n)
 	}
 	parallel.Each(r.Usual, func(_ int, u *Usual) {
-		u.Confirmed = s.share(confirmed(s.try(trial{verifiers: q.Verifiers, link: u.Link}, s.grid.all())))
+		u.Confirmed = s.share(forecast.Confirmed(s.try(trial{verifiers: q.Verifiers, link: u.Link}, s.all())))
 	})
 	r.Losses = s.losses(base)
 	r.Sites = s.sites(base, r.Losses)

@@ -12,11 +12,12 @@ import (
 	"regioncheck/internal/draw/drawtest"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/geo/places"
 	"regioncheck/internal/geo/region"
 	"regioncheck/lab/world"
 )
 
-var fibre = usualLinks[0].Link
+var fibre = Fibre
 
 func question(tb testing.TB, name string, link Link, verifiers ...string) Question {
 	tb.Helper()
@@ -72,6 +73,27 @@ func TestColorado(t *testing.T) {
 	})
 }
 
+// A hole of 340 m in Denver costs far more people than area.
+func TestPeopleAreWeighedWhenGiven(t *testing.T) {
+	q := question(t, "US-CO", fibre, "den-1", "slc-1", "abq-1", "cpr-1", "ict-1")
+	q.Policy = api.Policy{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}}
+	people, err := places.ReadPeople(world.File("places.csv"))
+	require.NoError(t, err)
+	shares := func(hole string) (area, ofPeople *Report) {
+		q.Region, err = region.Parse([]byte(`{"type":"Polygon","coordinates":[[[-109,37],[-102,37],[-102,41],[-109,41],[-109,37]]`+hole+`]}`), region.Options{})
+		require.NoError(t, err)
+		withPeople := q
+		withPeople.People = people.In("US-CO", q.Region)
+		return Study(q), Study(withPeople)
+	}
+	area, ofPeople := shares("")
+	holedArea, holedPeople := shares(`,[[-104.992,39.738],[-104.988,39.738],[-104.988,39.741],[-104.992,39.741],[-104.992,39.738]]`)
+	assert.Less(t, area.Confirmed-holedArea.Confirmed, 0.08)
+	assert.Greater(t, ofPeople.Confirmed-holedPeople.Confirmed, 0.15)
+	assert.Contains(t, drawtest.Read(t, holedPeople.Picture()).Words(), "of the people in US-CO")
+	t.Log(area.Confirmed, holedArea.Confirmed, ofPeople.Confirmed, holedPeople.Confirmed)
+}
+
 // With an anchor and one verifier inside, a prover is confirmed in a disc whose area is known.
 func TestTheShareIsOfArea(t *testing.T) {
 	r, err := region.Parse([]byte(`{"type":"Polygon","coordinates":[[[-2,-2],[2,-2],[2,2],[-2,2],[-2,-2]]]}`), region.Options{})
@@ -86,7 +108,7 @@ func TestTheShareIsOfArea(t *testing.T) {
 	assert.InDelta(t, math.Pi*radiusKm*radiusKm/(4*halfKm*halfKm), Study(q).Confirmed, 0.01)
 }
 
-func TestARegionThatIsNotSurroundedIsToldWhatWouldMendIt(t *testing.T) {
+func TestARegionThatIsNotSurroundedIsToldWhatWouldFixIt(t *testing.T) {
 	q := question(t, "US-CO", fibre, "den-1", "slc-1", "cpr-1", "ict-1")
 	r := Study(q)
 	assert.Equal(t, map[api.Reason]float64{api.ReasonNotSurrounded: 1}, r.Reasons)
@@ -123,7 +145,7 @@ func TestPercentNeverRoundsToAllOrNothing(t *testing.T) {
 func BenchmarkStudy(b *testing.B) {
 	for _, name := range []string{"US-NJ", "US-CO", "DE", "US"} {
 		b.Run(name, func(b *testing.B) {
-			q := question(b, name, Backbone, "*")
+			q := question(b, name, fibre, "*")
 			for b.Loop() {
 				Study(q).Picture()
 			}

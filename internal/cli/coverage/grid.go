@@ -53,12 +53,3 @@ func (g *grid) lay(box draw.Box, km float64, wanted func(geo.Point) bool) (cells
 	}
 	return cells
 }
-
-// all returns the index of every cell.
-func (g *grid) all() []int {
-	indexes := make([]int, len(g.cells))
-	for i := range indexes {
-		indexes[i] = i
-	}
-	return indexes
-}

@@ -6,6 +6,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/coordinator/forecast"
 )
 
 // leastChange is the smallest loss or gain worth telling. Less may be the picker's choice among equals.
@@ -36,7 +37,7 @@ func (l Loss) takes(v api.Listing) bool {
 }
 
 // losses fails each verifier and each metro in turn, and checks again the cells that used it.
-func (s *study) losses(base []result) []Loss {
+func (s *study) losses(base []forecast.Result) []Loss {
 	var losses []Loss
 	inMetro := map[string]int{}
 	for _, v := range s.Verifiers {
@@ -45,20 +46,20 @@ func (s *study) losses(base []result) []Loss {
 			losses = append(losses, Loss{Metro: v.Metro})
 		}
 	}
-	before := confirmed(base)
+	before := forecast.Confirmed(base)
 	parallel.Each(losses, func(_ int, l *Loss) {
 		var used int
 		var atRisk []int
 		for i, r := range base {
-			if slices.ContainsFunc(r.picked, func(v int) bool { return l.takes(s.Verifiers[v]) }) {
-				if used++; r.confirmed() {
+			if slices.ContainsFunc(r.Picked, func(v int) bool { return l.takes(s.Verifiers[v]) }) {
+				if used++; r.Confirmed() {
 					atRisk = append(atRisk, i)
 				}
 			}
 		}
 		t, after := trial{s.Verifiers, s.Link, l.takes}, before
 		if len(atRisk) == before || s.share(len(atRisk)) >= leastChange {
-			after += confirmed(s.try(t, atRisk)) - len(atRisk)
+			after += forecast.Confirmed(s.try(t, atRisk)) - len(atRisk)
 		}
 		l.Stops = used == len(base) && !s.issues(t)
 		l.Confirmed, l.Fatal = s.share(after), l.Stops || before > 0 && after == 0

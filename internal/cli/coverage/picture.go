@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"regioncheck/internal/coordinator/forecast"
 	"regioncheck/internal/draw"
 	"regioncheck/internal/geo"
 )
@@ -28,7 +29,11 @@ func (r *Report) Picture() []byte {
 	c.Paragraph(draw.XY{X: margin, Y: 68}, width-2*margin, draw.Font{Size: 15}, r.Sentence())
 
 	m := c.Globe(mapBox, r.study.grid.plane, r.view())
-	r.drawCells(m)
+	if len(r.study.People) > 0 {
+		r.drawPeople(m)
+	} else {
+		r.drawCells(m)
+	}
 	m.ScaleBar()
 	r.drawMarks(m)
 	m.End()
@@ -42,7 +47,7 @@ func (r *Report) Picture() []byte {
 	for _, key := range []struct {
 		colour draw.Colour
 		text   string
-	}{{draw.Ink, "Verifier"}, {draw.Unsure, "Its loss costs area"}, {draw.Bad, "Single point of failure"}} {
+	}{{draw.Ink, "Verifier"}, {draw.Unsure, "Its loss matters"}, {draw.Bad, "Single point of failure"}} {
 		c.Circle(at.Plus(8, -4), 4.5, draw.Style{Fill: key.colour})
 		at = c.Key(at, draw.Style{}, key.text)
 	}
@@ -80,14 +85,14 @@ func (r *Report) colourOf(verifier int) draw.Colour {
 func (r *Report) drawCells(m *draw.Map) {
 	g, border := r.study.grid, r.study.Region.Rings()
 	// Each run of confirmed cells in a row is one rectangle.
-	runs := func(results []result) (rings [][]draw.XY) {
+	runs := func(results []forecast.Result) (rings [][]draw.XY) {
 		half := g.km / 2
 		for first := 0; first < len(results); first++ {
-			if !results[first].confirmed() {
+			if !results[first].Confirmed() {
 				continue
 			}
 			from := g.cells[first].XY
-			for first+1 < len(results) && results[first+1].confirmed() && g.cells[first+1].Gap(g.cells[first].Plus(g.km, 0)) < half {
+			for first+1 < len(results) && results[first+1].Confirmed() && g.cells[first+1].Gap(g.cells[first].Plus(g.km, 0)) < half {
 				first++
 			}
 			to := g.cells[first].XY
@@ -105,6 +110,28 @@ func (r *Report) drawCells(m *draw.Map) {
 		m.Polygons(runs(r.base), confirmedStyle)
 	})
 	m.Shape(border, draw.Style{Stroke: draw.Ink, Width: 1.5})
+}
+
+// drawPeople gives each prover a dot. Those who are not confirmed lie on top, so that none is hidden.
+func (r *Report) drawPeople(m *draw.Map) {
+	const half = 1.5
+	dots := map[draw.Style][][]draw.XY{}
+	for i, prover := range r.study.provers {
+		style := restStyle
+		if r.base[i].Confirmed() {
+			style = confirmedStyle
+		} else if len(r.Sites) > 0 && r.Sites[0].results[i].Confirmed() {
+			style = gainedStyle
+		}
+		at, _ := m.At(prover)
+		dots[style] = append(dots[style], []draw.XY{at.Plus(-half, -half), at.Plus(half, -half), at.Plus(half, half), at.Plus(-half, half)})
+	}
+	m.Shape(r.study.Region.Rings(), draw.Style{Fill: draw.Muted, Stroke: draw.Ink, Width: 1.5})
+	for _, style := range []draw.Style{confirmedStyle, gainedStyle, restStyle} {
+		for _, dot := range dots[style] {
+			m.Polygons([][]draw.XY{dot}, style)
+		}
+	}
 }
 
 func (r *Report) drawMarks(m *draw.Map) {

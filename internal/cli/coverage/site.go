@@ -8,13 +8,14 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/coordinator/forecast"
 	"regioncheck/internal/draw"
 	"regioncheck/internal/draw/atlas"
 	"regioncheck/internal/geo"
 )
 
 const (
-	// The search tries about so many sites in the region and as many round it, each on a sample of the cells.
+	// The search tries about so many sites in the region and as many around it, each on a sample of the cells.
 	wantedSites = 70
 	sampleCells = 350
 	// The best few, well apart, are then moved about in smaller steps.
@@ -33,14 +34,14 @@ type Site struct {
 	// Relieves names the single points of failure without which challenges would then still be issued.
 	Relieves []string `json:"relieves,omitzero"`
 
-	results []result
+	results []forecast.Result
 }
 
 // candidate is a site with a quick estimate of its worth.
 type candidate struct {
 	cell
-	// gained counts cells of the sample, and mends is 1 for Surrounds and for each of Relieves.
-	gained, mends int
+	// gained counts cells of the sample, and fixes is 1 for Surrounds and for each of Relieves.
+	gained, fixes int
 }
 
 // search looks for sites. It may miss the very best, but what it reports is worked out in full.
@@ -52,14 +53,14 @@ type search struct {
 	stopped bool
 }
 
-func (s *study) sites(base []result, losses []Loss) []Site {
-	h := search{study: s, stopped: base[0].refusal != nil}
-	h.sample = slices.DeleteFunc(s.grid.all(), func(i int) bool { return base[i].confirmed() })
+func (s *study) sites(base []forecast.Result, losses []Loss) []Site {
+	h := search{study: s, stopped: base[0].Refusal != nil}
+	h.sample = slices.DeleteFunc(s.all(), func(i int) bool { return base[i].Confirmed() })
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(h.sample), func(i, j int) { h.sample[i], h.sample[j] = h.sample[j], h.sample[i] })
 	h.sample = h.sample[:min(len(h.sample), sampleCells)]
 	h.stops = slices.DeleteFunc(slices.Clone(losses), func(l Loss) bool { return !l.Stops })
 
-	insideKm := s.grid.km * math.Sqrt(float64(len(base))/wantedSites)
+	insideKm := s.grid.km * math.Sqrt(float64(len(s.grid.cells))/wantedSites)
 	around := s.grid.box.Grown(max(s.grid.box.W, s.grid.box.H) / 4)
 	aroundKm := math.Sqrt(around.W * around.H / wantedSites)
 	candidates := h.rate(slices.Concat(
@@ -78,11 +79,11 @@ func (s *study) sites(base []result, losses []Loss) []Site {
 	}
 	parallel.Each(sites, func(_ int, site *Site) {
 		t := h.with(geo.Point(site.Position))
-		site.results = s.try(t, s.grid.all())
-		site.Confirmed = s.share(confirmed(site.results))
-		site.Surrounds, site.Relieves = h.mended(t)
+		site.results = s.try(t, s.all())
+		site.Confirmed = s.share(forecast.Confirmed(site.results))
+		site.Surrounds, site.Relieves = h.fixed(t)
 	})
-	before := s.share(confirmed(base))
+	before := s.share(forecast.Confirmed(base))
 	sites = slices.DeleteFunc(sites, func(site Site) bool {
 		return !site.Surrounds && len(site.Relieves) == 0 && site.Confirmed-before < leastChange/10
 	})
@@ -96,7 +97,7 @@ func (h *search) with(at geo.Point) trial {
 	return trial{verifiers: append(slices.Clip(h.Verifiers), added), link: h.Link}
 }
 
-func (h *search) mended(t trial) (surrounds bool, relieves []string) {
+func (h *search) fixed(t trial) (surrounds bool, relieves []string) {
 	for _, loss := range h.stops {
 		if h.issues(trial{t.verifiers, t.link, loss.takes}) {
 			relieves = append(relieves, loss.String())
@@ -116,23 +117,23 @@ func (h *search) rate(places []cell) (candidates []candidate) {
 	}
 	parallel.Each(candidates, func(_ int, c *candidate) {
 		t := h.with(c.point)
-		surrounds, relieves := h.mended(t)
-		if c.gained, c.mends = confirmed(h.try(t, h.sample)), len(relieves); surrounds {
-			c.mends++
+		surrounds, relieves := h.fixed(t)
+		if c.gained, c.fixes = forecast.Confirmed(h.try(t, h.sample)), len(relieves); surrounds {
+			c.fixes++
 		}
 	})
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Or(b.gained-a.gained, b.mends-a.mends) })
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Or(b.gained-a.gained, b.fixes-a.fixes) })
 	return candidates
 }
 
-// choose returns the best candidates that are well apart, and always the best of those that mend most.
+// choose returns the best candidates that are well apart, and always the best of those that fix most.
 func (h *search) choose(candidates []candidate, apartKm float64) (chosen []candidate) {
 	if len(candidates) == 0 {
 		return nil
 	}
 	chosen = append(chosen, candidates[0])
-	if mender := slices.MaxFunc(candidates, func(a, b candidate) int { return a.mends - b.mends }); mender.mends > candidates[0].mends {
-		chosen = append(chosen, mender)
+	if fixer := slices.MaxFunc(candidates, func(a, b candidate) int { return a.fixes - b.fixes }); fixer.fixes > candidates[0].fixes {
+		chosen = append(chosen, fixer)
 	}
 	for _, c := range candidates {
 		if len(chosen) < shownSites && c.gained > 0 && !slices.ContainsFunc(chosen, func(o candidate) bool { return o.Gap(c.XY) < apartKm }) {
@@ -142,7 +143,7 @@ func (h *search) choose(candidates []candidate, apartKm float64) (chosen []candi
 	return chosen
 }
 
-// improve returns the best of a candidate and its neighbours that mends no less.
+// improve returns the best of a candidate and its neighbours that fixes no less.
 func (h *search) improve(c candidate, stepKm float64) candidate {
 	var neighbours []cell
 	for _, step := range []draw.XY{{X: 1}, {X: -1}, {Y: 1}, {Y: -1}} {
@@ -152,7 +153,7 @@ func (h *search) improve(c candidate, stepKm float64) candidate {
 		}
 	}
 	for _, other := range h.rate(neighbours) {
-		if other.gained > c.gained && other.mends >= c.mends {
+		if other.gained > c.gained && other.fixes >= c.fixes {
 			return other
 		}
 	}

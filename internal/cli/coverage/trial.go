@@ -1,18 +1,18 @@
 package coverage
 
 import (
-	"errors"
 	"math"
 
 	"regioncheck/api"
-	"regioncheck/internal/coordinator/pick"
+	"regioncheck/internal/coordinator/forecast"
 	"regioncheck/internal/geo"
-	"regioncheck/internal/geo/judge"
 )
 
 type study struct {
 	Question
 	grid *grid
+	// provers weigh alike. They are in the grid's cells, unless there are people.
+	provers []geo.Point
 }
 
 // trial is one set of circumstances.
@@ -23,60 +23,20 @@ type trial struct {
 	down func(api.Listing) bool
 }
 
-// result is how one prover's check would go.
-type result struct {
-	// refusal is set if no challenge would be issued.
-	refusal error
-	picked  []int
-	reason  api.Reason
+// try checks each of those provers.
+func (s *study) try(t trial, provers []int) []forecast.Result {
+	return forecast.Trial{
+		Region: s.Region, Fleet: forecast.Fleet(t.verifiers), Speed: s.Speed, Policy: s.Policy,
+		Link: forecast.Steady(t.link.AccessMs, t.link.Stretch),
+		Down: func(i int) bool { return t.down != nil && t.down(t.verifiers[i]) },
+	}.Run(s.provers, provers)
 }
 
-func (r result) confirmed() bool { return r.reason == "" }
+func (s *study) all() []int { return forecast.All(len(s.provers)) }
 
-// try checks a prover in each of those cells, with its true position as the hint.
-func (s *study) try(t trial, cells []int) []result {
-	fleet := make([]pick.Verifier, len(t.verifiers))
-	for i, v := range t.verifiers {
-		fleet[i] = pick.Verifier{Metro: v.Metro, Position: position(v), ErrorKm: v.ErrorKm}
-	}
-	picker := pick.New(s.Region, fleet, s.Speed)
-	load := func(i int) (float64, bool) { return 0, t.down == nil || !t.down(t.verifiers[i]) }
-	in := judge.Input{Region: s.Region, Speed: s.Speed, Policy: s.Policy}
-	results := make([]result, len(cells))
-	for i, index := range cells {
-		// Seeded by its cell, a pick changes between trials only if the fleet gives it cause.
-		at := s.grid.cells[index].point
-		picked, err := picker.Seed(uint64(index)).Pick(&at, s.Policy, load)
-		if err != nil {
-			results[i] = result{refusal: err, reason: api.ReasonTooFewVerifiers}
-			if errors.Is(err, pick.ErrNotSurrounded) {
-				results[i].reason = api.ReasonNotSurrounded
-			}
-			continue
-		}
-		in.Valid = in.Valid[:0]
-		for _, p := range picked {
-			v := fleet[p]
-			rtt := t.link.roundTrip(geo.DistanceKm(at, v.Position), s.Speed)
-			in.Valid = append(in.Valid, judge.Measurement{Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm, RTT: rtt})
-		}
-		results[i] = result{picked: picked, reason: judge.Judge(in).Reason}
-	}
-	return results
-}
+// issues reports whether a challenge would be issued, which is the same for every prover.
+func (s *study) issues(t trial) bool { return s.try(t, []int{0})[0].Refusal == nil }
 
-// issues reports whether a challenge would be issued, which is the same in every cell.
-func (s *study) issues(t trial) bool { return s.try(t, []int{0})[0].refusal == nil }
-
-func confirmed(results []result) (n int) {
-	for _, r := range results {
-		if r.confirmed() {
-			n++
-		}
-	}
-	return n
-}
-
-func (s *study) share(cells int) float64 {
-	return math.Round(float64(cells)/float64(len(s.grid.cells))*1e4) / 1e4
+func (s *study) share(provers int) float64 {
+	return math.Round(float64(provers)/float64(len(s.provers))*1e4) / 1e4
 }

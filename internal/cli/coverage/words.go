@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	"regioncheck/api"
 )
 
 // Percent writes a share. It says 0% and 100% only if they are exact.
@@ -18,6 +20,10 @@ func Percent(share float64) string {
 func (r *Report) Sentence() string {
 	if r.Refusal != "" {
 		return fmt.Sprintf("No challenge is issued for %s: %s.", r.Region, r.Refusal)
+	}
+	if r.Of == api.OfPeople {
+		return fmt.Sprintf("With %g ms of access delay and a stretch of %g, %s of the people in %s are confirmed.",
+			r.Link.AccessMs, r.Link.Stretch, Percent(r.Confirmed), r.Region)
 	}
 	return fmt.Sprintf("A prover with %g ms of access delay and a stretch of %g is confirmed in %s of %s.",
 		r.Link.AccessMs, r.Link.Stretch, Percent(r.Confirmed), r.Region)
@@ -54,7 +60,7 @@ func (r *Report) NoLosses() string {
 	if r.Confirmed == 0 {
 		return "Nobody is confirmed as it is."
 	}
-	return "No one verifier or metro costs as much as 1% of the area."
+	return "No one verifier or metro costs as much as 1% of the " + r.Of + "."
 }
 
 // NoSites is what to say of a report that has none.

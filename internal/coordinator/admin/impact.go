@@ -50,7 +50,17 @@ func (s *service) impactOf(r *web.Request) (api.Impact, error) {
 		return api.Impact{}, web.Unavailable(roster.ErrRollCall.Error())
 	}
 	names, err := namedNodes(r, v.snapshot)
-	return v.impact(r.Context(), names), err
+	if err != nil {
+		return api.Impact{}, err
+	}
+	impact := v.impact(r.Context(), names)
+	drops, err := s.drops(r.Context(), v, names)
+	for _, drop := range drops {
+		if !slices.Contains(slices.Concat(impact.Unsurrounded, impact.Unanchored), drop.Region) {
+			impact.Drops, impact.Reasons, impact.Safe = append(impact.Drops, drop), append(impact.Reasons, drop.String()), false
+		}
+	}
+	return impact, err
 }
 
 // namedNodes returns the nodes that the request's names and patterns match. Each must match one.

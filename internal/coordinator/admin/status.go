@@ -144,14 +144,18 @@ func (s *service) inService(r *web.Request) (any, error) {
 	if !s.Roster.Ready() {
 		return nil, web.Unavailable(roster.ErrRollCall.Error())
 	}
-	settings, _ := catalog.Cluster.Get(snapshot, catalog.SettingsID)
+	return (&view{snapshot: snapshot, Status: api.Status{Verifiers: s.verifierStatuses(snapshot)}}).inService(), nil
+}
+
+func (v *view) inService() api.InService {
+	settings, _ := catalog.Cluster.Get(v.snapshot, catalog.SettingsID)
 	answer := api.InService{Speed: settings.Speed}
-	for _, status := range s.verifierStatuses(snapshot) {
+	for _, status := range v.Verifiers {
 		if status.InService {
-			verifier, _ := catalog.Verifiers.Get(snapshot, status.Name)
-			listing, _ := catalog.Listings.Get(snapshot, verifier.Listing)
+			verifier, _ := catalog.Verifiers.Get(v.snapshot, status.Name)
+			listing, _ := catalog.Listings.Get(v.snapshot, verifier.Listing)
 			answer.Verifiers = append(answer.Verifiers, listing.Listing)
 		}
 	}
-	return answer, nil
+	return answer
 }

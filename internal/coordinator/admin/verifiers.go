@@ -31,7 +31,7 @@ func (s *service) drain(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(impact.Unsurrounded)+len(impact.Unanchored) > 0 && !forced(r) {
+	if len(impact.Unsurrounded)+len(impact.Unanchored)+len(impact.Drops) > 0 && !forced(r) {
 		return nil, refuseImpact(impact)
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) { return impact, setDraining(tx, impact.Nodes, true) })

@@ -1,0 +1,56 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/cli/plan"
+	"regioncheck/lab/cluster/sandbox"
+	"regioncheck/lab/labtest"
+	"regioncheck/lab/world"
+)
+
+func TestAnOperatorWeighsADrainAndPlansAnAddition(t *testing.T) {
+	t.Parallel()
+	lab, dir := labtest.Start(t, sandbox.Config{Verifiers: append([]string{"phx-1", "dfw-1", "msp-1"}, sandbox.Colorado...)}), t.TempDir()
+	run := func(code int, args ...string) string {
+		t.Helper()
+		command := lab.Command(lab.Env(lab.AdminKey), args...)
+		command.Dir = dir
+		out, _ := command.CombinedOutput()
+		require.Equal(t, code, command.ProcessState.ExitCode(), "%v\n%s", args, out)
+		return string(out)
+	}
+	for name, content := range map[string]string{
+		"hosting.csv": "town,lat,lon\nGrand Junction,39.0639,-108.5506\nMiami,25.77,-80.19\n",
+		"towns.csv":   string(world.File("places.csv")),
+		"denver.csv":  "lat,lon,people\n39.74,-104.99,700000\n",
+		"paris.csv":   "lat,lon,people\n48.85,2.35,2000000\n",
+		"north.csv":   "lat,lon,servers\n40.45,-105.0,10\n",
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
+	}
+
+	assert.Regexp(t, `US-CO would go from \d+% to \d+% of its area confirmed`, run(3, "verifiers", "drain", "abq-1"))
+	_, err := lab.As(lab.AdminKey).Drain(t.Context(), false, "abq-1")
+	assert.ErrorContains(t, err, "of its area")
+	run(0, "status", "msp-1")
+	assert.Regexp(t, `^Not safe[^;]*of its people confirmed`, run(3, "status", "abq-1", "--people", "north.csv"))
+	assert.Contains(t, run(1, "status", "abq-1", "--people", "paris.csv"), "nobody in paris.csv")
+	assert.Contains(t, run(0, "coverage", "US-CO", "--people", "denver.csv"), "100% of the people in US-CO")
+
+	var made plan.Plan
+	require.NoError(t, json.Unmarshal([]byte(run(0, "plan", "US-CO", "--people", "towns.csv", "--hosting", "hosting.csv", "--add", "1", "--rounds", "1", "--json")), &made))
+	require.Len(t, made.Changes, 1)
+	assert.Equal(t, "grand-junction-1", made.Changes[0].To.Name)
+	assert.Greater(t, made.Expected.After, made.Expected.Before)
+	assert.Contains(t, run(0, "verifiers", "add", "grand-junction-1", "--plan", "plan.csv", "--address", "127.0.0.1:9", "--json"), `"lat": 39.0639`)
+	assert.Contains(t, run(1, "verifiers", "add", "other", "--plan", "plan.csv", "--address", "127.0.0.1:9"), "has no verifier")
+
+	run(0, "verifiers", "drain", "abq-1", "--people", "denver.csv")
+}
