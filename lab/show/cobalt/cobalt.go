@@ -164,6 +164,9 @@ func (s *show) startAgents(ctx context.Context, agents *sync.WaitGroup) error {
 	slices.Sort(waits)
 	s.expect(true, "all started within 2 s, and had a verdict after %v; from first ask to verdict p50 %v, p99 %v, Sydney's longest %v",
 		since(began), round(waits[len(waits)/2]), round(waits[len(waits)*99/100]), round(sydney))
+	if s.stay {
+		return nil
+	}
 	return sleep.Until(ctx, began.Add(2*s.interval))
 }
 

@@ -37,6 +37,6 @@ every coordinator for more than two.`,
 	flags.DurationVar(&o.interval, "interval", 20*time.Second, "the servers' interval; a run takes about six")
 	flags.Float64Var(&o.share, "share", 1, "the share of each site's servers that is played")
 	flags.Float64Var(&o.slow, "slow", 1, "multiply every delay, for a machine that is too busy to keep time")
-	flags.BoolVar(&o.stay, "stay", false, "after two intervals, keep the cluster and the agents running, to look at in the console")
+	flags.BoolVar(&o.stay, "stay", false, "once each server has a verdict, keep the cluster and the agents running, to look at in the console")
 	return cmd
 }

@@ -41,7 +41,7 @@ for (const width of [1400, 390]) {
   test(`compliance finds the misplaced servers first, at ${width} px`, async (t) => {
     const page = await signIn(t, "#servers?tenant=cobalt", width);
     const rows = page.locator(".long tbody tr");
-    await page.locator(".map svg").waitFor();
+    await page.locator(".map > svg").waitFor();
     assert.match(await rows.first().innerText(), /outside|unconfirmed/);
     await look(page, "servers");
 
@@ -66,13 +66,13 @@ for (const width of [1400, 390]) {
     const page = await signIn(t, "", width);
     await page.getByText("den-1 (Denver)").waitFor();
     await page.getByText("replica-3: does not answer.").waitFor();
-    await page.locator(".map svg").waitFor();
+    await page.locator(".map > svg").waitFor();
     await look(page, "overview");
     await page.getByRole("link", { name: "verifiers" }).click();
     await page.locator("tbody tr").nth(399).waitFor();
     await page.getByRole("searchbox").fill("down");
     await page.getByRole("cell", { name: "den-1" }).waitFor();
-    await page.locator(".map svg").waitFor();
+    await page.locator(".map > svg").waitFor();
     await look(page, "verifiers");
   });
 }

@@ -1,0 +1,23 @@
+# Searching in the console, and keeping the reader's place
+
+## The problem
+
+Support could see only the last 100 verdicts, lists stopped at 500 names, and each refresh replaced the page under the keyboard.
+
+## Searching by context
+
+| Option | Why, or why not |
+|---|---|
+| An index in the ledger | The log's proposals have no context, so it needs a new kind of entry, and one more write for every verdict on the main path |
+| A scan at the ledger | Its CPU would be the leader's, and charged to no tenant |
+| **A scan at the coordinator, a second at a time** | It is charged to the tenant's turns. With a subject or a time it reads little. Alone it is slow in a busy log, and the page says how far it got. |
+
+## Focus and Back
+
+Restoring the focus by a selector after each refresh would lose selections and inner scrolling. So a refresh changes the nodes that are
+there, matching rows by key, and the last 20 views are kept whole for Back. A library for either would need a build step, which the page does not have.
+
+## While the ledger is down
+
+Keys are refused after 5 s without the ledger, since one may have been revoked. Two routes now take the last known keys. They give a
+key's own scopes, and the replicas' health or the tenants' names to an operator's. That much is worth showing to a key revoked in the last seconds before an outage.
