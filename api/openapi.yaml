@@ -372,6 +372,27 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/regions/{name}/versions/{hash}:
+    delete:
+      operationId: withdrawRegion
+      tags: [regions]
+      summary: Take back a region's current version
+      description: The version that it replaced comes back. If there was none, the region is removed. Any other hash gets `conflict`.
+      security: [{apiKey: [regions]}]
+      parameters:
+        - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/hash'
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Withdrawal'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/shapes/{hash}:
     get:
       operationId: getShape
@@ -2006,6 +2027,13 @@ components:
           description: The region_hash of the verdicts that rest on this version.
           $ref: '#/components/schemas/Hash'
         created_at: {type: string, format: date-time}
+    Withdrawal:
+      description: What is left after a region's current version is withdrawn.
+      type: object
+      properties:
+        current:
+          description: The version that is back in use. It is absent if the region is removed.
+          $ref: '#/components/schemas/Hash'
     ReplicaStatus:
       description: The state of one of the ledger's replicas.
       type: object

@@ -17,7 +17,7 @@ type Region struct {
 	Name string `json:"name"`
 	// Tenant is empty for a region that all tenants share.
 	Tenant string `json:"tenant,omitzero"`
-	// Versions are in the order of upload. New challenges use the last.
+	// Versions are in the order that they came into use, so a withdrawal adds one again. New challenges use the last.
 	Versions []RegionVersion `json:"versions"`
 	// Notes, in the answer to an upload, say what was repaired or ignored.
 	Notes []string `json:"notes,omitzero"`
@@ -28,6 +28,12 @@ type RegionVersion struct {
 	// Hash is the region_hash of the verdicts that rest on this version.
 	Hash      string    `json:"hash"`
 	CreatedAt time.Time `json:"created_at"`
+}
+
+// Withdrawal is what is left after a region's current version is withdrawn.
+type Withdrawal struct {
+	// Current is the hash of the version that is back in use. It is absent if the region is removed.
+	Current string `json:"current,omitzero"`
 }
 
 // Shape is the geometry of one version of a region.

@@ -28,6 +28,11 @@ func (c *Client) PutRegion(ctx context.Context, name string, file []byte, option
 	return stored, err
 }
 
+// WithdrawRegion takes back a region's current version, which must have that hash.
+func (c *Client) WithdrawRegion(ctx context.Context, name, hash string) (api.Withdrawal, error) {
+	return answer[api.Withdrawal](ctx, c, http.MethodDelete, "/v1/regions/"+url.PathEscape(name)+"/versions/"+url.PathEscape(hash), nil)
+}
+
 // Regions lists the regions that the tenant can ask about.
 func (c *Client) Regions(ctx context.Context) ([]api.Region, error) {
 	return answer[[]api.Region](ctx, c, http.MethodGet, "/v1/regions", nil)

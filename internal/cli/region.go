@@ -6,6 +6,7 @@ func (a *app) regionCommand() *cobra.Command {
 	return parent("region", "Inspect, upload and list regions",
 		a.regionInspectCommand(),
 		a.regionUploadCommand(),
+		a.regionWithdrawCommand(),
 		a.regionListCommand(),
 		a.regionVersionsCommand(),
 		a.regionFetchCommand(),

@@ -14,6 +14,7 @@ import (
 func (a *app) regionUploadCommand() *cobra.Command {
 	var centre pointFlag
 	var options api.RegionOptions
+	var try bool
 	command := &cobra.Command{
 		Use:   "upload NAME FILE",
 		Short: "Upload a boundary file as a region's next version",
@@ -21,13 +22,23 @@ func (a *app) regionUploadCommand() *cobra.Command {
 flight and old verdicts keep the version that they began with.
 
 A tenant's key uploads the tenant's own region. An admin key with no --tenant uploads one that all
-tenants share. A tenant's own region hides a shared one of the same name.`,
+tenants share. A tenant's own region hides a shared one of the same name.
+
+With --try nothing is uploaded. It sets the file beside the current version, with the share of each
+that the verifiers in service can confirm. The exit code is 3 if no challenge would be issued.`,
 		Example: "  regioncheck region upload US-CO colorado.geojson\n  regioncheck region upload US-OH states.geojson --where name=Ohio",
 		Args:    cobra.ExactArgs(2),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			data, err := readUpTo(cmd, args[1], region.MaxBytes+1)
 			if err != nil {
 				return err
+			}
+			if try {
+				shape, err := region.Parse(data, region.Options{Where: options.Where, Layer: options.Layer, Centre: centre.point})
+				if err != nil {
+					return fmt.Errorf("%s: %w", args[1], err)
+				}
+				return a.tryUpload(cmd, service, args[0], shape)
 			}
 			options.Centre = (*api.Point)(centre.point)
 			stored, err := service.PutRegion(cmd.Context(), args[0], data, options)
@@ -41,6 +52,7 @@ tenants share. A tenant's own region hides a shared one of the same name.`,
 		}),
 	}
 	addRegionFlags(command, &options.Where, &options.Layer, &centre)
+	command.Flags().BoolVar(&try, "try", false, "upload nothing, and say how coverage would change")
 	return command
 }
 

@@ -76,6 +76,7 @@ Exit codes:
 		verifierCommand(),
 		coordinatorCommand(),
 		ledgerCommand(),
+		parseUploadCommand(),
 	)
 	return root
 }

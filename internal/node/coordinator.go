@@ -35,7 +35,7 @@ const (
 	stopGrace = 2 * time.Second
 
 	// heapLimit makes the collector work harder near the 4 GiB of docs/limits.md, in place of letting the heap double.
-	heapLimit = 3 << 30
+	heapLimit = 2560 << 20
 
 	openTimeout = 2 * time.Second
 	openPause   = 100 * time.Millisecond
@@ -156,9 +156,13 @@ func (n *node) routes(ctx context.Context, p *parts) *web.Router {
 	servers := fleet.New(fleet.Config{Ledger: p.ledger, Catalog: p.catalog, Checks: checks, Log: n.Log})
 	servers.Mount(router)
 	go servers.Run(ctx)
+	var program string
+	if n.OwnsProcess {
+		program, _ = os.Executable() // Without it, uploads still work.
+	}
 	admin.Mount(router, admin.Config{
 		Identity: n.id, Catalog: p.catalog, Registry: p.registry, Roster: p.roster, Replicas: p.ledger, Ready: ready, Log: n.Log,
-		Reach: p.reach, Metrics: n.metrics,
+		Reach: p.reach, Metrics: n.metrics, Program: program,
 	})
 	console.Mount(ctx, router, console.Config{Identity: n.id, Ledger: p.ledger, Catalog: p.catalog, Metrics: n.metrics})
 	return router

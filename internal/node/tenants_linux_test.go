@@ -80,6 +80,17 @@ func TestRegionsAreVersionedAndPrivate(t *testing.T) {
 	require.Equal(t, []api.Region{shared}, decoded[[]api.Region](c, "region", "list", "--api-key", other))
 	c.refused(1, "bad_region", "region", "upload", "broken", c.file(`{"type":"Point","coordinates":[1,2]}`))
 	c.refused(1, "unknown_region", "region", "versions", "broken")
+
+	aside := c.file(`{"type":"Polygon","coordinates":[[[40,40],[41,40],[41,41],[40,40]]]}`)
+	c.refused(3, "no challenge would be issued", "region", "upload", "wide", aside, "--try", "--api-key", c.tenantKey)
+	require.Regexp(t, `centre +- +10.0000,10.0000`, c.must("region", "upload", "unused", smaller, "--try", "--api-key", c.tenantKey))
+	c.refused(1, "unknown_region", "region", "withdraw", "wide", shared.Versions[0].Hash, "--api-key", other)
+	for i, left := range []string{own.Versions[0].Hash, shared.Versions[0].Hash} {
+		c.must("region", "withdraw", "wide", moved.Versions[1-i].Hash, "--api-key", c.tenantKey)
+		_, verdict = c.confirm()
+		require.Equal(t, left, regionHashOf(t, verdict))
+	}
+	c.must("region", "fetch", own.Versions[0].Hash, "--api-key", c.tenantKey)
 }
 
 func regionHashOf(t *testing.T, verdict *api.Verdict) string {

@@ -44,8 +44,7 @@ func NewTurns(limits Limits) *Turns {
 
 // Take waits for a turn. The same goroutine must call end, and only its CPU time is charged.
 func (t *Turns) Take(ctx context.Context, owner string) (end func(), err error) {
-	known, _ := t.accounts.LoadOrStore(owner, &account{turns: semaphore.NewWeighted(int64(t.limits.Each))})
-	a := known.(*account)
+	a := t.account(owner)
 	if err := a.turns.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -64,6 +63,14 @@ func (t *Turns) Take(ctx context.Context, owner string) (end func(), err error) 
 		t.all.Release(1)
 		a.turns.Release(1)
 	}, nil
+}
+
+// Charge charges an owner for CPU time that was spent outside its turns.
+func (t *Turns) Charge(owner string, cpu time.Duration) { t.account(owner).charge(t.timeToEarn(cpu)) }
+
+func (t *Turns) account(owner string) *account {
+	known, _ := t.accounts.LoadOrStore(owner, &account{turns: semaphore.NewWeighted(int64(t.limits.Each))})
+	return known.(*account)
 }
 
 func (t *Turns) timeToEarn(cpu time.Duration) time.Duration {

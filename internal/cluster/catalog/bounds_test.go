@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -182,7 +183,50 @@ func TestARegionAsReleasedKeepsItsHistoryAndHasACentre(t *testing.T) {
 	last := putRegion(t, c, "a/r", circle(t, 4, 1, 0))
 	histories, err := c.Histories(t.Context(), c.Snapshot(), "")
 	require.NoError(t, err)
-	assert.Equal(t, append(released.Versions, RegionVersion{last, time.Unix(1, 0).UTC()}), histories["a/r"])
+	assert.Equal(t, append(released.Versions, RegionVersion{Hash: last, Created: time.Unix(1, 0).UTC()}), histories["a/r"])
+}
+
+func TestALargeShapeIsSavedInPartsAndFoundOnlyWhole(t *testing.T) {
+	store, shape := catalogtest.New(), circle(t, 80_000, 20, 0)
+	id := putRegion(t, New(store), "a/r", shape)
+	require.Greater(t, len(store.Saved), 2)
+	replayed := catalogtest.New()
+	for _, part := range store.Saved {
+		_, err := New(replayed).EncodedShape(t.Context(), id)
+		apitest.RequireProblem(t, err, api.CodeNotFound)
+		assert.Less(t, sizeOf(part), 2*partBytes)
+		_, err = replayed.Txn(t.Context(), ledger.Txn{Put: part.Put})
+		require.NoError(t, err)
+	}
+	encoded, err := New(replayed).EncodedShape(t.Context(), id)
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(shape.Encode(), encoded))
+}
+
+func TestWithdrawalsUndoUploadsInTurn(t *testing.T) {
+	c, uploads := New(catalogtest.New()), []string{""}
+	for n, step := range "++-++---+-++--" {
+		if step == '+' {
+			uploads = append(uploads, putRegion(t, c, "a/r", circle(t, 4, 1, n)))
+			continue
+		}
+		withdraw := func(hash string) error {
+			return c.Update(t.Context(), func(tx *Tx) error {
+				current, err := WithdrawRegion(tx, "a/r", hash, time.Time{})
+				assert.True(t, err != nil || current == uploads[len(uploads)-2], n)
+				return err
+			})
+		}
+		apitest.RequireProblem(t, withdraw("other"), api.CodeConflict)
+		require.NoError(t, withdraw(uploads[len(uploads)-1]))
+		uploads = uploads[:len(uploads)-1]
+		entry, exists := Regions.Get(c.Snapshot(), "a/r")
+		require.Equal(t, len(uploads) > 1, exists, n)
+		assert.True(t, !exists || entry.Current() == uploads[len(uploads)-1], n)
+	}
+	histories, err := c.Histories(t.Context(), c.Snapshot(), "a/")
+	require.NoError(t, err)
+	assert.Len(t, histories["a/r"], 11)
 }
 
 func TestDecodedShapesAreBoundedAndATenantDropsOnlyItsOwn(t *testing.T) {

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +19,8 @@ var (
 	Regions = NewKind[Region]("region").WithQuota(Quota{What: "regions", Each: 1000, All: 20_000})
 	// earlierVersions are kept by RegionID and number, so an upload writes none of them again.
 	earlierVersions = NewBulk[RegionVersion]("regionversion")
+	// removedRegions keep the count of versions, in case the name is used again.
+	removedRegions = NewBulk[Region]("removedregion")
 )
 
 const (
@@ -34,7 +38,7 @@ type Region struct {
 	// Versions are its last, and Earlier counts those before them. 0.1.1 kept them all here.
 	Versions []RegionVersion `json:"versions"`
 	Earlier  int             `json:"earlier,omitzero"`
-	// ShapeBytes is the size of its versions' shapes, and Centre is the last one's. 0.1.1 noted neither.
+	// ShapeBytes is the size of its versions' shapes, and Centre is the last one's. 0.1.1 noted neither, and a withdrawal notes no Centre.
 	ShapeBytes int        `json:"shape_bytes,omitzero"`
 	Centre     *api.Point `json:"centre,omitzero"`
 }
@@ -43,6 +47,9 @@ type Region struct {
 type RegionVersion struct {
 	Hash    string    `json:"hash"`
 	Created time.Time `json:"created"`
+	// Replaces is the number, from 1, of the version that withdrawing this one goes back to, or 0 for
+	// none. If it is absent, that is the one before.
+	Replaces *int `json:"replaces,omitzero"`
 }
 
 // Current returns the hash of the last version.
@@ -62,27 +69,71 @@ func NoRegion(name string) error {
 }
 
 // PutRegion makes shape the region's current version, unless it already is.
-func PutRegion(tx *Tx, id string, shape *region.Region, now time.Time) error {
-	hash := ShapeID(shape.Hash())
+func PutRegion(tx *Tx, id string, shape interface{ Encode() []byte }, now time.Time) error {
+	encoded := shape.Encode()
+	version := RegionVersion{Hash: ShapeID(sha256.Sum256(encoded)), Created: now}
 	entry, exists := Regions.Read(tx, id)
-	if exists && entry.Current() == hash {
+	if exists && entry.Current() == version.Hash {
 		return nil
 	}
-	encoded := shape.Encode()
+	if !exists {
+		entry, _ = removedRegions.Read(tx, id)
+		version.Replaces = new(0)
+	}
 	if tenant, _, _ := strings.Cut(id, "/"); tenant != "" && regionBytes(tx.snapshot, tenant)+len(encoded) > maxTenantBytes {
 		return api.Refuse(api.CodeTooLarge, "a tenant's regions, with all their versions, take at most %d MiB", maxTenantBytes>>20)
 	}
-	for _, version := range entry.Versions {
-		earlierVersions.Put(tx, fmt.Sprintf("%s/%09d", id, entry.Earlier), version)
-		entry.Earlier++
-	}
-	entry.Versions = []RegionVersion{{Hash: hash, Created: now}}
-	entry.ShapeBytes, entry.Centre = entry.ShapeBytes+len(encoded), new(api.Point(shape.Centre()))
+	putShape(tx, version.Hash, encoded)
+	entry.retire(tx, id)
+	entry.Versions, entry.ShapeBytes = []RegionVersion{version}, entry.ShapeBytes+len(encoded)
+	entry.Centre = new(api.Point(region.CentreOf(encoded)))
 	Regions.Put(tx, id, entry)
-	if _, stored := shapes.Read(tx, hash); !stored {
-		shapes.Put(tx, hash, storedShape{Encoded: encoded})
-	}
 	return nil
+}
+
+func versionID(id string, number int) string { return fmt.Sprintf("%s/%09d", id, number-1) }
+
+// retire moves the region's Versions to the earlier ones.
+func (r *Region) retire(tx *Tx, id string) {
+	for _, version := range r.Versions {
+		r.Earlier++
+		earlierVersions.Put(tx, versionID(id, r.Earlier), version)
+	}
+	r.Versions = nil
+}
+
+// WithdrawRegion takes back a region's current version, which must have that hash, and returns the
+// hash of the one that it had replaced. If there was none, it removes the region.
+func WithdrawRegion(tx *Tx, id, hash string, now time.Time) (current string, err error) {
+	entry, exists := Regions.Read(tx, id)
+	if _, name, _ := strings.Cut(id, "/"); !exists {
+		return "", api.Refuse(api.CodeUnknownRegion, "you have uploaded no region %.80q", name)
+	}
+	if entry.Current() != hash {
+		return "", api.Refuse(api.CodeConflict, "only the current version can be withdrawn, and that is %s", entry.Current())
+	}
+	numbered := func(number int) (version RegionVersion) {
+		if number > entry.Earlier {
+			version = entry.Versions[number-entry.Earlier-1]
+		} else {
+			version, _ = earlierVersions.Read(tx, versionID(id, number))
+		}
+		version.Replaces = cmp.Or(version.Replaces, new(number-1))
+		return version
+	}
+	replaced := *numbered(entry.Earlier + len(entry.Versions)).Replaces
+	if replaced == 0 {
+		entry.retire(tx, id)
+		removedRegions.Put(tx, id, entry)
+		Regions.Delete(tx, id)
+		return "", nil
+	}
+	back := numbered(replaced)
+	entry.retire(tx, id)
+	back.Created = now
+	entry.Versions, entry.Centre = []RegionVersion{back}, nil
+	Regions.Put(tx, id, entry)
+	return back.Hash, nil
 }
 
 func regionBytes(s *Snapshot, tenant string) (total int) {
@@ -92,12 +143,12 @@ func regionBytes(s *Snapshot, tenant string) (total int) {
 	return total
 }
 
-// Histories returns every version, the oldest first, of each region whose id starts with prefix.
+// Histories returns every version, the oldest first, of each region whose id starts with prefix, removed ones too.
 func (c *Catalog) Histories(ctx context.Context, s *Snapshot, prefix string) (map[string][]RegionVersion, error) {
 	histories := map[string][]RegionVersion{}
 	err := earlierVersions.Each(ctx, c, prefix, prefix+ledger.LastKey, func(key string, version *RegionVersion) {
 		id := key[:strings.LastIndex(key, "/")]
-		if entry, ok := Regions.Get(s, id); ok && len(histories[id]) < entry.Earlier {
+		if entry, ok := Regions.Get(s, id); !ok || len(histories[id]) < entry.Earlier {
 			histories[id] = append(histories[id], *version)
 		}
 	})

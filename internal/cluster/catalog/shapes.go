@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,9 +13,11 @@ import (
 	"regioncheck/internal/base/fair"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
+	"regioncheck/internal/ledger"
 )
 
 // shapes are kept by their hash in hexadecimal. None is ever changed or removed, as verdicts name them.
+// A large one goes on in parts, whose ids add a slash and a number.
 var shapes = NewBulk[storedShape]("shape")
 
 type storedShape struct {
@@ -21,6 +25,8 @@ type storedShape struct {
 }
 
 const (
+	// partBytes is fixed for ever, since a repeated upload must overwrite each part with the same bytes.
+	partBytes = 128 << 10
 	// decodedBytes bounds the shapes that are kept decoded. Each is charged planBytes for its Plan.
 	decodedBytes = 768 << 20
 	planBytes    = 1 << 20
@@ -49,13 +55,31 @@ type shapeCache struct {
 	centres  sync.Map // by id, for regions that do not note theirs
 }
 
+// putShape stores a shape, unless it is there. Its start is saved last, so a shape that is found is whole.
+func putShape(tx *Tx, id string, encoded []byte) {
+	if _, stored := shapes.Read(tx, id); stored {
+		return
+	}
+	parts := slices.Collect(slices.Chunk(encoded, partBytes))
+	for i, part := range parts[1:] {
+		shapes.Put(tx, fmt.Sprintf("%s/%04d", id, i+1), storedShape{part})
+		tx.Cut()
+	}
+	shapes.Put(tx, id, storedShape{parts[0]})
+}
+
 // EncodedShape returns a shape as it is stored.
 func (c *Catalog) EncodedShape(ctx context.Context, id string) ([]byte, error) {
-	stored, found, err := shapes.Get(ctx, c, id)
-	if err == nil && !found {
+	var encoded []byte
+	err := shapes.Each(ctx, c, id, id+"/"+ledger.LastKey, func(part string, stored *storedShape) {
+		if part == id || encoded != nil {
+			encoded = append(encoded, stored.Encoded...)
+		}
+	})
+	if err == nil && encoded == nil {
 		err = api.Refuse(api.CodeNotFound, "no version of a region has the hash %.80q", id)
 	}
-	return stored.Encoded, err
+	return encoded, err
 }
 
 // CachedShape returns a shape if that takes no waiting.
@@ -111,7 +135,7 @@ func (c *Catalog) Shape(ctx context.Context, tenant, id string) (*Shape, error) 
 func (tx *Tx) Shape(tenant, id string) (*Shape, error) { return tx.catalog.Shape(tx.ctx, tenant, id) }
 
 // Centre returns the centre of a region's last version, and decodes no border for it.
-// For a region that 0.1.1 stored, the first call asks the ledger.
+// For a region that notes none, the first call asks the ledger.
 func (s *Snapshot) Centre(r *Region) (geo.Point, error) {
 	if r.Centre != nil {
 		return geo.Point(*r.Centre), nil

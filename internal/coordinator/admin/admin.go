@@ -38,6 +38,8 @@ type Config struct {
 	Roster   *roster.Roster
 	Reach    *reach.Monitor
 	Replicas Replicas
+	// Program is the path of regioncheck, which parses uploads. Without it they are parsed in this process.
+	Program string
 	// Ready says why this coordinator takes no checks, if it does not.
 	Ready   func() error
 	Log     *slog.Logger
@@ -63,6 +65,7 @@ func Mount(rt *web.Router, config Config) {
 	rt.JSON("GET /v1/regions", web.AnyKey, s.regions)
 	rt.JSON("GET /v1/regions/{name}", web.AnyKey, s.region)
 	rt.JSON("PUT /v1/regions/{name}", api.ScopeRegions, s.logged(s.putRegion))
+	rt.JSON("DELETE /v1/regions/{name}/versions/{hash}", api.ScopeRegions, s.logged(s.withdrawRegion))
 	rt.JSON("GET /v1/shapes/{hash}", web.AnyKey, s.shape)
 
 	rt.JSON("GET /v1/ready", web.Public, s.ready)

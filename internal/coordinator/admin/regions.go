@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/upload"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
@@ -16,6 +18,8 @@ import (
 
 // parsing lets one upload be parsed at a time. The worst needs a core for 6 s, and 1 GB.
 var parsing = semaphore.NewWeighted(1)
+
+const parseTimeout = time.Minute
 
 // describeRegions returns the regions whose ids start with any of the prefixes, in that order.
 func (s *service) describeRegions(ctx context.Context, prefixes ...string) (regions []api.Region, err error) {
@@ -40,16 +44,18 @@ func (s *service) describeRegions(ctx context.Context, prefixes ...string) (regi
 	return regions, nil
 }
 
-// visibleRegions returns the tenant's own regions and then the shared ones. An operator who names
+// visiblePrefixes select the tenant's own regions and then the shared ones. An operator who names
 // no tenant sees everyone's.
-func (s *service) visibleRegions(r *web.Request) ([]api.Region, error) {
+func visiblePrefixes(r *web.Request) []string {
 	if r.Tenant == "" {
-		return s.describeRegions(r.Context(), "")
+		return []string{""}
 	}
-	return s.describeRegions(r.Context(), catalog.RegionID(r.Tenant, ""), catalog.RegionID("", ""))
+	return []string{catalog.RegionID(r.Tenant, ""), catalog.RegionID("", "")}
 }
 
-func (s *service) regions(r *web.Request) (any, error) { return s.visibleRegions(r) }
+func (s *service) regions(r *web.Request) (any, error) {
+	return s.describeRegions(r.Context(), visiblePrefixes(r)...)
+}
 
 func (s *service) region(r *web.Request) (any, error) { return s.namedRegion(r) }
 
@@ -68,14 +74,20 @@ func (s *service) namedRegion(r *web.Request) (api.Region, error) {
 }
 
 func (s *service) shape(r *web.Request) (any, error) {
-	regions, err := s.visibleRegions(r)
+	snapshot, err := s.Catalog.Sync(r.Context())
 	if err != nil {
 		return nil, err
 	}
-	hash := r.PathValue("hash")
-	visible := slices.ContainsFunc(regions, func(found api.Region) bool {
-		return slices.ContainsFunc(found.Versions, func(v api.RegionVersion) bool { return v.Hash == hash })
-	})
+	hash, visible := r.PathValue("hash"), false
+	for _, prefix := range visiblePrefixes(r) {
+		histories, err := s.Catalog.Histories(r.Context(), snapshot, prefix)
+		if err != nil {
+			return nil, err
+		}
+		for _, versions := range histories {
+			visible = visible || slices.ContainsFunc(versions, func(v catalog.RegionVersion) bool { return v.Hash == hash })
+		}
+	}
 	if !visible {
 		return nil, api.Refuse(api.CodeNotFound, "no version of a region has the hash %.80q", hash)
 	}
@@ -88,7 +100,7 @@ func (s *service) putRegion(r *web.Request) (any, error) {
 	if err := catalog.CheckName("the region's name", name); err != nil {
 		return nil, err
 	}
-	shape, err := parseUpload(r)
+	shape, err := s.parseUpload(r)
 	if err != nil {
 		return nil, err
 	}
@@ -99,11 +111,18 @@ func (s *service) putRegion(r *web.Request) (any, error) {
 		return nil, err
 	}
 	stored, err := s.namedRegion(r)
-	stored.Notes = shape.Notes()
+	stored.Notes = shape.Notes
 	return stored, err
 }
 
-func parseUpload(r *web.Request) (*region.Region, error) {
+func (s *service) withdrawRegion(r *web.Request) (any, error) {
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		current, err := catalog.WithdrawRegion(tx, catalog.RegionID(r.Tenant, r.PathValue("name")), r.PathValue("hash"), now())
+		return api.Withdrawal{Current: current}, err
+	})
+}
+
+func (s *service) parseUpload(r *web.Request) (*upload.Parsed, error) {
 	// A misspelt "where" would join every feature of the file into one region.
 	query, err := r.Query("where...", "layer", "centre")
 	if err != nil {
@@ -121,13 +140,22 @@ func parseUpload(r *web.Request) (*region.Region, error) {
 	if err != nil {
 		return nil, err
 	}
-	if parsing.Acquire(r.Context(), 1) != nil {
-		return nil, web.Unavailable("this coordinator is busy with other uploads")
+	var parsed upload.Parsed
+	err = r.Elsewhere(func(ctx context.Context) (cpu time.Duration, err error) {
+		if parsing.Acquire(r.Context(), 1) != nil {
+			return 0, web.Unavailable("this coordinator is busy with other uploads")
+		}
+		defer parsing.Release(1)
+		limited, cancel := context.WithTimeout(ctx, parseTimeout)
+		defer cancel()
+		if parsed, cpu, err = upload.Parse(limited, s.Program, body, options); err != nil && ctx.Err() == nil {
+			s.Log.Warn("cannot parse an upload", "error", err)
+			err = web.Unavailable("this coordinator could not parse the file: its log says why")
+		}
+		return cpu, err
+	})
+	if err == nil && parsed.Refusal != "" {
+		err = api.Refuse(api.CodeBadRegion, "%.1000s", parsed.Refusal)
 	}
-	defer parsing.Release(1)
-	shape, err := region.Parse(body, options)
-	if err != nil {
-		return nil, api.Refuse(api.CodeBadRegion, "%.1000v", err)
-	}
-	return shape, nil
+	return &parsed, err
 }

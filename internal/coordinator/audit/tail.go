@@ -15,7 +15,7 @@ const (
 	watchWait  = 2 * time.Second
 	watchPause = 10 * time.Millisecond
 	// rereadPause spaces the reads of a tail whose filter passes none of the new verdicts.
-	rereadPause = 100 * time.Millisecond
+	rereadPause = 500 * time.Millisecond
 )
 
 // tails are reads that wait for a verdict. They wait here, and all of one tenant's share one poll
@@ -95,7 +95,7 @@ func (t *tails) follow(tenant string, w *watch) {
 			time.Sleep(watchPause)
 			_, _ = t.ledger.Read(ctx, ledger.Query{Tenant: tenant, After: head.Seq, Limit: 1, Wait: watchWait})
 		} else {
-			time.Sleep(rereadPause)
+			time.Sleep(10 * watchPause)
 		}
 		cancel()
 	}

@@ -45,7 +45,7 @@ func newLimits() *limits {
 	return &limits{
 		large:    queues{owners: map[string]*queue{}},
 		transit:  fair.NewPool(transitBytes),
-		tenants:  fair.NewTurns(fair.Limits{Each: each, All: 2 * each, Cores: float64(cores) / 4, Burst: 4 * time.Second, Least: time.Millisecond / 2}),
+		tenants:  fair.NewTurns(fair.Limits{Each: each, All: 2 * each, Cores: max(float64(cores)/8, 0.25), Burst: 4 * time.Second, Least: time.Millisecond / 2}),
 		operator: fair.NewTurns(fair.Limits{Each: operatorTurns, All: operatorTurns, Cores: operatorTurns, Burst: time.Minute}),
 	}
 }
@@ -137,14 +137,17 @@ func (r *Request) admit() error {
 	return r.takeTurn()
 }
 
-func (r *Request) takeTurn() (err error) {
-	turns := r.exchange.limits.tenants
+func (r *Request) turns() *fair.Turns {
 	if r.Key.Tenant == "" {
-		turns = r.exchange.limits.operator
+		return r.exchange.limits.operator
 	}
+	return r.exchange.limits.tenants
+}
+
+func (r *Request) takeTurn() (err error) {
 	ctx, cancel := context.WithTimeout(r.Context(), turnWait)
 	defer cancel()
-	if r.exchange.endTurn, err = turns.Take(ctx, r.Key.Tenant); err != nil {
+	if r.exchange.endTurn, err = r.turns().Take(ctx, r.Key.Tenant); err != nil {
 		return overloaded("this tenant's other requests have used its share of the coordinator, and checks come first")
 	}
 	return nil
@@ -166,6 +169,17 @@ func (r *Request) Aside(wait func() error) error {
 		return err
 	}
 	return r.takeTurn()
+}
+
+// Elsewhere is Aside for a JSON route's long work in another process. The work ends only when the
+// caller leaves, and its CPU time is charged once the request is answered.
+func (r *Request) Elsewhere(work func(context.Context) (cpu time.Duration, err error)) error {
+	return r.Aside(func() error {
+		cpu, err := work(r.untimed)
+		r.cleanups = append(r.cleanups, func() { r.turns().Charge(r.Key.Tenant, cpu) })
+		r.startClock()
+		return err
+	})
 }
 
 // send sends what the route wrote, or the problem that err stands for.

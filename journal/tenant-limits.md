@@ -1,0 +1,42 @@
+# Keeping one tenant from hurting the others
+
+## The problem
+
+Six ordinary requests, sent often or large, stopped every tenant's checks in 0.1.1: dropped audit tails, repeated lists of
+50,000 servers, million-point regions, stalled bodies, edits beside many small fleets, and many versions of one region. Uploads,
+signing and drawing each had a limit of its own, and the other routes had none. The catalog was one thing that every
+coordinator held, copied on each change, and had to read in 2 s.
+
+## Options
+
+| For | Option | Why, or why not |
+|---|---|---|
+| CPU | A limit on each route | Three existed, and the next route would have had none |
+| | A limit on requests at once | One turn still takes half of a 2-core coordinator, for ever |
+| | Charging wall time | A wait for a leader would be charged, so every outage would leave readers in debt |
+| | **Turns, charged by the thread's CPU time** | One rule in the router. Work on other goroutines is not seen, so signing a page is no longer parallel. |
+| Memory | Refusing when full | Submissions have no API key, so stalled bodies would shut out provers |
+| | **Evicting the oldest of whoever holds the most** | An honest request is young. One type serves bodies, answers, connections and decoded borders. |
+| Tails | Cancelling each at the ledger | The leader would still wake 1,000 tails for every verdict |
+| | **One poll for a tenant, and the tails wait at the coordinator** | No change to the ledger |
+| Start | Resuming a slow read | It would start in the end, but not in 5 s |
+| | **Leaving bulk entries in the ledger, and quotas on the rest** | A whole copy is read by key, so skipped entries cost nothing. Stored formats did not change. |
+| Long lists | One entry of the log | It holds up every verdict while 100,000 keys are applied |
+| | **Parts of 250** | A list is still checked whole, but a crash can leave a part saved. A repeat completes it. |
+| Repeats | Deriving a new secret from the request | It covers only the routes that make secrets |
+| | **A receipt, saved with the change** | Any route that uses `Request.Change` has it. The answer is encrypted under the caller's API key. |
+
+## Wrong guesses
+
+- Evicting stalled bodies bounded memory, and cost more CPU than leaving them alone: each evicted caller sent its megabyte again.
+  On two 2-core coordinators the others got 16% of their verdicts. Now a caller's surplus large bodies wait unread.
+- A turn was expected to contain a border's parse. It contains the CPU time, but the others' p99 rose by 161 ms while million-point files were
+  parsed in the coordinator's heap and saved as one entry. Both were changed together, so their shares of that are not known.
+- With all acts at once, tails fill the tenant's 256 places and most other requests are refused, so the attack defeats itself.
+  The lab therefore plays each act alone first.
+
+## Not solved
+
+- Handshakes and bytes from strangers are not charged to anyone. Charging an address would let one caller behind a load balancer slow every new connection.
+- A fleet's checkpoint is still one entry of the log, about 15 MB for 50,000 servers.
+- Deleted keys leave a mark in the ledger's index, which a starting coordinator's read steps over. Only the daily allowance bounds those.
