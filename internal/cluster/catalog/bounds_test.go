@@ -227,6 +227,7 @@ func TestWithdrawalsUndoUploadsInTurn(t *testing.T) {
 	histories, err := c.Histories(t.Context(), c.Snapshot(), "a/")
 	require.NoError(t, err)
 	assert.Len(t, histories["a/r"], 11)
+	assert.Equal(t, 11, regionBytes(c.Snapshot(), "a")/versionOverhead, "a removed region still counts")
 }
 
 func TestDecodedShapesAreBoundedAndATenantDropsOnlyItsOwn(t *testing.T) {
@@ -243,6 +244,24 @@ func TestDecodedShapesAreBoundedAndATenantDropsOnlyItsOwn(t *testing.T) {
 		_, decoded := c.CachedShape(ids[n])
 		assert.Equal(t, want, decoded, n)
 	}
+}
+
+func TestATenantThatCyclesThroughShapesIsSlowedAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(catalogtest.New())
+		c.shapes.room = fair.NewPool(1.5 * planBytes)
+		ids := []string{putRegion(t, c, "/r", circle(t, 4, 0.1, 0)), putRegion(t, c, "/r", circle(t, 4, 0.1, 1))}
+		timeFor := func(tenant string, count int) time.Duration {
+			began := time.Now()
+			for n := range count {
+				_, err := c.Shape(t.Context(), tenant, ids[n%2])
+				require.NoError(t, err)
+			}
+			return time.Since(began)
+		}
+		assert.Greater(t, timeFor("a", 300), 19*time.Second)
+		assert.Zero(t, timeFor("b", 10))
+	})
 }
 
 func TestAShapeIsChargedForTheMemoryThatItTakes(t *testing.T) {

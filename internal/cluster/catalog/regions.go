@@ -19,8 +19,8 @@ var (
 	Regions = NewKind[Region]("region").WithQuota(Quota{What: "regions", Each: 1000, All: 20_000})
 	// earlierVersions are kept by RegionID and number, so an upload writes none of them again.
 	earlierVersions = NewBulk[RegionVersion]("regionversion")
-	// removedRegions keep the count of versions, in case the name is used again.
-	removedRegions = NewBulk[Region]("removedregion")
+	// removedRegions keep the count of versions and bytes. Their quota bounds the names that metrics can have.
+	removedRegions = NewKind[Region]("removedregion").WithQuota(Quota{What: "removed regions", Each: 1000, All: 20_000})
 )
 
 const (
@@ -84,6 +84,9 @@ func PutRegion(tx *Tx, id string, shape interface{ Encode() []byte }, now time.T
 		return api.Refuse(api.CodeTooLarge, "a tenant's regions, with all their versions, take at most %d MiB", maxTenantBytes>>20)
 	}
 	putShape(tx, version.Hash, encoded)
+	if _, wasRemoved := removedRegions.Get(tx.snapshot, id); wasRemoved {
+		removedRegions.Delete(tx, id)
+	}
 	entry.retire(tx, id)
 	entry.Versions, entry.ShapeBytes = []RegionVersion{version}, entry.ShapeBytes+len(encoded)
 	entry.Centre = new(api.Point(region.CentreOf(encoded)))
@@ -137,8 +140,10 @@ func WithdrawRegion(tx *Tx, id, hash string, now time.Time) (current string, err
 }
 
 func regionBytes(s *Snapshot, tenant string) (total int) {
-	for _, entry := range Regions.All(s, RegionID(tenant, "")) {
-		total += entry.ShapeBytes + versionOverhead*(entry.Earlier+len(entry.Versions))
+	for _, kind := range []Kind[Region]{Regions, removedRegions} {
+		for _, entry := range kind.All(s, RegionID(tenant, "")) {
+			total += entry.ShapeBytes + versionOverhead*(entry.Earlier+len(entry.Versions))
+		}
 	}
 	return total
 }

@@ -30,6 +30,8 @@ const (
 	// decodedBytes bounds the shapes that are kept decoded. Each is charged planBytes for its Plan.
 	decodedBytes = 768 << 20
 	planBytes    = 1 << 20
+	// planTime is charged with each decoding, for the planning that follows on the path of checks.
+	planTime = 50 * time.Millisecond
 )
 
 // decodingLimits are apart from those of requests, so that a tenant's checks never wait for its exports.
@@ -114,6 +116,7 @@ func (c *Catalog) Shape(ctx context.Context, tenant, id string) (*Shape, error) 
 	if shape.Region, err = region.Decode(encoded); err != nil {
 		return nil, err
 	}
+	c.shapes.decoding.Charge(tenant, planTime)
 	var ready sync.Mutex // An eviction waits until the shape is there to be dropped.
 	ready.Lock()
 	shape.holding = c.shapes.room.Hold(tenant, func() {
