@@ -97,7 +97,7 @@ The exit code is 3 if some region would still get no challenge.`,
 		"the `LEAST,MOST` delay that a prover's own link adds to a round trip")
 	flags.Float64SliceVar(&f.stretch, "stretch", forecast.Fibre.Stretch[:], "the `LEAST,MOST` that routes are longer than the great circle")
 	flags.Lookup("stretch").DefValue = "[1,1.05]"
-	flags.IntVar(&q.Rounds, "rounds", 100, "how long to search")
+	flags.IntVar(&q.Rounds, "rounds", 30, "how long to search")
 	flags.Uint64Var(&q.Seed, "seed", 1, "another seed gives another search")
 	flags.StringVar(&f.out, "out", "plan.csv", "write the planned fleet to this `FILE`")
 	flags.StringVar(&f.svg, "svg", "plan.svg", "write the map to this `FILE`, or with - to standard output")

@@ -72,7 +72,7 @@ func scatter(centre geo.Point, random *rand.Rand) (fleet []pick.Verifier) {
 func TestPickFindsASetExactlyWhenOneExists(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	results := map[error]int{}
-	for trial := range 300 {
+	for trial := range 400 {
 		centre := geo.Point{Lat: 140*random.Float64() - 70, Lon: 340*random.Float64() - 170}
 		r := box(t, centre, 0.01*math.Pow(500, random.Float64()))
 		fleet := scatter(centre, random)

@@ -1,6 +1,7 @@
 package places
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -35,15 +36,18 @@ var peopleSheet = sheet.Layout{
 	Optional: []string{"region promised", "people population", "servers"},
 }
 
-// ReadPeople reads towns with their people, or sites with their servers. A row with neither count is one prover.
+// ReadPeople reads towns with their people, or sites with their servers.
 func ReadPeople(file []byte) (People, error) {
 	return read(file, peopleSheet, func(row sheet.Row, at geo.Point) (g Group, err error) {
-		g = Group{Region: row.Cell("region"), Position: at, Count: 1, Town: row.Has("people")}
-		for _, column := range []string{"servers", "people"} {
-			if row.Has(column) {
-				g.Count, err = count(column, row.Cell(column))
-			}
+		g = Group{Region: row.Cell("region"), Position: at, Town: row.Has("people")}
+		column := "servers"
+		if g.Town {
+			column = "people"
 		}
+		if g.Town == row.Has("servers") {
+			return g, errors.New("the header needs a column people or a column servers, and not both")
+		}
+		g.Count, err = count(column, row.Cell(column))
 		return g, err
 	})
 }

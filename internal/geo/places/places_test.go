@@ -28,6 +28,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		"lat,lon\n-105.9,37.5\n":     "from -90 to 90",
 		"lat,lon\nNaN,37.5\n":        "from -90 to 90",
 		"lat,people\n1,2\n":          "lacks lon",
+		"lat,lon,pop\n1,2,3\n":       "needs a column people",
 		"lat,lon\n":                  "no rows",
 	} {
 		_, err := places.ReadPeople([]byte(file))

@@ -74,10 +74,19 @@ func TestThePlannedFleetOnFibre(t *testing.T) {
 func TestPicksConfirmNearlyAllThatTheFirstFleetCould(t *testing.T) {
 	for _, mapName := range []string{"fibre", "backbone"} {
 		for _, ids := range [][]string{states(), countries()} {
-			hinted, blind := ofFleet(t, study(t, mapName, 100), ids...)
+			hinted, blind := ofFleet(t, study(t, mapName, 150), ids...)
 			assert.GreaterOrEqual(t, hinted, 0.98, "%s, %v", mapName, ids)
 			assert.GreaterOrEqual(t, blind, 0.9, "%s, %v", mapName, ids)
 		}
+	}
+}
+
+func TestOneLookWithNoHintConfirmsMostOfTheStatesWithWaivers(t *testing.T) {
+	for mapName, least := range map[string]float64{"fibre": 0.945, "backbone": 0.9} {
+		s := study(t, mapName, 300)
+		s.Seed, s.Busy, s.Policy = 2, 0.2, waived
+		sum := pooled(t, s, states()...)
+		assert.GreaterOrEqual(t, float64(sum.Blind.AtOnce)/float64(sum.Provable), least, mapName)
 	}
 }
 
@@ -93,7 +102,7 @@ func TestPicksServeThePolicy(t *testing.T) {
 	for _, policy := range []api.Policy{
 		{MinVerifiers: 8, Waive: waived.Waive}, {Waive: waived.Waive[:1]}, {Waive: waived.Waive[1:]}, {MinVerifiers: 6}, waived, {TwoAnchors: true},
 	} {
-		s := study(t, "fibre", 40)
+		s := study(t, "fibre", 80)
 		s.Policy = policy
 		hinted, blind := ofFleet(t, s, states()...)
 		assert.GreaterOrEqual(t, hinted, 0.97, "%+v", policy)
