@@ -21,13 +21,8 @@ Two histories are confused only if they have a command at the same index, in the
 
 ## Deliberate losses
 
-A restore already records a fence, below which no challenge gets a verdict and no number is given. A fence later than
-the mark is thus exactly what makes the loss harmless. Accepting any new cluster id would be simpler, but would also
-accept the old ledger if it came back after the restore.
-
-A force leaves nothing in the log. Making it set a fence would expire every open challenge and make the numbers jump in
-the common case, where nothing is lost. So the forced replica remembers the time until it stops, and a client that meets
-a loss asks for it. If that replica restarts first, the client goes on refusing, which is the safe side.
+A mark is honoured by any later [history](histories.md), since a restore and a force both expire every open challenge and
+raise every number. Accepting any new cluster id would be simpler, but would also accept the old ledger if it came back.
 
 ## What went wrong
 

@@ -24,8 +24,8 @@ func (n *Node) Force(now time.Time) error {
 		return errors.New("fewer than a majority of the replicas answer: start more of them, or restore a backup")
 	}
 	term, best := n.tally(n.known.Voters())
-	if best.Behind(n.known.At) {
-		return errors.New("no replica that answers can read its log as far as the last change of members: start the others, or restore a backup")
+	if best.Index <= 1 || best.Behind(n.known.At) {
+		return errors.New("no replica that answers has data as recent as the last change of members: start the others, or restore a backup")
 	}
 	history := max(entry.HistoryOf(term), n.known.History).Next(now, n.cfg.Rand)
 	n.cfg.Logger.Warn("recovery forced by an operator", "without", n.Waiting())

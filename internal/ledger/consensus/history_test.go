@@ -46,3 +46,18 @@ func TestReturnerFromAForceOnAFastClockStopsNobody(t *testing.T) {
 		require.NoError(t, s.violation)
 	}
 }
+
+// Replicas with empty disks pass a restored ledger's term on, and one of them is a member of the old ledger.
+func TestEmptyReplicasCarryNoHistoryToAnotherCluster(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	history := entry.HistoryOf(m[0].term())
+	restored := State{Cluster: 7, Term: history.Next(s.clock(), s.rand).FirstTerm()}
+	s.crash(m[0])
+	s.start(m[0])
+	s.forget(m[1], &disk{state: restored})
+	s.excused = true
+	s.run(200)
+	for _, other := range []*machine{m[0], m[2]} {
+		require.Equal(t, history, entry.HistoryOf(other.term()))
+	}
+}

@@ -28,7 +28,7 @@ type Message struct {
 	To string
 
 	kind    kind
-	cluster uint64 // the sender's, or 0 while its log is empty
+	cluster uint64 // the sender's, or 0 before it has met one
 	run     uint64 // the sender's
 	// token is issued in an answer and shown with each Raft message.
 	token uint64

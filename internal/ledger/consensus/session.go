@@ -43,7 +43,7 @@ func (n *Node) fresh() uint64 { return n.cfg.Rand.Uint64() | 1 }
 // Receive takes a message from the named replica.
 func (n *Node) Receive(from string, m Message) {
 	p := n.peer(from)
-	if from == n.cfg.Name || n.recovery.diverged || !n.sameCluster(p, m) {
+	if from == n.cfg.Name || n.recovery.diverged || !n.sameCluster(p, &m) {
 		return
 	}
 	p.silentAt = n.ticks + greetTicks + 2
@@ -73,14 +73,20 @@ func (n *Node) Receive(from string, m Message) {
 
 // sameCluster ties a log to one cluster, and keeps out others, such as the one
 // that a restore replaced.
-func (n *Node) sameCluster(p *peer, m Message) bool {
+func (n *Node) sameCluster(p *peer, m *Message) bool {
+	stands := m.kind != kindRaft && m.kind != kindStale
 	switch {
 	case m.cluster == 0 || m.cluster == n.state.Cluster:
+		return true
+	case stands && m.standing.last.Index == 0:
+		// The sender has no log, so it may yet join. Its term must not bring another cluster's history in.
+		m.view, m.standing.term, m.standing.settled = entry.View{}, 0, false
 		return true
 	case n.state.Cluster == 0 && n.last.Index > 0: // the state file was lost
 		n.state.Cluster = m.cluster
 		return true
-	case n.last.Index == 0 && m.kind != kindRaft && m.kind != kindStale && (n.state.Cluster == 0 || !n.known.After(m.view)) && n.gap == nil:
+	case n.last.Index == 0 && stands && n.gap == nil && !entry.HistoryOf(n.state.Term).Replaces(entry.HistoryOf(m.standing.term)) &&
+		(n.state.Cluster == 0 || !n.known.After(m.view)):
 		// An empty replica follows whoever has a log. What it was told before is void.
 		if n.state.Cluster, n.recovery = m.cluster, (recovery{settled: n.cfg.skipRecovery}); !n.known.After(m.view) {
 			n.known = m.view
@@ -230,8 +236,6 @@ func (n *Node) tell(p *peer, m Message) {
 }
 
 func (n *Node) send(p *peer, m Message) {
-	if m.To, m.run = p.name, n.run; n.last.Index > 0 {
-		m.cluster = n.state.Cluster
-	}
+	m.To, m.run, m.cluster = p.name, n.run, n.state.Cluster
 	n.out.Messages = append(n.out.Messages, m)
 }

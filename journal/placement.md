@@ -1,0 +1,47 @@
+# Where the ledger's lead goes
+
+## The problem
+
+With three sites 20, 45 and 62 ms apart, the lead stayed wherever an election had left it. On 18 machines at a third of the peak,
+a leader with 300 ms syncs answered 58% of the checks, and one that coordinators could not reach answered none for 12 s.
+Losing the leader's site paused verdicts for 783 ms.
+
+## Options
+
+| Option | Fault |
+|---|---|
+| Priorities by zone, set by the operator | Says nothing of a slow disk or a partial cut, and goes stale when the load moves |
+| A rule for each fault | Three detectors that can disagree, and hand the lead back and forth |
+| **One measured cost for each voter** | Built. Distance, a slow disk, a cut and the operator's choice are terms of one sum |
+
+Only the last was built. A round trip is the least of eight pings, since a busy machine only adds to them. A disk's time is the
+median over time, not over writes: a disk that is slow half the time finishes most of its writes in the other half.
+
+A bare command to move the lead would be undone within seconds. So the operator's choice is a lasting discount on the cost.
+
+## Failover
+
+Five voters took turns in the order of their membership, so two dead ones in front cost 100 ms. Turns now follow the leader's ranking,
+and skip the silent. The fixed 350 ms of silence became 175 ms and a round trip, and grows again while heartbeats are late.
+
+## Stalls with no fault
+
+Three replicas and a client, each on its own machine of four cores, saved 18,000 verdicts of 1,000 bytes a second. Every sync, apply
+and flush over 12 ms was logged. The index is a function of the log, so all replicas flush and compact at the same entry, and no
+majority is spared. There were two causes.
+
+| Cause | Seen as | Fix |
+|---|---|---|
+| Pebble makes a new memtable inside a commit. Without cgo that clears 32 MiB of fresh heap | Applies of 58 to 149 ms, just before a flush | Memtables of 8 MiB |
+| A flush and its compactions write at full speed, and the log's syncs queue behind them | With disks capped at 64 MiB a second, syncs of 17 to 76 ms on every replica, every 7 s | Tables are written at 24 MiB a second, doubled for each step that Pebble falls behind |
+
+| One run of 42 s | p99 ms | p99.9 ms | Longest ms |
+|---|---|---|---|
+| Before | 16.8 | 63.9 | 85.5 |
+| Memtables of 8 MiB | 20.9 | 26.6 | 33.2 |
+| Before, capped disks | 48.4 | 76.3 | 88.0 |
+| Paced tables, capped disks | 22.9 | 120.8 | 145.2 |
+
+In the last no sync was slow, and the memtable still stalled one replica. Its longest waits, and those of the first row, came with
+no slow step on any replica, so the machines or their links add stalls of their own. The first guess, the start of a new segment of the
+log, never took 12 ms.
