@@ -43,7 +43,7 @@ damage would stop the ledger after every power cut, so one that is cut short or 
 
 ## What the simulation found
 
-With one safeguard removed it finds each of the six within 150 seeds. With all in place, its first 8,000 runs found these.
+With one safeguard removed it finds each of the six within 150 seeds. With all in place, some thousands of runs found these.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,6 +38,7 @@ type head struct {
 type applier struct {
 	heads      map[string]head
 	unflushed  int
+	pacedAt    time.Time
 	seen       map[wire.ChallengeID]struct{} // in the entry at hand
 	key, value []byte
 }
@@ -68,6 +70,7 @@ func (s *Store) Apply(e *raftpb.Entry) (Outcome, error) {
 	}
 	before := s.applied.Swap(&next)
 	s.tail.trim(next.Index)
+	s.keepPace()
 	s.watch.notify(outcome.Results, next.Rev != before.Rev)
 
 	if s.applier.unflushed += len(e.GetData()); s.applier.unflushed > flushEvery {

@@ -19,7 +19,8 @@ import (
 const discarded = "index.discarded"
 
 const (
-	memTableSize = 32 << 20
+	// A new memtable is cleared while an entry waits, which for 32 MiB of fresh memory took over 100 ms.
+	memTableSize = 8 << 20
 	cacheSize    = 256 << 20
 	// errorPause slows Pebble, which retries a failed flush at once and for ever.
 	errorPause = 100 * time.Millisecond
@@ -32,12 +33,12 @@ func (s *Store) openIndex() (Applied, error) {
 		return Applied{}, err
 	}
 	opts := &pebble.Options{
-		FS:                          s.opts.FS,
+		FS:                          pacedFS{s.opts.FS, s.pace},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   cacheSize,
 		MemTableSize:                memTableSize,
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: 16,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       64,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
@@ -42,6 +43,7 @@ type Store struct {
 	opts  Options
 	log   *disklog.Log
 	index *pebble.DB
+	pace  *rate.Limiter
 	tail  tail
 	state consensus.State
 	gap   *disklog.GapError
@@ -81,7 +83,7 @@ func Lock(fs vfs.FS, dir string) (io.Closer, error) {
 }
 
 func open(opts Options) (*Store, error) {
-	s := &Store{opts: opts}
+	s := &Store{opts: opts, pace: rate.NewLimiter(indexRate, indexBurst)}
 	s.log = disklog.Open(opts.FS, s.path("log"), opts.SegmentSize)
 	if err := s.load(); err != nil {
 		if pebble.IsCorruptionError(err) {
@@ -173,6 +175,7 @@ func (s *Store) DiskBytes() uint64 { return s.Applied().logBytes + s.index.Metri
 
 // Close releases the folder. It need not be called for the data to be safe.
 func (s *Store) Close() error {
+	s.pace.SetLimit(rate.Inf)
 	// A flush shortens the next start, but is not worth a long wait on a disk that may be dead.
 	if flushed, err := s.index.AsyncFlush(); err == nil {
 		select {
