@@ -76,7 +76,7 @@ func startChild(tb testing.TB, cores int) (*os.Process, func() childState) {
 // it, over loopback. The provers need about four times the verifier's CPU.
 func BenchmarkServe(b *testing.B) {
 	for _, cores := range []int{1, 4} {
-		for _, rate := range []float64{30, 300, 1000, 3000, 10000, 18000, 36000, 54000} {
+		for _, rate := range []float64{30, 100, 300, 1000, 3000, 10000, 18000, 36000, 54000} {
 			b.Run(fmt.Sprintf("cores=%d/rate=%.0f", cores, rate), func(b *testing.B) { benchmarkServe(b, cores, rate) })
 		}
 	}
