@@ -156,6 +156,7 @@ func (n *node) routes(ctx context.Context, p *parts) *web.Router {
 	servers := fleet.New(fleet.Config{Ledger: p.ledger, Catalog: p.catalog, Checks: checks, Log: n.Log})
 	servers.Mount(router)
 	go servers.Run(ctx)
+	go checks.KeepWarm(ctx)
 	var program string
 	if n.OwnsProcess {
 		program, _ = os.Executable() // Without it, uploads still work.

@@ -1,0 +1,54 @@
+package coordinator
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/cluster/catalog"
+)
+
+const (
+	warmEvery = 2 * time.Second
+	// These bound the memory of regions that nobody has asked for. The rest are planned at their first ask.
+	mostWarm, mostWarmOfATenant, mostWarmBytes = 256, 32, 2 << 20
+	// warmRest is how many times longer warming rests than it works.
+	warmRest = 4
+)
+
+// KeepWarm plans for regions before they are asked for, until ctx ends. Clients keep to the nearest coordinators, so a
+// far one gets its first asks all at once, just when a zone is lost and the ledger may have no leader to give it a border.
+func (c *Coordinator) KeepWarm(ctx context.Context) {
+	var warmed [2]uint64
+	for sleep.For(ctx, warmEvery) == nil {
+		snapshot := c.Catalog.Snapshot()
+		if revisions := [2]uint64{fleetRevision(snapshot), catalog.Regions.Revision(snapshot)}; revisions != warmed && c.warm(ctx, snapshot) {
+			warmed = revisions
+		}
+	}
+}
+
+// warm reports whether nothing is left to try again. Shared regions sort first.
+func (c *Coordinator) warm(ctx context.Context, snapshot *catalog.Snapshot) bool {
+	left, taken := mostWarm, map[string]int{}
+	for id, entry := range catalog.Regions.All(snapshot, "") {
+		tenant, name, _ := strings.Cut(id, "/")
+		if entry.ShapeBytes > mostWarmBytes || tenant != "" && (taken[tenant] == mostWarmOfATenant || entry.ShapeBytes == 0) {
+			continue
+		}
+		began := time.Now()
+		plan, err := c.planFor(ctx, tenant, name)
+		if err != nil {
+			return false
+		}
+		// The plan for asks with no hint is the costly one.
+		_, _ = plan.picker.Pick(nil, api.Policy{}, plan.load)
+		taken[tenant]++
+		if left--; left == 0 || sleep.For(ctx, warmRest*time.Since(began)) != nil {
+			break
+		}
+	}
+	return true
+}

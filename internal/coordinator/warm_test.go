@@ -1,0 +1,30 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/cluster/catalog"
+)
+
+func TestARegionIsPlannedBeforeItsFirstAskAndAgainWhenTheFleetChanges(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go r.KeepWarm(ctx)
+		for _, v := range r.colorado.Verifiers[:2] {
+			time.Sleep(2 * warmEvery)
+			entry, _ := catalog.RegionFor(r.Catalog.Snapshot(), northline, "US-CO")
+			shape, decoded := r.Catalog.CachedShape(entry.Current())
+			require.True(t, decoded)
+			require.Equal(t, fleetRevision(r.Catalog.Snapshot()), shape.Plan.Load().(*planned).fleet.revision)
+			require.NoError(t, r.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+				catalog.Verifiers.Delete(tx, v.Verifier)
+				return nil
+			}))
+		}
+	})
+}
