@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,9 +27,11 @@ type ask struct {
 }
 
 type policy struct {
-	MinVerifiers int  `json:"min_verifiers,omitempty"`
-	SurviveLiar  bool `json:"survive_liar,omitempty"`
-	Anchor       bool `json:"anchor,omitempty"`
+	MinVerifiers int      `json:"min_verifiers,omitempty"`
+	SurviveLiar  bool     `json:"survive_liar,omitempty"`
+	Anchor       bool     `json:"anchor,omitempty"`
+	TwoAnchors   bool     `json:"two_anchors,omitempty"`
+	Waive        []string `json:"waive,omitempty"`
 }
 
 type challenge struct {
@@ -75,6 +78,9 @@ type measurement struct {
 	Report   []byte `json:"report,omitempty"`
 }
 
+// used says that the report gave a disc.
+func (m measurement) used() bool { return m.Counted || m.Reason == "too_slow" }
+
 type page struct {
 	Verdicts []verdict `json:"verdicts"`
 	Next     uint64    `json:"next"`
@@ -100,25 +106,29 @@ type problem struct {
 }
 
 // A service reaches the coordinators. It never repeats a request, so that each try is in the trace.
-type service struct {
+type service struct{ route atomic.Pointer[route] }
+
+type route struct {
 	urls []string
 	http *http.Client
 }
 
-func newService(s *site) (*service, error) {
-	authority, err := os.ReadFile(s.path("cluster/ca.pem"))
+// connect takes up the site's present addresses and authority. Its certificates are checked at a date that far ahead.
+func (s *service) connect(site *site, ahead time.Duration) error {
+	authority, err := os.ReadFile(site.path("cluster/ca.pem"))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
 	transport := &http.Transport{
-		TLSClientConfig:   &tls.Config{RootCAs: roots},
+		TLSClientConfig:   &tls.Config{RootCAs: roots, Time: func() time.Time { return time.Now().Add(ahead) }},
 		ForceAttemptHTTP2: true,
 		MaxConnsPerHost:   16,
 		HTTP2:             &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 3 * time.Second},
 	}
-	return &service{s.URLs, &http.Client{Transport: transport, Timeout: 5 * time.Second}}, nil
+	s.route.Store(&route{site.described().URLs, &http.Client{Transport: transport, Timeout: 5 * time.Second}})
+	return nil
 }
 
 // call sends body, or a GET without one, to a coordinator drawn at random.
@@ -128,10 +138,11 @@ func (s *service) call(ctx context.Context, path, apiKey string, body, answer an
 		method = http.MethodPost
 		payload, _ = json.Marshal(body) // the types above cannot fail
 	}
-	via := rand.IntN(len(s.urls))
+	route := s.route.Load()
+	via := rand.IntN(len(route.urls))
 	r.Sent, r.Via = now(), fmt.Sprint("c", via+1)
 	defer func() { r.Ended = now() }()
-	request, err := http.NewRequestWithContext(ctx, method, s.urls[via]+path, bytes.NewReader(payload))
+	request, err := http.NewRequestWithContext(ctx, method, route.urls[via]+path, bytes.NewReader(payload))
 	if err != nil {
 		return r
 	}
@@ -139,7 +150,7 @@ func (s *service) call(ctx context.Context, path, apiKey string, body, answer an
 	if apiKey != "" {
 		request.Header.Set("Authorization", "Bearer "+apiKey)
 	}
-	response, err := s.http.Do(request)
+	response, err := route.http.Do(request)
 	if err != nil {
 		return r
 	}

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,9 @@ var clients = []client{
 	{"late", 6, 0, func(v *visit) { v.submitAfter(29*time.Second, 31*time.Second) }},
 	{"stale", 2, 0, func(v *visit) { v.submitAfter(34*time.Second, 40*time.Second) }},
 	{"batch", 2, 0.3, (*visit).batch},
+	{"copies", 5, 0, func(v *visit) { v.submit(v.measured()) }},
+	{"liar", 8, 0.7, (*visit).lie},
+	{"copies and liar", 2, 0, (*visit).lie},
 }
 
 const subjects = 100
@@ -48,6 +52,10 @@ type visit struct {
 	tenant string
 	prover prover
 	check  *check
+
+	region   string
+	policies []policy // to draw from, for a cheater
+	liar     string   // the verifier that it has bribed
 }
 
 func (r *recorder) visit(ctx context.Context, random *rand.Rand) {
@@ -55,32 +63,72 @@ func (r *recorder) visit(ctx context.Context, random *rand.Rand) {
 	for _, c := range clients {
 		draw = append(draw, slices.Repeat([]client{c}, c.share)...)
 	}
-	v := &visit{recorder: r, ctx: ctx, random: random, client: draw[random.IntN(len(draw))], tenant: tenants[random.IntN(len(tenants))]}
+	r.visitAs(ctx, random, draw[random.IntN(len(draw))], region)
+}
+
+func (r *recorder) visitAs(ctx context.Context, random *rand.Rand, c client, region string) {
+	v := &visit{recorder: r, ctx: ctx, random: random, client: c, tenant: tenants[random.IntN(len(tenants))], region: region}
 	_, v.prover.key, _ = ed25519.GenerateKey(nil)
-	v.prover.at = drawInside(random)
-	if random.Float64() < v.client.out {
-		v.prover.at = drawOutside(random)
+	v.prover.stand(drawInside(random))
+	if random.Float64() < c.out {
+		v.prover.stand(drawOutside(random))
 	}
-	if v.client.kind == "far" { // between two verifiers outside, since one alone cannot reject
-		v.prover.at = point{35 + random.Float64(), -106.8 + random.Float64()}
+	switch c.kind {
+	case "far": // between two verifiers outside, since one alone cannot reject
+		v.prover.stand(point{35 + random.Float64(), -106.8 + random.Float64()})
+	case "copies":
+		v.spreadCopies()
+	case "liar":
+		v.bribe()
+	case "copies and liar":
+		v.spreadCopies()
+		v.bribe()
 	}
 	if checks := v.ask(1); len(checks) == 1 {
 		v.check = checks[0]
-		v.client.play(v)
+		c.play(v)
 	}
+}
+
+// useCatalog asks with a spare API key, and plays honest provers in the region that may be redrawn.
+func (r *recorder) useCatalog(ctx context.Context, spareKey string) {
+	var all sync.WaitGroup
+	for i := uint64(0); sleep(ctx, 30*time.Millisecond); i++ {
+		all.Go(func() {
+			random := rand.New(rand.NewPCG(r.load.seed, 1<<60+i))
+			asked := r.service.call(ctx, "/v1/challenges", spareKey, idleVisit(random).drawAsk(), &challenge{})
+			r.note(func(t *trace) { t.SpareAsks = append(t.SpareAsks, asked) })
+			r.visitAs(ctx, random, clients[0], movable)
+		})
+	}
+	all.Wait()
+}
+
+// idleVisit only draws asks.
+func idleVisit(random *rand.Rand) *visit {
+	v := &visit{random: random, region: region}
+	v.prover.stand(centre)
+	_, v.prover.key, _ = ed25519.GenerateKey(nil)
+	return v
 }
 
 func (v *visit) drawAsk() ask {
 	a := ask{
-		Region: region, Subject: fmt.Sprint("subject-", v.random.IntN(subjects)), Context: fmt.Sprint(v.random.Uint64()),
+		Region: v.region, Subject: fmt.Sprint("subject-", v.random.IntN(subjects)), Context: fmt.Sprint(v.random.Uint64()),
 		SubjectKey: "ed25519:" + base64.RawURLEncoding.EncodeToString(v.prover.key.Public().(ed25519.PublicKey)),
-		Hint:       v.prover.at,
+		Hint:       v.prover.seems,
+	}
+	if v.policies != nil {
+		a.Policy = v.policies[v.random.IntN(len(v.policies))]
+		return a
 	}
 	if v.random.IntN(3) == 0 {
 		a.Hint = drawInside(v.random)
 	}
 	if v.random.IntN(5) == 0 {
-		a.Policy = []policy{{MinVerifiers: 6}, {SurviveLiar: true}, {Anchor: true}}[v.random.IntN(3)]
+		a.Policy = []policy{{MinVerifiers: 6}, {SurviveLiar: true}, {Anchor: true}, {TwoAnchors: true}}[v.random.IntN(4)]
+	} else if v.random.IntN(3) == 0 {
+		a.Policy.Waive = [][]string{{waiveAnchor}, {waiveLiar}, {waiveAnchor, waiveLiar}}[v.random.IntN(3)]
 	}
 	return a
 }
@@ -91,14 +139,14 @@ func (v *visit) ask(n int) (issued []*check) {
 	for i := range asks {
 		asks[i] = v.drawAsk()
 	}
-	replies, challenges := callEach[ask, challenge](v.ctx, v.service, "/v1/challenges", v.keys[v.tenant], asks)
+	replies, challenges := callEach[ask, challenge](v.ctx, &v.service, "/v1/challenges", v.keys[v.tenant], asks)
 	v.note(func(t *trace) {
 		for i, r := range replies {
 			if !r.ok() {
 				t.Refused = append(t.Refused, r)
 				continue
 			}
-			issued = append(issued, &check{Kind: v.client.kind, Tenant: v.tenant, At: v.prover.at, Ask: asks[i], Asked: r, Challenge: *challenges[i]})
+			issued = append(issued, &check{Kind: v.client.kind, Tenant: v.tenant, Holders: v.prover.holders, Ask: asks[i], Asked: r, Challenge: *challenges[i]})
 		}
 		t.Checks = append(t.Checks, issued...)
 	})
@@ -155,7 +203,7 @@ func (v *visit) forge() {
 
 // replay hands in the reports that the same key earned for another challenge, when it was in the middle.
 func (v *visit) replay() {
-	v.prover.at = centre
+	v.prover.stand(centre)
 	for _, earlier := range v.ask(1) {
 		earlier.Exchanges = v.prover.measure(earlier.Challenge)
 		v.submit(earlier.reports())
@@ -196,32 +244,53 @@ type handing struct {
 	reports [][]byte
 }
 
-// hand submits until each handing has a definite answer. It looks up a share of the verdicts at once.
+// hand submits until each handing has a definite answer.
 func (r *recorder) hand(ctx context.Context, handings []handing) {
 	for wait := 100 * time.Millisecond; ; wait = min(2*wait, 2*time.Second) {
-		bodies := make([]submitBody, len(handings))
-		for i, h := range handings {
-			bodies[i] = submitBody{h.check.Challenge.Token, h.reports}
-		}
-		replies, verdicts := callEach[submitBody, verdict](ctx, r.service, "/v1/verdicts", "", bodies)
-		var open []handing
-		r.note(func(*trace) {
-			for i, h := range handings {
-				h.check.Submissions = append(h.check.Submissions, submission{replies[i], h.reports, verdicts[i]})
-				if verdicts[i] != nil {
-					r.newest[h.check.Tenant] = max(r.newest[h.check.Tenant], verdicts[i].Seq)
-				}
-				if !replies[i].definite() {
-					open = append(open, h)
-				}
-			}
-		})
-		if verdicts[0] != nil && rand.IntN(4) == 0 {
-			r.readOne(ctx, tenants[rand.IntN(len(tenants))], verdicts[0].Challenge)
-		}
-		if handings = open; len(open) == 0 || !sleep(ctx, wait) {
+		if handings = r.handOnce(ctx, handings); len(handings) == 0 || !sleep(ctx, wait) {
 			return
 		}
+	}
+}
+
+// handOnce gives the handings that got no definite answer. It looks up a share of the verdicts at once.
+func (r *recorder) handOnce(ctx context.Context, handings []handing) (open []handing) {
+	bodies := make([]submitBody, len(handings))
+	for i, h := range handings {
+		bodies[i] = submitBody{h.check.Challenge.Token, h.reports}
+	}
+	replies, verdicts := callEach[submitBody, verdict](ctx, &r.service, "/v1/verdicts", "", bodies)
+	r.note(func(*trace) {
+		for i, h := range handings {
+			h.check.Submissions = append(h.check.Submissions, submission{replies[i], h.reports, verdicts[i]})
+			if verdicts[i] != nil {
+				r.newest[h.check.Tenant] = max(r.newest[h.check.Tenant], verdicts[i].Seq)
+			}
+			if !replies[i].definite() {
+				open = append(open, h)
+			}
+		}
+	})
+	if verdicts[0] != nil && rand.IntN(4) == 0 {
+		r.readOne(ctx, tenants[rand.IntN(len(tenants))], verdicts[0].Challenge)
+	}
+	return open
+}
+
+// repeat submits again, once and with no reports, some recent challenges that have had an answer. A ledger that has
+// forgotten the answer would give them another.
+func (r *recorder) repeat(ctx context.Context) {
+	var handings []handing
+	r.note(func(t *trace) {
+		for range min(16, len(t.Checks)) {
+			c := t.Checks[len(t.Checks)-1-rand.IntN(min(len(t.Checks), 30*r.load.rate))]
+			if slices.ContainsFunc(c.Submissions, func(s submission) bool { return s.ok() || s.Status == http.StatusGone }) {
+				handings = append(handings, handing{check: c})
+			}
+		}
+	})
+	if len(handings) > 0 {
+		r.handOnce(ctx, handings)
 	}
 }
 
@@ -241,15 +310,14 @@ func (r *recorder) flood(ctx context.Context, seeds *rand.Rand) {
 
 // askInVain asks as fast as the coordinators answer, whatever they say, and uses none of the challenges.
 func (r *recorder) askInVain(ctx context.Context, random *rand.Rand, overloaded *atomic.Bool) {
-	v := visit{random: random, prover: prover{at: centre}}
-	_, v.prover.key, _ = ed25519.GenerateKey(nil)
+	v := idleVisit(random)
 	asks := make([]ask, 64)
 	for sleep(ctx, 10*time.Millisecond) {
 		for i := range asks {
 			asks[i] = v.drawAsk()
 			asks[i].Subject = asks[i].Context
 		}
-		replies, _ := callEach[ask, struct{}](ctx, r.service, "/v1/challenges", r.keys[tenants[0]], asks)
+		replies, _ := callEach[ask, struct{}](ctx, &r.service, "/v1/challenges", r.keys[tenants[0]], asks)
 		done := batch{replies[0], len(asks), len(asks)}
 		for _, refusal := range slices.DeleteFunc(replies, reply.ok) {
 			done.reply, done.Issued = refusal, done.Issued-1

@@ -2,48 +2,23 @@ package main
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 )
 
-var (
-	coordinatorNames = []string{"c1", "c2", "c3"}
-	verifierNames    = slices.Sorted(maps.Keys(verifierPlaces))
-)
-
-// A scenario is a size of ledger, and the faults that the cluster suffers.
-type scenario struct {
-	replicas []string
-	script   func(*ledger, context.Context) []step
-	// sparesCoordinators is for faults that only a coordinator that keeps running can notice.
-	sparesCoordinators bool
-	// tests is what a run must have had, beyond what every run must.
-	tests []string
-}
-
-var scenarios = map[string]scenario{
-	"three": {replicas: []string{"l1", "l2", "l3"}, script: (*ledger).minorityLosses},
-	"five":  {replicas: []string{"l1", "l2", "l3", "l4", "l5"}, script: (*ledger).restartsBesideTheDead, tests: []string{"spells " + twoDead}},
-	"rollback": {
-		replicas: []string{"l1", "l2", "l3"}, script: (*ledger).rollbacks, sparesCoordinators: true,
-		tests: []string{"spells " + rolledBack, "spells " + broughtBack, "spells " + oneNewDisk, lostResubmitted},
-	},
-}
-
 // injure harms each of the three roles on its own schedule, so that their faults overlap.
-func (n *nodes) injure(ctx context.Context, plan scenario, seed uint64) (harm, error) {
+func (l *ledger) injure(ctx context.Context, plan scenario) error {
+	seed := l.load.seed
 	var roles sync.WaitGroup
-	roles.Go(func() { n.injureSome(ctx, rand.New(rand.NewPCG(seed, 1<<62)), verifierNames, 2*time.Second) })
+	roles.Go(func() { l.injureSome(ctx, rand.New(rand.NewPCG(seed, 1<<62)), verifierNames, 2*time.Second) })
 	if !plan.sparesCoordinators {
-		roles.Go(func() { n.injureSome(ctx, rand.New(rand.NewPCG(seed, 1<<63)), coordinatorNames, 4*time.Second) })
+		roles.Go(func() { l.injureSome(ctx, rand.New(rand.NewPCG(seed, 1<<63)), coordinatorNames, 4*time.Second) })
 	}
-	l := &ledger{nodes: n, names: plan.replicas}
-	roles.Go(func() { l.follow(ctx, plan.script(l, ctx)) })
+	roles.Go(func() { l.repeat(ctx, plan.script(l, ctx)) })
 	roles.Wait()
-	return harm{n.faults, l.spells}, n.err
+	return l.harmDone()
 }
 
 // injureSome kills or pauses one node at a time, then two, and now and again most of them.
@@ -60,6 +35,6 @@ func (n *nodes) injureSome(ctx context.Context, random *rand.Rand, names []strin
 			n.kill(victims...)
 		}
 		sleep(ctx, lengths[random.IntN(len(lengths))])
-		n.mend(victims...)
+		n.revive(victims...)
 	}
 }

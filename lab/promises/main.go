@@ -3,8 +3,10 @@
 // It was written from the user docs alone, and imports nothing of this module: its prover,
 // geometry, chain and signature checks are its own, so that it cannot share a mistake with the product.
 //
-//	promises local   --dir DIR [--scenario three|five|rollback]
-//	                              install, record under faults and check, all on this machine
+//	promises local   --dir DIR [--source DIR] [--scenario NAME,...]
+//	                              build the product, and play scenarios side by side on this machine
+//	promises play    --dir DIR --regioncheck PROGRAM --scenario NAME
+//	                              one of those: install, record under faults and check
 //	promises install --dir DIR --ledgers HOSTS --coordinators HOSTS --verifiers HOSTS
 //	promises record  --dir DIR    play the clients of a running cluster, and write DIR/trace.json.gz
 //	promises check   --dir DIR [--faults FILE]
@@ -17,8 +19,11 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -42,17 +47,18 @@ func main() {
 
 func run(ctx context.Context, args []string) error {
 	if len(args) == 0 {
-		return errors.New("name a step: local, install, record or check")
+		return errors.New("name a step: local, play, install, record or check")
 	}
-	var site site
+	site := site{operator: "l1"}
 	var load workload
 	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
 	flags.StringVar(&site.dir, "dir", "", "folder for the cluster's files and the trace")
 	flags.StringVar(&site.program, "regioncheck", "bin/regioncheck", "the program under test")
-	flags.DurationVar(&load.length, "for", 100*time.Second, "record, local: how long new checks start")
-	flags.IntVar(&load.rate, "rate", 100, "record, local: clients that start each second")
-	flags.Uint64Var(&load.seed, "seed", 1, "record, local: draws the clients and the faults")
-	scenario := flags.String("scenario", "three", "local: the replicas and their faults: three, five or rollback")
+	flags.DurationVar(&load.length, "for", 100*time.Second, "how long new checks start, unless the scenario is a drill")
+	flags.IntVar(&load.rate, "rate", 115, "clients that start each second")
+	flags.Uint64Var(&load.seed, "seed", 1, "draws the clients and the faults")
+	flags.StringVar(&load.scenario, "scenario", "", "play: a scenario; local: some, separated by commas, and by default all")
+	source := flags.String("source", ".", "local: the product's source")
 	ledgers := flags.String("ledgers", "", "install: a host for each replica, separated by commas")
 	coordinators := flags.String("coordinators", "", "install: a host for each coordinator")
 	verifiers := flags.String("verifiers", "", "install: hosts, over which the eleven verifiers are dealt")
@@ -60,6 +66,10 @@ func run(ctx context.Context, args []string) error {
 	_ = flags.Parse(args[1:]) // it exits on an error
 	if site.dir == "" {
 		return errors.New("--dir is needed")
+	}
+	var err error
+	if site.dir, err = filepath.Abs(site.dir); err != nil {
+		return err
 	}
 
 	switch args[0] {
@@ -72,10 +82,19 @@ func run(ctx context.Context, args []string) error {
 		if err := site.open(); err != nil {
 			return err
 		}
-		return record(ctx, &site, load, func(context.Context) (harm, error) { return harm{}, nil })
+		r, err := newRecorder(ctx, &site, load)
+		if err != nil {
+			return err
+		}
+		return r.record(ctx, r.flooded(func(ctx context.Context) error { <-ctx.Done(); return nil }))
 	case "local":
-		load.scenario = *scenario
-		if err := runLocally(ctx, &site, load); err != nil {
+		names := slices.Sorted(maps.Keys(scenarios))
+		if load.scenario != "" {
+			names = strings.Split(load.scenario, ",")
+		}
+		return runLocally(ctx, site.dir, *source, names, load)
+	case "play":
+		if err := play(ctx, &site, load); err != nil {
 			return err
 		}
 		return checkFile(&site, "")

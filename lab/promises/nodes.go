@@ -2,12 +2,10 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -17,6 +15,7 @@ import (
 type nodes struct {
 	site   *site
 	byName map[string]*node
+	network
 
 	mu     sync.Mutex
 	faults []fault
@@ -24,9 +23,17 @@ type nodes struct {
 }
 
 type node struct {
-	role  string
-	cmd   *exec.Cmd // nil while it is dead
-	fault fault     // the one that it suffers now, if From is set
+	source string // the address that its connections come from
+	flags  []string
+	cmd    *exec.Cmd // nil while it is dead
+	fault  fault     // the one that it suffers now, if From is set
+}
+
+// in says that the kernel gives the node one of these states: T for stopped, Z for ended.
+func (n *node) in(states string) bool {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.cmd.Process.Pid))
+	_, state, found := bytes.Cut(stat, []byte(") "))
+	return err != nil || !found || bytes.ContainsAny(state[:1], states)
 }
 
 func (n *nodes) fail(err error) {
@@ -35,24 +42,29 @@ func (n *nodes) fail(err error) {
 	n.err = errors.Join(n.err, err)
 }
 
-func (n *nodes) data(name string) string { return n.site.path("data/" + name) }
+func (n *nodes) noteFault(f fault) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.faults = append(n.faults, f)
+}
 
 // endFault is called just before a node can act again.
 func (n *nodes) endFault(node *node) {
 	if node.fault.From != 0 {
 		node.fault.To = now()
-		n.mu.Lock()
-		n.faults = append(n.faults, node.fault)
-		n.mu.Unlock()
+		n.noteFault(node.fault)
 	}
 	node.fault = fault{}
 }
 
-// mend starts the nodes that are dead, and wakes those that are paused.
-func (n *nodes) mend(names ...string) {
+// revive starts the nodes that are dead, and wakes those that are paused.
+func (n *nodes) revive(names ...string) {
 	for _, name := range names {
 		node := n.byName[name]
 		n.endFault(node)
+		if node.cmd != nil && node.in("Z") {
+			n.kill(name) // which fails the run
+		}
 		if node.cmd != nil {
 			n.fail(node.cmd.Process.Signal(syscall.SIGCONT))
 		} else {
@@ -67,10 +79,15 @@ func (n *nodes) start(name string, node *node) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(n.site.program, node.role, "--credentials", n.site.path("cluster/nodes/"+name), "--data", n.data(name))
-	cmd.Stderr = log
-	if node.role == "coordinator" {
-		cmd.Env = append(os.Environ(), "GOMAXPROCS=1") // so that the flood overloads it
+	clock, err := n.site.clockSetting(name)
+	if err != nil {
+		return err
+	}
+	args := []string{roleOf(name), "--credentials", n.site.credentials(name), "--data", n.data(name), "--source-ip", node.source}
+	cmd := exec.Command(n.site.program, append(args, node.flags...)...)
+	cmd.Stderr, cmd.Env = log, append(os.Environ(), clock)
+	if roleOf(name) == "coordinator" {
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=1") // so that the flood overloads it
 	}
 	if err := cmd.Start(); err != nil {
 		return err
@@ -81,8 +98,10 @@ func (n *nodes) start(name string, node *node) error {
 
 // kill signals all the nodes before it waits for any.
 func (n *nodes) kill(names ...string) {
+	ended := map[string]bool{}
 	for _, name := range names {
 		if node := n.byName[name]; node.cmd != nil {
+			ended[name] = node.in("Z")
 			n.fail(node.cmd.Process.Kill())
 		}
 	}
@@ -92,12 +111,29 @@ func (n *nodes) kill(names ...string) {
 			continue
 		}
 		_ = node.cmd.Wait() // the state below says how it ended
-		if node.cmd.ProcessState.Exited() {
-			n.fail(fmt.Errorf("%s had ended by itself: %v", name, node.cmd.ProcessState))
+		if ended[name] || node.cmd.ProcessState.Exited() {
+			n.fail(fmt.Errorf("%s had already ended: %v", name, node.cmd.ProcessState))
 		}
 		n.endFault(node)
 		node.cmd, node.fault = nil, fault{Node: name, Kind: killed, From: now()}
 	}
+}
+
+// dump ends the nodes that run, and has each write its goroutines to its log.
+func (n *nodes) dump() {
+	for _, node := range n.byName {
+		if node.cmd != nil {
+			_, _ = node.cmd.Process.Signal(syscall.SIGQUIT), node.cmd.Wait()
+			node.cmd = nil
+		}
+	}
+}
+
+// stop ends a node gracefully.
+func (n *nodes) stop(name string) {
+	node := n.byName[name]
+	n.fail(errors.Join(node.cmd.Process.Signal(syscall.SIGTERM), node.cmd.Wait()))
+	node.cmd, node.fault = nil, fault{Node: name, Kind: killed, From: now()}
 }
 
 // pause returns once the kernel has stopped the nodes.
@@ -108,38 +144,9 @@ func (n *nodes) pause(names ...string) {
 			continue
 		}
 		n.fail(node.cmd.Process.Signal(syscall.SIGSTOP))
-		for {
-			stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", node.cmd.Process.Pid))
-			if err != nil || bytes.Contains(stat, []byte(") T ")) || bytes.Contains(stat, []byte(") Z ")) {
-				break
-			}
+		for !node.in("TZ") {
 			time.Sleep(time.Millisecond)
 		}
 		node.fault = fault{Node: name, Kind: paused, From: now()}
 	}
-}
-
-// runLocally installs a cluster on a loopback address of its own, and records it under faults.
-func runLocally(ctx context.Context, s *site, load workload) error {
-	plan, known := scenarios[load.scenario]
-	if !known {
-		return fmt.Errorf("unknown scenario %q", load.scenario)
-	}
-	host := fmt.Sprintf("127.44.%d.%d", os.Getpid()/250%250, 1+os.Getpid()%250)
-	three := []string{host, host, host}
-	if err := s.install(ctx, slices.Repeat([]string{host}, len(plan.replicas)), three, three); err != nil {
-		return err
-	}
-	n := &nodes{site: s, byName: map[string]*node{}}
-	for role, names := range map[string][]string{"ledger": plan.replicas, "coordinator": coordinatorNames, "verifier": verifierNames} {
-		for _, name := range names {
-			n.byName[name] = &node{role: role}
-		}
-		n.mend(names...)
-		defer n.kill(names...)
-	}
-	if n.err != nil {
-		return n.err
-	}
-	return record(ctx, s, load, func(ctx context.Context) (harm, error) { return n.injure(ctx, plan, load.seed) })
 }

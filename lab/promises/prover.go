@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/hex"
@@ -32,9 +33,18 @@ const (
 // Real delays come on top, so it is never nearer to a verifier than it says.
 type prover struct {
 	key ed25519.PrivateKey
-	at  point
+	// Each probe is answered by the nearest holder of the key, and no sooner than from where it wants to seem.
+	holders []point
+	seems   point
 	// guesses makes it also send each answer ahead of its probe, signed over the nonce before.
 	guesses bool
+}
+
+func (p *prover) stand(at point) { p.holders, p.seems = []point{at}, at }
+
+func (p prover) roundTrip(verifier point) time.Duration {
+	nearest := slices.MinFunc(p.holders, func(a, b point) int { return cmp.Compare(a.km(verifier), b.km(verifier)) })
+	return max(nearest.roundTrip(verifier), p.seems.roundTrip(verifier))
 }
 
 func (p prover) measure(c challenge) []exchange {
@@ -81,7 +91,7 @@ func (p prover) exchange(id []byte, t target) exchange {
 			number, silences = packet[headerSize], 0
 			nonce := bytes.Clone(packet[headerSize+1:])
 			last = p.answer(id, t.ID, number, nonce)
-			time.Sleep(p.at.roundTrip(verifierPlaces[t.ID].point) - time.Duration(now()-got-1)*time.Microsecond)
+			time.Sleep(p.roundTrip(verifierPlaces[t.ID].point) - time.Duration(now()-got-1)*time.Microsecond)
 			e.Probes = append(e.Probes, probe{nonce, got, now()})
 			send(last)
 			if p.guesses {

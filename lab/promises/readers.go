@@ -13,12 +13,13 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 )
 
-// entryOf does not check the signature: the rules compare the entry with the final log, whose they check.
-func entryOf(v verdict) entry {
-	var c claims
-	_, _, _ = jwt.NewParser().ParseUnverified(v.Token, &c)
-	return entry{v.Seq, v.Challenge, v.Outcome, c.Chain}
+// unverified does not check the signature: the rules compare the token with the final log, whose they check.
+func unverified(token string) (c claims) {
+	_, _, _ = jwt.NewParser().ParseUnverified(token, &c)
+	return c
 }
+
+func entryOf(v verdict) entry { return entry{v.Seq, v.Challenge, v.Outcome, unverified(v.Token).Chain} }
 
 func (r *recorder) noteRead(done read) { r.note(func(t *trace) { t.Reads = append(t.Reads, done) }) }
 
@@ -62,6 +63,9 @@ func (r *recorder) follow(ctx context.Context, tenant string) {
 func (r *recorder) audit(ctx context.Context, tenant string) {
 	var newest uint64
 	r.note(func(*trace) { newest = r.newest[tenant] })
+	if rand.IntN(10) == 0 {
+		r.noteRead(read{reply: r.service.call(ctx, "/v1/keys", "", nil, &struct{}{}), Kind: readKeys})
+	}
 	switch rand.IntN(3) {
 	case 0:
 		r.readHead(ctx, tenant)
@@ -73,9 +77,15 @@ func (r *recorder) audit(ctx context.Context, tenant string) {
 	}
 }
 
+// exportFile is a new one after each loss, since the last may hold verdicts that are gone.
+func (r *recorder) exportFile(tenant string) (path string) {
+	r.note(func(t *trace) { path = r.site.path(fmt.Sprint(tenant, "-", len(t.Losses), ".jsonl")) })
+	return path
+}
+
 // export adds to the tenant's export, which an earlier call may have left unfinished.
 func (r *recorder) export(ctx context.Context, tenant string) error {
-	_, err := r.site.command(ctx, nil, "audit", "export", r.site.path(tenant+".jsonl"), "--tenant", tenant)
+	_, err := r.site.command(ctx, nil, "audit", "export", r.exportFile(tenant), "--tenant", tenant)
 	return err
 }
 
@@ -85,7 +95,7 @@ func (r *recorder) verifyExport(ctx context.Context, tenant string) error {
 	if err := until(ctx, func() error { return r.export(ctx, tenant) }); err != nil {
 		return err
 	}
-	file := r.site.path(tenant + ".jsonl")
+	file := r.exportFile(tenant)
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return err
@@ -101,7 +111,7 @@ func (r *recorder) verifyExport(ctx context.Context, tenant string) error {
 	}
 	done.Ended = now()
 	r.noteRead(done)
-	_, err = r.site.command(ctx, nil, "verify", file, "--key", r.site.AuditKey, "--lab")
+	_, err = r.site.command(ctx, nil, "verify", file, "--key", r.trace.AuditKey, "--lab")
 	r.trace.Verified[tenant] = err == nil
 	return err
 }

@@ -20,7 +20,8 @@ type workload struct {
 // A recorder plays the clients. It judges nothing.
 type recorder struct {
 	site    *site
-	service *service
+	load    workload
+	service service
 	keys    map[string]string // API keys, by tenant
 
 	mu     sync.Mutex // guards the rest, and each check's submissions, while clients run
@@ -34,32 +35,49 @@ func (r *recorder) note(change func(*trace)) {
 	change(&r.trace)
 }
 
-// record plays the workload against a cluster that has no verdicts yet, while injure runs, and writes the trace.
-// Once its context ends, injure must leave every node running.
-func record(ctx context.Context, s *site, load workload, injure func(context.Context) (harm, error)) error {
-	r, err := newRecorder(ctx, s)
-	if err != nil {
-		return err
-	}
-	r.trace.Scenario = load.scenario
-	fmt.Printf("recording for %v from %s\n", load.length, time.Now().Format(time.TimeOnly))
-	starting, stopStarting := context.WithTimeout(ctx, load.length)
-	defer stopStarting()
-	var faults sync.WaitGroup
-	var injureErr error
-	faults.Go(func() { r.trace.harm, injureErr = injure(starting) })
-	r.play(ctx, starting, load)
-	faults.Wait()
+// record plays the workload against a cluster that has no verdicts yet, until injure returns, and writes the trace.
+// That must leave every node running.
+func (r *recorder) record(ctx context.Context, injure func(context.Context) error) error {
+	const grace = 5 * time.Second
+	fmt.Printf("recording from %s\n", time.Now().Format(time.TimeOnly))
+	finishing, stopFinishing := context.WithCancel(ctx)
+	defer stopFinishing()
+	starting, stopStarting := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	clients.Go(func() { r.play(finishing, starting) })
+	injureErr := injure(ctx)
+	stopStarting()
+	time.AfterFunc(grace, stopFinishing)
+	clients.Wait()
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	if err := errors.Join(injureErr, r.finish(ctx)); err != nil {
 		r.trace.Unended = err.Error()
 	}
-	return r.trace.write(s.path(traceFile))
+	return r.trace.write(r.site.path(traceFile))
 }
 
-func newRecorder(ctx context.Context, s *site) (*recorder, error) {
+// flooded runs injure for the workload's length, and floods the service now and again meanwhile.
+func (r *recorder) flooded(injure func(context.Context) error) func(context.Context) error {
+	const floodAfter, floodEvery, floodFor = 15 * time.Second, 40 * time.Second, 4 * time.Second
+	return func(ctx context.Context) error {
+		ctx, stop := context.WithTimeout(ctx, r.load.length)
+		defer stop()
+		var floods sync.WaitGroup
+		defer floods.Wait()
+		floods.Go(func() {
+			for n, wait := uint64(0), floodAfter; sleep(ctx, wait); n, wait = n+1, floodEvery {
+				flooding, stop := context.WithTimeout(ctx, floodFor)
+				r.flood(flooding, rand.New(rand.NewPCG(r.load.seed, 1<<61+n)))
+				stop()
+			}
+		})
+		return injure(ctx)
+	}
+}
+
+func newRecorder(ctx context.Context, s *site, load workload) (*recorder, error) {
 	if err := s.awaitHealth(ctx); err != nil {
 		return nil, err
 	}
@@ -67,11 +85,11 @@ func newRecorder(ctx context.Context, s *site) (*recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &recorder{site: s, newest: map[string]uint64{}, trace: trace{
-		Version: traceVersion, AuditKey: s.AuditKey, Replicas: len(ledger.Members),
+	r := &recorder{site: s, load: load, newest: map[string]uint64{}, trace: trace{
+		Version: traceVersion, Scenario: load.scenario, AuditKey: s.described().AuditKey, Replicas: len(ledger.Members),
 		Logs: map[string][]verdict{}, Verified: map[string]bool{},
 	}}
-	if r.service, err = newService(s); err != nil {
+	if err = r.service.connect(s, 0); err != nil {
 		return nil, err
 	}
 	r.keys, err = s.addTenants(ctx)
@@ -79,15 +97,9 @@ func newRecorder(ctx context.Context, s *site) (*recorder, error) {
 }
 
 // play starts clients at a steady rate, however slowly the service answers.
-func (r *recorder) play(ctx, starting context.Context, load workload) {
-	const (
-		grace                    = 5 * time.Second
-		floodAfter, floodEvery   = 15 * time.Second, 40 * time.Second
-		floodFor                 = 4 * time.Second
-		auditEvery, exportsEvery = 50 * time.Millisecond, 20 * time.Second
-	)
-	ctx, stop := context.WithTimeout(ctx, load.length+grace)
-	defer stop()
+func (r *recorder) play(ctx, starting context.Context) {
+	const auditEvery, repeatEvery, exportsEvery = 50 * time.Millisecond, 100 * time.Millisecond, 20 * time.Second
+	load := r.load
 	var all sync.WaitGroup
 	for _, tenant := range tenants {
 		all.Go(func() { r.follow(ctx, tenant) })
@@ -103,10 +115,8 @@ func (r *recorder) play(ctx, starting context.Context, load workload) {
 		})
 	}
 	all.Go(func() {
-		for n, wait := uint64(0), floodAfter; sleep(starting, wait); n, wait = n+1, floodEvery {
-			flooding, stop := context.WithTimeout(starting, floodFor)
-			r.flood(flooding, rand.New(rand.NewPCG(load.seed, 1<<61+n)))
-			stop()
+		for sleep(starting, repeatEvery) {
+			all.Go(func() { r.repeat(ctx) })
 		}
 	})
 	begin := time.Now()
@@ -117,13 +127,14 @@ func (r *recorder) play(ctx, starting context.Context, load workload) {
 	all.Wait()
 }
 
-// finish waits for the cluster to mend itself, submits every challenge once more, and reads all that it holds.
+// finish waits for the cluster to recover, submits every challenge once more, and reads all that it holds.
 func (r *recorder) finish(ctx context.Context) error {
-	ctx, stop := context.WithTimeout(ctx, 5*time.Minute)
-	defer stop()
-	if err := r.site.awaitHealth(ctx); err != nil {
-		return err
+	patience, unwell := 5*time.Minute, r.site.awaitHealth(ctx)
+	if unwell != nil {
+		patience = 30 * time.Second // the run has failed, but its logs may still show why
 	}
+	ctx, stop := context.WithTimeout(ctx, patience)
+	defer stop()
 	for checks := range slices.Chunk(r.trace.Checks, 64) {
 		var handings []handing
 		for _, c := range checks {
@@ -132,11 +143,16 @@ func (r *recorder) finish(ctx context.Context) error {
 		r.hand(ctx, handings)
 	}
 	var published struct{ Keys []signingKey }
-	err := errors.Join(r.insist(ctx, "/v1/keys", "", &published), r.insist(ctx, "/v1/listings", tenants[0], &r.trace.Listings))
+	err := errors.Join(unwell, r.insist(ctx, "/v1/keys", "", &published), r.insist(ctx, "/v1/listings", tenants[0], &r.trace.Listings))
 	r.trace.Keys = published.Keys
 	for _, tenant := range tenants {
 		r.readHead(ctx, tenant)
-		err = errors.Join(err, r.readLog(ctx, tenant), r.verifyExport(ctx, tenant))
+		if unread := r.readLog(ctx, tenant); unread != nil {
+			r.trace.Unread, err = true, errors.Join(err, unread)
+		}
+	}
+	for _, tenant := range tenants {
+		err = errors.Join(err, r.verifyExport(ctx, tenant))
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -25,6 +24,8 @@ type claims struct {
 	Outcome      string   `json:"outcome"`
 	Within       *circle  `json:"within"`
 	MaxKmOutside *float64 `json:"max_km_outside"`
+	MinKmInside  *float64 `json:"min_km_inside"`
+	Waived       []string `json:"waived"`
 	SubjectKey   string   `json:"subject_key"`
 	Context      string   `json:"context"`
 	SavedMs      int64    `json:"saved_ms"`
@@ -53,12 +54,13 @@ type findings struct {
 	logs    map[string][]*saved // by tenant
 	savedBy map[string]*saved   // by challenge
 	checks  map[string]*check   // by challenge
+	lost    map[string]bool     // by challenge: its verdict went with a loss that was accepted
 }
 
 func judgeTrace(t *trace) *findings {
 	f := &findings{
 		trace: t, broken: map[string][]string{}, seen: map[string]int{},
-		logs: map[string][]*saved{}, savedBy: map[string]*saved{}, checks: map[string]*check{},
+		logs: map[string][]*saved{}, savedBy: map[string]*saved{}, checks: map[string]*check{}, lost: map[string]bool{},
 	}
 	if t.Unended != "" {
 		f.breaks("4 the cluster returns unaided", "%s", t.Unended)
@@ -70,9 +72,14 @@ func judgeTrace(t *trace) *findings {
 		f.checks[c.Challenge.ID] = c
 	}
 	f.judgeLogs()
-	f.judgeReads()
+	f.findLost()
+	if !t.Unread {
+		f.judgeReads()
+	}
 	f.judgeReplies()
-	f.judgeSpells()
+	f.judgePeriods()
+	f.judgeDates()
+	f.judgeChanges()
 	f.judgeMeasurements()
 	return f
 }
@@ -109,7 +116,7 @@ func (f *findings) open(token string) (c claims) {
 
 // span gives when the first submission that could have decided was sent, and when a verdict first came back.
 func (c *check) span() (sent, returned instant) {
-	sent, returned = math.MaxInt64, math.MaxInt64
+	sent, returned = never, never
 	for _, s := range c.Submissions {
 		if s.ok() || !s.definite() {
 			sent = min(sent, s.Sent)
@@ -123,18 +130,19 @@ func (c *check) span() (sent, returned instant) {
 
 // requireCoverage fails a run in which a promise could not have been seen to break.
 func (f *findings) requireCoverage() {
-	needed := []string{
-		"verdicts " + confirmed, "verdicts " + rejected, "verdicts INCONCLUSIVE", "repeated verdicts",
-		"submissions 410 challenge_expired", "asks 429 overloaded",
+	needed := []string{"verdicts " + confirmed, "verdicts INCONCLUSIVE", "repeated verdicts"}
+	if scenarios[f.Scenario].drill == nil {
+		needed = append(needed, "verdicts "+rejected, "submissions 410 challenge_expired", "asks 429 overloaded",
+			cheatWorked("copies"), cheatWorked("liar"))
+		if len(f.Faults) > 0 {
+			needed = append(needed, mustVoid(killed), mustVoid(paused))
+		}
 	}
 	for _, c := range clients {
 		needed = append(needed, "clients "+c.kind)
 	}
 	for _, kind := range []string{readPage, readTail, readSubject, readHead, readOne, readExport} {
 		needed = append(needed, "reads "+kind)
-	}
-	if len(f.Faults) > 0 {
-		needed = append(needed, "reports that a kill must void", "reports that a pause must void")
 	}
 	for _, what := range append(needed, scenarios[f.Scenario].tests...) {
 		if f.seen[what] == 0 {

@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"net/http"
 	"slices"
-	"strings"
 )
 
 // chainHash is the formula of docs/auditor.md.
@@ -23,16 +23,16 @@ func (f *findings) judgeLogs() {
 			f.breaks("4 the export verifies", "%s", tenant)
 		}
 		var chain [32]byte
-		var savedMs int64
-		for i, v := range f.Logs[tenant] {
+		var previous *saved
+		for _, v := range f.Logs[tenant] {
 			s := &saved{claims: f.open(v.Token), token: v.Token}
 			if v.Evidence != nil {
 				s.evidence = *v.Evidence
 			}
-			if s.Seq != uint64(i+1) || s.SavedMs < savedMs {
-				f.breaks("4 the log has no gaps and is in order", "%s has %d in place %d", tenant, s.Seq, i+1)
+			if !f.follows(previous, s) {
+				f.breaks("4 the log has no gaps and is in order", "%s %d, saved at %d", tenant, s.Seq, s.SavedMs)
 			}
-			chain, savedMs = chainHash(chain, s.Seq, s.SavedMs, s.evidence.Record), s.SavedMs
+			chain, previous = chainHash(chain, s.Seq, s.SavedMs, s.evidence.Record), s
 			body := sha256.Sum256(s.evidence.Record)
 			if s.Chain != hex.EncodeToString(chain[:]) || s.EvidenceHash != hex.EncodeToString(body[:]) {
 				f.breaks("4 the chain covers every record", "%s %d", tenant, s.Seq)
@@ -40,6 +40,14 @@ func (f *findings) judgeLogs() {
 			f.judgeSaved(tenant, s)
 		}
 	}
+}
+
+// follows allows numbers to jump where a history begins, and dates to go back where clocks were wrong.
+func (f *findings) follows(before, s *saved) bool {
+	last := cmp.Or(before, &saved{})
+	c := f.checks[s.Challenge]
+	setBack := c != nil && f.excused(c.Asked.Sent, c.Asked.Ended, clocksBehind, clocksAllWrong)
+	return (s.Seq == last.Seq+1 || s.Seq > last.Seq && f.mayJump(before, s)) && (s.SavedMs >= last.SavedMs || setBack)
 }
 
 func (f *findings) judgeSaved(tenant string, s *saved) {
@@ -86,32 +94,28 @@ func (f *findings) given(tenant string) ratchet {
 	var notches []notch
 	for _, c := range f.Checks {
 		for _, s := range c.Submissions {
-			if c.Tenant == tenant && s.Verdict != nil {
+			if c.Tenant == tenant && s.Verdict != nil && !f.lost[c.Challenge.ID] {
 				notches = append(notches, notch{s.Ended, s.Verdict.Seq})
 			}
 		}
 	}
 	for _, r := range f.Reads {
-		if r.Tenant == tenant && len(r.Entries) > 0 {
-			notches = append(notches, notch{r.Ended, r.Entries[len(r.Entries)-1].Seq})
+		for _, e := range slices.Backward(r.Entries) {
+			if r.Tenant == tenant && !f.lost[e.Challenge] {
+				notches = append(notches, notch{r.Ended, e.Seq})
+				break
+			}
 		}
 	}
 	return newRatchet(notches)
 }
 
-func (f *findings) majorityGone(from, to instant) bool {
-	gone := 0
-	for _, fault := range f.Faults {
-		if strings.HasPrefix(fault.Node, "l") && fault.From <= from && to <= fault.To {
-			gone++
-		}
-	}
-	return f.Replicas-gone <= f.Replicas/2
-}
-
 // judgeRead checks one read, which must hold every verdict up to floor.
 func (f *findings) judgeRead(r read, floor uint64) {
-	log := f.logs[r.Tenant]
+	if r.Kind == readOne && f.lost[r.Challenge] && f.checks[r.Challenge] != nil && f.checks[r.Challenge].Tenant == r.Tenant {
+		return // findLost has it
+	}
+	r, log, beforeLoss := f.asRead(r)
 	switch {
 	case r.Kind == readOne:
 		f.judgeLookup(r, floor)
@@ -121,11 +125,14 @@ func (f *findings) judgeRead(r read, floor uint64) {
 		if head.Seq < floor {
 			f.breaks("4 a read holds every returned verdict", "%s: the head was %d after %d was given", r.Tenant, head.Seq, floor)
 		}
-		if head.Tenant != r.Tenant || head.Seq > uint64(len(log)) || head.Seq > 0 && log[head.Seq-1].Chain != head.Chain {
+		whole := f.logs[r.Tenant]
+		i := seek(whole, head.Seq)
+		kept := head.Seq == 0 || i < len(whole) && whole[i].Seq == head.Seq && whole[i].Chain == head.Chain
+		if head.Tenant != r.Tenant || !kept && (!beforeLoss || seek(log, head.Seq) < len(log)) {
 			f.breaks("4 what was read stays in the log", "%s: the head at %d", r.Tenant, head.Seq)
 		}
 	default:
-		f.judgePage(r, floor)
+		f.judgePage(r, log, floor)
 	}
 }
 
@@ -140,20 +147,32 @@ func (f *findings) judgeLookup(r read, floor uint64) {
 	}
 }
 
-func (f *findings) judgePage(r read, floor uint64) {
-	log, reached := f.logs[r.Tenant], max(r.After, r.Next)
+// seek gives the first of the log's verdicts whose number is at least seq.
+func seek(log []*saved, seq uint64) int {
+	i, _ := slices.BinarySearchFunc(log, seq, func(s *saved, seq uint64) int { return cmp.Compare(s.Seq, seq) })
+	return i
+}
+
+func (f *findings) judgePage(r read, log []*saved, floor uint64) {
+	reached := max(r.After, r.Next)
 	if len(r.Entries) > 0 {
 		reached = max(reached, r.Entries[len(r.Entries)-1].Seq)
 	}
 	between := func(after, upTo uint64) (entries []entry) {
-		for seq := after + 1; seq <= min(upTo, uint64(len(log))); seq++ {
-			if s := log[seq-1]; r.Subject == "" || s.Subject == r.Subject {
+		for i := seek(log, after+1); i < len(log) && log[i].Seq <= upTo; i++ {
+			if s := log[i]; r.Subject == "" || s.Subject == r.Subject {
 				entries = append(entries, s.entry())
 			}
 		}
 		return entries
 	}
-	if !slices.Equal(r.Entries, between(r.After, reached)) {
+	same := func(read, kept entry) bool {
+		if r.Kind == readBackup { // it shows no tokens, and so no chain
+			kept.Chain = ""
+		}
+		return read == kept
+	}
+	if !slices.EqualFunc(r.Entries, between(r.After, reached), same) {
 		f.breaks("4 what was read stays in the log", "%s: a %s from %d to %d", r.Tenant, r.Kind, r.After, reached)
 	}
 	if !r.More && len(between(reached, floor)) > 0 {

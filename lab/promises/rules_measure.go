@@ -28,11 +28,13 @@ func (f *findings) judgeMeasurements() {
 			}
 			f.judgeExchange(c, e)
 		}
+		if v := f.verdictOf(c); v != nil && c.Ask.Region == region {
+			f.judgeTruth(c, v)
+		}
 		if s := f.savedBy[c.Challenge.ID]; s != nil {
-			f.judgeTruth(c, s)
 			counted, discs := f.judgeEvidence(c, s)
-			if s.Outcome == confirmed {
-				f.judgeConfirmed(c, counted, discs)
+			if c.Ask.Region == region {
+				f.judgeProof(c, s, counted, discs)
 			}
 		}
 	}
@@ -41,7 +43,7 @@ func (f *findings) judgeMeasurements() {
 // judgeExchange holds a report against how long the prover really kept its answers back.
 func (f *findings) judgeExchange(c *check, e exchange) {
 	r, ok := parseReport(e.Report)
-	if !ok || r.status != statusMeasured {
+	if !ok || r.status != statusMeasured || f.lies(e) {
 		return
 	}
 	f.seen["reports measured"]++
@@ -55,31 +57,26 @@ func (f *findings) judgeExchange(c *check, e exchange) {
 	}
 }
 
-func (f *findings) judgeTruth(c *check, s *saved) {
-	inside := c.At.inside()
-	if s.Outcome == confirmed && !inside {
-		f.breaks("1 nobody outside is confirmed", "%s: a %s at %v", s.Challenge, c.Kind, c.At)
-	}
-	if s.Outcome == rejected && inside {
-		f.breaks("2 nobody inside is rejected", "%s: a %s at %v", s.Challenge, c.Kind, c.At)
-	}
-	if s.Within != nil && s.Within.Centre.km(c.At) > s.Within.RadiusKm ||
-		s.MaxKmOutside != nil && !inside && c.At.kmToBorder()-borderStepKm > *s.MaxKmOutside {
-		f.breaks("2 a verdict's bounds hold the prover", "%s: a %s at %v", s.Challenge, c.Kind, c.At)
-	}
+// lies says that the report was falsified, or timed with a slow clock.
+func (f *findings) lies(e exchange) bool {
+	return e.Lie || len(e.Probes) > 0 && slices.ContainsFunc(f.Faults, func(fault fault) bool {
+		return fault.Node == e.Verifier && fault.Kind == slow && fault.From < e.Probes[len(e.Probes)-1].Answered+second && e.Probes[0].Got < fault.To+second
+	})
 }
+
+func mustVoid(kind string) string { return "reports that a " + kind + " must void" }
 
 // judgeEvidence checks each report that the verdict used. It gives the verifiers that count, and all the discs.
 func (f *findings) judgeEvidence(c *check, s *saved) (counted []string, discs []disc) {
 	for _, m := range s.evidence.Measurements {
-		used := m.Counted || m.Reason == "too_slow"
+		used := m.used()
 		if !m.Counted {
 			f.seen["reports discarded as "+m.Reason]++
 		}
 		i := slices.IndexFunc(c.Exchanges, func(e exchange) bool { return e.Verifier == m.Verifier })
 		if i >= 0 && m.Report != nil {
 			if fault, void := f.voids(c, c.Exchanges[i]); void {
-				f.seen["reports that a "+fault.Kind+" must void"]++
+				f.seen[mustVoid(fault.Kind)]++
 				if used {
 					f.breaks("1 a paused or crashed verifier is discarded", "%s, %s: %+v", s.Challenge, s.Outcome, fault)
 				}
@@ -120,7 +117,10 @@ func (f *findings) voids(c *check, e exchange) (fault, bool) {
 	}
 	sent, _ := c.span()
 	for _, fault := range f.Faults {
-		if fault.Node != e.Verifier || fault.From < e.Probes[0].Got || fault.Kind == paused && fault.To-fault.From < shortestPause {
+		if fault.Node == e.Verifier && fault.Kind == foundSlow && fault.From < sent && e.Probes[0].Got < fault.To {
+			return fault, true
+		}
+		if fault.Node != e.Verifier || fault.Kind == slow || fault.Kind == foundSlow || fault.From < e.Probes[0].Got || fault.Kind == paused && fault.To-fault.From < shortestPause {
 			continue
 		}
 		midway := fault.Kind == paused && fault.From < e.Probes[len(e.Probes)-1].Answered
@@ -129,31 +129,4 @@ func (f *findings) voids(c *check, e exchange) (fault, bool) {
 		}
 	}
 	return fault{}, false
-}
-
-// judgeConfirmed relies on the discs holding the prover's true position: so if that is inside and
-// the border does not enter their overlap, all of the overlap is inside.
-func (f *findings) judgeConfirmed(c *check, counted []string, discs []disc) {
-	id, wanted := c.Challenge.ID, c.Ask.Policy
-	metros := map[string]bool{}
-	for _, name := range counted {
-		metros[verifierPlaces[name].metro] = true
-	}
-	if len(counted) < max(4, wanted.MinVerifiers) || len(metros) < 3 {
-		f.breaks("2 too few verifiers never confirm", "%s: %v", id, counted)
-	}
-	if !surrounded(counted) {
-		f.breaks("1 the verifiers surround the region", "%s: %v", id, counted)
-	}
-	if borderEnters(discs) {
-		f.breaks("2 ambiguity never confirms", "%s: the border enters %v", id, discs)
-	}
-	for i := range discs {
-		if wanted.SurviveLiar && borderEnters(slices.Delete(slices.Clone(discs), i, i+1)) {
-			f.breaks("1 a stricter policy is met", "%s rests on %v", id, discs[i])
-		}
-	}
-	if wanted.Anchor && !slices.ContainsFunc(discs, func(d disc) bool { return d.centre.inside() && !borderEnters([]disc{d}) }) {
-		f.breaks("1 a stricter policy is met", "%s has no anchor", id)
-	}
 }

@@ -60,15 +60,20 @@ func (f *findings) judgeSubmissions(c *check, s *saved) {
 		allowed = append(allowed, "bad_report")
 	}
 	for _, sub := range c.Submissions {
-		v := sub.Verdict
+		v, allowed := sub.Verdict, allowed
+		if slices.ContainsFunc(f.Losses, func(l loss) bool { return l.NewKeys && c.Asked.Ended < l.To && l.To < sub.Ended }) {
+			allowed = []string{"bad_token"}
+		}
 		switch {
 		case !sub.ok() || v == nil:
 			f.judgeRefusal("submissions", sub.reply, allowed...)
 			if sub.Status == http.StatusGone && s != nil {
 				f.breaks("3 expired means no verdict", "%s", c.Challenge.ID)
 			}
-		case s == nil:
-			f.breaks("4 a returned verdict is in the log", "%s %d, for %s", v.Tenant, v.Seq, c.Challenge.ID)
+			if sub.Status == http.StatusGone && f.lost[c.Challenge.ID] {
+				f.seen[lostExpired]++
+			}
+		case s == nil: // findLost has it
 		case v.Token != s.token || v.Challenge != s.Challenge || v.Tenant != s.Tenant || v.Seq != s.Seq || v.Outcome != s.Outcome:
 			f.breaks("3 a challenge has one verdict", "%s was %s at %d, and is %s at %d", s.Challenge, v.Outcome, v.Seq, s.Outcome, s.Seq)
 		default:

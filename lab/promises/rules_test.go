@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 )
@@ -22,14 +23,18 @@ var (
 	testPublic = base64.RawURLEncoding.EncodeToString(testKey.Public().(ed25519.PublicKey))
 	denver     = point{39.7, -105}
 	cheyenne   = point{41.1, -104.8}
-	ring       = []string{"v1", "v3", "v4", "v5", "v6", "v7"}
+	santaFe    = point{35.4, -106.3}
+	southern   = []string{"v1", "v6", "v11"}
+	ring       = []string{"v1", "v3", "v4", "v5", "v6", "v7", "v2"}
 )
 
 // A fake is a service that signs whatever it is told to, and the trace of its clients.
 // Its nth check is asked at n minutes, measured a second later, and submitted at three.
 type fake struct {
 	trace
-	chain [32]byte
+	chain   [32]byte
+	jump    uint64  // of its sequence numbers
+	wrongBy instant // its clock
 }
 
 // newFake has two good verdicts, and a good read of them.
@@ -44,7 +49,7 @@ func newFake() *fake {
 		f.Listings = append(f.Listings, listing{name, name, testPublic})
 	}
 	f.save(f.measure(denver, ring...), confirmed)
-	f.save(f.measure(cheyenne, ring...), rejected)
+	f.save(f.measure(santaFe, southern...), rejected)
 	f.Reads = []read{{
 		reply: replyAt(150 * second), Kind: readPage, Tenant: tenants[0], Next: 2,
 		Entries: []entry{entryOf(f.log()[0]), entryOf(f.log()[1])},
@@ -60,7 +65,7 @@ func (f *fake) measure(at point, verifiers ...string) *check {
 	n := len(f.Checks) + 1
 	begin := instant(n) * 60 * second
 	c := &check{
-		Kind: "honest", Tenant: tenants[0], At: at, Asked: replyAt(begin), Challenge: challenge{ID: fmt.Sprintf("%048d", n)},
+		Kind: "honest", Tenant: tenants[0], Holders: []point{at}, Asked: replyAt(begin), Challenge: challenge{ID: fmt.Sprintf("%048d", n)},
 		Ask: ask{Region: region, Subject: "alice", SubjectKey: testPublic},
 	}
 	for _, name := range verifiers {
@@ -95,10 +100,11 @@ func (f *fake) save(c *check, outcome string, edits ...func(*claims)) {
 	for _, e := range c.Exchanges {
 		proof.Measurements = append(proof.Measurements, measurement{Verifier: e.Verifier, Listing: e.Verifier, Counted: true, Report: e.Report})
 	}
-	seq, body := uint64(len(f.log())+1), sha256.Sum256(proof.Record)
-	f.chain = chainHash(f.chain, seq, 0, proof.Record)
+	seq, body, savedMs := uint64(len(f.log())+1)+f.jump, sha256.Sum256(proof.Record), int64((c.Asked.Sent+3*second+f.wrongBy)/millisecond)
+	f.chain = chainHash(f.chain, seq, savedMs, proof.Record)
 	payload := claims{
 		Challenge: c.Challenge.ID, Tenant: c.Tenant, Seq: seq, Region: region, Outcome: outcome, SubjectKey: testPublic,
+		SavedMs: savedMs, Waived: c.Ask.Policy.Waive,
 		EvidenceHash: hex.EncodeToString(body[:]), Chain: hex.EncodeToString(f.chain[:]),
 		RegisteredClaims: jwt.RegisteredClaims{Subject: "alice"},
 	}
@@ -127,7 +133,55 @@ func (f *fake) lateRead(r read) {
 	f.Reads = append(f.Reads, r)
 }
 
+// lose returns a third verdict, has it read, and then accepts a loss that takes it.
+func (f *fake) lose() (lost *check) {
+	chain := f.chain
+	f.confirm(denver, ring, asIs)
+	f.lateRead(read{reply: replyAt(0), Kind: readPage, Tenant: tenants[0], After: 1, Next: 3, Entries: []entry{entryOf(f.log()[1]), entryOf(f.log()[2])}})
+	f.Logs[tenants[0]], f.chain, f.Losses = f.log()[:2], chain, []loss{{From: 170 * second, To: 220 * second}}
+	return f.Checks[2]
+}
+
+// restored goes on after a loss, from a higher number.
+func (f *fake) restored() (lost *check) {
+	lost, f.jump = f.lose(), 1000
+	f.confirm(denver, ring, asIs)
+	return lost
+}
+
 func asIs(*check) {}
+
+func asks(p policy) func(*check) { return func(c *check) { c.Ask.Policy = p } }
+
+// cheats takes the key outside, and leaves the reports as they are.
+func cheats(copies, liar bool, p policy) func(*check) {
+	return func(c *check) {
+		c.Holders, c.Exchanges[0].Lie, c.Ask.Policy = []point{cheyenne}, liar, p
+		if copies {
+			c.Holders = append(c.Holders, santaFe)
+		}
+	}
+}
+
+func TestTheStatedLimitsAreExcused(t *testing.T) {
+	for name, limit := range map[string]func(*fake){
+		"a restore":             func(f *fake) { f.restored() },
+		"an unnoticed rollback": func(f *fake) { f.lose(); f.Losses[0].Unnoticed = true; f.confirm(denver, ring, asIs) },
+		"copies, waived":        func(f *fake) { f.confirm(denver, ring, cheats(true, false, policy{Waive: []string{waiveAnchor}})) },
+		"a liar, waived":        func(f *fake) { f.confirm(denver, ring, cheats(false, true, policy{Waive: []string{waiveLiar}})) },
+		"copies and a liar":     func(f *fake) { f.confirm(denver, ring, cheats(true, true, policy{})) },
+		"all clocks wrong": func(f *fake) {
+			f.wrongBy, f.Excuses = 900*second, []period{{Kind: clocksAllWrong, From: 170 * second, To: 190 * second}}
+			f.confirm(denver, ring, asIs)
+		},
+	} {
+		f := newFake()
+		limit(f)
+		if found := judgeTrace(&f.trace); len(found.broken) > 0 {
+			t.Errorf("%s: %v", name, found.broken)
+		}
+	}
+}
 
 func TestAGoodTracePasses(t *testing.T) {
 	f := newFake()
@@ -137,7 +191,7 @@ func TestAGoodTracePasses(t *testing.T) {
 		{"l1", paused, 0, 300 * second},                          // a minority
 	}
 	f.Refused = []reply{{Status: 429, Code: "overloaded", RetryAfter: true}, {}}
-	f.Spells = []spell{{rolledBack, 70 * second, 80 * second, 50 * second}, {Kind: broughtBack, From: 120 * second, To: 125 * second}}
+	f.Periods = []period{{Kind: rolledBack, Stops: true, From: 70 * second, To: 80 * second, Copied: 50 * second}, {Kind: broughtBack, From: 120 * second, To: 125 * second}}
 	f.resubmit(f.Checks[0].Submissions[0])
 	f.resubmit(submission{reply: reply{Sent: 71 * second, Ended: 72 * second, Status: 503, Code: "unavailable", RetryAfter: true}})
 	path := filepath.Join(t.TempDir(), traceFile)
@@ -179,10 +233,57 @@ var plants = []struct {
 		f.Faults, f.Checks[0].Submissions[0].reply = []fault{{"v4", paused, 61010 * millisecond, 61200 * millisecond}}, replyAt(61500*millisecond)
 	}},
 	{"1 a measurement is fresh", func(f *fake) { f.Checks[0].Submissions[0].reply = replyAt(94 * second) }},
-	{"1 a stricter policy is met", func(f *fake) { f.confirm(point{37.9, -102.9}, ring, func(c *check) { c.Ask.Policy.Anchor = true }) }},
-	{"1 a stricter policy is met", func(f *fake) { f.confirm(point{37.1, -106}, ring, func(c *check) { c.Ask.Policy.SurviveLiar = true }) }},
+	{"1 a proof has its anchors", func(f *fake) { f.confirm(point{37.9, -102.9}, ring, asIs) }},
+	{"1 a proof has its anchors", func(f *fake) {
+		f.confirm(denver, []string{"v1", "v4", "v5", "v6", "v7"}, asks(policy{TwoAnchors: true}))
+	}},
+	{"1 a proof has its anchors", func(f *fake) { f.save(f.measure(point{36.9, -104}, "v3", "v6", "v10"), rejected) }},
+	{"1 a proof survives a liar", func(f *fake) { f.confirm(point{37.1, -106}, ring, asks(policy{Waive: []string{waiveAnchor}})) }},
+	{"1 a proof survives a liar", func(f *fake) { f.save(f.measure(cheyenne, ring...), rejected) }},
+	{"1 a verdict names its waivers", func(f *fake) { f.Checks[0].Ask.Policy.Waive = []string{waiveLiar} }},
+	{"1 nobody outside is confirmed", func(f *fake) { f.confirm(denver, ring, cheats(true, false, policy{Waive: []string{waiveLiar}})) }},
+	{"1 nobody outside is confirmed", func(f *fake) { f.confirm(denver, ring, cheats(false, true, policy{Waive: []string{waiveAnchor}})) }},
+	{"1 nobody outside is confirmed", func(f *fake) { f.confirm(denver, ring, cheats(true, true, policy{TwoAnchors: true})) }},
+	{"2 a verdict's bounds hold the prover", func(f *fake) {
+		c := f.measure(denver, ring...)
+		cheats(true, false, policy{})(c)
+		f.save(c, "INCONCLUSIVE", func(c *claims) { c.MaxKmOutside = new(0.0) })
+	}},
+	{"2 a verdict's bounds hold the prover", func(f *fake) {
+		f.save(f.measure(denver, ring...), confirmed, func(c *claims) { c.MinKmInside = new(150.0) })
+	}},
+	{"1 a paused or crashed verifier is discarded", func(f *fake) { f.Faults = []fault{{"v4", cutOff, 61900 * millisecond, 65 * second}} }},
+	{"1 a paused or crashed verifier is discarded", func(f *fake) { f.Faults = []fault{{"v4", foundSlow, 50 * second, 62 * second}} }},
+	{"1 a verdict has the right date", func(f *fake) { f.wrongBy = 7 * second; f.confirm(denver, ring, asIs) }},
+	{"1 a verdict has the right date", func(f *fake) { f.wrongBy = -10 * second; f.confirm(denver, ring, asIs) }},
+	{"1 a verdict has the right date", func(f *fake) {
+		f.wrongBy, f.Excuses = 7*second, []period{{Kind: clocksBehind, To: never}}
+		f.confirm(denver, ring, asIs)
+	}},
+	{"1 a verdict has the right date", func(f *fake) {
+		future := jwt.RegisteredClaims{IssuedAt: jwt.NewNumericDate(time.Unix(300, 0))}
+		f.lateRead(read{reply: replyAt(0), Kind: readHead, Tenant: tenants[1], Head: sign(claims{Tenant: tenants[1], RegisteredClaims: future})})
+	}},
+	{"1 a change to the catalog is obeyed", func(f *fake) { f.Changes, f.SpareAsks = []change{{Kind: revokedKey}}, []reply{replyAt(6 * second)} }},
+	{"1 a change to the catalog is obeyed", func(f *fake) { f.Changes = []change{{revokedVerifier, "v4", 57 * second}} }},
+	{"1 a change to the catalog is obeyed", func(f *fake) { f.Changes, f.Checks[0].Ask.Region = []change{{Kind: redrawnBorder}}, movable }},
+	{"4 a command ends as the docs say", func(f *fake) { f.Commands = []command{{What: "status"}} }},
+	{"4 a command ends as the docs say", func(f *fake) { f.Commands = []command{{"backup", true, "exit status 1"}} }},
+	{"4 a returned verdict is in the log", func(f *fake) { f.restored(); f.Losses[0].From = f.Losses[0].To }},
+	{"4 a returned verdict is in the log", func(f *fake) { f.restored(); f.Losses[0].From = 190 * second }},
+	{"4 a returned verdict is in the log", func(f *fake) { // the old ledger answers after the restore
+		lost := f.restored()
+		lost.Submissions = append(lost.Submissions, submission{reply: replyAt(230 * second), Verdict: lost.Submissions[0].Verdict})
+	}},
+	{"3 a challenge has one verdict", func(f *fake) { f.save(f.restored(), confirmed) }},
+	{"4 a sequence number is used once", func(f *fake) { f.lose(); f.confirm(denver, ring, asIs) }},
+	{"4 the log has no gaps and is in order", func(f *fake) { f.restored(); f.jump++; f.confirm(denver, ring, asIs) }},
+	{"4 the log has no gaps and is in order", func(f *fake) { f.wrongBy = -61 * second; f.confirm(denver, ring, asIs) }},
+	{"4 what was read stays in the log", func(f *fake) { f.restored(); f.Reads[1].Entries = f.Reads[1].Entries[1:] }},
+	{"4 the ledger serves when the docs say so", func(f *fake) { f.Periods = []period{{Each: true, From: 59 * second, To: 69 * second}} }},
+	{"4 the ledger serves when the docs say so", func(f *fake) { f.Periods = []period{{ReadsOnly: true, From: 149 * second, To: 159 * second}} }},
 	{"2 too few verifiers never confirm", func(f *fake) { f.confirm(denver, []string{"v1", "v4", "v6"}, asIs) }},
-	{"2 too few verifiers never confirm", func(f *fake) { f.confirm(denver, ring, func(c *check) { c.Ask.Policy.MinVerifiers = 7 }) }},
+	{"2 too few verifiers never confirm", func(f *fake) { f.confirm(denver, ring, func(c *check) { c.Ask.Policy.MinVerifiers = 8 }) }},
 	{"2 ambiguity never confirms", func(f *fake) { f.confirm(point{40.999, -106}, ring, asIs) }},
 	{"2 nobody inside is rejected", func(f *fake) { f.save(f.measure(denver, ring...), rejected) }},
 	{"2 a verdict's bounds hold the prover", func(f *fake) {
@@ -199,15 +300,15 @@ var plants = []struct {
 	{"3 a challenge has one verdict", func(f *fake) { f.resubmit(submission{reply: replyAt(130 * second), Verdict: &f.log()[1]}) }},
 	{"3 expired means no verdict", func(f *fake) { f.resubmit(submission{reply: reply{Status: 410, Code: "challenge_expired"}}) }},
 	{"3 a verdict comes from one submission", func(f *fake) { s := &f.Checks[0].Submissions[0]; s.Reports = s.Reports[1:] }},
-	{"3 a rolled-back ledger is refused", func(f *fake) { f.Spells = []spell{{Kind: rolledBack, From: 62 * second, To: 64 * second}} }},
-	{"3 a rolled-back ledger is refused", func(f *fake) { f.Spells = []spell{{Kind: rolledBack, From: 149 * second, To: 151 * second}} }},
-	{"3 a rolled-back ledger is refused", func(f *fake) {
-		f.Spells = []spell{{Kind: rolledBack, From: 220 * second, To: 222 * second}}
+	{"4 a ledger that cannot be sure stops", func(f *fake) { f.Periods = []period{{Stops: true, From: 62 * second, To: 64 * second}} }},
+	{"4 a ledger that cannot be sure stops", func(f *fake) { f.Periods = []period{{Stops: true, From: 149 * second, To: 151 * second}} }},
+	{"4 a ledger that cannot be sure stops", func(f *fake) {
+		f.Periods = []period{{Stops: true, From: 220 * second, To: 222 * second}}
 		f.measure(denver).Submissions = []submission{{reply: reply{Sent: 220 * second, Ended: 221 * second, Status: 410, Code: "challenge_expired"}}}
 	}},
-	{"4 the ledger serves when the docs say so", func(f *fake) { f.Spells = []spell{{Kind: twoDead, From: 64 * second, To: 122 * second}} }},
+	{"4 the ledger serves when the docs say so", func(f *fake) { f.Periods = []period{{Kind: twoDead, From: 64 * second, To: 122 * second}} }},
 	{"4 the ledger serves when the docs say so", func(f *fake) { // an old verdict is no proof
-		f.Spells = []spell{{Kind: broughtBack, From: 70 * second, To: 75 * second}}
+		f.Periods = []period{{Kind: broughtBack, From: 70 * second, To: 75 * second}}
 		f.resubmit(submission{reply: replyAt(71 * second), Verdict: &f.log()[0]})
 	}},
 	{"4 a verdict needs a majority", func(f *fake) {

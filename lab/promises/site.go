@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -19,16 +20,49 @@ var tenants = []string{"northline", "cobalt"}
 // A site is an installed cluster, worked with the commands of docs/operations.md.
 type site struct {
 	dir, program string
+	operator     string // the replica whose credentials the operator uses
 
-	// As `regioncheck init --json` prints them.
+	mu    sync.Mutex
+	about description
+}
+
+// A description is what `regioncheck init --json` prints.
+type description struct {
 	URLs     []string `json:"urls"`
 	AuditKey string   `json:"audit_key"`
 }
 
+// A node's port is one of these plus its number, so any may share a host.
+const replicaPort, apiPort, heartbeatPort, verifierPort = 7500, 7520, 7540, 7560
+
+func number(name string) int {
+	n, _ := strconv.Atoi(name[1:])
+	return n
+}
+
+func roleOf(name string) string {
+	return map[byte]string{'l': "ledger", 'c': "coordinator", 'v': "verifier"}[name[0]]
+}
+
+func (s *site) credentials(name string) string { return s.path("cluster/nodes/" + name) }
+
+func (s *site) described() description {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.about
+}
+
+func (s *site) describe(printed []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.about.URLs = nil
+	return json.Unmarshal(printed, &s.about)
+}
+
 func (s *site) path(name string) string { return filepath.Join(s.dir, name) }
 
-// install names the nodes l1…, c1… and v1 to v11. No two have the same port, so any may share a host.
-func (s *site) install(ctx context.Context, ledgers, coordinators, verifiers []string) error {
+// planOf names the nodes l1…, c1… and v1 to v11, on the hosts given.
+func planOf(ledgers, coordinators, verifiers []string) []byte {
 	var nodes []map[string]any
 	add := func(role string, i int, address string) map[string]any {
 		nodes = append(nodes, map[string]any{"name": fmt.Sprint(role[:1], i+1), "role": role, "address": address})
@@ -36,24 +70,25 @@ func (s *site) install(ctx context.Context, ledgers, coordinators, verifiers []s
 	}
 	at := func(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 	for i, host := range ledgers {
-		add("ledger", i, at(host, 7501+i))
+		add("ledger", i, at(host, replicaPort+1+i))
 	}
 	for i, host := range coordinators {
-		add("coordinator", i, at(host, 7521+i))["node_address"] = at(host, 7541+i)
+		add("coordinator", i, at(host, apiPort+1+i))["node_address"] = at(host, heartbeatPort+1+i)
 	}
 	for i := range len(verifierPlaces) {
-		node := add("verifier", i, at(verifiers[i%len(verifiers)], 7561+i))
+		node := add("verifier", i, at(verifiers[i%len(verifiers)], verifierPort+1+i))
 		place := verifierPlaces[fmt.Sprint("v", i+1)]
 		node["metro"], node["position"], node["error_km"] = place.metro, place.point, errorKm
 	}
-	plan, err := json.Marshal(map[string]any{"speed": speed, "nodes": nodes})
-	if err != nil {
-		return err
-	}
+	plan, _ := json.Marshal(map[string]any{"speed": speed, "nodes": nodes})
+	return plan
+}
+
+func (s *site) install(ctx context.Context, ledgers, coordinators, verifiers []string) error {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}
-	printed, err := s.command(ctx, plan, "init", s.path("cluster"), "--plan", "-", "--lab", "--json")
+	printed, err := s.command(ctx, planOf(ledgers, coordinators, verifiers), "init", s.path("cluster"), "--plan", "-", "--lab", "--json")
 	if err != nil {
 		return err
 	}
@@ -68,19 +103,23 @@ func (s *site) open() error {
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(printed, s)
+	return s.describe(printed)
 }
 
 // command runs regioncheck with the admin key, and gives what it printed.
 func (s *site) command(ctx context.Context, input []byte, args ...string) ([]byte, error) {
+	clock, err := s.clockSetting(commandLine)
+	if err != nil {
+		return nil, err
+	}
 	cmd := exec.CommandContext(ctx, s.program, args...)
-	cmd.Env = append(os.Environ(), "REGIONCHECK_URL="+strings.Join(s.URLs, ","), "REGIONCHECK_API_KEY=", "REGIONCHECK_TENANT=",
+	cmd.Env = append(os.Environ(), clock, "REGIONCHECK_URL="+strings.Join(s.described().URLs, ","), "REGIONCHECK_API_KEY=", "REGIONCHECK_TENANT=",
 		"REGIONCHECK_CA="+s.path("cluster/ca.pem"), "REGIONCHECK_API_KEY_FILE="+s.path("cluster/admin.key"))
 	var complaint bytes.Buffer
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &complaint
 	printed, err := cmd.Output()
 	if err != nil {
-		return printed, fmt.Errorf("regioncheck %s: %w: %s%s", args[0], err, printed, &complaint)
+		return printed, fmt.Errorf("regioncheck %s: %w: %s%s", strings.Join(args[:min(2, len(args))], " "), err, printed, &complaint)
 	}
 	return printed, nil
 }
@@ -103,11 +142,17 @@ func (s *site) awaitHealth(ctx context.Context) error {
 	})
 }
 
+// upload draws a region as Colorado, or as its part west of a meridian.
+func (s *site) upload(ctx context.Context, name string, eastEdge float64) error {
+	shape := fmt.Appendf(nil, `{"type":"Polygon","coordinates":[[[%[3]v,%[1]v],[%[4]v,%[1]v],[%[4]v,%[2]v],[%[3]v,%[2]v],[%[3]v,%[1]v]]]}`,
+		south, north, west, eastEdge)
+	_, err := s.command(ctx, shape, "region", "upload", name, "-", "--centre", fmt.Sprint(centre.Lat, ",", min(centre.Lon, eastEdge-1)))
+	return err
+}
+
 // addTenants uploads the region, and gives each tenant's API key.
 func (s *site) addTenants(ctx context.Context) (map[string]string, error) {
-	shape := fmt.Appendf(nil, `{"type":"Polygon","coordinates":[[[%[3]v,%[1]v],[%[4]v,%[1]v],[%[4]v,%[2]v],[%[3]v,%[2]v],[%[3]v,%[1]v]]]}`,
-		south, north, west, east)
-	if _, err := s.command(ctx, shape, "region", "upload", region, "-", "--centre", fmt.Sprint(centre.Lat, ",", centre.Lon)); err != nil {
+	if err := s.upload(ctx, region, east); err != nil {
 		return nil, err
 	}
 	keys := map[string]string{}
@@ -127,13 +172,23 @@ func (s *site) addTenants(ctx context.Context) (map[string]string, error) {
 type ledgerStatus struct {
 	Leader  string
 	Members []struct {
-		Name           string
-		Up, Recovering bool
+		Name                    string
+		Up, Recovering, Learner bool
+		Applied                 uint64
 	}
 }
 
+func (s ledgerStatus) applied(name string) uint64 {
+	for _, m := range s.Members {
+		if m.Name == name {
+			return m.Applied
+		}
+	}
+	return 0
+}
+
 func (s *site) ledgerStatus(ctx context.Context) (status ledgerStatus, err error) {
-	printed, err := s.command(ctx, nil, "replica", "status", "--credentials", s.path("cluster/nodes/l1"), "--json")
+	printed, err := s.command(ctx, nil, "replica", "status", "--credentials", s.credentials(s.operator), "--json")
 	if err != nil {
 		return status, err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -12,7 +13,7 @@ import (
 
 const (
 	traceFile    = "trace.json.gz"
-	traceVersion = 1
+	traceVersion = 2
 )
 
 // An instant is in Unix microseconds, on the recorder's monotonic clock.
@@ -21,6 +22,7 @@ type instant int64
 const (
 	millisecond instant = 1000
 	second              = 1000 * millisecond
+	never       instant = math.MaxInt64
 )
 
 var started = time.Now()
@@ -29,14 +31,15 @@ func now() instant { return instant(started.UnixMicro() + time.Since(started).Mi
 
 // A trace is all that the clients sent and got back. The rules read nothing else.
 type trace struct {
-	Version  int
-	AuditKey string // from init, and not from the service
-	Replicas int
-	Scenario string // if the faults were made by the check itself
-	Checks   []*check
-	Refused  []reply // clients' asks that got no challenge
-	Flood    []batch
-	Reads    []read
+	Version   int
+	AuditKey  string // from init, and not from the service
+	Replicas  int
+	Scenario  string // if the faults were made by the check itself
+	Checks    []*check
+	Refused   []reply // clients' asks that got no challenge
+	SpareAsks []reply // with an API key that may be revoked
+	Flood     []batch
+	Reads     []read
 	harm
 
 	// Read once the faults have ended.
@@ -44,7 +47,8 @@ type trace struct {
 	Listings []listing
 	Logs     map[string][]verdict
 	Verified map[string]bool // by tenant: `regioncheck verify` passed its export
-	Unended  string          // why the last reads could not be made
+	Unended  string          // why the faults or the last reads could not be made
+	Unread   bool            // the logs are not whole
 }
 
 // A reply is how one request, or one item of a batch, ended. Status 0 means that no answer came.
@@ -66,7 +70,7 @@ type batch struct {
 type check struct {
 	Kind        string
 	Tenant      string
-	At          point // where the prover stood
+	Holders     []point // where the key was
 	Ask         ask
 	Asked       reply
 	Challenge   challenge
@@ -78,6 +82,7 @@ type exchange struct {
 	Verifier string
 	Probes   []probe
 	Report   []byte
+	Lie      bool `json:",omitempty"` // the report was signed with a false round trip
 }
 
 type probe struct {
@@ -99,6 +104,8 @@ const (
 	readHead    = "head"
 	readOne     = "one"
 	readExport  = "export"
+	readBackup  = "backup"
+	readKeys    = "keys"
 )
 
 type read struct {
@@ -124,18 +131,59 @@ type entry struct {
 
 // harm is what was done to the nodes.
 type harm struct {
-	Faults []fault
-	Spells []spell
+	Faults   []fault
+	Periods  []period
+	Excuses  []period
+	Losses   []loss
+	Changes  []change
+	Commands []command
 }
 
-// A spell is a time throughout which the ledger was in a state of which the docs make a promise.
-type spell struct {
-	Kind     string
-	From, To instant
-	Copied   instant `json:",omitempty"` // of a rollback: when the old disks were current
+// A period is a time throughout which the cluster was in a state of which the docs make a promise.
+// Unless it says otherwise, the promise is a new verdict.
+type period struct {
+	Kind      string
+	From, To  instant
+	Stops     bool    `json:",omitempty"` // no answer takes the ledger's word
+	ReadsOnly bool    `json:",omitempty"` // reads are answered
+	Each      bool    `json:",omitempty"` // each coordinator returns a new CONFIRMED, with the right date
+	Copied    instant `json:",omitempty"` // of a rollback: when the old disks were current
 }
 
-// The kinds of spell. The ledger must be refused in the first, and must serve in the others.
+// The kinds of excuse, each a limit that the docs state.
+const (
+	oneVoter       = "a restored ledger has one voter"
+	clocksBehind   = "most replicas' clocks are behind"
+	clocksAllWrong = "all clocks are wrong alike"
+)
+
+// A loss is a restore or a force, at To. It may take the verdicts that were first given after From, and no others.
+type loss struct {
+	From, To  instant
+	NewKeys   bool `json:",omitempty"` // the whole cluster was recovered, so old challenges' tokens are refused
+	Unnoticed bool `json:",omitempty"` // it is a rollback that no node outlived, so numbers are used again
+}
+
+// A change to the catalog had been saved at the instant.
+type change struct {
+	Kind, Name string
+	At         instant
+}
+
+const (
+	revokedKey      = "key revoked"
+	revokedVerifier = "verifier revoked"
+	redrawnBorder   = "border redrawn"
+)
+
+// A command is one of the operator's, whose exit code the docs promise.
+type command struct {
+	What        string
+	MustSucceed bool
+	Failure     string `json:",omitempty"`
+}
+
+// The kinds of period in the scripts. Drills name their own.
 const (
 	rolledBack  = "with every disk rolled back"
 	broughtBack = "with the newer disks brought back"
@@ -143,15 +191,18 @@ const (
 	twoDead     = "with two of five dead, after a third restarted"
 )
 
-// A fault is a time throughout which a node is known to have been dead or frozen.
+// A fault is a time throughout which a node is known to have been dead, frozen, cut off or slow.
 type fault struct {
 	Node, Kind string
 	From, To   instant
 }
 
 const (
-	killed = "kill"
-	paused = "pause"
+	killed    = "kill"
+	paused    = "pause"
+	cutOff    = "cut"
+	slow      = "slow clock"
+	foundSlow = "slow clock that was found"
 )
 
 func (t *trace) write(path string) error {

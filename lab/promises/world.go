@@ -17,6 +17,8 @@ const (
 	// The region is Colorado, whose edges follow parallels and meridians.
 	region                   = "US-CO"
 	south, north, west, east = 37.0, 41.0, -109.05, -102.05
+	// A second region begins as the same, and may be redrawn to leave Denver out.
+	movable, redrawnEast = "movable", -106.0
 )
 
 type point struct {
@@ -126,7 +128,7 @@ func boundUs(verifier string) float64 {
 	return (2*2*farthest/205 + 10) * slowdown * 1000
 }
 
-// surrounded says that the verifiers leave no gap of 180° round the centre.
+// surrounded says that the verifiers leave no gap of 180° around the centre.
 func surrounded(verifiers []string) bool {
 	var bearings []float64
 	for _, name := range verifiers {

@@ -1,0 +1,213 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// oneOfThreeAlone starts one replica of three by itself, on a log that ends at a time when it was the only voter.
+// Every other node restarts too, so that nobody's memory can save the ledger.
+func (d *drill) oneOfThreeAlone() {
+	early := d.frames("l1")[0].index
+	d.snapshot("l1")
+	d.grow()
+	for _, fault := range []struct {
+		kind string
+		make func()
+	}{
+		{"an old disk", func() { d.swap("l1") }},
+		{"a flipped bit", func() { d.must(d.frame("l1", early).flip(frameHeaderSize + 20)) }},
+		{"an interrupted copy", func() { d.must(d.frame("l1", early).cutShort()) }},
+	} {
+		d.wait(2 * time.Second)
+		d.kill(slices.Concat(d.names, coordinatorNames, verifierNames)...)
+		fault.make()
+		d.revive(slices.Concat([]string{"l1"}, coordinatorNames, verifierNames)...)
+		d.stops("with one of three alone, after " + fault.kind)
+		d.expectTrouble("with one of three alone, after " + fault.kind)
+		d.revive(d.names...)
+		d.healthy()
+		d.settled()
+		d.serves("once the other two were back")
+	}
+}
+
+func (d *drill) frames(name string) []frame {
+	frames, err := d.saves(name)
+	d.must(err)
+	return frames
+}
+
+// frame finds the replica's first verdicts from that index on.
+func (d *drill) frame(name string, index uint64) frame {
+	frames := d.frames(name)
+	i := slices.IndexFunc(frames, func(f frame) bool { return f.index >= index })
+	if i < 0 {
+		d.must(fmt.Errorf("the log of %s has no verdict from entry %d on", name, index))
+	}
+	return frames[i]
+}
+
+// forcedLoss has the leader die and the other two go on. Then they die, one loses its disk, and it and the first are
+// forced. It names the third, which is left dead with what was lost.
+func (d *drill) forcedLoss(meanwhile func(dead string)) (third string) {
+	first, others := d.settled()
+	since := d.killCaughtUp(first)
+	d.settled(first)
+	d.wait(2 * time.Second)
+	meanwhile(first)
+	d.kill(others...)
+	d.wipe(others[0])
+	d.force(since, first, others[0])
+	d.settled(others[1])
+	return others[1]
+}
+
+// shutOut starts a replica that has applied what a force lost, gives it the chance to lead, and then empties it.
+func (d *drill) shutOut(name string) {
+	leader, _ := d.settled(name)
+	d.revive(name)
+	d.wait(time.Second)
+	d.serves("beside a replica from before a force")
+	d.expectTrouble("beside a replica from before a force")
+	d.pause(leader)
+	d.wait(time.Second)
+	d.stops("with a majority only if a replica from before a force counts")
+	d.revive(leader)
+	d.serves("once the paused replica had woken")
+	d.kill(name)
+	d.wipe(name)
+	d.revive(name)
+	d.settled()
+}
+
+// returnAfterForce brings the third replica back after a force: one that lost nothing, and then in the same term and a higher one.
+func (d *drill) returnAfterForce() {
+	_, followers := d.settled()
+	d.kill(followers...)
+	d.force(0, followers[0])
+	d.revive(followers[1])
+	d.settled()
+	d.serves("after a force that lost nothing")
+
+	for _, meanwhile := range []func(string){func(string) {}, func(dead string) { d.raiseTerm(dead) }} {
+		third := d.forcedLoss(meanwhile)
+		d.serves("after a force")
+		d.shutOut(third)
+	}
+}
+
+// catalogAfterForce has a coordinator see changes that a force then loses, and miss those that come in their place.
+func (d *drill) catalogAfterForce() {
+	key := strings.TrimSpace(string(d.run("api-keys", "create", "--tenant", tenants[0], "--scope", "check")))
+	d.must(d.site.upload(d.ctx, movable, east))
+	ctx, stop := context.WithCancel(d.ctx)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stop()
+	clients.Go(func() { d.useCatalog(ctx, key) })
+	third := d.forcedLoss(func(string) {
+		for i := range 12 {
+			d.run("tenants", "add", fmt.Sprint("lost-", i))
+		}
+		d.wait(2 * time.Second)
+		d.cut([]string{"c3"}, d.names)
+	})
+	apply := func(kind, what string, do func()) {
+		do()
+		d.note(func(t *trace) { t.Changes = append(t.Changes, change{kind, what, now()}) })
+	}
+	apply(revokedKey, "", func() { d.retry("api-keys", "revoke", fmt.Sprintf("%.6x", sha256.Sum256([]byte(key)))) })
+	apply(revokedVerifier, "v2", func() { d.run("verifiers", "revoke", "v2") })
+	apply(redrawnBorder, "", func() { d.must(d.site.upload(d.ctx, movable, redrawnEast)) })
+	d.wait(changeWithin)
+	d.heal()
+	d.hold(d.ctx, period{Kind: "once a coordinator that missed a force was back", Each: true}, normalWithin)
+	d.wipe(third)
+	d.revive(third)
+	d.settled()
+}
+
+// damageInTwoLogs flips a bit in different entries of two replicas, which the third lacks.
+func (d *drill) damageInTwoLogs() {
+	for _, fault := range []struct {
+		kind string
+		at   int  // in the frame
+		last bool // one of the two is at the log's end
+	}{
+		{"data", frameHeaderSize + 20, false},
+		{"header", lengthOffset + 2, false},
+		{"last entry", frameHeaderSize + 20, true},
+	} {
+		leader, followers := d.settled()
+		d.kill(followers[1])
+		d.wait(5 * time.Second)
+		d.kill(leader, followers[0])
+		behind, ahead := d.frames(followers[1]), d.frames(followers[0])
+		from, to := behind[len(behind)-1].index, ahead[len(ahead)-1].index
+		second := from + (to-from)/2
+		if fault.last {
+			second = to
+		}
+		d.must(d.frame(leader, from+(to-from)/4).flip(fault.at))
+		d.must(d.frame(followers[0], second).flip(fault.at))
+		d.revive(d.names...)
+		d.settled()
+		d.serves("after damage to two logs: " + fault.kind)
+	}
+}
+
+// returnAfterRestore restores a ledger whose majority was only frozen. That wakes with a higher term and more changes of
+// members: first out of the new ledger's reach, and beside a coordinator that has just started.
+func (d *drill) returnAfterRestore() {
+	d.grow()
+	backup, since := d.backUp()
+	d.raiseTerm()
+	old := d.names[1:]
+	d.pause(old...)
+	d.kill("l1")
+	d.cut([]string{"l1"}, old)
+	d.wait(time.Second)
+	defer d.excuse(oneVoter)()
+	d.restore(backup, "l1", since)
+	d.hold(d.ctx, period{Kind: "after a restore", Each: true}, normalWithin)
+
+	d.revive(old...)
+	d.restart("c1")
+	d.hold(d.ctx, period{Kind: "beside the replaced ledger", Each: true}, normalWithin)
+	d.pause("l1")
+	d.restart("c2")
+	d.wait(time.Second)
+	d.stops("with only the replaced ledger running")
+	d.revive("l1")
+	d.heal()
+	d.serves("once the replaced ledger had heard of the new one")
+	d.rejoin()
+}
+
+// backUpASurvivor loses two disks of three, and restores from the third. Every verdict must be kept.
+func (d *drill) backUpASurvivor() {
+	for range 3 {
+		leader, followers := d.settled()
+		survivor := followers[0]
+		d.kill(followers[1]) // so that nothing more is returned unless the survivor has it
+		d.wait(2 * time.Second)
+		d.kill(leader, survivor)
+		d.wipe(leader, followers[1])
+		d.revive(survivor)
+		d.site.operator = survivor
+		d.stops("with one disk of three left")
+		backup, _ := d.backUp()
+		d.kill(survivor)
+		end := d.excuse(oneVoter)
+		d.restore(backup, survivor, 0)
+		d.rejoin()
+		end()
+		d.serves("after a restore from a survivor")
+	}
+}

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// coresEach leaves room for floods and starts. A scenario uses under one core for most of its time.
+const coresEach = 4
+
+// runLocally builds the program in source, and plays the scenarios side by side, each in a process and a folder of its own.
+func runLocally(ctx context.Context, dir, source string, names []string, load workload) error {
+	programs := map[bool]string{} // by whether its clocks can be set
+	for _, name := range names {
+		plan, known := scenarios[name]
+		if !known {
+			return fmt.Errorf("unknown scenario %q", name)
+		}
+		if programs[plan.setsClocks] == "" {
+			program, err := build(ctx, source, dir, plan.setsClocks)
+			if err != nil {
+				return err
+			}
+			programs[plan.setsClocks] = program
+		}
+	}
+	var all sync.WaitGroup
+	var printing sync.Mutex
+	var failed []string
+	turns := make(chan struct{}, max(1, runtime.NumCPU()/coresEach))
+	for _, name := range names {
+		turns <- struct{}{}
+		all.Go(func() {
+			defer func() { <-turns }()
+			begin := time.Now()
+			printed, err := playApart(ctx, filepath.Join(dir, name), programs[scenarios[name].setsClocks], name, load)
+			printing.Lock()
+			defer printing.Unlock()
+			fmt.Printf("=== %s, %.0f s: %v\n%s", name, time.Since(begin).Seconds(), cmp.Or[any](err, "passed"), printed)
+			if err != nil {
+				failed = append(failed, name)
+			}
+		})
+	}
+	all.Wait()
+	if len(failed) > 0 {
+		slices.Sort(failed)
+		return fmt.Errorf("%w in %s", errBroken, strings.Join(failed, ", "))
+	}
+	return nil
+}
+
+func build(ctx context.Context, source, dir string, setsClocks bool) (string, error) {
+	goTool := func(args ...string) (string, error) {
+		cmd := exec.CommandContext(ctx, "go", args...)
+		cmd.Dir, cmd.Stderr = source, os.Stderr
+		printed, err := cmd.Output()
+		return string(bytes.TrimSpace(printed)), err
+	}
+	program, overlay := filepath.Join(dir, "regioncheck"), ""
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", err
+	}
+	if setsClocks {
+		goroot, err := goTool("env", "GOROOT")
+		if err != nil {
+			return "", err
+		}
+		if overlay, err = clockOverlay(goroot, dir); err != nil {
+			return "", err
+		}
+		program += "-with-clocks"
+	}
+	_, err := goTool("build", "-overlay="+overlay, "-o", program, "./cmd/regioncheck")
+	return program, err
+}
+
+func playApart(ctx context.Context, dir, program, name string, load workload) ([]byte, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.CommandContext(ctx, self, "play", "--dir", dir, "--regioncheck", program, "--scenario", name,
+		"--for", load.length.String(), "--rate", fmt.Sprint(load.rate), "--seed", fmt.Sprint(load.seed))
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	if scenarios[name].smallDisks { // in namespaces of its own, any user may mount
+		cmd.SysProcAttr = &syscall.SysProcAttr{
+			Cloneflags: syscall.CLONE_NEWUSER, Unshareflags: syscall.CLONE_NEWNS,
+			UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+		}
+	}
+	return cmd.CombinedOutput()
+}
+
+// loopback gives the nth of this process's own addresses.
+func loopback(n int) string {
+	return fmt.Sprintf("127.%d.%d.%d", 144+n, os.Getpid()/250%250, 1+os.Getpid()%250)
+}
+
+// play installs a cluster on loopback addresses, and records it under a scenario's faults.
+func play(ctx context.Context, s *site, load workload) (err error) {
+	plan, known := scenarios[load.scenario]
+	if !known {
+		return fmt.Errorf("unknown scenario %q", load.scenario)
+	}
+	hosts := slices.Repeat([]string{loopback(0)}, 5)
+	if err := s.install(ctx, hosts[:plan.replicas], hosts[:3], hosts[:3]); err != nil {
+		return err
+	}
+	n := &nodes{site: s, byName: map[string]*node{}}
+	all := slices.Concat(replicaNames[:plan.replicas], coordinatorNames, verifierNames)
+	for _, name := range slices.Concat(replicaNames, coordinatorNames, verifierNames) {
+		n.byName[name] = &node{source: loopback(2 + len(n.byName))}
+		defer n.kill(name)
+	}
+	if plan.cuts {
+		err = n.relay(ctx)
+	}
+	if plan.smallDisks {
+		err = errors.Join(err, n.mountDisks(replicaNames[:plan.replicas]))
+	}
+	if n.revive(all...); err != nil || n.err != nil {
+		return errors.Join(err, n.err)
+	}
+	r, err := newRecorder(ctx, s, load)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if r.trace.Unended != "" {
+			n.dump()
+		}
+	}()
+	l := &ledger{nodes: n, recorder: r, site: s, names: replicaNames[:plan.replicas]}
+	if plan.drill != nil {
+		return r.record(ctx, func(ctx context.Context) error { return l.perform(ctx, plan.drill) })
+	}
+	return r.record(ctx, r.flooded(func(ctx context.Context) error { return l.injure(ctx, plan) }))
+}

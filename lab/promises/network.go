@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// relayOffset is how far above its listed port a node listens, when a relay has that port.
+const relayOffset = 100
+
+// A network knows which nodes cannot reach one another.
+type network struct {
+	mu    sync.Mutex
+	sides [][2][]string
+}
+
+func (w *network) cut(some, others []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sides = append(w.sides, [2][]string{some, others}, [2][]string{others, some})
+}
+
+func (w *network) heal() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sides = nil
+}
+
+func (w *network) parted(a, b string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.sides, func(s [2][]string) bool { return slices.Contains(s[0], a) && slices.Contains(s[1], b) })
+}
+
+// relay stands in front of every port on which replicas and coordinators hear other nodes, and has those listen behind it.
+func (n *nodes) relay(ctx context.Context) error {
+	bySource := map[string]string{}
+	for name, node := range n.byName {
+		bySource[node.source] = name
+	}
+	for _, name := range slices.Concat(replicaNames, coordinatorNames) {
+		flag, port := "--listen", replicaPort+number(name)
+		if roleOf(name) == "coordinator" {
+			flag, port = "--listen-nodes", heartbeatPort+number(name)
+		}
+		listener, err := net.Listen("tcp", fmt.Sprint(loopback(0), ":", port))
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { _ = listener.Close() })
+		behind := fmt.Sprint(loopback(0), ":", port+relayOffset)
+		n.byName[name].flags = []string{flag, behind}
+		go func() {
+			for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+				from := bySource[caller.RemoteAddr().(*net.TCPAddr).IP.String()]
+				go forward(caller, behind, func() bool { return n.parted(from, name) })
+			}
+		}()
+	}
+	return nil
+}
+
+// forward is silent while the two ends are parted, and afterwards closes a connection that lost bytes.
+func forward(caller net.Conn, to string, parted func() bool) {
+	defer caller.Close()
+	callee, err := net.Dial("tcp", to)
+	if err != nil {
+		return
+	}
+	defer callee.Close()
+	ended := make(chan struct{}, 2)
+	pump := func(from, to net.Conn) {
+		buffer := make([]byte, 32<<10)
+		for {
+			n, err := from.Read(buffer)
+			if err != nil || parted() {
+				break
+			}
+			if _, err := to.Write(buffer[:n]); err != nil {
+				break
+			}
+		}
+		ended <- struct{}{}
+	}
+	go pump(caller, callee)
+	go pump(callee, caller)
+	for <-ended; parted(); {
+		time.Sleep(20 * time.Millisecond)
+	}
+}

@@ -1,0 +1,92 @@
+package main
+
+import "slices"
+
+const lostExpired = "lost verdicts whose challenges were then refused"
+
+// findLost notes the verdicts that clients were given and the final log lacks. Each must fall within a loss that the
+// operator accepted: it was first given after the loss's start, and never to a request that was sent after its end.
+func (f *findings) findLost() {
+	type sighting struct {
+		entry
+		firstEnded, lastSent instant
+	}
+	missing := map[string]*sighting{}
+	type numbering struct {
+		tenant string
+		seq    uint64
+	}
+	numbered := map[numbering]string{}
+	see := func(tenant string, e entry, r reply) {
+		if other, used := numbered[numbering{tenant, e.Seq}]; used && other != e.Challenge && !f.forgotten(other) && !f.forgotten(e.Challenge) {
+			f.breaks("4 a sequence number is used once", "%s %d is both %s and %s", tenant, e.Seq, other, e.Challenge)
+		}
+		numbered[numbering{tenant, e.Seq}] = e.Challenge
+		if f.savedBy[e.Challenge] != nil {
+			return
+		}
+		if missing[e.Challenge] == nil {
+			missing[e.Challenge] = &sighting{e, never, 0}
+		}
+		s := missing[e.Challenge]
+		s.firstEnded, s.lastSent = min(s.firstEnded, r.Ended), max(s.lastSent, r.Sent)
+		if s.Seq != e.Seq || s.Outcome != e.Outcome {
+			f.breaks("3 a challenge has one verdict", "%s was %s at %d, and %s at %d", e.Challenge, s.Outcome, s.Seq, e.Outcome, e.Seq)
+		}
+	}
+	for _, c := range f.Checks {
+		for _, sub := range c.Submissions {
+			if v := sub.Verdict; v != nil {
+				see(c.Tenant, entry{Seq: v.Seq, Challenge: c.Challenge.ID, Outcome: v.Outcome}, sub.reply)
+			}
+		}
+	}
+	for _, r := range f.Reads {
+		for _, e := range r.Entries {
+			see(r.Tenant, e, r.reply)
+		}
+	}
+	for id, s := range missing {
+		if slices.ContainsFunc(f.Losses, func(l loss) bool { return l.From < l.To && l.From < s.firstEnded && s.lastSent < l.To }) {
+			f.lost[id] = true
+			f.seen["verdicts lost by a loss that was accepted"]++
+		} else if !f.Unread {
+			f.breaks("4 a returned verdict is in the log", "%s at %d, given from %d to %d", id, s.Seq, s.firstEnded, s.lastSent)
+		}
+	}
+}
+
+// forgotten says that a rollback which nobody could notice may have taken the challenge's verdict, and so freed its number.
+func (f *findings) forgotten(challenge string) bool {
+	c := f.checks[challenge]
+	return c != nil && f.savedBy[challenge] == nil && slices.ContainsFunc(f.Losses, func(l loss) bool { return l.Unnoticed && c.Asked.Ended < l.To })
+}
+
+// mayJump says that a new history began between the two verdicts, so that their numbers need not be consecutive.
+func (f *findings) mayJump(before, after *saved) bool {
+	return slices.ContainsFunc(f.Losses, func(l loss) bool {
+		return !l.Unnoticed && (before == nil || f.issuedBefore(before, l.To)) && !f.issuedBefore(after, l.To)
+	})
+}
+
+// issuedBefore tells the verdicts of an old history from those of the next, whose challenges must all be new.
+func (f *findings) issuedBefore(s *saved, t instant) bool {
+	c := f.checks[s.Challenge]
+	return c != nil && c.Asked.Ended < t
+}
+
+// asRead gives a read and its tenant's log as far as they can be compared. A read from before a loss
+// may go on beyond what was kept, with verdicts that were lost.
+func (f *findings) asRead(r read) (_ read, log []*saved, cut bool) {
+	log = f.logs[r.Tenant]
+	i := slices.IndexFunc(f.Losses, func(l loss) bool { return r.Sent < l.To && l.From < r.Ended })
+	if i < 0 {
+		return r, log, false
+	}
+	r.Entries = slices.DeleteFunc(slices.Clone(r.Entries), func(e entry) bool { return f.lost[e.Challenge] })
+	if kept := slices.IndexFunc(log, func(s *saved) bool { return !f.issuedBefore(s, f.Losses[i].To) }); kept >= 0 &&
+		!slices.ContainsFunc(r.Entries, func(e entry) bool { return e.Seq >= log[kept].Seq }) {
+		log = log[:kept]
+	}
+	return r, log, true
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"maps"
+	"slices"
+)
+
+var (
+	replicaNames     = []string{"l1", "l2", "l3", "l4", "l5"}
+	coordinatorNames = []string{"c1", "c2", "c3"}
+	verifierNames    = slices.Sorted(maps.Keys(verifierPlaces))
+)
+
+// A scenario is a size of ledger, and the faults that the cluster suffers.
+type scenario struct {
+	replicas int
+
+	// A script is repeated for a set time, beside floods and random faults of the other nodes.
+	script             func(*ledger, context.Context) []step
+	sparesCoordinators bool
+	// A drill is played once, and makes every fault itself.
+	drill func(*drill)
+
+	cuts, setsClocks, smallDisks bool // what the drill needs
+	// tests is what a run must have had, beyond what every run must.
+	tests []string
+}
+
+var scenarios = map[string]scenario{
+	"three": {replicas: 3, script: (*ledger).minorityLosses},
+	"five":  {replicas: 5, script: (*ledger).restartsBesideTheDead, tests: []string{"periods " + twoDead}},
+	"rollback": {
+		replicas: 3, script: (*ledger).rollbacks, sparesCoordinators: true,
+		tests: []string{"periods " + rolledBack, "periods " + broughtBack, "periods " + oneNewDisk, lostResubmitted},
+	},
+	"alone":     {replicas: 1, drill: (*drill).oneOfThreeAlone},
+	"force":     {replicas: 3, drill: (*drill).returnAfterForce, tests: []string{lostExpired}},
+	"catalog":   {replicas: 3, drill: (*drill).catalogAfterForce, cuts: true, tests: catalogTests},
+	"damage":    {replicas: 3, drill: (*drill).damageInTwoLogs},
+	"restore":   {replicas: 1, drill: (*drill).returnAfterRestore, cuts: true, tests: []string{lostExpired}},
+	"survivor":  {replicas: 3, drill: (*drill).backUpASurvivor},
+	"newcomer":  {replicas: 3, drill: (*drill).startAfterRollback, tests: []string{lostResubmitted, lostExpired}},
+	"verifiers": {replicas: 3, drill: (*drill).startAfterVerifiersFail, cuts: true, setsClocks: true, tests: []string{mustVoid(cutOff), mustVoid(foundSlow)}},
+	"clocks":    {replicas: 3, drill: (*drill).wrongClocks, setsClocks: true, tests: []string{"submissions 410 challenge_expired"}},
+	"future":    {replicas: 3, drill: (*drill).startInTheFuture, setsClocks: true},
+	"disaster":  {replicas: 3, drill: (*drill).recoverEverything, setsClocks: true, tests: []string{"reads " + readBackup}},
+	"disks":     {replicas: 3, drill: (*drill).badDisks, smallDisks: true, tests: []string{"reads " + readBackup}},
+}
