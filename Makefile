@@ -31,13 +31,10 @@ cross:
 demo: build
 	bin/regionlab demo
 
-# Checks the four promises from outside, under faults, in about six minutes. See docs/promises.md.
+# Checks the four promises from outside, under faults, in about five minutes on 32 cores. See docs/promises.md.
 promises:
-	$(GO) build -o bin/ ./cmd/regioncheck
 	rm -rf dist/promises
-	$(GO) run ./lab/promises local --dir dist/promises/three
-	$(GO) run ./lab/promises local --dir dist/promises/five --scenario five
-	$(GO) run ./lab/promises local --dir dist/promises/rollback --scenario rollback
+	$(GO) run ./lab/promises local --dir dist/promises
 
 # Builds the TypeScript package and the wager example. It needs Node 20.19 or later.
 sdk: node_modules/.package-lock.json
