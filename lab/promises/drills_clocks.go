@@ -13,6 +13,9 @@ func (d *drill) normal(when string) {
 	d.must(nil)
 }
 
+// endsEpoch notes that what comes next may expire the open challenges.
+func (d *drill) endsEpoch() { d.note(func(t *trace) { t.Steps = append(t.Steps, now()) }) }
+
 // wrongClocks plays each row of the table of wrong clocks in docs/ledger.md for 5 s.
 func (d *drill) wrongClocks() {
 	for _, row := range []struct {
@@ -36,6 +39,9 @@ func (d *drill) wrongClocks() {
 		if row.excuse != "" {
 			end = d.excuse(row.excuse)
 		}
+		if !row.goesOn {
+			d.endsEpoch()
+		}
 		d.stepClocks(row.by, row.machines...)
 		if row.restart {
 			d.restart(row.machines...)
@@ -44,6 +50,7 @@ func (d *drill) wrongClocks() {
 			d.serves("with " + row.whose)
 		} else {
 			d.wait(periodLength)
+			d.endsEpoch()
 		}
 		d.stepClocks(0, row.machines...)
 		d.normal("after " + row.whose)

@@ -111,10 +111,14 @@ func (d *drill) catalogAfterForce() {
 	defer clients.Wait()
 	defer stop()
 	clients.Go(func() { d.useCatalog(ctx, key) })
-	third := d.forcedLoss(func(string) {
-		for i := range 12 {
-			d.run("tenants", "add", fmt.Sprint("lost-", i))
+	addTenants := func(prefix string) {
+		for i := range 8 {
+			d.run("tenants", "add", fmt.Sprint(prefix, i))
 		}
+	}
+	third := d.forcedLoss(func(string) {
+		d.wait(4 * time.Second)
+		addTenants("lost-")
 		d.wait(2 * time.Second)
 		d.cut([]string{"c3"}, d.names)
 	})
@@ -125,6 +129,7 @@ func (d *drill) catalogAfterForce() {
 	apply(revokedKey, "", func() { d.retry("api-keys", "revoke", fmt.Sprintf("%.6x", sha256.Sum256([]byte(key)))) })
 	apply(revokedVerifier, "v2", func() { d.run("verifiers", "revoke", "v2") })
 	apply(redrawnBorder, "", func() { d.must(d.site.upload(d.ctx, movable, redrawnEast)) })
+	addTenants("kept-") // so that the catalog has had more changes since the force than it lost
 	d.wait(changeWithin)
 	d.heal()
 	d.hold(d.ctx, period{Kind: "once a coordinator that missed a force was back", Each: true}, normalWithin)

@@ -79,6 +79,7 @@ func judgeTrace(t *trace) *findings {
 	f.judgeReplies()
 	f.judgePeriods()
 	f.judgeDates()
+	f.judgeExpiries()
 	f.judgeChanges()
 	f.judgeMeasurements()
 	return f

@@ -295,6 +295,10 @@ var plants = []struct {
 	{"2 trouble is retry-later", func(f *fake) { f.Refused = []reply{{Status: 500}} }},
 	{"2 trouble is retry-later", func(f *fake) { f.Refused = []reply{{Status: 503, Code: "unavailable"}} }},
 	{"2 trouble is retry-later", func(f *fake) { f.Flood = []batch{{reply{Status: 500}, 64, 63}} }},
+	{"2 a challenge lives its time", func(f *fake) {
+		f.Scenario, f.Faults = "three", []fault{{"l1", killed, 180 * second, 182 * second}}
+		f.measure(denver).Submissions = []submission{{reply: reply{Sent: 183 * second, Ended: 184 * second, Status: 410, Code: "challenge_expired"}}}
+	}},
 	{"3 a challenge is issued once", func(f *fake) { f.Checks = append(f.Checks, f.Checks[0]) }},
 	{"3 a challenge has one verdict", func(f *fake) { f.save(f.Checks[0], confirmed) }},
 	{"3 a challenge has one verdict", func(f *fake) { f.resubmit(submission{reply: replyAt(130 * second), Verdict: &f.log()[1]}) }},

@@ -135,6 +135,7 @@ type harm struct {
 	Periods  []period
 	Excuses  []period
 	Losses   []loss
+	Steps    []instant // of most replicas' or verifiers' clocks
 	Changes  []change
 	Commands []command
 }
