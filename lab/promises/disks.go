@@ -51,6 +51,7 @@ const (
 	lengthOffset      = 8
 	indexOffset       = 13
 	kindSaves         = 1
+	leastVerdictSize  = 100 // an entry of that kind may also be empty
 )
 
 // A frame is the place of one entry of a replica's log.
@@ -70,7 +71,7 @@ func (n *nodes) saves(name string) (frames []frame, err error) {
 		}
 		for at := segmentHeaderSize; at+frameHeaderSize < len(text); {
 			f := frame{file, at, frameHeaderSize + int(binary.BigEndian.Uint32(text[at+lengthOffset:])), binary.BigEndian.Uint64(text[at+indexOffset:])}
-			if f.size > frameHeaderSize && at+f.size <= len(text) && text[at+frameHeaderSize] == kindSaves {
+			if f.size > frameHeaderSize+leastVerdictSize && at+f.size <= len(text) && text[at+frameHeaderSize] == kindSaves {
 				frames = append(frames, f)
 			}
 			at += f.size

@@ -62,7 +62,7 @@ func run(ctx context.Context, args []string) error {
 	ledgers := flags.String("ledgers", "", "install: a host for each replica, separated by commas")
 	coordinators := flags.String("coordinators", "", "install: a host for each coordinator")
 	verifiers := flags.String("verifiers", "", "install: hosts, over which the eleven verifiers are dealt")
-	faults := flags.String("faults", "", "check: faults made from outside, a line each: NODE kill|pause FROM_MS TO_MS")
+	faults := flags.String("faults", "", "check: a file of the faults made from outside")
 	_ = flags.Parse(args[1:]) // it exits on an error
 	if site.dir == "" {
 		return errors.New("--dir is needed")
@@ -114,7 +114,7 @@ func checkFile(site *site, faultsFile string) error {
 		if err != nil {
 			return err
 		}
-		if t.Faults, err = parseFaults(string(text)); err != nil {
+		if t.harm, err = parseHarm(string(text)); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -389,10 +390,15 @@ func TestTheDocumentedReportIsRead(t *testing.T) {
 }
 
 func TestFaultsFromOutsideAreTrimmed(t *testing.T) {
-	if got, err := parseFaults("v1 pause 1000 3000\n"); !slices.Equal(got, []fault{{"v1", paused, 1100 * millisecond, 2900 * millisecond}}) {
-		t.Errorf("got %v, %v", got, err)
+	got, err := parseHarm("v1 pause 1000 3000\nclocks behind 4000 5000\nstep normal 5000 15000\n")
+	if !reflect.DeepEqual(got, harm{
+		Faults:  []fault{{"v1", paused, 1100 * millisecond, 2900 * millisecond}},
+		Excuses: []period{{Kind: clocksBehind, From: 4 * second, To: 5 * second}},
+		Periods: []period{{Kind: "after step", Each: true, From: 5 * second, To: 15 * second}},
+	}) {
+		t.Errorf("got %+v, %v", got, err)
 	}
-	if _, err := parseFaults("v1 paused 1000 3000\n"); err == nil {
+	if _, err := parseHarm("v1 paused 1000 3000\n"); err == nil {
 		t.Error("an unknown kind of fault was accepted")
 	}
 }

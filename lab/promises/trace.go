@@ -235,17 +235,24 @@ func readTrace(path string) (*trace, error) {
 	return &t, nil
 }
 
-// parseFaults reads faults that were timed on other machines, and trims each by what their clocks may differ.
-func parseFaults(text string) ([]fault, error) {
+// parseHarm reads what was done to nodes on other machines. It trims each fault by what their clocks may differ.
+func parseHarm(text string) (h harm, _ error) {
 	const skew = 100 * millisecond
-	var faults []fault
 	for line := range strings.Lines(text) {
 		var f fault
-		if _, err := fmt.Sscan(line, &f.Node, &f.Kind, &f.From, &f.To); err != nil || (f.Kind != killed && f.Kind != paused) {
-			return nil, fmt.Errorf("the fault %q is not NODE kill|pause FROM_MS TO_MS", line)
+		_, err := fmt.Sscan(line, &f.Node, &f.Kind, &f.From, &f.To)
+		from, to := f.From*millisecond, f.To*millisecond
+		excuse := map[string]string{"behind": clocksBehind, "wrong": clocksAllWrong}[f.Kind]
+		switch {
+		case err == nil && (f.Kind == killed || f.Kind == paused || f.Kind == cutOff):
+			h.Faults = append(h.Faults, fault{f.Node, f.Kind, from + skew, to - skew})
+		case err == nil && excuse != "":
+			h.Excuses = append(h.Excuses, period{Kind: excuse, From: from, To: to})
+		case err == nil && f.Kind == "normal":
+			h.Periods = append(h.Periods, period{Kind: "after " + f.Node, Each: true, From: from, To: to})
+		default:
+			return h, fmt.Errorf("the line %q is not NAME kill|pause|cut|behind|wrong|normal FROM_MS TO_MS", line)
 		}
-		f.From, f.To = f.From*millisecond+skew, f.To*millisecond-skew
-		faults = append(faults, f)
 	}
-	return faults, nil
+	return h, nil
 }
