@@ -31,7 +31,7 @@ cross:
 demo: build
 	bin/regionlab demo
 
-# Checks the four promises from outside, under faults, in about five minutes on 32 cores. See docs/promises.md.
+# Checks the four promises from outside, under faults, in about seven minutes on 20 cores. See docs/promises.md.
 promises:
 	rm -rf dist/promises
 	$(GO) run ./lab/promises local --dir dist/promises

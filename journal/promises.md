@@ -4,7 +4,80 @@ The lab's own rules share the product's packages, and so could share its mistake
 user docs alone, and the product's source was first read after run 1. [docs/promises.md](../docs/promises.md) says what
 it does.
 
-## Every run
+## Drills, for 0.2
+
+The check had passed 0.1.1 (3cd03fd), which lost verdicts and gave second ones after forces, restores and damage. It had no
+operator in it, and no wrong clock unless it ran on separate machines. Twelve drills now play those, again from the user docs.
+
+| Need | Chosen | Not chosen |
+|---|---|---|
+| Losses that an operator accepts | The record notes when the backup or the best disk was current, and when the new history began. Only verdicts first given between the two may be missing. | Judging each history apart would miss a second verdict or a reused number, which lie across the two. |
+| Wrong clocks | An overlay of `time.Now` and of the `clock_gettime` call reads offsets from a mapped file | Time namespaces do not move the wall clock, and a static Go program ignores `LD_PRELOAD`. A flag in the product would ship. |
+| Cuts | A relay, which tells nodes apart by `--source-ip` | A network namespace for each node needs iproute2 and many more steps. |
+| Full disks | tmpfs in a user namespace, filled to the last byte | A false answer from `statfs` would never fail a write. |
+| A liar | The prover signs a shorter round trip with that verifier's own key | A changed verifier would need the product's source. |
+
+### They fail on 0.1.1
+
+`promises local --source` on that release's source repeats these. Each also confirmed 44 to 648 cheaters with copies or a liar.
+
+| Drill | What 0.1.1 did |
+|---|---|
+| `alone` | Led alone, while `replica status` exited 0. 236 returned verdicts were lost, and the other two never joined again. |
+| `force` | Let the returning replica make a majority. 1,060 answers differed from the log. |
+| `catalog` | The coordinator that was cut off took a revoked key 79 times, used a revoked verifier in 74 verdicts, and confirmed 30 provers outside the border |
+| `damage` | Dropped the entries, so that coordinators refused the ledger for good |
+| `restore` | Followed the replaced ledger. 290 verdicts were lost, and 594 answers differed from the log. |
+| `survivor` | Lost three returned verdicts in three restores |
+| `newcomer` | Gave 2,634 answers from rolled-back disks. 473 verdicts were lost, and 609 answers differed. |
+| `verifiers` | Used 285 reports that had to be void |
+| `clocks` | Dated 8,457 verdicts a day ahead, and was never normal again |
+| `future` | A coordinator locked itself out with its own certificate |
+| `disaster` | Has no recovery key |
+
+`catalog` did not at first catch the reused revisions: it lost twelve changes and made three, soon after the first loss. It now
+lets the lost history run on for longer, and makes more changes than were lost.
+
+### Runs
+
+All have seed 1, and ran on 20 cores of a shared 32-core EPYC.
+
+| Run | Code | Scenarios | Load | Result |
+|---|---|---|---|---|
+| 45 | 3fd247f | The three old ones, with the old rules | 40 to 80 | Passed |
+| 46 | 8b407de | All 15 at once | 130 to 490 | **Failed** in ten. No verdict was false, lost or given twice. See below. |
+| 47 | 8b407de | `three`, `clocks`, `newcomer`, `restore`, `verifiers` | 60 to 260 | Passed |
+| 48 | c39e6b3 | All, five at a time: 125,212 challenges | 40 to 140 | Passed |
+| 49 | b87d3b7 | `clocks`, `damage`, `newcomer` and `verifiers`, with more cases: second starts, an 8 s step, and damage with no good copy | 50 to 110 | Passed |
+
+In run 46 the machine stalled nearly every exchange: `five` confirmed one prover in 2,519. So eight scenarios lacked a CONFIRMED
+where one was due, or a kind of verdict. Since then one scenario runs for every four cores. Two failed by a mistake in the check, which
+looked for the chain's hash in `backup audit`. In `three`, eight verifiers also died while they were paused, with nothing in their logs,
+at the moment when the shell that had started the run ended. That was first taken for a deadlock. The check now names a node that it finds dead.
+
+### Changes to the old scenarios
+
+Cheaters with copies and liars were added, and the rate rose from 100 to 115 so that no other kind of client became rarer. A third of
+the asks with no stricter policy waive a protection. Recent challenges are submitted again throughout. The rules for `anchor` and
+`survive_liar` now apply unless waived, and to REJECTED. Dates, early expiries and `min_km_inside` are newly judged. A date may now go back in the
+log, but only where clocks were wrong.
+
+### A second look at the tests changed since 0.1.1
+
+These were read, not run.
+
+| Tests | Finding |
+|---|---|
+| The ledger's load test accepts an expiry if the epoch has ended | Alone it would pass a ledger that began an epoch at each failover. `TestOnlyAColdStartOfEveryReplicaExpiresOpenChallenges` and a new rule here do not. |
+| The verifiers' vote on a challenge's age, and the floor under the ledger's time | Gone with their mechanisms. The tests of epochs and the `clocks` drill hold the same limit. |
+| The simulation | Stricter: it compares a replica's whole log, and what it applied with what it wrote. Its new excuses apply only once an operator has acted or a safeguard is off. |
+| Rollback, force, the failed read of the index, the rolling restart | As strict on verdicts. The restart no longer waits for `status` to allow a verifier that Colorado's share rests on. |
+| The judge, its oracle, the gate and the history checker | Stricter. The old cases are kept under waivers. |
+| The coordinator's load, turns and uploads | Gone with their mechanisms. The floods here must still be told `overloaded`. |
+| The TypeScript client beside a frozen coordinator | It now also requires a return. It no longer requires that one which hangs up is avoided. |
+| Picking | **Looser.** Each lost metro must keep 94% where it was 98%, though 98% holds for all together. The floor of 94.5% for a first look with no hint is gone, and three samples are smaller. The limits had been set for the old rule.
+
+## Every run of 0.1
 
 All have seed 1. "One" is a shared 32-core EPYC at a load of 25 to 60, for 100 s. "Eleven" is eleven virtual machines,
 with one core for each coordinator, for 350 s. "Eight" is eight cores of "One", at a load of 4 to 14.
@@ -64,6 +137,49 @@ and 39 in the same way, so a partition that left no mark in the records would be
 One more run had four bugs planted in the product at once: a reused nonce, great-circle edges, discs 1.6% too small, and no
 recovery rule. It broke 14 rules, with 343 outsiders confirmed, 122 returned verdicts lost and 2,240 answers that differed
 from the log.
+
+### Runs 40 to 44
+
+| Machines | Faults | Challenges | CONFIRMED | Reports that a fault had to void | Promises broken |
+|---|---|---|---|---|---|
+| Eight cores of a shared one: `three` | 154 | 9,666 | 3,443 | 2,817 | None |
+| The same: `five` | 156 | 9,698 | 3,449 | 2,808 | None |
+| The same: `rollback` | 131 | 10,629 | 3,588 | 3,021 | None |
+| Eleven virtual machines, three replicas, for 342 s | Mixed | 34,093 | 8,878 | 3,946 | None |
+| The same, for 125 s | Late beats | 9,418 | 2,552 | 1,035 | None |
+
+No coordinator refused a healthy ledger. The **mixed** faults are:
+
+- partitions both ways and one way, among replicas, coordinators, verifiers and clients;
+- power loss that drops unsynced writes, on one machine of each kind;
+- clocks stepped an hour forward and back, on one machine of each kind and on all of that kind;
+- 700 pauses of verifiers, of 120 to 400 ms, 81 kills, and two pauses of a coordinator;
+- four **missed outages**: all replicas lose power for 8 s while [the ledger's time](../docs/ledger.md#time) is ahead of their clocks,
+  so that it does not count those seconds. After two, every verifier is restarted. After the others, six are left dead for 37 s.
+
+For **late beats**, one missed outage is followed by a delay on all that verifiers send, which rises by 200 ms a second to 5 s.
+When it ends, verifiers are paused and killed.
+
+**A rising delay looks like a slow clock.** Under late beats each coordinator logged that a clock was wrong, and one set a good verifier
+aside, which costs only its reports. No other run had such a false alarm.
+
+**A one-core coordinator does not always say `overloaded` at once.** The check requires that it is said, and only reports
+how soon. These are the flood's asks to coordinators that were neither dead nor frozen:
+
+| Run | Asks | `overloaded` came in: median | p99 | Most | Unanswered |
+|---|---|---|---|---|---|
+| `three` | 3.3 million | 6 ms | 30 ms | 87 ms | 0.05% |
+| `five` | 3.7 million | 43 ms | 625 ms | 1,230 ms | 3% |
+| `rollback` | 4.0 million | 36 ms | 315 ms | 1,170 ms | 2% |
+| Eleven machines, mixed | 4.4 million | 150 ms | 1,414 ms | 2,924 ms | 10% |
+| Eleven machines, late beats | 1.8 million | 262 ms | 1,285 ms | 1,715 ms | 12% |
+
+The times include the check's own queues. An ask that is still open when its flood ends is unanswered; none had waited
+over 3.2 s.
+
+It is slowest on the virtual machines, where the network takes part of its core, and where speeds differ by up to a factor of two.
+There each of eleven floods of 4 s got its first `overloaded` within 2.0 s. Other clients waited up to 3.1 s for a challenge,
+partitions included. [coordinator.md](coordinator.md) has figures from floods on one machine.
 
 ## What it found
 

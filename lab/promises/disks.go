@@ -51,6 +51,7 @@ const (
 	lengthOffset      = 8
 	indexOffset       = 13
 	kindSaves         = 1
+	inData            = frameHeaderSize + 20
 	leastVerdictSize  = 100 // an entry of that kind may also be empty
 )
 

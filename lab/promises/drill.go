@@ -201,12 +201,12 @@ func (d *drill) rejoin() {
 	d.settled()
 }
 
-// force starts the two replicas without the third, sees that they wait for it, and accepts the loss.
-func (d *drill) force(since instant, names ...string) {
+// force starts the replicas, sees that they do not go on, and accepts the loss.
+func (d *drill) force(when string, since instant, names ...string) {
 	d.revive(names...)
 	d.wait(time.Second)
-	d.stops("while two replicas wait for the third")
-	d.expectTrouble("while two replicas wait for the third")
+	d.stops(when)
+	d.expectTrouble(when)
 	d.accept(loss{From: since})
 	d.retry("replica", "force", "--credentials", d.site.credentials(d.site.operator), "--accept-loss")
 }

@@ -69,7 +69,7 @@ func (d *drill) recoverEverything() {
 func (d *drill) badDisks() {
 	for i, name := range d.names {
 		frames := d.frames(d.names[0])
-		d.must(d.frame(name, frames[0].index+uint64(10*i)).flip(frameHeaderSize + 20))
+		d.must(d.frame(name, frames[0].index+uint64(10*i)).flip(inData))
 	}
 	d.readBackup(d.backUp())
 

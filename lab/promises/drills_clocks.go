@@ -33,6 +33,8 @@ func (d *drill) wrongClocks() {
 		{whose: "most verifiers a day behind", machines: verifierNames[:8], by: -day},
 		{whose: "most verifiers a day ahead", machines: verifierNames[3:], by: day, goesOn: true},
 		{whose: "replicas and coordinators a day ahead", machines: slices.Concat(d.names, coordinatorNames), by: day},
+		{whose: "replicas and coordinators a day ahead, and restarted", machines: slices.Concat(d.names, coordinatorNames), by: day, restart: true},
+		{whose: "most replicas 8 s ahead", machines: d.names[1:], by: 8 * time.Second},
 		{whose: "all a day ahead", machines: slices.Concat(d.names, coordinatorNames, verifierNames), by: day, excuse: clocksAllWrong},
 	} {
 		end := func() {}

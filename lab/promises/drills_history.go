@@ -10,6 +10,8 @@ import (
 	"time"
 )
 
+const twoWait = "while two replicas wait for the third"
+
 // oneOfThreeAlone starts one replica of three by itself, on a log that ends at a time when it was the only voter.
 // Every other node restarts too, so that nobody's memory can save the ledger.
 func (d *drill) oneOfThreeAlone() {
@@ -21,7 +23,7 @@ func (d *drill) oneOfThreeAlone() {
 		make func()
 	}{
 		{"an old disk", func() { d.swap("l1") }},
-		{"a flipped bit", func() { d.must(d.frame("l1", early).flip(frameHeaderSize + 20)) }},
+		{"a flipped bit", func() { d.must(d.frame("l1", early).flip(inData)) }},
 		{"an interrupted copy", func() { d.must(d.frame("l1", early).cutShort()) }},
 	} {
 		d.wait(2 * time.Second)
@@ -63,7 +65,7 @@ func (d *drill) forcedLoss(meanwhile func(dead string)) (third string) {
 	meanwhile(first)
 	d.kill(others...)
 	d.wipe(others[0])
-	d.force(since, first, others[0])
+	d.force(twoWait, since, first, others[0])
 	d.settled(others[1])
 	return others[1]
 }
@@ -90,7 +92,7 @@ func (d *drill) shutOut(name string) {
 func (d *drill) returnAfterForce() {
 	_, followers := d.settled()
 	d.kill(followers...)
-	d.force(0, followers[0])
+	d.force(twoWait, 0, followers[0])
 	d.revive(followers[1])
 	d.settled()
 	d.serves("after a force that lost nothing")
@@ -138,33 +140,42 @@ func (d *drill) catalogAfterForce() {
 	d.settled()
 }
 
-// damageInTwoLogs flips a bit in different entries of two replicas, which the third lacks.
+// damageInTwoLogs flips a bit in entries that the third replica lacks: different ones in the other two, and then the same.
 func (d *drill) damageInTwoLogs() {
-	for _, fault := range []struct {
-		kind string
-		at   int  // in the frame
-		last bool // one of the two is at the log's end
-	}{
-		{"data", frameHeaderSize + 20, false},
-		{"header", lengthOffset + 2, false},
-		{"last entry", frameHeaderSize + 20, true},
-	} {
+	// damage gives each of the two a flipped bit, some quarters of the way through what the third lacks.
+	damage := func(at int, quarters ...uint64) (third string, since instant) {
 		leader, followers := d.settled()
-		d.kill(followers[1])
+		since = d.killCaughtUp(followers[1])
 		d.wait(5 * time.Second)
 		d.kill(leader, followers[0])
-		behind, ahead := d.frames(followers[1]), d.frames(followers[0])
-		from, to := behind[len(behind)-1].index, ahead[len(ahead)-1].index
-		second := from + (to-from)/2
-		if fault.last {
-			second = to
+		last := func(name string) uint64 {
+			frames := d.frames(name)
+			return frames[len(frames)-1].index
 		}
-		d.must(d.frame(leader, from+(to-from)/4).flip(fault.at))
-		d.must(d.frame(followers[0], second).flip(fault.at))
+		from, to := last(followers[1]), min(last(leader), last(followers[0]))
+		for i, name := range []string{leader, followers[0]} {
+			d.must(d.frame(name, from+(to-from)*quarters[i]/4).flip(at))
+		}
+		return followers[1], since
+	}
+	for _, fault := range []struct {
+		kind string
+		make func()
+	}{
+		{"in data", func() { damage(inData, 1, 2) }},
+		{"in headers", func() { damage(lengthOffset+2, 1, 2) }},
+		{"at the end", func() { damage(inData, 1, 4) }},
+		{"beside an empty disk", func() { third, _ := damage(inData, 2, 1); d.wipe(third) }},
+	} {
+		fault.make()
 		d.revive(d.names...)
 		d.settled()
-		d.serves("after damage to two logs: " + fault.kind)
+		d.serves("after damage to two logs, " + fault.kind)
 	}
+	_, since := damage(inData, 2, 2)
+	d.force("with no good copy of an entry", since, d.names...)
+	d.settled()
+	d.serves("after a force past damage")
 }
 
 // returnAfterRestore restores a ledger whose majority was only frozen. That wakes with a higher term and more changes of

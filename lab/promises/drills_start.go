@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// startAfterRollback rolls every disk back, and starts one coordinator, then all of them, and at last every node.
+// startAfterRollback rolls every disk back, and restarts one coordinator; all of them; all nodes but one coordinator;
+// and at last every node. Each starts twice, so that it cannot have erased what the first start learnt from.
 func (d *drill) startAfterRollback() {
 	rollBack := func(restarted ...string) instant {
 		d.settled()
@@ -19,12 +20,14 @@ func (d *drill) startAfterRollback() {
 		d.swap(d.names...)
 		return copied
 	}
-	for _, restarted := range [][]string{coordinatorNames[:1], coordinatorNames} {
+	for _, restarted := range [][]string{coordinatorNames[:1], coordinatorNames, slices.Concat(coordinatorNames[:2], verifierNames)} {
 		copied := rollBack(restarted...)
 		d.revive(slices.Concat(d.names, restarted)...)
 		d.settled()
-		when := fmt.Sprintf("%s, and %d coordinators new", rolledBack, len(restarted))
+		when := fmt.Sprintf("%s, and %d nodes new", rolledBack, len(restarted))
 		d.hold(d.ctx, period{Kind: when, Stops: true, Copied: copied}, periodLength)
+		d.restart(restarted...)
+		d.stops(when)
 		d.expect(false, when, "status")
 		d.kill(d.names...)
 		d.swap(d.names...)
@@ -54,7 +57,7 @@ func (d *drill) startAfterVerifiersFail() {
 	}))
 	found := now()
 	d.wait(copyAge)
-	for _, restarted := range [][]string{coordinatorNames[:1], coordinatorNames} {
+	for _, restarted := range [][]string{coordinatorNames[:1], coordinatorNames, coordinatorNames} {
 		d.restart(restarted...)
 		d.hold(d.ctx, period{Kind: "beside a slow clock, with coordinators new", Each: true}, normalWithin)
 	}
@@ -72,8 +75,10 @@ func (d *drill) startAfterVerifiersFail() {
 		d.noteFault(fault{verifier, cutOff, from, now()})
 		d.heal()
 		if i < 2 {
-			d.wait(2 * copyAge)
-			d.restart(restarted...)
+			for range 2 {
+				d.wait(2 * copyAge)
+				d.restart(restarted...)
+			}
 		}
 		d.hold(d.ctx, period{Kind: "after a verifier was cut off, with coordinators new", Each: true}, normalWithin)
 	}

@@ -51,7 +51,7 @@ func (f *findings) findLost() {
 			f.lost[id] = true
 			f.seen["verdicts lost by a loss that was accepted"]++
 		} else if !f.Unread {
-			f.breaks("4 a returned verdict is in the log", "%s at %d, given from %d to %d", id, s.Seq, s.firstEnded, s.lastSent)
+			f.breaks("4 a returned verdict is in the log", "%s at %d: first given at %d, and last to a request sent at %d", id, s.Seq, s.firstEnded, s.lastSent)
 		}
 	}
 }
