@@ -4,6 +4,8 @@ Each verifier costs about 150 µs of CPU across the system, and the farthest one
 wrong ones, cost honest provers their confirmation. The aims were 98% of what all 400 verifiers could confirm, and 10 µs a
 pick.
 
+The first sections are from before an anchor and a liar were the default. [The last](#for-the-default-rule) is the present design.
+
 Shares below are of the provers that the whole fleet confirms, for the 14 states with a hint, from `regionlab picking`
 (2,000 provers a region, 0.05 ms of noise). "Noisy" is fibre with 0.05 to 0.2 ms drawn for each report. "One lost" drops
 one picked report at random. "Flight" is four round trips to the slowest verifier.
@@ -163,3 +165,53 @@ Sweden stays at 79%. Its best set has four metros to the south-west, each 1,100 
 worth more than the whole margin. The picker reckons with means. Assuming a stretch of 1.035 or 1.04 gave from 73% to 93%,
 depending on other constants, and marking far discs down gave from 52% to 87%. Neither was steady, and both would have been
 fitted to one site.
+
+## For the default rule
+
+With an anchor and two discs for each point, nearly every member of a set is needed. On the planned fleet a lost report cost
+48% of what the rest of the fleet could prove, and checks with no hint got 85% of the provable, 20% in New York.
+
+Figures are for the 14 states on the planned fleet and `fibre`, from `regionlab picking --seed 11` with 600 or 700 provers a
+region. The figures in the docs use seed 1, which took no part in tuning. "One lost" is now out of what the fleet could prove
+without that verifier.
+
+### A lost report
+
+The guess was that sets would have to grow past eight. They did not: most of the gain is in choosing the fifth and sixth well.
+The picker was rewritten (feeac9a) around one value for a set: a soft minimum over its threats, less a weight times what it
+loses without each member. The picker before it is in f67f23e.
+
+| Picker | Verifiers | With a hint | One lost | Flight p50, p99 |
+|---|---|---|---|---|
+| Before | 5.44 | 99.7% | 51.8% | 13.2, 37 ms |
+| Weight of a loss 0.035 | 5.55 | 99.5% | 81.3% | 13.2, 37 ms |
+| 0.05 | 5.79 | 99.6% | 89.5% | 13.3, 37 ms |
+| **0.06** | 5.85 | 99.6% | 91.6% | 13.5, 37 ms |
+| 0.1 | 5.97 | 99.6% | 94.0% | 13.8, 38 ms |
+
+0.05 left the first fleet at 85.2%. Half a verifier more is about 60 bytes a record, and 9% more work for verifiers.
+
+- The soft minimum flattened the value of slower links, and `backbone` fell from 97% to 91%. Paying 29 points for each unit
+  of tolerance up to a good backbone, in place of 10, gave 98.9% for 0.1 verifiers.
+- A pick takes 31 to 43 µs where it took 11 to 16, on the same busy machine. Looking at three metros and trying two verifiers
+  took 40% off the first version. Comparing integers in place of floats gained nothing.
+- The search first spent its three looks on metros whose only verifier was in the set already. That cost Colorado 19%.
+- One case got worse: the first fleet's Pennsylvania without Pittsburgh, from 99% to 95 to 97%. Its proofs rest on routes of
+  230 km, and the old picker credited a second nearly equal disc. The same credit here gave 96.9%, and overloaded the hot town.
+  Halving the price of a verifier gave 96.2%. Neither was kept.
+
+### No hint
+
+| Design | Of the provable | Second looks | Flight p99 |
+|---|---|---|---|
+| One plan | 84 to 86% | | 37 ms |
+| A second look if the estimate falls short by under 4 km | 98.1% | 16.0% | 71 ms |
+| **Under 2 km** | 97.8% | 13.1% | 57 ms |
+| Not at all | 97.4% | 10.6% | 52 ms |
+
+Moving the imagined crowd nearer to the verifiers (three quarters, within 10 km) added up to a point. A second look for every
+INCONCLUSIVE check would be 47% of them. The centre of `within` was not used: it allows for a liar, and knows nothing of the
+delay that all of a prover's discs share. A least-squares fit finds that delay, which is what tells the hopeless from the rest.
+
+The second look is a new challenge, so the ledger, the gates and promise 3 are untouched. Letting the coordinator issue it with
+the verdict would save one request, and would let a prover obtain a challenge that its tenant had not asked for.

@@ -34,7 +34,7 @@ const (
 
 	// allProvers are shared among the regions for the search, within the next two limits for each.
 	allProvers                = 60_000
-	leastProvers, mostProvers = 1000, 4000
+	leastProvers, mostProvers = 1000, 2000
 	// scoredProvers are drawn afresh in each region for the expected share, which is then good to a point.
 	scoredProvers = 4000
 )
