@@ -106,16 +106,16 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	if err != nil {
 		return nil, err
 	}
-	seats, err := c.pick(plan, ask)
+	choices, err := c.pick(plan, ask)
 	if err != nil {
 		return nil, err
 	}
-	members := make([]roster.Verifier, len(seats))
-	terms.Picks = make([]challenge.Pick, len(seats))
-	for i, seat := range seats {
-		v := plan.candidates[seat.Index]
+	members := make([]roster.Verifier, len(choices))
+	terms.Picks = make([]challenge.Pick, len(choices))
+	for i, choice := range choices {
+		v := plan.candidates[choice.Index]
 		members[i] = v.member
-		terms.Picks[i] = challenge.Pick{Verifier: v.Listing.Verifier, Listing: v.id, Run: seat.lease.Run, Clock: seat.lease.Clock}
+		terms.Picks[i] = challenge.Pick{Verifier: v.Listing.Verifier, Listing: v.id, Run: choice.lease.Run, Clock: choice.lease.Clock}
 	}
 	priority, refusal := admit.Place(c.gate, a.tenant, members)
 	if refusal.Refused() {
@@ -125,7 +125,7 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	terms.Tenant, terms.FreshSeconds = a.tenant, freshSeconds(ask, a.fresh)
 	terms.RegionHash, terms.Speed = plan.region.Hash(), plan.speed
 	terms.Epoch, terms.IssuedMs = a.now.Epoch, a.now.Ms
-	return c.present(challenge.New(terms), plan, seats, priority), nil
+	return c.present(challenge.New(terms), plan, choices, priority), nil
 }
 
 func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, error) {
@@ -151,14 +151,14 @@ func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, 
 	return fleet.plan(shape), nil
 }
 
-// seat is a picked candidate.
-type seat struct {
-	pick.Seat
+// choice is a picked candidate.
+type choice struct {
+	pick.Choice
 	lease roster.Lease
 }
 
-func (c *Coordinator) pick(plan *plan, ask *api.Ask) ([]seat, error) {
-	picked, err := plan.picker.Seats((*geo.Point)(ask.Hint), ask.Policy, plan.load)
+func (c *Coordinator) pick(plan *plan, ask *api.Ask) ([]choice, error) {
+	picked, err := plan.picker.Choose((*geo.Point)(ask.Hint), ask.Policy, plan.load)
 	// During a roll call the best verifiers may not have been heard yet.
 	if !c.Roster.Ready() {
 		return nil, web.Unavailable(roster.ErrRollCall.Error())
@@ -166,27 +166,27 @@ func (c *Coordinator) pick(plan *plan, ask *api.Ask) ([]seat, error) {
 	if err != nil {
 		return nil, api.RetryLater(api.CodeNoCoverage, time.Second+mathrand.N(2*time.Second), err.Error())
 	}
-	seats := make([]seat, len(picked))
+	choices := make([]choice, len(picked))
 	for i, s := range picked {
 		lease, up := plan.candidates[s.Index].member.Lease()
 		if !up {
 			return nil, web.Unavailable("a verifier went down as it was picked")
 		}
-		seats[i] = seat{s, lease}
+		choices[i] = choice{s, lease}
 	}
-	return seats, nil
+	return choices, nil
 }
 
 // present returns the challenge as the prover gets it: sealed, with a pass for each verifier.
-func (c *Coordinator) present(issued challenge.Challenge, plan *plan, seats []seat, priority bool) *api.Challenge {
-	targets := make([]api.Target, len(seats))
-	for i, seat := range seats {
-		v := plan.candidates[seat.Index]
+func (c *Coordinator) present(issued challenge.Challenge, plan *plan, choices []choice, priority bool) *api.Challenge {
+	targets := make([]api.Target, len(choices))
+	for i, choice := range choices {
+		v := plan.candidates[choice.Index]
 		targets[i] = api.Target{
 			ID: v.Listing.Verifier, UDP: v.udp, WebSocket: v.webSocket,
-			Pass:         seat.lease.Pass(issued.ID, issued.SubjectKey, priority, seat.Probes, api.ChallengeLife),
-			ExpectMicros: plan.expect(seat.Index, (*geo.Point)(issued.Hint)).Microseconds(),
-			BoundMicros:  plan.bound(seat.Index).Microseconds(),
+			Pass:         choice.lease.Pass(issued.ID, issued.SubjectKey, priority, choice.Probes, api.ChallengeLife),
+			ExpectMicros: plan.expect(choice.Index, (*geo.Point)(issued.Hint)).Microseconds(),
+			BoundMicros:  plan.bound(choice.Index).Microseconds(),
 		}
 	}
 	return &api.Challenge{

@@ -101,15 +101,15 @@ func (p *Picker) Pick(hint *geo.Point, policy api.Policy, load Load) ([]int, err
 	return picked, nil
 }
 
-// Seats is Pick, and also says how many probes to ask of each verifier.
-func (p *Picker) Seats(hint *geo.Point, policy api.Policy, load Load) ([]Seat, error) {
+// Choose is Pick, and also says how many probes to ask of each verifier.
+func (p *Picker) Choose(hint *geo.Point, policy api.Policy, load Load) ([]Choice, error) {
 	d := p.drafts.Get().(*draft)
 	defer p.drafts.Put(d)
 
 	if err := d.choose(hint, policy, load); err != nil {
 		return nil, err
 	}
-	return d.seats(), nil
+	return d.choices(), nil
 }
 
 func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {

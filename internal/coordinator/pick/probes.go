@@ -13,29 +13,29 @@ const (
 	tooBusyToLinger = 0.5
 )
 
-// Seat is a picked verifier.
-type Seat struct {
+// Choice is a picked verifier.
+type Choice struct {
 	Index int // in the fleet
 	// Probes is how many to ask of it, or 0 to leave that to the verifier.
 	Probes uint8
 }
 
-func (d *draft) seats() []Seat {
+func (d *draft) choices() []Choice {
 	var proof float32 = -1 // with no hint
 	if t := d.weakest(func(_ int, h *hold) risk { return h.second.risk() }); t >= 0 {
 		proof = d.holds[t].second.risk().worth()
 	}
-	seats := make([]Seat, len(d.chosen))
+	choices := make([]Choice, len(d.chosen))
 	for i := range d.chosen {
 		p := &d.chosen[i]
-		seats[i].Index = p.index
+		choices[i].Index = p.index
 		if proof >= 0 && proof <= comfortable && d.decides(i, proof) {
 			if busy, _ := d.load(p.index); busy < tooBusyToLinger {
-				seats[i].Probes = wire.MaxProbes
+				choices[i].Probes = wire.MaxProbes
 			}
 		}
 	}
-	return seats
+	return choices
 }
 
 // decides reports whether a proof of this worth may hang on a little of the radius of the disc at a place in the set.

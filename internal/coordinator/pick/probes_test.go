@@ -21,23 +21,23 @@ func TestOnlyTheVerifierThatHoldsAMarginalProofIsAskedForMoreProbes(t *testing.T
 	for name, c := range map[string]struct {
 		hint *geo.Point
 		busy float64
-		want []pick.Seat
+		want []pick.Choice
 	}{
-		"marginal":    {hint: inside(30), want: []pick.Seat{{Index: 4, Probes: wire.MaxProbes}}},
+		"marginal":    {hint: inside(30), want: []pick.Choice{{Index: 4, Probes: wire.MaxProbes}}},
 		"busy":        {hint: inside(30), busy: 0.6},
 		"hopeless":    {hint: inside(2)},
 		"comfortable": {hint: inside(150)},
 		"no hint":     {},
 	} {
-		seats, err := picker.Seats(c.hint, waived, func(int) (float64, bool) { return c.busy, true })
+		choices, err := picker.Choose(c.hint, waived, func(int) (float64, bool) { return c.busy, true })
 		require.NoError(t, err)
-		var asked []pick.Seat
-		for _, seat := range seats {
-			if seat.Probes > 0 {
-				asked = append(asked, seat)
+		var asked []pick.Choice
+		for _, choice := range choices {
+			if choice.Probes > 0 {
+				asked = append(asked, choice)
 			}
 		}
-		assert.Len(t, seats, len(fleet), name)
+		assert.Len(t, choices, len(fleet), name)
 		assert.Subset(t, asked, c.want, name)
 		assert.LessOrEqual(t, len(asked), 2*len(c.want), "%s: at most one besides, for a flank", name)
 	}
