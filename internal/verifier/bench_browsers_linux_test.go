@@ -18,6 +18,7 @@ import (
 	"os/exec"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -59,16 +60,19 @@ func init() {
 	select {}
 }
 
-// BenchmarkBrowsers offers a verifier on one core Poisson arrivals that never wait for it, each with a TLS handshake.
-// The provers take the other cores, and need one for each 1,500 arrivals a second.
+// BenchmarkBrowsers offers a verifier on one core, or on $CORES, Poisson arrivals that never wait for it, each with a
+// TLS handshake. The provers take the other cores, and need one for each 1,500 arrivals a second.
 func BenchmarkBrowsers(b *testing.B) {
 	var cores unix.CPUSet
 	require.NoError(b, unix.SchedGetaffinity(0, &cores))
-	core := 0
-	for !cores.IsSet(core) {
-		core++
+	count, _ := strconv.Atoi(os.Getenv("CORES"))
+	var own []string
+	for core := 0; len(own) < max(1, count) && cores.Count() > 1; core++ {
+		if cores.IsSet(core) {
+			cores.Clear(core)
+			own = append(own, strconv.Itoa(core))
+		}
 	}
-	cores.Clear(core)
 	threads, err := os.ReadDir("/proc/self/task")
 	require.NoError(b, err)
 	for _, thread := range threads {
@@ -77,14 +81,14 @@ func BenchmarkBrowsers(b *testing.B) {
 		require.NoError(b, unix.SchedSetaffinity(id, &cores))
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
-	for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 4500, 5000, 12000} {
-		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) { benchmarkBrowsers(b, core, rate) })
+	for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 6000, 12000} {
+		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) { benchmarkBrowsers(b, strings.Join(own, ","), rate) })
 	}
 }
 
-func benchmarkBrowsers(b *testing.B, core int, rate float64) {
+func benchmarkBrowsers(b *testing.B, cores string, rate float64) {
 	b.Helper()
-	cmd := exec.Command("taskset", "-c", fmt.Sprint(core), os.Args[0])
+	cmd := exec.Command("taskset", "-c", cores, os.Args[0])
 	cmd.Env, cmd.Stderr = append(os.Environ(), siteVariable+"=1"), os.Stderr
 	in, _ := cmd.StdinPipe()
 	out, _ := cmd.StdoutPipe()
