@@ -32,6 +32,16 @@ groups:
         expr: increase(regioncheck_ledger_disk_failures_total[10m]) > 0 or increase(regioncheck_ledger_damaged_entries_total[10m]) > 0
         annotations:
           summary: "The disk of {{ $labels.instance }} is full, failing or corrupt."
+      - alert: RegioncheckPackLost
+        expr: regioncheck_ledger_lost_packs > 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} has found old verdicts missing or altered, and no replica has a copy. Its log names the pack."
+      - alert: RegioncheckStorageFailing
+        expr: increase(regioncheck_ledger_storage_failures_total[5m]) > 0
+        for: 30m
+        annotations:
+          summary: "{{ $labels.instance }} cannot {{ $labels.work }}. Its log says why."
       - alert: RegioncheckVerifierStalling
         expr: increase(regioncheck_verifier_stalls_total[10m]) > 10
         annotations:

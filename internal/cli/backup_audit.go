@@ -15,11 +15,13 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
 )
 
 func (a *app) backupAuditCommand() *cobra.Command {
 	var query api.AuditQuery
+	var address string
 	command := &cobra.Command{
 		Use:   "audit FOLDER --tenant TENANT",
 		Short: "List a tenant's verdicts in a backup, with no cluster and no key",
@@ -31,11 +33,15 @@ so with --json each line has its evidence but no token. It first indexes a copy 
 			if a.tenantName() == "" {
 				return usageErrorf("name a tenant with --tenant")
 			}
+			store, err := archive.New(address)
+			if err != nil {
+				return err
+			}
 			work, err := os.MkdirTemp("", "regioncheck-backup-")
 			if err != nil {
 				return err
 			}
-			err = backup.Read(cmd.Context(), vfs.Default, args[0], work, restoreProgress(cmd), func(content *backup.Content) error {
+			err = backup.Read(cmd.Context(), vfs.Default, args[0], work, store, restoreProgress(cmd), func(content *backup.Content) error {
 				snapshot, err := catalog.New(content).Sync(cmd.Context())
 				if err != nil {
 					return err
@@ -49,6 +55,7 @@ so with --json each line has its evidence but no token. It first indexes a copy 
 		},
 	}
 	auditFlags(command.Flags(), &query)
+	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive, if they have one")
 	return command
 }
 

@@ -7,8 +7,10 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/node"
 	"regioncheck/internal/pki/identity"
 )
@@ -80,11 +82,14 @@ func coordinatorCommand() *cobra.Command {
 }
 
 func ledgerCommand() *cobra.Command {
-	command := nodeCommand(identity.Ledger, new(node.Config), &cobra.Command{
+	config := new(node.Config)
+	command := nodeCommand(identity.Ledger, config, &cobra.Command{
 		Short:   "Run a replica of the ledger",
 		Long:    "Run a replica of the ledger, which stores verdicts and the catalog.",
 		Example: "  regioncheck ledger --credentials /var/lib/regioncheck-ledger --data /var/lib/regioncheck-data",
 	})
+	command.Flags().StringVar(&config.Window, "window", humanize.IBytes(store.DefaultWindow), "`size` of the recent log that is kept unpacked; the same on every replica")
+	command.Flags().StringVar(&config.Archive, "archive", "", "move packs to the S3 bucket at this `URL`, https://HOST/BUCKET[/PREFIX], with the key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	needFlags(command, "data")
 	return command
 }

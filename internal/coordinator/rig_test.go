@@ -127,10 +127,11 @@ func (v *fakeVerifier) Lease() (roster.Lease, bool) {
 }
 
 type fakeLedger struct {
-	epoch uint64
-	delay time.Duration // of each save
-	saved sync.Map
-	seq   atomic.Uint64
+	epoch  uint64
+	delay  time.Duration // of each save
+	packed bool          // so that a save finds every challenge expired
+	saved  sync.Map
+	seq    atomic.Uint64
 }
 
 func (l *fakeLedger) Now() ledger.Instant {
@@ -141,6 +142,10 @@ func (l *fakeLedger) SaveAll(_ context.Context, proposals []ledger.Proposal) []l
 	time.Sleep(l.delay)
 	results := make([]ledger.Result, len(proposals))
 	for i, p := range proposals {
+		if l.packed {
+			results[i].Err = ledger.ErrExpired
+			continue
+		}
 		saved, _ := l.saved.LoadOrStore(p.ID, ledger.Saved{ID: p.ID, Tenant: p.Tenant, Seq: l.seq.Add(1), TimeMs: l.Now().Ms, Body: p.Body})
 		results[i].Saved = saved.(ledger.Saved)
 	}

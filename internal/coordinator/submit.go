@@ -49,7 +49,13 @@ func (c *Coordinator) submitAll(ctx context.Context, submissions []*api.Submissi
 		_, _ = c.saves.Do(context.WithoutCancel(ctx), ready) // each has its own result
 	}
 	for n, i := range places {
-		answers[i].Value, answers[i].Err = c.conclude(ready[n], submissions[i].WithEvidence)
+		if errors.Is(ready[n].result.Err, ledger.ErrExpired) { // its verdict may be packed
+			lookups.Go(func() {
+				answers[i].Value, answers[i].Err = c.savedOr(ctx, &ready[n].Record.Challenge, submissions[i].WithEvidence, expired())
+			})
+		} else {
+			answers[i].Value, answers[i].Err = c.conclude(ready[n], submissions[i].WithEvidence)
+		}
 	}
 	lookups.Wait()
 	for _, a := range answers {
@@ -89,13 +95,14 @@ func (c *Coordinator) savedOr(ctx context.Context, terms *challenge.Challenge, w
 	return verdict.Of(saved, nil, c.Keys, withEvidence)
 }
 
+func expired() error {
+	return api.Refuse(api.CodeExpired,
+		"the challenge has no verdict, and is over %v old or from before the ledger last set its time: ask for a new one", api.ChallengeLife)
+}
+
 // conclude signs what the ledger holds, whoever proposed it.
 func (c *Coordinator) conclude(p *pending, withEvidence bool) (*api.Verdict, error) {
 	result := p.result
-	if errors.Is(result.Err, ledger.ErrExpired) {
-		return nil, api.Refuse(api.CodeExpired,
-			"the challenge has no verdict, and is over %v old or from before the ledger last set its time: ask for a new one", api.ChallengeLife)
-	}
 	if result.Err != nil {
 		return nil, result.Err
 	}

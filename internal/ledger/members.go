@@ -203,6 +203,11 @@ func (c *Client) EntriesAfter(ctx context.Context, name string, after entry.Posi
 	return rpc.DecodeEntries(reply)
 }
 
+// Chunk returns part of the named replica's snapshot, or of one of its packs. It needs a replica's identity.
+func (c *Client) Chunk(ctx context.Context, name, file string, offset uint64) ([]byte, error) {
+	return c.callOne(ctx, name, rpc.KindChunk, rpc.EncodeChunk(file, offset))
+}
+
 // Applied returns an index of the log that is past every verdict returned
 // before the call. It needs a replica's identity.
 func (c *Client) Applied(ctx context.Context) (uint64, error) {

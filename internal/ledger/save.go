@@ -11,7 +11,8 @@ import (
 const requestBytes = 512 << 10
 
 // Save keeps the proposal if its challenge has no verdict, and returns the
-// challenge's verdict, whoever proposed it.
+// challenge's verdict, whoever proposed it. ErrExpired means that the challenge gets no
+// verdict from now on. One that it has in a pack is for Find, so that no batch waits for the archive.
 func (c *Client) Save(ctx context.Context, p Proposal) (Saved, error) {
 	r := c.SaveAll(ctx, []Proposal{p})[0]
 	return r.Saved, r.Err

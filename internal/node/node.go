@@ -28,6 +28,8 @@ type Config struct {
 	Role identity.Role
 	// Data is a replica's data folder.
 	Data string
+	// Window, such as 2GiB, is how much of its log a replica keeps unpacked. Archive is the URL of its bucket. Both may be empty.
+	Window, Archive string
 
 	Listen          string
 	ListenNodes     string

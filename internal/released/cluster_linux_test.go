@@ -31,6 +31,8 @@ const (
 type cluster struct {
 	t   *testing.T
 	dir string
+	// window and archive are the replicas'.
+	window, archive string
 }
 
 // forEachRelease runs test on a copy of each release's folder.
@@ -87,6 +89,7 @@ func (c *cluster) start(names ...string) {
 	for _, name := range names {
 		ctx, cancel := context.WithCancel(context.Background())
 		config := node.Config{Credentials: c.credentials(name), Data: c.path("data", name), Log: slog.New(slog.NewTextHandler(c.t.Output(), nil))}
+		config.Window, config.Archive = c.window, c.archive
 		result := make(chan error, 1)
 		go func() { result <- node.Run(ctx, config) }()
 		c.t.Cleanup(func() {

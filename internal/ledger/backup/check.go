@@ -8,33 +8,36 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/ledger/disklog"
-	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/store"
 )
 
 // Check reads a whole backup against its checksums, and returns how many entries it has.
 func Check(ctx context.Context, fs vfs.FS, dir string, progress Progress) (uint64, error) {
-	m, err := readManifest(fs, dir)
+	m, snap, err := readBackup(fs, dir)
+	if err == nil {
+		err = eachPack(fs, dir, snap, func(info *pack.Info) error { return packsIn(fs, dir).Check(ctx, info) })
+	}
 	if err != nil {
 		return 0, err
 	}
-	var entries uint64
-	err = m.walk(ctx, fs, dir, progress, func(*raftpb.Entry) error {
+	entries := snap.Index
+	err = m.walk(ctx, fs, dir, snap, progress, func(*raftpb.Entry) error {
 		entries++
 		return nil
 	})
 	return entries, err
 }
 
-// walk visits every entry, and fails if there are fewer than the manifest says. It changes nothing.
-func (m *manifest) walk(ctx context.Context, fs vfs.FS, dir string, progress Progress, visit func(*raftpb.Entry) error) error {
+// walk visits every entry after the snapshot, and fails if there are fewer than the manifest says. It changes nothing.
+func (m *manifest) walk(ctx context.Context, fs vfs.FS, dir string, snap *store.Snapshot, progress Progress, visit func(*raftpb.Entry) error) error {
 	if m.Entries == 0 {
 		return fmt.Errorf("the backup in %s is empty", dir)
 	}
 	log := disklog.Open(fs, fs.PathJoin(dir, logDir), 0)
 	defer log.Close()
-	var good uint64
-	var last entry.Position
-	_, err := log.Scan(disklog.Start, func(e *raftpb.Entry, _ uint64, _ disklog.Place) error {
+	good, last := snap.Index, snap.Last()
+	_, err := log.Scan(snap.Start, func(e *raftpb.Entry, _ uint64, _ disklog.Place) error {
 		if good++; e.GetIndex() != good {
 			return fmt.Errorf("the backup is damaged: entry %d is where %d should be", e.GetIndex(), good)
 		}

@@ -57,11 +57,11 @@ var errFound = errors.New("found")
 // EverPut reports whether the backup has a change to the catalog, made or refused, that puts an
 // entry which matches. It writes nothing, and reads no further than the first.
 func EverPut(ctx context.Context, fs vfs.FS, dir string, match func(entry.KV) bool) (bool, error) {
-	m, err := readManifest(fs, dir)
-	if err != nil {
-		return false, err
+	m, snap, err := readBackup(fs, dir)
+	if err != nil || snap.Puts(match) {
+		return err == nil, err
 	}
-	err = m.walk(ctx, fs, dir, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
+	err = m.walk(ctx, fs, dir, snap, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
 		if e.GetType() != raftpb.EntryNormal || len(e.GetData()) == 0 {
 			return nil
 		}

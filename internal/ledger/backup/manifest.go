@@ -1,6 +1,6 @@
 // Package backup copies a running ledger's log to a folder, and makes a new
-// ledger from such a copy. A backup is a log in the format of package disklog,
-// which each run only adds to, and a manifest that says how far it is whole.
+// ledger from such a copy. A backup is a data folder without its index: a snapshot,
+// the packs that are not archived, and a log. A manifest says how far that is whole.
 package backup
 
 import (
@@ -10,24 +10,38 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/store"
 )
 
 const (
 	manifestFile    = "backup.json"
-	manifestVersion = 1
+	manifestVersion = 2 // version 1 never has a snapshot
 	logDir          = "log"
 )
 
 type manifest struct {
 	Version int    `json:"version"`
 	Cluster uint64 `json:"cluster,string"`
-	// Entries is the index of the last entry, whose frame is at Segment and Offset.
+	// Entries is the index of the last entry, whose frame is at Segment and Offset, unless the snapshot is as late.
 	Entries uint64 `json:"entries"`
 	Segment uint32 `json:"segment"`
 	Offset  uint32 `json:"offset"`
 }
 
 func (m *manifest) last() disklog.Place { return disklog.Place{Segment: m.Segment, Offset: m.Offset} }
+
+// readBackup returns a backup's manifest and snapshot.
+func readBackup(fs vfs.FS, dir string) (manifest, *store.Snapshot, error) {
+	m, err := readManifest(fs, dir)
+	if err != nil {
+		return m, nil, err
+	}
+	snap, err := store.ReadSnapshot(fs, dir)
+	if err == nil {
+		m.Entries = max(m.Entries, snap.Index)
+	}
+	return m, snap, err
+}
 
 func readManifest(fs vfs.FS, dir string) (m manifest, err error) {
 	path := fs.PathJoin(dir, manifestFile)
@@ -38,13 +52,14 @@ func readManifest(fs vfs.FS, dir string) (m manifest, err error) {
 	if err := json.Unmarshal(content, &m); err != nil {
 		return m, fmt.Errorf("%s is damaged: %w", path, err)
 	}
-	if m.Version != manifestVersion {
-		return m, fmt.Errorf("%s is of version %d, and this program reads version %d", path, m.Version, manifestVersion)
+	if m.Version < 1 || m.Version > manifestVersion {
+		return m, fmt.Errorf("%s is of version %d, and this program reads up to version %d", path, m.Version, manifestVersion)
 	}
 	return m, nil
 }
 
 func (m *manifest) write(fs vfs.FS, dir string) error {
+	m.Version = manifestVersion
 	content, err := json.Marshal(m)
 	if err != nil {
 		return err

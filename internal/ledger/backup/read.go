@@ -5,13 +5,15 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regioncheck/internal/ledger/pack"
 )
 
 var errRead = errors.New("the backup was only read")
 
 // Read gives use a backup's content, which it lays out in the empty folder work. No ledger can start there.
-func Read(ctx context.Context, fs vfs.FS, dir, work string, progress Progress, use func(*Content) error) (err error) {
-	_, stopped := Restore(ctx, fs, dir, Target{FS: fs, Dir: work, Use: func(content *Content, _ *Target) error {
+func Read(ctx context.Context, fs vfs.FS, dir, work string, archive pack.Archive, progress Progress, use func(*Content) error) (err error) {
+	_, stopped := Restore(ctx, fs, dir, Target{FS: fs, Dir: work, Archive: archive, Use: func(content *Content, _ *Target) error {
 		err = use(content)
 		return errRead
 	}}, progress)

@@ -14,6 +14,7 @@ import (
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -34,6 +35,8 @@ type Target struct {
 	Seat entry.Seat
 	// Learners are further replicas, which copy the ledger from the first.
 	Learners []entry.Seat
+	// Archive, if set, lets Use read the verdicts that are archived.
+	Archive pack.Archive
 	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog and the seats.
 	Use func(*Content, *Target) error
 }
@@ -43,7 +46,7 @@ type Target struct {
 // its first start, and its sequence numbers jump, because the old cluster may
 // have returned verdicts that the backup lacks.
 func Restore(ctx context.Context, fs vfs.FS, dir string, to Target, progress Progress) (Restored, error) {
-	m, err := readManifest(fs, dir)
+	m, snap, err := readBackup(fs, dir)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -62,12 +65,15 @@ func Restore(ctx context.Context, fs vfs.FS, dir string, to Target, progress Pro
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	var r restorer
-	if r.store, err = store.Open(store.Options{FS: to.FS, Dir: to.Dir, Log: slog.Default(), Failed: fail}); err != nil {
+	if err := restoreSnapshot(ctx, fs, dir, *snap, to); err != nil {
+		return Restored{}, err
+	}
+	r := restorer{last: snap.Last()}
+	if r.store, err = store.Open(store.Options{FS: to.FS, Dir: to.Dir, Log: slog.Default(), Failed: fail, Archive: to.Archive, Context: ctx}); err != nil {
 		return Restored{}, err
 	}
 	var restored Restored
-	if err = m.walk(ctx, fs, dir, progress, r.add); err == nil {
+	if err = m.walk(ctx, fs, dir, snap, progress, r.add); err == nil {
 		restored, err = r.finish(to)
 	}
 	if err := errors.Join(err, r.store.Close()); err != nil {

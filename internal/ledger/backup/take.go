@@ -54,13 +54,12 @@ func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, progr
 		return Taken{}, err
 	}
 	for checkpoint := uint64(checkpointBytes); ; {
-		if err := t.fetchFromAny(ctx); err != nil {
+		if err := t.fromAny(ctx, t.fetch); err != nil {
 			return Taken{}, err
 		}
 		progress(t.manifest.Entries, goal)
 		if t.manifest.Entries >= goal {
-			t.Entries = t.manifest.Entries
-			err := errors.Join(t.manifest.write(fs, dir), t.takeUnconfirmed(ctx))
+			err := t.finish(ctx)
 			return t.Taken, err
 		}
 		if t.AddedBytes >= checkpoint {
@@ -72,6 +71,16 @@ func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, progr
 	}
 }
 
+// finish also gives up the entries that the source has packed.
+func (t *taker) finish(ctx context.Context) error {
+	err := t.manifest.write(t.fs, t.dir)
+	if err == nil && t.Complete && t.packed[t.From] > t.snapshot.Index {
+		err = t.fromAny(ctx, t.takeSnapshot)
+	}
+	t.Entries = t.manifest.Entries
+	return errors.Join(err, t.takeUnconfirmed(ctx))
+}
+
 type taker struct {
 	Taken
 	client   *ledger.Client
@@ -79,11 +88,16 @@ type taker struct {
 	dir      string
 	log      *disklog.Log
 	manifest manifest
+	snapshot *store.Snapshot
 	last     entry.Position // of the log
 	// sources are the replicas that have data.
 	sources []string
+	// packed has the last entry that each had packed.
+	packed map[string]uint64
 	// unchecked is the backup's last entry, until the ledger has shown that it has the same.
 	unchecked *raftpb.Entry
+	// uncheckedSnapshot is set instead if the backup ends with its snapshot.
+	uncheckedSnapshot bool
 }
 
 // chooseSource spares the leader if it can, and returns the index to reach.
@@ -110,12 +124,12 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	if front.Applied == 0 {
 		return 0, errors.New("no replica that answers has any data")
 	}
-	t.From = front.Name
+	t.From, t.packed = front.Name, map[string]uint64{}
 	for _, m := range members {
 		if m.Applied == 0 || front.History.Replaces(m.History) {
 			continue
 		}
-		t.sources = append(t.sources, m.Name)
+		t.sources, t.packed[m.Name] = append(t.sources, m.Name), m.Packed
 		if t.Complete && m.Up && !m.Recovering && !m.Learner && m.Problem == "" && m.Name != status.Leader && m.Lag < 1000 {
 			t.From = m.Name
 		}
@@ -127,10 +141,10 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 func (t *taker) open() error {
 	empty, err := vacant(t.fs, t.dir)
 	if empty && err == nil {
-		err = (&manifest{Version: manifestVersion}).write(t.fs, t.dir)
+		err = new(manifest).write(t.fs, t.dir)
 	}
 	if err == nil {
-		t.manifest, err = readManifest(t.fs, t.dir)
+		t.manifest, t.snapshot, err = readBackup(t.fs, t.dir)
 	}
 	if err == nil {
 		err = disklog.MakeDir(t.fs, t.fs.PathJoin(t.dir, logDir))
@@ -138,18 +152,19 @@ func (t *taker) open() error {
 	if err != nil {
 		return err
 	}
-	from := disklog.Start
-	if t.manifest.Entries > 0 {
+	from := t.snapshot.Start
+	if t.last = t.snapshot.Last(); t.manifest.Entries > t.snapshot.Index {
 		from = t.manifest.last()
 		if _, err := t.log.Entry(t.manifest.Entries, from); err != nil {
 			return fmt.Errorf("the backup's last entry cannot be read, so begin a new backup in an empty folder: %w", err)
 		}
 	}
-	_, err = t.log.Replay(from, func(e *raftpb.Entry, _ uint64, at disklog.Place) error {
+	_, err = t.log.Replay(from, t.last, func(e *raftpb.Entry, _ uint64, at disklog.Place) error {
 		t.unchecked = e
 		t.reached(e, at)
 		return nil
 	})
+	t.uncheckedSnapshot = t.unchecked == nil && t.snapshot.Index > 0
 	if _, damaged := errors.AsType[*disklog.GapError](err); damaged {
 		return t.log.SetAside() // it is past the manifest, and is fetched again
 	}
@@ -163,12 +178,12 @@ func (t *taker) reached(e *raftpb.Entry, at disklog.Place) {
 
 var errAnotherLedger = errors.New("this backup is of another ledger, or of this one before a restore or a force: begin a new one in an empty folder")
 
-var errNotFetched = errors.New("cannot fetch entry")
+var errNotFetched = errors.New("cannot fetch")
 
-// fetchFromAny turns to the next replica when one has a damaged entry, or stops answering.
-func (t *taker) fetchFromAny(ctx context.Context) (failures error) {
+// fromAny turns to the next replica when one has a damaged entry, or stops answering.
+func (t *taker) fromAny(ctx context.Context, fetch func(context.Context) error) (failures error) {
 	for range t.sources {
-		err := t.fetch(ctx)
+		err := fetch(ctx)
 		if !errors.Is(err, errNotFetched) || ctx.Err() != nil {
 			return err
 		}
@@ -179,25 +194,28 @@ func (t *taker) fetchFromAny(ctx context.Context) (failures error) {
 }
 
 // fetch copies one run of entries, and waits a little if there were none.
-func (t *taker) fetch(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (t *taker) fetch(whole context.Context) error {
+	ctx, cancel := context.WithTimeout(whole, callTimeout)
 	defer cancel()
 	next := t.manifest.Entries + 1
 	if t.unchecked != nil {
 		next--
 	}
 	run, err := t.client.Entries(ctx, t.From, next)
-	for err == nil && len(run.Frames) == 0 && t.sameCluster(run.Cluster) {
+	for err == nil && run.Applied < next && t.sameCluster(run.Cluster) {
 		time.Sleep(lagPause)
 		run, err = t.client.Entries(ctx, t.From, next)
 	}
 	if err != nil {
-		return fmt.Errorf("%w %d from %s: %w", errNotFetched, next, t.From, err)
+		return fmt.Errorf("%w entry %d from %s: %w", errNotFetched, next, t.From, err)
 	}
 	if !t.sameCluster(run.Cluster) {
 		return errAnotherLedger
 	}
 	t.manifest.Cluster = run.Cluster
+	if len(run.Frames) == 0 || t.uncheckedSnapshot {
+		return t.takeSnapshot(whole)
+	}
 	entries, err := readFrames(run.Frames)
 	for i := 0; i < len(entries) && err == nil; i++ {
 		err = t.add(entries[i])

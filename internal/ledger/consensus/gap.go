@@ -44,8 +44,8 @@ func (n *Node) tickGap() {
 func (n *Node) hearFetch(p *peer, m Message) {
 	from, to := m.raft.GetCommit(), entry.Position{Term: m.raft.GetLogTerm(), Index: m.raft.GetIndex()}
 	var entries []*raftpb.Entry
-	switch {
-	case from == 0 || from > to.Index:
+	switch first, _ := n.cfg.Log.FirstIndex(); { // it never fails
+	case from < first || from > to.Index: // what is packed comes back as a snapshot
 	case n.holds(to):
 		for next, size := from, 0; next <= to.Index && size < maxFetchBytes; next++ {
 			read, err := n.cfg.Log.Entries(next, next+1, 0)

@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/ledger/entry"
 )
 
-// storage presents a Log to Raft. The log is the ledger's only copy of the
-// verdicts, so it is never trimmed and there are no snapshots.
+// storage presents a Log to Raft.
 type storage struct {
 	Log
 	node *Node
@@ -28,12 +26,6 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 		}
 	}
 	return &raftpb.HardState{Term: new(n.state.Term), Vote: new(n.state.Vote), Commit: new(n.commit)}, conf, nil
-}
-
-func (storage) FirstIndex() (uint64, error) { return 1, nil }
-
-func (storage) Snapshot() (*raftpb.Snapshot, error) {
-	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }
 
 // raftLogger puts the library's account of each vote at debug level. What the

@@ -34,10 +34,12 @@ const phantom = 1
 // ErrNotLeader means that the request must go to another replica, or be made again later.
 var ErrNotLeader = errors.New("this replica is not the leader")
 
-// A Log is the written part of the Raft log, as in raft.Storage. It starts at index 1.
+// A Log is the written part of the Raft log, as in raft.Storage. Applied entries may leave it at
+// any time, but it still knows their terms.
 type Log interface {
 	Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error)
 	Term(index uint64) (uint64, error)
+	FirstIndex() (uint64, error)
 	LastIndex() (uint64, error)
 }
 
@@ -64,6 +66,8 @@ type Config struct {
 	Remembered entry.View
 	// Gap is set if the log ends at damage.
 	Gap Gap
+	// Resume is set if the last run, in this process, ended with that write.
+	Resume *Install
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -95,13 +99,14 @@ type Node struct {
 	rollIndex uint64     // of the last entry that proposed one
 	peers     map[uint64]*peer
 
-	ticks     int
-	applied   uint64
-	appliedAt int  // the last tick at which nothing committed was left waiting, or some was applied
-	emptied   bool // it started without its log, and has yet to catch up
-	gap       *gap
-	recovery  recovery
-	election  election
+	ticks      int
+	applied    uint64
+	appliedAt  int  // the last tick at which nothing committed was left waiting, or some was applied
+	emptied    bool // it started without its log, and has yet to catch up
+	installing bool // the run is over but for its writes
+	gap        *gap
+	recovery   recovery
+	election   election
 
 	roundTripTicks int
 	heirs          []string
@@ -148,6 +153,7 @@ func New(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.recovery.settled = cfg.skipRecovery
+	n.resume(cfg.Resume)
 	n.beginRound()
 	return n, nil
 }
@@ -172,6 +178,9 @@ func (n *Node) readLog() (err error) {
 // Tick moves the node's time on by TickEvery. Ticks that a starved process
 // misses are to be dropped, so that its own pause does not look like the leader's.
 func (n *Node) Tick() {
+	if n.installing {
+		return
+	}
 	if n.ticks++; n.applied >= n.commit {
 		n.appliedAt = n.ticks
 	}

@@ -155,7 +155,7 @@ func (s *sim) flip(m *machine) {
 	s.crash(m)
 	d := m.disk
 	index := uint64(len(d.entries) - s.rand.IntN(min(len(d.entries), 1<<s.rand.IntN(9))+1))
-	if index == 0 || slices.ContainsFunc(s.machines, func(other *machine) bool {
+	if index <= d.packed || slices.ContainsFunc(s.machines, func(other *machine) bool {
 		return other.forgetful || slices.Contains(other.disk.damaged, index)
 	}) {
 		return
@@ -332,8 +332,8 @@ func (s *sim) grow(leader *machine) {
 
 // operate plays a seed's faults and operations under load, and ends them. Service must then
 // return with no more than what the replicas' messages ask for.
-func operate(seed uint64, founders, spares int, without safeguard) *sim {
-	s := newSim(seed, founders, spares, Config{skipConflicts: without == conflictCheck})
+func operate(seed uint64, founders, spares int, without safeguard, options ...func(*sim)) *sim {
+	s := newSim(seed, founders, spares, Config{skipConflicts: without == conflictCheck}, options...)
 	s.without, s.keepDisks = without, true
 	s.loss, s.lateness = 0.1*s.rand.Float64()*s.rand.Float64(), 0.2*s.rand.Float64()
 	gap := 10 + s.rand.IntN(30)

@@ -98,8 +98,8 @@ func (s *sim) changeRoll(leader *machine) {
 }
 
 // simulate plays a seed's faults under load, ends them, and expects service to return unaided.
-func simulate(seed uint64, founders, spares int, rules Config) *sim {
-	s := newSim(seed, founders, spares, rules)
+func simulate(seed uint64, founders, spares int, rules Config, options ...func(*sim)) *sim {
+	s := newSim(seed, founders, spares, rules, options...)
 	s.loss, s.lateness = 0.2*s.rand.Float64()*s.rand.Float64(), 0.3*s.rand.Float64()
 	gap := 2 + s.rand.IntN(20)
 	for range 800 {

@@ -233,7 +233,7 @@ func TestSoleVoterServesNoStaleReadAfterARestart(t *testing.T) {
 		if len(m[0].writes) > 0 {
 			w := m[0].writes[0]
 			m[0].writes = m[0].writes[1:]
-			m[0].write(w)
+			s.write(m[0], w)
 			s.on(m[0], func(n *Node) { n.Done(w.Receipt) })
 		}
 		s.read(m[0])

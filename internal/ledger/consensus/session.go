@@ -43,7 +43,7 @@ func (n *Node) fresh() uint64 { return n.cfg.Rand.Uint64() | 1 }
 // Receive takes a message from the named replica.
 func (n *Node) Receive(from string, m Message) {
 	p := n.peer(from)
-	if from == n.cfg.Name || n.recovery.diverged || !n.sameCluster(p, &m) {
+	if from == n.cfg.Name || n.recovery.diverged || n.installing || !n.sameCluster(p, &m) {
 		return
 	}
 	p.silentAt = n.ticks + greetTicks + 2
@@ -153,6 +153,8 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 			}
 		}
 		n.step(m.raft)
+	case raftpb.MsgSnap:
+		n.hearOffer(p, m.raft)
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		n.hearCandidate(m.raft)
 	case raftpb.MsgVoteResp:

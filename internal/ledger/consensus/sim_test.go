@@ -18,14 +18,17 @@ type disk struct {
 	state   State
 	entries []*raftpb.Entry
 	commit  uint64
+	packed  uint64 // the last entry that has left the log
 	// beyond is the log from its first damaged entry on, and damaged has the indexes of all such.
 	beyond  []*raftpb.Entry
 	damaged []uint64
 }
 
 func (d *disk) clone() *disk {
-	return &disk{d.state, slices.Clone(d.entries), d.commit, slices.Clone(d.beyond), slices.Clone(d.damaged)}
+	return &disk{d.state, slices.Clone(d.entries), d.commit, d.packed, slices.Clone(d.beyond), slices.Clone(d.damaged)}
 }
+
+func (d *disk) FirstIndex() (uint64, error) { return d.packed + 1, nil }
 
 func (d *disk) LastIndex() (uint64, error) { return uint64(len(d.entries)), nil }
 
@@ -41,13 +44,19 @@ func (d *disk) Term(index uint64) (uint64, error) {
 
 // Entries returns few at a time, so that catching up takes long enough to be interrupted.
 func (d *disk) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
+	if lo <= d.packed {
+		return nil, raft.ErrCompacted
+	}
 	return slices.Clone(d.entries[lo-1 : min(hi-1, lo+7)]), nil
 }
 
-func (m *machine) write(w Write) {
+func (s *sim) write(m *machine, w Write) {
 	d := m.disk
 	if d.state, m.view = w.State, w.View; w.Abandon {
 		d.beyond, d.damaged, m.forgetful = nil, nil, true
+	}
+	if w.Install != nil {
+		s.install(m, w.Install.Snapshot.(snapshot))
 	}
 	if len(w.Entries) > 0 {
 		d.entries = append(slices.Clip(d.entries[:w.Entries[0].GetIndex()-1]), w.Entries...)
@@ -56,14 +65,16 @@ func (m *machine) write(w Write) {
 }
 
 type machine struct {
-	name    string
-	disk    *disk
-	old     *disk      // a copy from some earlier moment
-	node    *Node      // nil while it is down
-	view    entry.View // kept with its credentials
-	checked uint64     // how much of its log is known to be the ledger's
-	writes  []Write
-	applies []Apply
+	name     string
+	disk     *disk
+	old      *disk      // a copy from some earlier moment
+	node     *Node      // nil while it is down
+	view     entry.View // kept with its credentials
+	checked  uint64     // how much of its log is known to be the ledger's
+	writes   []Write
+	applies  []Apply
+	transfer *transfer
+	resume   *Install
 	// forgetful is set from the loss of a disk until the replica has caught up.
 	forgetful bool
 	frozen    bool
@@ -89,6 +100,8 @@ type sim struct {
 	delivered int
 
 	loss, lateness float64
+	// packEvery, if set, is about how many steps a replica takes to trim its log.
+	packEvery int
 	// blocked, if set, holds back packets until it lets them go, or they are lost.
 	blocked func(from, to string, m Message) bool
 
@@ -102,8 +115,11 @@ type sim struct {
 	operations
 }
 
-func newSim(seed uint64, founders, spares int, rules Config) *sim {
+func newSim(seed uint64, founders, spares int, rules Config, options ...func(*sim)) *sim {
 	s := &sim{rand: rand.New(rand.NewPCG(seed, 1)), rules: rules, leaders: map[uint64]string{}}
+	for _, option := range options {
+		option(s)
+	}
 	for i := range founders + spares {
 		m := &machine{name: string(rune('a' + i)), disk: &disk{}, old: &disk{}}
 		if s.machines = append(s.machines, m); i < founders {
@@ -126,7 +142,7 @@ func (s *sim) violate(format string, v ...any) {
 
 func (s *sim) start(m *machine) {
 	cfg := s.rules
-	m.checked = 0
+	m.checked, cfg.Resume, m.resume = 0, m.resume, nil
 	cfg.Name, cfg.Log, cfg.State, cfg.Applied = m.name, m.disk, m.disk.state, m.disk.commit
 	cfg.Rand, cfg.Logger = rand.New(rand.NewPCG(s.rand.Uint64(), 2)), slog.New(slog.DiscardHandler)
 	if slices.Contains(s.founders, entry.Seat{Name: m.name}) {
@@ -152,7 +168,9 @@ func (s *sim) start(m *machine) {
 // crash loses all of the unfinished writes but a random few of the first.
 func (s *sim) crash(m *machine) {
 	for _, w := range m.writes[:s.rand.IntN(len(m.writes)+1)] {
-		m.write(w)
+		if s.write(m, w); w.Install != nil {
+			break
+		}
 	}
 	m.node, m.writes, m.applies, m.frozen = nil, nil, nil, false
 }
@@ -191,6 +209,9 @@ func (s *sim) on(m *machine, f func(*Node)) {
 		if need := s.reads[binary.BigEndian.Uint64(read.RequestCtx)]; read.Index < need.Index && s.current(m) && !s.history.Replaces(need.History()) {
 			s.violate("stale read: %s was given index %d after %d was applied", m.name, read.Index, need.Index)
 		}
+	}
+	if out.Offer != nil && m.transfer == nil {
+		m.transfer = &transfer{offer: out.Offer, to: m.node, slowness: 1 << s.rand.IntN(6)}
 	}
 	status := m.node.Status()
 	if out.Repair != nil {
@@ -245,7 +266,12 @@ func (s *sim) work(m *machine) {
 	for len(m.writes) > 0 && !m.frozen && s.now%max(m.slowness, 1) == 0 && s.rand.Float64() >= s.lateness {
 		w := m.writes[0]
 		m.writes = m.writes[1:]
-		m.write(w)
+		if s.write(m, w); w.Install != nil {
+			m.writes, m.resume = nil, w.Install
+			s.crash(m)
+			s.start(m)
+			return
+		}
 		s.on(m, func(n *Node) { n.Done(w.Receipt) })
 	}
 	for len(m.applies) > 0 && !m.frozen && s.rand.Float64() >= s.lateness {
@@ -291,7 +317,9 @@ func end(log []*raftpb.Entry) entry.Position {
 }
 
 func (s *sim) step() {
-	s.now++
+	if s.now++; s.packEvery > 0 {
+		s.pack()
+	}
 	for _, m := range s.machines {
 		s.on(m, (*Node).Tick)
 	}

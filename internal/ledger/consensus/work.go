@@ -18,6 +18,8 @@ type Write struct {
 	Entries []*raftpb.Entry
 	// Commit is the highest index known to be committed.
 	Commit uint64
+	// Install, if set, replaces the log once the state is written. Later writes are to be dropped, and the node started again.
+	Install *Install
 	Receipt
 }
 
@@ -43,6 +45,8 @@ type Output struct {
 	Reads []raft.ReadState
 	// Repair fills Config.Gap. Once it is written, the node is to be started again.
 	Repair []*raftpb.Entry
+	// Offer names a replica whose snapshot is to be fetched, and passed to Install.
+	Offer *Offer
 }
 
 // Done reports finished work.
@@ -98,11 +102,13 @@ func (n *Node) drain() {
 		}
 		n.out.Reads = append(n.out.Reads, ready.ReadStates...)
 		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
+			switch {
+			case m.GetTo() == raft.LocalAppendThread:
 				n.write(m)
-			case raft.LocalApplyThread:
+			case m.GetTo() == raft.LocalApplyThread:
 				n.apply(m)
+			case m.GetType() == raftpb.MsgSnap:
+				n.offer(m)
 			default:
 				n.sendRaft(m)
 			}

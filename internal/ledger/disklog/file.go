@@ -3,9 +3,12 @@ package disklog
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const syncBytes = 512 << 10
 
 // WriteFile replaces a file durably, all or nothing.
 func WriteFile(fs vfs.FS, path string, content []byte) error {
@@ -13,7 +16,13 @@ func WriteFile(fs vfs.FS, path string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	// A large file that is synced all at once would hold up the log's syncs.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
+	for chunk := range slices.Chunk(content, syncBytes) {
+		if err == nil {
+			_, err = file.Write(chunk)
+		}
+	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

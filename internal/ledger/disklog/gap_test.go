@@ -27,7 +27,7 @@ func written(t *testing.T) (l *Log, entries []*raftpb.Entry, places []Place) {
 
 func findGap(t *testing.T, l *Log) *GapError {
 	t.Helper()
-	_, err := Open(l.fs, l.dir, 0).Replay(Start, func(*raftpb.Entry, uint64, Place) error { return nil })
+	_, err := Open(l.fs, l.dir, 0).Replay(Start, entry.Position{}, func(*raftpb.Entry, uint64, Place) error { return nil })
 	gap, damaged := errors.AsType[*GapError](err)
 	require.True(t, damaged || err == nil, err)
 	return gap

@@ -1,5 +1,5 @@
 // Package disklog keeps Raft entries in append-only segment files. They are
-// the only copy of each verdict's body, which is so written to disk once.
+// the only copy of each verdict's body until that is packed.
 //
 // Nothing is overwritten: an entry replaces, by coming later, those at and
 // after its index. Each opening starts a new segment, whose header says where

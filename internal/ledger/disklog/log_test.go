@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
 )
 
 func numbered(index uint64, data []byte) *raftpb.Entry {
@@ -20,7 +22,7 @@ func reopen(t *testing.T, fs vfs.FS) (*Log, [][]byte) {
 	t.Helper()
 	require.NoError(t, MakeDir(fs, "/log"))
 	l, seen := Open(fs, "/log", 20_000), [][]byte{}
-	_, err := l.Replay(Start, func(e *raftpb.Entry, _ uint64, _ Place) error {
+	_, err := l.Replay(Start, entry.Position{}, func(e *raftpb.Entry, _ uint64, _ Place) error {
 		require.EqualValues(t, len(seen)+1, e.GetIndex())
 		seen = append(seen, e.GetData())
 		return nil

@@ -41,8 +41,8 @@ func (l *Log) Scan(from Place, visit Visitor) (end Place, err error) {
 
 // Replay is Scan, and makes the log ready to be appended to where that ended. It returns
 // the size of a last write that was cut short. Any other damage is returned as a *GapError.
-func (l *Log) Replay(from Place, visit Visitor) (dropped int64, err error) {
-	var last entry.Position
+// last is the entry before from, which matters only if the first frame is bad.
+func (l *Log) Replay(from Place, last entry.Position, visit Visitor) (dropped int64, err error) {
 	l.end, err = l.Scan(from, func(e *raftpb.Entry, commit uint64, at Place) error {
 		last = entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 		return visit(e, commit, at)

@@ -158,6 +158,8 @@ type Member struct {
 	History History `json:"history"`
 	Term    uint64  `json:"term"`
 	Applied uint64  `json:"applied"`
+	// Packed is the last entry that has left its log.
+	Packed uint64 `json:"packed,omitzero"`
 	// Lag is how many log entries it is behind the most advanced replica.
 	Lag       uint64 `json:"lag"`
 	Verdicts  uint64 `json:"verdicts"`

@@ -2,6 +2,7 @@ package ledgertest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/ledger/clock"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/replica"
 	"regioncheck/internal/pki/identity"
 )
@@ -34,6 +36,9 @@ type Node struct {
 	Credentials *vfs.MemFS
 	// Fault, if set, is asked about each operation on the disk.
 	Fault atomic.Pointer[errorfs.InjectorFunc]
+	// Window and Archive are as for a replica, and may be set while the node is stopped.
+	Window  uint64
+	Archive pack.Archive
 
 	tb       testing.TB
 	identity *identity.Identity
@@ -72,7 +77,8 @@ func (n *Node) Start() {
 	}))
 	r, err := replica.Start(replica.Config{
 		Identity: n.identity, Dir: Dir, Listen: "127.0.0.1:0", Members: n.founders, Founder: n.founder, Log: n.logger,
-		FS: faulty, Credentials: "/", CredentialsFS: n.Credentials, SegmentSize: segmentSize,
+		FS: faulty, Credentials: "/", CredentialsFS: n.Credentials, SegmentSize: uint32(min(segmentSize, cmp.Or(n.Window/4, segmentSize))),
+		Window: n.Window, Archive: n.Archive, ScrubEvery: 50 * time.Millisecond,
 		Clock: func() (wall, monotonic time.Duration) {
 			wall, monotonic = clock.System()
 			return wall + time.Duration(n.step.Load()), monotonic

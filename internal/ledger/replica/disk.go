@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,6 +20,9 @@ func (e *engine) writeLoop() error {
 	pace := rate.NewLimiter(catchUpRate, catchUpRate/4)
 	for writes := e.writes.takeAll(e.ctx); writes != nil; writes = e.writes.takeAll(e.ctx) {
 		began := time.Now()
+		if i := slices.IndexFunc(writes, func(w consensus.Write) bool { return w.Install != nil }); i >= 0 {
+			writes = writes[:i+1]
+		}
 		if view := writes[len(writes)-1].View; !view.Same(e.view) {
 			if err := e.saveView(view); err != nil {
 				return fmt.Errorf("note the ledger's members: %w", err)
@@ -27,6 +31,9 @@ func (e *engine) writeLoop() error {
 		}
 		if err := e.store.Write(writes); err != nil {
 			return fmt.Errorf("write the log: %w", err)
+		}
+		if install := writes[len(writes)-1].Install; install != nil {
+			return e.install(install)
 		}
 		var written, copied int
 		for _, w := range writes {

@@ -14,6 +14,7 @@ import (
 	"regioncheck/internal/base/gather"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
@@ -36,6 +37,7 @@ type engine struct {
 	applies queue[consensus.Apply]
 	applied chan struct{} // wakes a writer that waits for the applier
 	damage  damage
+	packing packing
 	saves   *gather.Gatherer[saves, []entry.Result]
 	// preference is the catalog's entry for the preferred leader, with the catalog's revision when it was read.
 	preference atomic.Pointer[entry.Entry]
@@ -60,11 +62,17 @@ func newEngine(r *Replica) (*engine, error) {
 		writes:    newQueue[consensus.Write](), applies: newQueue[consensus.Apply](),
 	}
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)
+	e.packing.offers, e.packing.repairs = make(chan *consensus.Offer, 1), make(chan *pack.Info, 1)
+	resume := r.resume
+	r.resume = nil
 	e.saves = e.newGatherer()
 	began := time.Now()
 	var err error
 	if e.view, err = r.loadView(); err == nil {
-		e.store, err = store.Open(store.Options{FS: r.cfg.FS, Dir: r.cfg.Dir, Log: r.cfg.Log, SegmentSize: r.cfg.SegmentSize, Failed: e.fail})
+		e.store, err = store.Open(store.Options{
+			FS: r.cfg.FS, Dir: r.cfg.Dir, Log: r.cfg.Log, SegmentSize: r.cfg.SegmentSize, Failed: e.fail,
+			Window: r.cfg.Window, Archive: r.cfg.Archive, Context: e.ctx,
+		})
 	}
 	if err != nil {
 		e.fail(err)
@@ -78,6 +86,7 @@ func newEngine(r *Replica) (*engine, error) {
 	cfg := consensus.Config{
 		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: mendingLog{e.store, e}, State: e.store.State(),
 		Applied: applied.Index, Roll: applied.Roll, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
+		Resume: resume,
 	}
 	if gap := e.store.Gap(); gap != nil {
 		cfg.Gap = gap
@@ -113,6 +122,9 @@ func (e *engine) run() (err error) {
 	e.users.Go(func() { e.fail(e.writeLoop()) })
 	e.users.Go(func() { e.fail(e.applyLoop()) })
 	e.users.Go(func() { e.fail(e.watchSpace()) })
+	e.users.Go(e.packLoop)
+	e.users.Go(e.archiveLoop)
+	e.users.Go(e.scrubLoop)
 	e.status = e.node.Status()
 	e.publish(e.status)
 	ticker := time.NewTicker(consensus.TickEvery)
@@ -153,6 +165,9 @@ func (e *engine) dispatch(out consensus.Output) error {
 	e.writes.push(out.Writes)
 	e.applies.push(out.Applies)
 	e.reads.confirmed(out.Reads)
+	if out.Offer != nil {
+		offer(e.packing.offers, out.Offer)
+	}
 	if out.Repair != nil {
 		return cmp.Or(e.store.Gap().Fill(out.Repair), errRepaired)
 	}

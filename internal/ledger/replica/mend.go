@@ -14,6 +14,7 @@ import (
 
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
 )
@@ -43,10 +44,19 @@ func (d *damage) problem() string {
 	return d.unmended.Error()
 }
 
-// failed stops the engine if a read of the store failed.
+func (d *damage) forget() {
+	d.mending.Lock()
+	defer d.mending.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unmended = nil
+}
+
+// failed stops the engine if a read of the log or the index failed.
 func (e *engine) failed(err error) error {
-	if err == nil {
-		return nil
+	if _, ofPack := errors.AsType[*pack.Error](err); ofPack || err == nil || errors.Is(err, raft.ErrCompacted) {
+		e.noteLoss(err)
+		return err
 	}
 	e.fail(fmt.Errorf("read the data folder: %w", err))
 	return errStopped
@@ -73,6 +83,9 @@ func (e *engine) mending(read func() error) error {
 // mend replaces a damaged entry with a peer's copy. The caller holds e.damage.mending.
 func (e *engine) mend(damaged store.DamagedError) error {
 	d := &e.damage
+	if damaged.Index <= e.store.Snapshot().Index {
+		return nil
+	}
 	if errors.Is(d.unmended, damaged) && time.Since(d.triedAt) < mendPause {
 		return d.unmended
 	}
@@ -143,7 +156,7 @@ func (e *engine) entries(_ *call, request []byte) ([]byte, error) {
 	run := rpc.Entries{Cluster: e.currentStatus().Cluster, Applied: e.store.Applied().Index}
 	if from <= run.Applied {
 		entries, err := e.readEntries(from, run.Applied+1, entriesBytes)
-		if err != nil {
+		if err != nil && !errors.Is(err, raft.ErrCompacted) {
 			return nil, err
 		}
 		for _, applied := range entries {

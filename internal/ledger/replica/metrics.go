@@ -16,6 +16,7 @@ type metrics struct {
 	elections, failures, damaged prometheus.Counter
 	epochs, moves                prometheus.Counter
 	syncs, commits               prometheus.Histogram
+	chores                       *prometheus.CounterVec
 }
 
 func newMetrics(r *Replica) *metrics {
@@ -44,15 +45,27 @@ func newMetrics(r *Replica) *metrics {
 	gauge("term", "Elections since the founding, or the last restore or force.", func() float64 { return float64(entry.Elections(r.currentStatus().Term)) })
 	gauge("applied_index", "The last applied entry of the log.", func() float64 { return float64(r.member().Applied) })
 	gauge("verdicts", "Verdicts stored.", func() float64 { return float64(r.member().Verdicts) })
-	gauge("disk_bytes", "Size of the log and the index.", func() float64 { return float64(r.member().DiskBytes) })
+	gauge("disk_bytes", "Size of the log, the index and the packs on disk.", func() float64 { return float64(r.member().DiskBytes) })
 	gauge("clock_offset_seconds", "This machine's wall clock less the ledger's time.", func() float64 {
 		now := r.clock.Read()
 		return (now.Wall - now.Ledger).Seconds()
 	})
+	count := func(name, help string, of func(*engine) int) {
+		gauge(name, help, func() (value float64) {
+			_ = r.use(func(e *engine) { value = float64(of(e)) }) // with no engine it is not known
+			return value
+		})
+	}
+	count("packs", "Packs of old verdicts.", func(e *engine) int { return len(e.store.Snapshot().Packs) })
+	count("archived_packs", "Packs that have left the disk for the archive.", func(e *engine) int { return e.store.Snapshot().Archived })
+	count("lost_packs", "Packs that were found missing or altered, and are not repaired.", (*engine).lostPacks)
 	saves := with.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "saves_total", Help: "Proposals answered, by result.",
 	}, []string{"result"})
 	return &metrics{
+		chores: with.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "storage_failures_total", Help: "Failed tries to pack, archive, scrub, or catch up from a snapshot.",
+		}, []string{"work"}),
 		first: saves.WithLabelValues("first"), repeated: saves.WithLabelValues("repeated"), expired: saves.WithLabelValues("expired"),
 		elections: counter("elections_won_total", "Times that this replica became the leader."),
 		epochs:    counter("epochs_started_total", "Epochs that this replica started. Each expires every open challenge."),

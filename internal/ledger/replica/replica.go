@@ -24,6 +24,7 @@ import (
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/store"
@@ -53,11 +54,16 @@ type Config struct {
 	Log     *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+	// Window is how many bytes of the log are kept unpacked, or 0 for the default.
+	Window uint64
+	// Archive, if set, takes the packs off the disk.
+	Archive pack.Archive
 
 	// The rest is for tests, and may be zero.
 	FS, CredentialsFS vfs.FS
 	Clock             clock.Source
 	SegmentSize       uint32
+	ScrubEvery        time.Duration
 }
 
 // A Replica is a running server. It outlives its disk: after a disk error it
@@ -71,7 +77,9 @@ type Replica struct {
 	peers    peers
 	measured measurements
 	metrics  *metrics
-	free     atomic.Uint64 // bytes on the disk
+	free     atomic.Uint64             // bytes on the disk
+	servedAt atomic.Pointer[time.Time] // when its snapshot or a pack was last fetched
+	resume   *consensus.Install        // passes from one engine to the next
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -109,6 +117,7 @@ func Start(cfg Config) (*Replica, error) {
 	}
 	r.peers = peers{identity: cfg.Identity, hear: r.hear}
 	r.free.Store(reserve)
+	r.servedAt.Store(new(time.Time))
 	r.measured.beacons, r.measured.reports = map[string]timed[*rpc.Beacon]{}, map[uint64]timed[placement.Coordinator]{}
 	r.metrics = newMetrics(r)
 	r.ctx, r.stop = context.WithCancel(context.Background())
@@ -128,7 +137,7 @@ func (r *Replica) supervise() {
 		}
 		r.setEngine(nil, err)
 		r.publish(consensus.Status{Recovering: true, View: r.currentStatus().View})
-		if r.ctx.Err() == nil && !errors.Is(err, errRepaired) && err.Error() != reported {
+		if r.ctx.Err() == nil && !errors.Is(err, errRepaired) && !errors.Is(err, errInstalled) && err.Error() != reported {
 			reported = err.Error()
 			r.metrics.failures.Inc()
 			r.cfg.Log.Error("this replica takes no part until its data folder works again", "dir", r.cfg.Dir, "error", err)
@@ -136,7 +145,9 @@ func (r *Replica) supervise() {
 		if e != nil {
 			e.close()
 		}
-		_ = sleep.For(r.ctx, reopenPause)
+		if r.resume == nil {
+			_ = sleep.For(r.ctx, reopenPause)
+		}
 	}
 }
 
@@ -206,6 +217,7 @@ func (r *Replica) member() entry.Member {
 		applied := e.store.Applied()
 		m.History, m.Applied, m.Verdicts, m.DiskBytes = applied.History, applied.Index, applied.Verdicts, e.store.DiskBytes()
 		own, _ := ask(e, func() entry.Member { return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem()} }) // none if the engine has stopped
+		m.Packed = e.store.Snapshot().Index
 		m.Preferred = e.preferred() == m.Name
 		m.Waiting, m.Problem = own.Waiting, cmp.Or(own.Problem, e.damage.problem())
 	})

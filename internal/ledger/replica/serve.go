@@ -70,6 +70,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindForce:        (*engine).force,
 		rpc.KindEntries:      (*engine).entries,
 		rpc.KindEntriesAfter: (*engine).entriesAfter,
+		rpc.KindChunk:        (*engine).chunk,
 		rpc.KindPrefer:       (*engine).prefer,
 		rpc.KindApplied:      (*engine).appliedIndex,
 	},

@@ -74,18 +74,18 @@ func (e *engine) save(_ *call, request []byte) ([]byte, error) {
 	return rpc.EncodeResults(results), nil
 }
 
-// earlier returns a verdict that is known to exist.
+// earlier returns a verdict that is known to exist. If it is packed, the client is left to look it up.
 func (e *engine) earlier(id wire.ChallengeID) (entry.Saved, error) {
-	saved, found, err := e.lookUp(id)
+	saved, found, err := e.lookUp(e.store.FindInLog, id)
 	if err == nil && !found {
-		err = fmt.Errorf("the index has lost the verdict of challenge %s", id)
+		err = entry.ErrExpired
 	}
 	return saved, err
 }
 
-func (e *engine) lookUp(id wire.ChallengeID) (saved entry.Saved, found bool, err error) {
+func (e *engine) lookUp(find func(wire.ChallengeID) (entry.Saved, bool, error), id wire.ChallengeID) (saved entry.Saved, found bool, err error) {
 	err = e.mending(func() (err error) {
-		saved, found, err = e.store.Find(id)
+		saved, found, err = find(id)
 		return err
 	})
 	return saved, found, err
@@ -97,10 +97,10 @@ func (e *engine) find(_ *call, request []byte) ([]byte, error) {
 	}
 	id := wire.ChallengeID(request)
 	// A verdict that is there is final. Only its absence needs a majority's word.
-	saved, found, err := e.lookUp(id)
+	saved, found, err := e.lookUp(e.store.Find, id)
 	if err == nil && !found {
 		if err = e.linearize(); err == nil {
-			saved, found, err = e.lookUp(id)
+			saved, found, err = e.lookUp(e.store.Find, id)
 		}
 	}
 	var page entry.Page

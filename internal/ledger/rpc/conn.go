@@ -61,6 +61,7 @@ const (
 	KindReport       Kind = 32
 	KindPrefer       Kind = 33
 	KindScan         Kind = 40
+	KindChunk        Kind = 50
 )
 
 // Relayed is added to the kind of a coordinator's request that a follower is to pass on to the leader.

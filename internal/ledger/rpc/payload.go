@@ -265,7 +265,7 @@ type Entries struct {
 	Cluster uint64
 	// Applied is the replica's last applied index.
 	Applied uint64
-	// Frames are the entries as package disklog writes them.
+	// Frames are the entries as package disklog writes them. There are none if the first is packed.
 	Frames []byte
 }
 
@@ -279,4 +279,16 @@ func DecodeEntries(payload []byte) (Entries, error) {
 	r := codec.NewReader(payload)
 	e := Entries{Cluster: r.Uvarint(), Applied: r.Uvarint(), Frames: r.Rest()}
 	return e, r.Close()
+}
+
+// EncodeChunk returns the request of KindChunk, whose reply is the bytes of a snapshot or a pack from an offset on.
+func EncodeChunk(name string, offset uint64) []byte {
+	return codec.AppendUvarints(codec.AppendBytes(nil, name), offset)
+}
+
+// DecodeChunk reads what EncodeChunk wrote.
+func DecodeChunk(payload []byte) (name string, offset uint64, err error) {
+	r := codec.NewReader(payload)
+	name, offset = string(r.Bytes()), r.Uvarint()
+	return name, offset, r.Close()
 }

@@ -41,6 +41,8 @@ type applier struct {
 	pacedAt    time.Time
 	seen       map[wire.ChallengeID]struct{} // in the entry at hand
 	key, value []byte
+	// skipSaves is set to follow only the catalog.
+	skipSaves bool
 }
 
 // Apply applies the next entry, which must be written and committed. Its
@@ -108,6 +110,9 @@ func (s *Store) applyCommand(batch *pebble.Batch, next *Applied, e *raftpb.Entry
 	}
 	if command.Kind == entry.KindTxn {
 		return s.applyTxn(batch, next, command.Payload)
+	}
+	if s.applier.skipSaves {
+		return Outcome{}, nil
 	}
 	results, err := s.applySaves(batch, next, command.Payload)
 	return Outcome{Results: results}, err

@@ -12,8 +12,9 @@ import (
 // The index's tables, each named by the first byte of its keys.
 const (
 	tableApplied  = 'a' // nothing -> applied
+	tableTrimmed  = 'b' // nothing -> the index of the snapshot whose rows have been deleted
 	tableEpoch    = 'e' // log index at which an epoch starts -> nothing
-	tableID       = 'i' // challenge id -> the key in tableVerdict
+	tableID       = 'i' // challenge id -> the key in tableVerdict, or nothing if it is packed
 	tableKey      = 'k' // catalog key -> revision, and whether it is live
 	tableEntry    = 'l' // log index -> place and term
 	tableRevision = 'r' // revision, catalog key -> whether it is live, and the value
@@ -40,10 +41,13 @@ func verdictKey(b []byte, tenant string, seq uint64) []byte {
 	return appendNumber(codec.AppendBytes(append(b, tableVerdict), tenant), seq)
 }
 
+func spanKey(b []byte, tenant string, seq uint64) []byte {
+	return appendNumber(codec.AppendBytes(append(b, tableSubject), tenant), seq>>spanBits)
+}
+
 func subjectKey(b []byte, tenant, subject string, seq uint64) []byte {
 	hash := sha256.Sum256([]byte(subject))
-	b = appendNumber(codec.AppendBytes(append(b, tableSubject), tenant), seq>>spanBits)
-	return appendNumber(append(b, hash[:8]...), seq)
+	return appendNumber(append(spanKey(b, tenant, seq), hash[:8]...), seq)
 }
 
 func appendPlace(b []byte, at disklog.Place) []byte {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,35 +12,46 @@ import (
 
 // Latest is Read from the newest verdict back, without the query's times. Its After and Next are
 // numbers to read before, and zero means the end.
-func (s *Store) Latest(q entry.Query) (page entry.Page, err error) {
-	if q.After == 0 {
-		q.After = math.MaxUint64
-	}
-	err = s.scanVerdicts(q.Tenant, func(it *pebble.Iterator) (err error) {
-		r := reader{store: s, query: q, verdicts: it, page: entry.Page{Next: q.After}}
-		if q.Subject != "" {
-			err = scan(s.index, []byte{tableSubject}, []byte{tableSubject + 1}, r.readSubjectBack)
-		} else {
-			for valid := r.seekBefore(); err == nil && valid && r.hasRoom(); valid = it.Prev() {
-				err = r.take()
-			}
-		}
-		if page = r.page; err == nil {
-			page.More = r.seekBefore()
-		}
-		return err
+func (s *Store) Latest(q entry.Query) (entry.Page, error) {
+	var r reader
+	var packed *Snapshot
+	err := s.steadily(func(snap *Snapshot) error {
+		return s.scanVerdicts(q.Tenant, snap, func(it *pebble.Iterator) error {
+			r, packed = reader{store: s, query: q, verdicts: it, back: true, page: entry.Page{Next: cmp.Or(q.After, math.MaxUint64)}}, snap
+			return r.readBack(snap.heads[q.Tenant].seq + 1)
+		})
 	})
-	return page, err
+	if err == nil {
+		err = r.readPacks(packed)
+	}
+	return r.page, err
+}
+
+// readBack reads the index as far back as first.
+func (r *reader) readBack(first uint64) (err error) {
+	if r.query.Subject != "" {
+		err = scan(r.store.index, []byte{tableSubject}, []byte{tableSubject + 1}, func(subjects *pebble.Iterator) error {
+			return r.readSubjectBack(subjects, first)
+		})
+	} else {
+		for valid := r.seekBefore(); err == nil && valid && r.hasRoom(); valid = r.verdicts.Prev() {
+			err = r.take()
+		}
+	}
+	if err = errors.Join(err, r.verdicts.Error()); err == nil { // the next seek would clear it
+		r.page.More = r.seekBefore()
+	}
+	return err
 }
 
 func (r *reader) seekBefore() bool {
 	return r.verdicts.SeekLT(verdictKey(nil, r.query.Tenant, r.page.Next))
 }
 
-func (r *reader) readSubjectBack(subjects *pebble.Iterator) error {
+func (r *reader) readSubjectBack(subjects *pebble.Iterator, first uint64) error {
 	for spans := 0; spans < pageSpans && r.seekBefore(); spans++ {
 		from := lastNumber(r.verdicts.Key())
-		start := from &^ (1<<spanBits - 1)
+		start := max(from&^(1<<spanBits-1), first)
 		subjects.SetBounds(subjectKey(nil, r.query.Tenant, r.query.Subject, start), append(subjectKey(nil, r.query.Tenant, r.query.Subject, from), 0))
 		for subjects.Last(); subjects.Valid(); subjects.Prev() {
 			if !r.hasRoom() || !r.seek(lastNumber(subjects.Key())) {
@@ -51,7 +64,7 @@ func (r *reader) readSubjectBack(subjects *pebble.Iterator) error {
 		if err := subjects.Error(); err != nil {
 			return err // the next seek would clear it
 		}
-		r.page.Next = max(start, 1)
+		r.page.Next = start
 	}
 	return nil
 }

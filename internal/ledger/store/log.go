@@ -67,12 +67,18 @@ func (s *Store) LastIndex() (uint64, error) {
 	return s.tail.first + uint64(len(s.tail.entries)) - 1, nil
 }
 
-// Term returns the term of a written entry.
+// FirstIndex returns the index of the first entry that is not packed.
+func (s *Store) FirstIndex() (uint64, error) { return s.Snapshot().Index + 1, nil }
+
+// Term returns the term of a written entry, packed or not.
 func (s *Store) Term(index uint64) (uint64, error) {
 	if h := s.tail.get(index); h.entry != nil || index == 0 {
 		return h.entry.GetTerm(), nil
 	}
 	_, term, err := s.locate(index)
+	if snap := s.Snapshot(); index <= snap.Index {
+		return snap.Term(index), nil
+	}
 	return term, err
 }
 
@@ -89,8 +95,18 @@ func (s *Store) locate(index uint64) (at disklog.Place, term uint64, err error) 
 }
 
 // Entries returns the written entries from lo to before hi: at least one, and
-// no more than fit in maxSize.
-func (s *Store) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+// no more than fit in maxSize. If the first is packed, it returns raft.ErrCompacted.
+func (s *Store) Entries(lo, hi, maxSize uint64) (entries []*raftpb.Entry, err error) {
+	if lo > s.Snapshot().Index {
+		entries, err = s.entries(lo, hi, maxSize)
+	}
+	if lo <= s.Snapshot().Index {
+		return nil, raft.ErrCompacted
+	}
+	return entries, err
+}
+
+func (s *Store) entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	var size uint64
 	next := lo

@@ -1,6 +1,12 @@
 package store
 
-import "regioncheck/internal/ledger/entry"
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+
+	"regioncheck/internal/ledger/entry"
+)
 
 // Mark names a command at or past all that a read has shown. It is zero until one is applied after Open.
 func (s *Store) Mark() entry.Mark {
@@ -20,7 +26,11 @@ func (s *Store) Honours(m entry.Mark) (bool, error) {
 		return false, nil
 	}
 	entries, err := s.Entries(m.Index, m.Index+1, 0)
-	if err != nil {
+	if errors.Is(err, raft.ErrCompacted) {
+		// A ledger that was rolled back uses a term again only at later times.
+		run := s.Snapshot().run(m.Index)
+		return run.term == m.Term && run.leastMs <= m.TimeMs && m.TimeMs <= run.mostMs, nil
+	} else if err != nil {
 		return false, err
 	}
 	command, err := entry.DecodeCommand(entries[0].GetData())

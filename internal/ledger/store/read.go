@@ -17,7 +17,7 @@ const (
 	pageSpans = 4096
 )
 
-// Has reports whether the challenge has a verdict.
+// Has reports whether the challenge has a verdict. It may miss one that is packed and has expired.
 func (s *Store) Has(id wire.ChallengeID) (bool, error) {
 	if s.recent.lacks(id) {
 		return false, nil
@@ -25,11 +25,27 @@ func (s *Store) Has(id wire.ChallengeID) (bool, error) {
 	return get(s.index, idKey(make([]byte, 0, 1+len(id)), id), func([]byte) error { return nil })
 }
 
-// Find returns the challenge's verdict.
-func (s *Store) Find(id wire.ChallengeID) (saved entry.Saved, found bool, err error) {
-	_, err = get(s.index, idKey(nil, id), func(key []byte) (err error) {
-		found, err = get(s.index, key, func(value []byte) (err error) {
-			saved, _, err = s.verdict(key, value)
+// steadily runs a read of the index and the log until the snapshot has not changed under it.
+func (s *Store) steadily(read func(*Snapshot) error) error {
+	for {
+		snap := s.Snapshot()
+		if err := read(snap); s.Snapshot().Index == snap.Index {
+			return err
+		}
+	}
+}
+
+// FindInLog returns the challenge's verdict, unless that is packed.
+func (s *Store) FindInLog(id wire.ChallengeID) (saved entry.Saved, found bool, err error) {
+	err = s.steadily(func(snap *Snapshot) error {
+		found = false
+		_, err := get(s.index, idKey(nil, id), func(key []byte) (err error) {
+			if !snap.packed(key) {
+				found, err = get(s.index, key, func(value []byte) (err error) {
+					saved, _, err = s.verdict(key, value)
+					return err
+				})
+			}
 			return err
 		})
 		return err
@@ -38,53 +54,64 @@ func (s *Store) Find(id wire.ChallengeID) (saved entry.Saved, found bool, err er
 }
 
 // verdict reads from the log the verdict that a row of the verdict table points to.
-func (s *Store) verdict(key, value []byte) (saved entry.Saved, subject string, err error) {
+func (s *Store) verdict(key, value []byte) (saved entry.Saved, p entry.Proposal, err error) {
 	v, err := decodeRow(value)
 	if err != nil {
-		return saved, "", err
+		return saved, p, err
 	}
 	encoded := make([]byte, v.size)
 	if err := s.log.ReadAt(encoded, v.at); err != nil {
-		return saved, "", damaged(v.index, err)
+		return saved, p, damaged(v.index, err)
 	}
 	if disklog.Checksum(encoded) != v.sum {
-		return saved, "", DamagedError{v.index}
+		return saved, p, DamagedError{v.index}
 	}
-	p, _, err := entry.NextProposal(encoded)
-	return entry.Saved{ID: p.ID, Tenant: p.Tenant, Seq: lastNumber(key), TimeMs: v.timeMs, Chain: v.chain, Body: p.Body}, p.Subject, err
+	p, _, err = entry.NextProposal(encoded)
+	return entry.Saved{ID: p.ID, Tenant: p.Tenant, Seq: lastNumber(key), TimeMs: v.timeMs, Chain: v.chain, Body: p.Body}, p, err
 }
 
-func (s *Store) scanVerdicts(tenant string, use func(*pebble.Iterator) error) error {
-	return scan(s.index, verdictKey(nil, tenant, 0), verdictKey(nil, tenant, math.MaxUint64), use)
+// scanVerdicts gives use an iterator over a tenant's verdicts after the snapshot's.
+func (s *Store) scanVerdicts(tenant string, snap *Snapshot, use func(*pebble.Iterator) error) error {
+	return scan(s.index, verdictKey(nil, tenant, snap.heads[tenant].seq+1), verdictKey(nil, tenant, math.MaxUint64), use)
 }
 
 // Head returns the end of a tenant's chain.
 func (s *Store) Head(tenant string) (entry.Head, error) {
-	// The time is read first, so that no verdict after the head is earlier.
-	applied := s.Applied()
-	h := entry.Head{TimeMs: applied.TimeMs}
-	err := s.scanVerdicts(tenant, func(it *pebble.Iterator) error {
-		if !it.Last() {
-			return nil
-		}
-		v, err := decodeRow(it.Value())
-		if h.Seq, h.Chain = lastNumber(it.Key()), v.chain; v.index > applied.Index {
-			h.TimeMs = v.timeMs
-		}
-		return err
+	var h entry.Head
+	err := s.steadily(func(snap *Snapshot) error {
+		// The time is read first, so that no verdict after the head is earlier.
+		applied := s.Applied()
+		h = entry.Head{Seq: snap.heads[tenant].seq, Chain: snap.heads[tenant].chain, TimeMs: applied.TimeMs}
+		return s.scanVerdicts(tenant, snap, func(it *pebble.Iterator) error {
+			if !it.Last() {
+				return nil
+			}
+			v, err := decodeRow(it.Value())
+			if h.Seq, h.Chain = lastNumber(it.Key()), v.chain; v.index > applied.Index {
+				h.TimeMs = v.timeMs
+			}
+			return err
+		})
 	})
 	return h, err
 }
 
 // Read returns a page of a tenant's verdicts. It does not wait.
-func (s *Store) Read(q entry.Query) (page entry.Page, err error) {
-	err = s.scanVerdicts(q.Tenant, func(it *pebble.Iterator) error {
-		r := reader{store: s, query: q, verdicts: it, page: entry.Page{Next: q.After}}
-		err := r.read()
-		page = r.page
-		return err
-	})
-	return page, err
+func (s *Store) Read(q entry.Query) (entry.Page, error) {
+	for packed := (reader{store: s, query: q, page: entry.Page{Next: q.After}}); ; {
+		snap := s.Snapshot()
+		if err := packed.readPacks(snap); err != nil || packed.page.More {
+			return packed.page, err
+		}
+		r := packed
+		err := s.scanVerdicts(q.Tenant, snap, func(it *pebble.Iterator) error {
+			r.verdicts = it
+			return r.read()
+		})
+		if s.Snapshot().Index == snap.Index {
+			return r.page, err
+		}
+	}
 }
 
 // reader fills one page. Its Next is the last sequence number it has dealt with.
@@ -95,6 +122,8 @@ type reader struct {
 	last     uint64 // the last sequence number within the query's times, in the epoch at hand
 	page     entry.Page
 	bytes    int
+	back     bool // it reads from the newest
+	cost     int  // in blocks of packs
 }
 
 func (r *reader) read() error {
@@ -136,16 +165,19 @@ func (r *reader) hasRoom() bool {
 
 // take adds the verdict under the iterator.
 func (r *reader) take() error {
-	saved, subject, err := r.store.verdict(r.verdicts.Key(), r.verdicts.Value())
-	if err != nil {
-		return err
+	saved, p, err := r.store.verdict(r.verdicts.Key(), r.verdicts.Value())
+	if err == nil {
+		r.add(saved, p.Subject)
 	}
+	return err
+}
+
+func (r *reader) add(saved entry.Saved, subject string) {
 	r.page.Next, r.bytes = saved.Seq, r.bytes+len(saved.Body)+128
 	// The subject table holds only a short hash.
 	if r.query.Subject == "" || r.query.Subject == subject {
 		r.page.Saved = append(r.page.Saved, saved)
 	}
-	return nil
 }
 
 func (r *reader) readSubject(subjects *pebble.Iterator) error {

@@ -1,15 +1,18 @@
-// Package store is a replica's data folder: the log, which is the truth, and
-// an index in Pebble, which is made from the log and can be made again.
+// Package store is a replica's data folder. The truth is a snapshot with its packs, and the log
+// after that. The index, in Pebble, is made from those and can be made again.
 //
 // The index has no write-ahead log of its own. After a crash it is at some
 // earlier entry, and the entries since are applied again by the everyday path.
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +24,7 @@ import (
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 )
 
 // UnfinishedFile is in a data folder for as long as a restore is filling it.
@@ -31,8 +35,14 @@ type Options struct {
 	FS  vfs.FS
 	Dir string
 	Log *slog.Logger
-	// SegmentSize is as for disklog.Open.
+	// SegmentSize is as for disklog.Open. Zero means as much as goes into a pack.
 	SegmentSize uint32
+	// Window is how many bytes of the log are kept unpacked, or 0 for DefaultWindow.
+	Window uint64
+	// Archive may be nil.
+	Archive pack.Archive
+	// Context, if set, ends reads that wait for the archive.
+	Context context.Context
 	// Failed is told of errors in the background. The store must then be opened again.
 	Failed func(error)
 }
@@ -47,6 +57,13 @@ type Store struct {
 	tail  tail
 	state consensus.State
 	gap   *disklog.GapError
+	packs pack.Folder
+
+	snapshot atomic.Pointer[Snapshot]
+	// replacing is held to write the snapshot's file, and guards installed.
+	replacing sync.Mutex
+	installed bool
+	tidied    uint64 // the snapshot's index at the last Tidy
 
 	applied atomic.Pointer[Applied]
 	mark    atomic.Pointer[entry.Mark]
@@ -83,8 +100,10 @@ func Lock(fs vfs.FS, dir string) (io.Closer, error) {
 }
 
 func open(opts Options) (*Store, error) {
+	opts.Context = cmp.Or(opts.Context, context.Background())
 	s := &Store{opts: opts, pace: rate.NewLimiter(indexRate, indexBurst)}
-	s.log = disklog.Open(opts.FS, s.path("log"), opts.SegmentSize)
+	s.log = disklog.Open(opts.FS, s.path("log"), cmp.Or(opts.SegmentSize, uint32(opts.packBytes())))
+	s.packs = pack.Folder{FS: opts.FS, Dir: s.path(PacksDir), Archive: opts.Archive}
 	if err := s.load(); err != nil {
 		if pebble.IsCorruptionError(err) {
 			err = fmt.Errorf("%w: %w", errIndexDamaged, err)
@@ -109,6 +128,9 @@ func (s *Store) load() error {
 		return err
 	}
 	applied, err := s.openIndex()
+	if err == nil {
+		applied, err = s.loadSnapshot(applied)
+	}
 	if err != nil {
 		return err
 	}
@@ -124,8 +146,9 @@ func (s *Store) load() error {
 
 // replayLog applies what the index lacks, up to any damage.
 func (s *Store) replayLog() error {
-	applied, from := s.Applied(), disklog.Start
-	if applied.Index > 0 {
+	applied, snap := s.Applied(), s.Snapshot()
+	from := snap.Start
+	if applied.Index > snap.Index {
 		from = applied.at
 		switch _, err := s.log.Entry(applied.Index, from); {
 		case errors.Is(err, disklog.ErrDamaged):
@@ -134,7 +157,7 @@ func (s *Store) replayLog() error {
 			return err
 		}
 	}
-	dropped, err := s.log.Replay(from, func(e *raftpb.Entry, commit uint64, at disklog.Place) error {
+	dropped, err := s.log.Replay(from, snap.Last(), func(e *raftpb.Entry, commit uint64, at disklog.Place) error {
 		if at == applied.at {
 			return nil
 		}
@@ -171,7 +194,14 @@ func (s *Store) ApplyUpTo(commit uint64) error {
 func (s *Store) Applied() *Applied { return s.applied.Load() }
 
 // DiskBytes is roughly the size of the data folder.
-func (s *Store) DiskBytes() uint64 { return s.Applied().logBytes + s.index.Metrics().DiskSpaceUsage() }
+func (s *Store) DiskBytes() uint64 {
+	snap := s.Snapshot()
+	bytes := s.Applied().logBytes - snap.logBytes + s.index.Metrics().DiskSpaceUsage()
+	for _, info := range snap.Packs[snap.Archived:] {
+		bytes += info.Bytes
+	}
+	return bytes
+}
 
 // Close releases the folder. It need not be called for the data to be safe.
 func (s *Store) Close() error {

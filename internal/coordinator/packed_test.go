@@ -1,0 +1,22 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAResubmissionGetsItsVerdictOnceThatIsPacked(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		t.Helper()
+		early, late := r.measure(), r.measure()
+		first, err := r.Submit(t.Context(), early)
+		require.NoError(t, err)
+		r.ledger.packed = true
+		again, err := r.Submit(t.Context(), early)
+		require.NoError(t, err)
+		require.Equal(t, first.Token, again.Token)
+		_, err = r.Submit(t.Context(), late)
+		require.ErrorContains(t, err, "the challenge has no verdict")
+	})
+}

@@ -1,0 +1,87 @@
+package archive_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger/archive"
+	"regioncheck/internal/ledger/pack"
+)
+
+func TestARealServer(t *testing.T) {
+	address := os.Getenv("TEST_ARCHIVE")
+	if address == "" {
+		t.Skip("run it under .ci/archive")
+	}
+	bucket, err := archive.New(address + "/a prefix/" + rand.Text() + "/")
+	require.NoError(t, err)
+	_, _, err = bucket.Open(t.Context(), "one")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+
+	content := make([]byte, 9<<20)
+	rand.Read(content)
+	require.NoError(t, bucket.Put(t.Context(), "one", bytes.NewReader(content), int64(len(content))))
+	object, size, err := bucket.Open(t.Context(), "one")
+	require.NoError(t, err)
+	require.EqualValues(t, len(content), size)
+	part := make([]byte, 1<<20)
+	_, err = object.ReadAt(part, 3_500_000)
+	require.NoError(t, err)
+	require.Equal(t, content[3_500_000:][:len(part)], part)
+	_, err = object.ReadAt(part, size-5)
+	require.ErrorIs(t, err, io.EOF)
+
+	require.NoError(t, bucket.Put(t.Context(), "one", bytes.NewReader(content[1:]), size-1))
+	_, err = object.ReadAt(part, 0)
+	require.Error(t, err, "a read never mixes two versions")
+	require.False(t, pack.Lost(err))
+
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+	bucket, err = archive.New(address)
+	require.NoError(t, err)
+	_, _, err = bucket.Open(t.Context(), "one")
+	require.Error(t, err)
+	require.False(t, pack.Lost(err))
+}
+
+func TestAConnectionThatEndsIsNotALostPack(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"1"`)
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		if r.Method == http.MethodHead {
+			w.Header().Set("Content-Length", "100")
+		}
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	bucket, err := archive.New(server.URL + "/packs")
+	require.NoError(t, err)
+	object, size, err := bucket.Open(t.Context(), "one")
+	require.NoError(t, err)
+	_, err = pack.Open(object, size, new(pack.Info))
+	require.Error(t, err)
+	require.False(t, pack.Lost(err), err)
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	for address, want := range map[string]string{
+		"s3://packs":                        "https://HOST/BUCKET",
+		"https://id:secret@127.0.0.1/packs": "with no key in it",
+		"https://127.0.0.1":                 "must have a bucket",
+		"https://127.0.0.1/packs":           "set AWS_ACCESS_KEY_ID",
+	} {
+		_, err := archive.New(address)
+		require.ErrorContains(t, err, want)
+	}
+}

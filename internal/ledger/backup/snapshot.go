@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/store"
+)
+
+func packsIn(fs vfs.FS, dir string) pack.Folder {
+	return pack.Folder{FS: fs, Dir: fs.PathJoin(dir, store.PacksDir)}
+}
+
+// takeSnapshot puts the source's snapshot and packs in place of the entries that they stand for.
+// Writing the snapshot is the one step that does so, and it leaves the backup no older than it was.
+func (t *taker) takeSnapshot(ctx context.Context) error {
+	from := store.Source(func(name string, offset uint64) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		chunk, err := t.client.Chunk(ctx, t.From, name, offset)
+		t.AddedBytes += uint64(len(chunk))
+		return chunk, err
+	})
+	snap, err := from.Snapshot()
+	if err == nil && snap.Index < t.snapshot.Index {
+		err = errors.New("it is older than the backup's")
+	}
+	if err != nil {
+		return fmt.Errorf("%w the snapshot from %s: %w", errNotFetched, t.From, err)
+	}
+	if err := t.join(snap); err != nil {
+		return err
+	}
+	if err := from.CopyPacks(ctx, snap, packsIn(t.fs, t.dir)); err != nil {
+		return fmt.Errorf("%w the packs from %s: %w", errNotFetched, t.From, err)
+	}
+	if snap.Index >= t.last.Index {
+		if snap.Start, err = t.log.Restart(); err != nil {
+			return err
+		}
+		t.last, t.unchecked = snap.Last(), nil
+	}
+	// The manifest goes first, to name the cluster and the version.
+	if err := t.manifest.write(t.fs, t.dir); err != nil {
+		return err
+	}
+	if err := snap.Write(t.fs, t.dir); err != nil {
+		return err
+	}
+	t.snapshot, t.uncheckedSnapshot, t.manifest.Entries = snap, false, t.last.Index
+	return t.log.Trim(snap.Start)
+}
+
+// join checks that a snapshot is of the backup's entries, and finds any that follow it.
+func (t *taker) join(snap *store.Snapshot) error {
+	if snap.Index >= t.last.Index {
+		if snap.Term(t.last.Index) != t.last.Term {
+			return errAnotherLedger
+		}
+		return nil
+	}
+	before := t.snapshot.Last()
+	_, err := t.log.Scan(t.snapshot.Start, func(e *raftpb.Entry, _ uint64, at disklog.Place) error {
+		if snap.Start = at; e.GetIndex() > snap.Index {
+			return errFound
+		}
+		before = position(e)
+		return nil
+	})
+	switch {
+	case err == nil:
+		return fmt.Errorf("the backup is damaged after entry %d: begin a new one in an empty folder", before.Index)
+	case !errors.Is(err, errFound):
+		return err
+	case before != snap.Last():
+		return errAnotherLedger
+	}
+	return nil
+}
+
+// eachPack visits the packs that a backup holds. It may lack only those that are archived.
+func eachPack(fs vfs.FS, dir string, snap *store.Snapshot, visit func(*pack.Info) error) error {
+	for i := range snap.Packs {
+		if info := &snap.Packs[i]; i >= snap.Archived || packsIn(fs, dir).Has(info) {
+			if err := visit(info); err != nil {
+				return fmt.Errorf("the backup is damaged: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// restoreSnapshot gives an empty data folder the backup's packs and snapshot.
+func restoreSnapshot(ctx context.Context, fs vfs.FS, dir string, snap store.Snapshot, to Target) error {
+	if snap.Index == 0 {
+		return nil
+	}
+	if err := eachPack(fs, dir, &snap, func(info *pack.Info) error {
+		return store.SourceAt(fs, dir).CopyPack(ctx, info, packsIn(to.FS, to.Dir))
+	}); err != nil {
+		return err
+	}
+	snap.Start = disklog.Start
+	return snap.Write(to.FS, to.Dir)
+}

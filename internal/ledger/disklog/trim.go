@@ -1,0 +1,24 @@
+package disklog
+
+import "errors"
+
+// Restart ends the segment at hand, and returns the place of the next frame.
+func (l *Log) Restart() (Place, error) {
+	err := l.nextSegment()
+	return l.end, err
+}
+
+// Trim deletes the segments that are wholly before a place. It is safe at any time.
+func (l *Log) Trim(start Place) error {
+	segments, err := l.segmentsAfter(0)
+	if err != nil || len(segments) == 0 || segments[0] >= start.Segment {
+		return err
+	}
+	for _, segment := range segments {
+		if segment < start.Segment {
+			err = errors.Join(err, l.fs.Remove(l.path(segment)))
+		}
+	}
+	l.readers.closeAll() // an open file keeps its space
+	return errors.Join(err, SyncDir(l.fs, l.dir))
+}

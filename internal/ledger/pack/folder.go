@@ -1,0 +1,172 @@
+package pack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regioncheck/internal/ledger/disklog"
+)
+
+// An Archive is an object store.
+type Archive interface {
+	// Put makes or replaces an object, all or nothing.
+	Put(ctx context.Context, name string, content io.ReaderAt, size int64) error
+	// Open returns fs.ErrNotExist if there is no such object.
+	Open(ctx context.Context, name string) (content io.ReaderAt, size int64, err error)
+}
+
+// An Error says which pack cannot be read.
+type Error struct {
+	Info *Info
+	// Archived is set if it was looked for in the archive.
+	Archived bool
+	Err      error
+}
+
+func (e *Error) Error() string {
+	if e.Archived {
+		return fmt.Sprintf("cannot read %s in the archive: %v", e.Info.Name(), e.Err)
+	}
+	return fmt.Sprintf("cannot read %s on disk: %v", e.Info.Name(), e.Err)
+}
+
+func (e *Error) Unwrap() error { return e.Err }
+
+// Lost reports whether an error is of a pack that is missing or altered, and not merely out of reach.
+func Lost(err error) bool { return errors.Is(err, ErrAltered) || errors.Is(err, fs.ErrNotExist) }
+
+// unfinished is the file that is being written.
+const unfinished = "unfinished"
+
+// syncBytes keeps a pack from filling the disk's queue ahead of the log's syncs.
+const syncBytes = 512 << 10
+
+// A Folder holds packs. One goroutine at a time may change it.
+type Folder struct {
+	FS  vfs.FS
+	Dir string
+	// Archive, if set, has the packs that the folder lacks.
+	Archive Archive
+}
+
+// Path returns that of a pack's file.
+func (f Folder) Path(info *Info) string { return f.FS.PathJoin(f.Dir, info.Name()) }
+
+// Has reports whether the folder has a file for the pack.
+func (f Folder) Has(info *Info) bool {
+	_, err := f.FS.Stat(f.Path(info))
+	return err == nil
+}
+
+// Use opens a pack, wherever it is. Any error is an *Error.
+func (f Folder) Use(ctx context.Context, info *Info, use func(*Reader) error) error {
+	err := f.useFile(f.Path(info), info, use)
+	switch {
+	case err == nil:
+		return nil
+	case !errors.Is(err, fs.ErrNotExist):
+		return &Error{Info: info, Err: err}
+	case f.Archive == nil:
+		return &Error{Info: info, Err: fmt.Errorf("%w, and no archive is configured", fs.ErrNotExist)}
+	}
+	return f.useArchived(ctx, info, use)
+}
+
+func (f Folder) withFile(path string, use func(content io.ReaderAt, size int64) error) error {
+	file, err := f.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	stat, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return use(file, stat.Size())
+}
+
+func (f Folder) useFile(path string, info *Info, use func(*Reader) error) error {
+	return f.withFile(path, func(content io.ReaderAt, size int64) error {
+		r, err := Open(content, size, info)
+		if err != nil {
+			return err
+		}
+		return use(r)
+	})
+}
+
+func (f Folder) useArchived(ctx context.Context, info *Info, use func(*Reader) error) error {
+	content, size, err := f.Archive.Open(ctx, info.Name())
+	var r *Reader
+	if err == nil {
+		r, err = Open(content, size, info)
+	}
+	if err == nil {
+		err = use(r)
+	}
+	if err != nil {
+		return &Error{Info: info, Archived: true, Err: err}
+	}
+	return nil
+}
+
+func check(ctx context.Context) func(*Reader) error {
+	return func(r *Reader) error { return r.Check(ctx) }
+}
+
+// Check reads all of a pack, wherever it is.
+func (f Folder) Check(ctx context.Context, info *Info) error { return f.Use(ctx, info, check(ctx)) }
+
+// Save durably adds or replaces the pack that write writes, once it has read it back.
+func (f Folder) Save(ctx context.Context, write func(io.Writer) (Info, error)) (Info, error) {
+	if err := disklog.MakeDir(f.FS, f.Dir); err != nil {
+		return Info{}, err
+	}
+	path := f.FS.PathJoin(f.Dir, unfinished)
+	file, err := f.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return Info{}, err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
+	info, err := write(file)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = f.useFile(path, &info, check(ctx))
+	}
+	if err == nil {
+		err = f.FS.Rename(path, f.Path(&info))
+	}
+	if err != nil {
+		return Info{}, errors.Join(err, f.FS.RemoveAll(path))
+	}
+	return info, disklog.SyncDir(f.FS, f.Dir)
+}
+
+// Upload returns nil once the archive's copy of a pack has been read back whole. The file stays.
+func (f Folder) Upload(ctx context.Context, info *Info) error {
+	// Another replica may have put it there.
+	if err := f.useArchived(ctx, info, check(ctx)); !Lost(err) {
+		return err
+	}
+	if err := f.Check(ctx, info); err != nil {
+		return err
+	}
+	err := f.withFile(f.Path(info), func(content io.ReaderAt, size int64) error { return f.Archive.Put(ctx, info.Name(), content, size) })
+	if err != nil {
+		return fmt.Errorf("put %s in the archive: %w", info.Name(), err)
+	}
+	return f.useArchived(ctx, info, check(ctx))
+}
+
+// Names lists the folder's files.
+func (f Folder) Names() ([]string, error) {
+	names, err := f.FS.List(f.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}

@@ -1,0 +1,76 @@
+package pack
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/protocol/wire"
+)
+
+// An index maps 28 bits of a hash to the blocks that may hold what was hashed. It is a sorted
+// list of those bits with a block's number below them, cut into pages by the hash, and stored
+// as differences. A lookup reads one page, and a needless block about once in a thousand times.
+type index []uint64
+
+const (
+	hashBits = 28
+	// pageEntries is how many verdicts there are to a page.
+	pageEntries = 4096
+)
+
+func hashOf(b []byte) uint64 {
+	sum := sha256.Sum256(b)
+	return binary.BigEndian.Uint64(sum[:]) >> (64 - hashBits)
+}
+
+func idHash(id wire.ChallengeID) uint64 { return hashOf(id[:]) }
+
+func subjectHash(tenant, subject string) uint64 {
+	return hashOf(append(codec.AppendBytes(nil, tenant), subject...))
+}
+
+func pageOf(hash uint64, pages int) int { return int(hash * uint64(pages) >> hashBits) }
+
+func (x index) pages(count int) [][]byte {
+	slices.Sort(x)
+	pages, last := make([][]byte, count), make([]uint64, count)
+	for _, e := range slices.Compact(x) {
+		hash := e >> 32
+		p := pageOf(hash, count)
+		pages[p], last[p] = codec.AppendUvarints(pages[p], hash-last[p], uint64(uint32(e))), hash
+	}
+	return pages
+}
+
+// indexes are those of the blocks that have been added.
+type indexes struct{ ids, subjects index }
+
+func (x *indexes) add(block int, verdicts []Verdict) {
+	for _, v := range verdicts {
+		x.ids = append(x.ids, idHash(v.ID)<<32|uint64(block))
+		x.subjects = append(x.subjects, subjectHash(v.Tenant, v.Subject)<<32|uint64(block))
+	}
+}
+
+// pages returns those of the ids, and then as many of the subjects.
+func (x *indexes) pages() [][]byte {
+	count := len(x.ids)/pageEntries + 1
+	return append(x.ids.pages(count), x.subjects.pages(count)...)
+}
+
+// lookUp returns, in order, the blocks that a page gives for a hash.
+func lookUp(page []byte, hash uint64, blocks int) (found []int, err error) {
+	for at := uint64(0); len(page) > 0; {
+		step, n := binary.Uvarint(page)
+		block, m := binary.Uvarint(page[max(n, 0):])
+		if n <= 0 || m <= 0 || block >= uint64(blocks) {
+			return nil, ErrAltered
+		}
+		if page, at = page[n+m:], at+step; at == hash {
+			found = append(found, int(block))
+		}
+	}
+	return found, nil
+}

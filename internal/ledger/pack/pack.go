@@ -1,0 +1,151 @@
+// Package pack is the format of verdicts that are no longer recent: a file of compressed blocks,
+// with an index by challenge and one by subject. docs/ledger-storage.md has the layout.
+//
+// A pack is named by a hash of what it holds, and all that is read is checked against that name. So
+// a pack may come from a peer or an object store, and replicas that pack the same verdicts agree on it.
+package pack
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"hash/crc32"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/protocol/wire"
+)
+
+// A pack ends with its directory's length (4) and checksum (4), and magic.
+const (
+	magic        = "rcpack\x00\x01" // the last byte is the format's version
+	trailerBytes = 8 + len(magic)
+	// maxPart is more than any block, page or directory takes.
+	maxPart = 64 << 20
+)
+
+// ErrAltered means that a pack does not hold what its name stands for.
+var ErrAltered = errors.New("it is damaged or altered")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A Span describes consecutive verdicts of one tenant.
+type Span struct {
+	Tenant          string
+	First, Last     uint64
+	LeastMs, MostMs int64
+}
+
+func (s *Span) extend(by Span) {
+	s.Last, s.LeastMs, s.MostMs = by.Last, min(s.LeastMs, by.LeastMs), max(s.MostMs, by.MostMs)
+}
+
+func appendSpan(b []byte, s Span) []byte {
+	return codec.AppendUvarints(codec.AppendBytes(b, s.Tenant), s.First, s.Last, uint64(s.LeastMs), uint64(s.MostMs))
+}
+
+func readSpan(r *codec.Reader) Span {
+	return Span{Tenant: string(r.Bytes()), First: r.Uvarint(), Last: r.Uvarint(), LeastMs: int64(r.Uvarint()), MostMs: int64(r.Uvarint())}
+}
+
+// Info is what must be kept of a pack to tell whether it is worth reading, and to check it.
+type Info struct {
+	Sum [32]byte
+	// Bytes is its size when it was made.
+	Bytes uint64
+	// Spans has one for each tenant.
+	Spans []Span
+	// The challenges were issued between these times.
+	FirstIssuedMs, LastIssuedMs uint64
+}
+
+func issued(id wire.ChallengeID) uint64 { return binary.BigEndian.Uint64(id[:]) >> 16 }
+
+// Name is that of the pack's file, and of its object in an archive.
+func (info *Info) Name() string { return hex.EncodeToString(info.Sum[:]) + ".pack" }
+
+// MayHold reports whether the pack could have the challenge's verdict.
+func (info *Info) MayHold(id wire.ChallengeID) bool {
+	return info.FirstIssuedMs <= issued(id) && issued(id) <= info.LastIssuedMs
+}
+
+// AppendInfo appends an encoding of info.
+func AppendInfo(b []byte, info Info) []byte {
+	b = codec.AppendUvarints(append(b, info.Sum[:]...), info.Bytes, info.FirstIssuedMs, info.LastIssuedMs)
+	return codec.AppendList(b, info.Spans, appendSpan)
+}
+
+// ReadInfo reads what AppendInfo wrote.
+func ReadInfo(r *codec.Reader) (info Info) {
+	r.Fill(info.Sum[:])
+	info.Bytes, info.FirstIssuedMs, info.LastIssuedMs = r.Uvarint(), r.Uvarint(), r.Uvarint()
+	info.Spans = codec.List(r, func() Span { return readSpan(r) })
+	return info
+}
+
+// A Block is the least that can be read of a pack.
+type Block struct {
+	Span
+	count int
+	// The chain's hashes before its first verdict and after its last. The others are computed.
+	before, chain [32]byte
+}
+
+// A part is where a block or a page of an index is.
+type part struct {
+	offset, size uint64
+	sum          uint32
+}
+
+// A directory lists a pack's parts: the blocks, the pages of ids, and as many pages of subjects.
+type directory struct {
+	blocks []Block
+	// idPages has the hash of each, so that nobody can hide a verdict from a lookup.
+	idPages [][32]byte
+	parts   []part
+}
+
+// content encodes what does not depend on how the pack is compressed. Its hash names the pack.
+func (d *directory) content() []byte {
+	b := codec.AppendList(nil, d.blocks, func(b []byte, block Block) []byte {
+		b = binary.AppendUvarint(appendSpan(b, block.Span), uint64(block.count))
+		return append(append(b, block.before[:]...), block.chain[:]...)
+	})
+	return codec.AppendList(b, d.idPages, func(b []byte, sum [32]byte) []byte { return append(b, sum[:]...) })
+}
+
+func (d *directory) encode() []byte {
+	return codec.AppendList(codec.AppendBytes(nil, d.content()), d.parts, func(b []byte, p part) []byte {
+		return codec.AppendUvarints(b, p.size, uint64(p.sum))
+	})
+}
+
+func decodeDirectory(b []byte, sum [32]byte) (d directory, err error) {
+	r := codec.NewReader(b)
+	content := r.Bytes()
+	if sha256.Sum256(content) != sum {
+		return d, ErrAltered
+	}
+	var offset uint64
+	d.parts = codec.List(&r, func() part {
+		p := part{offset: offset, size: r.Uvarint(), sum: uint32(r.Uvarint())}
+		offset += p.size
+		r.Require(p.size <= maxPart)
+		return p
+	})
+	c := codec.NewReader(content)
+	d.blocks = codec.List(&c, func() Block {
+		block := Block{Span: readSpan(&c), count: int(c.Uvarint())}
+		c.Fill(block.before[:])
+		c.Fill(block.chain[:])
+		return block
+	})
+	d.idPages = codec.List(&c, func() (sum [32]byte) {
+		c.Fill(sum[:])
+		return sum
+	})
+	if r.Close() != nil || c.Close() != nil || len(d.parts) != len(d.blocks)+2*len(d.idPages) {
+		return d, ErrAltered
+	}
+	return d, nil
+}

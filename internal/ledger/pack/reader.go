@@ -1,0 +1,132 @@
+package pack
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"regioncheck/internal/protocol/wire"
+)
+
+// A Reader reads one pack. It keeps nothing but the directory.
+type Reader struct {
+	from io.ReaderAt
+	directory
+}
+
+// Open reads the directory of a pack of the given size, which must be the one that info names.
+func Open(from io.ReaderAt, size int64, info *Info) (*Reader, error) {
+	r, end := &Reader{from: from}, size-int64(trailerBytes)
+	trailer, err := r.readAt(end, uint64(trailerBytes))
+	if err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(trailer)
+	if string(trailer[8:]) != magic {
+		return nil, ErrAltered
+	}
+	dir, err := r.readPart(part{uint64(end - int64(length)), uint64(length), binary.BigEndian.Uint32(trailer[4:])})
+	if err == nil {
+		r.directory, err = decodeDirectory(dir, info.Sum)
+	}
+	return r, err
+}
+
+func (r *Reader) readAt(offset int64, size uint64) ([]byte, error) {
+	if offset < 0 || size > maxPart {
+		return nil, ErrAltered
+	}
+	b := make([]byte, size)
+	if size == 0 {
+		return b, nil
+	}
+	switch n, err := r.from.ReadAt(b, offset); {
+	case n == len(b):
+		return b, nil
+	case errors.Is(err, io.EOF):
+		return nil, ErrAltered
+	default:
+		return nil, err
+	}
+}
+
+func (r *Reader) readPart(p part) ([]byte, error) {
+	b, err := r.readAt(int64(p.offset), p.size)
+	if err == nil && crc32.Checksum(b, castagnoli) != p.sum {
+		return nil, ErrAltered
+	}
+	return b, err
+}
+
+// Blocks lists the pack's blocks. Each tenant's are together, and in order.
+func (r *Reader) Blocks() []Block { return r.blocks }
+
+// Read returns a block's verdicts.
+func (r *Reader) Read(block int) ([]Verdict, error) {
+	encoded, err := r.readPart(r.parts[block])
+	if err != nil {
+		return nil, err
+	}
+	return r.blocks[block].decode(encoded)
+}
+
+func (r *Reader) page(n int) ([]byte, error) {
+	page, err := r.readPart(r.parts[len(r.blocks)+n])
+	if err == nil && n < len(r.idPages) && sha256.Sum256(page) != r.idPages[n] {
+		return nil, ErrAltered
+	}
+	return page, err
+}
+
+func (r *Reader) lookUp(firstPage int, hash uint64) ([]int, error) {
+	page, err := r.page(firstPage + pageOf(hash, len(r.idPages)))
+	if err != nil {
+		return nil, err
+	}
+	return lookUp(page, hash, len(r.blocks))
+}
+
+// WithSubject returns, in order, the blocks that may have verdicts of a subject.
+func (r *Reader) WithSubject(tenant, subject string) ([]int, error) {
+	return r.lookUp(len(r.idPages), subjectHash(tenant, subject))
+}
+
+// Find returns a challenge's verdict, or nil.
+func (r *Reader) Find(id wire.ChallengeID) (*Verdict, error) {
+	blocks, err := r.lookUp(0, idHash(id))
+	for _, block := range blocks {
+		verdicts, err := r.Read(block)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(verdicts, func(v Verdict) bool { return v.ID == id }); i >= 0 {
+			return &verdicts[i], nil
+		}
+	}
+	return nil, err
+}
+
+// Check reads every verdict against the chain, and both indexes against the verdicts.
+func (r *Reader) Check(ctx context.Context) error {
+	var made indexes
+	for block := range r.blocks {
+		verdicts, err := r.Read(block)
+		if err = errors.Join(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		made.add(block, verdicts)
+	}
+	for n, want := range made.pages() {
+		if page, err := r.page(n); err != nil {
+			return err
+		} else if !bytes.Equal(page, want) {
+			return ErrAltered
+		}
+	}
+	return nil
+}

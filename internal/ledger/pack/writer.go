@@ -1,0 +1,90 @@
+package pack
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"math"
+)
+
+// A Writer makes a pack. It holds one block in memory, and 16 bytes for each verdict.
+type Writer struct {
+	to  io.Writer
+	err error
+
+	info    Info
+	dir     directory
+	indexes indexes
+	before  [32]byte
+	pending []Verdict
+	bytes   int
+}
+
+// NewWriter returns a writer of one pack.
+func NewWriter(to io.Writer) *Writer {
+	return &Writer{to: to, info: Info{FirstIssuedMs: math.MaxUint64}}
+}
+
+// Add adds a verdict, given the chain's hash before it. Each tenant's must come together, and in order.
+func (w *Writer) Add(v Verdict, before [32]byte) error {
+	if len(w.pending) == blockVerdicts || w.bytes >= blockBytes || len(w.pending) > 0 && w.pending[0].Tenant != v.Tenant {
+		w.endBlock()
+	}
+	if len(w.pending) == 0 {
+		w.before = before
+	}
+	w.pending, w.bytes = append(w.pending, v), w.bytes+len(v.Body)+len(v.Subject)
+	return w.err
+}
+
+func (w *Writer) endBlock() {
+	first, last := w.pending[0], w.pending[len(w.pending)-1]
+	span := Span{Tenant: first.Tenant, First: first.Seq, LeastMs: first.TimeMs, MostMs: first.TimeMs}
+	for _, v := range w.pending {
+		span.extend(Span{Last: v.Seq, LeastMs: v.TimeMs, MostMs: v.TimeMs})
+		w.info.FirstIssuedMs, w.info.LastIssuedMs = min(w.info.FirstIssuedMs, issued(v.ID)), max(w.info.LastIssuedMs, issued(v.ID))
+	}
+	if n := len(w.info.Spans); n > 0 && w.info.Spans[n-1].Tenant == span.Tenant {
+		w.info.Spans[n-1].extend(span)
+	} else {
+		w.info.Spans = append(w.info.Spans, span)
+	}
+	w.indexes.add(len(w.dir.blocks), w.pending)
+	w.dir.blocks = append(w.dir.blocks, Block{Span: span, count: len(w.pending), before: w.before, chain: last.Chain})
+	w.writePart(encodeBlock(w.pending))
+	w.pending, w.bytes = w.pending[:0], 0
+}
+
+func (w *Writer) writePart(b []byte) {
+	w.dir.parts = append(w.dir.parts, part{size: uint64(len(b)), sum: crc32.Checksum(b, castagnoli)})
+	w.write(b)
+}
+
+func (w *Writer) write(b []byte) {
+	if w.info.Bytes += uint64(len(b)); w.err == nil {
+		_, w.err = w.to.Write(b)
+	}
+}
+
+// Close ends the pack.
+func (w *Writer) Close() (Info, error) {
+	if len(w.pending) > 0 {
+		w.endBlock()
+	}
+	pages := w.indexes.pages()
+	for i, page := range pages {
+		if w.writePart(page); i < len(pages)/2 {
+			w.dir.idPages = append(w.dir.idPages, sha256.Sum256(page))
+		}
+	}
+	return w.end()
+}
+
+func (w *Writer) end() (Info, error) {
+	dir := w.dir.encode()
+	trailer := binary.BigEndian.AppendUint64(nil, uint64(len(dir))<<32|uint64(crc32.Checksum(dir, castagnoli)))
+	w.write(append(append(dir, trailer...), magic...))
+	w.info.Sum = sha256.Sum256(w.dir.content())
+	return w.info, w.err
+}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/ledger/pack"
+)
+
+const (
+	// wholePackTimeout bounds an upload with its reading back, and a scrub.
+	wholePackTimeout = 15 * time.Minute
+	scrubEvery       = time.Minute
+)
+
+// archiveLoop is apart from packing, so that a slow archive holds up nothing else.
+func (e *engine) archiveLoop() {
+	archiver := chore{engine: e, name: "archive"}
+	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
+		pause = archiver.done(e.archiveOne())
+	}
+}
+
+func (e *engine) archiveOne() error {
+	info, err := e.store.Unarchived()
+	if info == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, wholePackTimeout)
+	defer cancel()
+	if err := e.store.Packs().Upload(ctx, info); err != nil {
+		e.noteLoss(err)
+		return err
+	}
+	e.packing.lost.Delete(info.Name())
+	e.packing.changing.Lock()
+	defer e.packing.changing.Unlock()
+	return e.store.Archived(info)
+}
+
+// scrubLoop reads one whole pack after another. It starts anywhere, so that replicas share the
+// archive among them, and restarts do not keep it at the beginning.
+func (e *engine) scrubLoop() {
+	scrubber := chore{engine: e, name: "scrub"}
+	for next := rand.IntN(1 << 30); sleep.For(e.ctx, cmp.Or(e.cfg.ScrubEvery, scrubEvery)) == nil; next++ {
+		packs := e.store.Snapshot().Packs
+		if len(packs) == 0 {
+			continue
+		}
+		info := &packs[next%len(packs)]
+		ctx, cancel := context.WithTimeout(e.ctx, wholePackTimeout)
+		err := e.store.Packs().Check(ctx, info)
+		if cancel(); err == nil {
+			e.packing.lost.Delete(info.Name())
+		}
+		e.noteLoss(err)
+		scrubber.done(err)
+	}
+}
+
+// noteLoss has a pack repaired if the error shows it to be missing or altered, or its file cannot be read.
+func (e *engine) noteLoss(err error) {
+	failure, ok := errors.AsType[*pack.Error](err)
+	if !ok || failure.Archived && !pack.Lost(err) || e.ctx.Err() != nil {
+		return
+	}
+	if _, known := e.packing.lost.Swap(failure.Info.Name(), true); !known {
+		e.cfg.Log.Error("a pack is lost; asking the other replicas for a copy", "error", err)
+	}
+	offer(e.packing.repairs, failure.Info)
+}
+
+// repair puts a peer's copy on disk. If there is an archive, it goes there in its turn.
+func (e *engine) repair(info *pack.Info) {
+	e.packing.changing.Lock()
+	defer e.packing.changing.Unlock()
+	for name := range e.peers.all() {
+		if _, lost := e.packing.lost.Load(info.Name()); lost && !e.full() && e.source(name).CopyPack(e.ctx, info, e.store.Packs()) == nil {
+			e.packing.lost.Delete(info.Name())
+			e.cfg.Log.Warn("repaired a pack", "pack", info.Name(), "from", name)
+		}
+	}
+}
+
+func (e *engine) lostPacks() (count int) {
+	for range e.packing.lost.Range {
+		count++
+	}
+	return count
+}

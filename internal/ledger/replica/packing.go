@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"regioncheck/internal/ledger/consensus"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/ledger/store"
+)
+
+const (
+	packPause = 100 * time.Millisecond
+	// servingPause keeps the snapshot still after a peer or a backup has read it, so that they can go on from it.
+	servingPause = 2 * time.Second
+	// failurePause is longer, so that a peer that cannot take the snapshot does not stop the packing.
+	failurePause = 3 * time.Second
+	chunkTimeout = 30 * time.Second
+)
+
+// errInstalled ends an engine that has been given a snapshot.
+var errInstalled = errors.New("reading the leader's snapshot")
+
+// packing is the state of the work that moves verdicts out of the log. Its failures cost only disk.
+type packing struct {
+	// changing is held to change the store's snapshot or its packs.
+	changing sync.Mutex
+	offers   chan *consensus.Offer
+	repairs  chan *pack.Info
+	lost     sync.Map // the names of packs that were missing or altered when last read
+}
+
+// chore is work that is tried again and again. It logs a failure once.
+type chore struct {
+	*engine
+	name, reported string
+}
+
+// done returns how long to wait before the next try.
+func (c *chore) done(err error) time.Duration {
+	if err == nil || c.ctx.Err() != nil {
+		c.reported = ""
+		return packPause
+	}
+	if c.metrics.chores.WithLabelValues(c.name).Inc(); err.Error() != c.reported {
+		c.reported = err.Error()
+		c.cfg.Log.Error("cannot "+c.name+"; trying again", "error", err)
+	}
+	return failurePause
+}
+
+func (e *engine) packLoop() {
+	packer, installer := chore{engine: e, name: "pack"}, chore{engine: e, name: "catch up"}
+	var nextPack, nextInstall time.Time
+	for ticks := time.Tick(packPause); ; {
+		select {
+		case <-e.ctx.Done():
+			return
+		case info := <-e.packing.repairs:
+			e.repair(info)
+		case offer := <-e.packing.offers:
+			if time.Now().Before(nextInstall) {
+				continue
+			}
+			installing, err := e.takeSnapshot(offer)
+			if installing {
+				return // the packs that were fetched are not to be tidied away
+			}
+			nextInstall = time.Now().Add(installer.done(err))
+		case now := <-ticks:
+			if now.After(nextPack) {
+				nextPack = now.Add(packer.done(e.pack()) - packPause)
+			}
+		}
+	}
+}
+
+// pack makes as many packs as are due.
+func (e *engine) pack() (err error) {
+	for packed := true; packed && err == nil; {
+		packed, err = e.packOne()
+	}
+	return err
+}
+
+func (e *engine) packOne() (packed bool, err error) {
+	e.packing.changing.Lock()
+	defer e.packing.changing.Unlock()
+	if err := e.store.Tidy(e.ctx); err != nil || e.full() || time.Since(*e.servedAt.Load()) < servingPause {
+		return false, err
+	}
+	// Raft may still read an entry until it has been told that it is applied.
+	upTo, err := ask(e, func() uint64 { return e.reads.applied })
+	if err != nil {
+		return false, err
+	}
+	packed, err = e.store.Pack(e.ctx, upTo)
+	if damaged, ok := errors.AsType[store.DamagedError](err); ok {
+		return false, e.getPast(damaged, upTo)
+	}
+	if packed {
+		e.cfg.Log.Debug("packed old entries", "up_to", e.store.Snapshot().Index)
+	}
+	return packed, err
+}
+
+// getPast repairs an entry, or takes the pack that a peer has made of it.
+func (e *engine) getPast(damaged store.DamagedError, upTo uint64) error {
+	e.damage.mending.Lock()
+	err := e.mend(damaged)
+	e.damage.mending.Unlock()
+	for name := range e.peers.all() {
+		if err == nil {
+			break
+		}
+		var snap *store.Snapshot
+		if snap, err = e.store.Fetch(e.ctx, e.source(name)); err == nil {
+			err = e.store.Adopt(snap, upTo)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", damaged, err)
+	}
+	e.damage.forget()
+	return nil
+}
+
+func (e *engine) source(peer string) store.Source {
+	return func(name string, offset uint64) ([]byte, error) {
+		link := e.peers.all()[peer]
+		if link == nil {
+			return nil, fmt.Errorf("%s is no longer a member", peer)
+		}
+		ctx, cancel := context.WithTimeout(e.ctx, chunkTimeout)
+		defer cancel()
+		return link.Call(ctx, nil, rpc.KindChunk, rpc.EncodeChunk(name, offset))
+	}
+}
+
+// chunk serves the snapshot and the packs. Both are final, so any replica may.
+func (e *engine) chunk(_ *call, request []byte) ([]byte, error) {
+	name, offset, err := rpc.DecodeChunk(request)
+	if err != nil {
+		return nil, entry.ErrInvalid
+	}
+	e.servedAt.Store(new(time.Now()))
+	return store.SourceAt(e.cfg.FS, e.cfg.Dir)(name, offset)
+}
+
+// takeSnapshot reports whether the node has accepted the leader's snapshot, and so is about to stop.
+func (e *engine) takeSnapshot(offer *consensus.Offer) (bool, error) {
+	if e.full() {
+		return false, errFull
+	}
+	e.packing.changing.Lock()
+	defer e.packing.changing.Unlock()
+	snap, err := e.store.Fetch(e.ctx, e.source(offer.From))
+	if err != nil {
+		return false, fmt.Errorf("fetch the snapshot of %s: %w", offer.From, err)
+	}
+	return ask(e, func() bool { return e.node.Install(offer, snap) })
+}
+
+// install belongs to the writer, whose last act it is.
+func (e *engine) install(install *consensus.Install) error {
+	snap, _ := install.Snapshot.(*store.Snapshot)
+	if err := e.store.Install(snap); err != nil {
+		return fmt.Errorf("write the leader's snapshot: %w", err)
+	}
+	e.cfg.Log.Info("took the leader's snapshot", "entries", snap.Index, "packs", len(snap.Packs), "archived", snap.Archived)
+	e.resume = install
+	return errInstalled
+}
+
+// offer passes a value on, unless one is waiting already.
+func offer[T any](to chan<- T, value T) {
+	select {
+	case to <- value:
+	default:
+	}
+}

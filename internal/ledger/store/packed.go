@@ -1,0 +1,150 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/protocol/wire"
+)
+
+const (
+	// readTimeout bounds a request's use of one pack.
+	readTimeout = 10 * time.Second
+	// A page ends after so many blocks. Opening a pack counts as packCost of them.
+	pageBlocks = 64
+	packCost   = 4
+)
+
+// packed reports whether a value of the id table is of a verdict that the snapshot holds.
+func (snap *Snapshot) packed(key []byte) bool {
+	if len(key) == 0 {
+		return true
+	}
+	r := codec.NewReader(key[1:])
+	return snap.heads[string(r.Bytes())].seq >= r.Uint64()
+}
+
+func (s *Store) usePack(info *pack.Info, use func(*pack.Reader) error) error {
+	ctx, cancel := context.WithTimeout(s.opts.Context, readTimeout)
+	defer cancel()
+	return s.packs.Use(ctx, info, use)
+}
+
+// Find returns the challenge's verdict. A pack that may have it and cannot be read is an error.
+func (s *Store) Find(id wire.ChallengeID) (entry.Saved, bool, error) {
+	if saved, found, err := s.FindInLog(id); found || err != nil {
+		return saved, found, err
+	}
+	var failure error
+	packs := s.Snapshot().Packs
+	for i := range packs {
+		if !packs[i].MayHold(id) {
+			continue
+		}
+		var v *pack.Verdict
+		if err := s.usePack(&packs[i], func(r *pack.Reader) (err error) {
+			v, err = r.Find(id)
+			return err
+		}); err != nil {
+			failure = err
+		} else if v != nil {
+			return v.Saved, true, nil
+		}
+	}
+	return entry.Saved{}, false, failure
+}
+
+// inOrder visits the places of n things in the reader's direction.
+func (r *reader) inOrder(n int) func(yield func(int) bool) {
+	return func(yield func(int) bool) {
+		for i := range n {
+			if r.back {
+				i = n - 1 - i
+			}
+			if r.page.More || !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// wants reports whether some of a span is still to be read, and within the query's times.
+func (r *reader) wants(span pack.Span) bool {
+	if q := &r.query; span.Tenant != q.Tenant {
+		return false
+	} else if !r.back {
+		return span.Last > r.page.Next && (q.FromMs == 0 || span.MostMs >= q.FromMs) && (q.ToMs == 0 || span.LeastMs < q.ToMs)
+	}
+	return span.First < r.page.Next
+}
+
+// pass notes that a span has been dealt with, unless the page ended in it.
+func (r *reader) pass(span pack.Span) {
+	if r.page.More {
+		return
+	}
+	if r.page.Next = span.Last; r.back {
+		r.page.Next = span.First
+	}
+}
+
+// afford ends the page if it is full, or has cost too much.
+func (r *reader) afford(cost int) bool {
+	r.page.More = !r.hasRoom() || r.cost >= pageBlocks
+	r.cost += cost
+	return !r.page.More
+}
+
+// readPacks goes on through the snapshot's verdicts, and sets More if the page ends among them.
+func (r *reader) readPacks(snap *Snapshot) error {
+	if !r.back && r.page.Next >= snap.heads[r.query.Tenant].seq {
+		return nil
+	}
+	for i := range r.inOrder(len(snap.Packs)) {
+		info := &snap.Packs[i]
+		if at := slices.IndexFunc(info.Spans, r.wants); at >= 0 && r.afford(packCost) {
+			if err := r.store.usePack(info, r.readPack); err != nil {
+				return err
+			}
+			r.pass(info.Spans[at])
+		}
+	}
+	if !r.back && !r.page.More {
+		r.page.Next = snap.heads[r.query.Tenant].seq
+	}
+	return nil
+}
+
+func (r *reader) readPack(p *pack.Reader) (err error) {
+	var withSubject []int
+	subject, blocks := r.query.Subject, p.Blocks()
+	if subject != "" {
+		if withSubject, err = p.WithSubject(r.query.Tenant, subject); err != nil {
+			return err
+		}
+	}
+	for block := range r.inOrder(len(blocks)) {
+		if !r.wants(blocks[block].Span) || subject != "" && !slices.Contains(withSubject, block) || !r.afford(1) {
+			continue
+		}
+		verdicts, err := p.Read(block)
+		if err != nil {
+			return err
+		}
+		for i := range r.inOrder(len(verdicts)) {
+			v := &verdicts[i]
+			one := pack.Span{Tenant: v.Tenant, First: v.Seq, Last: v.Seq, LeastMs: v.TimeMs, MostMs: v.TimeMs}
+			if r.wants(one) && (subject == "" || subject == v.Subject) {
+				if r.page.More = !r.hasRoom(); !r.page.More {
+					r.add(v.Saved, v.Subject)
+				}
+			}
+		}
+		r.pass(blocks[block].Span)
+	}
+	return nil
+}

@@ -1,0 +1,204 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/protocol/wire"
+)
+
+// The names that a data folder and a backup have in common.
+const (
+	SnapshotFile = "snapshot"
+	PacksDir     = "packs"
+)
+
+const snapshotVersion = 1
+
+// A Snapshot stands for the log up to some entry. Replacing its file is the one step in which
+// entries leave the log. It is never changed once a store has published it.
+type Snapshot struct {
+	// Applied is the state after that entry.
+	Applied
+	// Packs hold every verdict up to it, oldest first.
+	Packs []pack.Info
+	// Archived is how many of the first packs have been read back from the archive. They need not be on disk.
+	Archived int
+	// Start is where the rest of the log starts, in this folder.
+	Start disklog.Place
+
+	terms []termRun
+	heads map[string]head
+
+	// A store keeps these in its index, and not here.
+	open    []openChallenge
+	catalog []entry.KV
+}
+
+// A termRun is what is remembered of a term's entries: the first index, and the times of the commands.
+type termRun struct {
+	term, first     uint64
+	leastMs, mostMs int64
+}
+
+// An openChallenge has a packed verdict and had not expired. So applying an entry never needs a pack.
+type openChallenge struct {
+	id        wire.ChallengeID
+	expiresMs int64
+}
+
+func (snap *Snapshot) run(index uint64) termRun {
+	i, found := slices.BinarySearchFunc(snap.terms, index, func(r termRun, index uint64) int { return cmp.Compare(r.first, index) })
+	if !found {
+		i--
+	}
+	if i < 0 || index > snap.Index {
+		return termRun{}
+	}
+	return snap.terms[i]
+}
+
+// Term returns that of an entry that the snapshot stands for, and 0 for any other.
+func (snap *Snapshot) Term(index uint64) uint64 { return snap.run(index).term }
+
+// Last is the position of the last entry that it stands for.
+func (snap *Snapshot) Last() entry.Position {
+	return entry.Position{Term: snap.Term(snap.Index), Index: snap.Index}
+}
+
+// Puts reports whether its catalog has an entry that matches.
+func (snap *Snapshot) Puts(match func(entry.KV) bool) bool {
+	return slices.ContainsFunc(snap.catalog, func(row entry.KV) bool {
+		return row.Key[0] == tableRevision && row.Value[0] == 1 && match(entry.KV{Key: row.Key[9:], Value: row.Value[1:]})
+	})
+}
+
+// Write replaces the snapshot of a folder.
+func (snap *Snapshot) Write(disk vfs.FS, dir string) error {
+	b := appendPlace(codec.AppendBytes([]byte{snapshotVersion}, snap.encode()), snap.Start)
+	b = binary.AppendUvarint(codec.AppendList(b, snap.Packs, pack.AppendInfo), uint64(snap.Archived))
+	b = codec.AppendList(b, snap.terms, func(b []byte, r termRun) []byte {
+		return codec.AppendUvarints(b, r.term, r.first, uint64(r.leastMs), uint64(r.mostMs))
+	})
+	b = codec.AppendList(b, slices.Sorted(maps.Keys(snap.heads)), func(b []byte, tenant string) []byte {
+		h := snap.heads[tenant]
+		return append(appendNumber(codec.AppendBytes(b, tenant), h.seq), h.chain[:]...)
+	})
+	b = codec.AppendList(b, snap.open, func(b []byte, c openChallenge) []byte {
+		return binary.AppendUvarint(append(b, c.id[:]...), uint64(c.expiresMs))
+	})
+	b = codec.AppendList(b, snap.catalog, func(b []byte, row entry.KV) []byte {
+		return codec.AppendBytes(codec.AppendBytes(b, row.Key), row.Value)
+	})
+	return disklog.WriteFile(disk, disk.PathJoin(dir, SnapshotFile), binary.BigEndian.AppendUint32(b, disklog.Checksum(b)))
+}
+
+// ReadSnapshot returns the snapshot of a folder. Without one, it returns that of an empty log.
+func ReadSnapshot(disk vfs.FS, dir string) (*Snapshot, error) {
+	path := disk.PathJoin(dir, SnapshotFile)
+	b, err := disklog.ReadFile(disk, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &Snapshot{Start: disklog.Start, heads: map[string]head{}}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	snap, err := decodeSnapshot(b)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return snap, nil
+}
+
+func decodeSnapshot(b []byte) (*Snapshot, error) {
+	end := len(b) - 4
+	if end < 1 || binary.BigEndian.Uint32(b[end:]) != disklog.Checksum(b[:end]) {
+		return nil, disklog.ErrDamaged
+	}
+	if b[0] != snapshotVersion {
+		return nil, errors.New("it needs a newer version of this program")
+	}
+	r := codec.NewReader(b[1:end])
+	applied, err := decodeApplied(r.Bytes())
+	snap := &Snapshot{Applied: applied, Start: readPlace(&r), heads: map[string]head{}}
+	snap.Packs = codec.List(&r, func() pack.Info { return pack.ReadInfo(&r) })
+	archived := r.Uvarint()
+	r.Require(archived <= uint64(len(snap.Packs)))
+	snap.Archived = int(archived)
+	snap.terms = codec.List(&r, func() termRun {
+		return termRun{r.Uvarint(), r.Uvarint(), int64(r.Uvarint()), int64(r.Uvarint())}
+	})
+	codec.List(&r, func() string {
+		tenant, h := string(r.Bytes()), head{seq: r.Uint64()}
+		r.Fill(h.chain[:])
+		snap.heads[tenant] = h
+		return tenant
+	})
+	snap.open = codec.List(&r, func() (c openChallenge) {
+		r.Fill(c.id[:])
+		c.expiresMs = int64(r.Uvarint())
+		return c
+	})
+	snap.catalog = codec.List(&r, func() entry.KV { return entry.KV{Key: string(r.Bytes()), Value: r.Bytes()} })
+	return snap, errors.Join(err, r.Close())
+}
+
+// catalogTables are the tables that a snapshot holds whole.
+var catalogTables = []byte{tableKey, tableRevision, tableTxn}
+
+// fill makes an index hold the snapshot's state and nothing else, in one step.
+func (snap *Snapshot) fill(index *pebble.DB) error {
+	batch := index.NewBatch()
+	defer batch.Close()
+	err := batch.DeleteRange([]byte{0}, []byte{0xff}, nil)
+	for _, row := range snap.catalog {
+		set(batch, []byte(row.Key), row.Value)
+	}
+	for _, c := range snap.open {
+		set(batch, idKey(nil, c.id), nil)
+	}
+	set(batch, []byte{tableApplied}, snap.encode())
+	set(batch, []byte{tableTrimmed}, appendNumber(nil, snap.Index))
+	return errors.Join(err, batch.Commit(pebble.NoSync))
+}
+
+// Snapshot returns the store's snapshot. The caller must not change it.
+func (s *Store) Snapshot() *Snapshot { return s.snapshot.Load() }
+
+func (s *Store) publish(snap *Snapshot) {
+	lean := *snap
+	lean.open, lean.catalog = nil, nil
+	s.snapshot.Store(&lean)
+}
+
+// loadSnapshot brings an index that is behind the snapshot up to it.
+func (s *Store) loadSnapshot(applied Applied) (Applied, error) {
+	snap, err := ReadSnapshot(s.opts.FS, s.opts.Dir)
+	if errors.Is(err, disklog.ErrDamaged) {
+		err = fmt.Errorf("%w: move the data folder aside, and start on an empty one or restore a backup", err)
+	}
+	if err != nil {
+		return applied, err
+	}
+	s.publish(snap)
+	if trimmed, err := s.trimmed(); err != nil {
+		return applied, err
+	} else if trimmed > snap.Index {
+		return applied, fmt.Errorf("%s is missing or old: move the data folder aside, and start on an empty one or restore a backup", s.path(SnapshotFile))
+	}
+	if applied.Index >= snap.Index {
+		return applied, nil
+	}
+	return snap.Applied, snap.fill(s.index)
+}

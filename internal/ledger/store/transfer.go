@@ -1,0 +1,142 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+)
+
+const chunkBytes = 1 << 20
+
+// A Source returns part of another replica's snapshot or of one of its packs, and nothing at the end.
+type Source func(name string, offset uint64) ([]byte, error)
+
+// SourceAt returns a data folder, or a backup, as a Source.
+func SourceAt(disk vfs.FS, dir string) Source {
+	return func(name string, offset uint64) ([]byte, error) {
+		if stem, isPack := strings.CutSuffix(name, ".pack"); isPack && strings.Trim(stem, "0123456789abcdef") == "" {
+			name = disk.PathJoin(PacksDir, name)
+		} else if name != SnapshotFile {
+			return nil, entry.ErrInvalid
+		}
+		file, err := disk.Open(disk.PathJoin(dir, name))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		chunk := make([]byte, chunkBytes)
+		n, err := file.ReadAt(chunk, int64(min(offset, math.MaxUint32)))
+		if errors.Is(err, io.EOF) {
+			err = nil
+		}
+		return chunk[:n], err
+	}
+}
+
+func (from Source) copy(to io.Writer, name string) error {
+	for offset := uint64(0); ; {
+		chunk, err := from(name, offset)
+		if err == nil && len(chunk) > 0 {
+			_, err = to.Write(chunk)
+		}
+		if offset += uint64(len(chunk)); err != nil || len(chunk) == 0 {
+			return err
+		}
+	}
+}
+
+// CopyPack adds or replaces one pack.
+func (from Source) CopyPack(ctx context.Context, info *pack.Info, to pack.Folder) error {
+	if _, err := to.Save(ctx, func(w io.Writer) (pack.Info, error) { return *info, from.copy(w, info.Name()) }); err != nil {
+		return fmt.Errorf("copy %s: %w", info.Name(), err)
+	}
+	return nil
+}
+
+// Snapshot returns the source's snapshot.
+func (from Source) Snapshot() (*Snapshot, error) {
+	var b bytes.Buffer
+	if err := from.copy(&b, SnapshotFile); err != nil {
+		return nil, err
+	}
+	return decodeSnapshot(b.Bytes())
+}
+
+// CopyPacks gives a folder those of a snapshot's packs that are not archived. If it is cut
+// short, it goes on from there the next time.
+func (from Source) CopyPacks(ctx context.Context, snap *Snapshot, to pack.Folder) error {
+	for i := snap.Archived; i < len(snap.Packs); i++ {
+		if info := &snap.Packs[i]; !to.Has(info) {
+			if err := from.CopyPack(ctx, info, to); err != nil {
+				return err
+			}
+		}
+	}
+	// A try that was cut short may have left a file that is not yet durable.
+	return errors.Join(disklog.MakeDir(to.FS, to.Dir), disklog.SyncDir(to.FS, to.Dir))
+}
+
+// Fetch returns a peer's snapshot, once the store has all that is needed to take it.
+func (s *Store) Fetch(ctx context.Context, from Source) (*Snapshot, error) {
+	snap, err := from.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	if snap.Archived > 0 {
+		// An archive that is only out of reach must not keep a replica from voting.
+		brief, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		if err := s.packs.Use(brief, &snap.Packs[snap.Archived-1], func(*pack.Reader) error { return nil }); pack.Lost(err) {
+			return nil, fmt.Errorf("give this replica the same --archive as the others: %w", err)
+		}
+	}
+	return snap, from.CopyPacks(ctx, snap, s.packs)
+}
+
+// Install replaces the whole log with a fetched snapshot that is ahead of all that is applied. It
+// belongs to the goroutine that writes. The store must then be opened again.
+func (s *Store) Install(snap *Snapshot) (err error) {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	s.installed = true
+	if snap.Start, err = s.log.Restart(); err != nil {
+		return err
+	}
+	return snap.Write(s.opts.FS, s.opts.Dir)
+}
+
+// Adopt takes a fetched snapshot of entries before upTo as if it had packed them itself. It is
+// the way past a damaged entry that the peers have packed.
+func (s *Store) Adopt(snap *Snapshot, upTo uint64) error {
+	own := s.Snapshot()
+	if snap.Index <= own.Index || snap.Index >= upTo {
+		return fmt.Errorf("its snapshot is at entry %d, and the log here has %d to %d", snap.Index, own.Index+1, upTo)
+	}
+	term, err := s.Term(snap.Index)
+	same := term == snap.Term(snap.Index)
+	for tenant, theirs := range snap.heads {
+		ours := own.heads[tenant]
+		_, failure := get(s.index, verdictKey(nil, tenant, theirs.seq), func(value []byte) error {
+			v, err := decodeRow(value)
+			ours = head{theirs.seq, v.chain}
+			return err
+		})
+		same, err = same && ours == theirs, errors.Join(err, failure)
+	}
+	if err != nil {
+		return err
+	} else if !same {
+		return errors.New("its snapshot is of other entries than the log here")
+	}
+	return s.advance(snap)
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"regioncheck/internal/protocol/wire"
+)
+
+// deleteBatch keeps a batch of deletions from holding up the applier's.
+const deleteBatch = 1024
+
+// advance makes a later snapshot the store's. The entry after it must be applied.
+func (s *Store) advance(snap *Snapshot) (err error) {
+	if snap.Start, _, err = s.locate(snap.Index + 1); err != nil {
+		return err
+	}
+	return s.replaceSnapshot(snap)
+}
+
+var errInstalled = errors.New("the store has been given a snapshot, and must be opened again")
+
+// replaceSnapshot stops the store if it fails, since either file may then be on disk.
+func (s *Store) replaceSnapshot(snap *Snapshot) error {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	if s.installed {
+		return errInstalled
+	}
+	if err := snap.Write(s.opts.FS, s.opts.Dir); err != nil {
+		s.opts.Failed(err)
+		return err
+	}
+	s.publish(snap)
+	return nil
+}
+
+// trimmed returns the index of the last snapshot for which rows have been deleted.
+func (s *Store) trimmed() (index uint64, err error) {
+	_, err = get(s.index, []byte{tableTrimmed}, func(value []byte) error {
+		index = lastNumber(value)
+		return nil
+	})
+	return index, err
+}
+
+// Tidy deletes what the snapshot has made needless: segments, rows of the index, and files that
+// are not its packs. Nothing reads them, so it may be cut short at any point.
+func (s *Store) Tidy(ctx context.Context) error {
+	snap := s.Snapshot()
+	if s.tidied == snap.Index || ctx.Err() != nil { // a store that is stopping may be about to Install
+		return ctx.Err()
+	}
+	if err := errors.Join(s.log.Trim(snap.Start), s.trimIndex(ctx), s.removeStrays(snap)); err != nil {
+		return err
+	}
+	s.tidied = snap.Index
+	return nil
+}
+
+func (s *Store) removeStrays(snap *Snapshot) error {
+	names, err := s.packs.Names()
+	strays := make(map[string]bool, len(names))
+	for _, name := range names {
+		strays[name] = true
+	}
+	for i := len(snap.Packs) - 1; i >= 0 && len(strays) > 0; i-- {
+		delete(strays, snap.Packs[i].Name())
+	}
+	for name := range strays {
+		err = errors.Join(err, s.opts.FS.Remove(s.opts.FS.PathJoin(s.packs.Dir, name)))
+	}
+	return err
+}
+
+func (s *Store) trimIndex(ctx context.Context) error {
+	snap, err := s.wholeSnapshot()
+	if err != nil {
+		return err
+	}
+	batch := s.index.NewBatch()
+	defer batch.Close()
+	set(batch, []byte{tableTrimmed}, appendNumber(nil, snap.Index))
+	err = batch.DeleteRange(numberKey(tableEntry, 0), numberKey(tableEntry, snap.Index+1), nil)
+	for tenant, h := range snap.heads {
+		err = errors.Join(err,
+			batch.DeleteRange(verdictKey(nil, tenant, 0), verdictKey(nil, tenant, h.seq+1), nil),
+			batch.DeleteRange(spanKey(nil, tenant, 0), spanKey(nil, tenant, h.seq+1), nil))
+	}
+	if err = errors.Join(err, batch.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	return s.trimIDs(ctx, snap)
+}
+
+// trimIDs deletes one by one, since a challenge that is saved meanwhile can fall between any two.
+func (s *Store) trimIDs(ctx context.Context, snap *Snapshot) error {
+	open := make(map[wire.ChallengeID]bool, len(snap.open))
+	for _, c := range snap.open {
+		open[c.id] = true
+	}
+	var last uint64
+	for i := range snap.Packs {
+		last = max(last, snap.Packs[i].LastIssuedMs)
+	}
+	batch := s.index.NewBatch()
+	defer batch.Close()
+	err := scan(s.index, []byte{tableID}, numberKey(tableID, min(last+1, math.MaxUint64>>16)<<16), func(it *pebble.Iterator) (err error) {
+		for it.First(); it.Valid() && err == nil && ctx.Err() == nil; it.Next() {
+			if snap.packed(it.Value()) && !open[wire.ChallengeID(it.Key()[1:])] {
+				err = batch.Delete(it.Key(), nil)
+			}
+			if err == nil && batch.Count() == deleteBatch {
+				err = batch.Commit(pebble.NoSync)
+				batch.Reset()
+			}
+		}
+		return errors.Join(err, context.Cause(ctx))
+	})
+	if err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}

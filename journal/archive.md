@@ -1,0 +1,58 @@
+# Packs, snapshots and an archive
+
+## The problem
+
+Every replica kept every verdict in its log, at 1,130 bytes with the index: 145 TB each after ten years of Northline, and weeks to
+replace one. [ledger-storage.md](ledger-storage.md) had avoided snapshots on purpose, so the aim was the least change to consensus.
+
+## Who packs
+
+| Option | For | Against |
+|---|---|---|
+| Recode the log itself, and keep every entry | No snapshots | A new replica still applies all history, and no verdict can ever change or go |
+| The leader packs, and the log records it | One list of packs | A new kind of command. Followers must fetch each pack, or be stuck when the leader's disk dies just after the commit |
+| **Each replica packs by itself, at cuts that follow from the log** | Nothing new in the log. Three independent readings of the same entries must give the same name | The work is done three times |
+
+Only the last was built. A pack is named by its content's place in the chain, not by its bytes, so a change of compressor does not part the replicas.
+
+The snapshot must hold the catalog as it was at the cut, which the index has long since left behind. Taking it at the moment of the cut would put a
+write of the whole catalog on the path of a save. The entries are applied again to an index in memory instead.
+
+## Snapshots in Raft
+
+The library's way sends the snapshot in a message and swaps it in under a running node. Here every start already is a recovery that peers
+handle, so a replica writes the snapshot and starts again. The first sketch stopped there, and had two faults. With one of three dead, the
+restarted replica could not have finished asking its peers. And a replica that had lost its disk would have counted as whole. The new run therefore
+inherits what the old one had settled.
+
+Keeping each term's first index, and not only the last, let the checks for conflicting logs and rollbacks stay as they were.
+
+Without the rule that a snapshot which is no longer needed is refused, the seeded simulation lost an entry in only one of about 770 runs. So that
+rule has a scripted test.
+
+## Single use without the archive
+
+A save asks whether its challenge has a verdict. If that could reach the archive, a slow bucket would stop every check, and replicas could
+disagree. The snapshot keeps the ids that had not expired at the cut. Any other packed challenge is expired, which changes no state, and the
+coordinator then looks it up alone.
+
+## Bytes
+
+33,109 records of `regionlab run kickoff --scale 0.03 --seconds 70`, under the default rule, with 5.9 reports each and no context. They took
+1,028 bytes each in the log.
+
+| Part | Bytes a verdict |
+|---|---|
+| Signatures, the subject's key and the nonce | 417 |
+| The judgement's figures | 32 |
+| Verifiers' clocks | 16 |
+| The hint | 13 |
+| Round trips | 11 |
+| Which verifiers | 10 |
+| Radii, given the round trips | 0.05 |
+| All else, with both indexes | 18 |
+| **Total** | **517** |
+
+Half-aggregating a verdict's signatures would keep 32 bytes of each and 32 for all: 157 fewer, or 360 in all, which meets the goal of 400. It was
+not done. The chain hashes the record with its whole signatures, and they cannot be got back from an aggregate, so every old token and export
+would stop verifying. It would have to be a new record format, which no stock Ed25519 library can check. The saving is 20 TB in ten years.
