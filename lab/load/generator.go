@@ -64,7 +64,7 @@ type tenant struct {
 
 // Lines says how many processes the link needs for a scenario, if each has a core.
 func Lines(s *scenario.Scenario, scale float64) int {
-	const checksPerLine = 1400 // a second, which keeps a line at work about two thirds of the time
+	const checksPerLine = 700 // a second. Answers queue behind one another well before a line is full.
 	total := 0.0
 	for _, stream := range s.Load {
 		if total += peak(stream.Rate); stream.Transport == scenario.Browser {
