@@ -18,8 +18,10 @@ import (
 
 	"regioncheck/internal/base/gather"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/replica"
 	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/protocol/record"
 	"regioncheck/lab/cluster"
 )
 
@@ -31,6 +33,7 @@ var names = []string{"a", "b", "c"}
 type bench struct {
 	dir      string
 	bodySize int
+	records  []*record.Record
 	addrs    []string
 	replicas map[string]*exec.Cmd
 	clients  []*ledger.Client
@@ -47,9 +50,13 @@ func serveReplica(ctx context.Context, dir, name string, addrs []string) error {
 	for i, addr := range addrs {
 		members[names[i]] = addr
 	}
+	bucket, err := archive.New(os.Getenv("TEST_ARCHIVE"))
+	if err != nil {
+		return err
+	}
 	r, err := replica.Start(replica.Config{
 		Identity: id, Dir: filepath.Join(dir, name), Credentials: filepath.Join(dir, name),
-		Listen: members[name], Members: members, Founder: func() bool { return true },
+		Listen: members[name], Members: members, Founder: func() bool { return true }, Archive: bucket,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 	if err != nil {

@@ -58,6 +58,9 @@ func (b *bench) saveOne(due time.Time, body []byte, t *tally) {
 	binary.BigEndian.PutUint64(p.ID[:], uint64(issued)<<16|rand.Uint64N(1<<16))
 	binary.BigEndian.PutUint64(p.ID[8:], rand.Uint64())
 	binary.BigEndian.PutUint64(p.ID[16:], rand.Uint64())
+	if b.records != nil {
+		b.useRecord(&p, issued)
+	}
 	_, err := b.savers[n].Do(context.Background(), p) // a shared context is a contended lock; closing the client ends the call
 	t.Lock()
 	defer t.Unlock()

@@ -11,7 +11,11 @@
 //	start        kills a follower, and times its return
 //	rebuild      empties a follower's folder, and times its catching up under 18,000 a second
 //	export       reads the audit log at 18,000 saves a second
+//	settle       waits until packing and archiving have caught up
+//	lookup       times lookups of verdicts of any age
 //	failover     kills, then pauses, the leader under 6,000 a second, and times the silence
+//
+// Under .ci/archive the replicas archive their packs.
 package main
 
 import (
@@ -32,6 +36,7 @@ import (
 func main() {
 	dir := flag.String("dir", "", "a new folder for the data, which is deleted afterwards")
 	bodySize := flag.Int("body", 1000, "bytes in each verdict")
+	records := flag.String("records", "", "a replica's log folder, whose records are saved again and again in place of random bytes")
 	serve := flag.String("serve", "", "run as the replica of this name; the benchmark starts these itself")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -42,7 +47,7 @@ func main() {
 	case *dir == "" || flag.NArg() == 0:
 		err = errors.New("usage: ledgerbench -dir FOLDER STEP...; see go doc ./lab/study/ledgerbench")
 	default:
-		err = run(ctx, *dir, *bodySize, flag.Args())
+		err = run(ctx, *dir, *bodySize, *records, flag.Args())
 	}
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, "ledgerbench:", err)
@@ -50,13 +55,18 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, dir string, bodySize int, steps []string) error {
+func run(ctx context.Context, dir string, bodySize int, records string, steps []string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
 	b := &bench{dir: dir, bodySize: bodySize}
 	defer b.stop()
+	if records != "" {
+		if err := b.loadRecords(records); err != nil {
+			return err
+		}
+	}
 	if err := b.start(ctx); err != nil {
 		return err
 	}
@@ -70,7 +80,9 @@ func run(ctx context.Context, dir string, bodySize int, steps []string) error {
 }
 
 func (b *bench) step(ctx context.Context, words []string) error {
-	plain := map[string]func(context.Context) error{"start": b.restart, "rebuild": b.rebuild, "export": b.export, "failover": b.failover}
+	plain := map[string]func(context.Context) error{
+		"start": b.restart, "rebuild": b.rebuild, "export": b.export, "failover": b.failover, "settle": b.settle, "lookup": b.lookUp,
+	}
 	switch {
 	case len(words) == 1 && plain[words[0]] != nil:
 		return plain[words[0]](ctx)

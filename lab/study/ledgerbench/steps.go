@@ -53,8 +53,12 @@ func (b *bench) export(ctx context.Context) error {
 		}
 		fmt.Printf("  read %d verdicts, %.0f a second\n", read, float64(read)/time.Since(began).Seconds())
 		began = time.Now()
-		page, err := b.clients[0].Read(ctx, ledger.Query{Tenant: tenant, Subject: "bettor-1"})
-		fmt.Printf("  found one subject's %d in %v\n", len(page.Saved), time.Since(began).Round(100*time.Microsecond))
+		var err error
+		var found int
+		for page := (ledger.Page{More: true}); page.More && err == nil; found += len(page.Saved) {
+			page, err = b.clients[0].Read(ctx, ledger.Query{Tenant: tenant, Subject: "bettor-1", After: page.Next})
+		}
+		fmt.Printf("  found one subject's %d in %v\n", found, time.Since(began).Round(100*time.Microsecond))
 		return err
 	})
 }
