@@ -124,6 +124,9 @@ func play(ctx context.Context, s *site, load workload) (err error) {
 	all := slices.Concat(replicaNames[:plan.replicas], coordinatorNames, verifierNames)
 	for _, name := range slices.Concat(replicaNames, coordinatorNames, verifierNames) {
 		n.byName[name] = &node{source: loopback(2 + len(n.byName))}
+		if plan.window != "" && roleOf(name) == "ledger" {
+			n.byName[name].flags = []string{"--window", plan.window}
+		}
 		defer n.kill(name)
 	}
 	if plan.cuts {

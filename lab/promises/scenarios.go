@@ -23,13 +23,16 @@ type scenario struct {
 	drill func(*drill)
 
 	cuts, setsClocks, smallDisks bool // what the drill needs
+	// window, if set, is so small that the replicas pack and trim all the time.
+	window string
 	// tests is what a run must have had, beyond what every run must.
 	tests []string
 }
 
 var scenarios = map[string]scenario{
-	"three": {replicas: 3, script: (*ledger).minorityLosses},
-	"five":  {replicas: 5, script: (*ledger).restartsBesideTheDead, tests: []string{"periods " + twoDead}},
+	"three":  {replicas: 3, script: (*ledger).minorityLosses},
+	"five":   {replicas: 5, script: (*ledger).restartsBesideTheDead, tests: []string{"periods " + twoDead}},
+	"packed": {replicas: 3, script: (*ledger).minorityLosses, window: "256KiB"},
 	"rollback": {
 		replicas: 3, script: (*ledger).rollbacks, sparesCoordinators: true,
 		tests: []string{"periods " + rolledBack, "periods " + broughtBack, "periods " + oneNewDisk, lostResubmitted},

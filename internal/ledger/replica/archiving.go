@@ -47,19 +47,27 @@ func (e *engine) archiveOne() error {
 func (e *engine) scrubLoop() {
 	scrubber := chore{engine: e, name: "scrub"}
 	for next := rand.IntN(1 << 30); sleep.For(e.ctx, cmp.Or(e.cfg.ScrubEvery, scrubEvery)) == nil; next++ {
-		packs := e.store.Snapshot().Packs
-		if len(packs) == 0 {
-			continue
+		// An operator or a peer may have put a lost pack back.
+		for _, lost := range e.packing.lost.Range {
+			if info, _ := lost.(*pack.Info); e.scrub(info) != nil {
+				break
+			}
 		}
-		info := &packs[next%len(packs)]
-		ctx, cancel := context.WithTimeout(e.ctx, wholePackTimeout)
-		err := e.store.Packs().Check(ctx, info)
-		if cancel(); err == nil {
-			e.packing.lost.Delete(info.Name())
+		if packs := e.store.Snapshot().Packs; len(packs) > 0 {
+			scrubber.done(e.scrub(&packs[next%len(packs)]))
 		}
-		e.noteLoss(err)
-		scrubber.done(err)
 	}
+}
+
+func (e *engine) scrub(info *pack.Info) error {
+	ctx, cancel := context.WithTimeout(e.ctx, wholePackTimeout)
+	defer cancel()
+	err := e.store.Packs().Check(ctx, info)
+	if err == nil {
+		e.packing.lost.Delete(info.Name())
+	}
+	e.noteLoss(err)
+	return err
 }
 
 // noteLoss has a pack repaired if the error shows it to be missing or altered, or its file cannot be read.
@@ -68,7 +76,7 @@ func (e *engine) noteLoss(err error) {
 	if !ok || failure.Archived && !pack.Lost(err) || e.ctx.Err() != nil {
 		return
 	}
-	if _, known := e.packing.lost.Swap(failure.Info.Name(), true); !known {
+	if _, known := e.packing.lost.Swap(failure.Info.Name(), failure.Info); !known {
 		e.cfg.Log.Error("a pack is lost; asking the other replicas for a copy", "error", err)
 	}
 	offer(e.packing.repairs, failure.Info)

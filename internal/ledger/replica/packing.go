@@ -32,7 +32,7 @@ type packing struct {
 	changing sync.Mutex
 	offers   chan *consensus.Offer
 	repairs  chan *pack.Info
-	lost     sync.Map // the names of packs that were missing or altered when last read
+	lost     sync.Map // by name, the packs that were missing or altered when last read
 }
 
 // chore is work that is tried again and again. It logs a failure once.

@@ -18,7 +18,7 @@ import (
 
 const chunkBytes = 1 << 20
 
-// A Source returns part of another replica's snapshot or of one of its packs, and nothing at the end.
+// A Source returns part of another replica's snapshot or of one of its packs, and less than a whole chunk only at the end.
 type Source func(name string, offset uint64) ([]byte, error)
 
 // SourceAt returns a data folder, or a backup, as a Source.
@@ -49,7 +49,7 @@ func (from Source) copy(to io.Writer, name string) error {
 		if err == nil && len(chunk) > 0 {
 			_, err = to.Write(chunk)
 		}
-		if offset += uint64(len(chunk)); err != nil || len(chunk) == 0 {
+		if offset += uint64(len(chunk)); err != nil || len(chunk) < chunkBytes {
 			return err
 		}
 	}
@@ -69,7 +69,11 @@ func (from Source) Snapshot() (*Snapshot, error) {
 	if err := from.copy(&b, SnapshotFile); err != nil {
 		return nil, err
 	}
-	return decodeSnapshot(b.Bytes())
+	snap, err := decodeSnapshot(b.Bytes())
+	if errors.Is(err, disklog.ErrDamaged) {
+		return nil, errors.New("it changed while it was being copied, or is damaged")
+	}
+	return snap, err
 }
 
 // CopyPacks gives a folder those of a snapshot's packs that are not archived. If it is cut
