@@ -26,12 +26,39 @@ coordinator held, copied on each change, and had to read in 2 s.
 | Repeats | Deriving a new secret from the request | It covers only the routes that make secrets |
 | | **A receipt, saved with the change** | Any route that uses `Request.Change` has it. The answer is encrypted under the caller's API key. |
 
+## Measurements
+
+The target is a rise of at most 20 ms in the others' p99, and it is **missed**. The figures are in ms, on AMD EPYC.
+
+- 13 machines: one run of `greedy-tenant --scale 0.3` (5,700 checks a second), with three 8-core coordinators, three 4-core replicas and the
+  greedy tenant on a machine of its own. That was before borders were parsed in a child and saved in parts, a tenant's share of the cores was
+  halved, and tails by subject were spaced to 500 ms. Those changes have not been measured on separate machines.
+- One machine: `regionlab run greedy-tenant --scale 0.4 --seconds 90` on 32 cores, at 0b9cb6b. The nodes and the lab took 25 cores on average, and the greedy tenant
+  shares the provers' process, which peaked at 6 to 10 cores. So these runs do not separate the coordinators' limits from a full machine.
+
+| Act | 13 machines, before | One machine, after: three runs |
+|---|---|---|
+| Nothing: the others' p99 | 92 | 167, 151, 93 |
+| Dropped tails | +22 | +1,094, +868, +303 |
+| Tails by subject | +18 | +548, +438, +116 |
+| Audit readers | +34 | +273, +359, +127 |
+| Stalled bodies | +18 | +5,149, +1,241, +794 |
+| Lists of 50,000 | +11 | +3,033, +1,202, +1,372 |
+| Edits of one server | +9 | +100, +30, +51 |
+| Versions of a region | +33 | +22, +2, +41 |
+| Million-point regions | +161 | +320, +72, +123 |
+| All at once | +95 | +4,694, +3,960, +4,868 |
+| The others' verdicts, in the worst act | 100% | 49%, 81%, 75% |
+| A coordinator's peak memory | 3,010 MB | 2,706 MB |
+
+With every quota full, 2 million former servers and 500 MB of shapes, a restart to the first verdict took 3.5 s (the mean of three, on 8 busy cores), and the coordinator peaked at 349 MB.
+
 ## Wrong guesses
 
 - Evicting stalled bodies bounded memory, and cost more CPU than leaving them alone: each evicted caller sent its megabyte again.
   On two 2-core coordinators the others got 16% of their verdicts. Now a caller's surplus large bodies wait unread.
 - A turn was expected to contain a border's parse. It contains the CPU time, but the others' p99 rose by 161 ms while million-point files were
-  parsed in the coordinator's heap and saved as one entry. Both were changed together, so their shares of that are not known.
+  parsed in the coordinator's heap and saved as one entry. Both were changed together, so their shares of that are not known. The version before is 3fd247f.
 - With all acts at once, tails fill the tenant's 256 places and most other requests are refused, so the attack defeats itself.
   The lab therefore plays each act alone first.
 
