@@ -213,5 +213,17 @@ Moving the imagined crowd nearer to the verifiers (three quarters, within 10 km)
 INCONCLUSIVE check would be 47% of them. The centre of `within` was not used: it allows for a liar, and knows nothing of the
 delay that all of a prover's discs share. A least-squares fit finds that delay, which is what tells the hopeless from the rest.
 
+A running cluster then confirmed only 62% of New York's provable with no hint. Its plan had no verifier in the city, so the fit
+could not tell distance from delay, and was 8 km out at the median. The plan now also values a verifier near a prover that it fails.
+With 10 µs of noise, and states weighed as in the kick-off:
+
+| Worth of a verifier beside such a prover | Of the provable | New York | Second looks |
+|---|---|---|---|
+| None | 95.7% | 68.5% | 17.2% |
+| **0.2 of a confirmation** | 98.2% | 93.9% | 16.5% |
+| 0.5 | 98.8% | 94.2% | 16.7% |
+
+From 0.3 up, a flood of checks with no hint overfilled one of New York's verifiers, and one look on `backbone` lost a few points.
+
 The second look is a new challenge, so the ledger, the gates and promise 3 are untouched. Letting the coordinator issue it with
 the verdict would save one request, and would let a prover obtain a challenge that its tenant had not asked for.

@@ -16,6 +16,9 @@ const (
 	// Access delay and noise add from leastDelayKm to mostDelayKm to all of a prover's discs.
 	leastDelayKm = 7
 	mostDelayKm  = 32
+	// A verifier within aimsKm of a prover that the set fails helps to aim its second look. Right beside it, that is worth
+	// aimWorth of a confirmation.
+	aimsKm, aimWorth = 80, 0.2
 	// noSlack stands for a disc that a set does not have.
 	noSlack = -500
 )
@@ -155,7 +158,14 @@ func (c *crowd) gains(set []*member) []float32 {
 			continue
 		}
 		weakest, now := weak[0], likelihood(weak[0].slack)
+		nearest := float32(aimsKm)
+		for _, v := range helpers {
+			nearest = min(nearest, p.radii[v])
+		}
 		for v, radius := range p.radii {
+			if radius < nearest {
+				gains[v] += each * aimWorth * (1 - max(now, 0)) * (nearest - radius) / aimsKm
+			}
 			slack := weakest.limits[v] - radius
 			if slack <= weakest.slack {
 				continue
