@@ -92,6 +92,7 @@ func (d *drill) shutOut(name string) {
 func (d *drill) returnAfterForce() {
 	_, followers := d.settled()
 	d.kill(followers...)
+	d.hold(d.ctx, period{Kind: "while the leader has no follower", Stops: true, Repeats: true}, periodLength)
 	d.force(twoWait, 0, followers[0])
 	d.revive(followers[1])
 	d.settled()
