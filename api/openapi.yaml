@@ -1639,7 +1639,7 @@ components:
         seq: {type: integer, format: int64, minimum: 0, description: '0 if the log is empty.'}
         chain: {$ref: '#/components/schemas/Hash'}
         read_ms:
-          description: 'The ledger''s time at the read, in Unix milliseconds. No later verdict is saved earlier.'
+          description: 'The ledger''s time at the read, in Unix milliseconds. No later verdict is saved earlier, unless the clocks are set back.'
           type: integer
           format: int64
         token: {type: string, description: 'A JWT (EdDSA, typ regioncheck-head+jwt) whose payload is HeadClaims.'}
@@ -1653,7 +1653,7 @@ components:
         seq: {type: integer, format: int64, minimum: 0, description: '0 if the log is empty.'}
         chain: {$ref: '#/components/schemas/Hash'}
         read_ms:
-          description: 'The ledger''s time at the read, in Unix milliseconds. No later verdict is saved earlier.'
+          description: 'The ledger''s time at the read, in Unix milliseconds. No later verdict is saved earlier, unless the clocks are set back.'
           type: integer
           format: int64
     Drop:

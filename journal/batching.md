@@ -39,3 +39,30 @@ The lab submits through the tenant's client by default. A prover that submits fo
 - What is left is flat. At 54,000 checks a second a coordinator's profile had report signatures at 30%, the judge at 10%,
   JSON at 9%, picking at 8%, and signing the verdict at 6%. A MAC on reports would remove the first, but an auditor could
   then be shown a report that no verifier had signed.
+
+## Batching once, and only under load
+
+A submission came to pass four batchers, written three ways: the client's and the coordinator's (one batch in 2 ms), the ledger client's (wait for
+the batch before, or 5 ms), and the leader's (one entry in flight, 3 ms apart). At 400 checks a second they saved almost nothing, yet asking took
+2.3 ms at the median and submitting 5.9.
+
+| Option | Why or why not |
+|---|---|
+| Turn each off below some load | Four thresholds, and a jump in the wait at each |
+| Wait only while a batch is in flight | Its batches follow the round trip and not the load: between zones every save would wait for half a commit |
+| **A token bucket of batches: one in 2 ms on average, eight at once** | Random clumps below 500 a second pass untouched, and above that it is the old pace |
+
+Only the last was built, as `gather.Gatherer`. The ledger client's batcher went: the coordinator now gathers batch requests too, and sends what it has
+judged together. The leader uses the same type before its loop, and keeps up to 256 entries in flight.
+
+`daily.json --seconds 6` on a quiet 32-core EPYC family 25, alternating, with nothing else changed:
+
+| | Asking, p50 ms | Submitting | The whole wait | A replica's µs a check |
+|---|---|---|---|---|
+| Before (57863e7) | 2.4, 2.1, 2.3 | 6.0, 5.5, 5.9 | 26.2, 25.2, 26.1 | 2,282, 1,982, 2,224 |
+| After | 1.1, 1.0, 1.1 | 2.8, 2.6, 2.8 | 21.9, 21.3, 21.7 | 2,599, 2,457, 2,573 |
+
+In the kick-off on that machine a coordinator's CPU a check was 434 to 583 µs before and 421 to 444 after, and a replica's 100 to 176 and 110 to 118.
+
+A profile at a fifth of the peak was flat again: judging with signatures 16%, picking 12%, heartbeats 11%, signing verdicts 7%, JSON 9%, the scheduler 3%.
+Fewer threads until busy was not built, since the scheduler's share bounds its gain under load.

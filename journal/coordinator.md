@@ -119,3 +119,46 @@ and to shorten the halving, made the usual case slower.
 | 320, 5, 1 | 9.7 | 7.9 | 9.0 |
 | 320, 5, 4 | 15.1 | 12.5 | 14.1 |
 | 320, 5, 320 | 44.6 | 46.9 | 44.8 |
+
+## One queue in place of seven readings
+
+The load had become seven readings and 14 constants, and a flood of single asks still went unanswered. Now picking and judging wait in one queue,
+and its wait is the only reading. The earlier design is in 57863e7.
+
+Three things were needed for that to work:
+
+- **A core gives way through the network poller.** It writes a byte to a pipe, and goes on when the byte has been read, which is after every
+  connection that was ready before. `runtime.Gosched` does not do that, since a busy scheduler polls only every 10 ms. The time taken is part of the wait.
+- **A limit on speeding up.** My guess was that refusing while the wait is long would do. But an ask costs a sixth of its check, and the rest comes
+  40 ms later. At 30,000 a second the queue swung, submissions waited 116 to 123 ms at the median, and the small tenant lost 37 to 46%.
+- **A batch stays open until it has a core**, so that a backlog makes the work cheaper.
+
+The first setting refused at 5 ms. It turned away a quarter of 4,600 checks a second, which the old design served whole. Single runs of 6 s, with batches staying open:
+
+| Target ms, speed-up, easing a second | 30,000 batched: done a second, refusal p99 ms | 6,000: done | 18,000 single: done, refusal p99 |
+|---|---|---|---|
+| 5, 1.2, none | 3,120, 70 | 3,197 | 904, 69 |
+| 10, 1.2, 2 | 3,559, 50 | 4,072 | 1,041, 101 |
+| **20, 1.3, 2** | 6,230, 35 | 4,290 | 1,894, 60 |
+| 30, 1.3, 2 | 5,585, 61 | 4,435 | 2,911, 54 |
+| 20, 1.5, 4 | 4,580, 61 | 4,327 | 2,095, 68 |
+
+The half-lives and the limit for bursts varied with them. 30 ms did as well, but its submissions waited longer.
+
+Against 3cd03fd, three alternating runs each, on virtual machines of eight EPYC family 26 cores whose speed varied by half. The coordinator has one core.
+`floodbench --rates 1000:2,RATE:6`; the p99 covers the whole flood, its start included.
+
+| Flood | 3cd03fd: done a second | Refusal p99 ms | Unanswered a second | Now: done | Refusal p99 | Unanswered |
+|---|---|---|---|---|---|---|
+| 30,000 batched | 3,781, 3,901, 2,498 | 478, 256, 1,237 | 0 | 4,648, 3,467, 3,847 | 58, 59, 57 | 0 |
+| 12,000 single | 1,453, 725, 874 | 827, 452, 634 | 0 | 2,018, 1,252, 1,247 | 61, 67, 73 | 0 |
+| 18,000 single | 1,056, 766, 1,563 | 2,979, 2,963, 1,643 | 2,001, 2,409, 0 | 1,205, 1,090, 1,440 | 65, 64, 67 | 0 |
+| 25,000 single from four cold clients, never submitted | 431, 864, 427 | 2,987, 2,964, 2,986 | 18,625, 5,515, 17,327 | 2,910, 2,707, 2,098 | 491, 214, 204 | 0 |
+
+Part of the gain in the single floods is the client's: it now refuses an ask that finds no free connection while the service says `overloaded`.
+Without that, its queue for connections held refusals for seconds, whatever the coordinator did.
+
+**Where it is worse.** With a freeze of 100 ms in each second at 3,100 checks a second, it refused 0.4 to 2.6% and 3cd03fd nothing. At 4,600 a
+second, which about fills the core, it refused 0 to 7.5% against 0 to 6.9%. A two-core flood of 45,000 filled the machine that made it, and showed nothing.
+
+`floodbench` stays: on eight cores the scenario `one-core` fills the lab's link first.

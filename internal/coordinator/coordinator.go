@@ -69,6 +69,7 @@ func New(config Config) *Coordinator {
 	c.metrics = newMetrics(config.Metrics, func() float64 { return max(c.queue.Load(), c.backlog.load()) })
 	c.gate = admit.New(admit.Config{Pressure: c.backlog.load})
 	c.saves.Pace, c.saves.Most, c.saves.Run = savePace, api.MaxBatch, c.judgeAndSave
+	c.saves.Await = c.queue.AwaitSubmission
 	c.saves.Size = func(request []*pending) int { return len(request) }
 	return c
 }

@@ -28,7 +28,8 @@ func (r *rig) requireUnavailable(submission *api.Submission) {
 }
 
 func TestAReportCountsOnlyFromAVerifierThatStayedWell(t *testing.T) {
-	withRig(t, func(t *testing.T, r *rig) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
 		require.Equal(t, api.Confirmed, r.submit(r.measure()).Outcome)
 		for health, want := range map[roster.Health]api.Discard{
 			roster.SlowClock: api.DiscardClockJumped, roster.Paused: api.DiscardPaused,
@@ -47,7 +48,8 @@ func TestAReportCountsOnlyFromAVerifierThatStayedWell(t *testing.T) {
 }
 
 func TestAsksAreRefusedWhileAVerifierIsFull(t *testing.T) {
-	withRig(t, func(t *testing.T, r *rig) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
 		require.Empty(t, r.refusedIn(300*time.Millisecond))
 		r.roster.verifiers["den-1"].busy = 1
 		require.Positive(t, r.refusedIn(time.Second)[api.CodeOverloaded])
@@ -56,7 +58,8 @@ func TestAsksAreRefusedWhileAVerifierIsFull(t *testing.T) {
 
 func TestOnlyALongWaitForTheLedgerRefusesAsks(t *testing.T) {
 	for pause, sheds := range map[time.Duration]bool{700 * time.Millisecond: false, 1400 * time.Millisecond: true} {
-		withRig(t, func(t *testing.T, r *rig) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
 			r.ledger.delay = pause
 			var submitting sync.WaitGroup
 			defer submitting.Wait()
@@ -71,10 +74,11 @@ func TestOnlyALongWaitForTheLedgerRefusesAsks(t *testing.T) {
 }
 
 func TestAsksAreRefusedWhileTheQueueIsLong(t *testing.T) {
-	withRig(t, func(t *testing.T, r *rig) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
 		release := make(chan struct{})
 		for range 2 {
-			go r.queue.Submission(func() { <-release })
+			go r.queue.Ask(func() { <-release })
 		}
 		time.Sleep(100 * time.Millisecond)
 		time.AfterFunc(time.Millisecond, func() { close(release) })
@@ -87,7 +91,8 @@ func TestAsksAreRefusedWhileTheQueueIsLong(t *testing.T) {
 }
 
 func TestNobodyIsPickedOrBlamedUntilTheVerifiersHaveBeenHeard(t *testing.T) {
-	withRig(t, func(t *testing.T, r *rig) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
 		heard, unheard := r.measure(), r.measure()
 		r.roster.unready = true
 		require.Error(t, r.Ready())
@@ -102,7 +107,8 @@ func TestNobodyIsPickedOrBlamedUntilTheVerifiersHaveBeenHeard(t *testing.T) {
 }
 
 func TestNothingIsServedFromAStaleCatalog(t *testing.T) {
-	withRig(t, func(t *testing.T, r *rig) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
 		submission := r.measure()
 		time.Sleep(6 * time.Second)
 		require.Error(t, r.Ready())
@@ -113,7 +119,8 @@ func TestNothingIsServedFromAStaleCatalog(t *testing.T) {
 }
 
 func TestNothingIsDatedWhileTheLedgersTimeIsInDoubt(t *testing.T) {
-	withRig(t, func(t *testing.T, r *rig) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
 		submission := r.measure()
 		r.ledger.epoch = 0
 		_, err := r.ask()
@@ -128,7 +135,8 @@ func TestNothingIsDatedWhileTheLedgersTimeIsInDoubt(t *testing.T) {
 }
 
 func TestWaitingSubmissionsAreBounded(t *testing.T) {
-	withRig(t, func(t *testing.T, r *rig) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
 		r.ledger.delay = time.Second
 		last, over := r.measure(), r.measure()
 		r.waiting.Store(maxWaiting - 1)

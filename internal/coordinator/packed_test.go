@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestAResubmissionGetsItsVerdictOnceThatIsPacked(t *testing.T) {
-	withRig(t, func(t *testing.T, r *rig) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
 		t.Helper()
 		early, late := r.measure(), r.measure()
 		first, err := r.Submit(t.Context(), early)

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -39,28 +38,26 @@ type rig struct {
 	ledger   *fakeLedger
 }
 
-func withRig(t *testing.T, test func(*testing.T, *rig)) {
+func newRig(t *testing.T) *rig {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
-		r := &rig{t: t, colorado: recordtest.NewColorado(t), roster: &fakeRoster{verifiers: map[string]*fakeVerifier{}}, ledger: &fakeLedger{epoch: 1}}
-		keys, err := keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-		require.NoError(t, err)
-		ring, err := keyring.NewRing(keys)
-		require.NoError(t, err)
-		r.Coordinator = New(Config{Ledger: r.ledger, Catalog: catalog.New(catalogtest.New()), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
-		r.queue = queue.New(1, func(resume func()) { resume() })
-		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
-			catalog.Cluster.Put(tx, catalog.SettingsID, catalog.Settings{Speed: api.LeastSpeed})
-			catalog.Tenants.Put(tx, northline, catalog.Tenant{FreshSeconds: 300, SubjectRate: 10})
-			for _, v := range r.colorado.Verifiers {
-				listing := catalog.PutListing(tx, v.Listing, time.Now())
-				catalog.Verifiers.Put(tx, v.Verifier, catalog.Verifier{Listing: listing, UDP: "192.0.2.1:1", Standing: catalog.Active})
-				r.roster.verifiers[v.Verifier] = &fakeVerifier{health: roster.Up}
-			}
-			return catalog.PutRegion(tx, catalog.RegionID("", "US-CO"), r.colorado.Region, time.Now())
-		}))
-		test(t, r)
-	})
+	r := &rig{t: t, colorado: recordtest.NewColorado(t), roster: &fakeRoster{verifiers: map[string]*fakeVerifier{}}, ledger: &fakeLedger{epoch: 1}}
+	keys, err := keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	require.NoError(t, err)
+	ring, err := keyring.NewRing(keys)
+	require.NoError(t, err)
+	r.Coordinator = New(Config{Ledger: r.ledger, Catalog: catalog.New(catalogtest.New()), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
+	r.queue = queue.New(1, func(resume func()) { resume() })
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		catalog.Cluster.Put(tx, catalog.SettingsID, catalog.Settings{Speed: api.LeastSpeed})
+		catalog.Tenants.Put(tx, northline, catalog.Tenant{FreshSeconds: 300, SubjectRate: 10})
+		for _, v := range r.colorado.Verifiers {
+			listing := catalog.PutListing(tx, v.Listing, time.Now())
+			catalog.Verifiers.Put(tx, v.Verifier, catalog.Verifier{Listing: listing, UDP: "192.0.2.1:1", Standing: catalog.Active})
+			r.roster.verifiers[v.Verifier] = &fakeVerifier{health: roster.Up}
+		}
+		return catalog.PutRegion(tx, catalog.RegionID("", "US-CO"), r.colorado.Region, time.Now())
+	}))
+	return r
 }
 
 func (r *rig) ask() (*api.Challenge, error) {

@@ -35,7 +35,7 @@ func (c *Coordinator) judgeAndSave(requests [][]*pending) []gather.Result[struct
 	for i, p := range batch {
 		cases[i] = p.Case
 	}
-	c.queue.Submission(func() { record.Decide(cases...) })
+	c.queue.Work(func() { record.Decide(cases...) })
 	for i, p := range batch {
 		terms := &p.Record.Challenge
 		p.proposed = p.Record.Encode()

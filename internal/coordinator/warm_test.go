@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +12,8 @@ import (
 )
 
 func TestARegionIsPlannedBeforeItsFirstAskAndAgainWhenTheFleetChanges(t *testing.T) {
-	withRig(t, func(t *testing.T, r *rig) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go r.KeepWarm(ctx)

@@ -18,12 +18,14 @@ type Result[T any] struct {
 
 // Gatherer starts one batch in each Pace on average, and more only if they fill. So calls that come
 // less often than that go alone and at once, even in clumps, and batches grow with the load. No call
-// waits longer than Pace, or for another batch to finish. Set the fields before the first Do.
+// waits longer than Pace for company, or for another batch to finish. Set the fields before the first Do.
 type Gatherer[In, Out any] struct {
 	Pace time.Duration
 	// Most is the size at which a batch is full. An input's is 1 unless Size is set.
 	Most int
 	Size func(In) int
+	// Await, if set, returns when a batch can be run. Until then more calls join it.
+	Await func()
 	// Run returns a result for each input, in order. It must bound its own time.
 	Run func([]In) []Result[Out]
 
@@ -35,7 +37,7 @@ type Gatherer[In, Out any] struct {
 type batch[In, Out any] struct {
 	inputs  []In
 	size    int
-	full    chan struct{} // nil if it starts at once
+	full    chan struct{}
 	results []Result[Out]
 	done    chan struct{}
 }
@@ -68,15 +70,13 @@ func (g *Gatherer[In, Out]) join(in In) (b *batch[In, Out], index int, wait time
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if b = g.open; b == nil {
-		b = &batch[In, Out]{done: make(chan struct{})}
+		b = &batch[In, Out]{full: make(chan struct{}), done: make(chan struct{})}
 		now := time.Now()
 		wait = min(max(g.due.Sub(now), -burst*g.Pace), g.Pace)
-		if g.due = now.Add(wait + g.Pace); wait > 0 {
-			g.open, b.full = b, make(chan struct{})
-		}
+		g.open, g.due = b, now.Add(wait+g.Pace)
 	}
 	b.inputs, b.size = append(b.inputs, in), b.size+size
-	if b == g.open && b.size >= g.Most {
+	if b.size >= g.Most {
 		g.open = nil
 		close(b.full)
 	}
@@ -89,12 +89,15 @@ func (g *Gatherer[In, Out]) run(b *batch[In, Out], wait time.Duration) {
 		case <-b.full:
 		case <-time.After(wait):
 		}
-		g.mu.Lock()
-		if g.open == b {
-			g.open = nil
-		}
-		g.mu.Unlock()
 	}
+	if g.Await != nil {
+		g.Await()
+	}
+	g.mu.Lock()
+	if g.open == b {
+		g.open = nil
+	}
+	g.mu.Unlock()
 	b.results = g.Run(b.inputs)
 	close(b.done)
 }

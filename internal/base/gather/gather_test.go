@@ -86,3 +86,18 @@ func TestACallerThatLeavesHarmsNoOther(t *testing.T) {
 		assert.Equal(t, 42, got)
 	})
 }
+
+func TestCallsJoinABatchThatCannotRunYet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sizes := make(chan int, 3)
+		g := doubler(sizes)
+		g.Await = func() { time.Sleep(time.Minute) }
+		var calls sync.WaitGroup
+		for range 3 {
+			calls.Go(func() { _, _ = g.Do(t.Context(), 1) })
+			time.Sleep(time.Second)
+		}
+		calls.Wait()
+		assert.Equal(t, 3, <-sizes)
+	})
+}

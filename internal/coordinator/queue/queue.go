@@ -11,18 +11,19 @@ import (
 const (
 	// The coordinator is flooded once the wait has been over target for patience, and until it has not for wary.
 	// Before that it may be the backlog of a short stall, and asks are refused only over burstWait.
-	target    = 5 * time.Millisecond
+	target    = 20 * time.Millisecond
 	patience  = 300 * time.Millisecond
 	wary      = 2 * time.Second
-	burstWait = 40 * time.Millisecond
+	burstWait = 60 * time.Millisecond
 	// A tenant that has lately had under fairShare of what the busiest has had is refused only at maxWait.
 	fairShare = 0.8
 	maxWait   = 500 * time.Millisecond
 	// An ask's cost comes mostly with its submission, too late to stop a flood in time. So in a flood
-	// the busiest tenants may run only so much faster than they lately have.
-	speedUp = 1.2
+	// the busiest tenants may run only speedUp times as fast as they lately have, and relax more for each
+	// second since the wait was last too long.
+	speedUp, relax = 1.3, 2
 	// The half-lives of "lately" and of "now".
-	lately, moment = 200 * time.Millisecond, 5 * time.Millisecond
+	lately, moment = 500 * time.Millisecond, 10 * time.Millisecond
 	// clump is how many asks may come together at any rate.
 	clump = 8
 
@@ -63,8 +64,8 @@ func (u *usage) age(now time.Time) {
 	u.lately, u.now, u.at = u.lately*math.Exp2(-passed/float64(lately)), u.now*math.Exp2(-passed/float64(moment)), now
 }
 
-func (u *usage) speeding() bool {
-	return u.now > max(clump, speedUp*u.lately*float64(moment)/float64(lately))
+func (u *usage) speeding(factor float64) bool {
+	return u.now > max(clump, factor*u.lately*float64(moment)/float64(lately))
 }
 
 // New returns a queue for so many cores, which give way by calling yield. That is AfterPendingReads, except in tests.
@@ -90,7 +91,7 @@ func (q *Queue) take(tenant string, asks float64) bool {
 	wait := q.wait(now)
 	full := wait > burstWait
 	if q.flooded(now, wait) {
-		full = wait > target || used.speeding()
+		full = wait > target || used.speeding(speedUp+relax*now.Sub(q.full).Seconds())
 	}
 	if wait > maxWait || full && q.amongBusiest(used, now) {
 		return false
@@ -140,12 +141,21 @@ func (q *Queue) wait(now time.Time) (wait time.Duration) {
 
 // Ask does the work of admitted asks, which must not block. They go first, since they are cheap and
 // any backlog of submissions keeps them few.
-func (q *Queue) Ask(work func()) { q.do(&q.asks, work) }
+func (q *Queue) Ask(work func()) {
+	q.await(&q.asks)
+	q.Work(work)
+}
 
-// Submission does the work of submissions, which must not block.
-func (q *Queue) Submission(work func()) { q.do(&q.submissions, work) }
+// AwaitSubmission returns once submissions have a core, which the caller must then give to Work.
+func (q *Queue) AwaitSubmission() { q.await(&q.submissions) }
 
-func (q *Queue) do(line *[]waiter, work func()) {
+// Work does work that must not block, and gives the core back.
+func (q *Queue) Work(work func()) {
+	defer q.finish(time.Now())
+	work()
+}
+
+func (q *Queue) await(line *[]waiter) {
 	q.mu.Lock()
 	if q.idle > 0 {
 		q.idle--
@@ -156,8 +166,6 @@ func (q *Queue) do(line *[]waiter, work func()) {
 		q.mu.Unlock()
 		<-turn
 	}
-	defer q.finish(time.Now())
-	work()
 }
 
 // finish passes a core on. Unless it gave way now and then, a backlog would stand in the kernel, where
