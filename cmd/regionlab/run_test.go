@@ -146,15 +146,18 @@ func TestSeveralHosts(t *testing.T) {
 }
 
 func TestExitCodes(t *testing.T) {
-	// Nobody on home broadband can be placed inside a state.
-	unprovable := writeFile(t, `{"seconds": 0.5, "map": "broadband", "coordinators": 1, "replicas": 1,
-		"verifiers": ["den-1", "slc-1", "abq-1", "cpr-1", "ict-1"], "load": [{"tenant": "t", "rate": [[0, 40]], "regions": {"US-CO": 1}}]}`)
+	const colorado = `"seconds": 1.5, "coordinators": 1, "replicas": 1, "verifiers": ["den-1", "slc-1", "abq-1", "cpr-1", "ict-1"],
+		"load": [{"tenant": "t", "rate": [[0, 0], [1, 0], [1.5, 80]], "regions": {"US-CO": 1}}]`
+	// Nobody on home broadband can be placed inside a state, and nobody at all while its only verifier is dead.
+	unprovable := writeFile(t, `{"map": "broadband", `+colorado+`}`)
+	unconfirmed := writeFile(t, `{"faults": [{"at": 0, "do": "kill", "who": "den-1"}], `+colorado+`}`)
 	for _, test := range []struct {
 		args []string
 		code int
 		says string
 	}{
-		{[]string{unprovable}, 1, "nobody_confirmed"},
+		{[]string{unprovable}, 0, "All four promises held"},
+		{[]string{unconfirmed}, 1, "nobody_confirmed"},
 		{[]string{writeFile(t, `{"secs": 1}`)}, 2, `"secs"`},
 		{[]string{"smoke", "--scale", "0"}, 2, "scale must be above 0"},
 		{[]string{"smoke", "--map", "moon"}, 2, "moon"},
