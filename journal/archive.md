@@ -56,3 +56,35 @@ coordinator then looks it up alone.
 Half-aggregating a verdict's signatures would keep 32 bytes of each and 32 for all: 157 fewer, or 360 in all, which meets the goal of 400. It was
 not done. The chain hashes the record with its whole signatures, and they cannot be got back from an aggregate, so every old token and export
 would stop verifying. It would have to be a new record format, which no stock Ed25519 library can check. The saving is 20 TB in ten years.
+
+## Size and speed
+
+Three replicas and SeaweedFS 4.18 on one disk of a 32-core AMD EPYC machine, which other work kept at a load of 40 to 150. One run, of the records above
+under new challenges, so their signatures have the right size and do not verify.
+
+    .ci/archive go run ./lab/study/ledgerbench -dir DIR -records LOG fill:3500000 settle lookup start export rebuild fill:8000000 settle lookup start export rebuild
+
+| | 3.5 million | 8 million |
+|---|---|---|
+| A replica's disk | 2.8 GB | 2.8 GB |
+| Return after a kill | 0.27 s | 0.63 s |
+| An emptied replica catches up, beside 18,000 saves a second | 18.6 s | 20.2 s |
+| 200 lookups of any age: median, slowest | 1 ms, 29 ms | 15 ms, 37 ms |
+| Reading from the archive, a second | 41,000 | 45,000 |
+| One subject in all history | 71 ms | 328 ms |
+| Peak memory | 0.7 GB | 1.3 GB |
+
+The memory followed a fill at 68,000 a second, which leaves two million challenges open at each cut. That is the likely cause, and was not profiled.
+
+I expected packing in the background to cost saves little. On 12 idle cores with that shared disk, at 18,000 a second, their p99 was 9.1 and 8.8 ms without it, and
+22.6 and 58.3 ms while packing and archiving ran. On the busy machine it was up to 211 ms. The aim was 5 ms more at most. So packing now waits for a peak to pass. That has
+not been timed, and a peak that outlasts eight windows still pays.
+
+## What the checks found
+
+`go test ./internal/ledger/consensus -run RandomPacking -seeds 4000 -first-seed 1000` is 8,000 runs with 111,000 snapshots. None lost an entry. In two, service did not return,
+and undoing the packing did not bring it back:
+
+- Seed 1346, with one founder: two voters, and a learner whose longer log holds a promotion that never committed. A force lowers a voter's floor, but its next round
+  raises it again before the other campaigns.
+- Seed 2882, with five replicas: an emptied replica had reached its floor but not the newest change of members, so it still counted as emptied when two more did. The ledger stopped.

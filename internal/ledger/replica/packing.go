@@ -30,6 +30,7 @@ var errInstalled = errors.New("reading the leader's snapshot")
 type packing struct {
 	// changing is held to change the store's snapshot or its packs.
 	changing sync.Mutex
+	peak     peak
 	offers   chan *consensus.Offer
 	repairs  chan *pack.Info
 	lost     sync.Map // by name, the packs that were missing or altered when last read
@@ -93,6 +94,9 @@ func (e *engine) packOne() (packed bool, err error) {
 	defer e.packing.changing.Unlock()
 	if err := e.store.Tidy(e.ctx); err != nil || e.full() || time.Since(*e.servedAt.Load()) < servingPause {
 		return false, err
+	}
+	if e.packing.peak.during(time.Now(), e.store.Applied().Verdicts) && e.store.Windows() < peakWindows {
+		return false, nil
 	}
 	// Raft may still read an entry until it has been told that it is applied.
 	upTo, err := ask(e, func() uint64 { return e.reads.applied })

@@ -30,6 +30,12 @@ func (o *Options) window() uint64 { return cmp.Or(o.Window, DefaultWindow) }
 
 func (o *Options) packBytes() uint64 { return min(o.window()/4, mostPacked) }
 
+// Windows returns how many times the window fits in the log.
+func (s *Store) Windows() uint64 {
+	packed := s.Snapshot().logBytes
+	return (s.Applied().logBytes - packed) / s.opts.window()
+}
+
 // Pack moves the oldest entries before upTo out of the log, if that is longer than the window,
 // and reports whether it did. Where it cuts and what it writes follow from the log alone, so
 // replicas make the same packs. Pack, Tidy, Fetch, Adopt and Archived must not run at once.
