@@ -40,7 +40,7 @@ lets the lost history run on for longer, and makes more changes than were lost.
 
 ### Runs
 
-All have seed 1, and ran on 20 cores of a shared 32-core EPYC.
+All have seed 1. All but the last ran on 20 cores of a shared 32-core EPYC.
 
 | Run | Code | Scenarios | Load | Result |
 |---|---|---|---|---|
@@ -49,11 +49,28 @@ All have seed 1, and ran on 20 cores of a shared 32-core EPYC.
 | 47 | 8b407de | `three`, `clocks`, `newcomer`, `restore`, `verifiers` | 60 to 260 | Passed |
 | 48 | c39e6b3 | All, five at a time: 125,212 challenges | 40 to 140 | Passed |
 | 49 | b87d3b7 | `clocks`, `damage`, `newcomer` and `verifiers`, with more cases: second starts, an 8 s step, and damage with no good copy | 50 to 110 | Passed |
+| 50 | c6be772 | All, by `make promises`, in 7 min 8 s | Not noted | **Failed** in `force`, by a mistake in the check. See below. |
+| 51 | eb403c6 | `force`, corrected | Not noted | Passed |
+| 52 | 9bd7177 | Twelve virtual machines, for 230 s: 25,285 challenges, 3,561 CONFIRMED | | Passed |
 
 In run 46 the machine stalled nearly every exchange: `five` confirmed one prover in 2,519. So eight scenarios lacked a CONFIRMED
 where one was due, or a kind of verdict. Since then one scenario runs for every four cores. Two failed by a mistake in the check, which
 looked for the chain's hash in `backup audit`. In `three`, eight verifiers also died while they were paused, with nothing in their logs,
 at the moment when the shell that had started the run ended. That was first taken for a deadlock. The check now names a node that it finds dead.
+
+In run 50 a leader returned ten verdicts a second time, 1.04 s after both of its followers had died and 0.06 s before it stepped down. They
+were the saved tokens, so no promise was broken, and the ledger's page says that a leader answers those itself. The drill had required silence after one
+second. It now has a period of 5 s from the deaths, in which only such a repeat is allowed, and then the period of silence.
+
+Run 52 had three replicas with `--window 8MiB`, three coordinators of one core each, five hosts of verifiers and one of clients. Its faults were:
+
+- power loss that drops unsynced writes: on one replica, on all of them twice, on one and on all coordinators, on a host of verifiers, and on every node at once;
+- clocks stepped by a day: the replicas' ahead, ahead across a power loss, and behind; the verifiers' behind; and every node's ahead. One coordinator started 250 days ahead;
+- partitions among replicas and coordinators, both ways and one way, and of three verifiers just before every coordinator restarted;
+- 216 pauses and 75 kills of verifiers.
+
+All 3,768 reports that a fault had to void were void. Within 10 s of each step of a day being undone, every coordinator confirmed somebody. The floods
+were told `overloaded` in 16 ms at the median, 756 ms at p99 and 3.0 s at most, and 1.4% of their asks were unanswered.
 
 ### Changes to the old scenarios
 
@@ -75,7 +92,9 @@ These were read, not run.
 | The judge, its oracle, the gate and the history checker | Stricter. The old cases are kept under waivers. |
 | The coordinator's load, turns and uploads | Gone with their mechanisms. The floods here must still be told `overloaded`. |
 | The TypeScript client beside a frozen coordinator | It now also requires a return. It no longer requires that one which hangs up is avoided. |
-| Picking | **Looser.** Each lost metro must keep 94% where it was 98%, though 98% holds for all together. The floor of 94.5% for a first look with no hint is gone, and three samples are smaller. The limits had been set for the old rule.
+| Picking | **Looser.** Each lost metro must keep 94% where it was 98%, though 98% holds for all together: [picking.md](picking.md) has the case. The marginal proof may ask one more verifier for probes. A floor and three sample sizes that had been dropped are back. |
+| A hiccup refuses nothing | **Looser.** Its successor, `TestAShortStallRefusesNothing`, stalls for only 25 ms. |
+| The lab's `nobody_confirmed` | It now needs some check to be provable, and a dead anchor still sets it off. |
 
 ## Every run of 0.1
 
