@@ -227,3 +227,10 @@ From 0.3 up, a flood of checks with no hint overfilled one of New York's verifie
 
 The second look is a new challenge, so the ledger, the gates and promise 3 are untouched. Letting the coordinator issue it with
 the verdict would save one request, and would let a prover obtain a challenge that its tenant had not asked for.
+
+### A calm metro
+
+While no verifier that a pick meets is a quarter full, equals are taken in a fixed order and not at random. That costs no
+share (99.6% against 99.5%). A prototype on the first fleet had saved 22% of verifiers' CPU this way. On the planned fleet
+geometry leaves few equals: in `planned` at 1,000 checks a second, 396 of the 400 were still picked. Three alternating pairs of
+runs on an overloaded machine showed no difference in CPU. Setting `calm` near zero gives the random order.
