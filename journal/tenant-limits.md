@@ -28,28 +28,28 @@ coordinator held, copied on each change, and had to read in 2 s.
 
 ## Measurements
 
-The target is a rise of at most 20 ms in the others' p99, and it is **missed**. The figures are in ms, on AMD EPYC.
+The target is a rise of at most 20 ms in the others' p99, and it is **missed**: on separate machines seven of the eight acts meet it alone, but lists of 50,000 do not, nor do all at once. The cause of those two was not found. The figures are in ms, on AMD EPYC.
 
-- 13 machines: one run of `greedy-tenant --scale 0.3` (5,700 checks a second), with three 8-core coordinators, three 4-core replicas and the
-  greedy tenant on a machine of its own. That was before borders were parsed in a child and saved in parts, a tenant's share of the cores was
-  halved, and tails by subject were spaced to 500 ms. Those changes have not been measured on separate machines.
+- 13 machines: one run before and one after, on different machines, of `greedy-tenant --scale 0.3` (5,700 checks a second), with three 8-core coordinators, three 4-core replicas and the
+  greedy tenant on a machine of its own. The first was before borders were parsed in a child and saved in parts, a tenant's share of the cores was
+  halved, and tails by subject were spaced to 500 ms. The second is of d875031, which has others' changes too. The machines' own delays leave almost no check confirmed, so only the waits count.
 - One machine: `regionlab run greedy-tenant --scale 0.4 --seconds 90` on 32 cores, at 0b9cb6b. The nodes and the lab took 25 cores on average, and the greedy tenant
   shares the provers' process, which peaked at 6 to 10 cores. So these runs do not separate the coordinators' limits from a full machine.
 
-| Act | 13 machines, before | One machine, after: three runs |
-|---|---|---|
-| Nothing: the others' p99 | 92 | 167, 151, 93 |
-| Dropped tails | +22 | +1,094, +868, +303 |
-| Tails by subject | +18 | +548, +438, +116 |
-| Audit readers | +34 | +273, +359, +127 |
-| Stalled bodies | +18 | +5,149, +1,241, +794 |
-| Lists of 50,000 | +11 | +3,033, +1,202, +1,372 |
-| Edits of one server | +9 | +100, +30, +51 |
-| Versions of a region | +33 | +22, +2, +41 |
-| Million-point regions | +161 | +320, +72, +123 |
-| All at once | +95 | +4,694, +3,960, +4,868 |
-| The others' verdicts, in the worst act | 100% | 49%, 81%, 75% |
-| A coordinator's peak memory | 3,010 MB | 2,706 MB |
+| Act | 13 machines, before | 13 machines, after | One machine, after: three runs |
+|---|---|---|---|
+| Nothing: the others' p99 | 92 | 72 | 167, 151, 93 |
+| Dropped tails | +22 | +4 | +1,094, +868, +303 |
+| Tails by subject | +18 | +4 | +548, +438, +116 |
+| Audit readers | +34 | +10 | +273, +359, +127 |
+| Stalled bodies | +18 | +3 | +5,149, +1,241, +794 |
+| Lists of 50,000 | +11 | +37 | +3,033, +1,202, +1,372 |
+| Edits of one server | +9 | +2 | +100, +30, +51 |
+| Versions of a region | +33 | +3 | +22, +2, +41 |
+| Million-point regions | +161 | +11 | +320, +72, +123 |
+| All at once | +95 | +155 | +4,694, +3,960, +4,868 |
+| The others' verdicts, in the worst act | 100% | 100% | 49%, 81%, 75% |
+| A coordinator's peak memory | 3,010 MB | 2,614 MB | 2,706 MB |
 
 With every quota full, 2 million former servers and 500 MB of shapes, a restart to the first verdict took 3.5 s (the mean of three, on 8 busy cores), and the coordinator peaked at 349 MB.
 
