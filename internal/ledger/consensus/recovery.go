@@ -162,6 +162,9 @@ func (n *Node) closeRound() {
 		}
 	}
 	term, best := n.tally(n.witnesses())
+	if n.forcedSince(term) {
+		_, best = n.tally(voters) // the force has given up what only a learner holds
+	}
 	founding := best.Index == 0 && n.known.Version <= 1 && n.known.History.Floor() == 0
 	old := (best.Behind(n.known.At) || n.known.History.Replaces(best.History())) && !founding && (best.Index == 0 || !n.forcedSince(term))
 	r.majorityLost = false
