@@ -17,11 +17,11 @@ const (
 	// exchangeLife is the longest an exchange stays open, on a map not slowed.
 	exchangeLife = 3 * time.Second
 	// agreement is how close two round trips must be to spare the third probe. It
-	// is the most that this can add to a bound: 2 km.
-	agreement = 20 * time.Microsecond
+	// is the most that this can add to a bound: 6 km.
+	agreement = 60 * time.Microsecond
 	// probeBudget is how long an exchange may grow by the probes that its pass asks
-	// for. It is what the usual three take from 1,000 km.
-	probeBudget = 30 * time.Millisecond
+	// for. It is what the usual three take from 700 km.
+	probeBudget = 20 * time.Millisecond
 	// The limits bound memory. A hello beyond them is told busy. The second
 	// allows for 60,000 exchanges a second.
 	maxOpen       = 1 << 16

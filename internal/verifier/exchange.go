@@ -18,7 +18,7 @@ type peer = stamp.Path
 // load is under spareLoad makes those that end within the usual budget divided by wantedShare.
 const (
 	spareLoad   = 0.5
-	wantedShare = 3
+	wantedShare = 2
 )
 
 // exchange is what one pass buys: probes one after another, then a report.

@@ -28,7 +28,7 @@ const (
 	// fewestPackets to expect in a turn, each is served as it comes.
 	gatherPackets = 64
 	fewestPackets = 1
-	longestPeriod = time.Millisecond
+	longestPeriod = 3 * time.Millisecond
 
 	// A lane is added when each has laneLoad of a core's work, and kept for keepLanes
 	// after it was last needed. Fewer and fuller lanes check signatures in larger batches.
