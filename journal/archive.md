@@ -36,6 +36,17 @@ A save asks whether its challenge has a verdict. If that could reach the archive
 disagree. The snapshot keeps the ids that had not expired at the cut. Any other packed challenge is expired, which changes no state, and the
 coordinator then looks it up alone.
 
+## What a second reading found
+
+Each was shown by a failing test first.
+
+- Reads of verdicts and of the catalog shared a connection's four large replies. Four reads of an archive that hung made the catalog stale,
+  which stops every check. The catalog now has four of its own.
+- The chain covers neither ids nor subjects. A block could be written again with another id, and a lookup then said "no verdict".
+  The directory now has their hash.
+- A snapshot was matched to a backup by term alone, and old disks use terms again. The next backup then replaced the only copy of the lost
+  verdicts. The times are now compared too, as they are for marks.
+
 ## Bytes
 
 33,109 records of `regionlab run kickoff --scale 0.03 --seconds 70`, under the default rule, with 5.9 reports each and no context. They took

@@ -60,7 +60,7 @@ func (t *taker) takeSnapshot(ctx context.Context) error {
 // join checks that a snapshot is of the backup's entries, and finds any that follow it.
 func (t *taker) join(snap *store.Snapshot) error {
 	if snap.Index >= t.last.Index {
-		if snap.Term(t.last.Index) != t.last.Term {
+		if snap.Term(t.last.Index) != t.last.Term || snap.UsesTermAgain(t.snapshot, t.unchecked) {
 			return errAnotherLedger
 		}
 		return nil

@@ -56,6 +56,14 @@ func idOf(body []byte) (id wire.ChallengeID) {
 	return id
 }
 
+func hashNames(verdicts []Verdict) [32]byte {
+	var b []byte
+	for i := range verdicts {
+		b = codec.AppendBytes(append(b, verdicts[i].ID[:]...), verdicts[i].Subject)
+	}
+	return sha256.Sum256(b)
+}
+
 func encodeBlock(verdicts []Verdict) (encoded []byte) {
 	s := splitter{places: map[string]int{}}
 	var last entry.Saved
@@ -105,7 +113,7 @@ func (b *Block) decode(encoded []byte) ([]Verdict, error) {
 		v.Chain = chain.Next(last.Chain, v.Seq, v.TimeMs, sha256.Sum256(v.Body))
 		last = v.Saved
 	}
-	if parts.Close() != nil || last.Chain != b.chain {
+	if parts.Close() != nil || last.Chain != b.chain || hashNames(verdicts) != b.names {
 		return nil, ErrAltered
 	}
 	return verdicts, nil

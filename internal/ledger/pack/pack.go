@@ -89,6 +89,8 @@ type Block struct {
 	count int
 	// The chain's hashes before its first verdict and after its last. The others are computed.
 	before, chain [32]byte
+	// names is the hash of the ids and subjects, which the chain does not cover.
+	names [32]byte
 }
 
 // A part is where a block or a page of an index is.
@@ -109,7 +111,7 @@ type directory struct {
 func (d *directory) content() []byte {
 	b := codec.AppendList(nil, d.blocks, func(b []byte, block Block) []byte {
 		b = binary.AppendUvarint(appendSpan(b, block.Span), uint64(block.count))
-		return append(append(b, block.before[:]...), block.chain[:]...)
+		return append(append(append(b, block.before[:]...), block.chain[:]...), block.names[:]...)
 	})
 	return codec.AppendList(b, d.idPages, func(b []byte, sum [32]byte) []byte { return append(b, sum[:]...) })
 }
@@ -138,6 +140,7 @@ func decodeDirectory(b []byte, sum [32]byte) (d directory, err error) {
 		block := Block{Span: readSpan(&c), count: int(c.Uvarint())}
 		c.Fill(block.before[:])
 		c.Fill(block.chain[:])
+		c.Fill(block.names[:])
 		return block
 	})
 	d.idPages = codec.List(&c, func() (sum [32]byte) {

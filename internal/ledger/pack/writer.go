@@ -51,7 +51,7 @@ func (w *Writer) endBlock() {
 		w.info.Spans = append(w.info.Spans, span)
 	}
 	w.indexes.add(len(w.dir.blocks), w.pending)
-	w.dir.blocks = append(w.dir.blocks, Block{Span: span, count: len(w.pending), before: w.before, chain: last.Chain})
+	w.dir.blocks = append(w.dir.blocks, Block{Span: span, count: len(w.pending), before: w.before, chain: last.Chain, names: hashNames(w.pending)})
 	w.writePart(encodeBlock(w.pending))
 	w.pending, w.bytes = w.pending[:0], 0
 }

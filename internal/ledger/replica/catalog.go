@@ -39,7 +39,9 @@ func (e *engine) scan(c *call, request []byte) ([]byte, error) {
 	if err := e.linearize(); err != nil {
 		return nil, err
 	}
-	c.holdPage()
+	if err := c.holdPage(); err != nil {
+		return nil, err
+	}
 	page, err := e.store.Scan(r)
 	return rpc.EncodeRows(page), e.failed(err)
 }

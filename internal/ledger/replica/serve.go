@@ -20,7 +20,9 @@ const (
 	// maxRequests bounds the requests that one connection has open, long polls included.
 	maxRequests = 16384
 	// maxPages bounds the memory and the cores that one connection's readers take.
-	maxPages    = 4
+	maxPages = 4
+	// pageWait keeps reads from piling up to maxRequests behind a few that wait for the archive.
+	pageWait    = 10 * time.Second
 	acceptPause = 50 * time.Millisecond
 )
 
@@ -35,10 +37,17 @@ type call struct {
 	marks []entry.Mark
 }
 
+var errNoPage = errors.New("the ledger is busy with other reads, which may be waiting for the archive")
+
 // holdPage waits for room for a large reply. It is given back by dropPage, or once the reply is sent.
-func (c *call) holdPage() {
-	c.pages <- struct{}{}
-	c.holding = true
+func (c *call) holdPage() error {
+	select {
+	case c.pages <- struct{}{}:
+		c.holding = true
+		return nil
+	case <-time.After(pageWait):
+		return errNoPage
+	}
 }
 
 func (c *call) dropPage() {
@@ -105,7 +114,8 @@ func (r *Replica) serve(raw net.Conn) {
 	working.Go(func() { r.sendBeacons(ctx, conn) })
 
 	var fromReplica bool // and not from a tool with its credentials
-	for open, pages := make(chan struct{}, maxRequests), make(chan struct{}, maxPages); ; {
+	verdictPages, catalogPages := make(chan struct{}, maxPages), make(chan struct{}, maxPages)
+	for open := make(chan struct{}, maxRequests); ; {
 		f, err := conn.Read()
 		if err == nil && f.Kind == rpc.KindPeer && peer.Role == identity.Ledger {
 			fromReplica = true
@@ -120,7 +130,11 @@ func (r *Replica) serve(raw net.Conn) {
 		open <- struct{}{}
 		working.Go(func() {
 			defer func() { <-open }()
-			c := &call{closed: ctx.Done(), pages: pages}
+			c := &call{closed: ctx.Done(), pages: catalogPages}
+			// These may wait for the archive, and checks stop if the catalog waits behind them.
+			if kind := f.Kind &^ rpc.Relayed; kind == rpc.KindRead || kind == rpc.KindLatest {
+				c.pages = verdictPages
+			}
 			defer c.dropPage()
 			reply := rpc.Frame{Kind: rpc.KindReply, ID: f.ID}
 			var err error

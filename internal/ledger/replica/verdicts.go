@@ -137,10 +137,12 @@ func (e *engine) latest(c *call, request []byte) ([]byte, error) {
 	if err == nil {
 		err = e.linearize()
 	}
+	if err == nil {
+		err = c.holdPage()
+	}
 	if err != nil {
 		return nil, err
 	}
-	c.holdPage()
 	var page entry.Page
 	err = e.mending(func() (err error) {
 		page, err = e.store.Latest(q)
@@ -174,7 +176,9 @@ func (e *engine) poll(c *call, wait time.Duration, next func() <-chan struct{}, 
 	}
 	for timeout := time.After(min(wait, maxWait)); ; {
 		news := next()
-		c.holdPage()
+		if err := c.holdPage(); err != nil {
+			return err
+		}
 		if found, err := look(); found || err != nil || wait <= 0 {
 			return err
 		}

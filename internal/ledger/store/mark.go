@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/ledger/entry"
 )
@@ -27,12 +28,30 @@ func (s *Store) Honours(m entry.Mark) (bool, error) {
 	}
 	entries, err := s.Entries(m.Index, m.Index+1, 0)
 	if errors.Is(err, raft.ErrCompacted) {
-		// A ledger that was rolled back uses a term again only at later times.
 		run := s.Snapshot().run(m.Index)
-		return run.term == m.Term && run.leastMs <= m.TimeMs && m.TimeMs <= run.mostMs, nil
+		return run.term == m.Term && run.covers(m.TimeMs, m.TimeMs), nil
 	} else if err != nil {
 		return false, err
 	}
 	command, err := entry.DecodeCommand(entries[0].GetData())
 	return err == nil && entries[0].GetTerm() == m.Term && command.TimeMs == m.TimeMs, nil
+}
+
+// covers reports whether the run has commands as early and as late as these. A ledger that was
+// rolled back uses a term again only at later times.
+func (r termRun) covers(leastMs, mostMs int64) bool {
+	return r.leastMs <= leastMs && mostMs <= r.mostMs
+}
+
+// UsesTermAgain reports whether a rollback has given the snapshot other entries than a copy of the
+// ledger has in the same term. The copy has its own snapshot, and last is an entry after that, or nil.
+func (snap *Snapshot) UsesTermAgain(own *Snapshot, last *raftpb.Entry) bool {
+	end := Snapshot{terms: []termRun{own.run(own.Index)}}
+	index := own.Index
+	if last != nil && last.GetIndex() <= snap.Index {
+		index = last.GetIndex()
+		end.noteTerm(last)
+	}
+	ours, theirs := end.terms[len(end.terms)-1], snap.run(index)
+	return ours.term == theirs.term && !theirs.covers(ours.leastMs, ours.mostMs)
 }

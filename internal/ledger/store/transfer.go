@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
@@ -95,6 +96,14 @@ func (s *Store) Fetch(ctx context.Context, from Source) (*Snapshot, error) {
 	snap, err := from.Snapshot()
 	if err != nil {
 		return nil, err
+	}
+	var last *raftpb.Entry
+	applied := s.Applied().Index
+	if entries, err := s.Entries(applied, applied+1, 0); err == nil { // It may be packed, or damaged.
+		last = entries[0]
+	}
+	if snap.UsesTermAgain(s.Snapshot(), last) {
+		return nil, errors.New("it lacks entries that were committed here, so the others have been rolled back: keep this data folder")
 	}
 	if snap.Archived > 0 {
 		// An archive that is only out of reach must not keep a replica from voting.

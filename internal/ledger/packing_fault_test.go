@@ -1,0 +1,85 @@
+package ledger_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/identity"
+)
+
+// A coordinator that cannot read the catalog for 5 s refuses every check.
+func TestReadsThatWaitForTheArchiveDoNotHoldUpTheCatalog(t *testing.T) {
+	t.Parallel()
+	archive := new(packtest.Archive)
+	cluster := startPacking(t, 1, archive)
+	c := cluster.Client()
+	save(t, c, proposal(c, "north", "ann"))
+	outgrow(t, cluster)
+	awaitSnapshots(cluster, allArchived)
+	var waiting atomic.Int64
+	archive.Fault.Store(new(func(ctx context.Context) error {
+		waiting.Add(1)
+		<-ctx.Done()
+		return ctx.Err()
+	}))
+	var readers sync.WaitGroup
+	t.Cleanup(readers.Wait)
+	for range 40 {
+		readers.Go(func() { _, _ = c.Read(t.Context(), ledger.Query{Tenant: "north"}) })
+	}
+	require.Eventually(t, func() bool { return waiting.Load() >= 4 }, time.Minute, time.Millisecond)
+	time.Sleep(100 * time.Millisecond) // for the rest to queue
+	_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "key"}}})
+	require.NoError(t, err)
+	changes, err := c.Changes(within(t, 5*time.Second), 0, 0)
+	require.NoError(t, err)
+	require.Len(t, changes.Put, 1)
+}
+
+// A ledger that starts again from old disks uses its terms again.
+func TestABackupKeepsTheVerdictsThatARollbackLost(t *testing.T) {
+	t.Parallel()
+	cluster := startPacking(t, 1, nil)
+	n, tape := cluster.Nodes[0], vfs.NewMem()
+	take := func() error {
+		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+		return err
+	}
+	c := cluster.Client()
+	save(t, c, proposal(c, "north", "ann"))
+	rollBack := copyDisks(n)
+	rollBack()
+	cluster.Await(n.Ready)
+	c = cluster.NewClient(identity.Coordinator)
+	lost := save(t, c, proposal(c, "north", "bob"))
+	require.NoError(t, take())
+
+	rollBack()
+	cluster.Await(n.Ready)
+	c = cluster.NewClient(identity.Coordinator)
+	for range 40 {
+		p := proposal(c, "south", "filler")
+		p.Body = make([]byte, 4<<10)
+		save(t, c, p)
+	}
+	awaitSnapshots(cluster, func(snap *store.Snapshot) bool { return snap.Index > 20 })
+	refusal := take()
+
+	n.Wipe()
+	_, err := restore(t, tape, n)
+	require.NoError(t, err)
+	n.Start()
+	cluster.Await(n.Ready)
+	require.Contains(t, audit(t, cluster.NewClient(identity.Coordinator)), lost)
+	require.ErrorContains(t, refusal, "begin a new one")
+}
