@@ -26,7 +26,7 @@ servers:
 tags:
   - {name: checks, description: 'Ask for a challenge, and submit its reports.'}
   - {name: audit, description: A tenant's saved verdicts.}
-  - {name: regions, description: Regions and the verifiers round them.}
+  - {name: regions, description: Regions and the verifiers around them.}
   - {name: fleet, description: A tenant's enrolled servers.}
   - {name: agent, description: What an enrolled server calls.}
   - {name: operator, description: 'Tenants, keys and nodes.'}

@@ -41,7 +41,7 @@ func exitCode(err error) int {
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Temporary() {
 		return exitRetryLater
 	}
-	// A certificate that is not trusted will not mend itself, and is neither of these.
+	// A certificate that is not trusted will not fix itself, and is neither of these.
 	if call, ok := errors.AsType[*url.Error](err); ok {
 		if socket, ok := errors.AsType[*net.OpError](call); call.Timeout() || ok && (socket.Op == "dial" || socket.Op == "proxyconnect") {
 			return exitRetryLater

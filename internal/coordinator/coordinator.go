@@ -80,7 +80,7 @@ func (c *Coordinator) Ready() error {
 	case !c.Catalog.Fresh():
 		return catalog.ErrStale
 	case !c.Roster.Ready():
-		return roster.ErrRollCall
+		return roster.ErrGracePeriod
 	}
 	_, err := c.now()
 	return err

@@ -159,9 +159,9 @@ type choice struct {
 
 func (c *Coordinator) pick(plan *plan, ask *api.Ask) ([]choice, error) {
 	picked, err := plan.picker.Choose((*geo.Point)(ask.Hint), ask.Policy, plan.load)
-	// During a roll call the best verifiers may not have been heard yet.
+	// During a grace period the best verifiers may not have been heard yet.
 	if !c.Roster.Ready() {
-		return nil, web.Unavailable(roster.ErrRollCall.Error())
+		return nil, web.Unavailable(roster.ErrGracePeriod.Error())
 	}
 	if err != nil {
 		return nil, api.RetryLater(api.CodeNoCoverage, time.Second+mathrand.N(2*time.Second), err.Error())

@@ -40,7 +40,7 @@ func (c *Coordinator) prepare(ctx context.Context, terms challenge.Challenge, re
 	}
 	unheard := slices.ContainsFunc(rec.Witnesses, func(w record.Witness) bool { return w.Health == api.DiscardDown })
 	if unheard && !c.Roster.Ready() {
-		return record.Case{}, web.Unavailable(roster.ErrRollCall.Error())
+		return record.Case{}, web.Unavailable(roster.ErrGracePeriod.Error())
 	}
 	return prepared, nil
 }

@@ -55,7 +55,7 @@ func (c cylinder) lines(lines [][]geo.Point) (traced [][]XY) {
 	return traced
 }
 
-// shape closes a ring that goes round the world by way of the nearer pole.
+// shape closes a ring that goes around the world by way of the nearer pole.
 func (c cylinder) shape(rings [][]geo.Point) [][]XY {
 	traced := c.lines(rings)
 	for i, ring := range traced {

@@ -46,7 +46,7 @@ func (c *Canvas) Globe(box Box, plane Plane, view Box) *Map {
 	return m
 }
 
-// World starts a map that shows the points, of which there must be one, and at least leastKm round them.
+// World starts a map that shows the points, of which there must be one, and at least leastKm around them.
 func (c *Canvas) World(box Box, points []geo.Point, leastKm float64) *Map {
 	flat := cylinderFor(points)
 	places := make([]XY, len(points))

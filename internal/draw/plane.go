@@ -13,7 +13,7 @@ const rimKm = 2 * geo.EarthRadiusKm
 // at the antimeridian or the poles. The one point opposite the centre becomes its whole rim.
 type Plane struct{ centre, north, east geo.Vec }
 
-// NewPlane returns the plane round a centre.
+// NewPlane returns the plane around a centre.
 func NewPlane(centre geo.Point) Plane {
 	north, east := centre.Axes()
 	return Plane{centre.Vec(), north, east}
@@ -65,7 +65,7 @@ func (pl Plane) lines(lines [][]geo.Point) [][]XY {
 }
 
 // follow extends a line along the great circle between two points. Near the rim, even a short
-// edge sweeps a long way round.
+// edge sweeps a long way around.
 func (pl Plane) follow(line []XY, from, to geo.Vec, depth int) []XY {
 	const longestKm, deepest = 150, 24
 	last, next := line[len(line)-1], pl.place(to)

@@ -46,11 +46,11 @@ type Client struct {
 type server struct {
 	link *rpc.Link
 	// bulk carries large replies, so that saves do not queue behind them. It is made on first use.
-	bulk      *rpc.Link
-	name      string
-	beacon    *rpc.Beacon // nil while it is out of reach
-	refounded bool
-	// heardAt is when its last beacon came, and steadyAt when the last one after a silence did.
+	bulk         *rpc.Link
+	name         string
+	announcement *rpc.Announcement // nil while it is out of reach
+	refounded    bool
+	// heardAt is when its last announcement came, and steadyAt when the last one after a silence did.
 	heardAt, steadyAt time.Time
 }
 
@@ -106,13 +106,13 @@ func (c *Client) connect() {
 	for _, addr := range wanted {
 		if c.servers[addr] == nil {
 			s := new(server)
-			s.link = rpc.NewLink(c.id, addr, func(name string, b *rpc.Beacon) { c.hear(s, name, b) })
+			s.link = rpc.NewLink(c.id, addr, func(name string, b *rpc.Announcement) { c.hear(s, name, b) })
 			c.servers[addr] = s
 		}
 	}
 }
 
-func (c *Client) hear(from *server, name string, b *rpc.Beacon) {
+func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.servers == nil {
@@ -122,10 +122,10 @@ func (c *Client) hear(from *server, name string, b *rpc.Beacon) {
 		b = nil
 	}
 	now := time.Now()
-	if now.Sub(from.heardAt) > 3*rpc.BeaconEvery {
+	if now.Sub(from.heardAt) > 3*rpc.AnnouncementEvery {
 		from.steadyAt = now
 	}
-	from.name, from.beacon, from.heardAt = name, b, now
+	from.name, from.announcement, from.heardAt = name, b, now
 	leader := c.chooseLeader()
 	relay := c.chooseRelay(leader, now)
 	if leader != c.leader && relay == nil || relay != c.relay {
@@ -148,13 +148,13 @@ func (c *Client) hear(from *server, name string, b *rpc.Beacon) {
 	}
 }
 
-// refounded reports whether a beacon is from a ledger that began empty in place of the one in
+// refounded reports whether an announcement is from a ledger that began empty in place of the one in
 // use, and so would number verdicts from 1 again. A restored one is never on its first roll.
-func (c *Client) refounded(b *rpc.Beacon) bool {
+func (c *Client) refounded(b *rpc.Announcement) bool {
 	return b.View.Version == 1 && c.cluster != 0 && b.Cluster != 0 && b.Cluster != c.cluster
 }
 
-func (s *server) leads() bool { return s != nil && s.beacon != nil && s.beacon.Leader }
+func (s *server) leads() bool { return s != nil && s.announcement != nil && s.announcement.Leader }
 
 // call makes a request of the leader. Every request is safe to make twice.
 func (c *Client) call(ctx context.Context, kind rpc.Kind, payload []byte) ([]byte, error) {

@@ -155,20 +155,20 @@ func damage(t *testing.T, disk *vfs.MemFS, dir string, text []byte) (flipped int
 	return flipped
 }
 
-func TestDamagedLogIsMendedAndNeverServed(t *testing.T) {
+func TestDamagedLogIsRepairedAndNeverServed(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, 3)
 	c := cluster.Client()
-	mendable, lost := save(t, c, proposal(c, "north", "ann")), save(t, c, proposal(c, "north", "bob"))
+	repairable, lost := save(t, c, proposal(c, "north", "ann")), save(t, c, proposal(c, "north", "bob"))
 	startLoad(t, cluster).check()
 	leader := cluster.Leader()
-	require.Equal(t, 1, damage(t, leader.Disk, ledgertest.Dir+"/log", mendable.Body))
+	require.Equal(t, 1, damage(t, leader.Disk, ledgertest.Dir+"/log", repairable.Body))
 	cluster.Await(func() error {
-		found, _, err := c.Find(patient(t), mendable.ID)
-		require.True(t, err != nil || bytes.Equal(mendable.Body, found.Body))
+		found, _, err := c.Find(patient(t), repairable.ID)
+		require.True(t, err != nil || bytes.Equal(repairable.Body, found.Body))
 		return err
 	})
-	require.Contains(t, leader.Log(), "mended a damaged entry")
+	require.Contains(t, leader.Log(), "repaired a damaged entry")
 
 	for _, n := range cluster.Followers() {
 		n.Kill()

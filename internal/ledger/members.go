@@ -108,7 +108,7 @@ func (c *Client) linkTo(name string) *rpc.Link {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range c.servers {
-		if s.name == name && s.beacon != nil {
+		if s.name == name && s.announcement != nil {
 			return s.link
 		}
 	}

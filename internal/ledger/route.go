@@ -19,7 +19,7 @@ func (c *Client) chooseLeader() (leader *server) {
 		leader = c.leader
 	}
 	for _, s := range c.servers {
-		if s.leads() && (leader == nil || s.beacon.Term > leader.beacon.Term) {
+		if s.leads() && (leader == nil || s.announcement.Term > leader.announcement.Term) {
 			leader = s
 		}
 	}
@@ -32,7 +32,7 @@ func (c *Client) chooseLeader() (leader *server) {
 // replaced reports whether a replica in reach knows of a later history than this one's.
 func (c *Client) replaced(old *server) bool {
 	for _, s := range c.servers {
-		if s.beacon != nil && !s.beacon.Excluded && s.beacon.View.History.Replaces(entry.HistoryOf(old.beacon.Term)) {
+		if s.announcement != nil && !s.announcement.Excluded && s.announcement.View.History.Replaces(entry.HistoryOf(old.announcement.Term)) {
 			return true
 		}
 	}
@@ -44,10 +44,10 @@ func (c *Client) chooseRelay(leader *server, now time.Time) (relay *server) {
 	nearest := time.Duration(0)
 	for _, s := range c.servers {
 		roundTrip, heard := s.link.RoundTrip()
-		// If this process was paused, the leader's beacons are only waiting to be read.
-		steady := now.Sub(s.steadyAt) >= 2*rpc.BeaconEvery
-		if !heard || !steady || s.beacon == nil || !s.beacon.Relays || c.id.Role != identity.Coordinator || c.replaced(s) ||
-			leader != nil && leader.beacon.Term >= s.beacon.Term && now.Sub(leader.heardAt) < rpc.Silence {
+		// If this process was paused, the leader's announcements are only waiting to be read.
+		steady := now.Sub(s.steadyAt) >= 2*rpc.AnnouncementEvery
+		if !heard || !steady || s.announcement == nil || !s.announcement.Relays || c.id.Role != identity.Coordinator || c.replaced(s) ||
+			leader != nil && leader.announcement.Term >= s.announcement.Term && now.Sub(leader.heardAt) < rpc.Silence {
 			continue
 		}
 		if s == c.relay {
@@ -74,7 +74,7 @@ func (c *Client) route(kind rpc.Kind) (*rpc.Link, rpc.Kind, <-chan struct{}) {
 	case !kind.Bulk():
 		return s.link, sent, c.changed
 	case s.bulk == nil:
-		s.bulk = rpc.NewLink(c.id, s.link.Addr(), func(string, *rpc.Beacon) {})
+		s.bulk = rpc.NewLink(c.id, s.link.Addr(), func(string, *rpc.Announcement) {})
 	}
 	return s.bulk, sent, c.changed
 }
@@ -92,7 +92,7 @@ func (c *Client) report() {
 		report := rpc.Report{Client: id, Coordinator: placement.Coordinator{Weight: c.savedBytes.Swap(0), RoundTrips: placement.RoundTrips{}}}
 		c.mu.Lock()
 		for _, s := range c.servers {
-			if roundTrip, heard := s.link.RoundTrip(); heard && s.beacon != nil {
+			if roundTrip, heard := s.link.RoundTrip(); heard && s.announcement != nil {
 				report.RoundTrips[s.name] = roundTrip
 			}
 		}

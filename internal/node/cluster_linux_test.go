@@ -53,7 +53,7 @@ type cluster struct {
 	shared atomic.Pointer[client.Client]
 }
 
-// start installs and runs a cluster. Its verifiers v1, v2 and so on stand evenly round the centre
+// start installs and runs a cluster. Its verifiers v1, v2 and so on stand evenly around the centre
 // of the region "wide".
 func start(t *testing.T, replicas, coordinators, verifiers int) *cluster {
 	t.Helper()

@@ -83,7 +83,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 		return err
 	}
 	defer background(ctx, p.catalog.Follow)()
-	defer background(ctx, func(ctx context.Context) { n.keeper.run(ctx, n.ownDesk(p.registry)) })()
+	defer background(ctx, func(ctx context.Context) { n.keeper.run(ctx, n.ownRegistrar(p.registry)) })()
 	defer background(ctx, func(ctx context.Context) {
 		survey.Run(ctx, survey.Config{Catalog: p.catalog, Roster: p.roster, NowMs: p.ledger.NowMs, Log: n.Log})
 	})()
@@ -224,8 +224,8 @@ func (p *parts) apply(snapshot *catalog.Snapshot) error {
 	return p.ring.Set(keys)
 }
 
-// ownDesk lets a coordinator check in with itself.
-func (n *node) ownDesk(registry *enrol.Registry) desk {
+// ownRegistrar lets a coordinator check in with itself.
+func (n *node) ownRegistrar(registry *enrol.Registry) registrar {
 	return func(ctx context.Context, in enrol.CheckIn) (enrol.News, error) {
 		return registry.CheckIn(ctx, n.id.Self(), in)
 	}

@@ -26,8 +26,8 @@ const (
 	checkInTimeout = 3 * time.Second
 )
 
-// A desk is where a node checks in.
-type desk func(context.Context, enrol.CheckIn) (enrol.News, error)
+// A registrar is where a node checks in.
+type registrar func(context.Context, enrol.CheckIn) (enrol.News, error)
 
 // A keeper keeps a node's credentials current. One goroutine at a time changes them, and it saves
 // each change before it tells a coordinator, so a crash never leaves the catalog ahead of the disk.
@@ -66,7 +66,7 @@ func (k *keeper) change(edit func(*credentials.State)) error {
 }
 
 // run checks in until ctx ends.
-func (k *keeper) run(ctx context.Context, at desk) {
+func (k *keeper) run(ctx context.Context, at registrar) {
 	complain := rate.Sometimes{Interval: time.Minute}
 	for sleep.For(ctx, checkInEvery/2+rand.N(checkInEvery)) == nil {
 		if err := k.checkIn(ctx, at); err != nil && ctx.Err() == nil {
@@ -75,7 +75,7 @@ func (k *keeper) run(ctx context.Context, at desk) {
 	}
 }
 
-func (k *keeper) checkIn(ctx context.Context, at desk) error {
+func (k *keeper) checkIn(ctx context.Context, at registrar) error {
 	if k.state.Load().Founder && k.used() {
 		if err := k.change(func(s *credentials.State) { s.Founder = false }); err != nil {
 			return err
@@ -106,7 +106,7 @@ func (k *keeper) checkIn(ctx context.Context, at desk) error {
 	return err
 }
 
-func (k *keeper) ask(ctx context.Context, at desk, certificateKey []byte) (enrol.News, error) {
+func (k *keeper) ask(ctx context.Context, at registrar, certificateKey []byte) (enrol.News, error) {
 	public, err := k.state.Load().PublicKey()
 	if err != nil {
 		return enrol.News{}, err
@@ -155,7 +155,7 @@ func (k *keeper) newSecret() error {
 }
 
 // renew gets a certificate for a fresh key.
-func (k *keeper) renew(ctx context.Context, at desk) error {
+func (k *keeper) renew(ctx context.Context, at registrar) error {
 	key, err := identity.NewKey()
 	if err != nil {
 		return err

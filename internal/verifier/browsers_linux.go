@@ -112,7 +112,7 @@ func (b *browsers) run(ctx context.Context, loop *websocket.Loop) {
 			cores /= weight
 			b.cores.adjust(now, cores > crowded)
 			b.spaceCollections(cores)
-			if err := b.use(min(1+int(cores/laneLoad), len(b.loops))); err != nil {
+			if err := b.use(min(1+int(cores/workerLoad), len(b.loops))); err != nil {
 				b.cfg.Log.Warn("cannot spread browsers over more cores", "error", err)
 			}
 		}

@@ -55,8 +55,8 @@ type engine struct {
 	now       time.Duration // of the latest reading
 	watch     watch
 	load      load
-	tickAfter time.Duration   // as given to wake, or never once that tick has come
-	pacing    [mostLanes]bool // a lane will turn soon, packets or none, and so does for ticks
+	tickAfter time.Duration     // as given to wake, or never once that tick has come
+	pacing    [mostWorkers]bool // a worker will turn soon, packets or none, and so does for ticks
 	stopping  bool
 	counts    counts
 
@@ -80,14 +80,14 @@ type counts struct {
 	reports                             [wire.TooFewAnswers + 1]uint64 // by status
 }
 
-func newEngine(name string, signer *sig.Signer, slowdown float64, lanes int, clock stamp.Clock, wake func(time.Duration)) *engine {
+func newEngine(name string, signer *sig.Signer, slowdown float64, workers int, clock stamp.Clock, wake func(time.Duration)) *engine {
 	e := &engine{
 		name: name, signer: signer, clock: clock, wake: wake, stalled: make(chan struct{}, 1), tickAfter: never,
 		life:       time.Duration(float64(exchangeLife) * max(1, slowdown)),
 		agreement:  time.Duration(float64(agreement) * max(1, slowdown)),
 		budget:     time.Duration(float64(probeBudget) * max(1, slowdown)),
 		watch:      watch{last: clock()},
-		load:       load{most: lanes, lanes: 1},
+		load:       load{most: workers, workers: 1},
 		open:       map[wire.ChallengeID]*exchange{},
 		remembered: map[wire.ChallengeID]outcome{},
 	}

@@ -101,7 +101,7 @@ func (x *exchange) outstanding() wire.Packet {
 
 // repeat sends the outstanding probe again, unless the request for it crossed
 // the first copy. The time still runs from that copy, which the prover may have
-// had all along. So a second copy must never overtake it from another lane.
+// had all along. So a second copy must never overtake it from another worker.
 func (x *exchange) repeat(asked time.Duration, out *outbox) {
 	if p := &x.probes[x.answered]; p.sent && asked >= p.left {
 		out.send(x.peer, x.outstanding(), false)

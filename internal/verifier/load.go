@@ -30,10 +30,10 @@ const (
 	fewestPackets = 1
 	longestPeriod = 3 * time.Millisecond
 
-	// A lane is added when each has laneLoad of a core's work, and kept for keepLanes
-	// after it was last needed. Fewer and fuller lanes check signatures in larger batches.
-	laneLoad  = 0.7
-	keepLanes = 2 * time.Second
+	// A worker is added when each has workerLoad of a core's work, and kept for keepWorkers
+	// after it was last needed. Fewer and fuller workers check signatures in larger batches.
+	workerLoad  = 0.7
+	keepWorkers = 2 * time.Second
 )
 
 // load measures how hard the verifier works, and decides which hellos it can
@@ -46,8 +46,8 @@ type load struct {
 	worked           time.Duration
 	packets, reports int
 
-	most, lanes int // that it may use, and that it needs
-	lanesUntil  time.Duration
+	most, workers int // that it may use, and that it needs
+	workersUntil  time.Duration
 
 	cores      float64 // at work
 	packetRate float64 // a second
@@ -83,20 +83,20 @@ func (l *load) advance(now time.Duration) {
 	smooth(&l.longCores, l.worked.Seconds(), l.settling())
 	smooth(&l.reportRate, float64(l.reports), l.settling())
 	l.stepped, l.worked, l.packets, l.reports = now, 0, 0, 0
-	if needed := min(1+int(l.cores/laneLoad), l.most); needed >= l.lanes || now >= l.lanesUntil {
-		l.lanes, l.lanesUntil = needed, now+keepLanes
+	if needed := min(1+int(l.cores/workerLoad), l.most); needed >= l.workers || now >= l.workersUntil {
+		l.workers, l.workersUntil = needed, now+keepWorkers
 	}
 }
 
 // busy returns the share of its capacity that is in use.
 func (l *load) busy() float64 { return l.cores / float64(l.most) }
 
-// steadyBusy is busy over the settling time, so that a hiccup closes no valve.
+// steadyBusy is busy over the settling time, so that a hiccup closes no limiter.
 func (l *load) steadyBusy() float64 { return l.longCores / float64(l.most) }
 
-// period returns the time from one of a lane's turns to the next, or 0 to wait for a packet.
+// period returns the time from one of a worker's turns to the next, or 0 to wait for a packet.
 func (l *load) period() time.Duration {
-	rate := l.packetRate / float64(l.lanes)
+	rate := l.packetRate / float64(l.workers)
 	if rate*longestPeriod.Seconds() < fewestPackets {
 		return 0
 	}

@@ -27,12 +27,12 @@ func testKey(n byte) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(append(m
 
 var subject, stranger = sig.NewSigner(testKey(1)), sig.NewSigner(testKey(2))
 
-// rig is a verifier's engine and one lane on a simulated kernel.
+// rig is a verifier's engine and one worker on a simulated kernel.
 type rig struct {
 	*stamptest.Kernel
 	tb      testing.TB
 	engine  *engine
-	lane    lane
+	worker  worker
 	tickAt  time.Duration
 	turnAt  time.Duration // or 0 while the loop waits for a packet
 	clients map[netip.AddrPort]*client
@@ -42,7 +42,7 @@ func newRig(tb testing.TB) *rig {
 	tb.Helper()
 	r := &rig{Kernel: stamptest.New(), tb: tb, tickAt: never, clients: map[netip.AddrPort]*client{}}
 	r.engine = newEngine(name, sig.NewSigner(testKey(0)), 1, 1, r.Clock, func(after time.Duration) { r.tickAt = r.Now + after })
-	r.lane = lane{engine: r.engine, socket: stamp.NewSocket(r.Kernel, r.Clock)}
+	r.worker = worker{engine: r.engine, socket: stamp.NewSocket(r.Kernel, r.Clock)}
 	r.Sent = func(d stamp.Datagram) {
 		if c := r.clients[d.Remote]; c != nil {
 			c.receive(d.Data)
@@ -58,7 +58,7 @@ func (r *rig) run(d time.Duration) {
 			r.Pass(max(0, min(end, r.tickAt, r.turnAt)-r.Now))
 		}
 		if r.turnAt > 0 && r.Now >= r.turnAt || r.turnAt == 0 && r.Await(min(end, r.tickAt)) {
-			if r.turnAt = r.lane.turn(); r.turnAt > 0 {
+			if r.turnAt = r.worker.turn(); r.turnAt > 0 {
 				r.turnAt += r.Now
 			}
 		}

@@ -3,8 +3,8 @@ package verifier
 import "time"
 
 // worked counts time spent on so many packets. It returns how many cores are at
-// work, and how many lanes are needed.
-func (e *engine) worked(d time.Duration, packets int) (cores float64, lanes int) {
+// work, and how many workers are needed.
+func (e *engine) worked(d time.Duration, packets int) (cores float64, workers int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if d < stallLimit {
@@ -13,18 +13,18 @@ func (e *engine) worked(d time.Duration, packets int) (cores float64, lanes int)
 		e.look(0) // that was a stall and no work, and reports may just have left late
 	}
 	e.load.packets += packets
-	return e.load.cores, e.load.lanes
+	return e.load.cores, e.load.workers
 }
 
-// rest returns how long a lane should pause after a turn of that length, or 0
+// rest returns how long a worker should pause after a turn of that length, or 0
 // if it should wait for a packet.
-func (e *engine) rest(lane int, turn time.Duration) (pause time.Duration) {
+func (e *engine) rest(worker int, turn time.Duration) (pause time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if lane < e.load.lanes {
+	if worker < e.load.workers {
 		pause = max(0, e.load.period()-turn)
 	}
-	e.pacing[lane] = pause > 0
+	e.pacing[worker] = pause > 0
 	e.keepTicking()
 	return pause
 }
@@ -42,7 +42,7 @@ func (e *engine) lookEvery() time.Duration {
 
 // keepTicking sees to it that they are.
 func (e *engine) keepTicking() {
-	if every := e.lookEvery(); every < e.tickAfter && e.pacing == [mostLanes]bool{} {
+	if every := e.lookEvery(); every < e.tickAfter && e.pacing == [mostWorkers]bool{} {
 		e.tickAfter = every
 		e.wake(every)
 	}

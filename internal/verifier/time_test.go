@@ -157,7 +157,7 @@ func TestAPauseWhileAnswersAreCheckedVoidsTheReport(t *testing.T) {
 	r := newRig(t)
 	c := r.client(10 * ms)
 	r.Between = func() {
-		if len(r.lane.out.ended) > 0 {
+		if len(r.worker.out.ended) > 0 {
 			r.Between = nil
 			r.Pass(120 * ms)
 		}

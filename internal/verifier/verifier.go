@@ -1,7 +1,7 @@
 // Package verifier times provers and signs what it measured.
 //
 // The engine holds every rule of an exchange and touches no socket. The UDP
-// lanes and the WebSocket loops carry packets to it, and Verifier runs them.
+// workers and the WebSocket loops carry packets to it, and Verifier runs them.
 // docs/protocol.md and docs/time.md describe the rules.
 package verifier
 
@@ -79,7 +79,7 @@ func New(cfg Config) (*Verifier, error) {
 		v.cfg.SourceIP = ip
 	}
 	v.ticker = time.AfterFunc(never, func() { v.engine.tick() })
-	v.engine = newEngine(cfg.Name, sig.NewSigner(cfg.Key), cfg.Slowdown, min(v.cores.most, mostLanes), stamp.SystemClock(), func(after time.Duration) { v.ticker.Reset(after) })
+	v.engine = newEngine(cfg.Name, sig.NewSigner(cfg.Key), cfg.Slowdown, min(v.cores.most, mostWorkers), stamp.SystemClock(), func(after time.Duration) { v.ticker.Reset(after) })
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(prometheus.CollectorFunc(v.engine.collect))
 	}

@@ -45,9 +45,9 @@ func (s *service) impactOf(r *web.Request) (api.Impact, error) {
 	if err != nil {
 		return api.Impact{}, err
 	}
-	// During a roll call every verifier may look down, and then nothing would seem to matter.
+	// During a grace period every verifier may look down, and then nothing would seem to matter.
 	if !s.Roster.Ready() {
-		return api.Impact{}, web.Unavailable(roster.ErrRollCall.Error())
+		return api.Impact{}, web.Unavailable(roster.ErrGracePeriod.Error())
 	}
 	names, err := namedNodes(r, v.snapshot)
 	if err != nil {

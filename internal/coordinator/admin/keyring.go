@@ -130,7 +130,7 @@ func (s *service) revokeKey(r *web.Request) (any, error) {
 
 // waitForNodes returns retry-later, with some names, while any node is behind. Force passes over
 // only verifiers that are down. A node left behind can be replaced only through a working
-// cluster, so leaving the replicas or the coordinators behind could never be mended.
+// cluster, so leaving the replicas or the coordinators behind could never be fixed.
 func (s *service) waitForNodes(r *web.Request, snapshot *catalog.Snapshot, what string, behind func(*enrol.Node) bool) error {
 	const mostNamed = 10
 	var names []string

@@ -142,7 +142,7 @@ func (s *service) inService(r *web.Request) (any, error) {
 		return nil, err
 	}
 	if !s.Roster.Ready() {
-		return nil, web.Unavailable(roster.ErrRollCall.Error())
+		return nil, web.Unavailable(roster.ErrGracePeriod.Error())
 	}
 	return (&view{snapshot: snapshot, Status: api.Status{Verifiers: s.verifierStatuses(snapshot)}}).inService(), nil
 }

@@ -1,7 +1,7 @@
 // Package admit decides which requests for a challenge a coordinator takes on.
 //
-// Each thing that can be overloaded has a valve: every verifier, and the
-// ledger. A valve stays open until its
+// Each thing that can be overloaded has a limiter: every verifier, and the
+// ledger. A limiter stays open until its
 // load reading passes a target. Then it sets a budget of challenges a second,
 // steers that to hold the reading at the target, and divides it max-min fairly
 // between tenants. Coordinators share nothing, but all see a verifier's one
@@ -57,11 +57,11 @@ type Gate struct {
 
 	mu        sync.Mutex
 	subjects  *subjects
-	own       *valve
-	verifiers map[Verifier]*verifierValve
+	own       *limiter
+	verifiers map[Verifier]*verifierLimiter
 }
 
-// New returns a gate with every valve open.
+// New returns a gate with every limiter open.
 func New(cfg Config) *Gate {
 	if cfg.Pressure == nil {
 		cfg.Pressure = func() float64 { return 0 }
@@ -71,8 +71,8 @@ func New(cfg Config) *Gate {
 		now:       func() time.Duration { return time.Since(start) },
 		pressure:  cfg.Pressure,
 		subjects:  newSubjects(),
-		own:       newValve(ownFloor),
-		verifiers: map[Verifier]*verifierValve{},
+		own:       newLimiter(ownFloor),
+		verifiers: map[Verifier]*verifierLimiter{},
 	}
 }
 
@@ -102,35 +102,35 @@ func (g *Gate) Admit(tenant, subject string, subjectRate float64) Refusal {
 // none. priority says that the tenant is well under its share on the busiest of
 // them, which should then shed its passes last.
 func Place[V Verifier](g *Gate, tenant string, picked []V) (priority bool, r Refusal) {
-	valves, shares := make([]*verifierValve, 0, 8), make([]*share, 0, 8)
-	var busiest *verifierValve
+	limiters, shares := make([]*verifierLimiter, 0, 8), make([]*share, 0, 8)
+	var busiest *verifierLimiter
 	full := false
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.now()
 	for _, verifier := range picked {
-		v := g.valveOf(verifier)
+		v := g.limiterOf(verifier)
 		s := v.shareAt(now, tenant)
 		s.asked++
 		full = full || !v.hasRoom(now, s)
 		if busiest == nil || v.load > busiest.load {
 			busiest, priority = v, v.modest(s)
 		}
-		valves, shares = append(valves, v), append(shares, s)
+		limiters, shares = append(limiters, v), append(shares, s)
 	}
 	if full {
 		return false, Refuse(VerifiersBusy, 0)
 	}
-	for i, v := range valves {
+	for i, v := range limiters {
 		v.take(now, shares[i])
 	}
 	return priority, Refusal{}
 }
 
-func (g *Gate) valveOf(verifier Verifier) *verifierValve {
+func (g *Gate) limiterOf(verifier Verifier) *verifierLimiter {
 	v := g.verifiers[verifier]
 	if v == nil {
-		v = &verifierValve{valve: newValve(verifierFloor), verifier: verifier}
+		v = &verifierLimiter{limiter: newLimiter(verifierFloor), verifier: verifier}
 		g.verifiers[verifier] = v
 	}
 	return v
@@ -141,15 +141,15 @@ func Refuse(cause Cause, atLeast time.Duration) Refusal {
 	return Refusal{cause, atLeast.Truncate(time.Second) + time.Duration(1+rand.IntN(retrySpread))*time.Second}
 }
 
-// A verifierValve is a valve that reads its load from a verifier's beats.
-type verifierValve struct {
-	*valve
+// A verifierLimiter is a limiter that reads its load from a verifier's beats.
+type verifierLimiter struct {
+	*limiter
 	verifier Verifier
 	last     beat.Status
 }
 
-// shareAt returns the tenant's share, after steering the valve if that is due.
-func (v *verifierValve) shareAt(now time.Duration, tenant string) *share {
+// shareAt returns the tenant's share, after steering the limiter if that is due.
+func (v *verifierLimiter) shareAt(now time.Duration, tenant string) *share {
 	if v.due(now) {
 		status, _ := v.verifier.Status()
 		load := min(status.Busy, 1)

@@ -124,7 +124,7 @@ func TestASlowClockIsFoundAndCountsForNothing(t *testing.T) {
 
 			elsewhere := Lease{Run: m.status.Run, Clock: m.status.Clock}
 			m.slow = 0
-			require.Less(t, w.until(30*time.Second, m.pickable), 30*time.Second, "a mended clock serves again")
+			require.Less(t, w.until(30*time.Second, m.pickable), 30*time.Second, "a fixed clock serves again")
 			require.Equal(t, SlowClock, m.since(elsewhere), "but not for what it measured before")
 			require.Equal(t, Up, m.since(w.lease(m.fake)))
 			w.blameNobody(time.Second)

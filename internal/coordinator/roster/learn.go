@@ -72,7 +72,7 @@ func (r *Roster) answerCoordinator(conn net.Conn) {
 func (r *Roster) tell(writer string, t told) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if t.written <= r.told[writer].written || r.learnt && r.firstHeard != 0 && r.now() > r.firstHeard+rollCallLimit {
+	if t.written <= r.told[writer].written || r.learnt && r.firstHeard != 0 && r.now() > r.firstHeard+gracePeriodLimit {
 		return
 	}
 	if r.told[writer] = t; r.learnt {

@@ -132,7 +132,7 @@ func TestOnlyACoordinatorsLatestNoteCounts(t *testing.T) {
 	require.True(t, old.successor(id, old.notes.signed[topicFindings], outdated).fleet[1].pickable())
 
 	r := old.successor(id)
-	r.run(rollCallLimit)
+	r.run(gracePeriodLimit)
 	r.readNote(outdated)
 	require.True(t, r.fleet[1].pickable(), "a running coordinator sees for itself")
 }

@@ -45,7 +45,7 @@ type Member struct {
 
 	// Guarded by roster.mu.
 	streams  []*stream // of the current run, oldest first
-	round    uint64    // the latest roll call that it has answered
+	round    uint64    // the latest grace period that it has answered
 	expected bool
 	gauges   gauges
 }
@@ -123,7 +123,7 @@ func (m *Member) Health(run uint64, issuedClock time.Duration) Health {
 	case !v.up():
 		return Down
 	case v.overdue(m.roster.now()) > silenceLimit && !m.roster.Ready():
-		return Down // a roll call gives nobody up, but must not vouch for the silent either
+		return Down // a grace period gives nobody up, but must not vouch for the silent either
 	case v.Run != run:
 		return Restarted
 	case v.StalledUntil > issuedClock:

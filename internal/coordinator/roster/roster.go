@@ -3,7 +3,7 @@
 //
 // Silence is ambiguous, since the coordinator may be the one that is not
 // listening. So after its start, after its own stall, and when most verifiers
-// fall silent together, the roster holds a roll call. Until that ends it gives
+// fall silent together, the roster starts a grace period. Until that ends it gives
 // nobody up, and Ready is false.
 package roster
 
@@ -26,16 +26,16 @@ const (
 	tick = 25 * time.Millisecond
 	// stallLimit is the longest gap between ticks that is not a stall.
 	stallLimit = 250 * time.Millisecond
-	// lateLimit is how overdue most verifiers' beats must be to start a roll call.
+	// lateLimit is how overdue most verifiers' beats must be to start a grace period.
 	lateLimit = 250 * time.Millisecond
 	// silenceLimit is how overdue a verifier's beat must be for it to be given
-	// up. It is well over the other two, so a roll call comes first.
+	// up. It is well over the other two, so a grace period comes first.
 	silenceLimit = 400 * time.Millisecond
-	// A roll call ends when all have answered, when nobody new has for
-	// rollCallQuiet, or rollCallLimit after the first answer. The quiet time
+	// A grace period ends when all have answered, when nobody new has for
+	// gracePeriodQuiet, or gracePeriodLimit after the first answer. The quiet time
 	// covers a verifier's failed attempt to connect and its next one.
-	rollCallQuiet = time.Second
-	rollCallLimit = 3 * time.Second
+	gracePeriodQuiet = time.Second
+	gracePeriodLimit = 3 * time.Second
 	// crowd is the fewest verifiers whose joint silence casts doubt on the listener.
 	crowd = 3
 )
@@ -56,12 +56,12 @@ type Roster struct {
 	raw    func() time.Duration // no time daemon steers it
 	byName sync.Map             // of *Member
 
-	// readyUntil is pushed on by each tick outside a roll call. After a stall
+	// readyUntil is pushed on by each tick outside a grace period. After a stall
 	// it has lapsed already, before any tick can run.
 	readyUntil atomic.Int64
 	// dateOrigin is the verifiers' date when the roster's clock read 0, or nil if too few are up.
 	dateOrigin atomic.Pointer[time.Duration]
-	// listened closes when the first roll call ends.
+	// listened closes when the first grace period ends.
 	listened chan struct{}
 
 	opening sync.Mutex
@@ -71,9 +71,9 @@ type Roster struct {
 	members                        []*Member
 	coordinators                   []string
 	lastTick                       time.Duration
-	round                          uint64    // numbers the roll calls
-	call                           *rollCall // nil when none is under way
-	accepted                       uint64    // numbers the streams
+	round                          uint64       // numbers the grace periods
+	call                           *gracePeriod // nil when none is under way
+	accepted                       uint64       // numbers the streams
 	windowEnds                     [len(scales)]time.Duration
 	ownClock                       gauge // against the verifiers' median
 	datesDue                       time.Duration
@@ -83,7 +83,7 @@ type Roster struct {
 	notes                          ownNotes
 }
 
-type rollCall struct {
+type gracePeriod struct {
 	began                   time.Duration
 	answered                bool
 	firstAnswer, lastAnswer time.Duration
@@ -102,8 +102,8 @@ func New(cfg Config) *Roster {
 	return r
 }
 
-// ErrRollCall is why a roster is not Ready.
-var ErrRollCall = errors.New("this coordinator is still finding out which verifiers are up")
+// ErrGracePeriod is why a roster is not Ready.
+var ErrGracePeriod = errors.New("this coordinator is still finding out which verifiers are up")
 
 // Ready reports whether the roster can be believed when it says that a
 // verifier is down.
@@ -156,12 +156,12 @@ func (r *Roster) watch() {
 	defer r.mu.Unlock()
 	now := r.now()
 	if r.round == 0 || now-r.lastTick > stallLimit || r.call == nil && r.mostAreLate(now) {
-		r.beginRollCall(now)
+		r.beginGracePeriod(now)
 	}
 	r.lastTick = now
 	r.compareClocks(now)
 	r.writeNotes(now)
-	if r.call != nil && !r.rollCallOver(now) {
+	if r.call != nil && !r.gracePeriodOver(now) {
 		return
 	}
 	r.call = nil
@@ -186,7 +186,7 @@ func (r *Roster) watch() {
 func (r *Roster) mostAreLate(now time.Duration) bool {
 	present, late := 0, 0
 	for _, m := range r.members {
-		// Those that the last roll call missed are known to be silent already.
+		// Those that the last grace period missed are known to be silent already.
 		if v := m.view.Load(); v.present && !v.Stopping && m.round == r.round {
 			present++
 			if !v.connected || v.overdue(now) > lateLimit {
@@ -197,10 +197,10 @@ func (r *Roster) mostAreLate(now time.Duration) bool {
 	return late >= crowd && 2*late > present
 }
 
-func (r *Roster) beginRollCall(now time.Duration) {
+func (r *Roster) beginGracePeriod(now time.Duration) {
 	r.readyUntil.Store(0)
 	r.round++
-	r.call = &rollCall{began: now}
+	r.call = &gracePeriod{began: now}
 	for _, m := range r.members {
 		for _, s := range m.streams {
 			r.callOn(s)
@@ -215,7 +215,7 @@ func (r *Roster) callOn(s *stream) {
 	}
 }
 
-// answer notes that a verifier has been heard since the latest roll call began.
+// answer notes that a verifier has been heard since the latest grace period began.
 func (r *Roster) answer(m *Member, now time.Duration) {
 	if c := r.call; c != nil && m.round != r.round {
 		if !c.answered {
@@ -226,7 +226,7 @@ func (r *Roster) answer(m *Member, now time.Duration) {
 	m.round = r.round
 }
 
-func (r *Roster) rollCallOver(now time.Duration) bool {
+func (r *Roster) gracePeriodOver(now time.Duration) bool {
 	var present, missing int
 	knowsFleet := r.round > 1 || r.expecting // after the first call, those present are the fleet
 	for _, m := range r.members {
@@ -242,9 +242,9 @@ func (r *Roster) rollCallOver(now time.Duration) bool {
 	case knowsFleet && missing == 0:
 		return true
 	case c.answered:
-		return now-c.lastAnswer > rollCallQuiet || now-c.firstAnswer > rollCallLimit
+		return now-c.lastAnswer > gracePeriodQuiet || now-c.firstAnswer > gracePeriodLimit
 	default:
 		// If a whole fleet stays silent, it is the coordinator that is cut off.
-		return present < crowd && now-c.began > rollCallQuiet
+		return present < crowd && now-c.began > gracePeriodQuiet
 	}
 }

@@ -193,7 +193,7 @@ func TestANewCoordinatorBlamesNobodyUntilItHasListened(t *testing.T) {
 
 	r = coldRig(t, 5)
 	r.fleet[0].silent = true
-	r.run(rollCallQuiet)
+	r.run(gracePeriodQuiet)
 	require.False(t, r.Ready())
 	r.run(3 * beat.Interval)
 	require.True(t, r.Ready(), "a dead verifier does not hold it up for long")
@@ -238,7 +238,7 @@ func TestACoordinatorThatIsCutOffBlamesNobody(t *testing.T) {
 	require.Equal(t, Up, r.fleet[0].since(before))
 }
 
-func TestARollCallDoesNotVouchForTheSilent(t *testing.T) {
+func TestAGracePeriodDoesNotVouchForTheSilent(t *testing.T) {
 	r := newRig(t, 5)
 	silent, heard := r.lease(r.fleet[0]), r.lease(r.fleet[4])
 	for _, f := range r.fleet[:3] {
@@ -250,7 +250,7 @@ func TestARollCallDoesNotVouchForTheSilent(t *testing.T) {
 	require.Equal(t, Up, r.fleet[4].since(heard))
 }
 
-func TestLosingMostVerifiersCostsOneRollCall(t *testing.T) {
+func TestLosingMostVerifiersCostsOneGracePeriod(t *testing.T) {
 	r := newRig(t, 5)
 	before := r.lease(r.fleet[0])
 	for _, f := range r.fleet[:3] {

@@ -75,7 +75,7 @@ func (r *Roster) Serve(l net.Listener) error {
 			running.Go(func() { r.serveConn(ctx, conn) })
 		case errors.Is(err, net.ErrClosed):
 			r.mu.Lock()
-			r.beginRollCall(r.now()) // the streams are about to close through no fault of theirs
+			r.beginGracePeriod(r.now()) // the streams are about to close through no fault of theirs
 			r.mu.Unlock()
 			return nil
 		case errors.As(err, &netErr):

@@ -31,7 +31,7 @@ func square(tb testing.TB, centre geo.Point, degrees float64) *region.Region {
 	return r
 }
 
-// caseOf judges a prover with five verifiers round it, whose discs reach slackKm beyond it. A sixth
+// caseOf judges a prover with five verifiers around it, whose discs reach slackKm beyond it. A sixth
 // stands at the prover and is missing, so its dot marks the truth.
 func caseOf(r *region.Region, at geo.Point, apartKm, slackKm float64) *Case {
 	c := &Case{Region: r, Listings: []api.Listing{{Verifier: "truth", Position: api.Point(at)}}}

@@ -17,7 +17,7 @@ import (
 // leafSegments is the most segments that a leaf holds.
 const leafSegments = 8
 
-// Tree is a binary tree of capsules round a border. Capsules hug a line far more
+// Tree is a binary tree of capsules around a border. Capsules hug a line far more
 // closely than boxes or balls do, so a query opens few of them. A Tree never changes.
 type Tree struct {
 	nodes []node // the root is first, and a node's left child follows it

@@ -14,7 +14,7 @@ const searchWidth = 128
 // deriveCentre returns the centre of mass if that is well inside, as it is in
 // a compact region, and otherwise the point farthest from the border.
 func (r *Region) deriveCentre() geo.Point {
-	// By Stokes' theorem, the cross products round the border sum to twice the first moment.
+	// By Stokes' theorem, the cross products around the border sum to twice the first moment.
 	var moment geo.Vec
 	for _, line := range r.lines {
 		for i, b := range line[1:] {

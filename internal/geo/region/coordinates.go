@@ -54,7 +54,7 @@ func (p position) vertex() (vertex, error) {
 
 // checkCut refuses an edge over half the map wide. By RFC 7946 it goes the long way
 // round, and its author almost always meant the short way. Only an edge at a pole,
-// or the side of a band round the Earth, is clear.
+// or the side of a band around the Earth, is clear.
 func (r ring) checkCut() error {
 	for i, a := range r {
 		b := r.at(i + 1)
@@ -64,7 +64,7 @@ func (r ring) checkCut() error {
 		if a.onCut() && b.onCut() && r.at(i+len(r)-1).x == a.x && r.at(i+2).x == b.x {
 			continue
 		}
-		return fmt.Errorf("the edge from %v to %v could go either way round the Earth: "+
+		return fmt.Errorf("the edge from %v to %v could go either way around the Earth: "+
 			"cut the polygon at 180° if it crosses there, or else add a point in the middle of the edge", a, b)
 	}
 	return nil

@@ -116,7 +116,7 @@ func (e edge) holds(v vertex, loosely bool) bool {
 func (e edge) straddles(f edge) bool { return turn(f.a, f.b, e.a)*turn(f.a, f.b, e.b) < 0 }
 
 // crossing returns the vertex nearest to where e crosses f. It is exact, so that
-// it is the same whichever way round the edges come.
+// it is the same whichever way around the edges come.
 func (e edge) crossing(f edge) vertex {
 	weightA := big.NewInt(abs(twiceArea(f.a, f.b, e.b)))
 	weightB := big.NewInt(abs(twiceArea(f.a, f.b, e.a)))

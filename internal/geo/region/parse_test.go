@@ -157,7 +157,7 @@ func TestOneRegionHoweverWritten(t *testing.T) {
 var refusals = map[string]struct{ text, want string }{
 	"bow-tie":                 {polygonOf(`[[0,0],[0,1],[1,0],[1,1],[0,0]]`), "crosses itself at [0.5, 0.5]"},
 	"bow-tie with a vertex":   {polygonOf(`[[0,0],[0,2],[1,1],[4,-1],[4,3],[1,1],[0,0]]`), "crosses itself at [1, 1]"},
-	"twice round":             {polygonOf(`[[0,0],[9,0],[9,9],[0,9],[0,0],[3,1],[1,3],[0,0]]`), "at [0, 0], or goes twice around"},
+	"twice around":            {polygonOf(`[[0,0],[9,0],[9,9],[0,9],[0,0],[3,1],[1,3],[0,0]]`), "at [0, 0], or goes twice around"},
 	"hole outside":            {polygonOf(hole, square), "a hole lies outside"},
 	"hole across the edge":    {polygonOf(square, `[[9,4],[11,4],[11,6],[9,6],[9,4]]`), "at [10, 4] a hole lies outside"},
 	"uncut":                   {polygonOf(`[[177,-19],[-178,-19],[-178,-16],[177,-16],[177,-19]]`), "cut the polygon at 180°"},

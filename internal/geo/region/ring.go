@@ -56,7 +56,7 @@ func twiceArea(a, b, c vertex) int64 { return (b.x-a.x)*(c.y-a.y) - (b.y-a.y)*(c
 // ring is a closed line. Its first vertex is not repeated at the end.
 type ring []vertex
 
-// at returns vertex i, counting on round the ring.
+// at returns vertex i, counting on around the ring.
 func (r ring) at(i int) vertex { return r[i%len(r)] }
 
 func (r ring) edges() iter.Seq2[vertex, vertex] {

@@ -41,7 +41,7 @@ func (w *winding) contains(p geo.Point) bool {
 	return count > 0
 }
 
-// leftOf counts how often the rings wind anticlockwise round the spot that is
+// leftOf counts how often the rings wind anticlockwise around the spot that is
 // an endlessly short way from v towards ahead, and a still shorter way to the left.
 // No edge passes through such a spot. It also says how many edges it looked at.
 func (w *winding) leftOf(v, ahead vertex) (count, work int) {

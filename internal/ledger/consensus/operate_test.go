@@ -289,7 +289,7 @@ func (s *sim) remedy(m *machine) {
 	}
 }
 
-// tellOfLeaders does what beacons do.
+// tellOfLeaders does what announcements do.
 func (s *sim) tellOfLeaders() {
 	for _, leader := range s.machines {
 		if leader.node == nil || leader.frozen || !leader.node.Status().Leader {

@@ -86,8 +86,8 @@ func (l *Log) Entry(index uint64, at Place) (e *raftpb.Entry, err error) {
 	return e, err
 }
 
-// Mend writes a good copy of a committed entry over its damaged frame.
-func (l *Log) Mend(e *raftpb.Entry, at Place) error {
+// Repair writes a good copy of a committed entry over its damaged frame.
+func (l *Log) Repair(e *raftpb.Entry, at Place) error {
 	return l.overwrite(AppendFrame(nil, e, e.GetIndex()), at)
 }
 

@@ -82,8 +82,8 @@ func (e *engine) noteLoss(err error) {
 	offer(e.packing.repairs, failure.Info)
 }
 
-// repair puts a peer's copy on disk. If there is an archive, it goes there in its turn.
-func (e *engine) repair(info *pack.Info) {
+// restorePack puts a peer's copy on disk. If there is an archive, it goes there in its turn.
+func (e *engine) restorePack(info *pack.Info) {
 	e.packing.changing.Lock()
 	defer e.packing.changing.Unlock()
 	for name := range e.peers.all() {

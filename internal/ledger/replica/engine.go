@@ -84,7 +84,7 @@ func newEngine(r *Replica) (*engine, error) {
 	e.followLog()
 	e.reads.applied = applied.Index
 	cfg := consensus.Config{
-		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: mendingLog{e.store, e}, State: e.store.State(),
+		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: repairingLog{e.store, e}, State: e.store.State(),
 		Applied: applied.Index, Roll: applied.Roll, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
 		Resume: resume,
 	}

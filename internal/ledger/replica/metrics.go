@@ -71,7 +71,7 @@ func newMetrics(r *Replica) *metrics {
 		epochs:    counter("epochs_started_total", "Epochs that this replica started. Each expires every open challenge."),
 		moves:     counter("lead_moves_total", "Times that this replica handed the lead to a quicker or a preferred one."),
 		failures:  counter("disk_failures_total", "Times that the data folder stopped working."),
-		damaged:   counter("damaged_entries_total", "Tries at mending an entry of the log that failed its checksum."),
+		damaged:   counter("damaged_entries_total", "Tries at repairing an entry of the log that failed its checksum."),
 		syncs:     seconds("sync_seconds", "Time to write and sync entries."),
 		commits:   seconds("commit_seconds", "Time from taking a batch of saves to applying it."),
 	}

@@ -63,7 +63,7 @@ func (e *engine) packLoop() {
 		case <-e.ctx.Done():
 			return
 		case info := <-e.packing.repairs:
-			e.repair(info)
+			e.restorePack(info)
 		case offer := <-e.packing.offers:
 			if time.Now().Before(nextInstall) {
 				continue
@@ -115,9 +115,9 @@ func (e *engine) packOne() (packed bool, err error) {
 
 // getPast repairs an entry, or takes the pack that a peer has made of it.
 func (e *engine) getPast(damaged store.DamagedError, upTo uint64) error {
-	e.damage.mending.Lock()
-	err := e.mend(damaged)
-	e.damage.mending.Unlock()
+	e.damage.repairing.Lock()
+	err := e.repair(damaged)
+	e.damage.repairing.Unlock()
 	for name := range e.peers.all() {
 		if err == nil {
 			break

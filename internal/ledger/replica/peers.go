@@ -10,10 +10,10 @@ import (
 )
 
 // peers keeps a link to each other replica. Messages go out on it, and that
-// replica's beacons come back.
+// replica's announcements come back.
 type peers struct {
 	identity *identity.Identity
-	hear     func(name string, b *rpc.Beacon)
+	hear     func(name string, b *rpc.Announcement)
 
 	mu    sync.Mutex
 	links map[string]*rpc.Link
@@ -36,7 +36,7 @@ func (p *peers) relay(name string, bulk bool) *rpc.Link {
 		if *relay != nil {
 			(*relay).Stop()
 		}
-		*relay = rpc.NewLink(p.identity, to.Addr(), func(string, *rpc.Beacon) {})
+		*relay = rpc.NewLink(p.identity, to.Addr(), func(string, *rpc.Announcement) {})
 	}
 	return *relay
 }

@@ -30,18 +30,18 @@ type timed[T any] struct {
 
 // measurements are what a replica has been told of the network, and what it tells others.
 type measurements struct {
-	mu      sync.Mutex
-	beacons map[string]timed[*rpc.Beacon]
-	reports map[uint64]timed[placement.Coordinator]
-	own     placement.Replica
-	heirs   []string
+	mu            sync.Mutex
+	announcements map[string]timed[*rpc.Announcement]
+	reports       map[uint64]timed[placement.Coordinator]
+	own           placement.Replica
+	heirs         []string
 }
 
-func (m *measurements) hear(name string, b *rpc.Beacon) {
+func (m *measurements) hear(name string, b *rpc.Announcement) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.beacons[name] = (timed[*rpc.Beacon]{b, time.Now()}); b == nil {
-		delete(m.beacons, name)
+	if m.announcements[name] = (timed[*rpc.Announcement]{b, time.Now()}); b == nil {
+		delete(m.announcements, name)
 	}
 }
 
@@ -49,7 +49,7 @@ func (m *measurements) hear(name string, b *rpc.Beacon) {
 func (m *measurements) leader(cluster, term uint64) string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for name, b := range m.beacons {
+	for name, b := range m.announcements {
 		if b.value.Leader && b.value.Cluster == cluster && b.value.Term == term && time.Since(b.at) < rpc.Silence {
 			return name
 		}
@@ -121,7 +121,7 @@ func (e *engine) place() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.own = own
-	for peer, b := range m.beacons {
+	for peer, b := range m.announcements {
 		if now.Sub(b.at) < rpc.Silence && b.value.Term == e.status.Term && slices.Contains(voters, peer) {
 			if network.Replicas[peer] = b.value.Measured; b.value.Leader {
 				m.heirs = b.value.Heirs

@@ -118,7 +118,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.peers = peers{identity: cfg.Identity, hear: r.hear}
 	r.free.Store(reserve)
 	r.servedAt.Store(new(time.Time))
-	r.measured.beacons, r.measured.reports = map[string]timed[*rpc.Beacon]{}, map[uint64]timed[placement.Coordinator]{}
+	r.measured.announcements, r.measured.reports = map[string]timed[*rpc.Announcement]{}, map[uint64]timed[placement.Coordinator]{}
 	r.metrics = newMetrics(r)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(r.accept)
@@ -172,7 +172,7 @@ func (r *Replica) use(f func(*engine)) error {
 	return problem
 }
 
-// publish tells the clock, the links and the beacons of a new status.
+// publish tells the clock, the links and the announcements of a new status.
 func (r *Replica) publish(status consensus.Status) {
 	r.clock.SetVoters(status.View.Voters())
 	r.peers.follow(status.View.Roll)
@@ -182,8 +182,8 @@ func (r *Replica) publish(status consensus.Status) {
 	r.status, r.news = status, make(chan struct{})
 }
 
-// hear takes a peer's beacon.
-func (r *Replica) hear(name string, b *rpc.Beacon) {
+// hear takes a peer's announcement.
+func (r *Replica) hear(name string, b *rpc.Announcement) {
 	if r.measured.hear(name, b); b == nil {
 		return
 	}

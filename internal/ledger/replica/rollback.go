@@ -16,14 +16,14 @@ func (e *engine) honour(seen entry.Mark) error {
 		honoured, err = e.store.Honours(seen)
 		return err
 	}
-	if err := e.mending(look); err != nil || honoured {
+	if err := e.repairing(look); err != nil || honoured {
 		return err
 	}
 	// This replica may only be behind.
 	if err := e.linearize(); err != nil {
 		return err
 	}
-	if err := e.mending(look); err != nil || honoured {
+	if err := e.repairing(look); err != nil || honoured {
 		return err
 	}
 	e.post(func() { e.node.Replaced(seen.History()) })

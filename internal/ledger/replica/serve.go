@@ -111,7 +111,7 @@ func (r *Replica) serve(raw net.Conn) {
 		r.cfg.Log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
 		return
 	}
-	working.Go(func() { r.sendBeacons(ctx, conn) })
+	working.Go(func() { r.sendAnnouncements(ctx, conn) })
 
 	var fromReplica bool // and not from a tool with its credentials
 	verdictPages, catalogPages := make(chan struct{}, maxPages), make(chan struct{}, maxPages)
@@ -187,19 +187,19 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 	return reply, err
 }
 
-func (r *Replica) sendBeacons(ctx context.Context, conn *rpc.Conn) {
-	ticker := time.NewTicker(rpc.BeaconEvery)
+func (r *Replica) sendAnnouncements(ctx context.Context, conn *rpc.Conn) {
+	ticker := time.NewTicker(rpc.AnnouncementEvery)
 	defer ticker.Stop()
 	for {
 		status, news := r.watchStatus()
-		beacon := rpc.Beacon{
+		announcement := rpc.Announcement{
 			Cluster: status.Cluster, Term: status.Term, Leader: status.Leader, Excluded: status.Excluded(), Clock: r.clock.Read(), View: status.View,
 			Relays: status.Led && r.measured.leader(status.Cluster, status.Term) != "",
 		}
 		r.measured.mu.Lock()
-		beacon.Measured, beacon.Heirs = r.measured.own, r.measured.heirs
+		announcement.Measured, announcement.Heirs = r.measured.own, r.measured.heirs
 		r.measured.mu.Unlock()
-		if conn.Write(rpc.Frame{Kind: rpc.KindBeacon, Payload: beacon.Encode()}) != nil {
+		if conn.Write(rpc.Frame{Kind: rpc.KindAnnouncement, Payload: announcement.Encode()}) != nil {
 			return
 		}
 		select {

@@ -84,7 +84,7 @@ func (e *engine) earlier(id wire.ChallengeID) (entry.Saved, error) {
 }
 
 func (e *engine) lookUp(find func(wire.ChallengeID) (entry.Saved, bool, error), id wire.ChallengeID) (saved entry.Saved, found bool, err error) {
-	err = e.mending(func() (err error) {
+	err = e.repairing(func() (err error) {
 		saved, found, err = find(id)
 		return err
 	})
@@ -144,7 +144,7 @@ func (e *engine) latest(c *call, request []byte) ([]byte, error) {
 		return nil, err
 	}
 	var page entry.Page
-	err = e.mending(func() (err error) {
+	err = e.repairing(func() (err error) {
 		page, err = e.store.Latest(q)
 		return err
 	})
@@ -158,7 +158,7 @@ func (e *engine) read(c *call, request []byte) ([]byte, error) {
 	}
 	var page entry.Page
 	err = e.poll(c, q.Wait, func() <-chan struct{} { return e.store.NextVerdict(q.Tenant) }, func() (bool, error) {
-		err := e.mending(func() (err error) {
+		err := e.repairing(func() (err error) {
 			page, err = e.store.Read(q)
 			return err
 		})

@@ -1,6 +1,6 @@
 // Package rpc is the protocol in which coordinators and replicas talk to a
 // replica: numbered requests and replies over one mutual TLS connection, on
-// which the replica also sends a beacon many times a second.
+// which the replica also sends an announcement many times a second.
 package rpc
 
 import (
@@ -35,9 +35,9 @@ type Kind byte
 
 // Frames from a replica.
 const (
-	KindBeacon Kind = 1
-	KindReply  Kind = 2
-	KindError  Kind = 3
+	KindAnnouncement Kind = 1
+	KindReply        Kind = 2
+	KindError        Kind = 3
 )
 
 // Frames to a replica. All but KindPeer get a reply or an error.

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// BeaconEvery is how often a replica sends its beacon, apart from when it has news.
-	BeaconEvery = 50 * time.Millisecond
+	// AnnouncementEvery is how often a replica sends its announcement, apart from when it has news.
+	AnnouncementEvery = 50 * time.Millisecond
 	// patience ends a silent connection. TCP alone backs off for many seconds after a partition.
 	patience    = 1500 * time.Millisecond
 	dialTimeout = 2 * time.Second
@@ -25,7 +25,7 @@ const (
 type Link struct {
 	id    *identity.Identity
 	addr  string
-	heard func(name string, b *Beacon)
+	heard func(name string, b *Announcement)
 	stop  context.CancelFunc
 	done  chan struct{}
 
@@ -41,13 +41,13 @@ type session struct {
 	nextID uint64
 	// The rest is under the link's lock.
 	calls     map[uint64]chan Frame
-	heardAt   time.Time // of the last beacon
+	heardAt   time.Time // of the last announcement
 	roundTrip time.Duration
 }
 
-// NewLink starts connecting. It passes each beacon to heard with the name in
+// NewLink starts connecting. It passes each announcement to heard with the name in
 // the replica's certificate, and nil when the connection ends.
-func NewLink(id *identity.Identity, addr string, heard func(name string, b *Beacon)) *Link {
+func NewLink(id *identity.Identity, addr string, heard func(name string, b *Announcement)) *Link {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Link{id: id, addr: addr, heard: heard, stop: stop, done: make(chan struct{}), lastErr: errors.New("no answer yet")}
 	go func() {
@@ -100,11 +100,11 @@ func (l *Link) connect(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if f.Kind != KindBeacon {
+		if f.Kind != KindAnnouncement {
 			l.deliver(s, f)
 			continue
 		}
-		b, err := DecodeBeacon(f.Payload)
+		b, err := DecodeAnnouncement(f.Payload)
 		if err != nil {
 			return err
 		}

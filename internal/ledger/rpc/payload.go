@@ -10,8 +10,8 @@ import (
 	"regioncheck/internal/ledger/placement"
 )
 
-// A Beacon is a replica's sign of life.
-type Beacon struct {
+// A Announcement is a replica's sign of life.
+type Announcement struct {
 	Cluster uint64
 	Term    uint64
 	Leader  bool
@@ -26,8 +26,8 @@ type Beacon struct {
 	Heirs []string
 }
 
-// Encode returns the beacon's payload.
-func (b Beacon) Encode() []byte {
+// Encode returns the announcement's payload.
+func (b Announcement) Encode() []byte {
 	numbers := codec.AppendUvarints(nil, b.Cluster, b.Term, uint64(b.Clock.Wall), uint64(b.Clock.Ledger), b.Clock.Epoch)
 	for _, flag := range []bool{b.Leader, b.Excluded, b.Relays, b.Measured.Fit} {
 		numbers = codec.AppendBool(numbers, flag)
@@ -36,10 +36,10 @@ func (b Beacon) Encode() []byte {
 	return b.View.Append(codec.AppendList(numbers, b.Heirs, codec.AppendBytes[string]))
 }
 
-// DecodeBeacon reads what Encode wrote.
-func DecodeBeacon(payload []byte) (Beacon, error) {
+// DecodeAnnouncement reads what Encode wrote.
+func DecodeAnnouncement(payload []byte) (Announcement, error) {
 	r := codec.NewReader(payload)
-	b := Beacon{
+	b := Announcement{
 		Cluster: r.Uvarint(), Term: r.Uvarint(),
 		Clock:  clock.Reading{Wall: time.Duration(r.Uvarint()), Ledger: time.Duration(r.Uvarint()), Epoch: r.Uvarint()},
 		Leader: r.Bool(), Excluded: r.Bool(), Relays: r.Bool(),

@@ -19,14 +19,14 @@ func roundTrip[T any](t *testing.T, b []byte, decode func([]byte) (T, error), en
 
 func FuzzPayloads(f *testing.F) {
 	saved := entry.Saved{Tenant: "north", Seq: 3, TimeMs: 4, Body: []byte("body")}
-	f.Add(Beacon{Term: 1, Leader: true, View: entry.View{Roll: entry.Roll{Seats: []entry.Seat{{Name: "a"}}}}}.Encode())
+	f.Add(Announcement{Term: 1, Leader: true, View: entry.View{Roll: entry.Roll{Seats: []entry.Seat{{Name: "a"}}}}}.Encode())
 	f.Add(EncodePage(entry.Page{Saved: []entry.Saved{saved}, Next: 3}))
 	f.Add(EncodeQuery(entry.Query{Tenant: "north", Limit: -1}))
 	f.Add(EncodeChanges(entry.Changes{Put: []entry.Entry{{Key: "a"}}, Deleted: []string{"b"}}, true))
 	f.Add(EncodeResults([]entry.Result{{Saved: saved}, {Saved: entry.Saved{First: true}}, {Err: entry.ErrExpired}}))
 	f.Add(Frame{Kind: KindSave, Marks: []entry.Mark{{TimeMs: 4}}}.appendHeader(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		roundTrip(t, b, DecodeBeacon, Beacon.Encode)
+		roundTrip(t, b, DecodeAnnouncement, Announcement.Encode)
 		roundTrip(t, b, DecodeHead, EncodeHead)
 		roundTrip(t, b, DecodeQuery, EncodeQuery)
 		roundTrip(t, b, DecodePage, EncodePage)

@@ -15,8 +15,8 @@ const (
 	pingEvery = 100 * time.Millisecond
 	// A round trip is the least of so many pings, since a busy machine only adds to them.
 	pingsKept = 8
-	// Silence is how long a replica's beacons must be missing before it counts as out of reach.
-	Silence = 4 * BeaconEvery
+	// Silence is how long a replica's announcements must be missing before it counts as out of reach.
+	Silence = 4 * AnnouncementEvery
 )
 
 // ping measures the round trip until the session ends.

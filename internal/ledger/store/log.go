@@ -13,7 +13,7 @@ import (
 	"regioncheck/internal/ledger/disklog"
 )
 
-// A DamagedError says which applied entry cannot be read. Mend repairs it.
+// A DamagedError says which applied entry cannot be read. Repair repairs it.
 type DamagedError struct{ Index uint64 }
 
 func (e DamagedError) Error() string { return fmt.Sprintf("entry %d of the log is damaged", e.Index) }
@@ -150,8 +150,8 @@ func (s *Store) entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, err
 }
 
-// Mend repairs an applied entry with a peer's copy.
-func (s *Store) Mend(e *raftpb.Entry) error {
+// Repair repairs an applied entry with a peer's copy.
+func (s *Store) Repair(e *raftpb.Entry) error {
 	at, term, err := s.locate(e.GetIndex())
 	if err != nil {
 		return err
@@ -159,5 +159,5 @@ func (s *Store) Mend(e *raftpb.Entry) error {
 	if term != e.GetTerm() {
 		return fmt.Errorf("the copy of entry %d is of term %d, not %d", e.GetIndex(), e.GetTerm(), term)
 	}
-	return s.log.Mend(e, at)
+	return s.log.Repair(e, at)
 }

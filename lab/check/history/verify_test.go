@@ -20,7 +20,7 @@ import (
 // square reaches 425 km or more from 40,-83.
 var square, _ = region.Parse([]byte(`{"type":"Polygon","coordinates":[[[-88,35],[-78,35],[-78,45],[-88,45],[-88,35]]]}`), region.Options{})
 
-// soundRecord has n confirmed checks, 100 ms apart, each measured by four verifiers 100 km round it.
+// soundRecord has n confirmed checks, 100 ms apart, each measured by four verifiers 100 km around it.
 func soundRecord(n int) *Record {
 	centre := geo.Point{Lat: 40, Lon: -83}
 	r := &Record{Centres: map[string]geo.Point{"R": centre}, Sites: map[string]Site{}}

@@ -130,7 +130,7 @@ func (c *Case) survivesAnyLoss(discs []disc, want side) bool {
 	return true
 }
 
-// hasQuorum reports whether enough reports count, from enough metros, all round the centre.
+// hasQuorum reports whether enough reports count, from enough metros, all around the centre.
 func (c *Case) hasQuorum() bool {
 	var counted int
 	var bearings []float64

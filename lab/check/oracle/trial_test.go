@@ -96,7 +96,7 @@ func (a *arena) aim(rng *rand.Rand) oracle.Place {
 	return a.centre.Move(bearing, a.spanKm*rng.Float64())
 }
 
-// placeVerifiers puts some round the centre, and some round the prover to make the area small.
+// placeVerifiers puts some around the centre, and some around the prover to make the area small.
 func (t *trial) placeVerifiers(rng *rand.Rand) {
 	a := t.arena
 	errorKm := oneOf(rng, 0, 0, 1, logUniform(rng, metre, 20))

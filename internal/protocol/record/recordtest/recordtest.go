@@ -26,7 +26,7 @@ var (
 	Casper   = geo.Point{Lat: 42.85, Lon: -106.32}
 )
 
-// Colorado is the state by its corners, and six verifiers round it.
+// Colorado is the state by its corners, and six verifiers around it.
 type Colorado struct {
 	Region    *region.Region
 	Verifiers []*record.Verifier

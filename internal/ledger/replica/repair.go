@@ -20,36 +20,36 @@ import (
 )
 
 const (
-	entriesBytes = 2 << 20
-	mendTimeout  = 2 * time.Second
-	// mendPause spaces the tries at an entry that no peer could supply.
-	mendPause = time.Second
+	entriesBytes  = 2 << 20
+	repairTimeout = 2 * time.Second
+	// repairPause spaces the tries at an entry that no peer could supply.
+	repairPause = time.Second
 )
 
 // damage is what a replica knows of a damaged entry in its log.
 type damage struct {
-	mending sync.Mutex // held while peers are asked
+	repairing sync.Mutex // held while peers are asked
 
-	mu       sync.Mutex
-	unmended error
-	triedAt  time.Time
+	mu         sync.Mutex
+	unrepaired error
+	triedAt    time.Time
 }
 
 func (d *damage) problem() string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.unmended == nil {
+	if d.unrepaired == nil {
 		return ""
 	}
-	return d.unmended.Error()
+	return d.unrepaired.Error()
 }
 
 func (d *damage) forget() {
-	d.mending.Lock()
-	defer d.mending.Unlock()
+	d.repairing.Lock()
+	defer d.repairing.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.unmended = nil
+	d.unrepaired = nil
 }
 
 // failed stops the engine if a read of the log or the index failed.
@@ -62,8 +62,8 @@ func (e *engine) failed(err error) error {
 	return errStopped
 }
 
-// mending runs a read, repairing each damaged entry that it meets.
-func (e *engine) mending(read func() error) error {
+// repairing runs a read, repairing each damaged entry that it meets.
+func (e *engine) repairing(read func() error) error {
 	for last := uint64(0); ; {
 		err := read()
 		damaged, ok := errors.AsType[store.DamagedError](err)
@@ -71,45 +71,45 @@ func (e *engine) mending(read func() error) error {
 			return e.failed(err)
 		}
 		last = damaged.Index
-		e.damage.mending.Lock()
-		err = e.mend(damaged)
-		e.damage.mending.Unlock()
+		e.damage.repairing.Lock()
+		err = e.repair(damaged)
+		e.damage.repairing.Unlock()
 		if err != nil {
 			return err
 		}
 	}
 }
 
-// mend replaces a damaged entry with a peer's copy. The caller holds e.damage.mending.
-func (e *engine) mend(damaged store.DamagedError) error {
+// repair replaces a damaged entry with a peer's copy. The caller holds e.damage.repairing.
+func (e *engine) repair(damaged store.DamagedError) error {
 	d := &e.damage
 	if damaged.Index <= e.store.Snapshot().Index {
 		return nil
 	}
-	if errors.Is(d.unmended, damaged) && time.Since(d.triedAt) < mendPause {
-		return d.unmended
+	if errors.Is(d.unrepaired, damaged) && time.Since(d.triedAt) < repairPause {
+		return d.unrepaired
 	}
 	e.metrics.damaged.Inc()
 	err := errors.New("there is no other replica")
 	for name, link := range e.peers.all() {
-		if err = e.mendFrom(link, damaged.Index); err == nil {
-			e.cfg.Log.Warn("mended a damaged entry of the log; check the disk", "entry", damaged.Index, "from", name)
+		if err = e.repairFrom(link, damaged.Index); err == nil {
+			e.cfg.Log.Warn("repaired a damaged entry of the log; check the disk", "entry", damaged.Index, "from", name)
 			break
 		}
 	}
 	if err != nil {
 		// The peer's error is only quoted: its kind says nothing of this request.
 		err = fmt.Errorf("%w, and no copy could be fetched: %s", damaged, err.Error())
-		e.cfg.Log.Error("cannot mend the log", "dir", e.cfg.Dir, "error", err)
+		e.cfg.Log.Error("cannot repair the log", "dir", e.cfg.Dir, "error", err)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.unmended, d.triedAt = err, time.Now()
+	d.unrepaired, d.triedAt = err, time.Now()
 	return err
 }
 
-func (e *engine) mendFrom(link *rpc.Link, index uint64) error {
-	ctx, cancel := context.WithTimeout(e.ctx, mendTimeout)
+func (e *engine) repairFrom(link *rpc.Link, index uint64) error {
+	ctx, cancel := context.WithTimeout(e.ctx, repairTimeout)
 	defer cancel()
 	reply, err := link.Call(ctx, nil, rpc.KindEntries, rpc.EncodeNumber(index))
 	if err != nil {
@@ -123,22 +123,22 @@ func (e *engine) mendFrom(link *rpc.Link, index uint64) error {
 	if err != nil || good.GetIndex() != index || run.Cluster != e.currentStatus().Cluster {
 		return fmt.Errorf("%s does not have the entry", link.Addr())
 	}
-	return e.store.Mend(good)
+	return e.store.Repair(good)
 }
 
 // readEntries reads the log for someone who must not wait for a repair: the
-// loop, or a peer that may itself be mending. It returns what comes before any
-// damage, and has that mended in the background.
+// loop, or a peer that may itself be repairing. It returns what comes before any
+// damage, and has that repaired in the background.
 func (e *engine) readEntries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	entries, err := e.store.Entries(lo, hi, maxSize)
 	damaged, ok := errors.AsType[store.DamagedError](err)
 	if !ok {
 		return entries, e.failed(err)
 	}
-	if e.damage.mending.TryLock() {
+	if e.damage.repairing.TryLock() {
 		e.users.Go(func() {
-			defer e.damage.mending.Unlock()
-			_ = e.mend(damaged) // it is logged, and the next read tries again
+			defer e.damage.repairing.Unlock()
+			_ = e.repair(damaged) // it is logged, and the next read tries again
 		})
 	}
 	if len(entries) > 0 {
@@ -186,14 +186,14 @@ func (e *engine) entriesAfter(_ *call, request []byte) ([]byte, error) {
 	return run.Encode(), nil
 }
 
-// mendingLog is the store as Raft reads it. An error other than damage stops
+// repairingLog is the store as Raft reads it. An error other than damage stops
 // the engine before Raft panics over it.
-type mendingLog struct {
+type repairingLog struct {
 	*store.Store
 	engine *engine
 }
 
-func (l mendingLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+func (l repairingLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	entries, err := l.engine.readEntries(lo, hi, maxSize)
 	if _, damaged := errors.AsType[store.DamagedError](err); damaged {
 		return nil, raft.ErrCompacted // makes Raft try again later
@@ -201,7 +201,7 @@ func (l mendingLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, err
 }
 
-func (l mendingLog) Term(index uint64) (uint64, error) {
+func (l repairingLog) Term(index uint64) (uint64, error) {
 	term, err := l.Store.Term(index)
 	return term, l.engine.failed(err)
 }

@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// step is how often a valve is steered.
+	// step is how often a limiter is steered.
 	step = 100 * time.Millisecond
-	// target is the load that a closed valve holds.
+	// target is the load that a closed limiter holds.
 	target = 0.95
 	// gain is the share of the error that one step corrects. A reading is up to
 	// three steps old, so correcting more would overshoot.
 	gain = 0.3
-	// deepestCut bounds the fall as a valve closes, as gain does afterwards.
+	// deepestCut bounds the fall as a limiter closes, as gain does afterwards.
 	deepestCut = 1 - gain
 	// leastLoad stands in for the reading of an empty queue.
 	leastLoad = 0.01
@@ -27,7 +27,7 @@ const (
 	// rate of the last usualSpan, so that a passing fault is soon forgotten.
 	roomy     = 0.7
 	usualSpan = 3 * time.Second
-	// calmSteps is how long the budget must exceed what is used before the valve opens.
+	// calmSteps is how long the budget must exceed what is used before the limiter opens.
 	calmSteps = 10
 	// burst is how far ahead of its rate a tenant may run, and minBurst the
 	// least that this is in requests.
@@ -39,8 +39,8 @@ const (
 	ownFloor      = 500
 )
 
-// A valve limits the challenges that one coordinator puts on one resource.
-type valve struct {
+// A limiter limits the challenges that one coordinator puts on one resource.
+type limiter struct {
 	floor   float64
 	steered time.Duration
 	load    float64 // the last reading
@@ -56,18 +56,18 @@ type valve struct {
 	calm   int     // steps in a row with budget to spare
 }
 
-// A share is one tenant's use of a valve.
+// A share is one tenant's use of a limiter.
 type share struct {
-	asked  int           // since the valve was last steered
+	asked  int           // since the limiter was last steered
 	demand float64       // asked a second, smoothed
-	paid   time.Duration // when what it has taken is paid for at the valve's level
+	paid   time.Duration // when what it has taken is paid for at the limiter's level
 }
 
-func newValve(floor float64) *valve {
-	return &valve{floor: floor, shares: map[string]*share{}}
+func newLimiter(floor float64) *limiter {
+	return &limiter{floor: floor, shares: map[string]*share{}}
 }
 
-func (v *valve) share(tenant string) *share {
+func (v *limiter) share(tenant string) *share {
 	s := v.shares[tenant]
 	if s == nil {
 		s = &share{}
@@ -76,13 +76,13 @@ func (v *valve) share(tenant string) *share {
 	return s
 }
 
-func (v *valve) cost() time.Duration { return time.Duration(float64(time.Second) / v.level) }
+func (v *limiter) cost() time.Duration { return time.Duration(float64(time.Second) / v.level) }
 
-func (v *valve) hasRoom(now time.Duration, s *share) bool {
+func (v *limiter) hasRoom(now time.Duration, s *share) bool {
 	return v.budget == 0 || s.paid-now < max(burst, minBurst*v.cost())
 }
 
-func (v *valve) take(now time.Duration, s *share) {
+func (v *limiter) take(now time.Duration, s *share) {
 	v.taken++
 	if v.budget > 0 {
 		s.paid = max(s.paid, now) + v.cost()
@@ -90,17 +90,17 @@ func (v *valve) take(now time.Duration, s *share) {
 }
 
 // modest reports whether a tenant asks for less than both the mean and its limit.
-func (v *valve) modest(s *share) bool {
+func (v *limiter) modest(s *share) bool {
 	return s.demand < v.mean/2 || v.budget > 0 && len(v.shares) > 1 && s.demand < min(v.mean, v.level/2)
 }
 
 // due reports whether it is time to steer. Requests drive the steering, so an
-// unused valve costs nothing.
-func (v *valve) due(now time.Duration) bool { return now-v.steered >= step }
+// unused limiter costs nothing.
+func (v *limiter) due(now time.Duration) bool { return now-v.steered >= step }
 
 // steer sets the budget from a reading of the load, and divides it. One high
-// reading may be a hiccup, so unless it is sure, it takes two to close the valve.
-func (v *valve) steer(now time.Duration, load float64, sure bool) {
+// reading may be a hiccup, so unless it is sure, it takes two to close the limiter.
+func (v *limiter) steer(now time.Duration, load float64, sure bool) {
 	elapsed := now - v.steered
 	weight := 1 - math.Exp2(-float64(elapsed)/float64(step))
 	smooth := func(mean *float64, count *int) {
@@ -128,7 +128,7 @@ func (v *valve) steer(now time.Duration, load float64, sure bool) {
 	}
 }
 
-func (v *valve) setBudget(load float64, sure bool) {
+func (v *limiter) setBudget(load float64, sure bool) {
 	// The smoothed rate is about as old as the reading, so together they give the rate that fits.
 	// Cutting the budget itself would cut again for every reading that predates the last cut.
 	fits := v.rate * target / max(load, leastLoad)

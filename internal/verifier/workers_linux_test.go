@@ -15,7 +15,7 @@ import (
 )
 
 // Otherwise the prover would have the nonce before the stamp that times it.
-func TestARepeatOnAnotherLaneCannotOvertakeItsProbe(t *testing.T) {
+func TestARepeatOnAnotherWorkerCannotOvertakeItsProbe(t *testing.T) {
 	r := newRig(t)
 	c := r.client(ms)
 	hello := c.hello()
@@ -31,34 +31,34 @@ func TestARepeatOnAnotherLaneCannotOvertakeItsProbe(t *testing.T) {
 	assert.Len(t, take().packets, 1)
 }
 
-func TestLanesFollowTheLoad(t *testing.T) {
-	l, now := load{most: 4, lanes: 1}, time.Duration(0)
+func TestWorkersFollowTheLoad(t *testing.T) {
+	l, now := load{most: 4, workers: 1}, time.Duration(0)
 	after := func(span time.Duration, cores float64) int {
 		for end := now + span; now < end; {
 			now, l.worked = now+step, time.Duration(cores*float64(step))
 			l.advance(now)
 		}
-		return l.lanes
+		return l.workers
 	}
 	assert.Equal(t, 1, after(time.Second, 0.6))
 	assert.Equal(t, 3, after(200*ms, 2))
 	assert.InDelta(t, 0.5, l.busy(), 0.02)
 	assert.Equal(t, 4, after(200*ms, 4))
-	assert.Equal(t, 4, after(keepLanes/2, 0.1))
-	assert.Equal(t, 1, after(keepLanes, 0.1))
+	assert.Equal(t, 4, after(keepWorkers/2, 0.1))
+	assert.Equal(t, 1, after(keepWorkers, 0.1))
 }
 
-func TestOnePassBuysOneExchangeWhileLanesComeAndGo(t *testing.T) {
+func TestOnePassBuysOneExchangeWhileWorkersComeAndGo(t *testing.T) {
 	t.Parallel()
-	// Every lane may be used, however few cores this machine has.
-	v := start(t, Config{}, func(v *Verifier) { v.cores.most, v.engine.load.most = mostLanes, mostLanes })
+	// Every worker may be used, however few cores this machine has.
+	v := start(t, Config{}, func(v *Verifier) { v.cores.most, v.engine.load.most = mostWorkers, mostWorkers })
 	redeals := 0
 	redeal := func() {
 		v.engine.mu.Lock()
 		defer v.engine.mu.Unlock()
 		redeals++
 		l := &v.engine.load
-		l.lanes, l.lanesUntil = 1+redeals%mostLanes, never
+		l.workers, l.workersUntil = 1+redeals%mostWorkers, never
 	}
 	var provers sync.WaitGroup
 	for range 4 {
@@ -81,16 +81,16 @@ func TestOnePassBuysOneExchangeWhileLanesComeAndGo(t *testing.T) {
 	provers.Wait()
 }
 
-func TestTakingASeatLeavesTheThreadFree(t *testing.T) {
+func TestMovingToACoreLeavesTheThreadFree(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var before, after unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &before))
-	assert.Nil(t, findSeats(before.Count()-1))
-	s := findSeats(before.Count())
+	assert.Nil(t, findAffinity(before.Count()-1))
+	s := findAffinity(before.Count())
 	require.Len(t, s.cores, before.Count())
-	for lane := range s.cores {
-		s.take(lane)
+	for worker := range s.cores {
+		s.take(worker)
 		require.NoError(t, unix.SchedGetaffinity(0, &after))
 		assert.Equal(t, before, after)
 	}

@@ -10,24 +10,24 @@ import (
 // settleBatch is how many ended exchanges may wait while packets keep coming.
 const settleBatch = 32
 
-// lane carries packets between one socket and the engine, on one core. The
+// worker carries packets between one socket and the engine, on one core. The
 // kernel stamps packets as they come and go, so the time that they spend waiting
 // for it is in no round trip.
-type lane struct {
-	number int
-	engine *engine
-	socket *stamp.Socket
-	seats  *seats // or nil
+type worker struct {
+	number   int
+	engine   *engine
+	socket   *stamp.Socket
+	affinity *affinity // or nil
 	// loaded, if set, is told after each batch what engine.worked returned.
-	loaded func(now time.Duration, cores float64, lanes int)
+	loaded func(now time.Duration, cores float64, workers int)
 
-	several bool // lanes are in use
+	several bool // workers are in use
 	out     outbox
 	settler settler
 }
 
 // run serves until the socket is closed.
-func (l *lane) run() {
+func (l *worker) run() {
 	for pause := time.Duration(0); l.socket.Wait(pause) == nil; {
 		pause = l.turn()
 	}
@@ -35,11 +35,11 @@ func (l *lane) run() {
 
 // turn serves the packets that are waiting, and returns how long to pause, or 0
 // to wait for the next packet.
-func (l *lane) turn() time.Duration {
+func (l *worker) turn() time.Duration {
 	began := l.socket.Now()
 	for since := began; ; {
-		if l.several && l.seats != nil {
-			l.seats.take(l.number)
+		if l.several && l.affinity != nil {
+			l.affinity.take(l.number)
 		}
 		in := l.socket.Read()
 		l.engine.receive(in, &l.out)
@@ -56,10 +56,10 @@ func (l *lane) turn() time.Duration {
 			l.out.sent()
 		}
 		now := l.socket.Now()
-		cores, lanes := l.engine.worked(now-since, len(in))
+		cores, workers := l.engine.worked(now-since, len(in))
 		l.giveWay()
-		if l.several = lanes > 1; l.loaded != nil {
-			l.loaded(now, cores, lanes)
+		if l.several = workers > 1; l.loaded != nil {
+			l.loaded(now, cores, workers)
 		}
 		if !more {
 			return l.engine.rest(l.number, now-began)
@@ -70,7 +70,7 @@ func (l *lane) turn() time.Duration {
 
 // giveWay lets a beat tell of a stall before the backlog is served, and so before
 // a prover can submit a report that the stall held up.
-func (l *lane) giveWay() {
+func (l *worker) giveWay() {
 	if l.engine.untold.Load() {
 		runtime.Gosched()
 	}
