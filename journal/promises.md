@@ -468,3 +468,9 @@ fabb623 was read, and its tests were run with faults planted.
 | Can a beat be lost or late? | Not newly. A stream that opens between the two reads misses that one beat, but has just sent its first, and answers its first call with a fresh status. A beat with a stale round still counts as a beat, and the stream's own answer carries the new round. |
 | Is the test of waiting as strict? | Stricter. It keeps both sides of the boundary, and now goes through `savedOr`. It fails with the boundary moved, the reads swapped or the refusal skipped. |
 | What does no test of `internal/beat` hold? | That `pace`'s beats carry the round: with 0 they pass, since the answer to a call is enough. And `clear(rounds)`, without which closed streams would pile up. Neither bears on a promise. |
+
+## A lookup by a leader with no follower
+
+At e49f021, 15 of the 16 scenarios passed. In `force`, a leader answered a lookup by challenge 0.12 s after both followers had died.
+The verdict was saved and the answer right, but the docs say that every read waits for a majority, and a found verdict did not. The
+check was left as it was, and a lookup now waits like any other read. It costs one round trip between replicas.

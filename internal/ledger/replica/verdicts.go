@@ -95,14 +95,10 @@ func (e *engine) find(_ *call, request []byte) ([]byte, error) {
 	if len(request) != len(wire.ChallengeID{}) {
 		return nil, entry.ErrInvalid
 	}
-	id := wire.ChallengeID(request)
-	// A verdict that is there is final. Only its absence needs a majority's word.
-	saved, found, err := e.lookUp(e.store.Find, id)
-	if err == nil && !found {
-		if err = e.linearize(); err == nil {
-			saved, found, err = e.lookUp(e.store.Find, id)
-		}
+	if err := e.linearize(); err != nil {
+		return nil, err
 	}
+	saved, found, err := e.lookUp(e.store.Find, wire.ChallengeID(request))
 	var page entry.Page
 	if found {
 		page.Saved = []entry.Saved{saved}
