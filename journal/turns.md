@@ -39,3 +39,11 @@ cores are spare. The effect of the wider agreement on `backbone` was not measure
 The goal was 24,000 a second, from 17,700. In a profile of a saturated verifier, the kernel's sockets take 38%, the sum of a batch 20%, signing 14%
 and decompressing three points 12%. Nothing there is waste. Shorter random weights would save 3% and weaken the check. One signature
 over a batch of reports would save 13% and make every record larger. Neither was built, and the goal is missed.
+
+## What it did not fix
+
+One machine holds less of the kick-off than it did under 0.1.1: about 8,000 checks a second against 10,800, alternating on a busy host of family 26.
+The verifiers' 15 cores fill first. The planned fleet spreads anchors over more towns, and a check has 5.9 verifiers in place of 5.2, so more
+processes wake for one packet. A verifier counts time in which it waited for a core as work, and then takes more threads, which may add to it. Letting it stay on
+one thread up to 60% of a core in place of 25% gave a p99 of 291 ms against 520 to 739, in one run. The host varied as much as that, so it was not adopted.
+It is the first thing to try on a quiet machine.

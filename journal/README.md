@@ -1,0 +1,72 @@
+# Journal
+
+Each file is one decision: the problem, the options with their numbers, the choice and the wrong guesses. It describes the code of its
+day, in the words of its day. [The docs](../README.md#documentation) describe the product as it is.
+
+## Geometry and the rule
+
+- [The judge's geometry](judge.md)
+- [Checking the judge against an oracle](oracle.md)
+- [The default rule, and figures that hold with it](default-rule.md)
+- [Boundary files and their repair](boundary-files.md)
+- [Whom to blame for an impossible round trip](survey.md)
+
+## Choosing and placing verifiers
+
+- [Picking: how many verifiers, and how to find them quickly](picking.md)
+- [Planning a fleet](planning.md)
+- [How many probes](probes.md)
+
+## Measuring
+
+- [The verifier: stamps, signatures and the cost of waking](verifier.md)
+- [How long a verifier may make a check wait](turns.md)
+- [Five verifiers under the whole peak](hot-verifiers.md)
+- [What a browser costs](browser.md)
+- [A report that a pause held up](pauses.md)
+- [Finding a slow clock](slow-clocks.md)
+- [The library for signatures](signature-library.md)
+
+## Coordinators and clients
+
+- [A coordinator that is short of CPU](coordinator.md)
+- [Refusing the right requests](admission.md)
+- [Sharing requests and signature checks](batching.md)
+- [The cost of heartbeats](heartbeats.md)
+- [Whether provers can use a verifier](reach.md)
+- [Keeping one tenant from hurting the others](tenant-limits.md)
+- [How a client chooses a coordinator](clients.md)
+- [The API's description, and what reading one check found](api.md)
+
+## The ledger
+
+- [The log is the store](ledger-storage.md)
+- [Packs, snapshots and an archive](archive.md)
+- [Letting a replica forget](ledger-recovery.md)
+- [Telling two histories apart](histories.md)
+- [Noticing a rollback](rollback.md)
+- [A challenge's age when the ledger's time has missed an outage](freshness.md)
+- [Where the ledger's lead goes](placement.md)
+
+## Keys, evidence and operating
+
+- [Keys and credentials](keys.md)
+- [Recovering a cluster from a backup](recovery-key.md)
+- [What an export holds](export.md)
+- [Watching a fleet](fleet.md)
+- [Pictures, coverage and the console](pictures.md)
+- [Searching in the console, and keeping the reader's place](console.md)
+
+## The lab and its checks
+
+- [The lab's cluster, faults and checker](lab.md)
+- [The lab's link](link.md)
+- [Checking the promises from outside](promises.md)
+- [What the code assumes of others](assumptions.md)
+
+## Runs
+
+- [The baseline, and release 0.1.0 beside it](baseline.md)
+- [The kick-off, before and after the work on overload and core layouts](kickoff.md)
+- [Runs on separate machines](machines.md)
+- [The figures of release 0.1.1](performance-0.1.1.md)
