@@ -474,3 +474,16 @@ fabb623 was read, and its tests were run with faults planted.
 At e49f021, 15 of the 16 scenarios passed. In `force`, a leader answered a lookup by challenge 0.12 s after both followers had died.
 The verdict was saved and the answer right, but the docs say that every read waits for a majority, and a found verdict did not. The
 check was left as it was, and a lookup now waits like any other read. It costs one round trip between replicas.
+
+## The run on ec9c673
+
+`make promises` ran once at ec9c673, which has that fix, in 5 min 20 s on 30 cores of a shared machine at a load of 8 to 45. All 16 scenarios
+passed, with 148,768 challenges and 27,062 CONFIRMED. The run on separate machines was not repeated, since none could be started. The last one
+is run 52, at 9bd7177.
+
+The change to `force` in 9bd7177 was read again. It follows the ledger's page and judges the first second, which the old drill did not. It is looser
+in two ways, and both are open:
+
+- The follower now restarts after the leader has stepped down. So the drill no longer shows that a leader still in office does not count a restarted follower.
+- For 5 s it excuses any verdict that was first submitted before the deaths, even if it had not yet been returned. One that was in flight could be
+  returned without a majority, and pass.
