@@ -49,7 +49,10 @@ alternating runs each, on two cores of the busy machine:
 | At the line's priority | 62, 21, 196 | 38%, 12%, 1% |
 | Niced by 8 | 0.46, 0.34, 0.53 | 88%, 90%, 86% |
 
-Those runs were niced from outside. With the lab doing it, at 3e4cc0d and under less other load, two runs gave 95% and 93%.
+Slowed maps were at first left out, as they forgive a late line. The default rule forgives less: on two cores `smoke --slow 10` confirmed 81 and 86% of
+the provable in two runs of three, against its test's 90%. With the others niced there too, eight runs gave 99.2 to 99.7%.
+
+The table's runs were niced from outside. With the lab doing it, at 3e4cc0d and under less other load, two runs gave 95% and 93%.
 
 ## Signatures
 

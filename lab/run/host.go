@@ -155,8 +155,7 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 			URLs: h.install.URLs, RootCAs: h.install.Roots(), APIKeys: w.APIKeys, Unbatched: h.Unbatched, SingleAsks: h.SingleAsks,
 			LinkCPUs: h.cluster.LinkCPUs(),
 		})
-		// A slowed map forgives a late line, and then the nodes need the time more.
-		if err == nil && len(h.cluster.LinkCPUs()) == 0 && h.Slow == 1 {
+		if err == nil && len(h.cluster.LinkCPUs()) == 0 {
 			err = h.cluster.GiveWay()
 		}
 		if err != nil {
