@@ -99,3 +99,5 @@ and undoing the packing did not bring it back:
 - Seed 1346, with one founder: two voters, and a learner whose longer log holds a promotion that never committed. A force lowers a voter's floor, but its next round
   raises it again before the other campaigns.
 - Seed 2882, with five replicas: an emptied replica had reached its floor but not the newest change of members, so it still counted as emptied when two more did. The ledger stopped.
+
+At 696564d, after the fix for the first (e54cc37), the same seeds lost no entry, and those two passed. Service did not return in seed 3011, which is not explained.
