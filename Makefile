@@ -20,6 +20,8 @@ test: build
 	$(GO_TEST) $$($(GO) list ./... | grep -vx regioncheck/cmd/regionlab)
 	$(GO_TEST) ./cmd/regionlab
 
+# The linter's cache holds absolute paths, so checkouts that share one get each other's findings.
+lint: export GOLANGCI_LINT_CACHE := $(CURDIR)/dist/lint-cache
 lint:
 	$(GOLANGCI_LINT) run ./...
 
