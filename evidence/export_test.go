@@ -139,8 +139,8 @@ func TestVerifyFindsWhatTheServiceItselfSignedFalsely(t *testing.T) {
 	for words, falsify := range map[string]func(*record.Record){
 		"its evidence gives INCONCLUSIVE": func(r *record.Record) { r.Judgement.Outcome, r.Judgement.Reason = api.Confirmed, "" },
 		"does not give the area":          func(r *record.Record) { r.Judgement.MaxKmOutside /= 2 },
-		"the report of slc-1":             func(r *record.Record) { r.Witnesses[1].Report[13]-- },
-		"the report of den-1":             func(r *record.Record) { r.Witnesses[0].Health = api.DiscardPaused },
+		"the report of slc-1":             func(r *record.Record) { r.Measurements[1].Report[13]-- },
+		"the report of den-1":             func(r *record.Record) { r.Measurements[0].Health = api.DiscardPaused },
 	} {
 		s := newService(t)
 		rec := s.decided(recordtest.Cheyenne)

@@ -51,7 +51,7 @@ func TestNearRefusesAnotherAddress(t *testing.T) {
 func TestOneReportProvesNoAddressAndNoNearness(t *testing.T) {
 	s := newService(t)
 	c := s.Check(recordtest.Denver)
-	clear(c.Record.Witnesses[1:])
+	clear(c.Record.Measurements[1:])
 	record.Decide(c)
 	saved := s.save(c.Record)
 	assert.Empty(t, saved.Addresses)
@@ -66,8 +66,8 @@ func TestNearRefusesTheFirstRule(t *testing.T) {
 	terms, err := challenge.Decode(c.Record.Challenge.Body)
 	require.NoError(t, err)
 	c.Record.Challenge = terms
-	for i := range c.Record.Witnesses {
-		c.Record.Witnesses[i].Report = s.Sign(i, &terms, s.Report(i, recordtest.Denver))
+	for i := range c.Record.Measurements {
+		c.Record.Measurements[i].Report = s.Sign(i, &terms, s.Report(i, recordtest.Denver))
 	}
 	record.Decide(c)
 	gate, saved := &evidence.Gate{Keys: s.keys}, s.save(c.Record)

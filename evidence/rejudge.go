@@ -99,7 +99,7 @@ func (b *batch) reopen(e *entry) (saved *record.Record, retrial record.Case, err
 		return nil, retrial, err
 	}
 	terms := &saved.Challenge
-	retrial.Record = &record.Record{Challenge: *terms, Witnesses: slices.Clone(saved.Witnesses)}
+	retrial.Record = &record.Record{Challenge: *terms, Measurements: slices.Clone(saved.Measurements)}
 	switch retrial.Region = b.regions[terms.RegionHash]; {
 	case e.gist != gistOf(saved):
 		return nil, retrial, errors.New("its readable fields are not those of its record")
@@ -124,8 +124,8 @@ func (b *batch) reopen(e *entry) (saved *record.Record, retrial record.Case, err
 
 // compare needs no tolerance: the judge gives the same bits on every processor.
 func compare(saved, again *record.Record) error {
-	for i, was := range saved.Witnesses {
-		if is := again.Witnesses[i]; was.Discard != is.Discard || was.RadiusKm != is.RadiusKm {
+	for i, was := range saved.Measurements {
+		if is := again.Measurements[i]; was.Discard != is.Discard || was.RadiusKm != is.RadiusKm {
 			return fmt.Errorf("the report of %s does not show what the verdict says", saved.Challenge.Picks[i].Verifier)
 		}
 	}

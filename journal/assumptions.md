@@ -9,7 +9,7 @@ Each named test failed before its fix.
 | Assumed | Source | What is true | Fix, and test |
 |---|---|---|---|
 | ReadIndex waits until the leader has committed in its own term | Raft, `stepLeader` | Not for a sole voter. The commit index on our disk lags, so a read just after a restart missed the last verdicts. Every restored ledger has one voter at first | The node refuses until then. `TestSoleVoterServesNoStaleReadAfterARestart` |
-| A read is confirmed, or leadership ends | Raft, `switchToConfig`, `read_only.go` | Only an answer to a heartbeat confirms one. When two voters became one, a read that was out hung, and all later ones behind it | Reads start again at a new roll. `TestReadsGoOnWhenOneVoterIsLeft` (a race: it failed 3 runs of 10) |
+| A read is confirmed, or leadership ends | Raft, `switchToConfig`, `read_only.go` | Only an answer to a heartbeat confirms one. When two voters became one, a read that was out hung, and all later ones behind it | Reads start again at a new membership. `TestReadsGoOnWhenOneVoterIsLeft` (a race: it failed 3 runs of 10) |
 | An iterator's error lasts until `Close` | Pebble, `iterator.go` | Each seek clears it. A search by subject skipped a span and reported success | Checked before the next seek. `TestAFailedReadOfTheIndexIsNeverTakenForAnAnswer`. The catalog had the same flaw, and its fix has no test |
 | Syncing at a start makes all that can be read durable | PostgreSQL's accounts of `fsync` on Linux | After a failed sync the pages are clean and readable, and the next sync succeeds without them | The frame's header is spoilt. `TestWhatFailedToSyncIsNotReplayed`, with an injected error and not a failing disk |
 | Coordinators cannot fill a second ledger, as they keep no seed | Our own code | Wiping every replica founded one, and a running client saved a second verdict in it, numbered 1 | See below. `TestLosingEveryDiskFoundsNothing`, `TestClientShunsALedgerThatWasFoundedAgain` |
@@ -27,7 +27,7 @@ replica on its list. The danger was in losing all the disks, or mounting none.
 | Refuse old challenges in a new ledger, as a restore does | No second verdict, but numbers start again |
 | Count any empty replica as lost once the ledger exists | The simulation stuck: a founder that had never received an entry made up a majority with those that were wiped |
 | **Count a replica as lost if it is empty and its credentials say that it once was not** | Built. One rule covers all disks and a majority of them |
-| **Clients refuse another cluster that is on its first roll** | Built too, since machines are often rebuilt from their first credentials |
+| **Clients refuse another cluster that is in its first membership** | Built too, since machines are often rebuilt from their first credentials |
 
 Of 40,000 seeds, one then stuck: a learner got its vote just short of catching up, and so counted as lost. It now
 waits (`TestLearnerThatIsStillRecoveringGetsNoVote`).
@@ -43,7 +43,7 @@ and a cluster whose every node is rebuilt from its first credentials, which is a
 | Only written entries are handed out to apply, so the index is never ahead of the log | `RawNode.applyUnstableEntries` |
 | A follower that is behind is never told to commit past what it acknowledged | `sendHeartbeat` |
 | `ErrCompacted` with no snapshot makes the leader try later | `maybeSendAppend`, `maybeSendSnapshot` |
-| One change of the roll at a time, and no campaign with one unapplied. The phantom never makes a quorum of fewer real voters | `stepLeader`, `hup`, `switchToConfig` |
+| One change of the membership at a time, and no campaign with one unapplied. The phantom never makes a quorum of fewer real voters | `stepLeader`, `hup`, `switchToConfig` |
 | A pre-vote's answer promises nothing | `Step` |
 | With no write-ahead log, Pebble loses only a tail of whole batches | Its option promises no recovery at all, and is marked untested. We rest on `TestPowerLossOnEveryReplica`, and on the index being made again from the log |
 | `SyncData` is `fdatasync`, which covers the file's length | Pebble, `vfs/default_linux.go`. Our files are renamed into place and their folder synced |

@@ -11,7 +11,7 @@ entry on the first seed, and five within 21 seeds. The rule that was built is in
 | Option | Why not |
 |---|---|
 | Treat only an empty disk as suspect | An old disk looks like a good one |
-| A new Raft id at every start | Needs a quorum to change the roll, so a restart of all never comes back |
+| A new Raft id at every start | Needs a quorum to change the membership, so a restart of all never comes back |
 | Wait for every peer, always | Sound, but five replicas would be no better than three |
 | Wait for every peer, or for a leader that a majority has just confirmed | The starting point. Unsound for five: see below |
 | **The same, and a candidate asks its voters twice** | Built. One more round trip in an election |
@@ -29,7 +29,7 @@ a voter forgets its list when it restarts.
 ## Working round the library
 
 - **A leader never lowers a follower's match index.** Removing the follower and adding it again does, but in between the
-  quorum of four voters falls from three to two. A phantom voter holds the seat meanwhile. Stepping down would also work,
+  quorum of four voters falls from three to two. A phantom voter holds its place meanwhile. Stepping down would also work,
   at the price of an election for each restart.
 - **Election timeouts come from `crypto/rand`,** so no seed repeats a run. Followers are not ticked, and the driver calls
   `Campaign` and `ForgetLeader` itself.
@@ -40,20 +40,20 @@ The first 100 seeds of each kind passed after one fix. The rest took thousands.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| Never founded | The founder told its peers the roll, then crashed before the first entry was on disk | Found again while every log is empty |
+| Never founded | The founder told its peers the membership, then crashed before the first entry was on disk | Found again while every log is empty |
 | No leader | Recovered replicas dropped a pre-vote for a spent term, so the only fit candidate never learned the term | Refuse it, with the term |
 | No leader | A learner had the longest log, and set a floor that no voter reached | Only voters set it |
-| No leader | A learner with the longest log had missed its own promotion | A roll names its entry, and a peer's roll commits it |
+| No leader | A learner with the longest log had missed its own promotion | A membership names its entry, and a peer's membership commits it |
 | Two cluster ids | The founder founded twice | An empty replica has no id of its own |
-| Two leaders; a lost entry | Two removed replicas with empty or old disks, and a wiped member, were all of an old roll | None is possible |
+| Two leaders; a lost entry | Two removed replicas with empty or old disks, and a wiped member, were all of an old membership | None is possible |
 
-The last was an error in the simulation's own limit, which counted lost disks only on the newest roll. It now keeps a
-majority of good disks on every roll, and the docs say that removed replicas must be shut out.
+The last was an error in the simulation's own limit, which counted lost disks only in the newest membership. It now keeps a
+majority of good disks in every membership, and the docs say that removed replicas must be shut out.
 
 It missed two, which tests on real sockets found. It had let replicas send to peers whose address they did not know, so
 it could not see that a wiped replica with no list of peers stayed silent for ever. And it always brought dead replicas
 back, so it could not see that a leader that died just after a promotion left nobody able to elect. That came from
-dropping Raft's commit announcements to save CPU; a new roll is now announced at once.
+dropping Raft's commit announcements to save CPU; a new membership is now announced at once.
 
 ## Timers
 

@@ -26,8 +26,8 @@ raise every number. Accepting any new cluster id would be simpler, but would als
 
 ## What went wrong
 
-The first test of an old ledger returning after a restore passed for the wrong reason: that ledger was on its first roll,
-so the guard against a second founding refused it. The test now changes the roll first, and requires the rollback's message.
+The first test of an old ledger returning after a restore passed for the wrong reason: that ledger was in its first membership,
+so the guard against a second founding refused it. The test now changes the membership first, and requires the rollback's message.
 
 ## Coordinators that start later
 

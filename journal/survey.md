@@ -14,7 +14,7 @@ short time, and as the prover by putting a copy of its key next to its victim.
 | Set aside both ends | At least 51 honest hosts lost | Removes whom it likes |
 | Set aside whoever has most conflicts, until none is left | Has to guess between Wellington and Auckland | Wins the tie half the time |
 | Ask third parties which of the two is well placed | Not built | The liar is well placed too, and keeps a second key by the victim |
-| **Two witnesses, each less in doubt; otherwise a dispute** | 4 set aside, 4 held in 2 disputes | Never sets an honest one aside (2,000 random fleets in the tests) |
+| **Two accusers, each less in doubt; otherwise a dispute** | 4 set aside, 4 held in 2 disputes | Never sets an honest one aside (2,000 random fleets in the tests) |
 
 Only the last was built. The others were ruled out by the arguments shown.
 
@@ -29,7 +29,7 @@ are probably honest. Activating both would let a verifier with a known impossibl
 - **Survey the accusers before deciding.** An honest verifier next to two misplaced ones has two conflicts, and they
   have one each until they are surveyed too.
 - **Remember disputes.** A survey that starts afresh lets a liar accuse each newcomer in turn and never have two
-  witnesses at once.
+  accusers at once.
 - **Every metro, not the nearest peers.** The peers that can contradict a verifier are those near where it really is.
   La Ceiba's are in New Jersey.
 - **Keep the schedule out of the verifier's entry.** Each change to an entry makes coordinators prepare their pickers

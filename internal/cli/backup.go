@@ -22,7 +22,7 @@ func (a *app) backupCommand() *cobra.Command {
 was stopped is taken up again. With the recovery key, it is all that 'regioncheck recover' needs.`,
 		Example: "  regioncheck backup /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger",
 		Args:    cobra.ExactArgs(1),
-	}, func(cmd *cobra.Command, args []string, _ entry.Seat, replicas *ledger.Client) error {
+	}, func(cmd *cobra.Command, args []string, _ entry.Replica, replicas *ledger.Client) error {
 		report := progress(cmd)
 		taken, err := backup.Take(cmd.Context(), replicas, vfs.Default, args[0], func(done, total uint64) {
 			report("copied %d of %d entries", min(done, total), total)
@@ -70,11 +70,11 @@ What was saved after the backup is lost, revocations included. Older challenges 
 and each tenant's sequence numbers jump, so that none is given twice.`,
 		Example: "  regioncheck restore /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger --data /var/lib/regioncheck-data",
 		Args:    cobra.ExactArgs(1),
-	}, func(cmd *cobra.Command, args []string, self entry.Seat, replicas *ledger.Client) error {
+	}, func(cmd *cobra.Command, args []string, self entry.Replica, replicas *ledger.Client) error {
 		if _, err := replicaStatus(cmd, replicas); err == nil {
 			return errors.New("a replica is still running: stop them all first, or there would be two ledgers")
 		}
-		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], backup.Target{FS: vfs.Default, Dir: data, Seat: self}, restoreProgress(cmd))
+		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], backup.Target{FS: vfs.Default, Dir: data, Replica: self}, restoreProgress(cmd))
 		if err != nil {
 			return err
 		}

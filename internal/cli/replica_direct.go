@@ -25,7 +25,7 @@ const replicaPatience = 3 * time.Second
 
 // asReplica completes a command that talks to the ledger with a replica's
 // credentials, and so works when there is no leader or coordinator.
-func asReplica(command *cobra.Command, run func(cmd *cobra.Command, args []string, self entry.Seat, replicas *ledger.Client) error) *cobra.Command {
+func asReplica(command *cobra.Command, run func(cmd *cobra.Command, args []string, self entry.Replica, replicas *ledger.Client) error) *cobra.Command {
 	dir := command.Flags().String("credentials", "", "a replica's credentials folder")
 	needFlags(command, "credentials")
 	command.RunE = func(cmd *cobra.Command, args []string) error {
@@ -42,7 +42,7 @@ func asReplica(command *cobra.Command, run func(cmd *cobra.Command, args []strin
 		}
 		replicas := ledger.NewClient(id, append(slices.Collect(maps.Values(state.Cluster.Replicas)), state.Spec.Address))
 		defer replicas.Close()
-		return run(cmd, args, entry.Seat{Name: id.Name, Addr: state.Spec.Address}, replicas)
+		return run(cmd, args, entry.Replica{Name: id.Name, Addr: state.Spec.Address}, replicas)
 	}
 	return command
 }
@@ -60,7 +60,7 @@ func (a *app) replicaStatusCommand() *cobra.Command {
 		Long:    "Ask each replica how it is, even when there is no leader. The exit code is 3 if there is none, or if a replica reports a problem.",
 		Example: "  regioncheck replica status --credentials /var/lib/regioncheck-ledger",
 		Args:    cobra.NoArgs,
-	}, func(cmd *cobra.Command, _ []string, _ entry.Seat, replicas *ledger.Client) error {
+	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
 		status, err := replicaStatus(cmd, replicas)
 		if err != nil {
 			return err
@@ -98,7 +98,7 @@ by default. The exit code is 3 if the replica has not taken the lead within 10 s
 			}
 			return cobra.ExactArgs(1)(cmd, args)
 		},
-	}, func(cmd *cobra.Command, args []string, _ entry.Seat, replicas *ledger.Client) error {
+	}, func(cmd *cobra.Command, args []string, _ entry.Replica, replicas *ledger.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), leadPatience)
 		defer cancel()
 		name := strings.Join(args, "")
@@ -131,7 +131,7 @@ Either way, open challenges expire and each tenant's sequence numbers jump, so t
 twice. Without --accept-loss, this only says who is waiting for whom.`,
 		Example: "  regioncheck replica force --credentials /var/lib/regioncheck-ledger --accept-loss",
 		Args:    cobra.NoArgs,
-	}, func(cmd *cobra.Command, _ []string, _ entry.Seat, replicas *ledger.Client) error {
+	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
 		status, err := replicaStatus(cmd, replicas)
 		if err != nil {
 			return err

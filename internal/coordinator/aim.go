@@ -21,7 +21,7 @@ func (c *Coordinator) retryHint(decided record.Case) *api.Point {
 		return nil
 	}
 	reports := make([]judge.Measurement, 0, api.MaxVerifiers)
-	for i, w := range decided.Record.Witnesses {
+	for i, w := range decided.Record.Measurements {
 		if report, err := wire.ParseReport(w.Report); err == nil && w.Discard == "" {
 			reports = append(reports, judge.Measurement{Position: geo.Point(decided.Verifiers[i].Position), RTT: report.RTT})
 		}

@@ -53,7 +53,7 @@ func (m *metrics) countSubmission(wait time.Duration, err error) {
 
 func (m *metrics) countVerdict(rec *record.Record) {
 	m.verdicts.WithLabelValues(rec.Challenge.Tenant, rec.Challenge.Region, string(rec.Judgement.Outcome), string(rec.Judgement.Reason)).Inc()
-	for _, w := range rec.Witnesses {
+	for _, w := range rec.Measurements {
 		if w.Discard != "" {
 			m.discards.WithLabelValues(string(w.Discard)).Inc()
 		}

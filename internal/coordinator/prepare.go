@@ -18,7 +18,7 @@ import (
 // prepare gathers all that the judge needs: the reports, the region, the listings, and what is
 // known of each picked verifier's health.
 func (c *Coordinator) prepare(ctx context.Context, terms challenge.Challenge, reports [][]byte) (record.Case, error) {
-	rec := &record.Record{Challenge: terms, Witnesses: make([]record.Witness, len(terms.Picks))}
+	rec := &record.Record{Challenge: terms, Measurements: make([]record.Measurement, len(terms.Picks))}
 	if err := placeReports(rec, reports); err != nil {
 		return record.Case{}, err
 	}
@@ -38,7 +38,7 @@ func (c *Coordinator) prepare(ctx context.Context, terms challenge.Challenge, re
 	if _, err := c.Roster.NoLater(c.Ledger.Now().Ms); err != nil { // The verdict would be saved at that time.
 		return record.Case{}, web.Unavailable(err.Error())
 	}
-	unheard := slices.ContainsFunc(rec.Witnesses, func(w record.Witness) bool { return w.Health == api.DiscardDown })
+	unheard := slices.ContainsFunc(rec.Measurements, func(w record.Measurement) bool { return w.Health == api.DiscardDown })
 	if unheard && !c.Roster.Ready() {
 		return record.Case{}, web.Unavailable(roster.ErrGracePeriod.Error())
 	}
@@ -57,22 +57,22 @@ func placeReports(rec *record.Record, reports [][]byte) error {
 			return api.Refuse(api.CodeBadReport, "reports[%d]: %v", n, err)
 		}
 		i := slices.IndexFunc(rec.Challenge.Picks, func(p challenge.Pick) bool { return p.Verifier == report.Verifier })
-		if i >= 0 && rec.Witnesses[i].Report == nil {
-			rec.Witnesses[i].Report = encoded
+		if i >= 0 && rec.Measurements[i].Report == nil {
+			rec.Measurements[i].Report = encoded
 		}
 	}
 	return nil
 }
 
 func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, rec *record.Record) ([]*record.Verifier, error) {
-	verifiers := make([]*record.Verifier, len(rec.Witnesses))
+	verifiers := make([]*record.Verifier, len(rec.Measurements))
 	for i, pick := range rec.Challenge.Picks {
 		listing, err := c.listing(snapshot, pick.Listing)
 		if err != nil {
 			return nil, err
 		}
 		verifiers[i] = listing.Verifier
-		rec.Witnesses[i].Health = healthOf(snapshot, listing, pick)
+		rec.Measurements[i].Health = healthOf(snapshot, listing, pick)
 	}
 	return verifiers, nil
 }

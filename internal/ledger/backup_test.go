@@ -19,7 +19,7 @@ func quietly(uint64, uint64) {}
 
 func restore(t *testing.T, tape vfs.FS, n *ledgertest.Node) (backup.Restored, error) {
 	t.Helper()
-	to := backup.Target{FS: n.Disk, Dir: ledgertest.Dir, Seat: entry.Seat{Name: n.Name, Addr: n.Addr}}
+	to := backup.Target{FS: n.Disk, Dir: ledgertest.Dir, Replica: entry.Replica{Name: n.Name, Addr: n.Addr}}
 	return backup.Restore(t.Context(), tape, "/backup", to, quietly)
 }
 

@@ -90,12 +90,12 @@ func (s *server) stop() {
 	}
 }
 
-// connect keeps a link to each seed and each seat of the roll. Seeds stay
+// connect keeps a link to each seed and each replica of the membership. Seeds stay
 // even when they are not on it: a restored ledger may appear there.
 func (c *Client) connect() {
 	wanted := slices.Clone(c.seeds)
-	for _, seat := range c.view.Seats {
-		wanted = append(wanted, seat.Addr)
+	for _, replica := range c.view.Replicas {
+		wanted = append(wanted, replica.Addr)
 	}
 	for addr, s := range c.servers {
 		if !slices.Contains(wanted, addr) {
@@ -140,8 +140,8 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 		c.cluster = b.Cluster
 		c.time.hear(b.Clock)
 	}
-	if from == leader || leader == nil && !b.Excluded && b.View.After(c.view) || len(c.view.Seats) == 0 {
-		moved := !slices.Equal(b.View.Seats, c.view.Seats)
+	if from == leader || leader == nil && !b.Excluded && b.View.After(c.view) || len(c.view.Replicas) == 0 {
+		moved := !slices.Equal(b.View.Replicas, c.view.Replicas)
 		if c.view = b.View; moved {
 			c.connect()
 		}
@@ -149,7 +149,7 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 }
 
 // refounded reports whether an announcement is from a ledger that began empty in place of the one in
-// use, and so would number verdicts from 1 again. A restored one is never on its first roll.
+// use, and so would number verdicts from 1 again. A restored one is never in its first membership.
 func (c *Client) refounded(b *rpc.Announcement) bool {
 	return b.View.Version == 1 && c.cluster != 0 && b.Cluster != 0 && b.Cluster != c.cluster
 }

@@ -23,21 +23,21 @@ const statusTimeout = 500 * time.Millisecond
 
 // Status asks each replica how it is. It works without a leader.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	seats, err := c.seats(ctx)
+	replicas, err := c.replicas(ctx)
 	if err != nil {
 		return Status{}, err
 	}
-	members := make([]Member, len(seats))
+	members := make([]Member, len(replicas))
 	var asking sync.WaitGroup
-	for i, seat := range seats {
+	for i, replica := range replicas {
 		asking.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()
 			m := &members[i]
-			reply, err := c.callOne(ctx, seat.Name, rpc.KindStatus, nil)
+			reply, err := c.callOne(ctx, replica.Name, rpc.KindStatus, nil)
 			m.Up = err == nil && json.Unmarshal(reply, m) == nil
 			// A vote is of no use until its holder knows of it.
-			m.Name, m.Addr, m.Learner = seat.Name, seat.Addr, seat.Learner || m.Learner
+			m.Name, m.Addr, m.Learner = replica.Name, replica.Addr, replica.Learner || m.Learner
 		})
 	}
 	asking.Wait()
@@ -70,19 +70,19 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return status, nil
 }
 
-// seats returns the roll, once any replica has told it, and any other replica that says that it leads.
-func (c *Client) seats(ctx context.Context) ([]entry.Seat, error) {
+// replicas returns the membership, once any replica has told it, and any other replica that says that it leads.
+func (c *Client) replicas(ctx context.Context) ([]entry.Replica, error) {
 	for {
 		c.mu.Lock()
-		seats := slices.Clone(c.view.Seats)
+		replicas := slices.Clone(c.view.Replicas)
 		for addr, s := range c.servers {
-			if s.leads() && !slices.ContainsFunc(seats, func(seat entry.Seat) bool { return seat.Name == s.name }) {
-				seats = append(seats, entry.Seat{Name: s.name, Addr: addr})
+			if s.leads() && !slices.ContainsFunc(replicas, func(replica entry.Replica) bool { return replica.Name == s.name }) {
+				replicas = append(replicas, entry.Replica{Name: s.name, Addr: addr})
 			}
 		}
 		c.mu.Unlock()
-		if len(seats) > 0 {
-			return seats, nil
+		if len(replicas) > 0 {
+			return replicas, nil
 		}
 		if err := c.pause(ctx, nil); err != nil {
 			return nil, err
@@ -118,10 +118,10 @@ func (c *Client) linkTo(name string) *rpc.Link {
 // AddMember adds a replica, or changes its address. A new one copies the
 // ledger as a learner, and is given its vote once it has caught up.
 func (c *Client) AddMember(ctx context.Context, name, addr string) error {
-	return c.changeRoll(ctx, rpc.KindSeat, append(codec.AppendBytes(nil, name), addr...))
+	return c.changeMembership(ctx, rpc.KindAddMember, append(codec.AppendBytes(nil, name), addr...))
 }
 
-// RemoveMember takes a replica off the roll. It refuses if a majority of the
+// RemoveMember takes a replica out of the membership. It refuses if a majority of the
 // remaining voters is not up and caught up.
 func (c *Client) RemoveMember(ctx context.Context, name string) error {
 	status, err := c.Status(ctx)
@@ -143,24 +143,24 @@ func (c *Client) RemoveMember(ctx context.Context, name string) error {
 	case healthy <= voters/2:
 		return fmt.Errorf("%w: without %s only %d of %d voters would be working", ErrInvalid, name, healthy, voters)
 	}
-	return c.changeRoll(ctx, rpc.KindUnseat, []byte(name))
+	return c.changeMembership(ctx, rpc.KindRemoveMember, []byte(name))
 }
 
-// changeRoll takes the roll from the reply, so that Status shows the change at once.
-func (c *Client) changeRoll(ctx context.Context, kind rpc.Kind, request []byte) error {
+// changeMembership takes the membership from the reply, so that Status shows the change at once.
+func (c *Client) changeMembership(ctx context.Context, kind rpc.Kind, request []byte) error {
 	reply, err := c.call(ctx, kind, request)
 	if err != nil {
 		return err
 	}
 	r := codec.NewReader(reply)
-	roll := entry.ReadRoll(&r)
+	membership := entry.ReadMembership(&r)
 	if err := r.Close(); err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.servers != nil && roll.Version > c.view.Version {
-		c.view.Roll = roll
+	if c.servers != nil && membership.Version > c.view.Version {
+		c.view.Membership = membership
 		c.connect()
 	}
 	return nil

@@ -48,7 +48,7 @@ func TestClientShunsARolledBackLedgerUntilItIsRestored(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, 3)
 	writer, reader := cluster.Client(), cluster.NewClient(identity.Coordinator)
-	// On its first roll, the old ledger would be shunned after the restore as one founded again.
+	// On its first membership, the old ledger would be shunned after the restore as one founded again.
 	require.NoError(t, writer.AddMember(patient(t), "ledger-4", cluster.NewNode().Addr))
 	rollBack := copyDisks(cluster.Nodes[:3]...)
 	p := proposal(writer, "north", "ann")

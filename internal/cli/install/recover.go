@@ -57,9 +57,9 @@ func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
 			switch {
 			case spec.Role != string(identity.Ledger):
 			case made.Replica == "":
-				made.Replica, to.Seat = spec.Name, entry.Seat{Name: spec.Name, Addr: spec.Address}
+				made.Replica, to.Replica = spec.Name, entry.Replica{Name: spec.Name, Addr: spec.Address}
 			default:
-				to.Learners = append(to.Learners, entry.Seat{Name: spec.Name, Addr: spec.Address, Learner: true})
+				to.Learners = append(to.Learners, entry.Replica{Name: spec.Name, Addr: spec.Address, Learner: true})
 			}
 		}
 		return err

@@ -72,7 +72,7 @@ func (s *Search) examine(ctx context.Context, stored api.Record, found func(Verd
 	terms, rested := &rec.Challenge, false
 	for i, pick := range terms.Picks {
 		// A report that was too slow to count has still narrowed the possible area.
-		rested = rested || pick.Verifier == s.Verifier && slices.Contains([]api.Discard{"", api.DiscardTooSlow}, rec.Witnesses[i].Discard)
+		rested = rested || pick.Verifier == s.Verifier && slices.Contains([]api.Discard{"", api.DiscardTooSlow}, rec.Measurements[i].Discard)
 	}
 	if !rested {
 		return nil
@@ -91,7 +91,7 @@ func (s *Search) examine(ctx context.Context, stored api.Record, found func(Verd
 			return err
 		}
 		if again.Verifiers = append(again.Verifiers, listed.Verifier); listed.distrusted {
-			rec.Witnesses[i].Health = api.DiscardRevoked
+			rec.Measurements[i].Health = api.DiscardRevoked
 		}
 	}
 	record.Decide(again)

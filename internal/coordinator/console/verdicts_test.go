@@ -30,7 +30,7 @@ func TestASearchReachesBackAcrossRestores(t *testing.T) {
 		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
 		require.NoError(t, err)
 		n.Wipe()
-		to := backup.Target{FS: n.Disk, Dir: ledgertest.Dir, Seat: entry.Seat{Name: n.Name, Addr: n.Addr}}
+		to := backup.Target{FS: n.Disk, Dir: ledgertest.Dir, Replica: entry.Replica{Name: n.Name, Addr: n.Addr}}
 		_, err = backup.Restore(t.Context(), tape, "/backup", to, quietly)
 		require.NoError(t, err)
 		n.Start()

@@ -47,7 +47,7 @@ type Service struct {
 	turns     *fair.Turns
 	joins     sync.Map // tenant to *joinQueue
 	followers sync.Map // tenant to *follower
-	refused   sync.Map // the areas in which an agent was turned away since the last pulse
+	refused   sync.Map // the areas in which an agent was turned away since the last entry
 	// reportVerdicts is about the most that one report reads. It takes a second or two.
 	reportVerdicts int
 	// reportRows is the most former servers that it holds.
@@ -89,7 +89,7 @@ func (s *Service) Mount(router *web.Router) {
 // Run records the service's outages and follows the verdicts of tenants with servers, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
-	jobs.Go(func() { s.every(ctx, pulseTick, "record a pulse", (&pulser{Service: s}).tick) })
+	jobs.Go(func() { s.every(ctx, uptimeTick, "record uptime", (&uptimeRecorder{Service: s}).tick) })
 	jobs.Go(func() { s.every(ctx, followEvery, "follow verdicts", s.followAll) })
 	jobs.Wait()
 }

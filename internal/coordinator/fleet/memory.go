@@ -88,7 +88,7 @@ type findings struct {
 func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record) (f findings, err error) {
 	discs := make([]reading, 0, api.MaxVerifiers)
 	nearest, excluding := math.MaxInt32, 0
-	for i, w := range rec.Witnesses {
+	for i, w := range rec.Measurements {
 		switch w.Discard {
 		case "", api.DiscardTooSlow:
 		case api.DiscardMissing, api.DiscardTooFewAnswers, api.DiscardBadSignature:
@@ -111,7 +111,7 @@ func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record) (f 
 	}
 	// No key in one place makes discs disagree, so then one verifier's word is not enough.
 	f.elsewhere = excluding > 1 || excluding == 1 && rec.Judgement.Reason != api.ReasonDiscsDisagree
-	if !f.spoiled && 2*len(discs) < len(rec.Witnesses) {
+	if !f.spoiled && 2*len(discs) < len(rec.Measurements) {
 		f.telling, f.Unreachable = true, true
 		return f, nil
 	}

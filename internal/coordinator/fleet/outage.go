@@ -29,7 +29,7 @@ func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages 
 	for _, o := range pastOutages.All(snapshot, "") {
 		record.all = append(record.all, *o)
 	}
-	if last, ok := pulses.Get(snapshot, pulseID); ok {
+	if last, ok := uptimes.Get(snapshot, uptimeID); ok {
 		for _, o := range last.openAt(nowMs) {
 			record.all = append(record.all, o)
 			if region, own := strings.CutPrefix(o.Area, scoped(tenant, "")); own || o.Area == everywhere {

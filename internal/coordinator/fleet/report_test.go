@@ -30,7 +30,7 @@ func TestAReportCountsEachEnrolmentHoweverItIsPaged(t *testing.T) {
 	_, err := r.tenant.RemoveServers(t.Context(), []string{"removed"})
 	require.NoError(t, err)
 	r.fail(10 * interval)
-	require.NoError(t, r.pulser.tick(t.Context()))
+	require.NoError(t, r.uptimeRecorder.tick(t.Context()))
 	r.check("steady", honest)
 	r.check("changed", honest)
 	r.serve(2 * interval)

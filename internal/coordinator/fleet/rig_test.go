@@ -35,10 +35,10 @@ var denver = api.Placement{Region: "US-CO", Site: "Denver", Position: api.Point(
 // rig is a fleet service behind its real routes, on a ledger and a clock that the test controls.
 type rig struct {
 	*Service
-	t        testing.TB
-	store    *catalogtest.Store
-	colorado *recordtest.Colorado
-	pulser   *pulser
+	t              testing.TB
+	store          *catalogtest.Store
+	colorado       *recordtest.Colorado
+	uptimeRecorder *uptimeRecorder
 	// tenant has every scope of cobalt, other of another tenant, and stranger no API key.
 	tenant, other, stranger *client.Client
 	keys                    map[string]*sig.Signer
@@ -56,7 +56,7 @@ func newRig(tb testing.TB) *rig {
 	r := &rig{t: tb, store: catalogtest.New(), colorado: recordtest.NewColorado(tb), keys: map[string]*sig.Signer{}}
 	r.nowMs.Store(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
 	r.Service = r.coordinator()
-	r.pulser = &pulser{Service: r.Service}
+	r.uptimeRecorder = &uptimeRecorder{Service: r.Service}
 	require.NoError(tb, r.Catalog.Update(tb.Context(), func(tx *catalog.Tx) error {
 		require.NoError(tb, catalog.PutRegion(tx, catalog.RegionID("", "US-CO"), r.colorado.Region, time.Time{}))
 		require.NoError(tb, catalog.PutRegion(tx, catalog.RegionID("", "twin"), r.colorado.Region, time.Time{}))
@@ -137,14 +137,14 @@ func (r *rig) enrol(names ...string) {
 	}
 	_, err := r.tenant.Enrol(r.t.Context(), list)
 	require.NoError(r.t, err)
-	require.NoError(r.t, r.pulser.tick(r.t.Context()))
+	require.NoError(r.t, r.uptimeRecorder.tick(r.t.Context()))
 }
 
 // serve lets time pass with the coordinator up, and fail with it down.
 func (r *rig) serve(d time.Duration) {
 	for range d / (5 * time.Second) {
 		r.fail(5 * time.Second)
-		require.NoError(r.t, r.pulser.tick(r.t.Context()))
+		require.NoError(r.t, r.uptimeRecorder.tick(r.t.Context()))
 	}
 }
 
@@ -174,17 +174,17 @@ func (r *rig) check(name string, a attempt) api.Outcome {
 			a.terms(terms)
 		}
 	})
-	for i := range c.Record.Witnesses {
+	for i := range c.Record.Measurements {
 		report := r.colorado.Report(i, at)
 		report.RTT = time.Duration(float64(report.RTT)*max(1, a.stretch)) + a.access
 		if a.nat && i%2 == 1 {
 			report.Addr = report.Addr.Next()
 		}
-		c.Record.Witnesses[i].Report = r.colorado.Sign(i, &c.Record.Challenge, report)
+		c.Record.Measurements[i].Report = r.colorado.Sign(i, &c.Record.Challenge, report)
 	}
 	for i, discard := range a.lost {
-		if c.Record.Witnesses[i].Report = nil; discard != api.DiscardMissing {
-			c.Record.Witnesses[i].Health = discard
+		if c.Record.Measurements[i].Report = nil; discard != api.DiscardMissing {
+			c.Record.Measurements[i].Health = discard
 		}
 	}
 	record.Decide(c)

@@ -127,8 +127,8 @@ func (r *Roster) Member(name string) *Member {
 	return m
 }
 
-// Expect names the verifiers that should be running, so that the first roll
-// call can end as soon as they have all answered.
+// Expect names the verifiers that should be running, so that the first
+// round of questions can end as soon as they have all answered.
 func (r *Roster) Expect(names []string) {
 	expected := make(map[*Member]bool, len(names))
 	for _, name := range names {

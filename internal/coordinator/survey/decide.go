@@ -20,8 +20,8 @@ import (
 	"regioncheck/internal/geo/judge"
 )
 
-// quorum is how many witnesses it takes to set a verifier aside. A liar can
-// forge a conflict with anyone, but is only ever one witness.
+// quorum is how many accusers it takes to set a verifier aside. A liar can
+// forge a conflict with anyone, but is only ever one accuser.
 const quorum = 2
 
 // noteTooFewMetros has no count in it, since each new note rewrites the catalog.
@@ -124,26 +124,26 @@ func gather(hosts []Host, trips []Trip, speed float64) []*party {
 
 func byVerifier(a, b *party) int { return cmp.Compare(a.Verifier, b.Verifier) }
 
-// mostToBlame returns the party with the most witnesses against it, among
-// those that a quorum of less doubted witnesses contradict, or nil.
+// mostToBlame returns the party with the most accusers against it, among
+// those that a quorum of less doubted accusers contradict, or nil.
 func mostToBlame(parties []*party) (worst *party) {
 	doubt := map[*party]int{}
 	for _, p := range parties {
 		if len(p.conflicts) > 0 {
-			doubt[p] = p.witnesses(func(*party) bool { return true })
+			doubt[p] = p.accusers(func(*party) bool { return true })
 		}
 	}
 	for _, p := range parties {
-		if doubt[p] > doubt[worst] && p.witnesses(func(peer *party) bool { return doubt[peer] < doubt[p] }) >= quorum {
+		if doubt[p] > doubt[worst] && p.accusers(func(peer *party) bool { return doubt[peer] < doubt[p] }) >= quorum {
 			worst = p
 		}
 	}
 	return worst
 }
 
-// witnesses counts the credible peers that p conflicts with. A metro's
+// accusers counts the credible peers that p conflicts with. A metro's
 // newcomers count as one, since one wrong coordinate can misplace them all.
-func (p *party) witnesses(credible func(*party) bool) int {
+func (p *party) accusers(credible func(*party) bool) int {
 	active, newcomers := 0, map[string]bool{}
 	for peer := range p.conflicts {
 		switch {

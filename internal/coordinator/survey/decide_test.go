@@ -110,7 +110,7 @@ func TestAMisplacedSiteDoesNotOutvoteItsOneNeighbour(t *testing.T) {
 	require.Len(t, having(findings, catalog.Probation), 6)
 }
 
-func TestOneEstablishedMetroIsWitnessEnough(t *testing.T) {
+func TestOneEstablishedMetroIsAccuserEnough(t *testing.T) {
 	sites := append(honest(catalog.Active, "Auckland", "Vienna"), listedIn("Auckland", "akl-2", catalog.Active),
 		listedIn("Wellington", "wlg-1", catalog.Active).reallyIn("Auckland"))
 	require.Equal(t, []string{"wlg-1"}, having(decide(sites, allTrips(sites, 2)), catalog.SetAside))
@@ -189,5 +189,5 @@ func TestSeveralMisplacedVerifiersDragNobodyWithThem(t *testing.T) {
 			}
 		}
 	}
-	require.GreaterOrEqual(t, found, 390, "of 400: one at the fleet's edge can have a single witness, or none")
+	require.GreaterOrEqual(t, found, 390, "of 400: one at the fleet's edge can have a single accuser, or none")
 }

@@ -23,7 +23,7 @@ const (
 	// subject, and the near ones, which can tell most, would be over before it cleared.
 	stagger = 10 * time.Millisecond
 	// triesPerMetro is how many of a metro's verifiers are asked while none has
-	// given a possible time. It lets one metro supply a quorum of witnesses.
+	// given a possible time. It lets one metro supply a quorum of accusers.
 	triesPerMetro = quorum + 1
 	// beyondDoubt is how many metros must contradict a verifier for their own
 	// standing not to matter. Surveying them all would take a large part of the fleet.

@@ -30,14 +30,14 @@ type Restored struct {
 
 // A Target is the replica that a restore makes.
 type Target struct {
-	FS   vfs.FS
-	Dir  string
-	Seat entry.Seat
+	FS      vfs.FS
+	Dir     string
+	Replica entry.Replica
 	// Learners are further replicas, which copy the ledger from the first.
-	Learners []entry.Seat
+	Learners []entry.Replica
 	// Archive, if set, lets Use read the verdicts that are archived.
 	Archive pack.Archive
-	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog and the seats.
+	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog and the replicas.
 	Use func(*Content, *Target) error
 }
 
@@ -125,6 +125,6 @@ func (r *restorer) finish(to Target) (Restored, error) {
 	}
 	var first *raftpb.Entry
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	r.state, first = consensus.Restore(r.last, applied.Roll, append([]entry.Seat{to.Seat}, to.Learners...), time.Now(), random)
+	r.state, first = consensus.Restore(r.last, applied.Membership, append([]entry.Replica{to.Replica}, to.Learners...), time.Now(), random)
 	return restored, errors.Join(r.add(first), r.flush())
 }

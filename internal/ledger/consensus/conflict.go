@@ -39,13 +39,15 @@ func (n *Node) fingerprint(index uint64) fingerprint {
 
 // final is the last index that nothing may replace. A sole voter commits by writing.
 func (n *Node) final() uint64 {
-	if n.alone(n.roll) && n.rollIndex <= n.applied {
+	if n.alone(n.membership) && n.membershipIndex <= n.applied {
 		return max(n.applied, min(n.durable.Index, n.last.Index))
 	}
 	return n.applied
 }
 
-func (n *Node) alone(roll entry.Roll) bool { return slices.Equal(roll.Voters(), []string{n.cfg.Name}) }
+func (n *Node) alone(membership entry.Membership) bool {
+	return slices.Equal(membership.Voters(), []string{n.cfg.Name})
+}
 
 // holds reports whether the written log has the entry.
 func (n *Node) holds(at entry.Position) bool {
@@ -83,8 +85,8 @@ func (n *Node) refuse(p *peer, m Message) {
 		n.tell(p, Message{kind: kindRefuse, nonce: m.run})
 	}
 	// Histories are ordered by clocks, so a later one that has no leader stops nobody.
-	ours := entry.View{History: n.fingerprint(n.final()).History(), Roll: n.roll}
-	if m.view.After(ours) && (m.standing.leader || n.alone(n.roll)) {
+	ours := entry.View{History: n.fingerprint(n.final()).History(), Membership: n.membership}
+	if m.view.After(ours) && (m.standing.leader || n.alone(n.membership)) {
 		n.diverge()
 	}
 }
@@ -93,7 +95,7 @@ func (n *Node) refuse(p *peer, m Message) {
 func (n *Node) conflicting() (names []string) {
 	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
 		if p := n.peers[id]; p.conflicts {
-			if _, seated := n.known.Seat(p.name); seated {
+			if _, isMember := n.known.Replica(p.name); isMember {
 				names = append(names, p.name)
 			}
 		}

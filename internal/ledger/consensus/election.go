@@ -62,7 +62,7 @@ func (n *Node) lease() int {
 
 // succession lists the voters, the leader's heirs first.
 func (n *Node) succession() []string {
-	voters := n.roll.Voters()
+	voters := n.membership.Voters()
 	slices.SortStableFunc(voters, func(a, b string) int {
 		return cmp.Compare(uint(slices.Index(n.heirs, a)), uint(slices.Index(n.heirs, b)))
 	})
@@ -122,7 +122,7 @@ func (n *Node) tickElection() {
 	if n.role == raft.StateCandidate && e.term == n.state.Term && e.nonce != 0 {
 		n.askVoters()
 	}
-	if e.silent >= n.lease()+e.patience+n.turn() && n.caughtUp() && !n.outdated() && slices.Contains(n.roll.Voters(), n.cfg.Name) {
+	if e.silent >= n.lease()+e.patience+n.turn() && n.caughtUp() && !n.outdated() && slices.Contains(n.membership.Voters(), n.cfg.Name) {
 		n.campaignSoon()
 		_ = n.raft.Campaign() // never fails
 	}
@@ -149,10 +149,10 @@ func (n *Node) hearVote(p *peer, m *raftpb.Message) {
 	if e.term != n.state.Term {
 		e.term, e.votes, e.nonce = n.state.Term, map[string]*raftpb.Message{}, 0
 	}
-	if e.votes[p.name] != nil || !slices.Contains(n.roll.Voters(), p.name) {
+	if e.votes[p.name] != nil || !slices.Contains(n.membership.Voters(), p.name) {
 		return
 	}
-	if e.votes[p.name] = m; len(e.votes)+1 >= n.roll.Quorum() {
+	if e.votes[p.name] = m; len(e.votes)+1 >= n.membership.Quorum() {
 		e.nonce, e.recounted = n.fresh(), map[string]bool{}
 		n.askVoters()
 	}
@@ -171,12 +171,12 @@ func (n *Node) hearRecount(p *peer, m Message) {
 	}
 	e.recounted[p.name] = true
 	var sure []*raftpb.Message
-	for _, name := range n.roll.Voters() {
+	for _, name := range n.membership.Voters() {
 		if e.recounted[name] && e.votes[name] != nil {
 			sure = append(sure, e.votes[name])
 		}
 	}
-	if len(sure)+1 >= n.roll.Quorum() {
+	if len(sure)+1 >= n.membership.Quorum() {
 		e.nonce = 0
 		for _, vote := range sure {
 			n.step(vote)
@@ -216,7 +216,7 @@ func (n *Node) HandOver() bool {
 
 // HandOverTo asks the named voter to lead, and reports whether it is far enough to be asked.
 func (n *Node) HandOverTo(name string) bool {
-	return n.role == raft.StateLeader && name != n.cfg.Name && slices.Contains(n.roll.Voters(), name) && n.keepsUp(name) && n.transfer(entry.RaftID(name))
+	return n.role == raft.StateLeader && name != n.cfg.Name && slices.Contains(n.membership.Voters(), name) && n.keepsUp(name) && n.transfer(entry.RaftID(name))
 }
 
 func (n *Node) transfer(heir uint64) bool {

@@ -37,9 +37,9 @@ func (n *Node) Force(now time.Time) error {
 	return nil
 }
 
-// Restore returns what turns a copy of a log into a new cluster of the given seats: its state,
-// and the entry that begins its history. The log ends at last, with the given roll.
-func Restore(last entry.Position, roll entry.Roll, seats []entry.Seat, now time.Time, random *rand.Rand) (State, *raftpb.Entry) {
+// Restore returns what turns a copy of a log into a new cluster of the given replicas: its state,
+// and the entry that begins its history. The log ends at last, with the given membership.
+func Restore(last entry.Position, membership entry.Membership, replicas []entry.Replica, now time.Time, random *rand.Rand) (State, *raftpb.Entry) {
 	state := State{Cluster: random.Uint64() | 1, Term: last.History().Next(now, random).FirstTerm()}
-	return state, entry.Roll{Version: roll.Version + 1, Seats: seats}.Entry(state.Term, last.Index+1)
+	return state, entry.Membership{Version: membership.Version + 1, Replicas: replicas}.Entry(state.Term, last.Index+1)
 }

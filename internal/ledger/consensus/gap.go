@@ -71,8 +71,8 @@ func (n *Node) hearCopy(p *peer, m Message) {
 		return
 	}
 	g.lacking[p.name] = !s.damaged && !s.emptied
-	othersWhole := !slices.ContainsFunc(n.witnesses(), func(name string) bool { return name != n.cfg.Name && !g.lacking[name] })
-	if s.leader && s.term >= n.state.Term || othersWhole && !n.alone(n.known.Roll) {
+	othersWhole := !slices.ContainsFunc(n.logHolders(), func(name string) bool { return name != n.cfg.Name && !g.lacking[name] })
+	if s.leader && s.term >= n.state.Term || othersWhole && !n.alone(n.known.Membership) {
 		n.abandonGap()
 	}
 }

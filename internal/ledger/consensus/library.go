@@ -18,11 +18,11 @@ type storage struct {
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	n, conf := s.node, new(raftpb.ConfState)
-	for _, seat := range n.roll.Seats {
-		if seat.Learner {
-			conf.Learners = append(conf.Learners, entry.RaftID(seat.Name))
+	for _, replica := range n.membership.Replicas {
+		if replica.Learner {
+			conf.Learners = append(conf.Learners, entry.RaftID(replica.Name))
 		} else {
-			conf.Voters = append(conf.Voters, entry.RaftID(seat.Name))
+			conf.Voters = append(conf.Voters, entry.RaftID(replica.Name))
 		}
 	}
 	return &raftpb.HardState{Term: new(n.state.Term), Vote: new(n.state.Vote), Commit: new(n.commit)}, conf, nil

@@ -48,7 +48,7 @@ type standing struct {
 	leader  bool
 	settled bool // its term can be trusted: it has finished asking
 	emptied bool
-	// changing says that its log has a change of the roll that it has not applied.
+	// changing says that its log has a change of the membership that it has not applied.
 	changing bool
 	damaged  bool // its log goes on beyond last, after entries that it cannot read
 }

@@ -52,15 +52,15 @@ type State struct {
 // Config is what a Node starts from.
 type Config struct {
 	Name string
-	// Members are the replicas to ask while no roll is known.
-	Members []entry.Seat
+	// Members are the replicas to ask while no membership is known.
+	Members []entry.Replica
 	// Founder is set on a founder that has never applied an entry, so its empty log is no loss.
 	Founder bool
 	Log     Log
 	State   State
-	// Applied is the last applied index, and Roll the roll at that index.
-	Applied uint64
-	Roll    entry.Roll
+	// Applied is the last applied index, and Membership the membership at that index.
+	Applied    uint64
+	Membership entry.Membership
 	// Remembered is the View of the last Write, kept apart from the log. An old or half-copied log
 	// cannot tell that the cluster has grown since, or been restored.
 	Remembered entry.View
@@ -93,11 +93,11 @@ type Node struct {
 	leader  uint64
 	ledFrom uint64 // the index of its first entry as leader
 
-	roll      entry.Roll // as of the entries handed out to apply
-	known     entry.View // the newest heard of
-	saved     entry.View // as last handed out to write
-	rollIndex uint64     // of the last entry that proposed one
-	peers     map[uint64]*peer
+	membership      entry.Membership // as of the entries handed out to apply
+	known           entry.View       // the newest heard of
+	saved           entry.View       // as last handed out to write
+	membershipIndex uint64           // of the last entry that proposed one
+	peers           map[uint64]*peer
 
 	ticks      int
 	applied    uint64
@@ -116,7 +116,7 @@ type Node struct {
 func New(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, id: entry.RaftID(cfg.Name), run: cfg.Rand.Uint64(),
-		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, roll: cfg.Roll, peers: map[uint64]*peer{},
+		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, membership: cfg.Membership, peers: map[uint64]*peer{},
 		known: cfg.Remembered, saved: cfg.Remembered,
 	}
 	if cfg.Gap != nil {
@@ -127,7 +127,7 @@ func New(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	if n.known.Version == 0 {
-		n.known.Seats = cfg.Members
+		n.known.Replicas = cfg.Members
 	}
 	n.durable, n.emptied = n.last, n.last.Index == 0 && !cfg.Founder
 	n.state.Term = max(n.state.Term, n.last.Term)
@@ -191,7 +191,7 @@ func (n *Node) Tick() {
 	case n.role == raft.StateLeader:
 		n.tickLeader()
 	case n.recovery.settled:
-		n.commitKnownRoll()
+		n.commitKnownMembership()
 		n.tickElection()
 	}
 	n.drain()
@@ -216,7 +216,7 @@ func (n *Node) proposed(err error) (entry.Position, error) {
 func (n *Node) Read(context []byte) error {
 	// Raft holds a read until the leader has committed in its own term, but not a
 	// sole voter's. After a start its commit index is behind what it has returned.
-	if n.role != raft.StateLeader || len(n.roll.Voters()) == 1 && n.commit < n.ledFrom {
+	if n.role != raft.StateLeader || len(n.membership.Voters()) == 1 && n.commit < n.ledFrom {
 		return ErrNotLeader
 	}
 	n.raft.ReadIndex(context)

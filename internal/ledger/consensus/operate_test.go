@@ -100,9 +100,9 @@ func (s *sim) ofTheLedger(m *machine, e *raftpb.Entry) bool {
 }
 
 func (s *sim) begin(history entry.History, log []*raftpb.Entry) {
-	s.history, s.committed, s.roll, s.revision = history, slices.Clone(log), entry.Roll{}, 0
+	s.history, s.committed, s.membership, s.revision = history, slices.Clone(log), entry.Membership{}, 0
 	for _, e := range log {
-		s.roll, s.revision = s.roll.After(e), s.nextRevision(e)
+		s.membership, s.revision = s.membership.After(e), s.nextRevision(e)
 	}
 	for _, m := range s.machines {
 		m.checked = 0
@@ -196,7 +196,7 @@ func (s *sim) restore(from, to *machine) {
 		s.violate("backup: it lacks entry %d, which is committed and on the disk of %s", next+1, from.name)
 	}
 	s.begin(0, log)
-	state, first := Restore(end(log), s.roll, []entry.Seat{{Name: to.name}}, s.clock(), s.rand)
+	state, first := Restore(end(log), s.membership, []entry.Replica{{Name: to.name}}, s.clock(), s.rand)
 	if s.without == restoredHistory {
 		state.Term = end(log).Term + 1
 		first.Term, to.view = &state.Term, entry.View{}
@@ -213,7 +213,7 @@ func (s *sim) restore(from, to *machine) {
 
 // mayLoseDisk allows one lost disk at a time, among three voters or more.
 func (s *sim) mayLoseDisk() bool {
-	return len(s.roll.Voters()) >= 3 && !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.forgetful || len(m.disk.beyond) > 0 })
+	return len(s.membership.Voters()) >= 3 && !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.forgetful || len(m.disk.beyond) > 0 })
 }
 
 // meddle plays one random act of an operator or a disk.
@@ -277,7 +277,7 @@ func (s *sim) strand(behind, emptied *machine) {
 
 // remedy empties a member's data folder if that is what it, or its log, tells the operator to do.
 func (s *sim) remedy(m *machine) {
-	if _, seated := s.roll.Seat(m.name); m.node == nil || !seated || len(m.disk.entries)+len(m.disk.beyond) == 0 {
+	if _, isMember := s.membership.Replica(m.name); m.node == nil || !isMember || len(m.disk.entries)+len(m.disk.beyond) == 0 {
 		return
 	}
 	if stop := m.node.Status().Stop; stop == Diverged || s.foreign(m) {
@@ -297,7 +297,7 @@ func (s *sim) tellOfLeaders() {
 		}
 		for _, m := range s.machines {
 			s.on(m, func(n *Node) {
-				if _, seated := n.known.Seat(leader.name); seated && m != leader && (s.blocked == nil || !s.blocked(leader.name, m.name, Message{})) {
+				if _, isMember := n.known.Replica(leader.name); isMember && m != leader && (s.blocked == nil || !s.blocked(leader.name, m.name, Message{})) {
 					n.HearOfLeader(leader.node.state.Cluster, leader.term())
 				}
 			})
@@ -322,10 +322,10 @@ func (s *sim) checkFollowers(leader *machine) {
 func (s *sim) grow(leader *machine) {
 	m := s.machines[s.rand.IntN(len(s.machines))]
 	s.on(leader, func(n *Node) {
-		if _, seated := n.roll.Seat(m.name); !seated {
-			_, _ = n.ProposeRoll(n.roll.With(entry.Seat{Name: m.name, Learner: true}))
-		} else if len(n.roll.Voters()) > 3 && m != leader {
-			_, _ = n.ProposeRoll(n.roll.Without(m.name))
+		if _, isMember := n.membership.Replica(m.name); !isMember {
+			_, _ = n.ProposeMembership(n.membership.With(entry.Replica{Name: m.name, Learner: true}))
+		} else if len(n.membership.Voters()) > 3 && m != leader {
+			_, _ = n.ProposeMembership(n.membership.Without(m.name))
 		}
 	})
 }
@@ -381,7 +381,7 @@ func (s *sim) heed(m *machine, tries int) {
 	if s.remedy(m); m.node == nil || tries < 2 {
 		return
 	}
-	if _, seated := s.roll.Seat(m.name); !seated {
+	if _, isMember := s.membership.Replica(m.name); !isMember {
 		return
 	}
 	switch stop := m.node.Status().Stop; {
@@ -390,7 +390,7 @@ func (s *sim) heed(m *machine, tries int) {
 	case stop != Running && tries == 4:
 		s.count("restores that were called for")
 		s.restore(&machine{disk: &disk{entries: s.committed, commit: uint64(len(s.committed))}}, m)
-	case stop == Damaged || len(m.node.Waiting()) > 0 && len(s.roll.Voters()) == 2:
+	case stop == Damaged || len(m.node.Waiting()) > 0 && len(s.membership.Voters()) == 2:
 		s.force(m)
 	}
 }

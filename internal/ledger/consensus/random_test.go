@@ -18,13 +18,13 @@ var (
 )
 
 // mayForget reports whether one more disk can be lost. The rule needs a majority
-// of good disks on every roll whose replicas still run, and here none is ever
-// shut out. The roll may also have shrunk to the founders' size unseen.
+// of good disks in every membership whose replicas still run, and here none is ever
+// shut out. The membership may also have shrunk to the founders' size unseen.
 func (s *sim) mayForget(m *machine) bool {
-	return len(s.rolls) > 0 && !slices.ContainsFunc(s.rolls, func(roll entry.Roll) bool {
+	return len(s.memberships) > 0 && !slices.ContainsFunc(s.memberships, func(membership entry.Membership) bool {
 		lost := 1
-		for _, seat := range roll.Seats {
-			if other := s.machine(seat.Name); other != m && other.forgetful {
+		for _, replica := range membership.Replicas {
+			if other := s.machine(replica.Name); other != m && other.forgetful {
 				lost++
 			}
 		}
@@ -83,16 +83,16 @@ func (s *sim) revive() {
 	}
 }
 
-// changeRoll adds or removes a random machine, keeping at least as many voters as founders.
-func (s *sim) changeRoll(leader *machine) {
+// changeMembership adds or removes a random machine, keeping at least as many voters as founders.
+func (s *sim) changeMembership(leader *machine) {
 	name := s.machines[s.rand.IntN(len(s.machines))].name
 	s.on(leader, func(n *Node) {
-		next := n.roll.With(entry.Seat{Name: name, Learner: true})
-		if _, seated := n.roll.Seat(name); seated {
-			next = n.roll.Without(name)
+		next := n.membership.With(entry.Replica{Name: name, Learner: true})
+		if _, isMember := n.membership.Replica(name); isMember {
+			next = n.membership.Without(name)
 		}
 		if len(next.Voters()) >= len(s.founders) && name != leader.name {
-			_, _ = n.ProposeRoll(next)
+			_, _ = n.ProposeMembership(next)
 		}
 	})
 }
@@ -115,7 +115,7 @@ func simulate(seed uint64, founders, spares int, rules Config, options ...func(*
 			}
 		}
 		if leader := s.leader(); leader != nil && spares > 0 && s.rand.IntN(15) == 0 {
-			s.changeRoll(leader)
+			s.changeMembership(leader)
 		}
 		if s.step(); s.violation != nil {
 			return s
@@ -142,7 +142,7 @@ func TestRandomFaults(t *testing.T) {
 				committed, terms = committed+len(s.committed), terms+len(s.leaders)
 			}
 			t.Logf("%d entries committed under %d leaders", committed, terms)
-			require.Greater(t, terms, 2*int(*seeds), "the faults should unseat leaders")
+			require.Greater(t, terms, 2*int(*seeds), "the faults should depose leaders")
 		})
 	}
 }
@@ -177,7 +177,7 @@ func (s *sim) String() string {
 	var b strings.Builder
 	for _, m := range s.machines {
 		if n := m.node; n != nil {
-			fmt.Fprintf(&b, "\n%s: %v, term %d, last %v, commit %d, roll %v, waiting for %v, spent %d, floor %v, cluster %d: %s",
+			fmt.Fprintf(&b, "\n%s: %v, term %d, last %v, commit %d, membership %v, waiting for %v, spent %d, floor %v, cluster %d: %s",
 				m.name, n.role, n.state.Term, n.last, n.commit, n.known, n.Waiting(), n.recovery.spent, n.recovery.floor, n.state.Cluster, n.Problem())
 		}
 	}

@@ -110,22 +110,22 @@ func (n *Node) awaited(counts func(standing) bool) []string {
 	if n.recovery.nonce == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(n.witnesses(), func(name string) bool {
+	return slices.DeleteFunc(n.logHolders(), func(name string) bool {
 		a, answered := n.recovery.answers[name]
 		return answered && counts(a) || name == n.cfg.Name
 	})
 }
 
-// witnesses names the replicas whose logs hold every committed entry between them.
-func (n *Node) witnesses() []string {
+// logHolders names the replicas whose logs hold every committed entry between them.
+func (n *Node) logHolders() []string {
 	names := n.known.Voters()
 	if len(names) != 2 {
 		return names
 	}
 	// One of two voters, and a learner whose promotion is not yet known, are a majority.
-	for _, seat := range n.known.Seats {
-		if seat.Learner {
-			names = append(names, seat.Name)
+	for _, replica := range n.known.Replicas {
+		if replica.Learner {
+			names = append(names, replica.Name)
 		}
 	}
 	return names
@@ -161,7 +161,7 @@ func (n *Node) closeRound() {
 			leader = a
 		}
 	}
-	term, best := n.tally(n.witnesses())
+	term, best := n.tally(n.logHolders())
 	if n.forcedSince(term) {
 		_, best = n.tally(voters) // the force has given up what only a learner holds
 	}
@@ -173,7 +173,7 @@ func (n *Node) closeRound() {
 		// A majority without this replica knows of no later term, and the leader,
 		// who has every committed entry, has stopped counting its earlier runs.
 		n.settle(term, leader.last)
-	case n.ticks < aloneTicks && (best.Index == 0 || n.alone(n.known.Roll)):
+	case n.ticks < aloneTicks && (best.Index == 0 || n.alone(n.known.Membership)):
 	case len(n.awaited(standing.counts)) > 0:
 	case old || n.emptiedVoters() >= n.known.Quorum() && !n.forcedSince(term):
 		r.majorityLost = true
@@ -213,11 +213,11 @@ func (n *Node) raiseTerm(term uint64) {
 
 // found writes the first entry of a new cluster. Only the founder whose name
 // sorts first does so, and only when every founder's log is empty. The
-// roll may be known even so, if it crashed before that entry was on disk.
+// membership may be known even so, if it crashed before that entry was on disk.
 func (n *Node) found() {
 	n.state.Cluster = n.fresh()
 	n.recovery.spent = max(n.recovery.spent, entry.Founded(n.cfg.Rand).FirstTerm())
-	first := entry.Roll{Version: 1, Seats: n.known.Seats}.Entry(n.recovery.spent, 1)
+	first := entry.Membership{Version: 1, Replicas: n.known.Replicas}.Entry(n.recovery.spent, 1)
 	n.stepAsLeader(&raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{first}, Commit: new(uint64(1))})
 	n.cfg.Logger.Info("founded a new ledger", "replicas", n.known.Voters())
 }

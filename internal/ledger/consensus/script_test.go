@@ -102,8 +102,8 @@ func TestPromotionIsAnnouncedAtOnce(t *testing.T) {
 	s := newSim(1, 2, 1, Config{})
 	require.True(t, s.serves(200))
 	leader := s.leader()
-	s.on(leader, func(n *Node) { _, _ = n.ProposeRoll(n.roll.With(entry.Seat{Name: "c", Learner: true})) })
-	require.True(t, s.until(200, func() bool { return len(leader.node.roll.Voters()) == 3 }))
+	s.on(leader, func(n *Node) { _, _ = n.ProposeMembership(n.membership.With(entry.Replica{Name: "c", Learner: true})) })
+	require.True(t, s.until(200, func() bool { return len(leader.node.membership.Voters()) == 3 }))
 	s.crash(leader)
 	require.True(t, s.serves(200))
 }
@@ -255,11 +255,13 @@ func TestLearnerThatIsStillRecoveringGetsNoVote(t *testing.T) {
 	s.blocked = func(_, to string, m Message) bool {
 		return to == learner.name && m.raft.GetType() == raftpb.MsgApp && len(learner.disk.entries) > 0
 	}
-	s.on(leader, func(n *Node) { _, _ = n.ProposeRoll(n.roll.With(entry.Seat{Name: learner.name, Learner: true})) })
+	s.on(leader, func(n *Node) {
+		_, _ = n.ProposeMembership(n.membership.With(entry.Replica{Name: learner.name, Learner: true}))
+	})
 	s.run(200)
 	require.NotEmpty(t, learner.disk.entries)
 	require.True(t, learner.node.Status().Recovering)
-	require.Len(t, s.roll.Voters(), 3)
+	require.Len(t, s.membership.Voters(), 3)
 	s.blocked = nil
-	require.True(t, s.until(200, func() bool { return len(s.roll.Voters()) == 4 }))
+	require.True(t, s.until(200, func() bool { return len(s.membership.Voters()) == 4 }))
 }

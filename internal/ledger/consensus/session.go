@@ -123,15 +123,15 @@ func (n *Node) meet(p *peer, m Message) {
 
 // forgetProgress drops a follower's acknowledgements. Raft never lowers them,
 // but it starts a new member from nothing. The phantom, which acknowledges
-// nothing, holds the seat meanwhile so that the quorum is never smaller.
+// nothing, holds its place meanwhile so that the quorum is never smaller.
 func (n *Node) forgetProgress(name string) {
-	seat, ok := n.roll.Seat(name)
+	replica, ok := n.membership.Replica(name)
 	if !ok {
 		return
 	}
-	n.changeRaft(addition(seat), phantom)
+	n.changeRaft(addition(replica), phantom)
 	n.changeRaft(raftpb.ConfChangeRemoveNode, entry.RaftID(name))
-	n.changeRaft(addition(seat), entry.RaftID(name))
+	n.changeRaft(addition(replica), entry.RaftID(name))
 	n.changeRaft(raftpb.ConfChangeRemoveNode, phantom)
 }
 
@@ -172,12 +172,12 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 
 // acknowledge drops the empty appends with which Raft announces a commit. They
 // would double the messages, and the next entry or heartbeat says the same.
-// A new roll cannot wait so long: without it the others may be unable to elect.
+// A new membership cannot wait so long: without it the others may be unable to elect.
 func (n *Node) acknowledge(m *raftpb.Message) {
-	before, rollPending := len(n.out.Messages), n.commit < n.rollIndex
+	before, membershipPending := len(n.out.Messages), n.commit < n.membershipIndex
 	n.step(m)
 	n.drain()
-	if !m.GetReject() && !rollPending {
+	if !m.GetReject() && !membershipPending {
 		kept := slices.DeleteFunc(n.out.Messages[before:], func(m Message) bool {
 			return m.kind == kindRaft && m.raft.GetType() == raftpb.MsgApp && len(m.raft.GetEntries()) == 0
 		})
@@ -188,9 +188,9 @@ func (n *Node) acknowledge(m *raftpb.Message) {
 func (n *Node) sendRaft(m *raftpb.Message) {
 	p := n.peers[m.GetTo()]
 	if p == nil {
-		for _, seat := range n.roll.Seats {
-			if entry.RaftID(seat.Name) == m.GetTo() {
-				p = n.peer(seat.Name)
+		for _, replica := range n.membership.Replicas {
+			if entry.RaftID(replica.Name) == m.GetTo() {
+				p = n.peer(replica.Name)
 			}
 		}
 	}
@@ -203,7 +203,7 @@ func (n *Node) sendRaft(m *raftpb.Message) {
 	}
 }
 
-// greet tells every peer the roll now and then. One with an empty disk knows no
+// greet tells every peer the membership now and then. One with an empty disk knows no
 // address to which it could say that it is new.
 func (n *Node) greet() {
 	if n.ticks%greetTicks == 0 && !n.recovery.diverged {
@@ -212,9 +212,9 @@ func (n *Node) greet() {
 }
 
 func (n *Node) tellAll(m Message) {
-	for _, seat := range n.known.Seats {
-		if seat.Name != n.cfg.Name {
-			n.tell(n.peer(seat.Name), m)
+	for _, replica := range n.known.Replicas {
+		if replica.Name != n.cfg.Name {
+			n.tell(n.peer(replica.Name), m)
 		}
 	}
 }
@@ -232,7 +232,7 @@ func (n *Node) ask(p *peer, nonce uint64) { n.tell(p, Message{kind: kindAsk, non
 func (n *Node) tell(p *peer, m Message) {
 	m.view, m.standing = n.known, standing{
 		term: n.state.Term, last: n.last, final: n.fingerprint(n.final()),
-		leader: n.role == raft.StateLeader, settled: n.recovery.settled, emptied: n.emptied, changing: n.rollIndex > n.applied, damaged: n.gap != nil,
+		leader: n.role == raft.StateLeader, settled: n.recovery.settled, emptied: n.emptied, changing: n.membershipIndex > n.applied, damaged: n.gap != nil,
 	}
 	n.send(p, m)
 }

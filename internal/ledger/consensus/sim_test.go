@@ -93,7 +93,7 @@ type packet struct {
 type sim struct {
 	rand      *rand.Rand
 	rules     Config
-	founders  []entry.Seat
+	founders  []entry.Replica
 	machines  []*machine
 	packets   []*packet
 	now       int
@@ -105,13 +105,13 @@ type sim struct {
 	// blocked, if set, holds back packets until it lets them go, or they are lost.
 	blocked func(from, to string, m Message) bool
 
-	committed []*raftpb.Entry
-	roll      entry.Roll // at the end of committed
-	rolls     []entry.Roll
-	leaders   map[uint64]string
-	reads     []entry.Position // the end of what was committed when each was asked for
-	excused   bool             // a disk is known to hold other entries than the ledger
-	violation error
+	committed   []*raftpb.Entry
+	membership  entry.Membership // at the end of committed
+	memberships []entry.Membership
+	leaders     map[uint64]string
+	reads       []entry.Position // the end of what was committed when each was asked for
+	excused     bool             // a disk is known to hold other entries than the ledger
+	violation   error
 	operations
 }
 
@@ -123,7 +123,7 @@ func newSim(seed uint64, founders, spares int, rules Config, options ...func(*si
 	for i := range founders + spares {
 		m := &machine{name: string(rune('a' + i)), disk: &disk{}, old: &disk{}}
 		if s.machines = append(s.machines, m); i < founders {
-			s.founders = append(s.founders, entry.Seat{Name: m.name})
+			s.founders = append(s.founders, entry.Replica{Name: m.name})
 		}
 	}
 	for _, m := range s.machines {
@@ -145,11 +145,11 @@ func (s *sim) start(m *machine) {
 	m.checked, cfg.Resume, m.resume = 0, m.resume, nil
 	cfg.Name, cfg.Log, cfg.State, cfg.Applied = m.name, m.disk, m.disk.state, m.disk.commit
 	cfg.Rand, cfg.Logger = rand.New(rand.NewPCG(s.rand.Uint64(), 2)), slog.New(slog.DiscardHandler)
-	if slices.Contains(s.founders, entry.Seat{Name: m.name}) {
+	if slices.Contains(s.founders, entry.Replica{Name: m.name}) {
 		cfg.Members, cfg.Founder = s.founders, !m.used
 	}
 	for _, e := range m.disk.entries[:cfg.Applied] {
-		if cfg.Roll = cfg.Roll.After(e); !s.excused {
+		if cfg.Membership = cfg.Membership.After(e); !s.excused {
 			s.checkApplied(m, e) // a start applies what its log shows to be committed
 		}
 	}
@@ -200,8 +200,8 @@ func (s *sim) on(m *machine, f func(*Node)) {
 	out := m.node.Output()
 	m.writes, m.applies = append(m.writes, out.Writes...), append(m.applies, out.Applies...)
 	for _, message := range out.Messages {
-		// A replica has addresses only for its roll.
-		if _, seated := m.node.known.Seat(message.To); seated {
+		// A replica has addresses only for its membership.
+		if _, isMember := m.node.known.Replica(message.To); isMember {
 			s.send(m.name, message)
 		}
 	}
@@ -289,10 +289,10 @@ func (s *sim) checkApplied(m *machine, e *raftpb.Entry) {
 		return
 	}
 	if e.GetIndex() == uint64(len(s.committed))+1 {
-		s.committed, s.roll = append(s.committed, e), s.roll.After(e)
+		s.committed, s.membership = append(s.committed, e), s.membership.After(e)
 		s.noteRevision(e)
-		if s.roll.Version > uint64(len(s.rolls)) {
-			s.rolls = append(s.rolls, s.roll)
+		if s.membership.Version > uint64(len(s.memberships)) {
+			s.memberships = append(s.memberships, s.membership)
 		}
 	}
 	for ; m.checked < e.GetIndex() && s.violation == nil; m.checked++ {
@@ -373,8 +373,8 @@ func (s *sim) serves(limit int) bool {
 		if leader := s.leader(); leader != nil {
 			s.propose(leader)
 		}
-		return s.violation != nil || s.roll.Version > 0 && !slices.ContainsFunc(s.roll.Seats, func(seat entry.Seat) bool {
-			m := s.machine(seat.Name)
+		return s.violation != nil || s.membership.Version > 0 && !slices.ContainsFunc(s.membership.Replicas, func(replica entry.Replica) bool {
+			m := s.machine(replica.Name)
 			return m.node != nil && (m.node.Status().Recovering || m.checked < goal || m.disk.commit < goal)
 		})
 	})

@@ -20,7 +20,7 @@ type Status struct {
 	Recovering bool
 	// Stop says why the node takes no part, if that may need an operator.
 	Stop Stop
-	// View is the newest known. At version 0 its roll is Config.Members.
+	// View is the newest known. At version 0 its membership is Config.Members.
 	View entry.View
 }
 

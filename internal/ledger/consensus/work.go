@@ -129,14 +129,14 @@ func (n *Node) push(w Write) {
 func (n *Node) noteAppended(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		if n.last = (entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}); e.GetType() == raftpb.EntryConfChange {
-			n.rollIndex = e.GetIndex()
+			n.membershipIndex = e.GetIndex()
 		}
 	}
 }
 
-// noteApplied takes the roll as applied with an entry of the given term, unless a newer one is known.
+// noteApplied takes the membership as applied with an entry of the given term, unless a newer one is known.
 func (n *Node) noteApplied(term uint64) {
-	if view := (entry.View{History: entry.HistoryOf(term), Roll: n.roll}); view.Version > 0 && !n.known.After(view) {
+	if view := (entry.View{History: entry.HistoryOf(term), Membership: n.membership}); view.Version > 0 && !n.known.After(view) {
 		n.known = view
 	}
 }
@@ -161,8 +161,8 @@ func (n *Node) write(m *raftpb.Message) {
 
 func (n *Node) apply(m *raftpb.Message) {
 	for _, e := range m.GetEntries() {
-		if next := n.roll.After(e); next.Version != n.roll.Version {
-			n.adoptRoll(next)
+		if next := n.membership.After(e); next.Version != n.membership.Version {
+			n.adoptMembership(next)
 		}
 		n.noteApplied(e.GetTerm())
 	}

@@ -6,12 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRollChangesOnlyFromItsOwnVersion(t *testing.T) {
-	first := Roll{}.After(Roll{}.With(Seat{Name: "a", Addr: "x:1"}).Entry(1, 1))
-	require.Equal(t, Roll{Version: 1, At: Position{1, 1}, Seats: []Seat{{Name: "a", Addr: "x:1"}}}, first)
-	second := first.After(first.With(Seat{Name: "b", Learner: true}).Entry(2, 5))
+func TestMembershipChangesOnlyFromItsOwnVersion(t *testing.T) {
+	first := Membership{}.After(Membership{}.With(Replica{Name: "a", Addr: "x:1"}).Entry(1, 1))
+	require.Equal(t, Membership{Version: 1, At: Position{1, 1}, Replicas: []Replica{{Name: "a", Addr: "x:1"}}}, first)
+	second := first.After(first.With(Replica{Name: "b", Learner: true}).Entry(2, 5))
 	require.Equal(t, []string{"a"}, second.Voters())
-	require.Equal(t, second, second.After(first.With(Seat{Name: "c"}).Entry(2, 6)), "made from an older roll")
+	require.Equal(t, second, second.After(first.With(Replica{Name: "c"}).Entry(2, 6)), "made from an older membership")
 	require.Equal(t, second, second.After(second.Without("a").Entry(2, 6)), "no voter would be left")
 }
 

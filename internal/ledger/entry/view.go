@@ -2,11 +2,11 @@ package entry
 
 import "regioncheck/internal/base/codec"
 
-// A View is the roll as some replica has applied it, and the history that it had reached.
-// Versions of the roll are used again after a restore or a force, so only views can be ordered.
+// A View is the membership as some replica has applied it, and the history that it had reached.
+// Versions of the membership are used again after a restore or a force, so only views can be ordered.
 type View struct {
 	History History
-	Roll
+	Membership
 }
 
 // After reports whether v is newer than other.
@@ -19,8 +19,10 @@ func (v View) Same(other View) bool { return v.History == other.History && v.Ver
 
 // Append appends the view's encoding.
 func (v View) Append(b []byte) []byte {
-	return v.Roll.Append(codec.AppendUvarints(b, uint64(v.History)))
+	return v.Membership.Append(codec.AppendUvarints(b, uint64(v.History)))
 }
 
 // ReadView reads what Append wrote.
-func ReadView(r *codec.Reader) View { return View{History: History(r.Uvarint()), Roll: ReadRoll(r)} }
+func ReadView(r *codec.Reader) View {
+	return View{History: History(r.Uvarint()), Membership: ReadMembership(r)}
+}

@@ -30,7 +30,7 @@ func records(tb testing.TB, count int) (verdicts []Verdict) {
 			terms.Subject, terms.Hint = fmt.Sprint("subject ", n%7), new(api.Point(at))
 		})
 		if n%3 == 0 {
-			c.Record.Witnesses[n%6].Report = nil
+			c.Record.Measurements[n%6].Report = nil
 		}
 		record.Decide(c)
 		terms := &c.Record.Challenge

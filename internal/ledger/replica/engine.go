@@ -85,7 +85,7 @@ func newEngine(r *Replica) (*engine, error) {
 	e.reads.applied = applied.Index
 	cfg := consensus.Config{
 		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: repairingLog{e.store, e}, State: e.store.State(),
-		Applied: applied.Index, Roll: applied.Roll, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
+		Applied: applied.Index, Membership: applied.Membership, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
 		Resume: resume,
 	}
 	if gap := e.store.Gap(); gap != nil {
@@ -203,7 +203,7 @@ func (e *engine) noteStatus() {
 	}
 	if !now.View.Same(old.View) {
 		e.reads.abandon() // Raft confirms them when a peer answers, and there may be none left
-		log.Info("the replicas are now", "voters", now.View.Voters(), "learners", len(now.View.Seats)-len(now.View.Voters()))
+		log.Info("the replicas are now", "voters", now.View.Voters(), "learners", len(now.View.Replicas)-len(now.View.Voters()))
 	}
 }
 

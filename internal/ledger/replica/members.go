@@ -10,58 +10,58 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-const maxSeats = 9
+const maxReplicas = 9
 
-func (e *engine) seat(_ *call, request []byte) ([]byte, error) {
+func (e *engine) addMember(_ *call, request []byte) ([]byte, error) {
 	r := codec.NewReader(request)
 	name, addr := string(r.Bytes()), string(r.Rest())
 	if host, _, err := net.SplitHostPort(addr); err != nil || host == "" || name == "" || len(request) > entry.MaxName {
 		return nil, fmt.Errorf("%w: a replica needs a name and an address such as host:port", entry.ErrInvalid)
 	}
-	return e.changeRoll(func(roll entry.Roll) (entry.Roll, error) {
-		old, seated := roll.Seat(name)
+	return e.changeMembership(func(membership entry.Membership) (entry.Membership, error) {
+		old, isMember := membership.Replica(name)
 		switch {
 		case old.Addr == addr:
-			return roll, nil
-		case !seated && len(roll.Seats) >= maxSeats:
-			return roll, fmt.Errorf("%w: a ledger has at most %d replicas", entry.ErrInvalid, maxSeats)
+			return membership, nil
+		case !isMember && len(membership.Replicas) >= maxReplicas:
+			return membership, fmt.Errorf("%w: a ledger has at most %d replicas", entry.ErrInvalid, maxReplicas)
 		}
-		return roll.With(entry.Seat{Name: name, Addr: addr, Learner: old.Learner || !seated}), nil
+		return membership.With(entry.Replica{Name: name, Addr: addr, Learner: old.Learner || !isMember}), nil
 	})
 }
 
-func (e *engine) unseat(_ *call, request []byte) ([]byte, error) {
+func (e *engine) removeMember(_ *call, request []byte) ([]byte, error) {
 	name := string(request)
-	return e.changeRoll(func(roll entry.Roll) (entry.Roll, error) {
-		next := roll.Without(name)
+	return e.changeMembership(func(membership entry.Membership) (entry.Membership, error) {
+		next := membership.Without(name)
 		switch {
-		case len(next.Seats) == len(roll.Seats):
-			return roll, nil
+		case len(next.Replicas) == len(membership.Replicas):
+			return membership, nil
 		case len(next.Voters()) == 0:
-			return roll, fmt.Errorf("%w: %s is the last voter", entry.ErrInvalid, name)
+			return membership, fmt.Errorf("%w: %s is the last voter", entry.ErrInvalid, name)
 		case name == e.cfg.Identity.Name:
 			e.post(func() { e.node.HandOver() })
-			return roll, elsewhere(consensus.ErrNotLeader)
+			return membership, elsewhere(consensus.ErrNotLeader)
 		}
 		return next, nil
 	})
 }
 
-// changeRoll proposes what change makes of the roll, until it has nothing left to change.
-func (e *engine) changeRoll(change func(entry.Roll) (entry.Roll, error)) ([]byte, error) {
+// changeMembership proposes what change makes of the membership, until it has nothing left to change.
+func (e *engine) changeMembership(change func(entry.Membership) (entry.Membership, error)) ([]byte, error) {
 	for {
 		if err := e.linearize(); err != nil {
 			return nil, err
 		}
-		roll := e.store.Applied().Roll
-		next, err := change(roll)
-		if err != nil || next.Version == roll.Version {
-			return roll.Append(nil), err
+		membership := e.store.Applied().Membership
+		next, err := change(membership)
+		if err != nil || next.Version == membership.Version {
+			return membership.Append(nil), err
 		}
 		p := &proposal{done: make(chan decision, 1)}
 		e.post(func() {
 			e.noteStatus() // p is abandoned with this term, so the loop must know of it
-			at, err := e.node.ProposeRoll(next)
+			at, err := e.node.ProposeMembership(next)
 			e.proposals.track(at, err, p)
 		})
 		if _, err := e.decided(p); err != nil {

@@ -41,15 +41,15 @@ func (p *peers) relay(name string, bulk bool) *rpc.Link {
 	return *relay
 }
 
-func (p *peers) follow(roll entry.Roll) {
+func (p *peers) follow(membership entry.Membership) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	links := map[string]*rpc.Link{}
-	for _, seat := range roll.Seats {
-		if old := p.links[seat.Name]; old != nil && old.Addr() == seat.Addr {
-			links[seat.Name] = old
-		} else if seat.Name != p.identity.Name {
-			links[seat.Name] = rpc.NewLink(p.identity, seat.Addr, p.hear)
+	for _, replica := range membership.Replicas {
+		if old := p.links[replica.Name]; old != nil && old.Addr() == replica.Addr {
+			links[replica.Name] = old
+		} else if replica.Name != p.identity.Name {
+			links[replica.Name] = rpc.NewLink(p.identity, replica.Addr, p.hear)
 		}
 	}
 	for name, old := range p.links {

@@ -10,7 +10,7 @@ import (
 // answerRelayed passes a coordinator's request on to the leader, or carries out one that a member has passed on.
 func (r *Replica) answerRelayed(c *call, from identity.Peer, f rpc.Frame) ([]byte, error) {
 	status := r.currentStatus()
-	_, member := status.View.Seat(from.Name)
+	_, member := status.View.Replica(from.Name)
 	if status.Leader && (member || from.Role == identity.Coordinator) {
 		f.Kind &^= rpc.Relayed
 		return r.answer(c, identity.Coordinator, f)

@@ -70,7 +70,7 @@ type Config struct {
 // stops taking part, keeps trying the disk, and recovers as after any start.
 type Replica struct {
 	cfg      Config
-	members  []entry.Seat
+	members  []entry.Replica
 	lock     io.Closer
 	listener net.Listener
 	clock    *clock.Clock
@@ -106,7 +106,7 @@ func Start(cfg Config) (*Replica, error) {
 		problem: errors.New("reading the data folder"), news: make(chan struct{}),
 	}
 	for _, name := range slices.Sorted(maps.Keys(cfg.Members)) {
-		r.members = append(r.members, entry.Seat{Name: name, Addr: cfg.Members[name]})
+		r.members = append(r.members, entry.Replica{Name: name, Addr: cfg.Members[name]})
 	}
 	var err error
 	if r.lock, err = store.Lock(cfg.FS, cfg.Dir); err != nil {
@@ -175,7 +175,7 @@ func (r *Replica) use(f func(*engine)) error {
 // publish tells the clock, the links and the announcements of a new status.
 func (r *Replica) publish(status consensus.Status) {
 	r.clock.SetVoters(status.View.Voters())
-	r.peers.follow(status.View.Roll)
+	r.peers.follow(status.View.Membership)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	close(r.news)
@@ -211,8 +211,8 @@ func (r *Replica) member() entry.Member {
 		Name: r.cfg.Identity.Name, Up: true, Recovering: status.Recovering, Term: entry.Elections(status.Term), Leads: status.Leader,
 		Excluded: status.Excluded(), Damaged: status.Stop == consensus.Damaged,
 	}
-	seat, _ := status.View.Seat(m.Name)
-	m.Learner = seat.Learner
+	replica, _ := status.View.Replica(m.Name)
+	m.Learner = replica.Learner
 	problem := r.use(func(e *engine) {
 		applied := e.store.Applied()
 		m.History, m.Applied, m.Verdicts, m.DiskBytes = applied.History, applied.Index, applied.Verdicts, e.store.DiskBytes()
@@ -239,8 +239,8 @@ func (r *Replica) Ready() error {
 		return fmt.Errorf("waiting to hear from %s", strings.Join(m.Waiting, ", "))
 	}
 	status := r.currentStatus()
-	switch _, seated := status.View.Seat(r.cfg.Identity.Name); {
-	case !seated:
+	switch _, isMember := status.View.Replica(r.cfg.Identity.Name); {
+	case !isMember:
 		return errors.New("not a member of the ledger")
 	case status.Recovering:
 		return errors.New("catching up")

@@ -63,17 +63,17 @@ type handler func(e *engine, c *call, request []byte) (reply []byte, err error)
 // Any connection may ask for the replica's status, and ping it.
 var handlers = map[identity.Role]map[rpc.Kind]handler{
 	identity.Coordinator: {
-		rpc.KindSave:    (*engine).save,
-		rpc.KindFind:    (*engine).find,
-		rpc.KindHead:    (*engine).head,
-		rpc.KindRead:    (*engine).read,
-		rpc.KindLatest:  (*engine).latest,
-		rpc.KindTxn:     (*engine).txn,
-		rpc.KindChanges: (*engine).changes,
-		rpc.KindScan:    (*engine).scan,
-		rpc.KindReport:  (*engine).report,
-		rpc.KindSeat:    (*engine).seat,
-		rpc.KindUnseat:  (*engine).unseat,
+		rpc.KindSave:         (*engine).save,
+		rpc.KindFind:         (*engine).find,
+		rpc.KindHead:         (*engine).head,
+		rpc.KindRead:         (*engine).read,
+		rpc.KindLatest:       (*engine).latest,
+		rpc.KindTxn:          (*engine).txn,
+		rpc.KindChanges:      (*engine).changes,
+		rpc.KindScan:         (*engine).scan,
+		rpc.KindReport:       (*engine).report,
+		rpc.KindAddMember:    (*engine).addMember,
+		rpc.KindRemoveMember: (*engine).removeMember,
 	},
 	identity.Ledger: {
 		rpc.KindForce:        (*engine).force,

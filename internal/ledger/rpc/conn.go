@@ -50,8 +50,8 @@ const (
 	KindTxn          Kind = 21
 	KindChanges      Kind = 22
 	KindStatus       Kind = 23
-	KindSeat         Kind = 24
-	KindUnseat       Kind = 25
+	KindAddMember    Kind = 24
+	KindRemoveMember Kind = 25
 	KindForce        Kind = 26
 	KindEntries      Kind = 27
 	KindApplied      Kind = 28

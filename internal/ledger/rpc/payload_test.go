@@ -19,7 +19,7 @@ func roundTrip[T any](t *testing.T, b []byte, decode func([]byte) (T, error), en
 
 func FuzzPayloads(f *testing.F) {
 	saved := entry.Saved{Tenant: "north", Seq: 3, TimeMs: 4, Body: []byte("body")}
-	f.Add(Announcement{Term: 1, Leader: true, View: entry.View{Roll: entry.Roll{Seats: []entry.Seat{{Name: "a"}}}}}.Encode())
+	f.Add(Announcement{Term: 1, Leader: true, View: entry.View{Membership: entry.Membership{Replicas: []entry.Replica{{Name: "a"}}}}}.Encode())
 	f.Add(EncodePage(entry.Page{Saved: []entry.Saved{saved}, Next: 3}))
 	f.Add(EncodeQuery(entry.Query{Tenant: "north", Limit: -1}))
 	f.Add(EncodeChanges(entry.Changes{Put: []entry.Entry{{Key: "a"}}, Deleted: []string{"b"}}, true))

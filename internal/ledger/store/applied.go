@@ -20,8 +20,8 @@ type Applied struct {
 	TimeMs   int64
 	Verdicts uint64
 	// Rev is the catalog's revision.
-	Rev  uint64
-	Roll entry.Roll
+	Rev        uint64
+	Membership entry.Membership
 	// Restoring is set from an entry of KindRestore to the next command, whose time becomes fenceMs.
 	Restoring bool
 	// fenceMs does for such a restore what a history and an epoch do for a later one.
@@ -40,7 +40,7 @@ func (a *Applied) encode() []byte {
 	for _, n := range []uint64{a.Index, uint64(a.TimeMs), a.Verdicts, a.Rev, uint64(a.fenceMs), a.logBytes} {
 		b = appendNumber(b, n)
 	}
-	b = a.Roll.Append(appendPlace(codec.AppendBool(b, a.Restoring), a.at))
+	b = a.Membership.Append(appendPlace(codec.AppendBool(b, a.Restoring), a.at))
 	return appendNumber(appendNumber(b, a.Epoch), uint64(a.History))
 }
 
@@ -50,7 +50,7 @@ func decodeApplied(b []byte) (Applied, error) {
 	r.Require(version > 0)
 	a := Applied{
 		Index: r.Uint64(), TimeMs: int64(r.Uint64()), Verdicts: r.Uint64(), Rev: r.Uint64(),
-		fenceMs: int64(r.Uint64()), logBytes: r.Uint64(), Restoring: r.Bool(), at: readPlace(&r), Roll: entry.ReadRoll(&r),
+		fenceMs: int64(r.Uint64()), logBytes: r.Uint64(), Restoring: r.Bool(), at: readPlace(&r), Membership: entry.ReadMembership(&r),
 	}
 	if version > 1 {
 		a.Epoch, a.History = r.Uint64(), entry.History(r.Uint64())

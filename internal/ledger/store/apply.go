@@ -52,7 +52,7 @@ func (s *Store) Apply(e *raftpb.Entry) (Outcome, error) {
 	if e.GetIndex() != next.Index+1 {
 		return Outcome{}, fmt.Errorf("entry %d cannot be applied after %d", e.GetIndex(), next.Index)
 	}
-	next.Index, next.at, next.Roll = e.GetIndex(), s.tail.get(e.GetIndex()).at, next.Roll.After(e)
+	next.Index, next.at, next.Membership = e.GetIndex(), s.tail.get(e.GetIndex()).at, next.Membership.After(e)
 	next.enter(entry.HistoryOf(e.GetTerm()))
 	next.logBytes += uint64(next.at.Data(len(e.GetData())).Offset - next.at.Offset)
 

@@ -45,8 +45,8 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-// Decide sets each record's Judgement, and each witness's Discard and RadiusKm, from the
-// challenge and the witnesses' Health and Report alone. Cases do not affect one another: they
+// Decide sets each record's Judgement, and each measurement's Discard and RadiusKm, from the
+// challenge and the measurements' Health and Report alone. Cases do not affect one another: they
 // come together only because signatures are cheaper to check in a batch.
 func Decide(cases ...Case) {
 	s, _ := scratches.Get().(*scratch)
@@ -54,8 +54,8 @@ func Decide(cases ...Case) {
 	s.batch.Reset()
 	s.reports = s.reports[:0]
 	for _, c := range cases {
-		for i := range c.Record.Witnesses {
-			w := &c.Record.Witnesses[i]
+		for i := range c.Record.Measurements {
+			w := &c.Record.Measurements[i]
 			w.Discard, w.RadiusKm = s.screen(c, i), 0
 		}
 	}
@@ -66,9 +66,9 @@ func Decide(cases ...Case) {
 	}
 }
 
-// screen returns why witness i is out of the question, or else queues its signature.
+// screen returns why measurement i is out of the question, or else queues its signature.
 func (s *scratch) screen(c Case, i int) api.Discard {
-	terms, w := &c.Record.Challenge, &c.Record.Witnesses[i]
+	terms, w := &c.Record.Challenge, &c.Record.Measurements[i]
 	if w.Health != "" {
 		return w.Health
 	}
@@ -89,9 +89,9 @@ func (s *scratch) screen(c Case, i int) api.Discard {
 func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 	terms := &c.Record.Challenge
 	valid := make([]judge.Measurement, 0, api.MaxVerifiers)
-	from := make([]*Witness, 0, api.MaxVerifiers)
-	for i := range c.Record.Witnesses {
-		w := &c.Record.Witnesses[i]
+	from := make([]*Measurement, 0, api.MaxVerifiers)
+	for i := range c.Record.Measurements {
+		w := &c.Record.Measurements[i]
 		if w.Discard != "" {
 			continue
 		}

@@ -39,7 +39,7 @@ func (rec *Record) Claims(body []byte, place Place) api.Claims {
 	if j.Within != nil {
 		claims.MaxKmOutside = &j.MaxKmOutside
 	}
-	for _, w := range rec.Witnesses {
+	for _, w := range rec.Measurements {
 		if w.Discard == "" {
 			claims.Counted++
 		}
@@ -60,7 +60,7 @@ func (rec *Record) Claims(body []byte, place Place) api.Claims {
 }
 
 // validReport returns the report if it gives a disc.
-func (w *Witness) validReport() (report wire.Report, valid bool) {
+func (w *Measurement) validReport() (report wire.Report, valid bool) {
 	if w.Discard != "" && w.Discard != api.DiscardTooSlow {
 		return report, false
 	}
@@ -71,8 +71,8 @@ func (w *Witness) validReport() (report wire.Report, valid bool) {
 // addresses lists what the valid reports saw. One report alone gives none, since it could be a liar's.
 func (rec *Record) addresses() (texts []string) {
 	seen := make([]netip.Addr, 0, api.MaxVerifiers)
-	for i := range rec.Witnesses {
-		if report, valid := rec.Witnesses[i].validReport(); valid {
+	for i := range rec.Measurements {
+		if report, valid := rec.Measurements[i].validReport(); valid {
 			seen = append(seen, report.Addr.Unmap())
 		}
 	}
@@ -88,8 +88,8 @@ func (rec *Record) addresses() (texts []string) {
 
 // Evidence returns the record's evidence in readable form. body is the record's encoding, as saved.
 func (rec *Record) Evidence(body []byte) *api.Evidence {
-	measurements := make([]api.Measurement, len(rec.Witnesses))
-	for i, w := range rec.Witnesses {
+	measurements := make([]api.Measurement, len(rec.Measurements))
+	for i, w := range rec.Measurements {
 		pick, m := rec.Challenge.Picks[i], &measurements[i]
 		*m = api.Measurement{
 			Verifier: pick.Verifier, Listing: pick.Listing.String(), Counted: w.Discard == "", Reason: w.Discard,

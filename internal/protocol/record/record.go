@@ -14,13 +14,13 @@ import (
 // Record is one verdict with its evidence. It has its challenge's format, and is judged by that one's rules.
 type Record struct {
 	Challenge challenge.Challenge
-	// Witnesses has an entry for each of the challenge's picks.
-	Witnesses []Witness
-	Judgement Judgement
+	// Measurements has an entry for each of the challenge's picks.
+	Measurements []Measurement
+	Judgement    Judgement
 }
 
-// Witness is what a coordinator had of one picked verifier, and what it made of that.
-type Witness struct {
+// Measurement is what a coordinator had of one picked verifier, and what it made of that.
+type Measurement struct {
 	// Health is empty, or why the coordinator knew the verifier to be unfit since the challenge's issue.
 	Health api.Discard
 	// Report is as it was submitted, or empty.
@@ -73,9 +73,9 @@ func readWord[T any](r *codec.Reader, list []T) T { return list[r.Below(len(list
 
 // Encode returns the record as the ledger stores it.
 func (rec *Record) Encode() []byte {
-	b := append(make([]byte, 0, len(rec.Challenge.Body)+112*len(rec.Witnesses)+56), byte(rec.Challenge.Format()))
+	b := append(make([]byte, 0, len(rec.Challenge.Body)+112*len(rec.Measurements)+56), byte(rec.Challenge.Format()))
 	b = codec.AppendBytes(b, rec.Challenge.Body)
-	for _, w := range rec.Witnesses {
+	for _, w := range rec.Measurements {
 		b = appendWord(b, discards, w.Health)
 		b = codec.AppendBytes(b, w.Report)
 		b = appendWord(b, discards, w.Discard)
@@ -107,9 +107,9 @@ func Decode(body []byte) (*Record, error) {
 		return nil, err
 	}
 	r.Require(format == terms.Format())
-	rec := &Record{Challenge: terms, Witnesses: make([]Witness, len(terms.Picks))}
-	for i := range rec.Witnesses {
-		rec.Witnesses[i] = Witness{
+	rec := &Record{Challenge: terms, Measurements: make([]Measurement, len(terms.Picks))}
+	for i := range rec.Measurements {
+		rec.Measurements[i] = Measurement{
 			Health: readWord(&r, discards), Report: r.Bytes(), Discard: readWord(&r, discards), RadiusKm: r.Float(),
 		}
 	}

@@ -39,42 +39,42 @@ func TestAnUnfitReportNeverCounts(t *testing.T) {
 		return func(rec *record.Record) {
 			report := colorado.Report(abq, recordtest.Denver)
 			edit(&report)
-			rec.Witnesses[abq].Report = colorado.Sign(abq, &rec.Challenge, report)
+			rec.Measurements[abq].Report = colorado.Sign(abq, &rec.Challenge, report)
 		}
 	}
 	for name, test := range map[string]struct {
 		spoil func(*record.Record)
 		want  api.Discard
 	}{
-		"withheld":     {func(r *record.Record) { r.Witnesses[abq].Report = nil }, api.DiscardMissing},
-		"known paused": {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardPaused }, api.DiscardPaused},
-		"known down":   {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardDown }, api.DiscardDown},
-		"revoked":      {func(r *record.Record) { r.Witnesses[abq].Health = api.DiscardRevoked }, api.DiscardRevoked},
+		"withheld":     {func(r *record.Record) { r.Measurements[abq].Report = nil }, api.DiscardMissing},
+		"known paused": {func(r *record.Record) { r.Measurements[abq].Health = api.DiscardPaused }, api.DiscardPaused},
+		"known down":   {func(r *record.Record) { r.Measurements[abq].Health = api.DiscardDown }, api.DiscardDown},
+		"revoked":      {func(r *record.Record) { r.Measurements[abq].Health = api.DiscardRevoked }, api.DiscardRevoked},
 		"stalled":      {resigned(func(r *wire.Report) { r.Status = wire.Stalled }), api.DiscardPaused},
 		"clock jumped": {resigned(func(r *wire.Report) { r.Status = wire.ClockJumped }), api.DiscardClockJumped},
 		"unanswered":   {resigned(func(r *wire.Report) { r.Status = wire.TooFewAnswers }), api.DiscardTooFewAnswers},
 		"another run":  {resigned(func(r *wire.Report) { r.Run++ }), api.DiscardRestarted},
 		"slow":         {resigned(func(r *wire.Report) { r.RTT = time.Second }), api.DiscardTooSlow},
 		"another verifier's": {
-			func(r *record.Record) { r.Witnesses[abq].Report = r.Witnesses[0].Report }, api.DiscardBadSignature,
+			func(r *record.Record) { r.Measurements[abq].Report = r.Measurements[0].Report }, api.DiscardBadSignature,
 		},
 		"signed by another verifier": {func(r *record.Record) {
-			r.Witnesses[abq].Report = colorado.Sign(0, &r.Challenge, colorado.Report(abq, recordtest.Denver))
+			r.Measurements[abq].Report = colorado.Sign(0, &r.Challenge, colorado.Report(abq, recordtest.Denver))
 		}, api.DiscardBadSignature},
 		"another challenge's": {func(r *record.Record) {
-			r.Witnesses[abq] = colorado.Check(recordtest.Denver).Record.Witnesses[abq]
+			r.Measurements[abq] = colorado.Check(recordtest.Denver).Record.Measurements[abq]
 		}, api.DiscardBadSignature},
 		"another subject key's": {func(r *record.Record) {
 			other := r.Challenge
 			other.SubjectKey = recordtest.NewSigner(t).Public()
-			r.Witnesses[abq].Report = colorado.Sign(abq, &other, colorado.Report(abq, recordtest.Denver))
+			r.Measurements[abq].Report = colorado.Sign(abq, &other, colorado.Report(abq, recordtest.Denver))
 		}, api.DiscardBadSignature},
 	} {
 		t.Run(name, func(t *testing.T) {
 			before, spoilt, after := colorado.Check(recordtest.Denver), colorado.Check(recordtest.Denver), colorado.Check(recordtest.Denver)
 			test.spoil(spoilt.Record)
 			record.Decide(before, spoilt, after)
-			assert.Equal(t, test.want, spoilt.Record.Witnesses[abq].Discard)
+			assert.Equal(t, test.want, spoilt.Record.Measurements[abq].Discard)
 			assert.Equal(t, api.Inconclusive, spoilt.Record.Judgement.Outcome)
 			assert.Equal(t, api.Confirmed, before.Record.Judgement.Outcome, "its neighbours in the batch are unharmed")
 			assert.Equal(t, api.Confirmed, after.Record.Judgement.Outcome)
@@ -84,7 +84,7 @@ func TestAnUnfitReportNeverCounts(t *testing.T) {
 
 func TestNoAlteredByteOfAReportCounts(t *testing.T) {
 	c := recordtest.NewColorado(t).Check(recordtest.Denver)
-	w := &c.Record.Witnesses[0]
+	w := &c.Record.Measurements[0]
 	honest := w.Report
 	for i := range honest {
 		w.Report = slices.Clone(honest)
@@ -96,7 +96,7 @@ func TestNoAlteredByteOfAReportCounts(t *testing.T) {
 
 func TestEncodingKeepsEverything(t *testing.T) {
 	c := recordtest.NewColorado(t).Check(recordtest.Denver, func(c *challenge.Terms) { c.Policy = api.Policy{SurviveLiar: true, Anchor: true} })
-	c.Record.Witnesses[3].Health = api.DiscardSetAside
+	c.Record.Measurements[3].Health = api.DiscardSetAside
 	record.Decide(c)
 	body := c.Record.Encode()
 	decoded, err := record.Decode(body)

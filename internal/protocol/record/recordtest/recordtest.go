@@ -80,7 +80,7 @@ func (c *Colorado) Check(at geo.Point, edits ...func(*challenge.Terms)) record.C
 	}
 	rec := &record.Record{Challenge: challenge.New(terms)}
 	for i := range c.Verifiers {
-		rec.Witnesses = append(rec.Witnesses, record.Witness{Report: c.Sign(i, &rec.Challenge, c.Report(i, at))})
+		rec.Measurements = append(rec.Measurements, record.Measurement{Report: c.Sign(i, &rec.Challenge, c.Report(i, at))})
 	}
 	return record.Case{Record: rec, Region: c.Region, Verifiers: c.Verifiers}
 }

@@ -11,9 +11,9 @@ import (
 // promoteWithin is how many entries a learner may be behind and still get its vote.
 const promoteWithin = 64
 
-// ProposeRoll proposes the next roll, which must differ from the current one
-// in a single seat. It has no effect while another change is on its way.
-func (n *Node) ProposeRoll(next entry.Roll) (entry.Position, error) {
+// ProposeMembership proposes the next membership, which must differ from the current one
+// in a single replica. It has no effect while another change is on its way.
+func (n *Node) ProposeMembership(next entry.Membership) (entry.Position, error) {
 	return n.proposed(n.raft.ProposeConfChange(next.Change()))
 }
 
@@ -22,10 +22,10 @@ func (n *Node) promote() {
 	if n.ticks%quorumTicks != 0 {
 		return
 	}
-	for _, seat := range n.roll.Seats {
-		if seat.Learner && n.peer(seat.Name).whole && n.keepsUp(seat.Name) {
-			seat.Learner = false
-			_, _ = n.ProposeRoll(n.roll.With(seat)) // tried again on a later tick
+	for _, replica := range n.membership.Replicas {
+		if replica.Learner && n.peer(replica.Name).whole && n.keepsUp(replica.Name) {
+			replica.Learner = false
+			_, _ = n.ProposeMembership(n.membership.With(replica)) // tried again on a later tick
 			return
 		}
 	}
@@ -41,9 +41,9 @@ func (n *Node) keepsUp(name string) (ok bool) {
 	return ok
 }
 
-// commitKnownRoll applies a roll that a peer has applied. Without it, a learner
+// commitKnownMembership applies a membership that a peer has applied. Without it, a learner
 // that missed its promotion could hold the only log that may win an election.
-func (n *Node) commitKnownRoll() {
+func (n *Node) commitKnownMembership() {
 	if at := n.known.At; n.leader == raft.None && at.Index > n.commit && n.holds(at) {
 		n.stepAsLeader(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Commit: &at.Index})
 	}
@@ -53,32 +53,32 @@ func (n *Node) commitKnownRoll() {
 func (n *Node) forcedSince(term uint64) bool { return entry.HistoryOf(term).Replaces(n.known.History) }
 
 // outdated reports whether the log lacks what the known view shows to be committed. Such a
-// replica must not lead, even if by its own roll it needs no other's vote.
+// replica must not lead, even if by its own membership it needs no other's vote.
 func (n *Node) outdated() bool {
 	if n.forcedSince(n.state.Term) || n.cfg.skipRecovery {
 		return false
 	}
-	return n.known.History.Replaces(n.last.History()) || n.known.Version > n.roll.Version && !n.holds(n.known.At)
+	return n.known.History.Replaces(n.last.History()) || n.known.Version > n.membership.Version && !n.holds(n.known.At)
 }
 
-// adoptRoll tells Raft of an applied roll. Only the first roll and a restore
-// change several seats, and those entries were written without a leader.
-func (n *Node) adoptRoll(next entry.Roll) {
-	for _, seat := range next.Seats {
-		if old, ok := n.roll.Seat(seat.Name); !ok || old.Learner != seat.Learner {
-			n.changeRaft(addition(seat), entry.RaftID(seat.Name))
+// adoptMembership tells Raft of an applied membership. Only the first membership and a restore
+// change several replicas, and those entries were written without a leader.
+func (n *Node) adoptMembership(next entry.Membership) {
+	for _, replica := range next.Replicas {
+		if old, ok := n.membership.Replica(replica.Name); !ok || old.Learner != replica.Learner {
+			n.changeRaft(addition(replica), entry.RaftID(replica.Name))
 		}
 	}
-	for _, seat := range n.roll.Seats {
-		if _, ok := next.Seat(seat.Name); !ok {
-			n.changeRaft(raftpb.ConfChangeRemoveNode, entry.RaftID(seat.Name))
+	for _, replica := range n.membership.Replicas {
+		if _, ok := next.Replica(replica.Name); !ok {
+			n.changeRaft(raftpb.ConfChangeRemoveNode, entry.RaftID(replica.Name))
 		}
 	}
-	n.roll = next
+	n.membership = next
 }
 
-func addition(seat entry.Seat) raftpb.ConfChangeType {
-	if seat.Learner {
+func addition(replica entry.Replica) raftpb.ConfChangeType {
+	if replica.Learner {
 		return raftpb.ConfChangeAddLearnerNode
 	}
 	return raftpb.ConfChangeAddNode

@@ -13,11 +13,11 @@ import (
 )
 
 // An outage cannot be recorded while it lasts, so the opposite is: any coordinator that can serve
-// checks writes a pulse to the ledger, and the time from a pulse to a late one is an outage.
+// checks writes an uptime entry to the ledger, and the time from an entry to a late one is an outage.
 const (
-	pulseTick   = 250 * time.Millisecond
-	pulseID     = "pulse"
-	pulseWait   = 2 * time.Second
+	uptimeTick  = 250 * time.Millisecond
+	uptimeID    = "pulse"
+	uptimeWait  = 2 * time.Second
 	slowestBeat = 10 * time.Second
 	// beatsPerInterval keeps an outage that is too short to notice from making any server silent.
 	beatsPerInterval = 5
@@ -27,21 +27,21 @@ const (
 )
 
 var (
-	pulses = catalog.NewKind[pulse]("fleetpulse")
+	uptimes = catalog.NewKind[uptime]("fleetpulse")
 	// pastOutages have ids that sort by their ends.
 	pastOutages = catalog.NewKind[outage]("fleetoutage")
 )
 
-type pulse struct {
+type uptime struct {
 	AtMs int64 `json:"at_ms"`
-	// DueMs is when the next pulse is late.
+	// DueMs is when the next entry is late.
 	DueMs int64 `json:"due_ms"`
 	// Open says since when each area has not been served.
 	Open map[string]int64 `json:"open,omitzero"`
 }
 
-// pulser belongs to one goroutine.
-type pulser struct {
+// uptimeRecorder belongs to one goroutine.
+type uptimeRecorder struct {
 	*Service
 	wroteMs int64
 
@@ -65,7 +65,7 @@ type sample struct {
 	at             api.Point
 }
 
-func (p *pulser) survey(snapshot *catalog.Snapshot) {
+func (p *uptimeRecorder) survey(snapshot *catalog.Snapshot) {
 	if p.areas != nil && p.revision == servers.Revision(snapshot) {
 		return
 	}
@@ -87,8 +87,8 @@ func (p *pulser) survey(snapshot *catalog.Snapshot) {
 	p.needs = needs
 }
 
-// due reports whether nobody has written a pulse lately, or this coordinator has refusals to own up to.
-func (p *pulser) due(last *pulse) bool {
+// due reports whether nobody has written an uptime entry lately, or this coordinator has refusals to own up to.
+func (p *uptimeRecorder) due(last *uptime) bool {
 	lately := p.Ledger.NowMs() - p.beat.Milliseconds()
 	if last == nil || last.AtMs <= lately || p.Ledger.NowMs() > (last.AtMs+last.DueMs)/2 {
 		return true
@@ -99,24 +99,24 @@ func (p *pulser) due(last *pulse) bool {
 	return false
 }
 
-func (p *pulser) tick(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, pulseWait)
+func (p *uptimeRecorder) tick(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, uptimeWait)
 	defer cancel()
 	snapshot := p.Catalog.Snapshot()
 	p.survey(snapshot)
-	last, _ := pulses.Get(snapshot, pulseID)
+	last, _ := uptimes.Get(snapshot, uptimeID)
 	switch {
 	case len(p.areas) == 0 && last != nil:
 		return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-			pulses.Delete(tx, pulseID)
+			uptimes.Delete(tx, uptimeID)
 			return nil
 		})
 	case len(p.areas) == 0 || !p.due(last):
 		return nil
 	}
 	var unserved []string
-	// A late pulse is an outage for every tenant. So areas are tried in random order, while there is time.
-	enough := time.Now().Add(pulseTick)
+	// A late entry is an outage for every tenant. So areas are tried in random order, while there is time.
+	enough := time.Now().Add(uptimeTick)
 	for area, s := range p.areas {
 		if _, refused := p.refused.LoadAndDelete(area); refused || time.Now().Before(enough) && !p.Checks.Covers(ctx, s.tenant, s.region, s.at) {
 			unserved = append(unserved, area)
@@ -129,8 +129,8 @@ func (p *pulser) tick(ctx context.Context) error {
 		return true
 	})
 	return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		if last, known := pulses.Read(tx, pulseID); !known {
-			p.write(tx, pulse{AtMs: p.Ledger.NowMs(), DueMs: p.Ledger.NowMs() + p.beat.Milliseconds()}, unserved)
+		if last, known := uptimes.Read(tx, uptimeID); !known {
+			p.write(tx, uptime{AtMs: p.Ledger.NowMs(), DueMs: p.Ledger.NowMs() + p.beat.Milliseconds()}, unserved)
 		} else if len(unserved) > 0 || p.due(&last) {
 			p.write(tx, last, unserved)
 		}
@@ -138,9 +138,9 @@ func (p *pulser) tick(ctx context.Context) error {
 	})
 }
 
-func (p *pulser) write(tx *catalog.Tx, last pulse, unserved []string) {
+func (p *uptimeRecorder) write(tx *catalog.Tx, last uptime, unserved []string) {
 	now := max(p.Ledger.NowMs(), last.AtMs)
-	next := pulse{AtMs: now, DueMs: now + (2*p.beat + pulseTick).Milliseconds(), Open: map[string]int64{}}
+	next := uptime{AtMs: now, DueMs: now + (2*p.beat + uptimeTick).Milliseconds(), Open: map[string]int64{}}
 	for _, area := range unserved {
 		next.Open[area] = last.AtMs
 	}
@@ -156,7 +156,7 @@ func (p *pulser) write(tx *catalog.Tx, last pulse, unserved []string) {
 	if ended > 0 {
 		forgetOutages(tx)
 	}
-	pulses.Put(tx, pulseID, next)
+	uptimes.Put(tx, uptimeID, next)
 	p.wroteMs = now
 }
 
@@ -180,7 +180,7 @@ func forgetOutages(tx *catalog.Tx) {
 }
 
 // openAt returns the outages that have not been seen to end.
-func (p *pulse) openAt(nowMs int64) (open []outage) {
+func (p *uptime) openAt(nowMs int64) (open []outage) {
 	if nowMs > p.DueMs {
 		open = append(open, outage{everywhere, p.AtMs, nowMs})
 	}
