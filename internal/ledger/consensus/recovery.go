@@ -48,6 +48,12 @@ func (n *Node) beginRound() {
 
 func (n *Node) caughtUp() bool { return n.recovery.settled && !n.durable.Behind(n.recovery.floor) }
 
+// noteWhole ends the count of a lost disk at the moment that the replica reports having caught up. It then holds all
+// that it had helped to commit, even if the members have changed since and a later round asks for more.
+func (n *Node) noteWhole() {
+	n.emptied = n.emptied && (!n.caughtUp() || n.last.Index == 0)
+}
+
 // hearCandidate passes on a request for a vote if an earlier run cannot have ruled it out.
 func (n *Node) hearCandidate(m *raftpb.Message) {
 	switch {
@@ -69,7 +75,7 @@ func (n *Node) tickRecovery() {
 	switch {
 	case r.diverged:
 	case n.caughtUp() && n.last.Index > 0 && !n.outdated():
-		r.nonce, r.majorityLost, n.emptied = 0, false, false
+		r.nonce, r.majorityLost = 0, false
 	case r.nonce == 0 && n.leader == raft.None && n.ticks-r.closed >= roundTicks:
 		n.beginRound()
 	}

@@ -228,6 +228,9 @@ func (s *sim) on(m *machine, f func(*Node)) {
 	} else if status.Leader {
 		s.leaders[status.Term] = m.name
 	}
+	if m.node.emptied && !status.Recovering && m.node.last.Index > 0 && m.node.gap == nil && !s.operated {
+		s.violate("%s says that it has caught up, and still counts as a lost disk", m.name)
+	}
 	m.forgetful = m.forgetful && (status.Recovering || s.rules.skipRecovery && len(m.disk.entries) < len(s.committed))
 }
 

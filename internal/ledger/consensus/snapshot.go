@@ -85,5 +85,6 @@ func (n *Node) Install(offer *Offer, snap Snapshot) bool {
 func (n *Node) resume(from *Install) {
 	if from != nil && from.Snapshot.Last() == n.last {
 		n.recovery.settled, n.recovery.spent, n.recovery.floor, n.emptied = true, from.spent, from.floor, from.emptied
+		n.noteWhole()
 	}
 }

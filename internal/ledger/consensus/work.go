@@ -114,7 +114,7 @@ func (n *Node) drain() {
 			}
 		}
 	}
-	if !n.known.Same(n.saved) {
+	if n.noteWhole(); !n.known.Same(n.saved) {
 		n.push(Write{})
 	}
 }
