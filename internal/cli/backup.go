@@ -10,11 +10,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 )
 
 func (a *app) backupCommand() *cobra.Command {
+	var address string
 	command := asReplica(&cobra.Command{
 		Use:   "backup FOLDER",
 		Short: "Bring a backup of the ledger up to date",
@@ -23,8 +25,12 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 		Example: "  regioncheck backup /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger",
 		Args:    cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, args []string, _ entry.Replica, replicas *ledger.Client) error {
+		store, err := archive.New(address)
+		if err != nil {
+			return err
+		}
 		report := progress(cmd)
-		taken, err := backup.Take(cmd.Context(), replicas, vfs.Default, args[0], func(done, total uint64) {
+		taken, err := backup.Take(cmd.Context(), replicas, vfs.Default, args[0], store, func(done, total uint64) {
 			report("copied %d of %d entries", min(done, total), total)
 		})
 		if err != nil {
@@ -37,6 +43,7 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 			}
 		})
 	})
+	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive, if they have one")
 	command.AddCommand(a.backupAuditCommand(), &cobra.Command{
 		Use:     "check FOLDER",
 		Short:   "Read a whole backup against its checksums",

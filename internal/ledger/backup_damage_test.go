@@ -37,7 +37,7 @@ func TestABackupTurnsToAnotherReplicaAtADamagedEntry(t *testing.T) {
 		n.Fault.Store(&readOnly)
 		require.Equal(t, 1, damage(t, n.Disk, ledgertest.Dir+"/log", saved.Body))
 	}
-	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 	require.NoError(t, err)
 	entries, err := backup.Check(t.Context(), tape, "/backup", quietly)
 	require.NoError(t, err)

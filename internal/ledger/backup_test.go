@@ -28,7 +28,7 @@ func TestBackupAndRestore(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c, operator, tape := cluster.Client(), cluster.NewClient(identity.Ledger), vfs.NewCrashableMem()
 	take := func() backup.Taken {
-		taken, err := backup.Take(t.Context(), operator, tape, "/backup", quietly)
+		taken, err := backup.Take(t.Context(), operator, tape, "/backup", nil, quietly)
 		require.NoError(t, err)
 		tape = tape.CrashClone(vfs.CrashCloneCfg{})
 		return taken
@@ -81,7 +81,7 @@ func TestBackupAndRestore(t *testing.T) {
 		require.True(t, changes.Full, "a copy of the catalog from before the restore must be dropped")
 		require.Len(t, changes.Put, 2)
 	}
-	_, err := backup.Take(t.Context(), operator, tape, "/backup", quietly)
+	_, err := backup.Take(t.Context(), operator, tape, "/backup", nil, quietly)
 	require.ErrorContains(t, err, "begin a new one")
 
 	// The others join the restored replica, and can then do without it.
@@ -103,9 +103,9 @@ func TestRestoreRefusals(t *testing.T) {
 	require.ErrorContains(t, err, "is not a backup")
 	saved := save(t, c, proposal(c, "north", "ann"))
 	operator := cluster.NewClient(identity.Ledger)
-	_, err = backup.Take(t.Context(), operator, tape, "/backup", quietly)
+	_, err = backup.Take(t.Context(), operator, tape, "/backup", nil, quietly)
 	require.NoError(t, err)
-	_, err = backup.Take(t.Context(), operator, tape, "/backup/log", quietly)
+	_, err = backup.Take(t.Context(), operator, tape, "/backup/log", nil, quietly)
 	require.ErrorContains(t, err, "is not a backup", "a folder with other things in it")
 
 	n.Kill()

@@ -44,7 +44,7 @@ func TestFullDisksStopOnlyWrites(t *testing.T) {
 				require.Equal(t, saved.Seq, head.Seq)
 				_, err = c.Changes(patient(t), 0, 0)
 				require.NoError(t, err)
-				taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), vfs.NewMem(), "/backup", quietly)
+				taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), vfs.NewMem(), "/backup", nil, quietly)
 				require.NoError(t, err)
 				require.True(t, taken.Complete)
 			}

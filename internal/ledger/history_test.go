@@ -108,7 +108,7 @@ func requireOnlyTheReturnerIsOut(t *testing.T, cluster *ledgertest.Cluster, a, b
 	assert.NoError(t, b.Ready())
 
 	before, tape := audit(t, client), vfs.NewMem()
-	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 	require.NoError(t, err)
 	require.NotEqual(t, c.Name, taken.From)
 	wipeAndStart(c)
@@ -176,7 +176,7 @@ func TestBackupFromASurvivorHasWhatItsDiskHas(t *testing.T) {
 	}
 	survivor.Start()
 	awaitProblem(cluster, survivor, "waiting to hear")
-	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 	require.NoError(t, err)
 	restored, err := restore(t, tape, lost[0])
 	require.NoError(t, err)
@@ -333,7 +333,7 @@ func TestOldLedgerThatReturnsAfterARestoreIsNotFollowed(t *testing.T) {
 	c, old, tape := cluster.Client(), slices.Clone(cluster.Nodes), vfs.NewMem()
 	restored := cluster.NewNode()
 	require.NoError(t, c.AddMember(patient(t), "ledger-5", cluster.NewNode().Addr))
-	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 	require.NoError(t, err)
 	for range 4 {
 		leader := cluster.Leader()
@@ -380,7 +380,7 @@ func TestClientFollowsNoOldLeaderWhileTheRestoredLedgerHasNone(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	c, old, tape := cluster.Client(), cluster.Nodes[0], vfs.NewMem()
 	restored, second := cluster.NewNode(), cluster.NewNode()
-	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 	require.NoError(t, err)
 	old.Kill()
 	_, err = restore(t, tape, restored)
@@ -411,7 +411,7 @@ func TestOldReplicasStopWhenTheyHearTheRestoredLeader(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, 3)
 	tape, restored := vfs.NewMem(), cluster.Nodes[0]
-	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 	require.NoError(t, err)
 	restored.Wipe()
 	_, err = restore(t, tape, restored)
@@ -433,7 +433,7 @@ func TestBackupGoesOnAfterItsUnconfirmedEntriesAreReplaced(t *testing.T) {
 	_, err := c.Save(within(t, 200*time.Millisecond), p)
 	require.Error(t, err)
 	operator := cluster.NewClient(identity.Ledger)
-	_, err = backup.Take(t.Context(), operator, tape, "/backup", quietly)
+	_, err = backup.Take(t.Context(), operator, tape, "/backup", nil, quietly)
 	require.NoError(t, err)
 	leader.Kill()
 	for _, n := range followers {
@@ -448,7 +448,7 @@ func TestBackupGoesOnAfterItsUnconfirmedEntriesAreReplaced(t *testing.T) {
 	for range 2 {
 		save(t, c, proposal(c, "north", "ann"))
 	}
-	_, err = backup.Take(t.Context(), operator, tape, "/backup", quietly)
+	_, err = backup.Take(t.Context(), operator, tape, "/backup", nil, quietly)
 	require.NoError(t, err)
 	leader.Wipe()
 	restored, err := restore(t, tape, leader)

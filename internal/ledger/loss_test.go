@@ -54,7 +54,7 @@ func TestLosingAMajorityOfDisksStops(t *testing.T) {
 	requireNoVerdict(t, c, p)
 	awaitProblem(cluster, leader, "restore a backup")
 
-	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), vfs.NewMem(), "/backup", quietly)
+	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), vfs.NewMem(), "/backup", nil, quietly)
 	require.NoError(t, err)
 	require.Equal(t, followers[0].Name, taken.From)
 	require.False(t, taken.Complete)
@@ -80,7 +80,7 @@ func TestBackupFromADeposedLeaderIsNotComplete(t *testing.T) {
 	for _, n := range cluster.Followers() {
 		n.Freeze()
 	}
-	taken, err := backup.Take(t.Context(), operator, vfs.NewMem(), "/backup", quietly)
+	taken, err := backup.Take(t.Context(), operator, vfs.NewMem(), "/backup", nil, quietly)
 	require.NoError(t, err)
 	require.False(t, taken.Complete)
 }

@@ -12,6 +12,8 @@ import (
 
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
@@ -52,7 +54,7 @@ func TestABackupKeepsTheVerdictsThatARollbackLost(t *testing.T) {
 	cluster := startPacking(t, 1, nil)
 	n, tape := cluster.Nodes[0], vfs.NewMem()
 	take := func() error {
-		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 		return err
 	}
 	c := cluster.Client()
@@ -82,4 +84,31 @@ func TestABackupKeepsTheVerdictsThatARollbackLost(t *testing.T) {
 	cluster.Await(n.Ready)
 	require.Contains(t, audit(t, cluster.NewClient(identity.Coordinator)), lost)
 	require.ErrorContains(t, refusal, "begin a new one")
+}
+
+func TestABackupKeepsItsEntriesUnlessItHasReadTheirPackInTheArchive(t *testing.T) {
+	t.Parallel()
+	archive := new(packtest.Archive)
+	cluster := startPacking(t, 1, archive)
+	c, n, tape := cluster.Client(), cluster.Nodes[0], vfs.NewMem()
+	take := func(archive pack.Archive) error {
+		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", archive, quietly)
+		return err
+	}
+	saved := save(t, c, proposal(c, "north", "ann"))
+	require.NoError(t, take(nil))
+	outgrow(t, cluster)
+	awaitSnapshots(cluster, allArchived)
+	snap, err := store.ReadSnapshot(n.Disk, ledgertest.Dir)
+	require.NoError(t, err)
+	archive.Objects.Delete(snap.Packs[0].Name())
+	require.ErrorContains(t, take(nil), "--archive")
+	require.ErrorContains(t, take(archive), snap.Packs[0].Name())
+
+	n.Wipe()
+	_, err = restore(t, tape, n)
+	require.NoError(t, err)
+	n.Start()
+	cluster.Await(n.Ready)
+	require.Equal(t, []ledger.Saved{saved}, audit(t, cluster.NewClient(identity.Coordinator)))
 }

@@ -172,7 +172,7 @@ func TestABackupFollowsThePacksAndIsRestored(t *testing.T) {
 		require.NoError(t, err)
 		take := func() {
 			save(t, c, proposal(c, "north", "ann"))
-			taken, err := backup.Take(t.Context(), operator, tape, "/backup", quietly)
+			taken, err := backup.Take(t.Context(), operator, tape, "/backup", archive, quietly)
 			require.NoError(t, err)
 			tape = tape.CrashClone(vfs.CrashCloneCfg{})
 			entries, err := backup.Check(t.Context(), tape, "/backup", quietly)

@@ -60,7 +60,7 @@ func TestClientShunsARolledBackLedgerUntilItIsRestored(t *testing.T) {
 	requireRefusal(t, reader, p)
 
 	tape, n := vfs.NewMem(), cluster.Nodes[0]
-	_, err = backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+	_, err = backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 	require.NoError(t, err)
 	for _, each := range cluster.Nodes {
 		each.Wipe()

@@ -44,7 +44,7 @@ func TestDataFoldersArePackedAndReadTheSame(t *testing.T) {
 		}, patience, tick)
 		sameCatalog(t, c)
 		sameAnswers(t, c)
-		c.must("backup", c.path("backup"), "--credentials", c.credentials("l1"))
+		c.must("backup", c.path("backup"), "--credentials", c.credentials("l1"), "--archive", c.archive)
 		c.must("backup", "check", c.path("backup"))
 		require.Len(t, values(t, c.must("backup", "audit", c.path("backup"), "--tenant", "northline", "--archive", c.archive)),
 			len(values(t, c.read("answers/audit.json"))))

@@ -41,7 +41,7 @@ func TestRecoveryAfterEvenTheAuthorityHasExpired(t *testing.T) {
 
 	cluster, quietly := ledgertest.Start(t, 1), func(_, _ uint64) {}
 	require.NoError(t, state.Seed.Plant(t.Context(), catalog.New(cluster.Client())))
-	_, err = backup.Take(t.Context(), cluster.NewClient(identity.Ledger), vfs.Default, filepath.Join(dir, "tape"), quietly)
+	_, err = backup.Take(t.Context(), cluster.NewClient(identity.Ledger), vfs.Default, filepath.Join(dir, "tape"), nil, quietly)
 	require.NoError(t, err)
 	text, err := os.ReadFile(old.RecoveryKeyFile)
 	require.NoError(t, err)

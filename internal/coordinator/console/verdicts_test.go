@@ -27,7 +27,7 @@ func TestASearchReachesBackAcrossRestores(t *testing.T) {
 	c, n := cluster.Client(), cluster.Nodes[0]
 	restore := func() {
 		tape, quietly := vfs.NewMem(), func(uint64, uint64) {}
-		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", quietly)
+		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 		require.NoError(t, err)
 		n.Wipe()
 		to := backup.Target{FS: n.Disk, Dir: ledgertest.Dir, Replica: entry.Replica{Name: n.Name, Addr: n.Addr}}

@@ -37,6 +37,9 @@ func (t *taker) takeSnapshot(ctx context.Context) error {
 	if err := t.join(snap); err != nil {
 		return err
 	}
+	if err := t.checkArchive(ctx, snap); err != nil {
+		return err
+	}
 	if err := from.CopyPacks(ctx, snap, packsIn(t.fs, t.dir)); err != nil {
 		return fmt.Errorf("%w the packs from %s: %w", errNotFetched, t.From, err)
 	}
@@ -55,6 +58,32 @@ func (t *taker) takeSnapshot(ctx context.Context) error {
 	}
 	t.snapshot, t.uncheckedSnapshot, t.manifest.Entries = snap, false, t.last.Index
 	return t.log.Trim(snap.Start)
+}
+
+// checkArchive reads back the packs that a snapshot leaves to the archive, before the backup gives up its
+// own entries for them. A new backup has none to lose, and only makes sure that it has the right archive.
+func (t *taker) checkArchive(ctx context.Context, snap *store.Snapshot) error {
+	known := map[[32]byte]bool{}
+	for i := range t.snapshot.Packs {
+		known[t.snapshot.Packs[i].Sum] = true
+	}
+	archived, folder := snap.Packs[:snap.Archived], packsIn(t.fs, t.dir)
+	if t.last.Index == 0 {
+		archived = archived[max(len(archived)-1, 0):]
+	}
+	folder.Archive = t.archive
+	for i := range archived {
+		if known[archived[i].Sum] {
+			continue
+		}
+		if t.archive == nil {
+			return errors.New("the replicas have moved verdicts to an archive: give this command their --archive")
+		}
+		if err := folder.Check(ctx, &archived[i]); err != nil {
+			return fmt.Errorf("the backup keeps what it has, which may now be the only copy: %w", err)
+		}
+	}
+	return nil
 }
 
 // join checks that a snapshot is of the backup's entries, and finds any that follow it.

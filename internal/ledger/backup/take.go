@@ -15,6 +15,7 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -37,9 +38,10 @@ type Taken struct {
 	AddedBytes uint64 `json:"added_bytes"`
 }
 
-// Take brings the backup in dir up to date. The client must have a replica's identity.
-func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, progress Progress) (Taken, error) {
-	t := taker{client: from, fs: fs, dir: dir, log: disklog.Open(fs, fs.PathJoin(dir, logDir), 0)}
+// Take brings the backup in dir up to date. The client must have a replica's identity,
+// and archive must be the replicas' if they have one.
+func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (Taken, error) {
+	t := taker{client: from, archive: archive, fs: fs, dir: dir, log: disklog.Open(fs, fs.PathJoin(dir, logDir), 0)}
 	goal, err := t.chooseSource(ctx)
 	if err != nil {
 		return Taken{}, err
@@ -84,6 +86,7 @@ func (t *taker) finish(ctx context.Context) error {
 type taker struct {
 	Taken
 	client   *ledger.Client
+	archive  pack.Archive
 	fs       vfs.FS
 	dir      string
 	log      *disklog.Log
