@@ -2203,7 +2203,7 @@ components:
     Status:
       description: The cluster as one coordinator sees it.
       type: object
-      required: [coordinator, ready, speed, replicas, coordinators, verifiers, unsurrounded, unanchored, zones]
+      required: [coordinator, ready, speed, replicas, coordinators, verifiers, unsurrounded, unanchored, resting_on_one, zones]
       properties:
         coordinator: {type: string, description: The one that answered.}
         ready: {type: boolean}
@@ -2212,6 +2212,10 @@ components:
         coordinators: {type: array, items: {$ref: '#/components/schemas/CoordinatorStatus'}}
         verifiers: {type: array, items: {$ref: '#/components/schemas/VerifierStatus'}}
         zones: {type: array, items: {$ref: '#/components/schemas/ZoneStatus'}}
+        resting_on_one:
+          description: 'The regions in which every proof would rest on one verifier, where only an ask that waives survive_liar is served.'
+          type: array
+          items: {type: string}
         unanchored:
           description: 'The regions with no verifier in service inside, where only an ask that waives the anchor is served.'
           type: array

@@ -14,8 +14,11 @@ type Status struct {
 	// is TENANT/NAME.
 	Unsurrounded []string `json:"unsurrounded"`
 	// Unanchored are the regions with no verifier in service inside, where only an ask that waives the anchor is served.
-	Unanchored []string     `json:"unanchored"`
-	Zones      []ZoneStatus `json:"zones"`
+	Unanchored []string `json:"unanchored"`
+	// RestingOnOne are the regions in which every proof would rest on one verifier, where only an ask that waives
+	// survive_liar is served.
+	RestingOnOne []string     `json:"resting_on_one"`
+	Zones        []ZoneStatus `json:"zones"`
 }
 
 // ZoneStatus says whether the cluster, as it is now, would survive the loss of one zone.

@@ -69,5 +69,5 @@ verifiers see different addresses, so prefixes wider than /16 or /32 are refused
   requires that answer, and restarts it all the same.
 - The first distances for nearness came from a run that overloaded 12 cores: 406 km on `fibre`, against 179 km at 0.3 of
   the rate. On `broadband` a queue of a millisecond matters far less.
-- `no_coverage` tests for anchors and for surrounding. A fleet that has both and still cannot survive a liar anywhere
-  gives INCONCLUSIVE instead. Telling would take a search of the region for each set of usable verifiers.
+- `no_coverage` first tested only anchors and surrounding, since telling whether anybody could survive a liar seemed to take a search
+  for each ask. One search is enough: its answer stands until a verifier of the proof that it found goes down or, if it found none, one comes up.

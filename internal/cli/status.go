@@ -79,6 +79,9 @@ func writeStatus(w io.Writer, s api.Status) {
 	if len(s.Unanchored) > 0 {
 		fmt.Fprintf(w, "\nNo verifier inside, so nobody can be confirmed there without a waiver: %s.\n", strings.Join(s.Unanchored, ", "))
 	}
+	if len(s.RestingOnOne) > 0 {
+		fmt.Fprintf(w, "\nEvery proof would rest on one verifier, so nobody can be confirmed there without a waiver: %s.\n", strings.Join(s.RestingOnOne, ", "))
+	}
 }
 
 // writeRouteProblems lists each route that fails, and counts those that could not be tested.

@@ -1,6 +1,8 @@
 package coordinator_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,4 +45,30 @@ func TestARegionWithNoVerifierInsideIsServedOnlyWithAWaiver(t *testing.T) {
 	var unconfirmed *evidence.NotConfirmedError
 	require.ErrorAs(t, err, &unconfirmed)
 	assert.EqualValues(t, 7, unconfirmed.Claims.Expires-unconfirmed.Claims.IssuedAt, "an ask can shorten its verdict's life")
+}
+
+func TestARegionWhereEveryProofRestsOnOneVerifierIsServedOnlyWithAWaiver(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, sandbox.Config{Coordinators: 1})
+	admin := lab.As(lab.AdminKey)
+	tenant := lab.As(lab.APIKeys[sandbox.Tenant])
+	status, err := admin.Status(t.Context())
+	require.NoError(t, err)
+	at := status.Verifiers[slices.IndexFunc(status.Verifiers, func(v api.VerifierStatus) bool { return v.Name == "den-1" })].Position
+	_, err = admin.PutRegion(t.Context(), "campus", fmt.Appendf(nil,
+		`{"type":"Polygon","coordinates":[[[%[1]f,%[2]f],[%[3]f,%[2]f],[%[3]f,%[4]f],[%[1]f,%[4]f],[%[1]f,%[2]f]]]}`,
+		at.Lon-0.03, at.Lat-0.03, at.Lon+0.03, at.Lat+0.03), api.RegionOptions{})
+	require.NoError(t, err)
+
+	ask := api.Ask{Region: "campus", Subject: "ann", SubjectKey: recordtest.NewSigner(t).Public().String()}
+	_, err = tenant.Challenge(t.Context(), ask)
+	apitest.RequireProblem(t, err, api.CodeNoCoverage)
+	require.ErrorContains(t, err, "would rest on one")
+	status, err = admin.Status(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, []string{"campus"}, status.RestingOnOne)
+
+	ask.Policy.Waive = []api.Waiver{api.WaiveSurviveLiar}
+	_, err = tenant.Challenge(t.Context(), ask)
+	require.NoError(t, err)
 }

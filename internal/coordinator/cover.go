@@ -2,22 +2,43 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/pick"
 )
 
 // Covers reports whether the verifiers that are up would do for a challenge in the tenant's region.
-// It never waits for a shape: one that is not decoded has had no asks lately, and so no refusals.
 func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint api.Point) bool {
-	if entry, ok := catalog.RegionFor(c.Catalog.Snapshot(), tenant, region); ok {
-		if _, decoded := c.Catalog.CachedShape(entry.Current()); !decoded {
-			return true
-		}
+	if c.unasked(tenant, region) {
+		return true
 	}
 	plan, err := c.planFor(ctx, tenant, region)
 	if err == nil {
 		_, err = c.pick(plan, &api.Ask{Hint: &hint})
 	}
 	return err == nil
+}
+
+// RestsOnOne reports whether asks in the tenant's region are refused because no proof there could survive a liar.
+func (c *Coordinator) RestsOnOne(ctx context.Context, tenant, region string) bool {
+	if c.unasked(tenant, region) {
+		return false
+	}
+	plan, err := c.planFor(ctx, tenant, region)
+	if err == nil {
+		_, err = plan.picker.Pick(new(plan.region.Centre()), api.Policy{}, plan.load)
+	}
+	return errors.Is(err, pick.ErrRestsOnOne)
+}
+
+// unasked spares a wait for a shape: one that is not decoded has had no asks lately, and so no refusals.
+func (c *Coordinator) unasked(tenant, region string) bool {
+	entry, ok := catalog.RegionFor(c.Catalog.Snapshot(), tenant, region)
+	if !ok {
+		return false
+	}
+	_, decoded := c.Catalog.CachedShape(entry.Current())
+	return !decoded
 }

@@ -163,7 +163,7 @@ func (n *node) routes(ctx context.Context, p *parts) *web.Router {
 	}
 	admin.Mount(router, admin.Config{
 		Identity: n.id, Catalog: p.catalog, Registry: p.registry, Roster: p.roster, Replicas: p.ledger, Ready: ready, Log: n.Log,
-		Reach: p.reach, Metrics: n.metrics, Program: program,
+		Reach: p.reach, Metrics: n.metrics, Program: program, RestsOnOne: checks.RestsOnOne,
 	})
 	console.Mount(ctx, router, console.Config{Identity: n.id, Ledger: p.ledger, Catalog: p.catalog, Metrics: n.metrics})
 	return router

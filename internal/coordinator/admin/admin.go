@@ -41,9 +41,11 @@ type Config struct {
 	// Program is the path of regioncheck, which parses uploads. Without it they are parsed in this process.
 	Program string
 	// Ready says why this coordinator takes no checks, if it does not.
-	Ready   func() error
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	Ready func() error
+	// RestsOnOne says whether every proof in a region would rest on one verifier.
+	RestsOnOne func(ctx context.Context, tenant, region string) bool
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 type service struct {

@@ -43,3 +43,15 @@ func (v *view) unanchored(anchors map[string][]string, stopped []string) []strin
 	}
 	return names
 }
+
+// restingOnOne returns the regions in which no proof could survive a liar.
+func (s *service) restingOnOne(ctx context.Context, v *view) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, anchorsWait)
+	defer cancel()
+	for id := range catalog.Regions.All(v.snapshot, "") {
+		if tenant, name, _ := strings.Cut(id, "/"); ctx.Err() == nil && s.RestsOnOne(ctx, tenant, name) {
+			names = append(names, strings.TrimPrefix(id, "/"))
+		}
+	}
+	return names
+}

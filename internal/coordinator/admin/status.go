@@ -36,6 +36,7 @@ func (s *service) status(r *web.Request) (any, error) {
 		return nil, err
 	}
 	v.Unsurrounded, v.Unanchored = v.unsurrounded(nil), v.unanchored(findAnchors(r.Context(), v.snapshot), nil)
+	v.RestingOnOne = s.restingOnOne(r.Context(), v)
 	for i := range v.Replicas {
 		v.Replicas[i].SafeToStop = v.ledgerHarm([]string{v.Replicas[i].Name}) == ""
 	}

@@ -117,6 +117,8 @@ func reasonFor(refusal error) api.Reason {
 		return api.ReasonNotSurrounded
 	case errors.Is(refusal, pick.ErrNoAnchor):
 		return api.ReasonNoAnchor
+	case errors.Is(refusal, pick.ErrRestsOnOne):
+		return api.ReasonRestsOnOneVerifier
 	}
 	return api.ReasonTooFewVerifiers
 }

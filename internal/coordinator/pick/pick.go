@@ -12,6 +12,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
@@ -24,6 +25,7 @@ var (
 	ErrTooFew        = errors.New("too few verifiers are available")
 	ErrNotSurrounded = errors.New("the available verifiers do not surround the region")
 	ErrNoAnchor      = errors.New("too few available verifiers are inside the region to anchor a proof")
+	ErrRestsOnOne    = errors.New("with the available verifiers, every proof in the region would rest on one of them")
 )
 
 // Verifier is what the picker needs to know of a member of the fleet.
@@ -52,9 +54,10 @@ type Picker struct {
 	// between prover and verifier.
 	reach float32
 
-	plans  map[needs]func() *plan
-	drafts sync.Pool
-	random func() uint64
+	plans    map[needs]func() *plan
+	findings [3]atomic.Pointer[finding] // by the number of anchors
+	drafts   sync.Pool
+	random   func() uint64
 }
 
 // New prepares to pick from fleet for r. Speed is the cluster's signal speed in km/ms.
@@ -130,6 +133,9 @@ func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {
 	}
 	if !d.canAnchor() {
 		return ErrNoAnchor
+	}
+	if !d.canSurviveLiar() {
+		return ErrRestsOnOne
 	}
 	d.backUp()
 	d.prune()

@@ -1,6 +1,7 @@
 package pick_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -79,7 +80,8 @@ func TestPickFindsASetExactlyWhenOneExists(t *testing.T) {
 		if trial%10 == 0 {
 			fleet[0].Position = centre
 		}
-		picker := pick.New(r, fleet, []float64{20.5, 205, 300}[trial%3]).Seed(1)
+		speed := []float64{20.5, 205, 300}[trial%3]
+		picker := pick.New(r, fleet, speed).Seed(1)
 
 		for range 100 {
 			var usable []int
@@ -103,6 +105,9 @@ func TestPickFindsASetExactlyWhenOneExists(t *testing.T) {
 			want := shortfall(r, fleet, usable, policy)
 			if want == nil && anchors(r, fleet, usable) < policy.Anchors() {
 				want = pick.ErrNoAnchor
+			}
+			if want == nil && errors.Is(err, pick.ErrRestsOnOne) && !confirmsBest(r, fleet, usable, policy, speed) {
+				want = err
 			}
 			require.Equal(t, want, err, "trial %d", trial)
 			results[err]++

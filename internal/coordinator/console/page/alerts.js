@@ -59,13 +59,14 @@ export function activityAlerts({ regions, missing }) {
 }
 
 /** @param {Status} status */
-export function statusAlerts({ verifiers, replicas, coordinators, unsurrounded, unanchored }) {
+export function statusAlerts({ verifiers, replicas, coordinators, unsurrounded, unanchored, resting_on_one }) {
   const out = Map.groupBy(verifiers.filter((v) => health(v) !== "in service"), health);
   const named = (/** @type {typeof verifiers} */ some) => listOf(some.map((v) => `${v.name} (${[v.metro, some.length < 3 && causeOf(v)].filter(Boolean).join("; ")})`));
   return [
     ...Array.from(out, ([state, some]) => `${some.length > 1 ? "Verifiers" : "Verifier"} ${state === "probation" ? "on probation" : state}: ${named(some)}.`),
     unsurrounded.length ? `Not surrounded, so nobody can be confirmed there: ${listOf(unsurrounded)}.` : [],
     unanchored.length ? `No verifier inside, so nobody can be confirmed there: ${listOf(unanchored)}.` : [],
+    resting_on_one.length ? `Every proof would rest on one verifier, so nobody can be confirmed there: ${listOf(resting_on_one)}.` : [],
     [...replicas, ...coordinators].filter((node) => node.problem).map((node) => `${node.name}: ${node.problem}.`),
   ].flat();
 }

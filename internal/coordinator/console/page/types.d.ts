@@ -31,6 +31,7 @@ export interface Status {
   verifiers: Verifier[];
   unsurrounded: string[];
   unanchored: string[];
+  resting_on_one: string[];
 }
 
 export interface LedgerHealth {
