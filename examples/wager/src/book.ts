@@ -2,7 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 
-import { type Claims, type Client, type Gate, GateError, NotConfirmedError, NotNearError, type Want } from "@regioncheck/sdk";
+import { type Ask, type Claims, type Client, type Gate, GateError, NotConfirmedError, NotNearError, type Want } from "@regioncheck/sdk";
 import type { Assignment } from "@regioncheck/sdk/browser";
 import { z } from "zod";
 
@@ -43,6 +43,11 @@ export interface Opened {
   assignment: Assignment;
 }
 
+export interface Proved {
+  /** A second look, to measure and prove in the same session. */
+  assignment?: Assignment;
+}
+
 export interface Decision {
   taken: boolean;
   /** What timing proves: that the key was inside, that it was within `nearKm`, or neither. */
@@ -70,7 +75,7 @@ export class OtherDeviceError extends Error {
 export class Book {
   // These stand for tables in the sportsbook's database.
   readonly #keys = new Map<string, string>();
-  readonly #sessions = new Map<string, { challenge: string; verdict?: string }>();
+  readonly #sessions = new Map<string, { ask: Ask; challenge: string; verdict?: string }>();
 
   constructor(
     private readonly client: Client,
@@ -81,7 +86,7 @@ export class Book {
   /** Starts a location check. The address is the one that the request came from. */
   async open({ player, subjectKey, device }: Visit, address: string): Promise<Opened> {
     const session = randomUUID();
-    const { token, ...assignment } = await this.client.challenge({
+    const ask: Ask = {
       region,
       subject: player,
       subject_key: subjectKey,
@@ -89,20 +94,27 @@ export class Book {
       expect_address: address,
       fresh_seconds: longestSeconds,
       hint: device && { lat: device.lat, lon: device.lon },
-    });
+    };
+    const { token, ...assignment } = await this.client.challenge(ask);
     // A player's first key is enrolled here. A real book enrols a device only after it has checked who holds it.
     if (!this.#keys.has(player)) this.#keys.set(player, subjectKey);
     if (this.#keys.get(player) !== subjectKey) throw new OtherDeviceError();
-    this.#sessions.set(session, { challenge: token });
+    this.#sessions.set(session, { ask, challenge: token });
     setTimeout(() => this.#sessions.delete(session), openForMs + longestSeconds * 1000).unref();
     return { session, assignment };
   }
 
-  /** Ends a location check. A challenge has one verdict, so it is safe to repeat. */
-  async prove({ session, reports }: Proof): Promise<void> {
+  /** Ends a location check, or asks for a second look: other verifiers may confirm a bettor who gave no location. */
+  async prove({ session, reports }: Proof): Promise<Proved> {
     const open = this.#sessions.get(session);
     if (!open) throw new RecheckError("the session has ended");
-    open.verdict = (await this.client.submit({ token: open.challenge, reports })).token;
+    const { token: verdict, retry_hint: hint } = await this.client.submit({ token: open.challenge, reports });
+    open.verdict = verdict;
+    if (!hint) return {};
+    // The answer to a challenge with a hint has no retry_hint, so there is never a third look.
+    const { token, ...assignment } = await this.client.challenge({ ...open.ask, hint });
+    open.challenge = token;
+    return { assignment };
   }
 
   async bet({ player, session, device }: Slip, address: string): Promise<Decision> {

@@ -1,6 +1,6 @@
 import { Prover } from "@regioncheck/sdk/browser";
 
-import type { Decision, Opened, Proof, Slip, Visit } from "./book.js";
+import type { Decision, Opened, Proof, Proved, Slip, Visit } from "./book.js";
 
 const deviceSays = {
   missing: "No location given",
@@ -39,7 +39,9 @@ async function placeBet(entered: FormData): Promise<void> {
   if (checked) {
     const opened = await read<Opened>(await post("/open", { player, device, subjectKey: await prover.subjectKey() }));
     session = opened.session;
-    await read(await post("/prove", { session, reports: await prover.measure(opened.assignment) }));
+    for (let { assignment }: Proved = opened; assignment; ) {
+      ({ assignment } = await read<Proved>(await post("/prove", { session, reports: await prover.measure(assignment) })));
+    }
     answer = await post("/bet", { ...slip, session });
   }
   const decision = await read<Decision>(answer);

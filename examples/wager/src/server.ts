@@ -42,10 +42,7 @@ const proverFolder = beside(".", import.meta.resolve("@regioncheck/sdk/browser")
 const app = new Hono()
   .use(bodyLimit({ maxSize: 8192, onError: (c) => c.json({ error: "a request has at most 8,192 bytes" }, 413) }))
   .post("/open", async (c) => c.json(await book.open(visitSchema.parse(await c.req.json()), addressOf(c))))
-  .post("/prove", async (c) => {
-    await book.prove(proofSchema.parse(await c.req.json()));
-    return c.json({});
-  })
+  .post("/prove", async (c) => c.json(await book.prove(proofSchema.parse(await c.req.json()))))
   .post("/bet", async (c) => c.json(await book.bet(slipSchema.parse(await c.req.json()), addressOf(c))))
   .get("/", serveStatic({ path: beside("../index.html") }))
   .get("/page.js", serveStatic({ path: beside("page.js") }))

@@ -25,6 +25,9 @@ async function sportsbook(at: Point, map?: string, ...flags: string[]): Promise<
 const inDenver = await sportsbook(denver);
 const durango = { lat: 37.27, lon: -107.88 };
 let visitors = 0;
+const { Book } = (await import(inRepository("examples/wager/dist/book.js"))) as {
+  Book: new (...parts: object[]) => Record<"open" | "prove" | "bet", (...args: unknown[]) => Promise<{ session: string }>>;
+};
 
 /** Opens the page in a new profile, which has its own key. */
 async function visit(url: string, device: Point, player = `player ${++visitors}`) {
@@ -97,9 +100,6 @@ test("a session near the border is rechecked sooner", async (t) => {
   const issued = Math.floor(Date.now() / 1000);
   const claims = { iat: issued, exp: issued + 240, outcome: "CONFIRMED", min_km_inside: 2 };
   const client = { challenge: () => Promise.resolve({ token: "challenge" }), submit: () => Promise.resolve({ token: "verdict" }) };
-  const { Book } = (await import(inRepository("examples/wager/dist/book.js"))) as {
-    Book: new (...parts: object[]) => Record<"open" | "prove" | "bet", (...args: unknown[]) => Promise<{ session: string }>>;
-  };
   const book = new Book(client, { pass: () => Promise.resolve(claims) }, {});
   const { session } = await book.open({ player: "ann", subjectKey: "key" });
   await book.prove({ session });
@@ -107,6 +107,24 @@ test("a session near the border is rechecked sooner", async (t) => {
   await book.bet({ player: "ann", session });
   t.mock.method(Date, "now", () => issued * 1000 + 60_000);
   await assert.rejects(book.bet({ player: "ann", session }), /may have reached the border/);
+});
+
+test("a bettor who gives no location gets a second look, whose verdict decides", async () => {
+  const hint = { lat: 39.7, lon: -105 };
+  const asks: object[] = [];
+  const client = {
+    challenge: (ask: object) => Promise.resolve({ token: `challenge ${asks.push(ask)}`, id: asks.length }),
+    submit: ({ token }: { token: string }) => Promise.resolve({ token: `verdict on ${token}`, retry_hint: token === "challenge 1" ? hint : undefined }),
+  };
+  const shown: string[] = [];
+  const issued = Math.floor(Date.now() / 1000);
+  const book = new Book(client, { pass: (token: string) => Promise.resolve({ iat: issued, exp: issued + 240, seq: shown.push(token) }) }, {});
+  const { session } = await book.open({ player: "ann", subjectKey: "key" }, "192.0.2.1");
+  assert.deepEqual(await book.prove({ session }), { assignment: { id: 2 } });
+  assert.deepEqual(asks[1], { ...asks[0], hint });
+  assert.deepEqual(await book.prove({ session }), {});
+  await book.bet({ player: "ann", session });
+  assert.deepEqual(shown, ["verdict on challenge 2"]);
 });
 
 test("bad requests are refused with the cause", async () => {
