@@ -99,11 +99,12 @@ type part struct {
 	sum          uint32
 }
 
-// A directory lists a pack's parts: the blocks, the pages of ids, and as many pages of subjects.
+// A directory lists a pack's parts: the blocks, the pages of ids, as many pages of subjects, and the trees.
 type directory struct {
 	blocks []Block
 	// idPages has the hash of each, so that nobody can hide a verdict from a lookup.
 	idPages [][32]byte
+	trees   []treeSum
 	parts   []part
 }
 
@@ -113,7 +114,8 @@ func (d *directory) content() []byte {
 		b = binary.AppendUvarint(appendSpan(b, block.Span), uint64(block.count))
 		return append(append(append(b, block.before[:]...), block.chain[:]...), block.names[:]...)
 	})
-	return codec.AppendList(b, d.idPages, func(b []byte, sum [32]byte) []byte { return append(b, sum[:]...) })
+	b = codec.AppendList(b, d.idPages, func(b []byte, sum [32]byte) []byte { return append(b, sum[:]...) })
+	return codec.AppendList(b, d.trees, appendTreeSum)
 }
 
 func (d *directory) encode() []byte {
@@ -147,7 +149,8 @@ func decodeDirectory(b []byte, sum [32]byte) (d directory, err error) {
 		c.Fill(sum[:])
 		return sum
 	})
-	if r.Close() != nil || c.Close() != nil || len(d.parts) != len(d.blocks)+2*len(d.idPages) {
+	d.trees = codec.List(&c, func() treeSum { return readTreeSum(&c) })
+	if r.Close() != nil || c.Close() != nil || len(d.parts) != len(d.blocks)+2*len(d.idPages)+len(d.trees) {
 		return d, ErrAltered
 	}
 	return d, nil

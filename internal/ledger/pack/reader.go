@@ -128,5 +128,5 @@ func (r *Reader) Check(ctx context.Context) error {
 			return ErrAltered
 		}
 	}
-	return nil
+	return r.checkTrees()
 }

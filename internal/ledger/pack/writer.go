@@ -19,6 +19,7 @@ type Writer struct {
 	before  [32]byte
 	pending []Verdict
 	bytes   int
+	trees   [][]byte
 }
 
 // NewWriter returns a writer of one pack.
@@ -77,6 +78,9 @@ func (w *Writer) Close() (Info, error) {
 		if w.writePart(page); i < len(pages)/2 {
 			w.dir.idPages = append(w.dir.idPages, sha256.Sum256(page))
 		}
+	}
+	for _, tree := range w.trees {
+		w.writePart(tree)
 	}
 	return w.end()
 }

@@ -17,6 +17,7 @@ import (
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/protocol/tree"
 )
 
 const (
@@ -155,7 +156,8 @@ func (s *Store) packVerdicts(ctx context.Context, snap *Snapshot) error {
 }
 
 func (s *Store) packTenant(ctx context.Context, snap *Snapshot, tenant string, w *pack.Writer) error {
-	return s.scanVerdicts(tenant, snap, func(it *pebble.Iterator) error {
+	section := tree.NewSection(snap.trees[tenant])
+	err := s.scanVerdicts(tenant, snap, func(it *pebble.Iterator) error {
 		for it.First(); it.Valid() && ctx.Err() == nil; it.Next() {
 			if v, err := decodeRow(it.Value()); err != nil || v.index > snap.Index {
 				return err
@@ -167,10 +169,16 @@ func (s *Store) packTenant(ctx context.Context, snap *Snapshot, tenant string, w
 			if err := w.Add(pack.Verdict{Saved: saved, Subject: p.Subject}, snap.heads[tenant].chain); err != nil {
 				return err
 			}
+			section.Add(tree.Leaf{Seq: saved.Seq, Chain: saved.Chain})
 			if snap.heads[tenant], snap.Verdicts = (head{saved.Seq, saved.Chain}), snap.Verdicts+1; p.ExpiresMs >= snap.TimeMs {
 				snap.open = append(snap.open, openChallenge{p.ID, p.ExpiresMs})
 			}
 		}
 		return context.Cause(ctx)
 	})
+	if section.End.Size > section.Start.Size {
+		snap.trees[tenant] = section.End
+		w.SetTree(tenant, section.Encode())
+	}
+	return err
 }

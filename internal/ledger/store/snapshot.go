@@ -41,6 +41,8 @@ type Snapshot struct {
 
 	terms []termRun
 	heads map[string]head
+	// trees has where each tenant's Merkle tree ends, even once its packs are gone.
+	trees treeEnds
 
 	// A store keeps these in its index, and not here.
 	open    []openChallenge
@@ -96,7 +98,7 @@ func (snap *Snapshot) Write(disk vfs.FS, dir string) error {
 		h := snap.heads[tenant]
 		return append(appendNumber(codec.AppendBytes(b, tenant), h.seq), h.chain[:]...)
 	})
-	b = codec.AppendList(b, snap.open, func(b []byte, c openChallenge) []byte {
+	b = codec.AppendList(snap.trees.append(b), snap.open, func(b []byte, c openChallenge) []byte {
 		return binary.AppendUvarint(append(b, c.id[:]...), uint64(c.expiresMs))
 	})
 	b = codec.AppendList(b, snap.catalog, func(b []byte, row entry.KV) []byte {
@@ -110,7 +112,7 @@ func ReadSnapshot(disk vfs.FS, dir string) (*Snapshot, error) {
 	path := disk.PathJoin(dir, SnapshotFile)
 	b, err := disklog.ReadFile(disk, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return &Snapshot{Start: disklog.Start, heads: map[string]head{}}, nil
+		return &Snapshot{Start: disklog.Start, heads: map[string]head{}, trees: treeEnds{}}, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -145,6 +147,7 @@ func decodeSnapshot(b []byte) (*Snapshot, error) {
 		snap.heads[tenant] = h
 		return tenant
 	})
+	snap.trees = readTreeEnds(&r)
 	snap.open = codec.List(&r, func() (c openChallenge) {
 		r.Fill(c.id[:])
 		c.expiresMs = int64(r.Uvarint())

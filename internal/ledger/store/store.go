@@ -70,6 +70,8 @@ type Store struct {
 	applier applier
 	watch   watch
 	recent  recent
+	// trees holds a *windowTree for each tenant whose tree has been asked for.
+	trees sync.Map
 	// indexDamaged makes Close discard the index.
 	indexDamaged atomic.Bool
 }

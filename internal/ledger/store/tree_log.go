@@ -1,0 +1,97 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/protocol/tree"
+)
+
+// proofBlocks ends a page of proofs, as pageBlocks does a page of verdicts. The first proof of a
+// page opens a pack for each level of the tree above a pack, and the others share most of those.
+const proofBlocks = 4 * pageBlocks
+
+// A treeLog finds a tenant's leaves and sections for one request.
+type treeLog struct {
+	store  *Store
+	tenant string
+	snap   *Snapshot
+	rows   *pebble.Iterator // of the verdicts after the snapshot's
+	cost   int              // in blocks of packs
+	// blocks has the leaves of the blocks that were read, by their first sequence number.
+	blocks map[uint64][]tree.Leaf
+}
+
+// leaf returns that of the row under the iterator.
+func (l *treeLog) leaf() (tree.Leaf, error) {
+	v, err := decodeRow(l.rows.Value())
+	return tree.Leaf{Seq: lastNumber(l.rows.Key()), Chain: v.chain}, err
+}
+
+func (l *treeLog) overlaps(span pack.Span, first, last uint64) bool {
+	return span.Tenant == l.tenant && span.First <= last && first <= span.Last
+}
+
+func (l *treeLog) usePack(seq uint64, use func(*pack.Reader) error) error {
+	for i := range l.snap.Packs {
+		if info := &l.snap.Packs[i]; slices.ContainsFunc(info.Spans, func(span pack.Span) bool { return l.overlaps(span, seq, seq) }) {
+			l.cost++
+			return l.store.usePack(info, use)
+		}
+	}
+	return tree.ErrUnprovable
+}
+
+func (l *treeLog) Section(seq uint64) (section *tree.Section, err error) {
+	err = l.usePack(seq, func(r *pack.Reader) error {
+		encoded, err := r.Tree(l.tenant)
+		if err == nil {
+			section, err = tree.DecodeSection(encoded)
+		}
+		return err
+	})
+	return section, err
+}
+
+func (l *treeLog) Leaves(first, last uint64) (leaves []tree.Leaf, err error) {
+	if first <= l.snap.heads[l.tenant].seq {
+		err = l.usePack(first, func(r *pack.Reader) (err error) {
+			leaves, err = l.packedLeaves(r, first, last)
+			return err
+		})
+		return leaves, err
+	}
+	for l.rows.SeekGE(verdictKey(nil, l.tenant, first)); l.rows.Valid(); l.rows.Next() {
+		leaf, err := l.leaf()
+		if err != nil || leaf.Seq > last {
+			return leaves, err
+		}
+		leaves = append(leaves, leaf)
+	}
+	return leaves, l.rows.Error()
+}
+
+func (l *treeLog) packedLeaves(r *pack.Reader, first, last uint64) (leaves []tree.Leaf, _ error) {
+	for i, block := range r.Blocks() {
+		if !l.overlaps(block.Span, first, last) {
+			continue
+		}
+		if l.blocks[block.First] == nil {
+			verdicts, err := r.Read(i)
+			if l.cost++; err != nil {
+				return nil, err
+			}
+			for _, v := range verdicts {
+				l.blocks[block.First] = append(l.blocks[block.First], tree.Leaf{Seq: v.Seq, Chain: v.Chain})
+			}
+		}
+		for _, leaf := range l.blocks[block.First] {
+			if first <= leaf.Seq && leaf.Seq <= last {
+				leaves = append(leaves, leaf)
+			}
+		}
+	}
+	return leaves, nil
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/protocol/tree"
+)
+
+// requireProofs holds a tenant's tree to the verdicts that a read returns, and to its earlier checkpoints.
+func requireProofs(t *testing.T, s *Store, tenant string, earlier []tree.Head) tree.Head {
+	t.Helper()
+	c, err := s.Checkpoint(tenant)
+	require.NoError(t, err)
+	var whole tree.Frontier
+	var before [32]byte
+	for page := (entry.Page{More: true}); page.More; {
+		page, err = s.Read(entry.Query{Tenant: tenant, After: page.Next})
+		require.NoError(t, err)
+		q := entry.ProofQuery{Tenant: tenant, Size: c.Tree.Size}
+		for _, v := range page.Saved {
+			q.Seqs = append(q.Seqs, v.Seq)
+		}
+		var inclusions []tree.Inclusion
+		for len(q.Seqs) > 0 {
+			proofs, err := s.Prove(q)
+			require.NoError(t, err)
+			inclusions, q.Seqs = append(inclusions, proofs.Inclusions...), q.Seqs[len(proofs.Inclusions):]
+		}
+		for i, v := range page.Saved {
+			leaf := tree.Leaf{Seq: v.Seq, Chain: v.Chain}
+			require.True(t, c.Tree.Includes(leaf, inclusions[i].Index, inclusions[i].Hashes), "verdict %d", v.Seq)
+			require.Equal(t, before, inclusions[i].Before)
+			whole.Add(leaf.Hash(), nil)
+			before = v.Chain
+		}
+	}
+	require.Equal(t, tree.Head{Size: whole.Size, Root: whole.Root()}, c.Tree)
+	require.Equal(t, before, c.Head.Chain)
+	for _, old := range earlier {
+		proofs, err := s.Prove(entry.ProofQuery{Tenant: tenant, Size: c.Tree.Size, Old: old.Size})
+		require.NoError(t, err)
+		require.True(t, c.Tree.Extends(old, proofs.Consistency), "from %d to %d", old.Size, c.Tree.Size)
+	}
+	_, err = s.Prove(entry.ProofQuery{Tenant: tenant, Size: c.Tree.Size, Seqs: []uint64{c.Head.Seq + 1}})
+	require.ErrorIs(t, err, tree.ErrUnprovable)
+	return c.Tree
+}
+
+func TestProofsHoldThroughPackingArchivingRestartsAndAForce(t *testing.T) {
+	const length = 700
+	p, random, disk, archive := newPast(5, length), rand.New(rand.NewPCG(5, 5)), vfs.NewMem(), new(packtest.Archive)
+	s := mustOpenSmall(t, disk, archive)
+	earlier := map[string][]tree.Head{}
+	for upTo := 0; upTo <= length; upTo += 100 {
+		p.feed(t, s, upTo)
+		if random.IntN(4) > 0 {
+			require.NoError(t, shrink(t.Context(), s))
+		}
+		if random.IntN(3) == 0 {
+			require.NoError(t, s.Close())
+			s = mustOpenSmall(t, disk, archive)
+		}
+		for _, tenant := range []string{"north", "south", "west"} {
+			earlier[tenant] = append(earlier[tenant], requireProofs(t, s, tenant, earlier[tenant]))
+		}
+	}
+	require.NotZero(t, s.Snapshot().Archived)
+	require.Greater(t, s.Snapshot().trees["north"].Size, uint64(256))
+	require.NoError(t, s.Close())
+}
