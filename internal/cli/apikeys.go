@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
-	"regioncheck/client"
+	"regioncheck/client/operator"
 )
 
 func (a *app) apiKeysCommand() *cobra.Command {
@@ -35,7 +35,7 @@ An operator's key names no tenant, and can have:
 		Example: `  (umask 077; regioncheck api-keys create --tenant northline --scope check,audit --label backend > northline.key)
   regioncheck api-keys create --scope monitor --label dashboard --json`,
 		Args: cobra.NoArgs,
-		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, _ []string, service *operator.Client) error {
 			for _, scope := range scopes {
 				wanted.Scopes = append(wanted.Scopes, api.Scope(scope))
 			}
@@ -58,7 +58,7 @@ func (a *app) apiKeysListCommand() *cobra.Command {
 		Short:   "List the API keys, without their secrets",
 		Example: "  regioncheck api-keys list --tenant northline",
 		Args:    cobra.NoArgs,
-		RunE: showing(a, (*client.Client).APIKeys, func(w io.Writer, keys []api.APIKey) {
+		RunE: showing(a, (*operator.Client).APIKeys, func(w io.Writer, keys []api.APIKey) {
 			fmt.Fprintln(w, "ID\tTENANT\tSCOPES\tCREATED\tREVOKED\tLABEL")
 			for _, key := range keys {
 				var scopes []string
@@ -80,7 +80,7 @@ func (a *app) apiKeysRevokeCommand() *cobra.Command {
 A key's id is the first 12 hexadecimal digits of its SHA-256.`,
 		Example: "  regioncheck api-keys revoke 3f9a0c51d2e7",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			key, err := service.RevokeAPIKey(cmd.Context(), args[0])
 			if err != nil {
 				return err

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
-	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/pki/identity"
@@ -30,7 +30,7 @@ after each edit, or after a failure: it does only what is left to do.
 If the service would suffer, it says why, changes nothing and exits with code 3.`,
 		Example: "  regioncheck apply cluster --plan plan.json --dry-run\n  regioncheck apply cluster --plan plan.json --remove",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			changes, err := compareWithPlan(cmd, service, planFile)
 			if err != nil {
 				return err
@@ -63,7 +63,7 @@ If the service would suffer, it says why, changes nothing and exits with code 3.
 	return command
 }
 
-func compareWithPlan(cmd *cobra.Command, service *client.Client, file string) (none install.Changes, err error) {
+func compareWithPlan(cmd *cobra.Command, service *operator.Client, file string) (none install.Changes, err error) {
 	plan, err := readPlan(cmd, file)
 	if err != nil {
 		return none, err
@@ -79,7 +79,7 @@ func compareWithPlan(cmd *cobra.Command, service *client.Client, file string) (n
 	return install.Compare(plan, nodes, status.Speed)
 }
 
-func applyChanges(cmd *cobra.Command, service *client.Client, changes install.Changes, in *install.Installation, force bool) error {
+func applyChanges(cmd *cobra.Command, service *operator.Client, changes install.Changes, in *install.Installation, force bool) error {
 	ctx := cmd.Context()
 	each := func(specs []api.NodeSpec, do func(api.NodeSpec) error) error {
 		for _, spec := range specs {
@@ -97,7 +97,7 @@ func applyChanges(cmd *cobra.Command, service *client.Client, changes install.Ch
 		{changes.Add, func(spec api.NodeSpec) error {
 			token, err := service.Invite(ctx, api.Invitation{Node: spec})
 			if err == nil {
-				_, err = install.Join(ctx, service, token.Token, in.Credentials(spec.Name))
+				_, err = install.Join(ctx, service.Client, token.Token, in.Credentials(spec.Name))
 			}
 			return err
 		}},

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/client"
+	"regioncheck/client/operator"
 )
 
 // client connects to the cluster that the shared flags name.
@@ -47,4 +48,11 @@ func (a *app) connected(run func(cmd *cobra.Command, args []string, service *cli
 		defer service.Close()
 		return run(cmd, args, service)
 	}
+}
+
+// operating is connected for a command that makes an operator's calls.
+func (a *app) operating(run func(cmd *cobra.Command, args []string, service *operator.Client) error) func(*cobra.Command, []string) error {
+	return a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		return run(cmd, args, operator.For(service))
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/client/operator"
 )
 
 func (a *app) fleetCommand() *cobra.Command {
@@ -170,7 +171,7 @@ func (a *app) fleetTokenListCommand() *cobra.Command {
 		Short:   "List the join tokens that still work, without their secrets",
 		Example: "  regioncheck fleet tokens list",
 		Args:    cobra.NoArgs,
-		RunE: showing(a, (*client.Client).FleetTokens, func(w io.Writer, tokens []api.FleetToken) {
+		RunE: showing(a, (*operator.Client).FleetTokens, func(w io.Writer, tokens []api.FleetToken) {
 			fmt.Fprintln(w, "ID\tUSES LEFT\tEXPIRES\tADMITS")
 			for _, token := range tokens {
 				admits := "listed servers"

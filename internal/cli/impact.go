@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
-	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/coordinator/forecast"
 	"regioncheck/internal/geo/places"
 )
@@ -30,7 +30,7 @@ func peopleFile(cmd *cobra.Command) string {
 }
 
 // impactOf says what stopping the nodes would do. The service weighs areas. People are weighed here, and never sent.
-func impactOf(cmd *cobra.Command, service *client.Client, nodes ...string) (api.Impact, error) {
+func impactOf(cmd *cobra.Command, service *operator.Client, nodes ...string) (api.Impact, error) {
 	impact, err := service.Impact(cmd.Context(), nodes...)
 	if err != nil || peopleFile(cmd) == "" {
 		return impact, err
@@ -49,7 +49,7 @@ func impactOf(cmd *cobra.Command, service *client.Client, nodes ...string) (api.
 	}
 	weighed := false
 	for _, r := range regions {
-		shape, err := shapeOf(cmd.Context(), service, r)
+		shape, err := shapeOf(cmd.Context(), service.Client, r)
 		if err != nil {
 			return impact, err
 		}
@@ -75,7 +75,7 @@ func impactOf(cmd *cobra.Command, service *client.Client, nodes ...string) (api.
 }
 
 // checkImpact answers no, with the reason, unless the nodes are safe to stop.
-func checkImpact(cmd *cobra.Command, service *client.Client, nodes ...string) error {
+func checkImpact(cmd *cobra.Command, service *operator.Client, nodes ...string) error {
 	impact, err := impactOf(cmd, service, nodes...)
 	if err != nil || impact.Safe {
 		return err

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
-	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/pki/keyfile"
 	"regioncheck/internal/pki/sig"
 )
@@ -39,7 +39,7 @@ func (a *app) keysListCommand() *cobra.Command {
 		Short:   "List the shared keys",
 		Example: "  regioncheck keys list",
 		Args:    cobra.NoArgs,
-		RunE: showing(a, (*client.Client).Keyring, func(w io.Writer, ring api.Keyring) {
+		RunE: showing(a, (*operator.Client).Keyring, func(w io.Writer, ring api.Keyring) {
 			fmt.Fprintln(w, "ID\tKIND\tSTATE\tCREATED")
 			for _, key := range ring.Keys {
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", key.ID, key.Kind, key.State, timeCell(key.CreatedAt))
@@ -61,7 +61,7 @@ func (a *app) keysStageCommand() *cobra.Command {
 		Example:   "  regioncheck keys stage authority && regioncheck keys ca > new-ca.pem",
 		ValidArgs: keyKinds,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			key, err := service.StageKey(cmd.Context(), api.KeyKind(args[0]))
 			if err != nil {
 				return err
@@ -86,7 +86,7 @@ If it is interrupted, run it again.
 		Example:   "  regioncheck keys rotate sealing\n  regioncheck keys rotate signing --audit-key audit.key",
 		ValidArgs: keyKinds,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			key, err := stageForRotation(cmd, service, api.KeyKind(args[0]), auditKeyFile)
 			if err != nil {
 				return err
@@ -108,7 +108,7 @@ If it is interrupted, run it again.
 	return command
 }
 
-func stageForRotation(cmd *cobra.Command, service *client.Client, kind api.KeyKind, auditKeyFile string) (api.Key, error) {
+func stageForRotation(cmd *cobra.Command, service *operator.Client, kind api.KeyKind, auditKeyFile string) (api.Key, error) {
 	ring, err := service.Keyring(cmd.Context())
 	if err != nil {
 		return api.Key{}, err
@@ -154,7 +154,7 @@ func (a *app) keysEndorseCommand() *cobra.Command {
 Auditors pin the new key for new exports, and keep the old one for those that they hold.`,
 		Example: "  regioncheck keygen new-audit.key && regioncheck keys endorse new-audit.key",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			auditKey, err := keyfile.ReadEd25519(args[0])
 			if err != nil {
 				return err
@@ -183,7 +183,7 @@ A retired signing key needs --force, because the tokens and exports that it sign
 The verdicts themselves are not lost: read again, they come signed with the active key.`,
 		Example: "  regioncheck keys revoke 9c41e07b",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			var key api.Key
 			err := patiently(cmd, func() (err error) {
 				key, err = service.RevokeKey(cmd.Context(), args[0], force)
@@ -206,7 +206,7 @@ func (a *app) keysCACommand() *cobra.Command {
 		Short:   "Print the authorities that clients should trust, as PEM",
 		Example: "  regioncheck keys ca > new-ca.pem && mv new-ca.pem ca.pem",
 		Args:    cobra.NoArgs,
-		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, _ []string, service *operator.Client) error {
 			ring, err := service.Keyring(cmd.Context())
 			if err != nil {
 				return err

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
-	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -24,7 +24,7 @@ func (a *app) nodesListCommand() *cobra.Command {
 		Short:   "List every node with its certificate",
 		Example: "  regioncheck nodes list",
 		Args:    cobra.NoArgs,
-		RunE: showing(a, (*client.Client).Nodes, func(w io.Writer, nodes []api.Node) {
+		RunE: showing(a, (*operator.Client).Nodes, func(w io.Writer, nodes []api.Node) {
 			fmt.Fprintln(w, "NODE\tROLE\tZONE\tADDRESS\tAUTHORITY\tCERTIFICATE EXPIRES\tROTATING")
 			for _, n := range nodes {
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
@@ -35,7 +35,7 @@ func (a *app) nodesListCommand() *cobra.Command {
 }
 
 // findNode returns the node of that name, which must have the role unless that is empty.
-func findNode(cmd *cobra.Command, service *client.Client, name string, role identity.Role) (api.Node, error) {
+func findNode(cmd *cobra.Command, service *operator.Client, name string, role identity.Role) (api.Node, error) {
 	nodes, err := service.Nodes(cmd.Context())
 	if err != nil {
 		return api.Node{}, err
@@ -62,7 +62,7 @@ Certificates are renewed without this. If a key was stolen, use "nodes replace" 
 instead: its thief could answer a rotation.`,
 		Example: "  regioncheck nodes rotate den-1 c1 l1",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			var rotated []api.Node
 			for _, name := range args {
 				node, err := rotateNode(cmd, service, name, force)
@@ -83,7 +83,7 @@ instead: its thief could answer a rotation.`,
 	return command
 }
 
-func rotateNode(cmd *cobra.Command, service *client.Client, name string, force bool) (api.Node, error) {
+func rotateNode(cmd *cobra.Command, service *operator.Client, name string, force bool) (api.Node, error) {
 	ctx := cmd.Context()
 	node, err := findNode(cmd, service, name, "")
 	if err != nil {
@@ -112,11 +112,11 @@ func rotateNode(cmd *cobra.Command, service *client.Client, name string, force b
 }
 
 // inviting completes a command that prints a join token for the node that describe returns.
-func (a *app) inviting(command *cobra.Command, describe func(*cobra.Command, string, *client.Client) (api.Invitation, error)) *cobra.Command {
+func (a *app) inviting(command *cobra.Command, describe func(*cobra.Command, string, *operator.Client) (api.Invitation, error)) *cobra.Command {
 	var life time.Duration
 	command.Args = cobra.ExactArgs(1)
 	command.Long += "\n\nIt prints a token that is good for one \"regioncheck join\" on the node's machine."
-	command.RunE = a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+	command.RunE = a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 		if life < time.Second || life > api.MaxJoinLife {
 			return usageErrorf("--token-life is from 1s to %v", api.MaxJoinLife)
 		}
@@ -142,7 +142,7 @@ func (a *app) adding(role identity.Role, spec *api.NodeSpec, command *cobra.Comm
 		command.Flags().StringVar(&spec.Zone, "zone", "", "its data centre, spelt as for the other nodes there")
 	}
 	needFlags(command, "address")
-	return a.inviting(command, func(_ *cobra.Command, name string, _ *client.Client) (api.Invitation, error) {
+	return a.inviting(command, func(_ *cobra.Command, name string, _ *operator.Client) (api.Invitation, error) {
 		spec.Name, spec.Role = name, string(role)
 		return api.Invitation{Node: *spec}, nil
 	})
@@ -156,17 +156,17 @@ func (a *app) replaceCommand(role identity.Role, example string) *cobra.Command 
 		Long: `Let a new machine take a node's name and address, after the old one or its credentials were lost.
 The old certificates are revoked when the new machine joins. A replica then copies the ledger.`,
 		Example: "  regioncheck " + example + " > token",
-	}, func(cmd *cobra.Command, name string, service *client.Client) (api.Invitation, error) {
+	}, func(cmd *cobra.Command, name string, service *operator.Client) (api.Invitation, error) {
 		node, err := findNode(cmd, service, name, role)
 		return api.Invitation{Node: node.NodeSpec, Replace: true}, err
 	})
 }
 
 // removing completes a command that removes a node of that role, after doing first.
-func (a *app) removing(role identity.Role, command *cobra.Command, first func(*cobra.Command, string, *client.Client) error) *cobra.Command {
+func (a *app) removing(role identity.Role, command *cobra.Command, first func(*cobra.Command, string, *operator.Client) error) *cobra.Command {
 	var force bool
 	command.Args = cobra.ExactArgs(1)
-	command.RunE = a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+	command.RunE = a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 		node, err := findNode(cmd, service, args[0], role)
 		if err == nil && !force {
 			err = checkImpact(cmd, service, node.Name)

@@ -37,7 +37,7 @@ func TestAnOperatorWeighsADrainAndPlansAnAddition(t *testing.T) {
 	}
 
 	assert.Regexp(t, `US-CO would go from \d+% to \d+% of its area confirmed`, run(3, "verifiers", "drain", "abq-1"))
-	_, err := lab.As(lab.AdminKey).Drain(t.Context(), false, "abq-1")
+	_, err := lab.Admin().Drain(t.Context(), false, "abq-1")
 	assert.ErrorContains(t, err, "of its area")
 	run(0, "status", "msp-1")
 	assert.Regexp(t, `^Not safe[^;]*of its people confirmed`, run(3, "status", "abq-1", "--people", "north.csv"))

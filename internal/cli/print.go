@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"regioncheck/client"
+	"regioncheck/client/operator"
 )
 
 // print writes value as JSON under --json, and otherwise what text writes.
@@ -36,8 +36,8 @@ func (a *app) print(cmd *cobra.Command, value any, text func(w io.Writer)) error
 }
 
 // showing returns the RunE of a command that prints what one call returns.
-func showing[T any](a *app, fetch func(*client.Client, context.Context) (T, error), write func(io.Writer, T)) func(*cobra.Command, []string) error {
-	return a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
+func showing[T any](a *app, fetch func(*operator.Client, context.Context) (T, error), write func(io.Writer, T)) func(*cobra.Command, []string) error {
+	return a.operating(func(cmd *cobra.Command, _ []string, service *operator.Client) error {
 		value, err := fetch(service, cmd.Context())
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/cli/recall"
 )
 
@@ -65,7 +66,7 @@ func (a *app) recallTenants(cmd *cobra.Command, service *client.Client, verifier
 	if tenant := a.tenantName(); tenant != "" {
 		return []string{tenant}, nil
 	}
-	tenants, err := service.Tenants(cmd.Context())
+	tenants, err := operator.For(service).Tenants(cmd.Context())
 	var names []string
 	for _, tenant := range tenants {
 		names = append(names, tenant.Name)

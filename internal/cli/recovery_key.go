@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/pki/keyring"
 )
@@ -32,7 +32,7 @@ func (a *app) keysRecoveryCommand() *cobra.Command {
 Keep it offline, and take a backup: earlier ones open only with the key of their day.`,
 		Example: "  regioncheck keys recovery recovery-2.key",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			secret, err := readRecoveryKey(cmd, args[0])
 			if errors.Is(err, fs.ErrNotExist) {
 				secret, err = install.WriteRecoveryKey(args[0])
@@ -72,7 +72,7 @@ func (a *app) apiKeysRecoverCommand() *cobra.Command {
 				return err
 			}
 			defer service.Close()
-			key, err := service.RecoverAdminKey(cmd.Context(), secret.Proof())
+			key, err := operator.For(service).RecoverAdminKey(cmd.Context(), secret.Proof())
 			if err != nil {
 				return err
 			}

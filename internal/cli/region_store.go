@@ -8,6 +8,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/geo/region"
 )
 
@@ -62,7 +63,7 @@ func (a *app) regionListCommand() *cobra.Command {
 		Short:   "List the regions, each with its current version",
 		Example: "  regioncheck region list",
 		Args:    cobra.NoArgs,
-		RunE:    showing(a, (*client.Client).Regions, func(w io.Writer, regions []api.Region) { writeRegions(w, regions...) }),
+		RunE:    showing(a, (*operator.Client).Regions, func(w io.Writer, regions []api.Region) { writeRegions(w, regions...) }),
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
-	"regioncheck/client"
+	"regioncheck/client/operator"
 )
 
 func (a *app) statusCommand() *cobra.Command {
@@ -24,7 +24,7 @@ Given nodes, or patterns such as 'abq-*', say whether they can be stopped togeth
 a majority, a coordinator stays ready, and every region stays surrounded, keeps a verifier inside and keeps
 nine tenths of its confirmed share. The exit code is 3 if not.`,
 		Example: "  regioncheck status\n  regioncheck status l2 && systemctl restart regioncheck-ledger",
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			if len(args) > 0 {
 				impact, err := impactOf(cmd, service, args...)
 				if err != nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
-	"regioncheck/client"
+	"regioncheck/client/operator"
 )
 
 func (a *app) tenantsCommand() *cobra.Command {
@@ -22,7 +22,7 @@ func (a *app) tenantsAddCommand() *cobra.Command {
 		Short:   "Add a tenant, or change its settings",
 		Example: "  regioncheck tenants add northline\n  regioncheck tenants set northline --fresh-seconds 60",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			tenant, err := service.PutTenant(cmd.Context(), args[0], settings)
 			if err != nil {
 				return err
@@ -41,7 +41,7 @@ func (a *app) tenantsListCommand() *cobra.Command {
 		Short:   "List the tenants",
 		Example: "  regioncheck tenants list --json",
 		Args:    cobra.NoArgs,
-		RunE:    showing(a, (*client.Client).Tenants, func(w io.Writer, tenants []api.Tenant) { writeTenants(w, tenants...) }),
+		RunE:    showing(a, (*operator.Client).Tenants, func(w io.Writer, tenants []api.Tenant) { writeTenants(w, tenants...) }),
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
-	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/pki/identity"
 )
@@ -67,7 +67,7 @@ func (a *app) verifiersListCommand() *cobra.Command {
 		Short:   "List the verifiers and their health",
 		Example: "  regioncheck verifiers list",
 		Args:    cobra.NoArgs,
-		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, _ []string, service *operator.Client) error {
 			status, err := service.Status(cmd.Context())
 			if err != nil {
 				return err
@@ -98,7 +98,7 @@ check depends on them. If a region would stop being surrounded, lose its last ve
 over a tenth of its confirmed share, say which, change nothing and exit with code 3. To ask without draining, use "regioncheck status NAME".`,
 		Example: "  regioncheck verifiers drain cmh-1\n  regioncheck verifiers drain 'abq-*' --force",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			if !force {
 				if err := checkImpact(cmd, service, args...); err != nil {
 					return err
@@ -128,7 +128,7 @@ func (a *app) verifiersUndrainCommand() *cobra.Command {
 		Short:   "Let new challenges name verifiers again",
 		Example: "  regioncheck verifiers undrain 'abq-*'",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			names, err := service.Undrain(cmd.Context(), args...)
 			if err != nil {
 				return err
@@ -146,7 +146,7 @@ func (a *app) verifiersResurveyCommand() *cobra.Command {
 To correct its position instead, retire it and add it again.`,
 		Example: "  regioncheck verifiers resurvey den-2",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			if err := service.Resurvey(cmd.Context(), args[0]); err != nil {
 				return err
 			}
@@ -162,7 +162,7 @@ func (a *app) verifiersRetireCommand() *cobra.Command {
 		Long: `Drain a verifier, wait for the challenges that name it, and remove it. Its key and position stay
 on record, so its verdicts still verify.`,
 		Example: "  regioncheck verifiers retire den-2",
-	}, func(cmd *cobra.Command, name string, service *client.Client) error {
+	}, func(cmd *cobra.Command, name string, service *operator.Client) error {
 		_, err := service.Drain(cmd.Context(), true, name)
 		return err
 	})
@@ -176,7 +176,7 @@ func (a *app) verifiersRevokeCommand() *cobra.Command {
 once, in challenges in flight too, and it is removed whatever that does to coverage.`,
 		Example: "  regioncheck verifiers revoke den-2 && regioncheck verifiers verdicts den-2 --from 2027-01-01",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			listings, err := service.RevokeVerifier(cmd.Context(), args[0])
 			if err != nil {
 				return err

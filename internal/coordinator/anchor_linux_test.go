@@ -19,7 +19,7 @@ import (
 func TestARegionWithNoVerifierInsideIsServedOnlyWithAWaiver(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, sandbox.Config{Coordinators: 1})
-	admin, tenant := lab.As(lab.AdminKey), lab.As(lab.APIKeys[sandbox.Tenant])
+	admin, tenant := lab.Admin(), lab.As(lab.APIKeys[sandbox.Tenant])
 	_, err := admin.Drain(t.Context(), false, "den-1")
 	require.ErrorContains(t, err, "US-CO would have no verifier inside")
 	_, err = admin.Drain(t.Context(), true, "den-1")
@@ -50,7 +50,7 @@ func TestARegionWithNoVerifierInsideIsServedOnlyWithAWaiver(t *testing.T) {
 func TestARegionWhereEveryProofRestsOnOneVerifierIsServedOnlyWithAWaiver(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, sandbox.Config{Coordinators: 1})
-	admin := lab.As(lab.AdminKey)
+	admin := lab.Admin()
 	tenant := lab.As(lab.APIKeys[sandbox.Tenant])
 	status, err := admin.Status(t.Context())
 	require.NoError(t, err)

@@ -11,6 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/base/apitest"
 )
 
@@ -125,7 +126,7 @@ func TestNodesRotateTheirOwnKeysUnderLoad(t *testing.T) {
 
 	// The verifier takes longest, so the others do not wait their turn.
 	for _, name := range []string{"l1", "c1"} {
-		require.NoError(t, c.client(c.AdminKey).RotateNode(t.Context(), name))
+		require.NoError(t, operator.For(c.client(c.AdminKey)).RotateNode(t.Context(), name))
 	}
 	c.must("nodes", "rotate", "v1")
 	for _, n := range decoded[[]api.Node](c, "nodes", "list") {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/client/operator"
 	"regioncheck/internal/base/apitest"
 )
 
@@ -22,7 +23,7 @@ func TestVerifiersJoinDrainAndRetire(t *testing.T) {
 	c.refused(3, "the ledger needs 1", "status", "l1")
 	c.refused(1, "no node", "status", "x*")
 	c.refused(1, "not a verifier", "verifiers", "drain", "c1", "--force")
-	_, err := c.client(c.AdminKey).Drain(t.Context(), false, "v1", "v2")
+	_, err := operator.For(c.client(c.AdminKey)).Drain(t.Context(), false, "v1", "v2")
 	apitest.RequireProblem(t, err, api.CodeConflict)
 
 	c.must("verifiers", "drain", "v1")

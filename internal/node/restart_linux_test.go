@@ -49,7 +49,7 @@ func TestARollingRestartLosesNothing(t *testing.T) {
 		})
 	}
 
-	admin := lab.As(lab.AdminKey)
+	admin := lab.Admin()
 	for _, node := range lab.Nodes() {
 		require.NoError(t, lab.Await(t.Context(), func(ctx context.Context) error {
 			// Some verifiers cost Colorado its anchor or part of its share whenever they stop. They are restarted all the same.

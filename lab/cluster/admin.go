@@ -13,6 +13,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/cli/install"
 	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
@@ -33,8 +34,11 @@ func (c *Cluster) SetUp(ctx context.Context, in *Installation, tenants, regions 
 	}
 	defer admin.Close()
 	var steps errgroup.Group
-	steps.Go(func() (err error) { keys, err = addTenants(ctx, admin, tenants); return err })
-	steps.Go(func() (err error) { tokens, err = invite(ctx, admin, c.config.Layout, listings); return err })
+	steps.Go(func() (err error) { keys, err = addTenants(ctx, operator.For(admin), tenants); return err })
+	steps.Go(func() (err error) {
+		tokens, err = invite(ctx, operator.For(admin), c.config.Layout, listings)
+		return err
+	})
 	for _, id := range regions {
 		steps.Go(func() error { return addRegion(ctx, admin, id) })
 	}
@@ -42,7 +46,7 @@ func (c *Cluster) SetUp(ctx context.Context, in *Installation, tenants, regions 
 	return keys, tokens, err
 }
 
-func addTenants(ctx context.Context, admin *client.Client, tenants []string) (map[string]string, error) {
+func addTenants(ctx context.Context, admin *operator.Client, tenants []string) (map[string]string, error) {
 	keys := map[string]string{}
 	for _, tenant := range tenants {
 		if _, err := admin.PutTenant(ctx, tenant, api.TenantSettings{}); err != nil {
@@ -69,7 +73,7 @@ func addRegion(ctx context.Context, admin *client.Client, id string) error {
 	return nil
 }
 
-func invite(ctx context.Context, admin *client.Client, layout Layout, listings []Listing) (map[string]string, error) {
+func invite(ctx context.Context, admin *operator.Client, layout Layout, listings []Listing) (map[string]string, error) {
 	var mu sync.Mutex
 	tokens := map[string]string{}
 	var invitations errgroup.Group
@@ -159,5 +163,5 @@ func (in *Installation) status(ctx context.Context, urls ...string) (api.Status,
 		return api.Status{}, err
 	}
 	defer admin.Close()
-	return admin.Status(ctx)
+	return operator.For(admin).Status(ctx)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/client"
+	"regioncheck/client/operator"
 	"regioncheck/internal/geo"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/cluster/sandbox"
@@ -84,6 +85,9 @@ func (l *Lab) As(apiKey string) *client.Client {
 	l.tb.Cleanup(c.Close)
 	return c
 }
+
+// Admin returns a client that uses the admin key.
+func (l *Lab) Admin() *operator.Client { return operator.For(l.As(l.AdminKey)) }
 
 // Check plays one honest, hinted check of US-CO for sandbox.Tenant. l.Provers.One plays any other.
 func (l *Lab) Check(at geo.Point) load.Result {

@@ -55,7 +55,7 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 		_, err = asker.Submit(t.Context(), api.Submission{Token: issued.Token})
 		require.NoError(t, err)
 	}
-	admin, own, other := lab.As(lab.AdminKey), lab.As(lab.APIKeys[sandbox.Tenant]), lab.As(lab.APIKeys["other"])
+	admin, own, other := lab.Admin(), lab.As(lab.APIKeys[sandbox.Tenant]), lab.As(lab.APIKeys["other"])
 	keyWith := func(tenant string, scope api.Scope) *client.Client {
 		key, err := admin.CreateAPIKey(t.Context(), api.NewAPIKey{Tenant: tenant, Scopes: []api.Scope{scope}})
 		require.NoError(t, err)
@@ -79,7 +79,7 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 				assert.Equal(t, want[i], code, "%s with key %d", path, i)
 			}
 		}
-		_, code := call(t, admin, http.MethodPost, "/v1/console/peer-activity", struct{}{})
+		_, code := call(t, admin.Client, http.MethodPost, "/v1/console/peer-activity", struct{}{})
 		assert.Equal(t, no, code)
 		list, _ := call(t, other, http.MethodGet, "/v1/console/verdicts", nil)
 		assert.JSONEq(t, `{"verdicts":[]}`, string(list))

@@ -49,7 +49,7 @@ func TestAVerifierListedInPretoriaButInBucharest(t *testing.T) {
 	t.Run("is set aside by the survey", func(t *testing.T) {
 		config.Survey = true
 		lab := labtest.Start(t, config)
-		admin := lab.As(lab.AdminKey)
+		admin := lab.Admin()
 		require.EventuallyWithT(t, func(c *assert.CollectT) {
 			status, err := admin.Status(t.Context())
 			require.NoError(c, err)

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regioncheck/api"
+	"regioncheck/client/operator"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/lab/cluster"
 	"regioncheck/lab/run/report"
@@ -69,7 +70,7 @@ func New(ctx context.Context, in *cluster.Installation, key string) (*Tenant, er
 	for n := range smallFleets {
 		fleets.Go(func() error {
 			name := fmt.Sprint("small-", n)
-			_, err := admin.PutTenant(ctx, name, api.TenantSettings{})
+			_, err := operator.For(admin).PutTenant(ctx, name, api.TenantSettings{})
 			request := t.request(ctx, in.AdminKey, "POST", "/v1/fleet/csv", strings.NewReader("name,country,site,lat,lon\nonly,"+home+",Denver,39.7,-105\n"))
 			if request.Header.Set(api.TenantHeader, name); err == nil {
 				err = t.send(request)

@@ -1,4 +1,4 @@
-package client
+package operator
 
 import (
 	"context"
@@ -23,16 +23,6 @@ func (c *Client) Impact(ctx context.Context, nodes ...string) (api.Impact, error
 // Nodes lists the cluster's nodes. It needs an operator's key.
 func (c *Client) Nodes(ctx context.Context) ([]api.Node, error) {
 	return answer[[]api.Node](ctx, c, http.MethodGet, "/v1/nodes", nil)
-}
-
-// InService returns the verifiers that new challenges are picked from.
-func (c *Client) InService(ctx context.Context) (api.InService, error) {
-	return answer[api.InService](ctx, c, http.MethodGet, "/v1/in-service", nil)
-}
-
-// Listings returns every key and position that any verifier has had.
-func (c *Client) Listings(ctx context.Context) ([]api.ListingRecord, error) {
-	return answer[[]api.ListingRecord](ctx, c, http.MethodGet, "/v1/listings", nil)
 }
 
 // Invite returns a token with which one machine can join. It needs an admin key, as do the calls below.
