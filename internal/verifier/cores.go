@@ -7,7 +7,7 @@ import (
 
 const (
 	// crowded is the load at which one core is no longer plenty.
-	crowded = 0.25
+	crowded = 0.45
 	// keepCores is how long the others are kept after they were last wanted.
 	keepCores = 10 * time.Second
 )

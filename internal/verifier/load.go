@@ -34,6 +34,8 @@ const (
 	// after it was last needed. Fewer and fuller workers check signatures in larger batches.
 	workerLoad  = 0.7
 	keepWorkers = 2 * time.Second
+	// lastingMemory is how long it must be kept from its work before that counts as a need for threads.
+	lastingMemory = time.Second
 )
 
 // load measures how hard the verifier works, and decides which hellos it can
@@ -41,9 +43,11 @@ const (
 // refusing by the queue alone swings between flood and idleness. It rations by
 // rate instead: what the verifier has lately got through for each second worked.
 type load struct {
+	cpuTime func() time.Duration // of the process, or nil if all work is done on a core
+
 	// Since the last step.
 	stepped          time.Duration
-	worked           time.Duration
+	worked, ranUntil time.Duration
 	packets, reports int
 
 	most, workers int // that it may use, and that it needs
@@ -51,6 +55,8 @@ type load struct {
 
 	cores      float64 // at work
 	packetRate float64 // a second
+	// Time at work includes waits for a core. Threads that are added for a short one only add to the crowd.
+	running, lastingCores float64
 	// These are smoothed over the settling time.
 	longCores, reportRate float64
 	lasting               time.Duration // how long an exchange takes
@@ -82,11 +88,26 @@ func (l *load) advance(now time.Duration) {
 	smooth(&l.packetRate, float64(l.packets), memory)
 	smooth(&l.longCores, l.worked.Seconds(), l.settling())
 	smooth(&l.reportRate, float64(l.reports), l.settling())
+	smooth(&l.lastingCores, l.worked.Seconds(), lastingMemory)
+	smooth(&l.running, l.ran().Seconds(), memory)
 	l.stepped, l.worked, l.packets, l.reports = now, 0, 0, 0
-	if needed := min(1+int(l.cores/workerLoad), l.most); needed >= l.workers || now >= l.workersUntil {
+	if needed := min(1+int(l.demand()/workerLoad), l.most); needed >= l.workers || now >= l.workersUntil {
 		l.workers, l.workersUntil = needed, now+keepWorkers
 	}
 }
+
+// ran returns the process's time on a core since the last step.
+func (l *load) ran() time.Duration {
+	if l.cpuTime == nil {
+		return l.worked
+	}
+	since := l.ranUntil
+	l.ranUntil = l.cpuTime()
+	return l.ranUntil - since
+}
+
+// demand returns how many cores it has work for.
+func (l *load) demand() float64 { return min(l.cores, max(l.running, l.lastingCores)) }
 
 // busy returns the share of its capacity that is in use.
 func (l *load) busy() float64 { return l.cores / float64(l.most) }

@@ -2,8 +2,8 @@ package verifier
 
 import "time"
 
-// worked counts time spent on so many packets. It returns how many cores are at
-// work, and how many workers are needed.
+// worked counts time spent on so many packets. It returns how many cores it has
+// work for, and how many workers are needed.
 func (e *engine) worked(d time.Duration, packets int) (cores float64, workers int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -13,7 +13,7 @@ func (e *engine) worked(d time.Duration, packets int) (cores float64, workers in
 		e.look(0) // that was a stall and no work, and reports may just have left late
 	}
 	e.load.packets += packets
-	return e.load.cores, e.load.workers
+	return e.load.demand(), e.load.workers
 }
 
 // rest returns how long a worker should pause after a turn of that length, or 0

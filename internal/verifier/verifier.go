@@ -52,7 +52,7 @@ type Verifier struct {
 	cfg      Config
 	engine   *engine
 	cores    cores
-	ticker   *time.Timer
+	alarm    *stamp.Alarm // for the engine's ticks
 	port     *stamp.Port
 	browsers *browsers // or nil
 }
@@ -72,14 +72,18 @@ func New(cfg Config) (*Verifier, error) {
 	if cfg.OwnsProcess {
 		v.cores.set = runtime.GOMAXPROCS
 	}
-	if err := v.listen(); err != nil {
+	var err error
+	if v.alarm, err = stamp.NewAlarm(); err != nil {
 		return nil, err
+	}
+	if err := v.listen(); err != nil {
+		return nil, errors.Join(err, v.alarm.Close())
 	}
 	if ip := v.port.Addr.Addr(); !cfg.SourceIP.IsValid() && !ip.IsUnspecified() {
 		v.cfg.SourceIP = ip
 	}
-	v.ticker = time.AfterFunc(never, func() { v.engine.tick() })
-	v.engine = newEngine(cfg.Name, sig.NewSigner(cfg.Key), cfg.Slowdown, min(v.cores.most, mostWorkers), stamp.SystemClock(), func(after time.Duration) { v.ticker.Reset(after) })
+	v.engine = newEngine(cfg.Name, sig.NewSigner(cfg.Key), cfg.Slowdown, min(v.cores.most, mostWorkers), stamp.SystemClock(), v.alarm.Set)
+	v.engine.load.cpuTime = stamp.CPUTime
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(prometheus.CollectorFunc(v.engine.collect))
 	}
@@ -133,8 +137,9 @@ func (v *Verifier) Run(ctx context.Context) error {
 		case <-serving.Done():
 		}
 		stop()
-		return v.port.First.Close()
+		return errors.Join(v.port.First.Close(), v.alarm.Close())
 	})
+	go v.alarm.Run(v.engine.tick)
 	g.Go(v.serveUDP)
 	if v.browsers != nil {
 		g.Go(func() error { return v.browsers.serve(serving) })

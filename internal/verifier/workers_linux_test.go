@@ -31,6 +31,20 @@ func TestARepeatOnAnotherWorkerCannotOvertakeItsProbe(t *testing.T) {
 	assert.Len(t, take().packets, 1)
 }
 
+func TestOnlyALastingWaitForACoreAddsWorkers(t *testing.T) {
+	var now time.Duration
+	l := load{most: 4, workers: 1, cpuTime: func() time.Duration { return now / 10 }}
+	after := func(span time.Duration) int {
+		for end := now + span; now < end; {
+			now, l.worked = now+step, step
+			l.advance(now)
+		}
+		return l.workers
+	}
+	assert.Equal(t, 1, after(200*ms))
+	assert.Equal(t, 2, after(2*lastingMemory))
+}
+
 func TestWorkersFollowTheLoad(t *testing.T) {
 	l, now := load{most: 4, workers: 1}, time.Duration(0)
 	after := func(span time.Duration, cores float64) int {
