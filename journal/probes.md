@@ -71,10 +71,21 @@ judge. A proof's tolerance is its weakest threat's: up to 1 is fibre, and 2 is a
 Eight from 0.1 to 1 was chosen. "Marginal" turned out to be four checks in ten: the picker does not know the prover's
 access delay, which spans far more than the jitter does.
 
-## Left on the table
+## Only near the round trip that is needed
 
-- On `backbone` the extra probes mostly go to the wrong checks. Asking up to 2.5 would gain about a point of all checks
-  there, and nothing on fibre, for three more probes a check.
-- With no hint nobody is asked. Six everywhere gained 2.1 points of those checks in the model, for 20 more probes.
-- A pass could name the round trip that the proof needs, so that a verifier goes on only when it is just above that. This
-  would suit any map and spare most of the probes. It was not tried.
+The picker cannot know a prover's access delay, but the verifier sees it after two probes. So the pass now names the round trip that
+the proof needs, in three bytes taken from its deadline, and the verifier decides. A throwaway model drew every probe's jitter for
+8,000 bettors, weighed as in the kick-off, on the planned fleet, with the real picker and judge under the default rule.
+
+| Rule | `fibre`, % of all | Probes | Checks with over four at one verifier | With no hint, one look | `backbone` |
+|---|---|---|---|---|---|
+| Two or three | 66.0 | 12.5 | 0 | 53.9 | 22.3 |
+| Always eight, within the budget | 70.8 | 34.3 | 99% | 57.6 | 25.4 |
+| Eight where the picker expects a marginal proof | 70.8 | 18.6 | 39% | 53.9 | 23.0 |
+| From the needed round trip to 20 µs over | 69.6 | 13.2 | 9% | 56.5 | 23.8 |
+| From 20 µs under to 40 over | 70.6 | 14.4 | 18% | 56.7 | 24.4 |
+| From 40 under to 40 over | 70.7 | 15.0 | 22% | 56.7 | 24.6 |
+| From 40 under to 80 over | 70.8 | 16.2 | 28% | 56.8 | 24.7 |
+
+30 under to 40 over was chosen. The margin below is needed because the threats are only samples of the border. Counting
+a disc that nearly holds a threat gained 0.05 points, and was left out.

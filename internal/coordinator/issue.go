@@ -184,7 +184,7 @@ func (c *Coordinator) present(issued challenge.Challenge, plan *plan, choices []
 		v := plan.candidates[choice.Index]
 		targets[i] = api.Target{
 			ID: v.Listing.Verifier, UDP: v.udp, WebSocket: v.webSocket,
-			Pass:         choice.lease.Pass(issued.ID, issued.SubjectKey, priority, choice.Probes, api.ChallengeLife),
+			Pass:         choice.lease.Pass(issued.ID, issued.SubjectKey, priority, choice.Needed, api.ChallengeLife),
 			ExpectMicros: plan.expect(choice.Index, (*geo.Point)(issued.Hint)).Microseconds(),
 			BoundMicros:  plan.bound(choice.Index).Microseconds(),
 		}

@@ -19,8 +19,8 @@ const (
 	// agreement is how close two round trips must be to spare the third probe. It
 	// is the most that this can add to a bound: 6 km.
 	agreement = 60 * time.Microsecond
-	// probeBudget is how long an exchange may grow by the probes that its pass asks
-	// for. It is what the usual three take from 700 km.
+	// probeBudget is how long an exchange may grow by the probes for a marginal
+	// proof. It is what the usual three take from 700 km.
 	probeBudget = 20 * time.Millisecond
 	// The limits bound memory. A hello beyond them is told busy. The second
 	// allows for 60,000 exchanges a second.

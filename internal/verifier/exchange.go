@@ -76,11 +76,11 @@ func (x *exchange) draw(now time.Duration) {
 }
 
 // enough reports whether to stop probing. A third round trip can lower the
-// second fastest only as far as the faster of the first two. The further probes
-// that a pass asks for are made while they should end within the budget.
+// second fastest only as far as the faster of the first two. Further probes
+// are made while they should end within the budget.
 func (x *exchange) enough(agreement, budget time.Duration) bool {
-	if asked := x.answered < int(x.pass.Probes); asked || x.answered < int(x.wanted) {
-		if !asked {
+	if marginal := x.marginal(agreement); marginal || x.answered < int(x.wanted) {
+		if !marginal {
 			budget /= wantedShare
 		}
 		spent := x.probes[x.answered-1].arrived - x.began
@@ -89,6 +89,20 @@ func (x *exchange) enough(agreement, budget time.Duration) bool {
 		}
 	}
 	return x.answered >= wire.UsualProbes || x.answered == 2 && (x.probes[0].trip()-x.probes[1].trip()).Abs() <= agreement
+}
+
+// marginal reports whether more probes may decide a verdict: the bound is not yet well under the round trip that the
+// pass needs, and the fastest answer is not far over it.
+func (x *exchange) marginal(agreement time.Duration) bool {
+	if x.pass.Needed == 0 || x.answered >= wire.MaxProbes {
+		return false
+	}
+	fastest, second := never, never
+	for i := range x.answered {
+		trip := x.probes[i].trip()
+		fastest, second = min(fastest, trip), min(second, max(fastest, trip))
+	}
+	return second > x.pass.Needed-agreement/2 && fastest < x.pass.Needed+agreement*2/3
 }
 
 // outstanding returns the probe that waits for its answer.

@@ -12,19 +12,20 @@ import (
 
 func TestAPassBuysItsProbesWithinTheBudget(t *testing.T) {
 	for _, c := range []struct {
-		asked uint8
-		rtt   time.Duration
-		want  int
+		needed, rtt time.Duration
+		want        int
 	}{
-		{wire.MaxProbes, ms, wire.MaxProbes},
-		{200, ms, wire.MaxProbes},
-		{5, ms, 5},
-		{1, ms, 2},
-		{wire.MaxProbes, probeBudget * 2 / 11, 5},
-		{wire.MaxProbes, probeBudget, 2},
+		{ms, ms, wire.MaxProbes},
+		{ms + agreement/4, ms, wire.MaxProbes},
+		{ms - agreement/4, ms, wire.MaxProbes},
+		{ms + agreement, ms, 2},
+		{ms - agreement, ms, 2},
+		{0, ms, 2},
+		{probeBudget * 2 / 11, probeBudget * 2 / 11, 5},
+		{probeBudget, probeBudget, 2},
 	} {
 		p := newRig(t).client(c.rtt)
-		p.pass.Probes, p.coldStart = c.asked, 0
+		p.pass.Needed, p.coldStart = c.needed, 0
 		requireMeasured(t, c.rtt, p.measure())
 		assert.Len(t, p.got, c.want+1, "%+v", c)
 		nonces := map[wire.Nonce]bool{}
@@ -41,7 +42,7 @@ func TestTheBoundOfManyProbesIsTheSecondFastestValidAnswer(t *testing.T) {
 	for shift := range uint8(wire.MaxProbes) {
 		for forged, want := range []time.Duration{2 * apart, 2 * apart, apart} {
 			p := newRig(t).client(0)
-			p.pass.Probes = wire.MaxProbes
+			p.pass.Needed, p.rig.engine.agreement = ms, 2*ms // so that every round trip is near enough
 			p.onProbe = func(probe wire.Packet) {
 				rank := int((probe.Number + shift) % wire.MaxProbes)
 				if p.signer = subject; rank == forged {
@@ -59,7 +60,7 @@ func TestClocksThatStandAtAnyInstantShortenNoReportOfManyProbes(t *testing.T) {
 	for instant, steps := 1, 1; steps >= instant-1; instant++ {
 		r := newRig(t)
 		p := r.client(rtt)
-		p.pass.Probes, steps = wire.MaxProbes, 0
+		p.pass.Needed, steps = rtt, 0
 		r.Between = func() {
 			if steps++; steps == instant {
 				r.Freeze(15 * ms)

@@ -1,51 +1,47 @@
 package pick
 
-import "regioncheck/internal/protocol/wire"
+import (
+	"math"
+	"time"
 
-// More probes take jitter off a round trip: about 2 km of a disc's radius on fibre. That decides
-// a verdict only if the proof is marginal, and only at the verifiers that hold its weakest points.
-const (
-	// A proof is marginal if its weakest threat is held with a worth from 0 up to this.
-	comfortable = 90
-	// A disc within so many points of that worth may turn out to be the one that decides.
-	nearlyWeakest = 20
-	// A verifier this busy has better uses for its time.
-	tooBusyToLinger = 0.5
+	"regioncheck/internal/geo/judge"
 )
+
+// tooBusyToLinger is the load at which a verifier has better uses for its time than more probes.
+const tooBusyToLinger = 0.5
 
 // Choice is a picked verifier.
 type Choice struct {
 	Index int // in the fleet
-	// Probes is how many to ask of it, or 0 to leave that to the verifier.
-	Probes uint8
+	// Needed is about the longest round trip at which its disc does its part in a proof, or 0 if it has none. More probes
+	// take about 2 km of jitter off a disc on fibre, so the verifier makes them if it measures something close to this.
+	Needed time.Duration
 }
 
 func (d *draft) choices() []Choice {
-	var proof float32 = -1 // with no hint
-	if t := d.weakest(func(_ int, h *hold) risk { return h.second.risk() }); t >= 0 {
-		proof = d.holds[t].second.risk().worth()
-	}
 	choices := make([]Choice, len(d.chosen))
 	for i := range d.chosen {
-		p := &d.chosen[i]
-		choices[i].Index = p.index
-		if proof >= 0 && proof <= comfortable && d.decides(i, proof) {
-			if busy, _ := d.load(p.index); busy < tooBusyToLinger {
-				choices[i].Probes = wire.MaxProbes
+		choices[i].Index = d.chosen[i].index
+		if km := d.widestKm(i); km > 0 && km < math.MaxFloat32 {
+			if busy, _ := d.load(choices[i].Index); busy < tooBusyToLinger {
+				choices[i].Needed = time.Duration(float64(km) / judge.RadiusKm(time.Second, d.speed, 0) * float64(time.Second))
 			}
 		}
 	}
 	return choices
 }
 
-// decides reports whether a proof of this worth may hang on a little of the radius of the disc at a place in the set.
-func (d *draft) decides(place int, proof float32) bool {
-	for _, h := range d.holds {
-		for _, disc := range []held{h.first, h.second} {
-			if disc.by() == place && disc.risk().worth() < proof+nearlyWeakest {
-				return true
-			}
+// widestKm is how far the prover can seem to be from a member of the set before its disc reaches a threat that it
+// holds. With no hint, only the anchor is known.
+func (d *draft) widestKm(place int) float32 {
+	v, km := d.chosen[place].member, float32(math.MaxFloat32)
+	if len(d.threats) == 0 {
+		return v.depthKm - v.errorKm
+	}
+	for t, h := range d.holds {
+		if h.first.by() == place || h.second.by() == place {
+			km = min(km, d.threats[t].slack(v, v.errorKm))
 		}
 	}
-	return false
+	return km
 }

@@ -1,44 +1,41 @@
 package pick_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
-	"regioncheck/internal/protocol/wire"
 )
 
-func TestOnlyTheVerifierThatHoldsAMarginalProofIsAskedForMoreProbes(t *testing.T) {
+func TestAChoiceSaysHowWideItsDiscMayBe(t *testing.T) {
 	centre := geo.Point{Lat: 40, Lon: -100}
-	// The one at the centre is best placed to rule out the northern border.
+	r := box(t, centre, 2)
 	fleet := append(ring(centre, 0, 90, 200, 270), pick.Verifier{Metro: "middle", Position: centre, ErrorKm: 1})
-	picker := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed)
-	inside := func(km float64) *geo.Point { return new(geo.Destination(geo.Point{Lat: 42, Lon: -100}, 180, km)) }
+	const middle = 4
+	_, depthKm := r.NearestBorder(centre)
+	north := geo.Point{Lat: 42, Lon: -100}
 	for name, c := range map[string]struct {
-		hint *geo.Point
-		busy float64
-		want []pick.Choice
+		hint   *geo.Point
+		policy api.Policy
+		busy   float64
+		wantKm float64 // with its position error
 	}{
-		"marginal":    {hint: inside(30), want: []pick.Choice{{Index: 4, Probes: wire.MaxProbes}}},
-		"busy":        {hint: inside(30), busy: 0.6},
-		"hopeless":    {hint: inside(2)},
-		"comfortable": {hint: inside(150)},
-		"no hint":     {},
+		"the anchor":               {hint: &centre, wantKm: depthKm},
+		"the anchor, with no hint": {wantKm: depthKm},
+		"against one border":       {hint: new(geo.Destination(north, 180, 30)), policy: waived, wantKm: geo.DistanceKm(centre, north)},
+		"busy":                     {hint: &centre, busy: 0.6, wantKm: 1},
 	} {
-		choices, err := picker.Choose(c.hint, waived, func(int) (float64, bool) { return c.busy, true })
-		require.NoError(t, err)
-		var asked []pick.Choice
-		for _, choice := range choices {
-			if choice.Probes > 0 {
-				asked = append(asked, choice)
-			}
+		for _, speed := range []float64{judge.DefaultSpeed, judge.DefaultSpeed / 10} {
+			choices, err := pick.New(r, fleet, speed).Choose(c.hint, c.policy, func(int) (float64, bool) { return c.busy, true })
+			require.NoError(t, err)
+			needed := choices[slices.IndexFunc(choices, func(c pick.Choice) bool { return c.Index == middle })].Needed
+			assert.InDelta(t, c.wantKm, judge.RadiusKm(needed, speed, 1), 1, name)
 		}
-		assert.Len(t, choices, len(fleet), name)
-		assert.Subset(t, asked, c.want, name)
-		assert.LessOrEqual(t, len(asked), 2*len(c.want), "%s: at most one besides, for a flank", name)
 	}
 }

@@ -36,7 +36,7 @@ func isLookup(route string) bool { return strings.HasSuffix(route, lookupSuffix)
 type subject struct {
 	name  string
 	entry *catalog.Verifier
-	pass  func(id wire.ChallengeID, key sig.PublicKey, priority bool, probes uint8, life time.Duration) []byte
+	pass  func(id wire.ChallengeID, key sig.PublicKey, priority bool, needed, life time.Duration) []byte
 }
 
 // A tester is the prover that a coordinator plays.

@@ -103,14 +103,14 @@ func (m *Member) Lease() (Lease, bool) {
 
 // Pass makes a pass that is good for at most life. The beat's time in transit
 // is not known, and can only shorten it.
-func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priority bool, probes uint8, life time.Duration) []byte {
+func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priority bool, needed, life time.Duration) []byte {
 	return l.Issuer.Issue(wire.Pass{
 		Challenge:  challenge,
 		SubjectKey: subjectKey,
 		Run:        l.Run,
 		Deadline:   l.Clock + l.age + life,
 		Priority:   priority,
-		Probes:     probes,
+		Needed:     needed,
 	})
 }
 

@@ -312,11 +312,11 @@ func TestAPassEndsOnTheVerifiersOwnClock(t *testing.T) {
 	f := r.fleet[0]
 	r.run(2 * tick)
 	hello := wire.Packet{Challenge: wire.ChallengeID{1}, SubjectKey: sig.PublicKey{2}}
-	hello.Pass = r.lease(f).Pass(hello.Challenge, hello.SubjectKey, true, 6, 30*time.Second)
+	hello.Pass = r.lease(f).Pass(hello.Challenge, hello.SubjectKey, true, 6*time.Millisecond, 30*time.Second)
 	pass, ok := wire.NewPassIssuer(f.status.PassKey).Open(&hello, f.status.Run)
 	require.True(t, ok)
 	require.True(t, pass.Priority)
-	require.EqualValues(t, 6, pass.Probes)
+	require.Equal(t, 6*time.Millisecond, pass.Needed)
 	require.Equal(t, r.clock-f.born+30*time.Second, pass.Deadline)
 }
 

@@ -13,8 +13,8 @@ import (
 // Version is the first byte of every packet and report.
 const Version = 1
 
-// An exchange has up to UsualProbes nonces, or up to MaxProbes if its pass asks
-// for more, or up to MaxWanted if its hello does. They are numbered from 1.
+// An exchange has up to UsualProbes nonces, or up to MaxProbes if its round trip is
+// near the one that its pass needs, or up to MaxWanted if its hello does. They are numbered from 1.
 const (
 	UsualProbes = 3
 	MaxProbes   = 8

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	passTermsSize = 1 + 8 // flags, deadline
+	passTermsSize = 1 + 8 // flags, and the deadline and the needed round trip in one number
 	passTagSize   = 16
 	priorityFlag  = 1
-	probesShift   = 4 // the flags' high half is the number of probes
+	neededBits    = 24 // of microseconds, under 40 of the deadline's milliseconds
+	mostNeeded    = 1<<neededBits - 1
 
 	// PassSize is the length of an encoded pass.
 	PassSize = passTermsSize + passTagSize
@@ -31,13 +32,13 @@ type Pass struct {
 	SubjectKey sig.PublicKey
 	// Run is the verifier's current run, so that a restart voids the pass.
 	Run uint64
-	// Deadline is on the verifier's own monotonic clock.
+	// Deadline is on the verifier's own monotonic clock. It is rounded down to a millisecond.
 	Deadline time.Duration
 	// Priority marks a tenant under its fair share, which is shed last.
 	Priority bool
-	// Probes asks for that many, up to MaxProbes, as time allows. With 0 the
-	// verifier makes as few as will do.
-	Probes uint8
+	// Needed is about the longest round trip that would prove the prover's claim, or 0. Near it, the verifier makes up
+	// to MaxProbes. It is rounded down to a microsecond, and is at most 16 s.
+	Needed time.Duration
 }
 
 // PassIssuer issues and opens the passes of one key. It is safe for concurrent
@@ -63,11 +64,10 @@ func NewPassIssuer(key PassKey) *PassIssuer {
 // run but omit them, since the verifier has all three.
 func (i *PassIssuer) Issue(p Pass) []byte {
 	b := make([]byte, PassSize)
-	b[0] = min(p.Probes, MaxProbes) << probesShift
 	if p.Priority {
-		b[0] |= priorityFlag
+		b[0] = priorityFlag
 	}
-	binary.BigEndian.PutUint64(b[1:], uint64(p.Deadline))
+	binary.BigEndian.PutUint64(b[1:], uint64(max(p.Deadline.Milliseconds(), 0))<<neededBits|uint64(min(max(p.Needed.Microseconds(), 0), mostNeeded)))
 	tag := i.tag(&p, b[:passTermsSize])
 	copy(b[passTermsSize:], tag[:])
 	return b
@@ -80,13 +80,14 @@ func (i *PassIssuer) Open(hello *Packet, run uint64) (Pass, bool) {
 	if len(b) != PassSize {
 		return Pass{}, false
 	}
+	times := binary.BigEndian.Uint64(b[1:])
 	p := Pass{
 		Challenge:  hello.Challenge,
 		SubjectKey: hello.SubjectKey,
 		Run:        run,
-		Deadline:   time.Duration(binary.BigEndian.Uint64(b[1:])),
+		Deadline:   time.Duration(times>>neededBits) * time.Millisecond,
 		Priority:   b[0]&priorityFlag != 0,
-		Probes:     min(b[0]>>probesShift, MaxProbes),
+		Needed:     time.Duration(times&mostNeeded) * time.Microsecond,
 	}
 	if tag := i.tag(&p, b[:passTermsSize]); !hmac.Equal(tag[:], b[passTermsSize:]) {
 		return Pass{}, false

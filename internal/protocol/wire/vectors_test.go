@@ -38,7 +38,7 @@ var (
 	passKey   = wire.PassKey(counting(0x40, 32))
 	challenge = wire.ChallengeID(counting(0x60, 24))
 	nonce     = wire.Nonce(counting(0x80, 16))
-	pass      = wire.Pass{Challenge: challenge, SubjectKey: subject.Public(), Run: run, Deadline: 90 * time.Second, Priority: true, Probes: 8}
+	pass      = wire.Pass{Challenge: challenge, SubjectKey: subject.Public(), Run: run, Deadline: 90 * time.Second, Priority: true, Needed: 1250 * time.Microsecond}
 )
 
 // vectors returns what the code makes of the inputs in docs/protocol.md.
