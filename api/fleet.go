@@ -7,6 +7,11 @@ const (
 	MaxServers        = 50_000
 	MaxEnrolmentBytes = 16 << 20
 	MaxSiteBytes      = 128
+	MaxLabels         = 16
+	// MaxFollowUps is how many follow-ups one failed check of a server can have.
+	MaxFollowUps = 3
+	// SiteErrorKm is how far a server may be from its stated position.
+	SiteErrorKm = 25
 
 	DefaultInterval = 5 * time.Minute
 	MinInterval     = 5 * time.Second
@@ -27,6 +32,8 @@ type Placement struct {
 	IntervalSeconds int `json:"interval_seconds,omitzero"`
 	// ExpectAddress holds the addresses that verifiers may see, for a server behind a NAT with several.
 	ExpectAddress Addresses `json:"expect_address,omitzero"`
+	// Labels name the groups that it is in, such as a customer's servers. A statement covers one.
+	Labels []string `json:"labels,omitzero"`
 }
 
 // Interval is the longest time between checks.
@@ -59,6 +66,8 @@ type ServerChange struct {
 	IntervalSeconds int       `json:"interval_seconds,omitzero"`
 	ExpectAddress   Addresses `json:"expect_address,omitzero"`
 	Key             string    `json:"key,omitzero"`
+	// Labels replace its labels. An empty list removes them.
+	Labels []string `json:"labels,omitzero"`
 }
 
 // NewFleetToken asks for a join token, with which agents enrol their own keys.
@@ -102,6 +111,8 @@ type AgentAsk struct {
 	NowMs int64 `json:"now_ms"`
 	// ReplyKey is an X25519 public key, new for each ask.
 	ReplyKey Bytes `json:"reply_key"`
+	// FollowUp, if set, asks for a follow-up. It names a failed check, and then that one's follow-ups so far.
+	FollowUp []string `json:"follow_up,omitzero"`
 	// Signature is by the server's key, and covers the other fields.
 	Signature Bytes `json:"signature"`
 }

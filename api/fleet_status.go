@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // ServerState is where a server stands. It is in exactly one state.
 type ServerState string
@@ -25,16 +28,20 @@ var ServerStates = []ServerState{StateConfirmed, StateOutside, StateUnconfirmed,
 // Cause says why a server is in its state.
 type Cause string
 
-// The causes of StateUnconfirmed, of StateUnprovable and of StateSilent.
+// The causes of StateUnconfirmed, of StateUnprovable and of StateSilent. CauseNotAtSite, CauseTwoPlaces and
+// CauseSharedAddress can also come with StateConfirmed.
 const (
 	CauseNotAtSite       Cause = "not_at_site"
 	CauseTooFar          Cause = "too_far"
 	CauseSlower          Cause = "slower_than_usual"
 	CauseUnreachable     Cause = "verifiers_unreachable"
 	CauseAddressMismatch Cause = "address_mismatch"
+	CauseTwoPlaces       Cause = "two_places"
+	CauseSharedAddress   Cause = "shared_address"
 
 	CauseFitsSite   Cause = "fits_site"
 	CauseRechecking Cause = "rechecking"
+	CauseDisputed   Cause = "disputed"
 	CauseOutage     Cause = "service_outage"
 
 	CauseNew          Cause = "new"
@@ -85,9 +92,11 @@ type ServerStatus struct {
 	Server
 	State ServerState `json:"state"`
 	Cause Cause       `json:"cause,omitzero"`
-	// Flagged says that it needs attention: it is outside, unconfirmed, or silent and not new.
+	// Flagged says that it needs attention: it is outside, unconfirmed, silent and not new, or confirmed with a cause.
 	Flagged bool `json:"flagged"`
-	// Challenge names its last verdict, which was saved at CheckedAt.
+	// Address is the one that most verifiers last saw.
+	Address netip.Addr `json:"address,omitzero"`
+	// Challenge names its last verdict: that of the check saved at CheckedAt, or of a follow-up of it.
 	Challenge   string    `json:"challenge,omitzero"`
 	CheckedAt   time.Time `json:"checked_at,omitzero"`
 	ConfirmedAt time.Time `json:"confirmed_at,omitzero"`

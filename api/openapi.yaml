@@ -708,6 +708,7 @@ paths:
           content:
             application/json:
               schema: {$ref: '#/components/schemas/AgentChallenge'}
+        '404': {$ref: '#/components/responses/NotFound'}
         '410': {$ref: '#/components/responses/Expired'}
         '429': {$ref: '#/components/responses/RetryLater'}
         4XX: {$ref: '#/components/responses/Refused'}
@@ -1356,6 +1357,13 @@ components:
         name: {type: string}
         now_ms: {type: integer, format: int64, description: 'From GET /v1/agent/time, within the last minute.'}
         reply_key: {type: string, contentEncoding: base64, description: 'An X25519 public key, new for each ask.'}
+        follow_up:
+          description: >-
+            Asks for a follow-up, by verifiers near where the server seems to be. It names a failed check from the last
+            minute, and then that one's follow-ups so far. If no verifiers could help, the answer is not_found.
+          type: array
+          maxItems: 3
+          items: {$ref: '#/components/schemas/ChallengeID'}
         signature: {type: string, contentEncoding: base64, description: 'By the server''s key, over the other members.'}
     AgentChallenge:
       description: A challenge whose token only the agent can open.
@@ -1422,8 +1430,8 @@ components:
     Cause:
       description: Why a server is in its state.
       type: string
-      enum: [not_at_site, too_far, slower_than_usual, verifiers_unreachable, address_mismatch, fits_site, rechecking,
-        service_outage, new, no_key, never_checked, stopped]
+      enum: [not_at_site, too_far, slower_than_usual, verifiers_unreachable, address_mismatch, two_places, shared_address,
+        fits_site, rechecking, disputed, service_outage, new, no_key, never_checked, stopped]
     Challenge:
       description: All that a prover needs to be measured and to submit.
       type: object
@@ -1765,6 +1773,11 @@ components:
         audit_key: {$ref: '#/components/schemas/PublicKey', description: 'Endorses the signing keys, as in JWKS.'}
         keys: {type: array, items: {$ref: '#/components/schemas/Key'}}
         recovery_key: {type: string, description: 'The id of the recovery key, if the cluster has one.'}
+    Labels:
+      description: Name the groups that a server is in, such as a customer's servers. A statement covers one.
+      type: array
+      maxItems: 16
+      items: {$ref: '#/components/schemas/Name'}
     Listing:
       description: Ties a verifier's report key to its position. A new key or position is a new listing.
       type: object
@@ -1912,6 +1925,7 @@ components:
         position:
           description: 'The site''s, which must be in the region. It may be up to 25 km out.'
           $ref: '#/components/schemas/Point'
+        labels: {$ref: '#/components/schemas/Labels'}
         expect_address:
           description: 'Holds the addresses that verifiers may see, for a server behind a NAT with several.'
           $ref: '#/components/schemas/Addresses'
@@ -2065,6 +2079,7 @@ components:
         position:
           description: 'The site''s, which must be in the region. It may be up to 25 km out.'
           $ref: '#/components/schemas/Point'
+        labels: {$ref: '#/components/schemas/Labels'}
         expect_address:
           description: 'Holds the addresses that verifiers may see, for a server behind a NAT with several.'
           $ref: '#/components/schemas/Addresses'
@@ -2084,6 +2099,7 @@ components:
         region: {type: string}
         site: {type: string, maxLength: 128}
         position: {$ref: '#/components/schemas/Point'}
+        labels: {$ref: '#/components/schemas/Labels'}
         expect_address:
           description: 'Holds the addresses that verifiers may see, for a server behind a NAT with several.'
           $ref: '#/components/schemas/Addresses'
@@ -2107,6 +2123,7 @@ components:
         position:
           description: 'The site''s, which must be in the region. It may be up to 25 km out.'
           $ref: '#/components/schemas/Point'
+        labels: {$ref: '#/components/schemas/Labels'}
         expect_address:
           description: 'Holds the addresses that verifiers may see, for a server behind a NAT with several.'
           $ref: '#/components/schemas/Addresses'
@@ -2152,6 +2169,7 @@ components:
         position:
           description: 'The site''s, which must be in the region. It may be up to 25 km out.'
           $ref: '#/components/schemas/Point'
+        labels: {$ref: '#/components/schemas/Labels'}
         expect_address:
           description: 'Holds the addresses that verifiers may see, for a server behind a NAT with several.'
           $ref: '#/components/schemas/Addresses'
@@ -2166,8 +2184,9 @@ components:
         state: {$ref: '#/components/schemas/ServerState'}
         cause: {$ref: '#/components/schemas/Cause'}
         flagged:
-          description: 'Says that it needs attention: it is outside, unconfirmed, or silent and not new.'
+          description: 'Says that it needs attention: it is outside, unconfirmed, silent and not new, or confirmed with a cause.'
           type: boolean
+        address: {type: string, description: The one that most verifiers last saw.}
         challenge:
           description: 'Names its last verdict, which was saved at checked_at.'
           $ref: '#/components/schemas/ChallengeID'

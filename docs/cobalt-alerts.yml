@@ -11,7 +11,17 @@ groups:
         expr: regioncheck_fleet_server_flagged{cause="not_at_site"} == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.server }} is proven not to be at {{ $labels.site }}, and is not confirmed in {{ $labels.region }}."
+          summary: "{{ $labels.server }} is proven not to be at {{ $labels.site }}."
+      - alert: KeyInTwoPlaces
+        expr: regioncheck_fleet_server_flagged{cause="two_places"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The key of {{ $labels.server }} answers from two places, so it has been copied."
+      - alert: SitesShareAnAddress
+        expr: count by (tenant, region, site) (regioncheck_fleet_server_flagged{cause="shared_address"}) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} servers at {{ $labels.site }} answer from the same address as servers at a distant site."
       - alert: ServersUnconfirmed
         expr: regioncheck_fleet_servers{state="unconfirmed"} > 0
         for: 15m

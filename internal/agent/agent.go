@@ -101,7 +101,7 @@ func (a *Agent) pause(backoff time.Duration, err error) (next, wait time.Duratio
 	return next, wait
 }
 
-// Check makes one check, after joining if it must and can.
+// Check makes one check, after joining if it must and can, and follows it up if it fails.
 func (a *Agent) Check(ctx context.Context) (*api.Verdict, error) {
 	// Left open, a fleet's idle connections would be most of a coordinator's memory.
 	defer a.Service.Close()
@@ -118,6 +118,37 @@ func (a *Agent) Check(ctx context.Context) (*api.Verdict, error) {
 		return nil, err
 	}
 	a.JoinToken, a.interval = "", interval
+	verdict, err := a.answer(ctx, challenge)
+	if err != nil || verdict.Outcome != api.Inconclusive {
+		return verdict, err
+	}
+	return a.followUp(ctx, verdict), nil
+}
+
+// followUp lets other verifiers time the key, for as long as the service thinks that they may place it. It returns the
+// verdict of the failed check, unless a follow-up gives REJECTED.
+func (a *Agent) followUp(ctx context.Context, failed *api.Verdict) *api.Verdict {
+	for chain := []string{failed.Challenge}; len(chain) <= api.MaxFollowUps; {
+		var verdict *api.Verdict
+		challenge, _, err := a.ask(ctx, chain...)
+		if err == nil {
+			verdict, err = a.answer(ctx, challenge)
+		}
+		if err != nil {
+			if problem, ok := errors.AsType[*api.Problem](err); ctx.Err() == nil && (!ok || problem.Code != api.CodeNotFound) {
+				a.Log.Warn("no follow-up", "error", err)
+			}
+			break
+		}
+		if verdict.Outcome == api.Rejected {
+			return verdict
+		}
+		chain = append(chain, verdict.Challenge)
+	}
+	return failed
+}
+
+func (a *Agent) answer(ctx context.Context, challenge *api.Challenge) (*api.Verdict, error) {
 	reports, err := a.Measure(ctx, challenge)
 	if err != nil {
 		return nil, err

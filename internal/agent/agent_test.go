@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -28,6 +30,9 @@ type service struct {
 	enrolled     bool
 	calls, joins int
 	checks       []time.Time
+	// followUps are the outcomes of those that the service offers, and chains what each was asked with.
+	followUps []api.Outcome
+	chains    [][]string
 }
 
 func (s *service) JoinFleet(context.Context, api.FleetJoin) (api.Server, error) {
@@ -51,29 +56,40 @@ func (s *service) AgentChallenge(_ context.Context, ask api.AgentAsk) (api.Agent
 	if !s.enrolled {
 		return api.AgentChallenge{}, api.Refuse(api.CodeUnauthorized, "unknown")
 	}
-	sealed, err := box.SealAnonymous(nil, []byte("token"), (*[32]byte)(ask.ReplyKey), rand.Reader)
+	if len(ask.FollowUp) > len(s.followUps) {
+		return api.AgentChallenge{}, api.Refuse(api.CodeNotFound, "none")
+	}
+	s.chains = append(s.chains, ask.FollowUp)
+	sealed, err := box.SealAnonymous(nil, []byte{byte(len(ask.FollowUp))}, (*[32]byte)(ask.ReplyKey), rand.Reader)
 	return api.AgentChallenge{SealedToken: sealed, IntervalSeconds: int(interval.Seconds())}, err
 }
 
-func (s *service) Submit(context.Context, api.Submission) (*api.Verdict, error) {
+func (s *service) Submit(_ context.Context, submission api.Submission) (*api.Verdict, error) {
 	s.Lock()
 	defer s.Unlock()
-	s.checks = append(s.checks, time.Now())
-	return &api.Verdict{Finding: api.Finding{Outcome: s.outcome}}, nil
+	step := submission.Token[0]
+	if step == 0 {
+		s.checks = append(s.checks, time.Now())
+	}
+	return &api.Verdict{Finding: api.Finding{Challenge: fmt.Sprint(step), Outcome: append([]api.Outcome{s.outcome}, s.followUps...)[step]}}, nil
 }
 
 func (*service) Close() {}
+
+func newAgent(t *testing.T, s *service) *Agent {
+	t.Helper()
+	return &Agent{
+		Service: s, Key: recordtest.NewSigner(t), JoinToken: "secret", Log: slog.New(slog.DiscardHandler),
+		Measure: func(context.Context, *api.Challenge) ([][]byte, error) { return nil, nil },
+	}
+}
 
 // run runs an agent on a fake clock. pass lets time go by, and returns the checks made in it.
 func run(t *testing.T, test func(t require.TestingT, s *service, pass func(time.Duration) []time.Time)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		s := &service{outcome: api.Confirmed}
-		a := &Agent{
-			Service: s, Key: recordtest.NewSigner(t), JoinToken: "secret", Log: slog.New(slog.DiscardHandler),
-			Measure: func(context.Context, *api.Challenge) ([][]byte, error) { return nil, nil },
-		}
-		go a.Run(t.Context())
+		go newAgent(t, s).Run(t.Context())
 		synctest.Wait()
 		s.Lock()
 		defer s.Unlock()
@@ -108,6 +124,25 @@ func TestItRechecksSoonButNotForEver(t *testing.T) {
 		assert.LessOrEqual(t, checks[1].Sub(checks[0]), interval/10)
 		assert.LessOrEqual(t, len(checks), 14)
 	})
+}
+
+func TestItFollowsUpAFailedCheck(t *testing.T) {
+	for _, c := range []struct {
+		first     api.Outcome
+		followUps []api.Outcome
+		chain     []string
+		want      api.Outcome
+	}{
+		{api.Confirmed, []api.Outcome{api.Rejected}, nil, api.Confirmed},
+		{api.Inconclusive, []api.Outcome{api.Inconclusive, api.Rejected, api.Rejected}, []string{"0", "1"}, api.Rejected},
+		{api.Inconclusive, slices.Repeat([]api.Outcome{api.Confirmed}, 9), []string{"0", "1", "2"}, api.Inconclusive},
+	} {
+		s := &service{enrolled: true, outcome: c.first, followUps: c.followUps}
+		verdict, err := newAgent(t, s).Check(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, c.want, verdict.Outcome)
+		assert.Equal(t, c.chain, s.chains[len(s.chains)-1])
+	}
 }
 
 func TestItRidesOutAnOutageCalmly(t *testing.T) {

@@ -18,11 +18,15 @@ const askPurpose = "regioncheck agent ask v1\x00"
 // Signed returns what an ask's signature covers.
 func Signed(ask *api.AgentAsk) []byte {
 	b := codec.AppendBytes(codec.AppendBytes([]byte(askPurpose), ask.Tenant), ask.Name)
-	return append(binary.BigEndian.AppendUint64(b, uint64(ask.NowMs)), ask.ReplyKey...)
+	b = append(binary.BigEndian.AppendUint64(b, uint64(ask.NowMs)), ask.ReplyKey...)
+	for _, id := range ask.FollowUp {
+		b = codec.AppendBytes(b, id)
+	}
+	return b
 }
 
 // ask returns a challenge with its token opened, and the interval that the tenant has set.
-func (a *Agent) ask(ctx context.Context) (*api.Challenge, time.Duration, error) {
+func (a *Agent) ask(ctx context.Context, followUp ...string) (*api.Challenge, time.Duration, error) {
 	now, err := a.Service.ServiceTime(ctx)
 	if err != nil {
 		return nil, 0, err
@@ -31,7 +35,7 @@ func (a *Agent) ask(ctx context.Context) (*api.Challenge, time.Duration, error) 
 	if err != nil {
 		return nil, 0, err
 	}
-	ask := api.AgentAsk{Tenant: a.Tenant, Name: a.Name, NowMs: now.NowMs, ReplyKey: public[:]}
+	ask := api.AgentAsk{Tenant: a.Tenant, Name: a.Name, NowMs: now.NowMs, ReplyKey: public[:], FollowUp: followUp}
 	signature := a.Key.Sign(Signed(&ask))
 	ask.Signature = signature[:]
 	answer, err := a.Service.AgentChallenge(ctx, ask)

@@ -62,10 +62,10 @@ empty, the server keeps the key that it has, or joins with a token. With - the f
 
 // placementFlags are what a tenant says of a server.
 type placementFlags struct {
-	region, site string
-	position     pointFlag
-	interval     time.Duration
-	addresses    []string
+	region, site      string
+	position          pointFlag
+	interval          time.Duration
+	addresses, labels []string
 }
 
 func (p *placementFlags) add(command *cobra.Command) {
@@ -75,6 +75,7 @@ func (p *placementFlags) add(command *cobra.Command) {
 	flags.Var(&p.position, "position", "where the site is, to within 25 km")
 	flags.DurationVar(&p.interval, "interval", 0, "the longest time between checks, from 5s to 24h")
 	flags.StringSliceVar(&p.addresses, "expect-address", nil, "the addresses or prefixes that verifiers may see, for a server behind a NAT with several")
+	flags.StringSliceVar(&p.labels, "labels", nil, "the groups that it is in, such as a customer's servers; '' for none")
 }
 
 // wholeSeconds rounds away from zero, which would mean that none was given.
@@ -87,7 +88,7 @@ func (a *app) fleetChangeCommand() *cobra.Command {
 	var key string
 	command := &cobra.Command{
 		Use:   "change NAME",
-		Short: "Change a server's country, site, position, interval, addresses or key",
+		Short: "Change a server's country, site, position, interval, addresses, labels or key",
 		Long:  "Change a server. With a new country, position or key, its earlier verdicts no longer count for its state.",
 		Example: `  regioncheck fleet change fra-web-17 --interval 1m
   regioncheck fleet change fra-web-17 --country FR --site Paris --position 48.85,2.35`,
@@ -95,7 +96,7 @@ func (a *app) fleetChangeCommand() *cobra.Command {
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			s, err := service.ChangeServer(cmd.Context(), args[0], api.ServerChange{
 				Region: to.region, Site: to.site, Position: (*api.Point)(to.position.point), IntervalSeconds: wholeSeconds(to.interval), Key: key,
-				ExpectAddress: to.addresses,
+				ExpectAddress: to.addresses, Labels: to.labels,
 			})
 			if err != nil {
 				return err
@@ -106,7 +107,7 @@ func (a *app) fleetChangeCommand() *cobra.Command {
 	}
 	to.add(command)
 	command.Flags().StringVar(&key, "key", "", "the server's new public key, as 'regioncheck keygen' prints it")
-	command.MarkFlagsOneRequired("country", "site", "position", "interval", "expect-address", "key")
+	command.MarkFlagsOneRequired("country", "site", "position", "interval", "expect-address", "labels", "key")
 	return command
 }
 
@@ -145,9 +146,9 @@ and have no key. It never replaces a key.`,
 			if wanted.LifeSeconds = wholeSeconds(life); at.position.point != nil {
 				wanted.Placement = &api.Placement{
 					Region: at.region, Site: at.site, Position: api.Point(*at.position.point), IntervalSeconds: wholeSeconds(at.interval),
-					ExpectAddress: at.addresses,
+					ExpectAddress: at.addresses, Labels: at.labels,
 				}
-			} else if at.interval != 0 || at.addresses != nil {
+			} else if at.interval != 0 || at.addresses != nil || at.labels != nil {
 				return usageErrorf("--interval and --expect-address are for new servers, so they need --country, --site and --position")
 			}
 			token, err := service.CreateFleetToken(cmd.Context(), wanted)

@@ -28,6 +28,9 @@ func (a *app) fleetStatusCommand() *cobra.Command {
   unprovable   not confirmed, through no fault of the server that can be seen
   silent       no verdict for two intervals in which the service worked, or none yet
 
+A confirmed server needs attention too if it has a cause: its key answered from two places, it is away from its site, or
+it has the address of a distant one.
+
 The exit code is 3 if a server that was asked about needs attention.`,
 		Example: `  regioncheck fleet status
   regioncheck fleet status --site Frankfurt

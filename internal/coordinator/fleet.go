@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/followup"
 	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
@@ -43,9 +44,10 @@ type fleet struct {
 // plan is what a fleet has worked out for one version of a region.
 type plan struct {
 	*fleet
-	region *region.Region
-	picker *pick.Picker
-	bounds []atomic.Int64 // for each candidate, once needed
+	region   *region.Region
+	picker   *pick.Picker
+	follower func() *followup.Picker
+	bounds   []atomic.Int64 // for each candidate, once needed
 }
 
 var errUnknownListing = errors.New("the catalog does not have the listing")
@@ -131,7 +133,10 @@ func (f *fleet) newPlan(r *region.Region) *plan {
 	for i, v := range f.candidates {
 		verifiers[i] = pick.Verifier{Metro: v.Metro, Position: geo.Point(v.Position), ErrorKm: v.ErrorKm}
 	}
-	return &plan{fleet: f, region: r, picker: pick.New(r, verifiers, f.speed), bounds: make([]atomic.Int64, len(verifiers))}
+	return &plan{
+		fleet: f, region: r, picker: pick.New(r, verifiers, f.speed), bounds: make([]atomic.Int64, len(verifiers)),
+		follower: sync.OnceValue(func() *followup.Picker { return f.newFollower(r) }),
+	}
 }
 
 // bound is the longest round trip to candidate i that counts.

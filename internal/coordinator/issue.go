@@ -28,6 +28,8 @@ type admitted struct {
 	fresh  uint32 // the tenant's FreshSeconds
 	plan   *plan
 	now    ledger.Instant
+	// picked, if set, is taken in place of the verifiers around the region.
+	picked []pick.Choice
 }
 
 // Issue returns a new challenge for the tenant's ask. It stores nothing.
@@ -97,7 +99,7 @@ func (c *Coordinator) admit(ctx context.Context, tenantName string, ask *api.Ask
 	if !c.queue.Admit(tenantName) {
 		return nil, problemOf(admit.Refuse(admit.CoordinatorBusy, 0))
 	}
-	return &admitted{ask, tenantName, tenant.FreshSeconds, plan, now}, nil
+	return &admitted{ask, tenantName, tenant.FreshSeconds, plan, now, nil}, nil
 }
 
 func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
@@ -106,7 +108,12 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	if err != nil {
 		return nil, err
 	}
-	choices, err := c.pick(plan, ask)
+	var choices []choice
+	if a.picked == nil {
+		choices, err = c.pick(plan, ask)
+	} else {
+		choices, err = plan.lease(a.picked)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -166,9 +173,13 @@ func (c *Coordinator) pick(plan *plan, ask *api.Ask) ([]choice, error) {
 	if err != nil {
 		return nil, api.RetryLater(api.CodeNoCoverage, time.Second+mathrand.N(2*time.Second), err.Error())
 	}
+	return plan.lease(picked)
+}
+
+func (p *plan) lease(picked []pick.Choice) ([]choice, error) {
 	choices := make([]choice, len(picked))
 	for i, s := range picked {
-		lease, up := plan.candidates[s.Index].member.Lease()
+		lease, up := p.candidates[s.Index].member.Lease()
 		if !up {
 			return nil, web.Unavailable("a verifier went down as it was picked")
 		}

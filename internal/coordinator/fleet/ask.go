@@ -56,13 +56,7 @@ func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentC
 	if now, life := s.Ledger.NowMs(), askLife.Milliseconds(); ask.NowMs < now-life || ask.NowMs > now+life {
 		return nil, api.Refuse(api.CodeExpired, "now_ms must be the service's time, from the last %v", askLife)
 	}
-	issued, err := s.Checks.Issue(ctx, ask.Tenant, &api.Ask{
-		Region: asker.Region, Subject: asker.Name, SubjectKey: asker.Key, Hint: &asker.Position, Context: asker.context(),
-		ExpectAddress: asker.ExpectAddress,
-	})
-	if problem, ok := errors.AsType[*api.Problem](err); ok && (problem.Code == api.CodeOverloaded || problem.Code == api.CodeNoCoverage) {
-		s.refused.Store(scoped(ask.Tenant, asker.Region), true)
-	}
+	issued, err := s.issue(ctx, asker, ask)
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +64,20 @@ func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentC
 	answer.Token = ""
 	answer.SealedToken, err = box.SealAnonymous(nil, []byte(issued.Token), &replyKey, rand.Reader)
 	return answer, err
+}
+
+func (s *Service) issue(ctx context.Context, asker *server, ask *api.AgentAsk) (*api.Challenge, error) {
+	if len(ask.FollowUp) > 0 {
+		return s.followUp(ctx, asker, ask)
+	}
+	issued, err := s.Checks.Issue(ctx, ask.Tenant, &api.Ask{
+		Region: asker.Region, Subject: asker.Name, SubjectKey: asker.Key, Hint: &asker.Position, Context: asker.context(),
+		ExpectAddress: asker.ExpectAddress,
+	})
+	if problem, ok := errors.AsType[*api.Problem](err); ok && (problem.Code == api.CodeOverloaded || problem.Code == api.CodeNoCoverage) {
+		s.refused.Store(scoped(ask.Tenant, asker.Region), true)
+	}
+	return issued, err
 }
 
 // signerOf returns the server that signed the ask, or nil.

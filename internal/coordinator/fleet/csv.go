@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 var serverSheet = sheet.Layout{
 	Needed:   []string{"name server servername host hostname", "country region promised promisedcountry", "site", sheet.Lat, sheet.Lon},
-	Optional: []string{"interval intervalseconds", "key publickey", "expectaddress"},
+	Optional: []string{"interval intervalseconds", "key publickey", "expectaddress", "labels label"},
 }
 
 // parseCSV reads a list of servers as a spreadsheet saves it, and names the columns that it left unread.
@@ -27,9 +28,7 @@ func parseCSV(file []byte) (list []listed, ignored []string, err error) {
 		if server.IntervalSeconds, err = seconds(row.Cell("interval")); err != nil {
 			return err
 		}
-		if addresses := row.Cell("expectaddress"); addresses != "" {
-			server.ExpectAddress = strings.Fields(strings.NewReplacer(",", " ", ";", " ").Replace(addresses))
-		}
+		server.ExpectAddress, server.Labels = words(row.Cell("expectaddress")), words(row.Cell("labels"))
 		if list = append(list, listed{where: fmt.Sprintf("line %d", row.Line), Server: server}); len(list) > api.MaxServers {
 			return sheet.ErrStop
 		}
@@ -42,6 +41,11 @@ func parseCSV(file []byte) (list []listed, ignored []string, err error) {
 		return nil, nil, errors.New("there are no servers under the header")
 	}
 	return list, ignored, nil
+}
+
+// words splits a cell that holds a list.
+func words(cell string) []string {
+	return slices.Collect(strings.FieldsSeq(strings.NewReplacer(",", " ", ";", " ").Replace(cell)))
 }
 
 // wholeSeconds allows the decimals that a number format adds, but not what may be thousands.

@@ -96,9 +96,13 @@ func (s *Service) patchServer(r *web.Request) (any, error) {
 		if edit.ExpectAddress != nil {
 			addresses = edit.ExpectAddress
 		}
+		labels := old.Labels
+		if edit.Labels != nil {
+			labels = edit.Labels
+		}
 		_, err = c.put(api.Server{Name: old.Name, Key: edit.Key, Placement: api.Placement{
 			Region: cmp.Or(edit.Region, old.Region), Site: cmp.Or(edit.Site, old.Site), Position: *cmp.Or(edit.Position, &old.Position),
-			IntervalSeconds: cmp.Or(edit.IntervalSeconds, old.IntervalSeconds), ExpectAddress: addresses,
+			IntervalSeconds: cmp.Or(edit.IntervalSeconds, old.IntervalSeconds), ExpectAddress: addresses, Labels: labels,
 		}})
 		return c.all[old.Name].Server, err
 	})

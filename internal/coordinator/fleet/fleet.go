@@ -15,20 +15,24 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/fair"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/followup"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/wire"
 )
 
 // Ledger is the part of a ledger.Client that a fleet needs.
 type Ledger interface {
 	Head(ctx context.Context, tenant string) (ledger.Head, error)
 	Read(ctx context.Context, query ledger.Query) (ledger.Page, error)
+	Find(ctx context.Context, id wire.ChallengeID) (saved ledger.Saved, found bool, err error)
 	NowMs() int64
 }
 
 // Checks is the part of a coordinator that a fleet needs.
 type Checks interface {
 	Issue(ctx context.Context, tenant string, ask *api.Ask) (*api.Challenge, error)
+	FollowUp(ctx context.Context, tenant string, ask *api.Ask, discs []followup.Disc) (*api.Challenge, error)
 	Covers(ctx context.Context, tenant, region string, hint api.Point) bool
 	Ready() error
 }

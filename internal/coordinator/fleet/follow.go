@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -34,8 +35,8 @@ var checkpoints = catalog.NewBulk[progress]("fleetcheckpoint")
 
 // progress is the memories, by stamp, after the tenant's verdicts up to Seq.
 type progress struct {
-	Seq      uint64            `json:"seq"`
-	Memories map[string]memory `json:"memories"`
+	Seq      uint64             `json:"seq"`
+	Memories map[string]*memory `json:"memories"`
 }
 
 // follower keeps up with one tenant's verdicts. Its turn guards the rest.
@@ -96,7 +97,7 @@ func (s *Service) resume(ctx context.Context, tenant string, f *follower, head u
 	}
 	if f.checkpointSeq = saved.Seq; !sound || saved.Seq > f.Seq {
 		if f.progress = saved; f.Memories == nil {
-			f.Memories = map[string]memory{}
+			f.Memories = map[string]*memory{}
 		}
 	}
 	return nil
@@ -116,11 +117,11 @@ func (s *Service) catchUp(ctx context.Context, snapshot *catalog.Snapshot, tenan
 			return false, nil
 		}
 		if server := all[rec.Challenge.Subject]; server != nil && server.owns(rec) {
-			next, err := p.Memories[server.Stamp].with(snapshot, server, saved, rec)
-			if err != nil {
+			m := cmp.Or(p.Memories[server.Stamp], &memory{})
+			if err := m.add(snapshot, server, saved, rec); err != nil {
 				return false, err
 			}
-			p.Memories[server.Stamp] = next
+			p.Memories[server.Stamp] = m
 		}
 		p.Seq = saved.Seq
 		return saved.Seq < head, nil
@@ -188,7 +189,7 @@ func (s *Service) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, te
 	if p.Seq < f.checkpointSeq+gap {
 		return nil
 	}
-	current := map[string]memory{}
+	current := map[string]*memory{}
 	for _, server := range servers.All(snapshot, scoped(tenant, "")) {
 		if m, ok := p.Memories[server.Stamp]; ok {
 			current[server.Stamp] = m

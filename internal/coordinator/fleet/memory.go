@@ -1,124 +1,103 @@
 package fleet
 
 import (
-	"fmt"
-	"math"
+	"cmp"
+	"net/netip"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
-)
-
-const (
-	// siteErrorKm is how far a server may be from its stated position.
-	siteErrorKm = 25
-	// nearbyKm is how much farther from a site than the nearest a verifier may be, and still speak for it.
-	nearbyKm = 100
 )
 
 // memory is all that a server's state needs of its verdicts.
 type memory struct {
+	// Challenge and Seq name its last verdict, which may be a follow-up's. CheckedMs is when it last had any other.
 	Challenge   string `json:"challenge"`
+	Seq         uint64 `json:"seq,omitzero"`
 	CheckedMs   int64  `json:"checked_ms"`
 	ConfirmedMs int64  `json:"confirmed_ms,omitzero"`
 	// OutsideMs and ElsewhereMs are when it was last proven outside its region and away from its
-	// site, since it was confirmed.
-	OutsideMs   int64 `json:"outside_ms,omitzero"`
-	ElsewhereMs int64 `json:"elsewhere_ms,omitzero"`
+	// site, since it was confirmed. ConfirmedAway says that its last confirmation left the site out.
+	OutsideMs     int64 `json:"outside_ms,omitzero"`
+	ElsewhereMs   int64 `json:"elsewhere_ms,omitzero"`
+	ConfirmedAway bool  `json:"confirmed_away,omitzero"`
 	// MismatchMs is when verifiers last saw it at differing or unexpected addresses, since it was confirmed.
 	MismatchMs int64 `json:"mismatch_ms,omitzero"`
-	// Usual is the reading of its last confirmation, and Recent are its last few, the latest first.
-	Usual  reading    `json:"usual,omitzero"`
+	// Place is a recent and small circle that held its key. TwoPlacesMs is when the key last answered from two places.
+	Place       sighting `json:"place,omitzero"`
+	TwoPlacesMs int64    `json:"two_places_ms,omitzero"`
+	// Address is where most verifiers saw it, at AddressMs.
+	Address   netip.Addr `json:"address,omitzero"`
+	AddressMs int64      `json:"address_ms,omitzero"`
+	// Recent are the best readings of its last few checks, the latest first. Second is the second best of the latest,
+	// and Usual that of its last confirmation.
 	Recent [3]reading `json:"recent"`
+	Second reading    `json:"second,omitzero"`
+	Usual  reading    `json:"usual,omitzero"`
 	// Doubted counts the checks with a reading since it was confirmed, up to the length of Recent.
 	Doubted int `json:"doubted,omitzero"`
-	// Spoiled says that a verifier failed in its last check.
-	Spoiled bool `json:"spoiled,omitzero"`
+	// Spoiled says that a verifier failed in its last check, and Disputed that one alone spoke against it.
+	Spoiled  bool `json:"spoiled,omitzero"`
+	Disputed bool `json:"disputed,omitzero"`
 }
 
-// reading compares one check with the stated site, at the verifier near it that measured best.
-type reading struct {
-	AtMs int64 `json:"at_ms,omitzero"`
-	// NearKm is the verifier's distance from the site, and ExcessKm how much larger its disc was.
-	NearKm   int `json:"near_km,omitzero"`
-	ExcessKm int `json:"excess_km,omitzero"`
-	// Unreachable stands in for those when most verifiers, all of them healthy, got no answers.
-	Unreachable bool `json:"unreachable,omitzero"`
+// sighting is a verdict's signed circle, which holds a holder of the key even if one verifier lied.
+type sighting struct {
+	api.Circle
+	AtMs int64 `json:"at_ms"`
 }
 
-func (r reading) measured() bool { return r.AtMs != 0 && !r.Unreachable }
-
-// with returns the memory after one more of the server's verdicts.
-func (m memory) with(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, rec *record.Record) (memory, error) {
-	found, err := examine(snapshot, geo.Point(s.Position), rec)
+// add takes in one more of the server's verdicts.
+func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, rec *record.Record) error {
+	found, err := examine(snapshot, geo.Point(s.Position), rec, saved.TimeMs)
 	if err != nil {
-		return m, err
+		return err
 	}
-	m.Challenge, m.CheckedMs, m.Spoiled = saved.ID.String(), saved.TimeMs, found.spoiled
-	if found.telling {
-		found.AtMs = saved.TimeMs
-		copy(m.Recent[1:], m.Recent[:])
-		m.Recent[0], m.Doubted = found.reading, min(m.Doubted+1, len(m.Recent))
+	m.Challenge, m.Seq = saved.ID.String(), saved.Seq
+	if within := rec.Judgement.Within; within != nil && rec.Challenge.Format() != challenge.FirstFormat {
+		m.sight(sighting{*within, saved.TimeMs}, proofLasts*s.intervalAfterMs(m.Place.AtMs))
 	}
-	switch {
-	case rec.Judgement.Outcome == api.Confirmed:
-		m.ConfirmedMs, m.Usual, m.OutsideMs, m.ElsewhereMs, m.MismatchMs, m.Doubted = saved.TimeMs, found.reading, 0, 0, 0, 0
-	case rec.Judgement.Outcome == api.Rejected:
+	if found.split {
+		m.TwoPlacesMs = saved.TimeMs
+	}
+	if rec.Judgement.Outcome == api.Rejected {
 		m.OutsideMs = saved.TimeMs
-	case found.elsewhere:
+	} else if found.elsewhere {
 		m.ElsewhereMs = saved.TimeMs
-	case rec.Judgement.Reason == api.ReasonAddressMismatch:
+	}
+	if isFollowUp(rec) { // Its verifiers are far from the site, and it proves no data.
+		return nil
+	}
+	m.CheckedMs, m.Spoiled, m.Disputed = saved.TimeMs, found.spoiled, found.disputed
+	if found.address.IsValid() {
+		m.Address, m.AddressMs = found.address, saved.TimeMs
+	}
+	if found.best.AtMs != 0 {
+		copy(m.Recent[1:], m.Recent[:])
+		m.Recent[0], m.Second, m.Doubted = found.best, found.second, min(m.Doubted+1, len(m.Recent))
+	}
+	if found.mismatch {
 		m.MismatchMs = saved.TimeMs
 	}
-	return m, nil
+	if rec.Judgement.Outcome == api.Confirmed {
+		m.ConfirmedMs, m.ConfirmedAway, m.Usual = saved.TimeMs, found.elsewhere, cmp.Or(found.second, m.Usual)
+		m.OutsideMs, m.ElsewhereMs, m.MismatchMs, m.Doubted = 0, 0, 0, 0
+	}
+	return nil
 }
 
-// findings are what one check shows of a server's stated site.
-type findings struct {
-	reading
-	// telling says that there is a reading.
-	telling bool
-	// elsewhere says that a disc leaves the site out.
-	elsewhere bool
-	spoiled   bool
-}
-
-func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record) (f findings, err error) {
-	discs := make([]reading, 0, api.MaxVerifiers)
-	nearest, excluding := math.MaxInt32, 0
-	for i, w := range rec.Measurements {
-		switch w.Discard {
-		case "", api.DiscardTooSlow:
-		case api.DiscardMissing, api.DiscardTooFewAnswers, api.DiscardBadSignature:
-			continue
-		default:
-			f.spoiled = true
-			continue
-		}
-		id := rec.Challenge.Picks[i].Listing
-		listing, ok := catalog.Listings.Get(snapshot, id.String())
-		if !ok {
-			return f, fmt.Errorf("the catalog does not have the listing %s", id)
-		}
-		km := geo.DistanceKm(site, geo.Point(listing.Position))
-		disc := reading{NearKm: int(km), ExcessKm: int(w.RadiusKm - km)}
-		discs, nearest = append(discs, disc), min(nearest, disc.NearKm)
-		if disc.ExcessKm < -siteErrorKm {
-			excluding++
-		}
+// sight compares a new circle with the one that is kept, unless that is older than lastsMs.
+func (m *memory) sight(next sighting, lastsMs int64) {
+	ageMs, gapKm := next.AtMs-m.Place.AtMs, geo.DistanceKm(geo.Point(next.Centre), geo.Point(m.Place.Centre))
+	apart := ageMs <= lastsMs && gapKm > next.RadiusKm+m.Place.RadiusKm+2*api.SiteErrorKm
+	if apart {
+		m.TwoPlacesMs = next.AtMs
 	}
-	// No key in one place makes discs disagree, so then one verifier's word is not enough.
-	f.elsewhere = excluding > 1 || excluding == 1 && rec.Judgement.Reason != api.ReasonDiscsDisagree
-	if !f.spoiled && 2*len(discs) < len(rec.Measurements) {
-		f.telling, f.Unreachable = true, true
-		return f, nil
+	// A vague circle meets every other, so it does not soon replace a sharp one.
+	if apart || ageMs > lastsMs/2 || next.RadiusKm <= 2*m.Place.RadiusKm {
+		m.Place = next
 	}
-	for _, disc := range discs {
-		if disc.NearKm <= nearest+nearbyKm && (!f.telling || disc.ExcessKm < f.ExcessKm) {
-			f.telling, f.reading = true, disc
-		}
-	}
-	return f, nil
 }

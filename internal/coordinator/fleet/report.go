@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"regioncheck/api"
@@ -66,7 +67,9 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 			toMs, report.More = saved.TimeMs, true
 			return false, nil
 		}
-		if row := rows[rec.Challenge.Context]; row != nil && row.server.owns(rec) {
+		// A follow-up that proves nothing is no check of its own.
+		counts := !isFollowUp(rec) || rec.Judgement.Outcome == api.Rejected
+		if row := rows[strings.TrimSuffix(rec.Challenge.Context, followUpSuffix)]; counts && row != nil && row.server.owns(rec) {
 			row.count(saved.TimeMs, rec.Judgement.Outcome)
 		}
 		lastMs = saved.TimeMs

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"log/slog"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/coordinator/followup"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/ledger"
@@ -23,6 +25,7 @@ import (
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/internal/protocol/wire"
 )
 
 const (
@@ -49,6 +52,9 @@ type rig struct {
 	saved     []ledger.Saved
 	reads     int
 	refusal   error
+	// followedUp and discs are what the last follow-up was asked with.
+	followedUp *api.Ask
+	discs      []followup.Disc
 }
 
 func newRig(tb testing.TB) *rig {
@@ -118,6 +124,20 @@ func (r *rig) Issue(_ context.Context, _ string, ask *api.Ask) (*api.Challenge, 
 	return &api.Challenge{Token: "the token", SubjectKey: ask.SubjectKey}, r.refusal
 }
 
+func (r *rig) Find(_ context.Context, id wire.ChallengeID) (ledger.Saved, bool, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.IndexFunc(r.saved, func(s ledger.Saved) bool { return s.ID == id }); i >= 0 {
+		return r.saved[i], true, nil
+	}
+	return ledger.Saved{}, false, nil
+}
+
+func (r *rig) FollowUp(ctx context.Context, tenant string, ask *api.Ask, discs []followup.Disc) (*api.Challenge, error) {
+	r.followedUp, r.discs = ask, discs
+	return r.Issue(ctx, tenant, ask)
+}
+
 func (r *rig) Covers(context.Context, string, string, api.Point) bool { return !r.uncovered }
 
 func (r *rig) Ready() error { return nil }
@@ -160,6 +180,8 @@ type attempt struct {
 	terms func(*challenge.Terms)
 	// nat has every other verifier see a second address.
 	nat bool
+	// lie changes the report of verifier i.
+	lie func(i int, report *wire.Report)
 }
 
 func (r *rig) check(name string, a attempt) api.Outcome {
@@ -180,6 +202,9 @@ func (r *rig) check(name string, a attempt) api.Outcome {
 		if a.nat && i%2 == 1 {
 			report.Addr = report.Addr.Next()
 		}
+		if a.lie != nil {
+			a.lie(i, &report)
+		}
 		c.Record.Measurements[i].Report = r.colorado.Sign(i, &c.Record.Challenge, report)
 	}
 	for i, discard := range a.lost {
@@ -195,7 +220,7 @@ func (r *rig) check(name string, a attempt) api.Outcome {
 func (r *rig) save(saved ledger.Saved) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	saved.Seq, saved.TimeMs = uint64(len(r.saved)+1), r.NowMs()
+	saved.Tenant, saved.Seq, saved.TimeMs = cobalt, uint64(len(r.saved)+1), r.NowMs()
 	r.saved = append(r.saved, saved)
 }
 

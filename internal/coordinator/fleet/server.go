@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -47,6 +48,13 @@ type server struct {
 
 func (s *server) context() string { return "fleet:" + s.Stamp }
 
+// followUpSuffix ends the context of a follow-up.
+const followUpSuffix = "/follow-up"
+
+func isFollowUp(rec *record.Record) bool {
+	return strings.HasSuffix(rec.Challenge.Context, followUpSuffix)
+}
+
 // owns reports whether a verdict counts for the server. One that its tenant asked for with a waiver
 // does not, unless it is from before the protections were the default.
 func (s *server) owns(rec *record.Record) bool {
@@ -54,7 +62,8 @@ func (s *server) owns(rec *record.Record) bool {
 	if len(terms.Policy.Waive) > 0 && terms.Format() != challenge.FirstFormat {
 		return false
 	}
-	return terms.Subject == s.Name && terms.Context == s.context() && terms.Region == s.Region && terms.SubjectKey.String() == s.Key
+	return terms.Subject == s.Name && strings.TrimSuffix(terms.Context, followUpSuffix) == s.context() &&
+		terms.Region == s.Region && terms.SubjectKey.String() == s.Key
 }
 
 // intervalAfterMs is how long the agent may wait after a check that was saved at that time.
@@ -79,6 +88,19 @@ func checkServer(tx *catalog.Tx, tenant string, s *api.Server) error {
 	return checkPlacement(tx, tenant, &s.Placement)
 }
 
+// checkLabels also puts them in order, each once.
+func checkLabels(p *api.Placement) error {
+	if p.Labels = slices.Compact(slices.Sorted(slices.Values(p.Labels))); len(p.Labels) > api.MaxLabels {
+		return api.Refuse(api.CodeBadRequest, "a server can have %d labels", api.MaxLabels)
+	}
+	for _, label := range p.Labels {
+		if err := catalog.CheckName("the label", label); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func checkPlacement(tx *catalog.Tx, tenant string, p *api.Placement) error {
 	p.IntervalSeconds = cmp.Or(p.IntervalSeconds, int(api.DefaultInterval.Seconds()))
 	switch {
@@ -89,6 +111,9 @@ func checkPlacement(tx *catalog.Tx, tenant string, p *api.Placement) error {
 	case !geo.Point(p.Position).Valid():
 		return api.Refuse(api.CodeBadRequest, "the position %v,%v needs a latitude from -90 to 90 and a longitude from -180 to 180",
 			p.Position.Lat, p.Position.Lon)
+	}
+	if err := checkLabels(p); err != nil {
+		return err
 	}
 	if _, err := p.ExpectAddress.Prefixes(); err != nil {
 		return api.Refuse(api.CodeBadRequest, "expect_address %v", err)

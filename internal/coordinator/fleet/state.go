@@ -16,27 +16,51 @@ const (
 	// The slowest ordinary link takes this many times straight fibre, and 4.5 ms more.
 	slowestStretch  = 2.5
 	slowestAccessKm = 460
-	// leastPeers is how many servers it takes to show what is usual at a position.
-	leastPeers = 5
 )
 
 // circumstances are what a server's memory is judged in.
 type circumstances struct {
 	nowMs int64
 	down  downtime
-	// peers is the usual reading at the server's position, if there is one.
-	peers reading
+	comparison
 }
 
-// stateOf puts a server in its one state. The first rule that applies decides.
-func stateOf(s *server, m memory, c circumstances) (api.ServerState, api.Cause) {
+// stateOf puts a server in its one state.
+func stateOf(s *server, m *memory, c *circumstances) (api.ServerState, api.Cause) {
+	state, cause := stateByChecks(s, m, c)
+	if flagged(state, cause) {
+		return state, cause
+	}
+	// These take nothing from a proof that a holder of the key is inside.
+	switch {
+	case m.stands(m.TwoPlacesMs, s):
+		cause = api.CauseTwoPlaces
+	case c.shared[s.Stamp]:
+		cause = api.CauseSharedAddress
+	case m.ConfirmedAway && m.stands(m.ConfirmedMs, s):
+		cause = api.CauseNotAtSite
+	default:
+		return state, cause
+	}
+	if state != api.StateConfirmed {
+		state = api.StateUnconfirmed
+	}
+	return state, cause
+}
+
+// stands reports whether a proof of that time still outweighs the checks since.
+func (m *memory) stands(proofMs int64, s *server) bool {
+	return proofMs != 0 && m.CheckedMs-proofMs <= proofLasts*s.intervalAfterMs(m.CheckedMs)
+}
+
+// stateByChecks gives the state by the first rule that applies.
+func stateByChecks(s *server, m *memory, c *circumstances) (api.ServerState, api.Cause) {
 	heardMs := max(m.CheckedMs, s.SinceMs)
 	interval := s.intervalAfterMs(heardMs)
 	quiet := c.nowMs - heardMs
 	overdue := quiet > patience*interval
 	silent := overdue && quiet-c.down.between(heardMs, c.nowMs) > patience*interval
-	stands := func(proofMs int64) bool { return proofMs != 0 && m.CheckedMs-proofMs <= proofLasts*interval }
-	usual := cmp.Or(m.Usual, c.peers)
+	usual := cmp.Or(m.Usual, c.usual[s.Position])
 	sound := func(r reading) bool { return suspicion(r, usual, c.down) == "" }
 	latest := suspicion(m.Recent[0], usual, c.down)
 
@@ -47,13 +71,13 @@ func stateOf(s *server, m memory, c circumstances) (api.ServerState, api.Cause) 
 		return api.StateSilent, api.CauseNeverChecked
 	case silent:
 		return api.StateSilent, api.CauseStopped
-	case stands(m.OutsideMs):
+	case m.stands(m.OutsideMs, s):
 		return api.StateOutside, ""
-	case stands(m.ElsewhereMs):
+	case m.stands(m.ElsewhereMs, s):
 		return api.StateUnconfirmed, api.CauseNotAtSite
 	case m.ConfirmedMs != 0 && c.nowMs-m.ConfirmedMs <= patience*interval:
 		return api.StateConfirmed, ""
-	case stands(m.MismatchMs):
+	case m.stands(m.MismatchMs, s):
 		return api.StateUnconfirmed, api.CauseAddressMismatch
 	// A busy machine or link only ever adds delay, so one sound reading outweighs the others.
 	case m.Doubted == len(m.Recent) && !slices.ContainsFunc(m.Recent[:], sound):
@@ -62,6 +86,8 @@ func stateOf(s *server, m memory, c circumstances) (api.ServerState, api.Cause) 
 		return api.StateUnprovable, api.CauseOutage
 	case m.CheckedMs == 0:
 		return api.StateSilent, api.CauseNew
+	case m.Disputed:
+		return api.StateUnprovable, api.CauseDisputed
 	case latest != "":
 		return api.StateUnprovable, api.CauseRechecking
 	}
@@ -69,7 +95,10 @@ func stateOf(s *server, m memory, c circumstances) (api.ServerState, api.Cause) 
 }
 
 func flagged(state api.ServerState, cause api.Cause) bool {
-	return state != api.StateConfirmed && state != api.StateUnprovable && cause != api.CauseNew
+	if state == api.StateConfirmed {
+		return cause != ""
+	}
+	return state != api.StateUnprovable && cause != api.CauseNew
 }
 
 // suspicion says what is wrong with a reading from a server at its site, if anything is.
@@ -83,26 +112,8 @@ func suspicion(r, usual reading, down downtime) api.Cause {
 		return ""
 	case excess > (slowestStretch-1)*float64(r.NearKm)+slowestAccessKm:
 		return api.CauseTooFar
-	case usual.measured() && excess > 2*farther*float64(max(usual.ExcessKm, 0))+2*siteErrorKm:
+	case usual.measured() && excess > 2*farther*float64(max(usual.ExcessKm, 0))+2*api.SiteErrorKm:
 		return api.CauseSlower
 	}
 	return ""
-}
-
-// usualReadings returns the median of the latest readings at each position that has enough.
-func usualReadings(all []*server, memories map[string]memory) map[api.Point]reading {
-	readings := map[api.Point][]reading{}
-	for _, s := range all {
-		if latest := memories[s.Stamp].Recent[0]; latest.measured() {
-			readings[s.Position] = append(readings[s.Position], latest)
-		}
-	}
-	usual := map[api.Point]reading{}
-	for position, there := range readings {
-		if len(there) >= leastPeers {
-			slices.SortFunc(there, func(a, b reading) int { return cmp.Or(a.ExcessKm-b.ExcessKm, a.NearKm-b.NearKm) })
-			usual[position] = there[len(there)/2]
-		}
-	}
-	return usual
 }

@@ -42,7 +42,7 @@ func TestTheStateAfterSomeChecks(t *testing.T) {
 		"confirmed with a waiver":       {[]attempt{{terms: func(c *challenge.Terms) { c.Policy.Waive = []api.Waiver{api.WaiveAnchor} }}}, "silent new"},
 		"rejected":                      {[]attempt{honest, casper}, "outside"},
 		"rejected, then withholding":    {[]attempt{casper, firewalled, internet}, "outside"},
-		"moved back":                    {[]attempt{casper, honest}, "confirmed"},
+		"moved back":                    {[]attempt{casper, honest}, "confirmed two_places"},
 		"just over the border":          {[]attempt{honest, cheyenne}, "unconfirmed not_at_site"},
 		"over the border, then slow":    {[]attempt{cheyenne, internet, internet}, "unconfirmed not_at_site"},
 		"far away, twice":               {[]attempt{distant, distant}, "unprovable rechecking"},

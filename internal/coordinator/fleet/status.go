@@ -51,16 +51,17 @@ func statusOf(snapshot *catalog.Snapshot, tenant string, p *progress, nowMs int6
 		all = append(all, s)
 	}
 	slices.SortStableFunc(all, func(a, b *server) int { return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Site, b.Site)) })
-	record, usual := outagesOf(snapshot, tenant, nowMs), usualReadings(all, p.Memories)
+	record, compared := outagesOf(snapshot, tenant, nowMs), compare(all, p.Memories, nowMs)
 	status := &api.FleetStatus{
 		Tenant: tenant, At: instant(nowMs), Seq: p.Seq, Tally: newTally(), Outages: record.open, Servers: make([]api.ServerStatus, len(all)),
 	}
 	for i, s := range all {
-		m := p.Memories[s.Stamp]
-		state, cause := stateOf(s, m, circumstances{nowMs: nowMs, down: record.in(s.Region), peers: usual[s.Position]})
+		m := cmp.Or(p.Memories[s.Stamp], &memory{})
+		state, cause := stateOf(s, m, &circumstances{nowMs, record.in(s.Region), compared})
 		status.Servers[i] = api.ServerStatus{
 			Server: s.Server, State: state, Cause: cause, Flagged: flagged(state, cause),
 			Challenge: m.Challenge, CheckedAt: instant(m.CheckedMs), ConfirmedAt: instant(m.ConfirmedMs),
+			Address: m.Address,
 		}
 		if i == 0 || s.Region != all[i-1].Region || s.Site != all[i-1].Site {
 			status.Sites = append(status.Sites, api.SiteStatus{Site: s.Site, Region: s.Region, Position: s.Position, Tally: newTally()})

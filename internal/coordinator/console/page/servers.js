@@ -16,6 +16,8 @@ const states = [
 /** @type {Record<string, string>} What each cause, or state with none, means. The worst is first. */
 const meanings = {
   outside: "It was proven to be outside its region.",
+  two_places: "Its key answered from two places.",
+  shared_address: "It answers from the same address as servers at a distant site.",
   not_at_site: "It was proven to be away from its stated site.",
   too_far: "Its round trips are too long for any link from its stated site.",
   slower_than_usual: "Its round trips are much longer than is usual there.",
@@ -25,6 +27,7 @@ const meanings = {
   never_checked: "Its agent has never made a check.",
   no_key: "Its agent has not joined.",
   rechecking: "Its last check was doubtful, and it is being checked again.",
+  disputed: "One verifier alone speaks against it.",
   service_outage: "The service could not check it.",
   fits_site: "Its round trips fit its site, but do not prove the region.",
   new: "It is new, and not yet checked.",

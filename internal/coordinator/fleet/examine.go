@@ -1,0 +1,141 @@
+package fleet
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/followup"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/wire"
+)
+
+// nearbyKm is how much farther from a site than the nearest a verifier may be, and still speak for it.
+const nearbyKm = 100
+
+// report is what a verifier validly said of a server.
+type report struct {
+	followup.Disc
+	address netip.Addr
+}
+
+// reportsOf returns a record's valid reports, and whether any was lost through a fault of its verifier.
+func reportsOf(snapshot *catalog.Snapshot, rec *record.Record) (reports []report, spoiled bool, err error) {
+	reports = make([]report, 0, len(rec.Measurements))
+	for i, m := range rec.Measurements {
+		switch m.Discard {
+		case "", api.DiscardTooSlow:
+		case api.DiscardMissing, api.DiscardTooFewAnswers, api.DiscardBadSignature:
+			continue
+		default:
+			spoiled = true
+			continue
+		}
+		id := rec.Challenge.Picks[i].Listing
+		listing, ok := catalog.Listings.Get(snapshot, id.String())
+		if !ok {
+			return nil, false, fmt.Errorf("the catalog does not have the listing %s", id)
+		}
+		signed, err := wire.ParseReport(m.Report)
+		if err != nil {
+			return nil, false, err
+		}
+		verifier := followup.Verifier{Metro: listing.Metro, Position: geo.Point(listing.Position)}
+		reports = append(reports, report{followup.Disc{Verifier: verifier, RadiusKm: m.RadiusKm}, signed.Addr.Unmap()})
+	}
+	return reports, spoiled, nil
+}
+
+// reading compares one check with the stated site, at one verifier near it.
+type reading struct {
+	AtMs int64 `json:"at_ms,omitzero"`
+	// NearKm is the verifier's distance from the site, and ExcessKm how much larger its disc was.
+	NearKm   int `json:"near_km,omitzero"`
+	ExcessKm int `json:"excess_km,omitzero"`
+	// Unreachable stands in for those when most verifiers, all of them healthy, got no answers.
+	Unreachable bool `json:"unreachable,omitzero"`
+}
+
+func (r reading) measured() bool { return r.AtMs != 0 && !r.Unreachable }
+
+// findings are what one check shows of a server. Whatever can count against it rests on two verifiers or more.
+type findings struct {
+	// best and second are the quickest readings, if there are two. One verifier's lie can make the best no slower, and
+	// the second no quicker, than an honest one.
+	best, second reading
+	// elsewhere says that the site was left out, split that no one place fits the discs, and mismatch that verifiers saw
+	// unexpected or differing addresses. disputed says that one of these rests on one verifier.
+	elsewhere, split, mismatch, disputed bool
+	// address is the one that most verifiers saw.
+	address netip.Addr
+	spoiled bool
+}
+
+func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record, atMs int64) (f findings, err error) {
+	reports, spoiled, err := reportsOf(snapshot, rec)
+	if err != nil {
+		return f, err
+	}
+	readings, excluding := make([]reading, 0, api.MaxVerifiers), 0
+	for _, r := range reports {
+		km := geo.DistanceKm(site, r.Position)
+		if readings = append(readings, reading{AtMs: atMs, NearKm: int(km), ExcessKm: int(r.RadiusKm - km)}); km > r.RadiusKm+api.SiteErrorKm {
+			excluding++
+		}
+	}
+	address, dissenting := addressOf(reports, rec.Challenge.Expect)
+	disagree := rec.Judgement.Reason == api.ReasonDiscsDisagree
+	f = findings{spoiled: spoiled, address: address, elsewhere: excluding > 1, mismatch: dissenting > 1}
+	f.split = (disagree || dissenting > 0) && split(reports)
+	f.disputed = excluding == 1 || dissenting == 1 || disagree && !f.split
+
+	if !spoiled && 2*len(reports) < len(rec.Measurements) {
+		f.best = reading{AtMs: atMs, Unreachable: true}
+	} else if len(readings) > 1 {
+		slices.SortFunc(readings, func(a, b reading) int { return a.NearKm - b.NearKm })
+		reach := max(readings[0].NearKm+nearbyKm, readings[1].NearKm)
+		readings = slices.DeleteFunc(readings, func(r reading) bool { return r.NearKm > reach })
+		slices.SortStableFunc(readings, func(a, b reading) int { return a.ExcessKm - b.ExcessKm })
+		f.best, f.second = readings[0], readings[1]
+	}
+	return f, nil
+}
+
+// addressOf returns the address that most reports have, unless it is only one's, and how many have a wrong one.
+func addressOf(reports []report, expected []netip.Prefix) (address netip.Addr, dissenting int) {
+	most := 1
+	for _, r := range reports {
+		same := 0
+		for _, other := range reports {
+			if other.address == r.address {
+				same++
+			}
+		}
+		if same > most {
+			address, most = r.address, same
+		}
+		if !slices.ContainsFunc(expected, func(p netip.Prefix) bool { return p.Contains(r.address) }) {
+			dissenting++
+		}
+	}
+	if len(expected) == 0 {
+		dissenting = max(0, len(reports)-most)
+	}
+	return address, dissenting
+}
+
+// split reports whether, with any one report left out, two of the other discs have no point in common.
+func split(reports []report) bool {
+	pairs, in := 0, make([]int, len(reports))
+	for i, a := range reports {
+		for j, b := range reports[:i] {
+			if a.LeavesOut(geo.Circle{Centre: b.Position, RadiusKm: b.RadiusKm}) {
+				pairs, in[i], in[j] = pairs+1, in[i]+1, in[j]+1
+			}
+		}
+	}
+	return pairs > 0 && slices.Max(in) < pairs
+}
