@@ -65,7 +65,7 @@ func TestAFleetFromEnrolmentToReport(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "token"), []byte(run(0, "fleet", "tokens", "create")), 0o600))
 
 	stop := startAgent("honest", labtest.Denver)
-	startAgent("moved", labtest.Cheyenne)
+	startAgent("moved", geo.Point{Lat: 41.79, Lon: -107.24}) // Rawlins, which two verifiers can tell from Denver
 	await("honest", func(s api.ServerStatus) bool { return s.State == api.StateConfirmed })
 	await("moved", func(s api.ServerStatus) bool { return s.State == api.StateUnconfirmed })
 

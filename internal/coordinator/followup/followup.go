@@ -121,7 +121,9 @@ func (p *Picker) Pick(site geo.Circle, discs []Disc, usable func(i int) bool) []
 }
 
 // LeavesOut reports whether the disc has no point in common with the circle.
-func (d Disc) LeavesOut(c geo.Circle) bool { return geo.DistanceKm(d.Position, c.Centre) > d.RadiusKm+c.RadiusKm }
+func (d Disc) LeavesOut(c geo.Circle) bool {
+	return geo.DistanceKm(d.Position, c.Centre) > d.RadiusKm+c.RadiusKm
+}
 
 // secondOpinion returns the one verifier that left the site out, and those nearest to it, unless all of them have been asked.
 func (p *Picker) secondOpinion(site geo.Circle, discs []Disc, usable func(i int) bool) (set []int) {
