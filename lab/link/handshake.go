@@ -1,12 +1,8 @@
 package link
 
 import (
-	"bytes"
 	"context"
-	"crypto/tls"
-	"encoding/hex"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"net/url"
@@ -35,7 +31,7 @@ const maxConnections = 16_000
 const handshakeTrips = 3
 
 // upgrade is as long as Chromium's request.
-var upgrade = ws.Dialer{Protocols: []string{wire.Subprotocol}, Header: ws.HandshakeHeaderString(
+var upgrade = ws.Dialer{Protocols: []string{wire.Subprotocol}, ReadBufferSize: 256, WriteBufferSize: 1024, Header: ws.HandshakeHeaderString(
 	"Pragma: no-cache\r\nCache-Control: no-cache\r\nOrigin: https://bets.example\r\n" +
 		"User-Agent: Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36\r\n" +
 		"Accept-Encoding: gzip, deflate, br, zstd\r\nAccept-Language: en-US,en;q=0.9\r\n" +
@@ -114,21 +110,16 @@ func shakeHands(ctx context.Context, source netip.Addr, to *member, address stri
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
 
-	// The handshake's signature is checked. The chain is not, since that costs only the lab.
-	secrets := keyLog{}
-	secure := tls.Client(&distant{Conn: conn, roundTrip: 2 * oneWay}, &tls.Config{
-		InsecureSkipVerify: true, MinVersion: tls.VersionTLS13, NextProtos: []string{"http/1.1"}, KeyLogWriter: secrets,
-	})
-	if _, _, err = upgrade.Upgrade(secure, u); err == nil && secure.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
-		err = fmt.Errorf("link: %s did not choose AES-128-GCM", to.ID)
+	secured, err := secure(&distant{Conn: conn, roundTrip: 2 * oneWay})
+	if err == nil {
+		_, _, err = upgrade.Upgrade(secured, u)
 	}
 	if err != nil {
 		_ = conn.Close()
 		return c, err
 	}
 	time.Sleep(oneWay)
-	keys := [2]trafficKey{outward: deriveKey(secrets["CLIENT_TRAFFIC_SECRET_0"]), inward: deriveKey(secrets["SERVER_TRAFFIC_SECRET_0"])}
-	return Connection{keys, conn.(*net.TCPConn)}, nil
+	return Connection{secured.keys, conn.(*net.TCPConn)}, nil
 }
 
 func prepare(_, _ string, raw syscall.RawConn) error {
@@ -155,15 +146,6 @@ func (d *distant) Read(b []byte) (int, error) {
 func (d *distant) Write(b []byte) (int, error) {
 	time.Sleep(d.due - Now())
 	return d.Conn.Write(b)
-}
-
-// keyLog keeps a handshake's secrets by their labels.
-type keyLog map[string][]byte
-
-func (k keyLog) Write(line []byte) (n int, err error) {
-	words := bytes.Fields(line)
-	k[string(words[0])], err = hex.AppendDecode(nil, words[2])
-	return len(line), err
 }
 
 func socketPair() (ours *net.UnixConn, theirs *os.File, err error) {

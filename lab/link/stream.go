@@ -2,11 +2,6 @@ package link
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -18,43 +13,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/protocol/wire"
 )
-
-// crypto/tls cannot give a connection to another process, so a line protects TLS 1.3's records itself (RFC 8446, 5.2).
-const (
-	recordHeader    = 5
-	applicationData = 23
-)
-
-// trafficKey protects one direction.
-type trafficKey struct{ Key, IV []byte }
-
-func deriveKey(secret []byte) trafficKey {
-	expand := func(label string, size byte) []byte {
-		info := string([]byte{0, size, byte(len(label))}) + label + "\x00"
-		key, _ := hkdf.Expand(sha256.New, secret, info, int(size)) // fails only for a great size
-		return key
-	}
-	return trafficKey{expand("tls13 key", 16), expand("tls13 iv", 12)}
-}
-
-type protection struct {
-	cipher.AEAD
-	iv, nonce [12]byte
-	records   uint64
-}
-
-func newProtection(k trafficKey) protection {
-	block, _ := aes.NewCipher(k.Key) // neither fails for a key of this size
-	aead, _ := cipher.NewGCM(block)
-	return protection{AEAD: aead, iv: [12]byte(k.IV), records: 1} // the upgrade took one each way
-}
-
-func (p *protection) next() []byte {
-	p.nonce = p.iv
-	binary.BigEndian.PutUint64(p.nonce[4:], binary.BigEndian.Uint64(p.iv[4:])^p.records)
-	p.records++
-	return p.nonce[:]
-}
 
 // stream is a leg's WebSocket. The line's thread owns it.
 type stream struct {
@@ -83,7 +41,8 @@ func takeOver(socket int, connections []Connection) ([]stream, error) {
 		case n == 0 || len(fds) == 0:
 			return nil, errors.Join(errors.New("link: a line was not given a browser's connection"), err)
 		default:
-			streams[i] = stream{fd: fds[0], ways: [2]protection{newProtection(c.Keys[outward]), newProtection(c.Keys[inward])}}
+			// The upgrade took one record each way.
+			streams[i] = stream{fd: fds[0], ways: [2]protection{newProtection(c.Keys[outward], 1), newProtection(c.Keys[inward], 1)}}
 			fds = fds[1:]
 		}
 	}
@@ -153,13 +112,9 @@ func (s *stream) send(packet []byte) {
 		hello.Wanted = wire.MaxWanted
 		packet = hello.Append(nil)
 	}
-	record := bytes.NewBuffer(append(s.call.line.record[:0], applicationData, 3, 3, 0, 0))
-	ws.MustWriteFrame(record, ws.MaskFrameInPlaceWith(ws.NewBinaryFrame(packet), [4]byte{})) // a mask of zeros changes nothing
-	record.WriteByte(applicationData)
-	b, way := record.Bytes(), &s.ways[outward]
-	binary.BigEndian.PutUint16(b[3:], uint16(len(b)-recordHeader+way.Overhead()))
-	header := [recordHeader]byte(b)
-	_, _ = transfer(unix.SYS_WRITE, s.fd, way.Seal(b[:recordHeader], way.next(), b[recordHeader:], header[:])) // a failure shows in receive
+	record := bytes.NewBuffer(s.call.line.record[:recordHeader])
+	ws.MustWriteFrame(record, ws.MaskFrameInPlaceWith(ws.NewBinaryFrame(packet), [4]byte{}))     // a mask of zeros changes nothing
+	_, _ = transfer(unix.SYS_WRITE, s.fd, s.ways[outward].seal(record.Bytes(), applicationData)) // a failure shows in receive
 }
 
 func (s *stream) receive() {
@@ -183,13 +138,12 @@ func (s *stream) receive() {
 // readRecords passes on the packets in whole records, and reports whether more may come. A verifier splits no frame.
 func (s *stream) readRecords(arrived time.Duration) bool {
 	for way := &s.ways[inward]; len(s.unread) >= recordHeader; {
-		size := recordHeader + int(binary.BigEndian.Uint16(s.unread[3:]))
+		size := recordSize(s.unread)
 		if len(s.unread) < size {
 			break
 		}
-		plain, err := way.Open(s.call.line.record[:0], way.next(), s.unread[recordHeader:size], s.unread[:recordHeader])
-		plain, isData := bytes.CutSuffix(plain, []byte{applicationData})
-		if s.unread = slices.Delete(s.unread, 0, size); err != nil || !isData {
+		plain, kind := way.open(s.call.line.record[:0], s.unread[:size])
+		if s.unread = slices.Delete(s.unread, 0, size); kind != applicationData {
 			return false
 		}
 		for frames := bytes.NewBuffer(plain); frames.Len() > 0; {
