@@ -16,6 +16,7 @@ type draft struct {
 	load    Load
 	salt    uint64
 	busiest float32 // of the verifiers that it has priced
+	metDown bool    // it has passed over a verifier that it might have taken
 
 	prover  approx.Vec
 	metroKm []float32 // from the prover to each metro
@@ -33,13 +34,17 @@ type draft struct {
 	complete bool
 }
 
-// begin starts a draft, and reports whether the hint is of use. If not, the prover is taken to be at the centre.
-func (d *draft) begin(hint *geo.Point, policy api.Policy, load Load) (hinted bool) {
+func (d *draft) reset(policy api.Policy, load Load) {
 	*d = draft{
 		Picker: d.Picker, needs: needsOf(policy), quorum: max(policy.MinVerifiers, api.MinVerifiers), load: load, busiest: 1e-6, salt: d.random(),
 		metroKm: d.metroKm[:0], threats: d.threats[:0], trial: d.trial, promises: d.promises, urgency: 1,
 		set: set{chosen: d.chosen[:0], holds: d.holds[:0], farthestKm: freeKm},
 	}
+}
+
+// begin starts a draft, and reports whether the hint is of use. If not, the prover is taken to be at the centre.
+func (d *draft) begin(hint *geo.Point, policy api.Policy, load Load) (hinted bool) {
+	d.reset(policy, load)
 	if hint != nil && hint.Valid() {
 		d.prover = approx.Locate(*hint)
 		hinted = d.findThreats(*hint)
@@ -85,6 +90,7 @@ func (d *draft) isUp(m *metro) bool {
 			return true
 		}
 	}
+	d.metDown = true
 	return false
 }
 
@@ -102,6 +108,7 @@ func (d *draft) price(v *member) (points float32, free bool) {
 	if usable {
 		d.busiest = max(d.busiest, float32(min(busy, 1)))
 	}
+	d.metDown = d.metDown || !usable
 	return loadPrice(float32(min(busy, 1)), d.busiest, d.luck(v), v.rank), usable
 }
 

@@ -42,10 +42,12 @@ type Load = func(i int) (busy float64, usable bool)
 // Picker picks for one region from one fleet. It is safe for concurrent use, and its memory
 // does not grow with use.
 type Picker struct {
-	region *region.Region
-	centre approx.Vec
-	border approx.Border
-	metros []metro // nearest to the centre first
+	id       uint64 // for a Memory
+	cellSize geo.Point
+	region   *region.Region
+	centre   approx.Vec
+	border   approx.Border
+	metros   []metro // nearest to the centre first
 	// The first nearMetros may help a proof, and face nearFaces.
 	nearMetros int
 	nearFaces  approx.Compass
@@ -63,13 +65,15 @@ type Picker struct {
 // New prepares to pick from fleet for r. Speed is the cluster's signal speed in km/ms.
 func New(r *region.Region, fleet []Verifier, speed float64) *Picker {
 	p := &Picker{
-		region: r,
-		centre: approx.Locate(r.Centre()),
-		border: approx.NewBorder(r.Rings()),
-		metros: groupMetros(r, fleet),
-		speed:  speed,
-		reach:  fibreReach(speed),
-		random: rand.Uint64,
+		id:       rand.Uint64(),
+		cellSize: cellSizeAt(r.Centre(), r.ReachKm()),
+		region:   r,
+		centre:   approx.Locate(r.Centre()),
+		border:   approx.NewBorder(r.Rings()),
+		metros:   groupMetros(r, fleet),
+		speed:    speed,
+		reach:    fibreReach(speed),
+		random:   rand.Uint64,
 	}
 	for _, m := range p.metros {
 		if m.at.Km(p.centre) < float32(r.ReachKm())+max(helpsKm, float32(r.ReachKm())) {
@@ -91,20 +95,11 @@ func (p *Picker) Seed(seed uint64) *Picker {
 // policy's count, come from enough metros and surround the region's centre. The hint, which may
 // be nil, says where the prover probably is.
 func (p *Picker) Pick(hint *geo.Point, policy api.Policy, load Load) ([]int, error) {
-	d := p.drafts.Get().(*draft)
-	defer p.drafts.Put(d)
-
-	if err := d.choose(hint, policy, load); err != nil {
-		return nil, err
-	}
-	picked := make([]int, len(d.chosen))
-	for i, v := range d.chosen {
-		picked[i] = v.index
-	}
-	return picked, nil
+	choices, err := p.Choose(hint, policy, load)
+	return Indexes(choices), err
 }
 
-// Choose is Pick, and also says how many probes to ask of each verifier.
+// Choose is Pick, and also says what round trip is needed of each verifier.
 func (p *Picker) Choose(hint *geo.Point, policy api.Policy, load Load) ([]Choice, error) {
 	d := p.drafts.Get().(*draft)
 	defer p.drafts.Put(d)
@@ -131,13 +126,21 @@ func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {
 	if err := d.fill(); err != nil {
 		return err
 	}
+	if err := d.fleetFault(); err != nil {
+		return err
+	}
+	d.backUp()
+	d.prune()
+	return nil
+}
+
+// fleetFault says why no set of the usable verifiers could prove anything, if none could.
+func (d *draft) fleetFault() error {
 	if !d.canAnchor() {
 		return ErrNoAnchor
 	}
 	if !d.canSurviveLiar() {
 		return ErrRestsOnOne
 	}
-	d.backUp()
-	d.prune()
 	return nil
 }

@@ -18,13 +18,22 @@ type Choice struct {
 	Needed time.Duration
 }
 
+// Indexes returns the Index of each choice.
+func Indexes(choices []Choice) []int {
+	indexes := make([]int, len(choices))
+	for i, choice := range choices {
+		indexes[i] = choice.Index
+	}
+	return indexes
+}
+
 func (d *draft) choices() []Choice {
 	choices := make([]Choice, len(d.chosen))
 	for i := range d.chosen {
 		choices[i].Index = d.chosen[i].index
 		if km := d.widestKm(i); km > 0 && km < math.MaxFloat32 {
 			if busy, _ := d.load(choices[i].Index); busy < tooBusyToLinger {
-				choices[i].Needed = time.Duration(float64(km) / judge.RadiusKm(time.Second, d.speed, 0) * float64(time.Second))
+				choices[i].Needed = time.Duration(float64(km) / judge.RadiusKm(time.Second, d.speed, 0) * float64(time.Second)).Truncate(time.Microsecond)
 			}
 		}
 	}

@@ -67,6 +67,7 @@ func (s *Study) Run(id string) (Result, error) {
 func (s *Study) measure(id string, r *region.Region, draw func(*rand.Rand) geo.Point) Result {
 	picker := pick.New(r, listed(s.Fleet), judge.DefaultSpeed).Seed(s.Seed)
 	rng := rand.New(rand.NewPCG(s.Seed, 0))
+	memory := pick.NewMemory()
 	result := Result{Region: id, Provers: s.Provers}
 	var up []int
 	usable := make([]bool, len(s.Fleet))
@@ -78,7 +79,7 @@ func (s *Study) measure(id string, r *region.Region, draw func(*rand.Rand) geo.P
 	load := func(i int) (float64, bool) { return s.Busy, usable[i] }
 	for range s.Provers {
 		at := draw(rng)
-		c := check{Study: s, region: r, picker: picker, load: load, reports: s.reports(at, rng), up: up, provableWithout: map[int]bool{}}
+		c := check{Study: s, region: r, picker: picker, memory: memory, load: load, reports: s.reports(at, rng), up: up, provableWithout: map[int]bool{}}
 		if c.provable = c.confirms(up); c.provable {
 			result.Provable++
 		}
@@ -93,6 +94,7 @@ type check struct {
 	*Study
 	region  *region.Region
 	picker  *pick.Picker
+	memory  *pick.Memory
 	load    pick.Load
 	reports []judge.Measurement
 	up      []int
@@ -103,7 +105,7 @@ type check struct {
 
 // play gives a prover that sent no hint a second look, if the first one's reports promise enough.
 func (c *check) play(p *Picks, hint *geo.Point) {
-	set, err := c.picker.Pick(hint, c.Policy, c.load)
+	set, err := c.pick(hint)
 	if err != nil {
 		return
 	}
@@ -113,13 +115,18 @@ func (c *check) play(p *Picks, hint *geo.Point) {
 	if confirmed {
 		p.AtOnce++
 	} else if aim, promising := c.picker.Aim(choose(c.reports, set), c.Policy, c.load); promising && hint == nil {
-		set, _ = c.picker.Pick(&aim, c.Policy, c.load) // a set exists whatever the hint
+		set, _ = c.pick(&aim) // a set exists whatever the hint
 		confirmed, flight = c.confirms(set), flight+c.flight(set)
 		p.SecondLooks, p.Verifiers = p.SecondLooks+1, p.Verifiers+len(set)
 	}
 	if p.Flights = append(p.Flights, flight); confirmed {
 		p.Confirmed++
 	}
+}
+
+func (c *check) pick(hint *geo.Point) ([]int, error) {
+	choices, err := c.memory.Choose(c.picker, hint, c.Policy, c.load)
+	return pick.Indexes(choices), err
 }
 
 func (c *check) loseEach(p *Picks, set []int, confirmed bool) {
