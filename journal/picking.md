@@ -234,3 +234,34 @@ While no verifier that a pick meets is a quarter full, equals are taken in a fix
 share (99.6% against 99.5%). A prototype on the first fleet had saved 22% of verifiers' CPU this way. On the planned fleet
 geometry leaves few equals: in `planned` at 1,000 checks a second, 396 of the 400 were still picked. Three alternating pairs of
 runs on an overloaded machine showed no difference in CPU. Setting `calm` near zero gives the random order.
+
+### Remembering sets
+
+A search was 12% of a coordinator's CPU, much of it cache misses in reading loads. A throwaway harness drew bettors as the kick-off
+weighs them, on the planned fleet with 20 µs of noise, and moved each hint to the middle of a cell.
+
+| Cell | Confirmed, of 10,000 | Cells among 60,000 hints |
+|---|---|---|
+| None | 66.5% | 60,000 |
+| **2 km** | 66.5% | 23,400 |
+| 4 km | 66.3% | 11,800 |
+| 8 km | 66.0% | 5,300 |
+| 16 km | 64.6% | 2,400 |
+
+The first version moved every hint, and then a hot town's busiest verifier got 402 checks of a capacity of 400. A search that load forces now uses the hint itself.
+
+### Fewer verifiers, and fewer of them awake
+
+The same harness estimated verifiers' wake-ups at the peak: 3.4 for an exchange, and at most 333 a second for each verifier. "One lost" is of all bettors.
+
+| Change | Confirmed | One lost | Verifiers a check | Wake-ups a second |
+|---|---|---|---|---|
+| None | 66.5% | 58.6% | 5.96 | 97,600 |
+| Weight of a loss 0.05 | 66.5% | 57.4% | 5.91 | 97,300 |
+| 0.04 | 66.5% | 55.6% | 5.82 | 96,800 |
+| 0.03 | 66.5% | 49.6% | 5.56 | 96,300 |
+| A seldom picked verifier costs 2 points | 66.5% | 59.3% | 5.92 | 90,400 |
+| 4 points | 66.3% | 58.7% | 5.91 | 84,400 |
+| 8 points | 65.8% | 57.9% | 5.88 | 76,800 |
+
+None was kept. The plan put each verifier where it wins somebody's proof, so few can be left asleep for nothing, and a count of picks would have to feed back into the search.

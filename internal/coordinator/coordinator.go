@@ -15,6 +15,7 @@ import (
 	"regioncheck/internal/base/gather"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/admit"
+	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
@@ -52,6 +53,7 @@ type Coordinator struct {
 	Config
 	gate    *admit.Gate
 	queue   *queue.Queue
+	sets    *pick.Memory
 	metrics *metrics
 	repeats repeats
 	saves   gather.Gatherer[[]*pending, struct{}]
@@ -65,7 +67,7 @@ type Coordinator struct {
 
 // New returns a coordinator. Mount gives it routes.
 func New(config Config) *Coordinator {
-	c := &Coordinator{Config: config, queue: queue.New(runtime.GOMAXPROCS(0), queue.AfterPendingReads)}
+	c := &Coordinator{Config: config, sets: pick.NewMemory(), queue: queue.New(runtime.GOMAXPROCS(0), queue.AfterPendingReads)}
 	c.metrics = newMetrics(config.Metrics, func() float64 { return max(c.queue.Load(), c.backlog.load()) })
 	c.gate = admit.New(admit.Config{Pressure: c.backlog.load})
 	c.saves.Pace, c.saves.Most, c.saves.Run = savePace, api.MaxBatch, c.judgeAndSave

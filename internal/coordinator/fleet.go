@@ -19,12 +19,14 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
-// listed is a listing made ready for use. A listing never changes, so neither does this.
+// listed is a listing made ready for use. A listing never changes, so neither does this, but for clearAt.
 type listed struct {
 	*record.Verifier
 	id     challenge.ListingID
 	entry  string // its id in the catalog
 	member roster.Verifier
+	// clearAt is the last fleetRevision at which the catalog was seen to have nothing against it.
+	clearAt atomic.Uint64
 }
 
 // candidate is a verifier that new challenges may name.
@@ -65,7 +67,7 @@ func (c *Coordinator) listing(snapshot *catalog.Snapshot, id challenge.ListingID
 	if err != nil {
 		return nil, err
 	}
-	known, _ := c.listings.LoadOrStore(id, &listed{verifier, id, id.String(), c.Roster.Verifier(entry.Verifier)})
+	known, _ := c.listings.LoadOrStore(id, &listed{Verifier: verifier, id: id, entry: id.String(), member: c.Roster.Verifier(entry.Verifier)})
 	return known.(*listed), nil
 }
 

@@ -165,7 +165,7 @@ type choice struct {
 }
 
 func (c *Coordinator) pick(plan *plan, ask *api.Ask) ([]choice, error) {
-	picked, err := plan.picker.Choose((*geo.Point)(ask.Hint), ask.Policy, plan.load)
+	picked, err := c.sets.Choose(plan.picker, (*geo.Point)(ask.Hint), ask.Policy, plan.load)
 	// During a grace period the best verifiers may not have been heard yet.
 	if !c.Roster.Ready() {
 		return nil, web.Unavailable(roster.ErrGracePeriod.Error())

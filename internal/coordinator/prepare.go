@@ -65,28 +65,37 @@ func placeReports(rec *record.Record, reports [][]byte) error {
 }
 
 func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, rec *record.Record) ([]*record.Verifier, error) {
-	verifiers := make([]*record.Verifier, len(rec.Measurements))
+	verifiers, revision := make([]*record.Verifier, len(rec.Measurements)), fleetRevision(snapshot)
 	for i, pick := range rec.Challenge.Picks {
 		listing, err := c.listing(snapshot, pick.Listing)
 		if err != nil {
 			return nil, err
 		}
 		verifiers[i] = listing.Verifier
-		rec.Measurements[i].Health = healthOf(snapshot, listing, pick)
+		rec.Measurements[i].Health = cmp.Or(listing.standing(snapshot, revision), healthOf(listing.member, pick))
 	}
 	return verifiers, nil
 }
 
-// healthOf returns what is known against a verifier since it was picked, or nothing.
-func healthOf(snapshot *catalog.Snapshot, listing *listed, pick challenge.Pick) api.Discard {
+// standing returns what the catalog, at its fleetRevision, has against a listing that was picked, or nothing.
+func (listing *listed) standing(snapshot *catalog.Snapshot, revision uint64) api.Discard {
+	if listing.clearAt.Load() == revision {
+		return ""
+	}
 	if entry, ok := catalog.Listings.Get(snapshot, listing.entry); !ok || !entry.Revoked.IsZero() {
 		return api.DiscardRevoked
 	}
 	// It was active when it was picked. Probation now means that it has been set aside or listed elsewhere since.
-	if v, ok := catalog.Verifiers.Get(snapshot, pick.Verifier); ok && v.Standing != catalog.Active {
+	if v, ok := catalog.Verifiers.Get(snapshot, listing.Listing.Verifier); ok && v.Standing != catalog.Active {
 		return api.DiscardSetAside
 	}
-	switch listing.member.Health(pick.Run, pick.Clock) {
+	listing.clearAt.Store(revision)
+	return ""
+}
+
+// healthOf returns what heartbeats have shown against a verifier since it was picked, or nothing.
+func healthOf(member roster.Verifier, pick challenge.Pick) api.Discard {
+	switch member.Health(pick.Run, pick.Clock) {
 	case roster.Up:
 		return ""
 	case roster.SlowClock:
