@@ -34,6 +34,8 @@ type (
 	Range = entry.Range
 	// Rows are a page of a Range.
 	Rows = entry.Rows
+	// A Removal is an erasure, or the end of some verdicts' retention.
+	Removal = entry.Removal
 	// Status describes the replicas.
 	Status = entry.Status
 	// A Member is one replica.

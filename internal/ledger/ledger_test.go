@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/chain"
+	"regioncheck/internal/protocol/redaction"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -77,7 +77,7 @@ func audit(t *testing.T, c *ledger.Client) []ledger.Saved {
 			require.Equal(t, before.Seq+1, s.Seq)
 		}
 		require.GreaterOrEqual(t, s.TimeMs, before.TimeMs)
-		require.Equal(t, chain.Next(before.Chain, s.Seq, s.TimeMs, sha256.Sum256(s.Body)), s.Chain)
+		require.Equal(t, chain.Next(before.Chain, s.Seq, s.TimeMs, redaction.BodyHash(s.Body)), s.Chain)
 		require.False(t, seen[s.ID], "a second verdict")
 		before, seen[s.ID] = s, true
 	}

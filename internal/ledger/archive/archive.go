@@ -59,6 +59,10 @@ func (b *bucket) Put(ctx context.Context, name string, content io.ReaderAt, size
 	return err
 }
 
+func (b *bucket) Delete(ctx context.Context, name string) error {
+	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+}
+
 func (b *bucket) Open(ctx context.Context, name string) (io.ReaderAt, int64, error) {
 	info, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
@@ -88,7 +92,9 @@ func (o object) ReadAt(b []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	body, _, _, err := o.bucket.client.GetObject(o.ctx, o.bucket.name, o.info.Key, options)
-	if err != nil {
+	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
+		return 0, pack.ErrReplaced
+	} else if err != nil {
 		return 0, unreachable(err)
 	}
 	defer body.Close()

@@ -42,8 +42,13 @@ func TestARealServer(t *testing.T) {
 
 	require.NoError(t, bucket.Put(t.Context(), "one", bytes.NewReader(content[1:]), size-1))
 	_, err = object.ReadAt(part, 0)
-	require.Error(t, err, "a read never mixes two versions")
-	require.False(t, pack.Lost(err))
+	require.ErrorIs(t, err, pack.ErrReplaced, "a read never mixes two versions")
+
+	for range 2 {
+		require.NoError(t, bucket.Delete(t.Context(), "one"))
+	}
+	_, _, err = bucket.Open(t.Context(), "one")
+	require.ErrorIs(t, err, fs.ErrNotExist)
 
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
 	bucket, err = archive.New(address)

@@ -26,6 +26,8 @@ type manifest struct {
 	Entries uint64 `json:"entries"`
 	Segment uint32 `json:"segment"`
 	Offset  uint32 `json:"offset"`
+	// Purged is the revision up to which erased and expired data has left the folder.
+	Purged uint64 `json:"purged,omitzero"`
 }
 
 func (m *manifest) last() disklog.Place { return disklog.Place{Segment: m.Segment, Offset: m.Offset} }

@@ -26,6 +26,8 @@ type Restored struct {
 	Verdicts uint64 `json:"verdicts"`
 	// AsOf is the ledger's time at the end of the backup.
 	AsOf time.Time `json:"as_of"`
+	// Erasures counts those that were made after the backup, and have been applied again.
+	Erasures int `json:"erasures"`
 }
 
 // A Target is the replica that a restore makes.
@@ -37,6 +39,8 @@ type Target struct {
 	Learners []entry.Replica
 	// Archive, if set, lets Use read the verdicts that are archived.
 	Archive pack.Archive
+	// Removals are applied again, if the backup lacks them. It may be nil.
+	Removals *store.Note
 	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog and the replicas.
 	Use func(*Content, *Target) error
 }
@@ -112,13 +116,17 @@ func (r *restorer) finish(to Target) (Restored, error) {
 	if err := r.flush(); err != nil {
 		return Restored{}, err
 	}
+	reapplied, err := r.reapply(to.Removals)
+	if err != nil {
+		return Restored{}, err
+	}
 	if to.Use != nil {
 		if err := to.Use(&Content{r}, &to); err != nil {
 			return Restored{}, err
 		}
 	}
 	applied := r.store.Applied()
-	restored := Restored{Verdicts: applied.Verdicts, AsOf: time.UnixMilli(applied.TimeMs).UTC()}
+	restored := Restored{Verdicts: applied.Verdicts, AsOf: time.UnixMilli(applied.TimeMs).UTC(), Erasures: reapplied}
 	// The new history is named by the time, and must come after any that the old ledger went on to.
 	if behind := time.Until(restored.AsOf); behind > time.Second {
 		return Restored{}, fmt.Errorf("this machine's clock is %v behind the backup's: set it, and restore again", behind.Round(time.Second))

@@ -40,6 +40,11 @@ func (t *taker) takeSnapshot(ctx context.Context) error {
 	if err := t.checkArchive(ctx, snap); err != nil {
 		return err
 	}
+	for i := snap.Archived; i < len(snap.Packs); i++ {
+		if !packsIn(t.fs, t.dir).Has(&snap.Packs[i]) { // The source may not have purged it yet.
+			t.manifest.Purged = min(t.manifest.Purged, snap.Purged)
+		}
+	}
 	if err := from.CopyPacks(ctx, snap, packsIn(t.fs, t.dir)); err != nil {
 		return fmt.Errorf("%w the packs from %s: %w", errNotFetched, t.From, err)
 	}
@@ -58,6 +63,15 @@ func (t *taker) takeSnapshot(ctx context.Context) error {
 	}
 	t.snapshot, t.uncheckedSnapshot, t.manifest.Entries = snap, false, t.last.Index
 	return t.log.Trim(snap.Start)
+}
+
+// purge takes out of the backup what the removals in its snapshot have taken out of the ledger.
+func (t *taker) purge(ctx context.Context) error {
+	if err := t.snapshot.PurgeCopy(ctx, t.log, packsIn(t.fs, t.dir), t.manifest.Purged); err != nil {
+		return err
+	}
+	t.manifest.Purged = t.snapshot.Rev
+	return t.manifest.write(t.fs, t.dir)
 }
 
 // checkArchive reads back the packs that a snapshot leaves to the archive, before the backup gives up its
@@ -135,6 +149,6 @@ func restoreSnapshot(ctx context.Context, fs vfs.FS, dir string, snap store.Snap
 	}); err != nil {
 		return err
 	}
-	snap.Start = disklog.Start
+	snap.Start, snap.Purged = disklog.Start, 0 // The archive may be an older copy too.
 	return snap.Write(to.FS, to.Dir)
 }

@@ -73,11 +73,14 @@ func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, archi
 	}
 }
 
-// finish also gives up the entries that the source has packed.
+// finish also gives up the entries that the source has packed, and what it has removed.
 func (t *taker) finish(ctx context.Context) error {
 	err := t.manifest.write(t.fs, t.dir)
 	if err == nil && t.Complete && t.packed[t.From] > t.snapshot.Index {
 		err = t.fromAny(ctx, t.takeSnapshot)
+	}
+	if err == nil {
+		err = t.purge(ctx)
 	}
 	t.Entries = t.manifest.Entries
 	return errors.Join(err, t.takeUnconfirmed(ctx))

@@ -1,6 +1,10 @@
 package disklog
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // Restart ends the segment at hand, and returns the place of the next frame.
 func (l *Log) Restart() (Place, error) {
@@ -21,4 +25,21 @@ func (l *Log) Trim(start Place) error {
 	}
 	l.readers.closeAll() // an open file keeps its space
 	return errors.Join(err, SyncDir(l.fs, l.dir))
+}
+
+// Blank is Trim, and writes zeros over the frames that are left before the place. It is safe at any time.
+func (l *Log) Blank(start Place) error {
+	if err := l.Trim(start); err != nil || start.Offset == Start.Offset {
+		return err
+	}
+	file, err := l.fs.OpenReadWrite(l.path(start.Segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for at := Start.Offset; at < start.Offset && err == nil; at += syncBytes {
+		if _, err = file.WriteAt(make([]byte, min(start.Offset-at, syncBytes)), int64(at)); err == nil {
+			err = file.SyncData()
+		}
+	}
+	return errors.Join(err, file.Close())
 }

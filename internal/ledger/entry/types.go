@@ -64,6 +64,9 @@ type Head struct {
 	Chain [32]byte
 	// TimeMs is the ledger's time at the read: no later verdict of its epoch has an earlier one.
 	TimeMs int64
+	// Expired is the last verdict whose retention has ended, or 0, and ExpiredChain its chain.
+	Expired      uint64
+	ExpiredChain [32]byte
 }
 
 // A Query selects some of one tenant's verdicts, in order.
@@ -160,6 +163,8 @@ type Member struct {
 	Applied uint64  `json:"applied"`
 	// Packed is the last entry that has left its log.
 	Packed uint64 `json:"packed,omitzero"`
+	// Purging counts the erasures and expiries whose data it may still store.
+	Purging int `json:"purging,omitzero"`
 	// Lag is how many log entries it is behind the most advanced replica.
 	Lag       uint64 `json:"lag"`
 	Verdicts  uint64 `json:"verdicts"`

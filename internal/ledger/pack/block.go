@@ -10,6 +10,8 @@ import (
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/chain"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/redaction"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -56,10 +58,18 @@ func idOf(body []byte) (id wire.ChallengeID) {
 	return id
 }
 
+// hashNames covers what the chain cannot vouch for, and is the same after a redaction: each id, region
+// and outcome, and whether a record is indexed under another subject than its own.
 func hashNames(verdicts []Verdict) [32]byte {
 	var b []byte
 	for i := range verdicts {
-		b = codec.AppendBytes(append(b, verdicts[i].ID[:]...), verdicts[i].Subject)
+		v := &verdicts[i]
+		kept, redacted := redaction.Decode(v.Body)
+		misfiled := redacted && v.Subject != ""
+		if rec, err := record.Decode(v.Body); err == nil {
+			kept.Region, kept.Outcome, misfiled = rec.Challenge.Region, rec.Judgement.Outcome, rec.Challenge.Subject != v.Subject
+		}
+		b = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(append(b, v.ID[:]...), kept.Region), string(kept.Outcome)), misfiled)
 	}
 	return sha256.Sum256(b)
 }
@@ -110,7 +120,7 @@ func (b *Block) decode(encoded []byte) ([]Verdict, error) {
 			v.Body, v.Subject = s.join()
 			v.ID = idOf(v.Body)
 		}
-		v.Chain = chain.Next(last.Chain, v.Seq, v.TimeMs, sha256.Sum256(v.Body))
+		v.Chain = chain.Next(last.Chain, v.Seq, v.TimeMs, redaction.BodyHash(v.Body))
 		last = v.Saved
 	}
 	if parts.Close() != nil || last.Chain != b.chain || hashNames(verdicts) != b.names {

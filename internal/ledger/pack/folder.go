@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,12 @@ type Archive interface {
 	Put(ctx context.Context, name string, content io.ReaderAt, size int64) error
 	// Open returns fs.ErrNotExist if there is no such object.
 	Open(ctx context.Context, name string) (content io.ReaderAt, size int64, err error)
+	// Delete succeeds if there is no such object.
+	Delete(ctx context.Context, name string) error
 }
+
+// ErrReplaced is an archive's answer to a read of an object that has been replaced since it was opened.
+var ErrReplaced = errors.New("it was replaced while it was being read")
 
 // An Error says which pack cannot be read.
 type Error struct {
@@ -52,6 +58,8 @@ type Folder struct {
 	Dir string
 	// Archive, if set, has the packs that the folder lacks.
 	Archive Archive
+	// Removals, if set, let a read tell a block that has expired from one that is lost.
+	Removals *Removals
 }
 
 // Path returns that of a pack's file.
@@ -96,6 +104,7 @@ func (f Folder) useFile(path string, info *Info, use func(*Reader) error) error 
 		if err != nil {
 			return err
 		}
+		r.removals = f.Removals
 		return use(r)
 	})
 }
@@ -107,9 +116,12 @@ func (f Folder) useArchived(ctx context.Context, info *Info, use func(*Reader) e
 		r, err = Open(content, size, info)
 	}
 	if err == nil {
+		r.removals = f.Removals
 		err = use(r)
 	}
-	if err != nil {
+	if errors.Is(err, ErrReplaced) && ctx.Err() == nil { // Another replica has purged it.
+		return f.useArchived(ctx, info, use)
+	} else if err != nil {
 		return &Error{Info: info, Archived: true, Err: err}
 	}
 	return nil
@@ -135,7 +147,7 @@ func (f Folder) Save(ctx context.Context, write func(io.Writer) (Info, error)) (
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
 	info, err := write(file)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = f.useFile(path, &info, check(ctx))
+		err = Folder{FS: f.FS}.useFile(path, &info, check(ctx)) // A peer may know of later expiries.
 	}
 	if err == nil {
 		err = f.FS.Rename(path, f.Path(&info))
@@ -146,10 +158,18 @@ func (f Folder) Save(ctx context.Context, write func(io.Writer) (Info, error)) (
 	return info, disklog.SyncDir(f.FS, f.Dir)
 }
 
-// Upload returns nil once the archive's copy of a pack has been read back whole. The file stays.
-func (f Folder) Upload(ctx context.Context, info *Info) error {
+// Upload returns nil once the archive's copy of a pack has been read back whole and purged. The file, which must be purged, stays.
+func (f Folder) Upload(ctx context.Context, info *Info, p Purge) error {
+	readBack := func() error {
+		return f.useArchived(ctx, info, func(r *Reader) error {
+			if stale, err := p.stale(r); stale || err != nil {
+				return cmp.Or(err, errStale)
+			}
+			return r.Check(ctx)
+		})
+	}
 	// Another replica may have put it there.
-	if err := f.useArchived(ctx, info, check(ctx)); !Lost(err) {
+	if err := readBack(); !Lost(err) && !errors.Is(err, errStale) {
 		return err
 	}
 	if err := f.Check(ctx, info); err != nil {
@@ -159,7 +179,44 @@ func (f Folder) Upload(ctx context.Context, info *Info) error {
 	if err != nil {
 		return fmt.Errorf("put %s in the archive: %w", info.Name(), err)
 	}
-	return f.useArchived(ctx, info, check(ctx))
+	return readBack()
+}
+
+var errStale = errors.New("it still holds data that has been removed")
+
+// Discard deletes a pack from any archive.
+func (f Folder) Discard(ctx context.Context, info *Info) error {
+	if f.Archive == nil {
+		return nil
+	}
+	if err := f.Archive.Delete(ctx, info.Name()); err != nil {
+		return fmt.Errorf("delete %s from the archive: %w", info.Name(), err)
+	}
+	return nil
+}
+
+// Keep deletes every file but those of the given packs.
+func (f Folder) Keep(packs []Info) error {
+	names, err := f.Names()
+	strays := make(map[string]bool, len(names))
+	for _, name := range names {
+		strays[name] = true
+	}
+	for i := len(packs) - 1; i >= 0 && len(strays) > 0; i-- {
+		delete(strays, packs[i].Name())
+	}
+	for name := range strays {
+		err = errors.Join(err, f.FS.Remove(f.FS.PathJoin(f.Dir, name)))
+	}
+	if len(strays) > 0 {
+		err = errors.Join(err, f.Sync())
+	}
+	return err
+}
+
+// Sync makes the folder's list of files durable.
+func (f Folder) Sync() error {
+	return errors.Join(disklog.MakeDir(f.FS, f.Dir), disklog.SyncDir(f.FS, f.Dir))
 }
 
 // Names lists the folder's files.

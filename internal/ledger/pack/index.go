@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -20,15 +21,12 @@ const (
 	pageEntries = 4096
 )
 
-func hashOf(b []byte) uint64 {
-	sum := sha256.Sum256(b)
-	return binary.BigEndian.Uint64(sum[:]) >> (64 - hashBits)
-}
+func shorten(sum [32]byte) uint64 { return binary.BigEndian.Uint64(sum[:]) >> (64 - hashBits) }
 
-func idHash(id wire.ChallengeID) uint64 { return hashOf(id[:]) }
+func idHash(id wire.ChallengeID) uint64 { return shorten(sha256.Sum256(id[:])) }
 
 func subjectHash(tenant, subject string) uint64 {
-	return hashOf(append(codec.AppendBytes(nil, tenant), subject...))
+	return shorten(entry.SubjectHash(tenant, subject))
 }
 
 func pageOf(hash uint64, pages int) int { return int(hash * uint64(pages) >> hashBits) }
@@ -60,15 +58,15 @@ func (x *indexes) pages() [][]byte {
 	return append(x.ids.pages(count), x.subjects.pages(count)...)
 }
 
-// lookUp returns, in order, the blocks that a page gives for a hash.
-func lookUp(page []byte, hash uint64, blocks int) (found []int, err error) {
+// lookUp returns, in order, the blocks that a page gives for the hashes that are wanted.
+func lookUp(page []byte, wanted func(hash uint64) bool, blocks int) (found []int, err error) {
 	for at := uint64(0); len(page) > 0; {
 		step, n := binary.Uvarint(page)
 		block, m := binary.Uvarint(page[max(n, 0):])
 		if n <= 0 || m <= 0 || block >= uint64(blocks) {
 			return nil, ErrAltered
 		}
-		if page, at = page[n+m:], at+step; at == hash {
+		if page, at = page[n+m:], at+step; wanted(at) {
 			found = append(found, int(block))
 		}
 	}

@@ -17,6 +17,8 @@ import (
 type Reader struct {
 	from io.ReaderAt
 	directory
+	// removals, if set, say which blocks may have been dropped. Without them any may.
+	removals *Removals
 }
 
 // Open reads the directory of a pack of the given size, which must be the one that info names.
@@ -66,6 +68,14 @@ func (r *Reader) readPart(p part) ([]byte, error) {
 // Blocks lists the pack's blocks. Each tenant's are together, and in order.
 func (r *Reader) Blocks() []Block { return r.blocks }
 
+// dropped reports whether the block's verdicts have been taken out.
+func (r *Reader) dropped(block int) bool { return r.parts[block].size == 0 }
+
+// gone reports whether the block was rightly dropped.
+func (r *Reader) gone(block int) bool {
+	return r.dropped(block) && (r.removals == nil || r.removals.Expired(r.blocks[block].Span))
+}
+
 // Read returns a block's verdicts.
 func (r *Reader) Read(block int) ([]Verdict, error) {
 	encoded, err := r.readPart(r.parts[block])
@@ -84,11 +94,15 @@ func (r *Reader) page(n int) ([]byte, error) {
 }
 
 func (r *Reader) lookUp(firstPage int, hash uint64) ([]int, error) {
-	page, err := r.page(firstPage + pageOf(hash, len(r.idPages)))
+	return r.blocksIn(firstPage+pageOf(hash, len(r.idPages)), func(h uint64) bool { return h == hash })
+}
+
+func (r *Reader) blocksIn(n int, wanted func(hash uint64) bool) ([]int, error) {
+	page, err := r.page(n)
 	if err != nil {
 		return nil, err
 	}
-	return lookUp(page, hash, len(r.blocks))
+	return lookUp(page, wanted, len(r.blocks))
 }
 
 // WithSubject returns, in order, the blocks that may have verdicts of a subject.
@@ -99,7 +113,7 @@ func (r *Reader) WithSubject(tenant, subject string) ([]int, error) {
 // Find returns a challenge's verdict, or nil.
 func (r *Reader) Find(id wire.ChallengeID) (*Verdict, error) {
 	blocks, err := r.lookUp(0, idHash(id))
-	for _, block := range blocks {
+	for _, block := range slices.DeleteFunc(blocks, r.gone) {
 		verdicts, err := r.Read(block)
 		if err != nil {
 			return nil, err
@@ -114,17 +128,23 @@ func (r *Reader) Find(id wire.ChallengeID) (*Verdict, error) {
 // Check reads every verdict against the chain, and both indexes against the verdicts.
 func (r *Reader) Check(ctx context.Context) error {
 	var made indexes
+	whole := true
 	for block := range r.blocks {
+		if r.gone(block) {
+			whole = false
+			continue
+		}
 		verdicts, err := r.Read(block)
 		if err = errors.Join(err, context.Cause(ctx)); err != nil {
 			return err
 		}
 		made.add(block, verdicts)
 	}
-	for n, want := range made.pages() {
+	count := len(r.idPages)
+	for n, want := range append(made.ids.pages(count), made.subjects.pages(count)...) {
 		if page, err := r.page(n); err != nil {
 			return err
-		} else if !bytes.Equal(page, want) {
+		} else if (whole || n >= count) && !bytes.Equal(page, want) { // The pages of ids still list the dropped.
 			return ErrAltered
 		}
 	}

@@ -9,37 +9,35 @@ import (
 
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/store"
 )
 
-const (
-	// wholePackTimeout bounds an upload with its reading back, and a scrub.
-	wholePackTimeout = 15 * time.Minute
-	scrubEvery       = time.Minute
-)
+const scrubEvery = time.Minute
 
 // archiveLoop is apart from packing, so that a slow archive holds up nothing else.
 func (e *engine) archiveLoop() {
-	archiver := chore{engine: e, name: "archive"}
-	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
-		pause = archiver.done(e.archiveOne())
+	purger, archiver := chore{engine: e, name: "purge"}, chore{engine: e, name: "archive"}
+	for pause := packPause; sleep.For(e.ctx, pause) == nil; {
+		if pause = purger.done(e.purge()); e.cfg.Archive != nil {
+			pause = max(pause, archiver.done(e.archiveAll()))
+		}
 	}
 }
 
-func (e *engine) archiveOne() error {
-	info, err := e.store.Unarchived()
-	if info == nil {
-		return err
+func (e *engine) purge() error {
+	err := e.purger.Purge(e.ctx)
+	e.noteLoss(err)
+	return err
+}
+
+func (e *engine) archiveAll() error {
+	for {
+		info, err := e.purger.Archive(e.ctx)
+		if e.noteLoss(err); info == nil || err != nil {
+			return err
+		}
+		e.packing.lost.Delete(info.Name())
 	}
-	ctx, cancel := context.WithTimeout(e.ctx, wholePackTimeout)
-	defer cancel()
-	if err := e.store.Packs().Upload(ctx, info); err != nil {
-		e.noteLoss(err)
-		return err
-	}
-	e.packing.lost.Delete(info.Name())
-	e.packing.changing.Lock()
-	defer e.packing.changing.Unlock()
-	return e.store.Archived(info)
 }
 
 // scrubLoop reads one whole pack after another. It starts anywhere, so that replicas share the
@@ -60,9 +58,12 @@ func (e *engine) scrubLoop() {
 }
 
 func (e *engine) scrub(info *pack.Info) error {
-	ctx, cancel := context.WithTimeout(e.ctx, wholePackTimeout)
+	ctx, cancel := context.WithTimeout(e.ctx, store.WholePackTimeout)
 	defer cancel()
 	err := e.store.Packs().Check(ctx, info)
+	if e.store.Removals().Expired(info.Spans...) {
+		err = nil // any replica may have deleted it
+	}
 	if err == nil {
 		e.packing.lost.Delete(info.Name())
 	}
@@ -89,6 +90,7 @@ func (e *engine) restorePack(info *pack.Info) {
 	for name := range e.peers.all() {
 		if _, lost := e.packing.lost.Load(info.Name()); lost && !e.full() && e.source(name).CopyPack(e.ctx, info, e.store.Packs()) == nil {
 			e.packing.lost.Delete(info.Name())
+			e.purger.Replaced(info)
 			e.cfg.Log.Warn("repaired a pack", "pack", info.Name(), "from", name)
 		}
 	}

@@ -1,14 +1,19 @@
 package replica
 
 import (
+	"fmt"
+
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 )
 
 func (e *engine) txn(_ *call, request []byte) ([]byte, error) {
 	// What cannot be applied must never reach the log.
-	if _, _, err := entry.DecodeTxn(request); err != nil {
+	txn, _, err := entry.DecodeTxn(request)
+	if err != nil {
 		return nil, err
+	} else if _, err := txn.Removals(0); err != nil {
+		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, err)
 	}
 	outcome, err := e.propose(entry.KindTxn, request)
 	if err != nil {

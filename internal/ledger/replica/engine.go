@@ -38,6 +38,7 @@ type engine struct {
 	applied chan struct{} // wakes a writer that waits for the applier
 	damage  damage
 	packing packing
+	purger  *store.Purger
 	saves   *gather.Gatherer[saves, []entry.Result]
 	// preference is the catalog's entry for the preferred leader, with the catalog's revision when it was read.
 	preference atomic.Pointer[entry.Entry]
@@ -78,6 +79,7 @@ func newEngine(r *Replica) (*engine, error) {
 		e.fail(err)
 		return nil, err
 	}
+	e.purger = e.store.NewPurger(&e.packing.changing)
 	var seed [32]byte
 	rand.Read(seed[:])
 	applied := e.store.Applied()
@@ -125,6 +127,7 @@ func (e *engine) run() (err error) {
 	e.users.Go(e.packLoop)
 	e.users.Go(e.archiveLoop)
 	e.users.Go(e.scrubLoop)
+	e.users.Go(e.removalLoop)
 	e.status = e.node.Status()
 	e.publish(e.status)
 	ticker := time.NewTicker(consensus.TickEvery)

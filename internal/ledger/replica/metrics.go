@@ -59,12 +59,13 @@ func newMetrics(r *Replica) *metrics {
 	count("packs", "Packs of old verdicts.", func(e *engine) int { return len(e.store.Snapshot().Packs) })
 	count("archived_packs", "Packs that have left the disk for the archive.", func(e *engine) int { return e.store.Snapshot().Archived })
 	count("lost_packs", "Packs that were found missing or altered, and are not repaired.", (*engine).lostPacks)
+	count("pending_removals", "Erasures and expiries whose data may still be on this disk or in the archive.", func(e *engine) int { return e.purger.Pending() })
 	saves := with.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "saves_total", Help: "Proposals answered, by result.",
 	}, []string{"result"})
 	return &metrics{
 		chores: with.NewCounterVec(prometheus.CounterOpts{
-			Name: metricPrefix + "storage_failures_total", Help: "Failed tries to pack, archive, scrub, or catch up from a snapshot.",
+			Name: metricPrefix + "storage_failures_total", Help: "Failed tries to pack, archive, scrub, purge, or catch up from a snapshot.",
 		}, []string{"work"}),
 		first: saves.WithLabelValues("first"), repeated: saves.WithLabelValues("repeated"), expired: saves.WithLabelValues("expired"),
 		elections: counter("elections_won_total", "Times that this replica became the leader."),

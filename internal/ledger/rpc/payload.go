@@ -127,7 +127,8 @@ func DecodeResults(payload []byte, count int) ([]entry.Result, error) {
 
 // EncodeHead returns the reply to KindHead.
 func EncodeHead(h entry.Head) []byte {
-	return appendPlacing(nil, &entry.Saved{Seq: h.Seq, TimeMs: h.TimeMs, Chain: h.Chain})
+	b := appendPlacing(nil, &entry.Saved{Seq: h.Seq, TimeMs: h.TimeMs, Chain: h.Chain})
+	return append(codec.AppendUvarints(b, h.Expired), h.ExpiredChain[:]...)
 }
 
 // DecodeHead reads what EncodeHead wrote.
@@ -135,7 +136,9 @@ func DecodeHead(payload []byte) (entry.Head, error) {
 	var s entry.Saved
 	r := codec.NewReader(payload)
 	readPlacing(&r, &s)
-	return entry.Head{Seq: s.Seq, TimeMs: s.TimeMs, Chain: s.Chain}, r.Close()
+	h := entry.Head{Seq: s.Seq, TimeMs: s.TimeMs, Chain: s.Chain, Expired: r.Uvarint()}
+	r.Fill(h.ExpiredChain[:])
+	return h, r.Close()
 }
 
 // EncodeQuery returns the request of KindRead and KindLatest.

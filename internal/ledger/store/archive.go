@@ -8,8 +8,8 @@ import (
 	"regioncheck/internal/ledger/pack"
 )
 
-// Unarchived returns the oldest pack that is on disk or should be, or nil.
-func (s *Store) Unarchived() (*pack.Info, error) {
+// unarchived returns the oldest pack that is on disk or should be, or nil.
+func (s *Store) unarchived() (*pack.Info, error) {
 	snap := s.Snapshot()
 	names, err := s.packs.Names()
 	if err != nil {
@@ -32,8 +32,8 @@ func (s *Store) Unarchived() (*pack.Info, error) {
 // Packs returns the store's folder of packs.
 func (s *Store) Packs() pack.Folder { return s.packs }
 
-// Archived deletes the file of the pack that Unarchived returned, which has since been uploaded.
-func (s *Store) Archived(info *pack.Info) error {
+// archived deletes the file of a pack that has been uploaded.
+func (s *Store) archived(info *pack.Info) error {
 	snap, err := s.wholeSnapshot()
 	if err != nil {
 		return err

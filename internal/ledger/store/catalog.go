@@ -67,6 +67,11 @@ func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint6
 		}
 	}
 	next.Rev++
+	removals, err := txn.Removals(next.Rev)
+	if err != nil {
+		return 0, err
+	}
+	s.removals.Add(removals...)
 	write := func(key string, live bool, value []byte) error {
 		old, _, err := s.revision(key)
 		if old != 0 {
@@ -76,7 +81,6 @@ func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint6
 		set(batch, revisionKey(next.Rev, key), append(codec.AppendBool(nil, live), value...))
 		return err
 	}
-	var err error
 	for _, kv := range txn.Put {
 		err = errors.Join(err, write(kv.Key, true, kv.Value))
 	}

@@ -15,15 +15,17 @@ import (
 func (s *Store) Latest(q entry.Query) (entry.Page, error) {
 	var r reader
 	var packed *Snapshot
+	expired := s.removals.Expiry(q.Tenant).UpTo
 	err := s.steadily(func(snap *Snapshot) error {
 		return s.scanVerdicts(q.Tenant, snap, func(it *pebble.Iterator) error {
-			r, packed = reader{store: s, query: q, verdicts: it, back: true, page: entry.Page{Next: cmp.Or(q.After, math.MaxUint64)}}, snap
+			r, packed = reader{store: s, query: q, verdicts: it, back: true, expired: expired, page: entry.Page{Next: cmp.Or(q.After, math.MaxUint64)}}, snap
 			return r.readBack(snap.heads[q.Tenant].seq + 1)
 		})
 	})
 	if err == nil {
 		err = r.readPacks(packed)
 	}
+	r.page.More = r.page.More && r.page.Next > expired+1
 	return r.page, err
 }
 

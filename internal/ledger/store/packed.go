@@ -42,7 +42,7 @@ func (s *Store) Find(id wire.ChallengeID) (entry.Saved, bool, error) {
 	var failure error
 	packs := s.Snapshot().Packs
 	for i := range packs {
-		if !packs[i].MayHold(id) {
+		if !packs[i].MayHold(id) || s.removals.Expired(packs[i].Spans...) {
 			continue
 		}
 		var v *pack.Verdict
@@ -52,7 +52,8 @@ func (s *Store) Find(id wire.ChallengeID) (entry.Saved, bool, error) {
 		}); err != nil {
 			failure = err
 		} else if v != nil {
-			return v.Saved, true, nil
+			saved, kept := s.shown(*v)
+			return saved, kept, nil
 		}
 	}
 	return entry.Saved{}, false, failure
@@ -74,7 +75,7 @@ func (r *reader) inOrder(n int) func(yield func(int) bool) {
 
 // wants reports whether some of a span is still to be read, and within the query's times.
 func (r *reader) wants(span pack.Span) bool {
-	if q := &r.query; span.Tenant != q.Tenant {
+	if q := &r.query; span.Tenant != q.Tenant || span.Last <= r.expired {
 		return false
 	} else if !r.back {
 		return span.Last > r.page.Next && (q.FromMs == 0 || span.MostMs >= q.FromMs) && (q.ToMs == 0 || span.LeastMs < q.ToMs)

@@ -37,11 +37,12 @@ func (s *Store) Windows() uint64 {
 	return (s.Applied().logBytes - packed) / s.opts.window()
 }
 
-// Pack moves the oldest entries before upTo out of the log, if that is longer than the window,
-// and reports whether it did. Where it cuts and what it writes follow from the log alone, so
-// replicas make the same packs. Pack, Tidy, Fetch, Adopt and Archived must not run at once.
+// Pack moves the oldest entries before upTo out of the log, if that is longer than the window or
+// holds removed data, and reports whether it did. Where it cuts and what it writes follow from the log alone, so
+// replicas make the same packs. Pack, Tidy, Fetch and Adopt must not run at once.
 func (s *Store) Pack(ctx context.Context, upTo uint64) (bool, error) {
-	if s.Applied().logBytes-s.Snapshot().logBytes < s.opts.window()+s.opts.packBytes() {
+	packed := s.Snapshot()
+	if now := s.Applied(); now.logBytes-packed.logBytes < s.opts.window()+s.opts.packBytes() && !s.cutDue(packed, now.TimeMs, followerLagMs) {
 		return false, nil
 	}
 	snap, err := s.wholeSnapshot()
@@ -90,7 +91,10 @@ func (s *Store) replay(ctx context.Context, snap *Snapshot, upTo uint64) (cut bo
 		if _, err := again.Apply(entries[0]); err != nil {
 			return false, err
 		}
-		snap.noteTerm(entries[0])
+		if snap.noteTerm(entries[0]); again.cutDue(snap, again.Applied().TimeMs, 0) {
+			snap.removalCutMs = again.Applied().TimeMs
+			break
+		}
 	}
 	snap.Applied, snap.catalog = *again.Applied(), nil
 	for _, table := range catalogTables {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -137,21 +139,19 @@ func mustOpenSmall(t *testing.T, disk vfs.FS, archive pack.Archive) *Store {
 	return s
 }
 
-// shrink packs and archives all that is due, as a replica would.
+// shrink packs, purges and archives all that is due, as a replica would.
 func shrink(ctx context.Context, s *Store) (err error) {
 	for packed := true; packed && err == nil; {
 		if packed, err = s.Pack(ctx, s.Applied().Index); err == nil {
 			err = s.Tidy(ctx)
 		}
 	}
-	for err == nil && s.opts.Archive != nil {
-		var info *pack.Info
-		if info, err = s.Unarchived(); info == nil {
-			break
-		}
-		if err = s.packs.Upload(ctx, info); err == nil {
-			err = s.Archived(info)
-		}
+	purger := s.NewPurger(new(sync.Mutex))
+	if err == nil {
+		err = purger.Purge(ctx)
+	}
+	for info := new(pack.Info); err == nil && info != nil && s.opts.Archive != nil; {
+		info, err = purger.Archive(ctx)
 	}
 	return err
 }
@@ -214,9 +214,10 @@ func TestAPackedChallengeGetsNoSecondVerdict(t *testing.T) {
 
 // atEveryStep fails each operation of some work in turn, on the disk or in the archive. It then checks
 // the disk as a power cut at that step would leave it, and as the failure does.
-func atEveryStep(t *testing.T, start *vfs.MemFS, archive *packtest.Archive, work func(*Store) error, check func(*Store)) {
+func atEveryStep(t *testing.T, stride int64, start *vfs.MemFS, archive *packtest.Archive, work func(*Store) error, check func(*Store)) {
 	t.Helper()
-	for step := int64(1); ; step++ {
+	objects := maps.Collect(archive.Objects.Range)
+	for step := int64(1); ; step += stride {
 		var left atomic.Int64
 		disk := start.CrashClone(vfs.CrashCloneCfg{})
 		var cut *vfs.MemFS
@@ -234,6 +235,9 @@ func atEveryStep(t *testing.T, start *vfs.MemFS, archive *packtest.Archive, work
 			return fault(t.Context())
 		})), archive)
 		archive.Objects.Clear()
+		for name, object := range objects {
+			archive.Objects.Store(name, object)
+		}
 		archive.Fault.Store(&fault)
 		left.Store(step)
 		err := work(s)
@@ -276,7 +280,7 @@ func TestACrashOrAnErrorAtAnyStepOfPackingAndArchivingLosesNothing(t *testing.T)
 	}
 	want := everything(t, s)
 	require.NoError(t, s.Close())
-	atEveryStep(t, disk, new(packtest.Archive), func(s *Store) error { return shrink(t.Context(), s) }, func(s *Store) {
+	atEveryStep(t, 1, disk, new(packtest.Archive), func(s *Store) error { return shrink(t.Context(), s) }, func(s *Store) {
 		require.Equal(t, want, everything(t, s))
 		require.NoError(t, shrink(t.Context(), s))
 		require.Equal(t, 2, s.Snapshot().Archived)
@@ -292,7 +296,7 @@ func TestACrashOrAnErrorAtAnyStepOfTakingASnapshotLeavesTheOldLogOrTheNew(t *tes
 	p.feed(t, peer, len(p.entries))
 	p.feed(t, behind, 5)
 	require.NoError(t, errors.Join(shrink(t.Context(), peer), behind.Close()))
-	atEveryStep(t, ours, new(packtest.Archive), func(s *Store) error {
+	atEveryStep(t, 1, ours, new(packtest.Archive), func(s *Store) error {
 		snap, err := s.Fetch(t.Context(), SourceAt(theirs, "/"))
 		if err != nil {
 			return err

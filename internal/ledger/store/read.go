@@ -8,6 +8,8 @@ import (
 
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/protocol/redaction"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -38,11 +40,14 @@ func (s *Store) steadily(read func(*Snapshot) error) error {
 // FindInLog returns the challenge's verdict, unless that is packed.
 func (s *Store) FindInLog(id wire.ChallengeID) (saved entry.Saved, found bool, err error) {
 	err = s.steadily(func(snap *Snapshot) error {
-		found = false
+		saved, found = entry.Saved{}, false
 		_, err := get(s.index, idKey(nil, id), func(key []byte) (err error) {
 			if !snap.packed(key) {
-				found, err = get(s.index, key, func(value []byte) (err error) {
-					saved, _, err = s.verdict(key, value)
+				_, err = get(s.index, key, func(value []byte) error {
+					whole, p, err := s.verdict(key, value)
+					if err == nil {
+						saved, found = s.shown(pack.Verdict{Saved: whole, Subject: p.Subject})
+					}
 					return err
 				})
 			}
@@ -79,9 +84,10 @@ func (s *Store) scanVerdicts(tenant string, snap *Snapshot, use func(*pebble.Ite
 func (s *Store) Head(tenant string) (entry.Head, error) {
 	var h entry.Head
 	err := s.steadily(func(snap *Snapshot) error {
+		expiry := s.removals.Expiry(tenant)
 		// The time is read first, so that no verdict after the head is earlier.
 		applied := s.Applied()
-		h = entry.Head{Seq: snap.heads[tenant].seq, Chain: snap.heads[tenant].chain, TimeMs: applied.TimeMs}
+		h = entry.Head{Seq: snap.heads[tenant].seq, Chain: snap.heads[tenant].chain, TimeMs: applied.TimeMs, Expired: expiry.UpTo, ExpiredChain: expiry.Chain}
 		return s.scanVerdicts(tenant, snap, func(it *pebble.Iterator) error {
 			if !it.Last() {
 				return nil
@@ -98,7 +104,8 @@ func (s *Store) Head(tenant string) (entry.Head, error) {
 
 // Read returns a page of a tenant's verdicts. It does not wait.
 func (s *Store) Read(q entry.Query) (entry.Page, error) {
-	for packed := (reader{store: s, query: q, page: entry.Page{Next: q.After}}); ; {
+	expired := s.removals.Expiry(q.Tenant).UpTo
+	for packed := (reader{store: s, query: q, expired: expired, page: entry.Page{Next: max(q.After, expired)}}); ; {
 		snap := s.Snapshot()
 		if err := packed.readPacks(snap); err != nil || packed.page.More {
 			return packed.page, err
@@ -120,6 +127,7 @@ type reader struct {
 	query    entry.Query
 	verdicts *pebble.Iterator
 	last     uint64 // the last sequence number within the query's times, in the epoch at hand
+	expired  uint64 // the last sequence number that is no longer retained
 	page     entry.Page
 	bytes    int
 	back     bool // it reads from the newest
@@ -174,9 +182,10 @@ func (r *reader) take() error {
 
 func (r *reader) add(saved entry.Saved, subject string) {
 	r.page.Next, r.bytes = saved.Seq, r.bytes+len(saved.Body)+128
-	// The subject table holds only a short hash.
-	if r.query.Subject == "" || r.query.Subject == subject {
-		r.page.Saved = append(r.page.Saved, saved)
+	// The subject table holds only a short hash, and a redacted verdict is nobody's.
+	shown, kept := r.store.shown(pack.Verdict{Saved: saved, Subject: subject})
+	if kept && (r.query.Subject == "" || r.query.Subject == subject && !redaction.Is(shown.Body)) {
+		r.page.Saved = append(r.page.Saved, shown)
 	}
 }
 

@@ -36,8 +36,13 @@ type Snapshot struct {
 	Packs []pack.Info
 	// Archived is how many of the first packs have been read back from the archive. They need not be on disk.
 	Archived int
+	// Purged is the revision of the last removal whose data has left those.
+	Purged uint64
 	// Start is where the rest of the log starts, in this folder.
 	Start disklog.Place
+
+	// removalCutMs is the time of the last cut that a removal called for.
+	removalCutMs int64
 
 	terms []termRun
 	heads map[string]head
@@ -90,7 +95,7 @@ func (snap *Snapshot) Puts(match func(entry.KV) bool) bool {
 // Write replaces the snapshot of a folder.
 func (snap *Snapshot) Write(disk vfs.FS, dir string) error {
 	b := appendPlace(codec.AppendBytes([]byte{snapshotVersion}, snap.encode()), snap.Start)
-	b = binary.AppendUvarint(codec.AppendList(b, snap.Packs, pack.AppendInfo), uint64(snap.Archived))
+	b = codec.AppendUvarints(codec.AppendList(b, snap.Packs, pack.AppendInfo), uint64(snap.Archived), snap.Purged, uint64(snap.removalCutMs))
 	b = codec.AppendList(b, snap.terms, func(b []byte, r termRun) []byte {
 		return codec.AppendUvarints(b, r.term, r.first, uint64(r.leastMs), uint64(r.mostMs))
 	})
@@ -137,7 +142,7 @@ func decodeSnapshot(b []byte) (*Snapshot, error) {
 	snap.Packs = codec.List(&r, func() pack.Info { return pack.ReadInfo(&r) })
 	archived := r.Uvarint()
 	r.Require(archived <= uint64(len(snap.Packs)))
-	snap.Archived = int(archived)
+	snap.Archived, snap.Purged, snap.removalCutMs = int(archived), r.Uvarint(), int64(r.Uvarint())
 	snap.terms = codec.List(&r, func() termRun {
 		return termRun{r.Uvarint(), r.Uvarint(), int64(r.Uvarint()), int64(r.Uvarint())}
 	})

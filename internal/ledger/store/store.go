@@ -59,6 +59,8 @@ type Store struct {
 	gap   *disklog.GapError
 	packs pack.Folder
 
+	removals pack.Removals
+
 	snapshot atomic.Pointer[Snapshot]
 	// replacing is held to write the snapshot's file, and guards installed.
 	replacing sync.Mutex
@@ -105,7 +107,7 @@ func open(opts Options) (*Store, error) {
 	opts.Context = cmp.Or(opts.Context, context.Background())
 	s := &Store{opts: opts, pace: rate.NewLimiter(indexRate, indexBurst)}
 	s.log = disklog.Open(opts.FS, s.path("log"), cmp.Or(opts.SegmentSize, uint32(opts.packBytes())))
-	s.packs = pack.Folder{FS: opts.FS, Dir: s.path(PacksDir), Archive: opts.Archive}
+	s.packs = pack.Folder{FS: opts.FS, Dir: s.path(PacksDir), Archive: opts.Archive, Removals: &s.removals}
 	if err := s.load(); err != nil {
 		if pebble.IsCorruptionError(err) {
 			err = fmt.Errorf("%w: %w", errIndexDamaged, err)
@@ -136,7 +138,7 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
-	if err := s.recent.start(s.index); err != nil {
+	if err := errors.Join(s.recent.start(s.index), s.loadRemovals()); err != nil {
 		return err
 	}
 	s.applied.Store(&applied)

@@ -88,7 +88,7 @@ func (from Source) CopyPacks(ctx context.Context, snap *Snapshot, to pack.Folder
 		}
 	}
 	// A try that was cut short may have left a file that is not yet durable.
-	return errors.Join(disklog.MakeDir(to.FS, to.Dir), disklog.SyncDir(to.FS, to.Dir))
+	return to.Sync()
 }
 
 // Fetch returns a peer's snapshot, once the store has all that is needed to take it.

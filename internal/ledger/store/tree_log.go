@@ -36,7 +36,9 @@ func (l *treeLog) overlaps(span pack.Span, first, last uint64) bool {
 
 func (l *treeLog) usePack(seq uint64, use func(*pack.Reader) error) error {
 	for i := range l.snap.Packs {
-		if info := &l.snap.Packs[i]; slices.ContainsFunc(info.Spans, func(span pack.Span) bool { return l.overlaps(span, seq, seq) }) {
+		if info := &l.snap.Packs[i]; slices.ContainsFunc(info.Spans, func(span pack.Span) bool {
+			return l.overlaps(span, seq, seq) && !l.store.removals.Expired(span)
+		}) {
 			l.cost++
 			return l.store.usePack(info, use)
 		}

@@ -54,26 +54,11 @@ func (s *Store) Tidy(ctx context.Context) error {
 	if s.tidied == snap.Index || ctx.Err() != nil { // a store that is stopping may be about to Install
 		return ctx.Err()
 	}
-	if err := errors.Join(s.log.Trim(snap.Start), s.trimIndex(ctx), s.removeStrays(snap)); err != nil {
+	if err := errors.Join(s.log.Trim(snap.Start), s.trimIndex(ctx), s.packs.Keep(snap.Packs)); err != nil {
 		return err
 	}
 	s.tidied = snap.Index
 	return nil
-}
-
-func (s *Store) removeStrays(snap *Snapshot) error {
-	names, err := s.packs.Names()
-	strays := make(map[string]bool, len(names))
-	for _, name := range names {
-		strays[name] = true
-	}
-	for i := len(snap.Packs) - 1; i >= 0 && len(strays) > 0; i-- {
-		delete(strays, snap.Packs[i].Name())
-	}
-	for name := range strays {
-		err = errors.Join(err, s.opts.FS.Remove(s.opts.FS.PathJoin(s.packs.Dir, name)))
-	}
-	return err
 }
 
 func (s *Store) trimIndex(ctx context.Context) error {

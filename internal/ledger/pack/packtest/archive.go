@@ -14,7 +14,7 @@ import (
 type Archive struct {
 	// Objects has the bytes of each, by name.
 	Objects sync.Map
-	// Fault, if set, is asked before and after each put, and before each open and read.
+	// Fault, if set, is asked before and after each put and delete, and before each open and read.
 	Fault atomic.Pointer[func(ctx context.Context) error]
 }
 
@@ -35,6 +35,15 @@ func (a *Archive) Put(ctx context.Context, name string, content io.ReaderAt, siz
 		return err
 	}
 	a.Objects.Store(name, b)
+	return a.fault(ctx)
+}
+
+// Delete may delete the object and still fail.
+func (a *Archive) Delete(ctx context.Context, name string) error {
+	if err := a.fault(ctx); err != nil {
+		return err
+	}
+	a.Objects.Delete(name)
 	return a.fault(ctx)
 }
 

@@ -1,0 +1,84 @@
+package entry
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/internal/base/codec"
+)
+
+// RemovalKind is the kind of catalog entry that the ledger itself acts on. None is ever changed or deleted.
+const RemovalKind = "removal"
+
+// removalVersion is the first byte of the entry, as of any in the catalog. JSON follows it.
+const removalVersion = 1
+
+// A Removal is an erasure, which redacts a subject's verdicts, or an expiry, which ends the retention of
+// a tenant's oldest. It applies to those numbered above After and up to UpTo.
+type Removal struct {
+	// ID is random.
+	ID     string `json:"id"`
+	Tenant string `json:"tenant"`
+	// Subject is the SubjectHash of an erasure, and zero in an expiry.
+	Subject [32]byte `json:"subject_hash,omitzero"`
+	After   uint64   `json:"after,omitzero"`
+	UpTo    uint64   `json:"up_to"`
+	// Chain is that of an expiry's last verdict.
+	Chain [32]byte `json:"chain,omitzero"`
+	// AtMs is the ledger's time, and By the id of the API key that asked for an erasure.
+	AtMs int64  `json:"at_ms"`
+	By   string `json:"by,omitzero"`
+
+	// Rev is the catalog's revision that made it.
+	Rev uint64 `json:"-"`
+}
+
+// SubjectHash stands for a tenant's subject where its name must not be kept.
+func SubjectHash(tenant, subject string) [32]byte {
+	return sha256.Sum256(append(codec.AppendBytes(nil, tenant), subject...))
+}
+
+// Expiry reports whether it is one.
+func (r *Removal) Expiry() bool { return r.Subject == [32]byte{} }
+
+// Name is its id in the catalog.
+func (r *Removal) Name() string { return r.Tenant + "/" + r.ID }
+
+// KV returns its entry of the catalog.
+func (r *Removal) KV() (KV, error) {
+	encoded, err := json.Marshal(r)
+	return KV{Key: RemovalKind + "/" + r.Name(), Value: append([]byte{removalVersion}, encoded...)}, err
+}
+
+// Removals returns those among the entries.
+func Removals(entries ...Entry) (found []Removal, err error) {
+	for _, e := range entries {
+		if !strings.HasPrefix(e.Key, RemovalKind+"/") {
+			continue
+		}
+		r := Removal{Rev: e.Rev}
+		if len(e.Value) == 0 || e.Value[0] != removalVersion {
+			err = errors.New("it needs a newer version of this program")
+		} else {
+			err = json.Unmarshal(e.Value[1:], &r)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", e.Key, err)
+		}
+		found = append(found, r)
+	}
+	return found, nil
+}
+
+// Removals returns those that the Txn makes, if that is at the given revision.
+func (t Txn) Removals(rev uint64) ([]Removal, error) {
+	entries := make([]Entry, len(t.Put))
+	for i, kv := range t.Put {
+		entries[i] = Entry{Key: kv.Key, Value: kv.Value, Rev: rev}
+	}
+	return Removals(entries...)
+}

@@ -1,0 +1,71 @@
+package packtest
+
+import (
+	"bytes"
+	"encoding/hex"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/pack"
+)
+
+// Stored is all that some disks and archives hold, by path. A pack is there as it is, and unpacked.
+type Stored map[string][]byte
+
+// AddFolder adds every file under a folder.
+func (s Stored) AddFolder(tb testing.TB, disk vfs.FS, dir string) Stored {
+	tb.Helper()
+	names, err := disk.List(dir)
+	require.NoError(tb, err)
+	for _, name := range names {
+		path := disk.PathJoin(dir, name)
+		if info, err := disk.Stat(path); err == nil && info.IsDir() {
+			s.AddFolder(tb, disk, path)
+		} else if content, err := disklog.ReadFile(disk, path); err == nil && name != "ballast" { // An index deletes files at any time.
+			s.Add(tb, path, content)
+		}
+	}
+	return s
+}
+
+// AddArchive adds every object.
+func (s Stored) AddArchive(tb testing.TB, a *Archive) Stored {
+	tb.Helper()
+	for name, object := range a.Objects.Range {
+		s.Add(tb, "archive/"+name.(string), object.([]byte))
+	}
+	return s
+}
+
+// Add adds one file or object.
+func (s Stored) Add(tb testing.TB, path string, content []byte) {
+	tb.Helper()
+	s[path] = append(s[path], content...)
+	sum, err := hex.DecodeString(strings.TrimSuffix(path[strings.LastIndex(path, "/")+1:], ".pack"))
+	if err != nil || len(sum) != 32 {
+		return
+	}
+	r, err := pack.Open(bytes.NewReader(content), int64(len(content)), &pack.Info{Sum: [32]byte(sum)})
+	require.NoError(tb, err)
+	require.NoError(tb, r.Check(tb.Context()))
+	for block := range r.Blocks() {
+		verdicts, _ := r.Read(block) // Check has passed, so only a block that was dropped fails.
+		for _, v := range verdicts {
+			s[path] = append(append(s[path], v.Subject...), v.Body...)
+		}
+	}
+}
+
+// Holding names the files and objects that have the bytes.
+func (s Stored) Holding(b []byte) (paths []string) {
+	for path, content := range s {
+		if bytes.Contains(content, b) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}

@@ -1,0 +1,166 @@
+package pack
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// A pack's name covers only what a redacted verdict keeps. So a pack is purged by writing it again
+// under the same name, and every snapshot and backup that names it stays good.
+
+// A Purge is the removals up to some revision, of which packs may still hold the data of the latest.
+type Purge struct {
+	*Removals
+	// Due are those latest.
+	Due []entry.Removal
+}
+
+// concerns reports whether a removal applies to any number of the span.
+func concerns(r *entry.Removal, s Span) bool {
+	return r.Tenant == s.Tenant && s.First <= r.UpTo && s.Last > r.After
+}
+
+// Concerns reports whether the pack is worth opening.
+func (p Purge) Concerns(info *Info) bool {
+	return slices.ContainsFunc(p.Due, func(r entry.Removal) bool {
+		return slices.ContainsFunc(info.Spans, func(s Span) bool { return concerns(&r, s) })
+	})
+}
+
+// drops reports whether a block is to go. A tenant's blocks go together, as proofs need the hashes of all of them.
+func (p Purge) drops(r *Reader, block int) bool {
+	for block+1 < len(r.blocks) && r.blocks[block+1].Tenant == r.blocks[block].Tenant {
+		block++
+	}
+	return p.Expired(r.blocks[block].Span)
+}
+
+// stale reports whether the pack holds data that is due to go.
+func (p Purge) stale(r *Reader) (bool, error) {
+	suspects, err := p.suspects(r)
+	for _, block := range suspects {
+		if r.dropped(block) {
+			continue
+		} else if p.drops(r, block) {
+			return true, nil
+		}
+		verdicts, err := r.Read(block)
+		if err != nil || p.redactAll(verdicts) {
+			return err == nil, err
+		}
+	}
+	return false, err
+}
+
+// suspects returns the blocks that may have a verdict that is due to go. It reads each page of subjects at most once.
+func (p Purge) suspects(r *Reader) ([]int, error) {
+	found, hashes, pages := map[int]bool{}, map[uint64]bool{}, map[int]bool{}
+	for i := range p.Due {
+		due := &p.Due[i]
+		if !due.Expiry() {
+			hash := shorten(due.Subject)
+			hashes[hash], pages[pageOf(hash, len(r.idPages))] = true, true
+			continue
+		}
+		for block := range r.blocks {
+			if concerns(due, r.blocks[block].Span) {
+				found[block] = true
+			}
+		}
+	}
+	for n := range pages {
+		blocks, err := r.blocksIn(len(r.idPages)+n, func(hash uint64) bool { return hashes[hash] })
+		if err != nil {
+			return nil, err
+		}
+		for _, block := range blocks {
+			found[block] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(found)), nil
+}
+
+func (p Purge) redactAll(verdicts []Verdict) (changed bool) {
+	for i := range verdicts {
+		changed = p.Redact(&verdicts[i]) || changed
+	}
+	return changed
+}
+
+// rewrite writes the pack again, without the data that is removed.
+func (p Purge) rewrite(ctx context.Context, r *Reader, to io.Writer) error {
+	w := NewWriter(to)
+	w.dir = r.directory
+	w.dir.parts = nil
+	for block := range r.blocks {
+		if r.dropped(block) || p.drops(r, block) {
+			w.writePart(nil)
+			continue
+		}
+		encoded, err := r.readPart(r.parts[block])
+		if err = errors.Join(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		verdicts, err := r.blocks[block].decode(encoded)
+		if err != nil {
+			return err
+		}
+		if p.redactAll(verdicts) {
+			encoded = encodeBlock(verdicts)
+		}
+		w.indexes.add(block, verdicts)
+		w.writePart(encoded)
+	}
+	pages := len(r.idPages)
+	for n := range pages {
+		page, err := r.page(n)
+		if err != nil {
+			return err
+		}
+		w.writePart(page)
+	}
+	for _, page := range w.indexes.subjects.pages(pages) {
+		w.writePart(page)
+	}
+	for _, t := range r.trees {
+		section, err := r.Tree(t.tenant)
+		if err != nil {
+			return err
+		}
+		w.writePart(section)
+	}
+	_, err := w.end()
+	return err
+}
+
+// Purged returns what Save needs to replace a pack that is stale, wherever that is. It returns nil for any other.
+func (f Folder) Purged(ctx context.Context, info *Info, p Purge) (write func(io.Writer) (Info, error), err error) {
+	if !p.Concerns(info) {
+		return nil, nil //nolint:nilnil // nothing is due
+	}
+	err = f.Use(ctx, info, func(r *Reader) error {
+		if stale, err := p.stale(r); !stale {
+			return err
+		}
+		purged := bytes.NewBuffer(make([]byte, 0, info.Bytes))
+		write = func(to io.Writer) (Info, error) {
+			for chunk := range slices.Chunk(purged.Bytes(), syncBytes) {
+				if _, err := to.Write(chunk); err != nil {
+					return Info{}, err
+				}
+			}
+			return *info, nil
+		}
+		return p.rewrite(ctx, r, purged)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return write, nil
+}

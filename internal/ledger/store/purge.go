@@ -1,0 +1,248 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/pack"
+)
+
+// WholePackTimeout bounds the reading or writing of all of one pack.
+const WholePackTimeout = 15 * time.Minute
+
+// A Purger takes removed data off the disk and out of the archive, and moves packs from one to the other.
+// It acts only on the removals that the snapshot holds, so that no snapshot lacks the reason why a verdict is gone.
+// Purge and Archive belong to one goroutine.
+type Purger struct {
+	store *Store
+	// changing is held by all who change the snapshot or the folder of packs.
+	changing sync.Locker
+	removals *pack.Removals // up to rev
+	rev      uint64
+	blanked  uint64
+	// clean has the revision that each pack is known to be purged to. One that is archived is purged to Snapshot.Purged too.
+	clean sync.Map
+	// done is the snapshot that a whole pass last succeeded for, and doneRev its last removal.
+	done    atomic.Pointer[Snapshot]
+	doneRev atomic.Uint64
+}
+
+// NewPurger returns the store's one purger.
+func (s *Store) NewPurger(changing sync.Locker) *Purger {
+	return &Purger{store: s, changing: changing, removals: new(pack.Removals)}
+}
+
+// Pending counts the removals whose data may still be stored.
+func (p *Purger) Pending() int {
+	return len(p.store.removals.Between(p.doneRev.Load(), math.MaxUint64))
+}
+
+// Replaced notes that a pack's file has come from elsewhere.
+func (p *Purger) Replaced(info *pack.Info) {
+	p.clean.Delete(info.Sum)
+	p.done.Store(nil)
+}
+
+func (p *Purger) follow() *Snapshot {
+	snap := p.store.Snapshot()
+	if added := p.store.removals.Between(p.rev, snap.Rev); len(added) > 0 {
+		p.removals.Add(added...)
+		p.rev = added[len(added)-1].Rev
+	}
+	return snap
+}
+
+func (p *Purger) since(rev uint64) pack.Purge {
+	return pack.Purge{Removals: p.removals, Due: p.removals.Between(rev, p.rev)}
+}
+
+func (p *Purger) locked(change func() error) error {
+	p.changing.Lock()
+	defer p.changing.Unlock()
+	return change()
+}
+
+// Purge makes one pass over all that may hold removed data. It may be cut short at any point.
+func (p *Purger) Purge(ctx context.Context) error {
+	snap := p.follow()
+	if p.rev == 0 || p.done.Swap(snap) == snap {
+		return nil
+	}
+	err := errors.Join(p.purgeLog(), p.purgePacks(ctx, snap))
+	if err == nil && (snap.Purged < p.rev || slices.ContainsFunc(snap.Packs, p.expired)) {
+		err = p.locked(func() error { return p.record(snap) })
+	}
+	if err != nil {
+		p.done.Store(nil)
+		return err
+	}
+	p.doneRev.Store(p.rev)
+	return nil
+}
+
+func (p *Purger) expired(info pack.Info) bool { return p.removals.Expired(info.Spans...) }
+
+func (p *Purger) purgeLog() error {
+	if p.blanked == p.rev {
+		return nil
+	}
+	err := p.locked(func() error { return p.store.log.Blank(p.store.Snapshot().Start) })
+	if err == nil {
+		p.blanked = p.rev
+	}
+	return err
+}
+
+// purgePacks takes the disk first, which needs no archive. There it starts anywhere, so that replicas share the work.
+func (p *Purger) purgePacks(ctx context.Context, snap *Snapshot) (failures error) {
+	names, err := p.store.packs.Names()
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	var archived []int
+	for i := range snap.Packs {
+		info := &snap.Packs[i]
+		var onDisk bool
+		if len(names) > 0 {
+			_, onDisk = slices.BinarySearch(names, info.Name())
+		}
+		if !p.expired(*info) && (onDisk || i >= snap.Archived) {
+			failures = errors.Join(failures, p.purgePack(ctx, info, 0))
+		}
+		if p.expired(*info) || i < snap.Archived && snap.Purged < p.rev {
+			archived = append(archived, i)
+		}
+	}
+	start := rand.IntN(len(archived) + 1)
+	for _, i := range slices.Concat(archived[start:], archived[:start]) {
+		err := p.purgeArchived(ctx, &snap.Packs[i], snap.Purged)
+		if failures = errors.Join(failures, err); err != nil && !pack.Lost(err) {
+			break
+		}
+	}
+	return failures
+}
+
+func (p *Purger) purgeArchived(ctx context.Context, info *pack.Info, purged uint64) error {
+	packs := p.store.packs
+	if p.expired(*info) {
+		return packs.Discard(ctx, info)
+	}
+	if !packs.Has(info) {
+		if err := p.purgePack(ctx, info, purged); err != nil || !packs.Has(info) {
+			return err
+		}
+	}
+	return p.archive(ctx, info)
+}
+
+// purgePack leaves a purged file in the folder, if the pack holds data of a removal after the given revision.
+func (p *Purger) purgePack(ctx context.Context, info *pack.Info, since uint64) error {
+	known, _ := p.clean.Load(info.Sum)
+	if rev, _ := known.(uint64); rev > since {
+		since = rev
+	}
+	ctx, cancel := context.WithTimeout(ctx, WholePackTimeout)
+	defer cancel()
+	write, err := p.store.packs.Purged(ctx, info, p.since(since))
+	if write != nil {
+		err = p.locked(func() error {
+			_, err := p.store.packs.Save(ctx, write)
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("purge %s: %w", info.Name(), err)
+	}
+	p.clean.Store(info.Sum, p.rev)
+	return nil
+}
+
+// record notes a pass over the packs of a snapshot, and forgets those that have expired.
+func (p *Purger) record(passed *Snapshot) error {
+	snap, err := p.store.wholeSnapshot()
+	if err != nil {
+		return err
+	}
+	if snap.Archived != passed.Archived {
+		return errors.New("a peer's snapshot has been taken meanwhile")
+	}
+	discarded := map[[32]byte]bool{}
+	for _, info := range passed.Packs {
+		if p.expired(info) {
+			discarded[info.Sum] = true
+			p.clean.Delete(info.Sum)
+		}
+	}
+	gone := func(info pack.Info) bool { return discarded[info.Sum] }
+	kept := slices.DeleteFunc(slices.Clone(snap.Packs[:snap.Archived]), gone)
+	for i := range kept {
+		p.clean.Delete(kept[i].Sum)
+	}
+	snap.Packs, snap.Archived, snap.Purged = slices.DeleteFunc(snap.Packs, gone), len(kept), p.rev
+	if err := p.store.replaceSnapshot(snap); err != nil {
+		return err
+	}
+	for sum := range discarded {
+		err = errors.Join(err, p.store.opts.FS.RemoveAll(p.store.packs.Path(&pack.Info{Sum: sum})))
+	}
+	return errors.Join(err, p.store.packs.Sync())
+}
+
+// Archive moves the oldest pack on disk to the archive, and returns it. It returns nil if there is none.
+func (p *Purger) Archive(ctx context.Context) (*pack.Info, error) {
+	info, err := p.store.unarchived()
+	if p.follow(); info == nil {
+		return nil, err
+	}
+	return info, p.archive(ctx, info)
+}
+
+func (p *Purger) archive(ctx context.Context, info *pack.Info) error {
+	if p.store.opts.Archive == nil {
+		return errors.New("some packs are in an archive: give this replica the same --archive as the others")
+	}
+	ctx, cancel := context.WithTimeout(ctx, WholePackTimeout)
+	defer cancel()
+	if err := p.purgePack(ctx, info, 0); err != nil {
+		return err
+	}
+	if err := p.store.packs.Upload(ctx, info, p.since(0)); err != nil {
+		return err
+	}
+	return p.locked(func() error { return p.store.archived(info) })
+}
+
+// PurgeCopy purges a folder that is laid out like a data folder, and that no store has open.
+func (snap *Snapshot) PurgeCopy(ctx context.Context, log *disklog.Log, packs pack.Folder, since uint64) error {
+	list, err := snap.Removals()
+	if err != nil || len(list) == 0 {
+		return err
+	}
+	all := pack.NewRemovals(list)
+	purge := pack.Purge{Removals: all, Due: all.Between(since, snap.Rev)}
+	for i := range snap.Packs {
+		if info := &snap.Packs[i]; len(purge.Due) > 0 && packs.Has(info) {
+			write, err := packs.Purged(ctx, info, purge)
+			if write != nil {
+				_, err = packs.Save(ctx, write)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if len(purge.Due) > 0 {
+		err = log.Blank(snap.Start)
+	}
+	return errors.Join(err, packs.Keep(snap.Packs))
+}

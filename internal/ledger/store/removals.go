@@ -1,0 +1,68 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+)
+
+// A removal takes effect on reads as soon as it is applied. Its data leaves the log by a cut that
+// follows it, and then leaves the packs: see Purge.
+const (
+	// removalLagMs lets any repeat of a removed verdict's proposal come before the cut.
+	removalLagMs = 2000
+	// removalGapMs is the least time between such cuts, each of which makes a pack.
+	removalGapMs = 5 * 60_000
+	// followerLagMs is how long such a cut waits, so that followers have the entries before it.
+	followerLagMs = 3000
+)
+
+// Removals returns every one that has been applied.
+func (s *Store) Removals() *pack.Removals { return &s.removals }
+
+func (s *Store) loadRemovals() error {
+	var all []entry.Entry
+	for keys := (entry.Range{From: entry.RemovalKind + "/", To: entry.RemovalKind + "/" + entry.LastKey}); keys.From != ""; {
+		page, err := s.Scan(keys)
+		if err != nil {
+			return err
+		}
+		all, keys.From = append(all, page.Entries...), page.Next
+	}
+	list, err := entry.Removals(all...)
+	s.removals.Add(list...)
+	return err
+}
+
+// Removals returns those in its catalog.
+func (snap *Snapshot) Removals() ([]entry.Removal, error) {
+	var all []entry.Entry
+	for _, row := range snap.catalog {
+		if row.Key[0] == tableRevision && row.Value[0] == 1 {
+			all = append(all, entry.Entry{Key: row.Key[9:], Value: row.Value[1:], Rev: binary.BigEndian.Uint64([]byte(row.Key[1:9]))})
+		}
+	}
+	return entry.Removals(all...)
+}
+
+// cutDue reports whether a removal after the snapshot has called for a cut by some time before timeMs.
+// An epoch can set the time back, so it goes by distance.
+func (s *Store) cutDue(snap *Snapshot, timeMs, sinceMs int64) bool {
+	waiting := s.removals.Between(snap.Rev, math.MaxUint64)
+	passed := func(fromMs, waitMs int64) bool { return max(timeMs-fromMs, fromMs-timeMs) >= waitMs+sinceMs }
+	return len(waiting) > 0 && passed(waiting[0].AtMs, removalLagMs) && passed(snap.removalCutMs, removalGapMs)
+}
+
+// AwaitsTime reports whether a cut that is due by now needs later entries, which an idle ledger lacks.
+func (s *Store) AwaitsTime(nowMs int64) bool { return s.cutDue(s.Snapshot(), nowMs, 0) }
+
+// shown returns a verdict as reads give it, or false if it has expired.
+func (s *Store) shown(v pack.Verdict) (entry.Saved, bool) {
+	if v.Seq <= s.removals.Expiry(v.Tenant).UpTo {
+		return entry.Saved{}, false
+	}
+	s.removals.Redact(&v)
+	return v.Saved, true
+}
