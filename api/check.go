@@ -50,6 +50,8 @@ type Ask struct {
 	// Context comes back in the verdict, and ties it to one purpose, such as a wager.
 	Context string `json:"context,omitzero"`
 	Policy  Policy `json:"policy,omitzero"`
+	// Data, if set, is a commitment from `regioncheck data commit`. Each timed answer must then come from that data.
+	Data string `json:"data,omitzero"`
 	// FreshSeconds, if set, shortens how long after the challenge's issue its verdict is fresh.
 	FreshSeconds *int `json:"fresh_seconds,omitzero"`
 }
@@ -62,6 +64,8 @@ type Challenge struct {
 	SubjectKey string    `json:"subject_key"`
 	ExpiresAt  time.Time `json:"expires_at"`
 	Verifiers  []Target  `json:"verifiers"`
+	// Data is the ask's commitment, if it had one.
+	Data string `json:"data,omitzero"`
 }
 
 // Target is one verifier picked for a challenge.

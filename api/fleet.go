@@ -45,6 +45,19 @@ type Server struct {
 	Placement
 	// Key is its public key. Without one it must join with a token, or keeps the key that it has.
 	Key string `json:"key,omitzero"`
+	// Data is the commitment to its data, which every check must then prove. Enrolled without one, it keeps the one that it has.
+	Data string `json:"data,omitzero"`
+}
+
+// NoData, in place of a commitment, has a server checked for its key alone again.
+const NoData = "none"
+
+// Proof says what its checks locate.
+func (s *Server) Proof() Proof {
+	if s.Data != "" {
+		return ProofData
+	}
+	return ProofKey
 }
 
 // Enrolment is what came of enrolling a list of servers.
@@ -66,6 +79,8 @@ type ServerChange struct {
 	IntervalSeconds int       `json:"interval_seconds,omitzero"`
 	ExpectAddress   Addresses `json:"expect_address,omitzero"`
 	Key             string    `json:"key,omitzero"`
+	// Data renews its commitment, or is NoData.
+	Data string `json:"data,omitzero"`
 	// Labels replace its labels. An empty list removes them.
 	Labels []string `json:"labels,omitzero"`
 }

@@ -1384,6 +1384,9 @@ components:
           type: integer
           minimum: 0
           maximum: 86400
+        data:
+          description: The ask's commitment, if it had one.
+          $ref: '#/components/schemas/Commitment'
     Addresses:
       description: An IP address or a prefix, or a list of them. No prefix may be wider than /16 in IPv4 or /32 in IPv6.
       oneOf:
@@ -1419,6 +1422,9 @@ components:
           type: string
           maxLength: 256
         policy: {$ref: '#/components/schemas/Policy'}
+        data:
+          description: If set, each timed answer must come from the data that has this commitment.
+          $ref: '#/components/schemas/Commitment'
     AuditPage:
       description: 'A run of a tenant''s verdicts, in the order that they were saved.'
       type: object
@@ -1442,6 +1448,9 @@ components:
         subject_key: {$ref: '#/components/schemas/PublicKey'}
         expires_at: {type: string, format: date-time}
         verifiers: {type: array, items: {$ref: '#/components/schemas/Target'}, minItems: 4, maxItems: 8}
+        data:
+          description: The ask's commitment, if it had one.
+          $ref: '#/components/schemas/Commitment'
     ChallengeID:
       type: string
       pattern: '^[0-9a-f]{48}$'
@@ -1522,6 +1531,10 @@ components:
         chain:
           description: The tenant's hash chain up to and including this verdict.
           $ref: '#/components/schemas/Hash'
+        proof: {$ref: '#/components/schemas/Proof'}
+        data:
+          description: The commitment, if the proof is data.
+          $ref: '#/components/schemas/Commitment'
     Code:
       description: >-
         The kind of problem. Codes are stable. overloaded, subject_limit, no_coverage and unavailable are retry-later.
@@ -1540,11 +1553,15 @@ components:
         ready: {type: boolean}
         problem: {type: string, description: Says why it is not ready.}
         safe_to_stop: {type: boolean}
+    Commitment:
+      description: Names one version of a server's data. `regioncheck data commit` prints it.
+      type: string
+      pattern: '^data1:[A-Za-z0-9_-]{43}$'
     Discard:
       description: Why a picked verifier did not count. Only a too_slow report still bounds where the subject can be.
       type: string
       enum: [missing, bad_signature, down, restarted, paused, revoked, set_aside, clock_jumped, too_few_answers,
-        too_slow]
+        too_slow, no_data]
     Done:
       description: An empty object.
       type: object
@@ -1974,13 +1991,17 @@ components:
       description: An Ed25519 public key, in unpadded base64url after its prefix.
       type: string
       pattern: '^ed25519:[A-Za-z0-9_-]{43}$'
+    Proof:
+      description: What a check located. With data, that is the sampled blocks as well as the key. The first rule has none, and means key.
+      type: string
+      enum: [key, data]
     Reason:
       description: >-
         Why the outcome is not CONFIRMED, or empty if it is. outside goes with REJECTED, and the rest with
         INCONCLUSIVE.
       type: string
       enum: ['', outside, too_few_verifiers, not_surrounded, near_border, too_slow, discs_disagree, address_mismatch,
-        no_anchor, rests_on_one_verifier]
+        no_anchor, rests_on_one_verifier, data_not_proven]
     Record:
       description: One stored verdict and its place in the tenant's log.
       type: object
@@ -2091,6 +2112,9 @@ components:
         key:
           description: 'Its public key. Without one it must join with a token, or keeps the key that it has.'
           type: string
+        data:
+          description: The commitment that its checks must prove, or "none" for its key alone. If absent, it keeps the one that it has.
+          type: string
     ServerChange:
       description: Changes a server in the fields that are set.
       type: object
@@ -2109,6 +2133,9 @@ components:
           minimum: 0
           maximum: 86400
         key: {type: string}
+        data:
+          description: The commitment that its checks must prove, or "none" for its key alone. If absent, it keeps the one that it has.
+          type: string
     ServerReport:
       description: >-
         One server's record under one key, region and position. A server that was changed within the period has
@@ -2155,6 +2182,9 @@ components:
           description: How much of the time from from to to was the service's own outage.
           type: integer
           format: int64
+        data:
+          description: The commitment that its checks must prove. Without one they locate only its key.
+          $ref: '#/components/schemas/Commitment'
     ServerState:
       type: string
       enum: [confirmed, outside, unconfirmed, unprovable, silent]
@@ -2192,6 +2222,9 @@ components:
           $ref: '#/components/schemas/ChallengeID'
         checked_at: {type: string, format: date-time}
         confirmed_at: {type: string, format: date-time}
+        data:
+          description: The commitment that its checks must prove. Without one they locate only its key.
+          $ref: '#/components/schemas/Commitment'
     ServiceTime:
       description: 'The ledger''s time, which an agent quotes in place of its own.'
       type: object
@@ -2352,6 +2385,10 @@ components:
             A new challenge, asked with this as its hint, may be confirmed. It comes only in the answer to a submission
             whose ask had no hint. It is an estimate, which is neither signed nor saved.
           $ref: '#/components/schemas/Point'
+        proof: {$ref: '#/components/schemas/Proof'}
+        data:
+          description: The commitment, if the proof is data.
+          $ref: '#/components/schemas/Commitment'
     VerdictResult:
       description: What one item of a batch would have got alone. It has one member.
       type: object

@@ -14,4 +14,5 @@ var sentences = map[Reason]string{
 	ReasonAddressMismatch:    "The verifiers saw different addresses, or not the expected one.",
 	ReasonNoAnchor:           "No single verifier's disc lies wholly on one side of the border, or only one does where the policy requires two.",
 	ReasonRestsOnOneVerifier: "What the round trips show rests on one verifier, and does not hold with its report left out.",
+	ReasonDataNotProven:      "The answers were not shown to come from the committed data: it is missing, or has changed.",
 }

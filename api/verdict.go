@@ -26,6 +26,7 @@ const (
 	ReasonAddressMismatch    Reason = "address_mismatch"
 	ReasonNoAnchor           Reason = "no_anchor"
 	ReasonRestsOnOneVerifier Reason = "rests_on_one_verifier"
+	ReasonDataNotProven      Reason = "data_not_proven"
 )
 
 // Discard says why a picked verifier did not count.
@@ -43,6 +44,18 @@ const (
 	DiscardClockJumped   Discard = "clock_jumped"
 	DiscardTooFewAnswers Discard = "too_few_answers"
 	DiscardTooSlow       Discard = "too_slow"
+	DiscardNoData        Discard = "no_data"
+)
+
+// Proof says what a check located.
+type Proof string
+
+// The proofs.
+const (
+	// ProofKey locates a holder of the key, and says nothing of any data.
+	ProofKey Proof = "key"
+	// ProofData also locates the sampled blocks of committed data.
+	ProofData Proof = "data"
 )
 
 // CurrentRule is the Rule of new verdicts.
@@ -60,6 +73,9 @@ type Finding struct {
 	// Rule is the version of the rules that it was judged by. It is absent in the first, whose
 	// figures hold neither against copies of a key nor against a lying verifier.
 	Rule int `json:"rule,omitzero"`
+	// Proof is absent in the first rule, which knew only ProofKey. Data is the commitment, with ProofData.
+	Proof Proof  `json:"proof,omitzero"`
+	Data  string `json:"data,omitzero"`
 	// Waived lists the protections that the ask went without. The figures go without them too.
 	Waived []Waiver `json:"waived,omitempty"`
 	// Within holds a holder of the subject's key. It is absent if there is no valid report, or the

@@ -40,6 +40,8 @@ type Prover struct {
 	// Resolver looks up verifiers' names for UDP, and RootCAs vouch for their WebSockets. Nil means the system's.
 	Resolver *net.Resolver
 	RootCAs  *x509.CertPool
+	// Data answers a challenge that names a commitment, over UDP. Without it such a challenge cannot be confirmed.
+	Data Data
 }
 
 // Measure is Prover.Measure with the default settings.

@@ -46,6 +46,7 @@ type Session struct {
 	subject   sig.PublicKey
 	signer    Signer
 	send      func(verifier int, packet []byte)
+	data      *dataProof // nil if only the key is proven
 
 	exchanges []exchange
 	open      int // exchanges that have not ended
@@ -65,6 +66,8 @@ type exchange struct {
 	answered uint8 // the last probe answered, or 0 while saying hello
 	nonce    wire.Nonce
 	answer   [sig.Size]byte
+	asked    bool // an answer has gone since the last demand
+	missing  int  // how many blocks the verifier last lacked
 
 	tries       int
 	first, last time.Duration // when the last packet was first and last sent
@@ -112,7 +115,7 @@ func (s *Session) Reports() [][]byte { return s.reports }
 func (s *Session) Deadline() time.Duration {
 	deadline := never
 	for i := range s.exchanges {
-		if e := &s.exchanges[i]; !e.ended {
+		if e := &s.exchanges[i]; !e.ended && !s.held(i) {
 			deadline = min(deadline, s.retryAt(e), s.leaveAt(e))
 		}
 	}
@@ -124,7 +127,7 @@ func (s *Session) Deadline() time.Duration {
 func (s *Session) Tick(now time.Duration) {
 	for i := range s.exchanges {
 		switch e := &s.exchanges[i]; {
-		case e.ended:
+		case e.ended || s.held(i):
 		case now >= s.leaveAt(e):
 			s.end(e)
 		case e.tries == 0 || now >= s.retryAt(e):
@@ -147,8 +150,10 @@ func (s *Session) Receive(now time.Duration, verifier int, packet []byte) {
 		e.rtt = min(e.rtt, now-e.first)
 		s.access = min(s.access, max(e.rtt-micros(e.target.ExpectMicros), 0))
 		e.answered, e.nonce, e.tries = p.Number, p.Nonce, 0
-		e.answer = s.signer.Sign(wire.AppendAnswerSigned(s.scratch[:0], s.challenge, e.target.ID, p.Nonce))
+		e.answer = s.signer.Sign(s.signed(e.target.ID, p.Nonce))
 		s.transmit(now, verifier)
+	case p.Kind == wire.KindDemand && s.data != nil:
+		s.answerDemand(now, verifier, p.Demand())
 	case p.Kind == wire.KindReport:
 		report, err := wire.ParseReport(p.Report)
 		if err != nil || report.Verifier != e.target.ID {
@@ -186,6 +191,9 @@ func (s *Session) transmit(now time.Duration, verifier int) {
 	p := wire.Packet{Kind: wire.KindHello, Challenge: s.challenge, SubjectKey: s.subject, Pass: e.target.Pass}
 	if e.answered > 0 {
 		p.Kind, p.Number, p.Nonce, p.Signature = wire.KindAnswer, e.answered, e.nonce, e.answer
+		e.asked = true
+	} else if s.data != nil {
+		p.Data = s.data.encoded
 	}
 	s.send(verifier, p.Append(s.scratch[:0]))
 }

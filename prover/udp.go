@@ -36,6 +36,12 @@ func (p Prover) overUDP(ctx context.Context, challenge *api.Challenge, signer *k
 			continue
 		}
 		session, done := signer.session(challenge, link.send)
+		if p.Data != nil && challenge.Data != "" {
+			if err := session.Prove(challenge.Data, p.Data); err != nil {
+				done()
+				return nil, true, errors.Join(err, link.conn.Close())
+			}
+		}
 		stop := context.AfterFunc(ctx, func() { link.conn.Close() })
 		failure := link.drive(session)
 		stop()

@@ -52,10 +52,13 @@ standard error.`,
 			if err != nil {
 				return err
 			}
+			log := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
 			running := &agent.Agent{
 				Service: service, Tenant: tenant, Name: name, Key: sig.NewSigner(key), JoinToken: token,
-				Measure: func(ctx context.Context, c *api.Challenge) ([][]byte, error) { return a.measure(ctx, cmd, c, key) },
-				Log:     slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil)),
+				Measure: func(ctx context.Context, c *api.Challenge) ([][]byte, error) {
+					return a.measure(ctx, cmd, c, key, func(err error) { log.Warn("cannot prove the data", "error", err) })
+				},
+				Log: log,
 			}
 			if once {
 				verdict, err := running.Check(cmd.Context())
@@ -74,6 +77,7 @@ standard error.`,
 	flags.StringVar(&keyFile, "key", "", "file of the server's private key, which is made if it is missing")
 	flags.StringVar(&tokenFile, "join-token-file", "", "file that holds a token from 'fleet tokens create' (or $REGIONCHECK_JOIN_TOKEN)")
 	flags.BoolVar(&once, "once", false, "make one check and print its verdict; the exit code is 0 only for CONFIRMED")
+	a.addDataFlag(command)
 	needFlags(command, "key")
 	return command
 }

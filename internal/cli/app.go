@@ -18,6 +18,8 @@ type app struct {
 	ca         string
 	tenant     string
 	json       bool
+	// data is the index, or the folder of them, of the commands that prove.
+	data string
 }
 
 // addFlags leaves the environment out of the flags' defaults, which help prints.

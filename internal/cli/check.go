@@ -56,6 +56,8 @@ With no hint it may check a second time, aimed by the first. The exit code is 0 
 	flags.Var(&hint, "hint", "where the subject probably is; it steers only which verifiers are picked")
 	flags.StringVar(&ask.Context, "context", "", "text that ties the verdict to one purpose")
 	flags.StringSliceVar((*[]string)(&ask.ExpectAddress), "expect-address", nil, "IP addresses or prefixes that must hold what each verifier sees")
+	flags.StringVar(&ask.Data, "commitment", "", "also prove the data that has this commitment, from 'regioncheck data commit'")
+	a.addDataFlag(command)
 	addPolicyFlags(command, &ask.Policy)
 	return command
 }
@@ -90,13 +92,14 @@ The exit code is 0 only for CONFIRMED.`,
 		}),
 	}
 	command.Flags().StringVar(&keyFile, "key", "", "the private key that the challenge was issued for")
+	a.addDataFlag(command)
 	needFlags(command, "key")
 	return command
 }
 
 func (a *app) prove(cmd *cobra.Command, service *client.Client, challenge *api.Challenge, key ed25519.PrivateKey) (*api.Verdict, error) {
 	ctx := cmd.Context()
-	reports, err := a.measure(ctx, cmd, challenge, key)
+	reports, err := a.measure(ctx, cmd, challenge, key, func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "regioncheck:", err) })
 	if err != nil {
 		return nil, err
 	}

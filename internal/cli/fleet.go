@@ -85,17 +85,17 @@ func wholeSeconds(d time.Duration) int {
 
 func (a *app) fleetChangeCommand() *cobra.Command {
 	var to placementFlags
-	var key string
+	var key, data string
 	command := &cobra.Command{
 		Use:   "change NAME",
-		Short: "Change a server's country, site, position, interval, addresses, labels or key",
-		Long:  "Change a server. With a new country, position or key, its earlier verdicts no longer count for its state.",
+		Short: "Change a server's country, site, position, interval, addresses, labels, key or data",
+		Long:  "Change a server. With a new country, position or key, or when it begins or ceases to prove data,\nits earlier verdicts no longer count for its state.",
 		Example: `  regioncheck fleet change fra-web-17 --interval 1m
   regioncheck fleet change fra-web-17 --country FR --site Paris --position 48.85,2.35`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			s, err := service.ChangeServer(cmd.Context(), args[0], api.ServerChange{
-				Region: to.region, Site: to.site, Position: (*api.Point)(to.position.point), IntervalSeconds: wholeSeconds(to.interval), Key: key,
+				Region: to.region, Site: to.site, Position: (*api.Point)(to.position.point), IntervalSeconds: wholeSeconds(to.interval), Key: key, Data: data,
 				ExpectAddress: to.addresses, Labels: to.labels,
 			})
 			if err != nil {
@@ -107,7 +107,8 @@ func (a *app) fleetChangeCommand() *cobra.Command {
 	}
 	to.add(command)
 	command.Flags().StringVar(&key, "key", "", "the server's new public key, as 'regioncheck keygen' prints it")
-	command.MarkFlagsOneRequired("country", "site", "position", "interval", "expect-address", "labels", "key")
+	command.Flags().StringVar(&data, "data", "", "the commitment that it must prove, as 'regioncheck data commit' prints it, or "+api.NoData)
+	command.MarkFlagsOneRequired("country", "site", "position", "interval", "expect-address", "labels", "key", "data")
 	return command
 }
 

@@ -20,8 +20,9 @@ func (a *app) caFile() (file string, lasting bool) {
 	return file, err == nil && info.Mode().IsRegular() && file != "-"
 }
 
-// measure is prover.Measure. A verifier's WebSocket may show a public certificate or one of the cluster's.
-func (a *app) measure(ctx context.Context, cmd *cobra.Command, challenge *api.Challenge, key ed25519.PrivateKey) ([][]byte, error) {
+// measure is prover.Measure. Trouble with the data is only a warning, so that a verdict tells the tenant of it. A
+// verifier's WebSocket may show a public certificate or one of the cluster's.
+func (a *app) measure(ctx context.Context, cmd *cobra.Command, challenge *api.Challenge, key ed25519.PrivateKey, warn func(error)) ([][]byte, error) {
 	var p prover.Prover
 	if file, lasting := a.caFile(); lasting {
 		if p.RootCAs, _ = x509.SystemCertPool(); p.RootCAs == nil {
@@ -30,5 +31,19 @@ func (a *app) measure(ctx context.Context, cmd *cobra.Command, challenge *api.Ch
 		pem, _ := readText(cmd, file) // The client has read it, and UDP needs none.
 		p.RootCAs.AppendCertsFromPEM(pem)
 	}
-	return p.Measure(ctx, challenge, key)
+	if challenge.Data == "" {
+		return p.Measure(ctx, challenge, key)
+	}
+	data, err := a.openData(challenge.Data)
+	if err != nil {
+		warn(err)
+		return p.Measure(ctx, challenge, key)
+	}
+	defer data.Close()
+	p.Data = data
+	reports, err := p.Measure(ctx, challenge, key)
+	if data.Err() != nil {
+		warn(data.Err())
+	}
+	return reports, err
 }

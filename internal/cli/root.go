@@ -54,6 +54,7 @@ Exit codes:
 		a.coverageCommand(),
 		a.fleetCommand(),
 		a.agentCommand(),
+		a.dataCommand(),
 	)
 	addTo(root, groupOperator,
 		a.initCommand(),

@@ -18,6 +18,11 @@ func writeVerdict(w io.Writer, v *api.Verdict) {
 	}
 	fmt.Fprintf(w, "\n%s\n\n", v.Reason.Sentence())
 	fmt.Fprintf(w, "subject\t%q\nchallenge\t%s\n", v.Subject, v.Challenge)
+	if v.Proof == api.ProofData {
+		fmt.Fprintf(w, "checked\tthe key, and sampled blocks of %s\n", v.Data)
+	} else {
+		fmt.Fprint(w, "checked\tthe key only\n")
+	}
 	fmt.Fprintf(w, "saved\t%s as verdict %d of %s\n", v.SavedAt.Format(time.RFC3339), v.Seq, v.Tenant)
 	if v.Within != nil && v.MaxKmOutside != nil {
 		fmt.Fprintf(w, "within\t%.0f km of %.4f,%.4f\n", math.Ceil(v.Within.RadiusKm+0.01), v.Within.Centre.Lat, v.Within.Centre.Lon)

@@ -5,6 +5,7 @@ import (
 	"regioncheck/internal/geo"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/dataproof"
 )
 
 // checkAsk refuses an ask that is malformed, in all that is cheap to see.
@@ -37,6 +38,13 @@ func termsOf(ask *api.Ask) (challenge.Terms, error) {
 	var err error
 	if terms.SubjectKey, err = sig.ParsePublicKey(ask.SubjectKey); err != nil {
 		return terms, api.Refuse(api.CodeBadKey, "subject_key: %v", err)
+	}
+	if ask.Data != "" {
+		data, err := dataproof.Parse(ask.Data)
+		if err != nil {
+			return terms, api.Refuse(api.CodeBadRequest, "data: %v", err)
+		}
+		terms.Data = &data
 	}
 	if terms.Expect, err = ask.ExpectAddress.Prefixes(); err != nil {
 		return terms, api.Refuse(api.CodeBadRequest, "expect_address %v", err)

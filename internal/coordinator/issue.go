@@ -193,6 +193,7 @@ func (c *Coordinator) present(issued challenge.Challenge, plan *plan, choices []
 	targets := make([]api.Target, len(choices))
 	for i, choice := range choices {
 		v := plan.candidates[choice.Index]
+		choice.lease.Data = issued.Data != nil
 		targets[i] = api.Target{
 			ID: v.Listing.Verifier, UDP: v.udp, WebSocket: v.webSocket,
 			Pass:         choice.lease.Pass(issued.ID, issued.SubjectKey, priority, choice.Needed, api.ChallengeLife),
@@ -200,10 +201,14 @@ func (c *Coordinator) present(issued challenge.Challenge, plan *plan, choices []
 			BoundMicros:  plan.bound(choice.Index).Microseconds(),
 		}
 	}
-	return &api.Challenge{
+	presented := &api.Challenge{
 		ID: issued.ID.String(), Token: issued.Seal(c.Keys.Seal()), SubjectKey: issued.SubjectKey.String(),
 		ExpiresAt: time.UnixMilli(issued.ExpiresMs()).UTC(), Verifiers: targets,
 	}
+	if issued.Data != nil {
+		presented.Data = issued.Data.String()
+	}
+	return presented
 }
 
 func problemOf(refusal admit.Refusal) *api.Problem {

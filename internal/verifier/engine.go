@@ -77,7 +77,7 @@ type refusal struct {
 // counts are totals for this run.
 type counts struct {
 	begun, busy, stale, badPasses, junk uint64
-	reports                             [wire.TooFewAnswers + 1]uint64 // by status
+	reports                             [wire.NoData + 1]uint64 // by status
 }
 
 func newEngine(name string, signer *sig.Signer, slowdown float64, workers int, clock stamp.Clock, wake func(time.Duration)) *engine {
@@ -138,6 +138,8 @@ func (e *engine) receive(in []stamp.Datagram, out *outbox) {
 			e.hello(&p, d.Path, d.At, out)
 		case err == nil && p.Kind == wire.KindAnswer:
 			e.answer(&p, d.Path, d.At, out)
+		case err == nil && p.Kind == wire.KindOpening:
+			e.takeOpening(&p, d.Path, out)
 		default:
 			e.counts.junk++
 		}
@@ -192,6 +194,7 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	if e.load.busy() < spareLoad {
 		x.wanted = min(p.Wanted, wire.MaxWanted)
 	}
+	x.prove(p)
 	e.open[p.Challenge] = x
 	e.timeouts.add(e.now+e.life, p.Challenge)
 	e.counts.begun++
@@ -208,6 +211,12 @@ func (e *engine) answer(p *wire.Packet, from peer, arrived time.Duration, out *o
 		}
 		return
 	}
+	if x.opening() {
+		if !x.ended && x.peer == from {
+			x.sendDemand(out)
+		}
+		return
+	}
 	n := int(p.Number) - 1
 	if x.ended || x.peer != from || n > x.answered || x.probes[n].nonce != p.Nonce {
 		return
@@ -219,7 +228,7 @@ func (e *engine) answer(p *wire.Packet, from peer, arrived time.Duration, out *o
 	x.probes[n].arrived, x.probes[n].signature = arrived, p.Signature
 	x.answered++
 	if x.enough(e.agreement, e.budget) || e.watch.voids(x.faults) != 0 {
-		e.end(x, out)
+		e.finishTiming(x, out)
 		return
 	}
 	e.probe(x, out)
@@ -246,7 +255,7 @@ func (e *engine) departed(packets []stamp.Datagram) {
 
 func (e *engine) end(x *exchange, out *outbox) {
 	x.ended = true
-	x.outcome = outcome{status: e.watch.voids(x.faults), addr: x.peer.Remote.Addr().As16(), reachable: x.answered > 0}
+	x.outcome = outcome{status: e.watch.voids(x.faults), addr: x.peer.Remote.Addr().As16(), reachable: x.answered > 0, data: x.data != nil}
 	out.ended = append(out.ended, x)
 }
 

@@ -27,8 +27,9 @@ type exchange struct {
 	pass   wire.Pass
 	peer   peer
 	began  time.Duration
-	faults faults // when it began
-	wanted uint8  // probes, by the hello, if there was time to spare
+	faults faults     // when it began
+	wanted uint8      // probes, by the hello, if there was time to spare
+	data   *dataProof // nil if only the key is proven
 
 	probes   [wire.MaxWanted]probe
 	answered int // the probe with this index is the one outstanding
@@ -59,11 +60,12 @@ type outcome struct {
 	status    wire.Status
 	// reachable says that the address answered a probe, and so was not forged.
 	reachable bool
+	data      bool // it was a proof of data
 }
 
 func (o *outcome) report(verifier string, run uint64) wire.Report {
 	return wire.Report{
-		Verifier: verifier, Run: run, Status: o.status, RTT: o.rtt,
+		Verifier: verifier, Run: run, Status: o.status, RTT: o.rtt, Data: o.data,
 		Addr: netip.AddrFrom16(o.addr).Unmap(), Signature: o.signature,
 	}
 }
@@ -94,8 +96,8 @@ func (x *exchange) enough(agreement, budget time.Duration) bool {
 // marginal reports whether more probes may decide a verdict: the bound is not yet well under the round trip that the
 // pass needs, and the fastest answer is not far over it.
 func (x *exchange) marginal(agreement time.Duration) bool {
-	if x.pass.Needed == 0 || x.answered >= wire.MaxProbes {
-		return false
+	if x.pass.Needed == 0 || x.answered >= wire.MaxProbes || x.data != nil {
+		return x.data != nil && x.answered < wire.MaxProbes // a disk's times vary too much to tell
 	}
 	fastest, second := never, never
 	for i := range x.answered {

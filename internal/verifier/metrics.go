@@ -13,7 +13,7 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 var (
 	hellosDesc     = describe("hellos_total", "Hellos that began an exchange or were refused, with browsers refused before their handshake.", "result")
 	reportsDesc    = describe("reports_total", "Reports signed.", "status")
-	junkDesc       = describe("junk_packets_total", "Packets that were neither a hello nor an answer.")
+	junkDesc       = describe("junk_packets_total", "Packets that were not a hello, an answer or an opening.")
 	stallsDesc     = describe("stalls_total", "Times that the verifier ran 50 ms late or more.")
 	jumpsDesc      = describe("clock_jumps_total", "Times that the wall clock stepped.")
 	openDesc       = describe("open_exchanges", "Exchanges under way.")
@@ -35,7 +35,7 @@ func (e *engine) collect(ch chan<- prometheus.Metric) {
 	count(hellosDesc, counts.busy, "busy")
 	count(hellosDesc, counts.stale, "stale")
 	count(hellosDesc, counts.badPasses, "bad_pass")
-	for status := wire.Measured; status <= wire.TooFewAnswers; status++ {
+	for status := wire.Measured; status <= wire.NoData; status++ {
 		count(reportsDesc, counts.reports[status], status.String())
 	}
 	count(junkDesc, counts.junk)

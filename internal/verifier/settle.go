@@ -34,7 +34,6 @@ func (s *settler) settle(e *engine, out *outbox) {
 	s.claims = s.claims[:0]
 	for _, x := range out.ended {
 		if x.outcome.status == 0 {
-			x.outcome.status = wire.TooFewAnswers
 			s.add(e.name, x)
 		}
 	}
@@ -56,23 +55,29 @@ func (s *settler) settle(e *engine, out *outbox) {
 	}
 	for concluded := false; !concluded; concluded = e.conclude(out) {
 		for _, x := range out.ended {
-			s.message = x.outcome.report(e.name, e.run).AppendSigned(s.message[:0], x.pass.Challenge, x.pass.SubjectKey)
+			s.message = x.outcome.report(e.name, e.run).AppendSignedOver(s.message[:0], x.pass.Challenge, x.pass.SubjectKey, x.commitment())
 			x.outcome.signature = e.signer.Sign(s.message)
 		}
 	}
 }
 
+// fastest sorts the answers in place, without those that took no time.
+func (x *exchange) fastest() []probe {
+	answers := slices.DeleteFunc(x.probes[:x.answered], func(p probe) bool { return p.trip() <= 0 })
+	slices.SortFunc(answers, func(a, b probe) int { return cmp.Compare(a.trip(), b.trip()) })
+	return answers
+}
+
 // add puts the exchange's two fastest answers in the batch.
 func (s *settler) add(verifier string, x *exchange) {
-	answers := slices.DeleteFunc(x.probes[:x.answered], func(p probe) bool { return p.trip() <= 0 })
-	if len(answers) < 2 {
+	answers, otherwise := x.checkable()
+	if x.outcome.status = otherwise; len(answers) < 2 {
 		return
 	}
 	checker, err := sig.NewChecker(x.pass.SubjectKey)
 	if err != nil {
 		return // no answer is valid under a key for which anyone can sign
 	}
-	slices.SortFunc(answers, func(a, b probe) int { return cmp.Compare(a.trip(), b.trip()) })
 	c := claim{exchange: x, checker: checker, answers: answers, first: s.batch.Len()}
 	for n := range 2 {
 		s.batch.Add(checker, s.signed(verifier, &c, n), answers[n].signature)
@@ -82,6 +87,10 @@ func (s *settler) add(verifier string, x *exchange) {
 
 // signed returns the message that an answer must have signed.
 func (s *settler) signed(verifier string, c *claim, n int) []byte {
-	s.message = wire.AppendAnswerSigned(s.message[:0], c.pass.Challenge, verifier, c.answers[n].nonce)
+	if c.data != nil {
+		s.message = wire.AppendDataAnswerSigned(s.message[:0], c.pass.Challenge, verifier, c.answers[n].nonce, &c.data.digests[n])
+	} else {
+		s.message = wire.AppendAnswerSigned(s.message[:0], c.pass.Challenge, verifier, c.answers[n].nonce)
+	}
 	return s.message
 }

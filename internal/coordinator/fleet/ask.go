@@ -70,9 +70,11 @@ func (s *Service) issue(ctx context.Context, asker *server, ask *api.AgentAsk) (
 	if len(ask.FollowUp) > 0 {
 		return s.followUp(ctx, asker, ask)
 	}
-	issued, err := s.Checks.Issue(ctx, ask.Tenant, &api.Ask{
-		Region: asker.Region, Subject: asker.Name, SubjectKey: asker.Key, Hint: &asker.Position, Context: asker.context(),
-		ExpectAddress: asker.ExpectAddress,
+	issued, err := s.tries.spend(time.Now(), ask.Tenant, asker, func() (*api.Challenge, error) {
+		return s.Checks.Issue(ctx, ask.Tenant, &api.Ask{
+			Region: asker.Region, Subject: asker.Name, SubjectKey: asker.Key, Hint: &asker.Position, Context: asker.context(),
+			ExpectAddress: asker.ExpectAddress, Data: asker.Data,
+		})
 	})
 	if problem, ok := errors.AsType[*api.Problem](err); ok && (problem.Code == api.CodeOverloaded || problem.Code == api.CodeNoCoverage) {
 		s.refused.Store(scoped(ask.Tenant, asker.Region), true)

@@ -90,13 +90,16 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 	}
 	next := server{Stamp: rand.Text()[:16], SinceMs: c.nowMs}
 	old := c.all[wanted.Name]
+	if wanted.Data, err = commitmentAfter(wanted.Data, old); err != nil {
+		return false, err
+	}
 	if old != nil {
 		if wanted.Key = cmp.Or(wanted.Key, old.Key); reflect.DeepEqual(wanted, old.Server) {
 			return false, nil
 		}
 	}
 	if c.touch(); old != nil {
-		if wanted.Region == old.Region && wanted.Position == old.Position && (wanted.Key == old.Key || old.Key == "") {
+		if wanted.Region == old.Region && wanted.Position == old.Position && (wanted.Key == old.Key || old.Key == "") && wanted.Proof() == old.Proof() {
 			next.Stamp, next.SinceMs = old.Stamp, old.SinceMs
 		} else {
 			c.end(old)

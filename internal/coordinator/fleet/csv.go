@@ -14,13 +14,13 @@ import (
 
 var serverSheet = sheet.Layout{
 	Needed:   []string{"name server servername host hostname", "country region promised promisedcountry", "site", sheet.Lat, sheet.Lon},
-	Optional: []string{"interval intervalseconds", "key publickey", "expectaddress", "labels label"},
+	Optional: []string{"interval intervalseconds", "key publickey", "expectaddress", "labels label", "commitment"},
 }
 
 // parseCSV reads a list of servers as a spreadsheet saves it, and names the columns that it left unread.
 func parseCSV(file []byte) (list []listed, ignored []string, err error) {
 	ignored, err = serverSheet.Read(file, func(row sheet.Row) (err error) {
-		server := api.Server{Name: row.Cell("name"), Key: row.Cell("key")}
+		server := api.Server{Name: row.Cell("name"), Key: row.Cell("key"), Data: row.Cell("commitment")}
 		server.Region, server.Site = row.Cell("country"), row.Cell("site")
 		if server.Position.Lat, server.Position.Lon, err = row.Degrees(); err != nil {
 			return err

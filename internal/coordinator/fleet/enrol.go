@@ -100,7 +100,7 @@ func (s *Service) patchServer(r *web.Request) (any, error) {
 		if edit.Labels != nil {
 			labels = edit.Labels
 		}
-		_, err = c.put(api.Server{Name: old.Name, Key: edit.Key, Placement: api.Placement{
+		_, err = c.put(api.Server{Name: old.Name, Key: edit.Key, Data: edit.Data, Placement: api.Placement{
 			Region: cmp.Or(edit.Region, old.Region), Site: cmp.Or(edit.Site, old.Site), Position: *cmp.Or(edit.Position, &old.Position),
 			IntervalSeconds: cmp.Or(edit.IntervalSeconds, old.IntervalSeconds), ExpectAddress: addresses, Labels: labels,
 		}})

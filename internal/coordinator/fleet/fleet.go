@@ -56,6 +56,7 @@ type Service struct {
 	reportVerdicts int
 	// reportRows is the most former servers that it holds.
 	reportRows int
+	tries      tries
 }
 
 // New returns a service. Mount gives it routes, and Run must be running for them to be right.
@@ -95,6 +96,7 @@ func (s *Service) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { s.every(ctx, uptimeTick, "record uptime", (&uptimeRecorder{Service: s}).tick) })
 	jobs.Go(func() { s.every(ctx, followEvery, "follow verdicts", s.followAll) })
+	jobs.Go(func() { s.every(ctx, time.Minute, "forget tries", s.tries.forget) })
 	jobs.Wait()
 }
 

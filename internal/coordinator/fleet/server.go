@@ -32,7 +32,7 @@ func formerID(tenant string, untilMs int64, stamp string) string {
 	return scoped(tenant, fmt.Sprintf("~%015d/%s", untilMs, stamp))
 }
 
-// server is one enrolment: a name under one key, region and position.
+// server is one enrolment: a name under one key, region, position and kind of proof.
 type server struct {
 	api.Server
 	// Stamp is random. It is the context of the server's challenges, so that a verdict earned
@@ -60,6 +60,9 @@ func isFollowUp(rec *record.Record) bool {
 func (s *server) owns(rec *record.Record) bool {
 	terms := &rec.Challenge
 	if len(terms.Policy.Waive) > 0 && terms.Format() != challenge.FirstFormat {
+		return false
+	}
+	if terms.Proof() != s.Proof() && !isFollowUp(rec) {
 		return false
 	}
 	return terms.Subject == s.Name && strings.TrimSuffix(terms.Context, followUpSuffix) == s.context() &&

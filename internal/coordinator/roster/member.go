@@ -88,6 +88,8 @@ func (m *Member) Load(key sig.PublicKey) (busy float64, up bool) {
 // Lease is the right to make passes for one run of a verifier. Health needs
 // its Run and Clock later.
 type Lease struct {
+	// Data makes its passes allow a proof of data. The caller sets it.
+	Data   bool
 	Run    uint64
 	Clock  time.Duration // the verifier's, at its last beat
 	Issuer *wire.PassIssuer
@@ -110,6 +112,7 @@ func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priori
 		Run:        l.Run,
 		Deadline:   l.Clock + l.age + life,
 		Priority:   priority,
+		Data:       l.Data,
 		Needed:     needed,
 	})
 }

@@ -176,8 +176,12 @@ func (s *splitter) walk() (issuedMs uint64, subject []byte, picks []pick) {
 	subject = s.field(colSubject)
 	s.fixed(colRandom, 32)
 	s.field(colContext)
-	if s.fixed(colWord, 1)[0] != 0 {
+	has := s.fixed(colWord, 1)[0]
+	if has&1 != 0 {
 		s.fixed(colHint, 16)
+	}
+	if has&2 != 0 {
+		s.fixed(colContext, 32) // the commitment to data
 	}
 	if format == 1 {
 		s.field(colAddress)

@@ -13,6 +13,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -40,9 +41,25 @@ type Terms struct {
 	SubjectKey sig.PublicKey
 	Context    string
 	Hint       *api.Point
-	Expect     []netip.Prefix
-	Policy     api.Policy
-	Picks      []Pick
+	// Data is the commitment whose blocks the answers must come from, or nil if the key alone is checked.
+	Data   *dataproof.Commitment
+	Expect []netip.Prefix
+	Policy api.Policy
+	Picks  []Pick
+}
+
+// One byte says which of the optional fields follow it.
+const (
+	hasHint = 1 << iota
+	hasData
+)
+
+// Proof says what the answers must come from.
+func (t *Terms) Proof() api.Proof {
+	if t.Data != nil {
+		return api.ProofData
+	}
+	return api.ProofKey
 }
 
 // Pick is one verifier that was picked.
@@ -94,8 +111,14 @@ func (t *Terms) append(b []byte) []byte {
 	b = codec.AppendBytes(b, t.Subject)
 	b = append(b, t.SubjectKey[:]...)
 	b = codec.AppendBytes(b, t.Context)
-	if b = codec.AppendBool(b, t.Hint != nil); t.Hint != nil {
+	has := len(b)
+	if b = append(b, 0); t.Hint != nil {
+		b[has] |= hasHint
 		b = codec.AppendFloat(codec.AppendFloat(b, t.Hint.Lat), t.Hint.Lon)
+	}
+	if t.Data != nil {
+		b[has] |= hasData
+		b = t.Data.Append(b)
 	}
 	b = codec.AppendList(b, t.Expect, func(b []byte, p netip.Prefix) []byte {
 		return append(codec.AppendBytes(b, p.Addr().AsSlice()), byte(p.Bits()))
@@ -133,8 +156,16 @@ func Decode(body []byte) (Challenge, error) {
 	t.Subject = string(r.Bytes())
 	r.Fill(t.SubjectKey[:])
 	t.Context = string(r.Bytes())
-	if r.Bool() {
+	has := r.Below(2 * hasData)
+	if has&hasHint != 0 {
 		t.Hint = &api.Point{Lat: r.Float(), Lon: r.Float()}
+	}
+	if has&hasData != 0 {
+		var encoded [dataproof.CommitmentSize]byte
+		r.Fill(encoded[:])
+		data, err := dataproof.Decode(encoded[:])
+		r.Require(err == nil && format != FirstFormat)
+		t.Data = &data
 	}
 	t.Expect, t.Policy = readExpect(&r, format), readPolicy(&r)
 	t.Picks = make([]Pick, r.Below(api.MaxVerifiers+1))

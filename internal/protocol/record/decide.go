@@ -79,7 +79,7 @@ func (s *scratch) screen(c Case, i int) api.Discard {
 	if err != nil || report.Verifier != terms.Picks[i].Verifier {
 		return api.DiscardBadSignature
 	}
-	s.message = report.AppendSigned(s.message[:0], terms.ID, terms.SubjectKey)
+	s.message = report.AppendSignedOver(s.message[:0], terms.ID, terms.SubjectKey, terms.Data)
 	s.batch.Add(c.Verifiers[i].Checker, s.message, report.Signature)
 	s.reports = append(s.reports, report)
 	return ""
@@ -88,6 +88,7 @@ func (s *scratch) screen(c Case, i int) api.Discard {
 // judge decides one case from the front of the screened reports, and returns how many were its own.
 func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 	terms := &c.Record.Challenge
+	noData := false
 	valid := make([]judge.Measurement, 0, api.MaxVerifiers)
 	from := make([]*Measurement, 0, api.MaxVerifiers)
 	for i := range c.Record.Measurements {
@@ -96,7 +97,8 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 			continue
 		}
 		report, listing := reports[used], c.Verifiers[i]
-		w.Discard = discardOf(report, signed[used], terms.Picks[i].Run)
+		w.Discard = discardOf(report, signed[used], terms.Picks[i].Run, terms.Data != nil)
+		noData = noData || w.Discard == api.DiscardNoData
 		used++
 		if w.Discard != "" {
 			continue
@@ -121,6 +123,9 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 		}
 	}
 	j := Judgement{Outcome: result.Outcome, Reason: result.Reason, MinKmInside: result.MinKmInside, Anchored: result.Anchored}
+	if noData && (j.Reason == api.ReasonTooFewVerifiers || j.Reason == api.ReasonNotSurrounded) {
+		j.Reason = api.ReasonDataNotProven
+	}
 	if result.Within != nil {
 		j.Within = &api.Circle{Centre: api.Point(result.Within.Centre), RadiusKm: result.Within.RadiusKm}
 		j.MaxKmOutside = result.MaxKmOutside
@@ -129,12 +134,14 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 	return used
 }
 
-func discardOf(report wire.Report, signed bool, run uint64) api.Discard {
+func discardOf(report wire.Report, signed bool, run uint64, needsData bool) api.Discard {
 	switch {
 	case !signed:
 		return api.DiscardBadSignature
 	case report.Run != run:
 		return api.DiscardRestarted
+	case report.Status == wire.NoData, needsData && !report.Data:
+		return api.DiscardNoData
 	case report.Status == wire.Measured:
 		return ""
 	case report.Status == wire.Stalled:

@@ -49,6 +49,9 @@ func (rec *Record) Claims(body []byte, place Place) api.Claims {
 	}
 	if !rec.first() {
 		claims.Rule, claims.Addresses = terms.Format(), rec.addresses()
+		if claims.Proof = terms.Proof(); terms.Data != nil {
+			claims.Data = terms.Data.String()
+		}
 		if policy.Anchors() == 0 {
 			claims.Waived = append(claims.Waived, api.WaiveAnchor)
 		}

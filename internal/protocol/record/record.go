@@ -53,11 +53,12 @@ var (
 	reasons  = []api.Reason{
 		"", api.ReasonOutside, api.ReasonTooFewVerifiers, api.ReasonNotSurrounded, api.ReasonNearBorder,
 		api.ReasonTooSlow, api.ReasonDiscsDisagree, api.ReasonAddressMismatch, api.ReasonNoAnchor,
-		api.ReasonRestsOnOneVerifier,
+		api.ReasonRestsOnOneVerifier, api.ReasonDataNotProven,
 	}
 	discards = []api.Discard{
 		"", api.DiscardMissing, api.DiscardBadSignature, api.DiscardDown, api.DiscardRestarted, api.DiscardPaused,
 		api.DiscardRevoked, api.DiscardSetAside, api.DiscardClockJumped, api.DiscardTooFewAnswers, api.DiscardTooSlow,
+		api.DiscardNoData,
 	}
 )
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/dataproof"
 )
 
 // Version is the first byte of every packet and report.
@@ -64,13 +65,15 @@ type Nonce [16]byte
 // Kind says what a packet is.
 type Kind uint8
 
-// The kinds of packet. Provers send hellos and answers, and verifiers the rest.
+// The kinds of packet. Provers send hellos, answers and openings, and verifiers the rest.
 const (
 	KindHello Kind = iota + 1
 	KindProbe
 	KindAnswer
 	KindReport
 	KindRefusal
+	KindDemand
+	KindOpening
 )
 
 // Refusal says why a verifier will not start an exchange.
@@ -93,11 +96,13 @@ type Packet struct {
 	SubjectKey sig.PublicKey  // hello
 	Pass       []byte         // hello; PassSize bytes
 	Wanted     uint8          // hello; how many probes the prover would like, or 0
-	Number     uint8          // probe and answer; from 1 to MaxWanted
+	Number     uint8          // probe and answer; from 1 to MaxWanted. In an opening, the block's index in the demand
 	Nonce      Nonce          // probe and answer
 	Signature  [sig.Size]byte // answer; of AppendAnswerSigned
 	Report     []byte         // report; for ParseReport
 	Refusal    Refusal        // refusal
+	// Data is a hello's commitment if it has one, the body of a demand, or an opening's block and path.
+	Data []byte
 }
 
 // Append appends the encoded packet to b.
@@ -107,6 +112,7 @@ func (p *Packet) Append(b []byte) []byte {
 	switch p.Kind {
 	case KindHello:
 		b = append(append(append(b, p.SubjectKey[:]...), p.Pass...), p.Wanted)
+		b = append(b, p.Data...)
 		var padding [MaxPacket]byte
 		b = append(b, padding[min(len(b)-start, MaxPacket):]...)
 	case KindProbe:
@@ -117,13 +123,17 @@ func (p *Packet) Append(b []byte) []byte {
 		b = append(b, p.Report...)
 	case KindRefusal:
 		b = append(b, byte(p.Refusal))
+	case KindDemand:
+		b = append(b, p.Data...)
+	case KindOpening:
+		b = append(append(b, p.Number), p.Data...)
 	}
 	return b
 }
 
-// ParsePacket decodes a packet. Its Pass and Report are parts of b.
+// ParsePacket decodes a packet. Its Pass, Report and Data are parts of b.
 func ParsePacket(b []byte) (Packet, error) {
-	if len(b) <= HeaderSize || len(b) > MaxPacket {
+	if len(b) <= HeaderSize || len(b) > MaxPacket && (Kind(b[1]) != KindOpening || len(b) > MaxOpening) {
 		return Packet{}, ErrMalformed
 	}
 	if b[0] != Version {
@@ -136,7 +146,10 @@ func ParsePacket(b []byte) (Packet, error) {
 	switch {
 	case p.Kind == KindHello && len(b) == MaxPacket:
 		p.SubjectKey, p.Pass = sig.PublicKey(body), body[len(p.SubjectKey):][:PassSize]
-		p.Wanted = body[len(p.SubjectKey)+PassSize]
+		rest := body[len(p.SubjectKey)+PassSize:]
+		if p.Wanted = rest[0]; [dataproof.CommitmentSize]byte(rest[1:]) != [dataproof.CommitmentSize]byte{} {
+			p.Data = rest[1:][:dataproof.CommitmentSize]
+		}
 	case p.Kind == KindProbe && len(body) == probeSize && numbered:
 		p.Number, p.Nonce = body[0], Nonce(body[1:])
 	case p.Kind == KindAnswer && len(body) == probeSize+sig.Size && numbered:
@@ -145,6 +158,10 @@ func ParsePacket(b []byte) (Packet, error) {
 		p.Report = body
 	case p.Kind == KindRefusal && len(body) == 1:
 		p.Refusal = Refusal(body[0])
+	case p.Kind == KindDemand && len(body) == demandSize:
+		p.Data = body
+	case p.Kind == KindOpening && body[0] < Opened:
+		p.Number, p.Data = body[0], body[1:]
 	default:
 		return Packet{}, ErrMalformed
 	}

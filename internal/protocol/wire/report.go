@@ -9,6 +9,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/dataproof"
 )
 
 const (
@@ -33,6 +34,8 @@ const (
 	ClockJumped
 	// TooFewAnswers means that fewer than two answers were valid.
 	TooFewAnswers
+	// NoData means that the answers were not shown to come from the committed data.
+	NoData
 )
 
 // String returns the status as a word for logs and metrics.
@@ -46,6 +49,8 @@ func (s Status) String() string {
 		return "clock_jumped"
 	case TooFewAnswers:
 		return "too_few_answers"
+	case NoData:
+		return "no_data"
 	}
 	return "unknown"
 }
@@ -55,6 +60,8 @@ type Report struct {
 	Verifier string
 	Run      uint64
 	Status   Status
+	// Data says that the answers had to come from the committed data, and not only from the key.
+	Data bool
 	// RTT is the second fastest valid round trip. It is encoded in whole
 	// microseconds, rounded up.
 	RTT time.Duration
@@ -72,13 +79,26 @@ func (r Report) Append(b []byte) []byte {
 
 // AppendSigned appends the message that the report's signature covers.
 func (r Report) AppendSigned(b []byte, challenge ChallengeID, subject sig.PublicKey) []byte {
-	b = append(b, "regioncheck report v1\x00"...)
+	return r.AppendSignedOver(b, challenge, subject, nil)
+}
+
+// AppendSignedOver is AppendSigned for a challenge that may name a commitment.
+func (r Report) AppendSignedOver(b []byte, challenge ChallengeID, subject sig.PublicKey, data *dataproof.Commitment) []byte {
+	if r.Data && data != nil {
+		b = data.Append(append(b, "regioncheck report v2\x00"...))
+	} else {
+		b = append(b, "regioncheck report v1\x00"...)
+	}
 	return r.appendBody(append(append(b, challenge[:]...), subject[:]...))
 }
 
 func (r Report) appendBody(b []byte) []byte {
 	micros := (min(max(r.RTT, 0), MaxRTT) + time.Microsecond - 1) / time.Microsecond
-	b = binary.BigEndian.AppendUint64(append(b, Version, byte(r.Status)), r.Run)
+	version := byte(Version)
+	if r.Data {
+		version = DataVersion
+	}
+	b = binary.BigEndian.AppendUint64(append(b, version, byte(r.Status)), r.Run)
 	b = binary.BigEndian.AppendUint32(b, uint32(micros))
 	addr := r.Addr.Unmap()
 	full, size := addr.As16(), addr.BitLen()/8
@@ -89,7 +109,7 @@ func (r Report) appendBody(b []byte) []byte {
 // ParseReport decodes a report, and does not check its signature. Every report
 // has one encoding: Append gives back the same bytes.
 func ParseReport(b []byte) (Report, error) {
-	if len(b) > 0 && b[0] != Version {
+	if len(b) > 0 && b[0] != Version && b[0] != DataVersion {
 		return Report{}, ErrVersion
 	}
 	var (
@@ -100,10 +120,11 @@ func ParseReport(b []byte) (Report, error) {
 	s := cryptobyte.String(b)
 	ok := s.Skip(1) && s.ReadUint8((*uint8)(&r.Status)) && s.ReadUint64(&r.Run) && s.ReadUint32(&micros) &&
 		s.ReadUint8LengthPrefixed(&addr) && s.ReadUint8LengthPrefixed(&name) && s.CopyBytes(r.Signature[:]) && s.Empty()
-	if !ok || r.Status < Measured || r.Status > TooFewAnswers || len(name) == 0 || len(name) > MaxName {
+	if !ok || r.Status < Measured || r.Status > NoData || len(name) == 0 || len(name) > MaxName {
 		return Report{}, ErrMalformed
 	}
-	if r.Addr, ok = netip.AddrFromSlice(addr); !ok || r.Addr.Is4In6() {
+	r.Data = b[0] == DataVersion
+	if r.Addr, ok = netip.AddrFromSlice(addr); !ok || r.Addr.Is4In6() || r.Status == NoData && !r.Data {
 		return Report{}, ErrMalformed
 	}
 	r.Verifier, r.RTT = string(name), time.Duration(micros)*time.Microsecond

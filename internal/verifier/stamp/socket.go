@@ -10,7 +10,7 @@ const (
 	// BatchSize is the most datagrams that one Read returns.
 	BatchSize = 64
 	// MaxDatagram is the longest datagram. A longer one is cut to this length.
-	MaxDatagram = 256
+	MaxDatagram = 1280
 )
 
 // Path is the two ends of a datagram's way.

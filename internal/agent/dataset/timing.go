@@ -1,0 +1,32 @@
+package dataset
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/protocol/dataproof"
+)
+
+// Time returns how long the data's part in each of so many answers takes. A disk that has just been idle answers more
+// slowly than a busy one, so it pauses before each, as a prover does for a probe.
+func (d *Dataset) Time(ctx context.Context, answers int) ([]time.Duration, error) {
+	times := make([]time.Duration, answers)
+	var sample dataproof.Sample
+	for i := range times {
+		if err := sleep.For(ctx, time.Millisecond); err != nil {
+			return nil, err
+		}
+		var nonce [16]byte
+		for n := range nonce {
+			nonce[n] = byte(rand.Uint32())
+		}
+		began := time.Now()
+		if _, err := sample.Digest(d.Commitment, nonce, d.Read); err != nil {
+			return nil, err
+		}
+		times[i] = time.Since(began)
+	}
+	return times, nil
+}

@@ -1,0 +1,89 @@
+package dataproof_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/protocol/dataproof"
+	"regioncheck/internal/protocol/dataproof/dataprooftest"
+)
+
+func TestAnOpeningOpensItsOwnBlockAndNoOther(t *testing.T) {
+	for blocks := 1; blocks <= 21; blocks++ {
+		data := dataprooftest.New(1, blocks)
+		for number := range data.Blocks {
+			opening, _ := data.AppendOpening(nil, number)
+			for other := range data.Blocks {
+				require.Equal(t, other == number, data.Opens(other, opening), "block %d as %d of %d", number, other, blocks)
+			}
+			assert.False(t, data.Opens(number, append(slices.Clone(opening), 0)))
+			assert.False(t, data.Opens(number, opening[:len(opening)-1]))
+		}
+	}
+}
+
+func TestNoAlteredByteOfAnOpeningOpens(t *testing.T) {
+	data := dataprooftest.New(1, 100)
+	opening, _ := data.AppendOpening(nil, 77)
+	for i := range opening {
+		opening[i]++
+		require.False(t, data.Opens(77, opening), "byte %d", i)
+		opening[i]--
+	}
+}
+
+func TestPicksAreEvenAndIndependent(t *testing.T) {
+	const nonces, parts = 4000, 4
+	c := dataproof.Commitment{Blocks: 3 << 36}
+	var pairs [parts][parts]float64
+	for n := range nonces {
+		nonce := [16]byte{byte(n), byte(n >> 8)}
+		for place := 0; place < dataproof.Sampled; place += 2 {
+			pairs[c.Pick(nonce, place)*parts/c.Blocks][c.Pick(nonce, place+1)*parts/c.Blocks]++
+		}
+	}
+	for _, row := range pairs {
+		for _, count := range row {
+			assert.InEpsilon(t, nonces*dataproof.Sampled/2/parts/parts, count, 0.08)
+		}
+	}
+}
+
+func TestADigestDependsOnTheNonceThePlaceAndEveryByte(t *testing.T) {
+	seen := map[dataproof.Digest]bool{}
+	add := func(nonce byte, place int, block dataproof.Block) {
+		var d dataproof.Digest
+		d.Add([16]byte{nonce}, place, &block)
+		require.False(t, seen[d])
+		seen[d] = true
+	}
+	add(0, 0, dataproof.Block{})
+	add(1, 0, dataproof.Block{})
+	add(0, 1, dataproof.Block{})
+	for i := range dataproof.BlockSize {
+		var block dataproof.Block
+		block[i] = 1
+		add(0, 0, block)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	text := dataprooftest.New(1, 3).String()
+	for _, seed := range []string{text, text[:len(text)-1], text + "\n", strings.TrimPrefix(text, "data1:"),
+		dataproof.Commitment{}.String(), dataproof.Commitment{Blocks: dataproof.MaxBlocks + 1}.String()} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, given string) {
+		c, err := dataproof.Parse(given)
+		if err != nil {
+			assert.NotEqual(t, text, given)
+			return
+		}
+		assert.Equal(t, given, c.String())
+		assert.True(t, c.Blocks >= 1 && c.Blocks <= dataproof.MaxBlocks)
+	})
+}
