@@ -46,7 +46,7 @@ func (g *Generator) newCheck(p Prover, origin, due link.Time, seed uint64) *chec
 	return &check{
 		Prover: p, generator: g, tenant: g.tenants[p.Tenant], origin: origin, rng: rand.New(rand.NewPCG(seed, 0)),
 		line: history.Check{
-			Tenant: p.Tenant, Region: p.Region, Kind: p.Kind, Lat: p.Position.Lat, Lon: p.Position.Lon, Hint: p.Hint,
+			Tenant: p.Tenant, Region: p.Region, Kind: p.Kind, Lat: p.Position.Lat, Lon: p.Position.Lon, Hint: p.Hint, Data: p.Data,
 			StartMs: link.Millis(due - origin),
 		},
 	}
@@ -131,7 +131,7 @@ func (c *check) prepare(ctx context.Context) (j job, hint geo.Point, err error) 
 	if err != nil {
 		return j, hint, err
 	}
-	j = job{Key: c.key(c.Subject), Seed: c.rng.Uint64(), OriginNs: link.Wall(c.origin).UnixNano()}
+	j = job{Key: c.key(c.Subject), Seed: c.rng.Uint64(), OriginNs: link.Wall(c.origin).UnixNano(), Reads: c.reads()}
 	switch c.Kind {
 	case history.Honest:
 		j.Path = new(g.path(c.Position))
@@ -143,6 +143,9 @@ func (c *check) prepare(ctx context.Context) (j job, hint geo.Point, err error) 
 	if j.Cheater, err = cheat.New(c.Kind, c.Region, c.Position, g.config.Fleet, g.config.Slow); err != nil {
 		return j, hint, err
 	}
+	if c.Kind == cheat.MovedData {
+		j.Cheater.Disguise, c.line.KeyAt = c.Site, &[2]float64{c.Site.Lat, c.Site.Lon}
+	}
 	if c.Kind == cheat.Replay {
 		j.Cheater.Stolen, err = c.steal(ctx, j.Cheater.Disguise)
 	}
@@ -151,6 +154,9 @@ func (c *check) prepare(ctx context.Context) (j job, hint geo.Point, err error) 
 
 func (c *check) ask(ctx context.Context, subject string, key keyPair, hint *api.Point) (*api.Challenge, error) {
 	ask := api.Ask{Region: c.Region, Subject: subject, SubjectKey: sig.PublicKey(key.Public).String(), Policy: c.Policy, Hint: hint}
+	if c.Data {
+		ask.Data = link.Data().String()
+	}
 	return c.tenant.backend.Challenge(ctx, ask)
 }
 

@@ -144,11 +144,14 @@ func (c *crowd) draw(rng *rand.Rand) member {
 func (c *crowd) prover(m member) Prover {
 	kind := slices.Index(scenario.CheaterKinds, m.kind)
 	rng := rand.New(rand.NewPCG(link.Mix(c.seed, uint64(kind)), link.Mix(c.seed, uint64(m.number))))
-	p := Prover{Tenant: c.stream.Tenant, Kind: m.kind, Policy: c.stream.Policy}
+	p := Prover{Tenant: c.stream.Tenant, Kind: m.kind, Policy: c.stream.Policy, Data: c.stream.Data, ReadUs: c.stream.ReadUs}
 	h := &c.homes[c.weight.Draw(rng)]
 	switch {
 	case m.kind != history.Honest:
 		p.Subject, p.Position = c.name+m.kind+"-"+strconv.Itoa(m.number), h.border.Draw(rng)
+		if m.kind == cheat.MovedData {
+			p.Site = h.trueSite(rng)
+		}
 	case c.stream.From == scenario.FromPlaces:
 		p.Subject, p.Position = c.name+"bettor-"+strconv.Itoa(m.number), h.towns.Draw(rng)
 	default:
@@ -161,6 +164,15 @@ func (c *crowd) prover(m member) Prover {
 	}
 	p.Region = h.id
 	return p
+}
+
+// trueSite draws the site of one of the servers that are in the region.
+func (h *home) trueSite(rng *rand.Rand) geo.Point {
+	for {
+		if site := h.servers[rng.IntN(len(h.servers))].site.Position; h.region.Contains(site) {
+			return site
+		}
+	}
 }
 
 // zipf draws a rank from 1 to n, with chances in proportion to the area under x^-skew from rank-½ to rank+½.

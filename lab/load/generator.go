@@ -10,6 +10,7 @@ import (
 	"math"
 	"net/netip"
 	"sync"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/client"
@@ -29,6 +30,9 @@ type Config struct {
 	Slow float64
 	// Seed fixes each prover's links.
 	Seed uint64
+
+	// Reads are the times of real answers' reads, from TimeReads, which honest provers with data take in turn.
+	Reads []time.Duration
 
 	// URLs are the coordinators', and APIKeys has a key for each tenant.
 	URLs    []string
@@ -69,6 +73,9 @@ func Lines(s *scenario.Scenario, scale float64) int {
 	for _, stream := range s.Load {
 		if total += peak(stream.Rate); stream.Transport == scenario.Browser {
 			total += peak(stream.Rate) // TCP and TLS cost a line as much again
+		}
+		if stream.Data {
+			total += 5 * peak(stream.Rate) // for the openings
 		}
 	}
 	return int(math.Ceil(total * scale / checksPerLine))
@@ -136,6 +143,11 @@ type Prover struct {
 	// Transport is scenario.Browser, or else the prover uses UDP.
 	Transport string
 	Policy    api.Policy
+	// Data asks for a proof of data. ReadUs, if set, replaces the times in Config.Reads.
+	Data   bool
+	ReadUs *float64
+	// Site is where the key is, if only the data is at Position.
+	Site geo.Point
 }
 
 // Result is how one check went. Verdict is nil if there was none, and then the check's answers say why.

@@ -23,6 +23,8 @@ type job struct {
 	Cheater *cheat.Cheater
 	Key     keyPair
 	Seed    uint64
+	// Reads are the times that an honest prover's disk takes, one answer after another.
+	Reads []time.Duration
 	// OriginNs is what the history's times count from, since the Unix epoch.
 	OriginNs int64
 }
@@ -47,9 +49,13 @@ func measure(network *link.Network, challenge *api.Challenge, j job) (m measured
 	origin := link.FromWall(time.Unix(0, j.OriginNs))
 	began := link.Millis(link.Now() - origin)
 	var attempt cheat.Attempt
-	if j.Cheater != nil {
+	switch {
+	case j.Cheater != nil:
 		attempt, err = j.Cheater.Attack(ctx, network, challenge, key, rand.New(rand.NewPCG(j.Seed, 0)))
-	} else {
+	case challenge.Data != "":
+		attempt.Submissions = []api.Submission{{Token: challenge.Token}}
+		attempt.Submissions[0].Reports, attempt.Call, err = proveData(ctx, network, challenge, key, j)
+	default:
 		attempt.Submissions = []api.Submission{{Token: challenge.Token}}
 		attempt.Submissions[0].Reports, attempt.Call, err = network.Measure(ctx, *j.Path, challenge, key)
 	}

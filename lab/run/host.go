@@ -150,10 +150,14 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 		}
 	}
 	if h.Load {
+		reads, err := load.TimeReads(ctx, h.Scenario)
+		if err != nil {
+			return err
+		}
 		h.generator, err = load.New(load.Config{
 			Fleet: h.fleet, Map: h.Scenario.Map, Slow: h.Slow, Seed: h.Scenario.Seed,
 			URLs: h.install.URLs, RootCAs: h.install.Roots(), APIKeys: w.APIKeys, Unbatched: h.Unbatched, SingleAsks: h.SingleAsks,
-			LinkCPUs: h.cluster.LinkCPUs(),
+			LinkCPUs: h.cluster.LinkCPUs(), Reads: reads,
 		})
 		if err == nil && len(h.cluster.LinkCPUs()) == 0 {
 			err = h.cluster.GiveWay()

@@ -12,8 +12,14 @@ import (
 // roundingKm covers the border's own error, and radii that the evidence rounds up to the metre.
 const roundingKm = 0.002
 
-// holders returns every place that had the key.
+// hidden reports whether the prover has moved only its data, and was checked only for its key.
+func (c *Check) hidden() bool { return c.KeyAt != nil && !c.Data }
+
+// holders returns every place that had what was checked.
 func (c *Check) holders() []geo.Point {
+	if c.hidden() {
+		return []geo.Point{{Lat: c.KeyAt[0], Lon: c.KeyAt[1]}}
+	}
 	places := []geo.Point{{Lat: c.Lat, Lon: c.Lon}}
 	for _, at := range c.Copies {
 		places = append(places, geo.Point{Lat: at[0], Lon: at[1]})

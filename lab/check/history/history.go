@@ -36,6 +36,9 @@ type Check struct {
 	// Copies has the latitude and longitude of each copy of a key that has several. Lat and Lon are then those of the
 	// one nearest to the region.
 	Copies [][2]float64 `json:"copies,omitempty"`
+	// KeyAt is where the key is, if only the data is at Lat and Lon. Data says that the check asked for a proof of data.
+	KeyAt *[2]float64 `json:"key_at,omitzero"`
+	Data  bool        `json:"data,omitzero"`
 	// Liars are the verifiers that signed a false round trip for this prover.
 	Liars []string `json:"liars,omitempty"`
 	Hint  bool     `json:"hint"`

@@ -15,6 +15,7 @@ type Verdict struct {
 	Region       string   `json:"region"`
 	Outcome      string   `json:"outcome"`
 	Reason       string   `json:"reason"`
+	Proof        string   `json:"proof,omitzero"`
 	Within       *Circle  `json:"within,omitzero"`
 	MaxKmOutside *float64 `json:"max_km_outside,omitzero"`
 	MinKmInside  *float64 `json:"min_km_inside,omitzero"`

@@ -31,11 +31,14 @@ func (r *Record) verifyOutcomes(found *Violations) {
 		}
 		confirmed := got(Confirmed)
 		anyone = anyone || confirmed
-		if confirmed && c.Kind != Honest {
+		if confirmed && c.Kind != Honest && !c.hidden() {
 			found.Add(CheaterConfirmed, "%s: %s at %.5f,%.5f was confirmed in %s", c.Challenge, c.Kind, c.Lat, c.Lon, c.Region)
 		}
 		if c.Kind == Honest && got(Rejected) {
 			found.Add(HonestRejected, "%s: a prover at %.5f,%.5f was rejected from %s", c.Challenge, c.Lat, c.Lon, c.Region)
+		}
+		if saved != nil && (saved.Proof == "data") != c.Data {
+			found.Add(WrongProof, "%s: the verdict's proof is %q, though the ask's data was %t", c.Challenge, saved.Proof, c.Data)
 		}
 		if saved != nil && saved.Outcome != Confirmed && saved.Reason == "" {
 			found.Add(NoReason, "%s: %s with no reason", c.Challenge, saved.Outcome)

@@ -23,6 +23,7 @@ var (
 	NeverMeasured      = Rule{1, "never_measured"}
 	FaultyCounted      = Rule{1, "faulty_verifier_counted"}
 	FalseFigure        = Rule{1, "false_figure"}
+	WrongProof         = Rule{1, "wrong_proof"}
 	NoAnchor           = Rule{1, "decided_without_anchor"}
 	RestsOnOne         = Rule{1, "decided_on_one_verifier"}
 	JudgedDifferently  = Rule{1, "judged_differently"}

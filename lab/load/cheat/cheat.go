@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
@@ -16,6 +17,9 @@ import (
 
 // Replay is the kind of cheater that needs Cheater.Stolen.
 const Replay = "replay"
+
+// MovedData is the kind of cheater whose key is at its disguise, and whose data alone is outside.
+const MovedData = "moved_data"
 
 // Cheater is a prover outside the region that it claims.
 type Cheater struct {
@@ -57,6 +61,7 @@ var kinds = map[string]func(*game, context.Context) error{
 	"withhold": (*game).withhold,
 	"forge":    (*game).forge,
 	Copies:     (*game).copies,
+	MovedData:  (*game).movedData,
 }
 
 // New returns a cheater of one of scenario.CheaterKinds, with the disguise that suits it best.
@@ -77,7 +82,11 @@ func New(kind, regionID string, position geo.Point, fleet *link.Fleet, slow floa
 
 // Path returns the cheater's links.
 func (c *Cheater) Path() link.Path {
-	return link.Path{Map: world.BestMap(), Position: c.Position, Slow: c.Slow}
+	path := link.Path{Map: world.BestMap(), Position: c.Position, Slow: c.Slow}
+	if c.Kind == MovedData {
+		path.Position = c.Disguise
+	}
+	return path
 }
 
 // Attack plays a challenge up to the point of submitting. The random numbers choose among the ways to play one kind.
@@ -96,19 +105,19 @@ func (c *Cheater) Attack(ctx context.Context, network *link.Network, challenge *
 // measure runs the honest protocol with the cheater's own way of sending, and submits all that it earns. The
 // verifiers at the ignored indexes hear nothing.
 func (g *game) measure(ctx context.Context, send func(verifier int, packet []byte), ignored ...int) error {
-	session, err := prover.NewSession(g.challenge, g.key, send)
-	if err != nil {
-		return err
+	return g.prove(ctx, 0, func(_ time.Duration, verifier int, packet []byte) { send(verifier, packet) }, ignored...)
+}
+
+// movedData fetches each answer's blocks along straight fibre, from a disk that takes no time.
+func (g *game) movedData(ctx context.Context) error {
+	return g.prove(ctx, g.path.Flight(geo.DistanceKm(g.Disguise, g.Position)), g.Call.SendAfter)
+}
+
+func (g *game) prove(ctx context.Context, fetch time.Duration, send func(time.Duration, int, []byte), ignored ...int) (err error) {
+	if g.earned, err = g.Call.Prove(ctx, g.challenge, g.key, func() time.Duration { return fetch }, send, ignored...); err == nil {
+		g.prefer(g.earned)
 	}
-	for _, verifier := range ignored {
-		session.Leave(verifier)
-	}
-	if err := g.Call.Run(ctx, session); err != nil {
-		return err
-	}
-	g.earned = session.Reports()
-	g.prefer(g.earned)
-	return nil
+	return err
 }
 
 // prefer puts a submission ahead of those that there are.

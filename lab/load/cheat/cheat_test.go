@@ -128,6 +128,9 @@ func TestEachKindMakesItsAttackAndNoneIsConfirmed(t *testing.T) {
 		},
 	}
 	for _, kind := range scenario.CheaterKinds {
+		if kind == cheat.MovedData {
+			continue // It passes for its key. TestMovedDataPassesOnlyIfKeysAloneAreChecked plays it.
+		}
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(8) {

@@ -37,7 +37,7 @@ func (l Liar) Help(c *Cheater, fleet *link.Fleet, challenge *api.Challenge, subm
 		reports := append(slices.DeleteFunc(parse(submissions[j].Reports), own), all[i])
 		lie := &reports[len(reports)-1]
 		lie.RTT = c.shortestFit(fleet, reports)
-		lie.Signature = l.Key.Sign(lie.AppendSigned(nil, id, subject))
+		lie.Signature = l.Key.Sign(lie.AppendSignedOver(nil, id, subject, &link.Data().Commitment))
 		submissions[j].Reports = encode(reports)
 	}
 	return true

@@ -85,6 +85,10 @@ func (s *Stream) check() error {
 		return fmt.Errorf("from is %q, not places or sites", s.From)
 	case s.Transport != UDP && s.Transport != Browser:
 		return fmt.Errorf("transport is %q, not udp or browser", s.Transport)
+	case (s.Data || s.Cheaters["moved_data"] > 0) && (s.From != FromSites || s.Transport != UDP):
+		return errors.New("data and moved_data are for servers: they need from to be sites, and transport udp")
+	case s.ReadUs != nil && (!s.Data || *s.ReadUs < 0 || *s.ReadUs > 1e6):
+		return errors.New("read_us needs data, and is from 0 to 1000000")
 	case len(s.Rate) == 0:
 		return errors.New("rate needs at least one [second, checks a second] point")
 	case s.Subjects < 1:

@@ -43,7 +43,7 @@ const (
 )
 
 // CheaterKinds lists the keys that Stream.Cheaters may have.
-var CheaterKinds = []string{"outside", "delay", "relay", "guess", "replay", "withhold", "forge", "copies"}
+var CheaterKinds = []string{"outside", "delay", "relay", "guess", "replay", "withhold", "forge", "copies", "moved_data"}
 
 // Stream is one tenant's open-loop load.
 type Stream struct {
@@ -58,6 +58,9 @@ type Stream struct {
 	Transport   string             `json:"transport"`
 	HoldSeconds float64            `json:"hold_seconds"`
 	Resubmit    float64            `json:"resubmit"`
+	// Data has provers prove their data too. Their reads take ReadUs, or else as long as this machine's real ones.
+	Data   bool     `json:"data,omitzero"`
+	ReadUs *float64 `json:"read_us,omitzero"`
 	// Policy is that of every ask.
 	Policy   api.Policy         `json:"policy,omitzero"`
 	Cheaters map[string]float64 `json:"cheaters,omitempty"`
