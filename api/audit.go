@@ -18,6 +18,8 @@ type AuditQuery struct {
 	Subject string
 	// Context keeps the verdicts with exactly that context. It has no index, so narrow the search by subject or time.
 	Context string
+	// Region keeps the verdicts about that region. It has no index either.
+	Region string
 	// From and To keep the verdicts saved in that time.
 	From, To time.Time
 	// Wait is how long to wait for a verdict when there is none yet.

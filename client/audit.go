@@ -51,6 +51,9 @@ func encodeQuery(query api.AuditQuery) string {
 	if query.Context != "" {
 		values.Set("context", query.Context)
 	}
+	if query.Region != "" {
+		values.Set("region", query.Region)
+	}
 	if !query.From.IsZero() {
 		values.Set("from", query.From.Format(time.RFC3339Nano))
 	}

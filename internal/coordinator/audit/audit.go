@@ -25,6 +25,7 @@ type Ledger interface {
 	Find(ctx context.Context, id wire.ChallengeID) (ledger.Saved, bool, error)
 	Read(ctx context.Context, query ledger.Query) (ledger.Page, error)
 	Head(ctx context.Context, tenant string) (ledger.Head, error)
+	Prove(ctx context.Context, query ledger.ProofQuery) (ledger.Proofs, error)
 }
 
 // Config holds what the routes read from.
@@ -46,6 +47,10 @@ func Mount(router *web.Router, config Config) {
 	router.Stream("GET /v1/audit", api.ScopeAudit, s.paged(s.verdicts))
 	router.Stream("GET /v1/audit/records", api.ScopeAudit, s.paged(records))
 	router.JSON("GET /v1/audit/head", api.ScopeAudit, s.head)
+	router.JSON("GET /v1/audit/checkpoint", api.ScopeAudit, s.checkpoint)
+	router.JSON("GET /v1/audit/frontier", api.ScopeAudit, s.frontier)
+	router.JSON("GET /v1/audit/inclusions", api.ScopeAudit, s.inclusions)
+	router.JSON("GET /v1/audit/consistency", api.ScopeAudit, s.consistency)
 	router.JSON("GET /v1/audit/listings/{id}", api.ScopeAudit, s.listing)
 	router.Stream("GET /v1/audit/regions/{hash}", api.ScopeAudit, s.shape)
 }
@@ -85,7 +90,7 @@ func Named(ctx context.Context, from Ledger, r *web.Request) (ledger.Saved, erro
 // paged returns a route that reads the page that its query selects, and answers with what present makes of it.
 func (s *service) paged(present func(ledger.Page) (any, error)) func(http.ResponseWriter, *web.Request) error {
 	return func(w http.ResponseWriter, r *web.Request) error {
-		query, filter, err := ParseQuery(r, "wait_ms")
+		query, filter, err := ParseQuery(r, "region", "wait_ms")
 		if err != nil {
 			return err
 		}
@@ -123,15 +128,19 @@ func records(page ledger.Page) (any, error) {
 	return &api.RecordPage{Records: records, Next: page.Next, More: page.More}, nil
 }
 
-func (s *service) head(r *web.Request) (any, error) {
+func (s *service) readHead(r *web.Request) (head ledger.Head, err error) {
 	if err := r.NeedTenant(); err != nil {
-		return nil, err
+		return head, err
 	}
-	var head ledger.Head
-	err := r.Aside(func() (err error) {
+	err = r.Aside(func() (err error) {
 		head, err = s.Ledger.Head(r.Context(), r.Tenant)
 		return err
 	})
+	return head, err
+}
+
+func (s *service) head(r *web.Request) (any, error) {
+	head, err := s.readHead(r)
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,10 @@ func setParameter(query *ledger.Query, name, value string) (err error) {
 		if value == "" || len(value) > api.MaxContextBytes {
 			err = fmt.Errorf("a context has 1 to %d bytes", api.MaxContextBytes)
 		}
+	case "region":
+		if value == "" {
+			err = errors.New("a region's name is not empty")
+		}
 	case "from":
 		query.FromMs, err = instant(value)
 	case "to":

@@ -2,18 +2,14 @@ package entry
 
 import "regioncheck/internal/protocol/tree"
 
-// A Checkpoint is the end of a tenant's chain, and the Merkle tree that ends there.
-type Checkpoint struct {
-	Head Head
-	Tree tree.Head
-}
-
-// A ProofQuery asks about a tenant's tree of some size.
+// A ProofQuery asks about a tenant's Merkle tree. It leaves zero what it does not ask for.
 type ProofQuery struct {
 	Tenant string
-	// Size may be 0 for an inclusion proof, which is then in the tree that ends with its verdict.
+	// Frontier asks for the tree that ends with the verdict of that sequence number.
+	Frontier uint64
+	// Size is that of the tree which the proofs lead to.
 	Size uint64
-	// Old, if not 0, asks for the proof that the tree begins with the one of that size.
+	// Old asks for the proof that the tree begins with the one of that size.
 	Old uint64
 	// Seqs asks for these verdicts' inclusion proofs.
 	Seqs []uint64
@@ -21,6 +17,7 @@ type ProofQuery struct {
 
 // Proofs answer a ProofQuery.
 type Proofs struct {
+	Frontier    tree.Frontier
 	Consistency []tree.Hash
 	// Inclusions are for the first of the verdicts: at least one, and as many as were quick to find.
 	Inclusions []tree.Inclusion

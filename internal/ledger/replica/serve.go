@@ -68,6 +68,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindHead:         (*engine).head,
 		rpc.KindRead:         (*engine).read,
 		rpc.KindLatest:       (*engine).latest,
+		rpc.KindProve:        (*engine).prove,
 		rpc.KindTxn:          (*engine).txn,
 		rpc.KindChanges:      (*engine).changes,
 		rpc.KindScan:         (*engine).scan,
@@ -132,7 +133,7 @@ func (r *Replica) serve(raw net.Conn) {
 			defer func() { <-open }()
 			c := &call{closed: ctx.Done(), pages: catalogPages}
 			// These may wait for the archive, and checks stop if the catalog waits behind them.
-			if kind := f.Kind &^ rpc.Relayed; kind == rpc.KindRead || kind == rpc.KindLatest {
+			if kind := f.Kind &^ rpc.Relayed; kind == rpc.KindRead || kind == rpc.KindLatest || kind == rpc.KindProve {
 				c.pages = verdictPages
 			}
 			defer c.dropPage()

@@ -61,6 +61,7 @@ const (
 	KindReport       Kind = 32
 	KindPrefer       Kind = 33
 	KindScan         Kind = 40
+	KindProve        Kind = 41
 	KindChunk        Kind = 50
 )
 
@@ -70,7 +71,7 @@ const Relayed Kind = 128
 // Bulk reports whether requests of this kind, or their replies, can be so large that saves should not queue behind them.
 func (k Kind) Bulk() bool {
 	k &^= Relayed
-	return k == KindRead || k == KindLatest || k == KindTxn || k == KindChanges || k == KindScan
+	return k == KindRead || k == KindLatest || k == KindTxn || k == KindChanges || k == KindScan || k == KindProve
 }
 
 // A Frame is one message.

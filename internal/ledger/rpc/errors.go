@@ -5,6 +5,7 @@ import (
 
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/protocol/tree"
 )
 
 // ErrElsewhere means that the request should be made again, to whichever replica then leads.
@@ -14,7 +15,7 @@ var ErrElsewhere = errors.New("no leader has answered")
 var ErrRolledBack = errors.New("the ledger has been rolled back")
 
 // coded lists the errors that keep their meaning on the wire. The code is the place in the list, from 1.
-var coded = []error{ErrElsewhere, entry.ErrExpired, entry.ErrConflict, entry.ErrInvalid, ErrRolledBack}
+var coded = []error{ErrElsewhere, entry.ErrExpired, entry.ErrConflict, entry.ErrInvalid, ErrRolledBack, tree.ErrUnprovable}
 
 // AppendError appends the payload of an error frame: a code, or 0, and the text.
 func AppendError(b []byte, err error) []byte {

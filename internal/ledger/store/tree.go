@@ -66,53 +66,37 @@ func (w *windowTree) grow(ctx context.Context, log *treeLog) (*tree.Section, err
 	return w.section.From(start), rows.Error()
 }
 
-// withProver gives use a prover for the tree of all that the tenant has saved.
-func (s *Store) withProver(tenant string, use func(*tree.Prover, *treeLog) error) error {
-	known, _ := s.trees.LoadOrStore(tenant, new(windowTree))
+// Prove answers a query about the tree of all that the tenant has saved, or returns tree.ErrUnprovable.
+func (s *Store) Prove(q entry.ProofQuery) (proofs entry.Proofs, err error) {
+	known, _ := s.trees.LoadOrStore(q.Tenant, new(windowTree))
 	window := known.(*windowTree)
 	// The lock comes first, so that the section is ahead of neither the snapshot nor the rows.
 	window.Lock()
 	unlock := sync.OnceFunc(window.Unlock)
 	defer unlock()
-	log := &treeLog{store: s, tenant: tenant, snap: s.Snapshot(), blocks: map[uint64][]tree.Leaf{}}
-	return s.scanVerdicts(tenant, log.snap, func(rows *pebble.Iterator) error {
+	log := &treeLog{store: s, tenant: q.Tenant, snap: s.Snapshot(), blocks: map[uint64][]tree.Leaf{}}
+	err = s.scanVerdicts(q.Tenant, log.snap, func(rows *pebble.Iterator) error {
 		// Rows are deleted only after their snapshot is published, and an iterator keeps those that it began with.
 		if log.rows = rows; s.Snapshot().Index != log.snap.Index {
 			return ErrTreeBehind
 		}
 		section, err := window.grow(s.opts.Context, log)
-		if unlock(); err != nil {
-			return err
+		if unlock(); err == nil {
+			proofs, err = log.prove(tree.NewProver(section, log), q)
 		}
-		return use(tree.NewProver(section, log), log)
-	})
-}
-
-// Checkpoint returns the end of a tenant's chain with its tree.
-func (s *Store) Checkpoint(tenant string) (c entry.Checkpoint, err error) {
-	if c.Head, err = s.Head(tenant); err != nil {
-		return c, err
-	}
-	err = s.withProver(tenant, func(p *tree.Prover, _ *treeLog) (err error) {
-		c.Tree, err = p.HeadAt(c.Head.Seq)
 		return err
 	})
-	return c, err
+	return proofs, err
 }
 
-// Prove answers a query, or returns tree.ErrUnprovable.
-func (s *Store) Prove(q entry.ProofQuery) (proofs entry.Proofs, err error) {
-	err = s.withProver(q.Tenant, func(p *tree.Prover, log *treeLog) (err error) {
-		if proofs.Consistency, err = p.Consistency(q.Old, q.Size); err != nil {
-			return err
-		}
-		for _, seq := range q.Seqs {
-			inclusion, err := p.Inclusion(seq, q.Size)
-			if proofs.Inclusions = append(proofs.Inclusions, inclusion); err != nil || log.cost >= proofBlocks {
-				return err
-			}
-		}
-		return nil
-	})
+func (l *treeLog) prove(p *tree.Prover, q entry.ProofQuery) (proofs entry.Proofs, err error) {
+	if proofs.Frontier, err = p.FrontierAt(q.Frontier); err == nil {
+		proofs.Consistency, err = p.Consistency(q.Old, q.Size)
+	}
+	for i := 0; i < len(q.Seqs) && err == nil && (i == 0 || l.cost < proofBlocks); i++ {
+		var inclusion tree.Inclusion
+		inclusion, err = p.Inclusion(q.Seqs[i], q.Size)
+		proofs.Inclusions = append(proofs.Inclusions, inclusion)
+	}
 	return proofs, err
 }

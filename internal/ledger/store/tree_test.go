@@ -15,14 +15,17 @@ import (
 // requireProofs holds a tenant's tree to the verdicts that a read returns, and to its earlier checkpoints.
 func requireProofs(t *testing.T, s *Store, tenant string, earlier []tree.Head) tree.Head {
 	t.Helper()
-	c, err := s.Checkpoint(tenant)
+	end, err := s.Head(tenant)
 	require.NoError(t, err)
+	latest, err := s.Prove(entry.ProofQuery{Tenant: tenant, Frontier: end.Seq})
+	require.NoError(t, err)
+	head := latest.Frontier.Head()
 	var whole tree.Frontier
 	var before [32]byte
 	for page := (entry.Page{More: true}); page.More; {
 		page, err = s.Read(entry.Query{Tenant: tenant, After: page.Next})
 		require.NoError(t, err)
-		q := entry.ProofQuery{Tenant: tenant, Size: c.Tree.Size}
+		q := entry.ProofQuery{Tenant: tenant, Size: head.Size}
 		for _, v := range page.Saved {
 			q.Seqs = append(q.Seqs, v.Seq)
 		}
@@ -34,22 +37,22 @@ func requireProofs(t *testing.T, s *Store, tenant string, earlier []tree.Head) t
 		}
 		for i, v := range page.Saved {
 			leaf := tree.Leaf{Seq: v.Seq, Chain: v.Chain}
-			require.True(t, c.Tree.Includes(leaf, inclusions[i].Index, inclusions[i].Hashes), "verdict %d", v.Seq)
+			require.True(t, head.Includes(leaf, inclusions[i].Index, inclusions[i].Hashes), "verdict %d", v.Seq)
 			require.Equal(t, before, inclusions[i].Before)
 			whole.Add(leaf.Hash(), nil)
 			before = v.Chain
 		}
 	}
-	require.Equal(t, tree.Head{Size: whole.Size, Root: whole.Root()}, c.Tree)
-	require.Equal(t, before, c.Head.Chain)
+	require.Equal(t, whole.Head(), head)
+	require.Equal(t, before, end.Chain)
 	for _, old := range earlier {
-		proofs, err := s.Prove(entry.ProofQuery{Tenant: tenant, Size: c.Tree.Size, Old: old.Size})
+		proofs, err := s.Prove(entry.ProofQuery{Tenant: tenant, Size: head.Size, Old: old.Size})
 		require.NoError(t, err)
-		require.True(t, c.Tree.Extends(old, proofs.Consistency), "from %d to %d", old.Size, c.Tree.Size)
+		require.True(t, head.Extends(old, proofs.Consistency), "from %d to %d", old.Size, head.Size)
 	}
-	_, err = s.Prove(entry.ProofQuery{Tenant: tenant, Size: c.Tree.Size, Seqs: []uint64{c.Head.Seq + 1}})
+	_, err = s.Prove(entry.ProofQuery{Tenant: tenant, Size: head.Size, Seqs: []uint64{end.Seq + 1}})
 	require.ErrorIs(t, err, tree.ErrUnprovable)
-	return c.Tree
+	return head
 }
 
 func TestProofsHoldThroughPackingArchivingRestartsAndAForce(t *testing.T) {

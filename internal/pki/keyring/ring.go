@@ -22,6 +22,7 @@ type view struct {
 	signerID string
 	signer   *sig.Signer
 	jwks     api.JWKS
+	cluster  string
 }
 
 // NewRing returns a view of keys.
@@ -41,6 +42,7 @@ func (r *Ring) Set(keys *Keys) error {
 		signerID: signing.ID,
 		signer:   sig.NewSigner(ed25519.NewKeyFromSeed(signing.Secret)),
 		jwks:     keys.jwks(),
+		cluster:  keys.first(func(key Key) bool { return key.Kind == api.KeySigning }).ID,
 	}
 	for _, key := range keys.List {
 		if key.Kind != api.KeySealing || key.State == api.KeyRevoked {
@@ -77,6 +79,9 @@ func (r *Ring) Signer() (kid string, signer *sig.Signer) {
 	v := r.view.Load()
 	return v.signerID, v.signer
 }
+
+// Cluster names the cluster by the id of its first signing key, which outlasts every rotation and restore.
+func (r *Ring) Cluster() string { return r.view.Load().cluster }
 
 // JWKS returns every endorsed signing key that is not revoked.
 func (r *Ring) JWKS() api.JWKS { return r.view.Load().jwks }

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"fmt"
+	"math/bits"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -121,16 +122,23 @@ func (p *Prover) around(index uint64) tlog.HashReader {
 	})
 }
 
-// HeadAt returns the tree that ends with a verdict, or the empty tree for 0.
-func (p *Prover) HeadAt(seq uint64) (h Head, err error) {
-	if seq != 0 {
-		index, found := p.end().IndexOf(seq)
-		if h.Size = index + 1; !found {
-			return h, ErrUnprovable
+// FrontierAt returns the tree that ends with a verdict, or the empty tree for 0.
+func (p *Prover) FrontierAt(seq uint64) (f Frontier, err error) {
+	if seq == 0 {
+		return f, nil
+	}
+	index, found := p.end().IndexOf(seq)
+	if f.Size = index + 1; !found {
+		return f, ErrUnprovable
+	}
+	var subtrees []int64
+	for level := bits.Len64(f.Size) - 1; level >= 0; level-- {
+		if n := f.Size >> level; n&1 == 1 {
+			subtrees = append(subtrees, tlog.StoredHashIndex(level, int64(n-1)))
 		}
 	}
-	h.Root, err = tlog.TreeHash(int64(h.Size), p.around(h.Size))
-	return h, err
+	f.Hashes, err = p.around(f.Size).ReadHashes(subtrees)
+	return f, err
 }
 
 // An Inclusion proves that a verdict is in a tree.
@@ -141,12 +149,9 @@ type Inclusion struct {
 	Hashes []Hash
 }
 
-// Inclusion returns a verdict's proof in the tree of that size or, for 0, in the tree that ends with it.
+// Inclusion returns a verdict's proof in the tree of that size.
 func (p *Prover) Inclusion(seq, size uint64) (Inclusion, error) {
 	index, found := p.end().IndexOf(seq)
-	if size == 0 {
-		size = index + 1
-	}
 	if !found || index >= size || size > p.end().Size {
 		return Inclusion{}, ErrUnprovable
 	}

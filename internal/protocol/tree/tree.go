@@ -70,18 +70,11 @@ func (f Frontier) subtree(level int, n uint64) (Hash, bool) {
 	return f.Hashes[bits.OnesCount64(n)], true
 }
 
-// Root returns the tree's hash.
-func (f Frontier) Root() Hash {
+// Head returns the tree's size and hash.
+func (f Frontier) Head() Head {
 	// It asks for the frontier's subtrees, in order, and so cannot fail.
 	root, _ := tlog.TreeHash(int64(f.Size), tlog.HashReaderFunc(func([]int64) ([]Hash, error) { return f.Hashes, nil }))
-	return root
-}
-
-// FrontierBefore returns the tree of the leaves before one, from that leaf's inclusion proof in the tree that ends with it.
-func FrontierBefore(index uint64, proof []Hash) Frontier {
-	f := Frontier{index, slices.Clone(proof)}
-	slices.Reverse(f.Hashes)
-	return f
+	return Head{f.Size, root}
 }
 
 // A Head is a tree's size and hash.
@@ -98,7 +91,7 @@ func (h Head) Includes(leaf Leaf, index uint64, proof []Hash) bool {
 // Extends reports whether the proof shows that the tree begins with the old one.
 func (h Head) Extends(old Head, proof []Hash) bool {
 	if old.Size == 0 {
-		return old.Root == Frontier{}.Root()
+		return old == Frontier{}.Head()
 	}
 	return old.Size <= h.Size && h.Size <= MaxSize && tlog.CheckTree(proof, int64(h.Size), h.Root, int64(old.Size), old.Root) == nil
 }

@@ -1,0 +1,28 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/ledger/store"
+)
+
+func (e *engine) prove(c *call, request []byte) ([]byte, error) {
+	q, err := rpc.DecodeProofQuery(request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, err)
+	}
+	if err = e.linearize(); err == nil {
+		err = c.holdPage()
+	}
+	if err != nil {
+		return nil, err
+	}
+	proofs, err := e.store.Prove(q)
+	if e.noteLoss(err); errors.Is(err, store.ErrTreeBehind) {
+		err = fmt.Errorf("%w: %w", rpc.ErrElsewhere, err)
+	}
+	return rpc.EncodeProofs(proofs), err
+}
