@@ -5,13 +5,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"time"
 
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/protocol/challenge"
-	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/tree"
 )
 
 const (
@@ -41,7 +41,7 @@ type Span struct {
 // Export writes a tenant's verdicts to the file at path, with all that Verify needs. If the file
 // holds an earlier export with the same options, whole or interrupted, it adds what is missing.
 func Export(ctx context.Context, service *client.Client, path string, options ExportOptions) (Span, error) {
-	first, last, token, err := plan(ctx, service, options)
+	first, last, closing, err := plan(ctx, service, options)
 	if err != nil {
 		return Span{}, err
 	}
@@ -49,7 +49,7 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 	if err != nil {
 		return Span{}, err
 	}
-	file, at, err := resume(path, first, func(at place) error {
+	file, at, err := resume(path, &first, func(at place) error {
 		same, err := placeAt(ctx, service, at.seq)
 		if err == nil && same != at {
 			return fmt.Errorf("the service's verdict %d is not the file's", at.seq)
@@ -64,29 +64,39 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 		err = e.copy(ctx)
 	}
 	if err == nil {
-		err = writeLine(file, line{End: &end{Head: token, Keys: keys.Keys}})
+		if closing.Keys = keys.Keys; first.Version == chainVersion {
+			closing.Checkpoint = ""
+		}
+		err = writeLine(file, line{End: &closing})
 	}
 	return Span{first.Tenant, first.After, last}, errors.Join(err, file.Sync(), file.Close())
 }
 
-// plan finds where the export starts and ends, and the token that vouches for its end.
-func plan(ctx context.Context, service *client.Client, options ExportOptions) (first start, last uint64, token string, err error) {
+// plan finds where the export starts and ends, and what vouches for its end.
+func plan(ctx context.Context, service *client.Client, options ExportOptions) (first start, last uint64, closing end, err error) {
 	if options.Challenge != "" {
 		v, err := patiently(ctx, func(ctx context.Context) (*api.Verdict, error) { return service.Verdict(ctx, options.Challenge) })
 		if err != nil {
-			return start{}, 0, "", err
+			return first, 0, closing, err
 		}
-		return start{Version: exportVersion, Tenant: v.Tenant, After: v.Seq - 1, Challenge: v.Challenge}, v.Seq, v.Token, nil
+		return start{Version: chainVersion, Tenant: v.Tenant, After: v.Seq - 1, Challenge: v.Challenge}, v.Seq, end{Head: v.Token}, nil
 	}
 	before, err := placeAt(ctx, service, options.After)
 	if err != nil {
-		return start{}, 0, "", err
+		return first, 0, closing, err
 	}
-	head, err := patiently(ctx, service.Head)
+	c, err := patiently(ctx, service.Checkpoint)
 	if err != nil {
-		return start{}, 0, "", err
+		return first, 0, closing, err
 	}
-	return start{Version: exportVersion, Tenant: head.Tenant, After: before.seq, Chain: before.chain}, head.Seq, head.Token, nil
+	first = start{Version: exportVersion, Tenant: c.Head.Tenant, After: before.seq, Chain: before.chain}
+	if first.After > 0 {
+		first.Tree, err = patiently(ctx, func(ctx context.Context) (*tree.Frontier, error) {
+			frontier, err := service.Frontier(ctx, first.After)
+			return (*tree.Frontier)(frontier), err
+		})
+	}
+	return first, c.Head.Seq, end{Head: c.Head.Token, Checkpoint: c.Note}, err
 }
 
 func placeAt(ctx context.Context, service *client.Client, seq uint64) (place, error) {
@@ -131,7 +141,7 @@ func patiently[T any](ctx context.Context, read func(context.Context) (T, error)
 
 type exporter struct {
 	service  *client.Client
-	file     *os.File
+	file     io.Writer
 	at, last uint64 // sequence numbers
 	progress func(seq, last uint64)
 	written  map[any]bool // listing ids and region hashes
@@ -182,23 +192,32 @@ func (e *exporter) read(ctx context.Context, after, upTo uint64) (p page, err er
 	if err != nil {
 		return p, err
 	}
+	p, err = pageOf(records, nil)
+	p.upTo, p.end = upTo, records[len(records)-1].Seq
+	return p, err
+}
+
+// pageOf takes a proof for each record, or none.
+func pageOf(records []api.Record, proofs []api.Inclusion) (p page, _ error) {
 	seen := map[any]bool{}
 	need := func(id any) {
 		if !seen[id] {
 			seen[id], p.needs = true, append(p.needs, id)
 		}
 	}
-	p.text, p.upTo, p.end = make([]byte, 0, 2048*len(records)), upTo, records[len(records)-1].Seq
-	for _, stored := range records {
-		rec, err := record.Decode(stored.Body)
+	p.text = make([]byte, 0, 2048*len(records)+1536*len(proofs))
+	for i, stored := range records {
+		e, rec, err := entryOf(stored)
 		if err != nil {
-			return p, fmt.Errorf("verdict %d: %w", stored.Seq, err)
+			return p, err
+		} else if proofs != nil {
+			e.Proof = &proofs[i]
 		}
 		need(rec.Challenge.RegionHash)
 		for _, pick := range rec.Challenge.Picks {
 			need(pick.Listing)
 		}
-		if p.text, err = (&line{Verdict: &entry{gistOf(rec), stored}}).appendTo(p.text); err != nil {
+		if p.text, err = (&line{Verdict: e}).appendTo(p.text); err != nil {
 			return p, err
 		}
 	}
@@ -231,7 +250,7 @@ func (e *exporter) write(ctx context.Context, p page) error {
 	return err
 }
 
-func writeLine(file *os.File, l line) error {
+func writeLine(file io.Writer, l line) error {
 	text, err := l.appendTo(nil)
 	if err == nil {
 		_, err = file.Write(text)

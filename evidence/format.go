@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -10,9 +11,15 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/protocol/chain"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/tree"
 )
 
-const exportVersion = 1
+const (
+	// chainVersion rests on the hash chain alone. It is still that of one verdict's export, and of a file that was begun in it.
+	chainVersion = 1
+	// exportVersion has a checkpoint too.
+	exportVersion = 2
+)
 
 // line is one line of an export, with exactly one field set. The start comes first and the end
 // last. A listing or region comes before the first verdict that needs it, and may come again.
@@ -33,12 +40,26 @@ type start struct {
 	// Challenge is set in the export of a single verdict. That has no Chain, and ends with the
 	// verdict's own token.
 	Challenge string `json:"challenge,omitzero"`
+	// Tree is that of the verdicts up to After, if there are any.
+	Tree *tree.Frontier `json:"tree,omitzero"`
+	// Extract is set in an extract. That has no After or Chain, and its proofs lead to Checkpoint.
+	Extract    *Selection `json:"extract,omitzero"`
+	Checkpoint string     `json:"checkpoint,omitzero"`
 }
 
 // entry is a stored verdict, and beside it what a person looks for, which Verify holds to the record.
 type entry struct {
 	gist
 	api.Record
+	Proof *api.Inclusion `json:"proof,omitzero"`
+}
+
+func entryOf(stored api.Record) (*entry, *record.Record, error) {
+	rec, err := record.Decode(stored.Body)
+	if err != nil {
+		return nil, nil, fmt.Errorf("verdict %d: %w", stored.Seq, err)
+	}
+	return &entry{gist: gistOf(rec), Record: stored}, rec, nil
 }
 
 type gist struct {
@@ -52,8 +73,10 @@ type gist struct {
 
 type end struct {
 	// Head is the token that vouches for the last verdict's chain, and so for every verdict.
-	Head string    `json:"head"`
-	Keys []api.JWK `json:"keys"`
+	Head string `json:"head,omitzero"`
+	// Checkpoint is the signed tree that ends with the last verdict.
+	Checkpoint string    `json:"checkpoint,omitzero"`
+	Keys       []api.JWK `json:"keys"`
 }
 
 func gistOf(rec *record.Record) gist {
@@ -65,6 +88,8 @@ func (l *line) appendTo(b []byte) ([]byte, error) {
 	encoded, err := json.Marshal(l)
 	return append(append(b, encoded...), '\n'), err
 }
+
+func trimLine(text []byte) []byte { return bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF"))) }
 
 func parseLine(text []byte) (l line, err error) {
 	if err := json.Unmarshal(text, &l, json.RejectUnknownMembers(true)); err != nil {
@@ -79,7 +104,7 @@ func parseLine(text []byte) (l line, err error) {
 	if set != 1 {
 		return l, fmt.Errorf("it holds %d things, and a line of an export holds one", set)
 	}
-	if l.Start != nil && l.Start.Version != exportVersion {
+	if l.Start != nil && l.Start.Version != chainVersion && l.Start.Version != exportVersion {
 		return l, fmt.Errorf("export format %d is unknown to this version", l.Start.Version)
 	}
 	return l, nil
@@ -108,7 +133,12 @@ func (next link) follows(p place) error {
 	if next.seq != p.seq+1 && next.seq < max(p.seq+1, chain.FirstRestoredSeq) {
 		return fmt.Errorf("verdict %d comes where %d should: one is missing, repeated or out of order", next.seq, p.seq+1)
 	}
-	previous, err := hex.DecodeString(p.chain)
+	return next.extends(p.chain)
+}
+
+// extends says why next's chain does not come from the one before and its own contents, if it does not.
+func (next link) extends(before string) error {
+	previous, err := hex.DecodeString(before)
 	if err != nil || len(previous) != sha256.Size {
 		return fmt.Errorf("the chain before verdict %d is not a hash", next.seq)
 	}

@@ -54,8 +54,9 @@ type numbered struct {
 type batch struct {
 	lines []numbered
 	library
-	tenant string
-	lab    bool
+	tenant  string
+	lab     bool
+	extract *extract
 }
 
 // judged is a verdict that was judged again.
@@ -81,6 +82,9 @@ func (b *batch) judge() ([]judged, error) {
 		results[i] = judged{link: linkOf(&l.Verdict.Record), line: numbered.line, outcome: l.Verdict.Outcome}
 		var retrial record.Case
 		if saved[i], retrial, results[i].flaw = b.reopen(l.Verdict); results[i].flaw == nil {
+			results[i].flaw = b.extract.check(l.Verdict, results[i].link)
+		}
+		if results[i].flaw == nil {
 			cases = append(cases, retrial)
 		}
 	}

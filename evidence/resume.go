@@ -11,8 +11,9 @@ import (
 )
 
 // resume opens an export for appending, just after its last whole verdict, and returns that
-// verdict's sequence number. It leaves alone a file that is anything but an earlier try at the same export.
-func resume(path string, first start, inLog func(place) error) (*os.File, uint64, error) {
+// verdict's sequence number. It leaves alone a file that is anything but an earlier try at the same export,
+// and gives first that file's version.
+func resume(path string, first *start, inLog func(place) error) (*os.File, uint64, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, 0, err
@@ -24,15 +25,17 @@ func resume(path string, first start, inLog func(place) error) (*os.File, uint64
 	return file, at, nil
 }
 
-func rewind(file *os.File, first start, inLog func(place) error) (uint64, error) {
+func rewind(file *os.File, first *start, inLog func(place) error) (uint64, error) {
 	at := first.After
 	opening, err := bufio.NewReader(file).ReadSlice('\n')
 	if len(opening) == 0 && errors.Is(err, io.EOF) {
-		return at, writeLine(file, line{Start: &first})
+		return at, writeLine(file, line{Start: first})
 	}
-	if l, parseErr := parseLine(opening); err != nil || parseErr != nil || l.Start == nil || *l.Start != first {
+	l, parseErr := parseLine(opening)
+	if err != nil || parseErr != nil || l.Start == nil || !l.Start.sameExport(first) {
 		return at, errors.New("the file is not an export of this tenant with these options: name another")
 	}
+	first.Version = l.Start.Version
 	verdict, keep, err := lastVerdict(file, int64(len(opening)))
 	if err != nil {
 		return at, err
@@ -48,6 +51,10 @@ func rewind(file *os.File, first start, inLog func(place) error) (uint64, error)
 	}
 	_, err = file.Seek(keep, io.SeekStart)
 	return at, err
+}
+
+func (s *start) sameExport(other *start) bool {
+	return s.Tenant == other.Tenant && s.After == other.After && s.Chain == other.Chain && s.Challenge == other.Challenge && s.Extract == nil
 }
 
 // lastVerdict returns the last whole verdict after the offset from, and the offset at which its

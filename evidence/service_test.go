@@ -38,6 +38,10 @@ type service struct {
 	fetches atomic.Int64
 	// leastSeq is raised by a restore.
 	leastSeq uint64
+	// careless makes reads ignore the subject.
+	careless bool
+	// treeOf, if set, is the log that the tree is made of.
+	treeOf []ledger.Saved
 }
 
 func newService(tb testing.TB) *service {
@@ -104,12 +108,16 @@ func (s *service) client() *client.Client {
 		cursor, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
 		after := sort.Search(len(s.log), func(i int) bool { return s.log[i].Seq > cursor })
 		limit, err := strconv.Atoi(r.FormValue("limit"))
-		var page api.RecordPage
+		page := api.RecordPage{Next: cursor}
 		for _, v := range s.log[after:min(after+min(limit, 700), len(s.log))] { // A page may be short.
-			page.Records = append(page.Records, api.Record{Seq: v.Seq, SavedMs: v.TimeMs, Chain: hex.EncodeToString(v.Chain[:]), Body: v.Body})
+			if page.Next = v.Seq; s.selects(r, v) {
+				page.Records = append(page.Records, api.Record{Seq: v.Seq, SavedMs: v.TimeMs, Chain: hex.EncodeToString(v.Chain[:]), Body: v.Body})
+			}
 		}
+		page.More = page.Next < s.head().Seq
 		return page, err
 	})
+	s.routeProofs(route)
 	route("/v1/verdicts/{id}", func(r *http.Request) (any, error) {
 		for _, saved := range s.log {
 			if saved.ID.String() == r.PathValue("id") {

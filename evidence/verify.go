@@ -29,8 +29,10 @@ type VerifyOptions struct {
 	AuditKey string
 	// After is the sequence number that the export may start after. With 0 it must start at the first.
 	After uint64
-	// Kept are tokens of verdicts or heads that the tenant kept. The export must agree with each of them.
+	// Kept are signed checkpoints, and tokens of verdicts or heads. The export must be of one history with each.
 	Kept []string
+	// Proofs, from Link, are for the kept checkpoints that lie outside the export's verdicts, or for any with an extract.
+	Proofs []api.Consistency
 	// Lab accepts verdicts from a slowed map.
 	Lab bool
 	// Progress, if set, is told the last sequence number checked.
@@ -42,11 +44,16 @@ type Summary struct {
 	Span
 	Outcomes map[api.Outcome]uint64 `json:"outcomes"`
 	// CompleteAt is when the service signed that the log ended at Last. It is zero for the export
-	// of a single verdict.
+	// of a single verdict, and for an extract.
 	CompleteAt time.Time `json:"complete_at,omitzero"`
 	// RestoredAfter lists the verdicts after which the ledger was restored from a backup. Verdicts
 	// that were returned between the backup and the restore are lost.
 	RestoredAfter []uint64 `json:"restored_after,omitzero"`
+	// Extract is what an extract says that it selects. Nothing proves that it has all those verdicts.
+	Extract *Selection `json:"extract,omitzero"`
+	// Size and Root are those of the export's checkpoint, if it has one.
+	Size uint64 `json:"size,omitzero"`
+	Root string `json:"root,omitzero"`
 }
 
 // A FlawError is why an export did not pass.
@@ -59,9 +66,9 @@ type FlawError struct {
 func (e *FlawError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
 func (e *FlawError) Unwrap() error { return e.Err }
 
-// Verify checks an export on all cores: the keys, the head, the sequence and the chain, and every
-// verdict's signed reports and outcome, which it judges again. If the export is at fault the
-// error is a *FlawError.
+// Verify checks an export or an extract on all cores: the keys, the head, the checkpoint, each verdict's
+// place in the log, and its signed reports and outcome, which it judges again. If the file is at
+// fault the error is a *FlawError.
 func Verify(ctx context.Context, export io.Reader, options VerifyOptions) (*Summary, error) {
 	auditKey, err := sig.ParsePublicKey(options.AuditKey)
 	if err != nil {
@@ -97,6 +104,8 @@ type verification struct {
 	start   *start
 	end     *end
 	library library
+	extract *extract
+	history history
 
 	at      link              // the latest verdict
 	chains  map[uint64]string // at each kept verdict's sequence number
@@ -111,13 +120,13 @@ func (v *verification) batches(lines *bufio.Scanner) func(yield func(job) bool) 
 	return func(yield func(job) bool) {
 		var pending []numbered
 		flush := func() bool {
-			batch := batch{pending, v.library, v.summary.Tenant, v.Lab}
+			batch := batch{pending, v.library, v.summary.Tenant, v.Lab, v.extract}
 			pending = nil
 			return len(batch.lines) == 0 || yield(func(context.Context) ([]judged, error) { return batch.judge() })
 		}
 		for lines.Scan() {
 			v.line++
-			text := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\uFEFF")))
+			text := trimLine(lines.Bytes())
 			switch {
 			case len(text) == 0:
 			case v.start != nil && v.end == nil && isVerdict(text):
@@ -169,18 +178,22 @@ func (v *verification) begin(first *start) error {
 	v.start, v.at.place = first, place{first.After, first.Chain}
 	v.summary.Tenant, v.summary.After = first.Tenant, first.After
 	switch {
+	case first.Extract != nil:
+		return v.beginExtract(first)
 	case first.Challenge != "":
 	case first.After > v.After:
 		return fmt.Errorf("the export lacks verdicts %d to %d: if that is meant, say that it starts after %[2]d", v.After+1, first.After)
 	case first.After == 0 && v.at.place != origin:
 		return errors.New("the chain does not start from zero")
 	}
-	return nil
+	return v.history.begin(first)
 }
 
 // follow moves on to the next verdict.
 func (v *verification) follow(next link) error {
-	if v.start.Challenge == "" {
+	if v.extract != nil {
+		return v.followExtract(next)
+	} else if v.start.Challenge == "" {
 		if err := next.follows(v.at.place); err != nil {
 			return err
 		}
@@ -191,6 +204,7 @@ func (v *verification) follow(next link) error {
 		v.summary.RestoredAfter = append(v.summary.RestoredAfter, v.at.seq)
 	}
 	v.at = next
+	v.history.add(next.place)
 	return nil
 }
 

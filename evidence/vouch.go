@@ -7,12 +7,23 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/protocol/tree"
 )
 
-// watchKept notes where the kept verdicts say they stand. Their signatures wait for the keys,
+var errNoEnd = errors.New("the export has no signed end: it was cut short, or is not finished")
+
+// watchKept notes where the kept verdicts and checkpoints say they stand. Their signatures wait for the keys,
 // which come at the export's end.
 func (v *verification) watchKept() error {
+	v.history.heads = map[uint64]*tree.Head{}
 	for _, token := range v.Kept {
+		if tree.IsCheckpoint(token) {
+			kept, err := tree.Parse(token)
+			if v.history.heads[kept.Size] = nil; err != nil {
+				return fmt.Errorf("a kept checkpoint: %w", err)
+			}
+			continue
+		}
 		var p payload[api.Claims]
 		if _, _, err := parser.ParseUnverified(token, &p); err != nil {
 			return fmt.Errorf("a kept verdict is not a token: %w", err)
@@ -25,23 +36,28 @@ func (v *verification) watchKept() error {
 // finish checks that the pinned key vouches for the chain that was followed.
 func (v *verification) finish() error {
 	if v.end == nil {
-		return errors.New("the export has no signed end: it was cut short, or is not finished")
+		return errNoEnd
 	}
 	for _, key := range v.end.Keys {
 		if !key.EndorsedBy(v.auditKey) {
 			return fmt.Errorf("the audit key does not vouch for the signing key %.40q: the export is forged, or of another cluster", key.ID)
 		}
 	}
-	if err := v.checkHead(); err != nil {
-		return err
-	}
-	v.summary.Last, v.chains[v.start.After] = v.at.seq, v.start.Chain
-	for _, token := range v.Kept {
-		if err := v.checkKept(token); err != nil {
+	if v.extract == nil {
+		if err := v.checkHead(); err != nil {
 			return err
 		}
 	}
-	return nil
+	own, err := v.checkCheckpoint()
+	v.summary.Last, v.chains[v.start.After] = v.at.seq, v.start.Chain
+	for i := 0; i < len(v.Kept) && err == nil; i++ {
+		if kept := v.Kept[i]; tree.IsCheckpoint(kept) {
+			err = v.checkKeptCheckpoint(kept, own)
+		} else {
+			err = v.checkKept(kept)
+		}
+	}
+	return err
 }
 
 func (v *verification) checkHead() error {
@@ -86,6 +102,8 @@ func (v *verification) checkKept(token string) error {
 		return fmt.Errorf("a kept verdict cannot be checked with the export's keys, so it is forged or later than the export: %w", err)
 	case kept.Tenant != v.start.Tenant:
 		return fmt.Errorf("a kept verdict is of the tenant %q", kept.Tenant)
+	case v.extract != nil && v.chains[kept.Seq] == "":
+		return fmt.Errorf("the extract lacks the kept verdict %d", kept.Seq)
 	case kept.Seq > v.at.seq:
 		return fmt.Errorf("the export ends at %d, before the kept verdict %d: its tail is cut, or it was made earlier", v.at.seq, kept.Seq)
 	case kept.Seq < v.start.After, kept.Seq == v.start.After && v.start.Challenge != "":

@@ -46,11 +46,11 @@ With --json each is one line, with its token and evidence.`,
 	}
 	flags := command.Flags()
 	auditFlags(flags, &query)
-	flags.StringVar(&query.Context, "context", "", "only those with exactly this context; with a long log, give --subject or --from too")
+	searchFlags(flags, &query)
 	flags.UintVar(&limit, "limit", 0, "stop after this many; default: all")
 	flags.BoolVarP(&follow, "follow", "f", false, "wait for new verdicts")
 	command.MarkFlagsMutuallyExclusive("follow", "to")
-	command.AddCommand(a.auditShowCommand(), a.auditExportCommand())
+	command.AddCommand(a.auditShowCommand(), a.auditExportCommand(), a.auditCheckpointCommand(), a.auditProveCommand())
 	return command
 }
 
@@ -59,6 +59,13 @@ func auditFlags(flags *pflag.FlagSet, query *api.AuditQuery) {
 	flags.StringVar(&query.Subject, "subject", "", "only this subject's")
 	timeFlag(flags, &query.From, "from", "only those saved from this date or time")
 	timeFlag(flags, &query.To, "to", "only those saved before this date or time")
+}
+
+// searchFlags are for what the ledger has no index of.
+func searchFlags(flags *pflag.FlagSet, query *api.AuditQuery) {
+	const narrow = "; with a long log, give --subject or --from too"
+	flags.StringVar(&query.Region, "region", "", "only those about this region"+narrow)
+	flags.StringVar(&query.Context, "context", "", "only those with exactly this context"+narrow)
 }
 
 type auditReader func(context.Context, api.AuditQuery) (*api.AuditPage, error)

@@ -3,27 +3,45 @@ package cli
 import (
 	"fmt"
 	"io"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/evidence"
 )
 
 func (a *app) auditExportCommand() *cobra.Command {
-	var options evidence.ExportOptions
+	var query api.AuditQuery
+	var challenge string
+	var table bool
 	command := &cobra.Command{
 		Use:   "export FILE",
-		Short: "Write a tenant's history to a file that can be verified offline",
+		Short: "Write a tenant's history, or an extract of it, to a file that can be verified offline",
 		Long: `Write a tenant's verdicts to FILE, with their evidence, the keys, verifier positions and
-regions that they need, and a signed head. Run it again to finish an interrupted
-export, or to add the verdicts saved since.`,
+regions that they need, and a signed checkpoint. Run it again to finish an interrupted
+export, or to add the verdicts saved since.
+
+With --subject, --region, --context, --from or --to it writes an extract, to a new file: only
+those verdicts, each with the proof that it is in the log.
+` + incomplete,
 		Example: `  regioncheck audit export history.jsonl
   regioncheck audit export 2027.jsonl --after 12800000000
-  regioncheck audit export wager.jsonl --challenge 01a2b3c4d5e6f708192a3b4c5d6e7f8091a2b3c4d5e6f708`,
+  regioncheck audit export wager.jsonl --challenge 01a2b3c4d5e6f708192a3b4c5d6e7f8091a2b3c4d5e6f708
+  regioncheck audit export alice.jsonl --subject alice --from 2027-01-03 --to 2027-01-04
+  regioncheck audit export colorado.csv --region US-CO --from 2027-01-03`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
+			selects, err := selects(cmd.Flags())
+			if table = table || strings.EqualFold(filepath.Ext(args[0]), ".csv"); err != nil {
+				return err
+			} else if selects || table {
+				return a.extract(cmd, service, args[0], selection(query, challenge), table)
+			}
 			report := progress(cmd)
+			options := evidence.ExportOptions{After: query.After, Challenge: challenge}
 			options.Progress = func(seq, last uint64) { report("exported up to verdict %d of %d", seq, last) }
 			span, err := evidence.Export(cmd.Context(), service, args[0], options)
 			if err != nil {
@@ -32,9 +50,14 @@ export, or to add the verdicts saved since.`,
 			return a.print(cmd, span, func(w io.Writer) { fmt.Fprintf(w, "%s holds %s\n", args[0], describeSpan(span)) })
 		}),
 	}
-	command.Flags().Uint64Var(&options.After, "after", 0, "leave out the verdicts up to this sequence number")
-	command.Flags().StringVar(&options.Challenge, "challenge", "", "export only this challenge's verdict")
-	command.MarkFlagsMutuallyExclusive("after", "challenge")
+	flags := command.Flags()
+	auditFlags(flags, &query)
+	searchFlags(flags, &query)
+	flags.StringVar(&challenge, "challenge", "", "export only this challenge's verdict")
+	flags.BoolVar(&table, "csv", false, "write a table, which has no evidence; default: if FILE ends in .csv")
+	for _, name := range append([]string{"after"}, selectors...) {
+		command.MarkFlagsMutuallyExclusive("challenge", name)
+	}
 	return command
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
-	"regexp"
 	"strconv"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/internal/base/sheet"
 )
 
 func (a *app) fleetReportCommand() *cobra.Command {
@@ -48,7 +48,7 @@ func writeReportCSV(w io.Writer, servers []api.ServerReport) error {
 		"checks", "confirmed", "rejected", "inconclusive", "longest_gap_seconds", "service_outage_seconds",
 	}}
 	for _, s := range servers {
-		row := []string{asText(s.Name), asText(s.Region), asText(s.Site), timeCell(s.From), timeCell(s.To)}
+		row := []string{sheet.Text(s.Name), sheet.Text(s.Region), sheet.Text(s.Site), timeCell(s.From), timeCell(s.To)}
 		seconds := func(ms int64) int { return wholeSeconds(time.Duration(ms) * time.Millisecond) }
 		for _, n := range []int{s.IntervalSeconds, s.Checks, s.Confirmed, s.Rejected, s.Inconclusive, seconds(s.LongestGapMs), seconds(s.OutageMs)} {
 			row = append(row, strconv.Itoa(n))
@@ -57,9 +57,3 @@ func writeReportCSV(w io.Writer, servers []api.ServerReport) error {
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }
-
-// formulaStart also looks after a semicolon, where a spreadsheet in many countries starts a new cell.
-var formulaStart = regexp.MustCompile(`(^|;)([\s"]*[-+=@＝＋－＠])`)
-
-// asText puts an apostrophe before what a spreadsheet would take for a formula.
-func asText(text string) string { return formulaStart.ReplaceAllString(text, "$1'$2") }

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
@@ -17,30 +15,40 @@ import (
 
 func (a *app) verifyCommand() *cobra.Command {
 	var options evidence.VerifyOptions
-	var keptFiles []string
+	var keptFiles, proofFiles []string
 	command := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check an export with no access to the service",
+		Short: "Check an export or an extract with no access to the service",
 		Long: `Check a file from 'regioncheck audit export' against the cluster's audit key: every
-signature, the sequence and the chain, and every outcome, which is judged again.
+signature, each verdict's place in the log, and every outcome, which is judged again.
+With --kept it also checks that the file is of one history with something signed before.
 With - the export is read from standard input. The exit code is 3 if it does not pass.`,
 		Example: `  regioncheck verify history.jsonl --key ed25519:6kzD…
-  regioncheck verify history.jsonl --key ed25519:6kzD… --kept verdict.json`,
+  regioncheck verify history.jsonl --key ed25519:6kzD… --kept verdict.json
+  regioncheck verify tuesday.jsonl --key ed25519:6kzD… --after 812 --kept monday.jsonl
+  regioncheck verify alice.jsonl --key ed25519:6kzD… --kept monday.jsonl --proof proof.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			for _, file := range keptFiles {
-				token, err := readToken(cmd, file)
+				token, err := readKept(cmd, file)
 				if err != nil {
 					return err
 				}
 				options.Kept = append(options.Kept, token)
+			}
+			options.Proofs = make([]api.Consistency, len(proofFiles))
+			for i, file := range proofFiles {
+				if err := readJSON(cmd, file, &options.Proofs[i]); err != nil {
+					return err
+				}
 			}
 			return a.verify(cmd, args[0], options)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.AuditKey, "key", "", "the cluster's audit key, got from its operator and not from the export")
-	flags.StringArrayVar(&keptFiles, "kept", nil, "file with a verdict or a head, or its token, that the export must agree with; may be repeated")
+	flags.StringArrayVar(&keptFiles, "kept", nil, "file with another export, a checkpoint, a verdict or a head, that this one must agree with; may be repeated")
+	flags.StringArrayVar(&proofFiles, "proof", nil, "file from 'regioncheck audit prove' that links it to a kept one; may be repeated")
 	flags.Uint64Var(&options.After, "after", 0, "accept an export that starts after this sequence number")
 	flags.BoolVar(&options.Lab, "lab", false, "accept verdicts from a lab's slowed map")
 	needFlags(command, "key")
@@ -73,31 +81,34 @@ func (a *app) verify(cmd *cobra.Command, file string, options evidence.VerifyOpt
 			fmt.Fprintln(w, "NOT VERIFIED:", flaw)
 			return
 		}
-		fmt.Fprintln(w, "VERIFIED:", describeSpan(summary.Span))
-		for _, outcome := range []api.Outcome{api.Confirmed, api.Inconclusive, api.Rejected} {
-			fmt.Fprintf(w, "%s\t%d\n", outcome, summary.Outcomes[outcome])
-		}
-		for _, seq := range summary.RestoredAfter {
-			fmt.Fprintf(w, "The ledger was restored from a backup, or forced, after verdict %d: any returned just after it may be lost.\n", seq)
-		}
-		if !summary.CompleteAt.IsZero() {
-			fmt.Fprintln(w, "The service signed that the log ended there at", summary.CompleteAt.Format(time.RFC3339))
-		}
+		writeSummary(w, summary, len(options.Kept))
 	})
 	return cmp.Or(err, noUnless(!flawed))
 }
 
-// readToken reads a verdict's token from a file that holds the verdict as JSON, or only the token.
-func readToken(cmd *cobra.Command, file string) (string, error) {
-	text, err := readText(cmd, file)
-	if err != nil {
-		return "", err
+func writeSummary(w io.Writer, summary *evidence.Summary, kept int) {
+	if summary.Extract == nil {
+		fmt.Fprintln(w, "VERIFIED:", describeSpan(summary.Span))
+	} else {
+		fmt.Fprintf(w, "VERIFIED: an extract of %s's verdicts%s\n", summary.Tenant, describeSelection(*summary.Extract))
 	}
-	var verdict api.Verdict
-	if verdict.Token = strings.TrimSpace(string(text)); strings.HasPrefix(verdict.Token, "{") {
-		if err := json.Unmarshal(text, &verdict); err != nil {
-			return "", fmt.Errorf("%s: %w", file, err)
-		}
+	for _, outcome := range []api.Outcome{api.Confirmed, api.Inconclusive, api.Rejected} {
+		fmt.Fprintf(w, "%s\t%d\n", outcome, summary.Outcomes[outcome])
 	}
-	return verdict.Token, nil
+	for _, seq := range summary.RestoredAfter {
+		fmt.Fprintf(w, "The ledger was restored from a backup, or forced, after verdict %d: any returned just after it may be lost.\n", seq)
+	}
+	if summary.Extract != nil {
+		fmt.Fprintln(w, "Each is in the tenant's log.", incomplete)
+	} else if !summary.CompleteAt.IsZero() {
+		fmt.Fprintln(w, "The service signed that the log ended there at", summary.CompleteAt.Format(time.RFC3339))
+	}
+	if summary.Root != "" {
+		fmt.Fprintf(w, "Its checkpoint is of %d verdicts, with the root %s\n", summary.Size, summary.Root)
+	}
+	if kept > 0 {
+		fmt.Fprintln(w, "It is of one history with all that was kept.")
+	} else {
+		fmt.Fprintln(w, "It was compared with nothing else. To find a forked log, give an earlier export or checkpoint as --kept.")
+	}
 }

@@ -103,6 +103,7 @@ func sameAnswers(t *testing.T, c *cluster) {
 	c.must("audit", "export", c.path("again.jsonl"), "--tenant", "northline")
 	summary := c.must("verify", c.path("again.jsonl"), "--key", c.read("audit.pub"))
 	assert.Equal(t, values(t, c.read("answers/verify.json"))[0].(map[string]any)["outcomes"], values(t, summary)[0].(map[string]any)["outcomes"])
+	oneHistory(c)
 }
 
 // sameCatalog shows that decoding an entry of any kind loses none of its fields.

@@ -1,0 +1,219 @@
+package evidence
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/protocol/tree"
+)
+
+// A Selection says which of a tenant's verdicts an extract holds. A zero field keeps all.
+type Selection struct {
+	Subject string `json:"subject,omitzero"`
+	Region  string `json:"region,omitzero"`
+	Context string `json:"context,omitzero"`
+	// From and To keep the verdicts saved from one time until just before the other.
+	From time.Time `json:"from,omitzero"`
+	To   time.Time `json:"to,omitzero"`
+	// After keeps those with a higher sequence number.
+	After uint64 `json:"after,omitzero"`
+	// Challenges keeps the verdicts of these challenges, each of which must have one.
+	Challenges []string `json:"challenges,omitzero"`
+}
+
+// keeps needs Challenges to be sorted.
+func (s *Selection) keeps(e *entry) bool {
+	fits := func(wanted, found string) bool { return wanted == "" || wanted == found }
+	_, listed := slices.BinarySearch(s.Challenges, e.Challenge)
+	saved := time.UnixMilli(e.SavedMs)
+	return fits(s.Subject, e.Subject) && fits(s.Region, e.Region) && fits(s.Context, e.Context) && e.Seq > s.After &&
+		!saved.Before(s.From) && (s.To.IsZero() || saved.Before(s.To)) && (listed || len(s.Challenges) == 0)
+}
+
+// pages yields the selected records up to a sequence number, in order. It stops after an error.
+func (s *Selection) pages(ctx context.Context, service *client.Client, last uint64) iter.Seq2[[]api.Record, error] {
+	return func(yield func([]api.Record, error) bool) {
+		if len(s.Challenges) > 0 {
+			yield(lookUp(ctx, service, s.Challenges, last))
+			return
+		}
+		query := api.AuditQuery{After: s.After, Limit: api.MaxAuditLimit, Subject: s.Subject, Region: s.Region, Context: s.Context, From: s.From, To: s.To}
+		for {
+			page, err := patiently(ctx, func(ctx context.Context) (*api.RecordPage, error) { return service.Records(ctx, query) })
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			records := slices.DeleteFunc(page.Records, func(r api.Record) bool { return r.Seq > last })
+			if query.After = page.Next; !yield(records, nil) || !page.More || page.Next >= last {
+				return
+			}
+		}
+	}
+}
+
+func lookUp(ctx context.Context, service *client.Client, challenges []string, last uint64) (records []api.Record, err error) {
+	lookups := func(yield func(func(context.Context) (*api.Verdict, error)) bool) {
+		for _, id := range challenges {
+			if !yield(func(ctx context.Context) (*api.Verdict, error) {
+				return patiently(ctx, func(ctx context.Context) (*api.Verdict, error) { return service.Verdict(ctx, id) })
+			}) {
+				return
+			}
+		}
+	}
+	err = inOrder(ctx, exportReaders, lookups, func(v *api.Verdict) error {
+		var p payload[api.Claims] // Verify checks what is taken from it.
+		if _, _, err := parser.ParseUnverified(v.Token, &p); err != nil {
+			return err
+		} else if v.Evidence == nil || v.Seq > last {
+			return fmt.Errorf("verdict %d has no evidence, or was saved after the extract began", v.Seq)
+		}
+		records = append(records, api.Record{Seq: v.Seq, SavedMs: p.claims.SavedMs, Chain: p.claims.Chain, Body: v.Evidence.Record})
+		return nil
+	})
+	slices.SortFunc(records, func(a, b api.Record) int { return cmp.Compare(a.Seq, b.Seq) })
+	return records, err
+}
+
+// Extracted describes an extract or a table.
+type Extracted struct {
+	Tenant   string `json:"tenant"`
+	Verdicts int    `json:"verdicts"`
+}
+
+// ExtractOptions say what to extract.
+type ExtractOptions struct {
+	Selection
+	// Progress, if set, is told how many verdicts have been written.
+	Progress func(verdicts int)
+}
+
+// each gives take, in order, what prepare makes of each page of the selection up to a head. It prepares several at once.
+func each[T any](ctx context.Context, service *client.Client, options ExtractOptions, head *api.Head,
+	prepare func(context.Context, []api.Record) (T, error), take func(T) error,
+) (Extracted, error) {
+	type prepared struct {
+		value    T
+		verdicts int
+	}
+	jobs := func(yield func(func(context.Context) (prepared, error)) bool) {
+		for records, err := range options.pages(ctx, service, head.Seq) {
+			if !yield(func(ctx context.Context) (prepared, error) {
+				if err != nil {
+					return prepared{}, err
+				}
+				value, err := prepare(ctx, records)
+				return prepared{value, len(records)}, err
+			}) {
+				return
+			}
+		}
+	}
+	done := Extracted{Tenant: head.Tenant}
+	err := inOrder(ctx, exportReaders, jobs, func(p prepared) error {
+		if done.Verdicts += p.verdicts; options.Progress != nil {
+			options.Progress(done.Verdicts)
+		}
+		return take(p.value)
+	})
+	return done, err
+}
+
+// Extract writes the selected verdicts and no others, each with the proof that it is in the tenant's
+// log, and all else that Verify needs. Nothing in an extract proves that it is complete.
+func Extract(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
+	options.Challenges = slices.Compact(slices.Sorted(slices.Values(options.Challenges)))
+	checkpoint, err := patiently(ctx, service.Checkpoint)
+	if err != nil {
+		return Extracted{}, err
+	}
+	keys, err := patiently(ctx, service.Keys)
+	if err != nil {
+		return Extracted{}, err
+	}
+	first := start{Version: exportVersion, Tenant: checkpoint.Head.Tenant, Extract: &options.Selection, Checkpoint: checkpoint.Note}
+	if err := writeLine(to, line{Start: &first}); err != nil {
+		return Extracted{}, err
+	}
+	e := &exporter{service: service, file: to, written: map[any]bool{}}
+	done, err := each(ctx, service, options, &checkpoint.Head, func(ctx context.Context, records []api.Record) (page, error) {
+		seqs := make([]uint64, len(records))
+		for i := range records {
+			seqs[i] = records[i].Seq
+		}
+		proofs, err := patiently(ctx, func(ctx context.Context) ([]api.Inclusion, error) {
+			return service.Inclusions(ctx, checkpoint.Size, seqs)
+		})
+		if err != nil {
+			return page{}, err
+		}
+		return pageOf(records, proofs)
+	}, func(p page) error { return e.write(ctx, p) })
+	if err != nil {
+		return done, err
+	}
+	return done, writeLine(to, line{End: &end{Keys: keys.Keys}})
+}
+
+// An extract is what the verdicts of one are checked against. Its checkpoint's signature waits for the keys.
+type extract struct {
+	Selection
+	head tree.Head
+}
+
+func (v *verification) beginExtract(first *start) error {
+	checkpoint, err := tree.Parse(first.Checkpoint)
+	if err != nil {
+		return fmt.Errorf("the extract's checkpoint: %w", err)
+	} else if first.After != 0 || first.Chain != "" || first.Challenge != "" || first.Tree != nil {
+		return errors.New("an extract starts at no place in the log")
+	}
+	v.extract, v.summary.Extract = &extract{*first.Extract, checkpoint.Head}, first.Extract
+	return nil
+}
+
+func (v *verification) followExtract(next link) error {
+	if next.seq <= v.at.seq {
+		return fmt.Errorf("verdict %d is repeated or out of order", next.seq)
+	}
+	v.at = next
+	return nil
+}
+
+// check proves a verdict to be in the log. x is nil in an export of the whole log, whose chain does that.
+func (x *extract) check(e *entry, l link) error {
+	switch {
+	case x == nil && e.Proof == nil:
+		return nil
+	case x == nil || e.Proof == nil:
+		return errors.New("each verdict of an extract has a proof, and no other has")
+	case !x.keeps(e):
+		return errors.New("it is not among those that the extract says it selects")
+	}
+	if err := l.extends(e.Proof.PreviousChain); err != nil {
+		return err
+	}
+	if !x.head.Includes(l.leaf(), e.Proof.Index, e.Proof.Hashes) {
+		return errors.New("its proof does not put it in the log that the checkpoint was signed for")
+	}
+	return nil
+}
+
+// leaf has a chain of zeros, which is in no log, in place of one that is not a hash.
+func (p place) leaf() tree.Leaf {
+	leaf := tree.Leaf{Seq: p.seq}
+	if chain, err := hex.DecodeString(p.chain); err == nil && len(chain) == len(leaf.Chain) {
+		leaf.Chain = [32]byte(chain)
+	}
+	return leaf
+}

@@ -1,0 +1,43 @@
+package evidence
+
+import (
+	"context"
+	"encoding/csv"
+	"io"
+	"strconv"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/base/sheet"
+)
+
+const millisecondTime = "2006-01-02T15:04:05.000Z"
+
+// WriteCSV writes the selected verdicts as a table for a spreadsheet. It has no evidence, so Verify cannot check it.
+func WriteCSV(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
+	head, err := patiently(ctx, service.Head)
+	if err != nil {
+		return Extracted{}, err
+	}
+	// Without a byte order mark, Excel does not read UTF-8.
+	if _, err := io.WriteString(to, "\uFEFFseq,saved_at,challenge,subject,region,outcome,reason,context\n"); err != nil {
+		return Extracted{}, err
+	}
+	return each(ctx, service, options, head, rowsOf, csv.NewWriter(to).WriteAll)
+}
+
+func rowsOf(_ context.Context, records []api.Record) ([][]string, error) {
+	rows := make([][]string, len(records))
+	for i, stored := range records {
+		e, _, err := entryOf(stored)
+		if err != nil {
+			return nil, err
+		}
+		rows[i] = []string{
+			strconv.FormatUint(e.Seq, 10), time.UnixMilli(e.SavedMs).UTC().Format(millisecondTime), e.Challenge,
+			sheet.Text(e.Subject), e.Region, string(e.Outcome), string(e.Reason), sheet.Text(e.Context),
+		}
+	}
+	return rows, nil
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/evidence"
+)
+
+const incomplete = "An extract cannot prove that it is complete: only an export of the whole log can."
+
+// selectors are the flags that make an export an extract.
+var selectors = []string{"subject", "region", "context", "from", "to"}
+
+// selects reports whether any selector was given. It refuses an empty one, such as a variable that
+// was not set, which would put everybody's verdicts in the file.
+func selects(flags *pflag.FlagSet) (given bool, _ error) {
+	for _, name := range append([]string{"challenge"}, selectors...) {
+		if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
+			return false, usageErrorf("--%s is empty: give it a value, or leave it out", name)
+		} else if flag.Changed && name != "challenge" {
+			given = true
+		}
+	}
+	return given, nil
+}
+
+func selection(q api.AuditQuery, challenge string) evidence.Selection {
+	return evidence.Selection{
+		Subject: q.Subject, Region: q.Region, Context: q.Context, From: q.From, To: q.To, After: q.After, Challenges: strings.Fields(challenge),
+	}
+}
+
+func (a *app) extract(cmd *cobra.Command, service *client.Client, path string, selected evidence.Selection, table bool) error {
+	write, caveat := evidence.Extract, incomplete
+	if table {
+		write, caveat = evidence.WriteCSV, "A table has no evidence, so it cannot be verified."
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists, and an extract or a table needs a new file: name another", path)
+	} else if err != nil {
+		return err
+	}
+	report := progress(cmd)
+	done, err := write(cmd.Context(), service, file, evidence.ExtractOptions{Selection: selected, Progress: func(n int) { report("found %d verdicts", n) }})
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		// A table that is cut short would look whole.
+		return errors.Join(err, os.Remove(path))
+	}
+	return a.print(cmd, done, func(w io.Writer) {
+		fmt.Fprintf(w, "%s holds %d of %s's verdicts%s\n%s\n", path, done.Verdicts, done.Tenant, describeSelection(selected), caveat)
+	})
+}
+
+func describeSelection(s evidence.Selection) (text string) {
+	add := func(given bool, format string, value any) {
+		if given {
+			text += fmt.Sprintf(format, value)
+		}
+	}
+	add(s.Subject != "", ", of the subject %q", s.Subject)
+	add(s.Region != "", ", about the region %q", s.Region)
+	add(s.Context != "", ", with the context %q", s.Context)
+	add(!s.From.IsZero(), ", from %s", timeCell(s.From))
+	add(!s.To.IsZero(), ", before %s", timeCell(s.To))
+	add(s.After != 0, ", after verdict %d", s.After)
+	add(len(s.Challenges) > 0, ", of the challenges that were named (%d)", len(s.Challenges))
+	return text
+}
