@@ -123,13 +123,15 @@ func (p *purgedPast) requireShown(t *testing.T, s *Store) {
 				slices.Reverse(want)
 			}
 		}
-		c, err := s.Checkpoint(tenant)
+		head, err := s.Head(tenant)
 		require.NoError(t, err)
-		require.Equal(t, []any{p.expiries[tenant].UpTo, p.expiries[tenant].Chain}, []any{c.Head.Expired, c.Head.ExpiredChain})
+		end, err := s.Prove(entry.ProofQuery{Tenant: tenant, Frontier: head.Seq})
+		require.NoError(t, err)
+		require.Equal(t, []any{p.expiries[tenant].UpTo, p.expiries[tenant].Chain}, []any{head.Expired, head.ExpiredChain})
 		for _, v := range kept[:min(len(kept), 3)] {
-			proofs, err := s.Prove(entry.ProofQuery{Tenant: tenant, Size: c.Tree.Size, Seqs: []uint64{v.Seq}})
+			proofs, err := s.Prove(entry.ProofQuery{Tenant: tenant, Size: end.Frontier.Size, Seqs: []uint64{v.Seq}})
 			require.NoError(t, err)
-			require.True(t, c.Tree.Includes(tree.Leaf{Seq: v.Seq, Chain: v.Chain}, proofs.Inclusions[0].Index, proofs.Inclusions[0].Hashes))
+			require.True(t, end.Frontier.Head().Includes(tree.Leaf{Seq: v.Seq, Chain: v.Chain}, proofs.Inclusions[0].Index, proofs.Inclusions[0].Hashes))
 		}
 	}
 	for _, proposal := range p.proposals {
