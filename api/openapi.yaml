@@ -221,6 +221,7 @@ paths:
         - $ref: '#/components/parameters/after'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/subject'
+        - $ref: '#/components/parameters/region'
         - $ref: '#/components/parameters/context'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
@@ -245,6 +246,7 @@ paths:
         - $ref: '#/components/parameters/after'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/subject'
+        - $ref: '#/components/parameters/region'
         - $ref: '#/components/parameters/context'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
@@ -273,6 +275,83 @@ paths:
           content:
             application/json:
               schema: {$ref: '#/components/schemas/Head'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/audit/checkpoint:
+    get:
+      operationId: getCheckpoint
+      tags: [audit]
+      summary: The signed Merkle tree of the tenant's log
+      security: [{apiKey: [audit]}]
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Checkpoint'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/audit/inclusions:
+    get:
+      operationId: getInclusions
+      tags: [audit]
+      summary: Proofs that verdicts are in a tree
+      description: It answers for the first of the verdicts, and for at least one. Ask again for the rest.
+      security: [{apiKey: [audit]}]
+      parameters:
+        - {name: size, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}, description: The size of a checkpoint's tree.}
+        - {name: seq, in: query, required: true, schema: {type: array, minItems: 1, maxItems: 500, items: {type: integer, format: int64, minimum: 0}}, description: The verdicts' sequence numbers.}
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: '#/components/schemas/Inclusion'}}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/audit/consistency:
+    get:
+      operationId: getConsistency
+      tags: [audit]
+      summary: The proof that one tree begins with another
+      security: [{apiKey: [audit]}]
+      parameters:
+        - {name: old, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}, description: The size of the smaller tree.}
+        - {name: size, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}, description: The size of a checkpoint's tree.}
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Consistency'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/audit/frontier:
+    get:
+      operationId: getFrontier
+      tags: [audit]
+      summary: What it takes to compute the tree from a verdict on
+      security: [{apiKey: [audit]}]
+      parameters:
+        - {name: seq, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}, description: The sequence number of the tree's last verdict.}
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Frontier'}
+        '404': {$ref: '#/components/responses/NotFound'}
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
@@ -1255,6 +1334,11 @@ components:
       name: subject
       in: query
       schema: {type: string, minLength: 1, maxLength: 128}
+    region:
+      name: region
+      in: query
+      description: Keeps verdicts about this region. It has no index, so a page may be empty and still have `more`.
+      schema: {type: string, minLength: 1}
     context:
       name: context
       in: query
@@ -1654,6 +1738,43 @@ components:
       description: SHA-256, in hexadecimal.
       type: string
       pattern: '^[0-9a-f]{64}$'
+    TreeHash:
+      description: A hash of the Merkle tree, as in RFC 6962, in base64.
+      type: string
+      pattern: '^[A-Za-z0-9+/]{43}=$'
+    Checkpoint:
+      description: The signed Merkle tree of a tenant's log.
+      type: object
+      required: [size, root, note, verifier_key, head]
+      properties:
+        size: {type: integer, format: int64, minimum: 0, description: 'Counts the verdicts from the first. It differs from the last seq after a restore.'}
+        root: {$ref: '#/components/schemas/TreeHash'}
+        note: {type: string, description: 'The signed note, in the form of c2sp.org/tlog-checkpoint.'}
+        verifier_key: {type: string, description: The signing key in the form that tools for signed notes take.}
+        head: {$ref: '#/components/schemas/Head'}
+    Inclusion:
+      description: Proves that a verdict is in a tree.
+      type: object
+      required: [index, previous_chain, hashes]
+      properties:
+        index: {type: integer, format: int64, minimum: 0, description: Counts the verdicts before it.}
+        previous_chain: {$ref: '#/components/schemas/Hash'}
+        hashes: {type: array, items: {$ref: '#/components/schemas/TreeHash'}}
+    Consistency:
+      description: Proves that the tree of one size begins with the tree of an old size.
+      type: object
+      required: [old, size, hashes]
+      properties:
+        old: {type: integer, format: int64, minimum: 0}
+        size: {type: integer, format: int64, minimum: 0}
+        hashes: {type: array, items: {$ref: '#/components/schemas/TreeHash'}}
+    Frontier:
+      description: The hashes of a tree's whole subtrees, from the left.
+      type: object
+      required: [size, hashes]
+      properties:
+        size: {type: integer, format: int64, minimum: 0}
+        hashes: {type: array, items: {$ref: '#/components/schemas/TreeHash'}}
     Head:
       description: Where a tenant's log ended when it was read.
       type: object

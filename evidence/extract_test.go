@@ -87,8 +87,9 @@ func TestAnExtractHoldsOnlyWhatIsInTheLog(t *testing.T) {
 	// The fork's record, under the true verdict's chain and proof.
 	before, _, _ := bytes.Cut(forked, []byte(`"chain"`))
 	_, chain, _ := bytes.Cut(lines[last], []byte(`"chain"`))
+	chain, _, _ = bytes.Cut(chain, []byte(`"record"`))
 	_, record, _ := bytes.Cut(forked, []byte(`"record"`))
-	s.requireFlaw(with(slices.Concat(before, []byte(`"chain"`), chain[:bytes.Index(chain, []byte(`"record"`))], []byte(`"record"`), record)),
+	s.requireFlaw(with(slices.Concat(before, []byte(`"chain"`), chain, []byte(`"record"`), record)),
 		evidence.VerifyOptions{}, "breaks the hash chain")
 }
 

@@ -193,7 +193,8 @@ func (v *verification) begin(first *start) error {
 func (v *verification) follow(next link) error {
 	if v.extract != nil {
 		return v.followExtract(next)
-	} else if v.start.Challenge == "" {
+	}
+	if v.start.Challenge == "" {
 		if err := next.follows(v.at.place); err != nil {
 			return err
 		}
