@@ -15,6 +15,7 @@ import (
 
 	"regioncheck/internal/base/version"
 	"regioncheck/lab/link/relay"
+	"regioncheck/lab/load/greedy"
 	"regioncheck/lab/show/cobalt"
 	"regioncheck/lab/show/demo"
 	"regioncheck/lab/study/browser"
@@ -49,6 +50,7 @@ Exit codes:
 		picking.Command(),
 		browser.Command(),
 		cobalt.Command(),
+		greedy.Command(),
 	)
 	return root
 }

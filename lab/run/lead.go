@@ -18,7 +18,6 @@ import (
 	"regioncheck/lab/run/auditor"
 	"regioncheck/lab/run/bulletin"
 	"regioncheck/lab/run/report"
-	"regioncheck/lab/run/scenario"
 )
 
 const (
@@ -52,7 +51,7 @@ type leader struct {
 	auditors []auditor.Auditor
 	reads    []history.Read
 	audit    audit
-	greedy   *greedy.Tenant // nil unless the scenario has one
+	apiKeys  map[string]string
 	acts     []report.Act
 }
 
@@ -100,10 +99,8 @@ func (l *leader) conduct(ctx context.Context) error {
 	playing.Go(func() error { return l.play(playingCtx, start, victims) })
 	playing.Go(func() error { return l.watch(playingCtx, start) })
 	if g := l.Scenario.Greedy; g != nil {
-		playing.Go(func() error {
-			l.acts = l.greedy.Play(playingCtx, start, scenario.Duration(g.From), scenario.Duration(l.Scenario.Seconds))
-			return nil
-		})
+		job := greedy.Job{Greedy: *g, Cluster: l.install, APIKey: l.apiKeys[g.Tenant], Start: start, To: l.Scenario.Seconds}
+		playing.Go(func() (err error) { l.acts, err = greedy.Play(playingCtx, job); return err })
 	}
 	if err := playing.Wait(); err != nil {
 		return err
@@ -132,8 +129,8 @@ func (l *leader) welcome(ctx context.Context) error {
 		}
 		l.auditors = append(l.auditors, auditor.Auditor{Tenant: tenant, Client: client, Found: &l.found})
 	}
-	if g := l.Scenario.Greedy; g != nil {
-		if l.greedy, err = greedy.New(ctx, l.install, w.APIKeys[g.Tenant]); err != nil {
+	if l.apiKeys = w.APIKeys; l.Scenario.Greedy != nil {
+		if err := greedy.SetUp(ctx, l.install); err != nil {
 			return fmt.Errorf("setting up the greedy tenant: %w", err)
 		}
 	}

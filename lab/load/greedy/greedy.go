@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,18 +24,20 @@ import (
 	"regioncheck/internal/base/sleep"
 	"regioncheck/lab/cluster"
 	"regioncheck/lab/run/report"
+	"regioncheck/lab/run/scenario"
 )
 
 const (
 	// smallFleets is how many other tenants have a server.
 	smallFleets = 1000
 	// home is a shared region that holds every server.
-	home = "greedy-home"
+	home      = "greedy-home"
+	allAtOnce = "all at once"
 )
 
 var denver = api.Point{Lat: 39.74, Lon: -104.99}
 
-// Tenant is ready to play. Its bodies are made beforehand, so that it takes little from the lab's provers.
+// Tenant makes the requests.
 type Tenant struct {
 	in       *cluster.Installation
 	key      string
@@ -47,23 +50,32 @@ type Tenant struct {
 	answers map[string]int
 }
 
-// New enrols the small fleets beside the tenant that has the API key.
-func New(ctx context.Context, in *cluster.Installation, key string) (*Tenant, error) {
-	t := &Tenant{in: in, key: key, border: circle(1_000_000, 2), megabyte: bytes.Repeat([]byte{' '}, 1<<20)}
-	t.http = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: in.Roots()}, MaxIdleConnsPerHost: 1000}}
+func newTenant(in *cluster.Installation, key string) *Tenant {
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: in.Roots()}, MaxIdleConnsPerHost: 1000}
+	return &Tenant{in: in, key: key, http: &http.Client{Transport: transport}}
+}
+
+func (t *Tenant) makeBodies() {
+	t.border, t.megabyte = circle(1_000_000, 2), bytes.Repeat([]byte{' '}, 1<<20)
 	for i := range t.lists {
 		t.lists[i] = []byte("name,country,site,lat,lon\n")
 		for n := range api.MaxServers {
 			t.lists[i] = fmt.Appendf(t.lists[i], "server-%05d,%s,Denver,%.2f,%v\n", n, home, denver.Lat+float64(i)/100, denver.Lon)
 		}
 	}
+}
+
+// SetUp enrols the small fleets that stand beside the greedy one.
+func SetUp(ctx context.Context, in *cluster.Installation) error {
+	t := newTenant(in, "")
+	defer t.http.CloseIdleConnections()
 	admin, err := in.Client(in.AdminKey)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer admin.Close()
 	if _, err := admin.PutRegion(ctx, home, circle(100, 2), api.RegionOptions{}); err != nil {
-		return nil, err
+		return err
 	}
 	var fleets errgroup.Group
 	fleets.SetLimit(16)
@@ -78,7 +90,7 @@ func New(ctx context.Context, in *cluster.Installation, key string) (*Tenant, er
 			return err
 		})
 	}
-	return t, fleets.Wait()
+	return fleets.Wait()
 }
 
 // circle returns the GeoJSON of a ring around Denver. It is ragged, so that no point is dropped as lying on an edge.
@@ -93,14 +105,29 @@ func circle(points int, degrees float64) []byte {
 	return append(text[:len(text)-1], "]]}"...)
 }
 
-// Play gives equal time to doing nothing, to each act alone, and to all at once. The times count from start.
-func (t *Tenant) Play(ctx context.Context, start time.Time, from, to time.Duration) (played []report.Act) {
-	defer t.http.CloseIdleConnections()
-	each := (to - from) / time.Duration(len(acts)+2)
-	play := func(name string, together ...act) {
+// play gives equal time to doing nothing, to each chosen act alone, and to all at once.
+func (t *Tenant) play(ctx context.Context, job Job) (played []report.Act) {
+	chosen := func(name string) bool { return len(job.Acts) == 0 || slices.Contains(job.Acts, name) }
+	parts := [][]act{nil}
+	for _, a := range acts {
+		if chosen(a.name) {
+			parts = append(parts, []act{a})
+		}
+	}
+	if chosen(allAtOnce) {
+		parts = append(parts, acts)
+	}
+	start, from := job.Start, scenario.Duration(job.From)
+	each := (scenario.Duration(job.To) - from) / time.Duration(len(parts))
+	for _, together := range parts {
+		name := "nothing"
+		if len(together) == 1 {
+			name = together[0].name
+		} else if len(together) > 1 {
+			name = allAtOnce
+		}
 		_ = sleep.Until(ctx, start.Add(from))
 		ctx, cancel := context.WithDeadline(ctx, start.Add(from+each))
-		defer cancel()
 		t.answers = map[string]int{}
 		var all sync.WaitGroup
 		for _, a := range together {
@@ -109,14 +136,10 @@ func (t *Tenant) Play(ctx context.Context, start time.Time, from, to time.Durati
 			}
 		}
 		all.Wait()
+		cancel()
 		played = append(played, report.Act{Name: name, FromMs: from.Seconds() * 1000, ToMs: (from + each).Seconds() * 1000, Answers: t.answers})
 		from += each
 	}
-	play("nothing")
-	for _, a := range acts {
-		play(a.name, a)
-	}
-	play("all at once", acts...)
 	return played
 }
 

@@ -9,6 +9,8 @@ import (
 type Greedy struct {
 	Tenant string  `json:"tenant"`
 	From   float64 `json:"from"`
+	// Acts names those to play. With none, it plays them all.
+	Acts []string `json:"acts,omitzero"`
 }
 
 func (g *Greedy) check(s *Scenario) error {
