@@ -16,19 +16,28 @@ certificate went unnoticed in the same way.
 | **Each coordinator acts as a prover** | It is trusted already, has the passes, and sees the cause. No message changes. | One viewpoint, which may itself be the broken one. |
 
 Only the last was built, since the first two cannot meet the rule that withholding must not harm a verifier. Missing
-reports are still used, but only to choose whom to test next.
+reports are still used, but only to make the next test a whole exchange.
 
 ## Cost
 
-Testing all 400 verifiers every 3 s would be 133 TLS handshakes a second at each coordinator. So ten a second are tested
-in turn, and any with a missing report within 3 s. In a profile of `kickoff --scale 0.15` (400 verifiers, 12 cores of an
-AMD EPYC), the tests took 0.07 of a core at the busiest coordinator, and handshakes 0.002 of a core at the busiest verifier.
+A verifier must be left out within 10 s, and two timeouts take 5. So each of 400 must be tested every 4 s. These are
+single profiles of the busiest coordinator, with 400 verifiers on 16 cores of an AMD EPYC.
 
-The price is that a fault which no prover has met can take 45 s to find in a fleet of 400.
+| Design | Finds a blocked route in | Cores at 1,100 checks a second | At 4,500 |
+|---|---|---|---|
+| Ten exchanges a second in turn, and one within 3 s of a missing report (11bc100) | 45 s, or 8 s once a prover meets it | 0.036 | 0.105 |
+| An exchange on UDP and a TCP connection every 4 s, and a TLS handshake every 27 s (not committed) | 10 s | 0.086 | |
+| **A ping on each route every 4 s, and an exchange every 45 s** | 10 s | | 0.069 |
+
+An exchange on both routes every 4 s was not tried: `BenchmarkOneTest` put one at 3.5 ms of CPU for both ends. I guessed that
+the handshake was nearly all of that, but the second design shows that sockets and wake-ups cost as much. Verifiers do not resume
+TLS sessions, so that gave no saving. The last design also works out its findings only while something fails.
+
+The price is that two faults pass a ping, as docs/health.md says. Where no prover meets them they take 70 s to find, and took 45.
 
 ## Telling whose fault it is
 
-The first rule was "if every verifier fails, it is the coordinator". With tests spread over 40 s, a coordinator that lost
+The first rule was "if every verifier fails, it is the coordinator". With tests spread over time, a coordinator that lost
 its own UDP would have dropped verifiers one by one until the last had failed. Silence now counts only once another
 verifier has answered on that route since.
 

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -37,6 +38,8 @@ type subject struct {
 	name  string
 	entry *catalog.Verifier
 	pass  func(id wire.ChallengeID, key sig.PublicKey, priority bool, needed, life time.Duration) []byte
+	// passed has the outcomes of its last test, unless there is reason to distrust them.
+	passed []outcome
 }
 
 // A tester is the prover that a coordinator plays.
@@ -71,37 +74,50 @@ func (t *tester) tryTransport(ctx context.Context, s subject, by *transport, lis
 			return lookup
 		}
 	}
-	var ends []endpoint
+	var ends []*endpoint
 	for _, ip := range ips {
-		if ip = ip.Unmap(); !slices.ContainsFunc(ends, func(e endpoint) bool { return e.addr.Addr().Is4() == ip.Is4() }) {
-			ends = append(ends, endpoint{listed: listed, addr: netip.AddrPortFrom(ip, port), authorities: t.authorities})
+		if ip = ip.Unmap(); !slices.ContainsFunc(ends, func(e *endpoint) bool { return e.addr.Addr().Is4() == ip.Is4() }) {
+			ends = append(ends, &endpoint{listed: listed, addr: netip.AddrPortFrom(ip, port), authorities: t.authorities})
 		}
 	}
-	slices.SortFunc(ends, func(a, b endpoint) int { return a.addr.Compare(b.addr) })
+	slices.SortFunc(ends, func(a, b *endpoint) int { return a.addr.Compare(b.addr) })
 	outcomes := make([]outcome, len(ends))
-	parallel.AtMost(len(ends), ends, func(i int, end *endpoint) { outcomes[i] = t.try(ctx, s, by, *end) })
+	parallel.AtMost(len(ends), ends, func(i int, end **endpoint) { outcomes[i] = t.try(ctx, s, by, *end) })
 	return append(lookup, outcomes...)
 }
 
-func (t *tester) try(ctx context.Context, s subject, by *transport, end endpoint) (o outcome) {
+func (t *tester) try(ctx context.Context, s subject, by *transport, end *endpoint) outcome {
+	o := outcome{listed: end.listed, to: end.addr}
 	if o.Route = by.name + "/ipv6"; end.addr.Addr().Is4() {
 		o.Route = by.name + "/ipv4"
 	}
 	var err error
+	if i := slices.IndexFunc(s.passed, o.restsOn); i >= 0 {
+		if end.from = s.passed[i].sent; by.ping(ctx, end) == nil {
+			return s.passed[i]
+		}
+		o.Cause, o.Detail = api.RouteNoReply, fmt.Sprintf("at %s: no answer to a ping", end.addr)
+		return o
+	}
 	if o.sent, err = t.sourceFor(end.addr); err != nil {
 		o.Cause, o.Detail = api.RouteUntested, fmt.Sprintf("this coordinator cannot send to %s: %v", end.addr, plainest(err))
 		return o
 	}
 	end.from = o.sent
-	conn, err := by.dial(ctx, end)
-	if err == nil {
-		defer conn.Close()
-		o.seen, err = t.exchange(ctx, s, conn)
-	}
-	if err != nil {
+	if o.seen, err = t.exchange(ctx, s, by, end); err != nil {
 		o.Cause, o.Detail = causeOf(err), strings.Map(printable, fmt.Sprintf("at %s: %.200v", end.addr, plainest(err)))
+	} else if o.seen.IsValid() {
+		o.holdsUntil = time.Now().Add(exchangeEvery/2 + mathrand.N(exchangeEvery/2))
+		if expires := end.expires.Load(); expires != nil && expires.Before(o.holdsUntil) {
+			o.holdsUntil = *expires
+		}
 	}
 	return o
+}
+
+// restsOn reports whether an earlier exchange still speaks for this route, if it answers a ping.
+func (o outcome) restsOn(earlier outcome) bool {
+	return earlier.Route == o.Route && earlier.listed == o.listed && earlier.to == o.to && time.Now().Before(earlier.holdsUntil)
 }
 
 // sourceFor asks the system which local address reaches another. It sends nothing.
@@ -118,7 +134,12 @@ func (t *tester) sourceFor(to netip.AddrPort) (netip.Addr, error) {
 }
 
 // exchange returns the address that the verifier saw, or none if it was too busy: that is admission's business.
-func (t *tester) exchange(ctx context.Context, s subject, conn *packets.Conn) (seen netip.Addr, err error) {
+func (t *tester) exchange(ctx context.Context, s subject, by *transport, end *endpoint) (seen netip.Addr, err error) {
+	conn, err := by.dial(ctx, end)
+	if err != nil {
+		return seen, err
+	}
+	defer conn.Close()
 	var id wire.ChallengeID
 	_, _ = rand.Read(id[:]) // never fails
 	session, err := prover.NewSession(&api.Challenge{

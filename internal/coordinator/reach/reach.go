@@ -1,9 +1,9 @@
 // Package reach finds out whether provers can use each verifier. A heartbeat shows only that the verifier can call
 // out. So the coordinator acts as a prover: it runs a real exchange at each listed address, on each transport and IP
-// version.
+// version, and pings them between exchanges.
 //
-// Only these exchanges count against a verifier. A prover that leaves a report out can bring the next one forward,
-// and nothing more.
+// Only these exchanges count against a verifier. A prover that leaves a report out can make the next one more
+// thorough, and nothing else.
 package reach
 
 import (
@@ -23,16 +23,6 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/pki/sig"
-)
-
-const (
-	// tick is how often the verifier that has waited longest is tested, so the cost does not grow with the fleet.
-	tick = 100 * time.Millisecond
-	// retestAfter is the least time between two tests of a verifier, but for the repeat of a failure.
-	retestAfter = 3 * time.Second
-	// testTimeout covers seven round trips to the far side of the Earth. A verifier in use is given up within
-	// retestAfter and two of these.
-	testTimeout = 2500 * time.Millisecond
 )
 
 // Config is what the tests need of a coordinator.
@@ -68,9 +58,7 @@ type Verifier struct {
 	doubted atomic.Bool
 	finding atomic.Pointer[finding]
 
-	// These belong to the goroutine of Run.
-	began   time.Time // the latest test
-	testing bool
+	schedule // belongs to the goroutine of Run
 }
 
 // Verifier returns the verifier of that name, always as the same pointer.
@@ -90,7 +78,7 @@ func (v *Verifier) Usable() bool { return !v.finding.Load().unusable }
 // Problems lists the routes that fail. The caller must not change the list.
 func (v *Verifier) Problems() []api.RouteProblem { return v.finding.Load().problems }
 
-// Doubt has the verifier tested soon, since a prover may have been unable to use it.
+// Doubt makes the verifier's next test a whole one, since a prover may have been unable to use it.
 func (v *Verifier) Doubt() { v.doubted.Store(true) }
 
 // Run tests verifiers until ctx ends.
@@ -98,22 +86,28 @@ func (m *Monitor) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	record, results := newRecord(), make(chan test)
-	for ticks := time.Tick(tick); ; {
+	var snapshot *catalog.Snapshot
+	var fleet []*Verifier
+	for ticks, troubled := time.Tick(tick), false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case t := <-results:
-			m.Verifier(t.name).testing = false
 			record.add(t)
-			m.publish(record.findings())
+			m.Verifier(t.name).finish(t, record.failures(t.name))
+			troubled = troubled || record.troubled(t.name)
 		case now := <-ticks:
-			for _, s := range m.due(record, now) {
-				v := m.Verifier(s.name)
-				v.began, v.testing = now, true
-				v.doubted.Store(false)
+			if current := m.cfg.Catalog.Snapshot(); current != snapshot {
+				snapshot, fleet = current, m.listed(current, record)
+			}
+			if troubled {
+				troubled = m.publish(record.findings())
+			}
+			for _, v := range due(fleet, now) {
+				s, passed := v.begin(now)
 				running.Go(func() {
 					select {
-					case results <- m.test(ctx, s):
+					case results <- m.test(ctx, s, passed):
 					case <-ctx.Done():
 					}
 				})
@@ -122,9 +116,8 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
-// due returns the verifiers to test now: all that are in doubt, and the one of the rest that has waited longest.
-func (m *Monitor) due(record *record, now time.Time) (due []subject) {
-	snapshot := m.cfg.Catalog.Snapshot()
+// listed returns the verifiers of the catalog, and forgets the others.
+func (m *Monitor) listed(snapshot *catalog.Snapshot, record *record) (fleet []*Verifier) {
 	record.keep(func(name string) bool {
 		_, listed := catalog.Verifiers.Get(snapshot, name)
 		if !listed {
@@ -132,30 +125,15 @@ func (m *Monitor) due(record *record, now time.Time) (due []subject) {
 		}
 		return listed
 	})
-	var oldest subject
 	for name, entry := range catalog.Verifiers.All(snapshot, "") {
-		v, s := m.Verifier(name), subject{name: name, entry: entry}
-		if _, up := m.cfg.Roster.Member(name).Lease(); !up || v.testing {
-			continue
-		}
-		switch failures := record.failures(name); {
-		case failures == 1:
-			due = append(due, s)
-		case now.Sub(v.began) < retestAfter:
-		case failures > 1 || v.doubted.Load():
-			due = append(due, s)
-		case oldest.entry == nil || v.began.Before(m.Verifier(oldest.name).began):
-			oldest = s
-		}
+		v := m.Verifier(name)
+		v.subject, fleet = subject{name: name, entry: entry}, append(fleet, v)
 	}
-	if oldest.entry != nil {
-		due = append(due, oldest)
-	}
-	return due
+	return fleet
 }
 
 // test tries every route to a verifier. It has no outcomes if the verifier or this coordinator was away for part of it.
-func (m *Monitor) test(ctx context.Context, s subject) test {
+func (m *Monitor) test(ctx context.Context, s subject, passed test) test {
 	t, member := test{name: s.name, began: time.Now()}, m.cfg.Roster.Member(s.name)
 	listing, listed := catalog.Listings.Get(m.cfg.Catalog.Snapshot(), s.entry.Listing)
 	lease, up := member.Lease()
@@ -164,18 +142,22 @@ func (m *Monitor) test(ctx context.Context, s subject) test {
 	}
 	ctx, cancel := context.WithTimeout(ctx, testTimeout)
 	defer cancel()
-	s.pass = lease.Pass
+	if s.pass = lease.Pass; passed.run == lease.Run {
+		s.passed = passed.outcomes
+	}
 	outcomes := m.prover.tryAll(ctx, s)
 	if _, up := member.Lease(); up && member.Health(lease.Run, lease.Clock) == roster.Up && m.cfg.Roster.Ready() {
-		t.metro, t.outcomes = listing.Metro, outcomes
+		t.metro, t.run, t.outcomes = listing.Metro, lease.Run, outcomes
 	}
 	return t
 }
 
-func (m *Monitor) publish(findings map[string]*finding) {
+// publish reports whether any verifier has a problem.
+func (m *Monitor) publish(findings map[string]*finding) (troubled bool) {
 	sameCause := func(a, b api.RouteProblem) bool { return a.Route == b.Route && a.Cause == b.Cause }
 	for name, now := range findings {
 		was := m.Verifier(name).finding.Swap(now)
+		troubled = troubled || len(now.problems) > 0
 		switch {
 		case was.unusable == now.unusable && slices.EqualFunc(was.problems, now.problems, sameCause):
 		case len(now.problems) == 0:
@@ -184,4 +166,5 @@ func (m *Monitor) publish(findings map[string]*finding) {
 			m.cfg.Log.Warn("a route to a verifier fails", "verifier", name, "problems", now.problems, "still_picked", !now.unusable)
 		}
 	}
+	return troubled
 }

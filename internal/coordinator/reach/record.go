@@ -14,6 +14,7 @@ import (
 type test struct {
 	name, metro string
 	began       time.Time
+	run         uint64
 	outcomes    []outcome
 }
 
@@ -22,6 +23,10 @@ type outcome struct {
 	api.RouteProblem
 	// sent is the address that the exchange left from, and seen the one in the verifier's report, if there was one.
 	sent, seen netip.Addr
+	listed     string
+	to         netip.AddrPort
+	// holdsUntil is set by an exchange that worked. Until then a ping is test enough.
+	holdsUntil time.Time
 }
 
 // A finding is what the tests say of one verifier.
@@ -67,6 +72,12 @@ func (r *record) failures(name string) (fewest int) {
 		}
 	}
 	return fewest
+}
+
+// troubled reports whether a verifier's latest test found anything.
+func (r *record) troubled(name string) bool {
+	v := r.verifiers[name]
+	return v != nil && slices.ContainsFunc(v.routes, func(r route) bool { return r.Cause != "" })
 }
 
 func (r *record) add(t test) {

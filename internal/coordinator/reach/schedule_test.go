@@ -1,0 +1,49 @@
+package reach
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// A route can fail just after a test, and then costs two timeouts and the ticks that follow them.
+func TestEveryVerifierOfALargeFleetIsGivenUpWithinTenSeconds(t *testing.T) {
+	for _, size := range []int{5, 400, 1000} {
+		fleet, start := make([]*Verifier, size), time.Unix(1e9, 0)
+		for i := range fleet {
+			fleet[i] = new(Verifier)
+		}
+		for now := start; now.Sub(start) < 20*time.Second; now = now.Add(tick) {
+			next := due(fleet, now)
+			assert.LessOrEqual(t, len(next), 1+size/40, "tests are spread evenly")
+			for _, v := range next {
+				v.begin(now)
+				v.finish(test{}, 0)
+			}
+			oldest := slices.MinFunc(fleet, func(a, b *Verifier) int { return a.began.Compare(b.began) })
+			if now.Sub(start) > testEvery {
+				require.Less(t, now.Sub(oldest.began), 10*time.Second-tick-2*(testTimeout+tick))
+			}
+		}
+		last := fleet[size-1]
+		last.finish(test{}, 1)
+		assert.Contains(t, due(fleet, last.began), last, "a first failure is repeated at once")
+	}
+}
+
+func TestNoTestRestsOnOneThatFailedOrIsDoubted(t *testing.T) {
+	restsOn := func(failures int, doubted bool) []outcome {
+		v := new(Verifier)
+		if v.finish(test{outcomes: make([]outcome, 1)}, failures); doubted {
+			v.Doubt()
+		}
+		_, passed := v.begin(time.Now())
+		return passed.outcomes
+	}
+	assert.NotEmpty(t, restsOn(0, false))
+	assert.Empty(t, restsOn(1, false))
+	assert.Empty(t, restsOn(0, true))
+}
