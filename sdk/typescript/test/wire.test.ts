@@ -3,7 +3,7 @@ import { createPrivateKey, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { type Bytes, type Probe, Wire } from "../dist/browser/wire.js";
+import { type Bytes, Wire } from "../dist/browser/wire.js";
 import { inRepository } from "./lab.js";
 
 const [, vectors = ""] = readFileSync(inRepository("docs/protocol.md"), "utf8").split(/```vectors|```\n*$/m);
@@ -16,25 +16,25 @@ function hex(name: string): string {
 
 const vector = (name: string): Bytes => new Uint8Array(Buffer.from(hex(name), "hex"));
 const wire = new Wire(hex("challenge"), "den-1");
-const probe: Probe = { kind: "probe", number: 2, nonce: vector("nonce") };
+const probe = vector("probe");
 
 test("the packets that are sent are the protocol's vectors", () => {
   const [d, x] = [vector("subject_seed"), vector("subject_key")].map((bytes) => Buffer.from(bytes).toString("base64url"));
   const key = createPrivateKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", d, x } });
-  assert.deepEqual(wire.hello(vector("subject_key"), vector("pass")), vector("hello").with(83, 16), "it wants 16 probes");
+  assert.deepEqual(wire.hello(vector("subject_key"), vector("pass")), vector("hello").with(83, 32), "it wants 32 probes");
   assert.deepEqual(wire.signed(probe), vector("answer_signed"));
   assert.deepEqual(wire.answer(probe, new Uint8Array(sign(null, wire.signed(probe), key))), vector("answer"));
 });
 
 test("the protocol's vectors are read", () => {
-  assert.deepEqual(wire.parse(vector("probe")), probe);
+  assert.deepEqual(wire.parse(probe), { kind: "probe", number: 2 });
   assert.deepEqual(wire.parse(vector("report_packet")), { kind: "report", report: vector("report"), measured: true });
   assert.deepEqual(wire.parse(vector("refusal")), { kind: "refusal" });
 });
 
-test("probes are numbered from 1 to 16", () => {
-  const read = [0, 1, 16, 17].map((number) => wire.parse(vector("probe").with(26, number)));
-  assert.deepEqual(read, [undefined, { ...probe, number: 1 }, { ...probe, number: 16 }, undefined]);
+test("probes are numbered from 1 to 32", () => {
+  const read = [0, 1, 32, 33].map((number) => wire.parse(vector("probe").with(26, number)));
+  assert.deepEqual(read, [undefined, { kind: "probe", number: 1 }, { kind: "probe", number: 32 }, undefined]);
 });
 
 test("a packet of another version, kind, challenge or length is ignored", () => {

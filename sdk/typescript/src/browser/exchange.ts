@@ -1,6 +1,6 @@
 import type { Target } from "../api.js";
 import type { SubjectKey } from "./key.js";
-import { type Bytes, fromBase64, type Probe, subprotocol, Wire } from "./wire.js";
+import { type Bytes, fromBase64, subprotocol, Wire } from "./wire.js";
 
 /** TCP, TLS and the upgrade take a round trip each. */
 const handshakeTrips = 3;
@@ -20,7 +20,7 @@ export class Exchange {
   readonly #socket: WebSocket;
   #answered = 0;
 
-  /** Starts to connect. `changed` is called whenever the fields above may have changed, though not by `begin`. */
+  /** Starts to connect. `changed` is called when it has connected, and when it has ended. */
   constructor(
     challenge: string,
     readonly target: Target & { websocket: string },
@@ -46,7 +46,8 @@ export class Exchange {
   /** Says hello. The verifier times everything that follows. */
   begin(): void {
     this.state = "measuring";
-    this.#send(this.#hello);
+    this.#socket.send(this.#hello);
+    this.#expect();
   }
 
   end(): void {
@@ -60,25 +61,28 @@ export class Exchange {
     const reply = this.#wire.parse(packet);
     if (reply?.kind === "probe" && reply.number > this.#answered) {
       this.#answered = reply.number;
-      this.#answer(reply).catch(() => this.end());
+      this.key.sign(this.#wire.signed(packet)).then(
+        (signature) => this.#answer(packet, signature),
+        () => this.end(),
+      );
     } else if (reply && reply.kind !== "probe") {
       if (reply.kind === "report") this.report = reply;
       this.end();
     }
   }
 
-  async #answer(probe: Probe): Promise<void> {
+  /** Whatever comes before the sending counts as distance, and what comes after may delay another verifier's probe. */
+  #answer(probe: Bytes, signature: ArrayBuffer): void {
+    this.#socket.send(this.#wire.answer(probe, new Uint8Array(signature)));
     this.#heard();
-    this.#send(this.#wire.answer(probe, await this.key.sign(this.#wire.signed(probe))));
-    this.changed();
+    this.#expect();
   }
 
   #heard(): void {
     this.lateness = Math.min(this.lateness, Math.max(performance.now() - this.dueAt, 0));
   }
 
-  #send(packet: Bytes): void {
-    this.#socket.send(packet);
+  #expect(): void {
     this.dueAt = performance.now() + this.target.expect_us / 1000;
   }
 }

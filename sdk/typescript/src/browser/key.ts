@@ -7,7 +7,7 @@ export interface SubjectKey {
   publicKey: Bytes;
   /** The public key as the API writes it. */
   text: string;
-  sign(message: Bytes): Promise<Bytes>;
+  sign(message: Bytes): Promise<ArrayBuffer>;
 }
 
 /** Loads the key from IndexedDB, where the first call puts it. */
@@ -18,7 +18,7 @@ export async function loadKey(): Promise<SubjectKey> {
   return {
     publicKey,
     text: "ed25519:" + toBase64(publicKey).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", ""),
-    sign: async (message) => new Uint8Array(await crypto.subtle.sign("Ed25519", pair.privateKey, message)),
+    sign: (message) => crypto.subtle.sign("Ed25519", pair.privateKey, message),
   };
 }
 

@@ -13,8 +13,8 @@ const quorum = 4;
 const quorumPatience = 4;
 /** Until some verifier has replied, the prover's own link may be the slow one. */
 const linkPatience = 20;
-/** Long enough for the exchanges with near verifiers, whose small discs a delay widens most in proportion. */
-const awakeMs = 25;
+/** Long enough for the exchanges with verifiers within 1,000 km. */
+const awakeMs = 40;
 
 /** Runs an exchange with each verifier, and resolves to their reports as soon as waiting longer cannot help. */
 export async function measure(assignment: Assignment, key: SubjectKey): Promise<string[]> {
@@ -33,7 +33,12 @@ export async function measure(assignment: Assignment, key: SubjectKey): Promise<
         .map((exchange) => ({ exchange, at: leaveAt(exchange, exchanges) }))
         .sort((a, b) => a.at - b.at);
       if (!next) return;
-      const timer = setTimeout(() => next.exchange.end(), next.at - performance.now());
+      const wait = next.at - performance.now();
+      if (wait <= 0) {
+        next.exchange.end();
+        continue;
+      }
+      const timer = setTimeout(() => wake(), Math.ceil(wait));
       await new Promise<void>((resolve) => (wake = resolve));
       clearTimeout(timer);
     }
@@ -41,18 +46,20 @@ export async function measure(assignment: Assignment, key: SubjectKey): Promise<
 
   // The browser has one thread for the network, so one verifier's handshake would delay another's probes.
   await outwait("connecting");
-  stayAwake();
+  const awake = stayAwake();
   for (const exchange of exchanges) if (exchange.state === "connected") exchange.begin();
   await outwait("measuring");
+  awake.close();
   return exchanges.flatMap(({ report }) => (report ? [toBase64(report.report)] : []));
 }
 
-/** Keeps the event loop turning for a moment, since waking this thread for a probe would count as distance. */
-function stayAwake(): void {
+/** Keeps the event loop turning for a moment, or until it is closed. Waking for a probe would count as distance. */
+function stayAwake(): MessagePort {
   const until = performance.now() + awakeMs;
   const { port1, port2 } = new MessageChannel();
   port1.onmessage = () => (performance.now() < until ? port2.postMessage(null) : port1.close());
   port2.postMessage(null);
+  return port1;
 }
 
 /** When a silent verifier is given up. Patience grows with the region's size, and with the delay of the prover's link. */

@@ -9,31 +9,31 @@ const kinds = { hello: 1, probe: 2, answer: 3, report: 4, refusal: 5 };
 const headerSize = 26;
 const helloSize = 192;
 const probeSize = 43;
+const nonceSize = 16;
+const signatureSize = 64;
 /** A browser answers sooner as it warms up, so the hello asks for as many probes as there can be. */
-const maxProbes = 16;
+const maxProbes = 32;
 const refusalSize = 27;
 const leastReportSize = 111;
 const mostReportSize = 186;
 const statusMeasured = 1;
 const answerPurpose = new TextEncoder().encode("regioncheck answer v1\0");
 
-export interface Probe {
-  kind: "probe";
-  number: number;
-  nonce: Bytes;
-}
+export type Reply = { kind: "probe"; number: number } | { kind: "report"; report: Bytes; measured: boolean } | { kind: "refusal" };
 
-export type Reply = Probe | { kind: "report"; report: Bytes; measured: boolean } | { kind: "refusal" };
-
-/** The packets of one challenge's exchange with one verifier. */
+/**
+ * The packets of one challenge's exchange with one verifier. Making arrays for each probe would add 3 km to a disc, so
+ * what `signed` and `answer` return is valid only until their next call.
+ */
 export class Wire {
   readonly #challenge: Bytes;
-  readonly #verifier: Bytes;
+  readonly #signed: Bytes;
+  readonly #answer = new Uint8Array(probeSize + signatureSize);
 
   constructor(challenge: string, verifier: string) {
     if (!/^[0-9a-f]{48}$/.test(challenge)) throw new TypeError("a challenge's id is 48 hexadecimal digits");
     this.#challenge = Uint8Array.from({ length: 24 }, (_, i) => parseInt(challenge.slice(2 * i, 2 * i + 2), 16));
-    this.#verifier = new TextEncoder().encode(verifier);
+    this.#signed = concat(answerPurpose, this.#challenge, new Uint8Array(nonceSize), new TextEncoder().encode(verifier));
   }
 
   hello(subjectKey: Bytes, pass: Bytes): Bytes {
@@ -43,23 +43,29 @@ export class Wire {
   }
 
   /** What the subject's key signs to answer a probe. */
-  signed({ nonce }: Probe): Bytes {
-    return concat(answerPurpose, this.#challenge, nonce, this.#verifier);
+  signed(probe: Bytes): Bytes {
+    const at = answerPurpose.length + this.#challenge.length;
+    for (let i = 0; i < nonceSize; i++) this.#signed[at + i] = probe[probeSize - nonceSize + i] ?? 0;
+    return this.#signed;
   }
 
-  answer({ number, nonce }: Probe, signature: Bytes): Bytes {
-    return concat([version, kinds.answer], this.#challenge, [number], nonce, signature);
+  answer(probe: Bytes, signature: Bytes): Bytes {
+    this.#answer.set(probe);
+    this.#answer[1] = kinds.answer;
+    this.#answer.set(signature, probeSize);
+    return this.#answer;
   }
 
   /** Returns undefined for a packet of another version, kind, length or challenge. */
   parse(packet: Bytes): Reply | undefined {
-    if (packet[0] !== version || this.#challenge.some((byte, i) => packet[2 + i] !== byte)) return undefined;
-    const body = packet.subarray(headerSize);
-    const number = body[0] ?? 0;
+    if (packet[0] !== version) return undefined;
+    for (let i = 2; i < headerSize; i++) if (packet[i] !== this.#challenge[i - 2]) return undefined;
+    const number = packet[headerSize] ?? 0;
     if (packet[1] === kinds.probe && packet.length === probeSize && number >= 1 && number <= maxProbes) {
-      return { kind: "probe", number, nonce: body.subarray(1) };
+      return { kind: "probe", number };
     }
     if (packet[1] === kinds.report && packet.length >= leastReportSize && packet.length <= mostReportSize) {
+      const body = packet.subarray(headerSize);
       return { kind: "report", report: body, measured: body[1] === statusMeasured };
     }
     return packet[1] === kinds.refusal && packet.length === refusalSize ? { kind: "refusal" } : undefined;
