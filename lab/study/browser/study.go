@@ -94,20 +94,13 @@ func (s *study) check(ctx context.Context, t *tally, ask api.Ask, path link.Path
 		return err
 	}
 	ask.SubjectKey = t.key
-	challenge, err := s.client.Challenge(ctx, ask)
-	if err != nil {
-		return err
+	verdict, ms, err := s.look(ctx, t, ask, relay)
+	if err == nil && verdict.RetryHint != nil {
+		first := ms
+		ask.Hint = verdict.RetryHint
+		verdict, ms, err = s.look(ctx, t, ask, relay)
+		ms += first
 	}
-	for i := range challenge.Verifiers {
-		if err := redirect(relay, &challenge.Verifiers[i]); err != nil {
-			return err
-		}
-	}
-	reports, ms, err := t.measure(ctx, challenge)
-	if err != nil {
-		return err
-	}
-	verdict, err := s.client.Submit(ctx, api.Submission{Token: challenge.Token, Reports: reports, WithEvidence: true})
 	if err != nil {
 		return err
 	}
@@ -115,6 +108,25 @@ func (s *study) check(ctx context.Context, t *tally, ask api.Ask, path link.Path
 		t.confirmed++
 	}
 	return s.noteDiscs(t, path, verdict.Evidence.Measurements)
+}
+
+// look gets one verdict, and says how long the measuring took.
+func (s *study) look(ctx context.Context, t *tally, ask api.Ask, relay *link.Relay) (_ *api.Verdict, ms float64, _ error) {
+	challenge, err := s.client.Challenge(ctx, ask)
+	if err != nil {
+		return nil, 0, err
+	}
+	for i := range challenge.Verifiers {
+		if err := redirect(relay, &challenge.Verifiers[i]); err != nil {
+			return nil, 0, err
+		}
+	}
+	reports, ms, err := t.measure(ctx, challenge)
+	if err != nil {
+		return nil, 0, err
+	}
+	verdict, err := s.client.Submit(ctx, api.Submission{Token: challenge.Token, Reports: reports, WithEvidence: true})
+	return verdict, ms, err
 }
 
 func redirect(relay *link.Relay, target *api.Target) error {
