@@ -81,7 +81,7 @@ func BenchmarkBrowsers(b *testing.B) {
 		require.NoError(b, unix.SchedSetaffinity(id, &cores))
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
-	for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 6000, 12000} {
+	for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 6000, 12000, 18000} {
 		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) { benchmarkBrowsers(b, strings.Join(own, ","), rate) })
 	}
 }

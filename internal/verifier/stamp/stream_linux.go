@@ -38,10 +38,11 @@ func ListenStreams(address string) (*Listener, error) {
 	}
 	l := &Listener{Addr: netip.MustParseAddrPort(original.Addr().String())}
 	err = control(raw, func(fd int) (err error) {
-		// Connections inherit the first two.
+		// Connections inherit the first three. Every segment is soon answered, so none needs an acknowledgement of its own.
 		err = errors.Join(
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPING, unix.SOF_TIMESTAMPING_RX_SOFTWARE|unix.SOF_TIMESTAMPING_SOFTWARE),
 			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NODELAY, 1),
+			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUICKACK, 0),
 			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, silentSeconds),
 		)
 		if err == nil {
@@ -85,6 +86,8 @@ type Stream struct {
 	Arrived time.Duration
 	// Left is no later than the departure of any byte of the last write.
 	Left time.Duration
+	// Last marks the next write as the last. The end of the stream then goes in the same segment.
+	Last bool
 
 	streams *Streams
 	seen    received
@@ -148,8 +151,14 @@ func (c *Stream) Read(b []byte) (int, error) {
 
 // Write fails unless the kernel takes everything at once.
 func (c *Stream) Write(b []byte) (int, error) {
+	flags := unix.MSG_NOSIGNAL
+	if c.Last {
+		flags |= unix.MSG_MORE
+		// Closing would send it too, but not if the prover has sent something that is unread.
+		defer unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(c.FD), unix.SHUT_WR, 0) //nolint:errcheck // the prover has gone
+	}
 	c.Left = c.streams.Now()
-	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.FD), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), unix.MSG_NOSIGNAL, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.FD), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), uintptr(flags), 0, 0)
 	switch {
 	case errno != 0:
 		return 0, errno

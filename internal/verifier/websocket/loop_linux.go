@@ -130,6 +130,7 @@ func (l *Loop) Write(out []stamp.Datagram) {
 			c.send(ws.NewBinaryFrame(d.Data))
 			d.At = c.Left
 		default:
+			c.Last = true
 			c.send(ws.NewBinaryFrame(d.Data), closing(ws.StatusNormalClosure, ""))
 			l.close(c)
 		}
