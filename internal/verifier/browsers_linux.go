@@ -17,6 +17,8 @@ const (
 	mostLoops = 16
 	// loopConnections is half a second of a full loop's, on a map not slowed.
 	loopConnections = 2048
+	// longestQueue is how long a connection may wait for its handshake. It outlasts a burst, and not a prover's patience.
+	longestQueue = 150 * time.Millisecond
 )
 
 // browsers serves WebSocket, with a loop for each core that the load needs.
@@ -137,7 +139,7 @@ func (e *engine) admitConnection(waited time.Duration) bool {
 	defer e.mu.Unlock()
 	e.look(never)
 	switch {
-	case waited < stallLimit:
+	case waited < longestQueue:
 		return true
 	case e.now-waited < e.watch.stalledUntil:
 		e.counts.stale++

@@ -90,7 +90,7 @@ func TestHandshakesAreLoadAndTheExcessIsRefused(t *testing.T) {
 	s := startSite(t)
 	s.handshake.Store(int64(2 * ms))
 	var turnedAway atomic.Bool
-	for range 100 {
+	for range 300 {
 		go func() {
 			for t.Context().Err() == nil {
 				conn, _, err := websocket.Dial(t.Context(), "wss://"+s.WebSocketAddr().String(), &websocket.DialOptions{HTTPClient: s.client}) //nolint:bodyclose // Dial does
@@ -150,7 +150,7 @@ func TestAHelloGetsTheProbesThatItWantsWhileThereIsTime(t *testing.T) {
 		rtt    time.Duration
 		busy   float64
 		want   int
-	}{{200, ms / 2, 0, wire.MaxWanted}, {5, ms / 2, 0, 5}, {0, ms / 2, 0, 2}, {16, 3 * ms / 2, 0, 6}, {16, 5 * ms, 0, 2}, {16, ms / 2, 1, 2}} {
+	}{{200, ms / 2, 0, wire.MaxWanted}, {5, ms / 2, 0, 5}, {0, ms / 2, 0, 2}, {16, 3 * ms, 0, 6}, {16, 10 * ms, 0, 2}, {16, ms / 2, 1, 2}} {
 		r := newRig(t)
 		p, out, probes := r.client(0), new(outbox), 0
 		r.engine.load.cores = c.busy

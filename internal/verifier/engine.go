@@ -190,7 +190,7 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	}
 	x := e.spare[len(e.spare)-1]
 	e.spare = e.spare[:len(e.spare)-1]
-	*x = exchange{pass: pass, peer: from, began: e.now, faults: e.watch.faults}
+	*x = exchange{pass: pass, peer: from, began: e.now, faults: e.watch.faults, probes: x.probes[:0]}
 	if e.load.busy() < spareLoad {
 		x.wanted = min(p.Wanted, wire.MaxWanted)
 	}

@@ -15,11 +15,8 @@ import (
 type peer = stamp.Path
 
 // A browser answers sooner as its threads and caches warm up, so its hello asks for many probes. A verifier whose
-// load is under spareLoad makes those that end within the usual budget divided by wantedShare.
-const (
-	spareLoad   = 0.5
-	wantedShare = 2
-)
+// load is under spareLoad makes those that end within the budget.
+const spareLoad = 0.5
 
 // exchange is what one pass buys: probes one after another, then a report.
 // Once it has ended it belongs to whoever settles it, and nobody else changes it.
@@ -31,7 +28,7 @@ type exchange struct {
 	wanted uint8      // probes, by the hello, if there was time to spare
 	data   *dataProof // nil if only the key is proven
 
-	probes   [wire.MaxWanted]probe
+	probes   []probe
 	answered int // the probe with this index is the one outstanding
 	ended    bool
 	// silent marks one that ran out of time. Nobody has just asked for its
@@ -72,6 +69,7 @@ func (o *outcome) report(verifier string, run uint64) wire.Report {
 
 // draw makes the next probe, which cannot leave before now.
 func (x *exchange) draw(now time.Duration) {
+	x.probes = append(x.probes, probe{})
 	p := &x.probes[x.answered]
 	_, _ = rand.Read(p.nonce[:]) // never fails
 	p.left = now
@@ -81,10 +79,7 @@ func (x *exchange) draw(now time.Duration) {
 // second fastest only as far as the faster of the first two. Further probes
 // are made while they should end within the budget.
 func (x *exchange) enough(agreement, budget time.Duration) bool {
-	if marginal := x.marginal(agreement); marginal || x.answered < int(x.wanted) {
-		if !marginal {
-			budget /= wantedShare
-		}
+	if x.marginal(agreement) || x.answered < int(x.wanted) {
 		spent := x.probes[x.answered-1].arrived - x.began
 		if spent+spent/time.Duration(x.answered) <= budget {
 			return false

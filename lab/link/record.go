@@ -11,8 +11,8 @@ import (
 // record is what the link saw of one exchange.
 type record struct {
 	firstProbe, firstReport Time
-	reported                bool // the prover waited for the report
-	probes                  [wire.MaxWanted]probeRecord
+	reported                bool          // the prover waited for the report
+	probes                  []probeRecord // by number
 }
 
 // probeRecord follows one nonce from its first arrival that reached the prover to the first answer that left the link.
@@ -21,6 +21,13 @@ type probeRecord struct {
 	arrived        Time
 	injected, kept time.Duration
 	answered       bool
+}
+
+func (r *record) probe(number uint8) *probeRecord {
+	if more := int(number) - len(r.probes); more > 0 {
+		r.probes = append(r.probes, make([]probeRecord, max(more, wire.UsualProbes))...)
+	}
+	return &r.probes[number-1]
 }
 
 func (r *record) noteArrival(kind wire.Kind, arrived Time) {
@@ -36,7 +43,7 @@ func (r *record) noteDelivered(packet []byte, arrived Time) {
 	p, _ := wire.ParsePacket(packet) // junk is of no kind
 	r.reported = r.reported || p.Kind == wire.KindReport
 	if p.Kind == wire.KindProbe {
-		if probe := &r.probes[p.Number-1]; probe.arrived == 0 {
+		if probe := r.probe(p.Number); probe.arrived == 0 {
 			probe.nonce, probe.arrived = p.Nonce, arrived
 		}
 	}
@@ -44,7 +51,7 @@ func (r *record) noteDelivered(packet []byte, arrived Time) {
 
 func (r *record) noteSent(packet []byte, due, now Time) {
 	if p, err := wire.ParsePacket(packet); err == nil && p.Kind == wire.KindAnswer {
-		if probe := &r.probes[p.Number-1]; probe.arrived != 0 && !probe.answered && probe.nonce == p.Nonce {
+		if probe := r.probe(p.Number); probe.arrived != 0 && !probe.answered && probe.nonce == p.Nonce {
 			probe.answered, probe.injected, probe.kept = true, due-probe.arrived, now-probe.arrived
 		}
 	}

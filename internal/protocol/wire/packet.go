@@ -19,7 +19,7 @@ const Version = 1
 const (
 	UsualProbes = 3
 	MaxProbes   = 8
-	MaxWanted   = 16
+	MaxWanted   = 32
 )
 
 const (
