@@ -120,7 +120,7 @@ func get[T any](ctx context.Context, c *Client, wait time.Duration, path string)
 	return out, nil
 }
 
-// call tries each coordinator at most once, for at most timeout each.
+// call gives each coordinator that it tries at most timeout.
 func (c *Client) call(ctx context.Context, timeout time.Duration, method, path string, in, out any) error {
 	body, err := encode(in)
 	if err != nil {

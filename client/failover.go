@@ -29,12 +29,14 @@ type failover struct {
 type attempt func(ctx context.Context, base string, connected func()) error
 
 // try makes attempts until a coordinator gives an answer that another would not better. A silent coordinator is left
-// at once if the call is safe to repeat, and otherwise only while nothing has been sent.
+// at once if the call is safe to repeat, and otherwise only while nothing has been sent. It may only have been busy, so
+// the call can come back to it.
 func (f *failover) try(ctx context.Context, repeatable bool, attempt attempt) error {
 	var tried []*coordinator
 	var best error
-	for shed := false; ; {
-		next, err := f.once(ctx, tried, shed, repeatable, attempt)
+	shed := false
+	for range 2 * len(f.pool.members) {
+		next, silent, err := f.once(ctx, tried, shed, repeatable, attempt)
 		problem, answered := errors.AsType[*api.Problem](err)
 		switch {
 		case next == nil:
@@ -49,26 +51,28 @@ func (f *failover) try(ctx context.Context, repeatable bool, attempt attempt) er
 		if answered || best == nil {
 			best = err
 		}
-		tried = append(tried, next)
+		if !silent {
+			tried = append(tried, next)
+		}
 	}
+	return best
 }
 
-func (f *failover) once(caller context.Context, tried []*coordinator, shed, repeatable bool, attempt attempt) (*coordinator, error) {
+func (f *failover) once(caller context.Context, tried []*coordinator, shed, repeatable bool, attempt attempt) (c *coordinator, silent bool, err error) {
 	ctx, end := context.WithCancelCause(caller)
 	defer end(nil)
 	f.mu.Lock()
-	c := f.pool.take(tried, shed, time.Now())
-	if c == nil {
+	if c = f.pool.take(tried, shed, time.Now()); c == nil {
 		f.mu.Unlock()
-		return nil, errSilent
+		return nil, false, errSilent
 	}
-	if len(tried)+1 < len(f.pool.members) { // The last one left gets all the time that there is.
+	if len(f.pool.members) > 1 {
 		c.owe(&end, time.Now())
 		f.keepWatch()
 	}
 	f.mu.Unlock()
 
-	err := attempt(ctx, c.url, func() {
+	err = attempt(ctx, c.url, func() {
 		if !repeatable {
 			f.mu.Lock()
 			defer f.mu.Unlock()
@@ -89,7 +93,7 @@ func (f *failover) once(caller context.Context, tried []*coordinator, shed, repe
 	case caller.Err() == nil:
 		c.fail(time.Now())
 	}
-	return c, err
+	return c, errors.Is(context.Cause(ctx), errSilent), err
 }
 
 // keepWatch has the pool watched for as long as it is in use. The caller holds mu.

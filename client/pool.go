@@ -77,17 +77,17 @@ func (c *coordinator) rtt() time.Duration {
 	return slices.Min(c.trips)
 }
 
-// take returns the coordinator for a call that has been through those already, or nil if none is left. After one has
-// shed the call, only those that have shed nothing lately are left.
+// take returns the coordinator for a call that those have failed already, or nil if none is left. One that is down is
+// left only if all are. After one has shed the call, only those that have shed nothing lately are left.
 func (p *pool) take(tried []*coordinator, shed bool, now time.Time) *coordinator {
 	full := func(c *coordinator) bool { return now.Before(c.fullUntil) }
-	left := slices.DeleteFunc(slices.Clone(p.members), func(c *coordinator) bool {
+	left := prefer(slices.Clone(p.members), func(c *coordinator) bool { return !c.down })
+	left = slices.DeleteFunc(left, func(c *coordinator) bool {
 		return slices.Contains(tried, c) || shed && (c.down || full(c))
 	})
 	if len(left) == 0 {
 		return nil
 	}
-	left = prefer(left, func(c *coordinator) bool { return !c.down })
 	if p.sticky {
 		left = prefer(left, func(c *coordinator) bool { return c == p.home })
 	} else {

@@ -146,16 +146,14 @@ export class Client {
     }
   }
 
-  /** Tries each coordinator at most once, until one gives an answer that another would not better. */
+  /** Tries coordinators until one gives an answer that another would not better. It can come back to one that was silent. */
   async #call<T>(attempt: (url: string, signal: AbortSignal) => Promise<unknown>): Promise<T> {
     const tried: Coordinator[] = [];
     let failure: unknown;
     let shed = false;
-    for (let next; (next = this.#pool.take(tried, shed)); ) {
-      tried.push(next);
+    for (let next, tries = 2 * this.#pool.members.length; tries > 0 && (next = this.#pool.take(tried, shed)); tries--) {
       const call = new AbortController();
-      // The last one left gets all the time that there is.
-      if (tried.length < this.#pool.members.length) {
+      if (this.#pool.members.length > 1) {
         const leave = () => {
           call.abort(new Error("the coordinator has fallen silent"));
         };
@@ -176,6 +174,7 @@ export class Client {
           next.fail();
         }
         if (!(failure instanceof ProblemError)) failure = error;
+        if (!call.signal.aborted) tried.push(next);
       } finally {
         next.open--;
         call.abort(null);

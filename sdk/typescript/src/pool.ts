@@ -72,11 +72,13 @@ export class Pool {
     this.#ask = ping;
   }
 
-  /** Returns the coordinator for a call. After one has shed the call, only those that have shed nothing lately are left. */
+  /**
+   * Returns the coordinator for a call that those have failed already. One that is down is left only if all are. After
+   * one has shed the call, only those that have shed nothing lately are left.
+   */
   take(tried: Coordinator[], shed: boolean): Coordinator | undefined {
     this.#pingAll(pingEveryMs);
-    let left = this.members.filter((c) => !tried.includes(c) && !(shed && (c.down || c.full)));
-    left = prefer(left, (c) => !c.down);
+    let left = prefer(this.members, (c) => !c.down).filter((c) => !tried.includes(c) && !(shed && (c.down || c.full)));
     const rtt = Math.min(...left.filter((c) => !c.full).map((c) => c.rtt));
     left = prefer(left, (c) => c.rtt <= 1.25 * rtt + nearSlackMs);
     const fewest = Math.min(...left.map((c) => c.open));
