@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -148,6 +149,30 @@ func TestACutIsSilenceForItsVictimAlone(t *testing.T) {
 		assert.True(t, hears(fromDenver, time.Minute))
 		assert.True(t, hears(denver, time.Minute))
 	}
+}
+
+func TestACallerThatGaveUpDuringACutNeverArrives(t *testing.T) {
+	c := newCluster(t, Config{}, scenario.Coordinator)
+	coordinator := c.member("coordinator-1")
+	backend, err := net.Listen("tcp", coordinator.listen(portSecond))
+	require.NoError(t, err)
+	defer backend.Close()
+	c.Injure(scenario.Cut, coordinator.Name)
+	proxied := proxy{c, coordinator.Node, backend.Addr().String()}
+	front, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer front.Close()
+	gone, err := net.Dial("tcp", front.Addr().String())
+	require.NoError(t, err)
+	accepted, err := front.Accept()
+	require.NoError(t, err)
+	_, err = io.WriteString(gone, "hello")
+	require.NoError(t, errors.Join(err, gone.Close()))
+	time.AfterFunc(200*time.Millisecond, func() { _ = c.Heal(scenario.Cut, coordinator.Name) })
+	proxied.carry(t.Context(), accepted)
+	require.NoError(t, backend.(*net.TCPListener).SetDeadline(time.Now().Add(50*time.Millisecond)))
+	_, err = backend.Accept()
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
 func TestFilesStayInTheirFolder(t *testing.T) {

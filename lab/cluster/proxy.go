@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"regioncheck/internal/base/sleep"
 	"regioncheck/lab/run/scenario"
 )
@@ -74,7 +76,11 @@ func (p proxy) carry(ctx context.Context, client net.Conn) {
 	source := client.RemoteAddr().(*net.TCPAddr).AddrPort()
 	caller := p.nodeAt(source.Addr())
 	delay := p.config.Zones.OneWay(caller.Zone, p.node.Zone)
-	if sleep.For(ctx, 2*delay) != nil || !p.cuts.pass(ctx, caller, p.node) { // TCP's handshake
+	if sleep.For(ctx, 2*delay) != nil { // TCP's handshake
+		return
+	}
+	// A real node never hears of a caller that gave up during a cut.
+	if open, _ := p.cuts.open(caller, p.node); !open && (!p.cuts.pass(ctx, caller, p.node) || hasLeft(client.(*net.TCPConn))) {
 		return
 	}
 	server, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: standIn(source)}}).DialContext(ctx, "tcp", p.backend)
@@ -100,6 +106,16 @@ func (p proxy) carry(ctx context.Context, client net.Conn) {
 	upstream.Go(func() { pump(server, client) })
 	pump(client, server)
 	upstream.Wait()
+}
+
+// hasLeft reports whether the other end has closed, even if what it sent is still unread.
+func hasLeft(conn *net.TCPConn) (left bool) {
+	raw, _ := conn.SyscallConn() // fails only for a nil connection
+	_ = raw.Control(func(fd uintptr) {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		left = ready > 0
+	})
+	return left
 }
 
 // delayed returns a function that gives each read of conn once the delay has passed since its arrival.
