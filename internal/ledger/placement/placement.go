@@ -16,12 +16,6 @@ const (
 	// preference is taken off the cost of the replica that an operator has chosen. It outweighs
 	// the distances of a continent, but not a failing disk or a cut.
 	preference = 150 * time.Millisecond
-
-	// A move must gain leastGain, and a fifth of the leader's cost.
-	leastGain = 8 * time.Millisecond
-	// The usual gain must last a second, and others in proportion, within these bounds.
-	usualGain           = 40 * time.Millisecond
-	leastHold, mostHold = 300 * time.Millisecond, 3 * time.Second
 )
 
 // RoundTrips are one node's, to each replica that it hears, by name.
@@ -104,29 +98,4 @@ func (n Network) reach(leader string) time.Duration {
 		sum, weights = sum+weight*float64(best), weights+weight
 	}
 	return time.Duration(sum / max(weights, 1))
-}
-
-// A Mover decides when a leader hands over. The zero value is ready.
-type Mover struct {
-	since time.Time // from when another replica has been better; zero if none is
-}
-
-// Heir returns the replica that the leader should now hand over to, if any.
-func (m *Mover) Heir(now time.Time, leader string, ranked []Candidate) (name string, move bool) {
-	own := slices.IndexFunc(ranked, func(c Candidate) bool { return c.Name == leader })
-	if own <= 0 {
-		m.since = time.Time{}
-		return "", false
-	}
-	gain := ranked[own].Cost - ranked[0].Cost
-	switch hold := min(max(time.Duration(float64(time.Second)*usualGain.Seconds()/max(gain, 1).Seconds()), leastHold), mostHold); {
-	case gain < max(leastGain, ranked[own].Cost/5):
-		m.since = time.Time{}
-	case m.since.IsZero():
-		m.since = now
-	case now.Sub(m.since) >= hold:
-		m.since = time.Time{}
-		return ranked[0].Name, true
-	}
-	return "", false
 }

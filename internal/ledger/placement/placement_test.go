@@ -65,3 +65,25 @@ func TestALargerGainMovesTheLeadSooner(t *testing.T) {
 		require.Equal(t, want, moved)
 	}
 }
+
+func TestTheLeadDoesNotGoToAReplicaThatWasBetterForAMoment(t *testing.T) {
+	var m Mover
+	began := time.Now()
+	for at := time.Duration(0); at < time.Minute; at += 50 * ms {
+		lucky := []string{"b", "c"}[at/(200*ms)%2]
+		_, move := m.Heir(began.Add(at), "a", []Candidate{{lucky, 20 * ms}, {"a", 320 * ms}})
+		require.False(t, move)
+	}
+}
+
+func TestTheLeadRestsIfWhoeverHasItLooksSlowest(t *testing.T) {
+	var m Mover
+	began, moves := time.Now(), uint64(0)
+	for at := time.Duration(0); at < time.Minute; at += 50 * ms {
+		m.Follow(began.Add(at), 1+moves)
+		if _, move := m.Heir(began.Add(at), "leader", []Candidate{{"other", 20 * ms}, {"leader", 320 * ms}}); move {
+			moves++
+		}
+	}
+	require.InDelta(t, 8, moves, 3)
+}

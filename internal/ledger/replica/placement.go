@@ -140,6 +140,9 @@ func (e *engine) place() {
 		}
 	}
 	e.node.SetNetwork(slices.Max(trips), m.heirs)
+	if e.status.Led {
+		e.mover.Follow(now, e.status.Term)
+	}
 	if heir, move := e.mover.Heir(now, name, ranked); move && e.node.HandOverTo(heir) {
 		e.metrics.moves.Inc()
 		e.cfg.Log.Info("handing the lead to a replica that would save verdicts sooner", "to", heir, "costs", fmt.Sprint(ranked))
