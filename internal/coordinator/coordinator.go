@@ -59,6 +59,7 @@ type Coordinator struct {
 	saves   gather.Gatherer[[]*pending, struct{}]
 	backlog backlog
 	waiting atomic.Int64 // submissions that are not answered yet
+	cold    atomic.Bool  // it has yet to plan for its regions
 
 	fleet     atomic.Pointer[fleet]
 	refreshed sync.Mutex
@@ -83,6 +84,8 @@ func (c *Coordinator) Ready() error {
 		return catalog.ErrStale
 	case !c.Roster.Ready():
 		return roster.ErrGracePeriod
+	case c.cold.Load():
+		return errWarming
 	}
 	_, err := c.now()
 	return err

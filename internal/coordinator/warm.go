@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -16,17 +17,26 @@ const (
 	mostWarm, mostWarmOfATenant, mostWarmBytes = 256, 32, 2 << 20
 	// warmRest is how many times longer warming rests than it works.
 	warmRest = 4
+	// firstWarming is the most that a coordinator which has just started keeps clients off while it plans, without rest.
+	firstWarming = 2 * time.Second
 )
+
+var errWarming = errors.New("this coordinator has just started, and is planning for its regions")
 
 // KeepWarm plans for regions before they are asked for, until ctx ends. Clients keep to the nearest coordinators, so a
 // far one gets its first asks all at once, just when a zone is lost and the ledger may have no leader to give it a border.
 func (c *Coordinator) KeepWarm(ctx context.Context) {
-	var warmed [2]uint64
-	for sleep.For(ctx, warmEvery) == nil {
+	c.cold.Store(true)
+	defer time.AfterFunc(firstWarming, func() { c.cold.Store(false) }).Stop()
+	for ctx.Err() == nil && c.cold.Load() && !c.Roster.Ready() { // Plans depend on who is up.
+		_ = sleep.For(ctx, firstWarming/100)
+	}
+	for warmed := [2]uint64{}; ctx.Err() == nil; _ = sleep.For(ctx, warmEvery) {
 		snapshot := c.Catalog.Snapshot()
 		if revisions := [2]uint64{fleetRevision(snapshot), catalog.Regions.Revision(snapshot)}; revisions != warmed && c.warm(ctx, snapshot) {
 			warmed = revisions
 		}
+		c.cold.Store(false)
 	}
 }
 
@@ -46,7 +56,7 @@ func (c *Coordinator) warm(ctx context.Context, snapshot *catalog.Snapshot) bool
 		// The plan for asks with no hint is the costly one.
 		_, _ = plan.picker.Pick(nil, api.Policy{}, plan.load)
 		taken[tenant]++
-		if left--; left == 0 || sleep.For(ctx, warmRest*time.Since(began)) != nil {
+		if left--; left == 0 || !c.cold.Load() && sleep.For(ctx, warmRest*time.Since(began)) != nil {
 			break
 		}
 	}

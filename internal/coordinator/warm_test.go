@@ -30,3 +30,21 @@ func TestARegionIsPlannedBeforeItsFirstAskAndAgainWhenTheFleetChanges(t *testing
 		}
 	})
 }
+
+func TestANewCoordinatorIsNotReadyUntilItHasPlanned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		r.roster.unready = true
+		go r.KeepWarm(ctx)
+		synctest.Wait()
+		r.roster.unready = false
+		require.ErrorIs(t, r.Ready(), errWarming)
+		time.Sleep(firstWarming / 10)
+		require.NoError(t, r.Ready())
+		entry, _ := catalog.RegionFor(r.Catalog.Snapshot(), northline, "US-CO")
+		_, decoded := r.Catalog.CachedShape(entry.Current())
+		require.True(t, decoded)
+	})
+}
