@@ -21,6 +21,8 @@ const (
 	// longest silence of late, within these bounds. That is forgotten by a tick every forgetTicks.
 	leastLease, mostLease = 7, 14
 	forgetTicks           = 80
+	// A follower that has missed two heartbeats takes a candidate's word that the leader is gone.
+	doubtTicks = 2*heartbeatTicks + 1
 	// Voters then campaign in the leader's order, turnTicks apart. Drawn at random,
 	// turns collide often when the replicas were started, and so tick, together.
 	turnTicks = 2
@@ -92,6 +94,15 @@ func (n *Node) heardLeader(term uint64) {
 
 // campaignSoon is harmless while a leader lives: its followers refuse the pre-vote.
 func (n *Node) campaignSoon() { n.election.silent, n.election.patience = n.lease(), 0 }
+
+// doubtLeader ends the lease early for a candidate whose own has run out. A far voter heard the leader last and has
+// the longest lease, and is just the one that a majority needs when the leader's zone is lost.
+func (n *Node) doubtLeader() {
+	if n.role == raft.StateFollower && n.election.silent >= doubtTicks {
+		_ = n.raft.ForgetLeader() // never fails
+		n.drain()
+	}
+}
 
 // yield gives a candidate that can win the time to ask for votes. It does so once, since the candidate may reach nobody else.
 func (n *Node) yield() {

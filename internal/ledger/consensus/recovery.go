@@ -64,6 +64,7 @@ func (n *Node) hearCandidate(m *raftpb.Message) {
 		})
 	case !entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Behind(n.recovery.floor):
 		if !(entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}).Behind(n.last) {
+			n.doubtLeader()
 			n.yield()
 		}
 		n.step(m)

@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -181,6 +182,20 @@ func TestLeaderWithAStuckDiskHandsOver(t *testing.T) {
 	m[0].slowness = 1 << 30
 	s.propose(m[0])
 	require.True(t, s.until(2*stuckTicks, func() bool { return s.leader() != nil && s.leader() != m[0] }))
+}
+
+func TestAFarVotersLeaseDoesNotHoldUpAnElection(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	m[2].node.SetNetwork(time.Second, nil)
+	s.cutOff(m[0])
+	require.True(t, s.until(mostLease, func() bool { return s.leader() == m[1] }))
+}
+
+func TestOneVoterThatCannotHearTheLeaderDoesNotUnseatIt(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	s.blocked = func(from, to string, _ Message) bool { return from == m[0].name && to == m[1].name }
+	s.run(200)
+	require.Len(t, s.leaders, 1)
 }
 
 func TestSlowDisksStillElectAndKeepALeader(t *testing.T) {
