@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -141,7 +142,11 @@ func TestSeveralHosts(t *testing.T) {
 	for _, follower := range followers {
 		assert.NoError(t, follower.Wait())
 	}
-	assert.InDelta(t, 500, len(readLines[history.Check](t, out, "history.jsonl")), 100)
+	checks := readLines[history.Check](t, out, "history.jsonl")
+	assert.InDelta(t, 500, len(checks), 100)
+	assert.True(t, slices.ContainsFunc(checks, func(c history.Check) bool {
+		return len(c.Links) == 5 && c.Verdict() != nil && c.Verdict().Outcome == "CONFIRMED"
+	}), "no check was confirmed by the verifiers of both hosts")
 	assert.ElementsMatch(t, []string{"cut cpr", "cut replica", "kill coordinator"}, faultsDone(t, out))
 }
 

@@ -35,6 +35,7 @@ with the role "load" leads the run, and gets its results.
 	out := cmd.Flags().String("out", "", "`folder` for the parts (required)")
 	port := cmd.Flags().Int("port", cluster.DefaultPort, fmt.Sprintf("each host's first port; each node takes %d more", cluster.PortsPerNode))
 	realZones := cmd.Flags().Bool("real-zones", false, "add no delay between zones, since the hosts really are that far apart")
+	realLinks := cmd.Flags().Bool("real-links", false, "send probes over the links between the hosts, whose delay then counts as distance")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *hostsFile == "" || *out == "" {
 			return errors.New("both --hosts FILE and --out DIR are needed")
@@ -43,7 +44,7 @@ with the role "load" leads the run, and gets its results.
 		if err != nil {
 			return err
 		}
-		plan.RealZones = *realZones
+		plan.RealZones, plan.RealLinks = *realZones, *realLinks
 		hosts, err := os.ReadFile(*hostsFile)
 		if err != nil {
 			return err

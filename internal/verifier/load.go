@@ -96,13 +96,16 @@ func (l *load) advance(now time.Duration) {
 	}
 }
 
-// ran returns the process's time on a core since the last step.
+// ran returns the process's time on a core since the last step. Asking takes as long as a packet, so one with
+// little to do does not ask.
 func (l *load) ran() time.Duration {
-	if l.cpuTime == nil {
+	since := l.ranUntil
+	if l.ranUntil = 0; l.cpuTime == nil || l.cores < crowded/2 {
 		return l.worked
 	}
-	since := l.ranUntil
-	l.ranUntil = l.cpuTime()
+	if l.ranUntil = l.cpuTime(); since == 0 {
+		return 0
+	}
 	return l.ranUntil - since
 }
 

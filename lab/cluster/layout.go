@@ -174,6 +174,9 @@ func (n Node) Address() string { return n.public(portService) }
 
 func (n Node) public(offset int) string { return net.JoinHostPort(n.Host, strconv.Itoa(n.Port+offset)) }
 
+// StationPort is a TCP port that is free on a verifier's host, since the verifier takes that number for UDP only.
+func (n Node) StationPort() int { return n.Port + portHidden }
+
 // loopback returns the node's address if it is a loopback one. The node then keeps to it, so that many can share a
 // machine and still be told apart.
 func (n Node) loopback() (netip.Addr, bool) {

@@ -101,6 +101,10 @@ func (c *Call) Send(verifier int, packet []byte) { c.SendAfter(0, verifier, pack
 
 // SendAfter is Send for a prover that first holds the packet back.
 func (c *Call) SendAfter(wait time.Duration, verifier int, packet []byte) {
+	if c.legs[verifier].to.Elsewhere {
+		c.standIn(verifier, packet)
+		return
+	}
 	if c.path.loses(c.rng) {
 		return
 	}

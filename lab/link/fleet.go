@@ -21,6 +21,8 @@ type Verifier struct {
 	ErrorKm float64
 	// UDP is where it listens. Its own survey probes come from the same IP address.
 	UDP netip.AddrPort
+	// Elsewhere is set in a Pool's lines for a verifier that PoolConfig.Only leaves out.
+	Elsewhere bool
 }
 
 // Fleet is the running verifiers, and which of them are cut off. It is safe for concurrent use.

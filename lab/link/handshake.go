@@ -69,7 +69,11 @@ func (p *Pool[Job, Result]) Connect(ctx context.Context, path Path, challenge *a
 		go func() {
 			to := p.fleet.byID[target.ID]
 			var err error
-			connections[i], err = shakeHands(ctx, p.source, to, target.WebSocket, path.oneWay(to))
+			if p.elsewhere[to.index] {
+				time.Sleep(handshakeTrips * 2 * path.oneWay(to))
+			} else {
+				connections[i], err = shakeHands(ctx, p.source, to, target.WebSocket, path.oneWay(to))
+			}
 			opened <- err == nil
 		}()
 	}

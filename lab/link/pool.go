@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +26,8 @@ import (
 // PoolConfig describes a Pool.
 type PoolConfig struct {
 	Fleet *Fleet
+	// Only, if set, names the verifiers that are reached. The others are imitated, and their reports are worthless.
+	Only []string
 	// SourceIP is the address that verifiers see. By default the kernel chooses.
 	SourceIP netip.Addr
 	// CPUs has an entry for each line: the core to pin it to, or AnyCPU.
@@ -38,10 +41,11 @@ type PoolConfig struct {
 // 10 ms, and a goroutine that is locked to its thread gets back only by way of a second thread, which the kernel may
 // keep waiting for milliseconds. Alone in a process, a line depends on no other thread.
 type Pool[Job, Result any] struct {
-	fleet   *Fleet
-	source  netip.Addr
-	workers []*worker[Job, Result]
-	unwatch func()
+	fleet     *Fleet
+	source    netip.Addr
+	elsewhere []bool // by a verifier's index
+	workers   []*worker[Job, Result]
+	unwatch   func()
 	// descriptors has room for maxConnections.
 	descriptors *semaphore.Weighted
 }
@@ -96,7 +100,9 @@ func StartPool[Job, Result any](config PoolConfig) (*Pool[Job, Result], error) {
 	p := &Pool[Job, Result]{fleet: config.Fleet, source: config.SourceIP, unwatch: func() {}, descriptors: semaphore.NewWeighted(maxConnections)}
 	first := setup{SourceIP: config.SourceIP}
 	for _, m := range config.Fleet.members {
-		first.Verifiers = append(first.Verifiers, m.Verifier)
+		v := m.Verifier
+		v.Elsewhere = config.Only != nil && !slices.Contains(config.Only, v.ID)
+		first.Verifiers, p.elsewhere = append(first.Verifiers, v), append(p.elsewhere, v.Elsewhere)
 	}
 	for _, cpu := range config.CPUs {
 		w, err := startWorker[Job, Result](cpu, first)

@@ -80,7 +80,7 @@ func (c *Call) openStreams() {
 		s := &c.network.streams[i]
 		s.call, s.verifier = c, i
 		c.path.Map.Loss = 0
-		if s.fd < 0 || c.line.watch(s.fd, s) != nil {
+		if !c.legs[i].to.Elsewhere && (s.fd < 0 || c.line.watch(s.fd, s) != nil) {
 			c.prover.Leave(i)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -93,14 +92,7 @@ func (c *check) offer(hint geo.Point) *api.Point {
 func (c *check) look(ctx context.Context, j job, challenge *api.Challenge) (err error) {
 	issued := link.Now()
 	c.line.Challenge, c.line.IssuedMs, c.expires = challenge.ID, link.Millis(issued-c.origin), issued+api.ChallengeLife
-	var connections []link.Connection
-	if c.Transport == scenario.Browser {
-		if connections, err = c.generator.lines.Connect(ctx, j.path(), challenge); err != nil {
-			return err
-		}
-	}
-	readyMs := link.Millis(link.Now() - c.origin)
-	m, err := c.generator.lines.DoOver(ctx, connections, challenge, j)
+	m, err := c.generator.measure(ctx, challenge, j)
 	if err != nil {
 		return err
 	}
@@ -110,7 +102,7 @@ func (c *check) look(ctx context.Context, j job, challenge *api.Challenge) (err 
 		c.line.Lat, c.line.Lon = m.Copies[0].Lat, m.Copies[0].Lon
 	}
 	c.takeLies(j.Cheater, challenge)
-	c.line.QueuedMs = max(0, math.Round(1000*(m.BeganMs-readyMs))/1000)
+	c.line.QueuedMs = m.QueuedMs
 	if c.hold > 0 {
 		c.line.HoldMs = link.Millis(c.hold)
 		_ = sleep.For(ctx, c.hold)
@@ -131,7 +123,7 @@ func (c *check) prepare(ctx context.Context) (j job, hint geo.Point, err error) 
 	if err != nil {
 		return j, hint, err
 	}
-	j = job{Key: c.key(c.Subject), Seed: c.rng.Uint64(), OriginNs: link.Wall(c.origin).UnixNano(), Reads: c.reads()}
+	j = job{Key: c.key(c.Subject), Seed: c.rng.Uint64(), OriginNs: link.Wall(c.origin).UnixNano(), Reads: c.reads(), Browser: c.Transport == scenario.Browser}
 	switch c.Kind {
 	case history.Honest:
 		j.Path = new(g.path(c.Position))
@@ -172,7 +164,7 @@ func (c *check) steal(ctx context.Context, at geo.Point) ([][]byte, error) {
 	if refusal != nil {
 		return nil, ctx.Err()
 	}
-	m, err := c.generator.lines.Do(ctx, challenge, job{Path: new(c.generator.path(at)), Key: key})
+	m, err := c.generator.measure(ctx, challenge, job{Path: new(c.generator.path(at)), Key: key})
 	if err != nil {
 		return nil, err
 	}

@@ -47,15 +47,18 @@ type Config struct {
 	SourceIP netip.Addr
 	// LinkCPUs gives the link a process on each of these cores. Without any, it has one that may run anywhere.
 	LinkCPUs []int
+	// Stations, if it lists any, play the exchanges.
+	Stations Stations
 }
 
 // Generator plays provers. It is safe for concurrent use.
 type Generator struct {
-	config  Config
-	delays  world.Map
-	lines   *link.Pool[job, measured]
-	tenants map[string]*tenant
-	liars   sync.Map // a verifier's id to its cheat.Liar
+	config   Config
+	delays   world.Map
+	lines    *link.Pool[job, measured]
+	stations *stations // or nil
+	tenants  map[string]*tenant
+	liars    sync.Map // a verifier's id to its cheat.Liar
 }
 
 // tenant has clients of its own, so that one tenant's queue for connections never holds up another's.
@@ -94,14 +97,28 @@ func New(config Config) (*Generator, error) {
 			return nil, err
 		}
 	}
-	cpus := config.LinkCPUs
-	if len(cpus) == 0 {
-		cpus = []int{link.AnyCPU}
-	}
-	if g.lines, err = link.StartPool[job, measured](link.PoolConfig{Fleet: config.Fleet, SourceIP: config.SourceIP, CPUs: cpus}); err != nil {
+	if g.lines, err = link.StartPool[job, measured](link.PoolConfig{Fleet: config.Fleet, SourceIP: config.SourceIP, CPUs: orAnyCPU(config.LinkCPUs)}); err != nil {
 		return nil, err
 	}
+	if len(config.Stations.Of) > 0 {
+		g.stations = config.Stations.connect(config.Slow)
+	}
 	return g, nil
+}
+
+func orAnyCPU(cpus []int) []int {
+	if len(cpus) == 0 {
+		return []int{link.AnyCPU}
+	}
+	return cpus
+}
+
+// measure plays a job's exchanges. A cheater that works on its reports needs them all in one place, and so has no stations.
+func (g *Generator) measure(ctx context.Context, challenge *api.Challenge, j job) (measured, error) {
+	if g.stations == nil || j.Cheater != nil && j.Cheater.AltersReports() {
+		return play(ctx, g.lines, challenge, j)
+	}
+	return g.stations.visit(ctx, challenge, j)
 }
 
 func newTenant(config Config, apiKey string) (*tenant, error) {
@@ -126,6 +143,9 @@ func (g *Generator) LinkPIDs() []int { return g.lines.PIDs() }
 // Close stops the link and releases connections. MarkProvable still works afterwards.
 func (g *Generator) Close() {
 	g.lines.Close()
+	if g.stations != nil {
+		g.stations.close()
+	}
 	for _, t := range g.tenants {
 		for _, c := range append([]*client.Client{t.backend, t.provers}, t.each...) {
 			c.Close()

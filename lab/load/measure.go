@@ -1,9 +1,8 @@
 package load
 
-// This file runs in the link's own processes.
-
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -23,6 +22,7 @@ type job struct {
 	Cheater *cheat.Cheater
 	Key     keyPair
 	Seed    uint64
+	Browser bool
 	// Reads are the times that an honest prover's disk takes, one answer after another.
 	Reads []time.Duration
 	// OriginNs is what the history's times count from, since the Unix epoch.
@@ -42,8 +42,24 @@ type measured struct {
 	Links             []history.Link
 	Copies            []geo.Point
 	BeganMs, FlightMs float64
+	QueuedMs          float64 // set by play
 }
 
+// play has one of the lines do a job.
+func play(ctx context.Context, lines *link.Pool[job, measured], challenge *api.Challenge, j job) (m measured, err error) {
+	var connections []link.Connection
+	if j.Browser {
+		if connections, err = lines.Connect(ctx, j.path(), challenge); err != nil {
+			return m, err
+		}
+	}
+	readyMs := link.Millis(link.Now() - link.FromWall(time.Unix(0, j.OriginNs)))
+	m, err = lines.DoOver(ctx, connections, challenge, j)
+	m.QueuedMs = max(0, math.Round(1000*(m.BeganMs-readyMs))/1000)
+	return m, err
+}
+
+// measure runs in a line's process.
 func measure(network *link.Network, challenge *api.Challenge, j job) (m measured, err error) {
 	ctx, key := context.Background(), j.Key.signer() // every session ends by itself
 	origin := link.FromWall(time.Unix(0, j.OriginNs))
@@ -64,5 +80,5 @@ func measure(network *link.Network, challenge *api.Challenge, j job) (m measured
 	}
 	var line history.Check
 	attempt.Call.Record(&line, origin)
-	return measured{attempt.Submissions, line.Links, attempt.Copies, began, line.FlightMs}, nil
+	return measured{Submissions: attempt.Submissions, Links: line.Links, Copies: attempt.Copies, BeganMs: began, FlightMs: line.FlightMs}, nil
 }

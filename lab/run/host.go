@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"regioncheck/internal/pki/identity"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/cluster"
 	"regioncheck/lab/cluster/faults"
@@ -50,16 +51,18 @@ type host struct {
 	*Plan
 	Options
 	Host
-	install *cluster.Installation
-	board   bulletin.Board
-	began   time.Time
-	found   history.Violations
+	install  *cluster.Installation
+	board    bulletin.Board
+	identity *identity.Identity // of the run, if it has several hosts
+	began    time.Time
+	found    history.Violations
 
 	dir     string // for the nodes
 	fleet   *link.Fleet
 	cluster *cluster.Cluster
 
 	generator *load.Generator // nil unless it plays load
+	station   *load.Station   // nil unless it plays others' exchanges
 	epoch     time.Time
 	blocked   blocked
 	result    result
@@ -96,7 +99,7 @@ func (h *host) open(runID string) (err error) {
 		return err
 	}
 	h.say("starting %d nodes", len(h.cluster.Nodes()))
-	return errors.Join(h.cluster.KeepToSpareCPUs(), h.cluster.Start(h.install))
+	return errors.Join(h.cluster.KeepToSpareCPUs(), h.cluster.Start(h.install), h.openStation())
 }
 
 // linkCPUs gives each delay line a core to itself once the load needs several, as the kernel likes to run a verifier on
@@ -107,6 +110,9 @@ func (h *host) linkCPUs() int {
 		most = (runtime.GOMAXPROCS(0) + 2) / 5 // nodes run here too
 	}
 	lines := min(load.Lines(h.Scenario, h.Scale/float64(len(h.loadHosts()))), most)
+	if h.hasStations() {
+		return min(lines, most, len(h.ownVerifiers()))
+	}
 	if !h.Load || lines < 2 {
 		return 0
 	}
@@ -149,17 +155,25 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 			return err
 		}
 	}
+	if h.station != nil && !h.Load && len(h.cluster.LinkCPUs()) == 0 {
+		if err := h.cluster.GiveWay(); err != nil {
+			return err
+		}
+	}
 	if h.Load {
 		reads, err := load.TimeReads(ctx, h.Scenario)
 		if err != nil {
 			return err
 		}
-		h.generator, err = load.New(load.Config{
+		config := load.Config{
 			Fleet: h.fleet, Map: h.Scenario.Map, Slow: h.Slow, Seed: h.Scenario.Seed,
 			URLs: h.install.URLs, RootCAs: h.install.Roots(), APIKeys: w.APIKeys, Unbatched: h.Unbatched, SingleAsks: h.SingleAsks,
 			LinkCPUs: h.cluster.LinkCPUs(), Reads: reads,
-		})
-		if err == nil && len(h.cluster.LinkCPUs()) == 0 {
+		}
+		if h.hasStations() {
+			config.LinkCPUs, config.Stations = nil, h.stations()
+		}
+		if h.generator, err = load.New(config); err == nil && len(h.cluster.LinkCPUs()) == 0 {
 			err = h.cluster.GiveWay()
 		}
 		if err != nil {
@@ -173,6 +187,9 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 // play does this host's share of the load and the faults, and returns once all hosts' load has ended.
 func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims) error {
 	h.say("playing %g s of load and %d faults", h.Scenario.Seconds, len(h.Scenario.Faults))
+	if h.station != nil {
+		h.station.Begin(start)
+	}
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	ctx, cancel := h.within(ctx, h.length()+h.Wait)
@@ -219,6 +236,9 @@ func (h *host) close() {
 		h.say("the nodes' data stays in %s", h.dir)
 	} else if err := os.RemoveAll(h.dir); err != nil {
 		h.say("cannot remove the nodes' data: %v", err)
+	}
+	if h.station != nil {
+		h.station.Close()
 	}
 	if h.generator != nil {
 		h.generator.Close()

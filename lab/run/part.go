@@ -18,7 +18,7 @@ import (
 )
 
 // partVersion covers a part's file and the facts that parts post.
-const partVersion = 1
+const partVersion = 2
 
 // Part is all that one host needs for its share of a run. It holds secrets.
 type Part struct {
@@ -127,7 +127,7 @@ func (p *Part) Lead(ctx context.Context, options Options) (*report.Report, error
 		return nil, err
 	}
 	defer stop()
-	return (&leader{host: newHost(p.Plan, p.index(), &p.Install, board, options)}).lead(ctx)
+	return (&leader{host: p.newHost(id, board, options)}).lead(ctx)
 }
 
 // Follow plays another host's part, and hands what it saw to the first.
@@ -137,5 +137,11 @@ func (p *Part) Follow(ctx context.Context, options Options) error {
 		return err
 	}
 	board := bulletin.Dial(id, net.JoinHostPort(p.Plan.Hosts[0].Name, strconv.Itoa(p.BoardPort)))
-	return newHost(p.Plan, p.index(), &p.Install, board, options).follow(ctx)
+	return p.newHost(id, board, options).follow(ctx)
+}
+
+func (p *Part) newHost(id *identity.Identity, board bulletin.Board, options Options) *host {
+	h := newHost(p.Plan, p.index(), &p.Install, board, options)
+	h.identity = id
+	return h
 }

@@ -28,6 +28,8 @@ type Plan struct {
 	Verifiers []world.Verifier `json:"verifiers"`
 	// RealZones says that the hosts really are as far apart as the zones, so the lab adds no delay.
 	RealZones bool `json:"real_zones,omitzero"`
+	// RealLinks has probes cross the links between hosts. Otherwise each verifier's own host plays the provers' end.
+	RealLinks bool `json:"real_links,omitzero"`
 	// Hosts start with the one that leads. The only host of a run on one machine has no name.
 	Hosts []Host `json:"hosts"`
 }

@@ -39,6 +39,9 @@ func (h *host) sample(ctx context.Context, start time.Time) report.Usage {
 	if h.generator != nil {
 		lines = h.generator.LinkPIDs()
 	}
+	if h.station != nil {
+		lines = append(lines, h.station.LinkPIDs()...)
+	}
 	for second, more := max(0, int(time.Since(start).Seconds())), true; more; second++ {
 		more = sleep.Until(ctx, start.Add(time.Duration(second)*time.Second)) == nil
 		ended := second - 1

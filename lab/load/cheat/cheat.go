@@ -80,6 +80,11 @@ func New(kind, regionID string, position geo.Point, fleet *link.Fleet, slow floa
 	return c, nil
 }
 
+// AltersReports says whether it submits anything but the reports that it earned.
+func (c *Cheater) AltersReports() bool {
+	return c.Kind == Replay || c.Kind == "withhold" || c.Kind == "forge"
+}
+
 // Path returns the cheater's links.
 func (c *Cheater) Path() link.Path {
 	path := link.Path{Map: world.BestMap(), Position: c.Position, Slow: c.Slow}

@@ -1,0 +1,126 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/rpc"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/sleep"
+)
+
+const (
+	// stationPatience is longer than any session lasts on a map that is not slowed. A host that is silent for so long
+	// has gone, and its verifiers with it.
+	stationPatience = 2 * time.Second
+	redialPause     = 200 * time.Millisecond
+)
+
+// Stations says where verifiers' exchanges are played.
+type Stations struct {
+	// Of has the address of each verifier's station.
+	Of   map[string]string
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// stations is a generator's connections to them.
+type stations struct {
+	of       map[string]*stationClient
+	patience time.Duration
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+}
+
+// stationClient holds nil while it is not connected.
+type stationClient struct{ atomic.Pointer[rpc.Client] }
+
+// connect returns once each station has been tried. One that is not up yet is tried again.
+func (config Stations) connect(slow float64) *stations {
+	ctx, stop := context.WithCancel(context.Background())
+	s := &stations{of: map[string]*stationClient{}, patience: time.Duration(float64(stationPatience) * slow), stop: stop}
+	byAddress := map[string]*stationClient{}
+	var tried sync.WaitGroup
+	for verifier, address := range config.Of {
+		if byAddress[address] == nil {
+			c := new(stationClient)
+			byAddress[address] = c
+			tried.Add(1)
+			s.running.Go(func() { c.keep(ctx, config, address, sync.OnceFunc(tried.Done)) })
+		}
+		s.of[verifier] = byAddress[address]
+	}
+	tried.Wait()
+	return s
+}
+
+func (s *stations) close() {
+	s.stop()
+	s.running.Wait()
+}
+
+// keep connects again whenever the connection ends.
+func (c *stationClient) keep(ctx context.Context, config Stations, address string, tried func()) {
+	defer tried()
+	for ; ctx.Err() == nil; _ = sleep.For(ctx, redialPause) {
+		dialling, cancel := context.WithTimeout(ctx, stationPatience)
+		conn, err := config.Dial(dialling, address)
+		if cancel(); err != nil {
+			tried()
+			continue
+		}
+		stream := pace(conn)
+		client := rpc.NewClient(stream)
+		c.Store(client)
+		tried()
+		select {
+		case <-stream.ended:
+		case <-ctx.Done():
+		}
+		c.Store(nil)
+		_ = client.Close()
+	}
+}
+
+// visit plays a job at each station of its challenge, and joins the results.
+func (s *stations) visit(ctx context.Context, challenge *api.Challenge, j job) (measured, error) {
+	all := measured{Submissions: []api.Submission{{Token: challenge.Token}}}
+	var visited []*stationClient
+	done, open := make(chan *rpc.Call, len(challenge.Verifiers)), 0
+	for _, target := range challenge.Verifiers {
+		if c := s.of[target.ID]; !slices.Contains(visited, c) {
+			if client := c.Load(); client != nil {
+				client.Go("Station.Measure", Visit{challenge, j}, new(Visited), done)
+				open++
+			}
+			visited = append(visited, c)
+		}
+	}
+	patience := time.NewTimer(s.patience)
+	defer patience.Stop()
+	for ; open > 0; open-- {
+		select {
+		case call := <-done:
+			if failure, ok := errors.AsType[rpc.ServerError](call.Error); ok {
+				return all, failure
+			} else if call.Error == nil {
+				all.join(call.Reply.(*Visited).Measured)
+			}
+		case <-patience.C:
+			return all, nil
+		case <-ctx.Done():
+			return all, ctx.Err()
+		}
+	}
+	return all, nil
+}
+
+func (m *measured) join(part measured) {
+	m.Submissions[0].Reports = append(m.Submissions[0].Reports, part.Submissions[0].Reports...)
+	m.Links, m.Copies = append(m.Links, part.Links...), part.Copies
+	m.QueuedMs, m.FlightMs = max(m.QueuedMs, part.QueuedMs), max(m.FlightMs, part.FlightMs)
+}
