@@ -12,7 +12,11 @@ import (
 	"regioncheck/internal/ledger/store"
 )
 
-const scrubEvery = time.Minute
+const (
+	scrubEvery = time.Minute
+	// uploadRate, in bytes a second, is slower than any leader should be.
+	uploadRate = 5 << 20
+)
 
 // archiveLoop is apart from packing, so that a slow archive holds up nothing else.
 func (e *engine) archiveLoop() {
@@ -32,11 +36,29 @@ func (e *engine) purge() error {
 
 func (e *engine) archiveAll() error {
 	for {
+		e.letLeaderUpload()
 		info, err := e.purger.Archive(e.ctx)
 		if e.noteLoss(err); info == nil || err != nil {
 			return err
 		}
 		e.packing.lost.Delete(info.Name())
+	}
+}
+
+// letLeaderUpload waits a while for the next pack to be in the archive, or each replica would send it at once.
+func (e *engine) letLeaderUpload() {
+	info, _ := e.store.Unarchived() // Archive meets any error again
+	if info == nil {
+		return
+	}
+	patience := time.Duration(info.Bytes) * time.Second / uploadRate
+	ctx, cancel := context.WithTimeout(e.ctx, patience)
+	defer cancel()
+	for ctx.Err() == nil && !e.currentStatus().Leader {
+		if _, _, err := e.cfg.Archive.Open(ctx, info.Name()); !pack.Lost(err) {
+			return
+		}
+		_ = sleep.For(ctx, patience/20)
 	}
 }
 

@@ -95,7 +95,7 @@ func (e *engine) packOne() (packed bool, err error) {
 	if err := e.store.Tidy(e.ctx); err != nil || e.full() || time.Since(*e.servedAt.Load()) < servingPause {
 		return false, err
 	}
-	if e.packing.peak.during(time.Now(), e.store.Applied().Verdicts) && e.store.Windows() < peakWindows {
+	if e.packing.peak.during(time.Now(), e.store.Applied().Verdicts) && e.store.Windows() < peakWindows && !e.cfg.PackAtPeak {
 		return false, nil
 	}
 	// Raft may still read an entry until it has been told that it is applied.

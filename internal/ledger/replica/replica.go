@@ -64,6 +64,7 @@ type Config struct {
 	Clock             clock.Source
 	SegmentSize       uint32
 	ScrubEvery        time.Duration
+	PackAtPeak        bool
 }
 
 // A Replica is a running server. It outlives its disk: after a disk error it

@@ -8,8 +8,8 @@ import (
 	"regioncheck/internal/ledger/pack"
 )
 
-// unarchived returns the oldest pack that is on disk or should be, or nil.
-func (s *Store) unarchived() (*pack.Info, error) {
+// Unarchived returns the oldest pack that is on disk or should be, or nil.
+func (s *Store) Unarchived() (*pack.Info, error) {
 	snap := s.Snapshot()
 	names, err := s.packs.Names()
 	if err != nil {

@@ -200,7 +200,7 @@ func (p *Purger) record(passed *Snapshot) error {
 
 // Archive moves the oldest pack on disk to the archive, and returns it. It returns nil if there is none.
 func (p *Purger) Archive(ctx context.Context) (*pack.Info, error) {
-	info, err := p.store.unarchived()
+	info, err := p.store.Unarchived()
 	if p.follow(); info == nil {
 		return nil, err
 	}

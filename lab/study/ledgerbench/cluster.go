@@ -21,6 +21,7 @@ import (
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/replica"
 	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/lab/cluster"
 )
@@ -31,17 +32,20 @@ const clients = 3
 var names = []string{"a", "b", "c"}
 
 type bench struct {
-	dir      string
-	bodySize int
+	options
 	records  []*record.Record
+	signers  map[string]*sig.Signer // by verifier
 	addrs    []string
 	replicas map[string]*exec.Cmd
 	clients  []*ledger.Client
 	savers   []*gather.Gatherer[ledger.Proposal, ledger.Saved]
 	saved    atomic.Int64
+	// held makes a load at full speed wait.
+	held atomic.Bool
 }
 
-func serveReplica(ctx context.Context, dir, name string, addrs []string) error {
+func serveReplica(ctx context.Context, o options, name string, addrs []string) error {
+	dir := o.dir
 	id, err := identity.Load(filepath.Join(dir, name+".credentials"))
 	if err != nil {
 		return err
@@ -56,7 +60,7 @@ func serveReplica(ctx context.Context, dir, name string, addrs []string) error {
 	}
 	r, err := replica.Start(replica.Config{
 		Identity: id, Dir: filepath.Join(dir, name), Credentials: filepath.Join(dir, name),
-		Listen: members[name], Members: members, Founder: func() bool { return true }, Archive: bucket,
+		Listen: members[name], Members: members, Founder: func() bool { return true }, Archive: bucket, PackAtPeak: o.packAtPeak,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 	if err != nil {
@@ -106,7 +110,7 @@ func (b *bench) spawn(name string) error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(self, append([]string{"-dir", b.dir, "-serve", name}, b.addrs...)...)
+	cmd := exec.Command(self, append([]string{"-dir", b.dir, fmt.Sprint("-pack-at-peak=", b.packAtPeak), "-serve", name}, b.addrs...)...)
 	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		return err

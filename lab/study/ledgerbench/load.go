@@ -93,7 +93,11 @@ func (b *bench) load(rate int, stop <-chan struct{}, t *tally) {
 		for range callers {
 			saving.Go(func() {
 				for !stopped() {
-					b.saveOne(time.Now(), body(), t)
+					if b.held.Load() {
+						time.Sleep(100 * time.Millisecond)
+					} else {
+						b.saveOne(time.Now(), body(), t)
+					}
 				}
 			})
 		}

@@ -9,10 +9,11 @@
 //	rate:N:TIME  saves N verdicts a second without waiting for answers; with 0, as many as it can
 //	fill:N       saves as fast as it can until N are stored
 //	start        kills a follower, and times its return
-//	rebuild      empties a follower's folder, and times its catching up under 18,000 a second
-//	export       reads the audit log at 18,000 saves a second
-//	settle       waits until packing and archiving have caught up
+//	rebuild      empties a follower's folder, and times its catching up under load
+//	export       reads the audit log under load
+//	settle       waits until packing and archiving have caught up, and gives the sizes
 //	lookup       times lookups of verdicts of any age
+//	erase        erases a subject, and times its leaving the disks and the archive
 //	failover     kills, then pauses, the leader under 6,000 a second, and times the silence
 //
 // Under .ci/archive the replicas archive their packs.
@@ -33,21 +34,30 @@ import (
 	"regioncheck/internal/base/sleep"
 )
 
+type options struct {
+	dir, nodes       string
+	bodySize, beside int
+	packAtPeak       bool
+}
+
 func main() {
-	dir := flag.String("dir", "", "a new folder for the data, which is deleted afterwards")
-	bodySize := flag.Int("body", 1000, "bytes in each verdict")
-	records := flag.String("records", "", "a replica's log folder, whose records are saved again and again in place of random bytes")
+	var o options
+	flag.StringVar(&o.dir, "dir", "", "a new folder for the data, which is deleted afterwards")
+	flag.IntVar(&o.bodySize, "body", 1000, "bytes in each verdict")
+	flag.IntVar(&o.beside, "beside", 18_000, "saves a second during rebuild and export")
+	flag.StringVar(&o.nodes, "records", "", "the nodes' folder of a `regionlab run --keep-data`, whose checks are signed and saved again and again in place of random bytes")
+	flag.BoolVar(&o.packAtPeak, "pack-at-peak", false, "pack however fast verdicts come, and let fill wait for the packing")
 	serve := flag.String("serve", "", "run as the replica of this name; the benchmark starts these itself")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	var err error
 	switch {
 	case *serve != "":
-		err = serveReplica(ctx, *dir, *serve, flag.Args())
-	case *dir == "" || flag.NArg() == 0:
+		err = serveReplica(ctx, o, *serve, flag.Args())
+	case o.dir == "" || flag.NArg() == 0:
 		err = errors.New("usage: ledgerbench -dir FOLDER STEP...; see go doc ./lab/study/ledgerbench")
 	default:
-		err = run(ctx, *dir, *bodySize, *records, flag.Args())
+		err = run(ctx, o, flag.Args())
 	}
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, "ledgerbench:", err)
@@ -55,15 +65,15 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, dir string, bodySize int, records string, steps []string) error {
-	if err := os.Mkdir(dir, 0o700); err != nil {
+func run(ctx context.Context, o options, steps []string) error {
+	if err := os.Mkdir(o.dir, 0o700); err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
-	b := &bench{dir: dir, bodySize: bodySize}
+	defer os.RemoveAll(o.dir)
+	b := &bench{options: o}
 	defer b.stop()
-	if records != "" {
-		if err := b.loadRecords(records); err != nil {
+	if o.nodes != "" {
+		if err := b.loadRecords(); err != nil {
 			return err
 		}
 	}
@@ -82,6 +92,7 @@ func run(ctx context.Context, dir string, bodySize int, records string, steps []
 func (b *bench) step(ctx context.Context, words []string) error {
 	plain := map[string]func(context.Context) error{
 		"start": b.restart, "rebuild": b.rebuild, "export": b.export, "failover": b.failover, "settle": b.settle, "lookup": b.lookUp,
+		"erase": b.erase,
 	}
 	switch {
 	case len(words) == 1 && plain[words[0]] != nil:
@@ -91,7 +102,7 @@ func (b *bench) step(ctx context.Context, words []string) error {
 		if err != nil {
 			return err
 		}
-		return b.measure(ctx, 0, func() error { return await(ctx, func() bool { return b.saved.Load() >= goal }) })
+		return b.measure(ctx, 0, func() error { return b.fill(ctx, goal) })
 	case len(words) == 3 && words[0] == "rate":
 		rate, badRate := strconv.Atoi(words[1])
 		lasting, badTime := time.ParseDuration(words[2])

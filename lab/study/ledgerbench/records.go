@@ -4,25 +4,48 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regioncheck/api"
+	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/redaction"
+	"regioncheck/internal/protocol/wire"
 )
 
-// loadRecords reads the verdicts in a replica's log folder.
-func (b *bench) loadRecords(dir string) error {
+// loadRecords reads the verifiers' keys, and the verdicts in a replica's log.
+func (b *bench) loadRecords() error {
+	folders, _ := filepath.Glob(filepath.Join(b.nodes, "*", "credentials")) // with none there are no verdicts
+	var dir string
+	b.signers = map[string]*sig.Signer{}
+	for _, folder := range folders {
+		switch id, state, err := credentials.Load(folder); {
+		case err != nil:
+			return err
+		case id.Role == identity.Verifier:
+			b.signers[id.Name] = credentials.ReportSigner(state.Secrets[0])
+		case id.Role == identity.Ledger:
+			dir = filepath.Join(filepath.Dir(folder), "data", "log")
+		}
+	}
 	log := disklog.Open(vfs.Default, dir, 0)
 	defer log.Close()
 	_, err := log.Scan(disklog.Start, func(e *raftpb.Entry, _ uint64, _ disklog.Place) error {
@@ -41,13 +64,12 @@ func (b *bench) loadRecords(dir string) error {
 		return nil
 	})
 	if err == nil && len(b.records) == 0 {
-		return fmt.Errorf("%s has no verdicts", dir)
+		return fmt.Errorf("%s has no verdicts", b.nodes)
 	}
 	return err
 }
 
-// useRecord gives a proposal one of the records, under a new challenge. Its signatures are
-// still those of the old one, which makes no difference to their size.
+// useRecord gives a proposal one of the records, under a new challenge, for which its verifiers sign again.
 func (b *bench) useRecord(p *ledger.Proposal, issuedMs int64) {
 	rec := *b.records[rand.IntN(len(b.records))]
 	terms := rec.Challenge.Terms
@@ -58,14 +80,67 @@ func (b *bench) useRecord(p *ledger.Proposal, issuedMs int64) {
 	terms.Epoch, terms.IssuedMs, terms.Tenant, terms.Subject = p.Epoch, issuedMs, p.Tenant, p.Subject
 	binary.BigEndian.PutUint64(terms.Random[:], rand.Uint64())
 	rec.Challenge = challenge.New(terms)
+	rec.Measurements = slices.Clone(rec.Measurements)
+	for m, report := range signedReports(&rec) {
+		report.Signature = b.signers[report.Verifier].Sign(report.AppendSigned(nil, rec.Challenge.ID, terms.SubjectKey))
+		m.Report = report.Append(nil)
+	}
 	p.ID, p.Body = rec.Challenge.ID, rec.Encode()
+}
+
+func signedReports(rec *record.Record) iter.Seq2[*record.Measurement, wire.Report] {
+	return func(yield func(*record.Measurement, wire.Report) bool) {
+		for i := range rec.Measurements {
+			m := &rec.Measurements[i]
+			if report, err := wire.ParseReport(m.Report); err == nil && m.Discard != api.DiscardBadSignature && !yield(m, report) {
+				return
+			}
+		}
+	}
+}
+
+// checkEvidence checks a saved record's signatures, unless the bodies are random bytes.
+func (b *bench) checkEvidence(body []byte) error {
+	if b.records == nil || redaction.Is(body) {
+		return nil
+	}
+	rec, err := record.Decode(body)
+	if err != nil {
+		return err
+	}
+	for _, report := range signedReports(rec) {
+		key := b.signers[report.Verifier].Public()
+		if !ed25519.Verify(key[:], report.AppendSigned(nil, rec.Challenge.ID, rec.Challenge.SubjectKey), report.Signature[:]) {
+			return fmt.Errorf("the report of %s is not signed", report.Verifier)
+		}
+	}
+	return nil
+}
+
+// printSizes gives those of the first replica.
+func (b *bench) printSizes(ctx context.Context) error {
+	snap, err := store.ReadSnapshot(vfs.Default, filepath.Join(b.dir, names[0]))
+	if err != nil {
+		return err
+	}
+	var packed uint64
+	for _, info := range snap.Packs {
+		packed += info.Bytes
+	}
+	status, err := b.clients[0].Status(ctx)
+	if err == nil {
+		fmt.Printf("  %d verdicts are in %d packs (%d archived), at %d bytes each; %d MB are on a replica's disk\n",
+			snap.Verdicts, len(snap.Packs), snap.Archived, packed/max(snap.Verdicts, 1), status.Members[0].DiskBytes/1e6)
+	}
+	return err
 }
 
 // settle waits until no replica has packed or archived anything for a while.
 func (b *bench) settle(ctx context.Context) error {
 	var last, sum uint64
 	changed := time.Now()
-	return await(ctx, func() bool {
+	err := await(ctx, func() bool {
+		time.Sleep(time.Second)
 		status, _ := b.clients[0].Status(ctx)
 		last, sum = sum, 0
 		for _, m := range status.Members {
@@ -74,8 +149,9 @@ func (b *bench) settle(ctx context.Context) error {
 		if sum != last {
 			changed = time.Now()
 		}
-		return time.Since(changed) > 15*time.Second
+		return time.Since(changed) > 30*time.Second
 	})
+	return errors.Join(err, b.printSizes(ctx))
 }
 
 // lookUp times lookups of verdicts from all over the history.
@@ -91,6 +167,9 @@ func (b *bench) lookUp(ctx context.Context) error {
 		saved, _, err := c.Find(ctx, page.Saved[0].ID)
 		if waits = append(waits, time.Since(began)); err != nil || saved.Chain != page.Saved[0].Chain {
 			return errors.Join(errors.New("a lookup gave another answer than a read"), err)
+		}
+		if err := b.checkEvidence(saved.Body); err != nil {
+			return err
 		}
 	}
 	slices.Sort(waits)

@@ -4,18 +4,58 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 )
 
-const peakRate = 18_000
+const (
+	peakRate = 18_000
+	// mostDisk is how large a replica may grow before a fill waits for its packing.
+	mostDisk = 3200 << 20
+)
+
+func (b *bench) fill(ctx context.Context, goal int64) error {
+	defer b.held.Store(false)
+	return await(ctx, func() bool {
+		if b.packAtPeak {
+			status, _ := b.clients[0].Status(ctx)
+			b.held.Store(slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.DiskBytes > mostDisk }))
+			time.Sleep(200 * time.Millisecond)
+		}
+		return b.saved.Load() >= goal
+	})
+}
+
+func (b *bench) erase(ctx context.Context) error {
+	const subject = "bettor-1"
+	c, began := b.clients[0], time.Now()
+	head, err := c.Head(ctx, tenant)
+	kv, encodeErr := (&ledger.Removal{ID: rand.Text(), Tenant: tenant, Subject: entry.SubjectHash(tenant, subject), UpTo: head.Seq, AtMs: head.TimeMs}).KV()
+	if err = errors.Join(err, encodeErr); err == nil {
+		_, err = c.Txn(ctx, ledger.Txn{Put: []ledger.KV{kv}})
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("  erased from reads in %v\n", time.Since(began).Round(time.Millisecond))
+	err = await(ctx, func() bool {
+		time.Sleep(time.Second)
+		status, err := c.Status(ctx)
+		return err == nil && !slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return !m.Up || m.Lag > 0 || m.Purging > 0 })
+	})
+	fmt.Printf("  and from every disk and the archive in %v\n", time.Since(began).Round(time.Second))
+	return err
+}
 
 // restart times a follower's return after a crash.
 func (b *bench) restart(ctx context.Context) error {
@@ -38,12 +78,12 @@ func (b *bench) rebuild(ctx context.Context) error {
 	if err := errors.Join(err, os.RemoveAll(filepath.Join(b.dir, follower))); err != nil {
 		return err
 	}
-	return b.measure(ctx, peakRate, func() error { return b.timeReturn(ctx, follower) })
+	return b.measure(ctx, b.beside, func() error { return b.timeReturn(ctx, follower) })
 }
 
 // export reads from the start, for 10 s or until it has reached the end.
 func (b *bench) export(ctx context.Context) error {
-	return b.measure(ctx, peakRate, func() error {
+	return b.measure(ctx, b.beside, func() error {
 		began, read := time.Now(), 0
 		for page := (ledger.Page{More: true}); page.More && time.Since(began) < 10*time.Second; read += len(page.Saved) {
 			var err error
