@@ -51,6 +51,8 @@ type Record struct {
 	Chain string `json:"chain"`
 	// Body is the same as Evidence.Record.
 	Body Bytes `json:"record"`
+	// Redacted is set if the subject has been erased. Body then has only the record's hash, region and outcome.
+	Redacted *Redaction `json:"redacted,omitzero"`
 }
 
 // Head is where a tenant's log ended when it was read.
@@ -69,4 +71,7 @@ type HeadClaims struct {
 	Chain string `json:"chain"`
 	// ReadMs is the ledger's time at the read, in Unix milliseconds. No later verdict is saved earlier.
 	ReadMs int64 `json:"read_ms"`
+	// Expired is the last verdict that has passed the tenant's retention period, if any has. The log now starts after it.
+	Expired      uint64 `json:"expired,omitzero"`
+	ExpiredChain string `json:"expired_chain,omitzero"`
 }

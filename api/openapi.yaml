@@ -261,6 +261,30 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/audit/erasures:
+    post:
+      operationId: erase
+      tags: [audit]
+      summary: 'Redact every verdict that a subject has so far, for good'
+      security: [{apiKey: [erase]}]
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+      requestBody:
+        required: true
+        x-max-bytes: 16384
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/NewErasure'}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Erasure'}
+        '409': {$ref: '#/components/responses/Conflict'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/audit/head:
     get:
       operationId: getHead
@@ -1789,6 +1813,51 @@ components:
           type: integer
           format: int64
         token: {type: string, description: 'A JWT (EdDSA, typ regioncheck-head+jwt) whose payload is HeadClaims.'}
+        expired:
+          description: The last verdict that has passed the tenant's retention period. The log now starts after it.
+          type: integer
+          format: int64
+        expired_chain: {$ref: '#/components/schemas/Hash'}
+    NewErasure:
+      type: object
+      additionalProperties: false
+      required: [subject]
+      properties:
+        subject: {type: string, minLength: 1}
+    Erasure:
+      description: An erasure that has been made. It does not name its subject.
+      type: object
+      required: [id, tenant, up_to, at, by]
+      properties:
+        id: {type: string}
+        tenant: {type: string}
+        up_to: {type: integer, format: int64, description: The tenant's last verdict at the time. Later ones are whole.}
+        at: {type: string, format: date-time}
+        by: {type: string, description: The id of the API key that asked for it.}
+    Redaction:
+      description: When and by whom a verdict's subject was erased.
+      type: object
+      required: [at, by, token]
+      properties:
+        at: {type: string, format: date-time}
+        by: {type: string, description: The id of the API key that asked for it.}
+        token: {type: string, description: 'A JWT (EdDSA, typ regioncheck-redaction+jwt) whose payload is RedactionClaims. No gate accepts it.'}
+    RedactionClaims:
+      description: The service's word for what a redacted verdict said.
+      type: object
+      required: [iss, challenge, tenant, seq, region, outcome, saved_ms, evidence_hash, chain, redacted_ms, redacted_by]
+      properties:
+        iss: {type: string, const: regioncheck}
+        challenge: {$ref: '#/components/schemas/ChallengeID'}
+        tenant: {type: string}
+        seq: {type: integer, format: int64}
+        region: {type: string}
+        outcome: {$ref: '#/components/schemas/Outcome'}
+        saved_ms: {type: integer, format: int64}
+        evidence_hash: {$ref: '#/components/schemas/Hash', description: The SHA-256 of the record before it was redacted.}
+        chain: {$ref: '#/components/schemas/Hash'}
+        redacted_ms: {type: integer, format: int64}
+        redacted_by: {type: string}
     HeadClaims:
       description: The signed contents of a Head.
       type: object
@@ -1802,6 +1871,11 @@ components:
           description: 'The ledger''s time at the read, in Unix milliseconds. No later verdict is saved earlier, unless the clocks are set back.'
           type: integer
           format: int64
+        expired:
+          description: The last verdict that has passed the tenant's retention period. The log now starts after it.
+          type: integer
+          format: int64
+        expired_chain: {$ref: '#/components/schemas/Hash'}
     Drop:
       description: A region's expected share of confirmations on fibre, from 0 to 1, with some verifiers and without them.
       type: object
@@ -2134,6 +2208,9 @@ components:
           description: 'The tenant''s hash chain up to and including this verdict, in hexadecimal.'
           $ref: '#/components/schemas/Hash'
         record: {type: string, contentEncoding: base64, description: As in Evidence.}
+        redacted:
+          description: 'The subject has been erased. record then has only the hash, region and outcome.'
+          $ref: '#/components/schemas/Redaction'
     RecordPage:
       description: >-
         Verdicts as the ledger stores them. They are unsigned and cheap to read, and a Head vouches for them through
@@ -2206,9 +2283,9 @@ components:
         disk_bytes: {type: integer, format: int64, minimum: 0}
         safe_to_stop: {type: boolean}
     Scope:
-      description: 'A tenant''s key has any of check, audit, regions and fleet. monitor and admin are the operator''s.'
+      description: 'A tenant''s key has any of check, audit, regions, fleet and erase. monitor and admin are the operator''s.'
       type: string
-      enum: [check, audit, regions, fleet, monitor, admin]
+      enum: [check, audit, regions, fleet, erase, monitor, admin]
     Server:
       description: An enrolled server.
       type: object
@@ -2437,6 +2514,7 @@ components:
           minimum: 0
           maximum: 1000000
         created_at: {type: string, format: date-time}
+        retention_days: {type: integer, description: How long its verdicts are kept. It is absent if that is for ever.}
     TenantSettings:
       description: >-
         What the operator sets for a tenant. A zero field keeps its present value, or the default for a new tenant.
@@ -2453,6 +2531,11 @@ components:
           type: number
           minimum: 0
           maximum: 1000000
+        retention_days:
+          description: How long its verdicts are kept, or 0 for ever. Leave it out to keep the present value. A change takes effect after a day.
+          type: integer
+          minimum: 0
+          maximum: 36600
     Verdict:
       description: The saved answer to a challenge.
       type: object
@@ -2510,6 +2593,9 @@ components:
         data:
           description: The commitment, if the proof is data.
           $ref: '#/components/schemas/Commitment'
+        redacted:
+          description: The subject has been erased. subject, reason and token are then empty, and there is no evidence.
+          $ref: '#/components/schemas/Redaction'
     VerdictResult:
       description: What one item of a batch would have got alone. It has one member.
       type: object

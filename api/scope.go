@@ -3,7 +3,7 @@ package api
 // Scope is one thing that an API key may do.
 type Scope string
 
-// A tenant's key has any of the first four. ScopeAdmin and ScopeMonitor belong to the operator.
+// A tenant's key has any of the first five. ScopeAdmin and ScopeMonitor belong to the operator.
 const (
 	// ScopeCheck asks for challenges.
 	ScopeCheck Scope = "check"
@@ -13,6 +13,8 @@ const (
 	ScopeRegions Scope = "regions"
 	// ScopeFleet enrols and removes the tenant's servers.
 	ScopeFleet Scope = "fleet"
+	// ScopeErase erases the tenant's subjects.
+	ScopeErase Scope = "erase"
 	// ScopeMonitor reads the cluster's state, and no tenant's verdicts.
 	ScopeMonitor Scope = "monitor"
 	// ScopeAdmin does everything, for any tenant that the request names.

@@ -9,6 +9,9 @@ type TenantSettings struct {
 	FreshSeconds uint32 `json:"fresh_seconds,omitzero"`
 	// SubjectRate is how many challenges a second one subject gets from one coordinator.
 	SubjectRate float64 `json:"subject_rate,omitzero"`
+	// RetentionDays is how long its verdicts are kept, or 0 for ever. Here it is nil that keeps the present value.
+	// A change takes effect after a day.
+	RetentionDays *uint32 `json:"retention_days,omitzero"`
 }
 
 // Tenant is one customer.

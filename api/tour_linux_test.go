@@ -58,6 +58,10 @@ func (s *server) checks(t *testing.T) {
 	} {
 		ok[none](t, s, key, "GET "+path, nil)
 	}
+	eraser := ok[api.APIKey](t, s, s.AdminKey, "POST /v1/api-keys", api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeErase}})
+	ok[none](t, s, eraser.Secret, "POST /v1/audit/erasures", api.NewErasure{Subject: "alice"})
+	s.claimsFit(t, "RedactionClaims", ok[api.Verdict](t, s, "", "POST /v1/verdicts", unmeasured).Redacted.Token)
+	ok[none](t, s, key, "GET /v1/audit/records", nil)
 	assert.Equal(t, api.OpenAPI, string(s.send(t, s.request(t, "", "GET /v1/openapi.yaml", nil)).body))
 }
 
@@ -110,7 +114,7 @@ func (s *server) fleet(t *testing.T) {
 
 func (s *server) tenantsAndKeys(t *testing.T) {
 	key := s.AdminKey
-	ok[none](t, s, key, "PUT /v1/tenants/slow", api.TenantSettings{FreshSeconds: 60, SubjectRate: 0.001})
+	ok[none](t, s, key, "PUT /v1/tenants/slow", api.TenantSettings{FreshSeconds: 60, SubjectRate: 0.001, RetentionDays: new(uint32(30))})
 	slow := ok[api.APIKey](t, s, key, "POST /v1/api-keys", api.NewAPIKey{Tenant: "slow", Scopes: []api.Scope{api.ScopeCheck}, Label: "x"})
 	for range 3 { // the least burst
 		ok[none](t, s, slow.Secret, "POST /v1/challenges", askWith(""))

@@ -100,6 +100,8 @@ type Verdict struct {
 	// verdict came by way of the subject.
 	Token    string    `json:"token"`
 	Evidence *Evidence `json:"evidence,omitzero"`
+	// Redacted is set if the subject has been erased. The verdict then has no Subject, Token or Evidence.
+	Redacted *Redaction `json:"redacted,omitzero"`
 	// RetryHint says that a new challenge, asked with this as its hint, may be confirmed. It comes only in the answer to
 	// a submission whose ask had no hint. It is an estimate, which is neither signed nor saved.
 	RetryHint *Point `json:"retry_hint,omitzero"`

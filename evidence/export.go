@@ -49,8 +49,12 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 	if err != nil {
 		return Span{}, err
 	}
-	file, at, err := resume(path, &first, func(at place) error {
-		same, err := placeAt(ctx, service, at.seq)
+	before := place{first.After, first.Chain}
+	file, at, err := resume(path, &first, options.After, func(at place) error {
+		same, err := before, error(nil)
+		if at.seq != before.seq {
+			same, err = placeAt(ctx, service, at.seq)
+		}
 		if err == nil && same != at {
 			return fmt.Errorf("the service's verdict %d is not the file's", at.seq)
 		}
@@ -79,17 +83,25 @@ func plan(ctx context.Context, service *client.Client, options ExportOptions) (f
 		if err != nil {
 			return first, 0, closing, err
 		}
+		if v.Redacted != nil {
+			v.Token = v.Redacted.Token
+		}
 		return start{Version: chainVersion, Tenant: v.Tenant, After: v.Seq - 1, Challenge: v.Challenge}, v.Seq, end{Head: v.Token}, nil
-	}
-	before, err := placeAt(ctx, service, options.After)
-	if err != nil {
-		return first, 0, closing, err
 	}
 	c, err := patiently(ctx, service.Checkpoint)
 	if err != nil {
 		return first, 0, closing, err
 	}
-	first = start{Version: exportVersion, Tenant: c.Head.Tenant, After: before.seq, Chain: before.chain}
+	before, expired := place{c.Head.Expired, c.Head.ExpiredChain}, c.Head.Expired != 0 && options.After <= c.Head.Expired
+	if options.After > c.Head.Seq {
+		err = fmt.Errorf("the service has no verdict %d", options.After)
+	} else if !expired {
+		before, err = placeAt(ctx, service, options.After)
+	}
+	if err != nil {
+		return first, 0, closing, err
+	}
+	first = start{Version: exportVersion, Tenant: c.Head.Tenant, After: before.seq, Chain: before.chain, Expired: expired}
 	if first.After > 0 {
 		first.Tree, err = patiently(ctx, func(ctx context.Context) (*tree.Frontier, error) {
 			frontier, err := service.Frontier(ctx, first.After)
@@ -122,6 +134,13 @@ func fetch(ctx context.Context, service *client.Client, after, upTo uint64) (rec
 		if err != nil {
 			return nil, err
 		}
+		if len(page.Records) == 0 || page.Records[0].Seq != after+1 {
+			if head, err := patiently(ctx, service.Head); err != nil {
+				return nil, err
+			} else if head.Expired > after {
+				return nil, fmt.Errorf("the verdicts up to %d have passed the tenant's retention period: export the rest to a new file", head.Expired)
+			}
+		}
 		if len(page.Records) == 0 {
 			return nil, fmt.Errorf("the service has no verdict %d", after+1)
 		}
@@ -144,14 +163,14 @@ type exporter struct {
 	file     io.Writer
 	at, last uint64 // sequence numbers
 	progress func(seq, last uint64)
-	written  map[any]bool // listing ids and region hashes
+	written  map[any]bool // listing ids, region hashes and key ids
 }
 
 // page is a run of verdicts, ready to be written.
 type page struct {
 	text      []byte
 	upTo, end uint64 // where it was meant to end, and where it does
-	needs     []any  // listing ids and region hashes, each once
+	needs     []any  // listing ids, region hashes and key ids, each once
 }
 
 var errJump = errors.New("the sequence numbers jump")
@@ -207,15 +226,14 @@ func pageOf(records []api.Record, proofs []api.Inclusion) (p page, _ error) {
 	}
 	p.text = make([]byte, 0, 2048*len(records)+1536*len(proofs))
 	for i, stored := range records {
-		e, rec, err := entryOf(stored)
+		e, needs, err := entryOf(stored)
 		if err != nil {
 			return p, err
 		} else if proofs != nil {
 			e.Proof = &proofs[i]
 		}
-		need(rec.Challenge.RegionHash)
-		for _, pick := range rec.Challenge.Picks {
-			need(pick.Listing)
+		for _, id := range needs {
+			need(id)
 		}
 		if p.text, err = (&line{Verdict: e}).appendTo(p.text); err != nil {
 			return p, err
@@ -233,6 +251,8 @@ func (e *exporter) write(ctx context.Context, p page) error {
 			switch id := id.(type) {
 			case challenge.ListingID:
 				l.Listing, err = e.service.Listing(ctx, id.String())
+			case keyID:
+				l.Key, err = id.fetch(ctx, e.service)
 			case [32]byte:
 				l.Region, err = e.service.Shape(ctx, hex.EncodeToString(id[:]))
 			}

@@ -72,6 +72,11 @@ func lookUp(ctx context.Context, service *client.Client, challenges []string, la
 		}
 	}
 	err = inOrder(ctx, exportReaders, lookups, func(v *api.Verdict) error {
+		if v.Redacted != nil && v.Seq <= last {
+			stored, err := redactedRecord(v)
+			records = append(records, stored)
+			return err
+		}
 		var p payload[api.Claims] // Verify checks what is taken from it.
 		if _, _, err := parser.ParseUnverified(v.Token, &p); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/protocol/chain"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/redaction"
 	"regioncheck/internal/protocol/tree"
 )
 
@@ -22,11 +23,12 @@ const (
 )
 
 // line is one line of an export, with exactly one field set. The start comes first and the end
-// last. A listing or region comes before the first verdict that needs it, and may come again.
+// last. A listing, region or key comes before the first verdict that needs it, and may come again.
 type line struct {
 	Start   *start       `json:"export,omitzero"`
 	Listing *api.Listing `json:"listing,omitzero"`
 	Region  api.Bytes    `json:"region,omitzero"`
+	Key     *api.JWK     `json:"key,omitzero"`
 	Verdict *entry       `json:"verdict,omitzero"`
 	End     *end         `json:"end,omitzero"`
 }
@@ -37,6 +39,8 @@ type start struct {
 	// After and Chain are the place in the log just before the first verdict.
 	After uint64 `json:"after"`
 	Chain string `json:"chain,omitzero"`
+	// Expired says that it starts there because no earlier verdict was retained.
+	Expired bool `json:"expired,omitzero"`
 	// Challenge is set in the export of a single verdict. That has no Chain, and ends with the
 	// verdict's own token.
 	Challenge string `json:"challenge,omitzero"`
@@ -54,12 +58,21 @@ type entry struct {
 	Proof *api.Inclusion `json:"proof,omitzero"`
 }
 
-func entryOf(stored api.Record) (*entry, *record.Record, error) {
+// entryOf also returns the ids of the lines that it needs.
+func entryOf(stored api.Record) (_ *entry, needs []any, _ error) {
+	if stored.Redacted != nil {
+		e, key, err := redactedEntry(stored)
+		return e, []any{key}, err
+	}
 	rec, err := record.Decode(stored.Body)
 	if err != nil {
 		return nil, nil, fmt.Errorf("verdict %d: %w", stored.Seq, err)
 	}
-	return &entry{gist: gistOf(rec), Record: stored}, rec, nil
+	needs = append(make([]any, 0, 1+len(rec.Challenge.Picks)), rec.Challenge.RegionHash)
+	for _, pick := range rec.Challenge.Picks {
+		needs = append(needs, pick.Listing)
+	}
+	return &entry{gist: gistOf(rec), Record: stored}, needs, nil
 }
 
 type gist struct {
@@ -96,7 +109,7 @@ func parseLine(text []byte) (l line, err error) {
 		return l, fmt.Errorf("it is not a line of an export: %.200w", err)
 	}
 	set := 0
-	for _, present := range [...]bool{l.Start != nil, l.Listing != nil, l.Region != nil, l.Verdict != nil, l.End != nil} {
+	for _, present := range [...]bool{l.Start != nil, l.Listing != nil, l.Region != nil, l.Key != nil, l.Verdict != nil, l.End != nil} {
 		if present {
 			set++
 		}
@@ -126,7 +139,9 @@ type link struct {
 	bodyHash [sha256.Size]byte
 }
 
-func linkOf(r *api.Record) link { return link{place{r.Seq, r.Chain}, r.SavedMs, sha256.Sum256(r.Body)} }
+func linkOf(r *api.Record) link {
+	return link{place{r.Seq, r.Chain}, r.SavedMs, redaction.BodyHash(r.Body)}
+}
 
 // follows says why next is not the very next verdict after p in the same log, if it is not.
 func (next link) follows(p place) error {

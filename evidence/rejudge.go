@@ -18,6 +18,8 @@ import (
 type library struct {
 	verifiers map[challenge.ListingID]*record.Verifier
 	regions   map[[32]byte]*region.Region
+	// keys are for redactions. The audit key vouches for each.
+	keys []api.JWK
 }
 
 func (l *library) addListing(listing api.Listing) error {
@@ -62,9 +64,10 @@ type batch struct {
 // judged is a verdict that was judged again.
 type judged struct {
 	link
-	line    int
-	outcome api.Outcome
-	flaw    error
+	line     int
+	outcome  api.Outcome
+	redacted bool
+	flaw     error
 }
 
 func (b *batch) judge() ([]judged, error) {
@@ -79,18 +82,23 @@ func (b *batch) judge() ([]judged, error) {
 		if err != nil {
 			return nil, &FlawError{numbered.line, err}
 		}
-		results[i] = judged{link: linkOf(&l.Verdict.Record), line: numbered.line, outcome: l.Verdict.Outcome}
+		results[i] = judged{link: linkOf(&l.Verdict.Record), line: numbered.line, outcome: l.Verdict.Outcome, redacted: l.Verdict.Redacted != nil}
 		var retrial record.Case
-		if saved[i], retrial, results[i].flaw = b.reopen(l.Verdict); results[i].flaw == nil {
-			results[i].flaw = b.extract.check(l.Verdict, results[i].link)
+		if results[i].redacted {
+			results[i].flaw = b.checkRedacted(l.Verdict)
+		} else {
+			saved[i], retrial, results[i].flaw = b.reopen(l.Verdict)
 		}
 		if results[i].flaw == nil {
+			results[i].flaw = b.extract.check(l.Verdict, results[i].link)
+		}
+		if results[i].flaw == nil && !results[i].redacted {
 			cases = append(cases, retrial)
 		}
 	}
 	record.Decide(cases...)
 	for i := range results {
-		if results[i].flaw == nil {
+		if results[i].flaw == nil && !results[i].redacted {
 			results[i].flaw, cases = compare(saved[i], cases[0].Record), cases[1:]
 		}
 	}

@@ -12,30 +12,30 @@ import (
 
 // resume opens an export for appending, just after its last whole verdict, and returns that
 // verdict's sequence number. It leaves alone a file that is anything but an earlier try at the same export,
-// and gives first that file's version.
-func resume(path string, first *start, inLog func(place) error) (*os.File, uint64, error) {
+// and gives first that file's start, which is earlier if verdicts after the one asked for have expired since.
+func resume(path string, first *start, asked uint64, inLog func(place) error) (*os.File, uint64, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, 0, err
 	}
-	at, err := rewind(file, first, inLog)
+	at, err := rewind(file, first, asked, inLog)
 	if err != nil {
 		return nil, at, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
 	return file, at, nil
 }
 
-func rewind(file *os.File, first *start, inLog func(place) error) (uint64, error) {
+func rewind(file *os.File, first *start, asked uint64, inLog func(place) error) (uint64, error) {
 	at := first.After
 	opening, err := bufio.NewReader(file).ReadSlice('\n')
 	if len(opening) == 0 && errors.Is(err, io.EOF) {
 		return at, writeLine(file, line{Start: first})
 	}
 	l, parseErr := parseLine(opening)
-	if err != nil || parseErr != nil || l.Start == nil || !l.Start.sameExport(first) {
+	if err != nil || parseErr != nil || l.Start == nil || !l.Start.sameExport(first, asked) {
 		return at, errors.New("the file is not an export of this tenant with these options: name another")
 	}
-	first.Version = l.Start.Version
+	*first, at = *l.Start, l.Start.After
 	verdict, keep, err := lastVerdict(file, int64(len(opening)))
 	if err != nil {
 		return at, err
@@ -53,8 +53,12 @@ func rewind(file *os.File, first *start, inLog func(place) error) (uint64, error
 	return at, err
 }
 
-func (s *start) sameExport(other *start) bool {
-	return s.Tenant == other.Tenant && s.After == other.After && s.Chain == other.Chain && s.Challenge == other.Challenge && s.Extract == nil
+func (s *start) sameExport(other *start, asked uint64) bool {
+	samePlace := s.After == other.After && s.Chain == other.Chain
+	if other.Expired && s.After < other.After {
+		samePlace = s.After == asked || s.Expired && s.After > asked
+	}
+	return s.Tenant == other.Tenant && samePlace && s.Challenge == other.Challenge && s.Extract == nil
 }
 
 // lastVerdict returns the last whole verdict after the offset from, and the offset at which its

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
-	"encoding/hex"
 	"net/http"
 	"net/http/httptest"
 	"sort"
@@ -42,6 +41,8 @@ type service struct {
 	careless bool
 	// treeOf, if set, is the log that the tree is made of.
 	treeOf []ledger.Saved
+	// expired is how many of the first verdicts are no longer retained.
+	expired int
 }
 
 func newService(tb testing.TB) *service {
@@ -70,12 +71,15 @@ func (s *service) head() (head ledger.Head) {
 	if len(s.log) > 0 {
 		head.Seq, head.Chain = s.log[len(s.log)-1].Seq, s.log[len(s.log)-1].Chain
 	}
+	if s.expired > 0 {
+		head.Expired, head.ExpiredChain = s.log[s.expired-1].Seq, s.log[s.expired-1].Chain
+	}
 	return head
 }
 
 func (s *service) save(rec *record.Record) *api.Verdict {
 	head := s.head()
-	saved := ledger.Saved{ID: rec.Challenge.ID, Seq: max(head.Seq+1, s.leastSeq), TimeMs: rec.Challenge.IssuedMs + 20, Body: rec.Encode()}
+	saved := ledger.Saved{ID: rec.Challenge.ID, Tenant: "northline", Seq: max(head.Seq+1, s.leastSeq), TimeMs: rec.Challenge.IssuedMs + 20, Body: rec.Encode()}
 	saved.Chain = chain.Next(head.Chain, saved.Seq, saved.TimeMs, sha256.Sum256(saved.Body))
 	s.log = append(s.log, saved)
 	signed, err := verdict.Of(saved, nil, s.ring, true)
@@ -106,12 +110,14 @@ func (s *service) client() *client.Client {
 	route("/v1/audit/head", func(*http.Request) (any, error) { return verdict.Head("northline", s.head(), s.ring) })
 	route("/v1/audit/records", func(r *http.Request) (any, error) {
 		cursor, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
-		after := sort.Search(len(s.log), func(i int) bool { return s.log[i].Seq > cursor })
+		after := max(s.expired, sort.Search(len(s.log), func(i int) bool { return s.log[i].Seq > cursor }))
 		limit, err := strconv.Atoi(r.FormValue("limit"))
 		page := api.RecordPage{Next: cursor}
 		for _, v := range s.log[after:min(after+min(limit, 700), len(s.log))] { // A page may be short.
 			if page.Next = v.Seq; s.selects(r, v) {
-				page.Records = append(page.Records, api.Record{Seq: v.Seq, SavedMs: v.TimeMs, Chain: hex.EncodeToString(v.Chain[:]), Body: v.Body})
+				stored, err := verdict.Record(v, s.ring)
+				assert.NoError(s.t, err)
+				page.Records = append(page.Records, stored)
 			}
 		}
 		page.More = page.Next < s.head().Seq

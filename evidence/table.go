@@ -21,7 +21,7 @@ func WriteCSV(ctx context.Context, service *client.Client, to io.Writer, options
 		return Extracted{}, err
 	}
 	// Without a byte order mark, Excel does not read UTF-8.
-	if _, err := io.WriteString(to, "\uFEFFseq,saved_at,challenge,subject,region,outcome,reason,context\n"); err != nil {
+	if _, err := io.WriteString(to, "\uFEFFseq,saved_at,challenge,subject,region,outcome,reason,context,erased_at,erased_by\n"); err != nil {
 		return Extracted{}, err
 	}
 	return each(ctx, service, options, head, rowsOf, csv.NewWriter(to).WriteAll)
@@ -34,9 +34,13 @@ func rowsOf(_ context.Context, records []api.Record) ([][]string, error) {
 		if err != nil {
 			return nil, err
 		}
+		var erasedAt, erasedBy string
+		if r := e.Redacted; r != nil {
+			erasedAt, erasedBy = r.At.UTC().Format(millisecondTime), "key "+r.By // Alone, some ids would be read as numbers.
+		}
 		rows[i] = []string{
 			strconv.FormatUint(e.Seq, 10), time.UnixMilli(e.SavedMs).UTC().Format(millisecondTime), e.Challenge,
-			sheet.Text(e.Subject), e.Region, string(e.Outcome), string(e.Reason), sheet.Text(e.Context),
+			sheet.Text(e.Subject), e.Region, string(e.Outcome), string(e.Reason), sheet.Text(e.Context), erasedAt, erasedBy,
 		}
 	}
 	return rows, nil

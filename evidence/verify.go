@@ -43,6 +43,10 @@ type VerifyOptions struct {
 type Summary struct {
 	Span
 	Outcomes map[api.Outcome]uint64 `json:"outcomes"`
+	// Redacted counts those of them whose subjects were erased. Their outcomes are signed, and not judged again.
+	Redacted uint64 `json:"redacted,omitzero"`
+	// Expired says that the verdicts up to After had passed the tenant's retention period.
+	Expired bool `json:"expired,omitzero"`
 	// CompleteAt is when the service signed that the log ended at Last. It is zero for the export
 	// of a single verdict, and for an extract.
 	CompleteAt time.Time `json:"complete_at,omitzero"`
@@ -167,6 +171,9 @@ func (v *verification) note(text []byte) error {
 	case l.End != nil:
 		v.end = l.End
 		return nil
+	case l.Key != nil:
+		v.library.keys = append(slices.Clip(v.library.keys), *l.Key)
+		return v.checkEndorsed(*l.Key)
 	case l.Listing != nil:
 		return v.library.addListing(*l.Listing)
 	default:
@@ -176,12 +183,14 @@ func (v *verification) note(text []byte) error {
 
 func (v *verification) begin(first *start) error {
 	v.start, v.at.place = first, place{first.After, first.Chain}
-	v.summary.Tenant, v.summary.After = first.Tenant, first.After
+	v.summary.Tenant, v.summary.After, v.summary.Expired = first.Tenant, first.After, first.Expired
 	switch {
+	case first.Expired && (first.After == 0 || first.Challenge != ""):
+		return errors.New("it starts after no verdict that has expired")
 	case first.Extract != nil:
 		return v.beginExtract(first)
 	case first.Challenge != "":
-	case first.After > v.After:
+	case first.After > v.After && !first.Expired:
 		return fmt.Errorf("the export lacks verdicts %d to %d: if that is meant, say that it starts after %[2]d", v.After+1, first.After)
 	case first.After == 0 && v.at.place != origin:
 		return errors.New("the chain does not start from zero")
@@ -220,7 +229,9 @@ func (v *verification) take(verdicts []judged) error {
 		if _, kept := v.chains[verdict.seq]; kept {
 			v.chains[verdict.seq] = verdict.chain
 		}
-		v.summary.Outcomes[verdict.outcome]++
+		if v.summary.Outcomes[verdict.outcome]++; verdict.redacted {
+			v.summary.Redacted++
+		}
 	}
 	if v.Progress != nil {
 		v.Progress(v.at.seq)

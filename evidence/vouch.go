@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -39,8 +40,8 @@ func (v *verification) finish() error {
 		return errNoEnd
 	}
 	for _, key := range v.end.Keys {
-		if !key.EndorsedBy(v.auditKey) {
-			return fmt.Errorf("the audit key does not vouch for the signing key %.40q: the export is forged, or of another cluster", key.ID)
+		if err := v.checkEndorsed(key); err != nil {
+			return err
 		}
 	}
 	if v.extract == nil {
@@ -60,6 +61,23 @@ func (v *verification) finish() error {
 	return err
 }
 
+func (v *verification) checkEndorsed(key api.JWK) error {
+	if !key.EndorsedBy(v.auditKey) {
+		return fmt.Errorf("the audit key does not vouch for the signing key %.40q: the export is forged, or of another cluster", key.ID)
+	}
+	return nil
+}
+
+// typeAmong returns a token's type if it is one of those given, and otherwise that of a verdict.
+func typeAmong(token string, types ...string) string {
+	if unverified, _, err := parser.ParseUnverified(token, new(payload[api.HeadClaims])); err == nil {
+		if named, _ := unverified.Header["typ"].(string); slices.Contains(types, named) {
+			return named
+		}
+	}
+	return api.VerdictType
+}
+
 func (v *verification) checkHead() error {
 	var tenant string
 	var signed place
@@ -67,10 +85,12 @@ func (v *verification) checkHead() error {
 		head, err := open[api.HeadClaims](v.end.Head, api.HeadType, v.end.Keys)
 		if err != nil {
 			return fmt.Errorf("the head: %w", err)
+		} else if v.start.Expired && head.Expired < v.start.After {
+			return fmt.Errorf("the export lacks the verdicts up to %d, and the service has not signed that they expired", v.start.After)
 		}
 		tenant, signed, v.summary.CompleteAt = head.Tenant, place{head.Seq, head.Chain}, time.UnixMilli(head.ReadMs).UTC()
 	} else {
-		claims, err := open[api.Claims](v.end.Head, api.VerdictType, v.end.Keys)
+		claims, err := open[api.Claims](v.end.Head, typeAmong(v.end.Head, api.RedactionType), v.end.Keys)
 		if err != nil {
 			return fmt.Errorf("the verdict's token: %w", err)
 		}
@@ -92,11 +112,7 @@ func (v *verification) checkHead() error {
 
 // checkKept holds the export to a verdict or a head that was signed earlier. Both state a place in the log.
 func (v *verification) checkKept(token string) error {
-	tokenType := api.VerdictType
-	if unverified, _, err := parser.ParseUnverified(token, new(payload[api.HeadClaims])); err == nil && unverified.Header["typ"] == api.HeadType {
-		tokenType = api.HeadType
-	}
-	kept, err := open[api.HeadClaims](token, tokenType, v.end.Keys)
+	kept, err := open[api.HeadClaims](token, typeAmong(token, api.HeadType, api.RedactionType), v.end.Keys)
 	switch {
 	case err != nil:
 		return fmt.Errorf("a kept verdict cannot be checked with the export's keys, so it is forged or later than the export: %w", err)

@@ -50,7 +50,7 @@ With --json each is one line, with its token and evidence.`,
 	flags.UintVar(&limit, "limit", 0, "stop after this many; default: all")
 	flags.BoolVarP(&follow, "follow", "f", false, "wait for new verdicts")
 	command.MarkFlagsMutuallyExclusive("follow", "to")
-	command.AddCommand(a.auditShowCommand(), a.auditExportCommand(), a.auditCheckpointCommand(), a.auditProveCommand())
+	command.AddCommand(a.auditShowCommand(), a.auditExportCommand(), a.auditCheckpointCommand(), a.auditProveCommand(), a.auditEraseCommand())
 	return command
 }
 
@@ -88,7 +88,11 @@ func (a *app) listVerdicts(cmd *cobra.Command, read auditReader, query api.Audit
 		}
 		for i := range page.Verdicts {
 			v := &page.Verdicts[i]
-			err := a.printLine(cmd, v, auditRow, v.Seq, timeCell(v.SavedAt), v.Region, v.Outcome, cell(string(v.Reason)), v.Challenge, strconv.Quote(v.Subject))
+			subject := strconv.Quote(v.Subject)
+			if v.Redacted != nil {
+				subject = fmt.Sprintf("erased at %s by %s", timeCell(v.Redacted.At), v.Redacted.By)
+			}
+			err := a.printLine(cmd, v, auditRow, v.Seq, timeCell(v.SavedAt), v.Region, v.Outcome, cell(string(v.Reason)), v.Challenge, subject)
 			if err != nil {
 				return err
 			}

@@ -64,7 +64,7 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 }
 
 func (a *app) restoreCommand() *cobra.Command {
-	var data string
+	var data, erasures string
 	command := asReplica(&cobra.Command{
 		Use:   "restore FOLDER",
 		Short: "Make a new ledger from a backup",
@@ -74,20 +74,28 @@ others back with 'regioncheck replica replace' and empty data folders. If the ot
 too, or any node's keys have changed since the backup, use 'regioncheck recover'.
 
 What was saved after the backup is lost, revocations included. Older challenges get no new verdict,
-and each tenant's sequence numbers jump, so that none is given twice.`,
+and each tenant's sequence numbers jump, so that none is given twice. Later erasures are applied again,
+from the replica's note of them in its credentials folder.`,
 		Example: "  regioncheck restore /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger --data /var/lib/regioncheck-data",
 		Args:    cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, args []string, self entry.Replica, replicas *ledger.Client) error {
 		if _, err := replicaStatus(cmd, replicas); err == nil {
 			return errors.New("a replica is still running: stop them all first, or there would be two ledgers")
 		}
-		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], backup.Target{FS: vfs.Default, Dir: data, Replica: self}, restoreProgress(cmd))
+		noted, err := knownErasures(cmd.Flag("credentials").Value.String(), erasures)
 		if err != nil {
 			return err
 		}
-		return a.say(cmd, restored, "Restored %d verdicts, as of %s. Start %s on %s.", restored.Verdicts, restored.AsOf.Format(time.RFC3339), self.Name, data)
+		to := backup.Target{FS: vfs.Default, Dir: data, Replica: self, Removals: noted}
+		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], to, restoreProgress(cmd))
+		if err != nil {
+			return err
+		}
+		return a.say(cmd, restored, "Restored %d verdicts, as of %s. Start %s on %s.%s",
+			restored.Verdicts, restored.AsOf.Format(time.RFC3339), self.Name, data, reapplied(restored))
 	})
 	command.Flags().StringVar(&data, "data", "", "the replica's data folder, which must be empty")
+	command.Flags().StringVar(&erasures, "erasures", "", erasuresUsage)
 	needFlags(command, "data")
 	return command
 }

@@ -74,6 +74,10 @@ func storedAudit(content *backup.Content, tenant string) auditReader {
 		}
 		page := &api.AuditPage{Next: stored.Next, More: stored.More}
 		for _, saved := range stored.Saved {
+			if left := verdict.Redacted(saved); left != nil {
+				page.Verdicts = append(page.Verdicts, *left)
+				continue
+			}
 			decoded, err := verdict.Decode(saved)
 			if err != nil {
 				return nil, err

@@ -58,7 +58,9 @@ func fetchCase(ctx context.Context, service *client.Client, challenge string) (*
 	if err != nil {
 		return nil, err
 	}
-	if verdict.Evidence == nil {
+	if verdict.Redacted != nil {
+		return nil, errors.New("the verdict has no evidence left to draw. " + verdict.Redacted.Sentence())
+	} else if verdict.Evidence == nil {
 		return nil, errors.New("the service sent a verdict without its evidence")
 	}
 	saved, err := record.Decode(verdict.Evidence.Record)

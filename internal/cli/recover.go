@@ -5,18 +5,20 @@ import (
 	"io"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 )
 
 func (a *app) recoverCommand() *cobra.Command {
 	var recovery install.Recovery
-	var keyFile, coordinator, planFile string
+	var keyFile, coordinator, planFile, erasures string
 	command := &cobra.Command{
 		Use:   "recover BACKUP DIR --recovery-key FILE --data FOLDER",
 		Short: "Make a whole cluster again from a backup and the recovery key",
@@ -28,7 +30,8 @@ The nodes are those of the backup. For new addresses give a plan, as for init: i
 coordinators replace the backup's, and its verifiers are added or replace their namesakes.
 
 The authority is new, so clients need the new ca.pem. Tenants, their API keys, regions, servers and
-signing keys are the backup's. What was saved after the backup is lost, revocations included.`,
+signing keys are the backup's. What was saved after the backup is lost, revocations included.
+So are later erasures, unless you give --erasures.`,
 		Example: "  regioncheck recover /mnt/backup/ledger cluster --recovery-key recovery.key --data /var/lib/regioncheck-data --plan plan.json",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -43,6 +46,9 @@ signing keys are the backup's. What was saved after the backup is lost, revocati
 				recovery.Plan = new(install.Plan)
 				*recovery.Plan, err = readPlan(cmd, planFile)
 			}
+			if err == nil && erasures != "" {
+				recovery.Removals, err = store.ReadNote(vfs.Default, erasures)
+			}
 			if err != nil {
 				return err
 			}
@@ -52,8 +58,8 @@ signing keys are the backup's. What was saved after the backup is lost, revocati
 				return err
 			}
 			return a.print(cmd, made, func(w io.Writer) {
-				fmt.Fprintf(w, "Restored %d verdicts, as of %s. Start %s on %s, and any other replica on an empty folder.\n",
-					made.Verdicts, made.AsOf.Format(time.RFC3339), made.Replica, recovery.Data)
+				fmt.Fprintf(w, "Restored %d verdicts, as of %s. Start %s on %s, and any other replica on an empty folder.%s\n",
+					made.Verdicts, made.AsOf.Format(time.RFC3339), made.Replica, recovery.Data, reapplied(made.Restored))
 				writeInstallation(w, made.Installation)
 			})
 		},
@@ -63,6 +69,7 @@ signing keys are the backup's. What was saved after the backup is lost, revocati
 	flags.StringVar(&coordinator, "credentials", "", "with no recovery key: the credentials folder, expired or not, of a coordinator that is in the backup")
 	flags.StringVar(&planFile, "plan", "", "JSON file that describes the new nodes; default: the backup's")
 	flags.StringVar(&recovery.Data, "data", "", "the first replica's data folder, which must be empty")
+	flags.StringVar(&erasures, "erasures", "", erasuresUsage)
 	needFlags(command, "data")
 	command.MarkFlagsOneRequired("recovery-key", "credentials")
 	command.MarkFlagsMutuallyExclusive("recovery-key", "credentials")

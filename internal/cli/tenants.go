@@ -16,22 +16,31 @@ func (a *app) tenantsCommand() *cobra.Command {
 
 func (a *app) tenantsAddCommand() *cobra.Command {
 	var settings api.TenantSettings
+	var days uint32
 	command := &cobra.Command{
 		Use:     "add NAME",
 		Aliases: []string{"set"},
 		Short:   "Add a tenant, or change its settings",
-		Example: "  regioncheck tenants add northline\n  regioncheck tenants set northline --fresh-seconds 60",
+		Example: "  regioncheck tenants add northline\n  regioncheck tenants set northline --fresh-seconds 60\n  regioncheck tenants set northline --retention-days 3653",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+			if cmd.Flags().Changed("retention-days") {
+				settings.RetentionDays = &days
+			}
 			tenant, err := service.PutTenant(cmd.Context(), args[0], settings)
 			if err != nil {
 				return err
 			}
-			return a.print(cmd, tenant, func(w io.Writer) { writeTenants(w, tenant) })
+			return a.print(cmd, tenant, func(w io.Writer) {
+				if writeTenants(w, tenant); days != 0 {
+					fmt.Fprintf(w, "\nVerdicts over %d days old are deleted for good. A new period takes effect after 24 hours.\n", days)
+				}
+			})
 		}),
 	}
 	command.Flags().Uint32Var(&settings.FreshSeconds, "fresh-seconds", 0, "how long its verdicts are fresh; 300 for a new tenant")
 	command.Flags().Float64Var(&settings.SubjectRate, "subject-rate", 0, "challenges a second for one subject at one coordinator; 200 for a new tenant")
+	command.Flags().Uint32Var(&days, "retention-days", 0, "delete its verdicts after so many days; 0, as for a new tenant, keeps them for ever")
 	return command
 }
 
@@ -46,8 +55,12 @@ func (a *app) tenantsListCommand() *cobra.Command {
 }
 
 func writeTenants(w io.Writer, tenants ...api.Tenant) {
-	fmt.Fprintln(w, "TENANT\tFRESH FOR\tSUBJECT RATE\tADDED")
+	fmt.Fprintln(w, "TENANT\tFRESH FOR\tSUBJECT RATE\tADDED\tKEPT FOR")
 	for _, t := range tenants {
-		fmt.Fprintf(w, "%s\t%d s\t%v/s\t%s\n", t.Name, t.FreshSeconds, t.SubjectRate, timeCell(t.CreatedAt))
+		kept := "ever"
+		if t.RetentionDays != nil {
+			kept = fmt.Sprint(*t.RetentionDays, " days")
+		}
+		fmt.Fprintf(w, "%s\t%d s\t%v/s\t%s\t%s\n", t.Name, t.FreshSeconds, t.SubjectRate, timeCell(t.CreatedAt), kept)
 	}
 }

@@ -16,8 +16,12 @@ func writeVerdict(w io.Writer, v *api.Verdict) {
 	if v.Reason != "" {
 		fmt.Fprintf(w, " (%s)", v.Reason)
 	}
-	fmt.Fprintf(w, "\n%s\n\n", v.Reason.Sentence())
-	fmt.Fprintf(w, "subject\t%q\nchallenge\t%s\n", v.Subject, v.Challenge)
+	if v.Redacted != nil {
+		fmt.Fprintf(w, "\n%s\n\n", v.Redacted.Sentence())
+	} else {
+		fmt.Fprintf(w, "\n%s\n\nsubject\t%q\n", v.Reason.Sentence(), v.Subject)
+	}
+	fmt.Fprintf(w, "challenge\t%s\n", v.Challenge)
 	if v.Proof == api.ProofData {
 		fmt.Fprintf(w, "checked\tthe key, and sampled blocks of %s\n", v.Data)
 	} else {

@@ -95,6 +95,12 @@ func writeSummary(w io.Writer, summary *evidence.Summary, kept int) {
 	for _, outcome := range []api.Outcome{api.Confirmed, api.Inconclusive, api.Rejected} {
 		fmt.Fprintf(w, "%s\t%d\n", outcome, summary.Outcomes[outcome])
 	}
+	if summary.Redacted > 0 {
+		fmt.Fprintf(w, "Redacted by erasures: %d of these. They cannot be judged again, so their outcomes are the service's signed word.\n", summary.Redacted)
+	}
+	if summary.Expired {
+		fmt.Fprintf(w, "The service signed that the verdicts up to %d had passed the tenant's retention period.\n", summary.After)
+	}
 	for _, seq := range summary.RestoredAfter {
 		fmt.Fprintf(w, "The ledger was restored from a backup, or forced, after verdict %d: any returned just after it may be lost.\n", seq)
 	}

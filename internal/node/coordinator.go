@@ -22,6 +22,7 @@ import (
 	"regioncheck/internal/coordinator/console"
 	"regioncheck/internal/coordinator/fleet"
 	"regioncheck/internal/coordinator/reach"
+	"regioncheck/internal/coordinator/removal"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/survey"
 	"regioncheck/internal/coordinator/web"
@@ -156,6 +157,9 @@ func (n *node) routes(ctx context.Context, p *parts) *web.Router {
 	servers := fleet.New(fleet.Config{Ledger: p.ledger, Catalog: p.catalog, Checks: checks, Log: n.Log})
 	servers.Mount(router)
 	go servers.Run(ctx)
+	removals := &removal.Service{Ledger: p.ledger, Catalog: p.catalog, Forget: servers.Forget, Log: n.Log}
+	removals.Mount(router)
+	go removals.Run(ctx)
 	go checks.KeepWarm(ctx)
 	var program string
 	if n.OwnsProcess {

@@ -16,6 +16,7 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 )
@@ -33,6 +34,8 @@ type Recovery struct {
 	// Data is the first replica's data folder.
 	Data     string
 	Progress backup.Progress
+	// Removals, if set, are applied again.
+	Removals *store.Note
 }
 
 // Recovered is what Recover made.
@@ -65,7 +68,7 @@ func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
 		return err
 	}
 	var err error
-	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, backup.Target{FS: vfs.Default, Dir: r.Data, Use: use}, r.Progress)
+	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, backup.Target{FS: vfs.Default, Dir: r.Data, Removals: r.Removals, Use: use}, r.Progress)
 	return made, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/internal/geo/region"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/redaction"
 )
 
 // Verdict is one verdict whose evidence has a valid report from the verifier.
@@ -65,6 +66,9 @@ func (s *Search) Run(ctx context.Context, found func(Verdict) error) error {
 }
 
 func (s *Search) examine(ctx context.Context, stored api.Record, found func(Verdict) error) error {
+	if redaction.Is(stored.Body) {
+		return nil // It no longer says which verifiers it rested on.
+	}
 	rec, err := record.Decode(stored.Body)
 	if err != nil {
 		return err

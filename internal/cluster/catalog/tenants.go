@@ -43,6 +43,9 @@ type Tenant struct {
 	// SubjectRate is how many challenges a second one subject gets from one coordinator.
 	SubjectRate float64   `json:"subject_rate"`
 	Created     time.Time `json:"created"`
+	// RetentionDays is how long its verdicts are kept, or 0 for ever. RetentionSet is when that last changed.
+	RetentionDays uint32    `json:"retention_days,omitzero"`
+	RetentionSet  time.Time `json:"retention_set,omitzero"`
 }
 
 // APIKey is what a key may do. The key itself is never stored.

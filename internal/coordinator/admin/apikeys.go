@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	tenantScopes   = []api.Scope{api.ScopeCheck, api.ScopeAudit, api.ScopeRegions, api.ScopeFleet}
+	tenantScopes   = []api.Scope{api.ScopeCheck, api.ScopeAudit, api.ScopeRegions, api.ScopeFleet, api.ScopeErase}
 	operatorScopes = []api.Scope{api.ScopeMonitor, api.ScopeAdmin}
 )
 

@@ -15,7 +15,11 @@ const (
 )
 
 func describeTenant(name string, t *catalog.Tenant) api.Tenant {
-	return api.Tenant{Name: name, TenantSettings: api.TenantSettings{FreshSeconds: t.FreshSeconds, SubjectRate: t.SubjectRate}, CreatedAt: t.Created}
+	settings := api.TenantSettings{FreshSeconds: t.FreshSeconds, SubjectRate: t.SubjectRate}
+	if t.RetentionDays != 0 {
+		settings.RetentionDays = &t.RetentionDays
+	}
+	return api.Tenant{Name: name, TenantSettings: settings, CreatedAt: t.Created}
 }
 
 func (s *service) tenants(r *web.Request) (any, error) {
@@ -39,11 +43,18 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 	if settings.FreshSeconds > maxFreshSeconds || settings.SubjectRate < 0 || settings.SubjectRate > maxSubjectRate {
 		return nil, api.Refuse(api.CodeBadRequest, "fresh_seconds is at most %d, and subject_rate from 0 to %.0f", maxFreshSeconds, maxSubjectRate)
 	}
+	days := settings.RetentionDays
+	if days != nil && *days > api.MaxRetentionDays {
+		return nil, api.Refuse(api.CodeBadRequest, "retention_days is at most %d, or 0 for ever", api.MaxRetentionDays)
+	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		tenant, _ := catalog.Tenants.Read(tx, name)
 		tenant.Created = cmp.Or(tenant.Created, now())
 		tenant.FreshSeconds = cmp.Or(settings.FreshSeconds, tenant.FreshSeconds, catalog.DefaultFreshSeconds)
 		tenant.SubjectRate = cmp.Or(settings.SubjectRate, tenant.SubjectRate, catalog.DefaultSubjectRate)
+		if days != nil && *days != tenant.RetentionDays {
+			tenant.RetentionDays, tenant.RetentionSet = *days, now()
+		}
 		catalog.Tenants.Put(tx, name, tenant)
 		return describeTenant(name, &tenant), nil
 	})

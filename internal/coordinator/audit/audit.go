@@ -4,7 +4,6 @@ package audit
 
 import (
 	"context"
-	"encoding/hex"
 	"net/http"
 	"time"
 
@@ -45,7 +44,7 @@ func Mount(router *web.Router, config Config) {
 	s := &service{config, &tails{ledger: config.Ledger, watches: map[string]*watch{}}}
 	router.JSON("GET /v1/verdicts/{challenge}", api.ScopeAudit, s.find)
 	router.Stream("GET /v1/audit", api.ScopeAudit, s.paged(s.verdicts))
-	router.Stream("GET /v1/audit/records", api.ScopeAudit, s.paged(records))
+	router.Stream("GET /v1/audit/records", api.ScopeAudit, s.paged(s.records))
 	router.JSON("GET /v1/audit/head", api.ScopeAudit, s.head)
 	router.JSON("GET /v1/audit/checkpoint", api.ScopeAudit, s.checkpoint)
 	router.JSON("GET /v1/audit/frontier", api.ScopeAudit, s.frontier)
@@ -120,10 +119,12 @@ func (s *service) verdicts(page ledger.Page) (any, error) {
 	return &api.AuditPage{Verdicts: verdicts, Next: page.Next, More: page.More}, nil
 }
 
-func records(page ledger.Page) (any, error) {
+func (s *service) records(page ledger.Page) (_ any, err error) {
 	records := make([]api.Record, len(page.Saved))
 	for i, saved := range page.Saved {
-		records[i] = api.Record{Seq: saved.Seq, SavedMs: saved.TimeMs, Chain: hex.EncodeToString(saved.Chain[:]), Body: saved.Body}
+		if records[i], err = verdict.Record(saved, s.Keys); err != nil {
+			return nil, err
+		}
 	}
 	return &api.RecordPage{Records: records, Next: page.Next, More: page.More}, nil
 }

@@ -5,9 +5,9 @@ import (
 	"context"
 	"time"
 
+	"regioncheck/api"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/protocol/record"
 )
 
 // searchTime is how long one request reads on through verdicts that its filter drops.
@@ -24,13 +24,16 @@ func (f Filter) Keeps(saved ledger.Saved) (bool, error) {
 	if f == (Filter{}) || !bytes.Contains(saved.Body, []byte(f.Context)) {
 		return f == Filter{}, nil
 	}
+	if left := verdict.Redacted(saved); left != nil {
+		return f.keeps("", left.Region, left.Outcome), nil
+	}
 	rec, err := verdict.Decode(saved)
-	return err == nil && f.keeps(rec), err
+	return err == nil && f.keeps(rec.Challenge.Context, rec.Challenge.Region, rec.Judgement.Outcome), err
 }
 
-func (f Filter) keeps(rec *record.Record) bool {
+func (f Filter) keeps(context, region string, outcome api.Outcome) bool {
 	fits := func(wanted, found string) bool { return wanted == "" || wanted == found }
-	return fits(f.Context, rec.Challenge.Context) && fits(f.Region, rec.Challenge.Region) && fits(f.Outcome, string(rec.Judgement.Outcome))
+	return fits(f.Context, context) && fits(f.Region, region) && fits(f.Outcome, string(outcome))
 }
 
 // Search is read, for the verdicts that pass a filter. It returns once it has the query's limit, or

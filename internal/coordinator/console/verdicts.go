@@ -26,10 +26,16 @@ type listed struct {
 	TookMs int64 `json:"took_ms"`
 	// Why is the reason in plain words.
 	Why string `json:"why"`
+	// Redacted says that the subject has been erased, and Why then says when and by whom.
+	Redacted bool `json:"redacted,omitzero"`
 }
 
 func listedOf(saved ledger.Saved, rec *record.Record, v *api.Verdict) listed {
-	return listed{v.Finding, v.Subject, rec.Challenge.Context, v.SavedAt, max(0, saved.TimeMs-rec.Challenge.IssuedMs), v.Reason.Sentence()}
+	return listed{v.Finding, v.Subject, rec.Challenge.Context, v.SavedAt, max(0, saved.TimeMs-rec.Challenge.IssuedMs), v.Reason.Sentence(), false}
+}
+
+func listedRedacted(v *api.Verdict) listed {
+	return listed{Finding: v.Finding, SavedAt: v.SavedAt, Why: v.Redacted.Sentence(), Redacted: true}
 }
 
 // found is a page of a search, the newest first.
@@ -74,6 +80,10 @@ func (s *service) search(r *web.Request) (any, error) {
 		answer.Older = strconv.FormatUint(page.Next, 10)
 	}
 	for _, saved := range page.Saved {
+		if left := verdict.Redacted(saved); left != nil {
+			answer.Verdicts = append(answer.Verdicts, listedRedacted(left))
+			continue
+		}
 		rec, err := verdict.Decode(saved)
 		if err != nil {
 			return nil, err
@@ -100,6 +110,9 @@ func (s *service) verdict(r *web.Request) (any, error) {
 	saved, err := audit.Named(r.Context(), s.Ledger, r)
 	if err != nil {
 		return nil, err
+	}
+	if left := verdict.Redacted(saved); left != nil {
+		return explained{listed: listedRedacted(left), Sentence: left.Redacted.Sentence()}, nil
 	}
 	rec, err := verdict.Decode(saved)
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/redaction"
 )
 
 const (
@@ -140,6 +141,9 @@ func (s *Service) read(ctx context.Context, query ledger.Query, take func(ledger
 			return err
 		}
 		for _, saved := range page.Saved {
+			if redaction.Is(saved.Body) {
+				continue
+			}
 			rec, err := verdict.Decode(saved)
 			if err != nil {
 				return err

@@ -30,7 +30,7 @@ func (s *Service) followUp(ctx context.Context, asker *server, ask *api.AgentAsk
 		if err != nil {
 			return nil, err
 		}
-		if !found || saved.Tenant != ask.Tenant || saved.TimeMs < s.Ledger.NowMs()-askLife.Milliseconds() {
+		if !found || saved.Tenant != ask.Tenant || saved.TimeMs < s.Ledger.NowMs()-askLife.Milliseconds() || verdict.Redacted(saved) != nil {
 			return nil, errNotItsOwn
 		}
 		rec, err := verdict.Decode(saved)

@@ -37,7 +37,9 @@ func Unsigned(saved ledger.Saved, decoded *record.Record, withEvidence bool) (*a
 
 // Of returns a saved record as a signed verdict. decoded is saved.Body's record, or nil.
 func Of(saved ledger.Saved, decoded *record.Record, keys *keyring.Ring, withEvidence bool) (_ *api.Verdict, err error) {
-	if decoded == nil {
+	if left := Redacted(saved); left != nil {
+		return signRedacted(left, saved, keys)
+	} else if decoded == nil {
 		if decoded, err = Decode(saved); err != nil {
 			return nil, err
 		}
@@ -52,6 +54,9 @@ func Of(saved ledger.Saved, decoded *record.Record, keys *keyring.Ring, withEvid
 // Head returns the signed end of a tenant's log.
 func Head(tenant string, head ledger.Head, keys *keyring.Ring) (*api.Head, error) {
 	claims := api.HeadClaims{Issuer: api.Issuer, Tenant: tenant, Seq: head.Seq, Chain: hex.EncodeToString(head.Chain[:]), ReadMs: head.TimeMs}
+	if head.Expired != 0 {
+		claims.Expired, claims.ExpiredChain = head.Expired, hex.EncodeToString(head.ExpiredChain[:])
+	}
 	token, err := sign(&claims, api.HeadType, keys)
 	return &api.Head{HeadClaims: claims, Token: token}, err
 }

@@ -119,6 +119,8 @@ export interface Verdict extends Finding {
   /** A JWT of the verdict's claims, for `Gate.pass`. */
   token: string;
   evidence?: { measurements: Measurement[]; record: string };
+  /** The subject has been erased, at that time and by that API key. `subject` and `token` are then empty. */
+  redacted?: { at: string; by: string; token: string };
   /** A new challenge, asked with this as its hint, may be confirmed. It is an estimate, and is not signed. */
   retry_hint?: Point;
 }

@@ -69,6 +69,7 @@ export interface Verdict {
   waived?: string[];
   saved_at: string;
   took_ms: number;
+  redacted?: boolean;
 }
 
 export interface Found {

@@ -32,31 +32,30 @@ export function verdictView(session, challenge) {
   const [outcome, summary, measurements] = [el("span"), el("div", { class: "summary" }), el("div")];
   const maps = [el("div", { class: "picture" }), el("div", { class: "picture" })];
   const key = note("Each circle is as far as one round trip reaches, and is dashed if it was too slow to count. The coloured area is inside them all.");
+  const [measured, drawn] = [card("Measurements", "", measurements), card("Where the key could be", "", el("div", { class: "columns even" }, ...maps), key)];
   let drawnAt = 0;
   return {
-    nodes: [
-      el("div", { class: "columns even" }, card("Verdict", outcome, summary), card("Measurements", "", measurements)),
-      card("Where the key could be", "", el("div", { class: "columns even" }, ...maps), key),
-    ],
+    nodes: [el("div", { class: "columns even" }, card("Verdict", outcome, summary), measured), drawn],
     everyMs: 2000,
     async refresh() {
-      // A verdict never changes, so it is drawn again only for another width.
+      // Only an erasure changes a verdict, so it is drawn again only for another width.
       const width = widthOf(maps[0] ?? summary);
       if (width === drawnAt) return;
       const v = await /** @type {Promise<Explained>} */ (session.call(`console/verdicts/${encodeURIComponent(challenge)}?width=${width}`));
       drawnAt = width;
       const facts = Object.entries({
-        Subject: el("a", { href: session.link("verdicts", "", { subject: v.subject }) }, el("bdi", {}, v.subject)),
+        Subject: v.redacted ? "erased" : el("a", { href: session.link("verdicts", "", { subject: v.subject }) }, el("bdi", {}, v.subject)),
         Context: v.context && el("bdi", {}, v.context),
         Region: v.region,
         "Seen from": v.addresses?.join(", "),
         Waived: v.waived?.join(", "),
-        Saved: `${moment(v.saved_at)} UTC, ${duration(v.took_ms)} after the ask`,
+        Saved: `${moment(v.saved_at)} UTC${v.redacted ? "" : `, ${duration(v.took_ms)} after the ask`}`,
         Tenant: v.tenant,
         Challenge: el("span", { class: "id" }, v.challenge),
       }).flatMap(([name, value]) => (value ? [el("dt", {}, name), el("dd", {}, value)] : []));
       fill(outcome, outcomeOf(v));
       fill(summary, el("p", {}, v.sentence), el("dl", {}, ...facts));
+      if (v.redacted) for (const evidence of [measured, drawn]) evidence.remove();
       fill(measurements, table(["Verifier", "#Round trip", "#Reach", "Counted"], v.measurements, row, "No verifier was picked."));
       maps.forEach((map, i) => fill(map, drawing(v.maps[i] ?? "")));
     },

@@ -66,7 +66,7 @@ export function searchView(session) {
   const row = (verdict) => [
     verdict.challenge,
     el("a", { href: session.link("verdicts", verdict.challenge) }, moment(verdict.saved_at)),
-    el("a", { href: session.link("verdicts", "", { subject: verdict.subject }) }, quoted(verdict.subject)),
+    verdict.redacted ? "erased" : el("a", { href: session.link("verdicts", "", { subject: verdict.subject }) }, quoted(verdict.subject)),
     verdict.context && quoted(verdict.context),
     verdict.region,
     outcomeOf(verdict),

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"regioncheck/client"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/store"
+)
+
+func (a *app) auditEraseCommand() *cobra.Command {
+	var subject string
+	var yes bool
+	command := &cobra.Command{
+		Use:   "erase --subject NAME --yes",
+		Short: "Erase a subject from the tenant's verdicts, for good",
+		Long: `Erase a subject's name, key, addresses, position and contexts from the tenant's verdicts. Each keeps its
+challenge, number, time, region and outcome. Reads change at once, and disks and the archive follow.
+Exports and backups that were made before still hold the subject. The API key needs the scope erase.
+
+The name must be exact: look first with 'regioncheck audit --subject NAME'.`,
+		Example: "  regioncheck audit erase --subject alice --tenant northline --yes",
+		Args:    cobra.NoArgs,
+		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
+			if !yes {
+				return usageErrorf("an erasure cannot be undone: add --yes")
+			}
+			erasure, err := service.Erase(cmd.Context(), subject)
+			if err != nil {
+				return err
+			}
+			return a.say(cmd, erasure, "Any verdicts of %q up to number %d of %s are now redacted.", subject, erasure.UpTo, erasure.Tenant)
+		}),
+	}
+	command.Flags().StringVar(&subject, "subject", "", "the subject's name, as in its checks")
+	command.Flags().BoolVar(&yes, "yes", false, "confirm it")
+	needFlags(command, "subject")
+	return command
+}
+
+const erasuresUsage = "`FILE`: a copy of a replica's " + store.NoteFile + ", to apply the erasures that were made after the backup"
+
+// knownErasures joins any note in a replica's credentials folder with any that is named.
+func knownErasures(credentials, file string) (*store.Note, error) {
+	own, err := store.ReadNote(vfs.Default, filepath.Join(credentials, store.NoteFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil // The replica has seen none.
+	}
+	if err != nil || file == "" {
+		return own, err
+	}
+	named, err := store.ReadNote(vfs.Default, file)
+	if err == nil && own != nil && own.Founding == named.Founding {
+		named.Removals = append(named.Removals, named.Lacks(own)...)
+	}
+	return named, err
+}
+
+func reapplied(restored backup.Restored) string {
+	if restored.Erasures == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\nErasures that were made after the backup, and are applied again: %d.", restored.Erasures)
+}
