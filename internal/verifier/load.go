@@ -34,6 +34,8 @@ const (
 	// after it was last needed. Fewer and fuller workers check signatures in larger batches.
 	workerLoad  = 0.7
 	keepWorkers = 2 * time.Second
+	// starvedMemory is the time over which waits for a core are averaged.
+	starvedMemory = 300 * time.Millisecond
 	// lastingMemory is how long it must be kept from its work before that counts as a need for threads.
 	lastingMemory = time.Second
 )
@@ -49,6 +51,7 @@ type load struct {
 	stepped          time.Duration
 	worked, ranUntil time.Duration
 	packets, reports int
+	unserved         float64 // the wait for a core, summed over time, in seconds squared
 
 	most, workers int // that it may use, and that it needs
 	workersUntil  time.Duration
@@ -57,6 +60,7 @@ type load struct {
 	packetRate float64 // a second
 	// Time at work includes waits for a core. Threads that are added for a short one only add to the crowd.
 	running, lastingCores float64
+	starved               float64 // how long packets have been waiting for a core, in seconds, at the average moment
 	// These are smoothed over the settling time.
 	longCores, reportRate float64
 	lasting               time.Duration // how long an exchange takes
@@ -90,7 +94,8 @@ func (l *load) advance(now time.Duration) {
 	smooth(&l.reportRate, float64(l.reports), l.settling())
 	smooth(&l.lastingCores, l.worked.Seconds(), lastingMemory)
 	smooth(&l.running, l.ran().Seconds(), memory)
-	l.stepped, l.worked, l.packets, l.reports = now, 0, 0, 0
+	smooth(&l.starved, l.unserved, starvedMemory)
+	l.stepped, l.worked, l.packets, l.reports, l.unserved = now, 0, 0, 0, 0
 	if needed := min(1+int(l.demand()/workerLoad), l.most); needed >= l.workers || now >= l.workersUntil {
 		l.workers, l.workersUntil = needed, now+keepWorkers
 	}
@@ -115,8 +120,12 @@ func (l *load) demand() float64 { return min(l.cores, max(l.running, l.lastingCo
 // busy returns the share of its capacity that is in use.
 func (l *load) busy() float64 { return l.cores / float64(l.most) }
 
-// steadyBusy is busy over the settling time, so that a hiccup closes no limiter.
-func (l *load) steadyBusy() float64 { return l.longCores / float64(l.most) }
+// steadyBusy is busy over the settling time, so that a hiccup closes no limiter. A verifier that other programs keep
+// from a core is full however little it works, once that puts it as far behind as a queue would.
+func (l *load) steadyBusy() float64 {
+	behind := min(1, l.starved/behindWait.Seconds())
+	return max(l.longCores/float64(l.most), behind*behind)
+}
 
 // period returns the time from one of a worker's turns to the next, or 0 to wait for a packet.
 func (l *load) period() time.Duration {

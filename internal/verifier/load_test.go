@@ -102,6 +102,23 @@ func TestMoreCoresAreUsedOnlyUnderLoad(t *testing.T) {
 	assert.Equal(t, []int{1, 4, 1}, offer(t, capacity/2, 10*ms).cores)
 }
 
+func TestLastingWaitsForACoreAreToldAsLoad(t *testing.T) {
+	r := newRig(t)
+	busyAfter := func(waits int) float64 {
+		for range waits {
+			c := r.client(ms)
+			c.send(c.hello(), 0)
+			r.Pass(30 * ms)
+			r.run(ms / 2)
+		}
+		return r.engine.status().Busy
+	}
+	assert.Less(t, busyAfter(1), 0.1)
+	assert.Greater(t, busyAfter(30), saturated)
+	r.run(time.Second)
+	assert.Less(t, r.engine.status().Busy, 0.1)
+}
+
 func TestAPauseIsNotToldAsOverload(t *testing.T) {
 	r := newRig(t)
 	r.client(ms).measure()

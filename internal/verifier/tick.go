@@ -16,6 +16,15 @@ func (e *engine) worked(d time.Duration, packets int) (cores float64, workers in
 	return e.load.demand(), e.load.workers
 }
 
+// starved counts a turn that began so long after it was due. A longer wait is a stall, and says nothing of the load.
+func (e *engine) starved(late time.Duration) {
+	if late < stallLimit {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.load.unserved += late.Seconds() * late.Seconds() / 2
+	}
+}
+
 // rest returns how long a worker should pause after a turn of that length, or 0
 // if it should wait for a packet.
 func (e *engine) rest(worker int, turn time.Duration) (pause time.Duration) {

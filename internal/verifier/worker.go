@@ -21,7 +21,8 @@ type worker struct {
 	// loaded, if set, is told after each batch what engine.worked returned.
 	loaded func(now time.Duration, cores float64, workers int)
 
-	several bool // workers are in use
+	due     time.Duration // when its pause ends
+	several bool          // workers are in use
 	out     outbox
 	settler settler
 }
@@ -42,6 +43,9 @@ func (l *worker) turn() time.Duration {
 			l.affinity.take(l.number)
 		}
 		in := l.socket.Read()
+		if since == began && len(in) > 0 {
+			l.engine.starved(max(0, began-max(l.due, in[0].At)))
+		}
 		l.engine.receive(in, &l.out)
 		l.giveWay()
 		if len(l.out.packets) > 0 {
@@ -62,7 +66,9 @@ func (l *worker) turn() time.Duration {
 			l.loaded(now, cores, workers)
 		}
 		if !more {
-			return l.engine.rest(l.number, now-began)
+			pause := l.engine.rest(l.number, now-began)
+			l.due = now + pause
+			return pause
 		}
 		since = now
 	}
