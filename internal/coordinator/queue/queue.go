@@ -22,6 +22,8 @@ const (
 	// the busiest tenants may run only speedUp times as fast as they lately have, and relax more for each
 	// second since the wait was last too long.
 	speedUp, relax = 1.3, 2
+	// slowDown is their share of that rate from target to twice it. With none, the cores would idle a flight later.
+	slowDown = 0.5
 	// The half-lives of "lately" and of "now".
 	lately, moment = 500 * time.Millisecond, 10 * time.Millisecond
 	// clump is how many asks may come together at any rate.
@@ -90,8 +92,10 @@ func (q *Queue) take(tenant string, asks float64) bool {
 	used.age(now)
 	wait := q.wait(now)
 	full := wait > burstWait
-	if q.flooded(now, wait) {
-		full = wait > target || used.speeding(speedUp+relax*now.Sub(q.full).Seconds())
+	if flooded := q.flooded(now, wait); flooded && wait > target {
+		full = wait > 2*target || used.speeding(slowDown)
+	} else if flooded {
+		full = used.speeding(speedUp + relax*now.Sub(q.full).Seconds())
 	}
 	if wait > maxWait || full && q.amongBusiest(used, now) {
 		return false

@@ -65,7 +65,7 @@ func TestAFloodIsHeldNearCapacityAndSparesASmallTenant(t *testing.T) {
 		s.mu.Lock()
 		s.waits = nil
 		s.mu.Unlock()
-		assert.Greater(t, 30_000*s.offer("big", 30_000, 2*time.Second), 3700.0)
+		assert.InDelta(t, 4500, 30_000*s.offer("big", 30_000, 2*time.Second), 400)
 		s.mu.Lock()
 		assert.Less(t, slices.Max(s.waits), 40*time.Millisecond)
 		s.mu.Unlock()
@@ -88,8 +88,10 @@ func TestAShortStallRefusesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite()
 		defer s.checks.Wait()
-		time.AfterFunc(time.Second, func() { s.submit(func() { time.Sleep(25 * time.Millisecond) }) })
-		assert.InDelta(t, 1, s.offer("big", 4000, 2*time.Second), 0)
+		for range 3 {
+			time.AfterFunc(time.Second/2, func() { s.submit(func() { time.Sleep(50 * time.Millisecond) }) })
+			assert.InDelta(t, 1, s.offer("big", 4000, time.Second), 0)
+		}
 	})
 }
 
