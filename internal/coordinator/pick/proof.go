@@ -86,7 +86,7 @@ func (d *draft) findThreats(hint geo.Point) bool {
 		d.threats = append(d.threats, threat{km: nearest, anchor: true})
 	}
 	for i, at := range points {
-		if km := at.Km(d.prover); i%2 == 0 || km < 2*nearest+40 { // far ones seldom decide a proof
+		if km := at.Km(d.prover); i%2 == 0 || km < 2*nearest+40 || d.needs.anchors == 0 { // beside an anchor, far ones seldom decide a proof
 			d.threats = append(d.threats, threat{at: at, km: km})
 		}
 	}

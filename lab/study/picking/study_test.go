@@ -133,6 +133,20 @@ func TestLosingAMetroCostsOnlyItsGeometry(t *testing.T) {
 	assert.GreaterOrEqual(t, float64(all.Hinted.Confirmed)/float64(all.Provable), 0.98)
 }
 
+// With both waivers, several times as many provers are provable without the metro, and more of them only just.
+func TestLosingAMetroCostsOnlyItsGeometryWithWaivers(t *testing.T) {
+	for id, metros := range map[string][]string{
+		"US-OH": {"Columbus", "Cleveland"}, "US-PA": {"Pittsburgh", "Harrisburg"}, "US-AZ": {"Phoenix"}, "US-CO": {"Denver"},
+	} {
+		for _, metro := range metros {
+			s := studyWithout(t, metro)
+			s.Policy = waived
+			hinted, _ := ofFleet(t, s, id)
+			assert.GreaterOrEqual(t, hinted, 0.98, "%s without %s", id, metro)
+		}
+	}
+}
+
 // Stand-ins alone confirm under two thirds of these.
 func TestLosingMetrosWithNoHintGetsANewPlan(t *testing.T) {
 	for _, metros := range [][]string{{"Chicago"}, {"Chicago", "St. Louis"}} {
