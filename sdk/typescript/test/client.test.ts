@@ -1,4 +1,6 @@
 import assert from "node:assert/strict";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
+import type { ClientRequest } from "node:http";
 import { connect, createServer } from "node:net";
 import { pipeline } from "node:stream";
 import { after, test } from "node:test";
@@ -13,6 +15,23 @@ after(() => lab.stop());
 const { client, config } = await lab.at(denver);
 const [coordinator = ""] = config.urls;
 const ask = { region, subject: "ann", subject_key: "ed25519:11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo" };
+
+test("a coordinator that is frozen or hangs up is passed over, and then avoided", async (t) => {
+  const frozen = await listen(createServer((socket) => socket.unref().resume()));
+  const hangsUp = await listen(createServer((socket) => socket.destroy()));
+  const asked: unknown[] = [];
+  const note = (message: unknown) => {
+    const { request } = message as { request: ClientRequest };
+    if (request.method === "POST") asked.push(request.getHeader("host"));
+  };
+  subscribe("http.client.request.start", note);
+  t.after(() => unsubscribe("http.client.request.start", note));
+  const patchy = new Client({ ...config, urls: [`https://${frozen}`, `https://${hangsUp}`, coordinator] });
+  for (let i = 0; i < 10; i++) assert.equal((await patchy.challenge({ ...ask, subject: `ann-${String(i)}` })).verifiers.length, 5);
+  const times = (host: string) => asked.filter((to) => to === host).length;
+  assert.equal(times(new URL(coordinator).host), 10);
+  for (const broken of [frozen, hangsUp]) assert.ok(times(broken) <= 1, `${String(times(broken))} asks went to ${broken}`);
+});
 
 const port = Number(new URL(coordinator).port);
 
