@@ -481,9 +481,13 @@ check was left as it was, and a lookup now waits like any other read. It costs o
 passed, with 148,768 challenges and 27,062 CONFIRMED. The run on separate machines was not repeated, since none could be started. The last one
 is run 52, at 9bd7177.
 
-The change to `force` in 9bd7177 was read again. It follows the ledger's page and judges the first second, which the old drill did not. It is looser
-in two ways, and both are open:
+The change to `force` in 9bd7177 was read again. It follows the ledger's page and judges the first second, which the old drill did not. It was looser
+in two ways:
 
-- The follower now restarts after the leader has stepped down. So the drill no longer shows that a leader still in office does not count a restarted follower.
-- For 5 s it excuses any verdict that was first submitted before the deaths, even if it had not yet been returned. One that was in flight could be
+- The follower restarted after the leader had stepped down. So the drill no longer showed that a leader still in office does not count a restarted follower.
+- For 5 s it excused any verdict that was first submitted before the deaths, even if it had not yet been returned. One that was in flight could be
   returned without a majority, and pass.
+
+Both are closed. The follower restarts at once, and the stop is judged from the moment of the deaths, with no excuse. For that, a leader now
+has a majority confirm it before it repeats a saved verdict too. Excusing only the verdicts that had been returned was the other option, but one that was
+committed and not yet returned at the deaths would have been a false alarm.

@@ -60,6 +60,17 @@ func TestLosingAMajorityOfDisksStops(t *testing.T) {
 	require.False(t, taken.Complete)
 }
 
+func TestALeaderWithNoFollowerDoesNotEvenRepeatAVerdict(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	p := proposal(cluster.Client(), "north", "ann")
+	save(t, cluster.Client(), p)
+	for _, n := range cluster.Followers() {
+		n.Freeze()
+	}
+	requireNoVerdict(t, cluster.Client(), p)
+}
+
 func TestClientShunsALedgerThatWasFoundedAgain(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, 1)

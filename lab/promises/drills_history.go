@@ -92,7 +92,8 @@ func (d *drill) shutOut(name string) {
 func (d *drill) returnAfterForce() {
 	_, followers := d.settled()
 	d.kill(followers...)
-	d.hold(d.ctx, period{Kind: "while the leader has no follower", Stops: true, Repeats: true}, periodLength)
+	d.revive(followers[0]) // while the leader is still in office
+	d.stops("while the leader has only a restarted follower")
 	d.force(twoWait, 0, followers[0])
 	d.revive(followers[1])
 	d.settled()

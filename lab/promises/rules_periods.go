@@ -50,11 +50,7 @@ func (f *findings) judgeStop(p period) {
 		}
 	}
 	for _, c := range f.Checks {
-		first, _ := c.span()
 		for _, sub := range c.Submissions {
-			if p.Repeats && sub.ok() && first < p.From {
-				continue
-			}
 			refused(c.Challenge.ID, sub.reply)
 			if p.Copied != 0 && p.holds(sub.reply) && sub.retryLater() && c.savedBetween(p.Copied, p.From) {
 				f.seen[lostResubmitted]++

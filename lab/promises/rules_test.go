@@ -305,7 +305,6 @@ var plants = []struct {
 	{"3 a challenge has one verdict", func(f *fake) { f.resubmit(submission{reply: replyAt(130 * second), Verdict: &f.log()[1]}) }},
 	{"3 expired means no verdict", func(f *fake) { f.resubmit(submission{reply: reply{Status: 410, Code: "challenge_expired"}}) }},
 	{"3 a verdict comes from one submission", func(f *fake) { s := &f.Checks[0].Submissions[0]; s.Reports = s.Reports[1:] }},
-	{"4 a ledger that cannot be sure stops", func(f *fake) { f.Periods = []period{{Stops: true, Repeats: true, From: 62 * second, To: 64 * second}} }},
 	{"4 a ledger that cannot be sure stops", func(f *fake) { f.Periods = []period{{Stops: true, From: 62 * second, To: 64 * second}} }},
 	{"4 a ledger that cannot be sure stops", func(f *fake) { f.Periods = []period{{Stops: true, From: 149 * second, To: 151 * second}} }},
 	{"4 a ledger that cannot be sure stops", func(f *fake) {

@@ -146,7 +146,6 @@ type period struct {
 	Kind      string
 	From, To  instant
 	Stops     bool    `json:",omitempty"` // no answer takes the ledger's word
-	Repeats   bool    `json:",omitempty"` // except that a leader which has not yet stepped down may repeat an earlier verdict
 	ReadsOnly bool    `json:",omitempty"` // reads are answered
 	Each      bool    `json:",omitempty"` // each coordinator returns a new CONFIRMED, with the right date
 	Copied    instant `json:",omitempty"` // of a rollback: when the old disks were current

@@ -49,7 +49,8 @@ func (e *engine) save(_ *call, request []byte) ([]byte, error) {
 		}
 		results, rest = append(results, result), next
 	}
-	if otherEpochs {
+	// With nothing to commit, only this shows that a majority still follows.
+	if otherEpochs || len(undecided) == 0 {
 		if err := e.confirmEpoch(applied.Epoch); err != nil {
 			return nil, err
 		}
