@@ -71,6 +71,14 @@ test("a page that never yields its thread is still CONFIRMED", async () => {
   assert.equal((await client.submit({ token: challenge.token, reports })).outcome, "CONFIRMED");
 });
 
+test("a browser that says it is Firefox is measured on the page's own thread, until the prover is closed", async () => {
+  const onPage = await Tab.open(await browser.newContext({ userAgent: "Mozilla/5.0 Gecko/20100101 Firefox/153.0" }));
+  assert.equal((await onPage.check(client)).outcome, "CONFIRMED");
+  assert.deepEqual(onPage.page.workers(), []);
+  await onPage.prover.evaluate((prover) => prover.close());
+  await assert.rejects(onPage.subjectKey(), /closed/);
+});
+
 for (const [name, serve] of Object.entries({
   "hangs up": (socket: Socket) => socket.destroy(),
   "never replies": staysSilent,
