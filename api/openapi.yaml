@@ -379,6 +379,43 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/audit/changes:
+    get:
+      operationId: readChanges
+      tags: [audit]
+      summary: Changes to the tenant's settings, regions, keys and servers
+      description: A page has at most 1,000, in the order that they were saved.
+      security: [{apiKey: [audit]}]
+      parameters:
+        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0}, description: Only changes with a higher seq are returned.}
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ChangePage'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/audit/shared-changes:
+    get:
+      operationId: readSharedChanges
+      tags: [audit]
+      summary: Changes to the regions that all tenants share
+      description: A page has at most 1,000, in the order that they were saved.
+      security: [{apiKey: [audit]}]
+      parameters:
+        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0}, description: Only changes with a higher seq are returned.}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ChangePage'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/audit/listings/{id}:
     get:
       operationId: getListing
@@ -1762,6 +1799,39 @@ components:
       description: SHA-256, in hexadecimal.
       type: string
       pattern: '^[0-9a-f]{64}$'
+    ChangeKind:
+      description: What was changed.
+      type: string
+      enum: [region, api_key, server, join_token, tenant]
+    Change:
+      description: One change, and who made it.
+      type: object
+      required: [seq, at, by, kind, name]
+      properties:
+        seq: {type: integer, format: int64, minimum: 1, description: Counts the tenant's changes. Those to shared regions are counted apart.}
+        tenant: {type: string, description: Absent for a region that all tenants share.}
+        at: {type: string, format: date-time}
+        by: {$ref: '#/components/schemas/Actor'}
+        kind: {$ref: '#/components/schemas/ChangeKind'}
+        name: {type: string, description: 'That of the thing, or the id of a key or token.'}
+        before: {type: object, description: Absent if it was added.}
+        after: {type: object, description: Absent if it was removed.}
+    Actor:
+      description: Who made a change. It is empty if the service did so by itself.
+      type: object
+      properties:
+        api_key: {type: string, description: The key's id.}
+        label: {type: string, description: The key's label.}
+        operator: {type: boolean, description: Says that the key is not the tenant's own.}
+        join_token: {type: string, description: The id of the token with which a server enrolled itself.}
+    ChangePage:
+      description: A run of changes.
+      type: object
+      required: [changes, next, more]
+      properties:
+        changes: {type: array, items: {$ref: '#/components/schemas/Change'}}
+        next: {type: integer, format: int64, minimum: 0, description: The cursor for the following page.}
+        more: {type: boolean}
     TreeHash:
       description: A hash of the Merkle tree, as in RFC 6962, in base64.
       type: string

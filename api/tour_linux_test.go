@@ -110,6 +110,8 @@ func (s *server) fleet(t *testing.T) {
 	}
 	ok[none](t, s, key, "DELETE /v1/fleet/tokens/"+token.ID, nil)
 	ok[none](t, s, key, "POST /v1/fleet/removals", []string{"a", "b"})
+	ok[none](t, s, key, "GET /v1/audit/changes?after=1", nil)
+	ok[none](t, s, key, "GET /v1/audit/shared-changes", nil)
 }
 
 func (s *server) tenantsAndKeys(t *testing.T) {

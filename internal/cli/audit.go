@@ -50,7 +50,7 @@ With --json each is one line, with its token and evidence.`,
 	flags.UintVar(&limit, "limit", 0, "stop after this many; default: all")
 	flags.BoolVarP(&follow, "follow", "f", false, "wait for new verdicts")
 	command.MarkFlagsMutuallyExclusive("follow", "to")
-	command.AddCommand(a.auditShowCommand(), a.auditExportCommand(), a.auditCheckpointCommand(), a.auditProveCommand(), a.auditEraseCommand())
+	command.AddCommand(a.auditShowCommand(), a.auditExportCommand(), a.auditCheckpointCommand(), a.auditProveCommand(), a.auditChangesCommand(), a.auditEraseCommand())
 	return command
 }
 

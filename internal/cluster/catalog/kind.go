@@ -36,9 +36,13 @@ func (f format[T]) key(id string) string { return f.name + "/" + id }
 
 // Put writes an entry.
 func (f format[T]) Put(tx *Tx, id string, value T) {
-	encoded, err := json.Marshal(&value)
+	f.putIn(tx, tx.part(), id, &value)
+	tx.note(f.name, id, &value)
+}
+
+func (f format[T]) putIn(tx *Tx, part *ledger.Txn, id string, value *T) {
+	encoded, err := json.Marshal(value)
 	tx.err = errors.Join(tx.err, err)
-	part := tx.part()
 	part.Put = append(part.Put, ledger.KV{Key: f.key(id), Value: append([]byte{formatVersion}, encoded...)})
 }
 
@@ -46,6 +50,7 @@ func (f format[T]) Put(tx *Tx, id string, value T) {
 func (f format[T]) Delete(tx *Tx, id string) {
 	part := tx.part()
 	part.Delete = append(part.Delete, f.key(id))
+	tx.note(f.name, id, nil)
 }
 
 // Kind is a type of entry that every coordinator keeps in memory, and reads before it starts.

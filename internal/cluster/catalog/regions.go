@@ -16,7 +16,7 @@ import (
 
 var (
 	// Regions are kept by RegionID.
-	Regions = NewKind[Region]("region").WithQuota(Quota{What: "regions", Each: 1000, All: 20_000})
+	Regions = NewKind[Region]("region").WithQuota(Quota{What: "regions", Each: 1000, All: 20_000}).Audited(api.ChangeRegion, showRegion)
 	// earlierVersions are kept by RegionID and number, so an upload writes none of them again.
 	earlierVersions = NewBulk[RegionVersion]("regionversion")
 	// removedRegions keep the count of versions and bytes. Their quota bounds the names that metrics can have.
@@ -54,6 +54,11 @@ type RegionVersion struct {
 
 // Current returns the hash of the last version.
 func (r *Region) Current() string { return r.Versions[len(r.Versions)-1].Hash }
+
+func showRegion(id string, r *Region) Shown {
+	tenant, name, _ := strings.Cut(id, "/")
+	return Shown{tenant, name, map[string]string{"hash": r.Current()}}
+}
 
 // RegionFor returns the tenant's own region of that name, or else the shared one.
 func RegionFor(s *Snapshot, tenant, name string) (*Region, bool) {

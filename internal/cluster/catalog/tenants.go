@@ -14,9 +14,11 @@ var (
 	// Cluster holds one entry, with the id SettingsID.
 	Cluster = NewKind[Settings]("cluster")
 	// Tenants are kept by name.
-	Tenants = NewKind[Tenant]("tenant").WithQuota(Quota{What: "tenants", All: 10_000})
+	Tenants = NewKind[Tenant]("tenant").WithQuota(Quota{What: "tenants", All: 10_000}).
+		Audited(api.ChangeTenant, func(name string, t *Tenant) Shown { return Shown{name, name, t} })
 	// APIKeys are kept by HashSecret of the key.
-	APIKeys = NewKind[APIKey]("apikey").WithQuota(Quota{What: "API keys, revoked ones included", All: 50_000})
+	APIKeys = NewKind[APIKey]("apikey").WithQuota(Quota{What: "API keys, revoked ones included", All: 50_000}).
+		Audited(api.ChangeAPIKey, showAPIKey)
 )
 
 // SettingsID is the id of the cluster's Settings.

@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"regioncheck/api"
 	"regioncheck/internal/ledger"
 )
 
@@ -18,6 +20,8 @@ type Tx struct {
 	parts    []ledger.Txn
 	cut      bool
 	resumed  bool
+	by       api.Actor
+	noted    []noted
 	err      error
 }
 
@@ -62,7 +66,7 @@ func (c *Catalog) UpdateFor(ctx context.Context, tenant string, change func(tx *
 		} else if err != nil || !tx.Writes() {
 			return err
 		}
-		if err := tx.checkQuotas(); err != nil {
+		if err := cmp.Or(tx.checkQuotas(), tx.recordChanges()); err != nil {
 			return err
 		}
 		err = tx.save(tenant)

@@ -107,7 +107,7 @@ func (s *service) logged(change handler) handler {
 		answer, err := change(r)
 		if err == nil {
 			s.Log.Info("changed by request", "method", r.Method, "url", r.URL.RequestURI(), "tenant", r.Tenant,
-				"key", r.KeyHash[:idDigits], "from", r.RemoteAddr)
+				"key", r.KeyHash[:catalog.IDDigits], "from", r.RemoteAddr)
 		}
 		return answer, err
 	}

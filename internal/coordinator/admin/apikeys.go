@@ -14,10 +14,7 @@ import (
 // APIKeyPrefix begins every API key.
 const APIKeyPrefix = "rck"
 
-const (
-	idDigits      = 12
-	maxLabelBytes = 200
-)
+const maxLabelBytes = 200
 
 var (
 	tenantScopes   = []api.Scope{api.ScopeCheck, api.ScopeAudit, api.ScopeRegions, api.ScopeFleet, api.ScopeErase}
@@ -26,7 +23,7 @@ var (
 
 func describeAPIKey(hash string, key *catalog.APIKey) api.APIKey {
 	return api.APIKey{
-		ID: hash[:idDigits], NewAPIKey: api.NewAPIKey{Tenant: key.Tenant, Scopes: key.Scopes, Label: key.Label},
+		ID: hash[:catalog.IDDigits], NewAPIKey: api.NewAPIKey{Tenant: key.Tenant, Scopes: key.Scopes, Label: key.Label},
 		CreatedAt: key.Created, RevokedAt: key.Revoked,
 	}
 }
@@ -89,7 +86,7 @@ func (s *service) revokeAPIKey(r *web.Request) (any, error) {
 	id := r.PathValue("id")
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		for hash := range catalog.APIKeys.All(tx.Snapshot(), id) {
-			if len(id) != idDigits {
+			if len(id) != catalog.IDDigits {
 				break
 			}
 			key, _ := catalog.APIKeys.Read(tx, hash)

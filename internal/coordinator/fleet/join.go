@@ -74,6 +74,7 @@ func (s *Service) saveJoins(tenant string, joins []*api.FleetJoin, results []gat
 			results[i].Value, results[i].Err = d.admit(join)
 		}
 		for id, token := range d.used {
+			tx.By(api.Actor{JoinToken: token.ID})
 			tokens.Put(tx, id, token)
 		}
 		return d.finish()
@@ -122,6 +123,7 @@ func (d *door) admit(join *api.FleetJoin) (none api.Server, err error) {
 	default:
 		wanted.Placement = *token.Placement
 	}
+	d.By(api.Actor{JoinToken: token.ID})
 	if _, err := d.put(wanted); err != nil {
 		return none, err
 	}

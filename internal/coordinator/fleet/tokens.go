@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"path"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -9,12 +10,12 @@ import (
 )
 
 // tokens are kept by tenant and the hash of their secret.
-var tokens = catalog.NewKind[api.FleetToken]("fleettoken").WithQuota(catalog.Quota{What: "join tokens", Each: 1000, All: 20_000})
+var tokens = catalog.NewKind[api.FleetToken]("fleettoken").WithQuota(catalog.Quota{What: "join tokens", Each: 1000, All: 20_000}).
+	Audited(api.ChangeJoinToken, func(id string, token *api.FleetToken) catalog.Shown {
+		return catalog.Shown{Tenant: path.Dir(id), Name: token.ID, Value: token}
+	})
 
-const (
-	tokenPrefix   = "rcf"
-	tokenIDDigits = 12
-)
+const tokenPrefix = "rcf"
 
 func works(token *api.FleetToken, nowMs int64) bool {
 	return token.UsesLeft > 0 && nowMs < token.ExpiresAt.UnixMilli()
@@ -32,7 +33,7 @@ func (s *Service) postToken(r *web.Request) (any, error) {
 	secret := catalog.NewSecret(tokenPrefix)
 	hash := catalog.HashSecret(secret)
 	token := api.FleetToken{
-		ID: hash[:tokenIDDigits], Placement: wanted.Placement, UsesLeft: wanted.Uses, ExpiresAt: instant(s.Ledger.NowMs() + 1000*int64(life)),
+		ID: hash[:catalog.IDDigits], Placement: wanted.Placement, UsesLeft: wanted.Uses, ExpiresAt: instant(s.Ledger.NowMs() + 1000*int64(life)),
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		for id, old := range tokens.All(tx.Snapshot(), scoped(r.Tenant, "")) {

@@ -33,6 +33,7 @@ func (r *Request) Change(change func(tx *catalog.Tx) (answer any, err error)) (a
 	r.startClock() // The work before may have used up the time.
 	id, box := r.receiptKeys()
 	err = r.catalog.UpdateFor(r.Context(), r.Key.Tenant, func(tx *catalog.Tx) (err error) {
+		tx.By(api.Actor{APIKey: r.KeyHash[:catalog.IDDigits], Label: r.Key.Label, Operator: r.Key.Tenant == ""})
 		if box == nil {
 			answer, err = change(tx)
 			return err
