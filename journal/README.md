@@ -53,6 +53,8 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Keys and credentials](keys.md)
 - [Recovering a cluster from a backup](recovery-key.md)
 - [What an export holds](export.md)
+- [Where the Merkle tree lives](checkpoints.md)
+- [Recording changes for auditors](changes.md)
 - [Watching a fleet](fleet.md)
 - [Pictures, coverage and the console](pictures.md)
 - [Searching in the console, and keeping the reader's place](console.md)

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"regioncheck/api"
 	"regioncheck/client"
@@ -21,17 +20,14 @@ const incomplete = "An extract cannot prove that it is complete: only an export 
 // selectors are the flags that make an export an extract.
 var selectors = []string{"subject", "region", "context", "from", "to"}
 
-// selects reports whether any selector was given. It refuses an empty one, such as a variable that
-// was not set, which would put everybody's verdicts in the file.
-func selects(flags *pflag.FlagSet) (given bool, _ error) {
+// refuseEmptySelectors keeps a variable that was not set from putting everybody's verdicts in the file.
+func refuseEmptySelectors(cmd *cobra.Command, _ []string) error {
 	for _, name := range append([]string{"challenge"}, selectors...) {
-		if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
-			return false, usageErrorf("--%s is empty: give it a value, or leave it out", name)
-		} else if flag.Changed && name != "challenge" {
-			given = true
+		if flag := cmd.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+			return usageErrorf("--%s is empty: give it a value, or leave it out", name)
 		}
 	}
-	return given, nil
+	return nil
 }
 
 func selection(q api.AuditQuery, challenge string) evidence.Selection {

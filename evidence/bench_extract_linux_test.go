@@ -1,0 +1,133 @@
+package evidence_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"regioncheck/api"
+	"regioncheck/evidence"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/cluster/sandbox"
+	"regioncheck/lab/labtest"
+	"regioncheck/lab/load"
+)
+
+var logSize = flag.Int("verdicts", 5_000_000, "the length of BenchmarkExtract's log")
+
+// BenchmarkExtract spreads real checks of one subject through a long log in a real cluster. The rest
+// are copies under other challenges and subjects, of which one in ten names another region.
+func BenchmarkExtract(b *testing.B) {
+	const checks = 200
+	lab := labtest.Start(b, sandbox.Config{Coordinators: 1, Replicas: 1})
+	service, saver := lab.As(lab.APIKeys[sandbox.Tenant]), ledgerOf(b, lab)
+	timed := func(name string, work func() error) {
+		began := time.Now()
+		require.NoError(b, work())
+		b.ReportMetric(time.Since(began).Seconds(), "s-"+name)
+	}
+	for range checks {
+		_, err := lab.Provers.One(b.Context(), load.Prover{
+			Tenant: sandbox.Tenant, Region: "US-CO", Subject: "alice", Kind: history.Honest, Position: labtest.Denver, Hint: true,
+		})
+		require.NoError(b, err)
+		latest, err := saver.Latest(b.Context(), ledger.Query{Tenant: sandbox.Tenant, Limit: 1})
+		require.NoError(b, err)
+		saveCopies(b, saver, latest.Saved[0].Body, *logSize/checks)
+	}
+	awaitPacking(b, saver)
+
+	var checkpoint *api.Checkpoint
+	for _, name := range []string{"first-checkpoint", "checkpoint"} {
+		timed(name, func() (err error) {
+			checkpoint, err = service.Checkpoint(b.Context())
+			return err
+		})
+	}
+	timed("consistency", func() error {
+		_, err := service.Consistency(b.Context(), 1000, checkpoint.Size)
+		return err
+	})
+	var file bytes.Buffer
+	timed("subject", func() error {
+		_, err := evidence.Extract(b.Context(), service, &file, evidence.ExtractOptions{Selection: ofAlice})
+		return err
+	})
+	b.ReportMetric(float64(file.Len())/checks, "bytes/verdict")
+	timed("verify", func() error {
+		summary, err := evidence.Verify(b.Context(), &file, evidence.VerifyOptions{AuditKey: lab.AuditKey, Lab: true})
+		require.NoError(b, err)
+		require.EqualValues(b, checks, summary.Outcomes[api.Confirmed]+summary.Outcomes[api.Inconclusive])
+		return nil
+	})
+	timed("region", func() error {
+		done, err := evidence.Extract(b.Context(), service, io.Discard, evidence.ExtractOptions{Selection: evidence.Selection{Region: "US-UT"}})
+		require.Equal(b, *logSize/10, done.Verdicts)
+		return err
+	})
+}
+
+func ledgerOf(b *testing.B, lab *labtest.Lab) *ledger.Client {
+	b.Helper()
+	dir, _ := lab.CredentialsDir("coordinator-1")
+	id, state, err := credentials.Load(dir)
+	require.NoError(b, err)
+	c := ledger.NewClient(id, slices.Collect(maps.Values(state.Cluster.Replicas)))
+	b.Cleanup(c.Close)
+	return c
+}
+
+func saveCopies(b *testing.B, saver *ledger.Client, body []byte, count int) {
+	b.Helper()
+	original, err := record.Decode(body)
+	require.NoError(b, err)
+	var saving errgroup.Group
+	saving.SetLimit(4)
+	for batch := range slices.Chunk(make([]ledger.Proposal, count), 500) {
+		saving.Go(func() error {
+			for i := range batch {
+				rec, terms, now := *original, original.Challenge.Terms, saver.Now()
+				if terms.IssuedMs, terms.Subject = now.Ms, fmt.Sprint("bettor-", rand.IntN(1e6)); i%10 == 0 {
+					terms.Region = "US-UT"
+				}
+				binary.BigEndian.PutUint64(terms.Random[:], rand.Uint64())
+				rec.Challenge = challenge.New(terms)
+				batch[i] = ledger.Proposal{
+					ID: rec.Challenge.ID, Tenant: terms.Tenant, Subject: terms.Subject, Epoch: now.Epoch, ExpiresMs: terms.ExpiresMs(), Body: rec.Encode(),
+				}
+			}
+			for _, result := range saver.SaveAll(b.Context(), batch) {
+				if result.Err != nil {
+					return result.Err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(b, saving.Wait())
+}
+
+// awaitPacking waits until nothing has been packed for a while.
+func awaitPacking(b *testing.B, c *ledger.Client) {
+	b.Helper()
+	for packed, before := uint64(0), uint64(1); packed != before; {
+		time.Sleep(40 * time.Second)
+		status, err := c.Status(b.Context())
+		require.NoError(b, err)
+		packed, before = status.Members[0].Packed, packed
+	}
+}
