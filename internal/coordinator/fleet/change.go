@@ -10,7 +10,7 @@ import (
 	"regioncheck/internal/coordinator/web"
 )
 
-// partSize is how many servers are saved together. Verdicts are saved between the parts.
+// partSize is how many servers and records of their changes are saved together. Verdicts are saved between the parts.
 const partSize = 250
 
 // change is one attempt to change a tenant's servers.
@@ -44,7 +44,7 @@ func (s *Service) newChange(tx *catalog.Tx, tenant string) *change {
 
 // touch comes before each server is written.
 func (c *change) touch() {
-	if c.touched++; c.touched%partSize == 0 && !c.whole {
+	if c.touched++; c.touched%(partSize/2) == 0 && !c.whole {
 		fleets.Put(c.Tx, c.tenant, struct{}{})
 		c.Cut()
 	}

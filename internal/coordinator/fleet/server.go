@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"unicode"
@@ -17,7 +18,10 @@ import (
 
 var (
 	// servers are kept by tenant and name.
-	servers = catalog.NewKind[server]("server").WithQuota(catalog.Quota{What: "servers", Each: api.MaxServers, All: 5 * api.MaxServers})
+	servers = catalog.NewKind[server]("server").WithQuota(catalog.Quota{What: "servers", Each: api.MaxServers, All: 5 * api.MaxServers}).
+		Audited(api.ChangeServer, func(id string, s *server) catalog.Shown {
+			return catalog.Shown{Tenant: path.Dir(id), Name: s.Name, Value: s.Server}
+		})
 	// formerServers are enrolments that have ended, by formerID. Reports need them.
 	formerServers = catalog.NewBulk[server]("formerserver")
 	// fleets has an entry for each tenant with servers. Every change to them writes it, so two

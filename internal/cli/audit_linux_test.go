@@ -1,0 +1,109 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/cluster/sandbox"
+	"regioncheck/lab/labtest"
+	"regioncheck/lab/load"
+)
+
+// An auditor runs commands in one folder, with the tenant's key.
+type auditor struct {
+	*labtest.Lab
+	t   *testing.T
+	dir string
+}
+
+func (a auditor) run(code int, line string) string {
+	a.t.Helper()
+	command := a.Command(a.Env(a.APIKeys[sandbox.Tenant]), strings.Split(line, " ")...)
+	command.Dir = a.dir
+	out, _ := command.CombinedOutput()
+	require.Equal(a.t, code, command.ProcessState.ExitCode(), "%s\n%s", line, out)
+	return string(out)
+}
+
+func (a auditor) write(name, content string) {
+	require.NoError(a.t, os.WriteFile(filepath.Join(a.dir, name), []byte(content), 0o600))
+}
+
+func TestAnAuditorsCommands(t *testing.T) {
+	a := auditor{labtest.Start(t, sandbox.Config{}), t, t.TempDir()}
+	a.extractsAndProofs()
+	a.changes()
+}
+
+func (a auditor) extractsAndProofs() {
+	t, key := a.t, " --lab --key "+a.AuditKey
+	check := func(subjects ...string) {
+		for _, subject := range subjects {
+			_, err := a.Provers.One(t.Context(), load.Prover{Tenant: sandbox.Tenant, Region: "US-CO", Subject: subject, Kind: history.Honest, Position: labtest.Denver})
+			require.NoError(t, err)
+		}
+	}
+	check("alice", "bob")
+	// As Notepad or PowerShell would save it.
+	a.write("monday.checkpoint", "\uFEFF"+strings.ReplaceAll(a.run(0, "audit checkpoint"), "\n", "\r\n"))
+	a.run(0, "audit export monday.jsonl")
+	check("bob", "alice", "bob")
+	a.run(0, "audit export tuesday.jsonl --after 2")
+	assert.Contains(t, a.run(0, "verify tuesday.jsonl --after 2 --kept monday.jsonl --kept monday.checkpoint"+key), "one history")
+
+	assert.Contains(t, a.run(0, "audit export alice.jsonl --subject alice --region US-CO --from 2020-01-01 --to 2999-01-01"), "holds 2 of")
+	assert.Contains(t, a.run(0, "verify alice.jsonl"+key), "cannot prove that it is complete")
+	assert.Contains(t, a.run(3, "verify alice.jsonl --kept monday.jsonl"+key), "audit prove")
+	a.write("proof.json", a.run(0, "audit prove monday.checkpoint alice.jsonl"))
+	a.run(0, "verify alice.jsonl --kept monday.jsonl --proof proof.json"+key)
+
+	assert.Contains(t, a.run(0, "audit export utah.jsonl --region US-UT"), "holds 0 of")
+	assert.Contains(t, a.run(0, "audit export all.CSV"), "holds 5 of")
+	assert.Contains(t, a.run(1, "audit export monday.jsonl --subject alice"), "needs a new file")
+	a.run(1, "audit export never.csv --from 2021-01-01 --to 2020-01-01")
+	assert.NoFileExists(t, filepath.Join(a.dir, "never.csv"))
+}
+
+func (a auditor) changes() {
+	t, ctx := a.t, a.t.Context()
+	_, err := a.Admin().PutTenant(ctx, "other", api.TenantSettings{})
+	require.NoError(t, err)
+	made, err := a.Admin().CreateAPIKey(ctx, api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeCheck}, Label: "till"})
+	require.NoError(t, err)
+	a.write("mine.json", `{"type":"Polygon","coordinates":[[[-106,38],[-104,38],[-104,40],[-106,40],[-106,38]]]}`)
+	a.run(0, "region upload mine mine.json")
+	a.write("servers.csv", "name,region,site,lat,lon\nweb-1,US-CO,Denver,39.74,-104.99\n")
+	a.run(0, "fleet enrol servers.csv")
+	var created api.FleetToken
+	require.NoError(t, json.Unmarshal([]byte(a.run(0, "fleet tokens create --json")), &created))
+	token := created.Secret
+	_, err = a.As("").JoinFleet(ctx, api.FleetJoin{Token: token, Tenant: sandbox.Tenant, Name: "web-1", Key: recordtest.NewSigner(t).Public().String()})
+	require.NoError(t, err)
+	a.run(0, "fleet remove web-1")
+
+	listed, id := a.run(0, "audit changes"), func(secret string) string { return catalog.HashSecret(secret)[:catalog.IDDigits] }
+	own := "Z  key " + id(a.APIKeys[sandbox.Tenant])
+	assert.Regexp(t, "(?s)"+strings.Join([]string{
+		"operator's key " + id(a.AdminKey) + `[^\n]* api_key +` + made.ID + ` +added [^\n]*"till"`,
+		own + `[^\n]* region +mine +added {"hash":"`,
+		own + `[^\n]* server +web-1 +added `,
+		own + `[^\n]* join_token +` + id(token) + ` +added `,
+		"join token " + id(token) + ` +server +web-1 +key: - -> "ed25519:`,
+		own + `[^\n]* server +web-1 +removed`,
+	}, ".*"), listed)
+	assert.Contains(t, listed, "US-CO (shared)")
+	all := a.run(0, "audit changes --json")
+	for _, hidden := range []string{"other", token, made.Secret, catalog.HashSecret(made.Secret)} {
+		assert.NotContains(t, all, hidden)
+	}
+}
