@@ -8,7 +8,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,6 +35,7 @@ type cluster struct {
 	dir string
 	// window and archive are the replicas'.
 	window, archive string
+	stops           []func()
 }
 
 // forEachRelease runs test on a copy of each release's folder.
@@ -92,10 +95,19 @@ func (c *cluster) start(names ...string) {
 		config.Window, config.Archive = c.window, c.archive
 		result := make(chan error, 1)
 		go func() { result <- node.Run(ctx, config) }()
-		c.t.Cleanup(func() {
+		stop := sync.OnceFunc(func() {
 			cancel()
 			assert.NoError(c.t, <-result, name)
 		})
+		c.stops = append(c.stops, stop)
+		c.t.Cleanup(stop)
+	}
+}
+
+// stop stops every node, the last first.
+func (c *cluster) stop() {
+	for _, stop := range slices.Backward(c.stops) {
+		stop()
 	}
 }
 

@@ -16,6 +16,7 @@ func (s *Service) Forget(ctx context.Context, tx *catalog.Tx, tenant, subject st
 	if _, enrolled := servers.Read(tx, scoped(tenant, subject)); enrolled {
 		return api.Refuse(api.CodeConflict, "that subject is a watched server: remove it with 'regioncheck fleet remove' first")
 	}
+	servers.Delete(tx, scoped(tenant, subject)) // With an erasure, this makes the ledger forget that there was such a key.
 	return formerServers.Each(ctx, s.Catalog, scoped(tenant, ""), scoped(tenant, ledger.LastKey), func(id string, former *server) {
 		if former.Name == subject {
 			formerServers.Delete(tx, id)

@@ -14,6 +14,10 @@ import (
 // changesBytes is the size after which a page of changes ends with its revision.
 const changesBytes = 4 << 20
 
+// The catalog keeps the name of a deleted key, unless a Txn with a removal deletes it again. Its deletion is then
+// listed under forgotten, and a copy that has not seen it must be made anew.
+const forgotten = ""
+
 func catalogKey(key string) []byte { return append([]byte{tableKey}, key...) }
 
 func revisionKey(rev uint64, key string) []byte { return append(numberKey(tableRevision, rev), key...) }
@@ -73,9 +77,15 @@ func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint6
 	}
 	s.removals.Add(removals...)
 	write := func(key string, live bool, value []byte) error {
-		old, _, err := s.revision(key)
+		old, wasLive, err := s.revision(key)
 		if old != 0 {
 			err = errors.Join(err, batch.Delete(revisionKey(old, key), nil))
+		}
+		if len(removals) > 0 && !live && !wasLive {
+			if old != 0 {
+				set(batch, revisionKey(old, forgotten), codec.AppendBool(nil, false))
+			}
+			return errors.Join(err, batch.Delete(catalogKey(key), nil))
 		}
 		set(batch, catalogKey(key), codec.AppendBool(appendNumber(nil, next.Rev), live))
 		set(batch, revisionKey(next.Rev, key), append(codec.AppendBool(nil, live), value...))
@@ -112,6 +122,10 @@ func (s *Store) Changes(after uint64, skip []string) (page entry.Changes, more b
 		for it.SeekGE(numberKey(tableRevision, after+1)); it.Valid(); it.Next() {
 			rev, key, value := binary.BigEndian.Uint64(it.Key()[1:]), string(it.Key()[9:]), it.Value()
 			if more = rev != page.Rev && size > changesBytes; more {
+				return nil
+			}
+			if key == forgotten {
+				page = entry.Changes{Rev: applied.Rev, Full: true}
 				return nil
 			}
 			page.Rev, size = rev, size+len(key)+len(value)

@@ -92,7 +92,7 @@ func (s *Store) replay(ctx context.Context, snap *Snapshot, upTo uint64) (cut bo
 			return false, err
 		}
 		if snap.noteTerm(entries[0]); again.cutDue(snap, again.Applied().TimeMs, 0) {
-			snap.removalCutMs = again.Applied().TimeMs
+			snap.noteRemovalCut(again.Applied().TimeMs)
 			break
 		}
 	}

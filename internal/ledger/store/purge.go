@@ -76,7 +76,7 @@ func (p *Purger) Purge(ctx context.Context) error {
 	if p.rev == 0 || p.done.Swap(snap) == snap {
 		return nil
 	}
-	err := errors.Join(p.purgeLog(), p.purgePacks(ctx, snap))
+	err := errors.Join(p.purgeLogAndIndex(ctx), p.purgePacks(ctx, snap))
 	if err == nil && (snap.Purged < p.rev || slices.ContainsFunc(snap.Packs, p.expired)) {
 		err = p.locked(func() error { return p.record(snap) })
 	}
@@ -90,11 +90,15 @@ func (p *Purger) Purge(ctx context.Context) error {
 
 func (p *Purger) expired(info pack.Info) bool { return p.removals.Expired(info.Spans...) }
 
-func (p *Purger) purgeLog() error {
+func (p *Purger) purgeLogAndIndex(ctx context.Context) error {
 	if p.blanked == p.rev {
 		return nil
 	}
 	err := p.locked(func() error { return p.store.log.Blank(p.store.Snapshot().Start) })
+	// Only the catalog's tables hold names, and their files keep old values until they are compacted.
+	for _, table := range []byte{tableKey, tableRevision} {
+		err = errors.Join(err, p.store.index.Compact(ctx, []byte{table}, []byte{table + 1}, false))
+	}
 	if err == nil {
 		p.blanked = p.rev
 	}

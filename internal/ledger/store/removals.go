@@ -13,8 +13,9 @@ import (
 const (
 	// removalLagMs lets any repeat of a removed verdict's proposal come before the cut.
 	removalLagMs = 2000
-	// removalGapMs is the least time between such cuts, each of which makes a pack.
-	removalGapMs = 5 * 60_000
+	// Each such cut makes a pack. So after a burst of them they are removalGapMs apart.
+	removalGapMs   = 5 * 60_000
+	removalBurstMs = 4 * removalGapMs
 	// followerLagMs is how long such a cut waits, so that followers have the entries before it.
 	followerLagMs = 3000
 )
@@ -48,11 +49,19 @@ func (snap *Snapshot) Removals() ([]entry.Removal, error) {
 }
 
 // cutDue reports whether a removal after the snapshot has called for a cut by some time before timeMs.
-// An epoch can set the time back, so it goes by distance.
+// An epoch can set the time back, so a time that is far ahead counts as passed.
 func (s *Store) cutDue(snap *Snapshot, timeMs, sinceMs int64) bool {
 	waiting := s.removals.Between(snap.Rev, math.MaxUint64)
-	passed := func(fromMs, waitMs int64) bool { return max(timeMs-fromMs, fromMs-timeMs) >= waitMs+sinceMs }
-	return len(waiting) > 0 && passed(waiting[0].AtMs, removalLagMs) && passed(snap.removalCutMs, removalGapMs)
+	if len(waiting) == 0 || max(timeMs-waiting[0].AtMs, waiting[0].AtMs-timeMs) < removalLagMs+sinceMs {
+		return false
+	}
+	aheadMs := snap.removalCutMs - timeMs
+	return aheadMs+sinceMs <= removalBurstMs-removalGapMs || aheadMs > removalBurstMs
+}
+
+// noteRemovalCut counts one at that time against the burst.
+func (snap *Snapshot) noteRemovalCut(timeMs int64) {
+	snap.removalCutMs = min(max(snap.removalCutMs, timeMs)+removalGapMs, timeMs+removalBurstMs)
 }
 
 // AwaitsTime reports whether a cut that is due by now needs later entries, which an idle ledger lacks.

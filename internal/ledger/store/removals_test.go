@@ -238,3 +238,48 @@ func TestABlockThatIsDroppedTooEarlyIsReported(t *testing.T) {
 	_, err := early.Read(entry.Query{Tenant: "north"})
 	require.ErrorIs(t, err, pack.ErrAltered)
 }
+
+func TestAnErasureCanForgetTheNameOfADeletedKey(t *testing.T) {
+	f := newFixture(t)
+	erasure, err := (&entry.Removal{Tenant: "north", Subject: [32]byte{1}}).KV()
+	require.NoError(t, err)
+	for n, txn := range []entry.Txn{
+		{Put: []entry.KV{{Key: "server/secret", Value: []byte("secret")}}}, {Delete: []string{"server/secret"}},
+		{Put: []entry.KV{erasure}, Delete: []string{"server/secret"}},
+	} {
+		f.commit(entry.Command{Kind: entry.KindTxn, Payload: txn.Append(nil, entry.TxnID{byte(n)})})
+		f.reopen()
+	}
+	for range 2 {
+		f.commit(saves(2 * removalGapMs))
+	}
+	require.NoError(t, shrink(t.Context(), f.Store))
+	f.reopen()
+	require.Empty(t, packtest.Stored{}.AddFolder(t, f.fs, "/").Holding([]byte("secret")))
+	for after, full := range map[uint64]bool{1: true, 2: false} {
+		changes, _, err := f.Changes(after, nil)
+		require.NoError(t, err)
+		require.Equal(t, full, changes.Full, "a copy that missed the deletion starts again")
+	}
+}
+
+func TestAStreamOfErasuresCutsTheLogOnlyEveryFewMinutes(t *testing.T) {
+	f := newFixture(t)
+	var cuts []int64
+	step := func(second int64) {
+		erasure, err := (&entry.Removal{ID: fmt.Sprint(f.Applied().Index), Tenant: "north", Subject: [32]byte{1}, AtMs: second * 1000}).KV()
+		require.NoError(t, err)
+		txn := entry.Txn{Put: []entry.KV{erasure}}
+		f.commit(entry.Command{Kind: entry.KindTxn, TimeMs: second * 1000, Payload: txn.Append(nil, entry.TxnID{byte(f.Applied().Index)})})
+		packed, err := f.Pack(t.Context(), f.Applied().Index)
+		if require.NoError(t, err); packed {
+			cuts = append(cuts, f.Snapshot().TimeMs/1000)
+		}
+	}
+	for second := int64(10_000); second < 10_700; second += 20 {
+		step(second)
+	}
+	f.commit(entry.Command{Kind: entry.KindEpoch, TimeMs: 1000, Payload: appendNumber(nil, 1)})
+	step(20)
+	require.Equal(t, []int64{10_020, 10_060, 10_100, 10_140, 10_320, 10_620, 1}, cuts)
+}

@@ -41,7 +41,7 @@ type Snapshot struct {
 	// Start is where the rest of the log starts, in this folder.
 	Start disklog.Place
 
-	// removalCutMs is the time of the last cut that a removal called for.
+	// removalCutMs is when the last cut that a removal called for would have ended its gap, had there been no burst.
 	removalCutMs int64
 
 	terms []termRun
