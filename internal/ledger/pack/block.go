@@ -110,10 +110,12 @@ func (b *Block) decode(encoded []byte) ([]Verdict, error) {
 	}
 	verdicts := make([]Verdict, b.count)
 	last := entry.Saved{Chain: b.before}
+	var unchained bool // The chain alone vouches for all of a record that is split.
 	for i := range verdicts {
 		v := &verdicts[i]
 		v.Tenant, v.Seq, v.TimeMs = b.Tenant, last.Seq+s.in[colSeq].Uvarint(), int64(readDifference(&s.in[colTime], uint64(last.TimeMs)))
 		if whole := &s.in[colWhole]; s.in[colKind].Below(kinds) == kindWhole {
+			unchained = true
 			whole.Fill(v.ID[:])
 			v.Subject, v.Body = string(whole.Bytes()), whole.Bytes()
 		} else {
@@ -121,9 +123,9 @@ func (b *Block) decode(encoded []byte) ([]Verdict, error) {
 			v.ID = idOf(v.Body)
 		}
 		v.Chain = chain.Next(last.Chain, v.Seq, v.TimeMs, redaction.BodyHash(v.Body))
-		last = v.Saved
+		last, unchained = v.Saved, unchained || redaction.Is(v.Body)
 	}
-	if parts.Close() != nil || last.Chain != b.chain || hashNames(verdicts) != b.names {
+	if parts.Close() != nil || last.Chain != b.chain || unchained && hashNames(verdicts) != b.names {
 		return nil, ErrAltered
 	}
 	return verdicts, nil

@@ -165,6 +165,16 @@ func (f Folder) Upload(ctx context.Context, info *Info, p Purge) error {
 			if stale, err := p.stale(r); stale || err != nil {
 				return cmp.Or(err, errStale)
 			}
+			// The file was checked when it was saved, and comparing costs far less.
+			var same bool
+			var err error
+			_ = f.useFile(f.Path(info), info, func(file *Reader) error { // Without the file, the object is checked by itself.
+				same, err = r.sameAs(file)
+				return nil
+			})
+			if same || err != nil {
+				return err
+			}
 			return r.Check(ctx)
 		})
 	}
@@ -172,7 +182,7 @@ func (f Folder) Upload(ctx context.Context, info *Info, p Purge) error {
 	if err := readBack(); !Lost(err) && !errors.Is(err, errStale) {
 		return err
 	}
-	if err := f.Check(ctx, info); err != nil {
+	if err := f.Use(ctx, info, (*Reader).checkSums); err != nil {
 		return err
 	}
 	err := f.withFile(f.Path(info), func(content io.ReaderAt, size int64) error { return f.Archive.Put(ctx, info.Name(), content, size) })

@@ -125,6 +125,33 @@ func (r *Reader) Find(id wire.ChallengeID) (*Verdict, error) {
 	return nil, err
 }
 
+// sameAs reports whether two copies of a pack have the same bytes, and those fit their checksums.
+func (r *Reader) sameAs(other *Reader) (bool, error) {
+	if !slices.Equal(r.parts, other.parts) {
+		return false, nil
+	}
+	for _, p := range r.parts {
+		ours, err := r.readPart(p)
+		if err != nil {
+			return false, err
+		}
+		if theirs, err := other.readPart(p); err != nil || !bytes.Equal(ours, theirs) {
+			return false, nil //nolint:nilerr // the other may be the damaged one
+		}
+	}
+	return true, nil
+}
+
+// checkSums reads every part against its checksum.
+func (r *Reader) checkSums() error {
+	for _, p := range r.parts {
+		if _, err := r.readPart(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Check reads every verdict against the chain, and both indexes against the verdicts.
 func (r *Reader) Check(ctx context.Context) error {
 	var made indexes

@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/ledger/consensus"
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
@@ -342,4 +343,21 @@ func TestAMissingPackOrSnapshotIsNeverTakenForNoVerdict(t *testing.T) {
 	require.NoError(t, errors.Join(s.Close(), disk.Remove("/"+SnapshotFile)))
 	_, err = openSmall(disk, archive)
 	require.ErrorContains(t, err, "snapshot is missing")
+}
+
+// A file is only compared with its object, so its own checksums must be looked at.
+func TestAPackThatWasDamagedOnDiskIsNotArchived(t *testing.T) {
+	p, disk, archive := newPast(1, 60), vfs.NewMem(), new(packtest.Archive)
+	s := mustOpenSmall(t, disk, archive)
+	defer s.Close()
+	p.feed(t, s, len(p.entries))
+	_, err := s.Pack(t.Context(), s.Applied().Index)
+	require.NoError(t, err)
+	path := s.packs.Path(&s.Snapshot().Packs[0])
+	content, err := disklog.ReadFile(disk, path)
+	require.NoError(t, err)
+	content[5]++
+	require.NoError(t, disklog.WriteFile(disk, path, content))
+	require.ErrorIs(t, shrink(t.Context(), s), pack.ErrAltered)
+	require.Empty(t, archive.Names())
 }

@@ -21,7 +21,6 @@ import (
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/replica"
 	"regioncheck/internal/pki/identity"
-	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/lab/cluster"
 )
@@ -34,7 +33,7 @@ var names = []string{"a", "b", "c"}
 type bench struct {
 	options
 	records  []*record.Record
-	signers  map[string]*sig.Signer // by verifier
+	signers  map[string]*quickSigner // by verifier
 	addrs    []string
 	replicas map[string]*exec.Cmd
 	clients  []*ledger.Client

@@ -7,7 +7,7 @@
 //	go run ./lab/study/ledgerbench -dir /var/tmp/bench rate:18000:20s rate:0:30s start export failover rebuild
 //
 //	rate:N:TIME  saves N verdicts a second without waiting for answers; with 0, as many as it can
-//	fill:N       saves as fast as it can until N are stored
+//	fill:N       saves as fast as it can on two replicas until N are stored
 //	start        kills a follower, and times its return
 //	rebuild      empties a follower's folder, and times its catching up under load
 //	export       reads the audit log under load

@@ -24,7 +24,6 @@ import (
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
-	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/redaction"
@@ -35,13 +34,13 @@ import (
 func (b *bench) loadRecords() error {
 	folders, _ := filepath.Glob(filepath.Join(b.nodes, "*", "credentials")) // with none there are no verdicts
 	var dir string
-	b.signers = map[string]*sig.Signer{}
+	b.signers = map[string]*quickSigner{}
 	for _, folder := range folders {
 		switch id, state, err := credentials.Load(folder); {
 		case err != nil:
 			return err
 		case id.Role == identity.Verifier:
-			b.signers[id.Name] = credentials.ReportSigner(state.Secrets[0])
+			b.signers[id.Name] = newQuickSigner(state.Secrets[0])
 		case id.Role == identity.Ledger:
 			dir = filepath.Join(filepath.Dir(folder), "data", "log")
 		}
@@ -82,7 +81,7 @@ func (b *bench) useRecord(p *ledger.Proposal, issuedMs int64) {
 	rec.Challenge = challenge.New(terms)
 	rec.Measurements = slices.Clone(rec.Measurements)
 	for m, report := range signedReports(&rec) {
-		report.Signature = b.signers[report.Verifier].Sign(report.AppendSigned(nil, rec.Challenge.ID, terms.SubjectKey))
+		report.Signature = b.signers[report.Verifier].sign(report.AppendSigned(nil, rec.Challenge.ID, terms.SubjectKey))
 		m.Report = report.Append(nil)
 	}
 	p.ID, p.Body = rec.Challenge.ID, rec.Encode()
@@ -109,8 +108,7 @@ func (b *bench) checkEvidence(body []byte) error {
 		return err
 	}
 	for _, report := range signedReports(rec) {
-		key := b.signers[report.Verifier].Public()
-		if !ed25519.Verify(key[:], report.AppendSigned(nil, rec.Challenge.ID, rec.Challenge.SubjectKey), report.Signature[:]) {
+		if !ed25519.Verify(b.signers[report.Verifier].public, report.AppendSigned(nil, rec.Challenge.ID, rec.Challenge.SubjectKey), report.Signature[:]) {
 			return fmt.Errorf("the report of %s is not signed", report.Verifier)
 		}
 	}

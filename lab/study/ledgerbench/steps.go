@@ -24,9 +24,15 @@ const (
 	mostDisk = 3200 << 20
 )
 
+// fill leaves a follower out until the end, to spare its CPU and disk.
 func (b *bench) fill(ctx context.Context, goal int64) error {
+	_, follower, err := b.roles(ctx)
+	b.kill(follower)
 	defer b.held.Store(false)
-	return await(ctx, func() bool {
+	if err := errors.Join(err, os.RemoveAll(filepath.Join(b.dir, follower))); err != nil {
+		return err
+	}
+	err = await(ctx, func() bool {
 		if b.packAtPeak {
 			status, _ := b.clients[0].Status(ctx)
 			b.held.Store(slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.DiskBytes > mostDisk }))
@@ -34,6 +40,8 @@ func (b *bench) fill(ctx context.Context, goal int64) error {
 		}
 		return b.saved.Load() >= goal
 	})
+	b.held.Store(true)
+	return errors.Join(err, b.spawn(follower), b.awaitHealthy(ctx))
 }
 
 func (b *bench) erase(ctx context.Context) error {
