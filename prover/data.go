@@ -9,6 +9,9 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
+// longestSpin is how long a proof of data waits for a probe without sleeping. A core that has slept reads far more slowly.
+const longestSpin = 5 * time.Millisecond
+
 // Data is the committed data of a challenge that asks for a proof of it. docs/data.md defines its blocks and paths.
 // An error ends no check: the reports then say that the data was not proven.
 type Data interface {

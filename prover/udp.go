@@ -137,6 +137,9 @@ func (l *udpLink) drive(session *Session) error {
 		// A read that is already past its deadline fails even with packets
 		// waiting. After a pause of our own, those must come before any Tick.
 		const shortestRead = 500 * time.Microsecond
+		if session.data != nil {
+			spin(l.conn, min(longestSpin, session.Deadline()-time.Since(start)))
+		}
 		deadline := max(session.Deadline(), time.Since(start)+shortestRead)
 		if err := l.conn.SetReadDeadline(start.Add(deadline)); err != nil {
 			return err

@@ -82,9 +82,9 @@ func (h *holder) dataReport() wire.Report {
 
 func TestAProofOfDataHasEightProbesAndOpensTheFastestTwo(t *testing.T) {
 	h := newRig(t).holder(0)
-	waits := []time.Duration{900, 300, 800, 500, 100, 700, 600, 400}
+	waits := []int{900, 300, 800, 500, 100, 700, 600, 400}
 	h.digest = func(nonce wire.Nonce) (dataproof.Digest, time.Duration) {
-		return trueDigest(nonce), waits[len(h.got)-1] * time.Microsecond
+		return trueDigest(nonce), time.Duration(waits[len(h.got)-1]) * time.Microsecond
 	}
 	d := h.demand()
 	assert.Len(t, h.got, wire.MaxProbes+1, "though the hello wants more")

@@ -5,10 +5,14 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// longestSpin is how long reads are polled for. Waking from a sleep takes as long as a fast disk does.
+const longestSpin = 2 * time.Millisecond
 
 // openUncached opens a file so that its reads neither use nor disturb the page cache, if its file system can.
 func openUncached(path string) (*os.File, error) {
@@ -73,8 +77,12 @@ func (r *reader) readAll(reads []read) (err error) {
 			err = os.NewSyscallError("io_submit", errno)
 		}
 	}
-	for begun > 0 {
-		n, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, r.context, begun, begun, uintptr(unsafe.Pointer(&r.events[0])), 0, 0)
+	for began := time.Now(); begun > 0; {
+		var least uintptr
+		if time.Since(began) > longestSpin {
+			least = begun
+		}
+		n, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, r.context, least, begun, uintptr(unsafe.Pointer(&r.events[0])), 0, 0)
 		if errno == unix.EINTR {
 			continue
 		} else if errno != 0 {

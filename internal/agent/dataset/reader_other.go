@@ -2,7 +2,11 @@
 
 package dataset
 
-import "os"
+import (
+	"os"
+
+	"golang.org/x/sync/errgroup"
+)
 
 func openUncached(path string) (*os.File, error) { return os.Open(path) }
 
@@ -12,4 +16,11 @@ func newReader(int) (*reader, error) { return new(reader), nil }
 
 func (*reader) close() error { return nil }
 
-func (*reader) readAll(reads []read) error { return readEach(reads) }
+// readAll gives each read a thread of its own.
+func (*reader) readAll(reads []read) error {
+	var all errgroup.Group
+	for i := range reads {
+		all.Go(reads[i].do)
+	}
+	return all.Wait()
+}

@@ -5,18 +5,20 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/protocol/dataproof"
 )
 
 // Time returns how long the data's part in each of so many answers takes. A disk that has just been idle answers more
-// slowly than a busy one, so it pauses before each, as a prover does for a probe.
+// slowly than a busy one, so before each it waits with its core awake, as a prover does for a probe.
 func (d *Dataset) Time(ctx context.Context, answers int) ([]time.Duration, error) {
+	const roundTrip = 200 * time.Microsecond
 	times := make([]time.Duration, answers)
 	var sample dataproof.Sample
 	for i := range times {
-		if err := sleep.For(ctx, time.Millisecond); err != nil {
-			return nil, err
+		for paused := time.Now(); time.Since(paused) < roundTrip; {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
 		}
 		var nonce [16]byte
 		for n := range nonce {

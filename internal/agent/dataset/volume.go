@@ -9,8 +9,6 @@ import (
 	"sort"
 	"unsafe"
 
-	"golang.org/x/sync/errgroup"
-
 	"regioncheck/internal/protocol/dataproof"
 )
 
@@ -159,13 +157,4 @@ func aligned(size int) []byte {
 		b[i] = 1
 	}
 	return b[-uintptr(unsafe.Pointer(&b[0]))%sectorSize:][:size]
-}
-
-// readEach gives each read a thread of its own.
-func readEach(reads []read) error {
-	var all errgroup.Group
-	for i := range reads {
-		all.Go(reads[i].do)
-	}
-	return all.Wait()
 }

@@ -55,10 +55,10 @@ func (t *tries) forget(context.Context) error {
 
 // commitmentAfter returns a server's commitment after a change. Only an explicit word ends its proofs of data.
 func commitmentAfter(wanted string, old *server) (string, error) {
-	switch {
-	case wanted == api.NoData:
+	switch wanted {
+	case api.NoData:
 		return "", nil
-	case wanted == "":
+	case "":
 		return cmp.Or(old, &server{}).Data, nil
 	}
 	if _, err := dataproof.Parse(wanted); err != nil {

@@ -16,8 +16,9 @@ const (
 	BlockSize = 256
 	// Sampled is how many blocks each probe picks.
 	Sampled = 18
-	// MaxDepth is the most hashes in a path, and MaxBlocks the most blocks in a commitment: 128 TiB.
-	MaxDepth  = 39
+	// MaxDepth is the most hashes in a path.
+	MaxDepth = 39
+	// MaxBlocks is the most blocks in a commitment: 128 TiB.
 	MaxBlocks = 1 << MaxDepth
 	// HashSize is the length of a Hash, and CommitmentSize that of an encoded Commitment.
 	HashSize       = 24
