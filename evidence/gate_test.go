@@ -15,6 +15,7 @@ import (
 	"regioncheck/evidence"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
@@ -60,11 +61,16 @@ func TestGateStopsAConfirmedThatIsNotTheOneWanted(t *testing.T) {
 		want  func(*evidence.Want)
 		err   error
 	}{
-		"tenant":            {issue: func(c *terms) { c.Tenant = "eastline" }, err: evidence.ErrMismatch},
-		"subject":           {issue: func(c *terms) { c.Subject = "Alice" }, err: evidence.ErrMismatch},
-		"region":            {issue: func(c *terms) { c.Region = "US-OH" }, err: evidence.ErrMismatch},
-		"no context":        {issue: func(c *terms) { c.Context = "" }, err: evidence.ErrMismatch},
-		"context unwanted":  {want: func(w *evidence.Want) { w.Context = "" }, err: evidence.ErrMismatch},
+		"tenant":           {issue: func(c *terms) { c.Tenant = "eastline" }, err: evidence.ErrMismatch},
+		"subject":          {issue: func(c *terms) { c.Subject = "Alice" }, err: evidence.ErrMismatch},
+		"region":           {issue: func(c *terms) { c.Region = "US-OH" }, err: evidence.ErrMismatch},
+		"no context":       {issue: func(c *terms) { c.Context = "" }, err: evidence.ErrMismatch},
+		"context unwanted": {want: func(w *evidence.Want) { w.Context = "" }, err: evidence.ErrMismatch},
+		"only the key":     {want: func(w *evidence.Want) { w.Data = new(dataproof.Commitment{Blocks: 1}.String()) }, err: evidence.ErrMismatch},
+		"the wanted data": {
+			issue: func(c *terms) { c.Data = &dataproof.Commitment{Blocks: 1} },
+			want:  func(w *evidence.Want) { w.Data = new(dataproof.Commitment{Blocks: 1}.String()) },
+		},
 		"no anchor":         {issue: waive(api.WaiveAnchor), err: evidence.ErrMismatch},
 		"a liar":            {issue: waive(api.WaiveSurviveLiar), err: evidence.ErrMismatch},
 		"another waiver":    {issue: waive(api.WaiveAnchor), want: accept(api.WaiveSurviveLiar), err: evidence.ErrMismatch},

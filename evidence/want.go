@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -22,6 +23,8 @@ type Want struct {
 	Address api.Addresses
 	// RegionHash is the version of the region's border.
 	RegionHash *string
+	// Data is the commitment whose blocks must have been located too.
+	Data *string
 	// Policy is the least that the challenge must have asked for. Its Waive lists the waivers to accept.
 	Policy api.Policy
 	// MaxAge shortens how long after the challenge's issue the verdict is fresh.
@@ -48,6 +51,7 @@ func (w *Want) match(claims *api.Claims, prefixes []netip.Prefix) error {
 		{"region", claims.Region, &w.Region},
 		{"context", claims.Context, &w.Context},
 		{"subject key", claims.SubjectKey, w.SubjectKey},
+		{"data", cmp.Or(claims.Data, api.NoData), w.Data},
 		{"region hash", claims.RegionHash, w.RegionHash},
 	} {
 		if field.want != nil && field.got != *field.want {

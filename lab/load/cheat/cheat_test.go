@@ -129,7 +129,7 @@ func TestEachKindMakesItsAttackAndNoneIsConfirmed(t *testing.T) {
 	}
 	for _, kind := range scenario.CheaterKinds {
 		if kind == cheat.MovedData {
-			continue // It passes for its key. TestMovedDataPassesOnlyIfKeysAloneAreChecked plays it.
+			continue // It passes for its key. TestAProofOfDataOnARunningCluster plays it.
 		}
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

@@ -80,7 +80,9 @@ func (c *Colorado) Check(at geo.Point, edits ...func(*challenge.Terms)) record.C
 	}
 	rec := &record.Record{Challenge: challenge.New(terms)}
 	for i := range c.Verifiers {
-		rec.Measurements = append(rec.Measurements, record.Measurement{Report: c.Sign(i, &rec.Challenge, c.Report(i, at))})
+		report := c.Report(i, at)
+		report.Data = terms.Data != nil
+		rec.Measurements = append(rec.Measurements, record.Measurement{Report: c.Sign(i, &rec.Challenge, report)})
 	}
 	return record.Case{Record: rec, Region: c.Region, Verifiers: c.Verifiers}
 }
@@ -97,6 +99,6 @@ func (c *Colorado) Report(i int, at geo.Point) wire.Report {
 
 // Sign returns the report as verifier i would give it for the challenge.
 func (c *Colorado) Sign(i int, terms *challenge.Challenge, report wire.Report) []byte {
-	report.Signature = c.signers[i].Sign(report.AppendSigned(nil, terms.ID, terms.SubjectKey))
+	report.Signature = c.signers[i].Sign(report.AppendSignedOver(nil, terms.ID, terms.SubjectKey, terms.Data))
 	return report.Append(nil)
 }

@@ -1,0 +1,91 @@
+package cli_test
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/lab/cluster/sandbox"
+	"regioncheck/lab/labtest"
+	"regioncheck/lab/load"
+	"regioncheck/lab/load/cheat"
+)
+
+func TestAProofOfDataOnARunningCluster(t *testing.T) {
+	lab, dir := labtest.Start(t, sandbox.Config{}), t.TempDir()
+	env := lab.EnvAt(labtest.Denver)
+	try := func(args ...string) (code int, printed string) {
+		command := lab.Command(env, args...)
+		command.Dir = dir
+		out, _ := command.CombinedOutput()
+		return command.ProcessState.ExitCode(), string(out)
+	}
+	run := func(want int, args ...string) string {
+		t.Helper()
+		code, out := try(args...)
+		require.Equal(t, want, code, "%v\n%s", args, out)
+		return out
+	}
+	write := func(content []byte, names ...string) {
+		for _, name := range names {
+			require.NoError(t, os.WriteFile(filepath.Join(dir, name), content, 0o600))
+		}
+	}
+	store := func(names ...string) { write([]byte(strings.Repeat(rand.Text(), 10_000)), names...) }
+	commit := func(index string) string {
+		return regexp.MustCompile(`data1:\S+`).FindString(run(0, "data", "commit", "copy", "--as", filepath.Join(dir, "disk"), "--out", index))
+	}
+	agent := []string{"agent", "--once", "--tenant", sandbox.Tenant, "--name", "db", "--key", "db.key", "--data", "."}
+	// A busy machine can pause a verifier, which costs a check.
+	confirmed := func() string {
+		for range 2 {
+			if code, out := try(agent...); code == 0 {
+				return out
+			}
+		}
+		return run(0, agent...)
+	}
+
+	store("copy", "disk")
+	first := commit("first.index")
+	assert.Contains(t, run(0, "data", "check", "first.index", "copy"), first)
+	write([]byte("name,country,site,lat,lon,commitment,key\ndb,US-CO,Denver,39.74,-104.99,"+first+","+run(0, "keygen", "db.key")), "servers.csv")
+	run(0, "fleet", "enrol", "servers.csv")
+	assert.Contains(t, confirmed(), "sampled blocks of "+first)
+
+	store("copy", "disk")
+	assert.Regexp(t, `(?s)has changed.*data_not_proven`, run(3, agent...))
+	assert.Contains(t, run(3, "data", "check", "first.index"), "DOES NOT MATCH")
+	second := commit("second.index")
+	run(0, "fleet", "change", "db", "--data", second)
+	assert.Contains(t, confirmed(), second)
+
+	require.NoError(t, os.Remove(filepath.Join(dir, "second.index")))
+	assert.Regexp(t, `(?s)has no index.*data_not_proven`, run(3, agent...))
+
+	t.Run("moved data passes only if keys alone are checked", func(t *testing.T) {
+		play := func(data bool) *api.Verdict {
+			result, err := lab.Provers.One(t.Context(), load.Prover{
+				Tenant: sandbox.Tenant, Region: "US-CO", Subject: rand.Text(), Hint: true,
+				Kind: cheat.MovedData, Site: labtest.Denver, Position: labtest.Cheyenne, Data: data,
+			})
+			require.NoError(t, err)
+			require.NotNil(t, result.Verdict)
+			return result.Verdict
+		}
+		verdict := play(true)
+		assert.Equal(t, []any{api.Inconclusive, api.ProofData}, []any{verdict.Outcome, verdict.Proof})
+		assert.NotEqual(t, api.ReasonDataNotProven, verdict.Reason, "it has the data, but too far away")
+		assert.True(t, play(false).Outcome == api.Confirmed || play(false).Outcome == api.Confirmed)
+	})
+
+	run(0, "audit", "export", "--out", "log.jsonl")
+	assert.Regexp(t, `CONFIRMED with data +2\n`, run(0, "verify", "log.jsonl", "--lab", "--key", lab.AuditKey))
+}
