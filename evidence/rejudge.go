@@ -67,6 +67,7 @@ type judged struct {
 	line     int
 	outcome  api.Outcome
 	redacted bool
+	data     bool // it is a proof of data
 	flaw     error
 }
 
@@ -93,7 +94,7 @@ func (b *batch) judge() ([]judged, error) {
 			results[i].flaw = b.extract.check(l.Verdict, results[i].link)
 		}
 		if results[i].flaw == nil && !results[i].redacted {
-			cases = append(cases, retrial)
+			cases, results[i].data = append(cases, retrial), saved[i].Challenge.Data != nil
 		}
 	}
 	record.Decide(cases...)

@@ -43,7 +43,9 @@ type VerifyOptions struct {
 type Summary struct {
 	Span
 	Outcomes map[api.Outcome]uint64 `json:"outcomes"`
-	// Redacted counts those of them whose subjects were erased. Their outcomes are signed, and not judged again.
+	// ConfirmedData counts the CONFIRMED that located data too. The others located only a key, or are redacted.
+	ConfirmedData uint64 `json:"confirmed_data,omitzero"`
+	// Redacted counts the verdicts whose subjects were erased. Their outcomes are signed, and not judged again.
 	Redacted uint64 `json:"redacted,omitzero"`
 	// Expired says that the verdicts up to After had passed the tenant's retention period.
 	Expired bool `json:"expired,omitzero"`
@@ -231,6 +233,9 @@ func (v *verification) take(verdicts []judged) error {
 		}
 		if v.summary.Outcomes[verdict.outcome]++; verdict.redacted {
 			v.summary.Redacted++
+		}
+		if verdict.data && verdict.outcome == api.Confirmed {
+			v.summary.ConfirmedData++
 		}
 	}
 	if v.Progress != nil {

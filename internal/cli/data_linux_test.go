@@ -86,6 +86,6 @@ func TestAProofOfDataOnARunningCluster(t *testing.T) {
 		assert.True(t, play(false).Outcome == api.Confirmed || play(false).Outcome == api.Confirmed)
 	})
 
-	run(0, "audit", "export", "--out", "log.jsonl")
-	assert.Regexp(t, `CONFIRMED with data +2\n`, run(0, "verify", "log.jsonl", "--lab", "--key", lab.AuditKey))
+	run(0, "audit", "export", "log.jsonl")
+	assert.Contains(t, run(0, "verify", "log.jsonl", "--lab", "--key", lab.AuditKey), "2 proved data")
 }

@@ -20,7 +20,7 @@ func (a *app) fleetReportCommand() *cobra.Command {
 		Use:   "report --from TIME",
 		Short: "Print each server's checks, outcomes and longest gap in a period, as CSV or JSON",
 		Long: `Print each server's checks, outcomes and longest gap in a period, as CSV or with --json as JSON.
-A server whose key, country or position changed has a row for each part. Removed servers are included.`,
+A server whose key, country, position or kind of proof changed has a row for each part. Removed servers are included.`,
 		Example: `  regioncheck fleet report --from 2027-01-01 --to 2027-02-01 > january.csv`,
 		Args:    cobra.NoArgs,
 		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
@@ -45,7 +45,7 @@ A server whose key, country or position changed has a row for each part. Removed
 func writeReportCSV(w io.Writer, servers []api.ServerReport) error {
 	rows := [][]string{{
 		"name", "country", "site", "from", "to", "interval_seconds",
-		"checks", "confirmed", "rejected", "inconclusive", "longest_gap_seconds", "service_outage_seconds",
+		"checks", "confirmed", "rejected", "inconclusive", "longest_gap_seconds", "service_outage_seconds", "proof",
 	}}
 	for _, s := range servers {
 		row := []string{sheet.Text(s.Name), sheet.Text(s.Region), sheet.Text(s.Site), timeCell(s.From), timeCell(s.To)}
@@ -53,7 +53,7 @@ func writeReportCSV(w io.Writer, servers []api.ServerReport) error {
 		for _, n := range []int{s.IntervalSeconds, s.Checks, s.Confirmed, s.Rejected, s.Inconclusive, seconds(s.LongestGapMs), seconds(s.OutageMs)} {
 			row = append(row, strconv.Itoa(n))
 		}
-		rows = append(rows, row)
+		rows = append(rows, append(row, string(s.Proof())))
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

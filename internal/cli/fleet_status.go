@@ -84,11 +84,19 @@ func writeSites(w io.Writer, status *api.FleetStatus) {
 		row(site.Region, site.Site, func(state api.ServerState) any { return site.States[state] })
 	}
 	row("All", "", func(state api.ServerState) any { return status.States[state] })
+	ofData := 0
+	for _, s := range status.Servers {
+		if s.State == api.StateConfirmed && s.Proof() == api.ProofData {
+			ofData++
+		}
+	}
+	fmt.Fprintf(w, "\nOf the confirmed, %d proved their data, and %d only a key.\n", ofData, status.States[api.StateConfirmed]-ofData)
 }
 
 func writeServers(w io.Writer, servers []api.ServerStatus) {
-	fmt.Fprintln(w, "SERVER\tCOUNTRY\tSITE\tSTATE\tCAUSE\tCHECKED\tCHALLENGE")
+	fmt.Fprintln(w, "SERVER\tCOUNTRY\tSITE\tSTATE\tCAUSE\tCHECKED\tCHALLENGE\tPROOF")
 	for _, s := range servers {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Name, s.Region, s.Site, s.State, cell(string(s.Cause)), timeCell(s.CheckedAt), cell(s.Challenge))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			s.Name, s.Region, s.Site, s.State, cell(string(s.Cause)), timeCell(s.CheckedAt), cell(s.Challenge), s.Proof())
 	}
 }

@@ -95,6 +95,9 @@ func writeSummary(w io.Writer, summary *evidence.Summary, kept int) {
 	for _, outcome := range []api.Outcome{api.Confirmed, api.Inconclusive, api.Rejected} {
 		fmt.Fprintf(w, "%s\t%d\n", outcome, summary.Outcomes[outcome])
 	}
+	if summary.ConfirmedData > 0 {
+		fmt.Fprintf(w, "Of the CONFIRMED, %d proved data as well as a key.\n", summary.ConfirmedData)
+	}
 	if summary.Redacted > 0 {
 		fmt.Fprintf(w, "Redacted by erasures: %d of these. They cannot be judged again, so their outcomes are the service's signed word.\n", summary.Redacted)
 	}

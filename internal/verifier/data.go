@@ -30,6 +30,9 @@ func (x *exchange) prove(hello *wire.Packet) {
 // opening reports whether the timing is over, and blocks are awaited.
 func (x *exchange) opening() bool { return x.data != nil && x.data.answers != nil }
 
+// timing reports whether a probe is outstanding.
+func (x *exchange) timing() bool { return !x.ended && !x.opening() }
+
 // finishTiming ends the exchange, or demands its blocks.
 func (e *engine) finishTiming(x *exchange, out *outbox) {
 	if x.data == nil || e.watch.voids(x.faults) != 0 {

@@ -167,6 +167,15 @@ func TestLostBlocksAreDemandedAgainAndRepeatedOnesCountOnce(t *testing.T) {
 	requireMeasured(t, ms, h.dataReport())
 }
 
+func TestNoProbeIsOutstandingWhileBlocksAreAwaited(t *testing.T) {
+	h := newRig(t).holder(ms)
+	d := h.demand()
+	h.time()                                                                           // a late copy of its hello
+	h.rig.engine.departed([]stamp.Datagram{{Data: h.got[0].Append(nil), Timed: true}}) // from a worker that was slow to tell
+	h.open(d)
+	requireMeasured(t, ms, h.dataReport())
+}
+
 func TestOnlyAPassThatAllowsItBuysAProofOfData(t *testing.T) {
 	h := newRig(t).holder(ms)
 	h.pass.Data = false

@@ -165,7 +165,7 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 		return
 	}
 	if x := e.open[p.Challenge]; x != nil {
-		if !x.ended && x.peer == from {
+		if x.timing() && x.peer == from {
 			x.repeat(arrived, out)
 		}
 		return
@@ -246,7 +246,7 @@ func (e *engine) departed(packets []stamp.Datagram) {
 	for i := range packets {
 		if d := &packets[i]; d.Timed {
 			p, _ := wire.ParsePacket(d.Data)
-			if x := e.open[p.Challenge]; x != nil && !x.ended && x.probes[x.answered].nonce == p.Nonce {
+			if x := e.open[p.Challenge]; x != nil && x.timing() && x.probes[x.answered].nonce == p.Nonce {
 				x.probes[x.answered].left, x.probes[x.answered].sent = d.At, true
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/chain"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/protocol/wire"
@@ -28,6 +29,9 @@ func records(tb testing.TB, count int) (verdicts []Verdict) {
 		at := geo.Point{Lat: 39 + float64(n%97)/30, Lon: -105 + float64(n%89)/100}
 		c := colorado.Check(at, func(terms *challenge.Terms) {
 			terms.Subject, terms.Hint = fmt.Sprint("subject ", n%7), new(api.Point(at))
+			if n%2 == 1 {
+				terms.Data = &dataproof.Commitment{Root: dataproof.Hash{byte(n % 7)}, Blocks: 1 << 30}
+			}
 		})
 		if n%3 == 0 {
 			c.Record.Measurements[n%6].Report = nil

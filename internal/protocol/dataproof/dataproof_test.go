@@ -1,6 +1,7 @@
 package dataproof_test
 
 import (
+	"crypto/sha256"
 	"slices"
 	"strings"
 	"testing"
@@ -53,22 +54,11 @@ func TestPicksAreEvenAndIndependent(t *testing.T) {
 	}
 }
 
-func TestADigestDependsOnTheNonceThePlaceAndEveryByte(t *testing.T) {
-	seen := map[dataproof.Digest]bool{}
-	add := func(nonce byte, place int, block dataproof.Block) {
-		var d dataproof.Digest
-		d.Add([16]byte{nonce}, place, &block)
-		require.False(t, seen[d])
-		seen[d] = true
-	}
-	add(0, 0, dataproof.Block{})
-	add(1, 0, dataproof.Block{})
-	add(0, 1, dataproof.Block{})
-	for i := range dataproof.BlockSize {
-		var block dataproof.Block
-		block[i] = 1
-		add(0, 0, block)
-	}
+func TestADigestHashesTheWholeBlockAfterTheNonce(t *testing.T) {
+	nonce, block := [16]byte{1, 2}, dataproof.Block{3, 255: 4}
+	var d dataproof.Digest
+	d.Add(nonce, 17, &block)
+	assert.EqualValues(t, sha256.Sum256(slices.Concat([]byte("regioncheck block v1\x00"), nonce[:], []byte{17}, block[:])), d)
 }
 
 func FuzzParse(f *testing.F) {
