@@ -1,1 +1,0 @@
-# Proving where data is
