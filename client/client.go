@@ -4,11 +4,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -17,6 +17,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/buffers"
 )
 
 // callTimeout is one coordinator's time for a call that is not part of a check.
@@ -150,10 +151,12 @@ func encode(in any) ([]byte, error) {
 }
 
 func decode(response *http.Response, out any) error {
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
+	buffer := buffers.Get()
+	defer buffers.Put(buffer)
+	if _, err := buffer.ReadFrom(response.Body); err != nil {
 		return err
 	}
+	body := buffer.Bytes()
 	if response.StatusCode != http.StatusOK {
 		problem := new(api.Problem)
 		if json.Unmarshal(body, problem) != nil || problem.Code == "" {
@@ -165,7 +168,7 @@ func decode(response *http.Response, out any) error {
 	case nil:
 		return nil
 	case *[]byte:
-		*out = body
+		*out = bytes.Clone(body)
 		return nil
 	default:
 		return json.Unmarshal(body, out)

@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/buffers"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/protocol/record"
@@ -64,13 +65,15 @@ func Head(tenant string, head ledger.Head, keys *keyring.Ring) (*api.Head, error
 // sign writes the JWT itself, since a library would sign with the slower crypto/ed25519.
 // Tokens are only ever read through a library.
 func sign(claims any, tokenType string, keys *keyring.Ring) (string, error) {
-	payload, err := json.Marshal(claims)
-	if err != nil {
+	scratch := buffers.Get()
+	defer buffers.Put(scratch)
+	if err := json.MarshalWrite(scratch, claims); err != nil {
 		return "", err
 	}
 	kid, signer := keys.Signer()
 	encoding := base64.RawURLEncoding
-	token := make([]byte, 0, encoding.EncodedLen(len(payload))+256)
+	scratch.Grow(encoding.EncodedLen(scratch.Len()) + 256)
+	payload, token := scratch.Bytes(), scratch.AvailableBuffer()
 	token = encoding.AppendEncode(token, []byte(`{"alg":"EdDSA","typ":"`+tokenType+`","kid":"`+kid+`"}`))
 	token = encoding.AppendEncode(append(token, '.'), payload)
 	signature := signer.Sign(token)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/buffers"
 	"regioncheck/internal/base/fair"
 )
 
@@ -72,7 +73,7 @@ type exchange struct {
 	open    *atomic.Int32 // nil unless it runs in turns
 	endTurn func()        // nil outside a turn
 	status  int
-	answer  bytes.Buffer
+	answer  *bytes.Buffer // nil until it is written, so that a request which waits holds none
 
 	mu                     sync.Mutex // guards the rest, which evict uses
 	evicted, sending, done bool
@@ -80,7 +81,14 @@ type exchange struct {
 
 func (e *exchange) Header() http.Header         { return e.writer.Header() }
 func (e *exchange) WriteHeader(status int)      { e.status = status }
-func (e *exchange) Write(p []byte) (int, error) { return e.answer.Write(p) }
+func (e *exchange) Write(p []byte) (int, error) { return e.buffer().Write(p) }
+
+func (e *exchange) buffer() *bytes.Buffer {
+	if e.answer == nil {
+		e.answer = buffers.Get()
+	}
+	return e.answer
+}
 
 // holdFor moves the request to an owner's share of the pool.
 func (e *exchange) holdFor(owner string) error {
@@ -185,20 +193,21 @@ func (r *Request) Elsewhere(work func(context.Context) (cpu time.Duration, err e
 // send sends what the route wrote, or the problem that err stands for.
 func (e *exchange) send(err error) {
 	e.leaveTurn()
-	if err == nil && e.answer.Len() > requestBytes && !e.holding.Grow(int64(e.answer.Cap())) {
+	if err == nil && e.buffer().Cap() > requestBytes && !e.holding.Grow(int64(e.answer.Cap())) {
 		err = evicted()
 	}
 	if refusal := e.unlessEvicted(func() { e.sending = true }); refusal != nil {
 		err = refusal
 	}
 	if err != nil {
-		e.answer = bytes.Buffer{}
+		e.answer = new(bytes.Buffer) // small, since no room is held for it
 		e.Header().Del("Content-Encoding")
 		writeProblem(e, ProblemOf(err))
 	}
 	e.Header().Set("Content-Length", strconv.Itoa(e.answer.Len()))
 	e.writer.WriteHeader(cmp.Or(e.status, http.StatusOK))
 	_, _ = e.writer.Write(e.answer.Bytes()) // A caller that has gone needs no answer.
+	buffers.Put(e.answer)
 }
 
 func (e *exchange) end() {

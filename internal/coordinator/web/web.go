@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/buffers"
 	"regioncheck/internal/cluster/catalog"
 )
 
@@ -207,13 +208,15 @@ func writeProblem(w http.ResponseWriter, problem *api.Problem) {
 
 func write(w http.ResponseWriter, status int, contentType string, value any) error {
 	// A problem's detail may quote bytes of the request that are not UTF-8.
-	body, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
-	if err != nil {
+	body := buffers.Get()
+	defer buffers.Put(body)
+	if err := json.MarshalWrite(body, value, jsontext.AllowInvalidUTF8(true)); err != nil {
 		return err
 	}
+	body.WriteByte('\n')
 	w.Header().Set("Content-Type", contentType)
 	w.WriteHeader(status)
-	_, _ = w.Write(append(body, '\n')) // A caller that has gone needs no answer.
+	_, _ = w.Write(body.Bytes()) // A caller that has gone needs no answer.
 	return nil
 }
 

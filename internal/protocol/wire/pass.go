@@ -47,20 +47,14 @@ type Pass struct {
 // PassIssuer issues and opens the passes of one key. It is safe for concurrent
 // use.
 type PassIssuer struct {
-	macs sync.Pool // of *passMAC
-}
-
-// passMAC is a keyed hash with a buffer, as anything passed to it escapes.
-type passMAC struct {
-	hash   hash.Hash
-	buffer [128]byte
+	mu     sync.Mutex
+	mac    hash.Hash
+	buffer [128]byte // since anything passed to mac escapes
 }
 
 // NewPassIssuer returns an issuer for the key.
 func NewPassIssuer(key PassKey) *PassIssuer {
-	return &PassIssuer{macs: sync.Pool{New: func() any {
-		return &passMAC{hash: hmac.New(sha256.New, key[:])}
-	}}}
+	return &PassIssuer{mac: hmac.New(sha256.New, key[:])}
 }
 
 // Issue encodes a pass. The bytes bind the challenge, the subject's key and the
@@ -103,11 +97,11 @@ func (i *PassIssuer) Open(hello *Packet, run uint64) (Pass, bool) {
 }
 
 func (i *PassIssuer) tag(p *Pass, terms []byte) [passTagSize]byte {
-	mac, _ := i.macs.Get().(*passMAC)
-	defer i.macs.Put(mac)
-	b := append(append(append(mac.buffer[:0], Version), p.Challenge[:]...), p.SubjectKey[:]...)
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	b := append(append(append(i.buffer[:0], Version), p.Challenge[:]...), p.SubjectKey[:]...)
 	b = append(binary.BigEndian.AppendUint64(b, p.Run), terms...)
-	mac.hash.Reset()
-	mac.hash.Write(b)
-	return [passTagSize]byte(mac.hash.Sum(b[:0]))
+	i.mac.Reset()
+	i.mac.Write(b)
+	return [passTagSize]byte(i.mac.Sum(b[:0]))
 }
