@@ -36,6 +36,7 @@ const (
 	CauseSlower          Cause = "slower_than_usual"
 	CauseUnreachable     Cause = "verifiers_unreachable"
 	CauseAddressMismatch Cause = "address_mismatch"
+	CauseDataNotProven   Cause = "data_not_proven"
 	CauseTwoPlaces       Cause = "two_places"
 	CauseSharedAddress   Cause = "shared_address"
 

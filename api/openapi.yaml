@@ -778,6 +778,31 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/fleet/statement:
+    get:
+      operationId: getFleetStatement
+      tags: [fleet]
+      summary: A signed residency statement
+      description: It covers whole days in UTC, up to 366, or ends now. The token's claims are a Statement.
+      security: [{apiKey: [audit]}]
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: string, format: date-time}}
+        - $ref: '#/components/parameters/to'
+        - name: label
+          in: query
+          description: Keeps each server for the days on which it had this label.
+          schema: {$ref: '#/components/schemas/Name'}
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/SignedStatement'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/fleet/metrics:
     get:
       operationId: getFleetMetrics
@@ -1582,7 +1607,7 @@ components:
       description: Why a server is in its state.
       type: string
       enum: [not_at_site, too_far, slower_than_usual, verifiers_unreachable, address_mismatch, two_places, shared_address,
-        fits_site, rechecking, disputed, service_outage, new, no_key, never_checked, stopped]
+        data_not_proven, fits_site, rechecking, disputed, service_outage, new, no_key, never_checked, stopped]
     Challenge:
       description: All that a prover needs to be measured and to submit.
       type: object
@@ -2520,6 +2545,87 @@ components:
         position: {$ref: '#/components/schemas/Point', description: That of the site's first server.}
         states: {type: object, propertyNames: {$ref: '#/components/schemas/ServerState'}, additionalProperties: {type: integer}}
         flagged: {type: integer}
+    SignedStatement:
+      description: A residency statement, for people and for programs.
+      type: object
+      required: [text, token]
+      properties:
+        text: {type: string}
+        token: {type: string, description: 'A JWT of the type regioncheck-statement+jwt, whose claims are a Statement.'}
+    Statement:
+      description: The service's account of where a group of servers stood, from `from` until just before `to`.
+      type: object
+      required: [iss, version, tenant, from, to, signed_at, speed, checkpoint, after, last, state_ms, servers, incidents, outages,
+        unrecorded, borders, text_hash]
+      properties:
+        iss: {type: string}
+        version: {type: integer}
+        tenant: {type: string}
+        label: {type: string}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        signed_at: {type: string, format: date-time}
+        speed: {type: number, description: The cluster's signal speed. One under 205 is a lab's.}
+        checkpoint: {$ref: '#/components/schemas/Checkpoint'}
+        after: {type: integer, format: int64, description: 'The period has the verdicts after this one, up to last.'}
+        last: {type: integer, format: int64}
+        erased: {type: integer, description: Those of them that had been redacted when they were read.}
+        state_ms: {$ref: '#/components/schemas/StateTimes'}
+        flagged_ms: {type: integer, format: int64}
+        servers: {type: array, items: {$ref: '#/components/schemas/ServerStatement'}}
+        incidents: {type: array, maxItems: 5000, description: The gravest., items: {$ref: '#/components/schemas/Incident'}}
+        more_incidents: {type: integer}
+        outages: {type: array, items: {$ref: '#/components/schemas/Outage'}}
+        unrecorded:
+          description: The parts of the period of which the service has no account.
+          type: array
+          items: {$ref: '#/components/schemas/Outage'}
+        borders: {type: array, items: {$ref: '#/components/schemas/BorderUse'}}
+        text_hash: {type: string, description: 'The SHA-256 of the text, in hexadecimal.'}
+    StateTimes:
+      description: Milliseconds by state. A state with none is left out.
+      type: object
+      additionalProperties: {type: integer, format: int64}
+    ServerStatement:
+      description: One enrolment's part of a statement.
+      type: object
+      required: [name, region, site, enrolment, proof, state_ms, checks, confirmed]
+      properties:
+        name: {type: string, description: 'It is (erased) once the server''s verdicts are.'}
+        region: {type: string}
+        site: {type: string}
+        enrolment: {type: string}
+        proof: {$ref: '#/components/schemas/Proof'}
+        state_ms: {$ref: '#/components/schemas/StateTimes'}
+        flagged_ms: {type: integer, format: int64}
+        checks: {type: integer, description: Leaves out follow-ups.}
+        confirmed: {type: integer}
+        challenge: {$ref: '#/components/schemas/ChallengeID', description: 'Its last confirmation in the period, if that is cited.'}
+    Incident:
+      description: The time for which one server was flagged for one cause, on one day or on several running.
+      type: object
+      required: [server, enrolment, state, from, to, lasted_ms, stretches]
+      properties:
+        server: {type: string}
+        enrolment: {type: string}
+        state: {$ref: '#/components/schemas/ServerState'}
+        cause: {$ref: '#/components/schemas/Cause'}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        lasted_ms: {type: integer, format: int64}
+        stretches: {type: integer}
+        challenge:
+          description: 'If it is cited, the REJECTED that put the server outside, or else its last verdict at from.'
+          $ref: '#/components/schemas/ChallengeID'
+    BorderUse:
+      description: A version of a region that the tenant's servers were checked against, first at from and last at to.
+      type: object
+      required: [region, hash, from, to]
+      properties:
+        region: {type: string}
+        hash: {type: string}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
     Status:
       description: The cluster as one coordinator sees it.
       type: object

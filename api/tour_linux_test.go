@@ -105,7 +105,8 @@ func (s *server) fleet(t *testing.T) {
 	s.refused(t, s.request(t, "", "POST /v1/agent/challenges", askAt(1)), api.CodeExpired, "now_ms")
 
 	from := url.QueryEscape(time.Now().Add(-time.Hour).Format(time.RFC3339))
-	for _, path := range []string{"tokens", "status", "status?site=den&state=silent&flagged=true", "report?from=" + from, "metrics"} {
+	days := time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly) + "T00:00:00Z"
+	for _, path := range []string{"tokens", "status", "status?site=den&state=silent&flagged=true", "report?from=" + from, "statement?from=" + days, "metrics"} {
 		ok[none](t, s, key, "GET /v1/fleet/"+path, nil)
 	}
 	ok[none](t, s, key, "DELETE /v1/fleet/tokens/"+token.ID, nil)

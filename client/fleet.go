@@ -78,6 +78,19 @@ func (c *Client) FleetReport(ctx context.Context, from, to time.Time, progress f
 	return whole, err
 }
 
+// FleetStatement returns a signed residency statement. It needs the scope audit. evidence.WriteStatement adds the
+// verdicts that it cites.
+func (c *Client) FleetStatement(ctx context.Context, query api.StatementQuery) (api.SignedStatement, error) {
+	values := url.Values{"from": {query.From.Format(time.RFC3339Nano)}}
+	if !query.To.IsZero() {
+		values.Set("to", query.To.Format(time.RFC3339Nano))
+	}
+	if query.Label != "" {
+		values.Set("label", query.Label)
+	}
+	return answer[api.SignedStatement](ctx, c, http.MethodGet, "/v1/fleet/statement?"+values.Encode(), nil)
+}
+
 // extendReport adds the report that starts where whole ends.
 func extendReport(whole *api.FleetReport, next api.FleetReport) {
 	places := make(map[string]int, len(whole.Servers))

@@ -99,6 +99,8 @@ type Extracted struct {
 // ExtractOptions say what to extract.
 type ExtractOptions struct {
 	Selection
+	// Checkpoint, if set, is the one that an extract's proofs lead to, in place of the latest.
+	Checkpoint *api.Checkpoint
 	// Progress, if set, is told how many verdicts have been written.
 	Progress func(verdicts int)
 }
@@ -138,11 +140,11 @@ func each[T any](ctx context.Context, service *client.Client, options ExtractOpt
 // log, and all else that Verify needs. Nothing in an extract proves that it is complete.
 func Extract(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
 	options.Challenges = slices.Compact(slices.Sorted(slices.Values(options.Challenges)))
-	checkpoint, err := patiently(ctx, service.Checkpoint)
-	if err != nil {
-		return Extracted{}, err
-	}
 	keys, err := patiently(ctx, service.Keys)
+	checkpoint := options.Checkpoint
+	if checkpoint == nil && err == nil {
+		checkpoint, err = patiently(ctx, service.Checkpoint)
+	}
 	if err != nil {
 		return Extracted{}, err
 	}

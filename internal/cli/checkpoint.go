@@ -69,13 +69,15 @@ func (a *app) auditProveCommand() *cobra.Command {
 func readKept(cmd *cobra.Command, file string) (string, error) {
 	if export, err := os.Open(file); err == nil {
 		defer func() { _ = export.Close() }()
-		opening := make([]byte, 16)
+		opening := make([]byte, 32)
 		if _, _ = export.ReadAt(opening, 0); bytes.Contains(opening, []byte(`"export"`)) {
 			kept, err := evidence.KeptOf(export)
 			if err != nil {
 				return "", fmt.Errorf("%s: %w", file, err)
 			}
 			return kept, nil
+		} else if evidence.IsStatement(opening) {
+			return keptOfStatement(export)
 		}
 	}
 	text, err := readText(cmd, file)

@@ -16,7 +16,7 @@ import (
 
 func (a *app) fleetCommand() *cobra.Command {
 	return parent("fleet", "Enrol servers, and see where each stands",
-		a.fleetEnrolCommand(), a.fleetChangeCommand(), a.fleetRemoveCommand(), a.fleetStatusCommand(), a.fleetReportCommand(),
+		a.fleetEnrolCommand(), a.fleetChangeCommand(), a.fleetRemoveCommand(), a.fleetStatusCommand(), a.fleetReportCommand(), a.fleetStatementCommand(),
 		parent("tokens", "Create, list and revoke agents' join tokens", a.fleetTokenCreateCommand(), a.fleetTokenListCommand(), a.fleetTokenRevokeCommand()),
 	)
 }
@@ -150,7 +150,7 @@ and have no key. It never replaces a key.`,
 					ExpectAddress: at.addresses, Labels: at.labels,
 				}
 			} else if at.interval != 0 || at.addresses != nil || at.labels != nil {
-				return usageErrorf("--interval and --expect-address are for new servers, so they need --country, --site and --position")
+				return usageErrorf("--interval, --expect-address and --labels are for new servers, so they need --country, --site and --position")
 			}
 			token, err := service.CreateFleetToken(cmd.Context(), wanted)
 			if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -58,7 +59,8 @@ func TestAFleetFromEnrolmentToReport(t *testing.T) {
 		}, time.Minute, 100*time.Millisecond)
 	}
 
-	sheet := fmt.Sprintf("name;country;site;lat;lon;interval;key\r\nhonest;US-CO;=1+1;39,74;-104,99;5;\r\nmoved;US-CO;Denver;39,74;-104,99;1h;%s",
+	today := time.Now().UTC().Format(time.DateOnly)
+	sheet := fmt.Sprintf("name;country;site;lat;lon;interval;labels;key\r\nhonest;US-CO;=1+1;39,74;-104,99;5;acme;\r\nmoved;US-CO;Denver;39,74;-104,99;1h;acme zenith;%s",
 		run(0, "keygen", "moved.key"))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "servers.csv"), []byte(sheet), 0o600))
 	assert.Contains(t, run(0, "fleet", "enrol", "servers.csv"), "Added 2")
@@ -79,6 +81,21 @@ func TestAFleetFromEnrolmentToReport(t *testing.T) {
 	await("honest", func(s api.ServerStatus) bool { return s.Cause == api.CauseStopped })
 	run(0, "fleet", "remove", "honest", "moved")
 	run(0, "fleet", "status")
+
+	statement := run(0, "fleet", "statement", "--from", today, "--label", "acme")
+	assert.Regexp(t, `\nmoved +proven away from its stated site`, statement)
+	verify := func(code int, text string, flags ...string) string {
+		t.Helper()
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "statement.txt"), []byte(text), 0o600))
+		return run(code, append([]string{"verify", "statement.txt", "--key", lab.AuditKey, "--lab"}, flags...)...)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "kept.txt"), []byte(run(0, "fleet", "statement", "--from", today)), 0o600))
+	assert.Contains(t, verify(0, statement, "--kept", "kept.txt"), "1 CONFIRMED")
+	verify(0, "\uFEFF"+strings.ReplaceAll(statement, "\n", "\r\n"))
+	assert.Contains(t, verify(3, strings.Replace(statement, "proven away from", "proven close to", 1)), "not the one that was signed")
+	assert.Contains(t, verify(3, regexp.MustCompile(`\{"verdict".*\n`).ReplaceAllString(statement, "")), "it is not in the file")
+	assert.Contains(t, verify(3, statement[:1000]), "cut short")
+
 	rows, err := csv.NewReader(strings.NewReader(run(0, "fleet", "report", "--from", "2020-01-01"))).ReadAll()
 	require.NoError(t, err)
 	require.Len(t, rows, 3)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -18,9 +19,10 @@ func (a *app) verifyCommand() *cobra.Command {
 	var keptFiles, proofFiles []string
 	command := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check an export or an extract with no access to the service",
+		Short: "Check an export, an extract or a statement with no access to the service",
 		Long: `Check a file from 'regioncheck audit export' against the cluster's audit key: every
 signature, each verdict's place in the log, and every outcome, which is judged again.
+A file from 'regioncheck fleet statement' is checked for its signed text and the verdicts that it cites.
 With --kept it also checks that the file is of one history with something signed before.
 With - the export is read from standard input. The exit code is 3 if it does not pass.`,
 		Example: `  regioncheck verify history.jsonl --key ed25519:6kzD…
@@ -63,7 +65,14 @@ func (a *app) verify(cmd *cobra.Command, file string, options evidence.VerifyOpt
 	defer func() { _ = export.Close() }()
 	report := progress(cmd)
 	options.Progress = func(seq uint64) { report("checked up to verdict %d", seq) }
-	summary, err := evidence.Verify(cmd.Context(), export, options)
+	var summary *evidence.Summary
+	var checked *evidence.CheckedStatement
+	text := bufio.NewReader(export)
+	if opening, _ := text.Peek(32); evidence.IsStatement(opening) {
+		checked, err = verifyStatement(cmd.Context(), text, options)
+	} else {
+		summary, err = evidence.Verify(cmd.Context(), text, options)
+	}
 	flaw, flawed := errors.AsType[*evidence.FlawError](err)
 	if err != nil && !flawed {
 		return err
@@ -72,7 +81,8 @@ func (a *app) verify(cmd *cobra.Command, file string, options evidence.VerifyOpt
 		Verified bool   `json:"verified"`
 		Flaw     string `json:"flaw,omitzero"`
 		*evidence.Summary
-	}{Verified: !flawed, Summary: summary}
+		*evidence.CheckedStatement
+	}{Verified: !flawed, Summary: summary, CheckedStatement: checked}
 	if flawed {
 		result.Flaw = flaw.Error()
 	}
@@ -81,12 +91,17 @@ func (a *app) verify(cmd *cobra.Command, file string, options evidence.VerifyOpt
 			fmt.Fprintln(w, "NOT VERIFIED:", flaw)
 			return
 		}
-		writeSummary(w, summary, len(options.Kept))
+		if checked != nil {
+			writeCheckedStatement(w, checked)
+		} else {
+			writeSummary(w, summary)
+		}
+		writeKept(w, len(options.Kept))
 	})
 	return cmp.Or(err, noUnless(!flawed))
 }
 
-func writeSummary(w io.Writer, summary *evidence.Summary, kept int) {
+func writeSummary(w io.Writer, summary *evidence.Summary) {
 	if summary.Extract == nil {
 		fmt.Fprintln(w, "VERIFIED:", describeSpan(summary.Span))
 	} else {
@@ -115,6 +130,9 @@ func writeSummary(w io.Writer, summary *evidence.Summary, kept int) {
 	if summary.Root != "" {
 		fmt.Fprintf(w, "Its checkpoint is of %d verdicts, with the root %s\n", summary.Size, summary.Root)
 	}
+}
+
+func writeKept(w io.Writer, kept int) {
 	if kept > 0 {
 		fmt.Fprintln(w, "It is of one history with all that was kept.")
 	} else {

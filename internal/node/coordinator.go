@@ -154,7 +154,7 @@ func (n *node) routes(ctx context.Context, p *parts) *web.Router {
 
 	checks.Mount(router)
 	audit.Mount(router, audit.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring})
-	servers := fleet.New(fleet.Config{Ledger: p.ledger, Catalog: p.catalog, Checks: checks, Log: n.Log})
+	servers := fleet.New(fleet.Config{Ledger: p.ledger, Catalog: p.catalog, Checks: checks, Keys: p.ring, Log: n.Log})
 	servers.Mount(router)
 	go servers.Run(ctx)
 	removals := &removal.Service{Ledger: p.ledger, Catalog: p.catalog, Forget: servers.Forget, Log: n.Log}

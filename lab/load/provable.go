@@ -10,6 +10,7 @@ import (
 	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/geo/region"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/world"
 )
@@ -53,7 +54,12 @@ func (g *Generator) provable(check *history.Check, without ...string) bool {
 	if err != nil || check.Kind != history.Honest {
 		return false
 	}
-	path, fleet := g.path(geo.Point{Lat: check.Lat, Lon: check.Lon}), g.config.Fleet
+	return g.WholeFleet(r, geo.Point{Lat: check.Lat, Lon: check.Lon}, without...) == api.Confirmed
+}
+
+// WholeFleet returns the outcome that the reports of all verifiers but some would give an honest prover, without load.
+func (g *Generator) WholeFleet(r *region.Region, at geo.Point, without ...string) api.Outcome {
+	path, fleet := g.path(at), g.config.Fleet
 	all := make([]judge.Measurement, 0, fleet.Len())
 	for i := range fleet.Len() {
 		v := fleet.At(i)
@@ -66,5 +72,5 @@ func (g *Generator) provable(check *history.Check, without ...string) bool {
 	}
 	slices.SortFunc(all, func(a, b judge.Measurement) int { return cmp.Compare(a.RTT, b.RTT) })
 	rule := api.Policy{Anchor: true, SurviveLiar: true}
-	return judge.Judge(judge.Input{Region: r, Speed: judge.DefaultSpeed / g.config.Slow, Policy: rule, Valid: all}).Outcome == api.Confirmed
+	return judge.Judge(judge.Input{Region: r, Speed: judge.DefaultSpeed / g.config.Slow, Policy: rule, Valid: all}).Outcome
 }

@@ -56,7 +56,6 @@ func (c *change) finish() error {
 		return nil
 	case len(c.all) == 0:
 		fleets.Delete(c.Tx, c.tenant)
-		checkpoints.Delete(c.Tx, c.tenant)
 	default:
 		fleets.Put(c.Tx, c.tenant, struct{}{})
 	}

@@ -15,7 +15,9 @@ const (
 	// oneNetworkKm is how far apart sites may be, and still share an address.
 	oneNetworkKm = 100
 	// mostCompared bounds the sites that are kept for one address. The best proven are kept.
-	mostCompared = 16
+	mostCompared = 64
+	// A site outweighs one with as good a claim and under a tenth as many servers at the address.
+	strayShare = 10
 )
 
 // comparison is what a tenant's servers show of one another at some moment.
@@ -54,57 +56,83 @@ const (
 	refuted claim = iota
 	unproven
 	proven
-	// declared is that of a server whose tenant expects it at the address.
-	declared
 )
 
-func claimOf(s *server, m *memory) claim {
-	expected, _ := s.ExpectAddress.Prefixes() // They were checked at enrolment.
-	switch {
-	case m.OutsideMs != 0 || m.ElsewhereMs != 0 || m.ConfirmedAway:
-		return refuted
-	case slices.ContainsFunc(expected, func(p netip.Prefix) bool { return p.Contains(m.Address) }):
-		return declared
-	case m.ConfirmedMs != 0 && m.CheckedMs-m.ConfirmedMs <= proofLasts*s.intervalAfterMs(m.ConfirmedMs):
-		return proven
-	}
-	return unproven
+// addressUser is a server at an address, or as many as count at one site.
+type addressUser struct {
+	*server
+	claim claim
+	count int
+	// declared says that its tenant expects it at that address.
+	declared bool
 }
 
-// sharedAddresses finds the servers whose address is also that of a distant site with as good a claim to it. So a
-// server that is moved behind another site's NAT does not get that site flagged.
-func sharedAddresses(all []*server, memories map[string]*memory, nowMs int64) map[string]bool {
-	type user struct {
-		*server
-		claim claim
+func userOf(s *server, m *memory) addressUser {
+	expected, _ := s.ExpectAddress.Prefixes() // They were checked at enrolment.
+	u := addressUser{s, unproven, 1, slices.ContainsFunc(expected, func(p netip.Prefix) bool { return p.Contains(m.Address) })}
+	if m.OutsideMs != 0 || m.ElsewhereMs != 0 || m.ConfirmedAway {
+		u.claim = refuted
+	} else if m.AddressConfirmed {
+		u.claim = proven
 	}
-	byNetwork := map[netip.Prefix][]user{}
+	return u
+}
+
+func (u addressUser) within(km float64, other addressUser) bool {
+	return u.Position == other.Position || geo.DistanceKm(geo.Point(u.Position), geo.Point(other.Position)) <= km
+}
+
+// networkOf is the address itself, or with IPv6 its subnet, which one machine can have to itself.
+func networkOf(address netip.Addr) netip.Prefix {
+	network, _ := address.Prefix(min(address.BitLen(), 64))
+	return network
+}
+
+// sharedAddresses finds the servers whose address is also that of a distant site with as good a claim to it. So a few
+// servers that are moved behind another site's NAT do not get that site flagged.
+func sharedAddresses(all []*server, memories map[string]*memory, nowMs int64) map[string]bool {
+	byNetwork := map[netip.Prefix][]addressUser{}
 	for _, s := range all {
 		if m := memories[s.Stamp]; m != nil && m.Address.IsValid() && nowMs-m.AddressMs <= patience*s.intervalAfterMs(m.AddressMs) {
-			// One machine can have a whole IPv6 subnet.
-			network, _ := m.Address.Prefix(min(m.Address.BitLen(), 64))
-			byNetwork[network] = append(byNetwork[network], user{s, claimOf(s, m)})
+			byNetwork[networkOf(m.Address)] = append(byNetwork[networkOf(m.Address)], userOf(s, m))
 		}
 	}
 	shared := map[string]bool{}
 	for _, users := range byNetwork {
-		slices.SortFunc(users, func(a, b user) int {
-			return cmp.Or(cmp.Compare(b.claim, a.claim), cmp.Compare(a.Position.Lat, b.Position.Lat), cmp.Compare(a.Position.Lon, b.Position.Lon))
-		})
-		var sites []user
-		apart := func(a, b user, km float64) bool {
-			return a.Position != b.Position && geo.DistanceKm(geo.Point(a.Position), geo.Point(b.Position)) > km
+		if !slices.ContainsFunc(users, func(u addressUser) bool { return u.Position != users[0].Position }) {
+			continue
 		}
+		sites := sitesOf(users)
 		for _, u := range users {
-			if len(sites) < mostCompared && !slices.ContainsFunc(sites, func(site user) bool { return !apart(site, u, api.SiteErrorKm) }) {
-				sites = append(sites, u)
+			own := u
+			if i := slices.IndexFunc(sites, u.isAt); i >= 0 && u.claim != refuted {
+				own = sites[i]
 			}
-		}
-		for _, u := range users {
-			if u.claim != declared && slices.ContainsFunc(sites, func(site user) bool { return site.claim >= u.claim && apart(site, u, oneNetworkKm) }) {
+			if !u.declared && slices.ContainsFunc(sites, own.yieldsTo) {
 				shared[u.Stamp] = true
 			}
 		}
 	}
 	return shared
+}
+
+func (u addressUser) isAt(site addressUser) bool { return u.within(api.SiteErrorKm, site) }
+
+func (u addressUser) yieldsTo(site addressUser) bool {
+	return (site.claim > u.claim || site.claim == u.claim && strayShare*site.count >= u.count) && !u.within(oneNetworkKm, site)
+}
+
+// sitesOf gathers an address's users by site. Each has the best claim there, and counts those that are not refuted.
+func sitesOf(users []addressUser) (sites []addressUser) {
+	slices.SortFunc(users, func(a, b addressUser) int {
+		return cmp.Or(cmp.Compare(b.claim, a.claim), cmp.Compare(a.Position.Lat, b.Position.Lat), cmp.Compare(a.Position.Lon, b.Position.Lon))
+	})
+	for _, u := range users {
+		if i := slices.IndexFunc(sites, u.isAt); i < 0 && len(sites) < mostCompared {
+			sites = append(sites, u)
+		} else if i >= 0 && u.claim != refuted {
+			sites[i].count++
+		}
+	}
+	return sites
 }

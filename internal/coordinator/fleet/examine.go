@@ -28,7 +28,7 @@ func reportsOf(snapshot *catalog.Snapshot, rec *record.Record) (reports []report
 	for i, m := range rec.Measurements {
 		switch m.Discard {
 		case "", api.DiscardTooSlow:
-		case api.DiscardMissing, api.DiscardTooFewAnswers, api.DiscardBadSignature:
+		case api.DiscardMissing, api.DiscardTooFewAnswers, api.DiscardBadSignature, api.DiscardNoData:
 			continue
 		default:
 			spoiled = true
@@ -71,6 +71,8 @@ type findings struct {
 	elsewhere, split, mismatch, disputed bool
 	// address is the one that most verifiers saw.
 	address netip.Addr
+	// noData says that its answers were not from its data.
+	noData  bool
 	spoiled bool
 }
 
@@ -91,8 +93,15 @@ func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record, atM
 	f = findings{spoiled: spoiled, address: address, elsewhere: excluding > 1, mismatch: dissenting > 1}
 	f.split = (disagree || dissenting > 0) && split(reports)
 	f.disputed = excluding == 1 || dissenting == 1 || disagree && !f.split
+	withoutData := 0
+	for _, m := range rec.Measurements {
+		if m.Discard == api.DiscardNoData {
+			withoutData++
+		}
+	}
+	f.noData = withoutData > 1
 
-	if !spoiled && 2*len(reports) < len(rec.Measurements) {
+	if !spoiled && 2*(len(reports)+withoutData) < len(rec.Measurements) {
 		f.best = reading{AtMs: atMs, Unreachable: true}
 	} else if len(readings) > 1 {
 		slices.SortFunc(readings, func(a, b reading) int { return a.NearKm - b.NearKm })

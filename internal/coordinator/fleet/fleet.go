@@ -18,6 +18,7 @@ import (
 	"regioncheck/internal/coordinator/followup"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -26,6 +27,7 @@ type Ledger interface {
 	Head(ctx context.Context, tenant string) (ledger.Head, error)
 	Read(ctx context.Context, query ledger.Query) (ledger.Page, error)
 	Find(ctx context.Context, id wire.ChallengeID) (saved ledger.Saved, found bool, err error)
+	Prove(ctx context.Context, query ledger.ProofQuery) (ledger.Proofs, error)
 	NowMs() int64
 }
 
@@ -42,6 +44,7 @@ type Config struct {
 	Ledger  Ledger
 	Catalog *catalog.Catalog
 	Checks  Checks
+	Keys    *keyring.Ring
 	Log     *slog.Logger
 }
 
@@ -84,6 +87,7 @@ func (s *Service) Mount(router *web.Router) {
 	forTenant("DELETE /v1/fleet/tokens/{id}", api.ScopeFleet, s.deleteToken)
 	forTenant("GET /v1/fleet/status", api.ScopeAudit, s.getStatus)
 	forTenant("GET /v1/fleet/report", api.ScopeAudit, s.getReport)
+	forTenant("GET /v1/fleet/statement", api.ScopeAudit, s.getStatement)
 	router.Stream("GET /v1/fleet/metrics", api.ScopeAudit, s.getMetrics)
 	// An agent's credential is its join token, and then its own key.
 	router.JSON("POST /v1/agent/join", web.Public, s.postJoin)

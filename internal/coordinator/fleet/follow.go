@@ -1,10 +1,8 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -23,31 +21,23 @@ const (
 	followWait  = 10 * time.Second
 	// followPause comes between tenants, so that many fleets cost the ledger no more than a hundred do.
 	followPause = 20 * time.Millisecond
-	// A checkpoint is saved after this many verdicts, and this many for each server. A coordinator
-	// that starts reads no more than that, and checkpoints take a few percent of what verdicts do.
-	checkpointAfter   = 10_000
-	checkpointPerHead = 5
-	// clockSlack covers a coordinator's reckoning of the ledger's time being ahead.
+	// clockSlack covers a coordinator's reckoning of the ledger's time being off, and a change that is slow to be saved.
 	clockSlack = time.Minute
 )
 
-// checkpoints are kept by tenant.
-var checkpoints = catalog.NewBulk[progress]("fleetcheckpoint")
-
-// progress is the memories, by stamp, after the tenant's verdicts up to Seq.
-type progress struct {
-	Seq      uint64             `json:"seq"`
-	Memories map[string]*memory `json:"memories"`
-}
-
-// follower keeps up with one tenant's verdicts. Its turn guards the rest.
+// follower keeps up with one tenant's verdicts. Its turn guards all but the atomic fields.
 type follower struct {
 	turn *semaphore.Weighted
 	progress
-	// checkpointSeq is that of the last checkpoint that it has seen.
-	checkpointSeq uint64
-	// followed is its Seq, for those who do not have the turn.
+	// stored is the place of the last stored progress that it has seen.
+	stored place
+	// enrolments and compareEveryMs are those of a fold, as of a revision of the tenant's servers.
+	enrolments     map[string]*server
+	compareEveryMs int64
+	revision       uint64
+	// followed is its Seq, and dayEndMs the end of its day.
 	followed atomic.Uint64
+	dayEndMs atomic.Int64
 }
 
 func (s *Service) follower(tenant string) *follower {
@@ -55,9 +45,9 @@ func (s *Service) follower(tenant string) *follower {
 	return known.(*follower)
 }
 
-// follow calls use with the tenant's servers and progress, once that holds every verdict saved
-// before the call. The progress is valid only during use.
-func (s *Service) follow(ctx context.Context, tenant string, use func(*catalog.Snapshot, *progress) error) error {
+// follow calls use with the tenant's progress, once that holds every verdict saved before the call and every day that
+// has ended is stored. The fold is valid only during use.
+func (s *Service) follow(ctx context.Context, tenant string, use func(*fold, ledger.Head) error) error {
 	f := s.follower(tenant)
 	if err := f.turn.Acquire(ctx, 1); err != nil {
 		return err
@@ -72,68 +62,109 @@ func (s *Service) follow(ctx context.Context, tenant string, use func(*catalog.S
 	if err != nil {
 		return err
 	}
-	if err := s.resume(ctx, tenant, f, head.Seq); err != nil {
+	if err := s.resume(ctx, tenant, f, head); err != nil {
 		return err
 	}
-	if err := s.catchUp(ctx, snapshot, tenant, &f.progress, head.Seq); err != nil {
+	if err := s.listEnrolments(ctx, snapshot, tenant, f); err != nil {
+		return err
+	}
+	folding := &fold{&f.progress, snapshot, outagesOf(snapshot, tenant, head.TimeMs), f.enrolments, f.compareEveryMs}
+	if err := s.catchUp(ctx, tenant, folding, head); err != nil {
 		return err
 	}
 	f.followed.Store(f.Seq)
-	return use(snapshot, &f.progress)
+	f.dayEndMs.Store(f.Today.endMs())
+	return use(folding, head)
 }
 
-// resume goes back to the checkpoint if the ledger was restored and has lost verdicts that f
-// holds, and forward to it if f is far behind.
-func (s *Service) resume(ctx context.Context, tenant string, f *follower, head uint64) error {
-	var sound bool
-	if f.Seq != 0 {
-		page, err := s.Ledger.Read(ctx, ledger.Query{Tenant: tenant, After: f.Seq - 1, Limit: 1})
-		if sound = len(page.Saved) == 1 && page.Saved[0].Seq == f.Seq; err != nil || sound && head < f.Seq+checkpointAfter {
+func (s *Service) listEnrolments(ctx context.Context, snapshot *catalog.Snapshot, tenant string, f *follower) error {
+	// A tenant with no servers has no revision, and may have had some in between.
+	revision := fleets.RevisionOf(snapshot, tenant)
+	if f.enrolments != nil && revision == f.revision && revision != 0 {
+		return nil
+	}
+	all := map[string]*server{}
+	keep := func(_ string, enrolled *server) { all[enrolled.Stamp] = enrolled }
+	if f.Seq == 0 || f.SettledMs != 0 {
+		if err := s.eachFormer(ctx, tenant, f.SettledMs-clockSlack.Milliseconds(), keep); err != nil {
 			return err
 		}
 	}
-	saved, _, err := checkpoints.Get(ctx, s.Catalog, tenant)
-	if err != nil {
-		return err
+	for id, enrolled := range servers.All(snapshot, scoped(tenant, "")) {
+		if all[enrolled.Stamp] == nil { // or it has ended since the snapshot
+			keep(id, enrolled)
+		}
 	}
-	if f.checkpointSeq = saved.Seq; !sound || saved.Seq > f.Seq {
-		if f.progress = saved; f.Memories == nil {
-			f.Memories = map[string]*memory{}
+	f.enrolments, f.compareEveryMs, f.revision = all, compareEvery(all).Milliseconds(), revision
+	return nil
+}
+
+func (s *Service) catchUp(ctx context.Context, tenant string, f *fold, head ledger.Head) error {
+	fromMs, toMs := head.TimeMs, int64(0)
+	for _, enrolled := range f.enrolments {
+		if fromMs, toMs = min(fromMs, enrolled.SinceMs), max(toMs, enrolled.UntilMs); enrolled.UntilMs == 0 {
+			toMs = head.TimeMs + 1
+		}
+	}
+	if f.Today.FromMs == 0 {
+		if len(f.enrolments) == 0 {
+			return nil
+		}
+		// The progress that 0.1.1 stored has no accounts, so they begin now.
+		if f.Today = newDay(fromMs, f.Seq); f.Seq != 0 {
+			f.Today.FromMs = head.TimeMs
+		}
+		f.SettledMs = f.Today.FromMs
+	}
+	if f.Seq < head.Seq && toMs != 0 {
+		query := ledger.Query{Tenant: tenant, After: f.Seq, FromMs: fromMs - clockSlack.Milliseconds(), ToMs: toMs}
+		err := s.read(ctx, query, func(saved ledger.Saved, rec *record.Record) (more bool, err error) {
+			if saved.Seq > head.Seq {
+				return false, nil
+			}
+			if err := s.endDays(ctx, tenant, f, saved.TimeMs); err != nil {
+				return false, err
+			}
+			if err := f.add(saved, rec); err != nil {
+				return false, err
+			}
+			f.Seq = saved.Seq
+			return saved.Seq < head.Seq, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	f.Seq = head.Seq
+	return s.endDays(ctx, tenant, f, head.TimeMs)
+}
+
+// endDays stores each day that ended by a time, unless another coordinator has.
+func (s *Service) endDays(ctx context.Context, tenant string, f *fold, nowMs int64) error {
+	for ; f.Today.endMs() <= nowMs; f.beginDay() {
+		ended := f.until(f.Today.endMs())
+		if len(ended.Accounts) == 0 {
+			continue
+		}
+		stored, err := pack(ended)
+		if err != nil {
+			return err
+		}
+		id := dayID(tenant, ended.FromMs)
+		err = s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+			if _, known := days.Read(tx, id); !known {
+				days.Put(tx, id, stored)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (s *Service) catchUp(ctx context.Context, snapshot *catalog.Snapshot, tenant string, p *progress, head uint64) error {
-	if p.Seq >= head {
-		return nil
-	}
-	all, oldestMs := serversOf(snapshot, tenant), int64(math.MaxInt64)
-	for _, server := range all {
-		oldestMs = min(oldestMs, server.SinceMs)
-	}
-	query := ledger.Query{Tenant: tenant, After: p.Seq, FromMs: oldestMs - clockSlack.Milliseconds()}
-	err := s.read(ctx, query, func(saved ledger.Saved, rec *record.Record) (more bool, err error) {
-		if saved.Seq > head {
-			return false, nil
-		}
-		if server := all[rec.Challenge.Subject]; server != nil && server.owns(rec) {
-			m := cmp.Or(p.Memories[server.Stamp], &memory{})
-			if err := m.add(snapshot, server, saved, rec); err != nil {
-				return false, err
-			}
-			p.Memories[server.Stamp] = m
-		}
-		p.Seq = saved.Seq
-		return saved.Seq < head, nil
-	})
-	if err == nil {
-		p.Seq = head
-	}
-	return err
-}
-
-// read calls take with each verdict that the query selects, for as long as it wants more.
+// read calls take with each verdict that the query selects, for as long as it wants more. A redacted one has no record.
 func (s *Service) read(ctx context.Context, query ledger.Query, take func(ledger.Saved, *record.Record) (more bool, err error)) error {
 	for {
 		page, err := s.Ledger.Read(ctx, query)
@@ -141,12 +172,11 @@ func (s *Service) read(ctx context.Context, query ledger.Query, take func(ledger
 			return err
 		}
 		for _, saved := range page.Saved {
-			if redaction.Is(saved.Body) {
-				continue
-			}
-			rec, err := verdict.Decode(saved)
-			if err != nil {
-				return err
+			var rec *record.Record
+			if !redaction.Is(saved.Body) {
+				if rec, err = verdict.Decode(saved); err != nil {
+					return err
+				}
 			}
 			if more, err := take(saved, rec); err != nil || !more {
 				return err
@@ -173,7 +203,7 @@ func (s *Service) keepUp(ctx context.Context, tenant string) error {
 	ctx, cancel := context.WithTimeout(ctx, followWait)
 	defer cancel()
 	f := s.follower(tenant)
-	if head, err := s.Ledger.Head(ctx, tenant); err != nil || head.Seq == f.followed.Load() {
+	if head, err := s.Ledger.Head(ctx, tenant); err != nil || head.Seq == f.followed.Load() && head.TimeMs < f.dayEndMs.Load() {
 		return err
 	}
 	queueing, cancel := context.WithTimeout(ctx, followEvery)
@@ -183,29 +213,5 @@ func (s *Service) keepUp(ctx context.Context, tenant string) error {
 		return ctx.Err()
 	}
 	defer end()
-	return s.follow(ctx, tenant, func(snapshot *catalog.Snapshot, _ *progress) error { return s.checkpoint(ctx, snapshot, tenant, f) })
-}
-
-// checkpoint saves the progress if the last one saved is far enough behind.
-func (s *Service) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, tenant string, f *follower) error {
-	p := &f.progress
-	gap := uint64(max(checkpointAfter, checkpointPerHead*len(p.Memories)))
-	if p.Seq < f.checkpointSeq+gap {
-		return nil
-	}
-	current := map[string]*memory{}
-	for _, server := range servers.All(snapshot, scoped(tenant, "")) {
-		if m, ok := p.Memories[server.Stamp]; ok {
-			current[server.Stamp] = m
-		}
-	}
-	p.Memories = current
-	return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		last, _ := checkpoints.Read(tx, tenant)
-		if f.checkpointSeq = last.Seq; p.Seq >= last.Seq+gap {
-			checkpoints.Put(tx, tenant, *p)
-			f.checkpointSeq = p.Seq
-		}
-		return nil
-	})
+	return s.follow(ctx, tenant, func(*fold, ledger.Head) error { return s.store(ctx, tenant, f) })
 }

@@ -19,6 +19,8 @@ type memory struct {
 	Seq         uint64 `json:"seq,omitzero"`
 	CheckedMs   int64  `json:"checked_ms"`
 	ConfirmedMs int64  `json:"confirmed_ms,omitzero"`
+	// Rejection is its last REJECTED.
+	Rejection citation `json:"rejection,omitzero"`
 	// OutsideMs and ElsewhereMs are when it was last proven outside its region and away from its
 	// site, since it was confirmed. ConfirmedAway says that its last confirmation left the site out.
 	OutsideMs     int64 `json:"outside_ms,omitzero"`
@@ -29,9 +31,10 @@ type memory struct {
 	// Place is a recent and small circle that held its key. TwoPlacesMs is when the key last answered from two places.
 	Place       sighting `json:"place,omitzero"`
 	TwoPlacesMs int64    `json:"two_places_ms,omitzero"`
-	// Address is where most verifiers saw it, at AddressMs.
-	Address   netip.Addr `json:"address,omitzero"`
-	AddressMs int64      `json:"address_ms,omitzero"`
+	// Address is where most verifiers saw it, at AddressMs. AddressConfirmed says that it has been confirmed from there.
+	Address          netip.Addr `json:"address,omitzero"`
+	AddressMs        int64      `json:"address_ms,omitzero"`
+	AddressConfirmed bool       `json:"address_confirmed,omitzero"`
 	// Recent are the best readings of its last few checks, the latest first. Second is the second best of the latest,
 	// and Usual that of its last confirmation.
 	Recent [3]reading `json:"recent"`
@@ -42,6 +45,13 @@ type memory struct {
 	// Spoiled says that a verifier failed in its last check, and Disputed that one alone spoke against it.
 	Spoiled  bool `json:"spoiled,omitzero"`
 	Disputed bool `json:"disputed,omitzero"`
+	// NoData counts the checks that failed to prove its data, since the last that did.
+	NoData int `json:"no_data,omitzero"`
+
+	// Its time is in its account up to SettledMs. Peers and Shared are from the accounts' last comparison of servers.
+	SettledMs int64   `json:"settled_ms,omitzero"`
+	Peers     reading `json:"peers,omitzero"`
+	Shared    bool    `json:"shared,omitzero"`
 }
 
 // sighting is a verdict's signed circle, which holds a holder of the key even if one verifier lied.
@@ -64,7 +74,7 @@ func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, 
 		m.TwoPlacesMs = saved.TimeMs
 	}
 	if rec.Judgement.Outcome == api.Rejected {
-		m.OutsideMs = saved.TimeMs
+		m.OutsideMs, m.Rejection = saved.TimeMs, citation{m.Challenge, m.Seq}
 	} else if found.elsewhere {
 		m.ElsewhereMs = saved.TimeMs
 	}
@@ -73,18 +83,24 @@ func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, 
 	}
 	m.CheckedMs, m.Spoiled, m.Disputed = saved.TimeMs, found.spoiled, found.disputed
 	if found.address.IsValid() {
+		m.AddressConfirmed = rec.Judgement.Outcome == api.Confirmed || m.AddressConfirmed && networkOf(found.address) == networkOf(m.Address)
 		m.Address, m.AddressMs = found.address, saved.TimeMs
 	}
 	if found.best.AtMs != 0 {
 		copy(m.Recent[1:], m.Recent[:])
 		m.Recent[0], m.Second, m.Doubted = found.best, found.second, min(m.Doubted+1, len(m.Recent))
 	}
+	if found.noData {
+		m.NoData++
+	} else if found.best.measured() {
+		m.NoData = 0
+	}
 	if found.mismatch {
 		m.MismatchMs = saved.TimeMs
 	}
 	if rec.Judgement.Outcome == api.Confirmed {
 		m.ConfirmedMs, m.ConfirmedAway, m.Usual = saved.TimeMs, found.elsewhere, cmp.Or(found.second, m.Usual)
-		m.OutsideMs, m.ElsewhereMs, m.MismatchMs, m.Doubted = 0, 0, 0, 0
+		m.OutsideMs, m.ElsewhereMs, m.MismatchMs, m.Doubted, m.NoData = 0, 0, 0, 0, 0
 	}
 	return nil
 }

@@ -33,6 +33,7 @@ func TestNoFlagRestsOnOneVerifier(t *testing.T) {
 		"a little short":  func(r *wire.Report) { r.RTT = r.RTT * 3 / 4 },
 		"slow":            func(r *wire.Report) { r.RTT += 50 * time.Millisecond },
 		"another address": func(r *wire.Report) { r.Addr = r.Addr.Next() },
+		"no data":         func(r *wire.Report) { r.Status, r.Data = wire.NoData, true },
 		"no answers":      func(r *wire.Report) { r.Status = wire.TooFewAnswers },
 	} {
 		for link, a := range map[string]attempt{"fibre": honest, "backbone": {access: 700 * time.Microsecond, stretch: 1.3}, "internet": internet} {
@@ -147,4 +148,33 @@ func TestDistantSitesThatAnswerFromOneAddress(t *testing.T) {
 			assert.Equal(t, c.want, []string{r.state("denver"), r.state("pueblo")})
 		})
 	}
+}
+
+func TestAServerMovedBehindASitesAddressDoesNotGetTheSiteFlagged(t *testing.T) {
+	pueblo := geo.Point{Lat: 38.25, Lon: -104.61}
+	r := newRig(t)
+	r.enrol("stray")
+	r.check("stray", honest.from("192.0.2.2"))
+	for i := range strayShare + 1 {
+		name := fmt.Sprint("s", i)
+		r.enrol(name)
+		_, err := r.tenant.ChangeServer(t.Context(), name, api.ServerChange{Position: (*api.Point)(&pueblo)})
+		require.NoError(t, err)
+		r.check(name, attempt{at: &pueblo, access: 3 * time.Millisecond})
+	}
+	r.check("stray", attempt{at: &pueblo, access: 3 * time.Millisecond})
+	assert.Equal(t, "confirmed shared_address", r.state("stray"))
+	assert.Equal(t, "unprovable fits_site", r.state("s0"))
+}
+
+func TestAServerWithoutItsDataIsFlagged(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	lacking := attempt{lie: func(_ int, report *wire.Report) { report.Status, report.Data = wire.NoData, true }}
+	r.check("a", lacking)
+	assert.Equal(t, "unprovable rechecking", r.state("a"))
+	r.check("a", lacking)
+	assert.Equal(t, "unconfirmed data_not_proven", r.state("a"))
+	r.check("a", internet)
+	assert.Equal(t, "unprovable fits_site", r.state("a"))
 }

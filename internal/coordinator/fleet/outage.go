@@ -61,6 +61,16 @@ func (record *outages) in(region string) downtime {
 	return down
 }
 
+// within returns the parts of the tenant's outages that lie in a period.
+func (record *outages) within(fromMs, toMs int64) (parts []outage) {
+	for _, o := range record.all {
+		if o.FromMs, o.ToMs = max(o.FromMs, fromMs), min(o.ToMs, toMs); o.FromMs < o.ToMs && (o.Area == everywhere || strings.HasPrefix(o.Area, scoped(record.tenant, ""))) {
+			parts = append(parts, o)
+		}
+	}
+	return parts
+}
+
 // downtime is outages in order, with no two touching.
 type downtime []outage
 

@@ -22,17 +22,9 @@ func (s *Service) getReport(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	period := map[string]int64{"to": s.Ledger.NowMs()}
-	for name, given := range query {
-		t, err := time.Parse(time.RFC3339, given[0])
-		if err != nil {
-			return nil, api.Refuse(api.CodeBadRequest, "%s must be a time such as 2027-01-31T18:00:00Z, with any + written as %%2B", name)
-		}
-		period[name] = max(t.UnixMilli(), 1) // To the ledger, 0 is no limit.
-	}
-	fromMs, toMs := period["from"], min(period["to"], s.Ledger.NowMs())
-	if fromMs == 0 || fromMs >= toMs {
-		return nil, api.Refuse(api.CodeBadRequest, "from is needed, and must be in the past and before to")
+	fromMs, toMs, err := periodOf(query, s.Ledger.NowMs())
+	if err != nil {
+		return nil, err
 	}
 	return s.report(r.Context(), r.Tenant, fromMs, toMs)
 }
@@ -67,12 +59,14 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 			toMs, report.More = saved.TimeMs, true
 			return false, nil
 		}
+		if lastMs = saved.TimeMs; rec == nil {
+			return true, nil
+		}
 		// A follow-up that proves nothing is no check of its own.
 		counts := !isFollowUp(rec) || rec.Judgement.Outcome == api.Rejected
 		if row := rows[strings.TrimSuffix(rec.Challenge.Context, followUpSuffix)]; counts && row != nil && row.server.owns(rec) {
 			row.count(saved.TimeMs, rec.Judgement.Outcome)
 		}
-		lastMs = saved.TimeMs
 		return true, nil
 	})
 	if err != nil {
@@ -106,10 +100,16 @@ func (s *Service) formerIn(ctx context.Context, tenant string, fromMs, toMs int6
 			former = slices.DeleteFunc(former, func(later *server) bool { return later.SinceMs >= endMs })
 		}
 	}
-	if err = formerServers.Each(ctx, s.Catalog, scoped(tenant, ""), formerID(tenant, 0, ""), visit); err == nil {
-		err = formerServers.Each(ctx, s.Catalog, formerID(tenant, fromMs, ""), scoped(tenant, ledger.LastKey), visit)
-	}
+	err = s.eachFormer(ctx, tenant, fromMs, visit)
 	return former, endMs, err
+}
+
+// eachFormer visits the enrolments that ended since a time, and all that 0.1.1 ended.
+func (s *Service) eachFormer(ctx context.Context, tenant string, sinceMs int64, visit func(string, *server)) error {
+	if err := formerServers.Each(ctx, s.Catalog, scoped(tenant, ""), formerID(tenant, 0, ""), visit); err != nil {
+		return err
+	}
+	return formerServers.Each(ctx, s.Catalog, formerID(tenant, max(sinceMs, 0), ""), scoped(tenant, ledger.LastKey), visit)
 }
 
 func (row *tallied) count(savedMs int64, outcome api.Outcome) {

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/x509"
 	"log/slog"
 	"net/http/httptest"
@@ -21,6 +22,7 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
@@ -51,6 +53,8 @@ type rig struct {
 	mu        sync.Mutex
 	saved     []ledger.Saved
 	reads     int
+	expired   uint64
+	ring      *keyring.Ring
 	refusal   error
 	// followedUp and discs are what the last follow-up was asked with.
 	followedUp *api.Ask
@@ -61,6 +65,10 @@ func newRig(tb testing.TB) *rig {
 	tb.Helper()
 	r := &rig{t: tb, store: catalogtest.New(), colorado: recordtest.NewColorado(tb), keys: map[string]*sig.Signer{}}
 	r.nowMs.Store(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
+	keys, err := keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	require.NoError(tb, err)
+	r.ring, err = keyring.NewRing(keys)
+	require.NoError(tb, err)
 	r.Service = r.coordinator()
 	r.uptimeRecorder = &uptimeRecorder{Service: r.Service}
 	require.NoError(tb, r.Catalog.Update(tb.Context(), func(tx *catalog.Tx) error {
@@ -91,7 +99,7 @@ func newRig(tb testing.TB) *rig {
 
 // coordinator returns a service that has just started on the same ledger.
 func (r *rig) coordinator() *Service {
-	return New(Config{Ledger: r, Catalog: catalog.New(r.store), Checks: r, Log: slog.New(slog.DiscardHandler)})
+	return New(Config{Ledger: r, Catalog: catalog.New(r.store), Checks: r, Keys: r.ring, Log: slog.New(slog.DiscardHandler)})
 }
 
 func (r *rig) NowMs() int64 { return r.nowMs.Load() }
@@ -99,7 +107,11 @@ func (r *rig) NowMs() int64 { return r.nowMs.Load() }
 func (r *rig) Head(context.Context, string) (ledger.Head, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return ledger.Head{Seq: uint64(len(r.saved))}, nil
+	return ledger.Head{Seq: uint64(len(r.saved)), TimeMs: r.NowMs(), Expired: r.expired}, nil
+}
+
+func (r *rig) Prove(context.Context, ledger.ProofQuery) (ledger.Proofs, error) {
+	return ledger.Proofs{}, nil
 }
 
 func (r *rig) Read(_ context.Context, q ledger.Query) (page ledger.Page, _ error) {
@@ -110,7 +122,7 @@ func (r *rig) Read(_ context.Context, q ledger.Query) (page ledger.Page, _ error
 		if page.More = len(page.Saved) == pageSize || q.Limit > 0 && len(page.Saved) == q.Limit; page.More {
 			break
 		}
-		if page.Next = saved.Seq; q.Tenant == cobalt && saved.TimeMs >= q.FromMs && (q.ToMs == 0 || saved.TimeMs < q.ToMs) {
+		if page.Next = saved.Seq; q.Tenant == cobalt && saved.Seq > r.expired && saved.TimeMs >= q.FromMs && (q.ToMs == 0 || saved.TimeMs < q.ToMs) {
 			page.Saved = append(page.Saved, saved)
 		}
 	}

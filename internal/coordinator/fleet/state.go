@@ -22,7 +22,9 @@ const (
 type circumstances struct {
 	nowMs int64
 	down  downtime
-	comparison
+	// peers is the usual reading at the server's position, if there is one, and shared says that a distant site has its address.
+	peers  reading
+	shared bool
 }
 
 // stateOf puts a server in its one state.
@@ -35,7 +37,7 @@ func stateOf(s *server, m *memory, c *circumstances) (api.ServerState, api.Cause
 	switch {
 	case m.stands(m.TwoPlacesMs, s):
 		cause = api.CauseTwoPlaces
-	case c.shared[s.Stamp]:
+	case c.shared:
 		cause = api.CauseSharedAddress
 	case m.ConfirmedAway && m.stands(m.ConfirmedMs, s):
 		cause = api.CauseNotAtSite
@@ -60,7 +62,7 @@ func stateByChecks(s *server, m *memory, c *circumstances) (api.ServerState, api
 	quiet := c.nowMs - heardMs
 	overdue := quiet > patience*interval
 	silent := overdue && quiet-c.down.between(heardMs, c.nowMs) > patience*interval
-	usual := cmp.Or(m.Usual, c.usual[s.Position])
+	usual := cmp.Or(m.Usual, c.peers)
 	sound := func(r reading) bool { return suspicion(r, usual, c.down) == "" }
 	latest := suspicion(m.Recent[0], usual, c.down)
 
@@ -77,6 +79,8 @@ func stateByChecks(s *server, m *memory, c *circumstances) (api.ServerState, api
 		return api.StateUnconfirmed, api.CauseNotAtSite
 	case m.ConfirmedMs != 0 && c.nowMs-m.ConfirmedMs <= patience*interval:
 		return api.StateConfirmed, ""
+	case m.NoData > 1: // One check can fail while a commitment is being renewed.
+		return api.StateUnconfirmed, api.CauseDataNotProven
 	case m.stands(m.MismatchMs, s):
 		return api.StateUnconfirmed, api.CauseAddressMismatch
 	// A busy machine or link only ever adds delay, so one sound reading outweighs the others.
@@ -88,7 +92,7 @@ func stateByChecks(s *server, m *memory, c *circumstances) (api.ServerState, api
 		return api.StateSilent, api.CauseNew
 	case m.Disputed:
 		return api.StateUnprovable, api.CauseDisputed
-	case latest != "":
+	case latest != "" || m.NoData > 0:
 		return api.StateUnprovable, api.CauseRechecking
 	}
 	return api.StateUnprovable, api.CauseFitsSite

@@ -165,7 +165,7 @@ func TestANewCoordinatorReadsOnlyFromTheCheckpoint(t *testing.T) {
 	r.enrol("a", "b")
 	r.check("a", casper)
 	r.check("b", honest)
-	for range checkpointAfter {
+	for range storeAfter {
 		r.save(r.saved[1])
 	}
 	require.NoError(t, r.followAll(t.Context()))

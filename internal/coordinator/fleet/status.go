@@ -8,6 +8,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
 )
 
 func (s *Service) getStatus(r *web.Request) (any, error) {
@@ -38,8 +39,8 @@ func (s *Service) getStatus(r *web.Request) (any, error) {
 func (s *Service) status(ctx context.Context, tenant string) (status *api.FleetStatus, err error) {
 	// Taken before the reads, the time is never later than what they show.
 	nowMs := s.Ledger.NowMs()
-	err = s.follow(ctx, tenant, func(snapshot *catalog.Snapshot, p *progress) error {
-		status = statusOf(snapshot, tenant, p, nowMs)
+	err = s.follow(ctx, tenant, func(f *fold, _ ledger.Head) error {
+		status = statusOf(f.snapshot, tenant, f.progress, nowMs)
 		return nil
 	})
 	return status, err
@@ -57,7 +58,7 @@ func statusOf(snapshot *catalog.Snapshot, tenant string, p *progress, nowMs int6
 	}
 	for i, s := range all {
 		m := cmp.Or(p.Memories[s.Stamp], &memory{})
-		state, cause := stateOf(s, m, &circumstances{nowMs, record.in(s.Region), compared})
+		state, cause := stateOf(s, m, &circumstances{nowMs, record.in(s.Region), compared.usual[s.Position], compared.shared[s.Stamp]})
 		status.Servers[i] = api.ServerStatus{
 			Server: s.Server, State: state, Cause: cause, Flagged: flagged(state, cause),
 			Challenge: m.Challenge, CheckedAt: instant(m.CheckedMs), ConfirmedAt: instant(m.ConfirmedMs),

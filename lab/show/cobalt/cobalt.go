@@ -8,11 +8,12 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/api"
@@ -28,18 +29,18 @@ import (
 const (
 	tenant       = "cobalt"
 	coordinators = 3
-	// A line carries about 1,400 checks a second, and the start brings 4,500.
-	mostLines = 8
+	// A line carries about 1,400 checks a second. One is enough for a site.
+	mostLines = 4
 )
 
 // ErrWrong ends a run whose output has said what was wrong.
 var ErrWrong = errors.New("the fleet was not shown as it should be")
 
 type options struct {
-	program, delays string
-	interval        time.Duration
-	share, slow     float64
-	stay            bool
+	program, fleet, delays string
+	interval               time.Duration
+	share, slow            float64
+	stay                   bool
 }
 
 type show struct {
@@ -49,6 +50,12 @@ type show struct {
 	log     *slog.Logger
 	tenant  *client.Client
 	servers []*server
+	agents  sync.WaitGroup
+	// links are by the name of a site, and each has its own address.
+	links    map[string]*load.Generator
+	liar     atomic.Pointer[liar]
+	dir      string
+	firstDay time.Time
 	// stopped is the server whose agent is stopped after its first check.
 	stopped *server
 	wrong   bool
@@ -76,38 +83,38 @@ func run(ctx context.Context, out io.Writer, o options) (err error) {
 	for _, site := range world.Sites() {
 		countries[site.Promised] = true
 	}
-	s := &show{options: o, out: out, log: slog.New(slog.NewJSONHandler(log, nil))}
+	s := &show{
+		options: o, out: out, log: slog.New(slog.NewJSONHandler(log, nil)), dir: dir,
+		links: map[string]*load.Generator{}, firstDay: time.Now().UTC().Truncate(24 * time.Hour),
+	}
 	if s.Sandbox, err = sandbox.Start(ctx, o.program, dir, sandbox.Config{
-		Verifiers: []string{"*"}, Regions: slices.Sorted(maps.Keys(countries)), Tenants: []string{tenant},
+		Fleet: o.fleet, Verifiers: []string{"*"}, Regions: slices.Sorted(maps.Keys(countries)), Tenants: []string{tenant},
 		Coordinators: coordinators, Replicas: 3, Slow: o.slow,
 	}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
-	links, err := load.New(load.Config{
-		Fleet: s.Fleet, Map: o.delays, Slow: o.slow, Seed: 1, LinkCPUs: slices.Repeat([]int{link.AnyCPU}, min(mostLines, 1+runtime.NumCPU()/4)),
-	})
-	if err != nil {
-		return err
-	}
-	defer links.Close()
+	defer func() {
+		for _, links := range s.links {
+			links.Close()
+		}
+	}()
 	if s.tenant, err = s.Client(s.APIKeys[tenant]); err != nil {
 		return err
 	}
 	defer s.tenant.Close()
-	if s.servers, err = newServers(links, o.share); err != nil {
+	if s.servers, err = newServers(o.share); err != nil {
 		return err
 	}
 
-	var agents sync.WaitGroup
-	defer agents.Wait()
+	defer s.agents.Wait()
 	running, stopAgents := context.WithCancel(ctx)
 	defer stopAgents()
-	steps := []func(context.Context) error{s.enrol, func(ctx context.Context) error { return s.startAgents(ctx, &agents) }}
+	steps := []func(context.Context) error{s.place, s.enrol, s.startAgents, s.watch, s.startLying, s.move}
 	if o.stay {
-		steps = append(steps, s.stayUp)
+		steps = append(steps, s.state, s.stayUp)
 	} else {
-		steps = append(steps, s.watch, s.rideOutage, s.report)
+		steps = append(steps, s.rideOutage, s.state, s.answerAsOne)
 	}
 	for _, step := range steps {
 		if err := step(running); err != nil {
@@ -116,6 +123,29 @@ func run(ctx context.Context, out io.Writer, o options) (err error) {
 	}
 	if s.wrong {
 		return ErrWrong
+	}
+	return nil
+}
+
+// newLinks returns links whose provers have an address that no others have.
+func (s *show) newLinks(lines int) (*load.Generator, error) {
+	return load.New(load.Config{
+		Fleet: s.Fleet, Map: s.delays, Slow: s.slow, Seed: 1, LinkCPUs: slices.Repeat([]int{link.AnyCPU}, lines),
+		SourceIP: netip.AddrFrom4([4]byte{127, 0, 1, byte(2*len(s.links) + 2)}),
+	})
+}
+
+// place puts each server at its true site, behind that site's address.
+func (s *show) place(context.Context) error {
+	for _, each := range s.servers {
+		if s.links[each.truth.Name] == nil {
+			links, err := s.newLinks(1)
+			if err != nil {
+				return err
+			}
+			s.links[each.truth.Name] = links
+		}
+		each.put(each.truth, s.links[each.truth.Name])
 	}
 	return nil
 }
@@ -134,11 +164,11 @@ func (s *show) enrol(ctx context.Context) error {
 	return nil
 }
 
-func (s *show) startAgents(ctx context.Context, agents *sync.WaitGroup) error {
+func (s *show) startAgents(ctx context.Context) error {
 	began, checked := time.Now(), make(chan *server, len(s.servers))
 	for _, each := range s.servers {
 		each.checked = func() { checked <- each }
-		if err := each.start(ctx, client.Config{URLs: s.URLs, RootCAs: s.Roots(), Sticky: true}, s.log, agents); err != nil {
+		if err := s.start(ctx, each); err != nil {
 			return err
 		}
 	}
@@ -165,16 +195,15 @@ func (s *show) startAgents(ctx context.Context, agents *sync.WaitGroup) error {
 	s.expect(true, "all started within 2 s, and had a verdict after %v; from first ask to verdict p50 %v, p99 %v, Sydney's longest %v",
 		since(began), round(waits[len(waits)/2]), round(waits[len(waits)*99/100]), round(sydney))
 	if s.stay {
-		return nil
+		for _, variable := range append(sandbox.Env(s.URLs, s.CAFile, s.APIKeys[tenant]), "REGIONCHECK_ADMIN_KEY="+s.AdminKey) {
+			fmt.Fprintln(s.out, "export", variable)
+		}
 	}
 	return sleep.Until(ctx, began.Add(2*s.interval))
 }
 
-// stayUp says how to reach the cluster, and keeps the agents running until ctx ends.
+// stayUp keeps the agents running until ctx ends.
 func (s *show) stayUp(ctx context.Context) error {
-	for _, variable := range append(sandbox.Env(s.URLs, s.CAFile, s.APIKeys[tenant]), "REGIONCHECK_ADMIN_KEY="+s.AdminKey) {
-		fmt.Fprintln(s.out, "export", variable)
-	}
 	fmt.Fprintf(s.out, "The console is at %s/console/ until you press Ctrl-C.\n", s.URLs[0])
 	<-ctx.Done()
 	return nil
@@ -191,6 +220,9 @@ func (s *show) watch(ctx context.Context) error {
 	s.table(&status)
 	s.expect(took < time.Second, "the status of all %d took %v", len(status.Servers), took)
 	s.judge("after two intervals", &status)
+	if err := s.countConfirmed(&status); err != nil {
+		return err
+	}
 
 	lastHeard := statesOf(&status)[s.stopped.name].CheckedAt
 	if err := sleep.For(ctx, lastHeard.Add(2*s.interval+time.Second).Sub(status.At)); err != nil {
@@ -224,9 +256,7 @@ func (s *show) rideOutage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	status, err := client.Retry(ctx, time.Minute, func(ctx context.Context) (api.FleetStatus, error) {
-		return s.tenant.FleetStatus(ctx, api.FleetQuery{})
-	})
+	status, err := s.status(ctx)
 	if err != nil {
 		return err
 	}
@@ -241,18 +271,10 @@ func (s *show) rideOutage(ctx context.Context) error {
 	return nil
 }
 
-func (s *show) report(ctx context.Context) error {
-	began := time.Now()
-	report, err := s.tenant.FleetReport(ctx, began.Add(-time.Hour), time.Time{}, func(time.Time) {})
-	if err != nil {
-		return err
-	}
-	checks := 0
-	for _, row := range report.Servers {
-		checks += row.Checks
-	}
-	s.expect(len(report.Servers) == len(s.servers), "a report of %d servers and %d checks took %v", len(report.Servers), checks, since(began))
-	return nil
+func (s *show) status(ctx context.Context) (api.FleetStatus, error) {
+	return client.Retry(ctx, time.Minute, func(ctx context.Context) (api.FleetStatus, error) {
+		return s.tenant.FleetStatus(ctx, api.FleetQuery{})
+	})
 }
 
 func round(d time.Duration) time.Duration { return d.Round(time.Millisecond) }

@@ -15,11 +15,19 @@ func Command() *cobra.Command {
 	var o options
 	cmd := &cobra.Command{
 		Use:   "fleet",
-		Short: "Watch Cobalt's 9,000 servers, 50 of them misplaced, through an outage",
+		Short: "Watch Cobalt's 9,000 servers through moves, a lying verifier and an outage",
 		Long: `Start all 400 verifiers, enrol the world's 9,000 servers from a CSV file, and run an agent for each over the
-emulated link, all starting within two seconds. Stop one agent, show the states after two intervals, and then kill
-every coordinator for more than two.`,
+emulated link. Fifty are misplaced, and one in ten proves its data. Then:
+
+  - Stop one agent, and show the states after two intervals.
+  - Have a verifier in Frankfurt lie. Move servers from there, copy keys abroad, and move data away from its keys.
+  - Kill every coordinator for more than two intervals.
+  - Write a signed statement, and check it offline.
+  - Have one process answer as all the servers.
+
+With --stay it leaves out the outage and the last step, and keeps running.`,
 		Example: `  regionlab fleet
+  regionlab fleet --stay --share 0.1
   regionlab fleet --map internet --share 0.1`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -34,9 +42,10 @@ every coordinator for more than two.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.delays, "map", "fibre", "the servers' links: fibre, backbone or internet")
-	flags.DurationVar(&o.interval, "interval", 20*time.Second, "the servers' interval; a run takes about six")
+	flags.StringVar(&o.fleet, "fleet", "first", "the verifiers: first or planned")
+	flags.DurationVar(&o.interval, "interval", 20*time.Second, "the servers' interval; a run takes about fourteen")
 	flags.Float64Var(&o.share, "share", 1, "the share of each site's servers that is played")
 	flags.Float64Var(&o.slow, "slow", 1, "multiply every delay, for a machine that is too busy to keep time")
-	flags.BoolVar(&o.stay, "stay", false, "once each server has a verdict, keep the cluster and the agents running, to look at in the console")
+	flags.BoolVar(&o.stay, "stay", false, "keep the cluster and the agents running, to try the commands and the console on")
 	return cmd
 }

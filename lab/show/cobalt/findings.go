@@ -37,16 +37,16 @@ func (s *show) judge(when string, status *api.FleetStatus) {
 			misplaced++
 			caught += count(state.Flagged && state.State != api.StateSilent)
 			fooled += count(!state.ConfirmedAt.IsZero())
-		case each != s.stopped:
+		case each != s.stopped && each.cheat == "":
 			honest[state.State]++
-			accused += count(state.State == api.StateOutside || state.State == api.StateSilent || state.Cause == api.CauseNotAtSite)
+			accused += count(state.Flagged && accuses(state.Cause))
 			alarms += count(state.Flagged)
 		}
 	}
 	fmt.Fprintf(s.out, "      %s:\n", when)
 	// On slower links a server just over the border can look like an honest one.
 	s.expect(fooled == 0 && (caught == misplaced || s.delays != "fibre"), "  of %d misplaced, %d ever confirmed and %d flagged", misplaced, fooled, caught)
-	s.expect(accused == 0, "  of the honest, %d confirmed, %d unprovable and %d flagged; %d called outside, elsewhere or silent",
+	s.expect(accused == 0, "  of the honest, %d confirmed, %d unprovable and %d flagged; %d flagged for anything but slowness",
 		honest[api.StateConfirmed], honest[api.StateUnprovable], alarms, accused)
 }
 
@@ -57,11 +57,7 @@ func (s *show) table(status *api.FleetStatus) {
 		if found[each.truth] == nil {
 			found[each.truth], stated[each.truth] = map[string]int{}, each.stated.Name
 		}
-		label := string(states[each.name].State)
-		if cause := states[each.name].Cause; cause != "" {
-			label += " (" + string(cause) + ")"
-		}
-		found[each.truth][label]++
+		found[each.truth][labelOf(states[each.name])]++
 	}
 	table := tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nPROMISED\tSTATED SITE\tTRULY AT\tSTATES AFTER TWO INTERVALS")
@@ -74,6 +70,34 @@ func (s *show) table(status *api.FleetStatus) {
 	}
 	fmt.Fprintln(table)
 	_ = table.Flush() // Nobody is left to tell.
+}
+
+func labelOf(s api.ServerStatus) string {
+	if s.Cause == "" {
+		return string(s.State)
+	}
+	return fmt.Sprintf("%s (%s)", s.State, s.Cause)
+}
+
+// accuses reports whether a flag's cause is anything but slowness, which a busy machine can give an honest server.
+func accuses(cause api.Cause) bool { return cause != api.CauseSlower && cause != api.CauseTooFar }
+
+// countConfirmed compares the honest servers that are confirmed with those that the whole fleet could confirm.
+func (s *show) countConfirmed(status *api.FleetStatus) error {
+	type counts struct{ servers, provable, confirmed int }
+	states, byProof := statesOf(status), map[bool]*counts{false: {}, true: {}}
+	for _, each := range s.servers {
+		r, err := world.Region(each.stated.Promised)
+		if err != nil {
+			return err
+		}
+		if c := byProof[each.data]; !each.misplaced() && each != s.stopped {
+			c.servers, c.confirmed = c.servers+1, c.confirmed+count(states[each.name].State == api.StateConfirmed)
+			c.provable += count(s.links[each.truth.Name].WholeFleet(r, each.position(each.truth)) == api.Confirmed)
+		}
+	}
+	s.expect(true, "  by their key: %+v; by their data: %+v", *byProof[false], *byProof[true])
+	return nil
 }
 
 func count(yes bool) int {

@@ -5,30 +5,40 @@ import (
 	"context"
 	"encoding/csv"
 	"fmt"
-	"log/slog"
 	"math"
 	"math/rand/v2"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/agent"
 	"regioncheck/internal/geo"
+	"regioncheck/lab/link"
 	"regioncheck/lab/load"
 	"regioncheck/lab/world"
 )
 
-// scatterKm is how far a server is from the middle of its site. Its links follow from its position.
-const scatterKm = 0.5
+const (
+	// scatterKm is how far a server is from the middle of its site. Its links follow from its position.
+	scatterKm = 0.5
+	// One server in dataEvery proves its data. Each has the label of one of so many customers.
+	dataEvery = 10
+	customers = 9
+)
 
 // server is one emulated server and its real agent.
 type server struct {
-	name          string
+	name, label   string
+	data          bool
 	truth, stated world.Site
-	machine       *load.Machine
-	stop          context.CancelFunc
+	// bearing is its place around the middle of a site.
+	bearing float64
+	// cheat says what has been done to it since the start, if anything has.
+	cheat   string
+	machine atomic.Pointer[load.Machine]
+	stop    context.CancelFunc
 
 	// The agent's own connections. Its calls pass through the server, which times the first check.
 	*client.Client
@@ -38,6 +48,15 @@ type server struct {
 }
 
 func (s *server) misplaced() bool { return s.truth != s.stated }
+
+func (s *server) position(at world.Site) geo.Point {
+	return geo.Destination(at.Position, s.bearing, scatterKm)
+}
+
+// put has the server answer from a site, through the links of some address.
+func (s *server) put(at world.Site, links *load.Generator) {
+	s.machine.Store(links.Machine(s.name, s.position(at)))
+}
 
 // ServiceTime begins every check.
 func (s *server) ServiceTime(ctx context.Context) (api.ServiceTime, error) {
@@ -59,7 +78,7 @@ func (s *server) Submit(ctx context.Context, submission api.Submission) (*api.Ve
 
 // newServers returns a share of each site's servers. A misplaced one is said to be at the nearest
 // site that is in its promised country, which is the hardest to tell from the truth.
-func newServers(links *load.Generator, share float64) ([]*server, error) {
+func newServers(share float64) ([]*server, error) {
 	var honest []world.Site
 	for _, site := range world.Sites() {
 		r, err := world.Region(site.Promised)
@@ -80,9 +99,11 @@ func newServers(links *load.Generator, share float64) ([]*server, error) {
 			}
 		}
 		for i := range int(math.Ceil(float64(site.Servers) * share)) {
-			name := strings.ToLower(fmt.Sprintf("%s-%s-%d", site.Promised, strings.ReplaceAll(site.Name, " ", "-"), i+1))
-			at := geo.Destination(site.Position, 360*rng.Float64(), scatterKm)
-			all = append(all, &server{name: name, truth: site, stated: stated, machine: links.Machine(name, at)})
+			all = append(all, &server{
+				name:  strings.ToLower(fmt.Sprintf("%s-%s-%d", site.Promised, strings.ReplaceAll(site.Name, " ", "-"), i+1)),
+				label: fmt.Sprintf("customer-%d", len(all)%customers+1), data: i%dataEvery == 0,
+				truth: site, stated: stated, bearing: 360 * rng.Float64(), checked: func() {},
+			})
 		}
 	}
 	return all, nil
@@ -90,11 +111,15 @@ func newServers(links *load.Generator, share float64) ([]*server, error) {
 
 // sheetOf returns the file that the tenant enrols them from.
 func sheetOf(servers []*server, interval time.Duration) ([]byte, error) {
-	rows := [][]string{{"name", "country", "site", "lat", "lon", "interval", "key"}}
+	rows := [][]string{{"name", "country", "site", "lat", "lon", "interval", "key", "labels", "commitment"}}
 	for _, s := range servers {
+		var commitment string
+		if s.data {
+			commitment = link.Data().String()
+		}
 		rows = append(rows, []string{
 			s.name, s.stated.Promised, s.stated.Name, fmt.Sprint(s.stated.Position.Lat), fmt.Sprint(s.stated.Position.Lon),
-			interval.String(), s.machine.Public().String(),
+			interval.String(), s.machine.Load().Public().String(), s.label, commitment,
 		})
 	}
 	var file bytes.Buffer
@@ -102,13 +127,20 @@ func sheetOf(servers []*server, interval time.Duration) ([]byte, error) {
 	return file.Bytes(), err
 }
 
-// start runs the server's agent until it is stopped or ctx ends.
-func (s *server) start(ctx context.Context, config client.Config, log *slog.Logger, running *sync.WaitGroup) (err error) {
-	if s.Client, err = client.New(config); err != nil {
+// start runs a server's agent until it is stopped or ctx ends.
+func (s *show) start(ctx context.Context, each *server) (err error) {
+	if each.Client, err = client.New(client.Config{URLs: s.URLs, RootCAs: s.Roots(), Sticky: true}); err != nil {
 		return err
 	}
-	ctx, s.stop = context.WithCancel(ctx)
-	a := &agent.Agent{Service: s, Tenant: tenant, Name: s.name, Key: s.machine, Measure: s.machine.Measure, Log: log.With("server", s.name)}
-	running.Go(func() { a.Run(ctx) })
+	ctx, each.stop = context.WithCancel(ctx)
+	measure := func(ctx context.Context, challenge *api.Challenge) ([][]byte, error) {
+		reports, err := each.machine.Load().Measure(ctx, challenge)
+		if lying := s.liar.Load(); lying != nil {
+			lying.rewrite(each, challenge, reports)
+		}
+		return reports, err
+	}
+	a := &agent.Agent{Service: each, Tenant: tenant, Name: each.name, Key: each.machine.Load(), Measure: measure, Log: s.log.With("server", each.name)}
+	s.agents.Go(func() { a.Run(ctx) })
 	return nil
 }

@@ -19,6 +19,7 @@ const meanings = {
   two_places: "Its key answered from two places.",
   shared_address: "It answers from the same address as servers at a distant site.",
   not_at_site: "It was proven to be away from its stated site.",
+  data_not_proven: "Its answers do not come from its committed data.",
   too_far: "Its round trips are too long for any link from its stated site.",
   slower_than_usual: "Its round trips are much longer than is usual there.",
   address_mismatch: "The verifiers see it at different addresses.",

@@ -1,0 +1,116 @@
+package api
+
+import "time"
+
+const (
+	// StatementType is the typ of a statement's token.
+	StatementType = "regioncheck-statement+jwt"
+	// StatementVersion is that of its claims.
+	StatementVersion = 1
+
+	// StatementTitle is the first line of its text.
+	StatementTitle = "RESIDENCY STATEMENT"
+	// ServerContext begins the context of a server's checks. Its enrolment follows.
+	ServerContext = "fleet:"
+	// ErasedServer stands for the name of a server whose verdicts have been erased.
+	ErasedServer = "(erased)"
+)
+
+// Limits on a statement. Its servers' times and its totals count every incident, listed or not.
+const (
+	MaxStatementDays = 366
+	MaxIncidents     = 5000
+	MaxCited         = 1000
+)
+
+// StatementQuery says what a statement covers.
+type StatementQuery struct {
+	// From and To are midnights in UTC. A zero To, or one in the future, means now.
+	From, To time.Time
+	// Label keeps each server for the days on which it had that label. Empty keeps all.
+	Label string
+}
+
+// SignedStatement is a residency statement, for people and for programs.
+type SignedStatement struct {
+	Text string `json:"text"`
+	// Token is a JWT whose claims are a Statement. It covers the text too.
+	Token string `json:"token"`
+}
+
+// Statement is the service's account of where a group of servers stood, from From until just before To.
+type Statement struct {
+	Issuer   string    `json:"iss"`
+	Version  int       `json:"version"`
+	Tenant   string    `json:"tenant"`
+	Label    string    `json:"label,omitzero"`
+	From     time.Time `json:"from"`
+	To       time.Time `json:"to"`
+	SignedAt time.Time `json:"signed_at"`
+	// Speed is the cluster's signal speed. One under LeastSpeed is a lab's.
+	Speed float64 `json:"speed"`
+	// Checkpoint is of the tenant's log at SignedAt. The period has its verdicts after After, up to Last.
+	Checkpoint Checkpoint `json:"checkpoint"`
+	After      uint64     `json:"after"`
+	Last       uint64     `json:"last"`
+	// Erased counts those that had been redacted when they were read, and so count for no server.
+	Erased int `json:"erased,omitzero"`
+
+	Times
+	Servers []ServerStatement `json:"servers"`
+	// Incidents are the gravest, and MoreIncidents counts the rest.
+	Incidents     []Incident `json:"incidents"`
+	MoreIncidents int        `json:"more_incidents,omitzero"`
+	Outages       []Outage   `json:"outages"`
+	// Unrecorded are the parts of the period of which the service has no account: it watched none of the tenant's servers.
+	Unrecorded []Outage    `json:"unrecorded"`
+	Borders    []BorderUse `json:"borders"`
+	// TextHash is the SHA-256 of the statement's text, in hexadecimal.
+	TextHash string `json:"text_hash"`
+}
+
+// Times says for how long one server, or the sum of several, stood where.
+type Times struct {
+	// StateMs leaves out the states with no time.
+	StateMs   map[ServerState]int64 `json:"state_ms"`
+	FlaggedMs int64                 `json:"flagged_ms,omitzero"`
+}
+
+// ServerStatement is one enrolment's part of a statement.
+type ServerStatement struct {
+	Name      string `json:"name"`
+	Region    string `json:"region"`
+	Site      string `json:"site"`
+	Enrolment string `json:"enrolment"`
+	// Proof is what its confirmations located.
+	Proof Proof `json:"proof"`
+	Times
+	// Checks and Confirmed leave out follow-ups.
+	Checks    int `json:"checks"`
+	Confirmed int `json:"confirmed"`
+	// Challenge, if it is cited, names its last confirmation in the period.
+	Challenge string `json:"challenge,omitzero"`
+}
+
+// Incident is the time for which one server was flagged for one cause, on one day or on several running.
+type Incident struct {
+	Server    string      `json:"server"`
+	Enrolment string      `json:"enrolment"`
+	State     ServerState `json:"state"`
+	Cause     Cause       `json:"cause,omitzero"`
+	// Between From and To it was so for LastedMs, in Stretches.
+	From      time.Time `json:"from"`
+	To        time.Time `json:"to"`
+	LastedMs  int64     `json:"lasted_ms"`
+	Stretches int       `json:"stretches"`
+	// Challenge, if it is cited, names the REJECTED that put the server outside, or else its last verdict at From.
+	Challenge string `json:"challenge,omitzero"`
+}
+
+// BorderUse is a version of a region that the tenant's servers were checked against, first at From and last at To.
+type BorderUse struct {
+	Region string    `json:"region"`
+	Hash   string    `json:"hash"`
+	From   time.Time `json:"from"`
+	To     time.Time `json:"to"`
+}

@@ -1,0 +1,184 @@
+package evidence
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/protocol/record"
+)
+
+// A statement's file has its text, statementRule, its token on one line, and an extract of the verdicts that it cites.
+const statementRule = "\n----- The signature and the evidence follow. They are for programs to read. -----\n"
+
+// MaxStatementBytes is more than the largest statement's file takes.
+const MaxStatementBytes = 512 << 20
+
+// WriteStatement writes a residency statement, with all that VerifyStatement needs.
+func WriteStatement(ctx context.Context, service *client.Client, to io.Writer, query api.StatementQuery) (*api.Statement, error) {
+	signed, err := patiently(ctx, func(ctx context.Context) (api.SignedStatement, error) { return service.FleetStatement(ctx, query) })
+	if err != nil {
+		return nil, err
+	}
+	var p payload[api.Statement]
+	if _, _, err := parser.ParseUnverified(signed.Token, &p); err != nil {
+		return nil, err
+	}
+	options := ExtractOptions{Checkpoint: &p.claims.Checkpoint}
+	for _, c := range citationsOf(&p.claims) {
+		options.Challenges = append(options.Challenges, c.challenge)
+	}
+	if len(options.Challenges) == 0 {
+		options.After = p.claims.Checkpoint.Head.Seq // Selecting nothing would keep all.
+	}
+	file := bytes.NewBufferString(signed.Text + statementRule + signed.Token + "\n")
+	if _, err := Extract(ctx, service, file, options); err != nil {
+		return nil, fmt.Errorf("the verdicts that the statement cites: %w", err)
+	}
+	_, err = file.WriteTo(to)
+	return &p.claims, err
+}
+
+// IsStatement tells a statement's file by its first 32 bytes.
+func IsStatement(file []byte) bool {
+	return bytes.HasPrefix(trimLine(file), []byte(api.StatementTitle))
+}
+
+// A citation is what a statement says of a verdict.
+type citation struct {
+	challenge string
+	of        *api.ServerStatement
+	outcome   api.Outcome // or empty for any
+}
+
+func citationsOf(s *api.Statement) (cited []citation) {
+	servers := map[string]*api.ServerStatement{}
+	for i := range s.Servers {
+		server := &s.Servers[i]
+		if servers[server.Enrolment] = server; server.Challenge != "" {
+			cited = append(cited, citation{server.Challenge, server, api.Confirmed})
+		}
+	}
+	for _, incident := range s.Incidents {
+		c := citation{challenge: incident.Challenge, of: cmp.Or(servers[incident.Enrolment], &api.ServerStatement{})}
+		if incident.State == api.StateOutside {
+			c.outcome = api.Rejected
+		}
+		if c.challenge != "" {
+			cited = append(cited, c)
+		}
+	}
+	return cited
+}
+
+func (c citation) check(e *entry, s *api.Statement) error {
+	if e == nil || e.Redacted != nil {
+		return errors.New("it is not in the file, or has been erased")
+	}
+	rec, err := record.Decode(e.Body)
+	switch {
+	case err != nil:
+		return err
+	case e.Subject != c.of.Name || e.Region != c.of.Region || !strings.HasPrefix(e.Context, api.ServerContext+c.of.Enrolment):
+		return errors.New("it is of another server or region")
+	case c.outcome != "" && e.Outcome != c.outcome:
+		return fmt.Errorf("it is %s, and not %s", e.Outcome, c.outcome)
+	case c.outcome != api.Confirmed:
+		return nil
+	case rec.Challenge.Proof() != c.of.Proof || len(rec.Challenge.Policy.Waive) > 0:
+		return fmt.Errorf("it is not a proof of %s under the default rule", c.of.Proof)
+	case e.SavedMs < s.From.UnixMilli() || e.SavedMs > s.To.UnixMilli():
+		return errors.New("it is not from the period")
+	}
+	return nil
+}
+
+// CheckedStatement is a statement that passed.
+type CheckedStatement struct {
+	Statement *api.Statement `json:"statement"`
+	// Cited counts its cited verdicts by outcome.
+	Cited map[api.Outcome]uint64 `json:"cited"`
+}
+
+// splitStatement also undoes what an editor or a mail program on Windows does to a text file.
+func splitStatement(file []byte) (text, token, extract []byte, err error) {
+	file = bytes.ReplaceAll(trimLine(file), []byte("\r\n"), []byte("\n"))
+	text, rest, ruled := bytes.Cut(file, []byte(statementRule))
+	token, extract, whole := bytes.Cut(rest, []byte("\n"))
+	if !ruled || !whole {
+		return nil, nil, nil, &FlawError{1 + bytes.Count(file, []byte("\n")), errors.New("the statement has no signature and evidence: it was cut short")}
+	}
+	return text, token, extract, nil
+}
+
+// VerifyStatement checks that the service signed a statement's text for a checkpoint of the tenant's log, and that each
+// verdict which it cites is in that log, is what the statement says, and follows from its reports. It cannot check the
+// statement's times and counts, or that no incident is missing. If the file is at fault the error is a *FlawError.
+func VerifyStatement(ctx context.Context, file []byte, options VerifyOptions) (*CheckedStatement, error) {
+	text, token, extract, err := splitStatement(file)
+	if err != nil {
+		return nil, err
+	}
+	tokenLine := bytes.Count(text, []byte("\n")) + 3
+	summary, err := Verify(ctx, bytes.NewReader(extract), options)
+	if flaw, flawed := errors.AsType[*FlawError](err); flawed {
+		flaw.Line += tokenLine
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Verify has vouched for these lines.
+	var keys []api.JWK
+	verdicts := map[string]*entry{}
+	for each := range bytes.Lines(extract) {
+		if l, _ := parseLine(trimLine(each)); l.Verdict != nil {
+			verdicts[l.Verdict.Challenge] = l.Verdict
+		} else if l.End != nil {
+			keys = l.End.Keys
+		}
+	}
+	s, err := open[api.Statement](string(token), api.StatementType, keys)
+	if err == nil {
+		err = checkStatement(s, text, summary, verdicts, options.Lab)
+	}
+	if err != nil {
+		return nil, &FlawError{tokenLine, fmt.Errorf("the statement: %w", err)}
+	}
+	return &CheckedStatement{s, summary.Outcomes}, nil
+}
+
+func checkStatement(s *api.Statement, text []byte, extract *Summary, verdicts map[string]*entry, lab bool) error {
+	switch hash := sha256.Sum256(text); {
+	case s.Version != api.StatementVersion:
+		return fmt.Errorf("its version %d is unknown to this program", s.Version)
+	case s.TextHash != hex.EncodeToString(hash[:]):
+		return errors.New("its text is not the one that was signed")
+	case s.Tenant != extract.Tenant || s.Checkpoint.Size != extract.Size || s.Checkpoint.Root.String() != extract.Root:
+		return errors.New("its evidence is from another checkpoint than the one that it was signed for")
+	case s.Speed < api.LeastSpeed && !lab:
+		return ErrLab
+	}
+	for _, c := range citationsOf(s) {
+		if err := c.check(verdicts[c.challenge], s); err != nil {
+			return fmt.Errorf("it cites the verdict %s for %s, but %w", c.challenge, c.of.Name, err)
+		}
+	}
+	return nil
+}
+
+// KeptOfStatement is KeptOf for a statement's file.
+func KeptOfStatement(file []byte) (string, error) {
+	_, _, extract, err := splitStatement(file)
+	if err != nil {
+		return "", err
+	}
+	return KeptOf(bytes.NewReader(extract))
+}

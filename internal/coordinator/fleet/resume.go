@@ -1,0 +1,89 @@
+package fleet
+
+import (
+	"context"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+)
+
+// Progress is stored each day, and after storeAfter verdicts or storeAfterEach for each server, whichever is more. A
+// coordinator that starts reads no more than that.
+const (
+	storeAfter     = 10_000
+	storeAfterEach = 5
+)
+
+// Both are kept by tenant. 0.1.1 stored the second, which is read until there is a first.
+var (
+	storedProgress = catalog.NewBulk[stored]("fleetprogress")
+	firstProgress  = catalog.NewBulk[progress]("fleetcheckpoint")
+)
+
+type stored struct {
+	Place    place            `json:"place"`
+	Progress packed[progress] `json:"progress"`
+}
+
+// place is how far some progress has come.
+type place struct {
+	Seq       uint64 `json:"seq"`
+	DayFromMs int64  `json:"day_from_ms"`
+}
+
+func (p *progress) place() place { return place{p.Seq, p.Today.FromMs} }
+
+func (p *progress) wellPast(last place) bool {
+	return p.Today.FromMs > last.DayFromMs || p.Seq >= last.Seq+uint64(max(storeAfter, storeAfterEach*len(p.Memories)))
+}
+
+// resume goes back to the stored progress if the ledger was restored and has lost verdicts that f
+// holds, and forward to it if f is far behind.
+func (s *Service) resume(ctx context.Context, tenant string, f *follower, head ledger.Head) error {
+	sound := f.Today.FromMs != 0
+	if f.Seq > head.Expired {
+		page, err := s.Ledger.Read(ctx, ledger.Query{Tenant: tenant, After: f.Seq - 1, Limit: 1})
+		if err != nil {
+			return err
+		}
+		sound = len(page.Saved) == 1 && page.Saved[0].Seq == f.Seq
+	}
+	if sound && head.Seq < f.Seq+storeAfter {
+		return nil
+	}
+	last, found, err := storedProgress.Get(ctx, s.Catalog, tenant)
+	if f.stored = last.Place; err != nil || sound && last.Place.Seq <= f.Seq {
+		return err
+	}
+	next := new(progress)
+	if found {
+		next, err = last.Progress.unpack()
+	} else {
+		*next, _, err = firstProgress.Get(ctx, s.Catalog, tenant)
+	}
+	if err != nil {
+		return err
+	}
+	if f.progress, f.enrolments = *next, nil; f.Memories == nil {
+		f.Memories = map[string]*memory{}
+	}
+	return nil
+}
+
+// store saves the progress if the last that was saved is far enough behind.
+func (s *Service) store(ctx context.Context, tenant string, f *follower) error {
+	if !f.wellPast(f.stored) {
+		return nil
+	}
+	return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+		last, _ := storedProgress.Read(tx, tenant)
+		if f.stored = last.Place; !f.wellPast(last.Place) || f.Seq < last.Place.Seq {
+			return nil
+		}
+		next, err := pack(&f.progress)
+		f.stored = f.place()
+		storedProgress.Put(tx, tenant, stored{f.stored, next})
+		firstProgress.Delete(tx, tenant)
+		return err
+	})
+}

@@ -1,0 +1,203 @@
+// Package wording writes a residency statement for a person to read. Nothing parses it: its token has the same facts.
+package wording
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"regioncheck/api"
+)
+
+var meanings = map[api.ServerState]string{
+	api.StateConfirmed:   "Proven inside the promised region, at most two check intervals earlier.",
+	api.StateOutside:     "Proven outside it.",
+	api.StateUnconfirmed: "Not proven inside, and with signs of not being at the stated site.",
+	api.StateUnprovable:  "Not proven inside, with no such signs: a slow link, a near border, or the service's outage.",
+	api.StateSilent:      "Not checked, though the service worked.",
+}
+
+var incidents = map[api.Cause]string{
+	"":                       "proven outside its region",
+	api.CauseNotAtSite:       "proven away from its stated site",
+	api.CauseTwoPlaces:       "its key answered from two places",
+	api.CauseSharedAddress:   "had the address of a distant site",
+	api.CauseDataNotProven:   "did not prove its data",
+	api.CauseTooFar:          "too slow for its stated site",
+	api.CauseSlower:          "much slower than usual",
+	api.CauseUnreachable:     "did not answer the verifiers",
+	api.CauseAddressMismatch: "seen at unexpected addresses",
+	api.CauseStopped:         "stopped being checked",
+	api.CauseNeverChecked:    "had never been checked",
+	api.CauseNoKey:           "had no key to be checked by",
+}
+
+const limits = `Only time in the state confirmed is assurance, and nothing is known of the moments between checks.
+A proof of a key shows where a holder of the server's key was, and nothing about any data.
+A proof of data also shows where the sampled blocks were. Neither shows that there is no other copy.
+The tenant chose the servers, their labels and the regions' borders.
+
+To check this file, with the audit key from the service's operator and no access to the service:
+
+    regioncheck verify FILE --key ed25519:...
+
+That proves that the service signed this text, for the log with the checkpoint above, and that each
+cited verdict is in that log and follows from its verifiers' signed reports. It does not prove the
+times, the counts or that the list of incidents is complete: those are the service's signed word.
+`
+
+// Text returns the statement as lines of plain text.
+func Text(s *api.Statement) string {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, api.StatementTitle)
+	if s.Speed < api.LeastSpeed {
+		fmt.Fprintln(w, "FROM A LAB, where signals are taken to be slower than in real fibre. It proves nothing of real places.")
+	}
+	group := "all"
+	if s.Label != "" {
+		group = "each on the days when it had the label " + s.Label
+	}
+	fmt.Fprintf(w, "\nTenant\t%s\nServers\t%s\nPeriod\t%s to %s (all times are UTC)\nSigned\t%s\n", s.Tenant, group, moment(s.From), moment(s.To), moment(s.SignedAt))
+	fmt.Fprintf(w, "Verdicts\tthose after number %d, up to %d\nCheckpoint\t%d verdicts, with the root %s\n", s.After, s.Last, s.Checkpoint.Size, s.Checkpoint.Root)
+	for _, part := range []struct {
+		title string
+		write func(io.Writer, *api.Statement)
+	}{
+		{"SUMMARY", summary},
+		{"WHAT THIS DOES AND DOES NOT SHOW", func(w io.Writer, _ *api.Statement) { fmt.Fprint(w, limits) }},
+		{"INCIDENTS", listIncidents},
+		{"THE SERVICE'S OWN OUTAGES", listOutages},
+		{"BORDERS USED", listBorders},
+		{"SERVERS", listServers},
+	} {
+		fmt.Fprintf(w, "\n%s\n\n", part.title)
+		part.write(w, s)
+	}
+	_ = w.Flush() // A builder never fails.
+	return text.String()
+}
+
+func summary(w io.Writer, s *api.Statement) {
+	var totalMs int64
+	for _, ms := range s.StateMs {
+		totalMs += ms
+	}
+	count := func(holds func(*api.ServerStatement) bool) int {
+		names := map[string]bool{}
+		for i := range s.Servers {
+			if holds(&s.Servers[i]) {
+				names[s.Servers[i].Name] = true
+			}
+		}
+		return len(names)
+	}
+	for _, line := range []struct {
+		what  string
+		holds func(*api.ServerStatement) bool
+	}{
+		{"Servers", func(*api.ServerStatement) bool { return true }},
+		{"Checked for their data and their key", func(r *api.ServerStatement) bool { return r.Proof == api.ProofData }},
+		{"Checked for their key only", func(r *api.ServerStatement) bool { return r.Proof != api.ProofData }},
+		{"Proven outside at some time", func(r *api.ServerStatement) bool { return r.StateMs[api.StateOutside] > 0 }},
+		{"With an incident of any kind", func(r *api.ServerStatement) bool { return r.FlaggedMs > 0 }},
+		{"Never confirmed", func(r *api.ServerStatement) bool { return r.StateMs[api.StateConfirmed] == 0 }},
+	} {
+		fmt.Fprintf(w, "%s\t%d\n", line.what, count(line.holds))
+	}
+	fmt.Fprintln(w, "\nSTATE\tSHARE\tTIME, ALL SERVERS\tMEANING")
+	for _, state := range api.ServerStates {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", state, share(state, s.StateMs[state], totalMs), length(state, s.StateMs[state]), meanings[state])
+	}
+	for _, gap := range s.Unrecorded {
+		fmt.Fprintf(w, "\nThe service has no account of the time from %s to %s, which is in no figure here.\n", moment(gap.From), moment(gap.To))
+	}
+	if s.Erased > 0 {
+		fmt.Fprintf(w, "\nVerdicts that were erased before they could be counted: %d.\n", s.Erased)
+	}
+}
+
+func listIncidents(w io.Writer, s *api.Statement) {
+	header(w, len(s.Incidents), "SERVER\tWHAT\tFROM\tTO\tLASTED\tSTRETCHES\tCITED VERDICT")
+	for _, i := range s.Incidents {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%s\n",
+			i.Server, cmp.Or(incidents[i.Cause], string(i.Cause)), moment(i.From), moment(i.To), length("", i.LastedMs), i.Stretches, cmp.Or(i.Challenge, "-"))
+	}
+	if s.MoreIncidents > 0 {
+		fmt.Fprintf(w, "And %d more, none graver than the last. Each server's FLAGGED time counts them all.\n", s.MoreIncidents)
+	}
+}
+
+func listOutages(w io.Writer, s *api.Statement) {
+	header(w, len(s.Outages), "REGION\tFROM\tTO\tLASTED")
+	for _, o := range s.Outages {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", cmp.Or(o.Region, "all"), moment(o.From), moment(o.To), length("", o.To.Sub(o.From).Milliseconds()))
+	}
+}
+
+func listBorders(w io.Writer, s *api.Statement) {
+	header(w, len(s.Borders), "REGION\tFIRST USED\tLAST USED\tVERSION'S HASH")
+	for _, b := range s.Borders {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", b.Region, moment(b.From), moment(b.To), b.Hash)
+	}
+}
+
+func listServers(w io.Writer, s *api.Statement) {
+	fmt.Fprint(w, "SERVER\tREGION\tSITE\tPROOF OF")
+	for _, state := range api.ServerStates {
+		fmt.Fprint(w, "\t", strings.ToUpper(string(state)))
+	}
+	fmt.Fprintln(w, "\tFLAGGED\tCHECKS CONFIRMED\tCITED VERDICT")
+	for _, r := range s.Servers {
+		// The site is the tenant's text, which must not reorder or hide what stands beside it.
+		site := r.Site
+		if strings.ContainsFunc(site, func(c rune) bool { return !strconv.IsPrint(c) }) {
+			site = strconv.Quote(site)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s", r.Name, r.Region, site, r.Proof)
+		for _, state := range api.ServerStates {
+			fmt.Fprint(w, "\t", length(state, r.StateMs[state]))
+		}
+		fmt.Fprintf(w, "\t%s\t%d of %d\t%s\n", length("", r.FlaggedMs), r.Confirmed, r.Checks, cmp.Or(r.Challenge, "-"))
+	}
+}
+
+func header(w io.Writer, rows int, columns string) {
+	if rows == 0 {
+		columns = "None."
+	}
+	fmt.Fprintln(w, columns)
+}
+
+func moment(t time.Time) string { return t.UTC().Format(time.DateTime) }
+
+// divide rounds down for the state confirmed, and up for all else.
+func divide(state api.ServerState, n, by int64) int64 {
+	if state != api.StateConfirmed {
+		n += by - 1
+	}
+	return n / by
+}
+
+func share(state api.ServerState, ms, totalMs int64) string {
+	hundredths := divide(state, 10_000*ms, max(totalMs, 1))
+	return fmt.Sprintf("%d.%02d%%", hundredths/100, hundredths%100)
+}
+
+func length(state api.ServerState, ms int64) string {
+	var parts []string
+	seconds := divide(state, ms, 1000)
+	for _, unit := range []struct {
+		name    string
+		seconds int64
+	}{{"d", 86400}, {"h", 3600}, {"m", 60}, {"s", 1}} {
+		if n := seconds / unit.seconds; n > 0 {
+			parts, seconds = append(parts, fmt.Sprint(n, unit.name)), seconds%unit.seconds
+		}
+	}
+	return cmp.Or(strings.Join(parts, " "), "-")
+}

@@ -1,0 +1,199 @@
+package cobalt
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/lab/world"
+)
+
+const (
+	home = "Frankfurt am Main"
+	// cheatSize is how many of its servers, at full size, each cheat is played with.
+	cheatSize = 10
+
+	copiedKey = "key copied to Amsterdam"
+	movedData = "data moved to Amsterdam"
+)
+
+var destinations = []string{"Amsterdam", "Strasbourg", "Ashburn"}
+
+func siteNamed(name string) world.Site {
+	return world.Sites()[slices.IndexFunc(world.Sites(), func(site world.Site) bool { return site.Name == name })]
+}
+
+// choose takes some of Frankfurt's honest servers for a cheat.
+func (s *show) choose(cheat string, data bool) (chosen []*server) {
+	for _, each := range s.servers {
+		if each.truth.Name == home && each.cheat == "" && each != s.stopped && each.data == data && len(chosen) < int(math.Ceil(cheatSize*s.share)) {
+			each.cheat, chosen = cheat, append(chosen, each)
+		}
+	}
+	return chosen
+}
+
+// move plays the cheats on Frankfurt's servers, and watches for four intervals.
+func (s *show) move(ctx context.Context) error {
+	moved, amsterdam := map[string][]*server{}, siteNamed("Amsterdam")
+	began := time.Now()
+	for _, to := range destinations {
+		for _, each := range append(s.choose("moved to "+to, false), s.choose("moved to "+to, true)...) {
+			each.put(siteNamed(to), s.links[to])
+			moved[to] = append(moved[to], each)
+		}
+	}
+	copied := s.choose(copiedKey, false)
+	for _, each := range copied {
+		twin := &server{name: each.name, bearing: each.bearing, checked: func() {}}
+		twin.put(amsterdam, s.links[amsterdam.Name])
+		if err := s.start(ctx, twin); err != nil {
+			return err
+		}
+	}
+	emptied := s.choose(movedData, true)
+	for _, each := range emptied {
+		machine := s.links[home].Machine(each.name, each.position(each.truth))
+		machine.MoveData(amsterdam.Position)
+		each.machine.Store(machine)
+	}
+	seen, err := s.watchFlags(ctx, began, 4*s.interval)
+	if err != nil {
+		return err
+	}
+	var metrics []byte
+	if err := s.tenant.Do(ctx, http.MethodGet, "/v1/fleet/metrics", nil, &metrics); err != nil {
+		return err
+	}
+	for _, to := range destinations {
+		if err := s.judgeMoved(to, moved[to], seen, string(metrics)); err != nil {
+			return err
+		}
+	}
+	caught, twoPlaces := 0, 0
+	for _, each := range copied {
+		caught, twoPlaces = caught+count(seen.last[each.name].Flagged), twoPlaces+count(seen.twoPlaces[each.name])
+	}
+	s.expect(caught == len(copied) || s.delays != "fibre", "of %d with their %s, %d are flagged; %d were seen as two_places, and the rest as outside", len(copied), copiedKey, caught, twoPlaces)
+	caught, fooled := 0, 0
+	for _, each := range emptied {
+		// A check may have been under way.
+		caught, fooled = caught+count(seen.last[each.name].Flagged), fooled+count(seen.last[each.name].ConfirmedAt.After(began.Add(time.Second)))
+	}
+	s.expect(fooled == 0, "of %d with their %s and their key left behind, %d were confirmed since and %d are flagged", len(emptied), movedData, fooled, caught)
+	s.judgeHonest(seen)
+	return nil
+}
+
+// flags is what a series of statuses showed.
+type flags struct {
+	last map[string]api.ServerStatus
+	// outside and flagged say how long after the start each server was first seen so.
+	outside, flagged map[string]time.Duration
+	causes           map[string]api.Cause // the first
+	twoPlaces        map[string]bool
+}
+
+func (s *show) watchFlags(ctx context.Context, began time.Time, length time.Duration) (*flags, error) {
+	seen := &flags{nil, map[string]time.Duration{}, map[string]time.Duration{}, map[string]api.Cause{}, map[string]bool{}}
+	for time.Since(began) < length {
+		if err := sleep.For(ctx, s.interval/10); err != nil {
+			return nil, err
+		}
+		status, err := s.status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		seen.last = statesOf(&status)
+		for _, each := range status.Servers {
+			if each.State == api.StateOutside && seen.outside[each.Name] == 0 {
+				seen.outside[each.Name] = since(began)
+			}
+			if each.Flagged && seen.flagged[each.Name] == 0 {
+				seen.flagged[each.Name], seen.causes[each.Name] = since(began), each.Cause
+			}
+			seen.twoPlaces[each.Name] = seen.twoPlaces[each.Name] || each.Cause == api.CauseTwoPlaces
+		}
+	}
+	return seen, nil
+}
+
+func (s *show) judgeMoved(to string, moved []*server, seen *flags, metrics string) error {
+	r, err := world.Region(siteNamed(home).Promised)
+	if err != nil {
+		return err
+	}
+	var provable, missed, named, alerts, flagged int
+	var slowest time.Duration
+	for _, each := range moved {
+		took := seen.outside[each.name]
+		inTime := took != 0 && took <= 2*s.interval
+		if s.links[to].WholeFleet(r, each.position(siteNamed(to))) == api.Rejected {
+			provable, missed = provable+1, missed+count(!inTime)
+		}
+		if inTime {
+			named, slowest = named+1, max(slowest, took)
+		}
+		alerts += count(strings.Contains(metrics, fmt.Sprintf(`server=%q,site=%q,state="outside"`, each.name, home)))
+		flagged += count(seen.flagged[each.name] != 0 && seen.flagged[each.name] <= 2*s.interval)
+	}
+	s.expect(missed == 0 && alerts >= provable,
+		"of %d moved from Frankfurt to %s, the whole fleet could prove %d outside; in two intervals %d were flagged and %d named outside (the last after %v), and %d raise that alert",
+		len(moved), to, provable, flagged, named, slowest, alerts)
+	return nil
+}
+
+func (s *show) judgeHonest(seen *flags) {
+	causes, honest, accused := map[api.Cause]int{}, 0, 0
+	for _, each := range s.servers {
+		if !each.misplaced() && each.cheat == "" && each != s.stopped {
+			if honest++; seen.flagged[each.name] != 0 {
+				causes[seen.causes[each.name]]++
+				accused += count(accuses(seen.causes[each.name]))
+			}
+		}
+	}
+	s.expect(accused == 0, "the liar signed %d lies; of %d honest servers, those flagged at any time were %v", s.liar.Swap(nil).lies.Load(), honest, causes)
+}
+
+// answerAsOne has one process answer for every server: first from one address with each site's distances, as only a lab
+// can, and then from one place.
+func (s *show) answerAsOne(ctx context.Context) error {
+	links, err := s.newLinks(mostLines)
+	if err != nil {
+		return err
+	}
+	s.links[""] = links
+	for _, onePlace := range []bool{false, true} {
+		how := "from one address, with each site's distances"
+		for _, each := range s.servers {
+			if onePlace {
+				how = "from Ashburn"
+				each.put(siteNamed("Ashburn"), links)
+			} else {
+				each.put(each.stated, links)
+			}
+		}
+		if err := sleep.For(ctx, 2*s.interval); err != nil {
+			return err
+		}
+		status, err := s.status(ctx)
+		if err != nil {
+			return err
+		}
+		found, missed := map[string]int{}, 0
+		for _, each := range status.Servers {
+			found[labelOf(each)]++
+			// Those are where they are said to be.
+			missed += count(!each.Flagged && (!onePlace || each.Site != "Ashburn"))
+		}
+		s.expect(missed == 0, "one process answers as all %d servers at %d sites, %s: %d are flagged, %v", len(status.Servers), len(status.Sites), how, status.Flagged, found)
+	}
+	return nil
+}
