@@ -27,19 +27,20 @@ import (
 	"regioncheck/lab/load"
 )
 
-var logSize = flag.Int("verdicts", 5_000_000, "the length of BenchmarkExtract's log")
+var logSize = flag.Int("verdicts", 4_000_000, "the length of BenchmarkExtract's log, which must be more than a window holds")
 
 // BenchmarkExtract spreads real checks of one subject through a long log in a real cluster. The rest
 // are copies under other challenges and subjects, of which one in ten names another region.
 func BenchmarkExtract(b *testing.B) {
 	const checks = 200
-	lab := labtest.Start(b, sandbox.Config{Coordinators: 1, Replicas: 1})
+	lab := labtest.Start(b, sandbox.Config{Coordinators: 1, Replicas: 1, Slow: 1})
 	service, saver := lab.As(lab.APIKeys[sandbox.Tenant]), ledgerOf(b, lab)
 	timed := func(name string, work func() error) {
 		began := time.Now()
 		require.NoError(b, work())
 		b.ReportMetric(time.Since(began).Seconds(), "s-"+name)
 	}
+	filling := time.Now()
 	for range checks {
 		_, err := lab.Provers.One(b.Context(), load.Prover{
 			Tenant: sandbox.Tenant, Region: "US-CO", Subject: "alice", Kind: history.Honest, Position: labtest.Denver, Hint: true,
@@ -50,6 +51,7 @@ func BenchmarkExtract(b *testing.B) {
 		saveCopies(b, saver, latest.Saved[0].Body, *logSize/checks)
 	}
 	awaitPacking(b, saver)
+	b.Log("filled and packed in", time.Since(filling))
 
 	var checkpoint *api.Checkpoint
 	for _, name := range []string{"first-checkpoint", "checkpoint"} {
@@ -121,13 +123,15 @@ func saveCopies(b *testing.B, saver *ledger.Client, body []byte, count int) {
 	require.NoError(b, saving.Wait())
 }
 
-// awaitPacking waits until nothing has been packed for a while.
+// awaitPacking waits until something has been packed, and then nothing for a while.
 func awaitPacking(b *testing.B, c *ledger.Client) {
 	b.Helper()
-	for packed, before := uint64(0), uint64(1); packed != before; {
-		time.Sleep(40 * time.Second)
+	var packed uint64
+	for changed := time.Now(); packed == 0 || time.Since(changed) < 8*time.Second; time.Sleep(100 * time.Millisecond) {
 		status, err := c.Status(b.Context())
 		require.NoError(b, err)
-		packed, before = status.Members[0].Packed, packed
+		if m := status.Members[0]; m.Packed != packed {
+			packed, changed = m.Packed, time.Now()
+		}
 	}
 }

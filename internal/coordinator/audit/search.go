@@ -20,8 +20,8 @@ type Filter struct {
 
 // Keeps reports whether the verdict passes.
 func (f Filter) Keeps(saved ledger.Saved) (bool, error) {
-	// A record holds its context as it is, so most need no decoding.
-	if f == (Filter{}) || !bytes.Contains(saved.Body, []byte(f.Context)) {
+	// A record holds its context and its region as they are, so most need no decoding.
+	if f == (Filter{}) || !bytes.Contains(saved.Body, []byte(f.Context)) || !bytes.Contains(saved.Body, []byte(f.Region)) {
 		return f == Filter{}, nil
 	}
 	if left := verdict.Redacted(saved); left != nil {

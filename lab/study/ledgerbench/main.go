@@ -13,6 +13,7 @@
 //	export       reads the audit log under load
 //	settle       waits until packing and archiving have caught up, and gives the sizes
 //	lookup       times lookups of verdicts of any age
+//	prove        asks for checkpoints and proofs for 15 s, under load
 //	erase        erases a subject, and times its leaving the disks and the archive
 //	failover     kills, then pauses, the leader under 6,000 a second, and times the silence
 //
@@ -92,7 +93,7 @@ func run(ctx context.Context, o options, steps []string) error {
 func (b *bench) step(ctx context.Context, words []string) error {
 	plain := map[string]func(context.Context) error{
 		"start": b.restart, "rebuild": b.rebuild, "export": b.export, "failover": b.failover, "settle": b.settle, "lookup": b.lookUp,
-		"erase": b.erase,
+		"erase": b.erase, "prove": b.prove,
 	}
 	switch {
 	case len(words) == 1 && plain[words[0]] != nil:
