@@ -27,7 +27,7 @@ type Change struct {
 	At   time.Time  `json:"at"`
 	By   Actor      `json:"by"`
 	Kind ChangeKind `json:"kind"`
-	// Name is that of the thing, or the id of a key or token.
+	// Name is that of the thing, or the id of a key or token. It is empty, with Before and After, for a server that was erased.
 	Name string `json:"name"`
 	// Before is absent if the thing was added, and After if it was removed.
 	Before json.RawMessage `json:"before,omitzero"`

@@ -37,6 +37,11 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} has found old verdicts missing or altered, and no replica has a copy. Its log names the pack."
+      - alert: RegioncheckPurgeLate
+        expr: regioncheck_ledger_pending_removals > 0
+        for: 1d
+        annotations:
+          summary: "{{ $labels.instance }} has had erased or expired data to purge for a day."
       - alert: RegioncheckStorageFailing
         expr: increase(regioncheck_ledger_storage_failures_total[5m]) > 0
         for: 30m

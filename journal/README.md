@@ -42,6 +42,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 
 - [The log is the store](ledger-storage.md)
 - [Packs, snapshots and an archive](archive.md)
+- [Erasure and retention](erasure.md)
 - [Letting a replica forget](ledger-recovery.md)
 - [Telling two histories apart](histories.md)
 - [Noticing a rollback](rollback.md)

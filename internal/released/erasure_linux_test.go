@@ -81,6 +81,7 @@ func TestSubjectsAreErasedFromEveryByteAndStayErasedAfterARestore(t *testing.T) 
 		}
 		assert.Empty(t, c.verdicts("--context", "wager 1"))
 		assert.NotContains(t, c.must("fleet", "report", "--tenant", "northline", "--from", "2020-01-01"), "web-1")
+		assert.NotContains(t, c.must("audit", "changes", "--tenant", "northline"), "web-1")
 		after := c.verdicts()
 		for i, v := range before {
 			if left := after[i].Redacted; erased[v.Subject] {

@@ -15,9 +15,6 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-// keyDigits are those of an API key's id.
-const keyDigits = 12
-
 var removals = catalog.NewBulk[ledger.Removal](entry.RemovalKind)
 
 // Ledger is the part of a ledger.Client that removals need.
@@ -58,7 +55,7 @@ func (s *Service) erase(r *web.Request) (any, error) {
 		}
 		erasure := ledger.Removal{
 			ID: rand.Text(), Tenant: r.Tenant, Subject: entry.SubjectHash(r.Tenant, wanted.Subject),
-			UpTo: head.Seq, AtMs: s.Ledger.NowMs(), By: r.KeyHash[:keyDigits],
+			UpTo: head.Seq, AtMs: s.Ledger.NowMs(), By: r.KeyHash[:catalog.IDDigits],
 		}
 		removals.Put(tx, erasure.Name(), erasure)
 		return api.Erasure{ID: erasure.ID, Tenant: r.Tenant, UpTo: erasure.UpTo, At: time.UnixMilli(erasure.AtMs).UTC(), By: erasure.By},

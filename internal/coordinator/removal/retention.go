@@ -20,8 +20,11 @@ const (
 func (s *Service) Run(ctx context.Context) {
 	done := map[string]time.Time{}
 	for sleep.For(ctx, lookEvery/2+rand.N(lookEvery)) == nil {
-		for name, tenant := range catalog.Tenants.All(s.Catalog.Snapshot(), "") {
-			before := cutOff(tenant, time.UnixMilli(s.Ledger.NowMs()), time.Now())
+		snapshot := s.Catalog.Snapshot()
+		// Revisions go on from the time of a restore or a force, in microseconds.
+		restored := time.UnixMicro(int64(catalog.Tenants.Revision(snapshot)))
+		for name, tenant := range catalog.Tenants.All(snapshot, "") {
+			before := cutOff(tenant, restored, time.UnixMilli(s.Ledger.NowMs()), time.Now())
 			if before.IsZero() || before.Equal(done[name]) {
 				continue
 			}
@@ -35,10 +38,11 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 // cutOff returns the midnight before which a tenant's verdicts have expired, or zero if none may. Nothing
-// undoes an expiry, so it takes the earlier of two clocks, and leaves a day to correct a new period.
-func cutOff(tenant *catalog.Tenant, ledgerTime, wallTime time.Time) time.Time {
+// undoes an expiry, so it takes the earlier of two clocks, and leaves a day to correct a period that is new,
+// or that a restore has brought back.
+func cutOff(tenant *catalog.Tenant, restored, ledgerTime, wallTime time.Time) time.Time {
 	now := time.UnixMilli(min(ledgerTime.UnixMilli(), wallTime.UnixMilli())).UTC()
-	if tenant.RetentionDays == 0 || now.Sub(tenant.RetentionSet) < day {
+	if tenant.RetentionDays == 0 || now.Sub(tenant.RetentionSet) < day || now.Sub(restored) < day {
 		return time.Time{}
 	}
 	return now.Truncate(day).AddDate(0, 0, -int(tenant.RetentionDays))

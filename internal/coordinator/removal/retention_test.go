@@ -17,10 +17,11 @@ func TestNothingExpiresByDefaultTooSoonOrByOneClock(t *testing.T) {
 	month, late := &catalog.Tenant{RetentionDays: 30, RetentionSet: now.Add(-day)}, now.AddDate(10, 0, 0)
 	want := time.Date(2027, 2, 8, 0, 0, 0, 0, time.UTC)
 	for _, clocks := range [][2]time.Time{{now, now}, {late, now}, {now, late}} {
-		require.Equal(t, want, cutOff(month, clocks[0], clocks[1]))
+		require.Equal(t, want, cutOff(month, time.Time{}, clocks[0], clocks[1]))
 	}
-	require.Zero(t, cutOff(month, now.Add(-time.Second), now), "the period is less than a day old")
-	require.Zero(t, cutOff(&catalog.Tenant{}, late, late))
+	require.Zero(t, cutOff(month, time.Time{}, now.Add(-time.Second), now), "the period is less than a day old")
+	require.Zero(t, cutOff(month, now.Add(-time.Hour), now, now), "the ledger has just been restored")
+	require.Zero(t, cutOff(&catalog.Tenant{}, time.Time{}, late, late))
 }
 
 func TestOnlyTheTenantsVerdictsFromBeforeTheCutOffExpire(t *testing.T) {
