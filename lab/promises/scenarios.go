@@ -43,6 +43,7 @@ var scenarios = map[string]scenario{
 	"damage":    {replicas: 3, drill: (*drill).damageInTwoLogs},
 	"restore":   {replicas: 1, drill: (*drill).returnAfterRestore, cuts: true, tests: []string{lostExpired}},
 	"survivor":  {replicas: 3, drill: (*drill).backUpASurvivor},
+	"erasure":   {replicas: 3, drill: (*drill).eraseAmidFaults, window: "256KiB"},
 	"newcomer":  {replicas: 3, drill: (*drill).startAfterRollback, tests: []string{lostResubmitted, lostExpired}},
 	"verifiers": {replicas: 3, drill: (*drill).startAfterVerifiersFail, cuts: true, setsClocks: true, tests: []string{mustVoid(cutOff), mustVoid(foundSlow)}},
 	"clocks":    {replicas: 3, drill: (*drill).wrongClocks, setsClocks: true, tests: []string{"submissions 410 challenge_expired"}},

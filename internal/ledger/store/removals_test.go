@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -160,10 +161,11 @@ func TestRemovedVerdictsLeaveReadsAtOnceAndThenEveryFile(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			p, disk, objects := newPurgedPast(t, seed, 250, 60, 100, 140, 180, 200, 249), vfs.NewMem(), new(packtest.Archive)
+			p, disk, objects := newPurgedPast(t, seed, 250, 60, 100, 140, 180, 240), vfs.NewMem(), new(packtest.Archive)
 			archive := []pack.Archive{nil, objects}[seed%2]
 			whole, s := newFixture(t), mustOpenSmall(t, disk, archive)
 			p.feed(t, whole.Store, len(p.entries))
+			require.True(t, slices.ContainsFunc(p.kept["north"], func(v pack.Verdict) bool { return redaction.Is(v.Body) }))
 			p.requireShown(t, whole.Store)
 			for upTo := 7; upTo < 250; upTo += 7 {
 				p.feed(t, s, upTo)
@@ -248,14 +250,16 @@ func TestAnErasureCanForgetTheNameOfADeletedKey(t *testing.T) {
 		{Put: []entry.KV{erasure}, Delete: []string{"server/secret"}},
 	} {
 		f.commit(entry.Command{Kind: entry.KindTxn, Payload: txn.Append(nil, entry.TxnID{byte(n)})})
-		f.reopen()
+		if n == 0 {
+			require.NoError(t, f.index.Flush())
+		}
 	}
 	for range 2 {
 		f.commit(saves(2 * removalGapMs))
 	}
 	require.NoError(t, shrink(t.Context(), f.Store))
-	f.reopen()
-	require.Empty(t, packtest.Stored{}.AddFolder(t, f.fs, "/").Holding([]byte("secret")))
+	// The index deletes its old files in the background.
+	require.Eventually(t, func() bool { return packtest.Stored{}.AddFolder(t, f.fs, "/").Holding([]byte("secret")) == nil }, 10*time.Second, time.Millisecond)
 	for after, full := range map[uint64]bool{1: true, 2: false} {
 		changes, _, err := f.Changes(after, nil)
 		require.NoError(t, err)
