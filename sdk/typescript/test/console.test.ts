@@ -125,6 +125,19 @@ test("support finds an old check by subject or context, and Back keeps their pla
   assert.equal(await page.getByLabel("Subject").inputValue(), "regular");
 });
 
+test("an erased subject's verdict keeps its place, and says who erased it", async (t) => {
+  await saveVerdict("leaver", "last-wager");
+  const eraser = newKey("--tenant", tenant, "--scope", "erase");
+  const erase = ["audit", "erase", "--subject", "leaver", "--yes"];
+  assert.throws(() => regioncheck(tenantKey, erase), /lacks the scope "erase"/);
+  regioncheck(eraser.secret, erase);
+  const page = await signIn(t, tenantKey, "#verdicts");
+  await page.getByRole("row").filter({ hasText: `by the API key ${eraser.id}` }).getByRole("link").click();
+  await page.getByRole("definition").getByText("erased").waitFor();
+  assert.doesNotMatch(await page.content(), /leaver|last-wager|Where the key could be/);
+  await assertReadable(page);
+});
+
 test("the overview names a verifier that is down and the region that suffers, and keeps the focus", async (t) => {
   const [operator, customer] = [await signIn(t, lab.adminKey, "", 390), await signIn(t, tenantKey)];
   await operator.getByText("5 of 5").first().waitFor();

@@ -56,7 +56,10 @@ export function verdictView(session, challenge) {
       }).flatMap(([name, value]) => (value ? [el("dt", {}, name), el("dd", {}, value)] : []));
       fill(outcome, outcomeOf(v));
       fill(summary, el("p", {}, v.sentence), el("dl", {}, ...facts));
-      if (v.redacted) for (const evidence of [measured, drawn]) evidence.remove();
+      if (v.redacted) {
+        for (const evidence of [measured, drawn]) evidence.remove();
+        return;
+      }
       fill(measurements, table(["Verifier", "#Round trip", "#Reach", "Counted"], v.measurements, row, "No verifier was picked."));
       maps.forEach((map, i) => fill(map, drawing(v.maps[i] ?? "")));
     },
