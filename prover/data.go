@@ -1,6 +1,7 @@
 package prover
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"time"
@@ -32,6 +33,12 @@ type dataProof struct {
 	packet  [wire.MaxOpening]byte
 }
 
+// pick is what one probe asked for.
+type pick struct {
+	nonce  wire.Nonce
+	blocks int
+}
+
 // Prove makes the session answer from the data that has the challenge's commitment. Call it before the first Tick.
 // The exchanges then run one after another, since reads for one verifier would delay the answers to the others.
 func (s *Session) Prove(commitment string, data Data) error {
@@ -40,16 +47,22 @@ func (s *Session) Prove(commitment string, data Data) error {
 		return fmt.Errorf("the challenge's data: %w", err)
 	}
 	s.data = &dataProof{Data: data, commitment: c, encoded: c.Append(nil)}
+	for i := range s.exchanges {
+		s.exchanges[i].picks = new([1 + wire.MaxWanted]pick)
+	}
 	return nil
 }
 
-// held reports whether an exchange must wait for an earlier one. One whose hello is overdue holds up no other.
+// held reports whether an exchange must wait for that of a nearer verifier. One whose hello is overdue holds up no other.
 func (s *Session) held(verifier int) bool {
-	if e := &s.exchanges[verifier]; s.data == nil || e.tries > 0 {
+	e := &s.exchanges[verifier]
+	if s.data == nil || e.tries > 0 {
 		return false
 	}
-	for i := range verifier {
-		if e := &s.exchanges[i]; !e.ended && (e.answered > 0 || e.tries < 2) {
+	for i := range s.exchanges {
+		other := &s.exchanges[i]
+		first := cmp.Or(cmp.Compare(other.target.ExpectMicros, e.target.ExpectMicros), i-verifier) < 0
+		if first && !other.ended && (other.answered > 0 || other.tries < 2) {
 			return true
 		}
 	}
@@ -57,13 +70,15 @@ func (s *Session) held(verifier int) bool {
 }
 
 // signed returns the message that answers a probe.
-func (s *Session) signed(verifier string, nonce wire.Nonce) []byte {
+func (s *Session) signed(e *exchange, probe *wire.Packet) []byte {
 	d := s.data
-	if d == nil {
-		return wire.AppendAnswerSigned(s.scratch[:0], s.challenge, verifier, nonce)
+	if d == nil || probe.Blocks == 0 {
+		return wire.AppendAnswerSigned(s.scratch[:0], s.challenge, e.target.ID, probe.Nonce)
 	}
-	digest, _ := d.sample.Digest(d.commitment, nonce, d.Read) // After a failure the answer is wrong, and the report says so.
-	return wire.AppendDataAnswerSigned(s.scratch[:0], s.challenge, verifier, nonce, &digest)
+	e.picks[probe.Number] = pick{probe.Nonce, int(probe.Blocks)}
+	// After a failure the answer is wrong, and the report says so.
+	digest, _ := d.sample.Digest(d.commitment, probe.Nonce, int(probe.Blocks), d.Read)
+	return wire.AppendDataAnswerSigned(s.scratch[:0], s.challenge, e.target.ID, probe.Nonce, &digest)
 }
 
 // answerDemand sends the blocks that a verifier lacks. For one that cannot be opened it sends nothing in the block's
@@ -74,18 +89,23 @@ func (s *Session) answerDemand(now time.Duration, verifier int, demand wire.Dema
 	if !e.asked {
 		return
 	}
-	missing := demand.Missing & (1<<wire.Opened - 1)
-	if count := bits.OnesCount64(missing); e.missing == 0 || count < e.missing {
+	if count := bits.OnesCount64(demand.Missing); e.missing == 0 || count < e.missing {
 		e.missing, e.tries, e.first = count, 1, now
 	}
 	e.asked, e.last = false, now
-	for ; missing != 0; missing &= missing - 1 {
-		index := bits.TrailingZeros64(missing)
-		opening, err := d.AppendOpening(d.opening[:0], demand.Block(d.commitment, index))
-		if err != nil {
-			opening, missing = nil, 1
+	index := -1
+	for _, number := range demand.Probes {
+		picked := e.picks[number]
+		for place := range picked.blocks {
+			if index++; demand.Missing>>index&1 == 0 {
+				continue
+			}
+			p := wire.Packet{Kind: wire.KindOpening, Challenge: s.challenge, Number: uint8(index)}
+			var err error
+			if p.Data, err = d.AppendOpening(d.opening[:0], d.commitment.Pick(picked.nonce, place)); err != nil {
+				p.Data, demand.Missing = nil, 0
+			}
+			s.send(verifier, p.Append(d.packet[:0]))
 		}
-		p := wire.Packet{Kind: wire.KindOpening, Challenge: s.challenge, Number: uint8(index), Data: opening}
-		s.send(verifier, p.Append(d.packet[:0]))
 	}
 }

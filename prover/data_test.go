@@ -2,6 +2,7 @@ package prover_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,13 +44,13 @@ func (p *proving) give(packet wire.Packet) []wire.Packet {
 }
 
 func demand(missing uint64) wire.Packet {
-	return wire.Packet{Kind: wire.KindDemand, Data: (&wire.Demand{Missing: missing}).Append(nil)}
+	return wire.Packet{Kind: wire.KindDemand, Data: (&wire.Demand{Missing: missing, Probes: slices.Repeat([]uint8{1}, 5)}).Append(nil)}
 }
 
 func TestAProofOfDataServesOneVerifierAtATime(t *testing.T) {
 	p := prove(t, stored)
 	assert.Equal(t, stored.Append(nil), p.sent[0][0].Data)
-	p.give(wire.Packet{Kind: wire.KindProbe, Number: 1})
+	p.give(wire.Packet{Kind: wire.KindProbe, Number: 1, Blocks: 18})
 	p.Tick(p.Deadline())
 	assert.Empty(t, p.sent[1])
 
@@ -66,8 +67,8 @@ func TestAProofOfDataServesOneVerifierAtATime(t *testing.T) {
 func TestEachAnswerEarnsOneDemand(t *testing.T) {
 	p := prove(t, stored)
 	assert.Empty(t, p.give(demand(1)))
-	p.give(wire.Packet{Kind: wire.KindProbe, Number: 1})
-	assert.Len(t, p.give(demand(1<<64-1)), wire.Opened)
+	p.give(wire.Packet{Kind: wire.KindProbe, Number: 1, Blocks: 18})
+	assert.Len(t, p.give(demand(1<<64-1)), wire.MaxOpened)
 	assert.Empty(t, p.give(demand(1<<64-1)))
 
 	p.Tick(p.Deadline())
@@ -75,7 +76,7 @@ func TestEachAnswerEarnsOneDemand(t *testing.T) {
 	again := p.give(demand(1 << 20))
 	require.Len(t, again, 1)
 	assert.EqualValues(t, 20, again[0].Number)
-	assert.True(t, stored.Opens(new(wire.Demand).Block(stored.Commitment, 20), again[0].Data))
+	assert.True(t, stored.Opens(stored.Pick(wire.Nonce{}, 20-18), again[0].Data))
 }
 
 type changed struct{ prover.Data }
@@ -86,7 +87,7 @@ func (changed) AppendOpening(b []byte, _ uint64) ([]byte, error) {
 
 func TestABlockThatCannotBeOpenedEndsTheExchangeAtOnce(t *testing.T) {
 	p := prove(t, changed{stored})
-	p.give(wire.Packet{Kind: wire.KindProbe, Number: 1})
+	p.give(wire.Packet{Kind: wire.KindProbe, Number: 1, Blocks: 18})
 	openings := p.give(demand(0b1110))
 	require.Len(t, openings, 1)
 	assert.Empty(t, openings[0].Data)

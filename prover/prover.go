@@ -117,7 +117,11 @@ func (s *keySigner) session(challenge *api.Challenge, send func(verifier int, pa
 	var signer Signer = s
 	done = func() {}
 	if private, ok := s.key.(ed25519.PrivateKey); ok {
-		ahead := sig.DrawAhead(private, min(len(challenge.Verifiers), api.MaxVerifiers)*wire.MaxProbes)
+		probes := wire.MaxProbes
+		if challenge.Data != "" {
+			probes = wire.MaxWanted
+		}
+		ahead := sig.DrawAhead(private, min(len(challenge.Verifiers), api.MaxVerifiers)*probes)
 		signer, done = ahead, ahead.Discard
 	}
 	session, _ = NewSession(challenge, signer, send)

@@ -66,8 +66,9 @@ type exchange struct {
 	answered uint8 // the last probe answered, or 0 while saying hello
 	nonce    wire.Nonce
 	answer   [sig.Size]byte
-	asked    bool // an answer has gone since the last demand
-	missing  int  // how many blocks the verifier last lacked
+	picks    *[1 + wire.MaxWanted]pick // by probe, in a proof of data
+	asked    bool                      // an answer has gone since the last demand
+	missing  int                       // how many blocks the verifier last lacked
 
 	tries       int
 	first, last time.Duration // when the last packet was first and last sent
@@ -150,7 +151,7 @@ func (s *Session) Receive(now time.Duration, verifier int, packet []byte) {
 		e.rtt = min(e.rtt, now-e.first)
 		s.access = min(s.access, max(e.rtt-micros(e.target.ExpectMicros), 0))
 		e.answered, e.nonce, e.tries = p.Number, p.Nonce, 0
-		e.answer = s.signer.Sign(s.signed(e.target.ID, p.Nonce))
+		e.answer = s.signer.Sign(s.signed(e, &p))
 		s.transmit(now, verifier)
 	case p.Kind == wire.KindDemand && s.data != nil:
 		s.answerDemand(now, verifier, p.Demand())

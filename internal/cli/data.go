@@ -18,6 +18,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/agent/dataset"
+	"regioncheck/internal/protocol/dataproof"
 )
 
 func (a *app) dataCommand() *cobra.Command {
@@ -153,16 +154,20 @@ func (a *app) dataTimeCommand() *cobra.Command {
 				return err
 			}
 			defer data.Close()
-			times, err := data.Time(cmd.Context(), 200)
-			if err != nil {
-				return err
+			var medians [2]time.Duration
+			for i, sampling := range []dataproof.Sampling{dataproof.Near, dataproof.Far} {
+				times, err := data.Time(cmd.Context(), 200, sampling)
+				if err != nil {
+					return err
+				}
+				slices.Sort(times)
+				medians[i] = times[len(times)/2]
 			}
-			slices.Sort(times)
-			median, slow := times[len(times)/2], times[len(times)*9/10]
-			km := math.Ceil(float64(median) / float64(time.Millisecond) * api.LeastSpeed / 2)
-			return a.say(cmd, map[string]any{"median_us": median.Microseconds(), "p90_us": slow.Microseconds(), "km": km},
-				"An answer's reads take %d µs, and one in ten over %d µs. That adds about %.0f km to every disc.",
-				median.Microseconds(), slow.Microseconds(), km)
+			near, far := medians[0], medians[1]
+			km := func(d time.Duration) float64 { return math.Ceil(d.Seconds() * 1000 * api.LeastSpeed / 2) }
+			return a.say(cmd, map[string]any{"near_us": near.Microseconds(), "far_us": far.Microseconds()},
+				"An answer's reads take %d µs (%.0f km) for a near verifier, and %d µs (%.0f km) for a far one.",
+				near.Microseconds(), km(near), far.Microseconds(), km(far))
 		},
 	}
 }

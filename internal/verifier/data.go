@@ -1,18 +1,32 @@
 package verifier
 
 import (
+	"slices"
+	"time"
+
 	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/wire"
 )
 
 // dataProof is the part of an exchange that proves data. Its answers sign a digest of blocks, which the verifier does
-// not have. So once the timing is over, it has the prover open the blocks of the two fastest answers.
+// not have. So once the timing is over, it has the prover open the blocks of the answers that count.
 type dataProof struct {
+	dataproof.Sampling
 	commitment dataproof.Commitment
-	// answers is nil until the timing is over.
+	// answers are those that count, fastest first. It is nil until the timing is over.
 	answers []probe
-	demand  wire.Demand
-	digests [2]dataproof.Digest
+	digests []dataproof.Digest
+	missing uint64 // a bit for each of their blocks
+}
+
+// A verifier is near if the first round trip is at most this part of the budget for probes: 4 ms, or 400 km.
+const nearShare = 5
+
+// choose settles the sampling after the first probe, which is as for a far verifier.
+func (d *dataProof) choose(firstTrip, budget time.Duration) {
+	if firstTrip <= budget/nearShare {
+		d.Sampling = dataproof.Near
+	}
 }
 
 // prove makes it a proof of data, if the pass allows one and the hello offers one over UDP. The hello's commitment
@@ -23,7 +37,7 @@ func (x *exchange) prove(hello *wire.Packet) {
 	}
 	if commitment, err := dataproof.Decode(hello.Data); err == nil {
 		// Each further probe would be another try for a prover that lacks blocks.
-		x.data, x.wanted = &dataProof{commitment: commitment}, 0
+		x.data, x.wanted = &dataProof{Sampling: dataproof.Far, commitment: commitment}, uint8(dataproof.Far.Probes)
 	}
 }
 
@@ -40,33 +54,41 @@ func (e *engine) finishTiming(x *exchange, out *outbox) {
 		return
 	}
 	answers := x.fastest()
-	if len(answers) < 2 {
+	d := x.data
+	if d.Sampling == dataproof.Near {
+		answers = slices.DeleteFunc(answers, func(p probe) bool { return p.number == 1 })
+	}
+	if len(answers) < d.Counted {
 		e.end(x, out)
 		return
 	}
-	x.data.answers = answers[:2]
-	x.data.demand = wire.Demand{Nonces: [2]wire.Nonce{answers[0].nonce, answers[1].nonce}, Missing: 1<<wire.Opened - 1}
+	d.answers, d.digests, d.missing = answers[:d.Counted], make([]dataproof.Digest, d.Counted), 1<<(d.Counted*d.Blocks)-1
 	x.sendDemand(out)
 }
 
 func (x *exchange) sendDemand(out *outbox) {
-	out.send(x.peer, wire.Packet{Kind: wire.KindDemand, Challenge: x.pass.Challenge, Data: x.data.demand.Append(nil)}, false)
+	demand := wire.Demand{Missing: x.data.missing}
+	for _, answer := range x.data.answers {
+		demand.Probes = append(demand.Probes, answer.number)
+	}
+	out.send(x.peer, wire.Packet{Kind: wire.KindDemand, Challenge: x.pass.Challenge, Data: demand.Append(nil)}, false)
 }
 
 // takeOpening adds a block to its answer's digest. The last block ends the exchange, and so does a false one.
 func (e *engine) takeOpening(p *wire.Packet, from peer, out *outbox) {
 	x := e.open[p.Challenge]
-	if x == nil || x.ended || x.peer != from || !x.opening() || x.data.demand.Missing&(1<<p.Number) == 0 {
+	if x == nil || x.ended || x.peer != from || !x.opening() || x.data.missing&(1<<p.Number) == 0 {
 		return
 	}
-	d, index := x.data, int(p.Number)
-	if !d.commitment.Opens(d.demand.Block(d.commitment, index), p.Data) {
+	d := x.data
+	answer, place := int(p.Number)/d.Blocks, int(p.Number)%d.Blocks
+	nonce := d.answers[answer].nonce
+	if !d.commitment.Opens(d.commitment.Pick(nonce, place), p.Data) {
 		e.end(x, out)
 		return
 	}
-	answer := index / dataproof.Sampled
-	d.digests[answer].Add(d.demand.Nonces[answer], index%dataproof.Sampled, (*dataproof.Block)(p.Data))
-	if d.demand.Missing &^= 1 << index; d.demand.Missing == 0 {
+	d.digests[answer].Add(nonce, place, (*dataproof.Block)(p.Data))
+	if d.missing &^= 1 << p.Number; d.missing == 0 {
 		e.end(x, out)
 	}
 }
@@ -78,7 +100,7 @@ func (x *exchange) checkable() ([]probe, wire.Status) {
 		return x.fastest(), wire.TooFewAnswers
 	case !x.opening():
 		return nil, wire.TooFewAnswers
-	case x.data.demand.Missing != 0:
+	case x.data.missing != 0:
 		return nil, wire.NoData
 	}
 	return x.data.answers, wire.NoData

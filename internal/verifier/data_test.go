@@ -2,7 +2,9 @@ package verifier
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -21,24 +23,38 @@ var testData = dataprooftest.New(1, 1000)
 // holder is a client that proves testData. It opens blocks only when told to.
 type holder struct {
 	*client
-	// digest returns what it signs for a nonce, and when. It starts as honest.
-	digest func(wire.Nonce) (dataproof.Digest, time.Duration)
+	// read fetches a probe's blocks, and wait says when its answer arrives. They start as honest.
+	read func(probe wire.Packet, numbers []uint64, into []dataproof.Block)
+	wait func(probe wire.Packet) time.Duration
 }
 
-func trueDigest(nonce wire.Nonce) dataproof.Digest {
-	digest, _ := new(dataproof.Sample).Digest(testData.Commitment, nonce, testData.Read)
-	return digest
-}
-
-func (r *rig) holder(rtt time.Duration) *holder {
-	h := &holder{client: r.client(0), digest: func(nonce wire.Nonce) (dataproof.Digest, time.Duration) { return trueDigest(nonce), rtt }}
+// holder makes its first answer late, or not, so that the verifier chooses that sampling.
+func (r *rig) holder(sampling dataproof.Sampling) *holder {
+	h := &holder{
+		client: r.client(0), wait: func(wire.Packet) time.Duration { return ms / 2 },
+		read: func(_ wire.Packet, numbers []uint64, into []dataproof.Block) { _ = testData.Read(numbers, into) },
+	}
 	h.pass.Data = true
 	h.onProbe = func(p wire.Packet) {
-		digest, after := h.digest(p.Nonce)
+		digest, _ := new(dataproof.Sample).Digest(testData.Commitment, p.Nonce, int(p.Blocks), func(numbers []uint64, into []dataproof.Block) error {
+			h.read(p, numbers, into)
+			return nil
+		})
+		wait := h.wait(p)
+		if p.Number == 1 && sampling == dataproof.Far {
+			wait += probeBudget / nearShare
+		}
 		p.Kind, p.Signature = wire.KindAnswer, subject.Sign(wire.AppendDataAnswerSigned(nil, p.Challenge, name, p.Nonce, &digest))
-		h.send(p, after)
+		h.send(p, wait)
 	}
 	return h
+}
+
+func eachSampling(t *testing.T, test func(*holder, dataproof.Sampling)) {
+	t.Helper()
+	for _, sampling := range []dataproof.Sampling{dataproof.Far, dataproof.Near} {
+		test(newRig(t).holder(sampling), sampling)
+	}
 }
 
 // time runs the timed part, and returns the verifier's last packet.
@@ -46,7 +62,7 @@ func (h *holder) time() wire.Packet {
 	hello := h.hello()
 	hello.Data, hello.Wanted = testData.Append(nil), wire.MaxWanted
 	h.send(hello, 0)
-	h.rig.run(100 * ms)
+	h.rig.run(200 * ms)
 	return h.last()
 }
 
@@ -56,15 +72,21 @@ func (h *holder) demand() wire.Demand {
 	return p.Demand()
 }
 
-func (h *holder) opening(d wire.Demand, index int) wire.Packet {
-	opening, _ := testData.AppendOpening(nil, d.Block(testData.Commitment, index))
-	return wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: uint8(index), Data: opening}
+func (h *holder) openings(d wire.Demand) (all []wire.Packet) {
+	for _, number := range d.Probes {
+		probe := h.got[number-1]
+		for place := range int(probe.Blocks) {
+			opening, _ := testData.AppendOpening(nil, testData.Pick(probe.Nonce, place))
+			all = append(all, wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: uint8(len(all)), Data: opening})
+		}
+	}
+	return all
 }
 
 func (h *holder) open(d wire.Demand, except ...int) {
-	for index := range wire.Opened {
+	for index, opening := range h.openings(d) {
 		if !slices.Contains(except, index) {
-			h.send(h.opening(d, index), 0)
+			h.send(opening, 0)
 		}
 	}
 	h.rig.run(10 * ms)
@@ -80,69 +102,62 @@ func (h *holder) dataReport() wire.Report {
 	return report
 }
 
-func TestAProofOfDataHasEightProbesAndOpensTheFastestTwo(t *testing.T) {
-	h := newRig(t).holder(0)
-	waits := []int{900, 300, 800, 500, 100, 700, 600, 400}
-	h.digest = func(nonce wire.Nonce) (dataproof.Digest, time.Duration) {
-		return trueDigest(nonce), time.Duration(waits[len(h.got)-1]) * time.Microsecond
-	}
-	d := h.demand()
-	assert.Len(t, h.got, wire.MaxProbes+1, "though the hello wants more")
-	assert.Equal(t, [2]wire.Nonce{h.got[4].Nonce, h.got[1].Nonce}, d.Nonces)
-	h.open(d)
-	requireMeasured(t, 300*time.Microsecond, h.dataReport())
-	assert.Less(t, h.bytesGot, h.bytesSent)
+func TestAProofOfDataIsBoundByTheSlowestAnswerThatCounts(t *testing.T) {
+	const step = 100 * time.Microsecond
+	eachSampling(t, func(h *holder, sampling dataproof.Sampling) {
+		// Each is slower than the last, so a near verifier must leave out its fastest: the first had other blocks.
+		h.wait = func(p wire.Packet) time.Duration { return step * time.Duration(p.Number) }
+		d := h.demand()
+		assert.Len(t, h.got, map[dataproof.Sampling]int{dataproof.Far: 8, dataproof.Near: 32}[sampling]+1, "whatever the hello wants")
+		assert.Len(t, d.Probes, sampling.Counted)
+		assert.Equal(t, sampling.Counted*sampling.Blocks, bits.OnesCount64(d.Missing))
+		h.open(d)
+		requireMeasured(t, step*time.Duration(1+sampling.Counted), h.dataReport())
+		assert.Less(t, h.bytesGot, h.bytesSent)
+	})
 }
 
 func TestAnAnswerThatDidNotComeFromTheBlocksProvesNothing(t *testing.T) {
-	for about, digest := range map[string]func(wire.Nonce) dataproof.Digest{
-		"none":            func(wire.Nonce) dataproof.Digest { return dataproof.Digest{} },
-		"another nonce's": func(wire.Nonce) dataproof.Digest { return trueDigest(wire.Nonce{}) },
-		"of the hashes": func(nonce wire.Nonce) (d dataproof.Digest) {
-			d, _ = new(dataproof.Sample).Digest(testData.Commitment, nonce, func(numbers []uint64, into []dataproof.Block) error {
-				err := testData.Read(numbers, into)
-				for i := range into {
-					leaf := dataproof.Leaf(&into[i])
-					into[i] = dataproof.Block(append(leaf[:], make([]byte, dataproof.BlockSize)...))
-				}
-				return err
-			})
-			return d
+	for _, wrong := range []func(last *dataproof.Block){
+		func(last *dataproof.Block) { last[dataproof.BlockSize-1]++ },
+		func(last *dataproof.Block) {
+			leaf := dataproof.Leaf(last)
+			*last = dataproof.Block{}
+			copy(last[:], leaf[:])
 		},
 	} {
-		for honest := range 2 {
-			h := newRig(t).holder(0)
-			h.digest = func(nonce wire.Nonce) (dataproof.Digest, time.Duration) {
-				if len(h.got) <= honest {
-					return trueDigest(nonce), ms / 2
+		for _, fastest := range []bool{true, false} {
+			eachSampling(t, func(h *holder, sampling dataproof.Sampling) {
+				honest := h.read
+				h.wait = func(p wire.Packet) time.Duration { return 50 * time.Microsecond * time.Duration(p.Number) }
+				h.read = func(p wire.Packet, numbers []uint64, into []dataproof.Block) {
+					if honest(p, numbers, into); fastest && p.Number == 2 || !fastest && int(p.Number) == 1+sampling.Counted {
+						wrong(&into[len(into)-1])
+					}
 				}
-				return digest(nonce), ms
-			}
-			h.open(h.demand()) // It has fetched the true blocks by now.
-			assert.Equal(t, wire.NoData, h.dataReport().Status, about)
+				h.open(h.demand()) // It has fetched the true block by now.
+				assert.Equal(t, wire.NoData, h.dataReport().Status)
+			})
 		}
 	}
 }
 
 func TestBlocksThatAreNotTheCommittedOnesProveNothing(t *testing.T) {
-	h := newRig(t).holder(0)
-	h.digest = func(nonce wire.Nonce) (dataproof.Digest, time.Duration) {
-		d, _ := new(dataproof.Sample).Digest(testData.Commitment, nonce, func([]uint64, []dataproof.Block) error { return nil })
-		return d, ms
-	}
-	d := h.demand()
-	for index := range wire.Opened {
-		p := h.opening(d, index)
-		clear(p.Data[:dataproof.BlockSize])
-		h.send(p, 0)
-	}
-	h.rig.run(10 * ms)
-	assert.Equal(t, wire.NoData, h.dataReport().Status)
+	eachSampling(t, func(h *holder, _ dataproof.Sampling) {
+		h.read = func(wire.Packet, []uint64, []dataproof.Block) {}
+		for _, p := range h.openings(h.demand()) {
+			clear(p.Data[:dataproof.BlockSize])
+			h.send(p, 0)
+		}
+		h.rig.run(10 * ms)
+		assert.Equal(t, wire.NoData, h.dataReport().Status)
+	})
 }
 
 func TestEveryBlockMustBeOpened(t *testing.T) {
-	h := newRig(t).holder(0)
-	h.digest = func(wire.Nonce) (dataproof.Digest, time.Duration) { return dataproof.Digest{}, ms } // of no block
+	h := newRig(t).holder(dataproof.Near)
+	answer := h.onProbe
+	h.onProbe = func(p wire.Packet) { p.Blocks = 0; answer(p) } // the digest of no block
 	h.demand()
 	h.rig.run(exchangeLife + time.Second)
 	h.time()
@@ -150,34 +165,35 @@ func TestEveryBlockMustBeOpened(t *testing.T) {
 }
 
 func TestLostBlocksAreDemandedAgainAndRepeatedOnesCountOnce(t *testing.T) {
-	r := newRig(t)
-	h, other := r.holder(ms), r.client(0)
-	d := h.demand()
-	h.open(d, 3, 20)
-	h.open(d, 3, 20)
-	again := wire.Packet{Kind: wire.KindAnswer, Challenge: h.pass.Challenge, Number: wire.MaxProbes + 1} // its nonce is not drawn
-	other.send(again, 0)
-	other.send(wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: 3}, 0)
-	h.send(again, 0)
-	r.run(10 * ms)
-	last := h.last()
-	assert.Equal(t, wire.Demand{Nonces: d.Nonces, Missing: 1<<3 | 1<<20}, last.Demand())
-	assert.Empty(t, other.got)
-	h.open(d)
-	requireMeasured(t, ms, h.dataReport())
+	eachSampling(t, func(h *holder, _ dataproof.Sampling) {
+		other, d := h.rig.client(0), h.demand()
+		h.open(d, 3, 20)
+		h.open(d, 3, 20)
+		again := wire.Packet{Kind: wire.KindAnswer, Challenge: h.pass.Challenge, Number: wire.MaxProbes + 1}
+		other.send(again, 0)
+		other.send(wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: 3}, 0)
+		h.send(wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: wire.MaxOpened - 1}, 0)
+		h.send(again, 0)
+		h.rig.run(10 * ms)
+		last := h.last()
+		assert.Equal(t, wire.Demand{Missing: 1<<3 | 1<<20, Probes: d.Probes}, last.Demand())
+		assert.Empty(t, other.got)
+		h.open(d)
+		requireMeasured(t, ms/2, h.dataReport())
+	})
 }
 
 func TestNoProbeIsOutstandingWhileBlocksAreAwaited(t *testing.T) {
-	h := newRig(t).holder(ms)
+	h := newRig(t).holder(dataproof.Far)
 	d := h.demand()
 	h.time()                                                                           // a late copy of its hello
 	h.rig.engine.departed([]stamp.Datagram{{Data: h.got[0].Append(nil), Timed: true}}) // from a worker that was slow to tell
 	h.open(d)
-	requireMeasured(t, ms, h.dataReport())
+	requireMeasured(t, ms/2, h.dataReport())
 }
 
 func TestOnlyAPassThatAllowsItBuysAProofOfData(t *testing.T) {
-	h := newRig(t).holder(ms)
+	h := newRig(t).holder(dataproof.Near)
 	h.pass.Data = false
 	h.time()
 	assert.False(t, h.report().Data)
@@ -188,18 +204,17 @@ func TestTheLongestOpeningIsNotCut(t *testing.T) {
 }
 
 // passes plays exchanges for the best cheater that keeps a share of the blocks: it answers a probe at once if it has
-// all of its blocks, and a little later if not, so that it gets every probe and only its lucky ones are opened.
-func passes(tb testing.TB, kept float64, exchanges int) (passed int) {
+// all of its blocks, and a little later if not, so that it gets every probe and its lucky ones count first.
+func passes(tb testing.TB, sampling dataproof.Sampling, kept float64, exchanges int) (passed int) {
 	tb.Helper()
 	for range exchanges {
-		h := newRig(tb).holder(0)
-		h.digest = func(nonce wire.Nonce) (dataproof.Digest, time.Duration) {
-			for place := range dataproof.Sampled {
-				if float64(testData.Pick(nonce, place)) >= kept*float64(testData.Blocks) {
-					return dataproof.Digest{}, ms
-				}
+		h := newRig(tb).holder(sampling)
+		var wait time.Duration
+		h.wait = func(wire.Packet) time.Duration { return wait }
+		h.read = func(_ wire.Packet, numbers []uint64, into []dataproof.Block) {
+			if wait = ms; float64(slices.Max(numbers)) < kept*float64(testData.Blocks) {
+				wait, _ = ms/2, testData.Read(numbers, into)
 			}
-			return trueDigest(nonce), ms / 2
 		}
 		if h.open(h.demand()); h.dataReport().Status == wire.Measured {
 			passed++
@@ -208,27 +223,33 @@ func passes(tb testing.TB, kept float64, exchanges int) (passed int) {
 	return passed
 }
 
-// chance is that of two or more lucky probes in one exchange.
-func chance(kept float64) (sum float64) {
-	lucky, ways := math.Pow(kept, dataproof.Sampled), float64(wire.MaxProbes)
-	for n := 2.0; n <= wire.MaxProbes; n++ {
-		ways *= (wire.MaxProbes - n + 1) / n
-		sum += ways * math.Pow(lucky, n) * math.Pow(1-lucky, wire.MaxProbes-n)
+// chance is that of enough lucky probes in one exchange.
+func chance(s dataproof.Sampling, kept float64) (sum float64) {
+	probes, lucky, ways := s.Probes, math.Pow(kept, float64(s.Blocks)), 1.0
+	for n := 1; n <= probes; n++ {
+		if ways *= float64(probes-n+1) / float64(n); n >= s.Counted {
+			sum += ways * math.Pow(lucky, float64(n)) * math.Pow(1-lucky, float64(probes-n))
+		}
 	}
 	return sum
 }
 
 func TestKeepingHalfTheDataDoesNotPass(t *testing.T) {
-	assert.Zero(t, passes(t, 0.5, 30))
-	assert.Equal(t, 3, passes(t, 1, 3))
+	eachSampling(t, func(_ *holder, s dataproof.Sampling) {
+		assert.Less(t, chance(s, 0.5), 5e-10)
+		assert.Zero(t, passes(t, s, 0.5, 20))
+		assert.Equal(t, 2, passes(t, s, 1, 2))
+	})
 }
 
-// BenchmarkKept measures the table in docs/data.md.
+// BenchmarkKept measures the table in docs/data.md. Making a verifier far spoils one of its probes, so fewer pass there.
 func BenchmarkKept(b *testing.B) {
-	for name, kept := range map[string]float64{"50": 0.5, "70": 0.7, "80": 0.8, "90": 0.9, "99": 0.99} {
-		b.Run(name, func(b *testing.B) {
-			b.ReportMetric(float64(passes(b, kept, b.N)), "passed")
-			b.ReportMetric(chance(kept)*float64(b.N), "expected")
-		})
+	for _, s := range []dataproof.Sampling{dataproof.Near, dataproof.Far} {
+		for _, kept := range []float64{0.5, 0.7, 0.8, 0.9, 0.99} {
+			b.Run(fmt.Sprintf("%d-blocks/%v", s.Blocks, kept), func(b *testing.B) {
+				b.ReportMetric(float64(passes(b, s, kept, b.N)), "passed")
+				b.ReportMetric(chance(s, kept)*float64(b.N), "expected")
+			})
+		}
 	}
 }

@@ -226,7 +226,9 @@ func (e *engine) answer(p *wire.Packet, from peer, arrived time.Duration, out *o
 		return
 	}
 	x.probes[n].arrived, x.probes[n].signature = arrived, p.Signature
-	x.answered++
+	if x.answered++; x.data != nil && n == 0 {
+		x.data.choose(x.probes[0].trip(), e.budget)
+	}
 	if x.enough(e.agreement, e.budget) || e.watch.voids(x.faults) != 0 {
 		e.finishTiming(x, out)
 		return

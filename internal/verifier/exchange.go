@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/verifier/stamp"
 )
@@ -43,6 +44,7 @@ type probe struct {
 	nonce         wire.Nonce
 	left, arrived time.Duration
 	signature     [sig.Size]byte
+	number        uint8
 	sent          bool // its first copy has been written
 }
 
@@ -72,6 +74,7 @@ func (x *exchange) draw(now time.Duration) {
 	x.probes = append(x.probes, probe{})
 	p := &x.probes[x.answered]
 	_, _ = rand.Read(p.nonce[:]) // never fails
+	p.number = uint8(len(x.probes))
 	p.left = now
 }
 
@@ -79,6 +82,9 @@ func (x *exchange) draw(now time.Duration) {
 // second fastest only as far as the faster of the first two. Further probes
 // are made while they should end within the budget.
 func (x *exchange) enough(agreement, budget time.Duration) bool {
+	if x.data != nil && x.data.Sampling == dataproof.Near {
+		return x.answered > dataproof.Near.Probes // the first was not one of them
+	}
 	if x.marginal(agreement) || x.answered < int(x.wanted) {
 		spent := x.probes[x.answered-1].arrived - x.began
 		if spent+spent/time.Duration(x.answered) <= budget {
@@ -91,8 +97,8 @@ func (x *exchange) enough(agreement, budget time.Duration) bool {
 // marginal reports whether more probes may decide a verdict: the bound is not yet well under the round trip that the
 // pass needs, and the fastest answer is not far over it.
 func (x *exchange) marginal(agreement time.Duration) bool {
-	if x.pass.Needed == 0 || x.answered >= wire.MaxProbes || x.data != nil {
-		return x.data != nil && x.answered < wire.MaxProbes // a disk's times vary too much to tell
+	if x.pass.Needed == 0 || x.answered >= wire.MaxProbes {
+		return false
 	}
 	fastest, second := never, never
 	for i := range x.answered {
@@ -104,10 +110,14 @@ func (x *exchange) marginal(agreement time.Duration) bool {
 
 // outstanding returns the probe that waits for its answer.
 func (x *exchange) outstanding() wire.Packet {
-	return wire.Packet{
+	p := wire.Packet{
 		Kind: wire.KindProbe, Challenge: x.pass.Challenge,
 		Number: uint8(x.answered + 1), Nonce: x.probes[x.answered].nonce,
 	}
+	if x.data != nil {
+		p.Blocks = uint8(x.data.Blocks)
+	}
+	return p
 }
 
 // repeat sends the outstanding probe again, unless the request for it crossed

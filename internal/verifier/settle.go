@@ -44,6 +44,11 @@ func (s *settler) settle(e *engine, out *outbox) {
 		// can have shortened one trip, but not two, since they never overlap.
 		var bound *probe
 		switch fastest, second := good[c.first], good[c.first+1]; {
+		case c.data != nil:
+			if slices.Contains(good[c.first:][:len(c.answers)], false) {
+				continue
+			}
+			bound = &c.answers[len(c.answers)-1]
 		case fastest && second:
 			bound = &c.answers[1]
 		case (fastest || second) && len(c.answers) > 2 && c.checker.Check(s.signed(e.name, c, 2), c.answers[2].signature):
@@ -68,7 +73,7 @@ func (x *exchange) fastest() []probe {
 	return answers
 }
 
-// add puts the exchange's two fastest answers in the batch.
+// add puts the exchange's two fastest answers in the batch, or all that count in a proof of data.
 func (s *settler) add(verifier string, x *exchange) {
 	answers, otherwise := x.checkable()
 	if x.outcome.status = otherwise; len(answers) < 2 {
@@ -79,7 +84,11 @@ func (s *settler) add(verifier string, x *exchange) {
 		return // no answer is valid under a key for which anyone can sign
 	}
 	c := claim{exchange: x, checker: checker, answers: answers, first: s.batch.Len()}
-	for n := range 2 {
+	counted := 2
+	if x.data != nil {
+		counted = len(answers)
+	}
+	for n := range counted {
 		s.batch.Add(checker, s.signed(verifier, &c, n), answers[n].signature)
 	}
 	s.claims = append(s.claims, c)

@@ -17,7 +17,7 @@ var Data = sync.OnceValue(func() *dataprooftest.Memory { return dataprooftest.Ne
 
 // Prove runs the honest protocol on a call, with the prover's own way of sending, and returns its reports. If the
 // challenge asks for Data, read says how long each answer's blocks take to come. The ignored verifiers hear nothing.
-func (c *Call) Prove(ctx context.Context, challenge *api.Challenge, key prover.Signer, read func() time.Duration,
+func (c *Call) Prove(ctx context.Context, challenge *api.Challenge, key prover.Signer, read func(blocks int) time.Duration,
 	send func(wait time.Duration, verifier int, packet []byte), ignored ...int,
 ) ([][]byte, error) {
 	p := &readingProver{Memory: Data(), read: read, waits: make([]time.Duration, len(challenge.Verifiers))}
@@ -48,7 +48,7 @@ func (c *Call) Prove(ctx context.Context, challenge *api.Challenge, key prover.S
 type readingProver struct {
 	*prover.Session
 	*dataprooftest.Memory
-	read func() time.Duration
+	read func(blocks int) time.Duration
 
 	now, busyUntil time.Duration
 	verifier       int             // whose packet is being served
@@ -61,7 +61,7 @@ func (p *readingProver) Receive(now time.Duration, verifier int, packet []byte) 
 }
 
 func (p *readingProver) Read(numbers []uint64, into []dataproof.Block) error {
-	p.waits[p.verifier] = p.read()
+	p.waits[p.verifier] = p.read(len(numbers))
 	p.busyUntil = p.now + p.waits[p.verifier]
 	return p.Memory.Read(numbers, into)
 }

@@ -10,7 +10,6 @@ import (
 	"math"
 	"net/netip"
 	"sync"
-	"time"
 
 	"regioncheck/api"
 	"regioncheck/client"
@@ -32,7 +31,7 @@ type Config struct {
 	Seed uint64
 
 	// Reads are the times of real answers' reads, from TimeReads, which honest provers with data take in turn.
-	Reads []time.Duration
+	Reads Reads
 
 	// URLs are the coordinators', and APIKeys has a key for each tenant.
 	URLs    []string
@@ -78,7 +77,7 @@ func Lines(s *scenario.Scenario, scale float64) int {
 			total += peak(stream.Rate) // TCP and TLS cost a line as much again
 		}
 		if stream.Data {
-			total += 5 * peak(stream.Rate) // for the openings
+			total += 8 * peak(stream.Rate) // for its many probes and openings
 		}
 	}
 	return int(math.Ceil(total * scale / checksPerLine))

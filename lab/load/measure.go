@@ -24,7 +24,7 @@ type job struct {
 	Seed    uint64
 	Browser bool
 	// Reads are the times that an honest prover's disk takes, one answer after another.
-	Reads []time.Duration
+	Reads Reads
 	// OriginNs is what the history's times count from, since the Unix epoch.
 	OriginNs int64
 }

@@ -29,11 +29,11 @@ type Dataset struct {
 
 // Open opens the files of an index, at the paths that it names unless others are given. The dataset takes the index over.
 func Open(index *Index, paths ...string) (_ *Dataset, err error) {
-	d := &Dataset{Index: index, reads: make([]read, dataproof.Sampled), sectors: aligned(dataproof.Sampled * sectorSize)}
+	d := &Dataset{Index: index, reads: make([]read, dataproof.MaxSampled), sectors: aligned(dataproof.MaxSampled * sectorSize)}
 	if d.volume, err = index.openVolume(paths); err != nil {
 		return nil, errors.Join(err, index.Close())
 	}
-	if d.reader, err = newReader(dataproof.Sampled); err != nil {
+	if d.reader, err = newReader(dataproof.MaxSampled); err != nil {
 		return nil, errors.Join(err, d.volume.close(), index.Close())
 	}
 	return d, nil
@@ -49,7 +49,7 @@ func (d *Dataset) Err() error { return d.failure }
 
 func (d *Dataset) note(err *error) { d.failure = cmp.Or(d.failure, *err) }
 
-// Read fetches up to dataproof.Sampled blocks from the disk, all at once, and encrypts them.
+// Read fetches up to dataproof.MaxSampled blocks from the disk, all at once, and encrypts them.
 func (d *Dataset) Read(numbers []uint64, into []dataproof.Block) (err error) {
 	defer d.note(&err)
 	reads := d.reads[:len(numbers)]

@@ -43,6 +43,14 @@ func TestOnlyAProofOfDataConfirmsAServerWithData(t *testing.T) {
 	assert.Equal(t, "confirmed", r.state("a"))
 	r.setData("a", commitment(2).String())
 	assert.Equal(t, "confirmed", r.state("a"), "a renewal keeps its state")
+
+	for range 3 {
+		r.serve(interval)
+		r.check("a", ofData(2, false))
+	}
+	assert.Equal(t, "unconfirmed data_not_proven", r.state("a"))
+	r.check("a", ofData(2, true))
+	assert.Equal(t, "confirmed", r.state("a"))
 }
 
 func TestACommitmentStaysUntilItIsEndedByName(t *testing.T) {

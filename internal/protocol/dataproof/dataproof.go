@@ -14,8 +14,8 @@ import (
 const (
 	// BlockSize is the length of the unit that is sampled. A block and its path fit in one datagram.
 	BlockSize = 256
-	// Sampled is how many blocks each probe picks.
-	Sampled = 18
+	// MaxSampled is the most blocks that one probe picks.
+	MaxSampled = 18
 	// MaxDepth is the most hashes in a path.
 	MaxDepth = 39
 	// MaxBlocks is the most blocks in a commitment: 128 TiB.
@@ -25,6 +25,17 @@ const (
 	CommitmentSize = HashSize + 8
 
 	textPrefix = "data1:"
+)
+
+// Sampling is one way to run an exchange: each of up to Probes picks so many Blocks, and the Counted fastest answers
+// must all be right. The slowest of those is the bound.
+type Sampling struct{ Blocks, Probes, Counted int }
+
+// Either gives a prover with half of the data a chance under 5 in 10¹⁰. Few blocks are read sooner, but take many
+// probes, for which only a near verifier has the time.
+var (
+	Far  = Sampling{Blocks: MaxSampled, Probes: 8, Counted: 2}
+	Near = Sampling{Blocks: 3, Probes: 31, Counted: 19}
 )
 
 // ErrCommitment means that text or bytes are not a commitment.
@@ -70,7 +81,7 @@ func Parse(text string) (Commitment, error) {
 	return Commitment{}, ErrCommitment
 }
 
-// Pick returns the number of the block that a nonce picks for a place from 0 to Sampled-1.
+// Pick returns the number of the block that a nonce picks for a place, counting from 0.
 func (c Commitment) Pick(nonce [16]byte, place int) uint64 {
 	var buffer [64]byte
 	sum := sha256.Sum256(append(append(append(buffer[:0], "regioncheck pick v1\x00"...), nonce[:]...), byte(place)))
@@ -91,17 +102,17 @@ func (d *Digest) Add(nonce [16]byte, place int, block *Block) {
 
 // Sample is the memory for the blocks of one probe.
 type Sample struct {
-	numbers [Sampled]uint64
-	blocks  [Sampled]Block
+	numbers [MaxSampled]uint64
+	blocks  [MaxSampled]Block
 }
 
-// Digest reads the blocks that a nonce picks, and returns their digest.
-func (s *Sample) Digest(c Commitment, nonce [16]byte, read func(numbers []uint64, into []Block) error) (d Digest, err error) {
-	for place := range s.numbers {
+// Digest reads so many blocks that a nonce picks, and returns their digest.
+func (s *Sample) Digest(c Commitment, nonce [16]byte, count int, read func(numbers []uint64, into []Block) error) (d Digest, err error) {
+	for place := range count {
 		s.numbers[place] = c.Pick(nonce, place)
 	}
-	err = read(s.numbers[:], s.blocks[:])
-	for place := range s.blocks {
+	err = read(s.numbers[:count], s.blocks[:count])
+	for place := range count {
 		d.Add(nonce, place, &s.blocks[place])
 	}
 	return d, err

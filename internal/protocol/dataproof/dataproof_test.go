@@ -43,13 +43,13 @@ func TestPicksAreEvenAndIndependent(t *testing.T) {
 	var pairs [parts][parts]float64
 	for n := range nonces {
 		nonce := [16]byte{byte(n), byte(n >> 8)}
-		for place := 0; place < dataproof.Sampled; place += 2 {
+		for place := 0; place < dataproof.MaxSampled; place += 2 {
 			pairs[c.Pick(nonce, place)*parts/c.Blocks][c.Pick(nonce, place+1)*parts/c.Blocks]++
 		}
 	}
 	for _, row := range pairs {
 		for _, count := range row {
-			assert.InEpsilon(t, nonces*dataproof.Sampled/2/parts/parts, count, 0.08)
+			assert.InEpsilon(t, nonces*dataproof.MaxSampled/2/parts/parts, count, 0.08)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"regioncheck/internal/protocol/dataproof"
 )
@@ -9,35 +10,30 @@ import (
 const (
 	// DataVersion is the first byte of a report whose answers had to come from the data.
 	DataVersion = 2
-	// Opened is how many blocks a prover opens: those of the two answers that count.
-	Opened = 2 * dataproof.Sampled
+	// MaxOpened is the most blocks that a demand can name.
+	MaxOpened = 64
 	// MaxOpening is the length of the longest opening packet. It fits the smallest MTU of IPv6.
 	MaxOpening = HeaderSize + 1 + dataproof.BlockSize + dataproof.MaxDepth*dataproof.HashSize
-
-	demandSize = 2*len(Nonce{}) + 8
 )
 
-// Demand asks a prover to open the blocks that two nonces picked.
+// Demand asks a prover to open the blocks of some answers. Those are counted from 0, answer by answer.
 type Demand struct {
-	Nonces [2]Nonce
-	// Missing has a bit for each of the Opened blocks that has not come yet, from the lowest.
+	// Missing has a bit for each block that has not come yet, from the lowest.
 	Missing uint64
+	// Probes has the answers' numbers.
+	Probes []uint8
 }
 
 // Append appends the body of a demand packet.
 func (d *Demand) Append(b []byte) []byte {
-	return binary.BigEndian.AppendUint64(append(append(b, d.Nonces[0][:]...), d.Nonces[1][:]...), d.Missing)
+	return append(binary.BigEndian.AppendUint64(b, d.Missing), d.Probes...)
 }
 
 // Demand reads the body of a demand packet.
-func (p *Packet) Demand() Demand {
-	const size = len(Nonce{})
-	return Demand{[2]Nonce{Nonce(p.Data), Nonce(p.Data[size:])}, binary.BigEndian.Uint64(p.Data[2*size:])}
-}
+func (p *Packet) Demand() Demand { return Demand{binary.BigEndian.Uint64(p.Data), p.Data[8:]} }
 
-// Block returns the number of the block with an index from 0 to Opened-1.
-func (d *Demand) Block(c dataproof.Commitment, index int) uint64 {
-	return c.Pick(d.Nonces[index/dataproof.Sampled], index%dataproof.Sampled)
+func isDemand(body []byte) bool {
+	return len(body) > 8 && !slices.ContainsFunc(body[8:], func(number uint8) bool { return number < 1 || number > MaxWanted })
 }
 
 // AppendDataAnswerSigned appends the message that answers a probe in a proof of data.

@@ -97,6 +97,7 @@ type Packet struct {
 	Pass       []byte         // hello; PassSize bytes
 	Wanted     uint8          // hello; how many probes the prover would like, or 0
 	Number     uint8          // probe and answer; from 1 to MaxWanted. In an opening, the block's index in the demand
+	Blocks     uint8          // probe; how many its nonce picks in a proof of data, or else 0
 	Nonce      Nonce          // probe and answer
 	Signature  [sig.Size]byte // answer; of AppendAnswerSigned
 	Report     []byte         // report; for ParseReport
@@ -116,7 +117,9 @@ func (p *Packet) Append(b []byte) []byte {
 		var padding [MaxPacket]byte
 		b = append(b, padding[min(len(b)-start, MaxPacket):]...)
 	case KindProbe:
-		b = append(append(b, p.Number), p.Nonce[:]...)
+		if b = append(append(b, p.Number), p.Nonce[:]...); p.Blocks > 0 {
+			b = append(b, p.Blocks)
+		}
 	case KindAnswer:
 		b = append(append(append(b, p.Number), p.Nonce[:]...), p.Signature[:]...)
 	case KindReport:
@@ -152,15 +155,17 @@ func ParsePacket(b []byte) (Packet, error) {
 		}
 	case p.Kind == KindProbe && len(body) == probeSize && numbered:
 		p.Number, p.Nonce = body[0], Nonce(body[1:])
+	case p.Kind == KindProbe && len(body) == probeSize+1 && numbered && body[probeSize]-1 < dataproof.MaxSampled:
+		p.Number, p.Nonce, p.Blocks = body[0], Nonce(body[1:]), body[probeSize]
 	case p.Kind == KindAnswer && len(body) == probeSize+sig.Size && numbered:
 		p.Number, p.Nonce, p.Signature = body[0], Nonce(body[1:]), [sig.Size]byte(body[probeSize:])
 	case p.Kind == KindReport:
 		p.Report = body
 	case p.Kind == KindRefusal && len(body) == 1:
 		p.Refusal = Refusal(body[0])
-	case p.Kind == KindDemand && len(body) == demandSize:
+	case p.Kind == KindDemand && isDemand(body):
 		p.Data = body
-	case p.Kind == KindOpening && body[0] < Opened:
+	case p.Kind == KindOpening && body[0] < MaxOpened:
 		p.Number, p.Data = body[0], body[1:]
 	default:
 		return Packet{}, ErrMalformed

@@ -119,7 +119,7 @@ func (g *game) movedData(ctx context.Context) error {
 }
 
 func (g *game) prove(ctx context.Context, fetch time.Duration, send func(time.Duration, int, []byte), ignored ...int) (err error) {
-	if g.earned, err = g.Call.Prove(ctx, g.challenge, g.key, func() time.Duration { return fetch }, send, ignored...); err == nil {
+	if g.earned, err = g.Call.Prove(ctx, g.challenge, g.key, func(int) time.Duration { return fetch }, send, ignored...); err == nil {
 		g.prefer(g.earned)
 	}
 	return err
