@@ -6,10 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"regioncheck/internal/base/sleep"
 	"regioncheck/api"
 	"regioncheck/internal/ledger"
 )
+
+// partEvery spaces the parts of a change, so that most verdicts find the ledger free.
+const partEvery = 20 * time.Millisecond
 
 // Tx is one attempt at a change. It does not see its own writes.
 type Tx struct {
@@ -85,7 +90,12 @@ func (tx *Tx) save(tenant string) error {
 	if err := allowance.check(tx.parts); err != nil {
 		return err
 	}
+	var next time.Time
 	for _, part := range tx.parts {
+		if err := sleep.Until(tx.ctx, next); err != nil {
+			return fmt.Errorf("change the catalog: %w", err)
+		}
+		next = time.Now().Add(partEvery)
 		part.If = tx.guards
 		allowance.spend(part)
 		rev, err := tx.catalog.store.Txn(tx.ctx, part)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/sheet"
@@ -45,7 +46,7 @@ func parseCSV(file []byte) (list []listed, ignored []string, err error) {
 
 // words splits a cell that holds a list.
 func words(cell string) []string {
-	return slices.Collect(strings.FieldsSeq(strings.NewReplacer(",", " ", ";", " ").Replace(cell)))
+	return slices.Collect(strings.FieldsFuncSeq(cell, func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }))
 }
 
 // wholeSeconds allows the decimals that a number format adds, but not what may be thousands.

@@ -4,6 +4,7 @@ package web
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -19,7 +20,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/buffers"
 	"regioncheck/internal/cluster/catalog"
 )
 
@@ -207,17 +207,15 @@ func writeProblem(w http.ResponseWriter, problem *api.Problem) {
 }
 
 func write(w http.ResponseWriter, status int, contentType string, value any) error {
-	// A problem's detail may quote bytes of the request that are not UTF-8.
-	body := buffers.Get()
-	defer buffers.Put(body)
-	if err := json.MarshalWrite(body, value, jsontext.AllowInvalidUTF8(true)); err != nil {
-		return err
-	}
-	body.WriteByte('\n')
 	w.Header().Set("Content-Type", contentType)
 	w.WriteHeader(status)
-	_, _ = w.Write(body.Bytes()) // A caller that has gone needs no answer.
-	return nil
+	// The exchange collects the pieces, and drops them on an error. A problem's detail may quote bytes of the request
+	// that are not UTF-8.
+	if err := json.MarshalWrite(w, value, jsontext.AllowInvalidUTF8(true)); err != nil {
+		return err
+	}
+	_, err := io.WriteString(w, "\n")
+	return err
 }
 
 var logFailure = rate.Sometimes{Interval: time.Second}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,14 +23,36 @@ func catalogKey(key string) []byte { return append([]byte{tableKey}, key...) }
 
 func revisionKey(rev uint64, key string) []byte { return append(numberKey(tableRevision, rev), key...) }
 
-// revision returns the revision that last put or deleted a key.
-func (s *Store) revision(key string) (rev uint64, live bool, err error) {
-	_, err = get(s.index, catalogKey(key), func(value []byte) error {
-		r := codec.NewReader(value)
-		rev, live = r.Uint64(), r.Bool()
-		return r.Close()
+// A version is the revision that last put or deleted a key.
+type version struct {
+	rev  uint64
+	live bool
+}
+
+// versions reads every key that a Txn names. Verdicts wait meanwhile, and one iterator that only goes forward is
+// several times as quick as a Get for each.
+func (s *Store) versions(txn entry.Txn) (map[string]version, error) {
+	keys := slices.Clone(txn.Delete)
+	for _, cond := range txn.If {
+		keys = append(keys, cond.Key)
+	}
+	for _, kv := range txn.Put {
+		keys = append(keys, kv.Key)
+	}
+	slices.Sort(keys)
+	found := make(map[string]version, len(keys))
+	return found, scan(s.index, []byte{tableKey}, []byte{tableKey + 1}, func(it *pebble.Iterator) (err error) {
+		for _, key := range keys {
+			if wanted := catalogKey(key); it.SeekGE(wanted) && bytes.Equal(it.Key(), wanted) {
+				r := codec.NewReader(it.Value())
+				found[key], err = version{r.Uint64(), r.Bool()}, r.Close()
+			}
+			if err = errors.Join(err, it.Error()); err != nil {
+				break // the next seek would clear the iterator's
+			}
+		}
+		return err
 	})
-	return rev, live, err
 }
 
 func (s *Store) applyTxn(batch *pebble.Batch, next *Applied, payload []byte) (Outcome, error) {
@@ -61,13 +84,17 @@ func (s *Store) applyTxn(batch *pebble.Batch, next *Applied, payload []byte) (Ou
 
 // change returns the Txn's revision, or 0 if a condition does not hold.
 func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint64, error) {
+	before, err := s.versions(txn)
+	if err != nil {
+		return 0, err
+	}
 	for _, cond := range txn.If {
-		rev, live, err := s.revision(cond.Key)
-		if !live {
-			rev = 0
+		was := before[cond.Key]
+		if !was.live {
+			was.rev = 0
 		}
-		if err != nil || rev != cond.Rev {
-			return 0, err
+		if was.rev != cond.Rev {
+			return 0, nil
 		}
 	}
 	next.Rev++
@@ -76,10 +103,10 @@ func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint6
 		return 0, err
 	}
 	s.removals.Add(removals...)
-	write := func(key string, live bool, value []byte) error {
-		old, wasLive, err := s.revision(key)
+	write := func(key string, live bool, value []byte) (err error) {
+		old, wasLive := before[key].rev, before[key].live
 		if old != 0 {
-			err = errors.Join(err, batch.Delete(revisionKey(old, key), nil))
+			err = batch.Delete(revisionKey(old, key), nil)
 		}
 		if len(removals) > 0 && !live && !wasLive {
 			if old != 0 {
