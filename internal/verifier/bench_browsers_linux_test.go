@@ -81,7 +81,7 @@ func BenchmarkBrowsers(b *testing.B) {
 		require.NoError(b, unix.SchedSetaffinity(id, &cores))
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
-	for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 6000, 12000, 18000} {
+	for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 6000, 12000} {
 		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) { benchmarkBrowsers(b, strings.Join(own, ","), rate) })
 	}
 }
@@ -133,7 +133,7 @@ func benchmarkBrowsers(b *testing.B, cores string, rate float64) {
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(len(added))/benchSpan.Seconds(), "measured/s")
-	b.ReportMetric(float64(after.Status.Refused-before.Status.Refused)/benchSpan.Seconds(), "busy/s")
+	b.ReportMetric(float64(after.Status.Refused-before.Status.Refused)/benchSpan.Seconds(), "late-or-busy/s")
 	b.ReportMetric(100*after.Status.Busy, "load-%")
 	b.ReportMetric(float64((after.CPU-before.CPU).Microseconds())/float64(max(1, len(added))), "cpu-µs")
 	b.ReportMetric(1e6*quantile(added, 0.5), "added-p50-µs")

@@ -17,7 +17,9 @@ const (
 	mostLoops = 16
 	// loopConnections is half a second of a full loop's, on a map not slowed.
 	loopConnections = 2048
-	// longestQueue is how long a connection may wait for its handshake. It outlasts a burst, and not a prover's patience.
+	// A connection that waits for its handshake beyond longQueue has coordinators slow down. It is served unless it
+	// waits beyond longestQueue, which leaves them time to, and is within a prover's patience.
+	longQueue    = 20 * time.Millisecond
 	longestQueue = 150 * time.Millisecond
 )
 
@@ -138,13 +140,14 @@ func (e *engine) admitConnection(waited time.Duration) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.look(never)
+	admitted, stalled := waited < longestQueue, e.now-waited < e.watch.stalledUntil
 	switch {
-	case waited < longestQueue:
-		return true
-	case e.now-waited < e.watch.stalledUntil:
+	case !admitted && stalled:
 		e.counts.stale++
-	default:
+	case !admitted:
 		e.counts.busy++
+	case waited >= longQueue && !stalled && e.load.busy() > saturated:
+		e.counts.late++
 	}
-	return false
+	return admitted
 }

@@ -108,6 +108,22 @@ func TestHandshakesAreLoadAndTheExcessIsRefused(t *testing.T) {
 	assert.Zero(t, s.Status().Exchanges)
 }
 
+func TestAQueueOfBrowsersIsToldOfBeforeAnyIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		waited   time.Duration
+		busy     float64
+		admitted bool
+		told     uint64
+	}{{longQueue / 2, 1, true, 0}, {longQueue, 0.5, true, 0}, {longQueue, 1, true, 1}, {longestQueue, 0.5, false, 1}} {
+		r := newRig(t)
+		r.Pass(time.Second)
+		r.engine.status()
+		r.engine.load.cores = c.busy
+		assert.Equal(t, c.admitted, r.engine.admitConnection(c.waited), "%+v", c)
+		assert.Equal(t, c.told, r.engine.status().Refused, "%+v", c)
+	}
+}
+
 func TestIdleConnectionsMakeWay(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)

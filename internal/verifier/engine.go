@@ -76,6 +76,7 @@ type refusal struct {
 
 // counts are totals for this run.
 type counts struct {
+	late                                uint64 // browsers that were served, but waited for a saturated verifier
 	begun, busy, stale, badPasses, junk uint64
 	reports                             [wire.NoData + 1]uint64 // by status
 }
@@ -306,7 +307,7 @@ func (e *engine) status() beat.Status {
 	return beat.Status{
 		Run: e.run, PassKey: e.passKey, Key: e.signer.Public(),
 		Clock: e.now, StalledUntil: e.watch.stalledUntil,
-		Busy: e.load.steadyBusy(), Exchanges: e.counts.begun, Refused: e.counts.busy,
+		Busy: e.load.steadyBusy(), Exchanges: e.counts.begun, Refused: e.counts.busy + e.counts.late,
 		Stopping: e.stopping,
 	}
 }

@@ -38,7 +38,7 @@ type Status struct {
 	StalledUntil time.Duration // the end of the last stall
 	Busy         float64       // the recent share of its capacity in use
 	Exchanges    uint64        // exchanges begun in this run
-	Refused      uint64        // hellos answered "busy" in this run, but for those that lay through a stall
+	Refused      uint64        // provers told "busy" or kept waiting in this run, but not by a stall
 	Stopping     bool          // it wants no new exchanges
 }
 
