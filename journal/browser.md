@@ -36,6 +36,24 @@ to send. Four cores took 6,000 a second at 80% load. Where the provers themselve
 Half of the time is the TLS handshake (X25519 22%, ECDSA 6%), about 30% system calls, and 10% the exchange's own signatures. The
 collector took 8% until a busy verifier was given 24 MiB of untouched heap.
 
+### A second try for 4,000
+
+At 2,800 a second an exchange costs 350 µs: X25519 77, ECDSA 24, the rest of `crypto/tls` 55, sending 62, reading 25, accepting and
+closing 21, and the exchange's signatures 44. Over loopback, 45 µs of the sending is the prover's kernel. The aim leaves 250.
+
+| Option | Outcome |
+|---|---|
+| P-256, which Go computes faster | 647 µs against 445. Chromium sends no such key share, so it takes a second hello. |
+| TLS 1.2 with P-256 | 342 to 517 µs against 404 to 445, which is within the host's noise. It could save about 40. Not worth an older protocol. |
+| ECDSA by RFC 6979, which hashes less | No difference that could be measured. |
+| **The end of the stream in the report's segment, and no lone first acknowledgement** | Two packets fewer of about 19. On family 25, in turn: 2,246 to 2,429 a second against 2,221 to 2,428. Kept for the packets. |
+| Keeping each loop on its own core, and 24 MiB of untouched heap for each | On four cores, 5,420 to 6,612 a second against 6,054 to 6,176. Dropped. |
+| One key share for many handshakes | It would save 38 µs, but `crypto/tls` has no way to. |
+| Resumption, or keeping connections | Not built. TLS 1.3 resumes with a key exchange, so it saves only the ECDSA. A minute's connections at the peak are six million, and about one check in a hundred takes a second look. |
+
+So only a TLS server of our own would reach the aim, and it is still not worth owning. Eight cores of family 25 served 10,272 and
+12,233 a second. In a third run, and in all at 18,000, the benchmark's own provers fell behind with the verifier half idle.
+
 ## The browser
 
 A throwaway server timed Chromium 156 over loopback, with kernel stamps and a given pause between an answer and the next probe.
@@ -75,6 +93,43 @@ to 30 off the nearest. Both stay. Commit e9908c9 has those variants.
 Chromium adds 19 km more than the Go prover to the nearest disc, and 25 to the others. Firefox's signing alone takes about 30 km.
 A real laptop wakes its cores differently from a virtual machine, and none was measured.
 
+### Where the rest goes
+
+These runs had a busy host, on which one prover's figures move by a third within minutes. So each table's variants took turns,
+bettor by bettor, in one browser.
+
+The relay was made to time each answer, from handing over the probe to the kernel's stamp on the answer. That was 22 km of
+Chromium's 26 on the nearest disc, and 27 of 31 on the others. So the relay, the map's jitter and the verifier together add
+4 km, and the rest is the browser's. Against the throwaway server, Chromium answers in 114 µs when probes follow one another at once,
+in 151 after a pause of 0.5 ms, and in 180 after 2 ms. Signing is 41 of that.
+
+| Chromium, 100 to 150 bettors | Nearest disc, km | Others | Against | |
+|---|---|---|---|---|
+| **32 probes in 20 ms, for 16 in 10** | 24 | 27 | 26 and 31 | Kept. It adds 9 ms to the median wait. |
+| **No arrays and no timer for each probe** | 27 | 34 | 30 and 39 | Kept. |
+| 60 probes, in 20 or 30 ms | 26 or 27 | 32 or 33 | 27 and 34 | Dropped |
+| Stopping once two answers are 10 km under what the pass needs | 25 | 29 | 23 and 27 | Dropped. The exchanges keep one another's threads warm. |
+| One verifier at a time | 33 | 49 | 26 and 31 | Dropped, for the same reason |
+| A message 0.3 ms before each probe, to wake the threads | 27 | 31 | 26 and 31 | Dropped. With one connection it took 7 km off a far disc. |
+| Calls to `cookieStore` or a `BroadcastChannel`, to keep other threads awake | 23 or 26 | 28 or 31 | 23 and 27 | Dropped |
+| A worker that sleeps | 34 | 42 | 27 and 34 | It still spins. |
+
+A picker that knows of browsers has little to gain: with `regionlab picking --noise 250us --noise-spread 100us` on the 14 states, it
+already confirms 97% of what the whole fleet could. Signing in a script, with nonces drawn ahead, would take off 4 km, or 12 in
+Firefox. It was not built, since the key could then be read.
+
+Firefox takes 390 µs even when warm, of which 120 are signing. It also passes a worker's WebSocket messages through the page's thread: with a page
+that is busy for 50 ms at a time, its worker answered after 52 ms, and Chromium's after 0.9. So a worker there adds two wakings and shields nothing.
+
+| Firefox, 128 bettors | Confirmed | Nearest disc, km, p50 / p90 | Others |
+|---|---|---|---|
+| In a worker | 12.5% | 90 / 173 | 112 / 488 |
+| In a worker, with the page's thread spinning too | 12.5% | 90 / 289 | 137 / 521 |
+| On the page's thread, sleeping | 17.2% | 72 / 112 | 81 / 123 |
+| **On the page's thread** | 19.5% | 66 / 98 | 79 / 288 |
+
+About one Firefox check in a hundred takes over 400 ms, and some of those lose a verifier. The cause was not found.
+
 ## WebTransport
 
 Commit 468ae06 has it: datagrams on `quic-go`, an endpoint for each remote address so that no connection can migrate, and a pinned
@@ -106,6 +161,27 @@ The lab's browsers shake hands as real ones do, but answer as fast as a native p
 
 No run confirmed a cheater. By the figure for four cores, the hot five need about 12 cores each for the whole peak. That is
 arithmetic, not a run. A verifier sheds only by its own load, so a network that saturates first causes no retry-later.
+
+### The start of an overload
+
+Of the provable checks in `browsers` that were not confirmed, most had a probe that the lab delivered over 20 µs late, as did those of the small
+tenant on UDP. The product's part was checks that lost a verifier, nearly all in the flood's first second. Coordinators learnt how far
+beyond its capacity a verifier was only from its refusals, and each refusal spoils a check.
+
+| `browsers --seconds 17`, family 25, three runs in turn | Checks that lost a verifier | Confirmed, of the provable with a verdict | Verdicts a second |
+|---|---|---|---|
+| Close a connection after 50 ms in the queue | 796, 654, 896 | 90.9, 92.5, 91.3% | 1,484, 1,587, 1,421 |
+| **Count it as refused after 20 ms, and close it after 150** | 0, 1, 213 | 95.2, 96.0, 94.8% | 1,438, 1,280, 1,282 |
+| The same, and coordinators cut their budget at once | 0, 1, 0 | 95.7, 95.9, 96.0% | 1,498, 1,304, 1,485 |
+
+The third was not kept: it differs in one run, and changes the limiter for every transport. Closing after 150 ms without the early count only
+delayed the news: 92.5, 95.5 and 94.3% over the whole 45 s, against 94.8 to 96.1 before.
+
+### The hot five
+
+On 16 cores, `hot-five --browsers` collapsed from 1,200 checks a second, with checks queued for seconds inside the lab. Its handshakes took
+5 ms of CPU for a check, more than the five verifiers'. They now replay one hello and
+check no signature, and the lab takes 2.4 to 3 ms.
 
 ## The TypeScript client
 
