@@ -174,14 +174,21 @@ func (c *check) steal(ctx context.Context, at geo.Point) ([][]byte, error) {
 // race submits, and if the check is one that is submitted again, does so at the same moment to two coordinators.
 func (c *check) race(ctx context.Context) {
 	var rivals sync.WaitGroup
+	racing, stop := context.WithCancel(ctx)
+	defer stop()
 	if c.resubmit {
 		first := c.rng.IntN(len(c.tenant.each))
 		for i := range 2 {
 			to, submission := c.tenant.each[(first+i)%len(c.tenant.each)], c.submissions[(i+1)%len(c.submissions)]
-			rivals.Go(func() { _ = c.submitOnce(ctx, to, submission) })
+			rivals.Go(func() { _ = c.submitOnce(racing, to, submission) })
 		}
 	}
 	c.submit(ctx, c.submissions[0], c.expires)
+	c.mu.Lock()
+	if c.retryHint != nil { // The second look must not wait for a rival whose coordinator is cut off.
+		stop()
+	}
+	c.mu.Unlock()
 	rivals.Wait()
 }
 
