@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,8 +27,11 @@ const (
 	// callTimeout gives up a stream that has brought no call. Left alone, TCP
 	// would come back from a partition only after its own long back-off.
 	callTimeout = 1500 * time.Millisecond
-	// redialPause is the longest wait after an attempt to connect has failed.
-	redialPause = 2 * Interval
+	// redialPause is the longest wait after an attempt to connect has failed. After hastyDials it is latePause if the
+	// attempt was refused, or a whole fleet would dial a dead coordinator thousands of times a second. A coordinator
+	// that starts listens for longer than that.
+	redialPause, latePause = 2 * Interval, 8 * Interval
+	hastyDials             = 5
 	// An attempt that hangs is joined by another after dialEvery, so that a healed
 	// partition is noticed soon. It keeps going for dialTimeout, so that a distant
 	// or busy coordinator can finish.
@@ -183,7 +187,11 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 		case forgetAfter:
 			learn(nil)
 		}
-		if sleep.For(ctx, redialPause/2+rand.N(redialPause/2)) != nil {
+		pause := redialPause
+		if failures >= hastyDials && errors.Is(err, syscall.ECONNREFUSED) {
+			pause = latePause
+		}
+		if sleep.For(ctx, pause/2+rand.N(pause/2)) != nil {
 			return
 		}
 	}

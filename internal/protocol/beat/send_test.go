@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -191,6 +192,19 @@ func TestBeatsResumeWithinTwoSecondsOfAnyPartition(t *testing.T) {
 			require.NotEmpty(t, a.heard(2*time.Second), "after a partition of %v", length)
 		})
 	}
+}
+
+func TestADeadCoordinatorIsDialledOnceOrTwiceASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int64
+		cfg := Config{Coordinators: []string{"a"}, Log: slog.New(slog.DiscardHandler), Status: func() Status { return Status{} }}
+		go send(t.Context(), cfg, func(context.Context, string) (net.Conn, error) {
+			dials.Add(1)
+			return nil, syscall.ECONNREFUSED
+		})
+		time.Sleep(time.Minute)
+		require.InDelta(t, 100, dials.Load(), 20)
+	})
 }
 
 func TestASlowHandshakeIsWaitedFor(t *testing.T) {
