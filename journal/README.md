@@ -57,6 +57,8 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Where the Merkle tree lives](checkpoints.md)
 - [Recording changes for auditors](changes.md)
 - [Watching a fleet](fleet.md)
+- [Finding a moved server](moved-servers.md)
+- [A statement that reads no verdicts](statements.md)
 - [Pictures, coverage and the console](pictures.md)
 - [Searching in the console, and keeping the reader's place](console.md)
 

@@ -51,14 +51,10 @@ func (c *change) touch() {
 }
 
 func (c *change) finish() error {
-	switch {
-	case c.touched == 0:
+	if c.touched == 0 {
 		return nil
-	case len(c.all) == 0:
-		fleets.Delete(c.Tx, c.tenant)
-	default:
-		fleets.Put(c.Tx, c.tenant, struct{}{})
 	}
+	fleets.Put(c.Tx, c.tenant, struct{}{})
 	return c.check()
 }
 

@@ -102,7 +102,6 @@ func TestAFollowUpIsAskedWithTheServersOwnRecentChecks(t *testing.T) {
 func TestOneKeyInTwoPlaces(t *testing.T) {
 	r := newRig(t)
 	r.enrol("a", "b")
-	r.check("a", honest)
 	r.check("a", casper)
 	r.check("a", distant)
 	r.check("a", honest)

@@ -84,6 +84,20 @@ func (s *Service) store(ctx context.Context, tenant string, f *follower) error {
 		f.stored = f.place()
 		storedProgress.Put(tx, tenant, stored{f.stored, next})
 		firstProgress.Delete(tx, tenant)
+		if f.revision == fleets.RevisionOf(tx.Snapshot(), tenant) && f.allEnded() {
+			fleets.Read(tx, tenant)
+			fleets.Delete(tx, tenant)
+		}
 		return err
 	})
+}
+
+// allEnded reports whether the tenant has had no server today.
+func (f *follower) allEnded() bool {
+	for _, s := range f.enrolments {
+		if s.UntilMs == 0 || s.UntilMs > f.Today.FromMs {
+			return false
+		}
+	}
+	return true
 }

@@ -24,8 +24,8 @@ var (
 		})
 	// formerServers are enrolments that have ended, by formerID. Reports need them.
 	formerServers = catalog.NewBulk[server]("formerserver")
-	// fleets has an entry for each tenant with servers. Every change to them writes it, so two
-	// changes never pass each other.
+	// fleets has an entry for each tenant with servers, until the day on which its last was removed is stored. Every
+	// change to them writes it, so two changes never pass each other.
 	fleets = catalog.NewKind[struct{}]("fleet")
 )
 
@@ -50,7 +50,7 @@ type server struct {
 	ShortenedMs int64 `json:"shortened_ms,omitzero"`
 }
 
-func (s *server) context() string { return "fleet:" + s.Stamp }
+func (s *server) context() string { return api.ServerContext + s.Stamp }
 
 // followUpSuffix ends the context of a follow-up.
 const followUpSuffix = "/follow-up"

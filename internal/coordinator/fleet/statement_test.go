@@ -14,6 +14,8 @@ import (
 	"regioncheck/internal/base/apitest"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/fleet/wording"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/redaction"
 )
 
 // skip lets a long time pass with the coordinator up.
@@ -180,4 +182,32 @@ func TestTheProgressOfTheFirstReleaseIsCarriedOn(t *testing.T) {
 	statement := r.stated("", fromMs)
 	assert.Equal(t, map[api.ServerState]int64{api.StateOutside: 30_000}, statement.StateMs)
 	assert.Equal(t, []api.Outage{{From: instant(fromMs), To: instant(fromMs + 60_000)}}, statement.Unrecorded)
+}
+
+func TestErasingAServerTakesItsNameFromStatementsAndNotItsIncidents(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("moved")
+	r.check("moved", casper)
+	r.save(ledger.Saved{Body: redaction.Of(r.saved[0].Body).Encode()})
+	r.serve(interval)
+	_, err := r.tenant.RemoveServers(t.Context(), []string{"moved"})
+	require.NoError(t, err)
+	r.skip(24 * time.Hour)
+	require.NoError(t, r.followAll(t.Context()))
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return r.Forget(t.Context(), tx, cobalt, "moved") }))
+
+	statement := r.stated("", fromMs)
+	assert.NotContains(t, wording.Text(statement), "moved")
+	assert.Equal(t, 1, statement.Erased)
+	assert.Equal(t, map[api.ServerState]int64{api.StateOutside: interval.Milliseconds()}, statement.StateMs)
+	assert.Equal(t, []string{api.ErasedServer, ""}, []string{statement.Incidents[0].Server, statement.Incidents[0].Challenge})
+
+	last, _, err := storedProgress.Get(t.Context(), r.Catalog, cobalt)
+	require.NoError(t, err)
+	kept, err := last.Progress.unpack()
+	require.NoError(t, err)
+	assert.Empty(t, kept.Memories, "they hold its address")
+	_, followed := fleets.Get(r.Catalog.Snapshot(), cobalt)
+	assert.False(t, followed)
 }

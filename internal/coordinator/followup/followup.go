@@ -22,6 +22,8 @@ const (
 	metroLuck = 0.7
 	// A disc strays from its estimate by this share of its radius, and by strayKm more.
 	strayShare, strayKm = 0.1, 30
+	// lieMisfit is the price of explaining the discs by a lie.
+	lieMisfit = 10
 	// leadSize is how many verifiers are asked in the metro that came nearest to a proof.
 	leadSize = 4
 	// opinionSize is how many are asked whether one of them was right to leave the site out.
@@ -77,6 +79,13 @@ type option struct {
 // discs are those of a failed check and of its follow-ups so far. It returns none if no usable verifier that has not been
 // asked can give a disc wholly outside, or back the only one that leaves out the site where the prover is said to be.
 func (p *Picker) Pick(site geo.Circle, discs []Disc, usable func(i int) bool) []int {
+	// With one disc for each verifier, a lie is only one of them. If it is the smallest, it would outweigh all the rest.
+	discs = slices.SortedStableFunc(slices.Values(discs), func(a, b Disc) int { return cmp.Compare(a.RadiusKm, b.RadiusKm) })
+	seen := map[Verifier]bool{}
+	discs = slices.DeleteFunc(discs, func(d Disc) (again bool) {
+		again, seen[d.Verifier] = seen[d.Verifier], true
+		return again
+	})
 	var known, unknown []option
 	promising := false
 	for i := range p.fleet {
@@ -147,6 +156,7 @@ func (p *Picker) secondOpinion(site geo.Circle, discs []Disc, usable func(i int)
 	return nil
 }
 
+// rate needs the smallest disc to come first.
 func (p *Picker) rate(i int, discs []Disc) option {
 	v := p.fleet[i]
 	o := option{index: i, metro: v.Metro}
@@ -169,6 +179,9 @@ func (p *Picker) rate(i int, discs []Disc) option {
 		least = [2]float64{max(least[0], bound), max(least[1], min(least[0], bound))}
 	}
 	o.hopeful, o.reachKm, o.misfit = least[1] < p.clearKm[i], radiusKm-p.clearKm[i], misfit(kms, discs)
+	if len(discs) > 1 {
+		o.misfit = min(o.misfit, lieMisfit+misfit(kms[1:], discs[1:]))
+	}
 	if o.asked {
 		o.hopeful = o.reachKm < 0
 	} else if !o.metroAsked {

@@ -44,8 +44,8 @@ func (s *show) judge(when string, status *api.FleetStatus) {
 		}
 	}
 	fmt.Fprintf(s.out, "      %s:\n", when)
-	// On slower links a server just over the border can look like an honest one.
-	s.expect(fooled == 0 && (caught == misplaced || s.delays != "fibre"), "  of %d misplaced, %d ever confirmed and %d flagged", misplaced, fooled, caught)
+	// On slower links a server just over the border can look like an honest one, and so it can with few peers to be compared with.
+	s.expect(fooled == 0 && (caught == misplaced || s.delays != "fibre" || s.share < 0.05), "  of %d misplaced, %d ever confirmed and %d flagged", misplaced, fooled, caught)
 	s.expect(accused == 0, "  of the honest, %d confirmed, %d unprovable and %d flagged; %d flagged for anything but slowness",
 		honest[api.StateConfirmed], honest[api.StateUnprovable], alarms, accused)
 }

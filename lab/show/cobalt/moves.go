@@ -81,12 +81,13 @@ func (s *show) move(ctx context.Context) error {
 		caught, twoPlaces = caught+count(seen.last[each.name].Flagged), twoPlaces+count(seen.twoPlaces[each.name])
 	}
 	s.expect(caught == len(copied) || s.delays != "fibre", "of %d with their %s, %d are flagged; %d were seen as two_places, and the rest as outside", len(copied), copiedKey, caught, twoPlaces)
-	caught, fooled := 0, 0
+	found, fooled := map[string]int{}, 0
 	for _, each := range emptied {
 		// A check may have been under way.
-		caught, fooled = caught+count(seen.last[each.name].Flagged), fooled+count(seen.last[each.name].ConfirmedAt.After(began.Add(time.Second)))
+		found[labelOf(seen.last[each.name])]++
+		fooled += count(seen.last[each.name].ConfirmedAt.After(began.Add(time.Second)))
 	}
-	s.expect(fooled == 0, "of %d with their %s and their key left behind, %d were confirmed since and %d are flagged", len(emptied), movedData, fooled, caught)
+	s.expect(fooled == 0, "of %d with their %s and their key left behind, %d were confirmed since: %v", len(emptied), movedData, fooled, found)
 	s.judgeHonest(seen)
 	return nil
 }

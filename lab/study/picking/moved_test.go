@@ -24,6 +24,8 @@ type moves struct {
 	// provable are REJECTED by the reports of the whole fleet, atOnce by the ordinary check, and named by it or a follow-up.
 	provable, atOnce, named int
 	followUps               int
+	// liar has the first verifier of the ordinary check say that every server is beside it.
+	liar bool
 }
 
 // move checks a server that is stated to be at a site from each of some places, as an agent would.
@@ -48,6 +50,9 @@ func (m *moves) move(tb testing.TB, s *Study, site world.Site, from []geo.Point,
 		set := first
 		if m.servers++; rejects(reports) {
 			m.provable++
+		}
+		if m.liar {
+			reports[first[0]].RTT = 0
 		}
 		if s.confirms(r, choose(reports, set)) {
 			continue
@@ -101,7 +106,7 @@ func siteNamed(name string) (site world.Site) {
 func TestAServerMovedFromFrankfurtIsNamedWhereverTheFleetCanProveIt(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for _, delays := range []string{"fibre", "internet"} {
-		var m moves
+		m := moves{liar: delays == "fibre"}
 		for _, to := range []string{"Amsterdam", "Strasbourg", "Ashburn", "Lyon", "Saitama"} {
 			m.move(t, studyOn(t, "first", delays), siteNamed("Frankfurt am Main"), slices.Repeat([]geo.Point{siteNamed(to).Position}, 4), rng)
 		}
@@ -125,13 +130,16 @@ func BenchmarkMoved(b *testing.B) {
 				show("Frankfurt to "+to, m)
 			}
 			var anywhere, honest moves
+			lied := moves{liar: true}
 			for _, site := range world.Sites() {
 				if r, err := world.Region(site.Promised); err == nil && r.Contains(site.Position) {
 					anywhere.move(b, s, site, hostingTowns(b, site.Position, 100, rng), rng)
+					lied.move(b, s, site, hostingTowns(b, site.Position, 30, rng), rng)
 					honest.move(b, s, site, slices.Repeat([]geo.Point{site.Position}, site.Servers/10), rng)
 				}
 			}
 			show("any site to any town", anywhere)
+			show("the same, with a liar", lied)
 			show("not moved", honest)
 		}
 	}

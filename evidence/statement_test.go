@@ -1,0 +1,74 @@
+package evidence
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/record/recordtest"
+)
+
+func TestAStatementMustAgreeWithItsEvidence(t *testing.T) {
+	colorado, verdicts := recordtest.NewColorado(t), map[string]*entry{}
+	save := func(at geo.Point, waive ...api.Waiver) string {
+		c := colorado.Check(at, func(terms *challenge.Terms) { terms.Context, terms.Policy.Waive = api.ServerContext+"E1", waive })
+		record.Decide(c)
+		e, _, err := entryOf(api.Record{SavedMs: 1500, Body: c.Record.Encode()})
+		require.NoError(t, err)
+		verdicts[e.Challenge] = e
+		return e.Challenge
+	}
+	confirmed, rejected, waived := save(recordtest.Denver), save(recordtest.Casper), save(recordtest.Denver, api.WaiveAnchor)
+	text := []byte("the text")
+	hash := sha256.Sum256(text)
+	for _, c := range []struct {
+		want string
+		edit func(*api.Statement)
+	}{
+		{"", func(*api.Statement) {}},
+		{"version 2", func(s *api.Statement) { s.Version++ }},
+		{"its text", func(s *api.Statement) { s.TextHash = "" }},
+		{"another checkpoint", func(s *api.Statement) { s.Checkpoint.Root[0]++ }},
+		{"another checkpoint", func(s *api.Statement) { s.Tenant = "other" }},
+		{"from a lab", func(s *api.Statement) { s.Speed = 100 }},
+		{"not in the file", func(s *api.Statement) { s.Servers[0].Challenge = "00" }},
+		{"another server", func(s *api.Statement) { s.Servers[0].Name = "bob" }},
+		{"another server", func(s *api.Statement) { s.Servers[0].Region = "DE" }},
+		{"another server", func(s *api.Statement) { s.Servers[0].Enrolment, s.Incidents = "E2", nil }},
+		{"not CONFIRMED", func(s *api.Statement) { s.Servers[0].Challenge = rejected }},
+		{"not REJECTED", func(s *api.Statement) { s.Incidents[0].Challenge = confirmed }},
+		{"proof of data", func(s *api.Statement) { s.Servers[0].Proof = api.ProofData }},
+		{"default rule", func(s *api.Statement) { s.Servers[0].Challenge = waived }},
+		{"the period", func(s *api.Statement) { s.From = time.UnixMilli(1600) }},
+	} {
+		s := &api.Statement{
+			Version: api.StatementVersion, Tenant: "cobalt", From: time.UnixMilli(1000), To: time.UnixMilli(2000), Speed: api.LeastSpeed,
+			Servers:   []api.ServerStatement{{Name: "alice", Region: "US-CO", Enrolment: "E1", Proof: api.ProofKey, Challenge: confirmed}},
+			Incidents: []api.Incident{{Enrolment: "E1", State: api.StateOutside, Challenge: rejected}}, TextHash: hex.EncodeToString(hash[:]),
+		}
+		extract := &Summary{Span: Span{Tenant: "cobalt"}, Root: s.Checkpoint.Root.String()}
+		c.edit(s)
+		if err := checkStatement(s, text, extract, verdicts, false); c.want == "" {
+			assert.NoError(t, err)
+		} else {
+			assert.ErrorContains(t, err, c.want)
+		}
+	}
+}
+
+func FuzzVerifyStatement(f *testing.F) {
+	key := recordtest.NewSigner(f).Public().String()
+	f.Add([]byte(api.StatementTitle + "\n" + statementRule + "e30.e30.\n" + `{"export":{"version":2}}`))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		_, err := VerifyStatement(t.Context(), file, VerifyOptions{AuditKey: key})
+		require.ErrorAs(t, err, new(*FlawError))
+	})
+}

@@ -1,0 +1,48 @@
+# Finding a moved server
+
+A check uses verifiers around the promised country, and REJECTED needs one whose disc is wholly outside it. So servers moved from
+Frankfurt to Amsterdam or Ashburn were never `outside`. Of 1,866 servers moved to random towns that the whole fleet could prove outside,
+the ordinary check rejected 183.
+
+The figures are from `BenchmarkMoved` in `lab/study/picking`, on the first fleet.
+
+## Who decides on a follow-up
+
+| Option | For | Against |
+|---|---|---|
+| The coordinator makes the server's next check a follow-up | Old agents work | One look for each interval, and a far server on a poor link needs two or three. The follow-up takes the place of a check. |
+| The verdict carries a hint, as for a second look | No new field in the ask | One point is a poor summary: from Frankfurt, Ashburn is a ring 6,500 km out |
+| **The agent names its failed checks, and the coordinator reads them** | No state. Every disc so far is used, and it takes seconds. | One more request after each failed check, and a new agent |
+
+Only the last was built. An agent that does not cooperate could withhold its reports under any of them.
+
+## Which verifiers
+
+The picker estimates no position. It ranks metros by how well a server there would explain the discs, and adds verifiers beside any that
+came near a proof. That named 1,862 of 1,881 on `fibre`. Most misses were far from any metro, such as southern Italy for a server promised to
+Switzerland. The guess was that the anchor there is a far verifier behind the server. One place in the set for the verifier with the
+best lower bound made it 1,868, and on the planned fleet 1,873 of 1,877 where it had been 1,857. It cost five of 1,751 on `backbone`.
+
+In a run with real agents, one server moved to Ashburn was not named while a verifier in Frankfurt lied. A tiny disc is consistent with
+huge ones, and would outweigh them in the fit. The fit is now also tried without the smallest disc. The towns were drawn afresh for the figures in
+[the docs](../docs/cobalt.md#finding-a-moved-server).
+
+Strasbourg is 3 km from the border and about 150 km from Zurich's verifiers, so neither fleet can prove it outside. It is flagged as
+`not_at_site`.
+
+Following up only the first failure of a run would save most follow-ups of honest servers on `internet`, which are 1.24 for each check. But
+such a server fails every check, so its move would never be followed up. At 30 checks a second the saving is not worth that.
+
+## One verifier's word
+
+Three flags rested on one verifier: a disc that left the site out, a differing address, and slowness where only one verifier is near the
+site. A liar could also have made a server's usual reading too quick, and so its later honest ones slow. Each now takes two. The price is that
+a server in Cheyenne, stated to be in Denver, is only `disputed` with the five verifiers of the demo: Casper alone can tell.
+
+## Sharing an address
+
+The first rule flagged every server whose address was also that of a distant site with as good a claim, and a recent confirmation was the
+best claim. A server just moved behind Amsterdam's NAT still had one, and would have got Amsterdam's 400 flagged. So a confirmation now counts
+only for the address that it came from, and a site outweighs a tenth as many servers.
+
+A server that is confirmed stays so when it is flagged. Its verdict is true, and the flag says what the verdict does not cover.

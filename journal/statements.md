@@ -1,0 +1,36 @@
+# A statement that reads no verdicts
+
+A month of 9,000 servers is 86 million verdicts. The report reads them all, in about 8 minutes, and holds no states.
+
+## Where the totals come from
+
+| Option | A month's statement | Why not |
+|---|---|---|
+| Replay the log | Minutes on any design that decodes records, and the archive must be read | It cannot outlast retention either |
+| Store every change of state | Any period, to the millisecond | A server that is confirmed now and then changes many times a day, so there is no bound |
+| Sample the status every minute | Simple | It can overstate confirmed time, and miss a short incident |
+| **Integrate each server's state, and store each day** | Thirty reads | Periods are whole days in UTC |
+
+Only the last was built. Between two of a server's verdicts its state changes only when a confirmation lapses, silence begins, or an outage
+begins or ends, so the integration steps over those. A test holds it to statuses taken every 10 s.
+
+What servers show of one another cannot be integrated for one server. It was first taken in every minute, which was over half of the fold's
+CPU time in a profile. It is now taken in once in the shortest interval, from 1 to 5 minutes.
+
+A day is JSON under zstd, 442 kB for 9,000 servers. Most of that is stamps and the ids of cited verdicts, which do not compress.
+
+## What is signed
+
+Signing only the text would leave programs to parse it. Signing only the facts, and rendering them again to check the text, would freeze the
+wording for ever. So the token has the facts and the text's hash.
+
+## What can be checked offline
+
+Proving the totals would take every verdict of the tenant, other customers' included: about 50 GB for a month, even packed. So a statement cites up to
+1,000, and says that the totals are the service's word. It is tied to a checkpoint, so an auditor with the whole export can show it to be
+false.
+
+## Erasure
+
+Days hold stamps and no names, so nothing in them has to be rewritten. Leaving an erased server out would have let a tenant drop an
+incident by removing the server and erasing it, so its row stays without a name.
