@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -82,7 +83,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{transport: usual, header: header, coordinators: &failover{pool: newPool(urls, config.Sticky), ping: pings}}
 	c.asks = newBatched[api.Challenge](c, "/v1/challenges", config.Unbatched)
 	if config.Unbatched {
-		c.asks.slots = &slots{taken: make(chan struct{}, connections)}
+		c.asks.slots, usual.paces = &slots{taken: make(chan struct{}, connections)}, new(sync.Map)
 	}
 	submitter := *c
 	if config.Unbatched && !config.Sticky {

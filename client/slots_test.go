@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,5 +28,36 @@ func TestAnAskWaitsForAConnectionOnlyWhileNothingIsRefused(t *testing.T) {
 		require.Equal(t, slotWait, took)
 		_, err = behindASlowCall()
 		require.NoError(t, err)
+	})
+}
+
+func TestFewerConnectionsAreUsedWhileRefusalsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &slots{taken: make(chan struct{}, connections)}
+		calls := func(took time.Duration, err error) (free int) {
+			for range 2 * connections {
+				_ = s.do(t.Context(), func() error { time.Sleep(took); return err })
+			}
+			return cap(s.taken) - len(s.taken)
+		}
+		refusal := api.RetryLater(api.CodeOverloaded, time.Second, "full")
+		require.Equal(t, connections, calls(time.Millisecond, nil))
+		require.Equal(t, connections, calls(2*queuedFor, nil), "slow answers alone are no overload")
+		require.Equal(t, connections, calls(time.Millisecond, refusal), "nor are quick refusals a queue")
+		require.Equal(t, fewestSlots, calls(2*queuedFor, refusal))
+		require.Equal(t, connections, calls(time.Millisecond, nil))
+	})
+}
+
+func TestSingleAsksOpenConnectionsAtAPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := New(Config{URLs: []string{"https://127.0.0.1:1"}, Unbatched: true})
+		require.NoError(t, err)
+		began := time.Now()
+		for range dialBurst + dialRate {
+			_, err := c.transport.dial(context.WithValue(t.Context(), callKey{}, t.Context()), "no network", "coordinator")
+			require.ErrorContains(t, err, "unknown network")
+		}
+		require.InDelta(t, 1, time.Since(began).Seconds(), 0.01)
 	})
 }

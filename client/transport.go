@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/proxy"
 )
@@ -27,11 +28,16 @@ const (
 	connectTimeout = 30 * time.Second
 	connections    = 256
 	rereadEvery    = time.Second
+	// A paced transport opens connections to one coordinator at dialRate a second, and dialBurst at once.
+	dialRate, dialBurst = 200, 16
 )
 
 // A transport is a set of connections, which it replaces when the authorities in its file change.
 type transport struct {
 	caFile string
+	// paces, if set, holds a *rate.Limiter for each address. A handshake costs a coordinator as much as ten asks, and it
+	// cannot refuse one.
+	paces *sync.Map
 	// setup is how long the latest connection took to make. A slow network needs that long for an answer too.
 	setup atomic.Int64
 
@@ -42,16 +48,17 @@ type transport struct {
 }
 
 func newTransport(config Config) (*transport, error) {
-	t := &transport{caFile: config.CAFile, current: &http.Transport{
+	t := &transport{caFile: config.CAFile}
+	t.current = &http.Transport{
 		Proxy:               proxy.FromEnvironment(),
-		DialContext:         dial,
+		DialContext:         t.dial,
 		TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS12},
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: connections,
 		MaxConnsPerHost:     connections,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
-	}}
+	}
 	return t, t.reread()
 }
 
@@ -59,7 +66,7 @@ func newTransport(config Config) (*transport, error) {
 type callKey struct{}
 
 // dial gives up on a silent coordinator. Dials that hung would use up its connections for long after its return.
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
+func (t *transport) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	call, _ := ctx.Value(callKey{}).(context.Context)
@@ -68,6 +75,12 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 			cancel()
 		}
 	})()
+	if t.paces != nil {
+		pace, _ := t.paces.LoadOrStore(address, rate.NewLimiter(dialRate, dialBurst))
+		if err := pace.(*rate.Limiter).Wait(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
