@@ -162,3 +162,34 @@ Without that, its queue for connections held refusals for seconds, whatever the 
 second, which about fills the core, it refused 0 to 7.5% against 0 to 6.9%. A two-core flood of 45,000 filled the machine that made it, and showed nothing.
 
 `floodbench` stays: on eight cores the scenario `one-core` fills the lab's link first.
+
+## Several clients with single asks
+
+Four clients have 1,024 connections, and a refusal costs about 50 µs. So an ask waited behind the others' for over 100 ms whatever the coordinator
+decided, and at the start behind 1,024 handshakes. Only the client can shorten either queue. One run each, on a busy EPYC of family 26:
+
+| `floodbench --unbatched --abandon --clients 4 --rates 1000:1,25000:4` | Done a second | Refusal p99 ms: first second, last, all |
+|---|---|---|
+| Before | 1,879 | 512, 146, 385 |
+| A slow call puts a connection out of use while the service is overloaded | 4,051 | 305, 73, 90 |
+| **And at most 200 new connections a second** | 2,209 | 73, 74, 77 |
+
+The connections shrink by delay and not by refusals, since one full region must not throttle a distant client's other asks.
+
+## A freeze against a flood
+
+A backlog after a freeze of 100 ms looks like the start of a flood. Refusing only at a wait of 120 ms, in place of 60, refused nothing at 3,100 checks a
+second with such a freeze in each, where 60 refused 1.4%. But at the start of a flood of 30,000 the submissions' p99 rose from 242 to 459 ms. At 100 ms, with
+unread requests counted twice, the freeze still refused 0.2 to 3.1%, and the simulated flood cost the small tenant 5% of its asks. 60 was kept.
+
+## What a check still costs
+
+In a profile of `planned --scale 0.5` on family 25, with [sets remembered](picking.md#remembering-sets), checking reports took 26%, the judge 10%, JSON 9%,
+system calls 7%, signing 5% and picking 5%. The judge's profile is flat, and its results may not change by a bit.
+
+| Idea | Finding |
+|---|---|
+| Fewer threads | Three for a coordinator and two for a replica gave 460 and 175 µs, against 502 to 508 and 166 to 183: one run, within the host's noise for replicas. At 400 checks a second, one thread saved a third of either, and p99 rose from 47 ms to over 200. Not kept |
+| Reusing buffers | Growing and copying JSON was 45% of the 32 KB that a check allocated. Kept |
+| A report that carries its signature's point uncompressed | Would save about 7%, for a new format and a constructor that the library lacks. Not built |
+| Preallocating the log, so that a sync writes no metadata | About 5% of a replica, for a change to how a torn end is found. Not built |

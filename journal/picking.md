@@ -264,4 +264,6 @@ The same harness estimated verifiers' wake-ups at the peak: 3.4 for an exchange,
 | 4 points | 66.3% | 58.7% | 5.91 | 84,400 |
 | 8 points | 65.8% | 57.9% | 5.88 | 76,800 |
 
+Giving a hopeless proof no spare took the mean to 5.86, and would loosen `max_km_outside` for just those who need it.
+
 None was kept. The plan put each verifier where it wins somebody's proof, so few can be left asleep for nothing, and a count of picks would have to feed back into the search.
