@@ -3,7 +3,7 @@ package prover
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
+	"slices"
 	"time"
 
 	"regioncheck/internal/protocol/dataproof"
@@ -48,7 +48,7 @@ func (s *Session) Prove(commitment string, data Data) error {
 	}
 	s.data = &dataProof{Data: data, commitment: c, encoded: c.Append(nil)}
 	for i := range s.exchanges {
-		s.exchanges[i].picks = new([1 + wire.MaxWanted]pick)
+		s.exchanges[i].picks = new([1 + wire.MaxNumber]pick)
 	}
 	return nil
 }
@@ -83,28 +83,26 @@ func (s *Session) signed(e *exchange, probe *wire.Packet) []byte {
 
 // answerDemand sends the blocks that a verifier lacks. For one that cannot be opened it sends nothing in the block's
 // place, which ends the exchange. If packets are lost, repeating the last answer brings a demand for the rest.
-func (s *Session) answerDemand(now time.Duration, verifier int, demand wire.Demand) {
+func (s *Session) answerDemand(now time.Duration, verifier int, numbers []uint8) {
 	e, d := &s.exchanges[verifier], s.data
 	// Each answer earns one demand, so a forged one cannot make the prover flood a verifier.
 	if !e.asked {
 		return
 	}
-	if count := bits.OnesCount64(demand.Missing); e.missing == 0 || count < e.missing {
-		e.missing, e.tries, e.first = count, 1, now
+	if e.missing == 0 || len(numbers) < e.missing {
+		e.missing, e.tries, e.first = len(numbers), 1, now
 	}
 	e.asked, e.last = false, now
-	index := -1
-	for _, number := range demand.Probes {
+	for _, number := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
 		picked := e.picks[number]
 		for place := range picked.blocks {
-			if index++; demand.Missing>>index&1 == 0 {
-				continue
+			p := wire.Packet{Kind: wire.KindOpening, Challenge: s.challenge, Number: number, Place: uint8(place)}
+			opening, err := d.AppendOpening(d.opening[:0], d.commitment.Pick(picked.nonce, place))
+			if err != nil {
+				s.send(verifier, p.Append(d.packet[:0]))
+				return
 			}
-			p := wire.Packet{Kind: wire.KindOpening, Challenge: s.challenge, Number: uint8(index)}
-			var err error
-			if p.Data, err = d.AppendOpening(d.opening[:0], d.commitment.Pick(picked.nonce, place)); err != nil {
-				p.Data, demand.Missing = nil, 0
-			}
+			p.Data = opening
 			s.send(verifier, p.Append(d.packet[:0]))
 		}
 	}

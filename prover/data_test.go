@@ -2,7 +2,6 @@ package prover_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,9 +42,7 @@ func (p *proving) give(packet wire.Packet) []wire.Packet {
 	return p.sent[0]
 }
 
-func demand(missing uint64) wire.Packet {
-	return wire.Packet{Kind: wire.KindDemand, Data: (&wire.Demand{Missing: missing, Probes: slices.Repeat([]uint8{1}, 5)}).Append(nil)}
-}
+func demand(numbers ...uint8) wire.Packet { return wire.Packet{Kind: wire.KindDemand, Data: numbers} }
 
 func TestAProofOfDataServesOneVerifierAtATime(t *testing.T) {
 	p := prove(t, stored)
@@ -68,15 +65,14 @@ func TestEachAnswerEarnsOneDemand(t *testing.T) {
 	p := prove(t, stored)
 	assert.Empty(t, p.give(demand(1)))
 	p.give(wire.Packet{Kind: wire.KindProbe, Number: 1, Blocks: 18})
-	assert.Len(t, p.give(demand(1<<64-1)), wire.MaxOpened)
-	assert.Empty(t, p.give(demand(1<<64-1)))
+	assert.Len(t, p.give(demand(1, 2, 1)), 18)
+	assert.Empty(t, p.give(demand(1)))
 
 	p.Tick(p.Deadline())
 	assert.Equal(t, wire.KindAnswer, p.sent[0][0].Kind)
-	again := p.give(demand(1 << 20))
-	require.Len(t, again, 1)
-	assert.EqualValues(t, 20, again[0].Number)
-	assert.True(t, stored.Opens(stored.Pick(wire.Nonce{}, 20-18), again[0].Data))
+	again := p.give(demand(1))
+	require.Len(t, again, 18)
+	assert.True(t, stored.Opens(stored.Pick(wire.Nonce{}, 5), again[5].Data))
 }
 
 type changed struct{ prover.Data }
@@ -88,7 +84,7 @@ func (changed) AppendOpening(b []byte, _ uint64) ([]byte, error) {
 func TestABlockThatCannotBeOpenedEndsTheExchangeAtOnce(t *testing.T) {
 	p := prove(t, changed{stored})
 	p.give(wire.Packet{Kind: wire.KindProbe, Number: 1, Blocks: 18})
-	openings := p.give(demand(0b1110))
+	openings := p.give(demand(1))
 	require.Len(t, openings, 1)
 	assert.Empty(t, openings[0].Data)
 }

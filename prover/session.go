@@ -66,9 +66,9 @@ type exchange struct {
 	answered uint8 // the last probe answered, or 0 while saying hello
 	nonce    wire.Nonce
 	answer   [sig.Size]byte
-	picks    *[1 + wire.MaxWanted]pick // by probe, in a proof of data
+	picks    *[1 + wire.MaxNumber]pick // by probe, in a proof of data
 	asked    bool                      // an answer has gone since the last demand
-	missing  int                       // how many blocks the verifier last lacked
+	missing  int                       // how many answers the last demand named
 
 	tries       int
 	first, last time.Duration // when the last packet was first and last sent
@@ -154,7 +154,7 @@ func (s *Session) Receive(now time.Duration, verifier int, packet []byte) {
 		e.answer = s.signer.Sign(s.signed(e, &p))
 		s.transmit(now, verifier)
 	case p.Kind == wire.KindDemand && s.data != nil:
-		s.answerDemand(now, verifier, p.Demand())
+		s.answerDemand(now, verifier, p.Data)
 	case p.Kind == wire.KindReport:
 		report, err := wire.ParseReport(p.Report)
 		if err != nil || report.Verifier != e.target.ID {

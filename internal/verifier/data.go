@@ -16,7 +16,7 @@ type dataProof struct {
 	// answers are those that count, fastest first. It is nil until the timing is over.
 	answers []probe
 	digests []dataproof.Digest
-	missing uint64 // a bit for each of their blocks
+	missing []uint32 // for each of them, a bit for each block that has not come
 }
 
 // A verifier is near if the first round trip is at most this part of the budget for probes: 4 ms, or 400 km.
@@ -62,33 +62,41 @@ func (e *engine) finishTiming(x *exchange, out *outbox) {
 		e.end(x, out)
 		return
 	}
-	d.answers, d.digests, d.missing = answers[:d.Counted], make([]dataproof.Digest, d.Counted), 1<<(d.Counted*d.Blocks)-1
+	d.answers, d.digests = answers[:d.Counted], make([]dataproof.Digest, d.Counted)
+	d.missing = slices.Repeat([]uint32{1<<d.Blocks - 1}, d.Counted)
 	x.sendDemand(out)
 }
 
 func (x *exchange) sendDemand(out *outbox) {
-	demand := wire.Demand{Missing: x.data.missing}
-	for _, answer := range x.data.answers {
-		demand.Probes = append(demand.Probes, answer.number)
+	demand := wire.Packet{Kind: wire.KindDemand, Challenge: x.pass.Challenge}
+	for i, answer := range x.data.answers {
+		if x.data.missing[i] != 0 {
+			demand.Data = append(demand.Data, answer.number)
+		}
 	}
-	out.send(x.peer, wire.Packet{Kind: wire.KindDemand, Challenge: x.pass.Challenge, Data: demand.Append(nil)}, false)
+	out.send(x.peer, demand, false)
 }
+
+func (d *dataProof) opened() bool { return slices.Max(d.missing) == 0 }
 
 // takeOpening adds a block to its answer's digest. The last block ends the exchange, and so does a false one.
 func (e *engine) takeOpening(p *wire.Packet, from peer, out *outbox) {
 	x := e.open[p.Challenge]
-	if x == nil || x.ended || x.peer != from || !x.opening() || x.data.missing&(1<<p.Number) == 0 {
+	if x == nil || x.ended || x.peer != from || !x.opening() {
 		return
 	}
 	d := x.data
-	answer, place := int(p.Number)/d.Blocks, int(p.Number)%d.Blocks
-	nonce := d.answers[answer].nonce
+	i := slices.IndexFunc(d.answers, func(answer probe) bool { return answer.number == p.Number })
+	if i < 0 || d.missing[i]>>p.Place&1 == 0 {
+		return
+	}
+	nonce, place := d.answers[i].nonce, int(p.Place)
 	if !d.commitment.Opens(d.commitment.Pick(nonce, place), p.Data) {
 		e.end(x, out)
 		return
 	}
-	d.digests[answer].Add(nonce, place, (*dataproof.Block)(p.Data))
-	if d.missing &^= 1 << p.Number; d.missing == 0 {
+	d.digests[i].Add(nonce, place, (*dataproof.Block)(p.Data))
+	if d.missing[i] &^= 1 << place; d.opened() {
 		e.end(x, out)
 	}
 }
@@ -100,7 +108,7 @@ func (x *exchange) checkable() ([]probe, wire.Status) {
 		return x.fastest(), wire.TooFewAnswers
 	case !x.opening():
 		return nil, wire.TooFewAnswers
-	case x.data.missing != 0:
+	case !x.data.opened():
 		return nil, wire.NoData
 	}
 	return x.data.answers, wire.NoData

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math"
-	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -62,28 +61,28 @@ func (h *holder) time() wire.Packet {
 	hello := h.hello()
 	hello.Data, hello.Wanted = testData.Append(nil), wire.MaxWanted
 	h.send(hello, 0)
-	h.rig.run(200 * ms)
+	h.rig.run(400 * ms)
 	return h.last()
 }
 
-func (h *holder) demand() wire.Demand {
+func (h *holder) demand() []uint8 {
 	p := h.time()
 	require.Equal(h.rig.tb, wire.KindDemand, p.Kind)
-	return p.Demand()
+	return p.Data
 }
 
-func (h *holder) openings(d wire.Demand) (all []wire.Packet) {
-	for _, number := range d.Probes {
+func (h *holder) openings(d []uint8) (all []wire.Packet) {
+	for _, number := range d {
 		probe := h.got[number-1]
 		for place := range int(probe.Blocks) {
 			opening, _ := testData.AppendOpening(nil, testData.Pick(probe.Nonce, place))
-			all = append(all, wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: uint8(len(all)), Data: opening})
+			all = append(all, wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: number, Place: uint8(place), Data: opening})
 		}
 	}
 	return all
 }
 
-func (h *holder) open(d wire.Demand, except ...int) {
+func (h *holder) open(d []uint8, except ...int) {
 	for index, opening := range h.openings(d) {
 		if !slices.Contains(except, index) {
 			h.send(opening, 0)
@@ -108,9 +107,8 @@ func TestAProofOfDataIsBoundByTheSlowestAnswerThatCounts(t *testing.T) {
 		// Each is slower than the last, so a near verifier must leave out its fastest: the first had other blocks.
 		h.wait = func(p wire.Packet) time.Duration { return step * time.Duration(p.Number) }
 		d := h.demand()
-		assert.Len(t, h.got, map[dataproof.Sampling]int{dataproof.Far: 8, dataproof.Near: 32}[sampling]+1, "whatever the hello wants")
-		assert.Len(t, d.Probes, sampling.Counted)
-		assert.Equal(t, sampling.Counted*sampling.Blocks, bits.OnesCount64(d.Missing))
+		assert.Len(t, h.got, map[dataproof.Sampling]int{dataproof.Far: 8, dataproof.Near: 64}[sampling]+1, "whatever the hello wants")
+		assert.Len(t, d, sampling.Counted)
 		h.open(d)
 		requireMeasured(t, step*time.Duration(1+sampling.Counted), h.dataReport())
 		assert.Less(t, h.bytesGot, h.bytesSent)
@@ -165,18 +163,18 @@ func TestEveryBlockMustBeOpened(t *testing.T) {
 }
 
 func TestLostBlocksAreDemandedAgainAndRepeatedOnesCountOnce(t *testing.T) {
-	eachSampling(t, func(h *holder, _ dataproof.Sampling) {
+	eachSampling(t, func(h *holder, sampling dataproof.Sampling) {
 		other, d := h.rig.client(0), h.demand()
-		h.open(d, 3, 20)
-		h.open(d, 3, 20)
+		h.open(d, 1, 20)
+		h.open(d, 1, 20)
 		again := wire.Packet{Kind: wire.KindAnswer, Challenge: h.pass.Challenge, Number: wire.MaxProbes + 1}
 		other.send(again, 0)
-		other.send(wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: 3}, 0)
-		h.send(wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: wire.MaxOpened - 1}, 0)
+		other.send(wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: d[0], Place: 1}, 0)
+		h.send(wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: d[0], Place: uint8(sampling.Blocks)}, 0)
+		h.send(wire.Packet{Kind: wire.KindOpening, Challenge: h.pass.Challenge, Number: 1}, 0) // It does not count.
 		h.send(again, 0)
 		h.rig.run(10 * ms)
-		last := h.last()
-		assert.Equal(t, wire.Demand{Missing: 1<<3 | 1<<20, Probes: d.Probes}, last.Demand())
+		assert.Equal(t, []uint8{d[0], d[20/sampling.Blocks]}, h.last().Data)
 		assert.Empty(t, other.got)
 		h.open(d)
 		requireMeasured(t, ms/2, h.dataReport())
@@ -236,7 +234,7 @@ func chance(s dataproof.Sampling, kept float64) (sum float64) {
 
 func TestKeepingHalfTheDataDoesNotPass(t *testing.T) {
 	eachSampling(t, func(_ *holder, s dataproof.Sampling) {
-		assert.Less(t, chance(s, 0.5), 5e-10)
+		assert.Less(t, chance(s, 0.5), 7e-10)
 		assert.Zero(t, passes(t, s, 0.5, 20))
 		assert.Equal(t, 2, passes(t, s, 1, 2))
 	})

@@ -13,13 +13,14 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/agent/dataset"
 	"regioncheck/internal/protocol/dataproof"
+	"regioncheck/internal/protocol/wire"
 	"regioncheck/lab/link"
 	"regioncheck/lab/run/scenario"
 	"regioncheck/prover"
 )
 
 // jobReads is how many read times a job takes along: enough for each answer to a verifier to have its own.
-const jobReads = 32
+const jobReads = wire.MaxNumber
 
 // Reads are the times of answers' reads, one after another, for near verifiers and for far ones.
 type Reads struct{ Near, Far []time.Duration }

@@ -6,6 +6,7 @@ package wire
 import (
 	"encoding/hex"
 	"errors"
+	"slices"
 
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/dataproof"
@@ -96,13 +97,15 @@ type Packet struct {
 	SubjectKey sig.PublicKey  // hello
 	Pass       []byte         // hello; PassSize bytes
 	Wanted     uint8          // hello; how many probes the prover would like, or 0
-	Number     uint8          // probe and answer; from 1 to MaxWanted. In an opening, the block's index in the demand
+	Number     uint8          // probe, answer and opening; from 1 to MaxNumber
 	Blocks     uint8          // probe; how many its nonce picks in a proof of data, or else 0
+	Place      uint8          // opening; which of the probe's blocks it is, from 0
 	Nonce      Nonce          // probe and answer
 	Signature  [sig.Size]byte // answer; of AppendAnswerSigned
 	Report     []byte         // report; for ParseReport
 	Refusal    Refusal        // refusal
-	// Data is a hello's commitment if it has one, the body of a demand, or an opening's block and path.
+	// Data is a hello's commitment if it has one, the numbers of the answers that a demand wants opened, or
+	// an opening's block and path.
 	Data []byte
 }
 
@@ -129,7 +132,7 @@ func (p *Packet) Append(b []byte) []byte {
 	case KindDemand:
 		b = append(b, p.Data...)
 	case KindOpening:
-		b = append(append(b, p.Number), p.Data...)
+		b = append(append(b, p.Number, p.Place), p.Data...)
 	}
 	return b
 }
@@ -145,7 +148,7 @@ func ParsePacket(b []byte) (Packet, error) {
 	p := Packet{Kind: Kind(b[1]), Challenge: ChallengeID(b[2:])}
 	const probeSize = 1 + len(p.Nonce)
 	body := b[HeaderSize:]
-	numbered := body[0] >= 1 && body[0] <= MaxWanted
+	numbered := body[0] >= 1 && body[0] <= MaxNumber
 	switch {
 	case p.Kind == KindHello && len(b) == MaxPacket:
 		p.SubjectKey, p.Pass = sig.PublicKey(body), body[len(p.SubjectKey):][:PassSize]
@@ -163,10 +166,10 @@ func ParsePacket(b []byte) (Packet, error) {
 		p.Report = body
 	case p.Kind == KindRefusal && len(body) == 1:
 		p.Refusal = Refusal(body[0])
-	case p.Kind == KindDemand && isDemand(body):
+	case p.Kind == KindDemand && !slices.ContainsFunc(body, func(number uint8) bool { return number-1 >= MaxNumber }):
 		p.Data = body
-	case p.Kind == KindOpening && body[0] < MaxOpened:
-		p.Number, p.Data = body[0], body[1:]
+	case p.Kind == KindOpening && len(body) >= 2 && numbered:
+		p.Number, p.Place, p.Data = body[0], body[1], body[2:]
 	default:
 		return Packet{}, ErrMalformed
 	}

@@ -48,6 +48,8 @@ export interface Ask {
   policy?: Policy;
   /** Shortens how long after the challenge's issue its verdict is fresh. */
   fresh_seconds?: number;
+  /** A commitment whose data each answer must come from. A browser cannot prove one. */
+  data?: string;
 }
 
 /** One verifier picked for a challenge. */
@@ -69,6 +71,8 @@ export interface Challenge {
   subject_key: string;
   expires_at: string;
   verifiers: Target[];
+  /** The ask's commitment, if it had one. */
+  data?: string;
 }
 
 export interface Submission {
@@ -88,6 +92,10 @@ export interface Finding {
   reason: string;
   /** The version of the rules that it was judged by. It is absent in the first. */
   rule?: number;
+  /** What the check located. It is absent in the first rule, which knew only the key. */
+  proof?: "key" | "data";
+  /** The commitment, if the proof is `data`. */
+  data?: string;
   /** The protections that the ask went without. The figures go without them too. */
   waived?: Waiver[];
   /** Holds a holder of the key. It is absent with no valid report, `discs_disagree` or `address_mismatch`. */
