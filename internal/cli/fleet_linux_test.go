@@ -103,3 +103,22 @@ func TestAFleetFromEnrolmentToReport(t *testing.T) {
 	assert.NotEqual(t, "0", rows[1][7])
 	assert.Equal(t, []string{"confirmed", "0"}, []string{rows[0][7], rows[2][7]})
 }
+
+func TestAMovedServerIsRejectedByVerifiersThatItsCheckDidNotUse(t *testing.T) {
+	lab, dir := labtest.Start(t, sandbox.Config{Verifiers: append([]string{"nyc-1", "nyc-2"}, sandbox.Colorado...)}), t.TempDir()
+	tenant := lab.As(lab.APIKeys[sandbox.Tenant])
+	token, err := tenant.CreateFleetToken(t.Context(), api.NewFleetToken{
+		Placement: &api.Placement{Region: "US-CO", Site: "Denver", Position: api.Point(labtest.Denver)}, Uses: 1,
+	})
+	require.NoError(t, err)
+	newYork := geo.Point{Lat: 40.71, Lon: -74.01}
+	command := lab.Command(append(lab.EnvAt(newYork), "REGIONCHECK_API_KEY=", "REGIONCHECK_JOIN_TOKEN="+token.Secret),
+		"agent", "--tenant", sandbox.Tenant, "--name", "moved", "--key", filepath.Join(dir, "key"), "--once")
+	out, _ := command.CombinedOutput()
+	assert.Contains(t, string(out), "REJECTED")
+
+	status, err := tenant.FleetStatus(t.Context(), api.FleetQuery{State: api.StateOutside})
+	require.NoError(t, err)
+	require.Len(t, status.Servers, 1)
+	assert.Greater(t, status.Seq, uint64(1))
+}
