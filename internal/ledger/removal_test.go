@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -109,6 +110,25 @@ func TestAnErasureReachesAnIdleLedgerAReplicaThatWasDownAndTheNextBackup(t *test
 		}
 		require.NotEmpty(t, storedIn(t, cluster, archive).Holding(kept.Body))
 	})
+}
+
+func TestAScrubPurgesAnOlderCopyThatIsPutBackInTheArchive(t *testing.T) {
+	t.Parallel()
+	archive := new(packtest.Archive)
+	cluster := startPacking(t, 1, archive)
+	c := cluster.Client()
+	save(t, c, proposal(c, "north", forgotten))
+	outgrow(t, cluster)
+	awaitSnapshots(cluster, allArchived)
+	snap, err := store.ReadSnapshot(cluster.Nodes[0].Disk, ledgertest.Dir)
+	require.NoError(t, err)
+	older, _ := archive.Objects.Load(snap.Packs[0].Name())
+	remove(t, c, forgotten)
+	awaitPurge(t, cluster)
+	archive.Objects.Store(snap.Packs[0].Name(), older)
+	require.Eventually(t, func() bool {
+		return packtest.Stored{}.AddArchive(t, archive).Holding([]byte(forgotten)) == nil
+	}, ledgertest.Patience, 50*time.Millisecond)
 }
 
 func TestARestoreAppliesLaterRemovalsAgain(t *testing.T) {

@@ -30,6 +30,9 @@ func (e *engine) archiveLoop() {
 
 func (e *engine) purge() error {
 	err := e.purger.Purge(e.ctx)
+	if info := e.packing.scrubbed.Swap(nil); info != nil && err == nil {
+		err = e.purger.Recheck(e.ctx, info)
+	}
 	e.noteLoss(err)
 	return err
 }
@@ -88,6 +91,7 @@ func (e *engine) scrub(info *pack.Info) error {
 	}
 	if err == nil {
 		e.packing.lost.Delete(info.Name())
+		e.packing.scrubbed.Store(info)
 	}
 	e.noteLoss(err)
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/ledger/consensus"
@@ -33,7 +34,8 @@ type packing struct {
 	peak     peak
 	offers   chan *consensus.Offer
 	repairs  chan *pack.Info
-	lost     sync.Map // by name, the packs that were missing or altered when last read
+	scrubbed atomic.Pointer[pack.Info] // the latest, until it has been looked at for removed data
+	lost     sync.Map                  // by name, the packs that were missing or altered when last read
 }
 
 // chore is work that is tried again and again. It logs a failure once.

@@ -20,7 +20,7 @@ const WholePackTimeout = 15 * time.Minute
 
 // A Purger takes removed data off the disk and out of the archive, and moves packs from one to the other.
 // It acts only on the removals that the snapshot holds, so that no snapshot lacks the reason why a verdict is gone.
-// Purge and Archive belong to one goroutine.
+// Purge, Recheck and Archive belong to one goroutine.
 type Purger struct {
 	store *Store
 	// changing is held by all who change the snapshot or the folder of packs.
@@ -169,6 +169,15 @@ func (p *Purger) purgePack(ctx context.Context, info *pack.Info, since uint64) e
 	}
 	p.clean.Store(info.Sum, p.rev)
 	return nil
+}
+
+// Recheck purges a pack that should be purged already. A slow replica, or an operator, may have put an older copy in the archive.
+func (p *Purger) Recheck(ctx context.Context, info *pack.Info) error {
+	if p.follow(); p.expired(*info) {
+		return nil
+	}
+	p.clean.Delete(info.Sum)
+	return p.purgePack(ctx, info, 0)
 }
 
 // record notes a pass over the packs of a snapshot, and forgets those that have expired.
