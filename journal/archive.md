@@ -100,4 +100,6 @@ and undoing the packing did not bring it back:
   raises it again before the other campaigns.
 - Seed 2882, with five replicas: an emptied replica had reached its floor but not the newest change of members, so it still counted as emptied when two more did. The ledger stopped.
 
-At 696564d, after the fix for the first (e54cc37), the same seeds lost no entry, and those two passed. Service did not return in seed 3011, which is not explained.
+At 696564d, after the fix for the first (e54cc37), the same seeds lost no entry, and those two passed. Service did not return in seed 3011, which was the second again: the
+replica reported that it had caught up, and a later round raised its floor before it had stopped counting as emptied. It now stops counting at the moment that it reports.
+The floor already bounds what it may vote for, so this trusts nothing new. Delaying the report instead would have made the test pass and left the ledger stopped.

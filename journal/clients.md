@@ -38,6 +38,19 @@ from 24 to 40%. The first four are now sent at once.
 Keeping to the nearest would also have cut capacity to that of one zone. So an `overloaded` answer brings in the next
 nearest for 5 s.
 
+## The slowest check of a zone's loss
+
+One check in a run took 8 to 10 s, and ended as the cut healed. The coordinators that took over were busy for a moment, so the client left
+each as silent. A call tried each coordinator once, and the last one left got all the time there was: that was one in the lost zone. A call can now
+come back to one that it left as silent, and goes to one that is down only if all are.
+
+A second such check was the lab's. It sends some submissions to two more coordinators on purpose, and waited for both before a second look.
+
+## A coordinator that restarts
+
+It became ready 2 s before it began to plan for regions, so it took its share of the peak cold. It now plans first. While it was dead, 400
+verifiers dialled it 2,700 times a second, and on one machine that raised the median measurement from 8 to about 35 ms. After five refusals they now dial a quarter as often.
+
 ## Stopping behind a load balancer
 
 A coordinator closed its listener as `/readyz` turned. A fixed notice would be too short for one balancer and would slow

@@ -24,6 +24,27 @@ A bare command to move the lead would be undone within seconds. So the operator'
 Five voters took turns in the order of their membership, so two dead ones in front cost 100 ms. Turns now follow the leader's ranking,
 and skip the silent. The fixed 350 ms of silence became 175 ms and a round trip, and grows again while heartbeats are late.
 
+A far voter hears the leader last, and its lease is longer by its round trip. When the leader's zone is lost, it is the third vote, and
+it refused the first pre-votes. It now takes a candidate's word after two missed heartbeats. By the links' delays that saves about 30 ms.
+What remains is the lease and five round trips of 45 ms: pre-vote, vote, recount, the new leader's first entry, and the save. The save could
+share the fourth, but only if no earlier entry can end the epoch, and 45 ms did not seem worth a second way of deciding that.
+
+## Flapping
+
+On one machine that was short of CPU and shared its disk, the lead moved from the centre to the west and on to the east within 8 s of a
+healed cut. Costs that are usually 22 to 45 ms read 104 to 464 ms, and the leader's was always the worse: it does the most work, so it
+looks slowest whoever it is. Any replica could also be the better one at each look, and the wait still ran on.
+
+| Option | Fault |
+|---|---|
+| Longer waits for all | A slow disk already holds verdicts for 0.7 s, and asks are shed at 0.75 |
+| Time only the sync call | On a starved machine that is late too |
+| **The same replica must stay better, and after four leaders in 30 s for 10 s** | Built. A real fault that comes just then lasts 10 s, unless the disk hangs |
+
+One run on a starved machine had no leader for 25 s after a cut healed. It was not seen again. The likely cause was the lab: its proxies kept every
+connection that had been tried during the cut, about one a second from each verifier to each coordinator, and delivered them all as it
+healed, through the process that also carries the replicas' traffic. They are now dropped, as a network would.
+
 ## Stalls with no fault
 
 Three replicas and a client, each on its own machine of four cores, saved 18,000 verdicts of 1,000 bytes a second. Every sync, apply
