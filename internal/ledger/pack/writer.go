@@ -75,9 +75,10 @@ func (w *Writer) Close() (Info, error) {
 	}
 	pages := w.indexes.pages()
 	for i, page := range pages {
-		if w.writePart(page); i < len(pages)/2 {
+		if i < len(pages)/2 {
 			w.dir.idPages = append(w.dir.idPages, sha256.Sum256(page))
 		}
+		w.writePart(page) // A vfs.File may change what it is given.
 	}
 	for _, tree := range w.trees {
 		w.writePart(tree)
