@@ -23,6 +23,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [How long a verifier may make a check wait](turns.md)
 - [Five verifiers under the whole peak](hot-verifiers.md)
 - [What a browser costs](browser.md)
+- [Proving where data is](data.md)
 - [A report that a pause held up](pauses.md)
 - [Finding a slow clock](slow-clocks.md)
 - [The library for signatures](signature-library.md)

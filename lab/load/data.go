@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -24,6 +25,11 @@ const jobReads = wire.MaxNumber
 
 // Reads are the times of answers' reads, one after another, for near verifiers and for far ones.
 type Reads struct{ Near, Far []time.Duration }
+
+func (r Reads) String() string {
+	median := func(times []time.Duration) int64 { return slices.Sorted(slices.Values(times))[len(times)/2].Microseconds() }
+	return fmt.Sprintf("an answer's reads take %d µs for a near verifier, and %d µs for a far one", median(r.Near), median(r.Far))
+}
 
 // TimeReads returns how long real answers' reads take on the disk of the temporary folder, if a stream needs to know.
 func TimeReads(ctx context.Context, s *scenario.Scenario) (reads Reads, err error) {

@@ -165,6 +165,9 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 		if err != nil {
 			return err
 		}
+		if reads.Near != nil {
+			h.say("%v", reads)
+		}
 		config := load.Config{
 			Fleet: h.fleet, Map: h.Scenario.Map, Slow: h.Slow, Seed: h.Scenario.Seed,
 			URLs: h.install.URLs, RootCAs: h.install.Roots(), APIKeys: w.APIKeys, Unbatched: h.Unbatched, SingleAsks: h.SingleAsks,
