@@ -19,8 +19,10 @@ const (
 // Limits on a statement. Its servers' times and its totals count every incident, listed or not.
 const (
 	MaxStatementDays = 366
-	MaxIncidents     = 5000
-	MaxCited         = 1000
+	// MaxServerDays bounds the period's days times the tenant's servers, whatever the label.
+	MaxServerDays = 2_000_000
+	MaxIncidents  = 5000
+	MaxCited      = 1000
 )
 
 // StatementQuery says what a statement covers.

@@ -59,12 +59,14 @@ type Service struct {
 	reportVerdicts int
 	// reportRows is the most former servers that it holds.
 	reportRows int
+	// serverDays is the most accounts that one statement reads.
+	serverDays int
 	tries      tries
 }
 
 // New returns a service. Mount gives it routes, and Run must be running for them to be right.
 func New(config Config) *Service {
-	return &Service{Config: config, reportVerdicts: 250_000, reportRows: 3 * api.MaxServers}
+	return &Service{Config: config, reportVerdicts: 250_000, reportRows: 3 * api.MaxServers, serverDays: api.MaxServerDays}
 }
 
 // Mount adds the routes of tenants and of agents.

@@ -57,7 +57,7 @@ func (l *longLog) Read(ctx context.Context, q ledger.Query) (page ledger.Page, _
 	return page, nil
 }
 
-// BenchmarkMonth follows 86 million verdicts of 9,000 servers, which takes half an hour, and prints what a new coordinator
+// BenchmarkMonth follows 86 million verdicts of 9,000 servers, which takes 20 minutes, and prints what a new coordinator
 // needs after 3 days and after 30. The days are kept by three real replicas.
 func BenchmarkMonth(b *testing.B) {
 	r, names := newRig(b), make([]string, monthServers)

@@ -14,7 +14,8 @@ const (
 	storeAfterEach = 5
 )
 
-// Both are kept by tenant. 0.1.1 stored the second, which is read until there is a first.
+// Both are kept by tenant. 0.1.1 stored the second, which is read until there is a first, and is left for
+// coordinators that have yet to be upgraded.
 var (
 	storedProgress = catalog.NewBulk[stored]("fleetprogress")
 	firstProgress  = catalog.NewBulk[progress]("fleetcheckpoint")
@@ -83,7 +84,6 @@ func (s *Service) store(ctx context.Context, tenant string, f *follower) error {
 		next, err := pack(&f.progress)
 		f.stored = f.place()
 		storedProgress.Put(tx, tenant, stored{f.stored, next})
-		firstProgress.Delete(tx, tenant)
 		if f.revision == fleets.RevisionOf(tx.Snapshot(), tenant) && f.allEnded() {
 			fleets.Read(tx, tenant)
 			fleets.Delete(tx, tenant)

@@ -81,16 +81,21 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 		return nil, err
 	}
 	sum := &total{label: label, untilMs: fromMs, rows: map[string]*row{}}
-	for ms := fromMs; ms < toMs; ms += dayMs {
+	for ms, read := fromMs, 0; ms < toMs; ms += dayMs {
 		d := today
 		if today == nil || ms != midnightBefore(today.FromMs) {
 			if d, err = s.storedDay(ctx, tenant, ms); err != nil {
 				return nil, err
 			}
 		}
-		if d != nil {
-			sum.add(d, min(toMs, d.endMs()))
+		if d == nil {
+			continue
 		}
+		if read += len(d.Accounts); read+len(d.Accounts)*int((toMs-ms-1)/dayMs) > s.serverDays {
+			return nil, api.Refuse(api.CodeTooLarge, "with %d servers, whatever their labels, a statement covers at most %d days",
+				len(d.Accounts), s.serverDays/len(d.Accounts))
+		}
+		sum.add(d, min(toMs, d.endMs()))
 		if len(sum.rows) > s.reportRows {
 			return nil, api.Refuse(api.CodeTooLarge, "the period has over %d enrolments: take a shorter one, or a label", s.reportRows)
 		}

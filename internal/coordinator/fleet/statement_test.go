@@ -161,6 +161,9 @@ func TestAStatementOfSeveralDays(t *testing.T) {
 		_, err := r.tenant.FleetStatement(t.Context(), query)
 		assert.ErrorContains(t, err, want)
 	}
+	r.serverDays = 12
+	_, err = r.tenant.FleetStatement(t.Context(), api.StatementQuery{From: at(0)})
+	apitest.RequireProblem(t, err, api.CodeTooLarge, "at most 2 days")
 	_, err = r.other.FleetStatement(t.Context(), api.StatementQuery{From: at(0)})
 	apitest.RequireProblem(t, err, api.CodeNotFound, "no account")
 }
