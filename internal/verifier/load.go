@@ -24,11 +24,15 @@ const (
 
 	// A process that wakes finds its caches cold, and pays more for that than for
 	// a packet or a signature. So steady traffic is served in turns, as far apart
-	// as gatherPackets take to come but at most longestPeriod. With fewer than
+	// as gatherPackets take to come. They are at most freePeriod apart on a machine
+	// with cores to spare. Where the verifier has to wait for one, they are further
+	// apart by periodPerWait times that wait, up to longestPeriod. With fewer than
 	// fewestPackets to expect in a turn, each is served as it comes.
 	gatherPackets = 64
 	fewestPackets = 1
-	longestPeriod = 3 * time.Millisecond
+	freePeriod    = 700 * time.Microsecond
+	periodPerWait = 4
+	longestPeriod = 4 * time.Millisecond
 
 	// A worker is added when each has workerLoad of a core's work, and kept for keepWorkers
 	// after it was last needed. Fewer and fuller workers check signatures in larger batches.
@@ -64,6 +68,8 @@ type load struct {
 	// These are smoothed over the settling time.
 	longCores, reportRate float64
 	lasting               time.Duration // how long an exchange takes
+
+	usualWait time.Duration // for a core, at the start of a turn
 
 	rationUntil time.Duration
 	paid        time.Duration // when the exchanges begun are paid for at the ration
@@ -130,10 +136,11 @@ func (l *load) steadyBusy() float64 {
 // period returns the time from one of a worker's turns to the next, or 0 to wait for a packet.
 func (l *load) period() time.Duration {
 	rate := l.packetRate / float64(l.workers)
-	if rate*longestPeriod.Seconds() < fewestPackets {
+	longest := min(longestPeriod, freePeriod+periodPerWait*l.usualWait)
+	if rate*longest.Seconds() < fewestPackets {
 		return 0
 	}
-	return min(longestPeriod, time.Duration(gatherPackets/rate*float64(time.Second)))
+	return min(longest, time.Duration(gatherPackets/rate*float64(time.Second)))
 }
 
 // admit decides on a hello that has waited so long to be read. A priority pass

@@ -119,6 +119,16 @@ func TestLastingWaitsForACoreAreToldAsLoad(t *testing.T) {
 	assert.Less(t, r.engine.status().Busy, 0.1)
 }
 
+func TestTurnsAreFurtherApartWhereCoresAreShort(t *testing.T) {
+	e := newRig(t).engine
+	e.load.packetRate = 2000
+	assert.Equal(t, freePeriod, e.load.period())
+	for range 100 {
+		e.starved(2 * ms)
+	}
+	assert.Equal(t, longestPeriod, e.load.period())
+}
+
 func TestAPauseIsNotToldAsOverload(t *testing.T) {
 	r := newRig(t)
 	r.client(ms).measure()

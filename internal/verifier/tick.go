@@ -21,6 +21,7 @@ func (e *engine) starved(late time.Duration) {
 	if late < stallLimit {
 		e.mu.Lock()
 		defer e.mu.Unlock()
+		e.load.usualWait += (min(late, longestPeriod) - e.load.usualWait) / 32
 		e.load.unserved += late.Seconds() * late.Seconds() / 2
 	}
 }

@@ -30,7 +30,7 @@ func (c *Cluster) shareCPUs() error {
 	cpus = deal(cpus, c.membersOf(scenario.Coordinator), c.config.CoordinatorCPUs)
 	if verifiers := c.membersOf(scenario.Verifier); c.config.VerifierCPUs > 0 {
 		c.spareCPUs = deal(cpus, verifiers, c.config.VerifierCPUs)
-	} else {
+	} else if c.spareCPUs = cpus; len(verifiers) < len(c.members) {
 		c.spareCPUs = setApart(cpus, verifiers)
 	}
 	for _, m := range c.members {
