@@ -229,9 +229,10 @@ func FuzzVerify(f *testing.F) {
 	s := newService(f)
 	s.grow(2)
 	f.Add(s.export(evidence.ExportOptions{}))
+	f.Add(s.extract(evidence.Selection{Region: "US-CO"}))
 	f.Fuzz(func(t *testing.T, export []byte) {
 		summary, err := evidence.Verify(t.Context(), bytes.NewReader(export), evidence.VerifyOptions{AuditKey: s.ring.JWKS().AuditKey})
-		if err == nil {
+		if err == nil && summary.Extract == nil { // An extract may leave verdicts out.
 			require.EqualValues(t, 2, summary.Last)
 		}
 	})

@@ -1,10 +1,14 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/ledger/entry"
@@ -75,5 +79,33 @@ func TestProofsHoldThroughPackingArchivingRestartsAndAForce(t *testing.T) {
 	}
 	require.NotZero(t, s.Snapshot().Archived)
 	require.Greater(t, s.Snapshot().trees["north"].Size, uint64(256))
+	require.NoError(t, s.Close())
+}
+
+func TestRequestsThatRaceWithPackingGetTheSameTree(t *testing.T) {
+	const length = 400
+	p, whole, s := newPast(6, length), newFixture(t), mustOpenSmall(t, vfs.NewMem(), nil)
+	p.feed(t, whole.Store, length)
+	var done atomic.Bool
+	var asking sync.WaitGroup
+	for range 2 {
+		asking.Go(func() {
+			for last := false; !last && !t.Failed(); {
+				last = done.Load()
+				end, headErr := s.Head("north")
+				q := entry.ProofQuery{Tenant: "north", Frontier: end.Seq}
+				want, wholeErr := whole.Prove(q)
+				if got, err := s.Prove(q); !errors.Is(err, ErrTreeBehind) && assert.NoError(t, errors.Join(err, headErr, wholeErr)) {
+					assert.Equal(t, want, got)
+				}
+			}
+		})
+	}
+	for upTo := 0; upTo <= length; upTo += 10 {
+		p.feed(t, s, upTo)
+		assert.NoError(t, shrink(t.Context(), s))
+	}
+	done.Store(true)
+	asking.Wait()
 	require.NoError(t, s.Close())
 }
