@@ -27,7 +27,9 @@ const jobReads = wire.MaxNumber
 type Reads struct{ Near, Far []time.Duration }
 
 func (r Reads) String() string {
-	median := func(times []time.Duration) int64 { return slices.Sorted(slices.Values(times))[len(times)/2].Microseconds() }
+	median := func(times []time.Duration) int64 {
+		return slices.Sorted(slices.Values(times))[len(times)/2].Microseconds()
+	}
 	return fmt.Sprintf("an answer's reads take %d µs for a near verifier, and %d µs for a far one", median(r.Near), median(r.Far))
 }
 

@@ -121,6 +121,13 @@ func (p *Plan) placeRest(hosts []listedHost, role scenario.Role) error {
 	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h listedHost) bool {
 		return !slices.Contains(h.roles, string(role)) || role == scenario.Verifier && len(h.verifiers) > 0
 	})
+	var areas map[string]int
+	if role == scenario.Verifier && len(hosts) > 1 {
+		var err error
+		if areas, err = p.areas(len(hosts)); err != nil {
+			return err
+		}
+	}
 	dealt := 0
 	for i, n := range p.Layout {
 		if n.Role != role || n.Host != "" {
@@ -129,7 +136,11 @@ func (p *Plan) placeRest(hosts []listedHost, role scenario.Role) error {
 		if len(hosts) == 0 {
 			return fmt.Errorf("no host takes the %s %s", role, n.Name)
 		}
-		p.Layout[i].Host = hosts[dealt%len(hosts)].name
+		host, placed := areas[n.Name]
+		if !placed {
+			host = dealt % len(hosts)
+		}
+		p.Layout[i].Host = hosts[host].name
 		dealt++
 	}
 	if dealt < len(hosts) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/lab/cluster"
+	"regioncheck/lab/load"
 	"regioncheck/lab/run/scenario"
 )
 
@@ -36,6 +37,24 @@ func TestPlaceDealsOutWhatIsNotAskedFor(t *testing.T) {
 	assert.Equal(t, map[string]int{"core": 6, "big": 1, "v1": 2, "v2": 2}, nodesOn)
 	assert.Len(t, addresses, len(plan.Layout))
 	assert.True(t, addresses["big:7001"])
+}
+
+func TestVerifiersArePlacedByAreaAndWork(t *testing.T) {
+	plan := planOf(t, "planned")
+	require.NoError(t, plan.Place("core load,coordinator,replica\na verifier\nb verifier\nc verifier\nd verifier\ne verifier", 7000))
+	rates, err := load.Exchanges(plan.Scenario, plan.Verifiers)
+	require.NoError(t, err)
+	work, total, inColumbus := map[string]float64{}, 0.0, map[string]bool{}
+	for i, n := range plan.Layout.Of(scenario.Verifier) {
+		work[n.Host], total = work[n.Host]+rates[i], total+rates[i]
+		if strings.HasPrefix(n.Name, "cmh-") {
+			inColumbus[n.Host] = true
+		}
+	}
+	assert.LessOrEqual(t, len(inColumbus), 3)
+	for host, rate := range work {
+		assert.InEpsilon(t, total/5, rate, 0.35, host)
+	}
 }
 
 func TestPlaceRefusesWithTheCause(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"regioncheck/internal/base/glob"
+	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/geo/places"
 )
 
@@ -60,4 +61,13 @@ func wholeFleet(name string) ([]Verifier, error) {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return fleet, nil
+}
+
+// Listed gives verifiers as the picker wants them.
+func Listed(verifiers []Verifier) []pick.Verifier {
+	fleet := make([]pick.Verifier, len(verifiers))
+	for i, v := range verifiers {
+		fleet[i] = pick.Verifier{Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm}
+	}
+	return fleet
 }

@@ -18,7 +18,7 @@ func pickerFor(tb testing.TB, fleetName, id string) (*pick.Picker, *region.Regio
 	tb.Helper()
 	r, err := world.Region(id)
 	require.NoError(tb, err)
-	return pick.New(r, listed(fleet(tb, fleetName)), judge.DefaultSpeed).Seed(1), r
+	return pick.New(r, world.Listed(fleet(tb, fleetName)), judge.DefaultSpeed).Seed(1), r
 }
 
 // BenchmarkPick picks for the bettors of all the states in turn.

@@ -38,7 +38,7 @@ func (m *moves) move(tb testing.TB, s *Study, site world.Site, from []geo.Point,
 		fleet = append(fleet, followup.Verifier{Metro: v.Metro, Position: v.Position})
 	}
 	follower := followup.New(r, fleet)
-	first, err := pick.New(r, listed(s.Fleet), judge.DefaultSpeed).Seed(1).Pick(&site.Position, api.Policy{}, func(int) (float64, bool) { return 0, true })
+	first, err := pick.New(r, world.Listed(s.Fleet), judge.DefaultSpeed).Seed(1).Pick(&site.Position, api.Policy{}, func(int) (float64, bool) { return 0, true })
 	if err != nil {
 		return
 	}

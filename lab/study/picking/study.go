@@ -65,7 +65,7 @@ func (s *Study) Run(id string) (Result, error) {
 }
 
 func (s *Study) measure(id string, r *region.Region, draw func(*rand.Rand) geo.Point) Result {
-	picker := pick.New(r, listed(s.Fleet), judge.DefaultSpeed).Seed(s.Seed)
+	picker := pick.New(r, world.Listed(s.Fleet), judge.DefaultSpeed).Seed(s.Seed)
 	rng := rand.New(rand.NewPCG(s.Seed, 0))
 	memory := pick.NewMemory()
 	result := Result{Region: id, Provers: s.Provers}
@@ -195,13 +195,4 @@ func provers(id string, r *region.Region) func(*rand.Rand) geo.Point {
 		}
 	}
 	return func(rng *rand.Rand) geo.Point { return positions[servers.Draw(rng)] }
-}
-
-// listed gives the world's verifiers as the picker wants them.
-func listed(verifiers []world.Verifier) []pick.Verifier {
-	fleet := make([]pick.Verifier, len(verifiers))
-	for i, v := range verifiers {
-		fleet[i] = pick.Verifier{Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm}
-	}
-	return fleet
 }

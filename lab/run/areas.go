@@ -1,0 +1,72 @@
+package run
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"regioncheck/lab/load"
+	"regioncheck/lab/run/scenario"
+	"regioncheck/lab/world"
+)
+
+// idleShare is what a verifier costs without exchanges, as a share of the mean of what exchanges cost.
+const idleShare = 0.35
+
+// weighed is a verifier that has no host yet.
+type weighed struct {
+	world.Verifier
+	cost float64
+}
+
+// areas divides the verifiers that have no host into n areas of about equal work. A check's verifiers are then on two
+// or three hosts, and not on five. It returns each one's area, by its id.
+func (p *Plan) areas(n int) (map[string]int, error) {
+	rates, err := load.Exchanges(p.Scenario, p.Verifiers)
+	if err != nil {
+		return nil, err
+	}
+	mean := 1.0
+	for _, rate := range rates {
+		mean += rate / float64(len(rates))
+	}
+	var rest []weighed
+	for i, node := range p.Layout.Of(scenario.Verifier) {
+		if node.Host == "" {
+			rest = append(rest, weighed{p.Verifiers[i], rates[i] + idleShare*mean})
+		}
+	}
+	of := map[string]int{}
+	divide(rest, 0, min(n, len(rest)), of)
+	return of, nil
+}
+
+// divide gives the verifiers to n areas, numbered from first, by halving them across their longer side.
+func divide(verifiers []weighed, first, n int, of map[string]int) {
+	if n <= 1 {
+		for _, v := range verifiers {
+			of[v.ID] = first
+		}
+		return
+	}
+	// sortBy returns the spread, without the outlying fifths.
+	sortBy := func(place func(weighed) float64) float64 {
+		slices.SortStableFunc(verifiers, func(a, b weighed) int { return cmp.Compare(place(a), place(b)) })
+		return place(verifiers[len(verifiers)*4/5]) - place(verifiers[len(verifiers)/5])
+	}
+	north := func(v weighed) float64 { return v.Position.Lat }
+	shrink := math.Cos(verifiers[0].Position.Lat * math.Pi / 180)
+	if sortBy(north) > sortBy(func(v weighed) float64 { return shrink * v.Position.Lon }) {
+		sortBy(north)
+	}
+	half, wanted := n/2, 0.0
+	for _, v := range verifiers {
+		wanted += v.cost * float64(half) / float64(n)
+	}
+	cut := 0
+	for ; cut < len(verifiers)-(n-half) && (cut < half || wanted > verifiers[cut].cost/2); cut++ {
+		wanted -= verifiers[cut].cost
+	}
+	divide(verifiers[:cut], first, half, of)
+	divide(verifiers[cut:], first+half, n-half, of)
+}
