@@ -220,9 +220,7 @@ func (s *show) watch(ctx context.Context) error {
 	s.table(&status)
 	s.expect(took < time.Second, "the status of all %d took %v", len(status.Servers), took)
 	s.judge("after two intervals", &status)
-	if err := s.countConfirmed(&status); err != nil {
-		return err
-	}
+	s.countConfirmed(&status)
 
 	lastHeard := statesOf(&status)[s.stopped.name].CheckedAt
 	if err := sleep.For(ctx, lastHeard.Add(2*s.interval+time.Second).Sub(status.At)); err != nil {

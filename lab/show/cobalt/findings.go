@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/parallel"
 	"regioncheck/lab/world"
 )
 
@@ -83,21 +84,24 @@ func labelOf(s api.ServerStatus) string {
 func accuses(cause api.Cause) bool { return cause != api.CauseSlower && cause != api.CauseTooFar }
 
 // countConfirmed compares the honest servers that are confirmed with those that the whole fleet could confirm.
-func (s *show) countConfirmed(status *api.FleetStatus) error {
+func (s *show) countConfirmed(status *api.FleetStatus) {
 	type counts struct{ servers, provable, confirmed int }
+	provable := make([]bool, len(s.servers))
+	parallel.Each(s.servers, func(i int, each **server) { provable[i] = s.wholeFleet(*each, (*each).truth) == api.Confirmed })
 	states, byProof := statesOf(status), map[bool]*counts{false: {}, true: {}}
-	for _, each := range s.servers {
-		r, err := world.Region(each.stated.Promised)
-		if err != nil {
-			return err
-		}
+	for i, each := range s.servers {
 		if c := byProof[each.data]; !each.misplaced() && each != s.stopped {
-			c.servers, c.confirmed = c.servers+1, c.confirmed+count(states[each.name].State == api.StateConfirmed)
-			c.provable += count(s.links[each.truth.Name].WholeFleet(r, each.position(each.truth)) == api.Confirmed)
+			c.servers, c.provable = c.servers+1, c.provable+count(provable[i])
+			c.confirmed += count(states[each.name].State == api.StateConfirmed)
 		}
 	}
 	s.expect(true, "  by their key: %+v; by their data: %+v", *byProof[false], *byProof[true])
-	return nil
+}
+
+// wholeFleet is the outcome that the reports of all verifiers would give a server at a site.
+func (s *show) wholeFleet(each *server, at world.Site) api.Outcome {
+	r, _ := world.Region(each.stated.Promised) // newServers has read it.
+	return s.links[at.Name].WholeFleet(r, each.position(at))
 }
 
 func count(yes bool) int {

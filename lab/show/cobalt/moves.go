@@ -72,9 +72,7 @@ func (s *show) move(ctx context.Context) error {
 		return err
 	}
 	for _, to := range destinations {
-		if err := s.judgeMoved(to, moved[to], seen, string(metrics)); err != nil {
-			return err
-		}
+		s.judgeMoved(to, moved[to], seen, string(metrics))
 	}
 	caught, twoPlaces := 0, 0
 	for _, each := range copied {
@@ -125,17 +123,13 @@ func (s *show) watchFlags(ctx context.Context, began time.Time, length time.Dura
 	return seen, nil
 }
 
-func (s *show) judgeMoved(to string, moved []*server, seen *flags, metrics string) error {
-	r, err := world.Region(siteNamed(home).Promised)
-	if err != nil {
-		return err
-	}
+func (s *show) judgeMoved(to string, moved []*server, seen *flags, metrics string) {
 	var provable, missed, named, alerts, flagged int
 	var slowest time.Duration
 	for _, each := range moved {
 		took := seen.outside[each.name]
 		inTime := took != 0 && took <= 2*s.interval
-		if s.links[to].WholeFleet(r, each.position(siteNamed(to))) == api.Rejected {
+		if s.wholeFleet(each, siteNamed(to)) == api.Rejected {
 			provable, missed = provable+1, missed+count(!inTime)
 		}
 		if inTime {
@@ -147,7 +141,6 @@ func (s *show) judgeMoved(to string, moved []*server, seen *flags, metrics strin
 	s.expect(missed == 0 && alerts >= provable,
 		"of %d moved from Frankfurt to %s, the whole fleet could prove %d outside; in two intervals %d were flagged and %d named outside (the last after %v), and %d raise that alert",
 		len(moved), to, provable, flagged, named, slowest, alerts)
-	return nil
 }
 
 func (s *show) judgeHonest(seen *flags) {
