@@ -68,7 +68,7 @@ func (s *server) badBodies(t *testing.T) {
 		"POST /v1/fleet/servers": {
 			`[{"name":"a","region":"US-CO","site":"x","position":{"lat":39}}]`: "0.position needs both lat and lon",
 		},
-		"PUT /v1/regions/mine?were=NAME=Colorado": {square: "the parameters are where..., layer, centre"},
+		"PUT /v1/regions/mine?were=NAME=Colorado": {square: "the parameters are where, layer, centre"},
 	} {
 		for body, detail := range details {
 			s.refused(t, s.request(t, s.tenantKey, route, body), api.CodeBadRequest, detail)

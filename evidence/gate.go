@@ -139,7 +139,7 @@ func (g *Gate) open(ctx context.Context, token string, maxAge time.Duration) (*a
 			return nil, fmt.Errorf("fetch the published keys: %w", err)
 		}
 	}
-	claims, err := open[api.Claims](token, api.VerdictType, g.cached.Load().keys)
+	claims, err := open[api.Claims](token, g.cached.Load().keys, api.VerdictType)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrForged, err)
 	}

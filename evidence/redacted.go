@@ -61,7 +61,7 @@ func (id keyID) fetch(ctx context.Context, service *client.Client) (*api.JWK, er
 
 // checkRedacted holds all of a redacted verdict to its token.
 func (b *batch) checkRedacted(e *entry) error {
-	c, err := open[api.RedactionClaims](e.Redacted.Token, api.RedactionType, b.keys)
+	c, err := open[api.RedactionClaims](e.Redacted.Token, b.keys, api.RedactionType)
 	switch {
 	case err != nil:
 		return fmt.Errorf("the service did not sign its redaction: %w", err)

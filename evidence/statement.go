@@ -145,7 +145,7 @@ func VerifyStatement(ctx context.Context, file []byte, options VerifyOptions) (*
 			keys = l.End.Keys
 		}
 	}
-	s, err := open[api.Statement](string(token), api.StatementType, keys)
+	s, err := open[api.Statement](string(token), keys, api.StatementType)
 	if err == nil {
 		err = checkStatement(s, text, summary, verdicts, options.Lab)
 	}

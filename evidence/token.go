@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/golang-jwt/jwt/v5"
@@ -27,12 +28,12 @@ func (p *payload[T]) UnmarshalJSON(data []byte) error { return json.Unmarshal(da
 
 var parser = jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA"}), jwt.WithoutClaimsValidation(), jwt.WithStrictDecoding())
 
-// open returns the claims of a token of that type that one of the keys has signed.
-func open[T any](token, tokenType string, keys []api.JWK) (*T, error) {
+// open returns the claims of a token of one of those types that one of the keys has signed.
+func open[T any](token string, keys []api.JWK, types ...string) (*T, error) {
 	var p payload[T]
 	_, err := parser.ParseWithClaims(token, &p, func(t *jwt.Token) (any, error) {
-		if t.Header["typ"] != tokenType {
-			return nil, fmt.Errorf("it is not of the type %s", tokenType)
+		if named, _ := t.Header["typ"].(string); !slices.Contains(types, named) {
+			return nil, fmt.Errorf("it is not of the type %s", strings.Join(types, " or "))
 		}
 		i := slices.IndexFunc(keys, func(k api.JWK) bool { return t.Header["kid"] == k.ID })
 		if i < 0 {

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -68,21 +67,11 @@ func (v *verification) checkEndorsed(key api.JWK) error {
 	return nil
 }
 
-// typeAmong returns a token's type if it is one of those given, and otherwise that of a verdict.
-func typeAmong(token string, types ...string) string {
-	if unverified, _, err := parser.ParseUnverified(token, new(payload[api.HeadClaims])); err == nil {
-		if named, _ := unverified.Header["typ"].(string); slices.Contains(types, named) {
-			return named
-		}
-	}
-	return api.VerdictType
-}
-
 func (v *verification) checkHead() error {
 	var tenant string
 	var signed place
 	if v.start.Challenge == "" {
-		head, err := open[api.HeadClaims](v.end.Head, api.HeadType, v.end.Keys)
+		head, err := open[api.HeadClaims](v.end.Head, v.end.Keys, api.HeadType)
 		if err != nil {
 			return fmt.Errorf("the head: %w", err)
 		} else if v.start.Expired && head.Expired < v.start.After {
@@ -90,7 +79,7 @@ func (v *verification) checkHead() error {
 		}
 		tenant, signed, v.summary.CompleteAt = head.Tenant, place{head.Seq, head.Chain}, time.UnixMilli(head.ReadMs).UTC()
 	} else {
-		claims, err := open[api.Claims](v.end.Head, typeAmong(v.end.Head, api.RedactionType), v.end.Keys)
+		claims, err := open[api.Claims](v.end.Head, v.end.Keys, api.VerdictType, api.RedactionType)
 		if err != nil {
 			return fmt.Errorf("the verdict's token: %w", err)
 		}
@@ -112,7 +101,7 @@ func (v *verification) checkHead() error {
 
 // checkKept holds the export to a verdict or a head that was signed earlier. Both state a place in the log.
 func (v *verification) checkKept(token string) error {
-	kept, err := open[api.HeadClaims](token, typeAmong(token, api.HeadType, api.RedactionType), v.end.Keys)
+	kept, err := open[api.HeadClaims](token, v.end.Keys, api.VerdictType, api.HeadType, api.RedactionType)
 	switch {
 	case err != nil:
 		return fmt.Errorf("a kept verdict cannot be checked with the export's keys, so it is forged or later than the export: %w", err)

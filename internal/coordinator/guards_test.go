@@ -94,7 +94,7 @@ func TestNobodyIsPickedOrBlamedUntilTheVerifiersHaveBeenHeard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		heard, unheard := r.measure(), r.measure()
-		r.roster.unready = true
+		r.roster.unready.Store(true)
 		require.Error(t, r.Ready())
 		_, err := r.ask()
 		require.Equal(t, api.CodeUnavailable, codeOf(err))

@@ -101,12 +101,12 @@ func codeOf(err error) api.Code {
 }
 
 type fakeRoster struct {
-	unready   bool
+	unready   atomic.Bool
 	dateErr   error
 	verifiers map[string]*fakeVerifier
 }
 
-func (r *fakeRoster) Ready() bool                          { return !r.unready }
+func (r *fakeRoster) Ready() bool                          { return !r.unready.Load() }
 func (r *fakeRoster) NoLater(dateMs int64) (int64, error)  { return dateMs, r.dateErr }
 func (r *fakeRoster) Verifier(name string) roster.Verifier { return r.verifiers[name] }
 

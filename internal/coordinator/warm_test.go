@@ -36,10 +36,10 @@ func TestANewCoordinatorIsNotReadyUntilItHasPlanned(t *testing.T) {
 		r := newRig(t)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		r.roster.unready = true
+		r.roster.unready.Store(true)
 		go r.KeepWarm(ctx)
 		synctest.Wait()
-		r.roster.unready = false
+		r.roster.unready.Store(false)
 		require.ErrorIs(t, r.Ready(), errWarming)
 		time.Sleep(firstWarming / 10)
 		require.NoError(t, r.Ready())

@@ -46,7 +46,9 @@ func TestHandshakesComputeInTurnsThatNoPeerCanHold(t *testing.T) {
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())
 		require.NoError(t, err)
 		defer func() { _ = conn.Close() }()
-		clients.Go(func() { _ = tls.Client(mute{conn, t.Context().Done()}, &tls.Config{ServerName: "example.com"}).Handshake() })
+		clients.Go(func() {
+			_ = tls.Client(mute{conn, t.Context().Done()}, &tls.Config{ServerName: "example.com"}).Handshake()
+		})
 	}
 	require.Eventually(t, func() bool { return begun.Load() == peers }, 10*time.Second, time.Millisecond)
 	assert.Zero(t, overlaps.Load())

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"regioncheck/internal/base/sleep"
 	"regioncheck/api"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 )
 

@@ -124,7 +124,7 @@ func (s *service) withdrawRegion(r *web.Request) (any, error) {
 
 func (s *service) parseUpload(r *web.Request) (*upload.Parsed, error) {
 	// A misspelt "where" would join every feature of the file into one region.
-	query, err := r.Query("where...", "layer", "centre")
+	query, err := r.QueryWithList([]string{"where"}, "layer", "centre")
 	if err != nil {
 		return nil, err
 	}

@@ -55,9 +55,9 @@ func numbers(values url.Values, name string) (all []uint64, _ error) {
 	return all, nil
 }
 
-// sizeAnd reads a query of a tree's size and one more parameter, which is repeated if it is known with dots.
-func sizeAnd(r *web.Request, name, dots string) (size uint64, others []uint64, err error) {
-	values, err := r.Query("size", name+dots)
+// sizeAnd reads a query of a tree's size and one more parameter, which is repeated if it is among the lists.
+func sizeAnd(r *web.Request, name string, lists ...string) (size uint64, others []uint64, err error) {
+	values, err := r.QueryWithList(lists, "size", name)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -83,7 +83,7 @@ func (s *service) frontier(r *web.Request) (any, error) {
 }
 
 func (s *service) consistency(r *web.Request) (any, error) {
-	size, old, err := sizeAnd(r, "old", "")
+	size, old, err := sizeAnd(r, "old")
 	if err != nil {
 		return nil, err
 	} else if old[0] > size {
@@ -94,7 +94,7 @@ func (s *service) consistency(r *web.Request) (any, error) {
 }
 
 func (s *service) inclusions(r *web.Request) (any, error) {
-	size, seqs, err := sizeAnd(r, "seq", "...")
+	size, seqs, err := sizeAnd(r, "seq", "seq")
 	if err != nil {
 		return nil, err
 	} else if len(seqs) > api.MaxInclusions {

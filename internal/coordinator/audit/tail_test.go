@@ -75,6 +75,7 @@ func TestTailsShareOnePollThatEndsSoonAfterThem(t *testing.T) {
 			saved.head.Add(1)
 			time.Sleep(time.Millisecond)
 		}
+		synctest.Wait()
 		assert.Contains(t, plain.Body.String(), `"records":[{"seq":`)
 		assert.Less(t, saved.reads.Load(), int64(filtered*(2+time.Second/rereadPause)))
 

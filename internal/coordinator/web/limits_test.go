@@ -154,6 +154,7 @@ func TestOnlyAFewOfOneCallersLargeBodiesAreReadAtOnce(t *testing.T) {
 		assert.Contains(t, post("192.0.2.1:3", largeBytes, 0).Body.String(), "done")
 		assert.Contains(t, post("192.0.2.2:1", largeBytes+1, 0).Body.String(), "done")
 		time.Sleep(2 * time.Second)
+		synctest.Wait()
 		assert.Contains(t, queued.Body.String(), "done")
 		assert.Empty(t, rt.limits.large.owners)
 	})

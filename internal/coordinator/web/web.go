@@ -159,15 +159,21 @@ func (rt *Router) noRoute(w http.ResponseWriter, r *http.Request) *api.Problem {
 
 // Query returns the request's parameters. It refuses any that is repeated or not known, since a
 // misspelt filter must not pass as none.
-// A known name that is followed by "..." may be repeated.
-func (r *Request) Query(known ...string) (url.Values, error) {
+func (r *Request) Query(known ...string) (url.Values, error) { return r.QueryWithList(nil, known...) }
+
+// QueryWithList is Query for a route that also takes parameters which may be repeated.
+func (r *Request) QueryWithList(lists []string, known ...string) (url.Values, error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "the query is malformed: %.200v", err)
 	}
 	for name, given := range query {
-		if !slices.Contains(known, name+"...") && (!slices.Contains(known, name) || len(given) > 1 || strings.HasSuffix(name, "...")) {
-			return nil, api.Refuse(api.CodeBadRequest, "%.40q: the parameters are %s, and only one with dots after it may be repeated", name, strings.Join(known, ", "))
+		switch {
+		case slices.Contains(lists, name):
+		case !slices.Contains(known, name):
+			return nil, api.Refuse(api.CodeBadRequest, "%.40q: the parameters are %s", name, strings.Join(slices.Concat(lists, known), ", "))
+		case len(given) > 1:
+			return nil, api.Refuse(api.CodeBadRequest, "%q may be given only once", name)
 		}
 	}
 	return query, nil

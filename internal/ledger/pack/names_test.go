@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -21,16 +20,7 @@ func TestAChangedIDOrSubjectIsFound(t *testing.T) {
 	} {
 		changed := slices.Clone(verdicts)
 		change(&changed[1])
-		var file bytes.Buffer
-		w := NewWriter(&file)
-		w.writePart(encodeBlock(changed))
-		for _, p := range honest.parts[1:] {
-			w.writePart(b[p.offset : p.offset+p.size])
-		}
-		w.dir.blocks, w.dir.idPages = honest.blocks, honest.idPages
-		_, err := w.end()
-		require.NoError(t, err)
-		r, err := open(file.Bytes(), info)
+		r, err := open(withPart(t, b, honest, 0, encodeBlock(changed)), info)
 		require.NoError(t, err)
 		_, err = r.Find(verdicts[1].ID)
 		require.ErrorIs(t, err, ErrAltered, name)

@@ -121,23 +121,29 @@ func TestAForgedPackIsFound(t *testing.T) {
 	require.ErrorIs(t, err, ErrAltered, "another pack under its name")
 
 	for part, content := range [][]byte{encodeBlock(forged), nil} {
-		var file bytes.Buffer
-		w := NewWriter(&file)
-		for i, p := range honest.parts {
-			if i == part {
-				w.writePart(content)
-			} else {
-				w.writePart(b[p.offset : p.offset+p.size])
-			}
-		}
-		w.dir.blocks, w.dir.idPages = honest.blocks, honest.idPages
-		_, err := w.end()
-		require.NoError(t, err)
-		r, err := open(file.Bytes(), info)
+		r, err := open(withPart(t, b, honest, part, content), info)
 		require.NoError(t, err)
 		_, err = r.Find(verdicts[1].ID)
 		require.ErrorIs(t, err, ErrAltered, "part %d", part)
 	}
+}
+
+// withPart returns a pack's file with one part replaced, and checksums to match.
+func withPart(t *testing.T, b []byte, honest *Reader, part int, content []byte) []byte {
+	t.Helper()
+	var file bytes.Buffer
+	w := NewWriter(&file)
+	for i, p := range honest.parts {
+		if i == part {
+			w.writePart(content)
+		} else {
+			w.writePart(b[p.offset : p.offset+p.size])
+		}
+	}
+	w.dir.blocks, w.dir.idPages = honest.blocks, honest.idPages
+	_, err := w.end()
+	require.NoError(t, err)
+	return file.Bytes()
 }
 
 func FuzzAnyBodyComesBackTheSame(f *testing.F) {

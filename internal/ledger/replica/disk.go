@@ -82,7 +82,7 @@ func (e *engine) applyLoop() error {
 				}
 			}
 			e.followLog()
-			signal(e.applied)
+			offer(e.applied, struct{}{})
 			e.post(func() {
 				for i, next := range a.Entries {
 					e.proposals.applied(entry.Position{Term: next.GetTerm(), Index: next.GetIndex()}, outcomes[i])

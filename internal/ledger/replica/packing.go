@@ -182,11 +182,3 @@ func (e *engine) install(install *consensus.Install) error {
 	e.resume = install
 	return errInstalled
 }
-
-// offer passes a value on, unless one is waiting already.
-func offer[T any](to chan<- T, value T) {
-	select {
-	case to <- value:
-	default:
-	}
-}

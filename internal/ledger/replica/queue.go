@@ -19,7 +19,7 @@ func (q *queue[T]) push(items []T) {
 		q.mu.Lock()
 		q.items = append(q.items, items...)
 		q.mu.Unlock()
-		signal(q.ready)
+		offer(q.ready, struct{}{})
 	}
 }
 
@@ -38,9 +38,10 @@ func (q *queue[T]) takeAll(ctx context.Context) (items []T) {
 	return items
 }
 
-func signal(c chan<- struct{}) {
+// offer passes a value on, unless one is waiting already.
+func offer[T any](to chan<- T, value T) {
 	select {
-	case c <- struct{}{}:
+	case to <- value:
 	default:
 	}
 }
