@@ -2,12 +2,14 @@ package ledger_test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/ledger"
@@ -111,4 +113,20 @@ func TestABackupKeepsItsEntriesUnlessItHasReadTheirPackInTheArchive(t *testing.T
 	n.Start()
 	cluster.Await(n.Ready)
 	require.Equal(t, []ledger.Saved{saved}, audit(t, cluster.NewClient(identity.Coordinator)))
+}
+
+func TestABackupGoesOnWhenAPackIsArchivedUnderIt(t *testing.T) {
+	t.Parallel()
+	archive := new(packtest.Archive)
+	archive.Fault.Store(new(func(context.Context) error { return errorfs.ErrInjected }))
+	cluster := startPacking(t, 1, archive)
+	outgrow(t, cluster)
+	tape := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, store.PacksDir) && archive.Fault.Swap(nil) != nil {
+			awaitSnapshots(cluster, allArchived)
+		}
+		return nil
+	}))
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", archive, quietly)
+	require.NoError(t, err)
 }

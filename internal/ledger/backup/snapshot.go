@@ -46,6 +46,10 @@ func (t *taker) takeSnapshot(ctx context.Context) error {
 		}
 	}
 	if err := from.CopyPacks(ctx, snap, packsIn(t.fs, t.dir)); err != nil {
+		// The source may have archived or deleted one meanwhile.
+		if later, _ := from.Snapshot(); later != nil && (later.Archived != snap.Archived || later.Purged != snap.Purged) {
+			return t.takeSnapshot(ctx)
+		}
 		return fmt.Errorf("%w the packs from %s: %w", errNotFetched, t.From, err)
 	}
 	if snap.Index >= t.last.Index {
