@@ -103,10 +103,7 @@ func plan(ctx context.Context, service *client.Client, options ExportOptions) (f
 	}
 	first = start{Version: exportVersion, Tenant: c.Head.Tenant, After: before.seq, Chain: before.chain, Expired: expired}
 	if first.After > 0 {
-		first.Tree, err = patiently(ctx, func(ctx context.Context) (*tree.Frontier, error) {
-			frontier, err := service.Frontier(ctx, first.After)
-			return (*tree.Frontier)(frontier), err
-		})
+		first.Tree, err = patiently(ctx, func(ctx context.Context) (*tree.Frontier, error) { return first.findTree(ctx, service) })
 	}
 	return first, c.Head.Seq, end{Head: c.Head.Token, Checkpoint: c.Note}, err
 }

@@ -44,8 +44,9 @@ type start struct {
 	// Challenge is set in the export of a single verdict. That has no Chain, and ends with the
 	// verdict's own token.
 	Challenge string `json:"challenge,omitzero"`
-	// Tree is that of the verdicts up to After, if there are any.
-	Tree *tree.Frontier `json:"tree,omitzero"`
+	// Tree is that of the verdicts up to After, if there are any. Proof shows that it ends with After and Chain, unless that verdict has expired.
+	Tree  *tree.Frontier `json:"tree,omitzero"`
+	Proof []tree.Hash    `json:"proof,omitempty"`
 	// Extract is set in an extract. That has no After or Chain, and its proofs lead to Checkpoint.
 	Extract    *Selection `json:"extract,omitzero"`
 	Checkpoint string     `json:"checkpoint,omitzero"`

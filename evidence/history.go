@@ -31,6 +31,10 @@ func (h *history) begin(first *start) error {
 	switch {
 	case first.Tree != nil && (!first.Tree.Valid() || first.Tree.Size == 0 || first.After == 0):
 		return errors.New("the tree before the first verdict is malformed")
+	case first.Tree != nil && first.Version == chainVersion:
+		return errors.New("an export of version 1 has no checkpoint to vouch for the tree before its first verdict")
+	case first.Tree != nil && !first.Expired && !first.Tree.Head().Includes(place{first.After, first.Chain}.leaf(), first.Tree.Size-1, first.Proof):
+		return errors.New("the tree and the chain before the first verdict are not of one history")
 	case first.Tree != nil:
 		h.frontier = new(first.Tree.Clone())
 	case first.After == 0 && first.Challenge == "":
@@ -40,6 +44,19 @@ func (h *history) begin(first *start) error {
 	}
 	h.note()
 	return nil
+}
+
+// findTree gives a start the tree before it.
+func (s *start) findTree(ctx context.Context, service *client.Client) (*tree.Frontier, error) {
+	frontier, err := service.Frontier(ctx, s.After)
+	if err != nil || s.Expired {
+		return (*tree.Frontier)(frontier), err
+	}
+	proofs, err := service.Inclusions(ctx, frontier.Size, []uint64{s.After})
+	if err == nil {
+		s.Proof = proofs[0].Hashes
+	}
+	return (*tree.Frontier)(frontier), err
 }
 
 func (h *history) add(next place) {

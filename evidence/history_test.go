@@ -90,3 +90,24 @@ func TestAnExportsCheckpointIsOfItsVerdicts(t *testing.T) {
 	s.treeOf[1].Chain[0]++
 	s.requireFlaw(s.export(evidence.ExportOptions{}), evidence.VerifyOptions{}, "not those that the checkpoint was signed for")
 }
+
+func TestAPartOfAForkCannotBorrowTheTreeOfTheTrueLog(t *testing.T) {
+	s := newService(t)
+	s.grow(3)
+	trueLog, part := slices.Clone(s.log), evidence.ExportOptions{After: 3}
+	options := evidence.VerifyOptions{After: 3, Kept: []string{s.checkpoint().Note}}
+	trueStart, _, _ := bytes.Cut(s.export(part), []byte("\n"))
+	s.log = s.log[:2]
+	s.grow(3)
+
+	// Whoever has the file calls it version 1, which needs no checkpoint.
+	lines := slices.Collect(bytes.Lines(s.export(part)))
+	_, trueTree, _ := bytes.Cut(trueStart, []byte(`"tree"`))
+	opening, _, _ := bytes.Cut(bytes.Replace(lines[0], []byte(`"version":2`), []byte(`"version":1`), 1), []byte(`"tree"`))
+	lines[0] = slices.Concat(opening, []byte(`"tree"`), trueTree, []byte("\n"))
+	s.requireFlaw(bytes.Join(lines, nil), options, "version 1 has no checkpoint")
+
+	// The service signs a tree that begins with the true log, and goes on with the fork.
+	s.treeOf = slices.Concat(trueLog, s.log[3:])
+	s.requireFlaw(s.export(part), options, "the tree and the chain before the first verdict")
+}

@@ -53,6 +53,9 @@ func (a *app) extract(cmd *cobra.Command, service *client.Client, path string, s
 		// A table that is cut short would look whole.
 		return errors.Join(err, os.Remove(path))
 	}
+	if done.Verdicts == 0 {
+		caveat = "Subjects, regions and contexts must match exactly, capitals included, and a date is in UTC."
+	}
 	return a.print(cmd, done, func(w io.Writer) {
 		fmt.Fprintf(w, "%s holds %d of %s's verdicts%s\n%s\n", path, done.Verdicts, done.Tenant, describeSelection(selected), caveat)
 	})
