@@ -115,7 +115,8 @@ func TestAForgedPackIsFound(t *testing.T) {
 	honest, err := open(b, info)
 	require.NoError(t, err)
 	forged := slices.Clone(verdicts)
-	forged[1].Body = verdicts[0].Body
+	forged[1].Body = slices.Clone(forged[1].Body)
+	forged[1].Body[len(forged[1].Body)-1]++ // a figure of the judgement
 	other, _ := write(t, slices.Clone(forged))
 	_, err = open(other, info)
 	require.ErrorIs(t, err, ErrAltered, "another pack under its name")
