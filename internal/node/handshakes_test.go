@@ -38,7 +38,7 @@ func TestHandshakesComputeInTurnsThatNoPeerCanHold(t *testing.T) {
 		return nil, nil //nolint:nilnil // which keeps the config
 	}}, 1)
 	server.StartTLS()
-	defer server.Close()
+	defer func() { _ = server.Listener.Close() }()
 
 	var clients sync.WaitGroup
 	t.Cleanup(clients.Wait)
