@@ -76,9 +76,9 @@ type refusal struct {
 
 // counts are totals for this run.
 type counts struct {
-	late                                uint64 // browsers that were served, but waited for a saturated verifier
-	begun, busy, stale, badPasses, junk uint64
-	reports                             [wire.NoData + 1]uint64 // by status
+	late                                       uint64 // browsers that were served, but waited for a saturated verifier
+	begun, busy, stale, badPasses, pings, junk uint64
+	reports                                    [wire.NoData + 1]uint64 // by status
 }
 
 func newEngine(name string, signer *sig.Signer, slowdown float64, workers int, clock stamp.Clock, wake func(time.Duration)) *engine {
@@ -159,6 +159,10 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	refuse := func(why wire.Refusal, count *uint64) {
 		*count++
 		out.send(from, wire.Packet{Kind: wire.KindRefusal, Challenge: p.Challenge, Refusal: why}, false)
+	}
+	if p.SubjectKey == (sig.PublicKey{}) { // a coordinator's ping
+		refuse(wire.BadPass, &e.counts.pings)
+		return
 	}
 	pass, ok := e.passes.Open(p, e.run)
 	if !ok || e.now >= pass.Deadline {

@@ -35,6 +35,7 @@ func (e *engine) collect(ch chan<- prometheus.Metric) {
 	count(hellosDesc, counts.busy, "busy")
 	count(hellosDesc, counts.stale, "stale")
 	count(hellosDesc, counts.badPasses, "bad_pass")
+	count(hellosDesc, counts.pings, "ping")
 	for status := wire.Measured; status <= wire.NoData; status++ {
 		count(reportsDesc, counts.reports[status], status.String())
 	}
