@@ -21,11 +21,11 @@ serve it.
 | Choice | Before | After |
 |---|---|---|
 | No early refusal. The first version (dcc7a1c) refused before picking once 16 picks in a row had met a full verifier, to save the pick's CPU. | With one town overloaded, the rest of its region got 24% of its checks | 100% |
-| Two high readings to close a valve | Stalls of 80 ms in the ledger refused 2.1% of a load that fits | Under 0.1% |
+| Two high readings to close a limiter | Stalls of 80 ms in the ledger refused 2.1% of a load that fits | Under 0.1% |
 | Leap back to the recent rate when the load is low | After a stall of 0.7 s at 18,000 a second, the next two seconds admitted 2,159 and 7,927 | 17,635 and 17,957 |
 
 Waiting for two readings everywhere let a flood from idle admit 38,700 in its first second instead of 24,500. So a
-verifier that is already refusing work closes its valve on one.
+verifier that is already refusing work closes its limiter on one.
 
 ## With real processes
 
@@ -44,7 +44,7 @@ These runs shared a 32-core machine with other work, at a load of 50 to 120. The
 ## The swing in overload
 
 `overload` asks that no second be more than 10% under the best. At 40114b9 the worst was 20 to 28% under. Each cut of the budget was
-repeated for every reading that predated it, and the valve chased the machine's fast moments, which overfilled it in the slow ones.
+repeated for every reading that predated it, and the limiter chased the machine's fast moments, which overfilled it in the slow ones.
 
 | Rule | Swing in simulation, with a capacity that wanders by 4% | By 8% | Three real runs |
 |---|---|---|---|
@@ -56,7 +56,7 @@ repeated for every reading that predated it, and the valve chased the machine's 
 The slow rise passes the simulation's test of a wandering capacity, which the rule before it failed. The real runs cannot tell the two apart.
 
 In three alternating runs on a faster guest, fdb55c2 had 13 to 17% and 40114b9 had 20 to 28% ([baseline.md](baseline.md)). The rest is
-probably the machine. During `overload`, a loop that only signed, on a core of its own, did 51,017 to 63,662 a second: a swing of 20%. A valve could
+probably the machine. During `overload`, a loop that only signed, on a core of its own, did 51,017 to 63,662 a second: a swing of 20%. A limiter could
 hide that only by always admitting what the slowest second can serve, which would refuse checks for the sake of a flat line.
 
-I had guessed that the valve caused the whole swing, and tuned it before running that control.
+I had guessed that the limiter caused the whole swing, and tuned it before running that control.

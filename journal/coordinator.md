@@ -21,7 +21,7 @@ There were three faults, not one:
 
 ## Readings
 
-Commit 367361d has them all. Each steered the same valve, through a step to a flood of 7 s.
+Commit 367361d has them all. Each steered the same limiter, through a step to a flood of 7 s.
 
 | Reading, and what counts as full | Batched 30,000: done a second, refusal p99 ms | Unbatched 18,000: done, lost, refusal p99 | Refused a second, of 7,600 with a 100 ms freeze in each |
 |---|---|---|---|
@@ -40,7 +40,7 @@ the queue: it was often under 1 ms late beside a queue of 200 ms. No reading alo
 
 - **Judging takes turns**, one for each core. The backlog waits there, and its age is known exactly.
 - **The reading** is the share in use, plus that age or the time for which the cores have been saturated. It stays under the
-  valve's target until the backlog is 60 ms old, saturation has lasted 500 ms, or the valve is refusing already. After a
+  limiter's target until the backlog is 60 ms old, saturation has lasted 500 ms, or the limiter is refusing already. After a
   100 ms freeze at 75% those were 31 ms and 200 ms. Scheduling latency stays beside it, for when other programs take the cores.
 - **An unbatched client** has separate connections for submissions.
 
@@ -60,17 +60,17 @@ nothing. At 8,900, 13% were refused.
 
 ## What is still missed
 
-- **The start of a sudden flood.** The valve needs two readings and then cuts 30% a step, so it admits too much for half a
+- **The start of a sudden flood.** The limiter needs two readings and then cuts 30% a step, so it admits too much for half a
   second, and then cuts too far. Every p99 over 100 ms above comes from the first seconds. From the fourth second on, refusals
   took about 10 ms at p99 with one client, and up to 110 ms with eight.
 - **Unbatched refusals are not cheap.** One costs about 25 µs, mostly in the kernel and `net/http`, against 3 in a batch. At
   18,000 a second they leave room for about 4,700 checks, and at 27,000 for about 2,400.
 - **Many cold clients.** Eight unbatched ones may open 4,096 connections, and the handshakes come before any reading. In that
-  first second the small tenant lost 19% (1.9% over the flood), probably as its asks came in clumps larger than the valve's burst.
+  first second the small tenant lost 19% (1.9% over the flood), probably as its asks came in clumps larger than the limiter's burst.
 
-A brake in the gate was tried and not committed: while the valve is closed and reads over 1.2, admit only modest tenants and
+A brake in the gate was tried and not committed: while the limiter is closed and reads over 1.2, admit only modest tenants and
 cut the budget 7% a step. At 30,000 batched it gave 9,103, 34, 10/498, and at 18,000 unbatched 4,452, 422, 10/625. Acting on one
-reading, with the valve still open, gave 9,430, 15, 9/170 and 4,585, 283, 9/282, but refused 1.5% in the simulated hiccups.
+reading, with the limiter still open, gave 9,430, 15, 9/170 and 4,585, 283, 9/282, but refused 1.5% in the simulated hiccups.
 
 ## When another program has part of the core
 

@@ -15,7 +15,7 @@ itself. The other 14 (all ten in Maseru) were flagged by their detour at the nea
 their neighbours'. That needs no setting for the kind of link.
 
 The first rule flagged two slow checks running, even over a fresh confirmation (8a319ff). The second check follows the first
-within seconds, so one busy spell made both slow: 677 honest servers were flagged, at a load of 100. With three checks, and a
+within seconds, so one busy period made both slow: 677 honest servers were flagged, at a load of 100. With three checks, and a
 fresh confirmation first (25a61f3), 2 were, at a load of 45. The loads differ, so that is not all the rule's doing.
 
 | Run, at two intervals | Misplaced flagged | Honest confirmed | Honest flagged | Flagged an interval after the outage |

@@ -3,7 +3,7 @@
 ## The problem
 
 The ledger's time misses an outage of all its replicas if their wall clocks are behind it. A challenge then outlives its 30 s by the
-outage's length. The outside check found this three times, as [findings C, G and H](promises.md). Each of the first two fixes mended
+outage's length. The outside check found this three times, as [findings C, G and H](promises.md). Each of the first two fixes fixed
 the case at hand, and left the next.
 
 | Version | A verifier's vote | What got through |
@@ -24,7 +24,7 @@ The mistake in both was the direction of the bound. A beat shows the least that 
 | The least lag of a verifier's beats | A coordinator that starts while beats are late never sees a small one. |
 | **Time the verifier's clock by a call and its answer** | The answer was sent after the call, so the clock then read no more than the answer says. That holds whatever the delays, and after the verifier dies. |
 
-Only the last was built. Beats already repeated a roll call's number, so no format changed: each stream now gets a new number every 10 s
+Only the last was built. Beats already repeated a grace period's number, so no format changed: each stream now gets a new number every 10 s
 too. That is one more beat in 33 from an idle verifier.
 
 A dead verifier can now vote, but a challenge whose verifiers have all restarted still waits for its expiry. In the outside check those that

@@ -26,7 +26,7 @@ the entry when the second asking is off. It was found by reasoning, before the s
 Carrying each voter's list of known runs in its vote would also close it, but runs are random and cannot be ordered, and
 a voter forgets its list when it restarts.
 
-## Working round the library
+## Working around the library
 
 - **A leader never lowers a follower's match index.** Removing the follower and adding it again does, but in between the
   quorum of four voters falls from three to two. A phantom voter holds its place meanwhile. Stepping down would also work,

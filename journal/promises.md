@@ -208,7 +208,7 @@ No run of the real code confirmed anybody outside, lost a verdict or gave two.
 between an exchange and its submission, it missed no beat and told of no stall. It now also looks every 100 ms until its last
 pass expires. Beating faster would have woken every coordinator too.
 
-**B. A roll call vouched for the silent.** With seven of ten verifiers frozen, coordinators doubted themselves and gave
+**B. A grace period vouched for the silent.** With seven of ten verifiers frozen, coordinators doubted themselves and gave
 nobody up for 1.35 s, but went on judging. Such a submission now gets retry-later.
 
 **C. A challenge outlived its 30 s.** The replicas' wall clocks were stepped back, and then all lost power for 8 s. The
@@ -221,7 +221,7 @@ pressure read 0.1 to 0.75. Each wait for a core counted for 20 ms at most, and m
 On the shared machine other programs had lengthened enough waits to hide this. A wait now counts for up to 150 ms. The first
 guess was wrong: that the flood was too weak, and that busy loops beside the coordinators would make up for it.
 
-This is only partly mended. Run 10 had 1,147 `overloaded` answers, but also 24,287 asks still open when a flood ended or
+This is only partly fixed. Run 10 had 1,147 `overloaded` answers, but also 24,287 asks still open when a flood ended or
 timed out, so most floods grew a long way first. It had the busy loops too, and run 8 did not, so it does not isolate the
 change. A reading of the queue itself, such as the number of runnable goroutines, is the next thing to try.
 Run 11 was much the same: 2,865 `overloaded` answers, and 24,905 asks unanswered.
@@ -273,7 +273,7 @@ a flood, with no faults:
 
 The rest of the core probably went to the machine's network tunnel and the sampler. The reading took the cores for saturated only
 when the process itself had 97% of them, and a flood of asks leaves no backlog of judging. So only the scheduling latency could
-pass the valve's target, and it did so late and briefly. Other clients' asks waited up to 2.9 s, and 14 were told `unavailable`.
+pass the limiter's target, and it did so late and briefly. Other clients' asks waited up to 2.9 s, and 14 were told `unavailable`.
 
 E has been worked on since: b937939 also counts the goroutines that queue for a core, and [coordinator.md](coordinator.md) has the
 figures. In run 25 all six floods were told `overloaded`, after 0.6 to 1.4 s, and 8% of their asks were unanswered where run 20
@@ -317,7 +317,7 @@ discarded their reports, but took their votes once they were heard again. One ve
 A late CONFIRMED was read, not seen. It needed the outage, and beats that fell behind with none 400 ms overdue, or eight verifiers of which
 four had clocks that stood still or lied.
 
-3ebe2c1 mends it, as [freshness.md](freshness.md) tells. These are the challenges that met G's or H's conditions afterwards. All ended in
+3ebe2c1 fixes it, as [freshness.md](freshness.md) tells. These are the challenges that met G's or H's conditions afterwards. All ended in
 `challenge_expired`, and no request in these runs earned a verdict after 31.0 s.
 
 | Run | First submissions at 34 to 40 s | Told `unavailable` first | Retries at 31.5 to 41 s, of any challenge that the outage lengthened | Verdicts |
@@ -337,7 +337,7 @@ G's price is still paid. In run 38, 181 submissions under 29 s old had lost all 
 | All dead | 12 | 36 s | 45 s | 13, 31 s, 34 s |
 | Some of each | 1 | 45 s | 45 s | None |
 
-The dead could have told the age, but the whole fleet was dead, so a roll call was under way, and they restarted within a second. No run
+The dead could have told the age, but the whole fleet was dead, so a grace period was under way, and they restarted within a second. No run
 shows a prompt INCONCLUSIVE from verifiers that stay dead. The waits were longer after the first outage, whose challenges were dated
 3.5 s further ahead than in run 32; 3ebe2c1 does not touch the dating.
 
@@ -381,14 +381,14 @@ These were read, not run. None removes an assertion about the product or moves a
 
 | Change | Finding |
 |---|---|
-| The flood grows (fdfcdf6) | As strict on the promises, and never less load. **Easier** on "the service must have been `overloaded`": it may now take 3,840 streams, where runs 4 and 7 failed at 96. No pass on separate machines shows that D is mended. The flood's asks also lost their seed, so their hints and policies differ from run to run. |
+| The flood grows (fdfcdf6) | As strict on the promises, and never less load. **Easier** on "the service must have been `overloaded`": it may now take 3,840 streams, where runs 4 and 7 failed at 96. No pass on separate machines shows that D is fixed. The flood's asks also lost their seed, so their hints and policies differ from run to run. |
 | Busy loops beside the coordinators | One more fault, so as strict on the promises. They overlap one flood, and so may also help a run to be `overloaded`. |
 | Far provers and an eleventh verifier (f4ab460) | Stricter: the rules on REJECTED now have verdicts to judge, 111 in run 11. Other kinds of client are 3% fewer, and seed 1 draws other clients and victims than in runs 1 and 2. |
 | The scenarios run last and alone (c6cbac5) | The same load and limits, in **easier** conditions. Beside other packages `TestSmoke` confirmed 87% on eight busy cores and 2% on two, against a floor of 90%. A plain `go test ./...` can still fail so; `make test` avoids it. |
 | The emptied ledger's replica is made a founder again (30bc469) | As strict: the same assertions, and the guard is reached every time. `TestFounderWhoseDataIsGoneFoundsNothing` has the other order. |
 | The link test resets its record (50470de) | As strict: safety is still asserted on every try, and the links were already replaced each time. |
 | The export tests' service may be hung up on (6959f2a) | As strict: only the mock's check of its own write went. |
-| The lanes test raises both limits (6f0c086) | As strict: the same assertions, over six lanes on any machine. |
+| The loops test raises both limits (6f0c086) | As strict: the same assertions, over six loops on any machine. |
 | The agent's fake service is locked (9bfa742) | As strict: the same assertions. |
 
 `make promises` was then repeated on one machine at a69e76e, whose code is that of 8761196. It passed, with 9,100 verdicts.
@@ -410,7 +410,7 @@ These were reproduced, the last four in the simulation of `drift_test.go` with o
 | Five of seven verifiers' clocks run 0.3% fast | A good one is set aside for as long as that lasts | It looks the same as a slow coordinator and a slow verifier |
 | One path alone has 300 ms of jitter | Its verifier is set aside nine times an hour, for 2 s each. Never at 200 ms. | It passes, and costs only reports |
 | A queue of 300 ms drains on every path but one | That one's verifier is set aside for 1.5 s | The same |
-| A clock is known to be 0.3% slow, and then all beats have 300 ms of jitter | After 6 minutes noise clears it, and it is not found again. Not so at 0.6%. | It is within the judge's margin, and asking for quiet would keep a mended clock aside on a noisy network |
+| A clock is known to be 0.3% slow, and then all beats have 300 ms of jitter | After 6 minutes noise clears it, and it is not found again. Not so at 0.6%. | It is within the judge's margin, and asking for quiet would keep a fixed clock aside on a noisy network |
 
 `TestFrameRefusals` now takes 3 for the unknown version, and is as strict: it fails without the check of the version,
 with version 3 allowed, and without the limit on size.
@@ -427,7 +427,7 @@ a8374cc was read, not run, for these.
 | Can it shorten a trip? | No. It only turns a measured outcome into a void one, whose time is not used. |
 | Can two reports leave for one pass? | No. The first signature is overwritten before anything is sent or remembered, and until then the exchange is open and ended, so hellos and answers get nothing. |
 | Can it loop for ever? | No. Each further round voids at least one measured outcome, and none comes back. An urgent beat needs a new stall of 50 ms. |
-| Can lanes race? | None was found. Outcomes change under the lock, and only by their owner. A coordinator ignores a beat older than its last, so a crossed one cannot undo a stall. |
+| Can loops race? | None was found. Outcomes change under the lock, and only by their owner. A coordinator ignores a beat older than its last, so a crossed one cannot undo a stall. |
 | What is left? | A pause between the last look and the send still lets a measured report leave. The urgent beat then races the submission, and loses if its path is slower: `Gosched` does not wait for it. Over WebSocket the look comes before the write, so that beat waits for the next tick. The measurement itself is complete and true. |
 
 ## A second look at the fix for G
@@ -450,11 +450,11 @@ fabb623 was read, and its tests were run with faults planted.
 | Question | Finding |
 |---|---|
 | Are the tests as strict? | Stricter. A tie, the comparison of runs and the call of `outlived` are now held. The test of a down verifier had only tried one never heard; its successor requires the true age of a dead one, and no answer from one that is untimed or restarted. The test of waiting keeps its boundary, and lost only the count of reads, with the cache that it counted. |
-| What does no test hold? | **The first two are closed by 0b7e3c9.** That `savedOr` reads the ledger's time before it looks for the verdict. The other order could say `challenge_expired` of a saved one. And `max(v.lead, b.Clock-now)`. The third survivor, the check that a round belongs to the latest roll call, seems redundant. |
+| What does no test hold? | **The first two are closed by 0b7e3c9.** That `savedOr` reads the ledger's time before it looks for the verdict. The other order could say `challenge_expired` of a saved one. And `max(v.lead, b.Clock-now)`. The third survivor, the check that a round belongs to the latest grace period, seems redundant. |
 | Is the bound in `Since` sound? | Against any delay, yes, with the two exceptions below. Both were reproduced in the roster's simulation. |
 | If the coordinator's clock stands still? | **Open, and a stated limit.** The bound stands still too, until each verifier's next beat, and for good if it is dead. After a minute's suspension it told 0.1 s, with the verifier up and the roster ready. A submission that overtakes the beats could be CONFIRMED late, if the ledger's time missed that minute too. |
 | Is an answer's clock always read after the call? | **Closed by 0b7e3c9.** No. `pace` reads the status, and `outlet.beat` then loads the round. A stall between the two pairs an old clock with a new round. The bound is then short by the stall, which a stream survives for 1.5 s at most. The next beat cuts the error to that beat's delay. |
-| Are roll calls weaker? | No. Each gives every stream a new number, and only a beat that repeats it on that stream answers. A roll call of over 10 s can ignore an answer in flight, which costs a round trip. |
+| Are grace periods weaker? | No. Each gives every stream a new number, and only a beat that repeats it on that stream answers. A grace period of over 10 s can ignore an answer in flight, which costs a round trip. |
 | Can `challenge_expired` be wrong? | No. The head's time is one that has been applied, so no later entry can save the verdict, and the linearizable lookup that follows sees every earlier one. No challenge in runs 38 and 39 got both. |
 | Can it hold up honest checks? | Near the end of their life. The age is overstated by the delay of the beat that a challenge was issued from, and for up to 10 s by the time that a call took to be answered. A coordinator that has just started tells no age for a round trip. Each held submission costs two reads of the ledger, even after its expiry, but no longer in turn. |
 

@@ -14,7 +14,7 @@ Only the last was built.
 | Compare the leader's applied index with the highest seen | Passes once the ledger has grown past it: at an entry every 3 ms, a lost minute is hidden in a minute |
 | Compare index and term, as Raft does | A rolled-back ledger holds the same elections again, so terms repeat too (`TestClientShunsARolledBackLedgerThatHasGrownSince`) |
 | A running hash of the log | Exact, but it changes the index's format, and every replica would read its whole log again |
-| Marks in beacons, checked once a connection | Misses the last 100 ms, or 1,800 verdicts at the peak, and a follower can become the leader on an old connection |
+| Marks in announcements, checked once a connection | Misses the last 100 ms, or 1,800 verdicts at the peak, and a follower can become the leader on an old connection |
 | **Index, term and the command's time, on every request and reply** | 32 bytes each way and one look at an entry in memory, for each batch. No stored format changes |
 
 Two histories are confused only if they have a command at the same index, in the same term and in the same millisecond.

@@ -146,6 +146,6 @@ func (r *Record) verifyQuorum(v *Verdict, counted []string, found *Violations) {
 		gap = max(gap, bearings[i]-bearings[i-1])
 	}
 	if gap >= 180 {
-		found.Add(ConfirmedFromASide, "%s: confirmed with a gap of %.0f° round the centre of %s", v.Challenge, gap, v.Region)
+		found.Add(ConfirmedFromASide, "%s: confirmed with a gap of %.0f° around the centre of %s", v.Challenge, gap, v.Region)
 	}
 }
