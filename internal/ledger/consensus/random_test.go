@@ -183,3 +183,8 @@ func (s *sim) String() string {
 	}
 	return b.String()
 }
+
+// In this run the founder crashes before its first entry is on disk, and founds again.
+func TestPeersDoNotWaitForAFoundingThatWasLost(t *testing.T) {
+	require.NoError(t, simulate(5123, 5, 0, Config{}).violation)
+}

@@ -225,6 +225,9 @@ func (n *Node) found() {
 	n.state.Cluster = n.fresh()
 	n.recovery.spent = max(n.recovery.spent, entry.Founded(n.cfg.Rand).FirstTerm())
 	first := entry.Membership{Version: 1, Replicas: n.known.Replicas}.Entry(n.recovery.spent, 1)
+	if n.known.Version > 0 { // Peers that were told of the earlier founding would wait for its entry.
+		n.known = entry.View{History: entry.HistoryOf(first.GetTerm()), Membership: entry.Membership{}.After(first)}
+	}
 	n.stepAsLeader(&raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{first}, Commit: new(uint64(1))})
 	n.cfg.Logger.Info("founded a new ledger", "replicas", n.known.Voters())
 }
