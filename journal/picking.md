@@ -267,3 +267,16 @@ The same harness estimated verifiers' wake-ups at the peak: 3.4 for an exchange,
 Giving a hopeless proof no spare took the mean to 5.86, and would loosen `max_km_outside` for just those who need it.
 
 None was kept. The plan put each verifier where it wins somebody's proof, so few can be left asleep for nothing, and a count of picks would have to feed back into the search.
+
+### Nearer verifiers
+
+A check waits for its farthest verifier. The states on the planned fleet and `fibre`:
+
+| The farthest verifier's price | Confirmed | One lost | Flight p50: all, Ohio | Also |
+|---|---|---|---|---|
+| **As it is** | 62.3% | 91.5% | 13.2, 11.9 ms | |
+| Doubled | 62.1% | 89.0% | 12.6, 9.5 ms | Colorado loses 2 points, and far verifiers lose twins |
+| Doubled up to 450 km | 62.3% | 89.3% | 12.6, 9.7 ms | The hot town's busiest verifier gets 404 checks of 400 |
+
+That last figure showed that the hot town is marginal: with eight other seeds the busiest verifier's worst beat had 408 to 466 checks. A price
+of load of 1 + 12b + 26b³ gave 381 to 432, and cost 3.4 points of the provable in a fleet that is 90% full. Under a millisecond was not worth either, so nothing changed.
