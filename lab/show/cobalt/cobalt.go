@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -36,9 +37,13 @@ const (
 // ErrWrong ends a run whose output has said what was wrong.
 var ErrWrong = errors.New("the fleet was not shown as it should be")
 
+// acts are what can be played once every server has a state, in order.
+var acts = []string{"moves", "outage", "statement", "one-process"}
+
 type options struct {
+	play                   []string
 	program, fleet, delays string
-	interval               time.Duration
+	interval, spread       time.Duration
 	share, slow            float64
 	stay                   bool
 }
@@ -110,11 +115,14 @@ func run(ctx context.Context, out io.Writer, o options) (err error) {
 	defer s.agents.Wait()
 	running, stopAgents := context.WithCancel(ctx)
 	defer stopAgents()
-	steps := []func(context.Context) error{s.place, s.enrol, s.startAgents, s.watch, s.startLying, s.move}
+	steps := []func(context.Context) error{s.place, s.enrol, s.startAgents, s.watch}
+	for i, step := range []func(context.Context) error{s.move, s.rideOutage, s.state, s.answerAsOne} {
+		if slices.Contains(o.play, acts[i]) {
+			steps = append(steps, step)
+		}
+	}
 	if o.stay {
-		steps = append(steps, s.state, s.stayUp)
-	} else {
-		steps = append(steps, s.rideOutage, s.state, s.answerAsOne)
+		steps = append(steps, s.stayUp)
 	}
 	for _, step := range steps {
 		if err := step(running); err != nil {
@@ -166,8 +174,13 @@ func (s *show) enrol(ctx context.Context) error {
 
 func (s *show) startAgents(ctx context.Context) error {
 	began, checked := time.Now(), make(chan *server, len(s.servers))
-	for _, each := range s.servers {
+	// In this order no site starts all at once.
+	for n, i := range rand.New(rand.NewPCG(1, 1)).Perm(len(s.servers)) {
+		each := s.servers[i]
 		each.checked = func() { checked <- each }
+		if err := sleep.Until(ctx, began.Add(s.spread*time.Duration(n)/time.Duration(len(s.servers)))); err != nil {
+			return err
+		}
 		if err := s.start(ctx, each); err != nil {
 			return err
 		}
@@ -192,8 +205,8 @@ func (s *show) startAgents(ctx context.Context) error {
 		}
 	}
 	slices.Sort(waits)
-	s.expect(true, "all started within 2 s, and had a verdict after %v; from first ask to verdict p50 %v, p99 %v, Sydney's longest %v",
-		since(began), round(waits[len(waits)/2]), round(waits[len(waits)*99/100]), round(sydney))
+	s.expect(true, "all started within %v, and had a verdict after %v; from first ask to verdict p50 %v, p99 %v, Sydney's longest %v",
+		s.spread+2*time.Second, since(began), round(waits[len(waits)/2]), round(waits[len(waits)*99/100]), round(sydney))
 	if s.stay {
 		for _, variable := range append(sandbox.Env(s.URLs, s.CAFile, s.APIKeys[tenant]), "REGIONCHECK_ADMIN_KEY="+s.AdminKey) {
 			fmt.Fprintln(s.out, "export", variable)

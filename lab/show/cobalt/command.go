@@ -2,6 +2,9 @@ package cobalt
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +28,7 @@ emulated link. Fifty are misplaced, and one in ten proves its data. Then:
   - Write a signed statement, and check it offline.
   - Have one process answer as all the servers.
 
-With --stay it leaves out the outage and the last step, and keeps running.`,
+With --stay it plays only the moves and the statement, unless --play says otherwise, and keeps running.`,
 		Example: `  regionlab fleet
   regionlab fleet --stay --share 0.1
   regionlab fleet --map internet --share 0.1`,
@@ -33,6 +36,12 @@ With --stay it leaves out the outage and the last step, and keeps running.`,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if !(o.slow >= 1 && o.share > 0 && o.share <= 1 && o.interval >= api.MinInterval) {
 				return errors.New("--slow must be at least 1, --share above 0 and at most 1, and --interval at least 5s")
+			}
+			if o.spread < 0 || o.spread > o.interval || slices.ContainsFunc(o.play, func(act string) bool { return !slices.Contains(acts, act) }) {
+				return fmt.Errorf("--spread must be at most the interval, and --play takes any of %s", strings.Join(acts, ","))
+			}
+			if o.stay && !cmd.Flags().Changed("play") {
+				o.play = []string{"moves", "statement"}
 			}
 			if o.program, err = cluster.FindProgram(); err != nil {
 				return err
@@ -44,6 +53,8 @@ With --stay it leaves out the outage and the last step, and keeps running.`,
 	flags.StringVar(&o.delays, "map", "fibre", "the servers' links: fibre, backbone or internet")
 	flags.StringVar(&o.fleet, "fleet", "first", "the verifiers: first or planned")
 	flags.DurationVar(&o.interval, "interval", 20*time.Second, "the servers' interval; a run takes about fourteen")
+	flags.DurationVar(&o.spread, "spread", 0, "start the agents over this time, for a machine with under 32 cores")
+	flags.StringSliceVar(&o.play, "play", acts, "what to play once every server has a state")
 	flags.Float64Var(&o.share, "share", 1, "the share of each site's servers that is played")
 	flags.Float64Var(&o.slow, "slow", 1, "multiply every delay, for a machine that is too busy to keep time")
 	flags.BoolVar(&o.stay, "stay", false, "keep the cluster and the agents running, to try the commands and the console on")

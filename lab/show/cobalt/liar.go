@@ -2,7 +2,6 @@ package cobalt
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -24,7 +23,7 @@ type liar struct {
 }
 
 // startLying turns the verifier that has been picked most in Frankfurt into a liar.
-func (s *show) startLying(context.Context) error {
+func (s *show) startLying() error {
 	there, err := world.Fleet(s.fleet, "fra-*")
 	if err != nil {
 		return err

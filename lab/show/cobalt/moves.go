@@ -41,6 +41,9 @@ func (s *show) choose(cheat string, data bool) (chosen []*server) {
 
 // move plays the cheats on Frankfurt's servers, and watches for four intervals.
 func (s *show) move(ctx context.Context) error {
+	if err := s.startLying(); err != nil {
+		return err
+	}
 	moved, amsterdam := map[string][]*server{}, siteNamed("Amsterdam")
 	began := time.Now()
 	for _, to := range destinations {
