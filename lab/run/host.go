@@ -111,7 +111,7 @@ func (h *host) linkCPUs() int {
 	}
 	lines := min(load.Lines(h.Scenario, h.Scale/float64(len(h.loadHosts()))), most)
 	if h.hasStations() {
-		return min(lines, most, len(h.ownVerifiers()))
+		return min(lines, most, 2*len(h.ownVerifiers())) // browsers of one busy verifier fill a line
 	}
 	if !h.Load || lines < 2 {
 		return 0
