@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
-	"runtime"
 	"runtime/debug"
 
 	"github.com/dustin/go-humanize"
@@ -14,10 +13,6 @@ import (
 	"regioncheck/internal/node"
 	"regioncheck/internal/pki/identity"
 )
-
-// verifierThreads is the most cores that a verifier uses unless GOMAXPROCS says otherwise. They
-// serve over 30,000 exchanges a second, and more threads would mostly wake to find nothing.
-const verifierThreads = 4
 
 // gcPercent lets each role's heap grow further between collections than Go's 100 would. The live
 // heaps are small beside the rate of garbage.
@@ -32,9 +27,6 @@ func nodeCommand(role identity.Role, config *node.Config, command *cobra.Command
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(gcPercent[role])
-		}
-		if role == identity.Verifier && os.Getenv("GOMAXPROCS") == "" {
-			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), verifierThreads))
 		}
 		slog.SetDefault(slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
 		config.OwnsProcess = true

@@ -114,7 +114,7 @@ func (b *browsers) run(ctx context.Context, loop *websocket.Loop) {
 		cores, _ := e.worked(spent, 0)
 		if since = now; loop == b.loops[0] {
 			cores /= weight
-			b.cores.adjust(now, cores > crowded)
+			b.cores.adjust(now, cores)
 			b.spaceCollections(cores)
 			if err := b.use(min(1+int(cores/workerLoad), len(b.loops))); err != nil {
 				b.cfg.Log.Warn("cannot spread browsers over more cores", "error", err)

@@ -31,7 +31,7 @@ func offer(t *testing.T, rate float64, rtt time.Duration) (o offered) {
 	r := newRig(t)
 	r.SendTime = cost / 15
 	process := cores{most: 4, set: func(n int) int { o.cores = append(o.cores, n); return 0 }}
-	r.worker.loaded = func(now time.Duration, atWork float64, _ int) { process.adjust(now, atWork > crowded) }
+	r.worker.loaded = func(now time.Duration, atWork float64, _ int) { process.adjust(now, atWork) }
 	sent := r.Sent
 	r.Sent = func(d stamp.Datagram) {
 		if sent(d); wire.Kind(d.Data[1]) == wire.KindReport {

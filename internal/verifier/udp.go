@@ -49,7 +49,7 @@ func (d *dealer) worker(device stamp.Device) *worker {
 }
 
 func (d *dealer) adjust(now time.Duration, cores float64, workers int) {
-	d.cores.adjust(now, cores > crowded)
+	d.cores.adjust(now, cores)
 	if workers == d.inUse || now < d.notBefore {
 		return
 	}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/netip"
 	"runtime"
 	"time"
@@ -126,8 +127,8 @@ func (v *Verifier) Stalled() <-chan struct{} { return v.engine.stalled }
 // Run serves until ctx ends. It then refuses new exchanges, says so in its
 // Status, and finishes those that it began. Keep sending beats until it returns.
 func (v *Verifier) Run(ctx context.Context) error {
-	v.cores.adjust(0, false)
-	defer v.cores.adjust(0, true) // for the next run
+	v.cores.adjust(0, 0)
+	defer v.cores.adjust(0, math.Inf(1)) // for the next run
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	g, serving := errgroup.WithContext(serving)
 	g.Go(func() error {
