@@ -6,7 +6,8 @@ export CGO_ENABLED := 0
 
 # The linter runs vet. Only tests use the OpenAPI validator, and with inlining and debug data it takes
 # longer to compile than everything else together.
-GO_TEST = $(GO) test -vet=off -gcflags='github.com/pb33f/...=-l -dwarf=false'
+# With -short the two longest random tests play a third of their cases. .ci/run plays them all.
+GO_TEST = $(GO) test -short -vet=off -gcflags='github.com/pb33f/...=-l -dwarf=false'
 
 .PHONY: build test lint cross demo promises sdk test-sdk package clean
 

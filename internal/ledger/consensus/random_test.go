@@ -17,6 +17,13 @@ var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first of them")
 )
 
+func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		*seeds /= 3
+	}
+	m.Run()
+}
+
 // mayForget reports whether one more disk can be lost. The rule needs a majority
 // of good disks in every membership whose replicas still run, and here none is ever
 // shut out. The membership may also have shrunk to the founders' size unseen.

@@ -29,6 +29,9 @@ var (
 const batchSize = 1000
 
 func TestJudgeAgainstOracle(t *testing.T) {
+	if testing.Short() {
+		*cases /= 3
+	}
 	worldArenas := loadWorld(t)
 	var mu sync.Mutex
 	total := tally{}
