@@ -48,7 +48,7 @@ func (s *Session) Prove(commitment string, data Data) error {
 	}
 	s.data = &dataProof{Data: data, commitment: c, encoded: c.Append(nil)}
 	for i := range s.exchanges {
-		s.exchanges[i].picks = new([1 + wire.MaxNumber]pick)
+		s.exchanges[i].picks = new([1 + wire.MaxWanted]pick)
 	}
 	return nil
 }

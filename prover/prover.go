@@ -119,7 +119,7 @@ func (s *keySigner) session(challenge *api.Challenge, send func(verifier int, pa
 	if private, ok := s.key.(ed25519.PrivateKey); ok {
 		probes := wire.MaxProbes
 		if challenge.Data != "" {
-			probes = wire.MaxNumber
+			probes = wire.MaxWanted
 		}
 		ahead := sig.DrawAhead(private, min(len(challenge.Verifiers), api.MaxVerifiers)*probes)
 		signer, done = ahead, ahead.Discard

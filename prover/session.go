@@ -66,7 +66,7 @@ type exchange struct {
 	answered uint8 // the last probe answered, or 0 while saying hello
 	nonce    wire.Nonce
 	answer   [sig.Size]byte
-	picks    *[1 + wire.MaxNumber]pick // by probe, in a proof of data
+	picks    *[1 + wire.MaxWanted]pick // by probe, in a proof of data
 	asked    bool                      // an answer has gone since the last demand
 	missing  int                       // how many answers the last demand named
 

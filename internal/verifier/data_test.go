@@ -107,7 +107,7 @@ func TestAProofOfDataIsBoundByTheSlowestAnswerThatCounts(t *testing.T) {
 		// Each is slower than the last, so a near verifier must leave out its fastest: the first had other blocks.
 		h.wait = func(p wire.Packet) time.Duration { return step * time.Duration(p.Number) }
 		d := h.demand()
-		assert.Len(t, h.got, map[dataproof.Sampling]int{dataproof.Far: 8, dataproof.Near: 64}[sampling]+1, "whatever the hello wants")
+		assert.Len(t, h.got, map[dataproof.Sampling]int{dataproof.Far: 8, dataproof.Near: 32}[sampling]+1, "whatever the hello wants")
 		assert.Len(t, d, sampling.Counted)
 		h.open(d)
 		requireMeasured(t, step*time.Duration(1+sampling.Counted), h.dataReport())
@@ -234,7 +234,7 @@ func chance(s dataproof.Sampling, kept float64) (sum float64) {
 
 func TestKeepingHalfTheDataDoesNotPass(t *testing.T) {
 	eachSampling(t, func(_ *holder, s dataproof.Sampling) {
-		assert.Less(t, chance(s, 0.5), 7e-10)
+		assert.Less(t, chance(s, 0.5), 5e-10)
 		assert.Zero(t, passes(t, s, 0.5, 20))
 		assert.Equal(t, 2, passes(t, s, 1, 2))
 	})

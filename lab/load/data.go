@@ -21,7 +21,7 @@ import (
 )
 
 // jobReads is how many read times a job takes along: enough for each answer to a verifier to have its own.
-const jobReads = wire.MaxNumber
+const jobReads = wire.MaxWanted
 
 // Reads are the times of answers' reads, one after another, for near verifiers and for far ones.
 type Reads struct{ Near, Far []time.Duration }

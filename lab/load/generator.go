@@ -77,7 +77,7 @@ func Lines(s *scenario.Scenario, scale float64) int {
 			total += peak(stream.Rate) // TCP and TLS cost a line as much again
 		}
 		if stream.Data {
-			total += 12 * peak(stream.Rate) // for its many probes and openings
+			total += 10 * peak(stream.Rate) // for its many probes and openings
 		}
 	}
 	return int(math.Ceil(total * scale / checksPerLine))

@@ -31,11 +31,11 @@ const (
 // must all be right. The slowest of those is the bound.
 type Sampling struct{ Blocks, Probes, Counted int }
 
-// Either gives a prover with half of the data a chance under 7 in 10¹⁰. Few blocks are read sooner, but take many
+// Either gives a prover with half of the data a chance under 5 in 10¹⁰. Few blocks are read sooner, but take many
 // probes, for which only a near verifier has the time.
 var (
 	Far  = Sampling{Blocks: MaxSampled, Probes: 8, Counted: 2}
-	Near = Sampling{Blocks: 2, Probes: 63, Counted: 39}
+	Near = Sampling{Blocks: 3, Probes: 31, Counted: 19}
 )
 
 // ErrCommitment means that text or bytes are not a commitment.

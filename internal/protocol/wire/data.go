@@ -7,8 +7,6 @@ import (
 const (
 	// DataVersion is the first byte of a report whose answers had to come from the data.
 	DataVersion = 2
-	// MaxNumber is the highest number of any probe. Only a proof of data goes beyond MaxWanted.
-	MaxNumber = 64
 	// MaxOpening is the length of the longest opening packet. It fits the smallest MTU of IPv6.
 	MaxOpening = HeaderSize + 2 + dataproof.BlockSize + dataproof.MaxDepth*dataproof.HashSize
 )

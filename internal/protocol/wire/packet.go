@@ -16,7 +16,8 @@ import (
 const Version = 1
 
 // An exchange has up to UsualProbes nonces, or up to MaxProbes if its round trip is
-// near the one that its pass needs, or up to MaxWanted if its hello does. They are numbered from 1.
+// near the one that its pass needs, or up to MaxWanted if its hello wants them or it
+// proves data. They are numbered from 1.
 const (
 	UsualProbes = 3
 	MaxProbes   = 8
@@ -97,7 +98,7 @@ type Packet struct {
 	SubjectKey sig.PublicKey  // hello
 	Pass       []byte         // hello; PassSize bytes
 	Wanted     uint8          // hello; how many probes the prover would like, or 0
-	Number     uint8          // probe, answer and opening; from 1 to MaxNumber
+	Number     uint8          // probe, answer and opening; from 1 to MaxWanted
 	Blocks     uint8          // probe; how many its nonce picks in a proof of data, or else 0
 	Place      uint8          // opening; which of the probe's blocks it is, from 0
 	Nonce      Nonce          // probe and answer
@@ -148,7 +149,7 @@ func ParsePacket(b []byte) (Packet, error) {
 	p := Packet{Kind: Kind(b[1]), Challenge: ChallengeID(b[2:])}
 	const probeSize = 1 + len(p.Nonce)
 	body := b[HeaderSize:]
-	numbered := body[0] >= 1 && body[0] <= MaxNumber
+	numbered := body[0] >= 1 && body[0] <= MaxWanted
 	switch {
 	case p.Kind == KindHello && len(b) == MaxPacket:
 		p.SubjectKey, p.Pass = sig.PublicKey(body), body[len(p.SubjectKey):][:PassSize]
@@ -166,7 +167,7 @@ func ParsePacket(b []byte) (Packet, error) {
 		p.Report = body
 	case p.Kind == KindRefusal && len(body) == 1:
 		p.Refusal = Refusal(body[0])
-	case p.Kind == KindDemand && !slices.ContainsFunc(body, func(number uint8) bool { return number-1 >= MaxNumber }):
+	case p.Kind == KindDemand && !slices.ContainsFunc(body, func(number uint8) bool { return number-1 >= MaxWanted }):
 		p.Data = body
 	case p.Kind == KindOpening && len(body) >= 2 && numbered:
 		p.Number, p.Place, p.Data = body[0], body[1], body[2:]

@@ -69,7 +69,7 @@ func TestPacketsOfTheWrongShapeAreRefused(t *testing.T) {
 		_, err = wire.ParsePacket(b)
 		assert.ErrorIs(t, err, wire.ErrVersion, name)
 	}
-	for _, number := range []byte{0, wire.MaxNumber + 1} {
+	for _, number := range []byte{0, wire.MaxWanted + 1} {
 		b := vectors()["answer"]
 		b[wire.HeaderSize] = number
 		_, err := wire.ParsePacket(b)
