@@ -48,7 +48,7 @@ Each row gives a cheater with half of the data a chance under 7 in 10¹⁰ at on
 | Blocks | Probes | That count | Bound, µs | Confirmed | With 70% kept | Commit |
 |---|---|---|---|---|---|---|
 | 18 | 8 | 2 | 309 | 81.2% | 0.007% | 1f3373b |
-| 3 | 31 | 19 | 130 | F_ROW | 0.19% | kept for near verifiers |
+| 3 | 31 | 19 | 130 | 93.6% | 0.19% | kept for near verifiers |
 | 2 | 63 | 39 | 112 | 94.0%, 92.7% | 2.7% | dfbede8 |
 | 1 | 63 | 55 | 138 | | | not built |
 
