@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"regioncheck/api"
 )
@@ -20,6 +21,8 @@ const (
 	// A large body may be over largeBytes. A full batch of real submissions is half that.
 	largeBytes  = 256 << 10
 	largeAtOnce = 32
+	// largeRate is how many bytes a second one owner's bodies are read at, once each is past largeBytes.
+	largeRate = 32 << 20
 	// An upload is a body that may be over uploadBytes, such as a region or a list of servers.
 	uploadBytes = 2 << 20
 
@@ -44,14 +47,15 @@ func (r *Request) ReadBody(limit int64) ([]byte, error) {
 		if limit > uploadBytes {
 			timeout = uploadTimeout
 		}
+		var pace *rate.Limiter
 		if limit > uploadBytes || limit > largeBytes && (r.ContentLength < 0 || r.ContentLength > largeBytes) {
-			done, err := r.exchange.limits.large.wait(r.Context(), r.exchange.owner, limit > uploadBytes)
+			q, done, err := r.exchange.limits.large.wait(r.Context(), r.exchange.owner, limit > uploadBytes)
 			if err != nil {
 				return Unavailable("this coordinator is busy with your other large requests")
 			}
-			r.cleanups = append(r.cleanups, done)
+			r.cleanups, pace = append(r.cleanups, done), q.pace
 		}
-		if r.body, err = r.receive(limit, timeout); r.untimed != nil && time.Since(began) > time.Second {
+		if r.body, err = r.receive(limit, timeout, pace); r.untimed != nil && time.Since(began) > time.Second {
 			r.startClock()
 		}
 		return err
@@ -59,7 +63,7 @@ func (r *Request) ReadBody(limit int64) ([]byte, error) {
 	return r.body, err
 }
 
-func (r *Request) receive(limit int64, timeout time.Duration) ([]byte, error) {
+func (r *Request) receive(limit int64, timeout time.Duration, pace *rate.Limiter) ([]byte, error) {
 	// The server lifts the deadline at the body's end. If it cannot be set, the server's own holds.
 	err := r.exchange.unlessEvicted(func() { _ = http.NewResponseController(r.exchange.writer).SetReadDeadline(time.Now().Add(timeout)) })
 	if err != nil {
@@ -80,7 +84,9 @@ func (r *Request) receive(limit int64, timeout time.Duration) ([]byte, error) {
 		}
 		var n int
 		n, err = r.Body.Read(body[len(body):cap(body)])
-		body = body[:len(body)+n]
+		if body = body[:len(body)+n]; pace != nil && len(body) > largeBytes {
+			time.Sleep(pace.ReserveN(time.Now(), min(n, largeBytes)).Delay())
+		}
 	}
 	switch {
 	case int64(len(body)) > limit:
@@ -102,16 +108,17 @@ type queues struct {
 
 type queue struct {
 	places *semaphore.Weighted
+	pace   *rate.Limiter
 	users  int
 }
 
-func (qs *queues) wait(ctx context.Context, owner string, upload bool) (done func(), err error) {
+func (qs *queues) wait(ctx context.Context, owner string, upload bool) (q *queue, done func(), err error) {
 	places := int64(largeAtOnce)
 	if upload {
 		owner, places = "upload "+owner, 1
 	}
 	qs.mu.Lock()
-	q := cmp.Or(qs.owners[owner], &queue{places: semaphore.NewWeighted(places)})
+	q = cmp.Or(qs.owners[owner], &queue{places: semaphore.NewWeighted(places), pace: rate.NewLimiter(largeRate, largeBytes)})
 	qs.owners[owner] = q
 	q.users++
 	qs.mu.Unlock()
@@ -124,9 +131,9 @@ func (qs *queues) wait(ctx context.Context, owner string, upload bool) (done fun
 	}
 	if err := q.places.Acquire(ctx, 1); err != nil {
 		leave()
-		return nil, err
+		return nil, nil, err
 	}
-	return func() {
+	return q, func() {
 		q.places.Release(1)
 		leave()
 	}, nil

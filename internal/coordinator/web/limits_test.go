@@ -157,6 +157,12 @@ func TestOnlyAFewOfOneCallersLargeBodiesAreReadAtOnce(t *testing.T) {
 		synctest.Wait()
 		assert.Contains(t, queued.Body.String(), "done")
 		assert.Empty(t, rt.limits.large.owners)
+
+		paced := post("192.0.2.1:1", uploadBytes, 0)
+		assert.Empty(t, paced.Body.String(), "it is read no faster than largeRate")
+		time.Sleep(time.Second * uploadBytes / largeRate)
+		synctest.Wait()
+		assert.Contains(t, paced.Body.String(), "done")
 	})
 }
 
