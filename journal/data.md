@@ -48,12 +48,12 @@ Each row gives a cheater with half of the data a chance under 7 in 10¹⁰ at on
 | Blocks | Probes | That count | Bound, µs | Confirmed | With 70% kept | Commit |
 |---|---|---|---|---|---|---|
 | 18 | 8 | 2 | 309 | 81.2% | 0.007% | 1f3373b |
-| 3 | 31 | 19 | 130 | 93.6% | 0.19% | kept for near verifiers |
+| 3 | 31 | 19 | 130 | 93.6%, 93.0% | 0.19% | kept for near verifiers |
 | 2 | 63 | 39 | 112 | 94.0%, 92.7% | 2.7% | dfbede8 |
 | 1 | 63 | 55 | 138 | | | not built |
 
 With one block the bound falls in the disk's slow tail. Two blocks should have gained a point, and did not: the lab's delay lines were
-full, and a bound in the middle of the answers feels their lateness where the second fastest does not. Three blocks cost half the packets
+97% busy, which may have hidden it. We did not try it at a lower rate. Three blocks cost half the packets
 and are stricter with partial copies. A far verifier keeps 18, as 32 round trips of 100 ms would outlast an exchange. The verifier
 chooses and not the prover, so that a server that has moved far still gets its reports.
 

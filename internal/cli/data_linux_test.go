@@ -83,7 +83,10 @@ func TestAProofOfDataOnARunningCluster(t *testing.T) {
 		verdict := play(true)
 		assert.Equal(t, []any{api.Inconclusive, api.ProofData}, []any{verdict.Outcome, verdict.Proof})
 		assert.NotEqual(t, api.ReasonDataNotProven, verdict.Reason, "it has the data, but too far away")
-		assert.True(t, play(false).Outcome == api.Confirmed || play(false).Outcome == api.Confirmed)
+		if verdict = play(false); verdict.Outcome != api.Confirmed {
+			verdict = play(false)
+		}
+		assert.Equal(t, []any{api.Confirmed, api.ProofKey}, []any{verdict.Outcome, verdict.Proof})
 	})
 
 	run(0, "audit", "export", "log.jsonl")

@@ -20,8 +20,9 @@ const (
 	MaxDepth = 39
 	// MaxBlocks is the most blocks in a commitment: 128 TiB.
 	MaxBlocks = 1 << MaxDepth
-	// HashSize is the length of a Hash, and CommitmentSize that of an encoded Commitment.
-	HashSize       = 24
+	// HashSize is the length of a Hash.
+	HashSize = 24
+	// CommitmentSize is the length of an encoded Commitment.
 	CommitmentSize = HashSize + 8
 
 	textPrefix = "data1:"
