@@ -37,8 +37,8 @@ const (
 // ErrWrong ends a run whose output has said what was wrong.
 var ErrWrong = errors.New("the fleet was not shown as it should be")
 
-// acts are what can be played once every server has a state, in order.
-var acts = []string{"moves", "outage", "statement", "one-process"}
+// acts are what can be played once every server has a verdict, in order.
+var acts = []string{"states", "moves", "outage", "statement", "one-process"}
 
 type options struct {
 	play                   []string
@@ -57,10 +57,10 @@ type show struct {
 	servers []*server
 	agents  sync.WaitGroup
 	// links are by the name of a site, and each has its own address.
-	links    map[string]*load.Generator
-	liar     atomic.Pointer[liar]
-	dir      string
-	firstDay time.Time
+	links               map[string]*load.Generator
+	liar                atomic.Pointer[liar]
+	dir                 string
+	firstDay, startedAt time.Time
 	// stopped is the server whose agent is stopped after its first check.
 	stopped *server
 	wrong   bool
@@ -115,8 +115,8 @@ func run(ctx context.Context, out io.Writer, o options) (err error) {
 	defer s.agents.Wait()
 	running, stopAgents := context.WithCancel(ctx)
 	defer stopAgents()
-	steps := []func(context.Context) error{s.place, s.enrol, s.startAgents, s.watch}
-	for i, step := range []func(context.Context) error{s.move, s.rideOutage, s.state, s.answerAsOne} {
+	steps := []func(context.Context) error{s.place, s.enrol, s.startAgents}
+	for i, step := range []func(context.Context) error{s.watch, s.move, s.rideOutage, s.state, s.answerAsOne} {
 		if slices.Contains(o.play, acts[i]) {
 			steps = append(steps, step)
 		}
@@ -212,7 +212,8 @@ func (s *show) startAgents(ctx context.Context) error {
 			fmt.Fprintln(s.out, "export", variable)
 		}
 	}
-	return sleep.Until(ctx, began.Add(2*s.interval))
+	s.startedAt = began
+	return nil
 }
 
 // stayUp keeps the agents running until ctx ends.
@@ -224,6 +225,9 @@ func (s *show) stayUp(ctx context.Context) error {
 
 // watch looks at the fleet two intervals after the start, and again when the stopped agent is due to be silent.
 func (s *show) watch(ctx context.Context) error {
+	if err := sleep.Until(ctx, s.startedAt.Add(2*s.interval)); err != nil {
+		return err
+	}
 	began := time.Now()
 	status, err := s.tenant.FleetStatus(ctx, api.FleetQuery{})
 	if err != nil {

@@ -28,7 +28,7 @@ emulated link. Fifty are misplaced, and one in ten proves its data. Then:
   - Write a signed statement, and check it offline.
   - Have one process answer as all the servers.
 
-With --stay it plays only the moves and the statement, unless --play says otherwise, and keeps running.`,
+With --stay it leaves out the outage and the last step, unless --play says otherwise, and keeps running.`,
 		Example: `  regionlab fleet
   regionlab fleet --stay --share 0.1
   regionlab fleet --map internet --share 0.1`,
@@ -41,7 +41,7 @@ With --stay it plays only the moves and the statement, unless --play says otherw
 				return fmt.Errorf("--spread must be at most the interval, and --play takes any of %s", strings.Join(acts, ","))
 			}
 			if o.stay && !cmd.Flags().Changed("play") {
-				o.play = []string{"moves", "statement"}
+				o.play = []string{"states", "moves", "statement"}
 			}
 			if o.program, err = cluster.FindProgram(); err != nil {
 				return err
@@ -52,9 +52,9 @@ With --stay it plays only the moves and the statement, unless --play says otherw
 	flags := cmd.Flags()
 	flags.StringVar(&o.delays, "map", "fibre", "the servers' links: fibre, backbone or internet")
 	flags.StringVar(&o.fleet, "fleet", "first", "the verifiers: first or planned")
-	flags.DurationVar(&o.interval, "interval", 20*time.Second, "the servers' interval; a run takes about fourteen")
+	flags.DurationVar(&o.interval, "interval", 20*time.Second, "the servers' interval; a run takes about twelve")
 	flags.DurationVar(&o.spread, "spread", 0, "start the agents over this time, for a machine with under 32 cores")
-	flags.StringSliceVar(&o.play, "play", acts, "what to play once every server has a state")
+	flags.StringSliceVar(&o.play, "play", acts, "what to play once every server has a verdict")
 	flags.Float64Var(&o.share, "share", 1, "the share of each site's servers that is played")
 	flags.Float64Var(&o.slow, "slow", 1, "multiply every delay, for a machine that is too busy to keep time")
 	flags.BoolVar(&o.stay, "stay", false, "keep the cluster and the agents running, to try the commands and the console on")
