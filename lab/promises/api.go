@@ -24,6 +24,7 @@ type ask struct {
 	Context    string `json:"context"`
 	Hint       point  `json:"hint"`
 	Policy     policy `json:"policy,omitzero"`
+	Data       string `json:"data,omitempty"`
 }
 
 type policy struct {
@@ -52,12 +53,36 @@ type submitBody struct {
 }
 
 type verdict struct {
-	Challenge string    `json:"challenge"`
-	Tenant    string    `json:"tenant"`
-	Seq       uint64    `json:"seq"`
-	Outcome   string    `json:"outcome"`
-	Token     string    `json:"token"`
-	Evidence  *evidence `json:"evidence,omitempty"`
+	Challenge string     `json:"challenge"`
+	Tenant    string     `json:"tenant"`
+	Seq       uint64     `json:"seq"`
+	Outcome   string     `json:"outcome"`
+	Token     string     `json:"token"`
+	Evidence  *evidence  `json:"evidence,omitempty"`
+	Redacted  *redaction `json:"redacted,omitempty"`
+	particulars
+}
+
+type redaction struct {
+	Token string `json:"token"`
+}
+
+// particulars are what else an erasure must take from a verdict. An export has the last two.
+type particulars struct {
+	Subject   string   `json:"subject,omitempty"`
+	Reason    string   `json:"reason,omitempty"`
+	Within    *circle  `json:"within,omitempty"`
+	Addresses []string `json:"addresses,omitempty"`
+	Context   string   `json:"context,omitempty"`
+	Record    []byte   `json:"record,omitempty"`
+}
+
+// signed gives the token in which the service vouches for the verdict.
+func (v verdict) signed() string {
+	if v.Redacted != nil {
+		return v.Redacted.Token
+	}
+	return v.Token
 }
 
 const (

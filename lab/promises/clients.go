@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
@@ -56,6 +57,8 @@ type visit struct {
 	region   string
 	policies []policy // to draw from, for a cheater
 	liar     string   // the verifier that it has bribed
+	subject  string   // or else one is drawn
+	data     string   // the commitment that it is asked for
 }
 
 func (r *recorder) visit(ctx context.Context, random *rand.Rand) {
@@ -116,8 +119,9 @@ func (v *visit) drawAsk() ask {
 	a := ask{
 		Region: v.region, Subject: fmt.Sprint("subject-", v.random.IntN(subjects)), Context: fmt.Sprint(v.random.Uint64()),
 		SubjectKey: "ed25519:" + base64.RawURLEncoding.EncodeToString(v.prover.key.Public().(ed25519.PublicKey)),
-		Hint:       v.prover.seems,
+		Hint:       v.prover.seems, Data: v.data,
 	}
+	a.Subject = cmp.Or(v.subject, a.Subject)
 	if v.policies != nil {
 		a.Policy = v.policies[v.random.IntN(len(v.policies))]
 		return a
@@ -146,7 +150,7 @@ func (v *visit) ask(n int) (issued []*check) {
 				t.Refused = append(t.Refused, r)
 				continue
 			}
-			issued = append(issued, &check{Kind: v.client.kind, Tenant: v.tenant, Holders: v.prover.holders, Ask: asks[i], Asked: r, Challenge: *challenges[i]})
+			issued = append(issued, &check{Kind: v.client.kind, Tenant: v.tenant, Holders: v.prover.places(), Ask: asks[i], Asked: r, Challenge: *challenges[i]})
 		}
 		t.Checks = append(t.Checks, issued...)
 	})

@@ -182,11 +182,11 @@ func (d *drill) backUp() (folder string, began instant) {
 }
 
 // restore starts a dead replica as a new ledger, which may lack what was returned after since.
-func (d *drill) restore(backup, name string, since instant) {
+func (d *drill) restore(backup, name string, since instant, flags ...string) {
 	d.wipe(name)
 	d.site.operator = name
 	d.accept(loss{From: since})
-	d.run("restore", backup, "--credentials", d.site.credentials(name), "--data", d.data(name))
+	d.run(append([]string{"restore", backup, "--credentials", d.site.credentials(name), "--data", d.data(name)}, flags...)...)
 	d.revive(name)
 }
 

@@ -86,7 +86,7 @@ func run(ctx context.Context, args []string) error {
 		if err != nil {
 			return err
 		}
-		return r.record(ctx, r.flooded(func(ctx context.Context) error { <-ctx.Done(); return nil }))
+		return r.record(ctx, r.withServersAndErasures(r.flooded(func(ctx context.Context) error { <-ctx.Done(); return nil })))
 	case "local":
 		names := slices.Sorted(maps.Keys(scenarios))
 		if load.scenario != "" {

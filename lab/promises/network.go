@@ -53,7 +53,7 @@ func (n *nodes) relay(ctx context.Context) error {
 		}
 		context.AfterFunc(ctx, func() { _ = listener.Close() })
 		behind := fmt.Sprint(loopback(0), ":", port+relayOffset)
-		n.byName[name].flags = []string{flag, behind}
+		n.byName[name].flags = append(n.byName[name].flags, flag, behind)
 		go func() {
 			for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
 				from := bySource[caller.RemoteAddr().(*net.TCPAddr).IP.String()]

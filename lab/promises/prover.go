@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -20,10 +22,13 @@ const (
 	kindAnswer
 	kindReport
 	kindRefusal
+	kindDemand
+	kindOpening
 
 	headerSize = 26
 	helloSize  = 192
 	probeSize  = 43
+	nonceSize  = 16
 
 	statusMeasured = 1
 	rttOffset      = 10 // in a report
@@ -38,6 +43,15 @@ type prover struct {
 	seems   point
 	// guesses makes it also send each answer ahead of its probe, signed over the nonce before.
 	guesses bool
+	data    *holding // if it answers from data
+}
+
+// places gives where the key is.
+func (p prover) places() []point {
+	if p.data != nil && p.data.kept < len(p.data.blocks) {
+		return append(slices.Clone(p.holders), p.data.elsewhere)
+	}
+	return p.holders
 }
 
 func (p *prover) stand(at point) { p.holders, p.seems = []point{at}, at }
@@ -70,7 +84,11 @@ func (p prover) exchange(id []byte, t target) exchange {
 
 	send := func(packet []byte) { _, _ = socket.Write(packet) } // a failure is one more lost packet
 	last := make([]byte, helloSize)
-	copy(last, slices.Concat([]byte{1, kindHello}, id, p.key.Public().(ed25519.PublicKey), t.Pass))
+	n := copy(last, slices.Concat([]byte{1, kindHello}, id, p.key.Public().(ed25519.PublicKey), t.Pass))
+	if p.data != nil {
+		copy(last[n+1:], p.data.commitment())
+	}
+	asked := map[byte][]byte{} // each probe of data's nonce and number of places
 	send(last)
 	buffer, number := make([]byte, 256), byte(0)
 	for silences := 0; silences < tries; {
@@ -87,6 +105,28 @@ func (p prover) exchange(id []byte, t target) exchange {
 			return e
 		case packet[1] == kindRefusal:
 			return e
+		case packet[1] == kindDemand && p.data != nil:
+			for _, number := range packet[headerSize:] {
+				if probe := asked[number]; probe != nil {
+					for place := range probe[nonceSize] {
+						send(slices.Concat([]byte{1, kindOpening}, id, []byte{number}, p.data.opening(probe[:nonceSize], place)))
+					}
+				}
+				delete(asked, number) // or a lost opening would start an endless exchange
+			}
+		case packet[1] == kindProbe && n == probeSize+1 && p.data != nil && packet[headerSize] > number:
+			number, silences = packet[headerSize], 0
+			asked[number] = bytes.Clone(packet[headerSize+1:])
+			nonce, wait := asked[number][:nonceSize], p.roundTrip(verifierPlaces[t.ID].point)
+			var far bool
+			if last, far = p.dataAnswer(id, t.ID, number, nonce, packet[n-1]); far && !p.data.bluffs {
+				wait = p.data.elsewhere.roundTrip(verifierPlaces[t.ID].point)
+			}
+			time.Sleep(wait - time.Duration(now()-got-1)*time.Microsecond)
+			if !far || !p.data.bluffs { // A false answer must not be timed.
+				e.Probes = append(e.Probes, probe{nonce, got, now()})
+			}
+			send(last)
 		case packet[1] == kindProbe && n == probeSize && packet[headerSize] > number:
 			number, silences = packet[headerSize], 0
 			nonce := bytes.Clone(packet[headerSize+1:])
@@ -115,7 +155,7 @@ type report struct {
 
 func parseReport(b []byte) (report, bool) {
 	const addressOffset = rttOffset + 4
-	if len(b) <= addressOffset || b[0] != 1 {
+	if len(b) <= addressOffset || b[0] != 1 && b[0] != 2 {
 		return report{}, false
 	}
 	name := addressOffset + 1 + int(b[addressOffset])
@@ -131,5 +171,10 @@ func parseReport(b []byte) (report, bool) {
 // reportMessage is what a verifier signs for a report's body.
 func reportMessage(c *check, body []byte) []byte {
 	id, _ := hex.DecodeString(c.Challenge.ID)
-	return slices.Concat([]byte("regioncheck report v1\x00"), id, publicKey(c.Ask.SubjectKey), body)
+	purpose := []byte("regioncheck report v1\x00")
+	if c.Ask.Data != "" {
+		commitment, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(c.Ask.Data, commitmentPrefix))
+		purpose = append([]byte("regioncheck report v2\x00"), commitment...)
+	}
+	return slices.Concat(purpose, id, publicKey(c.Ask.SubjectKey), body)
 }

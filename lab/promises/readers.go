@@ -19,7 +19,9 @@ func unverified(token string) (c claims) {
 	return c
 }
 
-func entryOf(v verdict) entry { return entry{v.Seq, v.Challenge, v.Outcome, unverified(v.Token).Chain} }
+func entryOf(v verdict) entry {
+	return entry{v.Seq, v.Challenge, v.Outcome, unverified(v.signed()).Chain}
+}
 
 func (r *recorder) noteRead(done read) { r.note(func(t *trace) { t.Reads = append(t.Reads, done) }) }
 
@@ -28,7 +30,7 @@ func (r *recorder) readPage(ctx context.Context, asked read, query string) read 
 	asked.reply = r.service.call(ctx, fmt.Sprintf("/v1/audit?after=%d&%s", asked.After, query), r.keys[asked.Tenant], nil, &p)
 	asked.Next, asked.More = p.Next, p.More
 	for _, v := range p.Verdicts {
-		asked.Entries = append(asked.Entries, entryOf(v))
+		asked.add(v)
 	}
 	r.noteRead(asked)
 	return asked
@@ -38,7 +40,7 @@ func (r *recorder) readOne(ctx context.Context, tenant, challenge string) {
 	var v verdict
 	done := read{Kind: readOne, Tenant: tenant, Challenge: challenge}
 	if done.reply = r.service.call(ctx, "/v1/verdicts/"+challenge, r.keys[tenant], nil, &v); done.ok() {
-		done.Entries = []entry{entryOf(v)}
+		done.add(v)
 	}
 	r.noteRead(done)
 }
@@ -111,7 +113,7 @@ func (r *recorder) verifyExport(ctx context.Context, tenant string) error {
 	}
 	done.Ended = now()
 	r.noteRead(done)
-	_, err = r.site.command(ctx, nil, "verify", file, "--key", r.trace.AuditKey, "--lab")
+	err = r.verify(ctx, file)
 	r.trace.Verified[tenant] = err == nil
 	return err
 }

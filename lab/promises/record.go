@@ -77,6 +77,21 @@ func (r *recorder) flooded(injure func(context.Context) error) func(context.Cont
 	}
 }
 
+// withServersAndErasures runs injure while servers are watched and subjects are erased.
+func (r *recorder) withServersAndErasures(injure func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		var all sync.WaitGroup
+		defer all.Wait()
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		all.Go(func() { r.eraseSubjects(ctx) })
+		if err := r.watchServers(ctx, &all); err != nil {
+			return err
+		}
+		return injure(ctx)
+	}
+}
+
 func newRecorder(ctx context.Context, s *site, load workload) (*recorder, error) {
 	if err := s.awaitHealth(ctx); err != nil {
 		return nil, err
@@ -103,6 +118,8 @@ func (r *recorder) play(ctx, starting context.Context) {
 	var all sync.WaitGroup
 	for _, tenant := range tenants {
 		all.Go(func() { r.follow(ctx, tenant) })
+		all.Go(func() { r.keepCheckpoints(starting, tenant) })
+		all.Go(func() { r.makeExtracts(starting, tenant) })
 		all.Go(func() {
 			for sleep(starting, auditEvery) {
 				all.Go(func() { r.audit(ctx, tenant) })
@@ -119,6 +136,7 @@ func (r *recorder) play(ctx, starting context.Context) {
 			all.Go(func() { r.repeat(ctx) })
 		}
 	})
+	all.Go(func() { r.proveData(ctx, starting) })
 	begin := time.Now()
 	for i := 0; starting.Err() == nil; i++ {
 		sleep(starting, time.Until(begin.Add(time.Duration(i)*time.Second/time.Duration(load.rate))))
@@ -152,7 +170,7 @@ func (r *recorder) finish(ctx context.Context) error {
 		}
 	}
 	for _, tenant := range tenants {
-		err = errors.Join(err, r.verifyExport(ctx, tenant))
+		err = errors.Join(err, r.verifyExport(ctx, tenant), r.lastExtracts(ctx, tenant))
 	}
 	return err
 }

@@ -31,6 +31,8 @@ type claims struct {
 	SavedMs      int64    `json:"saved_ms"`
 	EvidenceHash string   `json:"evidence_hash"`
 	Chain        string   `json:"chain"`
+	Proof        string   `json:"proof,omitempty"`
+	Data         string   `json:"data,omitempty"`
 }
 
 type circle struct {
@@ -43,6 +45,7 @@ type saved struct {
 	claims
 	token    string
 	evidence evidence
+	redacted bool // and so has only the claims of its redaction
 }
 
 // findings holds a trace against the promises. A rule's name starts with its promise's number.
@@ -52,6 +55,7 @@ type findings struct {
 	seen   map[string]int      // what the run put to the test
 
 	logs    map[string][]*saved // by tenant
+	trees   map[string]*tree    // by tenant
 	savedBy map[string]*saved   // by challenge
 	checks  map[string]*check   // by challenge
 	lost    map[string]bool     // by challenge: its verdict went with a loss that was accepted
@@ -60,7 +64,8 @@ type findings struct {
 func judgeTrace(t *trace) *findings {
 	f := &findings{
 		trace: t, broken: map[string][]string{}, seen: map[string]int{},
-		logs: map[string][]*saved{}, savedBy: map[string]*saved{}, checks: map[string]*check{}, lost: map[string]bool{},
+		trees: map[string]*tree{},
+		logs:  map[string][]*saved{}, savedBy: map[string]*saved{}, checks: map[string]*check{}, lost: map[string]bool{},
 	}
 	if t.Unended != "" {
 		f.breaks("4 the cluster returns unaided", "%s", t.Unended)
@@ -75,8 +80,11 @@ func judgeTrace(t *trace) *findings {
 	f.findLost()
 	if !t.Unread {
 		f.judgeReads()
+		f.judgeLinks()
+		f.judgeErasures()
 	}
 	f.judgeReplies()
+	f.judgeMajorities()
 	f.judgePeriods()
 	f.judgeDates()
 	f.judgeExpiries()
@@ -98,21 +106,28 @@ func publicKey(text string) ed25519.PublicKey {
 	return key
 }
 
-// open checks that a token is signed by a key that the audit key endorses.
+func (f *findings) endorses(k signingKey) bool {
+	return ed25519.Verify(publicKey(f.AuditKey), append([]byte("regioncheck signing key v1\x00"), publicKey(k.X)...), k.Endorsement)
+}
+
 func (f *findings) open(token string) (c claims) {
-	_, err := jwt.ParseWithClaims(token, &c, func(t *jwt.Token) (any, error) {
+	f.openInto(token, &c)
+	return c
+}
+
+// openInto checks that a token is signed by a key that the audit key endorses.
+func (f *findings) openInto(token string, c jwt.Claims) {
+	_, err := jwt.ParseWithClaims(token, c, func(t *jwt.Token) (any, error) {
 		for _, k := range f.Keys {
-			endorsed := append([]byte("regioncheck signing key v1\x00"), publicKey(k.X)...)
-			if k.ID == t.Header["kid"] && ed25519.Verify(publicKey(f.AuditKey), endorsed, k.Endorsement) {
+			if k.ID == t.Header["kid"] && f.endorses(k) {
 				return publicKey(k.X), nil
 			}
 		}
 		return nil, errors.New("no endorsed key has its id")
 	}, jwt.WithValidMethods([]string{"EdDSA"}), jwt.WithoutClaimsValidation())
 	if err != nil {
-		f.breaks("4 tokens are signed by an endorsed key", "%s %d: %v", c.Tenant, c.Seq, err)
+		f.breaks("4 tokens are signed by an endorsed key", "%+v: %v", c, err)
 	}
-	return c
 }
 
 // span gives when the first submission that could have decided was sent, and when a verdict first came back.
@@ -131,10 +146,10 @@ func (c *check) span() (sent, returned instant) {
 
 // requireCoverage fails a run in which a promise could not have been seen to break.
 func (f *findings) requireCoverage() {
-	needed := []string{"verdicts " + confirmed, "verdicts INCONCLUSIVE", "repeated verdicts"}
+	needed := []string{"verdicts " + confirmed, "verdicts INCONCLUSIVE", "repeated verdicts", linked}
 	if scenarios[f.Scenario].drill == nil {
 		needed = append(needed, "verdicts "+rejected, "submissions 410 challenge_expired", "asks 429 overloaded",
-			cheatWorked("copies"), cheatWorked("liar"))
+			cheatWorked("copies"), cheatWorked("liar"), dataConfirmed())
 		if len(f.Faults) > 0 {
 			needed = append(needed, mustVoid(killed), mustVoid(paused))
 		}
@@ -142,7 +157,13 @@ func (f *findings) requireCoverage() {
 	for _, c := range clients {
 		needed = append(needed, "clients "+c.kind)
 	}
-	for _, kind := range []string{readPage, readTail, readSubject, readHead, readOne, readExport} {
+	for _, kind := range dataKinds {
+		needed = append(needed, "clients "+kind)
+	}
+	if f.Scenario == "" {
+		needed = append(needed, serversAndErasuresTests...)
+	}
+	for _, kind := range []string{readPage, readTail, readSubject, readHead, readOne, readExport, readCheckpoint, readConsistency, readInclusion, readExtract} {
 		needed = append(needed, "reads "+kind)
 	}
 	for _, what := range append(needed, scenarios[f.Scenario].tests...) {

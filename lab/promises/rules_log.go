@@ -9,11 +9,10 @@ import (
 	"slices"
 )
 
-// chainHash is the formula of docs/auditor.md.
-func chainHash(previous [32]byte, seq uint64, savedMs int64, record []byte) [32]byte {
-	body := sha256.Sum256(record)
+// chainHash is the formula of docs/auditor.md. The body is the record's hash.
+func chainHash(previous [32]byte, seq uint64, savedMs int64, body []byte) [32]byte {
 	return sha256.Sum256(slices.Concat([]byte("regioncheck chain v1\x00"), previous[:],
-		binary.BigEndian.AppendUint64(nil, seq), binary.BigEndian.AppendUint64(nil, uint64(savedMs)), body[:]))
+		binary.BigEndian.AppendUint64(nil, seq), binary.BigEndian.AppendUint64(nil, uint64(savedMs)), body))
 }
 
 // judgeLogs checks each tenant's final log, against which everything else is then held.
@@ -24,17 +23,22 @@ func (f *findings) judgeLogs() {
 		}
 		var chain [32]byte
 		var previous *saved
+		f.trees[tenant] = &tree{}
 		for _, v := range f.Logs[tenant] {
-			s := &saved{claims: f.open(v.Token), token: v.Token}
+			s := &saved{claims: f.open(v.signed()), token: v.Token, redacted: v.Redacted != nil}
 			if v.Evidence != nil {
 				s.evidence = *v.Evidence
 			}
 			if !f.follows(previous, s) {
 				f.breaks("4 the log has no gaps and is in order", "%s %d, saved at %d", tenant, s.Seq, s.SavedMs)
 			}
-			chain, previous = chainHash(chain, s.Seq, s.SavedMs, s.evidence.Record), s
-			body := sha256.Sum256(s.evidence.Record)
-			if s.Chain != hex.EncodeToString(chain[:]) || s.EvidenceHash != hex.EncodeToString(body[:]) {
+			body := new(sha256.Sum256(s.evidence.Record))[:]
+			if s.redacted {
+				body, _ = hex.DecodeString(s.EvidenceHash)
+			}
+			chain, previous = chainHash(chain, s.Seq, s.SavedMs, body), s
+			f.trees[tenant].add(s.Seq, s.Chain)
+			if s.Chain != hex.EncodeToString(chain[:]) || s.EvidenceHash != hex.EncodeToString(body) {
 				f.breaks("4 the chain covers every record", "%s %d", tenant, s.Seq)
 			}
 			f.judgeSaved(tenant, s)
@@ -58,8 +62,8 @@ func (f *findings) judgeSaved(tenant string, s *saved) {
 	}
 	f.savedBy[s.Challenge] = s
 	c := f.checks[s.Challenge]
-	if c == nil || c.Tenant != tenant || s.Tenant != tenant || s.Subject != c.Ask.Subject ||
-		s.SubjectKey != c.Ask.SubjectKey || s.Context != c.Ask.Context || s.Region != c.Ask.Region {
+	if c == nil || c.Tenant != tenant || s.Tenant != tenant || s.Region != c.Ask.Region || !s.redacted &&
+		(s.Subject != c.Ask.Subject || s.SubjectKey != c.Ask.SubjectKey || s.Context != c.Ask.Context && !c.ByAgent) {
 		f.breaks("4 a log holds only what its tenant asked", "%s %d", tenant, s.Seq)
 	}
 }
@@ -79,6 +83,11 @@ func (f *findings) judgeReads() {
 				if f.majorityGone(sent, returned) {
 					f.breaks("4 a verdict needs a majority", "%s %d", tenant, s.Seq)
 				}
+			}
+		}
+		for _, e := range f.Erasures {
+			if e.Tenant == tenant && e.ok() && e.UpTo < given.before(e.Sent) {
+				f.breaks("4 an erasure covers every returned verdict", "%s: it went up to %d after %d was given", tenant, e.UpTo, given.before(e.Sent))
 			}
 		}
 		for _, r := range f.Reads {
@@ -119,7 +128,18 @@ func (f *findings) judgeRead(r read, floor uint64) {
 	switch {
 	case r.Kind == readOne:
 		f.judgeLookup(r, floor)
+	case r.Proof != nil:
+		f.judgeTreeProof(r)
 	case !r.ok(): // judgeReplies has it
+	case r.Failure != "":
+		f.breaks("4 the export verifies", "%s: a %s: %s", r.Tenant, r.Kind, r.Failure)
+	case r.Kind == readCheckpoint:
+		f.judgeCheckpoint(r, log, beforeLoss, floor)
+	case r.Kind == readStatement:
+		f.judgeStatement(r, log, beforeLoss)
+	case r.Kind == readExtract:
+		f.judgeNote(r, r.Note, log, beforeLoss, floor)
+		f.judgePage(r, log, floor)
 	case r.Kind == readHead:
 		head := f.open(r.Head)
 		if head.Seq < floor {
@@ -158,9 +178,12 @@ func (f *findings) judgePage(r read, log []*saved, floor uint64) {
 	if len(r.Entries) > 0 {
 		reached = max(reached, r.Entries[len(r.Entries)-1].Seq)
 	}
+	if r.Subject != "" { // judgeErasures has what a search found of a subject who was erased
+		r.Entries = slices.DeleteFunc(slices.Clone(r.Entries), func(e entry) bool { s := f.savedBy[e.Challenge]; return s != nil && s.redacted })
+	}
 	between := func(after, upTo uint64) (entries []entry) {
 		for i := seek(log, after+1); i < len(log) && log[i].Seq <= upTo; i++ {
-			if s := log[i]; r.Subject == "" || s.Subject == r.Subject {
+			if s := log[i]; (r.Subject == "" || s.Subject == r.Subject) && (r.Region == "" || s.Region == r.Region) {
 				entries = append(entries, s.entry())
 			}
 		}

@@ -56,6 +56,11 @@ func (f *findings) findLost() {
 	}
 }
 
+// lossBetween says that a loss may have taken what the ledger held at some time between the two instants.
+func (f *findings) lossBetween(from, to instant) bool {
+	return slices.ContainsFunc(f.Losses, func(l loss) bool { return from < l.To && l.From < to })
+}
+
 // forgotten says that a rollback which nobody could notice may have taken the challenge's verdict, and so freed its number.
 func (f *findings) forgotten(challenge string) bool {
 	c := f.checks[challenge]

@@ -30,8 +30,9 @@ func (f *findings) judgeMeasurements() {
 		}
 		if v := f.verdictOf(c); v != nil && c.Ask.Region == region {
 			f.judgeTruth(c, v)
+			f.judgeData(c, v)
 		}
-		if s := f.savedBy[c.Challenge.ID]; s != nil {
+		if s := f.savedBy[c.Challenge.ID]; s != nil && !s.redacted {
 			counted, discs := f.judgeEvidence(c, s)
 			if c.Ask.Region == region {
 				f.judgeProof(c, s, counted, discs)

@@ -49,6 +49,9 @@ func (f *findings) judgeStop(p period) {
 			refused("a read of kind "+r.Kind, r.reply)
 		}
 	}
+	for _, e := range f.Erasures {
+		refused("an erasure", e.reply)
+	}
 	for _, c := range f.Checks {
 		for _, sub := range c.Submissions {
 			refused(c.Challenge.ID, sub.reply)
@@ -60,7 +63,7 @@ func (f *findings) judgeStop(p period) {
 }
 
 func (f *findings) judgeReadsOnly(p period) {
-	for _, kind := range []string{readPage, readSubject, readHead, readKeys} {
+	for _, kind := range []string{readPage, readSubject, readHead, readKeys, readCheckpoint} {
 		if !slices.ContainsFunc(f.Reads, func(r read) bool { return r.Kind == kind && r.ok() && p.holds(r.reply) }) {
 			f.breaks("4 the ledger serves when the docs say so", "no read of kind %s was answered %s", kind, p.Kind)
 		}
@@ -127,17 +130,46 @@ func (f *findings) judgeDates() {
 	}
 }
 
-// verdictOf gives the claims of the challenge's verdict, also if that was lost.
+// verdictOf gives the claims of the challenge's verdict, also if that was lost or redacted.
 func (f *findings) verdictOf(c *check) *claims {
-	if s := f.savedBy[c.Challenge.ID]; s != nil {
+	if s := f.savedBy[c.Challenge.ID]; s != nil && !s.redacted {
 		return &s.claims
 	}
-	for _, sub := range c.Submissions {
-		if sub.Verdict != nil {
-			return new(unverified(sub.Verdict.Token))
-		}
+	if token := c.firstToken(); token != "" {
+		return new(unverified(token))
 	}
 	return nil
+}
+
+const refusedWithoutMajority = "repeats and reads that were refused while a majority was down"
+
+// judgeMajorities allows no repeated verdict, read or erasure while a majority is down, although a leader may still be in office.
+func (f *findings) judgeMajorities() {
+	judge := func(what string, r reply) {
+		switch {
+		case !f.majorityGone(r.Sent, r.Ended):
+		case r.ok() || r.Status == http.StatusGone:
+			f.breaks("4 a repeat or a read needs a majority", "%s: %+v", what, r)
+		default:
+			f.seen[refusedWithoutMajority]++
+		}
+	}
+	for _, c := range f.Checks {
+		_, returned := c.span()
+		for _, sub := range c.Submissions {
+			if returned < sub.Sent {
+				judge(c.Challenge.ID, sub.reply)
+			}
+		}
+	}
+	for _, r := range f.Reads {
+		if r.Kind != readKeys && r.Kind != readBackup {
+			judge("a read of kind "+r.Kind, r.reply)
+		}
+	}
+	for _, e := range f.Erasures {
+		judge("an erasure", e.reply)
+	}
 }
 
 func (f *findings) majorityGone(from, to instant) bool {

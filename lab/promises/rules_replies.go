@@ -21,8 +21,13 @@ func (f *findings) judgeReplies() {
 		}
 	}
 	for _, r := range f.Reads {
-		if !r.ok() && (r.Kind != readOne || r.Status != http.StatusNotFound) {
+		if !r.ok() && (r.Kind != readOne && r.Proof == nil || r.Status != http.StatusNotFound) {
 			f.judgeRefusal("reads", r.reply)
+		}
+	}
+	for _, e := range f.Erasures {
+		if !e.ok() {
+			f.judgeRefusal("erasures", e.reply)
 		}
 	}
 	for _, c := range f.Checks {
@@ -74,13 +79,31 @@ func (f *findings) judgeSubmissions(c *check, s *saved) {
 				f.seen[lostExpired]++
 			}
 		case s == nil: // findLost has it
-		case v.Token != s.token || v.Challenge != s.Challenge || v.Tenant != s.Tenant || v.Seq != s.Seq || v.Outcome != s.Outcome:
+		case !f.sameToken(c, s, v) || v.Challenge != s.Challenge || v.Tenant != s.Tenant || v.Seq != s.Seq || v.Outcome != s.Outcome:
 			f.breaks("3 a challenge has one verdict", "%s was %s at %d, and is %s at %d", s.Challenge, v.Outcome, v.Seq, s.Outcome, s.Seq)
 		default:
 			returned++
 		}
 	}
 	f.seen["repeated verdicts"] += max(0, returned-1)
+}
+
+// sameToken allows one whole token for a challenge. A redacted verdict must have that token's place in the chain.
+func (f *findings) sameToken(c *check, s *saved, v *verdict) bool {
+	if !s.redacted {
+		return v.Token == s.token
+	}
+	return f.open(v.signed()).Chain == s.Chain && (v.Redacted != nil || v.Token == c.firstToken())
+}
+
+// firstToken gives the first whole token that was returned, if any was.
+func (c *check) firstToken() string {
+	for _, sub := range c.Submissions {
+		if sub.Verdict != nil && sub.Verdict.Token != "" {
+			return sub.Verdict.Token
+		}
+	}
+	return ""
 }
 
 // cameFrom says that the submission was not turned away, and holds every report of the verdict.

@@ -88,7 +88,7 @@ func signedReport(c *check, verifier string, status byte, rtt instant) []byte {
 	return append(body, ed25519.Sign(testKey, reportMessage(c, body))...)
 }
 
-func sign(c claims) string {
+func sign(c jwt.Claims) string {
 	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c)
 	token.Header["kid"] = "k"
 	signed, _ := token.SignedString(testKey)
@@ -102,17 +102,17 @@ func (f *fake) save(c *check, outcome string, edits ...func(*claims)) {
 		proof.Measurements = append(proof.Measurements, measurement{Verifier: e.Verifier, Listing: e.Verifier, Counted: true, Report: e.Report})
 	}
 	seq, body, savedMs := uint64(len(f.log())+1)+f.jump, sha256.Sum256(proof.Record), int64((c.Asked.Sent+3*second+f.wrongBy)/millisecond)
-	f.chain = chainHash(f.chain, seq, savedMs, proof.Record)
+	f.chain = chainHash(f.chain, seq, savedMs, body[:])
 	payload := claims{
 		Challenge: c.Challenge.ID, Tenant: c.Tenant, Seq: seq, Region: region, Outcome: outcome, SubjectKey: testPublic,
-		SavedMs: savedMs, Waived: c.Ask.Policy.Waive,
+		Proof: "key", SavedMs: savedMs, Waived: c.Ask.Policy.Waive,
 		EvidenceHash: hex.EncodeToString(body[:]), Chain: hex.EncodeToString(f.chain[:]),
 		RegisteredClaims: jwt.RegisteredClaims{Subject: "alice"},
 	}
 	for _, edit := range edits {
 		edit(&payload)
 	}
-	v := verdict{c.Challenge.ID, c.Tenant, seq, outcome, sign(payload), proof}
+	v := verdict{Challenge: c.Challenge.ID, Tenant: c.Tenant, Seq: seq, Outcome: outcome, Token: sign(payload), Evidence: proof}
 	f.Logs[tenants[0]] = append(f.log(), v)
 	c.Submissions = append(c.Submissions, submission{replyAt(c.Asked.Sent + 3*second), c.reports(), &v})
 }
@@ -215,10 +215,12 @@ func TestAGoodTracePasses(t *testing.T) {
 	}
 }
 
-var plants = []struct {
+type violation struct {
 	rule  string
 	plant func(*fake)
-}{
+}
+
+var plants = []violation{
 	{"1 nobody outside is confirmed", func(f *fake) { f.confirm(cheyenne, ring, asIs) }},
 	{"1 the verifiers surround the region", func(f *fake) { f.confirm(denver, []string{"v1", "v3", "v5", "v7"}, asIs) }},
 	{"1 a nonce is fresh", func(f *fake) { f.Checks[1].Exchanges[0].Probes[1].Nonce = f.Checks[0].Exchanges[3].Probes[0].Nonce }},
@@ -344,7 +346,7 @@ var plants = []struct {
 }
 
 func TestPlantedViolationsAreFound(t *testing.T) {
-	for _, p := range plants {
+	for _, p := range slices.Concat(plants, auditPlants) {
 		t.Run(p.rule, func(t *testing.T) {
 			f := newFake()
 			p.plant(f)

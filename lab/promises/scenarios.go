@@ -29,6 +29,8 @@ type scenario struct {
 	tests []string
 }
 
+var serversAndErasuresTests = []string{seenRedacted, seenWhole, statedConfirmed("key"), statedConfirmed("data")}
+
 var scenarios = map[string]scenario{
 	"three":  {replicas: 3, script: (*ledger).minorityLosses},
 	"five":   {replicas: 5, script: (*ledger).restartsBesideTheDead, tests: []string{"periods " + twoDead}},
@@ -38,12 +40,14 @@ var scenarios = map[string]scenario{
 		tests: []string{"periods " + rolledBack, "periods " + broughtBack, "periods " + oneNewDisk, lostResubmitted},
 	},
 	"alone":     {replicas: 1, drill: (*drill).oneOfThreeAlone},
-	"force":     {replicas: 3, drill: (*drill).returnAfterForce, tests: []string{lostExpired}},
+	"force":     {replicas: 3, drill: (*drill).returnAfterForce, tests: []string{lostExpired, forked}},
 	"catalog":   {replicas: 3, drill: (*drill).catalogAfterForce, cuts: true, tests: catalogTests},
 	"damage":    {replicas: 3, drill: (*drill).damageInTwoLogs},
 	"restore":   {replicas: 1, drill: (*drill).returnAfterRestore, cuts: true, tests: []string{lostExpired}},
 	"survivor":  {replicas: 3, drill: (*drill).backUpASurvivor},
 	"erasure":   {replicas: 3, drill: (*drill).eraseAmidFaults, window: "256KiB"},
+	"mixed":     {replicas: 3, drill: (*drill).eraseAndWatchAmidFaults, window: "256KiB", cuts: true, tests: append([]string{forked, refusedWithoutMajority}, serversAndErasuresTests...)},
+	"retention": {replicas: 3, drill: (*drill).expireAmidFaults, window: "256KiB", setsClocks: true},
 	"newcomer":  {replicas: 3, drill: (*drill).startAfterRollback, tests: []string{lostResubmitted, lostExpired}},
 	"verifiers": {replicas: 3, drill: (*drill).startAfterVerifiersFail, cuts: true, setsClocks: true, tests: []string{mustVoid(cutOff), mustVoid(foundSlow)}},
 	"clocks":    {replicas: 3, drill: (*drill).wrongClocks, setsClocks: true, tests: []string{"submissions 410 challenge_expired"}},

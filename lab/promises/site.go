@@ -160,7 +160,7 @@ func (s *site) addTenants(ctx context.Context) (map[string]string, error) {
 		if _, err := s.command(ctx, nil, "tenants", "add", tenant); err != nil {
 			return nil, err
 		}
-		key, err := s.command(ctx, nil, "api-keys", "create", "--tenant", tenant, "--scope", "check,audit")
+		key, err := s.command(ctx, nil, "api-keys", "create", "--tenant", tenant, "--scope", "check,audit,erase,fleet")
 		if err != nil {
 			return nil, err
 		}

@@ -13,7 +13,7 @@ import (
 
 const (
 	traceFile    = "trace.json.gz"
-	traceVersion = 2
+	traceVersion = 3
 )
 
 // An instant is in Unix microseconds, on the recorder's monotonic clock.
@@ -40,6 +40,8 @@ type trace struct {
 	SpareAsks []reply // with an API key that may be revoked
 	Flood     []batch
 	Reads     []read
+	Erasures  []erasure
+	Servers   []server
 	harm
 
 	// Read once the faults have ended.
@@ -47,8 +49,9 @@ type trace struct {
 	Listings []listing
 	Logs     map[string][]verdict
 	Verified map[string]bool // by tenant: `regioncheck verify` passed its export
-	Unended  string          // why the faults or the last reads could not be made
-	Unread   bool            // the logs are not whole
+	Links    []link
+	Unended  string // why the faults or the last reads could not be made
+	Unread   bool   // the logs are not whole
 }
 
 // A reply is how one request, or one item of a batch, ended. Status 0 means that no answer came.
@@ -72,6 +75,7 @@ type check struct {
 	Tenant      string
 	Holders     []point // where the key was
 	Ask         ask
+	ByAgent     bool `json:",omitempty"` // so the service chose the context
 	Asked       reply
 	Challenge   challenge
 	Exchanges   []exchange
@@ -106,6 +110,12 @@ const (
 	readExport  = "export"
 	readBackup  = "backup"
 	readKeys    = "keys"
+
+	readCheckpoint  = "checkpoint"
+	readConsistency = "consistency"
+	readInclusion   = "inclusion"
+	readExtract     = "extract"
+	readStatement   = "statement"
 )
 
 type read struct {
@@ -118,7 +128,22 @@ type read struct {
 	Subject   string `json:",omitempty"`
 	Challenge string `json:",omitempty"`
 	Head      string `json:",omitempty"` // its token
+	Region    string `json:",omitempty"`
 	Entries   []entry
+	Redacted  []verdict `json:",omitempty"` // those of the entries that were
+
+	Checkpoint *checkpoint `json:",omitempty"`
+	Proof      *treeProof  `json:",omitempty"`
+	Note       string      `json:",omitempty"` // an extract's checkpoint
+	Statement  string      `json:",omitempty"` // its token
+	Failure    string      `json:",omitempty"` // why `regioncheck verify` refused the file
+}
+
+func (r *read) add(v verdict) {
+	r.Entries = append(r.Entries, entryOf(v))
+	if v.Redacted != nil {
+		r.Redacted = append(r.Redacted, v)
+	}
 }
 
 // An entry stands for a verdict that was read. The chain hash covers its record and all before it.

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// eraseAndWatchAmidFaults erases subjects and watches servers under the faults of the scenario `three`, and under cuts.
+// Then the ledger is lost just after some erasures, and is restored from a backup that lacks them.
+func (d *drill) eraseAndWatchAmidFaults() {
+	d.must(d.withServersAndErasures(func(ctx context.Context) error {
+		faulty, stop := context.WithTimeout(ctx, 70*time.Second)
+		defer stop()
+		if err := d.injure(faulty, scenario{script: (*ledger).cutsAndLosses}); err != nil {
+			return err
+		}
+		d.healthy()
+		d.settled()
+		leavers := d.newLeavers(ctx)
+		backup, began := d.backUp()
+		for _, l := range leavers[1:] {
+			d.askErasure(ctx, l)
+		}
+		d.kill(d.names...)
+		end := d.excuse(oneVoter)
+		d.restore(backup, d.names[0], began, "--erasures", d.longestErasureList())
+		for range 10 {
+			for _, l := range leavers {
+				d.lookAt(ctx, l)
+			}
+			d.wait(300 * time.Millisecond)
+		}
+		d.rejoin()
+		end()
+		d.serves("after a restore that applied erasures again")
+		return nil
+	})(d.ctx))
+}
+
+func (d *drill) longestErasureList() (copied string) {
+	var longest []byte
+	for _, name := range d.names {
+		if list, _ := os.ReadFile(filepath.Join(d.site.credentials(name), "ledger-erasures.json")); len(list) > len(longest) {
+			longest = list
+		}
+	}
+	copied = d.site.path("erasures.json")
+	d.must(os.WriteFile(copied, longest, 0o600))
+	return copied
+}
+
+// cutsAndLosses first leaves the leader with one coordinator, which would go on serving what the others have erased.
+func (l *ledger) cutsAndLosses(ctx context.Context) []step {
+	cut := func(some, others []string) {
+		l.cut(some, others)
+		sleep(ctx, 2*time.Second)
+		l.heal()
+	}
+	losses := l.minorityLosses(ctx)
+	return slices.Concat([]step{
+		func(leader string, a, b []string) {
+			cut([]string{leader, "c1"}, slices.Concat(a, b, coordinatorNames[1:]))
+		},
+	}, losses[:4], []step{
+		func(string, []string, []string) { cut(coordinatorNames[1:2], l.names) },
+	}, losses[4:])
+}
