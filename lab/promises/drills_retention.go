@@ -30,14 +30,13 @@ func (d *drill) expireAmidFaults() {
 		}))
 		return e
 	}
-	var dead []string
-	skipTo := func(days time.Duration) {
+	skipTo := func(days time.Duration, dead ...string) {
 		all := slices.Concat(d.names, coordinatorNames, verifierNames)
 		d.endsEpoch()
-		d.kill(all...)
+		d.kill(dead...)
 		d.stepClocks(days*day, append(all, commandLine)...)
-		d.revive(without(all, dead...)...)
 		d.settled(dead...)
+		d.restart(coordinatorNames...)
 	}
 	var head struct{ Expired uint64 }
 	see := func(when string, expired int, all ...erasable) {
@@ -79,8 +78,7 @@ func (d *drill) expireAmidFaults() {
 	see("on the period's first day", 0, all...)
 
 	backup, began := d.backUp()
-	dead = d.names[2:]
-	skipTo(12)
+	skipTo(12, "l3")
 	d.must(until(d.ctx, func() error {
 		if d.answer("/v1/audit/head", key, nil, &head); head.Expired == 0 {
 			return fmt.Errorf("nothing of %s has expired", expiringTenant)
@@ -88,7 +86,7 @@ func (d *drill) expireAmidFaults() {
 		return nil
 	}))
 	see("once it is in effect", 2, all...)
-	d.revive(dead...)
+	d.revive("l3")
 	d.settled()
 
 	d.kill(d.names...)
