@@ -10,89 +10,97 @@ import (
 	"time"
 )
 
-// expiringTenant is apart from the others, which have set no period and so must keep everything.
-const expiringTenant = "expiring"
+// A keeper is a tenant that sets a retention period. The others set none, and so must keep everything.
+type keeper struct {
+	*drill
+	name, key string
+	verdicts  []erasable
+}
 
-// expireAmidFaults lets days pass on every clock. A period is set, waits its day, and takes the oldest verdicts while a replica
-// is dead. Then a backup from before is restored.
+// expireAmidFaults lets days pass on every clock. One tenant's period takes its oldest verdicts while a replica is dead, and
+// another's is too new to. Then a backup from before is restored.
 func (d *drill) expireAmidFaults() {
-	d.run("tenants", "add", expiringTenant)
-	key := strings.TrimSpace(string(d.run("api-keys", "create", "--tenant", expiringTenant, "--scope", "check,audit")))
-	save := func() (e erasable) {
-		e.ask = idleVisit(rand.New(rand.NewPCG(rand.Uint64(), 1))).drawAsk()
-		d.must(until(d.ctx, func() error { // A step of the clocks expires open challenges.
-			e.verdict = verdict{}
-			d.answer("/v1/challenges", key, e.ask, &e.challenge)
-			if r := d.service.call(d.ctx, "/v1/verdicts", "", submitBody{Token: e.challenge.Token}, &e.verdict); !r.ok() {
-				return fmt.Errorf("submitting: %+v", r)
-			}
-			return nil
-		}))
-		return e
-	}
 	skipTo := func(days time.Duration, dead ...string) {
-		all := slices.Concat(d.names, coordinatorNames, verifierNames)
 		d.endsEpoch()
 		d.kill(dead...)
-		d.stepClocks(days*day, append(all, commandLine)...)
+		d.stepClocks(days*day, slices.Concat(d.names, coordinatorNames, verifierNames, []string{commandLine})...)
 		d.settled(dead...)
-		d.restart(coordinatorNames...)
+		d.serves("once days had passed")
 	}
-	var head struct{ Expired uint64 }
-	see := func(when string, expired int, all ...erasable) {
-		var p page
-		d.answer("/v1/audit", key, nil, &p)
-		d.answer("/v1/audit/head", key, nil, &head)
-		d.observe("the log starts where retention says, "+when, len(p.Verdicts) > 0 && p.Verdicts[0].Token == all[expired].verdict.Token && head.Expired == p.Verdicts[0].Seq-1, head)
-		for i, e := range all {
-			var again verdict
-			var found, repeated reply
-			d.must(until(d.ctx, func() error {
-				found = d.service.call(d.ctx, "/v1/verdicts/"+e.challenge.ID, key, nil, &verdict{})
-				if repeated = d.service.call(d.ctx, "/v1/verdicts", "", submitBody{Token: e.challenge.Token}, &again); !found.definite() || !repeated.definite() {
-					return fmt.Errorf("%+v, %+v", found, repeated)
-				}
-				return nil
-			}))
-			held := found.ok() && again.Token == e.verdict.Token
-			if i < expired {
-				held = found.Status == http.StatusNotFound && repeated.Code == "challenge_expired"
-			}
-			d.observe("only expired verdicts are gone, and get no other, "+when, held, fmt.Sprint(i, found, repeated))
-		}
-		export := d.site.path("expiring.jsonl")
-		d.must(os.RemoveAll(export))
-		d.retry("audit", "export", export, "--tenant", expiringTenant)
-		err := d.verify(d.ctx, export, "--kept", d.site.path("expiring.checkpoint"))
-		d.observe("an export fits a checkpoint of the last verdict to expire, "+when, err == nil, err)
-	}
-
-	all := []erasable{save(), save()}
-	d.must(os.WriteFile(d.site.path("expiring.checkpoint"), d.run("audit", "checkpoint", "--tenant", expiringTenant), 0o600))
+	early, late := d.addKeeper("early"), d.addKeeper("late")
 	d.excuse(clocksAllWrong)
 	skipTo(10)
-	all = append(all, save(), save())
-	d.retry("tenants", "set", expiringTenant, "--retention-days", "5")
-	d.restart(coordinatorNames...)
-	d.serves("with a retention period that is not yet in effect")
-	see("on the period's first day", 0, all...)
-
+	early.save()
+	late.save()
+	d.retry("tenants", "set", early.name, "--retention-days", "5")
 	backup, began := d.backUp()
 	skipTo(12, "l3")
-	d.must(until(d.ctx, func() error {
-		if d.answer("/v1/audit/head", key, nil, &head); head.Expired == 0 {
-			return fmt.Errorf("nothing of %s has expired", expiringTenant)
-		}
-		return nil
-	}))
-	see("once it is in effect", 2, all...)
+	d.retry("tenants", "set", late.name, "--retention-days", "5")
+	for deadline := time.Now().Add(3 * time.Minute); early.expired() == 0 && time.Now().Before(deadline); {
+		d.wait(200 * time.Millisecond)
+	}
+	early.see("once the period is in effect", 2)
 	d.revive("l3")
 	d.settled()
+	late.see("on the period's first day", 0)
 
 	d.kill(d.names...)
 	end := d.excuse(oneVoter)
-	d.restore(backup, d.names[0], began)
-	see("after a restore", 2, all...)
+	d.restore(backup, "l3", began, "--erasures", d.longestErasureList())
+	early.see("after a restore", 2)
 	d.rejoin()
 	end()
+}
+
+// addKeeper gives a tenant with two verdicts, and a checkpoint of them.
+func (d *drill) addKeeper(name string) *keeper {
+	d.run("tenants", "add", name)
+	k := &keeper{drill: d, name: name, key: strings.TrimSpace(string(d.run("api-keys", "create", "--tenant", name, "--scope", "check,audit")))}
+	k.save()
+	k.save()
+	d.must(os.WriteFile(d.site.path(name+".checkpoint"), d.run("audit", "checkpoint", "--tenant", name), 0o600))
+	return k
+}
+
+func (k *keeper) save() {
+	e := erasable{ask: idleVisit(rand.New(rand.NewPCG(uint64(len(k.verdicts)), 1))).drawAsk()}
+	k.answer("/v1/challenges", k.key, e.ask, &e.challenge)
+	k.answer("/v1/verdicts", "", submitBody{Token: e.challenge.Token}, &e.verdict)
+	k.verdicts = append(k.verdicts, e)
+}
+
+func (k *keeper) expired() int {
+	var head struct{ Expired int }
+	k.answer("/v1/audit/head", k.key, nil, &head)
+	return head.Expired
+}
+
+// see notes whether exactly that many of the first verdicts are gone from every read.
+func (k *keeper) see(when string, gone int) {
+	var p page
+	k.answer("/v1/audit", k.key, nil, &p)
+	same := func(v verdict, e erasable) bool { return v.Token == e.verdict.Token }
+	k.observe("the log starts where retention says, "+when, k.expired() == gone && slices.EqualFunc(p.Verdicts, k.verdicts[gone:], same), p)
+	for i, e := range k.verdicts {
+		var again verdict
+		var found, repeated reply
+		k.must(until(k.ctx, func() error {
+			found = k.service.call(k.ctx, "/v1/verdicts/"+e.challenge.ID, k.key, nil, &verdict{})
+			repeated = k.service.call(k.ctx, "/v1/verdicts", "", submitBody{Token: e.challenge.Token}, &again)
+			if !found.definite() || !repeated.definite() {
+				return fmt.Errorf("%+v, %+v", found, repeated)
+			}
+			return nil
+		}))
+		held := found.ok() && same(again, e)
+		if i < gone {
+			held = found.Status == http.StatusNotFound && repeated.Code == "challenge_expired"
+		}
+		k.observe("only expired verdicts are gone, and get no other, "+when, held, fmt.Sprint(i, found, repeated))
+	}
+	export := k.site.path("retained.jsonl")
+	k.must(os.RemoveAll(export))
+	k.retry("audit", "export", export, "--tenant", k.name)
+	err := k.verify(k.ctx, export, "--kept", k.site.path(k.name+".checkpoint"))
+	k.observe("an export fits the checkpoint of the oldest verdicts, "+when, err == nil, err)
 }

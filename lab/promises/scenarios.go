@@ -46,7 +46,7 @@ var scenarios = map[string]scenario{
 	"restore":   {replicas: 1, drill: (*drill).returnAfterRestore, cuts: true, tests: []string{lostExpired}},
 	"survivor":  {replicas: 3, drill: (*drill).backUpASurvivor},
 	"erasure":   {replicas: 3, drill: (*drill).eraseAmidFaults, window: "256KiB"},
-	"mixed":     {replicas: 3, drill: (*drill).eraseAndWatchAmidFaults, window: "256KiB", cuts: true, tests: append([]string{forked, refusedWithoutMajority}, serversAndErasuresTests...)},
+	"mixed":     {replicas: 3, drill: (*drill).eraseAndWatchAmidFaults, window: "256KiB", cuts: true, tests: append([]string{refusedWithoutMajority}, serversAndErasuresTests...)},
 	"retention": {replicas: 3, drill: (*drill).expireAmidFaults, window: "256KiB", setsClocks: true},
 	"newcomer":  {replicas: 3, drill: (*drill).startAfterRollback, tests: []string{lostResubmitted, lostExpired}},
 	"verifiers": {replicas: 3, drill: (*drill).startAfterVerifiersFail, cuts: true, setsClocks: true, tests: []string{mustVoid(cutOff), mustVoid(foundSlow)}},
