@@ -143,11 +143,8 @@ func TestARestoreAppliesLaterRemovalsAgain(t *testing.T) {
 			require.NoError(t, err)
 			save(t, c, proposal(c, "north", "lost"))
 			remove(t, c, subject)
-			var note *store.Note
-			cluster.Await(func() (err error) {
-				note, err = store.ReadNote(n.Credentials, "/"+store.NoteFile)
-				return err
-			})
+			note, err := store.ReadNote(n.Credentials, "/"+store.NoteFile)
+			require.NoError(t, err, "it is listed before it is answered")
 
 			n.Wipe()
 			to := backup.Target{FS: vfs.NewMem(), Dir: ledgertest.Dir, Replica: entry.Replica{Name: n.Name, Addr: n.Addr}}

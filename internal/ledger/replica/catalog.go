@@ -12,12 +12,19 @@ func (e *engine) txn(_ *call, request []byte) ([]byte, error) {
 	txn, _, err := entry.DecodeTxn(request)
 	if err != nil {
 		return nil, err
-	} else if _, err := txn.Removals(0); err != nil {
+	}
+	removals, err := txn.Removals(0)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, err)
 	}
 	outcome, err := e.propose(entry.KindTxn, request)
 	if err != nil {
 		return nil, err
+	}
+	if len(removals) > 0 { // or a restore could undo an erasure that had been answered
+		if err := e.noteRemovals(); err != nil {
+			return nil, fmt.Errorf("%w: note the erasures: %w", rpc.ErrElsewhere, err)
+		}
 	}
 	return rpc.EncodeNumber(outcome.Rev), outcome.Err
 }

@@ -39,6 +39,7 @@ type engine struct {
 	damage  damage
 	packing packing
 	purger  *store.Purger
+	noting  sync.Mutex // held to write the note of removals
 	saves   *gather.Gatherer[saves, []entry.Result]
 	// preference is the catalog's entry for the preferred leader, with the catalog's revision when it was read.
 	preference atomic.Pointer[entry.Entry]

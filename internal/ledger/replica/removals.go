@@ -29,6 +29,8 @@ func (e *engine) removalLoop() {
 
 // noteRemovals only ever adds to the note, since the data folder may be behind it.
 func (e *engine) noteRemovals() error {
+	e.noting.Lock()
+	defer e.noting.Unlock()
 	own, err := e.store.Note()
 	if err != nil {
 		return err
