@@ -42,6 +42,9 @@ func (a *account) settle(s *server, m *memory, c circumstances, toMs int64) {
 			a.Labels = append(a.Labels, label)
 		}
 	}
+	// A confirmation still holds at the very instant when it lapses, but not for the millisecond that follows.
+	m = new(*m)
+	m.ConfirmedMs = max(0, m.ConfirmedMs-1)
 	for c.nowMs < toMs {
 		state, cause := stateOf(s, m, &c)
 		next := min(toMs, nextChange(s, m, &c))

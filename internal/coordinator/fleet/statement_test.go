@@ -82,6 +82,16 @@ func TestAStatementHasTheTimesThatStatusesShowed(t *testing.T) {
 	assert.Len(t, statement.Outages, 5)
 }
 
+func TestAStatementCountsAConfirmationForTwoIntervals(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.serve(interval)
+	r.check("a", honest)
+	r.serve(3 * interval)
+	assert.Equal(t, 2*interval.Milliseconds(), r.stated("", fromMs).Servers[0].StateMs[api.StateConfirmed])
+}
+
 func TestAStatementOfSeveralDays(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()
