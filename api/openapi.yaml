@@ -1534,7 +1534,12 @@ components:
           type: array
           maxItems: 3
           items: {$ref: '#/components/schemas/ChallengeID'}
-        signature: {type: string, contentEncoding: base64, description: 'By the server''s key, over the other members.'}
+        signature:
+          type: string
+          contentEncoding: base64
+          description: >-
+            Ed25519, by the server's key, of "regioncheck agent ask v1", a zero byte, tenant, name, now_ms as 8 big-endian bytes,
+            reply_key's 32 bytes, and each follow_up. Each of tenant, name and follow_up is text after its length in one byte.
     AgentChallenge:
       description: A challenge whose token only the agent can open.
       type: object
