@@ -491,3 +491,23 @@ in two ways:
 Both are closed. The follower restarts at once, and the stop is judged from the moment of the deaths, with no excuse. For that, a leader now
 has a majority confirm it before it repeats a saved verdict too. Excusing only the verdicts that had been returned was the other option, but one that was
 committed and not yet returned at the deaths would have been a false alarm.
+
+## Checkpoints, erasure, data and statements
+
+The check now keeps checkpoints, asks for proofs and extracts, and plays provers of data in every scenario. `mixed` and `retention` are new.
+
+| Choice | Other option | Why |
+|---|---|---|
+| Hold each checkpoint to a tree that is made from the final log | Ask for a proof between every pair | It covers all pairs at once, and trusts no proof. Proofs are sampled besides. |
+| Erase under load only in `mixed` and on separate machines | In every scenario | A purge cuts the log, so the drills that damage a log, and catching up without a snapshot, would no longer be tested. |
+| Agents of the check's own | The real agent | On loopback it would be beside every verifier at once. What an ask signs was in no document, so that one format was read from the source, and is now in the API's description. |
+
+The first run of `mixed` found two faults in the product.
+
+- **A restore undid erasures that had been answered.** Replicas wrote their list of erasures every 0.1 s. All three were killed 27 and 38 ms after
+  two answers, and no list had those two. The leader now lists an erasure before it answers. Listing it as each replica applies it would also
+  cover the loss of the leader's list, but would hold up saves for a write of the whole list.
+- **A statement counted 10,001 ms as `confirmed` for a confirmation that lasts 10,000.** Its page says that times are rounded against the server.
+
+The first versions of the new drills had two mistakes of their own. `retention` restarted two replicas of three, which rightly wait for the third.
+`mixed` required that its restore left a forked checkpoint, but the backup is under a second old there; `force` requires one.

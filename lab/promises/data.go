@@ -73,6 +73,18 @@ func (d *dataset) opening(nonce []byte, place byte) []byte {
 	return opening
 }
 
+// open answers a demand. It opens no answer twice, or a lost opening would start an endless exchange.
+func (d *dataset) open(id, numbers []byte, asked map[byte][]byte, send func([]byte)) {
+	for _, number := range numbers {
+		if probe := asked[number]; probe != nil {
+			for place := range probe[nonceSize] {
+				send(slices.Concat([]byte{1, kindOpening}, id, []byte{number}, d.opening(probe[:nonceSize], place)))
+			}
+		}
+		delete(asked, number)
+	}
+}
+
 // A holding is the data from which a prover answers. The blocks from kept on are at another place.
 type holding struct {
 	*dataset

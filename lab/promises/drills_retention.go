@@ -20,21 +20,21 @@ type keeper struct {
 // expireAmidFaults lets days pass on every clock. One tenant's period takes its oldest verdicts while a replica is dead, and
 // another's is too new to. Then a backup from before is restored.
 func (d *drill) expireAmidFaults() {
-	skipTo := func(days time.Duration, dead ...string) {
+	skipTo := func(ahead time.Duration, dead ...string) {
 		d.endsEpoch()
 		d.kill(dead...)
-		d.stepClocks(days*day, slices.Concat(d.names, coordinatorNames, verifierNames, []string{commandLine})...)
+		d.stepClocks(ahead, slices.Concat(d.names, coordinatorNames, verifierNames, []string{commandLine})...)
 		d.settled(dead...)
 		d.serves("once days had passed")
 	}
 	early, late := d.addKeeper("early"), d.addKeeper("late")
 	d.excuse(clocksAllWrong)
-	skipTo(10)
+	skipTo(10 * day)
 	early.save()
 	late.save()
 	d.retry("tenants", "set", early.name, "--retention-days", "5")
 	backup, began := d.backUp()
-	skipTo(12, "l3")
+	skipTo(12*day, "l3")
 	d.retry("tenants", "set", late.name, "--retention-days", "5")
 	for deadline := time.Now().Add(3 * time.Minute); early.expired() == 0 && time.Now().Before(deadline); {
 		d.wait(200 * time.Millisecond)

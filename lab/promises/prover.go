@@ -106,14 +106,7 @@ func (p prover) exchange(id []byte, t target) exchange {
 		case packet[1] == kindRefusal:
 			return e
 		case packet[1] == kindDemand && p.data != nil:
-			for _, number := range packet[headerSize:] {
-				if probe := asked[number]; probe != nil {
-					for place := range probe[nonceSize] {
-						send(slices.Concat([]byte{1, kindOpening}, id, []byte{number}, p.data.opening(probe[:nonceSize], place)))
-					}
-				}
-				delete(asked, number) // or a lost opening would start an endless exchange
-			}
+			p.data.open(id, packet[headerSize:], asked, send)
 		case packet[1] == kindProbe && n == probeSize+1 && p.data != nil && packet[headerSize] > number:
 			number, silences = packet[headerSize], 0
 			asked[number] = bytes.Clone(packet[headerSize+1:])

@@ -149,7 +149,7 @@ func (f *findings) requireCoverage() {
 	needed := []string{"verdicts " + confirmed, "verdicts INCONCLUSIVE", "repeated verdicts", linked}
 	if scenarios[f.Scenario].drill == nil {
 		needed = append(needed, "verdicts "+rejected, "submissions 410 challenge_expired", "asks 429 overloaded",
-			cheatWorked("copies"), cheatWorked("liar"), dataConfirmed())
+			cheatWorked("copies"), cheatWorked("liar"), dataConfirmed)
 		if len(f.Faults) > 0 {
 			needed = append(needed, mustVoid(killed), mustVoid(paused))
 		}

@@ -74,11 +74,7 @@ func (f *fake) erase() (whole verdict) {
 	return whole
 }
 
-func (f *fake) lookUp(v verdict) *read {
-	r := f.audited(read{Kind: readOne, Challenge: v.Challenge})
-	r.add(v)
-	return r
-}
+func (f *fake) lookUp(v verdict) { f.audited(read{Kind: readOne, Challenge: v.Challenge}).add(v) }
 
 // state takes alice for a server, and has a statement of her that edit may doctor.
 func (f *fake) state(edit func(*statement, *statementRow)) *read {

@@ -1,6 +1,6 @@
 package main
 
-func dataConfirmed() string { return "clients " + dataInside + " confirmed" }
+const dataConfirmed = "clients " + dataInside + " confirmed"
 
 // judgeData checks that a verdict says what was proven, and that data which is not inside is never confirmed.
 func (f *findings) judgeData(c *check, v *claims) {
@@ -14,7 +14,7 @@ func (f *findings) judgeData(c *check, v *claims) {
 	switch {
 	case c.Ask.Data == "" || v.Outcome != confirmed:
 	case c.Kind == dataInside:
-		f.seen[dataConfirmed()]++
+		f.seen[dataConfirmed]++
 	default:
 		f.breaks("1 moved data is never confirmed", "%s: %s", v.Challenge, c.Kind)
 	}

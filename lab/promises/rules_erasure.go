@@ -57,6 +57,19 @@ func (f *findings) sightings() map[string][]sighting {
 	return all
 }
 
+// erased gives when an erasure that may cover the verdict was first asked for, and when one that does was first answered.
+func (f *findings) erased(c *check, seq uint64) (asked, answered instant) {
+	asked, answered = never, never
+	for _, e := range f.Erasures {
+		if covers := e.ok() && seq <= e.UpTo; e.Tenant == c.Tenant && e.Subject == c.Ask.Subject && (covers || !e.definite()) {
+			if asked = min(asked, e.Sent); covers {
+				answered = min(answered, e.Ended)
+			}
+		}
+	}
+	return asked, answered
+}
+
 // judgeErasures checks that an erasure takes effect at one instant, for exactly its subject's earlier verdicts, and for good.
 func (f *findings) judgeErasures() {
 	for id, sightings := range f.sightings() {
@@ -64,15 +77,8 @@ func (f *findings) judgeErasures() {
 		if c == nil {
 			continue // findLost or judgeSaved has it
 		}
-		asked, answered, seen, named := never, never, never, false
-		for _, e := range f.Erasures {
-			named = named || e.Subject == c.Ask.Subject
-			if covers := e.ok() && sightings[0].seq <= e.UpTo; e.Tenant == c.Tenant && e.Subject == c.Ask.Subject && (covers || !e.definite()) {
-				if asked = min(asked, e.Sent); covers {
-					answered = min(answered, e.Ended)
-				}
-			}
-		}
+		asked, answered := f.erased(c, sightings[0].seq)
+		seen, named := never, slices.ContainsFunc(f.Erasures, func(e erasure) bool { return e.Subject == c.Ask.Subject })
 		for _, s := range sightings {
 			if s.redacted != nil {
 				seen = min(seen, s.Ended)
