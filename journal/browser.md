@@ -52,7 +52,9 @@ closing 21, and the exchange's signatures 44. Over loopback, 45 µs of the sendi
 | Resumption, or keeping connections | Not built. TLS 1.3 resumes with a key exchange, so it saves only the ECDSA. A minute's connections at the peak are six million, and about one check in a hundred takes a second look. |
 
 So only a TLS server of our own would reach the aim, and it is still not worth owning. Eight cores of family 25 served 10,272 and
-12,233 a second. In a third run, and in all at 18,000, the benchmark's own provers fell behind with the verifier half idle.
+12,233 a second. In a third run, and in all at 18,000, few exchanges ended and the verifier was under half busy. With the lab's cheaper handshake put
+into the benchmark, eight cores held 12,000 in three runs of three, and twelve held 15,000 in one of three. None held 18,000. The provers' one
+process and one address are the likely limit, since a verifier on one or four cores keeps its rate when overloaded. That was not shown.
 
 ## The browser
 
@@ -128,7 +130,16 @@ that is busy for 50 ms at a time, its worker answered after 52 ms, and Chromium'
 | On the page's thread, sleeping | 17.2% | 72 / 112 | 81 / 123 |
 | **On the page's thread** | 19.5% | 66 / 98 | 79 / 288 |
 
-About one Firefox check in a hundred takes over 400 ms, and some of those lose a verifier. The cause was not found.
+With all that was kept, three runs on hosts that were differently busy:
+
+| Bettors | Go over UDP | Chromium | km, nearest and others | Firefox | km |
+|---|---|---|---|---|---|
+| 400 | 55.0% | 36.0% | 25, 31 | 11.0% | 75, 92 |
+| 400 | 58.5% | 40.0% | 22, 27 | 14.5% | 60, 71 |
+| 220 | 60.0% | 42.7% | 20, 23 | 25.0% | 49, 56 |
+| The same 220, with the earlier prover and the new verifier | | 40.0% | 23, 26 | 16.8% | 61, 76 |
+
+So part of the rise from 30.6% is a quieter host. About one Firefox check in a hundred takes over 400 ms, and some of those lose a verifier. The cause was not found.
 
 ## WebTransport
 
@@ -175,13 +186,34 @@ beyond its capacity a verifier was only from its refusals, and each refusal spoi
 | The same, and coordinators cut their budget at once | 0, 1, 0 | 95.7, 95.9, 96.0% | 1,498, 1,304, 1,485 |
 
 The third was not kept: it differs in one run, and changes the limiter for every transport. Closing after 150 ms without the early count only
-delayed the news: 92.5, 95.5 and 94.3% over the whole 45 s, against 94.8 to 96.1 before.
+delayed the news: 92.5, 95.5 and 94.3% over the whole 45 s, against 94.8 to 96.1 before. With it, the whole run gives 95.6, 96.0 and 95.6%.
 
 ### The hot five
 
 On 16 cores, `hot-five --browsers` collapsed from 1,200 checks a second, with checks queued for seconds inside the lab. Its handshakes took
 5 ms of CPU for a check, more than the five verifiers'. They now replay one hello and
-check no signature, and the lab takes 2.4 to 3 ms.
+check no signature, and the lab takes 2.4 to 3 ms. That machine still has too few cores.
+
+On separate machines of 8 cores, each verifier refused work while it used 3 cores and its machine was 40% idle. The cause was in the product: `regioncheck verifier` kept
+itself to four threads, a limit from the days of UDP alone, which the benchmark does not pass through. It now goes from one thread to four and then to all, as its work grows.
+
+| `hot-five --browsers`, family 26, one run each, no faults | Due a second | Verdicts | Of the provable with a verdict | Busiest verifier | What was full |
+|---|---|---|---|---|---|
+| `--real-links`, four threads | 6,293 | 4,638, and 4,647 in a second run | 0% | 3.1 cores | The threads |
+| `--real-links`, all threads | 8,991 | 5,279 | 0% | 4.1 cores | The tunnel's process, at 92 to 98% of a core. It added 6 ms to a round trip. |
+| Stations, four threads | 3,610 | 3,379 | 95.5% | 2.4 cores | The machines were 75% busy, over half of it with the lab's provers |
+
+**The hot five are not held at 18,000**, and these machines cannot show it. By the benchmark they need 12 cores each.
+
+### The whole kick-off, with stations
+
+`planned --browsers --seconds 27` on 69 machines with 540 cores of family 26, one run, unslowed. All 18,088 checks a second got a verdict. 67.4% of bettors
+were confirmed, which is 98.9% of the provable, and no cheater. The product added 26 µs to a round trip at p99. Verifiers used 126 cores, or 6.9 ms a check,
+since they had time for browsers' extra probes.
+
+The wait was 80 ms at p50 and **220 at p99**. It was 120 to 170 ms at p99 at a seventh of the rate, on 140 cores. A browser's check takes seven round trips to its farthest
+verifier, against four over UDP. At the peak, measuring took 142 ms more than its flight at p99, on stations that were 55 to 75% busy and spent
+more on the lab than on verifiers. How much of that wait is the lab's was not separated.
 
 ## The TypeScript client
 
@@ -196,6 +228,7 @@ gate's check of the verdict is not included.
 - That the probes of different verifiers delay one another. They also keep the threads warm, and the two cancel.
 - That a loop of signatures would keep a thread pool warm. It starved the worker of every event: the promise settles without a
   turn of the event loop.
+- That the tunnels limited the hot five, and then that the kernel kept their loops on too few cores. Keeping each loop on its own changed nothing.
 - That a page's first check is slow for want of warming up, and that a test driver's debugger inflates the figure.
 
 ## Elsewhere
