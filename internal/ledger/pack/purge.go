@@ -145,6 +145,7 @@ func (f Folder) Purged(ctx context.Context, info *Info, p Purge) (write func(io.
 		return nil, nil //nolint:nilnil // nothing is due
 	}
 	err = f.Use(ctx, info, func(r *Reader) error {
+		write = nil // This is a second try if another replica has replaced the pack.
 		if stale, err := p.stale(r); !stale {
 			return err
 		}

@@ -2,9 +2,12 @@ package pack
 
 import (
 	"bytes"
+	"context"
+	"io"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
@@ -44,4 +47,43 @@ func TestAPurgedPackKeepsItsNameAndCannotMisstateAnOutcome(t *testing.T) {
 	forged[1].Body = left.Encode()
 	_, err = r.blocks[0].decode(encodeBlock(forged))
 	require.ErrorIs(t, err, ErrAltered)
+}
+
+// replaced is an archive whose one object is replaced after so many reads.
+type replaced struct {
+	Archive
+	before, after []byte
+	reads         int
+}
+
+func (a *replaced) Open(context.Context, string) (io.ReaderAt, int64, error) {
+	if a.reads < 0 {
+		return bytes.NewReader(a.after), int64(len(a.after)), nil
+	}
+	return a, int64(len(a.before)), nil
+}
+
+func (a *replaced) ReadAt(b []byte, offset int64) (int, error) {
+	if a.reads--; a.reads < 0 {
+		return 0, ErrReplaced
+	}
+	return bytes.NewReader(a.before).ReadAt(b, offset)
+}
+
+func TestAPackThatAnotherReplicaPurgesMeanwhileIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	verdicts := records(t, 3)
+	b, info := write(t, verdicts)
+	r, err := open(b, info)
+	require.NoError(t, err)
+	due := []entry.Removal{{Tenant: verdicts[1].Tenant, Subject: entry.SubjectHash(verdicts[1].Tenant, verdicts[1].Subject), UpTo: 3}}
+	purge := Purge{NewRemovals(due), due}
+	var purged bytes.Buffer
+	require.NoError(t, purge.rewrite(t.Context(), r, &purged))
+	for reads := range 6 {
+		folder := Folder{FS: vfs.NewMem(), Archive: &replaced{before: b, after: purged.Bytes(), reads: reads}}
+		write, err := folder.Purged(t.Context(), info, purge)
+		require.NoError(t, err)
+		require.Nil(t, write, "after %d reads", reads)
+	}
 }
