@@ -63,6 +63,7 @@ func (s *slots) do(ctx context.Context, call func() error) error {
 			return ctx.Err()
 		case <-time.After(slotWait):
 			if s.overloaded() {
+				s.overloadedAt.Store(new(time.Now())) // What is refused here gives the service no cause to say so again.
 				return api.RetryLater(api.CodeOverloaded, time.Second+rand.N(4*time.Second), "the service is full, and so are this client's connections")
 			}
 		}

@@ -31,6 +31,19 @@ func TestAnAskWaitsForAConnectionOnlyWhileNothingIsRefused(t *testing.T) {
 	})
 }
 
+func TestAFloodIsRefusedForAsLongAsItLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &slots{taken: make(chan struct{}, 1)}
+		require.Error(t, s.do(t.Context(), func() error { return api.RetryLater(api.CodeOverloaded, time.Second, "full") }))
+		go func() { _ = s.do(t.Context(), func() error { time.Sleep(3 * overloadedFor); return nil }) }()
+		synctest.Wait()
+		for range 2 * overloadedFor / slotWait {
+			require.ErrorContains(t, s.do(t.Context(), func() error { return nil }), "this client's connections")
+		}
+		time.Sleep(2 * overloadedFor)
+	})
+}
+
 func TestFewerConnectionsAreUsedWhileRefusalsAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &slots{taken: make(chan struct{}, connections)}

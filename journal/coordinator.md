@@ -174,6 +174,9 @@ decided, and at the start behind 1,024 handshakes. Only the client can shorten e
 | A slow call puts a connection out of use while the service is overloaded | 4,051 | 305, 73, 90 |
 | **And at most 200 new connections a second** | 2,209 | 73, 74, 77 |
 
+Three more runs gave 77, 101 and 505 ms. The likely cause is that a calmer coordinator stopped saying `overloaded`, and the client then queued. So its own refusals
+now keep it refusing. Six runs then gave 64 to 125 ms, with 43 to 238 in the first second and under 100 in every later one.
+
 The connections shrink by delay and not by refusals, since one full region must not throttle a distant client's other asks.
 
 ## A freeze against a flood
