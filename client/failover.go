@@ -88,7 +88,7 @@ func (f *failover) once(caller context.Context, tried []*coordinator, shed, repe
 	case err == nil || answered:
 		c.hear(!answered || problem.Code != api.CodeUnavailable, time.Now())
 		if answered && problem.Code == api.CodeOverloaded && repeatable {
-			c.fullUntil = time.Now().Add(fullFor)
+			c.shed(time.Now())
 		}
 	case caller.Err() == nil:
 		c.fail(time.Now())

@@ -6,7 +6,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 const nearSlackMs = 5;
 /** One with this many more than twice the open calls of another is falling behind. */
 const spareCalls = 8;
-/** How long one that shed a call shares its work with farther ones. */
+/** One that shed a call shares its work with farther ones for as long as it has been shedding, within these bounds. */
+const leastFullMs = 500;
 const fullForMs = 5000;
 /** The least time that one which failed is tried only after the others. */
 const failedForMs = 500;
@@ -23,6 +24,7 @@ export class Coordinator {
   down = false;
   failedAt = -Infinity;
   heardAt = -Infinity;
+  fullSince = -Infinity;
   fullUntil = -Infinity;
   pingedAt = -Infinity;
   pinging = false;
@@ -51,7 +53,9 @@ export class Coordinator {
   }
 
   shed(): void {
-    this.fullUntil = performance.now() + fullForMs;
+    const now = performance.now();
+    if (now - this.fullUntil > fullForMs) this.fullSince = now;
+    this.fullUntil = now + Math.min(Math.max(now - this.fullSince, leastFullMs), fullForMs);
   }
 }
 
