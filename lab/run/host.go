@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -192,6 +193,11 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	h.say("playing %g s of load and %d faults", h.Scenario.Seconds, len(h.Scenario.Faults))
 	if h.station != nil {
 		h.station.Begin(start)
+	}
+	if len(h.Hosts) > 1 {
+		// Each collection marks the whole history, and holds up this host's provers for 50 to 100 ms. On one machine
+		// the nodes need the memory.
+		defer debug.SetGCPercent(debug.SetGCPercent(600))
 	}
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
