@@ -2,6 +2,7 @@ package evidence_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/evidence"
 	"regioncheck/internal/coordinator/verdict"
+	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/protocol/redaction"
 )
 
@@ -68,6 +70,45 @@ func TestOnlyTheServiceCanRedactAVerdict(t *testing.T) {
 	export := s.export(evidence.ExportOptions{})
 	s.requireFlaw(bytes.Replace(export, []byte(api.Confirmed), []byte(api.Rejected), 1), evidence.VerifyOptions{}, "not what its redaction was signed for")
 	s.requireFlaw(bytes.Replace(export, []byte(`"0123456789ab"`), []byte(`"1123456789ab"`), 1), evidence.VerifyOptions{}, "not what its redaction was signed for")
+}
+
+// redactAs redacts a verdict, and changes what is left of it.
+func (s *service) redactAs(i int, edit func(*redaction.Redaction)) {
+	s.redact(i)
+	left := redaction.Of(s.log[i].Body)
+	edit(&left)
+	s.log[i].Body = left.Encode()
+}
+
+func TestARedactionMustAgreeWithTheKeptVerdict(t *testing.T) {
+	for _, edit := range []func(*redaction.Redaction){
+		func(r *redaction.Redaction) { r.Outcome = api.Rejected },
+		func(r *redaction.Redaction) { r.Region = "US-WY" },
+	} {
+		s := newService(t)
+		alice, head := s.bet("alice")[0], s.keptOf(s.export(evidence.ExportOptions{}))
+		s.redactAs(0, edit)
+		for _, file := range [][]byte{s.export(evidence.ExportOptions{}), s.extract(evidence.Selection{})} {
+			s.requireFlaw(file, evidence.VerifyOptions{Kept: []string{head, alice.Token}}, "the kept one says CONFIRMED in US-CO")
+		}
+	}
+}
+
+func TestARedactionsKeyMustBeAmongThoseOfTheLastLine(t *testing.T) {
+	s, thief := newService(t), newService(t)
+	_, auditKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	for _, each := range []*service{s, thief} { // One audit key has endorsed the keys of both.
+		keys, err := keyring.NewKeys(auditKey)
+		require.NoError(t, err)
+		require.NoError(t, each.ring.Set(keys))
+	}
+	s.bet("alice")
+	whole := slices.Collect(bytes.Lines(s.export(evidence.ExportOptions{})))
+	thief.log = slices.Clone(s.log)
+	thief.redactAs(0, func(r *redaction.Redaction) { r.Outcome = api.Rejected })
+	forged := slices.Collect(bytes.Lines(thief.export(evidence.ExportOptions{})))
+	s.requireFlaw(slices.Concat(whole[0], forged[1], forged[2], whole[len(whole)-1]), evidence.VerifyOptions{}, "revoked")
 }
 
 func TestAnExportStartsWhereRetentionDoes(t *testing.T) {

@@ -65,6 +65,7 @@ type batch struct {
 type judged struct {
 	link
 	line     int
+	region   string
 	outcome  api.Outcome
 	redacted bool
 	data     bool // it is a proof of data
@@ -83,7 +84,10 @@ func (b *batch) judge() ([]judged, error) {
 		if err != nil {
 			return nil, &FlawError{numbered.line, err}
 		}
-		results[i] = judged{link: linkOf(&l.Verdict.Record), line: numbered.line, outcome: l.Verdict.Outcome, redacted: l.Verdict.Redacted != nil}
+		results[i] = judged{
+			link: linkOf(&l.Verdict.Record), line: numbered.line,
+			region: l.Verdict.Region, outcome: l.Verdict.Outcome, redacted: l.Verdict.Redacted != nil,
+		}
 		var retrial record.Case
 		if results[i].redacted {
 			results[i].flaw = b.checkRedacted(l.Verdict)

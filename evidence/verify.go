@@ -80,7 +80,7 @@ func Verify(ctx context.Context, export io.Reader, options VerifyOptions) (*Summ
 	if err != nil {
 		return nil, fmt.Errorf("the audit key: %w", err)
 	}
-	v := &verification{VerifyOptions: options, auditKey: auditKey, chains: map[uint64]string{}}
+	v := &verification{VerifyOptions: options, auditKey: auditKey, met: map[uint64]judged{}}
 	if err := v.watchKept(); err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ type verification struct {
 	history history
 
 	at      link              // the latest verdict
-	chains  map[uint64]string // at each kept verdict's sequence number
+	met     map[uint64]judged // at each kept verdict's sequence number
 	summary Summary
 }
 
@@ -228,8 +228,8 @@ func (v *verification) take(verdicts []judged) error {
 		if verdict.flaw != nil {
 			return &FlawError{verdict.line, fmt.Errorf("verdict %d: %w", verdict.seq, verdict.flaw)}
 		}
-		if _, kept := v.chains[verdict.seq]; kept {
-			v.chains[verdict.seq] = verdict.chain
+		if _, kept := v.met[verdict.seq]; kept {
+			v.met[verdict.seq] = verdict
 		}
 		if v.summary.Outcomes[verdict.outcome]++; verdict.redacted {
 			v.summary.Redacted++

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -28,7 +29,7 @@ func (v *verification) watchKept() error {
 		if _, _, err := parser.ParseUnverified(token, &p); err != nil {
 			return fmt.Errorf("a kept verdict is not a token: %w", err)
 		}
-		v.chains[p.claims.Seq] = ""
+		v.met[p.claims.Seq] = judged{}
 	}
 	return nil
 }
@@ -43,13 +44,19 @@ func (v *verification) finish() error {
 			return err
 		}
 	}
+	// An endorsement outlasts a revocation, and an auditor compares only the last line's keys with the current ones.
+	for _, key := range v.library.keys {
+		if !slices.ContainsFunc(v.end.Keys, func(listed api.JWK) bool { return listed.X == key.X }) {
+			return fmt.Errorf("the key %.40q signed redactions, and is not on the last line: if it was revoked, export to a new file", key.ID)
+		}
+	}
 	if v.extract == nil {
 		if err := v.checkHead(); err != nil {
 			return err
 		}
 	}
 	own, err := v.checkCheckpoint()
-	v.summary.Last, v.chains[v.start.After] = v.at.seq, v.start.Chain
+	v.summary.Last, v.met[v.start.After] = v.at.seq, judged{link: link{place: place{v.start.After, v.start.Chain}}}
 	for i := 0; i < len(v.Kept) && err == nil; i++ {
 		if kept := v.Kept[i]; tree.IsCheckpoint(kept) {
 			err = v.checkKeptCheckpoint(kept, own)
@@ -101,20 +108,23 @@ func (v *verification) checkHead() error {
 
 // checkKept holds the export to a verdict or a head that was signed earlier. Both state a place in the log.
 func (v *verification) checkKept(token string) error {
-	kept, err := open[api.HeadClaims](token, v.end.Keys, api.VerdictType, api.HeadType, api.RedactionType)
-	switch {
+	kept, err := open[api.Claims](token, v.end.Keys, api.VerdictType, api.HeadType, api.RedactionType)
+	switch met := v.met[kept.Seq]; {
 	case err != nil:
 		return fmt.Errorf("a kept verdict cannot be checked with the export's keys, so it is forged or later than the export: %w", err)
 	case kept.Tenant != v.start.Tenant:
 		return fmt.Errorf("a kept verdict is of the tenant %q", kept.Tenant)
-	case v.extract != nil && v.chains[kept.Seq] == "":
+	case v.extract != nil && met.chain == "":
 		return fmt.Errorf("the extract lacks the kept verdict %d", kept.Seq)
 	case kept.Seq > v.at.seq:
 		return fmt.Errorf("the export ends at %d, before the kept verdict %d: its tail is cut, or it was made earlier", v.at.seq, kept.Seq)
 	case kept.Seq < v.start.After, kept.Seq == v.start.After && v.start.Challenge != "":
 		return fmt.Errorf("the kept verdict %d comes before the export's start", kept.Seq)
-	case kept.Chain != v.chains[kept.Seq]:
+	case kept.Chain != met.chain:
 		return fmt.Errorf("the history up to verdict %d is not the one that the kept verdict was signed for", kept.Seq)
+	// The chain does not cover what a redaction says. A head says nothing of its last verdict.
+	case kept.Outcome != "" && met.outcome != "" && (kept.Outcome != met.outcome || kept.Region != met.region):
+		return fmt.Errorf("verdict %d says %s in %s, and the kept one says %s in %s", kept.Seq, met.outcome, met.region, kept.Outcome, kept.Region)
 	}
 	return nil
 }
