@@ -4,7 +4,7 @@ import type { Addresses, Claims, Policy } from "./api.js";
 
 /**
  * What a verdict must be about. An empty context matches only a verdict without one. An unknown member is refused, and
- * so is a `subjectKey`, `address` or `regionHash` that is present but undefined: no slip may turn a check off.
+ * so is a `subjectKey`, `address`, `regionHash` or `data` that is present but undefined: no slip may turn a check off.
  */
 export interface Want {
   tenant: string;
@@ -17,6 +17,8 @@ export interface Want {
   address?: Addresses;
   /** The version of the region's border. */
   regionHash?: string;
+  /** The commitment whose blocks must have been located too. */
+  data?: string;
   /** The least that the challenge must have asked for. Its `waive` lists the waivers to accept. */
   policy?: Policy;
   /** Shortens how long after the challenge's issue the verdict is fresh. */
@@ -24,6 +26,7 @@ export interface Want {
 }
 
 const issuer = "regioncheck";
+const noData = "none";
 const minVerifiers = 4;
 const waivers = ["anchor", "survive_liar"] as const;
 const maxAddresses = 8;
@@ -41,6 +44,7 @@ const wantMembers: Record<keyof Want, Test> = {
   subjectKey: text,
   address: (value) => prefixesOf(value) !== undefined,
   regionHash: text,
+  data: text,
   policy: (value) => value === undefined || (typeof value === "object" && value !== null && !Array.isArray(value)),
   maxAgeMs: (value) => value === undefined || typeof value === "number",
 };
@@ -79,6 +83,7 @@ export function mismatchOf(claims: Claims, want: Want): string | undefined {
     ["context", claims.context, want.context],
     ["subject key", claims.subject_key, want.subjectKey ?? claims.subject_key],
     ["region hash", claims.region_hash, want.regionHash ?? claims.region_hash],
+    ["data", claims.data ?? noData, want.data ?? claims.data ?? noData],
   ] as const) {
     if (got !== wanted) return `the verdict's ${name} is ${JSON.stringify(got)}, not ${JSON.stringify(wanted)}`;
   }

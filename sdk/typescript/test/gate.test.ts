@@ -57,6 +57,8 @@ test("a verdict for anything else is stopped", async () => {
     { subjectKey: "ed25519:other" },
     { subjectKey: "" },
     { regionHash: "0".repeat(64) },
+    { data: "data1:wanted" },
+    { data: "" },
     { address: "192.0.2.1" },
     { address: ["192.0.2.0/24", "2001:db8::/32"] },
   ]) {
@@ -94,6 +96,7 @@ test("no mistake passes as a weaker check", async () => {
     { subject_key: "ed25519:other" },
     { subjectKey: undefined },
     { regionHash: null },
+    { data: undefined },
     { address: undefined },
     { address: "" },
     { address: [] },
@@ -123,6 +126,13 @@ test("a verdict is bound to its key, its border and every address that was seen"
   await ownGate.pass(behindNat, { ...want, address: ["::ffff:192.0.2.1", "192.0.2.9"] });
   await assert.rejects(ownGate.pass(behindNat, { ...want, address: "192.0.2.1" }), { code: "mismatch" });
   await assert.rejects(ownGate.pass(await signOwn({ addresses: undefined }), { ...want, address: "192.0.2.1" }), { code: "mismatch" });
+});
+
+test("a wanted commitment must be the one that was proven", async () => {
+  const proven = await signOwn({ proof: "data", data: "data1:wanted" });
+  await ownGate.pass(proven, want);
+  await ownGate.pass(proven, { ...want, data: "data1:wanted" });
+  await assert.rejects(ownGate.pass(proven, { ...want, data: "data1:other" }), { code: "mismatch" });
 });
 
 test("nearness passes up to the signed bound, and never without one that is protected", async () => {
