@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,20 @@ func TestAProofOfDataOnARunningCluster(t *testing.T) {
 	write([]byte("name,country,site,lat,lon,commitment,key\ndb,US-CO,Denver,39.74,-104.99,"+first+","+run(0, "keygen", "db.key")), "servers.csv")
 	run(0, "fleet", "enrol", "servers.csv")
 	assert.Contains(t, confirmed(), "sampled blocks of "+first)
+
+	t.Run("no ask proves other data in the server's name", func(t *testing.T) {
+		row := func() api.ServerReport {
+			report, err := lab.As(lab.APIKeys[sandbox.Tenant]).FleetReport(t.Context(), time.Now().Add(-time.Hour), time.Now().Add(time.Hour), func(time.Time) {})
+			require.NoError(t, err)
+			return report.Servers[0]
+		}
+		write([]byte("decoy"), "decoy")
+		decoy := regexp.MustCompile(`data1:\S+`).FindString(run(0, "data", "commit", "decoy", "--out", "decoy.index"))
+		_, out := try("check", "US-CO", "--subject", "db", "--key", "db.key", "--hint", "39.74,-104.99",
+			"--context", api.ServerContext+row().Enrolment, "--commitment", decoy, "--data", "decoy.index")
+		assert.Contains(t, out, "only its agent")
+		assert.Equal(t, 1, row().Confirmed)
+	})
 
 	store("copy", "disk")
 	assert.Regexp(t, `(?s)has changed.*data_not_proven`, run(3, agent...))

@@ -1,12 +1,23 @@
 package coordinator
 
 import (
+	"strings"
+
 	"regioncheck/api"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/dataproof"
 )
+
+// checkTenantsAsk is checkAsk for one that a caller wrote. A proof of data with a server's context would count for that
+// server, whatever its commitment and however many tries it took.
+func checkTenantsAsk(ask *api.Ask) error {
+	if ask.Data != "" && strings.HasPrefix(ask.Context, api.ServerContext) {
+		return api.Refuse(api.CodeBadRequest, "a context that begins with %q is a server's, and only its agent can prove its data", api.ServerContext)
+	}
+	return checkAsk(ask)
+}
 
 // checkAsk refuses an ask that is malformed, in all that is cheap to see.
 func checkAsk(ask *api.Ask) error {

@@ -45,7 +45,7 @@ func (c *Coordinator) postChallenges(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return answerBatch(items, func(asks []*api.Ask) []offer { return c.issueAll(r.Context(), r.Tenant, asks) }), nil
+	return answerBatch(items, func(asks []*api.Ask) []offer { return c.issueAll(r.Context(), r.Tenant, asks, checkTenantsAsk) }), nil
 }
 
 func (c *Coordinator) postVerdicts(r *web.Request) (any, error) {

@@ -32,17 +32,19 @@ type admitted struct {
 	picked []pick.Choice
 }
 
-// Issue returns a new challenge for the tenant's ask. It stores nothing.
+// Issue returns a new challenge for an ask that the service makes for a tenant. It stores nothing.
 func (c *Coordinator) Issue(ctx context.Context, tenant string, ask *api.Ask) (*api.Challenge, error) {
-	o := c.issueAll(ctx, tenant, []*api.Ask{ask})[0]
+	o := c.issueAll(ctx, tenant, []*api.Ask{ask}, checkAsk)[0]
 	return o.Value, o.Err
 }
 
 // issueAll answers each ask as if it came alone. They share one place in the queue.
-func (c *Coordinator) issueAll(ctx context.Context, tenant string, asks []*api.Ask) []offer {
+func (c *Coordinator) issueAll(ctx context.Context, tenant string, asks []*api.Ask, check func(*api.Ask) error) []offer {
 	offers, accepted := make([]offer, len(asks)), make([]*admitted, len(asks))
 	for i, ask := range asks {
-		accepted[i], offers[i].Err = c.admit(ctx, tenant, ask)
+		if offers[i].Err = check(ask); offers[i].Err == nil {
+			accepted[i], offers[i].Err = c.admit(ctx, tenant, ask)
+		}
 	}
 	if slices.ContainsFunc(accepted, func(a *admitted) bool { return a != nil }) {
 		c.queue.Ask(func() {
@@ -74,9 +76,6 @@ func (c *Coordinator) refuseUnread(tenant string, asks int) error {
 }
 
 func (c *Coordinator) admit(ctx context.Context, tenantName string, ask *api.Ask) (*admitted, error) {
-	if err := checkAsk(ask); err != nil {
-		return nil, err
-	}
 	if err := web.NeedFresh(c.Catalog); err != nil {
 		return nil, err
 	}

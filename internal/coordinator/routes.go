@@ -38,7 +38,8 @@ func (c *Coordinator) postChallenge(r *web.Request) (any, error) {
 	if err := r.Decode(&ask, api.MaxCheckBytes); err != nil {
 		return nil, err
 	}
-	return c.Issue(r.Context(), r.Tenant, &ask)
+	o := c.issueAll(r.Context(), r.Tenant, []*api.Ask{&ask}, checkTenantsAsk)[0]
+	return o.Value, o.Err
 }
 
 func (c *Coordinator) postVerdict(r *web.Request) (any, error) {

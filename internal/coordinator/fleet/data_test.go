@@ -93,3 +93,13 @@ func TestAServerGetsFewTriesAtProvingItsData(t *testing.T) {
 	s, _ = servers.Get(r.Catalog.Snapshot(), scoped(cobalt, "keyed"))
 	assert.Equal(t, 1000, got(s, 0, time.Second, nil))
 }
+
+func TestAsksThatOvertakeOneAnotherEarnNoTries(t *testing.T) {
+	s := &server{Server: api.Server{Name: "a", Data: commitment(1).String(), Placement: api.Placement{IntervalSeconds: 60}}}
+	var limit tries
+	began, issued := time.Now(), 0
+	for i := range 10_000 { // Every other ask read the clock 100 ms before the one that it follows.
+		_, _ = limit.spend(began.Add(time.Duration(i%2)*100*time.Millisecond), cobalt, s, func() (*api.Challenge, error) { issued++; return new(api.Challenge), nil })
+	}
+	assert.Equal(t, dataBurst, issued)
+}
