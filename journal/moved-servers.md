@@ -46,3 +46,11 @@ best claim. A server just moved behind Amsterdam's NAT still had one, and would 
 only for the address that it came from, and a site outweighs a tenth as many servers.
 
 A server that is confirmed stays so when it is flagged. Its verdict is true, and the flag says what the verdict does not cover.
+
+## The lab at full size
+
+All 9,000 agents could not be run on 16 cores whose siblings were busy. Six runs at intervals of 10 to 35 s managed 200 to 550 checks a second,
+the lab ran out of its 20,000 file descriptors, and none gave every server a verdict in time. A profile had no single cause: TLS handshakes, heartbeats
+and the scheduler. The code from before follow-ups (70062e4) saturated the same cores, but did finish: its last first verdict came after 42 s, where the
+32 cores of [the earlier runs](fleet.md) took 6, and it flagged 372 honest servers as slow. A late link fails checks, and each failure now brings
+follow-ups, so the lab is heavier than it was when it is overloaded. The runs in the docs have a fifth of the servers.

@@ -15,6 +15,7 @@ import (
 	"regioncheck/internal/geo"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/lab/world"
 )
 
 func (a attempt) asFollowUp() attempt {
@@ -176,4 +177,17 @@ func TestAServerWithoutItsDataIsFlagged(t *testing.T) {
 	assert.Equal(t, "unconfirmed data_not_proven", r.state("a"))
 	r.check("a", internet)
 	assert.Equal(t, "unprovable fits_site", r.state("a"))
+}
+
+func TestOneProcessThatAnswersAsAllOfCobaltsServers(t *testing.T) {
+	var all []*server
+	memories := map[string]*memory{}
+	for _, site := range world.Sites() {
+		for range site.Servers {
+			s := &server{Stamp: fmt.Sprint(len(all))}
+			s.Position, s.IntervalSeconds = api.Point(site.Position), 300
+			all, memories[s.Stamp] = append(all, s), &memory{Address: netip.MustParseAddr("192.0.2.1"), AddressMs: 1, AddressConfirmed: len(all)%7 > 0}
+		}
+	}
+	assert.Len(t, sharedAddresses(all, memories, 2), 9000)
 }
