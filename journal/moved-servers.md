@@ -49,7 +49,7 @@ A server that is confirmed stays so when it is flagged. Its verdict is true, and
 
 ## The lab at full size
 
-All 9,000 agents could not be run on 16 cores whose siblings were busy. Six runs at intervals of 10 to 35 s managed 200 to 550 checks a second,
+All 9,000 agents could not be run on 16 cores whose siblings were busy. Seven runs at intervals of 10 to 35 s managed 200 to 550 checks a second,
 the lab ran out of its 20,000 file descriptors, and none gave every server a verdict in time. A profile had no single cause: TLS handshakes, heartbeats
 and the scheduler. The code from before follow-ups (70062e4) saturated the same cores, but did finish: its last first verdict came after 42 s, where the
 32 cores of [the earlier runs](fleet.md) took 6, and it flagged 372 honest servers as slow. A late link fails checks, and each failure now brings

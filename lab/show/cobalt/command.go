@@ -52,7 +52,7 @@ With --stay it leaves out the outage and the last step, unless --play says other
 	flags := cmd.Flags()
 	flags.StringVar(&o.delays, "map", "fibre", "the servers' links: fibre, backbone or internet")
 	flags.StringVar(&o.fleet, "fleet", "first", "the verifiers: first or planned")
-	flags.DurationVar(&o.interval, "interval", 20*time.Second, "the servers' interval; a run takes about twelve")
+	flags.DurationVar(&o.interval, "interval", 20*time.Second, "the servers' interval; a run takes about fourteen")
 	flags.DurationVar(&o.spread, "spread", 0, "start the agents over this time, for a machine with under 32 cores")
 	flags.StringSliceVar(&o.play, "play", acts, "what to play once every server has a verdict")
 	flags.Float64Var(&o.share, "share", 1, "the share of each site's servers that is played")

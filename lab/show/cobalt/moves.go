@@ -177,7 +177,7 @@ func (s *show) answerAsOne(ctx context.Context) error {
 				each.put(each.stated, links)
 			}
 		}
-		if err := sleep.For(ctx, s.interval+s.interval/5); err != nil {
+		if err := sleep.For(ctx, 2*s.interval); err != nil {
 			return err
 		}
 		status, err := s.status(ctx)
