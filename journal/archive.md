@@ -70,22 +70,35 @@ would stop verifying. It would have to be a new record format, which no stock Ed
 
 ## Size and speed
 
-Three replicas and SeaweedFS 4.18 on one disk of a 32-core AMD EPYC machine, which other work kept at a load of 40 to 150. One run, of the records above
-under new challenges, so their signatures have the right size and do not verify.
+Three replicas, SeaweedFS 4.18 and the load shared three cores and one disk of an AMD EPYC machine, whose other cores were busy. One run. The verdicts are
+29,382 real checks (`regionlab run kickoff --scale 0.04 --seconds 50 --keep-data`) under new challenges for a million subjects, each signed again with its
+verifiers' keys. The signatures of those that were looked up were checked. The fill ran on two replicas, and the S3 server was restarted once in it.
 
-    .ci/archive go run ./lab/study/ledgerbench -dir DIR -records LOG fill:3500000 settle lookup start export rebuild fill:8000000 settle lookup start export rebuild
+    .ci/archive go run ./lab/study/ledgerbench -dir DIR -records NODES -pack-at-peak -beside 1000 \
+        fill:3500000 settle lookup start export rebuild fill:35000000 settle lookup start export rebuild erase settle
 
-| | 3.5 million | 8 million |
-|---|---|---|
-| A replica's disk | 2.8 GB | 2.8 GB |
-| Return after a kill | 0.27 s | 0.63 s |
-| An emptied replica catches up, beside 18,000 saves a second | 18.6 s | 20.2 s |
-| 200 lookups of any age: median, slowest | 1 ms, 29 ms | 15 ms, 37 ms |
-| Reading from the archive, a second | 41,000 | 45,000 |
-| One subject in all history | 71 ms | 328 ms |
-| Peak memory | 0.7 GB | 1.3 GB |
+| | 3.5 million | 35 million | Ten years, 128 billion |
+|---|---|---|---|
+| Packs | 5 | 126 | 490,000 |
+| Bytes for each packed verdict, with its indexes | 527 | 527 | 67 TB in all |
+| A replica's disk | 2.6 GB | 2.6 GB | 2.7 GB |
+| Return after a kill | 0.19 s | 0.25 s | 0.5 s |
+| An emptied replica catches up, beside 1,000 saves a second | 31 s | 26 s | The same, and 55 MB more to copy |
+| 200 lookups of any age: median, slowest | 1 ms, 34 ms | 18 ms, 30 ms | 2.5 ms more |
+| Reading from the archive, a second | 38,000 | 35,000 | The same |
+| One subject in all history | 0.08 s | 1.8 s | 2 hours, so give times |
+| Peak memory | 0.55 GB | 0.64 GB | 0.1 to 0.3 GB more |
+| Erasing a subject with 44 verdicts: from reads, and from every disk and the archive | | 6 ms, 6 min 18 s | See [erasure.md](../docs/erasure.md#when-the-data-is-gone) |
 
-The memory followed a fill at 68,000 a second, which leaves two million challenges open at each cut. That is the likely cause, and was not profiled.
+The last column is arithmetic. Only the snapshot grows: one made up with 490,000 packs of two tenants was 55 MB, opened in 0.28 s, held 99 MB of memory and took
+2.5 ms to search. It is written twice for each pack, in 0.4 s.
+
+An earlier run, on more cores and beside 18,000 saves a second, replaced a replica in 19 s at 3.5 million verdicts and 20 s at 8 million.
+
+A first try at the fill made only 6,000 a second. A third of a replica's CPU went on decoding each pack three times: when it was saved, before its upload and when it was read back.
+The object is now compared with the file, which was checked when it was saved. Followers also let the leader upload first, where all three had sent the same object.
+
+The erasure's run logged one failed try. A replica had begun to purge a pack that another then replaced, and kept its half-written copy. The check before saving refused it.
 
 I expected packing in the background to cost saves little. On 12 idle cores with that shared disk, at 18,000 a second, their p99 was 9.1 and 8.8 ms without it, and
 22.6 and 58.3 ms while packing and archiving ran. On the busy machine it was up to 211 ms. The aim was 5 ms more at most. So packing now waits for a peak to pass. That has
