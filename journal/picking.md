@@ -23,9 +23,9 @@ Measured on 0752ebe, by changing `draft.size` or the cap of eight.
 | Eight | 8.00 | 99.7% | 99.3% | 97.4% | 87% | 45 ms | 94.4% |
 | Five, with no price on distance | 5.15 | 99.5% | 98.4% | 95.9% | 76% | 52 ms | 92.2% |
 
-The guess was that six would be needed for 98%. Four nearly always prove as much, and further seats mostly buy survival of
+The guess was that six would be needed for 98%. Four nearly always prove as much, and further verifiers mostly buy survival of
 a lost report. If each report is lost once in a hundred, sets of four, five, six and eight lose about 3.8%, 1.8%, 1.3% and
-1.0% of confirmations. The fifth seat is worth its CPU. The sixth costs 130 µs a check for half a point, and a tenant who
+1.0% of confirmations. The fifth verifier is worth its CPU. The sixth costs 130 µs a check for half a point, and a tenant who
 wants it can ask with `min_verifiers`.
 
 ## How to search
@@ -95,18 +95,18 @@ Among the others, Alabama and Florida stay near 60% with no hint. The cause was 
 
 ## No hint
 
-| Plan | States | Moved | Backbone | Seats | A plan takes |
+| Plan | States | Moved | Backbone | Verifiers | A plan takes |
 |---|---|---|---|---|---|
 | One draw of each prover's delay, pass or fail (40114b9) | 91.5% | 92.9% | 81% | 5.5 | 6 to 9 ms |
-| The same, always eight seats | 92.6% | 94.3% | 87% | 8.0 | the same |
+| The same, always eight verifiers | 92.6% | 94.3% | 87% | 8.0 | the same |
 | The same, with a crowd of 6,000 | 92.3% | 93.2% | 85% | 5.3 | 125 ms |
-| The same crowd of 400, cheaper seats, fewer in towns, more loyalty | 93.5% | 94.7% | 89% | 6.9 | the same |
+| The same crowd of 400, cheaper verifiers, fewer in towns, more loyalty | 93.5% | 94.7% | 89% | 6.9 | the same |
 | **Each prover's slack, and those changes** (4bfcbf6, 335c60c) | 95.3% | 96.5% | 95% | 7.1 | 9 to 11 ms |
-| The same, with a seat price of 0.5 (an early version: 95.7% at 0.25) | 95.4% | 96.4% | 91% | 6.5 | the same |
+| The same, with a price for each verifier of 0.5 (an early version: 95.7% at 0.25) | 95.4% | 96.4% | 91% | 6.5 | the same |
 | Three quarters of the crowd from earlier hints (de4d089; seed 1, idle) | 97.5% | | | 6.9 | |
 
-The guess was that more seats would do it. They gave one point: the plan was following the noise of its own crowd. Slack
-counts every delay at once. The 1.6 further seats cost about 240 µs on a check with no hint, and also raise "one lost" from
+The guess was that more verifiers would do it. They gave one point: the plan was following the noise of its own crowd. Slack
+counts every delay at once. The 1.6 further verifiers cost about 240 µs on a check with no hint, and also raise "one lost" from
 61% to 81%. The price is paid on `internet`, where slack past 32 km counts for nothing: Germany fell from 55% to 0 and Ohio
 from 52% to 17%, though states and countries as groups rose. Valuing slow links in full cost 0.8 points on fibre.
 
@@ -139,7 +139,7 @@ with hints.
 ### A metro down
 
 With stand-ins alone (4bfcbf6), Illinois without Chicago confirmed 60% of what the remaining fleet could; the earlier plan
-had 47%. Each stand-in is ranked with the other seats filled as planned, and several of those were in Chicago too. A plan
+had 47%. Each stand-in is ranked with the others chosen as planned, and several of those were in Chicago too. A plan
 made without the metro gives 99%. New Jersey without Atlantic City went from 42% to 67%, where the best eight reach 90%.
 
 ## With a hint
@@ -155,7 +155,7 @@ made without the metro gives 99%. New Jersey without Atlantic City went from 42%
 Without that last condition the only verifier that paid was taken however full it was, and the hot town's busiest verifier
 got 470 checks of a capacity of 400. The longer list and finer border made a pick 25% slower. Giving the border up, and
 sorting only the nearest 32 metros by insertion, brought it back to 8 µs on a quiet machine, as before. Early exits in
-scoring and a table of seated metros gained nothing.
+scoring and a table of picked metros gained nothing.
 
 Countries on `internet` were not short of geometry: their misses were `too_slow`, because a surrounding verifier on another
 continent missed the physical bound. A twin for it (7ad516e) took them from 82% to 92%, for 0.7 more verifiers and 40 ms

@@ -28,7 +28,7 @@ coordinator held, copied on each change, and had to read in 2 s.
 
 ## Measurements
 
-The target is a rise of at most 20 ms in the others' p99, and it is **missed**: on separate machines seven of the eight acts meet it alone, but lists of 50,000 do not, nor do all at once. The cause of those two was not found. The figures are in ms, on AMD EPYC.
+The target is a rise of at most 20 ms in the others' p99, and it is **missed**: on separate machines seven of the eight acts meet it alone, but lists of 50,000 do not, nor do all at once. [The causes](#the-causes-of-the-two-misses) were found later. The figures are in ms, on AMD EPYC.
 
 - 13 machines: one run before and one after, on different machines, of `greedy-tenant --scale 0.3` (5,700 checks a second), with three 8-core coordinators, three 4-core replicas and the
   greedy tenant on a machine of its own. The first was before borders were parsed in a child and saved in parts, a tenant's share of the cores was
@@ -53,6 +53,36 @@ The target is a rise of at most 20 ms in the others' p99, and it is **missed**: 
 
 With every quota full, 2 million former servers and 500 MB of shapes, a restart to the first verdict took 3.5 s (the mean of three, on 8 busy cores), and the coordinator peaked at 349 MB.
 
+## The causes of the two misses
+
+| Cause | How it showed | Fix |
+|---|---|---|
+| The greedy tenant shared the provers' scheduler and heap | Rises of seconds on one machine only | It has its own process, at the lowest priority |
+| A list's parts followed each other with no gap, and each spent about 8 ms on one `Get` for each key | A submission's median went from 6 to 15 ms, and `Get` was 60% of applying | One iterator for a part, and 20 ms from one part to the next. A list of 50,000 now takes at least 4 s. |
+| Thousands of handshakes stood ahead of checks in the scheduler's queues | Asks waited 40 to 60 ms in the seconds when callers connected | They compute on half of the cores at most |
+| Stalled callers that left together had their queued megabytes read on every core | The act after theirs began with waits of 0.5 s | One caller's large bodies are read at 32 MiB a second |
+| A large answer was grown a quarter at a time, and then copied | A coordinator made 2.6 GB of garbage in 9 s, and now 1.0 | It is written in pieces |
+
+Smaller parts were not tried: each costs a round trip between zones, and a request has 10 s.
+
+These runs are on one machine, 16 cores of an AMD EPYC, with the nodes' data in memory: 60 verifiers around Ohio, 1,000 checks a second
+for the other tenant and 300 for the greedy one. That is far below the peak, and each figure is the rise in ms of one run, over a p99 of 34 to 42.
+
+| Act | Before, two runs of 10 s | Parts spaced (8d5b72b), 10 s | And handshakes in turns, 10 s | The same (f28cffa), every act for 5 s | And large bodies paced (e311eae), 5 s |
+|---|---|---|---|---|---|
+| Dropped tails | | | | +12 | +18 |
+| Tails by subject | | | | +5 | +6 |
+| Audit readers | | | | +19 | +27 |
+| Stalled bodies | | | | +15 | +19 |
+| Lists of 50,000 | +29, +38 | +17 | +5 | +428 | +12 |
+| Edits of one server | | | | +17 | +9 |
+| Versions of a region | | | | +9 | +17 |
+| Million-point regions | | | | +31 | +13 |
+| All at once | +35, +27 | +35 | +20 | +129 | +27 |
+
+The other tenant got every verdict in each. The target is still **missed** for audit readers and for all at once, by 7 ms. Runs differ by more than that, and
+nothing was run again at the peak or on separate machines.
+
 ## Wrong guesses
 
 - Evicting stalled bodies bounded memory, and cost more CPU than leaving them alone: each evicted caller sent its megabyte again.
@@ -64,6 +94,6 @@ With every quota full, 2 million former servers and 500 MB of shapes, a restart 
 
 ## Not solved
 
-- Handshakes and bytes from strangers are not charged to anyone. Charging an address would let one caller behind a load balancer slow every new connection.
+- Handshakes and small requests from strangers are not charged to anyone. Charging an address would let one caller behind a load balancer slow every new connection.
 - A fleet's checkpoint is still one entry of the log, about 15 MB for 50,000 servers.
 - Deleted keys leave a mark in the ledger's index, which a starting coordinator's read steps over. Only the daily allowance bounds those.
