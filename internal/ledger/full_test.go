@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"io/fs"
 	"slices"
 	"testing"
 	"time"
@@ -81,4 +82,12 @@ func TestASoleReplicaWithAFullDiskGivesUpItsBallastAndSavesNothing(t *testing.T)
 	_, err := c.Save(ctx, proposal(c, "north", "ann"))
 	require.Error(t, err)
 	require.Empty(t, audit(t, c))
+
+	_, err = n.Disk.Stat(ledgertest.Dir + "/ballast-start")
+	require.NoError(t, err, "what took the first ballast's space would have taken this too")
+	n.Stop()
+	n.Start()
+	require.Empty(t, audit(t, c))
+	_, err = n.Disk.Stat(ledgertest.Dir + "/ballast-start")
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }

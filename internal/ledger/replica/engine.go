@@ -57,7 +57,8 @@ type engine struct {
 }
 
 func newEngine(r *Replica) (*engine, error) {
-	r.measureSpace()
+	r.measureSpace(ballastFile, true)
+	r.measureSpace(startBallastFile, true)
 	e := &engine{
 		Replica: r, events: make(chan func(), eventQueue), applied: make(chan struct{}, 1),
 		proposals: proposals{proposed: map[entry.Position]*proposal{}},

@@ -25,9 +25,11 @@ const (
 	// until a majority has all its log. It takes none with less than leastFree.
 	catchUpBytes = 16 << 20
 	leastFree    = 32 << 20
-	// The ballast file holds space to give back when something else fills the disk, since a start must write.
-	ballastFile  = "ballast"
-	ballastBytes = 64 << 20
+	// Ballast files hold space to give back when something else fills the disk, since votes and starts must write.
+	// Whatever is filling it may take the first one's space too, so the second is kept for a start.
+	ballastFile      = "ballast"
+	startBallastFile = "ballast-start"
+	ballastBytes     = 48 << 20
 	// stallTime is how long a leader's entries go uncommitted before it takes no more.
 	stallTime = 2 * time.Second
 )
@@ -39,9 +41,9 @@ var (
 
 func (r *Replica) full() bool { return r.free.Load() < reserve }
 
-// measureSpace notes the free space, and makes or gives up the ballast.
-func (r *Replica) measureSpace() {
-	disk, path := r.cfg.FS, r.cfg.FS.PathJoin(r.cfg.Dir, ballastFile)
+// measureSpace notes the free space, and makes that ballast or, if it may, gives it up.
+func (r *Replica) measureSpace(ballast string, mayGiveUp bool) {
+	disk, path := r.cfg.FS, r.cfg.FS.PathJoin(r.cfg.Dir, ballast)
 	usage, err := disk.GetDiskUsage(r.cfg.Dir)
 	if err != nil {
 		r.free.Store(math.MaxUint64) // a file system that cannot tell still fails its writes
@@ -52,7 +54,7 @@ func (r *Replica) measureSpace() {
 		r.cfg.Log.Error("this replica saves no more verdicts, and still serves reads", "dir", r.cfg.Dir, "error", errFull)
 	}
 	switch _, err = disk.Stat(path); {
-	case err == nil && usage.AvailBytes < leastFree:
+	case err == nil && mayGiveUp && usage.AvailBytes < leastFree:
 		err = disk.Remove(path)
 	case errors.Is(err, fs.ErrNotExist) && usage.AvailBytes > reserve+ballastBytes:
 		err = makeBallast(disk, path)
@@ -74,7 +76,8 @@ func makeBallast(disk vfs.FS, path string) error {
 
 func (e *engine) watchSpace() error {
 	for sleep.For(e.ctx, reopenPause) == nil {
-		if e.measureSpace(); e.full() && e.currentStatus().Leader && e.othersHaveRoom() {
+		e.measureSpace(startBallastFile, false)
+		if e.measureSpace(ballastFile, true); e.full() && e.currentStatus().Leader && e.othersHaveRoom() {
 			e.post(func() { e.node.HandOver() })
 		}
 	}

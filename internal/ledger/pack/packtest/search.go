@@ -25,7 +25,7 @@ func (s Stored) AddFolder(tb testing.TB, disk vfs.FS, dir string) Stored {
 		path := disk.PathJoin(dir, name)
 		if info, err := disk.Stat(path); err == nil && info.IsDir() {
 			s.AddFolder(tb, disk, path)
-		} else if content, err := disklog.ReadFile(disk, path); err == nil && name != "ballast" { // An index deletes files at any time.
+		} else if content, err := disklog.ReadFile(disk, path); err == nil && !strings.HasPrefix(name, "ballast") { // An index deletes files at any time.
 			s.Add(tb, path, content)
 		}
 	}
