@@ -77,7 +77,8 @@ func stateByChecks(s *server, m *memory, c *circumstances) (api.ServerState, api
 		return api.StateOutside, ""
 	case m.stands(m.ElsewhereMs, s):
 		return api.StateUnconfirmed, api.CauseNotAtSite
-	case m.ConfirmedMs != 0 && c.nowMs-m.ConfirmedMs <= patience*interval:
+	// Wrong clocks may have dated a confirmation in the future.
+	case m.ConfirmedMs != 0 && c.nowMs-m.ConfirmedMs <= patience*interval && m.ConfirmedMs-c.nowMs <= clockSlack.Milliseconds():
 		return api.StateConfirmed, ""
 	case m.NoData > 1: // One check can fail while a commitment is being renewed.
 		return api.StateUnconfirmed, api.CauseDataNotProven

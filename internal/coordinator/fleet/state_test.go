@@ -226,3 +226,11 @@ func BenchmarkStatusOf9000(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func TestAConfirmationFromTheFutureDoesNotLast(t *testing.T) {
+	r := newRig(t)
+	nowMs := r.NowMs()
+	m := &memory{ConfirmedMs: nowMs + dayMs, CheckedMs: nowMs}
+	state, _ := stateByChecks(&server{}, m, &circumstances{nowMs: nowMs})
+	assert.NotEqual(t, api.StateConfirmed, state)
+}
