@@ -509,5 +509,14 @@ The first run of `mixed` found two faults in the product.
   cover the loss of the leader's list, but would hold up saves for a write of the whole list.
 - **A statement counted 10,001 ms as `confirmed` for a confirmation that lasts 10,000.** Its page says that times are rounded against the server.
 
+The first run of all scenarios failed in `disks`. The filler was still writing when a replica gave up its ballast, and took that space too. After
+the restart that replica could not write its state, the others waited for it, and reads stopped. The docs named this limit, but a growing file
+is the usual way for a disk to fill. There is now a second ballast, which only a start gives up. The drill is unchanged.
+
+The watched servers were also run once under the `clocks` drill, since the run on separate machines steps clocks. Statements left out
+verdicts that were dated a day early, twice cited a misdated one and so failed `verify`, and stood still after all clocks had been a day ahead. None claimed more
+than was proven. These are limits in the statements' page, and the rules excuse only them. Reading the cause showed that a confirmation dated in the future
+kept a server `confirmed` until that date, which is fixed.
+
 The first versions of the new drills had two mistakes of their own. `retention` restarted two replicas of three, which rightly wait for the third.
 `mixed` required that its restore left a forked checkpoint, but the backup is under a second old there; `force` requires one.

@@ -200,6 +200,10 @@ var auditPlants = []violation{
 	{"1 a report is measured and signed, never estimated", func(f *fake) { f.confirm(denver, ring, func(c *check) { c.Ask.Data = committed.String() }) }},
 
 	{followsLog, func(f *fake) { f.state(func(s *statement, _ *statementRow) { s.Servers = nil }) }},
+	{followsLog, func(f *fake) {
+		f.Excuses = []period{{Kind: clocksBehind, To: never}}
+		f.state(func(_ *statement, r *statementRow) { r.Confirmed++ })
+	}},
 	{followsLog, func(f *fake) { f.state(func(_ *statement, r *statementRow) { r.Proof = "data" }) }},
 	{followsLog, func(f *fake) { f.state(func(_ *statement, r *statementRow) { r.Checks-- }) }},
 	{followsLog, func(f *fake) { f.state(func(_ *statement, r *statementRow) { r.Confirmed++ }) }},

@@ -28,6 +28,22 @@ func statedConfirmed(proof string) string {
 	return "statements' confirmed servers that proved their " + proof
 }
 
+// coveredMs gives the time within two intervals after any of the dates.
+func coveredMs(dates []int64) (ms int64) {
+	var until int64
+	for _, date := range slices.Sorted(slices.Values(dates)) {
+		from := max(date, until)
+		until = date + int64(2*checkInterval/millisecond)
+		ms += until - from
+	}
+	return ms
+}
+
+// misdatedBy says that wrong clocks may have dated some of a statement's verdicts outside its period.
+func (f *findings) misdatedBy(r read) bool {
+	return r.Kind == readStatement && f.excused(0, r.Ended, clocksBehind, clocksAllWrong)
+}
+
 // judgeStatement works a statement's rows out again from the verdicts that it says it covers.
 func (f *findings) judgeStatement(r read, log []*saved, beforeLoss bool) {
 	var s statement
@@ -48,21 +64,21 @@ func (f *findings) judgeStatement(r read, log []*saved, beforeLoss bool) {
 		if enrolled.Data != "" {
 			proof = "data"
 		}
-		var confirmedMs, confirmedUntil int64 // each confirmation is good for two intervals
+		var confirmations []int64
 		for _, v := range log[seek(log, s.After+1):max(seek(log, s.After+1), seek(log, s.Last+1))] {
 			if v.Subject != enrolled.Name {
 				continue
 			}
 			checks[""]++
 			if checks[v.Outcome]++; v.Outcome == confirmed {
-				until := v.SavedMs + int64(2*checkInterval/millisecond)
-				confirmedMs, confirmedUntil, lastConfirmed = confirmedMs+until-max(v.SavedMs, confirmedUntil), until, v.Challenge
+				confirmations, lastConfirmed = append(confirmations, v.SavedMs), v.Challenge
 			}
 		}
-		if row.Proof != proof || row.Checks != checks[""] || row.Confirmed != checks[confirmed] || row.Challenge != lastConfirmed {
+		exact := row.Checks == checks[""] && row.Confirmed == checks[confirmed] && row.Challenge == lastConfirmed
+		if row.Proof != proof || !exact && (!f.misdatedBy(r) || row.Checks > checks[""] || row.Confirmed > checks[confirmed]) {
 			f.breaks("4 a statement follows from the log", "at %d, up to %d: %+v, for %v and the last confirmation %q", r.Sent, s.Last, row, checks, lastConfirmed)
 		}
-		if row.StateMs["confirmed"] > confirmedMs || row.StateMs["outside"] > 0 && checks[rejected] == 0 {
+		if confirmedMs := coveredMs(confirmations); row.StateMs["confirmed"] > confirmedMs || row.StateMs["outside"] > 0 && checks[rejected] == 0 {
 			f.breaks("1 a statement claims no more than was proven", "at %d: %+v, for %v and at most %d ms", r.Sent, row, checks, confirmedMs)
 		}
 		if row.StateMs["confirmed"] > 0 {
