@@ -101,8 +101,17 @@ The object is now compared with the file, which was checked when it was saved. F
 The erasure's run logged one failed try. A replica had begun to purge a pack that another then replaced, and kept its half-written copy. The check before saving refused it.
 
 I expected packing in the background to cost saves little. On 12 idle cores with that shared disk, at 18,000 a second, their p99 was 9.1 and 8.8 ms without it, and
-22.6 and 58.3 ms while packing and archiving ran. On the busy machine it was up to 211 ms. The aim was 5 ms more at most. So packing now waits for a peak to pass. That has
-not been timed, and a peak that outlasts eight windows still pays.
+22.6 and 58.3 ms while packing and archiving ran. On the busy machine it was up to 211 ms. The aim was 5 ms more at most. So packing now waits for a peak to pass. A peak that outlasts eight windows still pays.
+
+Below 3,000 a second packing does not wait, and **misses that aim**. The kick-off's load was held at 1,800 a second for 50 s, on 16 cores, with `--window 32MiB` and an archive.
+Packing then begins at about 24 s, and makes a pack every 4 s, where the default window would make one every 140 s. All the replicas and the S3 server shared one disk.
+
+| Honest bettors' p99, ms | From 6 to 24 s | From 25 to 49 s | Rise |
+|---|---|---|---|
+| Three runs | 65.0, 61.8, 56.2 | 73.7, 76.7, 73.2 | 8.7, 14.9, 17.0 |
+| One, with the replicas' data in memory | 49.3 | 57.1 | 7.8 |
+
+The median moved by about 1 ms or less. The slow seconds are those in which the replicas pack, which they all do at once. So the disk is not the whole cause. Letting them take turns was not tried.
 
 ## What the checks found
 
