@@ -31,7 +31,7 @@ type Outage struct {
 	// Answered is the share of the honest checks, due during it or the two seconds after, that got a verdict.
 	Answered Share `json:"answered"`
 	// These are honest checks' waits: in the five seconds before it, from two seconds into it until it heals, and in
-	// the five seconds that start ten after that.
+	// the five seconds that start ten after that, or until another fault begins in them.
 	Before Spread `json:"wait_before"`
 	During Spread `json:"wait_during"`
 	After  Spread `json:"wait_after"`
@@ -79,7 +79,13 @@ func (r *Report) measureOutages(record *history.Record) {
 		const spanMs, settleMs = 5000, 10_000
 		o.Before = waitsOf(dueBetween(honest, from-beforeFaultMs-spanMs, from-beforeFaultMs))
 		o.During = waitsOf(dueBetween(honest, min(from+afterFaultMs, to), to))
-		o.After = waitsOf(dueBetween(honest, to+settleMs, to+settleMs+spanMs))
+		end := to + settleMs + spanMs
+		for _, next := range r.Faults {
+			if began := float64(next.FromMs) - beforeFaultMs; began > to+settleMs {
+				end = min(end, began)
+			}
+		}
+		o.After = waitsOf(dueBetween(honest, to+settleMs, end))
 	}
 }
 
