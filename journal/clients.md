@@ -36,7 +36,7 @@ With one ping a second from the start, a slow first ping kept an equal coordinat
 from 24 to 40%. The first four are now sent at once.
 
 Keeping to the nearest would also have cut capacity to that of one zone. So an `overloaded` answer brings in the next
-nearest for 5 s.
+nearest, for as long as the shedding has lasted and 5 s at most.
 
 ## The slowest check of a zone's loss
 

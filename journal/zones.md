@@ -1,54 +1,82 @@
 # Three zones on many machines
 
-## The runs
+All figures are from one run each, on virtual machines with AMD EPYC processors whose traffic crosses tunnels on their own cores. Real delays
+of 20, 45 and 62 ms lay between the zones, and the map was not slowed. All promises held in every run that is given here.
 
-The aim was 1,000 machines. They could not be had, so these ran at e49f021 on 250 virtual machines (the one looked at was an
-AMD EPYC): 227 verifiers of the planned fleet on a core each, six coordinators of eight cores, five replicas of four, and twelve
-load hosts of eight. Real delays of 20, 45 and 62 ms lay between the zones, and all traffic crossed tunnels that use the
-machines' own cores. Each figure is from one run.
+## The whole peak
 
-The scenario was `zones.json` with that fleet, 75 s long, split with `--real-zones`. The first zone, which had the leader, was cut
-off from 23 to 35 s. Columbus's five verifiers were killed from 48 to 60 s. At about 63 s a follower lost its power and its unsynced
-writes, and it was started again 4 s later.
+`zones.json` at 528958f ran on 26 machines: four load hosts, eleven for the 400 verifiers and six coordinators, all of eight cores, and five
+replicas of four. The first column is an earlier run on 23, where a central replica and the west's coordinators had two to four cores, and before
+the last three changes below.
 
-| Map not slowed | A third of the peak | The peak, 18,000 a second |
+| 18,000 checks a second | Before | After | Goal |
+|---|---|---|---|
+| Honest checks with a verdict | 99.86% | All | 99.9% |
+| p99 before any fault, ms | 96 | 103 | 126. In one zone it was 101 |
+| Longest pause: zone cut, slow disk, partial cut, ms | 758, 348, 223 | **770**, 341, 217 | 600 |
+| p99 from 2 s into each, ms | 310, 167, 167 | 196, **214**, 124 | 198, 133, 133 |
+| p99 from 10 s after the zone's cut, and after the partial one, ms | 122, 143 | 111, 109 | 103 |
+
+With the first zone gone, the links add 20 ms to each of two calls and 25 ms to a save, so the best p99 is 168 ms. After the slow disk, the lab's
+five seconds took in the next fault, which made an earlier recovery look slow too. The three seconds before it had a p99 of 111 to 121 ms.
+
+**The pause.** A leader was elected 350 to 380 ms after the cut, and the first verdict came 400 ms later. At a fifth of the peak the whole pause was
+555 ms. So the rest grows with the data. The far voter lacks the last 21 ms of the log, about 400 kB, and must get that and then the backlog over
+a connection that has carried only heartbeats. TCP's slow start would take three or four round trips of 45 ms for it. That fits, and was not
+shown directly. Starting from the voter's last entry saves one round trip in the simulation, but the pause did not fall. A warm connection between
+all replicas, or smaller entries, would be the next things to try.
+
+**Stalls with no fault.** Seconds with a p99 of 150 to 250 ms came every few seconds, more as the run went on. Asking, measuring and submitting all rose
+together, though different machines serve them, which points at the load hosts. Each keeps its history on the heap. With the collector set to run
+a sixth as often, those from 81 to 110 s fell from seven to four. Three of the ten seconds of the slow disk's figure look the same, with the
+lead long since moved, and the other seven had a p99 of 109 to 184 ms. [The ledger's own stalls](placement.md#stalls-with-no-fault) were found earlier.
+
+**Shedding.** The backlog of a failover made the near coordinators refuse a few asks, and one refusal sent half of the load to the farthest zone for
+5 s. Clients now share work only for as long as the shedding has lasted. The two columns also differ in cores, so the gain is not that alone.
+
+`kickoff-faults.json` at 978bc3b, in one zone on 18 of these machines, had a p99 of 85 ms and a p99.9 of 128 ms over the whole peak, and refused nothing.
+Killing the leader paused verdicts for 68 ms.
+
+## A fleet of 1,000
+
+1,000 machines could not be had. The planned fleet, repeated to 1,000 verifiers, shared the eleven hosts. The first zone was cut off from 20 to 32 s, Columbus's
+ten verifiers were killed from 48 to 58 s, and at about 62 s a follower lost its power. It was started 4 s later, and caught up in 1.5 s.
+
+| 18,000 checks a second | |
+|---|---|
+| Honest checks with a verdict, and confirmed | 99.95% and 68.8%, which is 94.5% of the provable |
+| p99 before the zone's cut, from 2 s into it, and 10 s after, ms | 198, 285 and 140. The pause was 723 |
+| The same for the metro, ms | 139, 287 and 148 |
+| From starting the processes to the load | 36 s |
+
+The verifiers' hosts and the two nearest coordinators had under a sixth of their cores idle at the worst, so these waits are not the product's alone.
+
+In one zone, with all six coordinators at work, one tenant's rate climbed by 1,000 a second each second. The p99 passed 100 ms at 20,000, and the lab's
+link on the verifiers' hosts fell behind from 25,000. Coordinators and the ledger still gave 46,000 verdicts a second at the end, with a p99 of 27 ms to ask
+and 37 ms to submit, but most of those had too few reports and so cost less. The goal of 100,000 was not reached.
+
+| `go test ./internal/coordinator/survey -run - -bench StartAThousand -benchtime 1x`, on 16 cores with six coordinators | Not surveyed | Surveyed |
 |---|---|---|
-| Promises | All held, over 386,438 checks | All held, over 1,160,132 |
-| Honest checks with a verdict | 100% | 99.22% |
-| Added by the machines' links to a round trip, p50 and p99 | 1.5 and 6.6 ms | 21 and 290 ms |
-| Wait outside the zone's and the metro's faults, p50 and p99 | 63 and 106 ms | 244 ms and 12.7 s |
-| The zone cut off: longest pause | 583 ms | Hidden by the queues |
-| The same: p99 before, from 2 s in, and 10 s after | 101, 187 and 93 ms | 26, 13 and 11 s |
-| The metro dead: p99 before, from 2 s in, and 10 s after | 95, 92 and 98 ms | 11, 13 and 5 s |
+| Until all 1,000 are in service | 9.7 s | 76 s |
+| CPU until then, for each coordinator and each verifier | 6.9 and 0.06 s | 47 and 0.6 s |
+| Cores in the next 5 s, likewise | 0.79 and 0.004 | 2.8 and 0.007, while the second survey is due |
 
-With the first zone gone, the links add 20 ms to each of two calls and 25 ms to a save. So the best p99 would be about 166 ms.
-At a third of the peak the slowest honest check took 9.9 s, which is not explained.
+On a machine that was short of CPU, a survey of only 400 took 444 s.
 
-At the peak, the links between the machines appear to be the limit. Round trips to verifiers grew fourteenfold, while no verifier
-used over 0.3 of a core, no coordinator over 5 of 8, and the lab's own lateness stayed under 1 ms. The tunnels were not measured
-alone. These runs therefore say nothing of the product's wait at the peak.
+## What went wrong on the way
 
-## What could not be measured
-
-- **The highest rate.** A climb towards 70,000 a second, on a map slowed ten times, held about 17,000 verdicts a second and then
-  fell behind in the same way. All promises held.
-- **The confirmed share.** In that run the links' queues left 0.7% of provable checks confirmed. The results of a slowed run at a
-  third of the peak were lost before they were read. With no slowing, 1.5 ms is 150 km, and 1.5% were confirmed.
-- **The survey.** The lab cannot put distance between verifiers on separate machines, so they were exempt from it.
-
-## Idle cost and start-up
-
-| | 227 verifiers, each on its own machine | 977 verifiers and three coordinators on one busy machine |
-|---|---|---|
-| From starting the processes until every verifier had joined and every coordinator heard all | 12 to 13 s | 80 s |
-| A coordinator's cores at ten checks a second: mostly heartbeats, check-ins and tests of routes | 0.18 to 0.31 | 0.49 |
-| A verifier's | 0.004 to 0.008 | 0.003 |
+- **Probes through the tunnels.** On 250 machines at e49f021, with 227 verifiers on a core each, the peak had a p99 of 13 s and a third of it 106 ms. The links
+  added 21 ms to a round trip at the peak. Each verifier's own host now plays the provers' end.
+- **Small coordinators.** With one or two cores on these machines, the heartbeats of 400 verifiers took half or more. Start-up took 145 s, and they
+  held 1,900 checks a second. With four or eight it took 19 s.
+- **One machine.** Sixteen cores leave five or six to eleven nodes, the load and the zones' proxies. At a tenth of the peak, with 93 verifiers, single seconds
+  had a p99 of 91 to 270 ms with no fault, so such runs found defects but cannot time the goals.
 
 ## Far coordinators were cold
 
 On one machine of 32 cores at a third of the peak, before 546e64e, the p99 from 2 s into the zone's cut was 0.9 to 1.8 s in three
 runs, and asks waited up to 2 s. Clients keep to the nearest zone, so the next had never been asked for any region. It had to fetch
-each border from a ledger with no leader, and plan for about 25 ms, one region at a time. Coordinators now plan ahead. On the 250
+each border from a ledger with no leader, and plan for about 25 ms, one region at a time. Coordinators now plan ahead. On 250
 machines the longest ask took 0.6 s, but the two settings differ in more than that change.
 
 Sending a trickle of asks to far zones would also have warmed them, but only for common regions, and at a cost in the tail.
