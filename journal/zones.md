@@ -28,7 +28,7 @@ all replicas, or smaller entries, would be the next things to try.
 
 **Stalls with no fault.** Seconds with a p99 of 150 to 250 ms came every few seconds, more as the run went on. Asking, measuring and submitting all rose
 together, though different machines serve them, which points at the load hosts. Each keeps its history on the heap. With the collector set to run
-a sixth as often, those from 81 to 110 s fell from seven to four. Three of the ten seconds of the slow disk's figure look the same, with the
+a sixth as often, those from 81 to 110 s fell only from six to four, so the cause is likely and not proven. Three of the ten seconds of the slow disk's figure look the same, with the
 lead long since moved, and the other seven had a p99 of 109 to 184 ms. [The ledger's own stalls](placement.md#stalls-with-no-fault) were found earlier.
 
 **Shedding.** The backlog of a failover made the near coordinators refuse a few asks, and one refusal sent half of the load to the farthest zone for
@@ -49,7 +49,7 @@ ten verifiers were killed from 48 to 58 s, and at about 62 s a follower lost its
 | The same for the metro, ms | 139, 287 and 148 |
 | From starting the processes to the load | 36 s |
 
-The verifiers' hosts and the two nearest coordinators had under a sixth of their cores idle at the worst, so these waits are not the product's alone.
+The verifiers' hosts and the two nearest coordinators had 7 to 17% of their cores idle at the worst, so these waits are not the product's alone.
 
 In one zone, with all six coordinators at work, one tenant's rate climbed by 1,000 a second each second. The p99 passed 100 ms at 20,000, and the lab's
 link on the verifiers' hosts fell behind from 25,000. Coordinators and the ledger still gave 46,000 verdicts a second at the end, with a p99 of 27 ms to ask
@@ -68,7 +68,7 @@ On a machine that was short of CPU, a survey of only 400 took 444 s.
 - **Probes through the tunnels.** On 250 machines at e49f021, with 227 verifiers on a core each, the peak had a p99 of 13 s and a third of it 106 ms. The links
   added 21 ms to a round trip at the peak. Each verifier's own host now plays the provers' end.
 - **Small coordinators.** With one or two cores on these machines, the heartbeats of 400 verifiers took half or more. Start-up took 145 s, and they
-  held 1,900 checks a second. With four or eight it took 19 s.
+  held 1,900 checks a second. With larger ones, and five hosts for the verifiers in place of two, it took 19 s.
 - **One machine.** Sixteen cores leave five or six to eleven nodes, the load and the zones' proxies. At a tenth of the peak, with 93 verifiers, single seconds
   had a p99 of 91 to 270 ms with no fault, so such runs found defects but cannot time the goals.
 
