@@ -31,6 +31,8 @@ type follower struct {
 	progress
 	// stored is the place of the last stored progress that it has seen.
 	stored place
+	// erasure is the revision of the last erasure of a server that it has taken in.
+	erasure uint64
 	// enrolments and compareEveryMs are those of a fold, as of a revision of the tenant's servers.
 	enrolments     map[string]*server
 	compareEveryMs int64
@@ -53,6 +55,14 @@ func (s *Service) follow(ctx context.Context, tenant string, use func(*fold, led
 		return err
 	}
 	defer f.turn.Release(1)
+	for {
+		if err := s.followOnce(ctx, tenant, f, use); !errors.Is(err, errErased) {
+			return err
+		}
+	}
+}
+
+func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, use func(*fold, ledger.Head) error) error {
 	head, err := s.Ledger.Head(ctx, tenant)
 	if err != nil {
 		return err
@@ -62,7 +72,7 @@ func (s *Service) follow(ctx context.Context, tenant string, use func(*fold, led
 	if err != nil {
 		return err
 	}
-	if err := s.resume(ctx, tenant, f, head); err != nil {
+	if err := s.resume(ctx, snapshot, tenant, f, head); err != nil {
 		return err
 	}
 	if err := s.listEnrolments(ctx, snapshot, tenant, f); err != nil {
@@ -71,6 +81,11 @@ func (s *Service) follow(ctx context.Context, tenant string, use func(*fold, led
 	folding := &fold{&f.progress, snapshot, outagesOf(snapshot, tenant, head.TimeMs), f.enrolments, f.compareEveryMs}
 	if err := s.catchUp(ctx, tenant, folding, head); err != nil {
 		return err
+	}
+	if snapshot, err = s.Catalog.Sync(ctx); err != nil {
+		return err
+	} else if erasures.RevisionOf(snapshot, tenant) != f.erasure {
+		return errErased
 	}
 	f.followed.Store(f.Seq)
 	f.dayEndMs.Store(f.Today.endMs())
@@ -151,7 +166,7 @@ func (s *Service) endDays(ctx context.Context, tenant string, f *fold, nowMs int
 			return err
 		}
 		id := dayID(tenant, ended.FromMs)
-		err = s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+		err = s.updateUnlessErased(ctx, tenant, func(tx *catalog.Tx) error {
 			if _, known := days.Read(tx, id); !known {
 				days.Put(tx, id, stored)
 			}

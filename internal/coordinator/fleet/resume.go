@@ -14,16 +14,22 @@ const (
 	storeAfterEach = 5
 )
 
-// Both are kept by tenant. 0.1.1 stored the second, which is read until there is a first, and is left for
-// coordinators that have yet to be upgraded.
+// Both are kept by tenant. 0.1.1 stored the second, which is read until there is a first.
 var (
 	storedProgress = catalog.NewBulk[stored]("fleetprogress")
 	firstProgress  = catalog.NewBulk[progress]("fleetcheckpoint")
 )
 
 type stored struct {
-	Place    place            `json:"place"`
-	Progress packed[progress] `json:"progress"`
+	Place     place            `json:"place"`
+	SettledMs int64            `json:"settled_ms"`
+	Progress  packed[progress] `json:"progress"`
+}
+
+func (p *progress) put(tx *catalog.Tx, tenant string) error {
+	all, err := pack(p)
+	storedProgress.Put(tx, tenant, stored{p.place(), p.SettledMs, all})
+	return err
 }
 
 // place is how far some progress has come.
@@ -39,8 +45,8 @@ func (p *progress) wellPast(last place) bool {
 }
 
 // resume goes back to the stored progress if the ledger was restored and has lost verdicts that f
-// holds, and forward to it if f is far behind.
-func (s *Service) resume(ctx context.Context, tenant string, f *follower, head ledger.Head) error {
+// holds, and forward to it if f is far behind. It also goes to it after a server's erasure.
+func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant string, f *follower, head ledger.Head) error {
 	sound := f.Today.FromMs != 0
 	if f.Seq > head.Expired {
 		page, err := s.Ledger.Read(ctx, ledger.Query{Tenant: tenant, After: f.Seq - 1, Limit: 1})
@@ -49,7 +55,8 @@ func (s *Service) resume(ctx context.Context, tenant string, f *follower, head l
 		}
 		sound = len(page.Saved) == 1 && page.Saved[0].Seq == f.Seq
 	}
-	if sound && head.Seq < f.Seq+storeAfter {
+	erasure := erasures.RevisionOf(snapshot, tenant)
+	if sound = sound && erasure == f.erasure; sound && head.Seq < f.Seq+storeAfter {
 		return nil
 	}
 	last, found, err := storedProgress.Get(ctx, s.Catalog, tenant)
@@ -65,7 +72,7 @@ func (s *Service) resume(ctx context.Context, tenant string, f *follower, head l
 	if err != nil {
 		return err
 	}
-	if f.progress, f.enrolments = *next, nil; f.Memories == nil {
+	if f.progress, f.enrolments, f.erasure = *next, nil, erasure; f.Memories == nil {
 		f.Memories = map[string]*memory{}
 	}
 	return nil
@@ -76,19 +83,17 @@ func (s *Service) store(ctx context.Context, tenant string, f *follower) error {
 	if !f.wellPast(f.stored) {
 		return nil
 	}
-	return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+	return s.updateUnlessErased(ctx, tenant, func(tx *catalog.Tx) error {
 		last, _ := storedProgress.Read(tx, tenant)
 		if f.stored = last.Place; !f.wellPast(last.Place) || f.Seq < last.Place.Seq {
 			return nil
 		}
-		next, err := pack(&f.progress)
 		f.stored = f.place()
-		storedProgress.Put(tx, tenant, stored{f.stored, next})
 		if f.revision == fleets.RevisionOf(tx.Snapshot(), tenant) && f.allEnded() {
 			fleets.Read(tx, tenant)
 			fleets.Delete(tx, tenant)
 		}
-		return err
+		return f.put(tx, tenant)
 	})
 }
 
