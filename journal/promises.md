@@ -520,3 +520,6 @@ kept a server `confirmed` until that date, which is fixed.
 
 The first versions of the new drills had two mistakes of their own. `retention` restarted two replicas of three, which rightly wait for the third.
 `mixed` required that its restore left a forked checkpoint, but the backup is under a second old there; `force` requires one.
+
+At 7711b70, which has these fixes, all 19 scenarios passed in one run of 9 minutes on 16 shared cores, at a load of 50 to 100. It had 177,357 challenges,
+10,184 checkpoints, and 7,034 cheaters on data. It was not run on separate machines.
