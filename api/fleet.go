@@ -49,7 +49,7 @@ type Server struct {
 	Data string `json:"data,omitzero"`
 }
 
-// NoData, in place of a commitment, has a server checked for its key alone again.
+// NoData stands in place of a commitment, and has a server checked for its key alone again.
 const NoData = "none"
 
 // Proof says what its checks locate.

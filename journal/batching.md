@@ -66,3 +66,15 @@ In the kick-off on that machine a coordinator's CPU a check was 434 to 583 µs b
 
 A profile at a fifth of the peak was flat again: judging with signatures 16%, picking 12%, heartbeats 11%, signing verdicts 7%, JSON 9%, the scheduler 3%.
 Fewer threads until busy was not built, since the scheduler's share bounds its gain under load.
+
+## A longer pace at the peak
+
+e38ca28 let the leader's pace grow to 4 ms at 18,000 checks a second, to save syncs. `planned --seconds 22` on 23 machines, one run each:
+
+| Paces of the client, the coordinator and the leader | Submitting, p50 ms | p50, p99 ms | Coordinators', replicas' µs a check |
+|---|---|---|---|
+| 2, 2, up to 4 | 19.2 | 43, 95 | 480, 127 |
+| **2, 2, 2** | 15.8 | 38, 81 | 469, 127 |
+| 1, 1, 2 | 14.1 | 38, 86 | 569, 139 |
+
+It saved no CPU, so it was removed. Shorter paces cost a fifth more CPU on coordinators, and the whole wait did not fall.

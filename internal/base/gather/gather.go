@@ -18,11 +18,9 @@ type Result[T any] struct {
 
 // Gatherer starts one batch in each Pace on average, and more only if they fill. So calls that come
 // less often than that go alone and at once, even in clumps, and batches grow with the load. No call
-// waits longer than the pace for company, or for another batch to finish. Set the fields before the first Do.
+// waits longer than Pace for company, or for another batch to finish. Set the fields before the first Do.
 type Gatherer[In, Out any] struct {
 	Pace time.Duration
-	// Busy, if set, is the size of a batch after which the pace is twice as long. It stretches smoothly up to that.
-	Busy int
 	// Most is the size at which a batch is full. An input's is 1 unless Size is set.
 	Most int
 	Size func(In) int
@@ -34,7 +32,6 @@ type Gatherer[In, Out any] struct {
 	mu   sync.Mutex
 	open *batch[In, Out]
 	due  time.Time // when the next batch may start
-	last int       // the size of the batch before
 }
 
 type batch[In, Out any] struct {
@@ -74,15 +71,12 @@ func (g *Gatherer[In, Out]) join(in In) (b *batch[In, Out], index int, wait time
 	defer g.mu.Unlock()
 	if b = g.open; b == nil {
 		b = &batch[In, Out]{full: make(chan struct{}), done: make(chan struct{})}
-		now, pace := time.Now(), g.Pace
-		if g.Busy > 0 {
-			pace += g.Pace * time.Duration(min(g.last, g.Busy)) / time.Duration(g.Busy)
-		}
-		wait = min(max(g.due.Sub(now), -burst*g.Pace), pace)
-		g.open, g.due = b, now.Add(wait+pace)
+		now := time.Now()
+		wait = min(max(g.due.Sub(now), -burst*g.Pace), g.Pace)
+		g.open, g.due = b, now.Add(wait+g.Pace)
 	}
 	b.inputs, b.size = append(b.inputs, in), b.size+size
-	if g.last = b.size; b.size >= g.Most {
+	if b.size >= g.Most {
 		g.open = nil
 		close(b.full)
 	}

@@ -69,23 +69,6 @@ func TestBatchesGrowWithTheLoadAndWaitOnlyForThePace(t *testing.T) {
 	}
 }
 
-func TestThePaceStretchesUnderLoad(t *testing.T) {
-	for gap, want := range map[time.Duration]int{2 * time.Millisecond: 1, time.Millisecond / 10: 20} {
-		synctest.Test(t, func(t *testing.T) {
-			sizes := make(chan int, 1000)
-			g := doubler(sizes)
-			g.Busy, g.Most = 10, 100
-			var calls sync.WaitGroup
-			for range 1000 {
-				calls.Go(func() { _, _ = g.Do(t.Context(), 1) })
-				time.Sleep(gap)
-			}
-			calls.Wait()
-			assert.InDelta(t, 1000/want, len(sizes), 12)
-		})
-	}
-}
-
 func TestACallerThatLeavesHarmsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := doubler(make(chan int, 20))

@@ -13,8 +13,6 @@ const (
 	// An entry costs as much CPU as dozens of saves, so under load they share one, up to entryBytes.
 	entryPace  = 2 * time.Millisecond
 	entryBytes = 256 << 10
-	// busyBytes is what 4 ms bring at the peak, where CPU is worth more than the millisecond that a longer pace adds.
-	busyBytes = 64 << 10
 	// entriesInFlight covers half a second at that pace.
 	entriesInFlight = 256
 )
@@ -79,7 +77,7 @@ type saves struct {
 
 func (e *engine) newGatherer() *gather.Gatherer[saves, []entry.Result] {
 	return &gather.Gatherer[saves, []entry.Result]{
-		Pace: entryPace, Busy: busyBytes, Most: entryBytes, Size: func(s saves) int { return len(s.payload) }, Run: e.proposeSaves,
+		Pace: entryPace, Most: entryBytes, Size: func(s saves) int { return len(s.payload) }, Run: e.proposeSaves,
 	}
 }
 
