@@ -75,5 +75,6 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [The baseline, and release 0.1.0 beside it](baseline.md)
 - [The kick-off, before and after the work on overload and core layouts](kickoff.md)
 - [Runs on separate machines](machines.md)
+- [The peak on separate machines, with a true confirmed share](stations.md)
 - [Three zones](zones.md)
 - [The figures of release 0.1.1](performance-0.1.1.md)

@@ -16,7 +16,7 @@ import (
 	"regioncheck/client"
 )
 
-const changeRow = "%-20s  %-34s  %-10s  %-16s  %s"
+const changeRow = "%-20s  %-46s  %-10s  %-16s  %s"
 
 func (a *app) auditChangesCommand() *cobra.Command {
 	var from, to time.Time
