@@ -35,7 +35,7 @@ false.
 Days hold stamps and no names, so nothing in them has to be rewritten. Leaving an erased server out would have let a tenant drop an
 incident by removing the server and erasing it, so its row stays without a name.
 
-That first held only for verdicts that every coordinator had counted and stored. A review found that a server removed and erased at once lost its
+That first held only for verdicts that every coordinator had counted and stored. Reading the code showed that a server removed and erased at once lost its
 last minutes, since the erasure redacted verdicts that were still to be read. Refusing the erasure until the day is stored would have made it wait
 up to a day. So the erasure stores the settled progress in the same change, and every coordinator resumes from that. It costs one more read of the catalog
 each time that verdicts are followed.
