@@ -141,28 +141,37 @@ func TestOnlyAFewOfOneCallersLargeBodiesAreReadAtOnce(t *testing.T) {
 			_, err := r.ReadBody(uploadBytes)
 			return "done", err
 		})
-		post := func(from string, size int, wait time.Duration) *httptest.ResponseRecorder {
+		// post returns a channel that has the answer once there is one.
+		post := func(from string, size int, wait time.Duration) chan string {
 			r := request(t.Context(), "", "POST /", &slowLink{strings.NewReader(strings.Repeat(" ", size)), wait})
 			r.RemoteAddr, r.ContentLength = from, int64(size)
-			return start(rt, r)
+			answer := make(chan string, 1)
+			go func() {
+				w := httptest.NewRecorder()
+				rt.ServeHTTP(w, r)
+				answer <- w.Body.String()
+			}()
+			synctest.Wait()
+			return answer
 		}
+		done := func(answer chan string) bool { return len(answer) == 1 && strings.Contains(<-answer, "done") }
 		for range largeAtOnce {
 			post("192.0.2.1:1", largeBytes+1, time.Second)
 		}
 		queued := post("192.0.2.1:2", largeBytes+1, 0)
-		assert.Empty(t, queued.Body.String())
-		assert.Contains(t, post("192.0.2.1:3", largeBytes, 0).Body.String(), "done")
-		assert.Contains(t, post("192.0.2.2:1", largeBytes+1, 0).Body.String(), "done")
+		assert.Empty(t, queued)
+		assert.True(t, done(post("192.0.2.1:3", largeBytes, 0)))
+		assert.True(t, done(post("192.0.2.2:1", largeBytes+1, 0)))
 		time.Sleep(2 * time.Second)
 		synctest.Wait()
-		assert.Contains(t, queued.Body.String(), "done")
+		assert.True(t, done(queued))
 		assert.Empty(t, rt.limits.large.owners)
 
 		paced := post("192.0.2.1:1", uploadBytes, 0)
-		assert.Empty(t, paced.Body.String(), "it is read no faster than largeRate")
+		assert.Empty(t, paced, "it is read no faster than largeRate")
 		time.Sleep(time.Second * uploadBytes / largeRate)
 		synctest.Wait()
-		assert.Contains(t, paced.Body.String(), "done")
+		assert.True(t, done(paced))
 	})
 }
 
