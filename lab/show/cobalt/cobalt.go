@@ -108,7 +108,7 @@ func run(ctx context.Context, out io.Writer, o options) (err error) {
 		return err
 	}
 	defer s.tenant.Close()
-	if s.servers, err = newServers(o.share); err != nil {
+	if s.servers, err = newServers(o.share, slices.Contains(o.play, "moves")); err != nil {
 		return err
 	}
 

@@ -20,7 +20,7 @@ func Command() *cobra.Command {
 		Use:   "fleet",
 		Short: "Watch Cobalt's 9,000 servers through moves, a lying verifier and an outage",
 		Long: `Start all 400 verifiers, enrol the world's 9,000 servers from a CSV file, and run an agent for each over the
-emulated link. Fifty are misplaced, and one in ten proves its data. Then:
+emulated link. Fifty are misplaced. If the moves are played, one in ten proves its data. Then:
 
   - Stop one agent, and show the states after two intervals.
   - Have a verifier in Frankfurt lie. Move servers from there, copy keys abroad, and move data away from its keys.

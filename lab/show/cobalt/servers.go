@@ -78,7 +78,7 @@ func (s *server) Submit(ctx context.Context, submission api.Submission) (*api.Ve
 
 // newServers returns a share of each site's servers. A misplaced one is said to be at the nearest
 // site that is in its promised country, which is the hardest to tell from the truth.
-func newServers(share float64) ([]*server, error) {
+func newServers(share float64, withData bool) ([]*server, error) {
 	var honest []world.Site
 	for _, site := range world.Sites() {
 		r, err := world.Region(site.Promised)
@@ -101,7 +101,7 @@ func newServers(share float64) ([]*server, error) {
 		for i := range int(math.Ceil(float64(site.Servers) * share)) {
 			all = append(all, &server{
 				name:  strings.ToLower(fmt.Sprintf("%s-%s-%d", site.Promised, strings.ReplaceAll(site.Name, " ", "-"), i+1)),
-				label: fmt.Sprintf("customer-%d", len(all)%customers+1), data: i%dataEvery == 0,
+				label: fmt.Sprintf("customer-%d", len(all)%customers+1), data: withData && i%dataEvery == 0,
 				truth: site, stated: stated, bearing: 360 * rng.Float64(), checked: func() {},
 			})
 		}

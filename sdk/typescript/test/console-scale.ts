@@ -13,7 +13,7 @@ import { launch } from "./chromium.js";
 import { assertReadable, freeze, openConsole } from "./console.js";
 import { inRepository } from "./lab.js";
 
-const lab = spawn(inRepository("bin/regionlab"), ["fleet", "--stay", "--slow", "20", "--interval", "45s"], { stdio: ["ignore", "pipe", "inherit"] });
+const lab = spawn(inRepository("bin/regionlab"), ["fleet", "--stay", "--play=", "--slow", "20", "--interval", "45s"], { stdio: ["ignore", "pipe", "inherit"] });
 const closed = once(lab, "close");
 after(() => lab.kill() && closed);
 const env: Partial<Record<string, string>> = {};
