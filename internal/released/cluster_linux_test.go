@@ -27,12 +27,14 @@ const (
 	tick     = 50 * time.Millisecond
 
 	coordinatorHost = "127.0.77.11"
+	firstRelease    = "0.1.1"
 )
 
 // A cluster is a private copy of what a release stored.
 type cluster struct {
-	t   *testing.T
-	dir string
+	t       *testing.T
+	dir     string
+	release string
 	// window and archive are the replicas'.
 	window, archive string
 	stops           []func()
@@ -45,8 +47,9 @@ func forEachRelease(t *testing.T, test func(*cluster)) {
 	require.NoError(t, err)
 	require.NotEmpty(t, found)
 	for _, export := range found {
-		t.Run(filepath.Base(filepath.Dir(export)), func(t *testing.T) {
-			c := &cluster{t: t, dir: t.TempDir()}
+		release := filepath.Base(filepath.Dir(export))
+		t.Run(release, func(t *testing.T) {
+			c := &cluster{t: t, dir: t.TempDir(), release: release}
 			require.NoError(t, os.CopyFS(c.dir, os.DirFS(filepath.Dir(export))))
 			require.NoError(t, filepath.WalkDir(c.dir, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
 			test(c)

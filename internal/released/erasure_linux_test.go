@@ -59,8 +59,9 @@ func TestSubjectsAreErasedFromEveryByteAndStayErasedAfterARestore(t *testing.T) 
 		before, erased := c.verdicts(), map[string]bool{"alice": true, "web-1": true}
 		var traces [][]byte
 		for _, v := range before {
-			rec, err := record.Decode(v.Evidence.Record)
-			if require.NoError(t, err); erased[v.Subject] {
+			if erased[v.Subject] {
+				rec, err := record.Decode(v.Evidence.Record)
+				require.NoError(t, err)
 				traces = append(traces, []byte(v.Subject), rec.Challenge.SubjectKey[:], rec.Measurements[0].Report)
 			}
 		}

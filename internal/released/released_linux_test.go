@@ -29,6 +29,18 @@ func TestAnExportVerifies(t *testing.T) {
 	})
 }
 
+func TestCheckpointsExtractsStatementsAndIndexesAreRead(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		if c.release == firstRelease {
+			return
+		}
+		for _, name := range []string{"export.jsonl", "extract.jsonl", "statement.txt"} {
+			c.must("verify", c.path(name), "--key", c.read("audit.pub"), "--kept", c.path("log.checkpoint"))
+		}
+		sameAnswer(c.t, c.read("answers/commit.json"), c.must("data", "check", c.path("data.index"), c.path("data.bin")))
+	})
+}
+
 func TestCredentialsReadTheSame(t *testing.T) {
 	forEachRelease(t, func(c *cluster) {
 		t := c.t
@@ -125,7 +137,12 @@ func sameCatalog(t *testing.T, c *cluster) {
 		require.NoError(t, err, entry.Key)
 		sameAnswer(t, string(entry.Value[1:]), encode(t, value))
 	}
-	assert.Subset(t, slices.Collect(maps.Keys(kinds)), strings.Fields(`apikey cluster dispute fleet fleetcheckpoint fleetoutage
+	progress := "fleetprogress"
+	if c.release == firstRelease {
+		progress = "fleetcheckpoint"
+	}
+	assert.Contains(t, kinds, progress)
+	assert.Subset(t, slices.Collect(maps.Keys(kinds)), strings.Fields(`apikey cluster dispute fleet fleetoutage
 		fleetpulse fleettoken formerserver keyring listing node nodetoken region revocation server shape survey tenant verifier`))
 }
 

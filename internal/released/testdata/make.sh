@@ -1,9 +1,9 @@
 #!/bin/bash
 # Fills a new folder with what a release stores. Run it once for each release, with that release's
-# regioncheck on the PATH:  make.sh 0.1.1
+# regioncheck on the PATH:  make.sh 0.2.0
 set -euo pipefail
 umask 077
-mkdir "$1" && out=$(cd "$1" && pwd)
+mkdir "$1" "$1/answers" && out=$(cd "$1" && pwd)
 work=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -rf "$work"' EXIT
 cd "$work"
@@ -47,22 +47,31 @@ region far "$(box 9 9 11 11)" --centre 10,10 --tenant northline
 sleep 5
 for n in v6 v7; do regioncheck verifiers drain $n --force; done
 as=(--api-key-file cluster/northline.key)
-retry outcome CONFIRMED wide --subject alice --context 'wager 1' --hint 10,10 --anchor "${as[@]}"
-retry outcome INCONCLUSIVE edge --subject 'bób' "${as[@]}"
-retry outcome REJECTED far --subject carol --min-verifiers 5 "${as[@]}"
+retry outcome CONFIRMED wide --subject alice --context 'wager 1' --hint 10,10 "${as[@]}"
+retry outcome INCONCLUSIVE edge --subject 'bób' --waive anchor,survive_liar "${as[@]}"
+retry outcome REJECTED far --subject carol --waive anchor,survive_liar "${as[@]}"
 region wide "$(box -10 -10 31 31)" --centre 10,10
 regioncheck keys rotate sealing --force
 regioncheck keys rotate signing --force --audit-key cluster/audit.key
 regioncheck keys stage authority
 regioncheck nodes rotate c1 l2
-retry outcome CONFIRMED wide --subject alice --survive-liar "${as[@]}"
+retry outcome CONFIRMED wide --subject alice --two-anchors "${as[@]}"
 
-printf 'name,country,site,lat,lon,interval,key\nweb-1,wide,Here,13,10,5s,\nweb-2,wide,Here,13,10,1h,\n' > servers.csv
+printf 'name,country,site,lat,lon,interval,key\nweb-1,wide,Here,13,10,5s,\nweb-2,wide,Here,13,10,1h,\nweb-3,wide,Here,13,10,1h,\n' > servers.csv
 regioncheck fleet enrol servers.csv "${as[@]}"
 regioncheck fleet tokens create --uses 2 "${as[@]}" > fleet.token
 agent() { regioncheck agent --tenant northline --name web-1 --key server.key --join-token-file fleet.token --once; }
 retry agent
-regioncheck fleet remove web-2 "${as[@]}"
+regioncheck fleet remove web-2 web-3 "${as[@]}"
+
+# An erasure leaves redactions, and has the replicas pack their logs. That of a server also stores the servers' states.
+retry outcome CONFIRMED wide --subject web-3 "${as[@]}"
+regioncheck audit erase --subject web-3 --tenant northline --yes
+regioncheck tenants set cobalt --retention-days 3653
+purged() { ! regioncheck replica status --credentials cluster/nodes/l1 --json | grep -q purging; }
+sleep 5 && retry purged
+head -c 64K /dev/urandom > "$out/data.bin"
+(cd "$out" && regioncheck data commit data.bin --as /data.bin --out data.index --json > answers/commit.json)
 
 # A restore leaves its mark in the log and an outage in the catalog, and its jump in the sequence brings on a checkpoint.
 regioncheck backup before --credentials cluster/nodes/l1
@@ -76,11 +85,10 @@ for n in l2 l3; do
 	start ledger $n
 done
 retry agent
-retry outcome REJECTED far --subject carol --min-verifiers 5 "${as[@]}"
+retry outcome REJECTED far --subject carol --waive anchor,survive_liar "${as[@]}"
 regioncheck verifiers add v8 --address 127.0.77.28:17402 --metro M8 --position 10,10 --error-km 100 > /dev/null
 sleep 6
 
-mkdir "$out/answers"
 answer() { regioncheck "${@:2}" --json > "$out/answers/$1.json"; }
 answer audit audit --tenant northline
 answer tenants tenants list
@@ -90,6 +98,9 @@ answer keys keys list
 regioncheck audit export "$out/export.jsonl" --tenant northline
 regioncheck verify "$out/export.jsonl" --key "$(jq -r .audit_key init.json)" --json > "$out/answers/verify.json"
 jq -r .audit_key init.json > "$out/audit.pub"
+regioncheck audit checkpoint --tenant northline > "$out/log.checkpoint"
+regioncheck audit export "$out/extract.jsonl" --subject alice --tenant northline
+regioncheck fleet statement --from "$(date -u +%F)" --tenant northline > "$out/statement.txt"
 stop c1
 regioncheck backup "$out/backup" --credentials cluster/nodes/l1
 # One replica is killed, so that its index is behind its log.
