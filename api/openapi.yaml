@@ -1525,7 +1525,7 @@ components:
       properties:
         tenant: {type: string}
         name: {type: string}
-        now_ms: {type: integer, format: int64, description: 'From GET /v1/agent/time, within the last minute.'}
+        now_ms: {type: integer, format: int64, description: 'From GET /v1/agent/time, within the last minute. If the ledger has set its time since, the ask gets challenge_expired, and needs the time again.'}
         reply_key: {type: string, contentEncoding: base64, description: 'An X25519 public key, new for each ask.'}
         follow_up:
           description: >-

@@ -523,3 +523,12 @@ The first versions of the new drills had two mistakes of their own. `retention` 
 
 At 7711b70, which has these fixes, all 19 scenarios passed in one run of 9 minutes on 16 shared cores, at a load of 50 to 100. It had 177,357 challenges,
 10,184 checkpoints, and 7,034 cheaters on data. It was not run on separate machines.
+
+## On twelve machines, at 61c1e84: two faults of the check
+
+The check failed in two ways, and the product was not changed for either.
+
+- **45 reports "used despite a pause".** Pauses were noted by each verifier's own machine, and those machines had been up for 90 minutes. Measured afterwards, their
+  clocks were 69 to 130 ms behind the recorder's. With the pauses moved by those amounts, the same record had none, of 3,206 reports that a pause had to void.
+- **Two agents' asks got `challenge_expired`, and not retry-later,** as clocks were put right. The ledger had set its time between the agent's reading of it and its ask.
+  That answer is in the API's description since 0.1.1, and agents ask again. The check now accepts it only if it then sees the service's time more than a minute from the quoted one.
