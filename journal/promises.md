@@ -532,3 +532,7 @@ The check failed in two ways, and the product was not changed for either.
   clocks were 69 to 130 ms behind the recorder's. With the pauses moved by those amounts, the same record had none, of 3,206 reports that a pause had to void.
 - **Two agents' asks got `challenge_expired`, and not retry-later,** as clocks were put right. The ledger had set its time between the agent's reading of it and its ask.
   That answer is in the API's description since 0.1.1, and agents ask again. The check now accepts it only if it then sees the service's time more than a minute from the quoted one.
+
+With both changes the check passed at a377fbd. A second reader then found the excuse for statements too broad: after any wrong clock, it let any undercount pass. It now
+excuses only verdicts that really are misdated. **The same record then failed, 14 times, and this time the product was wrong.** Coordinators read a tenant's verdicts up to the
+ledger's present time, so one that was saved just before clocks went back was skipped for good, in states and in statements. They now read up to the head's number.

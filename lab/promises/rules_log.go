@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"net/http"
 	"slices"
-	"strings"
 )
 
 // chainHash is the formula of docs/auditor.md. The body is the record's hash.
@@ -132,7 +131,7 @@ func (f *findings) judgeRead(r read, floor uint64) {
 	case r.Proof != nil:
 		f.judgeTreeProof(r)
 	case !r.ok(): // judgeReplies has it
-	case r.Failure != "" && (!f.misdatedBy(r) || !strings.Contains(r.Failure, "not from the period")):
+	case r.Failure != "" && !f.citesMisdated(r):
 		f.breaks("4 the export verifies", "%s: a %s: %s", r.Tenant, r.Kind, r.Failure)
 	case r.Kind == readCheckpoint:
 		f.judgeCheckpoint(r, log, beforeLoss, floor)

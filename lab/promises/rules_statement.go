@@ -1,6 +1,7 @@
 package main
 
 import (
+	"regexp"
 	"slices"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -39,9 +40,57 @@ func coveredMs(dates []int64) (ms int64) {
 	return ms
 }
 
-// misdatedBy says that wrong clocks may have dated some of a statement's verdicts outside its period.
-func (f *findings) misdatedBy(r read) bool {
-	return r.Kind == readStatement && f.excused(0, r.Ended, clocksBehind, clocksAllWrong)
+// misdated says that a verdict's date is not that of its check. Another rule allows that only under wrong clocks.
+func (f *findings) misdated(challenge string) bool {
+	c, s := f.checks[challenge], f.savedBy[challenge]
+	if c == nil || s == nil {
+		return false
+	}
+	saved := instant(s.SavedMs) * millisecond
+	return saved < c.Asked.Sent-dateSlack || saved > c.Asked.Ended+longestLife+dateSlack
+}
+
+var citedOutsidePeriod = regexp.MustCompile(`cites the verdict (\w+) for \S+, but it is not from the period`)
+
+// citesMisdated says that a statement failed verification for citing a verdict that really is misdated.
+func (f *findings) citesMisdated(r read) bool {
+	cited := citedOutsidePeriod.FindStringSubmatch(r.Failure)
+	return r.Kind == readStatement && cited != nil && f.misdated(cited[1])
+}
+
+// tally is what the log says of one server. Counts are by outcome, and "" has all.
+type tally struct {
+	checks, misdated map[string]int
+	confirmations    []int64
+	// citable are the last confirmation with a true date, and those after it.
+	citable []string
+}
+
+func (f *findings) tallyOf(server string, log []*saved) tally {
+	t := tally{checks: map[string]int{}, misdated: map[string]int{}, citable: []string{""}}
+	for _, v := range log {
+		if v.Subject != server {
+			continue
+		}
+		wrong := f.misdated(v.Challenge)
+		for _, outcome := range []string{"", v.Outcome} {
+			if t.checks[outcome]++; wrong {
+				t.misdated[outcome]++
+			}
+		}
+		if v.Outcome == confirmed {
+			if !wrong {
+				t.citable = nil
+			}
+			t.confirmations, t.citable = append(t.confirmations, v.SavedMs), append(t.citable, v.Challenge)
+		}
+	}
+	return t
+}
+
+// allows says whether a count is right. Only misdated verdicts may be left out.
+func (t tally) allows(count int, outcome string) bool {
+	return t.checks[outcome]-t.misdated[outcome] <= count && count <= t.checks[outcome]
 }
 
 // judgeStatement works a statement's rows out again from the verdicts that it says it covers.
@@ -60,26 +109,16 @@ func (f *findings) judgeStatement(r read, log []*saved, beforeLoss bool) {
 		if i := slices.IndexFunc(s.Servers, func(row statementRow) bool { return row.Name == enrolled.Name }); i >= 0 {
 			row = s.Servers[i]
 		}
-		proof, checks, lastConfirmed := "key", map[string]int{}, ""
+		proof := "key"
 		if enrolled.Data != "" {
 			proof = "data"
 		}
-		var confirmations []int64
-		for _, v := range log[seek(log, s.After+1):max(seek(log, s.After+1), seek(log, s.Last+1))] {
-			if v.Subject != enrolled.Name {
-				continue
-			}
-			checks[""]++
-			if checks[v.Outcome]++; v.Outcome == confirmed {
-				confirmations, lastConfirmed = append(confirmations, v.SavedMs), v.Challenge
-			}
+		t := f.tallyOf(enrolled.Name, log[seek(log, s.After+1):max(seek(log, s.After+1), seek(log, s.Last+1))])
+		if row.Proof != proof || !t.allows(row.Checks, "") || !t.allows(row.Confirmed, confirmed) || !slices.Contains(t.citable, row.Challenge) {
+			f.breaks("4 a statement follows from the log", "at %d, up to %d: %+v, for %v, misdated %v, and the last confirmations %q", r.Sent, s.Last, row, t.checks, t.misdated, t.citable)
 		}
-		exact := row.Checks == checks[""] && row.Confirmed == checks[confirmed] && row.Challenge == lastConfirmed
-		if row.Proof != proof || !exact && (!f.misdatedBy(r) || row.Checks > checks[""] || row.Confirmed > checks[confirmed]) {
-			f.breaks("4 a statement follows from the log", "at %d, up to %d: %+v, for %v and the last confirmation %q", r.Sent, s.Last, row, checks, lastConfirmed)
-		}
-		if confirmedMs := coveredMs(confirmations); row.StateMs["confirmed"] > confirmedMs || row.StateMs["outside"] > 0 && checks[rejected] == 0 {
-			f.breaks("1 a statement claims no more than was proven", "at %d: %+v, for %v and at most %d ms", r.Sent, row, checks, confirmedMs)
+		if confirmedMs := coveredMs(t.confirmations); row.StateMs["confirmed"] > confirmedMs || row.StateMs["outside"] > 0 && t.checks[rejected] == 0 {
+			f.breaks("1 a statement claims no more than was proven", "at %d: %+v, for %v and at most %d ms", r.Sent, row, t.checks, confirmedMs)
 		}
 		if row.StateMs["confirmed"] > 0 {
 			f.seen[statedConfirmed(proof)]++

@@ -105,7 +105,7 @@ func (v *visit) askAsAgent() *check {
 		asked = v.service.call(v.ctx, "/v1/agent/challenges", "", map[string]any{
 			"tenant": v.tenant, "name": v.subject, "now_ms": clock.NowMs, "reply_key": public[:], "signature": ed25519.Sign(v.prover.key, signed),
 		}, &got)
-		if asked.Status == http.StatusGone && v.timeHasLeft(clock.NowMs) {
+		if asked.Code == "challenge_expired" && v.timeHasLeft(clock.NowMs) {
 			return nil
 		}
 	}

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -118,7 +119,7 @@ func (s *Service) catchUp(ctx context.Context, tenant string, f *fold, head ledg
 	fromMs, toMs := head.TimeMs, int64(0)
 	for _, enrolled := range f.enrolments {
 		if fromMs, toMs = min(fromMs, enrolled.SinceMs), max(toMs, enrolled.UntilMs); enrolled.UntilMs == 0 {
-			toMs = head.TimeMs + 1
+			toMs = math.MaxInt64 // not the head's time, which clocks that were set back can put before a verdict's
 		}
 	}
 	if f.Today.FromMs == 0 {

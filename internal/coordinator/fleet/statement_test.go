@@ -38,6 +38,19 @@ func (r *rig) stated(label string, fromMs int64) *api.Statement {
 	return statement
 }
 
+func TestAVerdictFromJustBeforeClocksWentBackIsCounted(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.serve(time.Minute)
+	r.check("a", honest)
+	r.fail(-24 * time.Hour)
+	require.NoError(t, r.followAll(t.Context()))
+	r.fail(24 * time.Hour)
+	r.serve(time.Minute)
+	assert.EqualValues(t, 1, r.stated("", fromMs).Servers[0].Checks)
+}
+
 func TestAStatementHasTheTimesThatStatusesShowed(t *testing.T) {
 	const step = 10 * time.Second
 	r, rng, names := newRig(t), rand.New(rand.NewPCG(1, 1)), []string{"a", "b", "c"}
