@@ -874,7 +874,6 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/AgentChallenge'}
         '404': {$ref: '#/components/responses/NotFound'}
-        '410': {$ref: '#/components/responses/Expired'}
         '429': {$ref: '#/components/responses/RetryLater'}
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
@@ -1525,7 +1524,7 @@ components:
       properties:
         tenant: {type: string}
         name: {type: string}
-        now_ms: {type: integer, format: int64, description: 'From GET /v1/agent/time, within the last minute. If the ledger has set its time since, the ask gets challenge_expired, and needs the time again.'}
+        now_ms: {type: integer, format: int64, description: 'From GET /v1/agent/time, within the last minute. Otherwise the ask gets retry-later, so get the time again for each try.'}
         reply_key: {type: string, contentEncoding: base64, description: 'An X25519 public key, new for each ask.'}
         follow_up:
           description: >-

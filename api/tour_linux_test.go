@@ -102,7 +102,7 @@ func (s *server) fleet(t *testing.T) {
 		return ask
 	}
 	ok[none](t, s, "", "POST /v1/agent/challenges", askAt(ok[api.ServiceTime](t, s, "", "GET /v1/agent/time", nil).NowMs))
-	s.refused(t, s.request(t, "", "POST /v1/agent/challenges", askAt(1)), api.CodeExpired, "now_ms")
+	s.refused(t, s.request(t, "", "POST /v1/agent/challenges", askAt(1)), api.CodeUnavailable, "now_ms")
 
 	from := url.QueryEscape(time.Now().Add(-time.Hour).Format(time.RFC3339))
 	days := time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly) + "T00:00:00Z"

@@ -524,15 +524,18 @@ The first versions of the new drills had two mistakes of their own. `retention` 
 At 7711b70, which has these fixes, all 19 scenarios passed in one run of 9 minutes on 16 shared cores, at a load of 50 to 100. It had 177,357 challenges,
 10,184 checkpoints, and 7,034 cheaters on data. It was not run on separate machines.
 
-## On twelve machines, at 61c1e84: two faults of the check
+## On twelve machines: one fault of the check, and two of the product
 
-The check failed in two ways, and the product was not changed for either.
+At 61c1e84 the check failed in two ways. At first I blamed the check for both.
 
 - **45 reports "used despite a pause".** Pauses were noted by each verifier's own machine, and those machines had been up for 90 minutes. Measured afterwards, their
   clocks were 69 to 130 ms behind the recorder's. With the pauses moved by those amounts, the same record had none, of 3,206 reports that a pause had to void.
 - **Two agents' asks got `challenge_expired`, and not retry-later,** as clocks were put right. The ledger had set its time between the agent's reading of it and its ask.
-  That answer is in the API's description since 0.1.1, and agents ask again. The check now accepts it only if it then sees the service's time more than a minute from the quoted one.
+  That answer is in the API's description since 0.1.1, and agents ask again. I made the check accept it if it then saw the service's time more than a minute from the quoted one.
 
 With both changes the check passed at a377fbd. A second reader then found the excuse for statements too broad: after any wrong clock, it let any undercount pass. It now
 excuses only verdicts that really are misdated. **The same record then failed, 14 times, and this time the product was wrong.** Coordinators read a tenant's verdicts up to the
 ledger's present time, so one that was saved just before clocks went back was skipped for good, in states and in statements. They now read up to the head's number.
+
+At 3939ea8 the statements were right, but one agent's ask got `challenge_expired` although the time was not seen to move. Probably two coordinators differed for a moment.
+So excusing that answer was the wrong fix. An honest agent's stale time now gets retry-later, and the check is as it was before a377fbd.

@@ -73,26 +73,11 @@ func (r *recorder) watchServers(ctx context.Context, all *sync.WaitGroup) error 
 	return nil
 }
 
-type serviceTime struct {
-	NowMs uint64 `json:"now_ms"`
-}
-
-// timeHasLeft says whether the service's time is soon seen over a minute from what it was. The ledger has then set its
-// time, and the API's description has an ask that quotes the old one refused as expired.
-func (v *visit) timeHasLeft(quotedMs uint64) bool {
-	const tries, minuteMs = 20, 60_000
-	for try := 0; try < tries && sleep(v.ctx, 100*time.Millisecond); try++ {
-		var clock serviceTime
-		if v.service.call(v.ctx, "/v1/agent/time", "", nil, &clock).ok() && max(clock.NowMs, quotedMs)-min(clock.NowMs, quotedMs) > minuteMs {
-			return true
-		}
-	}
-	return false
-}
-
 // askAsAgent asks with the server's own key, as the API's description says.
 func (v *visit) askAsAgent() *check {
-	var clock serviceTime
+	var clock struct {
+		NowMs uint64 `json:"now_ms"`
+	}
 	var got struct {
 		challenge
 		SealedToken []byte `json:"sealed_token"`
@@ -105,9 +90,6 @@ func (v *visit) askAsAgent() *check {
 		asked = v.service.call(v.ctx, "/v1/agent/challenges", "", map[string]any{
 			"tenant": v.tenant, "name": v.subject, "now_ms": clock.NowMs, "reply_key": public[:], "signature": ed25519.Sign(v.prover.key, signed),
 		}, &got)
-		if asked.Code == "challenge_expired" && v.timeHasLeft(clock.NowMs) {
-			return nil
-		}
 	}
 	if !asked.ok() {
 		v.note(func(t *trace) { t.Refused = append(t.Refused, asked) })

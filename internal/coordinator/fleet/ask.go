@@ -54,7 +54,8 @@ func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentC
 		return nil, errStranger
 	}
 	if now, life := s.Ledger.NowMs(), askLife.Milliseconds(); ask.NowMs < now-life || ask.NowMs > now+life {
-		return nil, api.Refuse(api.CodeExpired, "now_ms must be the service's time, from the last %v", askLife)
+		// The agent may have done nothing wrong, since the ledger's time can be set between its two calls.
+		return nil, api.RetryLater(api.CodeUnavailable, time.Second, "now_ms is not the service's time from the last minute: get the time again")
 	}
 	issued, err := s.issue(ctx, asker, ask)
 	if err != nil {

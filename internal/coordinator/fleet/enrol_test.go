@@ -138,7 +138,7 @@ func TestOnlyTheAgentCanUseItsAsk(t *testing.T) {
 	}
 	r.fail(askLife + time.Second)
 	_, err = r.stranger.AgentChallenge(t.Context(), sent.ask)
-	apitest.RequireProblem(t, err, api.CodeExpired, "")
+	apitest.RequireProblem(t, err, api.CodeUnavailable, "now_ms")
 
 	_, err = r.tenant.RemoveServers(t.Context(), []string{"a"})
 	require.NoError(t, err)
