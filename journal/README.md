@@ -77,4 +77,5 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Runs on separate machines](machines.md)
 - [The peak on separate machines, with a true confirmed share](stations.md)
 - [Three zones](zones.md)
+- [Release 0.2.0 against earlier ones](performance-0.2.0.md)
 - [The figures of release 0.1.1](performance-0.1.1.md)

@@ -539,3 +539,5 @@ ledger's present time, so one that was saved just before clocks went back was sk
 
 At 3939ea8 the statements were right, but one agent's ask got `challenge_expired` although the time was not seen to move. Probably two coordinators differed for a moment.
 So excusing that answer was the wrong fix. An honest agent's stale time now gets retry-later, and the check is as it was before a377fbd.
+
+At 528626e the check passed on the twelve machines, with their clocks measured first: 28,446 challenges and 84 statements.

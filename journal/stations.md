@@ -8,7 +8,7 @@ the 45 packets of each check also swamped those links.
 
 | Option | Result |
 |---|---|
-| Make a check cheap enough for one machine | The profile of thinly loaded verifiers is flat: signatures 33%, waking 25%, the kernel's sockets 18%. The lab's link needs 7 cores more, mostly to send. It took off about a quarter, and half was needed. |
+| Make a check cheap enough for one machine | The profile of thinly loaded verifiers is flat: signatures 33%, waking 25%, the kernel's sockets 18%. The lab's link needs 7 cores more, mostly to send. About a tenth came off, and half was needed. |
 | Slow the map | It gives the share, but not the wait, and the two then come from different runs. |
 | Give each machine some regions, with their verifiers and their load | Not built. Neighbouring states share verifiers, and Ohio alone needs more than 8 cores. |
 | **Play the prover's end of each exchange on the verifier's own machine** | Chosen. Exchanges are timed independently of one another, so nothing is lost by it. |
@@ -28,6 +28,10 @@ What this does not emulate is unchanged from one machine: the trip between a pro
 | Verifiers on all 6 that the link leaves | 6 | 14,400 | 65.8% | 59, 146 |
 | More machines; turns of 3 ms | 10 | 18,000 | 66.0% | 51, 107 |
 | Turns of 0.7 ms and four times the wait for a core | 10 | 18,000 | 66.1% | 48, 103 |
+| 13 machines, and [the ledger's pace back at 2 ms](batching.md#a-longer-pace-at-the-peak) | 13 | 18,000 | 67.3% | 38, 81 |
+
+On one machine of family 26 at 10,800 a second, one run gave 66.9% with a p99 of 113 ms on an idle machine, and 46.7% with 576 ms beside builds. Before this work three runs on a busy host gave 39 to 54%
+and 520 to 739 ms. They did not alternate, so the gain is not established. On family 25, alternating, verifiers' CPU a check fell by about a tenth.
 
 Dealt out in turn over seven machines, a check's verifiers were on 4.3 of them. Divided by area they are on 2.3, which halves the stations' work.
 
