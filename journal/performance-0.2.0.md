@@ -86,3 +86,9 @@ The same kick-off. Only the third pair ran on a quiet host; in the first two the
 - **WRONG, after all coordinators were down for 42 s:** 8.4 s after their return only 106 honest were confirmed (0 flagged). One interval later 3,912 were, and **21 honest servers were flagged**,
   20 for slowness and 1 for something else (not printed). The misplaced stayed flagged and unconfirmed. The cause was not found; overload from all agents returning together is a guess.
 - A statement of 9,000 took 22.8 s (6.4 MB), and 524 ms to check; 0 rows contradict the truth. One process as all 9,000: 9,000 flagged.
+
+## 528626e, on an idle machine of family 26, one run each
+
+- `regionlab fleet`, with its defaults: all 9,000 had a verdict after 10.9 s. Every finding was right but one: an interval after the coordinators' outage, 49 of the 50 misplaced were
+  flagged. None was ever confirmed, and no honest server was flagged. The cause was not looked for. The statement took 0.83 s.
+- `regionlab run blind-spots`: probes were blocked at 10 and 11 s. Of the hinted and provable, 42 to 46% were confirmed until 17 s, and over 99% from 20 s.
