@@ -14,10 +14,10 @@ import (
 
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/credentials"
-	"regioncheck/internal/coordinator/admin"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/worker/admin"
 )
 
 // replicaPatience is how long the replicas have to answer at all.

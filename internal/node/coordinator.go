@@ -17,16 +17,16 @@ import (
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator"
-	"regioncheck/internal/coordinator/admin"
-	"regioncheck/internal/coordinator/console"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/survey"
-	"regioncheck/internal/coordinator/watch"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/worker/admin"
+	"regioncheck/internal/worker/console"
+	"regioncheck/internal/worker/watch"
 )
 
 const (

@@ -21,13 +21,13 @@ import (
 	"regioncheck/internal/base/confine"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
-	"regioncheck/internal/coordinator/admin"
-	"regioncheck/internal/coordinator/audit"
-	"regioncheck/internal/coordinator/console"
-	"regioncheck/internal/coordinator/removal"
 	"regioncheck/internal/coordinator/roster"
-	"regioncheck/internal/coordinator/watch"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/worker/admin"
+	"regioncheck/internal/worker/audit"
+	"regioncheck/internal/worker/console"
+	"regioncheck/internal/worker/removal"
+	"regioncheck/internal/worker/watch"
 )
 
 // WorkerCommand is the hidden subcommand of regioncheck that calls RunWorker.

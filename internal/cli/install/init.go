@@ -16,13 +16,13 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
-	"regioncheck/internal/coordinator/admin"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyfile"
 	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/worker/admin"
 )
 
 // maxSpeed is light's in a vacuum, rounded up.

@@ -16,11 +16,11 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
-	"regioncheck/internal/coordinator/admin"
-	"regioncheck/internal/coordinator/audit"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/worker/admin"
+	"regioncheck/internal/worker/audit"
 )
 
 // contentPolicy lets the page load only from its own coordinator, and run only its own files.

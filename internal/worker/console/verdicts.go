@@ -8,12 +8,12 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/coordinator/audit"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/draw/explain"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/worker/audit"
 )
 
 // listed is a verdict without a token, which the page has no use for and which costs a signature.

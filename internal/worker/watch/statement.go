@@ -11,9 +11,9 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/verdict"
-	"regioncheck/internal/coordinator/watch/wording"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/worker/watch/wording"
 )
 
 // A statement that ends now stores the progress. A tenant's may store so many servers' a second, and so many at once.

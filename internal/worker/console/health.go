@@ -6,8 +6,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/coordinator/admin"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/worker/admin"
 )
 
 // healthTime bounds the wait for the replicas.

@@ -1,4 +1,4 @@
-// What the page reads of the Go types in api/ and internal/coordinator/console/.
+// What the page reads of the Go types in api/ and internal/worker/console/.
 
 export interface Point {
   lat: number;

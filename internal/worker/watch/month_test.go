@@ -13,9 +13,9 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/verdict"
-	"regioncheck/internal/coordinator/watch/wording"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/worker/watch/wording"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/apitest"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/coordinator/watch/wording"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/redaction"
+	"regioncheck/internal/worker/watch/wording"
 )
 
 // skip lets a long time pass with the coordinator up.

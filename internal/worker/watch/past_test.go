@@ -14,9 +14,9 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/coordinator/watch/wording"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/worker/watch/wording"
 )
 
 func (r *rig) change(name string, to api.ServerChange) {
