@@ -55,6 +55,7 @@ type Cluster struct {
 	cutting     sync.Mutex // keeps CutUDP's calls in the order of the cuts
 	cuts        *cuts
 	thin        thinLink
+	lags        lags
 	stopProxies context.CancelFunc
 	proxies     sync.WaitGroup
 }
@@ -69,6 +70,7 @@ func New(config Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{config: config, addresses: addresses, byAddress: map[netip.Addr]Node{}, cuts: newCuts(), thin: thinLink{mbit: config.LedgerMbit}}
+	c.lags.of = map[string][]scenario.Lag{}
 	for _, n := range config.Layout {
 		if c.nodeAt(addresses[n.Name]).Role != scenario.Coordinator { // On a shared host, it is the one that calls most nodes.
 			c.byAddress[addresses[n.Name]] = n

@@ -234,6 +234,25 @@ func TestZonesDelayBothWays(t *testing.T) {
 	}
 }
 
+func TestASlowLinkDelaysOnlyWhatItsNodeSendsToTheCore(t *testing.T) {
+	layout := NewLayout([]world.Verifier{{ID: "den-1"}}, 1, 1)
+	layout.Allow(scenario.SlowLink, scenario.Replica)
+	replica, coordinator, verifier := layout[0], layout[1], layout[2]
+	c := &Cluster{lags: lags{of: map[string][]scenario.Lag{}}}
+	assert.Nil(t, c.oneWay(coordinator, replica))
+	assert.Nil(t, c.oneWay(replica, verifier))
+
+	delay := c.oneWay(replica, coordinator)
+	_, heal := c.SlowLink(replica.Name, scenario.Lag{DelayMs: 60})
+	_, healJitter := c.SlowLink(replica.Name, scenario.Lag{DelayMs: 10, JitterMs: 20})
+	assert.InDelta(t, 80*time.Millisecond, delay(), float64(10*time.Millisecond))
+	assert.NotEqual(t, delay(), delay())
+	healJitter()
+	assert.Equal(t, 60*time.Millisecond, delay())
+	heal()
+	assert.Zero(t, delay())
+}
+
 func TestASlowDiskHoldsUpEachSync(t *testing.T) {
 	log, on := filepath.Join(t.TempDir(), "log"), new(disk)
 	for slow := range int32(2) {

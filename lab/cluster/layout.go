@@ -37,8 +37,10 @@ type Node struct {
 	// Proxied says that a proxy has the node's public ports, and passes traffic on.
 	Proxied bool `json:"proxied,omitzero"`
 	// Slowable says that the lab can slow its disk, which costs each sync a little.
-	Slowable bool   `json:"slowable,omitzero"`
-	Zone     string `json:"zone,omitzero"`
+	Slowable bool `json:"slowable,omitzero"`
+	// Lagging says that the lab can slow its links.
+	Lagging bool   `json:"lagging,omitzero"`
+	Zone    string `json:"zone,omitzero"`
 	// Cores is how many a verifier is told of where it shares them with many others. It defaults to 1.
 	Cores int `json:"cores,omitzero"`
 }
@@ -133,9 +135,13 @@ func (l Layout) Allow(action scenario.Action, role scenario.Role) {
 	if action.Cuts() && action != scenario.BlockProbes {
 		l.AllowCuts(role)
 	}
+	if action == scenario.SlowLink {
+		l.AllowCuts(scenario.Replica)
+	}
 	for i := range l {
 		if n := &l[i]; n.Role == role {
 			n.Proxied, n.Slowable = n.Proxied || action == scenario.BlockProbes, n.Slowable || action == scenario.SlowDisk
+			n.Lagging = n.Lagging || action == scenario.SlowLink
 		}
 	}
 }

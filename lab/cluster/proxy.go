@@ -19,7 +19,7 @@ import (
 
 const (
 	// chunksInFlight is how many reads one direction of a connection holds back. It is a link's window.
-	chunksInFlight = 1024
+	chunksInFlight = 4096
 	// flowLife is how long a UDP proxy remembers a caller that gets no reply.
 	flowLife = 10 * time.Second
 )
@@ -75,8 +75,7 @@ func (p proxy) carry(ctx context.Context, client net.Conn) {
 	defer func() { _ = client.Close() }()
 	source := client.RemoteAddr().(*net.TCPAddr).AddrPort()
 	caller := p.nodeAt(source.Addr())
-	delay := p.config.Zones.OneWay(caller.Zone, p.node.Zone)
-	if sleep.For(ctx, 2*delay) != nil { // TCP's handshake
+	if sleep.For(ctx, 2*p.config.Zones.OneWay(caller.Zone, p.node.Zone)) != nil { // TCP's handshake
 		return
 	}
 	// A real node never hears of a caller that gave up during a cut.
@@ -89,7 +88,7 @@ func (p proxy) carry(ctx context.Context, client net.Conn) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _, _ = client.Close(), server.Close() })
-	pump := func(to, from net.Conn, link *thinLink) {
+	pump := func(to, from net.Conn, link *thinLink, delay func() time.Duration) {
 		defer cancel()
 		for read := delayed(ctx, from, link, delay); ; {
 			data, readErr := read()
@@ -103,8 +102,8 @@ func (p proxy) carry(ctx context.Context, client net.Conn) {
 		}
 	}
 	var upstream sync.WaitGroup
-	upstream.Go(func() { pump(server, client, p.linkTo(p.node)) })
-	pump(client, server, p.linkTo(caller))
+	upstream.Go(func() { pump(server, client, p.linkTo(p.node), p.oneWay(caller, p.node)) })
+	pump(client, server, p.linkTo(caller), p.oneWay(p.node, caller))
 	upstream.Wait()
 }
 
@@ -119,13 +118,14 @@ func hasLeft(conn *net.TCPConn) (left bool) {
 }
 
 // delayed returns a function that gives each read of conn once it has crossed the link, if any, and the delay has passed.
-func delayed(ctx context.Context, conn net.Conn, link *thinLink, delay time.Duration) func() ([]byte, error) {
+// Reads keep their order, so one that drew a long delay holds up those behind it.
+func delayed(ctx context.Context, conn net.Conn, link *thinLink, delay func() time.Duration) func() ([]byte, error) {
 	buffer := make([]byte, 32<<10)
 	read := func() ([]byte, error) {
 		n, err := conn.Read(buffer)
 		return buffer[:n], err
 	}
-	if delay == 0 && link == nil {
+	if delay == nil && link == nil {
 		return read
 	}
 	type chunk struct {
@@ -137,8 +137,11 @@ func delayed(ctx context.Context, conn net.Conn, link *thinLink, delay time.Dura
 	go func() {
 		for c := (chunk{}); c.err == nil; {
 			c.data, c.err = read()
+			if c.due = link.send(len(c.data)); delay != nil {
+				c.due = c.due.Add(delay())
+			}
 			select {
-			case chunks <- chunk{bytes.Clone(c.data), c.err, link.send(len(c.data)).Add(delay)}:
+			case chunks <- chunk{bytes.Clone(c.data), c.err, c.due}:
 			case <-ctx.Done():
 				return
 			}

@@ -168,12 +168,12 @@ func (p *Plan) checkCuts() error {
 		}
 		if f.Do == scenario.CutFromCoordinators {
 			names = append(names, p.Layout.Of(scenario.Coordinator).Names()...)
-		} else if f.OnEach() != scenario.Cut {
+		} else if f.OnEach() != scenario.Cut && f.Do != scenario.SlowLink {
 			continue
 		}
 		for _, name := range names {
 			if n, _ := p.Layout.Find(name); shares(n, func(cluster.Node) bool { return true }) {
-				return fmt.Errorf("fault %d may cut off %s, which must then have %s to itself", i+1, name, n.Host)
+				return fmt.Errorf("fault %d may hit the links of %s, which must then have %s to itself", i+1, name, n.Host)
 			}
 		}
 	}

@@ -87,18 +87,25 @@ func (d *diary) Heal(_ scenario.Action, node string) error {
 	return nil
 }
 
+func (d *diary) SlowLink(node string, lag scenario.Lag) (bool, func()) {
+	d.write(fmt.Sprint("slow by ", lag.DelayMs), node)
+	return false, func() { d.write("heal", node) }
+}
+
 func TestPlayKeepsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newChooser(
 			scenario.Fault{At: 1, Do: scenario.Kill, Who: "replica:leader", For: 0.5},
 			scenario.Fault{At: 1.2, Do: scenario.Cut, Who: "den-1", For: 2},
 			scenario.Fault{At: 4, Do: scenario.Pause, Who: "replica:1"},
+			scenario.Fault{At: 5, Do: scenario.SlowLink, Who: "replica:3", For: 1, Lag: scenario.Lag{DelayMs: 60}},
 		)
 		stage := &diary{start: time.Now()}
 		done, err := Play(t.Context(), c.Scenario, stage.start, stage, c.Victims)
 		require.NoError(t, err)
 		assert.Equal(t, []string{
-			"1s kill replica-2", "1.2s cut den-1", "1.505s heal replica-2", "3.205s heal den-1", "4s pause replica-1", "10s heal replica-1",
+			"1s kill replica-2", "1.2s cut den-1", "1.505s heal replica-2", "3.205s heal den-1", "4s pause replica-1",
+			"5s slow by 60 replica-3", "6s heal replica-3", "10s heal replica-1",
 		}, stage.lines)
 		assert.Equal(t, []history.Fault{
 			{FromMs: 1005, ToMs: 1505, Do: "kill", Node: "replica-2"}, {FromMs: 4005, ToMs: 10000, Do: "pause", Node: "replica-1"},

@@ -23,6 +23,8 @@ type Stage interface {
 	// Injure returns once the fault is in force, and says whether the node runs on this machine.
 	Injure(action scenario.Action, node string) (here bool)
 	Heal(action scenario.Action, node string) error
+	// SlowLink begins that fault, which lasts until heal is called.
+	SlowLink(node string, lag scenario.Lag) (here bool, heal func())
 }
 
 // Victims returns the nodes that the scenario's nth fault hits.
@@ -70,7 +72,7 @@ func (p *player) hit(ctx context.Context, f scenario.Fault, node string, due, en
 	if sleep.Until(ctx, due) != nil {
 		return
 	}
-	here := p.stage.Injure(f.OnEach(), node)
+	here, heal := p.begin(f, node)
 	from := time.Now()
 	if f.For > 0 {
 		end = from.Add(scenario.Duration(f.For)) // One that began late still lasts its time.
@@ -80,7 +82,15 @@ func (p *player) hit(ctx context.Context, f scenario.Fault, node string, due, en
 	if !here {
 		done = nil
 	}
-	p.note(done, p.stage.Heal(f.OnEach(), node))
+	p.note(done, heal())
+}
+
+func (p *player) begin(f scenario.Fault, node string) (here bool, heal func() error) {
+	if f.Do == scenario.SlowLink {
+		here, end := p.stage.SlowLink(node, f.Lag)
+		return here, func() error { end(); return nil }
+	}
+	return p.stage.Injure(f.OnEach(), node), func() error { return p.stage.Heal(f.OnEach(), node) }
 }
 
 func (p *player) note(done *history.Fault, err error) {

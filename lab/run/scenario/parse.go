@@ -144,8 +144,13 @@ func (s *Scenario) checkFault(f Fault) error {
 		return fmt.Errorf("at must be from 0 to the scenario's %g seconds", s.Seconds)
 	case f.For < 0:
 		return errors.New("for must not be negative")
+	case f.DelayMs < 0 || f.JitterMs < 0 || (f.Do == SlowLink) != (f.Lag != Lag{}):
+		return errors.New("slow_link needs a delay_ms or jitter_ms above 0, and no other fault takes them")
 	}
 	who, err := ParseWho(f.Who)
+	if err == nil && f.Do == SlowLink && who.Role == Verifier {
+		return errors.New("only a coordinator's or a replica's links can be slowed")
+	}
 	if err == nil && f.Do == Lie && who.Role != Verifier {
 		return errors.New("only a verifier can lie")
 	}

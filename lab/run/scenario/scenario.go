@@ -2,6 +2,7 @@
 package scenario
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -117,6 +118,7 @@ const (
 
 	CutFromCoordinators Action = "cut_from_coordinators" // no traffic between it and any coordinator
 	SlowDisk            Action = "slow_disk"             // each of its syncs takes 300 ms longer
+	SlowLink            Action = "slow_link"             // what it sends to coordinators and replicas takes longer
 	BlockProbes         Action = "block_probes"          // no prover reaches the verifier, and its heartbeats go on
 
 	// CutWithZone is what the cut of a zone does to each of its nodes, which still reach each other. No file names it.
@@ -129,7 +131,7 @@ func (a Action) Cuts() bool {
 }
 
 // Actions lists every fault.
-var Actions = []Action{Kill, Pause, Cut, Wipe, Rewind, CutFromCoordinators, SlowDisk, BlockProbes, Lie}
+var Actions = []Action{Kill, Pause, Cut, Wipe, Rewind, CutFromCoordinators, SlowDisk, SlowLink, BlockProbes, Lie}
 
 // Fault is one planned failure. Times are seconds from the start of the load.
 type Fault struct {
@@ -138,7 +140,17 @@ type Fault struct {
 	Who string  `json:"who"`
 	// For is zero for a fault that lasts until the load ends.
 	For float64 `json:"for,omitzero"`
+	Lag
 }
+
+// Lag is what a slow link adds: a fixed delay, and up to JitterMs more at random.
+type Lag struct {
+	DelayMs  float64 `json:"delay_ms,omitzero"`
+	JitterMs float64 `json:"jitter_ms,omitzero"`
+}
+
+// Draw returns the extra delay of one message.
+func (l Lag) Draw() time.Duration { return Duration((l.DelayMs + l.JitterMs*rand.Float64()) / 1000) }
 
 // OnEach is what the fault does to each of its victims.
 func (f Fault) OnEach() Action {
