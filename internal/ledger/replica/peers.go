@@ -15,7 +15,7 @@ import (
 type peers struct {
 	identity *identity.Identity
 	hear     func(name string, b *rpc.Announcement)
-	// sent counts bytes, before compression.
+	// sent counts bytes.
 	sent atomic.Uint64
 
 	mu    sync.Mutex

@@ -5,7 +5,6 @@ package rpc
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 )
@@ -23,7 +20,7 @@ import (
 // A frame is a version (1), a kind (1), a request's number (8), the lengths of its marks (2)
 // and its payload (4), the marks and the payload.
 const (
-	version    = 4
+	version    = 5
 	headerSize = 16
 	// MaxMarks bounds a frame's marks, so that their length fits.
 	MaxMarks = 1024
@@ -101,30 +98,20 @@ type Frame struct {
 }
 
 // A Conn carries frames. One goroutine may read while any number write.
+//
+// Nothing is compressed. Tenants share a connection, so the sizes of compressed packets would tell one what another saves.
 type Conn struct {
-	conn    net.Conn
-	decoder *zstd.Decoder
+	conn   net.Conn
+	reader *bufio.Reader
 
-	mu      sync.Mutex
-	encoder *zstd.Encoder
-	buffer  *bufio.Writer
+	mu     sync.Mutex
+	buffer *bufio.Writer
 }
 
-// Each way, frames are one Zstandard stream. The leader sends every save to each follower, so its link fills first, and
-// what records have in common within this many bytes is two fifths of them. Replies must shrink as saves do,
-// or a window of repeats, which are answered with whole records, would fill a link that a window of saves fits.
-const compressionWindow = 256 << 10
-
-// NewConn frames a connection, for up to 2 MB of memory. If patience is not zero, a read fails after so long without a byte.
+// NewConn frames a connection. If patience is not zero, a read fails after so long without a byte.
 func NewConn(conn net.Conn, patience time.Duration) *Conn {
 	const record = 16 << 10 // the most that one TLS record holds
-	c := &Conn{conn: conn, buffer: bufio.NewWriterSize(conn, record)}
-	// They fail only for invalid options. With a concurrency of 1 they start no goroutine, and do not read ahead.
-	c.encoder, _ = zstd.NewWriter(c.buffer, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithNoEntropyCompression(true),
-		zstd.WithWindowSize(compressionWindow), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false))
-	c.decoder, _ = zstd.NewReader(bufio.NewReader(impatient{conn, patience}),
-		zstd.WithDecoderMaxWindow(compressionWindow), zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(false))
-	return c
+	return &Conn{conn: conn, reader: bufio.NewReader(impatient{conn, patience}), buffer: bufio.NewWriterSize(conn, record)}
 }
 
 type impatient struct {
@@ -140,16 +127,22 @@ func (r impatient) Read(b []byte) (int, error) {
 }
 
 // Read returns the next frame, whose payload is the caller's to keep.
-func (c *Conn) Read() (Frame, error) {
-	f, err := readFrame(c.decoder)
-	if errors.Is(err, zstd.ErrMagicMismatch) {
-		err = otherVersion("an earlier version")
-	}
-	return f, err
+func (c *Conn) Read() (Frame, error) { return readFrame(c.reader) }
+
+// An OtherVersionError says that the peer speaks another version of the protocol, and so runs another release.
+type OtherVersionError struct{ Version byte }
+
+func (e OtherVersionError) Error() string {
+	return fmt.Sprintf("the peer speaks version %d of the ledger's protocol, not %d: run one release on all replicas and coordinators", e.Version, version)
 }
 
-func otherVersion(which string) error {
-	return fmt.Errorf("the peer speaks %s of the ledger's protocol, not %d: run one release on all replicas and coordinators", which, version)
+// versionOf reads the version from the first byte of a frame. Version 4 sent a Zstandard stream, whose first byte is fixed.
+func versionOf(first byte) byte {
+	const zstdMagic = 0x28
+	if first == zstdMagic {
+		return 4
+	}
+	return first
 }
 
 func readFrame(r io.Reader) (Frame, error) {
@@ -160,7 +153,7 @@ func readFrame(r io.Reader) (Frame, error) {
 	marks, size := int(binary.BigEndian.Uint16(h[10:])), binary.BigEndian.Uint32(h[12:])
 	switch {
 	case h[0] != version:
-		return Frame{}, otherVersion(fmt.Sprint("version ", h[0]))
+		return Frame{}, OtherVersionError{versionOf(h[0])}
 	case size > maxPayload:
 		return Frame{}, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, maxPayload)
 	}
@@ -196,10 +189,10 @@ func (c *Conn) Write(frames ...Frame) error {
 	_ = c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only once Write will too
 	for _, f := range frames {
 		// The buffer keeps its first error for Flush.
-		_, _ = c.encoder.Write(f.header())
-		_, _ = c.encoder.Write(f.Payload)
+		_, _ = c.buffer.Write(f.header())
+		_, _ = c.buffer.Write(f.Payload)
 	}
-	if err := cmp.Or(c.encoder.Flush(), c.buffer.Flush()); err != nil {
+	if err := c.buffer.Flush(); err != nil {
 		return errors.Join(err, HangUp(c.conn))
 	}
 	return nil

@@ -22,47 +22,38 @@ func (c *counted) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func TestEachFrameArrivesAtOnceAndRepeatsCrossTheLinkOnce(t *testing.T) {
+func TestAFramesSizeOnTheLinkSaysNothingOfEarlierFrames(t *testing.T) {
 	near, far := net.Pipe()
 	require.NoError(t, far.SetDeadline(time.Now().Add(time.Minute)))
 	link := &counted{Conn: far}
 	client, replica := NewConn(near, time.Minute), NewConn(link, 0)
 	defer near.Close()
-	carry := func(size int) {
+	for _, size := range []int{0, 1, 10_000, 1 << 20} {
 		payload := make([]byte, size)
 		rand.Read(payload)
-		for id := range uint64(10) {
-			sent := Frame{Kind: KindSave, ID: id, Payload: payload}
+		for id := range uint64(3) {
+			sent, before := Frame{Kind: KindSave, ID: id, Payload: payload}, link.read
 			go func() { assert.NoError(t, client.Write(sent)) }()
 			got, err := replica.Read()
 			require.NoError(t, err)
 			require.Equal(t, sent, got)
+			require.Equal(t, headerSize+size, link.read-before)
 		}
 	}
-	carry(10_000)
-	assert.Less(t, link.read, 15_000)
-	for _, size := range []int{0, 1, 1<<16 - headerSize, 1<<17 - headerSize, 3 * compressionWindow} {
-		carry(size)
-	}
 }
 
-func TestAStreamThatAsksForMoreMemoryIsRefused(t *testing.T) {
-	near, far := net.Pipe()
-	defer near.Close()
-	encoder, err := zstd.NewWriter(near, zstd.WithWindowSize(2*compressionWindow), zstd.WithEncoderConcurrency(1))
+func TestAPeerOfAnotherReleaseIsNamedByItsVersion(t *testing.T) {
+	compressor, err := zstd.NewWriter(nil)
 	require.NoError(t, err)
-	go func() {
-		_, _ = encoder.Write(Frame{Kind: KindPing}.header())
-		_ = encoder.Flush()
-	}()
-	_, err = NewConn(far, 0).Read()
-	require.ErrorIs(t, err, zstd.ErrWindowSizeExceeded)
-}
-
-func TestAnUncompressedPeerIsNamedAsAnEarlierRelease(t *testing.T) {
-	near, far := net.Pipe()
-	defer near.Close()
-	go func() { _, _ = near.Write(append([]byte{3}, make([]byte, headerSize)...)) }()
-	_, err := NewConn(far, 0).Read()
-	require.ErrorContains(t, err, "run one release")
+	noise := make([]byte, headerSize)
+	rand.Read(noise)
+	for version, sent := range map[byte][]byte{
+		3: append([]byte{3}, noise...), 4: compressor.EncodeAll(noise, nil), version + 1: append([]byte{version + 1}, noise...),
+	} {
+		near, far := net.Pipe()
+		go func() { _, _ = near.Write(sent) }()
+		_, err := NewConn(far, 0).Read()
+		require.Equal(t, OtherVersionError{version}, err)
+		require.NoError(t, near.Close())
+	}
 }
