@@ -44,8 +44,8 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 	if err != nil {
 		return nil, err
 	}
-	if !known || !key.Revoked.IsZero() {
-		return nil, api.Refuse(api.CodeUnauthorized, "the API key is unknown or revoked")
+	if err := refuseRevoked(key, known); err != nil {
+		return nil, err
 	}
 	request := &Request{Request: r, Key: key, KeyHash: hash, Tenant: key.Tenant, catalog: rt.catalog, secret: secret}
 	if scope != AnyKey && !request.Allows(scope) {
@@ -64,6 +64,49 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 		request.Tenant = named
 	}
 	return request, nil
+}
+
+func refuseRevoked(key *catalog.APIKey, known bool) error {
+	if !known || !key.Revoked.IsZero() {
+		return api.Refuse(api.CodeUnauthorized, "the API key is unknown or revoked")
+	}
+	return nil
+}
+
+// KeyHolds refuses a request whose key has been revoked since the request began, or may have been. It reads only this
+// coordinator's copy of the catalog, so a long-lived caller can call it for every message, from any goroutine.
+func (r *Request) KeyHolds() error {
+	if err := NeedFresh(r.catalog); err != nil {
+		return err
+	}
+	return r.keyHoldsIn(r.catalog.Snapshot())
+}
+
+func (r *Request) keyHoldsIn(s *catalog.Snapshot) error {
+	return refuseRevoked(catalog.APIKeys.Get(s, r.KeyHash))
+}
+
+// ConfirmKey asks the ledger whether the key still holds. If it does, all that the request has read is from before any revocation.
+func (r *Request) ConfirmKey(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	snapshot, err := r.catalog.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	return r.keyHoldsIn(snapshot)
+}
+
+// mayAnswer refuses the answer of a request whose key was revoked while it was open.
+func (r *Request) mayAnswer(ctx context.Context, to route) error {
+	switch {
+	case to.scope == Public || to.forwarded || r.changed:
+		return nil // The worker answers for a forwarded request, and a change was saved only if the key held.
+	case to.scope == api.ScopeCheck || to.scope == LastKnownKey:
+		return r.keyHoldsIn(r.catalog.Snapshot()) // These cannot wait for the ledger.
+	}
+	r.exchange.leaveTurn()
+	return r.ConfirmKey(ctx)
 }
 
 // Allows reports whether the request's key has the scope.

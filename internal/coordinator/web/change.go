@@ -38,6 +38,11 @@ func (r *Request) Change(change func(tx *catalog.Tx) (answer any, err error)) (a
 	r.startClock() // The work before may have used up the time.
 	id, box := r.receiptKeys()
 	err = r.catalog.UpdateFor(r.Context(), r.Key.Tenant, func(tx *catalog.Tx) (err error) {
+		// Reading the key makes the ledger refuse the change if a revocation is saved first.
+		key, known := catalog.APIKeys.Read(tx, r.KeyHash)
+		if err := refuseRevoked(&key, known); err != nil {
+			return err
+		}
 		tx.By(api.Actor{APIKey: r.KeyHash[:catalog.IDDigits], Label: r.Key.Label, Operator: r.Key.Tenant == ""})
 		if box == nil {
 			answer, err = change(tx)
@@ -59,6 +64,7 @@ func (r *Request) Change(change func(tx *catalog.Tx) (answer any, err error)) (a
 		receipts.Put(tx, id, kept)
 		return err
 	})
+	r.changed = err == nil
 	return answer, err
 }
 

@@ -52,6 +52,7 @@ type Request struct {
 	catalog  *catalog.Catalog
 	secret   string // the API key
 	body     []byte
+	changed  bool // Change has succeeded
 	// untimed is a JSON route's context before its time limit.
 	untimed context.Context
 	// cleanups run once the request is answered.
@@ -140,7 +141,10 @@ func (rt *Router) serve(e *exchange, plain *http.Request, to route) error {
 	if err != nil {
 		return err
 	}
-	return to.handle(e, r)
+	if err := to.handle(e, r); err != nil {
+		return err
+	}
+	return r.mayAnswer(plain.Context(), to)
 }
 
 // Routes returns the scope of each route, by its pattern.

@@ -113,6 +113,9 @@ func (s *service) removeNode(r *web.Request) (any, error) {
 	}
 	// A replica needs its certificate for as long as it is a member.
 	if node.Role() == identity.Ledger {
+		if err := r.ConfirmKey(ctx); err != nil {
+			return nil, err
+		}
 		if err := s.setMember(ctx, node.Spec, false); err != nil {
 			return nil, err
 		}
