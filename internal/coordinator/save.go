@@ -23,9 +23,10 @@ const (
 // pending is a submission on its way to the ledger. It outlives its callers.
 type pending struct {
 	record.Case
-	opened    time.Time
-	proposed  []byte
-	retryHint *api.Point
+	opened     time.Time
+	catalogRev uint64
+	proposed   []byte
+	retryHint  *api.Point
 	// abandoned says that a caller was told to come back for it.
 	abandoned atomic.Bool
 	// done closes once result is set.
@@ -85,6 +86,7 @@ func (c *Coordinator) save(ctx context.Context, batch ...*pending) {
 		terms := &p.Record.Challenge
 		proposals[i] = ledger.Proposal{
 			ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject, Epoch: terms.Epoch, ExpiresMs: terms.ExpiresMs(), Body: p.proposed,
+			CatalogRev: p.catalogRev,
 		}
 	}
 	results := c.Ledger.SaveAll(ctx, proposals)

@@ -36,6 +36,8 @@ type submitting struct {
 	*api.Submission
 	*answer
 	terms challenge.Challenge
+	// catalogRev is what the keys had reached before the token was opened. The catalog is never behind them.
+	catalogRev uint64
 	// Until it has an answer, it waits for a save, or else for a look-up. If that finds nothing, obstacle is its answer.
 	save     *pending
 	obstacle error
@@ -80,6 +82,7 @@ func (c *Coordinator) open(ctx context.Context, address string, nowMs int64, s *
 	}
 	var err error
 	var answered bool
+	s.catalogRev = c.Keys.CatalogRev.Load()
 	if s.terms, err = challenge.Open(s.Token, c.Keys.SealKey); err != nil {
 		s.Err = api.Refuse(api.CodeBadToken, "%v", err)
 	} else if s.save, answered = c.submitted.find(s.terms.ID); s.save == nil && !answered && nowMs <= s.terms.ExpiresMs() {
@@ -95,7 +98,7 @@ func (c *Coordinator) open(ctx context.Context, address string, nowMs int64, s *
 
 // begin gives the submission a save or an obstacle. It returns the save if it is new.
 func (c *Coordinator) begin(ctx context.Context, s *submitting) (first *pending) {
-	p := &pending{opened: time.Now(), done: make(chan struct{})}
+	p := &pending{opened: time.Now(), catalogRev: s.catalogRev, done: make(chan struct{})}
 	if p.Case, s.obstacle = c.prepare(ctx, s.terms, s.Reports); s.obstacle != nil {
 		return nil
 	}
@@ -140,6 +143,8 @@ func (s *submitting) await(ctx context.Context) bool {
 	}
 	if s.Err = s.save.result.Err; errors.Is(s.Err, ledger.ErrExpired) { // Its verdict may be packed.
 		s.Err, s.obstacle = nil, expired()
+	} else if errors.Is(s.Err, ledger.ErrStale) {
+		s.Err = web.Unavailable(ledger.ErrStale.Error() + ": submit it again")
 	}
 	return s.save.result.Err == nil
 }

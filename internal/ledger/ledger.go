@@ -54,4 +54,6 @@ var (
 	ErrConflict = entry.ErrConflict
 	// ErrInvalid means that the request breaks a limit or makes no sense.
 	ErrInvalid = entry.ErrInvalid
+	// ErrStale means that a verifier or a key was revoked after the proposal's CatalogRev. It may be judged again.
+	ErrStale = entry.ErrStale
 )

@@ -243,10 +243,13 @@ func (p *parts) apply(snapshot *catalog.Snapshot) error {
 
 func (p *parts) setKeys(snapshot *catalog.Snapshot) error {
 	keys, err := p.registry.Keys(snapshot)
-	if err != nil {
-		return err
+	if err == nil {
+		err = p.ring.Set(keys)
 	}
-	return p.ring.Set(keys)
+	if err == nil {
+		p.ring.CatalogRev.Store(snapshot.Revision())
+	}
+	return err
 }
 
 // ownRegistrar lets a coordinator check in with itself.

@@ -68,8 +68,12 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 	if err != nil {
 		return err
 	}
+	revoked := keys.Revoked()
 	if err := change(keys); err != nil {
 		return err
+	}
+	if keys.Revoked() > revoked {
+		tx.VoidJudgements()
 	}
 	changed, err := keys.Encrypt()
 	if err == nil {

@@ -48,8 +48,8 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note) (los
 func countSaves(entries []*raftpb.Entry) (count int) {
 	for _, e := range entries {
 		command, _ := entry.DecodeCommand(entry.Unconfirmed(e.GetData()))
-		for rest := command.Payload; e.GetType() == raftpb.EntryNormal && command.Kind == entry.KindUnconfirmedSave; count++ {
-			_, size, err := entry.NextProposal(rest)
+		for rest := command.Payload; e.GetType() == raftpb.EntryNormal && command.Kind.SetsAside(); count++ {
+			_, size, err := command.Kind.NextProposal(rest)
 			if err != nil {
 				break
 			}

@@ -3,6 +3,7 @@ package entry
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"regioncheck/internal/base/codec"
 )
@@ -13,18 +14,28 @@ type Kind byte
 
 // The kinds of command.
 const (
-	// KindSave holds any number of proposals. With none it only moves the ledger's time.
-	KindSave Kind = 1
+	// KindSaveV1 is the KindSave of releases up to 0.3.0. Its proposals name no revision of the catalog.
+	KindSaveV1 Kind = 1
 	// KindTxn holds one Txn.
 	KindTxn Kind = 2
 	// KindRestore marks a restore in a log from before histories had identities.
 	KindRestore Kind = 3
 	// KindEpoch holds the random id of a new epoch, and sets the ledger's time, forward or back.
 	KindEpoch Kind = 16
-	// KindUnconfirmedSave and KindUnconfirmedTxn are what Unconfirmed makes of a KindSave and a KindTxn.
-	KindUnconfirmedSave Kind = 17
-	KindUnconfirmedTxn  Kind = 18
+	// KindUnconfirmedSaveV1 and KindUnconfirmedTxn are what Unconfirmed makes of a KindSaveV1 and a KindTxn.
+	KindUnconfirmedSaveV1 Kind = 17
+	KindUnconfirmedTxn    Kind = 18
+	// KindSave holds any number of proposals. With none it only moves the ledger's time.
+	KindSave Kind = 19
+	// KindUnconfirmedSave is what Unconfirmed makes of a KindSave.
+	KindUnconfirmedSave Kind = 20
 )
+
+// Saves reports whether the kind is a KindSave of any release.
+func (k Kind) Saves() bool { return k == KindSave || k == KindSaveV1 }
+
+// SetsAside reports whether the kind is a KindUnconfirmedSave of any release.
+func (k Kind) SetsAside() bool { return k == KindUnconfirmedSave || k == KindUnconfirmedSaveV1 }
 
 // HeaderSize is the length of a command before its payload.
 const HeaderSize = 9
@@ -49,7 +60,7 @@ func DecodeCommand(data []byte) (Command, error) {
 		return Command{}, codec.ErrMalformed
 	}
 	c := Command{Kind: Kind(data[0]), TimeMs: int64(binary.BigEndian.Uint64(data[1:])), Payload: data[HeaderSize:]}
-	if c.Kind < KindSave || c.Kind > KindRestore && c.Kind < KindEpoch || c.Kind > KindUnconfirmedTxn {
+	if c.Kind < KindSaveV1 || c.Kind > KindRestore && c.Kind < KindEpoch || c.Kind > KindUnconfirmedSave {
 		return Command{}, fmt.Errorf("command of kind %d needs a newer version of this program", c.Kind)
 	}
 	return c, nil
@@ -72,18 +83,25 @@ func (p *Proposal) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(p.ExpiresMs))
 	b = codec.AppendBytes(b, p.Tenant)
 	b = codec.AppendBytes(b, p.Subject)
-	return codec.AppendBytes(b, p.Body)
+	return binary.AppendUvarint(codec.AppendBytes(b, p.Body), p.CatalogRev)
 }
 
 // NextProposal reads the proposal at the start of b, and returns its encoded
 // size. The body shares memory with b.
-func NextProposal(b []byte) (p Proposal, size int, err error) {
+func NextProposal(b []byte) (p Proposal, size int, err error) { return KindSave.NextProposal(b) }
+
+// NextProposal reads a proposal from the payload of a command of this kind. One from before
+// proposals named a revision is never stale.
+func (k Kind) NextProposal(b []byte) (p Proposal, size int, err error) {
 	r := codec.NewReader(b)
 	r.Fill(p.ID[:])
 	p.ExpiresMs = int64(r.Uint64())
 	p.Tenant = string(r.Bytes())
 	p.Subject = string(r.Bytes())
-	p.Body = r.Bytes()
+	p.Body, p.CatalogRev = r.Bytes(), math.MaxUint64
+	if k == KindSave || k == KindUnconfirmedSave {
+		p.CatalogRev = r.Uvarint()
+	}
 	size = len(b) - len(r.Rest())
 	if err := r.Close(); err != nil {
 		return Proposal{}, 0, err

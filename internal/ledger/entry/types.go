@@ -24,7 +24,12 @@ var (
 	ErrExpired  = errors.New("the challenge has expired")
 	ErrConflict = errors.New("the catalog has changed")
 	ErrInvalid  = errors.New("the ledger refuses the request")
+	ErrStale    = errors.New("a verifier or a key was revoked after this verdict was judged")
 )
+
+// LastRevocationKey is the entry of the catalog that is written with each revocation of a verifier or of a shared key.
+// The ledger refuses, with ErrStale, a proposal that was judged by a revision from before that entry's.
+const LastRevocationKey = "lastrevocation/"
 
 // ErrArchive means that a read needs the archive, and has failed there.
 var ErrArchive = errors.New("those verdicts are in the archive, which cannot be read")
@@ -38,6 +43,8 @@ type Proposal struct {
 	// ExpiresMs is the last time in that epoch at which this may become the first verdict.
 	ExpiresMs int64
 	Body      []byte
+	// CatalogRev is a revision of the catalog whose revocations were all known when the verdict was judged.
+	CatalogRev uint64
 }
 
 // Saved is a verdict as the ledger holds it.

@@ -13,10 +13,12 @@ func Unconfirmed(data []byte) []byte {
 	switch c.Kind {
 	case KindSave, KindUnconfirmedSave:
 		c.Kind = KindUnconfirmedSave
+	case KindSaveV1, KindUnconfirmedSaveV1:
+		c.Kind = KindUnconfirmedSaveV1
 	case KindTxn, KindUnconfirmedTxn:
 		c.Kind = KindUnconfirmedTxn
 	default:
-		c = Command{Kind: KindUnconfirmedSave}
+		c = Command{Kind: KindUnconfirmedSaveV1}
 	}
 	return c.Append(nil)
 }
@@ -24,7 +26,7 @@ func Unconfirmed(data []byte) []byte {
 // IsUnconfirmed reports whether Unconfirmed made the command.
 func IsUnconfirmed(data []byte) bool {
 	c, _ := DecodeCommand(data)
-	return c.Kind == KindUnconfirmedSave || c.Kind == KindUnconfirmedTxn
+	return c.Kind.SetsAside() || c.Kind == KindUnconfirmedTxn
 }
 
 // SetAsideKind is the kind of catalog entry that holds a SetAside.

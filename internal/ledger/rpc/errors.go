@@ -15,7 +15,9 @@ var ErrElsewhere = errors.New("no leader has answered")
 var ErrRolledBack = errors.New("the ledger has been rolled back")
 
 // coded lists the errors that keep their meaning on the wire. The code is the place in the list, from 1.
-var coded = []error{ErrElsewhere, entry.ErrExpired, entry.ErrConflict, entry.ErrInvalid, ErrRolledBack, tree.ErrUnprovable, entry.ErrArchive}
+var coded = []error{
+	ErrElsewhere, entry.ErrExpired, entry.ErrConflict, entry.ErrInvalid, ErrRolledBack, tree.ErrUnprovable, entry.ErrArchive, entry.ErrStale,
+}
 
 // AppendError appends the payload of an error frame: a code, or 0, and the text.
 func AppendError(b []byte, err error) []byte {

@@ -26,6 +26,8 @@ type Applied struct {
 	Restoring bool
 	// fenceMs does for such a restore what a history and an epoch do for a later one.
 	fenceMs int64
+	// revokedRev is the revision of entry.LastRevocationKey. It is not encoded, since the catalog has it.
+	revokedRev uint64
 
 	logBytes uint64
 	at       disklog.Place

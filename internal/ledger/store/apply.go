@@ -110,14 +110,14 @@ func (s *Store) applyCommand(batch *pebble.Batch, next *Applied, e *raftpb.Entry
 	if command.Kind == entry.KindTxn || command.Kind == entry.KindUnconfirmedTxn {
 		return s.applyTxn(batch, next, command.Payload)
 	}
-	if command.Kind == entry.KindUnconfirmedSave {
+	if command.Kind.SetsAside() {
 		return Outcome{}, s.setAside(batch, next, command)
 	}
-	results, err := s.applySaves(batch, next, command.Payload)
+	results, err := s.applySaves(batch, next, command.Kind, command.Payload)
 	return Outcome{Results: results}, err
 }
 
-func (s *Store) applySaves(batch *pebble.Batch, next *Applied, payload []byte) ([]entry.Result, error) {
+func (s *Store) applySaves(batch *pebble.Batch, next *Applied, kind entry.Kind, payload []byte) ([]entry.Result, error) {
 	a := &s.applier
 	if clear(a.seen); a.seen == nil {
 		a.seen = map[wire.ChallengeID]struct{}{}
@@ -125,7 +125,7 @@ func (s *Store) applySaves(batch *pebble.Batch, next *Applied, payload []byte) (
 	var results []entry.Result
 	var subjects []string
 	for offset := 0; offset < len(payload); {
-		p, size, err := entry.NextProposal(payload[offset:])
+		p, size, err := kind.NextProposal(payload[offset:])
 		if err != nil {
 			return nil, err
 		}
@@ -140,6 +140,8 @@ func (s *Store) applySaves(batch *pebble.Batch, next *Applied, payload []byte) (
 		case taken:
 		case next.Expired(&p):
 			result.Err = entry.ErrExpired
+		case p.CatalogRev < next.revokedRev:
+			result.Err = entry.ErrStale
 		default:
 			v := row{
 				timeMs: next.TimeMs, index: next.Index, at: next.at.Data(entry.HeaderSize + offset),

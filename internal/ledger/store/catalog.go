@@ -123,7 +123,9 @@ func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint6
 		return err
 	}
 	for _, kv := range txn.Put {
-		err = errors.Join(err, write(kv.Key, true, kv.Value))
+		if err = errors.Join(err, write(kv.Key, true, kv.Value)); kv.Key == entry.LastRevocationKey {
+			next.revokedRev = next.Rev
+		}
 	}
 	for _, key := range txn.Delete {
 		err = errors.Join(err, write(key, false, nil))

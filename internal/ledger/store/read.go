@@ -72,7 +72,7 @@ func (s *Store) verdict(key, value []byte) (saved entry.Saved, p entry.Proposal,
 	if disklog.Checksum(encoded) != v.sum {
 		return saved, p, DamagedError{v.index}
 	}
-	p, _, err = entry.NextProposal(encoded)
+	p, _, err = entry.KindSaveV1.NextProposal(encoded) // A later kind only adds to the end.
 	return entry.Saved{ID: p.ID, Tenant: p.Tenant, Seq: lastNumber(key), TimeMs: v.timeMs, Chain: v.chain, Body: p.Body}, p, err
 }
 

@@ -150,9 +150,11 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.recent.start(s.index), s.loadRemovals()); err != nil {
+	revoked, err := s.versions(entry.Txn{If: []entry.Cond{{Key: entry.LastRevocationKey}}})
+	if err = errors.Join(err, s.recent.start(s.index), s.loadRemovals()); err != nil {
 		return err
 	}
+	applied.revokedRev = revoked[entry.LastRevocationKey].rev
 	s.applied.Store(&applied)
 	s.applier.heads = map[string]head{}
 	s.tail.first = applied.Index + 1

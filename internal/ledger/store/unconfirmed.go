@@ -17,7 +17,7 @@ import (
 func (s *Store) setAside(batch *pebble.Batch, next *Applied, command entry.Command) error {
 	var txn entry.Txn
 	for rest := command.Payload; len(rest) > 0; {
-		p, size, err := entry.NextProposal(rest)
+		p, size, err := command.Kind.NextProposal(rest)
 		if err != nil {
 			return err
 		}
@@ -25,7 +25,7 @@ func (s *Store) setAside(batch *pebble.Batch, next *Applied, command entry.Comma
 		// These would have been refused. Has may differ among replicas, but only for one that has expired.
 		if taken, err := s.Has(p.ID); err != nil {
 			return err
-		} else if taken || p.ExpiresMs < next.TimeMs {
+		} else if taken || p.ExpiresMs < next.TimeMs || p.CatalogRev < next.revokedRev {
 			continue
 		}
 		kv, err := entry.SetAsideOf(&p, command.TimeMs)

@@ -14,6 +14,9 @@ import (
 // A Ring is a coordinator's view of the keyring. Reads take no lock.
 type Ring struct {
 	view atomic.Pointer[view]
+	// CatalogRev is a revision of the catalog that the view has reached. It is stored after Set, and
+	// must be loaded before the keys that it is to vouch for.
+	CatalogRev atomic.Uint64
 }
 
 type view struct {
@@ -94,6 +97,16 @@ func (k *Keys) jwks() api.JWKS {
 		}
 	}
 	return set
+}
+
+// Revoked counts the keys that are revoked.
+func (k *Keys) Revoked() (count int) {
+	for _, key := range k.List {
+		if key.State == api.KeyRevoked {
+			count++
+		}
+	}
+	return count
 }
 
 // Authority returns the authority that issues new certificates.

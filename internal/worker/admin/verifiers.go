@@ -100,6 +100,7 @@ func (s *service) revokeVerifier(r *web.Request) (any, error) {
 		if revoked == nil {
 			return nil, api.Refuse(api.CodeNotFound, "there has been no verifier %.80q", name)
 		}
+		tx.VoidJudgements()
 		if node, _ := enrol.Read(tx, name); node.Role() == identity.Verifier {
 			return revoked, s.Registry.Remove(tx, node)
 		}

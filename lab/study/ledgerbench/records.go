@@ -45,8 +45,8 @@ func (b *bench) loadRecords() error {
 	defer log.Close()
 	_, err := log.Scan(disklog.Start, func(e *raftpb.Entry, _ uint64, _ disklog.Place) error {
 		command, _ := entry.DecodeCommand(e.GetData())
-		for rest := command.Payload; e.GetType() == raftpb.EntryNormal && command.Kind == entry.KindSave && len(rest) > 0; {
-			p, size, err := entry.NextProposal(rest)
+		for rest := command.Payload; e.GetType() == raftpb.EntryNormal && command.Kind.Saves() && len(rest) > 0; {
+			p, size, err := command.Kind.NextProposal(rest)
 			if err != nil {
 				return err
 			}

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+func (f *fixture) put(key string) uint64 {
+	txn := entry.Txn{Put: []entry.KV{{Key: key}}}
+	return f.commit(entry.Command{Kind: entry.KindTxn, Payload: txn.Append(nil, entry.TxnID{byte(f.Applied().Index)})}).Rev
+}
+
+func TestASaveThatWasJudgedBeforeARevocationIsRefused(t *testing.T) {
+	f := newFixture(t)
+	judged := func(n, rev uint64) entry.Result {
+		p := proposal(1000, n, "ann")
+		p.CatalogRev = rev
+		return f.commit(saves(1000, p)).Results[0]
+	}
+	before := f.put("listing/a")
+	f.put("apikey/a")
+	require.True(t, judged(1, before).Saved.First, "no other change holds up a save")
+	revoked := f.put(entry.LastRevocationKey)
+	for n := range uint64(2) {
+		require.Equal(t, entry.Result{Saved: entry.Saved{ID: proposal(1000, 1, "").ID}}, judged(1, before), "it has its verdict")
+		require.ErrorIs(t, judged(2+n, revoked-1).Err, entry.ErrStale)
+		require.True(t, judged(2+n, revoked).Saved.First, "judged again")
+		f.reopen()
+	}
+}
+
+func TestASaveOfAnEarlierReleaseIsApplied(t *testing.T) {
+	f := newFixture(t)
+	old := entry.Command{Kind: entry.KindSaveV1, TimeMs: 1000}
+	for n, subject := range []string{"ann", "bob"} {
+		p := proposal(1000, uint64(n), subject)
+		old.Payload = p.Append(old.Payload)
+		old.Payload = old.Payload[:len(old.Payload)-1]
+	}
+	f.commit(old)
+	page, err := f.Read(entry.Query{Tenant: "north"})
+	require.NoError(t, err)
+	require.Len(t, page.Saved, 2)
+	require.Equal(t, "bob", string(page.Saved[1].Body))
+}
