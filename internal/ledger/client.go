@@ -61,7 +61,6 @@ func NewClient(id *identity.Identity, addrs []string) *Client {
 	c := &Client{
 		id: id, seeds: slices.Clone(addrs), closed: make(chan struct{}),
 		servers: map[string]*server{}, changed: make(chan struct{}),
-		outbox: outbox{first: make(chan struct{}, 1), freed: make(chan struct{}, 1)},
 	}
 	if len(addrs) > 0 && id.Role == identity.Coordinator {
 		go c.report()
@@ -164,22 +163,25 @@ func (s *server) leads() bool { return s != nil && s.announcement != nil && s.an
 
 // call makes a request of the leader. Every request is safe to make twice.
 func (c *Client) call(ctx context.Context, kind rpc.Kind, payload []byte) ([]byte, error) {
-	if kind == rpc.KindSave {
-		c.savedBytes.Add(uint64(len(payload)))
-	}
+	reply, _, err := c.callCounting(ctx, kind, payload)
+	return reply, err
+}
+
+// callCounting is call, and also says how many times the request was sent.
+func (c *Client) callCounting(ctx context.Context, kind rpc.Kind, payload []byte) (reply []byte, tries int, err error) {
 	for ctx.Err() == nil {
 		link, sent, changed := c.route(kind)
 		if link != nil {
-			reply, err := c.callMarked(ctx, link, changed, sent, payload)
-			if !errors.Is(err, rpc.ErrElsewhere) {
-				return reply, err
+			tries++
+			if reply, err = c.callMarked(ctx, link, changed, sent, payload); !errors.Is(err, rpc.ErrElsewhere) {
+				return reply, tries, err
 			}
 		}
 		if err := c.pause(ctx, changed); err != nil {
-			return nil, err
+			return nil, tries, err
 		}
 	}
-	return nil, c.gaveUp(ctx)
+	return nil, tries, c.gaveUp(ctx)
 }
 
 // pause waits between two tries of a call, or until news closes.

@@ -11,7 +11,6 @@ import (
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
-	"regioncheck/internal/ledger/window"
 )
 
 const (
@@ -60,9 +59,10 @@ func (c *Client) tradeLoad(own rpc.Loads) {
 		defer c.load.mu.Unlock()
 		c.load.all.Add(all)
 		now := time.Now()
-		c.outbox.change(func(w *window.Window) {
-			w.Share(now, c.load.own.Read(now, 0).Waiting, c.load.all.Reading, c.distance())
-		})
+		c.outbox.mu.Lock()
+		defer c.outbox.mu.Unlock()
+		c.outbox.window.Share(now, c.load.own.Read(now, 0).Waiting, c.load.all.Reading, c.distance())
+		c.startSender()
 	}
 }
 

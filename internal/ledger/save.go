@@ -1,62 +1,55 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/window"
 )
 
-// requestBytes is the size at which SaveAll starts another request. It is small beside any window.
-const requestBytes = 32 << 10
+const (
+	// SaveLife is how long Submit tries. What a verdict was judged by is no longer fresh after that.
+	SaveLife = 5 * time.Second
+	// requestBytes is the size at which another request is started.
+	requestBytes = 32 << 10
+)
 
-// outbox holds saves back, first come, first served, while the window is full.
+// A batch is the proposals of one call.
+type batch struct {
+	proposals []Proposal
+	results   []Result
+	done      func([]Result)
+	came      time.Time
+	until     time.Time
+	left      atomic.Int64 // results that are still to come
+}
+
+// A save is one proposal of a batch.
+type save struct {
+	*batch
+	index int
+	// tried says that an earlier request, whose answer never came, may have saved it.
+	tried bool
+}
+
+// The outbox holds saves, first come, first served, until a sender takes them.
 type outbox struct {
-	first chan struct{} // held by the one whose turn it is
-	freed chan struct{}
-
-	mu     sync.Mutex
-	window window.Window
+	mu       sync.Mutex
+	waiting  []save
+	starting bool // a sender is on its way to take them
+	window   window.Window
 }
 
-func (o *outbox) take(ctx context.Context, bytes int) bool {
-	select {
-	case o.first <- struct{}{}:
-		defer func() { <-o.first }()
-	case <-ctx.Done():
-		return false
-	}
-	for {
-		o.mu.Lock()
-		taken := o.window.Take(bytes)
-		o.mu.Unlock()
-		if taken {
-			return true
-		}
-		select {
-		case <-o.freed:
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-func (o *outbox) give(sent time.Time, bytes, saved int, distance time.Duration) {
-	o.change(func(w *window.Window) { w.Give(time.Now(), bytes, saved, time.Since(sent), distance) })
-}
-
-// change has the next save try the changed window.
-func (o *outbox) change(edit func(*window.Window)) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	edit(&o.window)
-	select {
-	case o.freed <- struct{}{}:
-	default:
-	}
+// Submit is Save for several proposals, without waiting. They are sent at once, with whatever else is waiting. It calls
+// done once, on another goroutine, with a result for each. Done must not block, and the proposals must not change until then.
+func (c *Client) Submit(proposals []Proposal, done func([]Result)) {
+	c.submit(proposals, time.Now().Add(SaveLife), done)
 }
 
 // Save keeps the proposal if its challenge has no verdict, and returns the
@@ -67,67 +60,121 @@ func (c *Client) Save(ctx context.Context, p Proposal) (Saved, error) {
 	return r.Saved, r.Err
 }
 
-// SaveAll is Save for several proposals, each with its own result. They travel together, which costs far less.
+// SaveAll is Submit for a caller that waits. It tries until the context's deadline, or for SaveLife if that has none.
 func (c *Client) SaveAll(ctx context.Context, proposals []Proposal) []Result {
-	results := make([]Result, len(proposals))
-	valid := 0
-	for i := range proposals {
-		if results[i].Err = proposals[i].Check(); results[i].Err == nil {
-			valid++
-		}
+	until, bounded := ctx.Deadline()
+	if !bounded {
+		until = time.Now().Add(SaveLife)
 	}
-	c.load.own.Enter(time.Now(), valid)
-	var request []byte
-	var places []int
-	var requests sync.WaitGroup
-	for i := range proposals {
-		p := &proposals[i]
-		if results[i].Err == nil {
-			if request == nil {
-				request = slices.Grow(request, min(requestBytes*9/8, (len(proposals)-i)*(len(p.Body)*9/8+128)))
-			}
-			request, places = rpc.AppendSave(request, p), append(places, i)
-		}
-		if last := i == len(proposals)-1; len(request) >= requestBytes || last && request != nil {
-			sent, at := request, places
-			switch request, places = nil, nil; {
-			case !c.outbox.take(ctx, len(sent)):
-				c.load.own.Leave(time.Now(), len(at))
-				for _, i := range at {
-					results[i].Err = c.gaveUp(ctx)
-				}
-			case last:
-				c.save(ctx, sent, at, results)
-			default:
-				requests.Go(func() { c.save(ctx, sent, at, results) })
-			}
-		}
+	done := make(chan []Result, 1)
+	if ctx.Err() == nil {
+		c.submit(slices.Clone(proposals), until, func(results []Result) { done <- results })
 	}
-	requests.Wait()
-	for i := range results {
-		if saved, p := &results[i].Saved, &proposals[i]; saved.First {
-			saved.ID, saved.Tenant, saved.Body = p.ID, p.Tenant, p.Body
-		}
+	select {
+	case results := <-done:
+		return results
+	case <-ctx.Done():
+		return slices.Repeat([]Result{{Err: c.gaveUp(ctx)}}, len(proposals))
 	}
-	return results
 }
 
-// save makes one request, and sets the results at the places of its proposals.
-func (c *Client) save(ctx context.Context, request []byte, places []int, results []Result) {
-	var answers []Result
-	sent, firsts := time.Now(), 0
-	reply, err := c.call(ctx, rpc.KindSave, request)
+func (c *Client) submit(proposals []Proposal, until time.Time, done func([]Result)) {
+	b := &batch{proposals: proposals, results: make([]Result, len(proposals)), done: done, came: time.Now(), until: until}
+	c.outbox.mu.Lock()
+	defer c.outbox.mu.Unlock()
+	valid := 0
+	for i := range proposals {
+		if b.results[i].Err = proposals[i].Check(); b.results[i].Err == nil {
+			c.outbox.waiting, valid = append(c.outbox.waiting, save{batch: b, index: i}), valid+1
+		}
+	}
+	if valid == 0 {
+		go done(b.results)
+		return
+	}
+	b.left.Store(int64(valid))
+	c.load.own.Enter(b.came, valid)
+	c.startSender()
+}
+
+// startSender has the waiting saves sent, if the window has room. It needs the outbox's lock.
+func (c *Client) startSender() {
+	if o := &c.outbox; !o.starting && len(o.waiting) > 0 && o.window.Take(0) {
+		o.starting = true
+		go c.send()
+	}
+}
+
+// nextRequest takes the oldest saves from the outbox. It also returns when the first of them is to be given up.
+func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
+	o := &c.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	count, size := 0, 0
+	for until = o.waiting[0].until; count < len(o.waiting) && size < requestBytes; count++ {
+		s := o.waiting[count]
+		p := &s.proposals[s.index]
+		if size += len(p.Body) + len(p.Tenant) + len(p.Subject) + 2*len(p.ID) + 16; s.until.Before(until) {
+			until = s.until
+		}
+	}
+	saves, request = slices.Clone(o.waiting[:count]), make([]byte, 0, size)
+	for _, s := range saves {
+		request = rpc.AppendSave(request, &s.proposals[s.index])
+	}
+	clear(o.waiting[:count])
+	o.waiting, o.starting = o.waiting[count:], false
+	o.window.Force(len(request))
+	c.startSender()
+	return saves, request, until
+}
+
+// send makes one request, and passes on its results.
+func (c *Client) send() {
+	saves, request, until := c.nextRequest()
+	ctx, cancel := context.WithDeadline(context.Background(), until)
+	defer cancel()
+	c.savedBytes.Add(uint64(len(request)))
+	sent := time.Now()
+	reply, tries, err := c.callCounting(ctx, rpc.KindSave, request)
+	var results []Result
 	if err == nil {
-		answers, err = rpc.DecodeResults(reply, len(places))
+		results, err = rpc.DecodeResults(reply, len(saves))
 	}
-	for n, i := range places {
-		if results[i].Err = err; err == nil {
-			results[i] = answers[n]
-		}
-		if results[i].Saved.First {
-			firsts++
+	now := time.Now()
+	var again []save
+	for i, s := range saves {
+		switch {
+		case err == nil:
+			s.tried = s.tried || tries > 1
+			s.finish(results[i])
+		case errors.Is(err, context.DeadlineExceeded) && now.Before(s.until): // The deadline was another save's.
+			s.tried = s.tried || tries > 0
+			again = append(again, s)
+		default:
+			s.finish(Result{Err: err})
 		}
 	}
-	c.outbox.give(sent, len(request), len(request)*firsts/len(places), c.distance())
-	c.load.own.Leave(time.Now(), len(places))
+	c.load.own.Leave(now, len(saves)-len(again))
+
+	o := &c.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if err == nil {
+		o.window.Give(now, len(request), len(request), now.Sub(sent), c.distance())
+	} else {
+		o.window.Force(-len(request))
+		o.waiting = slices.Insert(o.waiting, 0, again...)
+	}
+	c.startSender()
+}
+
+func (s save) finish(r Result) {
+	p := &s.proposals[s.index]
+	if r.Saved.First || s.tried && r.Err == nil && bytes.Equal(r.Saved.Body, p.Body) {
+		r.Saved.First, r.Saved.ID, r.Saved.Tenant, r.Saved.Body = true, p.ID, p.Tenant, p.Body
+	}
+	if s.results[s.index] = r; s.left.Add(-1) == 0 {
+		s.done(s.results)
+	}
 }

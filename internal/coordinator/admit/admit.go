@@ -68,6 +68,7 @@ type Controller struct {
 	repeats   repeats
 	own       []*limiter // the ledger and the cores
 	verifiers map[Verifier]*limiter
+	queues    []*Queue
 }
 
 // New returns a controller with every limiter open.

@@ -57,8 +57,8 @@ type Saved struct {
 	TimeMs int64
 	Chain  [32]byte
 	Body   []byte
-	// First is set in the answer to the proposal that was saved. If that answer
-	// is lost and the proposal is sent again, no answer has it.
+	// First is set in the answer to the proposal that was saved. If that answer is lost, the client sends
+	// the proposal again, and takes a verdict with the same body for its own.
 	First bool
 }
 

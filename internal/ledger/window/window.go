@@ -43,6 +43,9 @@ func (w *Window) Take(bytes int) bool {
 	return true
 }
 
+// Force counts bytes whether or not there is room.
+func (w *Window) Force(bytes int) { w.open += bytes }
+
 // Give ends a request, of which so many bytes were saved.
 // It took so long, and would have taken distance with no queue.
 func (w *Window) Give(now time.Time, bytes, saved int, took, distance time.Duration) {
