@@ -38,3 +38,10 @@ such file the kernel limits the process to 2 GiB (`RLIMIT_DATA`, since Go reserv
 of 999,000 points took at most 325 MiB and 2.2 s, and 990,000 features 926 MiB and 3.4 s, on a busy machine. 13 million `null` features meet the limit.
 
 Two uploads are parsed at once, and a tenant sends one at a time. So it takes two tenants to make a third wait.
+
+## Rows and shapes
+
+0.3.0 paired the nth record of the `.shp` file with the nth row. With more rows than shapes, as one web exporter writes it, `--where name=Colorado` took in Wyoming.
+The specification wants one row for each shape, so any other count is now refused. Shapelib finds shapes through the `.shx` index, and writes a shape that has grown
+at the end of the file, leaving the old one in place. Reading records in turn gave the old border for such a file, so the index is now used.
+Requiring the index would refuse zips that were read correctly before. Without one, the records must be numbered in order.

@@ -64,7 +64,7 @@ func unpack(r io.Reader, err error, left *int) ([]byte, error) {
 func readPlain(data []byte) ([]feature, error) {
 	switch kind := mimetype.Detect(data); {
 	case bytes.HasPrefix(data, shapeMagic):
-		return nil, errors.New("the file is one part of a Shapefile: put the .shp, .dbf and .prj files in a zip, and give that")
+		return nil, errors.New("the file is one part of a Shapefile: put the .shp, .shx, .dbf and .prj files in a zip, and give that")
 	case bytes.HasPrefix(data, []byte("fgb\x03")):
 		return nil, fmt.Errorf("the file is FlatGeobuf: convert it with %s", convert)
 	case kind.Is("application/vnd.sqlite3"):

@@ -160,9 +160,10 @@ func TestOtherFilesAreNamed(t *testing.T) {
 
 // The checksums of a zip would keep a fuzzer from its members.
 func FuzzShapefile(f *testing.F) {
-	f.Add(shpOf(shpOther, shpSquare), dbfOf(" a", " b"))
-	f.Fuzz(func(t *testing.T, shp, dbf string) {
-		if r, err := Parse(zipOf(t, "s.shp", shp, "s.dbf", dbf, "s.prj", prjNAD83), Options{}); err == nil {
+	f.Add(shpOf(shpOther, shpSquare), "", dbfOf(" a", " b"))
+	f.Add(shpOf(shpSquare), shxOf(shapeHeader), dbfOf(" a"))
+	f.Fuzz(func(t *testing.T, shp, shx, dbf string) {
+		if r, err := Parse(zipOf(t, "s.shp", shp, "s.shx", shx, "s.dbf", dbf, "s.prj", prjNAD83), Options{}); err == nil {
 			require.True(t, r.Contains(r.Centre()))
 		}
 	})

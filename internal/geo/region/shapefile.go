@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // This follows the ESRI Shapefile Technical Description of July 1998, and reads only polygons.
@@ -18,12 +19,14 @@ var (
 
 const (
 	shapeHeader   = 100
+	indexEntry    = 8  // offset and length
+	recordHeader  = 8  // number and length
 	polygonHeader = 44 // type, box, and the numbers of rings and points
 )
 
 func readShapefile(a *archive, stem string) ([]feature, error) {
 	files := map[string][]byte{}
-	for _, extension := range []string{".shp", ".dbf", ".prj", ".cpg"} {
+	for _, extension := range []string{".shp", ".shx", ".dbf", ".prj", ".cpg"} {
 		var err error
 		if files[extension], err = a.read(stem + extension); err != nil {
 			return nil, err
@@ -33,28 +36,21 @@ func readShapefile(a *archive, stem string) ([]feature, error) {
 	if err := checkPRJ(files[".prj"]); err != nil {
 		wrongSystem = fmt.Errorf("the Shapefile %.80q: %w", stem, err)
 	}
-	shp := files[".shp"]
-	if len(shp) < shapeHeader || !bytes.HasPrefix(shp, shapeMagic) || 2*int(binary.BigEndian.Uint32(shp[24:])) != len(shp) {
-		return nil, errCutShort
+	shapes, err := readShapes(files[".shp"], files[".shx"])
+	if err != nil {
+		return nil, err
 	}
 	table, err := readTable(files[".dbf"], files[".cpg"])
 	if err != nil {
 		return nil, err
 	}
+	if table != nil && len(table) != len(shapes) {
+		return nil, fmt.Errorf("the Shapefile %.80q has %d shapes, but its .dbf has %d rows, so no row can be matched with its shape: export it again, or as GeoJSON",
+			stem, len(shapes), len(table))
+	}
 	var features []feature
-	for i, rest := 0, shp[shapeHeader:]; len(rest) > 0; i++ {
-		if i == maxObjects {
-			return nil, errTooManyObjects
-		}
-		if len(rest) < 12 {
-			return nil, errCutShort
-		}
-		end := 8 + 2*int(binary.BigEndian.Uint32(rest[4:]))
-		if end < 12 || end > len(rest) || table != nil && i >= len(table) {
-			return nil, errCutShort
-		}
-		f := feature{number: i + 1, geometry: shapeRecord{rest[8:end], wrongSystem}}
-		rest = rest[end:]
+	for i, shape := range shapes {
+		f := feature{number: i + 1, geometry: shapeRecord{shape, wrongSystem}}
 		if table != nil {
 			if f.attributes = table[i]; f.properties == nil {
 				continue
@@ -64,6 +60,69 @@ func readShapefile(a *archive, stem string) ([]feature, error) {
 	}
 	return features, nil
 }
+
+// readShapes returns the content of each shape, in the order of the table's rows. The index (.shx) gives that order, since
+// an editor that enlarges a shape writes it at the end of the .shp file and leaves the old one in place.
+func readShapes(shp, shx []byte) ([][]byte, error) {
+	if !isWhole(shp) {
+		return nil, errCutShort
+	}
+	if len(shx) == 0 {
+		return readShapesInTurn(shp)
+	}
+	if !isWhole(shx) || (len(shx)-shapeHeader)%indexEntry != 0 {
+		return nil, errCutShort
+	}
+	if (len(shx)-shapeHeader)/indexEntry > maxObjects {
+		return nil, errTooManyObjects
+	}
+	var shapes [][]byte
+	for entry := range slices.Chunk(shx[shapeHeader:], indexEntry) {
+		shape, err := shapeAt(shp, words(entry))
+		if err != nil {
+			return nil, err
+		}
+		shapes = append(shapes, shape)
+	}
+	return shapes, nil
+}
+
+// readShapesInTurn reads a file that has no index, which is possible only if its records are numbered in order.
+func readShapesInTurn(shp []byte) (shapes [][]byte, err error) {
+	for at := shapeHeader; at < len(shp); {
+		if len(shapes) == maxObjects {
+			return nil, errTooManyObjects
+		}
+		shape, err := shapeAt(shp, at)
+		if err != nil {
+			return nil, err
+		}
+		if int(binary.BigEndian.Uint32(shp[at:])-binary.BigEndian.Uint32(shp[shapeHeader:])) != len(shapes) {
+			return nil, errors.New("the Shapefile's shapes are not in order: put its .shx file in the zip too")
+		}
+		shapes, at = append(shapes, shape), at+recordHeader+len(shape)
+	}
+	return shapes, nil
+}
+
+func shapeAt(shp []byte, at int) ([]byte, error) {
+	if at < shapeHeader || at+recordHeader > len(shp) {
+		return nil, errCutShort
+	}
+	content, size := shp[at+recordHeader:], words(shp[at+4:])
+	if size < 4 || size > len(content) {
+		return nil, errCutShort
+	}
+	return content[:size], nil
+}
+
+// isWhole reports whether a .shp or .shx file is as long as its header says.
+func isWhole(file []byte) bool {
+	return len(file) >= shapeHeader && bytes.HasPrefix(file, shapeMagic) && words(file[24:]) == len(file)
+}
+
+// words reads a length or an offset, which the format counts in 16-bit words, and returns it in bytes.
+func words(b []byte) int { return 2 * int(binary.BigEndian.Uint32(b)) }
 
 // shapeRecord is one record of a .shp file.
 type shapeRecord struct {
