@@ -29,8 +29,19 @@ func (c *Client) Prepare(ctx context.Context, request api.PreparationRequest) (*
 }
 
 // Check makes a whole check. It gives each challenge to measure, and submits what that returns, which needs no Token.
-// With no hint it asks for a second look while the first verdict is being saved. If that fails, the first stands.
+// With no hint it asks for a second look while the first verdict is being saved. If too few verifiers reported, it
+// checks once more, so that the prover can take another route. If either fails, the first verdict stands.
 func (c *Client) Check(ctx context.Context, ask api.Ask, measure func(context.Context, *api.Challenge) (api.Submission, error)) (*api.Verdict, error) {
+	verdict, err := c.checkOnce(ctx, ask, measure)
+	if err == nil && verdict.Reason == api.ReasonTooFewVerifiers && ask.After == nil {
+		if again, err := c.checkOnce(ctx, ask, measure); err == nil {
+			return again, nil
+		}
+	}
+	return verdict, err
+}
+
+func (c *Client) checkOnce(ctx context.Context, ask api.Ask, measure func(context.Context, *api.Challenge) (api.Submission, error)) (*api.Verdict, error) {
 	look := func(ctx context.Context, ask api.Ask) (submission api.Submission, err error) {
 		challenge, err := c.Challenge(ctx, ask)
 		if err != nil {

@@ -60,3 +60,21 @@ func TestACheckUsesItsSecondLookOnlyIfTheFirstWasInconclusive(t *testing.T) {
 		assert.Equal(t, c.want, verdict.Challenge, name)
 	}
 }
+
+func TestACheckWithTooFewReportsIsMadeOnceMore(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.MarshalWrite(w, map[string]any{"token": "t", "outcome": api.Inconclusive, "reason": api.ReasonTooFewVerifiers})
+	}))
+	defer server.Close()
+	service, err := client.New(client.Config{URLs: []string{server.URL}, RootCAs: server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, Sticky: true})
+	require.NoError(t, err)
+	defer service.Close()
+	measured := 0
+	verdict, err := service.Check(t.Context(), api.Ask{Hint: new(api.Point)}, func(context.Context, *api.Challenge) (api.Submission, error) {
+		measured++
+		return api.Submission{}, nil
+	})
+	require.NoError(t, err)
+	assert.Equal(t, api.ReasonTooFewVerifiers, verdict.Reason)
+	assert.Equal(t, 2, measured)
+}

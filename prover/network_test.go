@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/dns/dnsmessage"
 
+	"regioncheck/api"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/prover"
 )
@@ -73,27 +74,76 @@ func TestAHostWithOnlyIPv6ReachesVerifiersThatHaveBoth(t *testing.T) {
 	}
 }
 
-func TestWhereUDPIsBlockedWebSocketsAreUsed(t *testing.T) {
+func TestTheIPVersionThatTheSystemPrefersGoesFirst(t *testing.T) {
 	t.Parallel()
+	order, err := bothVersions.LookupNetIP(t.Context(), "ip", "verifier.test")
+	require.NoError(t, err)
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{})
+	require.NoError(t, err)
+	defer conn.Close()
+	c := challenge(1)
+	c.Verifiers[0].UDP = fmt.Sprintf("verifier.test:%d", conn.LocalAddr().(*net.UDPAddr).Port)
+	go func() { _, _ = prover.Prover{Resolver: bothVersions}.Measure(t.Context(), c, key) }()
+	_, from, err := conn.ReadFromUDPAddrPort(make([]byte, wire.MaxPacket))
+	require.NoError(t, err)
+	assert.Equal(t, order[0].Unmap(), from.Addr().Unmap())
+}
+
+// withWebSockets returns a challenge for five verifiers whose WebSockets work, and a prover that trusts them. Over UDP
+// a verifier gets only the packets that the firewall lets out.
+func withWebSockets(t *testing.T, firewall func(verifier int, p wire.Packet) bool) (*api.Challenge, prover.Prover) {
+	t.Helper()
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{wire.Subprotocol}})
-		assert.NoError(t, err)
+		if err != nil {
+			return // The prover has taken another route.
+		}
 		defer func() { _ = conn.CloseNow() }()
 		for _, b, err := conn.Read(t.Context()); err == nil; _, b, err = conn.Read(t.Context()) {
 			p := reply(t, r.URL.Path[1:], b)
 			_ = conn.Write(t.Context(), websocket.MessageBinary, p.Append(nil))
 		}
 	}))
-	defer server.Close()
+	t.Cleanup(server.Close)
 	c := challenge(5)
-	serve(t, c, false)
 	for i := range c.Verifiers {
+		conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(loopback, 0)))
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
 		v := &c.Verifiers[i]
-		v.WebSocket, v.BoundMicros = strings.Replace(server.URL, "https", "wss", 1)+"/"+v.ID, 50_000
+		v.UDP, v.WebSocket = conn.LocalAddr().String(), strings.Replace(server.URL, "https", "wss", 1)+"/"+v.ID
+		v.ExpectMicros, v.BoundMicros = 125_000, 250_000 // patient with a busy machine
+		go func() {
+			b := make([]byte, wire.MaxPacket)
+			for n, from, err := conn.ReadFromUDPAddrPort(b); err == nil; n, from, err = conn.ReadFromUDPAddrPort(b) {
+				if sent, _ := wire.ParsePacket(b[:n]); firewall(i, sent) {
+					p := reply(t, v.ID, b[:n])
+					_, _ = conn.WriteToUDPAddrPort(p.Append(nil), from)
+				}
+			}
+		}()
 	}
 	p := prover.Prover{RootCAs: x509.NewCertPool()}
 	p.RootCAs.AddCert(server.Certificate())
-	reports, err := p.Measure(t.Context(), c, keptElsewhere{Signer: key})
-	require.NoError(t, err)
-	assert.Len(t, reports, 5)
+	return c, p
+}
+
+func TestWebSocketsReachTheVerifiersThatUDPDoesNot(t *testing.T) {
+	t.Parallel()
+	for _, open := range []int{0, 3} {
+		c, p := withWebSockets(t, func(verifier int, _ wire.Packet) bool { return verifier < open })
+		reports, err := p.Measure(t.Context(), c, keptElsewhere{Signer: key})
+		require.NoError(t, err)
+		assert.Len(t, reports, 5, "UDP reaches %d", open)
+	}
+}
+
+func TestOnceUDPHasCutExchangesShortTheNextChallengeTakesWebSockets(t *testing.T) {
+	t.Cleanup(prover.ForgetSpoiledUDP)
+	c, p := withWebSockets(t, func(_ int, p wire.Packet) bool { return p.Kind == wire.KindHello })
+	for _, want := range []int{0, 5} {
+		reports, err := p.Measure(t.Context(), c, key)
+		require.NoError(t, err)
+		assert.Len(t, reports, want)
+	}
 }

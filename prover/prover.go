@@ -30,8 +30,9 @@ var ErrWrongKey = errors.New("the challenge is for a different key")
 // longestWait outlasts a resolver's first two tries.
 const longestWait, lateWait = 12 * time.Second, 2 * time.Second
 
-// Prover measures over UDP. If no verifier replies, as where only HTTPS may leave, it uses their WebSockets and
-// honours HTTPS_PROXY. The zero value is ready to use.
+// Prover measures over UDP, on the IP version that the system prefers. If that is slow to reach a verifier it also tries
+// the other version, and then the verifiers' WebSockets, for which it honours HTTPS_PROXY.
+// The zero value is ready to use.
 type Prover struct {
 	// SourceIP is the local address to send from. By default it is the one that
 	// the system would use to reach the verifiers.
@@ -69,13 +70,8 @@ func (p Prover) Measure(ctx context.Context, challenge *api.Challenge, key crypt
 	if _, err := NewSession(challenge, signer, nil); err != nil {
 		return nil, err
 	}
-	reports, heard, err := p.overUDP(ctx, challenge, signer)
-	if !heard && ctx.Err() == nil {
-		if reports = p.overWebSockets(ctx, challenge, signer); len(reports) > 0 {
-			err = nil
-		}
-	}
-	if err := cmp.Or(err, signer.err); err != nil || !heard && ctx.Err() != nil {
+	reports, err := p.measure(ctx, challenge, signer)
+	if err := cmp.Or(err, signer.err); err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
 	return reports, nil

@@ -31,7 +31,7 @@ func serve(t *testing.T, c *api.Challenge, answering bool) <-chan netip.AddrPort
 		require.NoError(t, err)
 		t.Cleanup(func() { conn.Close() })
 		target := &c.Verifiers[i]
-		target.UDP, target.BoundMicros = conn.LocalAddr().String(), 5e6 // patient with a busy machine
+		target.UDP, target.ExpectMicros, target.BoundMicros = conn.LocalAddr().String(), 2e6, 5e6 // patient with a busy machine
 		go func() {
 			b := make([]byte, wire.MaxPacket)
 			for n, from, err := conn.ReadFromUDPAddrPort(b); err == nil; n, from, err = conn.ReadFromUDPAddrPort(b) {

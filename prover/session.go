@@ -55,22 +55,25 @@ type Session struct {
 	reports   [][]byte
 	// access is the least by which any reply has been later than expected. It
 	// stands for the prover's own link when a verifier has not replied yet.
-	access  time.Duration
-	scratch [wire.MaxPacket]byte
+	access time.Duration
+	// patience is the usual silence after which a verifier is left.
+	patience time.Duration
+	scratch  [wire.MaxPacket]byte
 }
 
 // exchange is the conversation with one verifier. The prover's last packet is
 // repeated until the verifier replies with something new.
 type exchange struct {
-	target   *api.Target
-	ended    bool
-	answered uint8         // the last probe answered, or 0 while saying hello
-	progress wire.Progress // as that probe told it
-	nonce    wire.Nonce
-	answer   [sig.Size]byte
-	picks    *[1 + wire.MaxWanted]pick // by probe, in a proof of data
-	asked    bool                      // an answer has gone since the last demand
-	missing  int                       // how many answers the last demand named
+	target            *api.Target
+	ended             bool
+	replied, reported bool
+	answered          uint8         // the last probe answered, or 0 while saying hello
+	progress          wire.Progress // as that probe told it
+	nonce             wire.Nonce
+	answer            [sig.Size]byte
+	picks             *[1 + wire.MaxWanted]pick // by probe, in a proof of data
+	asked             bool                      // an answer has gone since the last demand
+	missing           int                       // how many answers the last demand named
 
 	tries       int
 	first, last time.Duration // when the last packet was first and last sent
@@ -96,6 +99,7 @@ func NewSession(challenge *api.Challenge, signer Signer, send func(verifier int,
 		challenge: id, subject: subject, send: send,
 		sign:      func(_ int, _ uint8, message []byte) [sig.Size]byte { return signer.Sign(message) },
 		exchanges: make([]exchange, n), open: n, reports: make([][]byte, 0, n), access: never,
+		patience: patienceFor(challenge.Verifiers),
 	}
 	first := 0
 	for i := range s.exchanges {
@@ -111,6 +115,9 @@ func NewSession(challenge *api.Challenge, signer Signer, send func(verifier int,
 	s.troubled = first < api.MinVerifiers // as in a part of a challenge
 	return s, nil
 }
+
+// WaitAtLeast sets the shortest silence after which a verifier is left, for a transport that is slower to repair a loss.
+func (s *Session) WaitAtLeast(silence time.Duration) { s.patience = max(s.patience, silence) }
 
 // Done reports whether waiting longer cannot help.
 func (s *Session) Done() bool {
@@ -163,6 +170,7 @@ func (s *Session) Receive(now time.Duration, verifier int, packet []byte) {
 	if err != nil || e.ended || e.tries == 0 || p.Challenge != s.challenge {
 		return
 	}
+	e.replied = true
 	switch {
 	case p.Kind == wire.KindProbe && p.Number > e.answered:
 		e.rtt = min(e.rtt, now-e.first)
@@ -181,6 +189,7 @@ func (s *Session) Receive(now time.Duration, verifier int, packet []byte) {
 		if report.Status == wire.Measured {
 			s.measured++
 		}
+		e.reported = true
 		s.noteReport(e, &report)
 		s.reports = append(s.reports, slices.Clone(p.Report))
 		s.end(e)
@@ -241,13 +250,12 @@ func (s *Session) retryAt(e *exchange) time.Duration {
 }
 
 // leaveAt returns when a silent verifier is given up. Patience grows with the
-// verifier's bound, and so with the region's size and on a slowed map, and with
-// the delay of the prover's own link.
+// distance to the verifiers, and with the delay of the prover's own link.
 func (s *Session) leaveAt(e *exchange) time.Duration {
 	if e.tries < minTries {
 		return never
 	}
-	patience := max(minPatience, 2*micros(e.target.BoundMicros))
+	patience := s.patience
 	switch need := min(api.MinVerifiers, len(s.exchanges)); {
 	case s.access == never:
 		patience *= linkPatience
@@ -260,6 +268,19 @@ func (s *Session) leaveAt(e *exchange) time.Duration {
 		return max(e.first+patience, e.last+s.wait(e, 1))
 	}
 	return e.first + patience
+}
+
+// patienceFor is ample time for a reply from any of the verifiers. It follows the farthest one, and not the bound, which
+// is long in a large region. A lone verifier says little about where the prover is, so only its bound counts.
+func patienceFor(targets []api.Target) time.Duration {
+	var expected, bound time.Duration
+	for i := range targets {
+		expected, bound = max(expected, micros(targets[i].ExpectMicros)), max(bound, micros(targets[i].BoundMicros))
+	}
+	if len(targets) == 1 {
+		expected = bound
+	}
+	return max(minPatience, min(4*expected, 2*bound))
 }
 
 // micros converts a time from a challenge, within limits that no real one

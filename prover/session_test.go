@@ -216,3 +216,17 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestPatienceFollowsTheVerifiersAndNotTheRegion(t *testing.T) {
+	wait := func(boundMicros int64) time.Duration {
+		c := challenge(5)
+		for i := range c.Verifiers {
+			c.Verifiers[i].BoundMicros = boundMicros
+		}
+		took, _, _ := playChallenge(t, c, func(verifier, _ int, _ *wire.Packet) []time.Duration {
+			return []time.Duration{rtt}[:min(verifier, 1)] // The first is silent.
+		})
+		return took
+	}
+	assert.Equal(t, wait(25_000), wait(250_000))
+}

@@ -1,7 +1,6 @@
 package prover
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,74 +29,80 @@ var spinning sync.Mutex
 type udpLink struct {
 	conn  *net.UDPConn
 	addrs []netip.AddrPort // of each verifier; zero if it has none of the socket's IP version
+	claim func() bool      // as a route's
 	heard bool             // some verifier has replied
 }
 
-// overUDP tries the IP version that most of the verifiers have, and the other if none replies on that.
-func (p Prover) overUDP(ctx context.Context, challenge *api.Challenge, signer *keySigner) (reports [][]byte, heard bool, err error) {
-	versions, err := p.resolveAll(ctx, challenge.Verifiers)
-	sent := false
-	for _, addrs := range versions {
-		link := &udpLink{addrs: addrs}
-		if failure := link.open(p.SourceIP); failure != nil {
-			err = cmp.Or(err, failure)
-			continue
-		}
-		session, done, err := signer.session(challenge, p.Data, link.send)
-		if err != nil {
-			return nil, true, errors.Join(err, link.conn.Close())
-		}
-		stop := context.AfterFunc(ctx, func() { link.conn.Close() })
-		failure := link.drive(session)
-		stop()
-		done()
-		link.conn.Close()
-		if sent = true; failure != nil || link.heard {
-			return session.Reports(), link.heard, failure
-		}
+// errSilence means that packets were sent, and no verifier replied.
+var errSilence = errors.New("no verifier replied")
+
+// overUDP is the route to those addresses, which are all of one IP version.
+func (p Prover) overUDP(ctx context.Context, challenge *api.Challenge, signer *keySigner, addrs []netip.AddrPort, claim func() bool) ([][]byte, error) {
+	link := &udpLink{addrs: addrs, claim: claim}
+	if err := link.open(p.SourceIP); err != nil {
+		return nil, err
 	}
-	if sent {
-		return nil, false, nil
+	defer link.conn.Close()
+	session, done, err := signer.session(challenge, p.Data, link.send)
+	if err != nil {
+		claim() // No other route can do better.
+		return nil, err
 	}
-	return nil, false, err
+	defer done()
+	defer context.AfterFunc(ctx, func() { link.conn.Close() })()
+	if err := link.drive(session); err != nil {
+		return nil, err
+	} else if !link.heard {
+		return nil, errSilence
+	}
+	p.SourceIP = unmap(link.conn.LocalAddr().(*net.UDPAddr).AddrPort()).Addr()
+	return append(session.Reports(), p.fillIn(ctx, challenge, signer, session)...), nil
 }
 
-// resolveAll returns the verifiers' addresses for each IP version that any has, the commoner first. Names are looked
-// up before any hello, so that takes no part in a round trip. It fails only if no verifier is left.
+// resolveAll returns the verifiers' addresses for each IP version that any has. The version that reaches more of them
+// comes first, or else the one that the system prefers. Names are looked up before any hello, so that takes no part in
+// a round trip. It fails only if no verifier is left.
 func (p Prover) resolveAll(ctx context.Context, targets []api.Target) ([][]netip.AddrPort, error) {
-	v4, v6, failures := make([]netip.AddrPort, len(targets)), make([]netip.AddrPort, len(targets)), make([]error, len(targets))
+	found, failures := make([][]netip.AddrPort, len(targets)), make([]error, len(targets))
 	forMost(ctx, targets, func(ctx context.Context, i int, target api.Target) bool {
-		v4[i], v6[i], failures[i] = p.resolve(ctx, target.UDP)
+		found[i], failures[i] = p.resolve(ctx, target.UDP)
 		return failures[i] == nil
 	})
-	if !slices.Contains(failures, nil) {
+	resolved := slices.Index(failures, nil)
+	if resolved < 0 {
 		return nil, fmt.Errorf("the address of verifier %q: %w", targets[0].ID, failures[0])
 	}
+	preferred, other := make([]netip.AddrPort, len(targets)), make([]netip.AddrPort, len(targets))
+	for i, addrs := range found {
+		for _, addr := range slices.Backward(addrs) {
+			if addr.Addr().Is4() == found[resolved][0].Addr().Is4() {
+				preferred[i] = addr
+			} else {
+				other[i] = addr
+			}
+		}
+	}
 	count := func(addrs []netip.AddrPort) int { return len(slices.DeleteFunc(slices.Clone(addrs), unresolved)) }
-	versions := [][]netip.AddrPort{v4, v6}
+	versions := [][]netip.AddrPort{preferred, other}
 	slices.SortStableFunc(versions, func(a, b []netip.AddrPort) int { return count(b) - count(a) })
 	return slices.DeleteFunc(versions, func(addrs []netip.AddrPort) bool { return count(addrs) == 0 }), nil
 }
 
-// resolve reads HOST:PORT, and returns its first address of each IP version.
-func (p Prover) resolve(ctx context.Context, hostPort string) (v4, v6 netip.AddrPort, err error) {
+// resolve reads HOST:PORT, and returns its addresses in the system's order of preference (RFC 6724).
+func (p Prover) resolve(ctx context.Context, hostPort string) (addrs []netip.AddrPort, err error) {
 	host, service, err := net.SplitHostPort(hostPort)
 	if err != nil {
-		return v4, v6, err
+		return nil, err
 	}
 	port, err := strconv.ParseUint(service, 10, 16)
 	if err != nil {
-		return v4, v6, err
+		return nil, err
 	}
 	ips, err := p.Resolver.LookupNetIP(ctx, "ip", host)
-	for _, ip := range slices.Backward(ips) {
-		if addr := netip.AddrPortFrom(ip.Unmap(), uint16(port)); addr.Addr().Is4() {
-			v4 = addr
-		} else {
-			v6 = addr
-		}
+	for _, ip := range ips {
+		addrs = append(addrs, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
 	}
-	return v4, v6, err
+	return addrs, err
 }
 
 func unresolved(addr netip.AddrPort) bool { return !addr.IsValid() }
@@ -155,7 +160,9 @@ func (l *udpLink) drive(session *Session) error {
 		case err == nil:
 			for i, addr := range l.addrs {
 				if addr == unmap(from) {
-					l.heard = true
+					if l.heard = l.heard || l.claim(); !l.heard {
+						return nil
+					}
 					session.Receive(time.Since(start), i, buffer[:n])
 				}
 			}

@@ -6,16 +6,20 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/proxy"
 	"regioncheck/internal/protocol/packets"
 )
 
+// streamPatience lets TCP send a lost packet again, which takes 200 ms.
+const streamPatience = 250 * time.Millisecond
+
 // overWebSockets runs each exchange on a connection of its own, by way of any proxy that the environment names.
-func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, signer *keySigner) [][]byte {
-	reports := make([][][]byte, len(challenge.Verifiers))
-	forMost(ctx, challenge.Verifiers, func(ctx context.Context, i int, target api.Target) bool {
+func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, targets []api.Target, signer *keySigner, claim func() bool) [][]byte {
+	reports := make([][][]byte, len(targets))
+	forMost(ctx, targets, func(ctx context.Context, i int, target api.Target) bool {
 		if target.WebSocket == "" {
 			return false
 		}
@@ -28,10 +32,14 @@ func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, si
 			return false
 		}
 		defer conn.Close()
+		if !claim() {
+			return false
+		}
 		alone := *challenge
 		alone.Verifiers = []api.Target{target}
 		session, done, _ := signer.session(&alone, nil, func(_ int, packet []byte) { conn.Send(packet) }) // only data can fail
 		defer done()
+		session.patience = max(patienceFor(challenge.Verifiers), streamPatience)
 		_ = conn.Drive(ctx, session) // A verifier that fails gives no report.
 		reports[i] = session.Reports()
 		return len(reports[i]) > 0

@@ -87,6 +87,9 @@ func (n *Network) Measure(ctx context.Context, path Path, challenge *api.Challen
 	if err != nil {
 		return nil, nil, err
 	}
+	if n.streams != nil {
+		session.WaitAtLeast(browserPatience)
+	}
 	if err := call.Run(ctx, session); err != nil {
 		return nil, nil, err
 	}

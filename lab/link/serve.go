@@ -86,7 +86,7 @@ func serve[Job, Result any](do func(*Network, *api.Challenge, Job) (Result, erro
 			if err != nil {
 				return err
 			}
-			network = n.overStreams(streams, o.Challenge)
+			network = n.overStreams(streams)
 		}
 		go func() {
 			result, err := do(network, o.Challenge, o.Job)

@@ -11,7 +11,6 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
 
-	"regioncheck/api"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -67,13 +66,9 @@ func receiveMessage(fd int, data []byte, control *[]byte) (int, error) {
 	return int(n), nil
 }
 
-// overStreams returns the network as one browser has it, and gives its challenge the browser's patience.
-func (n Network) overStreams(streams []stream, challenge *api.Challenge) *Network {
+// overStreams returns the network as one browser has it.
+func (n Network) overStreams(streams []stream) *Network {
 	n.streams = streams
-	for i := range challenge.Verifiers {
-		bound := &challenge.Verifiers[i].BoundMicros
-		*bound = max(*bound, browserPatience.Microseconds()/2)
-	}
 	return &n
 }
 

@@ -1,0 +1,3 @@
+package prover
+
+func ForgetSpoiledUDP() { udpSpoiledAt.Store(nil) }

@@ -1,0 +1,132 @@
+package prover
+
+// This file chooses the route to the verifiers: UDP on either IP version, or WebSockets.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regioncheck/api"
+)
+
+const (
+	// leastHeadStart is how long a route is tried alone before the next is tried beside it, as in RFC 8305.
+	leastHeadStart = 250 * time.Millisecond
+	// fillInWait is how long WebSockets get to make up for verifiers that UDP did not reach. Those may simply be down.
+	fillInWait = time.Second
+	// spoiledFor is how long WebSockets go first after the network cut off exchanges over UDP.
+	spoiledFor = time.Minute
+)
+
+// udpSpoiledAt is when this machine's network last let exchanges over UDP begin but not finish, as some firewalls do.
+// That spends a challenge's passes, so only the next challenge can take another route.
+var udpSpoiledAt atomic.Pointer[time.Time]
+
+// A route runs a challenge's exchanges in one way. It calls claim at the first sign of a verifier, and gives up if that
+// returns false, since a pass is good for only one address.
+type route func(ctx context.Context, claim func() bool) (reports [][]byte, err error)
+
+// routes returns the routes that the challenge's verifiers offer, best first. The error says why there is none over UDP.
+func (p Prover) routes(ctx context.Context, challenge *api.Challenge, signer *keySigner) (routes []route, err error) {
+	versions, err := p.resolveAll(ctx, challenge.Verifiers)
+	for _, addrs := range versions {
+		routes = append(routes, func(ctx context.Context, claim func() bool) ([][]byte, error) {
+			return p.overUDP(ctx, challenge, signer, addrs, claim)
+		})
+	}
+	if !slices.ContainsFunc(challenge.Verifiers, func(t api.Target) bool { return t.WebSocket != "" }) {
+		return routes, err
+	}
+	place := len(routes)
+	if at := udpSpoiledAt.Load(); at != nil && time.Since(*at) < spoiledFor && challenge.Data == "" {
+		place = 0
+	}
+	return slices.Insert(routes, place, func(ctx context.Context, claim func() bool) ([][]byte, error) {
+		return p.overWebSockets(ctx, challenge, challenge.Verifiers, signer, claim), nil
+	}), err
+}
+
+// race starts each route when the one before has failed or has had its head start. It returns the result of the first
+// to reach a verifier, and stops the others. If none does, it returns their errors.
+func race(ctx context.Context, routes []route, headStart time.Duration) (reports [][]byte, reached bool, errs []error) {
+	var winner atomic.Int32 // a route's number, from 1
+	undecided, decide := context.WithCancel(ctx)
+	defer decide()
+	errs = make([]error, len(routes))
+	var all sync.WaitGroup
+	for i, run := range routes {
+		number := int32(i + 1)
+		ctx, stop := context.WithCancel(ctx)
+		context.AfterFunc(undecided, func() {
+			if winner.Load() != number {
+				stop()
+			}
+		})
+		all.Go(func() {
+			defer stop()
+			got, err := run(ctx, func() bool {
+				winner.CompareAndSwap(0, number)
+				decide()
+				return winner.Load() == number
+			})
+			if errs[i] = err; winner.Load() == number {
+				reports = got
+			}
+		})
+		select {
+		case <-time.After(headStart):
+		case <-ctx.Done():
+		case <-undecided.Done():
+		}
+		if undecided.Err() != nil {
+			break
+		}
+	}
+	all.Wait()
+	if number := winner.Load(); number != 0 {
+		return reports, true, errs[number-1 : number]
+	}
+	return nil, false, errs
+}
+
+// measure takes the first route that works. Silence is no error, but having no way to send anything over UDP is one,
+// unless WebSockets work.
+func (p Prover) measure(ctx context.Context, challenge *api.Challenge, signer *keySigner) ([][]byte, error) {
+	routes, unresolved := p.routes(ctx, challenge, signer)
+	reports, reached, errs := race(ctx, routes, max(leastHeadStart, patienceFor(challenge.Verifiers)))
+	if reached {
+		return reports, errs[0]
+	}
+	if slices.ContainsFunc(errs, func(err error) bool { return errors.Is(err, errSilence) }) {
+		return nil, ctx.Err()
+	}
+	return nil, cmp.Or(ctx.Err(), unresolved, cmp.Or(errs...))
+}
+
+// fillIn makes up for a session over UDP that gave too few reports. It calls the verifiers that never replied over their
+// WebSockets, from the same address.
+func (p Prover) fillIn(ctx context.Context, challenge *api.Challenge, signer *keySigner, session *Session) [][]byte {
+	if session.measured >= min(api.MinVerifiers, len(session.exchanges)) || challenge.Data != "" {
+		return nil
+	}
+	var silent []api.Target
+	cutOff := 0
+	for _, e := range session.exchanges {
+		if !e.replied {
+			silent = append(silent, *e.target)
+		} else if e.answered > 0 && !e.reported {
+			cutOff++
+		}
+	}
+	if cutOff > 1 { // One may be a verifier that failed.
+		udpSpoiledAt.Store(new(time.Now()))
+	}
+	ctx, cancel := context.WithTimeout(ctx, fillInWait+patienceFor(challenge.Verifiers))
+	defer cancel()
+	return p.overWebSockets(ctx, challenge, silent, signer, func() bool { return true })
+}
