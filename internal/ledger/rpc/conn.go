@@ -5,6 +5,7 @@ package rpc
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -106,12 +107,16 @@ type Conn struct {
 
 	mu     sync.Mutex
 	buffer *bufio.Writer
+
+	queueMu sync.Mutex
+	queue   []Frame
+	queued  chan struct{} // wakes Drain
 }
 
 // NewConn frames a connection. If patience is not zero, a read fails after so long without a byte.
 func NewConn(conn net.Conn, patience time.Duration) *Conn {
 	const record = 16 << 10 // the most that one TLS record holds
-	return &Conn{conn: conn, reader: bufio.NewReader(impatient{conn, patience}), buffer: bufio.NewWriterSize(conn, record)}
+	return &Conn{conn: conn, reader: bufio.NewReader(impatient{conn, patience}), buffer: bufio.NewWriterSize(conn, record), queued: make(chan struct{}, 1)}
 }
 
 type impatient struct {
@@ -171,13 +176,13 @@ func readFrame(r io.Reader) (Frame, error) {
 	return f, list.Close()
 }
 
-// header returns all of the frame but its payload.
-func (f Frame) header() []byte {
+// appendHeader appends all of the frame but its payload.
+func (f Frame) appendHeader(b []byte) []byte {
 	var marks []byte
 	if len(f.Marks) > 0 {
 		marks = codec.AppendList(nil, f.Marks, func(b []byte, m entry.Mark) []byte { return m.Append(b) })
 	}
-	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, headerSize+len(marks)), version, byte(f.Kind)), f.ID)
+	b = binary.BigEndian.AppendUint64(append(b, version, byte(f.Kind)), f.ID)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(marks)))
 	return append(binary.BigEndian.AppendUint32(b, uint32(len(f.Payload))), marks...)
 }
@@ -189,13 +194,48 @@ func (c *Conn) Write(frames ...Frame) error {
 	_ = c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only once Write will too
 	for _, f := range frames {
 		// The buffer keeps its first error for Flush.
-		_, _ = c.buffer.Write(f.header())
+		_, _ = c.buffer.Write(f.appendHeader(c.buffer.AvailableBuffer()))
 		_, _ = c.buffer.Write(f.Payload)
 	}
 	if err := c.buffer.Flush(); err != nil {
 		return errors.Join(err, HangUp(c.conn))
 	}
 	return nil
+}
+
+// Queue leaves a frame for Drain to send, and never waits.
+func (c *Conn) Queue(f Frame) {
+	c.queueMu.Lock()
+	c.queue = append(c.queue, f)
+	c.queueMu.Unlock()
+	select {
+	case c.queued <- struct{}{}:
+	default:
+	}
+}
+
+// Queued returns how many frames wait for Drain.
+func (c *Conn) Queued() int {
+	c.queueMu.Lock()
+	defer c.queueMu.Unlock()
+	return len(c.queue)
+}
+
+// Drain sends what is queued until ctx ends or a write fails. Frames that wait together share a write.
+func (c *Conn) Drain(ctx context.Context) {
+	for frames := []Frame(nil); ; clear(frames) {
+		select {
+		case <-c.queued:
+		case <-ctx.Done():
+			return
+		}
+		c.queueMu.Lock()
+		frames, c.queue = c.queue, frames[:0]
+		c.queueMu.Unlock()
+		if c.Write(frames...) != nil {
+			return
+		}
+	}
 }
 
 // HangUp ends a connection at once. A TLS goodbye could wait for seconds on a frozen peer.

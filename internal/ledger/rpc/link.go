@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +20,8 @@ const (
 	patience    = 1500 * time.Millisecond
 	dialTimeout = 2 * time.Second
 	redialPause = 50 * time.Millisecond
-	queueLength = 1024
+	// queueLength is how many frames may wait before those that need no reply are dropped.
+	queueLength = 4096
 )
 
 // A Link keeps a connection to one replica, and makes it again when it breaks.
@@ -36,12 +39,11 @@ type Link struct {
 
 // A session is one connection of a Link.
 type session struct {
-	queue  chan Frame
-	broken chan struct{}
-	nextID uint64
+	conn *Conn
 	// The rest is under the link's lock.
-	calls     map[uint64]chan Frame
-	heardAt   time.Time // of the last announcement
+	nextID    uint64
+	calls     map[uint64]func(Frame, error) // nil once the connection has ended
+	heardAt   time.Time                     // of the last announcement
 	roundTrip time.Duration
 	lastPing  time.Duration
 	pingedAt  time.Time // zero unless a ping is out
@@ -84,21 +86,20 @@ func (l *Link) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	conn := NewConn(raw, patience)
-	defer func() { _ = HangUp(raw) }()
-	defer context.AfterFunc(ctx, func() { _ = HangUp(raw) })()
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _ = HangUp(raw) })
 	peer, err := identity.PeerOf(raw)
 	if err != nil {
 		return err
 	}
-	s := &session{queue: make(chan Frame, queueLength), broken: make(chan struct{}), calls: map[uint64]chan Frame{}}
-	go s.write(conn)
+	s := &session{conn: NewConn(raw, patience), calls: map[uint64]func(Frame, error){}}
+	go s.conn.Drain(ctx)
 	go l.ping(ctx, s)
 	defer l.heard(peer.Name, nil)
-	defer close(s.broken)
-	defer l.setSession(nil)
+	defer l.end(s)
 	for {
-		f, err := conn.Read()
+		f, err := s.conn.Read()
 		if err != nil {
 			return err
 		}
@@ -110,43 +111,48 @@ func (l *Link) connect(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		l.setSession(s)
+		l.noteHeard(s)
 		l.heard(peer.Name, &b)
 	}
 }
 
-func (l *Link) setSession(s *session) {
+func (l *Link) noteHeard(s *session) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.session = s; s != nil {
-		s.heardAt = time.Now()
+	l.session, s.heardAt = s, time.Now()
+}
+
+// end fails the requests that a connection leaves unanswered.
+func (l *Link) end(s *session) {
+	l.mu.Lock()
+	calls := s.calls
+	l.session, s.calls = nil, nil
+	l.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(calls)) {
+		calls[id](Frame{}, l.broken())
 	}
+}
+
+func (l *Link) broken() error {
+	return fmt.Errorf("%w: the connection to %s broke", ErrElsewhere, l.addr)
+}
+
+// forget returns the function that awaits a request's reply, or nil, and awaits it no longer.
+func (l *Link) forget(s *session, id uint64) func(Frame, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	done := s.calls[id]
+	delete(s.calls, id)
+	return done
 }
 
 func (l *Link) deliver(s *session, f Frame) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if reply := s.calls[f.ID]; reply != nil {
-		delete(s.calls, f.ID)
-		reply <- f
-	}
-}
-
-func (s *session) write(conn *Conn) {
-	var frames []Frame
-	for {
-		select {
-		case f := <-s.queue:
-			for frames = append(frames[:0], f); len(s.queue) > 0 && len(frames) < queueLength; {
-				frames = append(frames, <-s.queue)
-			}
-			if conn.Write(frames...) != nil {
-				return
-			}
-			clear(frames)
-		case <-s.broken:
-			return
-		}
+	switch done := l.forget(s, f.ID); {
+	case done == nil:
+	case f.Kind == KindError:
+		done(Frame{Marks: f.Marks}, decodeError(f.Payload))
+	default:
+		done(f, nil)
 	}
 }
 
@@ -164,12 +170,41 @@ func (l *Link) Err() error {
 func (l *Link) Send(kind Kind, payload []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.session != nil {
-		select {
-		case l.session.queue <- Frame{Kind: kind, Payload: payload}:
-		default:
-		}
+	if s := l.session; s != nil && s.conn.Queued() < queueLength {
+		s.conn.Queue(Frame{Kind: kind, Payload: payload})
 	}
+}
+
+// Go sends a request, and never waits. If the link is down, it returns ErrElsewhere. Otherwise done is called once, with
+// what Exchange would return. It runs on the goroutine that reads the connection, so it must not wait either.
+func (l *Link) Go(request Frame, done func(Frame, error)) error {
+	s, err := l.current()
+	if err == nil {
+		_, err = l.start(s, request, done)
+	}
+	return err
+}
+
+func (l *Link) current() (*session, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.session == nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrElsewhere, l.addr, l.lastErr)
+	}
+	return l.session, nil
+}
+
+// start numbers a request and queues it.
+func (l *Link) start(s *session, request Frame, done func(Frame, error)) (id uint64, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.calls == nil {
+		return 0, l.broken()
+	}
+	s.nextID++
+	request.ID, s.calls[s.nextID] = s.nextID, done
+	s.conn.Queue(request)
+	return request.ID, nil
 }
 
 // Call makes one request. It returns ErrElsewhere if the link is down or
@@ -181,50 +216,33 @@ func (l *Link) Call(ctx context.Context, abort <-chan struct{}, kind Kind, paylo
 
 // Exchange is Call for whole frames. It numbers the request. A refusal's frame has only its mark.
 func (l *Link) Exchange(ctx context.Context, abort <-chan struct{}, request Frame) (Frame, error) {
-	l.mu.Lock()
-	s, lastErr := l.session, l.lastErr
-	l.mu.Unlock()
-	if s == nil {
-		return Frame{}, fmt.Errorf("%w: %s: %w", ErrElsewhere, l.addr, lastErr)
+	s, err := l.current()
+	if err != nil {
+		return Frame{}, err
 	}
 	return l.exchange(ctx, s, abort, request)
 }
 
 func (l *Link) exchange(ctx context.Context, s *session, abort <-chan struct{}, request Frame) (Frame, error) {
-	reply := make(chan Frame, 1)
-	l.mu.Lock()
-	s.nextID++
-	request.ID = s.nextID
-	s.calls[request.ID] = reply
-	l.mu.Unlock()
-	defer l.deliver(s, Frame{ID: request.ID})
-
-	for queue := s.queue; ; queue = nil {
-		select {
-		case queue <- request:
-		case f := <-reply:
-			if f.Kind == KindError {
-				return Frame{Marks: f.Marks}, decodeError(f.Payload)
-			}
-			return f, nil
-		case <-s.broken:
-			return Frame{}, fmt.Errorf("%w: the connection to %s broke", ErrElsewhere, l.addr)
-		case <-abort:
-			s.cancel(request)
-			return Frame{}, ErrElsewhere
-		case <-ctx.Done():
-			s.cancel(request)
-			return Frame{}, ctx.Err()
-		}
+	type answer struct {
+		reply Frame
+		err   error
 	}
-}
-
-// cancel ends a read at the replica. If the link is backed up, the read just runs on.
-func (s *session) cancel(request Frame) {
-	if request.Kind.Reads() {
-		select {
-		case s.queue <- Frame{Kind: KindCancel, ID: request.ID}:
-		default:
-		}
+	answered := make(chan answer, 1)
+	id, err := l.start(s, request, func(reply Frame, err error) { answered <- answer{reply, err} })
+	if err != nil {
+		return Frame{}, err
 	}
+	select {
+	case a := <-answered:
+		return a.reply, a.err
+	case <-abort:
+		err = ErrElsewhere
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if l.forget(s, id) != nil && request.Kind.Reads() {
+		s.conn.Queue(Frame{Kind: KindCancel, ID: id})
+	}
+	return Frame{}, err
 }

@@ -24,7 +24,7 @@ func FuzzPayloads(f *testing.F) {
 	f.Add(EncodeQuery(entry.Query{Tenant: "north", Limit: -1}))
 	f.Add(EncodeChanges(entry.Changes{Put: []entry.Entry{{Key: "a"}}, Deleted: []string{"b"}}, true))
 	f.Add(EncodeResults([]entry.Result{{Saved: saved}, {Saved: entry.Saved{First: true}}, {Err: entry.ErrExpired}}))
-	f.Add(Frame{Kind: KindSave, Marks: []entry.Mark{{TimeMs: 4}}}.header())
+	f.Add(Frame{Kind: KindSave, Marks: []entry.Mark{{TimeMs: 4}}}.appendHeader(nil))
 	f.Add(Loads{7: {Arrived: 5, Served: 3, Offset: -9}}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, DecodeAnnouncement, Announcement.Encode)
@@ -47,7 +47,7 @@ func FuzzPayloads(f *testing.F) {
 		}
 		if frame, err := readFrame(bytes.NewReader(b)); err == nil {
 			require.LessOrEqual(t, headerSize+len(frame.Payload), len(b))
-			require.True(t, bytes.HasPrefix(b, append(frame.header(), frame.Payload...)))
+			require.True(t, bytes.HasPrefix(b, append(frame.appendHeader(nil), frame.Payload...)))
 		}
 	})
 }
