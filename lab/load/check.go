@@ -286,6 +286,7 @@ func (c *check) note(sent link.Time, verdict *api.Verdict, err error) {
 		answer.Outcome = history.Lost
 	case problem.Temporary():
 		answer.Outcome, answer.Reason, answer.RetryAfterMs = history.RetryLater, string(problem.Code), float64(problem.RetryAfterMs)
+		answer.Detail = problem.Detail
 	default:
 		answer.Outcome, answer.Reason = history.Refused, string(problem.Code)
 	}

@@ -77,6 +77,8 @@ type Answer struct {
 	Seq     uint64  `json:"seq,omitzero"`
 	// RetryAfterMs is the wait that a RetryLater answer asked for.
 	RetryAfterMs float64 `json:"retry_after_ms,omitzero"`
+	// Detail is why a RetryLater answer was given, in the service's words.
+	Detail string `json:"detail,omitzero"`
 }
 
 // IsVerdict says whether the answer is one of the three verdicts.

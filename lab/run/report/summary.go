@@ -66,6 +66,11 @@ func (r *Report) printKinds(row printer) {
 		}
 		row("%s\t%s", kind, strings.Join(endings, ", "))
 	}
+	const mostCauses = 8
+	causes := byCount(r.RetryLater.Causes)
+	for _, cause := range causes[:min(len(causes), mostCauses)] {
+		row("%d asks were told: %s", r.RetryLater.Causes[cause], cause)
+	}
 }
 
 func (r *Report) printTimes(row printer) {
@@ -107,12 +112,13 @@ func (r *Report) printTimeline(row printer) {
 	if each > 1 {
 		title = fmt.Sprintf("Worst second in %d", each)
 	}
-	row("\n%s\tdue\tverdicts\tretry-later\tno verdict\tin flight\thinted, provable\tp50 ms\tp99 ms", title)
+	row("\n%s\tdue\tverdicts\tretry-later\tno verdict\tin flight\thinted, provable\tp50 ms\tp99 ms\tp99 of verdicts\tsubmitting p50", title)
 	for seconds := range slices.Chunk(loaded, each) {
 		s := slices.MaxFunc(seconds, func(a, b Second) int {
 			return cmp.Or(cmp.Compare(a.Wait.P99, b.Wait.P99), a.RetryLater+a.NoVerdict-b.RetryLater-b.NoVerdict)
 		})
-		row("%d\t%d\t%d\t%d\t%d\t%d\t%v\t%v\t%v", s.Second, s.Due, s.Verdicts, s.RetryLater, s.NoVerdict, s.InFlight, s.Hinted, s.Wait.P50, s.Wait.P99)
+		row("%d\t%d\t%d\t%d\t%d\t%d\t%v\t%v\t%v\t%v\t%v", s.Second, s.Due, s.Verdicts, s.RetryLater, s.NoVerdict, s.InFlight,
+			s.Hinted, s.Wait.P50, s.Wait.P99, s.Served.P99, s.Submit.P50)
 	}
 }
 

@@ -19,6 +19,10 @@ type Second struct {
 	NoVerdict  int    `json:"no_verdict"`
 	Wait       Spread `json:"wait"`
 	Hinted     Share  `json:"confirmed_of_hinted_provable"`
+	// The next three are about the honest checks that were due in it and got a verdict.
+	Served Spread `json:"wait_for_verdicts"`
+	Submit Spread `json:"submit"`
+	Judged Share  `json:"confirmed_of_provable_verdicts"`
 	// Roles says what each kind of node, and the lab, used.
 	Roles map[string]Sample `json:"roles,omitzero"`
 }
@@ -42,7 +46,7 @@ func (r *Report) second(ms float64) *Second {
 
 func (r *Report) buildTimeline(record *history.Record) {
 	r.second(r.Scenario.Seconds*1000 - 1)
-	waits := map[int]times{}
+	waits, served, submits := map[int]times{}, map[int]times{}, map[int]times{}
 	var issued, settled []float64
 	for i := range record.Checks {
 		c := &record.Checks[i]
@@ -64,12 +68,20 @@ func (r *Report) buildTimeline(record *history.Record) {
 				s.Hinted.add(isConfirmed(verdict))
 			}
 		}
+		if c.Kind == history.Honest && verdict != nil {
+			served[s.Second] = append(served[s.Second], wait(c, verdict))
+			submits[s.Second] = append(submits[s.Second], verdict.GotMs-c.FirstSentMs())
+			if c.Provable {
+				s.Judged.add(isConfirmed(verdict))
+			}
+		}
 		if c.Challenge != "" {
 			issued, settled = append(issued, c.IssuedMs), append(settled, settledMs(c))
 		}
 	}
 	for second, waited := range waits {
-		r.Timeline[second].Wait = waited.spread()
+		s := &r.Timeline[second]
+		s.Wait, s.Served, s.Submit = waited.spread(), served[second].spread(), submits[second].spread()
 	}
 	slices.Sort(issued)
 	slices.Sort(settled)

@@ -40,6 +40,8 @@ type RetryLater struct {
 	// Wait is how long that answer took, and After how long it asked them to wait.
 	Wait  Spread `json:"wait"`
 	After Spread `json:"retry_after"`
+	// Causes counts them by the reason that the service gave.
+	Causes map[string]int `json:"causes,omitzero"`
 }
 
 // peakSeconds says, for each whole second of the load, whether all of it is at the peak. If none is, the busiest is.
@@ -73,6 +75,7 @@ func outsideFaults(c *history.Check, faults []history.Fault) bool {
 func (r *Report) measureWaits(record *history.Record) {
 	var everyone, honest, peak, calm, peakOver, calmOver, ask, measure, queued, submit, refusal, retryAfter times
 	var prepared, unused int
+	causes := map[string]int{}
 	isPeak := peakSeconds(r.Scenario)
 	for i := range record.Checks {
 		c := &record.Checks[i]
@@ -83,6 +86,7 @@ func (r *Report) measureWaits(record *history.Record) {
 		if c.Challenge == "" && len(c.Answers) > 0 && c.Answers[0].Outcome == history.RetryLater {
 			refusal.add(c.Answers[0].GotMs - c.StartMs)
 			retryAfter.add(c.Answers[0].RetryAfterMs)
+			causes[c.Answers[0].Detail]++
 		}
 		if c.Kind != history.Honest {
 			continue
@@ -110,5 +114,5 @@ func (r *Report) measureWaits(record *history.Record) {
 		Ask: ask.spread(), Measure: measure.spread(), Submit: submit.spread(), Queued: queued.spread(),
 		Unused: Share{unused, prepared},
 	}
-	r.RetryLater = RetryLater{Wait: refusal.spread(), After: retryAfter.spread()}
+	r.RetryLater = RetryLater{Wait: refusal.spread(), After: retryAfter.spread(), Causes: causes}
 }
