@@ -47,3 +47,31 @@ func TestBlockedProbesKeepAVerifierOutOfChallengesUntilTheyPass(t *testing.T) {
 	require.NoError(t, lab.Heal(scenario.BlockProbes, victim))
 	await(true)
 }
+
+func TestProbesThatAreBlockedAtEveryVerifierAreAnOutageForWatchedServers(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, sandbox.Config{Faults: map[scenario.Action]scenario.Role{scenario.BlockProbes: scenario.Verifier}})
+	tenant := lab.As(lab.APIKeys[sandbox.Tenant])
+	require.NotNil(t, lab.Check(labtest.Denver).Verdict)
+	_, err := tenant.Enrol(t.Context(), []api.Server{{Name: "a", Placement: api.Placement{
+		Region: "US-CO", Site: "Denver", Position: api.Point{Lat: 39.74, Lon: -104.99}, IntervalSeconds: 5,
+	}}})
+	require.NoError(t, err)
+	await := func(outage bool) {
+		require.Eventually(t, func() bool {
+			status, err := tenant.FleetStatus(t.Context(), api.FleetQuery{})
+			return err == nil && slices.ContainsFunc(status.Outages, func(o api.Outage) bool { return o.Region == "US-CO" }) == outage
+		}, 40*time.Second, 100*time.Millisecond)
+	}
+	await(false)
+	status, err := lab.Admin().Status(t.Context())
+	require.NoError(t, err)
+	for _, v := range status.Verifiers {
+		require.True(t, lab.Injure(scenario.BlockProbes, v.Name))
+	}
+	await(true)
+	for _, v := range status.Verifiers {
+		require.NoError(t, lab.Heal(scenario.BlockProbes, v.Name))
+	}
+	await(false)
+}

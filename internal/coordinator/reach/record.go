@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"regioncheck/api"
@@ -35,6 +36,8 @@ type outcome struct {
 type finding struct {
 	problems []api.RouteProblem
 	unusable bool
+	// cutOff says that on some transport none of its routes works, whoever is to blame.
+	cutOff bool
 }
 
 // record holds the latest tests, and tells a verifier's fault from the coordinator's own. It has no I/O and no clock.
@@ -154,6 +157,20 @@ func (r *record) blames(route route) bool {
 	return route.failures > 1 && (!silent || !r.worked[route.Route].Before(route.repeated))
 }
 
+// failsOn reports whether a route of that transport keeps failing, and no other of them works.
+func (v *tested) failsOn(t transport) (fails bool) {
+	for _, route := range v.routes {
+		if !strings.HasPrefix(route.Route, t.name+"/") {
+			continue
+		}
+		if route.Cause == "" && !isLookup(route.Route) {
+			return false
+		}
+		fails = fails || route.failures > 1
+	}
+	return fails
+}
+
 // findings returns what is known of each verifier that has been tested.
 //
 // A verifier with a failing route is left out of challenges, since an ask does not say how its prover will connect.
@@ -178,6 +195,7 @@ func (r *record) findings() map[string]*finding {
 			}
 			f.unusable = f.unusable || r.blames(route) && (!works || 2*failing[route.Route] <= len(r.verifiers))
 		}
+		f.cutOff = slices.ContainsFunc(transports, v.failsOn)
 		findings[name] = f
 	}
 	for i := range transports {

@@ -122,3 +122,26 @@ func TestAVerifierThatShedsConnectionsIsNotLeftOut(t *testing.T) {
 		assert.Equal(t, c.leftOut, f.leftOut(), name)
 	}
 }
+
+func TestAVerifierIsCutOffIfNoRouteOfATransportWorks(t *testing.T) {
+	for routes, want := range map[string]bool{
+		"udp/ipv4= websocket/ipv4=":            false,
+		"udp/ipv4=no_reply websocket/ipv4=":    true,
+		"udp/ipv4= websocket/ipv4=certificate": true,
+		"udp/ipv4= udp/ipv6=no_reply":          false,
+		"udp/ipv4=no_reply udp/ipv6=untested":  true,
+		"udp/dns= udp/ipv4=no_reply":           true,
+		"udp/ipv4= websocket/ipv4=untested":    false,
+	} {
+		r := newRecord()
+		for second := range int64(2) {
+			latest := test{name: "v", began: time.Unix(second, 0)}
+			for each := range strings.FieldsSeq(routes) {
+				route, cause, _ := strings.Cut(each, "=")
+				latest.outcomes = append(latest.outcomes, outcome{RouteProblem: api.RouteProblem{Route: route, Cause: api.RouteCause(cause)}})
+			}
+			r.add(latest)
+			assert.Equal(t, want && second > 0, r.findings()["v"].cutOff, routes)
+		}
+	}
+}
