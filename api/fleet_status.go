@@ -14,7 +14,7 @@ const (
 	StateConfirmed ServerState = "confirmed"
 	// StateOutside means proven outside it.
 	StateOutside ServerState = "outside"
-	// StateUnconfirmed means not confirmed, with round trips that its stated site does not explain.
+	// StateUnconfirmed means flagged for a sign that it, or some of its data, is not at its stated site.
 	StateUnconfirmed ServerState = "unconfirmed"
 	// StateUnprovable means not confirmed, through no fault of the server that can be seen.
 	StateUnprovable ServerState = "unprovable"
@@ -40,6 +40,8 @@ const (
 	CauseSlowAnswers     Cause = "slow_answers"
 	CauseTwoPlaces       Cause = "two_places"
 	CauseSharedAddress   Cause = "shared_address"
+	// CauseFlaggedBeforeEdit continues a flag whose cause was about a region, position or commitment that has been replaced.
+	CauseFlaggedBeforeEdit Cause = "flagged_before_edit"
 
 	CauseFitsSite   Cause = "fits_site"
 	CauseRechecking Cause = "rechecking"

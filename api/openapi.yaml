@@ -959,7 +959,7 @@ paths:
         - $ref: '#/components/parameters/to'
         - name: label
           in: query
-          description: Keeps each server for the days on which it had this label.
+          description: Keeps each server for the time in which it had this label.
           schema: {$ref: '#/components/schemas/Name'}
         - $ref: '#/components/parameters/tenant'
       responses:
@@ -1834,7 +1834,7 @@ components:
       description: Why a server is in its state.
       type: string
       enum: [not_at_site, too_far, slower_than_usual, verifiers_unreachable, address_mismatch, two_places, shared_address,
-        data_not_proven, slow_answers, fits_site, rechecking, disputed, service_outage, new, no_key, never_checked, stopped]
+        data_not_proven, slow_answers, flagged_before_edit, fits_site, rechecking, disputed, service_outage, new, no_key, never_checked, stopped]
     Challenge:
       description: All that a prover needs to be measured and to submit.
       type: object
@@ -2922,12 +2922,14 @@ components:
         state_ms: {$ref: '#/components/schemas/StateTimes'}
         flagged_ms: {type: integer, format: int64}
         watched_from:
-          description: 'It is from, unless the period begins with unrecorded time. From then on each server is in a state or in a gap.'
+          description: 'The first moment of the period at which any of its servers was enrolled, and had the label. From then on each server is in a state or in a gap.'
           type: string
           format: date-time
         gap_ms: {type: integer, format: int64, description: The length of all gaps.}
         gaps: {type: array, items: {$ref: '#/components/schemas/Gap'}}
         servers: {type: array, items: {$ref: '#/components/schemas/ServerStatement'}}
+        edits: {type: array, maxItems: 5000, description: The earliest., items: {$ref: '#/components/schemas/Edit'}}
+        more_edits: {type: integer}
         incidents: {type: array, maxItems: 5000, description: The gravest., items: {$ref: '#/components/schemas/Incident'}}
         more_incidents: {type: integer}
         outages: {type: array, items: {$ref: '#/components/schemas/Outage'}}
@@ -2950,6 +2952,19 @@ components:
         number: {type: integer}
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
+        lasted_ms: {type: integer, format: int64, description: 'All of that time, except for a server that release 0.2.0 erased.'}
+    Edit:
+      description: A change that the tenant made to a server.
+      type: object
+      required: [server, number, at]
+      properties:
+        server: {type: string}
+        number: {type: integer}
+        at: {type: string, format: date-time}
+        changed:
+          description: 'Missing for an erased server. return means that it was enrolled again, or got the label again.'
+          type: array
+          items: {type: string, enum: [return, region, site, position, key, data, interval, expect_address, labels]}
     CommitmentUse:
       description: A commitment that a server had to prove.
       type: object

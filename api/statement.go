@@ -6,8 +6,8 @@ const (
 	// StatementType is the typ of a statement's token.
 	StatementType = "regioncheck-statement+jwt"
 	// StatementVersion is that of its claims. Version 1 has no gaps, intervals or commitments, and took the servers to
-	// have been enrolled all day as they were at its end.
-	StatementVersion = 2
+	// have been enrolled all day as they were at its end. Version 2 has no edits, and in it an edit could clear a flag.
+	StatementVersion = 3
 
 	// StatementTitle is the first line of its text.
 	StatementTitle = "RESIDENCY STATEMENT"
@@ -23,6 +23,7 @@ const (
 	// MaxServerDays bounds the period's days times the tenant's servers, whatever the label.
 	MaxServerDays = 2_000_000
 	MaxIncidents  = 5000
+	MaxEdits      = 5000
 	MaxCited      = 1000
 )
 
@@ -59,13 +60,16 @@ type Statement struct {
 	// Erased counts those that had been redacted when they were read, and so count for no server.
 	Erased int `json:"erased,omitzero"`
 
-	// WatchedFrom is From, unless the period begins with unrecorded time. From then on each server is in a state or in
-	// one of Gaps, which add up to GapMs.
+	// WatchedFrom is the first moment of the period at which any of Servers was enrolled, and had the label. From then on
+	// each server is in a state or in one of Gaps, which add up to GapMs.
 	WatchedFrom time.Time `json:"watched_from,omitzero"`
 	Times
 	GapMs   int64             `json:"gap_ms,omitzero"`
 	Gaps    []Gap             `json:"gaps,omitzero"`
 	Servers []ServerStatement `json:"servers"`
+	// Edits are the earliest, and MoreEdits counts the rest.
+	Edits     []Edit `json:"edits,omitzero"`
+	MoreEdits int    `json:"more_edits,omitzero"`
 	// Incidents are the gravest, and MoreIncidents counts the rest.
 	Incidents     []Incident `json:"incidents"`
 	MoreIncidents int        `json:"more_incidents,omitzero"`
@@ -90,7 +94,23 @@ type Gap struct {
 	Number int       `json:"number"`
 	From   time.Time `json:"from"`
 	To     time.Time `json:"to"`
+	// LastedMs is all the time from From to To, except for a server that release 0.2.0 erased.
+	LastedMs int64 `json:"lasted_ms,omitzero"`
 }
+
+// Edit is a change that the tenant made to a server. A removal is not listed here, since it begins a Gap.
+type Edit struct {
+	Server string    `json:"server"`
+	Number int       `json:"number"`
+	At     time.Time `json:"at"`
+	// Changed names the settings: region, site, position, key, data, interval, expect_address, labels or EditReturn.
+	// It is empty for an erased server.
+	Changed []string `json:"changed,omitzero"`
+}
+
+// EditReturn says that a server was enrolled again, or got the statement's label again. Any other changes in that Edit
+// are those since its Gap began.
+const EditReturn = "return"
 
 // CommitmentUse is a commitment that a server had to prove, from From until To.
 type CommitmentUse struct {

@@ -90,7 +90,7 @@ func (a *app) fleetChangeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "change NAME",
 		Short: "Change a server's country, site, position, interval, addresses, labels, key or data",
-		Long:  "Change a server. With a new country, position or key, or when it begins or ceases to prove data,\nits earlier verdicts no longer count for its state.",
+		Long:  "Change a server. With a new country, position or key, or when it begins or ceases to prove data,\nits earlier confirmations no longer count. The evidence against it still does, and statements list the edit.",
 		Example: `  regioncheck fleet change fra-web-17 --interval 1m
   regioncheck fleet change fra-web-17 --country FR --site Paris --position 48.85,2.35`,
 		Args: cobra.ExactArgs(1),

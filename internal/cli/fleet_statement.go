@@ -17,8 +17,8 @@ func (a *app) fleetStatementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "statement --from DATE",
 		Short: "Print a signed residency statement for a period, with its evidence",
-		Long: `Print a signed residency statement: each server's time in each state, the incidents, the service's
-outages and the borders used. It is text for a person, and 'regioncheck verify' checks it offline.
+		Long: `Print a signed residency statement: each server's time in each state, the incidents, the edits,
+the service's outages and the borders used. It is text for a person, and 'regioncheck verify' checks it offline.
 It covers whole days in UTC, or ends now. With --json it prints only the facts, unsigned.`,
 		Example: `  regioncheck fleet statement --from 2027-01-01 --to 2027-02-01 --label acme > acme-january.txt`,
 		Args:    cobra.NoArgs,
@@ -79,6 +79,9 @@ func writeCheckedStatement(w io.Writer, checked *evidence.CheckedStatement) {
 	fmt.Fprintf(w, "The cited verdicts are in that log, and were judged again: %d CONFIRMED, %d INCONCLUSIVE and %d REJECTED.\n",
 		checked.Cited[api.Confirmed], checked.Cited[api.Inconclusive], checked.Cited[api.Rejected])
 	fmt.Fprintln(w, "The times, the counts and that no incident is missing are the service's signed word. They were not checked.")
+	if s.Version < 3 {
+		fmt.Fprintln(w, "A release before 0.4.0 signed it. There an edit of a server could clear its flags, and edits were not listed.")
+	}
 	if s.Version == 1 {
 		fmt.Fprintln(w, "Release 0.2.0 signed it. There a later change to a server could alter that day's figures, gaps were not named,")
 		fmt.Fprintln(w, "and a proof of data did not show where all the sampled blocks were: a host could have moved a fifth unnoticed.")

@@ -13,7 +13,7 @@ type citation struct {
 	Seq       uint64 `json:"seq,omitzero"`
 }
 
-// account is one version's day. Its size does not depend on how often the server is checked, or changes state.
+// account adds up one day of one version of a server. Its size does not depend on how often the server is checked, or changes state.
 type account struct {
 	// FromMs is when it begins. 0.2.0 did not keep it, and had one account for all of an enrolment's versions.
 	FromMs    int64      `json:"from_ms,omitzero"`
@@ -40,7 +40,11 @@ type span struct {
 // settle adds the time from c.nowMs until just before toMs, in which the server had no verdict.
 func (a *account) settle(s *server, m *memory, c circumstances, toMs int64) {
 	// A confirmation still holds at the very instant when it lapses, but not for the millisecond that follows.
+	// Silence begins with that same millisecond, so that no other state comes between the two.
 	m = new(*m)
+	if m.CheckedMs == m.ConfirmedMs {
+		m.CheckedMs = max(0, m.CheckedMs-1)
+	}
 	m.ConfirmedMs = max(0, m.ConfirmedMs-1)
 	for c.nowMs < toMs {
 		state, cause := stateOf(s, m, &c)

@@ -36,7 +36,7 @@ func usualReadings(all []*server, memories map[string]*memory) map[api.Point]rea
 	readings := map[api.Point][]reading{}
 	for _, s := range all {
 		if m := memories[s.Stamp]; m != nil && m.Second.measured() {
-			readings[s.Position] = append(readings[s.Position], quicker(m.Second, m.SecondBefore))
+			readings[m.site(s)] = append(readings[m.site(s)], quicker(m.Second, m.SecondBefore))
 		}
 	}
 	usual := map[api.Point]reading{}

@@ -29,7 +29,10 @@ func parseCSV(file []byte) (list []listed, ignored []string, err error) {
 		if server.IntervalSeconds, err = seconds(row.Cell("interval")); err != nil {
 			return err
 		}
-		server.ExpectAddress, server.Labels = words(row.Cell("expectaddress")), words(row.Cell("labels"))
+		if server.Labels, err = labels(row.Cell("labels")); err != nil {
+			return err
+		}
+		server.ExpectAddress = words(row.Cell("expectaddress"))
 		item := listed{server, fmt.Sprintf("line %d", row.Line), !row.Has("interval"), !row.Has("expectaddress"), !row.Has("labels")}
 		if list = append(list, item); len(list) > api.MaxServers {
 			return sheet.ErrStop
@@ -48,6 +51,20 @@ func parseCSV(file []byte) (list []listed, ignored []string, err error) {
 // words splits a cell that holds a list.
 func words(cell string) []string {
 	return slices.Collect(strings.FieldsFuncSeq(cell, func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }))
+}
+
+// spacedWords finds a space between two words, with or without a comma.
+var spacedWords = regexp.MustCompile(`[^;\s\pZ][\t\pZ]+[^;\s\pZ]`)
+
+// labels splits a cell of labels. It refuses "Acme Corp" and "Acme, Inc", because each may be one customer's name, and
+// splitting it would put the server on the statement of everyone who shares a word of that name.
+func labels(cell string) ([]string, error) {
+	list := words(cell)
+	if spacedWords.MatchString(cell) {
+		return nil, fmt.Errorf("the labels %.80q may be one name or several, and a label has no spaces: write %.80q for one, or %.80q for several",
+			cell, strings.Join(list, "-"), strings.Join(list, ";"))
+	}
+	return list, nil
 }
 
 // wholeSeconds allows the decimals that a number format adds, but not what may be thousands.

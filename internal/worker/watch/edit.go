@@ -14,7 +14,7 @@ import (
 // lastEdits has each tenant's latest mark.
 var lastEdits = catalog.NewKind[mark]("fleetedit")
 
-// mark places an edit of a tenant's servers in its history. 0.2.0 made none.
+// mark says where an edit of a tenant's servers lies among its other edits and its verdicts. Edits by 0.2.0 have none.
 type mark struct {
 	Number uint64 `json:"number"`
 	// The edit comes after the verdict Seq. AtMs is never before the last edit's, whatever the clocks did.
@@ -28,18 +28,21 @@ type edit struct {
 	ended, begun []*server
 }
 
-// timeline is a tenant's servers as they were at some progress, and what became of them since.
+// timeline holds a tenant's servers as they were when some progress was reached, and the edits since then.
 type timeline struct {
 	// enrolments are by stamp. They include those that 0.2.0 ended after the progress was settled.
 	enrolments map[string]*server
 	edits      []*edit
+	// previous has the last version of each name that was removed and may still have a memory.
+	previous map[string]*server
 	// compareEveryMs is how often the accounts take in what servers show of one another. A status does so at once.
 	compareEveryMs int64
 }
 
 // timelineOf reads the versions of servers that come after some progress, up to a snapshot.
 func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, tenant string, p *progress) (*timeline, error) {
-	t, edits, last := &timeline{enrolments: map[string]*server{}}, map[uint64]*edit{}, lastEdit(snapshot, tenant)
+	t := &timeline{enrolments: map[string]*server{}, previous: map[string]*server{}}
+	edits, last := map[uint64]*edit{}, lastEdit(snapshot, tenant)
 	at := func(m mark) *edit {
 		if edits[m.Number] == nil {
 			edits[m.Number] = &edit{mark: m}
@@ -60,6 +63,11 @@ func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, te
 	if last.Number == 0 && p.Seq != 0 {
 		sinceMs = p.SettledMs
 	}
+	for _, m := range p.Memories {
+		if m.RemovedMs != 0 && last.Number > p.Edit.Number { // One of the new edits may enrol its name again.
+			sinceMs = min(sinceMs, m.RemovedMs)
+		}
+	}
 	err := s.eachFormer(ctx, tenant, sinceMs, func(_ string, former *server) {
 		switch number := former.Ended.Number; {
 		case former.ErasedAs != "":
@@ -68,6 +76,10 @@ func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, te
 		case number > p.Edit.Number && number <= last.Number: // The snapshot still has one that ended later.
 			keep(former)
 			at(former.Ended).ended = append(at(former.Ended).ended, former)
+		case number <= p.Edit.Number && former.UntilMs != 0 && p.Memories[former.Stamp] != nil:
+			if known := t.previous[former.Name]; known == nil || known.Ended.Number < number {
+				t.previous[former.Name] = former
+			}
 		}
 	})
 	t.edits = slices.SortedFunc(maps.Values(edits), func(a, b *edit) int { return cmp.Compare(a.Number, b.Number) })
@@ -104,24 +116,59 @@ func (t *timeline) firstMs(nowMs int64) int64 {
 func (f *fold) applyEdit() {
 	e := f.edits[0]
 	if f.advance(e.AtMs); f.Edit.Number == 0 {
-		f.settleAll(f.LatestMs) // which is the end of those that 0.2.0 ended
+		f.settleAll(f.LatestMs) // This ends the enrolments that 0.2.0 ended.
 	}
 	f.edits, f.Edit = f.edits[1:], e.mark
+	begun := make(map[string]*server, len(e.begun))
+	for _, next := range e.begun {
+		begun[next.Name] = next
+	}
 	for _, old := range e.ended {
-		m, _ := f.settle(old, f.LatestMs)
-		m.IntervalMs = m.intervalMs(old)
-		m.ConfirmedEveryMs = cmp.Or(m.ConfirmedEveryMs, m.IntervalMs)
-		if delete(f.enrolments, old.Stamp); old.UntilMs != 0 {
-			delete(f.Memories, old.Stamp)
-		}
+		f.end(old, begun[old.Name])
 	}
 	for _, next := range e.begun {
-		f.enrolments[next.Stamp] = next
-		if m := f.Memories[next.Stamp]; m == nil {
-			f.Memories[next.Stamp] = &memory{SettledMs: f.LatestMs}
-		} else if !m.silent(next, f.outages.in(next.Region), f.LatestMs) { // A longer interval ends no silence.
-			m.IntervalMs = max(m.IntervalMs, next.Interval().Milliseconds())
-		}
+		f.begin(next)
 	}
 	f.pace()
+}
+
+// end settles a version that the current edit replaces with next, or removes if next is nil.
+func (f *fold) end(old, next *server) {
+	m, a := f.settle(old, f.LatestMs)
+	m.IntervalMs = m.intervalMs(old)
+	m.ConfirmedEveryMs = cmp.Or(m.ConfirmedEveryMs, m.IntervalMs)
+	if !sameSlots(old, next) {
+		a.Slots = a.Slots.plus(m.Slots.stop(old, f.LatestMs, f.outages.in(old.Region)))
+	}
+	delete(f.enrolments, old.Stamp)
+	f.previous[old.Name] = old
+	if next != nil {
+		return
+	}
+	if m.remove(f.Edit.AtMs); len(f.Memories) > mostMemories {
+		delete(f.Memories, old.Stamp)
+	}
+}
+
+// begin starts a version with the memory of its name's previous one, if there is any.
+func (f *fold) begin(next *server) {
+	f.enrolments[next.Stamp] = next
+	old := cmp.Or(f.previous[next.Name], next)
+	delete(f.previous, next.Name)
+	m := f.Memories[old.Stamp]
+	if m == nil || m.RemovedMs != 0 && !m.awaitsReturn(f.LatestMs) {
+		f.Memories[next.Stamp] = &memory{SettledMs: f.LatestMs}
+		return
+	}
+	if old.Stamp != next.Stamp {
+		delete(f.Memories, old.Stamp)
+		f.Memories[next.Stamp] = m
+		m.reenrol(old, next, f.outages.in(old.Region), f.LatestMs)
+	}
+	if m.keepProofs(old, next, f.LatestMs); !sameSlots(old, next) {
+		m.Slots.restart(old, next, f.LatestMs)
+	}
+	if !m.silent(next, f.outages.in(next.Region), f.LatestMs) { // A longer interval ends no silence.
+		m.IntervalMs = max(m.IntervalMs, next.Interval().Milliseconds())
+	}
 }

@@ -12,7 +12,7 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
-// memory is all that a server's state needs of its verdicts.
+// memory sums up a server's verdicts, so that its state can be worked out without reading them again.
 type memory struct {
 	// Challenge and Seq name its last verdict, which may be a follow-up's. CheckedMs is when it last had any other.
 	Challenge   string `json:"challenge"`
@@ -45,13 +45,15 @@ type memory struct {
 	// NoData counts the checks that failed to prove its data, since the last that did.
 	NoData int   `json:"no_data,omitzero"`
 	Slots  tally `json:"slots,omitzero"`
+	carried
 
 	// Its time is in its account up to SettledMs. Shared is from the accounts' last comparison of servers.
 	SettledMs int64 `json:"settled_ms,omitzero"`
 	Shared    bool  `json:"shared,omitzero"`
 }
 
-func (m *memory) heardMs(s *server) int64 { return max(m.CheckedMs, s.SinceMs) }
+// heardMs is the time from which the server's silence is counted.
+func (m *memory) heardMs(s *server) int64 { return max(m.CheckedMs, cmp.Or(m.AwaitedMs, s.SinceMs)) }
 
 func (m *memory) intervalMs(s *server) int64 {
 	return cmp.Or(m.IntervalMs, s.intervalAfterMs(m.heardMs(s)))
@@ -62,7 +64,7 @@ func (m *memory) confirmedForMs(s *server) int64 {
 	return patience * min(m.intervalMs(s), cmp.Or(m.ConfirmedEveryMs, m.intervalMs(s)))
 }
 
-// sighting is a verdict's signed circle, which holds a holder of the key even if one verifier lied.
+// sighting is a verdict's signed circle. Someone with the server's key was inside it, even if one verifier lied.
 type sighting struct {
 	api.Circle
 	AtMs int64 `json:"at_ms"`
@@ -89,14 +91,15 @@ func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, 
 	if isFollowUp(rec) { // Its verifiers are far from the site, and it proves no data.
 		return nil
 	}
-	m.CheckedMs, m.Spoiled, m.Disputed = saved.TimeMs, found.spoiled, found.disputed
+	m.CheckedMs, m.AwaitedMs, m.Spoiled, m.Disputed = saved.TimeMs, 0, found.spoiled, found.disputed
 	m.IntervalMs = s.intervalAfterMs(saved.TimeMs)
 	if found.address.IsValid() {
 		m.AddressConfirmed = rec.Judgement.Outcome == api.Confirmed || m.AddressConfirmed && networkOf(found.address) == networkOf(m.Address)
 		m.Address, m.AddressMs = found.address, saved.TimeMs
 	}
-	m.read(&found, rec.Judgement.Outcome == api.Confirmed, m.IntervalMs, down)
+	m.read(&found, rec.Judgement.Outcome == api.Confirmed, s.Interval().Milliseconds(), down)
 	switch {
+	case s.Data == "": // A check of the key alone does not excuse data that was not proven.
 	case !found.noData && found.best.measured():
 		m.NoData = 0
 	case found.noData && !down.disturbs(saved.TimeMs, patience*m.IntervalMs): // Blocks that came too late look like missing ones.
@@ -106,8 +109,11 @@ func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, 
 		m.MismatchMs = saved.TimeMs
 	}
 	if rec.Judgement.Outcome == api.Confirmed {
-		m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs = saved.TimeMs, found.elsewhere, m.IntervalMs
-		m.OutsideMs, m.ElsewhereMs, m.MismatchMs, m.NoData = 0, 0, 0, 0
+		m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs = saved.TimeMs, found.elsewhere, s.Interval().Milliseconds()
+		m.OutsideMs, m.ElsewhereMs, m.MismatchMs, m.OldFlagMs = 0, 0, 0, 0
+		if s.Data != "" {
+			m.NoData = 0
+		}
 	}
 	return nil
 }

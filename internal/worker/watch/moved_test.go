@@ -169,12 +169,15 @@ func TestAServerMovedBehindASitesAddressDoesNotGetTheSiteFlagged(t *testing.T) {
 func TestAServerWithoutItsDataIsFlagged(t *testing.T) {
 	r := newRig(t)
 	r.enrol("a")
-	lacking := attempt{lie: func(_ int, report *wire.Report) { report.Status, report.Data = wire.NoData, true }}
+	r.setData("a", commitment(1).String())
+	lacking, slow := ofData(1, true), ofData(1, true)
+	lacking.lie = func(_ int, report *wire.Report) { report.Status, report.Data = wire.NoData, true }
+	slow.access, slow.stretch = internet.access, internet.stretch
 	r.check("a", lacking)
 	assert.Equal(t, "unprovable rechecking", r.state("a"))
 	r.check("a", lacking)
 	assert.Equal(t, "unconfirmed data_not_proven", r.state("a"))
-	r.check("a", internet)
+	r.check("a", slow)
 	assert.Equal(t, "unprovable fits_site", r.state("a"))
 }
 

@@ -14,8 +14,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/protocol/challenge"
-	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/worker/watch/wording"
 )
 
@@ -65,6 +63,7 @@ func facts(t *testing.T, s *Service, label string, fromMs, toMs int64) *api.Stat
 		require.ErrorContains(t, err, "no account")
 		return nil
 	}
+	requireAddsUp(t, statement)
 	statement.SignedAt, statement.Checkpoint = time.Time{}, api.Checkpoint{}
 	return statement
 }
@@ -293,12 +292,7 @@ func TestAStatementSaysWhatShareOfTheDataCouldHaveMoved(t *testing.T) {
 	slots := func(count int, slow uint8) *api.Statement {
 		for range count {
 			r.serve(interval / 2)
-			r.check("db", attempt{
-				terms: func(terms *challenge.Terms) { terms.Data, terms.Slot, terms.IssuedMs = commitment(1), true, r.NowMs() },
-				lie: func(_ int, report *wire.Report) {
-					report.Data, report.Limit, report.Slow = true, 2*time.Millisecond, slow
-				},
-			})
+			r.check("db", r.slot(slow))
 		}
 		return r.stated("", fromMs)
 	}

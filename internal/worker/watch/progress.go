@@ -105,8 +105,8 @@ func (f *fold) compare(nowMs int64) {
 	for stamp, m := range f.Memories {
 		if s := f.enrolments[stamp]; s != nil {
 			m.Shared = compared.shared[stamp]
-			m.compare(compared.usual[s.Position])
-		} else {
+			m.compare(compared.usual[m.site(s)])
+		} else if !m.awaitsReturn(nowMs) {
 			delete(f.Memories, stamp)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"regioncheck/internal/protocol/dataproof"
 )
 
-// history is one enrolment's part of a statement.
+// history is what a statement says of one enrolment.
 type history struct {
 	stamp     string
 	parts     []*part
@@ -18,7 +18,7 @@ type history struct {
 // part is an unbroken time under one version of an enrolment.
 type part struct {
 	version string
-	// of is nil if 0.2.0 erased it.
+	// of is that version. It is nil if 0.2.0 erased the server, which deleted its versions.
 	of *server
 	// exact is false for days that 0.2.0 counted, in which the version may have changed unrecorded.
 	exact        bool
@@ -109,6 +109,7 @@ type row struct {
 	guessable bool
 	// owner is the same for all the rows of one name, even after its erasure.
 	owner string
+	parts []*part
 }
 
 func (h *history) rows() (rows []*row) {
@@ -125,6 +126,7 @@ func (h *history) rows() (rows []*row) {
 		}
 		r := rows[len(rows)-1]
 		r.counts.add(p.counts)
+		r.parts = append(r.parts, p)
 		r.To, r.Times, r.Checks, r.Confirmed = instant(p.toMs), r.counts.Times, r.counts.checks, r.counts.confirmed
 		if r.Proof == api.ProofData {
 			r.guessable = r.guessable || s.DataSinceMs == 0

@@ -28,6 +28,11 @@ func slotsOf(s *server) slots {
 	return slots{lengthMs, int64(crc32.ChecksumIEEE([]byte(s.Stamp))) % lengthMs}
 }
 
+// sameSlots reports whether an edit leaves a server's slots as they were. next is nil for a removal.
+func sameSlots(old, next *server) bool {
+	return next != nil && next.Stamp == old.Stamp && slotsOf(next) == slotsOf(old)
+}
+
 func (t slots) at(ms int64) (slot int64) { return (ms - t.startMs) / t.lengthMs }
 
 func (t slots) start(slot int64) (ms int64) { return t.startMs + slot*t.lengthMs }

@@ -9,15 +9,15 @@ import (
 const (
 	// patience is how many intervals a confirmation lasts, and a server may go without a verdict.
 	patience = 2
-	// proofLasts is for how many intervals a proof against a server outweighs checks that prove
-	// nothing. A server can always make those, by withholding a report.
+	// proofLasts is for how many intervals a proof against a server keeps it flagged, while its later checks prove
+	// nothing either way. It must outlast such checks, because a server can always bring one about by withholding a report.
 	proofLasts = 10
 )
 
-// circumstances are what a server's memory is judged in.
+// circumstances are the facts that a server's state depends on, beside its own verdicts.
 type circumstances struct {
 	nowMs int64
-	// knownMs, unless it is zero, is how far down is complete.
+	// down lists the service's outages in the server's region. If knownMs is set, the list is complete only up to then.
 	knownMs int64
 	down    downtime
 	// peers is the usual reading at the server's position, if there is one, and shared says that a distant site has its address.
@@ -31,7 +31,7 @@ func stateOf(s *server, m *memory, c *circumstances) (api.ServerState, api.Cause
 	if flagged(state, cause) {
 		return state, cause
 	}
-	// These take nothing from a proof that a holder of the key is inside.
+	// These causes flag a server, but do not contradict a confirmation that its key is inside the region.
 	switch {
 	case m.stands(m.TwoPlacesMs, s, c.down):
 		cause = api.CauseTwoPlaces
@@ -48,9 +48,13 @@ func stateOf(s *server, m *memory, c *circumstances) (api.ServerState, api.Cause
 	return state, cause
 }
 
-// stands reports whether a proof of that time still outweighs the checks since.
+// stands reports whether a proof against the server, made at that time, has not lapsed yet.
 func (m *memory) stands(proofMs int64, s *server, down downtime) bool {
-	return proofMs != 0 && down.working(proofMs, m.CheckedMs) <= proofLasts*m.intervalMs(s)
+	intervalMs := m.intervalMs(s)
+	if proofMs <= m.LongerUntilMs {
+		intervalMs = max(intervalMs, m.LongerMs)
+	}
+	return proofMs != 0 && down.working(proofMs, m.CheckedMs) <= proofLasts*intervalMs
 }
 
 func (m *memory) silent(s *server, down downtime, nowMs int64) bool {
@@ -65,7 +69,7 @@ func stateByChecks(s *server, m *memory, c *circumstances) (api.ServerState, api
 	// Wrong clocks may have dated a confirmation in the future.
 	dated := m.ConfirmedMs != 0 && m.ConfirmedMs-c.nowMs <= clockSlack.Milliseconds()
 	excused := dated && c.down.working(m.ConfirmedMs, knownMs) <= m.confirmedForMs(s)
-	usual := m.usual(c.peers)
+	usual, hasData := m.usual(c.peers), s.Data != ""
 
 	switch {
 	case silent && s.Key == "":
@@ -78,12 +82,14 @@ func stateByChecks(s *server, m *memory, c *circumstances) (api.ServerState, api
 		return api.StateOutside, ""
 	case m.stands(m.ElsewhereMs, s, c.down):
 		return api.StateUnconfirmed, api.CauseNotAtSite
-	case m.Slots.Flagged:
+	case m.Slots.Flagged && hasData:
 		return api.StateUnconfirmed, api.CauseSlowAnswers
+	case m.stands(m.OldFlagMs, s, c.down):
+		return api.StateUnconfirmed, api.CauseFlaggedBeforeEdit
 	case dated && c.nowMs-m.ConfirmedMs <= m.confirmedForMs(s):
 		return api.StateConfirmed, ""
 	case excused:
-	case m.NoData > 1: // One check can fail while a commitment is being renewed.
+	case m.NoData > 1 && hasData: // One check can fail while a commitment is being renewed.
 		return api.StateUnconfirmed, api.CauseDataNotProven
 	case m.stands(m.MismatchMs, s, c.down):
 		return api.StateUnconfirmed, api.CauseAddressMismatch
@@ -95,11 +101,11 @@ func stateByChecks(s *server, m *memory, c *circumstances) (api.ServerState, api
 	switch {
 	case overdue || m.Spoiled || c.down.covers(c.nowMs):
 		return api.StateUnprovable, api.CauseOutage
-	case m.CheckedMs == 0:
+	case m.CheckedMs == 0 || m.AwaitedMs != 0:
 		return api.StateSilent, api.CauseNew
 	case m.Disputed:
 		return api.StateUnprovable, api.CauseDisputed
-	case suspicion(m.Recent[0], usual) != "" || m.NoData > 0 || m.Unanchored > 0:
+	case suspicion(m.Recent[0], usual) != "" || m.NoData > 0 && hasData || m.Unanchored > 0:
 		return api.StateUnprovable, api.CauseRechecking
 	}
 	return api.StateUnprovable, api.CauseFitsSite

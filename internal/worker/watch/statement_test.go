@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -166,7 +167,9 @@ func TestAStatementOfSeveralDays(t *testing.T) {
 		Server: "moved", Enrolment: statement.Servers[1].Enrolment, State: api.StateOutside,
 		From: at(18), To: at(36), LastedMs: 18 * 3600_000, Stretches: 1, Challenge: rejection,
 	}, statement.Incidents[0])
-	assert.Equal(t, []api.Gap{{Server: "moved", Number: 2, From: at(36), To: at(72)}, {Server: "removed", Number: 3, From: at(18), To: at(72)}}, statement.Gaps)
+	assert.Equal(t, []api.Gap{
+		{Server: "moved", Number: 2, From: at(36), To: at(72), LastedMs: 36 * 3600_000}, {Server: "removed", Number: 3, From: at(18), To: at(72), LastedMs: 54 * 3600_000},
+	}, statement.Gaps)
 	assert.Equal(t, []api.Outage{{From: at(23), To: at(26)}}, statement.Outages)
 	assert.Equal(t, []api.Outage{{From: at(0), To: at(12)}}, statement.Unrecorded)
 	assert.Equal(t, []api.BorderUse{{Region: "US-CO", Hash: catalog.ShapeID(r.colorado.Region.Hash()), From: at(12), To: at(71)}}, statement.Borders)
@@ -237,7 +240,9 @@ func TestErasingAServerTakesItsNameFromStatementsAndNotItsIncidents(t *testing.T
 	require.NoError(t, err)
 	kept, err := last.Progress.unpack()
 	require.NoError(t, err)
-	assert.Empty(t, kept.Memories, "they hold its address")
+	for _, m := range kept.Memories {
+		assert.Equal(t, []any{netip.Addr{}, sighting{}, (*api.Point)(nil)}, []any{m.Address, m.Place, m.Site}, "nothing says where it was")
+	}
 	_, followed := watchers.Get(r.Catalog.Snapshot(), cobalt)
 	assert.False(t, followed)
 }

@@ -59,7 +59,7 @@ func statusOf(snapshot *catalog.Snapshot, tenant string, p *progress, nowMs int6
 	}
 	for i, s := range all {
 		m := cmp.Or(p.Memories[s.Stamp], &memory{})
-		state, cause := stateOf(s, m, &circumstances{nowMs, record.knownMs, record.in(s.Region), compared.usual[s.Position], compared.shared[s.Stamp]})
+		state, cause := stateOf(s, m, &circumstances{nowMs, record.knownMs, record.in(s.Region), compared.usual[m.site(s)], compared.shared[s.Stamp]})
 		status.Servers[i] = api.ServerStatus{
 			Server: s.Server, State: state, Cause: cause, Flagged: flagged(state, cause),
 			Challenge: m.Challenge, CheckedAt: instant(m.CheckedMs), ConfirmedAt: instant(m.ConfirmedMs),

@@ -13,8 +13,9 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
-// A slot that is slow or missed adds slowPoints to a server's score, and a clean one takes a point off. It is flagged
-// from flagPoints until it is back at none. tally_test.go works out the chances that follow, and docs/data.md gives them.
+// A slot that is slow or missed adds slowPoints to a server's score, and a clean one takes a point off. The server is
+// flagged when its score reaches flagPoints, and stays so until the score is back at zero. tally_test.go works out the
+// chances that follow, and docs/data.md gives them.
 const (
 	slowPoints = 3
 	flagPoints = 54
@@ -25,12 +26,15 @@ type tally struct {
 	// Witnesses are the verifiers whose slow answers count in its next slot: the two best anchors of its last
 	// confirmation. They are fixed beforehand, so that a host cannot submit whichever reports were lucky.
 	Witnesses [2]string `json:"witnesses,omitzero"`
-	// Slot is its last with a verdict, among slots of that length in that epoch of the ledger's time.
+	// Slot is the last one that was dealt with. It is numbered among slots of LengthMs, in that Epoch of the ledger's time.
 	Slot     int64  `json:"slot,omitzero"`
 	LengthMs int64  `json:"length_ms,omitzero"`
 	Epoch    uint64 `json:"epoch,omitzero"`
 	Points   int    `json:"points,omitzero"`
 	Flagged  bool   `json:"flagged,omitzero"`
+	// LearnsMs is when the agent must have learnt of an edit that changed its slots. A slot that begins earlier cannot be
+	// missed. It takes no point off either, or a host would submit only the lucky ones.
+	LearnsMs int64 `json:"learns_ms,omitzero"`
 }
 
 // slotCounts are of the slots that were not excused. Counted includes the Slow and the Missed.
@@ -53,10 +57,10 @@ func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCo
 	if !terms.Slot || comparable && slot < t.Slot || t.LengthMs == times.lengthMs && slot == t.Slot {
 		return counts
 	}
-	if comparable && t.Witnesses[0] != "" {
-		counts.Missed = int(times.missed(t.Slot, slot, down))
-		counts.Counted = counts.Missed
-		t.score(counts.Missed * slowPoints)
+	if comparable {
+		counts = t.miss(t.missedBefore(slot, times, down))
+	} else {
+		t.LearnsMs = 0
 	}
 	t.Slot, t.LengthMs, t.Epoch = slot, times.lengthMs, terms.Epoch
 
@@ -66,11 +70,14 @@ func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCo
 			slow = slowAt(t.Witnesses, rec)
 		}
 	}
-	// A slot that an outage had touched could be missed for nothing. If it could also gain, a host would submit only the lucky ones.
+	// A slot that an outage touched may be missed at no cost. So it earns nothing either, or a host would submit only the lucky ones.
 	if len(slow) == 0 || down.between(times.start(slot), terms.IssuedMs+leadMs+1) > 0 {
 		return counts
 	}
 	points := pointsFor(slow)
+	if points <= 0 && times.start(slot) <= t.LearnsMs {
+		return counts
+	}
 	if counts.Counted++; points > 0 {
 		counts.Slow++
 	}
@@ -78,13 +85,56 @@ func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCo
 	return counts
 }
 
+// missedBefore counts the slots since the last verdict that the server could have answered, up to but not including one.
+func (t *tally) missedBefore(slot int64, times slots, down downtime) int64 {
+	return times.missed(max(t.Slot, times.at(t.LearnsMs)), slot, down)
+}
+
+// miss scores slots without a verdict. They do not count against a server that was never confirmed.
+func (t *tally) miss(count int64) slotCounts {
+	if t.Witnesses[0] == "" {
+		return slotCounts{}
+	}
+	t.score(int(count) * slowPoints)
+	return slotCounts{Counted: int(count), Missed: int(count)}
+}
+
+// stop scores the slots that were missed before an edit ended them. The slot that the edit cuts short is one of them
+// unless it has a verdict, since the host may have seen its challenge and made the edit to get another.
+func (t *tally) stop(s *server, nowMs int64, down downtime) (counts slotCounts) {
+	times := slotsOf(s)
+	if slot := times.at(nowMs); t.LengthMs == times.lengthMs && slot > t.Slot {
+		missed := t.missedBefore(slot, times, down)
+		if down.between(times.start(slot), nowMs) == 0 {
+			missed++
+		}
+		counts = t.miss(missed)
+	}
+	t.LengthMs = 0
+	return counts
+}
+
+// restart goes on with the slots of the server's next version. Its agent may sleep until its next check was due.
+func (t *tally) restart(old, next *server, nowMs int64) {
+	if next.Data == "" || t.Witnesses[0] == "" {
+		return
+	}
+	wakesMs := nowMs + old.Interval().Milliseconds()
+	if was := slotsOf(old); old.Data != "" {
+		wakesMs = was.start(was.at(nowMs)+1) + api.SlotPoll(old.Interval()).Milliseconds()
+	}
+	times := slotsOf(next)
+	t.Slot, t.LengthMs, t.LearnsMs = times.at(nowMs)-1, times.lengthMs, max(t.LearnsMs, wakesMs)
+}
+
 func (t *tally) score(points int) {
 	t.Points = min(max(t.Points+points, 0), flagPoints)
 	t.Flagged = t.Points == flagPoints || t.Flagged && t.Points > 0
 }
 
-// pointsFor judges a slot by its witnesses' slow answers. A disk's burst, or a liar, spoils one exchange, but blocks that
-// are far away are picked in all. So with two witnesses each must have a slow answer, and a lone one must have two.
+// pointsFor scores a slot by the number of slow answers that each witness saw. A busy disk or a lying verifier spoils one
+// exchange, but data that has been moved slows all of them. So a slot is slow if both witnesses saw a slow answer. If
+// only one witness took part, it must have seen at least two.
 func pointsFor(slow []uint8) int {
 	switch fewest := slices.Min(slow); {
 	case fewest == 0:
@@ -95,7 +145,8 @@ func pointsFor(slow []uint8) int {
 	return slowPoints
 }
 
-// slowAt returns the slow answers at each witness that was picked and fit. Without its count, all are slow.
+// slowAt returns the number of slow answers at each witness that was picked and healthy. If a witness's report is missing,
+// all of its answers count as slow.
 func slowAt(witnesses [2]string, rec *record.Record) (slow []uint8) {
 	for i, m := range rec.Measurements {
 		if !slices.Contains(witnesses[:], rec.Challenge.Picks[i].Verifier) || m.Health != "" {

@@ -6,28 +6,28 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"regioncheck/api"
 )
 
-// total is a statement while its days are added, in order.
+// total adds up the days of a statement, which it is given in order.
 type total struct {
 	label string
-	// fromMs is where its first day begins, and untilMs where its last ends.
-	fromMs, untilMs int64
-	after, last     uint64
-	erased          int
-	histories       map[string]*history // by stamp
-	parts           int
-	borders         []borderUse
-	outages         []outage
-	unrecorded      []api.Outage
+	// begun says that a day has been added, and untilMs is where the last one ends.
+	begun       bool
+	untilMs     int64
+	after, last uint64
+	erased      int
+	histories   map[string]*history // by stamp
+	parts       int
+	borders     []borderUse
+	outages     []outage
+	unrecorded  []api.Outage
 }
 
 func (t *total) add(d *day) {
-	if t.skipTo(d.FromMs); t.fromMs == 0 {
-		t.fromMs, t.after = d.FromMs, d.After
+	if t.skipTo(d.FromMs); !t.begun {
+		t.begun, t.after = true, d.After
 	}
 	t.untilMs, t.last, t.erased = cmp.Or(d.ToMs, d.endMs()), d.Last, t.erased+d.Erased
 	for _, use := range d.Borders {
@@ -72,14 +72,15 @@ func gravity(s span) int {
 	return 3
 }
 
-// statement cites no verdict up to expired, as the ledger no longer has those.
+// statement returns the facts of the days that were added. It cites no verdict up to the number expired, as the ledger
+// no longer has those.
 func (t *total) statement(toMs int64, expired uint64) *api.Statement {
 	type incident struct {
 		span
 		of *row
 	}
 	t.skipTo(toMs)
-	s := &api.Statement{After: t.after, Last: t.last, Erased: t.erased, Unrecorded: t.unrecorded, WatchedFrom: instant(t.fromMs)}
+	s := &api.Statement{After: t.after, Last: t.last, Erased: t.erased, Unrecorded: t.unrecorded}
 	var rows []*row
 	var incidents []incident
 	for _, stamp := range slices.Sorted(maps.Keys(t.histories)) {
@@ -90,7 +91,7 @@ func (t *total) statement(toMs int64, expired uint64) *api.Statement {
 		rows = append(rows, own...)
 	}
 	slices.SortStableFunc(rows, func(a, b *row) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.owner, b.owner), a.From.Compare(b.From))
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.owner, b.owner), a.From.Compare(b.From), a.To.Compare(b.To))
 	})
 	var sum counts
 	regions := map[string]bool{}
@@ -98,11 +99,15 @@ func (t *total) statement(toMs int64, expired uint64) *api.Statement {
 		sum.add(r.counts)
 		regions[r.Region] = true
 	}
+	// The tenant's other servers have no bearing on where the count begins.
+	s.WatchedFrom = slices.MinFunc(rows, func(a, b *row) int { return a.From.Compare(b.From) }).From
 	s.Times, s.Gaps = sum.Times, gapsOf(rows, s.WatchedFrom, instant(toMs))
-	s.GapMs = int64(rows[len(rows)-1].Number) * (toMs - t.fromMs)
-	for _, ms := range s.StateMs {
-		s.GapMs = max(0, s.GapMs-ms)
+	for _, gap := range s.Gaps {
+		s.GapMs += gap.LastedMs
 	}
+	edits := editsOf(rows)
+	s.MoreEdits = max(0, len(edits)-api.MaxEdits)
+	s.Edits = edits[:len(edits)-s.MoreEdits]
 	slices.SortStableFunc(incidents, func(a, b incident) int {
 		return cmp.Or(gravity(a.span)-gravity(b.span), cmp.Compare(a.FromMs, b.FromMs), a.of.Number-b.of.Number)
 	})
@@ -142,22 +147,4 @@ func (t *total) statement(toMs int64, expired uint64) *api.Statement {
 		}
 	}
 	return s
-}
-
-// gapsOf numbers the servers of rows that are in order, and finds the times of a period that each has no row for.
-func gapsOf(rows []*row, from, to time.Time) (gaps []api.Gap) {
-	number, covered := 1, from
-	for i, r := range rows {
-		gap := func(until time.Time) {
-			if until.After(covered) {
-				gaps = append(gaps, api.Gap{Server: r.Name, Number: number, From: covered, To: until})
-			}
-		}
-		gap(r.From)
-		if r.Number, covered = number, r.To; i == len(rows)-1 || rows[i+1].Name != r.Name || rows[i+1].owner != r.owner {
-			gap(to)
-			number, covered = number+1, from
-		}
-	}
-	return gaps
 }

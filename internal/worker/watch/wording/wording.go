@@ -16,27 +16,28 @@ import (
 )
 
 var meanings = map[api.ServerState]string{
-	api.StateConfirmed:   "Proven inside the promised region, at most two of its intervals earlier.",
+	api.StateConfirmed:   "Proven inside the promised region, by a check at most two intervals earlier, as the interval then was.",
 	api.StateOutside:     "Proven outside it.",
-	api.StateUnconfirmed: "Not proven inside, and with signs of not being at the stated site.",
-	api.StateUnprovable:  "Not proven inside, with no such signs: a slow link, a near border, or the service's outage.",
-	api.StateSilent:      "Not checked: newly enrolled, or for two intervals in which the service worked.",
+	api.StateUnconfirmed: "Flagged for a sign that it, or some of its data, is not at the stated site. Its checks may have passed.",
+	api.StateUnprovable:  "No current proof, and no such sign: a slow link, a near border, or the service's outage.",
+	api.StateSilent:      "Not checked: since it was enrolled or edited, or for two intervals in which the service worked.",
 }
 
 var incidents = map[api.Cause]string{
-	"":                       "proven outside its region",
-	api.CauseNotAtSite:       "proven away from its stated site",
-	api.CauseTwoPlaces:       "its key answered from two places",
-	api.CauseSharedAddress:   "had the address of a distant site",
-	api.CauseDataNotProven:   "did not prove its data",
-	api.CauseSlowAnswers:     "too often slow or absent in proving its data",
-	api.CauseTooFar:          "too slow for its stated site",
-	api.CauseSlower:          "much slower than usual",
-	api.CauseUnreachable:     "did not answer the verifiers, or those nearest to its site",
-	api.CauseAddressMismatch: "seen at unexpected addresses",
-	api.CauseStopped:         "stopped being checked",
-	api.CauseNeverChecked:    "had never been checked",
-	api.CauseNoKey:           "had no key to be checked by",
+	"":                         "proven outside its region",
+	api.CauseNotAtSite:         "proven away from its stated site",
+	api.CauseTwoPlaces:         "its key answered from two places",
+	api.CauseSharedAddress:     "had the address of a distant site",
+	api.CauseDataNotProven:     "did not prove its data",
+	api.CauseSlowAnswers:       "too often slow or absent in proving its data",
+	api.CauseTooFar:            "too slow for its stated site",
+	api.CauseSlower:            "much slower than usual",
+	api.CauseUnreachable:       "did not answer the verifiers, or those nearest to its site",
+	api.CauseAddressMismatch:   "seen at unexpected addresses",
+	api.CauseFlaggedBeforeEdit: "flagged before an edit, and not confirmed since",
+	api.CauseStopped:           "stopped being checked",
+	api.CauseNeverChecked:      "had never been checked",
+	api.CauseNoKey:             "had no key to be checked by",
 }
 
 const unknown = "not recorded"
@@ -72,6 +73,10 @@ func Text(s *api.Statement) string {
 		group = "each while it had the label " + s.Label
 	}
 	fmt.Fprintf(w, "\nTenant\t%s\nServers\t%s\nPeriod\t%s to %s (all times are UTC)\nSigned\t%s\n", s.Tenant, group, moment(s.From), moment(s.To), moment(s.SignedAt))
+	if s.WatchedFrom.After(s.From) {
+		fmt.Fprintf(w, "Covered\tonly from %s, when the record of these servers begins. Nothing is said of the %s before.\n",
+			moment(s.WatchedFrom), length("", s.WatchedFrom.Sub(s.From).Milliseconds()))
+	}
 	fmt.Fprintf(w, "Verdicts\tthose after number %d, up to %d\nCheckpoint\t%d verdicts, with the root %s\n", s.After, s.Last, s.Checkpoint.Size, s.Checkpoint.Root)
 	for _, part := range []struct {
 		title string
@@ -81,6 +86,7 @@ func Text(s *api.Statement) string {
 		{"WHAT THIS DOES AND DOES NOT SHOW", func(w io.Writer, _ *api.Statement) { fmt.Fprint(w, limits) }},
 		{"INCIDENTS", listIncidents},
 		{"GAPS", listGaps},
+		{"EDITS", listEdits},
 		{"THE SERVICE'S OWN OUTAGES", listOutages},
 		{"BORDERS USED", listBorders},
 		{"SERVERS", listServers},
@@ -142,7 +148,9 @@ func summary(w io.Writer, s *api.Statement) {
 	fmt.Fprintf(w, "gap\t%s\t%s\t%s. Nothing is said of it.\n", share("", s.GapMs, totalMs), length("", s.GapMs), gapMeaning(s))
 	fmt.Fprintf(w, "\nShares are of all these servers' time from %s to the end of the period.\n", moment(s.WatchedFrom))
 	for _, gap := range s.Unrecorded {
-		fmt.Fprintf(w, "The service has no account of any of the tenant's servers from %s to %s.\n", moment(gap.From), moment(gap.To))
+		if gap.To.After(s.WatchedFrom) {
+			fmt.Fprintf(w, "The service has no account of any of the tenant's servers from %s to %s.\n", moment(gap.From), moment(gap.To))
+		}
 	}
 	if s.Erased > 0 {
 		fmt.Fprintf(w, "\nVerdicts that were erased before they could be counted: %d.\n", s.Erased)
@@ -170,7 +178,22 @@ func gapMeaning(s *api.Statement) string {
 func listGaps(w io.Writer, s *api.Statement) {
 	header(w, len(s.Gaps), "SERVER\tWHAT\tFROM\tTO\tLASTED")
 	for _, g := range s.Gaps {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", g.Server, strings.ToLower(gapMeaning(s)), moment(g.From), moment(g.To), length("", g.To.Sub(g.From).Milliseconds()))
+		what := strings.ToLower(gapMeaning(s))
+		if g.LastedMs < g.To.Sub(g.From).Milliseconds() {
+			what += ", for a part of this time"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", g.Server, what, moment(g.From), moment(g.To), length("", g.LastedMs))
+	}
+}
+
+func listEdits(w io.Writer, s *api.Statement) {
+	header(w, len(s.Edits), "SERVER\tAT\tWHAT THE TENANT CHANGED")
+	for _, e := range s.Edits {
+		what := strings.Replace(strings.Join(e.Changed, ", "), api.EditReturn, "put it back after a gap", 1)
+		fmt.Fprintf(w, "%s\t%s\t%s\n", e.Server, moment(e.At), cmp.Or(what, unknown))
+	}
+	if s.MoreEdits > 0 {
+		fmt.Fprintf(w, "And %d later ones.\n", s.MoreEdits)
 	}
 }
 

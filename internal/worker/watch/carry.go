@@ -1,0 +1,97 @@
+package watch
+
+// A new key, region, position or kind of proof starts a new enrolment, and so does enrolling a name again after its
+// removal. The old enrolment's confirmations do not count for the new one. The evidence against it does, or a host
+// could avoid every flag by editing its servers. This file moves that evidence across.
+
+import (
+	"cmp"
+	"net/netip"
+
+	"regioncheck/api"
+	"regioncheck/internal/geo"
+)
+
+const (
+	// removedKeptMs is how long a removed server's memory is kept, in case its name is enrolled again.
+	removedKeptMs = dayMs
+	// mostMemories bounds the memories of a tenant that keeps removing servers and adding others.
+	mostMemories = 2 * api.MaxServers
+)
+
+// carried is the part of a server's memory that edits write.
+type carried struct {
+	// AwaitedMs is set until the first check of a new enrolment. Silence is counted from then, and not from the edit.
+	AwaitedMs int64 `json:"awaited_ms,omitzero"`
+	// OldFlagMs dates a flag whose cause was about something that an edit has since replaced, such as the region.
+	OldFlagMs int64 `json:"old_flag_ms,omitzero"`
+	// Site is where the server was enrolled before small corrections of its position. It keeps its neighbours from there.
+	Site *api.Point `json:"site,omitzero"`
+	// Proofs up to LongerUntilMs lapse by the interval LongerMs, which an edit shortened at that time.
+	LongerMs      int64 `json:"longer_ms,omitzero"`
+	LongerUntilMs int64 `json:"longer_until_ms,omitzero"`
+	// RemovedMs is when the server was removed, if it was.
+	RemovedMs int64 `json:"removed_ms,omitzero"`
+}
+
+// site returns the position by which the server is grouped with its neighbours.
+func (m *memory) site(s *server) api.Point { return *cmp.Or(m.Site, &s.Position) }
+
+// flag returns the cause for which the server's checks flagged it when it was last heard from.
+func (m *memory) flag(s *server, down downtime) (cause api.Cause, isFlagged bool) {
+	state, cause := stateOf(s, m, &circumstances{nowMs: m.heardMs(s), down: down, peers: m.Peers})
+	return cause, flagged(state, cause)
+}
+
+// reenrol turns the memory of an enrolment into that of the next one with the same name.
+func (m *memory) reenrol(old, next *server, down downtime, nowMs int64) {
+	cause, wasFlagged := m.flag(old, down)
+	site := m.site(old)
+	moved := geo.DistanceKm(geo.Point(site), geo.Point(next.Position)) > api.SiteErrorKm
+
+	// The time for which it was removed is a gap in statements, and not silence.
+	m.AwaitedMs = m.heardMs(old) + nowMs - cmp.Or(m.RemovedMs, nowMs)
+	m.RemovedMs, m.SettledMs, m.Site = 0, nowMs, &site
+	m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs, m.AddressConfirmed = 0, false, 0, false
+	m.Spoiled, m.Disputed = false, false
+	// A statement can cite a verdict only for the enrolment that it was made under.
+	m.Challenge, m.Seq, m.Rejection = "", 0, citation{}
+
+	if next.Region != old.Region {
+		m.OutsideMs = 0
+	}
+	if next.Position != old.Position {
+		m.ElsewhereMs = 0
+	}
+	if moved || next.Key != old.Key {
+		m.Place = sighting{}
+	}
+	if moved || m.CheckedMs == 0 { // The round trips that were usual at the old site say nothing about the new one.
+		m.readings, m.Site = readings{Recent: m.Recent, Doubted: m.Doubted}, nil
+		m.Address, m.AddressMs, m.Shared = netip.Addr{}, 0, false
+	}
+	if now, isFlagged := m.flag(next, down); wasFlagged && (moved || !isFlagged || now != cause) {
+		m.OldFlagMs = m.CheckedMs
+	}
+}
+
+// keepProofs keeps a shorter interval from making earlier proofs lapse sooner.
+func (m *memory) keepProofs(old, next *server, nowMs int64) {
+	if next.IntervalSeconds >= old.IntervalSeconds {
+		return
+	}
+	if nowMs > m.LongerUntilMs+proofLasts*m.LongerMs {
+		m.LongerMs = 0
+	}
+	m.LongerMs, m.LongerUntilMs = max(m.LongerMs, old.Interval().Milliseconds()), nowMs
+}
+
+// remove drops what tells where the server was, since an erasure does not rewrite memories.
+func (m *memory) remove(atMs int64) {
+	m.RemovedMs, m.Address, m.Place, m.Site = atMs, netip.Addr{}, sighting{}, nil
+}
+
+// awaitsReturn reports whether the memory is a removed server's that is still kept.
+func (m *memory) awaitsReturn(nowMs int64) bool {
+	return m.RemovedMs != 0 && nowMs-m.RemovedMs <= removedKeptMs
+}

@@ -1,0 +1,246 @@
+package watch
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/worker/watch/wording"
+)
+
+func (r *rig) current(name string) *server { return serversOf(r.Catalog.Snapshot(), cobalt)[name] }
+
+// edits each change the server "a" in one way, and leave it fit for the same checks as before.
+var edits = map[string]func(*rig){
+	"a metre away": func(r *rig) {
+		at := r.current("a").Position
+		r.change("a", api.ServerChange{Position: &api.Point{Lat: at.Lat + 1e-5, Lon: at.Lon}})
+	},
+	"another site and back": func(r *rig) {
+		r.change("a", api.ServerChange{Position: &api.Point{Lat: 38.25, Lon: -104.61}})
+		r.change("a", api.ServerChange{Position: &denver.Position})
+	},
+	"another region and back": func(r *rig) {
+		r.change("a", api.ServerChange{Region: "twin"})
+		r.change("a", api.ServerChange{Region: denver.Region})
+	},
+	"a new key": func(r *rig) {
+		r.keys["a"] = recordtest.NewSigner(r.t)
+		r.change("a", api.ServerChange{Key: r.key("a").Public().String()})
+	},
+	"another interval and back": func(r *rig) {
+		r.change("a", api.ServerChange{IntervalSeconds: 62})
+		r.change("a", api.ServerChange{IntervalSeconds: 60})
+	},
+	"another kind of proof and back": func(r *rig) {
+		if data := r.current("a").Data; data != "" {
+			r.setData("a", api.NoData)
+			r.setData("a", data)
+		} else {
+			r.setData("a", commitment(1).String())
+			r.setData("a", api.NoData)
+		}
+	},
+	"removed and enrolled again": func(r *rig) {
+		was := r.current("a").Server
+		r.remove("a")
+		require.NoError(r.t, r.storeNow(r.t.Context(), cobalt)) // A new coordinator then starts between the two edits.
+		_, err := r.tenant.Enrol(r.t.Context(), []api.Server{was})
+		require.NoError(r.t, err)
+	},
+}
+
+// slot is a check of the first commitment, with so many slow answers at each verifier.
+func (r *rig) slot(slow uint8) attempt {
+	return attempt{
+		terms: func(terms *challenge.Terms) { terms.Data, terms.Slot, terms.IssuedMs = commitment(1), true, r.NowMs() },
+		lie: func(_ int, report *wire.Report) {
+			report.Data, report.Limit, report.Slow = true, 2*time.Millisecond, slow
+		},
+	}
+}
+
+func TestNoEditClearsOrPreventsAFlag(t *testing.T) {
+	always := func(a attempt) func(*rig, int) { return func(r *rig, _ int) { r.check("a", a) } }
+	for fault, c := range map[string]struct {
+		data   bool
+		rounds int
+		check  func(r *rig, round int)
+	}{
+		"outside":         {false, 1, always(casper)},
+		"not at its site": {false, 1, always(cheyenne)},
+		"another address": {false, 1, always(attempt{nat: true})},
+		"too far":         {false, 3, always(distant)},
+		"no reports":      {false, 3, always(firewalled)},
+		"never checked":   {false, 5, func(*rig, int) {}},
+		"no data":         {true, 2, always(ofData(1, false))},
+		"slow slots":      {true, 19, func(r *rig, _ int) { r.check("a", r.slot(4)) }},
+		"unlucky slots withheld": {true, 80, func(r *rig, round int) {
+			if round%2 == 0 {
+				r.check("a", r.slot(0))
+			}
+		}},
+	} {
+		for name, edit := range edits {
+			t.Run(fault+", "+name, func(t *testing.T) {
+				r := newRig(t)
+				fromMs := r.NowMs()
+				if r.enrol("a"); c.data {
+					r.setData("a", commitment(1).String())
+				}
+				for round := range c.rounds {
+					r.serve(interval / 2)
+					c.check(r, round)
+					edit(r)
+				}
+				r.serve(5 * time.Second)
+				require.Equal(t, []string{"a"}, r.flags(), r.state("a"))
+				assert.NotEmpty(t, r.stated("", fromMs).Incidents)
+			})
+		}
+	}
+}
+
+func TestAnEditOfAnHonestServerRaisesNoFlag(t *testing.T) {
+	for name, edit := range edits {
+		for _, data := range []bool{false, true} {
+			r, check := newRig(t), honest
+			fromMs := r.NowMs()
+			if r.enrol("a"); data {
+				r.setData("a", commitment(1).String())
+				check = r.slot(0)
+			}
+			for round := range 40 {
+				r.serve(interval / 2)
+				if r.check("a", check); round%20 == 10 {
+					edit(r)
+				}
+			}
+			assert.Empty(t, r.stated("", fromMs).Incidents, name)
+			assert.Equal(t, "confirmed", r.state("a"), name)
+		}
+	}
+}
+
+func TestAFlagOutlivesWhatItWasAboutUnderAnotherCause(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.check("a", casper)
+	edits["a metre away"](r)
+	assert.Equal(t, "outside", r.state("a"))
+	r.serve(5 * time.Second)
+	assert.Empty(t, r.stated("", fromMs).Incidents[0].Challenge, "the verdict is of another enrolment, so it would not verify")
+
+	edits["another region and back"](r)
+	assert.Equal(t, "unconfirmed flagged_before_edit", r.state("a"))
+	r.rounds(proofLasts-1, map[string]attempt{"a": internet}, 0)
+	assert.Equal(t, "unconfirmed flagged_before_edit", r.state("a"))
+	r.rounds(2, map[string]attempt{"a": internet}, 0)
+	assert.Equal(t, "unprovable fits_site", r.state("a"))
+
+	r.check("a", casper)
+	edits["another region and back"](r)
+	r.serve(proofLasts*interval + interval) // The key is no longer compared with where it was.
+	r.check("a", honest)
+	assert.Equal(t, "confirmed", r.state("a"))
+}
+
+func TestAShorterIntervalDoesNotMakeAProofLapseSooner(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.check("a", casper)
+	r.change("a", api.ServerChange{IntervalSeconds: 30})
+	r.rounds(proofLasts-1, map[string]attempt{"a": internet}, 0)
+	assert.Equal(t, "outside", r.state("a"))
+	r.rounds(2, map[string]attempt{"a": internet}, 0)
+	assert.Equal(t, "unprovable fits_site", r.state("a"))
+}
+
+func TestALongIntervalThatIsUndoneProlongsNoLaterConfirmation(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.change("a", api.ServerChange{IntervalSeconds: 86400})
+	r.change("a", api.ServerChange{IntervalSeconds: 60})
+	r.check("a", honest)
+	r.serve(3 * interval)
+	assert.Equal(t, "unprovable fits_site", r.state("a"))
+}
+
+func TestASmallMoveDoesNotEndTheComparisonWithNeighbours(t *testing.T) {
+	r, all := newRig(t), map[string]attempt{"a": hiding}
+	r.enrol("a")
+	for i := range leastPeers {
+		all[fmt.Sprint("s", i)] = honest
+		r.enrol(fmt.Sprint("s", i))
+	}
+	r.rounds(1, all, 0)
+	edits["a metre away"](r)
+	r.rounds(3, all, 0)
+	assert.Equal(t, "unconfirmed slower_than_usual", r.state("a"))
+}
+
+func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.change("a", api.ServerChange{Data: commitment(1).String(), IntervalSeconds: 7200})
+	was := slotsOf(r.current("a"))
+	r.skip(time.Duration(was.start(was.at(r.NowMs())+1)-r.NowMs()) * time.Millisecond)
+	r.check("a", r.slot(0))
+	r.change("a", api.ServerChange{IntervalSeconds: 60})
+	r.skip(30 * time.Minute)
+	r.check("a", r.slot(0))
+	r.skip(30 * time.Minute)
+	r.check("a", r.slot(0))
+	r.serve(5 * time.Second)
+	rows := r.stated("", fromMs).Servers
+	assert.Zero(t, rows[len(rows)-1].Sampling.Slots)
+}
+
+func TestARemovedServersEvidenceIsKeptForADay(t *testing.T) {
+	for away, want := range map[time.Duration]string{23 * time.Hour: "outside", 25 * time.Hour: "silent new"} {
+		r := newRig(t)
+		r.enrol("a")
+		r.check("a", casper)
+		r.remove("a")
+		r.skip(away)
+		require.NoError(t, r.followAll(t.Context()))
+		r.enrol("a")
+		assert.Equal(t, want, r.state("a"))
+	}
+}
+
+func TestAStatementListsTheEdits(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a", "b")
+	r.change("a", api.ServerChange{Labels: []string{"acme"}})
+	for _, edit := range []func(*rig){
+		edits["a metre away"], edits["a new key"], edits["removed and enrolled again"],
+		func(r *rig) { r.change("b", api.ServerChange{Site: "Hall 2"}) },
+		func(r *rig) {
+			r.change("a", api.ServerChange{IntervalSeconds: 90, Labels: []string{"acme", "zenith"}})
+		},
+	} {
+		r.serve(5 * time.Second)
+		edit(r)
+	}
+	r.serve(5 * time.Second)
+	statement := r.stated("acme", fromMs)
+	edit := func(second int64, changed ...string) api.Edit {
+		return api.Edit{Server: "a", Number: 1, At: instant(fromMs + 1000*second), Changed: changed}
+	}
+	assert.Equal(t, []api.Edit{edit(5, "position"), edit(10, "key"), edit(15, api.EditReturn), edit(25, "interval", "labels")}, statement.Edits)
+	assert.Regexp(t, `a +2027-01-01 00:00:25 +interval, labels\n`, wording.Text(statement))
+	assert.NotContains(t, wording.Text(statement), "zenith")
+	assert.True(t, slices.ContainsFunc(r.stated("", fromMs).Edits, func(e api.Edit) bool { return e.Server == "b" }))
+}

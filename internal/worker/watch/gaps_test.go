@@ -1,0 +1,74 @@
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/worker/watch/wording"
+)
+
+// requireAddsUp fails unless all of each server's time is in a state or in a gap that the statement lists.
+func requireAddsUp(t *testing.T, s *api.Statement) {
+	t.Helper()
+	var listedMs int64
+	byServer := map[int]int64{}
+	for _, gap := range s.Gaps {
+		byServer[gap.Number] += gap.LastedMs
+		listedMs += gap.LastedMs
+	}
+	for _, r := range s.Servers {
+		for _, ms := range r.StateMs {
+			byServer[r.Number] += ms
+		}
+	}
+	require.Equal(t, s.GapMs, listedMs)
+	for number, ms := range byServer {
+		require.Equal(t, s.To.Sub(s.WatchedFrom).Milliseconds(), ms, "server %d", number)
+	}
+}
+
+func TestAnotherCustomersEnrolmentMakesNoGap(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("another")
+	r.skip(8 * time.Hour)
+	r.enrol("new")
+	r.change("new", api.ServerChange{Labels: []string{"acme"}})
+	r.check("new", honest)
+	r.serve(interval)
+	statement := r.stated("acme", fromMs)
+	assert.Empty(t, statement.Gaps)
+	assert.Regexp(t, `(?s)Covered +only from 2027-01-01 08:00:00.*Nothing is said of the 8h before.*confirmed +100.00%`, wording.Text(statement))
+}
+
+func TestTheGapOfAServerThatTheSecondReleaseErasedIsListed(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	erased := day{FromMs: fromMs, Accounts: map[string]*account{"A": {Spans: []span{{State: api.StateConfirmed, Ms: dayMs / 4}}}}}
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return erased.put(tx, cobalt) }))
+	r.fail(25 * time.Hour)
+	statement := facts(t, r.Service, "", fromMs, fromMs+dayMs)
+	assert.Equal(t, 3*dayMs/4, statement.GapMs)
+	assert.Regexp(t, `(?s)With a gap +1\n.*\(erased\) +not enrolled, for a part of this time .* 18h\n`, wording.Text(statement))
+}
+
+func TestAServerWhoseChecksAllPassedIsNeverCalledUnproven(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("stops", "slow")
+	r.setData("slow", commitment(1).String())
+	for range 35 {
+		r.serve(interval / 2)
+		require.Equal(t, []api.Outcome{api.Confirmed, api.Confirmed}, []api.Outcome{r.check("stops", honest), r.check("slow", r.slot(4))})
+	}
+	r.serve(3 * interval)
+	statement := r.stated("", fromMs)
+	assert.NotContains(t, statement.StateMs, api.StateUnprovable, "a confirmation that lapses gives way to silence at once")
+	assert.Regexp(t, `unconfirmed +[1-9].*Its checks may have passed`, wording.Text(statement))
+	assert.NotContains(t, wording.Text(statement), "Not proven inside")
+}
