@@ -50,7 +50,7 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 		})
 	})
 	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive, if they have one")
-	command.AddCommand(a.backupAuditCommand(), &cobra.Command{
+	command.AddCommand(a.backupAuditCommand(), a.backupListsCommand(), &cobra.Command{
 		Use:     "check FOLDER",
 		Short:   "Read a whole backup against its checksums",
 		Example: "  regioncheck backup check /mnt/backup/ledger",
@@ -78,12 +78,13 @@ func (a *app) restoreCommand() *cobra.Command {
 		Long: `Make a new ledger from a backup, after a majority of the replicas' disks are lost. Stop every replica
 first. The new ledger has one replica, the one whose credentials are given: start it, and bring the
 others back with 'regioncheck replica replace' and empty data folders. If the other nodes are lost
-too, or any node's keys have changed since the backup, use 'regioncheck recover'.
+too, use 'regioncheck recover'.
 
-What was saved after the backup is lost, revocations included. Older challenges get no new verdict,
-and each tenant's sequence numbers jump, so that none is given twice. Later erasures are applied again,
-from this replica's list and those given as --erasures. Without every replica's list, or if the backup
-has verdicts that are not known to be committed, it needs --accept-loss, and otherwise exits with 3.`,
+What was saved after the backup is lost. Older challenges get no new verdict, and each tenant's
+sequence numbers jump, so that none is given twice. Later erasures, revocations, holds and changes to
+nodes and keys are applied again, from this replica's list and those given as --erasures. Without every
+replica's list, or if the backup has verdicts that are not known to be committed, it needs
+--accept-loss, and otherwise exits with 3.`,
 		Example: "  regioncheck restore /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger --data /var/lib/regioncheck-data --erasures l2.json --erasures l3.json",
 		Args:    cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, args []string, self entry.Replica, replicas *ledger.Client) error {

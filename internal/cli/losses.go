@@ -6,11 +6,13 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -29,24 +31,18 @@ func (f *lossFlags) add(command *cobra.Command) {
 // has not accepted. self is a replica whose credentials are in the given folder, or empty.
 func (f *lossFlags) check(cmd *cobra.Command, dir, self, credentials string) (all *store.Note, err error) {
 	paths, own := f.lists, filepath.Join(credentials, store.NoteFile)
-	if _, err := vfs.Default.Stat(own); self != "" && !errors.Is(err, fs.ErrNotExist) {
+	_, missing := vfs.Default.Stat(own)
+	hasOwn := self != "" && !errors.Is(missing, fs.ErrNotExist)
+	if hasOwn {
 		paths = append(paths, own)
 	}
-	for _, path := range paths {
-		list, err := store.ReadNote(vfs.Default, path)
-		switch {
-		case err != nil:
-			return nil, err
-		case all == nil:
-			all = list
-		case list.Founding != all.Founding:
-			return nil, fmt.Errorf("%s and %s: %w", paths[0], path, store.ErrOtherLedger)
-		default:
-			all.Removals, all.Replicas = append(all.Removals, all.Lacks(list)...), append(all.Replicas, list.Replicas...)
+	if len(paths) > 0 {
+		if all, err = store.ReadNote(vfs.Default, paths...); err != nil {
+			return nil, fmt.Errorf("%w. If no good copy of that list exists, move it away and add --accept-loss", err)
 		}
-		if path == own { // A list of version 1 names no replica.
-			all.Replicas = append(all.Replicas, self)
-		}
+	}
+	if hasOwn { // A list of version 1 names no replica.
+		all.Replicas = append(all.Replicas, self)
 	}
 	if f.accept {
 		return all, nil
@@ -57,8 +53,11 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, credentials string) (al
 	}
 	var lines []string
 	if len(losses.Unheard) > 0 {
-		lines = append(lines, fmt.Sprintf("Erasures could be undone without the lists of %s: give each one's %s, from its credentials folder, as --erasures.",
+		lines = append(lines, fmt.Sprintf("Erasures and revocations could be undone without the lists of %s: give each one's %s, from its credentials folder, as --erasures.",
 			strings.Join(losses.Unheard, ", "), store.NoteFile))
+	}
+	if len(losses.Unchecked) > 0 {
+		lines = append(lines, uncheckedAdvice(losses.Unchecked))
 	}
 	if losses.Unconfirmed > 0 {
 		lines = append(lines, unconfirmedAdvice(losses.Unconfirmed))
@@ -69,6 +68,14 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, credentials string) (al
 	return all, nil
 }
 
+func uncheckedAdvice(removals []entry.Removal) string {
+	advice := "These removals are in only one replica's list, in a line with no checksum, so they are not applied. Repeat any that is an erasure:"
+	for _, r := range removals {
+		advice += fmt.Sprintf("\n  %q, at %s", r.Name(), timeCell(time.UnixMilli(r.AtMs)))
+	}
+	return advice
+}
+
 func unconfirmedAdvice(verdicts int) string {
 	return fmt.Sprintf("Verdicts in the backup that are not known to be committed, and would be set aside: %d. "+
 		"If a coordinator that returned them still runs, let it reach the replica, and back up again.", verdicts)
@@ -77,6 +84,12 @@ func unconfirmedAdvice(verdicts int) string {
 func restoredNotes(restored backup.Restored) (notes string) {
 	if restored.Erasures > 0 {
 		notes += fmt.Sprintf("\nErasures that were made after the backup, and are applied again: %d.", restored.Erasures)
+	}
+	if restored.Changes > 0 {
+		notes += fmt.Sprintf("\nRevocations, holds and changes to nodes and keys that are applied again: %d.", restored.Changes)
+	}
+	if restored.Unchecked > 0 {
+		notes += fmt.Sprintf("\nRemovals that have no checksum and are not applied, for 'regioncheck backup lists': %d.", restored.Unchecked)
 	}
 	if restored.SetAside > 0 {
 		notes += fmt.Sprintf("\nVerdicts that are set aside, for 'regioncheck audit set-aside': %d.", restored.SetAside)

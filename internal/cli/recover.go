@@ -29,9 +29,10 @@ The nodes are those of the backup. For new addresses give a plan, as for init: i
 coordinators replace the backup's, and its verifiers are added or replace their namesakes.
 
 The authority is new, so clients need the new ca.pem. Tenants, their API keys, regions, servers and
-signing keys are the backup's. What was saved after the backup is lost, revocations included.
-Later erasures are applied again from --erasures. Without every replica's list, or if the backup has
-verdicts that are not known to be committed, it needs --accept-loss, and otherwise exits with 3.`,
+signing keys are the backup's. What was saved after the backup is lost, but later erasures, revocations,
+holds and changes to nodes and keys are applied again from --erasures. If the recovery key was replaced
+meanwhile, give the new one. Without every replica's list, or if the backup has verdicts that are not
+known to be committed, it needs --accept-loss, and otherwise exits with 3.`,
 		Example: "  regioncheck recover /mnt/backup/ledger cluster --recovery-key recovery.key --data /var/lib/regioncheck-data --plan plan.json",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {

@@ -199,3 +199,56 @@ func TestTheRecoveryKeyAndABackupAreEnough(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(o.dir, "third-data")))
 	o.must("recover tape-2 third --data third-data/l7 --recovery-key second.key --accept-loss")
 }
+
+func TestNoRestoreOrRecoveryUndoesARevocationOrAHold(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("tenants add northline")
+	var leaked api.APIKey
+	require.NoError(t, json.Unmarshal([]byte(o.must("api-keys create --tenant northline --scope audit --json")), &leaked))
+	o.write("leaked.key", leaked.Secret)
+	var keys api.Keyring
+	require.NoError(t, json.Unmarshal([]byte(o.must("keys list --json")), &keys))
+	o.must("backup tape --credentials old/nodes/l1")
+
+	o.must("api-keys revoke " + leaked.ID)
+	o.must("verifiers revoke v6")
+	o.must("keys rotate signing --force --audit-key old/audit.key")
+	o.must("keys revoke --force " + keys.Keys[1].ID)
+	o.must("keys recovery second.key")
+	o.must("nodes rotate c1")
+	o.must("audit holds add --subject alice --tenant northline")
+	o.must("audit holds least-age 30 --tenant northline")
+	o.must("tenants set northline --retention-days 3653")
+	require.NoError(t, os.RemoveAll(filepath.Join(o.dir, "old/nodes/v6")))
+	state := func() string {
+		return o.must("audit holds list --tenant northline") + o.must("tenants list") + o.must("api-keys list --tenant northline")
+	}
+	before, signing := state(), o.must("keys list")
+	requireKept := func() {
+		t.Helper()
+		o.startAll()
+		require.Equal(t, before, state())
+		o.refused("revoked", "audit --api-key-file leaked.key")
+		o.refused("has the hold", "audit erase --subject alice --tenant northline --yes")
+		require.NotContains(t, o.must("nodes list"), "v6")
+		require.Regexp(t, keys.Keys[1].ID+` +signing +revoked`, o.must("keys list"))
+	}
+	const list = "old/nodes/l1/ledger-erasures.json"
+	require.Contains(t, o.must("backup lists "+list), "revoked the API key "+leaked.ID)
+
+	o.killAll()
+	require.NoError(t, os.RemoveAll(filepath.Join(o.dir, "old-data")))
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1")
+	requireKept()
+	require.Equal(t, signing, o.must("keys list"))
+	o.must("nodes rotate c1") // It can still check in.
+
+	o.killAll()
+	o.must("recover tape new --data new-data/l1 --recovery-key second.key --erasures " + list)
+	o.cluster = "new"
+	requireKept()
+}

@@ -122,7 +122,7 @@ func TestAReplicaThatCannotWriteToItsCredentialsSaysSo(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.New(t, 1)
 	n := cluster.Nodes[0]
-	n.ReadOnlyCredentials = true
+	n.ReadOnlyCredentials.Store(true)
 	n.Start()
 	require.Eventually(t, func() bool { return strings.Contains(n.Log(), "until it can write to its credentials folder") }, ledgertest.Patience, 10*time.Millisecond)
 	awaitProblem(cluster, n, "the credentials folder must be")

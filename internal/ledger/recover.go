@@ -101,7 +101,7 @@ func (c *Client) spreadErasures(ctx context.Context, from string, to []Member) e
 	}
 	for skip := 0; ; skip += rpc.ErasuresPage {
 		page, err := exchange(from, rpc.Erasures{Skip: skip})
-		if len(page.Removals) == 0 {
+		if page.Len() == 0 {
 			return err
 		}
 		for _, m := range to {

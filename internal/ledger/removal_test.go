@@ -148,7 +148,7 @@ func TestARestoreAppliesLaterRemovalsAgain(t *testing.T) {
 
 			n.Wipe()
 			to := backup.Target{FS: vfs.NewMem(), Dir: ledgertest.Dir, Replica: entry.Replica{Name: n.Name, Addr: n.Addr}}
-			to.Removals = &store.Note{Founding: note.Founding + 1, Removals: note.Removals}
+			to.Removals = &store.Note{Founding: note.Founding + 1, List: note.List}
 			_, err = backup.Restore(t.Context(), tape, "/backup", to, quietly)
 			require.ErrorContains(t, err, "another ledger")
 			to.FS, to.Removals = n.Disk, note

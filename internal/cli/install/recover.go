@@ -34,7 +34,7 @@ type Recovery struct {
 	// Data is the first replica's data folder.
 	Data     string
 	Progress backup.Progress
-	// Removals, if set, are applied again.
+	// Removals, if set, is the replicas' list, which is applied again.
 	Removals *store.Note
 }
 
@@ -80,12 +80,20 @@ func (r *Recovery) check(ctx context.Context) error {
 		}
 	}
 	refusal := errors.New("the backup holds no cluster")
-	opens, err := backup.EverPut(ctx, vfs.Default, r.Backup, func(put ledger.KV) bool {
+	openable := func(put ledger.KV) bool {
 		if encrypted, ok := enrol.StoredKeyring(put); ok {
 			_, refusal = r.Open(encrypted)
 		}
 		return refusal == nil
-	})
+	}
+	if r.Removals != nil {
+		for _, change := range r.Removals.Lasting {
+			if slices.ContainsFunc(change.Writes, func(w entry.Write) bool { return openable(ledger.KV(w)) }) {
+				return nil
+			}
+		}
+	}
+	opens, err := backup.EverPut(ctx, vfs.Default, r.Backup, openable)
 	if err != nil || opens {
 		return err
 	}

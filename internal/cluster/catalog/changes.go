@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -80,7 +79,7 @@ func (tx *Tx) note(kind, id string, value any) {
 	if !isAudited {
 		return
 	}
-	change := api.Change{At: time.Now().UTC().Truncate(time.Millisecond), By: tx.by, Kind: audit.kind}
+	change := api.Change{At: tx.Now(), By: tx.by, Kind: audit.kind}
 	encode := func(value any) []byte {
 		if value == nil {
 			return nil

@@ -28,11 +28,15 @@ type Tx struct {
 	admitted bool
 	by       api.Actor
 	noted    []noted
+	outlasts string // what Outlast was told
 	err      error
 }
 
 // Snapshot is what the change starts from. Only entries taken with Read are guarded.
 func (tx *Tx) Snapshot() *Snapshot { return tx.snapshot }
+
+// Now is the catalog's.
+func (tx *Tx) Now() time.Time { return tx.catalog.Now() }
 
 // Cut ends a part of a change that would hold up the saving of verdicts if it were one entry of
 // the log. Parts are saved in order and may be the last, so each must leave the catalog sound.
@@ -75,7 +79,7 @@ func (c *Catalog) UpdateFor(ctx context.Context, tenant string, change func(tx *
 		} else if err != nil || !tx.Writes() {
 			return err
 		}
-		if err := cmp.Or(tx.checkQuotas(), tx.recordChanges()); err != nil {
+		if err := cmp.Or(tx.checkQuotas(), tx.recordLasting(), tx.recordChanges()); err != nil {
 			return err
 		}
 		err = tx.save(tenant)

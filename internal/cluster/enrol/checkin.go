@@ -159,6 +159,7 @@ func renew(tx *catalog.Tx, node *Node, unused []Certificate, keys *keyring.Keys,
 	node.Certificates = slices.DeleteFunc(node.Certificates, func(c Certificate) bool {
 		return time.Since(c.Expires) > identity.Backdate
 	})
+	tx.Outlast("renewed the certificate of the node %s", node.Spec.Name)
 	node.Certificates = append(node.Certificates, describe(cert, keys.Active(api.KeyAuthority).ID))
 	return cert.Raw, nil
 }

@@ -41,6 +41,7 @@ func (r *Registry) Edit(ctx context.Context, spec api.NodeSpec) error {
 				node.Certificates[i].Stale = true
 			}
 		}
+		tx.Outlast("changed the description of the node %s", spec.Name)
 		node.Spec = spec
 		Nodes.Put(tx, spec.Name, node)
 		if node.Role() == identity.Verifier {

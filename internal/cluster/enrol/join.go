@@ -67,6 +67,9 @@ func Invite(tx *catalog.Tx, invitation api.Invitation) (api.JoinToken, error) {
 // dropTokens deletes the named node's tokens, and all that have expired.
 func dropTokens(tx *catalog.Tx, name string) {
 	for id, t := range tokens.All(tx.Snapshot(), "") {
+		if t.Spec.Name == name && t.Issued == nil {
+			tx.Outlast("withdrew a join token of the node %s", name)
+		}
 		if t.Spec.Name == name || time.Now().After(t.Expires) {
 			tokens.Delete(tx, id)
 		}

@@ -74,7 +74,9 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 	}
 	if keys.Revoked() > revoked {
 		tx.VoidJudgements()
+		tx.Outlast("revoked a shared key")
 	}
+	tx.Outlast("changed the shared keys")
 	changed, err := keys.Encrypt()
 	if err == nil {
 		keyrings.Put(tx, keyringID, *changed)
@@ -84,6 +86,7 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 
 // putWithKey stores a node whose PublicKey is new, and puts that key to use.
 func (r *Registry) putWithKey(tx *catalog.Tx, node Node) error {
+	tx.Outlast("gave new keys to the node %s", node.Spec.Name)
 	Nodes.Put(tx, node.Spec.Name, node)
 	switch node.Role() {
 	case identity.Verifier:
@@ -101,6 +104,7 @@ func (r *Registry) putWithKey(tx *catalog.Tx, node Node) error {
 // Remove takes a node out of the catalog, and revokes its certificates and its join tokens.
 func (r *Registry) Remove(tx *catalog.Tx, node Node) error {
 	name := node.Spec.Name
+	tx.Outlast("removed the node %s", name)
 	revoke(tx, &node, every)
 	Nodes.Delete(tx, name)
 	dropTokens(tx, name)

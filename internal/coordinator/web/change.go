@@ -25,6 +25,8 @@ type receipt struct {
 	Answer []byte `json:"answer,omitzero"`
 	// Topic is the tenant and the first part of the path. Release 0.2.0 kept none.
 	Topic string `json:"topic,omitzero"`
+	// Listed says that the change must be in a replica's list before it is answered. The first try may have failed at that.
+	Listed bool `json:"listed,omitzero"`
 }
 
 var receipts = catalog.NewBulk[receipt]("receipt")
@@ -49,6 +51,9 @@ func (r *Request) Change(change func(tx *catalog.Tx) (answer any, err error)) (a
 			return err
 		}
 		if earlier, repeated := receipts.Read(tx, id); repeated {
+			if earlier.Listed {
+				tx.AwaitList()
+			}
 			answer, err = earlier.open(box)
 			return err
 		}
@@ -56,7 +61,7 @@ func (r *Request) Change(change func(tx *catalog.Tx) (answer any, err error)) (a
 			return err
 		}
 		part, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
-		kept := receipt{Topic: r.Tenant + "/" + part}
+		kept := receipt{Topic: r.Tenant + "/" + part, Listed: tx.Listed()}
 		encoded, err := json.Marshal(answer)
 		if len(encoded) <= maxReceiptBytes {
 			kept.Answer = box.Seal(nil, nil, encoded, nil)

@@ -1,7 +1,9 @@
 package web
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -10,6 +12,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/ledger"
 )
 
 func TestARepeatGetsTheFirstAnswerAndChangesNothing(t *testing.T) {
@@ -46,4 +50,39 @@ func TestARepeatGetsTheFirstAnswerAndChangesNothing(t *testing.T) {
 		made++
 	}
 	assert.Equal(t, 1+len(others), made)
+}
+
+// unlisted is a ledger whose replicas save changes, and cannot write their lists.
+type unlisted struct {
+	*catalogtest.Store
+	mended bool
+}
+
+func (u *unlisted) Txn(ctx context.Context, txn ledger.Txn) (uint64, error) {
+	rev, err := u.Store.Txn(ctx, txn)
+	if txn.AwaitsList() && !u.mended {
+		return 0, errors.New("the list cannot be written")
+	}
+	return rev, err
+}
+
+func TestARepeatIsNotAnsweredUntilItsChangeIsListed(t *testing.T) {
+	store := &unlisted{Store: catalogtest.New()}
+	rt := routerOn(t, store)
+	rt.JSON("POST /erase", api.ScopeErase, func(r *Request) (any, error) {
+		return r.Change(func(tx *catalog.Tx) (any, error) {
+			tx.Outlast("a test")
+			catalog.Tenants.Put(tx, "north", catalog.Tenant{})
+			return "done", nil
+		})
+	})
+	post := func() int {
+		answer, r := httptest.NewRecorder(), request(t.Context(), "a", "POST /erase", nil)
+		r.Header.Set(api.IdempotencyHeader, "1")
+		rt.ServeHTTP(answer, r)
+		return answer.Code
+	}
+	assert.Equal(t, []int{503, 503}, []int{post(), post()})
+	store.mended = true
+	assert.Equal(t, 200, post())
 }

@@ -65,14 +65,7 @@ func EverPut(ctx context.Context, fs vfs.FS, dir string, match func(entry.KV) bo
 		return found, err
 	}
 	look := func(e *raftpb.Entry) error {
-		if e.GetType() != raftpb.EntryNormal || len(e.GetData()) == 0 {
-			return nil
-		}
-		command, err := entry.DecodeCommand(e.GetData())
-		if err != nil || command.Kind != entry.KindTxn && command.Kind != entry.KindUnconfirmedTxn {
-			return err
-		}
-		txn, _, err := entry.DecodeTxn(command.Payload)
+		txn, err := txnIn(e)
 		if slices.ContainsFunc(txn.Put, match) {
 			return errFound
 		}
@@ -86,4 +79,16 @@ func EverPut(ctx context.Context, fs vfs.FS, dir string, match func(entry.KV) bo
 		return true, nil
 	}
 	return false, err
+}
+
+// txnIn returns the change to the catalog that an entry holds, or an empty one.
+func txnIn(e *raftpb.Entry) (txn entry.Txn, err error) {
+	if e.GetType() != raftpb.EntryNormal || len(e.GetData()) == 0 {
+		return txn, nil
+	}
+	command, err := entry.DecodeCommand(e.GetData())
+	if err == nil && (command.Kind == entry.KindTxn || command.Kind == entry.KindUnconfirmedTxn) {
+		txn, _, err = entry.DecodeTxn(command.Payload)
+	}
+	return txn, err
 }

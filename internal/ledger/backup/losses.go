@@ -17,6 +17,8 @@ type Losses struct {
 	Unconfirmed int
 	// Unheard names the voters whose lists of erasures are not among those given.
 	Unheard []string
+	// Unchecked are removals that the backup lacks, and that would not be applied because they have no checksum.
+	Unchecked []entry.Removal
 }
 
 // Foresee returns the losses of a restore with these lists of erasures, which may be nil. It reads only the backup's log.
@@ -26,11 +28,21 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note) (los
 		return losses, err
 	}
 	members, founding := snap.Membership, snap.Term(1)
+	var made store.Note
+	if made.Removals, err = snap.Removals(); err != nil {
+		return losses, err
+	}
 	unconfirmed, err := m.walk(ctx, fs, dir, snap, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
 		if members = members.After(e); e.GetIndex() == 1 {
 			founding = e.GetTerm()
 		}
-		return nil
+		txn, err := txnIn(e)
+		if err != nil {
+			return err
+		}
+		removals, err := txn.Removals(0)
+		made.Removals = append(made.Removals, removals...)
+		return err
 	})
 	if err != nil {
 		return losses, err
@@ -40,6 +52,7 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note) (los
 			return losses, errAnotherList
 		}
 		losses.Unheard = slices.DeleteFunc(losses.Unheard, func(name string) bool { return slices.Contains(lists.Replicas, name) })
+		losses.Unchecked = made.Lacks(entry.List{Removals: lists.Unchecked}).Removals
 	}
 	losses.Unconfirmed = countSaves(unconfirmed)
 	return losses, nil

@@ -10,23 +10,28 @@ import (
 
 var errAnotherList = errors.New("the list of erasures is of another ledger than the backup")
 
-// reapply makes the removals that the backup lacks, and counts the erasures among them.
-func (r *restorer) reapply(noted *store.Note) (erasures int, err error) {
+// reapply makes the removals and lasting changes that the backup lacks, and counts them.
+func (r *restorer) reapply(noted *store.Note, restored *Restored) error {
 	if noted == nil {
-		return 0, nil
+		return nil
 	}
 	owed, err := r.store.Owed(noted)
 	if errors.Is(err, store.ErrOtherLedger) {
-		return 0, errAnotherList
+		return errAnotherList
 	} else if err != nil {
-		return 0, err
+		return err
 	}
-	for i := range owed {
-		if !owed[i].Expiry() {
-			erasures++
+	for i := range owed.Removals {
+		if !owed.Removals[i].Expiry() {
+			restored.Erasures++
 		}
 	}
-	return erasures, store.Repay(owed, func(txn entry.Txn) error {
+	own, err := r.store.Note()
+	if err != nil {
+		return err
+	}
+	restored.Changes, restored.Unchecked = len(owed.Lasting), own.Lacks(entry.List{Removals: noted.Unchecked}).Len()
+	return r.store.Repay(owed, func(txn entry.Txn) error {
 		_, err := (&Content{r}).Txn(context.Background(), txn)
 		return err
 	})

@@ -28,6 +28,10 @@ type Restored struct {
 	AsOf time.Time `json:"as_of"`
 	// Erasures counts those that were made after the backup, and have been applied again.
 	Erasures int `json:"erasures"`
+	// Changes counts the revocations, holds and other lasting changes that have been applied again.
+	Changes int `json:"changes"`
+	// Unchecked counts the removals that the backup lacks, and that were not applied because they have no checksum.
+	Unchecked int `json:"unchecked"`
 	// SetAside counts the verdicts that were not known to be committed.
 	SetAside int `json:"set_aside"`
 }
@@ -41,7 +45,7 @@ type Target struct {
 	Learners []entry.Replica
 	// Archive, if set, lets Use read the verdicts that are archived.
 	Archive pack.Archive
-	// Removals are applied again, if the backup lacks them. It may be nil.
+	// Removals is the replicas' list, which is applied again as far as the backup lacks it. It may be nil.
 	Removals *store.Note
 	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog and the replicas.
 	Use func(*Content, *Target) error
@@ -130,7 +134,7 @@ func (r *restorer) finish(to Target, unconfirmed []*raftpb.Entry) (Restored, err
 	r.pending, r.last = append(consensus.SetAside(unconfirmed, r.state.Term), first), position(first)
 	err := r.flush()
 	if err == nil {
-		restored.Erasures, err = r.reapply(to.Removals)
+		err = r.reapply(to.Removals, &restored)
 	}
 	if err == nil && to.Use != nil {
 		err = to.Use(&Content{r}, &to)

@@ -37,7 +37,7 @@ type Node struct {
 	// Credentials is a second disk, with what the replica notes beside its credentials.
 	Credentials *vfs.MemFS
 	// ReadOnlyCredentials makes writes to that disk fail.
-	ReadOnlyCredentials bool
+	ReadOnlyCredentials atomic.Bool
 	// Fault, if set, is asked about each operation on the disk.
 	Fault atomic.Pointer[errorfs.InjectorFunc]
 	// Window and Archive are as for a replica, and may be set while the node is stopped.
@@ -80,7 +80,7 @@ func (n *Node) Start() {
 		return nil
 	}))
 	credentials := errorfs.Wrap(n.Credentials, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if n.ReadOnlyCredentials && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		if n.ReadOnlyCredentials.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return fs.ErrPermission
 		}
 		return nil

@@ -13,16 +13,16 @@ func (e *engine) txn(_ *call, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	removals, err := txn.Removals(0)
-	if err != nil {
+	if _, err := txn.List(); err != nil {
 		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, err)
 	}
 	outcome, err := e.propose(entry.KindTxn, request)
 	if err != nil {
 		return nil, err
 	}
-	if len(removals) > 0 { // or a restore could undo an erasure that had been answered
+	if txn.AwaitsList() { // or a restore could undo an erasure or a revocation that had been answered
 		if err := e.noteRemovals(); err != nil {
+			e.yieldToLister()
 			return nil, fmt.Errorf("%w: note the erasures: %w", rpc.ErrElsewhere, err)
 		}
 	}

@@ -47,8 +47,9 @@ type engine struct {
 	view       entry.View // as last saved; the writer owns it
 
 	// repaid says that the log has every removal in that note. repaying is held to make it so.
-	repaid   atomic.Bool
-	repaying sync.Mutex
+	repaid    atomic.Bool
+	repaying  sync.Mutex
+	yieldedAt time.Time // for yieldToLister; the loop owns it
 
 	// The loop owns the rest.
 	node      *consensus.Node

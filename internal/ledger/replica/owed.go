@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -15,7 +14,7 @@ import (
 	"regioncheck/internal/ledger/store"
 )
 
-// The set of erasures only grows. After a force or a restore, a replica's list can have some that the log
+// The set of erasures and lasting changes only grows. After a force or a restore, a replica's list can have some that the log
 // lacks. A leader applies those before it answers a coordinator, and a follower passes them on.
 
 const owedPause = 250 * time.Millisecond
@@ -29,14 +28,14 @@ func (e *engine) list() *store.Note {
 }
 
 // owed returns what the list has and the log lacks, and notes if that is nothing.
-func (e *engine) owed() (founding uint64, owed []entry.Removal, err error) {
+func (e *engine) owed() (founding uint64, owed entry.List, err error) {
 	e.noting.Lock()
 	defer e.noting.Unlock()
 	list := e.list()
 	if owed, err = e.store.Owed(list); errors.Is(err, store.ErrOtherLedger) {
 		err = nil
 	}
-	e.repaid.Store(err == nil && len(owed) == 0)
+	e.repaid.Store(err == nil && owed.Len() == 0)
 	return list.Founding, owed, err
 }
 
@@ -55,10 +54,10 @@ func (e *engine) repay() error {
 		if err != nil {
 			return e.failed(err)
 		}
-		if err := store.Repay(owed, func(txn entry.Txn) error {
+		if err := e.store.Repay(owed, func(txn entry.Txn) error {
 			var id entry.TxnID
 			rand.Read(id[:])
-			e.cfg.Log.Warn("applying erasures and expiries that a recovery had lost", "count", len(txn.Put))
+			e.cfg.Log.Warn("applying erasures, revocations and holds that a recovery had lost", "writes", len(txn.Put))
 			_, err := e.propose(entry.KindTxn, txn.Append(nil, id)) // after a conflict it looks again
 			return err
 		}); err != nil {
@@ -77,8 +76,8 @@ func (e *engine) owedLoop() {
 		default:
 			leader := e.peers.all()[e.measured.leader(status.Cluster, status.Term)]
 			founding, owed, _ := e.owed()
-			for page := range slices.Chunk(owed, rpc.ErasuresPage) {
-				if payload, err := json.Marshal(rpc.Erasures{Founding: founding, Removals: page}); err == nil && leader != nil {
+			for skip := 0; skip < owed.Len(); skip += rpc.ErasuresPage {
+				if payload, err := json.Marshal(rpc.Erasures{Founding: founding, List: owed.Page(skip, rpc.ErasuresPage)}); err == nil && leader != nil {
 					leader.Send(rpc.KindErasures, payload)
 				}
 			}
@@ -93,15 +92,14 @@ func (e *engine) erasures(_ *call, request []byte) ([]byte, error) {
 	}
 	e.noting.Lock()
 	defer e.noting.Unlock()
-	if len(q.Removals) == 0 {
+	if q.Len() == 0 {
 		if err := e.note.Readable(); err != nil {
-			return nil, fmt.Errorf("%w. Erasures that only it has would be undone: add what can be mended to %s, delete the damaged file, and try again", err, store.NoteFile)
+			return nil, fmt.Errorf("%w. Erasures that only it has would be undone: note them so that you can repeat them, delete the damaged lines, and try again", err)
 		}
 		list := e.list()
-		page := list.Removals[min(q.Skip, len(list.Removals)):]
-		return json.Marshal(rpc.Erasures{Founding: list.Founding, Removals: page[:min(len(page), rpc.ErasuresPage)]})
+		return json.Marshal(rpc.Erasures{Founding: list.Founding, List: list.Page(q.Skip, rpc.ErasuresPage)})
 	}
-	if err := e.note.Add(&store.Note{Founding: q.Founding, Removals: q.Removals}); err != nil && !errors.Is(err, store.ErrOtherLedger) {
+	if err := e.note.Add(&store.Note{Founding: q.Founding, List: q.List}); err != nil && !errors.Is(err, store.ErrOtherLedger) {
 		return nil, fmt.Errorf("add to the list of erasures: %w", err)
 	}
 	e.repaid.Store(false)

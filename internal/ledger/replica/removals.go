@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/entry"
 )
@@ -31,4 +33,16 @@ func (e *engine) noteRemovals() error {
 		e.cfg.Log.Error("the list of erasures is damaged or another ledger's; making it again from the log", "kept_as", aside)
 	}
 	return err
+}
+
+// yieldEvery keeps replicas that all fail to write their lists from passing the lead round and round.
+const yieldEvery = 10 * time.Second
+
+// yieldToLister hands the lead to another replica, which may be able to write its list.
+func (e *engine) yieldToLister() {
+	e.post(func() {
+		if time.Since(e.yieldedAt) > yieldEvery && e.node.HandOver() {
+			e.yieldedAt = time.Now()
+		}
+	})
 }

@@ -2,14 +2,14 @@ package rpc
 
 import "regioncheck/internal/ledger/entry"
 
-// ErasuresPage is the most removals in one message.
-const ErasuresPage = 20_000
+// ErasuresPage is the most removals and lasting changes in one message.
+const ErasuresPage = 500
 
-// Erasures is the JSON of a KindErasures request, and of its reply. A request with removals adds them to
+// Erasures is the JSON of a KindErasures request, and of its reply. A request with a list adds that to
 // the replica's list. One with none asks for the page of that list that follows the first Skip.
 type Erasures struct {
 	// Founding names the ledger.
-	Founding uint64          `json:"founding,string"`
-	Removals []entry.Removal `json:"removals"`
-	Skip     int             `json:"skip,omitzero"`
+	Founding uint64 `json:"founding,string"`
+	entry.List
+	Skip int `json:"skip,omitzero"`
 }

@@ -2,13 +2,10 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
-	"math"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json"
@@ -22,16 +19,31 @@ import (
 // of JSON, and stands for their union. In version 1 it had one.
 const NoteFile = "ledger-erasures.json"
 
-const noteVersion = 2
+const (
+	// noteVersion is also that of 0.3.0, whose lines have no checksum and no lasting changes. That release ignores
+	// both, so it can apply the erasures of this one when an operator goes back to it.
+	noteVersion = 2
+	// sumMember ends a line. It is the checksum of all that comes before it, without white space.
+	sumMember = `,"crc32c":"%08x"}`
+	sumLength = len(`,"crc32c":"00000000"}`)
+)
 
-// A Note lists a ledger's removals apart from its data folder, so that a restore of an older backup can apply them again.
+// A Note lists a ledger's removals and lasting changes apart from its data folder, so that a recovery can apply them again.
 type Note struct {
-	Version int `json:"version"`
 	// Founding is the term of the ledger's first entry, which no restore changes.
 	Founding uint64 `json:"founding,string"`
 	// Replicas names those whose lists it holds.
-	Replicas []string        `json:"replicas,omitzero"`
-	Removals []entry.Removal `json:"removals"`
+	Replicas []string `json:"replicas,omitzero"`
+	entry.List
+	// Unchecked are removals that only one replica's list has, in a line with no checksum. They are never applied,
+	// since one flipped bit can turn a removal into another tenant's.
+	Unchecked []entry.Removal `json:"-"`
+}
+
+type noteLine struct {
+	Version int `json:"version"`
+	Note
+	Sum string `json:"crc32c,omitzero"`
 }
 
 var (
@@ -40,180 +52,144 @@ var (
 	errNotANote    = errors.New("it is damaged, or is not a list of erasures that this version can read")
 )
 
-// ReadNote reads a NoteFile. It leaves out a last line that was cut short, whose erasures were never answered.
-func ReadNote(disk vfs.FS, path string) (*Note, error) {
-	content, err := disklog.ReadFile(disk, path)
-	if err != nil {
-		return nil, err
+// ReadNote returns the union of some NoteFiles. It leaves out a last line that was cut short, whose erasures were never answered.
+func ReadNote(disk vfs.FS, paths ...string) (*Note, error) {
+	var reader noteReader
+	for _, path := range paths {
+		content, err := disklog.ReadFile(disk, path)
+		if err != nil {
+			return nil, err
+		}
+		if err := reader.read(path, content); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 	}
-	note, err := decodeNote(content)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return note, nil
+	return reader.union(), nil
 }
 
-func decodeNote(content []byte) (*Note, error) {
-	var all *Note
+// A noteReader joins lines.
+type noteReader struct {
+	all     Note
+	begun   bool
+	sources map[entry.Removal]string // whose list first had each unchecked removal
+}
+
+func (r *noteReader) read(path string, content []byte) error {
 	content = bytes.TrimPrefix(content, []byte("\ufeff"))
-	for lines := jsontext.NewDecoder(bytes.NewReader(content)); ; {
+	// Each file that was joined begins with a line that names its replica, unless it is of version 1.
+	source := path
+	for lines, first := jsontext.NewDecoder(bytes.NewReader(content)), true; ; first = false {
 		rest := bytes.TrimLeft(content[lines.InputOffset():], " \t\r\n")
-		var next Note
-		switch err := json.UnmarshalDecode(lines, &next); {
-		case err != nil && all != nil && bytes.IndexByte(rest, '\n') < 0:
-			all.Removals = new(Note).Lacks(all)
-			return all, nil
-		case err != nil || next.Version < 1 || next.Version > noteVersion:
-			return nil, errNotANote
-		case all == nil:
-			all = &Note{Version: noteVersion, Founding: next.Founding}
-		case next.Founding != all.Founding:
-			return nil, ErrOtherLedger
+		value, err := lines.ReadValue()
+		if err != nil && !first && bytes.IndexByte(rest, '\n') < 0 {
+			return nil
 		}
-		all.Removals, all.Replicas = append(all.Removals, next.Removals...), union(all.Replicas, next.Replicas...)
+		var line noteLine
+		switch {
+		case err != nil || !line.decode(value):
+			return errNotANote
+		case r.begun && line.Founding != r.all.Founding:
+			return ErrOtherLedger
+		case len(line.Replicas) > 0:
+			source = line.Replicas[0]
+		}
+		r.add(source, &line)
 	}
+}
+
+func (l *noteLine) decode(value jsontext.Value) (sound bool) {
+	compact := value.Clone()
+	if compact.Compact() != nil || json.Unmarshal(compact, l) != nil || l.Version < 1 || l.Version > noteVersion {
+		return false
+	}
+	if l.Sum == "" {
+		return len(l.Lasting) == 0 // No release wrote those without a checksum.
+	}
+	return bytes.Equal(compact, withSum(compact[:max(len(compact)-sumLength, 0)]))
+}
+
+func withSum(members []byte) []byte {
+	return fmt.Appendf(slices.Clip(members), sumMember, disklog.Checksum(members))
+}
+
+func (r *noteReader) add(source string, line *noteLine) {
+	all := &r.all
+	r.begun, all.Founding, all.Replicas = true, line.Founding, union(all.Replicas, line.Replicas...)
+	if line.Sum != "" {
+		all.Removals, all.Lasting = append(all.Removals, line.Removals...), append(all.Lasting, line.Lasting...)
+		return
+	}
+	if r.sources == nil {
+		r.sources = map[entry.Removal]string{}
+	}
+	for _, removal := range line.Removals {
+		if r.sources[removal] = cmp.Or(r.sources[removal], source); r.sources[removal] == source {
+			all.Unchecked = append(all.Unchecked, removal)
+		} else { // Two replicas' copies that agree are as good as a checksum.
+			all.Removals = append(all.Removals, removal)
+		}
+	}
+}
+
+func (r *noteReader) union() *Note {
+	known := knownKeys{}
+	r.all.List = known.add(r.all.List)
+	r.all.Unchecked = slices.DeleteFunc(r.all.Unchecked, func(removal entry.Removal) bool {
+		_, unseen := r.sources[removal]
+		delete(r.sources, removal)
+		return !unseen || known[removal.Name()]
+	})
+	return &r.all
 }
 
 func union(names []string, more ...string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, more))))
 }
 
-func (n *Note) line() ([]byte, error) {
-	line, err := json.Marshal(n)
-	return append(line, '\n'), err
+// lines encodes the note. Unchecked removals are kept as they came, with no checksum.
+func (n *Note) lines() ([]byte, error) {
+	line, err := json.Marshal(noteLine{Version: noteVersion, Note: *n})
+	if err != nil {
+		return nil, err
+	}
+	lines := append(withSum(line[:len(line)-1]), '\n')
+	if len(n.Unchecked) == 0 {
+		return lines, nil
+	}
+	line, err = json.Marshal(noteLine{Version: noteVersion, Note: Note{Founding: n.Founding, List: entry.List{Removals: n.Unchecked}}})
+	return append(append(lines, line...), '\n'), err
 }
 
 // Write replaces a file with the note.
 func (n *Note) Write(disk vfs.FS, path string) error {
-	line, err := n.line()
+	lines, err := n.lines()
 	if err != nil {
 		return err
 	}
-	return disklog.WriteFile(disk, path, line)
+	return disklog.WriteFile(disk, path, lines)
 }
 
-// Note returns the store's.
-func (s *Store) Note() (*Note, error) {
-	founding, err := s.Term(1)
-	return &Note{Version: noteVersion, Founding: founding, Removals: s.removals.Between(0, math.MaxUint64)}, err
+// Lacks returns what a list has and the note does not, each once.
+func (n *Note) Lacks(other entry.List) entry.List {
+	known := knownKeys{}
+	known.add(n.List)
+	return known.add(other)
 }
 
-// Lacks returns the removals of another note that this one does not have, each once.
-func (n *Note) Lacks(other *Note) []entry.Removal {
-	known := make(map[string]bool, len(n.Removals))
-	unknown(known, n.Removals)
-	return unknown(known, other.Removals)
-}
+// knownKeys is a set of removals, by name, and of lasting changes, by id. Only a removal's name has a slash.
+type knownKeys map[string]bool
 
-// unknown returns the removals that are not known, which they then are.
-func unknown(known map[string]bool, removals []entry.Removal) (lacking []entry.Removal) {
-	for _, r := range removals {
+// add returns those that were not yet in the set.
+func (known knownKeys) add(list entry.List) (added entry.List) {
+	for _, r := range list.Removals {
 		if !known[r.Name()] {
-			known[r.Name()], lacking = true, append(lacking, r)
+			known[r.Name()], added.Removals = true, append(added.Removals, r)
 		}
 	}
-	return lacking
-}
-
-// A NoteKeeper only ever adds to a replica's NoteFile, since the data folder may be behind it. It is for one goroutine at a time.
-type NoteKeeper struct {
-	FS            vfs.FS
-	Path, Replica string
-
-	// The file as it was left. known is nil if it must be read again.
-	known    map[string]bool
-	founding uint64
-	size     int64
-	// kept counts the ledger's own removals that are known to be in it.
-	kept int
-}
-
-// Add durably adds the removals that the file lacks, and makes the file if there is none.
-func (k *NoteKeeper) Add(note *Note) error {
-	if err := k.load(note.Founding); err != nil {
-		return err
-	}
-	if note.Founding != k.founding {
-		return ErrOtherLedger
-	}
-	added := Note{Version: noteVersion, Founding: k.founding, Removals: unknown(k.known, note.Removals)}
-	if len(added.Removals) == 0 {
-		return nil
-	}
-	line, err := added.line()
-	if err == nil {
-		err = k.append(line)
-	}
-	if err != nil {
-		k.known = nil
-	}
-	return err
-}
-
-func (k *NoteKeeper) append(line []byte) error {
-	file, err := k.FS.OpenReadWrite(k.Path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(line, k.size)
-	k.size += int64(len(line))
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-// load reads a file that is not as it was left, and writes it again, so that it ends in a whole line and all of it is durable.
-func (k *NoteKeeper) load(founding uint64) error {
-	if stat, err := k.FS.Stat(k.Path); k.known != nil && err == nil && stat.Size() == k.size {
-		return nil
-	}
-	k.known, k.kept = nil, 0
-	note, err := ReadNote(k.FS, k.Path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		note = &Note{Version: noteVersion, Founding: founding}
-	case err != nil:
-		return err
-	case note.Founding != founding:
-		return ErrOtherLedger
-	}
-	note.Replicas = union(note.Replicas, k.Replica)
-	if err := note.Write(k.FS, k.Path); err != nil {
-		return err
-	}
-	stat, err := k.FS.Stat(k.Path)
-	if err != nil {
-		return err
-	}
-	k.known, k.founding, k.size = map[string]bool{}, note.Founding, stat.Size()
-	unknown(k.known, note.Removals)
-	return nil
-}
-
-// Keep is Add for a store's own note, which only grows. It moves aside a file that is damaged or another ledger's, and returns where to.
-func (k *NoteKeeper) Keep(own *Note) (aside string, err error) {
-	if err = k.load(own.Founding); err == nil {
-		err = k.Add(&Note{Founding: own.Founding, Removals: own.Removals[k.kept:]})
-	}
-	if errors.Is(err, errNotANote) || errors.Is(err, ErrOtherLedger) {
-		aside = fmt.Sprintf("%s.%d.aside", k.Path, time.Now().UnixMilli())
-		if err = k.FS.Rename(k.Path, aside); err == nil {
-			err = k.Add(own)
+	for _, l := range list.Lasting {
+		if !known[l.ID] {
+			known[l.ID], added.Lasting = true, append(added.Lasting, l)
 		}
 	}
-	if err == nil {
-		k.kept = len(own.Removals)
-	}
-	return aside, err
-}
-
-// Readable fails if the file, or one that Keep has moved aside, cannot be read. That may be the only record of an erasure.
-func (k *NoteKeeper) Readable() error {
-	dir, own := k.FS.PathDir(k.Path), k.FS.PathBase(k.Path)
-	names, err := k.FS.List(dir)
-	for _, name := range names {
-		if name == own || strings.HasPrefix(name, own+".") && strings.HasSuffix(name, ".aside") {
-			_, unread := ReadNote(k.FS, k.FS.PathJoin(dir, name))
-			err = errors.Join(err, unread)
-		}
-	}
-	return err
+	return added
 }

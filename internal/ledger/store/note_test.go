@@ -31,9 +31,10 @@ func TestTheNoteIsAppendedToAndIsDurable(t *testing.T) {
 		require.NoError(t, err)
 		read, err := ReadNote(disk.CrashClone(vfs.CrashCloneCfg{}), "/note")
 		require.NoError(t, err)
-		require.Equal(t, []any{"old", own.Removals, []string{"l1"}}, []any{read.Removals[0].ID, read.Removals[1:], read.Replicas})
+		require.Equal(t, []any{"old", own.Removals, []string{"l1"}}, []any{read.Unchecked[0].ID, read.Removals, read.Replicas})
 	}
 	require.Equal(t, 1, made)
+	require.ErrorContains(t, keeper.Readable(), "no checksum")
 	require.ErrorIs(t, keeper.Add(&Note{Founding: 6}), ErrOtherLedger)
 
 	for _, spoilt := range []string{"damaged\n", strings.Replace(releasedNote, `"5"`, `"6"`, 1)} {
@@ -48,26 +49,84 @@ func TestTheNoteIsAppendedToAndIsDurable(t *testing.T) {
 	}
 }
 
+func decodeNote(content []byte) (*Note, error) {
+	var reader noteReader
+	err := reader.read("", content)
+	return reader.union(), err
+}
+
+func linesOf(t testing.TB, notes ...Note) (all string) {
+	t.Helper()
+	for _, note := range notes {
+		lines, err := note.lines()
+		require.NoError(t, err)
+		all += string(lines)
+	}
+	return all
+}
+
+var (
+	erasure = entry.Removal{ID: "a", Tenant: "shop2", Subject: entry.SubjectHash("shop2", "alice"), UpTo: 4, AtMs: 9}
+	revoked = entry.Lasting{ID: "b", What: "revoked a key", After: 7, Writes: []entry.Write{{Key: "apikey/1", Value: []byte("x")}, {Key: "node/v1"}}}
+)
+
 func TestNotesThatArePutTogetherAreTheirUnion(t *testing.T) {
-	other := `{"version":2,"founding":"5","replicas":["l2"],"removals":[{"id":"new","tenant":"north"}]}`
-	read, err := decodeNote([]byte("\ufeff" + releasedNote + "\r\n" + releasedNote + other))
+	one := linesOf(t, Note{Founding: 5, List: entry.List{Removals: []entry.Removal{erasure}}})
+	other := linesOf(t, Note{Founding: 5, Replicas: []string{"l2"}, List: entry.List{Lasting: []entry.Lasting{revoked}}})
+	read, err := decodeNote([]byte("\ufeff" + one + "\r\n" + one + strings.ReplaceAll(other, `,"`, ",\r\n  \"")))
 	require.NoError(t, err)
-	require.Equal(t, []any{2, []string{"l2"}}, []any{len(read.Removals), read.Replicas})
-	for _, refused := range []string{"", releasedNote[:40], releasedNote + other[:40] + "\n" + other, releasedNote + strings.Replace(other, "5", "6", 1)} {
+	require.Equal(t, &Note{Founding: 5, Replicas: []string{"l2"}, List: entry.List{Removals: []entry.Removal{erasure}, Lasting: []entry.Lasting{revoked}}}, read)
+	for _, refused := range []string{"", one[:40], one + other[:40] + "\n" + other, one + linesOf(t, Note{Founding: 6})} {
 		_, err := decodeNote([]byte(refused))
 		require.Error(t, err, refused)
 	}
 }
 
+func TestNoFlippedBitChangesWhatAListApplies(t *testing.T) {
+	whole := linesOf(t, Note{Founding: 5, Replicas: []string{"l1"}, List: entry.List{Removals: []entry.Removal{erasure}}},
+		Note{Founding: 5, List: entry.List{Lasting: []entry.Lasting{revoked}}})
+	for bit := range 8 * len(whole) {
+		flipped := []byte(whole)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		if read, err := decodeNote(flipped); err == nil { // What is not applied is at least reported.
+			require.Equal(t, []entry.Removal{erasure}, append(read.Removals, read.Unchecked...), string(flipped))
+			require.Equal(t, []entry.Lasting{revoked}, read.Lasting, string(flipped))
+		}
+	}
+}
+
+func TestARemovalWithNoChecksumNeedsTwoReplicasThatAgree(t *testing.T) {
+	released := func(replica, tenant string) string {
+		return `{"version":2,"founding":"5","replicas":["` + replica + `"],"removals":[]}` + "\n" +
+			`{"version":2,"founding":"5","removals":[{"id":"a","tenant":"` + tenant + `","up_to":4,"at_ms":1}]}` + "\n"
+	}
+	tenants := func(removals []entry.Removal) (names string) {
+		for _, r := range removals {
+			names += r.Tenant
+		}
+		return names
+	}
+	for content, want := range map[string][2]string{
+		released("l1", "shop2"):                                                     {"", "shop2"},
+		released("l1", "shop2") + released("l1", "shop2"):                           {"", "shop2"},
+		released("l1", "shop2") + released("l2", "shop2"):                           {"shop2", ""},
+		released("l1", "shop3") + released("l2", "shop2") + released("l3", "shop2"): {"shop2", "shop3"},
+	} {
+		read, err := decodeNote([]byte(content))
+		require.NoError(t, err)
+		require.Equal(t, want, [2]string{tenants(read.Removals), tenants(read.Unchecked)}, content)
+	}
+}
+
 func FuzzNote(f *testing.F) {
 	f.Add([]byte(releasedNote + releasedNote[:30]))
+	f.Add([]byte(linesOf(f, Note{Founding: 5, List: entry.List{Removals: []entry.Removal{erasure}, Lasting: []entry.Lasting{revoked}}})))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if note, err := decodeNote(content); err == nil {
-			line, err := note.line()
+			lines := linesOf(t, *note)
+			again, err := decodeNote([]byte(lines))
 			require.NoError(t, err)
-			again, err := decodeNote(line)
-			require.NoError(t, err)
-			require.Equal(t, note, again)
+			require.Equal(t, lines, linesOf(t, *again))
 		}
 	})
 }

@@ -23,17 +23,24 @@ const (
 // Removals returns every one that has been applied.
 func (s *Store) Removals() *pack.Removals { return &s.removals }
 
+// loadRemovals reads the removals and the lasting changes from the index.
 func (s *Store) loadRemovals() error {
+	s.lasting.Store(new([]entry.Lasting))
 	var all []entry.Entry
-	for keys := (entry.Range{From: entry.RemovalKind + "/", To: entry.RemovalKind + "/" + entry.LastKey}); keys.From != ""; {
-		page, err := s.Scan(keys)
-		if err != nil {
-			return err
+	for _, kind := range []string{entry.RemovalKind, entry.LastingKind} {
+		for keys := (entry.Range{From: kind + "/", To: kind + "/" + entry.LastKey}); keys.From != ""; {
+			page, err := s.Scan(keys)
+			if err != nil {
+				return err
+			}
+			all, keys.From = append(all, page.Entries...), page.Next
 		}
-		all, keys.From = append(all, page.Entries...), page.Next
 	}
 	list, err := entry.Removals(all...)
 	s.removals.Add(list...)
+	for _, e := range all {
+		err = cmp.Or(err, s.addLasting([]entry.KV{{Key: e.Key, Value: e.Value}}))
+	}
 	return err
 }
 

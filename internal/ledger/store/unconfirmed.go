@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -66,52 +65,4 @@ func (s *Store) removeSetAside(batch *pebble.Batch, r *entry.Removal) error {
 		}
 		return err
 	})
-}
-
-// Owed returns those of a list's removals that the ledger lacks, as they apply to it.
-func (s *Store) Owed(list *Note) (owed []entry.Removal, err error) {
-	own, err := s.Note()
-	if err != nil {
-		return nil, err
-	} else if own.Founding != list.Founding {
-		return nil, ErrOtherLedger
-	}
-	for _, r := range own.Lacks(list) {
-		if len(entry.RemovalKind+"/"+r.Name())+len(r.By) > entry.MaxName {
-			continue // No ledger made it, and it could not be applied.
-		}
-		if r.Expiry() {
-			switch head, err := s.Head(r.Tenant); {
-			case err != nil:
-				return nil, err
-			case r.UpTo > head.Seq: // The chain goes on from what was kept.
-				r.UpTo, r.Chain = head.Seq, head.Chain
-			case r.UpTo < head.Seq && entry.NumberedAfter(head.Seq, r.AtMs):
-				continue // Its last verdict may have been lost, and retention makes it again.
-			}
-		}
-		owed = append(owed, r)
-	}
-	return owed, nil
-}
-
-// repayBatch keeps a Txn far below its limit.
-const repayBatch = 1000
-
-// Repay makes removals with the given function.
-func Repay(owed []entry.Removal, commit func(entry.Txn) error) error {
-	for batch := range slices.Chunk(owed, repayBatch) {
-		var txn entry.Txn
-		for _, r := range batch {
-			kv, err := r.KV()
-			if err != nil {
-				return err
-			}
-			txn.If, txn.Put = append(txn.If, entry.Cond{Key: kv.Key}), append(txn.Put, kv)
-		}
-		if err := commit(txn); err != nil {
-			return err
-		}
-	}
-	return nil
 }

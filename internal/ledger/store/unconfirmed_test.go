@@ -39,19 +39,19 @@ func TestUnconfirmedChangesMeetTheirConditionsAsTheyWouldHave(t *testing.T) {
 func TestOnlyWhatCanBeAppliedIsOwed(t *testing.T) {
 	f := newFixture(t)
 	kept := f.commit(saves(1, proposal(1, 1, "ann"))).Results[0].Saved
-	list := &Note{Founding: 1, Removals: []entry.Removal{
+	list := &Note{Founding: 1, List: entry.List{Removals: []entry.Removal{
 		{ID: "of a lost verdict", Tenant: "north", UpTo: 2, Chain: [32]byte{2}, AtMs: recoveredMs - 1},
 		{ID: "written by hand", Tenant: strings.Repeat("n", entry.MaxName), Subject: [32]byte{1}},
-	}}
+	}}}
 	owed, err := f.Owed(list)
 	require.NoError(t, err)
-	require.Len(t, owed, 1)
-	require.Equal(t, []any{kept.Seq, kept.Chain}, []any{owed[0].UpTo, owed[0].Chain})
+	require.Len(t, owed.Removals, 1)
+	require.Equal(t, []any{kept.Seq, kept.Chain}, []any{owed.Removals[0].UpTo, owed.Removals[0].Chain})
 
 	f.commitRecovered(saves(recoveredMs, proposal(recoveredMs, 2, "bob")))
 	owed, err = f.Owed(list)
 	require.NoError(t, err)
-	require.Empty(t, owed, "the log would start after a chain that it never had")
+	require.Empty(t, owed.Removals, "the log would start after a chain that it never had")
 }
 
 func TestOnlyWhatCouldHaveBeenReturnedIsSetAside(t *testing.T) {

@@ -75,6 +75,9 @@ func (s *service) createAPIKey(r *web.Request) (any, error) {
 		if _, ok := catalog.Tenants.Read(tx, key.Tenant); !ok && key.Tenant != "" {
 			return nil, api.Refuse(api.CodeNotFound, "there is no tenant %.80q", key.Tenant)
 		}
+		if isAdmin(&key) { // or a restore that revokes the one before it would leave none
+			tx.Outlast("created the admin key %s", hash[:catalog.IDDigits])
+		}
 		catalog.APIKeys.Put(tx, hash, key)
 		created := describeAPIKey(hash, &key)
 		created.Secret = secret
@@ -95,6 +98,7 @@ func (s *service) revokeAPIKey(r *web.Request) (any, error) {
 			}
 			key.Revoked = cmp.Or(key.Revoked, now())
 			catalog.APIKeys.Put(tx, hash, key)
+			tx.Outlast("revoked the API key %s", id)
 			return describeAPIKey(hash, &key), nil
 		}
 		return nil, api.Refuse(api.CodeNotFound, "no API key has that id")

@@ -33,6 +33,7 @@ func (s *service) recoverAdminKey(r *web.Request) (any, error) {
 		if !keys.Proves(proof) {
 			return api.Refuse(api.CodeUnauthorized, "that is not this cluster's recovery key")
 		}
+		tx.Outlast("created the admin key %s", hash[:catalog.IDDigits])
 		catalog.APIKeys.Put(tx, hash, key)
 		return nil
 	})

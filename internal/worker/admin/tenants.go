@@ -54,6 +54,7 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 		tenant.SubjectRate = cmp.Or(settings.SubjectRate, tenant.SubjectRate, catalog.DefaultSubjectRate)
 		if days != nil && *days != tenant.RetentionDays {
 			tenant.RetentionDays, tenant.RetentionSet = *days, now()
+			tx.Outlast("set the retention period of %s to %d days", name, *days)
 		}
 		catalog.Tenants.Put(tx, name, tenant)
 		return describeTenant(name, &tenant), nil

@@ -101,6 +101,7 @@ func (s *service) revokeVerifier(r *web.Request) (any, error) {
 			return nil, api.Refuse(api.CodeNotFound, "there has been no verifier %.80q", name)
 		}
 		tx.VoidJudgements()
+		tx.Outlast("revoked the verifier %s", name)
 		if node, _ := enrol.Read(tx, name); node.Role() == identity.Verifier {
 			return revoked, s.Registry.Remove(tx, node)
 		}

@@ -14,10 +14,11 @@ import (
 
 const maxLabelBytes = 200
 
-// A policy is what keeps a tenant's verdicts from removal. Every hold changes it, so a removal needs to depend on nothing else.
+// A policy is what keeps a tenant's verdicts from removal. Every hold writes it, so a removal needs to depend on nothing else.
 type policy struct {
 	LeastAgeDays uint32 `json:"least_age_days,omitzero"`
-	Holds        int    `json:"holds,omitzero"`
+	// Holds is the count that 0.3.0 kept. Nothing reads it, since a recovery can bring back a hold without its count.
+	Holds int `json:"holds,omitzero"`
 }
 
 var (
@@ -67,7 +68,8 @@ func (s *Service) postHold(r *web.Request) (any, error) {
 		}
 		hold := api.Hold{ID: rand.Text(), Label: wanted.Label, At: time.UnixMilli(s.Ledger.NowMs()).UTC()}
 		holds.Put(tx, holdID(r.Tenant, wanted.Subject), hold)
-		changePolicy(tx, r.Tenant, func(p *policy) { p.Holds++ })
+		tx.Outlast("added the hold %s of %s", hold.ID, r.Tenant)
+		changePolicy(tx, r.Tenant, func(*policy) {})
 		return hold, nil
 	})
 }
@@ -77,7 +79,8 @@ func (s *Service) deleteHold(r *web.Request) (any, error) {
 		for id, hold := range holds.All(tx.Snapshot(), r.Tenant+"/") {
 			if hold.ID == r.PathValue("id") {
 				holds.Delete(tx, id)
-				changePolicy(tx, r.Tenant, func(p *policy) { p.Holds-- })
+				tx.Outlast("removed the hold %s of %s", hold.ID, r.Tenant)
+				changePolicy(tx, r.Tenant, func(*policy) {})
 				return hold, nil
 			}
 		}
@@ -96,6 +99,7 @@ func (s *Service) putLeastAge(r *web.Request) (any, error) {
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		changePolicy(tx, r.Tenant, func(p *policy) { p.LeastAgeDays = *wanted.Days })
+		tx.Outlast("set the least age of %s to %d days", r.Tenant, *wanted.Days)
 		return api.LeastAge{Days: *wanted.Days}, nil
 	})
 }

@@ -71,6 +71,7 @@ func (s *Service) deleteToken(r *web.Request) (any, error) {
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		for id, token := range tokens.All(tx.Snapshot(), scoped(r.Tenant, "")) {
 			if token.ID == r.PathValue("id") {
+				tx.Outlast("revoked the join token %s of %s", token.ID, r.Tenant)
 				tokens.Delete(tx, id)
 				return token, nil
 			}

@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
+)
+
+var lasting = NewBulk[entry.Lasting](entry.LastingKind)
+
+// Outlast makes the change outlast a restore of an older backup, or a force: the replicas list what it writes to any
+// Kind, and a ledger that lacks it writes that again. The list is kept for ever, so the change must name no subject.
+// The first description is the one that an operator sees.
+func (tx *Tx) Outlast(format string, args ...any) {
+	if tx.outlasts == "" {
+		tx.outlasts = fmt.Sprintf(format, args...)
+	}
+}
+
+// Listed reports whether the replicas must list the change before it is answered.
+func (tx *Tx) Listed() bool {
+	return tx.outlasts != "" || slices.ContainsFunc(tx.parts, ledger.Txn.AwaitsList)
+}
+
+// AwaitList makes the change succeed only once all earlier ones are listed. It is for the repeat of a change that
+// was saved, and perhaps not listed.
+func (tx *Tx) AwaitList() {
+	tx.guards = append(tx.guards, ledger.Cond{Key: entry.AwaitListKey})
+	tx.part()
+}
+
+// recordLasting adds the copy that Outlast asks for. It leaves out the record of changes, whose numbers a restore uses again.
+func (tx *Tx) recordLasting() error {
+	if tx.outlasts == "" {
+		return nil
+	}
+	l := entry.Lasting{ID: rand.Text(), What: tx.outlasts, AtMs: tx.Now().UnixMilli(), After: tx.snapshot.rev}
+	add := func(w entry.Write) {
+		if !slices.ContainsFunc(bulkPrefixes, func(prefix string) bool { return strings.HasPrefix(w.Key, prefix) }) {
+			l.Writes = append(l.Writes, w)
+		}
+	}
+	for _, part := range tx.parts {
+		for _, kv := range part.Put {
+			add(entry.Write(kv))
+		}
+		for _, key := range part.Delete {
+			add(entry.Write{Key: key})
+		}
+	}
+	lasting.Put(tx, l.ID, l)
+	return tx.err
+}

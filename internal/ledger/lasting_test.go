@@ -1,0 +1,85 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/store"
+)
+
+// setDays writes a tenant's entry, or with no days deletes it.
+func setDays(t *testing.T, c *ledger.Client, lasting bool, tenant string, days uint32) {
+	t.Helper()
+	require.NoError(t, catalog.New(c).Update(patient(t), func(tx *catalog.Tx) error {
+		if lasting {
+			tx.Outlast("a test")
+		}
+		if days == 0 {
+			catalog.Tenants.Delete(tx, tenant)
+		} else {
+			catalog.Tenants.Put(tx, tenant, catalog.Tenant{RetentionDays: days})
+		}
+		return nil
+	}))
+}
+
+func allDays(t *testing.T, c *ledger.Client) map[string]uint32 {
+	t.Helper()
+	snapshot, err := catalog.New(c).Sync(patient(t))
+	require.NoError(t, err)
+	days := map[string]uint32{}
+	for name, tenant := range catalog.Tenants.All(snapshot, "") {
+		days[name] = tenant.RetentionDays
+	}
+	return days
+}
+
+func TestLastingChangesOutlastARecoveryAndUndoNothingLater(t *testing.T) {
+	t.Parallel()
+	eachRunbook(t, func(t *testing.T, cluster *ledgertest.Cluster, follow runbook) {
+		t.Helper()
+		c, behind := cluster.Client(), cluster.Followers()[0]
+		for _, tenant := range []string{"deleted", "changed", "ordinary", "corrected"} {
+			setDays(t, c, false, tenant, 1)
+		}
+		outgrow(t, cluster)
+		awaitApplied(t, cluster, behind)
+		behind.Kill()
+		setDays(t, c, true, "deleted", 0)
+		setDays(t, c, true, "changed", 2)
+		setDays(t, c, true, "changed", 3)
+		setDays(t, c, true, "corrected", 2)
+		setDays(t, c, false, "ordinary", 2)
+		returner, rest := cluster.Roles()
+		returner.Wipe()
+		rest[0].Wipe()
+		require.NoError(t, rest[0].Credentials.Remove("/"+store.NoteFile))
+
+		follow(t, cluster, behind, rest[0])
+		setDays(t, c, false, "corrected", 9)
+		returner.Start()
+		require.NoError(t, c.AddMember(patient(t), returner.Name, returner.Addr))
+		require.Eventually(t, func() bool { return allDays(t, c)["changed"] != 1 }, ledgertest.Patience, 20*time.Millisecond)
+		require.Equal(t, map[string]uint32{"changed": 3, "ordinary": 1, "corrected": 9}, allDays(t, c))
+	})
+}
+
+func TestALeaderThatCannotWriteItsListLetsAnotherAnswer(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	leader, followers := cluster.Roles()
+	leader.ReadOnlyCredentials.Store(true)
+	setDays(t, cluster.Client(), true, "north", 1)
+	listed := 0
+	for _, n := range followers {
+		if list, err := store.ReadNote(n.Credentials, "/"+store.NoteFile); err == nil {
+			listed += len(list.Lasting)
+		}
+	}
+	require.NotZero(t, listed)
+}

@@ -1,0 +1,114 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// Note returns all of the store's removals and lasting changes.
+func (s *Store) Note() (*Note, error) {
+	founding, err := s.Term(1)
+	return &Note{Founding: founding, List: entry.List{Removals: s.removals.Between(0, math.MaxUint64), Lasting: *s.lasting.Load()}}, err
+}
+
+// addLasting keeps those among the entries. Only the goroutine that applies may call it.
+func (s *Store) addLasting(entries []entry.KV) error {
+	found, err := entry.LastingAmong(entries...)
+	if len(found) > 0 {
+		s.lasting.Store(new(append(*s.lasting.Load(), found...)))
+	}
+	return err
+}
+
+// Owed returns what a list has and the ledger lacks, with each removal as it applies to this ledger.
+func (s *Store) Owed(list *Note) (owed entry.List, err error) {
+	own, err := s.Note()
+	if err != nil {
+		return owed, err
+	} else if own.Founding != list.Founding {
+		return owed, ErrOtherLedger
+	}
+	lacking := own.Lacks(list.List)
+	owed.Lasting = lacking.Lasting
+	for _, r := range lacking.Removals {
+		if len(entry.RemovalKind+"/"+r.Name())+len(r.By) > entry.MaxName {
+			continue // No ledger made it, and it could not be applied.
+		}
+		if r.Expiry() {
+			switch head, err := s.Head(r.Tenant); {
+			case err != nil:
+				return owed, err
+			case r.UpTo > head.Seq: // The chain goes on from what was kept.
+				r.UpTo, r.Chain = head.Seq, head.Chain
+			case r.UpTo < head.Seq && entry.NumberedAfter(head.Seq, r.AtMs):
+				continue // Its last verdict may have been lost, and retention makes it again.
+			}
+		}
+		owed.Removals = append(owed.Removals, r)
+	}
+	return owed, nil
+}
+
+// repayBatch keeps a Txn far below its limit.
+const repayBatch = 500
+
+// Repay applies what is owed, with the given function.
+func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
+	slices.SortStableFunc(owed.Lasting, func(a, b entry.Lasting) int { return cmp.Compare(a.After, b.After) })
+	lastWriter := map[string]string{}
+	for _, l := range owed.Lasting {
+		for _, w := range l.Writes {
+			lastWriter[w.Key] = l.ID
+		}
+	}
+	for skip := 0; skip < owed.Len(); skip += repayBatch {
+		var txn entry.Txn
+		add := func(kv entry.KV, err error) error {
+			txn.If, txn.Put = append(txn.If, entry.Cond{Key: kv.Key}), append(txn.Put, kv)
+			return err
+		}
+		var err error
+		page := owed.Page(skip, repayBatch)
+		for _, r := range page.Removals {
+			err = cmp.Or(err, add(r.KV()))
+		}
+		for _, l := range page.Lasting {
+			err = cmp.Or(err, add(l.KV()))
+			for _, w := range l.Writes {
+				if lastWriter[w.Key] == l.ID {
+					err = cmp.Or(err, s.writeAgain(&txn, w, l.After))
+				}
+			}
+		}
+		if err == nil {
+			err = commit(txn)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeAgain adds a write that was first made after some revision, unless the key has been given another value since.
+// Revisions jump at a recovery, so whatever an operator has written after one stands.
+func (s *Store) writeAgain(txn *entry.Txn, w entry.Write, after uint64) error {
+	rows, err := s.Scan(entry.Range{From: w.Key, To: w.Key + "\x00"})
+	var current entry.Entry
+	if len(rows.Entries) > 0 {
+		current = rows.Entries[0]
+	}
+	if err != nil || current.Rev > after && !bytes.Equal(current.Value, w.Value) {
+		return err
+	}
+	if txn.If = append(txn.If, entry.Cond{Key: w.Key, Rev: current.Rev}); len(w.Value) > 0 {
+		txn.Put = append(txn.Put, entry.KV(w))
+	} else if current.Rev != 0 {
+		txn.Delete = append(txn.Delete, w.Key)
+	}
+	return nil
+}
