@@ -32,11 +32,11 @@ func (d datedLedger) Head(ctx context.Context, tenant string) (ledger.Head, erro
 	return head, err
 }
 
-// Txn refuses to change the catalog by a clock that would issue certificates that nobody accepts
-// yet, and drop revocations that still matter.
+// Txn refuses to change the catalog while this machine's clock is far from the ledger's. The coordinator would issue
+// certificates that have expired, or that nobody accepts yet.
 func (d datedLedger) Txn(ctx context.Context, txn ledger.Txn) (uint64, error) {
-	if ahead := time.Since(time.UnixMilli(d.NowMs())); ahead > identity.Backdate {
-		return 0, web.Unavailable(fmt.Sprintf("this coordinator's clock is %v ahead of the ledger's or the verifiers': set it", ahead.Round(time.Hour)))
+	if off := time.Since(time.UnixMilli(d.NowMs())).Abs(); off > identity.Backdate {
+		return 0, web.Unavailable(fmt.Sprintf("this coordinator's clock is %v from the ledger's or the verifiers': set it", off.Round(time.Hour)))
 	}
 	return d.Client.Txn(ctx, txn)
 }

@@ -25,4 +25,8 @@ func TestACoordinatorUsesNoDateFromTheFuture(t *testing.T) {
 	require.ErrorContains(t, err, "a month ahead")
 	_, err = ahead.Txn(t.Context(), txn)
 	require.ErrorContains(t, err, "clock is")
+
+	behind := datedLedger{client, func(int64) (int64, error) { return time.Now().AddDate(0, 1, 0).UnixMilli(), nil }}
+	_, err = behind.Txn(t.Context(), txn)
+	require.ErrorContains(t, err, "clock is")
 }

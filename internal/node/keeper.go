@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"reflect"
@@ -41,6 +43,8 @@ type keeper struct {
 	// changes counts the writes to the folder.
 	changes   atomic.Uint64
 	reloading sync.Mutex
+	// nextKey is the key of a renewal that has not finished. Asking for it again uses up none of the few certificates that a node may leave unused.
+	nextKey *ecdsa.PrivateKey
 
 	// reconnect, if set, replaces the node's long-lived connections without a gap. It is called
 	// before the ones that are open can be cut.
@@ -172,12 +176,17 @@ func (k *keeper) newSecret() error {
 }
 
 // renew gets a certificate for a fresh key.
-func (k *keeper) renew(ctx context.Context, at registrar) error {
-	key, err := identity.NewKey()
-	if err != nil {
+func (k *keeper) renew(ctx context.Context, at registrar) (err error) {
+	// A restart forgets nextKey, so a node that could not save a certificate does not ask for one.
+	if err := k.change(func(*credentials.State) {}); err != nil {
 		return err
 	}
-	point, err := key.PublicKey.Bytes()
+	if k.nextKey == nil {
+		if k.nextKey, err = identity.NewKey(); err != nil {
+			return err
+		}
+	}
+	point, err := k.nextKey.PublicKey.Bytes()
 	if err != nil {
 		return err
 	}
@@ -189,9 +198,14 @@ func (k *keeper) renew(ctx context.Context, at registrar) error {
 	if err != nil {
 		return err
 	}
-	if err := k.id.Renew(k.dir, cert, key); err != nil {
+	if now := time.Now(); now.Before(cert.NotBefore) || cert.NotAfter.Sub(now) < identity.Backdate {
+		k.nextKey = nil
+		return fmt.Errorf("the new certificate runs from %v to %v, so this node's clock or the coordinator's is wrong", cert.NotBefore, cert.NotAfter)
+	}
+	if err := k.id.Renew(k.dir, cert, k.nextKey); err != nil {
 		return err
 	}
+	k.nextKey = nil
 	k.changes.Add(1)
 	k.log.Info("renewed this node's certificate", "expires", cert.NotAfter)
 	if k.reconnect != nil {

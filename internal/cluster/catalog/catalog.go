@@ -34,13 +34,11 @@ type Store interface {
 	Txn(ctx context.Context, txn ledger.Txn) (uint64, error)
 	Changes(ctx context.Context, afterRev uint64, wait time.Duration, skip ...string) (ledger.Changes, error)
 	Scan(ctx context.Context, keys ledger.Range) (ledger.Rows, error)
+	NowMs() int64
 }
 
 // Catalog follows the ledger's catalog. It is safe for concurrent use.
 type Catalog struct {
-	// NowMs is the clock behind Now. A coordinator sets it to the ledger's before any other use.
-	NowMs func() int64
-
 	store    Store
 	skip     []string
 	snapshot atomic.Pointer[Snapshot]
@@ -56,7 +54,6 @@ type Catalog struct {
 // New returns an empty catalog. Sync fills it and Follow keeps it current.
 func New(store Store) *Catalog {
 	c := &Catalog{store: store, skip: bulkPrefixes, syncing: semaphore.NewWeighted(1)}
-	c.NowMs = func() int64 { return time.Now().UnixMilli() }
 	c.shapes.room, c.shapes.decoding = fair.NewPool(decodedBytes), fair.NewTurns(decodingLimits)
 	c.snapshot.Store(&Snapshot{catalog: c, superseded: make(chan struct{})})
 	c.confirmed.Store(&time.Time{})
@@ -72,8 +69,9 @@ func WithoutTenants(store Store) *Catalog {
 	return c
 }
 
-// Now is the time by which changes are dated and their waits are counted, so that no one coordinator's clock decides them.
-func (c *Catalog) Now() time.Time { return time.UnixMilli(c.NowMs()).UTC() }
+// Now is the ledger's time, which follows a majority of clocks. Changes are dated by it, so that no one coordinator's clock
+// can shorten a wait or end a token's life.
+func (c *Catalog) Now() time.Time { return time.UnixMilli(c.store.NowMs()).UTC() }
 
 // Snapshot returns the catalog as last read.
 func (c *Catalog) Snapshot() *Snapshot { return c.snapshot.Load() }

@@ -3,6 +3,7 @@ package enrol
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"slices"
 	"time"
 
@@ -109,11 +110,16 @@ func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News
 	}
 	trusts := known(in.Trusts, keys)
 	changed := node.InUse.Fingerprint != peer.Fingerprint || !slices.Equal(node.Trusts, trusts)
+	if node.InUse.Fingerprint != peer.Fingerprint {
+		node.Offered = nil
+	}
 	node.Trusts, node.InUse = trusts, node.Certificates[shown]
 
 	switch due := node.due(keys); {
 	case due && in.CertificateKey == nil:
 		news.Renew = true
+	case due && node.wasOffered(in.CertificateKey, keys):
+		news.Certificate = node.Offered
 	case due:
 		if news.Certificate, err = renew(tx, &node, node.Certificates[shown+1:], keys, in.CertificateKey); err != nil {
 			return news, err
@@ -138,6 +144,15 @@ func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News
 	return news, nil
 }
 
+// wasOffered reports whether Offered is for that key, and is as good as a new certificate.
+func (n *Node) wasOffered(point []byte, keys *keyring.Keys) bool {
+	cert, err := x509.ParseCertificate(n.Offered)
+	key, unparsed := parseKey(point)
+	return err == nil && unparsed == nil && key.Equal(cert.PublicKey) && slices.ContainsFunc(n.Certificates, func(c Certificate) bool {
+		return c.Fingerprint == identity.Fingerprint(cert) && !c.Stale && c.Authority == keys.Active(api.KeyAuthority).ID
+	})
+}
+
 func isStale(c Certificate) bool { return c.Stale }
 
 // renew issues a certificate. unused are those issued after the one in use.
@@ -156,10 +171,9 @@ func renew(tx *catalog.Tx, node *Node, unused []Certificate, keys *keyring.Keys,
 	if err != nil {
 		return nil, err
 	}
-	node.Certificates = slices.DeleteFunc(node.Certificates, func(c Certificate) bool {
-		return time.Since(c.Expires) > identity.Backdate
-	})
+	node.Certificates = slices.DeleteFunc(node.Certificates, func(c Certificate) bool { return longExpired(tx, c.Expires) })
 	tx.Outlast("renewed the certificate of the node %s", node.Spec.Name)
 	node.Certificates = append(node.Certificates, describe(cert, keys.Active(api.KeyAuthority).ID))
+	node.Offered = cert.Raw
 	return cert.Raw, nil
 }

@@ -27,7 +27,8 @@ var denver = api.NodeSpec{
 // office is the registry of a new cluster, in simulated time.
 type office struct {
 	*enrol.Registry
-	t *testing.T
+	t     *testing.T
+	store *catalogtest.Store
 }
 
 func withOffice(t *testing.T, test func(*testing.T, office)) {
@@ -41,12 +42,13 @@ func withOffice(t *testing.T, test func(*testing.T, office)) {
 		require.NoError(t, err)
 		_, state, err := credentials.Load(in.Credentials("c1"))
 		require.NoError(t, err)
+		store := catalogtest.New()
 		registry := &enrol.Registry{
-			Catalog: catalog.New(catalogtest.New()),
+			Catalog: catalog.New(store),
 			Decrypt: func(e *keyring.Encrypted) (*keyring.Keys, error) { return e.Decrypt("c1", state.Secrets) },
 		}
 		require.NoError(t, state.Seed.Plant(t.Context(), registry.Catalog))
-		test(t, office{registry, t})
+		test(t, office{registry, t, store})
 	})
 }
 
@@ -194,5 +196,48 @@ func TestANodeCannotRelistItselfOrFloodTheCatalog(t *testing.T) {
 		news, err := o.checkIn(peer, enrol.CheckIn{CertificateKey: o.newPoint()})
 		require.NoError(t, err)
 		require.NotNil(t, news.Certificate)
+	})
+}
+
+func TestANodeThatAsksAgainForOneKeyIsNeverMadeToWait(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		peer, in := o.join(api.Invitation{Node: denver}), enrol.CheckIn{CertificateKey: o.newPoint()}
+		time.Sleep(identity.CertificateLife * 3 / 4)
+		given := map[string]bool{}
+		for range 10 {
+			news, err := o.checkIn(peer, in)
+			require.NoError(t, err)
+			given[o.holder(news.Certificate).Fingerprint] = true
+		}
+		require.Len(t, given, 1)
+
+		require.NoError(t, o.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return enrol.Rotate(tx, denver.Name) }))
+		reportKey := credentials.ReportSigner(credentials.NewSecret()).Public()
+		in.PublicKey = reportKey[:]
+		news, err := o.checkIn(peer, in)
+		require.NoError(t, err)
+		require.NotContains(t, given, o.holder(news.Certificate).Fingerprint, "that one is to be revoked")
+	})
+}
+
+func TestTokensAndRotationsGoByTheLedgersTime(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		request := o.invite(api.Invitation{Node: denver})
+		o.store.Ahead = 48 * time.Hour // This coordinator's clock falls behind.
+		_, err := o.Join(t.Context(), request)
+		apitest.RequireProblem(t, err, api.CodeUnauthorized)
+
+		require.NoError(t, o.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			return o.ChangeKeys(tx, func(keys *keyring.Keys) error {
+				_, err := keys.Stage(api.KeySealing)
+				return err
+			})
+		}))
+		keys, err := o.Keys(o.Catalog.Snapshot())
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now().Add(o.store.Ahead), keys.List[len(keys.List)-1].Since, time.Second)
+		require.WithinDuration(t, time.Now(), keys.List[0].Since, time.Minute)
 	})
 }

@@ -55,7 +55,7 @@ func Invite(tx *catalog.Tx, invitation api.Invitation) (api.JoinToken, error) {
 		return api.JoinToken{}, err
 	}
 	secret := catalog.NewSecret("rcjoin")
-	t := token{Spec: invitation.Node, Replace: invitation.Replace, Expires: time.Now().Add(life).UTC().Truncate(time.Second)}
+	t := token{Spec: invitation.Node, Replace: invitation.Replace, Expires: tx.Now().Add(life).Truncate(time.Second)}
 	if _, err := t.predecessor(tx); err != nil {
 		return api.JoinToken{}, err
 	}
@@ -70,7 +70,7 @@ func dropTokens(tx *catalog.Tx, name string) {
 		if t.Spec.Name == name && t.Issued == nil {
 			tx.Outlast("withdrew a join token of the node %s", name)
 		}
-		if t.Spec.Name == name || time.Now().After(t.Expires) {
+		if t.Spec.Name == name || tx.Now().After(t.Expires) {
 			tokens.Delete(tx, id)
 		}
 	}
@@ -110,7 +110,7 @@ func (r *Registry) Join(ctx context.Context, request JoinRequest) (Welcome, erro
 	id := catalog.HashSecret(request.Token)
 	err = r.Catalog.Update(ctx, func(tx *catalog.Tx) error {
 		t, ok := tokens.Read(tx, id)
-		if !ok || time.Now().After(t.Expires) {
+		if !ok || tx.Now().After(t.Expires) {
 			return errBadToken
 		}
 		if t.Issued == nil {

@@ -33,6 +33,8 @@ type Node struct {
 	// Certificates are those that are still good, oldest first. InUse is the last that it showed.
 	Certificates []Certificate `json:"certificates"`
 	InUse        Certificate   `json:"in_use"`
+	// Offered is the last certificate that it was given, until it uses it. A node that asks again for the same key gets it again.
+	Offered []byte `json:"offered,omitzero"`
 	// Trusts holds the ids of the authorities that it last said it trusts.
 	Trusts []string `json:"trusts"`
 	// DrainedAt is when a verifier was last drained or undrained.
@@ -113,7 +115,7 @@ func list(tx *catalog.Tx, node *Node, settings *catalog.Settings) {
 	verifier.Listing = catalog.PutListing(tx, api.Listing{
 		Verifier: spec.Name, Metro: spec.Metro, Position: spec.Position, ErrorKm: spec.ErrorKm,
 		Key: sig.PublicKey(node.PublicKey).String(),
-	}, time.Now().UTC())
+	}, tx.Now())
 	catalog.Verifiers.Put(tx, spec.Name, verifier)
 }
 
@@ -121,7 +123,7 @@ func list(tx *catalog.Tx, node *Node, settings *catalog.Settings) {
 // revocations that have outlived their certificates.
 func revoke(tx *catalog.Tx, node *Node, match func(Certificate) bool) {
 	for fingerprint, r := range revocations.All(tx.Snapshot(), "") {
-		if time.Since(r.Expires) > identity.Backdate {
+		if longExpired(tx, r.Expires) {
 			revocations.Delete(tx, fingerprint)
 		}
 	}
@@ -132,6 +134,11 @@ func revoke(tx *catalog.Tx, node *Node, match func(Certificate) bool) {
 		}
 		return match(c)
 	})
+}
+
+// longExpired reports whether no node would still accept a certificate, by the ledger's clock and by this one.
+func longExpired(tx *catalog.Tx, expires time.Time) bool {
+	return min(tx.Now().Sub(expires), time.Since(expires)) > identity.Backdate
 }
 
 func every(Certificate) bool { return true }

@@ -3,6 +3,7 @@ package enrol
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -69,8 +70,14 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 		return err
 	}
 	revoked := keys.Revoked()
+	before := slices.Clone(keys.List)
 	if err := change(keys); err != nil {
 		return err
+	}
+	for i := range keys.List { // The waits of a rotation count from Since, and the keyring knows only this machine's clock.
+		if i >= len(before) || !keys.List[i].Since.Equal(before[i].Since) {
+			keys.List[i].Since = tx.Now()
+		}
 	}
 	if keys.Revoked() > revoked {
 		tx.VoidJudgements()

@@ -20,6 +20,9 @@ type Content struct{ r *restorer }
 // Read returns a page of a tenant's verdicts.
 func (c *Content) Read(q entry.Query) (entry.Page, error) { return c.r.store.Read(q) }
 
+// NowMs is this machine's time, since no replica runs.
+func (*Content) NowMs() int64 { return time.Now().UnixMilli() }
+
 // Scan returns the first page of a range of the catalog.
 func (c *Content) Scan(_ context.Context, r entry.Range) (entry.Rows, error) {
 	return c.r.store.Scan(r)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -113,5 +112,3 @@ func (s *service) logged(change handler) handler {
 type done struct{}
 
 func forced(r *web.Request) bool { return r.URL.Query().Get("force") == "true" }
-
-func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }

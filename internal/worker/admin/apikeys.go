@@ -69,7 +69,7 @@ func (s *service) createAPIKey(r *web.Request) (any, error) {
 	secret := catalog.NewSecret(APIKeyPrefix)
 	hash := catalog.HashSecret(secret)
 	key := catalog.APIKey{
-		Tenant: wanted.Tenant, Label: wanted.Label, Scopes: slices.Compact(slices.Sorted(slices.Values(wanted.Scopes))), Created: now(),
+		Tenant: wanted.Tenant, Label: wanted.Label, Scopes: slices.Compact(slices.Sorted(slices.Values(wanted.Scopes))), Created: s.Catalog.Now(),
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		if _, ok := catalog.Tenants.Read(tx, key.Tenant); !ok && key.Tenant != "" {
@@ -96,7 +96,7 @@ func (s *service) revokeAPIKey(r *web.Request) (any, error) {
 			if isAdmin(&key) && !hasOtherAdmin(tx, hash) {
 				return nil, api.Refuse(api.CodeConflict, "this is the last admin key: create another first")
 			}
-			key.Revoked = cmp.Or(key.Revoked, now())
+			key.Revoked = cmp.Or(key.Revoked, tx.Now())
 			catalog.APIKeys.Put(tx, hash, key)
 			tx.Outlast("revoked the API key %s", id)
 			return describeAPIKey(hash, &key), nil

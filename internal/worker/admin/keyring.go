@@ -101,9 +101,9 @@ func (s *service) activateKey(r *web.Request) (any, error) {
 		case forced(r):
 			return nil
 		case key.Kind == api.KeySealing:
-			return waitUntil(staged.Since.Add(spreadTime), "some coordinators may not have the key yet")
+			return s.waitUntil(staged.Since.Add(spreadTime), "some coordinators may not have the key yet")
 		default:
-			return waitUntil(staged.Since.Add(spreadTime+api.JWKSLife), "tenants may hold a copy of the published keys that lacks this one")
+			return s.waitUntil(staged.Since.Add(spreadTime+api.JWKSLife), "tenants may hold a copy of the published keys that lacks this one")
 		}
 	})
 }
@@ -120,7 +120,7 @@ func (s *service) revokeKey(r *web.Request) (any, error) {
 		case forced(r):
 			return nil
 		case key.Kind == api.KeySealing:
-			return waitUntil(retired.Since.Add(spreadTime+api.ChallengeLife), "challenges sealed with the key may still be in flight")
+			return s.waitUntil(retired.Since.Add(spreadTime+api.ChallengeLife), "challenges sealed with the key may still be in flight")
 		default:
 			return api.Refuse(api.CodeConflict,
 				"verdicts and exports that this key signed would stop verifying: revoke it only if it has leaked, with force")

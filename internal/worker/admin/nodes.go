@@ -146,7 +146,7 @@ func (s *service) checkRemoval(ctx context.Context, name string) error {
 		return api.Refuse(api.CodeConflict, "%s is running and not drained: drain it first", name)
 	}
 	node, _ := enrol.Nodes.Get(view.snapshot, name)
-	return waitUntil(node.DrainedAt.Add(api.ChallengeLife), "challenges that name "+name+" may still be in flight")
+	return s.waitUntil(node.DrainedAt.Add(api.ChallengeLife), "challenges that name "+name+" may still be in flight")
 }
 
 func refuseImpact(impact api.Impact) error {
@@ -154,8 +154,8 @@ func refuseImpact(impact api.Impact) error {
 }
 
 // waitUntil returns retry-later if the time has not come.
-func waitUntil(then time.Time, why string) error {
-	if wait := time.Until(then); wait > 0 {
+func (s *service) waitUntil(then time.Time, why string) error {
+	if wait := then.Sub(s.Catalog.Now()); wait > 0 {
 		return api.RetryLater(api.CodeUnavailable, wait+time.Millisecond, why)
 	}
 	return nil

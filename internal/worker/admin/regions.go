@@ -93,7 +93,7 @@ func (s *service) putRegion(r *web.Request) (any, error) {
 		return nil, err
 	}
 	_, err = r.Change(func(tx *catalog.Tx) (any, error) {
-		return done{}, catalog.PutRegion(tx, catalog.RegionID(r.Tenant, name), shape, now())
+		return done{}, catalog.PutRegion(tx, catalog.RegionID(r.Tenant, name), shape, tx.Now())
 	})
 	if err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ func (s *service) putRegion(r *web.Request) (any, error) {
 
 func (s *service) withdrawRegion(r *web.Request) (any, error) {
 	return r.Change(func(tx *catalog.Tx) (any, error) {
-		current, err := catalog.WithdrawRegion(tx, catalog.RegionID(r.Tenant, r.PathValue("name")), r.PathValue("hash"), now())
+		current, err := catalog.WithdrawRegion(tx, catalog.RegionID(r.Tenant, r.PathValue("name")), r.PathValue("hash"), tx.Now())
 		return api.Withdrawal{Current: current}, err
 	})
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -49,14 +50,19 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		tenant, _ := catalog.Tenants.Read(tx, name)
-		tenant.Created = cmp.Or(tenant.Created, now())
+		tenant.Created = cmp.Or(tenant.Created, tx.Now())
 		tenant.FreshSeconds = cmp.Or(settings.FreshSeconds, tenant.FreshSeconds, catalog.DefaultFreshSeconds)
 		tenant.SubjectRate = cmp.Or(settings.SubjectRate, tenant.SubjectRate, catalog.DefaultSubjectRate)
 		if days != nil && *days != tenant.RetentionDays {
-			tenant.RetentionDays, tenant.RetentionSet = *days, now()
+			tenant.RetentionDays, tenant.RetentionSet = *days, laterClock(tx)
 			tx.Outlast("set the retention period of %s to %d days", name, *days)
 		}
 		catalog.Tenants.Put(tx, name, tenant)
 		return describeTenant(name, &tenant), nil
 	})
+}
+
+// laterClock dates what must not seem older than it is, though the ledger may have only one clock.
+func laterClock(tx *catalog.Tx) time.Time {
+	return time.UnixMilli(max(tx.Now().UnixMilli(), time.Now().UnixMilli())).UTC()
 }

@@ -61,7 +61,7 @@ func setDraining(tx *catalog.Tx, names []string, draining bool) error {
 		verifier.Draining = draining
 		catalog.Verifiers.Put(tx, name, verifier)
 		node, _ := enrol.Nodes.Read(tx, name)
-		node.DrainedAt = now()
+		node.DrainedAt = tx.Now()
 		enrol.Nodes.Put(tx, name, node)
 	}
 	return nil
@@ -92,7 +92,7 @@ func (s *service) revokeVerifier(r *web.Request) (any, error) {
 		for id, found := range catalog.Listings.All(tx.Snapshot(), "") {
 			if found.Verifier == name {
 				listing, _ := catalog.Listings.Read(tx, id)
-				listing.Revoked = cmp.Or(listing.Revoked, now())
+				listing.Revoked = cmp.Or(listing.Revoked, tx.Now())
 				catalog.Listings.Put(tx, id, listing)
 				revoked = append(revoked, describeListing(id, &listing))
 			}

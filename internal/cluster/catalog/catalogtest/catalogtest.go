@@ -15,6 +15,8 @@ import (
 type Store struct {
 	// Saved has every change, in order.
 	Saved []ledger.Txn
+	// Ahead is how far the ledger's time is ahead of this machine's.
+	Ahead time.Duration
 
 	mu      sync.Mutex
 	rev     uint64
@@ -23,6 +25,9 @@ type Store struct {
 
 // New returns an empty store.
 func New() *Store { return &Store{entries: map[string]ledger.Entry{}} }
+
+// NowMs is as the ledger's.
+func (s *Store) NowMs() int64 { return time.Now().Add(s.Ahead).UnixMilli() }
 
 // Txn is as the ledger's.
 func (s *Store) Txn(_ context.Context, txn ledger.Txn) (uint64, error) {

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/pki/identity"
+)
+
+func TestARenewalOutlastsFailuresAndRefusesAnExpiredCertificate(t *testing.T) {
+	authority, err := identity.NewAuthority()
+	require.NoError(t, err)
+	id, err := authority.NewIdentity(identity.Ledger, "l1", nil)
+	require.NoError(t, err)
+	first, k := id.Certificate(), newKeeper(filepath.Join(t.TempDir(), "l1"), id, credentials.State{}, slog.New(slog.DiscardHandler))
+	var asked []string
+	issue := func(_ context.Context, in enrol.CheckIn) (enrol.News, error) {
+		asked = append(asked, string(in.CertificateKey))
+		key, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), in.CertificateKey)
+		require.NoError(t, err)
+		cert, err := authority.Issue(identity.Ledger, "l1", nil, key)
+		return enrol.News{Certificate: cert.Raw}, err
+	}
+
+	require.NoError(t, os.WriteFile(k.dir, nil, 0o600)) // A file in its place makes the folder unwritable, even for root.
+	require.Error(t, k.renew(t.Context(), issue))
+	require.Empty(t, asked)
+	require.NoError(t, errors.Join(os.Remove(k.dir), os.Mkdir(k.dir, 0o700)))
+
+	require.ErrorContains(t, k.renew(t.Context(), func(ctx context.Context, in enrol.CheckIn) (news enrol.News, err error) {
+		synctest.Test(t, func(*testing.T) { news, err = issue(ctx, in) }) // Its clock reads the year 2000.
+		return news, err
+	}), "clock")
+	require.Same(t, first, id.Certificate())
+
+	require.Error(t, k.renew(t.Context(), func(ctx context.Context, in enrol.CheckIn) (enrol.News, error) {
+		_, _ = issue(ctx, in)
+		return enrol.News{}, errors.New("the answer is lost")
+	}))
+	require.NoError(t, k.renew(t.Context(), issue))
+	require.NotSame(t, first, id.Certificate())
+	require.Equal(t, asked[1], asked[2])
+	require.NotEqual(t, asked[0], asked[1])
+}
