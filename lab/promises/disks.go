@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"regioncheck/internal/ledger/disklog"
 )
 
 func (n *nodes) disk(name string) string { return n.site.path("disks/" + name) }
@@ -50,7 +52,7 @@ const (
 	frameHeaderSize   = 37
 	lengthOffset      = 8
 	indexOffset       = 13
-	kindSaves         = 1
+	kindSaves         = 19
 	inData            = frameHeaderSize + 20
 	leastVerdictSize  = 100 // an entry of that kind may also be empty
 )
@@ -72,6 +74,9 @@ func (n *nodes) saves(name string) (frames []frame, err error) {
 		}
 		for at := segmentHeaderSize; at+frameHeaderSize < len(text); {
 			f := frame{file, at, frameHeaderSize + int(binary.BigEndian.Uint32(text[at+lengthOffset:])), binary.BigEndian.Uint64(text[at+indexOffset:])}
+			if binary.BigEndian.Uint32(text[at:]) != disklog.Checksum(text[at+4:at+frameHeaderSize]) {
+				break // Zeros and a seal follow the last frame.
+			}
 			if f.size > frameHeaderSize+leastVerdictSize && at+f.size <= len(text) && text[at+frameHeaderSize] == kindSaves {
 				frames = append(frames, f)
 			}

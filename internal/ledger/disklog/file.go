@@ -32,6 +32,16 @@ func WriteFile(fs vfs.FS, path string, content []byte) error {
 	return SyncDir(fs, fs.PathDir(path))
 }
 
+// overwrite durably changes some bytes of a file.
+func overwrite(fs vfs.FS, path string, b []byte, offset int64) error {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(b, offset)
+	return errors.Join(err, file.SyncData(), file.Close())
+}
+
 // release deletes a segment, and cuts short any read of it. Freeing all its space at once would hold up the log's syncs.
 func release(fs vfs.FS, path string) error {
 	if stat, err := fs.Stat(path); err != nil || stat.Size() <= syncBytes {

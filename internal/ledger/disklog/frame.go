@@ -17,6 +17,9 @@ import (
 //	length of the data (4), entry type (1), index (8), term (8), commit index (8), data
 const frameHeader = 37
 
+// afterSync is set in the entry type of the first frame of a write. It shows that all earlier frames had been synced.
+const afterSync = 0x80
+
 // ErrDamaged means that bytes on disk do not match their checksum.
 var ErrDamaged = errors.New("the data on disk is damaged")
 
@@ -27,10 +30,14 @@ func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
 // AppendFrame appends an entry, with the commit index known when it was written.
 func AppendFrame(b []byte, e *raftpb.Entry, commit uint64) []byte {
+	return appendFrame(b, e, commit, 0)
+}
+
+func appendFrame(b []byte, e *raftpb.Entry, commit uint64, flags byte) []byte {
 	start := len(b)
 	b = binary.BigEndian.AppendUint64(b, uint64(Checksum(e.GetData())))
 	b = binary.BigEndian.AppendUint32(b, uint32(len(e.GetData())))
-	b = append(b, byte(e.GetType()))
+	b = append(b, byte(e.GetType())|flags)
 	b = binary.BigEndian.AppendUint64(b, e.GetIndex())
 	b = binary.BigEndian.AppendUint64(b, e.GetTerm())
 	b = binary.BigEndian.AppendUint64(b, min(commit, e.GetIndex()))
@@ -68,13 +75,15 @@ type header struct {
 	kind      raftpb.EntryType
 	size, sum uint32
 	commit    uint64
+	afterSync bool
 }
 
 func readHeader(b []byte) (h header, ok bool) {
 	if len(b) < frameHeader || binary.BigEndian.Uint32(b) != Checksum(b[4:frameHeader]) {
 		return h, false
 	}
-	h.sum, h.size, h.kind = binary.BigEndian.Uint32(b[4:]), binary.BigEndian.Uint32(b[8:]), raftpb.EntryType(b[12])
+	h.sum, h.size, h.kind = binary.BigEndian.Uint32(b[4:]), binary.BigEndian.Uint32(b[8:]), raftpb.EntryType(b[12]&^afterSync)
+	h.afterSync = b[12]&afterSync != 0
 	h.Index, h.Term, h.commit = binary.BigEndian.Uint64(b[13:]), binary.BigEndian.Uint64(b[21:]), binary.BigEndian.Uint64(b[29:])
 	return h, h.size <= maxData
 }

@@ -32,43 +32,60 @@ func (g *GapError) Error() string {
 	return fmt.Sprintf("%s is damaged at byte %d", g.log.path(max(g.at.Segment, 1)), g.at.Offset)
 }
 
-// diagnose returns nil if all that follows the last good frame is a write that was cut short.
+// diagnose returns nil if all that follows the last good frame is zeros, or a write that was cut short.
 func (l *Log) diagnose(last entry.Position) (gap *GapError, dropped int64, err error) {
 	rest, err := l.rest(l.end)
 	later, listErr := l.segmentsAfter(l.end.Segment)
-	if err = errors.Join(err, listErr); err != nil || len(later) == 0 && (len(rest) == 0 || bytes.HasPrefix(rest, []byte(unsynced))) {
-		return nil, int64(len(rest)), err
+	if err = errors.Join(err, listErr); err != nil {
+		return nil, 0, err
 	}
-	g := &GapError{log: l, at: l.end, size: len(rest), from: last.Index + 1, to: entry.Position{Term: last.Term, Index: last.Index + 1}}
+	sealed := int(unseal(rest, l.end)) - int(l.end.Offset)
+	used, synced := withoutZeros(rest), len(later) > 0 || sealed > 0
+	if !synced && (used == 0 || bytes.HasPrefix(rest, []byte(unsynced))) {
+		return nil, int64(used), nil
+	}
+	g := &GapError{log: l, at: l.end, size: max(used, sealed), from: last.Index + 1, to: entry.Position{Term: last.Term, Index: last.Index + 1}}
 	if limit, ok, err := l.header(l.end.Segment + 1); err != nil {
 		return nil, 0, err
 	} else if ok {
 		g.size = int(limit) - int(l.end.Offset)
 	}
+	// A torn write leaves zeros in the very part that fails its checksum.
+	failed := frameHeader
 	if h, ok := readHeader(rest); ok {
 		g.size, g.from, g.to, g.header = frameHeader+int(h.size), h.Index, h.Position, &h
+		failed = g.size
 	}
-	placed, committed := g.header != nil, false
+	placed := g.header != nil
 	err = l.salvage(l.end, func(h header, _ []byte, at Place) bool {
 		if !placed {
 			if g.to, placed = h.Position, true; at.Segment == g.at.Segment {
 				g.size = int(at.Offset - g.at.Offset)
 			}
 		}
-		committed = h.commit >= g.from
-		return !committed
+		synced = synced || h.afterSync || h.commit >= g.from
+		return !synced
 	})
-	if err != nil || len(later) == 0 && !committed && (g.size > len(rest) || g.size < frameHeader || blank(rest[:g.size], g.at.Offset)) {
-		return nil, int64(len(rest)), err
+	if err != nil || !synced && (failed > len(rest) || blank(rest[:failed], g.at.Offset)) {
+		return nil, int64(used), err
 	}
 	return g, 0, nil
+}
+
+// withoutZeros returns the length of b without the zeros at its end.
+func withoutZeros(b []byte) int {
+	var zeros [sector]byte
+	for bytes.HasSuffix(b, zeros[:]) {
+		b = b[:len(b)-sector]
+	}
+	return len(bytes.TrimRight(b, "\x00"))
 }
 
 // blank reports whether some sector has only zeros of b, which starts at the given offset.
 func blank(b []byte, offset uint32) bool {
 	for size := sector - int(offset%sector); len(b) > 0; size = sector {
 		size = min(size, len(b))
-		if len(bytes.TrimLeft(b[:size], "\x00")) == 0 {
+		if withoutZeros(b[:size]) == 0 {
 			return true
 		}
 		b = b[size:]
@@ -88,7 +105,12 @@ func (l *Log) rest(at Place) (b []byte, err error) {
 		limit = math.MaxUint32
 	}
 	err = l.reading(at.Segment, func(file vfs.File) error {
-		b, err = io.ReadAll(io.NewSectionReader(file, int64(at.Offset), max(int64(limit)-int64(at.Offset), 0)))
+		stat, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		b = make([]byte, max(min(int64(limit), stat.Size())-int64(at.Offset), 0))
+		_, err = io.ReadFull(io.NewSectionReader(file, int64(at.Offset), int64(len(b))), b)
 		return err
 	})
 	return b, err
@@ -105,7 +127,7 @@ func (l *Log) salvage(from Place, visit func(h header, data []byte, at Place) (m
 		if err != nil {
 			return err
 		}
-		for len(rest) > 0 {
+		for zeros := len(rest) - withoutZeros(rest); len(rest) > zeros; {
 			size := 1
 			if h, ok := readHeader(rest); ok {
 				size = min(frameHeader+int(h.size), len(rest))

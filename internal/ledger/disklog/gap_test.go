@@ -56,10 +56,12 @@ func TestAnyBadBitIsAGapThatACopyFills(t *testing.T) {
 	}
 }
 
-func TestZerosAreATornWriteOnlyIfNothingShowsThemCommitted(t *testing.T) {
+func TestZerosAreATornWriteOnlyIfNothingShowsThemSynced(t *testing.T) {
 	for victim, torn := range map[int]bool{3: false, 5: true} {
 		l, _, places := written(t)
 		require.NoError(t, l.overwrite(make([]byte, 2*sector), places[victim].Data(100)))
+		require.NotNil(t, findGap(t, l), "the seal shows them synced")
+		require.NoError(t, l.overwrite(make([]byte, sealSize), Place{l.end.Segment, sealOffset(l.end.Offset)}))
 		require.Equal(t, torn, findGap(t, l) == nil)
 	}
 }

@@ -1,9 +1,12 @@
 // Package disklog keeps Raft entries in append-only segment files. They are
 // the only copy of each verdict's body until that is packed.
 //
-// Nothing is overwritten: an entry replaces, by coming later, those at and
+// No entry is overwritten: an entry replaces, by coming later, those at and
 // after its index. Each opening starts a new segment, whose header says where
 // the good part of the one before ends, so a torn write is never read again.
+//
+// A segment may be filled with zeros before it is used, so its size does not say where the log ends.
+// Later writes, and a seal after the last one, show how much of it had been synced.
 package disklog
 
 import (
@@ -18,9 +21,14 @@ import (
 
 // A segment starts with magic, the good length of the one before (4), and a checksum (4).
 const (
-	magic         = "rclog\x00\x00\x01" // the last byte is the format's version
+	magic         = "rclog\x00\x00\x02" // the last byte is the format's version
 	segmentHeader = len(magic) + 8
+	// magicV1 starts a segment of releases up to 0.3.0, which has no zeros, no seal and no frame with afterSync.
+	magicV1 = "rclog\x00\x00\x01"
 )
+
+// MostSegmentSize is the size after which any segment ends.
+const MostSegmentSize = 64 << 20
 
 // unsynced is written over the first frame of a write that failed to sync.
 const unsynced = "not synced"
@@ -47,12 +55,15 @@ type Log struct {
 	end    Place
 	file   vfs.File // the segment being written, or nil before the first Append
 	buffer []byte
+	// zeros is where the zeros of that segment end, and spare prepares the next one.
+	zeros uint32
+	spare *spare
 }
 
 // Open returns the log in dir. It must be replayed before it is appended to.
-// A segment ends soon after segmentSize, or 256 MiB if that is zero.
+// A segment ends soon after segmentSize, or MostSegmentSize if that is less or segmentSize is zero.
 func Open(fs vfs.FS, dir string, segmentSize uint32) *Log {
-	return &Log{fs: fs, dir: dir, segmentSize: cmp.Or(segmentSize, 256<<20)}
+	return &Log{fs: fs, dir: dir, segmentSize: min(cmp.Or(segmentSize, MostSegmentSize), MostSegmentSize)}
 }
 
 func (l *Log) path(segment uint32) string {
@@ -62,50 +73,69 @@ func (l *Log) path(segment uint32) string {
 // Append writes entries and returns their places. They are durable after Sync.
 // After an error the log must be opened again.
 func (l *Log) Append(entries []*raftpb.Entry, commit uint64) ([]Place, error) {
-	if l.file == nil || l.end.Offset >= l.segmentSize {
+	end := l.end
+	for _, e := range entries {
+		end = end.Data(len(e.GetData()))
+	}
+	if l.file == nil || l.end.Offset >= l.segmentSize || end.Offset+2*sector > l.zeros && l.spare.ready() {
 		if err := l.nextSegment(); err != nil {
 			return nil, err
 		}
 	}
 	places := make([]Place, len(entries))
 	for i, e := range entries {
+		var flags byte
+		if len(l.buffer) == 0 {
+			flags = afterSync
+		}
 		places[i], l.end = l.end, l.end.Data(len(e.GetData()))
-		l.buffer = AppendFrame(l.buffer, e, commit)
+		l.buffer = appendFrame(l.buffer, e, commit, flags)
 	}
 	return places, nil
 }
 
 // Sync makes all that was appended durable.
 func (l *Log) Sync() error {
-	if len(l.buffer) == 0 {
+	size := len(l.buffer)
+	if size == 0 {
 		return nil
 	}
-	start := int64(l.end.Offset) - int64(len(l.buffer))
+	// The write fills its last sector, so that it leaves no part of the seal before it.
+	start, sealAt := int64(l.end.Offset)-int64(size), sealOffset(l.end.Offset)
+	l.buffer = append(l.buffer, make([]byte, sealAt-l.end.Offset)...)
 	_, err := l.file.WriteAt(l.buffer, start)
-	l.buffer = l.buffer[:0]
-	if err != nil {
+	if l.buffer = l.buffer[:0]; err != nil {
 		return err
 	}
 	if err = l.file.SyncData(); err != nil {
 		// Linux now takes these pages for clean, so Replay would read them and its
 		// own sync would not write them. A spoilt header makes it stop short of them.
 		_, _ = l.file.WriteAt([]byte(unsynced), start) // the first error is the one to tell
+		return err
 	}
+	if l.spare != nil {
+		l.spare.wrote(size)
+	}
+	_, err = l.file.WriteAt(appendSeal(l.buffer, l.end), int64(sealAt))
 	return err
 }
 
-func (l *Log) nextSegment() error {
+func (l *Log) nextSegment() (err error) {
 	if err := errors.Join(l.Sync(), l.closeFile()); err != nil {
 		return err
 	}
 	h := binary.BigEndian.AppendUint32([]byte(magic), l.end.Offset)
 	h = binary.BigEndian.AppendUint32(h, Checksum(h))
-	next := Place{l.end.Segment + 1, Start.Offset}
-	err := WriteFile(l.fs, l.path(next.Segment), h)
-	if err == nil {
-		l.file, err = l.fs.OpenReadWrite(l.path(next.Segment), vfs.WriteCategoryUnspecified)
+	l.end, l.zeros = Place{l.end.Segment + 1, Start.Offset}, 0
+	path := l.path(l.end.Segment)
+	if l.spare.ready() {
+		l.zeros, err = l.spare.become(path, h)
+	} else {
+		err = WriteFile(l.fs, path, h)
 	}
-	l.end = next
+	if err == nil {
+		l.file, err = l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	}
 	return err
 }
 
@@ -120,5 +150,6 @@ func (l *Log) closeFile() error {
 // Close releases the files. It syncs nothing.
 func (l *Log) Close() error {
 	l.readers.closeAll()
+	l.spare.stop()
 	return l.closeFile()
 }

@@ -98,7 +98,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(AppendFrame(nil, numbered(3, []byte("data")), 2))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if e, commit, err := ReadFrame(bytes.NewReader(b)); err == nil && commit <= e.GetIndex() {
-			require.True(t, bytes.HasPrefix(b, AppendFrame(nil, e, commit)))
+			require.True(t, bytes.HasPrefix(b, appendFrame(nil, e, commit, b[12]&afterSync)))
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package disklog
 
 import (
-	"errors"
 	"io"
 	"io/fs"
 	"math"
@@ -92,10 +91,5 @@ func (l *Log) Repair(e *raftpb.Entry, at Place) error {
 }
 
 func (l *Log) overwrite(frames []byte, at Place) error {
-	file, err := l.fs.OpenReadWrite(l.path(at.Segment), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(frames, int64(at.Offset))
-	return errors.Join(err, file.SyncData(), file.Close())
+	return overwrite(l.fs, l.path(at.Segment), frames, int64(at.Offset))
 }

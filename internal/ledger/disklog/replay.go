@@ -85,7 +85,7 @@ func (l *Log) header(segment uint32) (before uint32, ok bool, err error) {
 		return 0, false, err
 	case binary.BigEndian.Uint32(h[segmentHeader-4:]) != Checksum(h[:segmentHeader-4]):
 		return 0, false, nil
-	case string(h[:len(magic)]) != magic:
+	case string(h[:len(magic)]) != magic && string(h[:len(magic)]) != magicV1:
 		return 0, false, fmt.Errorf("%s needs a newer version of this program", l.path(segment))
 	}
 	return binary.BigEndian.Uint32(h[len(magic):]), true, nil

@@ -35,7 +35,7 @@ type Options struct {
 	FS  vfs.FS
 	Dir string
 	Log *slog.Logger
-	// SegmentSize is as for disklog.Open. Zero means as much as goes into a pack.
+	// SegmentSize is as for disklog.Open. Zero means no more than goes into a pack.
 	SegmentSize uint32
 	// Window is how many bytes of the log are kept unpacked, or 0 for DefaultWindow.
 	Window uint64
@@ -116,6 +116,7 @@ func open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, pace: rate.NewLimiter(indexRate, indexBurst)}
 	s.Reads = Reads{s, opts.Context}
 	s.log = disklog.Open(opts.FS, s.path("log"), cmp.Or(opts.SegmentSize, uint32(opts.packBytes())))
+	s.log.PrepareSegments()
 	s.packs = pack.Folder{FS: opts.FS, Dir: s.path(PacksDir), Archive: opts.Archive, Removals: &s.removals}
 	if err := s.load(); err != nil {
 		if pebble.IsCorruptionError(err) {
