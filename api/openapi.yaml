@@ -3233,6 +3233,7 @@ components:
         note: {type: string}
         draining: {type: boolean}
         busy: {type: number, description: The share of its capacity in use.}
+        unstamped: {type: boolean, description: 'Its host gives it no usable packet stamps, so its round trips come out longer.'}
     Waiver:
       description: >-
         A protection that an ask goes without. Without anchor, copies of a key outside can pass. Without survive_liar,

@@ -81,6 +81,8 @@ type VerifierStatus struct {
 	Draining bool   `json:"draining"`
 	// Busy is the share of its capacity in use.
 	Busy float64 `json:"busy"`
+	// Unstamped says that its host gives it no usable packet stamps, so that its round trips come out longer.
+	Unstamped bool `json:"unstamped,omitzero"`
 }
 
 // InService is what new challenges are picked from.

@@ -1,7 +1,7 @@
 # What the code assumes of others
 
 Each assumption was read against its source. Libraries were read at the
-versions in `go.mod`. Kernel functions and RFCs were read in excerpts quoted by patches and other projects, not in full.
+versions in `go.mod`. The kernel's receive stamps were read in Linux 6.12. Its other functions, and RFCs, were read in excerpts quoted by patches and other projects.
 Each named test failed before its fix.
 
 ## Mismatches
@@ -15,7 +15,8 @@ Each named test failed before its fix.
 | Coordinators cannot fill a second ledger, as they keep no seed | Our own code | Wiping every replica founded one, and a running client saved a second verdict in it, numbered 1 | See below. `TestLosingEveryDiskFoundsNothing`, `TestClientShunsALedgerThatWasFoundedAgain` |
 | Losing a majority of the disks stops the ledger | Our own docs | Once all had answered it went on from the survivor, which may be behind | See below. `TestLosingAMajorityOfDisksStops` |
 | A replica that says it leads has every verdict | Our own code | It may be deposed, or new. A backup was called complete without a majority | The backup makes a linearizable read. `TestBackupFromADeposedLeaderIsNotComplete` |
-| GRO gives merged datagrams the first one's stamp | `udp_gro_receive`, `netif_receive_skb_list_internal` | The two settings are the right ones, but a device's packets are stamped after merging, which errs long. Only a packet that already has a stamp keeps it | `docs/time.md` |
+| An answer sent in fragments is stamped by the last to arrive | `ip_frag_queue`, `ip6_frag_queue`, `nf_ct_frag6_queue` | It is stamped by the last to be handled, which may have come first and waited for another core | [stamps.md](stamps.md). `.ci/stamps` |
+| Packets are stamped after GRO has merged them | `gro_cells_receive`, `skb_scrub_packet` | Only on a card. What a tunnel unpacks keeps the outer packet's stamp, and is merged later | The same |
 
 ## Founding twice
 
@@ -50,9 +51,9 @@ and a cluster whose every node is rebuilt from its first credentials, which is a
 | The send stamp comes before the queueing discipline and the driver | `__dev_queue_xmit`. A backlog there lengthens the trip |
 | Send stamps need no `SOF_TIMESTAMPING_OPT_ID` | They are matched by the nonce in the packet's copy, so a failed send cannot shift them |
 | `tstamp_allow_data` is 1 by default. At 0, only `CAP_NET_RAW` gets that copy | `skb_may_tx_timestamp` |
-| An answer sent in fragments is stamped by the last to arrive | `ip_frag_queue`. IPv6's was not read |
+| The stamp of an acknowledgement is read from the clock while TCP handles its segment | `tcp_ack_tstamp`, `__skb_tstamp_tx` |
 | The tick is slewed by a tenth at most | The check of `ADJ_TICK`. Anything faster is taken for a jump, and discarded |
-| Stamps are on the wall clock | Not read. `internal/stamp`'s tests on real sockets rely on it |
+| Stamps are on the wall clock | `net_timestamp_check`, `__net_timestamp` |
 | The triple multiplication is scaled by a unit, so testing it for small order is the cofactored equation. `s` and points are checked for canonical form | `curve25519-voi`, `curve` and `scalar` |
 | `RangeSearch` includes boxes that only touch, and takes an empty tree | `simplefeatures`, `rtree` |
 | S2 decides no verdict | Only picking imports it |

@@ -73,6 +73,7 @@ func writeStatus(w io.Writer, s api.Status) {
 		writeVerifiers(w, out)
 	}
 	writeRouteProblems(w, s.Verifiers)
+	writeUnstamped(w, s.Verifiers)
 	if len(s.Unsurrounded) > 0 {
 		fmt.Fprintf(w, "\nNot surrounded, so nobody can be confirmed there: %s.\n", strings.Join(s.Unsurrounded, ", "))
 	}
@@ -105,6 +106,18 @@ func writeRouteProblems(w io.Writer, verifiers []api.VerifierStatus) {
 	}
 	for _, route := range slices.Sorted(maps.Keys(untested)) {
 		fmt.Fprintf(w, "\nThis coordinator has no network for %s, so that is untested for %d of the verifiers.\n", route, untested[route])
+	}
+}
+
+func writeUnstamped(w io.Writer, verifiers []api.VerifierStatus) {
+	var names []string
+	for _, v := range verifiers {
+		if v.Unstamped {
+			names = append(names, v.Name)
+		}
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(w, "\nNo usable packet stamps, so round trips are longer and fewer provers are confirmed (see docs/time.md): %s.\n", strings.Join(names, ", "))
 	}
 }
 

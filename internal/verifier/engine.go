@@ -88,6 +88,7 @@ type counts struct {
 	late                                       uint64 // browsers that were served, but waited for a saturated verifier
 	begun, busy, stale, badPasses, pings, junk uint64
 	reports                                    [wire.NoData + 1]uint64 // by status
+	stamps                                     stampCounts
 }
 
 func newEngine(name string, signer *sig.Signer, slowdown float64, workers int, clock stamp.Clock, wake func(time.Duration)) *engine {
@@ -148,7 +149,7 @@ func (e *engine) receive(in []stamp.Datagram, out *outbox) {
 		case err == nil && p.Kind == wire.KindHello:
 			e.hello(&p, d.Path, d.At, out)
 		case err == nil && p.Kind == wire.KindAnswer:
-			e.answer(&p, d.Path, d.At, out)
+			e.answer(&p, d, out)
 		case err == nil && p.Kind == wire.KindOpening:
 			e.takeOpening(&p, d.Path, out)
 		default:
@@ -216,8 +217,8 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	e.probe(x, out)
 }
 
-func (e *engine) answer(p *wire.Packet, from peer, arrived time.Duration, out *outbox) {
-	x := e.open[p.Challenge]
+func (e *engine) answer(p *wire.Packet, d *stamp.Datagram, out *outbox) {
+	x, from, arrived := e.open[p.Challenge], d.Path, d.At
 	if x == nil {
 		// The report was lost. It is longer than an answer, so it goes only to an
 		// address that is known to be real.
@@ -241,6 +242,7 @@ func (e *engine) answer(p *wire.Packet, from peer, arrived time.Duration, out *o
 		return
 	}
 	x.probes[n].arrived, x.probes[n].signature = arrived, p.Signature
+	e.counts.stamps.add(from.Stream != 0, x.probes[n].stamped, d.Stamped)
 	if x.answered++; x.data != nil && n == 0 {
 		x.data.choose(x.probes[0].trip(), e.budget)
 	}
@@ -266,7 +268,8 @@ func (e *engine) departed(packets []stamp.Datagram) {
 		if d := &packets[i]; d.Timed {
 			p, _ := wire.ParsePacket(d.Data)
 			if x := e.open[p.Challenge]; x != nil && x.timing() && x.probes[x.answered].nonce == p.Nonce {
-				x.probes[x.answered].left, x.probes[x.answered].sent = d.At, true
+				sent := &x.probes[x.answered]
+				sent.left, sent.sent, sent.stamped = d.At, true, d.Stamped
 			}
 		}
 	}
@@ -327,7 +330,7 @@ func (e *engine) status() beat.Status {
 		Run: e.run, PassKey: e.passKey, Key: e.signer.Public(),
 		Clock: e.now, StalledUntil: e.watch.stalledUntil,
 		Busy: e.load.steadyBusy(), Exchanges: e.counts.begun, Refused: e.counts.busy + e.counts.late,
-		Stopping: e.stopping,
+		Stopping: e.stopping, Unstamped: e.counts.stamps.missing,
 	}
 }
 

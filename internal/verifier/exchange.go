@@ -50,6 +50,7 @@ type probe struct {
 	signature     [sig.Size]byte
 	number        uint8
 	sent          bool // its first copy has been written
+	stamped       bool // left is the kernel's stamp
 }
 
 func (p *probe) trip() time.Duration { return p.arrived - p.left }
@@ -90,7 +91,10 @@ func (x *exchange) enough(agreement, budget time.Duration) bool {
 	if x.data != nil && x.data.Sampling == dataproof.Near {
 		return x.answered > dataproof.Near.Probes // the first was not one of them
 	}
-	if x.data != nil && x.answered < x.data.Probes && slices.ContainsFunc(x.probes[:x.answered], x.data.inTime) {
+	if x.data != nil && x.answered >= x.data.Probes {
+		return true // a further probe would be another try for a prover that lacks blocks, and could make up for a slow answer
+	}
+	if x.data != nil && slices.ContainsFunc(x.probes[:x.answered], x.data.inTime) {
 		return false // each probe that it is spared would count as slow
 	}
 	if x.marginal(agreement) || x.answered < int(x.wanted) {

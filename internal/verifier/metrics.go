@@ -13,6 +13,7 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 var (
 	hellosDesc     = describe("hellos_total", "Hellos that began an exchange or were refused, with browsers refused before their handshake.", "result")
 	reportsDesc    = describe("reports_total", "Reports signed.", "status")
+	tripsDesc      = describe("round_trips_total", "Round trips, by whether the kernel's stamps timed them or the clock, which makes them longer.", "transport", "timed_by")
 	junkDesc       = describe("junk_packets_total", "Packets that were not a hello, an answer or an opening.")
 	unusedDesc     = describe("unused_connections_total", "WebSockets that were opened, and closed before any hello.")
 	stallsDesc     = describe("stalls_total", "Times that the verifier ran 50 ms late or more.")
@@ -39,6 +40,10 @@ func (e *engine) collect(ch chan<- prometheus.Metric) {
 	count(hellosDesc, counts.pings, "ping")
 	for status := wire.Measured; status <= wire.NoData; status++ {
 		count(reportsDesc, counts.reports[status], status.String())
+	}
+	for transport, trips := range map[string]tripCounts{"udp": counts.stamps.udp, "websocket": counts.stamps.websocket} {
+		count(tripsDesc, trips.stamped, transport, "stamps")
+		count(tripsDesc, trips.clocked, transport, "clock")
 	}
 	count(junkDesc, counts.junk)
 	count(unusedDesc, e.unused.Load())

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,6 +55,8 @@ type Verifier struct {
 	alarm    *stamp.Alarm // for the engine's ticks
 	port     *stamp.Port
 	browsers *browsers // or nil
+	// unstamped is what the log last said of the kernel's stamps.
+	unstamped atomic.Bool
 }
 
 // New opens the verifier's sockets. Run closes them.
@@ -113,7 +116,18 @@ func (v *Verifier) WebSocketAddr() netip.AddrPort {
 }
 
 // Status returns what its next heartbeat would say.
-func (v *Verifier) Status() beat.Status { return v.engine.status() }
+func (v *Verifier) Status() beat.Status {
+	s := v.engine.status()
+	switch {
+	case v.unstamped.Swap(s.Unstamped) == s.Unstamped:
+	case s.Unstamped:
+		v.cfg.Log.Warn("packets have no kernel stamps that can be used, so round trips are longer and fewer honest provers are confirmed",
+			"causes", "a kernel without SO_TIMESTAMPING, net.core.tstamp_allow_data=0, or packets that come through a tunnel or a bridge")
+	default:
+		v.cfg.Log.Info("packets have kernel stamps again")
+	}
+	return s
+}
 
 // Stalled yields when a stall has been noticed. A beat should then go at once: a report
 // that was about to leave as the stall began says nothing of it.

@@ -40,6 +40,7 @@ type Status struct {
 	Exchanges    uint64        // exchanges begun in this run
 	Refused      uint64        // provers told "busy" or kept waiting in this run, but not by a stall
 	Stopping     bool          // it wants no new exchanges
+	Unstamped    bool          // its recent round trips were timed by the clock, for want of the kernel's stamps
 }
 
 // Interval returns how soon the beat after this one is due.
@@ -103,6 +104,12 @@ const (
 	kindRelay
 )
 
+// The flags of a beat. A coordinator of release 0.3.0 refuses a beat with flagUnstamped.
+const (
+	flagStopping = 1 << iota
+	flagUnstamped
+)
+
 // ErrMalformed marks a frame that is no message of this version.
 var ErrMalformed = errors.New("malformed heartbeat frame")
 
@@ -115,22 +122,25 @@ func (m Beat) build(b *cryptobyte.Builder) {
 	} {
 		b.AddUint64(v)
 	}
-	var stopping uint8
+	var flags uint8
 	if m.Stopping {
-		stopping = 1
+		flags |= flagStopping
 	}
-	b.AddUint8(stopping)
+	if m.Unstamped {
+		flags |= flagUnstamped
+	}
+	b.AddUint8(flags)
 }
 
 func (m *Beat) parse(s *cryptobyte.String) bool {
 	var busy uint64
-	var stopping uint8
+	var flags uint8
 	ok := s.CopyBytes(m.PassKey[:]) && s.CopyBytes(m.Key[:]) && s.ReadUint64(&m.Round) && s.ReadUint64(&m.Run) &&
 		readDuration(s, &m.Clock) && readDuration(s, &m.Wall) && readDuration(s, &m.StalledUntil) && s.ReadUint64(&busy) &&
-		s.ReadUint64(&m.Exchanges) && s.ReadUint64(&m.Refused) && s.ReadUint8(&stopping)
-	m.Busy, m.Stopping = math.Float64frombits(busy), stopping == 1
+		s.ReadUint64(&m.Exchanges) && s.ReadUint64(&m.Refused) && s.ReadUint8(&flags)
+	m.Busy, m.Stopping, m.Unstamped = math.Float64frombits(busy), flags&flagStopping != 0, flags&flagUnstamped != 0
 	// The comparisons also keep NaN out of admission's arithmetic.
-	return ok && stopping <= 1 && m.Busy >= 0 && m.Busy <= math.MaxFloat32
+	return ok && flags <= flagStopping|flagUnstamped && m.Busy >= 0 && m.Busy <= math.MaxFloat32
 }
 
 func (m Call) build(b *cryptobyte.Builder) {

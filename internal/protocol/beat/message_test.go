@@ -16,7 +16,7 @@ import (
 var samples = []Message{
 	Beat{Round: 3, Wall: 4, Status: Status{
 		Run: math.MaxUint64, PassKey: wire.PassKey{1}, Key: sig.PublicKey{2}, Clock: time.Hour, StalledUntil: time.Minute,
-		Busy: 0.25, Exchanges: 7, Refused: 5, Stopping: true,
+		Busy: 0.25, Exchanges: 7, Refused: 5, Stopping: true, Unstamped: true,
 	}},
 	Call{Round: 9},
 	Call{Notes: [Topics][]byte{1: {7}}},

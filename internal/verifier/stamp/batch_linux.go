@@ -67,7 +67,9 @@ func (b *batch) recvmmsg(fd uintptr) {
 		h, s := &b.headers[i], &b.slots[i]
 		d := Datagram{Data: s.data[:h.size]}
 		d.Remote = parseName(s.name[:h.Namelen])
-		d.parseControl(s.control[:h.Controllen])
+		if d.parseControl(s.control[:h.Controllen]); h.Flags&unix.MSG_CTRUNC != 0 {
+			d.At = 0 // the message that tells of fragments may be the one that was cut
+		}
 		b.got = append(b.got, d)
 	}
 }
@@ -114,20 +116,29 @@ func appendName(b []byte, to netip.AddrPort, six bool) []byte {
 	return append(append(b, addr[12:]...), 0, 0, 0, 0, 0, 0, 0, 0)
 }
 
+// parseControl gives no stamp to a datagram that came in fragments. The kernel stamps it by the fragment that it handled
+// last, which may have come first and waited for another core.
 func (d *Datagram) parseControl(control []byte) {
+	fragmented := false
 	for len(control) >= unix.SizeofCmsghdr {
 		h, data, rest, err := unix.ParseOneSocketControlMessage(control)
 		if err != nil {
+			d.At = 0
 			return
 		}
 		switch control = rest; {
 		case h.Level == unix.SOL_SOCKET && h.Type == unix.SCM_TIMESTAMPING && len(data) >= int(unsafe.Sizeof(unix.Timespec{})):
 			d.At = time.Duration((*unix.Timespec)(unsafe.Pointer(&data[0])).Nano())
 		case h.Level == unix.SOL_IP && h.Type == unix.IP_PKTINFO && len(data) == unix.SizeofInet4Pktinfo:
-			d.Local = netip.AddrFrom4([4]byte(data[4:]))
+			d.through, d.Local = int32(binary.NativeEndian.Uint32(data)), netip.AddrFrom4([4]byte(data[4:]))
 		case h.Level == unix.SOL_IPV6 && h.Type == unix.IPV6_PKTINFO && len(data) == unix.SizeofInet6Pktinfo:
-			d.Local = netip.AddrFrom16([16]byte(data)).Unmap()
+			d.through, d.Local = int32(binary.NativeEndian.Uint32(data[16:])), netip.AddrFrom16([16]byte(data)).Unmap()
+		case h.Level == unix.SOL_IP && h.Type == unix.IP_RECVFRAGSIZE, h.Level == unix.SOL_IPV6 && h.Type == unix.IPV6_RECVFRAGSIZE:
+			fragmented = true
 		}
+	}
+	if fragmented {
+		d.At = 0
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"syscall"
@@ -22,16 +23,24 @@ type device struct {
 	file *os.File
 	raw  syscall.RawConn
 	six  bool // the socket's family is IPv6
+	wide bool // it listens on every address
 
 	in, stamps *batch    // belong to the goroutine that receives
 	out        sync.Pool // of *batch
+
+	ingress *ingress
+	// changed is set from a change to the interfaces until the datagrams that came before it have been read.
+	changed bool
+	// receive is receiveOn, bound once.
+	receive func(fd uintptr)
 }
 
 // newDevice turns on the socket's timestamps and takes it over, closing conn.
 func newDevice(conn *net.UDPConn) (*device, error) {
 	defer conn.Close()
 	local, _ := conn.LocalAddr().(*net.UDPAddr)
-	d := &device{six: local.IP.To4() == nil, in: newBatch(0), stamps: newBatch(unix.MSG_ERRQUEUE)}
+	d := &device{six: local.IP.To4() == nil, wide: local.IP.IsUnspecified(), in: newBatch(0), stamps: newBatch(unix.MSG_ERRQUEUE)}
+	d.receive = d.receiveOn
 	d.out.New = func() any { return newBatch(0) }
 
 	fd, err := detach(conn)
@@ -44,20 +53,22 @@ func newDevice(conn *net.UDPConn) (*device, error) {
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPING, unix.SOF_TIMESTAMPING_RX_SOFTWARE|unix.SOF_TIMESTAMPING_SOFTWARE),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer),
+		unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_RECVFRAGSIZE, 1), // an IPv6 socket also takes IPv4
 	)
-	switch {
-	case err != nil || !local.IP.IsUnspecified():
-	case d.six:
-		err = unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1)
-	default:
-		err = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_PKTINFO, 1)
-	}
-	if err == nil {
-		d.waiter, err = newWaiter(fd, func() { d.Stamps() })
+	if d.six {
+		err = errors.Join(err,
+			unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1), unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_RECVFRAGSIZE, 1))
+	} else {
+		err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_PKTINFO, 1))
 	}
 	if err != nil {
-		d.file.Close()
-		return nil, fmt.Errorf("set up a socket with timestamps: %w", err)
+		return nil, errors.Join(fmt.Errorf("set up a socket with timestamps: %w", err), d.file.Close())
+	}
+	if d.ingress, err = newIngress(); err != nil {
+		return nil, errors.Join(err, d.file.Close())
+	}
+	if d.waiter, err = newWaiter(fd, func() { d.Stamps() }); err != nil {
+		return nil, errors.Join(err, d.file.Close(), d.ingress.close())
 	}
 	return d, nil
 }
@@ -78,14 +89,30 @@ func detach(conn *net.UDPConn) (fd int, err error) {
 	return fd, err
 }
 
-func (d *device) Receive() []Datagram { return d.collect(d.in) }
-func (d *device) Stamps() []Datagram  { return d.collect(d.stamps) }
+func (d *device) Receive() []Datagram { return d.collect(d.in, d.receive) }
+func (d *device) Stamps() []Datagram  { return d.collect(d.stamps, d.stamps.receive) }
 
-func (d *device) collect(b *batch) []Datagram {
-	if d.raw.Control(b.receive) != nil {
+func (d *device) collect(b *batch, receive func(fd uintptr)) []Datagram {
+	if d.raw.Control(receive) != nil {
 		return nil
 	}
 	return b.got
+}
+
+// receiveOn takes the stamp from each datagram that did not come through a direct interface.
+func (d *device) receiveOn(fd uintptr) {
+	d.in.recvmmsg(fd)
+	fresh := len(d.in.got) > 0 && d.ingress.refresh()
+	for i := range d.in.got {
+		got := &d.in.got[i]
+		if fresh || d.changed || !d.ingress.direct[got.through] {
+			got.At = 0
+		}
+		if !d.wide {
+			got.Local = netip.Addr{}
+		}
+	}
+	d.changed = fresh || d.changed && len(d.in.got) == BatchSize
 }
 
 func (d *device) Send(out []Datagram) {
@@ -97,4 +124,4 @@ func (d *device) Send(out []Datagram) {
 	}
 }
 
-func (d *device) Close() error { return errors.Join(d.close(), d.file.Close()) }
+func (d *device) Close() error { return errors.Join(d.close(), d.file.Close(), d.ingress.close()) }

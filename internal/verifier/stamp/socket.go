@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -33,6 +34,10 @@ type Datagram struct {
 	Timed bool
 	// At is no earlier than the arrival, or no later than the departure.
 	At time.Duration
+	// Stamped says that At comes from the kernel's stamp, and not from a reading of the clock.
+	Stamped bool
+
+	through int32 // the index of the interface on which it came
 }
 
 // Device is the kernel's side of a socket. Its times are on the wall clock, and
@@ -42,7 +47,7 @@ type Device interface {
 	// come. It fails only when the device is closed.
 	Wait(pause time.Duration) error
 	// Receive returns up to BatchSize of the datagrams that have come. They are
-	// valid until the next call.
+	// valid until the next call. One that may have come in parts has no stamp.
 	Receive() []Datagram
 	// Send sends the datagrams in order. One that cannot be sent is lost, as it
 	// could be on the way. It is safe for concurrent use.
@@ -73,6 +78,9 @@ type Socket struct {
 	Device
 	Clock   Clock
 	history history
+	// recent is a ring of the latest receive stamps, and stamps counts those put into it.
+	recent [2 * BatchSize]time.Duration
+	stamps uint
 }
 
 // NewSocket returns a socket that works the device.
@@ -101,7 +109,7 @@ func (s *Socket) Read() []Datagram {
 	now := s.read()
 	oldest := now.Wall
 	for i := range in {
-		if in[i].At != 0 {
+		if in[i].At = s.unshared(in[i].At); in[i].At != 0 {
 			oldest = min(oldest, in[i].At)
 		}
 	}
@@ -109,11 +117,23 @@ func (s *Socket) Read() []Datagram {
 	for i := range in {
 		if d := &in[i]; known && d.At != 0 {
 			d.At = min(d.At+offset, now.Before)
+			d.Stamped = true
 		} else {
 			d.At = now.Before
 		}
 	}
 	return in
+}
+
+// unshared returns the stamp, or 0 if a recent datagram had the same. When the kernel merges datagrams and splits them
+// again, it gives them all the first one's stamp.
+func (s *Socket) unshared(stamp time.Duration) time.Duration {
+	if slices.Contains(s.recent[:], stamp) {
+		return 0
+	}
+	s.recent[s.stamps%uint(len(s.recent))] = stamp
+	s.stamps++
+	return stamp
 }
 
 // Write is Send, and sets At in each datagram that is Timed. Where a stamp is
@@ -140,6 +160,7 @@ func (s *Socket) Write(out []Datagram) {
 	after := s.read()
 	for i := range out {
 		if out[i].Timed {
+			out[i].Stamped = out[i].At != 0
 			out[i].At = departure(out[i].At, before, after)
 		}
 	}

@@ -1,11 +1,8 @@
 package stamp
 
 import (
-	"context"
-	"errors"
-	"fmt"
+	"encoding/binary"
 	"io"
-	"net"
 	"net/netip"
 	"time"
 	"unsafe"
@@ -13,78 +10,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// silentSeconds is how long the kernel keeps a connection to itself while nothing comes over it.
-const silentSeconds = 1
-
-// Listener is a TCP port whose connections have receive stamps. Go's poller does not watch it, and nothing blocks.
-type Listener struct {
-	Addr netip.AddrPort
-	FD   int
-}
-
-// ListenStreams opens a port with so many listeners, between which the kernel divides the connections. It fails if the
-// address is in use.
-func ListenStreams(address string, count int) (listeners []*Listener, err error) {
-	for config := (net.ListenConfig{}); len(listeners) < count; config.Control = share {
-		l, err := listenStreams(config, address, count > 1)
-		if err != nil {
-			for _, l := range listeners {
-				err = errors.Join(err, l.Close())
-			}
-			return nil, err
-		}
-		listeners, address = append(listeners, l), l.Addr.String()
-	}
-	return listeners, nil
-}
-
-func listenStreams(config net.ListenConfig, address string, shared bool) (*Listener, error) {
-	// Go accepts Multipath TCP by default. With it a prover could connect from one address and be timed from others.
-	config.SetMultipathTCP(false)
-	original, err := config.Listen(context.Background(), "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	defer original.Close()
-	raw, err := original.(*net.TCPListener).SyscallConn()
-	if err == nil && shared {
-		err = share("", "", raw)
-	}
-	if err != nil {
-		return nil, err
-	}
-	l := &Listener{Addr: netip.MustParseAddrPort(original.Addr().String())}
-	err = control(raw, func(fd int) (err error) {
-		// Connections inherit the first three. Every segment is soon answered, so none needs an acknowledgement of its own.
-		err = errors.Join(
-			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPING, unix.SOF_TIMESTAMPING_RX_SOFTWARE|unix.SOF_TIMESTAMPING_SOFTWARE),
-			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NODELAY, 1),
-			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUICKACK, 0),
-			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, silentSeconds),
-		)
-		if err == nil {
-			l.FD, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("set up %s with timestamps: %w", l.Addr, err)
-	}
-	return l, nil
-}
-
-// Close closes the port. Its connections stay open.
-func (l *Listener) Close() error { return unix.Close(l.FD) }
-
 // Streams is the clock and the scratch space for connections that one goroutine works.
 type Streams struct {
 	clock   Clock
 	history history
-	control [8]uint64 // aligned
+	stamps  *batch
+	control [4]uint64 // aligned
 }
 
 // NewStreams returns a Streams that uses the clock.
-func NewStreams(clock Clock) *Streams { return &Streams{clock: clock} }
+func NewStreams(clock Clock) *Streams {
+	return &Streams{clock: clock, stamps: newBatch(unix.MSG_ERRQUEUE)}
+}
 
 // Now reads the raw clock.
 func (s *Streams) Now() time.Duration { return s.read().After }
@@ -96,18 +33,29 @@ func (s *Streams) read() Reading {
 }
 
 // Stream is one TCP connection. Where a call would block, it fails with EAGAIN.
+//
+// It uses no receive stamp, since nothing tells a TCP socket that a segment came in fragments or through a tunnel, and
+// the stamp may then be an earlier packet's. It has the kernel stamp the moment at which a write is acknowledged. The
+// kernel reads its clock for that while TCP handles the acknowledging segment, which is after all of it has come. If
+// that segment is the only one since the stream was last looked at, no byte that has been read came later.
 type Stream struct {
 	FD     int
 	Remote netip.AddrPort
-	// Arrived is no earlier than the arrival of any byte read so far.
+	// Arrived is no earlier than the arrival of any byte read so far. Stamped says that it is the kernel's stamp.
 	Arrived time.Duration
+	Stamped bool
 	// Left is no later than the departure of any byte of the last write.
 	Left time.Duration
+	// Timed marks the next write as one whose reply is timed.
+	Timed bool
 	// Last marks the next write as the last. The end of the stream then goes in the same segment.
 	Last bool
 
-	streams *Streams
-	seen    received
+	streams  *Streams
+	segments uint32 // that had come at the last look
+	looked   bool   // there has been a look since the last read
+	awaited  bool   // a timed write has had no reply
+	filtered bool   // bare acknowledgements are dropped
 }
 
 // Accept takes the oldest connection that is waiting.
@@ -124,58 +72,106 @@ func (s *Streams) Accept(l *Listener) (Stream, error) {
 
 // Silence returns how long ago data last came, to within a few milliseconds.
 func (c *Stream) Silence() time.Duration {
-	info, _ := c.info()
-	return time.Duration(info.Last_data_recv) * time.Millisecond
+	return time.Duration(c.info().Last_data_recv) * time.Millisecond
 }
 
-// info also says whether the kernel counts segments out of order, as it has since Linux 5.4.
-func (c *Stream) info() (info unix.TCPInfo, whole bool) {
+// info is all zeros if the kernel does not give it.
+func (c *Stream) info() (info unix.TCPInfo) {
 	size := uint32(unsafe.Sizeof(info))
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT,
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT,
 		uintptr(c.FD), unix.SOL_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	return info, errno == 0 && uintptr(size) > unsafe.Offsetof(info.Rcv_ooopack)
+	return info
+}
+
+// look returns how many segments have come since the last look, and the latest stamp since then or 0. The count is
+// taken first, so a segment that comes during a look is counted by the next, and can only make this stamp later.
+func (c *Stream) look() (segments uint32, stamp time.Duration) {
+	before, stamps := c.segments, c.streams.stamps
+	c.segments, c.looked = c.info().Segs_in, true
+	for more := true; more; more = len(stamps.got) == BatchSize {
+		stamps.recvmmsg(uintptr(c.FD))
+		if n := len(stamps.got); n > 0 {
+			stamp = stamps.got[n-1].At
+		}
+	}
+	return c.segments - before, stamp
 }
 
 // Read also brings Arrived up to date: by the kernel's stamp where that is safe, and otherwise by the clock.
 func (c *Stream) Read(b []byte) (int, error) {
-	s := c.streams
-	control := unsafe.Slice((*byte)(unsafe.Pointer(&s.control)), unsafe.Sizeof(s.control))
-	vector := unix.Iovec{Base: unsafe.SliceData(b)}
-	vector.SetLen(len(b))
-	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: &control[0]}
-	message.SetControllen(len(control))
-	n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(c.FD), uintptr(unsafe.Pointer(&message)), 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.FD), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), 0, 0, 0)
 	switch {
 	case errno != 0:
 		return 0, errno
 	case n == 0:
 		return 0, io.EOF
 	}
-	var last Datagram
-	last.parseControl(control[:message.Controllen])
-	info, whole := c.info()
-	counted := received{bytes: info.Bytes_received, segments: info.Data_segs_in, disordered: !whole || info.Rcv_ooopack > 0}
-
-	at := s.read().Before
-	if c.seen.oneSegment(int(n), counted) && last.At != 0 {
-		if offset, known := s.history.offsetSince(last.At); known {
-			at = min(at, last.At+offset)
+	at := c.streams.read().Before
+	c.looked, c.Stamped = false, false
+	if c.awaited {
+		c.awaited = false
+		switch segments, stamp := c.look(); {
+		case segments > 1:
+			c.dropBareAcks()
+		case segments == 1 && stamp != 0:
+			if offset, known := c.streams.history.offsetSince(stamp); known {
+				at, c.Stamped = min(at, stamp+offset), true
+			}
 		}
 	}
 	c.Arrived = max(c.Arrived, at)
 	return int(n), nil
 }
 
+// bareAcks is a socket filter, which sees a segment from its TCP header on. It drops those that only acknowledge.
+var bareAcks = []unix.SockFilter{
+	{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 13},         // the flags
+	{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: 7, Jt: 7}, // FIN, SYN or RST
+	{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 12},
+	{Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: 0xf0},
+	{Code: unix.BPF_ALU | unix.BPF_RSH | unix.BPF_K, K: 2}, // the header's length
+	{Code: unix.BPF_MISC | unix.BPF_TAX},
+	{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+	{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_X, Jt: 1},
+	{Code: unix.BPF_RET | unix.BPF_K},
+	{Code: unix.BPF_RET | unix.BPF_K, K: 1<<32 - 1},
+}
+
+// dropBareAcks leaves it to the reply to acknowledge each timed write. Some systems acknowledge at once while a
+// connection is young, and would otherwise get no stamp. If the kernel refuses the filter, they are timed by the clock.
+func (c *Stream) dropBareAcks() {
+	if !c.filtered {
+		c.filtered = true
+		_ = unix.SetsockoptSockFprog(c.FD, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(bareAcks)), Filter: &bareAcks[0]})
+	}
+}
+
 // Write fails unless the kernel takes everything at once.
 func (c *Stream) Write(b []byte) (int, error) {
-	flags := unix.MSG_NOSIGNAL
+	vector := unix.Iovec{Base: unsafe.SliceData(b)}
+	vector.SetLen(len(b))
+	message, flags := unix.Msghdr{Iov: &vector, Iovlen: 1}, unix.MSG_NOSIGNAL
+	switch c.awaited, c.Timed = c.Timed, false; {
+	case c.awaited:
+		if !c.looked {
+			c.look()
+		}
+		space := unsafe.Slice((*byte)(unsafe.Pointer(&c.streams.control)), unsafe.Sizeof(c.streams.control))
+		control, data := appendMessage(space[:0], unix.SOL_SOCKET, unix.SO_TIMESTAMPING, 4)
+		binary.NativeEndian.PutUint32(data, unix.SOF_TIMESTAMPING_TX_ACK)
+		message.Control = &control[0]
+		message.SetControllen(len(control))
+	case c.filtered: // no reply will acknowledge this write
+		c.filtered = false
+		_ = unix.SetsockoptInt(c.FD, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+	}
 	if c.Last {
 		flags |= unix.MSG_MORE
 		// Closing would send it too, but not if the prover has sent something that is unread.
 		defer unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(c.FD), unix.SHUT_WR, 0) //nolint:errcheck // the prover has gone
 	}
 	c.Left = c.streams.Now()
-	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.FD), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), uintptr(flags), 0, 0)
+	n, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(c.FD), uintptr(unsafe.Pointer(&message)), uintptr(flags))
 	switch {
 	case errno != 0:
 		return 0, errno

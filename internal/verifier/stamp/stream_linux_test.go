@@ -46,9 +46,12 @@ func (c *pair) say(text string) {
 
 func (c *pair) await(fd int) {
 	for {
-		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 60_000)
+		polled := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+		n, err := unix.Poll(polled, 60_000)
 		if !errors.Is(err, unix.EINTR) {
 			require.Equal(c.t, 1, n)
+		}
+		if polled[0].Revents&unix.POLLIN != 0 { // a stamp alone also ends a poll
 			return
 		}
 	}
@@ -64,20 +67,57 @@ func (c *pair) hear(text string) {
 	}
 }
 
+// probe makes a timed write, which the client reads.
+func (c *pair) probe() {
+	c.Timed = true
+	_, err := c.Write([]byte("?"))
+	require.NoError(c.t, err)
+	_, err = c.client.Read(make([]byte, 1))
+	require.NoError(c.t, err)
+}
+
+// acknowledgeAtOnce has the client's kernel send the acknowledgement that it is holding back.
+func (c *pair) acknowledgeAtOnce() {
+	raw, err := c.client.(*net.TCPConn).SyscallConn()
+	require.NoError(c.t, err)
+	require.NoError(c.t, control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUICKACK, 1) }))
+}
+
+// answered reports whether an answer was timed before it was read. None may be timed before it was sent.
+func (c *pair) answered() bool {
+	time.Sleep(time.Millisecond)
+	sent := c.streams.Now()
+	c.say("answer")
+	c.await(c.FD)
+	time.Sleep(5 * time.Millisecond)
+	read := c.streams.Now()
+	c.hear("answer")
+	assert.GreaterOrEqual(c.t, c.Arrived, sent)
+	return c.Arrived < read && c.Stamped
+}
+
 func TestTimeInAStreamsQueueIsNotCounted(t *testing.T) {
 	t.Parallel()
 	c := newPair(t)
-	// The kernel begins to stamp a moment after it is first asked to.
-	require.Eventually(t, func() bool {
-		sent := c.streams.Now()
-		c.say("answer")
-		c.await(c.FD)
-		time.Sleep(5 * time.Millisecond)
-		read := c.streams.Now()
-		c.hear("answer")
-		assert.GreaterOrEqual(t, c.Arrived, sent)
-		return c.Arrived < read
-	}, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { c.probe(); return c.answered() }, time.Minute, time.Millisecond)
+}
+
+func TestAnAcknowledgementThatCameEarlyDoesNotDateTheAnswer(t *testing.T) {
+	t.Parallel()
+	c := newPair(t)
+	c.probe()
+	c.acknowledgeAtOnce()
+	assert.False(t, c.answered())
+}
+
+func TestASystemThatAcknowledgesAtOnceStillGetsStamps(t *testing.T) {
+	t.Parallel()
+	c := newPair(t)
+	require.Eventually(t, func() bool { c.probe(); c.acknowledgeAtOnce(); return c.answered() }, 20*time.Second, time.Millisecond)
+
+	_, err := c.Write([]byte("report"))
+	require.NoError(t, err)
+	assert.Eventually(t, func() bool { return c.info().Unacked == 0 }, 20*time.Second, time.Millisecond, "other writes are acknowledged as usual")
 }
 
 // A cheater's proxy sends the end of a message early, and the signature when it has it.
@@ -95,32 +135,18 @@ func TestAnEndThatCameEarlyDoesNotDateWhatStandsBeforeIt(t *testing.T) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 16},
 	}
 	require.NoError(t, unix.SetsockoptSockFprog(c.FD, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(dropS)), Filter: &dropS[0]}))
+	c.probe()
 	for _, part := range []string{"first", "Signature", "end"} {
 		c.say(part)
 	}
-	require.Eventually(t, func() bool { info, _ := c.info(); return info.Rcv_ooopack > 0 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return c.info().Rcv_ooopack > 0 }, time.Minute, time.Millisecond)
 	c.hear("first") // so that the signature is the only segment since a read
+	c.probe()
 	time.Sleep(time.Millisecond)
 	withheld := c.streams.Now()
 	require.NoError(t, unix.SetsockoptInt(c.FD, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
 	c.hear("Signatureend")
 	assert.GreaterOrEqual(t, c.Arrived, withheld)
-}
-
-func TestAStampIsBelievedOnlyForASingleSegmentInOrder(t *testing.T) {
-	for name, c := range map[string]struct {
-		kernel received
-		want   bool
-	}{
-		"one":          {received{bytes: 110, segments: 4}, true},
-		"two":          {received{bytes: 110, segments: 5}, false},
-		"none":         {received{bytes: 110, segments: 3}, false},
-		"some unread":  {received{bytes: 111, segments: 4}, false},
-		"out of order": {received{bytes: 110, segments: 4, disordered: true}, false},
-	} {
-		seen := received{bytes: 100, segments: 3}
-		assert.Equal(t, c.want, seen.oneSegment(10, c.kernel), name)
-	}
 }
 
 func TestEveryListenerOfAPortGetsConnections(t *testing.T) {

@@ -113,7 +113,8 @@ func (l *Loop) Wait() (behind bool) {
 // Read moves open connections on, and returns their messages. The slice is valid until the next call.
 func (l *Loop) Read() []stamp.Datagram {
 	for _, event := range l.events {
-		if c := l.byFD[event.Fd]; c != nil {
+		// A stamp alone is reported as EPOLLERR, and is collected with the next read.
+		if c := l.byFD[event.Fd]; c != nil && event.Events != unix.EPOLLERR {
 			c.readable, c.hungUp = true, c.hungUp || event.Events&unix.EPOLLRDHUP != 0
 			l.resume(c)
 		}
@@ -134,6 +135,7 @@ func (l *Loop) Write(out []stamp.Datagram) {
 			d.Timed = false
 		case kind == wire.KindProbe:
 			// If TLS refuses the write, Left stays that of an earlier one.
+			c.Timed = true
 			c.send(ws.NewBinaryFrame(d.Data))
 			// Only a pass buys a way out of the idle room. If any message did, those who had gathered connections there
 			// could push out all that are working in one instant.

@@ -114,10 +114,11 @@ func (s *service) verifiersAt(snapshot *catalog.Snapshot) *view {
 		if v.listed, v.states = append(v.listed, record), append(v.states, state); state == standing.InService {
 			v.serving = append(v.serving, record)
 		}
+		heard, up := s.Roster.Member(name).Status()
 		v.Verifiers = append(v.Verifiers, api.VerifierStatus{
 			Name: name, Address: verifier.UDP, Metro: listing.Metro, Position: listing.Position, Up: live != standing.Down,
 			InService: state == standing.InService, Problems: routes.Problems(),
-			Standing: string(verifier.Standing), Note: verifier.Note, Draining: verifier.Draining, Busy: busy,
+			Standing: string(verifier.Standing), Note: verifier.Note, Draining: verifier.Draining, Busy: busy, Unstamped: up && heard.Unstamped,
 		})
 	}
 	return v
