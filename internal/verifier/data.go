@@ -39,7 +39,6 @@ func (x *exchange) prove(hello *wire.Packet) {
 		return
 	}
 	if commitment, err := dataproof.Decode(hello.Data); err == nil {
-		// Each further probe would be another try for a prover that lacks blocks.
 		x.data, x.wanted = &dataProof{Sampling: dataproof.Far, commitment: commitment}, uint8(dataproof.Far.Probes)
 		if x.pass.Count {
 			x.data.limit = x.pass.Needed

@@ -220,6 +220,25 @@ func TestSlowAnswersAreCountedInTheSignedReport(t *testing.T) {
 	}
 }
 
+// Round trips just under the limit are marginal, for which a proof of the key alone would get further probes.
+func TestNoFurtherProbeChangesTheCountOfSlowAnswers(t *testing.T) {
+	const limit = 800 * time.Microsecond
+	for _, late := range []uint8{0, 6} {
+		h := newRig(t).holder(dataproof.Far)
+		h.pass.Count, h.pass.Needed = true, limit
+		probes := 0
+		h.wait = func(p wire.Packet) time.Duration {
+			if probes++; p.Number > 1 && p.Number <= 1+late {
+				return limit + 20*time.Microsecond
+			}
+			return limit - 7*time.Microsecond
+		}
+		h.open(h.demand())
+		assert.Equal(t, late, h.dataReport().Slow)
+		assert.Equal(t, dataproof.Far.Probes, probes)
+	}
+}
+
 func TestAQuickGuessDoesNotHideASlowAnswer(t *testing.T) {
 	eachSampling(t, func(h *holder, _ dataproof.Sampling) {
 		h.counting()
