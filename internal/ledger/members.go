@@ -72,6 +72,9 @@ func (c *Client) statusWithin(ctx context.Context, timeout time.Duration) (Statu
 		case m.Up && !m.Recovering && !m.Learner && m.Problem == "" && len(leaders) == 1 && slices.Contains(behind, m.Name):
 			m.Problem = fmt.Sprintf("cut off from the leader %s, or not keeping up with it", leaders[0])
 		}
+		if slices.Contains(Twins(status), m.Name) {
+			m.Problem = "runs twice: find the copy and stop it"
+		}
 	}
 	return status, nil
 }

@@ -83,6 +83,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	if err := n.openCatalog(ctx, p); err != nil || ctx.Err() != nil {
 		return err
 	}
+	defer background(ctx, client.Attend)()
 	defer background(ctx, p.catalog.Follow)()
 	defer background(ctx, func(ctx context.Context) { n.keeper.run(ctx, n.ownRegistrar(p.registry)) })()
 	defer background(ctx, func(ctx context.Context) {

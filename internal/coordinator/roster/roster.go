@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/base/twins"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/verifier/stamp"
@@ -51,6 +52,7 @@ type Config struct {
 
 // Roster tracks verifiers from their beats. It is safe for concurrent use.
 type Roster struct {
+	twins  twins.Watch
 	cfg    Config
 	now    func() time.Duration
 	raw    func() time.Duration // no time daemon steers it

@@ -331,3 +331,22 @@ func TestAThousandVerifiersAreTrackedOneByOne(t *testing.T) {
 		require.Equal(t, !f.silent, f.pickable(), f.Name())
 	}
 }
+
+func TestAVerifierThatRunsTwiceIsNamed(t *testing.T) {
+	r := newRig(t, 2)
+	f := r.fleet[0]
+	r.kill(f)
+	r.start(f)
+	r.run(5 * time.Second)
+	require.Empty(t, r.Twins(), "a restart is no twin")
+	other := r.nextBeat(f)
+	other.Run++
+	for range 30 {
+		for _, b := range []beat.Beat{other, r.nextBeat(f)} {
+			f.stream = r.newStream(t.Context())
+			require.NoError(t, r.hear(f.Member, f.stream, b))
+		}
+		r.run(beat.Interval)
+	}
+	require.Equal(t, []string{f.Name()}, r.Twins())
+}

@@ -157,6 +157,7 @@ func (r *Roster) receive(conn net.Conn, m *Member, s *stream) error {
 // hear takes in one beat.
 func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	heardAt := r.raw()
+	r.twins.Hear(time.Time{}.Add(heardAt), m.name, b.Run)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now, v := r.now(), *m.view.Load()
@@ -197,6 +198,9 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	m.view.Store(&v)
 	return nil
 }
+
+// Twins names the verifiers that are running twice. Each takes the other's place in turn, so few of their reports count.
+func (r *Roster) Twins() []string { return r.twins.Names(time.Time{}.Add(r.raw())) }
 
 // keepStreams forgets all but the newest n streams, and ends them unless they
 // are the one in use.

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -35,10 +37,14 @@ type Message struct {
 	// raft also holds the range of a fetch, and the entries of a copy.
 	raft *raftpb.Message
 	// nonce is chosen in an ask or a fetch, and echoed in its answer. A refusal has the asker's run.
-	nonce    uint64
-	view     entry.View
-	standing standing
+	nonce       uint64
+	view        entry.View
+	standing    standing
+	generations generations
 }
+
+// Run tells one run of the sender from another.
+func (m *Message) Run() uint64 { return m.run }
 
 // standing is what a replica says of itself.
 type standing struct {
@@ -64,7 +70,9 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 		for _, flag := range []bool{s.leader, s.settled, s.emptied, s.changing, s.damaged} {
 			b = codec.AppendBool(b, flag)
 		}
-		b = m.view.Append(b)
+		b = codec.AppendList(m.view.Append(b), slices.Sorted(maps.Keys(m.generations)), func(b []byte, name string) []byte {
+			return codec.AppendUvarints(codec.AppendBytes(b, name), m.generations[name].number, m.generations[name].draw)
+		})
 	}
 	return proto.MarshalOptions{}.MarshalAppend(b, m.raft)
 }
@@ -80,7 +88,13 @@ func Decode(b []byte) (Message, error) {
 			term: r.Uvarint(), last: position(), final: fingerprint{position(), r.Uvarint()},
 			leader: r.Bool(), settled: r.Bool(), emptied: r.Bool(), changing: r.Bool(), damaged: r.Bool(),
 		}
-		m.view = entry.ReadView(&r)
+		m.view, m.generations = entry.ReadView(&r), generations{}
+		names := codec.List(&r, func() string {
+			name := string(r.Bytes())
+			m.generations[name] = generation{r.Uvarint(), r.Uvarint()}
+			return name
+		})
+		r.Require(len(names) == len(m.generations) && slices.IsSorted(names))
 	}
 	r.Require(proto.Unmarshal(r.Rest(), m.raft) == nil)
 	return m, r.Close()

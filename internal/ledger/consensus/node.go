@@ -82,12 +82,14 @@ type Config struct {
 	Gap Gap
 	// Resume is set if the last run, in this process, ended with that write.
 	Resume *Install
+	// Started is the wall clock's time. The run's generation starts from it, which saves most runs a round of messages.
+	Started time.Time
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
 	Logger *slog.Logger
 
 	// The simulation turns rules off, to show that it finds what they prevent.
-	skipRecovery, skipRecount, skipConflicts, skipSetAside bool
+	skipRecovery, skipRecount, skipConflicts, skipSetAside, skipGenerations bool
 }
 
 // A Node is one run of one replica.
@@ -112,6 +114,8 @@ type Node struct {
 	saved           entry.View       // as last handed out to write
 	membershipIndex uint64           // of the last entry that proposed one
 	peers           map[uint64]*peer
+	generations     generations
+	outbidAt        int // the first tick at which it may take a later generation again
 
 	ticks      int
 	applied    uint64
@@ -133,6 +137,7 @@ func New(cfg Config) (*Node, error) {
 		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, membership: cfg.Membership, peers: map[uint64]*peer{},
 		known: cfg.Remembered, saved: cfg.Remembered,
 	}
+	n.setGeneration(cfg.Name, generation{uint64(max(cfg.Started.UnixMilli(), 0)), n.fresh()})
 	if cfg.Gap != nil {
 		n.gap = &gap{Gap: cfg.Gap, nonce: n.fresh(), lacking: map[string]bool{}}
 	}

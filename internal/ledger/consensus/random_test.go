@@ -31,7 +31,7 @@ func (s *sim) mayForget(m *machine) bool {
 	return len(s.memberships) > 0 && !slices.ContainsFunc(s.memberships, func(membership entry.Membership) bool {
 		lost := 1
 		for _, replica := range membership.Replicas {
-			if other := s.machine(replica.Name); other != m && other.forgetful {
+			if other := s.machine(replica.Name); other.name != m.name && (other.forgetful || s.twin != nil && other.name == s.twin.name) {
 				lost++
 			}
 		}
@@ -113,6 +113,9 @@ func simulate(seed uint64, founders, spares int, rules Config, options ...func(*
 		if s.rand.IntN(gap) == 0 {
 			s.injure()
 		}
+		if s.twins {
+			s.meddleWithTwin()
+		}
 		for _, m := range s.machines {
 			switch s.rand.IntN(6) {
 			case 0:
@@ -128,7 +131,9 @@ func simulate(seed uint64, founders, spares int, rules Config, options ...func(*
 			return s
 		}
 	}
-	s.loss, s.lateness, s.blocked = 0, 0, nil
+	if s.loss, s.lateness, s.blocked = 0, 0, nil; s.twin != nil {
+		s.endTwin()
+	}
 	s.revive()
 	if !s.serves(1000) {
 		s.violation = fmt.Errorf("service did not return:%s", s)

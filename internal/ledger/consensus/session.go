@@ -53,6 +53,7 @@ func (n *Node) Receive(from string, m Message) {
 	switch {
 	case m.kind == kindRaft:
 		n.receiveRaft(p, m)
+	case !n.hearGenerations(p, m):
 	case m.kind == kindStale:
 		n.askForToken(p)
 	case m.kind == kindRefuse && m.nonce != n.run: // it is of an earlier run's log
@@ -117,13 +118,9 @@ func (n *Node) meet(p *peer, m Message) {
 	if p.final.Behind(m.standing.final.Position) {
 		p.final = m.standing.final
 	}
-	if p.run == m.run {
-		return
-	}
-	p.run, p.gave, p.got, p.foreign = m.run, n.fresh(), 0, false
-	delete(n.election.votes, p.name)
-	if n.role == raft.StateLeader {
-		n.forgetProgress(p.name)
+	if p.run != m.run {
+		n.dropRun(p)
+		p.run, p.gave, p.foreign = m.run, n.fresh(), false
 	}
 }
 
@@ -248,6 +245,6 @@ func (n *Node) tell(p *peer, m Message) {
 }
 
 func (n *Node) send(p *peer, m Message) {
-	m.To, m.run, m.cluster = p.name, n.run, n.state.Cluster
+	m.To, m.run, m.cluster, m.generations = p.name, n.run, n.state.Cluster, n.generations
 	n.out.Messages = append(n.out.Messages, m)
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -86,6 +87,7 @@ type machine struct {
 
 type packet struct {
 	from, to string
+	sender   *machine
 	message  Message
 	due      int
 }
@@ -105,6 +107,13 @@ type sim struct {
 	packEvery int
 	// blocked, if set, holds back packets until it lets them go, or they are lost.
 	blocked func(from, to string, m Message) bool
+	// hears, if set, loses the packets between some machines, and can tell a twin from its original.
+	hears func(from, to *machine) bool
+
+	twins     bool
+	twin      *machine
+	reachTwin uint64                // a bit for each sender
+	recovered map[string]generation // the latest that has, by name
 
 	committed   []*raftpb.Entry
 	membership  entry.Membership // at the end of committed
@@ -117,7 +126,7 @@ type sim struct {
 }
 
 func newSim(seed uint64, founders, spares int, rules Config, options ...func(*sim)) *sim {
-	s := &sim{rand: rand.New(rand.NewPCG(seed, 1)), rules: rules, leaders: map[uint64]string{}}
+	s := &sim{rand: rand.New(rand.NewPCG(seed, 1)), rules: rules, leaders: map[uint64]string{}, recovered: map[string]generation{}}
 	for _, option := range options {
 		option(s)
 	}
@@ -146,6 +155,9 @@ func (s *sim) start(m *machine) {
 	m.checked, cfg.Resume, m.resume = 0, m.resume, nil
 	cfg.Name, cfg.Log, cfg.State, cfg.Applied = m.name, m.disk, m.disk.state, m.disk.commit
 	cfg.Rand, cfg.Logger = rand.New(rand.NewPCG(s.rand.Uint64(), 2)), slog.New(slog.DiscardHandler)
+	if s.rand.IntN(2) == 0 { // Otherwise its clock is far behind.
+		cfg.Started = time.UnixMilli(int64(s.now))
+	}
 	if slices.Contains(s.founders, entry.Replica{Name: m.name}) {
 		cfg.Members, cfg.Founder = s.founders, !m.used
 	}
@@ -204,7 +216,7 @@ func (s *sim) on(m *machine, f func(*Node)) {
 	for _, message := range out.Messages {
 		// A replica has addresses only for its membership.
 		if _, isMember := m.node.known.Replica(message.To); isMember {
-			s.send(m.name, message)
+			s.send(m, message)
 		}
 	}
 	for _, read := range out.Reads {
@@ -216,8 +228,13 @@ func (s *sim) on(m *machine, f func(*Node)) {
 		m.transfer = &transfer{offer: out.Offer, to: m.node, slowness: 1 << s.rand.IntN(6)}
 	}
 	status := m.node.Status()
+	if g := m.node.generations[m.name]; m.node.recovery.settled && g.after(s.recovered[m.name]) {
+		s.recovered[m.name] = g
+	}
 	if out.Repair != nil {
 		m.disk.fill(out.Repair)
+	}
+	if out.Repair != nil || out.Superseded {
 		s.crash(m)
 		s.start(m)
 		return
@@ -236,9 +253,9 @@ func (s *sim) on(m *machine, f func(*Node)) {
 	m.forgetful = m.forgetful && (status.Recovering || s.rules.skipRecovery && len(m.disk.entries) < len(s.committed))
 }
 
-func (s *sim) send(from string, m Message) {
+func (s *sim) send(from *machine, m Message) {
 	for s.rand.Float64() >= s.loss {
-		p := &packet{from: from, to: m.To, message: m, due: s.now}
+		p := &packet{from: from.name, sender: from, to: m.To, message: m, due: s.now}
 		if s.rand.Float64() < s.lateness {
 			p.due += s.rand.IntN(1 << s.rand.IntN(9))
 		}
@@ -254,7 +271,10 @@ func (s *sim) deliver() {
 		if p.due > s.now {
 			return false
 		}
-		if s.machine(p.to).frozen || s.blocked != nil && s.blocked(p.from, p.to, p.message) {
+		if s.hears != nil && !s.hears(p.sender, s.receiver(p)) {
+			return true
+		}
+		if s.receiver(p).frozen || s.blocked != nil && s.blocked(p.from, p.to, p.message) {
 			return s.rand.Float64() < s.loss
 		}
 		due = append(due, p)
@@ -262,7 +282,7 @@ func (s *sim) deliver() {
 	})
 	for _, p := range due {
 		s.delivered++
-		s.on(s.machine(p.to), func(n *Node) { n.Receive(p.from, p.message) })
+		s.on(s.receiver(p), func(n *Node) { n.Receive(p.from, p.message) })
 	}
 }
 

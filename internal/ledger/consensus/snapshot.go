@@ -31,6 +31,7 @@ type Install struct {
 	spent    uint64
 	floor    entry.Position
 	emptied  bool
+	known    generations
 }
 
 // Snapshot gives Raft only the position.
@@ -77,7 +78,7 @@ func (n *Node) Install(offer *Offer, snap Snapshot) bool {
 		return false // the logs conflict, as the next greeting shows
 	}
 	n.installing = true
-	n.push(Write{Install: &Install{Snapshot: snap, spent: r.spent, floor: r.floor, emptied: n.emptied}})
+	n.push(Write{Install: &Install{Snapshot: snap, spent: r.spent, floor: r.floor, emptied: n.emptied, known: n.generations}})
 	return true
 }
 
@@ -85,6 +86,7 @@ func (n *Node) Install(offer *Offer, snap Snapshot) bool {
 func (n *Node) resume(from *Install) {
 	if from != nil && from.Snapshot.Last() == n.last {
 		n.recovery.settled, n.recovery.spent, n.recovery.floor, n.emptied = true, from.spent, from.floor, from.emptied
+		n.generations = from.known
 		n.noteWhole()
 	}
 }

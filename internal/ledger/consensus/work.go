@@ -47,6 +47,8 @@ type Output struct {
 	Repair []*raftpb.Entry
 	// Offer names a replica whose snapshot is to be fetched, and passed to Install.
 	Offer *Offer
+	// Superseded says that the peers have met a later run of this replica, and refuse this one. The node is to be started again.
+	Superseded bool
 }
 
 // Done reports finished work.

@@ -165,6 +165,8 @@ type Member struct {
 	Leads bool `json:"leads,omitzero"`
 	// Behind names, if it leads, the voters that it could not commit with now.
 	Behind []string `json:"behind,omitempty"`
+	// Twins names the replicas and coordinators that it knows to be running twice.
+	Twins []string `json:"twins,omitempty"`
 	// Preferred says that an operator wants it to lead.
 	Preferred bool `json:"preferred,omitzero"`
 	// Excluded says that it has committed other entries than its peers, and takes no part.

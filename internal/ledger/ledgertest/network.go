@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"sync"
@@ -22,14 +23,18 @@ type network struct {
 	frozen  map[netip.Addr]bool
 	// hidden nodes are frozen for clients only, and isolated ones for other nodes only.
 	hidden, isolated map[netip.Addr]bool
-	delays           map[netip.Addr]time.Duration
-	links            map[netip.Addr]*rate.Limiter // of what a node sends, if that is capped
-	drops            map[netip.Addr]int           // how often each node's connections were dropped
+	// parted pairs of nodes are frozen for each other. diverted gives the door to which a source is led in place of another.
+	parted   map[[2]netip.Addr]bool
+	diverted map[[2]netip.Addr]*door
+	delays   map[netip.Addr]time.Duration
+	links    map[netip.Addr]*rate.Limiter // of what a node sends, if that is capped
+	drops    map[netip.Addr]int           // how often each node's connections were dropped
 }
 
 func newNetwork() *network {
 	n := &network{frozen: map[netip.Addr]bool{}, hidden: map[netip.Addr]bool{}, delays: map[netip.Addr]time.Duration{}, drops: map[netip.Addr]int{}}
 	n.isolated, n.links = map[netip.Addr]bool{}, map[netip.Addr]*rate.Limiter{}
+	n.parted, n.diverted = map[[2]netip.Addr]bool{}, map[[2]netip.Addr]*door{}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -89,7 +94,7 @@ func (n *network) awaitThaw(a, b netip.Addr) int {
 		time.Sleep(delay)
 		n.mu.Lock()
 	}
-	for client := b.As4()[2] == 0; n.frozen[a] || n.frozen[b] || client && n.hidden[a] || !client && (n.isolated[a] || n.isolated[b]); {
+	for client := b.As4()[2] == 0; n.frozen[a] || n.frozen[b] || n.parted[[2]netip.Addr{a, b}] || client && n.hidden[a] || !client && (n.isolated[a] || n.isolated[b]); {
 		n.changed.Wait()
 	}
 	return n.drops[a] + n.drops[b]
@@ -107,6 +112,8 @@ func (n *network) cross(sender netip.Addr, bytes int) {
 
 func (d *door) relay(outer net.Conn) {
 	defer outer.Close()
+	source := outer.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+	d.network.change(func() { d = cmp.Or(d.network.diverted[[2]netip.Addr{source, d.ip}], d) })
 	target := d.target.Load()
 	if target == nil {
 		return
@@ -116,7 +123,6 @@ func (d *door) relay(outer net.Conn) {
 		return
 	}
 	defer inner.Close()
-	source := outer.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
 	drops := d.network.awaitThaw(d.ip, source)
 	pipe := func(to, from net.Conn, sender netip.Addr) {
 		defer to.Close()

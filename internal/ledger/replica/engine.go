@@ -97,7 +97,7 @@ func newEngine(r *Replica) (*engine, error) {
 	cfg := consensus.Config{
 		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: repairingLog{e.store, e}, State: e.store.State(),
 		Applied: applied.Index, Membership: applied.Membership, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
-		Resume: resume,
+		Resume: resume, Started: time.Unix(0, int64(r.clock.Read().Wall)),
 	}
 	if gap := e.store.Gap(); gap != nil {
 		cfg.Gap = gap
@@ -181,6 +181,10 @@ func (e *engine) dispatch(out consensus.Output) error {
 	e.reads.confirmed(out.Reads)
 	if out.Offer != nil {
 		offer(e.packing.offers, out.Offer)
+	}
+	if out.Superseded {
+		e.supersededAt.Store(new(time.Now()))
+		return errSuperseded
 	}
 	if out.Repair != nil {
 		return cmp.Or(e.store.Gap().Fill(out.Repair), errRepaired)

@@ -22,6 +22,7 @@ import (
 
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/twins"
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
@@ -79,10 +80,13 @@ type Replica struct {
 	clock    *clock.Clock
 	peers    peers
 	measured measurements
-	throttle *throttle.Throttle
-	metrics  *metrics
-	free     atomic.Uint64             // bytes on the disk
-	servedAt atomic.Pointer[time.Time] // when its snapshot or a pack was last fetched
+	twins    twins.Watch
+	// supersededAt is when it last learned that its peers have met a later run of it.
+	supersededAt atomic.Pointer[time.Time]
+	throttle     *throttle.Throttle
+	metrics      *metrics
+	free         atomic.Uint64             // bytes on the disk
+	servedAt     atomic.Pointer[time.Time] // when its snapshot or a pack was last fetched
 	// ballasted has the ballast files that this process has made. A copy of one holds no space.
 	ballasted sync.Map
 	resume    *consensus.Install // passes from one engine to the next
@@ -145,7 +149,11 @@ func (r *Replica) supervise() {
 		}
 		r.setEngine(nil, err)
 		r.publish(consensus.Status{Recovering: true, View: r.currentStatus().View})
-		if r.ctx.Err() == nil && !errors.Is(err, errRepaired) && !errors.Is(err, errInstalled) && err.Error() != reported {
+		pause := reopenPause
+		if errors.Is(err, errSuperseded) {
+			pause = supersededPause
+			r.cfg.Log.Error(err.Error())
+		} else if r.ctx.Err() == nil && !errors.Is(err, errRepaired) && !errors.Is(err, errInstalled) && err.Error() != reported {
 			reported = err.Error()
 			r.metrics.failures.Inc()
 			if errors.Is(err, errCredentials) {
@@ -158,7 +166,7 @@ func (r *Replica) supervise() {
 			e.close()
 		}
 		if r.resume == nil {
-			_ = sleep.For(r.ctx, reopenPause)
+			_ = sleep.For(r.ctx, pause)
 		}
 	}
 }
@@ -221,7 +229,7 @@ func (r *Replica) member() entry.Member {
 	status := r.currentStatus()
 	m := entry.Member{
 		Name: r.cfg.Identity.Name, Up: true, Recovering: status.Recovering, Term: entry.Elections(status.Term), Leads: status.Leader,
-		Excluded: status.Excluded(), Damaged: status.Stop == consensus.Damaged,
+		Excluded: status.Excluded(), Damaged: status.Stop == consensus.Damaged, Twins: r.runningTwice(),
 	}
 	replica, _ := status.View.Replica(m.Name)
 	m.Learner = replica.Learner

@@ -38,6 +38,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindChanges:      (*engine).changes,
 		rpc.KindScan:         (*engine).scan,
 		rpc.KindLoad:         (*engine).load,
+		rpc.KindAttend:       (*engine).attend,
 		rpc.KindReport:       (*engine).report,
 		rpc.KindAddMember:    (*engine).addMember,
 		rpc.KindRemoveMember: (*engine).removeMember,
@@ -144,6 +145,7 @@ func (r *Replica) reply(c *call, conn *rpc.Conn, to identity.Peer, request rpc.F
 func (r *Replica) receive(from string, payload []byte) error {
 	m, err := consensus.Decode(payload)
 	if err == nil {
+		r.twins.Hear(time.Now(), from, m.Run())
 		// Without an engine the message is lost, as any may be.
 		_ = r.use(func(e *engine) { e.post(func() { e.receive(from, m) }) })
 	}

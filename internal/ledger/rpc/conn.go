@@ -62,6 +62,7 @@ const (
 	KindReport       Kind = 32
 	KindPrefer       Kind = 33
 	KindLoad         Kind = 34
+	KindAttend       Kind = 35
 	KindScan         Kind = 40
 	KindProve        Kind = 41
 	KindCancel       Kind = 42
