@@ -65,6 +65,8 @@ type Beat struct {
 	// Round repeats the last Call's, which shows that this beat was sent
 	// after that call and has not been lying in a buffer since before it.
 	Round uint64
+
+	marked bool // the round had roundMark, since the verifier does not know it
 }
 
 // Call tells a verifier that the coordinator is listening.
@@ -72,6 +74,8 @@ type Call struct {
 	Round        uint64
 	Notes        [Topics][]byte // each is empty if it has not changed
 	Coordinators []string       // where every coordinator takes beats
+	// Older says that the coordinator's release refuses a beat that is Unstamped.
+	Older bool
 }
 
 // Relay carries a coordinator's note to another. They come before a stream's first beat.
@@ -104,7 +108,18 @@ const (
 	kindRelay
 )
 
-// The flags of a beat. A coordinator of release 0.3.0 refuses a beat with flagUnstamped.
+// roundMark in a call's round says that its coordinator knows flagUnstamped. Release 0.3.0 refuses any new field or
+// flag, but its verifiers repeat whatever round they are given.
+const roundMark = 1 << 63
+
+func mark(round uint64, marked bool) uint64 {
+	if marked {
+		return round | roundMark
+	}
+	return round
+}
+
+// The flags of a beat.
 const (
 	flagStopping = 1 << iota
 	flagUnstamped
@@ -118,7 +133,7 @@ func (m Beat) build(b *cryptobyte.Builder) {
 	b.AddBytes(m.PassKey[:])
 	b.AddBytes(m.Key[:])
 	for _, v := range [...]uint64{
-		m.Round, m.Run, uint64(m.Clock), uint64(m.Wall), uint64(m.StalledUntil), math.Float64bits(m.Busy), m.Exchanges, m.Refused,
+		mark(m.Round, m.marked), m.Run, uint64(m.Clock), uint64(m.Wall), uint64(m.StalledUntil), math.Float64bits(m.Busy), m.Exchanges, m.Refused,
 	} {
 		b.AddUint64(v)
 	}
@@ -139,13 +154,14 @@ func (m *Beat) parse(s *cryptobyte.String) bool {
 		readDuration(s, &m.Clock) && readDuration(s, &m.Wall) && readDuration(s, &m.StalledUntil) && s.ReadUint64(&busy) &&
 		s.ReadUint64(&m.Exchanges) && s.ReadUint64(&m.Refused) && s.ReadUint8(&flags)
 	m.Busy, m.Stopping, m.Unstamped = math.Float64frombits(busy), flags&flagStopping != 0, flags&flagUnstamped != 0
+	m.Round, m.marked = m.Round&^roundMark, m.Round&roundMark != 0
 	// The comparisons also keep NaN out of admission's arithmetic.
 	return ok && flags <= flagStopping|flagUnstamped && m.Busy >= 0 && m.Busy <= math.MaxFloat32
 }
 
 func (m Call) build(b *cryptobyte.Builder) {
 	b.AddUint8(kindCall)
-	b.AddUint64(m.Round)
+	b.AddUint64(mark(m.Round, !m.Older))
 	for _, note := range m.Notes {
 		addField(b, note)
 	}
@@ -158,6 +174,7 @@ func (m *Call) parse(s *cryptobyte.String) bool {
 	if !s.ReadUint64(&m.Round) {
 		return false
 	}
+	m.Round, m.Older = m.Round&^roundMark, m.Round&roundMark == 0
 	for topic := range m.Notes {
 		if !readField(s, &m.Notes[topic]) {
 			return false

@@ -93,6 +93,14 @@ type sender struct {
 type outlet struct {
 	conn  net.Conn
 	round atomic.Uint64 // of the last call
+	// current says that a call has come, and was not Older.
+	current atomic.Bool
+}
+
+// fit leaves out of a beat what this coordinator would refuse.
+func (o *outlet) fit(b Beat) Beat {
+	b.Unstamped = b.Unstamped && o.current.Load()
+	return b
 }
 
 // pace beats on all streams from one goroutine, since waking threads is most of
@@ -114,7 +122,7 @@ func (s *sender) pace(ctx context.Context) {
 		beat := s.beat(0)
 		next.Reset(beat.Interval())
 		for o, round := range rounds {
-			if beat.Round = round; Write(o.conn, beat) != nil {
+			if beat.Round = round; Write(o.conn, o.fit(beat)) != nil {
 				_ = o.conn.Close() // its reader reports the failure
 			}
 		}
@@ -234,7 +242,7 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call)) e
 	out := &outlet{conn: conn}
 	err := conn.SetDeadline(time.Now().Add(callTimeout))
 	if err == nil {
-		err = Write(conn, append(s.Notes.relays(), s.beat(0))...)
+		err = Write(conn, append(s.Notes.relays(), out.fit(s.beat(0)))...)
 	}
 	if err != nil {
 		return errors.Join(err, conn.Close())
@@ -257,8 +265,9 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call)) e
 			switch m := m.(type) {
 			case Call:
 				called(m)
+				out.current.Store(!m.Older)
 				if out.round.Swap(m.Round) != m.Round {
-					err = Write(conn, s.beat(m.Round))
+					err = Write(conn, out.fit(s.beat(m.Round)))
 				}
 			case Order:
 				if s.Probe == nil || !g.TryGo(func() error { return Write(conn, Result{m.Challenge, s.Probe(ctx, m)}) }) {
