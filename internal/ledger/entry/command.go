@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/protocol/wire"
 )
 
 // A Kind says what a command does. The log is kept for ever, so a kind's
@@ -67,12 +68,14 @@ func DecodeCommand(data []byte) (Command, error) {
 }
 
 // Check returns ErrInvalid if the proposal breaks a limit.
-func (p *Proposal) Check() error {
+func (p *Proposal) Check() error { return checkSizes(len(p.Tenant), len(p.Subject), len(p.Body)) }
+
+func checkSizes(tenant, subject, body int) error {
 	switch {
-	case p.Tenant == "" || len(p.Tenant) > MaxName || len(p.Subject) > MaxName:
+	case tenant == 0 || tenant > MaxName || subject > MaxName:
 		return fmt.Errorf("%w: a tenant has 1 to %d bytes, and a subject no more", ErrInvalid, MaxName)
-	case len(p.Body) > MaxBody:
-		return fmt.Errorf("%w: a body of %d bytes is over the limit of %d", ErrInvalid, len(p.Body), MaxBody)
+	case body > MaxBody:
+		return fmt.Errorf("%w: a body of %d bytes is over the limit of %d", ErrInvalid, body, MaxBody)
 	}
 	return nil
 }
@@ -90,23 +93,37 @@ func (p *Proposal) Append(b []byte) []byte {
 // size. The body shares memory with b.
 func NextProposal(b []byte) (p Proposal, size int, err error) { return KindSave.NextProposal(b) }
 
-// NextProposal reads a proposal from the payload of a command of this kind. One from before
-// proposals named a revision is never stale.
+// NextProposal reads a proposal from the payload of a command of this kind.
 func (k Kind) NextProposal(b []byte) (p Proposal, size int, err error) {
+	var l Logged
+	if size, err = l.Read(k, b); err != nil {
+		return Proposal{}, 0, err
+	}
+	return Proposal{ID: l.ID, Tenant: string(l.Tenant), Subject: string(l.Subject), ExpiresMs: l.ExpiresMs, Body: l.Body, CatalogRev: l.CatalogRev}, size, nil
+}
+
+// Logged is a Proposal whose names share memory with its encoding, so that reading it allocates nothing.
+type Logged struct {
+	ID                    wire.ChallengeID
+	Tenant, Subject, Body []byte
+	ExpiresMs             int64
+	CatalogRev            uint64
+}
+
+// Read reads the start of the payload of a command of that kind, and returns the size of the proposal.
+// One from before proposals named a revision is never stale.
+func (l *Logged) Read(k Kind, b []byte) (size int, err error) {
 	r := codec.NewReader(b)
-	r.Fill(p.ID[:])
-	p.ExpiresMs = int64(r.Uint64())
-	p.Tenant = string(r.Bytes())
-	p.Subject = string(r.Bytes())
-	p.Body, p.CatalogRev = r.Bytes(), math.MaxUint64
+	r.Fill(l.ID[:])
+	l.ExpiresMs, l.Tenant, l.Subject, l.Body, l.CatalogRev = int64(r.Uint64()), r.Bytes(), r.Bytes(), r.Bytes(), math.MaxUint64
 	if k == KindSave || k == KindUnconfirmedSave {
-		p.CatalogRev = r.Uvarint()
+		l.CatalogRev = r.Uvarint()
 	}
 	size = len(b) - len(r.Rest())
 	if err := r.Close(); err != nil {
-		return Proposal{}, 0, err
+		return 0, err
 	}
-	return p, size, p.Check()
+	return size, checkSizes(len(l.Tenant), len(l.Subject), len(l.Body))
 }
 
 // A TxnID makes a Txn safe to send twice.

@@ -36,8 +36,10 @@ type Applied struct {
 // appliedVersion is that of the encoding. Version 1 has no epoch or history.
 const appliedVersion = 2
 
-func (a *Applied) encode() []byte {
-	b := []byte{appliedVersion}
+func (a *Applied) encode() []byte { return a.append(nil) }
+
+func (a *Applied) append(b []byte) []byte {
+	b = append(b, appliedVersion)
 	for _, n := range []uint64{a.Index, uint64(a.TimeMs), a.Verdicts, a.Rev, uint64(a.fenceMs), a.logBytes} {
 		b = appendNumber(b, n)
 	}
@@ -76,8 +78,10 @@ func (a *Applied) enter(history entry.History, unconfirmed bool) {
 }
 
 // Expired reports whether a proposal of this epoch can no longer become a first verdict.
-func (a *Applied) Expired(p *entry.Proposal) bool {
-	return p.ExpiresMs < a.TimeMs || a.Epoch == 0 && issuedMs(p.ID) < a.fenceMs
+func (a *Applied) Expired(p *entry.Proposal) bool { return a.expired(p.ID, p.ExpiresMs) }
+
+func (a *Applied) expired(id wire.ChallengeID, expiresMs int64) bool {
+	return expiresMs < a.TimeMs || a.Epoch == 0 && issuedMs(id) < a.fenceMs
 }
 
 func issuedMs(id wire.ChallengeID) int64 { return int64(binary.BigEndian.Uint64(id[:]) >> 16) }

@@ -24,10 +24,10 @@ func TestAFailedReadOfTheIndexIsNeverTakenForAnAnswer(t *testing.T) {
 		}
 		return nil
 	})))
-	// A restore puts the second half in another span of the subject table.
+	// Each half has a span of subjects.
 	for _, timeMs := range []int64{1000, 2000} {
 		var proposals []entry.Proposal
-		for n := range uint64(1000) {
+		for n := range uint64(spanVerdicts) {
 			proposals = append(proposals, proposal(timeMs, n, fmt.Sprint("subject", n)))
 		}
 		f.commit(saves(timeMs, proposals...))

@@ -2,10 +2,7 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"math"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"regioncheck/internal/ledger/entry"
 )
@@ -18,8 +15,8 @@ func (rs Reads) Latest(q entry.Query) (entry.Page, error) {
 	var packed *Snapshot
 	expired := s.removals.Expiry(q.Tenant).UpTo
 	err := s.steadily(func(snap *Snapshot) error {
-		return s.scanVerdicts(q.Tenant, snap, func(it *pebble.Iterator) error {
-			r, packed = reader{Reads: rs, query: q, verdicts: it, back: true, expired: expired, page: entry.Page{Next: cmp.Or(q.After, math.MaxUint64)}}, snap
+		return s.scanVerdicts(q.Tenant, snap, func(c *cursor) error {
+			r, packed = reader{Reads: rs, query: q, verdicts: c, back: true, expired: expired, page: entry.Page{Next: cmp.Or(q.After, math.MaxUint64)}}, snap
 			return rs.inLog(func() error { return r.readBack(snap.heads[q.Tenant].seq + 1) })
 		})
 	})
@@ -32,42 +29,15 @@ func (rs Reads) Latest(q entry.Query) (entry.Page, error) {
 
 // readBack reads the index as far back as first.
 func (r *reader) readBack(first uint64) (err error) {
-	if r.query.Subject != "" {
-		err = scan(r.store.index, []byte{tableSubject}, []byte{tableSubject + 1}, func(subjects *pebble.Iterator) error {
-			return r.readSubjectBack(subjects, first)
-		})
-	} else {
-		for valid := r.seekBefore(); err == nil && valid && r.hasRoom(); valid = r.verdicts.Prev() {
+	switch c := r.verdicts; {
+	case !c.seekBefore(r.page.Next):
+	case r.query.Subject != "":
+		err = r.readSubject(first, c.seq())
+	default:
+		for valid := true; err == nil && valid && r.hasRoom(); valid = c.previous() {
 			err = r.take()
 		}
 	}
-	if err = errors.Join(err, r.verdicts.Error()); err == nil { // the next seek would clear it
-		r.page.More = r.seekBefore()
-	}
+	r.page.More = r.verdicts.seekBefore(r.page.Next)
 	return err
-}
-
-func (r *reader) seekBefore() bool {
-	return r.verdicts.SeekLT(verdictKey(nil, r.query.Tenant, r.page.Next))
-}
-
-func (r *reader) readSubjectBack(subjects *pebble.Iterator, first uint64) error {
-	for spans := 0; spans < pageSpans && r.seekBefore(); spans++ {
-		from := lastNumber(r.verdicts.Key())
-		start := max(from&^(1<<spanBits-1), first)
-		subjects.SetBounds(subjectKey(nil, r.query.Tenant, r.query.Subject, start), append(subjectKey(nil, r.query.Tenant, r.query.Subject, from), 0))
-		for subjects.Last(); subjects.Valid(); subjects.Prev() {
-			if !r.hasRoom() || !r.seek(lastNumber(subjects.Key())) {
-				return nil
-			}
-			if err := r.take(); err != nil {
-				return err
-			}
-		}
-		if err := subjects.Error(); err != nil {
-			return err // the next seek would clear it
-		}
-		r.page.Next = start
-	}
-	return nil
 }

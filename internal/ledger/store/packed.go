@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/spare"
@@ -19,15 +18,6 @@ const (
 	pageBlocks = 64
 	packCost   = 4
 )
-
-// packed reports whether a value of the id table is of a verdict that the snapshot holds.
-func (snap *Snapshot) packed(key []byte) bool {
-	if len(key) == 0 {
-		return true
-	}
-	r := codec.NewReader(key[1:])
-	return snap.heads[string(r.Bytes())].seq >= r.Uint64()
-}
 
 // Reads are a store's reads of verdicts for one caller.
 type Reads struct {

@@ -65,8 +65,8 @@ func (s *Store) wholeSnapshot() (*Snapshot, error) {
 
 // tenants lists those that have verdicts in the index.
 func (s *Store) tenants() (names []string, err error) {
-	err = scan(s.index, []byte{tableVerdict}, []byte{tableVerdict + 1}, func(it *pebble.Iterator) error {
-		for valid := it.First(); valid; valid = it.SeekGE(verdictKey(nil, names[len(names)-1], math.MaxUint64)) {
+	err = scan(s.index, []byte{tableRun}, []byte{tableRun + 1}, func(it *pebble.Iterator) error {
+		for valid := it.First(); valid; valid = it.SeekGE(tenantKey(nil, tableRun, names[len(names)-1], math.MaxUint64)) {
 			key := codec.NewReader(it.Key()[1:])
 			names = append(names, string(key.Bytes()))
 		}
@@ -107,6 +107,9 @@ func (s *Store) packVerdicts(ctx context.Context, snap *Snapshot) error {
 	return open.giveTo(snap, partsIn(s.opts.FS, s.opts.Dir))
 }
 
+// openRowPrefix comes before the id in the key of each row of an openPart. The value is empty.
+const openRowPrefix = 'i'
+
 // openRows make an openPart.
 type openRows struct {
 	openPart
@@ -117,7 +120,7 @@ func (o *openRows) add(id wire.ChallengeID, expiresMs int64) {
 	if o.content == nil || issuedMs(id) < o.issuedMs {
 		o.issuedMs = issuedMs(id)
 	}
-	o.key = idKey(o.key[:0], id)
+	o.key = append(append(o.key[:0], openRowPrefix), id[:]...)
 	o.content, o.expiresMs = appendRow(o.content, o.key, nil), max(o.expiresMs, expiresMs)
 }
 
@@ -131,27 +134,28 @@ func (o *openRows) giveTo(snap *Snapshot, write partWriter) (err error) {
 
 func (s *Store) packTenant(ctx context.Context, snap *Snapshot, tenant string, w *pack.Writer, open *openRows) error {
 	section := tree.NewSection(snap.trees[tenant])
-	err := s.scanVerdicts(tenant, snap, func(it *pebble.Iterator) error {
-		for it.First(); it.Valid() && ctx.Err() == nil; it.Next() {
-			if v, err := decodeRow(it.Value()); err != nil || v.index > snap.Index {
+	last := snap.heads[tenant]
+	err := s.scanVerdicts(tenant, snap, func(c *cursor) error {
+		for valid := c.seek(0); valid && c.index <= snap.Index; valid = c.next() {
+			if err := c.readAhead(); err != nil {
 				return err
 			}
-			saved, p, err := s.verdict(it.Key(), it.Value())
+			v, expiresMs, err := c.verdict()
+			if err == nil {
+				err = w.Add(v, last.chain)
+			}
 			if err != nil {
 				return err
 			}
-			if err := w.Add(pack.Verdict{Saved: saved, Subject: p.Subject}, snap.heads[tenant].chain); err != nil {
-				return err
-			}
-			section.Add(tree.Leaf{Seq: saved.Seq, Chain: saved.Chain})
-			if snap.heads[tenant], snap.Verdicts = (head{saved.Seq, saved.Chain}), snap.Verdicts+1; p.ExpiresMs >= snap.TimeMs {
-				open.add(p.ID, p.ExpiresMs)
+			section.Add(c.leaf())
+			if last, snap.Verdicts = (head{v.Seq, v.Chain}), snap.Verdicts+1; expiresMs >= snap.TimeMs {
+				open.add(v.ID, expiresMs)
 			}
 		}
 		return context.Cause(ctx)
 	})
 	if section.End.Size > section.Start.Size {
-		snap.trees[tenant] = section.End
+		snap.heads[tenant], snap.trees[tenant] = last, section.End
 		w.SetTree(tenant, section.Encode())
 	}
 	return err

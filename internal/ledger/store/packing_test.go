@@ -190,12 +190,13 @@ func TestPackingChangesNoAnswer(t *testing.T) {
 			require.Greater(t, len(s.Snapshot().Packs), 10)
 			require.Less(t, len(list(t, disk, "/log")), 9)
 			require.Equal(t, archive != nil, len(list(t, disk, "/packs")) == 0)
-			require.NoError(t, scan(s.index, []byte{tableID}, []byte{tableID + 1}, func(it *pebble.Iterator) error {
+			require.NoError(t, scan(s.index, []byte{tableIDs}, []byte{tableIDs + 1}, func(it *pebble.Iterator) error {
 				snap := s.Snapshot()
 				for it.First(); it.Valid(); it.Next() {
-					issued := issuedMs(wire.ChallengeID(it.Key()[1:]))
-					mayBeOpen := slices.ContainsFunc(snap.open, func(p openPart) bool { return p.issuedMs <= issued && p.expiresMs >= snap.TimeMs })
-					require.True(t, mayBeOpen || !snap.packed(it.Value()), "the index is trimmed too")
+					slot := slotOf(wire.ChallengeID(it.Value()))
+					mayBeOpen := slices.ContainsFunc(snap.open, func(p openPart) bool { return uint64(p.issuedMs)>>slotBits <= slot && p.expiresMs >= snap.TimeMs })
+					index, _ := splitIDsKey(it.Key())
+					require.True(t, mayBeOpen || index > snap.Index, "the index is trimmed too")
 				}
 				require.Len(t, list(t, disk, "/"+partsDir), len(snap.partSums()))
 				return nil

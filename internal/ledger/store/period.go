@@ -19,50 +19,36 @@ func (r *reader) narrow(end uint64) (_ uint64, err error) {
 		return 0, err
 	}
 	if r.last = end; r.query.ToMs != 0 {
-		if r.last, err = r.lastThat(end, func(v row) bool { return v.timeMs < r.query.ToMs }); err != nil {
-			return 0, err
-		}
+		r.last = r.lastThat(end, func(v *run) bool { return v.timeMs < r.query.ToMs })
 	}
-	r.page.Next, err = r.lastThat(r.last, func(v row) bool { return v.timeMs < r.query.FromMs })
-	return end, err
+	r.page.Next = r.lastThat(r.last, func(v *run) bool { return v.timeMs < r.query.FromMs })
+	return end, nil
 }
 
 // epochEnd returns the last number in the epoch of the next verdict.
 func (r *reader) epochEnd(end uint64) (uint64, error) {
-	if !r.seek(r.page.Next + 1) {
-		return end, r.verdicts.Error()
+	if !r.verdicts.seek(r.page.Next + 1) {
+		return end, nil
 	}
-	first, err := decodeRow(r.verdicts.Value())
-	if err != nil {
-		return 0, err
-	}
-	err = scan(r.store.index, numberKey(tableEpoch, first.index), numberKey(tableEpoch, math.MaxUint64), func(epochs *pebble.Iterator) (err error) {
+	err := scan(r.store.index, numberKey(tableEpoch, r.verdicts.index), numberKey(tableEpoch, math.MaxUint64), func(epochs *pebble.Iterator) error {
 		if epochs.First() {
-			end, err = r.lastThat(end, func(v row) bool { return v.index < lastNumber(epochs.Key()) })
+			end = r.lastThat(end, func(v *run) bool { return v.index < lastNumber(epochs.Key()) })
 		}
-		return err
+		return nil
 	})
 	return end, err
 }
 
-// lastThat returns the number, from the page's Next up to most, of the last verdict that is early.
+// lastThat returns the number, from the page's Next up to most, of the last verdict whose run is early.
 // It bisects, and numbers jump at a restore.
-func (r *reader) lastThat(most uint64, early func(row) bool) (uint64, error) {
+func (r *reader) lastThat(most uint64, early func(*run) bool) uint64 {
 	lo, hi := r.page.Next, most
-	for lo < hi {
-		middle := lo + (hi-lo+1)/2
-		if !r.seek(middle) {
-			return 0, r.verdicts.Error()
-		}
-		v, err := decodeRow(r.verdicts.Value())
-		if err != nil {
-			return 0, err
-		}
-		if seq := lastNumber(r.verdicts.Key()); seq <= hi && early(v) {
-			lo = seq
+	for c := r.verdicts; lo < hi; {
+		if middle := lo + (hi-lo+1)/2; c.seek(middle) && c.seq() <= hi && early(&c.run) {
+			lo = c.seq()
 		} else {
 			hi = middle - 1
 		}
 	}
-	return lo, nil
+	return lo
 }

@@ -1,32 +1,19 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
-	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/protocol/redaction"
 	"regioncheck/internal/protocol/wire"
 )
 
-// A page ends after this many bytes of verdicts, or spans of the subject table.
+// A page ends after this many bytes of verdicts, or stretches of subjects.
 const (
-	pageBytes = 2 << 20
-	pageSpans = 4096
+	pageBytes     = 2 << 20
+	pageStretches = 8192
 )
-
-// Has reports whether the challenge has a verdict. It may miss one that is packed and has expired.
-func (s *Store) Has(id wire.ChallengeID) (bool, error) {
-	if s.recent.lacks(id) {
-		return false, nil
-	}
-	return get(s.index, idKey(make([]byte, 0, 1+len(id)), id), func([]byte) error { return nil })
-}
 
 // steadily runs a read of the index and the log until the snapshot has not changed under it.
 func (s *Store) steadily(read func(*Snapshot) error) error {
@@ -42,43 +29,22 @@ func (s *Store) steadily(read func(*Snapshot) error) error {
 func (s *Store) FindInLog(id wire.ChallengeID) (saved entry.Saved, found bool, err error) {
 	err = s.steadily(func(snap *Snapshot) error {
 		saved, found = entry.Saved{}, false
-		_, err := get(s.index, idKey(nil, id), func(key []byte) (err error) {
-			if !snap.packed(key) {
-				_, err = get(s.index, key, func(value []byte) error {
-					whole, p, err := s.verdict(key, value)
-					if err == nil {
-						saved, found = s.shown(pack.Verdict{Saved: whole, Subject: p.Subject})
-					}
-					return err
-				})
+		at, filed, err := s.findID(id)
+		if !filed || at.seq <= snap.heads[at.tenant].seq {
+			return err
+		}
+		return s.scanVerdicts(at.tenant, snap, func(c *cursor) error {
+			if !c.seek(at.seq) || c.seq() != at.seq {
+				return nil // It has just been packed.
+			}
+			v, _, err := c.verdict()
+			if err == nil {
+				saved, found = s.shown(v)
 			}
 			return err
 		})
-		return err
 	})
 	return saved, found, err
-}
-
-// verdict reads from the log the verdict that a row of the verdict table points to.
-func (s *Store) verdict(key, value []byte) (saved entry.Saved, p entry.Proposal, err error) {
-	v, err := decodeRow(value)
-	if err != nil {
-		return saved, p, err
-	}
-	encoded := make([]byte, v.size)
-	if err := s.log.ReadAt(encoded, v.at); err != nil {
-		return saved, p, damaged(v.index, err)
-	}
-	if disklog.Checksum(encoded) != v.sum {
-		return saved, p, DamagedError{v.index}
-	}
-	p, _, err = entry.KindSaveV1.NextProposal(encoded) // A later kind only adds to the end.
-	return entry.Saved{ID: p.ID, Tenant: p.Tenant, Seq: lastNumber(key), TimeMs: v.timeMs, Chain: v.chain, Body: p.Body}, p, err
-}
-
-// scanVerdicts gives use an iterator over a tenant's verdicts after the snapshot's.
-func (s *Store) scanVerdicts(tenant string, snap *Snapshot, use func(*pebble.Iterator) error) error {
-	return scan(s.index, verdictKey(nil, tenant, snap.heads[tenant].seq+1), verdictKey(nil, tenant, math.MaxUint64), use)
 }
 
 // Head returns the end of a tenant's chain.
@@ -89,15 +55,14 @@ func (s *Store) Head(tenant string) (entry.Head, error) {
 		// The time is read first, so that no verdict after the head is earlier.
 		applied := s.Applied()
 		h = entry.Head{Seq: snap.heads[tenant].seq, Chain: snap.heads[tenant].chain, TimeMs: applied.TimeMs, Expired: expiry.UpTo, ExpiredChain: expiry.Chain}
-		return s.scanVerdicts(tenant, snap, func(it *pebble.Iterator) error {
-			if !it.Last() {
+		return s.scanVerdicts(tenant, snap, func(c *cursor) error {
+			if !c.seekLast() {
 				return nil
 			}
-			v, err := decodeRow(it.Value())
-			if h.Seq, h.Chain = lastNumber(it.Key()), v.chain; v.index > applied.Index {
-				h.TimeMs = v.timeMs
+			if h.Seq, h.Chain = c.seq(), c.chain(c.i); c.index > applied.Index {
+				h.TimeMs = c.timeMs
 			}
-			return err
+			return nil
 		})
 	})
 	return h, err
@@ -113,8 +78,8 @@ func (rs Reads) Read(q entry.Query) (entry.Page, error) {
 			return packed.page, err
 		}
 		r := packed
-		err := s.scanVerdicts(q.Tenant, snap, func(it *pebble.Iterator) error {
-			r.verdicts = it
+		err := s.scanVerdicts(q.Tenant, snap, func(c *cursor) error {
+			r.verdicts = c
 			return rs.inLog(r.read)
 		})
 		if s.Snapshot().Index == snap.Index {
@@ -127,7 +92,7 @@ func (rs Reads) Read(q entry.Query) (entry.Page, error) {
 type reader struct {
 	Reads
 	query    entry.Query
-	verdicts *pebble.Iterator
+	verdicts *cursor
 	last     uint64 // the last sequence number within the query's times, in the epoch at hand
 	expired  uint64 // the last sequence number that is no longer retained
 	page     entry.Page
@@ -137,10 +102,10 @@ type reader struct {
 }
 
 func (r *reader) read() error {
-	if !r.verdicts.Last() {
+	if !r.verdicts.seekLast() {
 		return nil
 	}
-	for end := lastNumber(r.verdicts.Key()); r.page.Next < end; {
+	for end := r.verdicts.seq(); r.page.Next < end; {
 		epochEnd, err := r.narrow(end)
 		if err == nil {
 			err = r.readRange()
@@ -155,16 +120,14 @@ func (r *reader) read() error {
 
 func (r *reader) readRange() (err error) {
 	if r.query.Subject != "" {
-		return scan(r.store.index, []byte{tableSubject}, []byte{tableSubject + 1}, r.readSubject)
+		return r.readSubject(r.page.Next+1, r.last)
 	}
-	for r.seek(r.page.Next + 1); err == nil && r.verdicts.Valid() && r.wantsMore(); r.verdicts.Next() {
-		err = r.take()
+	for valid := r.verdicts.seek(r.page.Next + 1); err == nil && valid && r.wantsMore(); valid = r.verdicts.next() {
+		if err = r.verdicts.readAhead(); err == nil {
+			err = r.take()
+		}
 	}
 	return err
-}
-
-func (r *reader) seek(seq uint64) bool {
-	return r.verdicts.SeekGE(verdictKey(nil, r.query.Tenant, seq))
 }
 
 func (r *reader) wantsMore() bool { return r.page.Next < r.last && r.hasRoom() }
@@ -173,42 +136,20 @@ func (r *reader) hasRoom() bool {
 	return r.bytes < min(pageBytes, cmp.Or(r.query.Bytes, pageBytes)) && (r.query.Limit <= 0 || len(r.page.Saved) < r.query.Limit)
 }
 
-// take adds the verdict under the iterator.
+// take adds the verdict under the cursor.
 func (r *reader) take() error {
-	saved, p, err := r.store.verdict(r.verdicts.Key(), r.verdicts.Value())
+	v, _, err := r.verdicts.verdict()
 	if err == nil {
-		r.add(saved, p.Subject)
+		r.add(v.Saved, v.Subject)
 	}
 	return err
 }
 
 func (r *reader) add(saved entry.Saved, subject string) {
 	r.page.Next, r.bytes = saved.Seq, r.bytes+len(saved.Body)+128
-	// The subject table holds only a short hash, and a redacted verdict is nobody's.
+	// The index holds only a short hash of a subject, and a redacted verdict is nobody's.
 	shown, kept := r.store.shown(pack.Verdict{Saved: saved, Subject: subject})
 	if kept && (r.query.Subject == "" || r.query.Subject == subject && !redaction.Is(shown.Body)) {
 		r.page.Saved = append(r.page.Saved, shown)
 	}
-}
-
-func (r *reader) readSubject(subjects *pebble.Iterator) error {
-	for spans := 0; spans < pageSpans && r.wantsMore() && r.seek(r.page.Next+1); spans++ {
-		from := lastNumber(r.verdicts.Key())
-		end := min(from|(1<<spanBits-1), r.last)
-		stop := subjectKey(nil, r.query.Tenant, r.query.Subject, end)
-		subjects.SeekGE(subjectKey(nil, r.query.Tenant, r.query.Subject, from))
-		for ; subjects.Valid() && bytes.Compare(subjects.Key(), stop) <= 0; subjects.Next() {
-			if !r.wantsMore() || !r.seek(lastNumber(subjects.Key())) {
-				return nil
-			}
-			if err := r.take(); err != nil {
-				return err
-			}
-		}
-		if err := subjects.Error(); err != nil {
-			return err // the next seek would clear it
-		}
-		r.page.Next = end
-	}
-	return nil
 }

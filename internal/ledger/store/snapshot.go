@@ -16,6 +16,7 @@ import (
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/protocol/wire"
 )
 
 // The names that a data folder and a backup have in common.
@@ -172,9 +173,20 @@ func (snap *Snapshot) fill(index *pebble.DB) error {
 		return err
 	}
 	set(batch, []byte{tableLayout}, []byte{indexLayout})
-	for _, sum := range snap.partSums() {
-		if err := snap.eachRow(sum, func(key, value []byte) { set(batch, key, value) }); err != nil {
+	for n, sum := range snap.partSums() {
+		slots := map[uint64][]byte{}
+		if err := snap.eachRow(sum, func(key, value []byte) {
+			if n < len(snap.catalog) {
+				set(batch, key, value)
+			} else {
+				id := wire.ChallengeID(key[1:])
+				slots[slotOf(id)] = appendIDRow(slots[slotOf(id)], id, 0)
+			}
+		}); err != nil {
 			return err
+		}
+		for slot, rows := range slots { // They count as the snapshot's last entry's, and the part's name keeps them apart.
+			set(batch, idsKey(nil, slot, snap.Index, sum.name()), rows)
 		}
 		if err := batch.Commit(pebble.NoSync); err != nil {
 			return err

@@ -43,8 +43,8 @@ func stepOf(e *raftpb.Entry) step {
 	return step{term: e.GetTerm(), command: err == nil && e.GetType() == raftpb.EntryNormal, commandMs: command.TimeMs}
 }
 
-func (st *step) encode() []byte {
-	b := codec.AppendUvarints(appendPlace(nil, st.at), st.term, uint64(st.commandMs), uint64(st.timeMs), st.logBytes)
+func (st *step) append(b []byte) []byte {
+	b = codec.AppendUvarints(appendPlace(b, st.at), st.term, uint64(st.commandMs), uint64(st.timeMs), st.logBytes)
 	return codec.AppendBool(b, st.command)
 }
 
@@ -54,11 +54,11 @@ func decodeStep(b []byte) (step, error) {
 	return st, r.Close()
 }
 
-// lasting encodes the state without what every save changes.
-func (a *Applied) lasting() []byte {
+// appendLasting encodes the state without what every save changes.
+func (a *Applied) appendLasting(b []byte) []byte {
 	rest := *a
 	rest.Index, rest.TimeMs, rest.Verdicts, rest.logBytes, rest.at = 0, 0, 0, 0, disklog.Place{}
-	return rest.encode()
+	return rest.append(b)
 }
 
 // noteStep adds to the batch of an entry what it has done. Only one that does more than save verdicts gets a row of tableChange.
@@ -75,12 +75,13 @@ func (s *Store) noteStep(batch *pebble.Batch, e *raftpb.Entry, next *Applied, sa
 			rows = codec.AppendBool(appendRow(rows, key, value), kind == pebble.InternalKeyKindSet)
 		}
 	}
-	if state := next.lasting(); len(rows) > 0 || !bytes.Equal(state, s.Applied().lasting()) {
+	state := next.appendLasting(s.applier.encoded[:0])
+	if s.applier.encoded = s.Applied().appendLasting(state); len(rows) > 0 || !bytes.Equal(state, s.applier.encoded[len(state):]) {
 		set(batch, numberKey(tableChange, next.Index), append(codec.AppendBytes(nil, state), rows...))
 	}
 	st := stepOf(e)
 	st.at, st.timeMs, st.logBytes = next.at, next.TimeMs, next.logBytes
-	set(batch, numberKey(tableEntry, next.Index), st.encode())
+	set(batch, numberKey(tableEntry, next.Index), st.append(s.applier.encoded[:0]))
 	return nil
 }
 

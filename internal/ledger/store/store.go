@@ -153,12 +153,13 @@ func (s *Store) load() error {
 		return err
 	}
 	revoked, err := s.versions(entry.Txn{If: []entry.Cond{{Key: entry.LastRevocationKey}}})
-	if err = errors.Join(err, s.recent.start(s.index), s.loadRemovals()); err != nil {
+	if err = errors.Join(err, s.loadRemovals()); err != nil {
 		return err
 	}
 	applied.revokedRev = revoked[entry.LastRevocationKey].rev
 	s.applied.Store(&applied)
-	s.applier.heads = map[string]head{}
+	s.applier.saver = saver{tenants: map[string]*tenantLog{}, groups: map[idGroup]int{}}
+	s.recent.slots = map[uint64]map[uint64]uint64{}
 	s.tail.first = applied.Index + 1
 
 	return s.replayLog()

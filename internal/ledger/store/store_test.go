@@ -2,8 +2,11 @@ package store
 
 import (
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -136,28 +139,83 @@ func TestAReplacedEntryIsNeverApplied(t *testing.T) {
 	}
 }
 
+// Restarts and a restore leave runs that no span covers, and packing takes the start of a span.
 func TestASubjectIsFoundAcrossSpans(t *testing.T) {
-	f := newFixture(t)
+	random, disk := rand.New(rand.NewPCG(1, 1)), vfs.NewMem()
+	open := func() *Store {
+		s, err := Open(Options{FS: disk, Dir: "/", Log: slog.New(slog.DiscardHandler), Window: 400 << 10})
+		require.NoError(t, err)
+		return s
+	}
+	f := &fixture{t: t, Store: open()}
 	var want []uint64
-	for n, start := range []uint64{0, 1<<spanBits - 3, 5 << spanBits} {
-		f.applier.heads["north"] = head{seq: start}
-		for i := range uint64(6) {
-			saved := f.commit(saves(1000, proposal(1000, uint64(n)*10+i, []string{"ann", "bob"}[i%2]))).Results[0].Saved
-			if i%2 == 0 {
-				want = append(want, saved.Seq)
+	for round := range 60 {
+		var proposals []entry.Proposal
+		for range 1 + random.IntN(500) {
+			p := proposal(2000, random.Uint64(), fmt.Sprint(random.IntN(300)))
+			p.Tenant = []string{"north", "north", "north", "south"}[random.IntN(4)]
+			proposals = append(proposals, p)
+		}
+		for i, result := range f.commit(saves(2000, proposals...)).Results {
+			if proposals[i].Subject == "7" && proposals[i].Tenant == "north" {
+				want = append(want, result.Saved.Seq)
 			}
 		}
+		if round == 37 {
+			require.NoError(t, f.Close())
+			f.Store = open()
+		} else if round == 48 {
+			f.commit(entry.Command{Kind: entry.KindRestore})
+		}
 	}
-	for _, limit := range []int{0, 1, 2} {
-		var got []uint64
-		for page := (entry.Page{More: true}); page.More; {
-			var err error
-			page, err = f.Read(entry.Query{Tenant: "north", Subject: "ann", After: page.Next, Limit: limit})
+	defer f.Close()
+	for range 2 {
+		for _, limit := range []int{0, 1, 2} {
+			q := entry.Query{Tenant: "north", Subject: "7", Limit: limit}
+			require.Equal(t, want, numbers(t, f.Read, q))
+			back := numbers(t, f.Latest, q)
+			slices.Reverse(back)
+			require.Equal(t, want, back)
+		}
+		require.NoError(t, shrink(t.Context(), f.Store))
+		require.NotEmpty(t, f.Snapshot().Packs)
+	}
+}
+
+func numbers(t *testing.T, read func(entry.Query) (entry.Page, error), q entry.Query) (all []uint64) {
+	t.Helper()
+	for page := (entry.Page{More: true}); page.More; q.After = page.Next {
+		var err error
+		page, err = read(q)
+		require.NoError(t, err)
+		for _, saved := range page.Saved {
+			all = append(all, saved.Seq)
+		}
+	}
+	return all
+}
+
+func TestChallengesWithTheSameDigestAreToldApart(t *testing.T) {
+	f := newFixture(t)
+	p, q := proposal(1000, 1, "ann"), proposal(1000, 0, "bob")
+	q.ID[len(q.ID)-1] = 1
+	require.Equal(t, digestOf(p.ID), digestOf(q.ID))
+	for _, first := range []bool{true, false} {
+		for _, each := range []entry.Proposal{p, q} {
+			require.Equal(t, first, f.commit(saves(1000, each)).Results[0].Saved.First)
+			saved, _, err := f.Find(each.ID)
 			require.NoError(t, err)
-			for _, saved := range page.Saved {
-				got = append(got, saved.Seq)
-			}
+			require.Equal(t, each.Body, saved.Body)
 		}
-		require.Equal(t, want, got)
 	}
+}
+
+func TestOnlyChallengesNearTheLedgersTimeAreKeptInMemory(t *testing.T) {
+	f := newFixture(t)
+	for second := range int64(400) {
+		f.commit(saves(second*1000, proposal(second*1000, 0, "ann")))
+	}
+	require.Less(t, len(f.recent.slots), 40)
+	f.reopen()
+	require.Empty(t, f.recent.slots)
 }

@@ -141,10 +141,11 @@ func (s *Store) Adopt(snap *Snapshot, upTo uint64) error {
 	same := term == snap.Term(snap.Index)
 	for tenant, theirs := range snap.heads {
 		ours := own.heads[tenant]
-		_, failure := get(s.index, verdictKey(nil, tenant, theirs.seq), func(value []byte) error {
-			v, err := decodeRow(value)
-			ours = head{theirs.seq, v.chain}
-			return err
+		failure := s.scanVerdicts(tenant, own, func(c *cursor) error {
+			if c.seek(theirs.seq) && c.seq() == theirs.seq {
+				ours = head{theirs.seq, c.chain(c.i)}
+			}
+			return nil
 		})
 		same, err = same && ours == theirs, errors.Join(err, failure)
 	}

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/tree"
@@ -57,16 +55,13 @@ func (w *windowTree) grow(ctx context.Context, log *treeLog) (*tree.Section, err
 	}
 	w.section = w.section.From(start)
 	rows, most := log.rows, w.section.End.Size+growLeaves
-	for rows.SeekGE(verdictKey(nil, log.tenant, w.section.End.Last.Seq+1)); rows.Valid(); rows.Next() {
-		leaf, err := log.leaf()
-		if err != nil {
-			return nil, err
-		} else if w.section.End.Size == most || ctx.Err() != nil {
+	for valid := rows.seek(w.section.End.Last.Seq + 1); valid; valid = rows.next() {
+		if w.section.End.Size == most || ctx.Err() != nil {
 			return nil, ErrTreeBehind
 		}
-		w.section.Add(leaf)
+		w.section.Add(rows.leaf())
 	}
-	return w.section.From(start), rows.Error()
+	return w.section.From(start), rows.err
 }
 
 // Prove answers a query about the tree of all that the tenant has saved, or returns tree.ErrUnprovable.
@@ -79,7 +74,7 @@ func (rs Reads) Prove(q entry.ProofQuery) (proofs entry.Proofs, err error) {
 	unlock := sync.OnceFunc(window.Unlock)
 	defer unlock()
 	log := &treeLog{Reads: rs, tenant: q.Tenant, snap: s.Snapshot(), blocks: map[uint64][]tree.Leaf{}}
-	err = s.scanVerdicts(q.Tenant, log.snap, func(rows *pebble.Iterator) error {
+	err = s.scanVerdicts(q.Tenant, log.snap, func(rows *cursor) error {
 		// Rows are deleted only after their snapshot is published, and an iterator keeps those that it began with.
 		if log.rows = rows; s.Snapshot().Index != log.snap.Index {
 			return ErrTreeBehind

@@ -3,8 +3,6 @@ package store
 import (
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/protocol/tree"
 )
@@ -18,16 +16,10 @@ type treeLog struct {
 	Reads
 	tenant string
 	snap   *Snapshot
-	rows   *pebble.Iterator // of the verdicts after the snapshot's
-	cost   int              // in blocks of packs
+	rows   *cursor // of the verdicts after the snapshot's
+	cost   int     // in blocks of packs
 	// blocks has the leaves of the blocks that were read, by their first sequence number.
 	blocks map[uint64][]tree.Leaf
-}
-
-// leaf returns that of the row under the iterator.
-func (l *treeLog) leaf() (tree.Leaf, error) {
-	v, err := decodeRow(l.rows.Value())
-	return tree.Leaf{Seq: lastNumber(l.rows.Key()), Chain: v.chain}, err
 }
 
 func (l *treeLog) overlaps(span pack.Span, first, last uint64) bool {
@@ -65,14 +57,10 @@ func (l *treeLog) AppendLeaves(leaves []tree.Leaf, first, last uint64) (_ []tree
 		})
 		return leaves, err
 	}
-	for l.rows.SeekGE(verdictKey(nil, l.tenant, first)); l.rows.Valid(); l.rows.Next() {
-		leaf, err := l.leaf()
-		if err != nil || leaf.Seq > last {
-			return leaves, err
-		}
-		leaves = append(leaves, leaf)
+	for valid := l.rows.seek(first); valid && l.rows.seq() <= last; valid = l.rows.next() {
+		leaves = append(leaves, l.rows.leaf())
 	}
-	return leaves, l.rows.Error()
+	return leaves, l.rows.err
 }
 
 func (l *treeLog) packedLeaves(leaves []tree.Leaf, r *pack.Reader, first, last uint64) ([]tree.Leaf, error) {

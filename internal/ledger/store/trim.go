@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -68,9 +67,9 @@ func (s *Store) trimIndex(ctx context.Context, snap *Snapshot) error {
 		err = errors.Join(err, batch.DeleteRange(numberKey(table, 0), numberKey(table, snap.Index+1), nil))
 	}
 	for tenant, h := range snap.heads {
-		err = errors.Join(err,
-			batch.DeleteRange(verdictKey(nil, tenant, 0), verdictKey(nil, tenant, h.seq+1), nil),
-			batch.DeleteRange(spanKey(nil, tenant, 0), spanKey(nil, tenant, h.seq+1), nil))
+		for _, table := range []byte{tableRun, tableSubjects} {
+			err = errors.Join(err, batch.DeleteRange(tenantKey(nil, table, tenant, 0), tenantKey(nil, table, tenant, h.seq+1), nil))
+		}
 	}
 	if err = errors.Join(err, batch.Commit(pebble.NoSync)); err != nil {
 		return err
@@ -80,19 +79,19 @@ func (s *Store) trimIndex(ctx context.Context, snap *Snapshot) error {
 
 // trimIDs deletes one by one, since a challenge that is saved meanwhile can fall between any two.
 func (s *Store) trimIDs(ctx context.Context, snap *Snapshot) error {
-	// Only those that were issued before any that may be open.
+	// Only the slots before any challenge that may be open.
 	var end uint64
 	for i := range snap.Packs {
-		end = max(end, min(snap.Packs[i].LastIssuedMs+1, math.MaxUint64>>16))
+		end = max(end, snap.Packs[i].LastIssuedMs>>slotBits+1)
 	}
 	for _, p := range snap.open {
-		end = min(end, uint64(p.issuedMs))
+		end = min(end, uint64(p.issuedMs)>>slotBits)
 	}
 	batch := s.index.NewBatch()
 	defer batch.Close()
-	err := scan(s.index, []byte{tableID}, numberKey(tableID, end<<16), func(it *pebble.Iterator) (err error) {
+	err := scan(s.index, []byte{tableIDs}, numberKey(tableIDs, end), func(it *pebble.Iterator) (err error) {
 		for it.First(); it.Valid() && err == nil && ctx.Err() == nil; it.Next() {
-			if snap.packed(it.Value()) {
+			if index, _ := splitIDsKey(it.Key()); index <= snap.Index {
 				err = batch.Delete(it.Key(), nil)
 			}
 			if err == nil && batch.Count() == deleteBatch {

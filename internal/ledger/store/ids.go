@@ -1,0 +1,145 @@
+package store
+
+import (
+	"encoding/binary"
+	"maps"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"regioncheck/internal/protocol/wire"
+)
+
+// A challenge's id begins with its time of issue, so the ids of an entry fall in a few slots. The index has one
+// key for each slot, entry and tenant. Its value lists the ids (24), each with its sequence number (8).
+const (
+	// A slot holds the challenges that were issued in the same 256 ms.
+	slotBits  = 8
+	idSize    = len(wire.ChallengeID{})
+	idRowSize = idSize + 8
+	// keepSlots outlasts a challenge. It affects only speed.
+	keepSlots = 35_000 >> slotBits
+)
+
+func slotOf(id wire.ChallengeID) uint64 { return uint64(issuedMs(id)) >> slotBits }
+
+func idsKey(b []byte, slot, index uint64, tenant string) []byte {
+	return append(appendNumber(appendNumber(append(b, tableIDs), slot), index), tenant...)
+}
+
+func splitIDsKey(key []byte) (index uint64, tenant []byte) { return lastNumber(key[:17]), key[17:] }
+
+func appendIDRow(b []byte, id wire.ChallengeID, seq uint64) []byte {
+	return appendNumber(append(b, id[:]...), seq)
+}
+
+func findIDRow(rows []byte, id wire.ChallengeID) (seq uint64, found bool) {
+	for ; len(rows) >= idRowSize; rows = rows[idRowSize:] {
+		if wire.ChallengeID(rows) == id {
+			return binary.BigEndian.Uint64(rows[idSize:]), true
+		}
+	}
+	return 0, false
+}
+
+// A filing says where a challenge's verdict is. That of one which came packed, with a snapshot, has the number 0.
+type filing struct {
+	tenant string
+	seq    uint64
+}
+
+// Has reports whether the challenge has a verdict. It may miss one that is packed and has expired.
+func (s *Store) Has(id wire.ChallengeID) (bool, error) {
+	_, found, err := s.findID(id)
+	return found, err
+}
+
+func (s *Store) findID(id wire.ChallengeID) (at filing, found bool, err error) {
+	index, maybe := s.recent.find(id)
+	if !maybe {
+		return at, false, nil
+	}
+	slot := slotOf(id)
+	search := func(it *pebble.Iterator) error {
+		for valid := it.First(); valid && !found; valid = !found && it.Next() {
+			if at.seq, found = findIDRow(it.Value(), id); found {
+				_, tenant := splitIDsKey(it.Key())
+				at.tenant = string(tenant)
+			}
+		}
+		return nil
+	}
+	if index != 0 {
+		err = scan(s.index, idsKey(nil, slot, index, ""), idsKey(nil, slot, index+1, ""), search)
+	}
+	if !found && err == nil { // The slot is not in memory, or another id has the same digest.
+		err = scanSlot(s.index, slot, search)
+	}
+	return at, found, err
+}
+
+func scanSlot(index *pebble.DB, slot uint64, use func(*pebble.Iterator) error) error {
+	return scan(index, numberKey(tableIDs, slot), numberKey(tableIDs, slot+1), use)
+}
+
+// recent answers from memory the commonest question: whether a new challenge has no verdict. It has some whole
+// slots near the ledger's time, with the index of the entry that saved each digest of an id. Only the applier changes it.
+type recent struct {
+	sync.Mutex
+	slots map[uint64]map[uint64]uint64
+	now   uint64
+}
+
+func digestOf(id wire.ChallengeID) uint64 {
+	be := binary.BigEndian
+	return be.Uint64(id[:]) ^ be.Uint64(id[8:]) ^ be.Uint64(id[16:])
+}
+
+// find returns false if the challenge certainly has no verdict. The index is that of the entry which probably has it, or 0.
+func (r *recent) find(id wire.ChallengeID) (index uint64, maybe bool) {
+	r.Lock()
+	defer r.Unlock()
+	slot := r.slots[slotOf(id)]
+	index = slot[digestOf(id)]
+	return index, slot == nil || index != 0
+}
+
+// load brings a slot into memory, unless it is there.
+func (r *recent) load(index *pebble.DB, slot uint64) error {
+	if r.slots[slot] != nil {
+		return nil
+	}
+	digests := make(map[uint64]uint64, len(r.slots[slot-1]))
+	if err := scanSlot(index, slot, func(it *pebble.Iterator) error {
+		for it.First(); it.Valid(); it.Next() {
+			entryIndex, _ := splitIDsKey(it.Key())
+			for rows := it.Value(); len(rows) >= idRowSize; rows = rows[idRowSize:] {
+				digests[digestOf(wire.ChallengeID(rows))] = entryIndex
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	r.Lock()
+	defer r.Unlock()
+	r.slots[slot] = digests
+	return nil
+}
+
+// add must come after the id's slot is loaded, and before the id is in the index.
+func (r *recent) add(id wire.ChallengeID, index uint64) {
+	r.Lock()
+	defer r.Unlock()
+	r.slots[slotOf(id)][digestOf(id)] = index
+}
+
+// moveTo forgets the slots that are far from a time. It must come between entries, when the index has all that it has.
+func (r *recent) moveTo(nowMs int64) {
+	if now := uint64(nowMs) >> slotBits; now != r.now {
+		r.Lock()
+		defer r.Unlock()
+		r.now = now
+		maps.DeleteFunc(r.slots, func(slot uint64, _ map[uint64]uint64) bool { return slot+keepSlots < now || slot > now+keepSlots })
+	}
+}
