@@ -197,6 +197,21 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/stream:
+    get:
+      operationId: openStream
+      tags: [checks]
+      summary: A WebSocket for asks, preparations and submissions
+      description: >-
+        Its subprotocol is `regioncheck.v1`, which docs/stream.md describes. Each call has the body and the answer of its own route.
+        Asks and preparations need the header Authorization on this request, with a key that has the scope `check`.
+      security: []
+      responses:
+        '101':
+          description: Switching Protocols
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/keys:
     get:
       operationId: getKeys

@@ -49,6 +49,7 @@ func TestTheServerKeepsToTheDescription(t *testing.T) {
 		assert.Empty(t, ok[api.FleetStatus](t, s, s.tenantKey, "GET /v1/fleet/status", nil).Servers)
 	})
 	t.Run("checks and audit", s.checks)
+	t.Run("the stream", s.stream)
 	t.Run("regions", s.regions)
 	t.Run("fleet", s.fleet)
 	t.Run("tenants and keys", s.tenantsAndKeys)

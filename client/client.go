@@ -19,6 +19,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/buffers"
+	"regioncheck/internal/protocol/calls"
 )
 
 // callTimeout is one coordinator's time for a call that is not part of a check.
@@ -37,10 +38,11 @@ type Config struct {
 	// CAFile, if set, is a PEM file to use in place of RootCAs. It is read again as it changes, so that a
 	// rotation of the authority needs no restart.
 	CAFile string
-	// Unbatched gives every ask and submission its own request. By default, above 500 a second,
-	// they wait up to 2 ms to share one, which costs both ends far less.
+	// Unbatched gives every ask and submission its own HTTP request. By default they share one WebSocket
+	// to each coordinator, which costs both ends far less.
 	Unbatched bool
 	// Sticky keeps to one coordinator until it fails, so that a caller who makes few calls needs one connection.
+	// It makes plain requests, as with Unbatched.
 	Sticky bool
 }
 
@@ -49,9 +51,10 @@ type Client struct {
 	transport    *transport
 	header       http.Header
 	coordinators *failover
-	asks         *batched[api.Challenge]
-	preparations *batched[api.Preparation]
-	submissions  *batched[api.Verdict]
+	streams      *streams // nil if every call is a request
+	asks         service[api.Challenge]
+	preparations service[api.Preparation]
+	submissions  service[api.Verdict]
 }
 
 // New returns a client. It connects on first use.
@@ -82,16 +85,17 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	c := &Client{transport: usual, header: header, coordinators: &failover{pool: newPool(urls, config.Sticky), ping: pings}}
-	c.preparations = newBatched[api.Preparation](c, "/v1/preparations", config.Unbatched)
-	c.asks = newBatched[api.Challenge](c, "/v1/challenges", config.Unbatched)
+	if config.Sticky {
+		submissions = usual
+	}
+	c.preparations = service[api.Preparation]{client: c, word: calls.Prepare, path: "/v1/preparations", transport: usual}
+	c.asks = service[api.Challenge]{client: c, word: calls.Ask, path: "/v1/challenges", transport: usual}
+	c.submissions = service[api.Verdict]{client: c, word: calls.Submit, path: "/v1/verdicts", transport: submissions}
 	if config.Unbatched {
 		c.asks.slots, usual.paces = &slots{taken: make(chan struct{}, connections)}, new(sync.Map)
+	} else if !config.Sticky {
+		c.streams = &streams{transport: usual, header: header, current: map[string]*stream{}, plainUntil: map[string]time.Time{}}
 	}
-	submitter := *c
-	if config.Unbatched && !config.Sticky {
-		submitter.transport = submissions
-	}
-	c.submissions = newBatched[api.Verdict](&submitter, "/v1/verdicts", config.Unbatched)
 	return c, nil
 }
 
@@ -99,7 +103,10 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() {
 	c.coordinators.close()
 	c.transport.closeIdle()
-	c.submissions.client.transport.closeIdle()
+	c.submissions.transport.closeIdle()
+	if c.streams != nil {
+		c.streams.close()
+	}
 }
 
 // Do makes any call of the API. It sends in as JSON, or as it is if it is a []byte, and decodes

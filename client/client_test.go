@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"crypto/x509"
 	"fmt"
 	"net/http"
@@ -11,31 +12,27 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/internal/protocol/calls"
 )
 
 type result = api.Result[api.Verdict]
 
-// coordinator answers each submission, alone or in a batch, by its token.
+// coordinator answers each submission, alone or on a stream, by its token.
 type coordinator func(token string) result
 
 func (c coordinator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == "/v1/ready" {
 		return
 	}
-	if strings.HasSuffix(r.URL.Path, "/batch") {
-		var submissions []api.Submission
-		var results []result
-		_ = json.UnmarshalRead(r.Body, &submissions)
-		for _, submission := range submissions {
-			results = append(results, c(submission.Token))
-		}
-		_ = json.MarshalWrite(w, results)
+	if r.URL.Path == calls.Path {
+		c.serveStream(w, r)
 		return
 	}
 	var submission api.Submission
@@ -45,6 +42,34 @@ func (c coordinator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = json.MarshalWrite(w, answer.Problem)
 	} else {
 		_ = json.MarshalWrite(w, answer.OK)
+	}
+}
+
+func (c coordinator) serveStream(w http.ResponseWriter, r *http.Request) {
+	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{calls.Subprotocol}})
+	if err != nil {
+		return
+	}
+	defer conn.CloseNow()
+	conn.SetReadLimit(calls.MaxMessageBytes)
+	for err == nil {
+		var message []byte
+		_, message, err = conn.Read(r.Context())
+		for line := range bytes.Lines(message) {
+			word, id, body, _ := calls.Parse(line)
+			answer := saved("")
+			if string(word) != calls.Ping {
+				var submission api.Submission
+				_ = json.Unmarshal(body, &submission)
+				answer = c(submission.Token)
+			}
+			reply, value := calls.OK, any(answer.OK)
+			if answer.Problem != nil {
+				reply, value = calls.Problem, answer.Problem
+			}
+			body, _ = json.Marshal(value)
+			err = conn.Write(r.Context(), websocket.MessageText, calls.Append(nil, reply, id, body))
+		}
 	}
 }
 
@@ -98,7 +123,7 @@ func TestEachCallGetsItsOwnAnswerFromWhicheverCoordinatorCanGiveIt(t *testing.T)
 	calls.Wait()
 }
 
-func TestWhatIsFullEverywhereIsNotTriedElsewhereWithTheRestOfItsBatch(t *testing.T) {
+func TestWhatIsFullEverywhereIsNotTriedElsewhere(t *testing.T) {
 	var tries atomic.Int32
 	full := func(token string) result {
 		if token == "odd" {

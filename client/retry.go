@@ -16,7 +16,8 @@ const (
 	// lostPause is the mean wait before a call that no coordinator answered is repeated.
 	lostPause = 200 * time.Millisecond
 	// A client may make retryBurst retries at once, and one more for every successesPerRetry calls that succeed.
-	retryBurst, successesPerRetry = 100, 10
+	// The burst covers the calls that a busy stream has open when its coordinator fails.
+	retryBurst, successesPerRetry = 1000, 10
 )
 
 // A retryBudget limits how often a call that one coordinator found unavailable goes straight on to another. When the

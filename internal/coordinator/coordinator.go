@@ -13,9 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"regioncheck/api"
 	"regioncheck/internal/base/fair"
-	"regioncheck/internal/base/gather"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/admit"
@@ -23,6 +21,7 @@ import (
 	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/protocol/wire"
@@ -30,7 +29,7 @@ import (
 
 // Ledger is the part of a ledger.Client that a check needs.
 type Ledger interface {
-	SaveAll(ctx context.Context, proposals []ledger.Proposal) []ledger.Result
+	Submit(proposals []ledger.Proposal, done func([]ledger.Result))
 	Find(ctx context.Context, id wire.ChallengeID) (ledger.Saved, bool, error)
 	FindOwed(ctx context.Context, id wire.ChallengeID) (ledger.Saved, bool, error)
 	Head(ctx context.Context, tenant string) (ledger.Head, error)
@@ -65,8 +64,11 @@ type Coordinator struct {
 	submitted submitted
 	lookups   *semaphore.Weighted
 	turns     *fair.Turns // for intricate regions
-	saves     gather.Gatherer[[]*pending, struct{}]
 	cold      atomic.Bool // it has yet to plan for its regions
+
+	// These are the queue's lines. A submission passes through two: to be judged, and once it is saved, to be signed.
+	asks, preparations, submissions *queue.Line[web.Call]
+	saved                           *queue.Line[*submitting]
 
 	fleet     atomic.Pointer[fleet]
 	refreshed sync.Mutex
@@ -75,7 +77,23 @@ type Coordinator struct {
 
 // New returns a coordinator. Mount gives it routes.
 func New(config Config) *Coordinator {
-	c := &Coordinator{Config: config, sets: pick.NewMemory(), queue: queue.New(runtime.GOMAXPROCS(0), queue.AfterPendingReads)}
+	return newOn(queue.New(runtime.GOMAXPROCS(0), queue.AfterPendingReads), config)
+}
+
+// judging is the work of judging a submission, in asks.
+const judging = 4
+
+// noWait is the context of a loop, which may use only what is at hand.
+var noWait = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+func newOn(q *queue.Queue, config Config) *Coordinator {
+	c := &Coordinator{Config: config, sets: pick.NewMemory(), queue: q}
+	c.asks, c.preparations = queue.NewLine(q, 1, c.answerAsks), queue.NewLine(q, 1, c.answerPreparations)
+	c.submissions, c.saved = queue.NewLine(q, judging, c.judgeSubmissions), queue.NewLine(q, 1, c.signVerdicts)
 	c.submitted.waiting, c.turns, c.lookups = map[wire.ChallengeID]*pending{}, newIntricateTurns(), semaphore.NewWeighted(maxLookups)
 	began := time.Now()
 	c.admission = admit.New(admit.Config{
@@ -85,9 +103,6 @@ func New(config Config) *Coordinator {
 		RepeatRate: float64(repeatRate()),
 	})
 	c.metrics = newMetrics(config.Metrics, c.admission.Pressure)
-	c.saves.Pace, c.saves.Most, c.saves.Run = savePace, api.MaxBatch, c.judgeAndSave
-	c.saves.Enough, c.saves.InTurn = saveEnough, c.queue.Submit
-	c.saves.Size = func(request []*pending) int { return len(request) }
 	return c
 }
 

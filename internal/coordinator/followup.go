@@ -17,7 +17,7 @@ func (c *Coordinator) FollowUp(ctx context.Context, tenant string, ask *api.Ask,
 	if err != nil {
 		return nil, err
 	}
-	c.queue.Ask(1, func(int, int) {
+	c.queue.Do(func() {
 		set := a.plan.follower().Pick(geo.Circle{Centre: geo.Point(*ask.Hint), RadiusKm: api.SiteErrorKm}, discs, func(i int) bool {
 			_, usable := a.plan.load(i)
 			return usable

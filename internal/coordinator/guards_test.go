@@ -77,7 +77,7 @@ func TestOnlyALongWaitForTheLedgerRefusesAsks(t *testing.T) {
 func TestAsksAreRefusedWhileTheCoresDoNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		go r.queue.Ask(1, func(int, int) { time.Sleep(time.Second) })
+		go r.queue.Do(func() { time.Sleep(time.Second) })
 		time.Sleep(800 * time.Millisecond)
 		assert.Equal(t, api.CodeOverloaded, codeOf(r.refuseUnread(northline, 1)))
 		_, err := r.ask()

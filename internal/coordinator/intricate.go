@@ -16,7 +16,7 @@ import (
 // queue and its batches, where others would wait for them. They take turns, whose CPU time is charged to their tenant.
 const intricatePoints = 20_000
 
-// turnWait is how long a request's asks wait for turns, which go to earlier checks first.
+// turnWait is how long an ask waits for a turn, since turns go to earlier checks first.
 const turnWait = 50 * time.Millisecond
 
 func intricate(r *region.Region) bool { return r.Points() > intricatePoints }
@@ -26,30 +26,27 @@ func newIntricateTurns() *fair.Turns {
 	return fair.NewTurns(fair.Limits{Each: half, All: half, Cores: 0.4 * float64(runtime.GOMAXPROCS(0)), Burst: time.Second})
 }
 
-func (c *Coordinator) inTurn(ctx context.Context, tenant string, work func()) error {
-	end, err := c.turns.Take(ctx, tenant)
-	if err == nil {
-		defer end()
-		work()
+// onCore does one check's work, outside a batch. In an intricate region it waits so long for the tenant's turn.
+func (c *Coordinator) onCore(ctx context.Context, wait time.Duration, tenant string, r *region.Region, work func()) error {
+	if !intricate(r) {
+		c.queue.Do(work)
+		return nil
 	}
-	return err
-}
-
-func (c *Coordinator) issueApart(ctx context.Context, arrived time.Time, a *admitted) (issued *api.Challenge, err error) {
-	ctx, cancel := context.WithDeadline(ctx, arrived.Add(turnWait))
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	if c.inTurn(ctx, a.tenant, func() { issued, err = c.issue(a) }) != nil {
-		return nil, api.RetryLater(api.CodeOverloaded, time.Second+rand.N(time.Second), "checks in intricate regions have used this tenant's share of the coordinator")
+	end, err := c.turns.Take(ctx, tenant)
+	if err != nil {
+		return api.RetryLater(api.CodeOverloaded, time.Second+rand.N(time.Second), "checks in intricate regions have used this tenant's share of the coordinator")
 	}
-	return issued, err
+	defer end()
+	work()
+	return nil
 }
 
 func (c *Coordinator) judgeAndSaveApart(p *pending) {
-	ctx, cancel := context.WithTimeout(context.Background(), saveLife)
-	defer cancel()
-	if err := c.inTurn(ctx, p.Record.Challenge.Tenant, func() { c.judge(p) }); err != nil {
+	if err := c.onCore(context.Background(), ledger.SaveLife, p.Record.Challenge.Tenant, p.Region, func() { c.judge(p) }); err != nil {
 		c.submitted.end(p, ledger.Result{Err: err})
-		return
+	} else {
+		c.save([]*pending{p}, func() {})
 	}
-	c.save(ctx, p)
 }

@@ -31,7 +31,9 @@ func TestChecksInAnIntricateRegionHoldNoCoreAndAreChargedToTheirTenant(t *testin
 			return catalog.PutRegion(tx, catalog.RegionID(northline, "US-CO"), comb, time.Now())
 		}))
 
-		r.queue.Ask(1, func(int, int) { require.NotEmpty(t, r.submit(r.measure()).Token, "it needs no core of the queue") })
+		submission := r.measure()
+		require.NotEmpty(t, r.submit(submission).Token)
+		require.EqualValues(t, judging, r.queue.Reading().Served, "the queue only read the submission")
 
 		r.turns.Charge(northline, time.Hour)
 		_, err = r.ask()

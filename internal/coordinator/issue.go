@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/gather"
 	"regioncheck/internal/base/stages"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/admit"
@@ -20,8 +19,6 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/challenge"
 )
-
-type offer = gather.Result[*api.Challenge]
 
 // admitted is an ask that has passed every test that is cheap or may have to wait.
 type admitted struct {
@@ -37,44 +34,56 @@ type admitted struct {
 }
 
 // Issue returns a new challenge for an ask that the service makes for a tenant. It stores nothing.
-func (c *Coordinator) Issue(ctx context.Context, tenant string, ask *api.Ask) (*api.Challenge, error) {
-	o := c.issueAll(ctx, tenant, []*api.Ask{ask}, checkAsk)[0]
-	return o.Value, o.Err
+func (c *Coordinator) Issue(ctx context.Context, tenant string, ask *api.Ask) (issued *api.Challenge, err error) {
+	defer func() { c.countAsk(tenant, ask.Region, err) }()
+	if err := checkAsk(ask); err != nil {
+		return nil, err
+	}
+	a, err := c.admit(ctx, tenant, ask)
+	if err != nil {
+		return nil, err
+	}
+	if refusal := c.onCore(ctx, turnWait, tenant, a.plan.region, func() { issued, err = c.issue(a) }); refusal != nil {
+		return nil, refusal
+	}
+	return issued, err
 }
 
-// issueAll answers each ask as if it came alone. They share one place in the queue.
-func (c *Coordinator) issueAll(ctx context.Context, tenant string, asks []*api.Ask, check func(*api.Ask) error) []offer {
-	defer c.metrics.stages.Done(stages.Ask, time.Now(), len(asks))
-	offers, accepted := make([]offer, len(asks)), make([]*admitted, len(asks))
-	for i, ask := range asks {
-		if offers[i].Err = check(ask); offers[i].Err == nil {
-			accepted[i], offers[i].Err = c.admit(ctx, tenant, ask)
+// answerAsks issues a batch of tenants' challenges. An ask that must wait for its region is answered apart.
+func (c *Coordinator) answerAsks(calls []web.Call) {
+	for _, call := range calls {
+		ask := new(api.Ask)
+		err := call.Decode(ask)
+		if err == nil {
+			err = checkTenantsAsk(ask)
 		}
-	}
-	var usual []int
-	admittedAt := time.Now()
-	for i, a := range accepted {
-		if a != nil && !intricate(a.plan.region) {
-			usual = append(usual, i)
-		} else if a != nil {
-			offers[i].Value, offers[i].Err = c.issueApart(ctx, admittedAt, a)
-		}
-	}
-	if len(usual) > 0 {
-		c.queue.Ask(len(usual), func(from, to int) {
-			for _, i := range usual[from:to] {
-				offers[i].Value, offers[i].Err = c.issue(accepted[i])
+		var a *admitted
+		if err == nil {
+			plan := c.planAtHand(call.Tenant, ask.Region)
+			if plan == nil {
+				go call.AnswerApart(func(ctx context.Context) (any, error) { return c.Issue(ctx, call.Tenant, ask) })
+				continue
 			}
-		})
+			a, err = c.admitFor(plan, call.Tenant, ask)
+		}
+		var issued *api.Challenge
+		if err == nil {
+			issued, err = c.issue(a)
+		}
+		c.countAsk(call.Tenant, ask.Region, err)
+		call.Answer(issued, err)
 	}
-	for i, ask := range asks {
-		region := ask.Region
+	web.Flush(calls)
+	c.metrics.stages.Done(stages.Ask, calls[0].Arrived, len(calls))
+}
+
+func (c *Coordinator) countAsk(tenant, region string, err error) {
+	if err != nil {
 		if _, known := catalog.RegionFor(c.Catalog.Snapshot(), tenant, region); !known {
 			region = "" // or a caller could make any number of series
 		}
-		c.metrics.countAsks(tenant, region, offers[i].Err, 1)
 	}
-	return offers
+	c.metrics.countAsks(tenant, region, err, 1)
 }
 
 // refuseUnread refuses a request's asks if there is no room for any. In a flood, decoding them would be most of the work.
@@ -88,10 +97,15 @@ func (c *Coordinator) refuseUnread(tenant string, asks int) error {
 	return problem
 }
 
-func (c *Coordinator) admit(ctx context.Context, tenantName string, ask *api.Ask) (*admitted, error) {
-	if err := web.NeedFresh(c.Catalog); err != nil {
+func (c *Coordinator) admit(ctx context.Context, tenant string, ask *api.Ask) (*admitted, error) {
+	plan, err := c.freshPlanFor(ctx, tenant, ask.Region)
+	if err != nil {
 		return nil, err
 	}
+	return c.admitFor(plan, tenant, ask)
+}
+
+func (c *Coordinator) admitFor(plan *plan, tenantName string, ask *api.Ask) (*admitted, error) {
 	now, err := c.now()
 	if err != nil {
 		return nil, err
@@ -99,10 +113,6 @@ func (c *Coordinator) admit(ctx context.Context, tenantName string, ask *api.Ask
 	tenant, ok := catalog.Tenants.Get(c.Catalog.Snapshot(), tenantName)
 	if !ok {
 		return nil, api.Refuse(api.CodeForbidden, "there is no tenant %.80q", tenantName)
-	}
-	plan, err := c.planFor(ctx, tenantName, ask.Region)
-	if err != nil {
-		return nil, err
 	}
 	// Admission comes before everything costly, so that refusing is cheap.
 	if refusal := c.admission.Admit(tenantName, limitedAs(ask), tenant.SubjectRate); refusal.Refused() {
@@ -160,6 +170,21 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 		_, _ = rand.Read(terms.Random[:]) // never fails
 	}
 	return c.present(challenge.New(terms), plan, choices, priority), nil
+}
+
+// planAtHand returns the plan of a region whose asks a loop can answer, or nil.
+func (c *Coordinator) planAtHand(tenant, name string) *plan {
+	if plan, err := c.freshPlanFor(noWait, tenant, name); err == nil && !intricate(plan.region) {
+		return plan
+	}
+	return nil
+}
+
+func (c *Coordinator) freshPlanFor(ctx context.Context, tenant, name string) (*plan, error) {
+	if err := web.NeedFresh(c.Catalog); err != nil {
+		return nil, err
+	}
+	return c.planFor(ctx, tenant, name)
 }
 
 func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, error) {

@@ -1,85 +1,149 @@
 package coordinator
 
 import (
-	"encoding/binary"
+	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"sync"
+	"time"
 
+	"regioncheck/api"
+	"regioncheck/internal/coordinator/verdict"
+	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/wire"
 )
 
 const (
-	// maxWaiting bounds the memory of submissions that wait for the ledger.
-	maxWaiting = 50_000
 	// maxLookups bounds the repeats that stand at the ledger ahead of a save.
 	maxLookups = 64
-	// delivered is the bit that a mark lacks while its verdict is owed.
-	delivered = 2
+	// repeatPause slows a caller whose address has used its share. Even reading its requests takes time.
+	repeatPause = time.Second
 )
 
 // repeatRate is how many submissions a second one address may make that are not a challenge's first. It stops growing
 // with the cores, since each is a read at the ledger's leader.
 func repeatRate() int { return 500 * min(runtime.GOMAXPROCS(0), 4) }
 
-// submitted tells a challenge's first submission to this coordinator from its repeats.
-type submitted struct {
-	mu      sync.Mutex
-	waiting map[wire.ChallengeID]*pending
-	// answered marks challenges that the ledger has answered for. One that loses its slot is only judged again.
-	answered [1 << 17]uint32
+var errRepeats = api.RetryLater(api.CodeSubjectLimit, repeatPause, "this address sends too many bad, expired or repeated submissions")
+
+// answerApart answers a submission that a loop cannot, because it has to wait for something.
+func (c *Coordinator) answerApart(s *submitting, wait func(context.Context, *submitting) (*api.Verdict, error)) {
+	ctx, cancel := context.WithDeadline(s.Context, s.Arrived.Add(ledgerWait))
+	defer cancel()
+	signed, err := wait(ctx, s)
+	c.answer(s, signed, err)
+	s.Flush()
 }
 
-func (s *submitted) slot(id wire.ChallengeID) (slot *uint32, mark uint32) {
-	hash := binary.BigEndian.Uint64(id[len(id)-8:])
-	return &s.answered[hash%uint64(len(s.answered))], uint32(hash>>32) | 1 | delivered
+func refuseRepeat(_ context.Context, s *submitting) (*api.Verdict, error) {
+	s.Delay(repeatPause + rand.N(repeatPause)) // It is spread, or the caller's requests would come in waves.
+	return nil, errRepeats
 }
 
-// find returns the challenge's save that is waiting, if any, and whether an earlier one was answered.
-func (s *submitted) find(id wire.ChallengeID) (waiting *pending, answered bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	slot, mark := s.slot(id)
-	return s.waiting[id], *slot|delivered == mark
-}
-
-// owes reports whether the challenge's verdict came too late for its caller, and has not been delivered since.
-func (s *submitted) owes(id wire.ChallengeID) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	slot, mark := s.slot(id)
-	return *slot == mark&^delivered
-}
-
-func (s *submitted) deliver(id wire.ChallengeID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	slot, mark := s.slot(id)
-	*slot = mark
-}
-
-// begin returns the challenge's save: one that began meanwhile, or else p. It returns nil if too many are waiting.
-func (s *submitted) begin(p *pending) *pending {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	id := p.Record.Challenge.ID
-	if s.waiting[id] == nil && len(s.waiting) < maxWaiting {
-		s.waiting[id] = p
+// beginApart answers a first submission that could not begin at once. If it still cannot, it counts as a repeat.
+func (c *Coordinator) beginApart(ctx context.Context, s *submitting) (*api.Verdict, error) {
+	first, obstacle := c.begin(ctx, s)
+	switch {
+	case !first && !c.admission.Repeat(s.Address):
+		return refuseRepeat(ctx, s)
+	case obstacle != nil:
+		return c.lookUpVerdict(ctx, s, obstacle)
 	}
-	return s.waiting[id]
+	return c.await(ctx, s)
 }
 
-func (s *submitted) end(p *pending, result ledger.Result) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	id := p.Record.Challenge.ID
-	if slot, mark := s.slot(id); result.Err == nil || errors.Is(result.Err, ledger.ErrExpired) {
-		if *slot = mark; p.abandoned.Load() {
-			*slot &^= delivered
+// repeat answers a submission whose challenge has been submitted before, or seems to have expired.
+func (c *Coordinator) repeat(ctx context.Context, s *submitting) (*api.Verdict, error) {
+	if s.save == nil {
+		if signed, err := c.lookUpVerdict(ctx, s, nil); signed != nil || err != nil {
+			return signed, err
+		}
+		if _, err := c.begin(ctx, s); err != nil {
+			return nil, err
 		}
 	}
-	delete(s.waiting, id)
-	p.result = result
-	close(p.done)
+	return c.await(ctx, s)
+}
+
+// begin gives the submission a save, and reports whether that is a new one.
+func (c *Coordinator) begin(ctx context.Context, s *submitting) (first bool, err error) {
+	p, err := c.newPending(ctx, s)
+	if err != nil {
+		return false, err
+	}
+	switch s.save = c.submitted.begin(p); s.save {
+	case p:
+		go c.judgeAndSaveApart(p)
+	case nil:
+		return false, web.Unavailable("too many verdicts are waiting to be saved")
+	}
+	return s.save == p, nil
+}
+
+// await answers with the result of the submission's save.
+func (c *Coordinator) await(ctx context.Context, s *submitting) (*api.Verdict, error) {
+	select {
+	case <-s.save.done:
+	case <-ctx.Done():
+		s.save.abandoned.Store(errors.Is(ctx.Err(), context.DeadlineExceeded))
+		return nil, ctx.Err()
+	}
+	if errors.Is(s.save.result.Err, ledger.ErrExpired) { // Its verdict may be packed.
+		return c.lookUpVerdict(ctx, s, expired())
+	}
+	return c.sign(s)
+}
+
+// A ledgerClock reads the ledger's time once for a whole batch. Any tenant's head has it.
+type ledgerClock struct {
+	once sync.Once
+	head ledger.Head
+	err  error
+}
+
+// lookUpVerdict returns the challenge's saved verdict. With none it returns the obstacle to judging it now, or nothing if there is none.
+func (c *Coordinator) lookUpVerdict(ctx context.Context, s *submitting, obstacle error) (*api.Verdict, error) {
+	if err := c.lookups.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	// Only the ledger's own time can tell that a challenge has expired, since another coordinator's save may be on its
+	// way. It is read first: a challenge that had expired by then, and has no verdict after, never will.
+	if clock := s.clock; obstacle == nil {
+		clock.once.Do(func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ledgerWait) // Other callers share the answer.
+			defer cancel()
+			clock.head, clock.err = c.Ledger.Head(ctx, s.terms.Tenant)
+		})
+		if obstacle = clock.err; clock.err == nil && clock.head.TimeMs > s.terms.ExpiresMs() {
+			obstacle = expired()
+		}
+	}
+	saved, found, err := c.find(ctx, s.terms.ID)
+	c.lookups.Release(1)
+	switch {
+	case err != nil:
+		return nil, err
+	case found:
+		return verdict.Of(saved, nil, c.Keys, s.WithEvidence)
+	}
+	return nil, obstacle
+}
+
+// find looks up a verdict. One that is owed finishes a check, and so does not wait with the reads.
+func (c *Coordinator) find(ctx context.Context, id wire.ChallengeID) (ledger.Saved, bool, error) {
+	if !c.submitted.owes(id) {
+		return c.Ledger.Find(ctx, id)
+	}
+	saved, found, err := c.Ledger.FindOwed(ctx, id)
+	if err == nil {
+		c.submitted.deliver(id)
+	}
+	return saved, found, err
+}
+
+func expired() error {
+	return api.Refuse(api.CodeExpired,
+		"the challenge has no verdict, and is over %v old or from before the ledger last set its time: ask for a new one", api.ChallengeLife)
 }

@@ -117,7 +117,7 @@ func TestAVerdictThatCameTooLateForItsCallerDoesNotWaitWithTheReads(t *testing.T
 func TestHangingUpBuysNoWayPastTheReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		r.ledger.delay = time.Second
+		r.ledger.delay = 2 * time.Second
 		submission := r.measure()
 		caller, hangUp := context.WithCancel(t.Context())
 		time.AfterFunc(time.Millisecond, hangUp)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
@@ -19,6 +20,7 @@ import (
 	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/pki/sig"
@@ -46,9 +48,8 @@ func newRig(t *testing.T) *rig {
 	require.NoError(t, err)
 	ring, err := keyring.NewRing(keys)
 	require.NoError(t, err)
-	r.Coordinator = New(Config{Ledger: r.ledger, Catalog: catalog.New(catalogtest.New()), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
-	r.queue = queue.New(1, func(resume func()) { resume() })
-	r.saves.InTurn = r.queue.Submit
+	oneCore := queue.New(1, func(resume func()) { resume() })
+	r.Coordinator = newOn(oneCore, Config{Ledger: r.ledger, Catalog: catalog.New(catalogtest.New()), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
 	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
 		catalog.Cluster.Put(tx, catalog.SettingsID, catalog.Settings{Speed: api.LeastSpeed})
 		catalog.Tenants.Put(tx, northline, catalog.Tenant{FreshSeconds: 300, SubjectRate: 10})
@@ -69,6 +70,24 @@ func (r *rig) ask() (*api.Challenge, error) {
 }
 
 const bettor = "192.0.2.7"
+
+type answer struct {
+	Value *api.Verdict
+	Err   error
+}
+
+// submitAll is one request to the batch route.
+func (r *rig) submitAll(ctx context.Context, address string, submissions []*api.Submission) (answers []answer) {
+	bodies := make([][]byte, len(submissions))
+	for i, submission := range submissions {
+		bodies[i], _ = json.Marshal(submission)
+	}
+	given, _ := web.Service{Take: into(r.submissions)}.Await(web.Caller{Context: ctx, Address: address}, r.queue.Run, bodies)
+	for _, a := range given {
+		answers = append(answers, answer{a.Value.(*api.Verdict), a.Err})
+	}
+	return answers
+}
 
 func (r *rig) Submit(ctx context.Context, submission *api.Submission) (*api.Verdict, error) {
 	a := r.submitAll(ctx, bettor, []*api.Submission{submission})[0]
@@ -153,7 +172,11 @@ func (l *fakeLedger) Now() ledger.Instant {
 	return ledger.Instant{Epoch: l.epoch, Ms: time.Now().UnixMilli()}
 }
 
-func (l *fakeLedger) SaveAll(_ context.Context, proposals []ledger.Proposal) []ledger.Result {
+func (l *fakeLedger) Submit(proposals []ledger.Proposal, done func([]ledger.Result)) {
+	go func() { done(l.save(proposals)) }()
+}
+
+func (l *fakeLedger) save(proposals []ledger.Proposal) []ledger.Result {
 	l.proposals.Add(int64(len(proposals)))
 	l.load.Enter(time.Now(), len(proposals))
 	time.Sleep(l.delay)

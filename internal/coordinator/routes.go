@@ -6,51 +6,43 @@ import (
 	"net/http"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/protocol/calls"
 )
 
-// Mount adds the routes of a check.
-func (c *Coordinator) Mount(router *web.Router) {
-	router.JSON("POST /v1/challenges", api.ScopeCheck, c.postChallenge)
-	router.JSON("POST /v1/challenges/batch", api.ScopeCheck, c.postChallenges)
-	router.JSON("POST /v1/preparations", api.ScopeCheck, c.postPreparation)
-	router.JSON("POST /v1/preparations/batch", api.ScopeCheck, c.postPreparations)
-	// The token is the credential here, so that a prover can submit without the tenant's key.
-	router.JSON("POST /v1/verdicts", web.Public, c.postVerdict)
-	router.JSON("POST /v1/verdicts/batch", web.Public, c.postVerdicts)
+// Mount adds the routes of a check. ready answers the pings on streams.
+func (c *Coordinator) Mount(router *web.Router, ready func() error) {
+	router.Calls(c.queue.Run, ready,
+		web.Service{Word: calls.Ask, Path: "/v1/challenges", Scope: api.ScopeCheck, Take: c.takeAsks},
+		web.Service{Word: calls.Prepare, Path: "/v1/preparations", Scope: api.ScopeCheck, Take: into(c.preparations)},
+		// The token is the credential here, so that a prover can submit without the tenant's key.
+		web.Service{Word: calls.Submit, Path: "/v1/verdicts", Scope: web.Public, Take: into(c.submissions)},
+	)
 	router.Stream("GET /v1/keys", web.Public, c.getKeys)
 	router.Stream("GET /.well-known/jwks.json", web.Public, c.getKeys)
 	router.Stream("GET /v1/openapi.yaml", web.Public, getOpenAPI)
+}
+
+func into(line *queue.Line[web.Call]) func([]web.Call) error {
+	return func(batch []web.Call) error {
+		line.Add(batch...)
+		return nil
+	}
+}
+
+func (c *Coordinator) takeAsks(batch []web.Call) error {
+	err := c.refuseUnread(batch[0].Tenant, len(batch))
+	if err == nil {
+		c.asks.Add(batch...)
+	}
+	return err
 }
 
 func getOpenAPI(w http.ResponseWriter, _ *web.Request) error {
 	w.Header().Set("Content-Type", "application/yaml")
 	_, _ = io.WriteString(w, api.OpenAPI) // A caller that has gone needs no answer.
 	return nil
-}
-
-func (c *Coordinator) postChallenge(r *web.Request) (any, error) {
-	if err := r.NeedTenant(); err != nil {
-		return nil, err
-	}
-	if err := c.refuseUnread(r.Tenant, 1); err != nil {
-		return nil, err
-	}
-	var ask api.Ask
-	if err := r.Decode(&ask, api.MaxCheckBytes); err != nil {
-		return nil, err
-	}
-	o := c.issueAll(r.Context(), r.Tenant, []*api.Ask{&ask}, checkTenantsAsk)[0]
-	return o.Value, o.Err
-}
-
-func (c *Coordinator) postVerdict(r *web.Request) (any, error) {
-	var submission api.Submission
-	if err := r.Decode(&submission, api.MaxCheckBytes); err != nil {
-		return nil, err
-	}
-	a := c.submitAll(r.Context(), web.Source(r.RemoteAddr), []*api.Submission{&submission})[0]
-	return a.Value, a.Err
 }
 
 func (c *Coordinator) getKeys(w http.ResponseWriter, _ *web.Request) error {

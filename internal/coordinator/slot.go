@@ -16,7 +16,7 @@ func (c *Coordinator) IssueSlot(ctx context.Context, tenant string, ask *api.Ask
 	a, err := c.admit(ctx, tenant, ask)
 	if err == nil {
 		a.slotMs = issuedMs
-		c.queue.Ask(1, func(int, int) { issued, err = c.issue(a) })
+		c.queue.Do(func() { issued, err = c.issue(a) })
 	}
 	c.metrics.countAsks(tenant, ask.Region, err, 1)
 	return issued, err

@@ -2,213 +2,207 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/base/gather"
-	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/base/stages"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/challenge"
-	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/protocol/record"
 )
 
-const (
-	// ledgerWait is how long a caller waits for its verdict. It outlasts the election of a new leader.
-	ledgerWait = 1500 * time.Millisecond
-	// repeatPause slows a caller whose address has used its share. Even reading its requests takes time.
-	repeatPause = time.Second
-)
+// ledgerWait is how long a caller waits for its verdict. It outlasts the election of a new leader.
+const ledgerWait = 1500 * time.Millisecond
 
-type answer = gather.Result[*api.Verdict]
-
-var errRepeats = api.RetryLater(api.CodeSubjectLimit, repeatPause, "this address sends too many bad, expired or repeated submissions")
-
-// A submitting is one submission of a request.
+// A submitting is a submission whose caller waits for its challenge's one verdict: the one already saved, or else the one
+// that these reports earn, once a majority of replicas has it.
 type submitting struct {
-	*api.Submission
-	*answer
+	web.Call
+	api.Submission
 	terms challenge.Challenge
 	// catalogRev is what the keys had reached before the token was opened. The catalog is never behind them.
 	catalogRev uint64
-	// Until it has an answer, it waits for a save, or else for a look-up. If that finds nothing, obstacle is its answer.
-	save     *pending
-	obstacle error
+	save       *pending
+	clock      *ledgerClock
 }
 
-// submitAll answers each submission, as if it came alone, with its challenge's one verdict: the one already saved, or
-// else the one that these reports earn, once a majority of replicas has it.
-func (c *Coordinator) submitAll(caller context.Context, address string, submissions []*api.Submission) []answer {
-	began, answers, all := time.Now(), make([]answer, len(submissions)), make([]submitting, len(submissions))
-	ctx, cancel := context.WithTimeout(caller, ledgerWait)
-	defer cancel()
-	var firsts []*pending
-	nowMs := c.Ledger.Now().Ms
-	for i := range all {
+// pending is a submission on its way to the ledger. It outlives its callers.
+type pending struct {
+	record.Case
+	catalogRev uint64
+	proposed   []byte
+	retryHint  *api.Point
+	// abandoned says that a caller was told to come back for it.
+	abandoned atomic.Bool
+	// done closes once result is set.
+	result ledger.Result
+	done   chan struct{}
+}
+
+// judgeSubmissions judges a batch and sends it to the ledger, without leaving its core. Together, signatures are cheaper to
+// check and records are cheaper to save.
+func (c *Coordinator) judgeSubmissions(calls []web.Call) {
+	began, nowMs := c.metrics.stages.Done(stages.Queue, calls[0].Arrived, len(calls)), c.Ledger.Now().Ms
+	all, clock := make([]submitting, len(calls)), new(ledgerClock)
+	firsts, saves := make([]*submitting, 0, len(calls)), make([]*pending, 0, len(calls))
+	for i, call := range calls {
 		s := &all[i]
-		s.Submission, s.answer = submissions[i], &answers[i]
-		if first := c.open(ctx, address, nowMs, s); first != nil {
-			firsts = append(firsts, first)
+		if s.Call = call; c.route(s, nowMs, clock) {
+			firsts, saves = append(firsts, s), append(saves, s.save)
 		}
+	}
+	web.Flush(calls)
+	if len(firsts) == 0 {
+		return
 	}
 	opened := c.metrics.stages.Done(stages.Open, began, len(firsts))
-	for _, p := range firsts {
-		p.opened = opened
-		c.admission.Submitted(time.Duration(nowMs-p.Record.Challenge.IssuedMs) * time.Millisecond)
-	}
-	c.start(firsts...)
-	c.finish(ctx, all)
-	for _, a := range answers {
-		c.metrics.countSubmission(time.Since(began), a.Err)
-	}
-	if len(firsts) == 0 && slices.ContainsFunc(answers, func(a answer) bool { return errors.Is(a.Err, errRepeats) }) {
-		_ = sleep.For(caller, repeatPause+rand.N(repeatPause)) // spread, or its requests would come in waves
-	}
-	return answers
-}
-
-// open decides what a submission waits for. It returns a save that the caller must start. Only that is charged to the
-// token's tenant, by its ask. All else is charged to the address, or any bettor could have the tenant refused.
-func (c *Coordinator) open(ctx context.Context, address string, nowMs int64, s *submitting) (first *pending) {
-	if s.Err = web.NeedFresh(c.Catalog); s.Err != nil { // The keys may be out of date.
-		return nil
-	}
-	var err error
-	var answered bool
-	s.catalogRev = c.Keys.CatalogRev.Load()
-	if s.terms, err = challenge.Open(s.Token, c.Keys.SealKey); err != nil {
-		s.Err = api.Refuse(api.CodeBadToken, "%v", err)
-	} else if s.save, answered = c.submitted.find(s.terms.ID); s.save == nil && !answered && nowMs <= s.terms.ExpiresMs() {
-		if first = c.begin(ctx, s); first != nil {
-			return first
-		}
-	}
-	if !c.admission.Repeat(address) {
-		s.save, s.Err = nil, errRepeats
-	}
-	return nil
-}
-
-// begin gives the submission a save or an obstacle. It returns the save if it is new.
-func (c *Coordinator) begin(ctx context.Context, s *submitting) (first *pending) {
-	p := &pending{opened: time.Now(), catalogRev: s.catalogRev, done: make(chan struct{})}
-	if p.Case, s.obstacle = c.prepare(ctx, s.terms, s.Reports); s.obstacle != nil {
-		return nil
-	}
-	switch s.save = c.submitted.begin(p); s.save {
-	case p:
-		return p
-	case nil:
-		s.obstacle = web.Unavailable("too many verdicts are waiting to be saved")
-	}
-	return nil
-}
-
-// finish answers the submissions that have no answer yet.
-func (c *Coordinator) finish(ctx context.Context, all []submitting) {
-	var lookups sync.WaitGroup
-	defer lookups.Wait()
-	var clock ledgerClock
-	saved := make([]*submitting, 0, len(all))
-	for i := range all {
-		if s := &all[i]; s.save != nil && s.await(ctx) {
-			saved = append(saved, s)
-		} else if s.Err == nil {
-			lookups.Go(func() { c.lookUpVerdict(ctx, s, &clock) })
-		}
-	}
-	defer c.metrics.stages.Done(stages.Sign, time.Now(), len(saved))
-	c.queue.Spread(len(saved), func(from, to int) {
-		for _, s := range saved[from:to] {
-			c.conclude(s)
+	c.judge(saves...)
+	judged := c.metrics.stages.Done(stages.Judge, opened, len(firsts))
+	late := time.AfterFunc(time.Until(firsts[0].Arrived.Add(ledgerWait)), func() { c.abandon(firsts) })
+	c.save(saves, func() {
+		if c.metrics.stages.Done(stages.Save, judged, len(firsts)); late.Stop() {
+			c.saved.Add(firsts...)
+			c.queue.Run()
 		}
 	})
 }
 
-// await reports whether the save ended with a verdict. If not, it sets the answer or the obstacle.
-func (s *submitting) await(ctx context.Context) bool {
-	select {
-	case <-s.save.done:
-	case <-ctx.Done():
-		s.save.abandoned.Store(errors.Is(ctx.Err(), context.DeadlineExceeded))
-		s.Err = ctx.Err()
+// route reports whether a submission is for its batch to judge. If not, it sees to its answer. Only a challenge's first
+// save is charged to the token's tenant, by its ask. All else is charged to the address, or any bettor could have the
+// tenant refused.
+func (c *Coordinator) route(s *submitting, nowMs int64, clock *ledgerClock) bool {
+	err := web.NeedFresh(c.Catalog) // The keys may be out of date.
+	if err = cmp.Or(s.Decode(&s.Submission), err); err != nil {
+		c.answer(s, nil, err)
 		return false
 	}
-	if s.Err = s.save.result.Err; errors.Is(s.Err, ledger.ErrExpired) { // Its verdict may be packed.
-		s.Err, s.obstacle = nil, expired()
-	} else if errors.Is(s.Err, ledger.ErrStale) {
-		s.Err = web.Unavailable(ledger.ErrStale.Error() + ": submit it again")
-	}
-	return s.save.result.Err == nil
-}
-
-// conclude signs what the ledger holds, whoever proposed it.
-func (c *Coordinator) conclude(s *submitting) {
-	p := s.save
-	if !bytes.Equal(p.result.Saved.Body, p.proposed) {
-		s.Value, s.Err = verdict.Of(p.result.Saved, nil, c.Keys, s.WithEvidence)
-	} else if s.Value, s.Err = verdict.Of(p.result.Saved, p.Record, c.Keys, s.WithEvidence); s.Err == nil {
-		s.Value.RetryHint = p.retryHint
-	}
-}
-
-// A ledgerClock reads the ledger's time once for a whole request. Any tenant's head has it.
-type ledgerClock struct {
-	once sync.Once
-	head ledger.Head
-	err  error
-}
-
-// lookUpVerdict answers with the challenge's saved verdict, or with none the obstacle to judging it now.
-func (c *Coordinator) lookUpVerdict(ctx context.Context, s *submitting, clock *ledgerClock) {
-	if s.Err = c.lookups.Acquire(ctx, 1); s.Err != nil {
-		return
-	}
-	// Only the ledger's own time can tell that a challenge has expired, since another coordinator's save may be on its
-	// way. It is read first: a challenge that had expired by then, and has no verdict after, never will.
-	if s.obstacle == nil {
-		clock.once.Do(func() { clock.head, clock.err = c.Ledger.Head(ctx, s.terms.Tenant) })
-		if s.obstacle = clock.err; clock.err == nil && clock.head.TimeMs > s.terms.ExpiresMs() {
-			s.obstacle = expired()
+	s.catalogRev, s.clock = c.Keys.CatalogRev.Load(), clock
+	switch s.terms, err = challenge.Open(s.Token, c.Keys.SealKey); {
+	case err == nil && c.isFirst(s, nowMs):
+		if c.beginAtOnce(s) {
+			return true
 		}
-	}
-	saved, found, err := c.find(ctx, s.terms.ID)
-	c.lookups.Release(1)
-	switch {
+		go c.answerApart(s, c.beginApart)
+	case !c.admission.Repeat(s.Address):
+		go c.answerApart(s, refuseRepeat)
 	case err != nil:
-		s.Err = err
-	case found:
-		s.Value, s.Err = verdict.Of(saved, nil, c.Keys, s.WithEvidence)
-	case s.obstacle != nil:
-		s.Err = s.obstacle
+		c.answer(s, nil, api.Refuse(api.CodeBadToken, "%v", err))
 	default:
-		if first := c.begin(ctx, s); first != nil {
-			c.start(first)
+		go c.answerApart(s, c.repeat)
+	}
+	return false
+}
+
+// isFirst reports whether the challenge is live, and new to this coordinator. If a save of it is waiting, it joins that.
+func (c *Coordinator) isFirst(s *submitting, nowMs int64) bool {
+	var answered bool
+	s.save, answered = c.submitted.find(s.terms.ID)
+	return s.save == nil && !answered && nowMs <= s.terms.ExpiresMs()
+}
+
+// beginAtOnce gives the submission a new save, if that takes no wait and little time.
+func (c *Coordinator) beginAtOnce(s *submitting) bool {
+	p, err := c.newPending(noWait, s)
+	if err != nil || intricate(p.Region) {
+		return false
+	}
+	s.save = c.submitted.begin(p)
+	return s.save == p
+}
+
+func (c *Coordinator) newPending(ctx context.Context, s *submitting) (*pending, error) {
+	gathered, err := c.caseOf(ctx, s.terms, s.Reports)
+	return &pending{Case: gathered, catalogRev: s.catalogRev, done: make(chan struct{})}, err
+}
+
+func (c *Coordinator) judge(batch ...*pending) {
+	cases := make([]record.Case, len(batch))
+	for i, p := range batch {
+		cases[i] = p.Case
+	}
+	record.Decide(cases...)
+	for _, p := range batch {
+		p.proposed, p.retryHint = p.Record.Encode(), c.retryHint(p.Case)
+	}
+}
+
+// save sends a judged batch to the ledger, and calls then once each has its result. It does not block.
+func (c *Coordinator) save(batch []*pending, then func()) {
+	proposals, nowMs := make([]ledger.Proposal, len(batch)), c.Ledger.Now().Ms
+	for i, p := range batch {
+		terms := &p.Record.Challenge
+		proposals[i] = ledger.Proposal{
+			ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject, Epoch: terms.Epoch, ExpiresMs: terms.ExpiresMs(), Body: p.proposed,
+			CatalogRev: p.catalogRev,
 		}
-		c.finish(ctx, []submitting{*s})
+		c.admission.Submitted(time.Duration(nowMs-terms.IssuedMs) * time.Millisecond)
 	}
+	c.Ledger.Submit(proposals, func(results []ledger.Result) {
+		for i, p := range batch {
+			if results[i].Saved.First {
+				c.metrics.countVerdict(p.Record)
+				c.doubt(p.Record)
+			}
+			c.submitted.end(p, results[i])
+		}
+		then()
+	})
 }
 
-// find looks up a verdict. One that is owed finishes a check, and so does not wait with the reads.
-func (c *Coordinator) find(ctx context.Context, id wire.ChallengeID) (ledger.Saved, bool, error) {
-	if !c.submitted.owes(id) {
-		return c.Ledger.Find(ctx, id)
+// abandon tells callers to come back for verdicts that the ledger is slow to save.
+func (c *Coordinator) abandon(batch []*submitting) {
+	for _, s := range batch {
+		s.save.abandoned.Store(s.Context.Err() == nil)
+		c.answer(s, nil, cmp.Or(s.Context.Err(), context.DeadlineExceeded))
 	}
-	saved, found, err := c.Ledger.FindOwed(ctx, id)
+	flush(batch)
+}
+
+// signVerdicts answers submissions whose saves have ended.
+func (c *Coordinator) signVerdicts(batch []*submitting) {
+	began := time.Now()
+	for _, s := range batch {
+		if errors.Is(s.save.result.Err, ledger.ErrExpired) {
+			go c.answerApart(s, c.await)
+		} else {
+			signed, err := c.sign(s)
+			c.answer(s, signed, err)
+		}
+	}
+	flush(batch)
+	c.metrics.stages.Done(stages.Sign, began, len(batch))
+}
+
+// sign signs what the ledger holds, whoever proposed it.
+func (c *Coordinator) sign(s *submitting) (*api.Verdict, error) {
+	switch p := s.save; {
+	case errors.Is(p.result.Err, ledger.ErrStale):
+		return nil, web.Unavailable(ledger.ErrStale.Error() + ": submit it again")
+	case p.result.Err != nil:
+		return nil, p.result.Err
+	case !bytes.Equal(p.result.Saved.Body, p.proposed):
+		return verdict.Of(p.result.Saved, nil, c.Keys, s.WithEvidence)
+	}
+	signed, err := verdict.Of(s.save.result.Saved, s.save.Record, c.Keys, s.WithEvidence)
 	if err == nil {
-		c.submitted.deliver(id)
+		signed.RetryHint = s.save.retryHint
 	}
-	return saved, found, err
+	return signed, err
 }
 
-func expired() error {
-	return api.Refuse(api.CodeExpired,
-		"the challenge has no verdict, and is over %v old or from before the ledger last set its time: ask for a new one", api.ChallengeLife)
+func (c *Coordinator) answer(s *submitting, signed *api.Verdict, err error) {
+	c.metrics.countSubmission(time.Since(s.Arrived), err)
+	s.Answer(signed, err)
+}
+
+func flush(batch []*submitting) {
+	for _, s := range batch {
+		s.Flush()
+	}
 }

@@ -107,6 +107,8 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer func() {
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 		defer cancel()
+		server.RegisterOnShutdown(router.EndStreams) // It begins when the listener has closed.
+		defer router.EndStreams()
 		if server.Shutdown(grace) != nil {
 			_ = server.Close()
 		}
@@ -168,7 +170,7 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	p.ready = checks.Ready
 	ready := func() error { return n.ready(ctx) }
 
-	checks.Mount(router)
+	checks.Mount(router, ready)
 	servers := watch.New(watch.Config{Ledger: p.ledger, Catalog: p.catalog, Checks: checks, Keys: p.ring, Log: n.Log})
 	servers.MountAgents(router)
 	go servers.RunBesideChecks(ctx)

@@ -54,6 +54,9 @@ type turnConn struct {
 	end atomic.Pointer[func()]
 }
 
+// NetConn is for web.ConnContext.
+func (c *turnConn) NetConn() net.Conn { return c.Conn }
+
 func (c *turnConn) endTurn() {
 	if end := c.end.Swap(nil); end != nil {
 		queue.AfterPendingReads(*end)

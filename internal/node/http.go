@@ -44,11 +44,12 @@ func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, h
 	if err != nil {
 		return nil, err
 	}
-	if secure != nil {
+	if listener = (web.Listener{Listener: listener}); secure != nil {
 		listener, secure = inTurns(listener, secure, max(1, runtime.GOMAXPROCS(0)/2))
 	}
 	server := &http.Server{
-		Handler: handler, TLSConfig: secure, MaxHeaderBytes: maxHeaderBytes, ConnState: limitConnections(maxConnections),
+		ConnContext: web.ConnContext,
+		Handler:     handler, TLSConfig: secure, MaxHeaderBytes: maxHeaderBytes, ConnState: limitConnections(maxConnections),
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes},
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: exchangeTimeout, WriteTimeout: exchangeTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(&sparing{Handler: n.Log.Handler(), limit: rate.NewLimiter(1, 10)}, slog.LevelWarn),

@@ -17,12 +17,12 @@ type Stage string
 
 // The stages, in a coordinator and then in a replica.
 const (
-	Ask    Stage = "ask"    // from decoded asks to their challenges
-	Open   Stage = "open"   // opening a request's tokens, and finding what the judge needs
-	Queue  Stage = "queue"  // the wait for other submissions, and for a core
+	Ask    Stage = "ask"    // from reading an ask to sending its challenge
+	Queue  Stage = "queue"  // a submission's wait for a core
+	Open   Stage = "open"   // decoding it, opening its token, and finding what the judge needs
 	Judge  Stage = "judge"  // checking the reports' signatures, and judging
 	Save   Stage = "save"   // from sending records to the ledger until its answer
-	Sign   Stage = "sign"   // signing a request's verdicts
+	Sign   Stage = "sign"   // signing and sending verdicts
 	Gather Stage = "gather" // the leader's wait for other saves
 	Commit Stage = "commit" // from proposing an entry until it is applied
 	Sync   Stage = "sync"   // writing and syncing entries, in any replica
@@ -30,7 +30,7 @@ const (
 )
 
 // All lists the stages in the order that a check meets them.
-var All = []Stage{Ask, Open, Queue, Judge, Save, Gather, Commit, Sync, Apply, Sign}
+var All = []Stage{Ask, Queue, Open, Judge, Save, Gather, Commit, Sync, Apply, Sign}
 
 // Timer is safe for concurrent use.
 type Timer struct{ histogram *prometheus.HistogramVec }

@@ -133,6 +133,8 @@ func (c *Catalog) Sync(ctx context.Context) (*Snapshot, error) {
 func (c *Catalog) Seek(ctx context.Context, look func(*Snapshot) (found bool)) error {
 	if look(c.Snapshot()) {
 		return nil
+	} else if err := ctx.Err(); err != nil {
+		return err
 	}
 	snapshot, err := c.Sync(ctx)
 	if err == nil {

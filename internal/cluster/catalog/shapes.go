@@ -97,6 +97,8 @@ func (c *Catalog) CachedShape(id string) (*Shape, bool) {
 func (c *Catalog) Shape(ctx context.Context, tenant, id string) (*Shape, error) {
 	if shape, ok := c.CachedShape(id); ok {
 		return shape, nil
+	} else if err := ctx.Err(); err != nil {
+		return nil, err
 	}
 	end, err := c.shapes.decoding.Take(ctx, tenant)
 	if err != nil {

@@ -1,4 +1,7 @@
 // Package queue is where a coordinator's costly work waits for a core.
+//
+// It has no timer, and no goroutine while it is idle. Whoever has read some work does it at once, on the core that is
+// already awake. Only a backlog starts loops, at most one for each core, and a loop's batch is what is waiting by then.
 package queue
 
 import (
@@ -8,35 +11,195 @@ import (
 	"regioncheck/internal/base/meter"
 )
 
+// Work is counted in units of about one ask, or 30 µs.
+const (
+	// backlog is the most work that is not worth waking another core for.
+	backlog = 16
+	// largestBatch is enough for nearly all that checking signatures together can gain.
+	largestBatch = 64
+)
+
 const (
 	// slice is how long each core works before it lets waiting requests be read.
 	slice = time.Millisecond
 	// unreadLife is how long a measurement of that counts, beyond its own length. An idle queue makes none.
 	unreadLife = 20 * time.Millisecond
-	// judging is the work of a submission, in asks. What waits is nearly all submissions.
-	judging = 4
-	// leastPart is the fewest items that are worth waking another core for.
-	leastPart = 4
 )
 
-// A Queue runs one piece of work on each core. It is safe for concurrent use.
+// A Queue runs one batch on each core. It is safe for concurrent use.
 type Queue struct {
-	cores int
-	yield func(resume func())
-	load  meter.Meter
+	cores  int
+	yield  func(resume func())
+	load   meter.Meter
+	chores *Line[func()]
 
-	mu                sync.Mutex
-	idle              int // cores
-	asks, submissions []chan struct{}
-	worked            time.Duration // since a core last gave way
-	gave              time.Duration // how long that took
-	unread            time.Duration // how long a request waits to be read: the less of the last two of those, since one may be a stall
-	resumed           time.Time
+	mu      sync.Mutex
+	lines   []line
+	next    int // the line whose turn it is
+	waiting int // units
+	idle    int // cores
+
+	worked  time.Duration // since a core last gave way
+	gave    time.Duration // how long that took
+	unread  time.Duration // how long a request waits to be read: the less of the last two of those, since one may be a stall
+	resumed time.Time
 }
 
 // New returns a queue for so many cores, which give way by calling yield. That is AfterPendingReads, except in tests.
 func New(cores int, yield func(resume func())) *Queue {
-	return &Queue{cores: cores, idle: cores, yield: yield}
+	q := &Queue{cores: cores, idle: cores, yield: yield}
+	q.chores = NewLine(q, 1, func(chores []func()) {
+		for _, do := range chores {
+			do()
+		}
+	})
+	return q
+}
+
+// A Line holds one kind of work, in the order of its arrival. Lines take turns, so a flood in one cannot stop the others.
+type Line[T any] struct {
+	queue   *Queue
+	cost    int
+	work    func([]T)
+	items   []T
+	arrived []time.Time
+}
+
+type line interface {
+	take(most int) (work func(), units int)
+	oldest() (time.Time, bool)
+}
+
+// NewLine adds a line whose items cost so many units each. Its work must not block. Add all lines before any work.
+func NewLine[T any](q *Queue, cost int, work func([]T)) *Line[T] {
+	l := &Line[T]{queue: q, cost: cost, work: work}
+	q.lines = append(q.lines, l)
+	return l
+}
+
+// Add queues some items. The caller must call Run before it blocks.
+func (l *Line[T]) Add(items ...T) {
+	q, now := l.queue, time.Now()
+	q.load.Enter(now, len(items)*l.cost)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l.items, q.waiting = append(l.items, items...), q.waiting+len(items)*l.cost
+	for range items {
+		l.arrived = append(l.arrived, now)
+	}
+}
+
+func (l *Line[T]) take(most int) (work func(), units int) {
+	count := min(len(l.items), max(most/l.cost, 1))
+	if count == 0 {
+		return nil, 0
+	}
+	batch := l.items[:count:count]
+	l.items, l.arrived = l.items[count:], l.arrived[count:]
+	return func() {
+		l.work(batch)
+		clear(batch) // The line's array outlives it.
+	}, count * l.cost
+}
+
+func (l *Line[T]) oldest() (time.Time, bool) {
+	if len(l.arrived) == 0 {
+		return time.Time{}, false
+	}
+	return l.arrived[0], true
+}
+
+// Do calls work, which must not block, once it has a core. It returns when that is done.
+func (q *Queue) Do(work func()) {
+	done := make(chan struct{})
+	q.chores.Add(func() {
+		defer close(done)
+		work()
+	})
+	q.Run()
+	<-done
+}
+
+// Run sees to it that all that has been added gets done. The caller does it itself unless there is a backlog, so Run
+// takes half a millisecond at most.
+func (q *Queue) Run() {
+	q.mu.Lock()
+	waiting, free := q.waiting, q.idle > 0
+	if waiting > 0 && free {
+		q.idle--
+	}
+	q.mu.Unlock()
+	switch {
+	case !free: // Whoever next finishes a batch will find the work.
+	case waiting > backlog:
+		go q.loop()
+	case waiting > 0:
+		q.work(backlog)
+	}
+}
+
+func (q *Queue) loop() { q.work(1 << 62) }
+
+// work has a core, and does batches until none is left. Beyond so many units it leaves the core to a loop.
+func (q *Queue) work(budget int) {
+	for {
+		q.mu.Lock()
+		switch {
+		case q.waiting == 0:
+			q.idle++
+			q.mu.Unlock()
+			return
+		case q.waiting > budget:
+			q.mu.Unlock()
+			go q.loop()
+			return
+		}
+		batch, units := q.take()
+		if q.waiting > backlog && q.idle > 0 {
+			q.idle--
+			go q.loop()
+		}
+		q.mu.Unlock()
+		began := time.Now()
+		batch()
+		if budget -= units; q.finish(began, units) {
+			return
+		}
+	}
+}
+
+// take returns the next line's batch, and leaves the idle cores their share of a backlog. It needs mu, and work that waits.
+func (q *Queue) take() (batch func(), units int) {
+	for units == 0 {
+		batch, units = q.lines[q.next].take(min(max(q.waiting/(q.idle+1), backlog), largestBatch))
+		q.next = (q.next + 1) % len(q.lines)
+	}
+	q.waiting -= units
+	return batch, units
+}
+
+// finish counts a batch, and reports whether its core gives way. A new loop then has the core once the requests that have
+// arrived are read. Without that, a backlog would stand in the kernel, where nothing can be measured or refused. Cores work
+// for at least half as long as they gave way, so a flood of requests cannot starve the queue.
+func (q *Queue) finish(began time.Time, units int) (gaveWay bool) {
+	now := time.Now()
+	q.load.Leave(now, units)
+	q.mu.Lock()
+	q.worked += now.Sub(began)
+	if gaveWay = q.worked >= time.Duration(q.cores)*max(slice, q.unread/2); gaveWay {
+		q.worked = 0
+	}
+	q.mu.Unlock()
+	if gaveWay {
+		q.yield(func() {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			q.resumed = time.Now()
+			q.gave, q.unread = q.resumed.Sub(now), min(q.gave, q.resumed.Sub(now))
+			go q.loop()
+		})
+	}
+	return gaveWay
 }
 
 // Reading is the load on the cores. It includes a backlog in the kernel.
@@ -44,97 +207,25 @@ func (q *Queue) Reading() meter.Reading {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	if now.Sub(q.resumed) > q.unread+unreadLife {
-		return q.load.Read(now, 0)
-	}
-	return q.load.Read(now, q.unread)
+	return q.load.Read(now, q.unreadAt(now))
 }
 
-// Ask is Spread for admitted asks, once they have a core. They go first, since they are cheap and any backlog of
-// submissions keeps them few.
-func (q *Queue) Ask(count int, work func(from, to int)) {
-	q.load.Enter(time.Now(), count)
-	q.onCore(&q.asks, func() {
-		q.Spread(count, work)
-		q.load.Leave(time.Now(), count)
-	})
-}
-
-// Submit calls run, which must not block, once submissions have a core.
-func (q *Queue) Submit(run func()) { q.onCore(&q.submissions, run) }
-
-// Expect counts submissions that will come to Judge.
-func (q *Queue) Expect(count int) { q.load.Enter(time.Now(), count*judging) }
-
-// Judge is Spread for submissions that were expected.
-func (q *Queue) Judge(count int, work func(from, to int)) {
-	q.Spread(count, work)
-	q.load.Leave(time.Now(), count*judging)
-}
-
-// Spread does work, which must not block, on so many items. Idle cores take parts of them.
-func (q *Queue) Spread(count int, work func(from, to int)) {
+// Wait is how long the oldest work has waited for a core, including its time in the kernel.
+func (q *Queue) Wait() (longest time.Duration) {
 	q.mu.Lock()
-	parts := max(1, min(q.idle+1, q.cores, count/leastPart))
-	q.idle -= parts - 1
-	q.mu.Unlock()
-	var others sync.WaitGroup
-	for part := 1; part < parts; part++ {
-		others.Go(func() {
-			defer q.finish(time.Now())
-			work(count*part/parts, count*(part+1)/parts)
-		})
-	}
-	work(0, count/parts)
-	others.Wait()
-}
-
-func (q *Queue) onCore(line *[]chan struct{}, run func()) {
-	q.mu.Lock()
-	if q.idle > 0 {
-		q.idle--
-		q.mu.Unlock()
-	} else {
-		turn := make(chan struct{})
-		*line = append(*line, turn)
-		q.mu.Unlock()
-		<-turn
-	}
-	defer q.finish(time.Now())
-	run()
-}
-
-// finish passes a core on. Unless it gave way now and then, a backlog would stand in the kernel, where
-// nothing can be measured or refused. It keeps half as long as it gave, so a flood cannot starve the queue.
-func (q *Queue) finish(began time.Time) {
+	defer q.mu.Unlock()
 	now := time.Now()
-	q.mu.Lock()
-	q.worked += now.Sub(began)
-	giveWay := q.worked >= time.Duration(q.cores)*max(slice, q.unread/2)
-	if giveWay {
-		q.worked = 0
-	} else {
-		q.passOn()
-	}
-	q.mu.Unlock()
-	if giveWay {
-		q.yield(func() {
-			q.mu.Lock()
-			defer q.mu.Unlock()
-			q.resumed = time.Now()
-			q.gave, q.unread = q.resumed.Sub(now), min(q.gave, q.resumed.Sub(now))
-			q.passOn()
-		})
-	}
-}
-
-func (q *Queue) passOn() {
-	for _, line := range [...]*[]chan struct{}{&q.asks, &q.submissions} {
-		if len(*line) > 0 {
-			close((*line)[0])
-			*line = (*line)[1:]
-			return
+	for _, l := range q.lines {
+		if arrived, ok := l.oldest(); ok {
+			longest = max(longest, now.Sub(arrived))
 		}
 	}
-	q.idle++
+	return longest + q.unreadAt(now)
+}
+
+func (q *Queue) unreadAt(now time.Time) time.Duration {
+	if now.Sub(q.resumed) > q.unread+unreadLife {
+		return 0
+	}
+	return q.unread
 }

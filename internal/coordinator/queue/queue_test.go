@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,57 +12,68 @@ import (
 
 func atOnce(resume func()) { resume() }
 
-func TestABatchRunsOnTheCoresThatAreIdle(t *testing.T) {
+func TestALittleWorkIsDoneByWhoeverBroughtIt(t *testing.T) {
+	q, done := New(4, atOnce), 0
+	line := NewLine(q, 1, func(items []int) { done += len(items) })
+	line.Add(make([]int, backlog)...)
+	q.Run()
+	require.Equal(t, backlog, done)
+}
+
+func TestABacklogIsSharedAmongTheCoresAndHoldsNoReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := New(4, atOnce)
-		took := func(count int) time.Duration {
-			began, done := time.Now(), make([]int, count)
-			q.Ask(count, func(from, to int) {
-				for i := from; i < to; i++ {
-					done[i]++
-					time.Sleep(time.Millisecond)
-				}
-			})
-			require.NotContains(t, done, 0)
-			require.NotContains(t, done, 2)
-			return time.Since(began)
-		}
-		require.Equal(t, 3*time.Millisecond, took(3))
-		require.Equal(t, 11*time.Millisecond, took(41))
-		for range 2 {
-			go q.Ask(1, func(int, int) { time.Sleep(time.Second) })
-		}
-		synctest.Wait()
-		require.Equal(t, 20*time.Millisecond, took(40))
-		require.Equal(t, 2, q.Reading().Waiting)
-		time.Sleep(time.Second)
+		const cores, count, each = 4, 400, time.Microsecond
+		q, began := New(cores, atOnce), time.Now()
+		var working, most atomic.Int32
+		var done sync.WaitGroup
+		line := NewLine(q, 1, func(items []int) {
+			if now := working.Add(1); now >= cores {
+				most.Store(now)
+			}
+			time.Sleep(time.Duration(len(items)) * each)
+			working.Add(-1)
+			done.Add(-len(items))
+		})
+		done.Add(count)
+		line.Add(make([]int, count)...)
+		q.Run()
+		require.Zero(t, time.Since(began))
+		done.Wait()
+		require.EqualValues(t, cores, most.Load())
+		require.LessOrEqual(t, time.Since(began), (count/cores+largestBatch/2)*each)
 	})
 }
 
-func TestASubmissionWeighsMoreThanAnAsk(t *testing.T) {
-	q := New(1, atOnce)
-	q.Expect(3)
-	q.Ask(1, func(int, int) {})
-	q.Submit(func() { q.Judge(1, func(int, int) {}) })
-	r := q.Reading()
-	require.Equal(t, 2*judging, r.Waiting)
-	require.EqualValues(t, 1+judging, r.Served)
+func TestAFloodInOneLineDoesNotStopAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, flooded, before := New(1, atOnce), 0, -1
+		flood := NewLine(q, 1, func(items []int) { flooded += len(items) })
+		other := NewLine(q, 4, func([]int) { before = flooded })
+		flood.Add(make([]int, 100*largestBatch)...)
+		other.Add(0)
+		require.Equal(t, 100*largestBatch+4, q.Reading().Waiting)
+		q.Run()
+		synctest.Wait()
+		require.Equal(t, largestBatch, before)
+		require.Zero(t, q.Reading().Waiting)
+	})
 }
 
 // On one core no line forms: the backlog is in the kernel, and shows only in how long it takes to give way.
 func TestRequestsThatAreNotYetReadCountAsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const backlog = 100 * time.Millisecond
+		const unread = 100 * time.Millisecond
 		q := New(1, func(resume func()) {
-			time.Sleep(backlog)
+			time.Sleep(unread)
 			resume()
 		})
-		q.Ask(1, func(int, int) { time.Sleep(slice) })
-		require.Zero(t, q.Reading().Offset, "once may be a stall")
-		q.Ask(1, func(int, int) { time.Sleep(slice) })
-		require.Equal(t, backlog, q.Reading().Offset)
-		time.Sleep(2 * backlog)
-		require.Zero(t, q.Reading().Offset)
+		q.Do(func() { time.Sleep(slice) })
+		require.Zero(t, q.Wait(), "once may be a stall")
+		synctest.Wait()
+		q.Do(func() { time.Sleep(slice) })
+		require.Equal(t, unread, q.Wait())
+		time.Sleep(2 * unread)
+		require.Zero(t, q.Wait())
 	})
 }
 
@@ -70,7 +82,7 @@ func TestEveryCoreThatGivesWayResumes(t *testing.T) {
 	q := New(2, AfterPendingReads)
 	for range 20 {
 		go func() {
-			q.Ask(1, func(int, int) { time.Sleep(2 * slice) })
+			q.Do(func() { time.Sleep(2 * slice) })
 			done.Add(1)
 		}()
 	}

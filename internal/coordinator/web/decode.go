@@ -27,7 +27,7 @@ func (r *Request) Decode(value any, limit int64) error {
 
 // DecodeList returns the items of a JSON array, each still to be given to Unmarshal. It stops at
 // the first item beyond most, so a long list of tiny ones costs nothing.
-func (r *Request) DecodeList(most int, limit int64) ([]jsontext.Value, error) {
+func (r *Request) DecodeList(most int, limit int64) ([][]byte, error) {
 	body, err := r.readJSON(limit)
 	if err != nil {
 		return nil, err
@@ -39,7 +39,7 @@ func (r *Request) DecodeList(most int, limit int64) ([]jsontext.Value, error) {
 	} else if first.Kind() != '[' {
 		return nil, api.Refuse(api.CodeBadRequest, "the body must be an array")
 	}
-	var items []jsontext.Value
+	var items [][]byte
 	for decoder.PeekKind() != ']' {
 		item, err := decoder.ReadValue()
 		if err != nil {

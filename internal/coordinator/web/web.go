@@ -35,6 +35,7 @@ type Router struct {
 	catalog *catalog.Catalog
 	routes  map[string]api.Scope
 	limits  *limits
+	streams streams
 }
 
 // Request is a request whose key allows its route.
@@ -61,7 +62,9 @@ type Request struct {
 
 // NewRouter returns a router with no routes.
 func NewRouter(c *catalog.Catalog) *Router {
-	return &Router{mux: http.NewServeMux(), catalog: c, routes: map[string]api.Scope{}, limits: newLimits()}
+	rt := &Router{mux: http.NewServeMux(), catalog: c, routes: map[string]api.Scope{}, limits: newLimits()}
+	rt.streams.ending, rt.streams.end = context.WithCancel(context.Background())
+	return rt
 }
 
 // JSON adds a route that answers 200 with what handle returns. Its pattern is one of http.ServeMux.

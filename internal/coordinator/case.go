@@ -15,9 +15,9 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
-// prepare gathers all that the judge needs: the reports, the region, the listings, and what is
+// caseOf gathers all that the judge needs: the reports, the region, the listings, and what is
 // known of each picked verifier's health.
-func (c *Coordinator) prepare(ctx context.Context, terms challenge.Challenge, reports [][]byte) (record.Case, error) {
+func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, reports [][]byte) (record.Case, error) {
 	rec, err := record.New(terms, reports)
 	if err != nil {
 		return record.Case{}, api.Refuse(api.CodeBadReport, "%v", err)

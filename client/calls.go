@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/api"
+)
+
+// checkTimeout is one coordinator's time to answer an ask or a submission. It outlasts the
+// coordinator's own wait for the ledger.
+const checkTimeout = 3 * time.Second
+
+// A service makes one kind of a check's calls: on a stream where it can, and otherwise each in a request of its own.
+type service[T any] struct {
+	client     *Client
+	word, path string
+	transport  *transport // for the requests
+	slots      *slots     // set for the asks of a client that has no streams
+}
+
+func (s *service[T]) call(ctx context.Context, in any) (*T, error) {
+	body, err := encode(in)
+	if err != nil {
+		return nil, err
+	}
+	answer := new(T)
+	try := func() error {
+		return s.client.coordinators.try(ctx, true, func(ctx context.Context, base string, connected func()) error {
+			return s.attempt(ctx, base, connected, body, answer)
+		})
+	}
+	if s.slots == nil {
+		err = try()
+	} else {
+		err = s.slots.do(ctx, try)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+func (s *service[T]) attempt(ctx context.Context, base string, connected func(), body []byte, answer *T) error {
+	if streams := s.client.streams; streams != nil && len(body) <= api.MaxCheckBytes { // A longer one could end the stream.
+		if reply, err := streams.call(ctx, base, s.word, body); err == nil {
+			return json.Unmarshal(reply, answer)
+		} else if !errors.Is(err, errNoStream) {
+			return err
+		}
+	}
+	return s.transport.do(ctx, request{
+		method: http.MethodPost, url: base + s.path, header: s.client.header, body: body, out: answer, timeout: checkTimeout, connected: connected,
+	})
+}

@@ -1,0 +1,288 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/api"
+	"regioncheck/internal/protocol/calls"
+)
+
+const (
+	// A stream counts time in ticks, so that a stall of this process does not pass for silence of the coordinator.
+	tick = 250 * time.Millisecond
+	// A stream is pinged when it has been quiet for quietFor, and closed when it has had no call for idleFor.
+	quietFor, idleFor = time.Second, 30 * time.Second
+	// upgradeTimeout is a proxy's time to get the upgrade from a coordinator, which may be frozen.
+	upgradeTimeout = 2 * checkTimeout
+	// plainFor is how long a URL that refused a stream gets plain requests.
+	plainFor = time.Minute
+	// maxAnswerBytes is far more than a coordinator puts in one message.
+	maxAnswerBytes = 64 << 20
+)
+
+var (
+	errNoStream = errors.New("the coordinator, or a proxy before it, does not take streams")
+	errClosed   = errors.New("the stream to the coordinator was closed")
+)
+
+// streams holds one stream for each coordinator that is in use.
+type streams struct {
+	transport *transport
+	header    http.Header
+
+	mu         sync.Mutex // It guards each stream too.
+	current    map[string]*stream
+	plainUntil map[string]time.Time
+}
+
+// A stream carries calls to one coordinator. Those that are made while a message is being written share the next.
+type stream struct {
+	*streams
+	base string
+	ctx  context.Context
+	end  context.CancelCauseFunc
+	wake chan struct{} // for the writer
+
+	unsent []*call
+	open   map[uint64]*call
+	lastID uint64
+	// These are times since the stream connected.
+	now, heardAt, usedAt time.Duration
+}
+
+type call struct {
+	id     uint64
+	word   string
+	body   []byte // which becomes the answer's
+	madeAt time.Duration
+	done   chan error
+}
+
+// call returns the JSON of the answer, or the coordinator's problem, or errNoStream.
+func (all *streams) call(ctx context.Context, base, word string, body []byte) ([]byte, error) {
+	all.mu.Lock()
+	s := all.current[base]
+	if s == nil {
+		if time.Now().Before(all.plainUntil[base]) {
+			all.mu.Unlock()
+			return nil, errNoStream
+		}
+		s = &stream{streams: all, base: base, wake: make(chan struct{}, 1), open: map[uint64]*call{}}
+		s.ctx, s.end = context.WithCancelCause(context.Background())
+		all.current[base] = s
+		go s.run()
+	}
+	c := s.add(word, body)
+	s.usedAt = s.now
+	all.mu.Unlock()
+	select {
+	case err := <-c.done:
+		return c.body, err
+	case <-ctx.Done():
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if delete(s.open, c.id); errors.Is(context.Cause(ctx), errSilent) {
+		s.retire()
+		s.end(errSilent) // A new connection is quicker than TCP to notice a healed network.
+	}
+	return nil, context.Cause(ctx)
+}
+
+// close has each stream end once its open calls are answered.
+func (all *streams) close() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, s := range all.current {
+		s.retire()
+	}
+}
+
+// add needs mu.
+func (s *stream) add(word string, body []byte) *call {
+	s.lastID++
+	c := &call{id: s.lastID, word: word, body: body, madeAt: s.now, done: make(chan error, 1)}
+	s.open[c.id], s.unsent = c, append(s.unsent, c)
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	return c
+}
+
+// finish needs mu.
+func (s *stream) finish(c *call, err error) {
+	delete(s.open, c.id)
+	c.done <- err
+}
+
+// retire sends later calls to a new stream, and ends this one if it has no open call. It needs mu.
+func (s *stream) retire() {
+	if s.current[s.base] == s {
+		delete(s.current, s.base)
+	}
+	if len(s.open) == 0 {
+		s.end(errClosed)
+	}
+}
+
+// run is the stream's whole life. When that ends, so do its open calls.
+func (s *stream) run() {
+	began, trusting := time.Now(), s.transport.get()
+	conn, err := s.dial(trusting)
+	if err == nil {
+		defer func() { _ = conn.CloseNow() }()
+		go func() { s.end(s.read(conn)) }()
+		go func() { s.end(s.write(conn)) }()
+		// A network that was slow to connect needs as long for an answer.
+		s.watch(checkTimeout+time.Since(began), trusting)
+		err = context.Cause(s.ctx)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if errors.Is(err, errNoStream) {
+		s.plainUntil[s.base] = time.Now().Add(plainFor)
+	}
+	for _, c := range s.open {
+		s.finish(c, err)
+	}
+	s.retire()
+}
+
+func (s *stream) dial(trusting *http.Transport) (*websocket.Conn, error) {
+	ctx, cancel := context.WithTimeout(context.WithValue(s.ctx, callKey{}, s.ctx), connectTimeout)
+	defer cancel()
+	upgrading := trusting.Clone() // It waits behind no request for a connection.
+	upgrading.ResponseHeaderTimeout = upgradeTimeout
+	defer upgrading.CloseIdleConnections()
+	conn, response, err := websocket.Dial(ctx, s.base+calls.Path, &websocket.DialOptions{ //nolint:bodyclose // Dial does.
+		HTTPClient: &http.Client{Transport: upgrading}, HTTPHeader: s.header, Subprotocols: []string{calls.Subprotocol},
+	})
+	switch {
+	case err == nil:
+		conn.SetReadLimit(maxAnswerBytes)
+		return conn, nil
+	case response == nil:
+		return nil, err
+	case response.StatusCode == http.StatusTooManyRequests || response.StatusCode >= http.StatusInternalServerError:
+		return nil, decode(response, nil)
+	}
+	return nil, errNoStream
+}
+
+// watch ends calls that have waited for timeout, and the stream when it is silent, idle or no longer needed.
+func (s *stream) watch(timeout time.Duration, trusting *http.Transport) {
+	var ping uint64
+	for ticks := time.Tick(tick); ; {
+		select {
+		case <-ticks:
+		case <-s.ctx.Done():
+			return
+		}
+		outdated := s.transport.get() != trusting // The authorities have changed.
+		s.mu.Lock()
+		s.now += tick
+		for _, c := range s.open {
+			if s.now-c.madeAt > timeout {
+				s.finish(c, fmt.Errorf("%s did not answer: %w", s.base, context.DeadlineExceeded))
+				if s.heardAt <= c.madeAt {
+					s.retire()
+					s.end(errSilent)
+				}
+			}
+		}
+		if outdated || s.current[s.base] != s || s.now-s.usedAt > idleFor {
+			s.retire()
+		} else if s.now-s.heardAt >= quietFor && s.open[ping] == nil { // Callers may give up too soon to tell.
+			ping = s.add(calls.Ping, []byte("{}")).id
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (s *stream) write(conn *websocket.Conn) error {
+	var message []byte
+	for {
+		if message = s.nextMessage(message[:0]); len(message) > 0 {
+			if err := conn.Write(context.Background(), websocket.MessageText, message); err != nil {
+				return err
+			}
+			continue
+		}
+		select {
+		case <-s.wake:
+			runtime.Gosched() // Callers that are ready to run add their calls first.
+		case <-s.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// nextMessage appends as many unsent calls as are sure to fit. It skips those that have been given up.
+func (s *stream) nextMessage(message []byte) []byte {
+	const longestLine = api.MaxCheckBytes + 32
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; len(s.unsent) > 0 && len(message)+longestLine <= calls.MaxMessageBytes; s.unsent = s.unsent[1:] {
+		if c := s.unsent[0]; s.open[c.id] != nil {
+			message = calls.Append(message, c.word, c.id, c.body)
+		}
+	}
+	return message
+}
+
+func (s *stream) read(conn *websocket.Conn) error {
+	var buffer bytes.Buffer
+	for {
+		buffer.Reset()
+		_, message, err := conn.Reader(context.Background())
+		if err == nil {
+			_, err = buffer.ReadFrom(message)
+		}
+		if err == nil {
+			err = s.deliver(bytes.Clone(buffer.Bytes()))
+		}
+		if err != nil {
+			return fmt.Errorf("the stream to %s ended: %w", s.base, err)
+		}
+	}
+}
+
+func (s *stream) deliver(message []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heardAt = s.now
+	for line := range bytes.Lines(message) {
+		word, id, body, err := calls.Parse(line)
+		if err != nil {
+			return err
+		}
+		switch c := s.open[id]; {
+		case string(word) == calls.Bye:
+			s.retire()
+		case c != nil && string(word) == calls.OK:
+			c.body = body
+			s.finish(c, nil)
+		case c != nil && string(word) == calls.Problem:
+			problem := new(api.Problem)
+			if err := json.Unmarshal(body, problem); err != nil {
+				return err
+			}
+			s.finish(c, problem)
+		}
+	}
+	if s.current[s.base] != s {
+		s.retire()
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"context"
+	"crypto/x509"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/protocol/calls"
+)
+
+// withFirstStream returns a client of a coordinator whose first stream is served by first, and a count of its streams.
+func withFirstStream(t *testing.T, first http.HandlerFunc) (*client.Client, *atomic.Int32) {
+	t.Helper()
+	streams := new(atomic.Int32)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == calls.Path && streams.Add(1) == 1 {
+			first(w, r)
+		} else {
+			coordinator(saved).ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	config := client.Config{URLs: []string{server.URL}, RootCAs: x509.NewCertPool()}
+	config.RootCAs.AddCert(server.Certificate())
+	c, err := client.New(config)
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c, streams
+}
+
+// saying reads a stream, and sends one of the messages for each that it gets.
+func saying(messages ...string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		conn, err := websocket.Accept(w, r, nil)
+		for i := 0; err == nil; i++ {
+			if _, _, err = conn.Read(r.Context()); i < len(messages) {
+				err = conn.Write(r.Context(), websocket.MessageText, []byte(messages[i]))
+			}
+		}
+	}
+}
+
+func TestWhereNoStreamPassesCallsGoAsRequests(t *testing.T) {
+	c, streams := withFirstStream(t, http.NotFound)
+	for _, token := range []string{"a", "b"} {
+		verdict, err := c.SubmitOnce(t.Context(), api.Submission{Token: token})
+		require.NoError(t, err)
+		assert.Equal(t, token, verdict.Subject)
+	}
+	assert.EqualValues(t, 1, streams.Load())
+}
+
+func TestAfterByeOpenCallsFinishAndNewOnesTakeANewStream(t *testing.T) {
+	c, streams := withFirstStream(t, saying("news 0 {}\nbye 0 {}\nok 1 {\"subject\":\"old\"}\n"))
+	for _, want := range []string{"old", "new"} {
+		verdict, err := c.SubmitOnce(t.Context(), api.Submission{Token: "new"})
+		require.NoError(t, err)
+		assert.Equal(t, want, verdict.Subject)
+	}
+	assert.EqualValues(t, 2, streams.Load())
+}
+
+func TestADeadStreamIsReplacedThoughNoCallerWaitsLongEnoughToTell(t *testing.T) {
+	t.Parallel()
+	c, _ := withFirstStream(t, saying())
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		_, err := c.SubmitOnce(ctx, api.Submission{})
+		return err == nil
+	}, time.Minute, time.Microsecond)
+}

@@ -1,0 +1,69 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+
+	"regioncheck/api"
+	"regioncheck/internal/coordinator/pick"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/geo"
+)
+
+// answerPreparations names the verifiers that asks would get now. That waits for a core as an ask does, but takes no room on
+// verifiers or in the ledger.
+func (c *Coordinator) answerPreparations(calls []web.Call) {
+	for _, call := range calls {
+		var request api.PreparationRequest
+		err := call.Decode(&request)
+		// It has no subject, so anything stands in for one.
+		ask := &api.Ask{Region: request.Region, Hint: request.Hint, Policy: request.Policy, Subject: "-", SubjectKey: "-"}
+		if err = cmp.Or(err, checkAsk(ask)); err != nil {
+			call.Answer(nil, err)
+		} else if plan := c.planAtHand(call.Tenant, ask.Region); plan != nil {
+			call.Answer(c.likely(plan, call.Tenant, ask))
+		} else {
+			go call.AnswerApart(func(ctx context.Context) (any, error) { return c.likelyApart(ctx, call.Tenant, ask) })
+		}
+	}
+	web.Flush(calls)
+}
+
+func (c *Coordinator) likelyApart(ctx context.Context, tenant string, ask *api.Ask) (prepared *api.Preparation, err error) {
+	plan, err := c.freshPlanFor(ctx, tenant, ask.Region)
+	if err != nil {
+		return nil, err
+	}
+	refusal := c.onCore(ctx, turnWait, tenant, plan.region, func() { prepared, err = c.likely(plan, tenant, ask) })
+	return prepared, cmp.Or(refusal, err)
+}
+
+func (c *Coordinator) likely(plan *plan, tenant string, ask *api.Ask) (*api.Preparation, error) {
+	if refusal := c.admission.Work(tenant); refusal.Refused() {
+		return nil, problemOf(refusal)
+	}
+	choices, err := c.pick(plan, ask)
+	if err != nil {
+		return nil, err
+	}
+	prepared := &api.Preparation{Verifiers: make([]api.Likely, 0, len(choices)), IdleMs: api.IdleLife.Milliseconds()}
+	for _, choice := range choices {
+		if v := plan.candidates[choice.Index]; v.webSocket != "" {
+			prepared.Verifiers = append(prepared.Verifiers, api.Likely{
+				ID: v.Listing.Verifier, WebSocket: v.webSocket, Spare: choice.Role == pick.Spare,
+				ExpectMicros: plan.expect(choice.Index, (*geo.Point)(ask.Hint)).Microseconds(),
+			})
+		}
+	}
+	return prepared, nil
+}
+
+// indexesOf returns the candidates with those names, and passes over the unknown.
+func (f *fleet) indexesOf(names []string) (indexes []int) {
+	for _, name := range names {
+		if i, known := f.indexes[name]; known {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}

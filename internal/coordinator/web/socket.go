@@ -1,0 +1,145 @@
+package web
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// socketBytes is how much of a stream is read at once, and the size of the buffers that it keeps.
+	socketBytes = 32 << 10
+	// A stream is closed when nothing has come for silenceTimeout, or when socketBytes take sendTimeout to leave.
+	silenceTimeout, sendTimeout = 2 * time.Minute, 10 * time.Second
+)
+
+// Listener makes a TCP listener's connections fit to carry streams. Its server must use ConnContext.
+type Listener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	s := &socket{Conn: conn, raw: raw}
+	s.sent.L = &s.mu
+	return s, err
+}
+
+type socketKey struct{}
+
+// ConnContext is for an http.Server. It finds the Listener's connection beneath any that have a method NetConn, as TLS does.
+func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return ConnContext(ctx, wrapper.NetConn())
+	}
+	return context.WithValue(ctx, socketKey{}, conn)
+}
+
+// A socket lies beneath TLS, and is a plain connection until it carries a stream. From then on it tells the reader when
+// all that had arrived has been read, which is when a batch is complete. And its writes never block, so any core can send
+// its answers itself, without waking a writer and without being held by a slow peer.
+type socket struct {
+	net.Conn
+	raw     syscall.RawConn
+	in      *bufio.Reader // nil until it carries a stream
+	drained func()
+
+	mu     sync.Mutex
+	unsent []byte
+	corked bool      // More is about to be written.
+	behind bool      // The kernel's buffer was full, and a goroutine is sending the rest.
+	sent   sync.Cond // behind has become false.
+}
+
+// stream has drained called before each read from the kernel. Nothing else may be using the socket.
+func (s *socket) stream(drained func()) {
+	s.in, s.drained = bufio.NewReaderSize(s.Conn, socketBytes), drained
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.in == nil {
+		return s.Conn.Read(p)
+	}
+	if s.in.Buffered() == 0 {
+		s.drained()
+		s.mu.Lock()
+		for s.behind { // A peer that does not read its answers gets no more.
+			s.sent.Wait()
+		}
+		s.mu.Unlock()
+		_ = s.SetReadDeadline(time.Now().Add(silenceTimeout)) // If this fails, so does the read.
+	}
+	return s.in.Read(p)
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if s.in == nil {
+		return s.Conn.Write(p)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsent = append(s.unsent, p...)
+	s.send()
+	return len(p), nil
+}
+
+// together sends what write writes in one system call.
+func (s *socket) together(write func()) {
+	s.mu.Lock()
+	s.corked = true
+	s.mu.Unlock()
+	write()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.corked = false
+	s.send()
+}
+
+// send needs mu.
+func (s *socket) send() {
+	if s.corked || s.behind {
+		return
+	}
+	if n := writeNow(s.raw, s.unsent); n < len(s.unsent) {
+		s.unsent, s.behind = s.unsent[n:], true
+		go s.catchUp()
+	} else {
+		s.unsent = reuse(s.unsent)
+	}
+}
+
+func (s *socket) catchUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.unsent) > 0 {
+		unsent := s.unsent
+		s.unsent = nil
+		s.mu.Unlock()
+		for part := range slices.Chunk(unsent, socketBytes) {
+			_ = s.SetWriteDeadline(time.Now().Add(sendTimeout)) // If this fails, so does the write.
+			if _, err := s.Conn.Write(part); err != nil {
+				_ = s.Close()
+				break
+			}
+		}
+		s.mu.Lock()
+	}
+	_ = s.SetWriteDeadline(time.Time{})
+	s.behind = false
+	s.sent.Broadcast()
+}
+
+// reuse empties a buffer, or drops it if it has grown large.
+func reuse(buffer []byte) []byte {
+	if cap(buffer) > socketBytes {
+		return nil
+	}
+	return buffer[:0]
+}
