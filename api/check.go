@@ -53,6 +53,11 @@ type Ask struct {
 	// Context comes back in the verdict, and ties it to one purpose, such as a wager.
 	Context string `json:"context,omitzero"`
 	Policy  Policy `json:"policy,omitzero"`
+	// NearKm, if set, gives the verdict a Decision. DecisionNear needs the key to be proven within this distance of the region.
+	NearKm *float64 `json:"near_km,omitzero"`
+	// Device needs NearKm. Its position also serves as the hint, unless the ask has one.
+	Device    *DevicePosition `json:"device,omitzero"`
+	Reference Reference       `json:"reference,omitzero"`
 	// Data, if set, is a commitment from `regioncheck data commit`. Each timed answer must then come from that data.
 	Data string `json:"data,omitzero"`
 	// FreshSeconds, if set, shortens how long after the challenge's issue its verdict is fresh.

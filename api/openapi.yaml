@@ -1815,6 +1815,15 @@ components:
         expect_address:
           description: 'If set, it must hold the address that each verifier sees. Without it, they must all see the same one.'
           $ref: '#/components/schemas/Addresses'
+        near_km:
+          description: Gives the verdict a decision. near needs the key to be proven within this distance of the region.
+          type: number
+          minimum: 0
+          maximum: 20000
+        device:
+          description: 'Needs near_km. Its position also serves as the hint, unless the ask has one.'
+          $ref: '#/components/schemas/DevicePosition'
+        reference: {$ref: '#/components/schemas/Reference'}
         fresh_seconds:
           description: Shortens how long after the challenge's issue its verdict is fresh. It never lengthens the tenant's setting.
           type: integer
@@ -1835,7 +1844,7 @@ components:
         after:
           description: >-
             Asks for a second look, aimed by a check that had no hint, while that is being submitted. Most are refused
-            with no_second_look. The region and the subject's key must be the same, and there may be no hint.
+            with no_second_look. The region and the subject's key must be the same, and there may be no hint or device.
           $ref: '#/components/schemas/FirstLook'
     AuditPage:
       description: 'A run of a tenant''s verdicts, in the order that they were saved.'
@@ -1922,6 +1931,11 @@ components:
           type: array
           items: {type: string}
         anchored: {type: boolean, description: Says that one verifier's disc lies wholly inside the region.}
+        decision: {$ref: '#/components/schemas/Decision'}
+        doubt: {$ref: '#/components/schemas/Doubt'}
+        near_km: {type: number, description: The ask's.}
+        device: {$ref: '#/components/schemas/StatedDevice'}
+        reference: {$ref: '#/components/schemas/Reference'}
         iss: {type: string, const: regioncheck}
         sub: {type: string, description: The subject.}
         subject_key: {$ref: '#/components/schemas/PublicKey'}
@@ -1969,6 +1983,39 @@ components:
       description: Names one version of a server's data. `regioncheck data commit` prints it.
       type: string
       pattern: '^data1:[A-Za-z0-9_-]{43}$'
+    Decision:
+      description: >-
+        What the verdict and the ask's device show together. It comes with near_km. near rests on the device's own
+        position, and is never CONFIRMED.
+      type: string
+      enum: [confirmed, near, neither]
+    Doubt:
+      description: 'The cause of neither, and absent with near. With confirmed it can only be about the device.'
+      type: string
+      enum: [other_address, unmeasured, too_far, no_device, device_outside, device_vague, device_contradicted]
+    DevicePosition:
+      description: What the subject's own location check says. The service cannot check it, and takes the tenant's word.
+      type: object
+      additionalProperties: false
+      required: [position, accuracy_km]
+      properties:
+        position: {$ref: '#/components/schemas/Point'}
+        accuracy_km: {type: number, exclusiveMinimum: 0, description: How far from the position the device may be.}
+    StatedDevice:
+      description: 'An ask''s device, as its verdict gives it.'
+      type: object
+      required: [position, accuracy_km, km_inside, stated_by]
+      properties:
+        position: {$ref: '#/components/schemas/Point'}
+        accuracy_km: {type: number}
+        km_inside:
+          description: 'How far the position is inside the border, rounded down to a metre. It is zero or less outside.'
+          type: number
+        stated_by: {type: string, const: tenant, description: A reminder that the position was not measured.}
+    Reference:
+      description: What the tenant's other location check said. It changes nothing in a verdict, and is kept for comparison.
+      type: string
+      enum: [pass, fail]
     Discard:
       description: Why a picked verifier did not count. Only a too_slow report still bounds where the subject can be.
       type: string
@@ -2654,7 +2701,7 @@ components:
         INCONCLUSIVE.
       type: string
       enum: ['', outside, too_few_verifiers, not_surrounded, near_border, too_slow, discs_disagree, address_mismatch,
-        no_anchor, rests_on_one_verifier, data_not_proven]
+        no_anchor, rests_on_one_verifier, data_not_proven, verifiers_down]
     Record:
       description: One stored verdict and its place in the tenant's log.
       type: object
@@ -3178,6 +3225,11 @@ components:
           type: array
           items: {type: string}
         anchored: {type: boolean, description: Says that one verifier's disc lies wholly inside the region.}
+        decision: {$ref: '#/components/schemas/Decision'}
+        doubt: {$ref: '#/components/schemas/Doubt'}
+        near_km: {type: number, description: The ask's.}
+        device: {$ref: '#/components/schemas/StatedDevice'}
+        reference: {$ref: '#/components/schemas/Reference'}
         subject: {type: string}
         saved_at: {type: string, format: date-time}
         token:

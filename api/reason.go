@@ -15,4 +15,5 @@ var sentences = map[Reason]string{
 	ReasonNoAnchor:           "No single verifier's disc lies wholly on one side of the border, or only one does where the policy requires two.",
 	ReasonRestsOnOneVerifier: "What the round trips show rests on one verifier, and does not hold with its report left out.",
 	ReasonDataNotProven:      "The answers were not shown to come from the committed data: it is missing, or has changed.",
+	ReasonVerifiersDown:      "Verifiers that the region needs were down, so the check could not be confirmed. That says nothing against the subject.",
 }

@@ -27,6 +27,7 @@ const (
 	ReasonNoAnchor           Reason = "no_anchor"
 	ReasonRestsOnOneVerifier Reason = "rests_on_one_verifier"
 	ReasonDataNotProven      Reason = "data_not_proven"
+	ReasonVerifiersDown      Reason = "verifiers_down"
 )
 
 // Discard says why a picked verifier did not count.
@@ -91,6 +92,14 @@ type Finding struct {
 	Addresses []string `json:"addresses,omitempty"`
 	// Anchored says that one verifier's disc lies wholly inside the region.
 	Anchored bool `json:"anchored"`
+	// Decision weighs all the above together with the Device. It comes with NearKm.
+	Decision Decision `json:"decision,omitzero"`
+	// Doubt is the cause of DecisionNeither, and empty with DecisionNear. With DecisionConfirmed it can only be about the device.
+	Doubt Doubt `json:"doubt,omitzero"`
+	// NearKm, Device and Reference are the ask's.
+	NearKm    *float64      `json:"near_km,omitzero"`
+	Device    *StatedDevice `json:"device,omitzero"`
+	Reference Reference     `json:"reference,omitzero"`
 }
 
 // Verdict is the saved answer to a challenge.

@@ -55,7 +55,7 @@ func (c *Client) checkOnce(ctx context.Context, ask api.Ask, measure func(contex
 	if err != nil {
 		return nil, err
 	}
-	if ask.Hint != nil || ask.After != nil {
+	if ask.Hint != nil || ask.Device != nil || ask.After != nil {
 		return c.Submit(ctx, first)
 	}
 	var (

@@ -35,7 +35,7 @@ func TestAStatementMustAgreeWithItsEvidence(t *testing.T) {
 	}{
 		{"", func(*api.Statement) {}},
 		{"", func(s *api.Statement) { s.Version = 1 }},
-		{"version 3", func(s *api.Statement) { s.Version++ }},
+		{"is unknown to this program", func(s *api.Statement) { s.Version++ }},
 		{"its text", func(s *api.Statement) { s.TextHash = "" }},
 		{"another checkpoint", func(s *api.Statement) { s.Checkpoint.Root[0]++ }},
 		{"another checkpoint", func(s *api.Statement) { s.Tenant = "other" }},

@@ -9,9 +9,14 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
-// aimed returns the ask, with the hint that its first look gives if it has one. The reports' signatures are not checked,
+// aimed returns the ask, with the hint that its device or its first look gives. The reports' signatures are not checked,
 // since they steer only the pick, as any hint does.
 func (c *Coordinator) aimed(a *admitted) (*api.Ask, error) {
+	if a.Device != nil && a.Hint == nil {
+		aimed := *a.Ask
+		aimed.Hint = &a.Device.Position
+		return &aimed, nil
+	}
 	if a.After == nil {
 		return a.Ask, nil
 	}

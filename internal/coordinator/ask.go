@@ -8,6 +8,7 @@ import (
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/dataproof"
+	"regioncheck/internal/protocol/decision"
 )
 
 // checkTenantsAsk is checkAsk for one that a caller wrote. A verdict with a server's context would count for that
@@ -34,8 +35,8 @@ func checkAsk(ask *api.Ask) error {
 		return api.Refuse(api.CodeBadRequest, "context is over the limit of %d bytes", api.MaxContextBytes)
 	case ask.Hint != nil && !geo.Point(*ask.Hint).Valid():
 		return api.Refuse(api.CodeBadRequest, "hint needs lat from -90 to 90 and lon from -180 to 180")
-	case ask.After != nil && ask.Hint != nil:
-		return api.Refuse(api.CodeBadRequest, "an ask may have after or hint, and not both")
+	case ask.After != nil && (ask.Hint != nil || ask.Device != nil):
+		return api.Refuse(api.CodeBadRequest, "an ask may have after or hint, and not both: a device counts as a hint")
 	case len(ask.Prepared) > api.MaxVerifiers:
 		return api.Refuse(api.CodeBadRequest, "prepared is over the limit of %d verifiers", api.MaxVerifiers)
 	case ask.FreshSeconds != nil && *ask.FreshSeconds < 1:
@@ -44,12 +45,36 @@ func checkAsk(ask *api.Ask) error {
 	if err := ask.Policy.Check(); err != nil {
 		return api.Refuse(api.CodeBadRequest, "%v", err)
 	}
+	return checkDecisionFields(ask)
+}
+
+func checkDecisionFields(ask *api.Ask) error {
+	if ask.Reference != "" && ask.Reference != api.ReferencePass && ask.Reference != api.ReferenceFail {
+		return api.Refuse(api.CodeBadRequest, "reference must be %q or %q, not %.40q", api.ReferencePass, api.ReferenceFail, ask.Reference)
+	}
+	if ask.NearKm != nil {
+		if err := decision.CheckNearKm(*ask.NearKm); err != nil {
+			return api.Refuse(api.CodeBadRequest, "near_km %v", err)
+		}
+	}
+	if ask.Device == nil {
+		return nil
+	}
+	if ask.NearKm == nil {
+		return api.Refuse(api.CodeBadRequest, "device needs near_km, the distance from the region within which timing must place the key")
+	}
+	if err := decision.CheckDevice(*ask.Device); err != nil {
+		return api.Refuse(api.CodeBadRequest, "device %v", err)
+	}
 	return nil
 }
 
 // termsOf returns the terms that the ask itself sets.
 func termsOf(ask *api.Ask) (challenge.Terms, error) {
-	terms := challenge.Terms{Region: ask.Region, Subject: ask.Subject, Context: ask.Context, Hint: ask.Hint, Policy: ask.Policy}
+	terms := challenge.Terms{
+		Region: ask.Region, Subject: ask.Subject, Context: ask.Context, Hint: ask.Hint, Policy: ask.Policy,
+		NearKm: ask.NearKm, Device: ask.Device, Reference: ask.Reference,
+	}
 	var err error
 	if terms.SubjectKey, err = sig.ParsePublicKey(ask.SubjectKey); err != nil {
 		return terms, api.Refuse(api.CodeBadKey, "subject_key: %v", err)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"crypto/rand"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/dataproof"
+	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/protocol/wire"
 )
@@ -44,7 +47,7 @@ func TestAskingAgainInASlotBringsNoNewChance(t *testing.T) {
 			require.Equal(t, terms, again)
 		}
 
-		terms.Picks = terms.Picks[1:] // as when a verifier has gone down
+		terms.Picks, terms.VerifiersDown = terms.Picks[1:], true // as when a verifier has gone down
 		other := challenge.New(terms.Terms)
 		again, err := r.Submit(t.Context(), &api.Submission{Token: other.Seal(r.Keys.Seal())})
 		require.NoError(t, err)
@@ -54,13 +57,88 @@ func TestAskingAgainInASlotBringsNoNewChance(t *testing.T) {
 	})
 }
 
+// clockedRoster gives the fake verifiers a clock, and roster.Member.Health's rule for a stall.
+type clockedRoster struct {
+	*fakeRoster
+	start        time.Time
+	stalledUntil time.Duration
+}
+
+type clockedVerifier struct {
+	roster.Verifier
+	clocks *clockedRoster
+}
+
+func (r *clockedRoster) Verifier(name string) roster.Verifier {
+	return clockedVerifier{r.fakeRoster.Verifier(name), r}
+}
+
+func (v clockedVerifier) Lease() (roster.Lease, bool) {
+	lease, up := v.Verifier.Lease()
+	lease.Clock = time.Since(v.clocks.start)
+	return lease, up
+}
+
+func (v clockedVerifier) Health(_ uint64, issuedClock time.Duration) roster.Health {
+	if v.clocks.stalledUntil > issuedClock {
+		return roster.Paused
+	}
+	return roster.Up
+}
+
+func passOf(t *testing.T, target api.Target, terms *challenge.Challenge) wire.Pass {
+	t.Helper()
+	pass, ok := wire.NewPassIssuer(wire.PassKey{}).Open(&wire.Packet{Challenge: terms.ID, SubjectKey: terms.SubjectKey, Pass: target.Pass}, 1)
+	require.True(t, ok)
+	return pass
+}
+
+// Every token of a slot has one id, but a later one has later clocks, from which its verifiers' health is judged.
+func TestAskingAgainInASlotDoesNotUndoAPause(t *testing.T) {
+	for name, test := range map[string]struct {
+		pause, again bool
+		want         api.Discard
+	}{
+		"no pause":        {false, false, ""},
+		"the first token": {true, false, api.DiscardPaused},
+		"a later token":   {true, true, api.DiscardBadSignature},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, moment := newRig(t), time.Now().UnixMilli()
+			clocks := &clockedRoster{fakeRoster: r.roster, start: time.Now().Add(-time.Hour)}
+			r.Roster = clocks
+			issued, terms := r.slot(moment)
+			var reports [][]byte
+			for _, target := range issued.Verifiers {
+				i := slices.IndexFunc(r.colorado.Verifiers, func(v *record.Verifier) bool { return v.Verifier == target.ID })
+				report := r.colorado.Report(i, recordtest.Denver)
+				report.Data = true
+				reports = append(reports, r.colorado.SignFor(i, passOf(t, target, &terms), terms.Data, report))
+			}
+			if time.Sleep(5 * time.Second); test.pause {
+				clocks.stalledUntil = time.Since(clocks.start)
+			}
+			time.Sleep(time.Second)
+			_, err := r.Catalog.Sync(t.Context())
+			require.NoError(t, err)
+			if test.again {
+				issued, _ = r.slot(moment)
+			}
+			verdict, err := r.Submit(t.Context(), &api.Submission{Token: issued.Token, Reports: reports, WithEvidence: true})
+			require.NoError(t, err)
+			assert.Equal(t, !test.pause, verdict.Outcome == api.Confirmed, name)
+			assert.Equal(t, test.want, verdict.Evidence.Measurements[0].Reason, name)
+		})
+	}
+}
+
 func TestASlotsPassesCountAnswersFromBeyondTheMargin(t *testing.T) {
 	r := newRig(t)
 	issued, terms := r.slot(time.Now().UnixMilli())
 	counting := 0
 	for _, target := range issued.Verifiers {
-		pass, ok := wire.NewPassIssuer(wire.PassKey{}).Open(&wire.Packet{Challenge: terms.ID, SubjectKey: terms.SubjectKey, Pass: target.Pass}, 1)
-		require.True(t, ok && pass.Count)
+		pass := passOf(t, target, &terms)
+		require.True(t, pass.Count)
 		for _, v := range r.colorado.Verifiers {
 			if at := geo.Point(v.Position); v.Verifier == target.ID && r.colorado.Region.Contains(at) {
 				_, km := r.colorado.Region.NearestBorder(at)

@@ -104,7 +104,7 @@ func newEngine(name string, signer *sig.Signer, slowdown float64, workers int, c
 		remembered: map[wire.ChallengeID]outcome{},
 	}
 	var run [8]byte
-	_, _ = rand.Read(run[:]) // never fails
+	_, _ = rand.Read(run[4:]) // It never fails. Four bytes are enough, and every record stores the runs of its verifiers.
 	_, _ = rand.Read(e.passKey[:])
 	e.run, e.passes = binary.BigEndian.Uint64(run[:]), wire.NewPassIssuer(e.passKey)
 	return e

@@ -37,6 +37,14 @@ func AppendBool(b []byte, set bool) []byte {
 	return append(b, 0)
 }
 
+// Flag returns the bit if set is true, and otherwise zero.
+func Flag(set bool, bit byte) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
 // Reader reads fields in turn. After a failure every read gives zeros, and Close tells.
 type Reader struct {
 	rest   []byte
@@ -67,6 +75,9 @@ func (r *Reader) Fill(into []byte) { copy(into, r.take(uint64(len(into)))) }
 
 // Bytes reads a field of variable length.
 func (r *Reader) Bytes() []byte { return r.take(r.Uvarint()) }
+
+// Len is how many bytes are left.
+func (r *Reader) Len() int { return len(r.rest) }
 
 // Rest reads all that is left.
 func (r *Reader) Rest() []byte { return r.take(uint64(len(r.rest))) }

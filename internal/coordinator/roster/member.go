@@ -106,15 +106,20 @@ func (m *Member) Lease() (Lease, bool) {
 // Pass makes a pass that is good for at most life. The beat's time in transit
 // is not known, and can only shorten it.
 func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priority bool, needed, life time.Duration) []byte {
+	deadline := l.Clock + l.age + life
+	if l.Count { // It is a time slot's pass, whose deadline must follow from the Clock that the token keeps.
+		deadline = wire.SlotDeadline(l.Clock)
+	}
 	return l.Issuer.Issue(wire.Pass{
-		Challenge:  challenge,
-		SubjectKey: subjectKey,
-		Run:        l.Run,
-		Deadline:   l.Clock + l.age + life,
-		Priority:   priority,
-		Data:       l.Data,
-		Count:      l.Count,
-		Needed:     needed,
+		Challenge:    challenge,
+		SubjectKey:   subjectKey,
+		Run:          l.Run,
+		Deadline:     deadline,
+		SignDeadline: l.Count,
+		Priority:     priority,
+		Data:         l.Data,
+		Count:        l.Count,
+		Needed:       needed,
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record/recordtest"
 )
 
 var key = []byte(strings.Repeat("k", 32))
@@ -40,15 +41,14 @@ func TestATokenOpensToItsChallenge(t *testing.T) {
 }
 
 // Otherwise a missing report in an older record could pass for a spare that was not called.
-func TestOnlyTheCurrentFormatHasSparesAndNoMoreThanItsPicks(t *testing.T) {
-	for spares, formats := range [][]int{{2, 3}, {3}, nil} {
+func TestOnlyLaterFormatsHaveSparesAndNoMoreThanTheirPicks(t *testing.T) {
+	for spares, formats := range [][]int{{2, 3, 4}, {3, 4}, nil} {
 		terms := example().Terms
 		terms.Spares = spares
 		var read []int
-		for body, format := challenge.New(terms).Body, 2; format <= challenge.CurrentFormat; format++ {
-			body[0] = byte(format)
+		for _, body := range [][]byte{recordtest.OlderBody(2, terms), recordtest.OlderBody(3, terms), challenge.New(terms).Body} {
 			if _, err := challenge.Decode(body); err == nil {
-				read = append(read, format)
+				read = append(read, int(body[0]))
 			}
 		}
 		assert.Equal(t, formats, read, "%d spares", spares)

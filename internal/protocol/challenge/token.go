@@ -6,9 +6,14 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/codec"
 )
 
-// A token is the sealing key's id, the body and a tag, in unpadded base64url.
+// A token is the sealing key's id, the format, the body with its length, the terms that the body leaves out, and a tag, in
+// unpadded base64url. Before CompactFormat it had only the body between the id and the tag.
 const (
 	keyIDSize = 4
 	tagSize   = 16
@@ -22,8 +27,14 @@ var (
 
 // Seal returns the challenge's token.
 func (c *Challenge) Seal(keyID uint32, key []byte) string {
-	sealed := binary.BigEndian.AppendUint32(make([]byte, 0, keyIDSize+len(c.Body)+tagSize), keyID)
-	sealed = append(sealed, c.Body...)
+	sealed := binary.BigEndian.AppendUint32(make([]byte, 0, len(c.Body)+128), keyID)
+	sealed = binary.BigEndian.AppendUint64(codec.AppendBytes(append(sealed, CurrentFormat), c.Body), c.Epoch)
+	for i := range c.Picks {
+		sealed = binary.AppendUvarint(sealed, uint64(c.Picks[i].Clock))
+	}
+	if c.Hint != nil {
+		sealed = codec.AppendFloat(codec.AppendFloat(sealed, c.Hint.Lat), c.Hint.Lon)
+	}
 	return base64.RawURLEncoding.EncodeToString(append(sealed, tag(key, sealed)...))
 }
 
@@ -41,7 +52,27 @@ func Open(token string, keyOf func(id uint32) ([]byte, bool)) (Challenge, error)
 	if !hmac.Equal(given, tag(key, sealed)) {
 		return Challenge{}, ErrForged
 	}
-	return Decode(sealed[keyIDSize:])
+	return unseal(sealed[keyIDSize:])
+}
+
+// unseal reads what lies between a token's key id and its tag.
+func unseal(contents []byte) (Challenge, error) {
+	r := codec.NewReader(contents)
+	if r.Below(256) != CurrentFormat {
+		return Decode(contents)
+	}
+	c, err := Decode(r.Bytes())
+	if err != nil {
+		return c, err
+	}
+	c.Epoch = r.Uint64()
+	for i := range c.Picks {
+		c.Picks[i].Clock = time.Duration(r.Uvarint())
+	}
+	if r.Len() > 0 {
+		c.Hint = &api.Point{Lat: r.Float(), Lon: r.Float()}
+	}
+	return c, r.Close()
 }
 
 func tag(key, sealed []byte) []byte {

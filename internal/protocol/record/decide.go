@@ -2,6 +2,7 @@ package record
 
 import (
 	"fmt"
+	"math"
 	"sync"
 
 	"regioncheck/api"
@@ -9,6 +10,7 @@ import (
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/geo/region"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/decision"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -56,7 +58,7 @@ func Decide(cases ...Case) {
 	for _, c := range cases {
 		for i := range c.Record.Measurements {
 			w := &c.Record.Measurements[i]
-			w.Discard, w.RadiusKm = s.screen(c, i), 0
+			*w = Measurement{Health: w.Health, Report: w.Report, Discard: s.screen(c, i)}
 		}
 	}
 	signed, reports := s.batch.Check(), s.reports
@@ -78,11 +80,11 @@ func (s *scratch) screen(c Case, i int) api.Discard {
 	if len(w.Report) == 0 {
 		return api.DiscardMissing
 	}
-	report, err := w.parse()
+	report, err := c.Record.parse(i)
 	if err != nil || report.Verifier != terms.Picks[i].Verifier {
 		return api.DiscardBadSignature
 	}
-	s.message = report.AppendSignedOver(s.message[:0], terms.ID, terms.SubjectKey, terms.Data)
+	s.message = terms.AppendSigned(s.message[:0], i, &report)
 	s.batch.Add(c.Verifiers[i].Checker, s.message, report.Signature)
 	s.reports = append(s.reports, report)
 	return ""
@@ -106,7 +108,7 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 		if w.Discard != "" {
 			continue
 		}
-		w.RadiusKm = judge.RadiusKm(report.RTT, terms.Speed, listing.ErrorKm)
+		w.RadiusKm, w.hasDisc, w.errorKm = judge.RadiusKm(report.RTT, terms.Speed, listing.ErrorKm), true, listing.ErrorKm
 		from = append(from, w)
 		valid = append(valid, judge.Measurement{
 			Metro: listing.Metro, Position: geo.Point(listing.Position), ErrorKm: listing.ErrorKm,
@@ -129,12 +131,42 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 	if noData && (j.Reason == api.ReasonTooFewVerifiers || j.Reason == api.ReasonNotSurrounded) {
 		j.Reason = api.ReasonDataNotProven
 	}
+	if terms.VerifiersDown && moreVerifiersMayMend(j.Reason) {
+		j.Reason = api.ReasonVerifiersDown
+	}
 	if result.Within != nil {
 		j.Within = &api.Circle{Centre: api.Point(result.Within.Centre), RadiusKm: result.Within.RadiusKm}
 		j.MaxKmOutside = result.MaxKmOutside
 	}
-	c.Record.Judgement = j
+	if c.Record.Judgement = j; terms.NearKm != nil {
+		c.weighDevice()
+	}
 	return used
+}
+
+// moreVerifiersMayMend is false for the reasons that say something of the subject, whichever verifiers are up.
+func moreVerifiersMayMend(reason api.Reason) bool {
+	switch reason {
+	case "", api.ReasonOutside, api.ReasonAddressMismatch, api.ReasonDiscsDisagree, api.ReasonDataNotProven:
+		return false
+	default:
+		return true
+	}
+}
+
+// weighDevice adds the decision to a judgement.
+func (c Case) weighDevice() {
+	terms, j := &c.Record.Challenge, &c.Record.Judgement
+	if terms.Device != nil {
+		at := geo.Point(terms.Device.Position)
+		_, km := c.Region.NearestBorder(at)
+		if !c.Region.Contains(at) {
+			km = -km
+		}
+		j.DeviceKmInside = math.Floor(km*1000) / 1000
+	}
+	finding := c.Record.measured()
+	j.Decision, j.Doubt = decision.Of(&finding, terms.Expect, *terms.NearKm, c.Record.device())
 }
 
 func discardOf(report wire.Report, signed bool, run uint64, needsData bool) api.Discard {

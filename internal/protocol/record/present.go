@@ -19,14 +19,11 @@ type Place struct {
 
 // Claims returns what a verdict's token says. body is the record's encoding, as saved.
 func (rec *Record) Claims(body []byte, place Place) api.Claims {
-	terms, policy, j := &rec.Challenge, rec.Challenge.Policy, rec.Judgement
+	terms, policy := &rec.Challenge, &rec.Challenge.Policy
 	evidenceHash := sha256.Sum256(body)
 	claims := api.Claims{
-		Finding: api.Finding{
-			Challenge: terms.ID.String(), Tenant: terms.Tenant, Seq: place.Seq, Region: terms.Region,
-			Outcome: j.Outcome, Reason: j.Reason, Within: j.Within, Anchored: j.Anchored,
-		},
-		Issuer: api.Issuer, Subject: terms.Subject, SubjectKey: terms.SubjectKey.String(), Context: terms.Context,
+		Finding: rec.Finding(),
+		Issuer:  api.Issuer, Subject: terms.Subject, SubjectKey: terms.SubjectKey.String(), Context: terms.Context,
 		IssuedAt: terms.IssuedMs / 1000, Expires: terms.IssuedMs/1000 + int64(terms.FreshSeconds), SavedMs: place.TimeMs,
 		RegionHash: hex.EncodeToString(terms.RegionHash[:]), Speed: terms.Speed,
 		Policy: api.Policy{
@@ -35,32 +32,55 @@ func (rec *Record) Claims(body []byte, place Place) api.Claims {
 		Picked:       len(terms.Picks),
 		EvidenceHash: hex.EncodeToString(evidenceHash[:]), Chain: hex.EncodeToString(place.Chain[:]),
 	}
-	if j.Within != nil {
-		claims.MaxKmOutside = &j.MaxKmOutside
-	}
-	for _, w := range rec.Measurements {
-		if w.Discard == "" {
+	claims.Seq = place.Seq
+	for i := range rec.Measurements {
+		if rec.Measurements[i].Discard == "" {
 			claims.Counted++
 		}
 	}
+	return claims
+}
+
+// Finding returns what a verdict says, but for its Seq.
+func (rec *Record) Finding() api.Finding {
+	terms, f := &rec.Challenge, rec.measured()
+	f.Challenge, f.Tenant, f.Region = terms.ID.String(), terms.Tenant, terms.Region
+	f.Decision, f.Doubt = rec.Judgement.Decision, rec.Judgement.Doubt
+	f.NearKm, f.Device, f.Reference = terms.NearKm, rec.device(), terms.Reference
+	return f
+}
+
+// measured returns the part of the finding that the reports prove.
+func (rec *Record) measured() api.Finding {
+	terms, j := &rec.Challenge, &rec.Judgement
+	f := api.Finding{Outcome: j.Outcome, Reason: j.Reason, Within: j.Within, Anchored: j.Anchored}
+	if j.Within != nil {
+		f.MaxKmOutside = new(j.MaxKmOutside)
+	}
 	if rec.hasDepth() {
-		claims.MinKmInside = &j.MinKmInside
+		f.MinKmInside = new(j.MinKmInside)
 	}
 	if !rec.first() {
-		claims.Rule, claims.Addresses = api.CurrentRule, rec.addresses()
-		if claims.Proof = terms.Proof(); terms.Data != nil {
-			claims.Data = terms.Data.String()
+		f.Rule, f.Addresses, f.Waived = api.CurrentRule, rec.addresses(), terms.Policy.Waived()
+		if f.Proof = terms.Proof(); terms.Data != nil {
+			f.Data = terms.Data.String()
 		}
-		claims.Waived = policy.Waived()
 	}
-	return claims
+	return f
+}
+
+func (rec *Record) device() *api.StatedDevice {
+	if rec.Challenge.Device == nil {
+		return nil
+	}
+	return &api.StatedDevice{DevicePosition: *rec.Challenge.Device, KmInside: rec.Judgement.DeviceKmInside, StatedBy: api.StatedByTenant}
 }
 
 // addresses lists what the valid reports saw. One report alone gives none, since it could be a liar's.
 func (rec *Record) addresses() (texts []string) {
 	seen := make([]netip.Addr, 0, api.MaxVerifiers)
 	for i := range rec.Measurements {
-		if report, valid := rec.Measurements[i].ValidReport(); valid {
+		if report, valid := rec.Measurements[i].validReport(rec.Challenge.Picks[i].Verifier); valid {
 			seen = append(seen, report.Addr.Unmap())
 		}
 	}

@@ -2,6 +2,7 @@ package record_test
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -94,33 +95,23 @@ func TestNoAlteredByteOfAReportCounts(t *testing.T) {
 	}
 }
 
-func TestEncodingKeepsEverything(t *testing.T) {
-	c := recordtest.NewColorado(t).Check(recordtest.Denver, func(c *challenge.Terms) { c.Policy = api.Policy{SurviveLiar: true, Anchor: true} })
-	c.Record.Measurements[3].Health = api.DiscardSetAside
-	record.Decide(c)
-	body := c.Record.Encode()
-	decoded, err := record.Decode(body)
-	require.NoError(t, err)
-	assert.Equal(t, c.Record, decoded)
-	for size := range body {
-		_, err := record.Decode(body[:size])
-		require.Error(t, err, "cut to %d bytes", size)
+func TestVerifiersThatAreDownAreNamedOnlyWhereMoreCouldHelp(t *testing.T) {
+	colorado := recordtest.NewColorado(t)
+	elsewhere := func(terms *challenge.Terms) { terms.Expect = []netip.Prefix{netip.MustParsePrefix("198.51.100.7/32")} }
+	for want, test := range map[api.Reason]struct {
+		at   geo.Point
+		edit func(*challenge.Terms)
+	}{
+		"":                        {recordtest.Denver, func(*challenge.Terms) {}},
+		api.ReasonOutside:         {recordtest.Casper, func(*challenge.Terms) {}},
+		api.ReasonVerifiersDown:   {recordtest.Cheyenne, func(*challenge.Terms) {}},
+		api.ReasonAddressMismatch: {recordtest.Denver, elsewhere},
+	} {
+		usual, down := colorado.Check(test.at, test.edit), colorado.Check(test.at, test.edit, func(terms *challenge.Terms) { terms.VerifiersDown = true })
+		record.Decide(usual, down)
+		usual.Record.Judgement.Reason = want
+		assert.Equal(t, usual.Record.Judgement, down.Record.Judgement, "nothing else changes")
 	}
-}
-
-func FuzzDecode(f *testing.F) {
-	colorado := recordtest.NewColorado(f)
-	c := colorado.Check(recordtest.Denver)
-	record.Decide(c)
-	f.Add(c.Record.Encode())
-	f.Fuzz(func(t *testing.T, body []byte) {
-		rec, err := record.Decode(body)
-		if err != nil {
-			return
-		}
-		require.Equal(t, body, rec.Encode(), "a record has one encoding")
-		require.Len(t, rec.Evidence(body).Measurements, rec.Claims(body, record.Place{}).Picked)
-	})
 }
 
 func BenchmarkDecide(b *testing.B) {

@@ -17,27 +17,34 @@ func New(terms challenge.Challenge, reports [][]byte) (*Record, error) {
 	}
 	rec := &Record{Challenge: terms, Measurements: make([]Measurement, len(terms.Picks))}
 	for n, encoded := range reports {
-		w := Measurement{Report: encoded}
-		report, err := w.parse()
+		var likely string // Provers mostly keep the order of the picks.
+		if n < len(terms.Picks) {
+			likely = terms.Picks[n].Verifier
+		}
+		report, err := wire.ParseReportFrom(encoded, likely)
 		if err != nil {
 			return nil, fmt.Errorf("reports[%d]: %w", n, err)
 		}
 		i := slices.IndexFunc(terms.Picks, func(p challenge.Pick) bool { return p.Verifier == report.Verifier })
 		if i >= 0 && rec.Measurements[i].Report == nil {
-			rec.Measurements[i] = w
+			rec.Measurements[i].Report = encoded
 		}
 	}
 	return rec, nil
 }
 
-// parse is the only place where a check's report is decoded. Outside this package, it is read through ValidReport.
-func (w *Measurement) parse() (wire.Report, error) { return wire.ParseReport(w.Report) }
+// parse decodes the report of pick i. Outside this package, a report is read through ValidReport.
+func (rec *Record) parse(i int) (wire.Report, error) {
+	return wire.ParseReportFrom(rec.Measurements[i].Report, rec.Challenge.Picks[i].Verifier)
+}
 
 // ValidReport returns the report if it gives a disc. Before Decide, that is any which claims a round trip.
-func (w *Measurement) ValidReport() (report wire.Report, valid bool) {
+func (w *Measurement) ValidReport() (report wire.Report, valid bool) { return w.validReport("") }
+
+func (w *Measurement) validReport(likely string) (report wire.Report, valid bool) {
 	if w.Discard != "" && w.Discard != api.DiscardTooSlow {
 		return report, false
 	}
-	report, err := w.parse()
+	report, err := wire.ParseReportFrom(w.Report, likely)
 	return report, err == nil && report.Status == wire.Measured
 }

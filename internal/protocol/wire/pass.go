@@ -17,6 +17,7 @@ const (
 	priorityFlag  = 1
 	dataFlag      = 2
 	countFlag     = 4
+	deadlineFlag  = 8
 	neededBits    = 24 // of microseconds, under 40 of the deadline's milliseconds
 	mostNeeded    = 1<<neededBits - 1
 
@@ -42,9 +43,24 @@ type Pass struct {
 	Data bool
 	// Count has a proof of data count its slow answers, which are those that take longer than Needed.
 	Count bool
+	// SignDeadline has the report's signature cover Deadline too. See AppendSigned.
+	SignDeadline bool
 	// Needed is about the longest round trip that would prove the prover's claim, or 0. Near it, the verifier makes up
 	// to MaxProbes. It is rounded down to a microsecond, and is at most 16 s.
 	Needed time.Duration
+}
+
+// SlotDeadline is the deadline of a time slot's pass, given the verifier's clock in its last heartbeat. It allows a
+// challenge's life, and a second for the age of that heartbeat. Saved signatures depend on it, so it cannot change.
+func SlotDeadline(clock time.Duration) time.Duration { return clock + 31*time.Second }
+
+// AppendSigned appends what the signature of the pass's report covers ahead of the report's own message. That is nothing
+// unless SignDeadline is set. A time slot's passes all name one challenge, and only their deadlines tell them apart.
+func (p Pass) AppendSigned(b []byte) []byte {
+	if !p.SignDeadline {
+		return b
+	}
+	return binary.BigEndian.AppendUint64(append(b, "regioncheck deadline v1\x00"...), uint64(p.Deadline.Milliseconds()))
 }
 
 // PassIssuer issues and opens the passes of one key. It is safe for concurrent
@@ -73,6 +89,9 @@ func (i *PassIssuer) Issue(p Pass) []byte {
 	if p.Count {
 		b[0] |= countFlag
 	}
+	if p.SignDeadline {
+		b[0] |= deadlineFlag
+	}
 	binary.BigEndian.PutUint64(b[1:], uint64(max(p.Deadline.Milliseconds(), 0))<<neededBits|uint64(min(max(p.Needed.Microseconds(), 0), mostNeeded)))
 	tag := i.tag(&p, b[:passTermsSize])
 	copy(b[passTermsSize:], tag[:])
@@ -88,14 +107,15 @@ func (i *PassIssuer) Open(hello *Packet, run uint64) (Pass, bool) {
 	}
 	times := binary.BigEndian.Uint64(b[1:])
 	p := Pass{
-		Challenge:  hello.Challenge,
-		SubjectKey: hello.SubjectKey,
-		Run:        run,
-		Deadline:   time.Duration(times>>neededBits) * time.Millisecond,
-		Priority:   b[0]&priorityFlag != 0,
-		Data:       b[0]&dataFlag != 0,
-		Count:      b[0]&countFlag != 0,
-		Needed:     time.Duration(times&mostNeeded) * time.Microsecond,
+		Challenge:    hello.Challenge,
+		SubjectKey:   hello.SubjectKey,
+		Run:          run,
+		Deadline:     time.Duration(times>>neededBits) * time.Millisecond,
+		Priority:     b[0]&priorityFlag != 0,
+		Data:         b[0]&dataFlag != 0,
+		Count:        b[0]&countFlag != 0,
+		SignDeadline: b[0]&deadlineFlag != 0,
+		Needed:       time.Duration(times&mostNeeded) * time.Microsecond,
 	}
 	if tag := i.tag(&p, b[:passTermsSize]); !hmac.Equal(tag[:], b[passTermsSize:]) {
 		return Pass{}, false

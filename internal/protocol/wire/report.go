@@ -117,7 +117,10 @@ func (r Report) appendBody(b []byte) []byte {
 
 // ParseReport decodes a report, and does not check its signature. Every report
 // has one encoding: Append gives back the same bytes.
-func ParseReport(b []byte) (Report, error) {
+func ParseReport(b []byte) (Report, error) { return ParseReportFrom(b, "") }
+
+// ParseReportFrom is ParseReport, and allocates nothing if the report is in the name of the likely verifier.
+func ParseReportFrom(b []byte, likely string) (Report, error) {
 	if len(b) > 0 && (b[0] < Version || b[0] > CountVersion) {
 		return Report{}, ErrVersion
 	}
@@ -137,6 +140,8 @@ func ParseReport(b []byte) (Report, error) {
 	if r.Addr, ok = netip.AddrFromSlice(addr); !ok || r.Addr.Is4In6() || r.Status == NoData && !r.Data {
 		return Report{}, ErrMalformed
 	}
-	r.Verifier, r.RTT = string(name), time.Duration(micros)*time.Microsecond
+	if r.Verifier, r.RTT = likely, time.Duration(micros)*time.Microsecond; string(name) != likely {
+		r.Verifier = string(name)
+	}
 	return r, nil
 }

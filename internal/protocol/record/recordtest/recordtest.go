@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"regioncheck/internal/geo/region"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/wire"
 )
@@ -30,7 +32,9 @@ var (
 type Colorado struct {
 	Region    *region.Region
 	Verifiers []*record.Verifier
-	signers   []*sig.Signer
+	// Format, if set, makes challenges in that older format.
+	Format  byte
+	signers []*sig.Signer
 }
 
 // NewColorado gives the verifiers new keys.
@@ -79,6 +83,9 @@ func (c *Colorado) Check(at geo.Point, edits ...func(*challenge.Terms)) record.C
 		edit(&terms)
 	}
 	rec := &record.Record{Challenge: challenge.New(terms)}
+	if c.Format != 0 {
+		rec.Challenge = InOlderFormat(c.Format, terms)
+	}
 	for i := range c.Verifiers {
 		report := c.Report(i, at)
 		report.Data = terms.Data != nil
@@ -99,6 +106,13 @@ func (c *Colorado) Report(i int, at geo.Point) wire.Report {
 
 // Sign returns the report as verifier i would give it for the challenge.
 func (c *Colorado) Sign(i int, terms *challenge.Challenge, report wire.Report) []byte {
-	report.Signature = c.signers[i].Sign(report.AppendSignedOver(nil, terms.ID, terms.SubjectKey, terms.Data))
+	pick := slices.IndexFunc(terms.Picks, func(p challenge.Pick) bool { return p.Verifier == report.Verifier })
+	report.Signature = c.signers[i].Sign(terms.AppendSigned(nil, max(pick, 0), &report))
+	return report.Append(nil)
+}
+
+// SignFor returns the report as verifier i would give it for a pass.
+func (c *Colorado) SignFor(i int, pass wire.Pass, data *dataproof.Commitment, report wire.Report) []byte {
+	report.Signature = c.signers[i].Sign(report.AppendSignedOver(pass.AppendSigned(nil), pass.Challenge, pass.SubjectKey, data))
 	return report.Append(nil)
 }

@@ -1,0 +1,30 @@
+package verifier
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/protocol/wire"
+)
+
+// A time slot's passes all name one challenge, so the report must say which of them bought the exchange.
+func TestAReportSignsTheDeadlineIfItsPassSaysSo(t *testing.T) {
+	r := newRig(t)
+	c, key := r.client(5*ms), r.engine.signer.Public()
+	c.pass.SignDeadline = true
+	first := c.pass
+	for range 2 {
+		report, err := wire.ParseReport(c.greet().Report)
+		require.NoError(t, err)
+		fits := func(p wire.Pass) bool {
+			return ed25519.Verify(key[:], report.AppendSigned(p.AppendSigned(nil), p.Challenge, p.SubjectKey), report.Signature[:])
+		}
+		c.pass.Deadline += time.Millisecond
+		assert.True(t, fits(first))
+		assert.False(t, fits(c.pass), "a later pass gets the first one's report")
+	}
+}
