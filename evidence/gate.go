@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"regioncheck/api"
+	"regioncheck/internal/protocol/decision"
 )
 
 const (
@@ -19,9 +20,6 @@ const (
 	// refetchPause keeps tokens with made-up key ids from turning into requests for the keys.
 	refetchPause = time.Second
 	fetchTimeout = 5 * time.Second
-	// maxNearKm is just short of the distance that all of the Earth is within.
-	maxNearKm     = 20_000
-	firstNearRule = 2
 )
 
 // The errors of a Gate, to be tested with errors.Is. See also NotConfirmedError and NotNearError.
@@ -86,61 +84,53 @@ func (g *Gate) Near(ctx context.Context, token string, want Want, km float64) (*
 		return nil, err
 	}
 	claims, err := g.readAtAddress(ctx, token, &want)
-	if err == nil && boundKm(claims) > km {
+	if err == nil && decision.BoundKm(&claims.Finding) > km {
 		return nil, &NotNearError{claims, km}
 	}
 	return claims, err
 }
 
 func checkDistance(km float64) error {
-	if !(km >= 0 && km <= maxNearKm) {
-		return fmt.Errorf("%w: the distance must be from 0 to %d km", ErrBadWant, maxNearKm)
+	if err := decision.CheckNearKm(km); err != nil {
+		return fmt.Errorf("%w: the distance %w", ErrBadWant, err)
 	}
 	return nil
 }
 
-// boundKm is the distance from the region that a verdict proves, which may be infinite.
-func boundKm(claims *api.Claims) float64 {
-	// Only the first rule gave a bound with address_mismatch, and its bounds have no protection.
-	if claims.Rule < firstNearRule || claims.MaxKmOutside == nil {
-		return math.Inf(1)
-	}
-	return *claims.MaxKmOutside
-}
-
 // readAtAddress is read, for callers to whom another address is an error.
 func (g *Gate) readAtAddress(ctx context.Context, token string, want *Want) (*api.Claims, error) {
-	claims, wantedAddress, err := g.read(ctx, token, want)
-	if err == nil && !wantedAddress {
+	claims, wanted, err := g.read(ctx, token, want)
+	if err == nil && !decision.AtAddress(&claims.Finding, wanted) {
 		return nil, fmt.Errorf("%w: its verifiers saw %v, not %v", ErrMismatch, claims.Addresses, want.Address)
 	}
 	return claims, err
 }
 
 // read returns the claims of a true, fresh verdict for what is wanted, whatever its outcome and its addresses.
-func (g *Gate) read(ctx context.Context, token string, want *Want) (_ *api.Claims, wantedAddress bool, _ error) {
+// It also returns the addresses that are wanted.
+func (g *Gate) read(ctx context.Context, token string, want *Want) (_ *api.Claims, addresses []netip.Prefix, _ error) {
 	prefixes, err := want.check()
 	if err != nil {
-		return nil, false, fmt.Errorf("%w: %w", ErrBadWant, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrBadWant, err)
 	}
 	claims, err := g.open(ctx, token, api.JWKSLife)
 	if errors.Is(err, errUnknownKey) {
 		claims, err = g.open(ctx, token, refetchPause)
 	}
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	if err := want.match(claims); err != nil {
-		return nil, false, fmt.Errorf("%w: %w", ErrMismatch, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrMismatch, err)
 	}
 	now, issued := time.Now(), time.Unix(claims.IssuedAt, 0)
 	switch {
 	case !now.Before(time.Unix(claims.Expires, 0)), want.MaxAge != 0 && now.Sub(issued) > want.MaxAge, issued.Sub(now) > clockSlack:
-		return nil, false, fmt.Errorf("%w: its challenge was issued at %s", ErrStale, issued.UTC().Format(time.RFC3339))
+		return nil, nil, fmt.Errorf("%w: its challenge was issued at %s", ErrStale, issued.UTC().Format(time.RFC3339))
 	case claims.Speed < api.LeastSpeed && !g.Lab:
-		return nil, false, ErrLab
+		return nil, nil, ErrLab
 	}
-	return claims, prefixes == nil || holdAll(prefixes, claims.Addresses), nil
+	return claims, prefixes, nil
 }
 
 // open checks the token against keys that are at most maxAge old.

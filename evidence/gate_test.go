@@ -17,7 +17,7 @@ import (
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
-var wager = evidence.Want{Tenant: "northline", Subject: "alice", Region: "US-CO", Context: "wager 7"}
+var wager = evidence.Want{Tenant: "northline", Subject: "alice", Region: "US-CO", Context: "wager 7", AnySubjectKey: true}
 
 func TestGatePassesAFreshConfirmed(t *testing.T) {
 	s := newService(t)

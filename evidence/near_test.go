@@ -27,7 +27,7 @@ func TestNearPassesUpToTheSignedBound(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, api.Inconclusive, claims.Outcome)
 
-	want.SubjectKey, want.RegionHash = &claims.SubjectKey, &claims.RegionHash
+	want.AnySubjectKey, want.SubjectKey, want.RegionHash = false, &claims.SubjectKey, &claims.RegionHash
 	_, err = gate.Near(t.Context(), saved.Token, want, *saved.MaxKmOutside-0.001)
 	far, ok := errors.AsType[*evidence.NotNearError](err)
 	require.True(t, ok, err)
@@ -61,17 +61,11 @@ func TestOneReportProvesNoAddressAndNoNearness(t *testing.T) {
 
 func TestNearRefusesTheFirstRule(t *testing.T) {
 	s := newService(t)
+	s.Format = challenge.FirstFormat
 	c := s.Check(recordtest.Denver)
-	c.Record.Challenge.Body[0] = challenge.FirstFormat // The formats differ only in how addresses are listed.
-	terms, err := challenge.Decode(c.Record.Challenge.Body)
-	require.NoError(t, err)
-	c.Record.Challenge = terms
-	for i := range c.Record.Measurements {
-		c.Record.Measurements[i].Report = s.Sign(i, &terms, s.Report(i, recordtest.Denver))
-	}
 	record.Decide(c)
 	gate, saved := &evidence.Gate{Keys: s.keys}, s.save(c.Record)
-	_, err = gate.Pass(t.Context(), saved.Token, wager)
+	_, err := gate.Pass(t.Context(), saved.Token, wager)
 	require.NoError(t, err, "it asked for both protections")
 	_, err = gate.Near(t.Context(), saved.Token, wager, 20_000)
 	require.ErrorAs(t, err, new(*evidence.NotNearError))

@@ -50,7 +50,7 @@ func TestARedactedVerdictKeepsItsPlaceInExportsAndExtracts(t *testing.T) {
 	left, err := verdict.Of(s.log[1], nil, s.ring, false)
 	require.NoError(t, err)
 	for _, token := range []string{left.Token, left.Redacted.Token} {
-		_, err = (&evidence.Gate{Keys: s.keys}).Pass(t.Context(), token, evidence.Want{Tenant: "northline", Region: "US-CO"})
+		_, err = (&evidence.Gate{Keys: s.keys}).Pass(t.Context(), token, evidence.Want{Tenant: "northline", Region: "US-CO", AnySubjectKey: true})
 		require.ErrorIs(t, err, evidence.ErrForged)
 	}
 }

@@ -5,20 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"regioncheck/api"
 )
 
 // Want is what a verdict must be about. The first four fields must equal the verdict's, so an
-// empty Context matches only a verdict without one. The rest are checked unless they are nil or
-// zero, so an empty string among them refuses every verdict and never turns a check off.
+// empty Context matches only a verdict without one. SubjectKey is required too. The rest are checked
+// unless they are nil or zero, so an empty string among them refuses every verdict and never turns a check off.
 type Want struct {
 	Tenant, Subject, Region, Context string
-	// SubjectKey is the key that the tenant holds for the subject. Without it, the verdict may be of
-	// any key that a challenge was asked for under the subject's name.
+	// SubjectKey is the key that the tenant has enrolled for the subject.
 	SubjectKey *string
+	// AnySubjectKey goes without SubjectKey. The verdict may then be of any key that a challenge was
+	// asked for under the subject's name, such as an accomplice's.
+	AnySubjectKey bool
 	// Address must hold every address that the verifiers saw.
 	Address api.Addresses
 	// RegionHash is the version of the region's border.
@@ -37,18 +38,15 @@ func (w *Want) check() ([]netip.Prefix, error) {
 	if err != nil {
 		return nil, fmt.Errorf("address %w", err)
 	}
-	if w.MaxAge < 0 {
+	switch {
+	case w.SubjectKey == nil && !w.AnySubjectKey:
+		return nil, errors.New("SubjectKey is missing: give the key that is enrolled for the subject, or set AnySubjectKey to let any key pass")
+	case w.SubjectKey != nil && w.AnySubjectKey:
+		return nil, errors.New("it has both SubjectKey and AnySubjectKey")
+	case w.MaxAge < 0:
 		return nil, errors.New("the greatest age is negative")
 	}
 	return prefixes, w.Policy.Check()
-}
-
-// holdAll reports whether some addresses were seen, and each is in one of the prefixes.
-func holdAll(prefixes []netip.Prefix, seen []string) bool {
-	return len(seen) > 0 && !slices.ContainsFunc(seen, func(text string) bool {
-		addr, _ := netip.ParseAddr(text) // no prefix holds the zero Addr
-		return !slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Contains(addr) })
-	})
 }
 
 func (w *Want) match(claims *api.Claims) error {

@@ -45,7 +45,7 @@ func TestARegionWithNoVerifierInsideIsServedOnlyWithAWaiver(t *testing.T) {
 		assert.Regexp(c, `regioncheck_verdicts_total{.*waived="anchor"} 1`, string(metrics))
 	}, time.Minute, 50*time.Millisecond)
 
-	want := evidence.Want{Tenant: sandbox.Tenant, Subject: "ann", Region: "US-CO", Policy: ask.Policy}
+	want := evidence.Want{Tenant: sandbox.Tenant, Subject: "ann", Region: "US-CO", SubjectKey: &ask.SubjectKey, Policy: ask.Policy}
 	_, err = (&evidence.Gate{Keys: tenant.Keys, Lab: true}).Pass(t.Context(), verdict.Token, want)
 	var unconfirmed *evidence.NotConfirmedError
 	require.ErrorAs(t, err, &unconfirmed)

@@ -184,7 +184,7 @@ func (c *cluster) batch(t *testing.T) {
 func (c *cluster) gate(t *testing.T) {
 	gate := &evidence.Gate{Keys: c.northline.Keys, Lab: true}
 	pass := func(v *api.Verdict) error {
-		_, err := gate.Pass(t.Context(), v.Token, evidence.Want{Tenant: sandbox.Tenant, Subject: v.Subject, Region: "US-CO"})
+		_, err := gate.Pass(t.Context(), v.Token, evidence.Want{Tenant: sandbox.Tenant, Subject: v.Subject, Region: "US-CO", AnySubjectKey: true})
 		return err
 	}
 	denver := c.Check(labtest.Denver).Verdict
@@ -246,7 +246,7 @@ func (c *cluster) closed(t *testing.T) {
 func (c *cluster) regionChange(t *testing.T) {
 	regionOf := func(v *api.Verdict) string {
 		_, err := (&evidence.Gate{Keys: c.eastline.Keys, Lab: true}).Pass(t.Context(), v.Token,
-			evidence.Want{Tenant: "eastline", Subject: "carol", Region: "US-CO"})
+			evidence.Want{Tenant: "eastline", Subject: "carol", Region: "US-CO", AnySubjectKey: true})
 		unconfirmed, ok := errors.AsType[*evidence.NotConfirmedError](err)
 		require.True(t, ok, err)
 		return unconfirmed.Claims.RegionHash

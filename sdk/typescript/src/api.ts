@@ -33,6 +33,30 @@ export interface Policy {
   anchor?: boolean;
 }
 
+/** What the subject's own location check says. The service cannot check it, and takes the tenant's word. */
+export interface DevicePosition {
+  position: Point;
+  /** How far from the position the device may be. */
+  accuracy_km: number;
+}
+
+/** An ask's device, as its verdict gives it. */
+export interface StatedDevice extends DevicePosition {
+  /** How far the position is inside the border: zero or less if it is outside. */
+  km_inside: number;
+  /** Always `tenant`, as a reminder that the position was not measured. */
+  stated_by: string;
+}
+
+/** What a verdict and a device show together. `near` rests on the device, and is never CONFIRMED. */
+export type Decision = "confirmed" | "near" | "neither";
+
+/** What is wrong with a verdict or with a device, in the order in which it is looked for. */
+export type Doubt = "other_address" | "unmeasured" | "too_far" | "no_device" | "device_outside" | "device_vague" | "device_contradicted";
+
+/** What the tenant's other location check said. It changes nothing in a verdict. */
+export type Reference = "pass" | "fail";
+
 export interface Ask {
   region: string;
   /** The tenant's name for whoever is checked. */
@@ -46,6 +70,11 @@ export interface Ask {
   /** Comes back in the verdict, and ties it to one purpose, such as a wager. */
   context?: string;
   policy?: Policy;
+  /** Gives the verdict a `decision`. `near` needs the key to be proven within this distance of the region. */
+  near_km?: number;
+  /** Needs `near_km`. Its position also serves as the hint, unless the ask has one. */
+  device?: DevicePosition;
+  reference?: Reference;
   /** Shortens how long after the challenge's issue its verdict is fresh. */
   fresh_seconds?: number;
   /** A commitment whose data each answer must come from. A browser cannot prove one. */
@@ -136,6 +165,14 @@ export interface Finding {
   /** Where the verifiers saw the answers come from, each once. They need two valid reports. */
   addresses?: string[];
   anchored: boolean;
+  /** Weighs all the above together with the device. It comes with `near_km`. */
+  decision?: Decision;
+  /** The cause of `neither`, and absent with `near`. With `confirmed` it can only be about the device. */
+  doubt?: Doubt;
+  /** These three are the ask's. */
+  near_km?: number;
+  device?: StatedDevice;
+  reference?: Reference;
 }
 
 /** One picked verifier's part in a verdict. */

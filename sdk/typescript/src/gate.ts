@@ -73,8 +73,9 @@ export class Gate {
   }
 
   /**
-   * Weighs a verdict and the subject's device. It gives an answer for every true, fresh verdict for what is wanted,
-   * even one of another address. `near` needs a bound of at most `nearKm`.
+   * Weighs a verdict and the subject's device, which is by default the one that the verdict's ask had. It gives an
+   * answer for every true, fresh verdict for what is wanted, even one of another address. `near` needs a bound of at
+   * most `nearKm`. Given the ask's own limit and address, the answer is the decision that the service signed.
    */
   async locate(token: string, want: Want, nearKm: number, device?: Device): Promise<Location> {
     checkDistance(nearKm);

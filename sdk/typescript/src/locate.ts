@@ -1,4 +1,4 @@
-import type { Claims, Point } from "./api.js";
+import type { Claims, Decision, Doubt, Point } from "./api.js";
 
 /** What the subject's own location check says. All of it comes from that check, and none from the verdict. */
 export interface Device {
@@ -9,15 +9,12 @@ export interface Device {
   kmInside: number;
 }
 
-/** What is wrong with a verdict or with a device, in the order in which it is looked for. */
-export type Doubt = "other_address" | "unmeasured" | "too_far" | "no_device" | "device_outside" | "device_vague" | "device_contradicted";
-
 export interface Location {
   /**
    * `confirmed` is a CONFIRMED verdict, whatever the device says. `near` rests on the device, which is wholly inside:
    * timing proves the key near, and does not contradict it.
    */
-  result: "confirmed" | "near" | "neither";
+  result: Decision;
   /** The cause of `neither`, and absent with `near`. With `confirmed` it can only be about the device. */
   doubt?: Doubt;
   claims: Claims;
@@ -36,7 +33,12 @@ export function boundKm({ rule = 1, max_km_outside = Infinity }: Claims): number
   return rule < firstNearRule ? Infinity : max_km_outside;
 }
 
-export function weigh(claims: Claims, wantedAddress: boolean, nearKm: number, device?: Device): Location {
+/** The device that the verdict's ask had, if any. */
+function askedDevice({ device }: Claims): Device | undefined {
+  return device && { position: device.position, accuracyKm: device.accuracy_km, kmInside: device.km_inside };
+}
+
+export function weigh(claims: Claims, wantedAddress: boolean, nearKm: number, device = askedDevice(claims)): Location {
   const neither = (doubt: Doubt): Location => ({ result: "neither", doubt, claims });
   if (claims.reason === "address_mismatch" || (!wantedAddress && claims.addresses?.length)) return neither("other_address");
   const doubt = doubtOf(claims, device);

@@ -7,13 +7,24 @@ import type { Addresses, Claims, Policy } from "./api.js";
  * What a verdict must be about. An empty context matches only a verdict without one. An unknown member is refused, and
  * so is one that is present but undefined: no slip may turn a check off.
  */
-export interface Want {
+export type Want = Wanted & (
+  | {
+    /** The key that the tenant has enrolled for the subject. */
+    subjectKey: string;
+    anySubjectKey?: false;
+  }
+  | {
+    subjectKey?: never;
+    /** Goes without `subjectKey`. The verdict may then be of any key, such as an accomplice's. */
+    anySubjectKey: true;
+  }
+);
+
+interface Wanted {
   tenant: string;
   subject: string;
   region: string;
   context: string;
-  /** The key that the tenant holds for the subject. */
-  subjectKey?: string;
   /** Must hold every address that the verifiers saw. */
   address?: Addresses;
   /** The version of the region's border. */
@@ -43,6 +54,7 @@ const wantMembers: Record<keyof Want, Test> = {
   region: text,
   context: text,
   subjectKey: text,
+  anySubjectKey: flag,
   address: (value) => prefixesOf(value) !== undefined,
   regionHash: text,
   data: text,
@@ -63,8 +75,12 @@ export function mistakeIn(want: Want): string | undefined {
   if (!record(want)) return "want is not an object";
   const policy = want.policy ?? {};
   const mistake = badMember("want", want, wantMembers, required) ?? badMember("want.policy", policy, policyMembers);
-  const both = mistake ? undefined : policy.waive?.find((name) => policy[name] === true || policy.two_anchors);
-  return both ? `want.policy both requires and waives ${both}` : mistake;
+  if (mistake) return mistake;
+  if ("subjectKey" in want === (want.anySubjectKey === true)) {
+    return "want needs either subjectKey, the key that is enrolled for the subject, or anySubjectKey: true to let any key pass";
+  }
+  const both = policy.waive?.find((name) => policy[name] === true || policy.two_anchors);
+  return both && `want.policy both requires and waives ${both}`;
 }
 
 function badMember(place: string, given: object, tests: Record<string, Test>, needed: string[] = []): string | undefined {

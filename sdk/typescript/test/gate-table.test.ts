@@ -12,7 +12,7 @@ import { inRepository } from "./lab.js";
 interface Case {
   name: string;
   claims: object;
-  want: Want;
+  want: object;
   ageSeconds: number;
   nearKm: number;
   device: Device | null;
@@ -27,7 +27,7 @@ test("the gate gives the table's answers", async () => {
   assert.ok(cases.length > 0);
   for (const one of cases) {
     const { ageSeconds, nearKm, device } = { ...usual, ...one };
-    const want = { ...usual.want, ...one.want };
+    const want = Object.fromEntries(Object.entries<unknown>({ ...usual.want, ...one.want }).filter(([, value]) => value !== null)) as unknown as Want;
     const iat = Math.floor(Date.now() / 1000) - ageSeconds;
     const claims = Object.entries<unknown>({ ...usual.claims, ...one.claims, iat, exp: iat + 300 }).filter(([, value]) => value !== null);
     const token = await new SignJWT(Object.fromEntries(claims)).setProtectedHeader({ alg: "EdDSA", typ: "JWT", kid: "own" }).sign(privateKey);

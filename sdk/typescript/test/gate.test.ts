@@ -14,9 +14,10 @@ after(() => browser.close());
 const { client } = await lab.at(denver);
 const tab = await Tab.open(await browser.newContext());
 
-const want: Want = { tenant, region, subject: "ann", context: "wager 1 ⚽" };
-const { token } = await tab.check(client, { context: want.context });
+const context = "wager 1 ⚽";
+const { token } = await tab.check(client, { context });
 const claims = decodeJwt<Claims>(token);
+const want = { tenant, region, subject: "ann", context, subjectKey: claims.subject_key } satisfies Want;
 const keys = await client.keys();
 const newGate = () => new Gate({ keys: () => Promise.resolve(keys), lab: true });
 
@@ -72,6 +73,8 @@ test("no mistake passes as a weaker check", async () => {
     { maxAge: 1000 },
     { subject_key: "ed25519:other" },
     { subjectKey: undefined },
+    { subjectKey: undefined, anySubjectKey: true },
+    { anySubjectKey: "yes" },
     { regionHash: null },
     { data: undefined },
     { address: undefined },
@@ -101,7 +104,7 @@ test("no mistake passes as a weaker check", async () => {
 });
 
 test("a verdict is bound to its key, its border and every address that was seen", async () => {
-  await newGate().pass(token, { ...want, subjectKey: claims.subject_key, regionHash: claims.region_hash, address: claims.addresses });
+  await newGate().pass(token, { ...want, regionHash: claims.region_hash, address: claims.addresses });
 });
 
 test("a bettor whose probes are blocked, or come from another address, gets an answer", async () => {
