@@ -42,7 +42,7 @@ func init() {
 	}
 	go func() {
 		key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-		der, _ := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key)
+		der, _ := x509.CreateCertificate(rand.Reader, &x509.Certificate{NotAfter: time.Now().Add(time.Hour)}, &x509.Certificate{}, key.Public(), key)
 		config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}}
 		v, err := New(Config{Name: name, Key: testKey(0), UDP: "127.0.0.1:0", WebSocket: "127.0.0.1:0", TLS: config})
 		if err != nil {
@@ -60,18 +60,68 @@ func init() {
 	select {}
 }
 
-// BenchmarkBrowsers offers a verifier on one core, or on $CORES, Poisson arrivals that never wait for it, each with a
-// TLS handshake. The provers take the other cores, and need one for each 1,500 arrivals a second.
+// BenchmarkBrowsers offers a verifier on one core, or on $CORES, Poisson arrivals that never wait for it, from browsers
+// that are new, that resume their handshake, or that have kept their connection. The provers take the other cores, and need one for each 1,500 arrivals a second.
 func BenchmarkBrowsers(b *testing.B) {
 	count, _ := strconv.Atoi(os.Getenv("CORES"))
 	own := setApart(b, max(1, count))
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
-	for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 6000, 12000} {
-		b.Run(fmt.Sprintf("rate=%.0f", rate), func(b *testing.B) { benchmarkBrowsers(b, own, rate) })
+	for _, kind := range []string{"new", "resumed", "kept"} {
+		for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 5000, 6000, 8000, 10000, 12000} {
+			b.Run(fmt.Sprintf("%s/rate=%.0f", kind, rate), func(b *testing.B) { benchmarkBrowsers(b, own, rate, newBrowsers(kind)) })
+		}
 	}
 }
 
-func benchmarkBrowsers(b *testing.B, cores string, rate float64) {
+// benchBrowsers are what browsers of one kind keep between exchanges.
+type benchBrowsers struct {
+	tls  *tls.Config
+	kept chan keptConn // nil unless they keep connections
+}
+
+type keptConn struct {
+	*websocket.Conn
+	stamped *stampedConn
+}
+
+// forgetful offers to resume, as a browser does, but has nothing to resume.
+type forgetful struct{}
+
+func (forgetful) Get(string) (*tls.ClientSessionState, bool) { return nil, false }
+func (forgetful) Put(string, *tls.ClientSessionState)        {}
+
+func newBrowsers(kind string) *benchBrowsers {
+	// A post-quantum share is left out to spare the provers' cores. The verifier ignores it.
+	all := &benchBrowsers{tls: &tls.Config{InsecureSkipVerify: true, ClientSessionCache: forgetful{}, CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256}}}
+	if kind != "new" {
+		all.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	}
+	if kind == "kept" {
+		all.kept = make(chan keptConn, 1<<16)
+	}
+	return all
+}
+
+func (all *benchBrowsers) connect(ctx context.Context, site childState) (c keptConn, err error) {
+	subprotocols := []string{wire.Subprotocol}
+	if all.kept != nil {
+		subprotocols = []string{wire.KeptSubprotocol, wire.Subprotocol}
+	}
+	if len(all.kept) > benchKept {
+		return <-all.kept, nil
+	}
+	c.stamped = new(stampedConn)
+	transport := &http.Transport{DialContext: c.stamped.dial, TLSClientConfig: all.tls}
+	c.Conn, _, err = websocket.Dial(ctx, "wss://"+site.Addr.String(), &websocket.DialOptions{ //nolint:bodyclose // Dial does
+		HTTPClient: &http.Client{Transport: transport}, Subprotocols: subprotocols,
+	})
+	return c, err
+}
+
+// benchKept is how many connections wait while others are used, so that each is cold when its turn comes.
+const benchKept = 8000
+
+func benchmarkBrowsers(b *testing.B, cores string, rate float64, all *benchBrowsers) {
 	b.Helper()
 	cmd := exec.Command("taskset", "-c", cores, os.Args[0])
 	cmd.Env, cmd.Stderr = append(os.Environ(), siteVariable+"=1"), os.Stderr
@@ -86,6 +136,21 @@ func benchmarkBrowsers(b *testing.B, cores string, rate float64) {
 		return s
 	}
 
+	var filling sync.WaitGroup
+	for site, i := ask(), 0; all.kept != nil && i < 64; i++ {
+		filling.Go(func() {
+			for try := 0; len(all.kept) <= benchKept && try < benchKept/16; try++ {
+				all.browse(site)
+			}
+		})
+	}
+	filling.Wait()
+	defer func() {
+		for len(all.kept) > 0 {
+			_ = (<-all.kept).CloseNow()
+		}
+	}()
+
 	var (
 		first, start = ask(), time.Now()
 		running      sync.WaitGroup
@@ -98,7 +163,7 @@ func benchmarkBrowsers(b *testing.B, cores string, rate float64) {
 			time.Sleep(at - time.Since(start))
 			due := at
 			running.Go(func() {
-				if extra, ok := browse(first); ok && counted(time.Since(start)) {
+				if extra, ok := all.browse(first); ok && counted(time.Since(start)) {
 					mu.Lock()
 					defer mu.Unlock()
 					added, took = append(added, extra), append(took, time.Since(start)-due)
@@ -132,18 +197,21 @@ func benchmarkBrowsers(b *testing.B, cores string, rate float64) {
 }
 
 // browse makes one exchange, and returns what the verifier added to the time for which the probes were held.
-func browse(site childState) (added time.Duration, measured bool) {
+func (all *benchBrowsers) browse(site childState) (added time.Duration, measured bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	stamped := new(stampedConn)
-	transport := &http.Transport{DialContext: stamped.dial, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
-	conn, _, err := websocket.Dial(ctx, "wss://"+site.Addr.String(), &websocket.DialOptions{ //nolint:bodyclose // Dial does
-		HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{wire.Subprotocol},
-	})
+	conn, err := all.connect(ctx, site)
 	if err != nil {
 		return 0, false
 	}
-	defer func() { _ = conn.CloseNow() }()
+	stamped, kept := conn.stamped, false
+	defer func() {
+		if kept && measured {
+			all.kept <- conn
+		} else {
+			_ = conn.CloseNow()
+		}
+	}()
 	var held []time.Duration
 	for p := issue(site.Status, subject.Public()); ; p = (&client{signer: subject}).answer(p) {
 		time.Sleep(benchDelay)
@@ -154,6 +222,9 @@ func browse(site childState) (added time.Duration, measured bool) {
 			held = append(held, stamped.left-stamped.arrived)
 		}
 		_, reply, _ := conn.Read(ctx)
+		if kept = len(reply) > 1 && wire.Kind(reply[1]) == wire.KindKeep; kept {
+			_, reply, _ = conn.Read(ctx)
+		}
 		if p, _ = wire.ParsePacket(reply); p.Kind != wire.KindProbe {
 			report, _ := wire.ParseReport(p.Report)
 			if slices.Sort(held); report.Status != wire.Measured {

@@ -1,14 +1,18 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"regioncheck/api"
 	"regioncheck/internal/verifier/stamp"
@@ -18,10 +22,6 @@ import (
 const (
 	// mostLoops can serve about as many exchanges as maxRemembered allows.
 	mostLoops = 16
-	// A connection that waits for its handshake beyond longQueue has coordinators slow down. It is served unless it
-	// waits beyond longestQueue, which leaves them time to, and is within a prover's patience.
-	longQueue    = 20 * time.Millisecond
-	longestQueue = 150 * time.Millisecond
 	// A handshake leaves 40 KB of garbage, so with a small heap the collector would run every hundred. A verifier that has
 	// made ballastAfter holds memory that is never touched.
 	ballastAfter, ballastSize = 2000, 24 << 20
@@ -31,19 +31,30 @@ const (
 type browsers struct {
 	*Verifier
 	listeners []*stamp.Listener
+	tls       *tls.Config
 	offered   atomic.Uint64 // connections
 	ballast   []byte
 }
 
 func listenForBrowsers(v *Verifier) (*browsers, error) {
 	listeners, err := stamp.ListenStreams(v.cfg.WebSocket, min(v.cfg.Cores, mostLoops))
-	return &browsers{Verifier: v, listeners: listeners}, err
+	return &browsers{Verifier: v, listeners: listeners, tls: websocket.ServerTLS(v.cfg.TLS)}, err
+}
+
+// roomOnThisHost leaves at least half of the process's descriptors for other uses. A limit that cannot be read counts as 0.
+func roomOnThisHost() int {
+	machine, _ := memlimit.FromSystem()
+	memory, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
+	return int(min(uint64(RoomToKeep(min(memory, machine))), files.Cur/2))
 }
 
 func (b *browsers) addr() netip.AddrPort { return b.listeners[0].Addr }
 
 // serve returns when ctx has ended or a loop has failed, and every connection is closed.
 func (b *browsers) serve(ctx context.Context) error {
+	b.engine.mostKept = cmp.Or(b.engine.mostKept, roomOnThisHost())
 	g, ctx := errgroup.WithContext(ctx)
 	for _, listener := range b.listeners {
 		g.Go(func() error { return errors.Join(b.serveOn(ctx, listener), listener.Close()) })
@@ -54,9 +65,10 @@ func (b *browsers) serve(ctx context.Context) error {
 func (b *browsers) serveOn(ctx context.Context, listener *stamp.Listener) error {
 	e := b.engine
 	loop, err := websocket.NewLoop(websocket.Config{
-		Listener: listener, TLS: b.cfg.TLS, Clock: e.clock, Admit: b.admit,
+		Listener: listener, TLS: b.tls, Clock: e.clock, Admit: b.admit,
 		Working: websocket.Room{Most: int(float64(e.mostWorking) * max(1, b.cfg.Slowdown)), Life: min(2*e.life, api.ChallengeLife)},
-		Idle:    websocket.Room{Most: e.mostIdle, Life: e.idleLife}, Unused: &e.unused,
+		Idle:    websocket.Room{Most: e.mostIdle, Life: e.idleLife},
+		Kept:    websocket.Room{Most: e.mostKept / len(b.listeners), Life: e.keptLife}, Counts: &e.connections,
 	})
 	if err != nil {
 		return err
@@ -110,13 +122,13 @@ func (b *browsers) admit(waited time.Duration) bool {
 	return b.engine.admitConnection(waited)
 }
 
-// admitConnection decides on a browser before its handshake, which is most of its cost. Open connections are served
-// first, so a long wait means that they take all the time there is.
+// admitConnection decides on a browser before its handshake, which is most of its cost, or before the hello on a kept
+// connection. Open connections are served first, so a long wait means that they take all the time there is.
 func (e *engine) admitConnection(waited time.Duration) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.look(never)
-	admitted, stalled := waited < longestQueue, e.now-waited < e.watch.stalledUntil
+	admitted, stalled := waited < e.longestQueue, e.now-waited < e.watch.stalledUntil
 	switch {
 	case !admitted && stalled:
 		e.counts.stale++

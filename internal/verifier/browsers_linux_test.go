@@ -195,10 +195,10 @@ func TestPreparedConnectionsHaveARoomOfTheirOwn(t *testing.T) {
 	first, _, _ := s.prepared(), s.prepared(), s.prepared()
 	_, _, err := first.Read(t.Context())
 	require.Error(t, err, "the oldest makes way")
-	assert.EqualValues(t, 1, s.engine.unused.Load())
+	assert.EqualValues(t, 1, s.engine.connections.Unused.Load())
 
 	unstalled(t, s.Verifier, func(hello wire.Packet) []byte { return s.exchangeOn(s.prepared(), hello, false) })
-	assert.EqualValues(t, 2, s.engine.unused.Load(), "one that was used does not count")
+	assert.EqualValues(t, 2, s.engine.connections.Unused.Load(), "one that was used does not count")
 }
 
 func TestJunkOnPreparedConnectionsPushesOutNoExchange(t *testing.T) {
@@ -235,14 +235,14 @@ func TestAPreparedConnectionHoldsNoStackAndItsEndIsSeen(t *testing.T) {
 	for _, conn := range conns {
 		require.NoError(t, conn.CloseNow())
 	}
-	assert.Eventually(t, func() bool { return s.engine.unused.Load() == 3 }, 20*time.Second, ms)
+	assert.Eventually(t, func() bool { return s.engine.connections.Unused.Load() == 3 }, 20*time.Second, ms)
 }
 
 func TestAPreparedConnectionExpires(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, func(e *engine) { e.idleLife = 50 * ms })
 	s.prepared()
-	assert.Eventually(t, func() bool { return s.engine.unused.Load() == 1 }, 20*time.Second, ms)
+	assert.Eventually(t, func() bool { return s.engine.connections.Unused.Load() == 1 }, 20*time.Second, ms)
 }
 
 func TestAConnectionMaySendOnlySoMuch(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/verifier/stamp"
+	"regioncheck/internal/verifier/websocket"
 )
 
 const (
@@ -31,6 +32,10 @@ const (
 	loopConnections = 2048
 	// loopIdle is how many connections a loop keeps waiting for their hello: 160 MiB, and 3 s of what it can open.
 	loopIdle = 8192
+	// A connection that waits for its handshake beyond longQueue has coordinators slow down. It is served unless it
+	// waits beyond longestQueue, which leaves them time to, and is within a prover's patience.
+	longQueue    = 20 * time.Millisecond
+	longestQueue = 150 * time.Millisecond
 	// forgetBatch bounds the work of forgetting passes at one look.
 	forgetBatch = 4096
 	// expireBatch is about the most exchanges that run out of time together.
@@ -50,10 +55,10 @@ type engine struct {
 	passes  *wire.PassIssuer
 	// These are exchangeLife, agreement and probeBudget, on this map.
 	life, agreement, budget time.Duration
-	// These are loopConnections, loopIdle and api.IdleLife. Unused counts the connections closed before their hello.
-	mostWorking, mostIdle int
-	idleLife              time.Duration
-	unused                atomic.Uint64
+	// These limits on browsers' connections are fields so that tests can change them. Only mostKept is for all loops together.
+	mostWorking, mostIdle, mostKept  int
+	idleLife, keptLife, longestQueue time.Duration
+	connections                      websocket.Counts
 	// wake asks for one call of tick, in place of any that was asked for before.
 	wake func(after time.Duration)
 	// stalled asks for a beat once a stall is noticed, and untold is set until one is made.
@@ -94,7 +99,7 @@ type counts struct {
 func newEngine(name string, signer *sig.Signer, slowdown float64, workers int, clock stamp.Clock, wake func(time.Duration)) *engine {
 	e := &engine{
 		name: name, signer: signer, clock: clock, wake: wake, stalled: make(chan struct{}, 1), tickAfter: never,
-		mostWorking: loopConnections, mostIdle: loopIdle, idleLife: api.IdleLife,
+		mostWorking: loopConnections, mostIdle: loopIdle, idleLife: api.IdleLife, keptLife: KeptLife, longestQueue: longestQueue,
 		life:       time.Duration(float64(exchangeLife) * max(1, slowdown)),
 		agreement:  time.Duration(float64(agreement) * max(1, slowdown)),
 		budget:     time.Duration(float64(probeBudget) * max(1, slowdown)),
@@ -190,7 +195,7 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 		e.sendReport(from, p.Challenge, &o, out)
 		return
 	}
-	admitted := from.Stream != 0 // a browser was, before its handshake
+	admitted := from.Stream != 0 // a browser was, before its connection was read
 	if e.stopping || len(e.open) >= maxOpen || len(e.remembered) >= maxRemembered || !admitted && !e.load.admit(e.now, e.now-arrived, pass.Priority) {
 		*recent = refusal{p.Challenge, e.now}
 		count := &e.counts.busy

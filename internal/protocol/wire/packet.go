@@ -4,9 +4,11 @@
 package wire
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"slices"
+	"time"
 
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/dataproof"
@@ -35,12 +37,19 @@ const (
 )
 
 // Subprotocol names the exchange in a WebSocket handshake. With EarlySubprotocol, the URL may carry the hello, in
-// unpadded base64url, as the query's HelloParameter.
+// unpadded base64url, as the query's HelloParameter. KeptSubprotocol allows that too, and lets the verifier keep the
+// connection for another exchange.
 const (
 	Subprotocol      = "regioncheck.v1"
 	EarlySubprotocol = "regioncheck.v2"
+	KeptSubprotocol  = "regioncheck.v3"
 	HelloParameter   = "hello"
 )
+
+// AppendKeep appends the packet that goes just before a report, to say for how long its connection will be kept.
+func AppendKeep(b []byte, id ChallengeID, life time.Duration) []byte {
+	return binary.BigEndian.AppendUint16(append(append(b, Version, byte(KindKeep)), id[:]...), uint16(life/time.Second))
+}
 
 // A probe's status and an answer's stop bit stand above the number, in the same byte.
 const (
@@ -105,6 +114,7 @@ const (
 	KindRefusal
 	KindDemand
 	KindOpening
+	KindKeep // only over WebSocket, where the transport reads it
 )
 
 // Refusal says why a verifier will not start an exchange.

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net"
 	"net/url"
+	"os"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -21,7 +22,8 @@ import (
 )
 
 const (
-	// maxBytes is all that a connection may send. It bounds the memory and the work of one, and leaves 8 KiB for headers.
+	// maxBytes is all that a connection may send for one exchange. It bounds the memory and the work of one, and leaves
+	// 8 KiB for headers.
 	maxBytes = 24 << 10
 	// maxMessages is far more than an exchange needs.
 	maxMessages = 64
@@ -38,19 +40,22 @@ type conn struct {
 	place   *list.Element // in that
 	secure  *tls.Conn
 
-	// coroutine runs serve. A connection has none while it waits for its first frame, since the collector would scan
+	// coroutine runs serve. A connection has none while it waits for a hello, since the collector would scan
 	// and shrink thousands of such stacks, and each would grow again for its next handshake.
 	coroutine *coroutine
 
 	readable, hungUp  bool
 	upgraded, greeted bool
+	// keepable says that the prover can use the connection again. probed says that a pass has bought an exchange on it
+	// since it was last kept, and resting that its reads fail so that serve returns.
+	keepable, probed, resting bool
 	// Firefox holds back its next connection to a host by 200 ms or more if that host has closed first. So it is left to
 	// close, at the cost of two packets, and is unheard once its exchange is over.
 	firefox, over bool
 	bytes         int
 }
 
-// serve works until the connection ends, or has shaken hands and has nothing to read. It reports whether it is still open.
+// serve works until the connection ends, or has nothing to read before an exchange. It reports whether it is still open.
 func (c *conn) serve() (open bool) {
 	if !c.upgraded {
 		if c.shakeHands(); !c.upgraded || !c.readable {
@@ -58,16 +63,16 @@ func (c *conn) serve() (open bool) {
 		}
 	}
 	c.readMessages()
-	return false
+	return c.resting
 }
 
 func (c *conn) shakeHands() {
-	c.secure = tls.Server(c, c.loop.tls)
+	c.secure = tls.Server(c, c.loop.TLS)
 	var hello []byte
 	handshake, err := ws.Upgrader{
 		// Pages of any origin may connect: the pass is the only credential.
 		Protocol: func(name []byte) bool {
-			return string(name) == wire.Subprotocol || string(name) == wire.EarlySubprotocol
+			return string(name) == wire.Subprotocol || string(name) == wire.EarlySubprotocol || string(name) == wire.KeptSubprotocol
 		},
 		OnRequest: func(uri []byte) error { hello = helloIn(uri); return nil },
 		OnHeader: func(name, value []byte) error {
@@ -83,7 +88,12 @@ func (c *conn) shakeHands() {
 		c.send(closing(ws.StatusPolicyViolation, "ask for the subprotocol "+wire.Subprotocol))
 		return
 	}
-	if c.upgraded = true; hello != nil && handshake.Protocol == wire.EarlySubprotocol {
+	if c.secure.ConnectionState().DidResume {
+		c.loop.Counts.Resumed.Add(1)
+	} else {
+		c.loop.Counts.Full.Add(1)
+	}
+	if c.upgraded, c.keepable = true, handshake.Protocol == wire.KeptSubprotocol; hello != nil && handshake.Protocol != wire.Subprotocol {
 		c.deliver(hello)
 	}
 }
@@ -151,6 +161,9 @@ func (c *conn) send(frames ...ws.Frame) {
 
 func (c *conn) Read(b []byte) (int, error) {
 	for c.FD >= 0 && c.bytes < maxBytes {
+		if c.resting {
+			return 0, os.ErrDeadlineExceeded // the one error after which TLS can read again
+		}
 		if !c.readable {
 			c.coroutine.yield(true)
 			continue

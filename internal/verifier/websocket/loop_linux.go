@@ -32,17 +32,19 @@ var numbers atomic.Uint64
 // Config describes a Loop.
 type Config struct {
 	Listener *stamp.Listener
-	TLS      *tls.Config
-	Clock    stamp.Clock
-	// Idle is for connections that have shaken hands and wait for an exchange, and Working for the others.
-	Working, Idle Room
-	// Unused counts the idle ones that are closed, by either end.
-	Unused *atomic.Uint64
-	// Admit says whether to serve a connection that has waited so long in the kernel's queue.
+	// TLS comes from ServerTLS. A verifier's loops share it, so that each takes the others' tickets.
+	TLS   *tls.Config
+	Clock stamp.Clock
+	// Idle is for connections that have shaken hands and wait for their first exchange, Kept for those that wait for
+	// another, and Working for the rest.
+	Working, Idle, Kept Room
+	Counts              *Counts
+	// Admit says whether to serve a new or kept connection that has waited so long in the kernel.
 	Admit func(waited time.Duration) bool
 }
 
 // Room bounds some of a loop's connections. The oldest makes way for a new one, so those that linger keep nobody out.
+// The exception is Kept, which takes no more once it is full. Otherwise, under load, all would be gone before any returned.
 type Room struct {
 	Most int
 	Life time.Duration // from when one enters
@@ -58,14 +60,13 @@ func (r *room) oldest() *conn { return r.byAge.Front().Value.(*conn) }
 // Loop works connections. A turn is Wait, Read, any Writes, and Accept. One goroutine makes those calls, and Close.
 type Loop struct {
 	Config
-	tls     *tls.Config
 	poller  *poller
 	streams *stamp.Streams
 
-	byFD          map[int32]*conn
-	byNumber      map[uint64]*conn
-	working, idle room
-	spare         []*coroutine
+	byFD                map[int32]*conn
+	byNumber            map[uint64]*conn
+	working, idle, kept room
+	spare               []*coroutine
 
 	events []unix.EpollEvent
 	queued bool // connections wait to be accepted
@@ -83,14 +84,9 @@ func NewLoop(config Config) (*Loop, error) {
 		return nil, errors.Join(err, p.close())
 	}
 	l := &Loop{
-		Config: config, tls: config.TLS.Clone(), poller: p, streams: stamp.NewStreams(config.Clock),
-		byFD: map[int32]*conn{}, byNumber: map[uint64]*conn{}, working: room{Room: config.Working}, idle: room{Room: config.Idle},
+		Config: config, poller: p, streams: stamp.NewStreams(config.Clock), byFD: map[int32]*conn{}, byNumber: map[uint64]*conn{},
+		working: room{Room: config.Working}, idle: room{Room: config.Idle}, kept: room{Room: config.Kept},
 	}
-	l.tls.NextProtos = []string{"http/1.1"}
-	// Nothing sent here stays secret for longer than a challenge lives, so a post-quantum key exchange would add only cost.
-	l.tls.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
-	// Resuming would save a signature, and cost as much in tickets.
-	l.tls.SessionTicketsDisabled, l.tls.DynamicRecordSizingDisabled = true, true
 	return l, nil
 }
 
@@ -116,7 +112,11 @@ func (l *Loop) Read() []stamp.Datagram {
 		// A stamp alone is reported as EPOLLERR, and is collected with the next read.
 		if c := l.byFD[event.Fd]; c != nil && event.Events != unix.EPOLLERR {
 			c.readable, c.hungUp = true, c.hungUp || event.Events&unix.EPOLLRDHUP != 0
-			l.resume(c)
+			if c.room == &l.kept && (c.hungUp || !l.Admit(c.Silence())) {
+				l.close(c)
+			} else {
+				l.resume(c)
+			}
 		}
 		l.queued = l.queued || int(event.Fd) == l.Listener.FD
 	}
@@ -130,18 +130,25 @@ func (l *Loop) Write(out []stamp.Datagram) {
 	for i := range out {
 		d := &out[i]
 		c := l.byNumber[d.Stream]
-		switch kind, _, _ := wire.Peek(d.Data); {
+		switch kind, challenge, _ := wire.Peek(d.Data); {
 		case c == nil || c.over:
 			d.Timed = false
 		case kind == wire.KindProbe:
 			// If TLS refuses the write, Left stays that of an earlier one.
 			c.Timed = true
 			c.send(ws.NewBinaryFrame(d.Data))
-			// Only a pass buys a way out of the idle room. If any message did, those who had gathered connections there
+			// Only a pass buys a way into the working room. If any message did, those who had gathered idle connections
 			// could push out all that are working in one instant.
-			if d.At = c.Left; c.room == &l.idle {
+			if c.room == &l.kept {
+				l.Counts.Reused.Add(1)
+			}
+			if d.At, c.probed = c.Left, true; c.room != &l.working {
 				l.enter(c, &l.working)
 			}
+		case kind == wire.KindReport && c.keepable && c.probed && l.kept.byAge.Len() < l.kept.Most:
+			var notice [wire.HeaderSize + 2]byte
+			c.send(ws.NewBinaryFrame(wire.AppendKeep(notice[:0], challenge, l.kept.Life)), ws.NewBinaryFrame(d.Data))
+			l.keep(c)
 		case c.firefox:
 			c.over = true
 			c.send(ws.NewBinaryFrame(d.Data))
@@ -153,6 +160,16 @@ func (l *Loop) Write(out []stamp.Datagram) {
 	}
 }
 
+// keep leaves a connection to wait for another exchange, without a coroutine.
+func (l *Loop) keep(c *conn) {
+	l.enter(c, &l.kept)
+	if c.coroutine != nil {
+		c.resting = true
+		l.resume(c)
+	}
+	c.bytes, c.probed, c.resting = 0, false, false
+}
+
 // Accept begins a few handshakes, unless open connections have more work waiting.
 func (l *Loop) Accept() {
 	queued := l.queued
@@ -162,6 +179,8 @@ func (l *Loop) Accept() {
 	for begun, refused := 0, 0; begun < turnHandshakes && refused < turnRefusals; {
 		stream, err := l.streams.Accept(l.Listener)
 		switch {
+		case errors.Is(err, unix.EMFILE) && l.kept.byAge.Len() > 0:
+			l.close(l.kept.oldest())
 		case errors.Is(err, unix.EMFILE) && l.idle.byAge.Len() > 0:
 			l.close(l.idle.oldest())
 		case errors.Is(err, unix.EMFILE) && l.working.byAge.Len() > 0:
@@ -188,7 +207,10 @@ func (l *Loop) open(stream stamp.Stream) {
 // enter moves a connection to a room.
 func (l *Loop) enter(c *conn, r *room) {
 	if c.room != nil {
-		c.room.byAge.Remove(c.place)
+		l.leave(c)
+	}
+	if r == &l.kept {
+		l.Counts.Kept.Add(1)
 	}
 	if r.byAge.Len() >= r.Most {
 		l.close(r.oldest())
@@ -196,9 +218,15 @@ func (l *Loop) enter(c *conn, r *room) {
 	c.room, c.place, c.expires = r, r.byAge.PushBack(c), l.Now()+r.Life
 }
 
+func (l *Loop) leave(c *conn) {
+	if c.room.byAge.Remove(c.place); c.room == &l.kept {
+		l.Counts.Kept.Add(-1)
+	}
+}
+
 // sweep closes the connections that expire by then.
 func (l *Loop) sweep(by time.Duration) {
-	for _, r := range []*room{&l.working, &l.idle} {
+	for _, r := range []*room{&l.working, &l.idle, &l.kept} {
 		for r.byAge.Len() > 0 && r.oldest().expires <= by {
 			l.close(r.oldest())
 		}
@@ -228,9 +256,9 @@ func (l *Loop) resume(c *conn) {
 func (l *Loop) close(c *conn) {
 	delete(l.byFD, int32(c.FD))
 	delete(l.byNumber, c.number)
-	c.room.byAge.Remove(c.place)
+	l.leave(c)
 	if c.upgraded && !c.greeted {
-		l.Unused.Add(1)
+		l.Counts.Unused.Add(1)
 	}
 	_ = c.Stream.Close()
 	if c.coroutine != nil {

@@ -67,6 +67,27 @@ test("a prepared check opens no more connections, and is CONFIRMED", async () =>
   }
 });
 
+test("a returning browser uses its connections again, and is CONFIRMED", async () => {
+  const own = await Tab.open(await browser.newContext({ userAgent: firefox }));
+  await own.check(client);
+  const prepared = await own.prover.evaluate((prover) => prover.connected());
+  assert.ok(prepared.length >= 4);
+  let opened = 0;
+  own.page.on("websocket", () => opened++);
+  const verdict = await own.check(client, { prepared });
+  assert.equal(verdict.outcome, "CONFIRMED", verdict.reason);
+  assert.ok(opened <= 5 - prepared.length, `${opened} new connections beside ${prepared.length}`);
+});
+
+test("a call keeps its caller's deadline, and the prover then serves the next", async () => {
+  const challenge = await client.challenge({ region, subject: "hasty", subject_key: await tab.prover.evaluate((prover) => prover.subjectKey()) });
+  await intercept(/./, staysSilent)(challenge);
+  for (const target of challenge.verifiers) target.expect_us = 600_000_000;
+  const ending = await tab.prover.evaluate((prover, given) => prover.measure(given, { timeoutMs: 50 }).catch((error: unknown) => (error as Error).name), challenge);
+  assert.equal(ending, "TimeoutError");
+  assert.equal((await tab.check(client)).outcome, "CONFIRMED");
+});
+
 test("a browser in Cheyenne that claims to be in Denver is measured, and not confirmed", async () => {
   const verdict = await tab.check((await lab.at(cheyenne)).client);
   assert.notEqual(verdict.outcome, "CONFIRMED");

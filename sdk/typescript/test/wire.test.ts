@@ -28,7 +28,7 @@ test("the packets that are sent are the protocol's vectors", () => {
 
 test("the protocol's vectors are read", () => {
   assert.deepEqual(wire.parse(probe), { kind: "probe", number: 2, status: 0 });
-  assert.deepEqual(wire.parse(vector("report_packet")), { kind: "report", report: vector("report"), measured: true });
+  assert.deepEqual(wire.parse(vector("report_packet")), { kind: "report", report: vector("report"), measured: true, address: "192.0.2.7" });
   assert.deepEqual(wire.parse(vector("refusal")), { kind: "refusal" });
 });
 

@@ -37,9 +37,14 @@ export class Exchange {
   readonly #wire: Wire;
   readonly #hello: Bytes;
   #socket: WebSocket;
+  /** The connection was open before this exchange, and nothing has come over it since. */
+  #untried = false;
+  /** An untried connection that was silent for too long, and may still be the first to bring a reply. */
+  #rival?: WebSocket;
+  #keptSeconds = 0;
   #answered = 0;
 
-  /** Starts to connect, unless a connection was prepared. */
+  /** Starts to connect, unless a connection was prepared or kept. */
   constructor(
     private readonly check: Check,
     readonly target: Target & { websocket: string; index: number },
@@ -57,22 +62,50 @@ export class Exchange {
     this.#expect(1);
   }
 
+  /** Calls a verifier that is late again, if its connection may have died while idle, as when a NAT forgets it. */
+  redial(): boolean {
+    if (!this.#untried || this.state !== "measuring") return false;
+    [this.#untried, this.#rival] = [false, this.#socket];
+    this.#socket = this.#dial(true);
+    return true;
+  }
+
   end(): void {
     if (this.state === "ended") return;
     this.state = "ended";
-    this.#socket.close();
+    for (const socket of [this.#socket, this.#rival]) if (socket) socket.onopen = socket.onmessage = socket.onclose = null;
+    this.#rival?.close();
+    if (this.report && this.#keptSeconds > 0) this.check.sockets.keep(this.target.id, this.target.websocket, this.#socket, this.#keptSeconds);
+    else this.#socket.close();
     this.check.changed();
   }
 
-  /** A verifier may close an idle connection at any moment, even as the hello is on its way. */
   #adopt(socket: WebSocket): WebSocket {
     this.#listen(socket);
     if (socket.readyState === WebSocket.OPEN) this.state = "connected";
-    socket.onclose = () => {
-      if (this.state === "ended" || this.#answered > 0) this.end();
-      else this.#socket = this.#dial(true);
-    };
+    this.#untried = true;
     return socket;
+  }
+
+  /** A verifier may close an idle connection at any moment, even as the hello is on its way. */
+  #closed(socket: WebSocket): void {
+    if (this.#rival) {
+      this.#choose(socket === this.#rival ? this.#socket : this.#rival);
+    } else if (this.#untried) {
+      this.#untried = false;
+      this.#socket = this.#dial(true);
+    } else {
+      this.end();
+    }
+  }
+
+  /** Goes on with one of two connections. */
+  #choose(socket: WebSocket): void {
+    const other = socket === this.#socket ? this.#rival : this.#socket;
+    [this.#socket, this.#rival] = [socket, undefined];
+    if (!other) return;
+    other.onopen = other.onmessage = other.onclose = null;
+    other.close();
   }
 
   /** With the hello in the URL, probes follow the handshake at once. */
@@ -83,7 +116,7 @@ export class Exchange {
     this.state = "measuring";
     socket.onopen = () => {
       this.#heard();
-      if (socket.protocol === helloInUrl) this.#expect(0);
+      if (helloInUrl.includes(socket.protocol)) this.#expect(0);
       else this.begin();
     };
     return socket;
@@ -97,9 +130,11 @@ export class Exchange {
       this.check.changed();
     };
     socket.onmessage = ({ data }) => {
+      this.#untried = false;
+      if (this.#rival) this.#choose(socket);
       if (data instanceof ArrayBuffer) this.#receive(new Uint8Array(data));
     };
-    socket.onclose = () => this.end();
+    socket.onclose = () => this.#closed(socket);
   }
 
   #receive(packet: Bytes): void {
@@ -110,6 +145,8 @@ export class Exchange {
       const signature = this.check.signer.sign(this.#wire.signed(packet), this.target.index, reply.number);
       if (signature instanceof Uint8Array) this.#answer(packet, reply, signature);
       else signature.then((signed) => this.#answer(packet, reply, new Uint8Array(signed))).catch(() => this.end());
+    } else if (reply?.kind === "keep") {
+      this.#keptSeconds = reply.seconds;
     } else if (reply && reply.kind !== "probe") {
       if (reply.kind === "report") this.report = reply;
       this.end();
@@ -118,6 +155,7 @@ export class Exchange {
 
   /** Whatever comes before the sending counts as distance, and what comes after may delay another verifier's probe. */
   #answer(packet: Bytes, probe: Probe, signature: Bytes): void {
+    if (this.state === "ended") return; // Its connection may belong to another exchange by now.
     const canStop = probe.status !== status.none && probe.number >= leastProbes;
     const stop = canStop && (probe.number >= (this.target.probes ?? Infinity) || this.check.decided());
     this.#socket.send(this.#wire.answer(packet, signature, stop));

@@ -12,11 +12,23 @@ export type { Assignment, Preparation };
 
 export interface ProverOptions {
   /**
-   * By default WebCrypto signs, with a key that no script can read. `script` confirms more bettors, with another key,
-   * which any script of the page's origin can read and copy.
+   * By default WebCrypto signs, with a key that no script can read. `script` signs sooner, which confirms about 5 more
+   * bettors in 100 in Chromium and 11 in Firefox. It is off because it needs another key, which any script of the page's
+   * origin can read and copy, and a copy inside the region passes for its owner. Turn it on if the page runs no
+   * third party's script and you accept that. journal/real-provers.md has the measurements.
    */
   signing?: "webcrypto" | "script";
 }
+
+export interface CallOptions {
+  /** Ends the call, which then rejects with the signal's reason. */
+  signal?: AbortSignal;
+  /** The time for this call. It then rejects with an error whose name is `TimeoutError`. */
+  timeoutMs?: number;
+}
+
+/** A timer set for longer fires at once. */
+const longestMs = 2 ** 31 - 1;
 
 const signings = {
   webcrypto: { file: "worker.js", text: () => Promise.resolve(workerText), loadKey: () => Promise.resolve(loadKey) },
@@ -27,7 +39,7 @@ const signings = {
   },
 };
 
-/** Lets verifiers time a key that this browser keeps. Make one when the page loads. Its calls reject with a ProverError. */
+/** Lets verifiers time a key that this browser keeps. Make one when the page loads. Its calls reject with a ProverError, unless their options end them. */
 export class Prover {
   readonly #serve: Promise<Serve>;
   /** Rejects once it can answer no more. */
@@ -42,33 +54,49 @@ export class Prover {
       throw new ProverError("worker", `the prover's code could not be loaded: ${String(error)}`);
     });
     this.key().catch(() => undefined); // The first call need not wait for the key, and tries again if this fails.
+    // Browsers leave a page that has a connection open out of their cache for going back.
+    const disconnect = () => void this.#call({ to: "disconnect" }).catch(() => undefined);
+    addEventListener("pagehide", disconnect);
+    this.#stopped.catch(() => removeEventListener("pagehide", disconnect));
   }
 
   /** The public key, for the `subject_key` of an ask. It stays the same until the site's data is cleared. */
-  async subjectKey(): Promise<string> {
-    return (await this.key()).subjectKey;
+  async subjectKey(options?: CallOptions): Promise<string> {
+    return (await this.key(options)).subjectKey;
   }
 
   /** The same, and whether this prover made the key, as on a first visit, in a private window or after the site's data was cleared. */
-  async key(): Promise<{ subjectKey: string; isNew: boolean }> {
-    const { subjectKey, isNew } = await this.#call({ to: "key" });
+  async key(options?: CallOptions): Promise<{ subjectKey: string; isNew: boolean }> {
+    const { subjectKey, isNew } = await this.#call({ to: "key" }, options);
     return { subjectKey, isNew };
   }
 
   /**
    * Starts to connect to the likely verifiers, in place of any earlier preparation, and resolves at once to their ids,
    * for the ask's `prepared`. The connections serve the next measurement, if that comes within `idle_ms`.
+   *
+   * Preparing is optional. It takes about 12 ms off a first check's wait while verifiers have time to spare, and nothing at
+   * the peak, where unused connections cost them handshakes. Use it where a check is all but sure to follow within seconds,
+   * as when a bet slip opens. journal/prepared.md has the measurements.
    */
-  async prepare(preparation: Preparation): Promise<string[]> {
-    return (await this.#call({ to: "prepare", preparation })).list;
+  async prepare(preparation: Preparation, options?: CallOptions): Promise<string[]> {
+    return (await this.#call({ to: "prepare", preparation }, options)).list;
+  }
+
+  /**
+   * The ids of the verifiers to which it still has a connection, from an earlier check or a preparation. Put them in the
+   * ask's `prepared`, so that they are picked again and the check needs no handshake.
+   */
+  async connected(options?: CallOptions): Promise<string[]> {
+    return (await this.#call({ to: "connected" }, options)).list;
   }
 
   /**
    * Resolves to the verifiers' reports. Verifiers that are silent, busy or out of reach give none, and that is not an
    * error: submit what there is, even nothing, and the verdict says what was missing.
    */
-  async measure(assignment: Assignment): Promise<string[]> {
-    return (await this.#call({ to: "measure", assignment })).list;
+  async measure(assignment: Assignment, options?: CallOptions): Promise<string[]> {
+    return (await this.#call({ to: "measure", assignment }, options)).list;
   }
 
   /** Stops the worker. Calls that are open, and later ones, reject. */
@@ -80,8 +108,12 @@ export class Prover {
     // Firefox passes a worker's WebSocket messages through the page's thread, so a worker would only add 20 km.
     if (navigator.userAgent.includes("Firefox/")) {
       const serve = start(await signing.loadKey());
-      this.#stopped.catch(() => serve({ to: "close" }));
-      return serve;
+      const closed = new AbortController();
+      this.#stopped.catch(() => {
+        closed.abort();
+        return serve({ to: "disconnect" });
+      });
+      return (call, left) => serve(call, AbortSignal.any([closed.signal, left ?? closed.signal]));
     }
     // A worker's file must have the page's origin, which a CDN's lacks, and bundlers may leave it behind. So it starts
     // from its text, unless the page's policy forbids that.
@@ -91,12 +123,24 @@ export class Prover {
       .finally(() => URL.revokeObjectURL(blob));
     worker.onerror = ({ message }) => this.#stop(new ProverError("worker", `the prover's worker failed: ${message}`));
     this.#stopped.catch(() => worker.terminate());
-    return (call) => callWorker(worker, call);
+    return (call, left) => callWorker(worker, call, left);
   }
 
-  async #call(call: Call): Promise<Answer> {
-    const serve = await Promise.race([this.#stopped, this.#serve]);
-    const result = await Promise.race([this.#stopped, serve(call)]);
+  async #call(call: Call, { signal, timeoutMs }: CallOptions = {}): Promise<Answer> {
+    if (timeoutMs !== undefined && !(timeoutMs > 0 && timeoutMs <= longestMs)) {
+      throw new ProverError("bad_option", `timeoutMs must be a number above 0, and at most ${longestMs}`);
+    }
+    signal?.throwIfAborted();
+    const left = new AbortController();
+    const abort = () => left.abort(signal?.reason);
+    const timer = timeoutMs && setTimeout(() => left.abort(new DOMException(`the prover took over ${timeoutMs} ms`, "TimeoutError")), timeoutMs);
+    signal?.addEventListener("abort", abort);
+    const gone = new Promise<never>((_, reject) => left.signal.addEventListener("abort", () => reject(left.signal.reason as Error)));
+    const served = Promise.race([this.#stopped, this.#serve]).then((serve) => serve(call, left.signal));
+    const result = await Promise.race([this.#stopped, gone, served]).finally(() => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", abort);
+    });
     if ("code" in result) throw new ProverError(result.code, result.message);
     return result;
   }
@@ -110,10 +154,12 @@ function startWorker(url: string | URL): Promise<Worker> {
   });
 }
 
-function callWorker(worker: Worker, call: Call): Promise<Result> {
+function callWorker(worker: Worker, call: Call, left?: AbortSignal): Promise<Result> {
+  left?.throwIfAborted();
   const { port1, port2: replyTo } = new MessageChannel();
   // A framework's proxy of a challenge cannot be cloned.
   worker.postMessage(JSON.parse(JSON.stringify(call)), [replyTo]);
+  left?.addEventListener("abort", () => port1.postMessage("left"));
   return new Promise((resolve) => {
     port1.onmessage = ({ data }: MessageEvent<Result>) => {
       port1.close();

@@ -7,6 +7,8 @@ import { toBase64 } from "./wire.js";
 
 /** The shortest silence after which a verifier is left. TCP may take 200 ms to repeat a lost segment. */
 const minPatienceMs = 250;
+/** A verifier's silence is also borne for this many of the round trips that are expected to the farthest one. */
+const patientTrips = 4;
 /** After this share of its patience a verifier is late: the others go on without it, and the spares are called. */
 const lateShare = 1 / 5;
 /** The fewest reports that can confirm. While it hangs on silent verifiers, the prover is this many times as patient. */
@@ -15,8 +17,8 @@ const quorumPatience = 4;
 /** Until some verifier has replied, the prover's own link may be the slow one. */
 const linkPatience = 20;
 
-/** Runs an exchange with each verifier, and resolves to their reports as soon as waiting longer cannot help. */
-export async function measure(assignment: Assignment, key: SubjectKey, sockets: Sockets): Promise<string[]> {
+/** Runs an exchange with each verifier, and resolves to their reports as soon as waiting longer cannot help, or the caller has left. */
+export async function measure(assignment: Assignment, key: SubjectKey, sockets: Sockets, left?: AbortSignal): Promise<string[]> {
   const targets = assignment.verifiers.flatMap(({ websocket, ...target }, index) => (websocket ? [{ ...target, websocket, index }] : []));
   const spares = targets.sort(farthestFirst).filter(({ spare }) => spare);
   const [exchanges, deciding]: [Exchange[], Exchange[]] = [[], []];
@@ -34,11 +36,13 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
   };
   const call = (some: typeof targets) => some.forEach((target) => exchanges.push(new Exchange(check, target)));
 
+  left?.addEventListener("abort", () => wake());
+
   try {
     call(targets.filter(({ spare }) => !spare));
     deciding.push(...exchanges.filter(({ target }) => target.needed_us));
     if (signer.drawAhead) await inSlices(signer.drawAhead.bind(signer));
-    for (;;) {
+    while (!left?.aborted) {
       const now = performance.now();
       for (const exchange of exchanges) if (deadlines(exchange, exchanges).leaveAt <= now) exchange.end();
       const late = (exchange: Exchange) => deadlines(exchange, exchanges).lateAt <= now;
@@ -46,6 +50,7 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
         call(spares.splice(0));
         continue;
       }
+      if (exchanges.some((one) => late(one) && one.redial())) continue;
       // The browser has one thread for the network, so one verifier's handshake would delay another's probes.
       if (sleep || !exchanges.some((one) => one.state === "connecting" && !late(one))) {
         for (const exchange of exchanges.filter(({ state }) => state === "connected")) {
@@ -65,7 +70,9 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
     sleep?.();
     signer.discard?.();
     for (const exchange of exchanges) exchange.end();
-    sockets.closePrepared();
+    // If the device has changed networks, older connections have another address, and would spoil the next verdict too.
+    if (new Set(exchanges.flatMap(({ report }) => (report?.measured ? [report.address] : []))).size > 1) sockets.closeAll();
+    else sockets.closePrepared();
   }
 }
 
@@ -73,10 +80,14 @@ function failed({ state, report }: Exchange): boolean {
   return state === "ended" && !report?.measured;
 }
 
-/** When a silent verifier is late, and when it is given up. Patience grows with the region's size, and with the delay of the prover's link. */
+/**
+ * When a silent verifier is late, and when it is given up. Patience grows with the distance to the verifiers that are
+ * called, and with the delay of the prover's link. The bound, which is long in a large region, only caps it.
+ */
 function deadlines(exchange: Exchange, all: Exchange[]): { lateAt: number; leaveAt: number } {
   if (exchange.state === "ended" || exchange.state === "connected") return { lateAt: Infinity, leaveAt: Infinity };
-  const patience = Math.max(minPatienceMs, (2 * exchange.target.bound_us) / 1000);
+  const farthestUs = Math.max(...all.map(({ target }) => target.expect_us));
+  const patience = Math.max(minPatienceMs, Math.min(patientTrips * farthestUs, 2 * exchange.target.bound_us) / 1000);
   const access = Math.min(...all.map(({ lateness }) => lateness));
   if (access === Infinity) return { lateAt: exchange.dueAt + patience, leaveAt: exchange.dueAt + linkPatience * patience };
 

@@ -6,19 +6,20 @@ import { measure } from "./measure.js";
 import { Sockets } from "./sockets.js";
 import { toBase64Url } from "./wire.js";
 
-export type Call = { to: "key" } | { to: "close" } | { to: "prepare"; preparation: Preparation } | { to: "measure"; assignment: Assignment };
+export type Call = { to: "key" | "connected" | "disconnect" } | { to: "prepare"; preparation: Preparation } | { to: "measure"; assignment: Assignment };
 
 export interface Answer {
   subjectKey: string;
   isNew: boolean;
-  /** The reports of a measurement, or the verifiers of a preparation. */
+  /** The reports of a measurement, or the ids of verifiers. */
   list: string[];
 }
 
 /** An error's class does not survive the way from a worker. */
 export type Result = Answer | Pick<ProverError, "code" | "message">;
 
-export type Serve = (call: Call) => Promise<Result>;
+/** The signal says that the caller has left. */
+export type Serve = (call: Call, left?: AbortSignal) => Promise<Result>;
 
 /** Returns what serves a Prover's calls on this thread. */
 export function start(loadKey: () => Promise<SubjectKey>): Serve {
@@ -27,18 +28,20 @@ export function start(loadKey: () => Promise<SubjectKey>): Serve {
   /** Calls take turns, since each would lengthen a measurement's round trips. */
   let queue: Promise<unknown> = Promise.resolve();
 
-  async function serve(call: Call): Promise<Answer> {
-    if (call.to === "close") sockets.closePrepared();
+  async function serve(call: Call, left?: AbortSignal): Promise<Answer> {
+    if (call.to === "disconnect") sockets.closeAll();
     key ??= await loadKey();
+    left?.throwIfAborted();
     const answer = { subjectKey: "ed25519:" + toBase64Url(key.publicKey), isNew: key.isNew, list: [] };
     if (call.to === "prepare") return { ...answer, list: sockets.prepare(call.preparation) };
+    if (call.to === "connected") return { ...answer, list: sockets.connected() };
     if (call.to !== "measure") return answer;
     checkAssignment(call.assignment, answer.subjectKey);
-    return { ...answer, list: await measure(call.assignment, key, sockets) };
+    return { ...answer, list: await measure(call.assignment, key, sockets, left) };
   }
 
-  return (call) => {
-    const result = queue.then(() => serve(call)).catch(describe);
+  return (call, left) => {
+    const result = queue.then(() => serve(call, left)).catch(describe);
     queue = result;
     return result;
   };
@@ -53,6 +56,11 @@ function describe(error: unknown): Result {
 /** Serves the calls that a page sends to this worker, after saying that it has started. */
 export function serveAsWorker(loadKey: () => Promise<SubjectKey>): void {
   const serve = start(loadKey);
-  self.onmessage = async ({ data, ports: [replyTo] }: MessageEvent<Call>) => replyTo?.postMessage(await serve(data));
+  self.onmessage = async ({ data, ports: [replyTo] }: MessageEvent<Call>) => {
+    const left = new AbortController();
+    if (replyTo) replyTo.onmessage = () => left.abort();
+    replyTo?.postMessage(await serve(data, left.signal));
+    replyTo?.close();
+  };
   self.postMessage("started");
 }

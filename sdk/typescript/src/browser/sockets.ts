@@ -2,17 +2,27 @@ import type { Preparation } from "../api.js";
 import { type Bytes, subprotocols, toBase64Url } from "./wire.js";
 
 /** No challenge has more verifiers. */
-const mostPrepared = 8;
+const mostVerifiers = 8;
+/** The prover closes a kept connection this much sooner than its verifier would, since Firefox is slow to call a host that closed first. */
+const keptShare = 0.95;
+
+interface Idle {
+  id: string;
+  socket: WebSocket;
+  /** It has carried an exchange. Others were prepared. */
+  kept: boolean;
+  expiry: ReturnType<typeof setTimeout>;
+}
 
 /** The farthest verifier's handshake is the longest, and a browser starts them one after another. */
 export function farthestFirst(a: { expect_us: number }, b: { expect_us: number }): number {
   return b.expect_us - a.expect_us;
 }
 
-/** Opens connections to verifiers, and keeps those that were opened ahead of a challenge. */
+/** Opens connections to verifiers, and holds those that were opened ahead of a challenge or kept from an earlier one. */
 export class Sockets {
-  readonly #prepared = new Map<string, WebSocket>();
-  #expiry?: ReturnType<typeof setTimeout>;
+  /** By verifier and URL, the oldest first. */
+  readonly #idle = new Map<string, Idle>();
 
   open(websocket: string, hello?: Bytes): WebSocket {
     const url = new URL(websocket);
@@ -22,25 +32,51 @@ export class Sockets {
     return socket;
   }
 
-  /** Returns the ids of the verifiers that it connects to. */
+  /** Returns the ids of the verifiers that it connects to, or is connected to already. */
   prepare({ verifiers, idle_ms }: Preparation): string[] {
     this.closePrepared();
-    const likely = verifiers.filter(({ spare, websocket }) => websocket && !spare).slice(0, mostPrepared);
-    for (const { id, websocket } of likely.sort(farthestFirst)) this.#prepared.set(`${id} ${websocket}`, this.open(websocket));
-    this.#expiry = setTimeout(() => this.closePrepared(), idle_ms);
+    const likely = verifiers.filter(({ spare, websocket }) => websocket && !spare).slice(0, mostVerifiers);
+    for (const { id, websocket } of likely.sort(farthestFirst)) {
+      if (this.#idle.get(`${id} ${websocket}`)?.socket.readyState !== WebSocket.OPEN) this.#hold(id, websocket, this.open(websocket), false, idle_ms);
+    }
     return likely.map(({ id }) => id);
   }
 
-  /** Gives up a prepared connection, unless it has closed. */
+  /** Holds a connection that its verifier keeps for so long. */
+  keep(id: string, websocket: string, socket: WebSocket, seconds: number): void {
+    this.#hold(id, websocket, socket, true, keptShare * seconds * 1000);
+    for (const name of [...this.#idle].flatMap(([name, { kept }]) => (kept ? [name] : [])).slice(0, -mostVerifiers)) this.#remove(name)?.close();
+  }
+
+  /** The ids of the verifiers to which it holds a connection, the latest that an ask has room for. */
+  connected(): string[] {
+    return [...this.#idle.values()].flatMap(({ id, socket }) => (socket.readyState <= WebSocket.OPEN ? [id] : [])).slice(-mostVerifiers);
+  }
+
+  /** Gives up a connection that it holds, unless that has closed. */
   take(id: string, websocket: string): WebSocket | undefined {
-    const socket = this.#prepared.get(`${id} ${websocket}`);
-    this.#prepared.delete(`${id} ${websocket}`);
+    const socket = this.#remove(`${id} ${websocket}`);
     return socket && socket.readyState <= WebSocket.OPEN ? socket : undefined;
   }
 
   closePrepared(): void {
-    clearTimeout(this.#expiry);
-    for (const socket of this.#prepared.values()) socket.close();
-    this.#prepared.clear();
+    for (const [name, { kept }] of this.#idle) if (!kept) this.#remove(name)?.close();
+  }
+
+  closeAll(): void {
+    for (const name of this.#idle.keys()) this.#remove(name)?.close();
+  }
+
+  #hold(id: string, websocket: string, socket: WebSocket, kept: boolean, ms: number): void {
+    const name = `${id} ${websocket}`;
+    this.#remove(name)?.close();
+    this.#idle.set(name, { id, socket, kept, expiry: setTimeout(() => this.#remove(name)?.close(), ms) });
+  }
+
+  #remove(name: string): WebSocket | undefined {
+    const idle = this.#idle.get(name);
+    this.#idle.delete(name);
+    clearTimeout(idle?.expiry);
+    return idle?.socket;
   }
 }

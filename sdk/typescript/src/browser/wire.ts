@@ -2,14 +2,15 @@
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 
-/** A verifier that picks this subprotocol reads a hello in the URL. */
-export const helloInUrl = "regioncheck.v2";
-export const subprotocols = [helloInUrl, "regioncheck.v1"];
+/** In the order of preference. With the first, a verifier may keep the connection for another check. */
+export const subprotocols = ["regioncheck.v3", "regioncheck.v2", "regioncheck.v1"];
+/** A verifier that picks one of these reads a hello in the URL. */
+export const helloInUrl = subprotocols.slice(0, 2);
 /** What a probe says of the exchange so far. A verifier that says nothing does not know the stop bit. */
 export const status = { none: 0, enough: 2, short: 3 };
 
 const version = 1;
-const kinds = { hello: 1, probe: 2, answer: 3, report: 4, refusal: 5 };
+const kinds = { hello: 1, probe: 2, answer: 3, report: 4, refusal: 5, keep: 8 };
 const headerSize = 26;
 const helloSize = 192;
 const helloFlagsAt = 116;
@@ -23,6 +24,8 @@ const signatureSize = 64;
 /** A browser answers sooner as it warms up, so the hello asks by default for as many probes as there can be. */
 const maxProbes = 32;
 const refusalSize = 27;
+const keepSize = 28;
+const addressAt = 14;
 const leastReportSize = 111;
 const mostReportSize = 186;
 const statusMeasured = 1;
@@ -38,6 +41,14 @@ export interface Report {
   kind: "report";
   report: Bytes;
   measured: boolean;
+  /** The prover's address, as the verifier saw it. */
+  address: string;
+}
+
+/** Comes just before a report, if the verifier keeps the connection. */
+export interface Keep {
+  kind: "keep";
+  seconds: number;
 }
 
 /**
@@ -77,7 +88,7 @@ export class Wire {
   }
 
   /** Returns undefined for a packet of another version, kind, length or challenge. */
-  parse(packet: Bytes): Probe | Report | { kind: "refusal" } | undefined {
+  parse(packet: Bytes): Probe | Report | Keep | { kind: "refusal" } | undefined {
     if (packet[0] !== version) return undefined;
     for (let i = 2; i < headerSize; i++) if (packet[i] !== this.#challenge[i - 2]) return undefined;
     const first = packet[headerSize] ?? 0;
@@ -87,8 +98,10 @@ export class Wire {
     }
     if (packet[1] === kinds.report && packet.length >= leastReportSize && packet.length <= mostReportSize) {
       const body = packet.subarray(headerSize);
-      return { kind: "report", report: body, measured: body[1] === statusMeasured };
+      const address = body.subarray(addressAt + 1, addressAt + 1 + (body[addressAt] ?? 0)).join(".");
+      return { kind: "report", report: body, measured: body[1] === statusMeasured, address };
     }
+    if (packet[1] === kinds.keep && packet.length === keepSize) return { kind: "keep", seconds: (first << 8) | (packet[headerSize + 1] ?? 0) };
     return packet[1] === kinds.refusal && packet.length === refusalSize ? { kind: "refusal" } : undefined;
   }
 }
