@@ -80,7 +80,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	defer func() { _ = socket.Close() }()
 	child := exec.CommandContext(ctx, confine.Self, WorkerCommand, "--log-level", s.LogLevel.String())
 	child.Args[0], child.Stdin, child.Stdout, child.Stderr, child.ExtraFiles = os.Args[0], heard, &silence, os.Stderr, []*os.File{socket}
-	return errors.Join(child.Run(), context.Cause(ctx))
+	return errors.Join(confine.RunTied(child), context.Cause(ctx))
 }
 
 // silence counts the news since the worker last wrote anything.

@@ -15,7 +15,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
-	"regioncheck/lab/run/scenario"
 )
 
 func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
@@ -109,6 +108,9 @@ func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
 	pids = lab.Processes(coordinator)
 	require.Equal(t, parent, pids[0])
 
-	lab.Injure(scenario.Kill, coordinator)
+	// Even one that is frozen ends with its coordinator.
+	require.NoError(t, unix.Kill(pids[1], unix.SIGSTOP))
+	require.Eventually(t, goneOrIn("T", pids[1]), patience, tick)
+	require.NoError(t, unix.Kill(parent, unix.SIGKILL))
 	require.Eventually(t, ended(pids[1]), patience, tick)
 }

@@ -3,7 +3,10 @@ package confine
 import (
 	"errors"
 	"os"
+	"os/exec"
+	"runtime"
 	"strconv"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -53,4 +56,13 @@ func Yield() error {
 		}
 	}
 	return os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
+}
+
+// RunTied runs a child that the kernel kills when this process dies, even if the child is frozen.
+func RunTied(child *exec.Cmd) error {
+	// The kernel sends the signal when the thread that started the child ends, so that thread must stay.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return child.Run()
 }

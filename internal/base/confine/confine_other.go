@@ -2,6 +2,8 @@
 
 package confine
 
+import "os/exec"
+
 // Self is empty: coordinators are supported only on Linux, and start no child elsewhere.
 const Self = ""
 
@@ -13,3 +15,6 @@ func CPU(uint64) error { return nil }
 
 // Yield does nothing.
 func Yield() error { return nil }
+
+// RunTied only runs the child here.
+func RunTied(child *exec.Cmd) error { return child.Run() }
