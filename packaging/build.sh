@@ -18,7 +18,7 @@ CGO_ENABLED=0 GOOS=linux $go build -trimpath -o "$root/usr/bin/" ./cmd/...
 doc=$root/usr/share/doc/regioncheck
 units=$root/usr/lib/systemd/system
 mkdir -p "$doc" "$units" "$root/usr/lib/sysusers.d"
-cp -R README.md CHANGELOG.md LICENSE internal/draw/atlas/NOTICE docs "$doc/"
+packaging/docs.sh "$doc"
 cp packaging/systemd/sysusers.conf "$root/usr/lib/sysusers.d/regioncheck.conf"
 
 # unit ROLE OPS_PORT [DATA_FOLDER]
