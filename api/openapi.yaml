@@ -374,9 +374,11 @@ paths:
       operationId: getHolds
       tags: [audit]
       summary: The tenant's holds and its least age for erasure
+      description: With a subject, only that subject's hold is listed.
       security: [{apiKey: [hold]}]
       parameters:
         - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/subject'
       responses:
         '200':
           description: OK

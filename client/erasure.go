@@ -23,6 +23,11 @@ func (c *Client) Holds(ctx context.Context) (api.Holds, error) {
 	return answer[api.Holds](ctx, c, http.MethodGet, "/v1/audit/holds", nil)
 }
 
+// HoldsOf is Holds with only that subject's hold, if it has one. The service keeps no held subject's name, so this is how to find whose a hold is.
+func (c *Client) HoldsOf(ctx context.Context, subject string) (api.Holds, error) {
+	return answer[api.Holds](ctx, c, http.MethodGet, "/v1/audit/holds?subject="+url.QueryEscape(subject), nil)
+}
+
 // Hold keeps a subject from being erased, and the tenant's verdicts from expiring.
 func (c *Client) Hold(ctx context.Context, hold api.NewHold) (api.Hold, error) {
 	return answer[api.Hold](ctx, c, http.MethodPost, "/v1/audit/holds", hold)

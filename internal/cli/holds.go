@@ -29,24 +29,7 @@ func (a *app) auditHoldsCommand() *cobra.Command {
 	add.Flags().StringVar(&wanted.Subject, "subject", "", "the subject's name, as in its checks")
 	add.Flags().StringVar(&wanted.Label, "label", "", "what the hold is for; it is kept for ever, so leave the subject's name out")
 	needFlags(add, "subject")
-	return parent("holds", "Keep verdicts from erasure, with the scope hold", add, &cobra.Command{
-		Use:     "list",
-		Short:   "List the holds, and the least age for erasure",
-		Example: "  regioncheck audit holds list",
-		Args:    cobra.NoArgs,
-		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
-			all, err := service.Holds(cmd.Context())
-			if err != nil {
-				return err
-			}
-			return a.print(cmd, all, func(w io.Writer) {
-				fmt.Fprintf(w, "The least age for erasure is %d days.\n\nHOLD\tSINCE\tLABEL\n", all.LeastAgeDays)
-				for _, hold := range all.Holds {
-					fmt.Fprintf(w, "%s\t%s\t%q\n", hold.ID, timeCell(hold.At), hold.Label)
-				}
-			})
-		}),
-	}, &cobra.Command{
+	return parent("holds", "Keep verdicts from erasure, with the scope hold", add, a.holdsListCommand(), &cobra.Command{
 		Use:     "remove ID",
 		Short:   "Remove a hold",
 		Example: "  regioncheck audit holds remove 6XKQ2M7HZJ4TDB5RWNAC3FGYLE",
@@ -75,4 +58,50 @@ func (a *app) auditHoldsCommand() *cobra.Command {
 			return a.say(cmd, age, "An erasure now covers only verdicts that are at least %d days old.", age.Days)
 		}),
 	})
+}
+
+func (a *app) holdsListCommand() *cobra.Command {
+	var subjects []string
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "List the holds, and the least age for erasure",
+		Long: `List the holds, and the least age for erasure. The service keeps only a hash of a held subject's name.
+To learn whose a hold is, give the names that it may be, and only their holds are listed.`,
+		Example: "  regioncheck audit holds list --subject alice --subject bob",
+		Args:    cobra.NoArgs,
+		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
+			all, err := service.Holds(cmd.Context())
+			if err != nil {
+				return err
+			}
+			type named struct {
+				api.Hold
+				Subject string `json:"subject,omitzero"`
+			}
+			var holds []named
+			for _, subject := range subjects {
+				own, err := service.HoldsOf(cmd.Context(), subject)
+				if err != nil {
+					return err
+				}
+				for _, hold := range own.Holds {
+					holds = append(holds, named{hold, subject})
+				}
+			}
+			for i := 0; subjects == nil && i < len(all.Holds); i++ {
+				holds = append(holds, named{Hold: all.Holds[i]})
+			}
+			return a.print(cmd, map[string]any{"least_age_days": all.LeastAgeDays, "holds": holds}, func(w io.Writer) {
+				fmt.Fprintf(w, "The least age for erasure is %d days.\n\nHOLD\tSINCE\tLABEL\tSUBJECT\n", all.LeastAgeDays)
+				for _, hold := range holds {
+					fmt.Fprintf(w, "%s\t%s\t%q\t%s\n", hold.ID, timeCell(hold.At), hold.Label, cell(hold.Subject))
+				}
+				if subjects == nil && holds != nil {
+					fmt.Fprintln(w, "\nSubjects' names are not kept. Give --subject NAME to find a subject's hold.")
+				}
+			})
+		}),
+	}
+	command.Flags().StringArrayVar(&subjects, "subject", nil, "list only the hold of the subject with this `NAME`; it can be repeated")
+	return command
 }

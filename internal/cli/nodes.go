@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,9 +66,14 @@ instead: its thief could answer a rotation.`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 			var rotated []api.Node
-			for _, name := range args {
+			for i, name := range args {
 				node, err := rotateNode(cmd, service, name, force)
-				if err != nil {
+				if err != nil && i > 0 {
+					fmt.Fprintf(cmd.ErrOrStderr(), "These have new keys: %s.\n", strings.Join(args[:i], ", "))
+				}
+				if errors.Is(err, errUnsafe) {
+					return &exitError{code: exitNo, message: "not rotated: " + strings.Join(args[i:], ", ") + "; --force overrides this"}
+				} else if err != nil {
 					return err
 				}
 				rotated = append(rotated, node)

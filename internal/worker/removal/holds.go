@@ -41,6 +41,14 @@ func holdID(tenant, subject string) string {
 }
 
 func (s *Service) getHolds(r *web.Request) (any, error) {
+	query, err := r.Query("subject")
+	if err != nil {
+		return nil, err
+	}
+	prefix := r.Tenant + "/"
+	if query.Has("subject") {
+		prefix = holdID(r.Tenant, query.Get("subject"))
+	}
 	snapshot, err := s.Catalog.Sync(r.Context())
 	if err != nil {
 		return nil, err
@@ -49,7 +57,7 @@ func (s *Service) getHolds(r *web.Request) (any, error) {
 	if p, set := policies.Get(snapshot, r.Tenant); set {
 		answer.LeastAgeDays = p.LeastAgeDays
 	}
-	for _, hold := range holds.All(snapshot, r.Tenant+"/") {
+	for _, hold := range holds.All(snapshot, prefix) {
 		answer.Holds = append(answer.Holds, *hold)
 	}
 	return answer, nil
