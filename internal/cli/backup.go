@@ -13,6 +13,7 @@ import (
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/rpc"
 )
 
 func (a *app) backupCommand() *cobra.Command {
@@ -88,7 +89,7 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		Example: "  regioncheck restore /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger --data /var/lib/regioncheck-data --erasures l2.json --erasures l3.json",
 		Args:    cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, args []string, self entry.Replica, replicas *ledger.Client) error {
-		if _, err := replicaStatus(cmd, replicas); err == nil {
+		if _, err := replicaStatus(cmd, replicas); err == nil || errors.As(err, new(rpc.OtherVersionError)) {
 			return errors.New("a replica is still running: stop them all first, or there would be two ledgers")
 		}
 		noted, err := losses.check(cmd, args[0], self.Name, cmd.Flag("credentials").Value.String())

@@ -18,12 +18,13 @@ import (
 
 // lossFlags are what restore and recover are told of erasures and of loss.
 type lossFlags struct {
-	lists  []string
-	accept bool
+	lists                []string
+	accept, erasuresOnly bool
 }
 
 func (f *lossFlags) add(command *cobra.Command) {
 	command.Flags().StringArrayVar(&f.lists, "erasures", nil, "`FILE`: a replica's "+store.NoteFile+"; give it for each replica")
+	command.Flags().BoolVar(&f.erasuresOnly, "erasures-only", false, "apply only the lists' erasures, to undo an intruder's changes; revocations and holds are then lost too")
 	command.Flags().BoolVar(&f.accept, "accept-loss", false, "go on without some replicas' lists of erasures, and set unconfirmed verdicts aside")
 }
 
@@ -40,6 +41,9 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, credentials string) (al
 		if all, err = store.ReadNote(vfs.Default, paths...); err != nil {
 			return nil, fmt.Errorf("%w. If no good copy of that list exists, move it away and add --accept-loss", err)
 		}
+	}
+	if all != nil && f.erasuresOnly {
+		all.Lasting = nil
 	}
 	if hasOwn { // A list of version 1 names no replica.
 		all.Replicas = append(all.Replicas, self)

@@ -144,6 +144,9 @@ func TestTheRecoveryKeyAndABackupAreEnough(t *testing.T) {
 	o.write("wide.json", `{"type":"Polygon","coordinates":[[[-50,-50],[70,-50],[70,70],[-50,70],[-50,-50]]]}`)
 	o.must("region upload wide wide.json --centre 10,10")
 	o.await(check)
+	o.must("verifiers drain v1 --force")
+	o.refused("These have new keys: l1.\nregioncheck: not rotated: v2, c1;", "nodes rotate l1 v2 c1")
+	o.must("verifiers undrain v1")
 
 	// The admin key is lost.
 	require.NoError(t, os.Remove(filepath.Join(o.dir, "old/admin.key")))
@@ -221,6 +224,10 @@ func TestNoRestoreOrRecoveryUndoesARevocationOrAHold(t *testing.T) {
 	o.must("keys recovery second.key")
 	o.must("nodes rotate c1")
 	o.must("audit holds add --subject alice --tenant northline")
+	o.must("audit holds add --subject bob --label other --tenant northline")
+	found := o.must("audit holds list --subject alice --subject carol --tenant northline")
+	require.Contains(t, found, "alice")
+	require.NotRegexp(t, "other|carol", found)
 	o.must("audit holds least-age 30 --tenant northline")
 	o.must("tenants set northline --retention-days 3653")
 	require.NoError(t, os.RemoveAll(filepath.Join(o.dir, "old/nodes/v6")))
@@ -251,4 +258,5 @@ func TestNoRestoreOrRecoveryUndoesARevocationOrAHold(t *testing.T) {
 	o.must("recover tape new --data new-data/l1 --recovery-key second.key --erasures " + list)
 	o.cluster = "new"
 	requireKept()
+	require.NotContains(t, o.must("recover tape third --data third-data --recovery-key old/recovery.key --erasures-only --erasures "+list), "applied again")
 }

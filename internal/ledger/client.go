@@ -211,6 +211,9 @@ func (c *Client) gaveUp(ctx context.Context) error {
 		if s.refounded {
 			return fmt.Errorf("%s has founded a new, empty ledger; restore a backup: %w", addr, ctx.Err())
 		}
+		if err := s.link.Err(); errors.As(err, new(rpc.OtherVersionError)) {
+			return fmt.Errorf("%w: %w", err, ctx.Err())
+		}
 	}
 	var unreachable error
 	for _, s := range c.servers {

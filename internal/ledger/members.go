@@ -40,6 +40,9 @@ func (c *Client) statusWithin(ctx context.Context, timeout time.Duration) (Statu
 			m := &members[i]
 			reply, err := c.callOne(ctx, replica.Name, rpc.KindStatus, nil)
 			m.Up = err == nil && json.Unmarshal(reply, m) == nil
+			if release := c.otherRelease(replica.Addr); release != "" {
+				m.Problem = "it runs " + release + ", which cannot work with this release"
+			}
 			// A vote is of no use until its holder knows of it.
 			m.Name, m.Addr, m.Learner = replica.Name, replica.Addr, replica.Learner || m.Learner
 		})
@@ -77,6 +80,18 @@ func (c *Client) statusWithin(ctx context.Context, timeout time.Duration) (Statu
 		}
 	}
 	return status, nil
+}
+
+// otherRelease names the release of the replica at an address, if that is not this one.
+func (c *Client) otherRelease(addr string) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.servers[addr]; s != nil {
+		if other, is := errors.AsType[rpc.OtherVersionError](s.link.Err()); is {
+			return other.Release()
+		}
+	}
+	return ""
 }
 
 // replicas returns the membership, once any replica has told it, and any other replica that says that it leads.

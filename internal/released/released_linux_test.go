@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/assert"
@@ -22,6 +23,8 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/ledger/store"
 )
 
 func TestAnExportVerifies(t *testing.T) {
@@ -218,5 +221,25 @@ func TestTheKeyringOpens(t *testing.T) {
 		keys, err := founder.Seed.Keyring.Decrypt("c1", founder.Secrets)
 		require.NoError(t, err)
 		assert.Equal(t, c.read("audit.pub"), keys.AuditKey.String())
+	})
+}
+
+func TestAReplicaConvertsNothingUntilAMajorityIsUpgraded(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		t := c.t
+		if c.release == version.Release {
+			return
+		}
+		c.prepare()
+		stored := func() packtest.Stored { return packtest.Stored{}.AddFolder(t, vfs.Default, c.path("data/l1")) }
+		before := stored()
+		c.start("l1")
+		require.Eventually(t, func() bool {
+			_, status, _ := c.command("replica", "status", "--credentials", c.credentials("l1"))
+			return strings.Contains(status, "stays as it is until a majority")
+		}, patience, tick)
+		require.Equal(t, before, stored())
+		c.start("l2")
+		require.Eventually(t, func() bool { return !store.OfEarlierRelease(vfs.Default, c.path("data/l1")) }, patience, tick)
 	})
 }

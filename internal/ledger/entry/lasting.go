@@ -46,6 +46,16 @@ func (l *Lasting) KV() (KV, error) {
 	return KV{Key: l.Key(), Value: append([]byte{lastingVersion}, encoded...)}, err
 }
 
+// Applicable reports whether a Txn could hold it and its writes. All that a ledger has made are so.
+func (l *Lasting) Applicable() bool {
+	return len(l.Key()) <= MaxName && !slices.ContainsFunc(l.Writes, func(w Write) bool { return w.Key == "" || len(w.Key) > MaxName || listed(KV(w)) })
+}
+
+// listed reports whether an entry of the catalog goes in the replicas' lists.
+func listed(kv KV) bool {
+	return strings.HasPrefix(kv.Key, RemovalKind+"/") || strings.HasPrefix(kv.Key, LastingKind+"/")
+}
+
 // LastingAmong returns those among the entries.
 func LastingAmong(entries ...KV) (found []Lasting, err error) {
 	for _, e := range entries {
@@ -90,8 +100,5 @@ func (t Txn) List() (list List, err error) {
 
 // AwaitsList reports whether the Txn may be answered only once the leader's list is up to date.
 func (t Txn) AwaitsList() bool {
-	listed := func(kv KV) bool {
-		return strings.HasPrefix(kv.Key, RemovalKind+"/") || strings.HasPrefix(kv.Key, LastingKind+"/")
-	}
 	return slices.ContainsFunc(t.Put, listed) || slices.Contains(t.If, Cond{Key: AwaitListKey})
 }

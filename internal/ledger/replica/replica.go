@@ -135,11 +135,13 @@ func Start(cfg Config) (*Replica, error) {
 	r.running.Go(r.accept)
 	r.running.Go(r.steerReads)
 	r.running.Go(r.supervise)
+	r.running.Go(r.reportReleases)
 	return r, nil
 }
 
 // supervise runs one engine after another, until the replica is closed.
 func (r *Replica) supervise() {
+	r.awaitUpgrade()
 	var reported string
 	for r.ctx.Err() == nil {
 		e, err := newEngine(r)

@@ -139,7 +139,7 @@ func (c *Conn) Read() (Frame, error) { return readFrame(c.reader) }
 type OtherVersionError struct{ Version byte }
 
 func (e OtherVersionError) Error() string {
-	return fmt.Sprintf("the peer speaks version %d of the ledger's protocol, not %d: run one release on all replicas and coordinators", e.Version, version)
+	return fmt.Sprintf("the peer runs %s, whose version of the ledger's protocol is %d and not %d: run one release on all replicas and coordinators", e.Release(), e.Version, version)
 }
 
 // versionOf reads the version from the first byte of a frame. Version 4 sent a Zstandard stream, whose first byte is fixed.

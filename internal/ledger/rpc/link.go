@@ -95,9 +95,10 @@ func (l *Link) connect(ctx context.Context) error {
 	}
 	s := &session{conn: NewConn(raw, patience), calls: map[uint64]func(Frame, error){}}
 	go s.conn.Drain(ctx)
-	go l.ping(ctx, s)
 	defer l.heard(peer.Name, nil)
 	defer l.end(s)
+	// Nothing is sent before the replica has spoken. One of another release would hang up, and its version would go unread.
+	startPinging := sync.OnceFunc(func() { go l.ping(ctx, s) })
 	for {
 		f, err := s.conn.Read()
 		if err != nil {
@@ -112,6 +113,7 @@ func (l *Link) connect(ctx context.Context) error {
 			return err
 		}
 		l.noteHeard(s)
+		startPinging()
 		l.heard(peer.Name, &b)
 	}
 }

@@ -33,7 +33,7 @@ func (s *Store) Owed(list *Note) (owed entry.List, err error) {
 		return owed, ErrOtherLedger
 	}
 	lacking := own.Lacks(list.List)
-	owed.Lasting = lacking.Lasting
+	owed.Lasting = slices.DeleteFunc(lacking.Lasting, func(l entry.Lasting) bool { return !l.Applicable() })
 	for _, r := range lacking.Removals {
 		if len(entry.RemovalKind+"/"+r.Name())+len(r.By) > entry.MaxName {
 			continue // No ledger made it, and it could not be applied.

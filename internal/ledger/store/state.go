@@ -4,16 +4,25 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
 )
 
 // The state file holds a version (1), the cluster, term and vote (8 each), and a checksum (8).
+// Its version stands for the whole folder's: Open writes it first, and earlier releases then refuse the folder.
 const (
 	stateFile    = "state"
-	stateVersion = 1
+	stateVersion = 2
 )
+
+// OfEarlierRelease reports whether Open would convert the folder, so that the release which wrote it could no longer use it.
+func OfEarlierRelease(disk vfs.FS, dir string) bool {
+	b, _ := disklog.ReadFile(disk, disk.PathJoin(dir, stateFile)) // Open reports a failure.
+	return len(b) > 0 && b[0] < stateVersion
+}
 
 // State returns what was last written beside the log.
 func (s *Store) State() consensus.State { return s.state }
@@ -41,7 +50,7 @@ func (s *Store) loadState() error {
 	switch sum := r.Uint64(); {
 	case r.Close() != nil || sum != uint64(disklog.Checksum(b[:len(b)-8])):
 		s.opts.Log.Error("the state file is damaged; the other replicas will supply it", "file", s.path(stateFile))
-	case version != stateVersion:
+	case version > stateVersion:
 		return errors.New("the data folder needs a newer version of this program")
 	default:
 		s.state = state

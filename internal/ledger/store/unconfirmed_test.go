@@ -43,8 +43,10 @@ func TestOnlyWhatCanBeAppliedIsOwed(t *testing.T) {
 		{ID: "of a lost verdict", Tenant: "north", UpTo: 2, Chain: [32]byte{2}, AtMs: recoveredMs - 1},
 		{ID: "written by hand", Tenant: strings.Repeat("n", entry.MaxName), Subject: [32]byte{1}},
 	}}}
+	list.Lasting = []entry.Lasting{{ID: "no key", Writes: []entry.Write{{}}}, {ID: "a removal", Writes: []entry.Write{{Key: entry.RemovalKind + "/north/1"}}}}
 	owed, err := f.Owed(list)
 	require.NoError(t, err)
+	require.Empty(t, owed.Lasting)
 	require.Len(t, owed.Removals, 1)
 	require.Equal(t, []any{kept.Seq, kept.Chain}, []any{owed.Removals[0].UpTo, owed.Removals[0].Chain})
 

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -84,7 +85,7 @@ func ReplicaStatus(m ledger.Member, leader string) api.ReplicaStatus {
 	}
 	switch {
 	case !m.Up:
-		status.Problem = "does not answer"
+		status.Problem = cmp.Or(m.Problem, "does not answer")
 	case m.Problem != "":
 	case len(m.Waiting) > 0:
 		status.Problem = "waiting to hear from " + strings.Join(m.Waiting, ", ")
