@@ -31,10 +31,14 @@ func (n *Node) fingerprint(index uint64) fingerprint {
 	}
 	f := fingerprint{Position: entry.Position{Term: term, Index: index}}
 	if entries, err := n.cfg.Log.Entries(index, index+1, 0); err == nil {
-		data := entries[0].GetData()
-		f.sum = uint64(crc32.ChecksumIEEE(data[:min(len(data), fingerprintBytes)])) + 1
+		f.sum = fingerprintOf(entries[0]).sum
 	}
 	return f
+}
+
+func fingerprintOf(e *raftpb.Entry) fingerprint {
+	data := e.GetData()
+	return fingerprint{entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}, uint64(crc32.ChecksumIEEE(data[:min(len(data), fingerprintBytes)])) + 1}
 }
 
 func (f fingerprint) differs(other fingerprint) bool {

@@ -49,8 +49,8 @@ type election struct {
 	// majority knew the term, so that a voter who forgets it is sure to be told.
 	term      uint64
 	votes     map[string]*raftpb.Message
-	nonce     uint64 // of the recount, or 0
-	recounted map[string]bool
+	nonce     uint64                    // of the recount, or 0
+	recounted map[string]entry.Position // the end of each voter's log
 }
 
 // SetNetwork gives the longest round trip to a voter, and the order in which voters should lead.
@@ -172,7 +172,7 @@ func (n *Node) hearVote(p *peer, m *raftpb.Message) {
 		return
 	}
 	if e.votes[p.name] = m; len(e.votes)+1 >= n.membership.Quorum() {
-		e.nonce, e.recounted = n.fresh(), map[string]bool{}
+		e.nonce, e.recounted = n.fresh(), map[string]entry.Position{}
 		n.askVoters()
 	}
 }
@@ -188,10 +188,10 @@ func (n *Node) hearRecount(p *peer, m Message) {
 	if e.nonce == 0 || m.nonce != e.nonce || e.votes[p.name] == nil {
 		return
 	}
-	e.recounted[p.name] = true
+	e.recounted[p.name] = m.standing.last
 	var sure []*raftpb.Message
 	for _, name := range n.membership.Voters() {
-		if e.recounted[name] && e.votes[name] != nil {
+		if _, recounted := e.recounted[name]; recounted && e.votes[name] != nil {
 			sure = append(sure, e.votes[name])
 		}
 	}
@@ -204,6 +204,19 @@ func (n *Node) hearRecount(p *peer, m Message) {
 		for _, vote := range sure {
 			n.step(vote)
 		}
+		for _, name := range slices.Sorted(maps.Keys(e.recounted)) {
+			n.startFrom(name, e.recounted[name])
+		}
+	}
+}
+
+// startFrom spares a new leader the round trip in which a voter would say where its log ends.
+func (n *Node) startFrom(name string, last entry.Position) {
+	if last.Behind(n.last) {
+		n.step(&raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(), From: new(entry.RaftID(name)), Term: new(n.state.Term),
+			Reject: new(true), Index: new(n.last.Index), LogTerm: &last.Term, RejectHint: &last.Index,
+		})
 	}
 }
 
@@ -218,6 +231,7 @@ func (n *Node) tickLeader() {
 		n.HandOver()
 	}
 	n.promote()
+	n.tickFeeding()
 }
 
 // HandOver asks the first heir that keeps up, or else the most advanced follower, to lead. It reports whether there is one.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/ledger/entry"
@@ -26,6 +27,19 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 		}
 	}
 	return &raftpb.HardState{Term: new(n.state.Term), Vote: new(n.state.Vote), Commit: new(n.commit)}, conf, nil
+}
+
+// maxOldReads is how many appends of applied entries Raft may compose in one go. It would otherwise read all that a
+// returning follower may have in flight, and saves would wait meanwhile. Each answer lets two more go.
+const maxOldReads = 2
+
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if n := s.node; lo <= n.applied && n.role == raft.StateLeader {
+		if n.oldReads++; n.oldReads > maxOldReads {
+			return nil, nil
+		}
+	}
+	return s.Log.Entries(lo, hi, maxSize)
 }
 
 // raftLogger puts the library's account of each vote at debug level. What the

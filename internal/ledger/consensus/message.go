@@ -22,8 +22,13 @@ const (
 	kindRefuse             // answers an ask whose sender has committed other entries
 	kindFetch              // asks for the entries of a gap
 	kindCopy               // answers a fetch, with the entries if the sender has them
+	kindOrder              // asks a feeder to pass an append on
+	kindFed                // carries that append
 	kinds
 )
+
+// replicates reports whether the kind is part of Raft's own traffic, which says nothing more of its sender.
+func (k kind) replicates() bool { return k == kindRaft || k == kindOrder || k == kindFed }
 
 // A Message goes from one replica to another. It may be lost, late or repeated.
 type Message struct {
@@ -41,6 +46,7 @@ type Message struct {
 	view        entry.View
 	standing    standing
 	generations generations
+	order       order
 }
 
 // Run tells one run of the sender from another.
@@ -65,7 +71,10 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 	for _, n := range []uint64{m.cluster, m.run, m.token} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
-	if s := m.standing; m.kind != kindRaft {
+	if o := m.order; m.kind == kindOrder {
+		b = codec.AppendUvarints(b, o.token, o.last.Term, o.last.Index, o.last.sum)
+	}
+	if s := m.standing; !m.kind.replicates() {
 		b = codec.AppendUvarints(b, m.nonce, s.term, s.last.Term, s.last.Index, s.final.Term, s.final.Index, s.final.sum)
 		for _, flag := range []bool{s.leader, s.settled, s.emptied, s.changing, s.damaged} {
 			b = codec.AppendBool(b, flag)
@@ -81,8 +90,11 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 func Decode(b []byte) (Message, error) {
 	r := codec.NewReader(b)
 	m := Message{kind: kind(r.Below(int(kinds))), cluster: r.Uint64(), run: r.Uint64(), token: r.Uint64(), raft: new(raftpb.Message)}
-	if m.kind != kindRaft {
-		position := func() entry.Position { return entry.Position{Term: r.Uvarint(), Index: r.Uvarint()} }
+	position := func() entry.Position { return entry.Position{Term: r.Uvarint(), Index: r.Uvarint()} }
+	if m.kind == kindOrder {
+		m.order = order{token: r.Uvarint(), last: fingerprint{position(), r.Uvarint()}}
+	}
+	if !m.kind.replicates() {
 		m.nonce = r.Uvarint()
 		m.standing = standing{
 			term: r.Uvarint(), last: position(), final: fingerprint{position(), r.Uvarint()},

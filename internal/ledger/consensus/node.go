@@ -14,9 +14,11 @@
 //   - found steps a MsgApp from a phantom leader, with the first entry.
 //   - setTailAside steps such a MsgApp in a term that this replica has won, to replace the end of its log.
 //   - commitUpTo steps a MsgHeartbeat from the phantom, to move the commit index.
+//   - startFrom steps a MsgAppResp that refuses the new leader's first append, as the follower is about to.
+//   - storage.Entries returns no entries and no error, to put off an append.
 //   - forgetProgress removes a follower and adds it again, to lower what it is known to hold.
 //
-// Besides, hearVote holds votes back and steps them later, and acknowledge drops empty appends.
+// Besides, hearVote holds votes back and steps them later, acknowledge drops empty appends, and holdForFeeder joins appends.
 package consensus
 
 import (
@@ -29,15 +31,17 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
 )
 
 // TickEvery is how often Tick is to be called.
 const TickEvery = 25 * time.Millisecond
 
 const (
-	maxMessageBytes     = 256 << 10
-	maxInflightBytes    = 4 << 20
-	maxInflightMessages = 512
+	maxMessageBytes = 256 << 10
+	// A follower may owe answers for over a second of the peak, or a quarter of a second of 100,000 saves a second.
+	maxInflightBytes    = 16 << 20
+	maxInflightMessages = 2048
 	maxApplyBytes       = 4 << 20
 	maxUncommittedBytes = 64 << 20
 )
@@ -108,6 +112,7 @@ type Node struct {
 	role    raft.StateType
 	leader  uint64
 	ledFrom uint64 // the index of its first entry as leader
+	ledAt   int    // the tick at which it became the leader
 
 	membership      entry.Membership // as of the entries handed out to apply
 	known           entry.View       // the newest heard of
@@ -128,6 +133,13 @@ type Node struct {
 
 	roundTripTicks int
 	heirs          []string
+	measured       map[string]placement.Replica
+
+	unwritten        unwritten
+	indexAtTick      uint64 // the end of the log at the last tick as leader
+	lastTicksEntries int    // how many entries were added in the tick before that
+	oldReads         int    // of applied entries by Raft, since the last Output
+	dropEmpty        bool   // set while appends without entries are not sent
 }
 
 // New starts a replica's run. It takes no part in Raft until it has recovered.

@@ -145,15 +145,16 @@ func TestRandomFaults(t *testing.T) {
 	for _, size := range [][2]int{{3, 0}, {5, 0}, {3, 2}, {5, 2}} {
 		t.Run(fmt.Sprintf("%d replicas and %d spares", size[0], size[1]), func(t *testing.T) {
 			t.Parallel()
-			var committed, terms int
+			var committed, terms, fed int
 			for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 				s := simulate(seed, size[0], size[1], Config{})
 				if s.violation != nil {
 					t.Errorf("seed %d: %v", seed, s.violation)
 				}
-				committed, terms = committed+len(s.committed), terms+len(s.leaders)
+				committed, terms, fed = committed+len(s.committed), terms+len(s.leaders), fed+s.counts["fed"]
 			}
-			t.Logf("%d entries committed under %d leaders", committed, terms)
+			t.Logf("%d entries committed under %d leaders, with %d appends through feeders", committed, terms, fed)
+			require.Greater(t, fed, int(*seeds), "followers should feed each other")
 			require.Greater(t, terms, 2*int(*seeds), "the faults should depose leaders")
 		})
 	}

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -30,6 +28,7 @@ type peer struct {
 	// conflicts is set from a refusal, by either side, until its next answer.
 	conflicts bool
 	pace      pace
+	route     route
 }
 
 func (n *Node) peer(name string) *peer {
@@ -53,6 +52,10 @@ func (n *Node) Receive(from string, m Message) {
 	switch {
 	case m.kind == kindRaft:
 		n.receiveRaft(p, m)
+	case m.kind == kindOrder:
+		n.hearOrder(p, m)
+	case m.kind == kindFed:
+		n.hearFed(m)
 	case !n.hearGenerations(p, m):
 	case m.kind == kindStale:
 		n.askForToken(p)
@@ -78,7 +81,7 @@ func (n *Node) Receive(from string, m Message) {
 // sameCluster ties a log to one cluster, and keeps out others, such as the one
 // that a restore replaced.
 func (n *Node) sameCluster(p *peer, m *Message) bool {
-	stands := m.kind != kindRaft && m.kind != kindStale
+	stands := !m.kind.replicates() && m.kind != kindStale
 	switch {
 	case m.cluster == 0 || m.cluster == n.state.Cluster:
 		return true
@@ -138,12 +141,17 @@ func (n *Node) forgetProgress(name string) {
 	n.changeRaft(raftpb.ConfChangeRemoveNode, phantom)
 }
 
-func (n *Node) receiveRaft(p *peer, m Message) {
+// inSession reports whether a message is from the peer's current run, and whether this replica takes part in Raft.
+func (n *Node) inSession(p *peer, m Message) bool {
 	if p.gave == 0 || m.token != p.gave {
 		n.send(p, Message{kind: kindStale})
-		return
+		return false
 	}
-	if !n.recovery.settled || m.raft.GetFrom() != entry.RaftID(p.name) || m.raft.GetTo() != n.id {
+	return n.recovery.settled
+}
+
+func (n *Node) receiveRaft(p *peer, m Message) {
+	if !n.inSession(p, m) || m.raft.GetFrom() != entry.RaftID(p.name) || m.raft.GetTo() != n.id {
 		return
 	}
 	switch m.raft.GetType() {
@@ -181,30 +189,20 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 // would double the messages, and the next entry or heartbeat says the same.
 // A new membership cannot wait so long: without it the others may be unable to elect.
 func (n *Node) acknowledge(m *raftpb.Message) {
-	before, membershipPending := len(n.out.Messages), n.commit < n.membershipIndex
+	n.dropEmpty = !m.GetReject() && n.commit >= n.membershipIndex
 	n.step(m)
 	n.drain()
-	if !m.GetReject() && !membershipPending {
-		kept := slices.DeleteFunc(n.out.Messages[before:], func(m Message) bool {
-			return m.kind == kindRaft && m.raft.GetType() == raftpb.MsgApp && len(m.raft.GetEntries()) == 0
-		})
-		n.out.Messages = n.out.Messages[:before+len(kept)]
-	}
+	n.dropEmpty = false
 }
 
 func (n *Node) sendRaft(m *raftpb.Message) {
-	p := n.peers[m.GetTo()]
-	if p == nil {
-		for _, replica := range n.membership.Replicas {
-			if entry.RaftID(replica.Name) == m.GetTo() {
-				p = n.peer(replica.Name)
-			}
-		}
-	}
-	switch {
+	switch p, appends := n.member(m.GetTo()), m.GetType() == raftpb.MsgApp; {
 	case p == nil: // the phantom
 	case p.got == 0:
 		n.askForToken(p)
+	case appends && n.dropEmpty && len(m.GetEntries()) == 0:
+	case appends && n.feeds(p):
+		n.holdForFeeder(p, m)
 	default:
 		n.send(p, Message{kind: kindRaft, token: p.got, raft: m})
 	}

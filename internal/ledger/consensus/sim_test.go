@@ -281,7 +281,9 @@ func (s *sim) deliver() {
 		return true
 	})
 	for _, p := range due {
-		s.delivered++
+		if s.delivered++; p.message.kind == kindFed && len(p.message.raft.GetEntries()) > 0 {
+			s.count("fed")
+		}
 		s.on(s.receiver(p), func(n *Node) { n.Receive(p.from, p.message) })
 	}
 }

@@ -11,7 +11,7 @@ import (
 func (m *Message) PayloadBytes() (size int) {
 	const epochBytes = entry.HeaderSize + 8
 	for _, e := range m.raft.GetEntries() {
-		if m.kind == kindRaft && e.GetType() == raftpb.EntryNormal && len(e.GetData()) > epochBytes {
+		if m.kind.replicates() && e.GetType() == raftpb.EntryNormal && len(e.GetData()) > epochBytes {
 			size += len(e.GetData())
 		}
 	}

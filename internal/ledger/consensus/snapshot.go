@@ -14,8 +14,10 @@ import (
 // An Offer says that the leader's log starts after an entry that this replica lacks.
 type Offer struct {
 	From string
-	term uint64
-	at   entry.Position
+	// Feeder, if set, is a follower whose snapshot is to be tried first, which spares the leader's link.
+	Feeder string
+	term   uint64
+	at     entry.Position
 }
 
 // A Snapshot stands for a log up to an applied entry.
@@ -46,6 +48,9 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 
 // offer has Raft probe again from the snapshot on, which is answered by another offer or by progress.
 func (n *Node) offer(m *raftpb.Message) {
+	if p := n.member(m.GetTo()); p != nil && p.route.feeder != nil {
+		m.Context = []byte(p.route.feeder.name)
+	}
 	n.sendRaft(m)
 	n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 }
@@ -53,7 +58,7 @@ func (n *Node) offer(m *raftpb.Message) {
 func (n *Node) hearOffer(p *peer, m *raftpb.Message) {
 	at := entry.Position{Term: m.GetSnapshot().GetMetadata().GetTerm(), Index: m.GetSnapshot().GetMetadata().GetIndex()}
 	if m.GetTerm() == n.state.Term && n.lacks(at) {
-		n.out.Offer = &Offer{From: p.name, term: m.GetTerm(), at: at}
+		n.out.Offer = &Offer{From: p.name, Feeder: string(m.GetContext()), term: m.GetTerm(), at: at}
 	}
 }
 

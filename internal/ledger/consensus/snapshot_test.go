@@ -48,6 +48,10 @@ func (s *sim) pack() {
 		case t.content == nil:
 			// The sender may have lost its disk since, or have been restored.
 			from := s.machine(t.offer.From).disk
+			if t.offer.Feeder != "" && s.rand.IntN(2) == 0 {
+				from = s.machine(t.offer.Feeder).disk
+				s.count("snapshots from feeders")
+			}
 			t.content = append(snapshot{}, from.entries[:from.packed]...)
 		default:
 			m.transfer = nil

@@ -33,6 +33,7 @@ type Apply struct {
 type Receipt struct {
 	responses []*raftpb.Message
 	last      entry.Position // of a Write's entries
+	rewrites  int            // as counted when the Write was made
 	applied   uint64         // the index of an Apply's last entry
 }
 
@@ -58,6 +59,7 @@ func (n *Node) Done(r Receipt) {
 	}
 	if r.last.Index > 0 {
 		n.durable = r.last
+		n.unwritten.done(r)
 	}
 	for _, m := range r.responses {
 		n.respond(m)
@@ -79,7 +81,7 @@ func (n *Node) respond(m *raftpb.Message) {
 // Output returns the work that has built up since the last call.
 func (n *Node) Output() Output {
 	out := n.out
-	n.out = Output{}
+	n.out, n.oldReads = Output{}, 0
 	return out
 }
 
@@ -93,7 +95,7 @@ func (n *Node) drain() {
 		ready := n.raft.Ready()
 		if ready.SoftState != nil {
 			if n.role, n.leader = ready.RaftState, ready.Lead; n.role == raft.StateLeader {
-				n.ledFrom = n.last.Index + 1
+				n.ledFrom, n.ledAt = n.last.Index+1, n.ticks
 			}
 		}
 		if !raft.IsEmptyHardState(ready.HardState) {
@@ -116,6 +118,7 @@ func (n *Node) drain() {
 			}
 		}
 	}
+	n.sendOrders(false)
 	if n.noteWhole(); !n.known.Same(n.saved) {
 		n.push(Write{})
 	}
@@ -153,8 +156,9 @@ func (n *Node) write(m *raftpb.Message) {
 		}
 	}
 	if len(w.Entries) > 0 {
+		n.unwritten.add(w.Entries, n.last.Index)
 		n.noteAppended(w.Entries)
-		w.last = n.last
+		w.last, w.rewrites = n.last, n.unwritten.rewrites
 	} else if len(w.responses) == 0 && n.state == n.written {
 		return // only the commit index moved, and the next entry will carry it
 	}

@@ -149,7 +149,11 @@ func (e *engine) place() {
 		for _, c := range ranked {
 			m.heirs = append(m.heirs, c.Name)
 		}
+		// A fed follower's log is the shorter, so it would waste its turn in an election.
+		fed := slices.DeleteFunc(slices.Clone(m.heirs), func(name string) bool { return !e.node.Fed(name) })
+		m.heirs = append(slices.DeleteFunc(m.heirs, e.node.Fed), fed...)
 	}
+	e.node.SetDistances(network.Replicas)
 	e.node.SetNetwork(slices.Max(trips), m.heirs)
 	if e.status.Led {
 		e.mover.Follow(now, e.status.Term)

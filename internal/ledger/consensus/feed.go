@@ -1,0 +1,142 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// Raft does not know of feeding. The leader takes the entries out of an append, and sends the rest to the feeder as
+// an order. The feeder puts its own copies back and passes the append on. Two logs that share an entry share all
+// before it, so if the feeder has the order's last entry, the follower gets just what the leader composed. If not, the
+// append is lost, as any message may be. The follower answers the leader directly.
+
+// ordersPerTick is about how many orders a fed follower gets in a tick, however many entries there are. No save
+// waits for it while the nearest majority is well, and each order costs three replicas a wake-up and one a sync.
+const ordersPerTick = 3
+
+// An order stands for an append to a fed follower.
+type order struct {
+	last  fingerprint // of its last entry, or zero if it has none
+	token uint64      // the one that the follower has given the leader
+
+	// The rest is not sent.
+	append       *raftpb.Message // without its entries
+	count, bytes int
+	due          bool
+}
+
+// holdForFeeder turns an append into an order, or adds it to the order that is waiting.
+func (n *Node) holdForFeeder(p *peer, m *raftpb.Message) {
+	entries, bytes := m.GetEntries(), 0
+	for _, e := range entries {
+		bytes += len(e.GetData())
+	}
+	o := p.route.order
+	if o != nil && (o.last.Position != entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()} ||
+		o.append.GetTerm() != m.GetTerm() || o.token != p.got || o.bytes+bytes > maxMessageBytes) {
+		n.sendOrder(p)
+		o = nil
+	}
+	if o == nil {
+		o = &order{token: p.got, append: withEntries(m, nil)}
+		p.route.order = o
+	}
+	if len(entries) > 0 {
+		o.last = fingerprintOf(entries[len(entries)-1])
+	}
+	o.append.Commit, o.count, o.bytes = m.Commit, o.count+len(entries), o.bytes+bytes
+	// Only new entries wait for company. A follower that is behind is waiting for this one.
+	o.due = o.due || o.count == len(entries) && m.GetIndex() < n.commit || o.count*ordersPerTick >= n.lastTicksEntries || o.count == 0
+}
+
+// withEntries returns a copy of an append that has other entries.
+func withEntries(m *raftpb.Message, entries []*raftpb.Entry) *raftpb.Message {
+	return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Entries: entries}
+}
+
+// sendOrders follows the appends that the feeders need for them.
+func (n *Node) sendOrders(evenIfNotDue bool) {
+	for _, replica := range n.membership.Replicas {
+		if p := n.peers[entry.RaftID(replica.Name)]; p != nil && p.route.order != nil && (p.route.order.due || evenIfNotDue) {
+			n.sendOrder(p)
+		}
+	}
+}
+
+func (n *Node) sendOrder(p *peer) {
+	o, feeder := p.route.order, p.route.feeder
+	if p.route.order = nil; feeder != nil {
+		n.send(feeder, Message{kind: kindOrder, token: feeder.got, raft: o.append, order: order{last: o.last, token: o.token}})
+	}
+}
+
+func (n *Node) tickFeeding() {
+	n.sendOrders(true)
+	n.lastTicksEntries, n.indexAtTick = int(n.last.Index-min(max(n.indexAtTick, n.ledFrom), n.last.Index)), n.last.Index
+	n.chooseFeeders()
+	n.watchFed()
+}
+
+// hearOrder passes on the leader's append, if this replica has its entries. It need not have written them.
+func (n *Node) hearOrder(leader *peer, m Message) {
+	to := n.member(m.raft.GetTo())
+	if !n.inSession(leader, m) || to == nil || m.raft.GetFrom() != entry.RaftID(leader.name) {
+		return
+	}
+	entries := n.entries(m.raft.GetIndex()+1, m.order.last.Index+1)
+	if m.order.last.Index == 0 || len(entries) > 0 && fingerprintOf(entries[len(entries)-1]) == m.order.last {
+		n.send(to, Message{kind: kindFed, token: m.order.token, raft: withEntries(m.raft, entries)})
+	}
+}
+
+// hearFed takes an append that has come through a feeder. One that arrives after its leader has been given up
+// is dropped, or it would hold up the election.
+func (n *Node) hearFed(m Message) {
+	if leader := n.peers[n.leader]; leader != nil && m.raft.GetType() == raftpb.MsgApp {
+		n.receiveRaft(leader, m)
+	}
+}
+
+// unwritten is the end of the log that may not be on disk yet.
+type unwritten struct {
+	entries []*raftpb.Entry
+	// rewrites counts the writes that have replaced entries. Until the last of them is done, the disk may show an earlier log.
+	rewrites int
+}
+
+// add notes a write's entries, which follow or replace a log that ends at the given index.
+func (u *unwritten) add(entries []*raftpb.Entry, end uint64) {
+	if first := entries[0].GetIndex(); first <= end {
+		u.rewrites++
+		u.entries = slices.DeleteFunc(u.entries, func(e *raftpb.Entry) bool { return e.GetIndex() >= first })
+	}
+	u.entries = append(u.entries, entries...)
+}
+
+func (u *unwritten) done(r Receipt) {
+	if r.rewrites == u.rewrites {
+		u.entries = slices.DeleteFunc(u.entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= r.last.Index })
+	}
+}
+
+// entries returns the log from lo to before hi, written or not, or nil if it cannot give them all.
+func (n *Node) entries(lo, hi uint64) (entries []*raftpb.Entry) {
+	if lo >= hi || hi > n.last.Index+1 {
+		return nil
+	}
+	firstUnwritten := n.last.Index + 1 - uint64(len(n.unwritten.entries))
+	for lo < min(hi, firstUnwritten) {
+		written, err := n.cfg.Log.Entries(lo, min(hi, firstUnwritten), maxApplyBytes)
+		if err != nil {
+			return nil
+		}
+		entries, lo = append(entries, written...), lo+uint64(len(written))
+	}
+	if lo < hi {
+		entries = append(entries, n.unwritten.entries[lo-firstUnwritten:hi-firstUnwritten]...)
+	}
+	return entries
+}

@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
+)
+
+// zoned returns five replicas at work: the leader and one more in a first zone, two in a second, and one far from both.
+func zoned(t *testing.T) (*sim, []*machine) {
+	t.Helper()
+	s, m := serving(t, 5, Config{})
+	zones, apart := []int{0, 0, 1, 1, 2}, [3][3]time.Duration{{1, 20, 62}, {20, 1, 45}, {62, 45, 1}}
+	measured := map[string]placement.Replica{}
+	for i, from := range m {
+		trips := placement.RoundTrips{}
+		for j, to := range m {
+			trips[to.name] = apart[zones[i]][zones[j]]*time.Millisecond + time.Duration(j)*time.Millisecond
+		}
+		measured[from.name] = placement.Replica{RoundTrips: trips}
+	}
+	m[0].node.SetDistances(measured)
+	s.run(openingTicks + steadyTicks)
+	return s, m
+}
+
+// carried proposes an entry at each step, and counts by sender and receiver the entries that are sent meanwhile.
+func (s *sim) carried(leader *machine, steps int) map[string]int {
+	counts, blocked := map[string]int{}, s.blocked
+	s.blocked = func(from, to string, m Message) bool {
+		if blocked != nil && blocked(from, to, m) {
+			return true
+		}
+		if entries := len(m.raft.GetEntries()); entries > 0 {
+			counts[from+to] += entries
+		}
+		return false
+	}
+	for range steps {
+		s.propose(leader)
+		s.step()
+	}
+	s.blocked = blocked
+	return counts
+}
+
+func TestTheLeaderSendsOnlyToTheNearestMajority(t *testing.T) {
+	s, m := zoned(t)
+	require.Equal(t, map[string]int{
+		m[0].name + m[1].name: 50, m[0].name + m[2].name: 50, m[1].name + m[3].name: 50, m[2].name + m[4].name: 50,
+	}, s.carried(m[0], 50))
+	require.True(t, s.serves(10))
+	require.NoError(t, s.violation)
+}
+
+func TestAFrozenFeederStopsNoCommit(t *testing.T) {
+	for _, feeder := range []int{1, 2} {
+		s, m := zoned(t)
+		m[feeder].frozen = true
+		for range 30 {
+			before := m[0].node.last.Index
+			s.carried(m[0], 1)
+			require.GreaterOrEqual(t, m[0].node.commit, before)
+		}
+		for _, each := range m {
+			require.True(t, each.frozen || each.node.last.Index+1 >= m[0].node.last.Index, "%s has not been given another feeder", each.name)
+		}
+	}
+}
+
+func TestTheLeaderFallsBackWhenBothFeedersFail(t *testing.T) {
+	s, m := zoned(t)
+	m[1].frozen, m[2].frozen = true, true
+	before := m[0].node.last.Index
+	s.carried(m[0], lateTicks+2*heartbeatTicks+2)
+	require.Greater(t, m[0].node.commit, before)
+}
+
+func TestTheLeaderFeedsAFollowerThatNoFeederReaches(t *testing.T) {
+	s, m := zoned(t)
+	s.blocked = func(from, to string, _ Message) bool { return to == m[4].name && from != m[0].name }
+	s.carried(m[0], 3*starvedTicks)
+	require.Equal(t, m[0].node.last, m[4].node.last)
+}
+
+func TestAReplicaCatchesUpFromAFollower(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		s, m := serving(t, replicas, Config{})
+		s.crash(m[1])
+		s.carried(m[0], 300)
+		s.start(m[1])
+		counts := s.carried(m[0], 60)
+		require.GreaterOrEqual(t, m[1].node.last.Index+1, m[0].node.last.Index)
+		require.Zero(t, counts[m[0].name+m[1].name])
+	}
+}
+
+func TestASnapshotIsOfferedFromAFollowerFirst(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	s.crash(m[1])
+	s.carried(m[0], 50)
+	m[0].disk.packed = 40
+	s.start(m[1])
+	require.True(t, s.until(50, func() bool { return m[1].transfer != nil }))
+	require.Equal(t, m[2].name, m[1].transfer.offer.Feeder)
+}
+
+func TestAFeederPassesOnOnlyTheLeadersEntries(t *testing.T) {
+	s, m := zoned(t)
+	s.carried(m[0], 5)
+	leader, feeder, own := m[0].node, m[1].node, m[1].disk.entries[len(m[1].disk.entries)-1]
+	passed := func(last *raftpb.Entry) bool {
+		feeder.Receive(m[0].name, Message{
+			kind: kindOrder, token: leader.peer(m[1].name).got, order: order{last: fingerprintOf(last)},
+			raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: &leader.id, To: new(entry.RaftID(m[3].name)), Index: new(own.GetIndex() - 2)},
+		})
+		return len(feeder.Output().Messages) > 0
+	}
+	require.True(t, passed(own))
+	require.False(t, passed(&raftpb.Entry{Term: new(own.GetTerm() + 1), Index: own.Index, Data: own.GetData()}), "another term")
+	require.False(t, passed(&raftpb.Entry{Term: own.Term, Index: own.Index, Data: []byte("other")}), "a term used again after a rollback")
+	require.False(t, passed(&raftpb.Entry{Term: own.Term, Index: new(own.GetIndex() + 1)}), "beyond its log")
+}
+
+func TestAFeederDoesNotReadWhatAWriteIsAboutToReplace(t *testing.T) {
+	at := func(term, index uint64) []*raftpb.Entry { return []*raftpb.Entry{{Term: &term, Index: &index}} }
+	var u unwritten
+	u.add(at(1, 5), 4)
+	first := Receipt{last: entry.Position{Term: 1, Index: 5}, rewrites: u.rewrites}
+	u.add(at(2, 5), 5)
+	u.add(at(1, 5), 5)
+	u.done(first)
+	require.Equal(t, at(1, 5), u.entries, "the disk is about to hold the entry of term 2")
+}

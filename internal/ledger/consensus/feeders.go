@@ -1,0 +1,153 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/placement"
+)
+
+// The leader's link is the first to fill, so the leader sends entries only to the nearest followers that make a
+// majority with it. Those feed the others. This file chooses who feeds whom, which affects only speed.
+
+const (
+	// leastDirect followers get entries from the leader if they keep up. Feeders share the work evenly, so with three
+	// or five replicas a majority goes on at once when any one follower fails.
+	leastDirect = 2
+	// A follower is late when another has kept up for lateTicks longer than it has. It is then fed
+	// for steadyTicks, however near it is.
+	lateTicks   = 4
+	steadyTicks = 80
+	// A fed follower that answers and gets no further for starvedTicks, beyond its round trips, is
+	// sent entries directly for unfedTicks. Its feeder may be cut off from it, or have packed what it needs.
+	starvedTicks = 12
+	unfedTicks   = 200
+	// A new leader sends directly to all for openingTicks, until it knows who is there.
+	openingTicks = 20
+
+	unknownDistance = time.Second
+	// busyFeeder is added to a feeder's distance for each follower that it already has.
+	busyFeeder = 100 * time.Millisecond
+)
+
+// A route is how entries reach a follower while this node leads.
+type route struct {
+	feeder     *peer // nil for one of the nearest majority
+	steadyAt   int   // the tick from which it has not been late for steadyTicks
+	match      uint64
+	movedAt    int // the last tick at which it was not starved
+	unfedUntil int
+	order      *order // not yet sent
+}
+
+// SetDistances gives what each voter has measured of its disk and of its links.
+func (n *Node) SetDistances(measured map[string]placement.Replica) { n.measured = measured }
+
+// Fed reports whether this node leads, and has another follower feed the named one.
+func (n *Node) Fed(name string) bool { return n.feeds(n.peer(name)) }
+
+func (n *Node) feeds(p *peer) bool {
+	return n.role == raft.StateLeader && p.route.feeder != nil && n.ticks >= max(p.route.unfedUntil, n.ledAt+openingTicks)
+}
+
+// distance is how long one replica waits for another to write an entry. A route that is
+// in use counts as a little shorter, so that noise changes nothing.
+func (n *Node) distance(from, to string, inUse bool) time.Duration {
+	d, known := n.measured[from].RoundTrips[to]
+	if !known {
+		d = unknownDistance
+	}
+	if d += n.measured[to].Sync; inUse {
+		d -= d/10 + time.Millisecond/2
+	}
+	return d
+}
+
+// chooseFeeders sets each follower's route.
+func (n *Node) chooseFeeders() {
+	type follower struct {
+		*peer
+		rank     int // 0 if it is steady, 1 if it has been late, 2 if it is late, and 3 if it has no vote
+		distance time.Duration
+	}
+	var followers []follower
+	var latest int
+	for _, name := range n.membership.Voters() {
+		if name != n.cfg.Name {
+			latest = max(latest, n.peer(name).pace.keptAt)
+		}
+	}
+	for _, replica := range n.membership.Replicas {
+		p := n.peer(replica.Name)
+		f := follower{peer: p, distance: n.distance(n.cfg.Name, p.name, p.route.feeder == nil)}
+		switch {
+		case replica.Name == n.cfg.Name:
+			continue
+		case replica.Learner:
+			f.rank = 3
+		case latest-p.pace.keptAt > lateTicks:
+			f.rank, p.route.steadyAt = 2, n.ticks+steadyTicks
+		case n.ticks < p.route.steadyAt && p.route.feeder != nil:
+			f.rank = 1
+		}
+		followers = append(followers, f)
+	}
+	slices.SortStableFunc(followers, func(a, b follower) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.distance, b.distance))
+	})
+	direct := min(n.membership.Quorum()-1, len(followers))
+	for direct < min(leastDirect, len(followers)) && followers[direct].rank == 0 {
+		direct++
+	}
+	feeders, fed, busy := followers[:direct], followers[direct:], map[*peer]time.Duration{}
+	for _, f := range feeders {
+		f.route.feeder = nil
+	}
+	// The farthest chooses first. If the leader's zone is lost, a majority needs the link to it, which feeding keeps warm.
+	slices.SortStableFunc(fed, func(a, b follower) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.distance, a.distance))
+	})
+	for _, f := range fed {
+		var best *peer
+		var least time.Duration
+		for _, feeder := range feeders {
+			if d := n.distance(feeder.name, f.name, f.route.feeder == feeder.peer) + busy[feeder.peer]; best == nil || d < least {
+				best, least = feeder.peer, d
+			}
+		}
+		if busy[best] += busyFeeder; best != f.route.feeder {
+			f.route.feeder, f.route.movedAt = best, n.ticks
+		}
+	}
+}
+
+// watchFed takes over from feeders that do not get their followers any further.
+func (n *Node) watchFed() {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		switch p := n.peers[id]; {
+		case p == nil:
+		case !n.feeds(p) || progress.Match != p.route.match || progress.Match >= n.last.Index || n.ticks >= p.silentAt:
+			p.route.match, p.route.movedAt = progress.Match, n.ticks
+		case n.ticks > p.route.movedAt+starvedTicks+3*n.roundTripTicks:
+			p.route.unfedUntil = n.ticks + unfedTicks
+		}
+	})
+}
+
+// member returns the session with the replica that has a Raft id, or nil.
+func (n *Node) member(id uint64) *peer {
+	if p := n.peers[id]; p != nil {
+		return p
+	}
+	for _, replica := range n.membership.Replicas {
+		if entry.RaftID(replica.Name) == id {
+			return n.peer(replica.Name)
+		}
+	}
+	return nil
+}
