@@ -90,3 +90,28 @@ func TestClientSavesThroughAnyReplicaThatHearsTheLeader(t *testing.T) {
 	}
 	require.NotContains(t, reached.Log(), "became the leader")
 }
+
+// The client reaches only a follower that is cut off from the leader.
+func TestClientSavesThroughAFollowerThatCannotHearTheLeader(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 5)
+	leader, followers := cluster.Roles()
+	reached := followers[0]
+	reached.Part(leader, true)
+	defer reached.Part(leader, false)
+	for _, n := range cluster.Nodes {
+		n.Hide(n != reached)
+		defer n.Hide(false)
+	}
+	cluster.Await(func() error {
+		if reached.Ready() == nil {
+			return errors.New("it still has a leader")
+		}
+		return nil
+	})
+	for _, client := range []*ledger.Client{cluster.Client(), cluster.NewClient(identity.Coordinator)} {
+		saved := save(t, client, proposal(client, "north", "ann"))
+		all := audit(t, client)
+		require.Equal(t, saved, all[len(all)-1])
+	}
+}

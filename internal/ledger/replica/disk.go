@@ -67,7 +67,7 @@ func (e *engine) writeLoop() error {
 func (e *engine) awaitApplier(last consensus.Write) {
 	for e.store.Backlogged() && e.store.Applied().Index < last.Commit && e.ctx.Err() == nil {
 		select {
-		case <-e.applied:
+		case <-e.progressed:
 		case <-e.ctx.Done():
 		}
 	}
@@ -85,11 +85,10 @@ func (e *engine) applyLoop() error {
 			}
 			e.metrics.stages.Done(stages.Apply, began, 1)
 			e.followLog()
-			offer(e.applied, struct{}{})
+			offer(e.progressed, struct{}{})
 			e.post(func() {
 				for i, next := range a.Entries {
-					e.proposals.applied(entry.Position{Term: next.GetTerm(), Index: next.GetIndex()}, outcomes[i])
-					e.reads.applied = next.GetIndex()
+					e.applied(entry.Position{Term: next.GetTerm(), Index: next.GetIndex()}, outcomes[i])
 				}
 				e.node.Done(a.Receipt)
 			})

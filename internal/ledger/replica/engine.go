@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regioncheck/internal/base/gather"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -20,11 +19,9 @@ import (
 	"regioncheck/internal/ledger/store"
 )
 
-const eventQueue = 1024
-
 // An engine is one run of the replica, from opening the data folder to the
-// first error or the end. Its loop alone touches the node, and never waits for
-// the disk's writes: a writer and an applier do those.
+// first error or the end. Whichever goroutine has an event for the node takes a turn at it,
+// which saves waking another. A turn never waits for the disk's writes: a writer and an applier do those.
 type engine struct {
 	*Replica
 	ctx   context.Context
@@ -32,16 +29,14 @@ type engine struct {
 	store *store.Store
 	users sync.WaitGroup // all who use the store
 
-	events  chan func() // run by the loop
-	writes  queue[consensus.Write]
-	applies queue[consensus.Apply]
-	applied chan struct{} // wakes a writer that waits for the applier
-	damage  damage
-	packing packing
-	purger  *store.Purger
-	noting  sync.Mutex // guards note
-	note    store.NoteKeeper
-	saves   *gather.Gatherer[saves, []entry.Result]
+	writes     queue[consensus.Write]
+	applies    queue[consensus.Apply]
+	progressed chan struct{} // wakes a writer that waits for the applier
+	damage     damage
+	packing    packing
+	purger     *store.Purger
+	noting     sync.Mutex // guards note
+	note       store.NoteKeeper
 	// preference is the catalog's entry for the preferred leader, with the catalog's revision when it was read.
 	preference atomic.Pointer[entry.Entry]
 	view       entry.View // as last saved; the writer owns it
@@ -49,9 +44,10 @@ type engine struct {
 	// repaid says that the log has every removal in that note. repaying is held to make it so.
 	repaid    atomic.Bool
 	repaying  sync.Mutex
-	yieldedAt time.Time // for yieldToLister; the loop owns it
+	yieldedAt time.Time // for yieldToLister; turn guards it
 
-	// The loop owns the rest.
+	// turn guards the rest.
+	turn      sync.Mutex
 	node      *consensus.Node
 	ticks     int
 	status    consensus.Status
@@ -66,16 +62,15 @@ func newEngine(r *Replica) (*engine, error) {
 	r.measureSpace(ballastFile, true)
 	r.measureSpace(startBallastFile, true)
 	e := &engine{
-		Replica: r, events: make(chan func(), eventQueue), applied: make(chan struct{}, 1),
-		proposals: proposals{proposed: map[entry.Position]*proposal{}},
-		writes:    newQueue[consensus.Write](), applies: newQueue[consensus.Apply](),
+		Replica: r, progressed: make(chan struct{}, 1),
+		writes: newQueue[consensus.Write](), applies: newQueue[consensus.Apply](),
 	}
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)
 	e.packing.offers, e.packing.repairs = make(chan *consensus.Offer, 1), make(chan *pack.Info, 1)
 	e.note = store.NoteKeeper{FS: r.cfg.CredentialsFS, Path: r.cfg.CredentialsFS.PathJoin(r.cfg.Credentials, store.NoteFile), Replica: r.cfg.Identity.Name}
 	resume := r.resume
 	r.resume = nil
-	e.saves = e.newGatherer()
+	e.proposals = proposals{proposed: map[entry.Position]*proposal{}, pacer: time.NewTimer(0), finish: e.finishSave}
 	began := time.Now()
 	var err error
 	if e.view, err = r.loadView(); err == nil {
@@ -107,29 +102,25 @@ func newEngine(r *Replica) (*engine, error) {
 		e.close()
 		return nil, err
 	}
+	e.status = e.node.Status()
 	r.cfg.Log.Info("opened the data folder", "verdicts", applied.Verdicts, "entries", applied.Index, "took", time.Since(began))
 	return e, nil
 }
 
 func (e *engine) close() {
 	e.fail(context.Canceled)
+	e.turn.Lock()
+	e.proposals.refusePending(errStopped)
+	e.proposals.abandon()
+	e.turn.Unlock()
 	e.users.Wait()
 	if err := e.store.Close(); err != nil {
 		e.cfg.Log.Warn("closing the data folder", "error", err)
 	}
 }
 
-// run is the loop. It returns why it stopped.
-func (e *engine) run() (err error) {
-	defer func() {
-		// The Raft library panics when its storage fails.
-		if p := recover(); p != nil {
-			if e.ctx.Err() == nil {
-				panic(p)
-			}
-			err = context.Cause(e.ctx)
-		}
-	}()
+// run gives the node its time, and returns why the engine stopped.
+func (e *engine) run() error {
 	e.users.Go(func() { e.fail(e.writeLoop()) })
 	e.users.Go(func() { e.fail(e.applyLoop()) })
 	e.users.Go(func() { e.fail(e.watchSpace()) })
@@ -139,34 +130,49 @@ func (e *engine) run() (err error) {
 	e.users.Go(e.scrubLoop)
 	e.users.Go(e.removalLoop)
 	e.users.Go(e.owedLoop)
-	e.status = e.node.Status()
-	e.publish(e.status)
-	ticker := time.NewTicker(consensus.TickEvery)
-	defer ticker.Stop()
-	for {
+	e.post(func() { e.publish(e.status) })
+	for ticks := time.Tick(consensus.TickEvery); ; {
 		select {
 		case <-e.ctx.Done():
 			return context.Cause(e.ctx)
-		case <-ticker.C:
-			e.node.Tick()
-			e.reportWaiting()
-			e.place()
-		case event := <-e.events:
-			event()
-			for range len(e.events) {
-				(<-e.events)()
-			}
-		}
-		e.noteStatus()
-		e.proposePending()
-		// Output can end a round of reads, and so let the next begin.
-		for again := true; again; again = e.reads.roundDue() {
-			e.confirmPending()
-			if err := e.dispatch(e.node.Output()); err != nil {
-				return err
-			}
+		case <-ticks:
+			e.post(func() {
+				e.node.Tick()
+				e.reportWaiting()
+				e.place()
+			})
+		case <-e.proposals.pacer.C:
+			e.post(func() { e.proposals.pacing = false })
 		}
 	}
+}
+
+// post runs an event in a turn of its own, and then starts the work that it has caused. It reports
+// whether the event ran, which it does not once the engine has stopped.
+func (e *engine) post(event func()) (ran bool) {
+	e.turn.Lock()
+	defer e.turn.Unlock()
+	if e.ctx.Err() != nil {
+		return false
+	}
+	defer func() {
+		// The Raft library panics when its storage fails, which has stopped the engine by then.
+		if p := recover(); p != nil && e.ctx.Err() == nil {
+			panic(p)
+		}
+	}()
+	event()
+	ran = true
+	e.noteStatus()
+	e.proposePending()
+	// Output can end a round of reads, and so let the next begin.
+	for again := true; again && e.ctx.Err() == nil; again = e.reads.roundDue() {
+		e.confirmPending()
+		if err := e.dispatch(e.node.Output()); err != nil {
+			e.fail(err)
+		}
+	}
+	return ran
 }
 
 func (e *engine) dispatch(out consensus.Output) error {
@@ -240,19 +246,12 @@ func (e *engine) reportWaiting() {
 // errStopped sends a request to another replica.
 var errStopped = fmt.Errorf("%w: the replica has stopped", rpc.ErrElsewhere)
 
-// post has the loop run an event, unless the engine stops first.
-func (e *engine) post(event func()) {
-	select {
-	case e.events <- event:
-	case <-e.ctx.Done():
+// ask runs f in a turn, and returns its result.
+func ask[T any](e *engine, f func() T) (result T, err error) {
+	if !e.post(func() { result = f() }) {
+		err = errStopped
 	}
-}
-
-// ask has the loop run f, and returns its result.
-func ask[T any](e *engine, f func() T) (T, error) {
-	result := make(chan T, 1)
-	e.post(func() { result <- f() })
-	return await(e, result)
+	return result, err
 }
 
 func await[T any](e *engine, from <-chan T) (result T, err error) {

@@ -11,7 +11,7 @@ import (
 )
 
 // reads are those that wait for the right to look at the store. Those that
-// arrive while a round is out share the next. The loop owns them.
+// arrive while a round is out share the next. They are used only in the node's turn.
 type reads struct {
 	pending []chan error
 	asked   []chan error // in round

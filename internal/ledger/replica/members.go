@@ -60,7 +60,7 @@ func (e *engine) changeMembership(change func(entry.Membership) (entry.Membershi
 		}
 		p := &proposal{done: make(chan decision, 1)}
 		e.post(func() {
-			e.noteStatus() // p is abandoned with this term, so the loop must know of it
+			e.noteStatus() // p is abandoned with this term, so the engine must know of it
 			at, err := e.node.ProposeMembership(next)
 			e.proposals.track(at, err, p)
 		})

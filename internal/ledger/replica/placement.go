@@ -73,7 +73,7 @@ func (e *engine) report(_ *call, request []byte) ([]byte, error) {
 	return nil, nil
 }
 
-// syncTimer measures how long writes wait for the disk. The loop owns it.
+// syncTimer measures how long writes wait for the disk. It is used only in the node's turn.
 type syncTimer struct {
 	queuedAt []time.Time // of each write that is not done
 	last     time.Duration

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"regioncheck/internal/base/gather"
 	"regioncheck/internal/base/stages"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
@@ -11,10 +10,12 @@ import (
 )
 
 const (
-	// An entry costs as much CPU as dozens of saves, so under load they share one, up to entryBytes.
-	entryPace  = time.Millisecond
+	// An entry costs the replicas as much CPU as dozens of saves. So once requests come more often than
+	// entryPace they share entries, of up to entryBytes. Until then none waits, even in clumps of entryBurst.
+	entryPace  = 2 * time.Millisecond
+	entryBurst = 8
 	entryBytes = 256 << 10
-	// entriesInFlight covers half a second at that pace.
+	// entriesInFlight covers a second at that pace.
 	entriesInFlight = 512
 )
 
@@ -22,8 +23,11 @@ const (
 type proposal struct {
 	kind    entry.Kind
 	payload []byte
-	epoch   uint64 // of the saves in payload, or 0 if it has none
-	done    chan decision
+	done    chan decision // nil if it is made of saves
+
+	saves      []*saveRequest // all of one epoch
+	bytes      int            // of their payloads
+	proposedAt time.Time
 }
 
 type decision struct {
@@ -36,7 +40,7 @@ func newTimeProposal() *proposal {
 	return &proposal{kind: entry.KindSave, done: make(chan decision, 1)}
 }
 
-// proposals are those that a leader has taken and not yet answered. The loop owns them.
+// proposals are those that a leader has taken and not yet answered. They are used only in the node's turn.
 type proposals struct {
 	pending  []*proposal
 	proposed map[entry.Position]*proposal
@@ -45,18 +49,20 @@ type proposals struct {
 	// appliedTerm is that of the last entry applied.
 	appliedTerm uint64
 	epoch       *newEpoch
+	// due is when the pace lets the next entry of saves go, and pacer ends the wait for it.
+	due    time.Time
+	pacer  *time.Timer
+	pacing bool
+	// finish replies to a request whose results are all decided.
+	finish func(*saveRequest)
 }
 
 // propose returns the outcome of a command once it is applied.
 func (e *engine) propose(kind entry.Kind, payload []byte) (store.Outcome, error) {
-	return e.submit(&proposal{kind: kind, payload: payload})
-}
-
-func (e *engine) submit(p *proposal) (store.Outcome, error) {
 	if e.full() {
 		return store.Outcome{}, errNoRoom
 	}
-	p.done = make(chan decision, 1)
+	p := &proposal{kind: kind, payload: payload, done: make(chan decision, 1)}
 	e.post(func() { e.proposals.pending = append(e.proposals.pending, p) })
 	return e.decided(p)
 }
@@ -69,46 +75,28 @@ func (e *engine) decided(p *proposal) (store.Outcome, error) {
 	return d.outcome, err
 }
 
-// saves are the undecided ones of one request.
-type saves struct {
-	payload []byte
-	count   int
-	came    time.Time
-	epoch   uint64
+// addSaves puts a request's saves in the entry that is waiting, or starts another.
+func (ps *proposals) addSaves(s *saveRequest) {
+	if last := len(ps.pending) - 1; last < 0 || !ps.pending[last].hasRoom() || ps.pending[last].saves[0].epoch != s.epoch {
+		ps.pending = append(ps.pending, &proposal{kind: entry.KindSave})
+	}
+	p := ps.pending[len(ps.pending)-1]
+	p.saves, p.bytes = append(p.saves, s), p.bytes+len(s.payload)
 }
 
-func (e *engine) newGatherer() *gather.Gatherer[saves, []entry.Result] {
-	return &gather.Gatherer[saves, []entry.Result]{
-		Pace: entryPace, Most: entryBytes, Size: func(s saves) int { return len(s.payload) }, Run: e.proposeSaves,
-	}
-}
+func (p *proposal) hasRoom() bool { return p.saves != nil && p.bytes < entryBytes }
 
-// proposeSaves makes one entry of several requests' saves.
-func (e *engine) proposeSaves(requests []saves) []gather.Result[[]entry.Result] {
-	p := &proposal{kind: entry.KindSave, payload: requests[0].payload, epoch: requests[0].epoch}
-	var err error
-	for _, r := range requests[1:] {
-		if p.payload = append(p.payload, r.payload...); r.epoch != p.epoch {
-			err = errNewEpoch
-		}
+// paced reports whether the entry that is waiting should wait longer for company.
+func (ps *proposals) paced(now time.Time) bool {
+	wait := ps.due.Sub(now)
+	if wait > 0 && !ps.pacing {
+		ps.pacer.Reset(wait)
 	}
-	var outcome store.Outcome
-	if err == nil {
-		began, count := time.Now(), 0
-		for _, r := range requests {
-			e.metrics.stages.Done(stages.Gather, r.came, r.count)
-			count += r.count
-		}
-		outcome, err = e.submit(p)
-		e.metrics.stages.Done(stages.Commit, began, count)
+	if ps.pacing = wait > 0; !ps.pacing {
+		ps.pacer.Stop()
+		ps.due = now.Add(max(wait, -entryBurst*entryPace) + entryPace)
 	}
-	answers := make([]gather.Result[[]entry.Result], len(requests))
-	for i, r := range requests {
-		if answers[i].Err = err; err == nil {
-			answers[i].Value, outcome.Results = outcome.Results[:r.count], outcome.Results[r.count:]
-		}
-	}
-	return answers
+	return ps.pacing
 }
 
 // proposePending makes an entry of each proposal that there is room for.
@@ -119,40 +107,79 @@ func (e *engine) proposePending() {
 	}
 	ps.refuseIfStalled()
 	for ; len(ps.pending) > 0 && len(ps.proposed) < entriesInFlight; ps.pending = ps.pending[1:] {
-		p := ps.pending[0]
-		if p.epoch != 0 && p.epoch != e.store.Applied().Epoch { // It ended while they waited.
-			p.done <- decision{err: errNewEpoch}
+		p, now := ps.pending[0], time.Now()
+		if len(ps.pending) == 1 && p.hasRoom() && ps.paced(now) {
+			return
+		}
+		if p.saves != nil && p.saves[0].epoch != e.store.Applied().Epoch { // It ended while they waited.
+			ps.decide(p, decision{err: errNewEpoch})
 			continue
 		}
 		command := entry.Command{Kind: p.kind, TimeMs: e.clock.NowMs(), Payload: p.payload}
-		at, err := e.node.Propose(command.Append(make([]byte, 0, entry.HeaderSize+len(p.payload))))
+		data := command.Append(make([]byte, 0, entry.HeaderSize+len(p.payload)+p.bytes))
+		for _, s := range p.saves {
+			data, s.payload = append(data, s.payload...), nil
+			e.metrics.stages.Done(stages.Gather, s.came, len(s.undecided))
+		}
+		at, err := e.node.Propose(data)
 		ps.track(at, err, p)
 	}
 }
 
 func (ps *proposals) track(at entry.Position, err error, p *proposal) {
 	if err != nil {
-		p.done <- decision{err: err}
+		ps.decide(p, decision{err: err})
 		return
 	}
-	if len(ps.proposed) == 0 {
-		ps.movedAt = time.Now()
+	if p.proposedAt = time.Now(); len(ps.proposed) == 0 {
+		ps.movedAt = p.proposedAt
 	}
 	ps.proposed[at] = p
 }
 
-func (ps *proposals) applied(at entry.Position, outcome store.Outcome) {
+// applied answers the proposer of an entry, if that is this replica.
+func (e *engine) applied(at entry.Position, outcome store.Outcome) {
+	ps := &e.proposals
 	if p := ps.proposed[at]; p != nil {
-		p.done <- decision{outcome: outcome}
+		delete(ps.proposed, at)
+		ps.decide(p, decision{outcome: outcome})
+		if p.saves != nil {
+			e.metrics.stages.Done(stages.Commit, p.proposedAt, len(outcome.Results))
+			e.metrics.commits.Observe(time.Since(p.saves[0].came).Seconds())
+		}
 	}
-	delete(ps.proposed, at)
-	ps.appliedTerm, ps.movedAt = at.Term, time.Now()
+	ps.appliedTerm, ps.movedAt, e.reads.applied = at.Term, time.Now(), at.Index
+}
+
+func (ps *proposals) decide(p *proposal, d decision) {
+	if p.saves == nil {
+		p.done <- d
+	}
+	results := d.outcome.Results
+	for _, s := range p.saves {
+		if d.err != nil {
+			s.reply(nil, elsewhere(d.err))
+			continue
+		}
+		for _, place := range s.undecided {
+			s.results[place], results = results[0], results[1:]
+		}
+		ps.finish(s)
+	}
+}
+
+// refusePending answers every proposal that has not been made an entry.
+func (ps *proposals) refusePending(err error) {
+	for _, p := range ps.pending {
+		ps.decide(p, decision{err: err})
+	}
+	ps.pending = nil
 }
 
 // abandon sends every proposer to the next leader. Their entries may yet be committed.
 func (ps *proposals) abandon() {
 	for _, p := range ps.proposed {
-		p.done <- decision{err: consensus.ErrNotLeader}
+		ps.decide(p, decision{err: consensus.ErrNotLeader})
 	}
 	clear(ps.proposed)
 }

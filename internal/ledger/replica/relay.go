@@ -2,12 +2,35 @@ package replica
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
+	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/pki/identity"
 )
 
-// answerRelayed passes a coordinator's request on to the leader, or carries out one that a member has passed on.
+// towardsLeader names the peer that coordinators' requests are passed on to, or nobody. That is the
+// leader if this replica hears it, and otherwise a follower that does.
+func (r *Replica) towardsLeader(status consensus.Status) (next string, direct bool) {
+	if leader := r.measured.leader(status.Cluster, status.Term); leader != "" && status.Led {
+		return leader, true
+	}
+	m := &r.measured
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(m.announcements)) {
+		b := m.announcements[name]
+		if b.value.HearsLeader && b.value.Cluster == status.Cluster && b.value.Term >= status.Term && time.Since(b.at) < rpc.Silence &&
+			!status.Leader && !status.Excluded() {
+			return name, false
+		}
+	}
+	return "", false
+}
+
+// answerRelayed passes a coordinator's request on towards the leader, or carries it out if this replica leads.
 func (r *Replica) answerRelayed(c *call, from identity.Peer, f rpc.Frame) ([]byte, error) {
 	status := r.currentStatus()
 	_, member := status.View.Replica(from.Name)
@@ -15,8 +38,10 @@ func (r *Replica) answerRelayed(c *call, from identity.Peer, f rpc.Frame) ([]byt
 		f.Kind &^= rpc.Relayed
 		return r.answer(c, identity.Coordinator, f)
 	}
-	link := r.peers.relay(r.measured.leader(status.Cluster, status.Term), f.Kind.Bulk())
-	if link == nil || from.Role != identity.Coordinator {
+	next, direct := r.towardsLeader(status)
+	link := r.peers.relay(next, f.Kind.Bulk())
+	// What a member has passed on goes only to the leader itself, so nothing goes round in a circle.
+	if link == nil || from.Role != identity.Coordinator && (!member || !direct) {
 		return nil, fmt.Errorf("%w: this replica cannot reach a leader", rpc.ErrElsewhere)
 	}
 	reply, err := link.Exchange(r.ctx, c.ctx.Done(), f)

@@ -127,7 +127,7 @@ func (e *engine) repairFrom(link *rpc.Link, index uint64) error {
 }
 
 // readEntries reads the log for someone who must not wait for a repair: the
-// loop, or a peer that may itself be repairing. It returns what comes before any
+// node, or a peer that may itself be repairing. It returns what comes before any
 // damage, and has that repaired in the background.
 func (e *engine) readEntries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	entries, err := e.store.Entries(lo, hi, maxSize)

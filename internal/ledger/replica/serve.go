@@ -82,6 +82,7 @@ func (r *Replica) serve(raw net.Conn) {
 	}
 	conn := rpc.NewConn(raw, 0) // only now, so that a stranger costs no memory
 	working.Go(func() { r.sendAnnouncements(ctx, conn) })
+	working.Go(func() { conn.Drain(ctx) })
 
 	var fromReplica bool // and not from a tool with its credentials
 	var lanes, cancels sync.Map
@@ -103,12 +104,19 @@ func (r *Replica) serve(raw net.Conn) {
 			}
 			continue
 		}
+		if f.Kind == rpc.KindPing {
+			conn.Queue(rpc.Frame{Kind: rpc.KindReply, ID: f.ID})
+			continue
+		}
+		open <- struct{}{}
+		if f.Kind == rpc.KindSave && peer.Role == identity.Coordinator && r.serveSave(conn, f, open) {
+			continue
+		}
 		c, end := &call{ctx: ctx, lanes: &lanes}, context.CancelFunc(nil)
 		if f.Kind.Reads() {
 			c.ctx, end = context.WithCancel(ctx)
 			cancels.Store(f.ID, end)
 		}
-		open <- struct{}{}
 		working.Go(func() {
 			defer func() {
 				if <-open; end != nil {
@@ -124,22 +132,38 @@ func (r *Replica) serve(raw net.Conn) {
 	}
 }
 
+// serveSave reports whether it could start a request to save without waiting. If so, it gives the request's place in open back.
+func (r *Replica) serveSave(conn *rpc.Conn, request rpc.Frame, open <-chan struct{}) (started bool) {
+	id := request.ID
+	_ = r.use(func(e *engine) { // with no engine the request gets its error the usual way
+		started = e.saveAtOnce(request, func(payload []byte, err error) {
+			conn.Queue(replyFrame(id, []entry.Mark{e.store.Mark()}, payload, err))
+			<-open
+		})
+	})
+	return started
+}
+
+func replyFrame(id uint64, marks []entry.Mark, payload []byte, err error) rpc.Frame {
+	if err != nil {
+		return rpc.Frame{Kind: rpc.KindError, ID: id, Marks: marks, Payload: rpc.AppendError(nil, err)}
+	}
+	return rpc.Frame{Kind: rpc.KindReply, ID: id, Marks: marks, Payload: payload}
+}
+
 func (r *Replica) reply(c *call, conn *rpc.Conn, to identity.Peer, request rpc.Frame) {
 	defer c.dropPage()
-	reply := rpc.Frame{Kind: rpc.KindReply, ID: request.ID}
+	var payload []byte
 	var err error
 	if request.Kind&rpc.Relayed != 0 {
-		reply.Payload, err = r.answerRelayed(c, to, request)
-	} else if request.Kind != rpc.KindPing {
-		reply.Payload, err = r.answer(c, to.Role, request)
+		payload, err = r.answerRelayed(c, to, request)
+	} else {
+		payload, err = r.answer(c, to.Role, request)
 	}
-	if err != nil {
-		reply.Kind, reply.Payload = rpc.KindError, rpc.AppendError(nil, err)
-	} else if c.throttled != (lane{}) && r.throttle.Wait(c.ctx, c.throttled, len(reply.Payload)) != nil {
+	if err == nil && c.throttled != (lane{}) && r.throttle.Wait(c.ctx, c.throttled, len(payload)) != nil {
 		return // The caller has left, or the connection is closing.
 	}
-	reply.Marks = c.marks
-	_ = conn.Write(reply) // a failure closes the connection, which ends its loop
+	_ = conn.Write(replyFrame(request.ID, c.marks, payload, err)) // a failure closes the connection, which ends its loop
 }
 
 func (r *Replica) receive(from string, payload []byte) error {
@@ -187,8 +211,9 @@ func (r *Replica) sendAnnouncements(ctx context.Context, conn *rpc.Conn) {
 		status, news := r.watchStatus()
 		announcement := rpc.Announcement{
 			Cluster: status.Cluster, Term: status.Term, Leader: status.Leader, Excluded: status.Excluded(), Clock: r.clock.Read(), View: status.View,
-			Relays: status.Led && r.measured.leader(status.Cluster, status.Term) != "",
 		}
+		next, direct := r.towardsLeader(status)
+		announcement.Relays, announcement.HearsLeader = next != "", direct
 		r.measured.mu.Lock()
 		announcement.Measured, announcement.Heirs = r.measured.own, r.measured.heirs
 		r.measured.mu.Unlock()

@@ -101,7 +101,7 @@ func (e *engine) othersHaveRoom() bool {
 	return well >= e.currentStatus().View.Quorum()
 }
 
-// intake counts the bytes of entries that a replica has been sent in a term. The loop owns it.
+// intake counts the bytes of entries that a replica has been sent in a term. It is used only in the node's turn.
 type intake struct {
 	term  uint64
 	bytes int
@@ -123,12 +123,9 @@ func (e *engine) receive(from string, m consensus.Message) {
 // refuseIfStalled keeps proposals from piling up at a leader whose followers have no room.
 func (ps *proposals) refuseIfStalled() {
 	if len(ps.proposed) > 0 && time.Since(ps.movedAt) > stallTime {
-		for _, p := range ps.pending {
-			p.done <- decision{err: errNoRoom}
-		}
-		ps.pending = nil
+		ps.refusePending(errNoRoom)
 		for at, p := range ps.proposed {
-			if p.kind == entry.KindSave && len(p.payload) == 0 { // A read waits for it, and can do without.
+			if p.kind == entry.KindSave && len(p.payload) == 0 && p.saves == nil { // A read waits for it, and can do without.
 				p.done <- decision{err: errNoRoom}
 				ps.proposed[at] = &proposal{done: make(chan decision, 1)}
 			}

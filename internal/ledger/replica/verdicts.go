@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -14,68 +13,10 @@ import (
 )
 
 const (
-	maxSaveBytes = 1 << 20
-	maxWait      = 5 * time.Minute
+	maxWait = 5 * time.Minute
 	// headAgeMs is how stale the time in a head may be. An idle ledger writes nothing otherwise.
 	headAgeMs = 1000
 )
-
-// save answers from the store what is already decided there, so that
-// resubmissions add nothing to the log, and proposes the rest.
-func (e *engine) save(_ *call, request []byte) ([]byte, error) {
-	if len(request) > maxSaveBytes {
-		return nil, fmt.Errorf("%w: a batch of %d bytes is over the limit of %d", entry.ErrInvalid, len(request), maxSaveBytes)
-	}
-	// Read before the look-ups: a challenge that had expired by then, and has no verdict after, never will.
-	applied := e.store.Applied()
-	var results []entry.Result
-	var undecided []int
-	var otherEpochs bool
-	fresh := request[:0] // never overtakes what is still to be read
-	for rest := request; len(rest) > 0; {
-		p, logged, next, err := rpc.NextSave(rest)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, err)
-		}
-		result := entry.Result{Saved: entry.Saved{ID: p.ID}}
-		switch taken, err := e.store.Has(p.ID); {
-		case err != nil:
-			return nil, e.failed(err)
-		case taken:
-		case p.Epoch != applied.Epoch || p.Epoch == 0:
-			result.Err, otherEpochs = entry.ErrExpired, true
-		case applied.Expired(&p):
-			result.Err = entry.ErrExpired
-		default:
-			undecided, fresh = append(undecided, len(results)), append(fresh, logged...)
-		}
-		results, rest = append(results, result), next
-	}
-	// With nothing to commit, only this shows that a majority still follows.
-	if otherEpochs || len(undecided) == 0 {
-		if err := e.confirmEpoch(applied.Epoch); err != nil {
-			return nil, err
-		}
-	}
-	if len(undecided) > 0 {
-		began := time.Now()
-		decided, err := e.saves.Do(context.Background(), saves{fresh, len(undecided), began, applied.Epoch})
-		if err != nil {
-			return nil, err
-		}
-		e.metrics.commits.Observe(time.Since(began).Seconds())
-		for i, place := range undecided {
-			results[place] = decided[i]
-		}
-	}
-	for i := range results {
-		if r := &results[i]; r.Err == nil && !r.Saved.First {
-			r.Saved, r.Err = e.earlier(r.Saved.ID)
-		}
-	}
-	e.metrics.count(results)
-	return rpc.EncodeResults(results), nil
-}
 
 // earlier returns a verdict that is known to exist. If it is packed, the client is left to look it up.
 func (e *engine) earlier(id wire.ChallengeID) (entry.Saved, error) {

@@ -10,7 +10,7 @@ import (
 	"regioncheck/internal/ledger/placement"
 )
 
-// A Announcement is a replica's sign of life.
+// An Announcement is a replica's sign of life.
 type Announcement struct {
 	Cluster uint64
 	Term    uint64
@@ -19,9 +19,9 @@ type Announcement struct {
 	View    entry.View
 	// Excluded says that the replica's log is not the ledger's.
 	Excluded bool
-	// Relays says that it hears a leader, and will pass requests on.
-	Relays   bool
-	Measured placement.Replica
+	// Relays says that it will pass requests on to the leader, and HearsLeader that it needs no other follower for that.
+	Relays, HearsLeader bool
+	Measured            placement.Replica
 	// Heirs are the replicas that could lead, the best first, as a leader ranks them.
 	Heirs []string
 }
@@ -29,7 +29,7 @@ type Announcement struct {
 // Encode returns the announcement's payload.
 func (b Announcement) Encode() []byte {
 	numbers := codec.AppendUvarints(nil, b.Cluster, b.Term, uint64(b.Clock.Wall), uint64(b.Clock.Ledger), b.Clock.Epoch)
-	for _, flag := range []bool{b.Leader, b.Excluded, b.Relays, b.Measured.Fit} {
+	for _, flag := range []bool{b.Leader, b.Excluded, b.Relays, b.HearsLeader, b.Measured.Fit} {
 		numbers = codec.AppendBool(numbers, flag)
 	}
 	numbers = appendRoundTrips(codec.AppendUvarints(numbers, uint64(b.Measured.Sync)), b.Measured.RoundTrips)
@@ -42,7 +42,7 @@ func DecodeAnnouncement(payload []byte) (Announcement, error) {
 	b := Announcement{
 		Cluster: r.Uvarint(), Term: r.Uvarint(),
 		Clock:  clock.Reading{Wall: time.Duration(r.Uvarint()), Ledger: time.Duration(r.Uvarint()), Epoch: r.Uvarint()},
-		Leader: r.Bool(), Excluded: r.Bool(), Relays: r.Bool(),
+		Leader: r.Bool(), Excluded: r.Bool(), Relays: r.Bool(), HearsLeader: r.Bool(),
 		Measured: placement.Replica{Fit: r.Bool(), Sync: time.Duration(r.Uvarint()), RoundTrips: readRoundTrips(&r)},
 		Heirs:    codec.List(&r, func() string { return string(r.Bytes()) }), View: entry.ReadView(&r),
 	}

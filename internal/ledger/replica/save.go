@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/rpc"
+)
+
+// A request to save has no goroutine of its own. The one that reads its connection sorts it and hands it to the node,
+// and the one that applies its entry queues the reply. Only what must wait for the peers or the disk gets one.
+
+const maxSaveBytes = 1 << 20
+
+// A saveRequest is one request of KindSave, on its way to its reply.
+type saveRequest struct {
+	results []entry.Result
+	// undecided has the places of the results that only the log can give, and payload their proposals.
+	undecided []int
+	payload   []byte
+	epoch     uint64
+	came      time.Time
+	// reply is called once, perhaps in the node's turn, so it must not wait.
+	reply func([]byte, error)
+}
+
+// saveAtOnce starts a coordinator's request to save, unless a check that comes before every request would have to wait.
+func (e *engine) saveAtOnce(f rpc.Frame, reply func([]byte, error)) (started bool) {
+	if !e.repaid.Load() || e.store.Mark().Index == 0 {
+		return false
+	}
+	for _, mark := range f.Marks {
+		if honoured, err := e.store.Honours(mark); err != nil || !honoured {
+			return false
+		}
+	}
+	e.startSave(f.Payload, reply)
+	return true
+}
+
+// save serves the requests that saveAtOnce does not.
+func (e *engine) save(_ *call, request []byte) (reply []byte, err error) {
+	done := make(chan struct{})
+	e.startSave(request, func(b []byte, failure error) {
+		reply, err = b, failure
+		close(done)
+	})
+	<-done
+	return reply, err
+}
+
+func (e *engine) startSave(request []byte, reply func([]byte, error)) {
+	s := &saveRequest{came: time.Now(), reply: reply}
+	switch otherEpochs, err := e.sortSaves(s, request); {
+	case err != nil:
+		reply(nil, err)
+	case otherEpochs || len(s.undecided) == 0:
+		// With nothing to commit, only this shows that a majority still follows.
+		e.users.Go(func() {
+			if err := e.confirmEpoch(s.epoch); err != nil {
+				reply(nil, err)
+			} else {
+				e.proposeSaves(s)
+			}
+		})
+	default:
+		e.proposeSaves(s)
+	}
+}
+
+// sortSaves takes from the store what is already decided there, so that resubmissions add nothing to the log.
+func (e *engine) sortSaves(s *saveRequest, request []byte) (otherEpochs bool, err error) {
+	if len(request) > maxSaveBytes {
+		return false, fmt.Errorf("%w: a batch of %d bytes is over the limit of %d", entry.ErrInvalid, len(request), maxSaveBytes)
+	}
+	// Read before the look-ups: a challenge that had expired by then, and has no verdict after, never will.
+	applied := e.store.Applied()
+	s.epoch, s.payload = applied.Epoch, request[:0] // which never overtakes what is still to be read
+	for rest := request; len(rest) > 0; {
+		p, logged, next, err := rpc.NextSave(rest)
+		if err != nil {
+			return false, fmt.Errorf("%w: %w", entry.ErrInvalid, err)
+		}
+		result := entry.Result{Saved: entry.Saved{ID: p.ID}}
+		switch taken, err := e.store.Has(p.ID); {
+		case err != nil:
+			return false, e.failed(err)
+		case taken:
+		case p.Epoch != applied.Epoch || p.Epoch == 0:
+			result.Err, otherEpochs = entry.ErrExpired, true
+		case applied.Expired(&p):
+			result.Err = entry.ErrExpired
+		default:
+			s.undecided, s.payload = append(s.undecided, len(s.results)), append(s.payload, logged...)
+		}
+		s.results, rest = append(s.results, result), next
+	}
+	return otherEpochs, nil
+}
+
+func (e *engine) proposeSaves(s *saveRequest) {
+	switch {
+	case len(s.undecided) == 0:
+		e.finishSave(s)
+	case e.full():
+		s.reply(nil, errNoRoom)
+	case !e.post(func() { e.proposals.addSaves(s) }):
+		s.reply(nil, errStopped)
+	}
+}
+
+// finishSave replies, after reading any verdicts that its challenges already had.
+func (e *engine) finishSave(s *saveRequest) {
+	repeated := func(r entry.Result) bool { return r.Err == nil && !r.Saved.First }
+	finish := func() {
+		for i := range s.results {
+			if r := &s.results[i]; repeated(*r) {
+				r.Saved, r.Err = e.earlier(r.Saved.ID)
+			}
+		}
+		e.metrics.count(s.results)
+		s.reply(rpc.EncodeResults(s.results), nil)
+	}
+	if slices.ContainsFunc(s.results, repeated) {
+		e.users.Go(finish)
+	} else {
+		finish()
+	}
+}
