@@ -118,3 +118,19 @@ func TestACopyDoesNotVoteBesideItsOriginal(t *testing.T) {
 		require.Equal(t, skip, s.violation != nil, s.violation)
 	}
 }
+
+// Of five replicas, one need not have answered the copy. It must still stop counting the original.
+func TestANewerRunIsLearnedFromOthers(t *testing.T) {
+	s, m := serving(t, 5, Config{})
+	original, aside := m[1], m[2]
+	s.reachTwin = ^uint64(0) &^ (1 << (aside.name[0] - 'a'))
+	s.hears = func(from, to *machine) bool {
+		return (from != original || to == aside) && (from != s.twin || to != aside) && to != original
+	}
+	token := original.node.peer(aside.name).got
+	s.startTwin(original, original.disk)
+	s.run(20)
+	require.True(t, s.twin.node.caughtUp())
+	require.NotZero(t, token)
+	require.NotEqual(t, token, aside.node.peer(original.name).gave)
+}

@@ -175,11 +175,20 @@ func (e *engine) takeSnapshot(offer *consensus.Offer) (bool, error) {
 	}
 	e.packing.changing.Lock()
 	defer e.packing.changing.Unlock()
-	snap, err := e.store.Fetch(e.ctx, e.source(offer.From))
-	if err != nil {
-		return false, fmt.Errorf("fetch the snapshot of %s: %w", offer.From, err)
+	take := func(from string) (bool, error) {
+		snap, err := e.store.Fetch(e.ctx, e.source(from))
+		if err != nil {
+			return false, fmt.Errorf("fetch the snapshot of %s: %w", from, err)
+		}
+		return ask(e, func() bool { return e.node.Install(offer, snap) })
 	}
-	return ask(e, func() bool { return e.node.Install(offer, snap) })
+	if offer.Feeder != "" {
+		// If the follower's snapshot will not do, the packs that have come from it are not fetched again.
+		if taken, _ := take(offer.Feeder); taken {
+			return true, nil
+		}
+	}
+	return take(offer.From)
 }
 
 // install belongs to the writer, whose last act it is.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +17,6 @@ import (
 	"syscall"
 	"time"
 
-	"regioncheck/internal/base/gather"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/replica"
@@ -28,7 +28,9 @@ import (
 // There is a client for each of three coordinators.
 const clients = 3
 
-var names = []string{"a", "b", "c"}
+const profileTime = 10 * time.Second
+
+var names = []string{"a", "b", "c", "d", "e"}
 
 type bench struct {
 	options
@@ -37,7 +39,6 @@ type bench struct {
 	addrs    []string
 	replicas map[string]*exec.Cmd
 	clients  []*ledger.Client
-	savers   []*gather.Gatherer[ledger.Proposal, ledger.Saved]
 	saved    atomic.Int64
 	// held makes a load at full speed wait.
 	held atomic.Bool
@@ -50,7 +51,7 @@ func serveReplica(ctx context.Context, o options, name string, addrs []string) e
 		if err = errors.Join(err, pprof.StartCPUProfile(file)); err != nil {
 			return err
 		}
-		time.AfterFunc(time.Minute, pprof.StopCPUProfile)
+		time.AfterFunc(profileTime, pprof.StopCPUProfile)
 	}
 	id, err := identity.Load(filepath.Join(dir, name+".credentials"))
 	if err != nil {
@@ -60,6 +61,7 @@ func serveReplica(ctx context.Context, o options, name string, addrs []string) e
 	for i, addr := range addrs {
 		members[names[i]] = addr
 	}
+	id.SourceIP = netip.MustParseAddrPort(members[name]).Addr()
 	bucket, err := archive.New(os.Getenv("TEST_ARCHIVE"))
 	if err != nil {
 		return err
@@ -81,7 +83,7 @@ func (b *bench) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for i, name := range names {
+	for i, name := range names[:b.replicaCount] {
 		id, err := authority.NewIdentity(identity.Ledger, name, nil)
 		if err != nil {
 			return err
@@ -102,10 +104,10 @@ func (b *bench) start(ctx context.Context) error {
 	for range clients {
 		c := ledger.NewClient(id, b.addrs)
 		context.AfterFunc(ctx, c.Close)
-		b.clients, b.savers = append(b.clients, c), append(b.savers, newSaver(c))
+		b.clients = append(b.clients, c)
 	}
 	b.replicas = map[string]*exec.Cmd{}
-	for _, name := range names {
+	for _, name := range names[:b.replicaCount] {
 		err = errors.Join(err, b.spawn(name))
 	}
 	return errors.Join(err, b.awaitHealthy(ctx))
@@ -150,7 +152,7 @@ func (b *bench) awaitHealthy(ctx context.Context) error {
 
 func (b *bench) follower(ctx context.Context) (string, error) {
 	status, err := b.clients[0].Status(ctx)
-	return names[(slices.Index(names, status.Leader)+1)%len(names)], err
+	return names[(slices.Index(names, status.Leader)+1)%b.replicaCount], err
 }
 
 // usage is what a process has used since it started.

@@ -1,4 +1,4 @@
-// Package ledgerbench measures the ledger alone: three replica processes on real disks and mutual TLS, driven through the real client.
+// Package ledgerbench measures the ledger alone: replica processes on real disks and mutual TLS, driven through the real client.
 package ledgerbench
 
 import (
@@ -16,10 +16,10 @@ import (
 )
 
 type options struct {
-	windowMiB            uint64
-	dir, nodes, profiles string
-	bodySize, beside     int
-	packAtPeak, reader   bool
+	windowMiB                      uint64
+	dir, nodes, profiles           string
+	bodySize, beside, replicaCount int
+	packAtPeak, reader             bool
 }
 
 // Command returns `regionlab ledger`.
@@ -29,7 +29,7 @@ func Command() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "ledger --dir FOLDER STEP...",
 		Short: "Measure the ledger alone",
-		Long: `Measure three replicas, driven through the real client. Under .ci/archive they archive their packs. The steps run in order:
+		Long: `Measure the replicas, driven through the real client. Under .ci/archive they archive their packs. The steps run in order:
 
   rate:N:TIME  saves N verdicts a second without waiting for answers; with 0, as many as it can
   fill:N       saves as fast as it can on two replicas until N are stored
@@ -46,19 +46,22 @@ func Command() *cobra.Command {
 				return serveReplica(cmd.Context(), o, serve, args)
 			} else if o.dir == "" {
 				return errors.New("say where the data goes, with --dir FOLDER")
+			} else if o.replicaCount < 1 || o.replicaCount > len(names) {
+				return fmt.Errorf("--replicas must be from 1 to %d", len(names))
 			}
 			return run(cmd.Context(), o, args)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&o.dir, "dir", "", "a new `folder` for the data, which is deleted afterwards")
-	flags.IntVar(&o.bodySize, "body", 1000, "bytes in each verdict")
+	flags.IntVar(&o.replicaCount, "replicas", 3, "how many replicas to run, up to 5")
+	flags.IntVar(&o.bodySize, "body", 700, "bytes in each verdict")
 	flags.IntVar(&o.beside, "beside", 18_000, "saves a second during rebuild and the steps listed after it; with 0, as many as it can")
 	flags.BoolVar(&o.reader, "reader", false, "give a second tenant one verdict in a hundred, and time its reads")
 	flags.StringVar(&o.nodes, "records", "", "the nodes' `folder` of a run with --keep-data, whose checks are signed and saved again and again in place of random bytes")
 	flags.BoolVar(&o.packAtPeak, "pack-at-peak", false, "pack however fast verdicts come, and let fill wait for the packing")
 	flags.Uint64Var(&o.windowMiB, "window", 0, "the replicas' window in MiB, or 0 for the default")
-	flags.StringVar(&o.profiles, "profiles", "", "a `folder` for a CPU profile of each replica's first minute")
+	flags.StringVar(&o.profiles, "profiles", "", "a `folder` for a CPU profile of each replica's first 10 s")
 	flags.StringVar(&serve, "serve", "", "run as the replica of this name; the benchmark starts these itself")
 	flags.Lookup("serve").Hidden = true
 	return command

@@ -1,6 +1,7 @@
 package ledgerbench
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,16 +13,14 @@ import (
 	"sync"
 	"time"
 
-	"regioncheck/api"
-	"regioncheck/internal/base/gather"
 	"regioncheck/internal/ledger"
 )
 
 const (
 	tenant   = "northline"
 	subjects = 1_000_000
-	// At full speed, so many callers each save one verdict after another.
-	callers = 3000
+	// At full speed, each client keeps so many batches of this size open.
+	openBatches, fullBatch = 40, 32
 )
 
 // tally is what a load saw.
@@ -33,22 +32,8 @@ type tally struct {
 	err     error
 }
 
-// newSaver gathers saves as a coordinator does.
-func newSaver(c *ledger.Client) *gather.Gatherer[ledger.Proposal, ledger.Saved] {
-	run := func(proposals []ledger.Proposal) []gather.Result[ledger.Saved] {
-		results := make([]gather.Result[ledger.Saved], len(proposals))
-		for i, r := range c.SaveAll(context.Background(), proposals) {
-			results[i].Value, results[i].Err = r.Saved, r.Err
-		}
-		return results
-	}
-	return &gather.Gatherer[ledger.Proposal, ledger.Saved]{Pace: 2 * time.Millisecond, Most: api.MaxBatch, Run: run}
-}
-
-// saveOne counts the wait from when the save was due, so that a late generator counts too.
-func (b *bench) saveOne(due time.Time, body []byte, t *tally) {
-	n := rand.IntN(clients)
-	c := b.clients[n]
+// propose returns a new verdict for a client to save.
+func (b *bench) propose(c *ledger.Client, body []byte) ledger.Proposal {
 	// A challenge is a little older than its verdict.
 	at := c.Now()
 	issued := at.Ms - rand.Int64N(50)
@@ -62,16 +47,18 @@ func (b *bench) saveOne(due time.Time, body []byte, t *tally) {
 	if b.records != nil {
 		b.useRecord(&p, issued)
 	}
-	_, err := b.savers[n].Do(context.Background(), p) // a shared context is a contended lock; closing the client ends the call
+	return p
+}
+
+// note counts each wait from when the save was due, so that a late generator counts too.
+func (t *tally) note(due []time.Time, results []ledger.Result) {
 	t.Lock()
 	defer t.Unlock()
-	if err != nil {
-		t.err = err
-		return
-	}
-	b.saved.Add(1)
 	now := time.Now()
-	t.waits, t.silence, t.last = append(t.waits, now.Sub(due)), max(t.silence, now.Sub(t.last)), now
+	for i, r := range results {
+		t.waits, t.err = append(t.waits, now.Sub(due[i])), cmp.Or(t.err, r.Err)
+	}
+	t.silence, t.last = max(t.silence, now.Sub(t.last)), now
 }
 
 // load saves at a rate, or at full speed if that is 0, until stop closes.
@@ -89,26 +76,39 @@ func (b *bench) load(rate int, stop <-chan struct{}, t *tally) {
 	}
 	var saving sync.WaitGroup
 	defer saving.Wait()
-	t.last = time.Now()
-	if rate == 0 {
-		for range callers {
-			saving.Go(func() {
-				for !stopped() {
-					if b.held.Load() {
-						time.Sleep(100 * time.Millisecond)
-					} else {
-						b.saveOne(time.Now(), body(), t)
-					}
-				}
-			})
+	save := func(c *ledger.Client, due []time.Time, done func()) {
+		proposals := make([]ledger.Proposal, len(due))
+		for i := range proposals {
+			proposals[i] = b.propose(c, body())
 		}
-		return
+		saving.Add(1)
+		c.Submit(proposals, func(results []ledger.Result) {
+			t.note(due, results)
+			b.saved.Add(int64(len(results)))
+			done()
+			saving.Done()
+		})
 	}
-	for next := t.last; !stopped(); time.Sleep(time.Until(next)) {
-		for now := time.Now(); next.Before(now); next = next.Add(time.Duration(rand.ExpFloat64() * 1e9 / float64(rate))) {
-			due := next
-			saving.Go(func() { b.saveOne(due, body(), t) })
-		}
+	t.last = time.Now()
+	for _, c := range b.clients {
+		saving.Go(func() {
+			open := make(chan struct{}, openBatches)
+			for next := time.Now(); !stopped(); time.Sleep(time.Until(next)) {
+				var due []time.Time
+				switch {
+				case rate > 0:
+					for now := time.Now(); next.Before(now); next = next.Add(time.Duration(rand.ExpFloat64() * 1e9 * clients / float64(rate))) {
+						due = append(due, next)
+					}
+					save(c, due, func() {})
+				case b.held.Load():
+					next = time.Now().Add(100 * time.Millisecond)
+				default:
+					open <- struct{}{}
+					save(c, slices.Repeat([]time.Time{time.Now()}, fullBatch), func() { <-open })
+				}
+			}
+		})
 	}
 }
 
