@@ -102,7 +102,7 @@ func newOn(q *queue.Queue, config Config) *Coordinator {
 		Ledger:     c.Ledger.Load,
 		RepeatRate: float64(repeatRate()),
 	})
-	c.metrics = newMetrics(config.Metrics, c.admission.Pressure)
+	c.metrics = newMetrics(config.Metrics, c.admission)
 	return c
 }
 

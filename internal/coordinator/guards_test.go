@@ -53,6 +53,8 @@ func TestAsksAreRefusedWhileAVerifierIsFull(t *testing.T) {
 		r := newRig(t)
 		require.Empty(t, r.refusedIn(300*time.Millisecond))
 		r.roster.verifiers["den-1"].busy = 1
+		require.Empty(t, r.refusedIn(time.Second), "it still serves everyone")
+		r.roster.verifiers["den-1"].refusing = true
 		require.Positive(t, r.refusedIn(time.Second)[api.CodeOverloaded])
 	})
 }

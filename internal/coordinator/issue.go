@@ -92,7 +92,7 @@ func (c *Coordinator) refuseUnread(tenant string, asks int) error {
 	if !refusal.Refused() {
 		return nil
 	}
-	problem := problemOf(refusal)
+	problem := c.refuse(refusal, asks)
 	c.metrics.countAsks(tenant, "", problem, asks)
 	return problem
 }
@@ -116,7 +116,7 @@ func (c *Coordinator) admitFor(plan *plan, tenantName string, ask *api.Ask) (*ad
 	}
 	// Admission comes before everything costly, so that refusing is cheap.
 	if refusal := c.admission.Admit(tenantName, limitedAs(ask), tenant.SubjectRate); refusal.Refused() {
-		return nil, problemOf(refusal)
+		return nil, c.refuse(refusal, 1)
 	}
 	return &admitted{ask, tenantName, tenant.FreshSeconds, plan, now, nil, 0}, nil
 }
@@ -161,7 +161,7 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	}
 	priority, refusal := admit.Place(c.admission, a.tenant, members)
 	if refusal.Refused() {
-		return nil, problemOf(refusal)
+		return nil, c.refuse(refusal, 1)
 	}
 	terms.Tenant, terms.FreshSeconds = a.tenant, freshSeconds(ask, a.fresh)
 	terms.RegionHash, terms.Speed = plan.region.Hash(), plan.speed
@@ -267,18 +267,4 @@ func (c *Coordinator) present(issued challenge.Challenge, plan *plan, choices []
 		presented.Data = issued.Data.String()
 	}
 	return presented
-}
-
-func problemOf(refusal admit.Refusal) *api.Problem {
-	problem := api.RetryLater(api.CodeOverloaded, refusal.RetryAfter, "this coordinator is full, or waits for the ledger")
-	switch refusal.Cause {
-	case admit.SubjectLimit:
-		return api.RetryLater(api.CodeSubjectLimit, refusal.RetryAfter, "this subject asks for challenges too often")
-	case admit.VerifiersBusy:
-		problem.Detail, problem.Everywhere = "the verifiers around this region are full", true
-	case admit.LedgerBusy:
-		problem.Detail, problem.Everywhere = "the ledger is full", true
-	default:
-	}
-	return problem
 }

@@ -9,10 +9,12 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/stages"
+	"regioncheck/internal/coordinator/admit"
 	"regioncheck/internal/protocol/record"
 )
 
 type metrics struct {
+	refusals    *prometheus.CounterVec
 	asks        *prometheus.CounterVec
 	submissions *prometheus.CounterVec
 	verdicts    *prometheus.CounterVec
@@ -21,17 +23,15 @@ type metrics struct {
 	stages      stages.Timer
 }
 
-func newMetrics(registerer prometheus.Registerer, pressure func() float64) *metrics {
+func newMetrics(registerer prometheus.Registerer, admission *admit.Controller) *metrics {
 	factory := promauto.With(registerer)
 	counter := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: "regioncheck_" + name, Help: help}, labels)
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "regioncheck_coordinator_pressure", Help: "The wait for the coordinator's cores or for the ledger, where 1 is too long.",
-	}, pressure)
 	return &metrics{
-		stages: stages.New(registerer),
-		asks:   counter("asks_total", "Requests for a challenge, by ok or the problem's code.", "tenant", "region", "result"),
+		refusals: exportAdmission(factory, admission),
+		stages:   stages.New(registerer),
+		asks:     counter("asks_total", "Requests for a challenge, by ok or the problem's code.", "tenant", "region", "result"),
 		submissions: counter("submissions_total",
 			"Submissions, repeats included, by ok or the problem's code.", "result"),
 		verdicts: counter("verdicts_total",

@@ -40,7 +40,7 @@ func (c *Coordinator) likelyApart(ctx context.Context, tenant string, ask *api.A
 
 func (c *Coordinator) likely(plan *plan, tenant string, ask *api.Ask) (*api.Preparation, error) {
 	if refusal := c.admission.Work(tenant); refusal.Refused() {
-		return nil, problemOf(refusal)
+		return nil, c.refuse(refusal, 1)
 	}
 	choices, err := c.pick(plan, ask)
 	if err != nil {

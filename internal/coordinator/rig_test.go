@@ -139,12 +139,18 @@ func (r *fakeRoster) Verifier(name string) roster.Verifier { return r.verifiers[
 
 // A fakeVerifier can always be picked.
 type fakeVerifier struct {
-	busy   float64
-	health roster.Health
+	busy     float64
+	refusing bool // half of its provers
+	health   roster.Health
 }
 
 func (v *fakeVerifier) Status() (beat.Status, bool) {
-	return beat.Status{Run: 1, Busy: v.busy, Exchanges: uint64(time.Now().UnixMilli())}, true
+	now := time.Now().UnixMilli()
+	status := beat.Status{Run: 1, Busy: v.busy, Clock: time.Duration(now) * time.Millisecond, Exchanges: uint64(now)}
+	if v.refusing {
+		status.Refused = uint64(now)
+	}
+	return status, true
 }
 func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)         { return v.busy, true }
 func (v *fakeVerifier) Health(uint64, time.Duration) roster.Health { return v.health }
@@ -180,7 +186,7 @@ func (l *fakeLedger) save(proposals []ledger.Proposal) []ledger.Result {
 	l.proposals.Add(int64(len(proposals)))
 	l.load.Enter(time.Now(), len(proposals))
 	time.Sleep(l.delay)
-	l.load.Leave(time.Now(), len(proposals))
+	l.load.Leave(time.Now(), len(proposals), l.delay)
 	results := make([]ledger.Result, len(proposals))
 	for i, p := range proposals {
 		if l.packed {
@@ -212,4 +218,4 @@ func (l *fakeLedger) Head(context.Context, string) (ledger.Head, error) {
 	return ledger.Head{TimeMs: l.Now().Ms - l.lagMs}, nil
 }
 
-func (l *fakeLedger) Load() meter.Reading { return l.load.Read(time.Now(), 0) }
+func (l *fakeLedger) Load() meter.Reading { return l.load.Read(time.Now()) }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/base/meter"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/pki/identity"
@@ -32,7 +33,8 @@ type Client struct {
 	// savedBytes counts saves since the last report.
 	savedBytes atomic.Uint64
 	outbox     outbox
-	load       load
+	// The saves are metered twice: for admission, and for the reports.
+	admitted, reported meter.Meter
 
 	mu      sync.Mutex
 	servers map[string]*server // by address; nil once closed
@@ -65,7 +67,6 @@ func NewClient(id *identity.Identity, addrs []string) *Client {
 	if len(addrs) > 0 && id.Role == identity.Coordinator {
 		go c.report()
 		go c.tellMarks()
-		go c.tradeLoads()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -143,7 +144,6 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 	if from == cmp.Or(relay, leader) {
 		c.cluster = b.Cluster
 		c.time.hear(b.Clock)
-		c.measureDistance(from)
 	}
 	if from == leader || leader == nil && !b.Excluded && b.View.After(c.view) || len(c.view.Replicas) == 0 {
 		moved := !slices.Equal(b.View.Replicas, c.view.Replicas)
@@ -163,25 +163,25 @@ func (s *server) leads() bool { return s != nil && s.announcement != nil && s.an
 
 // call makes a request of the leader. Every request is safe to make twice.
 func (c *Client) call(ctx context.Context, kind rpc.Kind, payload []byte) ([]byte, error) {
-	reply, _, err := c.callCounting(ctx, kind, payload)
-	return reply, err
-}
-
-// callCounting is call, and also says how many times the request was sent.
-func (c *Client) callCounting(ctx context.Context, kind rpc.Kind, payload []byte) (reply []byte, tries int, err error) {
-	for ctx.Err() == nil {
-		link, sent, changed := c.route(kind)
-		if link != nil {
-			tries++
-			if reply, err = c.callMarked(ctx, link, changed, sent, payload); !errors.Is(err, rpc.ErrElsewhere) {
-				return reply, tries, err
-			}
-		}
-		if err := c.pause(ctx, changed); err != nil {
-			return nil, tries, err
+	for {
+		if reply, _, err := c.try(ctx, kind, payload); !errors.Is(err, rpc.ErrElsewhere) {
+			return reply, err
 		}
 	}
-	return nil, tries, c.gaveUp(ctx)
+}
+
+// try makes a request once, and says whether it was sent. It returns ErrElsewhere when it is time to try again.
+func (c *Client) try(ctx context.Context, kind rpc.Kind, payload []byte) (reply []byte, sent bool, err error) {
+	if ctx.Err() != nil {
+		return nil, false, c.gaveUp(ctx)
+	}
+	link, routed, changed := c.route(kind)
+	if link != nil {
+		if reply, err = c.callMarked(ctx, link, changed, routed, payload); !errors.Is(err, rpc.ErrElsewhere) {
+			return reply, true, err
+		}
+	}
+	return nil, link != nil, cmp.Or(c.pause(ctx, changed), rpc.ErrElsewhere)
 }
 
 // pause waits between two tries of a call, or until news closes.

@@ -83,13 +83,16 @@ func (c *Client) route(kind rpc.Kind) (*rpc.Link, rpc.Kind, <-chan struct{}) {
 func (c *Client) report() {
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
-	for id := rand.Uint64(); ; {
+	for id, least := rand.Uint64(), new(placement.Least); ; {
 		select {
 		case <-ticker.C:
 		case <-c.closed:
 			return
 		}
 		report := rpc.Report{Client: id, Coordinator: placement.Coordinator{Weight: c.savedBytes.Swap(0), RoundTrips: placement.RoundTrips{}}}
+		if saves := c.reported.Read(time.Now()); saves.Served > 0 {
+			report.Late = saves.Wait - least.Note(time.Now(), saves.Wait)
+		}
 		c.mu.Lock()
 		for _, s := range c.servers {
 			if roundTrip, heard := s.link.RoundTrip(); heard && s.announcement != nil {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/base/meter"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/window"
 )
@@ -45,6 +46,9 @@ type outbox struct {
 	starting bool // a sender is on its way to take them
 	window   window.Window
 }
+
+// Load is the reading of the saves since it was last called. Their wait includes the way to the ledger and back.
+func (c *Client) Load() meter.Reading { return c.admitted.Read(time.Now()) }
 
 // Submit is Save for several proposals, without waiting. They are sent at once, with whatever else is waiting. It calls
 // done once, on another goroutine, with a result for each. Done must not block, and the proposals must not change until then.
@@ -93,13 +97,15 @@ func (c *Client) submit(proposals []Proposal, until time.Time, done func([]Resul
 		return
 	}
 	b.left.Store(int64(valid))
-	c.load.own.Enter(b.came, valid)
+	for _, m := range c.meters() {
+		m.Enter(b.came, valid)
+	}
 	c.startSender()
 }
 
 // startSender has the waiting saves sent, if the window has room. It needs the outbox's lock.
 func (c *Client) startSender() {
-	if o := &c.outbox; !o.starting && len(o.waiting) > 0 && o.window.Take(0) {
+	if o := &c.outbox; !o.starting && len(o.waiting) > 0 && o.window.Room() > 0 {
 		o.starting = true
 		go c.send()
 	}
@@ -124,50 +130,68 @@ func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
 	}
 	clear(o.waiting[:count])
 	o.waiting, o.starting = o.waiting[count:], false
-	o.window.Force(len(request))
+	o.window.Take(len(request))
 	c.startSender()
 	return saves, request, until
 }
 
-// send makes one request, and passes on its results.
+// send makes one request, and passes on its results. Saves that must be sent again go back to the outbox.
 func (c *Client) send() {
 	saves, request, until := c.nextRequest()
 	ctx, cancel := context.WithDeadline(context.Background(), until)
 	defer cancel()
-	c.savedBytes.Add(uint64(len(request)))
-	sent := time.Now()
-	reply, tries, err := c.callCounting(ctx, rpc.KindSave, request)
+	began := time.Now()
+	reply, sent, err := c.try(ctx, rpc.KindSave, request)
 	var results []Result
 	if err == nil {
 		results, err = rpc.DecodeResults(reply, len(saves))
 	}
-	now := time.Now()
-	var again []save
+	if err != nil {
+		c.putBack(saves, len(request), sent, err)
+		return
+	}
+	now, firsts := time.Now(), 0
+	for _, r := range results {
+		if r.Saved.First {
+			firsts++
+		}
+	}
+	c.savedBytes.Add(uint64(len(request)))
+	for _, m := range c.meters() {
+		m.Leave(now, len(saves), now.Sub(saves[len(saves)-1].came))
+	}
+	c.outbox.mu.Lock()
+	c.outbox.window.Answer(began, now, len(request), len(request)*firsts/len(saves))
+	c.startSender()
+	c.outbox.mu.Unlock()
 	for i, s := range saves {
-		switch {
-		case err == nil:
-			s.tried = s.tried || tries > 1
-			s.finish(results[i])
-		case errors.Is(err, context.DeadlineExceeded) && now.Before(s.until): // The deadline was another save's.
-			s.tried = s.tried || tries > 0
+		s.finish(results[i])
+	}
+}
+
+// putBack ends a request that failed. Its deadline was that of its oldest save, so the others may have time left.
+func (c *Client) putBack(saves []save, bytes int, sent bool, err error) {
+	var again []save
+	for _, s := range saves {
+		if errors.Is(err, rpc.ErrElsewhere) || errors.Is(err, context.DeadlineExceeded) && time.Now().Before(s.until) {
+			s.tried = s.tried || sent
 			again = append(again, s)
-		default:
+		} else {
 			s.finish(Result{Err: err})
 		}
 	}
-	c.load.own.Leave(now, len(saves)-len(again))
-
+	for _, m := range c.meters() {
+		m.Drop(len(saves) - len(again))
+	}
 	o := &c.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if err == nil {
-		o.window.Give(now, len(request), len(request), now.Sub(sent), c.distance())
-	} else {
-		o.window.Force(-len(request))
-		o.waiting = slices.Insert(o.waiting, 0, again...)
-	}
+	o.window.Drop(bytes)
+	o.waiting = slices.Insert(o.waiting, 0, again...)
 	c.startSender()
 }
+
+func (c *Client) meters() [2]*meter.Meter { return [...]*meter.Meter{&c.admitted, &c.reported} }
 
 func (s save) finish(r Result) {
 	p := &s.proposals[s.index]

@@ -6,51 +6,66 @@ import (
 	"time"
 )
 
-// A Reading is what a resource says of its load.
+// A Reading is what has happened at a resource since the last reading in which it had served something.
 type Reading struct {
-	// Arrived and Served count work, from any start.
-	Arrived, Served uint64
-	// Waiting is the work that stands in its queue.
-	Waiting int
+	Span            time.Duration
+	Arrived, Served int
+	// Wait is the least that any served work had waited. A hiccup delays only some work, but a queue delays all of it.
+	Wait time.Duration
 	// Busy is the share of its capacity in use, or 0 if it cannot tell.
 	Busy float64
-	// Offset corrects the wait that Waiting implies: more for a queue that is not counted, and less for distance.
-	Offset time.Duration
 	// Silent is how long work has waited with none served.
 	Silent time.Duration
 }
 
-// A Meter counts the work that passes through a queue. It is safe for concurrent use.
+// A Meter counts the work that passes through a resource. It is safe for concurrent use, but has one reader.
 type Meter struct {
-	mu              sync.Mutex
-	arrived, served uint64
-	movedAt         time.Time
+	mu             sync.Mutex
+	reading        Reading
+	open           int
+	since, movedAt time.Time
 }
 
 // Enter counts work that has arrived.
 func (m *Meter) Enter(now time.Time, count int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.arrived == m.served {
+	if m.since.IsZero() {
+		m.since = now
+	}
+	if m.open == 0 {
 		m.movedAt = now
 	}
-	m.arrived += uint64(count)
+	m.open, m.reading.Arrived = m.open+count, m.reading.Arrived+count
 }
 
-// Leave counts work that is done.
-func (m *Meter) Leave(now time.Time, count int) {
+// Leave counts work that is done, after so long a wait.
+func (m *Meter) Leave(now time.Time, count int, waited time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.served, m.movedAt = m.served+uint64(count), now
+	if m.reading.Served == 0 || waited < m.reading.Wait {
+		m.reading.Wait = waited
+	}
+	m.open, m.reading.Served, m.movedAt = m.open-count, m.reading.Served+count, now
 }
 
-// Read returns the queue's reading, with an offset.
-func (m *Meter) Read(now time.Time, offset time.Duration) Reading {
+// Drop counts work that was given up.
+func (m *Meter) Drop(count int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r := Reading{Arrived: m.arrived, Served: m.served, Waiting: int(m.arrived - m.served), Offset: offset}
-	if r.Waiting > 0 {
+	m.open -= count
+}
+
+// Read returns the reading, and starts the next if any work was served.
+func (m *Meter) Read(now time.Time) Reading {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := m.reading
+	if r.Span = now.Sub(m.since); m.open > 0 {
 		r.Silent = now.Sub(m.movedAt)
+	}
+	if r.Served > 0 {
+		m.reading, m.since = Reading{}, now
 	}
 	return r
 }

@@ -1,12 +1,14 @@
 // Package admit decides which asks a coordinator takes on. It touches no socket or clock.
 //
-// Whatever can be overloaded has a limiter, and all work alike: the coordinator's cores, the ledger, and each
-// verifier. A limiter is open until its resource is overloaded. Then it hands out this coordinator's share of the
-// capacity that the resource shows, less what it takes to drain the queue, and divides that fairly between tenants.
+// The coordinator's cores, the ledger and each verifier have a limiter, and all work alike. A limiter is open until its
+// gauge finds a queue. It then hands out a little less than the resource serves, divided fairly between tenants, for as
+// long as that shortens the wait. After that its budget rises until a queue forms again, or nothing is refused.
 package admit
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,15 +16,16 @@ import (
 	"regioncheck/internal/protocol/beat"
 )
 
-// Cause says why an ask was refused.
-type Cause uint8
+// Cause says why an ask was refused. It is also a label of metrics.
+type Cause string
 
 // The causes of a refusal.
 const (
-	SubjectLimit    Cause = iota + 1 // the subject asks too often
-	CoordinatorBusy                  // another coordinator may have room
-	LedgerBusy
-	VerifiersBusy
+	SubjectLimit    Cause = "subject" // the subject asks too often
+	CoordinatorBusy Cause = "cores"   // another coordinator may have room
+	Stalled         Cause = "stalled" // the ledger or the cores serve nothing, perhaps only for this coordinator
+	LedgerBusy      Cause = "ledger"
+	VerifiersBusy   Cause = "verifiers"
 )
 
 // Refusal is the answer to an ask. The zero value admits it.
@@ -32,10 +35,10 @@ type Refusal struct {
 }
 
 // Refused reports whether the ask must be answered with retry-later.
-func (r Refusal) Refused() bool { return r.Cause != 0 }
+func (r Refusal) Refused() bool { return r.Cause != "" }
 
 // The lag is a mean of about lagChecks checks, in which none counts for more than longestLag.
-const lagChecks, longestLag = 500, 3 * time.Second
+const lagChecks, longestLag = 200, 3 * time.Second
 
 // retrySpread is how many different waits are handed out, a second apart.
 const retrySpread = 5
@@ -68,7 +71,7 @@ type Controller struct {
 	repeats   repeats
 	own       []*limiter // the ledger and the cores
 	verifiers map[Verifier]*limiter
-	queues    []*Queue
+	lag       time.Duration // from an ask to its submission
 }
 
 // New returns a controller with every limiter open.
@@ -87,7 +90,7 @@ func newLimiter(k kind, read func() meter.Reading) *limiter {
 func (c *Controller) Full(tenant string, asks int) Refusal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	refusal := refusalOf(c.now(), tenant, c.own, 1)
+	refusal := c.refusalOf(c.now(), tenant, c.own, false)
 	if refusal.Refused() {
 		for _, l := range c.own {
 			l.account(tenant).asked += asks
@@ -107,17 +110,15 @@ func (c *Controller) Admit(tenant, subject string, subjectRate float64) Refusal 
 		return refuse(SubjectLimit, wait)
 	}
 	// A batch that Full let in may overdraw. Otherwise every batch would be decoded, for the sake of its first few asks.
-	return take(now, tenant, c.own, 2)
+	return c.take(now, tenant, c.own, true)
 }
 
 // Submitted notes how long after its ask a check was first submitted.
 func (c *Controller) Submitted(lag time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, l := range c.own {
-		if lag < l.lag || !l.queued { // Checks that a pause or a queue has held up would slow its draining.
-			l.lag += (min(max(lag, 0), longestLag) - l.lag) / lagChecks
-		}
+	if !c.own[0].held() && !c.own[1].held() { // Checks that a pause or a queue has held up would slow its draining.
+		c.lag += (min(max(lag, 0), longestLag) - c.lag) / lagChecks
 	}
 }
 
@@ -125,7 +126,7 @@ func (c *Controller) Submitted(lag time.Duration) {
 func (c *Controller) Work(tenant string) Refusal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return take(c.now(), tenant, c.own[1:], 1)
+	return c.take(c.now(), tenant, c.own[1:], false)
 }
 
 // Repeat reports whether there is room for a submission that no ask has paid for, and charges it to the caller's address.
@@ -140,8 +141,8 @@ func (c *Controller) Repeat(address string) bool {
 	return true
 }
 
-// Place is the second step: it takes room on the picked verifiers. priority says that the tenant is well under its
-// share on the busiest of them, which should then shed its passes last.
+// Place is the second step: it takes room on the picked verifiers. priority says that the tenant asks little of one that
+// is in demand, which should then shed its passes last.
 func Place[V Verifier](c *Controller, tenant string, picked []V) (priority bool, r Refusal) {
 	limiters := make([]*limiter, 0, 8)
 	c.mu.Lock()
@@ -149,45 +150,91 @@ func Place[V Verifier](c *Controller, tenant string, picked []V) (priority bool,
 	for _, verifier := range picked {
 		limiters = append(limiters, c.limiterOf(verifier))
 	}
-	r = take(c.now(), tenant, limiters, 1)
+	r = c.take(c.now(), tenant, limiters, false)
 	busiest := -1.0
 	for _, l := range limiters {
-		if l.load > busiest {
-			busiest, priority = l.load, l.modest(l.account(tenant))
+		if l.served > busiest {
+			busiest, priority = l.served, l.modest(l.account(tenant))
 		}
 	}
 	return priority, r
 }
 
+// HasRoom reports whether Place would find room on a verifier.
+func (c *Controller) HasRoom(tenant string, verifier Verifier) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.verifiers[verifier]
+	return l == nil || l.budget == 0 || !c.refusalOf(c.now(), tenant, []*limiter{l}, false).Refused()
+}
+
 func (c *Controller) limiterOf(verifier Verifier) *limiter {
 	l := c.verifiers[verifier]
 	if l == nil {
-		l = newLimiter(verifierKind, func() meter.Reading {
-			status, _ := verifier.Status()
-			return meter.Reading{Arrived: status.Exchanges + status.Refused, Served: status.Exchanges, Busy: min(status.Busy, 1)}
-		})
-		c.verifiers[verifier] = l
+		l = newLimiter(verifierKind, readingsOf(verifier))
+		l.takenSince, c.verifiers[verifier] = c.now(), l
 	}
 	return l
 }
 
-// Pressure is the greater load of the cores and the ledger, where 1 is too much.
-func (c *Controller) Pressure() (pressure float64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, l := range c.own {
-		if l.update(c.now()); l.stalled {
-			pressure = max(pressure, 1)
+// readingsOf reads a verifier's beats. It keeps its own queue short by turning provers away, so its wait is the time
+// that it would have needed for those. One that is busy or starved, but serves everyone, is not full.
+func readingsOf(verifier Verifier) func() meter.Reading {
+	last, _ := verifier.Status()
+	return func() (r meter.Reading) {
+		status, _ := verifier.Status()
+		if status.Run == last.Run && status.Exchanges > last.Exchanges {
+			served, refused := int(status.Exchanges-last.Exchanges), int(status.Refused-last.Refused)
+			wait := verifierKind.step * time.Duration(refused) / time.Duration(served+refused)
+			r = meter.Reading{Span: status.Clock - last.Clock, Arrived: served + refused, Served: served, Wait: wait, Busy: status.Busy}
 		}
-		pressure = max(pressure, l.load)
+		last = status
+		return r
 	}
-	return pressure
 }
 
-func refusalOf(now time.Duration, tenant string, limiters []*limiter, bursts int) (r Refusal) {
+// A Load is what a controller knows of one kind of resource.
+type Load struct {
+	// Wait is the last reading, and Floor the part of it that is taken for delay.
+	Wait, Floor time.Duration
+	// Budget is in asks a second, or 0 if there is no limit.
+	Budget float64
+	// Pressure is how near the resource is to being limited, where 1 is limited.
+	Pressure float64
+}
+
+// Load returns the load on the resource that has that cause. Of the verifiers, it is the one under most pressure.
+func (c *Controller) Load(resource Cause) (most Load) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range slices.AppendSeq(slices.Clone(c.own), maps.Values(c.verifiers)) {
+		if l.cause != resource {
+			continue
+		}
+		c.update(c.now(), l)
+		load := Load{l.wait, l.floor, l.budget, min(float64(l.grown)/float64(l.growth), 1)}
+		if l.budget > 0 || l.stalled {
+			load.Pressure = 1
+		}
+		if load.Pressure >= most.Pressure {
+			most = load
+		}
+	}
+	return most
+}
+
+func (c *Controller) update(now time.Duration, l *limiter) {
+	if l.cause == VerifiersBusy {
+		l.update(now, 0)
+	} else {
+		l.update(now, c.lag)
+	}
+}
+
+func (c *Controller) refusalOf(now time.Duration, tenant string, limiters []*limiter, overdraw bool) (r Refusal) {
 	for _, l := range limiters {
-		l.update(now)
-		if cause := l.refuses(now, l.account(tenant), bursts); cause != 0 && !r.Refused() {
+		c.update(now, l)
+		if cause := l.refuses(now, l.account(tenant), overdraw); cause != "" && !r.Refused() {
 			r = refuse(cause, 0)
 		}
 	}
@@ -195,8 +242,8 @@ func refusalOf(now time.Duration, tenant string, limiters []*limiter, bursts int
 }
 
 // take takes room on all the limiters, or on none.
-func take(now time.Duration, tenant string, limiters []*limiter, bursts int) Refusal {
-	r := refusalOf(now, tenant, limiters, bursts)
+func (c *Controller) take(now time.Duration, tenant string, limiters []*limiter, overdraw bool) Refusal {
+	r := c.refusalOf(now, tenant, limiters, overdraw)
 	for _, l := range limiters {
 		a := l.account(tenant)
 		if a.asked++; !r.Refused() {

@@ -150,7 +150,7 @@ func TestAFloodOfBatchesIsRefusedUndecoded(t *testing.T) {
 	c, now := stopped()
 	admitted := 0
 	for ; *now < time.Second; *now += ms {
-		c.own[1].readAt, c.own[1].level = *now, 4000
+		c.own[1].divide(*now, 4000)
 		if c.Full("northline", 20).Refused() {
 			continue
 		}
@@ -164,9 +164,10 @@ func TestAFloodOfBatchesIsRefusedUndecoded(t *testing.T) {
 
 func TestAQueueIsNotTakenForSlowChecks(t *testing.T) {
 	c, _ := stopped()
-	c.own[1].queued = true
 	c.Submitted(time.Hour)
-	assert.Equal(t, []time.Duration{longestLag / lagChecks, 0}, []time.Duration{c.own[0].lag, c.own[1].lag})
+	c.own[1].wait = time.Second
+	c.Submitted(time.Hour)
+	assert.Equal(t, longestLag/lagChecks, c.lag)
 }
 
 func TestMemoryDoesNotGrowWithPastTenants(t *testing.T) {
@@ -188,8 +189,7 @@ func TestABudgetIsDividedMaxMinFairly(t *testing.T) {
 		for i, demand := range demands {
 			s.account(strconv.Itoa(i)).demand = demand
 		}
-		s.divide(1000)
-		return s.level
+		return s.levelFor(1000)
 	}
 	assert.Equal(t, 450.0, level(5000, 100, 600))
 	assert.Equal(t, 900.0, level(100, 200), "the largest may grow into what is left")

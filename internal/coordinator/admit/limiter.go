@@ -1,32 +1,25 @@
 package admit
 
 import (
+	"math"
 	"time"
 
 	"regioncheck/internal/base/meter"
 )
 
+// Times that are counted in delays are in units of how long a change in what is admitted takes to show in the wait.
 const (
 	// LongestPause is how long a resource may serve nothing before asks are refused. A change of leader takes less.
 	LongestPause = 750 * time.Millisecond
-	// target is the share of a full resource's capacity that is handed out.
-	target = 0.95
-	// drain is the time over which a queue is worked off, by handing out less, down to leastTarget.
-	drain       = 300 * time.Millisecond
-	leastTarget = 0.25
-	// gain is the weight of one reading in the capacity, and shareGain in this coordinator's share of it.
-	gain, shareGain = 0.4, 0.15
-	// A queue shows its capacity only when full. The nth reading since then raises the estimate by n times rise.
-	rise = 0.004
-	// A backlog is left alone while at least this share of the work done goes to shrinking it.
-	shrinking = 0.1
-	// warmTrips is how many round trips it has after a pause to begin shrinking, since a new leader's connections start slowly.
-	warmTrips = 14
-	// halfPace is the lag at which all that goes half as fast.
-	halfPace = 120 * time.Millisecond
-	// floor is the least budget, in asks a second. A full resource cannot be the doing of fewer.
-	floor = 150
-	// A limiter opens once it has refused nothing for calm.
+	// mostShare of the capacity is handed out as the last of a queue drains, and less while it is long.
+	mostShare = 0.95
+	// drainDelays is the time over which a queue is worked off. Draining faster would overshoot, and leave the resource idle.
+	drainDelays = 3
+	// A rush is so many times the asks of the last second.
+	rush = 1.25
+	// leastBudget is in asks a second. A tenth of it is added after each drain, which evens out the budgets of several coordinators.
+	leastBudget = 150
+	// A budget is lifted once it has refused nothing for calm. That is also the time over which asks are compared with arrivals.
 	calm = time.Second
 )
 
@@ -34,132 +27,112 @@ const (
 type kind struct {
 	cause Cause
 	step  time.Duration // between readings
-	// It is full while work waits longer than tolerance, and overloaded at four times that.
-	tolerance time.Duration
-	// patience is how many readings in a row must show overload, since fewer may be a hiccup.
-	patience int
+	// It is overloaded once its wait has grown by growth, or has been over its floor by standing for patience readings.
+	growth, standing time.Duration
+	patience         int
+	// Once its queue has drained, its budget rises, slowly at first and then ever faster. It doubles in so many delays.
+	doubling time.Duration
 }
 
+const ms = time.Millisecond
+
 var (
-	coresKind    = kind{CoordinatorBusy, 25 * time.Millisecond, 15 * time.Millisecond, 3}
-	ledgerKind   = kind{LedgerBusy, 50 * time.Millisecond, 25 * time.Millisecond, 5}
-	verifierKind = kind{VerifiersBusy, 100 * time.Millisecond, 10 * time.Millisecond, 2}
+	coresKind    = kind{CoordinatorBusy, 25 * ms, 150 * ms, 50 * ms, 40, 12}
+	ledgerKind   = kind{LedgerBusy, 50 * ms, 300 * ms, 400 * ms, 30, 16}
+	verifierKind = kind{VerifiersBusy, 100 * ms, 20 * ms, 1 * ms, 1, 40}
 )
 
 // A limiter limits the asks that one coordinator puts on one resource.
 type limiter struct {
 	kind
+	gauge
 	shares
 	read func() meter.Reading
-	// lag is how long an admitted ask takes to become work for the resource.
-	lag time.Duration
 
-	readAt  time.Duration
-	stalled bool
-	last    meter.Reading // the last in which work had been served
-	lastAt  time.Duration
-	load    float64 // 1 is as much as it can take
+	readAt, takenSince time.Duration
+	stalled            bool
+	// The rest are rates. Due is of the admitted asks whose work should be arriving now. Its mean over that of the arrivals
+	// is how many of this coordinator's asks a piece of work stands for, whoever else sends work and whatever is never submitted.
+	due, meanDue, meanArrived float64
+	served                    float64
 
-	// asks and arrivals are rates, whose ratio turns the resource's capacity into this coordinator's.
-	asks, arrivals    float64
-	serving, capacity float64       // in arrivals a second
-	queued            bool          // at the last reading
-	overloaded        int           // readings in a row
-	peak              meter.Reading // against which the queue must shrink
-	warmAt            time.Duration // 0 unless the overload began with a pause
-	hadStalled        bool          // since it last had no overload. A queue that it starts with counts too.
-	roomy             int           // readings since it was full
-	refusedAt         time.Duration
+	allowance
+	before               allowance // the last refusals began, in case they prove needless
+	drainedAt, refusedAt time.Duration
 }
 
-// refuses says why there is no room for a tenant's next ask, or returns 0.
-func (l *limiter) refuses(now time.Duration, a *account, bursts int) Cause {
+// An allowance is in this coordinator's asks a second.
+type allowance struct {
+	capacity float64
+	budget   float64 // or 0 for no limit
+}
+
+// held reports whether the resource is holding work up.
+func (l *limiter) held() bool { return l.stalled || l.wait-l.floor > l.growth }
+
+// refuses says why there is no room for a tenant's next ask, or returns nothing.
+func (l *limiter) refuses(now time.Duration, a *account, overdraw bool) Cause {
 	switch {
 	case l.stalled:
-		return CoordinatorBusy // Perhaps only this one cannot reach it.
-	case l.hasRoom(now, a, bursts):
-		return 0
+		return Stalled
+	case l.hasRoom(now, a, overdraw):
+		return ""
 	}
 	l.refusedAt = now
 	return l.cause
 }
 
 // update takes a reading if one is due. Asks drive it, so an unused limiter costs nothing.
-func (l *limiter) update(now time.Duration) {
+// Lag is how long an admitted ask takes to become work for the resource.
+func (l *limiter) update(now, lag time.Duration) {
 	if now-l.readAt < l.step {
 		return
 	}
 	r := l.read()
-	l.readAt, l.stalled = now, r.Silent > LongestPause
-	l.hadStalled = l.hadStalled || l.stalled || l.lastAt == 0 && r.Waiting > 0
-	if r.Served == l.last.Served && now-l.lastAt < calm {
-		l.queued = l.queued || l.stalled
-		return // A pause says nothing of capacity.
+	l.tally(now - l.readAt)
+	if l.readAt, l.stalled = now, r.Silent > LongestPause; l.stalled {
+		l.draining, l.high, l.movedAt = true, 0, now // Asks have waited for its end, and would all come on top of its backlog.
 	}
-	elapsed := now - l.lastAt
-	asks := l.tally(elapsed)
-	budget := 0.0
-	if l.lastAt > 0 && elapsed < calm && r.Served > l.last.Served && r.Arrived >= l.last.Arrived {
-		budget = l.steer(now, r, asks, elapsed.Seconds())
-	} else { // What it knew is stale, or the resource has restarted.
-		l.overloaded, l.load, l.warmAt, l.queued = 0, 0, 0, r.Waiting > 0 || l.stalled
+	if r.Served == 0 || r.Span <= 0 {
+		return
 	}
-	l.divide(budget)
-	l.last, l.lastAt = r, now
+	smooth := func(mean *float64, value float64, over time.Duration) {
+		*mean += (value - *mean) * r.Span.Seconds() / (r.Span + over).Seconds()
+	}
+	smooth(&l.due, float64(l.taken)/(now-l.takenSince).Seconds(), lag)
+	l.taken, l.takenSince = 0, now
+	smooth(&l.meanDue, l.due, calm+2*lag)
+	smooth(&l.meanArrived, float64(r.Arrived)/r.Span.Seconds(), calm+2*lag)
+	smooth(&l.served, float64(r.Served)/r.Span.Seconds(), 4*l.step)
+
+	l.steer(now, r, lag+l.floor+2*l.step)
+	l.divide(now, l.budget)
 }
 
-// steer returns the budget in asks a second, or 0 for no limit.
-func (l *limiter) steer(now time.Duration, r meter.Reading, asks, seconds float64) float64 {
-	arrived, served := float64(r.Arrived-l.last.Arrived)/seconds, float64(r.Served-l.last.Served)/seconds
-	l.serving += gain * (served - l.serving) // One reading in which little was served would make any queue look endless.
-	wait := max(float64(r.Waiting)/max(served, l.serving)+r.Offset.Seconds(), 0)
-	// A change shows only after the lag. Steering faster than that would swing.
-	pace := 1 / (1 + l.lag.Seconds()/halfPace.Seconds())
-	l.asks += pace * shareGain * (asks - l.asks)
-	l.arrivals += pace * shareGain * (arrived - l.arrivals)
-	shown := served
-	if l.load = wait / (4 * l.tolerance).Seconds(); r.Busy > 0 {
-		l.load, shown = r.Busy*arrived/served/target, shown/r.Busy
+// steer sets the budget.
+func (l *limiter) steer(now time.Duration, r meter.Reading, delay time.Duration) {
+	asksEach := l.meanDue / l.meanArrived
+	if !l.draining {
+		l.before = l.allowance
 	}
-	// Only a queue that stood from one reading to the next shows the capacity. A hiccup shows what was admitted.
-	queued := wait > l.tolerance.Seconds()
-	full := queued && l.queued || r.Busy > 0 && l.load > 1
-	l.queued = queued
-
-	l.countOverload(now, r, wait)
-	if l.roomy++; full {
-		l.roomy, l.refusedAt = 0, now
+	found := l.gauge.read(l.kind, now, r.Wait, delay, l.budget > 0 || l.due > leastBudget+rush*l.meanDue && l.queue() < l.standing)
+	switch {
+	case r.Busy > 0 && r.Busy < mostShare:
+		l.capacity = (l.capacity + float64(r.Served)/r.Span.Seconds()*asksEach/r.Busy) / 2
+	case found == queued:
+		l.capacity = l.served * asksEach
 	}
-	closed := l.level > 0 && now-l.refusedAt < calm
-	if full || !closed || r.Busy > 0 {
-		l.capacity += gain * (shown - l.capacity)
-	} else {
-		l.capacity = max(l.capacity+gain*(shown-l.capacity), l.capacity*(1+pace*pace*rise*float64(l.roomy)), floor)
+	if found == onlyDelay {
+		l.allowance = l.before
 	}
-	if !closed && l.overloaded < l.patience {
-		return 0
-	}
-	return max(l.capacity*l.asks/max(l.arrivals, 1)*max(target-pace*wait/drain.Seconds(), leastTarget), floor)
-}
-
-// countOverload counts a reading in a row of overload. The backlog of a pause is none, as long as it shrinks. That of a stall is.
-func (l *limiter) countOverload(now time.Duration, r meter.Reading, wait float64) {
-	const pauseEdges = 2 // the readings that one pause can spoil
-	if l.hadStalled {
-		l.warmAt = 0
-	} else if l.warmAt == 0 && now-l.lastAt > 3*l.step {
-		l.warmAt = now + min(-warmTrips*r.Offset, LongestPause)
-	}
-	switch l.overloaded++; {
-	case l.load <= 1:
-		l.overloaded, l.warmAt, l.hadStalled = 0, 0, false
-	case r.Busy > 0 && l.load > 1/target: // It is turning work away.
-		l.overloaded = l.patience
-	case l.hadStalled && wait > LongestPause.Seconds(): // Patience would let a rush add seconds.
-		l.overloaded, l.peak = l.patience, r
-	case l.overloaded <= pauseEdges || now < l.warmAt:
-		l.overloaded, l.peak = min(l.overloaded, pauseEdges), r
-	case l.overloaded >= l.patience && float64(l.peak.Waiting-r.Waiting) > shrinking*float64(r.Served-l.peak.Served):
-		l.overloaded, l.peak = pauseEdges, r
+	switch {
+	case found == queued:
+		l.drainedAt, l.refusedAt = now, now
+		l.budget = max(l.capacity*mostShare/(1+float64(l.queue())/float64(drainDelays*delay)), leastBudget)
+	case l.budget > 0 && now-l.refusedAt < calm:
+		since := float64(now-l.drainedAt) / float64(l.doubling*delay)
+		l.budget = max(l.capacity*mostShare+leastBudget/10, leastBudget) * math.Exp2(since*since)
+	default:
+		l.budget = 0
 	}
 }

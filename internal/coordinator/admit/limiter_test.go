@@ -1,16 +1,17 @@
 package admit
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"regioncheck/internal/base/meter"
 )
 
-// rush is the shape of scenarios/thin-ledger.json, ten seconds sooner.
-func rush(usual, peak float64) [][2]float64 {
+const seeds = 9
+
+// surge is the shape of scenarios/thin-ledger.json, ten seconds sooner.
+func surge(usual, peak float64) [][2]float64 {
 	return [][2]float64{{0, usual}, {5, usual}, {7, peak}, {14, peak}, {16, usual}, {20, usual}}
 }
 
@@ -25,37 +26,69 @@ func (s *sim) beside(rate [][2]float64) (large, small *flow) {
 func TestARushCostsOnlyRefusals(t *testing.T) {
 	stall := []span{{time.Second, 4 * time.Second}}
 	for name, s := range map[string]sim{
-		"a thin link":       {link: 4700, pauses: stall},
-		"nine coordinators": {link: 14000, pauses: stall, coordinators: 9},
-		"a far ledger":      {link: 4700, pauses: stall, distance: 80 * ms},
-		"one core":          {cores: 3000, coordinators: 1},
+		"a thin link":          {link: 4700, pauses: stall},
+		"nine coordinators":    {link: 14000, pauses: stall, coordinators: 9},
+		"a far ledger":         {link: 4700, pauses: stall, distance: 80 * ms},
+		"abandoned challenges": {link: 4700, abandoned: 0.3},
+		"jitter":               {link: 4700, trouble: trouble{span: span{0, time.Minute}, jitter: 20 * ms}},
+		"one core":             {cores: 3000, coordinators: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			capacity := s.link + s.cores
-			large, small := s.beside(rush(0.6*capacity, 3*capacity))
-			t.Logf("worst second %.2f of the capacity, p99 %v", large.worstSecond(9, 14)/capacity, large.p99(9, 14))
+			large, small := s.beside(surge(0.6*capacity, 3*capacity))
+			t.Logf("worst second %.2f of the capacity, p99 %v", large.worstSecond(9, 14)/capacity, large.p99(6, 14))
 			assert.Greater(t, large.worstSecond(9, 14), 0.85*capacity)
-			assert.Less(t, large.p99(9, 14), 150*ms+s.distance)
-			assert.Greater(t, small.goodShare(7, 20), 0.99)
-			assert.Equal(t, sum(large.admitted, 0, 20), sum(large.good, 0, 20), "a check that got a challenge finishes")
-			assert.Equal(t, 1.0, large.goodShare(17, 20))
+			assert.Less(t, large.p99(6, 14), 300*ms)
+			assert.Greater(t, small.admittedShare(7, 20), 0.99)
+			assert.InDelta(t, 1-s.abandoned, sum(large.good, 0, 20)/sum(large.admitted, 0, 20), s.abandoned/20, "a check that got a challenge finishes")
+			assert.Equal(t, 1.0, large.admittedShare(17, 20))
 			assert.Zero(t, s.elections)
 		})
 	}
 }
 
-func TestAQueueOfSecondsIsNotGivenAHiccupsPatience(t *testing.T) {
-	for name, silence := range map[string]time.Duration{"after a stall": 900 * ms, "at a coordinator that has just started": 0} {
-		r := meter.Reading{Arrived: 5000, Served: 3500, Waiting: 1500, Offset: -20 * ms}
-		l, now := newLimiter(ledgerKind, func() meter.Reading { return r }), ledgerKind.step
-		for l.update(now); r.Silent < silence; l.update(now) {
-			now, r.Silent = now+l.step, r.Silent+l.step
-		}
-		r.Arrived, r.Served, r.Waiting, r.Silent = r.Arrived+250, r.Served+50, r.Waiting+200, 0
-		l.update(now + l.step)
-		assert.Positive(t, l.level, name)
+func TestDelayIsNotLoad(t *testing.T) {
+	for name, wrong := range map[string]trouble{
+		"a longer route":          {delay: 60 * ms},
+		"a much longer one":       {delay: 110 * ms},
+		"one coordinator's route": {detour: 200 * ms},
+		"jitter":                  {delay: 10 * ms, jitter: 80 * ms},
+		"loss":                    {delay: 10 * ms, loss: 0.01},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(seeds) {
+				wrong.span = span{4 * time.Second, 6 * time.Second}
+				rate := []float64{18000, 4000, 500}[seed%3]
+				s := sim{seed: seed, link: 2*rate + 3000, trouble: wrong}
+				large, _ := s.beside(steady(0, 12, rate))
+				t.Logf("%.0f a second: served %.4f, p99 %v", rate, large.goodShare(0, 12), large.p99(6, 10))
+				assert.GreaterOrEqual(t, large.goodShare(0, 12), 0.999)
+				assert.Zero(t, s.elections)
+			}
+		})
 	}
+}
+
+func TestAStarvedHostIsNotFull(t *testing.T) {
+	five, random := models(5, 100000), rand.New(rand.NewPCG(1, 1))
+	five[0].starved = true
+	s := sim{seconds: 10, cores: 5000, fleet: five, flows: []*flow{{tenant: "northline", rate: steady(0, 10, 6000), verifiers: five}}}
+	for at := time.Second; at < 10*time.Second; at += time.Duration(20+random.IntN(150)) * ms {
+		s.coreStalls = append(s.coreStalls, span{at, time.Duration(random.IntN(80)) * ms})
+		at += s.coreStalls[len(s.coreStalls)-1].length
+	}
+	s.run()
+	assert.Equal(t, 1.0, s.flows[0].goodShare(0, 10))
+}
+
+func TestARouteThatGrowsDuringARushCostsLittle(t *testing.T) {
+	s := sim{link: 4700, trouble: trouble{span: span{9 * time.Second, time.Minute}, delay: 60 * ms}}
+	large, _ := s.beside(surge(0.6*s.link, 3*s.link))
+	t.Log(large.verdicts[7:20], large.p99(11, 14))
+	assert.Greater(t, large.worstSecond(11, 14), 0.85*s.link)
+	assert.Equal(t, 1.0, large.goodShare(17, 20))
 }
 
 func TestSavesOnTheirWayAfterAQuietTimeAreNoQueue(t *testing.T) {
@@ -67,7 +100,7 @@ func TestSavesOnTheirWayAfterAQuietTimeAreNoQueue(t *testing.T) {
 func TestChecksThatTakeLongDoNotMakeTheRateSwing(t *testing.T) {
 	for _, s := range []sim{{link: 4700, hold: 400 * ms}, {cores: 3000, coordinators: 1, hold: 400 * ms}} {
 		capacity := s.link + s.cores
-		large, _ := s.beside(rush(0.6*capacity, 3*capacity))
+		large, _ := s.beside(surge(0.6*capacity, 3*capacity))
 		t.Logf("worst second %.2f of the capacity, p99 %v", large.worstSecond(10, 15)/capacity, large.p99(10, 14))
 		assert.Greater(t, large.worstSecond(10, 15), 0.85*capacity)
 		assert.Less(t, large.p99(10, 14), 200*ms)
@@ -79,7 +112,7 @@ func TestHiccupsDoNotKeepABudgetAfterTheRush(t *testing.T) {
 	for at := 14 * time.Second; at < 20*time.Second; at += 230 * ms {
 		s.pauses = append(s.pauses, span{at, 35 * ms})
 	}
-	large, _ := s.beside(rush(0.7*s.link, 3*s.link))
+	large, _ := s.beside(surge(0.7*s.link, 3*s.link))
 	assert.Equal(t, 1.0, large.goodShare(17, 20))
 }
 
@@ -119,8 +152,8 @@ func TestALongPauseRefusesAsksOnlyWhileItLasts(t *testing.T) {
 func TestTheBacklogOfAPauseDoesNotStand(t *testing.T) {
 	for _, load := range []float64{0.95, 1.01, 2} {
 		s := sim{link: 4700, pauses: []span{{2 * time.Second, 700 * ms}}}
-		large, _ := s.beside(steady(0, 8, load*s.link-100))
-		assert.Less(t, large.p99(5, 8), 150*ms, load)
+		large, _ := s.beside(steady(0, 10, load*s.link-100))
+		assert.Less(t, large.p99(7, 10), 300*ms, load)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -14,18 +16,11 @@ const (
 	demandHalfLife = 100 * time.Millisecond
 )
 
-// A bucket is the time at which all that was taken from it is paid for.
-type bucket time.Duration
-
-func (b bucket) owes(now time.Duration) time.Duration { return max(time.Duration(b)-now, 0) }
-
-func (b *bucket) take(now, cost time.Duration) { *b = bucket(now + b.owes(now) + cost) }
-
 // An account is one tenant's use of a limiter.
 type account struct {
-	bucket
-	asked  int     // since the last tally
-	demand float64 // asks a second
+	bucket *rate.Limiter // nil while there is no limit
+	asked  int           // since the last tally
+	demand float64       // asks a second
 }
 
 // shares divide a budget between tenants, max-min fairly.
@@ -33,8 +28,10 @@ type shares struct {
 	accounts map[string]*account
 	level    float64 // asks a second for any one tenant, or 0 for no limit
 	mean     float64 // of the tenants' demands
-	taken    int     // since the last tally
+	taken    int     // since its reader last cleared it
 }
+
+func instant(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
 
 func (s *shares) account(tenant string) *account {
 	a := s.accounts[tenant]
@@ -45,25 +42,31 @@ func (s *shares) account(tenant string) *account {
 	return a
 }
 
-func (s *shares) cost() time.Duration { return time.Duration(float64(time.Second) / s.level) }
+func (s *shares) burst() int { return max(int(s.level*burst.Seconds()), leastBurst) }
 
-func (s *shares) hasRoom(now time.Duration, a *account, bursts int) bool {
-	return s.level == 0 || a.owes(now) < time.Duration(bursts)*max(burst, leastBurst*s.cost())
+// hasRoom reports whether the tenant is within its rate. If it may overdraw, it gets a second burst.
+func (s *shares) hasRoom(now time.Duration, a *account, overdraw bool) bool {
+	if s.level == 0 {
+		return true
+	}
+	if a.bucket == nil {
+		a.bucket = rate.NewLimiter(rate.Limit(s.level), s.burst())
+	}
+	tokens := a.bucket.TokensAt(instant(now))
+	return tokens > 0 || overdraw && tokens > -float64(s.burst())
 }
 
 func (s *shares) take(now time.Duration, a *account) {
-	if s.taken++; s.level > 0 {
-		a.take(now, s.cost())
+	if s.taken++; a.bucket != nil {
+		a.bucket.ReserveN(instant(now), 1)
 	}
 }
 
-// modest reports whether a tenant asks for less than both the mean and its limit.
-func (s *shares) modest(a *account) bool {
-	return a.demand < s.mean/2 || len(s.accounts) > 1 && a.demand < min(s.mean, s.level/2)
-}
+// modest reports whether a tenant asks for less than half of what tenants do on average.
+func (s *shares) modest(a *account) bool { return a.demand < s.mean/2 }
 
-// tally brings the demands up to date, and returns the asks a second that were admitted.
-func (s *shares) tally(elapsed time.Duration) (admitted float64) {
+// tally brings the demands up to date.
+func (s *shares) tally(elapsed time.Duration) {
 	weight, total := 1-math.Exp2(-float64(elapsed)/float64(demandHalfLife)), 0.0
 	for tenant, a := range s.accounts {
 		a.demand += weight * (float64(a.asked)/elapsed.Seconds() - a.demand)
@@ -71,26 +74,38 @@ func (s *shares) tally(elapsed time.Duration) (admitted float64) {
 			delete(s.accounts, tenant)
 		}
 	}
-	admitted = float64(s.taken) / elapsed.Seconds()
-	s.mean, s.taken = total/float64(max(1, len(s.accounts))), 0
-	return admitted
+	s.mean = total / float64(max(1, len(s.accounts)))
 }
 
-// divide sets the level: those who ask for less get all of it, and the rest share equally.
-func (s *shares) divide(budget float64) {
-	if s.level = budget; budget == 0 {
+// divide gives every tenant the same rate, or none if the budget is 0.
+func (s *shares) divide(now time.Duration, budget float64) {
+	if budget == 0 && s.level == 0 {
 		return
 	}
+	s.level = s.levelFor(budget)
+	for _, a := range s.accounts {
+		if budget == 0 {
+			a.bucket = nil
+		} else if a.bucket != nil {
+			a.bucket.SetLimitAt(instant(now), rate.Limit(s.level))
+			a.bucket.SetBurstAt(instant(now), s.burst())
+		}
+	}
+}
+
+// levelFor returns the rate at which those who ask for less get all of it, and the others share the rest equally.
+func (s *shares) levelFor(budget float64) (level float64) {
 	demands := make([]float64, 0, len(s.accounts))
 	for _, a := range s.accounts {
 		demands = append(demands, a.demand)
 	}
 	slices.Sort(demands)
+	level = budget
 	for i, demand := range demands {
-		left := float64(len(demands) - i)
-		if s.level = budget / left; demand >= s.level {
-			return
+		if level = budget / float64(len(demands)-i); demand >= level {
+			break
 		}
 		budget -= demand
 	}
+	return level
 }

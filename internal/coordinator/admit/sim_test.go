@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +16,6 @@ import (
 // served it, which is the worst case, and it was saved.
 const (
 	tick   = time.Millisecond
-	ms     = time.Millisecond
 	flight = 30 * ms
 	// A verifier refuses work once it is this far behind, and priority work at twice this.
 	queueLimit = 10 * ms
@@ -26,7 +24,6 @@ const (
 	saveBytes            = 1000
 	// A follower campaigns once its leader's heartbeats fall further behind by lease and a round trip.
 	lease, electionTime = 175 * ms, 300 * ms
-	reportEvery         = 25 * ms
 	// A client submits to another coordinator after so long without an answer.
 	clientPatience = 1500 * ms
 )
@@ -37,6 +34,7 @@ type model struct {
 	pace        float64 // its speed just now, as a share of capacity
 	wander      float64 // how far its speed strays for about a second, as on a shared host
 	strayed     float64
+	starved     bool // it says that it is full, whatever its load
 	queue       time.Duration
 	worked      time.Duration // since the last beat
 	live, heard beat.Status
@@ -70,7 +68,11 @@ func (m *model) advance(beatDue bool, rng *rand.Rand) {
 	if beatDue {
 		const kept = 0.85
 		m.live.Busy += (float64(m.worked)/float64(beat.Interval) - m.live.Busy) * 0.7
+		if m.starved {
+			m.live.Busy = 1
+		}
 		m.strayed = kept*m.strayed + m.wander*math.Sqrt(1-kept*kept)*rng.NormFloat64()
+		m.live.Clock += beat.Interval
 		m.heard, m.worked, m.pace = m.live, 0, 1+0.03*rng.NormFloat64()+m.strayed
 	}
 }
@@ -83,7 +85,16 @@ type line struct {
 
 type job struct {
 	cost float64
+	came time.Duration
 	done func()
+}
+
+// wait is how long the oldest job has waited.
+func (l *line) wait(now time.Duration) time.Duration {
+	if len(l.jobs) == 0 {
+		return 0
+	}
+	return now - l.jobs[0].came
 }
 
 // serve does so much work, and returns what is left of it.
@@ -107,14 +118,19 @@ type check struct {
 	waitsAt          []*site
 }
 
+type save struct {
+	*check
+	came time.Duration
+}
+
 // A site is a coordinator.
 type site struct {
 	*Controller
 	cores, ledger     meter.Meter
 	asks, submissions line
 	window            window.Window
-	unsent            []*check
-	all               meter.Sum
+	unsent            []save
+	up, down          pipe
 }
 
 // A flow is one stream of asks, and its tallies for each second.
@@ -152,6 +168,10 @@ func sum(tally [64]int, from, to int) (total float64) {
 // goodShare is the share of the asks of those seconds that were good.
 func (f *flow) goodShare(from, to int) float64 { return sum(f.good, from, to) / sum(f.asked, from, to) }
 
+func (f *flow) admittedShare(from, to int) float64 {
+	return sum(f.admitted, from, to) / sum(f.asked, from, to)
+}
+
 func (f *flow) worstSecond(from, to int) float64 { return float64(slices.Min(f.verdicts[from:to])) }
 
 // p99 is of the time from submission to verdict.
@@ -164,6 +184,31 @@ func (f *flow) p99(from, to int) time.Duration {
 type span struct{ from, length time.Duration }
 
 func (p span) has(now time.Duration) bool { return now >= p.from && now < p.from+p.length }
+
+// A trouble makes all that replicas send take longer for a time. It costs no capacity.
+type trouble struct {
+	span
+	delay, jitter, detour time.Duration
+	loss                  float64
+}
+
+// A pipe is one way of a connection. What is sent in one tick is one packet, and packets arrive in order.
+type pipe struct{ sentAt, arrives time.Duration }
+
+func (s *sim) cross(p *pipe, delay time.Duration, troubled bool, arrive func()) {
+	if p.sentAt != s.now {
+		if t := s.trouble; troubled && t.has(s.now) {
+			delay += t.delay + time.Duration(s.rng.Float64()*float64(t.jitter))
+			if lost := s.rng.Float64(); lost < t.loss/20 {
+				delay += 200 * ms // TCP waits for its timer,
+			} else if lost < t.loss {
+				delay += s.distance + 2*t.delay // or for one round trip.
+			}
+		}
+		p.sentAt, p.arrives = s.now, max(p.arrives, s.now+max(delay.Truncate(tick), tick))
+	}
+	s.after(p.arrives-s.now, arrive)
+}
 
 type sim struct {
 	seed         uint64
@@ -180,12 +225,17 @@ type sim struct {
 	// coldTrips is how many round trips the link then takes to reach its rate, as new TCP connections do.
 	coldTrips float64
 	noWindow  bool
-	reports   map[uint64]meter.Reading
+	// trouble is what is wrong with the ledger's links. The first coordinator's own route is longer by detour meanwhile.
+	trouble
+	// abandoned is the share of challenges that are never submitted.
+	abandoned float64
+	out, back pipe // between the leader and its followers
 
 	now       time.Duration
 	rng       *rand.Rand
 	sites     []*site
 	wire      line
+	sent      []func()        // for each save that has reached the link, what becomes of it if the leader changes
 	queued    []time.Duration // the link's queue, tick by tick
 	elections int
 	elected   []span
@@ -201,26 +251,23 @@ func (s *sim) after(d time.Duration, do func()) { s.later[s.now+d] = append(s.la
 func (s *sim) any() *site { return s.sites[s.rng.IntN(len(s.sites))] }
 
 func (s *sim) run() {
-	s.rng, s.later, s.distance = rand.New(rand.NewPCG(s.seed, 0)), map[time.Duration][]func(){}, max(s.distance, 3*ms)
-	if s.reports = map[uint64]meter.Reading{}; s.coordinators == 0 {
+	s.rng, s.later, s.distance = rand.New(rand.NewPCG(s.seed, 0)), map[time.Duration][]func(){}, max(s.distance, 4*ms)
+	if s.coordinators == 0 {
 		s.coordinators = 3
 	}
 	for range s.coordinators {
 		c := new(site)
 		c.Controller = New(Config{
-			Now:   func() time.Duration { return s.now },
-			Cores: func() meter.Reading { return c.cores.Read(s.clock(), 0) },
-			Ledger: func() meter.Reading {
-				c.all.Silent = c.ledger.Read(s.clock(), 0).Silent
-				return c.all.Reading
-			},
+			Now:    func() time.Duration { return s.now },
+			Cores:  func() meter.Reading { return c.cores.Read(s.clock()) },
+			Ledger: func() meter.Reading { return c.ledger.Read(s.clock()) },
 		})
 		s.sites = append(s.sites, c)
 	}
 	for _, f := range s.flows {
 		f.waits = map[time.Duration]int{}
 	}
-	for ; s.now < time.Duration(s.seconds+1)*time.Second; s.now += tick {
+	for ; s.now < time.Duration(s.seconds+1)*time.Second+s.hold; s.now += tick {
 		events := s.later[s.now]
 		delete(s.later, s.now)
 		for _, f := range s.flows {
@@ -261,18 +308,19 @@ func (s *sim) work() {
 		m.advance((s.now+time.Duration(17*i)*tick)%beat.Interval == 0, s.rng)
 	}
 	paused := s.during(s.pauses)
-	for i, c := range s.sites {
-		if !paused && (s.now+time.Duration(7*i)*tick)%reportEvery == 0 {
-			s.report(i)
-		}
+	for _, c := range s.sites {
 		if !s.during(s.coreStalls) {
 			c.submissions.serve(c.asks.serve(s.inATick(s.cores)))
 		}
-		for ; !paused && len(c.unsent) > 0 && (s.noWindow || c.window.Take(saveBytes)); c.unsent = c.unsent[1:] {
+		for ; !paused && len(c.unsent) > 0 && (s.noWindow || c.window.Room() > 0); c.unsent = c.unsent[1:] {
 			s.send(c, c.unsent[0])
 		}
 	}
 	if paused {
+		for _, lost := range slices.Backward(s.sent[len(s.sent)-len(s.wire.jobs):]) {
+			lost()
+		}
+		s.wire.jobs, s.sent = nil, nil
 		s.queued, s.pausedAt = s.queued[:0], s.now
 		return
 	}
@@ -294,25 +342,11 @@ func (s *sim) work() {
 	}
 }
 
-// report trades a coordinator's reading for everyone's, by way of the leader.
-func (s *sim) report(i int) {
-	c, oneWay := s.sites[i], (s.distance / 2).Truncate(tick)
-	r := c.ledger.Read(s.clock(), -s.distance)
-	s.after(oneWay, func() {
-		s.reports[uint64(i)] = r
-		all := maps.Clone(s.reports)
-		s.after(oneWay, func() {
-			c.all.Add(all)
-			c.window.Share(s.clock(), c.ledger.Read(s.clock(), 0).Waiting, c.all.Reading, s.distance)
-		})
-	})
-}
-
 func (s *sim) onCore(c *site, l *line, cost float64, done func()) {
 	asks := int(math.Round(cost / askCost))
 	c.cores.Enter(s.clock(), asks)
-	l.jobs = append(l.jobs, job{cost, func() {
-		c.cores.Leave(s.clock(), asks)
+	l.jobs = append(l.jobs, job{cost, s.now, func() {
+		c.cores.Leave(s.clock(), asks, max(c.asks.wait(s.now), c.submissions.wait(s.now)))
 		done()
 	}})
 }
@@ -341,7 +375,10 @@ func (s *sim) ask(f *flow) {
 		for _, m := range f.verifiers {
 			k.measured = m.serve(priority) && k.measured
 		}
-		s.after(flight+s.hold, func() {
+		if s.rng.Float64() < s.abandoned {
+			return
+		}
+		s.after(flight/2+s.hold+time.Duration(s.rng.Int64N(int64((flight+s.hold/2)/tick)))*tick, func() {
 			k.submitted = s.now
 			s.submit(k)
 		})
@@ -361,25 +398,39 @@ func (s *sim) submit(k *check) {
 	c.Submitted(s.now - k.asked)
 	s.onCore(c, &c.submissions, 1-askCost, func() {
 		c.ledger.Enter(s.clock(), 1)
-		c.unsent = append(c.unsent, k)
+		c.unsent = append(c.unsent, save{k, s.now})
 	})
 }
 
-func (s *sim) send(c *site, k *check) {
-	cost, saved, sent := 1.0, saveBytes, s.now
+// send takes a save to the leader, over the ledger's link to a follower, and back.
+func (s *sim) send(c *site, k save) {
+	cost, sent, hop, detour := 1.0, s.clock(), s.distance/4, time.Duration(0)
 	if k.saved {
-		cost, saved = 0.2, 0 // It reaches the leader, and goes no further.
+		cost = 0.2 // It reaches the leader, and goes no further.
 	}
-	s.wire.jobs = append(s.wire.jobs, job{cost, func() {
-		s.after(s.distance, func() {
-			c.window.Give(s.clock(), saveBytes, saved, s.now-sent, s.distance)
-			c.ledger.Leave(s.clock(), 1)
-			if second := s.now / time.Second; !k.saved && k.measured {
-				k.good[k.asked/time.Second]++
-				k.verdicts[second]++
-				k.delays[second] = append(k.delays[second], s.now-k.submitted)
-			}
-			k.saved = true
+	if c == s.sites[0] && s.trouble.has(s.now) {
+		detour = s.detour
+	}
+	c.window.Take(saveBytes)
+	answer := func() {
+		c.window.Answer(sent, s.clock(), saveBytes, int(cost)*saveBytes)
+		c.ledger.Leave(s.clock(), 1, s.now-k.came)
+		if second := s.now / time.Second; !k.saved && k.measured {
+			k.good[k.asked/time.Second]++
+			k.verdicts[second]++
+			k.delays[second] = append(k.delays[second], s.now-k.submitted)
+		}
+		k.saved = true
+	}
+	s.cross(&c.up, hop+detour, false, func() {
+		s.sent = append(s.sent, func() {
+			c.window.Drop(saveBytes)
+			c.unsent = slices.Insert(c.unsent, 0, k)
 		})
-	}})
+		s.wire.jobs = append(s.wire.jobs, job{cost, s.now, func() {
+			s.cross(&s.out, hop, true, func() {
+				s.cross(&s.back, hop, true, func() { s.cross(&c.down, hop, true, answer) })
+			})
+		}})
+	})
 }

@@ -23,9 +23,10 @@ type subjects struct {
 	sets [subjectSets][subjectWays]subjectCell
 }
 
+// A subjectCell takes 16 bytes, where a rate.Limiter would take 80.
 type subjectCell struct {
-	hash uint64
-	bucket
+	hash   uint64
+	paidAt time.Duration // when the subject's rate will have covered all its requests
 }
 
 func newSubjects() *subjects { return &subjects{seed: maphash.MakeSeed()} }
@@ -40,7 +41,7 @@ func (t *subjects) take(now time.Duration, tenant, subject string, rate float64)
 			cell = &set[i]
 			break
 		}
-		if set[i].bucket < cell.bucket {
+		if set[i].paidAt < cell.paidAt {
 			cell = &set[i]
 		}
 	}
@@ -48,9 +49,10 @@ func (t *subjects) take(now time.Duration, tenant, subject string, rate float64)
 		*cell = subjectCell{hash: hash}
 	}
 	cost := time.Duration(float64(time.Second) / max(rate, slowestSubjectRate))
-	if wait := cell.owes(now) + cost - max(time.Second, subjectBurst*cost); wait > 0 {
+	owed := max(cell.paidAt-now, 0) + cost
+	if wait := owed - max(time.Second, subjectBurst*cost); wait > 0 {
 		return wait
 	}
-	cell.take(now, cost)
+	cell.paidAt = now + owed
 	return 0
 }

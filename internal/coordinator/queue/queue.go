@@ -183,7 +183,7 @@ func (q *Queue) take() (batch func(), units int) {
 // for at least half as long as they gave way, so a flood of requests cannot starve the queue.
 func (q *Queue) finish(began time.Time, units int) (gaveWay bool) {
 	now := time.Now()
-	q.load.Leave(now, units)
+	q.load.Leave(now, units, q.Wait())
 	q.mu.Lock()
 	q.worked += now.Sub(began)
 	if gaveWay = q.worked >= time.Duration(q.cores)*max(slice, q.unread/2); gaveWay {
@@ -203,12 +203,7 @@ func (q *Queue) finish(began time.Time, units int) (gaveWay bool) {
 }
 
 // Reading is the load on the cores. It includes a backlog in the kernel.
-func (q *Queue) Reading() meter.Reading {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	now := time.Now()
-	return q.load.Read(now, q.unreadAt(now))
-}
+func (q *Queue) Reading() meter.Reading { return q.load.Read(time.Now()) }
 
 // Wait is how long the oldest work has waited for a core, including its time in the kernel.
 func (q *Queue) Wait() (longest time.Duration) {

@@ -51,11 +51,11 @@ func TestAFloodInOneLineDoesNotStopAnother(t *testing.T) {
 		other := NewLine(q, 4, func([]int) { before = flooded })
 		flood.Add(make([]int, 100*largestBatch)...)
 		other.Add(0)
-		require.Equal(t, 100*largestBatch+4, q.Reading().Waiting)
+		require.Equal(t, 100*largestBatch+4, q.Reading().Arrived)
 		q.Run()
 		synctest.Wait()
 		require.Equal(t, largestBatch, before)
-		require.Zero(t, q.Reading().Waiting)
+		require.Equal(t, 100*largestBatch+4, q.Reading().Served)
 	})
 }
 

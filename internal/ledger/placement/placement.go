@@ -37,6 +37,8 @@ type Coordinator struct {
 	// Weight is in proportion to its saves.
 	Weight     uint64
 	RoundTrips RoundTrips
+	// Late is how much longer its saves take than they lately have at best.
+	Late time.Duration
 }
 
 // A Network is all that has been measured.

@@ -21,7 +21,7 @@ func zones() Network {
 		delete(trips, node)
 		return trips
 	}
-	n := Network{Replicas: map[string]Replica{}, Quorum: 3, Coordinators: []Coordinator{{9999, from("e")}, {0, from("w")}}}
+	n := Network{Replicas: map[string]Replica{}, Quorum: 3, Coordinators: []Coordinator{{9999, from("e"), 0}, {0, from("w"), 0}}}
 	for name := range from("e") {
 		n.Replicas[name] = Replica{Fit: true, Sync: ms, RoundTrips: from(name)}
 	}

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"regioncheck/internal/base/meter"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
@@ -36,8 +35,6 @@ type measurements struct {
 	mu            sync.Mutex
 	announcements map[string]timed[*rpc.Announcement]
 	reports       map[uint64]timed[placement.Coordinator]
-	loads         map[uint64]timed[meter.Reading]
-	queue         standingQueue
 	own           placement.Replica
 	heirs         []string
 }
@@ -144,7 +141,7 @@ func (e *engine) place() {
 	}
 	var ranked []placement.Candidate
 	if e.status.Leader {
-		network.Leader, network.Queue = name, m.queue.read(now, m.loads)
+		network.Leader, network.Queue = name, m.late(now)
 		ranked, m.heirs = network.Rank(), nil
 		for _, c := range ranked {
 			m.heirs = append(m.heirs, c.Name)

@@ -20,7 +20,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"regioncheck/internal/base/meter"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/base/twins"
 	"regioncheck/internal/ledger/clock"
@@ -129,7 +128,6 @@ func Start(cfg Config) (*Replica, error) {
 	r.free.Store(reserve)
 	r.servedAt.Store(new(time.Time))
 	r.measured.announcements, r.measured.reports = map[string]timed[*rpc.Announcement]{}, map[uint64]timed[placement.Coordinator]{}
-	r.measured.loads = map[uint64]timed[meter.Reading]{}
 	r.metrics = newMetrics(r)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(r.accept)

@@ -37,7 +37,6 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindTxn:          (*engine).txn,
 		rpc.KindChanges:      (*engine).changes,
 		rpc.KindScan:         (*engine).scan,
-		rpc.KindLoad:         (*engine).load,
 		rpc.KindAttend:       (*engine).attend,
 		rpc.KindReport:       (*engine).report,
 		rpc.KindAddMember:    (*engine).addMember,

@@ -61,7 +61,6 @@ const (
 	KindPing         Kind = 31
 	KindReport       Kind = 32
 	KindPrefer       Kind = 33
-	KindLoad         Kind = 34
 	KindAttend       Kind = 35
 	KindScan         Kind = 40
 	KindProve        Kind = 41

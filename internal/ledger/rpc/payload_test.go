@@ -25,7 +25,6 @@ func FuzzPayloads(f *testing.F) {
 	f.Add(EncodeChanges(entry.Changes{Put: []entry.Entry{{Key: "a"}}, Deleted: []string{"b"}}, true))
 	f.Add(EncodeResults([]entry.Result{{Saved: saved}, {Saved: entry.Saved{First: true}}, {Err: entry.ErrExpired}}))
 	f.Add(Frame{Kind: KindSave, Marks: []entry.Mark{{TimeMs: 4}}}.appendHeader(nil))
-	f.Add(Loads{7: {Arrived: 5, Served: 3, Offset: -9}}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, DecodeAnnouncement, Announcement.Encode)
 		roundTrip(t, b, DecodeHead, EncodeHead)
@@ -33,7 +32,6 @@ func FuzzPayloads(f *testing.F) {
 		roundTrip(t, b, DecodePage, EncodePage)
 		roundTrip(t, b, DecodePosition, EncodePosition)
 		roundTrip(t, b, DecodeReport, Report.Encode)
-		roundTrip(t, b, DecodeLoads, Loads.Encode)
 		roundTrip(t, b, DecodeNumber, EncodeNumber)
 		roundTrip(t, b, DecodeEntries, Entries.Encode)
 		roundTrip(t, b, DecodeChangesRequest, ChangesRequest.Encode)

@@ -69,13 +69,13 @@ type Report struct {
 
 // Encode returns the request's payload.
 func (r Report) Encode() []byte {
-	return appendRoundTrips(codec.AppendUvarints(nil, r.Client, r.Weight), r.RoundTrips)
+	return appendRoundTrips(codec.AppendUvarints(nil, r.Client, r.Weight, uint64(r.Late)), r.RoundTrips)
 }
 
 // DecodeReport reads what Encode wrote.
 func DecodeReport(payload []byte) (Report, error) {
 	r := codec.NewReader(payload)
-	report := Report{r.Uvarint(), placement.Coordinator{Weight: r.Uvarint(), RoundTrips: readRoundTrips(&r)}}
+	report := Report{r.Uvarint(), placement.Coordinator{Weight: r.Uvarint(), Late: time.Duration(r.Uvarint()), RoundTrips: readRoundTrips(&r)}}
 	return report, r.Close()
 }
 

@@ -1,69 +1,59 @@
-// Package window says how many bytes of saves a client may have unanswered. A backlog then waits in the client, and
-// not on the ledger's links, where heartbeats would wait behind it. It touches no socket or clock.
+// Package window says how many bytes of saves a client may have unanswered. It keeps a backlog, such as that of a
+// pause, from reaching the ledger's links all at once, where heartbeats would wait behind it. It follows the round trip
+// wherever that goes, so a longer route costs no throughput. Ending a lasting queue is the job of admission.
 package window
 
-import (
-	"time"
-
-	"regioncheck/internal/base/meter"
-)
+import "time"
 
 const (
-	// slack is the queue that a window allows: a third of the silence that starts an election.
-	slack = 60 * time.Millisecond
-	// least is added to every window, in bytes, which also evens out those of several clients.
-	least = 32 << 10
-	// kept is how much of the size is remembered from one round to the next.
-	kept = 0.8
-	// The rate of all clients is taken over rateSpan, and counts usualSave bytes for each save.
-	rateSpan, usualSave = 250 * time.Millisecond, 1 << 10
+	// slack is how much a burst may add to a short round trip. It is far less than the silence that starts an election.
+	slack = 40 * time.Millisecond
+	// least is added to every window, in bytes.
+	least = 64 << 10
+	// kept is how much of the rate is remembered from one round to the next.
+	kept = 0.9
 )
 
-// A Window holds what the ledger has lately saved in the time of one save and the slack. So it grows quickly
-// while answers come sooner than that, and shrinks while they come later. The zero value is ready.
+// A Window holds what the ledger has lately answered in one round trip and the slack. While the round trip is not
+// growing, the links have room, and it holds half a round trip more. The zero value is ready.
 type Window struct {
-	open int // bytes
-	size int
-	// The bytes of this round. Repeats keep the size but do not raise it, since they cost the ledger far less.
-	saved, answered int
-	ends            time.Time
+	open, size int     // bytes
+	rate       float64 // bytes a second
 
-	share     int     // bytes
-	rate      float64 // saves a second of all clients
-	allServed uint64
-	countedAt time.Time
+	// A round ends when a request that was sent during it is answered, and lasts at least the slack. So its fastest
+	// answer shows the route, even if the round began with a pause.
+	began                  time.Time
+	answers, saved         int
+	fastest, before, total time.Duration
 }
 
-// Take reports whether a request may be sent, and if so counts it.
-func (w *Window) Take(bytes int) bool {
-	if w.open >= least+max(w.size, w.saved, w.share) {
-		return false
-	}
-	w.open += bytes
-	return true
-}
+// Room is how many more bytes may be sent. One request may overdraw it.
+func (w *Window) Room() int { return least + w.size - w.open }
 
-// Force counts bytes whether or not there is room.
-func (w *Window) Force(bytes int) { w.open += bytes }
+// Take counts a request that is sent.
+func (w *Window) Take(bytes int) { w.open += bytes }
 
-// Give ends a request, of which so many bytes were saved.
-// It took so long, and would have taken distance with no queue.
-func (w *Window) Give(now time.Time, bytes, saved int, took, distance time.Duration) {
-	if now.After(w.ends) {
-		w.size = max(int(kept*float64(w.size)), w.saved, min(w.size, w.answered))
-		w.saved, w.answered, w.ends = 0, 0, now.Add(distance+slack)
-	}
-	// Late answers count for less. They come in clumps, which would each pass for the link's whole rate.
-	worth := min((distance+slack).Seconds()/took.Seconds(), 1)
-	w.open, w.saved, w.answered = w.open-bytes, w.saved+int(worth*float64(saved)), w.answered+int(worth*float64(bytes))
-}
+// Drop ends a request that got no answer. The window starts small again, so that a new leader gets no burst.
+func (w *Window) Drop(bytes int) { w.open, w.size = w.open-bytes, 0 }
 
-// Share lets a client that takes over from others begin where they were, and not grow for a dozen round trips while its
-// backlog passes for overload. It gets its part of what all clients lately saved in the time of one save with no queue.
-func (w *Window) Share(now time.Time, waiting int, all meter.Reading, distance time.Duration) {
-	if span := now.Sub(w.countedAt); span >= rateSpan {
-		w.rate = max(kept*w.rate, float64(all.Served-w.allServed)/span.Seconds())
-		w.allServed, w.countedAt = all.Served, now
+// Answer ends a request, of which so many bytes were saved. The rest were repeats, which cost the ledger far less.
+func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
+	took := now.Sub(sent)
+	if w.began.IsZero() {
+		w.began = sent
 	}
-	w.share = int(w.rate*distance.Seconds()*usualSave) * waiting / max(all.Waiting, waiting, 1)
+	if w.answers == 0 || took < w.fastest {
+		w.fastest = took
+	}
+	w.open, w.answers, w.saved, w.total = w.open-bytes, w.answers+1, w.saved+saved, w.total+took
+	round := now.Sub(w.began)
+	if round < slack || sent.Before(w.began) {
+		return
+	}
+	span := min(w.total/time.Duration(w.answers), w.fastest+slack) + slack
+	if (w.fastest - w.before).Abs() < slack/4 {
+		span += w.fastest
+	}
+	rate := max(kept*w.rate, float64(w.saved)/round.Seconds())
+	*w = Window{open: w.open, size: int(rate * span.Seconds()), rate: rate, began: now, before: w.fastest}
 }

@@ -4,35 +4,42 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-
-	"regioncheck/internal/base/meter"
+	"github.com/stretchr/testify/require"
 )
 
-// rounds fills the window so many times, and returns its last size.
-func rounds(w *Window, now *time.Time, count, saved int, took time.Duration) (bytes int) {
-	for range count {
-		for bytes = 0; w.Take(1000); {
-			bytes += 1000
+const request = 8 << 10
+
+// play sends a request each millisecond, as far as the window allows, and returns how many were left waiting.
+func play(w *Window, from time.Time, span, roundTrip time.Duration) (waiting int) {
+	var out []time.Time
+	for now := from; now.Sub(from) < span; now = now.Add(time.Millisecond) {
+		for ; len(out) > 0 && now.Sub(out[0]) >= roundTrip; out = out[1:] {
+			w.Answer(out[0], now, request, request)
 		}
-		*now = now.Add(took)
-		for range bytes / 1000 {
-			w.Give(*now, 1000, saved, took, 10*time.Millisecond)
+		for waiting++; waiting > 0 && w.Room() > 0; waiting-- {
+			w.Take(request)
+			out = append(out, now)
 		}
 	}
-	return bytes
+	w.open = 0
+	return waiting
 }
 
-func TestAWindowGrowsOnlyByPromptSaves(t *testing.T) {
-	w, now := new(Window), time.Now()
-	assert.Greater(t, rounds(w, &now, 6, 1000, 10*time.Millisecond), 1_000_000)
-	assert.Equal(t, rounds(w, &now, 30, 0, 10*time.Millisecond), rounds(w, &now, 30, 0, 10*time.Millisecond), "repeats say nothing of the link")
-	assert.Less(t, rounds(w, &now, 30, 1000, 4*slack), 2*least)
+func TestALongerRouteHoldsSavesBackForOnlyAFewRoundTrips(t *testing.T) {
+	var w Window
+	start := time.Now()
+	require.Zero(t, play(&w, start, time.Second, 3*time.Millisecond))
+	require.Zero(t, play(&w, start.Add(time.Second), 2*time.Second, 200*time.Millisecond))
 }
 
-func TestAnIdleClientBeginsWithItsPartOfWhatAllSaved(t *testing.T) {
-	w, now, distance := new(Window), time.Now(), 50*time.Millisecond
-	w.Share(now, 0, meter.Reading{}, distance)
-	w.Share(now.Add(time.Second), 500, meter.Reading{Served: 20_000, Waiting: 1000}, distance)
-	assert.InDelta(t, least+500*usualSave, rounds(w, &now, 1, 0, distance), 1000)
+func TestAPauseDoesNotOpenTheWindow(t *testing.T) {
+	var w Window
+	start := time.Now()
+	play(&w, start, time.Second, 3*time.Millisecond)
+	before, paused, resumed := w.Room(), start.Add(time.Second), start.Add(1700*time.Millisecond)
+	for range before / request {
+		w.Take(request)
+		w.Answer(paused, resumed, request, request)
+	}
+	require.LessOrEqual(t, w.Room(), 2*before)
 }
