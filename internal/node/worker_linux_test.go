@@ -15,6 +15,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
+	"regioncheck/lab/run/scenario"
 )
 
 func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
@@ -111,6 +112,6 @@ func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
 	// Even one that is frozen ends with its coordinator.
 	require.NoError(t, unix.Kill(pids[1], unix.SIGSTOP))
 	require.Eventually(t, goneOrIn("T", pids[1]), patience, tick)
-	require.NoError(t, unix.Kill(parent, unix.SIGKILL))
+	lab.Injure(scenario.Kill, coordinator)
 	require.Eventually(t, ended(pids[1]), patience, tick)
 }
