@@ -34,11 +34,8 @@ func (c *Coordinator) aimed(a *admitted) (*api.Ask, error) {
 	aimed := *a.Ask
 	reports := a.plan.measurementsOf(rec)
 	in := judge.Input{Region: a.plan.region, Speed: first.Speed, Policy: first.Policy, Expect: first.Expect, Valid: reports}
-	// Most are confirmed, and are spared the figures.
-	if first.Hint == nil && !judge.Confirms(in) {
-		if result := judge.Judge(in); result.Outcome == api.Inconclusive && result.Within != nil {
-			aimed.Hint = a.plan.aim(reports, a.Policy)
-		}
+	if first.Hint == nil && judge.Undecided(in) {
+		aimed.Hint = a.plan.aim(reports, a.Policy)
 	}
 	if aimed.Hint == nil {
 		return nil, api.Refuse(api.CodeNoSecondLook, "a second look would not help: use the first verdict")

@@ -22,9 +22,8 @@ import (
 const (
 	// maxConnections bounds a server's memory. Beyond it, the address with the most loses its idlest.
 	maxConnections = 16384
-	// These bound what one HTTP/2 connection makes the server hold before a route reads it.
-	maxFrameBytes  = 16 << 10
-	maxUnreadBytes = 256 << 10
+	// These bound one HTTP/2 connection's frames and open requests.
+	maxFrameBytes, maxRequests = 16 << 10, 250
 
 	maxHeaderBytes = 16 << 10
 	headerTimeout  = 10 * time.Second
@@ -38,6 +37,13 @@ const (
 	rereadEvery = 10 * time.Second
 )
 
+// http2 gives a connection a flow-control window that its requests cannot use up. Behind a proxy they are of many
+// tenants, and an upload that waits for its turn is left unread.
+var http2 = &http.HTTP2Config{
+	MaxReadFrameSize: maxFrameBytes, MaxConcurrentStreams: maxRequests,
+	MaxReceiveBufferPerStream: web.MaxUnreadBytes, MaxReceiveBufferPerConnection: maxRequests * web.MaxUnreadBytes,
+}
+
 // serveHTTP serves handler on addr until the server is closed. A nil secure means plain text.
 func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, handler http.Handler) (*http.Server, error) {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
@@ -48,9 +54,8 @@ func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, h
 		listener, secure = inTurns(listener, secure, max(1, runtime.GOMAXPROCS(0)/2))
 	}
 	server := &http.Server{
-		ConnContext: web.ConnContext,
-		Handler:     handler, TLSConfig: secure, MaxHeaderBytes: maxHeaderBytes, ConnState: limitConnections(maxConnections),
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes},
+		ConnContext: web.ConnContext, HTTP2: http2,
+		Handler: handler, TLSConfig: secure, MaxHeaderBytes: maxHeaderBytes, ConnState: limitConnections(maxConnections),
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: exchangeTimeout, WriteTimeout: exchangeTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(&sparing{Handler: n.Log.Handler(), limit: rate.NewLimiter(1, 10)}, slog.LevelWarn),
 	}

@@ -26,6 +26,8 @@ const (
 	transitBytes = 384 << 20
 	// requestBytes stands for a request's goroutine, headers and buffers.
 	requestBytes = 16 << 10
+	// MaxUnreadBytes is how much of a request's body HTTP/2 may hold before its route reads any.
+	MaxUnreadBytes = 256 << 10
 	// maxOpen bounds one tenant's requests, apart from checks.
 	maxOpen  = 256
 	turnWait = 5 * time.Second
@@ -69,6 +71,7 @@ type exchange struct {
 	cancel  context.CancelFunc
 	holding *fair.Holding
 	owner   string
+	unread  int64   // what HTTP/2 may hold of its body
 	tenant  *tenant // nil unless it counts as open
 	sent    bool    // the route has streamed its answer
 	endTurn func()  // nil outside a turn
@@ -95,7 +98,7 @@ func (e *exchange) holdFor(pool *fair.Pool, owner string) error {
 	if e.holding != nil {
 		e.holding.Release()
 	}
-	if e.owner, e.holding = owner, pool.Hold(owner, e.evict); !e.holding.Grow(requestBytes) {
+	if e.owner, e.holding = owner, pool.Hold(owner, e.evict); !e.holding.Grow(requestBytes + e.unread) {
 		return evicted()
 	}
 	return nil

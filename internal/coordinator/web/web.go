@@ -120,6 +120,9 @@ func (rt *Router) add(pattern string, to route) {
 	rt.mux.HandleFunc(pattern, func(w http.ResponseWriter, plain *http.Request) {
 		ctx, cancel := context.WithCancel(plain.Context())
 		e := &exchange{limits: rt.limits, writer: w, cancel: cancel}
+		if plain.ProtoMajor == 2 { // A length that is not known is -1.
+			e.unread = int64(min(uint64(plain.ContentLength), MaxUnreadBytes))
+		}
 		defer e.end()
 		e.send(rt.serve(e, plain.WithContext(ctx), to))
 	})
