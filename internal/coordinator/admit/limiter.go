@@ -37,8 +37,8 @@ type kind struct {
 const ms = time.Millisecond
 
 var (
-	coresKind    = kind{CoordinatorBusy, 25 * ms, 150 * ms, 50 * ms, 40, 12}
-	ledgerKind   = kind{LedgerBusy, 50 * ms, 300 * ms, 400 * ms, 30, 16}
+	coresKind    = kind{CoordinatorBusy, 25 * ms, 150 * ms, 15 * ms, 4, 12}
+	ledgerKind   = kind{LedgerBusy, 50 * ms, 300 * ms, 25 * ms, 4, 16}
 	verifierKind = kind{VerifiersBusy, 100 * ms, 20 * ms, 1 * ms, 1, 40}
 )
 
