@@ -158,7 +158,7 @@ func (c *Client) send() {
 	}
 	c.savedBytes.Add(uint64(len(request)))
 	for _, m := range c.meters() {
-		m.Leave(now, len(saves), began.Sub(saves[len(saves)-1].came))
+		m.Leave(now, len(saves), now.Sub(saves[len(saves)-1].came))
 	}
 	c.outbox.mu.Lock()
 	c.outbox.window.Answer(began, now, len(request), len(request)*firsts/len(saves))

@@ -37,8 +37,8 @@ type kind struct {
 const ms = time.Millisecond
 
 var (
-	coresKind    = kind{CoordinatorBusy, 25 * ms, 150 * ms, 15 * ms, 4, 12}
-	ledgerKind   = kind{LedgerBusy, 50 * ms, 300 * ms, 25 * ms, 4, 16}
+	coresKind    = kind{CoordinatorBusy, 25 * ms, 150 * ms, 50 * ms, 40, 12}
+	ledgerKind   = kind{LedgerBusy, 50 * ms, 300 * ms, 400 * ms, 30, 16}
 	verifierKind = kind{VerifiersBusy, 100 * ms, 20 * ms, 1 * ms, 1, 40}
 )
 
@@ -47,7 +47,8 @@ type limiter struct {
 	kind
 	gauge
 	shares
-	read func() meter.Reading
+	bound bound
+	read  func() meter.Reading
 
 	readAt, takenSince time.Duration
 	stalled            bool
@@ -105,7 +106,11 @@ func (l *limiter) update(now, lag time.Duration) {
 	smooth(&l.meanArrived, float64(r.Arrived)/r.Span.Seconds(), calm+2*lag)
 	smooth(&l.served, float64(r.Served)/r.Span.Seconds(), 4*l.step)
 
-	l.steer(now, r, lag+l.floor+2*l.step)
+	if l.cause == VerifiersBusy {
+		l.steer(now, r, lag+l.floor+2*l.step)
+	} else {
+		l.steerByBound(now, r, lag+l.floor+2*l.step)
+	}
 	l.divide(now, l.budget)
 }
 

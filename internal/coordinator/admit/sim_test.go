@@ -414,7 +414,7 @@ func (s *sim) send(c *site, k save) {
 	c.window.Take(saveBytes)
 	answer := func() {
 		c.window.Answer(sent, s.clock(), saveBytes, int(cost)*saveBytes)
-		c.ledger.Leave(s.clock(), 1, time.Duration(sent.UnixNano())-k.came)
+		c.ledger.Leave(s.clock(), 1, s.now-k.came)
 		if second := s.now / time.Second; !k.saved && k.measured {
 			k.good[k.asked/time.Second]++
 			k.verdicts[second]++
