@@ -47,8 +47,7 @@ type limiter struct {
 	kind
 	gauge
 	shares
-	bound bound
-	read  func() meter.Reading
+	read func() meter.Reading
 
 	readAt, takenSince time.Duration
 	stalled            bool
@@ -106,11 +105,7 @@ func (l *limiter) update(now, lag time.Duration) {
 	smooth(&l.meanArrived, float64(r.Arrived)/r.Span.Seconds(), calm+2*lag)
 	smooth(&l.served, float64(r.Served)/r.Span.Seconds(), 4*l.step)
 
-	if l.cause == VerifiersBusy {
-		l.steer(now, r, lag+l.floor+2*l.step)
-	} else {
-		l.steerByBound(now, r, lag+l.floor+2*l.step)
-	}
+	l.steer(now, r, lag+l.floor+2*l.step)
 	l.divide(now, l.budget)
 }
 
