@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,13 +22,14 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
 	"regioncheck/lab/load"
 )
 
-var logSize = flag.Int("verdicts", 4_000_000, "the length of BenchmarkExtract's log, which must be more than a window holds")
+var logSize = flag.Int("verdicts", 4_000_000, "the length of a benchmark's log; for BenchmarkExtract it must be more than a window holds")
 
 // BenchmarkExtract spreads real checks of one subject through a long log in a real cluster. The rest
 // are copies under other challenges and subjects, of which one in ten names another region.
@@ -81,6 +83,24 @@ func BenchmarkExtract(b *testing.B) {
 		require.Equal(b, *logSize/10, done.Verdicts)
 		return err
 	})
+}
+
+// BenchmarkCompare times `regioncheck audit compare` on a real cluster, whose log has copies of one check with a device.
+func BenchmarkCompare(b *testing.B) {
+	lab := labtest.Start(b, sandbox.Config{Coordinators: 1, Replicas: 1, Slow: 1})
+	colorado := recordtest.NewColorado(b)
+	c := colorado.Check(wellington, withDevice(wellington))
+	record.Decide(c)
+	saveCopies(b, ledgerOf(b, lab), c.Record.Encode(), *logSize)
+
+	command := lab.Command(lab.Env(lab.APIKeys[sandbox.Tenant]), "audit", "compare")
+	began := time.Now()
+	out, err := command.Output()
+	require.NoError(b, err)
+	require.Contains(b, string(out), fmt.Sprintf("has %d verdicts", *logSize))
+	b.ReportMetric(time.Since(began).Seconds(), "s")
+	b.ReportMetric((command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), "CPU-s")
+	b.ReportMetric(float64(command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)/1024, "peak-MiB")
 }
 
 func ledgerOf(b *testing.B, lab *labtest.Lab) *ledger.Client {

@@ -61,6 +61,7 @@ func (s *start) chainOnly() bool {
 type entry struct {
 	gist
 	*Basis
+	weighing
 	api.Record
 	Proof *api.Inclusion `json:"proof,omitzero"`
 }
@@ -79,7 +80,21 @@ func entryOf(stored api.Record) (_ *entry, needs []any, _ error) {
 	for _, pick := range rec.Challenge.Picks {
 		needs = append(needs, pick.Listing)
 	}
-	return &entry{gist: gistOf(rec), Basis: new(basisOf(rec)), Record: stored}, needs, nil
+	finding := rec.Finding()
+	return &entry{gist: gistOf(rec), Basis: new(basisOf(&finding)), weighing: weighingOf(&finding), Record: stored}, needs, nil
+}
+
+// weighing is a verdict's decision, and what its ask gave for that. Records before format 4 have none of it.
+type weighing struct {
+	Decision  api.Decision      `json:"decision,omitzero"`
+	Doubt     api.Doubt         `json:"doubt,omitzero"`
+	NearKm    *float64          `json:"near_km,omitzero"`
+	Device    *api.StatedDevice `json:"device,omitzero"`
+	Reference api.Reference     `json:"reference,omitzero"`
+}
+
+func weighingOf(f *api.Finding) weighing {
+	return weighing{f.Decision, f.Doubt, f.NearKm, f.Device, f.Reference}
 }
 
 type gist struct {
@@ -104,13 +119,10 @@ func gistOf(rec *record.Record) gist {
 	return gist{terms.ID.String(), terms.Subject, terms.Region, terms.Context, rec.Judgement.Outcome, rec.Judgement.Reason}
 }
 
-func basisOf(rec *record.Record) (b Basis) {
-	b.Rule, b.Waived = (&api.Verdict{Finding: findingOf(rec)}).RuleAndWaivers()
+func basisOf(f *api.Finding) (b Basis) {
+	b.Rule, b.Waived = (&api.Verdict{Finding: *f}).RuleAndWaivers()
 	return b
 }
-
-// findingOf returns what a record's token says, but for its place in the log.
-func findingOf(rec *record.Record) api.Finding { return rec.Claims(nil, record.Place{}).Finding }
 
 func (l *line) appendTo(b []byte) ([]byte, error) {
 	encoded, err := json.Marshal(l)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"regioncheck/api"
@@ -71,6 +72,7 @@ type judged struct {
 	redacted bool
 	data     bool // it is a proof of data
 	basis    Basis
+	decision api.Decision
 	flaw     error
 }
 
@@ -101,7 +103,7 @@ func (b *batch) judge() ([]judged, error) {
 		}
 		if results[i].flaw == nil && !results[i].redacted {
 			cases, results[i].data = append(cases, retrial), saved[i].Challenge.Data != nil
-			results[i].basis = basisOf(saved[i])
+			results[i].basis, results[i].decision = basisOf(new(saved[i].Finding())), saved[i].Judgement.Decision
 		}
 	}
 	record.Decide(cases...)
@@ -118,10 +120,11 @@ func (b *batch) reopen(e *entry) (saved *record.Record, retrial record.Case, err
 	if saved, err = record.Decode(e.Body); err != nil {
 		return nil, retrial, err
 	}
-	terms := &saved.Challenge
+	terms, finding := &saved.Challenge, saved.Finding()
 	retrial.Record = &record.Record{Challenge: *terms, Measurements: slices.Clone(saved.Measurements)}
 	switch retrial.Region = b.regions[terms.RegionHash]; {
-	case e.gist != gistOf(saved), (e.Basis == nil) != (b.start.Version < exportVersion), e.Basis != nil && *e.Basis != basisOf(saved):
+	case e.gist != gistOf(saved), (e.Basis == nil) != (b.start.Version < exportVersion), e.Basis != nil && *e.Basis != basisOf(&finding),
+		!reflect.DeepEqual(e.weighing, weighingOf(&finding)):
 		return nil, retrial, errors.New("its readable fields are not those of its record")
 	case terms.Tenant != b.tenant:
 		return nil, retrial, fmt.Errorf("it is of the tenant %q", terms.Tenant)
@@ -152,6 +155,9 @@ func compare(saved, again *record.Record) error {
 	was, is := saved.Judgement, again.Judgement
 	if was.Outcome != is.Outcome || was.Reason != is.Reason {
 		return fmt.Errorf("it says %s %s, but its evidence gives %s %s", was.Outcome, was.Reason, is.Outcome, is.Reason)
+	}
+	if was.Decision != is.Decision || was.Doubt != is.Doubt || was.DeviceKmInside != is.DeviceKmInside {
+		return errors.New("its evidence and its device do not give the decision that it states")
 	}
 	if !bytes.Equal(saved.Encode(), again.Encode()) {
 		return errors.New("its evidence does not give the area that it states")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/csv"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +18,8 @@ import (
 const millisecondTime = "2006-01-02T15:04:05.000Z"
 
 const columns = "seq,saved_at,challenge,subject,region,outcome,reason,context,erased_at,erased_by," +
-	"rule,waived,within_lat,within_lon,within_km,max_km_outside,min_km_inside,addresses"
+	"rule,waived,within_lat,within_lon,within_km,max_km_outside,min_km_inside,addresses," +
+	"decision,doubt,near_km,stated_device_lat,stated_device_lon,stated_device_accuracy_km,device_km_inside,reference"
 
 // WriteCSV writes the selected verdicts as a table for a spreadsheet. It has no evidence, so Verify cannot check it.
 func WriteCSV(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
@@ -45,7 +47,7 @@ func rowsOf(_ context.Context, records []api.Record) ([][]string, error) {
 			erasedAt, erasedBy = r.At.UTC().Format(millisecondTime), "key "+r.By // Alone, some ids would be read as numbers.
 			v.Redacted = r
 		} else if rec, err := record.Decode(stored.Body); err == nil { // entryOf has read it too.
-			v.Finding = findingOf(rec)
+			v.Finding = rec.Finding()
 		}
 		rows[i] = []string{
 			strconv.FormatUint(e.Seq, 10), time.UnixMilli(e.SavedMs).UTC().Format(millisecondTime), e.Challenge,
@@ -69,5 +71,12 @@ func proofCells(v *api.Verdict) []string {
 		lat, lon, km = &c.Centre.Lat, &c.Centre.Lon, &c.RadiusKm
 	}
 	rule, waivers := v.RuleAndWaivers()
-	return []string{rule, waivers, number(lat), number(lon), number(km), number(v.MaxKmOutside), number(v.MinKmInside), strings.Join(v.Addresses, " ")}
+	device := make([]string, 4)
+	if d := v.Device; d != nil {
+		device = []string{number(&d.Position.Lat), number(&d.Position.Lon), number(&d.AccuracyKm), number(&d.KmInside)}
+	}
+	return slices.Concat(
+		[]string{rule, waivers, number(lat), number(lon), number(km), number(v.MaxKmOutside), number(v.MinKmInside), strings.Join(v.Addresses, " ")},
+		[]string{string(v.Decision), string(v.Doubt), number(v.NearKm)}, device, []string{string(v.Reference)},
+	)
 }

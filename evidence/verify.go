@@ -43,6 +43,8 @@ type VerifyOptions struct {
 type Summary struct {
 	Span
 	Outcomes map[api.Outcome]uint64 `json:"outcomes"`
+	// Decisions counts the verdicts whose asks had near_km, but for the redacted.
+	Decisions map[api.Decision]uint64 `json:"decisions,omitempty"`
 	// ConfirmedBy counts the CONFIRMED apart by what they had to meet, in the order of their first appearance.
 	ConfirmedBy []BasisCount `json:"confirmed_by,omitzero"`
 	// ConfirmedData counts the CONFIRMED that located data too. The others located only a key, or are redacted.
@@ -108,7 +110,7 @@ func Verify(ctx context.Context, export io.Reader, options VerifyOptions) (*Summ
 	if err := v.watchKept(); err != nil {
 		return nil, err
 	}
-	v.summary.Outcomes = map[api.Outcome]uint64{}
+	v.summary.Outcomes, v.summary.Decisions = map[api.Outcome]uint64{}, map[api.Decision]uint64{}
 	lines := bufio.NewScanner(export)
 	lines.Buffer(make([]byte, 64<<10), maxLineBytes)
 	if err := inOrder(ctx, 2*runtime.GOMAXPROCS(0), v.batches(lines), v.take); err != nil {
@@ -257,6 +259,9 @@ func (v *verification) take(verdicts []judged) error {
 		}
 		if v.summary.Outcomes[verdict.outcome]++; verdict.redacted {
 			v.summary.Redacted++
+		}
+		if verdict.decision != "" {
+			v.summary.Decisions[verdict.decision]++
 		}
 		if verdict.outcome == api.Confirmed {
 			v.summary.countConfirmed(verdict)

@@ -41,12 +41,12 @@ func TestAnAuditorSeesWaiversAndFigures(t *testing.T) {
 	require.NoError(t, err)
 	rows, err := csv.NewReader(&file).ReadAll()
 	require.NoError(t, err)
-	assert.Equal(t, []string{"rule", "waived", "within_lat", "within_lon", "within_km", "max_km_outside", "min_km_inside", "addresses"}, rows[0][10:])
+	assert.Equal(t, []string{"rule", "waived", "within_lat", "within_lon", "within_km", "max_km_outside", "min_km_inside", "addresses"}, rows[0][10:18])
 	assert.Equal(t, []string{rule, ""}, rows[1][10:12])
 	assert.Equal(t, []string{
 		rule, "anchor+survive_liar", fmt.Sprint(last.Within.Centre.Lat), fmt.Sprint(last.Within.Centre.Lon), fmt.Sprint(last.Within.RadiusKm),
 		fmt.Sprint(*last.MaxKmOutside), fmt.Sprint(*last.MinKmInside), last.Addresses[0],
-	}, rows[4][10:])
+	}, rows[4][10:18])
 }
 
 func TestAnExportsLinesShowTheirWaiversAndCannotHideThem(t *testing.T) {

@@ -51,7 +51,7 @@ With --json each is one line, with its token and evidence.`,
 	command.MarkFlagsMutuallyExclusive("follow", "to")
 	command.AddCommand(a.auditShowCommand(), a.auditExportCommand(), a.auditCheckpointCommand(), a.auditProveCommand(), a.auditChangesCommand(), a.auditEraseCommand())
 	command.AddCommand(a.auditErasureCommand(), a.auditHoldsCommand())
-	command.AddCommand(a.auditSetAsideCommand())
+	command.AddCommand(a.auditSetAsideCommand(), a.auditCompareCommand())
 	return command
 }
 
@@ -85,7 +85,7 @@ func (a *app) listVerdicts(cmd *cobra.Command, read auditReader, query api.Audit
 			return err
 		}
 		if first && !a.json {
-			fmt.Fprintf(cmd.OutOrStdout(), auditRow+"\n", "SEQ", "SAVED", "REGION", "OUTCOME", "RULE", "WAIVED", "REASON", "CHALLENGE", "SUBJECT")
+			fmt.Fprintf(cmd.OutOrStdout(), auditRow+"\n", "SEQ", "SAVED", "REGION", "OUTCOME", "RULE", "WAIVED", "REASON", "DECISION", "CHALLENGE", "SUBJECT")
 		}
 		for i := range page.Verdicts {
 			v := &page.Verdicts[i]
@@ -95,7 +95,7 @@ func (a *app) listVerdicts(cmd *cobra.Command, read auditReader, query api.Audit
 			}
 			rule, waivers := v.RuleAndWaivers()
 			err := a.printLine(cmd, v, auditRow, v.Seq, timeCell(v.SavedAt), v.Region, v.Outcome, cell(rule), cell(waivers),
-				cell(string(v.Reason)), v.Challenge, subject)
+				cell(string(v.Reason)), decisionCell(v), v.Challenge, subject)
 			if err != nil {
 				return err
 			}
@@ -109,7 +109,15 @@ func (a *app) listVerdicts(cmd *cobra.Command, read auditReader, query api.Audit
 }
 
 // auditRow has fixed columns, since rows are printed as they come.
-const auditRow = "%8v  %-20s  %-8s  %-12s  %-4s  %-19s  %-21s  %-48s  %s"
+const auditRow = "%8v  %-20s  %-8s  %-12s  %-4s  %-19s  %-21s  %-29s  %-48s  %s"
+
+// decisionCell is one word, such as "near" or "neither:too_far".
+func decisionCell(v *api.Verdict) string {
+	if v.Doubt != "" {
+		return fmt.Sprintf("%s:%s", v.Decision, v.Doubt)
+	}
+	return cell(string(v.Decision))
+}
 
 func (a *app) auditShowCommand() *cobra.Command {
 	return &cobra.Command{

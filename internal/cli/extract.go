@@ -41,17 +41,14 @@ func (a *app) extract(cmd *cobra.Command, service *client.Client, path string, s
 	if table {
 		write, caveat = evidence.WriteCSV, "A table has no evidence, so it cannot be verified."
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s exists, and an extract or a table needs a new file: name another", path)
-	} else if err != nil {
-		return err
-	}
+	var done evidence.Extracted
 	report := progress(cmd)
-	done, err := write(cmd.Context(), service, file, evidence.ExtractOptions{Selection: selected, Progress: func(n int) { report("found %d verdicts", n) }})
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		// A table that is cut short would look whole.
-		return errors.Join(err, os.Remove(path))
+	err := intoNewFile(path, func(file io.Writer) (err error) {
+		done, err = write(cmd.Context(), service, file, evidence.ExtractOptions{Selection: selected, Progress: func(n int) { report("found %d verdicts", n) }})
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	if done.Verdicts == 0 {
 		caveat = "Subjects, regions and contexts must match exactly, capitals included, and a date is in UTC."
@@ -59,6 +56,21 @@ func (a *app) extract(cmd *cobra.Command, service *client.Client, path string, s
 	return a.print(cmd, done, func(w io.Writer) {
 		fmt.Fprintf(w, "%s holds %d of %s's verdicts%s\n%s\n", path, done.Verdicts, done.Tenant, describeSelection(selected), caveat)
 	})
+}
+
+// intoNewFile has write fill a file that does not exist yet.
+func intoNewFile(path string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists, and an extract or a table needs a new file: name another", path)
+	} else if err != nil {
+		return err
+	}
+	if err = errors.Join(write(file), file.Sync(), file.Close()); err != nil {
+		// A table that is cut short would look whole.
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 func describeSelection(s evidence.Selection) (text string) {

@@ -58,6 +58,7 @@ func writeVerdict(w io.Writer, v *api.Verdict, why string) {
 	if rule, waivers := v.RuleAndWaivers(); rule != "" {
 		fmt.Fprintf(w, "rule\t%s\nwaived\t%s\n", rule, cmp.Or(waivers, "nothing"))
 	}
+	writeDecision(w, v)
 	if v.Evidence == nil {
 		return
 	}
@@ -71,5 +72,25 @@ func writeVerdict(w io.Writer, v *api.Verdict, why string) {
 			counted = "no: " + string(m.Reason)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", m.Verifier, trip, radius, counted)
+	}
+}
+
+func writeDecision(w io.Writer, v *api.Verdict) {
+	if v.NearKm != nil {
+		fmt.Fprintf(w, "decision\t%s, where near is within %g km of the region\n", v.Decision, *v.NearKm)
+	}
+	if v.Doubt != "" {
+		fmt.Fprintf(w, "doubt\t%s\n", v.Doubt)
+	}
+	if d := v.Device; d != nil {
+		side := "inside"
+		if d.KmInside <= 0 {
+			side = "outside"
+		}
+		fmt.Fprintf(w, "device\twithin %g km of %g,%g, which is %g km %s. That position is the tenant's word, and was not measured.\n",
+			d.AccuracyKm, d.Position.Lat, d.Position.Lon, math.Abs(d.KmInside), side)
+	}
+	if v.Reference != "" {
+		fmt.Fprintf(w, "reference\t%s, by the tenant's other check\n", v.Reference)
 	}
 }

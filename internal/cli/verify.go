@@ -113,6 +113,10 @@ func writeSummary(w io.Writer, summary *evidence.Summary) {
 			writeConfirmedBy(w, summary.ConfirmedBy)
 		}
 	}
+	if d := summary.Decisions; len(d) > 0 {
+		fmt.Fprintf(w, "Decisions, which were made again: %d confirmed, %d near and %d neither. Near rests on a device's position, which is the tenant's word.\n",
+			d[api.DecisionConfirmed], d[api.DecisionNear], d[api.DecisionNeither])
+	}
 	if summary.ConfirmedData > 0 {
 		fmt.Fprintf(w, "Of the CONFIRMED, %d proved data as well as a key.\n", summary.ConfirmedData)
 	}

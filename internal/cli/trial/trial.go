@@ -1,0 +1,207 @@
+// Package trial compares a tenant's verdicts with what its present location check said of the same subjects, so that it
+// can see what it would have refused before it refuses anybody. Its memory does not grow with the number of verdicts.
+package trial
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/protocol/decision"
+	"regioncheck/internal/protocol/record"
+)
+
+// mostListed is how many ids a report gives for each kind of disagreement in a region.
+const mostListed = 5
+
+// usualLimits are the choices of near_km that a report weighs.
+var usualLimits = []float64{
+	0, 25, 50, 100, 150, 200, 300, 400, 500, 750, 1000, 1250, 1500, 1750, 2000, 2250, 2500, 2750, 3000, 3500, 4000, 4500,
+	5000, 5500, 6000, 7000, 8000, 10_000, 15_000, api.MaxNearKm,
+}
+
+// A Check is what a comparison needs of one verdict.
+type Check struct {
+	Challenge, Region string
+	Decision          api.Decision
+	Doubt             api.Doubt
+	Reference         api.Reference
+	// LeastKm is the least near_km at which it would have been taken. It is infinite if there is none.
+	LeastKm float64
+}
+
+// CheckOf returns a record's check, or false if its ask had neither near_km nor a reference. If nearKm is set, the check
+// is decided again by that limit. Otherwise it has the decision that was signed.
+func CheckOf(rec *record.Record, nearKm *float64) (Check, bool) {
+	terms := &rec.Challenge
+	if terms.NearKm == nil && terms.Reference == "" {
+		return Check{}, false
+	}
+	f := rec.Finding()
+	c := Check{Challenge: f.Challenge, Region: strings.Clone(f.Region), Reference: f.Reference, LeastKm: math.Inf(1)}
+	c.Decision, c.Doubt = decision.Of(&f, terms.Expect, api.MaxNearKm, f.Device)
+	switch c.Decision {
+	case api.DecisionConfirmed:
+		c.LeastKm = 0
+	case api.DecisionNear:
+		c.LeastKm = decision.BoundKm(&f)
+	case api.DecisionNeither:
+	}
+	if nearKm != nil {
+		c.Decision, c.Doubt = decision.Of(&f, terms.Expect, *nearKm, f.Device)
+	} else if f.NearKm != nil {
+		c.Decision, c.Doubt = f.Decision, f.Doubt
+	}
+	return c, true
+}
+
+// Disagrees reports whether one of the two checks would take the subject, and the other would not.
+func (c *Check) Disagrees() bool {
+	return c.Reference != "" && (c.Reference == api.ReferencePass) == (c.Decision == api.DecisionNeither)
+}
+
+// Report is the comparison of a period.
+type Report struct {
+	Tenant string    `json:"tenant"`
+	From   time.Time `json:"from"`
+	To     time.Time `json:"to"`
+	// NearKm is the limit by which all were decided again, if they were.
+	NearKm *float64 `json:"near_km,omitzero"`
+	// Verdicts is how many were read. LeftOut is how many of them were erased, or had neither near_km nor a reference.
+	Verdicts int       `json:"verdicts"`
+	LeftOut  int       `json:"left_out"`
+	Regions  []*Region `json:"regions"`
+}
+
+// Counts are a number of checks, and how many of them the reference passed and failed.
+type Counts struct {
+	Checks int `json:"checks"`
+	Passed int `json:"reference_passed"`
+	Failed int `json:"reference_failed"`
+}
+
+func (c *Counts) add(reference api.Reference) {
+	switch c.Checks++; reference {
+	case api.ReferencePass:
+		c.Passed++
+	case api.ReferenceFail:
+		c.Failed++
+	}
+}
+
+// Region is the comparison for one region.
+type Region struct {
+	Region string `json:"region"`
+	Counts
+	// Confirmed, Near and Neither are shares of the checks, from 0 to 1. Decisions splits them by their doubts.
+	Confirmed float64   `json:"confirmed"`
+	Near      float64   `json:"near"`
+	Neither   float64   `json:"neither"`
+	Decisions []Decided `json:"decisions"`
+	// Refused are those that the reference passed and that are neither. Taken are those that it failed and that are confirmed or near.
+	Refused Disagreements `json:"refused"`
+	Taken   Disagreements `json:"taken"`
+	Limits  []Limit       `json:"limits"`
+}
+
+// Decided counts the checks that have one decision and one doubt.
+type Decided struct {
+	Decision api.Decision `json:"decision"`
+	Doubt    api.Doubt    `json:"doubt,omitzero"`
+	Counts
+}
+
+// Disagreements are some checks, with the ids of the first few.
+type Disagreements struct {
+	Count      int      `json:"count"`
+	Challenges []string `json:"challenges"`
+}
+
+// Limit is what one choice of near_km would have done.
+type Limit struct {
+	NearKm float64 `json:"near_km"`
+	// PassesRefused is how many of the reference's passes it refuses, and FailsTaken how many of its fails it takes.
+	// The shares are of all its passes and of all its fails, and are zero if there were none.
+	PassesRefused      int     `json:"passes_refused"`
+	PassesRefusedShare float64 `json:"passes_refused_share"`
+	FailsTaken         int     `json:"fails_taken"`
+	FailsTakenShare    float64 `json:"fails_taken_share"`
+}
+
+// A Tally adds up checks.
+type Tally struct {
+	limits  []float64
+	regions map[string]*regionTally
+}
+
+type regionTally struct {
+	Region
+	// firstTaken counts, for each limit, the checks that it takes and no lower one does. The last counts those that none takes.
+	firstTaken []Counts
+}
+
+// NewTally returns a tally of the usual limits, and of nearKm too if that is set.
+func NewTally(nearKm *float64) *Tally {
+	limits := slices.Clone(usualLimits)
+	if nearKm != nil {
+		limits = append(limits, *nearKm)
+		slices.Sort(limits)
+	}
+	return &Tally{slices.Compact(limits), map[string]*regionTally{}}
+}
+
+// Add counts one check.
+func (t *Tally) Add(c *Check) {
+	r := t.regions[c.Region]
+	if r == nil {
+		r = &regionTally{Region{Region: c.Region}, make([]Counts, len(t.limits)+1)}
+		t.regions[c.Region] = r
+	}
+	r.add(c.Reference)
+	limit, _ := slices.BinarySearch(t.limits, c.LeastKm)
+	r.firstTaken[limit].add(c.Reference)
+	i := slices.IndexFunc(r.Decisions, func(d Decided) bool { return d.Decision == c.Decision && d.Doubt == c.Doubt })
+	if i < 0 {
+		i, r.Decisions = len(r.Decisions), append(r.Decisions, Decided{Decision: c.Decision, Doubt: c.Doubt})
+	}
+	r.Decisions[i].add(c.Reference)
+	if !c.Disagrees() {
+		return
+	}
+	kind := &r.Taken
+	if c.Decision == api.DecisionNeither {
+		kind = &r.Refused
+	}
+	if kind.Count++; kind.Count <= mostListed {
+		kind.Challenges = append(kind.Challenges, c.Challenge)
+	}
+}
+
+// Regions returns the comparison so far for each region, in the order of their names.
+func (t *Tally) Regions() (regions []*Region) {
+	for _, tallied := range t.regions {
+		r := tallied.Region
+		r.Decisions = slices.SortedFunc(slices.Values(r.Decisions), func(a, b Decided) int {
+			return cmp.Or(cmp.Compare(a.Decision, b.Decision), b.Checks-a.Checks, cmp.Compare(a.Doubt, b.Doubt))
+		})
+		decided := map[api.Decision]int{}
+		for _, d := range r.Decisions {
+			decided[d.Decision] += d.Checks
+		}
+		r.Confirmed, r.Near = share(decided[api.DecisionConfirmed], r.Checks), share(decided[api.DecisionNear], r.Checks)
+		r.Neither = share(decided[api.DecisionNeither], r.Checks)
+		refused, taken := r.Passed, 0
+		for i, km := range t.limits {
+			refused, taken = refused-tallied.firstTaken[i].Passed, taken+tallied.firstTaken[i].Failed
+			r.Limits = append(r.Limits, Limit{km, refused, share(refused, r.Passed), taken, share(taken, r.Failed)})
+		}
+		regions = append(regions, &r)
+	}
+	slices.SortFunc(regions, func(a, b *Region) int { return cmp.Compare(a.Region, b.Region) })
+	return regions
+}
+
+func share(part, whole int) float64 { return float64(part) / float64(max(whole, 1)) }

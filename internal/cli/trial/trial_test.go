@@ -1,0 +1,92 @@
+package trial_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/cli/trial"
+	"regioncheck/internal/draw/drawtest"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/record/recordtest"
+)
+
+// Each row of the table must be what the service would have signed, had the asks had that limit.
+func TestALimitsRowIsWhatAskingWithItWouldHaveGiven(t *testing.T) {
+	colorado, random := recordtest.NewColorado(t), rand.New(rand.NewPCG(3, 4))
+	tally := trial.NewTally(new(333.0))
+	type counts struct{ refused, taken int }
+	want := map[float64]*counts{0: {}, 25: {}, 100: {}, 333: {}, 750: {}, api.MaxNearKm: {}}
+	for range 60 {
+		key := geo.Destination(recordtest.Denver, 360*random.Float64(), 700*random.Float64())
+		device := &api.DevicePosition{Position: api.Point(geo.Destination(key, geo.Bearing(key, recordtest.Denver), 200*random.Float64())), AccuracyKm: 30}
+		reference := []api.Reference{api.ReferencePass, api.ReferenceFail, ""}[random.IntN(3)]
+		asked := func(km float64) *record.Record {
+			c := colorado.Check(key, func(terms *challenge.Terms) { terms.NearKm, terms.Device, terms.Reference = &km, device, reference })
+			record.Decide(c)
+			return c.Record
+		}
+		saved := asked(50)
+		check, _ := trial.CheckOf(saved, nil)
+		require.Equal(t, saved.Judgement.Decision, check.Decision)
+		tally.Add(&check)
+		for km, counted := range want {
+			signed := asked(km).Judgement
+			again, _ := trial.CheckOf(saved, &km)
+			require.Equal(t, []any{signed.Decision, signed.Doubt}, []any{again.Decision, again.Doubt})
+			if taken := signed.Decision != api.DecisionNeither; taken && reference == api.ReferenceFail {
+				counted.taken++
+			} else if !taken && reference == api.ReferencePass {
+				counted.refused++
+			}
+		}
+	}
+	require.NotEqual(t, want[0], want[750], "the limit matters to these")
+	region := tally.Regions()[0]
+	for _, limit := range region.Limits {
+		if counted := want[limit.NearKm]; counted != nil {
+			assert.Equal(t, *counted, counts{limit.PassesRefused, limit.FailsTaken}, limit.NearKm)
+			assert.InDelta(t, float64(counted.refused)/float64(region.Passed), limit.PassesRefusedShare, 1e-9)
+			delete(want, limit.NearKm)
+		}
+	}
+	assert.Empty(t, want)
+	assert.InDelta(t, 1, region.Confirmed+region.Near+region.Neither, 1e-9)
+}
+
+func TestAReportListsAFewDisagreementsAndCountsAll(t *testing.T) {
+	tally := trial.NewTally(nil)
+	for i := range 5000 {
+		tally.Add(&trial.Check{Challenge: fmt.Sprint("id-", i), Region: "US-CO", Decision: api.DecisionNear, Reference: api.ReferencePass, LeastKm: 900})
+	}
+	for i := range 12 {
+		tally.Add(&trial.Check{Challenge: fmt.Sprint("taken-", i), Region: "US-CO", Decision: api.DecisionNear, Reference: api.ReferenceFail, LeastKm: 1000})
+	}
+	tally.Add(&trial.Check{Challenge: "refused", Region: "US-CO", Decision: api.DecisionNeither, Doubt: api.DoubtUnmeasured, Reference: api.ReferencePass, LeastKm: math.Inf(1)})
+	tally.Add(&trial.Check{Region: "<none>", Decision: api.DecisionConfirmed})
+	report := trial.Report{Tenant: "north<line>", Regions: tally.Regions()}
+	var text strings.Builder
+	report.Write(&text)
+	for _, line := range []string{
+		"US-CO: 5013 checks, of which 0.0% confirmed, >99.9% near and <0.1% neither",
+		"Of the reference's 5001 passes, 1 would have been refused.\n    refused\n",
+		"Of its 12 fails, 12 would have been taken.", "taken-4\n    and 7 more",
+		"  0\t100.0%\t5001\t0.0%\t0\n  750\t100.0%\t5001\t0.0%\t0\n  1000\t<0.1%\t1\t100.0%\t12\n",
+		"No ask had a reference",
+	} {
+		assert.Contains(t, text.String(), line)
+	}
+	words := drawtest.Read(t, report.Picture()).Words()
+	assert.Contains(t, words, "north<line>")
+	assert.Contains(t, words, "US-CO The reference passed 5001 and failed 12")
+	assert.NotContains(t, words, "<none>")
+	assert.Contains(t, drawtest.Read(t, new(trial.Report).Picture()).Words(), "No ask in this period had a reference.")
+}
