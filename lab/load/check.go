@@ -34,6 +34,7 @@ type check struct {
 	prepares     bool // it is started before it is due, and connects ahead
 	hold         time.Duration
 	resubmit     bool
+	trial        *scenario.Trial
 	withEvidence bool
 
 	submissions []api.Submission
@@ -72,7 +73,10 @@ func (c *check) begin(ctx context.Context) (j job, ask api.Ask, err error) {
 	if err != nil {
 		return j, ask, err
 	}
-	if ask = c.askFor(c.Subject, j.Key, c.offer(hint)); c.prepares {
+	if ask = c.askFor(c.Subject, j.Key, c.offer(hint)); c.trial != nil {
+		c.addTrial(&ask, hint)
+	}
+	if c.prepares {
 		j.Slip = c.rng.Uint64()
 		ask.Prepared = c.connectAhead(ctx, j, ask)
 	}
@@ -90,7 +94,7 @@ func (c *check) finish(ctx context.Context, j job, ask api.Ask) error {
 	if err := c.look(ctx, j, challenge); err != nil {
 		return err
 	}
-	if ask.Hint != nil {
+	if ask.Hint != nil || ask.Device != nil {
 		c.race(ctx)
 		return ctx.Err()
 	}

@@ -131,6 +131,7 @@ func (r *run) play(ctx, whole context.Context, crowd *crowd, a *arrival) {
 	p.Hint, p.Transport = a.hint, crowd.stream.Transport
 	c := r.newCheck(p, r.origin, r.origin+a.at, a.seed)
 	c.backend, c.hold, c.resubmit = crowd.stream.Backend, scenario.Duration(crowd.stream.HoldSeconds), a.resubmit
+	c.trial = crowd.stream.Trial
 	if c.prepares = crowd.stream.PrepareSeconds > 0; !c.prepares {
 		r.end(c, c.play(ctx))
 		return

@@ -35,8 +35,10 @@ const (
 	reportFile  = "report.json"
 	summaryFile = "summary.txt"
 	plotFile    = "inflation.svg"
-	logsDir     = "logs"
-	profilesDir = "profiles"
+	// A stream with a trial adds these, after its tenant's name.
+	trialText, trialPicture = "-trial.txt", "-trial.svg"
+	logsDir                 = "logs"
+	profilesDir             = "profiles"
 )
 
 // maxFullAudit is the most checks for which audit.jsonl keeps every field.
@@ -45,7 +47,8 @@ const maxFullAudit = 100_000
 // clearResults removes what an earlier run left in a folder, which could pass for this one's.
 func clearResults(dir string) error {
 	for _, pattern := range []string{
-		historyFile, auditFile, faultsFile, fleetFile, keysFile, reportFile, summaryFile, plotFile, logsDir + "/*.log", profilesDir + "/*.pprof",
+		historyFile, auditFile, faultsFile, fleetFile, keysFile, reportFile, summaryFile, plotFile,
+		"*" + trialText, "*" + trialPicture, logsDir + "/*.log", profilesDir + "/*.pprof",
 	} {
 		names, _ := fs.Glob(os.DirFS(dir), pattern) // The patterns are well formed.
 		for _, name := range names {
@@ -83,6 +86,9 @@ func (l *leader) readAudit(ctx context.Context) {
 			var rejudged int
 			rejudged, err = a.Rejudge(ctx, len(log.Verdicts), l.install.AuditKey, l.Out)
 			l.audit.rejudged += rejudged
+		}
+		if err == nil {
+			err = l.compareTrial(ctx, a)
 		}
 		if err != nil {
 			l.found.Add(history.AuditUnreadable, "%s: %v", a.Tenant, err)

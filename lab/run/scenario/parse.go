@@ -105,6 +105,8 @@ func (s *Stream) check() error {
 		return errors.New("zipf and hold_seconds must not be negative")
 	case s.Hint < 0 || s.Hint > 1 || s.Resubmit < 0 || s.Resubmit > 1:
 		return errors.New("hint and resubmit are shares, from 0 to 1")
+	case s.Trial != nil && (min(s.Trial.PassHonest, s.Trial.PassCheaters) < 0 || max(s.Trial.PassHonest, s.Trial.PassCheaters) > 1):
+		return errors.New("a trial's pass_honest and pass_cheaters are shares, from 0 to 1")
 	}
 	for i, point := range s.Rate {
 		if point[0] < 0 || point[1] < 0 || i > 0 && point[0] < s.Rate[i-1][0] {

@@ -70,6 +70,16 @@ type Stream struct {
 	// Policy is that of every ask.
 	Policy   api.Policy         `json:"policy,omitzero"`
 	Cheaters map[string]float64 `json:"cheaters,omitempty"`
+	Trial    *Trial             `json:"trial,omitzero"`
+}
+
+// Trial has each ask carry a device, near_km and a reference. An honest device gives its true position, and a cheater's
+// fakes one inside the region.
+type Trial struct {
+	NearKm float64 `json:"near_km"`
+	// The reference stands for the tenant's present check, which passes these shares at random.
+	PassHonest   float64 `json:"pass_honest"`
+	PassCheaters float64 `json:"pass_cheaters"`
 }
 
 // UnmarshalJSON starts from the defaults, because zero is a meaningful hint or resubmit share.
