@@ -24,7 +24,10 @@ const (
 type Policy struct {
 	// MinVerifiers is how many reports must count, from 4 to MaxVerifiers. Zero means 4.
 	MinVerifiers int `json:"min_verifiers,omitzero"`
-	// TwoAnchors requires two discs wholly inside, which stops one liar together with copies.
+	// TwoAnchors requires two discs wholly inside, which stops one lying verifier together with copies of the key.
+	// It is off by default because it needs two verifiers inside the region, near the subject: on the lab's first
+	// fleet it confirms 32% of honest bettors on fibre, where the default confirms 42%. Turn it on where a cheater
+	// might control a verifier and the region has two inside. See journal/default-rule.md.
 	TwoAnchors bool `json:"two_anchors,omitzero"`
 	// Waive is the only way to ask for less. A gate refuses a waiver that it was not told of.
 	Waive []Waiver `json:"waive,omitempty"`

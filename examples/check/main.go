@@ -53,7 +53,10 @@ func check(ctx context.Context, service *client.Client, gate *evidence.Gate) (st
 	}
 	enrolled, wager := "ed25519:"+base64.RawURLEncoding.EncodeToString(public), rand.Text()
 
-	challenge, err := service.Challenge(ctx, api.Ask{Region: region, Subject: subject, SubjectKey: enrolled, Context: wager})
+	// This stands for the device's own location check, which here always says Denver.
+	device := &api.DevicePosition{Position: api.Point{Lat: 39.74, Lon: -104.99}, AccuracyKm: 0.05}
+	ask := api.Ask{Region: region, Subject: subject, SubjectKey: enrolled, Context: wager, Device: device, NearKm: new(float64(nearKm))}
+	challenge, err := service.Challenge(ctx, ask)
 	if err != nil {
 		return "", err
 	}
@@ -68,9 +71,7 @@ func check(ctx context.Context, service *client.Client, gate *evidence.Gate) (st
 
 	// A backend that has the subject's request sets Address too, and one with an approved border RegionHash.
 	want := evidence.Want{Tenant: tenant, Region: region, Subject: subject, Context: wager, SubjectKey: &enrolled}
-	// This stands for the device's own location check, which here always says Denver.
-	device := &evidence.Device{Position: api.Point{Lat: 39.74, Lon: -104.99}, AccuracyKm: 0.05, KmInside: 140}
-	found, err := gate.Locate(ctx, verdict.Token, want, nearKm, device)
+	found, err := gate.Locate(ctx, verdict.Token, want, nearKm, nil) // It takes the ask's device from the verdict.
 	if err != nil {
 		return "", err
 	}

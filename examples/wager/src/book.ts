@@ -6,8 +6,6 @@ import { type Ask, type Client, type Gate, GateError, type Location, type Prepar
 import type { Assignment } from "@regioncheck/sdk/browser";
 import { z } from "zod";
 
-import { inColorado } from "./device.js";
-
 const tenant = "northline";
 const region = "US-CO";
 /** A challenge lives 30 s, and its submission may be repeated for as long again. */
@@ -19,6 +17,7 @@ const longestSeconds = 240;
 /** A session is rechecked before a car at 120 km/h could reach the border, or after the shortest time. */
 const [msPerKm, shortestMs] = [30_000, 30_000];
 
+// A page's geolocation is easy to fake. A real book uses a product that resists that, and timing catches the fakes from far away.
 const deviceSchema = z.object({ lat: z.number().min(-90).max(90), lon: z.number().min(-180).max(180), accuracy_m: z.number().positive() });
 // A real backend takes the player from their login.
 const player = z.string().trim().min(1).max(32);
@@ -37,7 +36,6 @@ export const slipSchema = z.object({
   session: z.string(),
   selection: z.string().trim().min(1).max(100),
   stake: z.int().min(1).max(1000),
-  device: deviceSchema.optional(),
 });
 export type Slip = z.infer<typeof slipSchema>;
 
@@ -97,7 +95,9 @@ export class Book {
       context: session, // No other session can use this verdict.
       expect_address: address,
       fresh_seconds: longestSeconds,
-      hint: device && { lat: device.lat, lon: device.lon },
+      // With these the service signs the decision, so the log shows why each bet was taken.
+      device: device && { position: { lat: device.lat, lon: device.lon }, accuracy_km: device.accuracy_m / 1000 },
+      near_km: this.rules.nearKm,
       prepared,
     };
     const { token, ...assignment } = await this.client.challenge(ask);
@@ -122,13 +122,13 @@ export class Book {
     return { assignment };
   }
 
-  async bet({ player, session, device }: Slip, address: string): Promise<Decision> {
+  async bet({ player, session }: Slip, address: string): Promise<Decision> {
     const [{ ask, verdict } = {}, subjectKey] = [this.#sessions.get(session), this.#keys.get(player)];
     if (!verdict || !subjectKey) throw new RecheckError("there is no session");
     if (ask?.expect_address !== address) throw new RecheckError("the bet comes from another address than the last check");
     const { regionHash, nearKm } = this.rules;
     const want = { tenant, region, regionHash, subject: player, subjectKey, address, context: session };
-    const found = await this.gate.locate(verdict, want, nearKm, device && inColorado(device)).catch((error: unknown) => {
+    const found = await this.gate.locate(verdict, want, nearKm).catch((error: unknown) => {
       // The verdict is too old, or is of another key or border.
       throw error instanceof GateError && ["stale", "mismatch"].includes(error.code) ? new RecheckError(error.message) : error;
     });

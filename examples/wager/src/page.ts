@@ -44,11 +44,11 @@ form.onsubmit = async (event) => {
 
 async function placeBet(entered: FormData): Promise<void> {
   const player = entered.get("player") as string;
-  const device = entered.has("locate") ? await locate() : undefined;
-  const slip = { player, device, selection: entered.get("selection") as string, stake: Number(entered.get("stake")) };
+  const slip = { player, selection: entered.get("selection") as string, stake: Number(entered.get("stake")) };
   let answer = await post("/bet", { ...slip, session });
   const checked = answer.status === recheck;
   if (checked) {
+    const device = entered.has("locate") ? await locate() : undefined;
     const opened = await read<Opened>(await post("/open", { player, device, prepared, subjectKey: await prover.subjectKey() }));
     [session, prepared] = [opened.session, []];
     for (let { assignment }: Proved = opened; assignment; ) {
@@ -62,7 +62,7 @@ async function placeBet(entered: FormData): Promise<void> {
 }
 
 /** Resolves to undefined if the user or the device will not say. */
-function locate(): Promise<Slip["device"]> {
+function locate(): Promise<Glance["device"]> {
   return new Promise((resolve) => {
     navigator.geolocation.getCurrentPosition(
       ({ coords }) => resolve({ lat: coords.latitude, lon: coords.longitude, accuracy_m: coords.accuracy }),

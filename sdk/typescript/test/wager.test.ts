@@ -53,8 +53,9 @@ test("a bet from Denver is confirmed, and the player's text stays text", async (
 });
 
 test("an honest home is near, and is refused if it sends no location", async () => {
-  const { page, bet } = await visit(await sportsbook(denver, "broadband"), denver);
-  assert.match(await bet(), /^Bet taken on the device's own location.*Near:/s);
+  const atHome = await sportsbook(denver, "broadband");
+  assert.match(await (await visit(atHome, denver)).bet(), /^Bet taken on the device's own location.*Near:/s);
+  const { page, bet } = await visit(atHome, denver);
   await page.getByLabel("own location").uncheck();
   assert.match(await bet(), /^Bet not taken.*No location given/s);
 });
