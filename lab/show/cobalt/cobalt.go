@@ -217,9 +217,9 @@ func (s *show) startAgents(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	s.expect(true, "all started within %v, and had a verdict after %v", s.spread+2*time.Second, since(began))
+	s.figure("all started within %v, and had a verdict after %v", s.spread+2*time.Second, since(began))
 	if slices.Sort(waits); len(waits) > 0 {
-		s.expect(true, "from first ask to verdict, by the key alone: p50 %v, p99 %v, Sydney's longest %v",
+		s.figure("from first ask to verdict, by the key alone: p50 %v, p99 %v, Sydney's longest %v",
 			round(waits[len(waits)/2]), round(waits[len(waits)*99/100]), round(sydney))
 	}
 	if s.stay {
@@ -250,7 +250,7 @@ func (s *show) watch(ctx context.Context) error {
 	}
 	took := since(began)
 	s.table(&status)
-	s.expect(true, "the status of all %d took %v", len(status.Servers), took)
+	s.figure("the status of all %d took %v", len(status.Servers), took)
 	s.judge("after three intervals", &status)
 	s.countConfirmed(&status)
 

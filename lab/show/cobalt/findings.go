@@ -20,6 +20,11 @@ func (s *show) expect(right bool, format string, args ...any) {
 	fmt.Fprintf(s.out, mark+" "+format+"\n", args...)
 }
 
+// figure prints a measurement that is neither right nor wrong, such as a time, which depends on the machine.
+func (s *show) figure(format string, args ...any) {
+	fmt.Fprintf(s.out, "      "+format+"\n", args...)
+}
+
 func statesOf(status *api.FleetStatus) map[string]api.ServerStatus {
 	states := map[string]api.ServerStatus{}
 	for _, s := range status.Servers {
@@ -109,7 +114,11 @@ func (s *show) countConfirmed(status *api.FleetStatus) {
 			c.confirmed += count(states[each.name].State == api.StateConfirmed)
 		}
 	}
-	s.expect(true, "  by their key: %+v; by their data: %+v", *byProof[false], *byProof[true])
+	for _, data := range []bool{false, true} {
+		c, proof := byProof[data], map[bool]string{false: "key", true: "data"}[data]
+		s.figure("  by their %s: %d of %d honest servers are confirmed, and all verifiers together could confirm %d",
+			proof, c.confirmed, c.servers, c.provable)
+	}
 }
 
 // wholeFleet is the outcome that the reports of all verifiers would give a server at a site.
