@@ -76,6 +76,7 @@ func MountReads(rt *web.Router, config Config) {
 	s := &service{Config: config}
 	rt.JSON("GET /v1/console/verdicts", api.ScopeAudit, s.search)
 	rt.JSON("GET /v1/console/verdicts/{challenge}", api.ScopeAudit, s.verdict)
+	rt.JSON("POST /v1/console/removed", api.ScopeAudit, s.removed)
 	rt.JSON("POST /v1/console/map", web.AnyKey, placesMap)
 }
 

@@ -81,6 +81,10 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 		}
 		_, code := call(t, admin.Client, http.MethodPost, "/v1/console/peer-activity", struct{}{})
 		assert.Equal(t, who, code)
+		for as, want := range map[*client.Client]string{own: `[{}]`, other: `[{"gone":true}]`} {
+			removed, _ := call(t, as, http.MethodPost, "/v1/console/removed", []string{challenge})
+			assert.JSONEq(t, want, string(removed))
+		}
 		list, _ := call(t, other, http.MethodGet, "/v1/console/verdicts", nil)
 		assert.JSONEq(t, `{"verdicts":[]}`, string(list))
 	})

@@ -7,7 +7,7 @@ import { basename } from "node:path";
 
 import type { Ask, Challenge, Client, Verdict } from "@regioncheck/sdk";
 import type * as browserModule from "@regioncheck/sdk/browser";
-import { type Browser, type BrowserContext, chromium, type JSHandle, type Page } from "playwright-core";
+import { type Browser, type BrowserContext, chromium, firefox as gecko, type JSHandle, type Page } from "playwright-core";
 
 import { denver, inRepository, region } from "./lab.js";
 
@@ -21,6 +21,11 @@ export function launch(): Promise<Browser> {
     // The lab's verifiers are on loopback, with certificates from the cluster's own authority.
     args: ["--allow-insecure-localhost", "--disable-gpu", "--disable-quic"],
   });
+}
+
+/** Starts the stock Firefox that $FIREFOX names, or the one on PATH. Playwright 1.65 and later send a command that Firefox 153 lacks. */
+export function launchFirefox(): Promise<Browser> {
+  return gecko.launch({ channel: "moz-firefox", executablePath: process.env.FIREFOX ?? execFileSync("which", ["firefox"], { encoding: "utf8" }).trim() });
 }
 
 /** Listens on a free port of this machine, without keeping the process alive, and resolves to HOST:PORT. */

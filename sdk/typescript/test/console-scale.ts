@@ -10,7 +10,7 @@ import { after, test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 
 import { launch } from "./chromium.js";
-import { assertReadable, freeze, openConsole } from "./console.js";
+import { assertReadable, freeze, openConsole, picture } from "./console.js";
 import { inRepository } from "./lab.js";
 
 const lab = spawn(inRepository("bin/regionlab"), ["fleet", "--stay", "--play=", "--slow", "20", "--interval", "45s"], { stdio: ["ignore", "pipe", "inherit"] });
@@ -32,9 +32,8 @@ function signIn(t: TestContext, view: string, width: number): Promise<Page> {
 }
 
 async function look(page: Page, name: string): Promise<void> {
-  const width = page.viewportSize()?.width ?? 0;
-  if (process.env.PICTURES) await page.screenshot({ path: `${process.env.PICTURES}/${name}-${width}.png`, fullPage: true });
-  if (width < 700) await assertReadable(page);
+  await picture(page, name);
+  await assertReadable(page);
 }
 
 for (const width of [1400, 390]) {

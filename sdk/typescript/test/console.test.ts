@@ -1,42 +1,25 @@
 // The console in internal/worker/console, used through its page.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawnSync } from "node:child_process";
+import { spawnSync } from "node:child_process";
 import { after, test, type TestContext } from "node:test";
 
 import type { Page } from "playwright-core";
 
 import { launch } from "./chromium.js";
-import { assertReadable, freeze, openConsole } from "./console.js";
+import { assertReadable, freeze, openConsole, picture, toolsFor } from "./console.js";
 import { denver, inRepository, Lab, region, tenant } from "./lab.js";
 
 const lab = await Lab.start();
 after(() => lab.stop());
 const browser = await launch();
 after(() => browser.close());
-const { env, config, client } = await lab.at(denver);
-const origin = config.urls[0] ?? "";
-const tenantKey = config.apiKey;
+const { origin, key: tenantKey, regioncheck, newKey, saveVerdict } = toolsFor(lab, await lab.at(denver));
 
 const markup = `<b id=x>&amp;"/#</b>`;
 
-function regioncheck(key: string, args: string[], input = ""): string {
-  const options = { env: { ...env, REGIONCHECK_API_KEY: key }, input, encoding: "utf8", stdio: "pipe" } as const;
-  return execFileSync(inRepository("bin/regioncheck"), args, options).trim();
-}
-
-function newKey(...args: string[]): { id: string; secret: string } {
-  return JSON.parse(regioncheck(lab.adminKey, ["api-keys", "create", "--json", ...args])) as { id: string; secret: string };
-}
-
 function signIn(t: TestContext, key: string, view = "", width?: number): Promise<Page> {
   return openConsole(t, browser, `${origin}/console/${view}`, key, width);
-}
-
-/** Saves a verdict with no reports. */
-async function saveVerdict(subject: string, context: string): Promise<void> {
-  const { token } = await client.challenge({ region, subject, context, subject_key: "ed25519:11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo" });
-  await client.submit({ token, reports: [] });
 }
 
 async function tabs(page: Page): Promise<string[]> {
@@ -177,6 +160,17 @@ test("a reason names the verifier that a verdict rests on, and can be read at an
     assert.ok(((await reason.boundingBox())?.width ?? 0) > 150, `at ${width} px`);
     await assertReadable(page);
   }
+});
+
+test("a verdict shows its decision, and that the device's position is only the tenant's word", async (t) => {
+  await saveVerdict("traveller", "", { near_km: 300, device: { position: denver, accuracy_km: 0.05 }, reference: "pass" });
+  const page = await signIn(t, tenantKey, "#verdicts?subject=traveller", 1024);
+  await page.getByRole("row").filter({ hasText: "Decision: neither, as no distance was measured." }).getByRole("link").first().click();
+  for (const text of ["neither, as no distance was measured", "within 300 km of the region", /^39.7392, -104.9903 ± 0.05 km, [\d.]+ km inside.*not measured/, /^pass$/]) {
+    await page.getByRole("definition").getByText(text).waitFor();
+  }
+  await picture(page, "decision");
+  await assertReadable(page);
 });
 
 test("the overview counts verdicts with a waiver apart", async (t) => {

@@ -140,6 +140,14 @@ export function quoted(text) {
 }
 
 /**
+ * A name in a table. A long one takes several lines, so that it is shown whole and leaves room for the other columns.
+ * @param {string} text
+ */
+export function named(text) {
+  return el("bdi", { class: "name" }, text);
+}
+
+/**
  * A bar in parts, each with its share of the whole width.
  * @param {[Tone, number][]} parts
  */

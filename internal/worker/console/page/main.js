@@ -26,15 +26,26 @@ const views = [
 const visits = new Map();
 const keptVisits = 20;
 
-/** Ends the refreshing of the view on show. */
+/** The coordinator is asked this often whether it is there, and may take `answerMs` to say so. */
+const [pingMs, answerMs] = [2000, 3000];
+
+/** Ends what the page does while it is signed in, or while it is signed out. */
 let showing = new AbortController();
 
 function brand() {
   return el("span", { class: "brand" }, el("img", { src: "icon.svg", alt: "" }), "regioncheck");
 }
 
+/** Empties the address of a step in the history that the console has shown, since its search may name a subject. */
+function forgetAddress() {
+  if (history.state !== null) history.replaceState(null, "", location.pathname);
+}
+
 function signOut(why = "") {
   showing.abort();
+  showing = new AbortController();
+  forgetAddress();
+  window.addEventListener("popstate", forgetAddress, { signal: showing.signal });
   sessionStorage.clear();
   visits.clear();
   // The field has no name, so no submission of the form could put the key in an address.
@@ -128,7 +139,7 @@ function show(session) {
     if (hadFocus) visit.main.focus({ preventScroll: true });
     window.scrollTo(0, 0);
     visit.restore?.();
-    if (visit.view) void keepFresh(session, visit.main, visit.view, AbortSignal.any([signedIn, refreshing.signal]));
+    if (visit.view) keepFresh(session, visit.main, visit.view, AbortSignal.any([signedIn, refreshing.signal]));
   }
   window.addEventListener("popstate", navigate, { signal: signedIn });
   navigate();
@@ -188,28 +199,58 @@ async function diagnose(session, error) {
 }
 
 /**
- * Refreshes a view for as long as it is shown and the tab is in sight. What could not be refreshed is greyed out.
+ * Calls `step` again and again until the signal, except while the tab is out of sight.
+ * @param {AbortSignal} signal
+ * @param {() => Promise<number>} step Resolves to the time until the next call.
+ */
+async function repeat(signal, step) {
+  while (!signal.aborted) {
+    const waitMs = await step();
+    await new Promise((resolve) => setTimeout(resolve, waitMs));
+    if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+  }
+}
+
+/**
+ * Refreshes a view for as long as it is shown. It is greyed out while it cannot be refreshed. A refresh may be rare or slow,
+ * so a cheap call beside it finds out sooner that the coordinator hangs.
  * @param {Session} session
  * @param {HTMLElement} main
  * @param {View} view
  * @param {AbortSignal} signal
  */
-async function keepFresh(session, main, view, signal) {
-  const [failure = main, content = main] = main.children;
-  const showsStill = () => !signal.aborted;
-  while (showsStill()) {
+function keepFresh(session, main, view, signal) {
+  const [alert = main, content = main] = main.children;
+  /** @type {{ failure: Node[], silent: boolean }} */
+  const known = { failure: [], silent: false };
+  const tell = (/** @type {Partial<typeof known>} */ news) => {
+    if (signal.aborted) return;
+    const { failure, silent } = Object.assign(known, news);
+    fill(alert, ...(silent && !failure.length ? [warning("The coordinator is not answering, so what is shown may be out of date.")] : failure.map((node) => node.cloneNode(true))));
+    content.classList.toggle("stale", alert.hasChildNodes());
+  };
+  const signOutIfRefused = (/** @type {unknown} */ error) => {
+    if (error instanceof Refusal && error.status === 401 && !signal.aborted) signOut(explain(error));
+  };
+  void repeat(signal, async () => {
     try {
       await view.refresh();
-      fill(failure);
+      tell({ failure: [] });
+      return view.everyMs;
     } catch (error) {
-      if (error instanceof Refusal && error.status === 401 && showsStill()) signOut(explain(error));
-      fill(failure, ...(await diagnose(session, error)));
+      signOutIfRefused(error);
+      tell({ failure: known.failure.length ? known.failure : [warning(explain(error))] }); // Finding the cause takes time too.
+      tell({ failure: await diagnose(session, error) });
+      return Math.min(view.everyMs, 5000);
     }
-    const failed = failure.hasChildNodes();
-    content.classList.toggle("stale", failed);
-    await new Promise((resolve) => setTimeout(resolve, failed ? Math.min(view.everyMs, 5000) : view.everyMs));
-    if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
-  }
+  });
+  void repeat(signal, async () => {
+    const late = setTimeout(tell, answerMs, { silent: true });
+    const silent = await session.call("console/key").then(() => false, (/** @type {unknown} */ error) => (signOutIfRefused(error), true));
+    clearTimeout(late);
+    tell({ silent });
+    return pingMs;
+  });
 }
 
 history.scrollRestoration = "manual";

@@ -2,7 +2,7 @@
 /** @import { Session } from "./session.js" */
 import { activityAlerts, commonest, percent, statusAlerts, total, trouble } from "./alerts.js";
 import { columns } from "./chart.js";
-import { badge, bar, card, count, duration, el, fill, legend, table, tile, warning, widthOf, words } from "./dom.js";
+import { badge, bar, card, count, duration, el, fill, legend, named, table, tile, warning, widthOf, words } from "./dom.js";
 import { PlaceMap } from "./map.js";
 import { outcomeTones } from "./verdicts.js";
 import { healthTones, markOf } from "./verifiers.js";
@@ -51,7 +51,7 @@ function nodeTable({ coordinators, replicas }) {
   return table(
     ["Node", "~State", "Safe to stop"],
     nodes.sort((a, b) => Number(!a.problem) - Number(!b.problem)),
-    (node) => [node.name, node.name, node.problem ? badge("bad", node.problem) : badge("good", node.role), node.safe_to_stop ? "yes" : "no"],
+    (node) => [node.name, named(node.name), node.problem ? badge("bad", node.problem) : badge("good", node.role), node.safe_to_stop ? "yes" : "no"],
     "There is no node.",
   );
 }
@@ -81,7 +81,7 @@ function regionTable(session, { regions }) {
     regions.filter((r) => total(r.recent)).sort((a, b) => Number(!trouble(a)) - Number(!trouble(b)) || total(b.recent) - total(a.recent)),
     (r) => [
       r.name,
-      linked ? el("a", { href: session.link("verdicts", "", { region: r.name }) }, r.name) : r.name,
+      linked ? el("a", { href: session.link("verdicts", "", { region: r.name }) }, named(r.name)) : named(r.name),
       count(total(r.recent)),
       trouble(r) ? badge("bad", percent(r.recent, ["CONFIRMED"])) : percent(r.recent, ["CONFIRMED"]),
       ...(waivers ? [percent(r.recent, ["waived"])] : []),

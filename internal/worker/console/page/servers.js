@@ -1,14 +1,14 @@
 /** @import { Fleet, Server, Site, Tone, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
 import { address, remember } from "./address.js";
-import { badge, bar, card, count, el, fill, legend, moment, pager, quoted, search, select, table, tile, warning, words } from "./dom.js";
+import { badge, bar, card, count, el, fill, legend, moment, named, pager, search, select, table, tile, warning, words } from "./dom.js";
 import { PlaceMap } from "./map.js";
 
 /** @type {[string, Tone, string][]} */
 const states = [
   ["confirmed", "good", "proven inside its region"],
   ["outside", "bad", "proven outside it"],
-  ["unconfirmed", "unsure", "its stated site does not fit"],
+  ["unconfirmed", "unsure", "signs that it, or its data, is elsewhere"],
   ["unprovable", "accent", "no proof, and no fault seen"],
   ["silent", "idle", "no recent verdict"],
 ];
@@ -21,9 +21,10 @@ const meanings = {
   not_at_site: "It was proven to be away from its stated site.",
   data_not_proven: "Its answers do not come from its committed data.",
   slow_answers: "Too many of its proofs of data were slow or missed. A part of its data may be elsewhere.",
+  flagged_before_edit: "It was flagged before an edit, and has not been confirmed since.",
   too_far: "Its round trips are too long for any link from its stated site.",
   slower_than_usual: "Its round trips are much longer than is usual there.",
-  address_mismatch: "The verifiers see it at different addresses.",
+  address_mismatch: "The verifiers saw it at different addresses.",
   verifiers_unreachable: "It cannot reach the verifiers.",
   stopped: "Its agent has stopped.",
   never_checked: "Its agent has never made a check.",
@@ -41,6 +42,12 @@ function rank({ state, cause = state }) {
   return Object.keys(meanings).indexOf(cause);
 }
 
+/** @param {Server} server */
+function why({ state, cause = state, expect_address }) {
+  if (cause === "address_mismatch" && expect_address) return `The verifiers saw it at an unexpected address. Expected: ${expect_address.join(", ")}.`;
+  return meanings[cause] ?? words(cause);
+}
+
 /**
  * A tenant's servers, the worst first, and its sites.
  * @param {Session} session
@@ -48,10 +55,12 @@ function rank({ state, cause = state }) {
  * @returns {View}
  */
 export function serversView(session, chosenSite) {
+  // Two regions may each have a site of the same name.
+  const chosenRegion = address().query.get("region");
   const [map, more] = [new PlaceMap(session), pager(showServers)];
   const [warnings, tiles, siteList, serverList] = [el("div"), el("div", { class: "tiles" }), el("div", { class: "scroll" }), el("div", { class: "scroll long" })];
   const [siteSearch, serverSearch] = [search("Find a site or region", "site", showSites), search("Find a server, site or cause", "find", showServers)];
-  const shown = select("State", { "": "not confirmed, or flagged", all: "all", ...Object.fromEntries(states.map(([state]) => [state, state])) }, address().query.get("state"));
+  const shown = select("State", { "": "not confirmed, or flagged", flagged: "flagged", all: "all", ...Object.fromEntries(states.map(([state]) => [state, state])) }, address().query.get("state"));
   shown.addEventListener("change", () => {
     remember("state", shown.value);
     showServers();
@@ -60,22 +69,26 @@ export function serversView(session, chosenSite) {
   let { sites, servers } = { sites: [], servers: [] };
 
   /** @type {(server: Server) => [string, ...(Node | string)[]]} */
-  const serverRow = ({ name, site, region, state, cause = state, flagged, challenge, checked_at }) => [
-    name,
-    el("strong", {}, name),
-    quoted(site),
-    region,
-    flagged && state === "confirmed" ? badge("unsure", "confirmed, flagged") : badge(states.find(([known]) => known === state)?.[1] ?? "idle", state),
-    challenge ? el("a", { href: session.link("verdicts", challenge) }, moment(checked_at)) : "–",
-    meanings[cause] ?? words(cause),
-  ];
+  const serverRow = (server) => {
+    const { name, site, region, state, flagged, challenge, checked_at } = server;
+    const tone = flagged && state === "confirmed" ? "unsure" : (states.find(([known]) => known === state)?.[1] ?? "idle");
+    return [
+      name,
+      el("strong", {}, named(name)),
+      named(site),
+      named(region),
+      badge(tone, flagged ? `${state}, flagged` : state),
+      challenge ? el("a", { href: session.link("verdicts", challenge) }, moment(checked_at)) : moment(checked_at),
+      why(server),
+    ];
+  };
 
   /** @type {(site: Site) => [string, ...(Node | string)[]]} */
   const siteRow = ({ site, region, states: counts, flagged }) => {
     const total = states.reduce((n, [state]) => n + (counts[state] ?? 0), 0);
     return [
       `${region} ${site}`,
-      el("span", {}, el("a", { href: session.link("servers", site) }, quoted(site)), ` ${region}`),
+      el("span", { class: "names" }, el("a", { href: session.link("servers", site, { region }) }, named(site)), " ", named(region)),
       bar(states.map(([state, tone]) => [tone, (counts[state] ?? 0) / total])),
       count(total),
       flagged ? el("strong", {}, count(flagged)) : "–",
@@ -83,8 +96,8 @@ export function serversView(session, chosenSite) {
   };
 
   function showServers() {
-    const fits = (/** @type {Server} */ s) => (shown.value ? [s.state, "all"].includes(shown.value) : s.state !== "confirmed" || s.flagged);
-    const matches = servers.filter((s) => serverSearch.finds(s.name, s.site, s.region, s.state, words(s.cause ?? "")));
+    const fits = (/** @type {Server} */ s) => (shown.value ? [s.state, "all", s.flagged && "flagged"].includes(shown.value) : s.state !== "confirmed" || s.flagged);
+    const matches = servers.filter((s) => serverSearch.finds(s.name, s.site, s.region, s.state, s.flagged ? "flagged" : "", words(s.cause ?? ""), why(s)));
     const found = matches.filter(fits);
     const none = matches.length ? `None in that state. Choose "all" to see the ${count(matches.length)} in others.` : "No server was found.";
     fill(serverList, table(["Server", "Site", "Region", "State", "Last verdict, UTC", "~Why"], more.first(found), serverRow, none));
@@ -94,7 +107,6 @@ export function serversView(session, chosenSite) {
   function showSites() {
     const found = sites.filter((site) => siteSearch.finds(site.site, site.region)).sort((a, b) => b.flagged - a.flagged);
     fill(siteList, table(["Site", "", "#Servers", "#Flagged"], found, siteRow, "No site was found."));
-    // Two regions may each have a site of the same name.
     const marks = found.flatMap(({ site, region, position, states: counts }) =>
       states.map(([state, tone]) => ({ label: `${site} (${region})`, position, tone, count: counts[state] ?? 0 })),
     );
@@ -107,7 +119,7 @@ export function serversView(session, chosenSite) {
     nodes: [
       warnings,
       tiles,
-      card(chosenSite ? `Servers at ${chosenSite}, the worst first` : "Servers, the worst first", controls, serverList, more.node),
+      card(chosenSite ? `Servers at ${chosenSite}${chosenRegion ? ` (${chosenRegion})` : ""}, the worst first` : "Servers, the worst first", controls, serverList, more.node),
       el("div", { class: "columns" }, mapCard, card("Sites", siteSearch.input, siteList)),
     ],
     // The status of many servers is costly, and changes no faster than they are checked.
@@ -118,15 +130,17 @@ export function serversView(session, chosenSite) {
         warning(`The service has been failing to check servers in ${region} since ${moment(from)} UTC. That is not held against them.`),
       );
       fill(warnings, ...outages);
-      // Only its servers are those of the chosen site. Its counts are always the tenant's.
-      const tally = Map.groupBy(status.servers, (server) => server.state);
-      fill(tiles, ...states.map(([state, tone, meaning]) => {
+      // The status lists only the chosen site's servers, but its own counts are always of the whole tenant.
+      const here = status.servers.filter((server) => !chosenRegion || server.region === chosenRegion);
+      const tally = Map.groupBy(here, (server) => server.state);
+      const flagged = here.filter((server) => server.flagged).length;
+      fill(tiles, tile("flagged", count(flagged), "need attention, in any state", flagged ? "bad" : ""), ...states.map(([state, tone, meaning]) => {
         const these = tally.get(state) ?? [];
-        const flagged = state === "confirmed" ? these.filter((server) => server.flagged).length : 0;
-        return tile(state, count(these.length), flagged ? `${meaning}; ${count(flagged)} flagged` : meaning, these.length ? tone : "");
+        const doubted = state === "confirmed" ? these.filter((server) => server.flagged).length : 0;
+        return tile(state, count(these.length), doubted ? `${meaning}; ${count(doubted)} flagged` : meaning, these.length ? tone : "");
       }));
-      const ranks = new Map(status.servers.map((server) => [server, rank(server)]));
-      [sites, servers] = [status.sites, status.servers.sort((a, b) => (ranks.get(a) ?? 0) - (ranks.get(b) ?? 0))];
+      const ranks = new Map(here.map((server) => [server, rank(server)]));
+      [sites, servers] = [status.sites, here.sort((a, b) => (ranks.get(a) ?? 0) - (ranks.get(b) ?? 0))];
       showServers();
       await showSites();
     },

@@ -72,6 +72,16 @@ export interface Verdict {
   saved_at: string;
   took_ms: number;
   redacted?: boolean;
+  decision?: string;
+  doubt?: string;
+  near_km?: number;
+  device?: { position: Point; accuracy_km: number; km_inside: number };
+  reference?: string;
+}
+
+export interface Removal {
+  erased?: Verdict;
+  gone?: boolean;
 }
 
 export interface Found {
@@ -112,6 +122,8 @@ export interface Server {
   state: string;
   cause?: string;
   flagged: boolean;
+  address?: string;
+  expect_address?: string[];
   challenge?: string;
   checked_at?: string;
 }

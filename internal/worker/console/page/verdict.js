@@ -1,7 +1,7 @@
 /** @import { Explained, Measurement, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
-import { badge, card, count, drawing, duration, el, fill, moment, note, table, widthOf } from "./dom.js";
-import { outcomeOf } from "./verdicts.js";
+import { badge, card, count, drawing, duration, el, fill, moment, named, note, table, widthOf } from "./dom.js";
+import { decisionOf, outcomeOf } from "./verdicts.js";
 
 /** @type {Partial<Record<string, string>>} Why a measurement did not count. */
 const discards = {
@@ -17,11 +17,17 @@ const discards = {
 /** @type {(m: Measurement) => [string, ...(Node | string)[]]} */
 const row = ({ verifier, counted, reason = "", rtt_us = 0, radius_km = 0 }) => [
   verifier,
-  verifier,
+  named(verifier),
   radius_km ? `${(rtt_us / 1000).toFixed(3)} ms` : "–",
   radius_km ? `${count(Math.ceil(radius_km))} km` : "–",
   counted ? badge("accent", "yes") : badge("idle", discards[reason] ?? reason),
 ];
+
+/** @param {NonNullable<Explained["device"]>} device */
+function deviceText({ position, accuracy_km, km_inside }) {
+  const where = km_inside > 0 ? `${km_inside} km inside the border` : "not inside the border";
+  return `${position.lat}, ${position.lon} ± ${accuracy_km} km, ${where}. The tenant gave this position, and it was not measured.`;
+}
 
 /**
  * One verdict, with why it came out as it did.
@@ -51,6 +57,10 @@ export function verdictView(session, challenge) {
         "Seen from": v.addresses?.join(", "),
         Rule: v.redacted ? "" : String(v.rule ?? 1),
         Waived: v.waived?.join(", "),
+        Decision: decisionOf(v),
+        "Near means": v.near_km === undefined ? "" : `within ${v.near_km} km of the region`,
+        "Device, as stated": v.device && deviceText(v.device),
+        "Tenant's other check": v.reference,
         Saved: `${moment(v.saved_at)} UTC${v.redacted ? "" : `, ${duration(v.took_ms)} after the ask`}`,
         Tenant: v.tenant,
         Challenge: el("span", { class: "id" }, v.challenge),

@@ -1,7 +1,7 @@
-/** @import { Found, Tone, Verdict, View } from "./types.js" */
+/** @import { Found, Removal, Tone, Verdict, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
 import { address } from "./address.js";
-import { badge, card, count, el, fill, moment, quoted, select, table, words } from "./dom.js";
+import { badge, card, count, el, fill, moment, named, quoted, select, table, words } from "./dom.js";
 import { explain } from "./session.js";
 
 /** @type {Record<string, Tone>} */
@@ -9,12 +9,36 @@ export const outcomeTones = { CONFIRMED: "good", INCONCLUSIVE: "unsure", REJECTE
 
 /** @param {Verdict} verdict */
 export function outcomeOf({ outcome, rule, waived, redacted }) {
-  if (outcome === "CONFIRMED" && !redacted && (waived || !rule)) return badge("unsure", `${words(outcome)}, ${rule ? "with a waiver" : "by rule 1"}`);
+  // An erasure takes away the list of waivers too.
+  if (outcome === "CONFIRMED" && redacted) return badge("unsure", "confirmed, waivers unknown");
+  if (outcome === "CONFIRMED" && (waived || !rule)) return badge("unsure", `${words(outcome)}, ${rule ? "with a waiver" : "by rule 1"}`);
   return badge(outcomeTones[outcome] ?? "idle", words(outcome));
 }
 
+/** @type {Partial<Record<string, string>>} */
+const doubts = {
+  other_address: "the verifiers saw another address",
+  unmeasured: "no distance was measured",
+  too_far: "the key was not proven near enough",
+  no_device: "the ask gave no device position",
+  device_outside: "the device says that it is outside",
+  device_vague: "the device is inside by less than its accuracy",
+  device_contradicted: "timing contradicts the device",
+};
+
+/**
+ * What a verdict and the device's own position show together, if the ask wanted that decided.
+ * @param {Verdict} verdict
+ */
+export function decisionOf({ decision, doubt }) {
+  const cause = doubt ? `${decision === "confirmed" ? ", but" : ", as"} ${doubts[doubt] ?? words(doubt)}` : "";
+  return decision ? `${decision}${decision === "near" ? ", on the device's word" : cause}` : "";
+}
+
 const pageSize = 50;
-/** A search by what has no index reads on by itself for so long. */
+/** A list stops taking in new verdicts at this length. */
+const mostRows = 1000;
+/** A search that has no index goes on reading older verdicts for this long, without being asked to. */
 const searchMs = 10_000;
 
 /**
@@ -59,9 +83,14 @@ export function searchView(session) {
     const time = wanted.get(name);
     if (time) wanted.set(name, `${time}:00`.slice(0, 19) + "Z");
   }
+  const newest = el("button", { hidden: "" }, "Show the newest");
   /** @type {Found} */
   let found = { verdicts: [] };
-  let [pages, busy] = [0, false];
+  /** `pages` counts the calls that the search has taken, and `behind` says that newer verdicts may be missing from it. */
+  let [pages, behind] = [0, false];
+  /** One thing at a time reads or changes the list. */
+  let turn = Promise.resolve();
+  const inTurn = (/** @type {() => Promise<void>} */ work) => (turn = turn.then(work, work));
 
   /** @type {(verdict: Verdict) => [string, ...(Node | string)[]]} */
   const row = (verdict) => [
@@ -69,50 +98,81 @@ export function searchView(session) {
     el("a", { href: session.link("verdicts", verdict.challenge) }, moment(verdict.saved_at)),
     verdict.redacted ? "erased" : el("a", { href: session.link("verdicts", "", { subject: verdict.subject }) }, quoted(verdict.subject)),
     verdict.context && quoted(verdict.context),
-    verdict.region,
+    named(verdict.region),
     outcomeOf(verdict),
-    verdict.why,
+    verdict.decision ? `${verdict.why} Decision: ${decisionOf(verdict)}.` : verdict.why,
   ];
+
+  function show() {
+    const headings = ["Saved, UTC", "Subject", "Context", "Region", "Outcome", "~Reason"];
+    fill(list, table(headings, found.verdicts, row, found.older ? "None so far." : "No verdict was found."));
+    const extent = found.older ? `, back to ${moment(found.reached)}` : behind ? "" : " in all";
+    said.textContent = `${count(found.verdicts.length)} found${extent}.${behind ? " There may be newer ones." : ""}`;
+    [older.disabled, newest.hidden] = [!found.older, !behind];
+  }
+
+  /**
+   * @param {string} after Where to read back from, or "0" for the newest.
+   * @param {number} limit
+   */
+  async function read(after, limit) {
+    const path = `console/verdicts?${new URLSearchParams([...wanted, ["after", after], ["limit", String(limit)]]).toString()}`;
+    const page = await /** @type {Promise<Found>} */ (session.call(path));
+    return page.verdicts.length === limit ? { ...page, reached: page.verdicts.at(-1)?.saved_at } : page;
+  }
 
   /** @param {Found} before What is already known, or nothing to start from the newest. */
   async function readOn(before) {
-    const [goal, giveUp] = [before.verdicts.length + pageSize, Date.now() + (before.older || pages === 0 ? searchMs : 0)];
-    busy = true;
-    try {
-      do {
-        wanted.set("limit", String(goal - before.verdicts.length));
-        wanted.set("after", before.older ?? "0");
-        const page = await /** @type {Promise<Found>} */ (session.call(`console/verdicts?${wanted.toString()}`));
-        found = before = { ...page, verdicts: [...before.verdicts, ...page.verdicts] };
-        const headings = ["Saved, UTC", "Subject", "Context", "Region", "Outcome", "~Reason"];
-        fill(list, table(headings, found.verdicts, row, found.older ? "None so far." : "No verdict was found."));
-        const back = found.verdicts.length < goal ? found.reached : found.verdicts.at(-1)?.saved_at;
-        said.textContent = `${count(found.verdicts.length)} found${found.older ? `, back to ${moment(back)}.` : " in all."}`;
-        older.disabled = !found.older;
-        pages++;
-      } while (found.older && found.verdicts.length < goal && Date.now() < giveUp && list.isConnected);
-    } finally {
-      busy = false;
-    }
+    const [goal, giveUp] = [before.verdicts.length + pageSize, Date.now() + searchMs];
+    do {
+      const page = await read(before.older ?? "0", goal - before.verdicts.length);
+      if (!before.older) [pages, behind] = [0, false];
+      found = before = { ...page, verdicts: [...before.verdicts, ...page.verdicts] };
+      pages++;
+      show();
+    } while (found.older && found.verdicts.length < goal && Date.now() < giveUp && list.isConnected);
   }
 
-  const onRequest = (/** @type {() => Found} */ from) => () => {
-    if (!busy) readOn(from()).catch((/** @type {unknown} */ error) => (said.textContent = explain(error)));
+  /** Takes erased subjects and expired verdicts out of the rows. */
+  async function dropRemoved() {
+    const whole = found.verdicts.filter((verdict) => !verdict.redacted).map((verdict) => verdict.challenge);
+    /** @type {Map<string | undefined, Removal>} */
+    const removals = new Map();
+    for (let some; (some = whole.splice(0, 100)).length; ) {
+      const answers = await /** @type {Promise<Removal[]>} */ (session.call("console/removed", JSON.stringify(some)));
+      for (const [i, answer] of answers.entries()) removals.set(some[i], answer);
+    }
+    // A row that stayed in such a search would still tell whose it was.
+    const personal = wanted.has("subject") || wanted.has("context");
+    found.verdicts = found.verdicts.flatMap((verdict) => {
+      const { erased, gone } = removals.get(verdict.challenge) ?? {};
+      return gone || (erased && personal) ? [] : (erased ?? verdict);
+    });
+    show();
+  }
+
+  /** Puts new verdicts above the rows. If too many have come for that, it starts afresh unless the rows are being read. */
+  async function addNewer() {
+    const [page, known] = [await read("0", pageSize), new Set(found.verdicts.map((verdict) => verdict.challenge))];
+    const newer = page.verdicts.findIndex((verdict) => known.has(verdict.challenge));
+    const beingRead = list.contains(document.activeElement) || window.scrollY > 0;
+    behind = false;
+    if (!page.older || (pages === 1 && !beingRead)) found = page;
+    else if (newer >= 0 && known.size < mostRows) found.verdicts.unshift(...page.verdicts.slice(0, newer));
+    else behind = true;
+    show();
+  }
+
+  const onRequest = (/** @type {() => Promise<void>} */ work) => () => {
+    inTurn(work).catch((/** @type {unknown} */ error) => (said.textContent = explain(error)));
   };
-  older.addEventListener("click", onRequest(() => found));
-  form.addEventListener("again", onRequest(() => ((pages = 0), { verdicts: [] })));
+  const again = onRequest(() => readOn({ verdicts: [] }));
+  older.addEventListener("click", onRequest(() => (found.older ? readOn(found) : Promise.resolve())));
+  newest.addEventListener("click", again);
+  form.addEventListener("again", again);
   return {
-    nodes: [card("Verdicts", "", form, list, el("footer", {}, said, older))],
+    nodes: [card("Verdicts", newest, form, list, el("footer", {}, said, older))],
     everyMs: 10_000,
-    async refresh() {
-      // Rows must not move under a reader, and a search that took many pages is not repeated unasked.
-      if (busy || pages > 1 || (pages === 1 && (list.contains(document.activeElement) || window.scrollY > 0))) {
-        await session.call("console/key"); // It may have been revoked.
-        return;
-      }
-      const first = pages === 0;
-      await readOn({ verdicts: [] });
-      if (!first) pages = 1;
-    },
+    refresh: () => inTurn(() => (pages === 0 ? readOn({ verdicts: [] }) : dropRemoved().then(addNewer))),
   };
 }

@@ -1,6 +1,6 @@
 /** @import { Mark, Status, Tone, Verifier, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
-import { badge, bar, card, el, fill, legend, quoted, search, table, words } from "./dom.js";
+import { badge, bar, card, el, fill, legend, named, search, table, words } from "./dom.js";
 import { PlaceMap } from "./map.js";
 
 /** @type {Record<"in service" | "probation" | "draining" | "set aside" | "unreachable" | "down", Tone>} */
@@ -45,8 +45,8 @@ export function verifiersView(session) {
     /** @type {(v: Verifier) => [string, ...(Node | string)[]]} */
     const cells = (v) => [
       v.name,
-      v.name,
-      quoted(v.metro),
+      named(v.name),
+      named(v.metro),
       badge(healthTones[health(v)], health(v)),
       bar([[v.busy > 0.8 ? "unsure" : "accent", Math.min(v.busy, 1)]]),
       `${Math.round(100 * v.busy)}%`,
@@ -58,7 +58,7 @@ export function verifiersView(session) {
   }
 
   return {
-    nodes: [el("div", { class: "columns tall" }, card("Map", legend(Object.entries(healthTones)), map.node), card("Verifiers", input, list))],
+    nodes: [el("div", { class: "columns tall" }, card("Verifiers", input, list), card("Map", legend(Object.entries(healthTones)), map.node))],
     everyMs: 5000,
     async refresh() {
       ({ verifiers } = await /** @type {Promise<Status>} */ (session.call("status")));
