@@ -2,7 +2,7 @@ import { defineConfig, globalIgnores } from "eslint/config";
 import typescript from "typescript-eslint";
 
 export default defineConfig(globalIgnores(["**/dist", "**/build", "*.js"]), {
-  files: ["**/*.ts", "internal/worker/console/page/*.js"],
+  files: ["**/*.ts", "internal/coordinator/console/page/*.js"],
   extends: [typescript.configs.strictTypeChecked, typescript.configs.stylisticTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },
   rules: {

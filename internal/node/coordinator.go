@@ -17,6 +17,7 @@ import (
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator"
+	"regioncheck/internal/coordinator/console"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/survey"
@@ -25,7 +26,6 @@ import (
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/worker/admin"
-	"regioncheck/internal/worker/console"
 	"regioncheck/internal/worker/watch"
 )
 

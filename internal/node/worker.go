@@ -148,7 +148,7 @@ func (w *worker) routes(p *parts) (*web.Router, []func(context.Context)) {
 	removals := &removal.Service{Ledger: p.ledger, Catalog: p.catalog, Forget: servers.Forget, WatchedSince: servers.WatchedSince, Log: w.Log}
 	removals.Mount(router)
 	admin.MountRegions(router, admin.Config{Catalog: p.catalog, Program: program, Log: w.Log})
-	console.MountReads(router, console.Config{Ledger: p.ledger, Catalog: p.catalog})
+	console.Mount(router, console.Config{Ledger: p.ledger, Catalog: p.catalog})
 	ready := func() bool { return w.latest.Load().Ready && p.catalog.Fresh() }
 	return router, []func(context.Context){removals.Run, func(ctx context.Context) { servers.Run(ctx, ready) }}
 }

@@ -4,6 +4,12 @@
 // A server's state is a function of three things in the ledger: the versions of its enrolment, the tenant's
 // verdicts, and the record of the service's own outages. So every coordinator reaches the same
 // one. docs/cobalt.md has the rules.
+//
+// A coordinator has a Service in each of its two processes. The one in the worker has Mount and Run, which are nearly all
+// of this package. The one in the coordinator's own process has only MountAgents and RunBesideChecks: it gives agents their
+// challenges (ask.go, followup.go and slots.go) and records the service's outages (uptime.go). Those need the verifiers'
+// health, and must not wait for the worker. They stay in this package because both sides share the stored servers and
+// outages, the slots, and the rule for which verdicts are a server's.
 package watch
 
 import (
@@ -67,7 +73,7 @@ func New(config Config) *Service {
 	return &Service{Config: config, reportVerdicts: 250_000, reportRows: 3 * api.MaxServers, serverDays: api.MaxServerDays}
 }
 
-// Mount adds the routes of tenants, and that by which agents join. With Run, they belong in the worker, and need no Checks.
+// Mount adds the routes for tenants, and the one by which agents join. They belong in the worker, and do not need Checks.
 func (s *Service) Mount(router *web.Router) {
 	router.ForTenant("POST /v1/fleet/servers", api.ScopeFleet, s.postServers)
 	router.ForTenant("POST /v1/fleet/csv", api.ScopeFleet, s.postCSV)
@@ -84,7 +90,7 @@ func (s *Service) Mount(router *web.Router) {
 	router.JSON("POST /v1/agent/join", web.Public, s.postJoin)
 }
 
-// MountAgents adds the routes of agents' checks. With RunBesideChecks, they belong in the process of checks.
+// MountAgents adds the routes at which agents ask for challenges. They belong in the coordinator's own process.
 func (s *Service) MountAgents(router *web.Router) {
 	router.JSON("GET /v1/agent/time", web.Public, s.getTime)
 	router.JSON("POST /v1/agent/challenges", web.Public, s.postAsk)

@@ -1,4 +1,4 @@
-// The console in internal/worker/console, used through its page.
+// The console in internal/coordinator/console, used through its page.
 
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";

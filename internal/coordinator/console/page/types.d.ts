@@ -1,4 +1,4 @@
-// What the page reads of the Go types in api/ and internal/worker/console/.
+// What the page reads of the Go types in api/ and in the two packages named console.
 
 export interface Point {
   lat: number;
