@@ -72,6 +72,11 @@ type sighting struct {
 
 // add takes in one more of the server's verdicts.
 func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, rec *record.Record, down downtime) error {
+	if verifiersWereDown(rec) { // It shows only that the agent is running.
+		m.Challenge, m.Seq, m.Spoiled = saved.ID.String(), saved.Seq, true
+		m.CheckedMs, m.AwaitedMs, m.IntervalMs = saved.TimeMs, 0, s.intervalAfterMs(saved.TimeMs)
+		return nil
+	}
 	found, err := examine(snapshot, geo.Point(s.Position), rec, saved.TimeMs)
 	if err != nil {
 		return err
@@ -116,6 +121,11 @@ func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, 
 		}
 	}
 	return nil
+}
+
+// verifiersWereDown reports whether a check was made with too few verifiers to confirm anyone, and proved nothing.
+func verifiersWereDown(rec *record.Record) bool {
+	return rec.Challenge.VerifiersDown && rec.Judgement.Outcome == api.Inconclusive && !isFollowUp(rec)
 }
 
 // sight compares a new circle with the one that is kept, unless that is older than lastsMs.

@@ -12,6 +12,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
@@ -163,5 +164,18 @@ func TestAServerCannotChooseTheVerifiersThatItIsJudgedBy(t *testing.T) {
 			r.check("a", honest)
 			assert.Equal(t, "confirmed", r.state("a"))
 		})
+	}
+}
+
+func TestACheckThatVerifiersWereDownForCountsAgainstNoServer(t *testing.T) {
+	for name, a := range map[string]attempt{"slow": distant, "unheard": firewalled, "elsewhere": cheyenne, "two addresses": {nat: true}} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("a")
+		r.check("a", honest)
+		a.terms = func(terms *challenge.Terms) { terms.VerifiersDown = true }
+		r.rounds(2*proofLasts, map[string]attempt{"a": a}, 0)
+		assert.Equal(t, "unprovable service_outage", r.state("a"), name)
+		assert.Empty(t, r.stated("", fromMs).Incidents, name)
 	}
 }
