@@ -83,7 +83,11 @@ for (const [engine, browser] of Object.entries({ Chromium: await launch(), Firef
     await page.waitForFunction(() => location.hash.includes("bea"));
     await page.getByRole("button", { name: "Sign out" }).click();
     assert.equal(await page.evaluate(() => location.href), `${origin}/console/`);
-    const afterBack = () => new Promise((resolve) => (addEventListener("popstate", () => resolve(location.href)), history.back()));
+    const afterBack = () =>
+      new Promise((resolve) => {
+        addEventListener("popstate", () => resolve(location.href));
+        history.back();
+      });
     assert.equal(await page.evaluate(afterBack), `${origin}/console/`);
   });
 

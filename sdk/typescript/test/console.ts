@@ -27,6 +27,9 @@ export function toolsFor(lab: Lab, { env, config, client }: Place) {
   };
 }
 
+/** The hash of `body {}`, a style that Playwright adds to the page for a screenshot in Firefox. */
+const screenshotStyle = "sha256-YjaKGiklmzC6wjXA513HAMmzus8VE61XCOT+SmwNZWA=";
+
 /** Signs in. The test fails if the page breaks its policy, throws, asks anyone else, or puts the key in an address. */
 export async function openConsole(t: TestContext, browser: Browser, url: string, key: string, width = 1400): Promise<Page> {
   const { origin } = new URL(url);
@@ -34,7 +37,7 @@ export async function openConsole(t: TestContext, browser: Browser, url: string,
   const page = await profile.newPage();
   const faults: string[] = [];
   page.on("pageerror", (error) => faults.push(error.message));
-  page.on("console", (message) => /Content.Security.Policy/.test(message.text()) && faults.push(message.text()));
+  page.on("console", (message) => /Content.Security.Policy/.test(message.text()) && !message.text().includes(screenshotStyle) && faults.push(message.text()));
   page.on("request", (request) => (!request.url().startsWith(origin) || request.url().includes(key)) && faults.push(request.url()));
   t.after(async () => {
     assert.ok(!page.url().includes(key));
@@ -49,9 +52,7 @@ export async function openConsole(t: TestContext, browser: Browser, url: string,
 
 /** Leaves a screenshot in the folder $PICTURES, if that is set. */
 export async function picture(page: Page, name: string): Promise<void> {
-  if (!process.env.PICTURES) return;
-  // Hiding the caret would take a style that the page's policy forbids.
-  await page.screenshot({ path: `${process.env.PICTURES}/${name}-${page.viewportSize()?.width ?? 0}.png`, fullPage: true, caret: "initial" });
+  if (process.env.PICTURES) await page.screenshot({ path: `${process.env.PICTURES}/${name}-${page.viewportSize()?.width ?? 0}.png`, fullPage: true });
 }
 
 /** Freezes nodes of the lab that this process started, until the function that it returns is called or the test ends. */
