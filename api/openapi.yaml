@@ -3110,6 +3110,10 @@ components:
           description: 'The regions of which less can be confirmed than if every verifier were in service, the worst first.'
           type: array
           items: {$ref: '#/components/schemas/Drop'}
+        running_twice:
+          description: The nodes of which two copies are running.
+          type: array
+          items: {type: string}
         resting_on_one:
           description: 'The regions in which every proof would rest on one verifier, where only an ask that waives survive_liar is served.'
           type: array

@@ -18,6 +18,8 @@ type Status struct {
 	// RestingOnOne are the regions in which every proof would rest on one verifier, where only an ask that waives
 	// survive_liar is served.
 	RestingOnOne []string `json:"resting_on_one"`
+	// RunningTwice are the nodes of which two copies are running.
+	RunningTwice []string `json:"running_twice,omitempty"`
 	// Losses are the regions of which less can be confirmed than if every verifier were in service, the worst first.
 	Losses []Drop       `json:"losses"`
 	Zones  []ZoneStatus `json:"zones"`

@@ -43,7 +43,8 @@ nine tenths of its confirmed share. The exit code is 3 if not.`,
 
 // healthy leaves out the regions: a tenant can upload one that no fleet surrounds.
 func healthy(s api.Status) bool {
-	return !slices.ContainsFunc(s.Replicas, func(r api.ReplicaStatus) bool { return r.Problem != "" || r.ArchiveProblem != "" }) &&
+	return len(s.RunningTwice) == 0 &&
+		!slices.ContainsFunc(s.Replicas, func(r api.ReplicaStatus) bool { return r.Problem != "" || r.ArchiveProblem != "" }) &&
 		!slices.ContainsFunc(s.Coordinators, func(c api.CoordinatorStatus) bool { return !c.Ready }) &&
 		!slices.ContainsFunc(s.Verifiers, func(v api.VerifierStatus) bool {
 			return !v.Draining && (!v.InService || slices.ContainsFunc(v.Problems, failed))
@@ -74,6 +75,9 @@ func writeStatus(w io.Writer, s api.Status) {
 	}
 	writeRouteProblems(w, s.Verifiers)
 	writeUnstamped(w, s.Verifiers)
+	if len(s.RunningTwice) > 0 {
+		fmt.Fprintf(w, "\nRunning twice, so find each copy and stop it: %s.\n", strings.Join(s.RunningTwice, ", "))
+	}
 	if len(s.Unsurrounded) > 0 {
 		fmt.Fprintf(w, "\nNot surrounded, so nobody can be confirmed there: %s.\n", strings.Join(s.Unsurrounded, ", "))
 	}

@@ -71,6 +71,7 @@ func (s *service) look(ctx context.Context) (*view, error) {
 	}
 	replicas, err := s.Replicas.Status(ctx)
 	asking.Wait()
+	v.RunningTwice = append(ledger.Twins(replicas), s.Roster.Twins()...)
 	for _, member := range replicas.Members {
 		v.Replicas = append(v.Replicas, ReplicaStatus(member, replicas.Leader))
 	}
