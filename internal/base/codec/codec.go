@@ -61,8 +61,10 @@ func (r *Reader) Require(ok bool) {
 	}
 }
 
-func (r *Reader) take(n uint64) []byte {
-	if r.Require(n <= uint64(len(r.rest))); r.failed {
+// Take reads a field of a known length, without a copy.
+func (r *Reader) Take(n uint64) []byte {
+	if n > uint64(len(r.rest)) {
+		r.rest, r.failed = nil, true
 		return nil
 	}
 	field := r.rest[:n:n]
@@ -71,22 +73,22 @@ func (r *Reader) take(n uint64) []byte {
 }
 
 // Fill reads a field of the length of into.
-func (r *Reader) Fill(into []byte) { copy(into, r.take(uint64(len(into)))) }
+func (r *Reader) Fill(into []byte) { copy(into, r.Take(uint64(len(into)))) }
 
 // Bytes reads a field of variable length.
-func (r *Reader) Bytes() []byte { return r.take(r.Uvarint()) }
+func (r *Reader) Bytes() []byte { return r.Take(r.Uvarint()) }
 
 // Len is how many bytes are left.
 func (r *Reader) Len() int { return len(r.rest) }
 
 // Rest reads all that is left.
-func (r *Reader) Rest() []byte { return r.take(uint64(len(r.rest))) }
+func (r *Reader) Rest() []byte { return r.Take(uint64(len(r.rest))) }
 
 // Below reads one byte, which must be less than limit.
 func (r *Reader) Below(limit int) int {
-	var b [1]byte
-	r.Fill(b[:])
-	if r.Require(int(b[0]) < limit); r.failed {
+	b := r.Take(1)
+	if len(b) == 0 || int(b[0]) >= limit {
+		r.Require(false)
 		return 0
 	}
 	return int(b[0])
@@ -107,6 +109,10 @@ func (r *Reader) Float() float64 { return math.Float64frombits(r.Uint64()) }
 
 // Uvarint reads a varint in its shortest form.
 func (r *Reader) Uvarint() uint64 {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 {
+		r.rest = rest[1:]
+		return uint64(rest[0])
+	}
 	value, n := binary.Uvarint(r.rest)
 	if r.Require(n == 1 || n > 1 && r.rest[n-1] != 0); r.failed {
 		return 0

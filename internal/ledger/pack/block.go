@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/spare"
@@ -26,13 +27,15 @@ const (
 const (
 	kindWhole = iota
 	kindSplit
+	kindPieces
 	kinds
 )
 
 // The options are valid, so neither call fails.
 var (
 	compressor = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(min(spare.Cores, 4)), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20))
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(min(spare.Cores, 4)), zstd.WithEncoderLevel(zstd.SpeedFastest),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20))
 		return e
 	})
 	decompressor = sync.OnceValue(func() *zstd.Decoder {
@@ -47,32 +50,45 @@ type Verdict struct {
 	Subject string
 }
 
-// idOf returns the id of a record's challenge: the time of issue, and a hash of the terms.
-func idOf(body []byte) (id wire.ChallengeID) {
+// idOf returns the id of the challenge of a record that is split: the time of issue, and a hash of the terms.
+func idOf(body []byte) wire.ChallengeID {
 	r := codec.NewReader(body)
 	r.Below(256)
 	terms := r.Bytes()
 	issuedMs, _ := binary.Uvarint(terms[min(len(terms), 17):])
-	binary.BigEndian.PutUint64(id[:], issuedMs<<16)
-	sum := sha256.Sum256(terms)
-	copy(id[6:], sum[:])
-	return id
+	return challengeID(issuedMs, terms)
 }
 
 // hashNames covers what the chain cannot vouch for, and is the same after a redaction: each id, region
 // and outcome, and whether a record is indexed under another subject than its own.
 func hashNames(verdicts []Verdict) [32]byte {
-	var b []byte
+	var o outline
+	b := make([]byte, 0, 48*len(verdicts))
 	for i := range verdicts {
 		v := &verdicts[i]
-		kept, redacted := redaction.Decode(v.Body)
-		misfiled := redacted && v.Subject != ""
-		if rec, err := record.Decode(v.Body); err == nil {
-			kept.Region, kept.Outcome, misfiled = rec.Challenge.Region, rec.Judgement.Outcome, rec.Challenge.Subject != v.Subject
+		if b = append(b, v.ID[:]...); o.read(v.Body) {
+			b = appendNames(b, o.region, o.outcome, string(o.subject) != v.Subject)
+		} else if rec, err := record.Decode(v.Body); err == nil {
+			b = appendNames(b, rec.Challenge.Region, rec.Judgement.Outcome, rec.Challenge.Subject != v.Subject)
+		} else {
+			kept, redacted := redaction.Decode(v.Body)
+			b = appendNames(b, kept.Region, kept.Outcome, redacted && v.Subject != "")
 		}
-		b = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(append(b, v.ID[:]...), kept.Region), string(kept.Outcome)), misfiled)
 	}
 	return sha256.Sum256(b)
+}
+
+func appendNames[T string | []byte](b []byte, region T, outcome api.Outcome, misfiled bool) []byte {
+	return codec.AppendBool(codec.AppendBytes(codec.AppendBytes(b, region), string(outcome)), misfiled)
+}
+
+// redactionOf returns what an erasure leaves of a body, with the region and outcome that hashNames finds in it.
+func redactionOf(body []byte) redaction.Redaction {
+	left := redaction.Of(body)
+	if o := new(outline); o.read(body) {
+		left.Region, left.Outcome = string(o.region), o.outcome
+	}
+	return left
 }
 
 // splitColumns keeps columns for the next block.
@@ -82,18 +98,26 @@ func encodeBlock(verdicts []Verdict) (encoded []byte) {
 	out, _ := splitColumns.Get().(*[columns][]byte)
 	defer splitColumns.Put(out)
 	s := splitter{places: map[string]int{}, out: *out}
-	var last entry.Saved
-	for _, v := range verdicts {
+	c, last := cutter{common: make(map[string]int, 256)}, new(Verdict)
+	var o outline
+	for i := range verdicts {
+		v := &verdicts[i]
 		s.out[colSeq] = binary.AppendUvarint(s.out[colSeq], v.Seq-last.Seq)
 		s.out[colTime] = appendDifference(s.out[colTime], uint64(v.TimeMs), uint64(last.TimeMs))
-		kind := byte(kindSplit)
-		if last = v.Saved; idOf(v.Body) != v.ID || !s.split(v.Body, v.Subject) {
+		var kind byte
+		switch last = v; {
+		case o.read(v.Body) && o.id() == v.ID && string(o.subject) == v.Subject:
+			kind = kindPieces
+			c.cut(&s.out, v.Body, o.pieces)
+		case idOf(v.Body) == v.ID && s.split(v.Body, v.Subject):
+			kind = kindSplit
+		default:
 			kind = kindWhole
 			s.out[colWhole] = codec.AppendBytes(codec.AppendBytes(append(s.out[colWhole], v.ID[:]...), v.Subject), v.Body)
 		}
 		s.out[colKind] = append(s.out[colKind], kind)
 	}
-	encoded = make([]byte, 0, len(s.out[colRandom])*3/2)
+	encoded = make([]byte, 0, len(s.out[colRandom])*5/4)
 	for col, content := range s.out {
 		if out[col] = content[:0]; col != colRandom {
 			content = compressor().EncodeAll(content, nil)
@@ -107,6 +131,9 @@ func encodeBlock(verdicts []Verdict) (encoded []byte) {
 func (b *Block) decode(encoded []byte) ([]Verdict, error) {
 	s, parts := splitter{joining: true}, codec.NewReader(encoded)
 	for col := range s.in {
+		if col == colPieces && parts.Len() == 0 {
+			break
+		}
 		content := parts.Bytes()
 		if col != colRandom {
 			var err error
@@ -116,21 +143,29 @@ func (b *Block) decode(encoded []byte) ([]Verdict, error) {
 		s.in[col] = codec.NewReader(content)
 	}
 	verdicts := make([]Verdict, b.count)
-	last := entry.Saved{Chain: b.before}
-	var unchained bool // The chain alone vouches for all of a record that is split.
+	last := &Verdict{Saved: entry.Saved{Chain: b.before}}
+	var j joiner
+	var o outline
+	var unchained bool // The chain alone vouches for all of a record that is not stored whole.
 	for i := range verdicts {
 		v := &verdicts[i]
 		v.Tenant, v.Seq, v.TimeMs = b.Tenant, last.Seq+s.in[colSeq].Uvarint(), int64(readDifference(&s.in[colTime], uint64(last.TimeMs)))
-		if whole := &s.in[colWhole]; s.in[colKind].Below(kinds) == kindWhole {
+		switch whole := &s.in[colWhole]; s.in[colKind].Below(kinds) {
+		case kindWhole:
 			unchained = true
 			whole.Fill(v.ID[:])
 			v.Subject, v.Body = string(whole.Bytes()), whole.Bytes()
-		} else {
+		case kindSplit:
 			v.Body, v.Subject = s.join()
-			v.ID = idOf(v.Body)
+			v.ID, unchained = idOf(v.Body), unchained || v.Body[0] >= compactFormat
+		case kindPieces:
+			if v.Body = j.join(&s.in); !o.read(v.Body) {
+				return nil, ErrAltered
+			}
+			v.ID, v.Subject = o.id(), string(o.subject)
 		}
 		v.Chain = chain.Next(last.Chain, v.Seq, v.TimeMs, redaction.BodyHash(v.Body))
-		last, unchained = v.Saved, unchained || redaction.Is(v.Body)
+		last = v
 	}
 	if parts.Close() != nil || last.Chain != b.chain || unchained && hashNames(verdicts) != b.names {
 		return nil, ErrAltered

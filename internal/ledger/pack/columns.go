@@ -31,10 +31,13 @@ const (
 	colFast    // the low half
 	colRadius  // what the round trip does not predict
 	colRest    // the judgement's figures
+	// A pack of version 1 lacks these, which hold the records that are stored as pieces.
+	colPieces
+	colText
 	columns
 )
 
-// A splitter moves a record of format 1 or 2 between its body and the columns, in either
+// A splitter moves a record of format 1 to 3 between its body and the columns, in either
 // direction, so that one walk defines both. It has its own account of the layout, since
 // what it has written must stay readable whatever becomes of package record.
 type splitter struct {

@@ -18,7 +18,8 @@ import (
 
 // A pack ends with its directory's length (4) and checksum (4), and magic.
 const (
-	magic        = "rcpack\x00\x01" // the last byte is the format's version
+	magic        = "rcpack\x00\x02" // the last byte is the format's version
+	magicV1      = "rcpack\x00\x01"
 	trailerBytes = 8 + len(magic)
 	// maxPart is more than any block, page or directory takes.
 	maxPart = 64 << 20

@@ -22,10 +22,17 @@ import (
 )
 
 // records returns judged records with six signed reports, or five.
-func records(tb testing.TB, count int) (verdicts []Verdict) {
+func records(tb testing.TB, count int) []Verdict {
+	tb.Helper()
+	return recordsIn(tb, count, 0)
+}
+
+// recordsIn takes turns at the formats, of which 0 is the current one.
+func recordsIn(tb testing.TB, count int, formats ...byte) (verdicts []Verdict) {
 	tb.Helper()
 	colorado := recordtest.NewColorado(tb)
 	for n := range count {
+		colorado.Format = formats[n%len(formats)]
 		at := geo.Point{Lat: 39 + float64(n%97)/30, Lon: -105 + float64(n%89)/100}
 		c := colorado.Check(at, func(terms *challenge.Terms) {
 			terms.Subject, terms.Hint = fmt.Sprint("subject ", n%7), new(api.Point(at))
@@ -67,7 +74,13 @@ func open(b []byte, info *Info) (*Reader, error) {
 
 func TestRecordsComeBackTheSameFromUnder600Bytes(t *testing.T) {
 	t.Parallel()
-	verdicts := records(t, blockVerdicts+100)
+	for _, formats := range [][]byte{{0}, {3}, {0, 2, 3}} {
+		requireTheSameBack(t, recordsIn(t, blockVerdicts+100, formats...))
+	}
+}
+
+func requireTheSameBack(t *testing.T, verdicts []Verdict) {
+	t.Helper()
 	b, info := write(t, verdicts)
 	require.Less(t, len(b)/len(verdicts), 600)
 	r, err := open(b, info)
@@ -149,7 +162,7 @@ func withPart(t *testing.T, b []byte, honest *Reader, part int, content []byte) 
 
 func FuzzAnyBodyComesBackTheSame(f *testing.F) {
 	good := records(f, 2)
-	for _, v := range good {
+	for _, v := range slices.Concat(good, recordsIn(f, 2, 3)) {
 		f.Add(v.Body)
 		f.Add(v.Body[:len(v.Body)/2])
 		f.Add(bytes.Replace(v.Body, []byte("slc-1"), []byte("slc-2"), 1))
@@ -157,6 +170,9 @@ func FuzzAnyBodyComesBackTheSame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		odd := good[1]
 		odd.Body, odd.ID = append([]byte{}, body...), idOf(body)
+		if o := new(outline); o.read(body) {
+			odd.ID = o.id()
+		}
 		verdicts := []Verdict{good[0], odd, good[1]}
 		r, err := open(write(t, verdicts))
 		require.NoError(t, err)
@@ -168,6 +184,7 @@ func FuzzAnyBodyComesBackTheSame(f *testing.F) {
 
 func FuzzNoColumnsAreTakenForABlock(f *testing.F) {
 	f.Add([]byte{kindSplit, 0xff, 0xff, 0x7f})
+	f.Add([]byte{kindPieces, 6, 3, 3, 0xff, 0xff, 0x7f})
 	f.Fuzz(func(t *testing.T, column []byte) {
 		var encoded []byte
 		for range columns {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"regioncheck/internal/base/sleep"
+	"golang.org/x/time/rate"
 )
 
 type effortKey struct{}
@@ -15,18 +15,22 @@ func WithEffort(ctx context.Context, cores func() float64) context.Context {
 	return context.WithValue(ctx, effortKey{}, cores)
 }
 
-// mostRest keeps a stall from being taken for work, and made up for.
-const mostRest = 100 * time.Millisecond
+// mostStep is the most work that one block counts for, so that a stall is not made up for with a long rest.
+const mostStep = 20 * time.Millisecond
 
 // A pipeline runs jobs at once, and then finishes them in order on the caller's goroutine. It keeps the first error.
 type pipeline struct {
-	ctx     context.Context
+	ctx context.Context
+	// pace counts microseconds of work, and rested is when the last rest ended.
+	pace    *rate.Limiter
 	rested  time.Time
 	running []chan func() error
 	err     error
 }
 
-func newPipeline(ctx context.Context) pipeline { return pipeline{ctx: ctx, rested: time.Now()} }
+func newPipeline(ctx context.Context) pipeline {
+	return pipeline{ctx: ctx, pace: rate.NewLimiter(rate.Inf, int(mostStep.Microseconds())), rested: time.Now()}
+}
 
 func (p *pipeline) start(job func() (finish func() error)) {
 	done, cores := make(chan func() error, 1), 1.0
@@ -36,7 +40,8 @@ func (p *pipeline) start(job func() (finish func() error)) {
 	p.running = append(p.running, done)
 	go func() { done <- job() }()
 	if p.drain(int(cores+0.5) - 1); cores < 1 {
-		_ = sleep.For(p.ctx, min(time.Duration(float64(time.Since(p.rested))*(1/cores-1)), mostRest)) // The next job meets the error.
+		p.pace.SetLimit(rate.Limit(cores * 1e6))
+		_ = p.pace.WaitN(p.ctx, int(min(time.Since(p.rested), mostStep).Microseconds())) // The next job meets the error.
 	}
 	p.rested = time.Now()
 }

@@ -37,7 +37,7 @@ func openUntil(ctx context.Context, from io.ReaderAt, size int64, info *Info) (*
 		return nil, err
 	}
 	length := binary.BigEndian.Uint32(trailer)
-	if string(trailer[8:]) != magic {
+	if string(trailer[8:]) != magic && string(trailer[8:]) != magicV1 {
 		return nil, ErrAltered
 	}
 	dir, err := r.readPart(part{uint64(end - int64(length)), uint64(length), binary.BigEndian.Uint32(trailer[4:])})

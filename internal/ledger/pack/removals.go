@@ -71,7 +71,7 @@ func (rs *Removals) Redact(v *Verdict) bool {
 	if !removed || redaction.Is(v.Body) {
 		return false
 	}
-	left := redaction.Of(v.Body)
+	left := redactionOf(v.Body)
 	left.AtMs, left.By = cause.AtMs, cause.By
 	v.Body, v.Subject = left.Encode(), ""
 	return true
