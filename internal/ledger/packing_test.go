@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -19,13 +21,16 @@ import (
 	"regioncheck/internal/pki/identity"
 )
 
-const packsDir = ledgertest.Dir + "/" + store.PacksDir
+const (
+	packsDir    = ledgertest.Dir + "/" + store.PacksDir
+	smallWindow = 64 << 10
+)
 
 func startPacking(t *testing.T, replicas int, archive pack.Archive) *ledgertest.Cluster {
 	t.Helper()
 	cluster := ledgertest.New(t, replicas)
 	for _, n := range cluster.Nodes {
-		n.Window, n.Archive = 64<<10, archive
+		n.Window, n.Archive = smallWindow, archive
 		n.Start()
 	}
 	cluster.AwaitReady()
@@ -34,6 +39,13 @@ func startPacking(t *testing.T, replicas int, archive pack.Archive) *ledgertest.
 
 // outgrow saves more than a window, and waits until the running replicas have packed all that came before.
 func outgrow(t *testing.T, cluster *ledgertest.Cluster) {
+	t.Helper()
+	before := saveFillers(t, cluster)
+	awaitSnapshots(cluster, func(snap *store.Snapshot) bool { return snap.Index > before })
+}
+
+// saveFillers saves more than a small window, and returns the last entry before that.
+func saveFillers(t *testing.T, cluster *ledgertest.Cluster) uint64 {
 	t.Helper()
 	c := cluster.Client()
 	before, err := cluster.NewClient(identity.Ledger).Applied(patient(t))
@@ -44,7 +56,7 @@ func outgrow(t *testing.T, cluster *ledgertest.Cluster) {
 		_, err := c.Save(patient(t), p)
 		require.True(t, err == nil || errors.Is(err, ledger.ErrExpired), err)
 	}
-	awaitSnapshots(cluster, func(snap *store.Snapshot) bool { return snap.Index > before })
+	return before
 }
 
 func awaitSnapshots(cluster *ledgertest.Cluster, ok func(*store.Snapshot) bool) {
@@ -98,29 +110,35 @@ func TestReplicasThatAreBehindThePacksCatchUpAndServeThem(t *testing.T) {
 
 func TestDamageToAPackOrToAnEntryThatPeersHavePackedIsRepaired(t *testing.T) {
 	t.Parallel()
-	cluster := startPacking(t, 3, nil)
-	c, n := cluster.Client(), cluster.Leader()
+	// Nothing is packed until every replica has the entries. One that lacked any would be sent a snapshot in their place.
+	cluster := ledgertest.Start(t, 3)
+	c, n, late := cluster.Client(), cluster.Nodes[0], cluster.Nodes[2]
 	saved := save(t, c, proposal(c, "north", "ann"))
-	// A larger window keeps one from packing until the others have.
-	followers := cluster.Followers()
-	late := followers[0]
-	late.Stop()
-	late.Window *= 100
-	late.Start()
-	awaitLog(cluster, late, "caught up")
-	cluster.Nodes = []*ledgertest.Node{n, followers[1]}
-	outgrow(t, cluster)
-	cluster.Nodes = append(cluster.Nodes, late)
-	cluster.AwaitReady()
-	late.Stop()
-	require.Equal(t, 1, damage(t, late.Disk, ledgertest.Dir+"/log", saved.Body))
-	late.Window /= 100
-	late.Start()
+	first := saveFillers(t, cluster)
+	last, err := cluster.NewClient(identity.Ledger).Applied(patient(t))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		status, err := c.Status(patient(t))
+		return err == nil && !slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Applied < last })
+	}, ledgertest.Patience, 10*time.Millisecond)
+	for _, each := range cluster.Nodes {
+		if each.Stop(); each == late {
+			require.Positive(t, damage(t, late.Disk, ledgertest.Dir+"/log", saved.Body))
+		}
+		each.Window = smallWindow
+		each.Start()
+		cluster.Await(func() error {
+			if snap, err := store.ReadSnapshot(each.Disk, ledgertest.Dir); err != nil || snap.Index <= first {
+				return errors.Join(fmt.Errorf("%s has not packed the entry", each.Name), err)
+			}
+			return each.Ready()
+		})
+	}
 	outgrow(t, cluster)
 
 	require.Positive(t, damage(t, n.Disk, packsDir, []byte("north")))
 	awaitLog(cluster, n, "repaired a pack")
-	for _, other := range []*ledgertest.Node{n, followers[1]} {
+	for _, other := range cluster.Nodes[:2] {
 		other.Wipe()
 		other.Start()
 		cluster.AwaitReady()
