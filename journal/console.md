@@ -17,6 +17,14 @@ Support could see only the last 100 verdicts, lists stopped at 500 names, and ea
 Restoring the focus by a selector after each refresh would lose selections and inner scrolling. So a refresh changes the nodes that are
 there, matching rows by key, and the last 20 views are kept whole for Back. A library for either would need a build step, which the page does not have.
 
+## A list that stays true
+
+A list that was scrolled or had the focus was not refreshed, so that rows would not move. It then kept erased subjects, and hid new verdicts. Repeating the search would
+cost up to a second of scanning for each page. So the page asks which of its rows are erased or gone, and reads only the newest page again. Browsers keep the reader's place
+when rows are added above. If more than a page has come, it says so and offers a button.
+
+A call may take 12 s to fail, and a failure was explained by a second call, so a hung coordinator looked live for 26 s. A cheap call every 2 s now greys the page out after 3 s without an answer.
+
 ## While the ledger is down
 
 Keys are refused after 5 s without the ledger, since one may have been revoked. Two routes now take the last known keys. They give a

@@ -63,9 +63,45 @@ after its dated end, was not looked for there, and read as erased.
 A label used to cover the whole day on which a server had it, so adding one at noon changed what was said of the morning. It now covers its own time,
 and the rest is a named gap.
 
+## Edits that cleared evidence
+
+A server's memory was kept by enrolment, and a new position, key, region or kind of proof began a new one. With an edit each minute, 48 slots of 48
+were slow and the statement had no incident. Reading the fold showed more of the kind: a new interval dropped the missed slots, a shorter one made
+proofs lapse sooner, a position a metre away left the site's neighbours, and each edit restarted the wait for silence.
+
+| Option | Why, or why not |
+|---|---|
+| Keep the enrolment when the position moves under 25 km | It stops one edit of seven |
+| Refuse to edit a flagged server | The evidence is lost before the flag is raised, and a wrong position could not be corrected |
+| Keep the whole memory | A server that moved to France would be signed as proven outside France |
+| **Keep the evidence by name, drop the confirmations, and rename a flag whose subject was replaced** | Every line stays true |
+
+Only the last was built. A table test crosses nine faults with seven edits. A removed server's memory is kept for a day, without its address or place. A new
+name is still a new server, and the statement then shows a gap for both. Corrected positions cost something: a server that cannot be confirmed keeps
+`flagged_before_edit` for ten intervals.
+
+An edit moves a server's slots, so a host could look at a challenge and edit to get another. The slot that an edit cuts short therefore counts as missed. An honest agent
+may sleep through the next slots, so those can add points but neither be missed nor take any off.
+
+## Where the count begins
+
+Gaps were counted from the tenant's first enrolment, so a new customer's only server had a gap of 89% because of another customer. Counting from the period's start is
+consistent, but gives every new customer that gap. Counting from the statement's own first server lets a host drop the start of a period by taking off every label, so
+the heading names the time left out. The gap's total is now the sum of those listed. Checking that in the random test found rows of no length that were sorted wrongly and doubled a gap.
+
+## Verifiers that nobody can reach
+
+A coordinator that reaches no verifier blames none, since the fault may be its own, and so it recorded no outage. It now records one if two of the verifiers that it
+would pick fail its tests on some transport. A coordinator whose own network is at fault therefore records outages that agents do not have. That delays flags, and is listed in
+the statement. The other choice signs an incident against an honest server.
+
+## Labels with spaces
+
+Release 0.3.0 split a sheet's labels at spaces. Reading `acme zenith` as one label now would silently take a server off two statements, so such a cell is refused.
+
 ## Times
 
-`go test ./internal/coordinator/watch -run '^$' -bench Month -timeout 1h` printed these for release 0.2.0, on three cores of a busy AMD EPYC. It makes up the verdicts as they are
+`go test ./internal/worker/watch -run '^$' -bench Month -timeout 1h` printed these for release 0.2.0, on three cores of a busy AMD EPYC. It makes up the verdicts as they are
 read, and leaves out fetching the cited ones.
 
 | 9,000 servers on the default interval | After 3 days | After 30 days |

@@ -171,7 +171,7 @@ func (l Layout) findHeader(text string) (*table, error) {
 	}
 	problem := fmt.Sprintf("the header lacks %s: it needs the columns %s", strings.Join(missing, ", "), strings.Join(names(l.Needed), ", "))
 	if len(l.Optional) > 0 {
-		problem += ", and may have " + strings.Join(names(l.Optional), " and ")
+		problem += ", and may have " + strings.Join(names(l.Optional), ", ")
 	}
 	return nil, errors.New(problem)
 }

@@ -16,12 +16,13 @@ import (
 	"regioncheck/internal/worker/watch/wording"
 )
 
-func (r *rig) current(name string) *server { return serversOf(r.Catalog.Snapshot(), cobalt)[name] }
+// edited returns the server that the edits change.
+func (r *rig) edited() *server { return serversOf(r.Catalog.Snapshot(), cobalt)["a"] }
 
 // edits each change the server "a" in one way, and leave it fit for the same checks as before.
 var edits = map[string]func(*rig){
 	"a metre away": func(r *rig) {
-		at := r.current("a").Position
+		at := r.edited().Position
 		r.change("a", api.ServerChange{Position: &api.Point{Lat: at.Lat + 1e-5, Lon: at.Lon}})
 	},
 	"another site and back": func(r *rig) {
@@ -41,7 +42,7 @@ var edits = map[string]func(*rig){
 		r.change("a", api.ServerChange{IntervalSeconds: 60})
 	},
 	"another kind of proof and back": func(r *rig) {
-		if data := r.current("a").Data; data != "" {
+		if data := r.edited().Data; data != "" {
 			r.setData("a", api.NoData)
 			r.setData("a", data)
 		} else {
@@ -50,7 +51,7 @@ var edits = map[string]func(*rig){
 		}
 	},
 	"removed and enrolled again": func(r *rig) {
-		was := r.current("a").Server
+		was := r.edited().Server
 		r.remove("a")
 		require.NoError(r.t, r.storeNow(r.t.Context(), cobalt)) // A new coordinator then starts between the two edits.
 		_, err := r.tenant.Enrol(r.t.Context(), []api.Server{was})
@@ -193,7 +194,7 @@ func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T
 	fromMs := r.NowMs()
 	r.enrol("a")
 	r.change("a", api.ServerChange{Data: commitment(1).String(), IntervalSeconds: 7200})
-	was := slotsOf(r.current("a"))
+	was := slotsOf(r.edited())
 	r.skip(time.Duration(was.start(was.at(r.NowMs())+1)-r.NowMs()) * time.Millisecond)
 	r.check("a", r.slot(0))
 	r.change("a", api.ServerChange{IntervalSeconds: 60})
