@@ -1,11 +1,16 @@
 package coordinator
 
 import (
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/admit"
+	"regioncheck/internal/coordinator/pick"
+	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/geo"
 )
 
 var refusalDetails = map[admit.Cause]string{
@@ -14,6 +19,45 @@ var refusalDetails = map[admit.Cause]string{
 	admit.Stalled:         "this coordinator has stalled, or waits for the ledger",
 	admit.LedgerBusy:      "the ledger is full",
 	admit.VerifiersBusy:   "the verifiers around this region are full",
+}
+
+// place takes room on the verifiers that the prover will call.
+func (c *Coordinator) place(a *admitted, choices []choice) (priority bool, refusal admit.Refusal) {
+	// Each report counts for a server, and no bettor waits, so a server calls its spares too.
+	server := a.Data != "" || strings.HasPrefix(a.Context, api.ServerContext)
+	called := make([]roster.Verifier, 0, len(choices))
+	for i := range choices {
+		if server {
+			choices[i].Role = pick.Unknown
+		}
+		if choices[i].Role != pick.Spare {
+			called = append(called, a.plan.candidates[choices[i].Index].member)
+		}
+	}
+	return admit.Place(c.admission, a.tenant, called)
+}
+
+// vainPicks is how many searches a second a region may make in vain for verifiers that have room. Refusing must stay cheap.
+const vainPicks = 100
+
+// pickWithRoom returns a set that would confirm as well as one that has a full verifier, or nil.
+func (c *Coordinator) pickWithRoom(a *admitted, ask *api.Ask, full []choice) []choice {
+	plan := a.plan
+	if plan.vain.Tokens() < 1 {
+		return nil
+	}
+	given := make([]pick.Choice, len(full))
+	for i := range full {
+		given[i] = full[i].Choice
+	}
+	hasRoom := func(i int) bool { return c.admission.HasRoom(a.tenant, plan.candidates[i].member) }
+	picked := plan.picker.Instead(given, (*geo.Point)(ask.Hint), ask.Policy, plan.load, hasRoom)
+	if picked == nil {
+		plan.vain.Allow()
+		return nil
+	}
+	choices, _ := plan.lease(picked) // If one has just gone down, the ask is refused.
+	return choices
 }
 
 // refuse counts so many refused asks, and returns their answer.

@@ -10,7 +10,7 @@ import (
 	"regioncheck/internal/coordinator/pick"
 )
 
-// Covers reports whether the verifiers that are up would do for a challenge in the tenant's region. They would not if
+// Covers reports whether the verifiers that are up could confirm a prover in the tenant's region. They would not if
 // several of them fail this coordinator's own tests, as when a firewall drops the probes to all.
 func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint api.Point) bool {
 	if c.unasked(tenant, region) {
@@ -20,9 +20,9 @@ func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint ap
 	if err != nil {
 		return false
 	}
-	choices, err := c.pick(plan, &api.Ask{Hint: &hint})
+	choices, down, err := c.pick(plan, &api.Ask{Hint: &hint})
 	cutOff := slices.DeleteFunc(choices, func(picked choice) bool { return !plan.candidates[picked.Index].reach.CutOff() })
-	return err == nil && len(cutOff) < 2 // One verifier alone must not be able to declare an outage.
+	return err == nil && !down && len(cutOff) < 2 // One verifier alone must not be able to declare an outage.
 }
 
 // RestsOnOne reports whether asks in the tenant's region are refused because no proof there could survive a liar.

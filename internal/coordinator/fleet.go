@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/followup"
 	"regioncheck/internal/coordinator/pick"
@@ -52,6 +54,7 @@ type plan struct {
 	picker   *pick.Picker
 	follower func() *followup.Picker
 	bounds   []atomic.Int64 // for each candidate, once needed
+	vain     *rate.Limiter  // of searches for verifiers that have room
 }
 
 var errUnknownListing = errors.New("the catalog does not have the listing")
@@ -136,6 +139,7 @@ func (f *fleet) newPlan(r *region.Region) *plan {
 	}
 	return &plan{
 		fleet: f, region: r, picker: pick.New(r, verifiers, f.speed), bounds: make([]atomic.Int64, len(verifiers)),
+		vain:     rate.NewLimiter(vainPicks, vainPicks),
 		follower: sync.OnceValue(func() *followup.Picker { return f.newFollower(r) }),
 	}
 }

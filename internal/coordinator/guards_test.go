@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -56,6 +58,39 @@ func TestAsksAreRefusedWhileAVerifierIsFull(t *testing.T) {
 		require.Empty(t, r.refusedIn(time.Second), "it still serves everyone")
 		r.roster.verifiers["den-1"].refusing = true
 		require.Positive(t, r.refusedIn(time.Second)[api.CodeOverloaded])
+	})
+}
+
+func TestAFullVerifierGivesWayToItsNeighbour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			twin := r.colorado.Verifiers[0].Listing
+			for _, twin.Verifier = range []string{"den-2", "den-3", "den-4", "den-5"} {
+				listing := catalog.PutListing(tx, twin, time.Now())
+				catalog.Verifiers.Put(tx, twin.Verifier, catalog.Verifier{Listing: listing, UDP: "192.0.2.1:1", Standing: catalog.Active})
+				r.roster.verifiers[twin.Verifier] = &fakeVerifier{health: roster.Up}
+			}
+			return nil
+		}))
+		require.Empty(t, r.refusedIn(300*time.Millisecond))
+		r.roster.verifiers["den-1"].refusing = true
+		require.Empty(t, r.refusedIn(time.Second))
+	})
+}
+
+func TestACheckIsStillMeasuredWhileTheOnlyAnchorIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.roster.verifiers["den-1"].down = true
+		submission := r.measure()
+		submission.Reports = submission.Reports[1:]
+		verdict, err := r.Submit(t.Context(), submission)
+		require.NoError(t, err)
+		assert.Equal(t, api.Inconclusive, verdict.Outcome)
+		assert.Equal(t, api.ReasonVerifiersDown, verdict.Reason)
+		assert.NotNil(t, verdict.Within)
+		assert.False(t, r.Covers(t.Context(), northline, "US-CO", api.Point(recordtest.Denver)))
 	})
 }
 

@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	mathrand "math/rand/v2"
-	"strings"
 	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/stages"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/coordinator/admit"
 	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
@@ -136,32 +135,30 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	case a.slotMs != 0:
 		choices, err = c.pickForSlot(plan, ask)
 	case a.picked == nil:
-		choices, err = c.pick(plan, ask)
+		choices, terms.VerifiersDown, err = c.pick(plan, ask)
 	default:
 		choices, err = plan.lease(a.picked)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if ask.Data != "" || strings.HasPrefix(ask.Context, api.ServerContext) { // Each report counts for a server, and no bettor waits.
-		for i := range choices {
-			choices[i].Role = pick.Unknown
+	priority, refusal := c.place(a, choices)
+	if refusal.Refused() && a.slotMs == 0 && a.picked == nil && !terms.VerifiersDown {
+		if others := c.pickWithRoom(a, ask, choices); others != nil {
+			choices = others
+			priority, refusal = c.place(a, choices)
 		}
 	}
-	members := make([]roster.Verifier, 0, len(choices))
-	terms.Picks = make([]challenge.Pick, len(choices))
-	for i, choice := range choices {
-		v := plan.candidates[choice.Index]
-		if choice.Role == pick.Spare {
-			terms.Spares++
-		} else {
-			members = append(members, v.member)
-		}
-		terms.Picks[i] = challenge.Pick{Verifier: v.Listing.Verifier, Listing: v.id, Run: choice.lease.Run, Clock: choice.lease.Clock}
-	}
-	priority, refusal := admit.Place(c.admission, a.tenant, members)
 	if refusal.Refused() {
 		return nil, c.refuse(refusal, 1)
+	}
+	terms.Picks = make([]challenge.Pick, len(choices))
+	for i, choice := range choices {
+		if choice.Role == pick.Spare {
+			terms.Spares++
+		}
+		v := plan.candidates[choice.Index]
+		terms.Picks[i] = challenge.Pick{Verifier: v.Listing.Verifier, Listing: v.id, Run: choice.lease.Run, Clock: choice.lease.Clock}
 	}
 	terms.Tenant, terms.FreshSeconds = a.tenant, freshSeconds(ask, a.fresh)
 	terms.RegionHash, terms.Speed = plan.region.Hash(), plan.speed
@@ -216,9 +213,15 @@ type choice struct {
 	lease roster.Lease
 }
 
-func (c *Coordinator) pick(plan *plan, ask *api.Ask) ([]choice, error) {
+// pick also reports whether verifiers that are down put CONFIRMED out of reach. The choices then only measure a distance.
+func (c *Coordinator) pick(plan *plan, ask *api.Ask) (choices []choice, verifiersDown bool, err error) {
 	picked, err := c.sets.Choose(plan.picker, (*geo.Point)(ask.Hint), ask.Policy, plan.load, plan.indexesOf(ask.Prepared)...)
-	return c.leaseChosen(plan, picked, err)
+	uncovered, verifiersDown := errors.AsType[pick.Uncovered](err)
+	if verifiersDown {
+		picked, err = uncovered.Choices, nil
+	}
+	choices, err = c.leaseChosen(plan, picked, err)
+	return choices, verifiersDown, err
 }
 
 // leaseChosen takes what a picker returned.

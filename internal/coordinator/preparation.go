@@ -42,7 +42,7 @@ func (c *Coordinator) likely(plan *plan, tenant string, ask *api.Ask) (*api.Prep
 	if refusal := c.admission.Work(tenant); refusal.Refused() {
 		return nil, c.refuse(refusal, 1)
 	}
-	choices, err := c.pick(plan, ask)
+	choices, _, err := c.pick(plan, ask)
 	if err != nil {
 		return nil, err
 	}

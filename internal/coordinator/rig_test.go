@@ -137,9 +137,9 @@ func (r *fakeRoster) Ready() bool                          { return !r.unready.L
 func (r *fakeRoster) NoLater(dateMs int64) (int64, error)  { return dateMs, r.dateErr }
 func (r *fakeRoster) Verifier(name string) roster.Verifier { return r.verifiers[name] }
 
-// A fakeVerifier can always be picked.
 type fakeVerifier struct {
 	busy     float64
+	down     bool
 	refusing bool // half of its provers
 	health   roster.Health
 }
@@ -152,7 +152,7 @@ func (v *fakeVerifier) Status() (beat.Status, bool) {
 	}
 	return status, true
 }
-func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)         { return v.busy, true }
+func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)         { return v.busy, !v.down }
 func (v *fakeVerifier) Health(uint64, time.Duration) roster.Health { return v.health }
 
 func (v *fakeVerifier) Lease() (roster.Lease, bool) {

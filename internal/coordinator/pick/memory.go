@@ -14,7 +14,10 @@ import (
 const (
 	// A hint is moved to the middle of its cell, which is cellKm wide, or in a small region a share of its reach.
 	cellKm, cellShare = 2.0, 0.02
-	// memorySlots take 14 MiB.
+	// A set that was chosen under load is given loadedUses times, while its busiest member stays within loadDrift of
+	// how busy it was. So the work of a crowded cell is still spread, and moves as the load does.
+	loadedUses, loadDrift = 16, 0.15
+	// memorySlots take 15 MiB.
 	memorySlots = 1 << 17
 )
 
@@ -41,7 +44,7 @@ func cellSizeAt(centre geo.Point, reachKm float64) geo.Point {
 }
 
 // Memory spares the search for a set in a cell that has had one, for any number of pickers. It keeps only sets that were
-// chosen with no verifier down or busy in the way, so it gives what a search would while their members stay so. It is
+// chosen with no verifier down in the way, so it gives what a search might while their members stay as they were. It is
 // safe for concurrent use.
 type Memory struct {
 	seed  maphash.Seed
@@ -60,6 +63,9 @@ type question struct {
 type remembered struct {
 	question
 	count   uint8
+	loaded  bool // a busy verifier had a part in the choice
+	uses    uint8
+	busiest float32 // of its members, when it was chosen
 	roles   [api.MaxVerifiers]Role
 	choices [api.MaxVerifiers]struct{ index, neededMicros uint32 }
 }
@@ -67,54 +73,53 @@ type remembered struct {
 // NewMemory returns an empty memory.
 func NewMemory() *Memory { return &Memory{seed: maphash.MakeSeed()} }
 
-// Choose is p.Choose for the middle of the hint's cell, or for the hint itself while one of that set is down or busy.
-// It prefers the verifiers at the prepared indexes.
+// Choose is p.Choose for the middle of the hint's cell. It prefers the verifiers at the prepared indexes.
+// Its error may be an Uncovered.
 func (m *Memory) Choose(p *Picker, hint *geo.Point, policy api.Policy, load Load, prepared ...int) ([]Choice, error) {
 	d := p.drafts.Get().(*draft)
 	defer p.drafts.Put(d)
-	choices, err := m.usual(d, hint, policy, load)
-	unprepared := func(c Choice) bool {
-		return len(prepared) > 0 && c.Role != Spare && !slices.Contains(prepared, c.Index)
+	c, middle := d.cellOf(hint)
+	if c.hinted {
+		hint = &middle
 	}
-	if err != nil || choices != nil && !slices.ContainsFunc(choices, unprepared) {
-		return choices, err
+	choices, err := m.usual(d, c, hint, policy, load)
+	unprepared := func(c Choice) bool { return c.Role != Spare && !slices.Contains(prepared, c.Index) }
+	if err == nil && len(prepared) > 0 && slices.ContainsFunc(choices, unprepared) {
+		d.prepared = prepared
+		defer func() { d.prepared = nil }()
+		if err = d.choose(hint, policy, load); err == nil {
+			choices = d.choices()
+		}
 	}
-	d.prepared = prepared
-	defer func() { d.prepared = nil }()
-	if err := d.choose(hint, policy, load); err != nil {
-		return nil, err
+	if err != nil {
+		return nil, d.despite(err, policy)
 	}
-	return d.choices(), nil
+	return choices, nil
 }
 
-// usual returns the cell's set, or nil if it has one that is of no use just now.
-func (m *Memory) usual(d *draft, hint *geo.Point, policy api.Policy, load Load) ([]Choice, error) {
+// usual returns the cell's set, and searches for one if it has none that is still good.
+func (m *Memory) usual(d *draft, c cell, hint *geo.Point, policy api.Policy, load Load) ([]Choice, error) {
 	d.reset(policy, load)
-	c, middle := d.cellOf(hint)
 	q := question{d.id, c, uint8(d.needs.anchors), uint8(d.needs.discs), uint8(d.quorum)}
 	slot := &m.slots[maphash.Comparable(m.seed, q)%memorySlots]
 	slot.Lock()
 	known := slot.remembered
+	slot.uses = min(slot.uses+1, loadedUses)
 	slot.Unlock()
-	if known.question == q {
-		if choices := known.stillGood(load); choices != nil && d.fleetFault() == nil {
-			return choices, nil
-		}
-		return nil, nil
-	}
-	if c.hinted {
-		hint = &middle
+	if known.question == q && known.stillGood(load) && d.fleetFault() == nil {
+		return known.recall(), nil
 	}
 	if err := d.choose(hint, policy, load); err != nil {
 		return nil, err
 	}
 	choices := d.choices()
-	if d.busiest < calm && !d.metDown {
-		known = remembered{question: q, count: uint8(len(choices))}
+	if !d.metDown {
+		known = remembered{question: q, count: uint8(len(choices)), loaded: d.busiest >= calm}
 		for i, choice := range choices {
 			known.roles[i] = choice.Role
 			known.choices[i].index, known.choices[i].neededMicros = uint32(choice.Index), uint32(choice.Needed.Microseconds())
 		}
+		known.busiest, _ = known.load(load)
 		slot.Lock()
 		slot.remembered = known
 		slot.Unlock()
@@ -122,13 +127,29 @@ func (m *Memory) usual(d *draft, hint *geo.Point, policy api.Policy, load Load) 
 	return choices, nil
 }
 
-// stillGood returns the set, unless one of it is down or busy.
-func (r *remembered) stillGood(load Load) []Choice {
+// load is that of the set's busiest member, and says whether all are usable.
+func (r *remembered) load(load Load) (busiest float32, usable bool) {
+	for _, c := range r.choices[:r.count] {
+		busy, usable := load(int(c.index))
+		if !usable {
+			return 0, false
+		}
+		busiest = max(busiest, float32(busy))
+	}
+	return busiest, true
+}
+
+func (r *remembered) stillGood(load Load) bool {
+	busiest, usable := r.load(load)
+	if r.loaded {
+		return usable && r.uses < loadedUses && max(busiest-r.busiest, r.busiest-busiest) < loadDrift
+	}
+	return usable && busiest < calm
+}
+
+func (r *remembered) recall() []Choice {
 	choices := make([]Choice, r.count)
 	for i, c := range r.choices[:r.count] {
-		if busy, usable := load(int(c.index)); !usable || busy >= calm {
-			return nil
-		}
 		choices[i] = Choice{int(c.index), time.Duration(c.neededMicros) * time.Microsecond, r.roles[i]}
 	}
 	return choices

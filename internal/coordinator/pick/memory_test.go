@@ -36,7 +36,7 @@ func TestAMemoryGivesWhatASearchWould(t *testing.T) {
 		_, wantErr := picker.Choose(hint, policy, load)
 		searched := looks
 		got, err := memory.Choose(picker, hint, policy, load)
-		require.Equal(t, wantErr, err)
+		require.ErrorIs(t, err, wantErr)
 		for _, choice := range got {
 			require.NotContains(t, down, choice.Index)
 		}
@@ -52,11 +52,7 @@ func TestAMemoryGivesWhatASearchWould(t *testing.T) {
 }
 
 func TestAMemoryGivesWayToLoad(t *testing.T) {
-	centre := geo.Point{Lat: 40, Lon: -100}
-	fleet := ring(centre, 0, 90, 180, 270)
-	for range 6 {
-		fleet = append(fleet, pick.Verifier{Metro: "town", Position: centre, ErrorKm: 0.1})
-	}
+	centre, fleet := town()
 	picker, memory := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed).Seed(1), pick.NewMemory()
 	first, err := memory.Choose(picker, &centre, api.Policy{}, idle)
 	require.NoError(t, err)
@@ -69,4 +65,26 @@ func TestAMemoryGivesWayToLoad(t *testing.T) {
 	})
 	require.NoError(t, err)
 	assert.False(t, slices.ContainsFunc(next, func(c pick.Choice) bool { return c.Index == full.Index }))
+}
+
+func TestAMemoryIsKeptUnderLoadAndStillSpreadsTheWork(t *testing.T) {
+	centre, fleet := town()
+	picker, memory := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed).Seed(1), pick.NewMemory()
+	searches, picks := 0, make([]int, len(fleet))
+	for range 1600 {
+		looks := 0
+		choices, err := memory.Choose(picker, &centre, api.Policy{}, func(int) (float64, bool) {
+			looks++
+			return 0.6, true
+		})
+		require.NoError(t, err)
+		if looks > 3*len(choices) {
+			searches++
+		}
+		for _, c := range choices {
+			picks[c.Index]++
+		}
+	}
+	assert.InDelta(t, 100, searches, 20)
+	assert.Less(t, slices.Max(picks[4:]), 2*slices.Min(picks[4:]), "the town's picks are %v", picks[4:])
 }

@@ -58,6 +58,7 @@ type Picker struct {
 
 	plans    map[needs]func() *plan
 	findings [3]atomic.Pointer[finding] // by the number of anchors
+	covers   sync.Map                   // for each question, whether the whole fleet has a set
 	drafts   sync.Pool
 	random   func() uint64
 }
@@ -126,6 +127,14 @@ func (p *Picker) Choose(hint *geo.Point, policy api.Policy, load Load) ([]Choice
 }
 
 func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {
+	if err := d.assemble(hint, policy, load); err != nil {
+		return err
+	}
+	return d.fleetFault()
+}
+
+// assemble makes the best set that it can, whether or not that could prove anything.
+func (d *draft) assemble(hint *geo.Point, policy api.Policy, load Load) error {
 	cramped := false
 	if d.begin(hint, policy, load) {
 		d.addPrepared()
@@ -144,9 +153,6 @@ func (d *draft) choose(hint *geo.Point, policy api.Policy, load Load) error {
 		d.prove()
 	}
 	if err := d.fill(); err != nil {
-		return err
-	}
-	if err := d.fleetFault(); err != nil {
 		return err
 	}
 	d.backUp()

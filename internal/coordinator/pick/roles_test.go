@@ -85,11 +85,14 @@ func TestAnAskPrefersTheVerifiersThatWerePrepared(t *testing.T) {
 		require.NoError(t, err)
 		return pick.Indexes(slices.DeleteFunc(choices, func(c pick.Choice) bool { return c.Role == pick.Spare }))
 	}
-	const checks = 300
+	const checks = 1000
+	other := pick.NewMemory() // of the coordinator that prepares
 	var byChance, preferred int
 	for range checks {
 		hint := towns.Draw(rng)
+		memory, other = other, memory
 		prepared := called(hint, -1)
+		memory, other = other, memory
 		unprepared := func(i int) bool { return !slices.Contains(prepared, i) }
 		if !slices.ContainsFunc(called(hint, -1), unprepared) {
 			byChance++
@@ -100,7 +103,7 @@ func TestAnAskPrefersTheVerifiersThatWerePrepared(t *testing.T) {
 		assert.NotContains(t, called(hint, prepared[0], prepared...), prepared[0], "it is down")
 	}
 	t.Logf("of %d asks, %d needed no new connection, and %d would have by chance", checks, preferred, byChance)
-	assert.Greater(t, preferred, checks*9/10)
+	assert.Greater(t, preferred, checks*86/100)
 	assert.Less(t, byChance, checks/2)
 }
 

@@ -1,0 +1,90 @@
+package pick
+
+import (
+	"slices"
+
+	"regioncheck/api"
+	"regioncheck/internal/geo"
+)
+
+// asWell is how many fewer confirmations in a hundred a set may promise, and still do as well as another.
+const asWell = 1
+
+// Instead returns a set of verifiers that have room, if one would confirm the prover as well as the given set. Otherwise it
+// returns nil: a refusal can be tried again, but a verdict cannot.
+func (p *Picker) Instead(given []Choice, hint *geo.Point, policy api.Policy, load Load, hasRoom func(i int) bool) []Choice {
+	d := p.drafts.Get().(*draft)
+	defer p.drafts.Put(d)
+	roomy := func(i int) (float64, bool) {
+		busy, usable := load(i)
+		return busy, usable && hasRoom(i)
+	}
+	if d.assemble(hint, policy, roomy) != nil || !d.canAnchor() {
+		return nil
+	}
+	choices := d.choices()
+	if d.chanceOf(choices, hint, policy, load) < d.chanceOf(given, hint, policy, load)-asWell {
+		return nil
+	}
+	return choices
+}
+
+// chanceOf is how many confirmations in a hundred a set promises, apart from a number that is the same for all sets.
+func (d *draft) chanceOf(choices []Choice, hint *geo.Point, policy api.Policy, load Load) (points float32) {
+	has := func(v *member) bool {
+		return slices.ContainsFunc(choices, func(c Choice) bool { return c.Index == v.index })
+	}
+	if !d.begin(hint, policy, load) {
+		var used []*member
+		for _, s := range d.fitting(d.plans[d.needs]()).slots {
+			if i := slices.IndexFunc(s, func(v standIn) bool { return has(v.member) && !slices.Contains(used, v.member) }); i >= 0 {
+				points, used = points+s[i].pay, append(used, s[i].member)
+			}
+		}
+		return points
+	}
+	for _, m := range d.metros {
+		for i := range m.members {
+			if has(&m.members[i]) {
+				d.add(&m.members[i])
+			}
+		}
+	}
+	// Provers on slower links are fewer, but they count too.
+	const slowerWeight = 0.1
+	whole := d.set.rating(false).whole
+	return min(whole, 100) + slowerWeight*max(whole-100, 0)
+}
+
+// An Uncovered is the error of a pick that could confirm nobody only because verifiers are down.
+type Uncovered struct {
+	error
+	// Choices are the best of those that are up. They can still bound a prover's distance.
+	Choices []Choice
+}
+
+func (u Uncovered) Unwrap() error { return u.error }
+
+// despite returns a pick's error, as an Uncovered if the whole fleet would not have it and some verifier is up.
+func (d *draft) despite(fault error, policy api.Policy) error {
+	if len(d.chosen) == 0 || !d.coverable(policy) {
+		return fault
+	}
+	_ = d.fill() // It may be too few, which is known.
+	choices := make([]Choice, len(d.chosen))
+	for i := range choices {
+		choices[i].Index = d.chosen[i].index
+	}
+	return Uncovered{fault, choices}
+}
+
+// coverable reports whether a pick would succeed with every verifier up.
+func (d *draft) coverable(policy api.Policy) bool {
+	q := question{anchors: uint8(d.needs.anchors), discs: uint8(d.needs.discs), quorum: uint8(d.quorum)}
+	known, found := d.covers.Load(q)
+	if !found {
+		_, err := d.Pick(new(d.region.Centre()), policy, func(int) (float64, bool) { return 0, true })
+		known, _ = d.covers.LoadOrStore(q, err == nil)
+	}
+	return known == true
+}
