@@ -57,6 +57,21 @@ func TestCredentialsReadTheSame(t *testing.T) {
 	})
 }
 
+func TestListsOfErasuresAreRead(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		if c.release < "0.3.0" {
+			return
+		}
+		lists, err := filepath.Glob(c.path("cluster/nodes/l?", store.NoteFile))
+		require.NoError(c.t, err)
+		read := c.must(append([]string{"backup", "lists"}, lists...)...)
+		require.Contains(c.t, read, `"removals": 1`)
+		if c.release > "0.3.0" {
+			sameAnswer(c.t, c.read("answers/lists.json"), read)
+		}
+	})
+}
+
 func TestDataFoldersReadTheSame(t *testing.T) {
 	forEachRelease(t, func(c *cluster) {
 		t := c.t

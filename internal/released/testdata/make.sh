@@ -1,6 +1,6 @@
 #!/bin/bash
 # Fills a new folder with what a release stores. Run it once for each release, with that release's
-# regioncheck on the PATH:  make.sh 0.3.0
+# regioncheck on the PATH:  make.sh 0.4.0
 set -euo pipefail
 umask 077
 mkdir "$1" "$1/answers" && out=$(cd "$1" && pwd)
@@ -57,6 +57,21 @@ regioncheck keys stage authority
 regioncheck nodes rotate c1 l2
 retry outcome CONFIRMED wide --subject alice --two-anchors "${as[@]}"
 
+# A record can also hold a device's position, expected addresses and a proof of data.
+head -c 64K /dev/urandom > "$out/data.bin"
+(cd "$out" && regioncheck data commit data.bin --as /data.bin --out data.index --json > answers/commit.json)
+with_device() {
+	jq -n --arg key "$public" '{region: "wide", subject: "frank", subject_key: $key, near_km: 2000, reference: "pass",
+		device: {position: {lat: 12, lon: 10}, accuracy_km: 0.05}}' |
+		curl -fsS --noproxy '*' --cacert cluster/ca.pem -H "Authorization: Bearer $(cat cluster/northline.key)" \
+			-H 'Content-Type: application/json' -d @- "$REGIONCHECK_URL/v1/challenges" |
+		(regioncheck prove - --key frank.key --json || true) | grep '"decision"'
+}
+public=$(regioncheck keygen frank.key)
+retry with_device
+regioncheck data commit "$out/data.bin" --out local.index --json > local.json
+retry outcome CONFIRMED wide --subject grace --expect-address 127.0.0.0/16 --commitment "$(jq -r .commitment local.json)" --data local.index "${as[@]}"
+
 printf 'name,country,site,lat,lon,interval,key\nweb-1,wide,Here,13,10,5s,\nweb-2,wide,Here,13,10,1h,\nweb-3,wide,Here,13,10,1h,\n' > servers.csv
 regioncheck fleet enrol servers.csv "${as[@]}"
 regioncheck fleet tokens create --uses 2 "${as[@]}" > fleet.token
@@ -73,8 +88,6 @@ regioncheck audit holds add --subject dave --label 'case 1' --tenant cobalt
 regioncheck audit holds least-age 30 --tenant cobalt
 purged() { ! regioncheck replica status --credentials cluster/nodes/l1 --json | grep -q purging; }
 sleep 5 && retry purged
-head -c 64K /dev/urandom > "$out/data.bin"
-(cd "$out" && regioncheck data commit data.bin --as /data.bin --out data.index --json > answers/commit.json)
 
 # A restore leaves its mark in the log and an outage in the catalog, and its jump in the sequence brings on a checkpoint.
 # The leader's last verdict reaches no other replica, and so is set aside.
@@ -96,6 +109,10 @@ retry regioncheck replica lead --auto --credentials cluster/nodes/l1
 retry agent
 retry outcome REJECTED far --subject carol --waive anchor,survive_liar "${as[@]}"
 regioncheck verifiers add v8 --address 127.0.77.28:17402 --metro M8 --position 10,10 --error-km 100 > /dev/null
+# A verifier's revocation leaves a fence in the catalog, and a lasting change in the replicas' lists.
+regioncheck verifiers add v9 --address 127.0.77.29:17402 --metro M9 --position 10,11 --error-km 100 > token
+regioncheck join v9 --token-file token
+regioncheck verifiers revoke v9
 sleep 6
 
 answer() { regioncheck "${@:2}" --json > "$out/answers/$1.json"; }
@@ -107,6 +124,7 @@ answer tenants tenants list
 answer api-keys api-keys list
 answer regions region list --tenant northline
 answer keys keys list
+answer lists backup lists cluster/nodes/l?/ledger-erasures.json
 regioncheck audit export "$out/export.jsonl" --tenant northline
 regioncheck verify "$out/export.jsonl" --key "$(jq -r .audit_key init.json)" --json > "$out/answers/verify.json"
 jq -r .audit_key init.json > "$out/audit.pub"
