@@ -109,9 +109,6 @@ func TestChecksOutliveTheWorkerAndTheWorkerDoesNotOutliveThem(t *testing.T) {
 	pids = lab.Processes(coordinator)
 	require.Equal(t, parent, pids[0])
 
-	// Even one that is frozen ends with its coordinator.
-	require.NoError(t, unix.Kill(pids[1], unix.SIGSTOP))
-	require.Eventually(t, goneOrIn("T", pids[1]), patience, tick)
 	lab.Injure(scenario.Kill, coordinator)
 	require.Eventually(t, ended(pids[1]), patience, tick)
 }

@@ -1,6 +1,7 @@
 package released_test
 
 import (
+	"crypto/ed25519"
 	"io"
 	"os"
 	"path/filepath"
@@ -74,7 +75,8 @@ func TestSubjectsAreErasedFromEveryByteAndStayErasedAfterARestore(t *testing.T) 
 			if erased[v.Subject] {
 				rec, err := record.Decode(v.Evidence.Record)
 				require.NoError(t, err)
-				traces = append(traces, []byte(v.Subject), rec.Challenge.SubjectKey[:], rec.Measurements[0].Report)
+				report := rec.Measurements[0].Report // Of this, a record may keep only the signature.
+				traces = append(traces, []byte(v.Subject), rec.Challenge.SubjectKey[:], report[len(report)-ed25519.SignatureSize:])
 			}
 		}
 		traces = append(traces, []byte("wager 1"))

@@ -30,10 +30,13 @@ func TestDataFoldersArePackedAndReadTheSame(t *testing.T) {
 		require.NoError(t, err)
 		client := ledger.NewClient(id, slices.Collect(maps.Values(state.Cluster.Replicas)))
 		defer client.Close()
+		stored, err := client.Changes(t.Context(), 0, 0)
+		require.NoError(t, err)
 		for n := range byte(8) {
 			now := ledgertest.Now(client)
 			_, err := client.Save(t.Context(), ledger.Proposal{
 				ID: wire.ChallengeID{0xff, n}, Tenant: "other", Epoch: now.Epoch, ExpiresMs: now.Ms + 600_000, Body: make([]byte, 20<<10),
+				CatalogRev: stored.Rev,
 			})
 			require.NoError(t, err)
 		}
