@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -31,9 +30,9 @@ func (c *Cluster) Processes(node string) []int {
 // family returns a process and its running descendants, such as a coordinator's worker.
 func family(pid int) []int {
 	pids := []int{pid}
-	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
-	for _, path := range lists {
-		list, _ := os.ReadFile(path) // The thread may have ended.
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // A glob would also list each thread's folder.
+	for _, thread := range threads {
+		list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", pid, thread.Name())) // The thread may have ended.
 		for child := range strings.FieldsSeq(string(list)) {
 			id, _ := strconv.Atoi(child)
 			pids = append(pids, family(id)...)
