@@ -3,6 +3,8 @@ import { type Bytes, subprotocols, toBase64Url } from "./wire.js";
 
 /** No challenge has more verifiers. */
 const mostVerifiers = 8;
+/** Enough for a first look and a second. */
+const mostKept = 2 * mostVerifiers;
 /** The prover closes a kept connection this much sooner than its verifier would, since Firefox is slow to call a host that closed first. */
 const keptShare = 0.95;
 
@@ -45,7 +47,7 @@ export class Sockets {
   /** Holds a connection that its verifier keeps for so long. */
   keep(id: string, websocket: string, socket: WebSocket, seconds: number): void {
     this.#hold(id, websocket, socket, true, keptShare * seconds * 1000);
-    for (const name of [...this.#idle].flatMap(([name, { kept }]) => (kept ? [name] : [])).slice(0, -mostVerifiers)) this.#remove(name)?.close();
+    for (const name of [...this.#idle].flatMap(([name, { kept }]) => (kept ? [name] : [])).slice(0, -mostKept)) this.#remove(name)?.close();
   }
 
   /** The ids of the verifiers to which it holds a connection, the latest that an ask has room for. */
