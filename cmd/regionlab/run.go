@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -64,6 +65,7 @@ func planFlags(cmd *cobra.Command) func(scenarioName string) (*run.Plan, error) 
 	seconds := flags.Float64("seconds", 0, "play this long instead, without the faults that come later")
 	delays := flags.String("map", "", "use this delay map instead: fibre, backbone, internet or broadband")
 	browsers := flags.Bool("browsers", false, "give every stream of bettors the transport browser")
+	returning := flags.Float64("returning", 0, "have this `share` of every stream of browsers return to verifiers that have lately checked them")
 	coordinators := flags.Uint("coordinators", 0, "run this many coordinators instead")
 	replicas := flags.Uint("replicas", 0, "run this many replicas instead")
 	seed := flags.Uint64("random-faults", 0, "draw faults from this `seed` instead")
@@ -78,6 +80,12 @@ func planFlags(cmd *cobra.Command) func(scenarioName string) (*run.Plan, error) 
 			if *browsers && stream.From == scenario.FromPlaces {
 				s.Load[i].Transport = scenario.Browser
 			}
+			if flags.Changed("returning") && s.Load[i].Transport == scenario.Browser {
+				s.Load[i].Returning = *returning
+			}
+		}
+		if *returning != 0 && (!(*returning > 0 && *returning <= 1) || !slices.ContainsFunc(s.Load, func(s scenario.Stream) bool { return s.Returning > 0 })) {
+			return nil, errors.New("--returning is a share from 0 to 1, and needs --browsers or a scenario with browsers")
 		}
 		if flags.Changed("seconds") {
 			if err := s.SetSeconds(*seconds); err != nil {

@@ -52,6 +52,8 @@ type leg struct {
 	target  *api.Target
 	oneWay  time.Duration
 	toProxy time.Duration // the part of oneWay between the verifier and the proxy
+	// shookHands says that a browser had to open its connection for this call.
+	shookHands bool
 	record
 }
 

@@ -1,191 +1,139 @@
 package link
 
 import (
-	"context"
+	"bytes"
 	"errors"
-	"net"
 	"net/netip"
 	"net/url"
-	"os"
-	"syscall"
+	"strconv"
 	"time"
 
-	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
 
 	"regioncheck/api"
 	"regioncheck/internal/protocol/wire"
 )
 
-// The browser prover's patience: it leaves a verifier that is silent for so long, or for quorumPatience times
-// that while the fewest reports that can confirm depend on it.
-const (
-	browserPatience = 250 * time.Millisecond
-	quorumPatience  = 4
-)
-
-// maxConnections keeps a pool that falls behind from running out of descriptors, which would look like verifiers failing.
-const maxConnections = 16_000
-
 // TCP, TLS and the upgrade take a round trip each.
 const handshakeTrips = 3
 
+const (
+	// A step of a handshake can take longStep, so it gives way to punctual parcels, though only mostYields times.
+	longStep   = 50 * time.Microsecond
+	mostYields = 8
+	// connectingPause is how often a connection to another host is looked at until it is open.
+	connectingPause = 200 * time.Microsecond
+)
+
 // upgrade is as long as Chromium's request.
-var upgrade = ws.Dialer{Protocols: []string{wire.Subprotocol}, ReadBufferSize: 256, WriteBufferSize: 1024, Header: ws.HandshakeHeaderString(
+const upgrade = "GET / HTTP/1.1\r\nHost: verifier.example\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n" +
 	"Pragma: no-cache\r\nCache-Control: no-cache\r\nOrigin: https://bets.example\r\n" +
-		"User-Agent: Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36\r\n" +
-		"Accept-Encoding: gzip, deflate, br, zstd\r\nAccept-Language: en-US,en;q=0.9\r\n" +
-		"Sec-WebSocket-Extensions: permessage-deflate; client_max_window_bits\r\n",
-)}
+	"User-Agent: Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36\r\n" +
+	"Accept-Encoding: gzip, deflate, br, zstd\r\nAccept-Language: en-US,en;q=0.9\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n" +
+	"Sec-WebSocket-Extensions: permessage-deflate; client_max_window_bits\r\n" +
+	"Sec-WebSocket-Protocol: " + wire.KeptSubprotocol + ", " + wire.EarlySubprotocol + ", " + wire.Subprotocol + "\r\n\r\n"
 
-// Connection is a WebSocket that is open and unused, or else is empty.
-type Connection struct {
-	Keys  [2]trafficKey // outward and inward
-	Ahead bool          // it was prepared
-	conn  *net.TCPConn
+// The tags of a stream's parcels.
+const (
+	stepConnect = iota
+	stepWrite
+	stepOpen
+	stepEnded
+)
+
+// dial starts a handshake that takes as long as it would over the distance. It resumes the session if it can.
+func (n *Network) dial(to *member, target *api.Target, oneWay time.Duration, resumed session) *stream {
+	s := &stream{network: n, fd: -1, to: to, oneWay: oneWay, shaking: true}
+	if to.Elsewhere {
+		n.line.holdRelaxed(Now()+handshakeTrips*2*oneWay, s, stepOpen, nil)
+		return s
+	}
+	s.url = target.WebSocket
+	n.line.holdRelaxed(Now()+3*oneWay, s, stepConnect, s.hello(resumed)) // TCP's own round trip, and the hello's way
+	return s
 }
 
-// Connect opens a WebSocket to each of a challenge's verifiers, as the browser prover does before its first hello. It
-// uses up what was prepared, which may be nil.
-// Handshakes are too slow for a line's thread, and are not timed, so ordinary goroutines make them. The caller must
-// give the connections to DoOver.
-func (p *Pool[Job, Result]) Connect(ctx context.Context, path Path, challenge *api.Challenge, prepared *Prepared) ([]Connection, error) {
-	defer prepared.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	connections, opened := make([]Connection, len(challenge.Verifiers)), make(chan bool, len(challenge.Verifiers))
-	var due, patience time.Duration
-	for _, target := range challenge.Verifiers {
-		to, err := p.fleet.member(target.ID)
-		if err != nil {
-			return nil, err
+// deliver takes the next step of the handshake, or tells the prover that the connection has ended.
+func (s *stream) deliver(step int, flight []byte, _ Time) {
+	line := s.network.line
+	switch next := line.punctual.next(); {
+	case step == stepEnded:
+		if c := s.call; c != nil && !c.over {
+			c.prover.Leave(s.verifier)
+			c.settle()
 		}
-		due, patience = max(due, handshakeTrips*2*path.oneWay(to)), max(patience, browserPatience, 2*time.Duration(target.BoundMicros)*time.Microsecond)
-	}
-	if err := p.descriptors.Acquire(ctx, int64(len(connections))); err != nil {
-		return nil, err
-	}
-	began := time.Now()
-	giveUp := time.AfterFunc(due+quorumPatience*patience, cancel)
-	defer giveUp.Stop()
-	for i, target := range challenge.Verifiers {
-		go func() {
-			to := p.fleet.byID[target.ID]
-			var err error
-			if connections[i] = prepared.take(ctx, target.ID); connections[i].Ahead {
-				opened <- true
-				return
-			}
-			if p.elsewhere[to.index] {
-				time.Sleep(handshakeTrips * 2 * path.oneWay(to))
-			} else {
-				connections[i], err = shakeHands(ctx, p.source, to, target.WebSocket, path.oneWay(to))
-			}
-			opened <- err == nil
-		}()
-	}
-	open, possible := 0, len(connections)
-	for range connections {
-		if <-opened {
-			open++
-		} else {
-			possible--
+	case !s.shaking || s.to.cut.Load(): // It has been given up, or will be.
+	case step == stepOpen:
+		s.opened()
+	case next < Now()+longStep && s.yields < mostYields:
+		s.yields++
+		line.holdRelaxed(next, s, step, flight)
+	case step == stepConnect:
+		if s.yields = 0; s.connect() != nil {
+			s.close()
+			return
 		}
-		if open >= api.MinVerifiers || possible < api.MinVerifiers {
-			giveUp.Reset(due + patience - time.Since(began))
+		line.holdRelaxed(0, s, stepWrite, flight)
+	default:
+		s.yields = 0
+		if _, err := transfer(unix.SYS_WRITE, s.fd, flight); errors.Is(err, unix.EAGAIN) {
+			line.holdRelaxed(Now()+connectingPause, s, stepWrite, flight)
+		} else if err != nil {
+			s.close()
 		}
 	}
-	return connections, nil
 }
 
-// shakeHands takes as long as it would over the distance.
-func shakeHands(ctx context.Context, source netip.Addr, to *member, address string, oneWay time.Duration) (c Connection, err error) {
-	u, err := url.Parse(address)
+func (s *stream) connect() error {
+	u, err := url.Parse(s.url)
 	if err != nil {
-		return c, err
+		return err
 	}
 	ip, err := netip.ParseAddr(u.Hostname())
-	if err != nil {
-		ip = to.UDP.Addr() // spares looking the name up
+	if err != nil || !ip.Is4() {
+		ip = s.to.UDP.Addr() // spares looking the name up
 	}
-	if time.Sleep(3 * oneWay); to.cut.Load() {
-		<-ctx.Done()
+	port, _ := strconv.Atoi(u.Port()) // Connecting to port 0 fails.
+	fd, _, errno := unix.RawSyscall(unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if errno != 0 {
+		return errno
 	}
-	dialer := net.Dialer{KeepAlive: -1, Control: prepare}
-	if source.IsValid() {
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+	s.fd = int(fd)
+	err = errors.Join(askForStamps(s.fd), unix.SetsockoptInt(s.fd, unix.SOL_TCP, unix.TCP_NODELAY, 1))
+	if !ip.IsLoopback() { // Only on loopback does the kernel soon use a closed connection's port again.
+		err = errors.Join(err, unix.SetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}))
 	}
-	conn, err := dialer.DialContext(ctx, "tcp4", net.JoinHostPort(ip.String(), u.Port()))
-	if err != nil {
-		return c, err
+	if source := s.network.socket.addr.Addr(); !source.IsUnspecified() {
+		err = errors.Join(err, unix.SetsockoptInt(s.fd, unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1), unix.Bind(s.fd, &unix.SockaddrInet4{Addr: source.As4()}))
 	}
-	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
-
-	secured, err := secure(&distant{Conn: conn, roundTrip: 2 * oneWay})
-	if err == nil {
-		_, _, err = upgrade.Upgrade(secured, u)
+	if failed := unix.Connect(s.fd, &unix.SockaddrInet4{Addr: ip.As4(), Port: port}); !errors.Is(failed, unix.EINPROGRESS) {
+		err = errors.Join(err, failed)
 	}
-	if err != nil {
-		_ = conn.Close()
-		return c, err
-	}
-	time.Sleep(oneWay)
-	return Connection{Keys: secured.keys, conn: conn.(*net.TCPConn)}, nil
+	return errors.Join(err, s.network.line.watch(s.fd, s))
 }
 
-func prepare(_, _ string, raw syscall.RawConn) error {
-	return raw.Control(func(fd uintptr) {
-		// Without these a probe is only held longer, and ports run out sooner.
-		_ = askForStamps(int(fd))
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-	})
-}
-
-// distant holds a write back until a round trip after the read before it.
-type distant struct {
-	net.Conn
-	roundTrip time.Duration
-	due       Time
-}
-
-func (d *distant) Read(b []byte) (int, error) {
-	n, err := d.Conn.Read(b)
-	d.due = Now() + d.roundTrip
-	return n, err
-}
-
-func (d *distant) Write(b []byte) (int, error) {
-	time.Sleep(d.due - Now())
-	return d.Conn.Write(b)
-}
-
-func socketPair() (ours *net.UnixConn, theirs *os.File, err error) {
-	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, nil, err
+// shake takes what a record held during the handshake, and reports whether that goes on. Like a browser, it sends its
+// request with its last flight.
+func (s *stream) shake(response, flight []byte, arrived Time) bool {
+	line := s.network.line
+	switch {
+	case flight != nil:
+		request := s.ways[outward].seal(append(line.record[:sealedHeader], upgrade...), applicationData)
+		line.holdRelaxed(arrived+2*s.oneWay, s, stepWrite, append(flight, request...))
+	case bytes.HasPrefix(response, []byte("HTTP/1.1 101")):
+		line.holdRelaxed(arrived+s.oneWay, s, stepOpen, nil)
+	default:
+		return response == nil
 	}
-	first, theirs := os.NewFile(uintptr(fds[0]), "descriptors"), os.NewFile(uintptr(fds[1]), "descriptors")
-	defer first.Close()
-	conn, err := net.FileConn(first)
-	if err != nil {
-		return nil, nil, errors.Join(err, theirs.Close())
-	}
-	return conn.(*net.UnixConn), theirs, nil
+	return true
 }
 
-// handOver passes the open connections to another process, in one message, and closes them here.
-func handOver(socket *net.UnixConn, connections []Connection) error {
-	if connections == nil {
-		return nil
+// opened ends the handshake, which has failed unless the stream is open.
+func (s *stream) opened() {
+	if s.shaking = false; s.fd >= 0 && s.ticket != nil {
+		s.network.past[s.to.index].session = s.session
 	}
-	var fds []int
-	for _, c := range connections {
-		if c.conn != nil {
-			defer c.conn.Close()
-			raw, _ := c.conn.SyscallConn() // neither fails on an open connection
-			_ = raw.Control(func(fd uintptr) { fds = append(fds, int(fd)) })
-		}
+	if s.awaited != nil {
+		s.awaited.look()
 	}
-	_, _, err := socket.WriteMsgUnix([]byte{0}, unix.UnixRights(fds...), nil)
-	return err
 }

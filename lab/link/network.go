@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/protocol/wire"
@@ -13,15 +14,33 @@ import (
 
 // Network carries many provers' calls on one line and one socket. It is safe for concurrent use.
 type Network struct {
+	*shared
+	// A browser gets a Network of its own, with its connection to each verifier of its challenge.
+	streams    []*stream
+	connecting time.Duration
+}
+
+// shared is what all of a line's provers have in common.
+type shared struct {
 	fleet *Fleet
 	line  *line
-	// streams is set in the copy that a browser gets, and has its connection to each verifier of its challenge.
-	streams []stream
 
 	// The line owns these.
-	socket *socket
-	calls  map[wire.ChallengeID]*Call
+	socket    *socket
+	calls     map[wire.ChallengeID]*Call
+	prepared  map[uint64]*prepared // by a browser's Slip
+	past      []past               // by a verifier's index
+	returning bool                 // some browser has returned
 }
+
+func newNetwork(fleet *Fleet, l *line) *Network {
+	return &Network{shared: &shared{
+		fleet: fleet, line: l, calls: map[wire.ChallengeID]*Call{}, prepared: map[uint64]*prepared{}, past: make([]past, fleet.Len()),
+	}}
+}
+
+// Connecting returns how long a browser waited for its handshakes.
+func (n *Network) Connecting() time.Duration { return n.connecting }
 
 // NewNetwork starts a network within this process. Under load, a Pool is more punctual.
 func NewNetwork(fleet *Fleet) (*Network, error) { return NewNetworkFrom(fleet, netip.Addr{}) }
@@ -32,7 +51,7 @@ func NewNetworkFrom(fleet *Fleet, source netip.Addr) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{fleet: fleet, line: l}
+	n := newNetwork(fleet, l)
 	if err := l.call(func() error { return n.listen(source) }); err != nil {
 		l.close()
 		return nil, err
@@ -41,7 +60,6 @@ func NewNetworkFrom(fleet *Fleet, source netip.Addr) (*Network, error) {
 }
 
 func (n *Network) listen(source netip.Addr) (err error) {
-	n.calls = map[wire.ChallengeID]*Call{}
 	n.socket, err = n.line.listen(netip.AddrPortFrom(cmp.Or(source, netip.IPv4Unspecified()), 0), n.receive)
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -22,6 +21,9 @@ import (
 
 	"regioncheck/api"
 )
+
+// maxConnections keeps a pool that falls behind from running out of descriptors, which would look like verifiers failing.
+const maxConnections = 16_000
 
 // PoolConfig describes a Pool.
 type PoolConfig struct {
@@ -41,11 +43,10 @@ type PoolConfig struct {
 // 10 ms, and a goroutine that is locked to its thread gets back only by way of a second thread, which the kernel may
 // keep waiting for milliseconds. Alone in a process, a line depends on no other thread.
 type Pool[Job, Result any] struct {
-	fleet     *Fleet
-	source    netip.Addr
-	elsewhere []bool // by a verifier's index
-	workers   []*worker[Job, Result]
-	unwatch   func()
+	fleet   *Fleet
+	rooms   rooms
+	workers []*worker[Job, Result]
+	unwatch func()
 	// descriptors has room for maxConnections.
 	descriptors *semaphore.Weighted
 }
@@ -58,10 +59,12 @@ type setup struct {
 
 // order is each later message.
 type order[Job, Result any] struct {
-	Number      uint64
-	Challenge   *api.Challenge
-	Job         Job
-	Connections []Connection // a browser's, whose descriptors go ahead of the order
+	Number    uint64
+	Challenge *api.Challenge
+	Job       Job
+	Browser   *Browser // or nil, over UDP
+	// Prepare only has the browser connect to the challenge's verifiers, and gets no reply.
+	Prepare bool
 
 	replied chan *reply[Result]
 }
@@ -83,13 +86,12 @@ func (r *reply[Result]) err() error {
 // Thousands of checks may wait for one worker, so they wait on channels. With Go 1.26, moving the stack of a goroutine
 // that waits for a mutex takes time in proportion to the number of other waiters.
 type worker[Job, Result any] struct {
-	process     *exec.Cmd
-	stdin       io.WriteCloser
-	cuts        *os.File // a pipe of their own, so that cuts never queue behind jobs
-	descriptors *net.UnixConn
-	orders      chan *order[Job, Result]
-	open        atomic.Int64
-	gone        chan struct{}
+	process *exec.Cmd
+	stdin   io.WriteCloser
+	cuts    *os.File // a pipe of their own, so that cuts never queue behind jobs
+	orders  chan *order[Job, Result]
+	open    atomic.Int64
+	gone    chan struct{}
 
 	mu      sync.Mutex
 	waiting map[uint64]chan *reply[Result]
@@ -97,12 +99,12 @@ type worker[Job, Result any] struct {
 
 // StartPool starts the processes.
 func StartPool[Job, Result any](config PoolConfig) (*Pool[Job, Result], error) {
-	p := &Pool[Job, Result]{fleet: config.Fleet, source: config.SourceIP, unwatch: func() {}, descriptors: semaphore.NewWeighted(maxConnections)}
+	p := &Pool[Job, Result]{fleet: config.Fleet, rooms: rooms{rates: map[string]*decaying{}}, unwatch: func() {}, descriptors: semaphore.NewWeighted(maxConnections)}
 	first := setup{SourceIP: config.SourceIP}
 	for _, m := range config.Fleet.members {
 		v := m.Verifier
 		v.Elsewhere = config.Only != nil && !slices.Contains(config.Only, v.ID)
-		first.Verifiers, p.elsewhere = append(first.Verifiers, v), append(p.elsewhere, v.Elsewhere)
+		first.Verifiers = append(first.Verifiers, v)
 	}
 	for _, cpu := range config.CPUs {
 		w, err := startWorker[Job, Result](cpu, first)
@@ -126,13 +128,8 @@ func startWorker[Job, Result any](cpu int, first setup) (*worker[Job, Result], e
 		return nil, err
 	}
 	defer theirs.Close()
-	descriptors, theirDescriptors, err := socketPair()
-	if err != nil {
-		return nil, errors.Join(err, cuts.Close())
-	}
-	defer theirDescriptors.Close()
 	process := exec.Command("/proc/self/exe")
-	process.ExtraFiles = []*os.File{theirs, theirDescriptors}
+	process.ExtraFiles = []*os.File{theirs}
 	process.Args = []string{workerName}
 	process.Env = append(os.Environ(), "GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1", "GOGC=off", "GOMEMLIMIT="+workerMemory)
 	process.Stderr = os.Stderr
@@ -151,11 +148,11 @@ func startWorker[Job, Result any](cpu int, first setup) (*worker[Job, Result], e
 		started <- process.Start()
 	}()
 	if err := <-started; err != nil {
-		return nil, errors.Join(err, cuts.Close(), descriptors.Close())
+		return nil, errors.Join(err, cuts.Close())
 	}
 	ready := make(chan *reply[Result], 1)
 	w := &worker[Job, Result]{
-		process: process, stdin: stdin, cuts: cuts, descriptors: descriptors,
+		process: process, stdin: stdin, cuts: cuts,
 		orders: make(chan *order[Job, Result], 256), gone: make(chan struct{}),
 		waiting: map[uint64]chan *reply[Result]{0: ready},
 	}
@@ -173,24 +170,47 @@ func (p *Pool[Job, Result]) Do(ctx context.Context, challenge *api.Challenge, jo
 	return p.DoOver(ctx, nil, challenge, job)
 }
 
-// DoOver is Do over a browser's connections, or over UDP if there are none.
-func (p *Pool[Job, Result]) DoOver(ctx context.Context, connections []Connection, challenge *api.Challenge, job Job) (Result, error) {
-	defer p.descriptors.Release(int64(len(connections)))
-	p.fleet.countExchanges(challenge)
-	w, fewest := p.workers[0], p.workers[0].open.Load()
-	for _, other := range p.workers[1:] {
-		if open := other.open.Load(); open < fewest {
-			w, fewest = other, open
+// DoOver is Do for a browser, which first opens its connections, or over UDP if that is nil.
+func (p *Pool[Job, Result]) DoOver(ctx context.Context, browser *Browser, challenge *api.Challenge, job Job) (none Result, _ error) {
+	if browser != nil {
+		connections := int64(len(challenge.Verifiers))
+		if err := p.descriptors.Acquire(ctx, connections); err != nil {
+			return none, err
 		}
+		defer p.descriptors.Release(connections)
+		browser.Kept = p.rooms.visit(Now(), challenge.Verifiers)
 	}
+	p.fleet.countExchanges(challenge)
+	w := p.workerFor(browser)
 	w.open.Add(1)
 	defer w.open.Add(-1)
-	o := &order[Job, Result]{Challenge: challenge, Job: job, Connections: connections, replied: make(chan *reply[Result], 1)}
+	o := &order[Job, Result]{Challenge: challenge, Job: job, Browser: browser, replied: make(chan *reply[Result], 1)}
+	w.give(o)
+	return w.await(ctx, o.replied)
+}
+
+// Prepare has a browser connect to some verifiers, for a later job with the same Slip. It shakes hands with each.
+func (p *Pool[Job, Result]) Prepare(browser *Browser, verifiers []api.Likely) {
+	likely := new(api.Challenge)
+	for _, v := range verifiers {
+		likely.Verifiers = append(likely.Verifiers, api.Target{ID: v.ID, WebSocket: v.WebSocket})
+	}
+	p.workerFor(browser).give(&order[Job, Result]{Challenge: likely, Browser: browser, Prepare: true})
+}
+
+// workerFor returns the one that has the browser's prepared connections, or else the one with the fewest jobs.
+func (p *Pool[Job, Result]) workerFor(browser *Browser) *worker[Job, Result] {
+	if browser != nil && browser.Slip != 0 {
+		return p.workers[browser.Slip%uint64(len(p.workers))]
+	}
+	return slices.MinFunc(p.workers, func(a, b *worker[Job, Result]) int { return cmp.Compare(a.open.Load(), b.open.Load()) })
+}
+
+func (w *worker[Job, Result]) give(o *order[Job, Result]) {
 	select {
 	case w.orders <- o:
 	case <-w.gone:
 	}
-	return w.await(ctx, o.replied)
 }
 
 // PIDs returns the ids of the processes.
@@ -222,11 +242,12 @@ func (w *worker[Job, Result]) write(first setup) {
 		}
 		select {
 		case o := <-w.orders:
-			o.Number = number
-			w.mu.Lock()
-			w.waiting[number] = o.replied
-			w.mu.Unlock()
-			err = cmp.Or(handOver(w.descriptors, o.Connections), encoder.Encode(o))
+			if o.Number = number; !o.Prepare {
+				w.mu.Lock()
+				w.waiting[number] = o.replied
+				w.mu.Unlock()
+			}
+			err = encoder.Encode(o)
 		case <-w.gone:
 			return
 		}
@@ -259,5 +280,5 @@ func (w *worker[Job, Result]) listen(replies *gob.Decoder) {
 func (w *worker[Job, Result]) close() {
 	_ = w.stdin.Close()
 	<-w.gone
-	_, _ = w.cuts.Close(), w.descriptors.Close()
+	_ = w.cuts.Close()
 }

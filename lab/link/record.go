@@ -95,7 +95,7 @@ func (c *Call) Record(check *history.Check, start Time) {
 		if l.reported {
 			// A hello and its report make one more round trip than there are probes.
 			check.FlightMs = max(check.FlightMs, Millis(time.Duration(answered+1)*2*l.oneWay))
-			if c.network.streams != nil && !c.network.streams[i].ahead {
+			if l.shookHands {
 				handshakes = max(handshakes, handshakeTrips*2*l.oneWay)
 			}
 		}

@@ -22,8 +22,8 @@ const (
 	// workerMemory is how much a worker allocates before it collects. Little of it is live, so that takes about a
 	// millisecond, a few times a minute.
 	workerMemory = "256MiB"
-	// A worker hears of cuts on cutsFile, and gets browsers' connections on descriptorsFile.
-	cutsFile, descriptorsFile = 3, 4
+	// A worker hears of cuts on cutsFile.
+	cutsFile = 3
 )
 
 // Serve returns at once, unless a Pool started this process. Then it does the pool's jobs, each in a goroutine that
@@ -71,7 +71,7 @@ func serve[Job, Result any](do func(*Network, *api.Challenge, Job) (Result, erro
 	if err := orders.Decode(&first); err != nil {
 		return err
 	}
-	n := &Network{fleet: NewFleet(first.Verifiers), line: l}
+	n := newNetwork(NewFleet(first.Verifiers), l)
 	answer(0, *new(Result), l.call(func() error {
 		return errors.Join(n.listen(first.SourceIP), l.watch(cutsFile, cutReader{n}))
 	}))
@@ -80,16 +80,19 @@ func serve[Job, Result any](do func(*Network, *api.Challenge, Job) (Result, erro
 		if err := orders.Decode(o); err != nil {
 			return err
 		}
-		network := n
-		if o.Connections != nil {
-			streams, err := takeOver(descriptorsFile, o.Connections)
-			if err != nil {
-				return err
-			}
-			network = n.overStreams(streams)
+		if o.Prepare {
+			l.do(func() { n.prepare(o.Browser, o.Challenge.Verifiers) })
+			continue
 		}
 		go func() {
-			result, err := do(network, o.Challenge, o.Job)
+			var result Result
+			network, err := n, error(nil)
+			if o.Browser != nil {
+				network, err = n.connect(o.Browser, o.Challenge)
+			}
+			if err == nil {
+				result, err = do(network, o.Challenge, o.Job)
+			}
 			answer(o.Number, result, err)
 		}()
 	}

@@ -14,42 +14,32 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
-// stream is a leg's WebSocket. The line's thread owns it.
+// stream is a browser's WebSocket to one verifier. The line's thread owns it.
 type stream struct {
-	fd       int // or -1
-	ways     [2]protection
-	call     *Call
+	network *Network
+	to      *member
+	fd      int // or -1
+	closed  bool
+	secured
+	unread []byte // the start of a record
+
+	// These are for its handshake.
+	shaking bool
+	url     string
+	oneWay  time.Duration
+	yields  int
+	awaited *opening
+
+	call     *Call // or nil between exchanges
 	verifier int
-	ahead    bool   // it was prepared
 	sent     []byte // the last packet
-	unread   []byte // the start of a record
+	ahead    bool   // it was prepared or kept
+	returned bool   // it stands for one that a browser kept
+	kept     bool   // the verifier has said that it keeps it
 }
 
-// takeOver is the other end of handOver.
-func takeOver(socket int, connections []Connection) ([]stream, error) {
-	control := make([]byte, unix.CmsgSpace(4*len(connections)))
-	n, err := receiveMessage(socket, make([]byte, 1), &control)
-	messages, _ := unix.ParseSocketControlMessage(control)
-	var fds []int
-	if len(messages) > 0 {
-		fds, _ = unix.ParseUnixRights(&messages[0])
-	}
-	streams := make([]stream, len(connections))
-	for i, c := range connections {
-		switch {
-		case c.Keys[outward].Key == nil:
-			streams[i].fd = -1
-		case n == 0 || len(fds) == 0:
-			return nil, errors.Join(errors.New("link: a line was not given a browser's connection"), err)
-		default:
-			// The upgrade took one record each way.
-			streams[i] = stream{fd: fds[0], ways: [2]protection{newProtection(c.Keys[outward], 1), newProtection(c.Keys[inward], 1)}}
-			fds = fds[1:]
-		}
-		streams[i].ahead = c.Ahead
-	}
-	return streams, nil
-}
+// usable reports whether it is open, or still may be.
+func (s *stream) usable() bool { return !s.closed }
 
 // receiveMessage is recvmsg, unseen by the runtime. It cuts control down to what was written.
 func receiveMessage(fd int, data []byte, control *[]byte) (int, error) {
@@ -66,27 +56,20 @@ func receiveMessage(fd int, data []byte, control *[]byte) (int, error) {
 	return int(n), nil
 }
 
-// overStreams returns the network as one browser has it.
-func (n Network) overStreams(streams []stream) *Network {
-	n.streams = streams
-	return &n
-}
-
 // openStreams puts a browser's call on its connections, and leaves the verifiers that it has none to.
 func (c *Call) openStreams() {
-	for i := range c.network.streams {
-		s := &c.network.streams[i]
+	for i, s := range c.network.streams {
 		s.call, s.verifier = c, i
-		c.path.Map.Loss = 0
-		if !c.legs[i].to.Elsewhere && (s.fd < 0 || c.line.watch(s.fd, s) != nil) {
+		c.path.Map.Loss, c.legs[i].shookHands = 0, !s.ahead
+		if !s.usable() {
 			c.prover.Leave(i)
 		}
 	}
 }
 
 func (c *Call) closeStreams() {
-	for i := range c.network.streams {
-		c.network.streams[i].close()
+	for _, s := range c.network.streams {
+		c.network.release(s)
 	}
 }
 
@@ -110,13 +93,13 @@ func (s *stream) send(packet []byte) {
 		hello.Wanted = uint8(cmp.Or(s.call.legs[s.verifier].target.Probes, wire.MaxWanted))
 		packet = hello.Append(nil)
 	}
-	record := bytes.NewBuffer(s.call.line.record[:recordHeader])
+	record := bytes.NewBuffer(s.call.line.record[:sealedHeader])
 	ws.MustWriteFrame(record, ws.MaskFrameInPlaceWith(ws.NewBinaryFrame(packet), [4]byte{}))     // a mask of zeros changes nothing
 	_, _ = transfer(unix.SYS_WRITE, s.fd, s.ways[outward].seal(record.Bytes(), applicationData)) // a failure shows in receive
 }
 
 func (s *stream) receive() {
-	in := s.call.line.inbox
+	in := s.network.line.inbox
 	slot := &in.slots[0]
 	control := slot.control.bytes()
 	n, err := receiveMessage(s.fd, slot.data[:], &control)
@@ -125,50 +108,64 @@ func (s *stream) receive() {
 	}
 	in.clock.read()
 	arrived := in.clock.arrival(slot.control.stamp(len(control)))
-	if s.unread = append(s.unread, slot.data[:n]...); n == 0 || !s.readRecords(arrived) {
-		// The prover hears of the end after any report, whose jitter is all but never so long.
-		l := &s.call.legs[s.verifier]
-		s.call.line.holdRelaxed(arrived+2*l.oneWay+s.call.path.delay(1+30*s.call.path.Map.JitterMs), s, 0, nil)
-		s.close()
+	if s.unread = append(s.unread, slot.data[:n]...); n > 0 && s.readRecords(arrived) {
+		return
 	}
+	if c := s.call; c != nil {
+		// The prover hears of the end after any report, whose jitter is all but never so long.
+		c.line.holdRelaxed(arrived+2*c.legs[s.verifier].oneWay+c.path.delay(1+30*c.path.Map.JitterMs), s, stepEnded, nil)
+	}
+	s.close()
 }
 
-// readRecords passes on the packets in whole records, and reports whether more may come. A verifier splits no frame.
-func (s *stream) readRecords(arrived time.Duration) bool {
-	for way := &s.ways[inward]; len(s.unread) >= recordHeader; {
+// readRecords takes the whole records, and reports whether more may come.
+func (s *stream) readRecords(arrived Time) bool {
+	for len(s.unread) >= recordHeader {
 		size := recordSize(s.unread)
 		if len(s.unread) < size {
 			break
 		}
-		plain, kind := way.open(s.call.line.record[:0], s.unread[:size])
-		if s.unread = slices.Delete(s.unread, 0, size); kind != applicationData {
-			return false
+		data, flight, ok := s.take(s.network.line.record[:0], s.unread[:size])
+		if s.unread = slices.Delete(s.unread, 0, size); s.shaking {
+			ok = ok && s.shake(data, flight, arrived)
+		} else {
+			ok = ok && s.call != nil && s.readFrames(data, arrived)
 		}
-		for frames := bytes.NewBuffer(plain); frames.Len() > 0; {
-			header, err := ws.ReadHeader(frames)
-			if err != nil || header.OpCode != ws.OpBinary {
-				return false
-			}
-			packet := append(s.call.line.inbox.slots[1].data[:0], frames.Next(int(header.Length))...)
-			kind, _, _ := wire.Peek(packet)
-			s.call.arrive(kind, packet, s.call.legs[s.verifier].to.UDP, arrived)
+		if !ok {
+			return false
 		}
 	}
 	return true
 }
 
-// deliver tells the prover that the connection has ended.
-func (s *stream) deliver(int, []byte, Time) {
-	if c := s.call; !c.over {
-		c.prover.Leave(s.verifier)
-		c.settle()
+// readFrames passes on the packets in a record, and reports whether more may come. A verifier splits no frame.
+func (s *stream) readFrames(data []byte, arrived Time) bool {
+	for frames := bytes.NewBuffer(data); frames.Len() > 0; {
+		header, err := ws.ReadHeader(frames)
+		if err != nil || header.OpCode != ws.OpBinary {
+			return false
+		}
+		packet := append(s.network.line.inbox.slots[1].data[:0], frames.Next(int(header.Length))...)
+		kind, _, _ := wire.Peek(packet)
+		if kind == wire.KindKeep {
+			s.kept = true
+			continue
+		}
+		if kind == wire.KindReport {
+			s.network.past[s.to.index].keeps = s.kept
+		}
+		s.call.arrive(kind, packet, s.to.UDP, arrived)
 	}
+	return true
 }
 
 func (s *stream) close() {
-	if s.fd >= 0 {
-		s.call.line.unwatch(s.fd)
+	if s.closed = true; s.fd >= 0 {
+		s.network.line.unwatch(s.fd)
 		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(s.fd), 0, 0)
 		s.fd = -1
+	}
+	if s.shaking {
+		s.opened()
 	}
 }

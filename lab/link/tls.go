@@ -1,27 +1,22 @@
 package link
 
 import (
-	"bufio"
-	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
+	"crypto/ecdh"
 	"crypto/hmac"
-	"crypto/mlkem"
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
-	"io"
+	"hash"
 	"slices"
-	"sync"
 
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// The lab's browsers speak TLS 1.3 (RFC 8446) themselves. crypto/tls cannot give a connection to another process, and its
-// client costs twice what the verifier does, so that a run would measure the lab. This one always sends the same hello,
-// and believes any server. It keeps nothing secret, and a verifier does all its usual work.
+// The lab's browsers speak TLS 1.2 (RFCs 5246, 5077 and 7627) themselves, which is what a verifier gives to Chromium.
+// The client of crypto/tls blocks, and costs twice what the verifier does, so that a run would measure the lab.
+// This one believes any server and keeps nothing secret. A verifier does all its usual work.
 
 // Kinds of record, and of handshake message.
 const (
@@ -29,204 +24,202 @@ const (
 	handshakeRecord  = 22
 	applicationData  = 23
 
-	clientHello = 1
-	finished    = 20
+	clientHello       = 1
+	serverHello       = 2
+	newSessionTicket  = 4
+	serverKeyExchange = 12
+	serverHelloDone   = 14
+	clientKeyExchange = 16
+	finished          = 20
 
 	recordHeader  = 5
 	messageHeader = 4
-	shareSize     = 32
+	// sealedHeader is a record's header and the explicit part of its nonce.
+	sealedHeader = recordHeader + 8
+	randomSize   = 32
+	secretSize   = 32
+	// keySharesSize is what Chromium's hello spends on TLS 1.3's key shares. Padding takes their place.
+	keySharesSize = 1258
 )
 
-var errHandshake = errors.New("link: a verifier's TLS handshake is not the expected one")
+// basePoints are the client's key shares. The shared secret is then the server's own share, and only the server multiplies.
+var basePoints = func() map[tls.CurveID][]byte {
+	one, _ := ecdh.P256().NewPrivateKey(append(make([]byte, secretSize-1), 1))
+	return map[tls.CurveID][]byte{tls.CurveP256: one.PublicKey().Bytes(), tls.X25519: append([]byte{9}, make([]byte, secretSize-1)...)}
+}()
 
-// firstFlight returns a hello with the key shares of Chromium's. Its X25519 share is the curve's base point, so the shared
-// secret is the server's own share, and only the server multiplies.
-var firstFlight = sync.OnceValue(func() []byte {
-	lattice, _ := mlkem.GenerateKey768() // never fails
-	share := append([]byte{9}, make([]byte, shareSize-1)...)
-	number := func(n tls.CurveID) []byte { return binary.BigEndian.AppendUint16(nil, uint16(n)) }
-	list := func(parts ...[]byte) []byte {
-		all := slices.Concat(parts...)
-		return append(binary.BigEndian.AppendUint16(nil, uint16(len(all))), all...)
-	}
-	body := list(
-		[]byte{3, 3}, make([]byte, 32), []byte{32}, make([]byte, 32), // the version, random and session id
-		list([]byte{0x13, 1}), []byte{1, 0}, // AES-128-GCM, and no compression
-		list(
-			[]byte{0, 10}, list(list(number(tls.X25519MLKEM768), number(tls.X25519), number(tls.CurveP256))),
-			[]byte{0, 13}, list(list([]byte{4, 3, 5, 3, 8, 4})), // ECDSA and RSA signatures
-			[]byte{0, 16}, list(list([]byte("\x08http/1.1"))),
-			[]byte{0, 43}, list([]byte{2, 3, 4}), // version 1.3
-			[]byte{0, 51}, list(list(
-				number(tls.X25519MLKEM768), list(lattice.EncapsulationKey().Bytes(), share), number(tls.X25519), list(share),
-			)),
-		),
-	)
-	return slices.Concat([]byte{handshakeRecord, 3, 1}, list([]byte{clientHello, 0}, body))
-})
+// session is what a browser needs to resume a handshake.
+type session struct{ ticket, master []byte }
 
-// secured is a connection whose handshake is done. Each write is one record.
+// secured is a client's side of TLS. It takes whole records, and returns what is to be sent.
 type secured struct {
-	conn   io.Writer
-	in     *bufio.Reader
-	keys   [2]trafficKey
-	ways   [2]protection
-	unread []byte
+	session
+	transcript hash.Hash
+	messages   []byte // the start of a handshake message
+	random     []byte // the server's
+	share      []byte // the server's
+	curve      tls.CurveID
+	ways       [2]protection
+	// sealing says that the server has begun to protect its records, and proven that the client has sent its last message.
+	sealing, proven bool
 }
 
-// secure makes a handshake.
-func secure(conn io.ReadWriter) (*secured, error) {
-	hello := firstFlight()
-	if _, err := conn.Write(hello); err != nil {
-		return nil, err
-	}
-	s := &secured{conn: conn, in: bufio.NewReader(conn)}
-	reply, err := s.record()
-	if err != nil {
-		return nil, err
-	}
-	shared := serverShare(reply[recordHeader:])
-	if len(shared) != shareSize {
-		return nil, errHandshake
-	}
-	transcript := sha256.New()
-	transcript.Write(hello[recordHeader:])
-	transcript.Write(reply[recordHeader:])
-	secret := nextSecret(earlySecret, shared)
-	ours := s.rekey(secret, "hs", transcript.Sum(nil))
-
-	for last := byte(0); last != finished; {
-		var header [messageHeader]byte
-		if _, err := io.ReadFull(io.TeeReader(s, transcript), header[:]); err != nil {
-			return nil, err
-		}
-		message := make([]byte, binary.BigEndian.Uint16(header[2:]))
-		if _, err := io.ReadFull(io.TeeReader(s, transcript), message); err != nil {
-			return nil, err
-		}
-		last = header[0]
-	}
-	proof := hmac.New(sha256.New, expand(ours, "finished", nil, sha256.Size))
-	proof.Write(transcript.Sum(nil))
-	end := s.ways[outward].seal(proof.Sum([]byte{recordHeader: finished, 0, 0, sha256.Size}), handshakeRecord)
-	s.rekey(nextSecret(secret, make([]byte, sha256.Size)), "ap", transcript.Sum(nil))
-	_, err = conn.Write(append([]byte{changeCipherSpec, 3, 3, 0, 1, 1}, end...))
-	return s, err
+// list joins the parts behind their length.
+func list(parts ...[]byte) []byte {
+	all := slices.Concat(parts...)
+	return append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(all)), uint16(len(all))), all...)
 }
 
-// serverShare returns the key in a server's hello, or nil.
-func serverShare(hello cryptobyte.String) []byte {
-	var session, extensions, body cryptobyte.String
-	if hello.Skip(messageHeader+2+32) && hello.ReadUint8LengthPrefixed(&session) && hello.Skip(3) && hello.ReadUint16LengthPrefixed(&extensions) {
-		for kind := uint16(0); extensions.ReadUint16(&kind) && extensions.ReadUint16LengthPrefixed(&body); {
-			if kind == 51 && body.Skip(4) {
-				return body
-			}
+// extensions are those of every hello.
+var extensions = slices.Concat(
+	[]byte{0, 10}, list(list([]byte{0, byte(tls.X25519), 0, byte(tls.CurveP256)})),
+	[]byte{0, 11}, list([]byte{1, 0}), // uncompressed points
+	[]byte{0, 13}, list(list([]byte{4, 3, 5, 3, 8, 4})), // ECDSA and RSA signatures
+	[]byte{0, 16}, list(list([]byte("\x08http/1.1"))),
+	[]byte{0, 21}, list(make([]byte, keySharesSize)),
+	[]byte{0, 23}, list(), // the extended master secret
+)
+
+// hello returns the first record, which offers the session if there is one. The client's random is all zeros.
+func (s *secured) hello(earlier session) []byte {
+	s.session, s.transcript = earlier, sha256.New()
+	return plainRecord(s.message(clientHello,
+		[]byte{3, 3}, make([]byte, randomSize), []byte{32}, make([]byte, 32), // the version, random and session id
+		list([]byte{0xc0, 0x2b, 0xc0, 0x2f}), []byte{1, 0}, // ECDHE with AES-128-GCM, and no compression
+		list(extensions, []byte{0, 35}, list(earlier.ticket)),
+	))
+}
+
+func (s *secured) message(kind byte, parts ...[]byte) []byte {
+	message := append([]byte{kind, 0}, list(parts...)...)
+	s.transcript.Write(message)
+	return message
+}
+
+func plainRecord(message []byte) []byte {
+	return append([]byte{handshakeRecord, 3, 3}, list(message)...)
+}
+
+// take reads a record. It returns any data in it, and the client's last flight once that is due.
+func (s *secured) take(scratch, record []byte) (data, flight []byte, ok bool) {
+	kind, content := record[0], record[recordHeader:]
+	switch {
+	case kind == changeCipherSpec:
+		if s.sealing = true; !s.proven {
+			s.rekey() // the session is resumed
+		}
+		return nil, nil, true
+	case s.sealing:
+		if content, ok = s.ways[inward].open(scratch, record); !ok || kind == applicationData {
+			return content, nil, ok
+		}
+	}
+	if kind != handshakeRecord {
+		return nil, nil, false
+	}
+	s.messages = append(s.messages, content...)
+	for len(s.messages) >= messageHeader {
+		size := messageHeader + int(binary.BigEndian.Uint16(s.messages[2:]))
+		if len(s.messages) < size {
+			break
+		}
+		flight = append(flight, s.takeMessage(s.messages[:size])...)
+		s.messages = s.messages[size:]
+	}
+	return nil, flight, true
+}
+
+// takeMessage skips what it cannot read. The verifier then refuses the client's last message.
+func (s *secured) takeMessage(message []byte) (flight []byte) {
+	s.transcript.Write(message)
+	body := cryptobyte.String(message[messageHeader:])
+	switch message[0] {
+	case serverHello:
+		_ = body.Skip(2) && body.ReadBytes(&s.random, randomSize)
+	case serverKeyExchange:
+		_ = body.Skip(1) && body.ReadUint16((*uint16)(&s.curve)) && body.ReadUint8LengthPrefixed((*cryptobyte.String)(&s.share))
+	case newSessionTicket:
+		_ = body.Skip(4) && body.ReadUint16LengthPrefixed((*cryptobyte.String)(&s.ticket))
+	case serverHelloDone:
+		point := basePoints[s.curve]
+		flight = plainRecord(s.message(clientKeyExchange, []byte{byte(len(point))}, point))
+		if len(s.share) > secretSize {
+			s.share = s.share[1 : 1+secretSize] // the point's x
+		}
+		s.ticket, s.master = nil, expand(s.share, 48, []byte("extended master secret"), s.transcript.Sum(nil))
+		s.rekey()
+		return append(flight, s.prove()...)
+	case finished:
+		if !s.proven {
+			return s.prove()
 		}
 	}
 	return nil
 }
 
-// rekey protects both ways for a stage of the connection, and returns the client's secret.
-func (s *secured) rekey(secret []byte, stage string, transcript []byte) (ours []byte) {
-	for way, side := range [2]string{outward: "c ", inward: "s "} {
-		traffic := expand(secret, side+stage+" traffic", transcript, sha256.Size)
-		s.keys[way] = trafficKey{expand(traffic, "key", nil, 16), expand(traffic, "iv", nil, 12)}
-		if s.ways[way] = newProtection(s.keys[way], 0); way == outward {
-			ours = traffic
-		}
+func (s *secured) prove() []byte {
+	s.proven = true
+	proof := s.message(finished, expand(s.master, 12, []byte("client finished"), s.transcript.Sum(nil)))
+	return append([]byte{changeCipherSpec, 3, 3, 0, 1, 1}, s.ways[outward].seal(append(make([]byte, sealedHeader), proof...), handshakeRecord)...)
+}
+
+func (s *secured) rekey() {
+	keys := expand(s.master, 40, []byte("key expansion"), s.random, make([]byte, randomSize))
+	s.ways[outward], s.ways[inward] = newProtection(keys[:16], keys[32:36]), newProtection(keys[16:32], keys[36:40])
+}
+
+// expand is TLS 1.2's pseudorandom function.
+func expand(secret []byte, size int, parts ...[]byte) (out []byte) {
+	mac, seed := hmac.New(sha256.New, secret), slices.Concat(parts...)
+	for a := seed; len(out) < size; mac.Reset() {
+		mac.Write(a)
+		a = mac.Sum(nil)
+		mac.Reset()
+		mac.Write(a)
+		mac.Write(seed)
+		out = mac.Sum(out)
 	}
-	return ours
+	return out[:size]
 }
 
-// record returns the next record, which is valid until the next call.
-func (s *secured) record() ([]byte, error) {
-	header, err := s.in.Peek(recordHeader)
-	if err != nil {
-		return nil, err
-	}
-	record, err := s.in.Peek(recordSize(header))
-	_, _ = s.in.Discard(len(record)) // they are in the buffer
-	return record, err
-}
-
-func (s *secured) Read(b []byte) (int, error) {
-	for len(s.unread) == 0 {
-		record, err := s.record()
-		if err != nil {
-			return 0, err
-		}
-		if record[0] != changeCipherSpec {
-			if s.unread, _ = s.ways[inward].open(record[recordHeader:recordHeader], record); s.unread == nil {
-				return 0, errHandshake
-			}
-		}
-	}
-	n := copy(b, s.unread)
-	s.unread = s.unread[n:]
-	return n, nil
-}
-
-func (s *secured) Write(b []byte) (int, error) {
-	_, err := s.conn.Write(s.ways[outward].seal(slices.Concat(make([]byte, recordHeader), b), applicationData))
-	return len(b), err
-}
-
-var (
-	emptyHash      = sha256.Sum256(nil)
-	earlySecret, _ = hkdf.Extract(sha256.New, make([]byte, sha256.Size), nil)
-)
-
-func nextSecret(secret, input []byte) []byte {
-	next, _ := hkdf.Extract(sha256.New, input, expand(secret, "derived", emptyHash[:], sha256.Size)) // never fails
-	return next
-}
-
-func expand(secret []byte, label string, context []byte, size byte) []byte {
-	label = "tls13 " + label
-	info := slices.Concat([]byte{0, size, byte(len(label))}, []byte(label), []byte{byte(len(context))}, context)
-	key, _ := hkdf.Expand(sha256.New, secret, string(info), int(size)) // fails only for a great size
-	return key
-}
-
-// trafficKey protects one direction.
-type trafficKey struct{ Key, IV []byte }
-
+// protection is one direction's.
 type protection struct {
-	aead      cipher.AEAD
-	iv, nonce [12]byte
-	records   uint64
+	aead    cipher.AEAD
+	nonce   [12]byte
+	extra   [13]byte
+	records uint64
 }
 
-// newProtection takes over a direction after so many records.
-func newProtection(k trafficKey, records uint64) protection {
-	block, _ := aes.NewCipher(k.Key) // neither fails for a key of this size
-	aead, _ := cipher.NewGCM(block)
-	return protection{aead: aead, iv: [12]byte(k.IV), records: records}
+func newProtection(key, salt []byte) protection {
+	block, _ := aes.NewCipher(key) // neither fails for a key of this size
+	p := protection{}
+	p.aead, _ = cipher.NewGCM(block)
+	copy(p.nonce[:], salt)
+	return p
 }
 
-func (p *protection) next() []byte {
-	p.nonce = p.iv
-	binary.BigEndian.PutUint64(p.nonce[4:], binary.BigEndian.Uint64(p.iv[4:])^p.records)
+// next returns the additional data of the next record.
+func (p *protection) next(kind byte, size int) []byte {
 	p.records++
-	return p.nonce[:]
+	return binary.BigEndian.AppendUint16(append(binary.BigEndian.AppendUint64(p.extra[:0], p.records-1), kind, 3, 3), uint16(size))
 }
 
-// seal makes a record in place, of what follows the room for its header.
+// seal makes a record in place, of what follows the room for its sealedHeader.
 func (p *protection) seal(b []byte, kind byte) []byte {
-	b = append(b, kind)
-	header := [recordHeader]byte{applicationData, 3, 3}
-	binary.BigEndian.PutUint16(header[3:], uint16(len(b)-recordHeader+p.aead.Overhead()))
-	return p.aead.Seal(append(b[:0], header[:]...), p.next(), b[recordHeader:], header[:])
+	binary.BigEndian.PutUint64(p.nonce[4:], p.records)
+	header := binary.BigEndian.AppendUint16(append(b[:0], kind, 3, 3), uint16(len(b)-recordHeader+p.aead.Overhead()))
+	return p.aead.Seal(append(header, p.nonce[4:]...), p.nonce[:], b[sealedHeader:], p.next(kind, len(b)-sealedHeader))
 }
 
-// open returns a record's content and its kind, or nil.
-func (p *protection) open(into, record []byte) (content []byte, kind byte) {
-	plain, err := p.aead.Open(into, p.next(), record[recordHeader:], record[:recordHeader])
-	if plain = bytes.TrimRight(plain, "\x00"); err != nil || len(plain) == 0 {
-		return nil, 0
+// open appends a record's content.
+func (p *protection) open(into, record []byte) ([]byte, bool) {
+	size := len(record) - sealedHeader - p.aead.Overhead()
+	if size < 0 {
+		return nil, false
 	}
-	return plain[:len(plain)-1], plain[len(plain)-1]
+	copy(p.nonce[4:], record[recordHeader:])
+	content, err := p.aead.Open(into, p.nonce[:], record[sealedHeader:], p.next(record[0], size))
+	return content, err == nil
 }
 
 func recordSize(header []byte) int { return recordHeader + int(binary.BigEndian.Uint16(header[3:])) }

@@ -1,6 +1,8 @@
 package load
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -82,4 +84,24 @@ func TestAPreparedBrowserUsesItsConnectionsAndAnotherShakesHands(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAReturningBrowserNeedsNoHandshakeOnceItsVerifiersHaveKeptAConnection(t *testing.T) {
+	_, g := start(t)
+	plan := Plan{Scenario: scenarioOf(t, 0.6, inColorado+`"transport": "browser", "returning": 1`)}
+	// The flight is worked out from the map's delays alone, so a busy machine does not change it.
+	withHandshake := func() (share float64) {
+		checks, err := g.Run(t.Context(), plan)
+		require.NoError(t, err)
+		for _, c := range checks {
+			require.NotNil(t, c.Verdict())
+			far := slices.MaxFunc(c.Links, func(a, b history.Link) int { return cmp.Compare(a.InjectedUs, b.InjectedUs) })
+			if c.FlightMs > 5*far.InjectedUs/1000 {
+				share += 1 / float64(len(checks))
+			}
+		}
+		return share
+	}
+	assert.Positive(t, withHandshake(), "no verifier has said yet that it keeps connections")
+	assert.Less(t, withHandshake(), 0.5)
 }

@@ -31,6 +31,7 @@ type check struct {
 
 	backend      *[2]float64 // where the tenant's backend is, or nil if it is next to the prover
 	due          link.Time
+	returning    bool // it is a browser that its verifiers have lately checked
 	prepares     bool // it is started before it is due, and connects ahead
 	hold         time.Duration
 	resubmit     bool
@@ -198,6 +199,7 @@ func (c *check) prepare(ctx context.Context) (j job, hint geo.Point, err error) 
 		return j, hint, err
 	}
 	j = job{Key: c.key(c.Subject), Seed: c.rng.Uint64(), OriginNs: link.Wall(c.origin).UnixNano(), Reads: c.reads(), Browser: c.Transport == scenario.Browser}
+	j.Returning = c.returning
 	switch c.Kind {
 	case history.Honest:
 		j.Path = new(g.path(c.Position))

@@ -74,7 +74,7 @@ func Lines(s *scenario.Scenario, scale float64) int {
 	total := 0.0
 	for _, stream := range s.Load {
 		if total += peak(stream.Rate); stream.Transport == scenario.Browser {
-			total += peak(stream.Rate) // TCP and TLS cost a line as much again
+			total += 2 * peak(stream.Rate) // for its handshakes and its many probes
 		}
 		if stream.Data {
 			total += 10 * peak(stream.Rate) // for its many probes and openings

@@ -1,40 +1,29 @@
 package load
 
 import (
-	"sync"
+	"context"
+	"math"
 	"time"
 
 	"regioncheck/api"
 	"regioncheck/lab/link"
 )
 
-// lines is one host's delay lines, with the connections that browsers have opened ahead of their challenges.
-type lines struct {
-	*link.Pool[job, measured]
-	slips sync.Map // a job's Slip to its *slip
-}
-
-type slip struct {
-	*link.Prepared
-	expiry *time.Timer
-}
+// lines is one host's delay lines.
+type lines struct{ *link.Pool[job, measured] }
 
 func startLines(config link.PoolConfig) (*lines, error) {
 	pool, err := link.StartPool[job, measured](config)
-	return &lines{Pool: pool}, err
+	return &lines{pool}, err
 }
 
-// prepare keeps a job's connections for as long as verifiers do.
-func (l *lines) prepare(j job, verifiers []api.Likely) {
-	l.slips.Store(j.Slip, &slip{l.Prepare(j.path(), verifiers), time.AfterFunc(api.IdleLife, func() { l.take(j.Slip).Close() })})
-}
+// prepare has a job's browser connect ahead of its challenge.
+func (l *lines) prepare(j job, verifiers []api.Likely) { l.Prepare(j.browser(), verifiers) }
 
-// take returns a job's connections, or nil.
-func (l *lines) take(id uint64) *link.Prepared {
-	kept, ok := l.slips.LoadAndDelete(id)
-	if !ok {
-		return nil
-	}
-	kept.(*slip).expiry.Stop()
-	return kept.(*slip).Prepared
+// play has one of the lines do a job.
+func (l *lines) play(ctx context.Context, challenge *api.Challenge, j job) (measured, error) {
+	readyMs := link.Millis(link.Now() - link.FromWall(time.Unix(0, j.OriginNs)))
+	m, err := l.DoOver(ctx, j.browser(), challenge, j)
+	m.QueuedMs = max(0, math.Round(1000*(m.BeganMs-readyMs))/1000)
+	return m, err
 }

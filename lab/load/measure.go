@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -23,6 +22,8 @@ type job struct {
 	Key     keyPair
 	Seed    uint64
 	Browser bool
+	// Returning says that the browser has lately been checked by these verifiers.
+	Returning bool
 	// Slip names the connections that a browser has prepared, or is 0.
 	Slip uint64
 	// Reads are the times that an honest prover's disk takes, one answer after another.
@@ -38,6 +39,14 @@ func (j job) path() link.Path {
 	return *j.Path
 }
 
+// browser is nil for a prover that uses UDP.
+func (j job) browser() *link.Browser {
+	if !j.Browser {
+		return nil
+	}
+	return &link.Browser{Path: j.path(), Slip: j.Slip, Returning: j.Returning}
+}
+
 // measured is what a job earned.
 type measured struct {
 	Submissions       []api.Submission
@@ -51,25 +60,11 @@ type measured struct {
 	unheard []string
 }
 
-// play has one of the lines do a job.
-func (lines *lines) play(ctx context.Context, challenge *api.Challenge, j job) (m measured, err error) {
-	var connections []link.Connection
-	if j.Browser {
-		if connections, err = lines.Connect(ctx, j.path(), challenge, lines.take(j.Slip)); err != nil {
-			return m, err
-		}
-	}
-	readyMs := link.Millis(link.Now() - link.FromWall(time.Unix(0, j.OriginNs)))
-	m, err = lines.DoOver(ctx, connections, challenge, j)
-	m.QueuedMs = max(0, math.Round(1000*(m.BeganMs-readyMs))/1000)
-	return m, err
-}
-
 // measure runs in a line's process.
 func measure(network *link.Network, challenge *api.Challenge, j job) (m measured, err error) {
 	ctx, key := context.Background(), j.Key.signer() // every session ends by itself
 	origin := link.FromWall(time.Unix(0, j.OriginNs))
-	began := link.Millis(link.Now() - origin)
+	began := link.Millis(link.Now() - network.Connecting() - origin)
 	var attempt cheat.Attempt
 	switch {
 	case j.Cheater != nil:

@@ -132,6 +132,7 @@ func (r *run) play(ctx, whole context.Context, crowd *crowd, a *arrival) {
 	c := r.newCheck(p, r.origin, r.origin+a.at, a.seed)
 	c.backend, c.hold, c.resubmit = crowd.stream.Backend, scenario.Duration(crowd.stream.HoldSeconds), a.resubmit
 	c.trial = crowd.stream.Trial
+	c.returning = float64(link.Mix(a.seed, 1)>>11)/(1<<53) < crowd.stream.Returning // which leaves the other draws as they are
 	if c.prepares = crowd.stream.PrepareSeconds > 0; !c.prepares {
 		r.end(c, c.play(ctx))
 		return

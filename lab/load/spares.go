@@ -34,6 +34,7 @@ func (g *Generator) measure(ctx context.Context, challenge *api.Challenge, j job
 	if len(spares.Verifiers) == 0 {
 		return m, nil
 	}
+	j.Returning = false // It has not called its spares lately.
 	more, err := g.reach(ctx, spares, j, true)
 	if err == nil {
 		m.join(more)

@@ -114,7 +114,11 @@ func (h *host) open(runID string) (err error) {
 func (h *host) linkCPUs() int {
 	if h.hasStations() {
 		// Playing an exchange costs about as much as serving it, and the browsers of one busy verifier fill a line.
-		return min(load.Lines(h.Scenario, h.Scale), (3*runtime.GOMAXPROCS(0)+2)/8, 2*len(h.ownVerifiers()))
+		eighths := 3
+		if slices.ContainsFunc(h.Scenario.Load, func(s scenario.Stream) bool { return s.Transport == scenario.Browser }) {
+			eighths = 4 // the lines also make the handshakes
+		}
+		return min(load.Lines(h.Scenario, h.Scale), (eighths*runtime.GOMAXPROCS(0)+2)/8, 2*len(h.ownVerifiers()))
 	}
 	most := runtime.GOMAXPROCS(0) * 5 / 8
 	if len(h.Hosts) == 1 || slices.ContainsFunc(h.Layout, func(n cluster.Node) bool { return n.Host == h.Name }) {

@@ -97,6 +97,8 @@ func (s *Stream) check() error {
 		return errors.New("backend is [lat, lon], from -90 to 90 and from -180 to 180")
 	case s.PrepareSeconds != 0 && (s.Transport != Browser || s.PrepareSeconds < 0 || s.PrepareSeconds >= api.IdleLife.Seconds()):
 		return fmt.Errorf("prepare_seconds needs transport browser, and is from 0 to under %v", api.IdleLife.Seconds())
+	case s.Returning != 0 && (s.Transport != Browser || s.Returning < 0 || s.Returning > 1):
+		return errors.New("returning needs transport browser, and is a share from 0 to 1")
 	case len(s.Rate) == 0:
 		return errors.New("rate needs at least one [second, checks a second] point")
 	case s.Subjects < 1:

@@ -62,6 +62,8 @@ type Stream struct {
 	Resubmit    float64            `json:"resubmit"`
 	// PrepareSeconds is how long before its ask a browser starts to open its connections.
 	PrepareSeconds float64 `json:"prepare_seconds,omitzero"`
+	// Returning is the share of browsers that have lately been checked by the same verifiers.
+	Returning float64 `json:"returning,omitzero"`
 	// Backend is the latitude and longitude of the tenant's backend. Without it, provers are next to that.
 	Backend *[2]float64 `json:"backend,omitzero"`
 	// Data has provers prove their data too. Their reads take ReadUs, or else as long as this machine's real ones.

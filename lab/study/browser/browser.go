@@ -48,7 +48,7 @@ type news struct {
 }
 
 type order struct {
-	// One of these is set.
+	// With neither of these, the page says to which verifiers it is connected.
 	Challenge   *api.Challenge   `json:"challenge"`
 	Preparation *api.Preparation `json:"preparation"`
 	// Fresh asks for a new worker, whose code is as cold as a new page's.

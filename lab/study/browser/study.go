@@ -15,6 +15,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/lab/cluster"
 	"regioncheck/lab/link"
 	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
@@ -27,10 +28,18 @@ type study struct {
 	fleet  *link.Fleet
 	// relayCPU is a core that nothing else uses.
 	relayCPU int
-	// ahead is the time from a preparation to its ask.
+	// ahead is the time from a preparation, or from an earlier check, to the ask.
 	ahead   time.Duration
 	provers []*tally
+	cluster *cluster.Cluster
 }
+
+// What a browser does about its connections, as --browsers names it.
+const (
+	prepares = "+prepared"
+	kept     = "+kept"
+	resumes  = "+resumed"
+)
 
 // tally is one prover, and how its checks went.
 type tally struct {
@@ -38,8 +47,12 @@ type tally struct {
 	measure   func(context.Context, *api.Challenge) (reports []api.Bytes, ms float64, err error)
 	// prepare is nil in a prover that does not.
 	prepare func(context.Context, *api.Preparation) (ids []string, err error)
+	// habit is how a browser connects. One that returns calls between its two checks, and gets the ids for its ask.
+	habit   string
+	between func(context.Context) (ids []string, err error)
 
-	confirmed int
+	handshakes handshakes
+	confirmed  int
 	// prepared counts connections that were opened ahead, and unused those of them that the challenge did not call at first.
 	prepared, unused int
 	// deciding and others are the kilometres that it added to discs, beyond the link's delay. The first are those that the
@@ -57,14 +70,20 @@ func overUDP() *tally {
 	}}
 }
 
-func inBrowser(name string, b *browser, fresh, prepares bool) *tally {
-	t := &tally{name: name, key: b.key, measure: func(ctx context.Context, c *api.Challenge) ([]api.Bytes, float64, error) {
-		n, err := b.do(ctx, order{Challenge: c, Fresh: fresh && !prepares})
+func inBrowser(name string, b *browser, fresh bool, habit string) *tally {
+	t := &tally{name: name, key: b.key, habit: habit, measure: func(ctx context.Context, c *api.Challenge) ([]api.Bytes, float64, error) {
+		n, err := b.do(ctx, order{Challenge: c, Fresh: fresh && habit == ""})
 		return n.Reports, n.Ms, err
 	}}
-	if prepares {
+	switch habit {
+	case prepares:
 		t.prepare = func(ctx context.Context, p *api.Preparation) ([]string, error) {
 			n, err := b.do(ctx, order{Preparation: p, Fresh: fresh})
+			return n.Prepared, err
+		}
+	case kept, resumes:
+		t.between = func(ctx context.Context) ([]string, error) {
+			n, err := b.do(ctx, order{Fresh: habit == resumes})
 			return n.Prepared, err
 		}
 	}
@@ -111,13 +130,16 @@ func (s *study) check(ctx context.Context, t *tally, ask api.Ask, path link.Path
 			return err
 		}
 	}
-	verdict, ms, err := s.look(ctx, t, ask, path, relay)
-	if err == nil && verdict.RetryHint != nil {
-		first := ms
-		ask.Hint, ask.Prepared = verdict.RetryHint, nil
-		verdict, ms, err = s.look(ctx, t, ask, path, relay)
-		ms += first
+	if t.between != nil {
+		if _, _, err := s.looks(ctx, &tally{measure: t.measure}, ask, path, relay); err != nil {
+			return err
+		}
+		if ask.Prepared, err = t.between(ctx); err != nil {
+			return err
+		}
+		time.Sleep(s.ahead)
 	}
+	verdict, ms, err := s.looks(ctx, t, ask, path, relay)
 	if err != nil {
 		return err
 	}
@@ -125,6 +147,17 @@ func (s *study) check(ctx context.Context, t *tally, ask api.Ask, path link.Path
 		t.confirmed++
 	}
 	return nil
+}
+
+// looks takes a second look if the first verdict invites one.
+func (s *study) looks(ctx context.Context, t *tally, ask api.Ask, path link.Path, relay *link.Relay) (*api.Verdict, float64, error) {
+	verdict, first, err := s.look(ctx, t, ask, path, relay)
+	if err != nil || verdict.RetryHint == nil {
+		return verdict, first, err
+	}
+	ask.Hint, ask.Prepared = verdict.RetryHint, nil
+	verdict, second, err := s.look(ctx, t, ask, path, relay)
+	return verdict, first + second, err
 }
 
 // prepare has the prover connect ahead, and returns to which verifiers.
@@ -157,9 +190,24 @@ func (s *study) look(ctx context.Context, t *tally, ask api.Ask, path link.Path,
 	}
 	t.prepared += len(ask.Prepared)
 	t.unused += link.Unused(ask.Prepared, challenge)
+	var counting []api.Target
+	if t.between != nil { // Reading metrics disturbs verifiers, so the others are spared it.
+		counting = challenge.Verifiers
+	}
+	before, err := handshakesAt(ctx, s.cluster, counting)
+	if err != nil {
+		return nil, 0, err
+	}
 	reports, ms, err := t.measure(ctx, challenge)
 	if err != nil {
 		return nil, 0, err
+	}
+	after, err := handshakesAt(ctx, s.cluster, counting)
+	if err != nil {
+		return nil, 0, err
+	}
+	for i := range after {
+		t.handshakes[i] += after[i] - before[i]
 	}
 	verdict, err := s.client.Submit(ctx, api.Submission{Token: challenge.Token, Reports: reports, WithEvidence: true})
 	if err != nil {
