@@ -8,8 +8,9 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
-	"syscall"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,16 +92,33 @@ func BenchmarkCompare(b *testing.B) {
 	colorado := recordtest.NewColorado(b)
 	c := colorado.Check(wellington, withDevice(wellington))
 	record.Decide(c)
-	saveCopies(b, ledgerOf(b, lab), c.Record.Encode(), *logSize)
-
-	command := lab.Command(lab.Env(lab.APIKeys[sandbox.Tenant]), "audit", "compare")
-	began := time.Now()
-	out, err := command.Output()
+	saver := ledgerOf(b, lab)
+	_, err := saver.Head(b.Context(), sandbox.Tenant) // It learns the ledger's time.
 	require.NoError(b, err)
-	require.Contains(b, string(out), fmt.Sprintf("has %d verdicts", *logSize))
+	saveCopies(b, saver, c.Record.Encode(), *logSize)
+
+	var out strings.Builder
+	command := lab.Command(lab.Env(lab.APIKeys[sandbox.Tenant]), "audit", "compare")
+	command.Stdout = &out
+	began := time.Now()
+	require.NoError(b, command.Start())
+	peakKiB := watchPeak(command.Process.Pid)
+	require.NoError(b, command.Wait())
+	require.Contains(b, out.String(), fmt.Sprintf("has %d verdicts", *logSize))
 	b.ReportMetric(time.Since(began).Seconds(), "s")
 	b.ReportMetric((command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), "CPU-s")
-	b.ReportMetric(float64(command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)/1024, "peak-MiB")
+	b.ReportMetric(peakKiB/1024, "peak-MiB")
+}
+
+// watchPeak returns a child's peak memory once it has exited. The figure from wait4 would include this process's.
+func watchPeak(pid int) (kiB float64) {
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		_, rest, _ := strings.Cut(string(status), "VmHWM:")
+		if _, err := fmt.Sscan(rest, &kiB); err != nil {
+			return kiB
+		}
+	}
 }
 
 func ledgerOf(b *testing.B, lab *labtest.Lab) *ledger.Client {

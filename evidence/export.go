@@ -63,10 +63,15 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 	if err != nil {
 		return Span{}, err
 	}
-	e := &exporter{service: service, file: file, version: first.Version, at: at, last: last, progress: options.Progress, written: map[any]bool{}}
-	for err == nil && e.at < last {
-		err = e.copy(ctx)
-	}
+	e := &exporter{service: service, file: file, version: first.Version, written: map[any]bool{}}
+	prepare := func(records []api.Record) (page, error) { return e.pageOf(records, nil) }
+	err = readRange(ctx, service, at, last, prepare, func(p page, end uint64) error {
+		err := e.write(ctx, p)
+		if err == nil && options.Progress != nil {
+			options.Progress(end, last)
+		}
+		return err
+	})
 	if err == nil {
 		if closing.Keys = keys.Keys; first.chainOnly() {
 			closing.Checkpoint = ""
@@ -122,96 +127,22 @@ func placeAt(ctx context.Context, service *client.Client, seq uint64) (place, er
 	return place{seq, records[0].Chain}, nil
 }
 
-// fetch returns the records after after, up to upTo or, if the numbers jump, the first beyond it.
-func fetch(ctx context.Context, service *client.Client, after, upTo uint64) (records []api.Record, err error) {
-	for after < upTo {
-		page, err := patiently(ctx, func(ctx context.Context) (*api.RecordPage, error) {
-			return service.Records(ctx, api.AuditQuery{After: after, Limit: int(upTo - after)})
-		})
-		if err != nil {
-			return nil, err
-		}
-		if len(page.Records) == 0 || page.Records[0].Seq != after+1 {
-			if head, err := patiently(ctx, service.Head); err != nil {
-				return nil, err
-			} else if head.Expired > after {
-				return nil, fmt.Errorf("the verdicts up to %d have passed the tenant's retention period: export the rest to a new file", head.Expired)
-			}
-		}
-		if len(page.Records) == 0 {
-			return nil, fmt.Errorf("the service has no verdict %d", after+1)
-		}
-		for _, next := range page.Records {
-			if after < upTo {
-				records, after = append(records, next), next.Seq
-			}
-		}
-	}
-	return records, nil
-}
-
 // patiently repeats a read through a short outage.
 func patiently[T any](ctx context.Context, read func(context.Context) (T, error)) (T, error) {
 	return client.Retry(ctx, outagePatience, read)
 }
 
 type exporter struct {
-	service  *client.Client
-	file     io.Writer
-	version  int
-	at, last uint64 // sequence numbers
-	progress func(seq, last uint64)
-	written  map[any]bool // listing ids, region hashes and key ids
+	service *client.Client
+	file    io.Writer
+	version int
+	written map[any]bool // listing ids, region hashes and key ids
 }
 
 // page is a run of verdicts, ready to be written.
 type page struct {
-	text      []byte
-	upTo, end uint64 // where it was meant to end, and where it does
-	needs     []any  // listing ids, region hashes and key ids, each once
-}
-
-var errJump = errors.New("the sequence numbers jump")
-
-// copy writes verdicts up to the last, or up to a jump in their numbers. It reads several pages
-// at once, which it can plan only while there is none.
-func (e *exporter) copy(ctx context.Context) error {
-	from := e.at
-	pages := func(yield func(func(context.Context) (page, error)) bool) {
-		for after := from; after < e.last; after += api.MaxAuditLimit {
-			if !yield(func(ctx context.Context) (page, error) {
-				return e.read(ctx, after, min(after+api.MaxAuditLimit, e.last))
-			}) {
-				return
-			}
-		}
-	}
-	err := inOrder(ctx, exportReaders, pages, func(p page) error {
-		if err := e.write(ctx, p); err != nil {
-			return err
-		}
-		if e.at = p.end; e.progress != nil {
-			e.progress(e.at, e.last)
-		}
-		if p.end != p.upTo {
-			return errJump
-		}
-		return nil
-	})
-	if errors.Is(err, errJump) {
-		return nil
-	}
-	return err
-}
-
-func (e *exporter) read(ctx context.Context, after, upTo uint64) (p page, err error) {
-	records, err := fetch(ctx, e.service, after, upTo)
-	if err != nil {
-		return p, err
-	}
-	p, err = e.pageOf(records, nil)
-	p.upTo, p.end = upTo, records[len(records)-1].Seq
-	return p, err
+	text  []byte
+	needs []any // listing ids, region hashes and key ids, each once
 }
 
 // pageOf takes a proof for each record, or none.

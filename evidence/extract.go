@@ -105,18 +105,6 @@ type ExtractOptions struct {
 	Progress func(verdicts int)
 }
 
-// Read gives take, in order, what prepare makes of each page of the selected records. It prepares several pages at once, and
-// holds only those in memory. It checks nothing: the records are the service's word.
-func Read[T any](ctx context.Context, service *client.Client, selected Selection,
-	prepare func(context.Context, []api.Record) (T, error), take func(T) error,
-) (Extracted, error) {
-	head, err := patiently(ctx, service.Head)
-	if err != nil {
-		return Extracted{}, err
-	}
-	return each(ctx, service, ExtractOptions{Selection: selected}, head, prepare, take)
-}
-
 // each gives take, in order, what prepare makes of each page of the selection up to a head. It prepares several at once.
 func each[T any](ctx context.Context, service *client.Client, options ExtractOptions, head *api.Head,
 	prepare func(context.Context, []api.Record) (T, error), take func(T) error,

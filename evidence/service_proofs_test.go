@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,9 @@ import (
 )
 
 func (s *service) selects(r *http.Request, saved ledger.Saved) bool {
+	if from, err := time.Parse(time.RFC3339, r.FormValue("from")); err == nil && !s.careless && saved.TimeMs < from.UnixMilli() {
+		return false
+	}
 	if r.FormValue("subject") == "" || s.careless {
 		return true
 	}

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/evidence"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/redaction"
 )
 
 // Read fills in a report that has its period, and perhaps NearKm. An empty region means all. It writes each disagreement
@@ -21,16 +23,23 @@ func (r *Report) Read(ctx context.Context, service *client.Client, region string
 		verdicts int
 		lastMs   int64
 	}
-	decode := func(_ context.Context, records []api.Record) (p page, _ error) {
-		p.checks, p.verdicts = make([]Check, 0, len(records)), len(records)
+	decode := func(records []api.Record) (p page, _ error) {
+		p.checks = make([]Check, 0, len(records))
 		for _, stored := range records {
 			if p.lastMs = stored.SavedMs; stored.Redacted != nil {
+				if region == "" || region == redaction.Of(stored.Body).Region {
+					p.verdicts++
+				}
 				continue
 			}
 			rec, err := record.Decode(stored.Body)
 			if err != nil {
 				return p, fmt.Errorf("verdict %d: %w", stored.Seq, err)
 			}
+			if region != "" && region != rec.Challenge.Region {
+				continue
+			}
+			p.verdicts++
 			if check, inTrial := CheckOf(rec, r.NearKm); inTrial {
 				p.checks = append(p.checks, check)
 			}
@@ -39,19 +48,19 @@ func (r *Report) Read(ctx context.Context, service *client.Client, region string
 	}
 	tally, table := NewTally(r.NearKm), csv.NewWriter(disagreements)
 	_ = table.Write([]string{"challenge", "region", "reference", "decision", "doubt"}) // Error tells of any failure.
-	read, err := evidence.Read(ctx, service, evidence.Selection{From: r.From, To: r.To, Region: region}, decode, func(p page) error {
+	tenant, err := evidence.ReadPeriod(ctx, service, r.From, r.To, decode, func(p page) error {
 		for i := range p.checks {
 			c := &p.checks[i]
 			if tally.Add(c); c.Disagrees() {
 				_ = table.Write([]string{c.Challenge, c.Region, string(c.Reference), string(c.Decision), string(c.Doubt)})
 			}
 		}
-		if r.Verdicts, r.LeftOut = r.Verdicts+p.verdicts, r.LeftOut+p.verdicts-len(p.checks); p.verdicts > 0 {
+		if r.Verdicts, r.LeftOut = r.Verdicts+p.verdicts, r.LeftOut+p.verdicts-len(p.checks); p.lastMs > 0 {
 			progress(time.UnixMilli(p.lastMs))
 		}
-		table.Flush()
 		return table.Error()
 	})
-	r.Tenant, r.Regions = read.Tenant, tally.Regions()
-	return err
+	r.Tenant, r.Regions = tenant, tally.Regions()
+	table.Flush()
+	return cmp.Or(err, table.Error())
 }
