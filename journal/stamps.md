@@ -37,7 +37,7 @@ Nothing tells a TCP socket of fragments in general, so the options were these.
 | **The stamp of the probe's acknowledgement** (`SOF_TIMESTAMPING_TX_ACK`) | Kept. The kernel reads its clock inside `tcp_ack`, after every kind of joining. If only one segment has come, that bounds all its bytes, on any interface. |
 
 A system that acknowledges a probe at once, before its answer, sends two segments. After the first such answer, a socket filter drops bare
-acknowledgements until the report. Only that first probe is timed by the clock. The filter is no part of the proof, which rests on the count of segments.
+acknowledgements until the report. Only that first probe is timed by the clock. Linux does the same after a pause, so a connection that has been idle gets the filter at once, for about 25 µs of CPU. The filter is no part of the proof, which rests on the count of segments.
 
 ## The evidence
 

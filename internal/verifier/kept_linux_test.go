@@ -69,6 +69,22 @@ func TestAKeptConnectionCarriesAnyNumberOfExchangesAndHoldsNoStack(t *testing.T)
 	}, 5*time.Second, 10*ms)
 }
 
+func TestEveryProbeOnAConnectionThatWasIdleCanHaveAStamp(t *testing.T) {
+	t.Parallel()
+	r := startSite(t, patient).returning()
+	clocked := func() uint64 {
+		r.engine.mu.Lock()
+		defer r.engine.mu.Unlock()
+		return r.engine.counts.stamps.websocket.clocked
+	}
+	require.True(t, r.check())
+	assert.Eventually(t, func() bool {
+		time.Sleep(300 * ms) // after which the prover's kernel acknowledges a probe before its answer
+		before := clocked()
+		return r.check() && clocked() == before
+	}, 10*time.Second, ms)
+}
+
 func TestAFullRoomKeepsThoseThatItHas(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, patient, func(e *engine) { e.mostKept = 1 })

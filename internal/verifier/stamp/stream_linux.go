@@ -112,7 +112,7 @@ func (c *Stream) Read(b []byte) (int, error) {
 		c.awaited = false
 		switch segments, stamp := c.look(); {
 		case segments > 1:
-			c.dropBareAcks()
+			c.DropBareAcks()
 		case segments == 1 && stamp != 0:
 			if offset, known := c.streams.history.offsetSince(stamp); known {
 				at, c.Stamped = min(at, stamp+offset), true
@@ -137,9 +137,10 @@ var bareAcks = []unix.SockFilter{
 	{Code: unix.BPF_RET | unix.BPF_K, K: 1<<32 - 1},
 }
 
-// dropBareAcks leaves it to the reply to acknowledge each timed write. Some systems acknowledge at once while a
-// connection is young, and would otherwise get no stamp. If the kernel refuses the filter, they are timed by the clock.
-func (c *Stream) dropBareAcks() {
+// DropBareAcks leaves it to the reply to acknowledge each timed write. Systems acknowledge at once after a pause,
+// and some while a connection is young, and would otherwise get no stamp. It lasts until a write that is not timed.
+// If the kernel refuses the filter, they are timed by the clock.
+func (c *Stream) DropBareAcks() {
 	if !c.filtered {
 		c.filtered = true
 		_ = unix.SetsockoptSockFprog(c.FD, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(bareAcks)), Filter: &bareAcks[0]})

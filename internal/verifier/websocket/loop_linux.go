@@ -22,6 +22,8 @@ const (
 	turnRefusals   = 256
 	// maxSpare is how many idle coroutines are kept.
 	maxSpare = 256
+	// delayedAck is the pause after which a prover's system acknowledges the next packet at once.
+	delayedAck = 40 * time.Millisecond
 	// sweepEvery is about how late a connection may expire.
 	sweepEvery = 250 * time.Millisecond
 )
@@ -134,14 +136,17 @@ func (l *Loop) Write(out []stamp.Datagram) {
 		case c == nil || c.over:
 			d.Timed = false
 		case kind == wire.KindProbe:
+			if c.room == &l.kept {
+				l.Counts.Reused.Add(1)
+			}
+			if entered := c.expires - c.room.Life; c.room != &l.working && l.Now()-entered >= delayedAck {
+				c.DropBareAcks()
+			}
 			// If TLS refuses the write, Left stays that of an earlier one.
 			c.Timed = true
 			c.send(ws.NewBinaryFrame(d.Data))
 			// Only a pass buys a way into the working room. If any message did, those who had gathered idle connections
 			// could push out all that are working in one instant.
-			if c.room == &l.kept {
-				l.Counts.Reused.Add(1)
-			}
 			if d.At, c.probed = c.Left, true; c.room != &l.working {
 				l.enter(c, &l.working)
 			}
