@@ -44,7 +44,7 @@ func (v *visit) lie() {
 			body := slices.Clone(e.Report[:len(e.Report)-ed25519.SignatureSize])
 			binary.BigEndian.PutUint32(body[rttOffset:], 2000)
 			if key := v.site.reportKey(v.liar); key != nil {
-				e.Report, e.Lie = slices.Concat(body, ed25519.Sign(key, reportMessage(v.check, body))), true
+				e.Report, e.Lie = slices.Concat(body, ed25519.Sign(key, reportMessage(v.check, e.Verifier, body))), true
 				v.check.Exchanges[i] = e
 			}
 		}

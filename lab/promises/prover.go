@@ -176,12 +176,18 @@ func parseReport(b []byte) (report, bool) {
 }
 
 // reportMessage is what a verifier signs for a report's body.
-func reportMessage(c *check, body []byte) []byte {
+func reportMessage(c *check, verifier string, body []byte) []byte {
 	id, _ := hex.DecodeString(c.Challenge.ID)
 	purpose := []byte("regioncheck report v1\x00")
 	if c.Ask.Data != "" {
 		commitment, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(c.Ask.Data, commitmentPrefix))
 		purpose = append([]byte("regioncheck report v2\x00"), commitment...)
+	}
+	const signDeadline = 8 // A time slot's pass has this flag, and its deadline in the next five bytes.
+	for _, t := range c.Challenge.Verifiers {
+		if t.ID == verifier && len(t.Pass) > 5 && t.Pass[0]&signDeadline != 0 {
+			purpose = slices.Concat([]byte("regioncheck deadline v1\x00"), make([]byte, 3), t.Pass[1:6], purpose)
+		}
 	}
 	return slices.Concat(purpose, id, publicKey(c.Ask.SubjectKey), body)
 }

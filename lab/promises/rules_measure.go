@@ -106,7 +106,7 @@ func (f *findings) signed(c *check, m measurement) bool {
 	body := len(m.Report) - ed25519.SignatureSize
 	return slices.ContainsFunc(f.Listings, func(l listing) bool {
 		return l.ID == m.Listing && l.Verifier == m.Verifier &&
-			ed25519.Verify(publicKey(l.Key), reportMessage(c, m.Report[:body]), m.Report[body:])
+			ed25519.Verify(publicKey(l.Key), reportMessage(c, m.Verifier, m.Report[:body]), m.Report[body:])
 	})
 }
 

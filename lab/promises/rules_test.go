@@ -85,7 +85,7 @@ func (f *fake) measure(at point, verifiers ...string) *check {
 func signedReport(c *check, verifier string, status byte, rtt instant) []byte {
 	body := slices.Concat([]byte{1, status}, make([]byte, 8), binary.BigEndian.AppendUint32(nil, uint32(rtt)),
 		[]byte{4, 127, 0, 0, 1, byte(len(verifier))}, []byte(verifier))
-	return append(body, ed25519.Sign(testKey, reportMessage(c, body))...)
+	return append(body, ed25519.Sign(testKey, reportMessage(c, verifier, body))...)
 }
 
 func sign(c jwt.Claims) string {
