@@ -95,7 +95,11 @@ func (c *Client) report() {
 		}
 		c.mu.Lock()
 		for _, s := range c.servers {
-			if roundTrip, heard := s.link.RoundTrip(); heard && s.announcement != nil {
+			measure := s.link.Lately
+			if s == c.leader {
+				measure = s.link.RoundTrip
+			}
+			if roundTrip, heard := measure(); heard && s.announcement != nil {
 				report.RoundTrips[s.name] = roundTrip
 			}
 		}

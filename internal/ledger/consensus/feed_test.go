@@ -84,7 +84,7 @@ func TestTheLeaderFallsBackWhenBothFeedersFail(t *testing.T) {
 func TestTheLeaderFeedsAFollowerThatNoFeederReaches(t *testing.T) {
 	s, m := zoned(t)
 	s.blocked = func(from, to string, _ Message) bool { return to == m[4].name && from != m[0].name }
-	s.carried(m[0], 3*starvedTicks)
+	s.carried(m[0], slowTicks+30)
 	require.Equal(t, m[0].node.last, m[4].node.last)
 }
 

@@ -19,14 +19,15 @@ const (
 	// leastDirect followers get entries from the leader if they keep up. Feeders share the work evenly, so with three
 	// or five replicas a majority goes on at once when any one follower fails.
 	leastDirect = 2
-	// A follower is late when another has kept up for lateTicks longer than it has. It is then fed
-	// for steadyTicks, however near it is.
+	// A follower is late when another has kept up for longer than it has: by lateTicks if it is silent, and otherwise by
+	// slowTicks. It is then fed for steadyTicks, however near it is. One that is merely slow gets so long because a change
+	// of route moves the load to a cold connection, and the followers that are fed make up for it meanwhile.
 	lateTicks   = 4
+	slowTicks   = 60
 	steadyTicks = 80
-	// A fed follower that answers and gets no further for starvedTicks, beyond its round trips, is
+	// A fed follower that answers and gets no further for slowTicks is
 	// sent entries directly for unfedTicks. Its feeder may be cut off from it, or have packed what it needs.
-	starvedTicks = 12
-	unfedTicks   = 200
+	unfedTicks = 200
 	// A new leader sends directly to all for openingTicks, until it knows who is there.
 	openingTicks = 20
 
@@ -85,12 +86,12 @@ func (n *Node) chooseFeeders() {
 	for _, replica := range n.membership.Replicas {
 		p := n.peer(replica.Name)
 		f := follower{peer: p, distance: n.distance(n.cfg.Name, p.name, p.route.feeder == nil)}
-		switch {
+		switch lag := latest - p.pace.keptAt; {
 		case replica.Name == n.cfg.Name:
 			continue
 		case replica.Learner:
 			f.rank = 3
-		case latest-p.pace.keptAt > lateTicks:
+		case lag > slowTicks || lag > lateTicks && n.ticks >= p.silentAt:
 			f.rank, p.route.steadyAt = 2, n.ticks+steadyTicks
 		case n.ticks < p.route.steadyAt && p.route.feeder != nil:
 			f.rank = 1
@@ -133,7 +134,7 @@ func (n *Node) watchFed() {
 		case p == nil:
 		case !n.feeds(p) || progress.Match != p.route.match || progress.Match >= n.last.Index || n.ticks >= p.silentAt:
 			p.route.match, p.route.movedAt = progress.Match, n.ticks
-		case n.ticks > p.route.movedAt+starvedTicks+3*n.roundTripTicks:
+		case n.ticks > p.route.movedAt+slowTicks:
 			p.route.unfedUntil = n.ticks + unfedTicks
 		}
 	})

@@ -6,6 +6,9 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
+// Appends reports whether the message is an append or stands for one. Those should keep their order, and no other need wait for them.
+func (m *Message) Appends() bool { return m.kind.replicates() && m.raft.GetType() == raftpb.MsgApp }
+
 // PayloadBytes returns the size of the verdicts and catalog changes that the message would add to a log.
 // The few bytes that a new leader must commit count as none.
 func (m *Message) PayloadBytes() (size int) {

@@ -76,11 +76,16 @@ func (p *peers) send(m *consensus.Message) error {
 		return nil
 	}
 	payload, err := m.Append(nil)
-	if err == nil {
-		p.sent.Add(uint64(len(payload)))
-		link.Send(rpc.KindPeer, payload)
+	if err != nil {
+		return err
 	}
-	return err
+	kind := rpc.KindPeer
+	if m.Appends() {
+		kind = rpc.KindAppend
+	}
+	p.sent.Add(uint64(len(payload)))
+	link.Send(kind, payload)
+	return nil
 }
 
 func (p *peers) close() {

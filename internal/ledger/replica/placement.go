@@ -113,12 +113,15 @@ func (e *engine) place() {
 	own := placement.Replica{
 		Fit: !e.status.Recovering && !e.full() && e.damage.problem() == "", Sync: e.syncs.usual(), RoundTrips: placement.RoundTrips{},
 	}
+	var longest time.Duration
 	for peer, link := range e.peers.all() {
 		if roundTrip, heard := link.RoundTrip(); heard && slices.Contains(voters, peer) {
-			own.RoundTrips[peer] = roundTrip
+			own.RoundTrips[peer], longest = roundTrip, max(longest, roundTrip)
+			if lately, heard := link.Lately(); heard && !e.status.Leader {
+				own.RoundTrips[peer] = lately
+			}
 		}
 	}
-	trips := append(slices.Sorted(maps.Values(own.RoundTrips)), 0)
 	network := placement.Network{Replicas: map[string]placement.Replica{name: own}, Quorum: e.status.View.Quorum()}
 	if e.status.Leader {
 		network.Preferred = e.preferred()
@@ -151,7 +154,7 @@ func (e *engine) place() {
 		m.heirs = append(slices.DeleteFunc(m.heirs, e.node.Fed), fed...)
 	}
 	e.node.SetDistances(network.Replicas)
-	e.node.SetNetwork(slices.Max(trips), m.heirs)
+	e.node.SetNetwork(longest, m.heirs)
 	if e.status.Led {
 		e.mover.Follow(now, e.status.Term)
 	}

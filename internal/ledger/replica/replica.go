@@ -77,6 +77,7 @@ type Replica struct {
 	lock     io.Closer
 	listener net.Listener
 	clock    *clock.Clock
+	arrivals rpc.Arrivals
 	peers    peers
 	measured measurements
 	twins    twins.Watch

@@ -84,12 +84,18 @@ func (r *Replica) serve(raw net.Conn) {
 	working.Go(func() { conn.Drain(ctx) })
 
 	var fromReplica bool // and not from a tool with its credentials
+	appends := r.arrivals.Connect(func(payload []byte) error { return r.receive(peer.Name, payload) })
+	defer appends.Close()
 	var lanes, cancels sync.Map
 	for open := make(chan struct{}, maxRequests); ; {
 		f, err := conn.Read()
-		if err == nil && f.Kind == rpc.KindPeer && peer.Role == identity.Ledger {
-			fromReplica = true
-			if err = r.receive(peer.Name, f.Payload); err == nil {
+		if err == nil && peer.Role == identity.Ledger && (f.Kind == rpc.KindPeer || f.Kind == rpc.KindAppend) {
+			if f.Kind == rpc.KindAppend {
+				err = appends.Take(f)
+			} else {
+				fromReplica, err = true, r.receive(peer.Name, f.Payload)
+			}
+			if err == nil {
 				continue
 			}
 		}

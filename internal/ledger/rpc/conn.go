@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,7 +42,8 @@ const (
 	KindError        Kind = 3
 )
 
-// Frames to a replica. All but KindPeer and KindCancel, whose number is that of a read, get a reply or an error.
+// Frames to a replica. KindPeer, KindAppend and KindCancel get no reply. KindCancel has the number of a read. KindAppend
+// is a KindPeer that must keep its order. Its number is its session's, in the high half, and its place in that session.
 const (
 	KindPeer         Kind = 16
 	KindSave         Kind = 17
@@ -62,6 +64,7 @@ const (
 	KindReport       Kind = 32
 	KindPrefer       Kind = 33
 	KindAttend       Kind = 35
+	KindAppend       Kind = 36
 	KindScan         Kind = 40
 	KindProve        Kind = 41
 	KindCancel       Kind = 42
@@ -221,18 +224,42 @@ func (c *Conn) Queued() int {
 	return len(c.queue)
 }
 
-// Drain sends what is queued until ctx ends or a write fails. Frames that wait together share a write.
+// withdraw takes frames of the chosen kinds back from the queue.
+func (c *Conn) withdraw(chosen func(Kind) bool) (frames []Frame) {
+	c.queueMu.Lock()
+	defer c.queueMu.Unlock()
+	c.queue = slices.DeleteFunc(c.queue, func(f Frame) bool {
+		if chosen(f.Kind) {
+			frames = append(frames, f)
+		}
+		return chosen(f.Kind)
+	})
+	return frames
+}
+
+// dequeue appends the frames that are to share the next write.
+func (c *Conn) dequeue(frames []Frame) []Frame {
+	c.queueMu.Lock()
+	defer c.queueMu.Unlock()
+	for size := 0; len(c.queue) > 0 && size < mostUnsent; c.queue = c.queue[1:] {
+		frames, size = append(frames, c.queue[0]), size+len(c.queue[0].Payload)
+		c.queue[0] = Frame{}
+	}
+	return frames
+}
+
+// Drain sends what is queued until ctx ends or a write fails.
 func (c *Conn) Drain(ctx context.Context) {
 	for frames := []Frame(nil); ; clear(frames) {
+		if frames = c.dequeue(frames[:0]); len(frames) > 0 {
+			if c.Write(frames...) != nil {
+				return
+			}
+			continue
+		}
 		select {
 		case <-c.queued:
 		case <-ctx.Done():
-			return
-		}
-		c.queueMu.Lock()
-		frames, c.queue = c.queue, frames[:0]
-		c.queueMu.Unlock()
-		if c.Write(frames...) != nil {
 			return
 		}
 	}

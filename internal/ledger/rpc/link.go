@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +31,7 @@ type Link struct {
 	id    *identity.Identity
 	addr  string
 	heard func(name string, b *Announcement)
+	path  func(net.Conn) path
 	stop  context.CancelFunc
 	done  chan struct{}
 
@@ -37,23 +40,31 @@ type Link struct {
 	lastErr error
 }
 
-// A session is one connection of a Link.
+// A session is one connection of a Link, and any more that it is spread over.
 type session struct {
-	conn *Conn
+	conn   *Conn
+	number uint32
 	// The rest is under the link's lock.
-	nextID    uint64
-	calls     map[uint64]func(Frame, error) // nil once the connection has ended
-	heardAt   time.Time                     // of the last announcement
-	roundTrip time.Duration
-	lastPing  time.Duration
-	pingedAt  time.Time // zero unless a ping is out
+	spread               []*Conn
+	turn                 int    // counts the frames that have been spread
+	sent                 uint32 // counts those of KindAppend
+	nextID               uint64
+	calls                map[uint64]func(Frame, error) // nil once the connection has ended
+	heardAt              time.Time                     // of the last announcement
+	roundTrip            time.Duration
+	lastPing, pingBefore time.Duration
+	pingedAt             time.Time // zero unless a ping is out
 }
 
 // NewLink starts connecting. It passes each announcement to heard with the name in
 // the replica's certificate, and nil when the connection ends.
 func NewLink(id *identity.Identity, addr string, heard func(name string, b *Announcement)) *Link {
+	return newLink(id, addr, heard, pathOf)
+}
+
+func newLink(id *identity.Identity, addr string, heard func(name string, b *Announcement), path func(net.Conn) path) *Link {
 	ctx, stop := context.WithCancel(context.Background())
-	l := &Link{id: id, addr: addr, heard: heard, stop: stop, done: make(chan struct{}), lastErr: errors.New("no answer yet")}
+	l := &Link{id: id, addr: addr, heard: heard, path: path, stop: stop, done: make(chan struct{}), lastErr: errors.New("no answer yet")}
 	go func() {
 		defer close(l.done)
 		for ctx.Err() == nil {
@@ -79,26 +90,40 @@ func (l *Link) Close() {
 	<-l.done
 }
 
-func (l *Link) connect(ctx context.Context) error {
+// dial makes a connection that lasts until ctx ends.
+func (l *Link) dial(ctx context.Context) (*Conn, error) {
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	raw, err := l.id.Dial(dialing, l.addr, identity.Ledger)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	context.AfterFunc(ctx, func() { _ = HangUp(raw) })
+	limitUnsent(raw)
+	conn := NewConn(raw, patience)
+	go conn.Drain(ctx)
+	return conn, nil
+}
+
+func (l *Link) connect(ctx context.Context) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	context.AfterFunc(ctx, func() { _ = HangUp(raw) })
-	peer, err := identity.PeerOf(raw)
+	conn, err := l.dial(ctx)
 	if err != nil {
 		return err
 	}
-	s := &session{conn: NewConn(raw, patience), calls: map[uint64]func(Frame, error){}}
-	go s.conn.Drain(ctx)
+	peer, err := identity.PeerOf(conn.conn)
+	if err != nil {
+		return err
+	}
+	s := &session{conn: conn, number: rand.Uint32(), calls: map[uint64]func(Frame, error){}}
 	defer l.heard(peer.Name, nil)
 	defer l.end(s)
 	// Nothing is sent before the replica has spoken. One of another release would hang up, and its version would go unread.
-	startPinging := sync.OnceFunc(func() { go l.ping(ctx, s) })
+	startPinging := sync.OnceFunc(func() {
+		go l.ping(ctx, s)
+		go l.watchPath(ctx, s)
+	})
 	for {
 		f, err := s.conn.Read()
 		if err != nil {
@@ -172,19 +197,16 @@ func (l *Link) Err() error {
 func (l *Link) Send(kind Kind, payload []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s := l.session; s != nil && s.conn.Queued() < queueLength {
-		s.conn.Queue(Frame{Kind: kind, Payload: payload})
+	s, f := l.session, Frame{Kind: kind, Payload: payload}
+	if s == nil {
+		return
 	}
-}
-
-// Go sends a request, and never waits. If the link is down, it returns ErrElsewhere. Otherwise done is called once, with
-// what Exchange would return. It runs on the goroutine that reads the connection, so it must not wait either.
-func (l *Link) Go(request Frame, done func(Frame, error)) error {
-	s, err := l.current()
-	if err == nil {
-		_, err = l.start(s, request, done)
+	if conn := s.connFor(kind); conn.Queued() < queueLength {
+		if kind == KindAppend {
+			f.ID, s.sent = uint64(s.number)<<32|uint64(s.sent), s.sent+1
+		}
+		conn.Queue(f)
 	}
-	return err
 }
 
 func (l *Link) current() (*session, error) {
@@ -205,7 +227,7 @@ func (l *Link) start(s *session, request Frame, done func(Frame, error)) (id uin
 	}
 	s.nextID++
 	request.ID, s.calls[s.nextID] = s.nextID, done
-	s.conn.Queue(request)
+	s.connFor(request.Kind).Queue(request)
 	return request.ID, nil
 }
 

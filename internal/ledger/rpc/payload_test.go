@@ -52,7 +52,7 @@ func FuzzPayloads(f *testing.F) {
 
 func TestFrameRefusals(t *testing.T) {
 	_, err := readFrame(bytes.NewReader(append([]byte{1}, make([]byte, 15)...)))
-	require.ErrorContains(t, err, "speaks version 1")
+	require.ErrorContains(t, err, "protocol is 1 and")
 	_, err = readFrame(bytes.NewReader(append([]byte{version}, bytes.Repeat([]byte{255}, 15)...)))
 	require.ErrorContains(t, err, "over the limit")
 }

@@ -28,7 +28,7 @@ func (l *Link) ping(ctx context.Context, s *session) {
 			return
 		}
 		l.mu.Lock()
-		s.lastPing, s.pingedAt = time.Since(began), time.Time{}
+		s.pingBefore, s.lastPing, s.pingedAt = s.lastPing, time.Since(began), time.Time{}
 		s.roundTrip = least.Note(time.Now(), s.lastPing)
 		l.mu.Unlock()
 		_ = sleep.For(ctx, pingEvery) // the next exchange fails too
@@ -43,6 +43,18 @@ func (l *Link) RoundTrip() (time.Duration, bool) {
 		return s.roundTrip, true
 	}
 	return 0, false
+}
+
+// Lately is RoundTrip, but does not wait for the least to be forgotten when the route has clearly grown. A replica must be near by
+// this measure to take the lead. Otherwise, when all routes grow, the one whose old measurements last longest would look best.
+func (l *Link) Lately() (time.Duration, bool) {
+	roundTrip, heard := l.RoundTrip()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := l.session; heard && s != nil && min(s.pingBefore, s.lastPing) > roundTrip+grownBy {
+		return min(s.pingBefore, s.lastPing), true
+	}
+	return roundTrip, heard
 }
 
 // Queue returns how much longer than the round trip pings now take, unless the replica is silent.

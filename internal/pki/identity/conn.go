@@ -189,6 +189,9 @@ func (c *watchedConn) watch(peer Peer) {
 	})
 }
 
+// NetConn returns the socket.
+func (c *watchedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *watchedConn) Close() error {
 	c.closed.Store(true)
 	return c.Conn.Close()

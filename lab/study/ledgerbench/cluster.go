@@ -145,7 +145,7 @@ func (b *bench) stop() {
 func (b *bench) awaitHealthy(ctx context.Context) error {
 	return await(ctx, func() bool {
 		status, err := b.clients[0].Status(ctx)
-		return err == nil && status.Leader != "" &&
+		return err == nil && status.Leader != "" && !slices.ContainsFunc(b.clients, func(c *ledger.Client) bool { return c.Now().Epoch == 0 }) &&
 			!slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return !m.Up || m.Recovering || m.Lag > 100 })
 	})
 }

@@ -1,0 +1,81 @@
+package rpc
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+)
+
+// Arrivals puts each peer's appends back in the order in which they were sent, since a link can spread them over
+// several connections. Raft is safe in any order, but sends everything again after a gap. The zero value is ready.
+type Arrivals struct {
+	mu       sync.Mutex
+	sessions map[uint32]*order
+}
+
+// order is that of one session's appends.
+type order struct {
+	conns int // guarded by the lock of Arrivals
+
+	mu    sync.Mutex
+	next  uint32
+	early map[uint32][]byte
+}
+
+// An Inlet takes the appends of one connection.
+type Inlet struct {
+	arrivals *Arrivals
+	receive  func(payload []byte) error
+	number   uint32
+	order    *order // nil until the first append
+}
+
+// Connect returns an Inlet that passes appends to receive. It is to be closed when its connection ends.
+func (a *Arrivals) Connect(receive func(payload []byte) error) *Inlet {
+	return &Inlet{arrivals: a, receive: receive}
+}
+
+func (in *Inlet) join(number uint32) {
+	a := in.arrivals
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.sessions == nil {
+		a.sessions = map[uint32]*order{}
+	}
+	in.number, in.order = number, cmp.Or(a.sessions[number], &order{early: map[uint32][]byte{}})
+	in.order.conns++
+	a.sessions[number] = in.order
+}
+
+// Close forgets the session once its last connection has ended.
+func (in *Inlet) Close() {
+	in.arrivals.mu.Lock()
+	defer in.arrivals.mu.Unlock()
+	if in.order != nil {
+		if in.order.conns--; in.order.conns == 0 {
+			delete(in.arrivals.sessions, in.number)
+		}
+	}
+}
+
+// Take passes on an append, and any that were waiting for it, once those before it have come. It never waits for them,
+// since a connection that is not read would keep a small window.
+func (in *Inlet) Take(f Frame) error {
+	if in.order == nil {
+		in.join(uint32(f.ID >> 32))
+	}
+	o := in.order
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.early) >= spreadOver*queueLength {
+		return errors.New("an append from the peer never came")
+	}
+	for o.early[uint32(f.ID)] = f.Payload; o.early[o.next] != nil; o.next++ {
+		payload := o.early[o.next]
+		delete(o.early, o.next)
+		if err := in.receive(payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}

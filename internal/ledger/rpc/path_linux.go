@@ -1,0 +1,33 @@
+package rpc
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// onSocket calls f with the socket under a connection, unless that has been closed.
+func onSocket(conn net.Conn, f func(fd int)) {
+	switch conn := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		onSocket(conn.NetConn(), f)
+	case *net.TCPConn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+		}
+	}
+}
+
+func limitUnsent(conn net.Conn) {
+	onSocket(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mostUnsent) }) // it affects only speed
+}
+
+func pathOf(conn net.Conn) (p path) {
+	onSocket(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			p = path{time.Duration(info.Rtt) * time.Microsecond, time.Duration(info.Min_rtt) * time.Microsecond, info.Notsent_bytes > 0}
+		}
+	})
+	return p
+}

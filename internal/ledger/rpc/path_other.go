@@ -1,0 +1,9 @@
+//go:build !linux
+
+package rpc
+
+import "net"
+
+func pathOf(net.Conn) path { return path{} }
+
+func limitUnsent(net.Conn) {}

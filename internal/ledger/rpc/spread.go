@@ -1,0 +1,122 @@
+package rpc
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// TCP sizes its window by the round trip that it has known. When a route grows from 1 ms to 100, a connection carries a
+// small part of what it did, for ten seconds or more, though a new one would carry it all. One connection is also bounded
+// by its buffer, which by default covers 300 ms of the peak. So when a link is held back in either way, it spreads its
+// saves and entries over several new connections until the route is short again. See journal/replication.md.
+const (
+	spreadOver = 8
+	// A connection that has unsent data is held back if its round trip is twice its least and grownBy more, or is long.
+	grownBy       = 15 * time.Millisecond
+	longRoundTrip = 100 * time.Millisecond
+	watchEvery    = 50 * time.Millisecond
+	// spreadPause is the least time between two spreadings, since a link that is merely full can look held back.
+	// Connections that are no longer used stay open for as long, for their last replies.
+	spreadPause = 10 * time.Second
+	// mostUnsent bounds what waits in a socket, so that a backlog stays where it can be moved to other connections.
+	mostUnsent = 64 << 10
+)
+
+// A path is what the kernel knows of a connection. It is zero where that is not known.
+type path struct {
+	roundTrip, least time.Duration
+	unsent           bool
+}
+
+func (p path) heldBack(alone bool) bool {
+	return p.unsent && (p.roundTrip > 2*p.least+grownBy || alone && p.least > longRoundTrip)
+}
+
+func (p path) short() bool { return p.roundTrip < grownBy/2 }
+
+// spreads reports whether frames of this kind may go by any of a session's connections.
+func (k Kind) spreads() bool { return k == KindAppend || k == KindSave }
+
+// connFor returns the connection for the next frame of a kind. It needs the link's lock.
+func (s *session) connFor(kind Kind) *Conn {
+	if len(s.spread) == 0 || !kind.spreads() {
+		return s.conn
+	}
+	s.turn++
+	return s.spread[s.turn%len(s.spread)]
+}
+
+// watchPath spreads the session when it is held back, and gathers it again, until ctx ends.
+func (l *Link) watchPath(ctx context.Context, s *session) {
+	var spread []*Conn
+	var spreadAt time.Time
+	var wasHeld bool // one look could catch a mere burst
+	retire := func() {}
+	for ticks := time.Tick(watchEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		p := l.path(append(spread, s.conn)[0].conn)
+		switch held := p.heldBack(spread == nil); {
+		case held && wasHeld && time.Since(spreadAt) > spreadPause:
+			spreadAt = time.Now()
+			if conns, end, err := l.dialSpread(ctx, s); err == nil {
+				l.moveTo(s, conns)
+				time.AfterFunc(spreadPause, retire)
+				spread, retire = conns, end
+			}
+		case spread != nil && p.short():
+			l.moveTo(s, nil)
+			time.AfterFunc(spreadPause, retire)
+			spread, spreadAt = nil, time.Time{}
+		default:
+			wasHeld = held
+		}
+	}
+}
+
+// dialSpread makes more connections for a session, and returns a function that ends them. If one breaks before that, the session ends.
+func (l *Link) dialSpread(ctx context.Context, s *session) ([]*Conn, context.CancelFunc, error) {
+	ctx, end := context.WithCancel(ctx)
+	conns := make([]*Conn, spreadOver)
+	var dialing errgroup.Group
+	for i := range conns {
+		dialing.Go(func() (err error) {
+			conns[i], err = l.dial(ctx)
+			return err
+		})
+	}
+	if err := dialing.Wait(); err != nil {
+		end()
+		return nil, nil, err
+	}
+	for _, conn := range conns {
+		go func() {
+			f, err := conn.Read()
+			for ; err == nil; f, err = conn.Read() {
+				l.deliver(s, f) // no request has the number of an announcement
+			}
+			if ctx.Err() == nil {
+				_ = HangUp(s.conn.conn)
+			}
+		}()
+	}
+	return conns, end, nil
+}
+
+// moveTo has the given connections, or the first if there are none, carry what is waiting and what follows.
+func (l *Link) moveTo(s *session, spread []*Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := append(s.spread, s.conn)
+	s.spread = spread
+	for _, conn := range old {
+		for _, f := range conn.withdraw(Kind.spreads) {
+			s.connFor(f.Kind).Queue(f)
+		}
+	}
+}

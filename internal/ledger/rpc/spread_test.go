@@ -1,0 +1,118 @@
+package rpc
+
+import (
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
+)
+
+func TestOnlyAConnectionThatIsHeldBackIsSpread(t *testing.T) {
+	const ms = time.Millisecond
+	for p, held := range map[path]bool{
+		{120 * ms, ms, true}: true, {300 * ms, 290 * ms, true}: true,
+		{120 * ms, ms, false}: false, {5 * ms, ms / 10, true}: false, {70 * ms, 62 * ms, true}: false, {}: false,
+	} {
+		require.Equal(t, held, p.heldBack(true), p)
+	}
+	require.False(t, path{300 * ms, 290 * ms, true}.heldBack(false), "it has been spread for that route")
+}
+
+func TestAppendsKeepTheirOrderWhileALinkSpreadsAndGathers(t *testing.T) {
+	authority := identitytest.New(t)
+	listener, err := authority.Issue(identity.Ledger, "far").Listen("127.0.0.1:0", identity.Ledger)
+	require.NoError(t, err)
+	defer listener.Close()
+	var arrivals Arrivals
+	var received atomic.Uint64
+	var disordered atomic.Bool
+	var lastBy sync.Map // by connection, the number of its last append
+	serve := func(raw net.Conn) {
+		conn := NewConn(raw, 0)
+		inlet := arrivals.Connect(func(payload []byte) error {
+			if number, _ := DecodeNumber(payload); number != received.Add(1) {
+				disordered.Store(true)
+			}
+			return nil
+		})
+		defer inlet.Close()
+		go func() {
+			for conn.Write(Frame{Kind: KindAnnouncement, Payload: Announcement{}.Encode()}) == nil {
+				time.Sleep(AnnouncementEvery)
+			}
+		}()
+		for f, err := conn.Read(); err == nil; f, err = conn.Read() {
+			if f.Kind == KindAppend {
+				lastBy.Store(conn, uint32(f.ID))
+				_ = inlet.Take(f)
+			}
+		}
+	}
+	go func() {
+		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
+			go serve(raw)
+		}
+	}()
+
+	var told atomic.Pointer[path]
+	told.Store(&path{})
+	link := newLink(authority.Issue(identity.Ledger, "near"), listener.Addr().String(), func(string, *Announcement) {},
+		func(net.Conn) path { return *told.Load() })
+	defer link.Close()
+	require.Eventually(t, func() bool { return link.Err() == nil }, time.Minute, time.Millisecond)
+	var sent uint64
+	sendUntilCarriedBy := func(conns int) {
+		require.Eventually(t, func() bool {
+			if received.Load() < sent {
+				return false
+			}
+			var carriers int
+			for _, last := range lastBy.Range {
+				if uint64(last.(uint32))+100 >= sent {
+					carriers++
+				}
+			}
+			for range 100 {
+				sent++
+				link.Send(KindAppend, EncodeNumber(sent))
+			}
+			return carriers == conns
+		}, time.Minute, time.Millisecond)
+	}
+	sendUntilCarriedBy(1)
+	told.Store(&path{roundTrip: time.Second, unsent: true})
+	sendUntilCarriedBy(spreadOver)
+	told.Store(&path{})
+	sendUntilCarriedBy(1)
+	require.False(t, disordered.Load())
+}
+
+func TestTheKernelTellsOfAConnectionsPath(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux is asked")
+	}
+	authority := identitytest.New(t)
+	listener, err := authority.Issue(identity.Ledger, "far").Listen("127.0.0.1:0", identity.Ledger)
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		if raw, err := listener.Accept(); err == nil {
+			_, _ = identity.PeerOf(raw) // and it reads no more
+			<-t.Context().Done()
+			_ = HangUp(raw)
+		}
+	}()
+	link := &Link{id: authority.Issue(identity.Ledger, "near"), addr: listener.Addr().String()}
+	conn, err := link.dial(t.Context())
+	require.NoError(t, err)
+	require.Positive(t, pathOf(conn.conn).roundTrip)
+	conn.Queue(Frame{Payload: make([]byte, maxPayload)})
+	require.Eventually(t, func() bool { return pathOf(conn.conn).unsent }, time.Minute, time.Millisecond)
+}
