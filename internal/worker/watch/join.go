@@ -3,10 +3,12 @@ package watch
 import (
 	"context"
 	"strings"
+	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"regioncheck/api"
-	"regioncheck/internal/base/gather"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 )
@@ -14,6 +16,7 @@ import (
 // A change costs time for every server that the tenant has, so agents that join together share one.
 const (
 	joinPace  = 200 * time.Millisecond
+	joinBurst = 8
 	joinBatch = 500
 	joinWait  = 8 * time.Second
 )
@@ -38,15 +41,58 @@ func (s *Service) postJoin(r *web.Request) (any, error) {
 	} else if !known {
 		return nil, errBadToken
 	}
-	joins, _ := s.joins.LoadOrStore(join.Tenant, &joinQueue{Pace: joinPace, Most: joinBatch, Run: s.joinAll})
-	return joins.(*joinQueue).Do(r.Context(), &join)
+	queue, _ := s.joins.LoadOrStore(join.Tenant, &joinQueue{pace: rate.NewLimiter(rate.Every(joinPace), joinBurst)})
+	group, place := queue.(*joinQueue).add(&join, s.joinAll)
+	select {
+	case <-group.done:
+		return group.results[place].Value, group.results[place].Err
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
 }
 
-type joinQueue = gather.Gatherer[*api.FleetJoin, api.Server]
+// A joinQueue groups one tenant's joins.
+type joinQueue struct {
+	pace *rate.Limiter
+	mu   sync.Mutex
+	open *joinGroup // It takes more joins until it begins.
+}
+
+type joinGroup struct {
+	joins   []*api.FleetJoin
+	results []joinResult
+	done    chan struct{}
+}
+
+type joinResult struct {
+	Value api.Server
+	Err   error
+}
+
+// add returns the join's group, and its place in it. A new group is saved as soon as the pace allows.
+func (q *joinQueue) add(join *api.FleetJoin, save func([]*api.FleetJoin) []joinResult) (*joinGroup, int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.open == nil || len(q.open.joins) == joinBatch {
+		group := &joinGroup{done: make(chan struct{})}
+		q.open = group
+		time.AfterFunc(q.pace.Reserve().Delay(), func() {
+			defer close(group.done)
+			q.mu.Lock()
+			if q.open == group {
+				q.open = nil
+			}
+			q.mu.Unlock()
+			group.results = save(group.joins)
+		})
+	}
+	q.open.joins = append(q.open.joins, join)
+	return q.open, len(q.open.joins) - 1
+}
 
 // joinAll answers each of one tenant's joins as if it came alone.
-func (s *Service) joinAll(joins []*api.FleetJoin) []gather.Result[api.Server] {
-	results := make([]gather.Result[api.Server], len(joins))
+func (s *Service) joinAll(joins []*api.FleetJoin) []joinResult {
+	results := make([]joinResult, len(joins))
 	if err := s.saveJoins(joins[0].Tenant, joins, results); err != nil {
 		for i := range results {
 			results[i].Err = err
@@ -55,7 +101,7 @@ func (s *Service) joinAll(joins []*api.FleetJoin) []gather.Result[api.Server] {
 	return results
 }
 
-func (s *Service) saveJoins(tenant string, joins []*api.FleetJoin, results []gather.Result[api.Server]) error {
+func (s *Service) saveJoins(tenant string, joins []*api.FleetJoin, results []joinResult) error {
 	ctx, cancel := context.WithTimeout(context.Background(), joinWait)
 	defer cancel()
 	return s.Catalog.UpdateFor(ctx, tenant, func(tx *catalog.Tx) error {
