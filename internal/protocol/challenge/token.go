@@ -2,7 +2,6 @@ package challenge
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -10,6 +9,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/pki/mac"
 )
 
 // A token is the sealing key's id, the format, the body with its length, the terms that the body leaves out, and a tag, in
@@ -76,7 +76,6 @@ func unseal(contents []byte) (Challenge, error) {
 }
 
 func tag(key, sealed []byte) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(sealed)
-	return mac.Sum(nil)[:tagSize]
+	sum := mac.Sum(key, sealed)
+	return sum[:tagSize]
 }

@@ -2,12 +2,10 @@ package wire
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
-	"hash"
-	"sync"
 	"time"
 
+	"regioncheck/internal/pki/mac"
 	"regioncheck/internal/pki/sig"
 )
 
@@ -65,15 +63,11 @@ func (p Pass) AppendSigned(b []byte) []byte {
 
 // PassIssuer issues and opens the passes of one key. It is safe for concurrent
 // use.
-type PassIssuer struct {
-	mu     sync.Mutex
-	mac    hash.Hash
-	buffer [128]byte // since anything passed to mac escapes
-}
+type PassIssuer struct{ key PassKey }
 
 // NewPassIssuer returns an issuer for the key.
 func NewPassIssuer(key PassKey) *PassIssuer {
-	return &PassIssuer{mac: hmac.New(sha256.New, key[:])}
+	return &PassIssuer{key}
 }
 
 // Issue encodes a pass. The bytes bind the challenge, the subject's key and the
@@ -124,11 +118,8 @@ func (i *PassIssuer) Open(hello *Packet, run uint64) (Pass, bool) {
 }
 
 func (i *PassIssuer) tag(p *Pass, terms []byte) [passTagSize]byte {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	b := append(append(append(i.buffer[:0], Version), p.Challenge[:]...), p.SubjectKey[:]...)
+	b := append(append(append(make([]byte, 0, 128), Version), p.Challenge[:]...), p.SubjectKey[:]...)
 	b = append(binary.BigEndian.AppendUint64(b, p.Run), terms...)
-	i.mac.Reset()
-	i.mac.Write(b)
-	return [passTagSize]byte(i.mac.Sum(b[:0]))
+	sum := mac.Sum(i.key[:], b)
+	return [passTagSize]byte(sum[:])
 }
