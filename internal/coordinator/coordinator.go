@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/meter"
@@ -80,8 +81,13 @@ func New(config Config) *Coordinator {
 	return newOn(queue.New(runtime.GOMAXPROCS(0), queue.AfterPendingReads), config)
 }
 
-// judging is the work of judging a submission, in asks.
-const judging = 4
+const (
+	// judging is the work of judging a submission, in asks.
+	judging = 4
+	// Up to batchRate submissions a second are each judged at once, even in clumps of batchBurst. Beyond that they wait a
+	// millisecond at most, and share their signatures' check and their request to the ledger. journal/loops.md has the gain.
+	batchRate, batchBurst = 1000, 8
+)
 
 // noWait is the context of a loop, which may use only what is at hand.
 var noWait = func() context.Context {
@@ -94,6 +100,7 @@ func newOn(q *queue.Queue, config Config) *Coordinator {
 	c := &Coordinator{Config: config, sets: pick.NewMemory(), queue: q}
 	c.asks, c.preparations = queue.NewLine(q, 1, c.answerAsks), queue.NewLine(q, 1, c.answerPreparations)
 	c.submissions, c.saved = queue.NewLine(q, judging, c.judgeSubmissions), queue.NewLine(q, 1, c.signVerdicts)
+	c.submissions.Pace = rate.NewLimiter(batchRate, batchBurst)
 	c.submitted.waiting, c.turns, c.lookups = map[wire.ChallengeID]*pending{}, newIntricateTurns(), semaphore.NewWeighted(maxLookups)
 	began := time.Now()
 	c.admission = admit.New(admit.Config{

@@ -1,12 +1,14 @@
 // Package queue is where a coordinator's costly work waits for a core.
 //
-// It has no timer, and no goroutine while it is idle. Whoever has read some work does it at once, on the core that is
-// already awake. Only a backlog starts loops, at most one for each core, and a loop's batch is what is waiting by then.
+// It has no goroutine while it is idle. Whoever has read some work does it at once, on the core that is already awake.
+// Only a backlog starts loops, at most one for each core, and a loop's batch is what is waiting by then.
 package queue
 
 import (
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/meter"
 )
@@ -63,6 +65,11 @@ type Line[T any] struct {
 	work    func([]T)
 	items   []T
 	arrived []time.Time
+
+	// Pace, if set, limits how often work may begin in an empty line, so that under load more of it shares a batch. A backlog
+	// never waits for it. Set it before any work.
+	Pace *rate.Limiter
+	held bool // Its items wait for the pace, and do not count in the queue's waiting.
 }
 
 type line interface {
@@ -83,15 +90,31 @@ func (l *Line[T]) Add(items ...T) {
 	q.load.Enter(now, len(items)*l.cost)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	l.items, q.waiting = append(l.items, items...), q.waiting+len(items)*l.cost
+	if l.Pace != nil && len(l.items) == 0 {
+		if wait := l.Pace.ReserveN(now, 1).DelayFrom(now); wait > 0 {
+			l.held = true
+			time.AfterFunc(wait, l.release)
+		}
+	}
+	if l.items = append(l.items, items...); !l.held {
+		q.waiting += len(items) * l.cost
+	}
 	for range items {
 		l.arrived = append(l.arrived, now)
 	}
 }
 
+func (l *Line[T]) release() {
+	q := l.queue
+	q.mu.Lock()
+	l.held, q.waiting = false, q.waiting+len(l.items)*l.cost
+	q.mu.Unlock()
+	q.Run()
+}
+
 func (l *Line[T]) take(most int) (work func(), units int) {
 	count := min(len(l.items), max(most/l.cost, 1))
-	if count == 0 {
+	if count == 0 || l.held {
 		return nil, 0
 	}
 	batch := l.items[:count:count]
@@ -155,7 +178,7 @@ func (q *Queue) work(budget int) {
 			return
 		}
 		batch, units := q.take()
-		if q.waiting > backlog && q.idle > 0 {
+		if q.waiting >= backlog && q.idle > 0 {
 			q.idle--
 			go q.loop()
 		}
@@ -170,8 +193,9 @@ func (q *Queue) work(budget int) {
 
 // take returns the next line's batch, and leaves the idle cores their share of a backlog. It needs mu, and work that waits.
 func (q *Queue) take() (batch func(), units int) {
+	shares := max(1, min(q.idle+1, q.waiting/backlog))
 	for units == 0 {
-		batch, units = q.lines[q.next].take(min(max(q.waiting/(q.idle+1), backlog), largestBatch))
+		batch, units = q.lines[q.next].take(min(q.waiting/shares, largestBatch))
 		q.next = (q.next + 1) % len(q.lines)
 	}
 	q.waiting -= units

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 func atOnce(resume func()) { resume() }
@@ -87,4 +88,30 @@ func TestEveryCoreThatGivesWayResumes(t *testing.T) {
 		}()
 	}
 	require.Eventually(t, func() bool { return done.Load() == 20 }, time.Minute, time.Millisecond)
+}
+
+func TestThePaceHoldsWorkOnlyUnderLoad(t *testing.T) {
+	for gap, want := range map[time.Duration]int{2 * time.Millisecond: 1, 101 * time.Microsecond: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			q, done, largest, longest := New(2, atOnce), 0, 0, time.Duration(0)
+			var mu sync.Mutex
+			line := NewLine(q, 1, func(came []time.Time) {
+				mu.Lock()
+				defer mu.Unlock()
+				done, largest, longest = done+len(came), max(largest, len(came)), max(longest, time.Since(came[0]))
+			})
+			line.Pace = rate.NewLimiter(1000, 8)
+			for range 100 {
+				line.Add(time.Now())
+				q.Run()
+				time.Sleep(gap)
+			}
+			time.Sleep(time.Millisecond)
+			mu.Lock()
+			defer mu.Unlock()
+			require.Equal(t, []int{100, want}, []int{done, largest})
+			require.Equal(t, want == 1, longest == 0)
+			require.LessOrEqual(t, longest, time.Millisecond)
+		})
+	}
 }
