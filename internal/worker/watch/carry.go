@@ -52,7 +52,7 @@ func (m *memory) reenrol(old, next *server, down downtime, nowMs int64) {
 	// The time for which it was removed is a gap in statements, and not silence.
 	m.AwaitedMs = m.heardMs(old) + nowMs - cmp.Or(m.RemovedMs, nowMs)
 	m.RemovedMs, m.SettledMs, m.Site = 0, nowMs, &site
-	m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs, m.AddressConfirmed = 0, false, 0, false
+	m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs = 0, false, 0
 	m.Spoiled, m.Disputed = false, false
 	// A statement can cite a verdict only for the enrolment that it was made under.
 	m.Challenge, m.Seq, m.Rejection = "", 0, citation{}
@@ -68,7 +68,7 @@ func (m *memory) reenrol(old, next *server, down downtime, nowMs int64) {
 	}
 	if moved || m.CheckedMs == 0 { // The round trips that were usual at the old site say nothing about the new one.
 		m.readings, m.Site = readings{Recent: m.Recent, Doubted: m.Doubted}, nil
-		m.Address, m.AddressMs, m.Shared = netip.Addr{}, 0, false
+		m.Address, m.AddressMs, m.AddressConfirmed, m.Shared = netip.Addr{}, 0, false, false
 	}
 	if now, isFlagged := m.flag(next, down); wasFlagged && (moved || !isFlagged || now != cause) {
 		m.OldFlagMs = m.CheckedMs

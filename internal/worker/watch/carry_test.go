@@ -245,3 +245,15 @@ func TestAStatementListsTheEdits(t *testing.T) {
 	assert.NotContains(t, wording.Text(statement), "zenith")
 	assert.True(t, slices.ContainsFunc(r.stated("", fromMs).Edits, func(e api.Edit) bool { return e.Server == "b" }))
 }
+
+func TestAnEditDoesNotChangeWhoseAnAddressIs(t *testing.T) {
+	pueblo := api.Point{Lat: 38.25, Lon: -104.61}
+	r := newRig(t)
+	r.enrol("a", "stray")
+	r.change("stray", api.ServerChange{Position: &pueblo})
+	r.rounds(1, map[string]attempt{"a": honest, "stray": honest}, 0)
+	require.Equal(t, []string{"stray"}, r.flags())
+	edits["a metre away"](r)
+	r.change("stray", api.ServerChange{Position: &api.Point{Lat: pueblo.Lat + 1e-5, Lon: pueblo.Lon}})
+	assert.Equal(t, []string{"stray"}, r.flags())
+}

@@ -70,7 +70,7 @@ type addressUser struct {
 func userOf(s *server, m *memory) addressUser {
 	expected, _ := s.ExpectAddress.Prefixes() // They were checked at enrolment.
 	u := addressUser{s, unproven, 1, slices.ContainsFunc(expected, func(p netip.Prefix) bool { return p.Contains(m.Address) })}
-	if m.OutsideMs != 0 || m.ElsewhereMs != 0 || m.ConfirmedAway {
+	if m.OutsideMs != 0 || m.ElsewhereMs != 0 || m.ConfirmedAway || m.OldFlagMs != 0 {
 		u.claim = refuted
 	} else if m.AddressConfirmed {
 		u.claim = proven
