@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -20,25 +21,17 @@ type service[T any] struct {
 	client     *Client
 	word, path string
 	transport  *transport // for the requests
-	slots      *slots     // set for the asks of a client that has no streams
 }
 
 func (s *service[T]) call(ctx context.Context, in any) (*T, error) {
 	body, err := encode(in)
-	if err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	answer := new(T)
-	try := func() error {
-		return s.client.coordinators.try(ctx, true, func(ctx context.Context, base string, connected func()) error {
-			return s.attempt(ctx, base, connected, body, answer)
-		})
-	}
-	if s.slots == nil {
-		err = try()
-	} else {
-		err = s.slots.do(ctx, try)
-	}
+	err = s.client.coordinators.try(ctx, true, func(ctx context.Context, base string, connected func()) error {
+		return s.attempt(ctx, base, connected, body, answer)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -91,9 +90,7 @@ func New(config Config) (*Client, error) {
 	c.preparations = service[api.Preparation]{client: c, word: calls.Prepare, path: "/v1/preparations", transport: usual}
 	c.asks = service[api.Challenge]{client: c, word: calls.Ask, path: "/v1/challenges", transport: usual}
 	c.submissions = service[api.Verdict]{client: c, word: calls.Submit, path: "/v1/verdicts", transport: submissions}
-	if config.Unbatched {
-		c.asks.slots, usual.paces = &slots{taken: make(chan struct{}, connections)}, new(sync.Map)
-	} else if !config.Sticky {
+	if !config.Unbatched && !config.Sticky {
 		c.streams = &streams{transport: usual, header: header, current: map[string]*stream{}, plainUntil: map[string]time.Time{}}
 	}
 	return c, nil

@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/proxy"
 )
@@ -28,16 +27,11 @@ const (
 	connectTimeout = 30 * time.Second
 	connections    = 256
 	rereadEvery    = time.Second
-	// A paced transport opens connections to one coordinator at dialRate a second, and dialBurst at once.
-	dialRate, dialBurst = 200, 16
 )
 
 // A transport is a set of connections, which it replaces when the authorities in its file change.
 type transport struct {
 	caFile string
-	// paces, if set, holds a *rate.Limiter for each address. A handshake costs a coordinator as much as ten asks, and it
-	// cannot refuse one.
-	paces *sync.Map
 	// setup is how long the latest connection took to make. A slow network needs that long for an answer too.
 	setup atomic.Int64
 
@@ -75,12 +69,6 @@ func (t *transport) dial(ctx context.Context, network, address string) (net.Conn
 			cancel()
 		}
 	})()
-	if t.paces != nil {
-		pace, _ := t.paces.LoadOrStore(address, rate.NewLimiter(dialRate, dialBurst))
-		if err := pace.(*rate.Limiter).Wait(ctx); err != nil {
-			return nil, err
-		}
-	}
 	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
