@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -45,6 +46,7 @@ type bench struct {
 }
 
 func serveReplica(ctx context.Context, o options, name string, addrs []string) error {
+	debug.SetGCPercent(200) // as `regioncheck ledger` does
 	dir := o.dir
 	if o.profiles != "" {
 		file, err := os.Create(filepath.Join(o.profiles, name+".pprof"))
