@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"regioncheck/internal/ledger/spare"
 )
 
 type effortKey struct{}
@@ -38,7 +40,12 @@ func (p *pipeline) start(job func() (finish func() error)) {
 		cores = effort()
 	}
 	p.running = append(p.running, done)
-	go func() { done <- job() }()
+	go func() {
+		if cores < 1 { // Packing that has fallen behind takes its share.
+			spare.Idle()
+		}
+		done <- job()
+	}()
 	if p.drain(int(cores+0.5) - 1); cores < 1 {
 		p.pace.SetLimit(rate.Limit(cores * 1e6))
 		_ = p.pace.WaitN(p.ctx, int(min(time.Since(p.rested), mostStep).Microseconds())) // The next job meets the error.

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package spare
+
+// Idle does nothing.
+func Idle() {}
