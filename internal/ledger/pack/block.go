@@ -94,13 +94,14 @@ func redactionOf(body []byte) redaction.Redaction {
 // splitColumns keeps columns for the next block.
 var splitColumns = sync.Pool{New: func() any { return new([columns][]byte) }}
 
-func encodeBlock(verdicts []Verdict) (encoded []byte) {
+func encodeBlock(verdicts []Verdict, polite courtesy) (encoded []byte) {
 	out, _ := splitColumns.Get().(*[columns][]byte)
 	defer splitColumns.Put(out)
 	s := splitter{places: map[string]int{}, out: *out}
 	c, last := cutter{common: make(map[string]int, 256)}, new(Verdict)
 	var o outline
 	for i := range verdicts {
+		polite.before(i)
 		v := &verdicts[i]
 		s.out[colSeq] = binary.AppendUvarint(s.out[colSeq], v.Seq-last.Seq)
 		s.out[colTime] = appendDifference(s.out[colTime], uint64(v.TimeMs), uint64(last.TimeMs))
@@ -128,7 +129,7 @@ func encodeBlock(verdicts []Verdict) (encoded []byte) {
 }
 
 // decode returns the block's verdicts, if they lead from its first hash of the chain to its last.
-func (b *Block) decode(encoded []byte) ([]Verdict, error) {
+func (b *Block) decode(encoded []byte, polite courtesy) ([]Verdict, error) {
 	s, parts := splitter{joining: true}, codec.NewReader(encoded)
 	for col := range s.in {
 		if col == colPieces && parts.Len() == 0 {
@@ -148,6 +149,7 @@ func (b *Block) decode(encoded []byte) ([]Verdict, error) {
 	var o outline
 	var unchained bool // The chain alone vouches for all of a record that is not stored whole.
 	for i := range verdicts {
+		polite.before(i)
 		v := &verdicts[i]
 		v.Tenant, v.Seq, v.TimeMs = b.Tenant, last.Seq+s.in[colSeq].Uvarint(), int64(readDifference(&s.in[colTime], uint64(last.TimeMs)))
 		switch whole := &s.in[colWhole]; s.in[colKind].Below(kinds) {

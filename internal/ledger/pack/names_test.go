@@ -20,7 +20,7 @@ func TestAChangedIDOrSubjectIsFound(t *testing.T) {
 	} {
 		changed := slices.Clone(verdicts)
 		change(&changed[1])
-		r, err := open(withPart(t, b, honest, 0, encodeBlock(changed)), info)
+		r, err := open(withPart(t, b, honest, 0, encodeBlock(changed, false)), info)
 		require.NoError(t, err)
 		_, err = r.Find(verdicts[1].ID)
 		require.ErrorIs(t, err, ErrAltered, name)

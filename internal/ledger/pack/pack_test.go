@@ -134,7 +134,7 @@ func TestAForgedPackIsFound(t *testing.T) {
 	_, err = open(other, info)
 	require.ErrorIs(t, err, ErrAltered, "another pack under its name")
 
-	for part, content := range [][]byte{encodeBlock(forged), nil} {
+	for part, content := range [][]byte{encodeBlock(forged, false), nil} {
 		r, err := open(withPart(t, b, honest, part, content), info)
 		require.NoError(t, err)
 		_, err = r.Find(verdicts[1].ID)
@@ -190,7 +190,7 @@ func FuzzNoColumnsAreTakenForABlock(f *testing.F) {
 		for range columns {
 			encoded = codec.AppendBytes(encoded, compressor().EncodeAll(column, nil))
 		}
-		_, err := (&Block{count: 3}).decode(encoded)
+		_, err := (&Block{count: 3}).decode(encoded, false)
 		require.ErrorIs(t, err, ErrAltered)
 	})
 }

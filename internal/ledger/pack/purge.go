@@ -107,12 +107,12 @@ func (p Purge) rewrite(ctx context.Context, r *Reader, to io.Writer) error {
 		if err = errors.Join(err, context.Cause(ctx)); err != nil {
 			return err
 		}
-		verdicts, err := r.decode(block, encoded)
+		verdicts, err := r.decode(block, encoded, false)
 		if err != nil {
 			return err
 		}
 		if p.redactAll(verdicts) {
-			encoded = encodeBlock(verdicts)
+			encoded = encodeBlock(verdicts, false)
 		}
 		w.indexes.add(block, verdicts)
 		w.writePart(encoded)

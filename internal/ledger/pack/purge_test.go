@@ -45,7 +45,7 @@ func TestAPurgedPackKeepsItsNameAndCannotMisstateAnOutcome(t *testing.T) {
 	forged, left := slices.Clone(read), redaction.Of(read[1].Body)
 	left.Outcome = api.Rejected
 	forged[1].Body = left.Encode()
-	_, err = r.blocks[0].decode(encodeBlock(forged))
+	_, err = r.blocks[0].decode(encodeBlock(forged, false), false)
 	require.ErrorIs(t, err, ErrAltered)
 }
 

@@ -87,16 +87,18 @@ func (r *Reader) gone(block int) bool {
 }
 
 // Read returns a block's verdicts.
-func (r *Reader) Read(block int) ([]Verdict, error) {
+func (r *Reader) Read(block int) ([]Verdict, error) { return r.read(block, false) }
+
+func (r *Reader) read(block int, polite courtesy) ([]Verdict, error) {
 	encoded, err := r.readPart(r.parts[block])
 	if err != nil {
 		return nil, err
 	}
-	return r.decode(block, encoded)
+	return r.decode(block, encoded, polite)
 }
 
-func (r *Reader) decode(block int, encoded []byte) (verdicts []Verdict, err error) {
-	if ended := spare.Do(r.ctx, func() { verdicts, err = r.blocks[block].decode(encoded) }); ended != nil {
+func (r *Reader) decode(block int, encoded []byte, polite courtesy) (verdicts []Verdict, err error) {
+	if ended := spare.Do(r.ctx, func() { verdicts, err = r.blocks[block].decode(encoded, polite) }); ended != nil {
 		return nil, ended
 	}
 	return verdicts, err
@@ -178,9 +180,9 @@ func (r *Reader) Check(ctx context.Context) error {
 			whole = false
 			continue
 		}
-		blocks.start(func() func() error {
+		blocks.start(func(polite courtesy) func() error {
 			var own indexes
-			verdicts, err := r.Read(block)
+			verdicts, err := r.read(block, polite)
 			own.add(block, verdicts)
 			return func() error {
 				made.join(own)

@@ -57,12 +57,12 @@ func (w *Writer) endBlock() {
 	}
 	number, verdicts := len(w.dir.blocks), w.pending
 	w.dir.blocks = append(w.dir.blocks, Block{Span: span, count: len(verdicts), before: w.before, chain: last.Chain})
-	w.start(func() func() error {
+	w.start(func(polite courtesy) func() error {
 		var names [32]byte
 		var encoded []byte
 		var own indexes
 		err := spare.Do(w.ctx, func() {
-			names, encoded = hashNames(verdicts), encodeBlock(verdicts)
+			names, encoded = hashNames(verdicts), encodeBlock(verdicts, polite)
 			own.add(number, verdicts)
 		})
 		return func() error {

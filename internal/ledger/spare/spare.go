@@ -40,3 +40,11 @@ func Do(ctx context.Context, step func()) error {
 	step()
 	return nil
 }
+
+// Yield lets every goroutine and thread that is waiting for this core go first. Work that calls it every few hundred
+// microseconds has the lowest priority. The kernel's idle class would do the same, but a starved thread of that class
+// holds up each garbage collection, and so the whole replica: see journal/cheaper-packing.md.
+func Yield() {
+	runtime.Gosched()
+	yieldCore()
+}

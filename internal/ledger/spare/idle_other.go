@@ -1,6 +1,0 @@
-//go:build !linux
-
-package spare
-
-// Idle does nothing.
-func Idle() {}
