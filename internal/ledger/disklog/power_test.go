@@ -211,7 +211,7 @@ func TestALogThatCannotPrepareASegmentGoesOn(t *testing.T) {
 	synctest.Test(t, testALogThatCannotPrepareASegment)
 }
 
-func testALogThatCannotPrepareASegment(t *testing.T) { //nolint:thelper // it is the test's body
+func testALogThatCannotPrepareASegment(t *testing.T) {
 	disk := newDisk(t)
 	w := replayed(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Path == "/log/"+spareFile && op.Kind == errorfs.OpFileSyncData {

@@ -26,6 +26,8 @@ const (
 	busyRate = 32 << 20
 	// zerosRate keeps ahead of any slower log, without filling the disk's queue.
 	zerosRate = 48 << 20
+	// zerosStep is how much goes to the disk at once, and so the most that a sync of the log waits behind.
+	zerosStep = 128 << 10
 	// leastFree leaves a disk that is nearly full to the entries.
 	leastFree = 1 << 30
 	// pageSize is the size of each write. Linux caches a larger one in a larger unit, all of which each sync then writes.
@@ -89,11 +91,11 @@ func (s *spare) fill(size uint32) error {
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
-	page, pace := make([]byte, pageSize), rate.NewLimiter(zerosRate, syncBytes)
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: zerosStep})
+	page, pace := make([]byte, pageSize), rate.NewLimiter(zerosRate, 2*zerosStep)
 	for at := uint32(0); at < size && err == nil; at += pageSize {
-		if at%syncBytes == 0 {
-			err = pace.WaitN(s.ctx, syncBytes)
+		if at%zerosStep == 0 {
+			err = pace.WaitN(s.ctx, zerosStep)
 		}
 		if clear(page); err == nil { // A vfs.File may change what it is given.
 			_, err = file.Write(page)

@@ -109,7 +109,7 @@ func (r *recent) load(index *pebble.DB, slot uint64) error {
 	if r.slots[slot] != nil {
 		return nil
 	}
-	digests := make(map[uint64]uint64, len(r.slots[slot-1]))
+	digests := make(map[uint64]uint64, max(len(r.slots[slot-1]), len(r.slots[slot-2])))
 	if err := scanSlot(index, slot, func(it *pebble.Iterator) error {
 		for it.First(); it.Valid(); it.Next() {
 			entryIndex, _ := splitIDsKey(it.Key())
@@ -134,12 +134,16 @@ func (r *recent) add(id wire.ChallengeID, index uint64) {
 	r.slots[slotOf(id)][digestOf(id)] = index
 }
 
-// moveTo forgets the slots that are far from a time. It must come between entries, when the index has all that it has.
-func (r *recent) moveTo(nowMs int64) {
-	if now := uint64(nowMs) >> slotBits; now != r.now {
-		r.Lock()
-		defer r.Unlock()
-		r.now = now
-		maps.DeleteFunc(r.slots, func(slot uint64, _ map[uint64]uint64) bool { return slot+keepSlots < now || slot > now+keepSlots })
+// moveTo forgets the slots that are far from a time, and loads the next one before a leader asks about it.
+// It must come between entries, when the index has all that is in memory.
+func (r *recent) moveTo(index *pebble.DB, nowMs int64) error {
+	now := uint64(nowMs) >> slotBits
+	if now == r.now {
+		return nil
 	}
+	r.Lock()
+	r.now = now
+	maps.DeleteFunc(r.slots, func(slot uint64, _ map[uint64]uint64) bool { return slot+keepSlots < now || slot > now+keepSlots })
+	r.Unlock()
+	return r.load(index, now+1)
 }

@@ -47,7 +47,9 @@ type saver struct {
 }
 
 func (s *Store) applySaves(batch *pebble.Batch, next *Applied, command entry.Command) ([]entry.Result, error) {
-	s.recent.moveTo(next.TimeMs)
+	if err := s.recent.moveTo(s.index, next.TimeMs); err != nil {
+		return nil, err
+	}
 	var results []entry.Result
 	var p entry.Logged
 	for rest := command.Payload; len(rest) > 0; {

@@ -161,10 +161,11 @@ func TestASubjectIsFoundAcrossSpans(t *testing.T) {
 				want = append(want, result.Saved.Seq)
 			}
 		}
-		if round == 37 {
+		switch round {
+		case 37:
 			require.NoError(t, f.Close())
 			f.Store = open()
-		} else if round == 48 {
+		case 48:
 			f.commit(entry.Command{Kind: entry.KindRestore})
 		}
 	}
@@ -215,7 +216,7 @@ func TestOnlyChallengesNearTheLedgersTimeAreKeptInMemory(t *testing.T) {
 	for second := range int64(400) {
 		f.commit(saves(second*1000, proposal(second*1000, 0, "ann")))
 	}
-	require.Less(t, len(f.recent.slots), 40)
+	require.LessOrEqual(t, len(f.recent.slots), 2*36)
 	f.reopen()
 	require.Empty(t, f.recent.slots)
 }

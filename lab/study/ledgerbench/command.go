@@ -42,11 +42,12 @@ func Command() *cobra.Command {
 		Example: "  regionlab ledger --dir /var/tmp/bench --window 1024 --pack-at-peak rate:18000:60s rate:18000:60s",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if serve != "" {
+			switch {
+			case serve != "":
 				return serveReplica(cmd.Context(), o, serve, args)
-			} else if o.dir == "" {
+			case o.dir == "":
 				return errors.New("say where the data goes, with --dir FOLDER")
-			} else if o.replicaCount < 1 || o.replicaCount > len(names) {
+			case o.replicaCount < 1 || o.replicaCount > len(names):
 				return fmt.Errorf("--replicas must be from 1 to %d", len(names))
 			}
 			return run(cmd.Context(), o, args)
