@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// upgradeUnderLoad lets the previous release pack, archive, erase and back up. Then it stops every coordinator and replica,
-// starts them with this release, and has that use what the previous one stored.
+// upgradeUnderLoad lets the previous release pack, archive, erase and back up. Then it upgrades the verifiers, stops every
+// coordinator and replica, starts them with this release, and has that use what the previous one stored.
 func (d *drill) upgradeUnderLoad() {
 	d.must(d.withServersAndErasures(func(ctx context.Context) error {
 		d.note(func(t *trace) { t.Upgraded = never })
@@ -17,18 +17,18 @@ func (d *drill) upgradeUnderLoad() {
 		d.wait(purgeBegins)
 		backup, began := d.backUp()
 
+		d.site.upgrade(d.load.program)
+		d.restart(verifierNames...)
+		d.normal("with the previous release's coordinators")
 		for _, name := range slices.Concat(coordinatorNames, d.names) {
 			d.stop(name)
 		}
-		d.site.upgrade(d.load.program)
 		for _, name := range d.names { // The previous release cannot bear the reads that so small a window causes.
 			d.byName[name].flags = d.site.archived("--window", "256KiB")
 		}
 		d.note(func(t *trace) { t.Upgraded = now() })
 		d.revive(slices.Concat(d.names, coordinatorNames)...)
 		d.healthy()
-		d.normal("with the previous release's verifiers")
-		d.restart(verifierNames...)
 		d.normal("after the upgrade")
 		d.readBackup(backup, began)
 		d.eraseAll(leavers[3:])
