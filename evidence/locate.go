@@ -18,11 +18,11 @@ type Device struct {
 	KmInside float64
 }
 
-// Result and Doubt are those that the service signs.
-type (
-	Result = api.Decision
-	Doubt  = api.Doubt
-)
+// Result is what a verdict and a device show together.
+type Result = api.Decision
+
+// Doubt says what is wrong with a verdict or with a device.
+type Doubt = api.Doubt
 
 // The results and the doubts, which package api describes.
 const (

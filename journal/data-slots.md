@@ -14,7 +14,7 @@ of a disk image passed 18 checks of 18.
 
 The id leaves out the picks, since coordinators can disagree on who is up. The picks ignore load, or asking again would bring other
 verifiers to be lucky at. The challenge is dated from the slot's moment, so the ledger's usual expiry ends it. The moment is an HMAC
-under the sealing key. A rotation of that key can cost a server one slot, or give it two ids, of which the tally takes the first.
+under the sealing key. One id let reports fit a later token, which [a signed deadline](compact-record.md#a-slots-reports) now prevents. A rotation of that key can cost a server one slot, or give it two ids, of which the tally takes the first.
 
 A slot is half an interval. With whole ones, two checks could be two intervals apart, and one failure would end a confirmation. It doubles
 the checks of a server with data. Their records are also packed whole, since a pack works out an id from all the terms.
