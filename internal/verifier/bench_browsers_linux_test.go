@@ -67,7 +67,7 @@ func BenchmarkBrowsers(b *testing.B) {
 	own := setApart(b, max(1, count))
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	for _, kind := range []string{"new", "resumed", "kept"} {
-		for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 5000, 6000, 8000, 10000, 12000} {
+		for _, rate := range []float64{30, 1000, 2000, 3000, 4000, 5000, 6000, 7000, 8000, 10000, 12000} {
 			b.Run(fmt.Sprintf("%s/rate=%.0f", kind, rate), func(b *testing.B) { benchmarkBrowsers(b, own, rate, newBrowsers(kind)) })
 		}
 	}
@@ -119,7 +119,7 @@ func (all *benchBrowsers) connect(ctx context.Context, site childState) (c keptC
 }
 
 // benchKept is how many connections wait while others are used, so that each is cold when its turn comes.
-const benchKept = 8000
+const benchKept = 5000
 
 func benchmarkBrowsers(b *testing.B, cores string, rate float64, all *benchBrowsers) {
 	b.Helper()
@@ -206,7 +206,7 @@ func (all *benchBrowsers) browse(site childState) (added time.Duration, measured
 	}
 	stamped, kept := conn.stamped, false
 	defer func() {
-		if kept && measured {
+		if kept {
 			all.kept <- conn
 		} else {
 			_ = conn.CloseNow()

@@ -3,6 +3,7 @@ package verifier
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"net/http"
 	"runtime"
 	"testing"
@@ -38,7 +39,8 @@ func (r *returning) say(b []byte) []byte {
 	_, b, err := r.conn.Read(r.t.Context())
 	require.NoError(r.t, err)
 	if r.kept = wire.Kind(b[1]) == wire.KindKeep; r.kept {
-		assert.Equal(r.t, wire.AppendKeep(nil, r.hello.Challenge, r.engine.keptLife), b)
+		assert.Equal(r.t, r.hello.Challenge[:], b[2:wire.HeaderSize])
+		assert.InDelta(r.t, r.engine.keptLife.Seconds(), binary.BigEndian.Uint16(b[wire.HeaderSize:]), 60)
 		_, b, err = r.conn.Read(r.t.Context())
 		require.NoError(r.t, err)
 	}
@@ -107,17 +109,23 @@ func TestOnlyAFreshPassRenewsAKeptConnection(t *testing.T) {
 	assert.True(t, r.closed())
 }
 
-func TestAKeptConnectionIsShedAsANewOneIs(t *testing.T) {
+func TestAKeptConnectionIsShedAsANewOneIsButStaysOpen(t *testing.T) {
 	t.Parallel()
 	r := startSite(t, patient).returning()
 	require.True(t, r.check())
-	r.engine.mu.Lock()
-	r.engine.longestQueue = 0
-	r.engine.mu.Unlock()
-	hello := issue(r.Status(), subject.Public())
-	require.NoError(t, r.conn.Write(t.Context(), websocket.MessageBinary, hello.Append(nil)))
-	assert.True(t, r.closed())
-	assert.EqualValues(t, 1, r.Status().Exchanges)
+	shedAfter := func(wait time.Duration) {
+		r.engine.mu.Lock()
+		defer r.engine.mu.Unlock()
+		r.engine.longestQueue = wait
+	}
+	shedAfter(0)
+	r.hello = issue(r.Status(), subject.Public())
+	reply, err := wire.ParsePacket(r.say(r.hello.Append(nil)))
+	require.NoError(t, err)
+	assert.Equal(t, []any{wire.KindRefusal, wire.Busy, true}, []any{reply.Kind, reply.Refusal, r.kept})
+
+	shedAfter(time.Hour)
+	assert.True(t, r.check())
 }
 
 func TestAKeptConnectionExpires(t *testing.T) {

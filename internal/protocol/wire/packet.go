@@ -46,7 +46,7 @@ const (
 	HelloParameter   = "hello"
 )
 
-// AppendKeep appends the packet that goes just before a report, to say for how long its connection will be kept.
+// AppendKeep appends the packet that goes just before a report or a refusal, to say for how long its connection will be kept.
 func AppendKeep(b []byte, id ChallengeID, life time.Duration) []byte {
 	return binary.BigEndian.AppendUint16(append(append(b, Version, byte(KindKeep)), id[:]...), uint16(life/time.Second))
 }

@@ -49,6 +49,8 @@ type conn struct {
 	// keepable says that the prover can use the connection again. probed says that a pass has bought an exchange on it
 	// since it was last kept, and resting that its reads fail so that serve returns.
 	keepable, probed, resting bool
+	// shed says that it is kept, and that the verifier has no time for what it has just sent.
+	shed bool
 	// Firefox holds back its next connection to a host by 200 ms or more if that host has closed first. So it is left to
 	// close, at the cost of two packets, and is unheard once its exchange is over.
 	firefox, over bool
@@ -141,6 +143,13 @@ func (c *conn) deliver(message []byte) {
 	if c.over {
 		return
 	}
+	if c.shed {
+		// Closing it would bring a handshake later, and so more load.
+		_, challenge, _ := wire.Peek(message)
+		refusal := wire.Packet{Kind: wire.KindRefusal, Challenge: challenge, Refusal: wire.Busy}
+		c.sendKeeping(challenge, max(0, c.expires-c.loop.Now()), refusal.Append(nil))
+		return
+	}
 	c.greeted = true
 	c.loop.in = append(c.loop.in, stamp.Datagram{Path: stamp.Path{Remote: c.Remote, Stream: c.number}, Data: message, At: c.Arrived, Stamped: c.Stamped})
 }
@@ -157,6 +166,12 @@ func (c *conn) send(frames ...ws.Frame) {
 		ws.MustWriteFrame(buffer, frame)
 	}
 	_, _ = c.secure.Write(buffer.Bytes())
+}
+
+// sendKeeping sends an exchange's last packet, behind a notice that the connection is kept for so long.
+func (c *conn) sendKeeping(challenge wire.ChallengeID, life time.Duration, last []byte) {
+	var notice [wire.HeaderSize + 2]byte
+	c.send(ws.NewBinaryFrame(wire.AppendKeep(notice[:0], challenge, life)), ws.NewBinaryFrame(last))
 }
 
 func (c *conn) Read(b []byte) (int, error) {

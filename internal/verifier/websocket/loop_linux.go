@@ -114,11 +114,12 @@ func (l *Loop) Read() []stamp.Datagram {
 		// A stamp alone is reported as EPOLLERR, and is collected with the next read.
 		if c := l.byFD[event.Fd]; c != nil && event.Events != unix.EPOLLERR {
 			c.readable, c.hungUp = true, c.hungUp || event.Events&unix.EPOLLRDHUP != 0
-			if c.room == &l.kept && (c.hungUp || !l.Admit(c.Silence())) {
+			if c.room == &l.kept && c.hungUp {
 				l.close(c)
-			} else {
-				l.resume(c)
+				continue
 			}
+			c.shed = c.room == &l.kept && !l.Admit(c.Silence())
+			l.resume(c)
 		}
 		l.queued = l.queued || int(event.Fd) == l.Listener.FD
 	}
@@ -151,8 +152,7 @@ func (l *Loop) Write(out []stamp.Datagram) {
 				l.enter(c, &l.working)
 			}
 		case kind == wire.KindReport && c.keepable && c.probed && l.kept.byAge.Len() < l.kept.Most:
-			var notice [wire.HeaderSize + 2]byte
-			c.send(ws.NewBinaryFrame(wire.AppendKeep(notice[:0], challenge, l.kept.Life)), ws.NewBinaryFrame(d.Data))
+			c.sendKeeping(challenge, l.kept.Life, d.Data)
 			l.keep(c)
 		case c.firefox:
 			c.over = true

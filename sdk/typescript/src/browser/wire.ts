@@ -45,7 +45,7 @@ export interface Report {
   address: string;
 }
 
-/** Comes just before a report, if the verifier keeps the connection. */
+/** Comes just before a report or a refusal, if the verifier keeps the connection. */
 export interface Keep {
   kind: "keep";
   seconds: number;
