@@ -160,7 +160,7 @@ test("a kept connection that has died in silence is replaced", async (t) => {
 test("a kept connection that is only slow still counts, since its verifier ignores a second", async (t) => {
   const named = { near2: deciding, b: far, c: far, ignoring: { probes: 2 } };
   const sockets = await returning(t, named);
-  for (const slow of opened.filter(({ name }) => name === "ignoring")) slow.delay = 150;
+  for (const slow of opened.filter(({ name }) => name === "ignoring")) slow.delay = 230;
   assert.equal((await run(named, sockets)).length, 4);
 });
 

@@ -62,12 +62,15 @@ export class Exchange {
     this.#expect(1);
   }
 
-  /** Calls a verifier that is late again, if its connection may have died while idle, as when a NAT forgets it. */
-  redial(): boolean {
-    if (!this.#untried || this.state !== "measuring") return false;
+  /** Its hello went over a connection that may have died while idle, as when a NAT forgets it. */
+  get mayBeDead(): boolean {
+    return this.#untried && this.state === "measuring";
+  }
+
+  /** Calls again on a new connection, and goes on with whichever replies first. */
+  redial(): void {
     [this.#untried, this.#rival] = [false, this.#socket];
     this.#socket = this.#dial(true);
-    return true;
   }
 
   end(): void {

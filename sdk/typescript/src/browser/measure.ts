@@ -11,6 +11,11 @@ const minPatienceMs = 250;
 const patientTrips = 4;
 /** After this share of its patience a verifier is late: the others go on without it, and the spares are called. */
 const lateShare = 1 / 5;
+/**
+ * After this share, a connection that was idle is taken for dead. A full verifier has refused by then, so it is not
+ * sent handshakes for being slow.
+ */
+const redialShare = 4 / 5;
 /** The fewest reports that can confirm. While it hangs on silent verifiers, the prover is this many times as patient. */
 const quorum = 4;
 const quorumPatience = 4;
@@ -44,13 +49,13 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
     if (signer.drawAhead) await inSlices(signer.drawAhead.bind(signer));
     while (!left?.aborted) {
       const now = performance.now();
+      for (const exchange of exchanges) if (deadlines(exchange, exchanges).redialAt <= now) exchange.redial();
       for (const exchange of exchanges) if (deadlines(exchange, exchanges).leaveAt <= now) exchange.end();
       const late = (exchange: Exchange) => deadlines(exchange, exchanges).lateAt <= now;
       if (spares.length > 0 && (exchanges.length < quorum || exchanges.some((one) => failed(one) || late(one)))) {
         call(spares.splice(0));
         continue;
       }
-      if (exchanges.some((one) => late(one) && one.redial())) continue;
       // The browser has one thread for the network, so one verifier's handshake would delay another's probes.
       if (sleep || !exchanges.some((one) => one.state === "connecting" && !late(one))) {
         for (const exchange of exchanges.filter(({ state }) => state === "connected")) {
@@ -60,7 +65,7 @@ export async function measure(assignment: Assignment, key: SubjectKey, sockets: 
       }
       if (exchanges.every(({ state }) => state === "ended")) break;
       const times = exchanges.map((exchange) => deadlines(exchange, exchanges));
-      const next = Math.min(...times.map(({ lateAt, leaveAt }) => (lateAt > now ? lateAt : leaveAt)));
+      const next = Math.min(...times.map(({ lateAt, redialAt, leaveAt }) => Math.min(redialAt, lateAt > now ? lateAt : leaveAt)));
       const timer = setTimeout(() => wake(), Math.ceil(next - now));
       await new Promise<void>((resolve) => (wake = resolve));
       clearTimeout(timer);
@@ -81,17 +86,18 @@ function failed({ state, report }: Exchange): boolean {
 }
 
 /**
- * When a silent verifier is late, and when it is given up. Patience grows with the distance to the verifiers that are
+ * When a silent verifier is late, when it is called again, and when it is given up. Patience grows with the distance to the verifiers that are
  * called, and with the delay of the prover's link. The bound, which is long in a large region, only caps it.
  */
-function deadlines(exchange: Exchange, all: Exchange[]): { lateAt: number; leaveAt: number } {
-  if (exchange.state === "ended" || exchange.state === "connected") return { lateAt: Infinity, leaveAt: Infinity };
+function deadlines(exchange: Exchange, all: Exchange[]): { lateAt: number; redialAt: number; leaveAt: number } {
+  if (exchange.state === "ended" || exchange.state === "connected") return { lateAt: Infinity, redialAt: Infinity, leaveAt: Infinity };
   const farthestUs = Math.max(...all.map(({ target }) => target.expect_us));
   const patience = Math.max(minPatienceMs, Math.min(patientTrips * farthestUs, 2 * exchange.target.bound_us) / 1000);
   const access = Math.min(...all.map(({ lateness }) => lateness));
-  if (access === Infinity) return { lateAt: exchange.dueAt + patience, leaveAt: exchange.dueAt + linkPatience * patience };
+  const redialAfter = exchange.mayBeDead ? redialShare * patience : Infinity;
+  if (access === Infinity) return { lateAt: exchange.dueAt + patience, redialAt: exchange.dueAt + redialAfter, leaveAt: exchange.dueAt + linkPatience * patience };
 
   const needed = all.filter(({ report }) => report?.measured).length < quorum && all.filter((one) => !failed(one)).length >= quorum;
   const dueAt = exchange.dueAt + 2 * access;
-  return { lateAt: dueAt + lateShare * patience, leaveAt: dueAt + (needed ? quorumPatience : 1) * patience };
+  return { lateAt: dueAt + lateShare * patience, redialAt: dueAt + redialAfter, leaveAt: dueAt + (needed ? quorumPatience : 1) * patience };
 }
