@@ -53,7 +53,7 @@ func ServeStation(listener net.Listener, fleet *link.Fleet, here []string, cpus 
 	_ = server.Register(s) // fails only if Measure has the wrong form
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go server.ServeConn(pace(conn))
+			go server.ServeConn(joinWrites(conn))
 		}
 	}()
 	return s, nil

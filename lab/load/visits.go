@@ -73,7 +73,7 @@ func (c *stationClient) keep(ctx context.Context, config Stations, address strin
 			tried()
 			continue
 		}
-		stream := pace(conn)
+		stream := joinWrites(conn)
 		client := rpc.NewClient(stream)
 		c.Store(client)
 		tried()

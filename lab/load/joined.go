@@ -3,14 +3,11 @@ package load
 import (
 	"net"
 	"sync"
-	"time"
 )
 
-// writeGap is the least time between two writes to another host. Virtual machines' links take long over each packet.
-const writeGap = 500 * time.Microsecond
-
-// paced joins the writes to a connection. It says when the connection has ended.
-type paced struct {
+// joined sends together the writes that come while one is under way, and holds none back for a timer. It says when the
+// connection has ended.
+type joined struct {
 	net.Conn
 	ended chan struct{}
 	end   func()
@@ -20,14 +17,14 @@ type paced struct {
 	more    chan struct{}
 }
 
-func pace(conn net.Conn) *paced {
-	p := &paced{Conn: conn, ended: make(chan struct{}), more: make(chan struct{}, 1)}
+func joinWrites(conn net.Conn) *joined {
+	p := &joined{Conn: conn, ended: make(chan struct{}), more: make(chan struct{}, 1)}
 	p.end = sync.OnceFunc(func() { close(p.ended) })
 	go p.write()
 	return p
 }
 
-func (p *paced) Read(b []byte) (int, error) {
+func (p *joined) Read(b []byte) (int, error) {
 	n, err := p.Conn.Read(b)
 	if err != nil {
 		p.end()
@@ -36,7 +33,7 @@ func (p *paced) Read(b []byte) (int, error) {
 }
 
 // Write never waits. A failure shows in Read.
-func (p *paced) Write(b []byte) (int, error) {
+func (p *joined) Write(b []byte) (int, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pending = append(p.pending, b...)
@@ -47,8 +44,8 @@ func (p *paced) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-func (p *paced) write() {
-	for batch := []byte(nil); ; time.Sleep(writeGap) {
+func (p *joined) write() {
+	for batch := []byte(nil); ; {
 		select {
 		case <-p.more:
 		case <-p.ended:
