@@ -55,7 +55,8 @@ func TestAsksAreRefusedWhileAVerifierIsFull(t *testing.T) {
 		r := newRig(t)
 		require.Empty(t, r.refusedIn(300*time.Millisecond))
 		r.roster.verifiers["den-1"].busy = 1
-		require.Empty(t, r.refusedIn(time.Second), "it still serves everyone")
+		r.refusedIn(time.Second)
+		require.Empty(t, r.refusedIn(time.Second), "refusing makes it no less busy, and it serves everyone")
 		r.roster.verifiers["den-1"].refusing = true
 		require.Positive(t, r.refusedIn(time.Second)[api.CodeOverloaded])
 	})

@@ -95,10 +95,12 @@ func (l *load) advance(now time.Duration) {
 func (l *load) busy() float64 { return l.cores / float64(l.workers) }
 
 // steadyBusy is busy over the settling time, so that a hiccup closes no limiter. A verifier that other programs keep
-// from a core is full however little it works, once that puts it as far behind as a queue would.
+// from a core is nearly full however little it works, once that puts it as far behind as a queue would. So the picker
+// avoids it, but no ask is refused for it, which would not get it a core.
 func (l *load) steadyBusy() float64 {
+	const nearlyFull = 0.9
 	behind := min(1, l.starved/behindWait.Seconds())
-	return max(l.longCores/float64(l.workers), behind*behind)
+	return max(l.longCores/float64(l.workers), nearlyFull*behind*behind)
 }
 
 // period returns the time from one of a worker's turns to the next, or 0 to wait for a packet.

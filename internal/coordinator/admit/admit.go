@@ -177,15 +177,16 @@ func (c *Controller) limiterOf(verifier Verifier) *limiter {
 	return l
 }
 
-// readingsOf reads a verifier's beats. It keeps its own queue short by turning provers away, so its wait is the time
-// that it would have needed for those. One that is busy or starved, but serves everyone, is not full.
+// readingsOf reads a verifier's beats. It keeps its own queue short by turning provers away, so its wait is taken to be
+// the time that it lacked in one step.
 func readingsOf(verifier Verifier) func() meter.Reading {
 	last, _ := verifier.Status()
 	return func() (r meter.Reading) {
 		status, _ := verifier.Status()
 		if status.Run == last.Run && status.Exchanges > last.Exchanges {
 			served, refused := int(status.Exchanges-last.Exchanges), int(status.Refused-last.Refused)
-			wait := verifierKind.step * time.Duration(refused) / time.Duration(served+refused)
+			excess := float64(refused)/float64(served+refused) + max(min(status.Busy, 1)-fullAt, 0)
+			wait := time.Duration(excess * float64(verifierKind.step))
 			r = meter.Reading{Span: status.Clock - last.Clock, Arrived: served + refused, Served: served, Wait: wait, Busy: status.Busy}
 		}
 		last = status
@@ -212,8 +213,8 @@ func (c *Controller) Load(resource Cause) (most Load) {
 			continue
 		}
 		c.update(c.now(), l)
-		load := Load{l.wait, l.floor, l.budget, min(float64(l.grown)/float64(l.growth), 1)}
-		if l.budget > 0 || l.stalled {
+		load := Load{l.wait, l.floor, l.budget, min(float64(l.queue())/float64(l.standing), mostShare)}
+		if l.budget > 0 || l.silent {
 			load.Pressure = 1
 		}
 		if load.Pressure >= most.Pressure {

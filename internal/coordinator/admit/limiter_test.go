@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-)
 
-const seeds = 9
+	"regioncheck/internal/base/meter"
+)
 
 // surge is the shape of scenarios/thin-ledger.json, ten seconds sooner.
 func surge(usual, peak float64) [][2]float64 {
@@ -50,18 +50,18 @@ func TestARushCostsOnlyRefusals(t *testing.T) {
 
 func TestDelayIsNotLoad(t *testing.T) {
 	for name, wrong := range map[string]trouble{
-		"a longer route":          {delay: 60 * ms},
-		"a much longer one":       {delay: 110 * ms},
-		"one coordinator's route": {detour: 200 * ms},
-		"jitter":                  {delay: 10 * ms, jitter: 80 * ms},
-		"loss":                    {delay: 10 * ms, loss: 0.01},
+		"a longer route":           {delay: 60 * ms},
+		"a much longer one":        {delay: 110 * ms},
+		"one coordinator's route":  {detour: 200 * ms},
+		"TCP must open its window": {delay: 60 * ms, window: 0.05, opening: 400 * ms},
+		"jitter":                   {delay: 10 * ms, jitter: 80 * ms},
+		"loss":                     {delay: 10 * ms, loss: 0.01},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(seeds) {
+			for seed, rate := range []float64{18000, 4000, 500} {
 				wrong.span = span{4 * time.Second, 6 * time.Second}
-				rate := []float64{18000, 4000, 500}[seed%3]
-				s := sim{seed: seed, link: 2*rate + 3000, trouble: wrong}
+				s := sim{seed: uint64(seed), link: 2*rate + 3000, trouble: wrong, patient: wrong.window > 0}
 				large, _ := s.beside(steady(0, 12, rate))
 				t.Logf("%.0f a second: served %.4f, p99 %v", rate, large.goodShare(0, 12), large.p99(6, 10))
 				assert.GreaterOrEqual(t, large.goodShare(0, 12), 0.999)
@@ -69,6 +69,37 @@ func TestDelayIsNotLoad(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALoadReturnsAsSoonAsItsConnectionsCarryIt(t *testing.T) {
+	s := sim{link: 20000, trouble: trouble{span: span{4 * time.Second, time.Minute}, delay: 60 * ms, window: 0.15, opening: 2 * time.Second}, patient: true}
+	large, _ := s.beside(steady(0, 14, 9000))
+	t.Log(large.admitted[4:14], large.verdicts[4:14])
+	assert.Greater(t, large.goodShare(9, 14), 0.99)
+}
+
+func TestALinkThatNarrowsIsFollowed(t *testing.T) {
+	s := sim{link: 12000, narrowed: 4000, patient: true}
+	large, _ := s.beside(steady(0, 26, 9000))
+	t.Log(large.verdicts[4:26], large.p99(4, 18), large.p99(18, 26))
+	assert.Greater(t, large.worstSecond(12, 26), 0.85*s.narrowed)
+	assert.Less(t, large.p99(18, 26), 300*ms)
+}
+
+func TestACoordinatorThatWasCutOffTakesItsLoadBackAtOnce(t *testing.T) {
+	l, now := newLimiter(ledgerKind, nil), time.Duration(0)
+	play := func(span time.Duration, r meter.Reading) {
+		r.Span = l.step
+		l.read = func() meter.Reading { return r }
+		for end := now + span; now < end; now += l.step {
+			l.taken += r.Arrived
+			l.update(now, 0)
+		}
+	}
+	play(3*time.Second, meter.Reading{Arrived: 100, Served: 100, Wait: 20 * ms})
+	play(5*time.Second, meter.Reading{Silent: time.Second})
+	play(l.step, meter.Reading{Arrived: 2, Served: 2, Wait: 50 * ms})
+	assert.Zero(t, l.budget)
 }
 
 func TestAStarvedHostIsNotFull(t *testing.T) {

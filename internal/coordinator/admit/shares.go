@@ -27,7 +27,7 @@ type account struct {
 type shares struct {
 	accounts map[string]*account
 	level    float64 // asks a second for any one tenant, or 0 for no limit
-	mean     float64 // of the tenants' demands
+	demand   float64 // of all tenants
 	taken    int     // since its reader last cleared it
 }
 
@@ -63,7 +63,7 @@ func (s *shares) take(now time.Duration, a *account) {
 }
 
 // modest reports whether a tenant asks for less than half of what tenants do on average.
-func (s *shares) modest(a *account) bool { return a.demand < s.mean/2 }
+func (s *shares) modest(a *account) bool { return a.demand < s.demand/float64(2*len(s.accounts)) }
 
 // tally brings the demands up to date.
 func (s *shares) tally(elapsed time.Duration) {
@@ -74,7 +74,7 @@ func (s *shares) tally(elapsed time.Duration) {
 			delete(s.accounts, tenant)
 		}
 	}
-	s.mean = total / float64(max(1, len(s.accounts)))
+	s.demand = total
 }
 
 // divide gives every tenant the same rate, or none if the budget is 0.

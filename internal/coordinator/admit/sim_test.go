@@ -34,7 +34,7 @@ type model struct {
 	pace        float64 // its speed just now, as a share of capacity
 	wander      float64 // how far its speed strays for about a second, as on a shared host
 	strayed     float64
-	starved     bool // it says that it is full, whatever its load
+	starved     bool // it says that it is nearly full, whatever its load
 	queue       time.Duration
 	worked      time.Duration // since the last beat
 	live, heard beat.Status
@@ -69,7 +69,7 @@ func (m *model) advance(beatDue bool, rng *rand.Rand) {
 		const kept = 0.85
 		m.live.Busy += (float64(m.worked)/float64(beat.Interval) - m.live.Busy) * 0.7
 		if m.starved {
-			m.live.Busy = 1
+			m.live.Busy = 0.9
 		}
 		m.strayed = kept*m.strayed + m.wander*math.Sqrt(1-kept*kept)*rng.NormFloat64()
 		m.live.Clock += beat.Interval
@@ -190,6 +190,9 @@ type trouble struct {
 	span
 	delay, jitter, detour time.Duration
 	loss                  float64
+	// window, if set, is the share of the link that TCP carries at first. It doubles in opening, while it holds saves back.
+	window  float64
+	opening time.Duration
 }
 
 // A pipe is one way of a connection. What is sent in one tick is one packet, and packets arrive in order.
@@ -225,6 +228,9 @@ type sim struct {
 	// coldTrips is how many round trips the link then takes to reach its rate, as new TCP connections do.
 	coldTrips float64
 	noWindow  bool
+	// narrowed, if set, is the link's capacity from the fourth second. Patient followers hold no elections.
+	narrowed float64
+	patient  bool
 	// trouble is what is wrong with the ledger's links. The first coordinator's own route is longer by detour meanwhile.
 	trouble
 	// abandoned is the share of challenges that are never submitted.
@@ -324,11 +330,19 @@ func (s *sim) work() {
 		s.queued, s.pausedAt = s.queued[:0], s.now
 		return
 	}
+	if s.narrowed > 0 && s.now == 4*time.Second {
+		s.link = s.narrowed
+	}
 	warmth := 1.0
 	if s.pausedAt > 0 {
 		warmth = min(math.Pow(1.5, float64(s.now-s.pausedAt)/float64(s.distance)-s.coldTrips), 1)
 	}
-	if s.wire.serve(warmth * s.inATick(s.link)); s.link == 0 {
+	if s.trouble.has(s.now) && s.window > 0 {
+		if warmth = min(s.window, 1); len(s.wire.jobs) > 0 {
+			s.window *= math.Exp2(tick.Seconds() / s.opening.Seconds())
+		}
+	}
+	if s.wire.serve(warmth * s.inATick(s.link)); s.link == 0 || s.patient {
 		return
 	}
 	s.queued = append(s.queued, time.Duration(float64(len(s.wire.jobs))/s.link*float64(time.Second)))
