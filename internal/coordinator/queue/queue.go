@@ -5,6 +5,8 @@
 package queue
 
 import (
+	"fmt"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -157,7 +159,15 @@ func (q *Queue) Run() {
 	case waiting > backlog:
 		go q.loop()
 	case waiting > 0:
+		defer crashOnPanic()
 		q.work(backlog)
+	}
+}
+
+// crashOnPanic keeps an HTTP server from surviving a panic in a batch, whose core and calls would then be lost for good.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		go func(stack []byte) { panic(fmt.Sprintf("%v\n\n%s", cause, stack)) }(debug.Stack())
 	}
 }
 

@@ -2,16 +2,19 @@ package web
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"net"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"regioncheck/internal/base/buffers"
 )
 
 const (
-	// socketBytes is how much of a stream is read at once, and the size of the buffers that it keeps.
+	// socketBytes is how much of a stream is read at once.
 	socketBytes = 32 << 10
 	// A stream is closed when nothing has come for silenceTimeout, or when socketBytes take sendTimeout to leave.
 	silenceTimeout, sendTimeout = 2 * time.Minute, 10 * time.Second
@@ -52,10 +55,10 @@ type socket struct {
 	drained func()
 
 	mu     sync.Mutex
-	unsent []byte
-	corked bool      // More is about to be written.
-	behind bool      // The kernel's buffer was full, and a goroutine is sending the rest.
-	sent   sync.Cond // behind has become false.
+	unsent *bytes.Buffer // nil while there is nothing
+	corked bool          // More is about to be written.
+	behind bool          // The kernel's buffer was full, and a goroutine is sending the rest.
+	sent   sync.Cond     // behind has become false.
 }
 
 // stream has drained called before each read from the kernel. Nothing else may be using the socket.
@@ -85,7 +88,10 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unsent = append(s.unsent, p...)
+	if s.unsent == nil {
+		s.unsent = buffers.Get()
+	}
+	s.unsent.Write(p)
 	s.send()
 	return len(p), nil
 }
@@ -104,22 +110,23 @@ func (s *socket) together(write func()) {
 
 // send needs mu.
 func (s *socket) send() {
-	if s.corked || s.behind {
+	if s.corked || s.behind || s.unsent == nil {
 		return
 	}
-	if n := writeNow(s.raw, s.unsent); n < len(s.unsent) {
-		s.unsent, s.behind = s.unsent[n:], true
+	if s.unsent.Next(writeNow(s.raw, s.unsent.Bytes())); s.unsent.Len() > 0 {
+		s.behind = true
 		go s.catchUp()
 	} else {
-		s.unsent = reuse(s.unsent)
+		buffers.Put(s.unsent)
+		s.unsent = nil
 	}
 }
 
 func (s *socket) catchUp() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.unsent) > 0 {
-		unsent := s.unsent
+	for s.unsent != nil {
+		unsent := s.unsent.Bytes()
 		s.unsent = nil
 		s.mu.Unlock()
 		for part := range slices.Chunk(unsent, socketBytes) {
@@ -134,12 +141,4 @@ func (s *socket) catchUp() {
 	_ = s.SetWriteDeadline(time.Time{})
 	s.behind = false
 	s.sent.Broadcast()
-}
-
-// reuse empties a buffer, or drops it if it has grown large.
-func reuse(buffer []byte) []byte {
-	if cap(buffer) > socketBytes {
-		return nil
-	}
-	return buffer[:0]
 }

@@ -60,7 +60,7 @@ type stream struct {
 	freed chan struct{} // says that open has fallen
 
 	mu      sync.Mutex
-	answers []byte
+	answers *bytes.Buffer // nil while there are none
 }
 
 func (rt *Router) addStream(run func(), ready func() error, services []Service) {
@@ -127,13 +127,13 @@ func (s *stream) hold() bool {
 
 // read gives one message's calls to their services, and reports whether the stream goes on.
 func (s *stream) read() bool {
+	_, message, err := s.conn.Reader(context.Background()) // The socket has the deadlines.
+	if err != nil {
+		return false
+	}
 	buffer := buffers.Get()
 	defer buffers.Put(buffer)
-	_, message, err := s.conn.Reader(context.Background()) // The socket has the deadlines.
-	if err == nil {
-		_, err = buffer.ReadFrom(message)
-	}
-	if err != nil {
+	if _, err := buffer.ReadFrom(message); err != nil {
 		return false
 	}
 	now, batches := time.Now(), make([][]Call, len(s.services))
@@ -243,17 +243,21 @@ func (s *stream) put(word string, id uint64, value any) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.answers = calls.Append(s.answers, word, id, body.Bytes())
+	if s.answers == nil {
+		s.answers = buffers.Get()
+	}
+	s.answers.Write(calls.Append(s.answers.AvailableBuffer(), word, id, body.Bytes()))
 }
 
 func (s *stream) flush() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.answers) == 0 {
+	if s.answers == nil {
 		return
 	}
 	s.socket.together(func() {
-		_ = s.conn.Write(context.Background(), websocket.MessageText, s.answers) // The reader sees a broken connection too.
+		_ = s.conn.Write(context.Background(), websocket.MessageText, s.answers.Bytes()) // The reader sees a broken connection too.
 	})
-	s.answers = reuse(s.answers)
+	buffers.Put(s.answers)
+	s.answers = nil
 }
