@@ -25,8 +25,10 @@ The ids of disagreements would grow, so the report keeps five of each kind, and 
 | | 1,000,000 | 17.6 | 48 |
 | **Six pages at once, as an export does** | 100,000 | 1.0 | 67 |
 | | 1,000,000 | 7.1 | 94 |
+| The same, with everything on five shared cores | 300,000 | 5.0 | 74 |
+| | 3,000,000 | 50 | 77 |
 
-At that rate a day's 35 million would take about four minutes. The verdicts had just been saved, so this may leave out the cost of reading packs.
+At those rates a day's 35 million would take four to ten minutes. The verdicts had just been saved, so this may leave out the cost of reading packs.
 
 ## What it shows
 

@@ -74,4 +74,10 @@ func TestATrialIsComparedAndShownInTheLog(t *testing.T) {
 	assert.Contains(t, a.run(1, "audit compare --disagreements list.csv"), "needs a new file")
 	assert.Contains(t, a.run(2, "audit compare --from 2999-01-01"), "must be before")
 	assert.Contains(t, a.run(2, "audit compare --near-km NaN"), "must be from 0")
+
+	require.Contains(t, a.run(0, "audit --json"), "39.7392")
+	out, err = a.Command(a.Env(a.AdminKey), "audit", "erase", "--subject", "bettor-0", "--tenant", sandbox.Tenant, "--yes").CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	assert.NotContains(t, a.run(0, "audit --json"), "39.7392")
+	assert.Contains(t, a.run(0, "audit compare --region US-CO"), "2 are left out")
 }
