@@ -73,11 +73,11 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, credentials string) (al
 }
 
 func uncheckedAdvice(removals []entry.Removal) string {
-	advice := "These removals are in only one replica's list, in a line with no checksum, so they are not applied. Repeat any that is an erasure:"
+	lines := []string{"These removals are in only one replica's list, in a line with no checksum, so they are not applied. Repeat any that is an erasure:"}
 	for _, r := range removals {
-		advice += fmt.Sprintf("\n  %q, at %s", r.Name(), timeCell(time.UnixMilli(r.AtMs)))
+		lines = append(lines, fmt.Sprintf("  %q, at %s", r.Name(), timeCell(time.UnixMilli(r.AtMs))))
 	}
-	return advice
+	return strings.Join(lines, "\n")
 }
 
 func unconfirmedAdvice(verdicts int) string {

@@ -141,3 +141,30 @@ func TestSubjectsAreErasedFromEveryByteAndStayErasedAfterARestore(t *testing.T) 
 		}
 	})
 }
+
+func TestNothingIsDeletedOnTheWordOfAListWithNoChecksum(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		if c.release != "0.3.0" {
+			return
+		}
+		t := c.t
+		c.prepare()
+		// In the first replica's list the erasure becomes an expiry that no other replica has.
+		list := filepath.Join("cluster/nodes/l1", store.NoteFile)
+		damaged := strings.NewReplacer("subject_hash", "subkect_hash", `"id":"`, `"id":"0`).Replace(c.read(list))
+		require.NoError(t, os.WriteFile(c.path(list), []byte(damaged+"\n"), 0o600))
+		c.start("l1", "l2", "l3", "c1")
+		sameAnswers(t, c)
+		c.stop()
+
+		require.NoError(t, os.RemoveAll(c.path("data")))
+		require.NoError(t, os.Remove(c.path("again.jsonl")))
+		restore := []string{"restore", c.path("backup"), "--credentials", c.credentials("l1"), "--data", c.path("data/l1")}
+		code, _, said := c.command(restore...)
+		require.Equal(t, 3, code)
+		require.Contains(t, said, `"northline/0`)
+		require.Contains(t, c.must(append(restore, "--accept-loss")...), `"unchecked": 1`)
+		c.start("l1", "c1")
+		sameAnswers(t, c)
+	})
+}

@@ -55,11 +55,11 @@ func decodeNote(content []byte) (*Note, error) {
 	return reader.union(), err
 }
 
-func linesOf(t testing.TB, notes ...Note) (all string) {
-	t.Helper()
+func linesOf(tb testing.TB, notes ...Note) (all string) {
+	tb.Helper()
 	for _, note := range notes {
 		lines, err := note.lines()
-		require.NoError(t, err)
+		require.NoError(tb, err)
 		all += string(lines)
 	}
 	return all
