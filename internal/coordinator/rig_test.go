@@ -172,6 +172,8 @@ type fakeLedger struct {
 	finds     atomic.Int64
 	heads     atomic.Int64
 	findDelay time.Duration
+	// revokedRev is the catalog's revision at the last revocation.
+	revokedRev atomic.Uint64
 }
 
 func (l *fakeLedger) Now() ledger.Instant {
@@ -191,6 +193,10 @@ func (l *fakeLedger) save(proposals []ledger.Proposal) []ledger.Result {
 	for i, p := range proposals {
 		if l.packed {
 			results[i].Err = ledger.ErrExpired
+			continue
+		}
+		if p.CatalogRev < l.revokedRev.Load() {
+			results[i].Err = ledger.ErrStale
 			continue
 		}
 		saved, _ := l.saved.LoadOrStore(p.ID, ledger.Saved{ID: p.ID, Tenant: p.Tenant, Seq: l.seq.Add(1), TimeMs: l.Now().Ms, Body: p.Body})
