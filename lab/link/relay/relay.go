@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"regioncheck/internal/protocol/calls"
 	"regioncheck/lab/link"
 	"regioncheck/lab/world"
 )
@@ -93,15 +94,22 @@ func (r *Relay) front(coordinator string, certificate tls.Certificate) error {
 		return err
 	}
 	quiet := log.New(io.Discard, "", 0) // a failure is told to the program that it befalls
+	requests := &httputil.ReverseProxy{
+		Transport: r.transport, ModifyResponse: r.rewrite, ErrorHandler: explain, ErrorLog: quiet,
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(target)
+			request.Out.Header.Del("Accept-Encoding")
+		},
+	}
 	server := &http.Server{
 		TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}}, ReadHeaderTimeout: time.Minute, ErrorLog: quiet,
-		Handler: &httputil.ReverseProxy{
-			Transport: r.transport, ModifyResponse: r.rewrite, ErrorHandler: explain, ErrorLog: quiet,
-			Rewrite: func(request *httputil.ProxyRequest) {
-				request.SetURL(target)
-				request.Out.Header.Del("Accept-Encoding")
-			},
-		},
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == calls.Path {
+				r.carryStream(w, request, "https://"+target.Host)
+			} else {
+				requests.ServeHTTP(w, request)
+			}
+		}),
 	}
 	r.servers, r.urls = append(r.servers, server), append(r.urls, "https://"+listener.Addr().String())
 	go func() { _ = server.ServeTLS(listener, "", "") }() // ends with Close

@@ -25,21 +25,26 @@ func (r *Relay) rewrite(response *http.Response) error {
 	if err != nil {
 		return err
 	}
-	if bytes.Contains(body, []byte(`"expect_us"`)) {
-		var value any
-		if err := json.Unmarshal(body, &value); err != nil {
-			return err
-		}
-		if err := r.redirect(value); err != nil {
-			return err
-		}
-		if body, err = json.Marshal(value, json.Deterministic(true)); err != nil {
-			return err
-		}
+	if body, err = r.rewriteJSON(body); err != nil {
+		return err
 	}
 	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	response.Header.Set("Content-Length", strconv.Itoa(len(body)))
 	return nil
+}
+
+func (r *Relay) rewriteJSON(body []byte) ([]byte, error) {
+	if !bytes.Contains(body, []byte(`"expect_us"`)) {
+		return body, nil
+	}
+	var value any
+	if err := json.Unmarshal(body, &value); err != nil {
+		return nil, err
+	}
+	if err := r.redirect(value); err != nil {
+		return nil, err
+	}
+	return json.Marshal(value, json.Deterministic(true))
 }
 
 // redirect changes every verifier of a challenge or a preparation within a JSON value.
