@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"regioncheck/api"
 	"regioncheck/internal/protocol/decision"
@@ -19,7 +16,6 @@ const (
 	clockSlack = time.Minute
 	// refetchPause keeps tokens with made-up key ids from turning into requests for the keys.
 	refetchPause = time.Second
-	fetchTimeout = 5 * time.Second
 )
 
 // The errors of a Gate, to be tested with errors.Is. See also NotConfirmedError and NotNearError.
@@ -50,18 +46,12 @@ func (e *NotNearError) Error() string {
 
 // Gate checks verdicts' tokens for a service that relies on them. It is safe for concurrent use.
 type Gate struct {
-	// Keys fetches the published keys, as client.Client.Keys does. The gate keeps them for api.JWKSLife.
+	// Keys fetches the published keys, as client.Client.Keys does. The gate uses them for at most api.JWKSLife.
 	Keys func(context.Context) (api.JWKS, error)
 	// Lab accepts verdicts from a slowed map.
 	Lab bool
 
-	cached   atomic.Pointer[fetchedKeys]
-	fetching singleflight.Group
-}
-
-type fetchedKeys struct {
-	keys []api.JWK
-	at   time.Time
+	published keyCache
 }
 
 // Pass returns the claims of a verdict's token if it is a fresh CONFIRMED for what is wanted,
@@ -135,23 +125,11 @@ func (g *Gate) read(ctx context.Context, token string, want *Want) (_ *api.Claim
 
 // open checks the token against keys that are at most maxAge old.
 func (g *Gate) open(ctx context.Context, token string, maxAge time.Duration) (*api.Claims, error) {
-	if cached := g.cached.Load(); cached == nil || time.Since(cached.at) >= maxAge {
-		_, err, _ := g.fetching.Do("", func() (any, error) {
-			// Other callers share this fetch, so it must outlive the one that began it.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
-			defer cancel()
-			began := time.Now()
-			set, err := g.Keys(ctx)
-			if err == nil {
-				g.cached.Store(&fetchedKeys{set.Keys, began})
-			}
-			return nil, err
-		})
-		if err != nil {
-			return nil, fmt.Errorf("fetch the published keys: %w", err)
-		}
+	keys, err := g.published.get(ctx, g.Keys, maxAge)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the published keys: %w", err)
 	}
-	claims, err := open[api.Claims](token, g.cached.Load().keys, api.VerdictType)
+	claims, err := open[api.Claims](token, keys, api.VerdictType)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrForged, err)
 	}

@@ -1,7 +1,9 @@
-import { base64url, compactVerify, createRemoteJWKSet, customFetch, errors, type JSONWebKeySet } from "jose";
+import { base64url, compactVerify, errors, type JSONWebKeySet } from "jose";
 
 import { holdAll } from "./addresses.js";
 import type { Claims } from "./api.js";
+import type { CallOptions } from "./deadline.js";
+import { KeyCache, keysLifeMs, refetchPauseMs } from "./keys.js";
 import { boundKm, type Device, isDevice, type Location, weigh } from "./locate.js";
 import { mismatchOf, mistakeIn, type Want } from "./want.js";
 
@@ -9,10 +11,6 @@ import { mismatchOf, mistakeIn, type Want } from "./want.js";
 const leastSpeed = 205;
 /** How far ahead of this machine's clock a verdict may be dated. */
 const clockSlackMs = 60_000;
-/** A new signing key is published at least this long before it signs. */
-const keysLifeMs = 5 * 60_000;
-/** Keeps tokens with made-up key ids from turning into requests for the keys. */
-const refetchPauseMs = 1000;
 /** Just short of the distance that all of the Earth is within. */
 const maxNearKm = 20_000;
 
@@ -51,24 +49,19 @@ export class NotNearError extends GateError {
 }
 
 export interface GateConfig {
-  /** Fetches the published keys, as `Client.keys` does. The gate keeps them for five minutes. */
+  /** Fetches the published keys, as `Client.keys` does. The gate uses them for at most five minutes. */
   keys: () => Promise<JSONWebKeySet>;
   /** Accepts verdicts from a slowed map. */
   lab?: boolean;
 }
 
-/** Checks verdicts' tokens for a service that relies on them. */
+/** Checks verdicts' tokens for a service that relies on them. A call's `options` limit its wait for the keys. */
 export class Gate {
   readonly #keys;
   readonly #lab;
 
   constructor({ keys, lab }: GateConfig) {
-    // jose does the caching and `keys` the fetching, so the URL is never used.
-    this.#keys = createRemoteJWKSet(new URL("about:blank"), {
-      cacheMaxAge: keysLifeMs,
-      cooldownDuration: refetchPauseMs,
-      [customFetch]: async () => Response.json(await keys()),
-    });
+    this.#keys = new KeyCache(keys);
     this.#lab = lab === true;
   }
 
@@ -77,12 +70,12 @@ export class Gate {
    * answer for every true, fresh verdict for what is wanted, even one of another address. `near` needs a bound of at
    * most `nearKm`. Given the ask's own limit and address, the answer is the decision that the service signed.
    */
-  async locate(token: string, want: Want, nearKm: number, device?: Device): Promise<Location> {
+  async locate(token: string, want: Want, nearKm: number, device?: Device, options?: CallOptions): Promise<Location> {
     checkDistance(nearKm);
     if (device !== undefined && !isDevice(device)) {
       throw new GateError("bad_want", "a device needs a position, an accuracyKm above zero and a kmInside");
     }
-    const claims = await this.#read(token, want);
+    const claims = await this.#read(token, want, options);
     return weigh(claims, atAddress(claims, want), nearKm, device);
   }
 
@@ -93,8 +86,8 @@ export class Gate {
    * A token passes as often as it is shown: to spend it once, give each challenge a context that is used once, such
    * as the wager's id.
    */
-  async pass(token: string, want: Want): Promise<Claims> {
-    const claims = await this.#readAtAddress(token, want);
+  async pass(token: string, want: Want, options?: CallOptions): Promise<Claims> {
+    const claims = await this.#readAtAddress(token, want, options);
     if (claims.outcome !== "CONFIRMED") throw new NotConfirmedError(claims);
     return claims;
   }
@@ -104,24 +97,24 @@ export class Gate {
    * a holder of the key was within `km` of the region. That is not CONFIRMED: every neighbouring place is near too,
    * even one that the verdict shows to be outside. Use it only to back or contradict another check of location.
    */
-  async near(token: string, want: Want, km: number): Promise<Claims> {
+  async near(token: string, want: Want, km: number, options?: CallOptions): Promise<Claims> {
     checkDistance(km);
-    const claims = await this.#readAtAddress(token, want);
+    const claims = await this.#readAtAddress(token, want, options);
     if (boundKm(claims) > km) throw new NotNearError(claims, km);
     return claims;
   }
 
-  async #readAtAddress(token: string, want: Want): Promise<Claims> {
-    const claims = await this.#read(token, want);
+  async #readAtAddress(token: string, want: Want, options?: CallOptions): Promise<Claims> {
+    const claims = await this.#read(token, want, options);
     if (atAddress(claims, want)) return claims;
     throw new GateError("mismatch", `the verdict's verifiers saw ${JSON.stringify(claims.addresses ?? [])}, not ${JSON.stringify(want.address)}`);
   }
 
   /** Resolves to the claims of a true, fresh verdict for what is wanted, whatever its outcome and its addresses. */
-  async #read(token: string, want: Want): Promise<Claims> {
+  async #read(token: string, want: Want, options?: CallOptions): Promise<Claims> {
     const mistake = mistakeIn(want);
     if (mistake) throw new GateError("bad_want", mistake);
-    const claims = await this.#open(token);
+    const claims = await this.#open(token, options);
     const mismatch = mismatchOf(claims, want);
     if (mismatch) throw new GateError("mismatch", mismatch);
     const now = Date.now();
@@ -135,16 +128,20 @@ export class Gate {
     return claims;
   }
 
-  async #open(token: string): Promise<Claims> {
-    const forged = (why: string, options?: ErrorOptions) =>
-      new GateError("forged", `the verdict is not one that the service signed: ${why}`, options);
+  async #open(token: string, options?: CallOptions): Promise<Claims> {
+    const forged = (why: string, cause?: ErrorOptions) =>
+      new GateError("forged", `the verdict is not one that the service signed: ${why}`, cause);
 
-    const { payload, protectedHeader } = await compactVerify(token, this.#keys, { algorithms: ["EdDSA"] }).catch(
-      (cause: unknown) => {
+    const verify = async (maxAgeMs: number) => compactVerify(token, await this.#keys.get(maxAgeMs, options), { algorithms: ["EdDSA"] });
+    const { payload, protectedHeader } = await verify(keysLifeMs)
+      .catch((cause: unknown) => {
+        if (cause instanceof errors.JWKSNoMatchingKey) return verify(refetchPauseMs);
+        throw cause;
+      })
+      .catch((cause: unknown) => {
         const tokensFault = cause instanceof errors.JOSEError && !(cause instanceof errors.JWKSInvalid);
         throw tokensFault ? forged(cause.message, { cause }) : cause;
-      },
-    );
+      });
     // The same keys sign the heads of audit logs, under another type.
     if (protectedHeader.typ !== "JWT" || !protectedHeader.kid) throw forged("its header is not a verdict's");
     // jose reads several spellings of one signature, which would slip past a caller's list of spent tokens.

@@ -183,6 +183,17 @@ test("a new key is fetched at most once a second, and a revoked one is dropped w
   await assert.rejects(gate.pass(lasting, want), { code: "forged" });
 });
 
+test("keys outlast a short outage, and then a call waits no longer than it is told", async (t) => {
+  let now = Date.now();
+  t.mock.method(Date, "now", () => now);
+  const outage = now + 299_000;
+  const gate = new Gate({ keys: () => (now < outage ? Promise.resolve(ownKeys) : new Promise(() => undefined)) });
+  const lasting = await signOwn({ exp: claims.iat + 3600 });
+  for (; now < outage + 180_000; now += 10_000) await gate.pass(lasting, want);
+  now += 120_000;
+  await assert.rejects(gate.pass(lasting, want, { timeoutMs: 50 }), { name: "TimeoutError", message: /50 ms/ });
+});
+
 test("without the keys nothing passes, and nothing is called forged", async () => {
   const outage = new Error("no coordinator answered");
   await assert.rejects(new Gate({ keys: () => Promise.reject(outage), lab: true }).pass(token, want), outage);
