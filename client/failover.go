@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,9 +32,9 @@ type attempt func(ctx context.Context, base string, connected func()) error
 
 // try makes attempts until a coordinator gives an answer that another would not better. A silent coordinator is left
 // at once if the call is safe to repeat, and otherwise only while nothing has been sent. It may only have been busy, so
-// the call can come back to it.
+// the call can come back to it. So can a repeatable call whose connection broke, once.
 func (f *failover) try(ctx context.Context, repeatable bool, attempt attempt) error {
-	var tried []*coordinator
+	var tried, broken []*coordinator
 	var best error
 	shed := false
 	for range 2 * len(f.pool.members) {
@@ -55,7 +56,9 @@ func (f *failover) try(ctx context.Context, repeatable bool, attempt attempt) er
 		if answered || best == nil {
 			best = err
 		}
-		if !silent {
+		if repeatable && errors.Is(err, errBroken) && !slices.Contains(broken, next) {
+			broken = append(broken, next)
+		} else if !silent {
 			tried = append(tried, next)
 		}
 	}

@@ -146,7 +146,7 @@ func (s *stream) run() {
 		go func() { s.end(s.write(conn)) }()
 		// A network that was slow to connect needs as long for an answer.
 		s.watch(checkTimeout+time.Since(began), trusting)
-		err = context.Cause(s.ctx)
+		err = fmt.Errorf("%w: %w", errBroken, context.Cause(s.ctx))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -194,10 +194,12 @@ func (s *stream) watch(timeout time.Duration, trusting *http.Transport) {
 		s.now += tick
 		for _, c := range s.open {
 			if s.now-c.madeAt > timeout {
-				s.finish(c, fmt.Errorf("%s did not answer: %w", s.base, context.DeadlineExceeded))
-				if s.heardAt <= c.madeAt {
+				late := fmt.Errorf("%s did not answer: %w", s.base, context.DeadlineExceeded)
+				if s.heardAt > c.madeAt {
+					s.finish(c, late)
+				} else {
 					s.retire()
-					s.end(errSilent)
+					s.end(late)
 				}
 			}
 		}

@@ -80,3 +80,19 @@ func TestADeadStreamIsReplacedThoughNoCallerWaitsLongEnoughToTell(t *testing.T) 
 		return err == nil
 	}, time.Minute, time.Microsecond)
 }
+
+func TestACallWhoseStreamBreaksIsRepeatedOnANewOne(t *testing.T) {
+	t.Parallel()
+	hangUp := func(w http.ResponseWriter, r *http.Request) {
+		if conn, err := websocket.Accept(w, r, nil); err == nil {
+			_, _, _ = conn.Read(r.Context())
+			_ = conn.CloseNow()
+		}
+	}
+	for _, first := range []http.HandlerFunc{hangUp, saying()} {
+		c, streams := withFirstStream(t, first)
+		_, err := c.SubmitOnce(t.Context(), api.Submission{})
+		require.NoError(t, err)
+		assert.EqualValues(t, 2, streams.Load())
+	}
+}

@@ -29,6 +29,9 @@ const (
 	rereadEvery    = time.Second
 )
 
+// errBroken marks the failure of a connection that had worked, as when a NAT forgets it. A new one may work.
+var errBroken = errors.New("the connection broke")
+
 // A transport is a set of connections, which it replaces when the authorities in its file change.
 type transport struct {
 	caFile string
@@ -116,13 +119,14 @@ func (t *transport) do(ctx context.Context, r request) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	began := time.Now()
+	var reused atomic.Bool
 	deadline := time.AfterFunc(r.timeout, func() { cancel(context.DeadlineExceeded) })
 	defer deadline.Stop()
 	ctx = httptrace.WithClientTrace(context.WithValue(ctx, callKey{}, ctx), &httptrace.ClientTrace{
 		DNSStart:     func(httptrace.DNSStartInfo) { deadline.Reset(connectTimeout) },
 		ConnectStart: func(string, string) { deadline.Reset(connectTimeout) },
 		GotConn: func(got httptrace.GotConnInfo) {
-			if !got.Reused {
+			if reused.Store(got.Reused); !got.Reused {
 				t.setup.Store(int64(time.Since(began)))
 			}
 			deadline.Reset(r.timeout + min(time.Duration(t.setup.Load()), connectTimeout))
@@ -137,7 +141,10 @@ func (t *transport) do(ctx context.Context, r request) error {
 		sent.Header = r.header
 	}
 	response, err := (&http.Client{Transport: t.get()}).Do(sent)
-	if err != nil {
+	if err != nil && reused.Load() && !errors.Is(err, context.Canceled) {
+		t.closeIdle() // Whatever broke this connection has probably broken the idle ones too.
+		return fmt.Errorf("%w: %w", errBroken, err)
+	} else if err != nil {
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()

@@ -1,10 +1,9 @@
-// Lets calls that are close together share a request.
+// Lets calls that are made together share a message.
 
-/** The most that a call waits for others. */
-const paceMs = 1;
+/** Bounds the calls that go to one coordinator at once, so that a burst is spread over several. */
 const maxBatch = 64;
 /** A longer body goes alone, so that its refusal is not its neighbours'. */
-const maxBodyBytes = 16 << 10;
+export const maxBodyBytes = 16 << 10;
 
 export interface Item {
   body: string;
@@ -14,11 +13,9 @@ export interface Item {
   reject: (error: unknown) => void;
 }
 
-/** Starts at most one batch in each pace, unless one fills sooner. So a lone call waits for nothing. */
+/** Gathers the calls of one turn of the event loop. None waits for a timer. */
 export class Batcher<T> {
-  #open: Item[] = [];
-  #startedAt = -Infinity;
-  #timer: NodeJS.Timeout | undefined;
+  readonly #open: Item[] = [];
 
   /** `send` settles every item that it is given. */
   constructor(private readonly send: (items: Item[]) => void) {}
@@ -26,18 +23,12 @@ export class Batcher<T> {
   add(body: string, signal: AbortSignal): Promise<T> {
     return new Promise((resolve, reject) => {
       const item = { body, signal, resolve: resolve as Item["resolve"], reject };
-      const wait = this.#startedAt + paceMs - performance.now();
       if (Buffer.byteLength(body) > maxBodyBytes) this.send([item]);
-      else if (this.#open.push(item) >= maxBatch || wait <= 0) this.#start();
-      else this.#timer ??= setTimeout(() => this.#start(), wait);
+      else if (this.#open.push(item) === 1) setImmediate(() => this.#flush());
     });
   }
 
-  #start(): void {
-    clearTimeout(this.#timer);
-    this.#timer = undefined;
-    this.send(this.#open.splice(0));
-    // Opening a connection can outlast the pace. Counted from before that, each call would go alone and open another.
-    this.#startedAt = performance.now();
+  #flush(): void {
+    while (this.#open.length > 0) this.send(this.#open.splice(0, maxBatch));
   }
 }

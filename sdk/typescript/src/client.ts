@@ -1,31 +1,20 @@
-import { once } from "node:events";
-import type { Agent as AnyAgent, IncomingMessage } from "node:http";
-import { Agent, request } from "node:https";
-import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { HttpsProxyAgent } from "https-proxy-agent";
 import type { JSONWebKeySet } from "jose";
-import { getProxyForUrl } from "proxy-from-env";
 
 import type { Ask, Challenge, Preparation, PreparationRequest, Problem, Submission, Verdict } from "./api.js";
 import { Batcher, type Item } from "./batch.js";
 import { type CallOptions, within } from "./deadline.js";
 import { type Coordinator, Pool } from "./pool.js";
+import { BrokenConnectionError } from "./stream.js";
+import { type CallKind, Transport } from "./transport.js";
 
-/** One coordinator's time to answer. It outlasts the coordinator's own wait for the ledger. */
-const callTimeoutMs = 3000;
-/** Allows for a slow resolver, a proxy and several lost packets. With another coordinator to turn to, it is not waited out. */
-const connectTimeoutMs = 30_000;
-const pingTimeoutMs = 2000;
 /** The mean wait before a submission that no coordinator answered is repeated. */
 const lostPauseMs = 200;
 /** A whole call's time, unless its caller gives another. It outlasts the ledger's election of a new leader. */
 const defaultTimeoutMs = 5000;
 /** Going on at once after `unavailable` costs 1, and a success earns a tenth, so that retries cannot multiply an outage's load. */
 const [mostRetries, retriesEarned] = [100, 0.1];
-/** Shorter than a coordinator keeps an idle connection, so that none closes under a request. */
-const idleMs = 30_000;
 
 /** A refusal or a retry-later from a coordinator. */
 export class ProblemError extends Error {
@@ -52,12 +41,6 @@ function isLocal({ code, everywhere }: Problem | ProblemError): boolean {
   return code === "unavailable" || (code === "overloaded" && !everywhere);
 }
 
-/** The answer to one item of a batch. */
-interface Result {
-  ok?: unknown;
-  problem?: Problem;
-}
-
 export interface ClientConfig {
   /** The coordinators' URLs, such as https://c1.example.com:8443. */
   urls: string[];
@@ -70,18 +53,15 @@ export interface ClientConfig {
 
 /**
  * Calls a cluster from Node. It spreads calls over the nearest coordinators, and tries another when one fails or falls
- * silent. Calls within 1 ms of one another share a request. It honours HTTPS_PROXY and NO_PROXY.
+ * silent. Its checks share one stream to each coordinator. It honours HTTPS_PROXY and NO_PROXY.
  */
 export class Client {
   readonly #pool: Pool;
-  /** By the coordinator's URL. */
-  readonly #agents = new Map<string, AnyAgent>();
-  readonly #ca: string | undefined;
-  readonly #apiKey: string;
   readonly #timeoutMs: number;
   #retries = mostRetries;
-  readonly #asks = new Batcher<Challenge>((items) => void this.#callAll("/v1/challenges", items));
-  readonly #submissions = new Batcher<Verdict>((items) => void this.#callAll("/v1/verdicts", items));
+  readonly #preparations = new Batcher<Preparation>((items) => void this.#callAll("prepare", items));
+  readonly #asks = new Batcher<Challenge>((items) => void this.#callAll("ask", items));
+  readonly #submissions = new Batcher<Verdict>((items) => void this.#callAll("submit", items));
 
   constructor({ urls, apiKey, ca, timeoutMs = defaultTimeoutMs }: ClientConfig) {
     if (urls.length === 0) throw new TypeError("no coordinator URL was given");
@@ -89,24 +69,15 @@ export class Client {
       if (!URL.canParse(url) || new URL(url).protocol !== "https:") {
         throw new TypeError(`the coordinator URL ${JSON.stringify(url)} is not of the form https://HOST:PORT`);
       }
-      const options = { keepAlive: true, timeout: idleMs };
-      const proxy = /^(localhost|127(\.\d+){3}|\[::1\])$/.test(new URL(url).hostname) ? "" : getProxyForUrl(url.trim());
-      // Like curl, it takes a proxy with no scheme to be plain HTTP. The library would take the coordinator's.
-      const plain = Object.values(process.env).includes(proxy) ? proxy : proxy.replace(/^https:/, "http:");
-      this.#agents.set(url.trim().replace(/\/$/, ""), proxy ? new HttpsProxyAgent(plain, options) : new Agent(options));
     }
-    this.#pool = new Pool([...this.#agents.keys()], async (url) => {
-      const { response, tripMs } = await this.#send(url, "/v1/ready", undefined, AbortSignal.timeout(pingTimeoutMs));
-      return { ready: Number(response.resume().statusCode) < 500, tripMs };
-    });
-    this.#ca = ca;
+    const distinct = new Set(urls.map((url) => url.trim().replace(/\/$/, "")));
+    this.#pool = new Pool([...distinct].map((url) => new Transport(url, apiKey.trim(), ca)));
     this.#timeoutMs = timeoutMs;
-    this.#apiKey = apiKey.trim();
   }
 
   /** Names the verifiers that an ask would likely get, for `Prover.prepare`. If it fails, go on without preparing. */
   prepare(request: PreparationRequest, options?: CallOptions): Promise<Preparation> {
-    return this.#callAlone("/v1/preparations", JSON.stringify(request), options);
+    return within(options, this.#timeoutMs, (signal) => this.#preparations.add(JSON.stringify(request), signal));
   }
 
   /** Asks for a challenge. It does not wait out a retry-later: whether to is the caller's choice. */
@@ -137,52 +108,49 @@ export class Client {
 
   /** Fetches the keys that verdicts are signed with. */
   keys(options?: CallOptions): Promise<JSONWebKeySet> {
-    return this.#callAlone("/v1/keys", undefined, options);
-  }
-
-  #callAlone<T>(path: string, body: string | undefined, options?: CallOptions): Promise<T> {
-    return within(options, this.#timeoutMs, (left) => this.#call(left, (url, signal) => this.#attempt(url, path, body, signal)));
+    return within(options, this.#timeoutMs, (left) =>
+      this.#call(left, async (transport, signal) => {
+        const { ok, problem } = await transport.fetch("/v1/keys", undefined, signal);
+        if (problem) throw new ProblemError(problem);
+        return ok as JSONWebKeySet;
+      }),
+    );
   }
 
   /** Gives each item the tries that it would get alone: those that one coordinator could not serve go on to the next. */
-  async #callAll(path: string, items: Item[]): Promise<void> {
+  async #callAll(kind: CallKind, items: Item[]): Promise<void> {
     let pending: (Item & { problem?: ProblemError })[] = items;
     const left = new AbortController();
     const noteLeaving = () => pending.every(({ signal }) => signal.aborted) && left.abort();
     for (const { signal } of items) signal.onabort = noteLeaving;
     noteLeaving();
     try {
-      await this.#call(left.signal, async (url, signal) => {
+      await this.#call(left.signal, async (transport, signal) => {
         for (const item of pending) if (item.signal.aborted) item.reject(item.signal.reason);
         pending = pending.filter((item) => !item.signal.aborted);
-        const bodies = pending.map(({ body }) => body).join();
-        const results: Result[] =
-          pending.length === 1
-            ? [{ ok: await this.#attempt(url, path, bodies, signal) }]
-            : ((await this.#attempt(url, `${path}/batch`, `[${bodies}]`, signal)) as Result[]);
-        if (results.length !== pending.length || results.some((result) => !("ok" in result || result.problem))) {
-          throw new Error(`${url} did not give one answer to each item of a batch`);
-        }
-        pending = pending.filter((item, i) => {
-          const { ok, problem } = results[i] ?? {};
-          if (!problem) item.resolve(ok);
-          else if (!isLocal(problem)) item.reject(new ProblemError(problem));
-          else return (item.problem = new ProblemError(problem));
-          return false;
-        });
+        const sent = pending;
+        const answers = transport.call(kind, sent.map(({ body }) => body), signal);
+        const outcomes = await Promise.allSettled(
+          sent.map(async (item, i) => {
+            const { ok, problem } = (await answers[i]) ?? {};
+            if (!problem) item.resolve(ok);
+            else if (!isLocal(problem)) item.reject(new ProblemError(problem));
+            else throw (item.problem = new ProblemError(problem));
+          }),
+        );
+        pending = sent.filter((_, i) => outcomes[i]?.status === "rejected");
         if (pending.length > 0) noteLeaving();
-        if (pending[0]?.problem) throw pending[0].problem;
+        for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
       });
     } catch (error) {
-      // A refusal of the whole request outranks an earlier retry-later.
-      const refused = error instanceof ProblemError && error.retryAfterMs === undefined;
-      for (const item of pending) item.reject(refused ? error : (item.problem ?? error));
+      for (const item of pending) item.reject(item.problem ?? error);
     }
   }
 
-  /** Tries coordinators until one gives an answer that another would not better. It can come back to one that was silent. */
-  async #call<T>(left: AbortSignal, attempt: (url: string, signal: AbortSignal) => Promise<unknown>): Promise<T> {
+  /** Tries coordinators until one gives an answer that another would not better. It can come back to one that was silent, or whose connection broke. */
+  async #call<T>(left: AbortSignal, attempt: (transport: Transport, signal: AbortSignal) => Promise<T>): Promise<T> {
     const tried: Coordinator[] = [];
+    const broken = new Set<Coordinator>();
     let failure: unknown;
     let shed = false;
     for (let next, tries = 2 * this.#pool.members.length; tries > 0 && (next = this.#pool.take(tried, shed)); tries--) {
@@ -190,17 +158,20 @@ export class Client {
       const call = new AbortController();
       left.addEventListener("abort", () => call.abort(), { signal: call.signal });
       if (this.#pool.members.length > 1) {
+        const { transport } = next;
         const leave = () => {
-          call.abort(new Error("the coordinator has fallen silent"));
+          const silence = new BrokenConnectionError("the coordinator has fallen silent");
+          call.abort(silence);
+          transport.abandon(silence);
         };
         this.#pool.silence(next, call.signal).then(leave, () => undefined);
       }
       next.open++;
       try {
-        const answer = await attempt(next.url, call.signal);
+        const answer = await attempt(next.transport, call.signal);
         next.hear(true);
         this.#retries = Math.min(this.#retries + retriesEarned, mostRetries);
-        return answer as T;
+        return answer;
       } catch (error) {
         if (error instanceof ProblemError) {
           next.hear(error.code !== "unavailable");
@@ -213,48 +184,13 @@ export class Client {
           next.fail();
         }
         if (!(failure instanceof ProblemError)) failure = error;
-        if (!call.signal.aborted) tried.push(next);
+        if (error instanceof BrokenConnectionError && !broken.has(next)) broken.add(next);
+        else if (!call.signal.aborted) tried.push(next);
       } finally {
         next.open--;
         call.abort(null);
       }
     }
     throw failure;
-  }
-
-  /** Resolves once the answer begins. Its time limit leaves out the making of a connection. */
-  async #send(url: string, path: string, body: string | undefined, signal: AbortSignal) {
-    const began = performance.now();
-    const sent = request(url + path, {
-      agent: this.#agents.get(url),
-      ca: this.#ca,
-      method: body === undefined ? "GET" : "POST",
-      headers: { "Content-Type": "application/json", Authorization: `Bearer ${this.#apiKey}` },
-      signal,
-    }).end(body);
-    const limit = (ms: number) => setTimeout(() => sent.destroy(new Error(`${url} did not answer in time`)), ms).unref();
-    let timer = limit(connectTimeoutMs);
-    let leftAt = began;
-    sent.on("finish", () => {
-      leftAt = performance.now();
-      clearTimeout(timer);
-      timer = limit(callTimeoutMs + leftAt - began);
-    });
-    sent.on("close", () => {
-      clearTimeout(timer);
-    });
-    // A later error also ends the response, and is reported from there. A request that waits for a proxy reports none.
-    const [response] = (await once(sent.on("error", () => undefined), "response", { signal })) as [IncomingMessage];
-    return { response, tripMs: performance.now() - leftAt };
-  }
-
-  async #attempt(url: string, path: string, body: string | undefined, signal: AbortSignal): Promise<unknown> {
-    const { response } = await this.#send(url, path, body, signal);
-    if (response.statusCode === 200) return json(response);
-    if (response.headers["content-type"]?.startsWith("application/problem+json")) {
-      throw new ProblemError((await json(response)) as Problem);
-    }
-    response.resume();
-    throw new Error(`${url} answered with the status ${String(response.statusCode)}`);
   }
 }

@@ -2,6 +2,8 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import type { Transport } from "./transport.js";
+
 /** Coordinators are equally near if their round trips are within this and a quarter of the shortest. */
 const nearSlackMs = 5;
 /** One with this many more than twice the open calls of another is falling behind. */
@@ -28,7 +30,7 @@ export class Coordinator {
   pinging = false;
   trips: number[] = [];
 
-  constructor(readonly url: string) {}
+  constructor(readonly transport: Transport) {}
 
   /** The shortest recent round trip, as the longer ones met a queue. It is infinite until one is known. */
   get rtt(): number {
@@ -55,9 +57,6 @@ export class Coordinator {
   }
 }
 
-/** Asks a coordinator whether it is ready. It rejects if there is no answer. */
-export type Ping = (url: string) => Promise<{ ready: boolean; tripMs: number }>;
-
 /** Keeps the coordinators that are good, unless none is. */
 function prefer(from: Coordinator[], good: (c: Coordinator) => boolean): Coordinator[] {
   return from.some(good) ? from.filter(good) : from;
@@ -65,11 +64,9 @@ function prefer(from: Coordinator[], good: (c: Coordinator) => boolean): Coordin
 
 export class Pool {
   readonly members: Coordinator[];
-  readonly #ask: Ping;
 
-  constructor(urls: string[], ping: Ping) {
-    this.members = urls.map((url) => new Coordinator(url));
-    this.#ask = ping;
+  constructor(transports: Transport[]) {
+    this.members = transports.map((transport) => new Coordinator(transport));
   }
 
   /**
@@ -116,7 +113,7 @@ export class Pool {
     coordinator.pinging = true;
     coordinator.pingedAt = performance.now();
     try {
-      const { ready, tripMs } = await this.#ask(coordinator.url);
+      const { ready, tripMs } = await coordinator.transport.ping();
       coordinator.trips = [...coordinator.trips, tripMs].slice(-keptTrips);
       coordinator.hear(ready);
     } catch {

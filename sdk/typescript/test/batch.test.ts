@@ -3,15 +3,12 @@ import { test } from "node:test";
 
 import { Batcher } from "../dist/batch.js";
 
-test("calls share a batch even if starting one takes longer than the pace", async (t) => {
-  let now = 0;
-  t.mock.method(performance, "now", () => now);
+test("the calls of one turn share batches, and a long one goes alone", async () => {
   const sizes: number[] = [];
   const batcher = new Batcher((items) => {
-    now += 5;
     sizes.push(items.length);
     for (const { resolve } of items) resolve(undefined);
   });
-  await Promise.all(Array.from({ length: 10 }, () => batcher.add("{}", new AbortController().signal)));
-  assert.deepEqual(sizes, [1, 9]);
+  await Promise.all(Array.from({ length: 71 }, (_, n) => batcher.add(n === 5 ? "x".repeat(20_000) : "{}", new AbortController().signal)));
+  assert.deepEqual(sizes, [1, 64, 6]);
 });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
 import type { ClientRequest } from "node:http";
-import { connect, createServer } from "node:net";
+import { connect, createServer, type Socket } from "node:net";
 import { pipeline } from "node:stream";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -24,15 +24,15 @@ test("a coordinator that is frozen or hangs up is passed over, and then avoided"
   const asked: unknown[] = [];
   const note = (message: unknown) => {
     const { request } = message as { request: ClientRequest };
-    if (request.method === "POST") asked.push(request.getHeader("host"));
+    if (request.path === "/v1/stream") asked.push(request.getHeader("host"));
   };
   subscribe("http.client.request.start", note);
   t.after(() => unsubscribe("http.client.request.start", note));
   const patchy = new Client({ ...config, urls: [`https://${frozen}`, `https://${hangsUp}`, coordinator] });
   for (let i = 0; i < 10; i++) assert.equal((await patchy.challenge({ ...ask, subject: `ann-${String(i)}` })).verifiers.length, 5);
   const times = (host: string) => asked.filter((to) => to === host).length;
-  assert.equal(times(new URL(coordinator).host), 10);
-  for (const broken of [frozen, hangsUp]) assert.ok(times(broken) <= 1, `${String(times(broken))} asks went to ${broken}`);
+  assert.equal(times(new URL(coordinator).host), 1);
+  for (const broken of [frozen, hangsUp]) assert.ok(times(broken) <= 1, `${String(times(broken))} streams went to ${broken}`);
 });
 
 const port = Number(new URL(coordinator).port);
@@ -154,7 +154,7 @@ test("only a trusted coordinator over HTTPS is sent the API key", async () => {
   await assert.rejects(new Client({ ...config, ca: undefined }).challenge(ask), /certificate/);
 });
 
-test("calls that are made together share requests, and each gets its own answer", async () => {
+test("calls that are made together share a stream, and each gets its own answer", async () => {
   let connections = 0;
   const counting = createServer((socket) => {
     connections++;
@@ -171,5 +171,23 @@ test("calls that are made together share requests, and each gets its own answer"
   const results = await Promise.allSettled(Array.from({ length: 150 }, (_, n) => check(n)));
   const failed = results.flatMap((result, n) => (result.status === "rejected" ? [n] : []));
   assert.deepEqual(failed, [7, 9]);
-  assert.ok(connections < 75, `${String(connections)} connections`);
+  assert.equal(connections, 2, "the stream, and a request for the call that is too long");
 });
+
+for (const silently of [false, true]) {
+  test(`a connection that a NAT has forgotten fails no ask (silently: ${String(silently)})`, async () => {
+    const sockets: Socket[] = [];
+    const nat = createServer((socket) => {
+      sockets.push(socket);
+      pipeline(socket.unref(), connect(port, "127.0.0.1").unref(), socket, () => undefined);
+    });
+    const behind = new Client({ ...config, urls: [`https://${await listen(nat)}`], timeoutMs: 30_000 });
+    await Promise.all([behind.challenge(ask), behind.keys(), behind.keys(), behind.keys()]);
+    for (const socket of sockets.splice(0)) {
+      socket.unpipe().on("data", () => silently || socket.resetAndDestroy()).resume();
+    }
+    assert.equal((await behind.challenge(ask)).verifiers.length, 5);
+    assert.ok((await behind.keys()).keys.length > 0);
+    assert.equal(sockets.length, 2);
+  });
+}

@@ -1,0 +1,162 @@
+// One WebSocket to a coordinator, which carries the calls of checks. docs/stream.md has the protocol.
+
+import type { IncomingMessage } from "node:http";
+
+import WebSocket, { type ClientOptions } from "ws";
+
+import type { Problem } from "./api.js";
+
+/** Time is counted in ticks, so that a stall of this process does not pass for silence of the coordinator. */
+const tickMs = 250;
+/** A stream is pinged after a second of silence, and closed after this long with no call. */
+const [quietMs, idleMs] = [1000, 30_000];
+/** A UTF-16 code unit takes up to three bytes, and a message may have 64 KiB. */
+const mostMessageLength = (64 << 10) / 3;
+
+export type Word = "ask" | "prepare" | "submit" | "ping";
+
+/** The answer to one call. */
+export interface Result {
+  ok?: unknown;
+  problem?: Problem;
+}
+
+/** The coordinator, or a proxy before it, answered the upgrade but does not take streams. */
+export class NoStreamError extends Error {}
+
+/** A connection that had worked has broken, as when a NAT forgets it. A new one to the same coordinator may work. */
+export class BrokenConnectionError extends Error {}
+
+interface Call {
+  madeAt: number;
+  resolve: (result: Result) => void;
+  reject: (error: unknown) => void;
+}
+
+export class Stream {
+  /** Set once new calls must go to another stream. */
+  retired = false;
+  readonly #socket: WebSocket;
+  readonly #open = new Map<number, Call>();
+  #unsent: string[] = [];
+  #lastId = 0;
+  #ping = 0;
+  #watch: NodeJS.Timeout | undefined;
+  // These are times since the stream connected.
+  #now = 0;
+  #heardAt = 0;
+  #usedAt = 0;
+
+  /** `timeoutMs` is the coordinator's time to answer a call. */
+  constructor(
+    private readonly url: string,
+    options: ClientOptions,
+    timeoutMs: number,
+  ) {
+    const began = performance.now();
+    this.#socket = new WebSocket(`${url}/v1/stream`, "regioncheck.v1", { ...options, perMessageDeflate: false })
+      .on("upgrade", ({ socket }) => socket.unref())
+      .on("open", () => {
+        // A network that was slow to connect needs as long for an answer.
+        const patienceMs = timeoutMs + performance.now() - began;
+        this.#watch = setInterval(() => this.#tick(patienceMs), tickMs).unref();
+        this.#flush();
+      })
+      .on("message", (message: Buffer) => this.#receive(message.toString()))
+      .on("unexpected-response", (_, { statusCode = 0 }: IncomingMessage) => {
+        const Kind = statusCode === 429 || statusCode >= 500 ? Error : NoStreamError;
+        this.end(new Kind(`${url} answered the upgrade with the status ${statusCode}`));
+      })
+      .on("error", (error) => this.#fail(error))
+      .on("close", (code) => this.#fail(new Error(`the stream to ${url} was closed with the status ${code}`)));
+  }
+
+  /** Sends calls together, and gives a promise of each one's answer. If `left` aborts, they are given up. */
+  send(word: Word, bodies: string[], left: AbortSignal): Promise<Result>[] {
+    this.#usedAt = this.#now;
+    const first = this.#lastId + 1;
+    const answers = bodies.map((body) => this.#add(word, body));
+    this.#flush();
+    left.addEventListener("abort", () => {
+      for (let id = first; id < first + bodies.length; id++) this.#finish(id)?.reject(left.reason);
+      // Nobody waits for this connection any more.
+      if (this.#open.size === 0 && !this.#watch) this.end(left.reason);
+    });
+    return answers;
+  }
+
+  /** Closes the stream at once, and fails its open calls. */
+  end(reason: unknown): void {
+    this.retired = true;
+    clearInterval(this.#watch);
+    for (const id of this.#open.keys()) this.#finish(id)?.reject(reason);
+    this.#socket.terminate();
+  }
+
+  #fail(cause: Error): void {
+    this.end(this.#watch ? new BrokenConnectionError(cause.message, { cause }) : cause);
+  }
+
+  #add(word: Word, body: string): Promise<Result> {
+    const id = ++this.#lastId;
+    this.#unsent.push(`${word} ${id} ${body}\n`);
+    return new Promise((resolve, reject) => this.#open.set(id, { madeAt: this.#now, resolve, reject }));
+  }
+
+  #finish(id: number): Call | undefined {
+    const call = this.#open.get(id);
+    this.#open.delete(id);
+    return call;
+  }
+
+  #flush(): void {
+    if (this.#socket.readyState !== WebSocket.OPEN) return;
+    let message = "";
+    for (const line of this.#unsent.splice(0)) {
+      if (message && message.length + line.length > mostMessageLength) {
+        this.#socket.send(message);
+        message = "";
+      }
+      message += line;
+    }
+    if (message) this.#socket.send(message);
+  }
+
+  #receive(message: string): void {
+    this.#heardAt = this.#now;
+    try {
+      for (const [, word, id, json = ""] of message.matchAll(/(\S+) (\d+) ([^\n]*)\n/gy)) {
+        if (word === "bye") this.retired = true;
+        if (word !== "ok" && word !== "problem") continue;
+        const result = { [word]: JSON.parse(json) as unknown };
+        this.#finish(Number(id))?.resolve(result);
+      }
+    } catch (error) {
+      this.end(error);
+    }
+    this.#closeIfDone();
+  }
+
+  #closeIfDone(): void {
+    if (this.retired && this.#open.size === 0) this.end(undefined);
+  }
+
+  /** Ends calls that have waited too long, and the stream if it is silent or idle. */
+  #tick(patienceMs: number): void {
+    this.#now += tickMs;
+    for (const [id, { madeAt }] of this.#open) {
+      if (this.#now - madeAt <= patienceMs) break;
+      const late = new Error(`${this.url} did not answer in time`);
+      if (this.#heardAt <= madeAt) this.#fail(late);
+      else this.#finish(id)?.reject(late);
+    }
+    this.retired ||= this.#now - this.#usedAt > idleMs;
+    this.#closeIfDone();
+    // Callers may give up too soon to tell that the connection is dead.
+    if (!this.retired && this.#now - this.#heardAt >= quietMs && !this.#open.has(this.#ping)) {
+      this.#add("ping", "{}").catch(() => undefined);
+      this.#ping = this.#lastId;
+      this.#flush();
+    }
+  }
+}
