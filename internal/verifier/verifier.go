@@ -122,7 +122,7 @@ func (v *Verifier) Status() beat.Status {
 	case v.unstamped.Swap(s.Unstamped) == s.Unstamped:
 	case s.Unstamped:
 		v.cfg.Log.Warn("packets have no kernel stamps that can be used, so round trips are longer and fewer honest provers are confirmed",
-			"causes", "a kernel without SO_TIMESTAMPING, net.core.tstamp_allow_data=0, or packets that come through a tunnel or a bridge")
+			"causes", "a kernel without SO_TIMESTAMPING, net.core.tstamp_allow_data=0, packets that come through a tunnel or a bridge, or a full receive buffer")
 	default:
 		v.cfg.Log.Info("packets have kernel stamps again")
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -28,6 +29,7 @@ type far struct {
 
 // enter moves the test's thread to the prover's namespace and core. The thread ends with the test.
 func enter(t *testing.T) {
+	t.Helper()
 	runtime.LockOSThread()
 	ns, err := os.Open("/run/netns/prover")
 	require.NoError(t, err)
@@ -40,6 +42,7 @@ func enter(t *testing.T) {
 }
 
 func newFar(t *testing.T, from, to netip.AddrPort) *far {
+	t.Helper()
 	raw, err := unix.Socket(map[bool]int{false: unix.AF_INET, true: unix.AF_INET6}[to.Addr().Is6()], unix.SOCK_RAW, unix.IPPROTO_RAW)
 	require.NoError(t, err)
 	t.Cleanup(func() { unix.Close(raw) })
@@ -135,16 +138,24 @@ func drawLabels() labels { return labels{1 + mathrand.Uint32N(1<<20-1), 1 + math
 
 // burster returns a call that queues 960 small datagrams for one core. UDP_SEGMENT stands in for a card that delivers them at line rate.
 func burster(t *testing.T, to netip.AddrPort) func() {
+	t.Helper()
 	if os.Getenv("WRAP") != "" {
 		to = netip.AddrPortFrom(tunnelTo.Addr(), to.Port())
 	}
 	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(to))
 	require.NoError(t, err)
 	raw, _ := conn.SyscallConn()
-	raw.Control(func(fd uintptr) { require.NoError(t, unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT, 16)) })
+	_ = raw.Control(func(fd uintptr) { require.NoError(t, unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT, 16)) })
 	return func() {
 		for range 15 {
-			conn.Write(make([]byte, 64*16))
+			_, _ = conn.Write(make([]byte, 64*16))
 		}
+	}
+}
+
+// spinUntil is more punctual than a sleep.
+func spinUntil(moment time.Time) {
+	for early := true; early; {
+		early = time.Now().Before(moment)
 	}
 }

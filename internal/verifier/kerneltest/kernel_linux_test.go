@@ -27,6 +27,7 @@ import (
 )
 
 func settings(t *testing.T) (listen netip.AddrPort, mode string, hold time.Duration) {
+	t.Helper()
 	if os.Getenv("VERIFIER") == "" {
 		t.Skip("run .ci/stamps")
 	}
@@ -37,6 +38,7 @@ func settings(t *testing.T) (listen netip.AddrPort, mode string, hold time.Durat
 
 // tell fails the test if any of the errors, each a measured time less the true one, is negative.
 func tell(t *testing.T, errs []time.Duration) {
+	t.Helper()
 	require.NotEmpty(t, errs)
 	slices.Sort(errs)
 	short, _ := slices.BinarySearch(errs, 0)
@@ -47,16 +49,18 @@ func tell(t *testing.T, errs []time.Duration) {
 func everywhere(listen netip.AddrPort) string { return fmt.Sprint(":", listen.Port()) }
 
 func start(t *testing.T, listen netip.AddrPort) *verifier.Verifier {
+	t.Helper()
 	_, key, _ := ed25519.GenerateKey(nil)
 	v, err := verifier.New(verifier.Config{Name: "v", Key: key, UDP: everywhere(listen)})
 	require.NoError(t, err)
-	go v.Run(t.Context())
+	go func() { _ = v.Run(t.Context()) }()
 	change(t)
 	return v
 }
 
 // change alters the kernel's settings, once the verifier is running.
 func change(t *testing.T) {
+	t.Helper()
 	out, err := exec.Command("sh", "-ec", os.Getenv("CHANGE")).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	time.Sleep(100 * time.Millisecond)
@@ -75,6 +79,7 @@ type cheater struct {
 }
 
 func newCheater(t *testing.T, v *verifier.Verifier, to netip.AddrPort, mode string) *cheater {
+	t.Helper()
 	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(to))
 	require.NoError(t, err)
 	return &cheater{far: newFar(t, conn.LocalAddr().(*net.UDPAddr).AddrPort(), to), verifier: v, conn: conn, mode: mode, burst: burster(t, to)}
@@ -92,9 +97,9 @@ func (c *cheater) exchange(pretended, hold time.Duration) (reported time.Duratio
 	rand.Read(challenge[:])
 	pass := wire.NewPassIssuer(status.PassKey).Issue(wire.Pass{Challenge: challenge, SubjectKey: signer.Public(), Run: status.Run, Deadline: status.Clock + 30*time.Second})
 	hello := wire.Packet{Kind: wire.KindHello, Challenge: challenge, SubjectKey: signer.Public(), Pass: pass}
-	c.conn.Write(hello.Append(nil))
+	_, _ = c.conn.Write(hello.Append(nil))
 	for buffer := make([]byte, 2000); ; {
-		c.conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
+		_ = c.conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
 		n, err := c.conn.Read(buffer)
 		if err != nil {
 			return 0
@@ -111,14 +116,13 @@ func (c *cheater) exchange(pretended, hold time.Duration) (reported time.Duratio
 		}
 		answer := wire.Packet{Kind: wire.KindAnswer, Challenge: challenge, Number: 1}
 		if c.id++; c.mode == "fragments" {
-			for time.Since(came) < pretended {
-			}
+			spinUntil(came.Add(pretended))
 			c.burst()
 			c.early(unix.IPPROTO_UDP, c.udp(answer.Append(nil)), c.id, c.flows)
 		}
 		for last := (time.Time{}); time.Since(came) < hold; {
 			if c.mode == "merged" && time.Since(last) > 100*time.Microsecond {
-				c.conn.Write(make([]byte, 107))
+				_, _ = c.conn.Write(make([]byte, 107))
 				last = time.Now()
 			}
 		}
@@ -126,7 +130,7 @@ func (c *cheater) exchange(pretended, hold time.Duration) (reported time.Duratio
 		if d := c.udp(answer.Append(nil)); c.mode == "fragments" {
 			c.late(unix.IPPROTO_UDP, d, c.id, c.flows)
 		} else {
-			c.conn.Write(d[8:])
+			_, _ = c.conn.Write(d[8:])
 		}
 	}
 }
@@ -199,21 +203,21 @@ func TestNoStreamIsStampedBeforeItsLastByteWasSent(t *testing.T) {
 	for id := range uint16(100) {
 		conn, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(listen))
 		require.NoError(t, err)
-		conn.Write([]byte{0})
+		_, _ = conn.Write([]byte{0})
 		stream, err := streams.Accept(listeners[0])
 		for tries := 0; err != nil && tries < 2000; tries++ {
 			time.Sleep(time.Millisecond)
 			stream, err = streams.Accept(listeners[0])
 		}
 		require.NoError(t, err)
-		stream.Read(buffer)
+		_, _ = stream.Read(buffer)
 
 		var next [2]uint32 // to send, and to receive
 		raw, _ := conn.SyscallConn()
-		raw.Control(func(fd uintptr) {
+		_ = raw.Control(func(fd uintptr) {
 			require.NoError(t, unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_REPAIR, 1))
 			for i, queue := range []int{2, 1} {
-				unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, queue)
+				_ = unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, queue)
 				seq, _ := unix.GetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_QUEUE_SEQ)
 				next[i] = uint32(seq)
 			}
@@ -236,8 +240,7 @@ func TestNoStreamIsStampedBeforeItsLastByteWasSent(t *testing.T) {
 			f.send(unix.IPPROTO_TCP, segment(from, to), 0, 20+to-from, id*100+pieces, 0)
 		}
 		wait := func(d time.Duration) time.Duration {
-			for began := time.Now(); time.Since(began) < d; {
-			}
+			spinUntil(time.Now().Add(d))
 			return streams.Now()
 		}
 		const size = 120
@@ -273,7 +276,8 @@ func TestNoStreamIsStampedBeforeItsLastByteWasSent(t *testing.T) {
 		if !found {
 			flows = drawLabels()
 		}
-		for len(port.Devices[0].Receive()) > 0 {
+		for more := true; more; {
+			more = len(port.Devices[0].Receive()) > 0
 		}
 		stream.Close()
 		conn.Close()

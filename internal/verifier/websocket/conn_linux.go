@@ -49,8 +49,8 @@ type conn struct {
 	// keepable says that the prover can use the connection again. probed says that a pass has bought an exchange on it
 	// since it was last kept, and resting that its reads fail so that serve returns.
 	keepable, probed, resting bool
-	// shed says that it is kept, and that the verifier has no time for what it has just sent.
-	shed bool
+	// woken says that it is kept and waits to be read, and shed that the verifier has no time for what it has sent.
+	woken, shed bool
 	// Firefox holds back its next connection to a host by 200 ms or more if that host has closed first. So it is left to
 	// close, at the cost of two packets, and is unheard once its exchange is over.
 	firefox, over bool

@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	// A turn begins turnHandshakes at most, which keeps it to about 2 ms, and refuses turnRefusals at most.
+	// A turn begins turnHandshakes and reads turnHellos from kept connections at most, which keeps it to a few
+	// milliseconds. It refuses turnRefusals of each at most.
+	turnHellos     = 16
 	turnHandshakes = 8
 	turnRefusals   = 256
 	// maxSpare is how many idle coroutines are kept.
@@ -71,7 +73,8 @@ type Loop struct {
 	spare               []*coroutine
 
 	events []unix.EpollEvent
-	queued bool // connections wait to be accepted
+	woken  []*conn // kept connections that have something to read, the oldest first
+	queued bool    // connections wait to be accepted
 	in     []stamp.Datagram
 	frames bytes.Buffer
 }
@@ -104,6 +107,9 @@ func (l *Loop) Wait() (behind bool) {
 		l.sweep(l.Now())
 		l.poller.alarm(sweepEvery)
 	}
+	if len(l.woken) > 0 {
+		l.poller.ring()
+	}
 	l.events = l.poller.wait()
 	return l.poller.early
 }
@@ -114,18 +120,41 @@ func (l *Loop) Read() []stamp.Datagram {
 		// A stamp alone is reported as EPOLLERR, and is collected with the next read.
 		if c := l.byFD[event.Fd]; c != nil && event.Events != unix.EPOLLERR {
 			c.readable, c.hungUp = true, c.hungUp || event.Events&unix.EPOLLRDHUP != 0
-			if c.room == &l.kept && c.hungUp {
+			switch {
+			case c.room != &l.kept:
+				l.resume(c)
+			case c.hungUp:
 				l.close(c)
-				continue
+			case !c.woken:
+				c.woken, l.woken = true, append(l.woken, c)
 			}
-			c.shed = c.room == &l.kept && !l.Admit(c.Silence())
-			l.resume(c)
 		}
 		l.queued = l.queued || int(event.Fd) == l.Listener.FD
+	}
+	if len(l.events) < turnEvents {
+		l.readWoken()
 	}
 	in := l.in
 	l.in = l.in[:0]
 	return in
+}
+
+// readWoken reads a few kept connections. They wait as new ones do, so that under overload the exchanges that have
+// begun still end soon.
+func (l *Loop) readWoken() {
+	for begun, refused := 0, 0; len(l.woken) > 0 && begun < turnHellos && refused < turnRefusals; {
+		c := l.woken[0]
+		if l.woken[0], l.woken, c.woken = nil, l.woken[1:], false; c.FD < 0 {
+			continue
+		}
+		if c.shed = !l.Admit(c.Silence()); c.shed {
+			refused++
+		} else {
+			begun++
+		}
+		l.resume(c)
+		c.shed = false
+	}
 }
 
 // Write sends each packet on its connection, and sets its At. Any packet but a probe ends its exchange.
