@@ -195,7 +195,8 @@ test("the overview names a verifier that is down and the region that suffers, an
   await operator.getByText(`nobody can be confirmed there: ${region}`).waitFor();
   await assertReadable(operator);
   for (const page of [operator, customer]) await page.getByText(`less can be confirmed in ${region} (0% of its area, down from`).waitFor();
-  await customer.getByText(`Asks for ${region} are being refused: too few of the verifiers`).waitFor({ timeout: 60_000 });
+  await customer.getByRole("row").filter({ has: link }).getByText("verifiers down").waitFor({ timeout: 60_000 });
+  await customer.getByText(`No check is being confirmed in ${region}.`).waitFor();
   await customer.locator(".tile", { hasText: "Asks confirmed" }).getByText("0%", { exact: true }).waitFor();
   assert.ok(await link.evaluate((element) => element === document.activeElement));
   thaw();
