@@ -3,6 +3,8 @@ package verifier
 import (
 	"math"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -61,7 +63,7 @@ type load struct {
 	usualWait time.Duration // for a core, at the start of a turn
 
 	rationUntil time.Duration
-	paid        time.Duration // when the exchanges begun are paid for at the ration
+	ration      rate.Limiter // of exchanges begun
 }
 
 // settling is the time over which the ration is corrected. Doing so faster than
@@ -105,12 +107,12 @@ func (l *load) steadyBusy() float64 {
 
 // period returns the time from one of a worker's turns to the next, or 0 to wait for a packet.
 func (l *load) period() time.Duration {
-	rate := l.packetRate / float64(l.workers)
+	packets := l.packetRate / float64(l.workers)
 	longest := min(longestPeriod, freePeriod+periodPerWait*l.usualWait)
-	if rate*longest.Seconds() < fewestPackets {
+	if packets*longest.Seconds() < fewestPackets {
 		return 0
 	}
-	return min(longest, time.Duration(gatherPackets/rate*float64(time.Second)))
+	return min(longest, time.Duration(gatherPackets/packets*float64(time.Second)))
 }
 
 // admit decides on a hello that has waited so long to be read. A priority pass
@@ -125,12 +127,18 @@ func (l *load) admit(now, waited time.Duration, priority bool) bool {
 		}
 		l.rationUntil = now + calm
 	}
-	if !priority && l.paid > now+burst {
+	at := time.Time{}.Add(now)
+	tokens := l.ration.TokensAt(at)
+	if !priority && tokens < 0 {
 		l.rationUntil = now + calm
 		return false
 	}
 	capacity := l.reportRate / l.longCores * float64(l.workers)
 	ration := max(leastRation, capacity*(1+float64(targetWait-waited)/float64(l.settling())))
-	l.paid = min(max(l.paid, now), now+calm) + time.Duration(float64(time.Second)/ration)
+	l.ration.SetLimitAt(at, rate.Limit(ration))
+	l.ration.SetBurstAt(at, int(math.Ceil(ration*burst.Seconds())))
+	if tokens > -ration*calm.Seconds() { // which bounds the debt that priority passes leave
+		l.ration.ReserveN(at, 1)
+	}
 	return true
 }
