@@ -27,6 +27,11 @@ groups:
         for: 5m
         annotations:
           summary: "Over 1% of requests for a challenge get {{ $labels.result }}."
+      - alert: RegioncheckRegionUncovered
+        expr: sum by (region) (rate(regioncheck_verdicts_total{reason="verifiers_down"}[5m])) > 0
+        for: 5m
+        annotations:
+          summary: "Nobody can be confirmed in {{ $labels.region }}, because verifiers are down."
       - alert: RegioncheckSlowVerdicts
         expr: histogram_quantile(0.99, sum by (le) (rate(regioncheck_submission_seconds_bucket[5m]))) > 0.1
         for: 5m

@@ -16,7 +16,7 @@ const (
 	// preference is taken off the cost of the replica that an operator has chosen. It outweighs
 	// the distances of a continent, but not a failing disk or a cut.
 	preference = 150 * time.Millisecond
-	// longestQueue is the most that load adds to a cost: what clients' windows allow, on the way in and on the way out.
+	// longestQueue is the most that load adds to a cost: about the longest queue that admission lets stand.
 	longestQueue = 120 * time.Millisecond
 )
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/sleep"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	// Every is how often Steer is to be called.
 	Every = 100 * time.Millisecond
-	// tolerated is half the queue that a window of saves allows, so reads give way before saves do.
+	// tolerated is less than the queue that admission acts on, so reads give way before asks are refused.
 	tolerated = 30 * time.Millisecond
 	// Reads always get leastRate bytes a second, and guaranteed times what is sent to followers.
 	leastRate, guaranteed = 64 << 10, 1.0 / 16
@@ -23,8 +24,8 @@ const (
 	usualRate = 8 << 20
 	// The rate rises by a tenth at each step, and doubles once calmSteps have had no queue.
 	calmSteps = 20
-	// burst is how much of the rate may go at once, and turn how much of it an owner takes before the next.
-	burst, turn = 50 * time.Millisecond, 5 * time.Millisecond
+	// burst is how much of the rate may go at once. An owner takes one of its turns before the next.
+	burst, turns = 50 * time.Millisecond, 10
 	// leastPage is in bytes.
 	leastPage = 16 << 10
 )
@@ -32,42 +33,44 @@ const (
 // A Throttle is safe for concurrent use.
 type Throttle struct {
 	owners sync.Map // of *semaphore.Weighted
+	bytes  *rate.Limiter
 
 	mu      sync.Mutex
-	rate    float64   // bytes a second
-	paidAt  time.Time // when the rate will have covered all that was taken
-	waiting int       // owners
-	binding bool      // since the last step
-	wary    int       // steps until it is calm
+	waiting int  // owners
+	binding bool // since the last step
+	wary    int  // steps until it is calm
 }
 
 // New returns a throttle that has seen no queue.
-func New() *Throttle { return &Throttle{rate: usualRate} }
+func New() *Throttle {
+	return &Throttle{bytes: rate.NewLimiter(usualRate, int(usualRate*burst.Seconds()))}
+}
 
 // Steer takes the time that saves or pings now spend in queues, and the bytes sent to followers since the last call.
 func (t *Throttle) Steer(queue time.Duration, replicated uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	limit := float64(t.bytes.Limit())
 	switch t.wary = max(t.wary-1, 0); {
 	case queue > tolerated:
-		t.rate, t.wary = t.rate/(1+queue.Seconds()/tolerated.Seconds()), calmSteps
-	case !t.binding && t.rate >= usualRate:
+		limit, t.wary = limit/(1+queue.Seconds()/tolerated.Seconds()), calmSteps
+	case !t.binding && limit >= usualRate:
 	case t.wary > 0:
-		t.rate *= 1.1
+		limit *= 1.1
 	default:
-		t.rate *= 2
+		limit *= 2
 	}
-	t.rate, t.binding = max(t.rate, leastRate+guaranteed*float64(replicated)/Every.Seconds()), false
+	limit, t.binding = max(limit, leastRate+guaranteed*float64(replicated)/Every.Seconds()), false
+	t.bytes.SetLimit(rate.Limit(limit))
+	t.bytes.SetBurst(int(limit * burst.Seconds()))
 }
 
 // Page is how many bytes a reply should have at most. It goes out whole, and heartbeats may wait behind it.
 func (t *Throttle) Page() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return max(t.bytesIn(burst)/max(t.waiting, 1), leastPage)
+	return max(t.bytes.Burst()/max(t.waiting, 1), leastPage)
 }
-
-func (t *Throttle) bytesIn(span time.Duration) int { return int(t.rate * span.Seconds()) }
 
 // Wait returns when a reply may be sent, or the context ends. Owners take turns, and there must be few of them.
 func (t *Throttle) Wait(ctx context.Context, owner any, bytes int) error {
@@ -80,7 +83,7 @@ func (t *Throttle) Wait(ctx context.Context, owner any, bytes int) error {
 	t.count(1)
 	defer t.count(-1)
 	for bytes > 0 {
-		taken, wait := t.take(time.Now(), bytes)
+		taken, wait := t.take(bytes)
 		if bytes -= taken; wait > 0 {
 			if err := sleep.For(ctx, wait); err != nil {
 				return err
@@ -97,12 +100,11 @@ func (t *Throttle) count(owners int) {
 }
 
 // take books one turn's worth of the bytes.
-func (t *Throttle) take(now time.Time, bytes int) (taken int, wait time.Duration) {
+func (t *Throttle) take(bytes int) (taken int, wait time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	taken = min(bytes, t.bytesIn(turn))
-	wait = max(t.paidAt.Sub(now), -burst) + time.Duration(float64(taken)/t.rate*float64(time.Second))
-	t.paidAt = now.Add(wait)
-	t.binding = t.binding || wait > -burst/2
+	taken = min(bytes, t.bytes.Burst()/turns)
+	wait = t.bytes.ReserveN(time.Now(), taken).Delay()
+	t.binding = t.binding || t.bytes.Tokens() < float64(t.bytes.Burst())/2
 	return taken, wait
 }
