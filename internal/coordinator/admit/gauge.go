@@ -13,9 +13,10 @@ const (
 type finding uint8
 
 const (
-	noQueue  finding = iota
-	queued           // there may be a queue, and work should be refused
-	needless         // the refusals were not what ended the wait, or did not end it
+	noQueue finding = iota
+	queued          // there may be a queue, and work should be refused
+	hiccup          // the queue went before refusing could have had any effect
+	delayed         // refusing did not end the wait
 )
 
 // A gauge tells a queue from a delay, given only how long work waits. It suspects a wait that keeps growing under a
@@ -39,21 +40,22 @@ func (g *gauge) read(k kind, now, wait, delay time.Duration, heavy bool) finding
 	g.wait, g.floor, g.grown = wait, min(g.floor, wait), max(g.grown+rise-forgetting*k.step/time.Second, 0)
 	switch notch := k.growth / 4; { // A notch is the least change that counts.
 	case !g.draining:
-		if !g.stands(k) && (!heavy || g.grown < k.growth) {
+		// If refusing takes seconds to show, it is no answer to a short queue.
+		if !g.stands(k) && (!heavy || g.grown < max(k.growth, delay/10-k.step)) {
 			return noQueue
 		}
 		g.draining, g.beganAt, g.movedAt, g.high, g.low = true, now, now, wait, wait
 	case wait > g.high+notch:
 		g.high, g.low, g.movedAt = wait, wait, now
-	case g.queue() < (g.high-g.floor)/2 && now-g.beganAt < delay-k.step: // It was a hiccup, and ended before refusing could show.
+	case g.queue() < (g.high-g.floor)/2 && now-g.beganAt < delay-k.step:
 		*g = gauge{wait: wait, floor: g.floor}
-		return needless
+		return hiccup
 	case g.queue() > notch && wait < g.low-notch:
 		g.low, g.movedAt = wait, now
 	case g.queue() <= notch || now-g.movedAt > 2*delay+g.queue():
 		left := g.queue()
 		if *g = (gauge{wait: wait, floor: wait}); left > k.growth {
-			return needless
+			return delayed
 		}
 		return noQueue
 	}

@@ -122,9 +122,9 @@ func (l *limiter) steer(now time.Duration, r meter.Reading, delay time.Duration)
 			l.earlier = min(l.capacity, l.budget)
 		}
 		l.capacity, l.drainedAt, l.refusedAt = l.served*asksEach, now, now
-	case found == needless && (r.Busy > 0 || l.demand < leastBudget+rush*l.carried):
+	case found == hiccup && l.earlier == 0, found == delayed && (r.Busy > 0 || l.demand < leastBudget+rush*l.carried):
 		l.budget = 0
-	case found == needless:
+	case found == hiccup, found == delayed: // What it served meanwhile says nothing of its capacity.
 		l.capacity = max(l.capacity, l.carried)
 	case wasDraining && l.capacity < rush*l.earlier: // The capacity is not coming back.
 		l.carried = (l.carried + l.capacity) / 2

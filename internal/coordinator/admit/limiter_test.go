@@ -102,6 +102,19 @@ func TestACoordinatorThatWasCutOffTakesItsLoadBackAtOnce(t *testing.T) {
 	assert.Zero(t, l.budget)
 }
 
+func TestAHiccupInATakeoverLeavesNoBudget(t *testing.T) {
+	var wait time.Duration
+	l := newLimiter(ledgerKind, func() meter.Reading { return meter.Reading{Span: 50 * ms, Arrived: 100, Served: 50, Wait: wait} })
+	limited := false
+	for i, waitMs := range []time.Duration{20, 100, 200, 300, 390, 95} {
+		wait, l.taken, l.account("northline").asked = waitMs*ms, 100, 100
+		l.update(time.Duration(i+1)*l.step, 200*ms)
+		limited = limited || l.budget > 0
+	}
+	assert.True(t, limited)
+	assert.Zero(t, l.budget)
+}
+
 func TestAStarvedHostIsNotFull(t *testing.T) {
 	five, random := models(5, 100000), rand.New(rand.NewPCG(1, 1))
 	five[0].starved = true
