@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"strings"
 	"sync"
 	"time"
 
@@ -59,7 +60,7 @@ func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks Mark
 		// An HTTP/1 server reads the rest of a body before it answers, unless it is to hang up.
 		hangUp := func() {
 			if r.ProtoMajor == 1 && r.ContentLength != 0 {
-				e.Header().Set("Connection", "close")
+				hangUpGently(e.writer)
 			}
 		}
 		proxy := httputil.ReverseProxy{
@@ -99,6 +100,13 @@ func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks Mark
 	for pattern, scope := range worker.routes {
 		rt.add(pattern, route{scope: scope, pool: open, forwarded: true, handle: forward})
 	}
+}
+
+// hangUpGently has the server close the connection half a second after its answer. If it closed at once on a body that is
+// still arriving, the reset could reach the caller first and hide the answer. Only a body over its limit makes net/http wait.
+func hangUpGently(w http.ResponseWriter) {
+	w.Header().Set("Connection", "close")
+	_, _ = io.ReadAll(http.MaxBytesReader(w, io.NopCloser(strings.NewReader("x")), 0))
 }
 
 // Forwarded returns the worker's end of Forward.
