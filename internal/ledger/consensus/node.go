@@ -229,7 +229,7 @@ func (n *Node) Tick() {
 }
 
 // Propose appends a command to the leader's log. It is committed only if an
-// entry is applied at the returned position.
+// entry is applied at the returned position. The log keeps a copy of data, which Raft makes.
 func (n *Node) Propose(data []byte) (entry.Position, error) {
 	return n.propose(func() error { return n.raft.Propose(data) })
 }

@@ -360,3 +360,13 @@ func TestASoleVoterCommitsNothingAloneAfterAPromotion(t *testing.T) {
 		require.NoError(t, s.violation)
 	}
 }
+
+func TestAProposersBufferCanBeUsedAgain(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	buffer := entry.Command{Kind: entry.KindSave, Payload: []byte("first")}.Append(nil)
+	proposed := slices.Clone(buffer)
+	s.on(m[0], func(n *Node) { _, _ = n.Propose(buffer) })
+	clear(buffer)
+	s.run(5)
+	require.Equal(t, proposed, s.committed[len(s.committed)-1].GetData())
+}

@@ -50,9 +50,10 @@ type proposals struct {
 	appliedTerm uint64
 	epoch       *newEpoch
 	// due is when the pace lets the next entry of saves go, and pacer ends the wait for it.
-	due    time.Time
-	pacer  *time.Timer
-	pacing bool
+	due     time.Time
+	pacer   *time.Timer
+	pacing  bool
+	scratch []byte // in which an entry is put together
 	// finish replies to a request whose results are all decided.
 	finish func(*saveRequest)
 }
@@ -116,10 +117,13 @@ func (e *engine) proposePending() {
 			continue
 		}
 		command := entry.Command{Kind: p.kind, TimeMs: e.clock.NowMs(), Payload: p.payload}
-		data := command.Append(make([]byte, 0, entry.HeaderSize+len(p.payload)+p.bytes))
+		data := command.Append(ps.scratch)
 		for _, s := range p.saves {
 			data, s.payload = append(data, s.payload...), nil
 			e.metrics.stages.Done(stages.Gather, s.came, len(s.undecided))
+		}
+		if p.saves != nil {
+			ps.scratch = data[:0]
 		}
 		at, err := e.node.Propose(data)
 		ps.track(at, err, p)
