@@ -91,7 +91,7 @@ func (r *Replica) serve(raw net.Conn) {
 		f, err := conn.Read()
 		if err == nil && peer.Role == identity.Ledger && (f.Kind == rpc.KindPeer || f.Kind == rpc.KindAppend) {
 			if f.Kind == rpc.KindAppend {
-				err = appends.Take(f)
+				err = appends.Take(time.Now(), f)
 			} else {
 				fromReplica, err = true, r.receive(peer.Name, f.Payload)
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"sync"
+	"time"
 )
 
 // Arrivals puts each peer's appends back in the order in which they were sent, since a link can spread them over
@@ -20,6 +21,8 @@ type order struct {
 	mu    sync.Mutex
 	next  uint32
 	early map[uint32][]byte
+	// movedAt is when an append was last passed on, or when the first of those that are early came.
+	movedAt time.Time
 }
 
 // An Inlet takes the appends of one connection.
@@ -59,20 +62,23 @@ func (in *Inlet) Close() {
 }
 
 // Take passes on an append, and any that were waiting for it, once those before it have come. It never waits for them,
-// since a connection that is not read would keep a small window.
-func (in *Inlet) Take(f Frame) error {
+// since a connection that is not read would keep a small window. After an error the connection is to be closed.
+func (in *Inlet) Take(now time.Time, f Frame) error {
 	if in.order == nil {
 		in.join(uint32(f.ID >> 32))
 	}
 	o := in.order
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.early) >= spreadOver*queueLength {
+	if len(o.early) == 0 {
+		o.movedAt = now
+	} else if now.Sub(o.movedAt) > writeTimeout {
 		return errors.New("an append from the peer never came")
 	}
 	for o.early[uint32(f.ID)] = f.Payload; o.early[o.next] != nil; o.next++ {
 		payload := o.early[o.next]
 		delete(o.early, o.next)
+		o.movedAt = now
 		if err := in.receive(payload); err != nil {
 			return err
 		}

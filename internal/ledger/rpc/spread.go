@@ -72,7 +72,7 @@ func (l *Link) watchPath(ctx context.Context, s *session) {
 		case spread != nil && p.short():
 			l.moveTo(s, nil)
 			time.AfterFunc(spreadPause, retire)
-			spread, spreadAt = nil, time.Time{}
+			spread = nil
 		default:
 			wasHeld = held
 		}

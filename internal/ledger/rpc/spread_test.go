@@ -51,7 +51,7 @@ func TestAppendsKeepTheirOrderWhileALinkSpreadsAndGathers(t *testing.T) {
 		for f, err := conn.Read(); err == nil; f, err = conn.Read() {
 			if f.Kind == KindAppend {
 				lastBy.Store(conn, uint32(f.ID))
-				_ = inlet.Take(f)
+				_ = inlet.Take(time.Now(), f)
 			}
 		}
 	}
@@ -92,6 +92,17 @@ func TestAppendsKeepTheirOrderWhileALinkSpreadsAndGathers(t *testing.T) {
 	told.Store(&path{})
 	sendUntilCarriedBy(1)
 	require.False(t, disordered.Load())
+}
+
+func TestASessionThatHasLostAnAppendIsEnded(t *testing.T) {
+	inlet, began := new(Arrivals).Connect(func([]byte) error { return nil }), time.Now()
+	take := func(after time.Duration, place uint64) error {
+		return inlet.Take(began.Add(after), Frame{ID: place, Payload: []byte{1}})
+	}
+	require.NoError(t, take(0, 0))
+	require.NoError(t, take(time.Hour, 2), "a quiet time is no gap")
+	require.NoError(t, take(time.Hour+writeTimeout, 3))
+	require.Error(t, take(time.Hour+2*writeTimeout, 4))
 }
 
 func TestTheKernelTellsOfAConnectionsPath(t *testing.T) {
