@@ -17,6 +17,10 @@ import (
 // waits for it while the nearest majority is well, and each order costs three replicas a wake-up and one a sync.
 const ordersPerTick = 3
 
+// A feeder's answers to the leader share its link with what it feeds. So a follower is fed at most twice the rate of
+// new entries, and catchUpBytes more in each tick. It gets idleBytes instead while no entries are added.
+const catchUpBytes, idleBytes = 512 << 10, 4 << 20
+
 // An order stands for an append to a fed follower.
 type order struct {
 	last  fingerprint // of its last entry, or zero if it has none
@@ -30,19 +34,15 @@ type order struct {
 
 // holdForFeeder turns an append into an order, or adds it to the order that is waiting.
 func (n *Node) holdForFeeder(p *peer, m *raftpb.Message) {
-	entries, bytes := m.GetEntries(), 0
-	for _, e := range entries {
-		bytes += len(e.GetData())
+	entries, bytes := m.GetEntries(), dataBytes(m.GetEntries())
+	var o *order
+	if count := len(p.route.orders); count > 0 {
+		o = p.route.orders[count-1]
 	}
-	o := p.route.order
-	if o != nil && (o.last.Position != entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()} ||
-		o.append.GetTerm() != m.GetTerm() || o.token != p.got || o.bytes+bytes > maxMessageBytes) {
-		n.sendOrder(p)
-		o = nil
-	}
-	if o == nil {
+	if o == nil || o.last.Position != (entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) ||
+		o.append.GetTerm() != m.GetTerm() || o.token != p.got || o.bytes+bytes > maxMessageBytes {
 		o = &order{token: p.got, append: withEntries(m, nil)}
-		p.route.order = o
+		p.route.orders = append(p.route.orders, o)
 	}
 	if len(entries) > 0 {
 		o.last = fingerprintOf(entries[len(entries)-1])
@@ -57,25 +57,45 @@ func withEntries(m *raftpb.Message, entries []*raftpb.Entry) *raftpb.Message {
 	return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Entries: entries}
 }
 
-// sendOrders follows the appends that the feeders need for them.
+// sendOrders follows the appends that the feeders need for them. Only the last of a follower's orders can wait for company.
 func (n *Node) sendOrders(evenIfNotDue bool) {
 	for _, replica := range n.membership.Replicas {
-		if p := n.peers[entry.RaftID(replica.Name)]; p != nil && p.route.order != nil && (p.route.order.due || evenIfNotDue) {
-			n.sendOrder(p)
+		p := n.peer(replica.Name)
+		if !n.feeds(p) {
+			p.route.orders = nil // Raft finds that they were lost
+		}
+		for r := &p.route; len(r.orders) > 0 && r.credit > 0 && (len(r.orders) > 1 || r.orders[0].due || evenIfNotDue); r.orders = r.orders[1:] {
+			o := r.orders[0]
+			r.credit -= o.bytes
+			n.send(r.feeder, Message{kind: kindOrder, token: r.feeder.got, raft: o.append, order: order{last: o.last, token: o.token}})
 		}
 	}
 }
 
-func (n *Node) sendOrder(p *peer) {
-	o, feeder := p.route.order, p.route.feeder
-	if p.route.order = nil; feeder != nil {
-		n.send(feeder, Message{kind: kindOrder, token: feeder.got, raft: o.append, order: order{last: o.last, token: o.token}})
+// creditFed follows new entries.
+func (n *Node) creditFed(entries []*raftpb.Entry) {
+	for _, p := range n.peers {
+		p.route.credit += 2 * dataBytes(entries)
 	}
+}
+
+func dataBytes(entries []*raftpb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.GetData())
+	}
+	return bytes
 }
 
 func (n *Node) tickFeeding() {
 	n.sendOrders(true)
 	n.lastTicksEntries, n.indexAtTick = int(n.last.Index-min(max(n.indexAtTick, n.ledFrom), n.last.Index)), n.last.Index
+	allowance := catchUpBytes
+	if n.lastTicksEntries == 0 {
+		allowance = idleBytes
+	}
+	for _, p := range n.peers {
+		p.route.credit = min(p.route.credit, 0) + allowance
+	}
 	n.chooseFeeders()
 	n.watchFed()
 }

@@ -15,12 +15,12 @@ import (
 func zoned(t *testing.T) (*sim, []*machine) {
 	t.Helper()
 	s, m := serving(t, 5, Config{})
-	zones, apart := []int{0, 0, 1, 1, 2}, [3][3]time.Duration{{1, 20, 62}, {20, 1, 45}, {62, 45, 1}}
+	zones, apart := []int{0, 0, 1, 1, 2}, [3][3]int{{1, 20, 62}, {20, 1, 45}, {62, 45, 1}}
 	measured := map[string]placement.Replica{}
 	for i, from := range m {
 		trips := placement.RoundTrips{}
 		for j, to := range m {
-			trips[to.name] = apart[zones[i]][zones[j]]*time.Millisecond + time.Duration(j)*time.Millisecond
+			trips[to.name] = time.Duration(apart[zones[i]][zones[j]]+j) * time.Millisecond
 		}
 		measured[from.name] = placement.Replica{RoundTrips: trips}
 	}
@@ -98,6 +98,27 @@ func TestAReplicaCatchesUpFromAFollower(t *testing.T) {
 		require.GreaterOrEqual(t, m[1].node.last.Index+1, m[0].node.last.Index)
 		require.Zero(t, counts[m[0].name+m[1].name])
 	}
+}
+
+func TestCatchingUpIsPacedWhileEntriesAreAdded(t *testing.T) {
+	const size, backlog = 16 << 10, 1000
+	s, m := serving(t, 3, Config{})
+	s.crash(m[1])
+	add := func() {
+		s.on(m[0], func(n *Node) {
+			_, _ = n.Propose(entry.Command{Kind: entry.KindSave, Payload: make([]byte, size)}.Append(nil))
+		})
+		s.step()
+	}
+	for range backlog {
+		add()
+	}
+	s.start(m[1])
+	for steps := range 80 {
+		add()
+		require.LessOrEqual(t, int(m[1].node.last.Index)*size, (steps+2)*(catchUpBytes+2*size)+maxMessageBytes)
+	}
+	require.Equal(t, m[0].node.last, m[1].node.last)
 }
 
 func TestASnapshotIsOfferedFromAFollowerFirst(t *testing.T) {

@@ -43,7 +43,8 @@ type route struct {
 	match      uint64
 	movedAt    int // the last tick at which it was not starved
 	unfedUntil int
-	order      *order // not yet sent
+	orders     []*order // not yet sent
+	credit     int      // how many more bytes they may stand for in this tick
 }
 
 // SetDistances gives what each voter has measured of its disk and of its links.

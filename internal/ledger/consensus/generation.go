@@ -59,7 +59,7 @@ func (n *Node) hearGenerations(p *peer, m Message) bool {
 
 // dropRun stops counting all that a peer's last run has said, and withdraws its token.
 func (n *Node) dropRun(p *peer) {
-	p.run, p.gave, p.got = 0, 0, 0
+	p.run, p.gave, p.got, p.route.orders = 0, 0, 0, nil
 	delete(n.recovery.answers, p.name)
 	delete(n.election.votes, p.name)
 	if n.role == raft.StateLeader {

@@ -11,12 +11,11 @@ import (
 // This file adds a twin to the simulation: a second machine that runs a copy of a replica's disk under its name.
 
 // startTwin starts a copy of a replica. Each sender reaches one of the two, as s.reachTwin says.
-func (s *sim) startTwin(m *machine, d *disk) *machine {
+func (s *sim) startTwin(m *machine, d *disk) {
 	s.twin = &machine{name: m.name, disk: d.clone(), view: m.view, used: m.used, old: &disk{}}
 	s.machines = append(s.machines, s.twin)
 	s.start(s.twin)
 	s.count("twins")
-	return s.twin
 }
 
 // endTwin stops both copies, and starts one of their disks again.
@@ -29,6 +28,12 @@ func (s *sim) endTwin() {
 		m.view = twin.view
 	}
 	s.forget(m, []*disk{m.disk, twin.disk}[s.rand.IntN(2)])
+}
+
+func (s *sim) noteGeneration(m *machine) {
+	if g := m.node.generations[m.name]; m.node.recovery.settled && g.after(s.recovered[m.name]) {
+		s.recovered[m.name] = g
+	}
 }
 
 func (s *sim) receiver(p *packet) *machine {

@@ -228,9 +228,7 @@ func (s *sim) on(m *machine, f func(*Node)) {
 		m.transfer = &transfer{offer: out.Offer, to: m.node, slowness: 1 << s.rand.IntN(6)}
 	}
 	status := m.node.Status()
-	if g := m.node.generations[m.name]; m.node.recovery.settled && g.after(s.recovered[m.name]) {
-		s.recovered[m.name] = g
-	}
+	s.noteGeneration(m)
 	if out.Repair != nil {
 		m.disk.fill(out.Repair)
 	}

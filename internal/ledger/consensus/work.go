@@ -157,6 +157,7 @@ func (n *Node) write(m *raftpb.Message) {
 	}
 	if len(w.Entries) > 0 {
 		n.unwritten.add(w.Entries, n.last.Index)
+		n.creditFed(w.Entries)
 		n.noteAppended(w.Entries)
 		w.last, w.rewrites = n.last, n.unwritten.rewrites
 	} else if len(w.responses) == 0 && n.state == n.written {

@@ -84,18 +84,14 @@ func (r *Replica) serve(raw net.Conn) {
 	working.Go(func() { conn.Drain(ctx) })
 
 	var fromReplica bool // and not from a tool with its credentials
-	appends := r.arrivals.Connect(func(payload []byte) error { return r.receive(peer.Name, payload) })
-	defer appends.Close()
+	inlet := r.arrivals.Connect(func(payload []byte) error { return r.receive(peer.Name, payload) })
+	defer inlet.Close()
 	var lanes, cancels sync.Map
 	for open := make(chan struct{}, maxRequests); ; {
 		f, err := conn.Read()
 		if err == nil && peer.Role == identity.Ledger && (f.Kind == rpc.KindPeer || f.Kind == rpc.KindAppend) {
-			if f.Kind == rpc.KindAppend {
-				err = appends.Take(time.Now(), f)
-			} else {
-				fromReplica, err = true, r.receive(peer.Name, f.Payload)
-			}
-			if err == nil {
+			fromReplica = fromReplica || f.Kind == rpc.KindPeer
+			if err = inlet.Take(time.Now(), f); err == nil {
 				continue
 			}
 		}

@@ -25,7 +25,7 @@ type order struct {
 	movedAt time.Time
 }
 
-// An Inlet takes the appends of one connection.
+// An Inlet takes a peer's messages from one connection.
 type Inlet struct {
 	arrivals *Arrivals
 	receive  func(payload []byte) error
@@ -33,7 +33,7 @@ type Inlet struct {
 	order    *order // nil until the first append
 }
 
-// Connect returns an Inlet that passes appends to receive. It is to be closed when its connection ends.
+// Connect returns an Inlet that passes messages to receive. It is to be closed when its connection ends.
 func (a *Arrivals) Connect(receive func(payload []byte) error) *Inlet {
 	return &Inlet{arrivals: a, receive: receive}
 }
@@ -61,9 +61,12 @@ func (in *Inlet) Close() {
 	}
 }
 
-// Take passes on an append, and any that were waiting for it, once those before it have come. It never waits for them,
+// Take passes on a message. An append is kept until those before it have come. Take never waits for them,
 // since a connection that is not read would keep a small window. After an error the connection is to be closed.
 func (in *Inlet) Take(now time.Time, f Frame) error {
+	if f.Kind != KindAppend {
+		return in.receive(f.Payload)
+	}
 	if in.order == nil {
 		in.join(uint32(f.ID >> 32))
 	}

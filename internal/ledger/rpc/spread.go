@@ -112,7 +112,7 @@ func (l *Link) dialSpread(ctx context.Context, s *session) ([]*Conn, context.Can
 func (l *Link) moveTo(s *session, spread []*Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	old := append(s.spread, s.conn)
+	old := append([]*Conn{s.conn}, s.spread...)
 	s.spread = spread
 	for _, conn := range old {
 		for _, f := range conn.withdraw(Kind.spreads) {

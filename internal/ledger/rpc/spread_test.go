@@ -97,7 +97,7 @@ func TestAppendsKeepTheirOrderWhileALinkSpreadsAndGathers(t *testing.T) {
 func TestASessionThatHasLostAnAppendIsEnded(t *testing.T) {
 	inlet, began := new(Arrivals).Connect(func([]byte) error { return nil }), time.Now()
 	take := func(after time.Duration, place uint64) error {
-		return inlet.Take(began.Add(after), Frame{ID: place, Payload: []byte{1}})
+		return inlet.Take(began.Add(after), Frame{Kind: KindAppend, ID: place, Payload: []byte{1}})
 	}
 	require.NoError(t, take(0, 0))
 	require.NoError(t, take(time.Hour, 2), "a quiet time is no gap")
