@@ -6,7 +6,7 @@ const (
 	// A rise counts for at most this share of a step. A longer route raises the wait at once, and a queue bit by bit.
 	steepest = 0.5
 	// forgetting is how much growth is forgotten in a second, so that the changes of a route do not add up.
-	forgetting = 20 * time.Millisecond
+	forgetting = 10 * time.Millisecond
 )
 
 // A finding is what a gauge makes of a reading.

@@ -62,7 +62,7 @@ type limiter struct {
 
 	// carried is the most asks a second that it has lately served with no queue.
 	carried float64
-	// capacity is what it served while it last had a queue, and earlier what it did the time before, if it has been limited since.
+	// capacity is what it served while it last had a queue, and earlier what it did the time before, or 0 if that is out of date.
 	capacity, earlier float64
 	budget            float64 // or 0 for no limit
 
@@ -115,18 +115,20 @@ func (l *limiter) update(now, lag time.Duration) {
 // steer sets the budget. Delay is how long a change of it takes to show in the wait.
 func (l *limiter) steer(now time.Duration, r meter.Reading, delay time.Duration) {
 	asksEach, wasDraining, last := l.meanDue/l.meanArrived, l.draining, l.capacity
-	found := l.gauge.read(l.kind, now, r.Wait, delay, l.heavy())
+	found := l.gauge.read(l.kind, now, r.Wait, delay, l.heavy(now))
 	switch {
 	case found == queued:
-		if !wasDraining {
-			l.earlier = min(l.capacity, l.budget)
+		if !wasDraining && l.budget == 0 && !l.wasFull(now) {
+			l.earlier = 0
+		} else if !wasDraining {
+			l.earlier = l.capacity
 		}
 		l.capacity, l.drainedAt, l.refusedAt = l.served*asksEach, now, now
-	case found == hiccup && l.earlier == 0, found == delayed && (r.Busy > 0 || l.demand < leastBudget+rush*l.carried):
-		l.budget = 0
+	case l.earlier == 0 && (found == hiccup || found == delayed && (r.Busy > 0 || l.demand < leastBudget+rush*l.carried)):
+		l.budget, l.drainedAt = 0, 0
 	case found == hiccup, found == delayed: // What it served meanwhile says nothing of its capacity.
 		l.capacity = max(l.capacity, l.carried)
-	case wasDraining && l.capacity < rush*l.earlier: // The capacity is not coming back.
+	case wasDraining && l.capacity < rush*l.earlier && rush*l.earlier < l.carried: // The capacity is not coming back.
 		l.carried = (l.carried + l.capacity) / 2
 	case l.grown < l.growth:
 		l.carried = max(l.carried*(1-r.Span.Seconds()/memory.Seconds()), min(l.meanDue, l.served*asksEach))
@@ -146,11 +148,16 @@ func (l *limiter) steer(now time.Duration, r meter.Reading, delay time.Duration)
 
 // heavy reports whether the load is at the resource's capacity, or well over all that it has lately carried. Any other load
 // would have fitted a moment ago, so a wait that grows under it is given time to pass.
-func (l *limiter) heavy() bool {
+func (l *limiter) heavy(now time.Duration) bool {
 	if l.budget > 0 {
-		return !l.dipped() || l.due > l.carried/mostShare
+		return !l.dipped() || l.due > l.carried/mostShare || l.grown > l.standing/2
 	}
-	return l.due > leastBudget+rush*l.carried && l.queue() < l.standing
+	return (l.wasFull(now) || l.due > leastBudget+rush*l.carried) && l.queue() < l.standing
+}
+
+// wasFull reports whether the resource has lately had a queue at about this load.
+func (l *limiter) wasFull(now time.Duration) bool {
+	return l.drainedAt > 0 && now-l.drainedAt < memory && !l.dipped() && l.meanDue > mostShare*l.capacity
 }
 
 // dipped reports whether the capacity is far below what was lately carried. That may pass, as it does when TCP must open
@@ -159,10 +166,13 @@ func (l *limiter) dipped() bool { return rush*l.capacity < l.carried }
 
 // rising is the budget so long after the queue drained.
 func (l *limiter) rising(since, delay time.Duration) float64 {
-	base := max(l.capacity*mostShare+leastBudget/10, leastBudget)
+	// It goes quickly back to nearly what was carried, or a little beyond after a dip, so that the same load fits again.
+	known := l.carried * mostShare * mostShare
 	if l.dipped() {
-		base = min(base*math.Exp2(float64(since)/float64(2*delay)), l.carried/mostShare)
+		known = l.carried / mostShare
 	}
+	base := max(l.capacity*mostShare+leastBudget/10, leastBudget)
+	base = max(base, min(base*math.Exp2(float64(since)/float64(2*delay)), known))
 	doublings := float64(since) / float64(l.doubling*delay)
 	return base * math.Exp2(doublings*doublings)
 }

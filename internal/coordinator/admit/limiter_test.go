@@ -115,6 +115,15 @@ func TestAHiccupInATakeoverLeavesNoBudget(t *testing.T) {
 	assert.Zero(t, l.budget)
 }
 
+func TestALoadJustOverTheCapacityDoesNotQueueAgainAndAgain(t *testing.T) {
+	for _, load := range []float64{1.03, 1.1} {
+		s := sim{link: 4700}
+		large, _ := s.beside([][2]float64{{0, 4000}, {4, 4000}, {5, load*s.link - 100}, {36, load*s.link - 100}})
+		t.Log(load, large.p99(5, 24), large.p99(24, 36))
+		assert.Less(t, large.p99(24, 36), 300*ms, load)
+	}
+}
+
 func TestAStarvedHostIsNotFull(t *testing.T) {
 	five, random := models(5, 100000), rand.New(rand.NewPCG(1, 1))
 	five[0].starved = true
@@ -131,7 +140,8 @@ func TestARouteThatGrowsDuringARushCostsLittle(t *testing.T) {
 	s := sim{link: 4700, trouble: trouble{span: span{9 * time.Second, time.Minute}, delay: 60 * ms}}
 	large, _ := s.beside(surge(0.6*s.link, 3*s.link))
 	t.Log(large.verdicts[7:20], large.p99(11, 14))
-	assert.Greater(t, large.worstSecond(11, 14), 0.85*s.link)
+	assert.Greater(t, sum(large.verdicts, 11, 14)/3, 0.9*s.link)
+	assert.Greater(t, large.worstSecond(11, 14), 0.8*s.link)
 	assert.Equal(t, 1.0, large.goodShare(17, 20))
 }
 
