@@ -18,7 +18,7 @@ func (s *server) stream(t *testing.T) {
 		Subprotocols: []string{"regioncheck.v1"},
 	})
 	require.NoError(t, err)
-	defer conn.CloseNow()
+	defer func() { _ = conn.CloseNow() }()
 	const key = "ed25519:11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"
 	for call, want := range map[string]string{
 		`ping 1 {}`: `^ok 1 \{\}\n$`,

@@ -50,7 +50,7 @@ func (c coordinator) serveStream(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
-	defer conn.CloseNow()
+	defer func() { _ = conn.CloseNow() }()
 	conn.SetReadLimit(calls.MaxMessageBytes)
 	for err == nil {
 		var message []byte

@@ -167,7 +167,8 @@ func TestAStreamIsNotReadWhileTooManyCallsAreOpen(t *testing.T) {
 		for range messages {
 			_ = c.Write(t.Context(), websocket.MessageText, []byte(strings.Repeat("submit 1 {}\n", perMessage)))
 		}
-		for _, err := c.next(); err == nil; _, err = c.next() {
+		for err := error(nil); err == nil; {
+			_, err = c.next()
 		}
 	}()
 	require.Eventually(t, func() bool { return len(r.taken) >= most-perMessage }, time.Minute, time.Millisecond)
