@@ -6,6 +6,7 @@ out=$(cd "$1" && pwd -P)
 cd "$(dirname "$0")/.."
 cp -R README.md CHANGELOG.md LICENSE internal/draw/atlas/NOTICE docs "$out/"
 cp api/openapi.yaml "$out/api/"
+cp --parents packaging/nginx.conf "$out/"
 
 for page in README.md CHANGELOG.md $(find docs -name '*.md'); do
 	for link in $(grep -oE '\]\([^):#][^):]*\)' "$page" | sed 's/^](//; s/)$//' | sort -u); do
