@@ -186,7 +186,7 @@ paths:
       operationId: getReady
       tags: [checks]
       summary: Whether this coordinator takes checks
-      description: It does no work, so clients time it to find the nearest coordinator and to notice a silent one.
+      description: It does no work, so clients time it to find the nearest coordinator and to notice a silent one. A header pads the answer to fill a packet.
       security: []
       responses:
         '200':

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/protocol/calls"
 )
 
 const (
@@ -95,6 +96,7 @@ func (f *failover) once(caller context.Context, tried []*coordinator, shed, repe
 	delete(c.owed, &end)
 	switch problem, answered := errors.AsType[*api.Problem](err); {
 	case err == nil || answered:
+		c.waitingSince = time.Now()
 		c.hear(!answered || problem.Code != api.CodeUnavailable, time.Now())
 		if answered && onlyThisIsFull(problem) && repeatable {
 			c.fullUntil = time.Now().Add(fullFor)
@@ -153,7 +155,10 @@ func (f *failover) pingOne(ctx context.Context, c *coordinator) {
 	var sent time.Time
 	limited, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	err := f.ping.do(limited, request{method: http.MethodGet, url: c.url + "/v1/ready", timeout: pingTimeout, connected: func() { sent = time.Now() }})
+	err := f.ping.do(limited, request{
+		method: http.MethodGet, url: c.url + "/v1/ready", header: http.Header{calls.PaddingHeader: {calls.Padding}},
+		timeout: pingTimeout, connected: func() { sent = time.Now() },
+	})
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	c.pinging = false

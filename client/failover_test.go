@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/http/httptest"
@@ -50,6 +51,28 @@ func TestACallComesBackToACoordinatorThatWasOnlyBusy(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		}))
+	})
+}
+
+func TestACoordinatorThatAnswersOnlyPingsIsLeftAndThenAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &failover{pool: newPool([]string{"test://a", "test://b"}, false), ping: &transport{current: new(http.Transport)}}
+		f.ping.current.RegisterProtocol("test", pings(func(string) bool { return true }))
+		defer time.Sleep(time.Second) // for the watch to end
+		defer f.close()
+		var stuck string
+		ctx, cancel := context.WithTimeout(t.Context(), stuckAfter+stuckFor)
+		defer cancel()
+		for i := range 50 {
+			require.NoError(t, f.try(ctx, true, func(ctx context.Context, base string, _ func()) error {
+				if stuck = cmp.Or(stuck, base); base == stuck {
+					require.Zero(t, i, "a later call went there too")
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			}))
+			time.Sleep(stuckFor / 100)
+		}
 	})
 }
 

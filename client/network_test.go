@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"io"
@@ -123,6 +124,57 @@ func TestACallDoesNotWaitOutASilentCoordinator(t *testing.T) {
 	}
 	assert.Less(t, time.Since(began), 30*time.Second, "it waited for a connection to time out")
 }
+
+// Where a path loses large packets, a small ping would pass and say that all is well.
+func TestAPingFillsAPacket(t *testing.T) {
+	server, pem := certified(t)
+	var padding atomic.Int64
+	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/ready" {
+			padding.Store(int64(len(r.Header.Get("Padding"))))
+		}
+		coordinator(saved).ServeHTTP(w, r)
+	})
+	server.StartTLS()
+	config := client.Config{URLs: []string{server.URL, server.URL}, RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(pem)
+	c, err := client.New(config)
+	require.NoError(t, err)
+	defer c.Close()
+	require.Eventually(t, func() bool {
+		_, err := c.SubmitOnce(t.Context(), api.Submission{})
+		return err == nil && padding.Load() > 1500
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestEveryCallEndsWithItsContext(t *testing.T) {
+	t.Parallel()
+	frozen, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer frozen.Close()
+	url := "https://" + frozen.Addr().String()
+	for _, config := range []client.Config{{URLs: []string{url}}, {URLs: []string{url, url}}, {URLs: []string{url}, Sticky: true}} {
+		c, err := client.New(config)
+		require.NoError(t, err)
+		for name, call := range map[string]func(context.Context) error{
+			"ask":     func(ctx context.Context) error { return second(c.Challenge(ctx, api.Ask{})) },
+			"prepare": func(ctx context.Context) error { return second(c.Prepare(ctx, api.PreparationRequest{})) },
+			"submit":  func(ctx context.Context) error { return second(c.Submit(ctx, api.Submission{})) },
+			"check":   func(ctx context.Context) error { return second(c.Check(ctx, api.Ask{}, nil)) },
+			"keys":    func(ctx context.Context) error { return second(c.Keys(ctx)) },
+			"change":  func(ctx context.Context) error { return c.Do(ctx, http.MethodPost, "/v1/tenants", nil, nil) },
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+			began := time.Now()
+			assert.ErrorIs(t, call(ctx), context.DeadlineExceeded, name)
+			assert.Less(t, time.Since(began), 20*time.Second, "%s waited for the connection to time out", name)
+			cancel()
+		}
+		c.Close()
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
 
 func TestAnAskThatOneCoordinatorShedsGoesToAnotherWithRoom(t *testing.T) {
 	full := result{Problem: api.RetryLater(api.CodeOverloaded, time.Second, "full")}

@@ -24,6 +24,8 @@ const (
 	// A coordinator that owes an answer is quiet after leastQuiet and two round trips with no word, and silent once
 	// a ping has waited as long again. If its round trip is not known, it is quiet after firstQuiet.
 	leastQuiet, firstQuiet = 60 * time.Millisecond, 500 * time.Millisecond
+	// A coordinator that answers pings, but no call for stuckAfter, is tried only after the others for stuckFor.
+	stuckAfter, stuckFor = checkTimeout, 10 * time.Second
 	// inUseFor is how long after its last call a client stops pinging.
 	inUseFor = 5 * time.Second
 )
@@ -47,13 +49,14 @@ type pool struct {
 type coordinator struct {
 	url  string
 	open int
-	// owed has the calls that should be answered promptly, and how to end each. None has been since owedSince.
-	owed      map[*context.CancelCauseFunc]bool
-	owedSince time.Time
-	heardAt   time.Time
-	// down is set by a failure, and cleared by a later answer.
+	// owed has the calls that should be answered promptly, and how to end each. While it has had some, no call has been
+	// answered since waitingSince, and neither a call nor a ping since owedSince.
+	owed                    map[*context.CancelCauseFunc]bool
+	waitingSince, owedSince time.Time
+	heardAt                 time.Time
+	// down is set by a failure, and cleared by an answer from downUntil on.
 	down      bool
-	failedAt  time.Time
+	downUntil time.Time
 	fullUntil time.Time
 
 	pinging  bool
@@ -124,7 +127,7 @@ func prefer(from []*coordinator, good func(*coordinator) bool) []*coordinator {
 
 func (c *coordinator) owe(end *context.CancelCauseFunc, now time.Time) {
 	if len(c.owed) == 0 {
-		c.owedSince = now
+		c.waitingSince, c.owedSince = now, now
 	}
 	c.owed[end] = true
 }
@@ -134,12 +137,32 @@ func (c *coordinator) hear(serving bool, now time.Time) {
 	c.heardAt, c.owedSince = now, now
 	if !serving {
 		c.fail(now)
-	} else if now.Sub(c.failedAt) >= failedFor {
+	} else if !now.Before(c.downUntil) {
 		c.down = false
 	}
 }
 
-func (c *coordinator) fail(now time.Time) { c.down, c.failedAt = true, now }
+func (c *coordinator) fail(now time.Time) { c.avoidUntil(now.Add(failedFor)) }
+
+func (c *coordinator) avoidUntil(until time.Time) {
+	if c.down = true; until.After(c.downUntil) {
+		c.downUntil = until
+	}
+}
+
+// leave ends its calls, so that they go to another.
+func (c *coordinator) leave(until time.Time) {
+	c.avoidUntil(until)
+	for end := range c.owed {
+		(*end)(errSilent)
+	}
+	clear(c.owed)
+}
+
+// answeredAfter reports whether a coordinator other than c has been serving since then.
+func (p *pool) answeredAfter(then time.Time, c *coordinator) bool {
+	return slices.ContainsFunc(p.members, func(other *coordinator) bool { return other != c && !other.down && other.heardAt.After(then) })
+}
 
 func (c *coordinator) noteTrip(trip time.Duration) {
 	const kept = 16
@@ -155,6 +178,9 @@ func (p *pool) watch(now time.Time) (ping []*coordinator) {
 		if len(c.trips) > 0 && !p.sticky {
 			patience = leastQuiet + 2*c.rtt()
 		}
+		if len(c.owed) > 0 && p.answeredAfter(c.waitingSince.Add(stuckAfter+patience), c) {
+			c.leave(now.Add(stuckFor))
+		}
 		quietAt := c.owedSince.Add(patience)
 		if len(c.owed) == 0 || now.Before(quietAt) {
 			continue
@@ -162,12 +188,8 @@ func (p *pool) watch(now time.Time) (ping []*coordinator) {
 		hasty = true
 		// The wait is counted from a ping, which a stall of the client itself would have put off too.
 		unanswered := c.pinging && now.Sub(c.pingedAt) >= patience || c.down
-		if unanswered && slices.ContainsFunc(p.members, func(other *coordinator) bool { return !other.down && other.heardAt.After(quietAt) }) {
-			c.fail(now)
-			for end := range c.owed {
-				(*end)(errSilent)
-			}
-			clear(c.owed)
+		if unanswered && p.answeredAfter(quietAt, c) {
+			c.leave(now.Add(failedFor))
 		}
 	}
 	for _, c := range p.members {

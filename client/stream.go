@@ -20,8 +20,8 @@ import (
 const (
 	// A stream counts time in ticks, so that a stall of this process does not pass for silence of the coordinator.
 	tick = 250 * time.Millisecond
-	// A stream is pinged when it has been quiet for quietFor, and closed when it has had no call for idleFor.
-	quietFor, idleFor = time.Second, 30 * time.Second
+	// A stream is pinged every pingEvery, and closed when it has had no call for idleFor.
+	idleFor = 30 * time.Second
 	// upgradeTimeout is a proxy's time to get the upgrade from a coordinator, which may be frozen.
 	upgradeTimeout = 2 * checkTimeout
 	// plainFor is how long a URL that refused a stream gets plain requests.
@@ -183,6 +183,7 @@ func (s *stream) dial(trusting *http.Transport) (*websocket.Conn, error) {
 // watch ends calls that have waited for timeout, and the stream when it is silent, idle or no longer needed.
 func (s *stream) watch(timeout time.Duration, trusting *http.Transport) {
 	var ping uint64
+	var pingedAt time.Duration
 	for ticks := time.Tick(tick); ; {
 		select {
 		case <-ticks:
@@ -205,8 +206,8 @@ func (s *stream) watch(timeout time.Duration, trusting *http.Transport) {
 		}
 		if outdated || s.current[s.base] != s || s.now-s.usedAt > idleFor {
 			s.retire()
-		} else if s.now-s.heardAt >= quietFor && s.open[ping] == nil { // Callers may give up too soon to tell.
-			ping = s.add(calls.Ping, []byte("{}")).id
+		} else if s.now-pingedAt >= pingEvery && s.open[ping] == nil { // Callers may give up too soon to tell.
+			ping, pingedAt = s.add(calls.Ping, []byte("{}")).id, s.now
 		}
 		s.mu.Unlock()
 	}
@@ -280,7 +281,9 @@ func (s *stream) deliver(message []byte) error {
 			if err := json.Unmarshal(body, problem); err != nil {
 				return err
 			}
-			s.finish(c, problem)
+			if s.finish(c, problem); c.word == calls.Ping {
+				s.retire() // Behind a load balancer, a new stream may reach a coordinator that is ready.
+			}
 		}
 	}
 	if s.current[s.base] != s {

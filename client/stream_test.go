@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"net/http"
@@ -68,6 +69,26 @@ func TestAfterByeOpenCallsFinishAndNewOnesTakeANewStream(t *testing.T) {
 		assert.Equal(t, want, verdict.Subject)
 	}
 	assert.EqualValues(t, 2, streams.Load())
+}
+
+// A load balancer may have given the first stream to a coordinator that cannot serve.
+func TestAStreamWhoseCoordinatorIsNotReadyIsReplaced(t *testing.T) {
+	t.Parallel()
+	c, _ := withFirstStream(t, func(w http.ResponseWriter, r *http.Request) {
+		conn, err := websocket.Accept(w, r, nil)
+		for err == nil {
+			var message []byte
+			_, message, err = conn.Read(r.Context())
+			for line := range bytes.Lines(message) {
+				_, id, _, _ := calls.Parse(line)
+				err = conn.Write(r.Context(), websocket.MessageText, calls.Append(nil, calls.Problem, id, []byte(`{"code":"unavailable"}`)))
+			}
+		}
+	})
+	require.Eventually(t, func() bool {
+		_, err := c.SubmitOnce(t.Context(), api.Submission{})
+		return err == nil
+	}, 20*time.Second, 50*time.Millisecond)
 }
 
 func TestADeadStreamIsReplacedThoughNoCallerWaitsLongEnoughToTell(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 	"regioncheck/internal/base/fair"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/protocol/calls"
 )
 
 // requestTimeout bounds a request's wait for the ledger, unless its route is a stream. It counts
@@ -90,6 +91,9 @@ func (rt *Router) ForTenant(pattern string, scope api.Scope, handle func(r *Requ
 		return handle(r)
 	})
 }
+
+// Pad makes the answer fill a packet, so that it is lost wherever large packets are.
+func (r *Request) Pad() { r.exchange.Header().Set(calls.PaddingHeader, calls.Padding) }
 
 func (r *Request) startClock() {
 	ctx, cancel := context.WithTimeout(r.untimed, requestTimeout)

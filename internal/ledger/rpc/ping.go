@@ -17,14 +17,24 @@ const (
 	Silence = 4 * AnnouncementEvery
 )
 
+// One ping in paddedEvery fills a packet. A path that loses large packets then stalls the link at once, and the
+// coordinator says that it is not ready before a save has to find out.
+const paddedEvery = 10
+
+var padding = make([]byte, 1600)
+
 // ping measures the round trip until the session ends.
 func (l *Link) ping(ctx context.Context, s *session) {
-	for least := new(placement.Least); ; {
+	for least, n := new(placement.Least), 0; ; n++ {
+		ping := Frame{Kind: KindPing}
+		if n%paddedEvery == 0 {
+			ping.Payload = padding
+		}
 		began := time.Now()
 		l.mu.Lock()
 		s.pingedAt = began
 		l.mu.Unlock()
-		if _, err := l.exchange(ctx, s, nil, Frame{Kind: KindPing}); err != nil {
+		if _, err := l.exchange(ctx, s, nil, ping); err != nil {
 			return
 		}
 		l.mu.Lock()

@@ -149,6 +149,7 @@ func (s *service) ownStatus() api.CoordinatorStatus {
 }
 
 func (s *service) health(r *web.Request) (any, error) {
+	r.Pad()
 	return s.ownStatus(), r.NeedCoordinator()
 }
 

@@ -28,7 +28,8 @@ func (v *view) zones() (zones []api.ZoneStatus) {
 }
 
 // ready answers clients' pings, and so must cost next to nothing.
-func (s *service) ready(*web.Request) (any, error) {
+func (s *service) ready(r *web.Request) (any, error) {
+	r.Pad()
 	if err := s.Ready(); err != nil {
 		return nil, web.Unavailable(err.Error())
 	}

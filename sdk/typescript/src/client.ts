@@ -169,12 +169,12 @@ export class Client {
       next.open++;
       try {
         const answer = await attempt(next.transport, call.signal);
-        next.hear(true);
+        next.answer(true);
         this.#retries = Math.min(this.#retries + retriesEarned, mostRetries);
         return answer;
       } catch (error) {
         if (error instanceof ProblemError) {
-          next.hear(error.code !== "unavailable");
+          next.answer(error.code !== "unavailable");
           if (!isLocal(error)) throw error;
           if (error.code === "overloaded") next.shed();
           else if (this.#retries >= 1) this.#retries--;

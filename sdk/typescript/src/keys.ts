@@ -23,18 +23,21 @@ export class KeyCache {
 
   /** Resolves to keys that are at most `maxAgeMs` old. It waits for a fetch only if it has none. */
   async get(maxAgeMs: number, options?: CallOptions): Promise<Keys> {
-    const now = Date.now();
-    if (!this.#cached || now - this.#cached.at >= maxAgeMs) return within(options, fetchTimeoutMs, () => this.#renew());
-    if (now - this.#cached.at >= renewAfterMs && now - this.#triedAt >= refetchPauseMs) this.#renew().catch(() => undefined);
+    // A clock that is set back must not keep a revoked key in use.
+    const since = (then: number) => (Date.now() < then ? Infinity : Date.now() - then);
+    if (!this.#cached || since(this.#cached.at) >= maxAgeMs) return within(options, fetchTimeoutMs, () => this.#renew());
+    if (since(this.#cached.at) >= renewAfterMs && since(this.#triedAt) >= refetchPauseMs) this.#renew().catch(() => undefined);
     return this.#cached.keys;
   }
 
   /** Starts a fetch, or joins the one that is running. */
   #renew(): Promise<Keys> {
-    return (this.#fetching ??= within(undefined, fetchTimeoutMs, async () => {
+    return (this.#fetching ??= within(undefined, fetchTimeoutMs, async (left) => {
       const at = (this.#triedAt = Date.now());
-      this.#cached = { keys: createLocalJWKSet(await this.fetch()), at };
-      return this.#cached.keys;
+      const keys = createLocalJWKSet(await this.fetch());
+      // After its time is up, a later fetch may have brought newer keys.
+      if (!left.aborted) this.#cached = { keys, at };
+      return keys;
     }).finally(() => (this.#fetching = undefined)));
   }
 }

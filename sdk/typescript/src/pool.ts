@@ -19,12 +19,16 @@ const keptTrips = 16;
 /** One that owes an answer is pinged after this and two round trips with no word, or after the second if it is new. */
 const leastQuietMs = 60;
 const firstQuietMs = 500;
+/** One that answers pings, but no call for the first of these times, is tried only after the others for the second. */
+const [stuckAfterMs, stuckForMs] = [3000, 10_000];
 
 export class Coordinator {
   open = 0;
   down = false;
-  failedAt = -Infinity;
+  downUntil = -Infinity;
+  /** When it last answered a call or a ping, and when it last answered a call. */
   heardAt = -Infinity;
+  answeredAt = -Infinity;
   fullUntil = -Infinity;
   pingedAt = -Infinity;
   pinging = false;
@@ -44,12 +48,17 @@ export class Coordinator {
   hear(serving: boolean): void {
     this.heardAt = performance.now();
     if (!serving) this.fail();
-    else if (this.heardAt - this.failedAt >= failedForMs) this.down = false;
+    else if (this.heardAt >= this.downUntil) this.down = false;
   }
 
-  fail(): void {
+  answer(serving: boolean): void {
+    this.hear(serving);
+    this.answeredAt = this.heardAt;
+  }
+
+  fail(forMs = failedForMs): void {
     this.down = true;
-    this.failedAt = performance.now();
+    this.downUntil = Math.max(this.downUntil, performance.now() + forMs);
   }
 
   shed(): void {
@@ -84,21 +93,24 @@ export class Pool {
   }
 
   /**
-   * Resolves once the coordinator has fallen silent, and rejects when the signal aborts. It is silent only if another
-   * has answered meanwhile, since it may be the client's own network that is slow.
+   * Resolves once the coordinator has fallen silent or answers only pings, and rejects when the signal aborts. Either counts
+   * only if another has answered meanwhile, since it may be the client's own network that is slow.
    */
   async silence(coordinator: Coordinator, signal: AbortSignal): Promise<void> {
     const patience = () => (coordinator.trips.length > 0 ? leastQuietMs + 2 * coordinator.rtt : firstQuietMs);
-    for (;;) {
+    const answeredAfter = (then: number) => this.members.some((other) => other !== coordinator && !other.down && other.heardAt > then);
+    const began = performance.now();
+    while (!answeredAfter(Math.max(began, coordinator.answeredAt) + stuckAfterMs + patience())) {
       const since = performance.now();
       await sleep(patience(), undefined, { signal });
       const quietAt = performance.now();
       while (coordinator.heardAt < since) {
         this.#pingAll(0);
         await sleep(patience(), undefined, { signal });
-        if (coordinator.heardAt < since && this.members.some((other) => !other.down && other.heardAt > quietAt)) return;
+        if (coordinator.heardAt < since && answeredAfter(quietAt)) return;
       }
     }
+    coordinator.fail(stuckForMs);
   }
 
   #pingAll(olderThanMs: number): void {

@@ -1,6 +1,6 @@
 // One WebSocket to a coordinator, which carries the calls of checks. docs/stream.md has the protocol.
 
-import type { IncomingMessage } from "node:http";
+import type { ClientRequest, IncomingMessage } from "node:http";
 
 import WebSocket, { type ClientOptions } from "ws";
 
@@ -8,8 +8,8 @@ import type { Problem } from "./api.js";
 
 /** Time is counted in ticks, so that a stall of this process does not pass for silence of the coordinator. */
 const tickMs = 250;
-/** A stream is pinged after a second of silence, and closed after this long with no call. */
-const [quietMs, idleMs] = [1000, 30_000];
+/** A stream is pinged every second, and closed after this long with no call. */
+const [pingEveryMs, idleMs] = [1000, 30_000];
 /** A UTF-16 code unit takes up to three bytes, and a message may have 64 KiB. */
 const mostMessageLength = (64 << 10) / 3;
 
@@ -38,7 +38,7 @@ export class Stream {
   retired = false;
   readonly #socket: WebSocket;
   readonly #open = new Map<number, Call>();
-  #unsent: string[] = [];
+  readonly #unsent = new Map<number, string>();
   #lastId = 0;
   #ping = 0;
   #watch: NodeJS.Timeout | undefined;
@@ -46,6 +46,7 @@ export class Stream {
   #now = 0;
   #heardAt = 0;
   #usedAt = 0;
+  #pingedAt = 0;
 
   /** `timeoutMs` is the coordinator's time to answer a call. */
   constructor(
@@ -54,7 +55,14 @@ export class Stream {
     timeoutMs: number,
   ) {
     const began = performance.now();
-    this.#socket = new WebSocket(`${url}/v1/stream`, "regioncheck.v1", { ...options, perMessageDeflate: false })
+    // A proxy may accept the connection, and pass the upgrade to a coordinator that is frozen.
+    const finishRequest = (upgrade: ClientRequest) => {
+      upgrade.end(() => {
+        const late = () => this.#watch ?? this.end(new Error(`${url} did not answer the upgrade in time`));
+        setTimeout(late, 2 * timeoutMs + performance.now() - began).unref();
+      });
+    };
+    this.#socket = new WebSocket(`${url}/v1/stream`, "regioncheck.v1", { ...options, finishRequest, perMessageDeflate: false })
       .on("upgrade", ({ socket }) => socket.unref())
       .on("open", () => {
         // A network that was slow to connect needs as long for an answer.
@@ -99,26 +107,28 @@ export class Stream {
 
   #add(word: Word, body: string): Promise<Result> {
     const id = ++this.#lastId;
-    this.#unsent.push(`${word} ${id} ${body}\n`);
+    this.#unsent.set(id, `${word} ${id} ${body}\n`);
     return new Promise((resolve, reject) => this.#open.set(id, { madeAt: this.#now, resolve, reject }));
   }
 
   #finish(id: number): Call | undefined {
     const call = this.#open.get(id);
     this.#open.delete(id);
+    this.#unsent.delete(id);
     return call;
   }
 
   #flush(): void {
     if (this.#socket.readyState !== WebSocket.OPEN) return;
     let message = "";
-    for (const line of this.#unsent.splice(0)) {
+    for (const line of this.#unsent.values()) {
       if (message && message.length + line.length > mostMessageLength) {
         this.#socket.send(message);
         message = "";
       }
       message += line;
     }
+    this.#unsent.clear();
     if (message) this.#socket.send(message);
   }
 
@@ -153,9 +163,10 @@ export class Stream {
     this.retired ||= this.#now - this.#usedAt > idleMs;
     this.#closeIfDone();
     // Callers may give up too soon to tell that the connection is dead.
-    if (!this.retired && this.#now - this.#heardAt >= quietMs && !this.#open.has(this.#ping)) {
-      this.#add("ping", "{}").catch(() => undefined);
-      this.#ping = this.#lastId;
+    if (!this.retired && this.#now - this.#pingedAt >= pingEveryMs && !this.#open.has(this.#ping)) {
+      // Behind a load balancer, a new stream may reach a coordinator that is ready.
+      this.#add("ping", "{}").then(({ problem }) => (this.retired ||= problem !== undefined), () => undefined);
+      [this.#ping, this.#pingedAt] = [this.#lastId, this.#now];
       this.#flush();
     }
   }

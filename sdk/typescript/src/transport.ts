@@ -17,6 +17,8 @@ const callTimeoutMs = 3000;
 /** Allows for a slow resolver, a proxy and several lost packets. With another coordinator to turn to, it is not waited out. */
 const connectTimeoutMs = 30_000;
 const pingTimeoutMs = 2000;
+/** Makes a ping fill a packet, so that it is lost wherever large packets are. The answer is padded too. */
+const padding = { Padding: "x".repeat(1600) };
 /** Shorter than a coordinator keeps an idle connection, so that none closes under a request. */
 const idleMs = 30_000;
 /** How long a URL that refused a stream gets plain requests. */
@@ -72,7 +74,7 @@ export class Transport {
   }
 
   async ping(): Promise<{ ready: boolean; tripMs: number }> {
-    const { response, tripMs } = await this.#send("/v1/ready", undefined, AbortSignal.timeout(pingTimeoutMs));
+    const { response, tripMs } = await this.#send("/v1/ready", undefined, AbortSignal.timeout(pingTimeoutMs), padding);
     return { ready: Number(response.resume().statusCode) < 500, tripMs };
   }
 
@@ -88,9 +90,10 @@ export class Transport {
   }
 
   /** Resolves once the answer begins. Its time limit leaves out the making of a connection. */
-  async #send(path: string, body: string | undefined, signal: AbortSignal) {
+  async #send(path: string, body: string | undefined, signal: AbortSignal, moreHeaders = {}) {
     const began = performance.now();
-    const sent = request(this.url + path, { ...this.#options, method: body === undefined ? "GET" : "POST", signal }).end(body);
+    const headers = { ...this.#options.headers, ...moreHeaders };
+    const sent = request(this.url + path, { ...this.#options, headers, method: body === undefined ? "GET" : "POST", signal }).end(body);
     const limit = (ms: number) => setTimeout(() => sent.destroy(new Error(`${this.url} did not answer in time`)), ms).unref();
     let timer = limit(connectTimeoutMs);
     let leftAt = began;

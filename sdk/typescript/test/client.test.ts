@@ -76,6 +76,31 @@ test("calls go to the nearest coordinator, leave it while it is silent, and retu
   await settlesOn(near);
 });
 
+for (const [direction, outwards] of [["to", true], ["from", false]] as const) {
+  test(`pings find out that large packets ${direction} a coordinator are lost`, async () => {
+    let losing = false;
+    const lost: Socket[] = [];
+    const narrow = createServer((socket) => {
+      const far = connect(port, "127.0.0.1").unref();
+      for (const [from, to, loses] of [[socket.unref(), far, outwards], [far, socket, !outwards]] as const) {
+        from.on("error", () => undefined).on("data", (data: Buffer) => {
+          if (losing && loses && data.length > 1400) lost.push(from.pause());
+          else to.write(data);
+        });
+      }
+    });
+    const spread = new Client({ ...config, urls: [`https://${await listen(narrow)}`, (await front(200)).url], timeoutMs: 30_000 });
+    for (let i = 0; i < 5; i++) await spread.keys().then(() => sleep(300));
+    losing = true;
+    // The keys are small, so only a ping can meet the fault.
+    for (const giveUp = Date.now() + 20_000; lost.length === 0; await sleep(100)) {
+      assert.ok(Date.now() < giveUp, "no ping filled a packet");
+      await spread.keys();
+    }
+    assert.equal((await spread.challenge({ ...ask, subject: direction })).verifiers.length, 5);
+  });
+}
+
 test("the proxy in the environment is used", async (t) => {
   let asked = "";
   const proxy = createServer((socket) => {

@@ -183,6 +183,17 @@ test("a new key is fetched at most once a second, and a revoked one is dropped w
   await assert.rejects(gate.pass(lasting, want), { code: "forged" });
 });
 
+test("a clock that is set back does not keep a revoked key in use", async (t) => {
+  let now = Date.now();
+  let published: typeof keys = ownKeys;
+  t.mock.method(Date, "now", () => now);
+  const gate = new Gate({ keys: () => Promise.resolve(published) });
+  const lasting = await signOwn({ exp: claims.iat + 3600 });
+  await gate.pass(lasting, want);
+  [published, now] = [keys, now - 1000];
+  await assert.rejects(gate.pass(lasting, want), { code: "forged" });
+});
+
 test("keys outlast a short outage, and then a call waits no longer than it is told", async (t) => {
   let now = Date.now();
   t.mock.method(Date, "now", () => now);
