@@ -42,6 +42,11 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 	if unheard && !c.Roster.Ready() {
 		return record.Case{}, web.Unavailable(roster.ErrGracePeriod.Error())
 	}
+	if unheard {
+		if err := c.Reach.Outdone(); err != nil { // Another coordinator would count those reports.
+			return record.Case{}, web.Unavailable(err.Error())
+		}
+	}
 	return prepared, nil
 }
 

@@ -4,6 +4,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -124,5 +125,5 @@ func (c *Coordinator) Ready() error {
 		return errWarming
 	}
 	_, err := c.now()
-	return err
+	return cmp.Or(err, c.Reach.Outdone())
 }

@@ -139,6 +139,9 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	default:
 		choices, err = plan.lease(a.picked)
 	}
+	if a.picked == nil && (err != nil || terms.VerifiersDown) {
+		err = cmp.Or(c.elsewhere(plan, ask), err)
+	}
 	if err != nil {
 		return nil, err
 	}

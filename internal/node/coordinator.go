@@ -176,6 +176,9 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	go servers.RunBesideChecks(ctx)
 	go checks.KeepWarm(ctx)
 	p.reach.Mount(router)
+	sight := func() reach.Sight { return checks.Sight(ready() == nil) }
+	reach.MountSight(router, sight)
+	go p.reach.Compare(ctx, sight)
 	losses := admin.Mount(router, admin.Config{
 		Identity: n.id, Catalog: p.catalog, Registry: p.registry, Roster: p.roster, Replicas: p.ledger, Ready: ready, Log: n.Log,
 		Reach: p.reach, Metrics: n.metrics, RestsOnOne: checks.RestsOnOne,

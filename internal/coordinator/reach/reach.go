@@ -45,6 +45,7 @@ type Monitor struct {
 	prover    tester
 	peers     *enrol.Caller
 	verifiers sync.Map // of *Verifier, by name
+	better    sync.Map // of *Peer, by name
 }
 
 // New returns a monitor that knows nothing against any verifier until it is Run.

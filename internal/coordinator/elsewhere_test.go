@@ -1,0 +1,72 @@
+package coordinator
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/coordinator/reach"
+	"regioncheck/internal/coordinator/roster"
+)
+
+// lose makes the first n verifiers fall silent at this coordinator.
+func (r *rig) lose(n int) {
+	for _, v := range r.colorado.Verifiers[:n] {
+		r.roster.verifiers[v.Verifier].down = true
+		r.roster.verifiers[v.Verifier].health = roster.Down
+	}
+}
+
+func TestAnAskGoesElsewhereOnlyIfAnotherCoordinatorCouldConfirmIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		lostHere, lostThere int
+		elsewhere, ready    bool
+	}{
+		"a few are lost here":        {2, 0, true, true},
+		"most are lost here":         {4, 0, true, false},
+		"all are lost here":          {5, 0, true, false},
+		"they are lost at both":      {4, 4, false, true},
+		"the other is little better": {3, 2, false, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			r.lose(c.lostThere)
+			theirs := r.Sight(true)
+			r.lose(c.lostHere)
+			r.Reach.NoteSight("c2", theirs, r.Sight(true), time.Now())
+			_, err := r.ask()
+			assert.Equal(t, c.elsewhere, codeOf(err) == api.CodeUnavailable, "%s: %v", name, err)
+			assert.Equal(t, c.ready, r.Ready() == nil, name)
+
+			time.Sleep(3 * time.Second)
+			assert.Empty(t, r.Reach.Better(), "a coordinator that no longer answers is no better")
+		})
+	}
+}
+
+func TestAnAskIsNotSentToACoordinatorThatMayBeNoBetter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		whole := r.Sight(true)
+		r.Reach.NoteSight("stale", reach.Sight{Ready: true, Usable: append([]string{"far"}, whole.Usable...)}, whole, time.Now())
+		r.lose(2)
+		r.Reach.NoteSight("unready", reach.Sight{Usable: whole.Usable}, r.Sight(true), time.Now())
+		_, err := r.ask()
+		assert.NoError(t, err)
+	})
+}
+
+func TestReportsAreNotDiscardedByACoordinatorThatAloneHearsNoVerifier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submission, theirs := r.measure(), r.Sight(true)
+		r.lose(5)
+		r.Reach.NoteSight("c2", theirs, r.Sight(true), time.Now())
+		_, err := r.Submit(t.Context(), submission)
+		require.Equal(t, api.CodeUnavailable, codeOf(err))
+	})
+}

@@ -1,0 +1,138 @@
+package reach
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/pki/identity"
+)
+
+// A coordinator cannot tell alone whether verifiers have failed, or its own resolver, firewall or routes. So while it
+// lacks any verifier, it asks the other coordinators which ones they can use. journal/lone-faults.md has the reasons.
+
+const (
+	sightPath = "/v1/peer-sight"
+	// The others are asked every compareEvery, and at once when this coordinator's sight changes.
+	compareEvery = time.Second
+	// answerLife covers one answer that is lost.
+	answerLife = 3 * compareEvery
+)
+
+// A Sight is what one coordinator can use.
+type Sight struct {
+	Ready bool `json:"ready"`
+	// Usable names the verifiers that its challenges may have, and Listed counts those that the catalog has in service.
+	Usable []string `json:"usable"`
+	Listed int      `json:"listed"`
+}
+
+// A Peer is another coordinator, which is ready and can use some verifier that this one cannot.
+type Peer struct {
+	Name    string
+	askedAt time.Time
+	// usable has its verifiers. The value says whether this coordinator could use that one too when it asked.
+	usable map[string]bool
+	// outdone is set if it has all of this coordinator's verifiers, and over twice as many.
+	outdone error
+}
+
+// CanUse reports whether the peer can use a verifier, given whether this coordinator now can. One that this coordinator
+// has lost since it asked is taken as lost there too. Otherwise two coordinators could send callers to each other.
+func (p *Peer) CanUse(verifier string, usableHere bool) bool {
+	wasUsableHere, usable := p.usable[verifier]
+	return usable && (usableHere || !wasUsableHere)
+}
+
+// Better returns the peers that have lately had verifiers which this coordinator lacks.
+func (m *Monitor) Better() (peers []*Peer) {
+	for _, value := range m.better.Range {
+		if peer := value.(*Peer); time.Since(peer.askedAt) < answerLife {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// Outdone returns an error if this coordinator lacks most of the verifiers that another can use, and has none that the
+// other lacks. Nothing is then lost if all callers go there.
+func (m *Monitor) Outdone() error {
+	for _, peer := range m.Better() {
+		if peer.outdone != nil {
+			return peer.outdone
+		}
+	}
+	return nil
+}
+
+// NoteSight takes a peer's answer, and this coordinator's own sight from just before it asked.
+func (m *Monitor) NoteSight(name string, theirs, own Sight, askedAt time.Time) {
+	peer, shared := &Peer{Name: name, askedAt: askedAt, usable: make(map[string]bool, len(theirs.Usable))}, 0
+	for _, verifier := range theirs.Usable {
+		peer.usable[verifier] = false
+	}
+	for _, verifier := range own.Usable {
+		if _, both := peer.usable[verifier]; both {
+			peer.usable[verifier] = true
+			shared++
+		}
+	}
+	if !theirs.Ready || shared == len(peer.usable) {
+		m.better.Delete(name)
+		return
+	}
+	if shared == len(own.Usable) && 2*shared < len(peer.usable) {
+		peer.outdone = fmt.Errorf("this coordinator can use only %d of the %d verifiers that %s can: check its name server, firewall and routes",
+			shared, len(peer.usable), name)
+	}
+	m.better.Store(name, peer)
+}
+
+// MountSight adds the route at which other coordinators ask what this one can use.
+func MountSight(rt *web.Router, sight func() Sight) {
+	rt.JSON("POST "+sightPath, web.Public, func(r *web.Request) (any, error) {
+		if err := r.NeedCoordinator(); err != nil {
+			return nil, err
+		}
+		return sight(), nil
+	})
+}
+
+// Compare asks the other coordinators what they can use, whenever this one lacks a verifier, until ctx ends.
+func (m *Monitor) Compare(ctx context.Context, sight func() Sight) {
+	var last Sight
+	var askedAt time.Time
+	for ticks := time.Tick(tick); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		switch own := sight(); {
+		case len(own.Usable) == own.Listed:
+			m.better.Clear()
+			last = own
+		case !slices.Equal(own.Usable, last.Usable) || time.Since(askedAt) >= compareEvery:
+			last, askedAt = own, time.Now()
+			m.askPeers(ctx, own, askedAt)
+		}
+	}
+}
+
+func (m *Monitor) askPeers(ctx context.Context, own Sight, now time.Time) {
+	for _, node := range enrol.WithRole(m.cfg.Catalog.Snapshot(), identity.Coordinator) {
+		if node.Spec.Name != m.cfg.Identity.Name {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, testTimeout)
+				defer cancel()
+				var theirs Sight
+				if m.peers.Post(ctx, node.Spec.Address, sightPath, struct{}{}, &theirs) == nil {
+					m.NoteSight(node.Spec.Name, theirs, own, now)
+				}
+			}()
+		}
+	}
+}
