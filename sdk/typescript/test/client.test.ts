@@ -93,9 +93,10 @@ for (const [direction, outwards] of [["to", true], ["from", false]] as const) {
     for (let i = 0; i < 5; i++) await spread.keys().then(() => sleep(300));
     losing = true;
     // The keys are small, so only a ping can meet the fault.
-    for (const giveUp = Date.now() + 20_000; lost.length === 0; await sleep(100)) {
+    for (const giveUp = Date.now() + 20_000; lost.length === 0; ) {
       assert.ok(Date.now() < giveUp, "no ping filled a packet");
       await spread.keys();
+      await sleep(100);
     }
     assert.equal((await spread.challenge({ ...ask, subject: direction })).verifiers.length, 5);
   });
