@@ -94,9 +94,8 @@ func (s *stream) serve(run func()) {
 	s.socket.stream(func() {
 		run()
 		s.flush()
-		if s.awaitOpen(maxOpenBytes); !s.hold() {
-			hangUp()
-		}
+		s.awaitOpen(maxOpenBytes)
+		s.hold()
 	})
 	defer context.AfterFunc(s.router.streams.ending, func() {
 		s.put(calls.Bye, 0, struct{}{})
@@ -117,12 +116,13 @@ func (s *stream) awaitOpen(most int64) {
 	}
 }
 
-// hold charges the stream to its owner's share of the memory for transit.
-func (s *stream) hold() bool {
-	holding, was := s.request.exchange.holding, s.held
-	s.held = streamBytes + s.open.Load()
-	holding.Touch()
-	return holding.Grow(s.held - was)
+// hold charges the stream to its owner's share of the memory for transit. The pool refuses everyone for a moment while it
+// evicts others. The charge then waits for the next read, since only the stream's own eviction may end it.
+func (s *stream) hold() {
+	holding, charge := s.request.exchange.holding, streamBytes+s.open.Load()
+	if holding.Touch(); holding.Grow(charge - s.held) {
+		s.held = charge
+	}
 }
 
 // read gives one message's calls to their services, and reports whether the stream goes on.

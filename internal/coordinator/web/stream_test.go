@@ -224,3 +224,17 @@ func TestARequestThatLostItsUpgradeIsToldWhy(t *testing.T) {
 	assert.Equal(t, http.StatusBadRequest, answer.Code)
 	assert.Contains(t, answer.Body.String(), "proxy")
 }
+
+func TestAStreamOutlastsTheEvictionOfOthers(t *testing.T) {
+	const room = 32 * streamBytes
+	r := newStreamRig(t)
+	r.limits.transit = fair.NewPool(room)
+	c := r.dial("a")
+	for range 2 { // The second evicts the first, which is slow to let go.
+		require.True(t, r.limits.transit.Hold("greedy", func() {}).Grow(room*2/3))
+	}
+	for range 3 {
+		c.send("ping 1 {}")
+		assert.Equal(t, "ok 1 {}\n", c.receive())
+	}
+}
