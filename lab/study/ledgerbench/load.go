@@ -100,7 +100,10 @@ func (b *bench) load(rate int, stop <-chan struct{}, t *tally) {
 					for now := time.Now(); next.Before(now); next = next.Add(time.Duration(rand.ExpFloat64() * 1e9 * clients / float64(rate))) {
 						due = append(due, next)
 					}
-					save(c, due, func() {})
+					// Signing records takes more than one core at a high rate.
+					for some := range slices.Chunk(due, fullBatch) {
+						saving.Go(func() { save(c, some, func() {}) })
+					}
 				case b.held.Load():
 					next = time.Now().Add(100 * time.Millisecond)
 				default:
