@@ -230,6 +230,9 @@ func TestAStreamOutlastsTheEvictionOfOthers(t *testing.T) {
 	r := newStreamRig(t)
 	r.limits.transit = fair.NewPool(room)
 	c := r.dial("a")
+	c.send("ask 1 {}") // It now counts as its tenant's, in the small pool.
+	reply(<-r.taken, 0)
+	c.receive()
 	for range 2 { // The second evicts the first, which is slow to let go.
 		require.True(t, r.limits.transit.Hold("greedy", func() {}).Grow(room*2/3))
 	}
