@@ -1,5 +1,7 @@
 # Overload costs refusals
 
+This design was [replaced](overload-delay.md).
+
 ## The problem
 
 At be0b932 too much load stopped the ledger and kept it stopped. After a pause and a rush it gave 3,600 verdicts a second for 37 s,

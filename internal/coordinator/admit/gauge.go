@@ -5,8 +5,8 @@ import "time"
 const (
 	// A rise counts for at most this share of a step. A longer route raises the wait at once, and a queue bit by bit.
 	steepest = 0.5
-	// forgetting is how much growth is forgotten in a second, so that the changes of a route do not add up.
-	forgetting = 10 * time.Millisecond
+	// Growth is forgotten so many times slower than time passes, so that the changes of a route do not add up.
+	forgetting = 100
 )
 
 // A finding is what a gauge makes of a reading.
@@ -37,7 +37,7 @@ func (g *gauge) queue() time.Duration { return g.wait - g.floor }
 // read takes the wait. Delay is how long a change in what is admitted takes to show in it.
 func (g *gauge) read(k kind, now, wait, delay time.Duration, heavy bool) finding {
 	rise := min(wait-g.wait, time.Duration(steepest*float64(k.step)))
-	g.wait, g.floor, g.grown = wait, min(g.floor, wait), max(g.grown+rise-forgetting*k.step/time.Second, 0)
+	g.wait, g.floor, g.grown = wait, min(g.floor, wait), max(g.grown+rise-k.step/forgetting, 0)
 	switch notch := k.growth / 4; { // A notch is the least change that counts.
 	case !g.draining:
 		// If refusing takes seconds to show, it is no answer to a short queue.

@@ -1,13 +1,12 @@
 package admit
 
 import (
-	"math"
 	"time"
 
 	"regioncheck/internal/base/meter"
 )
 
-// Times that are counted in delays are in units of how long a change in what is admitted takes to show in the wait.
+// A delay, here, is how long a change in what is admitted takes to show in the wait.
 const (
 	// LongestPause is how long a resource may serve nothing before asks are refused. A change of leader takes less.
 	LongestPause = 750 * time.Millisecond
@@ -35,7 +34,7 @@ type kind struct {
 	growth, standing time.Duration
 	patience         int
 	// Once its queue has drained, its budget rises, slowly at first and then ever faster. It doubles in so many delays.
-	doubling time.Duration
+	doubling float64
 }
 
 const ms = time.Millisecond
@@ -110,69 +109,4 @@ func (l *limiter) update(now, lag time.Duration) {
 
 	l.steer(now, r, lag+l.floor+2*l.step)
 	l.divide(now, l.budget)
-}
-
-// steer sets the budget. Delay is how long a change of it takes to show in the wait.
-func (l *limiter) steer(now time.Duration, r meter.Reading, delay time.Duration) {
-	asksEach, wasDraining, last := l.meanDue/l.meanArrived, l.draining, l.capacity
-	found := l.gauge.read(l.kind, now, r.Wait, delay, l.heavy(now))
-	switch {
-	case found == queued:
-		if !wasDraining && l.budget == 0 && !l.wasFull(now) {
-			l.earlier = 0
-		} else if !wasDraining {
-			l.earlier = l.capacity
-		}
-		l.capacity, l.drainedAt, l.refusedAt = l.served*asksEach, now, now
-	case l.earlier == 0 && (found == hiccup || found == delayed && (r.Busy > 0 || l.demand < leastBudget+rush*l.carried)):
-		l.budget, l.drainedAt = 0, 0
-	case found == hiccup, found == delayed: // What it served meanwhile says nothing of its capacity.
-		l.capacity = max(l.capacity, l.carried)
-	case wasDraining && l.capacity < rush*l.earlier && rush*l.earlier < l.carried: // The capacity is not coming back.
-		l.carried = (l.carried + l.capacity) / 2
-	case l.grown < l.growth:
-		l.carried = max(l.carried*(1-r.Span.Seconds()/memory.Seconds()), min(l.meanDue, l.served*asksEach))
-	}
-	if r.Busy > 0 && r.Busy < fullAt {
-		l.capacity, l.carried = (last+float64(r.Served)/r.Span.Seconds()*asksEach*fullAt/r.Busy)/2, 0
-	}
-	switch {
-	case found == queued:
-		l.budget = max(l.capacity*mostShare/(1+float64(l.queue())/float64(drainDelays*delay)), leastBudget)
-	case l.budget > 0 && now-l.refusedAt < calm:
-		l.budget = l.rising(now-l.drainedAt, delay)
-	default:
-		l.budget = 0
-	}
-}
-
-// heavy reports whether the load is at the resource's capacity, or well over all that it has lately carried. Any other load
-// would have fitted a moment ago, so a wait that grows under it is given time to pass.
-func (l *limiter) heavy(now time.Duration) bool {
-	if l.budget > 0 {
-		return !l.dipped() || l.due > l.carried/mostShare || l.grown > l.standing/2
-	}
-	return (l.wasFull(now) || l.due > leastBudget+rush*l.carried) && l.queue() < l.standing
-}
-
-// wasFull reports whether the resource has lately had a queue at about this load.
-func (l *limiter) wasFull(now time.Duration) bool {
-	return l.drainedAt > 0 && now-l.drainedAt < memory && !l.dipped() && l.meanDue > mostShare*l.capacity
-}
-
-// dipped reports whether the capacity is far below what was lately carried. That may pass, as it does when TCP must open
-// its window for a longer route, and it does so only if the work keeps coming.
-func (l *limiter) dipped() bool { return rush*l.capacity < l.carried }
-
-// rising is the budget so long after the queue drained.
-func (l *limiter) rising(since, delay time.Duration) float64 {
-	// It goes quickly back to nearly what was carried, or a little beyond after a dip, so that the same load fits again.
-	known := l.carried * mostShare * mostShare
-	if l.dipped() {
-		known = l.carried / mostShare
-	}
-	base := max(l.capacity*mostShare+leastBudget/10, leastBudget)
-	base = max(base, min(base*math.Exp2(float64(since)/float64(2*delay)), known))
-	doublings := float64(since) / float64(l.doubling*delay)
-	return base * math.Exp2(doublings*doublings)
 }

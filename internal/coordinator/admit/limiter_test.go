@@ -106,8 +106,8 @@ func TestAHiccupInATakeoverLeavesNoBudget(t *testing.T) {
 	var wait time.Duration
 	l := newLimiter(ledgerKind, func() meter.Reading { return meter.Reading{Span: 50 * ms, Arrived: 100, Served: 50, Wait: wait} })
 	limited := false
-	for i, waitMs := range []time.Duration{20, 100, 200, 300, 390, 95} {
-		wait, l.taken, l.account("northline").asked = waitMs*ms, 100, 100
+	for i, next := range []time.Duration{20 * ms, 100 * ms, 200 * ms, 300 * ms, 390 * ms, 95 * ms} {
+		wait, l.taken, l.account("northline").asked = next, 100, 100
 		l.update(time.Duration(i+1)*l.step, 200*ms)
 		limited = limited || l.budget > 0
 	}

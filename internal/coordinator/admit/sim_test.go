@@ -337,7 +337,7 @@ func (s *sim) work() {
 	if s.pausedAt > 0 {
 		warmth = min(math.Pow(1.5, float64(s.now-s.pausedAt)/float64(s.distance)-s.coldTrips), 1)
 	}
-	if s.trouble.has(s.now) && s.window > 0 {
+	if s.has(s.now) && s.window > 0 {
 		if warmth = min(s.window, 1); len(s.wire.jobs) > 0 {
 			s.window *= math.Exp2(tick.Seconds() / s.opening.Seconds())
 		}
@@ -422,7 +422,7 @@ func (s *sim) send(c *site, k save) {
 	if k.saved {
 		cost = 0.2 // It reaches the leader, and goes no further.
 	}
-	if c == s.sites[0] && s.trouble.has(s.now) {
+	if c == s.sites[0] && s.has(s.now) {
 		detour = s.detour
 	}
 	c.window.Take(saveBytes)

@@ -56,16 +56,16 @@ func (d *draft) chanceOf(choices []Choice, hint *geo.Point, policy api.Policy, l
 	return min(whole, 100) + slowerWeight*max(whole-100, 0)
 }
 
-// An Uncovered is the error of a pick that could confirm nobody only because verifiers are down.
-type Uncovered struct {
+// An UncoveredError is the error of a pick that could confirm nobody only because verifiers are down.
+type UncoveredError struct {
 	error
 	// Choices are the best of those that are up. They can still bound a prover's distance.
 	Choices []Choice
 }
 
-func (u Uncovered) Unwrap() error { return u.error }
+func (u UncoveredError) Unwrap() error { return u.error }
 
-// despite returns a pick's error, as an Uncovered if the whole fleet would not have it and some verifier is up.
+// despite returns a pick's error, as an UncoveredError if the whole fleet would not have it and some verifier is up.
 func (d *draft) despite(fault error, policy api.Policy) error {
 	if len(d.chosen) == 0 || !d.coverable(policy) {
 		return fault
@@ -75,7 +75,7 @@ func (d *draft) despite(fault error, policy api.Policy) error {
 	for i := range choices {
 		choices[i].Index = d.chosen[i].index
 	}
-	return Uncovered{fault, choices}
+	return UncoveredError{fault, choices}
 }
 
 // coverable reports whether a pick would succeed with every verifier up.

@@ -55,7 +55,7 @@ func TestVerifiersThatAreDownLeaveASetThatMeasuresADistance(t *testing.T) {
 	choose := func(policy api.Policy, up ...int) []int {
 		_, err := memory.Choose(picker, &centre, policy, func(i int) (float64, bool) { return 0, slices.Contains(up, i) })
 		require.Error(t, err)
-		uncovered, _ := errors.AsType[pick.Uncovered](err)
+		uncovered, _ := errors.AsType[pick.UncoveredError](err)
 		return pick.Indexes(uncovered.Choices)
 	}
 	assert.ElementsMatch(t, []int{0, 1, 2, 3}, choose(api.Policy{}, 0, 1, 2, 3), "no anchor")

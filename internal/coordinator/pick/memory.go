@@ -74,7 +74,7 @@ type remembered struct {
 func NewMemory() *Memory { return &Memory{seed: maphash.MakeSeed()} }
 
 // Choose is p.Choose for the middle of the hint's cell. It prefers the verifiers at the prepared indexes.
-// Its error may be an Uncovered.
+// Its error may be an UncoveredError.
 func (m *Memory) Choose(p *Picker, hint *geo.Point, policy api.Policy, load Load, prepared ...int) ([]Choice, error) {
 	d := p.drafts.Get().(*draft)
 	defer p.drafts.Put(d)
