@@ -61,6 +61,22 @@ The bound must refuse to learn anything, and jitter makes it try again and again
 | The window grows by 40 ms a round, ignores repeats, and starts small for a new leader | A backlog reached the link in one burst, and each election caused the next |
 | A verifier is limited at 97% busy | Limited only once it turned provers away, it gave 12,761 `too_few_verifiers` in 85,000 verdicts |
 
+## On real links
+
+These are runs of `gameday` at 18,000 a second on 23 machines, once each. Each fault lasted 14 s, and hit all that replicas send. Cells are verdicts a second during the fault.
+
+| | 60 ms longer | 10 ms longer, and 1% lost | 50 ms of jitter |
+|---|---|---|---|
+| 0.3.0 | 160 to 470 | 900 | Not run |
+| The first version | 3,400 to 14,900 | All | 7,100 to 18,000 |
+| With fresh connections, and time for a steady load | All but 62 asks, at a p50 of 195 ms for submitting from 2 s in | All, at 42 ms | All, at 151 ms |
+
+The last row has two changes, whose gains were not measured apart. Its confirmed share was 84 to 98% from 23 to 50 s, which began before the first fault, and was not explained.
+
+On one crowded machine, at a tenth to a half of the scenarios' rates, `zones` refused none of 45,319 asks. `long-links` refused none of 64,793 at a load average of 55. At 150 it refused 1.6%, all for verifiers
+that were starved. `thin-ledger` at over twice its capacity held 1,630 to 1,750 verdicts a second with a p99 of 160 to 220 ms, apart from one dip of two seconds.
+That machine could not show the confirmed share under overload, or compare tails with 0.2.0.
+
 ## What went wrong on the way
 
 - **The simulation had no TCP.** The first version held 60 ms and jitter there, and through the lab's proxies. On 23 machines it held 1% loss, but after 60 ms or jitter it served 4,000 to 8,000 a second for ten seconds.
