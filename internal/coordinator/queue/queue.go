@@ -20,7 +20,7 @@ const (
 	// backlog is the most work that is not worth waking another core for.
 	backlog = 16
 	// largestBatch is enough for nearly all that checking signatures together can gain.
-	largestBatch = 64
+	largestBatch = 128
 )
 
 const (
