@@ -40,6 +40,8 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Refusing the right requests](admission.md)
 - [One limiter for cores, the ledger and verifiers](overload.md)
 - [Sharing requests and signature checks](batching.md)
+- [One stream from a client to a coordinator](stream.md)
+- [One loop for each core](loops.md)
 - [The wait that light does not explain](wait.md)
 - [The cost of heartbeats](heartbeats.md)
 - [Whether provers can use a verifier](reach.md)
