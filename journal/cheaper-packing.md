@@ -39,3 +39,16 @@ and so waits for a thread that the kernel will not run. An unprivileged thread c
 A thread that yields waits inside a system call, where the runtime does not wait for it. Once packing is about three packs behind it has a core or more, and no longer yields. That is its guaranteed share.
 
 This machine was too noisy to show whether packing adds under 8 ms to a game's p99.
+
+## Five replicas at 100,000 a second
+
+`regionlab ledger --replicas 5 --records NODES --window 128 --pack-at-peak`, with all five and the load on one machine and one disk. Each replica writes about 150 MB a second.
+
+| Load average | Saves a second | Saves' p99 | |
+|---|---|---|---|
+| 33, before packing yielded | 99,700 | 89 ms | Packing kept level. A follower took 20 to 23 µs a save, and the leader 32 |
+| 38 to 64, five runs | 86,500 to 99,700 | 0.26 to 2.7 s | Packing kept level |
+| 75, and three runs at over 360 | | | The run ended before its last step was over. In those three, saves timed out |
+
+Four more runs, at 65 to 120, reached only 34,000 to 49,000. Their load signed its records on three goroutines, and the same code reached 99,700 once it used more.
+So the replicas can carry the rate, but this does not show a p99 of 150 ms.
