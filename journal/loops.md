@@ -31,6 +31,7 @@ variants that took turns each second, or ran at the same moment, can be compared
 | 2,700 a second, in turn, with them, while the host's load was falling from 110 | 679 | 586 | 0.86 |
 | Plain requests at 1,000 a second, two rounds | 1,601 | 1,234 | 0.77 |
 | `gameday` on 23 machines, at 6,000 a second on 8 cores, before the pace and the MACs, once | 661 | 638 | 0.97 |
+| The same with the pace, once, but on another set of machines | | 589 | 0.89 |
 
 The second row flatters the change. Each coordinator had under one core, so the fixed cost of heartbeats and tests fell on fewer checks in the slower one.
 Allocations, which the noise does not touch, fell from 264 to 130 at the moderate load.
