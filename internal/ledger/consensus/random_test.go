@@ -197,7 +197,18 @@ func (s *sim) String() string {
 	return b.String()
 }
 
-// In this run the founder crashes before its first entry is on disk, and founds again.
+// The founder tells its peers of the first entry, loses it before they have it, and founds again on a slow disk.
 func TestPeersDoNotWaitForAFoundingThatWasLost(t *testing.T) {
-	require.NoError(t, simulate(5123, 5, 0, Config{}).violation)
+	for seed := range uint64(20) {
+		s := newSim(seed, 5, 0, Config{})
+		founder := s.machine("a")
+		s.blocked = func(_, _ string, m Message) bool { return m.kind == kindRaft }
+		require.True(t, s.until(200, func() bool { return s.machine("b").node.known.Version > 0 }))
+		s.crash(founder)
+		founder.disk, founder.used, founder.slowness = &disk{}, false, 10
+		s.packets, s.blocked, s.committed, s.membership, s.memberships = nil, nil, nil, entry.Membership{}, nil
+		s.start(founder)
+		require.True(t, s.serves(1000), "seed %d: %s", seed, s)
+		require.NoError(t, s.violation)
+	}
 }

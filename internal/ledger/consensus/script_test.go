@@ -257,19 +257,21 @@ func TestSlowDisksStillElectAndKeepALeader(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	s := newSim(1, 3, 0, Config{})
+	s := newSim(1, 5, 0, Config{})
 	s.blocked = func(_, _ string, m Message) bool {
 		encoded, err := m.Append(nil)
 		require.NoError(f, err)
 		decoded, err := Decode(encoded)
 		require.NoError(f, err)
 		require.Equal(f, m.standing, decoded.standing)
-		if s.delivered%8 == 0 {
+		require.Equal(f, m.order, decoded.order)
+		if s.delivered%32 == 0 {
 			f.Add(encoded)
 		}
 		return false
 	}
 	s.serves(200)
+	s.carried(s.leader(), 2*openingTicks)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		m, err := Decode(encoded)
 		if err != nil {
