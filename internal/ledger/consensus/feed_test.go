@@ -24,7 +24,9 @@ func zoned(t *testing.T) (*sim, []*machine) {
 		}
 		measured[from.name] = placement.Replica{RoundTrips: trips}
 	}
-	m[0].node.SetDistances(measured)
+	distances := placement.Distances{}
+	distances.Note(s.clock(), measured)
+	m[0].node.SetDistances(distances)
 	s.run(openingTicks + steadyTicks)
 	return s, m
 }

@@ -47,8 +47,8 @@ type route struct {
 	credit     int      // how many more bytes they may stand for in this tick
 }
 
-// SetDistances gives what each voter has measured of its disk and of its links.
-func (n *Node) SetDistances(measured map[string]placement.Replica) { n.measured = measured }
+// SetDistances gives what has been measured between the voters.
+func (n *Node) SetDistances(distances placement.Distances) { n.distances = distances }
 
 // Fed reports whether this node leads, and has another follower feed the named one.
 func (n *Node) Fed(name string) bool { return n.feeds(n.peer(name)) }
@@ -57,14 +57,13 @@ func (n *Node) feeds(p *peer) bool {
 	return n.role == raft.StateLeader && p.route.feeder != nil && n.ticks >= max(p.route.unfedUntil, n.ledAt+openingTicks)
 }
 
-// distance is how long one replica waits for another to write an entry. A route that is
-// in use counts as a little shorter, so that noise changes nothing.
+// distance counts a route that is in use as a little shorter, so that noise changes nothing.
 func (n *Node) distance(from, to string, inUse bool) time.Duration {
-	d, known := n.measured[from].RoundTrips[to]
+	d, known := n.distances.Between(from, to)
 	if !known {
 		d = unknownDistance
 	}
-	if d += n.measured[to].Sync; inUse {
+	if inUse {
 		d -= d/10 + time.Millisecond/2
 	}
 	return d

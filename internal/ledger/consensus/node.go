@@ -133,7 +133,7 @@ type Node struct {
 
 	roundTripTicks int
 	heirs          []string
-	measured       map[string]placement.Replica
+	distances      placement.Distances
 
 	unwritten        unwritten
 	indexAtTick      uint64 // the end of the log at the last tick as leader

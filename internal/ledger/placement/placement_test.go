@@ -107,3 +107,14 @@ func TestALeaderIsNotBlamedForItsQueue(t *testing.T) {
 	assert.Equal(t, "full", best(12*time.Millisecond, 30*time.Millisecond))
 	assert.Equal(t, "idle", best(300*time.Millisecond, time.Second), "a failing disk has a queue too")
 }
+
+func TestAQueueOrASilenceChangesNoDistance(t *testing.T) {
+	d, now := Distances{}, time.Now()
+	for _, trips := range []RoundTrips{{"b": 20 * ms}, {"b": 300 * ms}, {}} {
+		d.Note(now, map[string]Replica{"a": {RoundTrips: trips}, "b": {Sync: ms}})
+		distance, known := d.Between("a", "b")
+		require.True(t, known)
+		require.Equal(t, 21*ms, distance)
+		now = now.Add(time.Second)
+	}
+}

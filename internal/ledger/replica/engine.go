@@ -55,6 +55,7 @@ type engine struct {
 	reads     reads
 	intake    intake
 	syncs     syncTimer
+	distances placement.Distances
 	mover     placement.Mover
 }
 
@@ -62,7 +63,7 @@ func newEngine(r *Replica) (*engine, error) {
 	r.measureSpace(ballastFile, true)
 	r.measureSpace(startBallastFile, true)
 	e := &engine{
-		Replica: r, progressed: make(chan struct{}, 1),
+		Replica: r, distances: placement.Distances{}, progressed: make(chan struct{}, 1),
 		writes: newQueue[consensus.Write](), applies: newQueue[consensus.Apply](),
 	}
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)

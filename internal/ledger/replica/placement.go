@@ -153,7 +153,8 @@ func (e *engine) place() {
 		fed := slices.DeleteFunc(slices.Clone(m.heirs), func(name string) bool { return !e.node.Fed(name) })
 		m.heirs = append(slices.DeleteFunc(m.heirs, e.node.Fed), fed...)
 	}
-	e.node.SetDistances(network.Replicas)
+	e.distances.Note(now, network.Replicas)
+	e.node.SetDistances(e.distances)
 	e.node.SetNetwork(longest, m.heirs)
 	if e.status.Led {
 		e.mover.Follow(now, e.status.Term)

@@ -26,7 +26,7 @@ func limitUnsent(conn net.Conn) {
 func pathOf(conn net.Conn) (p path) {
 	onSocket(conn, func(fd int) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			p = path{time.Duration(info.Rtt) * time.Microsecond, time.Duration(info.Min_rtt) * time.Microsecond, info.Notsent_bytes > 0}
+			p = path{time.Duration(info.Rtt) * time.Microsecond, time.Duration(info.Min_rtt) * time.Microsecond, info.Notsent_bytes > 0, info.Bytes_acked}
 		}
 	})
 	return p

@@ -13,11 +13,11 @@ import (
 // saves and entries over several new connections until the route is short again. See journal/replication.md.
 const (
 	spreadOver = 8
-	// A connection that has unsent data is held back if its round trip is twice its least and grownBy more, or is long.
+	// A round trip has grown if it is twice its least and grownBy more.
 	grownBy       = 15 * time.Millisecond
 	longRoundTrip = 100 * time.Millisecond
 	watchEvery    = 50 * time.Millisecond
-	// spreadPause is the least time between two spreadings, since a link that is merely full can look held back.
+	// spreadPause is the least time between two spreadings.
 	// Connections that are no longer used stay open for as long, for their last replies.
 	spreadPause = 10 * time.Second
 	// mostUnsent bounds what waits in a socket, so that a backlog stays where it can be moved to other connections.
@@ -28,10 +28,29 @@ const (
 type path struct {
 	roundTrip, least time.Duration
 	unsent           bool
+	delivered        uint64 // bytes in all
 }
 
-func (p path) heldBack(alone bool) bool {
-	return p.unsent && (p.roundTrip > 2*p.least+grownBy || alone && p.least > longRoundTrip)
+// A watcher tells from regular looks at one connection's path whether it is held back. A link that is merely full has a
+// grown round trip too, and more connections would only overflow its queue. But it delivers no less than it did before.
+type watcher struct {
+	last  path
+	usual float64 // bytes between two looks while nothing was waiting
+	// grownAt is what had been delivered when the round trip grew, and grownFor counts the looks since.
+	grownAt  uint64
+	grownFor int
+}
+
+func (w *watcher) heldBack(p path, alone bool) bool {
+	const memory, lessBy = 8, 0.7
+	last := w.last
+	if w.last = p; p.roundTrip > 2*p.least+grownBy {
+		w.grownFor++
+	} else if w.grownAt, w.grownFor = p.delivered, 0; !p.unsent {
+		w.usual += (float64(p.delivered-last.delivered) - w.usual) / memory
+	}
+	slowed := w.grownFor > 1 && float64(p.delivered-w.grownAt) < lessBy*w.usual*float64(w.grownFor)
+	return p.unsent && last.unsent && (slowed || alone && p.least > longRoundTrip) // one look could catch a mere burst
 }
 
 func (p path) short() bool { return p.roundTrip < grownBy/2 }
@@ -52,7 +71,7 @@ func (s *session) connFor(kind Kind) *Conn {
 func (l *Link) watchPath(ctx context.Context, s *session) {
 	var spread []*Conn
 	var spreadAt time.Time
-	var wasHeld bool // one look could catch a mere burst
+	var w watcher
 	retire := func() {}
 	for ticks := time.Tick(watchEvery); ; {
 		select {
@@ -61,20 +80,18 @@ func (l *Link) watchPath(ctx context.Context, s *session) {
 		case <-ticks:
 		}
 		p := l.path(append(spread, s.conn)[0].conn)
-		switch held := p.heldBack(spread == nil); {
-		case held && wasHeld && time.Since(spreadAt) > spreadPause:
+		switch {
+		case w.heldBack(p, spread == nil) && time.Since(spreadAt) > spreadPause:
 			spreadAt = time.Now()
 			if conns, end, err := l.dialSpread(ctx, s); err == nil {
 				l.moveTo(s, conns)
 				time.AfterFunc(spreadPause, retire)
-				spread, retire = conns, end
+				spread, retire, w = conns, end, watcher{}
 			}
 		case spread != nil && p.short():
 			l.moveTo(s, nil)
 			time.AfterFunc(spreadPause, retire)
-			spread = nil
-		default:
-			wasHeld = held
+			spread, w = nil, watcher{last: l.path(s.conn.conn)}
 		}
 	}
 }

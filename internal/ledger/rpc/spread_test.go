@@ -16,13 +16,32 @@ import (
 
 func TestOnlyAConnectionThatIsHeldBackIsSpread(t *testing.T) {
 	const ms = time.Millisecond
-	for p, held := range map[path]bool{
-		{120 * ms, ms, true}: true, {300 * ms, 290 * ms, true}: true,
-		{120 * ms, ms, false}: false, {5 * ms, ms / 10, true}: false, {70 * ms, 62 * ms, true}: false, {}: false,
+	for name, c := range map[string]struct {
+		before, after, least time.Duration
+		percent              uint64 // of what it delivered before
+		unsent, alone, held  bool
+	}{
+		"a longer route":          {ms, 120 * ms, ms, 30, true, true, true},
+		"a full link":             {ms, 120 * ms, ms, 110, true, true, false},
+		"a longer route, at rest": {ms, 120 * ms, ms, 30, false, true, false},
+		"a slow reader":           {ms, 5 * ms, ms, 30, true, true, false},
+		"a far zone":              {62 * ms, 70 * ms, 62 * ms, 30, true, true, false},
+		"a full buffer":           {300 * ms, 300 * ms, 290 * ms, 100, true, true, true},
+		"spread for that route":   {300 * ms, 300 * ms, 290 * ms, 100, true, false, false},
 	} {
-		require.Equal(t, held, p.heldBack(true), p)
+		var w watcher
+		p, held := path{roundTrip: c.before, least: c.least}, false
+		for range 40 {
+			p.delivered += 100_000
+			require.False(t, w.heldBack(p, c.alone), name)
+		}
+		p.roundTrip, p.unsent = c.after, c.unsent
+		for range 40 {
+			p.delivered += 1000 * c.percent
+			held = w.heldBack(p, c.alone) || held
+		}
+		require.Equal(t, c.held, held, name)
 	}
-	require.False(t, path{300 * ms, 290 * ms, true}.heldBack(false), "it has been spread for that route")
 }
 
 func TestAppendsKeepTheirOrderWhileALinkSpreadsAndGathers(t *testing.T) {
@@ -87,7 +106,7 @@ func TestAppendsKeepTheirOrderWhileALinkSpreadsAndGathers(t *testing.T) {
 		}, time.Minute, time.Millisecond)
 	}
 	sendUntilCarriedBy(1)
-	told.Store(&path{roundTrip: time.Second, unsent: true})
+	told.Store(&path{roundTrip: time.Second, least: time.Second, unsent: true})
 	sendUntilCarriedBy(spreadOver)
 	told.Store(&path{})
 	sendUntilCarriedBy(1)
