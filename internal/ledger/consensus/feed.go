@@ -41,6 +41,9 @@ func (n *Node) holdForFeeder(p *peer, m *raftpb.Message) {
 	}
 	if o == nil || o.last.Position != (entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) ||
 		o.append.GetTerm() != m.GetTerm() || o.token != p.got || o.bytes+bytes > maxMessageBytes {
+		if o != nil && m.GetIndex() < max(o.last.Index, o.append.GetIndex()) { // Raft has gone back, and sends those again.
+			p.route.orders = nil
+		}
 		o = &order{token: p.got, append: withEntries(m, nil)}
 		p.route.orders = append(p.route.orders, o)
 	}

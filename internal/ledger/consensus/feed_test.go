@@ -123,6 +123,25 @@ func TestCatchingUpIsPacedWhileEntriesAreAdded(t *testing.T) {
 	require.Equal(t, m[0].node.last, m[1].node.last)
 }
 
+func TestARefusalCountsOnlyOnceAFollowerHasStoppedTakingAppends(t *testing.T) {
+	s, m := zoned(t)
+	s.carried(m[0], 5)
+	leader := m[0].node
+	sendsAgain := func() bool {
+		_, _ = leader.Propose([]byte("lost"))
+		leader.Output()
+		leader.Receive(m[1].name, Message{token: leader.peer(m[1].name).gave, raft: &raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(), From: &m[1].node.id, To: &leader.id, Term: new(leader.state.Term), Reject: new(true), Index: new(leader.last.Index),
+		}})
+		return len(leader.Output().Messages) > 0
+	}
+	require.False(t, sendsAgain())
+	for range takingTicks {
+		leader.Tick()
+	}
+	require.True(t, sendsAgain())
+}
+
 func TestASnapshotIsOfferedFromAFollowerFirst(t *testing.T) {
 	s, m := serving(t, 3, Config{})
 	s.crash(m[1])

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"regioncheck/internal/ledger/entry"
@@ -30,6 +31,8 @@ const (
 	unfedTicks = 200
 	// A new leader sends directly to all for openingTicks, until it knows who is there.
 	openingTicks = 20
+	// takingTicks is how long after its last acknowledgement a follower may still have appends on their way.
+	takingTicks = 3
 
 	unknownDistance = time.Second
 	// busyFeeder is added to a feeder's distance for each follower that it already has.
@@ -38,13 +41,14 @@ const (
 
 // A route is how entries reach a follower while this node leads.
 type route struct {
-	feeder     *peer // nil for one of the nearest majority
-	steadyAt   int   // the tick from which it has not been late for steadyTicks
-	match      uint64
-	movedAt    int // the last tick at which it was not starved
-	unfedUntil int
-	orders     []*order // not yet sent
-	credit     int      // how many more bytes they may stand for in this tick
+	feeder      *peer // nil for one of the nearest majority
+	steadyAt    int   // the tick from which it has not been late for steadyTicks
+	match       uint64
+	movedAt     int // the last tick at which it was not starved
+	unfedUntil  int
+	orders      []*order // not yet sent
+	takingUntil int      // the tick up to which it counts as taking appends
+	credit      int      // how many more bytes they may stand for in this tick
 }
 
 // SetDistances gives what has been measured between the voters.
@@ -138,6 +142,16 @@ func (n *Node) watchFed() {
 			p.route.unfedUntil = n.ticks + unfedTicks
 		}
 	})
+}
+
+// overtaken reports whether an answer refuses an append while the follower is still taking others. After a change of
+// route, appends overtake those on the old one. Raft would send all that is in flight again for each such refusal.
+// If a gap is left when the old route has run dry, the next refusal reports it.
+func (n *Node) overtaken(p *peer, answer *raftpb.Message) bool {
+	if !answer.GetReject() {
+		p.route.takingUntil = n.ticks + takingTicks
+	}
+	return answer.GetReject() && n.ticks < p.route.takingUntil
 }
 
 // member returns the session with the replica that has a Raft id, or nil.

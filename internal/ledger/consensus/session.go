@@ -175,7 +175,9 @@ func (n *Node) receiveRaft(p *peer, m Message) {
 			n.step(m.raft)
 		}
 	case raftpb.MsgAppResp:
-		n.acknowledge(m.raft)
+		if !n.overtaken(p, m.raft) {
+			n.acknowledge(m.raft)
+		}
 		n.notePace(p)
 	case raftpb.MsgHeartbeatResp:
 		n.step(m.raft)
