@@ -61,3 +61,16 @@ polls each second and acts on two failures, restarting two coordinators refused 
 
 A hook in the product was ruled out, FUSE needs a helper program and changes every read and write, and `ptrace` stops the
 node at each signal. A seccomp filter that reports only `fsync` and `fdatasync` to the lab needs none of that.
+
+## A gate's keys
+
+A gate fetched the keys when its copy was five minutes old, and the call waited. So an outage of a second at that moment failed a verdict that was still fresh.
+
+| Option | Against |
+|---|---|
+| Use old keys when a fetch fails | A revoked key would pass for as long as the outage lasts, and the promise is five minutes. |
+| Renew on a timer | A gate would need closing, and an idle one would fetch for ever. |
+| **Renew in the background when a call finds the keys a minute old** | Five times the fetches, which is one a minute. A gate that was idle for five minutes still waits. |
+
+A gate in steady use now outlasts an outage of four minutes. Callers share one fetch, which has its own 5 s, and each waits only until its own deadline.
+The Node gate counts by the wall clock, which runs on while a machine is suspended. It takes keys dated in the future as expired, since a clock that is set back would otherwise prolong their life.

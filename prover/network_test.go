@@ -46,10 +46,11 @@ var bothVersions = &net.Resolver{PreferGo: true, Dial: func(context.Context, str
 	return client, nil
 }}
 
-func TestAHostWithOnlyIPv6ReachesVerifiersThatHaveBoth(t *testing.T) {
+func TestAHostWithOneIPVersionReachesVerifiersThatHaveBoth(t *testing.T) {
 	t.Parallel()
-	// With the first it has no IPv4 address. With the second it has one that leads nowhere.
-	for _, source := range []netip.Addr{netip.IPv6Loopback(), {}} {
+	// With the first it has no IPv4 address. With the others it has both versions, and one leads nowhere.
+	ipv6 := netip.IPv6Loopback()
+	for _, host := range []struct{ source, works netip.Addr }{{ipv6, ipv6}, {works: ipv6}, {works: loopback}} {
 		c := challenge(1)
 		conn, err := net.ListenUDP("udp", &net.UDPAddr{}) // both versions, so that the port is this test's in each
 		require.NoError(t, err)
@@ -61,16 +62,16 @@ func TestAHostWithOnlyIPv6ReachesVerifiersThatHaveBoth(t *testing.T) {
 		go func() {
 			b := make([]byte, wire.MaxPacket)
 			for n, from, err := conn.ReadFromUDPAddrPort(b); err == nil; n, from, err = conn.ReadFromUDPAddrPort(b) {
-				if from.Addr() == netip.IPv6Loopback() {
+				if from.Addr().Unmap() == host.works {
 					p := reply(t, c.Verifiers[0].ID, b[:n])
 					_, _ = conn.WriteToUDPAddrPort(p.Append(nil), from)
 				}
 			}
 		}()
 		c.Verifiers[0].BoundMicros = 50_000
-		reports, err := prover.Prover{SourceIP: source, Resolver: bothVersions}.Measure(t.Context(), c, key)
+		reports, err := prover.Prover{SourceIP: host.source, Resolver: bothVersions}.Measure(t.Context(), c, key)
 		require.NoError(t, err)
-		assert.Len(t, reports, 1, source)
+		assert.Len(t, reports, 1, host)
 	}
 }
 

@@ -1,0 +1,35 @@
+import assert from "node:assert/strict";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { WebSocketServer } from "ws";
+
+import { Stream } from "../dist/stream.js";
+import { listen } from "./chromium.js";
+
+const staying = new AbortController().signal;
+
+test("a stream whose coordinator is not ready is retired, and a call that was left is never sent", { timeout: 30_000 }, async () => {
+  const server = createServer();
+  let received = "";
+  new WebSocketServer({ server }).on("connection", (socket) => {
+    socket.on("message", (message: Buffer) => {
+      received += message.toString();
+      socket.send(message.toString().replace(/^\S+ (\d+) .*$/gm, 'problem $1 {"code":"unavailable"}'));
+    });
+  });
+  const stream = new Stream(`http://${await listen(server)}`, {}, 30_000);
+  const leaving = new AbortController();
+  const calls = [...stream.send("ask", ['"left"'], leaving.signal), ...stream.send("ask", ['"kept"'], staying)];
+  leaving.abort();
+  assert.deepEqual((await Promise.allSettled(calls)).map(({ status }) => status), ["rejected", "fulfilled"]);
+  while (!stream.retired) await sleep(50);
+  assert.equal(received, 'ask 2 "kept"\nping 3 {}\n');
+});
+
+test("an upgrade that a proxy passes to a frozen coordinator is given up", { timeout: 30_000 }, async () => {
+  const server = createServer().on("upgrade", (_, socket) => socket.resume().on("end", () => socket.destroy()));
+  const stream = new Stream(`http://${await listen(server)}`, {}, 100);
+  await assert.rejects(Promise.all(stream.send("ask", ["{}"], staying)), /did not answer the upgrade/);
+});
