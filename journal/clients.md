@@ -74,3 +74,20 @@ A gate fetched the keys when its copy was five minutes old, and the call waited.
 
 A gate in steady use now outlasts an outage of four minutes. Callers share one fetch, which has its own 5 s, and each waits only until its own deadline.
 The Node gate counts by the wall clock, which runs on while a machine is suspended. It takes keys dated in the future as expired, since a clock that is set back would otherwise prolong their life.
+
+## The Node client's stream
+
+In 0.3.0 each turn of the event loop sent its calls as one HTTP request. Below saturation a turn has few calls, so most of the cost was Node's own for each request.
+The client now sends each turn's calls as one message on [the stream](stream.md). It uses the `ws` package, since Node's own WebSocket takes neither an authority nor a proxy agent for one connection.
+
+These are from `npm run load`, with both clients against a 0.4.0 cluster, two runs each in turn. A check is an ask and an empty submission, and the CPU time includes the generator's.
+The machine had 32 cores and a load average near 200, so the rates and waits only rank the two.
+
+| Offered a second | CPU µs a check, 0.3.0 | Now | Verdicts a second, 0.3.0 | Now |
+|---|---|---|---|---|
+| 1,000 | 1,089 and 1,379 | 538 and 562 | 623 and 819 | 995 and 996 |
+| 4,000 | 468 and 514 | 185 and 198 | 1,653 and 1,940 | 3,968 and 4,023 |
+| 8,000 | 228 and 365 | 126 and 132 | 2,288 and 4,368 | 6,674 and 7,396 |
+
+A stream is one connection, so its death fails every open call at once. Each is repeated on a new one. When a NAT forgot all of the Go client's
+connections, 40 checks of 40 were confirmed, where 11 to 37 asks had failed. After a reset none took over 21 ms, and after silence 5 or 6 took up to 3.8 s.
