@@ -54,15 +54,15 @@ as BBR does for ten seconds. A new connection has no such memory.
 | One connection | Over 5 s | |
 | Four new ones, whose readers wait for each other's frames | 4.0 s | A connection that is not read keeps a small receive window |
 | Four new ones, with the old one closed | 2.4 s | Raft probes, and clients send again |
-| **Eight new ones, which take over what is queued** | 1.1 to 1.8 s | Built (9290c95). The two before it were not committed |
+| **Eight new ones, which take over what is queued** | 1.1 to 2.2 s | Built (9290c95). The two before it were not committed |
 | Another congestion control | Not tried | A namespace on this machine may not choose CUBIC |
 
-| What replicas send | p50 and p99 from 2 s into the fault, at the full rate, ms |
+| What replicas send | p50 and p99 at the full rate, once the first 2 s of saves have been answered, ms |
 |---|---|
 | 60 ms later | 186 to 224, and 195 to 331. The links alone take 180 |
 | Up to 50 ms later at random | 159 to 167, and 203 to 209 |
 | 10 ms later, and 1% lost | 50 to 55, and 77 to 96. With packets of 1,500 bytes, 64 and 99 |
-| 200 ms later | 615 and 1,832, but only after a backlog of 8 s, and with the client's window off. With it on, saves timed out during that backlog |
+| 200 ms later | 615 and 1,832 in one run, and 2,152 and 3,403 in another, after waits of 6 to 8 s. The client's window and deadline were off. With them on, saves timed out |
 
 So a step of 200 ms is **not** held from its start: connecting and slow start take a dozen round trips of 400 ms. It once also moved the lead, since the followers' old measurements made them look near.
 A replica must now be near by its latest pings to be handed the lead. A link whose capacity is cut below its load looks like a longer route, and is spread to no purpose.
