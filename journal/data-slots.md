@@ -12,7 +12,9 @@ of a disk image passed 18 checks of 18.
 | Write each challenge to the ledger when it is issued | A second round of consensus for each check, and state for each. Not built. |
 | **Give every token of a slot the same id** | Chosen. Verifiers already made one exchange for an id, and the ledger kept one verdict. |
 
-The id leaves out the picks, since coordinators can disagree on who is up. The picks ignore load, or asking again would bring other
+The id leaves out the picks, since coordinators can disagree on who is up. It leaves out the commitment and the expected addresses too, or a host
+could edit either after an unlucky exchange and get another. It keeps the border, on which each report's limit depends, so a tenant that redraws its own region in a slot does get
+another challenge. The statement lists each border that was used. The picks ignore load, or asking again would bring other
 verifiers to be lucky at. The challenge is dated from the slot's moment, so the ledger's usual expiry ends it. The moment is an HMAC
 under the sealing key. One id let reports fit a later token, which [a signed deadline](compact-record.md#a-slots-reports) now prevents. A rotation of that key can cost a server one slot, or give it two ids, of which the tally takes the first.
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"crypto/rand"
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -55,6 +56,27 @@ func TestAskingAgainInASlotBringsNoNewChance(t *testing.T) {
 		next, _ := r.slot(moment + 1)
 		assert.NotEqual(t, first.ID, next.ID)
 	})
+}
+
+// A host can edit its server's commitment and addresses at will, and neither edit moves its slots.
+func TestEditingAServerInASlotBringsNoNewChance(t *testing.T) {
+	r, moment := newRig(t), time.Now().UnixMilli()
+	first, terms := r.slot(moment)
+	verdict, err := r.Submit(t.Context(), &api.Submission{Token: first.Token})
+	require.NoError(t, err)
+	for name, edit := range map[string]func(*challenge.Terms){
+		"data":           func(c *challenge.Terms) { c.Data = &dataproof.Commitment{Blocks: 2} },
+		"expect_address": func(c *challenge.Terms) { c.Expect = []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")} },
+	} {
+		edited := terms.Terms
+		edit(&edited)
+		other := challenge.New(edited)
+		assert.Equal(t, terms.ID, other.ID, name)
+		again, err := r.Submit(t.Context(), &api.Submission{Token: other.Seal(r.Keys.Seal())})
+		require.NoError(t, err)
+		assert.Equal(t, verdict.Challenge, again.Challenge, name)
+		assert.Equal(t, verdict.Data, again.Data, name)
+	}
 }
 
 // clockedRoster gives the fake verifiers a clock, and roster.Member.Health's rule for a stall.

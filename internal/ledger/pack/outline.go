@@ -109,8 +109,8 @@ func (o *outline) terms() (picks int) {
 	o.end(randomPiece)
 	o.r.Bytes()
 	o.skip(1)
-	slot := o.options()
 	o.hashed = o.body[start:o.at()]
+	slot := o.options()
 	picks = o.picks(slot)
 	if !slot {
 		o.hashed = o.body[start:o.at()]

@@ -40,8 +40,8 @@ const (
 // references are stored as their positions.
 var references = [...]api.Reference{"", api.ReferencePass, api.ReferenceFail}
 
-// appendAsked appends all that comes before the picks.
-func (t *Terms) appendAsked(b []byte) []byte {
+// appendFixed appends the fields that every challenge has. A slot's id covers only these.
+func (t *Terms) appendFixed(b []byte) []byte {
 	if b = append(b, CurrentFormat); t.Slot {
 		b = binary.BigEndian.AppendUint64(b, t.Epoch)
 	} else {
@@ -50,7 +50,10 @@ func (t *Terms) appendAsked(b []byte) []byte {
 	b = codec.AppendDecimal(codec.AppendUvarints(b, uint64(t.IssuedMs), uint64(t.FreshSeconds)), t.Speed)
 	b = append(codec.AppendBytes(codec.AppendBytes(b, t.Tenant), t.Region), t.RegionHash[:]...)
 	b = codec.AppendBytes(append(codec.AppendBytes(b, t.Subject), t.SubjectKey[:]...), t.Context)
-	b = append(b, byte(t.Policy.MinVerifiers|t.Policy.Anchors()<<anchorsShift)|codec.Flag(t.Policy.SurvivesLiar(), survivesLiar))
+	return append(b, byte(t.Policy.MinVerifiers|t.Policy.Anchors()<<anchorsShift)|codec.Flag(t.Policy.SurvivesLiar(), survivesLiar))
+}
+
+func (t *Terms) appendOptional(b []byte) []byte {
 	b = append(b, codec.Flag(t.Data != nil, hasData)|codec.Flag(t.Slot, isSlot)|codec.Flag(len(t.Expect) > 0, hasExpect)|
 		codec.Flag(t.NearKm != nil, hasNearKm)|codec.Flag(t.Device != nil, hasDevice)|byte(slices.Index(references[:], t.Reference)<<referenceShift))
 	if t.Data != nil {
@@ -96,20 +99,21 @@ func Decode(body []byte) (c Challenge, _ error) {
 	if len(body) > 0 && (body[0] < FirstFormat || body[0] > CurrentFormat) {
 		return Challenge{}, fmt.Errorf("challenge format %d is unknown to this version", body[0])
 	}
-	var picksSize int
+	var unnamed int // how many bytes at the end a slot's id leaves out
 	r := codec.NewReader(body)
 	if format := r.Below(CurrentFormat + 1); format < CompactFormat {
-		picksSize = c.readOlder(&r, format)
+		unnamed = c.readOlder(&r, format)
 	} else {
 		whole := string(body) // One copy serves for all the text.
-		c.readAsked(&r, whole)
-		picksSize = r.Len()
+		c.readFixed(&r, whole)
+		unnamed = r.Len()
+		c.readOptional(&r)
 		c.readPicks(&r, whole)
 	}
 	if err := r.Close(); err != nil {
 		return Challenge{}, fmt.Errorf("the challenge is %w", err)
 	}
-	c.ID, c.Body = c.id(body, len(body)-picksSize), body
+	c.ID, c.Body = c.id(body, len(body)-unnamed), body
 	return c, nil
 }
 
@@ -120,7 +124,7 @@ func readText(r *codec.Reader, whole string) string {
 	return whole[end-size : end]
 }
 
-func (t *Terms) readAsked(r *codec.Reader, whole string) {
+func (t *Terms) readFixed(r *codec.Reader, whole string) {
 	r.Fill(t.Random[:])
 	t.readTimes(r)
 	t.Speed, t.Tenant, t.Region = r.Decimal(), readText(r, whole), readText(r, whole)
@@ -128,8 +132,12 @@ func (t *Terms) readAsked(r *codec.Reader, whole string) {
 	t.Subject = readText(r, whole)
 	r.Fill(t.SubjectKey[:])
 	t.Context = readText(r, whole)
-	policy, has := r.Below(256), r.Below(len(references)<<referenceShift)
+	policy := r.Below(256)
 	t.Policy = policyOf(r, policy%survivesLiar, policy&survivesLiar != 0, policy>>anchorsShift)
+}
+
+func (t *Terms) readOptional(r *codec.Reader) {
+	has := r.Below(len(references) << referenceShift)
 	t.Reference = references[has>>referenceShift]
 	if has&hasData != 0 {
 		t.Data = readData(r)

@@ -49,9 +49,9 @@ type Terms struct {
 	Hint       *api.Point
 	// Data is the commitment whose blocks the answers must come from, or nil if the key alone is checked.
 	Data *dataproof.Commitment
-	// Slot marks a watched server's one challenge of a time slot. Its id leaves out the picks, Spares and VerifiersDown, so
-	// that every token of the slot has the same one: a verifier then makes one exchange for them all, and the ledger keeps
-	// one verdict. AppendSigned ties each report to its own token all the same.
+	// Slot marks a watched server's one challenge of a time slot. Its id leaves out the picks, Spares and VerifiersDown,
+	// and also Data and Expect, which the host can edit. So every token of the slot has the same id: a verifier makes one
+	// exchange for them all, and the ledger keeps one verdict. AppendSigned ties each report to its own clock and data.
 	Slot   bool
 	Expect []netip.Prefix
 	Policy api.Policy
@@ -98,19 +98,19 @@ type Challenge struct {
 
 // New encodes the terms and names them.
 func New(terms Terms) Challenge {
-	named := terms.appendAsked(make([]byte, 0, 352))
-	body := terms.appendPicks(named)
+	named := terms.appendFixed(make([]byte, 0, 352))
+	body := terms.appendPicks(terms.appendOptional(named))
 	return Challenge{Terms: terms, ID: terms.id(body, len(named)), Body: body}
 }
 
 // Format is the version of the challenge's encoding.
 func (c *Challenge) Format() int { return int(c.Body[0]) }
 
-// id starts with the time, so that the ledger's index of ids grows at one end. The picks begin at body[picksAt].
-func (t *Terms) id(body []byte, picksAt int) (id wire.ChallengeID) {
+// id starts with the time, so that the ledger's index of ids grows at one end. A slot's id covers only the first named bytes.
+func (t *Terms) id(body []byte, named int) (id wire.ChallengeID) {
 	const timeBytes = 6
 	if t.Slot {
-		body = body[:picksAt]
+		body = body[:named]
 	}
 	binary.BigEndian.PutUint64(id[:], uint64(t.IssuedMs)<<(64-8*timeBytes))
 	sum := sha256.Sum256(body)
