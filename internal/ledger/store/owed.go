@@ -58,13 +58,7 @@ const repayBatch = 500
 
 // Repay applies what is owed, with the given function.
 func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
-	slices.SortStableFunc(owed.Lasting, func(a, b entry.Lasting) int { return cmp.Compare(a.After, b.After) })
-	lastWriter := map[string]string{}
-	for _, l := range owed.Lasting {
-		for _, w := range l.Writes {
-			lastWriter[w.Key] = l.ID
-		}
-	}
+	lastOwed, lastMade := lastWrites(owed.Lasting), lastWrites(*s.lasting.Load())
 	for skip := 0; skip < owed.Len(); skip += repayBatch {
 		var txn entry.Txn
 		add := func(kv entry.KV, err error) error {
@@ -79,8 +73,8 @@ func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
 		for _, l := range page.Lasting {
 			err = cmp.Or(err, add(l.KV()))
 			for _, w := range l.Writes {
-				if lastWriter[w.Key] == l.ID {
-					err = cmp.Or(err, s.writeAgain(&txn, w, l.After))
+				if lastOwed[w.Key].id == l.ID {
+					err = cmp.Or(err, s.writeAgain(&txn, w, l.After, lastMade[w.Key]))
 				}
 			}
 		}
@@ -94,15 +88,42 @@ func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
 	return nil
 }
 
+// A listedWrite is what the lasting change id wrote to some key, after a revision.
+type listedWrite struct {
+	id    string
+	after uint64
+	value []byte
+}
+
+// lastWrites returns the latest write to each key.
+func lastWrites(changes []entry.Lasting) map[string]listedWrite {
+	last := map[string]listedWrite{}
+	for _, l := range changes {
+		for _, w := range l.Writes {
+			if l.After >= last[w.Key].after {
+				last[w.Key] = listedWrite{l.ID, l.After, w.Value}
+			}
+		}
+	}
+	return last
+}
+
 // writeAgain adds a write that was first made after some revision, unless the key has been given another value since.
 // Revisions jump at a recovery, so whatever an operator has written after one stands.
-func (s *Store) writeAgain(txn *entry.Txn, w entry.Write, after uint64) error {
+//
+// made is the key's latest lasting write in this ledger, if any. While the key is as that left it, the revision of that
+// change dates it. The key's own revision cannot: a deleted key has none, and one that a shorter list wrote has a new one.
+func (s *Store) writeAgain(txn *entry.Txn, w entry.Write, after uint64, made listedWrite) error {
 	rows, err := s.Scan(entry.Range{From: w.Key, To: w.Key + "\x00"})
 	var current entry.Entry
 	if len(rows.Entries) > 0 {
 		current = rows.Entries[0]
 	}
-	if err != nil || current.Rev > after && !bytes.Equal(current.Value, w.Value) {
+	written := current.Rev
+	if made.id != "" && bytes.Equal(current.Value, made.value) {
+		written = made.after
+	}
+	if err != nil || written > after && !bytes.Equal(current.Value, w.Value) {
 		return err
 	}
 	if txn.If = append(txn.If, entry.Cond{Key: w.Key, Rev: current.Rev}); len(w.Value) > 0 {

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+func TestAListThatArrivesLateEndsWithTheLatestChange(t *testing.T) {
+	change := func(id string, after uint64, value string) entry.Lasting {
+		return entry.Lasting{ID: id, After: after, Writes: []entry.Write{{Key: "key", Value: []byte(value)}}}
+	}
+	afterRecovery := entry.History(recoveredMs).Floor() + 1
+	created, revoked := change("1", 10, "created"), change("2", 20, "revoked")
+	for name, test := range map[string]struct {
+		lists [][]entry.Lasting
+		want  []string
+	}{
+		"a longer list revokes what a shorter one created": {[][]entry.Lasting{{created}, {created, revoked}}, []string{"revoked"}},
+		"a longer list deletes what a shorter one created": {[][]entry.Lasting{{created}, {created, change("2", 20, "")}}, nil},
+		"a shorter list undoes nothing":                    {[][]entry.Lasting{{created, revoked}, {created}}, []string{"revoked"}},
+		"what was deleted since stays deleted":             {[][]entry.Lasting{{change("3", afterRecovery, "")}, {created}}, nil},
+		"what was changed since stays changed":             {[][]entry.Lasting{{change("3", afterRecovery, "created")}, {created, revoked}}, []string{"created"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, id := newFixture(t), entry.TxnID{}
+			f.commit(saves(1, proposal(1, 1, "ann")))
+			for _, list := range test.lists {
+				owed, err := f.Owed(&Note{Founding: 1, List: entry.List{Lasting: list}})
+				require.NoError(t, err)
+				require.NoError(t, f.Repay(owed, func(txn entry.Txn) error {
+					id[0]++
+					return f.commitRecovered(entry.Command{Kind: entry.KindTxn, Payload: txn.Append(nil, id)}).Err
+				}))
+			}
+			rows, err := f.Scan(entry.Range{From: "key", To: "key\x00"})
+			require.NoError(t, err)
+			var values []string
+			for _, e := range rows.Entries {
+				values = append(values, string(e.Value))
+			}
+			require.Equal(t, test.want, values)
+		})
+	}
+}
