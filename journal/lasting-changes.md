@@ -26,11 +26,14 @@ because a round trip for each would double the ledger's requests. That copy is a
 | **List a copy of the change's writes** | The ledger cannot judge them, so it needs one rule for a list that arrives late. |
 
 The rule is that a write is skipped if its key has been given another value since. Revisions jump at a recovery, so what an operator does afterwards always stands.
-The cost is that a late list cannot correct a key which an earlier, shorter list has written. A restore asks for every list, so this needs `--accept-loss` or a force.
+A key that is as a listed change left it is dated by that change, and not by its own revision. Otherwise a late list brought back a node that had since been removed,
+and could not revoke an admin key that a shorter list had created. The cost is that a late list cannot correct an entry which has been changed since in any other way,
+such as the keyring. A restore asks for every list, so this needs `--accept-loss` or a force.
 
 The first plan listed only revocations. That was wrong in three ways. A restore that revokes the old admin key, and lacks its successor, locks the operator out.
 A node whose old certificate is revoked, and whose new one is not on record, cannot check in. A node's entry could also come back without the verifier's listing that belongs to it.
 So new admin keys and all changes to nodes and shared keys are listed. That also lists an intruder's changes, hence `--erasures-only`.
+That records them in the new ledger with no writes. At first it only skipped them, and the replica made them again from its own list as it started.
 A watched server's removal is not listed, because the list is kept for ever and a server's name can be erased.
 
 ## Checksums

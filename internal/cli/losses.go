@@ -43,7 +43,11 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, credentials string) (al
 		}
 	}
 	if all != nil && f.erasuresOnly {
-		all.Lasting = nil
+		// The new ledger records each change as made, with no writes. Otherwise every replica that still lists it would make it again.
+		for i := range all.Lasting {
+			l := &all.Lasting[i]
+			l.What, l.Writes = "left out by --erasures-only: "+l.What, nil
+		}
 	}
 	if hasOwn { // A list of version 1 names no replica.
 		all.Replicas = append(all.Replicas, self)

@@ -203,6 +203,23 @@ func TestTheRecoveryKeyAndABackupAreEnough(t *testing.T) {
 	o.must("recover tape-2 third --data third-data/l7 --recovery-key second.key --accept-loss")
 }
 
+func TestARestoreWithErasuresOnlyUndoesAnIntrudersChangesForGood(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("backup tape --credentials old/nodes/l1")
+	var intruders api.APIKey
+	require.NoError(t, json.Unmarshal([]byte(o.must("api-keys create --scope admin --json")), &intruders))
+
+	o.killAll()
+	require.NoError(t, os.RemoveAll(filepath.Join(o.dir, "old-data")))
+	require.NotContains(t, o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --erasures-only"), "applied again")
+	o.startAll() // The replica still has the change in its own list.
+	require.NotContains(t, o.must("api-keys list"), intruders.ID)
+}
+
 func TestNoRestoreOrRecoveryUndoesARevocationOrAHold(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t)

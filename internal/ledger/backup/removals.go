@@ -26,11 +26,16 @@ func (r *restorer) reapply(noted *store.Note, restored *Restored) error {
 			restored.Erasures++
 		}
 	}
+	for _, l := range owed.Lasting {
+		if len(l.Writes) > 0 {
+			restored.Changes++
+		}
+	}
 	own, err := r.store.Note()
 	if err != nil {
 		return err
 	}
-	restored.Changes, restored.Unchecked = len(owed.Lasting), own.Lacks(entry.List{Removals: noted.Unchecked}).Len()
+	restored.Unchecked = own.Lacks(entry.List{Removals: noted.Unchecked}).Len()
 	return r.store.Repay(owed, func(txn entry.Txn) error {
 		_, err := (&Content{r}).Txn(context.Background(), txn)
 		return err
