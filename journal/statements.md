@@ -81,7 +81,8 @@ name is still a new server, and the statement then shows a gap for both. Correct
 `flagged_before_edit` for ten intervals.
 
 An edit moves a server's slots, so a host could look at a challenge and edit to get another. The slot that an edit cuts short therefore counts as missed. An honest agent
-may sleep through the next slots, so those can add points but neither be missed nor take any off.
+may sleep through the next slots, so those can add points but neither be missed nor take any off. That ends with its first verdict from 30 s after the edit. Otherwise a host
+could set an interval of a day and undo it at once, and then submit only its lucky slots for up to 12 hours.
 
 ## Where the count begins
 

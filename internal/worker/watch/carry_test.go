@@ -200,11 +200,17 @@ func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T
 	r.change("a", api.ServerChange{IntervalSeconds: 60})
 	r.skip(30 * time.Minute)
 	r.check("a", r.slot(0))
-	r.skip(30 * time.Minute)
+	sampling := func() *api.Sampling {
+		r.serve(5 * time.Second)
+		rows := r.stated("", fromMs).Servers
+		return rows[len(rows)-1].Sampling
+	}
+	assert.Zero(t, sampling().Slots)
+
+	// That check told the agent of the edit. If later slots were still excused, a host could submit only the lucky ones for hours.
+	r.serve(3*interval/2 - 5*time.Second)
 	r.check("a", r.slot(0))
-	r.serve(5 * time.Second)
-	rows := r.stated("", fromMs).Servers
-	assert.Zero(t, rows[len(rows)-1].Sampling.Slots)
+	assert.Equal(t, &api.Sampling{Slots: 3, Missed: 2, UnnoticedPercent: 50}, sampling())
 }
 
 func TestARemovedServersEvidenceIsKeptForADay(t *testing.T) {

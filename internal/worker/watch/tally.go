@@ -33,8 +33,10 @@ type tally struct {
 	Points   int    `json:"points,omitzero"`
 	Flagged  bool   `json:"flagged,omitzero"`
 	// LearnsMs is when the agent must have learnt of an edit that changed its slots. A slot that begins earlier cannot be
-	// missed. It takes no point off either, or a host would submit only the lucky ones.
+	// missed. It takes no point off either, or a host would submit only the lucky ones. A challenge from well after the
+	// edit, which was made at EditedMs, tells the agent sooner.
 	LearnsMs int64 `json:"learns_ms,omitzero"`
+	EditedMs int64 `json:"edited_ms,omitzero"`
 }
 
 // slotCounts are of the slots that were not excused. Counted includes the Slow and the Missed.
@@ -63,6 +65,10 @@ func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCo
 		t.LearnsMs = 0
 	}
 	t.Slot, t.LengthMs, t.Epoch = slot, times.lengthMs, terms.Epoch
+	excused := times.start(slot) <= t.LearnsMs
+	if terms.IssuedMs > t.EditedMs+lifeMs { // By then every coordinator knew of the edit.
+		t.LearnsMs, t.EditedMs = 0, 0
+	}
 
 	slow := slowAt(t.Witnesses, rec)
 	if rec.Judgement.Outcome == api.Confirmed {
@@ -75,7 +81,7 @@ func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCo
 		return counts
 	}
 	points := pointsFor(slow)
-	if points <= 0 && times.start(slot) <= t.LearnsMs {
+	if points <= 0 && excused {
 		return counts
 	}
 	if counts.Counted++; points > 0 {
@@ -124,7 +130,8 @@ func (t *tally) restart(old, next *server, nowMs int64) {
 		wakesMs = was.start(was.at(nowMs)+1) + api.SlotPoll(old.Interval()).Milliseconds()
 	}
 	times := slotsOf(next)
-	t.Slot, t.LengthMs, t.LearnsMs = times.at(nowMs)-1, times.lengthMs, max(t.LearnsMs, wakesMs)
+	t.Slot, t.LengthMs = times.at(nowMs)-1, times.lengthMs
+	t.LearnsMs, t.EditedMs = max(t.LearnsMs, wakesMs), nowMs
 }
 
 func (t *tally) score(points int) {
