@@ -3,12 +3,16 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"os"
+	"sync"
 	"time"
 )
 
 // recordApart plays the clients of a cluster whose faults are made from outside.
-func recordApart(ctx context.Context, s *site, load workload, archive string, rushAt time.Duration) (err error) {
+func recordApart(ctx context.Context, s *site, load workload, archive string, rushAt, revokeAt time.Duration) (err error) {
 	if err := s.open(); err != nil {
 		return err
 	}
@@ -29,9 +33,38 @@ func recordApart(ctx context.Context, s *site, load workload, archive string, ru
 		}
 		ctx, stop := context.WithDeadline(ctx, begin.Add(load.length))
 		defer stop()
-		return r.flooded(func(ctx context.Context) error { <-ctx.Done(); return nil })(ctx)
+		return r.flooded(func(ctx context.Context) (err error) {
+			if revokeAt > 0 && sleep(ctx, revokeAt-time.Since(begin)) {
+				err = r.revokeKeyInUse(ctx)
+			}
+			<-ctx.Done()
+			return err
+		})(ctx)
 	}))
 }
+
+// revokeKeyInUse makes an API key, and revokes it while clients ask with it.
+func (r *recorder) revokeKeyInUse(ctx context.Context) error {
+	printed, err := r.site.command(ctx, nil, "api-keys", "create", "--tenant", tenants[0], "--scope", "check")
+	if err := errors.Join(err, r.site.upload(ctx, movable, east)); err != nil {
+		return err
+	}
+	key := string(bytes.TrimSpace(printed))
+	ctx, stop := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stop()
+	clients.Go(func() { r.useCatalog(ctx, key) })
+	sleep(ctx, 3*time.Second)
+	if _, err := r.site.command(ctx, nil, "api-keys", "revoke", keyID(key)); err != nil {
+		return err
+	}
+	r.note(func(t *trace) { t.Changes = append(t.Changes, change{revokedKey, "", now()}) })
+	sleep(ctx, changeWithin+3*time.Second)
+	return nil
+}
+
+func keyID(key string) string { return fmt.Sprintf("%.6x", sha256.Sum256([]byte(key))) }
 
 // followAuthority takes up the ca.pem that a recovery of the whole cluster writes.
 func (r *recorder) followAuthority(ctx context.Context) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -26,6 +28,13 @@ type ask struct {
 	Policy     policy      `json:"policy,omitzero"`
 	Data       string      `json:"data,omitempty"`
 	After      *submitBody `json:"after,omitempty"`
+	NearKm     float64     `json:"near_km,omitempty"`
+	Device     *device     `json:"device,omitempty"`
+}
+
+type device struct {
+	Position   point   `json:"position"`
+	AccuracyKm float64 `json:"accuracy_km"`
 }
 
 type policy struct {
@@ -75,6 +84,8 @@ type particulars struct {
 	Reason    string   `json:"reason,omitempty"`
 	Within    *circle  `json:"within,omitempty"`
 	Addresses []string `json:"addresses,omitempty"`
+	Decision  string   `json:"decision,omitempty"`
+	Device    *device  `json:"device,omitempty"`
 	Context   string   `json:"context,omitempty"`
 	Record    []byte   `json:"record,omitempty"`
 }
@@ -133,11 +144,18 @@ type problem struct {
 }
 
 // A service reaches the coordinators. It never repeats a request, so that each try is in the trace.
-type service struct{ route atomic.Pointer[route] }
+type service struct {
+	route     atomic.Pointer[route]
+	streamKey string // opens the streams that carry submissions
+}
+
+const callTimeout = 5 * time.Second
 
 type route struct {
-	urls []string
-	http *http.Client
+	urls     []string
+	http     *http.Client
+	upgrades *http.Client // speaks HTTP/1.1, which a stream needs
+	streams  sync.Map     // of *streamSlot
 }
 
 // connect takes up the site's present addresses and authority. Its certificates are checked at a date that far ahead.
@@ -154,11 +172,14 @@ func (s *service) connect(site *site, ahead time.Duration) error {
 		MaxConnsPerHost:   16,
 		HTTP2:             &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 3 * time.Second},
 	}
-	s.route.Store(&route{site.described().URLs, &http.Client{Transport: transport, Timeout: 5 * time.Second}})
+	s.route.Store(&route{
+		urls: site.described().URLs, http: &http.Client{Transport: transport, Timeout: callTimeout},
+		upgrades: &http.Client{Transport: &http.Transport{TLSClientConfig: transport.TLSClientConfig.Clone()}, Timeout: callTimeout},
+	})
 	return nil
 }
 
-// call sends body, or a GET without one, to a coordinator drawn at random.
+// call sends body, or a GET without one, to a coordinator drawn at random. Half of the calls that can go on a stream do so.
 func (s *service) call(ctx context.Context, path, apiKey string, body, answer any) (r reply) {
 	method, payload := http.MethodGet, []byte(nil)
 	if body != nil {
@@ -169,6 +190,13 @@ func (s *service) call(ctx context.Context, path, apiKey string, body, answer an
 	via := rand.IntN(len(route.urls))
 	r.Sent, r.Via = now(), fmt.Sprint("c", via+1)
 	defer func() { r.Ended = now() }()
+	if word := streamWords[path]; word != "" && body != nil && rand.IntN(2) == 0 {
+		if open := route.stream(via, cmp.Or(apiKey, s.streamKey)); open != nil {
+			r.Streamed = true
+			open.call(ctx, word, payload, answer, &r)
+			return r
+		}
+	}
 	request, err := http.NewRequestWithContext(ctx, method, route.urls[via]+path, bytes.NewReader(payload))
 	if err != nil {
 		return r

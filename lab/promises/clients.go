@@ -146,17 +146,27 @@ func (v *visit) drawAsk() ask {
 	return a
 }
 
+// drawDevice asks for a decision. The device is missing, says where the prover seems to be, or fakes a position inside.
+func (v *visit) drawDevice(a *ask) {
+	a.NearKm = []float64{5, 50, 2500}[v.random.IntN(3)]
+	accuracy := []float64{0.05, 5, 80}[v.random.IntN(3)]
+	a.Device = []*device{nil, {v.prover.seems, accuracy}, {v.prover.seems, accuracy}, {drawInside(v.random), accuracy}}[v.random.IntN(4)]
+}
+
 // ask asks once for n challenges, and gives those that were issued.
 func (v *visit) ask(n int) (issued []*check) {
 	asks := make([]ask, n)
 	for i := range asks {
 		asks[i] = v.drawAsk()
+		if n == 1 && v.subject == "" && v.data == "" && v.client.kind != "unhinted" && v.random.IntN(3) == 0 {
+			v.drawDevice(&asks[i])
+		}
 	}
 	replies, challenges := callEach[ask, challenge](v.ctx, &v.service, "/v1/challenges", v.keys[v.tenant], asks)
 	v.note(func(t *trace) {
 		for i, r := range replies {
 			if !r.ok() {
-				if r.Asker = v.tenant; v.after != nil {
+				if r.Asker, r.NearKm = v.tenant, asks[i].NearKm != 0; v.after != nil {
 					t.NoLooks = append(t.NoLooks, r)
 				} else {
 					t.Refused = append(t.Refused, r)

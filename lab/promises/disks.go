@@ -4,12 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
-
-	"regioncheck/internal/ledger/disklog"
 )
 
 func (n *nodes) disk(name string) string { return n.site.path("disks/" + name) }
@@ -74,7 +73,7 @@ func (n *nodes) saves(name string) (frames []frame, err error) {
 		}
 		for at := segmentHeaderSize; at+frameHeaderSize < len(text); {
 			f := frame{file, at, frameHeaderSize + int(binary.BigEndian.Uint32(text[at+lengthOffset:])), binary.BigEndian.Uint64(text[at+indexOffset:])}
-			if binary.BigEndian.Uint32(text[at:]) != disklog.Checksum(text[at+4:at+frameHeaderSize]) {
+			if binary.BigEndian.Uint32(text[at:]) != crc32.Checksum(text[at+4:at+frameHeaderSize], crc32.MakeTable(crc32.Castagnoli)) {
 				break // Zeros and a seal follow the last frame.
 			}
 			if f.size > frameHeaderSize+leastVerdictSize && at+f.size <= len(text) && text[at+frameHeaderSize] == kindSaves {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -130,7 +129,7 @@ func (d *drill) catalogAfterForce() {
 		do()
 		d.note(func(t *trace) { t.Changes = append(t.Changes, change{kind, what, now()}) })
 	}
-	apply(revokedKey, "", func() { d.retry("api-keys", "revoke", fmt.Sprintf("%.6x", sha256.Sum256([]byte(key)))) })
+	apply(revokedKey, "", func() { d.retry("api-keys", "revoke", keyID(key)) })
 	apply(revokedVerifier, "v2", func() { d.run("verifiers", "revoke", "v2") })
 	apply(redrawnBorder, "", func() { d.must(d.site.upload(d.ctx, movable, redrawnEast)) })
 	addTenants("kept-") // so that the catalog has had more changes since the force than it lost

@@ -138,7 +138,7 @@ func play(ctx context.Context, s *site, load workload) (err error) {
 	}
 	n := newNodes(s, plan)
 	all := slices.Concat(replicaNames[:plan.replicas], coordinatorNames, verifierNames)
-	defer n.kill(slices.Concat(replicaNames, coordinatorNames, verifierNames)...)
+	defer n.kill(slices.Concat(replicaNames, coordinatorNames, verifierNames, []string{twin})...)
 	if plan.cuts {
 		err = n.relay(ctx)
 	}
@@ -151,6 +151,9 @@ func play(ctx context.Context, s *site, load workload) (err error) {
 	r, err := newRecorder(ctx, s, load)
 	if err != nil {
 		return err
+	}
+	if plan.upgrades {
+		r.trace.Previous = []period{{To: never}}
 	}
 	defer func() {
 		if r.trace.Unended != "" {

@@ -56,9 +56,10 @@ func run(ctx context.Context, args []string) error {
 	flags.IntVar(&load.rate, "rate", 115, "clients that start each second")
 	flags.Uint64Var(&load.seed, "seed", 1, "draws the clients and the faults")
 	flags.StringVar(&load.scenario, "scenario", "", "play: a scenario; local: some, separated by commas, and by default all")
-	flags.StringVar(&load.previous, "previous", "", "the last release's program, without which local skips the scenario upgrade")
+	flags.StringVar(&load.previous, "previous", "", "the last release's program, without which local skips upgrade and way-back")
 	archive := flags.String("bucket", "", "record: serve the replicas' archive, as http://HOST:PORT/packs, at this HOST:PORT")
 	rushAt := flags.Duration("rush-at", 0, "record: begin a rush this long after the start, while the replicas are paused")
+	revokeAt := flags.Duration("revoke-at", 0, "record: revoke an API key that has open streams, this long after the start")
 	source := flags.String("source", ".", "local: the product's source")
 	ledgers := flags.String("ledgers", "", "install: a host for each replica, separated by commas")
 	coordinators := flags.String("coordinators", "", "install: a host for each coordinator")
@@ -80,7 +81,7 @@ func run(ctx context.Context, args []string) error {
 		}
 		return site.install(ctx, strings.Split(*ledgers, ","), strings.Split(*coordinators, ","), strings.Split(*verifiers, ","))
 	case "record":
-		return recordApart(ctx, &site, load, *archive, *rushAt)
+		return recordApart(ctx, &site, load, *archive, *rushAt, *revokeAt)
 	case "local":
 		return runLocally(ctx, site.dir, *source, chosen(load), load)
 	case "play":
@@ -104,9 +105,11 @@ func checkFile(site *site, faultsFile string) error {
 		if err != nil {
 			return err
 		}
+		made := t.Changes
 		if t.harm, err = parseHarm(string(text)); err != nil {
 			return err
 		}
+		t.Changes = append(t.Changes, made...)
 	}
 	found := judgeTrace(t)
 	found.requireCoverage()

@@ -23,6 +23,9 @@ type nodes struct {
 	err    error
 }
 
+// twin names the copy of a replica that runs beside the original.
+const twin = "twin"
+
 type node struct {
 	source string // the address that its connections come from
 	flags  []string
@@ -32,7 +35,7 @@ type node struct {
 
 func newNodes(s *site, plan scenario) *nodes {
 	n := &nodes{site: s, byName: map[string]*node{}}
-	for _, name := range slices.Concat(replicaNames, coordinatorNames, verifierNames) {
+	for _, name := range slices.Concat(replicaNames, coordinatorNames, verifierNames, []string{twin}) {
 		n.byName[name] = &node{source: loopback(2 + len(n.byName))}
 	}
 	for _, name := range replicaNames {

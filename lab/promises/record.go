@@ -115,6 +115,7 @@ func newRecorder(ctx context.Context, s *site, load workload) (*recorder, error)
 		return nil, err
 	}
 	r.keys, err = s.addTenants(ctx)
+	r.service.streamKey = r.keys[tenants[0]]
 	return r, err
 }
 

@@ -22,6 +22,10 @@ type claims struct {
 	Seq          uint64   `json:"seq"`
 	Region       string   `json:"region"`
 	Outcome      string   `json:"outcome"`
+	Reason       string   `json:"reason,omitempty"`
+	Decision     string   `json:"decision,omitempty"`
+	Doubt        string   `json:"doubt,omitempty"`
+	NearKm       float64  `json:"near_km,omitempty"`
 	Within       *circle  `json:"within"`
 	MaxKmOutside *float64 `json:"max_km_outside"`
 	MinKmInside  *float64 `json:"min_km_inside"`
@@ -151,7 +155,7 @@ func (c *check) span() (sent, returned instant) {
 
 // requireCoverage fails a run in which a promise could not have been seen to break.
 func (f *findings) requireCoverage() {
-	needed := []string{"verdicts " + confirmed, "verdicts INCONCLUSIVE", "repeated verdicts", linked}
+	needed := []string{"verdicts " + confirmed, "verdicts INCONCLUSIVE", "repeated verdicts", linked, streamed, decided("confirmed"), decided("near"), decided("neither")}
 	if scenarios[f.Scenario].drill == nil {
 		needed = append(needed, "verdicts "+rejected, "submissions 410 challenge_expired", "asks 429 overloaded",
 			cheatWorked("copies"), cheatWorked("liar"), dataConfirmed, secondLooks, "reports discarded as not_called")
@@ -167,6 +171,9 @@ func (f *findings) requireCoverage() {
 	}
 	if f.Scenario == "" {
 		needed = append(needed, serversAndErasuresTests...)
+	}
+	if len(f.SpareAsks) > 0 {
+		needed = append(needed, revokedKeyRefused, refusedOnAStream)
 	}
 	if len(f.Rushes) > 0 {
 		needed = append(needed, rushRefused)

@@ -42,7 +42,7 @@ func (c *check) earliest() instant {
 func (f *findings) judgeSlots() {
 	asked := map[string][]instant{}
 	for _, c := range f.Checks {
-		if c.ofASlot() && c.Asked.Sent > f.Upgraded && (f.savedBy[c.Challenge.ID] != nil || f.lost[c.Challenge.ID]) {
+		if c.ofASlot() && (f.savedBy[c.Challenge.ID] != nil || f.lost[c.Challenge.ID]) {
 			f.seen[slotsAsked]++
 			asked[c.Ask.Subject] = append(asked[c.Ask.Subject], c.Asked.Ended)
 		}

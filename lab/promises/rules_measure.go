@@ -31,6 +31,8 @@ func (f *findings) judgeMeasurements() {
 		if v := f.verdictOf(c); v != nil && c.Ask.Region == region {
 			f.judgeTruth(c, v)
 			f.judgeData(c, v)
+			f.judgeDecision(c, v)
+			f.judgeCause(c, v)
 		}
 		if s := f.savedBy[c.Challenge.ID]; s != nil && !s.redacted {
 			counted, discs := f.judgeEvidence(c, s)

@@ -13,7 +13,11 @@ const longestLife = 33 * second
 // judgeReplies checks what asks and submissions were told.
 func (f *findings) judgeReplies() {
 	for _, r := range f.Refused {
-		f.judgeRefusal("asks", r)
+		if r.NearKm && f.previousRan(r) { // That release does not know the field.
+			f.judgeRefusal("asks", r, "bad_request")
+		} else {
+			f.judgeRefusal("asks", r)
+		}
 	}
 	f.judgeSecondLooks()
 	for _, b := range f.Flood {
@@ -47,16 +51,24 @@ func (f *findings) judgeReplies() {
 	}
 }
 
-const secondLooks = "second looks"
+// previousRan says that a coordinator of the previous release may have answered.
+func (f *findings) previousRan(r reply) bool {
+	return slices.ContainsFunc(f.Previous, func(p period) bool { return p.From < r.Ended && r.Sent < p.To })
+}
+
+const (
+	secondLooks = "second looks"
+	streamed    = "verdicts returned on a stream"
+)
 
 // judgeSecondLooks allows no third. Each look is otherwise an ordinary check.
 func (f *findings) judgeSecondLooks() {
 	for _, r := range f.NoLooks {
 		allowed := []string{"no_second_look"}
-		if r.Sent < f.Upgraded { // The previous release has none.
-			allowed = append(allowed, "bad_request")
-		}
 		if slices.ContainsFunc(f.Losses, func(l loss) bool { return l.NewKeys && r.Sent-longestLife < l.To && l.To < r.Ended }) {
+			allowed = append(allowed, "bad_token")
+		}
+		if slices.ContainsFunc(f.Previous, func(p period) bool { return r.Sent-longestLife < p.From && p.From < r.Ended }) { // The token is the later release's.
 			allowed = append(allowed, "bad_token")
 		}
 		f.judgeRefusal("asks for a second look", r, allowed...)
@@ -94,6 +106,8 @@ func (f *findings) judgeSubmissions(c *check, s *saved) {
 		v, allowed := sub.Verdict, allowed
 		if slices.ContainsFunc(f.Losses, func(l loss) bool { return l.NewKeys && c.Asked.Ended < l.To && l.To < sub.Ended }) {
 			allowed = []string{"bad_token"}
+		} else if f.previousRan(sub.reply) && !f.previousRan(c.Asked) { // That release cannot read this one's tokens.
+			allowed = []string{"bad_token"}
 		}
 		switch {
 		case !sub.ok() || v == nil:
@@ -108,7 +122,9 @@ func (f *findings) judgeSubmissions(c *check, s *saved) {
 		case !f.sameToken(c, s, v) || v.Challenge != s.Challenge || v.Tenant != s.Tenant || v.Seq != s.Seq || v.Outcome != s.Outcome:
 			f.breaks("3 a challenge has one verdict", "%s was %s at %d, and is %s at %d", s.Challenge, v.Outcome, v.Seq, s.Outcome, s.Seq)
 		default:
-			returned++
+			if returned++; sub.Streamed {
+				f.seen[streamed]++
+			}
 		}
 	}
 	f.seen["repeated verdicts"] += max(0, returned-1)

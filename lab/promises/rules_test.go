@@ -269,6 +269,17 @@ var plants = []violation{
 	}},
 	{"1 a change to the catalog is obeyed", func(f *fake) { f.Changes, f.SpareAsks = []change{{Kind: revokedKey}}, []reply{replyAt(6 * second)} }},
 	{"1 a change to the catalog is obeyed", func(f *fake) { f.Changes = []change{{revokedVerifier, "v4", 57 * second}} }},
+	{"1 a change to the catalog is obeyed", func(f *fake) { // It was submitted before the revocation, and saved after one that obeyed it.
+		f.Changes = []change{{revokedVerifier, "v1", 900 * second}}
+		f.log()[0].Evidence.Measurements[0] = measurement{Verifier: "v1", Reason: "revoked"}
+	}},
+	{"2 trouble is retry-later", func(f *fake) { // The previous release must read its own tokens.
+		f.Previous = []period{{To: never}}
+		f.resubmit(submission{reply: reply{Sent: 70 * second, Ended: 71 * second, Status: 400, Code: "bad_token"}})
+	}},
+	{"2 trouble is retry-later", func(f *fake) { // Only the previous release may refuse near_km.
+		f.Previous, f.Refused = []period{{To: second}}, []reply{{Sent: 2 * second, Ended: 3 * second, Status: 400, Code: "bad_request", NearKm: true}}
+	}},
 	{"1 a change to the catalog is obeyed", func(f *fake) { f.Changes, f.Checks[0].Ask.Region = []change{{Kind: redrawnBorder}}, movable }},
 	{"4 a command ends as the docs say", func(f *fake) { f.Commands = []command{{What: "status"}} }},
 	{"4 a command ends as the docs say", func(f *fake) { f.Commands = []command{{"backup", true, "exit status 1"}} }},
@@ -346,7 +357,7 @@ var plants = []violation{
 }
 
 func TestPlantedViolationsAreFound(t *testing.T) {
-	for _, p := range slices.Concat(plants, auditPlants, recoveryPlants, rushPlants) {
+	for _, p := range slices.Concat(plants, auditPlants, recoveryPlants, rushPlants, decisionPlants) {
 		t.Run(p.rule, func(t *testing.T) {
 			f := newFake()
 			p.plant(f)

@@ -68,6 +68,10 @@ var scenarios = map[string]scenario{
 	"archive":      {replicas: 3, drill: (*drill).archiveAmidFaults, window: "256KiB", cuts: true, archives: true, tests: []string{purgedFromBucket, seenWhole}},
 	"rush":         {replicas: 3, cores: 8, drill: (*drill).rushAfterAStall, cuts: true, tests: []string{rushRefused}},
 	"statements":   {replicas: 3, drill: (*drill).editAfterAStatement, setsClocks: true, tests: statementTests},
+	"links":        {replicas: 5, drill: (*drill).feedOverBadLinks, cuts: true},
+	"twin":         {replicas: 3, drill: (*drill).runTwice, cuts: true},
+	"revoke":       {replicas: 3, drill: (*drill).revokeUnderWay, cuts: true, tests: []string{heldUp, verifiersDown}},
+	"way-back":     {replicas: 3, drill: (*drill).upgradeAndGoBack, upgrades: true, tests: append([]string{lostExpired}, serversAndErasuresTests...)},
 	"upgrade": {
 		replicas: 3, cores: 6, drill: (*drill).upgradeUnderLoad, archives: true, upgrades: true,
 		tests: append([]string{purgedFromBucket, "reads " + readBackup}, serversAndErasuresTests...),
@@ -81,8 +85,8 @@ func chosen(load workload) []string {
 	}
 	names := slices.Sorted(maps.Keys(scenarios))
 	if load.previous == "" {
-		fmt.Println("=== upgrade: skipped, as no --previous program was given")
-		return without(names, "upgrade")
+		fmt.Println("=== upgrade and way-back: skipped, as no --previous program was given")
+		return without(names, "upgrade", "way-back")
 	}
 	return names
 }

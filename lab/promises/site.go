@@ -76,7 +76,7 @@ func number(name string) int {
 }
 
 func roleOf(name string) string {
-	return map[byte]string{'l': "ledger", 'c': "coordinator", 'v': "verifier"}[name[0]]
+	return map[byte]string{'l': "ledger", 't': "ledger", 'c': "coordinator", 'v': "verifier"}[name[0]]
 }
 
 func (s *site) credentials(name string) string { return s.path("cluster/nodes/" + name) }

@@ -13,7 +13,7 @@ import (
 
 const (
 	traceFile    = "trace.json.gz"
-	traceVersion = 4
+	traceVersion = 5
 )
 
 // An instant is in Unix microseconds, on the recorder's monotonic clock.
@@ -66,6 +66,8 @@ type reply struct {
 	Code        string `json:",omitempty"`
 	Asker       string `json:",omitempty"` // the tenant, if an ask was refused
 	RetryAfter  bool   `json:",omitempty"`
+	Streamed    bool   `json:",omitempty"`
+	NearKm      bool   `json:",omitempty"` // the ask that was refused had that field
 }
 
 // A batch is one request of the flood. Its reply is that of the last ask that got no challenge, if there is one.
@@ -174,7 +176,7 @@ type harm struct {
 	Losses   []loss
 	Barred   []fault   // the times in which a writer may only read the bucket
 	Steps    []instant // of most replicas' or verifiers' clocks
-	Upgraded instant   // when the coordinators and replicas of the previous release had stopped
+	Previous []period  // when the coordinators and replicas were of the previous release
 	Changes  []change
 	Commands []command
 }
@@ -292,8 +294,10 @@ func parseHarm(text string) (h harm, _ error) {
 			h.Excuses = append(h.Excuses, period{Kind: excuse, From: from, To: to})
 		case "loss", "recovery":
 			h.Losses = append(h.Losses, loss{From: from, To: to, NewKeys: f.Kind == "recovery"})
-		case "upgrade":
-			h.Upgraded = to
+		case "previous":
+			h.Previous = append(h.Previous, period{From: from, To: to})
+		case "revoked":
+			h.Changes = append(h.Changes, change{revokedVerifier, f.Node, to + skew})
 		case "normal":
 			h.Periods = append(h.Periods, period{Kind: "after " + f.Node, Each: true, From: from, To: to})
 		default:

@@ -1,0 +1,53 @@
+package main
+
+import "testing"
+
+const decisionRule = "1 a decision follows from the verdict and the device"
+
+// decide saves an INCONCLUSIVE that places the key within 30 km of Denver, for an ask with a limit of 50 km.
+func (f *fake) decide(d *device, outsideKm float64, decision, doubt string) {
+	c := f.measure(denver, ring...)
+	c.Ask.NearKm, c.Ask.Device = 50, d
+	f.save(c, "INCONCLUSIVE", func(v *claims) {
+		v.NearKm, v.Decision, v.Doubt, v.MaxKmOutside, v.Within = 50, decision, doubt, &outsideKm, &circle{denver, 30}
+	})
+}
+
+// withNoAnchor saves a verdict for a challenge that was issued while every verifier inside was dead.
+func (f *fake) withNoAnchor(reason string) {
+	for _, name := range []string{"v1", "v2", "v3", "v4"} {
+		f.Faults = append(f.Faults, fault{name, killed, 170 * second, 190 * second})
+	}
+	f.save(f.measure(denver, "v5", "v6"), "INCONCLUSIVE", func(v *claims) { v.Reason = reason })
+}
+
+func TestGoodDecisionsPass(t *testing.T) {
+	f := newFake()
+	f.withNoAnchor("verifiers_down")
+	f.decide(&device{denver, 1}, 50, "near", "")
+	f.decide(&device{denver, 1}, 51, "neither", "too_far")
+	f.decide(&device{denver, 200}, 0, "neither", "device_vague")
+	f.decide(&device{centre, 1}, 0, "neither", "device_contradicted")
+	f.decide(nil, 0, "neither", "no_device")
+	if found := judgeTrace(&f.trace); len(found.broken) > 0 {
+		t.Error(found.broken)
+	}
+}
+
+var decisionPlants = []violation{
+	{decisionRule, func(f *fake) { f.decide(&device{denver, 1}, 0, "confirmed", "") }},
+	{decisionRule, func(f *fake) { f.decide(&device{denver, 1}, 51, "near", "") }},
+	{decisionRule, func(f *fake) { f.decide(&device{denver, 200}, 0, "near", "") }},
+	{decisionRule, func(f *fake) { f.decide(&device{cheyenne, 1}, 0, "near", "") }},
+	{decisionRule, func(f *fake) { f.decide(&device{centre, 1}, 0, "near", "") }},
+	{decisionRule, func(f *fake) { f.decide(nil, 0, "near", "") }},
+	{decisionRule, func(f *fake) { f.decide(&device{denver, 1}, 0, "neither", "too_far") }},
+	{decisionRule, func(f *fake) { f.decide(&device{denver, 1}, 0, "", "") }},
+	{decisionRule, func(f *fake) {
+		f.save(f.measure(denver, ring...), confirmed, func(v *claims) { v.Decision = "confirmed" })
+	}},
+	{"2 a verdict says when verifiers were down", func(f *fake) { f.withNoAnchor("too_few_verifiers") }},
+	{"2 a verdict says when verifiers were down", func(f *fake) {
+		f.save(f.measure(denver, ring...), confirmed, func(v *claims) { v.Reason = "verifiers_down" })
+	}},
+}
