@@ -41,6 +41,8 @@ type operations struct {
 	revision  uint64
 	// rolledBack is set once a ledger that a restore has replaced has lost a disk or a part of one.
 	rolledBack bool
+	// lostDisks names the replicas whose disks went back or were emptied while they were of such a ledger.
+	lostDisks []string
 	// revisions has the entry that made each, in any history.
 	revisions map[uint64]*raftpb.Entry
 	// signed has the save that each history has applied at each index, which is what numbers its verdicts.
@@ -136,13 +138,19 @@ func (s *sim) noteRevision(e *raftpb.Entry) {
 	s.revisions[s.revision] = e
 }
 
+func (s *sim) noteLostDisk(m *machine) {
+	if !slices.Contains(s.lostDisks, m.name) {
+		s.lostDisks = append(s.lostDisks, m.name)
+	}
+}
+
 // checkSigned finds a second verdict, or a number that is used again, on any replica and in any history.
 func (s *sim) checkSigned(m *machine, e *raftpb.Entry) {
 	command, err := entry.DecodeCommand(e.GetData())
 	if err != nil || e.GetType() != raftpb.EntryNormal || entry.IsUnconfirmed(e.GetData()) {
 		return
 	}
-	if s.foreign(m) && s.rolledBack {
+	if s.foreign(m) && s.rolledBack && m.node != nil && 2*len(s.lostDisks) >= len(m.node.membership.Voters()) {
 		return // Lost disks are limited only in the new ledger, and nothing protects one whose majority has gone back.
 	}
 	if s.signed == nil {
@@ -263,6 +271,9 @@ func (s *sim) restore(from, to *machine, coordinatorRuns bool) {
 	s.begin(entry.HistoryOf(state.Term), to.disk.entries)
 	s.cluster, s.operated, s.now = state.Cluster, true, s.now+1
 	for _, m := range s.machines {
+		if m.forgetful {
+			s.noteLostDisk(m)
+		}
 		s.rolledBack, m.forgetful = s.rolledBack || m.forgetful, false
 	}
 	s.count("restores")

@@ -191,7 +191,11 @@ func (s *sim) crash(m *machine) {
 // forget restarts a replica on another disk.
 func (s *sim) forget(m *machine, d *disk) {
 	s.crash(m)
+	wasForeign := s.foreign(m)
 	m.disk, m.forgetful = d.clone(), true
+	if wasForeign || s.foreign(m) && len(d.entries) > 0 {
+		s.noteLostDisk(m)
+	}
 	s.rolledBack = s.rolledBack || s.foreign(m) && len(d.entries) > 0
 	s.start(m)
 }
