@@ -20,7 +20,8 @@ type drill struct {
 	backups int
 	// leaderless says that the last backup was of a survivor, and so may have unconfirmed verdicts.
 	leaderless bool
-	takeOver   func() // ends the time in which the ledger may only read its archive
+	setAside   []string // the challenges that recoveries have set aside
+	takeOver   func()   // ends the time in which the ledger may only read its archive
 }
 
 // longestDrill fails a drill that waits for a cluster which never answers.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -56,9 +58,7 @@ func (d *drill) joinLists() (file string) {
 // recovery gives `restore` or `recover` as the runbook has it, and again with --accept-loss if it exits with 3.
 // It must do so if it would set verdicts aside, and must not for a backup that a leader confirmed.
 func (d *drill) recovery(command, backup string, args ...string) []byte {
-	setsAside := d.leaderless && slices.ContainsFunc(tenants, func(tenant string) bool {
-		return len(d.run(d.site.archived("backup", "audit", backup, "--tenant", tenant, "--set-aside", "--json")...)) > 0
-	})
+	setsAside := d.leaderless && d.hasNewSetAside(backup)
 	args = slices.Concat([]string{command, backup, "--json"}, args)
 	printed, err := d.site.command(d.ctx, nil, args...)
 	exit, ended := errors.AsType[*exec.ExitError](err)
@@ -71,6 +71,20 @@ func (d *drill) recovery(command, backup string, args ...string) []byte {
 	}
 	d.must(err)
 	return printed
+}
+
+// hasNewSetAside says that the backup lists a verdict as set aside which no earlier backup of a survivor did. The list
+// has what earlier recoveries set aside too.
+func (d *drill) hasNewSetAside(backup string) (found bool) {
+	for _, tenant := range tenants {
+		for line := range bytes.Lines(d.run(d.site.archived("backup", "audit", backup, "--tenant", tenant, "--set-aside", "--json")...)) {
+			var v struct{ Challenge string }
+			if d.must(json.Unmarshal(line, &v)); !slices.Contains(d.setAside, v.Challenge) {
+				d.setAside, found = append(d.setAside, v.Challenge), true
+			}
+		}
+	}
+	return found
 }
 
 // restore starts a dead replica as a new ledger, which may lack what was returned after since.
