@@ -125,6 +125,7 @@ func play(ctx context.Context, s *site, load workload) (err error) {
 		if load.previous == "" {
 			return errors.New("this scenario needs --previous")
 		}
+		s.latest = load.program
 		s.upgrade(load.previous)
 	}
 	hosts := slices.Repeat([]string{loopback(0)}, 5)

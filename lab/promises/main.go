@@ -52,6 +52,7 @@ func run(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
 	flags.StringVar(&site.dir, "dir", "", "folder for the cluster's files and the trace")
 	flags.StringVar(&site.program, "regioncheck", "bin/regioncheck", "the program under test")
+	flags.StringVar(&site.latest, "verify-with", "", "record: this release's program, if --regioncheck is a link that is changed to the previous one")
 	flags.DurationVar(&load.length, "for", 100*time.Second, "how long new checks start, unless the scenario is a drill")
 	flags.IntVar(&load.rate, "rate", 115, "clients that start each second")
 	flags.Uint64Var(&load.seed, "seed", 1, "draws the clients and the faults")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +26,7 @@ type site struct {
 	operator string  // the replica whose credentials the operator uses
 	bucket   *bucket // if it has an archive
 	writer   string  // the id of its key for that
+	latest   string  // verifies every file, since the previous release cannot read what this one wrote
 
 	mu      sync.Mutex
 	program string
@@ -148,7 +150,11 @@ func (s *site) command(ctx context.Context, input []byte, args ...string) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	cmd := exec.CommandContext(ctx, s.installed(), args...)
+	program := s.installed()
+	if args[0] == "verify" {
+		program = cmp.Or(s.latest, program)
+	}
+	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Env = environment
 	var complaint bytes.Buffer
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &complaint

@@ -150,7 +150,8 @@ func (s *sim) checkSigned(m *machine, e *raftpb.Entry) {
 	if err != nil || e.GetType() != raftpb.EntryNormal || entry.IsUnconfirmed(e.GetData()) {
 		return
 	}
-	if s.foreign(m) && s.rolledBack && m.node != nil && 2*len(s.lostDisks) >= len(m.node.membership.Voters()) {
+	// A replica that has no node yet is replaying what it had committed.
+	if s.foreign(m) && s.rolledBack && (m.node == nil || 2*len(s.lostDisks) >= len(m.node.membership.Voters())) {
 		return // Lost disks are limited only in the new ledger, and nothing protects one whose majority has gone back.
 	}
 	if s.signed == nil {
