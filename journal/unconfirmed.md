@@ -54,7 +54,7 @@ A restore cannot ask stopped replicas, and the old runbook gave it one list of t
 | 1829 | A ledger was forced while only its founder held any entry. The founder lost its disk and founded again, and the others, in the force's term, ignored it for good | No force until more than the first entry is known to be committed |
 
 Each has a scripted test, since any change to the simulation gives a seed another run. The new check leaves out what a replaced ledger applies, but only once
-one of its disks has gone back. The simulation limits lost disks only in the new one, and in four runs of about 20,000 the old one lost a majority and went on, as any rolled-back ledger can.
+half of its disks have gone back or been emptied. Until 0.4.0 one was enough: see [the second reading](promises-0.4.0.md#the-simulations-excuses). The simulation limits lost disks only in the new one, and in four runs of about 20,000 the old one lost a majority and went on, as any rolled-back ledger can.
 
 One older check was wrong too, in seed 4947. It took a replica for a member of the new history because its log ended in an uncommitted entry of that, though it had
 applied what the force lost. It now excuses a replica that applied an entry of an earlier history which the ledger lacks.
