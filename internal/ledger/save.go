@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// SaveLife is how long Submit tries. What a verdict was judged by is no longer fresh after that.
+	// SaveLife is how long Submit may send a save. What a verdict was judged by is no longer fresh after that.
 	SaveLife = 5 * time.Second
+	// leastPatience is how long a request is awaited, however little life its saves have left. Behind a long backlog every
+	// request is near its end. To give them up would open the window while they are still on the link, and nothing would be answered.
+	leastPatience = 2 * time.Second
 	// requestBytes is the size at which another request is started.
 	requestBytes = 32 << 10
 )
@@ -111,22 +114,26 @@ func (c *Client) startSender() {
 	}
 }
 
-// nextRequest takes the oldest saves from the outbox. It also returns when the first of them is to be given up.
+// nextRequest takes the oldest saves from the outbox, and says when to give them up. If their life is over, there is no request.
 func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
 	o := &c.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	count, size := 0, 0
-	for until = o.waiting[0].until; count < len(o.waiting) && size < requestBytes; count++ {
+	now, count, size := time.Now(), 0, 0
+	until = o.waiting[0].until
+	alive := now.Before(until)
+	for ; count < len(o.waiting) && size < requestBytes && now.Before(o.waiting[count].until) == alive; count++ {
 		s := o.waiting[count]
 		p := &s.proposals[s.index]
 		if size += len(p.Body) + len(p.Tenant) + len(p.Subject) + 2*len(p.ID) + 16; s.until.Before(until) {
 			until = s.until
 		}
 	}
-	saves, request = slices.Clone(o.waiting[:count]), make([]byte, 0, size)
-	for _, s := range saves {
-		request = rpc.AppendSave(request, &s.proposals[s.index])
+	if saves = slices.Clone(o.waiting[:count]); alive {
+		request, until = make([]byte, 0, size), now.Add(max(until.Sub(now), leastPatience))
+		for _, s := range saves {
+			request = rpc.AppendSave(request, &s.proposals[s.index])
+		}
 	}
 	clear(o.waiting[:count])
 	o.waiting, o.starting = o.waiting[count:], false
@@ -186,7 +193,9 @@ func (c *Client) putBack(saves []save, bytes int, sent bool, err error) {
 	o := &c.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.window.Drop(bytes)
+	if bytes > 0 {
+		o.window.Drop(bytes)
+	}
 	o.waiting = slices.Insert(o.waiting, 0, again...)
 	c.startSender()
 }

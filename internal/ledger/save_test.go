@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
@@ -29,4 +30,20 @@ func TestASaveWhoseAnswerWasLostIsStillFirst(t *testing.T) {
 			leader.Kill()
 		}
 	}
+}
+
+// Behind a backlog, a save reaches the head of the outbox with little of its life left. To give it up would open the window while it is on the link.
+func TestASaveThatIsSentNearTheEndOfItsLifeIsAwaited(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	client, leader := cluster.Client(), cluster.Leader()
+	_, err := client.Save(patient(t), proposal(client, "north", "ann"))
+	require.NoError(t, err)
+	p := proposal(client, "north", "bob")
+	leader.Freeze()
+	done := make(chan []ledger.Result, 1)
+	client.SubmitUntil([]ledger.Proposal{p}, time.Now().Add(50*time.Millisecond), func(r []ledger.Result) { done <- r })
+	time.Sleep(80 * time.Millisecond)
+	leader.Thaw()
+	assert.NoError(t, (<-done)[0].Err)
 }
