@@ -10,7 +10,7 @@ import (
 // steer sets the budget. Delay is how long a change of it takes to show in the wait.
 func (l *limiter) steer(now time.Duration, r meter.Reading, delay time.Duration) {
 	asksEach, wasDraining, last := l.meanDue/l.meanArrived, l.draining, l.capacity
-	found := l.gauge.read(l.kind, now, r.Wait, delay, l.heavy(now))
+	found := l.gauge.read(l.kind, now, r.Wait, delay, l.heavy(now), l.swamped())
 	switch {
 	case found == queued:
 		if !wasDraining && l.budget == 0 && !l.wasFull(now) {
@@ -19,7 +19,7 @@ func (l *limiter) steer(now time.Duration, r meter.Reading, delay time.Duration)
 			l.earlier = l.capacity
 		}
 		l.capacity, l.drainedAt, l.refusedAt = l.served*asksEach, now, now
-	case l.earlier == 0 && (found == hiccup || found == delayed && (r.Busy > 0 || l.demand < leastBudget+rush*l.carried)):
+	case l.earlier == 0 && !l.resuming && (found == hiccup || found == delayed && (r.Busy > 0 || l.demand < leastBudget+rush*l.carried)):
 		l.budget, l.drainedAt = 0, 0
 	case found == hiccup, found == delayed: // What it served meanwhile says nothing of its capacity.
 		l.capacity = max(l.capacity, l.carried)
@@ -37,7 +37,7 @@ func (l *limiter) steer(now time.Duration, r meter.Reading, delay time.Duration)
 	case l.budget > 0 && now-l.refusedAt < calm:
 		l.budget = l.rising(now-l.drainedAt, delay)
 	default:
-		l.budget = 0
+		l.budget, l.resuming = 0, false
 	}
 }
 
@@ -49,6 +49,10 @@ func (l *limiter) heavy(now time.Duration) bool {
 	}
 	return (l.wasFull(now) || l.due > leastBudget+rush*l.carried) && l.queue() < l.standing
 }
+
+// swamped reports whether the load is several times both what the resource has carried and what it serves. The wait can then pass
+// from none to long within a reading or two, and to give it time would admit many seconds of work.
+func (l *limiter) swamped() bool { return l.due > leastBudget+swamping*max(l.carried, l.served) }
 
 // wasFull reports whether the resource has lately had a queue at about this load.
 func (l *limiter) wasFull(now time.Duration) bool {

@@ -18,6 +18,8 @@ const (
 	drainDelays = 3
 	// A rush is so many times what a resource has lately carried.
 	rush = 1.25
+	// A load of so many times what is served is refused as soon as the wait is long.
+	swamping = 3
 	// leastBudget is in asks a second. A tenth of it is added after each drain, which evens out the budgets of several coordinators.
 	leastBudget = 150
 	// memory is the time over which a rate that was carried is forgotten.
@@ -54,6 +56,8 @@ type limiter struct {
 
 	readAt, takenSince time.Duration
 	silent             bool // the resource has stalled, and has not served anything since
+	// resuming is set from a stall until the budget is lifted. What was asked meanwhile is unknown, and may be a rush.
+	resuming bool
 	// The rest are rates. Due is of the admitted asks whose work should be arriving now. Its mean over that of the arrivals
 	// is how many of this coordinator's asks a piece of work stands for, whoever else sends work and whatever is never submitted.
 	due, meanDue, meanArrived float64
@@ -93,7 +97,7 @@ func (l *limiter) update(now, lag time.Duration) {
 	l.tally(now - l.readAt)
 	l.readAt, l.silent = now, r.Silent > LongestPause
 	if l.silent { // Asks wait for the end of a stall, and would all come on top of its backlog.
-		l.stood = l.patience
+		l.stood, l.resuming = l.patience, true
 	}
 	if r.Served == 0 || r.Span <= 0 {
 		return

@@ -1,0 +1,44 @@
+package admit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"regioncheck/internal/base/meter"
+)
+
+// quietLedger returns a limiter that has carried 50 asks a second, and a function that gives it its next reading.
+// On a thin link, answers come far apart, and so do readings.
+func quietLedger() (*limiter, func(admitted int, r meter.Reading)) {
+	var now time.Duration
+	var reading meter.Reading
+	l := newLimiter(ledgerKind, func() meter.Reading { return reading })
+	read := func(admitted int, r meter.Reading) {
+		now, reading, l.taken = now+r.Span, r, admitted
+		l.update(now, 800*ms)
+	}
+	for range 50 {
+		read(5, meter.Reading{Span: 100 * ms, Arrived: 5, Served: 5, Wait: 2 * ms})
+	}
+	return l, read
+}
+
+func TestTheEndOfAStallLetsNoRushIn(t *testing.T) {
+	l, read := quietLedger()
+	read(0, meter.Reading{Span: 5 * time.Second, Silent: 5 * time.Second})
+	read(0, meter.Reading{Span: 100 * ms, Arrived: 45, Served: 45, Wait: 4700 * ms})
+	read(0, meter.Reading{Span: 450 * ms, Arrived: 20, Served: 20, Wait: 200 * ms})
+	assert.InDelta(t, leastBudget, l.budget, leastBudget/2)
+	read(50, meter.Reading{Span: calm, Arrived: 50, Served: 50, Wait: 2 * ms})
+	assert.Zero(t, l.budget, "it has refused nothing")
+}
+
+func TestARushIsRefusedAtItsFirstLongWait(t *testing.T) {
+	for admitted, limited := range map[int]bool{1500: true, 25: false} {
+		l, read := quietLedger()
+		read(admitted, meter.Reading{Span: 500 * ms, Arrived: admitted, Served: min(admitted, 120), Wait: 560 * ms})
+		assert.Equal(t, limited, l.budget > 0, admitted)
+	}
+}
