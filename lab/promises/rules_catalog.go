@@ -18,19 +18,15 @@ const (
 
 var catalogTests = []string{revokedKeyRefused, refusedOnAStream, afterRevocation, afterRedrawing}
 
-// changed gives a change of that kind which was binding at the instant.
-func (f *findings) changed(kind string, at instant) (change, bool) {
-	i := slices.IndexFunc(f.Changes, func(c change) bool { return c.Kind == kind && c.At+instant(changeWithin.Microseconds()) < at })
-	if i < 0 {
-		return change{}, false
-	}
-	return f.Changes[i], true
+// changed says that a change of that kind was binding at the instant.
+func (f *findings) changed(kind string, at instant) bool {
+	return slices.ContainsFunc(f.Changes, func(c change) bool { return c.Kind == kind && c.At+instant(changeWithin.Microseconds()) < at })
 }
 
 // judgeChanges checks that every coordinator obeyed the operator's changes to the catalog.
 func (f *findings) judgeChanges() {
 	for _, r := range f.SpareAsks {
-		if _, revoked := f.changed(revokedKey, r.Sent); revoked && r.ok() {
+		if revoked := f.changed(revokedKey, r.Sent); revoked && r.ok() {
 			f.breaks("1 a change to the catalog is obeyed", "%s took a revoked API key at %d", r.Via, r.Sent)
 		} else if revoked && r.Code == "unauthorized" {
 			if f.seen[revokedKeyRefused]++; r.Streamed {
@@ -48,7 +44,7 @@ func (f *findings) judgeChanges() {
 		if s == nil {
 			continue
 		}
-		if _, done := f.changed(redrawnBorder, c.Asked.Sent); done && c.Ask.Region == movable && c.Holders[0].Lon > redrawnEast {
+		if f.changed(redrawnBorder, c.Asked.Sent) && c.Ask.Region == movable && c.Holders[0].Lon > redrawnEast {
 			f.seen[afterRedrawing]++
 			if s.Outcome == confirmed {
 				f.breaks("1 a change to the catalog is obeyed", "%s is confirmed at %v, outside the new border", s.Challenge, c.Holders)
