@@ -8,6 +8,8 @@ The [outside check](promises.md) knew nothing of the stream, decisions, feeders,
 | When a revocation was saved | The first verdict in a log that discards a report as `revoked` | The head after the command. Reads were held back for 5 s on a busy machine, so that run tested nothing. |
 | Long and lossy links | The relay delays packets, and holds a connection for 200 ms for a loss | It hides TCP's windows, so the run on separate machines has real ones |
 
+On 0.3.0, `revoke` finds 26 verdicts that rest on a revoked verifier, and `twin` finds 744 answers that differ from the log. The first `twin` found none there, since its copy never took part.
+
 ## What it found
 
 **A rush after a stall stopped all verdicts for over 20 s**, in `rush`, on links of 1 MB/s. Without compression such a link saves about 800 verdicts a second at best, where 0.3.0 saved 1,100.

@@ -44,8 +44,8 @@ func (d *drill) awaitAll() {
 	}
 }
 
-// runTwice starts a copy of a running replica, first of a follower and then of the leader. One replica and one coordinator
-// reach the copy at the original's address. Then the network parts, so that each of the two could make a majority.
+// runTwice starts a copy of a running replica, first of a follower and then of the leader. The other replicas
+// reach the copy at the original's address. Then the network parts, so that each of the two has a peer and could make a majority.
 func (d *drill) runTwice() {
 	for original := range 2 {
 		leader, followers := d.settled()
@@ -61,8 +61,9 @@ func (d *drill) runTwice() {
 		d.expect(false, "beside a replica that runs twice", "status")
 
 		withTwin, withOriginal := []string{twin, others[0], "c1"}, []string{name, others[1], "c2", "c3"}
+		d.divert(name, others...) // The copy takes no part until both have answered it.
+		d.wait(3 * time.Second)
 		d.divert(name, withTwin...)
-		d.wait(2 * time.Second)
 		d.cut(withTwin, withOriginal)
 		d.wait(periodLength)
 		d.kill(twin)
