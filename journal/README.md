@@ -95,3 +95,24 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Three zones](zones.md)
 - [Release 0.2.0 against earlier ones](performance-0.2.0.md)
 - [The figures of release 0.1.1](performance-0.1.1.md)
+
+## Release 0.4.0
+
+- [Cheaper packing, which gives way to saves](cheaper-packing.md)
+- [A record of 700 bytes, and reports that fit one token](compact-record.md)
+- [A revocation stops the saves that are on their way](held-up-saves.md)
+- [The index has no key for each verdict](index-by-entry.md)
+- [What a recovery must not undo, and the way back](lasting-changes.md)
+- [A coordinator that alone cannot serve](lone-faults.md)
+- [One loop for each core](loops.md)
+- [Delay is not load](overload-delay.md)
+- [The size of a check's path](path-size.md)
+- [Release 0.4.0 on separate machines](performance-0.4.0.md)
+- [The outside check, for 0.4.0](promises-0.4.0.md)
+- [Replication: feeding, long routes and twins](replication.md)
+- [Browsers that return](returning.md)
+- [Which route the Go prover takes](routes.md)
+- [A signed decision, and a trial that refuses nobody](signed-decision.md)
+- [Stamps that belong to an earlier packet](stamps.md)
+- [One stream from a client to a coordinator](stream.md)
+- [The log is written over zeros](zeros.md)

@@ -47,3 +47,5 @@ counts, and so does code that leaves the list for another folder.
 | `client/retry.go` | 67 |
 | `client/transport.go` | 157 |
 | **All** | **13810** |
+
+For 0.4.0 those files have about 15,800 lines, and new files on the path about 400 more. So the path grew, and the aim of fewer lines was missed.
