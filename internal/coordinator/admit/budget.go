@@ -10,7 +10,7 @@ import (
 // steer sets the budget. Delay is how long a change of it takes to show in the wait.
 func (l *limiter) steer(now time.Duration, r meter.Reading, delay time.Duration) {
 	asksEach, wasDraining, last := l.meanDue/l.meanArrived, l.draining, l.capacity
-	found := l.gauge.read(l.kind, now, r.Wait, delay, l.heavy(now), l.swamped())
+	found := l.gauge.read(l.kind, now, r.Wait, delay, l.heavy(now), l.backlogged)
 	switch {
 	case found == queued:
 		if !wasDraining && l.budget == 0 && !l.wasFull(now) {
@@ -49,10 +49,6 @@ func (l *limiter) heavy(now time.Duration) bool {
 	}
 	return (l.wasFull(now) || l.due > leastBudget+rush*l.carried) && l.queue() < l.standing
 }
-
-// swamped reports whether the load is several times both what the resource has carried and what it serves. The wait can then pass
-// from none to long within a reading or two, and to give it time would admit many seconds of work.
-func (l *limiter) swamped() bool { return l.due > leastBudget+swamping*max(l.carried, l.served) }
 
 // wasFull reports whether the resource has lately had a queue at about this load.
 func (l *limiter) wasFull(now time.Duration) bool {

@@ -18,8 +18,6 @@ const (
 	drainDelays = 3
 	// A rush is so many times what a resource has lately carried.
 	rush = 1.25
-	// A load of so many times what is served is refused as soon as the wait is long.
-	swamping = 3
 	// leastBudget is in asks a second. A tenth of it is added after each drain, which evens out the budgets of several coordinators.
 	leastBudget = 150
 	// memory is the time over which a rate that was carried is forgotten.
@@ -56,6 +54,8 @@ type limiter struct {
 
 	readAt, takenSince time.Duration
 	silent             bool // the resource has stalled, and has not served anything since
+	// backlogged says that more work is waiting than the resource has shown that it can serve in half a second, and more is asked for.
+	backlogged bool
 	// resuming is set from a stall until the budget is lifted. What was asked meanwhile is unknown, and may be a rush.
 	resuming bool
 	// The rest are rates. Due is of the admitted asks whose work should be arriving now. Its mean over that of the arrivals
@@ -80,6 +80,7 @@ func (l *limiter) refuses(now time.Duration, a *account, overdraw bool) Cause {
 	switch {
 	case l.silent:
 		return Stalled
+	case l.backlogged && !l.modest(a):
 	case l.hasRoom(now, a, overdraw):
 		return ""
 	}
@@ -96,6 +97,9 @@ func (l *limiter) update(now, lag time.Duration) {
 	r := l.read()
 	l.tally(now - l.readAt)
 	l.readAt, l.silent = now, r.Silent > LongestPause
+	// A budget comes only after waits have been seen. By then a flood would have queued more than its callers wait for.
+	known := max(l.served, l.carried)
+	l.backlogged = l.demand > leastBudget+rush*known && max(r.Wait, r.Silent) > l.standing/2 && float64(r.Open) > leastBudget+known/2
 	if l.silent { // Asks wait for the end of a stall, and would all come on top of its backlog.
 		l.stood, l.resuming = l.patience, true
 	}
