@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"regioncheck/internal/ledger/entry"
 )
@@ -56,7 +57,7 @@ func (s *Store) Owed(list *Note) (owed entry.List, err error) {
 // repayBatch keeps a Txn far below its limit.
 const repayBatch = 500
 
-// Repay applies what is owed, with the given function.
+// Repay applies what is owed, with the given function. It logs each change that comes too late to be made in full.
 func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
 	lastOwed, lastMade := lastWrites(owed.Lasting), lastWrites(*s.lasting.Load())
 	for skip := 0; skip < owed.Len(); skip += repayBatch {
@@ -66,6 +67,7 @@ func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
 			return err
 		}
 		var err error
+		var skipped []string
 		page := owed.Page(skip, repayBatch)
 		for _, r := range page.Removals {
 			err = cmp.Or(err, add(r.KV()))
@@ -74,7 +76,10 @@ func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
 			err = cmp.Or(err, add(l.KV()))
 			for _, w := range l.Writes {
 				if lastOwed[w.Key].id == l.ID {
-					err = cmp.Or(err, s.writeAgain(&txn, w, l.After, lastMade[w.Key]))
+					late, failure := s.writeAgain(&txn, w, l.After, lastMade[w.Key])
+					if err = cmp.Or(err, failure); late {
+						skipped = append(skipped, w.Key)
+					}
 				}
 			}
 		}
@@ -84,8 +89,21 @@ func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
 		if err != nil {
 			return err
 		}
+		for _, key := range skipped {
+			s.reportSkipped(owed.Lasting, key)
+		}
 	}
 	return nil
+}
+
+// reportSkipped names every change to the key, since the write that was skipped also carried the earlier ones.
+func (s *Store) reportSkipped(changes []entry.Lasting, key string) {
+	for _, l := range changes {
+		if slices.ContainsFunc(l.Writes, func(w entry.Write) bool { return w.Key == key }) {
+			s.opts.Log.Error("a change that a recovery had lost was not made again, because its entry has changed since; check it, and repeat it by hand",
+				"change", l.What, "made", time.UnixMilli(l.AtMs).UTC(), "entry", key)
+		}
+	}
 }
 
 // A listedWrite is what the lasting change id wrote to some key, after a revision.
@@ -113,7 +131,7 @@ func lastWrites(changes []entry.Lasting) map[string]listedWrite {
 //
 // made is the key's latest lasting write in this ledger, if any. While the key is as that left it, the revision of that
 // change dates it. The key's own revision cannot: a deleted key has none, and one that a shorter list wrote has a new one.
-func (s *Store) writeAgain(txn *entry.Txn, w entry.Write, after uint64, made listedWrite) error {
+func (s *Store) writeAgain(txn *entry.Txn, w entry.Write, after uint64, made listedWrite) (skipped bool, err error) {
 	rows, err := s.Scan(entry.Range{From: w.Key, To: w.Key + "\x00"})
 	var current entry.Entry
 	if len(rows.Entries) > 0 {
@@ -124,12 +142,12 @@ func (s *Store) writeAgain(txn *entry.Txn, w entry.Write, after uint64, made lis
 		written = made.after
 	}
 	if err != nil || written > after && !bytes.Equal(current.Value, w.Value) {
-		return err
+		return err == nil, err
 	}
 	if txn.If = append(txn.If, entry.Cond{Key: w.Key, Rev: current.Rev}); len(w.Value) > 0 {
 		txn.Put = append(txn.Put, entry.KV(w))
 	} else if current.Rev != 0 {
 		txn.Delete = append(txn.Delete, w.Key)
 	}
-	return nil
+	return false, nil
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +46,26 @@ func TestAListThatArrivesLateEndsWithTheLatestChange(t *testing.T) {
 			require.Equal(t, test.want, values)
 		})
 	}
+}
+
+func TestAListedChangeThatComesTooLateIsReported(t *testing.T) {
+	f := newFixture(t)
+	var log strings.Builder
+	f.opts.Log = slog.New(slog.NewTextHandler(&log, nil))
+	f.commit(saves(1, proposal(1, 1, "ann")))
+	var id entry.TxnID
+	commit := func(txn entry.Txn) error {
+		id[0]++
+		return f.commitRecovered(entry.Command{Kind: entry.KindTxn, Payload: txn.Append(nil, id)}).Err
+	}
+	require.NoError(t, commit(entry.Txn{Put: []entry.KV{{Key: "keyring", Value: []byte("rotated")}}}))
+	require.NoError(t, f.Repay(entry.List{Lasting: []entry.Lasting{
+		{ID: "1", What: "revoked a shared key", After: 10, Writes: []entry.Write{{Key: "keyring", Value: []byte("secret")}}},
+		{ID: "2", What: "changed the shared keys", After: 20, Writes: []entry.Write{{Key: "keyring", Value: []byte("secret too")}}},
+		{ID: "3", What: "added a hold", After: 30, Writes: []entry.Write{{Key: "hold", Value: []byte("held")}}},
+	}}, commit))
+	require.Contains(t, log.String(), "revoked a shared key", "the later change that carried it was skipped")
+	require.Contains(t, log.String(), "changed the shared keys")
+	require.NotContains(t, log.String(), "added a hold")
+	require.NotContains(t, log.String(), "secret")
 }
