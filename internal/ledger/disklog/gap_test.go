@@ -81,3 +81,16 @@ func TestAMissingSegmentIsAGap(t *testing.T) {
 	require.NoError(t, l.fs.Remove(l.path(2)))
 	require.NotNil(t, findGap(t, l))
 }
+
+// Releases up to 0.3.0 wrote no seal and no frame with afterSync, so only a later frame's commit index shows a sync.
+func TestZerosInAnOlderSegmentAreATornWriteOnlyIfNothingShowsThemCommitted(t *testing.T) {
+	for victim, torn := range map[int]bool{3: false, 5: true} {
+		l, entries, places := written(t)
+		for i, e := range entries {
+			require.NoError(t, l.overwrite(AppendFrame(nil, e, uint64(i)), places[i]))
+		}
+		require.NoError(t, l.overwrite(make([]byte, sealSize), Place{l.end.Segment, sealOffset(l.end.Offset)}))
+		require.NoError(t, l.overwrite(make([]byte, 2*sector), places[victim].Data(100)))
+		require.Equal(t, torn, findGap(t, l) == nil)
+	}
+}
