@@ -1589,6 +1589,21 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/peer-sight:
+    post:
+      operationId: peerSight
+      tags: [nodes]
+      summary: 'The verifiers that one coordinator can use, for another'
+      security: [{nodeCertificate: []}]
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {type: object}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/peer-doubt/{name}:
     post:
       operationId: peerDoubt

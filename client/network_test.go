@@ -107,7 +107,9 @@ func TestASlowHandshakeIsWaitedFor(t *testing.T) {
 		return nil, nil                     //nolint:nilnil // keeps the configuration
 	}
 	server.StartTLS()
-	assert.NoError(t, submit(t, client.Config{URLs: []string{server.URL}}, pem))
+	for _, plain := range []bool{false, true} {
+		assert.NoError(t, submit(t, client.Config{URLs: []string{server.URL}, Unbatched: plain}, pem))
+	}
 }
 
 func TestACallDoesNotWaitOutASilentCoordinator(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 	drainDelays = 3
 	// A rush is so many times what a resource has lately carried.
 	rush = 1.25
+	// A flood is so many times what a resource is known to serve.
+	flood = 2
 	// leastBudget is in asks a second. A tenth of it is added after each drain, which evens out the budgets of several coordinators.
 	leastBudget = 150
 	// memory is the time over which a rate that was carried is forgotten.
@@ -54,7 +56,7 @@ type limiter struct {
 
 	readAt, takenSince time.Duration
 	silent             bool // the resource has stalled, and has not served anything since
-	// backlogged says that more work is waiting than the resource has shown that it can serve in half a second, and more is asked for.
+	// backlogged says that more work is waiting than the resource has shown that it can serve in half a second, during a flood.
 	backlogged bool
 	// resuming is set from a stall until the budget is lifted. What was asked meanwhile is unknown, and may be a rush.
 	resuming bool
@@ -99,7 +101,7 @@ func (l *limiter) update(now, lag time.Duration) {
 	l.readAt, l.silent = now, r.Silent > LongestPause
 	// A budget comes only after waits have been seen. By then a flood would have queued more than its callers wait for.
 	known := max(l.served, l.carried)
-	l.backlogged = l.demand > leastBudget+rush*known && max(r.Wait, r.Silent) > l.standing/2 && float64(r.Open) > leastBudget+known/2
+	l.backlogged = l.demand > leastBudget+flood*known && max(r.Wait, r.Silent) > l.standing/2 && float64(r.Open) > leastBudget+known/2
 	if l.silent { // Asks wait for the end of a stall, and would all come on top of its backlog.
 		l.stood, l.resuming = l.patience, true
 	}
