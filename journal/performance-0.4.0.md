@@ -38,4 +38,4 @@ Both predate [the links' cure](replication.md), as does dffcf8f, which refused 2
 ## A rush on a thin link
 
 A budget comes only after waits have been seen, and by then a flood has queued more than callers wait for. A coordinator now also refuses a flood, of twice what it is known to serve, while over half a second's work is open.
-That replaced the rule of three times what is served, which refused asks after a pause with nothing waiting. Without the condition of a flood it refused 2 to 4% under a step of delay in the simulation, and at 1.25 times 1.7% after a pause.
+The drill `rush` then passed three times of three. With that rule in place of the one of three times what is served, it failed three times of three, so both stay. Without the condition of a flood it refused 2 to 4% under a step of delay in the simulation, and at 1.25 times 1.7% after a pause.

@@ -10,7 +10,7 @@ import (
 // steer sets the budget. Delay is how long a change of it takes to show in the wait.
 func (l *limiter) steer(now time.Duration, r meter.Reading, delay time.Duration) {
 	asksEach, wasDraining, last := l.meanDue/l.meanArrived, l.draining, l.capacity
-	found := l.gauge.read(l.kind, now, r.Wait, delay, l.heavy(now), l.backlogged)
+	found := l.gauge.read(l.kind, now, r.Wait, delay, l.heavy(now), l.backlogged || l.swamped(r))
 	switch {
 	case found == queued:
 		if !wasDraining && l.budget == 0 && !l.wasFull(now) {
@@ -48,6 +48,12 @@ func (l *limiter) heavy(now time.Duration) bool {
 		return !l.dipped() || l.due > l.carried/mostShare || l.grown > l.standing/2
 	}
 	return (l.wasFull(now) || l.due > leastBudget+rush*l.carried) && l.queue() < l.standing
+}
+
+// swamped reports whether the load is several times both what the resource has carried and what it serves. The wait can then pass
+// from none to long within a reading or two, and to give it time would admit many seconds of work. Asks that lead to no work do not count.
+func (l *limiter) swamped(r meter.Reading) bool {
+	return l.due > leastBudget+swamping*max(l.carried, l.served) && r.Arrived > 1
 }
 
 // wasFull reports whether the resource has lately had a queue at about this load.

@@ -35,13 +35,13 @@ type gauge struct {
 func (g *gauge) queue() time.Duration { return g.wait - g.floor }
 
 // read takes the wait. Delay is how long a change in what is admitted takes to show in it.
-func (g *gauge) read(k kind, now, wait, delay time.Duration, heavy, backlogged bool) finding {
+func (g *gauge) read(k kind, now, wait, delay time.Duration, heavy, swamped bool) finding {
 	rise := min(wait-g.wait, time.Duration(steepest*float64(k.step)))
 	g.wait, g.floor, g.grown = wait, min(g.floor, wait), max(g.grown+rise-k.step/forgetting, 0)
 	switch notch := k.growth / 4; { // A notch is the least change that counts.
 	case !g.draining:
 		// If refusing takes seconds to show, it is no answer to a short queue.
-		if !g.stands(k) && (!backlogged || g.queue() < k.standing) && (!heavy || g.grown < max(k.growth, delay/10-k.step)) {
+		if !g.stands(k) && (!swamped || g.queue() < k.standing) && (!heavy || g.grown < max(k.growth, delay/10-k.step)) {
 			return noQueue
 		}
 		g.draining, g.beganAt, g.movedAt, g.high, g.low = true, now, now, wait, wait

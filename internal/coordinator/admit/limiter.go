@@ -18,6 +18,8 @@ const (
 	drainDelays = 3
 	// A rush is so many times what a resource has lately carried.
 	rush = 1.25
+	// A load of so many times what is served is refused as soon as the wait is long.
+	swamping = 3
 	// A flood is so many times what a resource is known to serve.
 	flood = 2
 	// leastBudget is in asks a second. A tenth of it is added after each drain, which evens out the budgets of several coordinators.
