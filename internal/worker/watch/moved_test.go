@@ -38,15 +38,20 @@ func TestNoFlagRestsOnOneVerifier(t *testing.T) {
 		"no answers":      func(r *wire.Report) { r.Status = wire.TooFewAnswers },
 	} {
 		for link, a := range map[string]attempt{"fibre": honest, "backbone": {access: 700 * time.Microsecond, stretch: 1.3}, "internet": internet} {
-			r := newRig(t)
+			r, withData := newRig(t), name == "no data"
+			if proof := ofData(1, true); withData {
+				a.terms, a.lie = proof.terms, proof.lie
+			}
 			for liar := range r.colorado.Verifiers {
 				server, lying := fmt.Sprint("s", liar), a
 				lying.lie = func(i int, report *wire.Report) {
-					if i == liar {
+					if report.Data = withData; i == liar {
 						lie(report)
 					}
 				}
-				r.enrol(server)
+				if r.enrol(server); withData {
+					r.setData(server, commitment(1).String())
+				}
 				for step, check := range []attempt{a, lying, lying.asFollowUp(), lying, lying, lying, a, a, a} {
 					r.skip(interval)
 					r.check(server, check)

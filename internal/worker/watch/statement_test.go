@@ -107,6 +107,13 @@ func TestAStatementCountsAConfirmationForTwoIntervals(t *testing.T) {
 	r.check("a", honest)
 	r.serve(3 * interval)
 	assert.Equal(t, 2*interval.Milliseconds(), r.stated("", fromMs).Servers[0].StateMs[api.StateConfirmed])
+
+	// This time a check that proves nothing keeps the server from falling silent as the confirmation lapses.
+	r.check("a", honest)
+	r.serve(interval)
+	r.check("a", internet)
+	r.serve(3 * interval)
+	assert.Equal(t, 4*interval.Milliseconds(), r.stated("", fromMs).Servers[0].StateMs[api.StateConfirmed])
 }
 
 func TestAStatementOfSeveralDays(t *testing.T) {
