@@ -46,3 +46,8 @@ a0b9aa6 and f54f80c loosened two checks, and 3609e1b narrowed both before 0.3.0.
 - **A shut-out replica** is excused only if it applied an entry of an earlier history that the ledger lacks. Such a replica must be shut out, so the older check was wrong, and nothing is lost.
 - **A replaced ledger** was still excused from second verdicts once any one of its disks had gone back, which a ledger of three must survive. It is now excused only when half of its voters' disks have,
   or while a replica replays its log at a start. That is looser than before a0b9aa6 only for those two cases, and the docs promise nothing in the first. 1,000 seeds of each layout pass.
+
+## Since then
+
+`rush` passes, three times of three, with [a bound on open work](performance-0.4.0.md#a-rush-on-a-thin-link). The check has not run on separate machines for this release.
+A second reading found one excuse too wide: in a second look, `bad_token` is excused for 33 s after any period of 0.3.0 begins, whichever release issued the token. It has not been narrowed.
