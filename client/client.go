@@ -37,11 +37,15 @@ type Config struct {
 	// CAFile, if set, is a PEM file to use in place of RootCAs. It is read again as it changes, so that a
 	// rotation of the authority needs no restart.
 	CAFile string
-	// Unbatched gives every ask and submission its own HTTP request. By default they share one WebSocket
-	// to each coordinator, which costs both ends far less.
+	// Unbatched gives every ask and submission its own HTTP request, where by default they share one WebSocket to each
+	// coordinator. Its gain is that a proxy can then log, limit and balance each call. It is off because a request for each
+	// call cost a saturated coordinator 523 µs a check, against 227 on a WebSocket, and because a flood of requests queues for
+	// connections. Turn it on if a proxy must see each call. A proxy that refuses WebSockets does not need it, since the
+	// client then makes requests by itself. See journal/stream.md.
 	Unbatched bool
-	// Sticky keeps to one coordinator until it fails, so that a caller who makes few calls needs one connection.
-	// It makes plain requests, as with Unbatched.
+	// Sticky keeps to one coordinator until it fails, so that the client needs one connection and not one to each. It is off
+	// because it makes plain requests, as Unbatched does, and spreads no load. Turn it on for a program that makes few calls
+	// and runs on many machines, as the agent does. See journal/clients.md.
 	Sticky bool
 }
 

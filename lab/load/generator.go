@@ -37,9 +37,11 @@ type Config struct {
 	URLs    []string
 	RootCAs *x509.CertPool
 	APIKeys map[string]string
-	// Unbatched gives each submission its own request, as when provers submit for themselves and not through their tenant.
+	// Unbatched gives each submission its own HTTP request, and so shows what a coordinator spends when provers submit for
+	// themselves. It is off because a tenant's backend submits on a stream, at under half of that cost. Turn it on to size
+	// a cluster for provers that submit directly. See journal/stream.md.
 	Unbatched bool
-	// SingleAsks does the same for asks.
+	// SingleAsks does the same for asks. Turn it on to play a tenant that uses no client library.
 	SingleAsks bool
 
 	// SourceIP is the address that verifiers see. By default the kernel chooses.
