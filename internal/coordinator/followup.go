@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 
 	"regioncheck/api"
@@ -17,7 +18,7 @@ func (c *Coordinator) FollowUp(ctx context.Context, tenant string, ask *api.Ask,
 	if err != nil {
 		return nil, err
 	}
-	c.queue.Do(func() {
+	bug := c.inQueue(func() {
 		set := a.plan.follower().Pick(geo.Circle{Centre: geo.Point(*ask.Hint), RadiusKm: api.SiteErrorKm}, discs, func(i int) bool {
 			_, usable := a.plan.load(i)
 			return usable
@@ -33,7 +34,7 @@ func (c *Coordinator) FollowUp(ctx context.Context, tenant string, ask *api.Ask,
 		aimed.Hint, a.Ask = &a.plan.candidates[set[0]].Position, &aimed
 		issued, err = c.issue(a)
 	})
-	return issued, err
+	return issued, cmp.Or(bug, err)
 }
 
 func (f *fleet) newFollower(r *region.Region) *followup.Picker {

@@ -8,6 +8,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/fair"
+	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo/region"
 	"regioncheck/internal/ledger"
 )
@@ -29,8 +30,7 @@ func newIntricateTurns() *fair.Turns {
 // onCore does one check's work, outside a batch. In an intricate region it waits so long for the tenant's turn.
 func (c *Coordinator) onCore(ctx context.Context, wait time.Duration, tenant string, r *region.Region, work func()) error {
 	if !intricate(r) {
-		c.queue.Do(work)
-		return nil
+		return c.inQueue(work)
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
@@ -39,8 +39,13 @@ func (c *Coordinator) onCore(ctx context.Context, wait time.Duration, tenant str
 		return api.RetryLater(api.CodeOverloaded, time.Second+rand.N(time.Second), "checks in intricate regions have used this tenant's share of the coordinator")
 	}
 	defer end()
-	work()
-	return nil
+	return web.Contain(work)
+}
+
+// inQueue does work once it has a core. Its only error is for a panic.
+func (c *Coordinator) inQueue(work func()) (err error) {
+	c.queue.Do(func() { err = web.Contain(work) })
+	return err
 }
 
 func (c *Coordinator) judgeAndSaveApart(p *pending) {

@@ -48,32 +48,37 @@ func (c *Coordinator) Issue(ctx context.Context, tenant string, ask *api.Ask) (i
 	return issued, err
 }
 
-// answerAsks issues a batch of tenants' challenges. An ask that must wait for its region is answered apart.
+// answerAsks issues a batch of tenants' challenges.
 func (c *Coordinator) answerAsks(calls []web.Call) {
 	for _, call := range calls {
-		ask := new(api.Ask)
-		err := call.Decode(ask)
-		if err == nil {
-			err = checkTenantsAsk(ask)
-		}
-		var a *admitted
-		if err == nil {
-			plan := c.planAtHand(call.Tenant, ask.Region)
-			if plan == nil {
-				go call.AnswerApart(func(ctx context.Context) (any, error) { return c.Issue(ctx, call.Tenant, ask) })
-				continue
-			}
-			a, err = c.admitFor(plan, call.Tenant, ask)
-		}
-		var issued *api.Challenge
-		if err == nil {
-			issued, err = c.issue(a)
-		}
-		c.countAsk(call.Tenant, ask.Region, err)
-		call.Answer(issued, err)
+		call.Guard(func() { c.answerAsk(call) })
 	}
 	web.Flush(calls)
 	c.metrics.stages.Done(stages.Ask, calls[0].Arrived, len(calls))
+}
+
+// answerAsk leaves an ask that must wait for its region to a goroutine of its own.
+func (c *Coordinator) answerAsk(call web.Call) {
+	ask := new(api.Ask)
+	err := call.Decode(ask)
+	if err == nil {
+		err = checkTenantsAsk(ask)
+	}
+	var a *admitted
+	if err == nil {
+		plan := c.planAtHand(call.Tenant, ask.Region)
+		if plan == nil {
+			go call.AnswerApart(func(ctx context.Context) (any, error) { return c.Issue(ctx, call.Tenant, ask) })
+			return
+		}
+		a, err = c.admitFor(plan, call.Tenant, ask)
+	}
+	var issued *api.Challenge
+	if err == nil {
+		issued, err = c.issue(a)
+	}
+	c.countAsk(call.Tenant, ask.Region, err)
+	call.Answer(issued, err)
 }
 
 func (c *Coordinator) countAsk(tenant, region string, err error) {

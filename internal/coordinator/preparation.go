@@ -14,19 +14,23 @@ import (
 // verifiers or in the ledger.
 func (c *Coordinator) answerPreparations(calls []web.Call) {
 	for _, call := range calls {
-		var request api.PreparationRequest
-		err := call.Decode(&request)
-		// It has no subject, so anything stands in for one.
-		ask := &api.Ask{Region: request.Region, Hint: request.Hint, Policy: request.Policy, Subject: "-", SubjectKey: "-"}
-		if err = cmp.Or(err, checkAsk(ask)); err != nil {
-			call.Answer(nil, err)
-		} else if plan := c.planAtHand(call.Tenant, ask.Region); plan != nil {
-			call.Answer(c.likely(plan, call.Tenant, ask))
-		} else {
-			go call.AnswerApart(func(ctx context.Context) (any, error) { return c.likelyApart(ctx, call.Tenant, ask) })
-		}
+		call.Guard(func() { c.answerPreparation(call) })
 	}
 	web.Flush(calls)
+}
+
+func (c *Coordinator) answerPreparation(call web.Call) {
+	var request api.PreparationRequest
+	err := call.Decode(&request)
+	// It has no subject, so anything stands in for one.
+	ask := &api.Ask{Region: request.Region, Hint: request.Hint, Policy: request.Policy, Subject: "-", SubjectKey: "-"}
+	if err = cmp.Or(err, checkAsk(ask)); err != nil {
+		call.Answer(nil, err)
+	} else if plan := c.planAtHand(call.Tenant, ask.Region); plan != nil {
+		call.Answer(c.likely(plan, call.Tenant, ask))
+	} else {
+		go call.AnswerApart(func(ctx context.Context) (any, error) { return c.likelyApart(ctx, call.Tenant, ask) })
+	}
 }
 
 func (c *Coordinator) likelyApart(ctx context.Context, tenant string, ask *api.Ask) (prepared *api.Preparation, err error) {

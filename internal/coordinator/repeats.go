@@ -32,8 +32,10 @@ var errRepeats = api.RetryLater(api.CodeSubjectLimit, repeatPause, "this address
 func (c *Coordinator) answerApart(s *submitting, wait func(context.Context, *submitting) (*api.Verdict, error)) {
 	ctx, cancel := context.WithDeadline(s.Context, s.Arrived.Add(ledgerWait))
 	defer cancel()
-	signed, err := wait(ctx, s)
-	c.answer(s, signed, err)
+	s.Guard(func() {
+		signed, err := wait(ctx, s)
+		c.answer(s, signed, err)
+	})
 	s.Flush()
 }
 

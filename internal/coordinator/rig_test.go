@@ -84,7 +84,8 @@ func (r *rig) submitAll(ctx context.Context, address string, submissions []*api.
 	}
 	given, _ := web.Service{Take: into(r.submissions)}.Await(web.Caller{Context: ctx, Address: address}, r.queue.Run, bodies)
 	for _, a := range given {
-		answers = append(answers, answer{a.Value.(*api.Verdict), a.Err})
+		verdict, _ := a.Value.(*api.Verdict)
+		answers = append(answers, answer{verdict, a.Err})
 	}
 	return answers
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -16,7 +17,8 @@ func (c *Coordinator) IssueSlot(ctx context.Context, tenant string, ask *api.Ask
 	a, err := c.admit(ctx, tenant, ask)
 	if err == nil {
 		a.slotMs = issuedMs
-		c.queue.Do(func() { issued, err = c.issue(a) })
+		bug := c.inQueue(func() { issued, err = c.issue(a) })
+		err = cmp.Or(bug, err)
 	}
 	c.metrics.countAsks(tenant, ask.Region, err, 1)
 	return issued, err

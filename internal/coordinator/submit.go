@@ -53,16 +53,25 @@ func (c *Coordinator) judgeSubmissions(calls []web.Call) {
 	firsts, saves := make([]*submitting, 0, len(calls)), make([]*pending, 0, len(calls))
 	for i, call := range calls {
 		s := &all[i]
-		if s.Call = call; c.route(s, nowMs, clock) {
-			firsts, saves = append(firsts, s), append(saves, s.save)
-		}
+		s.Call = call
+		s.Guard(func() {
+			if c.route(s, nowMs, clock) {
+				firsts, saves = append(firsts, s), append(saves, s.save)
+			}
+		})
 	}
 	web.Flush(calls)
 	if len(firsts) == 0 {
 		return
 	}
 	opened := c.metrics.stages.Done(stages.Open, began, len(firsts))
-	c.judge(saves...)
+	if web.Contain(func() { c.judge(saves...) }) != nil {
+		for _, s := range firsts { // Judged one by one, only the submission that caused the panic fails.
+			go c.judgeAndSaveApart(s.save)
+			go c.answerApart(s, c.await)
+		}
+		return
+	}
 	judged := c.metrics.stages.Done(stages.Judge, opened, len(firsts))
 	late := time.AfterFunc(time.Until(firsts[0].Arrived.Add(ledgerWait)), func() { c.abandon(firsts) })
 	c.save(saves, func() {
@@ -170,10 +179,12 @@ func (c *Coordinator) signVerdicts(batch []*submitting) {
 	for _, s := range batch {
 		if errors.Is(s.save.result.Err, ledger.ErrExpired) {
 			go c.answerApart(s, c.await)
-		} else {
+			continue
+		}
+		s.Guard(func() {
 			signed, err := c.sign(s)
 			c.answer(s, signed, err)
-		}
+		})
 	}
 	flush(batch)
 	c.metrics.stages.Done(stages.Sign, began, len(batch))

@@ -164,7 +164,8 @@ func (q *Queue) Run() {
 	}
 }
 
-// crashOnPanic keeps an HTTP server from surviving a panic in a batch, whose core and calls would then be lost for good.
+// crashOnPanic keeps an HTTP server from surviving a panic that a line's work did not contain. That batch's core and calls
+// would be lost for good.
 func crashOnPanic() {
 	if cause := recover(); cause != nil {
 		go func(stack []byte) { panic(fmt.Sprintf("%v\n\n%s", cause, stack)) }(debug.Stack())

@@ -47,7 +47,7 @@ func (c Call) Answer(value any, err error) { c.answer(c, value, err) }
 func (c Call) AnswerApart(work func(context.Context) (any, error)) {
 	ctx, cancel := context.WithTimeout(c.Context, requestTimeout)
 	defer cancel()
-	c.Answer(work(ctx))
+	c.Guard(func() { c.Answer(work(ctx)) })
 	c.Flush()
 }
 
