@@ -45,7 +45,7 @@ type Config struct {
 	Unbatched bool
 	// Sticky keeps to one coordinator until it fails, so that the client needs one connection and not one to each. It is off
 	// because it makes plain requests, as Unbatched does, and spreads no load. Turn it on for a program that makes few calls
-	// and runs on many machines, as the agent does. See journal/clients.md.
+	// and runs on many machines, as the agent does. See journal/fleet.md.
 	Sticky bool
 }
 

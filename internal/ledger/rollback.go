@@ -16,17 +16,17 @@ import (
 // memory is what a client remembers of the ledger's history. Replicas that are rolled back
 // together agree with each other, so only a client can tell.
 type memory struct {
-	mu      sync.Mutex
-	seen    entry.Mark   // the latest that any reply has carried
-	owed    []entry.Mark // other clients' marks, until the ledger has shown that it has them
-	refusal error        // set while the ledger lacks one of these
+	mu        sync.Mutex
+	seen      entry.Mark   // the latest that any reply has carried
+	unchecked []entry.Mark // other clients' marks, until the ledger has shown that it has them
+	refusal   error        // set while the ledger lacks one of these
 }
 
 // recall returns the marks that the ledger must have, with the client's own first.
 func (m *memory) recall() (marks []entry.Mark, refusal error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return append([]entry.Mark{m.seen}, m.owed...), m.refusal
+	return append([]entry.Mark{m.seen}, m.unchecked...), m.refusal
 }
 
 // note takes the mark of a ledger that had all the given ones, and so stands for them.
@@ -36,7 +36,7 @@ func (m *memory) note(mark entry.Mark, had []entry.Mark) {
 	if m.refusal = nil; m.seen.Compare(mark) < 0 {
 		m.seen = mark
 	}
-	m.owed = slices.DeleteFunc(m.owed, func(owed entry.Mark) bool { return slices.Contains(had, owed) })
+	m.unchecked = slices.DeleteFunc(m.unchecked, func(other entry.Mark) bool { return slices.Contains(had, other) })
 }
 
 // Mark names the latest commit that this client knows of, for another's Require. It is nil if there is none.
@@ -58,12 +58,12 @@ func (c *Client) Require(encoded []byte) {
 	mark := entry.ReadMark(&r)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if r.Close() != nil || mark == m.seen || slices.Contains(m.owed, mark) {
+	if r.Close() != nil || mark == m.seen || slices.Contains(m.unchecked, mark) {
 		return
 	}
-	if m.owed = append(m.owed, mark); len(m.owed) == rpc.MaxMarks {
-		slices.SortFunc(m.owed, entry.Mark.Compare)
-		m.owed = slices.Delete(m.owed, 0, 1)
+	if m.unchecked = append(m.unchecked, mark); len(m.unchecked) == rpc.MaxMarks {
+		slices.SortFunc(m.unchecked, entry.Mark.Compare)
+		m.unchecked = slices.Delete(m.unchecked, 0, 1)
 	}
 }
 

@@ -21,8 +21,8 @@ const (
 	burst = 10 * time.Millisecond
 	// leastRation is in exchanges a second.
 	leastRation = 100
-	// Rationing ends once it has refused nobody for calm.
-	calm = 200 * time.Millisecond
+	// rationHold is how long rationing goes on after it last refused a hello.
+	rationHold = 200 * time.Millisecond
 
 	// A process that wakes finds its caches cold, and pays more for that than for
 	// a packet or a signature. So steady traffic is served in turns, as far apart
@@ -73,7 +73,7 @@ func (l *load) settling() time.Duration { return memory + 2*l.lasting }
 // reported counts an exchange that took so long.
 func (l *load) reported(lasted time.Duration) {
 	l.reports++
-	l.lasting += (min(lasted, calm) - l.lasting) / 64
+	l.lasting += (min(lasted, rationHold) - l.lasting) / 64
 }
 
 // advance brings the rates up to date.
@@ -125,19 +125,19 @@ func (l *load) admit(now, waited time.Duration, priority bool) bool {
 		if l.busy() < saturated || waited < behindWait {
 			return true
 		}
-		l.rationUntil = now + calm
+		l.rationUntil = now + rationHold
 	}
 	at := time.Time{}.Add(now)
 	tokens := l.ration.TokensAt(at)
 	if !priority && tokens < 0 {
-		l.rationUntil = now + calm
+		l.rationUntil = now + rationHold
 		return false
 	}
 	capacity := l.reportRate / l.longCores * float64(l.workers)
 	ration := max(leastRation, capacity*(1+float64(targetWait-waited)/float64(l.settling())))
 	l.ration.SetLimitAt(at, rate.Limit(ration))
 	l.ration.SetBurstAt(at, int(math.Ceil(ration*burst.Seconds())))
-	if tokens > -ration*calm.Seconds() { // which bounds the debt that priority passes leave
+	if tokens > -ration*rationHold.Seconds() { // which bounds the debt that priority passes leave
 		l.ration.ReserveN(at, 1)
 	}
 	return true

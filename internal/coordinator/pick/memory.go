@@ -114,7 +114,7 @@ func (m *Memory) usual(d *draft, c cell, hint *geo.Point, policy api.Policy, loa
 	}
 	choices := d.choices()
 	if !d.metDown {
-		known = remembered{question: q, count: uint8(len(choices)), loaded: d.busiest >= calm}
+		known = remembered{question: q, count: uint8(len(choices)), loaded: d.busiest >= lightLoad}
 		for i, choice := range choices {
 			known.roles[i] = choice.Role
 			known.choices[i].index, known.choices[i].neededMicros = uint32(choice.Index), uint32(choice.Needed.Microseconds())
@@ -144,7 +144,7 @@ func (r *remembered) stillGood(load Load) bool {
 	if r.loaded {
 		return usable && r.uses < loadedUses && max(busiest-r.busiest, r.busiest-busiest) < loadDrift
 	}
-	return usable && busiest < calm
+	return usable && busiest < lightLoad
 }
 
 func (r *remembered) recall() []Choice {

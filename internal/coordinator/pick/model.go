@@ -91,9 +91,9 @@ const (
 	lossWeight = 0.06
 )
 
-// While no verifier is as busy as calm, a metro's work goes to its verifiers in a fixed order, since one that is at work
-// answers for less CPU than one that must wake. The last of them pays rankPrice.
-const calm, rankPrice = 0.25, 1
+// While every verifier's load is under lightLoad, a metro's work goes to its verifiers in a fixed order, since one that is
+// already at work answers for less CPU than one that must wake. The last in that order costs rankPrice more than the first.
+const lightLoad, rankPrice = 0.25, 1
 
 // loadPrice is what a verifier's load costs it, given its luck and its rank from 0 to 1, and the greatest load that the
 // pick has met.
@@ -102,7 +102,7 @@ const calm, rankPrice = 0.25, 1
 // verifier's odds among equals, which fall smoothly as it fills. A steeper curve makes picks stampede from one verifier
 // to the next.
 func loadPrice(busy, busiest, luck, rank float32) float32 {
-	strain := min(1, busiest/calm)
+	strain := min(1, busiest/lightLoad)
 	strain *= strain
 	return strain*luck*(1+8*busy+22*busy*busy*busy) + (1-strain)*rank*rankPrice
 }

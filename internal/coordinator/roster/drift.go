@@ -24,8 +24,9 @@ var scales = [...]scale{
 }
 
 const (
-	// So many windows in a row set a verifier aside, and bring it back.
-	risesToBlame, calmsToClear = 4, 3
+	// A verifier is set aside after risesToBlame windows in a row in which its clock fell further behind, and is brought
+	// back after steadiesToClear in which it did not.
+	risesToBlame, steadiesToClear = 4, 3
 	// aboveNoise is how many times the median clock's unsteadiness a rise must also be.
 	// An overloaded coordinator hears every beat late by chance.
 	aboveNoise = 4
@@ -37,7 +38,7 @@ type sample struct{ at, lag time.Duration }
 // A gauge follows one clock at one scale.
 type gauge struct {
 	least, previous sample // of this window, and of the last that had a beat
-	rises, calms    int    // in a row
+	rises, steadies int    // in a row
 	slow            bool
 }
 
@@ -82,13 +83,13 @@ func (g *gauge) endWindow(m *Member) (step, bool) {
 func (g *gauge) count(rise, limit, noise float64) {
 	switch {
 	case rise <= limit:
-		g.rises, g.calms = 0, g.calms+1
+		g.rises, g.steadies = 0, g.steadies+1
 	case rise > noise:
-		g.rises, g.calms = g.rises+1, 0
+		g.rises, g.steadies = g.rises+1, 0
 	default:
-		g.rises, g.calms = 0, 0
+		g.rises, g.steadies = 0, 0
 	}
-	g.slow = g.rises >= risesToBlame || g.slow && g.calms < calmsToClear
+	g.slow = g.rises >= risesToBlame || g.slow && g.steadies < steadiesToClear
 }
 
 // compareClocks ends the windows that are due. The caller holds r.mu.

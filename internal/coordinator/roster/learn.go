@@ -95,7 +95,7 @@ func (r *Roster) adopt(findings []finding) {
 			}
 		})
 		if f.slow && !m.gauges.slow() {
-			m.gauges[len(scales)-1].slow, m.gauges[len(scales)-1].calms = true, 0
+			m.gauges[len(scales)-1].slow, m.gauges[len(scales)-1].steadies = true, 0
 			m.change(func(v *view) { v.slow = true })
 			r.cfg.Log.Error("verifier is set aside, since its clock runs slow by another coordinator's account", "verifier", m.name)
 		}

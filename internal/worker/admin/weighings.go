@@ -61,12 +61,12 @@ func (w *weighings) run(due []centred, change int, weigh func(centred) (api.Drop
 	}
 	for _, r := range due {
 		began := time.Now()
-		owed := max(w.paidUntil[r.tenant].Sub(began), 0)
-		if owed >= weighShare*weighBurst {
+		debt := max(w.paidUntil[r.tenant].Sub(began), 0)
+		if debt >= weighShare*weighBurst {
 			continue
 		}
 		drop, err := weigh(r)
-		w.paidUntil[r.tenant] = began.Add(owed + weighShare*time.Since(began))
+		w.paidUntil[r.tenant] = began.Add(debt + weighShare*time.Since(began))
 		if err == nil {
 			w.mu.Lock()
 			w.byShape[r.entry.Current()] = weighing{drop, change}

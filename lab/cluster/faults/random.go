@@ -14,8 +14,8 @@ const (
 	shortestSeconds, longestSeconds = 0.05, 8
 	// settleSeconds is how long after the last fault of a replica or coordinator a leader is expected to exist.
 	settleSeconds = 2
-	// calmSeconds are left at the end of the load, to show that service returns.
-	calmSeconds = 5
+	// faultFreeSeconds are left at the end of the load, to show that service returns.
+	faultFreeSeconds = 5
 )
 
 // RandomActions are the faults that Random draws from. Adding one would change what every seed means.
@@ -26,7 +26,7 @@ var RandomActions = []scenario.Action{scenario.Kill, scenario.Pause, scenario.Cu
 func Random(s *scenario.Scenario, seed uint64) []scenario.Fault {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	fragile := rng.Perm(s.Replicas)[:(s.Replicas-1)/2]
-	last := s.Seconds - min(calmSeconds, s.Seconds/3)
+	last := s.Seconds - min(faultFreeSeconds, s.Seconds/3)
 	round := func(seconds float64) float64 { return math.Round(seconds*1000) / 1000 }
 
 	var drawn []scenario.Fault

@@ -88,7 +88,7 @@ func TestWhatAFaultCost(t *testing.T) {
 		FromMs: 3000, ToMs: 3200, Do: "kill", Nodes: []string{"a", "b"}, Pause: 705, Hinted: Share{0, 20}, NormalAfter: 500,
 		Answered: Share{Count: 220, Of: 220}, Before: Spread{Count: 275, Min: 25, P50: 25, P90: 25, P99: 25, P999: 25, Max: 25},
 	}}, r.Faults)
-	assert.Equal(t, Ms(25), r.Waits.Calm.Max)
+	assert.Equal(t, Ms(25), r.Waits.OutsideFaults.Max)
 	assert.Equal(t, 72, r.MostInFlight)
 
 	for i := 300; i < 1000; i++ {

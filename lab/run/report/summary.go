@@ -89,8 +89,8 @@ func (r *Report) printTimes(row printer) {
 	line("      queued for the lab's link", r.Waits.Queued)
 	line("    submitting", r.Waits.Submit)
 	if len(r.Faults) > 0 {
-		line("  at the peak, outside faults", r.Waits.Calm)
-		line("    over flight time", r.Waits.CalmOverFlight)
+		line("  at the peak, outside faults", r.Waits.OutsideFaults)
+		line("    over flight time", r.Waits.OutsideFaultsOverFlight)
 	}
 	line("wait for a retry-later", r.RetryLater.Wait)
 	line("  its Retry-After", r.RetryLater.After)
@@ -179,7 +179,7 @@ func (r *Report) headline() string {
 	}
 	line := fmt.Appendf(nil, "RESULT %s checks=%d peak_due=%.0f peak_verdicts=%.0f p50_ms=%v p99_ms=%v calm_over_flight_p50_ms=%v calm_over_flight_p99_ms=%v "+
 		"confirmed=%v hinted_provable=%v cheaters_confirmed=%d in_flight=%d pause_ms=%v excess_p99_ms=%v product_excess_p99_ms=%v",
-		status, r.Checks, r.Peak.Due, r.Peak.Verdicts, r.Waits.Peak.P50, r.Waits.Peak.P99, r.Waits.CalmOverFlight.P50, r.Waits.CalmOverFlight.P99,
+		status, r.Checks, r.Peak.Due, r.Peak.Verdicts, r.Waits.Peak.P50, r.Waits.Peak.P99, r.Waits.OutsideFaultsOverFlight.P50, r.Waits.OutsideFaultsOverFlight.P99,
 		r.Honest.Confirmed, r.Honest.Hinted, cheated, r.MostInFlight, pause, r.Inflation.Total.P99, r.Inflation.Product.P99)
 	for _, c := range r.Costs {
 		line = fmt.Appendf(line, " %s_us=%.0f", c.Role, c.PeakCPUMicros)

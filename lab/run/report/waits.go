@@ -20,11 +20,11 @@ type Waits struct {
 	Everyone Spread `json:"everyone"`
 	Honest   Spread `json:"honest"`
 	Peak     Spread `json:"peak"`
-	// Calm is the peak outside the faults.
-	Calm Spread `json:"peak_outside_faults"`
+	// OutsideFaults is the peak outside the faults.
+	OutsideFaults Spread `json:"peak_outside_faults"`
 	// The last two are the same less each check's flight time, which the emulated links impose.
-	PeakOverFlight Spread `json:"peak_over_flight"`
-	CalmOverFlight Spread `json:"peak_outside_faults_over_flight"`
+	PeakOverFlight          Spread `json:"peak_over_flight"`
+	OutsideFaultsOverFlight Spread `json:"peak_outside_faults_over_flight"`
 	// Ask, Measure and Submit split up the waits at the peak that ended.
 	Ask     Spread `json:"peak_ask"`
 	Measure Spread `json:"peak_measure_over_flight"`
@@ -73,7 +73,7 @@ func outsideFaults(c *history.Check, faults []history.Fault) bool {
 }
 
 func (r *Report) measureWaits(record *history.Record) {
-	var everyone, honest, peak, calm, peakOver, calmOver, ask, measure, queued, submit, refusal, retryAfter times
+	var everyone, honest, peak, faultFree, peakOver, faultFreeOver, ask, measure, queued, submit, refusal, retryAfter times
 	var prepared, unused int
 	causes := map[string]int{}
 	isPeak := peakSeconds(r.Scenario)
@@ -98,8 +98,8 @@ func (r *Report) measureWaits(record *history.Record) {
 		peak.add(waited)
 		peakOver.add(waited - c.FlightMs)
 		if outsideFaults(c, record.Faults) {
-			calm.add(waited)
-			calmOver.add(waited - c.FlightMs)
+			faultFree.add(waited)
+			faultFreeOver.add(waited - c.FlightMs)
 		}
 		if verdict != nil && c.FirstLook == nil {
 			ask.add(c.IssuedMs - c.StartMs)
@@ -109,8 +109,8 @@ func (r *Report) measureWaits(record *history.Record) {
 		}
 	}
 	r.Waits = Waits{
-		Everyone: everyone.spread(), Honest: honest.spread(), Peak: peak.spread(), Calm: calm.spread(),
-		PeakOverFlight: peakOver.spread(), CalmOverFlight: calmOver.spread(),
+		Everyone: everyone.spread(), Honest: honest.spread(), Peak: peak.spread(), OutsideFaults: faultFree.spread(),
+		PeakOverFlight: peakOver.spread(), OutsideFaultsOverFlight: faultFreeOver.spread(),
 		Ask: ask.spread(), Measure: measure.spread(), Submit: submit.spread(), Queued: queued.spread(),
 		Unused: Share{unused, prepared},
 	}
