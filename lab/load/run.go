@@ -156,7 +156,7 @@ func (r *run) end(c *check, err error) {
 	if err != nil {
 		r.fail(err)
 	}
-	if !c.resubmit || c.line.Challenge == "" {
+	if !c.resubmit || len(c.submissions) == 0 {
 		r.file(c)
 		return
 	}

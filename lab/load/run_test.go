@@ -148,6 +148,21 @@ func TestRunStopsWithItsContextOrALabFailure(t *testing.T) {
 	require.ErrorContains(t, err, "no API key")
 }
 
+func TestRunStopsWhileAChallengeThatIsToBeResubmittedIsMeasured(t *testing.T) {
+	cluster, g := start(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var asks atomic.Int32
+	cluster.Intercept = func(*http.Request) *api.Problem {
+		if asks.Add(1) == 20 {
+			cancel()
+		}
+		return nil
+	}
+	_, err := g.Run(ctx, Plan{Scenario: scenarioOf(t, 1000, inColorado+`"resubmit": 1, "hint": 1`)})
+	require.ErrorIs(t, err, context.Canceled)
+}
+
 func TestTheTripToTheBackendCountsInTheWaitAndTheFlight(t *testing.T) {
 	_, g := start(t)
 	newYork := geo.Point{Lat: 40.71, Lon: -74.01}
