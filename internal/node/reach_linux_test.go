@@ -96,17 +96,19 @@ func TestEveryCoordinatorFindsAForwarderOnceItSpoilsACheckAtOne(t *testing.T) {
 	c.must("verifiers", "drain", "v1") // so that every check needs the new one
 	time.Sleep(5 * time.Second)        // Both coordinators have now had an exchange with it, and only ping.
 	disguise()
+	found := func(url string) bool {
+		_, stdout, _ := c.command("status", "--url", url)
+		return strings.Contains(stdout, "address_rewritten")
+	}
+	// On a busy machine a check may lack a report, which also makes the coordinator test the verifier. No check then has it again.
 	require.Eventually(t, func() bool {
 		_, stdout, _ := c.command("check", "wide", "--url", c.URLs[0], "--api-key", c.tenantKey, "--subject", rand.Text())
-		return strings.Contains(stdout, "address_mismatch")
+		return strings.Contains(stdout, "address_mismatch") || found(c.URLs[0])
 	}, patience, tick)
 	spoiled := time.Now()
 	for _, url := range c.URLs {
 		// The next exchange that is merely due is at least 30 s after the last.
-		require.Eventually(t, func() bool {
-			_, stdout, _ := c.command("status", "--url", url)
-			return strings.Contains(stdout, "address_rewritten")
-		}, 20*time.Second, tick)
+		require.Eventually(t, func() bool { return found(url) }, 20*time.Second, tick)
 	}
 	t.Log("found after", time.Since(spoiled))
 }

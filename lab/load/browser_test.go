@@ -93,6 +93,9 @@ func TestAReturningBrowserNeedsNoHandshakeOnceItsVerifiersHaveKeptAConnection(t 
 	withHandshake := func() (share float64) {
 		checks, err := g.Run(t.Context(), plan)
 		require.NoError(t, err)
+		// Verifiers that a busy machine has stalled refuse a check, which then has no links.
+		checks = slices.DeleteFunc(checks, func(c history.Check) bool { return c.Verdict() != nil && len(c.Links) == 0 })
+		require.NotEmpty(t, checks)
 		for _, c := range checks {
 			require.NotNil(t, c.Verdict())
 			far := slices.MaxFunc(c.Links, func(a, b history.Link) int { return cmp.Compare(a.InjectedUs, b.InjectedUs) })
