@@ -87,6 +87,7 @@ func (c *check) begin(ctx context.Context) (j job, ask api.Ask, err error) {
 // finish is the rest, from the ask.
 func (c *check) finish(ctx context.Context, j job, ask api.Ask) error {
 	sent := link.Now()
+	c.line.LateMs = link.Millis(sent - c.due)
 	challenge, err := c.tenant.backend.Challenge(ctx, ask)
 	if c.line.Prepared, c.line.Unused = len(ask.Prepared), link.Unused(ask.Prepared, challenge); err != nil {
 		c.note(sent, nil, err)

@@ -61,7 +61,7 @@ func TestRunRecordsWhatTheClusterSaid(t *testing.T) {
 		saved := cluster.Saved(c.Challenge)
 		for _, a := range c.Answers {
 			assert.Equal(t, []any{string(saved.Outcome), saved.Seq}, []any{a.Outcome, a.Seq})
-			assert.True(t, slices.IsSorted([]float64{c.StartMs, c.IssuedMs, a.SentMs - 100, a.GotMs - 100}), "%+v", c)
+			assert.True(t, slices.IsSorted([]float64{c.StartMs, c.StartMs + c.LateMs, c.IssuedMs, a.SentMs - 100, a.GotMs - 100}), "%+v", c)
 		}
 		if len(c.Answers) > 1 {
 			resubmitted++

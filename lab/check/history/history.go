@@ -51,6 +51,8 @@ type Check struct {
 	Provable bool `json:"provable"`
 	// StartMs is when the check was due, so that a late generator counts as latency.
 	StartMs float64 `json:"start_ms"`
+	// LateMs is how long after that the generator asked.
+	LateMs float64 `json:"late_ms,omitzero"`
 	// IssuedMs is when the challenge arrived.
 	IssuedMs float64 `json:"issued_ms,omitzero"`
 	// QueuedMs is how long it then waited for one of the lab's delay lines to take it up.

@@ -21,7 +21,7 @@ func steady(checks int) *history.Record {
 		at, id := float64(10_000*i)/float64(checks), strconv.Itoa(i)
 		r.Checks = append(r.Checks, history.Check{
 			Challenge: id, Tenant: "t", Region: "R", Kind: history.Honest, Hint: true, Provable: true,
-			StartMs: at, IssuedMs: at + 1, FlightMs: 20,
+			StartMs: at, LateMs: 0.25, IssuedMs: at + 1, FlightMs: 20,
 			Answers: []history.Answer{{SentMs: at + 22, GotMs: at + 25, Outcome: history.Confirmed}},
 			Links:   []history.Link{{Verifier: "v", InjectedUs: 1000, LateUs: 40}},
 		})
@@ -48,6 +48,7 @@ func TestFiguresOfASteadyRun(t *testing.T) {
 	assert.Equal(t, Peak{Seconds: 8, Due: 100, Verdicts: 100, Worst: 100, Best: 100}, r.Peak)
 	assert.Equal(t, Spread{800, 25, 25, 25, 25, 25, 25}, r.Waits.Peak)
 	assert.Equal(t, Ms(5), r.Waits.PeakOverFlight.P99)
+	assert.Equal(t, []Ms{1, 0.25}, []Ms{r.Waits.Ask.P50, r.Waits.Late.P50})
 	assert.Equal(t, 3, r.MostInFlight)
 	assert.InDelta(t, 0.04, float64(r.Inflation.Lab.P99), 1e-9)
 	assert.InDelta(t, 0.01, float64(r.Inflation.Product.P99), 1e-9)

@@ -85,6 +85,7 @@ func (r *Report) printTimes(row printer) {
 	line("  at the peak", r.Waits.Peak)
 	line("    over flight time", r.Waits.PeakOverFlight)
 	line("    asking", r.Waits.Ask)
+	line("      the generator's lateness", r.Waits.Late)
 	line("    measuring, over flight time", r.Waits.Measure)
 	line("      queued for the lab's link", r.Waits.Queued)
 	line("    submitting", r.Waits.Submit)

@@ -29,7 +29,8 @@ type Waits struct {
 	Ask     Spread `json:"peak_ask"`
 	Measure Spread `json:"peak_measure_over_flight"`
 	Submit  Spread `json:"peak_submit"`
-	// Queued is the part of Measure that was spent waiting for the lab's link.
+	// Late is the part of Ask before the generator asked, and Queued the part of Measure that was spent waiting for the lab's link.
+	Late   Spread `json:"peak_generator_late"`
 	Queued Spread `json:"peak_queued_for_link"`
 	// Unused is of the connections that browsers opened ahead, so as to wait less.
 	Unused Share `json:"unused_connections,omitzero"`
@@ -73,7 +74,7 @@ func outsideFaults(c *history.Check, faults []history.Fault) bool {
 }
 
 func (r *Report) measureWaits(record *history.Record) {
-	var everyone, honest, peak, faultFree, peakOver, faultFreeOver, ask, measure, queued, submit, refusal, retryAfter times
+	var everyone, honest, peak, faultFree, peakOver, faultFreeOver, ask, late, measure, queued, submit, refusal, retryAfter times
 	var prepared, unused int
 	causes := map[string]int{}
 	isPeak := peakSeconds(r.Scenario)
@@ -103,6 +104,7 @@ func (r *Report) measureWaits(record *history.Record) {
 		}
 		if verdict != nil && c.FirstLook == nil {
 			ask.add(c.IssuedMs - c.StartMs)
+			late.add(c.LateMs)
 			measure.add(c.FirstSentMs() - c.IssuedMs - c.HoldMs - c.FlightMs)
 			queued.add(c.QueuedMs)
 			submit.add(verdict.GotMs - c.FirstSentMs())
@@ -111,7 +113,7 @@ func (r *Report) measureWaits(record *history.Record) {
 	r.Waits = Waits{
 		Everyone: everyone.spread(), Honest: honest.spread(), Peak: peak.spread(), OutsideFaults: faultFree.spread(),
 		PeakOverFlight: peakOver.spread(), OutsideFaultsOverFlight: faultFreeOver.spread(),
-		Ask: ask.spread(), Measure: measure.spread(), Submit: submit.spread(), Queued: queued.spread(),
+		Ask: ask.spread(), Late: late.spread(), Measure: measure.spread(), Submit: submit.spread(), Queued: queued.spread(),
 		Unused: Share{unused, prepared},
 	}
 	r.RetryLater = RetryLater{Wait: refusal.spread(), After: retryAfter.spread(), Causes: causes}
