@@ -6,9 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/verifier/stamp"
 	"regioncheck/lab/link"
 	"regioncheck/lab/run/scenario"
 )
@@ -50,17 +48,32 @@ func peak(rate scenario.Rate) float64 {
 	return top
 }
 
-// sleepUntil reports whether the moment came. Go's timers are up to a millisecond late, which would count as the
-// cluster's latency, so the kernel times the last stretch.
-func sleepUntil(ctx context.Context, moment link.Time) bool {
-	const lastStretch = 2 * time.Millisecond
-	const shortest = 200 * time.Microsecond // as each sleep costs tens of microseconds of CPU
-	if wait := moment - link.Now(); wait > lastStretch {
-		_ = sleep.For(ctx, wait-lastStretch)
+// A waker sleeps on a timer of the kernel's. Go's are up to a millisecond late, which would count as the cluster's latency.
+// It frees its thread meanwhile, so the goroutines that its caller has just started run at once.
+type waker struct {
+	*stamp.Alarm
+	rang chan struct{}
+}
+
+func newWaker() (*waker, error) {
+	alarm, err := stamp.NewAlarm()
+	if err != nil {
+		return nil, err
 	}
-	for wait := moment - link.Now(); wait > 0 && ctx.Err() == nil; wait = moment - link.Now() {
-		duration := unix.NsecToTimespec(int64(max(wait, shortest)))
-		_ = unix.Nanosleep(&duration, nil) // an interruption only shortens the sleep
+	w := &waker{alarm, make(chan struct{}, 1)}
+	go alarm.Run(func() { w.rang <- struct{}{} })
+	return w, nil
+}
+
+// sleepUntil reports whether the moment came. Once it has not, the waker must only be closed.
+func (w *waker) sleepUntil(ctx context.Context, moment link.Time) bool {
+	const shortest = 50 * time.Microsecond // as each sleep costs tens of microseconds of CPU
+	if wait := moment - link.Now(); wait > 0 {
+		w.Set(max(wait, shortest))
+		select {
+		case <-w.rang:
+		case <-ctx.Done():
+		}
 	}
 	return ctx.Err() == nil
 }

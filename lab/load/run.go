@@ -84,6 +84,12 @@ func (g *Generator) Run(ctx context.Context, plan Plan) ([]history.Check, error)
 
 // stream starts a crowd's checks. Starting a goroutine can mean waking a thread, so it leaves that to others.
 func (r *run) stream(ctx context.Context, c *crowd) {
+	waker, err := newWaker()
+	if err != nil {
+		r.fail(err)
+		return
+	}
+	defer func() { _ = waker.Close() }()
 	idle := make(chan *arrival)
 	var starting sync.WaitGroup
 	defer func() { starting.Wait(); close(idle) }()
@@ -106,7 +112,7 @@ func (r *run) stream(ctx context.Context, c *crowd) {
 			continue
 		}
 		if begin := r.origin + a.at - scenario.Duration(c.stream.PrepareSeconds); begin > link.Now() || len(waiting) == startAtOnce {
-			if start(); !sleepUntil(ctx, begin) {
+			if start(); !waker.sleepUntil(ctx, begin) {
 				return
 			}
 		}
