@@ -100,7 +100,11 @@ func (r *record) add(t test) {
 	}
 	v := &tested{metro: t.metro, at: t.at, changed: len(earlier) != len(t.outcomes)}
 	for _, o := range t.outcomes {
-		_, known := earlier[o.Route]
+		before, known := earlier[o.Route]
+		// A verifier that is too busy to report names no address, so the forwarder that it last named still stands.
+		if o.Cause == "" && !o.seen.IsValid() && before.Cause == api.RouteRewritten && before.to == o.to {
+			o.sent, o.seen = before.sent, before.seen
+		}
 		v.routes, v.changed = append(v.routes, route{outcome: o}), v.changed || !known
 	}
 	r.verifiers[t.name] = v

@@ -91,6 +91,16 @@ func TestOneFailureIsNotEnoughAndOneSuccessIs(t *testing.T) {
 	assert.Empty(t, f.leftOut()+f.named())
 }
 
+func TestAVerifierThatIsTooBusyToReportStaysBehindItsForwarder(t *testing.T) {
+	f := &fleet{record: newRecord()}
+	f.rounds(2, "front", "own", "own")
+	busy := outcome{RouteProblem: api.RouteProblem{Route: "0"}, sent: addresses["own"]}
+	f.add(test{name: "0", metro: "0", began: f.now, outcomes: []outcome{busy}})
+	assert.Equal(t, "0", f.leftOut())
+	f.rounds(1, "own", "own", "own")
+	assert.Empty(t, f.leftOut())
+}
+
 func TestACoordinatorThatLosesItsOwnNetworkBlamesNobody(t *testing.T) {
 	f := &fleet{record: newRecord()}
 	f.rounds(1, "own", "own", "own", "own", "own")
