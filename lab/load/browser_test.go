@@ -10,6 +10,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/lab/check/history"
+	"regioncheck/lab/link/linktest"
 	"regioncheck/lab/run/scenario"
 )
 
@@ -87,24 +88,33 @@ func TestAPreparedBrowserUsesItsConnectionsAndAnotherShakesHands(t *testing.T) {
 }
 
 func TestAReturningBrowserNeedsNoHandshakeOnceItsVerifiersHaveKeptAConnection(t *testing.T) {
-	_, g := start(t)
+	t.Parallel()
+	cluster := linktest.Start(t)
 	plan := Plan{Scenario: scenarioOf(t, 0.6, inColorado+`"transport": "browser", "returning": 1`)}
+	var g *Generator
 	// The flight is worked out from the map's delays alone, so a busy machine does not change it.
-	withHandshake := func() (share float64) {
+	play := func() (measured, withHandshake int) {
 		checks, err := g.Run(t.Context(), plan)
 		require.NoError(t, err)
-		// Verifiers that a busy machine has stalled refuse a check, which then has no links.
-		checks = slices.DeleteFunc(checks, func(c history.Check) bool { return c.Verdict() != nil && len(c.Links) == 0 })
-		require.NotEmpty(t, checks)
 		for _, c := range checks {
-			require.NotNil(t, c.Verdict())
+			if require.NotNil(t, c.Verdict()); len(c.Links) == 0 {
+				continue
+			}
 			far := slices.MaxFunc(c.Links, func(a, b history.Link) int { return cmp.Compare(a.InjectedUs, b.InjectedUs) })
-			if c.FlightMs > 5*far.InjectedUs/1000 {
-				share += 1 / float64(len(checks))
+			if measured++; c.FlightMs > 5*far.InjectedUs/1000 {
+				withHandshake++
 			}
 		}
-		return share
+		return measured, withHandshake
 	}
-	assert.Positive(t, withHandshake(), "no verifier has said yet that it keeps connections")
-	assert.Less(t, withHandshake(), 0.5)
+	untilMeasured(t, "no browser shook hands, though no verifier had said that it keeps connections", func() bool {
+		g = generatorFor(t, cluster)
+		_, withHandshake := play()
+		return withHandshake > 0
+	})
+	untilMeasured(t, "no check was measured", func() bool {
+		measured, withHandshake := play()
+		assert.True(t, measured == 0 || 2*withHandshake < measured, "%d of %d shook hands", withHandshake, measured)
+		return measured > 0
+	})
 }

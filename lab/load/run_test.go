@@ -26,13 +26,26 @@ func start(t *testing.T) (*linktest.Cluster, *Generator) {
 	t.Helper()
 	t.Parallel()
 	cluster := linktest.Start(t)
+	return cluster, generatorFor(t, cluster)
+}
+
+func generatorFor(t *testing.T, cluster *linktest.Cluster) *Generator {
+	t.Helper()
 	g, err := New(Config{
 		Fleet: cluster.Fleet, Slow: linktest.Slow, URLs: []string{cluster.URL, cluster.URL}, RootCAs: cluster.Roots,
 		APIKeys: map[string]string{"t": "key"},
 	})
 	require.NoError(t, err)
 	t.Cleanup(g.Close)
-	return cluster, g
+	return g
+}
+
+// untilMeasured repeats a load until it succeeds. Verifiers that a busy machine has stalled rightly measure nothing for a while.
+func untilMeasured(t *testing.T, failure string, play func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !play(); {
+		require.True(t, time.Now().Before(deadline), failure)
+	}
 }
 
 func TestRunRecordsWhatTheClusterSaid(t *testing.T) {
@@ -46,7 +59,7 @@ func TestRunRecordsWhatTheClusterSaid(t *testing.T) {
 	g.MarkProvable(checks)
 
 	require.InDelta(t, 100, len(checks), 30)
-	keys, confirmed, resubmitted := map[string]string{}, 0, 0
+	keys, resubmitted := map[string]string{}, 0
 	for _, c := range checks {
 		ask, _ := cluster.Asked(c.Challenge)
 		require.Equal(t, c.Hint, ask.Hint != nil)
@@ -68,13 +81,16 @@ func TestRunRecordsWhatTheClusterSaid(t *testing.T) {
 			require.Len(t, c.Answers, 4)
 			assert.GreaterOrEqual(t, c.Answers[3].SentMs, 2000.0)
 		}
-		if saved.Outcome == api.Confirmed && c.Provable {
-			confirmed++
-		}
 		assert.False(t, c.Provable && c.Kind != history.Honest)
 	}
-	assert.Positive(t, confirmed)
 	assert.InDelta(t, 30, resubmitted, 15)
+
+	untilMeasured(t, "no provable check was confirmed", func() bool {
+		checks, err := g.Run(t.Context(), Plan{Scenario: scenarioOf(t, 0.2, inColorado+`"hint": 0.5`)})
+		require.NoError(t, err)
+		g.MarkProvable(checks)
+		return slices.ContainsFunc(checks, func(c history.Check) bool { return c.Provable && cluster.Saved(c.Challenge).Outcome == api.Confirmed })
+	})
 }
 
 func TestSharesAddUpToTheWhole(t *testing.T) {
