@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
@@ -39,17 +38,12 @@ func (c *Coordinator) answerApart(s *submitting, wait func(context.Context, *sub
 	s.Flush()
 }
 
-func refuseRepeat(_ context.Context, s *submitting) (*api.Verdict, error) {
-	s.Delay(repeatPause + rand.N(repeatPause)) // It is spread, or the caller's requests would come in waves.
-	return nil, errRepeats
-}
-
 // beginApart answers a first submission that could not begin at once. If it still cannot, it counts as a repeat.
 func (c *Coordinator) beginApart(ctx context.Context, s *submitting) (*api.Verdict, error) {
 	first, obstacle := c.begin(ctx, s)
 	switch {
 	case !first && !c.admission.Repeat(s.Address):
-		return refuseRepeat(ctx, s)
+		return nil, errRepeats
 	case obstacle != nil:
 		return c.lookUpVerdict(ctx, s, obstacle)
 	}

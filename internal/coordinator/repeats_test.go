@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/web"
 )
 
 func TestARepeatJoinsTheSaveThatOutlivedItsFirstCaller(t *testing.T) {
@@ -126,5 +127,16 @@ func TestHangingUpBuysNoWayPastTheReads(t *testing.T) {
 		r.wait(2 * time.Second)
 		r.submit(submission)
 		require.EqualValues(t, 1, r.ledger.finds.Load())
+	})
+}
+
+func TestMalformedSubmissionsAreChargedToTheirAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		bodies := slices.Repeat([][]byte{[]byte("x")}, repeatRate()+1)
+		answers, err := web.Service{Take: into(r.submissions)}.Await(web.Caller{Context: t.Context(), Address: bettor}, r.queue.Run, bodies)
+		require.NoError(t, err)
+		require.Equal(t, api.CodeBadRequest, codeOf(answers[0].Err))
+		require.Equal(t, api.CodeSubjectLimit, codeOf(answers[repeatRate()].Err))
 	})
 }

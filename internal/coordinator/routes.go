@@ -26,7 +26,7 @@ func (c *Coordinator) Mount(router *web.Router, ready func() error) {
 
 func into(line *queue.Line[web.Call]) func([]web.Call) error {
 	return func(batch []web.Call) error {
-		line.Add(batch...)
+		line.AddFor(batch[0].Caller, batch...)
 		return nil
 	}
 }
@@ -34,7 +34,7 @@ func into(line *queue.Line[web.Call]) func([]web.Call) error {
 func (c *Coordinator) takeAsks(batch []web.Call) error {
 	err := c.refuseUnread(batch[0].Tenant, len(batch))
 	if err == nil {
-		c.asks.Add(batch...)
+		c.asks.AddFor(batch[0].Caller, batch...)
 	}
 	return err
 }

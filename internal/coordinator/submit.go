@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -86,26 +87,36 @@ func (c *Coordinator) judgeSubmissions(calls []web.Call) {
 // save is charged to the token's tenant, by its ask. All else is charged to the address, or any bettor could have the
 // tenant refused.
 func (c *Coordinator) route(s *submitting, nowMs int64, clock *ledgerClock) bool {
-	err := web.NeedFresh(c.Catalog) // The keys may be out of date.
-	if err = cmp.Or(s.Decode(&s.Submission), err); err != nil {
+	if err := web.NeedFresh(c.Catalog); err != nil { // The keys may be out of date.
 		c.answer(s, nil, err)
 		return false
 	}
 	s.catalogRev, s.clock = c.Keys.CatalogRev.Load(), clock
-	switch s.terms, err = challenge.Open(s.Token, c.Keys.SealKey); {
+	switch err := c.open(s); {
 	case err == nil && c.isFirst(s, nowMs):
 		if c.beginAtOnce(s) {
 			return true
 		}
 		go c.answerApart(s, c.beginApart)
 	case !c.admission.Repeat(s.Address):
-		go c.answerApart(s, refuseRepeat)
+		c.answer(s, nil, errRepeats)
 	case err != nil:
-		c.answer(s, nil, api.Refuse(api.CodeBadToken, "%v", err))
+		c.answer(s, nil, err)
 	default:
 		go c.answerApart(s, c.repeat)
 	}
 	return false
+}
+
+// open decodes a submission and unseals its token.
+func (c *Coordinator) open(s *submitting) (err error) {
+	if err := s.Decode(&s.Submission); err != nil {
+		return err
+	}
+	if s.terms, err = challenge.Open(s.Token, c.Keys.SealKey); err != nil {
+		return api.Refuse(api.CodeBadToken, "%v", err)
+	}
+	return nil
 }
 
 // isFirst reports whether the challenge is live, and new to this coordinator. If a save of it is waiting, it joins that.
@@ -209,7 +220,11 @@ func (c *Coordinator) sign(s *submitting) (*api.Verdict, error) {
 
 func (c *Coordinator) answer(s *submitting, signed *api.Verdict, err error) {
 	c.metrics.countSubmission(time.Since(s.Arrived), err)
-	s.Answer(signed, err)
+	if errors.Is(err, errRepeats) {
+		s.RefuseLate(err, repeatPause+rand.N(repeatPause)) // It is spread, or the caller's requests would come in waves.
+	} else {
+		s.Answer(signed, err)
+	}
 }
 
 func flush(batch []*submitting) {

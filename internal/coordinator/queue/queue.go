@@ -60,13 +60,15 @@ func New(cores int, yield func(resume func())) *Queue {
 	return q
 }
 
-// A Line holds one kind of work, in the order of its arrival. Lines take turns, so a flood in one cannot stop the others.
+// A Line holds one kind of work. Lines take turns, and so do the callers within a line, so a flood from one caller cannot
+// hold up the others. Each caller's work is done in the order of its arrival.
 type Line[T any] struct {
 	queue   *Queue
 	cost    int
 	work    func([]T)
-	items   []T
-	arrived []time.Time
+	count   int           // of the items that wait
+	turns   []*waiting[T] // the next to be served is first
+	callers map[any]*waiting[T]
 
 	// Pace, if set, limits how often work may begin in an empty line, so that under load more of it shares a batch. A backlog
 	// never waits for it. Set it before any work.
@@ -74,64 +76,87 @@ type Line[T any] struct {
 	held bool // Its items wait for the pace, and do not count in the queue's waiting.
 }
 
+// waiting is one caller's items in a line.
+type waiting[T any] struct {
+	caller  any
+	items   []T
+	arrived []time.Time
+}
+
 type line interface {
 	take(most int) (work func(), units int)
-	oldest() (time.Time, bool)
+	longestWait(now time.Time) time.Duration
 }
 
 // NewLine adds a line whose items cost so many units each. Its work must not block. Add all lines before any work.
 func NewLine[T any](q *Queue, cost int, work func([]T)) *Line[T] {
-	l := &Line[T]{queue: q, cost: cost, work: work}
+	l := &Line[T]{queue: q, cost: cost, work: work, callers: map[any]*waiting[T]{}}
 	q.lines = append(q.lines, l)
 	return l
 }
 
-// Add queues some items. The caller must call Run before it blocks.
-func (l *Line[T]) Add(items ...T) {
+// Add queues some items that belong to no one caller.
+func (l *Line[T]) Add(items ...T) { l.AddFor(nil, items...) }
+
+// AddFor queues at least one item of a caller, which is any comparable value. Call Run before blocking.
+func (l *Line[T]) AddFor(caller any, items ...T) {
 	q, now := l.queue, time.Now()
 	q.load.Enter(now, len(items)*l.cost)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if l.Pace != nil && len(l.items) == 0 {
+	if l.Pace != nil && l.count == 0 {
 		if wait := l.Pace.ReserveN(now, 1).DelayFrom(now); wait > 0 {
 			l.held = true
 			time.AfterFunc(wait, l.release)
 		}
 	}
-	if l.items = append(l.items, items...); !l.held {
+	if l.count += len(items); !l.held {
 		q.waiting += len(items) * l.cost
 	}
+	w := l.callers[caller]
+	if w == nil {
+		w = &waiting[T]{caller: caller}
+		l.callers[caller], l.turns = w, append(l.turns, w)
+	}
+	w.items = append(w.items, items...)
 	for range items {
-		l.arrived = append(l.arrived, now)
+		w.arrived = append(w.arrived, now)
 	}
 }
 
 func (l *Line[T]) release() {
 	q := l.queue
 	q.mu.Lock()
-	l.held, q.waiting = false, q.waiting+len(l.items)*l.cost
+	l.held, q.waiting = false, q.waiting+l.count*l.cost
 	q.mu.Unlock()
 	q.Run()
 }
 
 func (l *Line[T]) take(most int) (work func(), units int) {
-	count := min(len(l.items), max(most/l.cost, 1))
+	count := min(l.count, max(most/l.cost, 1))
 	if count == 0 || l.held {
 		return nil, 0
 	}
-	batch := l.items[:count:count]
-	l.items, l.arrived = l.items[count:], l.arrived[count:]
-	return func() {
-		l.work(batch)
-		clear(batch) // The line's array outlives it.
-	}, count * l.cost
+	batch := make([]T, 0, count)
+	for l.count -= count; len(batch) < count; l.turns = l.turns[1:] {
+		w := l.turns[0]
+		n := min(len(w.items), count-len(batch))
+		batch = append(batch, w.items[:n]...)
+		clear(w.items[:n]) // Its array outlives them.
+		if w.items, w.arrived = w.items[n:], w.arrived[n:]; len(w.items) > 0 {
+			l.turns = append(l.turns, w)
+		} else {
+			delete(l.callers, w.caller)
+		}
+	}
+	return func() { l.work(batch) }, count * l.cost
 }
 
-func (l *Line[T]) oldest() (time.Time, bool) {
-	if len(l.arrived) == 0 {
-		return time.Time{}, false
+func (l *Line[T]) longestWait(now time.Time) (longest time.Duration) {
+	for _, w := range l.turns {
+		longest = max(longest, now.Sub(w.arrived[0]))
 	}
-	return l.arrived[0], true
+	return longest
 }
 
 // Do calls work, which must not block, once it has a core. It returns when that is done.
@@ -246,9 +271,7 @@ func (q *Queue) Wait() (longest time.Duration) {
 	defer q.mu.Unlock()
 	now := time.Now()
 	for _, l := range q.lines {
-		if arrived, ok := l.oldest(); ok {
-			longest = max(longest, now.Sub(arrived))
-		}
+		longest = max(longest, l.longestWait(now))
 	}
 	return longest + q.unreadAt(now)
 }

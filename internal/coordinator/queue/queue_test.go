@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -57,6 +58,25 @@ func TestAFloodInOneLineDoesNotStopAnother(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, largestBatch, before)
 		require.Equal(t, 100*largestBatch+4, q.Reading().Served)
+	})
+}
+
+func TestAFloodFromOneCallerDoesNotHoldUpAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, done := New(1, atOnce), []int{}
+		line := NewLine(q, 1, func(items []int) { done = append(done, items...) })
+		for i := range 100 * largestBatch {
+			line.AddFor("loud", i)
+		}
+		time.Sleep(time.Second)
+		line.AddFor("quiet", -1)
+		require.Equal(t, time.Second, q.Wait())
+		q.Run()
+		synctest.Wait()
+		require.Len(t, done, 100*largestBatch+1)
+		require.Equal(t, largestBatch, slices.Index(done, -1))
+		require.True(t, slices.IsSorted(slices.Delete(done, largestBatch, largestBatch+1)))
+		require.Empty(t, line.callers)
 	})
 }
 

@@ -26,10 +26,9 @@ type Caller struct {
 	Tenant, Address string
 	// Flush sends the answers that have been given. It never blocks.
 	Flush func()
-	// Delay slows the caller, by holding back the answer that follows. It may block, but delays no call that succeeds.
-	Delay func(time.Duration)
 
-	answer func(call Call, value any, err error)
+	answer     func(call Call, value any, err error)
+	refuseLate func(call Call, err error, delay time.Duration)
 }
 
 // Decode reads the call's JSON into value.
@@ -42,6 +41,9 @@ func (c Call) Decode(value any) error {
 
 // Answer gives the call its answer, which may wait for Flush. It never blocks.
 func (c Call) Answer(value any, err error) { c.answer(c, value, err) }
+
+// RefuseLate slows the caller, by holding back a refusal for up to so long. It never blocks, and delays no call that succeeds.
+func (c Call) RefuseLate(err error, delay time.Duration) { c.refuseLate(c, err, delay) }
 
 // AnswerApart answers a call with the result of work that may block, for as long as a request may.
 func (c Call) AnswerApart(work func(context.Context) (any, error)) {
@@ -127,7 +129,11 @@ func (s Service) Await(from Caller, run func(), bodies [][]byte) ([]Answer, erro
 		served atomic.Bool
 	)
 	calls, answers, now := make([]Call, len(bodies)), make([]Answer, len(bodies)), time.Now()
-	from.Flush, from.Delay = func() {}, func(d time.Duration) { delay.Store(int64(d)) }
+	from.Flush = func() {}
+	from.refuseLate = func(call Call, err error, d time.Duration) {
+		delay.Store(int64(d))
+		call.Answer(nil, err)
+	}
 	from.answer = func(call Call, value any, err error) {
 		if answers[call.id] = (Answer{value, err}); err == nil {
 			served.Store(true)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -53,6 +54,7 @@ type socket struct {
 	raw     syscall.RawConn
 	in      *bufio.Reader // nil until it carries a stream
 	drained func()
+	untaken atomic.Int64 // the bytes written that the kernel has not taken
 
 	mu     sync.Mutex
 	unsent *bytes.Buffer // nil while there is nothing
@@ -92,6 +94,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		s.unsent = buffers.Get()
 	}
 	s.unsent.Write(p)
+	s.untaken.Add(int64(len(p)))
 	s.send()
 	return len(p), nil
 }
@@ -113,7 +116,8 @@ func (s *socket) send() {
 	if s.corked || s.behind || s.unsent == nil {
 		return
 	}
-	if s.unsent.Next(writeNow(s.raw, s.unsent.Bytes())); s.unsent.Len() > 0 {
+	taken := s.unsent.Next(writeNow(s.raw, s.unsent.Bytes()))
+	if s.untaken.Add(-int64(len(taken))); s.unsent.Len() > 0 {
 		s.behind = true
 		go s.catchUp()
 	} else {
@@ -136,6 +140,7 @@ func (s *socket) catchUp() {
 				break
 			}
 		}
+		s.untaken.Add(-int64(len(unsent)))
 		s.mu.Lock()
 	}
 	_ = s.SetWriteDeadline(time.Time{})

@@ -16,13 +16,13 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/buffers"
-	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/protocol/calls"
 )
 
 const (
 	// A stream is charged streamBytes for its buffers, and for each open call its body and callBytes, which stand for its
-	// work and its answer. It is not read while its open calls take more than maxOpenBytes.
+	// work and its answer. Answers that the client has not taken are charged too. It is not read while its open calls take
+	// more than maxOpenBytes.
 	streamBytes, callBytes, maxOpenBytes = 128 << 10, 4 << 10, 64 << 20
 	// byeGrace is how long a stream's open calls get to finish when the coordinator stops.
 	byeGrace = 2 * time.Second
@@ -61,6 +61,7 @@ type stream struct {
 
 	mu      sync.Mutex
 	answers *bytes.Buffer // nil while there are none
+	late    []func()      // refusals that are held back
 }
 
 func (rt *Router) addStream(run func(), ready func() error, services []Service) {
@@ -119,7 +120,7 @@ func (s *stream) awaitOpen(most int64) {
 // hold charges the stream to its owner's share of the memory for transit. The pool refuses everyone for a moment while it
 // evicts others. The charge then waits for the next read, since only the stream's own eviction may end it.
 func (s *stream) hold() {
-	holding, charge := s.request.exchange.holding, streamBytes+s.open.Load()
+	holding, charge := s.request.exchange.holding, streamBytes+s.open.Load()+s.socket.untaken.Load()
 	if holding.Touch(); holding.Grow(charge - s.held) {
 		s.held = charge
 	}
@@ -209,8 +210,7 @@ func (s *stream) authorize() error {
 
 // newCaller returns the caller of the calls that need the key, or with nil of the others.
 func (s *stream) newCaller(key *Request) *Caller {
-	ctx := s.request.Context()
-	from := &Caller{Context: ctx, Address: Source(s.request.RemoteAddr), Flush: s.flush, Delay: func(d time.Duration) { _ = sleep.For(ctx, d) }}
+	from := &Caller{Context: s.request.Context(), Address: Source(s.request.RemoteAddr), Flush: s.flush, refuseLate: s.refuseLate}
 	if key != nil {
 		from.Tenant = key.Tenant
 	}
@@ -230,6 +230,26 @@ func (s *stream) newCaller(key *Request) *Caller {
 		}
 	}
 	return from
+}
+
+// refuseLate gives all the refusals that are held back when the first is due. A timer and a write for each would cost
+// more than serving them.
+func (s *stream) refuseLate(call Call, err error, delay time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.late = append(s.late, func() { call.Answer(nil, err) }); len(s.late) > 1 {
+		return
+	}
+	time.AfterFunc(delay, func() {
+		s.mu.Lock()
+		due := s.late
+		s.late = nil
+		s.mu.Unlock()
+		for _, refuse := range due {
+			refuse()
+		}
+		s.flush()
+	})
 }
 
 // put adds a line to the next message.

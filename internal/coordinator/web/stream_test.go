@@ -241,3 +241,27 @@ func TestAStreamOutlastsTheEvictionOfOthers(t *testing.T) {
 		assert.Equal(t, "ok 1 {}\n", c.receive())
 	}
 }
+
+func TestAnswersThatAreNotReadAreChargedToTheirStream(t *testing.T) {
+	const room = 32 * streamBytes
+	r := newStreamRig(t)
+	r.limits.transit = fair.NewPool(room)
+	var evicted atomic.Bool
+	require.True(t, r.limits.transit.Hold("other", func() { evicted.Store(true) }).Grow(room/2))
+	c := r.dial("a")
+	c.send("ask 1 {}")
+	reply(<-r.taken, strings.Repeat("x", 8*room)) // It is more than the kernel takes.
+	c.send("ping 2 {}")
+	require.Eventually(t, evicted.Load, 5*time.Second, time.Millisecond, "the pool is full")
+}
+
+func TestALateRefusalHoldsUpNoOtherCall(t *testing.T) {
+	r := newStreamRig(t)
+	c := r.dial("a")
+	c.send("submit 1 {}\nsubmit 2 {}\nsubmit 3 {}")
+	(<-r.taken).RefuseLate(Unavailable("first"), time.Second)
+	(<-r.taken).RefuseLate(Unavailable("second"), time.Second)
+	reply(<-r.taken, 0)
+	assert.Equal(t, "ok 3 0\n", c.receive())
+	assert.Regexp(t, `^problem 1 .*"first".*\nproblem 2 .*"second"`, c.receive())
+}
