@@ -45,7 +45,7 @@ func (n *nodes) swap(names ...string) {
 	}
 }
 
-// The log's layout, from docs/ledger.md.
+// The log's layout, from internal/ledger/README.md.
 const (
 	segmentHeaderSize = 16
 	frameHeaderSize   = 37

@@ -1,5 +1,5 @@
 // Package pack is the format of verdicts that are no longer recent: a file of compressed blocks,
-// with an index by challenge and one by subject. docs/ledger-storage.md has the layout.
+// with an index by challenge and one by subject. internal/ledger/README.md has the layout.
 //
 // A pack is named by a hash of what it holds, and all that is read is checked against that name. So
 // a pack may come from a peer or an object store, and replicas that pack the same verdicts agree on it.
