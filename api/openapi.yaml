@@ -3125,6 +3125,10 @@ components:
           description: 'The regions of which less can be confirmed than if every verifier were in service, the worst first.'
           type: array
           items: {$ref: '#/components/schemas/Drop'}
+        to_redo:
+          description: The changes that a recovery has lost, and that coordinators have yet to make again.
+          type: array
+          items: {type: string}
         running_twice:
           description: The nodes of which two copies are running.
           type: array

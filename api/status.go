@@ -20,6 +20,8 @@ type Status struct {
 	RestingOnOne []string `json:"resting_on_one"`
 	// RunningTwice are the nodes of which two copies are running.
 	RunningTwice []string `json:"running_twice,omitempty"`
+	// ToRedo are the changes that a recovery has lost, and that coordinators have yet to make again.
+	ToRedo []string `json:"to_redo,omitempty"`
 	// Losses are the regions of which less can be confirmed than if every verifier were in service, the worst first.
 	Losses []Drop       `json:"losses"`
 	Zones  []ZoneStatus `json:"zones"`

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -218,6 +219,55 @@ func TestARestoreWithErasuresOnlyUndoesAnIntrudersChangesForGood(t *testing.T) {
 	require.NotContains(t, o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --erasures-only"), "applied again")
 	o.startAll() // The replica still has the change in its own list.
 	require.NotContains(t, o.must("api-keys list"), intruders.ID)
+}
+
+func TestAListThatArrivesLateRevokesWhateverHasChangedSince(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("tenants add northline")
+	var keys api.Keyring
+	require.NoError(t, json.Unmarshal([]byte(o.must("keys list --json")), &keys))
+	o.write("square.json", `{"type":"Polygon","coordinates":[[[5,5],[15,5],[15,15],[5,15],[5,5]]]}`)
+	o.must("region upload XX square.json")
+	o.write("servers.csv", "name,country,site,lat,lon,key\nstolen,XX,Mid,10,10,"+o.must("keygen stolen.key"))
+	o.must("fleet enrol servers.csv --tenant northline")
+	o.must("backup tape --credentials old/nodes/l1")
+
+	o.must("verifiers revoke v6")
+	o.must("keys rotate signing --force --audit-key old/audit.key")
+	o.must("keys revoke --force " + keys.Keys[1].ID)
+	o.must("keys recovery second.key")
+	o.must("audit holds least-age 30 --tenant northline")
+	o.must("tenants set northline --retention-days 3653")
+	o.must("fleet remove stolen --tenant northline")
+	var lost api.Keyring
+	require.NoError(t, json.Unmarshal([]byte(o.must("keys list --json")), &lost))
+	o.killAll()
+	list := filepath.Join(o.dir, "old/nodes/l1/ledger-erasures.json")
+	late, err := os.ReadFile(list)
+	require.NoError(t, errors.Join(err, os.Remove(list), os.RemoveAll(filepath.Join(o.dir, "old-data"))))
+	require.NotContains(t, string(late), "stolen")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
+	o.startAll()
+
+	o.must("nodes rotate v6")
+	o.must("keys stage sealing")
+	o.must("audit holds add --subject alice --tenant northline")
+	o.must("tenants set northline --subject-rate 7")
+	o.killAll()
+	own, err := os.ReadFile(list)
+	require.NoError(t, errors.Join(err, os.WriteFile(list, append(own, late...), 0o600), os.RemoveAll(filepath.Join(o.dir, "old/nodes/v6"))))
+	o.startAll()
+
+	require.NotContains(t, o.must("nodes list"), "v6")
+	require.Regexp(t, keys.Keys[1].ID+` +signing +revoked(?s:.*)sealing +staged(?s:.*)`+lost.Keys[3].ID+` +signing +active`, o.must("keys list"))
+	o.refused("not this cluster's recovery key", "api-keys recover --recovery-key old/recovery.key")
+	require.Regexp(t, `"least_age_days": *30`, o.must("audit holds list --json --tenant northline"))
+	require.Regexp(t, `"subject_rate": *7,(?s:.*)"retention_days": *3653`, o.must("tenants list --json"))
+	o.refused("there is no server", "fleet remove stolen --tenant northline")
 }
 
 func TestNoRestoreOrRecoveryUndoesARevocationOrAHold(t *testing.T) {

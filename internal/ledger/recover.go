@@ -99,11 +99,12 @@ func (c *Client) spreadErasures(ctx context.Context, from string, to []Member) e
 		}
 		return page, json.Unmarshal(payload, &page)
 	}
-	for skip := 0; ; skip += rpc.ErasuresPage {
+	for skip := 0; ; {
 		page, err := exchange(from, rpc.Erasures{Skip: skip})
 		if page.Len() == 0 {
 			return err
 		}
+		skip += page.Len()
 		for _, m := range to {
 			if _, err := exchange(m.Name, page); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -14,12 +15,14 @@ var lasting = NewBulk[entry.Lasting](entry.LastingKind)
 
 // Outlast makes the change outlast a restore of an older backup, or a force: the replicas list what it writes to any
 // Kind, and a ledger that lacks it writes that again. The list is kept for ever, so the change must name no subject.
-// The first description is the one that an operator sees.
+// A list that arrives late leaves an entry that has changed since, so a revocation in a shared entry also needs a Redo.
 func (tx *Tx) Outlast(format string, args ...any) {
-	if tx.outlasts == "" {
-		tx.outlasts = fmt.Sprintf(format, args...)
-	}
+	tx.describe(fmt.Sprintf(format, args...))
+	tx.copied = true
 }
+
+// describe makes the change a lasting one. The first description is the one that an operator sees.
+func (tx *Tx) describe(what string) { tx.outlasts = cmp.Or(tx.outlasts, what) }
 
 // Listed reports whether the replicas must list the change before it is answered.
 func (tx *Tx) Listed() bool {
@@ -33,14 +36,15 @@ func (tx *Tx) AwaitList() {
 	tx.part()
 }
 
-// recordLasting adds the copy that Outlast asks for. It leaves out the record of changes, whose numbers a restore uses again.
+// recordLasting adds what Outlast and Redo ask for. It leaves out the record of changes, whose numbers a restore uses again.
 func (tx *Tx) recordLasting() error {
 	if tx.outlasts == "" {
 		return nil
 	}
 	l := entry.Lasting{ID: rand.Text(), What: tx.outlasts, AtMs: tx.Now().UnixMilli(), After: tx.snapshot.rev}
 	add := func(w entry.Write) {
-		if !slices.ContainsFunc(bulkPrefixes, func(prefix string) bool { return strings.HasPrefix(w.Key, prefix) }) {
+		if tx.copied && !strings.HasPrefix(w.Key, redos.key("")) &&
+			!slices.ContainsFunc(bulkPrefixes, func(prefix string) bool { return strings.HasPrefix(w.Key, prefix) }) {
 			l.Writes = append(l.Writes, w)
 		}
 	}
@@ -52,6 +56,9 @@ func (tx *Tx) recordLasting() error {
 			add(entry.Write{Key: key})
 		}
 	}
-	lasting.Put(tx, l.ID, l)
+	for _, kv := range tx.redos {
+		l.Writes = append(l.Writes, entry.Write(kv))
+	}
+	lasting.putIn(tx, &tx.parts[0], l.ID, &l) // Another coordinator may save the later parts.
 	return tx.err
 }

@@ -28,7 +28,9 @@ type Tx struct {
 	admitted bool
 	by       api.Actor
 	noted    []noted
-	outlasts string // what Outlast was told
+	outlasts string // describes a lasting change
+	copied   bool   // its writes are listed
+	redos    []ledger.KV
 	err      error
 }
 

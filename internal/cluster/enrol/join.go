@@ -136,6 +136,9 @@ func (r *Registry) admit(tx *catalog.Tx, t *token, key *ecdsa.PublicKey, request
 	if err != nil {
 		return nil, err
 	}
+	if t.Replace {
+		endedNodes.List(tx, endedNode{Name: old.Spec.Name, Joined: old.Joined}, "replaced the node %s", old.Spec.Name)
+	}
 	revoke(tx, &old, every)
 	keys, err := r.guardedKeys(tx)
 	if err != nil {

@@ -26,6 +26,8 @@ var (
 // Node is a member of the cluster.
 type Node struct {
 	Spec api.NodeSpec `json:"spec"`
+	// Joined is the fingerprint of its first certificate, which tells it from a successor with its name. 0.3.0 kept none.
+	Joined string `json:"joined,omitzero"`
 	// PublicKey is a verifier's report key, or the key that a coordinator's copy of the keyring
 	// is encrypted to. StaleKey asks the node for another.
 	PublicKey []byte `json:"public_key,omitzero"`
@@ -58,7 +60,7 @@ type revocation struct {
 // NewNode returns the entry of a node that has just been given its first certificate.
 func NewNode(spec api.NodeSpec, publicKey []byte, cert *x509.Certificate, keys *keyring.Keys) Node {
 	first := describe(cert, keys.Active(api.KeyAuthority).ID)
-	return Node{Spec: spec, PublicKey: publicKey, Certificates: []Certificate{first}, InUse: first, Trusts: keys.TrustedIDs()}
+	return Node{Spec: spec, Joined: first.Fingerprint, PublicKey: publicKey, Certificates: []Certificate{first}, InUse: first, Trusts: keys.TrustedIDs()}
 }
 
 func describe(cert *x509.Certificate, authority string) Certificate {

@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -69,26 +70,23 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 	if err != nil {
 		return err
 	}
-	revoked := keys.Revoked()
-	before := slices.Clone(keys.List)
+	before := keyring.Keys{List: slices.Clone(keys.List), Recovery: keys.Recovery}
 	if err := change(keys); err != nil {
 		return err
 	}
 	for i := range keys.List { // The waits of a rotation count from Since, and the keyring knows only this machine's clock.
-		if i >= len(before) || !keys.List[i].Since.Equal(before[i].Since) {
+		if i >= len(before.List) || !keys.List[i].Since.Equal(before.List[i].Since) {
 			keys.List[i].Since = tx.Now()
 		}
 	}
-	if keys.Revoked() > revoked {
-		tx.VoidJudgements()
-		tx.Outlast("revoked a shared key")
-	}
-	tx.Outlast("changed the shared keys")
 	changed, err := keys.Encrypt()
-	if err == nil {
-		keyrings.Put(tx, keyringID, *changed)
+	if err != nil {
+		return err
 	}
-	return err
+	listRevocations(tx, &before, keys, changed)
+	tx.Outlast("changed the shared keys")
+	keyrings.Put(tx, keyringID, *changed)
+	return nil
 }
 
 // putWithKey stores a node whose PublicKey is new, and puts that key to use.
@@ -110,6 +108,11 @@ func (r *Registry) putWithKey(tx *catalog.Tx, node Node) error {
 
 // Remove takes a node out of the catalog, and revokes its certificates and its join tokens.
 func (r *Registry) Remove(tx *catalog.Tx, node Node) error {
+	endedNodes.List(tx, endedNode{Name: node.Spec.Name, Joined: node.Joined}, "removed the node %s", node.Spec.Name)
+	return r.remove(tx, node)
+}
+
+func (r *Registry) remove(tx *catalog.Tx, node Node) error {
 	name := node.Spec.Name
 	tx.Outlast("removed the node %s", name)
 	revoke(tx, &node, every)
@@ -119,14 +122,42 @@ func (r *Registry) Remove(tx *catalog.Tx, node Node) error {
 	case identity.Verifier:
 		catalog.Verifiers.Delete(tx, name)
 	case identity.Coordinator:
-		return r.ChangeKeys(tx, func(keys *keyring.Keys) error {
-			if delete(keys.Readers, name); len(keys.Readers) == 0 {
-				return api.Refuse(api.CodeConflict, "%s is the last coordinator, and the keyring would be lost with it", name)
-			}
-			return nil
-		})
+		return r.dropReader(tx, name)
 	}
 	return nil
+}
+
+func (r *Registry) dropReader(tx *catalog.Tx, name string) error {
+	return r.ChangeKeys(tx, func(keys *keyring.Keys) error {
+		if delete(keys.Readers, name); len(keys.Readers) == 0 {
+			return api.Refuse(api.CodeConflict, "%s is the last coordinator, and the keyring would be lost with it", name)
+		}
+		return nil
+	})
+}
+
+// RevokeVerifier removes a verifier, and revokes and returns its listings, by id. It also works on one that has been
+// retired, whose listings are all that is left.
+func (r *Registry) RevokeVerifier(tx *catalog.Tx, name string) (map[string]catalog.Listing, error) {
+	revoked := map[string]catalog.Listing{}
+	for id, found := range catalog.Listings.All(tx.Snapshot(), "") {
+		if found.Verifier == name {
+			listing, _ := catalog.Listings.Read(tx, id)
+			listing.Revoked = cmp.Or(listing.Revoked, tx.Now())
+			catalog.Listings.Put(tx, id, listing)
+			revoked[id] = listing
+		}
+	}
+	if len(revoked) == 0 {
+		return nil, api.Refuse(api.CodeNotFound, "there has been no verifier %.80q", name)
+	}
+	tx.VoidJudgements()
+	tx.Outlast("revoked the verifier %s", name)
+	if node, _ := Read(tx, name); node.Role() == identity.Verifier {
+		endedNodes.List(tx, endedNode{Name: name, Joined: node.Joined, Revoked: true}, "revoked the verifier %s", name)
+		return revoked, r.remove(tx, node)
+	}
+	return revoked, nil
 }
 
 // Rotate asks a node to replace its own keys. It hears so at its next check-in.

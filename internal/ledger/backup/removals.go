@@ -31,11 +31,11 @@ func (r *restorer) reapply(noted *store.Note, restored *Restored) error {
 			restored.Changes++
 		}
 	}
-	own, err := r.store.Note()
+	unchecked, err := r.store.Lacks(entry.List{Removals: noted.Unchecked})
 	if err != nil {
 		return err
 	}
-	restored.Unchecked = own.Lacks(entry.List{Removals: noted.Unchecked}).Len()
+	restored.Unchecked = unchecked.Len()
 	return r.store.Repay(owed, func(txn entry.Txn) error {
 		_, err := (&Content{r}).Txn(context.Background(), txn)
 		return err

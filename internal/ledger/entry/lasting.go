@@ -80,13 +80,33 @@ type List struct {
 // Len counts both kinds.
 func (l List) Len() int { return len(l.Removals) + len(l.Lasting) }
 
-// Page returns up to size of those that follow the first skip. The removals come first.
-func (l List) Page(skip, size int) List {
-	n := len(l.Removals)
-	within := func(i, end int) int { return min(max(i, 0), end) }
-	return List{
-		Removals: l.Removals[within(skip, n):within(skip+size, n)],
-		Lasting:  l.Lasting[within(skip-n, len(l.Lasting)):within(skip+size-n, len(l.Lasting))],
+// These keep a page far below the limit of a message, and of a Txn.
+const (
+	pageItems = 500
+	pageBytes = 4 << 20
+)
+
+// Page returns some of those that follow the first skip, and none only at the end. The removals come first.
+func (l List) Page(skip int) (page List) {
+	removals := l.Removals[min(skip, len(l.Removals)):]
+	page.Removals = removals[:min(len(removals), pageItems)]
+	lasting := l.Lasting[min(max(skip-len(l.Removals), 0), len(l.Lasting)):]
+	for size := 0; len(page.Lasting) < len(lasting) && page.Len() < pageItems && size < pageBytes; {
+		for _, w := range lasting[len(page.Lasting)].Writes {
+			size += len(w.Key) + len(w.Value)
+		}
+		page.Lasting = lasting[:len(page.Lasting)+1]
+	}
+	return page
+}
+
+// Pages yields the whole list.
+func (l List) Pages(yield func(List) bool) {
+	for skip := 0; skip < l.Len(); {
+		page := l.Page(skip)
+		if skip += page.Len(); !yield(page) {
+			return
+		}
 	}
 }
 

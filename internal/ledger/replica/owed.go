@@ -76,8 +76,8 @@ func (e *engine) owedLoop() {
 		default:
 			leader := e.peers.all()[e.measured.leader(status.Cluster, status.Term)]
 			founding, owed, _ := e.owed()
-			for skip := 0; skip < owed.Len(); skip += rpc.ErasuresPage {
-				if payload, err := json.Marshal(rpc.Erasures{Founding: founding, List: owed.Page(skip, rpc.ErasuresPage)}); err == nil && leader != nil {
+			for page := range owed.Pages {
+				if payload, err := json.Marshal(rpc.Erasures{Founding: founding, List: page}); err == nil && leader != nil {
 					leader.Send(rpc.KindErasures, payload)
 				}
 			}
@@ -97,7 +97,7 @@ func (e *engine) erasures(_ *call, request []byte) ([]byte, error) {
 			return nil, fmt.Errorf("%w. Erasures that only it has would be undone: note them so that you can repeat them, delete the damaged lines, and try again", err)
 		}
 		list := e.list()
-		return json.Marshal(rpc.Erasures{Founding: list.Founding, List: list.Page(q.Skip, rpc.ErasuresPage)})
+		return json.Marshal(rpc.Erasures{Founding: list.Founding, List: list.Page(q.Skip)})
 	}
 	if err := e.note.Add(&store.Note{Founding: q.Founding, List: q.List}); err != nil && !errors.Is(err, store.ErrOtherLedger) {
 		return nil, fmt.Errorf("add to the list of erasures: %w", err)

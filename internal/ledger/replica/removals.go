@@ -24,11 +24,7 @@ func (e *engine) removalLoop() {
 func (e *engine) noteRemovals() error {
 	e.noting.Lock()
 	defer e.noting.Unlock()
-	own, err := e.store.Note()
-	if err != nil {
-		return err
-	}
-	aside, err := e.note.Keep(own)
+	aside, err := e.note.Keep(e.store)
 	if aside != "" {
 		e.cfg.Log.Error("the list of erasures is damaged or another ledger's; making it again from the log", "kept_as", aside)
 	}

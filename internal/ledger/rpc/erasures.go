@@ -2,9 +2,6 @@ package rpc
 
 import "regioncheck/internal/ledger/entry"
 
-// ErasuresPage is the most removals and lasting changes in one message.
-const ErasuresPage = 500
-
 // Erasures is the JSON of a KindErasures request, and of its reply. A request with a list adds that to
 // the replica's list. One with none asks for the page of that list that follows the first Skip.
 type Erasures struct {

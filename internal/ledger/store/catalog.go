@@ -103,7 +103,6 @@ func (s *Store) change(batch *pebble.Batch, next *Applied, txn entry.Txn) (uint6
 		return 0, err
 	}
 	s.removals.Add(removals...)
-	err = s.addLasting(txn.Put)
 	for i := range removals {
 		err = errors.Join(err, s.removeSetAside(batch, &removals[i]))
 	}

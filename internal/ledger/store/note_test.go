@@ -27,7 +27,7 @@ func TestTheNoteIsAppendedToAndIsDurable(t *testing.T) {
 	own := &Note{Founding: 5}
 	for n := range 50 {
 		own.Removals = append(own.Removals, entry.Removal{ID: fmt.Sprint(n), Tenant: "north"})
-		_, err := keeper.Keep(own)
+		_, err := keeper.Keep(growing{own})
 		require.NoError(t, err)
 		read, err := ReadNote(disk.CrashClone(vfs.CrashCloneCfg{}), "/note")
 		require.NoError(t, err)
@@ -39,7 +39,7 @@ func TestTheNoteIsAppendedToAndIsDurable(t *testing.T) {
 
 	for _, spoilt := range []string{"damaged\n", strings.Replace(releasedNote, `"5"`, `"6"`, 1)} {
 		require.NoError(t, disklog.WriteFile(disk, "/note", []byte(spoilt)))
-		aside, err := keeper.Keep(own)
+		aside, err := keeper.Keep(growing{own})
 		require.NoError(t, err)
 		kept, err := disklog.ReadFile(disk, aside)
 		require.NoError(t, err)
@@ -47,6 +47,13 @@ func TestTheNoteIsAppendedToAndIsDurable(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []any{spoilt, own.Removals}, []any{string(kept), read.Removals})
 	}
+}
+
+// growing stands for a store in which each removal has its own revision.
+type growing struct{ all *Note }
+
+func (g growing) NoteAfter(rev uint64) (*Note, uint64, error) {
+	return &Note{Founding: g.all.Founding, List: entry.List{Removals: g.all.Removals[rev:]}}, uint64(len(g.all.Removals)), nil
 }
 
 func decodeNote(content []byte) (*Note, error) {

@@ -17,78 +17,84 @@ type NoteKeeper struct {
 	FS            vfs.FS
 	Path, Replica string
 
-	// The file as it was left. known is nil if it must be read again.
-	known    knownKeys
-	founding uint64
-	size     int64
-	// These count the ledger's own removals and lasting changes that are known to be in it.
-	keptRemovals, keptLasting int
+	// size is that of the file as it was left, or 0 if it must be read again.
+	size int64
+	// keptRev is the revision up to which it is known to have the ledger's own.
+	keptRev uint64
 }
 
 // Add durably adds what the file lacks, and makes the file if there is none.
 func (k *NoteKeeper) Add(note *Note) error {
-	if err := k.load(note.Founding); err != nil {
-		return err
+	if !k.unchanged() {
+		k.keptRev = 0
 	}
-	if note.Founding != k.founding {
+	all, err := ReadNote(k.FS, k.Path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		all = &Note{Founding: note.Founding}
+	case err != nil:
+		return err
+	case all.Founding != note.Founding:
 		return ErrOtherLedger
 	}
-	added := Note{Founding: k.founding, List: k.known.add(note.List)}
-	if added.Len() == 0 {
-		return nil
+	added := all.Lacks(note.List)
+	if k.unchanged() {
+		return k.append(&Note{Founding: note.Founding, List: added})
 	}
-	line, err := added.lines()
+	// It is written again, so that it ends in a whole line and all of it is durable.
+	k.size, all.Replicas = 0, union(all.Replicas, k.Replica)
+	all.Removals, all.Lasting = append(all.Removals, added.Removals...), append(all.Lasting, added.Lasting...)
+	all.Unchecked = (&Note{List: added}).Lacks(entry.List{Removals: all.Unchecked}).Removals
+	if err := all.Write(k.FS, k.Path); err != nil {
+		return err
+	}
+	stat, err := k.FS.Stat(k.Path)
 	if err == nil {
-		err = k.append(line)
-	}
-	if err != nil {
-		k.known = nil
+		k.size = stat.Size()
 	}
 	return err
 }
 
-func (k *NoteKeeper) append(line []byte) error {
-	file, err := k.FS.OpenReadWrite(k.Path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(line, k.size)
-	k.size += int64(len(line))
-	return errors.Join(err, file.Sync(), file.Close())
+func (k *NoteKeeper) unchanged() bool {
+	stat, err := k.FS.Stat(k.Path)
+	return k.size > 0 && err == nil && stat.Size() == k.size
 }
 
-// load reads a file that is not as it was left, and writes it again, so that it ends in a whole line and all of it is durable.
-func (k *NoteKeeper) load(founding uint64) error {
-	if stat, err := k.FS.Stat(k.Path); k.known != nil && err == nil && stat.Size() == k.size {
+func (k *NoteKeeper) append(note *Note) error {
+	if note.Len() == 0 {
 		return nil
 	}
-	k.known, k.keptRemovals, k.keptLasting = nil, 0, 0
-	note, err := ReadNote(k.FS, k.Path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		note = &Note{Founding: founding}
-	case err != nil:
-		return err
-	case note.Founding != founding:
-		return ErrOtherLedger
-	}
-	note.Replicas = union(note.Replicas, k.Replica)
-	if err := note.Write(k.FS, k.Path); err != nil {
-		return err
-	}
-	stat, err := k.FS.Stat(k.Path)
+	line, err := note.lines()
 	if err != nil {
 		return err
 	}
-	k.known, k.founding, k.size = knownKeys{}, note.Founding, stat.Size()
-	k.known.add(note.List)
-	return nil
+	file, err := k.FS.OpenReadWrite(k.Path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.WriteAt(line, k.size)
+		err = errors.Join(err, file.Sync(), file.Close())
+	}
+	if k.size += int64(len(line)); err != nil {
+		k.size = 0
+	}
+	return err
 }
 
-// Keep is Add for a store's own note, which only grows. It moves aside a file that is damaged or another ledger's, and returns where to.
-func (k *NoteKeeper) Keep(own *Note) (aside string, err error) {
-	if err = k.load(own.Founding); err == nil {
-		err = k.Add(&Note{Founding: own.Founding, List: entry.List{Removals: own.Removals[k.keptRemovals:], Lasting: own.Lasting[k.keptLasting:]}})
+// A NoteSource is a Store.
+type NoteSource interface {
+	NoteAfter(rev uint64) (note *Note, upTo uint64, err error)
+}
+
+// Keep adds what a store has gained. It reads the file only if that is not as it was left, so it may repeat what Add
+// has written. It moves aside a file that is damaged or another ledger's, and returns where to.
+func (k *NoteKeeper) Keep(source NoteSource) (aside string, err error) {
+	if !k.unchanged() {
+		k.size, k.keptRev = 0, 0
+	}
+	own, upTo, err := source.NoteAfter(k.keptRev)
+	if err == nil && k.keptRev > 0 {
+		err = k.append(own)
+	} else if err == nil && (k.size == 0 || upTo > 0) {
+		err = k.Add(own)
 	}
 	if errors.Is(err, errNotANote) || errors.Is(err, ErrOtherLedger) {
 		aside = fmt.Sprintf("%s.%d.aside", k.Path, time.Now().UnixMilli())
@@ -97,7 +103,7 @@ func (k *NoteKeeper) Keep(own *Note) (aside string, err error) {
 		}
 	}
 	if err == nil {
-		k.keptRemovals, k.keptLasting = len(own.Removals), len(own.Lasting)
+		k.keptRev = upTo
 	}
 	return aside, err
 }

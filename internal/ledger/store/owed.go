@@ -10,30 +10,17 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-// Note returns all of the store's removals and lasting changes.
-func (s *Store) Note() (*Note, error) {
-	founding, err := s.Term(1)
-	return &Note{Founding: founding, List: entry.List{Removals: s.removals.Between(0, math.MaxUint64), Lasting: *s.lasting.Load()}}, err
-}
-
-// addLasting keeps those among the entries. Only the goroutine that applies may call it.
-func (s *Store) addLasting(entries []entry.KV) error {
-	found, err := entry.LastingAmong(entries...)
-	if len(found) > 0 {
-		s.lasting.Store(new(append(*s.lasting.Load(), found...)))
-	}
-	return err
-}
-
 // Owed returns what a list has and the ledger lacks, with each removal as it applies to this ledger.
 func (s *Store) Owed(list *Note) (owed entry.List, err error) {
-	own, err := s.Note()
-	if err != nil {
+	if founding, err := s.Term(1); err != nil {
 		return owed, err
-	} else if own.Founding != list.Founding {
+	} else if founding != list.Founding {
 		return owed, ErrOtherLedger
 	}
-	lacking := own.Lacks(list.List)
+	lacking, err := s.Lacks(list.List)
+	if err != nil {
+		return owed, err
+	}
 	owed.Lasting = slices.DeleteFunc(lacking.Lasting, func(l entry.Lasting) bool { return !l.Applicable() })
 	for _, r := range lacking.Removals {
 		if len(entry.RemovalKind+"/"+r.Name())+len(r.By) > entry.MaxName {
@@ -54,13 +41,21 @@ func (s *Store) Owed(list *Note) (owed entry.List, err error) {
 	return owed, nil
 }
 
-// repayBatch keeps a Txn far below its limit.
-const repayBatch = 500
-
 // Repay applies what is owed, with the given function. It logs each change that comes too late to be made in full.
 func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
-	lastOwed, lastMade := lastWrites(owed.Lasting), lastWrites(*s.lasting.Load())
-	for skip := 0; skip < owed.Len(); skip += repayBatch {
+	lastOwed, lastMade := lastWrites{}, lastWrites{}
+	for _, l := range owed.Lasting {
+		lastOwed.add(l)
+	}
+	if len(lastOwed) > 0 {
+		if err := s.eachLasting(0, math.MaxUint64, func(l entry.Lasting) {
+			l.Writes = slices.DeleteFunc(l.Writes, func(w entry.Write) bool { return lastOwed[w.Key].id == "" })
+			lastMade.add(l)
+		}); err != nil {
+			return err
+		}
+	}
+	for page := range owed.Pages {
 		var txn entry.Txn
 		add := func(kv entry.KV, err error) error {
 			txn.If, txn.Put = append(txn.If, entry.Cond{Key: kv.Key}), append(txn.Put, kv)
@@ -68,7 +63,6 @@ func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
 		}
 		var err error
 		var skipped []string
-		page := owed.Page(skip, repayBatch)
 		for _, r := range page.Removals {
 			err = cmp.Or(err, add(r.KV()))
 		}
@@ -100,7 +94,7 @@ func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
 func (s *Store) reportSkipped(changes []entry.Lasting, key string) {
 	for _, l := range changes {
 		if slices.ContainsFunc(l.Writes, func(w entry.Write) bool { return w.Key == key }) {
-			s.opts.Log.Error("a change that a recovery had lost was not made again, because its entry has changed since; check it, and repeat it by hand",
+			s.opts.Log.Error("an entry has changed since a recovery lost a change to it, so only that change's revocations are made again; check the rest",
 				"change", l.What, "made", time.UnixMilli(l.AtMs).UTC(), "entry", key)
 		}
 	}
@@ -113,17 +107,15 @@ type listedWrite struct {
 	value []byte
 }
 
-// lastWrites returns the latest write to each key.
-func lastWrites(changes []entry.Lasting) map[string]listedWrite {
-	last := map[string]listedWrite{}
-	for _, l := range changes {
-		for _, w := range l.Writes {
-			if l.After >= last[w.Key].after {
-				last[w.Key] = listedWrite{l.ID, l.After, w.Value}
-			}
+// lastWrites has the latest write to each key.
+type lastWrites map[string]listedWrite
+
+func (last lastWrites) add(l entry.Lasting) {
+	for _, w := range l.Writes {
+		if l.After >= last[w.Key].after {
+			last[w.Key] = listedWrite{l.ID, l.After, w.Value}
 		}
 	}
-	return last
 }
 
 // writeAgain adds a write that was first made after some revision, unless the key has been given another value since.

@@ -23,24 +23,15 @@ const (
 // Removals returns every one that has been applied.
 func (s *Store) Removals() *pack.Removals { return &s.removals }
 
-// loadRemovals reads the removals and the lasting changes from the index.
+// loadRemovals reads them from the index.
 func (s *Store) loadRemovals() error {
-	s.lasting.Store(new([]entry.Lasting))
-	var all []entry.Entry
-	for _, kind := range []string{entry.RemovalKind, entry.LastingKind} {
-		for keys := (entry.Range{From: kind + "/", To: kind + "/" + entry.LastKey}); keys.From != ""; {
-			page, err := s.Scan(keys)
-			if err != nil {
-				return err
-			}
-			all, keys.From = append(all, page.Entries...), page.Next
-		}
-	}
-	list, err := entry.Removals(all...)
-	s.removals.Add(list...)
-	for _, e := range all {
-		err = cmp.Or(err, s.addLasting([]entry.KV{{Key: e.Key, Value: e.Value}}))
-	}
+	var all []entry.Removal
+	err := s.eachOfKind(entry.RemovalKind, func(e entry.Entry) error {
+		found, err := entry.Removals(e)
+		all = append(all, found...)
+		return err
+	})
+	s.removals.Add(all...)
 	return err
 }
 

@@ -62,7 +62,6 @@ type Store struct {
 	packs pack.Folder
 
 	removals pack.Removals
-	lasting  atomic.Pointer[[]entry.Lasting] // only ever appended to
 
 	snapshot atomic.Pointer[Snapshot]
 	// replacing is held to write the snapshot's file, and guards installed.

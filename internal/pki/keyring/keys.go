@@ -135,6 +135,30 @@ func (key *Key) Revoke() error {
 	return nil
 }
 
+// Withdraw revokes a key even if it is in use. It is then replaced by the given successor, which may be nil, or else by
+// a staged or new key. A signing key that takes its place may have yet to be endorsed.
+func (k *Keys) Withdraw(id string, successor *Key) (err error) {
+	if old := k.Find(id); old.State == api.KeyActive {
+		kind := old.Kind
+		if successor != nil && k.Find(successor.ID) == nil {
+			adopted := *successor
+			if adopted.State = api.KeyStaged; !adopted.JWK().EndorsedBy(k.AuditKey) {
+				adopted.Endorsement = nil
+			}
+			k.List = append(k.List, adopted)
+		}
+		next := k.first(func(key Key) bool { return successor != nil && key.ID == successor.ID && key.State == api.KeyStaged })
+		if next == nil {
+			if next, err = k.Stage(kind); err != nil {
+				return err
+			}
+		}
+		k.Find(id).move(api.KeyRetired)
+		next.move(api.KeyActive)
+	}
+	return k.Find(id).Revoke()
+}
+
 // Endorse records the audit key's endorsements, by signing key id. The audit
 // key may be a new one if it endorses every signing key that is published.
 func (k *Keys) Endorse(auditKey sig.PublicKey, endorsements map[string][]byte) error {

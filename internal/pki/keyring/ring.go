@@ -99,16 +99,6 @@ func (k *Keys) jwks() api.JWKS {
 	return set
 }
 
-// Revoked counts the keys that are revoked.
-func (k *Keys) Revoked() (count int) {
-	for _, key := range k.List {
-		if key.State == api.KeyRevoked {
-			count++
-		}
-	}
-	return count
-}
-
 // Authority returns the authority that issues new certificates.
 func (k *Keys) Authority() (*identity.Authority, error) {
 	return identity.ParseAuthority(k.Active(api.KeyAuthority).Secret)

@@ -48,7 +48,7 @@ func (s *service) status(r *web.Request) (any, error) {
 	for i := range v.Coordinators {
 		v.Coordinators[i].SafeToStop = v.coordinatorHarm([]string{v.Coordinators[i].Name}) == ""
 	}
-	v.Zones = v.zones()
+	v.Zones, v.ToRedo = v.zones(), v.snapshot.ToRedo()
 	return v.Status, nil
 }
 

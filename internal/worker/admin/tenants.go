@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"regioncheck/api"
@@ -54,11 +55,39 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 		tenant.FreshSeconds = cmp.Or(settings.FreshSeconds, tenant.FreshSeconds, catalog.DefaultFreshSeconds)
 		tenant.SubjectRate = cmp.Or(settings.SubjectRate, tenant.SubjectRate, catalog.DefaultSubjectRate)
 		if days != nil && *days != tenant.RetentionDays {
-			tenant.RetentionDays, tenant.RetentionSet = *days, laterClock(tx)
-			tx.Outlast("set the retention period of %s to %d days", name, *days)
+			setRetention(tx, &tenant, retention{Tenant: name, Replaces: tenant.RetentionSet, Days: *days, Set: laterClock(tx)})
 		}
 		catalog.Tenants.Put(tx, name, tenant)
 		return describeTenant(name, &tenant), nil
+	})
+}
+
+// A retention period shares its entry with the tenant's other settings.
+const retentions = catalog.Redo[retention]("retention")
+
+type retention struct {
+	Tenant string `json:"tenant"`
+	// Replaces is when the period before it was set.
+	Replaces time.Time `json:"replaces,omitzero"`
+	Days     uint32    `json:"days"`
+	Set      time.Time `json:"set"`
+}
+
+func setRetention(tx *catalog.Tx, tenant *catalog.Tenant, r retention) {
+	const what = "set the retention period of %s to %d days"
+	tenant.RetentionDays, tenant.RetentionSet = r.Days, r.Set
+	tx.Outlast(what, r.Tenant, r.Days)
+	retentions.List(tx, r, what, r.Tenant, r.Days)
+}
+
+// RedoRetention sets again each period that a recovery has lost, unless the operator has set another since.
+func RedoRetention(ctx context.Context, c *catalog.Catalog) error {
+	return retentions.Run(ctx, c, func(tx *catalog.Tx, r retention) error {
+		if tenant, found := catalog.Tenants.Read(tx, r.Tenant); found && tenant.RetentionSet.Equal(r.Replaces) {
+			setRetention(tx, &tenant, r)
+			catalog.Tenants.Put(tx, r.Tenant, tenant)
+		}
+		return nil
 	})
 }
 

@@ -1,13 +1,13 @@
 package admin
 
 import (
-	"cmp"
+	"maps"
+	"slices"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/web"
-	"regioncheck/internal/pki/identity"
 )
 
 func describeListing(id string, listing *catalog.Listing) api.ListingRecord {
@@ -84,27 +84,13 @@ func (s *service) resurvey(r *web.Request) (any, error) {
 	})
 }
 
-// revokeVerifier also works on one that has been retired, whose listings are all that is left.
 func (s *service) revokeVerifier(r *web.Request) (any, error) {
-	name := r.PathValue("name")
 	return r.Change(func(tx *catalog.Tx) (any, error) {
+		listings, err := s.Registry.RevokeVerifier(tx, r.PathValue("name"))
 		var revoked []api.ListingRecord
-		for id, found := range catalog.Listings.All(tx.Snapshot(), "") {
-			if found.Verifier == name {
-				listing, _ := catalog.Listings.Read(tx, id)
-				listing.Revoked = cmp.Or(listing.Revoked, tx.Now())
-				catalog.Listings.Put(tx, id, listing)
-				revoked = append(revoked, describeListing(id, &listing))
-			}
+		for _, id := range slices.Sorted(maps.Keys(listings)) {
+			revoked = append(revoked, describeListing(id, new(listings[id])))
 		}
-		if revoked == nil {
-			return nil, api.Refuse(api.CodeNotFound, "there has been no verifier %.80q", name)
-		}
-		tx.VoidJudgements()
-		tx.Outlast("revoked the verifier %s", name)
-		if node, _ := enrol.Read(tx, name); node.Role() == identity.Verifier {
-			return revoked, s.Registry.Remove(tx, node)
-		}
-		return revoked, nil
+		return revoked, err
 	})
 }

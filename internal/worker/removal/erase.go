@@ -81,7 +81,7 @@ func (s *Service) erase(r *web.Request) (any, error) {
 		return nil, err
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
-		if hold, held := holds.Read(tx, holdID(r.Tenant, wanted.Subject)); held {
+		if hold, held := firstHold(tx, r.Tenant, subjectID(r.Tenant, wanted.Subject)); held {
 			return nil, api.Refuse(api.CodeConflict, "that subject has the hold %s, and cannot be erased until that is removed", hold.ID)
 		}
 		policy, _ := policies.Read(tx, r.Tenant)

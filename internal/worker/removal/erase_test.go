@@ -14,6 +14,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
@@ -49,8 +50,14 @@ func (r *rig) Status(ctx context.Context) (ledger.Status, error) {
 
 func newRig(t *testing.T) *rig {
 	t.Helper()
-	r := &rig{Client: ledgertest.Start(t, 1).Client()}
-	r.service = &Service{Ledger: r, Catalog: catalog.New(r.Client), Forget: func(context.Context, *catalog.Tx, string, string) error {
+	c := ledgertest.Start(t, 1).Client()
+	return newRigOn(t, c, c)
+}
+
+func newRigOn(t *testing.T, c *ledger.Client, store catalog.Store) *rig {
+	t.Helper()
+	r := &rig{Client: c}
+	r.service = &Service{Ledger: r, Catalog: catalog.New(store), Forget: func(context.Context, *catalog.Tx, string, string) error {
 		r.forgotten.Add(1)
 		return nil
 	}}
@@ -187,4 +194,31 @@ func TestAServerThatIsOldEnoughIsForgottenThoughItsVerdictsCannotBeCounted(t *te
 		require.NoError(t, err)
 		require.Equal(t, []any{true, int64(forgotten)}, []any{erasure.AtLeast, r.forgotten.Load()})
 	}
+}
+
+func TestALateListHoldsWhateverHasBeenHeldAndReleasedSince(t *testing.T) {
+	t.Parallel()
+	store := catalogtest.New()
+	r := newRigOn(t, ledgertest.Start(t, 1).Client(), store)
+	hold := func() api.Hold {
+		hold, err := r.holder.Hold(t.Context(), api.NewHold{Subject: "alice"})
+		require.NoError(t, err)
+		return hold
+	}
+	var lost api.Hold
+	deliver := store.Lose(t, func() {
+		lost = hold()
+		_, err := r.holder.SetLeastAge(t.Context(), 30)
+		require.NoError(t, err)
+	})
+	other := hold()
+	deliver()
+	_, err := r.holder.RemoveHold(t.Context(), other.ID)
+	require.NoError(t, err)
+
+	held, err := r.holder.HoldsOf(t.Context(), "alice")
+	require.NoError(t, err)
+	require.Equal(t, api.Holds{LeastAgeDays: 30, Holds: []api.Hold{lost}}, held)
+	_, err = r.eraser.Erase(t.Context(), "alice")
+	require.ErrorContains(t, err, lost.ID)
 }

@@ -14,7 +14,7 @@ import (
 
 const maxLabelBytes = 200
 
-// A policy is what keeps a tenant's verdicts from removal. Every hold writes it, so a removal needs to depend on nothing else.
+// A policy keeps a tenant's younger verdicts from erasure.
 type policy struct {
 	LeastAgeDays uint32 `json:"least_age_days,omitzero"`
 	// Holds is the count that 0.3.0 kept. Nothing reads it, since a recovery can bring back a hold without its count.
@@ -28,7 +28,10 @@ var (
 		}
 		return catalog.Shown{Tenant: tenant, Name: tenant, Value: api.LeastAge{Days: p.LeastAgeDays}}
 	})
-	// holds are kept by holdID, which does not name the subject, as it may be erased later.
+	// holdChanges has an entry for each tenant. Every change to its holds writes it, so a removal can depend on them all.
+	holdChanges = catalog.NewKind[struct{}]("holdchange")
+	// holds are kept by subjectID, a slash and their own id, so that no other change touches one that a recovery has lost.
+	// 0.3.0 kept them by subjectID alone.
 	holds = catalog.NewKind[api.Hold]("hold").WithQuota(catalog.Quota{What: "holds", Each: 10_000, All: 100_000}).
 		Audited(api.ChangeHold, func(id string, hold *api.Hold) catalog.Shown {
 			tenant, _, _ := strings.Cut(id, "/")
@@ -36,7 +39,8 @@ var (
 		})
 )
 
-func holdID(tenant, subject string) string {
+// subjectID does not name the subject, as it may be erased later.
+func subjectID(tenant, subject string) string {
 	return fmt.Sprintf("%s/%x", tenant, entry.SubjectHash(tenant, subject))
 }
 
@@ -47,7 +51,7 @@ func (s *Service) getHolds(r *web.Request) (any, error) {
 	}
 	prefix := r.Tenant + "/"
 	if query.Has("subject") {
-		prefix = holdID(r.Tenant, query.Get("subject"))
+		prefix = subjectID(r.Tenant, query.Get("subject"))
 	}
 	snapshot, err := s.Catalog.Sync(r.Context())
 	if err != nil {
@@ -71,13 +75,13 @@ func (s *Service) postHold(r *web.Request) (any, error) {
 		return nil, api.Refuse(api.CodeBadRequest, "a label has at most %d bytes", maxLabelBytes)
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
-		if hold, held := holds.Read(tx, holdID(r.Tenant, wanted.Subject)); held {
+		if hold, held := firstHold(tx, r.Tenant, subjectID(r.Tenant, wanted.Subject)); held {
 			return nil, api.Refuse(api.CodeConflict, "that subject has the hold %s already", hold.ID)
 		}
 		hold := api.Hold{ID: rand.Text(), Label: wanted.Label, At: time.UnixMilli(s.Ledger.NowMs()).UTC()}
-		holds.Put(tx, holdID(r.Tenant, wanted.Subject), hold)
+		holds.Put(tx, subjectID(r.Tenant, wanted.Subject)+"/"+hold.ID, hold)
 		tx.Outlast("added the hold %s of %s", hold.ID, r.Tenant)
-		changePolicy(tx, r.Tenant, func(*policy) {})
+		holdChanges.Put(tx, r.Tenant, struct{}{})
 		return hold, nil
 	})
 }
@@ -88,7 +92,7 @@ func (s *Service) deleteHold(r *web.Request) (any, error) {
 			if hold.ID == r.PathValue("id") {
 				holds.Delete(tx, id)
 				tx.Outlast("removed the hold %s of %s", hold.ID, r.Tenant)
-				changePolicy(tx, r.Tenant, func(*policy) {})
+				holdChanges.Put(tx, r.Tenant, struct{}{})
 				return hold, nil
 			}
 		}
@@ -106,14 +110,18 @@ func (s *Service) putLeastAge(r *web.Request) (any, error) {
 		return nil, api.Refuse(api.CodeBadRequest, "days must be given, from 0 to %d", api.MaxRetentionDays)
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
-		changePolicy(tx, r.Tenant, func(p *policy) { p.LeastAgeDays = *wanted.Days })
+		policies.Read(tx, r.Tenant)
+		policies.Put(tx, r.Tenant, policy{LeastAgeDays: *wanted.Days})
 		tx.Outlast("set the least age of %s to %d days", r.Tenant, *wanted.Days)
 		return api.LeastAge{Days: *wanted.Days}, nil
 	})
 }
 
-func changePolicy(tx *catalog.Tx, tenant string, change func(*policy)) {
-	p, _ := policies.Read(tx, tenant)
-	change(&p)
-	policies.Put(tx, tenant, p)
+// firstHold returns one of the tenant's holds whose ids have a prefix, and makes the change depend on all of its holds.
+func firstHold(tx *catalog.Tx, tenant, prefix string) (*api.Hold, bool) {
+	holdChanges.Read(tx, tenant)
+	for _, hold := range holds.All(tx.Snapshot(), prefix) {
+		return hold, true
+	}
+	return nil, false
 }

@@ -69,8 +69,7 @@ func (s *Service) expire(ctx context.Context, name string, tenant catalog.Tenant
 	}
 	expiry := ledger.Removal{ID: before.Format(time.DateOnly), Tenant: name, After: head.Expired, UpTo: last.Seq, Chain: last.Chain, AtMs: s.Ledger.NowMs()}
 	return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		policies.Read(tx, name)
-		for range holds.All(tx.Snapshot(), name+"/") {
+		if _, held := firstHold(tx, name, name+"/"); held {
 			return errHeld // Only the start of a log can expire, and the subject may be there.
 		}
 		current, _ := catalog.Tenants.Read(tx, name)

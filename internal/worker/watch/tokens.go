@@ -71,7 +71,9 @@ func (s *Service) deleteToken(r *web.Request) (any, error) {
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		for id, token := range tokens.All(tx.Snapshot(), scoped(r.Tenant, "")) {
 			if token.ID == r.PathValue("id") {
-				tx.Outlast("revoked the join token %s of %s", token.ID, r.Tenant)
+				const what = "revoked the join token %s of %s"
+				tx.Outlast(what, token.ID, r.Tenant)
+				revokedTokens.List(tx, id, what, token.ID, r.Tenant) // Each use changes its entry.
 				tokens.Delete(tx, id)
 				return token, nil
 			}

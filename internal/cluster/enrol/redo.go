@@ -1,0 +1,143 @@
+package enrol
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/pki/sig"
+)
+
+// A node's entry and the keyring change for many reasons, so their revocations are also listed by what they mean.
+const (
+	endedNodes   = catalog.Redo[endedNode]("node")
+	revokedKeys  = catalog.Redo[revokedKey]("sharedkey")
+	recoveryKeys = catalog.Redo[replacedRecoveryKey]("recoverykey")
+)
+
+// An endedNode was removed, replaced or revoked.
+type endedNode struct {
+	Name    string `json:"name"`
+	Joined  string `json:"joined,omitzero"`
+	Revoked bool   `json:"revoked,omitzero"`
+}
+
+type revokedKey struct {
+	ID string `json:"id"`
+	// Keyring has a signing key's successor, which only the offline audit key could endorse again.
+	Keyring *keyring.Encrypted `json:"keyring,omitzero"`
+}
+
+type replacedRecoveryKey struct {
+	ID        string           `json:"id"`
+	Successor *api.RecoveryKey `json:"successor"`
+}
+
+// listRevocations lists what a change of the keyring has revoked.
+func listRevocations(tx *catalog.Tx, before, after *keyring.Keys, encrypted *keyring.Encrypted) {
+	for _, old := range before.List {
+		if old.State == api.KeyRevoked || after.Find(old.ID).State != api.KeyRevoked {
+			continue
+		}
+		revoked := revokedKey{ID: old.ID}
+		if old.Kind == api.KeySigning {
+			revoked.Keyring = encrypted
+		}
+		tx.VoidJudgements()
+		revokedKeys.List(tx, revoked, "revoked the %s key %s", old.Kind, old.ID)
+	}
+	if id := before.Recovery.ID(); id != after.Recovery.ID() {
+		recoveryKeys.List(tx, replacedRecoveryKey{id, after.Recovery}, "set the recovery key %s", after.Recovery.ID())
+	}
+}
+
+// Redo makes again the revocations that a recovery has lost.
+func (r *Registry) Redo(ctx context.Context) error {
+	return errors.Join(
+		endedNodes.Run(ctx, r.Catalog, r.endNode),
+		revokedKeys.Run(ctx, r.Catalog, r.revokeKey),
+		recoveryKeys.Run(ctx, r.Catalog, r.replaceRecoveryKey),
+	)
+}
+
+// endNode ends the node whatever certificates and keys it has been given since, and leaves any successor.
+func (r *Registry) endNode(tx *catalog.Tx, ended endedNode) error {
+	node, err := Read(tx, ended.Name)
+	switch member := err == nil; {
+	case member && node.Joined == ended.Joined && ended.Revoked:
+		_, err := r.RevokeVerifier(tx, ended.Name)
+		return err
+	case member && node.Joined == ended.Joined:
+		return r.Remove(tx, node)
+	}
+	// The node's entry is right, but the fleet or the keyring may still have the key of the one that ended.
+	keys, err := r.guardedKeys(tx)
+	if err != nil {
+		return err
+	}
+	reader, reads := keys.Readers[ended.Name]
+	verifier, verifies := catalog.Verifiers.Read(tx, ended.Name)
+	listing, _ := catalog.Listings.Read(tx, verifier.Listing)
+	switch {
+	case verifies && node.Role() != identity.Verifier:
+		catalog.Verifiers.Delete(tx, ended.Name)
+	case verifies && listing.Key != sig.PublicKey(node.PublicKey).String():
+		return r.putWithKey(tx, node)
+	case reads && node.Role() != identity.Coordinator:
+		return r.dropReader(tx, ended.Name)
+	case reads && !bytes.Equal(reader, node.PublicKey):
+		return r.putWithKey(tx, node)
+	}
+	return nil
+}
+
+const (
+	errAuthorityInUse = catalog.Unfinished("revoking it now would lock nodes out: run 'regioncheck keys rotate authority'")
+	errUnendorsed     = catalog.Unfinished("no verdict verifies until its successor is endorsed: run 'regioncheck keys endorse'")
+)
+
+// revokeKey first replaces a key that is in use, since the recovery has lost its rotation too.
+func (r *Registry) revokeKey(tx *catalog.Tx, revoked revokedKey) error {
+	keys, err := r.guardedKeys(tx)
+	if err != nil {
+		return err
+	}
+	if key := keys.Find(revoked.ID); key != nil && key.State != api.KeyRevoked {
+		if key.Kind == api.KeyAuthority && (key.State == api.KeyActive || certifiesANode(tx.Snapshot(), key.ID)) {
+			return errAuthorityInUse
+		}
+		lost := new(keyring.Keys)
+		if revoked.Keyring != nil {
+			if opened, err := r.Decrypt(revoked.Keyring); err == nil { // This coordinator may have joined since.
+				lost = opened
+			}
+		}
+		err = r.ChangeKeys(tx, func(changed *keyring.Keys) error {
+			keys = changed
+			return changed.Withdraw(revoked.ID, lost.Active(key.Kind))
+		})
+	}
+	if err == nil && revoked.Keyring != nil && keys.Active(api.KeySigning).Endorsement == nil {
+		return errUnendorsed
+	}
+	return err
+}
+
+func certifiesANode(s *catalog.Snapshot, authority string) bool {
+	return slices.ContainsFunc([]identity.Role{identity.Ledger, identity.Coordinator, identity.Verifier}, func(role identity.Role) bool {
+		return slices.ContainsFunc(WithRole(s, role), func(n *Node) bool { return n.InUse.Authority == authority })
+	})
+}
+
+func (r *Registry) replaceRecoveryKey(tx *catalog.Tx, replaced replacedRecoveryKey) error {
+	keys, err := r.guardedKeys(tx)
+	if err != nil || keys.Recovery.ID() != replaced.ID {
+		return err
+	}
+	return r.ChangeKeys(tx, func(keys *keyring.Keys) error { return keys.SetRecovery(replaced.Successor) })
+}

@@ -1,0 +1,79 @@
+package watch
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"regioncheck/internal/cluster/catalog"
+)
+
+// No recovery gives an agent's key or a join token its power back.
+const (
+	endedKeys     = catalog.Redo[agentKeys]("agentkeys")
+	revokedTokens = catalog.Redo[string]("fleettoken")
+)
+
+// agentKeys are those that one edit ended, by removing their servers or giving them other keys.
+type agentKeys struct {
+	Tenant string `json:"tenant"`
+	AtMs   int64  `json:"at_ms"`
+	// Hashes has a keyHash for each, one after another. It names no server, since that may be erased later.
+	Hashes []byte `json:"hashes"`
+}
+
+type keyHash [12]byte
+
+func hashOf(tenant string, s *server) keyHash {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", tenant, s.Name, s.Key))
+	return keyHash(sum[:len(keyHash{})])
+}
+
+// listEndedKeys lists the keys that the change ends.
+func (c *change) listEndedKeys() {
+	ended, count := agentKeys{Tenant: c.tenant, AtMs: c.Mark.AtMs}, 0
+	for _, each := range c.Steps {
+		old, found := servers.Get(c.Snapshot(), scoped(c.tenant, each.Name))
+		if found && (each.Next == nil || old.Key != "" && old.Key != each.Next.Key) {
+			hash := hashOf(c.tenant, old)
+			ended.Hashes, count = append(ended.Hashes, hash[:]...), count+1
+		}
+	}
+	if count > 0 {
+		endedKeys.List(c.Tx, ended, "removed or gave new keys to watched servers of %s: %d", c.tenant, count)
+	}
+}
+
+// Redo removes the servers and join tokens that a recovery has brought back.
+func (s *Service) Redo(ctx context.Context) error {
+	return errors.Join(
+		revokedTokens.Run(ctx, s.Catalog, func(tx *catalog.Tx, id string) error {
+			if _, found := tokens.Read(tx, id); found {
+				tokens.Delete(tx, id)
+			}
+			return nil
+		}),
+		endedKeys.Run(ctx, s.Catalog, func(tx *catalog.Tx, ended agentKeys) error { return s.endKeys(ctx, tx, ended) }),
+	)
+}
+
+// endKeys leaves a server that has been enrolled again since the edit.
+func (s *Service) endKeys(ctx context.Context, tx *catalog.Tx, ended agentKeys) error {
+	c, err := s.newChange(ctx, tx, ended.Tenant)
+	if err != nil {
+		return err
+	}
+	hashes := map[keyHash]bool{}
+	for rest := ended.Hashes; len(rest) >= len(keyHash{}); rest = rest[len(keyHash{}):] {
+		hashes[keyHash(rest)] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.all)) {
+		if each := c.all[name]; each.SinceMs <= ended.AtMs && hashes[hashOf(ended.Tenant, each)] {
+			c.set(name, nil)
+		}
+	}
+	return c.finish()
+}
