@@ -27,14 +27,49 @@ because a round trip for each would double the ledger's requests. That copy is a
 
 The rule is that a write is skipped if its key has been given another value since. Revisions jump at a recovery, so what an operator does afterwards always stands.
 A key that is as a listed change left it is dated by that change, and not by its own revision. Otherwise a late list brought back a node that had since been removed,
-and could not revoke an admin key that a shorter list had created. The cost is that a late list cannot correct an entry which has been changed since in any other way,
-such as the keyring. A restore asks for every list, so this needs `--accept-loss` or a force.
+and could not revoke an admin key that a shorter list had created. That rule alone was not enough: see [the next section](#a-list-that-arrives-late).
 
 The first plan listed only revocations. That was wrong in three ways. A restore that revokes the old admin key, and lacks its successor, locks the operator out.
 A node whose old certificate is revoked, and whose new one is not on record, cannot check in. A node's entry could also come back without the verifier's listing that belongs to it.
 So new admin keys and all changes to nodes and shared keys are listed. That also lists an intruder's changes, hence `--erasures-only`.
 That records them in the new ledger with no writes. At first it only skipped them, and the replica made them again from its own list as it started.
-A watched server's removal is not listed, because the list is kept for ever and a server's name can be erased.
+
+## A list that arrives late
+
+After `--accept-loss` or a force, a list can arrive when the cluster has been running for days. The copy was then skipped wherever anything else had written its entry.
+A renewal kept a revoked verifier in the cluster, a new coordinator kept a revoked signing key alive, one use kept a revoked join token, and any hold undid a least age.
+
+| Option | Against it |
+|---|---|
+| Let the ledger merge the members of an entry | The keyring is encrypted, and a node's new certificate is in no list. |
+| Keep an entry for each revocation, which every reader consults | Coordinators hold those for ever, and a revoked key that is in use needs a successor. |
+| **Keep the copy, and also list what the change means** | A coordinator acts a moment after the ledger serves, and each kind needs a few lines. |
+
+The meaning is one more write in the listed copy, to a key of the kind `redo` that the change itself never writes. So only a ledger that has lost the change gets it, and the ledger's one rule always lets it through.
+A coordinator acts on it and deletes it. When the copy has applied in full, as in a restore with every list, there is nothing to do.
+
+| Change | What it means |
+|---|---|
+| A node is removed, replaced or revoked | The node that joined with that first certificate ends, whatever keys it has now. A successor with its name stays. |
+| A shared key is revoked | It is revoked, and replaced first if it is in use. A signing key's successor comes from the listed keyring, with its endorsement. |
+| The recovery key or a retention period is set | It is set, if the one that it replaced is still there. |
+| A fleet's join token is revoked | It is deleted. |
+| A watched server is removed or gets another key | A server with that name and key is removed, unless it has been enrolled again since. |
+
+Holds needed no such thing. Each now has its own entry, and no longer rewrites the least age.
+
+Two cases wait for the operator, and `status` names them. An authority that still certifies nodes is not revoked until it has been rotated, because that would lock every node and client out.
+A signing key whose successor cannot be opened, or was endorsed by another audit key, is revoked at once, and its successor needs an endorsement.
+A certificate that `nodes rotate` retired is refused, but its renewals are not. That command is no defence against a thief, who could answer it too.
+
+At first a watched server's removal was not listed, since its name can be erased. But a restore then gave a stolen agent's key its power back. The list now has 12 bytes of a hash of the name and the key.
+A hold's label stays in the lists. `audit changes` keeps it for ever too, and the subject's hash beside it is the one that an erasure keeps, so the manual says to put no names in labels.
+
+## Memory
+
+A replica kept every listed change in memory, and a set of all their ids. It now reads them from its index, and appends to its list by revision.
+With 100,000 holds in a list of 36 MB, what stays in memory fell from 48 MB to 0.1 MB. A start still reads and writes the whole list once, which took 1 to 2 s on a busy machine.
+Erasures and expiries are still held in memory, since every read applies them.
 
 ## Checksums
 
