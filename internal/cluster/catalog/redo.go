@@ -45,17 +45,17 @@ func (r Redo[T]) List(tx *Tx, value T, format string, args ...any) {
 	tx.redos = append(tx.redos, listed.Put...)
 }
 
-// Unfinished is what an act returns when the rest is up to the operator. Its writes are saved, and it is tried again.
-type Unfinished string
+// UnfinishedError is what an act returns when the rest is up to the operator. Its writes are saved, and it is tried again.
+type UnfinishedError string
 
-func (u Unfinished) Error() string { return string(u) }
+func (u UnfinishedError) Error() string { return string(u) }
 
 // Run acts on each value that a recovery has left, in order. act must change nothing if the change has been made already.
-// A value that is refused or Unfinished stays, and does not hold up the next.
+// A value that is refused or unfinished stays, and does not hold up the next.
 func (r Redo[T]) Run(ctx context.Context, c *Catalog, act func(*Tx, T) error) (left error) {
 	for id, found := range redos.All(c.Snapshot(), string(r)+"/") {
 		var value T
-		var unfinished Unfinished
+		var unfinished UnfinishedError
 		err := json.Unmarshal(found.Value, &value)
 		if err == nil {
 			err = c.Update(ctx, func(tx *Tx) error {

@@ -97,8 +97,8 @@ func (r *Registry) endNode(tx *catalog.Tx, ended endedNode) error {
 }
 
 const (
-	errAuthorityInUse = catalog.Unfinished("revoking it now would lock nodes out: run 'regioncheck keys rotate authority'")
-	errUnendorsed     = catalog.Unfinished("no verdict verifies until its successor is endorsed: run 'regioncheck keys endorse'")
+	errAuthorityInUse = catalog.UnfinishedError("revoking it now would lock nodes out: run 'regioncheck keys rotate authority'")
+	errUnendorsed     = catalog.UnfinishedError("no verdict verifies until its successor is endorsed: run 'regioncheck keys endorse'")
 )
 
 // revokeKey first replaces a key that is in use, since the recovery has lost its rotation too.
