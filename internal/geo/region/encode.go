@@ -10,9 +10,16 @@ import (
 
 const formatVersion = 1
 
-// Encode returns the stored form: the format's version, the centre, and each
-// ring as its length and the steps from vertex to vertex. Files that differ only
-// in winding, order, starting points or repeated points have the same one.
+// Encode returns the stored form, whose SHA-256 is a verdict's region_hash:
+//
+//  1. The format, as the byte 1.
+//  2. The centre's latitude and longitude, as big-endian 64-bit floats.
+//  3. The number of rings, as a varint.
+//  4. For each ring, its number of vertices as a varint, and then each one's longitude and latitude as zigzag varints.
+//     Those are in units of 10⁻⁷ degree, as the step from the vertex before. The very first is from 0, 0.
+//
+// Rings have the inside on their left, start at their least vertex, do not repeat it, and are sorted. So files that differ
+// only in winding, order, starting points or repeated points have the same stored form.
 func (r *Region) Encode() []byte {
 	b := codec.AppendFloat(codec.AppendFloat([]byte{formatVersion}, r.centre.Lat), r.centre.Lon)
 	b = binary.AppendUvarint(b, uint64(len(r.rings)))
