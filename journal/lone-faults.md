@@ -19,7 +19,11 @@ An ask gets `unavailable` only if a pick from another coordinator's verifiers su
 so two coordinators cannot send callers to each other. For about 100 ms and a round trip after a loss there is no such answer, and asks are served as if the loss were real.
 
 Readiness is stricter, since it moves all callers: another coordinator must have every verifier of this one, and over twice as many. The coordinator
-with the most verifiers therefore stays ready. One that is not ready for this reason also refuses a submission whose reports it would discard as down.
+with the most verifiers therefore stays ready.
+
+A submission also gets `unavailable` if this coordinator would discard some of its reports as down, and another can use every verifier that reported. At first
+only a coordinator that was not ready did this. With the heartbeats of two verifiers of five blocked at one coordinator, 4 checks of 200 then ended in `too_few_verifiers`,
+and now none does. A region that another coordinator can serve is no outage for watched servers either.
 
 With the failing name server, all 60 asks are now confirmed. `/readyz` fails, and `status` exits with 3 through either coordinator.
 

@@ -50,3 +50,11 @@ over half of the fleet.
 Dropping packets in the link would not have reached the coordinators' tests, and the product must know nothing of the
 lab. So a scenario with `block_probes` puts a forwarder at each verifier's listed ports, which keeps loopback source
 addresses. The link's provers go around it, so that it adds nothing to their round trips.
+
+## Agents and failing WebSockets
+
+A fault of the WebSockets alone, such as an expired certificate, was an outage for watched servers. That suspended their flags, although agents use UDP unless
+they are behind a proxy. A report does not say which transport it came by, so the service cannot keep an outage for each.
+
+Now only UDP decides an outage. A server's ask gets verifiers whose WebSocket fails if the region cannot be confirmed without them. Ignoring WebSockets
+altogether would have flagged the agents behind proxies. So a missing report from such a verifier is marked `down`, which counts against no server.

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"strings"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -24,7 +22,7 @@ var refusalDetails = map[admit.Cause]string{
 // place takes room on the verifiers that the prover will call.
 func (c *Coordinator) place(a *admitted, choices []choice) (priority bool, refusal admit.Refusal) {
 	// Each report counts for a server, and no bettor waits, so a server calls its spares too.
-	server := a.Data != "" || strings.HasPrefix(a.Context, api.ServerContext)
+	server := a.Data != "" || isServer(a.Context)
 	called := make([]roster.Verifier, 0, len(choices))
 	for i := range choices {
 		if server {

@@ -11,10 +11,13 @@ import (
 	"regioncheck/internal/protocol/decision"
 )
 
+// isServer reports whether a check with that context is of a watched server.
+func isServer(context string) bool { return strings.HasPrefix(context, api.ServerContext) }
+
 // checkTenantsAsk is checkAsk for one that a caller wrote. A verdict with a server's context would count for that
 // server, whatever the ask's terms and however many tries it took.
 func checkTenantsAsk(ask *api.Ask) error {
-	if strings.HasPrefix(ask.Context, api.ServerContext) {
+	if isServer(ask.Context) {
 		return api.Refuse(api.CodeBadRequest, "a context that begins with %q is a server's, and only its agent can ask with it", api.ServerContext)
 	}
 	return checkAsk(ask)

@@ -43,11 +43,25 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 		return record.Case{}, web.Unavailable(roster.ErrGracePeriod.Error())
 	}
 	if unheard {
-		if err := c.Reach.Outdone(); err != nil { // Another coordinator would count those reports.
-			return record.Case{}, web.Unavailable(err.Error())
+		if err := c.countedElsewhere(rec); err != nil {
+			return record.Case{}, err
 		}
 	}
+	c.excuseWebSockets(rec)
 	return prepared, nil
+}
+
+// excuseWebSockets marks a verifier as down if its WebSocket fails and a server has no report from it. The agent may be
+// behind a proxy, and must not be flagged for that. An agent with data always uses UDP.
+func (c *Coordinator) excuseWebSockets(rec *record.Record) {
+	if !isServer(rec.Challenge.Context) || rec.Challenge.Data != nil {
+		return
+	}
+	for i, pick := range rec.Challenge.Picks {
+		if w := &rec.Measurements[i]; w.Report == nil && w.Health == "" && c.Reach.Verifier(pick.Verifier).NoWebSocket() {
+			w.Health = api.DiscardDown
+		}
+	}
 }
 
 func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, rec *record.Record) ([]*record.Verifier, error) {

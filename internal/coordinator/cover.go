@@ -10,8 +10,8 @@ import (
 	"regioncheck/internal/coordinator/pick"
 )
 
-// Covers reports whether the verifiers that are up could confirm a prover in the tenant's region. They would not if
-// several of them fail this coordinator's own tests, as when a firewall drops the probes to all.
+// Covers reports whether the verifiers that are up could confirm an agent in the tenant's region, through this coordinator
+// or another. They would not if several of them fail its tests over UDP, as when a firewall drops the probes to all.
 func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint api.Point) bool {
 	if c.unasked(tenant, region) {
 		return true
@@ -20,9 +20,13 @@ func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint ap
 	if err != nil {
 		return false
 	}
-	choices, down, err := c.pick(plan, &api.Ask{Hint: &hint})
-	cutOff := slices.DeleteFunc(choices, func(picked choice) bool { return !plan.candidates[picked.Index].reach.CutOff() })
-	return err == nil && !down && len(cutOff) < 2 // One verifier alone must not be able to declare an outage.
+	ask := &api.Ask{Hint: &hint, Context: api.ServerContext}
+	choices, down, err := c.pick(plan, ask)
+	if err != nil || down {
+		return c.elsewhere(plan, ask) != nil
+	}
+	cutOff := slices.DeleteFunc(choices, func(picked choice) bool { return !plan.candidates[picked.Index].reach.NoUDP() })
+	return len(cutOff) < 2 // One verifier alone must not be able to declare an outage.
 }
 
 // RestsOnOne reports whether asks in the tenant's region are refused because no proof there could survive a liar.

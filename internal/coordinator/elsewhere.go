@@ -10,6 +10,7 @@ import (
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/protocol/record"
 )
 
 // Sight returns the verifiers that this coordinator can use, for comparison with the others.
@@ -40,6 +41,23 @@ func (c *Coordinator) elsewhere(plan *plan, ask *api.Ask) error {
 		})
 		if err == nil && slices.ContainsFunc(picked, lacks) {
 			return web.Unavailable(fmt.Sprintf("this coordinator cannot use verifiers that the region needs, but %s can", peer.Name))
+		}
+	}
+	return nil
+}
+
+// countedElsewhere is for a submission that names a verifier which is down here. It returns a problem if another coordinator
+// can use every verifier that reported, and this one cannot. Two coordinators can never say that of each other.
+func (c *Coordinator) countedElsewhere(rec *record.Record) error {
+	for _, peer := range c.Reach.Better() {
+		lostHere, lostThere := false, false
+		for i, w := range rec.Measurements {
+			if heard := w.Health != api.DiscardDown; w.Report != nil {
+				lostHere, lostThere = lostHere || !heard, lostThere || !peer.CanUse(rec.Challenge.Picks[i].Verifier, heard)
+			}
+		}
+		if lostHere && !lostThere {
+			return web.Unavailable(fmt.Sprintf("this coordinator does not hear some verifiers that reported, but %s does", peer.Name))
 		}
 	}
 	return nil

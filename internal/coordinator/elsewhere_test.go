@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/protocol/record/recordtest"
 )
 
 // lose makes the first n verifiers fall silent at this coordinator.
@@ -40,6 +40,7 @@ func TestAnAskGoesElsewhereOnlyIfAnotherCoordinatorCouldConfirmIt(t *testing.T) 
 			r.Reach.NoteSight("c2", theirs, r.Sight(true), time.Now())
 			_, err := r.ask()
 			assert.Equal(t, c.elsewhere, codeOf(err) == api.CodeUnavailable, "%s: %v", name, err)
+			assert.Equal(t, c.elsewhere, r.Covers(t.Context(), northline, "US-CO", api.Point(recordtest.Denver)), name)
 			assert.Equal(t, c.ready, r.Ready() == nil, name)
 
 			time.Sleep(3 * time.Second)
@@ -60,13 +61,31 @@ func TestAnAskIsNotSentToACoordinatorThatMayBeNoBetter(t *testing.T) {
 	})
 }
 
-func TestReportsAreNotDiscardedByACoordinatorThatAloneHearsNoVerifier(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		submission, theirs := r.measure(), r.Sight(true)
-		r.lose(5)
-		r.Reach.NoteSight("c2", theirs, r.Sight(true), time.Now())
-		_, err := r.Submit(t.Context(), submission)
-		require.Equal(t, api.CodeUnavailable, codeOf(err))
-	})
+func TestReportsAreNotDiscardedByACoordinatorThatAloneMissesTheirVerifiers(t *testing.T) {
+	for name, c := range map[string]struct {
+		lostHere, lostThere, unreported int
+		elsewhere                       bool
+	}{
+		"most are lost here":           {5, 0, 0, true},
+		"one is lost here":             {1, 0, 0, true},
+		"one of three is lost at both": {3, 1, 0, false},
+		"that one has no report":       {3, 1, 1, true},
+		"none of them has a report":    {3, 0, 3, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			submission := r.measure()
+			submission.Reports = submission.Reports[c.unreported:]
+			r.lose(c.lostThere)
+			theirs := r.Sight(true)
+			r.lose(c.lostHere)
+			r.Reach.NoteSight("c2", theirs, r.Sight(true), time.Now())
+			_, err := r.Submit(t.Context(), submission)
+			if c.elsewhere {
+				assert.Equal(t, api.CodeUnavailable, codeOf(err), name)
+			} else {
+				assert.NoError(t, err, name)
+			}
+		})
+	}
 }

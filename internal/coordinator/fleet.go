@@ -115,6 +115,13 @@ func (f *fleet) load(i int) (busy float64, usable bool) {
 	return busy, state == standing.InService
 }
 
+// loadOverUDP is load for a prover that needs no WebSocket.
+func (f *fleet) loadOverUDP(i int) (busy float64, usable bool) {
+	v := &f.candidates[i]
+	state, busy := standing.Live(v.member, nil, v.Checker.Key())
+	return busy, state == standing.InService && v.reach.UsableOverUDP()
+}
+
 // planned is what a catalog.Shape holds as its Plan.
 type planned struct {
 	fleet *fleet

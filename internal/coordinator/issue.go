@@ -224,6 +224,9 @@ type choice struct {
 // pick also reports whether verifiers that are down put CONFIRMED out of reach. The choices then only measure a distance.
 func (c *Coordinator) pick(plan *plan, ask *api.Ask) (choices []choice, verifiersDown bool, err error) {
 	picked, err := c.sets.Choose(plan.picker, (*geo.Point)(ask.Hint), ask.Policy, plan.load, plan.indexesOf(ask.Prepared)...)
+	if err != nil && isServer(ask.Context) { // Agents use UDP, unless they are behind a proxy.
+		picked, err = c.sets.Choose(plan.picker, (*geo.Point)(ask.Hint), ask.Policy, plan.loadOverUDP)
+	}
 	uncovered, verifiersDown := errors.AsType[pick.UncoveredError](err)
 	if verifiersDown {
 		picked, err = uncovered.Choices, nil

@@ -1,9 +1,12 @@
 package coordinator_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/client"
+	"regioncheck/internal/agent"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
@@ -74,4 +79,59 @@ func TestProbesThatAreBlockedAtEveryVerifierAreAnOutageForWatchedServers(t *test
 		require.NoError(t, lab.Heal(scenario.BlockProbes, v.Name))
 	}
 	await(false)
+}
+
+func TestWebSocketsThatFailAreNoOutageForAgentsAndCountAgainstNone(t *testing.T) {
+	t.Parallel()
+	for name, victims := range map[string][]string{"two": {"den-1", "slc-1"}, "all": sandbox.Colorado} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lab := labtest.Start(t, sandbox.Config{})
+			tenant, key := lab.As(lab.APIKeys[sandbox.Tenant]), sig.NewSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+			nodes, err := lab.Admin().Nodes(t.Context())
+			require.NoError(t, err)
+			for _, node := range nodes {
+				if slices.Contains(victims, node.Name) {
+					node.WebSocket = strings.Replace(lab.URLs[0], "https", "wss", 1) // The coordinator is the wrong service.
+					require.NoError(t, lab.Admin().EditNode(t.Context(), node.NodeSpec))
+				}
+			}
+			require.Eventually(t, func() bool {
+				status, err := lab.Admin().Status(t.Context())
+				return err == nil && len(victims) == len(slices.DeleteFunc(status.Verifiers, func(v api.VerifierStatus) bool { return len(v.Problems) == 0 }))
+			}, 40*time.Second, 100*time.Millisecond)
+
+			_, err = tenant.Enrol(t.Context(), []api.Server{{Name: "a", Key: key.Public().String(), Placement: api.Placement{
+				Region: "US-CO", Site: "Denver", Position: api.Point(labtest.Denver), IntervalSeconds: 5,
+			}}})
+			require.NoError(t, err)
+			mute := agent.Agent{
+				Service: withEvidence{lab.As("")}, Tenant: sandbox.Tenant, Name: "a", Key: key, Log: slog.New(slog.DiscardHandler),
+				Measure: func(context.Context, *api.Challenge) ([][]byte, error) { return nil, nil },
+			}
+			require.EventuallyWithT(t, func(c *assert.CollectT) {
+				verdict, err := mute.Check(t.Context())
+				require.NoError(c, err)
+				assert.Equal(c, api.ReasonTooFewVerifiers, verdict.Reason)
+				assert.Len(c, verdict.Evidence.Measurements, len(sandbox.Colorado))
+				for _, m := range verdict.Evidence.Measurements {
+					assert.Equal(c, slices.Contains(victims, m.Verifier), m.Reason == api.DiscardDown, m.Verifier)
+				}
+			}, 40*time.Second, 500*time.Millisecond)
+			// An outage would be recorded within a quarter of a second.
+			time.Sleep(time.Second)
+			require.Eventually(t, func() bool {
+				status, err := tenant.FleetStatus(t.Context(), api.FleetQuery{})
+				return err == nil && len(status.Outages) == 0
+			}, 40*time.Second, 100*time.Millisecond)
+		})
+	}
+}
+
+// withEvidence asks for the evidence of each verdict.
+type withEvidence struct{ *client.Client }
+
+func (w withEvidence) Submit(ctx context.Context, submission api.Submission) (*api.Verdict, error) {
+	submission.WithEvidence = true
+	return w.Client.Submit(ctx, submission)
 }

@@ -27,7 +27,7 @@ func (c *Coordinator) IssueSlot(ctx context.Context, tenant string, ask *api.Ask
 // pickForSlot takes no account of load, so that asking again brings no other verifiers to try one's luck at.
 func (c *Coordinator) pickForSlot(plan *plan, ask *api.Ask) ([]choice, error) {
 	picked, err := plan.picker.Choose((*geo.Point)(ask.Hint), ask.Policy, func(i int) (float64, bool) {
-		_, usable := plan.load(i)
+		_, usable := plan.loadOverUDP(i)
 		return 0, usable
 	})
 	for i := range picked {

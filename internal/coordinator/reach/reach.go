@@ -80,9 +80,15 @@ func (m *Monitor) Verifier(name string) *Verifier {
 // Usable reports whether new challenges should name the verifier.
 func (v *Verifier) Usable() bool { return !v.finding.Load().unusable }
 
-// CutOff reports whether this coordinator cannot use the verifier on one of its transports. Such a verifier stays Usable
-// if the fault may lie with the coordinator's own network, or if most verifiers share it.
-func (v *Verifier) CutOff() bool { return v.finding.Load().cutOff }
+// UsableOverUDP is Usable for a prover that needs no WebSocket.
+func (v *Verifier) UsableOverUDP() bool { return !v.finding.Load().unusableOverUDP }
+
+// NoUDP reports whether this coordinator cannot use the verifier over UDP. Such a verifier stays Usable if the fault may lie
+// with the coordinator's own network, or if most verifiers share it.
+func (v *Verifier) NoUDP() bool { return v.finding.Load().noUDP }
+
+// NoWebSocket is NoUDP for the verifier's WebSocket.
+func (v *Verifier) NoWebSocket() bool { return v.finding.Load().noWebSocket }
 
 // Problems lists the routes that fail. The caller must not change the list.
 func (v *Verifier) Problems() []api.RouteProblem { return v.finding.Load().problems }

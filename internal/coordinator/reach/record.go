@@ -35,9 +35,15 @@ type outcome struct {
 // A finding is what the tests say of one verifier.
 type finding struct {
 	problems []api.RouteProblem
-	unusable bool
-	// cutOff says that on some transport none of its routes works, whoever is to blame.
-	cutOff bool
+	// unusable leaves it out of challenges, and unusableOverUDP does so even for provers that need no WebSocket.
+	unusable, unusableOverUDP bool
+	// noUDP and noWebSocket say that none of its routes on that transport works, whoever is to blame.
+	noUDP, noWebSocket bool
+}
+
+// leaveOut notes that the verifier is unusable because of a route.
+func (f *finding) leaveOut(route string) {
+	f.unusable, f.unusableOverUDP = true, f.unusableOverUDP || !strings.HasPrefix(route, webSocket)
 }
 
 // record holds the latest tests, and tells a verifier's fault from the coordinator's own. It has no I/O and no clock.
@@ -162,9 +168,9 @@ func (r *record) blames(route route) bool {
 }
 
 // failsOn reports whether a route of that transport keeps failing, and no other of them works.
-func (v *tested) failsOn(t transport) (fails bool) {
+func (v *tested) failsOn(transport string) (fails bool) {
 	for _, route := range v.routes {
-		if !strings.HasPrefix(route.Route, t.name+"/") {
+		if !strings.HasPrefix(route.Route, transport+"/") {
 			continue
 		}
 		if route.Cause == "" && !isLookup(route.Route) {
@@ -197,9 +203,11 @@ func (r *record) findings() map[string]*finding {
 			if route.failures > 1 || route.Cause == api.RouteUntested {
 				f.problems = append(f.problems, route.RouteProblem)
 			}
-			f.unusable = f.unusable || r.blames(route) && (!works || 2*failing[route.Route] <= len(r.verifiers))
+			if r.blames(route) && (!works || 2*failing[route.Route] <= len(r.verifiers)) {
+				f.leaveOut(route.Route)
+			}
 		}
-		f.cutOff = slices.ContainsFunc(transports, v.failsOn)
+		f.noUDP, f.noWebSocket = v.failsOn(udp), v.failsOn(webSocket)
 		findings[name] = f
 	}
 	for i := range transports {

@@ -133,15 +133,15 @@ func TestAVerifierThatShedsConnectionsIsNotLeftOut(t *testing.T) {
 	}
 }
 
-func TestAVerifierIsCutOffIfNoRouteOfATransportWorks(t *testing.T) {
-	for routes, want := range map[string]bool{
-		"udp/ipv4= websocket/ipv4=":            false,
-		"udp/ipv4=no_reply websocket/ipv4=":    true,
-		"udp/ipv4= websocket/ipv4=certificate": true,
-		"udp/ipv4= udp/ipv6=no_reply":          false,
-		"udp/ipv4=no_reply udp/ipv6=untested":  true,
-		"udp/dns= udp/ipv4=no_reply":           true,
-		"udp/ipv4= websocket/ipv4=untested":    false,
+func TestATransportFailsIfNoneOfItsRoutesWorks(t *testing.T) {
+	for routes, want := range map[string]string{
+		"udp/ipv4= websocket/ipv4=":            "",
+		"udp/ipv4=no_reply websocket/ipv4=":    udp,
+		"udp/ipv4= websocket/ipv4=certificate": webSocket,
+		"udp/ipv4= udp/ipv6=no_reply":          "",
+		"udp/ipv4=no_reply udp/ipv6=untested":  udp,
+		"udp/dns= udp/ipv4=no_reply":           udp,
+		"udp/ipv4= websocket/ipv4=untested":    "",
 	} {
 		r := newRecord()
 		for second := range int64(2) {
@@ -151,7 +151,8 @@ func TestAVerifierIsCutOffIfNoRouteOfATransportWorks(t *testing.T) {
 				latest.outcomes = append(latest.outcomes, outcome{RouteProblem: api.RouteProblem{Route: route, Cause: api.RouteCause(cause)}})
 			}
 			r.add(latest)
-			assert.Equal(t, want && second > 0, r.findings()["v"].cutOff, routes)
+			assert.Equal(t, want == udp && second > 0, r.findings()["v"].noUDP, routes)
+			assert.Equal(t, want == webSocket && second > 0, r.findings()["v"].noWebSocket, routes)
 		}
 	}
 }

@@ -33,11 +33,11 @@ type transport struct {
 	ping func(context.Context, *endpoint) error
 }
 
-const webSocket = "websocket"
+const udp, webSocket = "udp", "websocket"
 
 // transports has every one that a challenge can offer.
 var transports = []transport{
-	{"udp", func(v *catalog.Verifier) string { return v.UDP }, dialUDP, pingUDP},
+	{udp, func(v *catalog.Verifier) string { return v.UDP }, dialUDP, pingUDP},
 	{webSocket, func(v *catalog.Verifier) string { return v.WebSocket }, dialWebSocket, pingTCP},
 }
 

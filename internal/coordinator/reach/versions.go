@@ -73,7 +73,8 @@ func (r *record) compareVersions(by *transport, findings map[string]*finding) {
 		odd, others := all.common(), "most verifiers by "+usual.String()
 		switch local := v.around(fleet, &all).common(); {
 		case v.has&local == 0:
-			findings[v.name].unusable, odd, others = true, local, "those around it by "+local.String()
+			odd, others = local, "those around it by "+local.String()
+			findings[v.name].leaveOut(local.route(by))
 		case v.has&odd == 0:
 		case by.name == webSocket && v.has != usual:
 			odd = v.has ^ usual
