@@ -3,10 +3,14 @@ package load
 import (
 	"net"
 	"sync"
+	"time"
 )
 
-// joined sends together the writes that come while one is under way, and holds none back for a timer. It says when the
-// connection has ended.
+// joinGap is the least time between two writes. A load host visits about three stations for each check, and so many packets
+// would delay its calls to the coordinators. journal/loops.md has the gain.
+const joinGap = time.Millisecond
+
+// joined sends together the writes that come soon after another. It says when the connection has ended.
 type joined struct {
 	net.Conn
 	ended chan struct{}
@@ -55,5 +59,6 @@ func (p *joined) write() {
 		batch, p.pending = p.pending, batch[:0]
 		p.mu.Unlock()
 		_, _ = p.Conn.Write(batch)
+		time.Sleep(joinGap)
 	}
 }
