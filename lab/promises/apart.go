@@ -7,12 +7,20 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 )
 
-// recordApart plays the clients of a cluster whose faults are made from outside.
-func recordApart(ctx context.Context, s *site, load workload, archive string, rushAt, revokeAt time.Duration) (err error) {
+// recordApart plays the clients of a cluster whose faults are made from outside, until the workload's time is up or SIGUSR2 comes.
+func recordApart(ctx context.Context, s *site, load workload, archive string, rushes bool) (err error) {
+	rushNow, stopWaiting := signal.NotifyContext(ctx, syscall.SIGUSR1)
+	defer stopWaiting()
+	ended, stopWaiting := signal.NotifyContext(ctx, syscall.SIGUSR2)
+	defer stopWaiting()
+	ended, stop := context.WithTimeout(ended, load.length)
+	defer stop()
 	if err := s.open(); err != nil {
 		return err
 	}
@@ -21,25 +29,26 @@ func recordApart(ctx context.Context, s *site, load workload, archive string, ru
 			return err
 		}
 	}
-	begin := time.Now()
 	r, err := newRecorder(ctx, s, load)
 	if err != nil {
 		return err
 	}
 	go r.followAuthority(ctx)
 	return r.record(ctx, r.withServersAndErasures(func(ctx context.Context) error {
-		if rushAt > 0 && sleep(ctx, rushAt-time.Since(begin)) {
-			r.rush(ctx)
-		}
-		ctx, stop := context.WithDeadline(ctx, begin.Add(load.length))
-		defer stop()
-		return r.flooded(func(ctx context.Context) (err error) {
-			if revokeAt > 0 && sleep(ctx, revokeAt-time.Since(begin)) {
-				err = r.revokeKeyInUse(ctx)
+		if rushes {
+			select {
+			case <-rushNow.Done():
+				r.rush(ctx)
+			case <-ended.Done():
+				return errors.New("no signal began the rush")
 			}
+		}
+		return r.flooded(func(ctx context.Context) error {
+			sleep(ctx, calmWithin+3*time.Second) // in which a rush's end is judged
+			err := r.revokeKeyInUse(ctx)
 			<-ctx.Done()
 			return err
-		})(ctx)
+		})(ended)
 	}))
 }
 

@@ -218,5 +218,6 @@ func (d *drill) backUpASurvivor() {
 		d.wipe(leader, followers[1])
 		d.restoreInPlaceOfAll(d.backUpSurvivor(survivor), 0, survivor, func() {})
 		d.serves("after a restore from a survivor")
+		d.keepsSetAside()
 	}
 }

@@ -59,8 +59,7 @@ func run(ctx context.Context, args []string) error {
 	flags.StringVar(&load.scenario, "scenario", "", "play: a scenario; local: some, separated by commas, and by default all")
 	flags.StringVar(&load.previous, "previous", "", "the last release's program, without which local skips upgrade and way-back")
 	archive := flags.String("bucket", "", "record: serve the replicas' archive, as http://HOST:PORT/packs, at this HOST:PORT")
-	rushAt := flags.Duration("rush-at", 0, "record: begin a rush this long after the start, while the replicas are paused")
-	revokeAt := flags.Duration("revoke-at", 0, "record: revoke an API key that has open streams, this long after the start")
+	rushes := flags.Bool("rush", false, "record: begin a rush on SIGUSR1, and only then the floods")
 	source := flags.String("source", ".", "local: the product's source")
 	ledgers := flags.String("ledgers", "", "install: a host for each replica, separated by commas")
 	coordinators := flags.String("coordinators", "", "install: a host for each coordinator")
@@ -82,7 +81,7 @@ func run(ctx context.Context, args []string) error {
 		}
 		return site.install(ctx, strings.Split(*ledgers, ","), strings.Split(*coordinators, ","), strings.Split(*verifiers, ","))
 	case "record":
-		return recordApart(ctx, &site, load, *archive, *rushAt, *revokeAt)
+		return recordApart(ctx, &site, load, *archive, *rushes)
 	case "local":
 		return runLocally(ctx, site.dir, *source, chosen(load), load)
 	case "play":

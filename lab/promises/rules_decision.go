@@ -34,11 +34,12 @@ func (f *findings) judgeDecision(c *check, v *claims) {
 	}
 }
 
-// doubtsOf gives the doubts whose causes surely hold, and all whose causes may. They differ only within the error of this check's geometry.
+// doubtsOf gives the doubts whose causes surely hold, and all whose causes may. This check can only overstate
+// how far inside a device is, so a doubt may come a little early, and never late.
 func doubtsOf(a ask, v *claims) (surely, perhaps []string) {
 	// add takes the margin, in km, by which the cause holds.
 	add := func(doubt string, margin float64) {
-		if margin > borderStepKm {
+		if margin > 0 {
 			surely = append(surely, doubt)
 		}
 		if margin > -borderStepKm {

@@ -27,6 +27,7 @@ func TestGoodDecisionsPass(t *testing.T) {
 	f.decide(&device{denver, 1}, 50, "near", "")
 	f.decide(&device{denver, 1}, 51, "neither", "too_far")
 	f.decide(&device{denver, 200}, 0, "neither", "device_vague")
+	f.decide(&device{denver, denver.kmToBorder() - 0.1}, 0, "neither", "device_vague")
 	f.decide(&device{centre, 1}, 0, "neither", "device_contradicted")
 	f.decide(nil, 0, "neither", "no_device")
 	if found := judgeTrace(&f.trace); len(found.broken) > 0 {
@@ -38,6 +39,8 @@ var decisionPlants = []violation{
 	{decisionRule, func(f *fake) { f.decide(&device{denver, 1}, 0, "confirmed", "") }},
 	{decisionRule, func(f *fake) { f.decide(&device{denver, 1}, 51, "near", "") }},
 	{decisionRule, func(f *fake) { f.decide(&device{denver, 200}, 0, "near", "") }},
+	{decisionRule, func(f *fake) { f.decide(&device{denver, denver.kmToBorder() + 0.01}, 0, "near", "") }},
+	{decisionRule, func(f *fake) { f.decide(&device{centre, centre.km(denver) - 30.01}, 0, "near", "") }},
 	{decisionRule, func(f *fake) { f.decide(&device{cheyenne, 1}, 0, "near", "") }},
 	{decisionRule, func(f *fake) { f.decide(&device{centre, 1}, 0, "near", "") }},
 	{decisionRule, func(f *fake) { f.decide(nil, 0, "near", "") }},

@@ -15,9 +15,6 @@ const (
 
 // judgeExpiries allows an early challenge_expired only where docs/ledger.md lets an epoch end. So a failover costs no challenge.
 func (f *findings) judgeExpiries() {
-	if f.Scenario == "" { // faults from outside are not all known
-		return
-	}
 	var ends []period
 	for _, at := range f.epochEnds() {
 		served := never - epochSpreads

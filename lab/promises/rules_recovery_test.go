@@ -45,12 +45,18 @@ func (f *fake) lookAgain(n int) {
 	}
 }
 
+// refuseLook refuses at 130 s a second look at the check that was asked at 120 s.
+func (f *fake) refuseLook(code string) {
+	f.NoLooks = []refusedLook{{reply{Sent: 130 * second, Ended: 131 * second, Status: 400, Code: code}, f.Checks[1].Challenge.ID}}
+}
+
 func TestGoodRecoveriesPass(t *testing.T) {
 	for seen, make := range map[string]func(*fake){
-		asideWithAnother: func(f *fake) { f.setAside() },
-		purgedFromBucket: func(f *fake) { f.purge(); f.Barred = []fault{{Node: rehearsal, To: never}} },
-		statedAgain:      func(f *fake) { f.stateTwice(func(*statement, *statementRow) {}) },
-		secondLooks:      func(f *fake) { f.lookAgain(2) },
+		asideWithAnother:                       func(f *fake) { f.setAside() },
+		purgedFromBucket:                       func(f *fake) { f.purge(); f.Barred = []fault{{Node: rehearsal, To: never}} },
+		statedAgain:                            func(f *fake) { f.stateTwice(func(*statement, *statementRow) {}) },
+		"asks for a second look 400 bad_token": func(f *fake) { f.refuseLook("bad_token"); f.Previous = []period{{From: 125 * second, To: never}} },
+		secondLooks:                            func(f *fake) { f.lookAgain(2) },
 	} {
 		f := newFake()
 		make(f)
@@ -90,6 +96,11 @@ var recoveryPlants = []violation{
 	{"1 a server with data has one challenge in each slot", func(f *fake) { f.slots(3) }},
 	{"1 a verdict has the right date", func(f *fake) { f.wrongBy = -10 * second; f.slots(1) }},
 	{"2 a second look leads to no third", func(f *fake) { f.lookAgain(1) }},
-	{"2 trouble is retry-later", func(f *fake) { f.NoLooks = []reply{{Status: 400, Code: "bad_request"}} }},
-	{"2 trouble is retry-later", func(f *fake) { f.NoLooks = []reply{{Status: 400, Code: "bad_token"}} }},
+	{"2 trouble is retry-later", func(f *fake) { f.refuseLook("bad_request") }},
+	{"2 trouble is retry-later", func(f *fake) { f.refuseLook("bad_token") }},
+	{"2 trouble is retry-later", func(f *fake) { f.refuseLook("bad_token"); f.Previous = []period{{From: 119 * second, To: never}} }},
+	{"2 trouble is retry-later", func(f *fake) {
+		f.refuseLook("bad_token")
+		f.Previous = []period{{From: 124 * second, To: 125 * second}}
+	}},
 }

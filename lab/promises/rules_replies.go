@@ -56,6 +56,13 @@ func (f *findings) previousRan(r reply) bool {
 	return slices.ContainsFunc(f.Previous, func(p period) bool { return p.From < r.Ended && r.Sent < p.To })
 }
 
+// unreadable says that the coordinator which gave the reply may not have been able to open the check's token. Either
+// the cluster had been recovered with new keys since its issue, or this release issued it and the previous one replied.
+func (f *findings) unreadable(c *check, r reply) bool {
+	return f.previousRan(r) && !f.previousRan(c.Asked) ||
+		slices.ContainsFunc(f.Losses, func(l loss) bool { return l.NewKeys && c.Asked.Ended < l.To && l.To < r.Ended })
+}
+
 const (
 	secondLooks = "second looks"
 	streamed    = "verdicts returned on a stream"
@@ -65,13 +72,10 @@ const (
 func (f *findings) judgeSecondLooks() {
 	for _, r := range f.NoLooks {
 		allowed := []string{"no_second_look"}
-		if slices.ContainsFunc(f.Losses, func(l loss) bool { return l.NewKeys && r.Sent-longestLife < l.To && l.To < r.Ended }) {
+		if first := f.checks[r.After]; first != nil && f.unreadable(first, r.reply) {
 			allowed = append(allowed, "bad_token")
 		}
-		if slices.ContainsFunc(f.Previous, func(p period) bool { return r.Sent-longestLife < p.From && p.From < r.Ended }) { // The token is the later release's.
-			allowed = append(allowed, "bad_token")
-		}
-		f.judgeRefusal("asks for a second look", r, allowed...)
+		f.judgeRefusal("asks for a second look", r.reply, allowed...)
 	}
 	seconds := map[string]bool{}
 	for _, c := range f.Checks {
@@ -104,9 +108,7 @@ func (f *findings) judgeSubmissions(c *check, s *saved) {
 	}
 	for _, sub := range c.Submissions {
 		v, allowed := sub.Verdict, allowed
-		if slices.ContainsFunc(f.Losses, func(l loss) bool { return l.NewKeys && c.Asked.Ended < l.To && l.To < sub.Ended }) {
-			allowed = []string{"bad_token"}
-		} else if f.previousRan(sub.reply) && !f.previousRan(c.Asked) { // That release cannot read this one's tokens.
+		if f.unreadable(c, sub.reply) {
 			allowed = []string{"bad_token"}
 		}
 		switch {

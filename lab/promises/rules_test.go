@@ -403,11 +403,13 @@ func TestTheDocumentedReportIsRead(t *testing.T) {
 }
 
 func TestFaultsFromOutsideAreTrimmed(t *testing.T) {
-	got, err := parseHarm("v1 pause 1000 3000\nclocks behind 4000 5000\nstep normal 5000 15000\n")
+	got, err := parseHarm("v1 pause 1000 3000\nclocks behind 4000 5000\nstep normal 5000 15000\nrollback stops 16000 17000\nforce barred 18000 19000\n")
 	if !reflect.DeepEqual(got, harm{
 		Faults:  []fault{{"v1", paused, 1100 * millisecond, 2900 * millisecond}},
 		Excuses: []period{{Kind: clocksBehind, From: 4 * second, To: 5 * second}},
-		Periods: []period{{Kind: "after step", Each: true, From: 5 * second, To: 15 * second}},
+		Periods: []period{{Kind: "after step", Each: true, From: 5 * second, To: 15 * second}, {Kind: "after rollback", Stops: true, From: 16 * second, To: 17 * second}},
+		Steps:   []instant{4 * second, 5 * second},
+		Barred:  []fault{{realLedger, "after force", 18100 * millisecond, 18900 * millisecond}},
 	}) {
 		t.Errorf("got %+v, %v", got, err)
 	}

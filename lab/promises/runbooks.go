@@ -87,6 +87,24 @@ func (d *drill) hasNewSetAside(backup string) (found bool) {
 	return found
 }
 
+// keepsSetAside requires that the ledger lists every verdict which this restore or an earlier one was to set aside. No subject may have been erased.
+func (d *drill) keepsSetAside() {
+	var earlier int
+	d.note(func(t *trace) { earlier = len(t.SetAside) })
+	d.readSetAside(d.ctx)
+	missing := d.setAside
+	d.note(func(t *trace) {
+		for _, page := range t.SetAside[earlier:] {
+			for _, v := range page.Verdicts {
+				missing = without(missing, v.Challenge)
+			}
+		}
+	})
+	if len(d.setAside) > 0 {
+		d.observe("a restore keeps all that was set aside", len(missing) == 0, missing)
+	}
+}
+
 // restore starts a dead replica as a new ledger, which may lack what was returned after since.
 func (d *drill) restore(backup, name string, since instant) {
 	d.wipe(name)

@@ -13,7 +13,7 @@ import (
 
 const (
 	traceFile    = "trace.json.gz"
-	traceVersion = 5
+	traceVersion = 6
 )
 
 // An instant is in Unix microseconds, on the recorder's monotonic clock.
@@ -37,7 +37,7 @@ type trace struct {
 	Scenario  string // if the faults were made by the check itself
 	Checks    []*check
 	Refused   []reply // clients' asks that got no challenge
-	NoLooks   []reply // the same, for second looks
+	NoLooks   []refusedLook
 	SpareAsks []reply // with an API key that may be revoked
 	Flood     []batch
 	Reads     []read
@@ -68,6 +68,12 @@ type reply struct {
 	RetryAfter  bool   `json:",omitempty"`
 	Streamed    bool   `json:",omitempty"`
 	NearKm      bool   `json:",omitempty"` // the ask that was refused had that field
+}
+
+// A refusedLook is an ask for a second look that got no challenge.
+type refusedLook struct {
+	reply
+	After string // the challenge whose token it carried
 }
 
 // A batch is one request of the flood. Its reply is that of the last ask that got no challenge, if there is one.
@@ -292,14 +298,21 @@ func parseHarm(text string) (h harm, _ error) {
 		case "behind", "wrong", "alone":
 			excuse := map[string]string{"behind": clocksBehind, "wrong": clocksAllWrong, "alone": oneVoter}[f.Kind]
 			h.Excuses = append(h.Excuses, period{Kind: excuse, From: from, To: to})
+			if excuse != oneVoter {
+				h.Steps = append(h.Steps, from, to)
+			}
 		case "loss", "recovery":
 			h.Losses = append(h.Losses, loss{From: from, To: to, NewKeys: f.Kind == "recovery"})
 		case "previous":
 			h.Previous = append(h.Previous, period{From: from, To: to})
 		case "revoked":
 			h.Changes = append(h.Changes, change{revokedVerifier, f.Node, to + skew})
-		case "normal":
-			h.Periods = append(h.Periods, period{Kind: "after " + f.Node, Each: true, From: from, To: to})
+		case "barred":
+			h.Barred = append(h.Barred, fault{realLedger, "after " + f.Node, from + skew, to - skew})
+		case "normal", "serves", "reads", "stops":
+			h.Periods = append(h.Periods, period{
+				Kind: "after " + f.Node, From: from, To: to, Each: f.Kind == "normal", ReadsOnly: f.Kind == "reads", Stops: f.Kind == "stops",
+			})
 		default:
 			return h, fmt.Errorf("the line %q is not NAME KIND FROM_MS TO_MS, with a kind of docs/lab/promises.md", line)
 		}
