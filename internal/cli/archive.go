@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
@@ -123,15 +124,26 @@ func archiveAndClaim(ctx context.Context, address string, replicas *ledger.Clien
 	return bucket, held, own, err
 }
 
-func leadersHistory(ctx context.Context, replicas *ledger.Client) (entry.History, error) {
-	// A leader that has answered this has applied an entry of its own history.
-	if _, err := replicas.Applied(ctx); err != nil {
-		return 0, err
+// A statusSource is the part of a ledger's client that leadersHistory needs.
+type statusSource interface {
+	Applied(context.Context) (uint64, error)
+	Status(context.Context) (ledger.Status, error)
+}
+
+// leadersHistory waits for a leader that has applied the log up to the present. The lead can pass to a replica
+// that is still applying older entries, and that one would name the history from before a force or a restore.
+func leadersHistory(ctx context.Context, replicas statusSource) (entry.History, error) {
+	const askEvery = 100 * time.Millisecond
+	present, err := replicas.Applied(ctx)
+	for ; err == nil; err = sleep.For(ctx, askEvery) {
+		status, err := replicas.Status(ctx)
+		leader := slices.IndexFunc(status.Members, func(m ledger.Member) bool { return m.Name == status.Leader })
+		if err != nil || leader < 0 {
+			return 0, errors.Join(errors.New("the ledger has no leader"), err)
+		}
+		if m := status.Members[leader]; m.Applied >= present {
+			return m.History, nil
+		}
 	}
-	status, err := replicas.Status(ctx)
-	leader := slices.IndexFunc(status.Members, func(m ledger.Member) bool { return m.Name == status.Leader })
-	if err != nil || leader < 0 {
-		return 0, errors.Join(errors.New("the ledger has no leader"), err)
-	}
-	return status.Members[leader].History, nil
+	return 0, err
 }
