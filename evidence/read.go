@@ -11,9 +11,9 @@ import (
 	"regioncheck/client"
 )
 
-// ReadPeriod gives take, in order, what prepare makes of each page of the records that were saved from one time until just
-// before the other. It fetches and prepares several pages at once, and holds only those in memory. It checks nothing, so
-// the records are the service's word.
+// ReadPeriod reads the records that were saved at or after from, and before to. It passes each page to prepare, and passes
+// the results to take in order. It fetches and prepares several pages at once, and holds only those in memory. It checks
+// nothing, so the records are the service's word.
 func ReadPeriod[T any](ctx context.Context, service *client.Client, from, to time.Time,
 	prepare func([]api.Record) (T, error), take func(T) error,
 ) (tenant string, _ error) {
@@ -49,8 +49,9 @@ func lastBefore(ctx context.Context, service *client.Client, moment time.Time, l
 
 var errJump = errors.New("the sequence numbers jump")
 
-// readRange gives take, in order, what prepare makes of each page of the records after after, up to last, with the number
-// at which the page ends. It reads several pages at once, and plans them anew after a jump in the numbers.
+// readRange reads the records whose numbers are above after, up to last. It passes each page to prepare, and passes the
+// results to take in order, each with the number at which its page ends. It reads several pages at once, and plans them anew
+// after a jump in the numbers.
 func readRange[T any](ctx context.Context, service *client.Client, after, last uint64,
 	prepare func([]api.Record) (T, error), take func(page T, end uint64) error,
 ) error {

@@ -17,8 +17,8 @@ type Want struct {
 	Tenant, Subject, Region, Context string
 	// SubjectKey is the key that the tenant has enrolled for the subject.
 	SubjectKey *string
-	// AnySubjectKey goes without SubjectKey. The verdict may then be of any key that a challenge was
-	// asked for under the subject's name, such as an accomplice's.
+	// AnySubjectKey waives SubjectKey, and is off because that is unsafe. The verdict may then be of any key that a
+	// challenge was asked for under the subject's name, such as an accomplice's.
 	AnySubjectKey bool
 	// Address must hold every address that the verifiers saw.
 	Address api.Addresses

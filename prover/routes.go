@@ -19,7 +19,7 @@ const (
 	leastHeadStart = 250 * time.Millisecond
 	// fillInWait is how long WebSockets get to make up for verifiers that UDP did not reach. Those may simply be down.
 	fillInWait = time.Second
-	// spoiledFor is how long WebSockets go first after the network cut off exchanges over UDP.
+	// spoiledFor is how long WebSockets are tried first, after the network has cut exchanges over UDP short.
 	spoiledFor = time.Minute
 )
 

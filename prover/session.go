@@ -56,7 +56,7 @@ type Session struct {
 	// access is the least by which any reply has been later than expected. It
 	// stands for the prover's own link when a verifier has not replied yet.
 	access time.Duration
-	// patience is the usual silence after which a verifier is left.
+	// patience is how long a verifier may usually be silent before the prover gives up on it.
 	patience time.Duration
 	scratch  [wire.MaxPacket]byte
 }

@@ -43,7 +43,8 @@ type keeper struct {
 	// changes counts the writes to the folder.
 	changes   atomic.Uint64
 	reloading sync.Mutex
-	// nextKey is the key of a renewal that has not finished. Asking for it again uses up none of the few certificates that a node may leave unused.
+	// nextKey is the key of a renewal that has not finished. A node may have only a few certificates that it has not used,
+	// and asking again for the same key gets the same one.
 	nextKey *ecdsa.PrivateKey
 
 	// reconnect, if set, replaces the node's long-lived connections without a gap. It is called

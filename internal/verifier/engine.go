@@ -32,8 +32,8 @@ const (
 	loopConnections = 2048
 	// loopIdle is how many connections a loop keeps waiting for their hello: 160 MiB, and 3 s of what it can open.
 	loopIdle = 8192
-	// A connection that waits for its handshake beyond longQueue has coordinators slow down. It is served unless it
-	// waits beyond longestQueue, which leaves them time to, and is within a prover's patience.
+	// Once a connection has waited longQueue for its handshake, coordinators are told to send fewer. It is still served
+	// unless it has waited longestQueue. That gives them time to react, and is less than a prover waits.
 	longQueue    = 20 * time.Millisecond
 	longestQueue = 150 * time.Millisecond
 	// forgetBatch bounds the work of forgetting passes at one look.

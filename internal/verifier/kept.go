@@ -3,7 +3,8 @@ package verifier
 import "time"
 
 const (
-	// KeptLife is how long a browser's connection is kept for its next check.
+	// KeptLife is how long a browser's connection is kept for its next check, which then needs no handshake and takes three
+	// round trips fewer. Keeping is always on, and only RoomToKeep limits it. See journal/returning.md.
 	KeptLife = 5 * time.Minute
 	// keptSize is what one takes: in the heap, again for the collector's headroom, and in the kernel.
 	keptSize = 20 << 10

@@ -3,7 +3,7 @@ package verifier
 const (
 	// stampsMemory is about how many round trips over UDP decide whether stamps are missing.
 	stampsMemory = 16
-	// They are missing once this share had none, and until the share is under half of that.
+	// Stamps are reported as missing once missingShare of those round trips had none, and until that share has halved.
 	missingShare = 0.6
 )
 

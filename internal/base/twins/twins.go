@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// overlap is how long each of two runs must be heard after the other began. A run's last words can be late, but not by so much.
+	// overlap is how long each of two runs must be heard after the other began. The last messages of a run that has ended
+	// can arrive late, but not so late.
 	overlap = 2 * time.Second
 	// memory is how long a twin is named for after it was last heard.
 	memory = 10 * time.Second

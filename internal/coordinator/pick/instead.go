@@ -7,7 +7,8 @@ import (
 	"regioncheck/internal/geo"
 )
 
-// asWell is how many fewer confirmations in a hundred a set may promise, and still do as well as another.
+// asWell is a tolerance, in percentage points. A set whose chance of confirming is lower by no more than this counts as
+// equally good.
 const asWell = 1
 
 // Instead returns a set of verifiers that have room, if one would confirm the prover as well as the given set. Otherwise it
@@ -29,7 +30,8 @@ func (p *Picker) Instead(given []Choice, hint *geo.Point, policy api.Policy, loa
 	return choices
 }
 
-// chanceOf is how many confirmations in a hundred a set promises, apart from a number that is the same for all sets.
+// chanceOf estimates the chance that a set confirms the prover, in percentage points. It leaves out a term that is the same
+// for all sets, so only differences have a meaning.
 func (d *draft) chanceOf(choices []Choice, hint *geo.Point, policy api.Policy, load Load) (points float32) {
 	has := func(v *member) bool {
 		return slices.ContainsFunc(choices, func(c Choice) bool { return c.Index == v.index })
@@ -65,7 +67,8 @@ type UncoveredError struct {
 
 func (u UncoveredError) Unwrap() error { return u.error }
 
-// despite returns a pick's error, as an UncoveredError if the whole fleet would not have it and some verifier is up.
+// despite returns the error for a pick that failed. That is an UncoveredError if some verifier is up, and the pick would
+// have succeeded with all of them up. Otherwise it is the fault as given.
 func (d *draft) despite(fault error, policy api.Policy) error {
 	if len(d.chosen) == 0 || !d.coverable(policy) {
 		return fault

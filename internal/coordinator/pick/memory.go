@@ -14,8 +14,8 @@ import (
 const (
 	// A hint is moved to the middle of its cell, which is cellKm wide, or in a small region a share of its reach.
 	cellKm, cellShare = 2.0, 0.02
-	// A set that was chosen under load is given loadedUses times, while its busiest member stays within loadDrift of
-	// how busy it was. So the work of a crowded cell is still spread, and moves as the load does.
+	// A set that was chosen under load is reused for at most loadedUses picks, and only while the load of its busiest member
+	// has changed by less than loadDrift. So the work of a crowded cell is still spread, and moves as the load does.
 	loadedUses, loadDrift = 16, 0.15
 	// memorySlots take 15 MiB.
 	memorySlots = 1 << 17

@@ -18,7 +18,7 @@ const (
 	sightPath = "/v1/peer-sight"
 	// The others are asked every compareEvery, and at once when this coordinator's sight changes.
 	compareEvery = time.Second
-	// answerLife covers one answer that is lost.
+	// answerLife is how long a peer's answer is used. It is long enough for the next one to be lost.
 	answerLife = 3 * compareEvery
 )
 

@@ -210,7 +210,7 @@ func (n *Node) hearRecount(p *peer, m Message) {
 	}
 }
 
-// startFrom spares a new leader the round trip in which a voter would say where its log ends.
+// startFrom tells a new leader where a voter's log ends, which saves the round trip in which Raft would find that out.
 func (n *Node) startFrom(name string, last entry.Position) {
 	if last.Behind(n.last) {
 		n.step(&raftpb.Message{

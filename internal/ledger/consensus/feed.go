@@ -13,8 +13,9 @@ import (
 // before it, so if the feeder has the order's last entry, the follower gets just what the leader composed. If not, the
 // append is lost, as any message may be. The follower answers the leader directly.
 
-// ordersPerTick is about how many orders a fed follower gets in a tick, however many entries there are. No save
-// waits for it while the nearest majority is well, and each order costs three replicas a wake-up and one a sync.
+// ordersPerTick is about how many orders a fed follower gets in a tick, however many entries there are. Few are enough,
+// because no save waits for a fed follower while the nearest majority works. Each order wakes three replicas, and makes the
+// follower sync its log.
 const ordersPerTick = 3
 
 // A feeder's answers to the leader share its link with what it feeds. So a follower is fed at most twice the rate of
@@ -51,7 +52,8 @@ func (n *Node) holdForFeeder(p *peer, m *raftpb.Message) {
 		o.last = fingerprintOf(entries[len(entries)-1])
 	}
 	o.append.Commit, o.count, o.bytes = m.Commit, o.count+len(entries), o.bytes+bytes
-	// Only new entries wait for company. A follower that is behind is waiting for this one.
+	// An order for new entries may wait to be joined by later ones. An order for a follower that is behind is sent at once,
+	// since the follower is waiting for it.
 	o.due = o.due || o.count == len(entries) && m.GetIndex() < n.commit || o.count*ordersPerTick >= n.lastTicksEntries || o.count == 0
 }
 
@@ -60,7 +62,8 @@ func withEntries(m *raftpb.Message, entries []*raftpb.Entry) *raftpb.Message {
 	return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Entries: entries}
 }
 
-// sendOrders follows the appends that the feeders need for them. Only the last of a follower's orders can wait for company.
+// sendOrders sends the orders that are due. Call it after sending the appends that give the feeders those entries. Only the
+// last of a follower's orders may be held back for more entries.
 func (n *Node) sendOrders(evenIfNotDue bool) {
 	for _, replica := range n.membership.Replicas {
 		p := n.peer(replica.Name)
@@ -75,7 +78,8 @@ func (n *Node) sendOrders(evenIfNotDue bool) {
 	}
 }
 
-// creditFed follows new entries.
+// creditFed is called with new entries. It lets each fed follower be sent twice their size, so that one which is behind
+// catches up.
 func (n *Node) creditFed(entries []*raftpb.Entry) {
 	for _, p := range n.peers {
 		p.route.credit += 2 * dataBytes(entries)

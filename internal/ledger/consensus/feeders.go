@@ -20,9 +20,10 @@ const (
 	// leastDirect followers get entries from the leader if they keep up. Feeders share the work evenly, so with three
 	// or five replicas a majority goes on at once when any one follower fails.
 	leastDirect = 2
-	// A follower is late when another has kept up for longer than it has: by lateTicks if it is silent, and otherwise by
-	// slowTicks. It is then fed for steadyTicks, however near it is. One that is merely slow gets so long because a change
-	// of route moves the load to a cold connection, and the followers that are fed make up for it meanwhile.
+	// A follower is late once it has fallen behind another by lateTicks if it is silent, or by slowTicks if it still
+	// answers. It then gets its entries from a feeder for steadyTicks, however near it is. slowTicks is long because
+	// changing a follower's route moves the load to a connection whose TCP window is still small, and because the fed
+	// followers complete the majority meanwhile.
 	lateTicks   = 4
 	slowTicks   = 60
 	steadyTicks = 80
@@ -113,7 +114,8 @@ func (n *Node) chooseFeeders() {
 	for _, f := range feeders {
 		f.route.feeder = nil
 	}
-	// The farthest chooses first. If the leader's zone is lost, a majority needs the link to it, which feeding keeps warm.
+	// The farthest follower gets its feeder first. If the leader's zone is lost, a majority needs the link between those
+	// two, and feeding keeps that link's TCP window open.
 	slices.SortStableFunc(fed, func(a, b follower) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.distance, a.distance))
 	})

@@ -16,7 +16,7 @@ import (
 // Every message that is not Raft's lists the generations that its sender knows. So a replica that starts learns them
 // again as it recovers, and a candidate learns them from its recount before it counts a copy's vote.
 
-// A generation orders the runs of one replica. The draw parts two runs that choose the same number.
+// A generation orders the runs of one replica. The random draw breaks a tie between two runs that choose the same number.
 type generation struct{ number, draw uint64 }
 
 func (g generation) after(other generation) bool {

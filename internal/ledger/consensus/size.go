@@ -6,7 +6,8 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-// Appends reports whether the message is an append or stands for one. Those should keep their order, and no other need wait for them.
+// Appends reports whether the message is an append or stands for one. Those should be delivered in order, and other messages
+// may overtake them.
 func (m *Message) Appends() bool { return m.kind.replicates() && m.raft.GetType() == raftpb.MsgApp }
 
 // PayloadBytes returns the size of the verdicts and catalog changes that the message would add to a log.

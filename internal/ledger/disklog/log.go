@@ -60,8 +60,8 @@ type Log struct {
 	spare *spare
 }
 
-// Open returns the log in dir. It must be replayed before it is appended to.
-// A segment ends soon after segmentSize, or MostSegmentSize if that is less or segmentSize is zero.
+// Open returns the log in dir. It must be replayed before it is appended to. A segment ends soon after it reaches
+// segmentSize bytes. Zero, or any size over MostSegmentSize, means MostSegmentSize.
 func Open(fs vfs.FS, dir string, segmentSize uint32) *Log {
 	return &Log{fs: fs, dir: dir, segmentSize: min(cmp.Or(segmentSize, MostSegmentSize), MostSegmentSize)}
 }

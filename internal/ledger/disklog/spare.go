@@ -18,17 +18,18 @@ import (
 // needed: without a spare, the segment at hand grows. journal/zeros.md has the measurements.
 const (
 	spareFile = "spare"
-	// A spare is at most spareGrowth times what the log has written since it was opened, which must be over
-	// leastWritten. So a ledger that saves little prepares little.
+	// No spare is made until the log has written leastWritten bytes since it was opened. A spare is at most spareGrowth
+	// times what it has written. So a ledger that saves little prepares little.
 	spareGrowth  = 4
 	leastWritten = 32 << 10
 	// Zeros double what the disk writes. Above busyRate, in bytes a second, the log needs the disk more than quick syncs.
 	busyRate = 32 << 20
-	// zerosRate keeps ahead of any slower log, without filling the disk's queue.
+	// zerosRate is how fast zeros are written. It keeps ahead of any log that is under busyRate, without filling the disk's
+	// queue.
 	zerosRate = 48 << 20
 	// zerosStep is how much goes to the disk at once, and so the most that a sync of the log waits behind.
 	zerosStep = 128 << 10
-	// leastFree leaves a disk that is nearly full to the entries.
+	// No spare is made on a disk with under leastFree bytes free, since the entries need that room.
 	leastFree = 1 << 30
 	// pageSize is the size of each write. Linux caches a larger one in a larger unit, all of which each sync then writes.
 	pageSize = 4096

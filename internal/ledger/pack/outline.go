@@ -77,7 +77,7 @@ func challengeID(issuedMs uint64, terms []byte) (id wire.ChallengeID) {
 
 func (o *outline) at() int { return len(o.body) - o.r.Len() }
 
-// end makes a piece of all that has been read since the last.
+// end makes a piece of all the bytes that have been read since the previous piece.
 func (o *outline) end(kind pieceKind) { o.pieces = append(o.pieces, piece{o.at(), kind}) }
 
 func (o *outline) skip(size int) { o.r.Take(uint64(size)) }

@@ -24,7 +24,7 @@ const mostStep = 20 * time.Millisecond
 // courtesy says whether the work on a block gives way to all other work.
 type courtesy bool
 
-// before is called for each verdict of the block.
+// before is called before each verdict of the block. If c is set, it yields the core every so many verdicts.
 func (c courtesy) before(verdict int) {
 	const stepVerdicts = 64 // about 0.2 ms
 	if c && verdict%stepVerdicts == 0 {

@@ -15,7 +15,7 @@ const (
 	mostCores   = 4
 )
 
-// overdue is how many packs have come due that cannot wait for a peak to pass.
+// overdue is how many packs' worth the log is beyond the size at which packing stops waiting for a peak to pass.
 func (e *engine) overdue() float64 {
 	if e.cfg.PackAtPeak {
 		return e.store.Backlog(1) - 1

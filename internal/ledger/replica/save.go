@@ -57,7 +57,7 @@ func (e *engine) startSave(request []byte, reply func([]byte, error)) {
 	case err != nil:
 		reply(nil, err)
 	case otherEpochs || len(s.undecided) == 0:
-		// With nothing to commit, only this shows that a majority still follows.
+		// There is no entry to commit, so only this check shows that a majority still follows this leader.
 		e.users.Go(func() {
 			if err := e.confirmEpoch(s.epoch); err != nil {
 				reply(nil, err)
@@ -75,7 +75,8 @@ func (e *engine) sortSaves(s *saveRequest, request []byte) (otherEpochs bool, er
 	if len(request) > maxSaveBytes {
 		return false, fmt.Errorf("%w: a batch of %d bytes is over the limit of %d", entry.ErrInvalid, len(request), maxSaveBytes)
 	}
-	// Read before the look-ups: a challenge that had expired by then, and has no verdict after, never will.
+	// The applied state is read before the look-ups. If a challenge had expired by then, and a later look-up finds no
+	// verdict, it will never get one.
 	applied := e.store.Applied()
 	s.epoch, s.payload = applied.Epoch, request[:0] // which never overtakes what is still to be read
 	for rest := request; len(rest) > 0; {

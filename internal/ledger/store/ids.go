@@ -17,7 +17,7 @@ const (
 	slotBits  = 8
 	idSize    = len(wire.ChallengeID{})
 	idRowSize = idSize + 8
-	// keepSlots outlasts a challenge. It affects only speed.
+	// keepSlots is how many slots stay in memory. They cover more than a challenge's life. The number affects only speed.
 	keepSlots = 35_000 >> slotBits
 )
 
@@ -42,7 +42,7 @@ func findIDRow(rows []byte, id wire.ChallengeID) (seq uint64, found bool) {
 	return 0, false
 }
 
-// A filing says where a challenge's verdict is. That of one which came packed, with a snapshot, has the number 0.
+// A filing says where a challenge's verdict is. Its seq is 0 if the verdict arrived in a snapshot, already packed.
 type filing struct {
 	tenant string
 	seq    uint64

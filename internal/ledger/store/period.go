@@ -39,8 +39,8 @@ func (r *reader) epochEnd(end uint64) (uint64, error) {
 	return end, err
 }
 
-// lastThat returns the number, from the page's Next up to most, of the last verdict whose run is early.
-// It bisects, and numbers jump at a restore.
+// lastThat returns the number of the last verdict whose run satisfies early, searching from the page's Next up to most. It
+// bisects, and allows for the jump in numbers at a restore.
 func (r *reader) lastThat(most uint64, early func(*run) bool) uint64 {
 	lo, hi := r.page.Next, most
 	for c := r.verdicts; lo < hi; {

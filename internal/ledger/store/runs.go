@@ -30,7 +30,7 @@ type run struct {
 	rows []byte
 }
 
-// A stretch has the hash of the subject of each verdict from a sequence number on.
+// A stretch lists the hashes of the subjects of consecutive verdicts, starting at the sequence number first.
 type stretch struct {
 	first    uint64
 	subjects []byte

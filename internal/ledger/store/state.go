@@ -11,8 +11,8 @@ import (
 	"regioncheck/internal/ledger/disklog"
 )
 
-// The state file holds a version (1), the cluster, term and vote (8 each), and a checksum (8).
-// Its version stands for the whole folder's: Open writes it first, and earlier releases then refuse the folder.
+// The state file holds a version (1), the cluster, term and vote (8 each), and a checksum (8). The file's version is also
+// that of the whole data folder. Open writes it first, and earlier releases then refuse the folder.
 const (
 	stateFile    = "state"
 	stateVersion = 2

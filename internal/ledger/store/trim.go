@@ -79,7 +79,7 @@ func (s *Store) trimIndex(ctx context.Context, snap *Snapshot) error {
 
 // trimIDs deletes one by one, since a challenge that is saved meanwhile can fall between any two.
 func (s *Store) trimIDs(ctx context.Context, snap *Snapshot) error {
-	// Only the slots before any challenge that may be open.
+	// Only slots that are older than every challenge which may still be open can be deleted.
 	var end uint64
 	for i := range snap.Packs {
 		end = max(end, snap.Packs[i].LastIssuedMs>>slotBits+1)

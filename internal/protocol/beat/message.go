@@ -74,7 +74,7 @@ type Call struct {
 	Round        uint64
 	Notes        [Topics][]byte // each is empty if it has not changed
 	Coordinators []string       // where every coordinator takes beats
-	// Older says that the coordinator's release refuses a beat that is Unstamped.
+	// Older says that the coordinator runs release 0.3.0, which refuses a beat that has Unstamped set.
 	Older bool
 }
 

@@ -93,7 +93,7 @@ type sender struct {
 type outlet struct {
 	conn  net.Conn
 	round atomic.Uint64 // of the last call
-	// current says that a call has come, and was not Older.
+	// current is set once the coordinator's call has shown that it understands Unstamped.
 	current atomic.Bool
 }
 

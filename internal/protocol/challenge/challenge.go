@@ -106,7 +106,7 @@ func New(terms Terms) Challenge {
 // Format is the version of the challenge's encoding.
 func (c *Challenge) Format() int { return int(c.Body[0]) }
 
-// id starts with the time, so that the ledger's index of ids grows at one end. A slot's id covers only the first named bytes.
+// id starts with the time, so that the ledger's index of ids grows at one end. For a slot, it hashes only body[:named].
 func (t *Terms) id(body []byte, named int) (id wire.ChallengeID) {
 	const timeBytes = 6
 	if t.Slot {

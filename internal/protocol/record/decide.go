@@ -144,7 +144,8 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 	return used
 }
 
-// moreVerifiersMayMend is false for the reasons that say something of the subject, whichever verifiers are up.
+// moreVerifiersMayMend reports whether more verifiers might have changed the reason. It is false for the reasons that are
+// evidence about the subject.
 func moreVerifiersMayMend(reason api.Reason) bool {
 	switch reason {
 	case "", api.ReasonOutside, api.ReasonAddressMismatch, api.ReasonDiscsDisagree, api.ReasonDataNotProven:

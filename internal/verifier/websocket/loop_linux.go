@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// A turn begins turnHandshakes and reads turnHellos from kept connections at most, which keeps it to a few
-	// milliseconds. It refuses turnRefusals of each at most.
+	// One turn of the loop begins at most turnHandshakes handshakes, and reads at most turnHellos hellos from kept
+	// connections, so that it lasts only a few milliseconds. It refuses at most turnRefusals of each kind.
 	turnHellos     = 16
 	turnHandshakes = 8
 	turnRefusals   = 256
@@ -47,8 +47,9 @@ type Config struct {
 	Admit func(waited time.Duration) bool
 }
 
-// Room bounds some of a loop's connections. The oldest makes way for a new one, so those that linger keep nobody out.
-// The exception is Kept, which takes no more once it is full. Otherwise, under load, all would be gone before any returned.
+// Room bounds some of a loop's connections. The oldest makes way for a new one, so those that linger keep nobody out. The
+// exception is Kept, which takes no more once it is full. If it dropped its oldest, then under load each would be dropped
+// before its browser returned.
 type Room struct {
 	Most int
 	Life time.Duration // from when one enters

@@ -108,7 +108,7 @@ func (r *readings) read(found *findings, confirmed bool, intervalMs int64, down 
 	if confirmed {
 		defer func() { r.Usual, r.Doubted, r.HeldRounds, r.Unanchored = cmp.Or(found.second, r.Usual), 0, 0, 0 }()
 	}
-	// Nor does a suspect server gain by the failure of the verifiers that showed it up.
+	// A suspect server must not be cleared because the verifiers that gave the evidence against it have failed.
 	lesser := found.spoiled || found.nearestKm > r.NearestKm+nearbyKm
 	if best.AtMs == 0 || !confirmed && (down.disturbs(best.AtMs, patience*intervalMs) || lesser && r.NearestKm != 0 && r.suspect(usual)) {
 		return

@@ -23,7 +23,11 @@ export type Addresses = string | string[];
 export interface Policy {
   /** How many reports must count, from 4 to 8. */
   min_verifiers?: number;
-  /** Requires two discs wholly inside, which stops one liar together with copies of the key. */
+  /**
+   * Requires two discs wholly inside, which stops one lying verifier together with copies of the key. It is off by default
+   * because it needs two verifiers inside the region, near the subject, and confirms about a quarter fewer honest bettors.
+   * Turn it on where a cheater might control a verifier and the region has two inside. See journal/default-rule.md.
+   */
   two_anchors?: boolean;
   /** The only way to ask for less. A gate refuses a waiver that it was not told of. */
   waive?: Waiver[];

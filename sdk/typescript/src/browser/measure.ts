@@ -7,7 +7,7 @@ import { toBase64 } from "./wire.js";
 
 /** The shortest silence after which a verifier is left. TCP may take 200 ms to repeat a lost segment. */
 const minPatienceMs = 250;
-/** A verifier's silence is also borne for this many of the round trips that are expected to the farthest one. */
+/** A verifier may also be silent for this many times the expected round trip to the farthest one. */
 const patientTrips = 4;
 /** After this share of its patience a verifier is late: the others go on without it, and the spares are called. */
 const lateShare = 1 / 5;
