@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,10 +41,15 @@ where the two checks disagree, and what each choice of near_km would have refuse
 				return usageErrorf("--near-km %v", err)
 			case !report.From.Before(report.To):
 				return usageErrorf("--from must be before --to, which is %s", timeCell(report.To))
+			case picture == "-" && a.json:
+				return usageErrorf("--json and --svg - both need standard output")
 			}
 			return nil
 		},
 		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
+			if err := checkWritable(picture); err != nil {
+				return err
+			}
 			tell := progress(cmd)
 			read := func(disagreements io.Writer) error {
 				return report.Read(cmd.Context(), service, region, disagreements, func(upTo time.Time) {
@@ -73,4 +79,20 @@ where the two checks disagree, and what each choice of near_km would have refuse
 	flags.StringVar(&picture, "svg", "", "also draw the choices of near_km in this `FILE`, or with - on standard output")
 	flags.StringVar(&list, "disagreements", "", "list every disagreement in this new CSV `FILE`")
 	return command
+}
+
+// checkWritable finds out before a reading of many minutes that its picture could not be saved. It leaves no new file behind.
+func checkWritable(picture string) error {
+	if picture == "" || picture == "-" {
+		return nil
+	}
+	_, missing := os.Lstat(picture)
+	file, err := os.OpenFile(picture, os.O_WRONLY|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	if err := file.Close(); err != nil || missing == nil {
+		return err
+	}
+	return os.Remove(picture)
 }

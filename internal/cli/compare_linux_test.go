@@ -72,6 +72,8 @@ func TestATrialIsComparedAndShownInTheLog(t *testing.T) {
 	assert.Contains(t, a.run(0, "audit compare --to 2020-01-02"), "has 0 verdicts from 2020-01-01")
 	assert.Contains(t, a.run(0, "audit compare --region US-UT"), "has 0 verdicts")
 	assert.Contains(t, a.run(1, "audit compare --disagreements list.csv"), "needs a new file")
+	assert.NotContains(t, a.run(1, "audit compare --svg missing/trial.svg"), "read 3 verdicts", "it fails before the reading")
+	assert.NotContains(t, a.run(2, "audit compare --svg - --json"), "read 3 verdicts")
 	assert.Contains(t, a.run(2, "audit compare --from 2999-01-01"), "must be before")
 	assert.Contains(t, a.run(2, "audit compare --near-km NaN"), "must be from 0")
 
