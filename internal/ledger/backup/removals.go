@@ -15,18 +15,18 @@ func (r *restorer) reapply(noted *store.Note, restored *Restored) error {
 	if noted == nil {
 		return nil
 	}
-	owed, err := r.store.Owed(noted)
+	missing, err := r.store.Missing(noted)
 	if errors.Is(err, store.ErrOtherLedger) {
 		return errAnotherList
 	} else if err != nil {
 		return err
 	}
-	for i := range owed.Removals {
-		if !owed.Removals[i].Expiry() {
+	for i := range missing.Removals {
+		if !missing.Removals[i].Expiry() {
 			restored.Erasures++
 		}
 	}
-	for _, l := range owed.Lasting {
+	for _, l := range missing.Lasting {
 		if len(l.Writes) > 0 {
 			restored.Changes++
 		}
@@ -36,7 +36,7 @@ func (r *restorer) reapply(noted *store.Note, restored *Restored) error {
 		return err
 	}
 	restored.Unchecked = unchecked.Len()
-	return r.store.Repay(owed, func(txn entry.Txn) error {
+	return r.store.Reapply(missing, func(txn entry.Txn) error {
 		_, err := (&Content{r}).Txn(context.Background(), txn)
 		return err
 	})

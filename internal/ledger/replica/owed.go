@@ -17,7 +17,7 @@ import (
 // The set of erasures and lasting changes only grows. After a force or a restore, a replica's list can have some that the log
 // lacks. A leader applies those before it answers a coordinator, and a follower passes them on.
 
-const owedPause = 250 * time.Millisecond
+const reapplyPause = 250 * time.Millisecond
 
 // list returns the replica's list of erasures. One that cannot be read has none, and noteRemovals reports it.
 func (e *engine) list() *store.Note {
@@ -27,16 +27,16 @@ func (e *engine) list() *store.Note {
 	return new(store.Note)
 }
 
-// owed returns what the list has and the log lacks, and notes if that is nothing.
-func (e *engine) owed() (founding uint64, owed entry.List, err error) {
+// missing returns what the list has and the log lacks, and notes if that is nothing.
+func (e *engine) missing() (founding uint64, missing entry.List, err error) {
 	e.noting.Lock()
 	defer e.noting.Unlock()
 	list := e.list()
-	if owed, err = e.store.Owed(list); errors.Is(err, store.ErrOtherLedger) {
+	if missing, err = e.store.Missing(list); errors.Is(err, store.ErrOtherLedger) {
 		err = nil
 	}
-	e.repaid.Store(err == nil && owed.Len() == 0)
-	return list.Founding, owed, err
+	e.repaid.Store(err == nil && missing.Len() == 0)
+	return list.Founding, missing, err
 }
 
 // repay returns nil once the ledger has all that is on this replica's list.
@@ -50,11 +50,11 @@ func (e *engine) repay() error {
 		if err := e.linearize(); err != nil {
 			return err
 		}
-		_, owed, err := e.owed()
+		_, missing, err := e.missing()
 		if err != nil {
 			return e.failed(err)
 		}
-		if err := e.store.Repay(owed, func(txn entry.Txn) error {
+		if err := e.store.Reapply(missing, func(txn entry.Txn) error {
 			var id entry.TxnID
 			rand.Read(id[:])
 			e.cfg.Log.Warn("applying erasures, revocations and holds that a recovery had lost", "writes", len(txn.Put))
@@ -68,15 +68,15 @@ func (e *engine) repay() error {
 }
 
 func (e *engine) owedLoop() {
-	for sleep.For(e.ctx, owedPause) == nil {
+	for sleep.For(e.ctx, reapplyPause) == nil {
 		switch status := e.currentStatus(); {
 		case e.repaid.Load() || !status.Led || status.Recovering:
 		case status.Leader:
 			_ = e.repay() // it is tried again
 		default:
 			leader := e.peers.all()[e.measured.leader(status.Cluster, status.Term)]
-			founding, owed, _ := e.owed()
-			for page := range owed.Pages {
+			founding, missing, _ := e.missing()
+			for page := range missing.Pages {
 				if payload, err := json.Marshal(rpc.Erasures{Founding: founding, List: page}); err == nil && leader != nil {
 					leader.Send(rpc.KindErasures, payload)
 				}

@@ -50,20 +50,20 @@ func TestLastingChangesAreListedOnceAndAreNotKeptInMemory(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, listed.Lasting, changes)
 	listed.Lasting = append(listed.Lasting, entry.Lasting{ID: "lost"})
-	owed, err := f.Owed(listed)
+	missing, err := f.Missing(listed)
 	require.NoError(t, err)
-	require.Equal(t, []entry.Lasting{{ID: "lost"}}, owed.Lasting)
+	require.Equal(t, []entry.Lasting{{ID: "lost"}}, missing.Lasting)
 }
 
-func TestLargeChangesAreRepaidInTxnsThatFit(t *testing.T) {
+func TestLargeChangesAreReappliedInTxnsThatFit(t *testing.T) {
 	f := newFixture(t)
 	f.commit(saves(1, proposal(1, 1, "ann")))
-	owed, value := entry.List{Removals: slices.Repeat([]entry.Removal{{}}, 700)}, make([]byte, 1<<20)
+	missing, value := entry.List{Removals: slices.Repeat([]entry.Removal{{}}, 700)}, make([]byte, 1<<20)
 	for n := range 20 {
-		owed.Lasting = append(owed.Lasting, entry.Lasting{ID: fmt.Sprint(n), Writes: []entry.Write{{Key: fmt.Sprint("key", n), Value: value}}})
+		missing.Lasting = append(missing.Lasting, entry.Lasting{ID: fmt.Sprint(n), Writes: []entry.Write{{Key: fmt.Sprint("key", n), Value: value}}})
 	}
 	puts := 0
-	require.NoError(t, f.Repay(owed, func(txn entry.Txn) error {
+	require.NoError(t, f.Reapply(missing, func(txn entry.Txn) error {
 		puts += len(txn.Put)
 		require.Less(t, len(txn.Append(nil, entry.TxnID{})), entry.MaxTxn)
 		return nil

@@ -36,7 +36,7 @@ func TestUnconfirmedChangesMeetTheirConditionsAsTheyWouldHave(t *testing.T) {
 	require.Zero(t, f.Applied().Verdicts)
 }
 
-func TestOnlyWhatCanBeAppliedIsOwed(t *testing.T) {
+func TestOnlyWhatCanBeAppliedIsMissing(t *testing.T) {
 	f := newFixture(t)
 	kept := f.commit(saves(1, proposal(1, 1, "ann"))).Results[0].Saved
 	list := &Note{Founding: 1, List: entry.List{Removals: []entry.Removal{
@@ -44,16 +44,16 @@ func TestOnlyWhatCanBeAppliedIsOwed(t *testing.T) {
 		{ID: "written by hand", Tenant: strings.Repeat("n", entry.MaxName), Subject: [32]byte{1}},
 	}}}
 	list.Lasting = []entry.Lasting{{ID: "no key", Writes: []entry.Write{{}}}, {ID: "a removal", Writes: []entry.Write{{Key: entry.RemovalKind + "/north/1"}}}}
-	owed, err := f.Owed(list)
+	missing, err := f.Missing(list)
 	require.NoError(t, err)
-	require.Empty(t, owed.Lasting)
-	require.Len(t, owed.Removals, 1)
-	require.Equal(t, []any{kept.Seq, kept.Chain}, []any{owed.Removals[0].UpTo, owed.Removals[0].Chain})
+	require.Empty(t, missing.Lasting)
+	require.Len(t, missing.Removals, 1)
+	require.Equal(t, []any{kept.Seq, kept.Chain}, []any{missing.Removals[0].UpTo, missing.Removals[0].Chain})
 
 	f.commitRecovered(saves(recoveredMs, proposal(recoveredMs, 2, "bob")))
-	owed, err = f.Owed(list)
+	missing, err = f.Missing(list)
 	require.NoError(t, err)
-	require.Empty(t, owed.Removals, "the log would start after a chain that it never had")
+	require.Empty(t, missing.Removals, "the log would start after a chain that it never had")
 }
 
 func TestOnlyWhatCouldHaveBeenReturnedIsSetAside(t *testing.T) {

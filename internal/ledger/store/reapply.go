@@ -10,18 +10,18 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-// Owed returns what a list has and the ledger lacks, with each removal as it applies to this ledger.
-func (s *Store) Owed(list *Note) (owed entry.List, err error) {
+// Missing returns what a list has and the ledger lacks, with each removal as it applies to this ledger.
+func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 	if founding, err := s.Term(1); err != nil {
-		return owed, err
+		return missing, err
 	} else if founding != list.Founding {
-		return owed, ErrOtherLedger
+		return missing, ErrOtherLedger
 	}
 	lacking, err := s.Lacks(list.List)
 	if err != nil {
-		return owed, err
+		return missing, err
 	}
-	owed.Lasting = slices.DeleteFunc(lacking.Lasting, func(l entry.Lasting) bool { return !l.Applicable() })
+	missing.Lasting = slices.DeleteFunc(lacking.Lasting, func(l entry.Lasting) bool { return !l.Applicable() })
 	for _, r := range lacking.Removals {
 		if len(entry.RemovalKind+"/"+r.Name())+len(r.By) > entry.MaxName {
 			continue // No ledger made it, and it could not be applied.
@@ -29,33 +29,33 @@ func (s *Store) Owed(list *Note) (owed entry.List, err error) {
 		if r.Expiry() {
 			switch head, err := s.Head(r.Tenant); {
 			case err != nil:
-				return owed, err
+				return missing, err
 			case r.UpTo > head.Seq: // The chain goes on from what was kept.
 				r.UpTo, r.Chain = head.Seq, head.Chain
 			case r.UpTo < head.Seq && entry.NumberedAfter(head.Seq, r.AtMs):
 				continue // Its last verdict may have been lost, and retention makes it again.
 			}
 		}
-		owed.Removals = append(owed.Removals, r)
+		missing.Removals = append(missing.Removals, r)
 	}
-	return owed, nil
+	return missing, nil
 }
 
-// Repay applies what is owed, with the given function. It logs each change that comes too late to be made in full.
-func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
-	lastOwed, lastMade := lastWrites{}, lastWrites{}
-	for _, l := range owed.Lasting {
-		lastOwed.add(l)
+// Reapply applies what is missing, with the given function. It logs each change that comes too late to be made in full.
+func (s *Store) Reapply(missing entry.List, commit func(entry.Txn) error) error {
+	lastMissing, lastMade := lastWrites{}, lastWrites{}
+	for _, l := range missing.Lasting {
+		lastMissing.add(l)
 	}
-	if len(lastOwed) > 0 {
+	if len(lastMissing) > 0 {
 		if err := s.eachLasting(0, math.MaxUint64, func(l entry.Lasting) {
-			l.Writes = slices.DeleteFunc(l.Writes, func(w entry.Write) bool { return lastOwed[w.Key].id == "" })
+			l.Writes = slices.DeleteFunc(l.Writes, func(w entry.Write) bool { return lastMissing[w.Key].id == "" })
 			lastMade.add(l)
 		}); err != nil {
 			return err
 		}
 	}
-	for page := range owed.Pages {
+	for page := range missing.Pages {
 		var txn entry.Txn
 		add := func(kv entry.KV, err error) error {
 			txn.If, txn.Put = append(txn.If, entry.Cond{Key: kv.Key}), append(txn.Put, kv)
@@ -69,7 +69,7 @@ func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
 		for _, l := range page.Lasting {
 			err = cmp.Or(err, add(l.KV()))
 			for _, w := range l.Writes {
-				if lastOwed[w.Key].id == l.ID {
+				if lastMissing[w.Key].id == l.ID {
 					late, failure := s.writeAgain(&txn, w, l.After, lastMade[w.Key])
 					if err = cmp.Or(err, failure); late {
 						skipped = append(skipped, w.Key)
@@ -84,7 +84,7 @@ func (s *Store) Repay(owed entry.List, commit func(entry.Txn) error) error {
 			return err
 		}
 		for _, key := range skipped {
-			s.reportSkipped(owed.Lasting, key)
+			s.reportSkipped(missing.Lasting, key)
 		}
 	}
 	return nil

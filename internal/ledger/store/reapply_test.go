@@ -30,9 +30,9 @@ func TestAListThatArrivesLateEndsWithTheLatestChange(t *testing.T) {
 			f, id := newFixture(t), entry.TxnID{}
 			f.commit(saves(1, proposal(1, 1, "ann")))
 			for _, list := range test.lists {
-				owed, err := f.Owed(&Note{Founding: 1, List: entry.List{Lasting: list}})
+				missing, err := f.Missing(&Note{Founding: 1, List: entry.List{Lasting: list}})
 				require.NoError(t, err)
-				require.NoError(t, f.Repay(owed, func(txn entry.Txn) error {
+				require.NoError(t, f.Reapply(missing, func(txn entry.Txn) error {
 					id[0]++
 					return f.commitRecovered(entry.Command{Kind: entry.KindTxn, Payload: txn.Append(nil, id)}).Err
 				}))
@@ -59,7 +59,7 @@ func TestAListedChangeThatComesTooLateIsReported(t *testing.T) {
 		return f.commitRecovered(entry.Command{Kind: entry.KindTxn, Payload: txn.Append(nil, id)}).Err
 	}
 	require.NoError(t, commit(entry.Txn{Put: []entry.KV{{Key: "keyring", Value: []byte("rotated")}}}))
-	require.NoError(t, f.Repay(entry.List{Lasting: []entry.Lasting{
+	require.NoError(t, f.Reapply(entry.List{Lasting: []entry.Lasting{
 		{ID: "1", What: "revoked a shared key", After: 10, Writes: []entry.Write{{Key: "keyring", Value: []byte("secret")}}},
 		{ID: "2", What: "changed the shared keys", After: 20, Writes: []entry.Write{{Key: "keyring", Value: []byte("secret too")}}},
 		{ID: "3", What: "added a hold", After: 30, Writes: []entry.Write{{Key: "hold", Value: []byte("held")}}},
