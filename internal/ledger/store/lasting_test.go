@@ -44,7 +44,13 @@ func TestLastingChangesAreListedOnceAndAreNotKeptInMemory(t *testing.T) {
 	keeper = NoteKeeper{FS: vfs.Default, Path: dir + "/note", Replica: "l1"}
 	_, err := keeper.Keep(f.Store)
 	require.NoError(t, err)
+	// Without cgo, Pebble's cache is on the heap. Closing frees that, and leaves whatever the store itself holds.
+	require.NoError(t, f.Close())
 	require.Less(t, heap()-before, int64(changes*each/2))
+	runtime.KeepAlive(f.Store)
+	runtime.KeepAlive(&keeper)
+	f.Store = nil
+	f.open()
 
 	listed, err := ReadNote(vfs.Default, keeper.Path)
 	require.NoError(t, err)
