@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -117,4 +118,15 @@ func TestRestoreRefusals(t *testing.T) {
 	require.ErrorContains(t, err, "damaged or cut short")
 	_, err = store.Lock(n.Disk, ledgertest.Dir)
 	require.ErrorContains(t, err, "has not finished")
+}
+
+func TestABackupIsTakenFromReplicasThatAreSlowToSayHowTheyAre(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	operator := cluster.NewClient(identity.Ledger)
+	_, err := operator.Applied(patient(t))
+	require.NoError(t, err)
+	cluster.Nodes[0].Delay(300 * time.Millisecond)
+	_, err = backup.Take(t.Context(), operator, vfs.NewMem(), "/backup", nil, quietly)
+	require.NoError(t, err)
 }

@@ -43,14 +43,19 @@ func (c *Client) tellMarks() {
 	}
 }
 
-// AwaitMarks is Status, once running coordinators have had the time to confirm what they can. If no replica
-// answers, it gives them longer.
+// AwaitStatus is Status, but gives the replicas longer if none answers.
+func (c *Client) AwaitStatus(ctx context.Context) (Status, error) {
+	status, err := c.Status(ctx)
+	if err == nil && !slices.ContainsFunc(status.Members, func(m Member) bool { return m.Up }) {
+		return c.statusWithin(ctx, answerTimeout)
+	}
+	return status, err
+}
+
+// AwaitMarks is AwaitStatus, once running coordinators have had the time to confirm what they can.
 func (c *Client) AwaitMarks(ctx context.Context) (Status, error) {
 	for began := time.Now(); ; {
-		status, err := c.Status(ctx)
-		if err == nil && !slices.ContainsFunc(status.Members, func(m Member) bool { return m.Up }) {
-			status, err = c.statusWithin(ctx, answerTimeout)
-		}
+		status, err := c.AwaitStatus(ctx)
 		if err != nil || time.Since(began) > marksTimeout ||
 			!slices.ContainsFunc(status.Members, func(m Member) bool { return m.Unconfirmed > 0 && !m.Excluded }) {
 			return status, err

@@ -122,7 +122,7 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	t.Complete = err == nil
 	ask := t.client.AwaitMarks
 	if t.Complete {
-		ask = t.client.Status
+		ask = t.client.AwaitStatus
 	}
 	status, err := ask(ctx)
 	if err != nil {
