@@ -104,16 +104,25 @@ func TestHandshakesAreLoadAndTheExcessIsRefused(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	s.handshake.Store(int64(2 * ms))
+	// The clients all send one recorded ClientHello. Whole handshakes would keep the verifier from a core, which is a stall and not load.
+	near, far := net.Pipe()
+	go func() { _ = tls.Client(near, &tls.Config{ServerName: "example.com"}).HandshakeContext(t.Context()) }()
+	hello := make([]byte, 4096)
+	n, err := far.Read(hello)
+	require.NoError(t, err)
 	var turnedAway atomic.Bool
 	for range 300 {
 		go func() {
 			for t.Context().Err() == nil {
-				conn, _, err := websocket.Dial(t.Context(), "wss://"+s.WebSocketAddr().String(), &websocket.DialOptions{HTTPClient: s.client}) //nolint:bodyclose // Dial does
+				conn, err := net.Dial("tcp", s.WebSocketAddr().String())
+				if err == nil {
+					_, _ = conn.Write(hello[:n])
+					_, err = conn.Read(make([]byte, 1))
+					_ = conn.Close()
+				}
 				if err != nil {
 					turnedAway.Store(true)
-					time.Sleep(20 * ms)
-				} else {
-					_ = conn.CloseNow()
+					time.Sleep(200 * ms)
 				}
 			}
 		}()
