@@ -10,6 +10,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/lab/check/history"
+	"regioncheck/lab/link"
 	"regioncheck/lab/link/linktest"
 	"regioncheck/lab/run/scenario"
 )
@@ -31,13 +32,13 @@ func TestABrowserShakesHandsAndIsNeverTimedShort(t *testing.T) {
 	}
 	play(browser)
 	require.Len(t, result.Verdict.Evidence.Measurements, 5)
+	path := g.path(browser.Position)
 	for _, m := range result.Verdict.Evidence.Measurements {
-		path := g.path(browser.Position)
 		least := path.RoundTrip(cluster.Fleet.Find(m.Verifier)) + path.Flight(15)
 		assert.GreaterOrEqual(t, m.RTTMicros, least.Microseconds(), "a real browser adds 15 km or more")
 	}
-	far := result.Check.Link("ict-1")
-	assert.Greater(t, far.ProbeMs-result.Check.IssuedMs, 3.4*far.InjectedUs/1000, "three round trips, and the hello's way")
+	farTrip := link.Millis(path.RoundTrip(cluster.Fleet.Find("ict-1")))
+	assert.Greater(t, result.Check.Link("ict-1").ProbeMs-result.Check.IssuedMs, 3.49*farTrip, "three round trips, and the hello's way")
 	assert.GreaterOrEqual(t, result.Check.Answers[0].SentMs-result.Check.IssuedMs, result.Check.FlightMs)
 
 	cluster.Fleet.SetCut("slc-1", true)
