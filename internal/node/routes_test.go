@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pb33f/libopenapi"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
 
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/roster"
@@ -17,16 +17,16 @@ import (
 )
 
 func TestTheRoutesAndTheirScopesAreThoseDescribed(t *testing.T) {
-	document, err := libopenapi.NewDocument([]byte(api.OpenAPI))
-	require.NoError(t, err)
-	model, err := document.BuildV3Model()
-	require.NoError(t, err)
+	var document struct {
+		Paths map[string]map[string]struct{ Security []map[string][]string }
+	}
+	require.NoError(t, yaml.Unmarshal([]byte(api.OpenAPI), &document))
 	described := map[string]api.Scope{}
-	for path, item := range model.Model.Paths.PathItems.FromOldest() {
-		for method, operation := range item.GetOperations().FromOldest() {
+	for path, operations := range document.Paths {
+		for method, operation := range operations {
 			scope := web.Public
 			for _, security := range operation.Security {
-				if scopes, keyed := security.Requirements.Get("apiKey"); len(scopes) > 0 {
+				if scopes, keyed := security["apiKey"]; len(scopes) > 0 {
 					scope = api.Scope(scopes[0])
 				} else if keyed {
 					scope = web.AnyKey
