@@ -23,13 +23,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
 func main() {
 	log.SetFlags(0)
-	jobs := flag.Int("jobs", max(1, runtime.NumCPU()/4), "how many bugs to try at once")
+	jobs := flag.Int("jobs", max(1, runtime.NumCPU()/2), "how many bugs to try at once")
 	only := flag.String("only", "", "try only the bugs whose description has this `text`")
 	flag.Parse()
 	lists := flag.Args()
@@ -48,12 +49,13 @@ func main() {
 			continue
 		}
 		group.Go(func() error {
+			began := time.Now()
 			caughtBy, err := tester.try(b)
 			if err != nil {
 				fmt.Printf("FAILED  %s\n        %v\n", b.description, err)
 				return err
 			}
-			fmt.Printf("caught  %s (%s)\n", b.description, caughtBy)
+			fmt.Printf("caught  %s (%s, %v)\n", b.description, caughtBy, time.Since(began).Round(time.Second))
 			return nil
 		})
 	}
