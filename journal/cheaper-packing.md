@@ -52,3 +52,8 @@ This machine was too noisy to show whether packing adds under 8 ms to a game's p
 
 Four more runs, at 65 to 120, reached only 34,000 to 49,000. Their load signed its records on three goroutines, and the same code reached 99,700 once it used more.
 So the replicas can carry the rate, but this does not show a p99 of 150 ms.
+
+## Bytes for sizing
+
+The sizing guide's 475 bytes are from the records of `regionlab run kickoff --scale 0.03 --seconds 40 --slow 5 --keep-data`, saved again by
+`regionlab ledger --records NODES --window 16 --pack-at-peak fill:300000 settle`. It packed 282,093 verdicts into 48 packs.
