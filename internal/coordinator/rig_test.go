@@ -49,6 +49,7 @@ func newRig(t *testing.T) *rig {
 	ring, err := keyring.NewRing(keys)
 	require.NoError(t, err)
 	oneCore := queue.New(1, func(resume func()) { resume() })
+	t.Cleanup(oneCore.Close)
 	r.Coordinator = newOn(oneCore, Config{Ledger: r.ledger, Catalog: catalog.New(catalogtest.New()), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
 	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
 		catalog.Cluster.Put(tx, catalog.SettingsID, catalog.Settings{Speed: api.LeastSpeed})

@@ -78,7 +78,7 @@ func (c *Coordinator) judgeSubmissions(calls []web.Call) {
 	c.save(saves, func() {
 		if c.metrics.stages.Done(stages.Save, judged, len(firsts)); late.Stop() {
 			c.saved.Add(firsts...)
-			c.queue.Run()
+			c.queue.Wake()
 		}
 	})
 }

@@ -1,11 +1,12 @@
 // Package queue is where a coordinator's costly work waits for a core.
 //
-// It has no goroutine while it is idle. Whoever has read some work does it at once, on the core that is already awake.
-// Only a backlog starts loops, at most one for each core, and a loop's batch is what is waiting by then.
+// Whoever has read some work does it at once, on the core that is already awake. A backlog wakes loops, of which there is one
+// for each core, and a loop's batch is what is waiting by then.
 package queue
 
 import (
 	"fmt"
+	"math"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -36,6 +37,7 @@ type Queue struct {
 	yield  func(resume func())
 	load   meter.Meter
 	chores *Line[func()]
+	wake   chan bool // gives a core to a loop, or with false ends one
 
 	mu      sync.Mutex
 	lines   []line
@@ -51,13 +53,27 @@ type Queue struct {
 
 // New returns a queue for so many cores, which give way by calling yield. That is AfterPendingReads, except in tests.
 func New(cores int, yield func(resume func())) *Queue {
-	q := &Queue{cores: cores, idle: cores, yield: yield}
+	q := &Queue{cores: cores, idle: cores, yield: yield, wake: make(chan bool, 2*cores)}
+	for range cores { // They last, since growing a new goroutine's stack costs as much as an ask.
+		go func() {
+			for <-q.wake {
+				q.work(math.MaxInt)
+			}
+		}()
+	}
 	q.chores = NewLine(q, 1, func(chores []func()) {
 		for _, do := range chores {
 			do()
 		}
 	})
 	return q
+}
+
+// Close ends the loops. Work that is added later may never be done.
+func (q *Queue) Close() {
+	for range q.cores {
+		q.wake <- false
+	}
 }
 
 // A Line holds one kind of work. Lines take turns, and so do the callers within a line, so a flood from one caller cannot
@@ -98,7 +114,7 @@ func NewLine[T any](q *Queue, cost int, work func([]T)) *Line[T] {
 // Add queues some items that belong to no one caller.
 func (l *Line[T]) Add(items ...T) { l.AddFor(nil, items...) }
 
-// AddFor queues at least one item of a caller, which is any comparable value. Call Run before blocking.
+// AddFor queues at least one item of a caller, which is any comparable value. Call Run or Wake before blocking.
 func (l *Line[T]) AddFor(caller any, items ...T) {
 	q, now := l.queue, time.Now()
 	q.load.Enter(now, len(items)*l.cost)
@@ -129,7 +145,7 @@ func (l *Line[T]) release() {
 	q.mu.Lock()
 	l.held, q.waiting = false, q.waiting+l.count*l.cost
 	q.mu.Unlock()
-	q.Run()
+	q.Wake()
 }
 
 func (l *Line[T]) take(most int) (work func(), units int) {
@@ -172,7 +188,12 @@ func (q *Queue) Do(work func()) {
 
 // Run sees to it that all that has been added gets done. The caller does it itself unless there is a backlog, so Run
 // takes half a millisecond at most.
-func (q *Queue) Run() {
+func (q *Queue) Run() { q.run(backlog) }
+
+// Wake is Run for a new goroutine that is about to end. It leaves all the work to a loop, which takes over its thread.
+func (q *Queue) Wake() { q.run(0) }
+
+func (q *Queue) run(most int) {
 	q.mu.Lock()
 	waiting, free := q.waiting, q.idle > 0
 	if waiting > 0 && free {
@@ -181,11 +202,11 @@ func (q *Queue) Run() {
 	q.mu.Unlock()
 	switch {
 	case !free: // Whoever next finishes a batch will find the work.
-	case waiting > backlog:
-		go q.loop()
+	case waiting > most:
+		q.wake <- true
 	case waiting > 0:
 		defer crashOnPanic()
-		q.work(backlog)
+		q.work(most)
 	}
 }
 
@@ -196,8 +217,6 @@ func crashOnPanic() {
 		go func(stack []byte) { panic(fmt.Sprintf("%v\n\n%s", cause, stack)) }(debug.Stack())
 	}
 }
-
-func (q *Queue) loop() { q.work(1 << 62) }
 
 // work has a core, and does batches until none is left. Beyond so many units it leaves the core to a loop.
 func (q *Queue) work(budget int) {
@@ -210,13 +229,13 @@ func (q *Queue) work(budget int) {
 			return
 		case q.waiting > budget:
 			q.mu.Unlock()
-			go q.loop()
+			q.wake <- true
 			return
 		}
 		batch, units := q.take()
 		if q.waiting >= backlog && q.idle > 0 {
 			q.idle--
-			go q.loop()
+			q.wake <- true
 		}
 		q.mu.Unlock()
 		began := time.Now()
@@ -238,7 +257,7 @@ func (q *Queue) take() (batch func(), units int) {
 	return batch, units
 }
 
-// finish counts a batch, and reports whether its core gives way. A new loop then has the core once the requests that have
+// finish counts a batch, and reports whether its core gives way. A loop then has the core once the requests that have
 // arrived are read. Without that, a backlog would stand in the kernel, where nothing can be measured or refused. Cores work
 // for at least half as long as they gave way, so a flood of requests cannot starve the queue.
 func (q *Queue) finish(began time.Time, units int) (gaveWay bool) {
@@ -256,7 +275,7 @@ func (q *Queue) finish(began time.Time, units int) (gaveWay bool) {
 			defer q.mu.Unlock()
 			q.resumed = time.Now()
 			q.gave, q.unread = q.resumed.Sub(now), min(q.gave, q.resumed.Sub(now))
-			go q.loop()
+			q.wake <- true
 		})
 	}
 	return gaveWay

@@ -14,8 +14,15 @@ import (
 
 func atOnce(resume func()) { resume() }
 
+func start(t *testing.T, cores int, yield func(resume func())) *Queue {
+	t.Helper()
+	q := New(cores, yield)
+	t.Cleanup(q.Close)
+	return q
+}
+
 func TestALittleWorkIsDoneByWhoeverBroughtIt(t *testing.T) {
-	q, done := New(4, atOnce), 0
+	q, done := start(t, 4, atOnce), 0
 	line := NewLine(q, 1, func(items []int) { done += len(items) })
 	line.Add(make([]int, backlog)...)
 	q.Run()
@@ -25,7 +32,7 @@ func TestALittleWorkIsDoneByWhoeverBroughtIt(t *testing.T) {
 func TestABacklogIsSharedAmongTheCoresAndHoldsNoReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cores, count, each = 4, 400, time.Microsecond
-		q, began := New(cores, atOnce), time.Now()
+		q, began := start(t, cores, atOnce), time.Now()
 		var working, most atomic.Int32
 		var done sync.WaitGroup
 		line := NewLine(q, 1, func(items []int) {
@@ -48,7 +55,7 @@ func TestABacklogIsSharedAmongTheCoresAndHoldsNoReader(t *testing.T) {
 
 func TestAFloodInOneLineDoesNotStopAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, flooded, before := New(1, atOnce), 0, -1
+		q, flooded, before := start(t, 1, atOnce), 0, -1
 		flood := NewLine(q, 1, func(items []int) { flooded += len(items) })
 		other := NewLine(q, 4, func([]int) { before = flooded })
 		flood.Add(make([]int, 100*largestBatch)...)
@@ -63,7 +70,7 @@ func TestAFloodInOneLineDoesNotStopAnother(t *testing.T) {
 
 func TestAFloodFromOneCallerDoesNotHoldUpAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, done := New(1, atOnce), []int{}
+		q, done := start(t, 1, atOnce), []int{}
 		line := NewLine(q, 1, func(items []int) { done = append(done, items...) })
 		for i := range 100 * largestBatch {
 			line.AddFor("loud", i)
@@ -84,7 +91,7 @@ func TestAFloodFromOneCallerDoesNotHoldUpAnother(t *testing.T) {
 func TestRequestsThatAreNotYetReadCountAsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const unread = 100 * time.Millisecond
-		q := New(1, func(resume func()) {
+		q := start(t, 1, func(resume func()) {
 			time.Sleep(unread)
 			resume()
 		})
@@ -100,7 +107,7 @@ func TestRequestsThatAreNotYetReadCountAsWaiting(t *testing.T) {
 
 func TestEveryCoreThatGivesWayResumes(t *testing.T) {
 	var done atomic.Int32
-	q := New(2, AfterPendingReads)
+	q := start(t, 2, AfterPendingReads)
 	for range 20 {
 		go func() {
 			q.Do(func() { time.Sleep(2 * slice) })
@@ -113,7 +120,7 @@ func TestEveryCoreThatGivesWayResumes(t *testing.T) {
 func TestThePaceHoldsWorkOnlyUnderLoad(t *testing.T) {
 	for gap, want := range map[time.Duration]int{2 * time.Millisecond: 1, 101 * time.Microsecond: 10} {
 		synctest.Test(t, func(t *testing.T) {
-			q, done, largest, longest := New(2, atOnce), 0, 0, time.Duration(0)
+			q, done, largest, longest := start(t, 2, atOnce), 0, 0, time.Duration(0)
 			var mu sync.Mutex
 			line := NewLine(q, 1, func(came []time.Time) {
 				mu.Lock()
