@@ -18,6 +18,7 @@ import (
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/geo/region"
+	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
 )
@@ -35,8 +36,10 @@ type listed struct {
 // candidate is a verifier that new challenges may name.
 type candidate struct {
 	*listed
+	reach *reach.Verifier
+	// key is the listing's. A pick reads it dozens of times, and would miss the cache twice on the way there.
+	key            sig.PublicKey
 	udp, webSocket string
-	reach          *reach.Verifier
 }
 
 // fleet is the candidates at one revision of the catalog.
@@ -102,7 +105,7 @@ func (c *Coordinator) currentFleet() (*fleet, error) {
 			return nil, err
 		}
 		f.indexes[entry.Verifier] = len(f.candidates)
-		f.candidates = append(f.candidates, candidate{listing, v.UDP, v.WebSocket, c.Reach.Verifier(entry.Verifier)})
+		f.candidates = append(f.candidates, candidate{listing, c.Reach.Verifier(entry.Verifier), listing.Checker.Key(), v.UDP, v.WebSocket})
 	}
 	c.fleet.Store(f)
 	return f, nil
@@ -111,14 +114,14 @@ func (c *Coordinator) currentFleet() (*fleet, error) {
 // load is the picker's view of candidate i.
 func (f *fleet) load(i int) (busy float64, usable bool) {
 	v := &f.candidates[i]
-	state, busy := standing.Live(v.member, v.reach, v.Checker.Key())
+	state, busy := standing.Live(v.member, v.reach, v.key)
 	return busy, state == standing.InService
 }
 
 // loadOverUDP is load for a prover that needs no WebSocket.
 func (f *fleet) loadOverUDP(i int) (busy float64, usable bool) {
 	v := &f.candidates[i]
-	state, busy := standing.Live(v.member, nil, v.Checker.Key())
+	state, busy := standing.Live(v.member, nil, v.key)
 	return busy, state == standing.InService && v.reach.UsableOverUDP()
 }
 
