@@ -47,13 +47,14 @@ type imagined struct {
 func (p *Picker) imagineCrowd(lost []int, n needs) *crowd {
 	c := &crowd{needs: n, centre: p.centre, nearKm: p.nearKm()}
 	var helpers []int
-	for i, m := range p.metros {
-		for j := 0; j < len(m.members) && !slices.Contains(lost, i); j++ {
-			if m.at.Km(p.centre) < float32(p.region.ReachKm())+helpsKm {
-				helpers, c.depths = append(helpers, len(helpers)), append(c.depths, m.members[j].depthKm)
-			}
-			c.verifiers = append(c.verifiers, &m.members[j])
+	for _, v := range p.members {
+		if slices.Contains(lost, v.metro) {
+			continue
 		}
+		if p.metros[v.metro].at.Km(p.centre) < float32(p.region.ReachKm())+helpsKm {
+			helpers, c.depths = append(helpers, len(helpers)), append(c.depths, v.depthKm)
+		}
+		c.verifiers = append(c.verifiers, v)
 	}
 	homes := p.newHomes()
 	random := rand.New(rand.NewPCG(1, 2)) // a fixed seed gives every coordinator the same plan

@@ -61,12 +61,10 @@ func (d *draft) begin(hint *geo.Point, policy api.Policy, load Load) (hinted boo
 
 // addPrepared starts from the verifiers that the prover has connected to. Any that turn out needless are pruned.
 func (d *draft) addPrepared() {
-	for i := 0; i < len(d.metros) && len(d.chosen) < len(d.prepared); i++ {
-		for j := range d.metros[i].members {
-			if v := &d.metros[i].members[j]; slices.Contains(d.prepared, v.index) {
-				if price, free := d.price(v); free && price < 0 && d.leavesRoom(v) {
-					d.add(v)
-				}
+	for i := 0; i < len(d.members) && len(d.chosen) < len(d.prepared); i++ {
+		if v := d.members[i]; slices.Contains(d.prepared, v.index) {
+			if price, free := d.price(v); free && price < 0 && d.leavesRoom(v) {
+				d.add(v)
 			}
 		}
 	}

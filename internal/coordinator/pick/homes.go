@@ -28,11 +28,9 @@ type homes struct {
 
 func (p *Picker) newHomes() *homes {
 	h := &homes{region: p.region, spanKm: p.region.ReachKm()}
-	for _, m := range p.metros {
-		for _, v := range m.members {
-			if float64(v.at.Km(p.centre)) < h.spanKm+3*townKm {
-				h.towns = append(h.towns, v.at.Point())
-			}
+	for _, v := range p.members {
+		if float64(v.at.Km(p.centre)) < h.spanKm+3*townKm {
+			h.towns = append(h.towns, v.at.Point())
 		}
 	}
 	return h

@@ -45,11 +45,9 @@ func (d *draft) chanceOf(choices []Choice, hint *geo.Point, policy api.Policy, l
 		}
 		return points
 	}
-	for _, m := range d.metros {
-		for i := range m.members {
-			if has(&m.members[i]) {
-				d.add(&m.members[i])
-			}
+	for _, v := range d.members {
+		if has(v) {
+			d.add(v)
 		}
 	}
 	// Provers on slower links are fewer, but they count too.

@@ -38,13 +38,11 @@ func (d *draft) canSurviveLiar() bool {
 // seekSurvivor tries the best link at each verifier inside, and then around the region.
 func (d *draft) seekSurvivor() *finding {
 	var up, down []*member
-	for _, m := range d.metros {
-		for i := range m.members {
-			if v := &m.members[i]; d.usable(v) {
-				up = append(up, v)
-			} else {
-				down = append(down, v)
-			}
+	for _, v := range d.members {
+		if d.usable(v) {
+			up = append(up, v)
+		} else {
+			down = append(down, v)
 		}
 	}
 	for _, v := range up {

@@ -11,6 +11,7 @@ package pick
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -48,6 +49,8 @@ type Picker struct {
 	centre   approx.Vec
 	border   approx.Border
 	metros   []metro // nearest to the centre first
+	// members has those of all the metros, in that order, and anchors those whose discs could fit inside the region.
+	members, anchors []*member
 	// The first nearMetros may help a proof, and face nearFaces.
 	nearMetros int
 	nearFaces  approx.Compass
@@ -80,7 +83,11 @@ func New(r *region.Region, fleet []Verifier, speed float64) *Picker {
 		if m.at.Km(p.centre) < p.nearKm() {
 			p.nearMetros, p.nearFaces = p.nearMetros+1, p.nearFaces|m.faces
 		}
+		for i := range m.members {
+			p.members = append(p.members, &m.members[i])
+		}
 	}
+	p.anchors = slices.DeleteFunc(slices.Clone(p.members), func(v *member) bool { return v.depthKm <= v.errorKm })
 	p.drafts.New = func() any { return &draft{Picker: p} }
 	p.preparePlans()
 	return p

@@ -301,13 +301,7 @@ func (d *draft) prune() {
 		return
 	}
 	for i := 0; i < len(d.chosen)-1 && len(d.chosen) > d.size(); i++ {
-		d.empty(&d.trial)
-		for j := range d.chosen {
-			if j != i {
-				d.trial.chosen = append(d.trial.chosen, d.chosen[j])
-				d.trial.join()
-			}
-		}
+		d.only(d.all() &^ (1 << i))
 		if ^d.trial.faced.Once == 0 && d.trial.metroCount >= judge.MinMetros && d.value(&d.set)-d.value(&d.trial) < extraPrice {
 			d.set, d.trial = d.trial, d.set
 			i--

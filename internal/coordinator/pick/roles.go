@@ -3,6 +3,7 @@ package pick
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -216,13 +217,7 @@ func (d *draft) only(some places) *set {
 
 // meetsQuorum reports whether some members are enough in number and in metros, and surround the centre.
 func (d *draft) meetsQuorum(some places) bool {
-	members := make([]*member, 0, api.MaxVerifiers)
-	for i := range d.chosen {
-		if some.has(i) {
-			members = append(members, d.chosen[i].member)
-		}
-	}
-	return len(members) >= d.quorum && gapAmong(members).narrow() && d.only(some).metroCount >= judge.MinMetros
+	return bits.OnesCount8(uint8(some)) >= d.quorum && d.gapWith(some, nil).narrow() && d.only(some).metroCount >= judge.MinMetros
 }
 
 // widestKm is how far the prover can seem to be from a member of a set before its disc reaches a threat that it

@@ -65,11 +65,13 @@ func (g gap) split(v *member) (angle float64, fromStart, fromEnd bool) {
 	return angle, angle < widestGap, g.width-angle < widestGap
 }
 
-// gapWith returns the widest gap in the set, with one more verifier unless that is nil.
-func (d *draft) gapWith(v *member) gap {
+// gapWith returns the widest gap among some of the set, with one more verifier unless that is nil.
+func (d *draft) gapWith(some places, v *member) gap {
 	members := make([]*member, 0, api.MaxVerifiers+1)
 	for i := range d.chosen {
-		members = append(members, d.chosen[i].member)
+		if some.has(i) {
+			members = append(members, d.chosen[i].member)
+		}
 	}
 	if v != nil {
 		members = append(members, v)
@@ -88,13 +90,13 @@ func (d *draft) leavesRoom(v *member) bool {
 	if d.faced.Once|v.faces == 0 {
 		return spare >= 3
 	}
-	return spare >= 2 || spare >= 0 && d.gapWith(v).narrow()
+	return spare >= 2 || spare >= 0 && d.gapWith(d.all(), v).narrow()
 }
 
 // surround adds verifiers until the set surrounds the centre.
 func (d *draft) surround() error {
 	d.urgency = urgent
-	for ^d.faced.Once != 0 && !d.gapWith(nil).narrow() {
+	for ^d.faced.Once != 0 && !d.gapWith(d.all(), nil).narrow() {
 		if len(d.chosen) == api.MaxVerifiers {
 			return d.shortage()
 		}
@@ -132,7 +134,7 @@ func (d *draft) fill() error {
 // splitGap returns a verifier that closes the widest gap, alone or with one more, from no farther
 // away than it must. It returns nil if the usable fleet cannot close the gap.
 func (d *draft) splitGap() *member {
-	g := d.gapWith(nil)
+	g := d.gapWith(d.all(), nil)
 	// The verifiers that reach deepest into the gap from its start and from its end.
 	var early *member
 	earlyAngle, lateAngle := 0.0, g.width
@@ -171,18 +173,12 @@ func (d *draft) splitGap() *member {
 // shortage names the cause when the centre cannot be surrounded. Too few comes first, as it does
 // for the judge.
 func (d *draft) shortage() error {
-	var verifiers, metros int
-	for _, m := range d.metros {
-		before := verifiers
-		for i := range m.members {
-			if d.usable(&m.members[i]) {
-				verifiers++
-			}
+	verifiers, metros := 0, map[int]bool{}
+	for _, v := range d.members {
+		if !d.usable(v) {
+			continue
 		}
-		if verifiers > before {
-			metros++
-		}
-		if verifiers >= d.quorum && metros >= judge.MinMetros {
+		if verifiers, metros[v.metro] = verifiers+1, true; verifiers >= d.quorum && len(metros) >= judge.MinMetros {
 			return ErrNotSurrounded
 		}
 	}
