@@ -6,25 +6,6 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
-func describe(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("regioncheck_verifier_"+name, help, labels, nil)
-}
-
-var (
-	hellosDesc      = describe("hellos_total", "Hellos that began an exchange or were refused, with browsers refused before their handshake.", "result")
-	reportsDesc     = describe("reports_total", "Reports signed.", "status")
-	tripsDesc       = describe("round_trips_total", "Round trips, by whether the kernel's stamps timed them or the clock, which makes them longer.", "transport", "timed_by")
-	junkDesc        = describe("junk_packets_total", "Packets that were not a hello, an answer or an opening.")
-	unusedDesc      = describe("unused_connections_total", "WebSockets that were opened, and closed before any hello.")
-	connectionsDesc = describe("connections_total", "WebSockets that were opened or used again, by the TLS handshake that they needed.", "handshake")
-	keptDesc        = describe("kept_connections", "WebSockets that wait for another exchange.")
-	stallsDesc      = describe("stalls_total", "Times that the verifier ran 50 ms late or more.")
-	jumpsDesc       = describe("clock_jumps_total", "Times that the wall clock stepped.")
-	openDesc        = describe("open_exchanges", "Exchanges under way.")
-	rememberedDesc  = describe("remembered_passes", "Spent passes that have not expired.")
-	busyDesc        = describe("busy_ratio", "The recent share of its capacity in use.")
-)
-
 // collect reads the engine's own counts, so that packets pay nothing for metrics.
 func (e *engine) collect(ch chan<- prometheus.Metric) {
 	e.mu.Lock()
@@ -32,30 +13,33 @@ func (e *engine) collect(ch chan<- prometheus.Metric) {
 	counts, faults, open, remembered, busy := e.counts, e.watch.faults, len(e.open), len(e.remembered), e.load.busy()
 	e.mu.Unlock()
 
-	count := func(desc *prometheus.Desc, n uint64, labels ...string) {
-		ch <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(n), labels...)
+	export := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+		ch <- prometheus.MustNewConstMetric(prometheus.NewDesc("regioncheck_verifier_"+name, help, nil, labels), kind, value)
 	}
-	count(hellosDesc, counts.begun, "begun")
-	count(hellosDesc, counts.busy, "busy")
-	count(hellosDesc, counts.stale, "stale")
-	count(hellosDesc, counts.badPasses, "bad_pass")
-	count(hellosDesc, counts.pings, "ping")
+	count := func(name, help string, n uint64, labels prometheus.Labels) {
+		export(prometheus.CounterValue, name, help, float64(n), labels)
+	}
+	for result, n := range map[string]uint64{"begun": counts.begun, "busy": counts.busy, "stale": counts.stale, "bad_pass": counts.badPasses, "ping": counts.pings} {
+		count("hellos_total", "Hellos that began an exchange or were refused, with browsers refused before their handshake.", n, prometheus.Labels{"result": result})
+	}
 	for status := wire.Measured; status <= wire.NoData; status++ {
-		count(reportsDesc, counts.reports[status], status.String())
+		count("reports_total", "Reports signed.", counts.reports[status], prometheus.Labels{"status": status.String()})
 	}
 	for transport, trips := range map[string]tripCounts{"udp": counts.stamps.udp, "websocket": counts.stamps.websocket} {
-		count(tripsDesc, trips.stamped, transport, "stamps")
-		count(tripsDesc, trips.clocked, transport, "clock")
+		const help = "Round trips, by whether the kernel's stamps timed them or the clock, which makes them longer."
+		count("round_trips_total", help, trips.stamped, prometheus.Labels{"transport": transport, "timed_by": "stamps"})
+		count("round_trips_total", help, trips.clocked, prometheus.Labels{"transport": transport, "timed_by": "clock"})
 	}
-	count(junkDesc, counts.junk)
-	count(unusedDesc, e.connections.Unused.Load())
-	count(connectionsDesc, e.connections.Full.Load(), "full")
-	count(connectionsDesc, e.connections.Resumed.Load(), "resumed")
-	count(connectionsDesc, e.connections.Reused.Load(), "none")
-	ch <- prometheus.MustNewConstMetric(keptDesc, prometheus.GaugeValue, float64(e.connections.Kept.Load()))
-	count(stallsDesc, faults.stalls)
-	count(jumpsDesc, faults.jumps)
-	ch <- prometheus.MustNewConstMetric(openDesc, prometheus.GaugeValue, float64(open))
-	ch <- prometheus.MustNewConstMetric(rememberedDesc, prometheus.GaugeValue, float64(remembered))
-	ch <- prometheus.MustNewConstMetric(busyDesc, prometheus.GaugeValue, busy)
+	conns := &e.connections
+	for handshake, n := range map[string]uint64{"full": conns.Full.Load(), "resumed": conns.Resumed.Load(), "none": conns.Reused.Load()} {
+		count("connections_total", "WebSockets that were opened or used again, by the TLS handshake that they needed.", n, prometheus.Labels{"handshake": handshake})
+	}
+	count("junk_packets_total", "Packets that were not a hello, an answer or an opening.", counts.junk, nil)
+	count("unused_connections_total", "WebSockets that were opened, and closed before any hello.", conns.Unused.Load(), nil)
+	count("stalls_total", "Times that the verifier ran 50 ms late or more.", faults.stalls, nil)
+	count("clock_jumps_total", "Times that the wall clock stepped.", faults.jumps, nil)
+	export(prometheus.GaugeValue, "kept_connections", "WebSockets that wait for another exchange.", float64(conns.Kept.Load()), nil)
+	export(prometheus.GaugeValue, "open_exchanges", "Exchanges under way.", float64(open), nil)
+	export(prometheus.GaugeValue, "remembered_passes", "Spent passes that have not expired.", float64(remembered), nil)
+	export(prometheus.GaugeValue, "busy_ratio", "The recent share of its capacity in use.", busy, nil)
 }
