@@ -73,7 +73,7 @@ func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, rec *record.Record) ([]
 		}
 		verifiers[i] = listing.Verifier
 		if w := &rec.Measurements[i]; w.Report != nil || !rec.Challenge.IsSpare(i) {
-			w.Health = cmp.Or(listing.discard(snapshot, revision), standing.Since(listing.member, pick.Run, pick.Clock))
+			w.Health = cmp.Or(listing.discard(snapshot, revision), listing.member.Fault(pick.Run, pick.Clock))
 		}
 	}
 	return verifiers, nil

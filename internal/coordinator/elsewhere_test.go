@@ -9,7 +9,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/reach"
-	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
@@ -17,7 +16,7 @@ import (
 func (r *rig) lose(n int) {
 	for _, v := range r.colorado.Verifiers[:n] {
 		r.roster.verifiers[v.Verifier].down = true
-		r.roster.verifiers[v.Verifier].health = roster.Down
+		r.roster.verifiers[v.Verifier].health = api.DiscardDown
 	}
 }
 

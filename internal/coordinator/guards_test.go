@@ -12,7 +12,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/protocol/wire"
 )
@@ -34,11 +33,8 @@ func TestAReportCountsOnlyFromAVerifierThatStayedWell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		require.Equal(t, api.Confirmed, r.submit(r.measure()).Outcome)
-		for health, want := range map[roster.Health]api.Discard{
-			roster.SlowClock: api.DiscardClockJumped, roster.Paused: api.DiscardPaused,
-			roster.Restarted: api.DiscardRestarted, roster.Down: api.DiscardDown,
-		} {
-			r.roster.verifiers["den-1"].health = health
+		for _, want := range []api.Discard{api.DiscardClockJumped, api.DiscardPaused, api.DiscardRestarted, api.DiscardDown} {
+			r.roster.verifiers["den-1"].health = want
 			verdict := r.submit(r.measure())
 			assert.Equal(t, api.Inconclusive, verdict.Outcome)
 			reasons := map[string]api.Discard{}
@@ -70,7 +66,7 @@ func TestAFullVerifierGivesWayToItsNeighbour(t *testing.T) {
 			for _, twin.Verifier = range []string{"den-2", "den-3", "den-4", "den-5"} {
 				listing := catalog.PutListing(tx, twin, time.Now())
 				catalog.Verifiers.Put(tx, twin.Verifier, catalog.Verifier{Listing: listing, UDP: "192.0.2.1:1", Standing: catalog.Active})
-				r.roster.verifiers[twin.Verifier] = &fakeVerifier{health: roster.Up}
+				r.roster.verifiers[twin.Verifier] = &fakeVerifier{}
 			}
 			return nil
 		}))
@@ -135,7 +131,7 @@ func TestNobodyIsPickedOrBlamedUntilTheVerifiersHaveBeenHeard(t *testing.T) {
 		require.Equal(t, api.CodeUnavailable, codeOf(err))
 		saved := r.submit(heard)
 
-		r.roster.verifiers["den-1"].health = roster.Down
+		r.roster.verifiers["den-1"].health = api.DiscardDown
 		r.requireUnavailable(unheard)
 		require.Equal(t, saved.Token, r.submit(heard).Token)
 	})

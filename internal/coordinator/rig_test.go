@@ -57,7 +57,7 @@ func newRig(t *testing.T) *rig {
 		for _, v := range r.colorado.Verifiers {
 			listing := catalog.PutListing(tx, v.Listing, time.Now())
 			catalog.Verifiers.Put(tx, v.Verifier, catalog.Verifier{Listing: listing, UDP: "192.0.2.1:1", Standing: catalog.Active})
-			r.roster.verifiers[v.Verifier] = &fakeVerifier{health: roster.Up}
+			r.roster.verifiers[v.Verifier] = &fakeVerifier{}
 		}
 		return catalog.PutRegion(tx, catalog.RegionID("", "US-CO"), r.colorado.Region, time.Now())
 	}))
@@ -143,7 +143,7 @@ type fakeVerifier struct {
 	busy     float64
 	down     bool
 	refusing bool // half of its provers
-	health   roster.Health
+	health   api.Discard
 }
 
 func (v *fakeVerifier) Status() (beat.Status, bool) {
@@ -154,8 +154,8 @@ func (v *fakeVerifier) Status() (beat.Status, bool) {
 	}
 	return status, true
 }
-func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)         { return v.busy, !v.down }
-func (v *fakeVerifier) Health(uint64, time.Duration) roster.Health { return v.health }
+func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)      { return v.busy, !v.down }
+func (v *fakeVerifier) Fault(uint64, time.Duration) api.Discard { return v.health }
 
 func (v *fakeVerifier) Lease() (roster.Lease, bool) {
 	return roster.Lease{Run: 1, Issuer: wire.NewPassIssuer(wire.PassKey{})}, true

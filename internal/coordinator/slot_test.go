@@ -101,11 +101,11 @@ func (v clockedVerifier) Lease() (roster.Lease, bool) {
 	return lease, up
 }
 
-func (v clockedVerifier) Health(_ uint64, issuedClock time.Duration) roster.Health {
+func (v clockedVerifier) Fault(_ uint64, issuedClock time.Duration) api.Discard {
 	if v.clocks.stalledUntil > issuedClock {
-		return roster.Paused
+		return api.DiscardPaused
 	}
-	return roster.Up
+	return ""
 }
 
 func passOf(t *testing.T, target api.Target, terms *challenge.Challenge) wire.Pass {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
-	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record/recordtest"
 )
@@ -32,7 +31,7 @@ func TestASpareThatWasNotCalledIsNeitherHealthyNorMissing(t *testing.T) {
 	require.NoError(t, err)
 	last := len(issued.Verifiers) - 1
 	require.True(t, issued.Verifiers[last].Spare)
-	r.roster.verifiers[issued.Verifiers[last].ID].health = roster.Down
+	r.roster.verifiers[issued.Verifiers[last].ID].health = api.DiscardDown
 	r.roster.unready.Store(true) // so that a verdict would wait for any verifier that mattered and had not been heard
 
 	verdict, err := r.Submit(t.Context(), &api.Submission{Token: issued.Token, Reports: r.reportsFor(issued), WithEvidence: true})
@@ -45,7 +44,7 @@ func TestASpareThatReportsIsHeldToItsHealth(t *testing.T) {
 	r := newRig(t)
 	submission := r.measure()
 	for _, v := range r.roster.verifiers {
-		v.health = roster.Paused
+		v.health = api.DiscardPaused
 	}
 	verdict, err := r.Submit(t.Context(), submission)
 	require.NoError(t, err)

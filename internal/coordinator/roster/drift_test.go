@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/internal/protocol/beat"
 )
 
@@ -119,14 +120,14 @@ func TestASlowClockIsFoundAndCountsForNothing(t *testing.T) {
 			before := w.lease(m.fake)
 			took := w.until(c.within, func() bool { return !m.pickable() })
 			require.Less(t, took, c.within, "%+v", c)
-			require.Equal(t, SlowClock, m.since(before))
+			require.Equal(t, api.DiscardClockJumped, m.since(before))
 			require.Equal(t, 2*time.Minute, w.until(2*time.Minute, m.pickable), "%+v stays aside", c)
 
 			elsewhere := Lease{Run: m.status.Run, Clock: m.status.Clock}
 			m.slow = 0
 			require.Less(t, w.until(30*time.Second, m.pickable), 30*time.Second, "a fixed clock serves again")
-			require.Equal(t, SlowClock, m.since(elsewhere), "but not for what it measured before")
-			require.Equal(t, Up, m.since(w.lease(m.fake)))
+			require.Equal(t, api.DiscardClockJumped, m.since(elsewhere), "but not for what it measured before")
+			require.Empty(t, m.since(w.lease(m.fake)))
 			w.blameNobody(time.Second)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
 	"regioncheck/internal/protocol/beat"
@@ -77,11 +78,11 @@ func TestANewCoordinatorLearnsWhatAnEarlierOneFound(t *testing.T) {
 
 	r := old.successor(id, old.notes.signed[:]...)
 	require.Equal(t, []string{"mark of c1"}, r.cfg.Marks.(*marks).all())
-	require.Equal(t, Down, r.fleet[0].since(cut))
-	require.Equal(t, Up, r.fleet[0].since(r.lease(r.fleet[0])))
-	require.Equal(t, Up, r.fleet[2].since(good))
+	require.Equal(t, api.DiscardDown, r.fleet[0].since(cut))
+	require.Empty(t, r.fleet[0].since(r.lease(r.fleet[0])))
+	require.Empty(t, r.fleet[2].since(good))
 	r.run(5 * time.Second)
-	require.Equal(t, SlowClock, r.fleet[1].since(slow))
+	require.Equal(t, api.DiscardClockJumped, r.fleet[1].since(slow))
 	require.False(t, r.fleet[1].pickable())
 	r.run(20 * time.Second)
 	require.True(t, r.fleet[1].pickable(), "it has been seen to keep time")
@@ -96,8 +97,8 @@ func TestAVerifierThatMissedTheStartVoidsItsEarlierPasses(t *testing.T) {
 	f := r.fleet[0]
 	f.silent = false
 	r.run(time.Second)
-	require.Equal(t, Down, f.since(before))
-	require.Equal(t, Up, f.since(r.lease(f)))
+	require.Equal(t, api.DiscardDown, f.since(before))
+	require.Empty(t, f.since(r.lease(f)))
 }
 
 func TestOnlyACoordinatorsLatestNoteCounts(t *testing.T) {

@@ -4,33 +4,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/api"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
 )
-
-// Health is what a coordinator knows of a verifier since a pass was issued.
-type Health uint8
-
-// The zero Health is Down, so that a forgotten case counts no report.
-const (
-	Down      Health = iota // its stream is closed or silent, or has been since
-	Up                      // nothing is known against it
-	Restarted               // it is in another run
-	Paused                  // it says that it has stalled since
-	SlowClock               // its clock runs slow, or has since
-)
-
-func (h Health) String() string {
-	return [...]string{Down: "down", Up: "up", Restarted: "restarted", Paused: "paused", SlowClock: "slow clock"}[h]
-}
 
 // Verifier is the part of a Member that a check needs.
 type Verifier interface {
 	Status() (status beat.Status, up bool)
 	Load(key sig.PublicKey) (busy float64, up bool)
 	Lease() (Lease, bool)
-	Health(run uint64, issuedClock time.Duration) Health
+	Fault(run uint64, issuedClock time.Duration) api.Discard
 }
 
 // Verifier returns the Member of that name.
@@ -85,7 +70,7 @@ func (m *Member) Load(key sig.PublicKey) (busy float64, up bool) {
 	return min(v.Busy, 1), v.usable() && v.Key == key
 }
 
-// Lease is the right to make passes for one run of a verifier. Health needs
+// Lease is the right to make passes for one run of a verifier. Fault needs
 // its Run and Clock later.
 type Lease struct {
 	// Data makes its passes allow a proof of data, and Count has that count its slow answers. The caller sets them.
@@ -123,26 +108,25 @@ func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priori
 	})
 }
 
-// Health says what has happened to the verifier since any coordinator's Lease
-// gave run and issuedClock. It compares only readings of the verifier's
-// own clock. Ask Ready after it: while that is false, Down may only mean that
-// this coordinator has not been listening.
-func (m *Member) Health(run uint64, issuedClock time.Duration) Health {
+// Fault says why the verifier's report does not count, if its heartbeats have shown anything against it since any
+// coordinator's Lease gave run and issuedClock. It compares only readings of the verifier's own clock. Ask Ready after
+// it: while that is false, api.DiscardDown may only mean that this coordinator has not been listening.
+func (m *Member) Fault(run uint64, issuedClock time.Duration) api.Discard {
 	switch v := m.view.Load(); {
 	case !v.up():
-		return Down
+		return api.DiscardDown
 	case v.overdue(m.roster.now()) > silenceLimit && !m.roster.Ready():
-		return Down // a grace period gives nobody up, but must not vouch for the silent either
+		return api.DiscardDown // a grace period gives nobody up, but must not vouch for the silent either
 	case v.Run != run:
-		return Restarted
+		return api.DiscardRestarted
 	case v.StalledUntil > issuedClock:
-		return Paused
+		return api.DiscardPaused
 	case v.slow || v.slowUntil > issuedClock:
-		return SlowClock
+		return api.DiscardClockJumped
 	case v.lostUntil > issuedClock:
-		return Down
+		return api.DiscardDown
 	}
-	return Up
+	return ""
 }
 
 // change publishes an edited copy of the view. The caller holds roster.mu.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
@@ -100,7 +101,7 @@ func (r *rig) lease(f *fake) Lease {
 	return lease
 }
 
-func (f *fake) since(l Lease) Health { return f.Health(l.Run, l.Clock) }
+func (f *fake) since(l Lease) api.Discard { return f.Fault(l.Run, l.Clock) }
 
 func (f *fake) pickable() bool {
 	_, up := f.Load(f.status.Key)
@@ -111,30 +112,30 @@ func TestAFaultVoidsEarlierPassesForGood(t *testing.T) {
 	for name, c := range map[string]struct {
 		fail, heal func(*rig, *fake)
 		noticedIn  time.Duration
-		afterwards Health
+		afterwards api.Discard
 	}{
-		"kill": {(*rig).kill, (*rig).start, 0, Restarted},
+		"kill": {(*rig).kill, (*rig).start, 0, api.DiscardRestarted},
 		"cut": {
 			func(_ *rig, f *fake) { f.silent = true },
 			func(r *rig, f *fake) { f.silent, f.stream = false, r.newStream(r.t.Context()) },
-			beat.Interval + silenceLimit + tick, Down,
+			beat.Interval + silenceLimit + tick, api.DiscardDown,
 		},
 		"pause": {
 			func(_ *rig, f *fake) { f.silent = true },
 			func(r *rig, f *fake) { f.silent, f.status.StalledUntil = false, r.clock-f.born },
-			beat.Interval + silenceLimit + tick, Paused,
+			beat.Interval + silenceLimit + tick, api.DiscardPaused,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 5)
 			f, other := r.fleet[0], r.fleet[1]
 			before, others := r.lease(f), r.lease(other)
-			require.Equal(t, Up, f.since(before))
+			require.Empty(t, f.since(before))
 
 			c.fail(r, f)
 			r.run(c.noticedIn)
 			for range 3 * time.Second / tick {
-				require.Equal(t, Down, f.since(before))
+				require.Equal(t, api.DiscardDown, f.since(before))
 				require.False(t, f.pickable())
 				require.True(t, r.Ready(), "one verifier's fault holds up no verdict")
 				r.run(tick)
@@ -142,10 +143,10 @@ func TestAFaultVoidsEarlierPassesForGood(t *testing.T) {
 
 			c.heal(r, f)
 			r.run(beat.Interval)
-			require.Equal(t, Up, f.since(r.lease(f)), "it serves again from its first beat")
+			require.Empty(t, f.since(r.lease(f)), "it serves again from its first beat")
 			r.run(30 * time.Second)
 			require.Equal(t, c.afterwards, f.since(before))
-			require.Equal(t, Up, other.since(others))
+			require.Empty(t, other.since(others))
 		})
 	}
 }
@@ -169,8 +170,8 @@ func TestAPauseTooShortToMissIsToldByTheVerifier(t *testing.T) {
 	during := r.lease(f)
 	f.silent, f.status.StalledUntil = false, r.clock-f.born
 	r.run(beat.Interval)
-	require.Equal(t, Paused, f.since(during))
-	require.Equal(t, Up, f.since(r.lease(f)))
+	require.Equal(t, api.DiscardPaused, f.since(during))
+	require.Empty(t, f.since(r.lease(f)))
 }
 
 func TestAPassFromABeatThatOnlyAnotherCoordinatorHeardIsVoidToo(t *testing.T) {
@@ -182,7 +183,7 @@ func TestAPassFromABeatThatOnlyAnotherCoordinatorHeardIsVoidToo(t *testing.T) {
 	r.run(time.Second)
 	f.silent = false
 	r.run(time.Second)
-	require.Equal(t, Down, f.since(elsewhere))
+	require.Equal(t, api.DiscardDown, f.since(elsewhere))
 }
 
 func TestANewCoordinatorBlamesNobodyUntilItHasListened(t *testing.T) {
@@ -197,7 +198,7 @@ func TestANewCoordinatorBlamesNobodyUntilItHasListened(t *testing.T) {
 	require.False(t, r.Ready())
 	r.run(3 * beat.Interval)
 	require.True(t, r.Ready(), "a dead verifier does not hold it up for long")
-	require.Equal(t, Down, r.fleet[0].Health(1, 0))
+	require.Equal(t, api.DiscardDown, r.fleet[0].Fault(1, 0))
 }
 
 func TestACoordinatorsOwnStallIsBlamedOnNobody(t *testing.T) {
@@ -216,7 +217,7 @@ func TestACoordinatorsOwnStallIsBlamedOnNobody(t *testing.T) {
 
 	r.run(beat.Interval)
 	require.True(t, r.Ready())
-	require.Equal(t, Up, f.since(before))
+	require.Empty(t, f.since(before))
 }
 
 func TestACoordinatorThatIsCutOffBlamesNobody(t *testing.T) {
@@ -235,7 +236,7 @@ func TestACoordinatorThatIsCutOffBlamesNobody(t *testing.T) {
 	}
 	r.run(beat.Interval)
 	require.True(t, r.Ready())
-	require.Equal(t, Up, r.fleet[0].since(before))
+	require.Empty(t, r.fleet[0].since(before))
 }
 
 func TestAGracePeriodDoesNotVouchForTheSilent(t *testing.T) {
@@ -246,8 +247,8 @@ func TestAGracePeriodDoesNotVouchForTheSilent(t *testing.T) {
 	}
 	r.run(beat.Interval + silenceLimit + tick)
 	require.False(t, r.Ready())
-	require.Equal(t, Down, r.fleet[0].since(silent))
-	require.Equal(t, Up, r.fleet[4].since(heard))
+	require.Equal(t, api.DiscardDown, r.fleet[0].since(silent))
+	require.Empty(t, r.fleet[4].since(heard))
 }
 
 func TestLosingMostVerifiersCostsOneGracePeriod(t *testing.T) {
@@ -259,7 +260,7 @@ func TestLosingMostVerifiersCostsOneGracePeriod(t *testing.T) {
 	r.run(2 * time.Second)
 	for range 5 * time.Second / tick {
 		require.True(t, r.Ready())
-		require.Equal(t, Down, r.fleet[0].since(before))
+		require.Equal(t, api.DiscardDown, r.fleet[0].since(before))
 		require.True(t, r.fleet[4].pickable())
 		r.run(tick)
 	}
@@ -289,7 +290,7 @@ func TestOneVerifiersStreamsAreBounded(t *testing.T) {
 	require.Len(t, f.streams, maxStreams)
 	require.Error(t, first.ctx.Err())
 	r.detach(f.Member, first)
-	require.Equal(t, Up, f.since(before))
+	require.Empty(t, f.since(before))
 }
 
 func TestWhoCanBePicked(t *testing.T) {
@@ -304,7 +305,7 @@ func TestWhoCanBePicked(t *testing.T) {
 	f.status.Stopping = true
 	r.beat(f)
 	require.False(t, f.pickable())
-	require.Equal(t, Up, f.since(before), "what a stopping verifier began still counts")
+	require.Empty(t, f.since(before), "what a stopping verifier began still counts")
 }
 
 func TestAPassEndsOnTheVerifiersOwnClock(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
 	"regioncheck/internal/protocol/beat"
@@ -73,7 +74,7 @@ func TestAVerifierIsFollowedOverTLS(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnreachable)
 
 	go beating(t.Context(), id, 2, firstAddr)
-	require.Eventually(t, func() bool { return m.Health(1, 0) == Restarted }, patience, poll)
+	require.Eventually(t, func() bool { return m.Fault(1, 0) == api.DiscardRestarted }, patience, poll)
 }
 
 func TestOnlyAVerifiersBeatsAreHeard(t *testing.T) {

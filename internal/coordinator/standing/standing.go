@@ -4,8 +4,6 @@
 package standing
 
 import (
-	"time"
-
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/reach"
@@ -96,22 +94,5 @@ func (s State) Discard() api.Discard {
 		return api.DiscardSetAside
 	default:
 		return ""
-	}
-}
-
-// Since says why a verifier's report does not count, if its heartbeats have shown anything against it since a lease
-// gave run and clock.
-func Since(beats roster.Verifier, run uint64, clock time.Duration) api.Discard {
-	switch beats.Health(run, clock) {
-	case roster.Up:
-		return ""
-	case roster.SlowClock:
-		return api.DiscardClockJumped
-	case roster.Restarted:
-		return api.DiscardRestarted
-	case roster.Paused:
-		return api.DiscardPaused
-	default:
-		return api.DiscardDown
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
-	"regioncheck/internal/coordinator/standing"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
@@ -153,6 +152,6 @@ func (f *fleet) exchange(ctx context.Context, timer, prover *member) (Trip, bool
 	}
 	report, err := wire.ParseReport(encoded)
 	good := err == nil && report.Status == wire.Measured && report.Verifier == timer.Verifier && report.Run == lease.Run &&
-		checker.Check(report.AppendSigned(nil, id, prover.key), report.Signature) && standing.Since(timer.live, lease.Run, lease.Clock) == ""
+		checker.Check(report.AppendSigned(nil, id, prover.key), report.Signature) && timer.live.Fault(lease.Run, lease.Clock) == ""
 	return Trip{Timer: timer.Verifier, Prover: prover.Verifier, RTT: report.RTT}, good
 }
