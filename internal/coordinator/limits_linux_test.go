@@ -34,6 +34,9 @@ var (
 	another    = netip.MustParseAddr("127.0.0.3")
 )
 
+// lateKm is the most that the test's own machine may add to a disc.
+const lateKm = 25
+
 // machine holds a copy of the subject's key.
 type machine struct {
 	at      geo.Point
@@ -94,8 +97,7 @@ func waiving(waivers ...api.Waiver) api.Ask { return api.Ask{Policy: api.Policy{
 func (l *limits) liarHelps(t *testing.T) {
 	t.Parallel()
 	helped := func(ask api.Ask, machines ...machine) *api.Verdict {
-		issued, reports := l.measure(t, ask, labtest.Denver, machines...)
-		return l.submit(t, issued, l.lie(t, "den-1", issued, reports))
+		return l.checkWithLiar(t, "den-1", ask, labtest.Denver, machines...)
 	}
 	cheater := machine{labtest.Cheyenne, oneAddress}
 	refused := helped(api.Ask{}, cheater)
@@ -116,27 +118,41 @@ func (l *limits) liarHelps(t *testing.T) {
 
 func (l *limits) liarAccuses(t *testing.T) {
 	t.Parallel()
-	issued, reports := l.measure(t, api.Ask{}, labtest.Denver, machine{labtest.Denver, oneAddress})
-	verdict := l.submit(t, issued, l.lie(t, "cpr-1", issued, reports))
+	verdict := l.checkWithLiar(t, "cpr-1", api.Ask{}, labtest.Denver, machine{labtest.Denver, oneAddress})
 	assert.Equal(t, api.Inconclusive, verdict.Outcome)
 	assert.Equal(t, api.ReasonDiscsDisagree, verdict.Reason)
 }
 
 func (l *limits) check(t *testing.T, ask api.Ask, claimed geo.Point, machines ...machine) *api.Verdict {
 	t.Helper()
-	issued, reports := l.measure(t, ask, claimed, machines...)
-	return l.submit(t, issued, reports)
+	return l.checkWithLiar(t, "", ask, claimed, machines...)
 }
 
-func (l *limits) submit(t *testing.T, issued *api.Challenge, reports [][]byte) *api.Verdict {
+// checkWithLiar repeats a check that a busy machine has spoiled, by a late answer or a verifier's stall. The outcome plays no
+// part in that. So the cheater has its best attempt, whether the test expects it to pass or to fail.
+func (l *limits) checkWithLiar(t *testing.T, liar string, ask api.Ask, claimed geo.Point, machines ...machine) *api.Verdict {
 	t.Helper()
-	verdict, err := l.tenant.Submit(t.Context(), api.Submission{Token: issued.Token, Reports: reports})
-	require.NoError(t, err)
-	return verdict
+	for deadline := time.Now().Add(2 * time.Minute); ; {
+		require.True(t, time.Now().Before(deadline), "every check was spoiled")
+		issued, reports := l.measure(t, ask, claimed, machines...)
+		if len(reports) < l.Fleet.Len() {
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		if liar != "" {
+			reports = l.lie(t, liar, issued, reports)
+		}
+		verdict, err := l.tenant.Submit(t.Context(), api.Submission{Token: issued.Token, Reports: reports, WithEvidence: true})
+		require.NoError(t, err)
+		stalled := func(m api.Measurement) bool { return m.Reason == api.DiscardPaused || m.Reason == api.DiscardDown }
+		if !slices.ContainsFunc(verdict.Evidence.Measurements, stalled) {
+			return verdict
+		}
+	}
 }
 
 // measure has each verifier time the machine nearest to it. One that is nearer than the claimed
-// position holds its answers back, so that all the discs meet there.
+// position holds its answers back, so that all the discs meet there. It stops at a report that is missing or late.
 func (l *limits) measure(t *testing.T, ask api.Ask, claimed geo.Point, machines ...machine) (*api.Challenge, [][]byte) {
 	t.Helper()
 	ask.Region, ask.Subject, ask.SubjectKey, ask.Hint = "US-CO", "mallory", l.key.Public().String(), (*api.Point)(&claimed)
@@ -153,7 +169,13 @@ func (l *limits) measure(t *testing.T, ask api.Ask, claimed geo.Point, machines 
 		alone := *issued
 		alone.Verifiers = []api.Target{target}
 		wait := max(0, l.path(claimed).RoundTrip(verifier)-l.path(nearest.at).RoundTrip(verifier))
-		reports = append(reports, l.exchange(t, &alone, nearest, wait))
+		encoded := l.exchange(t, &alone, nearest, wait)
+		report, err := wire.ParseReport(encoded)
+		path := l.path(nearest.at)
+		if err != nil || report.Status != wire.Measured || report.RTT > path.RoundTrip(verifier)+wait+path.Flight(lateKm) {
+			break
+		}
+		reports = append(reports, encoded)
 	}
 	return issued, reports
 }
@@ -172,7 +194,9 @@ func (l *limits) exchange(t *testing.T, issued *api.Challenge, from machine, wai
 	session, err := prover.NewSession(issued, l.key, func(verifier int, packet []byte) { call.SendAfter(wait, verifier, packet) })
 	require.NoError(t, err)
 	require.NoError(t, call.Run(t.Context(), session))
-	require.Len(t, session.Reports(), 1)
+	if len(session.Reports()) == 0 {
+		return nil
+	}
 	return session.Reports()[0]
 }
 
