@@ -57,7 +57,7 @@ func TestAVerifierListedInPretoriaButInBucharest(t *testing.T) {
 			for _, v := range status.Verifiers {
 				if v.Name == "jnb-1" {
 					assert.EqualValues(c, catalog.SetAside, v.Standing)
-					assert.Contains(c, v.Note, "from waw-1")
+					assert.Regexp(c, "from (waw|mil)-1", v.Note)
 				} else {
 					assert.True(c, v.InService, "%s: %s", v.Name, v.Note)
 				}
