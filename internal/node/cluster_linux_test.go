@@ -25,6 +25,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/internal/cli"
 	"regioncheck/internal/cli/install"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/node"
 )
@@ -142,9 +143,19 @@ func (c *cluster) command(args ...string) (code int, stdout, stderr string) {
 	return code, strings.TrimSpace(out.String()), errs.String()
 }
 
+// settled repeats a command while the coordinator is unsure of its verifiers, as it is after a busy machine has stalled it.
+func (c *cluster) settled(args ...string) (code int, stdout, stderr string) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(tick) {
+		code, stdout, stderr = c.command(args...)
+		if !strings.Contains(stderr, roster.ErrGracePeriod.Error()) || time.Now().After(deadline) {
+			return code, stdout, stderr
+		}
+	}
+}
+
 func (c *cluster) must(args ...string) string {
 	c.t.Helper()
-	code, stdout, stderr := c.command(args...)
+	code, stdout, stderr := c.settled(args...)
 	require.Zero(c.t, code, "%v: %s%s", args, stdout, stderr)
 	return stdout
 }
@@ -152,7 +163,7 @@ func (c *cluster) must(args ...string) string {
 // refused requires a command to end with that code, and to say why.
 func (c *cluster) refused(code int, why string, args ...string) {
 	c.t.Helper()
-	got, stdout, stderr := c.command(args...)
+	got, stdout, stderr := c.settled(args...)
 	require.Equal(c.t, code, got, "%v: %s%s", args, stdout, stderr)
 	require.Contains(c.t, stdout+stderr, why)
 }
