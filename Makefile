@@ -4,14 +4,13 @@ GOLANGCI_LINT ?= $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lin
 # Build and test what is shipped, which has no C in it. It also compiles in half the time.
 export CGO_ENABLED := 0
 
-# The linter runs vet. Only tests use the OpenAPI validator, and with inlining and debug data it takes
-# longer to compile than everything else together.
+# The linter runs vet.
 # With -short the two longest random tests play a third of their cases. .ci/run plays them all.
 # Many tests mostly wait for timers, so a small machine runs more at once than it has cores.
 at_least = $(shell cores=$$(nproc); echo $$((cores > $(1) ? cores : $(1))))
-GO_TEST = $(GO) test -p $(call at_least,3) -parallel $(call at_least,6) -short -vet=off -gcflags='github.com/pb33f/...=-l -dwarf=false'
+GO_TEST = $(GO) test -p $(call at_least,4) -parallel $(call at_least,6) -short -vet=off
 
-.PHONY: build test lint cross demo promises sdk test-sdk package clean
+.PHONY: build test test-api lint cross demo promises sdk test-sdk package clean
 
 # Builds bin/regioncheck and bin/regionlab.
 build:
@@ -20,8 +19,13 @@ build:
 # Built first, the programs are not compiled again by the tests that start them.
 # The scenarios go last and alone: smoke needs most of two cores, and checks that wait for one are not confirmed.
 test: build
-	$(GO_TEST) $$($(GO) list ./... | grep -vx regioncheck/cmd/regionlab)
+	$(GO_TEST) $$($(GO) list ./... | grep -vxE 'regioncheck/(api|cmd/regionlab)')
 	$(GO_TEST) ./cmd/regionlab
+
+# Holds a real cluster to the OpenAPI description. It is not part of test, since the validator takes as long to compile
+# as both programs, even without inlining and debug data.
+test-api:
+	$(GO_TEST) -gcflags='github.com/pb33f/...=-l -dwarf=false' ./api
 
 # The linter's cache holds absolute paths, so checkouts that share one get each other's findings.
 lint: export GOLANGCI_LINT_CACHE := $(CURDIR)/dist/lint-cache
