@@ -78,3 +78,26 @@ So above 1,000 submissions a second, a coordinator begins at most 1,000 batches 
 
 - That waking other cores was most of the cost at a moderate load. It was a tenth here, and a twentieth on separate machines.
 - That a pace gained nothing. The first interleaved comparison had not switched it on, and so showed that the noise of such a comparison is about 2%.
+
+## One caller's flood
+
+A second reader sent bad input on four streams to a coordinator with two cores, beside an honest backend that made 105 checks. The host was very busy, and each figure is one run.
+
+| Each stream repeats | The backend's p50, before | After | What was wrong |
+|---|---|---|---|
+| Nothing | 12 ms | 11 ms | |
+| A submission that is not JSON | 522 ms | 10 ms | A line was first come, first served, and a stream could put 16,000 calls in it. |
+| A forged token | 359 ms, and 37 asks refused | 12 ms | Each refusal that was held back had a goroutine. The coordinator took 1,071 MB, and now takes 211 MB. |
+| Another tenant's malformed ask | 783 ms | 27 ms | As for submissions. |
+| Another tenant's ask for one subject | 1,748 ms, and 48 asks failed | 28 ms | The same. |
+
+So callers now take turns within each line, and a stream's refusals that are held back share one timer. With 300 streams that sent unknown calls and read nothing, the coordinator
+took 1.7 GB, since only open calls were charged. A message is now charged for its calls before they are read, which brought that to 0.5 GB.
+
+The work of reading a stream is still charged to nobody. A caller that sends only pings can keep the cores busy, and the backend's p50 was then 27 to 32 ms.
+
+A panic in one call used to end the coordinator, since a batch has no `net/http` around it. The caller would then have taken that call to the next coordinator. Each call is now
+guarded by itself, and if the judge panics on a batch, its submissions are judged again one by one.
+
+The cheaper judge was also compared again with that of 0.3.0, on 1,020,000 cases in 34 regions. They included discs that end within centimetres of the border, equal discs, a hole, the pole and the
+antimeridian. Every result was the same to the bit, under both rules.

@@ -16,6 +16,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/buffers"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/protocol/calls"
 )
 
@@ -24,6 +25,8 @@ const (
 	// work and its answer. Answers that the client has not taken are charged too. It is not read while its open calls take
 	// more than maxOpenBytes.
 	streamBytes, callBytes, maxOpenBytes = 128 << 10, 4 << 10, 64 << 20
+	// holdAgain is how soon a stream asks again for room that the pool has refused.
+	holdAgain = 5 * time.Millisecond
 	// byeGrace is how long a stream's open calls get to finish when the coordinator stops.
 	byeGrace = 2 * time.Second
 )
@@ -96,7 +99,7 @@ func (s *stream) serve(run func()) {
 		run()
 		s.flush()
 		s.awaitOpen(maxOpenBytes)
-		s.hold()
+		s.hold(0)
 	})
 	defer context.AfterFunc(s.router.streams.ending, func() {
 		s.put(calls.Bye, 0, struct{}{})
@@ -117,13 +120,27 @@ func (s *stream) awaitOpen(most int64) {
 	}
 }
 
-// hold charges the stream to its owner's share of the memory for transit. The pool refuses everyone for a moment while it
-// evicts others. The charge then waits for the next read, since only the stream's own eviction may end it.
-func (s *stream) hold() {
-	holding, charge := s.request.exchange.holding, streamBytes+s.open.Load()+s.socket.untaken.Load()
-	if holding.Touch(); holding.Grow(charge - s.held) {
+// hold charges the stream, and so many bytes more, to its owner's share of the memory for transit. The pool refuses everyone
+// for a moment while it evicts others. The charge then waits for the next read, since only the stream's own eviction may end it.
+func (s *stream) hold(more int64) (held bool) {
+	holding, charge := s.request.exchange.holding, streamBytes+s.open.Load()+s.socket.untaken.Load()+more
+	holding.Touch()
+	if held = holding.Grow(charge - s.held); held {
 		s.held = charge
 	}
+	return held
+}
+
+// holdAhead charges for a message of many calls before they are read, since each one's answer may be far longer than it is.
+// It reports false if the stream ends first.
+func (s *stream) holdAhead(message []byte) bool {
+	charge := int64(bytes.Count(message, []byte("\n"))) * callBytes
+	for charge > streamBytes && !s.hold(charge) {
+		if sleep.For(s.request.Context(), holdAgain) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // read gives one message's calls to their services, and reports whether the stream goes on.
@@ -134,7 +151,7 @@ func (s *stream) read() bool {
 	}
 	buffer := buffers.Get()
 	defer buffers.Put(buffer)
-	if _, err := buffer.ReadFrom(message); err != nil {
+	if _, err := buffer.ReadFrom(message); err != nil || !s.holdAhead(buffer.Bytes()) {
 		return false
 	}
 	now, batches := time.Now(), make([][]Call, len(s.services))

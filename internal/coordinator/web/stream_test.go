@@ -265,3 +265,18 @@ func TestALateRefusalHoldsUpNoOtherCall(t *testing.T) {
 	assert.Equal(t, "ok 3 0\n", c.receive())
 	assert.Regexp(t, `^problem 1 .*"first".*\nproblem 2 .*"second"`, c.receive())
 }
+
+func TestAMessageOfManyCallsIsChargedBeforeItIsAnswered(t *testing.T) {
+	const room = 32 * streamBytes
+	r := newStreamRig(t)
+	r.limits.transit = fair.NewPool(room)
+	var evicted atomic.Bool
+	require.True(t, r.limits.transit.Hold("other", func() { evicted.Store(true) }).Grow(room/2))
+	c := r.dial("a")
+	c.send("ask 1 {}")
+	reply(<-r.taken, 0)
+	c.receive()
+	c.send(strings.Repeat("ping 2 {}\n", room/2/callBytes))
+	c.receive()
+	assert.True(t, evicted.Load(), "the pool is full")
+}
