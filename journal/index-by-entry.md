@@ -31,3 +31,6 @@ With all of this release's changes, a follower of five took 10.2 µs at 100,000 
 
 A look-up of a challenge that is over 35 s old reads all the ids of its slot, which at 18,000 a second are 150 kB. A search by subject reads 4 bytes for each verdict of the tenant's
 that is in the log, where it made one seek for each 262,144. Neither was timed.
+
+The new layout also makes each replica rebuild its index at the upgrade. Three replicas were started on folders that 0.3.0's `regionlab ledger --body 950 fill:2000000` had written,
+with 1.9 GiB of log each. Their CPU use fell to idle after 9 to 10 s, in one run on a busy machine.
