@@ -16,7 +16,14 @@ handshake. The handshakes are also three of a check's seven round trips.
 
 Both were kept. Every connection at the peak would be 16 million, so some verifiers will have no room, and a page that is loaded again loses its connections anyway.
 
-BENCH
+`go test ./internal/verifier -run - -bench 'Browsers/./rate=1000$' -benchtime 1x` offers a verifier on one core 1,000 exchanges a second. These are three runs in turn,
+on an AMD EPYC of family 26 whose other cores were busy. They rank the three, but no figure for a saturated core was kept.
+
+| Connection | The verifier's CPU for an exchange, µs |
+|---|---|
+| New | 650, 601, 617 |
+| Resumed | 554, 466, 435 |
+| Kept | 479, 431, 388 |
 
 ## Real browsers
 
@@ -32,7 +39,7 @@ BENCH
 | Firefox, `+kept` | 0 | 0 | 91 | 265 |
 
 We had guessed that every browser sends its request before a TLS 1.2 handshake has ended. Chromium does, and Firefox took a round trip longer: 623 ms against 557 with 0.3.0's
-verifiers, side by side, where Chromium took 543 against 539. Resuming saves a bettor no time, so Firefox is left on TLS 1.3, and gains only by its kept connections. HASH
+verifiers, side by side, where Chromium took 543 against 539. Resuming saves a bettor no time, so Firefox is left on TLS 1.3, and gains only by its kept connections. 080fb61
 is the version that let it resume.
 
 ## What went wrong under overload
