@@ -41,7 +41,10 @@ func startLoad(t *testing.T, cluster *ledgertest.Cluster) *load {
 				p := proposal(cluster.Client(), "north", "ann")
 				rival := p
 				rival.Body = []byte("rival")
-				l.note(ctx, c, p.Epoch, c.SaveAll(ctx, []ledger.Proposal{p, rival}))
+				// With no deadline a save is given up after five seconds, and some tests' outages last about that long.
+				saving, cancel := context.WithTimeout(ctx, ledgertest.Patience)
+				l.note(ctx, c, p.Epoch, c.SaveAll(saving, []ledger.Proposal{p, rival}))
+				cancel()
 			}
 		})
 	}
