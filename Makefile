@@ -12,9 +12,9 @@ GO_TEST = $(GO) test -p $(call at_least,4) -parallel $(call at_least,6) -short -
 
 .PHONY: build test test-api lint cross demo promises sdk test-sdk package clean
 
-# Builds bin/regioncheck and bin/regionlab.
+# Builds bin/regioncheck and bin/regionlab. The compiler needs a sixth less time if it collects its garbage less often.
 build:
-	$(GO) build -o bin/ ./cmd/...
+	GOGC=400 $(GO) build -o bin/ ./cmd/...
 
 # Built first, the programs are not compiled again by the tests that start them.
 # The scenarios go last and alone: smoke needs most of two cores, and checks that wait for one are not confirmed.
