@@ -70,14 +70,16 @@ func (c *Client) AwaitMarks(ctx context.Context) (Status, error) {
 // and begins a new history. What only those peers hold is lost, and what is not known to be committed is set
 // aside. First each replica that answers is given the others' lists of erasures. It needs a replica's identity.
 func (c *Client) ForceRecovery(ctx context.Context, names ...string) error {
+	silent := func(m Member) bool { return !m.Up && slices.Contains(names, m.Name) }
 	status, err := c.AwaitMarks(ctx)
+	if err == nil && slices.ContainsFunc(status.Members, silent) {
+		status, err = c.statusWithin(ctx, answerTimeout)
+	}
 	if err != nil {
 		return err
 	}
-	for _, m := range status.Members {
-		if !m.Up && slices.Contains(names, m.Name) { // It would serve without the others' erasures.
-			return fmt.Errorf("%s does not answer", m.Name)
-		}
+	if i := slices.IndexFunc(status.Members, silent); i >= 0 { // It would serve without the others' erasures.
+		return fmt.Errorf("%s does not answer", status.Members[i].Name)
 	}
 	up := slices.DeleteFunc(status.Members, func(m Member) bool { return !m.Up })
 	for _, from := range up {

@@ -327,3 +327,20 @@ func TestABackupAndAForceWaitForASurvivorThatIsSlowToAnswer(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Up }))
 }
+
+func TestAForceWaitsForANamedReplicaThatIsSlowerThanAnother(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	dead, slow := cluster.Nodes[0], cluster.Nodes[1]
+	dead.Kill()
+	slow.Kill()
+	slow.Start()
+	awaitProblem(cluster, slow, "waiting to hear from "+dead.Name)
+	operator := cluster.NewClient(identity.Ledger)
+	require.Eventually(t, func() bool {
+		status, err := operator.Status(patient(t))
+		return err == nil && status.Members[1].Up && status.Members[2].Up
+	}, ledgertest.Patience, 10*time.Millisecond)
+	slow.Delay(300 * time.Millisecond)
+	require.NoError(t, operator.ForceRecovery(patient(t), slow.Name))
+}
