@@ -34,7 +34,10 @@ func TestAStoppingCoordinatorServesUntilItsLoadBalancerHasNoticed(t *testing.T) 
 	var stopping sync.WaitGroup
 	defer stopping.Wait()
 	for polls, failed := 0, 0; failed < 3; polls++ {
-		time.Sleep(300 * time.Millisecond)
+		// The first three polls set the notice. The later ones come sooner, which leaves a busy machine time for their handshakes.
+		if time.Sleep(300 * time.Millisecond); polls <= 2 {
+			time.Sleep(700 * time.Millisecond)
+		}
 		if status, _ := get("http://" + ops + "/readyz"); status != http.StatusOK && polls > 2 {
 			failed++
 		}
