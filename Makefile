@@ -6,8 +6,9 @@ export CGO_ENABLED := 0
 
 # The linter runs vet.
 # With -short the two longest random tests play a third of their cases. .ci/run plays them all.
-# Many tests mostly wait for timers, so a small machine runs more at once than it has cores.
-at_least = $(shell cores=$$(nproc); echo $$((cores > $(1) ? cores : $(1))))
+# Many tests mostly wait for timers, so a small machine runs more at once than it has cores. A large one runs fewer:
+# most tests start a cluster, and hundreds of clusters at once stall each other.
+at_least = $(shell share=$$(($$(nproc) / 4)); echo $$((share > $(1) ? share : $(1))))
 GO_TEST = $(GO) test -p $(call at_least,4) -parallel $(call at_least,6) -short -vet=off
 
 .PHONY: build test test-api lint cross demo promises sdk test-sdk package clean
