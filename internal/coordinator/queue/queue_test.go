@@ -29,6 +29,19 @@ func TestALittleWorkIsDoneByWhoeverBroughtIt(t *testing.T) {
 	require.Equal(t, backlog, done)
 }
 
+func TestWakeLeavesEvenALittleWorkToALoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, done := start(t, 1, atOnce), make(chan int)
+		line := NewLine(q, 1, func(items []int) { done <- items[0] })
+		for i := range 3 {
+			line.Add(i)
+			q.Wake()
+			require.Equal(t, i, <-done)
+			synctest.Wait()
+		}
+	})
+}
+
 func TestABacklogIsSharedAmongTheCoresAndHoldsNoReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cores, count, each = 4, 400, time.Microsecond
