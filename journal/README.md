@@ -98,6 +98,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 
 ## Release 0.4.0
 
+- [Tests on a busy machine](busy-tests.md)
 - [Cheaper packing, which gives way to saves](cheaper-packing.md)
 - [A record of 700 bytes, and reports that fit one token](compact-record.md)
 - [A revocation stops the saves that are on their way](held-up-saves.md)
