@@ -15,6 +15,7 @@ All figures are from a shared machine of 32 cores, with load averages of 30 to 3
 | `TestWhatTimingCannotProve` | A late answer or a stall spoiled a check that should confirm. | A check is repeated if a report is over 25 km late or is discarded, whatever its outcome. |
 | `TestHandshakesAreLoadAndTheExcessIsRefused` | Its 300 clients kept the verifier from a core, which is a stall and not load. It failed 5 of 8 times. | The clients send one recorded hello, and it passed 6 of 6. Spinning in place of the handshake's sleep was tried first, and failed 6 of 6. |
 | The forwarder's test at two coordinators | The coordinators found the forwarder before any check was spoiled by it. | Either order passes. |
+| `TestLeadLeavesAFarReplicaOnceItIsNotPreferred` | Links remembered the round trip from before the delay for about 20 of its 30 s. | The replica is far from the start. |
 | The survey's test | It required the witness to be Warsaw, but Milan can be the faster. | Either passes. |
 
 `TestFirstVerdictWins` and the test of a damaged pack each passed 60 of 60 times on two cores beside three busy loops.

@@ -61,11 +61,17 @@ func TestLeadLeavesAPreferredReplicaOnlyWhileItIsUnfit(t *testing.T) {
 
 func TestLeadLeavesAFarReplicaOnceItIsNotPreferred(t *testing.T) {
 	t.Parallel()
-	cluster := ledgertest.Start(t, 3)
-	operator, far := cluster.NewClient(identity.Ledger), cluster.Followers()[0]
+	// It is far from the start, since links remember a shorter round trip for most of a test's patience.
+	cluster := ledgertest.New(t, 3)
+	far := cluster.Nodes[2]
+	far.Delay(10 * time.Millisecond)
+	for _, n := range cluster.Nodes {
+		n.Start()
+	}
+	cluster.AwaitReady()
+	operator := cluster.NewClient(identity.Ledger)
 	require.ErrorIs(t, operator.Prefer(patient(t), "ledger-9"), ledger.ErrInvalid)
 	require.ErrorIs(t, cluster.Client().Prefer(patient(t), far.Name), ledger.ErrInvalid, "a coordinator may not")
-	far.Delay(10 * time.Millisecond)
 	require.NoError(t, operator.Prefer(patient(t), far.Name))
 	awaitLead(cluster, far, true)
 	require.NoError(t, operator.Prefer(patient(t), ""))
