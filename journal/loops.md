@@ -8,7 +8,7 @@ saturated, and 590 to 660 µs at a game's peak. The aim was 0.7 times each. **It
 ## The design
 
 `internal/coordinator/queue` holds asks, preparations, submissions to judge and verdicts to sign, in lines that take turns. Whoever has read some work does it at once,
-up to about half a millisecond's worth. Only a backlog starts loops, at most one for each core, and a loop's batch is what is waiting by then. A submission is
+up to about half a millisecond's worth. A backlog wakes loops, of which there is one for each core, and a loop's batch is what is waiting by then. A submission is
 decoded, opened, judged and handed to the ledger's client on one core. Nothing in a loop may block, so repeats, regions that must be fetched and intricate
 regions get a goroutine of their own.
 
@@ -78,6 +78,77 @@ So above 1,000 submissions a second, a coordinator begins at most 1,000 batches 
 
 - That waking other cores was most of the cost at a moderate load. It was a tenth here, and a twentieth on separate machines.
 - That a pace gained nothing. The first interleaved comparison had not switched it on, and so showed that the noise of such a comparison is about 2%.
+
+## A second design, tried on 23 machines
+
+The aim was again 0.7 times the CPU of 0.3.0, and waits of 1.5 times those of `bare`. **No design met both.** The only large saving of CPU was to use fewer threads, and that lengthens the waits.
+
+A throwaway build had each lever behind a switch, and every process changed its settings each second by the wall clock. So one run of `gameday`, at 18,000 checks a second, gave each setting
+five or six turns on the same machines. These were slower than those above: `bare` asked in 2.4 ms and submitted in 7.6. The rows that change nothing in a coordinator
+range from 524 to 553 µs, so its noise is about 3%. That of asking and submitting is about 0.3 and 0.4 ms.
+
+| Setting, by the median of the seconds | Coordinator, µs | Asking, p50 | Submitting, p50 | Whole wait: p50, p99 | Kept |
+|---|---|---|---|---|---|
+| As before | 524 | 4.5 | 15.0 | 45, 98 | |
+| **The base of the rows below:** the lab's generator on a kernel timer, raw writes, and stacks grown in one step | 552 | 4.3 | 14.5 | 44, 100 | Only the timer |
+| The client's writer does not yield before it writes | 553 | 4.0 | 14.5 | 44, 98 | No: within the noise |
+| 4 threads in place of 8 | 486 | 4.5 | 15.4 | 46, 105 | No |
+| 4 threads, and no pace | 487 | 5.1 | 15.5 | 47, 104 | No |
+| 3 threads | 433 | 6.6 | 21.9 | 55, 127 | No |
+| No pace | 583 | 4.6 | 14.9 | 46, 103 | No |
+| A pace of 2 ms | 542 | 4.4 | 16.7 | 46, 101 | No |
+| A batch is split among cores only from four times the size | 530 | 4.4 | 15.4 | 45, 102 | No |
+| Asks paced at 0.5 ms | 530 | 4.7 | 15.6 | 47, 104 | No |
+| Asks paced at 1 ms | 524 | 5.3 | 15.0 | 46, 100 | No |
+| Streams read every 0.5 ms | 542 | 4.6 | 15.2 | 46, 98 | No |
+| Streams read every 1 ms | 532 | 4.6 | 15.3 | 45, 98 | No |
+| The client sends once a millisecond | 523 | 4.7 | 15.1 | 46, 100 | No |
+| No pace here or at the leader. Three replicas took 180 µs in place of 130 | 570 | 4.7 | 14.8 | 46, 101 | No |
+| The leader's pace at 1 ms in place of 2. Three replicas took 129 µs | 532 | 4.4 | 13.4 | 43, 100 | Yes |
+| The lab's visits to stations share packets | 535 | 3.8 | 14.1 | 43, 98 | Yes |
+
+All but the first two rows also have the writer that does not yield.
+
+**Most of the wait is the links.** An ask spent 3.7 ms between the client's write and its read, of which 0.4 were in the coordinator. The generator was 0.17 ms late, and the client's hand-offs took 0.1.
+On these machines a tunnel in each guest carries the packets, on the same cores. So more packets lengthen every trip, which is the likely reason that removing the paces gained nothing.
+
+**The CPU has no hot spot left but the signatures.** Of about 540 µs they take 122, the judge 44, JSON 41, picking and aiming 45, system calls 39, allocating 34, the scheduler 30 and the JWT's signature 23.
+The tests and heartbeats of verifiers take 21. Signatures were already checked in batches.
+
+An operator who wants the CPU back more than the wait can set `GOMAXPROCS`. A coordinator that set it by its load would save a tenth, and would meet each burst with too few threads. That was not built.
+
+### The lab's gains
+
+These shorten the lab's figures, and are no gain of the product. The lab of 0.3.0 has none of them.
+
+| Change | Gain by itself |
+|---|---|
+| The generator sleeps on a kernel timer, and frees its thread (6ba01fd) | It asks 0.17 ms late at p50, in place of 0.39. The summary now shows that lateness. |
+| Visits to a station that come within 1 ms share a packet (403af05) | 0.5 ms of asking, 0.4 of submitting and 1.6 of the whole wait. A load host sent more packets to stations than to coordinators. |
+| A load host's heap grows to 3 times what is live, and not 7 (df26fbb) | Not measured. With its ballast the heap had reached 1.8 GB, and a sixth of the generator's CPU went to clearing and copying into fresh memory. |
+
+### Smaller levers in the coordinator
+
+| Lever | Gain by itself | Kept |
+|---|---|---|
+| Loops that last, and so keep their stacks (4afa533) | Growing stacks had taken 12 µs on 23 machines. | Yes |
+| A candidate's key beside it (55d3d0d) | At most 7 µs by the profile. The two together gave 0 to 6% in nine comparisons, each within its noise. | Yes |
+| Growing a new goroutine's stack in one step | Little. The one step cost nearly as much as all had. | No |
+| `goccy/go-json` for answers and claims | The same bytes in 2.1 µs in place of 10.7 with warm caches, so about 3% of a check. | No: it is a second JSON library, and writes signed claims through unsafe code |
+| A profile-guided build | 2%, within the noise, and twice the allocations. | No |
+| Batches of 64 submissions under a backlog | 1.5 µs a signature, or 3% when saturated. Each batch would hold a core for over 10 ms. | No |
+
+### Against 0.3.0
+
+The benchmark ran both releases on the same cores, in turns of a second. The load average from other work was 25 to 100, which favours the cheaper program, so these are the quietest runs.
+
+| µs a check, by the median | 0.3.0 | Now | Ratio of the turns: median, and quartiles | Aim |
+|---|---|---|---|---|
+| Saturated, on 3 cores, 45 turns | 360 | 293 | 0.82, 0.75 to 0.90 | 0.7, missed |
+| 5,000 a second, on 8 cores and 8 streams, 19 turns | 832 | 669 | 0.80, 0.74 to 0.87 | 0.7, missed |
+
+Busier runs gave 0.59 to 0.75 when saturated, and 0.75 and 0.80 at 5,000 a second. Plain requests at 1,000 a second asked in 1.2 ms and submitted in 3.9, where they had taken 1.3 and 4.1 before these changes.
+The saturated cost is twice the floor of 150 µs.
 
 ## One caller's flood
 
