@@ -124,7 +124,7 @@ These shorten the lab's figures, and are no gain of the product. The lab of 0.3.
 | Change | Gain by itself |
 |---|---|
 | The generator sleeps on a kernel timer, and frees its thread (6ba01fd) | It asks 0.17 ms late at p50, in place of 0.39. The summary now shows that lateness. |
-| Visits to a station that come within 1 ms share a packet (403af05) | 0.5 ms of asking, 0.4 of submitting and 1.6 of the whole wait. A load host sent more packets to stations than to coordinators. |
+| Visits to a station that come within 1 ms share a packet (403af05) | 0.5 ms of asking, 0.4 of submitting and 1.6 of the whole wait. |
 | A load host's heap grows to 3 times what is live, and not 7 (df26fbb) | Not measured. With its ballast the heap had reached 1.8 GB, and a sixth of the generator's CPU went to clearing and copying into fresh memory. |
 
 ### Smaller levers in the coordinator
@@ -132,11 +132,11 @@ These shorten the lab's figures, and are no gain of the product. The lab of 0.3.
 | Lever | Gain by itself | Kept |
 |---|---|---|
 | Loops that last, and so keep their stacks (4afa533) | Growing stacks had taken 12 µs on 23 machines. | Yes |
-| A candidate's key beside it (55d3d0d) | At most 7 µs by the profile. The two together gave 0 to 6% in nine comparisons, each within its noise. | Yes |
+| A candidate's key beside it (55d3d0d) | At most 7 µs by the profile. The two together gave 0 to 10% in eight comparisons, each within its noise. | Yes |
 | Growing a new goroutine's stack in one step | Little. The one step cost nearly as much as all had. | No |
 | `goccy/go-json` for answers and claims | The same bytes in 2.1 µs in place of 10.7 with warm caches, so about 3% of a check. | No: it is a second JSON library, and writes signed claims through unsafe code |
 | A profile-guided build | 2%, within the noise, and twice the allocations. | No |
-| Batches of 64 submissions under a backlog | 1.5 µs a signature, or 3% when saturated. Each batch would hold a core for over 10 ms. | No |
+| Batches of 64 submissions under a backlog | 1.5 µs a signature, or 3% when saturated. Each batch would hold a core for about 10 ms. | No |
 
 ### Against 0.3.0
 

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// joinGap is the least time between two writes. A load host visits about three stations for each check, and so many packets
-// would delay its calls to the coordinators. journal/loops.md has the gain.
+// joinGap is the least time between two writes. A load host may visit several stations for each check, and a packet
+// for each would delay its calls to the coordinators. journal/loops.md has the gain.
 const joinGap = time.Millisecond
 
 // joined sends together the writes that come soon after another. It says when the connection has ended.
