@@ -44,6 +44,9 @@ type Client struct {
 	cluster uint64        // of the last leader
 	changed chan struct{} // closes when leader or relay does change
 	time    leaderTime
+	// verdicts is the leader's last count of them, and total follows that.
+	verdicts uint64
+	total    meter.Total
 }
 
 // A server is one address. Its fields are under the client's lock.
@@ -142,9 +145,10 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 		return
 	}
 	if from == cmp.Or(relay, leader) {
-		c.cluster = b.Cluster
+		c.cluster, c.verdicts = b.Cluster, b.Verdicts
 		c.time.hear(b.Clock)
 	}
+	c.total.Note(now, c.verdicts)
 	if from == leader || leader == nil && !b.Excluded && b.View.After(c.view) || len(c.view.Replicas) == 0 {
 		moved := !slices.Equal(b.View.Replicas, c.view.Replicas)
 		if c.view = b.View; moved {

@@ -51,7 +51,13 @@ type outbox struct {
 }
 
 // Load is the reading of the saves since it was last called. Their wait includes the way to the ledger and back.
-func (c *Client) Load() meter.Reading { return c.admitted.Read(time.Now()) }
+func (c *Client) Load() meter.Reading {
+	r := c.admitted.Read(time.Now())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r.Spare = c.total.Spare()
+	return r
+}
 
 // Submit is Save for several proposals, without waiting. They are sent at once, with whatever else is waiting. It calls
 // done once, on another goroutine, with a result for each. Done must not block, and the proposals must not change until then.

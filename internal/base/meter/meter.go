@@ -10,12 +10,12 @@ import (
 type Reading struct {
 	Span            time.Duration
 	Arrived, Served int
-	// Open is how much work is waiting or being served now.
-	Open int
 	// Wait is the least that any served work had waited. A hiccup delays only some work, but a queue delays all of it.
 	Wait time.Duration
 	// Busy is the share of its capacity in use, or 0 if it cannot tell.
 	Busy float64
+	// Spare is how much more a second it has lately served than it serves now, counting what others send it.
+	Spare float64
 	// Silent is how long work has waited with none served.
 	Silent time.Duration
 }
@@ -64,7 +64,7 @@ func (m *Meter) Read(now time.Time) Reading {
 	defer m.mu.Unlock()
 	r := m.reading
 	if r.Span = now.Sub(m.since); m.open > 0 {
-		r.Open, r.Silent = m.open, now.Sub(m.movedAt)
+		r.Silent = now.Sub(m.movedAt)
 	}
 	if r.Served > 0 {
 		m.reading, m.since = Reading{}, now

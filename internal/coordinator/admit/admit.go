@@ -1,7 +1,7 @@
 // Package admit decides which asks a coordinator takes on. It touches no socket or clock.
 //
-// The coordinator's cores, the ledger and each verifier have a limiter, and all work alike. A limiter is open until its
-// gauge finds a queue. It then hands out a little less than the resource serves, divided fairly between tenants, for as
+// The coordinator's cores, the ledger and each verifier have a limiter, and all work alike. A limiter is open until it
+// suspects a queue. It then hands out a little less than the resource serves, divided fairly between tenants, for as
 // long as that shortens the wait. After that its budget rises until a queue forms again, or nothing is refused.
 package admit
 
@@ -80,10 +80,6 @@ func New(cfg Config) *Controller {
 		now: cfg.Now, repeats: repeats{most: cfg.RepeatRate, level: cfg.RepeatRate}, subjects: newSubjects(), verifiers: map[Verifier]*limiter{},
 		own: []*limiter{newLimiter(ledgerKind, cfg.Ledger), newLimiter(coresKind, cfg.Cores)},
 	}
-}
-
-func newLimiter(k kind, read func() meter.Reading) *limiter {
-	return &limiter{kind: k, read: read, shares: shares{accounts: map[string]*account{}}}
 }
 
 // Full refuses so many asks, before they are decoded, if there is no room for the first. It takes no room.
@@ -177,6 +173,9 @@ func (c *Controller) limiterOf(verifier Verifier) *limiter {
 	return l
 }
 
+// fullAt is the share of a verifier that can be used before its provers wait.
+const fullAt = 0.96
+
 // readingsOf reads a verifier's beats. It keeps its own queue short by turning provers away, so its wait is taken to be
 // the time that it lacked in one step.
 func readingsOf(verifier Verifier) func() meter.Reading {
@@ -213,8 +212,8 @@ func (c *Controller) Load(resource Cause) (most Load) {
 			continue
 		}
 		c.update(c.now(), l)
-		load := Load{l.wait, l.floor, l.budget, min(float64(l.queue())/float64(l.standing), mostShare)}
-		if l.budget > 0 || l.silent {
+		load := Load{l.wait, l.floor, l.budget, min(float64(l.queue())/float64(l.long), mostShare)}
+		if l.budget > 0 || l.stalled {
 			load.Pressure = 1
 		}
 		if load.Pressure >= most.Pressure {

@@ -1,90 +1,71 @@
 package admit
 
 import (
+	"math"
 	"time"
 
 	"regioncheck/internal/base/meter"
 )
 
-// A delay, here, is how long a change in what is admitted takes to show in the wait.
-const (
-	// LongestPause is how long a resource may serve nothing before asks are refused. A change of leader takes less.
-	LongestPause = 750 * time.Millisecond
-	// mostShare of the capacity is handed out as the last of a queue drains, and less while it is long.
-	mostShare = 0.95
-	// fullAt is the share of a verifier that can be used before its provers wait.
-	fullAt = 0.96
-	// drainDelays is the time over which a queue is worked off. Draining faster would overshoot, and leave the resource idle.
-	drainDelays = 3
-	// A rush is so many times what a resource has lately carried.
-	rush = 1.25
-	// A load of so many times what is served is refused as soon as the wait is long.
-	swamping = 3
-	// A flood is so many times what a resource is known to serve.
-	flood = 2
-	// leastBudget is in asks a second. A tenth of it is added after each drain, which evens out the budgets of several coordinators.
-	leastBudget = 150
-	// memory is the time over which a rate that was carried is forgotten.
-	memory = time.Minute
-	// A budget is lifted once it has refused nothing for calm. That is also the time over which asks are compared with arrivals.
-	calm = time.Second
-)
+// LongestPause is how long a resource may serve nothing before asks are refused. A change of leader takes less.
+const LongestPause = 750 * time.Millisecond
 
-// A kind is how one kind of resource is read.
+// A kind says how one kind of resource is read.
 type kind struct {
 	cause Cause
 	step  time.Duration // between readings
-	// It is overloaded once its wait has grown by growth under a heavy load, or has been over its floor by standing for patience readings.
-	growth, standing time.Duration
-	patience         int
-	// Once its queue has drained, its budget rises, slowly at first and then ever faster. It doubles in so many delays.
+	// A queue of short is enough to limit a rush. Any other load is limited once it has had a queue of long for patience readings.
+	short, long time.Duration
+	patience    int
+	// After a queue has drained, the budget rises, slowly at first and then ever faster. It doubles in so many feedback delays.
 	doubling float64
 }
 
 const ms = time.Millisecond
 
 var (
-	coresKind    = kind{CoordinatorBusy, 25 * ms, 35 * ms, 50 * ms, 40, 12}
-	ledgerKind   = kind{LedgerBusy, 50 * ms, 75 * ms, 400 * ms, 36, 16}
-	verifierKind = kind{VerifiersBusy, 100 * ms, 2 * ms, 1 * ms, 1, 50}
+	coresKind    = kind{CoordinatorBusy, 25 * ms, 20 * ms, 50 * ms, 40, 12}
+	ledgerKind   = kind{LedgerBusy, 50 * ms, 60 * ms, 400 * ms, 36, 16}
+	verifierKind = kind{VerifiersBusy, 100 * ms, ms, ms, 1, 50}
 )
 
 // A limiter limits the asks that one coordinator puts on one resource.
 type limiter struct {
 	kind
-	gauge
 	shares
+	onset
+	control
 	read func() meter.Reading
 
 	readAt, takenSince time.Duration
-	silent             bool // the resource has stalled, and has not served anything since
-	// backlogged says that more work is waiting than the resource has shown that it can serve in half a second, during a flood.
-	backlogged bool
-	// resuming is set from a stall until the budget is lifted. What was asked meanwhile is unknown, and may be a rush.
-	resuming bool
-	// The rest are rates. Due is of the admitted asks whose work should be arriving now. Its mean over that of the arrivals
-	// is how many of this coordinator's asks a piece of work stands for, whoever else sends work and whatever is never submitted.
-	due, meanDue, meanArrived float64
-	served                    float64
+	stalled            bool
+	// wait is how long work waits, and floor the part of it that refusing does not remove, as far as is known.
+	wait, floor time.Duration
 
-	// carried is the most asks a second that it has lately served with no queue.
+	// Offered is the rate of the asks whose work would be arriving now, and due is the part of it that was admitted.
+	offered, due float64
+	// The mean of due over that of the arrivals is how many of this coordinator's asks a piece of work stands for,
+	// whoever else sends work and whatever is never submitted.
+	meanDue, meanArrived float64
+	served               float64 // pieces of work a second
+	// carried is the most asks a second that the resource has lately served. It halves in a minute.
 	carried float64
-	// capacity is what it served while it last had a queue, and earlier what it did the time before, or 0 if that is out of date.
-	capacity, earlier float64
-	budget            float64 // or 0 for no limit
-
-	drainedAt, refusedAt time.Duration
 }
 
+func newLimiter(k kind, read func() meter.Reading) *limiter {
+	return &limiter{kind: k, read: read, floor: k.long, onset: onset{usual: k.long}, shares: shares{accounts: map[string]*account{}}}
+}
+
+func (l *limiter) queue() time.Duration { return l.wait - l.floor }
+
 // held reports whether the resource is holding work up.
-func (l *limiter) held() bool { return l.silent || l.queue() > l.standing }
+func (l *limiter) held() bool { return l.stalled || l.queue() > l.long }
 
 // refuses says why there is no room for a tenant's next ask, or returns nothing.
 func (l *limiter) refuses(now time.Duration, a *account, overdraw bool) Cause {
 	switch {
-	case l.silent:
+	case l.stalled:
 		return Stalled
-	case l.backlogged && !l.modest(a):
 	case l.hasRoom(now, a, overdraw):
 		return ""
 	}
@@ -95,30 +76,43 @@ func (l *limiter) refuses(now time.Duration, a *account, overdraw bool) Cause {
 // update takes a reading if one is due. Asks drive it, so an unused limiter costs nothing.
 // Lag is how long an admitted ask takes to become work for the resource.
 func (l *limiter) update(now, lag time.Duration) {
-	if now-l.readAt < l.step {
+	elapsed := now - l.readAt
+	if elapsed < l.step {
 		return
 	}
 	r := l.read()
-	l.tally(now - l.readAt)
-	l.readAt, l.silent = now, r.Silent > LongestPause
-	// A budget comes only after waits have been seen. By then a flood would have queued more than its callers wait for.
-	known := max(l.served, l.carried)
-	l.backlogged = l.demand > leastBudget+flood*known && max(r.Wait, r.Silent) > l.standing/2 && float64(r.Open) > leastBudget+known/2
-	if l.silent { // Asks wait for the end of a stall, and would all come on top of its backlog.
-		l.stood, l.resuming = l.patience, true
-	}
-	if r.Served == 0 || r.Span <= 0 {
+	l.tally(elapsed)
+	smooth(&l.offered, l.demand, elapsed, max(lag-demandHalfLife, 0))
+	switch l.readAt, l.stalled = now, r.Silent > LongestPause; {
+	case l.stalled: // If the stall leaves a backlog, it is drained at once.
+		l.stood, l.highest = l.patience, 0
+		return
+	case r.Served > 0 && r.Span > 0:
+		l.wait, l.floor = r.Wait, min(l.floor, r.Wait)
+		smooth(&l.due, float64(l.taken)/(now-l.takenSince).Seconds(), r.Span, lag)
+		l.taken, l.takenSince = 0, now
+		smooth(&l.meanDue, l.due, r.Span, time.Second+2*lag)
+		smooth(&l.meanArrived, float64(r.Arrived)/r.Span.Seconds(), r.Span, time.Second+2*lag)
+		// A long queue holds repeats, which are served in bursts that say nothing of the capacity.
+		smooth(&l.served, float64(r.Served)/r.Span.Seconds(), r.Span, 4*l.step+l.queue())
+	case r.Silent > l.wait+l.long/2: // On a thin link answers come far apart, and a flood must not wait for the next.
+		l.wait = r.Silent
+	default:
 		return
 	}
-	smooth := func(mean *float64, value float64, over time.Duration) {
-		*mean += (value - *mean) * r.Span.Seconds() / (r.Span + over).Seconds()
+	asksEach := l.meanDue / max(l.meanArrived, 1)
+	serves := l.served * asksEach
+	l.carried = max(l.carried*math.Exp2(-elapsed.Minutes()), min(l.due, serves))
+	if r.Busy > 0 && r.Busy < fullAt { // It can tell its own capacity.
+		l.capacity, l.carried = (l.capacity+float64(r.Served)/r.Span.Seconds()*asksEach*fullAt/r.Busy)/2, 0
 	}
-	smooth(&l.due, float64(l.taken)/(now-l.takenSince).Seconds(), lag)
-	l.taken, l.takenSince = 0, now
-	smooth(&l.meanDue, l.due, calm+2*lag)
-	smooth(&l.meanArrived, float64(r.Arrived)/r.Span.Seconds(), calm+2*lag)
-	smooth(&l.served, float64(r.Served)/r.Span.Seconds(), 4*l.step)
-
-	l.steer(now, r, lag+l.floor+2*l.step)
+	if l.budget > 0 || l.overloaded(now, elapsed, r, serves) {
+		l.steer(now, serves, lag+l.floor+2*l.step)
+	}
 	l.divide(now, l.budget)
+}
+
+// smooth moves a mean of about the last period towards a value that has held for span.
+func smooth(mean *float64, value float64, span, period time.Duration) {
+	*mean += (value - *mean) * span.Seconds() / (span + period).Seconds()
 }

@@ -102,17 +102,13 @@ func TestACoordinatorThatWasCutOffTakesItsLoadBackAtOnce(t *testing.T) {
 	assert.Zero(t, l.budget)
 }
 
-func TestAHiccupInATakeoverLeavesNoBudget(t *testing.T) {
-	var wait time.Duration
-	l := newLimiter(ledgerKind, func() meter.Reading { return meter.Reading{Span: 50 * ms, Arrived: 100, Served: 50, Wait: wait} })
-	limited := false
-	for i, next := range []time.Duration{20 * ms, 100 * ms, 200 * ms, 300 * ms, 390 * ms, 95 * ms} {
-		wait, l.taken, l.account("northline").asked = next, 100, 100
-		l.update(time.Duration(i+1)*l.step, 200*ms)
-		limited = limited || l.budget > 0
+func TestLoadThatMovesToOtherCoordinatorsIsNoRush(t *testing.T) {
+	s := sim{
+		link: 20000, coordinators: 4, distance: 45 * ms, coldTrips: 6, patient: true,
+		takeover: span{4200 * ms, 4 * time.Second}, pauses: []span{{4 * time.Second, 500 * ms}, {8300 * ms, 200 * ms}},
 	}
-	assert.True(t, limited)
-	assert.Zero(t, l.budget)
+	large, _ := s.beside(steady(0, 12, 9000))
+	assert.Equal(t, 1.0, large.goodShare(0, 12))
 }
 
 func TestALoadJustOverTheCapacityDoesNotQueueAgainAndAgain(t *testing.T) {

@@ -17,6 +17,7 @@ func quietLedger() (*limiter, func(admitted int, r meter.Reading)) {
 	l := newLimiter(ledgerKind, func() meter.Reading { return reading })
 	read := func(admitted int, r meter.Reading) {
 		now, reading, l.taken = now+r.Span, r, admitted
+		l.account("northline").asked += admitted
 		l.update(now, 800*ms)
 	}
 	for range 50 {
@@ -31,7 +32,7 @@ func TestTheEndOfAStallLetsNoRushIn(t *testing.T) {
 	read(0, meter.Reading{Span: 100 * ms, Arrived: 45, Served: 45, Wait: 4700 * ms})
 	read(0, meter.Reading{Span: 450 * ms, Arrived: 20, Served: 20, Wait: 200 * ms})
 	assert.InDelta(t, leastBudget, l.budget, leastBudget/2)
-	read(50, meter.Reading{Span: calm, Arrived: 50, Served: 50, Wait: 2 * ms})
+	read(50, meter.Reading{Span: liftAfter, Arrived: 50, Served: 50, Wait: 2 * ms})
 	assert.Zero(t, l.budget, "it has refused nothing")
 }
 

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"flag"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -27,6 +28,8 @@ const (
 	// A client submits to another coordinator after so long without an answer.
 	clientPatience = 1500 * ms
 )
+
+var otherSeed = flag.Uint64("seed", 0, "play the simulation with other draws")
 
 // A model is a verifier, whose status is seen only beat by beat.
 type model struct {
@@ -225,6 +228,8 @@ type sim struct {
 	hold        time.Duration // between measuring and submitting
 	// The ledger serves nothing in a pause, and what it had is sent again after it.
 	pauses, coreStalls []span
+	// If there is a takeover, half of the coordinators get all the load during it, and the others all the rest of the time.
+	takeover span
 	// coldTrips is how many round trips the link then takes to reach its rate, as new TCP connections do.
 	coldTrips float64
 	noWindow  bool
@@ -243,6 +248,8 @@ type sim struct {
 	wire      line
 	sent      []func()        // for each save that has reached the link, what becomes of it if the leader changes
 	queued    []time.Duration // the link's queue, tick by tick
+	saved     uint64
+	total     meter.Total
 	elections int
 	elected   []span
 	pausedAt  time.Duration
@@ -254,19 +261,31 @@ func (s *sim) clock() time.Time { return time.Unix(0, int64(s.now)) }
 
 func (s *sim) after(d time.Duration, do func()) { s.later[s.now+d] = append(s.later[s.now+d], do) }
 
-func (s *sim) any() *site { return s.sites[s.rng.IntN(len(s.sites))] }
+func (s *sim) any() *site {
+	sites := s.sites
+	if half := len(sites) / 2; s.takeover.has(s.now) {
+		sites = sites[half:]
+	} else if s.takeover.length > 0 {
+		sites = sites[:half]
+	}
+	return sites[s.rng.IntN(len(sites))]
+}
 
 func (s *sim) run() {
-	s.rng, s.later, s.distance = rand.New(rand.NewPCG(s.seed, 0)), map[time.Duration][]func(){}, max(s.distance, 4*ms)
+	s.rng, s.later, s.distance = rand.New(rand.NewPCG(s.seed, *otherSeed)), map[time.Duration][]func(){}, max(s.distance, 4*ms)
 	if s.coordinators == 0 {
 		s.coordinators = 3
 	}
 	for range s.coordinators {
 		c := new(site)
 		c.Controller = New(Config{
-			Now:    func() time.Duration { return s.now },
-			Cores:  func() meter.Reading { return c.cores.Read(s.clock()) },
-			Ledger: func() meter.Reading { return c.ledger.Read(s.clock()) },
+			Now:   func() time.Duration { return s.now },
+			Cores: func() meter.Reading { return c.cores.Read(s.clock()) },
+			Ledger: func() meter.Reading {
+				r := c.ledger.Read(s.clock())
+				r.Spare = s.total.Spare()
+				return r
+			},
 		})
 		s.sites = append(s.sites, c)
 	}
@@ -313,6 +332,7 @@ func (s *sim) work() {
 	for i, m := range s.fleet {
 		m.advance((s.now+time.Duration(17*i)*tick)%beat.Interval == 0, s.rng)
 	}
+	s.total.Note(s.clock(), s.saved)
 	paused := s.during(s.pauses)
 	for _, c := range s.sites {
 		if !s.during(s.coreStalls) {
@@ -434,7 +454,9 @@ func (s *sim) send(c *site, k save) {
 			k.verdicts[second]++
 			k.delays[second] = append(k.delays[second], s.now-k.submitted)
 		}
-		k.saved = true
+		if !k.saved {
+			k.saved, s.saved = true, s.saved+1
+		}
 	}
 	s.cross(&c.up, hop+detour, false, func() {
 		s.sent = append(s.sent, func() {

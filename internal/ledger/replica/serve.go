@@ -213,6 +213,7 @@ func (r *Replica) sendAnnouncements(ctx context.Context, conn *rpc.Conn) {
 		announcement := rpc.Announcement{
 			Cluster: status.Cluster, Term: status.Term, Leader: status.Leader, Excluded: status.Excluded(), Clock: r.clock.Read(), View: status.View,
 		}
+		_ = r.use(func(e *engine) { announcement.Verdicts = e.store.Applied().Verdicts }) // none while its folder is closed
 		next, direct := r.towardsLeader(status)
 		announcement.Relays, announcement.HearsLeader = next != "", direct
 		r.measured.mu.Lock()

@@ -17,6 +17,8 @@ type Announcement struct {
 	Leader  bool
 	Clock   clock.Reading
 	View    entry.View
+	// Verdicts is how many it has applied.
+	Verdicts uint64
 	// Excluded says that the replica's log is not the ledger's.
 	Excluded bool
 	// Relays says that it will pass requests on to the leader, and HearsLeader that it needs no other follower for that.
@@ -28,7 +30,7 @@ type Announcement struct {
 
 // Encode returns the announcement's payload.
 func (b Announcement) Encode() []byte {
-	numbers := codec.AppendUvarints(nil, b.Cluster, b.Term, uint64(b.Clock.Wall), uint64(b.Clock.Ledger), b.Clock.Epoch)
+	numbers := codec.AppendUvarints(nil, b.Cluster, b.Term, b.Verdicts, uint64(b.Clock.Wall), uint64(b.Clock.Ledger), b.Clock.Epoch)
 	for _, flag := range []bool{b.Leader, b.Excluded, b.Relays, b.HearsLeader, b.Measured.Fit} {
 		numbers = codec.AppendBool(numbers, flag)
 	}
@@ -40,7 +42,7 @@ func (b Announcement) Encode() []byte {
 func DecodeAnnouncement(payload []byte) (Announcement, error) {
 	r := codec.NewReader(payload)
 	b := Announcement{
-		Cluster: r.Uvarint(), Term: r.Uvarint(),
+		Cluster: r.Uvarint(), Term: r.Uvarint(), Verdicts: r.Uvarint(),
 		Clock:  clock.Reading{Wall: time.Duration(r.Uvarint()), Ledger: time.Duration(r.Uvarint()), Epoch: r.Uvarint()},
 		Leader: r.Bool(), Excluded: r.Bool(), Relays: r.Bool(), HearsLeader: r.Bool(),
 		Measured: placement.Replica{Fit: r.Bool(), Sync: time.Duration(r.Uvarint()), RoundTrips: readRoundTrips(&r)},

@@ -1,0 +1,44 @@
+package admit
+
+import (
+	"time"
+
+	"regioncheck/internal/base/meter"
+)
+
+const (
+	// A rush is a load of over so many times what the resource is known to carry, and leastBudget more.
+	rush = 1.25
+	// The usual wait follows a rise so many times slower than time passes.
+	usualSlowness = 20
+)
+
+// An onset is the evidence of overload that a limiter gathers while it has no budget.
+type onset struct {
+	usual   time.Duration // the wait before any recent rise
+	rushed  int           // readings in a row with a rush and a rise
+	stood   int           // readings with a queue that has not been going away
+	highest time.Duration // of their waits
+}
+
+func (l *limiter) rushes(carried float64) bool { return l.offered > leastBudget+rush*carried }
+
+// overloaded counts a reading, and reports whether to begin refusing. A rise of the wait is enough in a rush. Any other
+// load would have fitted a moment ago, so its wait is given time to pass, as that of a pause or of a longer route does.
+func (l *limiter) overloaded(now, elapsed time.Duration, r meter.Reading, serves float64) bool {
+	l.usual = min(l.wait, l.usual+elapsed/usualSlowness)
+	// Load that has moved here from other coordinators leaves as much spare capacity as it needs, so it is no rush.
+	if l.rushed++; !l.rushes(max(l.carried, serves+r.Spare)) || l.wait-l.usual < l.short {
+		l.rushed = 0
+	}
+	tolerated := l.long
+	if now < l.fullUntil {
+		tolerated = l.short
+	}
+	if l.highest = max(l.highest, l.wait); l.queue() <= tolerated || l.wait < l.highest-l.long {
+		l.stood, l.highest = 0, l.wait
+	} else if r.Served > 0 {
+		l.stood++
+	}
+	return l.rushed > 1 || l.rushed > 0 && l.held() || l.stood >= l.patience
+}
