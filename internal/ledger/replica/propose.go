@@ -12,11 +12,11 @@ import (
 const (
 	// An entry costs the replicas as much CPU as dozens of saves. So once requests come more often than
 	// entryPace they share entries, of up to entryBytes. Until then none waits, even in clumps of entryBurst.
-	entryPace  = 2 * time.Millisecond
+	entryPace  = time.Millisecond
 	entryBurst = 8
 	entryBytes = 256 << 10
 	// entriesInFlight covers a second at that pace.
-	entriesInFlight = 512
+	entriesInFlight = 1024
 )
 
 // A proposal is a command on its way to the log.
