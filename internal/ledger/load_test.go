@@ -133,7 +133,7 @@ func awaitVote(t *testing.T, cluster *ledgertest.Cluster, n *ledgertest.Node) {
 
 func TestAClientLearnsWhatTheLedgerHasCarriedForOthers(t *testing.T) {
 	t.Parallel()
-	cluster := ledgertest.Start(t, ledgertest.Config{Replicas: 3})
+	cluster := ledgertest.Start(t, 3)
 	idle := cluster.NewClient(identity.Coordinator)
 	l := startLoad(t, cluster)
 	for range 3 {

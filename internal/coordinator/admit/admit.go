@@ -176,13 +176,16 @@ func (c *Controller) limiterOf(verifier Verifier) *limiter {
 // fullAt is the share of a verifier that can be used before its provers wait.
 const fullAt = 0.96
 
+// What a verifier has turned away over more than staleAfter says nothing of its load now.
+const staleAfter = time.Second
+
 // readingsOf reads a verifier's beats. It keeps its own queue short by turning provers away, so its wait is taken to be
 // the time that it lacked in one step.
 func readingsOf(verifier Verifier) func() meter.Reading {
 	last, _ := verifier.Status()
 	return func() (r meter.Reading) {
 		status, _ := verifier.Status()
-		if status.Run == last.Run && status.Exchanges > last.Exchanges {
+		if status.Run == last.Run && status.Exchanges > last.Exchanges && status.Clock-last.Clock < staleAfter {
 			served, refused := int(status.Exchanges-last.Exchanges), int(status.Refused-last.Refused)
 			excess := float64(refused)/float64(served+refused) + max(min(status.Busy, 1)-fullAt, 0)
 			wait := time.Duration(excess * float64(verifierKind.step))

@@ -222,3 +222,13 @@ func BenchmarkAdmitAndPlace(b *testing.B) {
 		Place(c, "northline", six)
 	}
 }
+
+func TestAVerifierIsNotLimitedForWhatItRefusedLongAgo(t *testing.T) {
+	for span, limited := range map[time.Duration]bool{beat.Interval: true, 7 * time.Second: false} {
+		c, now := stopped()
+		one := models(1, 1)
+		Place(c, "northline", one)
+		*now, one[0].heard = span, beat.Status{Clock: span, Exchanges: 1000, Refused: 100, Busy: 0.3}
+		assert.Equal(t, limited, c.Load(VerifiersBusy).Budget > 0, span)
+	}
+}

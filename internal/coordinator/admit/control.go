@@ -24,10 +24,11 @@ type control struct {
 	budget   float64 // asks a second, or 0 for no limit
 	capacity float64 // what the resource served while it last had a queue
 	draining bool
+	resuming bool // The last queue was left by a stall, so it says little of the capacity.
 	// In this drain the wait has peaked at high, and has then been down to low. One of them last moved at movedAt,
 	// which afterwards is when the drain ended.
-	high, low, movedAt   time.Duration
-	refusedAt, fullUntil time.Duration
+	high, low, beganAt, movedAt time.Duration
+	refusedAt, fullUntil        time.Duration
 }
 
 // steer sets the budget. Delay is the feedback delay: how long a change of the budget takes to show in the wait.
@@ -36,14 +37,15 @@ func (l *limiter) steer(now time.Duration, serves float64, delay time.Duration) 
 	switch {
 	case !l.draining:
 		if l.budget == 0 || l.queue() > l.short {
-			l.draining, l.high, l.low, l.movedAt, l.refusedAt = true, l.wait, l.wait, now, now
+			l.resuming = l.resuming && l.budget == 0
+			l.draining, l.high, l.low, l.beganAt, l.movedAt, l.refusedAt = true, l.wait, l.wait, now, now, now
 		}
 	case l.wait > l.high+notch:
 		l.high, l.low, l.movedAt = l.wait, l.wait, now
 	case l.queue() > notch && l.wait < l.low-notch:
 		l.low, l.movedAt = l.wait, now
 	case l.queue() <= notch || now-l.movedAt > 2*delay+l.queue():
-		l.endDrain(now, serves)
+		l.endDrain(now, delay)
 	}
 	switch {
 	case l.draining:
@@ -52,18 +54,29 @@ func (l *limiter) steer(now time.Duration, serves float64, delay time.Duration) 
 		}
 		l.budget = max(serves*mostShare/(1+float64(l.queue())/float64(drainDelays*delay)), leastBudget)
 	case now-l.refusedAt < liftAfter:
-		// It goes quickly back to what was carried, since a dip in the capacity may have passed.
-		delays, from := float64(now-l.movedAt)/float64(delay), max(l.capacity*mostShare+leastBudget/10, leastBudget)
-		l.budget = max(from, min(from*math.Exp2(delays/2), l.carried)) * math.Exp2(delays*delays/(l.doubling*l.doubling))
+		l.budget = l.rising(float64(now-l.movedAt) / float64(delay))
 	default:
-		l.budget, l.onset = 0, onset{usual: l.wait}
+		l.budget, l.resuming, l.onset = 0, false, onset{usual: l.wait}
 	}
 }
 
+// rising is the budget so many feedback delays after a drain.
+func (l *limiter) rising(delays float64) float64 {
+	from := max(l.capacity*mostShare+leastBudget/10, leastBudget)
+	quickly := from * math.Exp2(delays/drainDelays)
+	if l.resuming {
+		return quickly
+	}
+	// It goes quickly back to what was carried, since a dip in the capacity may have passed.
+	return max(from, min(quickly, l.carried)) * math.Exp2(delays*delays/(l.doubling*l.doubling))
+}
+
 // endDrain is called once the queue has gone, or the wait has stopped falling.
-func (l *limiter) endDrain(now time.Duration, serves float64) {
+func (l *limiter) endDrain(now, delay time.Duration) {
 	drained := l.queue() <= l.short
-	if !l.rushes(l.carried) && now > l.fullUntil && (!drained || l.offered < serves) { // It was a delay or a pause.
+	// A queue that went before refusing could have had any effect was a burst. A wait that stayed is a delay.
+	burst, delayed := !l.resuming && now-l.beganAt < delay, !drained && !l.rushes(l.carried)
+	if now > l.fullUntil && (burst || delayed) {
 		l.refusedAt = now - liftAfter
 	} else if drained {
 		l.carried, l.fullUntil = min(l.carried, (l.carried+l.capacity)/2), now+fullFor

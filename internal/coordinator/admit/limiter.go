@@ -85,7 +85,7 @@ func (l *limiter) update(now, lag time.Duration) {
 	smooth(&l.offered, l.demand, elapsed, max(lag-demandHalfLife, 0))
 	switch l.readAt, l.stalled = now, r.Silent > LongestPause; {
 	case l.stalled: // If the stall leaves a backlog, it is drained at once.
-		l.stood, l.highest = l.patience, 0
+		l.stood, l.highest, l.resuming = l.patience, 0, true
 		return
 	case r.Served > 0 && r.Span > 0:
 		l.wait, l.floor = r.Wait, min(l.floor, r.Wait)

@@ -212,3 +212,11 @@ func TestTwoFloodsShareAlike(t *testing.T) {
 	s.run()
 	assert.InEpsilon(t, sum(s.flows[0].good, 2, 6), sum(s.flows[1].good, 2, 6), 0.1)
 }
+
+func TestARushThatFollowsAStallGetsTheWholeCapacityAtOnce(t *testing.T) {
+	s := sim{link: 15000, coordinators: 4, pauses: []span{{3 * time.Second, 2 * time.Second}}}
+	large, _ := s.beside([][2]float64{{0, 6000}, {5, 6000}, {6, 30000}, {10, 30000}})
+	t.Log(large.verdicts[5:10], large.p99(6, 10))
+	assert.Greater(t, large.worstSecond(6, 10), 0.85*s.link)
+	assert.Less(t, large.p99(6, 10), 300*ms)
+}

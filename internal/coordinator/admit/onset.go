@@ -9,6 +9,8 @@ import (
 const (
 	// A rush is a load of over so many times what the resource is known to carry, and leastBudget more.
 	rush = 1.25
+	// A rush is limited once it has raised the wait for so long.
+	rushFor = 100 * ms
 	// The usual wait follows a rise so many times slower than time passes.
 	usualSlowness = 20
 )
@@ -16,7 +18,7 @@ const (
 // An onset is the evidence of overload that a limiter gathers while it has no budget.
 type onset struct {
 	usual   time.Duration // the wait before any recent rise
-	rushed  int           // readings in a row with a rush and a rise
+	rushed  time.Duration // how long there has been both a rush and a rise
 	stood   int           // readings with a queue that has not been going away
 	highest time.Duration // of their waits
 }
@@ -28,7 +30,7 @@ func (l *limiter) rushes(carried float64) bool { return l.offered > leastBudget+
 func (l *limiter) overloaded(now, elapsed time.Duration, r meter.Reading, serves float64) bool {
 	l.usual = min(l.wait, l.usual+elapsed/usualSlowness)
 	// Load that has moved here from other coordinators leaves as much spare capacity as it needs, so it is no rush.
-	if l.rushed++; !l.rushes(max(l.carried, serves+r.Spare)) || l.wait-l.usual < l.short {
+	if l.rushed += elapsed; !l.rushes(max(l.carried, serves+r.Spare)) || l.wait-l.usual < l.short {
 		l.rushed = 0
 	}
 	tolerated := l.long
@@ -40,5 +42,5 @@ func (l *limiter) overloaded(now, elapsed time.Duration, r meter.Reading, serves
 	} else if r.Served > 0 {
 		l.stood++
 	}
-	return l.rushed > 1 || l.rushed > 0 && l.held() || l.stood >= l.patience
+	return l.rushed >= rushFor || l.stood >= l.patience
 }

@@ -43,3 +43,16 @@ func TestARushIsRefusedAtItsFirstLongWait(t *testing.T) {
 		assert.Equal(t, limited, l.budget > 0, admitted)
 	}
 }
+
+func TestABurstThatPassesByItselfLeavesNoBudget(t *testing.T) {
+	var wait time.Duration
+	l := newLimiter(coresKind, func() meter.Reading { return meter.Reading{Span: 25 * ms, Arrived: 1000, Served: 500, Wait: wait} })
+	limited := false
+	for i, next := range []time.Duration{0, 25 * ms, 40 * ms, 45 * ms, 60 * ms, 60 * ms, 50 * ms, 0} {
+		wait, l.taken, l.account("northline").asked = next, 300, 300
+		l.update(time.Duration(i+1)*l.step, 200*ms)
+		limited = limited || l.budget > 0
+	}
+	assert.True(t, limited)
+	assert.Zero(t, l.budget)
+}
