@@ -74,8 +74,9 @@ func (l *limiter) rising(delays float64) float64 {
 // endDrain is called once the queue has gone, or the wait has stopped falling.
 func (l *limiter) endDrain(now, delay time.Duration) {
 	drained := l.queue() <= l.short
-	// A queue that went before refusing could have had any effect was a burst. A wait that stayed is a delay.
-	burst, delayed := !l.resuming && now-l.beganAt < delay, !drained && !l.rushes(l.carried)
+	// A queue that went before refusing could have had any effect was a burst. A wait that stayed is a delay, but a rush
+	// still needs its budget. A verifier does not, since it turns provers away by itself.
+	burst, delayed := !l.resuming && now-l.beganAt < delay, !drained && (!l.rushes(l.carried) || l.cause == VerifiersBusy)
 	if now > l.fullUntil && (burst || delayed) {
 		l.refusedAt = now - liftAfter
 	} else if drained {

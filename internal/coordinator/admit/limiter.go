@@ -95,7 +95,8 @@ func (l *limiter) update(now, lag time.Duration) {
 		smooth(&l.meanArrived, float64(r.Arrived)/r.Span.Seconds(), r.Span, time.Second+2*lag)
 		// A long queue holds repeats, which are served in bursts that say nothing of the capacity.
 		smooth(&l.served, float64(r.Served)/r.Span.Seconds(), r.Span, 4*l.step+l.queue())
-	case r.Silent > l.wait+l.long/2: // On a thin link answers come far apart, and a flood must not wait for the next.
+	// On a thin link answers come far apart, and a flood would pile up before the next.
+	case r.Silent > l.wait+l.long/2 && r.Arrived > leastBudget:
 		l.wait = r.Silent
 	default:
 		return
