@@ -21,7 +21,7 @@ const (
 	// request is near its end. To give them up would open the window while they are still on the link, and nothing would be answered.
 	leastPatience = 2 * time.Second
 	// requestBytes is the size at which another request is started.
-	requestBytes = 32 << 10
+	requestBytes = 16 << 10
 )
 
 // A batch is the proposals of one call.
@@ -127,8 +127,8 @@ func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
 	defer o.mu.Unlock()
 	now, count, size := time.Now(), 0, 0
 	until = o.waiting[0].until
-	alive := now.Before(until)
-	for ; count < len(o.waiting) && size < requestBytes && now.Before(o.waiting[count].until) == alive; count++ {
+	alive, most := now.Before(until), min(max(o.window.Room(), 1), requestBytes)
+	for ; count < len(o.waiting) && size < most && now.Before(o.waiting[count].until) == alive; count++ {
 		s := o.waiting[count]
 		p := &s.proposals[s.index]
 		if size += len(p.Body) + len(p.Tenant) + len(p.Subject) + 2*len(p.ID) + 16; s.until.Before(until) {

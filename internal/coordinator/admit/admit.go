@@ -174,7 +174,7 @@ func (c *Controller) limiterOf(verifier Verifier) *limiter {
 }
 
 // fullAt is the share of a verifier that can be used before its provers wait.
-const fullAt = 0.96
+const fullAt = 0.93
 
 // What a verifier has turned away over more than staleAfter says nothing of its load now.
 const staleAfter = time.Second

@@ -6,12 +6,15 @@ import (
 )
 
 const (
-	// leastBudget is in asks a second. A tenth of it is added after each drain, which evens out the budgets of several coordinators.
+	// leastBudget, in asks a second, is the least while there is no queue. A tenth of it is added after each drain,
+	// which evens out the budgets of several coordinators.
 	leastBudget = 150
 	// mostShare of what a resource serves is handed out as the last of its queue drains, and less while that is long.
 	mostShare = 0.95
 	// A queue is worked off in so many feedback delays. Draining faster would overshoot, and leave the resource idle.
 	drainDelays = 3
+	// A budget that rises quickly doubles in so many feedback delays.
+	quickDoubling = 4
 	// A budget is lifted once it has refused nothing for liftAfter.
 	liftAfter = time.Second
 	// For fullFor after a queue has drained, a short one is not given the benefit of the doubt.
@@ -27,18 +30,20 @@ type control struct {
 	resuming bool // The last queue was left by a stall, so it says little of the capacity.
 	// In this drain the wait has peaked at high, and has then been down to low. One of them last moved at movedAt,
 	// which afterwards is when the drain ended.
-	high, low, beganAt, movedAt time.Duration
-	refusedAt, fullUntil        time.Duration
+	high, low, movedAt time.Duration
+	// The budget was first set at beganAt.
+	beganAt, refusedAt, fullUntil time.Duration
 }
 
 // steer sets the budget. Delay is the feedback delay: how long a change of the budget takes to show in the wait.
 func (l *limiter) steer(now time.Duration, serves float64, delay time.Duration) {
 	notch := l.short / 4 // the least change that counts
 	switch {
+	case l.budget == 0:
+		l.draining, l.high, l.low, l.movedAt, l.beganAt, l.refusedAt = true, l.wait, l.wait, now, now, now
 	case !l.draining:
-		if l.budget == 0 || l.queue() > l.short {
-			l.resuming = l.resuming && l.budget == 0
-			l.draining, l.high, l.low, l.beganAt, l.movedAt, l.refusedAt = true, l.wait, l.wait, now, now, now
+		if l.queue() > l.short {
+			l.draining, l.high, l.low, l.movedAt, l.resuming = true, l.wait, l.wait, now, false
 		}
 	case l.wait > l.high+notch:
 		l.high, l.low, l.movedAt = l.wait, l.wait, now
@@ -52,7 +57,7 @@ func (l *limiter) steer(now time.Duration, serves float64, delay time.Duration) 
 		if l.queue() > notch {
 			l.capacity = serves
 		}
-		l.budget = max(serves*mostShare/(1+float64(l.queue())/float64(drainDelays*delay)), leastBudget)
+		l.budget = max(serves*mostShare, leastBudget) / (1 + float64(l.queue())/float64(drainDelays*delay))
 	case now-l.refusedAt < liftAfter:
 		l.budget = l.rising(float64(now-l.movedAt) / float64(delay))
 	default:
@@ -63,7 +68,7 @@ func (l *limiter) steer(now time.Duration, serves float64, delay time.Duration) 
 // rising is the budget so many feedback delays after a drain.
 func (l *limiter) rising(delays float64) float64 {
 	from := max(l.capacity*mostShare+leastBudget/10, leastBudget)
-	quickly := from * math.Exp2(delays/drainDelays)
+	quickly := from * math.Exp2(delays/quickDoubling)
 	if l.resuming {
 		return quickly
 	}
@@ -73,7 +78,8 @@ func (l *limiter) rising(delays float64) float64 {
 
 // endDrain is called once the queue has gone, or the wait has stopped falling.
 func (l *limiter) endDrain(now, delay time.Duration) {
-	drained := l.queue() <= l.short
+	least := min(l.low, l.wait)
+	drained := least-l.floor <= l.short
 	// A queue that went before refusing could have had any effect was a burst. A wait that stayed is a delay, but a rush
 	// still needs its budget. A verifier does not, since it turns provers away by itself.
 	burst, delayed := !l.resuming && now-l.beganAt < delay, !drained && (!l.rushes(l.carried) || l.cause == VerifiersBusy)
@@ -82,5 +88,5 @@ func (l *limiter) endDrain(now, delay time.Duration) {
 	} else if drained {
 		l.carried, l.fullUntil = min(l.carried, (l.carried+l.capacity)/2), now+fullFor
 	}
-	l.draining, l.floor, l.movedAt = false, l.wait, now
+	l.draining, l.floor, l.movedAt = false, least, now
 }

@@ -91,10 +91,10 @@ func (l *limiter) update(now, lag time.Duration) {
 		l.wait, l.floor = r.Wait, min(l.floor, r.Wait)
 		smooth(&l.due, float64(l.taken)/(now-l.takenSince).Seconds(), r.Span, lag)
 		l.taken, l.takenSince = 0, now
-		smooth(&l.meanDue, l.due, r.Span, time.Second+2*lag)
-		smooth(&l.meanArrived, float64(r.Arrived)/r.Span.Seconds(), r.Span, time.Second+2*lag)
+		smooth(&l.meanDue, l.due, r.Span, 700*ms+2*lag)
+		smooth(&l.meanArrived, float64(r.Arrived)/r.Span.Seconds(), r.Span, 700*ms+2*lag)
 		// A long queue holds repeats, which are served in bursts that say nothing of the capacity.
-		smooth(&l.served, float64(r.Served)/r.Span.Seconds(), r.Span, 4*l.step+l.queue())
+		smooth(&l.served, float64(r.Served)/r.Span.Seconds(), r.Span, 200*ms+l.queue())
 	// On a thin link answers come far apart, and a flood would pile up before the next.
 	case r.Silent > l.wait+l.long/2 && r.Arrived > leastBudget:
 		l.wait = r.Silent

@@ -18,6 +18,9 @@ import (
 // follower sync its log.
 const ordersPerTick = 3
 
+// orderBytes is the most that orders are joined into. The follower hears its leader on another link meanwhile.
+const orderBytes = 256 << 10
+
 // A feeder's answers to the leader share its link with what it feeds. So a follower is fed at most twice the rate of
 // new entries, and catchUpBytes more in each tick. It gets idleBytes instead while no entries are added.
 const catchUpBytes, idleBytes = 512 << 10, 4 << 20
@@ -41,7 +44,7 @@ func (n *Node) holdForFeeder(p *peer, m *raftpb.Message) {
 		o = p.route.orders[count-1]
 	}
 	if o == nil || o.last.Position != (entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) ||
-		o.append.GetTerm() != m.GetTerm() || o.token != p.got || o.bytes+bytes > maxMessageBytes {
+		o.append.GetTerm() != m.GetTerm() || o.token != p.got || o.bytes+bytes > orderBytes {
 		if o != nil && m.GetIndex() < max(o.last.Index, o.append.GetIndex()) { // Raft has gone back, and sends those again.
 			p.route.orders = nil
 		}

@@ -118,7 +118,7 @@ func TestCatchingUpIsPacedWhileEntriesAreAdded(t *testing.T) {
 	s.start(m[1])
 	for steps := range 80 {
 		add()
-		require.LessOrEqual(t, int(m[1].node.last.Index)*size, (steps+2)*(catchUpBytes+2*size)+maxMessageBytes)
+		require.LessOrEqual(t, int(m[1].node.last.Index)*size, (steps+2)*(catchUpBytes+2*size)+orderBytes)
 	}
 	require.Equal(t, m[0].node.last, m[1].node.last)
 }

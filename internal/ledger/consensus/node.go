@@ -38,7 +38,8 @@ import (
 const TickEvery = 25 * time.Millisecond
 
 const (
-	maxMessageBytes = 256 << 10
+	// A follower hears nothing of its leader while a message is arriving, so on a thin link a large one causes an election.
+	maxMessageBytes = 16 << 10
 	// A follower may owe answers for over a second of the peak, or a quarter of a second of 100,000 saves a second.
 	maxInflightBytes    = 16 << 20
 	maxInflightMessages = 2048

@@ -48,7 +48,7 @@ type Network struct {
 	Quorum       int
 	// Preferred is the operator's choice, or empty.
 	Preferred string
-	// Queue is how long saves wait for Leader beyond their distance. It would follow the lead, so it is not held against it.
+	// Queue is how long saves or pings wait at Leader beyond their distance. It would follow the lead, so it is not held against it.
 	Leader string
 	Queue  time.Duration
 }

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
@@ -68,6 +70,20 @@ func (p *peers) all() map[string]*rpc.Link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.links
+}
+
+// queue is how long pings wait on this replica's own link. One slow peer says nothing of that, so it is the least of them.
+func (p *peers) queue() time.Duration {
+	var pings []time.Duration
+	for _, link := range p.all() {
+		if queue, heard := link.Queue(); heard {
+			pings = append(pings, queue)
+		}
+	}
+	if len(pings) == 0 {
+		return 0
+	}
+	return slices.Min(pings)
 }
 
 func (p *peers) send(m *consensus.Message) error {

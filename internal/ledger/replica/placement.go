@@ -144,7 +144,7 @@ func (e *engine) place() {
 	}
 	var ranked []placement.Candidate
 	if e.status.Leader {
-		network.Leader, network.Queue = name, m.late(now)
+		network.Leader, network.Queue = name, max(m.late(now), e.peers.queue())
 		ranked, m.heirs = network.Rank(), nil
 		for _, c := range ranked {
 			m.heirs = append(m.heirs, c.Name)

@@ -14,7 +14,7 @@ const (
 	// entryPace they share entries, of up to entryBytes. Until then none waits, even in clumps of entryBurst.
 	entryPace  = time.Millisecond
 	entryBurst = 8
-	entryBytes = 256 << 10
+	entryBytes = 64 << 10
 	// entriesInFlight covers a second at that pace.
 	entriesInFlight = 1024
 )

@@ -22,7 +22,7 @@ func (m *measurements) late(now time.Time) time.Duration {
 	return slices.Min(all)
 }
 
-// steerReads tells the throttle how long saves and pings queue. One slow follower says nothing of this replica's link.
+// steerReads tells the throttle how long saves and pings queue.
 func (r *Replica) steerReads() {
 	for ticks := time.Tick(throttle.Every); ; {
 		select {
@@ -30,16 +30,7 @@ func (r *Replica) steerReads() {
 		case <-r.ctx.Done():
 			return
 		}
-		var pings []time.Duration
-		for _, link := range r.peers.all() {
-			if queue, heard := link.Queue(); heard {
-				pings = append(pings, queue)
-			}
-		}
-		var queue time.Duration
-		if len(pings) > 0 {
-			queue = slices.Min(pings)
-		}
+		queue := r.peers.queue()
 		if r.currentStatus().Leader {
 			r.measured.mu.Lock()
 			queue = max(queue, r.measured.late(time.Now()))

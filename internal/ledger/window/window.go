@@ -8,8 +8,10 @@ import "time"
 const (
 	// slack is how much a burst may add to a short round trip. It is far less than the silence that starts an election.
 	slack = 40 * time.Millisecond
-	// least is added to every window, in bytes.
-	least = 64 << 10
+	// Every window has least bytes, and up to extra more: what was lately saved in extraSpan. A new leader gets that
+	// much from every coordinator at once, so on a thin link more would hold its heartbeats up.
+	least, extra = 16 << 10, 48 << 10
+	extraSpan    = 100 * time.Millisecond
 	// kept is how much of the rate is remembered from one round to the next.
 	kept = 0.9
 )
@@ -27,8 +29,10 @@ type Window struct {
 	fastest, before, total time.Duration
 }
 
-// Room is how many more bytes may be sent. One request may overdraw it.
-func (w *Window) Room() int { return least + w.size - w.open }
+// Room is how many more bytes may be sent. One save may overdraw it.
+func (w *Window) Room() int {
+	return least + min(int(w.rate*extraSpan.Seconds()), extra) + w.size - w.open
+}
 
 // Take counts a request that is sent.
 func (w *Window) Take(bytes int) { w.open += bytes }
