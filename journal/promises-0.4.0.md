@@ -10,7 +10,7 @@ The [outside check](promises.md) knew nothing of the stream, decisions, feeders,
 
 On 0.3.0, `revoke` finds 26 verdicts that rest on a revoked verifier, and `twin` finds 744 answers that differ from the log. The first `twin` found none there, since its copy never took part.
 
-## What it found
+## What it found on one machine
 
 **A rush after a stall stopped all verdicts for over 20 s**, in `rush`, on links of 1 MB/s. Without compression such a link saves about 800 verdicts a second at best, where 0.3.0 saved 1,100.
 
@@ -22,11 +22,53 @@ On 0.3.0, `revoke` finds 26 verdicts that rest on a revoked verifier, and `twin`
 
 Those changes cut the admitted checks to under 4,000, and **did not make the drill pass**. A coordinator that starts in the rush has no budget, repeats at
 other coordinators cost the link again, and the lead moves. On links of 3 MB/s the drill passed both before and after them. The drill keeps 1 MB/s.
+It then passed three times of three with [a bound on open work](performance-0.4.0.md#a-rush-on-a-thin-link). It has three replicas.
+
+**`take-archive` could claim the archive for the history that a force had just ended**, and report success. It read the history from the leader's status,
+and the lead had passed to an emptied replica that was still applying older entries. It now waits until the leader has applied the log up to the present.
+
+## On twelve machines
+
+One record of seven and a half minutes was made at ffe74a4, with five replicas, three coordinators, an archive, erasures and watched servers. It had 49,699 challenges and 198 faults.
+The machines' clocks were within 70 ms of the recorder's, and the faults' times were corrected for that.
+
+| Part | What was done |
+|---|---|
+| Releases | The upgrade from 0.3.0, the way back with a copy of the archive, and the upgrade again |
+| Followers | Each was frozen in turn. They were cut from each other, and two from the leader. |
+| Links | Partitions, one of them one way. A round trip of 120 ms with 30 ms of jitter and 1% loss, and then 2% more loss and reordering. |
+| Power | The leader, a follower, all replicas twice, and all coordinators. All 12 logs that lost power ended in prepared zeros. |
+| Runbooks | Choosing the leader, a force, replicas that are shut out, a rollback, full disks, a restore from a survivor, replacing replicas, and `recover` |
+| Overload | A rush after a stall, with each replica's link capped at 16 Mbit/s |
+
+**Every rule held, except four on overload in the rush.** There was no wrong, second or wrongly lost verdict. 21,860 verdicts came on streams, and 2,688 reports had to be void and were.
+Wrong clocks, twins and the revocation of a verifier were not played there.
+
+### A rush with five replicas fails
+
+| Release and packet size | Verdicts in each steady second | Changes of leader after the stall's own |
+|---|---|---|
+| 0.4.0, 60,000 bytes | 0, 0, 0, 0, 0, 0, 0, 36, 129, 12 | 5, until the cap was lifted |
+| 0.3.0, 60,000 bytes | 963 at the median, and 764 at worst | 0 |
+| 0.4.0, 1,500 bytes | 532, 754, 20, 0, 0, 107, 325, 850, 761, 179 | 3 |
+| 0.4.0 that never spreads a link, 1,500 bytes | 51, 150, 273, 31, 47, 60, 143, 468, 745, 560 | 2 |
+| 0.3.0, 1,500 bytes | 743 at the median, and 572 at worst | 0 |
+
+Each row is one run, and the first had a longer log than the others. The other tenant lost its share in every run of 0.4.0. In the first, nobody was served 2 s after the rush,
+and `replica lead l1` failed for 10 s after the cap had gone. 0.3.0 refuses the asks that have `near_km`, so its shares were not judged.
+
+The leader of 0.3.0 sent its four followers about 0.9 MB/s in all, and resent 1 to 2%. That of 0.4.0 filled its link of 2 MB/s, and resent 12%, or up to 60% with the large packets.
+One went on sending 1.7 MB/s for three seconds after it had lost the lead. Twice a leader handed over because its own queue made it look 120 ms slower than its peers.
+
+The drill `rush` fails in the same way on one machine if it is given five replicas, where 0.3.0 keeps 515 verdicts a second. Those runs had a load of 90 to 250 on 32 cores.
+It still failed without spreading, without feeders, with the feeders' rate held down, and with a leader that never takes over from a feeder. So none of those is the only cause.
+**The cause has not been found.** My guess is that the open work which admission allows is more than such a link carries before its callers give up, now that saves are not compressed.
 
 ## What the check had wrong
 
 - It had begun to import the product's checksum, to find the end of a log among zeros. It has its own again. The other two changes to it, for a slot's signed deadline and the upgrade's order, follow the docs and excuse nothing.
-- `survivor` took what an earlier restore had set aside for new, and so expected `restore` to need `--accept-loss`.
+- `survivor` took what an earlier restore had set aside for new, and so expected `restore` to need `--accept-loss`. Once that was put right, nothing looked at the earlier ones again.
+  The ledger must now still list them after each restore. A survivor's restore may still ask for `--accept-loss` when it has nothing new to set aside, since repeats count as unconfirmed.
 - After going back, 0.3.0 was asked to verify an extract that 0.4.0 had written.
 - `future` once had a coordinator confirm nobody for 10 s, at a load of about 300 on 32 cores, while all three discarded most reports. It passed at a load of about 100.
 
@@ -36,6 +78,9 @@ other coordinators cost the link again, and the lead moves. On links of 3 MB/s t
 |---|---|
 | Added | While 0.3.0 runs, an ask with `near_km` may get `bad_request` |
 | Added | After going back, a token of 0.4.0 may get `bad_token`, in a submission or an ask for a second look |
+| Narrowed | In a second look, `bad_token` was excused for 33 s after 0.3.0 began to run or the cluster was recovered. It is now excused only where a submission of the same token is. |
+| Narrowed | A device's doubt could come 0.16 km early or late. It may now only come early. |
+| Removed | On separate machines, a challenge could expire early |
 | Removed | A revoked verifier could count for 5 s |
 | Removed | The previous release could refuse second looks, and was not held to one verdict in a slot |
 
@@ -46,8 +91,3 @@ a0b9aa6 and f54f80c loosened two checks, and 3609e1b narrowed both before 0.3.0.
 - **A shut-out replica** is excused only if it applied an entry of an earlier history that the ledger lacks. Such a replica must be shut out, so the older check was wrong, and nothing is lost.
 - **A replaced ledger** was still excused from second verdicts once any one of its disks had gone back, which a ledger of three must survive. It is now excused only when half of its voters' disks have,
   or while a replica replays its log at a start. That is looser than before a0b9aa6 only for those two cases, and the docs promise nothing in the first. 1,000 seeds of each layout pass.
-
-## Since then
-
-`rush` passes, three times of three, with [a bound on open work](performance-0.4.0.md#a-rush-on-a-thin-link). The check has not run on separate machines for this release.
-A second reading found one excuse too wide: in a second look, `bad_token` is excused for 33 s after any period of 0.3.0 begins, whichever release issued the token. It has not been narrowed.
