@@ -9,7 +9,7 @@ export CGO_ENABLED := 0
 # Many tests mostly wait for timers, so a small machine runs more at once than it has cores. A large one runs fewer:
 # most tests start a cluster, and hundreds of clusters at once stall each other.
 at_least = $(shell share=$$(($$(nproc) / 4)); echo $$((share > $(1) ? share : $(1))))
-GO_TEST = $(GO) test -p $(call at_least,4) -parallel $(call at_least,6) -short -vet=off
+GO_TEST = $(GO) test -p $(call at_least,3) -parallel $(call at_least,6) -short -vet=off
 
 .PHONY: build test test-api lint cross demo promises sdk test-sdk package clean
 
