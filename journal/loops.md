@@ -125,7 +125,7 @@ These shorten the lab's figures, and are no gain of the product. The lab of 0.3.
 |---|---|
 | The generator sleeps on a kernel timer, and frees its thread (6ba01fd) | It asks 0.17 ms late at p50, in place of 0.39. The summary now shows that lateness. |
 | Visits to a station that come within 1 ms share a packet (403af05) | 0.5 ms of asking, 0.4 of submitting and 1.6 of the whole wait. |
-| A load host's heap grows to 3 times what is live, and not 7 (df26fbb) | Not measured. With its ballast the heap had reached 1.8 GB, and a sixth of the generator's CPU went to clearing and copying into fresh memory. |
+| A load host's heap grows to 3 times what is live, and not 7 (df26fbb). **Reverted** | The generator took 2.7 cores, where it takes up to 3.5 while it faults in fresh memory. But after faults, stalls of about 200 ms came every few seconds. The likely cause is that each collection scans the stacks of idle players, which never end. |
 
 ### Smaller levers in the coordinator
 

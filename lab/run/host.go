@@ -205,13 +205,9 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	if h.station != nil {
 		h.station.Begin(start)
 	}
-	if len(h.Hosts) > 1 { // On one machine the nodes need the memory.
-		// Each collection holds up this host's provers. But so does fresh memory, and a generator's ballast counts too.
-		percent := 600
-		if h.Load {
-			percent = 200
-		}
-		defer debug.SetGCPercent(debug.SetGCPercent(percent))
+	if len(h.Hosts) > 1 {
+		// Each collection holds up this host's provers. On one machine the nodes need the memory.
+		defer debug.SetGCPercent(debug.SetGCPercent(600))
 	}
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
