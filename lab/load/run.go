@@ -90,18 +90,16 @@ func (r *run) stream(ctx context.Context, c *crowd) {
 		return
 	}
 	defer func() { _ = waker.Close() }()
-	idle := make(chan *arrival)
+	idle := &players{next: make(chan *arrival)}
 	var starting sync.WaitGroup
-	defer func() { starting.Wait(); close(idle) }()
+	defer func() { starting.Wait(); close(idle.next) }()
 	var waiting []*arrival
 	start := func() {
 		due := waiting
 		waiting = nil
 		starting.Go(func() {
 			for _, a := range due {
-				select {
-				case idle <- a:
-				default:
+				if !idle.offer(a) {
 					r.open.Go(func() { r.player(ctx, c, a, idle) })
 				}
 			}
@@ -121,12 +119,12 @@ func (r *run) stream(ctx context.Context, c *crowd) {
 	start()
 }
 
-// player plays one check after another. Growing a new goroutine's stack would cost a fifth as much as being refused.
-func (r *run) player(ctx context.Context, c *crowd, first *arrival, more <-chan *arrival) {
+// player plays one check after another.
+func (r *run) player(ctx context.Context, c *crowd, first *arrival, idle *players) {
 	// Every wait locks its context's channel, so each player has a context of its own.
 	own, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for a := first; a != nil; a = <-more {
+	for a := first; a != nil; a = idle.await() {
 		r.play(own, ctx, c, a)
 	}
 }

@@ -1,0 +1,33 @@
+package load
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestPlayersBeyondTheIdleLimitEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		idle := &players{next: make(chan *arrival)}
+		defer close(idle.next)
+		var alive, played atomic.Int32
+		for range 10 * mostIdle {
+			alive.Add(1)
+			go func() {
+				defer alive.Add(-1)
+				for idle.await() != nil {
+					played.Add(1)
+				}
+			}()
+		}
+		for range 3 * mostIdle {
+			synctest.Wait()
+			assert.True(t, idle.offer(new(arrival)))
+		}
+		synctest.Wait()
+		assert.EqualValues(t, mostIdle, alive.Load())
+		assert.EqualValues(t, 3*mostIdle, played.Load())
+	})
+}
