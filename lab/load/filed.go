@@ -12,19 +12,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regioncheck/internal/base/buffers"
-	"regioncheck/lab/check/history"
 )
 
 const sheetBytes = 4 << 20
 
-// filed holds the checks that have ended. They are encoded, since the collector would otherwise follow every pointer
+// filed holds checks until the load ends. They are encoded, since the collector would otherwise follow every pointer
 // of the whole history each time, and hold up the provers while it did.
-type filed struct {
+type filed[T any] struct {
 	mu     sync.Mutex
 	sheets [][]byte
 }
 
-func (f *filed) add(c *history.Check) error {
+func (f *filed[T]) add(c *T) error {
 	line := buffers.Get()
 	defer buffers.Put(line)
 	if err := json.MarshalWrite(line, c); err != nil {
@@ -40,13 +39,13 @@ func (f *filed) add(c *history.Check) error {
 	return nil
 }
 
-func (f *filed) all() ([]history.Check, error) {
-	checks := make([][]history.Check, len(f.sheets))
+func (f *filed[T]) all() ([]T, error) {
+	checks := make([][]T, len(f.sheets))
 	var readers errgroup.Group
 	for i, sheet := range f.sheets {
 		readers.Go(func() error {
 			for decoder := jsontext.NewDecoder(bytes.NewBuffer(sheet)); ; {
-				var c history.Check
+				var c T
 				if err := json.UnmarshalDecode(decoder, &c); errors.Is(err, io.EOF) {
 					return nil
 				} else if err != nil {

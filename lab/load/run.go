@@ -48,10 +48,14 @@ type run struct {
 	origin link.Time
 	fail   context.CancelCauseFunc
 	open   sync.WaitGroup
-	ended  filed
+	ended  filed[history.Check]
+	again  filed[resubmission]
+}
 
-	mu    sync.Mutex
-	again []*check // to be submitted once more at the end
+// resubmission is a check that is to be submitted once more at the end.
+type resubmission struct {
+	Line       history.Check
+	Submission api.Submission
 }
 
 // Run plays a load, and returns its checks in the order that they were due once all have ended. Arrivals never wait
@@ -164,9 +168,9 @@ func (r *run) end(c *check, err error) {
 		r.file(c)
 		return
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.again = append(r.again, c)
+	if err := r.again.add(&resubmission{c.line, c.submissions[len(c.submissions)-1]}); err != nil {
+		r.fail(err)
+	}
 }
 
 func (r *run) file(c *check) {
@@ -184,14 +188,20 @@ func (r *run) submitAgain(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+	again, err := r.again.all()
+	if err != nil {
+		r.fail(err)
+		return
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patience := time.AfterFunc(api.ChallengeLife, cancel)
 	defer patience.Stop()
 	var submitters errgroup.Group
 	submitters.SetLimit(lastSubmitters)
-	for i, c := range r.again {
-		submission := c.submissions[len(c.submissions)-1]
+	for i, kept := range again {
+		c := &check{tenant: r.tenants[kept.Line.Tenant], origin: r.origin, line: kept.Line}
+		submission := kept.Submission
 		// Half come without their reports, so that a verdict that was lost and judged again cannot pass for the first.
 		if i%2 == 1 && c.line.Verdict() != nil {
 			submission.Reports = nil
