@@ -55,3 +55,22 @@ Checking 1.5 million checks takes 4 s, writing them 2 s, and the report on 1.2 m
 Seeds 1 to 5 with three replicas and 11 to 15 with five came to 33 minutes, 761 faults and 402,180 checks. They ran two at a
 time on four cores of a busy machine, at the lowest priority, which added stalls of its own. No rule was broken, and every
 honest check that got a challenge got a verdict.
+
+## The generator stalled at each garbage collection
+
+On separate machines, at 4,500 checks a second for each load host, the generator stalled for 100 to 290 ms every few seconds
+once a fault had passed. Its lateness was 32 to 57 ms at p99. In a trace on loopback the process allocated almost nothing
+while the collector marked: each check runs on another goroutine, which must first help with the marking. So a stall lasts
+about as long as the marking, and the remedy is to have less to mark.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Players never ended, so a fault left thousands. Each collection shrank their stacks, and their next checks grew them again. | At most 128 wait for work. | 4,021 goroutines and 63 MB of stacks. Marking took 68 to 220 ms, and the first collection made 7,885 page faults. | About 360 and 7 to 11 MB. Marking took 34 to 43 ms, with 361 faults. |
+| Checks that are submitted again at the end waited as objects. In `disks` that is a fifth of all. | They wait encoded, as ended checks do. | 112 to 126 ms of CPU for a collection | 12 to 27 ms |
+
+The first row is from three forced collections on loopback, on 8 threads of a busy machine, at 600 checks a second after a burst
+of 3,600. The second is from a process that held only 54,000 such checks. Stations keep no idle goroutines and no ended checks.
+While a fault keeps thousands of checks open, their stacks must still be scanned.
+
+Padding each player's stack, so that the collector never shrinks it, showed no gain, though the machine was too busy to show a
+small one.
