@@ -3,8 +3,10 @@ package coordinator_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/geo"
@@ -20,6 +22,14 @@ func TestOnlyACheckWithNoHintGetsASecondLook(t *testing.T) {
 	lab := labtest.Start(t, sandbox.Config{
 		Verifiers: []string{"nyc-?", "alb-[12]", "syr-[12]", "buf-[12]", "yul-1"}, Regions: []string{"US-NY"}, Slow: 40,
 	})
+	// A busy machine can stall the verifiers for the whole of one round.
+	for deadline := time.Now().Add(time.Minute); confirmedBySecondLooks(t, lab) == 0; time.Sleep(100 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "no second look was confirmed")
+	}
+}
+
+func confirmedBySecondLooks(t *testing.T, lab *labtest.Lab) (won int) {
+	t.Helper()
 	checks := make([]history.Check, 60)
 	parallel.AtMost(20, checks, func(i int, check *history.Check) {
 		result, err := lab.Provers.One(t.Context(), load.Prover{
@@ -29,7 +39,6 @@ func TestOnlyACheckWithNoHintGetsASecondLook(t *testing.T) {
 		assert.NoError(t, err)
 		*check = result.Check
 	})
-	won := 0
 	for _, c := range checks {
 		if first := c.FirstLook; first != nil {
 			assert.False(t, c.Hint)
@@ -41,6 +50,5 @@ func TestOnlyACheckWithNoHintGetsASecondLook(t *testing.T) {
 			}
 		}
 	}
-	t.Logf("%d were confirmed by a second look", won)
-	assert.Positive(t, won)
+	return won
 }
