@@ -28,6 +28,8 @@ Tests that expect a command to succeed at once also still fail if a coordinator 
 ## The cost of `make test`
 
 With an empty build cache, over half of the CPU time went to the compiler and the linker.
+On two cores that other programs also used, it now passed in 8 min 33 s and 862 CPU seconds with a full cache.
+An empty cache adds about three minutes there. It was not timed on a quiet machine.
 
 | Option | CPU seconds saved, of about 1,600 | Choice |
 |---|---|---|
