@@ -21,9 +21,16 @@ const ordersPerTick = 3
 // orderBytes is the most that orders are joined into. The follower hears its leader on another link meanwhile.
 const orderBytes = 256 << 10
 
-// A feeder's answers to the leader share its link with what it feeds. So a follower is fed at most twice the rate of
-// new entries, and catchUpBytes more in each tick. It gets idleBytes instead while no entries are added.
-const catchUpBytes, idleBytes = 512 << 10, 4 << 20
+// A feeder's answers to the leader share its link with what it feeds, so catching up must take only what saves leave.
+// In each tick a follower is fed as much as is new, and an allowance more. While it is behind, the allowance grows by
+// faster in each tick, and shrinks by slower if the way to its feeder has a queue.
+const (
+	faster, slower = 1.12, 0.85
+	// The allowance is at least leastCatchUp, and a part of the new entries.
+	leastCatchUp, leastCatchUpPart = 1 << 10, 8
+	// It is at most catchUpBytes, or idleBytes while no entries are added.
+	catchUpBytes, idleBytes = 512 << 10, 4 << 20
+)
 
 // An order stands for an append to a fed follower.
 type order struct {
@@ -44,7 +51,7 @@ func (n *Node) holdForFeeder(p *peer, m *raftpb.Message) {
 		o = p.route.orders[count-1]
 	}
 	if o == nil || o.last.Position != (entry.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) ||
-		o.append.GetTerm() != m.GetTerm() || o.token != p.got || o.bytes+bytes > orderBytes {
+		o.append.GetTerm() != m.GetTerm() || o.token != p.got || o.bytes+bytes > min(max(n.lastTicksBytes, maxMessageBytes), orderBytes) {
 		if o != nil && m.GetIndex() < max(o.last.Index, o.append.GetIndex()) { // Raft has gone back, and sends those again.
 			p.route.orders = nil
 		}
@@ -70,7 +77,7 @@ func withEntries(m *raftpb.Message, entries []*raftpb.Entry) *raftpb.Message {
 func (n *Node) sendOrders(evenIfNotDue bool) {
 	for _, replica := range n.membership.Replicas {
 		p := n.peer(replica.Name)
-		if !n.feeds(p) {
+		if !n.feeds(p) || n.ticks >= p.silentAt { // They would wait on the way to a silent follower, and then all arrive at once.
 			p.route.orders = nil // Raft finds that they were lost
 		}
 		for r := &p.route; len(r.orders) > 0 && r.credit > 0 && (len(r.orders) > 1 || r.orders[0].due || evenIfNotDue); r.orders = r.orders[1:] {
@@ -81,11 +88,12 @@ func (n *Node) sendOrders(evenIfNotDue bool) {
 	}
 }
 
-// creditFed is called with new entries. It lets each fed follower be sent twice their size, so that one which is behind
-// catches up.
+// creditFed is called with new entries. It lets each fed follower be sent that much more.
 func (n *Node) creditFed(entries []*raftpb.Entry) {
+	bytes := dataBytes(entries)
+	n.ticksBytes += bytes
 	for _, p := range n.peers {
-		p.route.credit += 2 * dataBytes(entries)
+		p.route.credit += bytes
 	}
 }
 
@@ -99,12 +107,18 @@ func dataBytes(entries []*raftpb.Entry) (bytes int) {
 func (n *Node) tickFeeding() {
 	n.sendOrders(true)
 	n.lastTicksEntries, n.indexAtTick = int(n.last.Index-min(max(n.indexAtTick, n.ledFrom), n.last.Index)), n.last.Index
-	allowance := catchUpBytes
+	n.lastTicksBytes, n.ticksBytes = n.ticksBytes, 0
+	least, most := max(n.lastTicksBytes/leastCatchUpPart, leastCatchUp), catchUpBytes
 	if n.lastTicksEntries == 0 {
-		allowance = idleBytes
+		most = idleBytes
 	}
 	for _, p := range n.peers {
-		p.route.credit = min(p.route.credit, 0) + allowance
+		r, change := &p.route, slower
+		if len(r.orders) > 0 && (n.cfg.Congested == nil || !n.cfg.Congested(r.feeder.name)) {
+			change = faster
+		}
+		r.allowance = min(max(int(change*float64(r.allowance)), least), most)
+		r.credit = min(r.credit, 0) + r.allowance
 	}
 	n.chooseFeeders()
 	n.watchFed()

@@ -179,3 +179,28 @@ func TestAFeederDoesNotReadWhatAWriteIsAboutToReplace(t *testing.T) {
 	u.done(first)
 	require.Equal(t, at(1, 5), u.entries, "the disk is about to hold the entry of term 2")
 }
+
+func TestCatchingUpGivesWayWhileTheFeedersLinkHasAQueue(t *testing.T) {
+	const size, backlog = 16 << 10, 200
+	congested := true
+	s, m := serving(t, 3, Config{Congested: func(string) bool { return congested }})
+	s.crash(m[1])
+	add := func(count int) (behind int) {
+		for range count {
+			s.on(m[0], func(n *Node) {
+				_, _ = n.Propose(entry.Command{Kind: entry.KindSave, Payload: make([]byte, size)}.Append(nil))
+			})
+			s.step()
+		}
+		if m[1].node == nil {
+			return 0
+		}
+		return int(m[0].node.last.Index - m[1].node.last.Index)
+	}
+	add(backlog)
+	s.start(m[1])
+	before := add(20)
+	require.InEpsilon(t, 160/leastCatchUpPart, before-add(160), 0.3, "it keeps its small share")
+	congested = false
+	require.LessOrEqual(t, add(60), 1)
+}

@@ -50,6 +50,7 @@ type route struct {
 	orders      []*order // not yet sent
 	takingUntil int      // the tick up to which it counts as taking appends
 	credit      int      // how many more bytes they may stand for in this tick
+	allowance   int      // what is added to the credit at each tick, for catching up
 }
 
 // SetDistances gives what has been measured between the voters.

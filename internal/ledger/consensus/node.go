@@ -89,6 +89,8 @@ type Config struct {
 	Resume *Install
 	// Started is the wall clock's time. The run's generation starts from it, which saves most runs a round of messages.
 	Started time.Time
+	// Congested, if set, reports whether messages to or from a peer are waiting in a queue. It must not block.
+	Congested func(peer string) bool
 	// Rand must never repeat an earlier start's numbers.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -139,8 +141,10 @@ type Node struct {
 	unwritten        unwritten
 	indexAtTick      uint64 // the end of the log at the last tick as leader
 	lastTicksEntries int    // how many entries were added in the tick before that
-	oldReads         int    // of applied entries by Raft, since the last Output
-	dropEmpty        bool   // set while appends without entries are not sent
+	// The bytes that were added in that tick, and since.
+	lastTicksBytes, ticksBytes int
+	oldReads                   int  // of applied entries by Raft, since the last Output
+	dropEmpty                  bool // set while appends without entries are not sent
 }
 
 // New starts a replica's run. It takes no part in Raft until it has recovered.

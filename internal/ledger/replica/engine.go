@@ -93,7 +93,7 @@ func newEngine(r *Replica) (*engine, error) {
 	cfg := consensus.Config{
 		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: repairingLog{e.store, e}, State: e.store.State(),
 		Applied: applied.Index, Membership: applied.Membership, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
-		Resume: resume, Started: time.Unix(0, int64(r.clock.Read().Wall)),
+		Congested: r.peers.congested, Resume: resume, Started: time.Unix(0, int64(r.clock.Read().Wall)),
 	}
 	if gap := e.store.Gap(); gap != nil {
 		cfg.Gap = gap

@@ -86,6 +86,18 @@ func (p *peers) queue() time.Duration {
 	return slices.Min(pings)
 }
 
+// congestedAt is how much longer than usual a ping takes on a link that has no room to spare.
+const congestedAt = 25 * time.Millisecond
+
+func (p *peers) congested(name string) bool {
+	link := p.all()[name]
+	if link == nil {
+		return false
+	}
+	queue, _ := link.Queue() // 0 if it is silent, and then it will soon feed nobody
+	return queue > congestedAt
+}
+
 func (p *peers) send(m *consensus.Message) error {
 	link := p.all()[m.To]
 	if link == nil {
