@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// leastBudget, in asks a second, is the least while there is no queue. A tenth of it is added after each drain,
+	// leastBudget, in asks a second, is the least while there is no queue. A fifth of it is added after each drain,
 	// which evens out the budgets of several coordinators.
-	leastBudget = 150
+	leastBudget = 75
 	// mostShare of what a resource serves is handed out as the last of its queue drains, and less while that is long.
 	mostShare = 0.95
 	// A queue is worked off in so many feedback delays. Draining faster would overshoot, and leave the resource idle.
@@ -67,7 +67,7 @@ func (l *limiter) steer(now time.Duration, serves float64, delay time.Duration) 
 
 // rising is the budget so many feedback delays after a drain.
 func (l *limiter) rising(delays float64) float64 {
-	from := max(l.capacity*mostShare+leastBudget/10, leastBudget)
+	from := max(l.capacity*mostShare+leastBudget/5, leastBudget)
 	quickly := from * math.Exp2(delays/quickDoubling)
 	if l.resuming {
 		return quickly

@@ -96,7 +96,7 @@ func (l *limiter) update(now, lag time.Duration) {
 		// A long queue holds repeats, which are served in bursts that say nothing of the capacity.
 		smooth(&l.served, float64(r.Served)/r.Span.Seconds(), r.Span, 200*ms+l.queue())
 	// On a thin link answers come far apart, and a flood would pile up before the next.
-	case r.Silent > l.wait+l.long/2 && r.Arrived > leastBudget:
+	case r.Silent > l.wait+l.long/2 && r.Arrived > leastRush:
 		l.wait = r.Silent
 	default:
 		return

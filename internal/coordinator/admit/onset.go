@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A rush is a load of over so many times what the resource is known to carry, and leastBudget more.
-	rush = 1.25
+	// A rush is a load of over so many times what the resource is known to carry, and leastRush asks a second more.
+	rush, leastRush = 1.25, 150
 	// A rush is limited once it has raised the wait for so long.
 	rushFor = 100 * ms
 	// The usual wait follows a rise so many times slower than time passes.
@@ -23,7 +23,7 @@ type onset struct {
 	highest time.Duration // of their waits
 }
 
-func (l *limiter) rushes(carried float64) bool { return l.offered > leastBudget+rush*carried }
+func (l *limiter) rushes(carried float64) bool { return l.offered > leastRush+rush*carried }
 
 // overloaded counts a reading, and reports whether to begin refusing. A rise of the wait is enough in a rush. Any other
 // load would have fitted a moment ago, so its wait is given time to pass, as that of a pause or of a longer route does.
