@@ -109,6 +109,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Delay is not load](overload-delay.md)
 - [The size of a check's path](path-size.md)
 - [Release 0.4.0 on separate machines](performance-0.4.0.md)
+- [Release 0.4.0 on one machine](one-machine-0.4.0.md)
 - [The outside check, for 0.4.0](promises-0.4.0.md)
 - [Replication: feeding, long routes and twins](replication.md)
 - [Browsers that return](returning.md)
