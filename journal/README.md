@@ -108,6 +108,8 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [One loop for each core](loops.md)
 - [Delay is not load](overload-delay.md)
 - [The size of a check's path](path-size.md)
+- [When to begin refusing](onset.md)
+- [Replication on a full link](full-links.md)
 - [Release 0.4.0 on separate machines](performance-0.4.0.md)
 - [Release 0.4.0 on one machine](one-machine-0.4.0.md)
 - [The outside check, for 0.4.0](promises-0.4.0.md)

@@ -1,5 +1,7 @@
 # Delay is not load
 
+The winner below kept its budget, but [its test for when to begin refusing was later replaced](onset.md).
+
 ## The design that was replaced
 
 Release 0.3.0 ([its journal](overload.md)) inferred a queue from a save's round trip, less a remembered distance. These were its mechanisms.
