@@ -62,6 +62,7 @@ the slow asks came in the first 0.4 s, probably while streams opened.
 | | Result | Target |
 |---|---|---|
 | `long-links`, e35401a | All 300,764 honest checks got a verdict, in each of three runs | Met |
+| One coordinator's round trip grows by 200 ms, at 700 checks a second, c1221c4 | All 14,000 got a verdict, in one run on a busy machine | Met |
 | `zone-returns`, e35401a | **An outage.** From a second after the return, almost no check got a verdict. Of the whole run, 52, 53 and 55% did | 99.9%: missed |
 | `zone-returns`, f589dc0 | **82, 89 and 76%** got a verdict, and some waited 8 to 12 s | Missed |
 | `zones --scale 0.3`, for 30 s with only the zone's cut, f589dc0 | Verdicts paused for 468 ms. Just after the return, 34 of 146,026 asks were told that verifiers were full | 600 ms: met. None refused: missed |
