@@ -24,22 +24,22 @@ const (
 // ledger is the cause, each such retry only multiplies the load. The zero value is full.
 type retryBudget struct {
 	mu   sync.Mutex
-	owed int // successes
+	debt int // successes
 }
 
 func (b *retryBudget) earn() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.owed = max(b.owed-1, 0)
+	b.debt = max(b.debt-1, 0)
 }
 
 func (b *retryBudget) spend() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.owed+successesPerRetry > retryBurst*successesPerRetry {
+	if b.debt+successesPerRetry > retryBurst*successesPerRetry {
 		return false
 	}
-	b.owed += successesPerRetry
+	b.debt += successesPerRetry
 	return true
 }
 

@@ -49,10 +49,10 @@ func (t *subjects) take(now time.Duration, tenant, subject string, rate float64)
 		*cell = subjectCell{hash: hash}
 	}
 	cost := time.Duration(float64(time.Second) / max(rate, slowestSubjectRate))
-	owed := max(cell.paidAt-now, 0) + cost
-	if wait := owed - max(time.Second, subjectBurst*cost); wait > 0 {
+	debt := max(cell.paidAt-now, 0) + cost
+	if wait := debt - max(time.Second, subjectBurst*cost); wait > 0 {
 		return wait
 	}
-	cell.paidAt = now + owed
+	cell.paidAt = now + debt
 	return 0
 }

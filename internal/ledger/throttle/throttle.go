@@ -22,8 +22,8 @@ const (
 	leastRate, guaranteed = 64 << 10, 1.0 / 16
 	// usualRate is in bytes a second. The rate passes it only while it holds reads back.
 	usualRate = 8 << 20
-	// The rate rises by a tenth at each step, and doubles once calmSteps have had no queue.
-	calmSteps = 20
+	// The rate rises by a tenth at each step, and doubles once clearSteps have had no queue.
+	clearSteps = 20
 	// burst is how much of the rate may go at once. An owner takes one of its turns before the next.
 	burst, turns = 50 * time.Millisecond, 10
 	// leastPage is in bytes.
@@ -38,7 +38,7 @@ type Throttle struct {
 	mu      sync.Mutex
 	waiting int  // owners
 	binding bool // since the last step
-	wary    int  // steps until it is calm
+	wary    int  // steps with no queue that must pass before the rate doubles
 }
 
 // New returns a throttle that has seen no queue.
@@ -53,7 +53,7 @@ func (t *Throttle) Steer(queue time.Duration, replicated uint64) {
 	limit := float64(t.bytes.Limit())
 	switch t.wary = max(t.wary-1, 0); {
 	case queue > tolerated:
-		limit, t.wary = limit/(1+queue.Seconds()/tolerated.Seconds()), calmSteps
+		limit, t.wary = limit/(1+queue.Seconds()/tolerated.Seconds()), clearSteps
 	case !t.binding && limit >= usualRate:
 	case t.wary > 0:
 		limit *= 1.1
