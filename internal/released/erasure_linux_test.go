@@ -110,7 +110,9 @@ func TestSubjectsAreErasedFromEveryByteAndStayErasedAfterARestore(t *testing.T) 
 		assert.Contains(t, c.must("verify", c.path("again.jsonl"), "--key", c.read("audit.pub"), "--kept", c.path("export.jsonl")), `"redacted"`)
 
 		require.Eventually(t, func() bool {
-			return !strings.Contains(c.must("replica", "status", "--credentials", c.credentials("l1")), "purging")
+			// The status fails until each replica has tried the archive again since it was taken over.
+			code, status, _ := c.command("replica", "status", "--credentials", c.credentials("l1"))
+			return code == 0 && !strings.Contains(status, "purging")
 		}, patience, tick)
 		c.must("backup", c.path("new-backup"), "--credentials", c.credentials("l1"), "--archive", c.archive)
 		stored := c.stored().AddFolder(t, vfs.Default, c.path("new-backup"))
