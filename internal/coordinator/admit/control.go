@@ -9,6 +9,8 @@ const (
 	// leastBudget, in asks a second, is the least while there is no queue. A fifth of it is added after each drain,
 	// which evens out the budgets of several coordinators.
 	leastBudget = 75
+	// mostBudget is more than any load. It keeps a rising budget finite: an infinite one would make a tenant's tokens NaN.
+	mostBudget = 1e9
 	// mostShare of what a resource serves is handed out as the last of its queue drains, and less while that is long.
 	mostShare = 0.95
 	// A queue is worked off in so many feedback delays. Draining faster would overshoot, and leave the resource idle.
@@ -59,11 +61,13 @@ func (l *limiter) steer(now time.Duration, serves float64, delay time.Duration) 
 		}
 		l.budget = max(serves*mostShare, leastBudget) / (1 + float64(l.queue())/float64(drainDelays*delay))
 	case now-l.refusedAt < liftAfter:
-		l.budget = l.rising(float64(now-l.movedAt) / float64(delay))
+		l.budget = min(l.rising(float64(now-l.movedAt)/float64(delay)), mostBudget)
 	default:
-		l.budget, l.resuming, l.onset = 0, false, onset{usual: l.wait}
+		l.lift()
 	}
 }
+
+func (l *limiter) lift() { l.budget, l.resuming, l.onset = 0, false, onset{usual: l.wait} }
 
 // rising is the budget so many feedback delays after a drain.
 func (l *limiter) rising(delays float64) float64 {

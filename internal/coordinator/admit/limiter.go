@@ -98,6 +98,10 @@ func (l *limiter) update(now, lag time.Duration) {
 	// On a thin link answers come far apart, and a flood would pile up before the next.
 	case r.Silent > l.wait+l.long/2 && r.Arrived > leastRush:
 		l.wait = r.Silent
+	case l.budget > 0 && r.Silent == 0 && now-max(l.refusedAt, l.takenSince) > liftAfter: // An idle resource gives no reading to steer by.
+		l.lift()
+		l.divide(now, 0)
+		return
 	default:
 		return
 	}
