@@ -145,6 +145,9 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 		return
 	}
 	if from == cmp.Or(relay, leader) {
+		if b.Cluster != c.cluster { // A restored ledger counts on from its backup.
+			c.total = meter.Total{}
+		}
 		c.cluster, c.verdicts = b.Cluster, b.Verdicts
 		c.time.hear(b.Clock)
 	}

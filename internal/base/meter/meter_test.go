@@ -40,3 +40,17 @@ func TestSpareCapacityIsWhatWasLatelyServedAndIsNotNow(t *testing.T) {
 	count += 10 * 10000 // The count was only out of reach.
 	assert.Less(t, play(5*time.Second, 10000), 1000.0)
 }
+
+func TestACountThatIsBehindIsNoSpareCapacity(t *testing.T) {
+	var total meter.Total
+	now := time.Now()
+	for i := range uint64(100) {
+		count := 35_000_000 + 2500*i
+		if i == 50 { // It is from a replica that has lost its disk.
+			count = 0
+		}
+		now = now.Add(250 * time.Millisecond)
+		total.Note(now, count)
+	}
+	assert.Less(t, total.Spare(), 100.0)
+}

@@ -22,7 +22,7 @@ type Total struct {
 	mean, peak, spare float64
 }
 
-// Note takes the latest count that is known.
+// Note takes the latest count that is known. A lower one comes from a source that is behind, and is ignored.
 func (t *Total) Note(now time.Time, count uint64) {
 	span, rate := now.Sub(t.notedAt), 0.0
 	if span < totalSpan {
@@ -31,7 +31,7 @@ func (t *Total) Note(now time.Time, count uint64) {
 	if count > t.count {
 		rate, t.movedAt = float64(count-t.count)/now.Sub(t.movedAt).Seconds(), now
 	}
-	t.count, t.notedAt = count, now
+	t.count, t.notedAt = max(t.count, count), now
 	t.mean += (rate - t.mean) * span.Seconds() / (span.Seconds() + 1)
 	t.peak = max(t.peak*math.Exp2(-span.Minutes()), t.mean)
 	t.spare = max(t.spare*math.Exp2(-float64(span)/float64(spareHalfLife)), sure*t.peak-rate)
