@@ -32,7 +32,7 @@ test-api:
 # The linter's cache holds absolute paths, so checkouts that share one get each other's findings.
 lint: export GOLANGCI_LINT_CACHE := $(CURDIR)/dist/lint-cache
 lint:
-	$(GOLANGCI_LINT) run ./...
+	$(GOLANGCI_LINT) run --allow-parallel-runners ./...
 
 # The prover, the agent and the command line also run on macOS and Windows.
 cross:
