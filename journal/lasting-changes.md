@@ -53,14 +53,18 @@ A coordinator acts on it and deletes it. When the copy has applied in full, as i
 | A node is removed, replaced or revoked | The node that joined with that first certificate ends, whatever keys it has now. A successor with its name stays. |
 | A shared key is revoked | It is revoked, and replaced first if it is in use. A signing key's successor comes from the listed keyring, with its endorsement. |
 | The recovery key or a retention period is set | It is set, if the one that it replaced is still there. |
+| The audit key is replaced | It is replaced with the listed endorsements, unless it has been replaced since. |
 | A fleet's join token is revoked | It is deleted. |
+| A node's join token is withdrawn | A node that has joined with it is removed. |
 | A watched server is removed or gets another key | A server with that name and key is removed, unless it has been enrolled again since. |
 
 Holds needed no such thing. Each now has its own entry, and no longer rewrites the least age.
 
-Two cases wait for the operator, and `status` names them. An authority that still certifies nodes is not revoked until it has been rotated, because that would lock every node and client out.
+Three cases wait for the operator, and `status` names them. An authority that still certifies nodes is not revoked until it has been rotated, because that would lock every node and client out.
 A signing key whose successor cannot be opened, or was endorsed by another audit key, is revoked at once, and its successor needs an endorsement.
+A new audit key waits if a signing key has been endorsed since by the old one.
 A certificate that `nodes rotate` retired is refused, but its renewals are not. That command is no defence against a thief, who could answer it too.
+Ending the renewals would also lock out a replica that the operator had restored from its old credentials.
 
 At first a watched server's removal was not listed, since its name can be erased. But a restore then gave a stolen agent's key its power back. The list now has 12 bytes of a hash of the name and the key.
 A hold's label stays in the lists. `audit changes` keeps it for ever too, and the subject's hash beside it is the one that an erasure keeps, so the manual says to put no names in labels.

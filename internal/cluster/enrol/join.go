@@ -68,7 +68,9 @@ func Invite(tx *catalog.Tx, invitation api.Invitation) (api.JoinToken, error) {
 func dropTokens(tx *catalog.Tx, name string) {
 	for id, t := range tokens.All(tx.Snapshot(), "") {
 		if t.Spec.Name == name && t.Issued == nil {
-			tx.Outlast("withdrew a join token of the node %s", name)
+			const what = "withdrew a join token of the node %s"
+			tx.Outlast(what, name)
+			withdrawnTokens.List(tx, withdrawnToken{Node: name, Hash: id}, what, name)
 		}
 		if t.Spec.Name == name || tx.Now().After(t.Expires) {
 			tokens.Delete(tx, id)
@@ -153,7 +155,9 @@ func (r *Registry) admit(tx *catalog.Tx, t *token, key *ecdsa.PublicKey, request
 	if err := checkPublicKey(role, public); err != nil {
 		return nil, err
 	}
-	return cert.Raw, r.putWithKey(tx, NewNode(t.Spec, public, cert, keys))
+	node := NewNode(t.Spec, public, cert, keys)
+	node.Token = catalog.HashSecret(request.Token)
+	return cert.Raw, r.putWithKey(tx, node)
 }
 
 func parseKey(point []byte) (*ecdsa.PublicKey, error) {

@@ -28,6 +28,8 @@ type Node struct {
 	Spec api.NodeSpec `json:"spec"`
 	// Joined is the fingerprint of its first certificate, which tells it from a successor with its name. 0.3.0 kept none.
 	Joined string `json:"joined,omitzero"`
+	// Token is the hash of the join token that it used, if any. 0.3.0 kept none.
+	Token string `json:"token,omitzero"`
 	// PublicKey is a verifier's report key, or the key that a coordinator's copy of the keyring
 	// is encrypted to. StaleKey asks the node for another.
 	PublicKey []byte `json:"public_key,omitzero"`

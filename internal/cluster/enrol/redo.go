@@ -15,9 +15,11 @@ import (
 
 // A node's entry and the keyring change for many reasons, so their revocations are also listed by what they mean.
 const (
-	endedNodes   = catalog.Redo[endedNode]("node")
-	revokedKeys  = catalog.Redo[revokedKey]("sharedkey")
-	recoveryKeys = catalog.Redo[replacedRecoveryKey]("recoverykey")
+	endedNodes      = catalog.Redo[endedNode]("node")
+	revokedKeys     = catalog.Redo[revokedKey]("sharedkey")
+	recoveryKeys    = catalog.Redo[replacedRecoveryKey]("recoverykey")
+	auditKeys       = catalog.Redo[replacedAuditKey]("auditkey")
+	withdrawnTokens = catalog.Redo[withdrawnToken]("nodetoken")
 )
 
 // An endedNode was removed, replaced or revoked.
@@ -38,6 +40,20 @@ type replacedRecoveryKey struct {
 	Successor *api.RecoveryKey `json:"successor"`
 }
 
+type replacedAuditKey struct {
+	// Changes is the keyring's AuditKeyChanges, with this one.
+	Changes   int           `json:"changes"`
+	Key       sig.PublicKey `json:"key"`
+	Successor sig.PublicKey `json:"successor"`
+	// Endorsements are the successor's, by signing key id.
+	Endorsements map[string][]byte `json:"endorsements"`
+}
+
+type withdrawnToken struct {
+	Node string `json:"node"`
+	Hash string `json:"hash"`
+}
+
 // listRevocations lists what a change of the keyring has revoked.
 func listRevocations(tx *catalog.Tx, before, after *keyring.Keys, encrypted *keyring.Encrypted) {
 	for _, old := range before.List {
@@ -54,13 +70,24 @@ func listRevocations(tx *catalog.Tx, before, after *keyring.Keys, encrypted *key
 	if id := before.Recovery.ID(); id != after.Recovery.ID() {
 		recoveryKeys.List(tx, replacedRecoveryKey{id, after.Recovery}, "set the recovery key %s", after.Recovery.ID())
 	}
+	if before.AuditKey != after.AuditKey {
+		replaced := replacedAuditKey{after.AuditKeyChanges, before.AuditKey, after.AuditKey, map[string][]byte{}}
+		for _, key := range after.List {
+			if key.Endorsement != nil && key.State != api.KeyRevoked {
+				replaced.Endorsements[key.ID] = key.Endorsement
+			}
+		}
+		auditKeys.List(tx, replaced, "set the audit key %s", after.AuditKey)
+	}
 }
 
 // Redo makes again the revocations that a recovery has lost.
 func (r *Registry) Redo(ctx context.Context) error {
 	return errors.Join(
 		endedNodes.Run(ctx, r.Catalog, r.endNode),
+		withdrawnTokens.Run(ctx, r.Catalog, r.endBearer),
 		revokedKeys.Run(ctx, r.Catalog, r.revokeKey),
+		auditKeys.Run(ctx, r.Catalog, r.replaceAuditKey), // A new audit key has not endorsed the keys that were revoked before it.
 		recoveryKeys.Run(ctx, r.Catalog, r.replaceRecoveryKey),
 	)
 }
@@ -96,7 +123,16 @@ func (r *Registry) endNode(tx *catalog.Tx, ended endedNode) error {
 	return nil
 }
 
+// endBearer removes a node that has joined with the token since the recovery brought that back.
+func (r *Registry) endBearer(tx *catalog.Tx, token withdrawnToken) error {
+	if node, _ := Read(tx, token.Node); node.Token == token.Hash {
+		return r.Remove(tx, node)
+	}
+	return nil
+}
+
 const (
+	errNewSigningKey  = catalog.UnfinishedError("it has not endorsed every signing key: run 'regioncheck keys endorse' with the latest audit key")
 	errAuthorityInUse = catalog.UnfinishedError("revoking it now would lock nodes out: run 'regioncheck keys rotate authority'")
 	errUnendorsed     = catalog.UnfinishedError("no verdict verifies until its successor is endorsed: run 'regioncheck keys endorse'")
 )
@@ -140,4 +176,17 @@ func (r *Registry) replaceRecoveryKey(tx *catalog.Tx, replaced replacedRecoveryK
 		return err
 	}
 	return r.ChangeKeys(tx, func(keys *keyring.Keys) error { return keys.SetRecovery(replaced.Successor) })
+}
+
+func (r *Registry) replaceAuditKey(tx *catalog.Tx, replaced replacedAuditKey) error {
+	keys, err := r.guardedKeys(tx)
+	if err != nil || keys.AuditKey != replaced.Key || keys.AuditKeyChanges >= replaced.Changes {
+		return err
+	}
+	return r.ChangeKeys(tx, func(keys *keyring.Keys) error {
+		if keys.Endorse(replaced.Successor, replaced.Endorsements) != nil {
+			return errNewSigningKey
+		}
+		return nil
+	})
 }

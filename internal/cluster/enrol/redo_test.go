@@ -246,3 +246,79 @@ func TestALateListReplacesOnlyTheRecoveryKeyThatWasReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestALateListEndsOnlyANodeThatJoinedWithAWithdrawnToken(t *testing.T) {
+	for _, withdrawn := range []bool{true, false} {
+		withOffice(t, func(t *testing.T, o office) {
+			t.Helper()
+			request := o.invite(api.Invitation{Node: denver})
+			deliver := o.store.Lose(t, func() { o.invite(api.Invitation{Node: denver}) })
+			if o.current(); !withdrawn {
+				request = o.invite(api.Invitation{Node: denver})
+			}
+			welcome, err := o.Join(t.Context(), request)
+			require.NoError(t, err)
+			peer := o.rotate(o.holder(welcome.Certificate))
+			deliver()
+			require.NoError(t, o.redo())
+
+			if _, err = o.checkIn(peer, enrol.CheckIn{}); withdrawn {
+				apitest.RequireProblem(t, err, api.CodeUnauthorized)
+			} else {
+				require.NoError(t, err)
+			}
+			require.Empty(t, o.current().ToRedo())
+		})
+	}
+}
+
+func TestALateListReplacesTheAuditKeyOrNamesIt(t *testing.T) {
+	for _, since := range []string{"nothing", "a signing key", "an audit key"} {
+		withOffice(t, func(t *testing.T, o office) {
+			t.Helper()
+			var latest sig.PublicKey
+			set := func(seed byte) {
+				o.changeKeys(func(keys *keyring.Keys) error { return endorseAll(keys, seed) })
+				latest = o.keys().AuditKey
+			}
+			set(1)
+			deliver := o.store.Lose(t, func() { set(2); set(3) })
+			o.changeKeys(func(keys *keyring.Keys) error {
+				if since == "a signing key" {
+					_, _ = keys.Stage(api.KeySigning)
+				}
+				return endorseAll(keys, 1)
+			})
+			if since == "an audit key" {
+				set(4)
+			}
+			if deliver(); since == "a signing key" {
+				require.ErrorContains(t, o.redo(), "keys endorse")
+				require.Len(t, o.current().ToRedo(), 1)
+				set(3)
+			}
+			require.NoError(t, o.redo())
+			require.Equal(t, latest, o.keys().AuditKey, since)
+			require.True(t, o.keys().Active(api.KeySigning).JWK().EndorsedBy(latest))
+			require.Empty(t, o.current().ToRedo())
+		})
+	}
+}
+
+func TestAListLeavesAnAuditKeyThatWasPutBack(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		set := func(seed byte) { o.changeKeys(func(keys *keyring.Keys) error { return endorseAll(keys, seed) }) }
+		set(1)
+		o.store.Lose(t, func() {
+			set(2)
+			set(1)
+			o.changeKeys(func(keys *keyring.Keys) error {
+				_, _ = keys.Stage(api.KeySigning)
+				return endorseAll(keys, 1)
+			})
+		})()
+		require.NoError(t, o.redo())
+		require.Empty(t, o.current().ToRedo())
+	})
+}

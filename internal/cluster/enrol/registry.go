@@ -70,7 +70,7 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 	if err != nil {
 		return err
 	}
-	before := keyring.Keys{List: slices.Clone(keys.List), Recovery: keys.Recovery}
+	before := keyring.Keys{List: slices.Clone(keys.List), Recovery: keys.Recovery, AuditKey: keys.AuditKey}
 	if err := change(keys); err != nil {
 		return err
 	}

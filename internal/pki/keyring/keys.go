@@ -25,7 +25,9 @@ type Keys struct {
 	// AuditKey is the key that auditors pin. Its private half stays with the
 	// operator, and endorses each signing key.
 	AuditKey sig.PublicKey `json:"audit_key"`
-	List     []Key         `json:"keys"`
+	// AuditKeyChanges tells one use of an audit key from a later one. 0.3.0 did not count.
+	AuditKeyChanges int   `json:"audit_key_changes,omitzero"`
+	List            []Key `json:"keys"`
 	// Readers holds the public half of each coordinator's secret, by its name.
 	Readers map[string][]byte `json:"readers"`
 	// Recovery is the public half of the operator's RecoverySecret. A cluster of 0.1.1 has none at first.
@@ -176,7 +178,9 @@ func (k *Keys) Endorse(auditKey sig.PublicKey, endorsements map[string][]byte) e
 			return errors.New("signing key " + key.ID + " is not endorsed by that audit key")
 		}
 	}
-	k.AuditKey = auditKey
+	if k.AuditKey != auditKey {
+		k.AuditKey, k.AuditKeyChanges = auditKey, k.AuditKeyChanges+1
+	}
 	return nil
 }
 
