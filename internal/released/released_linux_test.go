@@ -110,6 +110,29 @@ func TestABackupIsRestored(t *testing.T) {
 	})
 }
 
+func TestTheListedRevocationsAreMadeAgain(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		t := c.t
+		if c.release < "0.4.0" {
+			return
+		}
+		for name := range strings.FieldsSeq("agentkeys auditkey fleettoken node nodetoken recoverykey retention sharedkey") {
+			require.Contains(t, c.read("cluster/nodes/l1/"+store.NoteFile), `"redo/`+name+"/")
+		}
+		c.prepare()
+		require.NoError(t, os.RemoveAll(c.path("data")))
+		c.must("restore", c.path("early-backup"), "--credentials", c.credentials("l1"), "--data", c.path("data/l1"), "--accept-loss")
+		c.start("l1", "c1")
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			_, status, _ := c.command("status")
+			assert.Contains(t, status, `"replicas"`)
+			assert.NotContains(t, status, `"to_redo"`)
+		}, patience, tick)
+		sameAnswer(t, c.read("answers/keys.json"), c.must("keys", "list"))
+		sameAnswer(t, c.read("answers/holds.json"), c.must("audit", "holds", "list", "--tenant", "cobalt"))
+	})
+}
+
 // The stored certificates play no part here, so the result is the same once they have expired.
 func TestAClusterIsRecoveredWithACoordinatorsCredentials(t *testing.T) {
 	forEachRelease(t, func(c *cluster) {

@@ -43,6 +43,8 @@ regioncheck api-keys revoke "$(printf %s "$spare" | sha256sum | cut -c 1-12)"
 region wide "$(box -10 -10 30 30)" --centre 10,10
 region edge "$(box 9 9 11 13)" --centre 10,10
 region far "$(box 9 9 11 11)" --centre 10,10 --tenant northline
+# This backup lacks nearly all that the replicas' lists will hold.
+regioncheck backup "$out/early-backup" --credentials cluster/nodes/l1
 
 sleep 5
 for n in v6 v7; do regioncheck verifiers drain $n --force; done
@@ -113,6 +115,14 @@ regioncheck verifiers add v8 --address 127.0.77.28:17402 --metro M8 --position 1
 regioncheck verifiers add v9 --address 127.0.77.29:17402 --metro M9 --position 10,11 --error-km 100 > token
 regioncheck join v9 --token-file token
 regioncheck verifiers revoke v9
+# The lists also say what each kind of revocation means, as the entries of the kind redo that a recovery would write.
+regioncheck verifiers add v8 --address 127.0.77.28:17402 --metro M8 --position 10,10 --error-km 100 > /dev/null
+regioncheck keys recovery cluster/second-recovery.key
+regioncheck keys revoke "$(regioncheck keys stage signing --json | jq -r .id)"
+regioncheck fleet tokens revoke "$(regioncheck fleet tokens create --json "${as[@]}" | jq -r .id)" "${as[@]}"
+regioncheck keygen other-audit.key
+regioncheck keys endorse other-audit.key
+regioncheck keys endorse cluster/audit.key
 sleep 6
 
 answer() { regioncheck "${@:2}" --json > "$out/answers/$1.json"; }
