@@ -125,8 +125,8 @@ func (r *Registry) endNode(tx *catalog.Tx, ended endedNode) error {
 
 // endBearer removes a node that has joined with the token since the recovery brought that back.
 func (r *Registry) endBearer(tx *catalog.Tx, token withdrawnToken) error {
-	if node, _ := Read(tx, token.Node); node.Token == token.Hash {
-		return r.Remove(tx, node)
+	if bearer, _ := Read(tx, token.Node); bearer.Token == token.Hash {
+		return r.Remove(tx, bearer)
 	}
 	return nil
 }
