@@ -29,22 +29,37 @@ and the lead had passed to an emptied replica that was still applying older entr
 
 ## On twelve machines
 
-One record of seven and a half minutes was made at ffe74a4, with five replicas, three coordinators, an archive, erasures and watched servers. It had 49,699 challenges and 198 faults.
-The machines' clocks were within 70 ms of the recorder's, and the faults' times were corrected for that.
+The check was run twice, with the same rules and the same sequence of steps. Each run had five replicas, three coordinators, an archive, erasures and watched servers.
+**The first run broke four rules on overload, all in the rush. In the second, after the product had been changed, every rule held.** Neither had a wrong, second or wrongly lost verdict.
+
+| | First run | Second run |
+|---|---|---|
+| Commit | ffe74a4 | 837d3d9 |
+| Length of the record | 7.5 min | 6.5 min |
+| Challenges | 49,699 | 53,749 |
+| Faults | 198 | 182 |
+| Verdicts that came on streams | 21,860 | 18,084 |
+| Reports that had to be void, and were | 2,688 | 2,098 |
+| Largest offset from the recorder's clock, for which the faults' times were corrected | 70 ms | 52 ms |
+| Verdicts a second in the rush, at the median and at worst | 0 and 0 | 997 and 907 |
+| New terms in the steady part of the rush | 3 | 0 |
+
+Both runs played these parts.
 
 | Part | What was done |
 |---|---|
 | Releases | The upgrade from 0.3.0, the way back with a copy of the archive, and the upgrade again |
 | Followers | Each was frozen in turn. They were cut from each other, and two from the leader. |
 | Links | Partitions, one of them one way. A round trip of 120 ms with 30 ms of jitter and 1% loss, and then 2% more loss and reordering. |
-| Power | The leader, a follower, all replicas twice, and all coordinators. All 12 logs that lost power ended in prepared zeros. |
+| Power | The leader, a follower, all replicas twice, and all coordinators. In each run, all 12 logs that lost power ended in prepared zeros. |
 | Runbooks | Choosing the leader, a force, replicas that are shut out, a rollback, full disks, a restore from a survivor, replacing replicas, and `recover` |
 | Overload | A rush after a stall, with each replica's link capped at 16 Mbit/s |
 
-**Every rule held, except four on overload in the rush.** There was no wrong, second or wrongly lost verdict. 21,860 verdicts came on streams, and 2,688 reports had to be void and were.
-Wrong clocks, twins and the revocation of a verifier were not played there.
+Wrong clocks, twins and the revocation of a verifier were not played there. ba93ab5 and 20e86d7 changed admission after the second run.
 
-### A rush with five replicas fails
+### The rush with five replicas
+
+The first run's rush collapsed, so it was repeated alone. In this table, 0.4.0 is the code of the first run.
 
 | Release and packet size | Verdicts in each steady second | Changes of leader after the stall's own |
 |---|---|---|
@@ -62,7 +77,22 @@ One went on sending 1.7 MB/s for three seconds after it had lost the lead. Twice
 
 The drill `rush` fails in the same way on one machine if it is given five replicas, where 0.3.0 keeps 515 verdicts a second. Those runs had a load of 90 to 250 on 32 cores.
 It still failed without spreading, without feeders, with the feeders' rate held down, and with a leader that never takes over from a feeder. So none of those is the only cause.
-**The cause has not been found.** My guess is that the open work which admission allows is more than such a link carries before its callers give up, now that saves are not compressed.
+
+The guess then was that admission allowed more open work than such a link carries. That was at most a part of it: a follower hears nothing of its leader while a message is arriving, so large messages caused one election after another.
+These changes came between the runs, and their gains on separate machines were not measured apart.
+
+| Commit | Change |
+|---|---|
+| 7db7105 | Refusing begins by one test of a rush, which counts what the ledger carries for other coordinators |
+| 92693b7 | A message of entries is limited to 16 KiB and a first window to the same, where they had 256 and 64. A leader's own queue no longer moves the lead. |
+| e13da4a | A follower catches up only as fast as its feeder's link has room |
+| 837d3d9 | The least budget is halved |
+
+In the second run 44,234 asks of the rush were told `overloaded`, and a verdict took 448 ms at p99. The other tenant kept its share, and the service was normal 2 s after the rush. Two things are left.
+
+- **The lead moved once, 5.5 s after that rush**, while the links were still capped. No rule covers that time. The leader logged no hand-over, and the cause is not known.
+- **On links half as wide, five replicas still leave a queue standing.** In one run of the drill `rush` with five replicas, on one machine at 20e86d7, verdicts went on at 355 a second, and 256 at worst, with no election.
+  But a tenth of them took over 1,727 ms, where the limit is 750. The machine's load rose to 48 on 32 cores. With its usual three replicas the drill passed there, at 568 a second.
 
 ## What the check had wrong
 
@@ -80,9 +110,17 @@ It still failed without spreading, without feeders, with the feeders' rate held 
 | Added | After going back, a token of 0.4.0 may get `bad_token`, in a submission or an ask for a second look |
 | Narrowed | In a second look, `bad_token` was excused for 33 s after 0.3.0 began to run or the cluster was recovered. It is now excused only where a submission of the same token is. |
 | Narrowed | A device's doubt could come 0.16 km early or late. It may now only come early. |
-| Removed | On separate machines, a challenge could expire early |
+| Narrowed | On separate machines, any challenge could expire early. Now one may only around a force, a restore, the death of most replicas, or either end of a `behind` or `wrong` line. |
 | Removed | A revoked verifier could count for 5 s |
 | Removed | The previous release could refuse second looks, and was not held to one verdict in a slot |
+
+A second reading compared three of the excuses with the docs.
+
+- **A `behind` or `wrong` line counts as two steps of the clocks.** This is sound, since an epoch ends when most clocks are over 2 s from the ledger's time, and the drill of wrong clocks excuses the same two instants.
+  The line does not give the step's size, so it must not be written for a smaller one. No line says that only the replicas' clocks were ahead, so such a run would fail wrongly. Neither run had any such line.
+- **A survivor's restore may ask for `--accept-loss`.** This hides no lost verdict, since every returned one must still be in the log. The flag must be asked for when something new is set aside, and never for a backup that a leader confirmed.
+  A needless request after a survivor's backup would go unnoticed. On separate machines either answer is accepted, and the second run's restore asked for the flag and set 18 verdicts aside.
+- **The death of most replicas excuses an early expiry.** This is wider than the docs, by which an epoch ends only when no replica has kept running. It has not been narrowed.
 
 ## The simulation's excuses
 
