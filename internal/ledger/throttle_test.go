@@ -65,7 +65,9 @@ func TestReadsLeaveAFullLinkToSaves(t *testing.T) {
 					})
 				}
 			}
-			for range 3 { // until the first whole pages have crossed
+			// The first pages were sized before the link was full, and may need ten seconds of the reads' share.
+			for i := 0; i < 3 || i < 15 && verdictsRead.Load() == 0; i++ {
+				verdictsRead.Store(0)
 				saveBatch()
 			}
 			verdictsRead.Store(0)
