@@ -2,7 +2,48 @@
 
 Each release ran with its own lab. `bare` plays only the hops, bytes and syncs of a check. The first run on fresh machines is slower, which misled an early comparison, so one was discarded.
 
-## The peak, in turn with 0.3.0 (474534a, 23 machines)
+## The final code
+
+### The peak, in turn with 0.3.0 (1632da0, 23 machines)
+
+| | 0.3.0 | Now | Ratio of medians | Target |
+|---|---|---|---|---|
+| Time that other guests took from one machine of verifiers, % | Under 5, 21, 15 | Under 5, 25, 23 | | |
+| Hinted and provable, % | 98.83, 96.44, 96.99 | 98.83, 96.16, 96.16 | | No fewer: equal in the only even pair |
+| p99, ms | 100, 124, 100 | 87, 174, 130 | 1.30, and 0.87 in the even pair | 0.75, missed |
+| Asking, p50 (`bare` 2.1) | 6.1, 5.1, 5.3 | 4.8, 4.4, 4.2 | 2.1 times `bare` | 1.5, missed |
+| Submitting, p50 (`bare` 6.2) | 20.7, 19.3, 14.7 | 12.9, 11.7, 12.2 | 2.0 times `bare` | 1.5, missed |
+| Coordinators, µs | 654, 633, 636 | 592, 590, 583 | 0.93 | 0.7, missed |
+| Replicas, µs | 203, 190, 189 | 135, 128, 143 | 0.71 | 0.8 |
+
+The p99 follows the starved machine: measuring took 71 and 50 ms over the flight at p99 with 0.3.0, and 130 and 88 now. These runs cannot show whether the new verifier or lab suffers more from starving.
+The lab gained about 0.7 ms of asking and 0.4 of submitting that 0.3.0's lab lacks, so the product's gain in asking is slight. A saturated coordinator took 283 µs against 346 on one idle machine, and 359 against 500 on another.
+
+Two designs were built for the waits and the coordinator's cost: the stream with a loop for each core, and then [fewer threads and other paces](loops.md). The second saved up to a fifth of the CPU, but only by longer waits.
+An ask spends 0.4 ms in the coordinator, and the rest in the tunnels between the machines, which the lab's own traffic also loads. The coordinator is at four times its floor of 150 µs at this load, and twice when saturated.
+
+### Room (1632da0, 105 machines, once)
+
+72,000 a second had a p99 of 133, 136, 148, 187 and 126 ms in its five seconds. 100,000 was carried, with 207 asks of 2.4 million refused, and a p99 of 668 ms. The target is 150.
+Two things then wait. A commit takes 106 ms at p50, where the sync takes 2.5, so the replicas' links are full: the leader sends 1.1 Gbit/s through a tunnel on its own cores. And the lab's delay lines queue for 284 ms at p99.
+So the target needs either real network cards or a record nearer to its floor of 426 bytes. The run of d1c16f4 below, with messages of 256 kB and a pace of 2 ms, held 54,000 on 70 machines.
+
+Browsers at the peak had a p99 of 107 ms, where the target is 100. The earlier 238 came with stalls of the lab's generator, [whose collector scanned thousands of idle players](lab.md).
+
+### Overload and zones (1330b34, 28 machines, once each)
+
+- `headroom` at 0.3 times its rates, on two coordinators with two cores each, gave about 13,300 verdicts a second. At over 1.5 times that, each second's p99 was 101 to 261 ms, and the small tenant got all of its own.
+  The last three seconds had 10,400 to 11,000, which is under 85% of that rate. Refusing 19,000 asks a second takes CPU too. The highest step with few refusals was 11,000.
+- The capped stampede and `zones` are in [the manual](../docs/performance.md#room-overload-and-faults). The stampede's second second after the stall had 60% of the capacity, where 775436e had 89%.
+
+### The full shape (20e86d7, 422 machines, once)
+
+Nothing was refused, where the early run below had refused 13,371. The p99 outside faults was 234 ms, and **the target of 150 was missed**. No machine was full.
+
+- For seven seconds after the zone returned, its coordinators had the load while the leader was still 20 ms away and needed the farthest replica for a majority. Then the lead moved back. Those seconds had a p99 of 165 to 315 ms.
+- The other seconds had 110 to 213, of which the zones' distance explains about 95. Asking had a p99 of 60 ms, against 16 on 23 machines. The cause was not found.
+
+## Earlier: the peak, in turn with 0.3.0 (474534a, 23 quieter machines)
 
 | | 0.3.0 | Now | Ratio of medians | Target |
 |---|---|---|---|---|
@@ -28,14 +69,15 @@ A submission waits about 0.7 ms for its batch and 1 ms for the leader's pace. [T
 The lab's `slow_link` hid the first failure, since its proxy ends TCP's connections. Under loss and then 60 ms, admission by owned queues (30380f0) refused 2,963 asks, and a bound on work in flight (19ebdc1) 47,157.
 Both predate [the links' cure](replication.md), as does dffcf8f, which refused 221,694 in longer faults. So on real machines the first did better than the simulation had said, and the choice deserves another trial.
 
-## Room and the full shape
+## Earlier: room and the full shape
 
 - `headroom` (d1c16f4) held 54,000 a second within 150 ms, where the target is 100,000. At 100,000 the waits first grew in measuring and not in submitting, so the lab's hosts are the likely first limit. That was not shown.
 - The capped stampede saved 25,000 a second, where 0.3.0 saved 14,600 on other machines. Its p99 missed 300 ms in four seconds.
-- On 417 machines (0df5122), 13,371 asks of 1.8 million were told that the ledger was full, as load moved between coordinators. 0.3.0 had refused over a quarter. The run was not repeated on the final code.
-- The one-machine targets were not measured.
+- On 417 machines (0df5122), 13,371 asks of 1.8 million were told that the ledger was full, as load moved between coordinators. 0.3.0 had refused over a quarter.
 
-## A rush on a thin link
+## Earlier: a rush on a thin link
+
+These two rules [have been replaced](onset.md).
 
 A budget comes only after waits have been seen, and by then a flood has queued more than callers wait for. A coordinator now also refuses a flood, of twice what it is known to serve, while over half a second's work is open.
 The drill `rush` then passed three times of three. With that rule in place of the one of three times what is served, it failed three times of three, so both stay. Without the condition of a flood it refused 2 to 4% under a step of delay in the simulation, and at 1.25 times 1.7% after a pause.
