@@ -30,12 +30,17 @@ func (r *Replica) steerReads() {
 		case <-r.ctx.Done():
 			return
 		}
-		queue := r.peers.queue()
-		if r.currentStatus().Leader {
-			r.measured.mu.Lock()
-			queue = max(queue, r.measured.late(time.Now()))
-			r.measured.mu.Unlock()
-		}
-		r.throttle.Steer(queue, r.peers.sent.Swap(0))
+		r.throttle.Steer(max(r.peers.queue(), r.savesLate()), r.peers.sent.Swap(0))
 	}
+}
+
+// savesLate is how late the saves are that reads must give way to. With a full disk there are none. Repeats are late
+// then, because they wait behind saves that are refused, and slowing the reads would not help them.
+func (r *Replica) savesLate() time.Duration {
+	if !r.currentStatus().Leader || r.full() {
+		return 0
+	}
+	r.measured.mu.Lock()
+	defer r.measured.mu.Unlock()
+	return r.measured.late(time.Now())
 }
