@@ -38,7 +38,8 @@ func (c *check) earliest() instant {
 	return c.Asked.Sent
 }
 
-// judgeSlots allows a server with data, however often it asks, no more verdicts than it has had slots.
+// judgeSlots allows a server with data, however often it asks, no more verdicts than it has had slots. A slot in which
+// an epoch ends has another challenge in the new one.
 func (f *findings) judgeSlots() {
 	asked := map[string][]instant{}
 	for _, c := range f.Checks {
@@ -47,9 +48,16 @@ func (f *findings) judgeSlots() {
 			asked[c.Ask.Subject] = append(asked[c.Ask.Subject], c.Asked.Ended)
 		}
 	}
+	ends := f.epochEnds()
 	for server, times := range asked {
 		// The first and the last slot are not whole.
-		slots := int((slices.Max(times)-slices.Min(times))/slotLength) + 2
+		slices.Sort(times)
+		slots := int((times[len(times)-1]-times[0])/slotLength) + 2
+		for i, at := range times[1:] {
+			if at-times[i] < slotLength && slices.ContainsFunc(ends, func(end instant) bool { return times[i] < end && end <= at }) {
+				slots++
+			}
+		}
 		if len(times) > slots {
 			f.breaks("1 a server with data has one challenge in each slot", "%s had %d in %d", server, len(times), slots)
 		}
