@@ -129,3 +129,12 @@ a0b9aa6 and f54f80c loosened two checks, and 3609e1b narrowed both before 0.3.0.
 - **A shut-out replica** is excused only if it applied an entry of an earlier history that the ledger lacks. Such a replica must be shut out, so the older check was wrong, and nothing is lost.
 - **A replaced ledger** was still excused from second verdicts once any one of its disks had gone back, which a ledger of three must survive. It is now excused only when half of its voters' disks have,
   or while a replica replays its log at a start. That is looser than before a0b9aa6 only for those two cases, and the docs promise nothing in the first. 1,000 seeds of each layout pass.
+
+## The last run on one machine
+
+Two of its scenarios failed.
+
+- **`disks`: with every disk full, reads timed out for 30 s.** Repeats waited behind saves that were being refused, coordinators reported them as late, and reads gave way to them. It ended when the open challenges had expired.
+  The cause was inferred from those times and the code. A leader with a full disk now ignores how late saves are.
+- **`mixed`: a server had 23 verdicts in 22 slots.** Every replica had been killed within one slot, and the new epoch gave that slot a second id, as it has since 0.3.0. The id must depend on the epoch, or a restored ledger could give it two verdicts.
+  So the rule was wrong. It now allows one more for two challenges of the same date with an epoch's end between their asks. A host that withholds an unlucky answer just then gets a second try, once.
