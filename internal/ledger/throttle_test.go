@@ -54,22 +54,20 @@ func TestReadsLeaveAFullLinkToSaves(t *testing.T) {
 			defer readers.Wait()
 			ctx, stop := context.WithCancel(t.Context())
 			defer stop()
-			var verdictsRead atomic.Int64
+			var verdictsRead, lastRead atomic.Int64
 			for range 4 {
 				c := cluster.NewClient(identity.Coordinator)
 				for range 64 {
 					readers.Go(func() {
 						for ctx.Err() == nil {
-							verdictsRead.Add(int64(read(ctx, c, old)))
+							count := int64(read(ctx, c, old))
+							verdictsRead.Add(count)
+							lastRead.Store(count)
 						}
 					})
 				}
 			}
-			// The first pages were sized before the link was full, and may need ten seconds of the reads' share.
-			for i := 0; i < 3 || i < 15 && verdictsRead.Load() == 0; i++ {
-				verdictsRead.Store(0)
-				saveBatch()
-			}
+			outlastLargePages(saveBatch, &lastRead)
 			verdictsRead.Store(0)
 			var owed sync.WaitGroup
 			owed.Go(func() { findOwed(t, cluster.Client(), old) })
@@ -80,6 +78,16 @@ func TestReadsLeaveAFullLinkToSaves(t *testing.T) {
 			assert.Less(t, verdictsRead.Load(), int64(2*batch), "more was read than saved")
 			assert.Positive(t, verdictsRead.Load(), "reads have a share")
 		})
+	}
+}
+
+// outlastLargePages keeps the link full until small pages are crossing it. The first were sized before it was full, and
+// each needs seconds of the reads' share.
+func outlastLargePages(saveBatch func() ledger.Saved, lastRead *atomic.Int64) {
+	const smallPage = 20 // verdicts
+	for i := 0; i < 3 || i < 15 && (lastRead.Load() == 0 || lastRead.Load() > smallPage); i++ {
+		lastRead.Store(0)
+		saveBatch()
 	}
 }
 
