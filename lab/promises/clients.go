@@ -166,7 +166,7 @@ func (v *visit) ask(n int) (issued []*check) {
 	v.note(func(t *trace) {
 		for i, r := range replies {
 			if !r.ok() {
-				if r.Asker, r.NearKm = v.tenant, asks[i].NearKm != 0; v.after != nil {
+				if r.Asker = v.tenant; v.after != nil {
 					t.NoLooks = append(t.NoLooks, refusedLook{r, v.check.Challenge.ID})
 				} else {
 					t.Refused = append(t.Refused, r)

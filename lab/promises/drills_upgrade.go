@@ -52,7 +52,7 @@ func (d *drill) upgradeAndGoBack() {
 		d.wipe(d.names...)
 		d.accept(loss{From: began})
 		defer d.excuse(oneVoter)()
-		d.run("restore", backup+"/version-3", "--credentials", d.site.credentials("l1"), "--data", d.data("l1"), "--erasures", lists)
+		d.run("restore", backup+"/version-4", "--credentials", d.site.credentials("l1"), "--data", d.data("l1"), "--erasures", lists)
 		d.takeOver = func() {}
 		d.revive(slices.Concat([]string{"l1"}, coordinatorNames, verifierNames)...)
 		d.rejoin()

@@ -81,7 +81,7 @@ func (f *findings) judgeCause(c *check, v *claims) {
 	if v.Reason == "verifiers_down" && v.Outcome != "INCONCLUSIVE" {
 		f.breaks(rule, "%s is %s", v.Challenge, v.Outcome)
 	}
-	if slices.Contains(c.Ask.Policy.Waive, waiveAnchor) || f.previousRan(c.Asked) {
+	if slices.Contains(c.Ask.Policy.Waive, waiveAnchor) {
 		return
 	}
 	for name, place := range verifierPlaces {

@@ -13,11 +13,7 @@ const longestLife = 33 * second
 // judgeReplies checks what asks and submissions were told.
 func (f *findings) judgeReplies() {
 	for _, r := range f.Refused {
-		if r.NearKm && f.previousRan(r) { // That release does not know the field.
-			f.judgeRefusal("asks", r, "bad_request")
-		} else {
-			f.judgeRefusal("asks", r)
-		}
+		f.judgeRefusal("asks", r)
 	}
 	f.judgeSecondLooks()
 	for _, b := range f.Flood {

@@ -277,8 +277,8 @@ var plants = []violation{
 		f.Previous = []period{{To: never}}
 		f.resubmit(submission{reply: reply{Sent: 70 * second, Ended: 71 * second, Status: 400, Code: "bad_token"}})
 	}},
-	{"2 trouble is retry-later", func(f *fake) { // Only the previous release may refuse near_km.
-		f.Previous, f.Refused = []period{{To: second}}, []reply{{Sent: 2 * second, Ended: 3 * second, Status: 400, Code: "bad_request", NearKm: true}}
+	{"2 trouble is retry-later", func(f *fake) { // The previous release must take every ask.
+		f.Previous, f.Refused = []period{{To: never}}, []reply{{Sent: 2 * second, Ended: 3 * second, Status: 400, Code: "bad_request"}}
 	}},
 	{"1 a change to the catalog is obeyed", func(f *fake) { f.Changes, f.Checks[0].Ask.Region = []change{{Kind: redrawnBorder}}, movable }},
 	{"4 a command ends as the docs say", func(f *fake) { f.Commands = []command{{What: "status"}} }},

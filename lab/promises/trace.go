@@ -67,7 +67,6 @@ type reply struct {
 	Asker       string `json:",omitempty"` // the tenant, if an ask was refused
 	RetryAfter  bool   `json:",omitempty"`
 	Streamed    bool   `json:",omitempty"`
-	NearKm      bool   `json:",omitempty"` // the ask that was refused had that field
 }
 
 // A refusedLook is an ask for a second look that got no challenge.

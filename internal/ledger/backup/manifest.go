@@ -17,7 +17,7 @@ import (
 
 const (
 	manifestFile    = "backup.json"
-	manifestVersion = 4 // each release that stores what the one before cannot read raises it
+	manifestVersion = 5 // each release that stores what the one before cannot read raises it
 	logDir          = "log"
 )
 

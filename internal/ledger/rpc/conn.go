@@ -22,7 +22,7 @@ import (
 // A frame is a version (1), a kind (1), a request's number (8), the lengths of its marks (2)
 // and its payload (4), the marks and the payload.
 const (
-	version    = 5
+	version    = 6
 	headerSize = 16
 	// MaxMarks bounds a frame's marks, so that their length fits.
 	MaxMarks = 1024

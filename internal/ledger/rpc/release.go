@@ -3,6 +3,8 @@ package rpc
 // Release names the release that the peer runs, as far as its version of the protocol tells.
 func (e OtherVersionError) Release() string {
 	switch {
+	case e.Version == 5:
+		return "0.4.0"
 	case e.Version == 4:
 		return "0.3.0"
 	case e.Version == 3:

@@ -15,7 +15,7 @@ import (
 // that of the whole data folder. Open writes it first, and earlier releases then refuse the folder.
 const (
 	stateFile    = "state"
-	stateVersion = 2
+	stateVersion = 3
 )
 
 // OfEarlierRelease reports whether Open would convert the folder, so that the release which wrote it could no longer use it.
