@@ -94,6 +94,10 @@ func (h header) entry(data []byte) *raftpb.Entry {
 	return &raftpb.Entry{Type: h.kind.Enum(), Index: &h.Index, Term: &h.Term, Data: data}
 }
 
+func positionOf(e *raftpb.Entry) entry.Position {
+	return entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+}
+
 // cutShort turns the given way of running out of bytes into ErrDamaged.
 func cutShort(err, end error) error {
 	if errors.Is(err, end) {

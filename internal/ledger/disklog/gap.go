@@ -22,10 +22,10 @@ type GapError struct {
 	log  *Log
 	at   Place
 	size int // of the frames that are lost
-	from uint64
-	to   entry.Position
-	// header is the lost frame's, if that is whole.
+	// header is the lost frame's, if that is whole. Otherwise only the good frames on either side tell what is lost.
 	header *header
+	// next is zero if no good frame follows.
+	last, next entry.Position
 }
 
 func (g *GapError) Error() string {
@@ -44,26 +44,26 @@ func (l *Log) diagnose(last entry.Position) (gap *GapError, dropped int64, err e
 	if !synced && (used == 0 || bytes.HasPrefix(rest, []byte(unsynced))) {
 		return nil, int64(used), nil
 	}
-	g := &GapError{log: l, at: l.end, size: max(used, sealed), from: last.Index + 1, to: entry.Position{Term: last.Term, Index: last.Index + 1}}
+	g := &GapError{log: l, at: l.end, size: max(used, sealed), last: last}
 	if limit, ok, err := l.header(l.end.Segment + 1); err != nil {
 		return nil, 0, err
 	} else if ok {
 		g.size = int(limit) - int(l.end.Offset)
 	}
 	// A torn write leaves zeros in the very part that fails its checksum.
-	failed := frameHeader
+	failed, lost := frameHeader, last.Index+1
 	if h, ok := readHeader(rest); ok {
-		g.size, g.from, g.to, g.header = frameHeader+int(h.size), h.Index, h.Position, &h
+		g.size, g.header, lost = frameHeader+int(h.size), &h, h.Index
 		failed = g.size
 	}
 	placed := g.header != nil
 	err = l.salvage(l.end, func(h header, _ []byte, at Place) bool {
 		if !placed {
-			if g.to, placed = h.Position, true; at.Segment == g.at.Segment {
+			if g.next, placed = h.Position, true; at.Segment == g.at.Segment {
 				g.size = int(at.Offset - g.at.Offset)
 			}
 		}
-		synced = synced || h.afterSync || h.commit >= g.from
+		synced = synced || h.afterSync || h.commit >= lost
 		return !synced
 	})
 	if err != nil || !synced && (failed > len(rest) || blank(rest[:failed], g.at.Offset)) {
@@ -143,29 +143,51 @@ func (l *Log) salvage(from Place, visit func(h header, data []byte, at Place) (m
 	}
 }
 
-// Wanted names the entries that would fill the gap: those from an index to a position. If the
-// lost frame's header is lost too, the last is the next good one, which vouches for the others.
-func (g *GapError) Wanted() (from uint64, to entry.Position) { return g.from, g.to }
+// Wanted names the entries that would prove what is lost: those from an index to a position. With a whole header that is
+// one entry. Without, it is a log's entries from the last good frame to the next. No entries can prove a lost header at the end of the log.
+func (g *GapError) Wanted() (from uint64, to entry.Position) {
+	if g.header != nil {
+		return g.header.Index, g.header.Position
+	}
+	return max(g.last.Index, 1), g.next
+}
 
 // Commit returns how much of the log before the gap the lost frame's header shows to be committed.
 func (g *GapError) Commit() uint64 {
 	if g.header == nil {
 		return 0
 	}
-	return min(g.header.commit, g.from-1)
+	return min(g.header.commit, g.header.Index-1)
 }
 
-// frames returns the first of the entries as frames, if they are exactly what is lost.
+// frames returns what is lost, if the entries are those that are wanted and prove it.
+//
+// A frame may replace earlier ones, so the lost frames need not follow on from the last good one. But a log that has
+// both that entry and the next good one has all that this one must have between them.
 func (g *GapError) frames(entries []*raftpb.Entry) (frames []byte) {
-	for i, e := range entries {
-		if e.GetIndex() != g.from+uint64(i) || g.header != nil && !g.header.fits(e.GetData()) {
-			break
-		}
-		if frames = AppendFrame(frames, e, 0); len(frames) == g.size {
-			return frames
-		}
+	from, to := g.Wanted()
+	if len(entries) == 0 || entries[0].GetIndex() != from || positionOf(entries[len(entries)-1]) != to || from+uint64(len(entries)-1) != to.Index {
+		return nil
 	}
-	return nil
+	switch {
+	case g.header != nil:
+		if !g.header.fits(entries[0].GetData()) {
+			return nil
+		}
+	case g.last.Index == 0:
+		entries = entries[:len(entries)-1]
+	case positionOf(entries[0]) == g.last && len(entries) > 1:
+		entries = entries[1 : len(entries)-1]
+	default:
+		return nil
+	}
+	for _, e := range entries {
+		frames = AppendFrame(frames, e, 0)
+	}
+	if len(frames) != g.size {
+		return nil
+	}
+	return frames
 }
 
 // Fits reports whether the entries fill the gap.

@@ -47,7 +47,10 @@ func TestAnyBadBitIsAGapThatACopyFills(t *testing.T) {
 			require.False(t, gap.Fits([]*raftpb.Entry{numbered(from, []byte("another"))}))
 			require.Nil(t, gap.Beyond(from, to))
 			if victim < 5 {
-				require.Len(t, gap.Beyond(from+1, entry.Position{Term: 1, Index: 6}), 5-victim)
+				require.Len(t, gap.Beyond(uint64(victim)+2, entry.Position{Term: 1, Index: 6}), 5-victim)
+			} else if offset < frameHeader {
+				require.False(t, gap.Fits(entries[from-1:]), "nothing shows which entry ended the log")
+				continue
 			}
 			require.NoError(t, gap.Fill(entries[from-1:to.Index]))
 			_, seen := reopen(t, l.fs)

@@ -170,6 +170,10 @@ func TestDamageToASyncedEntryIsNeverTakenForTheEnd(t *testing.T) {
 		gap := findGap(t, w.Log)
 		require.NotNil(t, gap, "seed %d", seed)
 		from, to := gap.Wanted()
+		if to.Index == 0 {
+			require.Equal(t, len(w.data)-1, victim, "seed %d: only the last frame's header is beyond proof", seed)
+			continue
+		}
 		var copies []*raftpb.Entry
 		for index := from; index <= to.Index; index++ {
 			copies = append(copies, numbered(index, w.data[index-1]))

@@ -44,7 +44,7 @@ func (l *Log) Scan(from Place, visit Visitor) (end Place, err error) {
 // last is the entry before from, which matters only if the first frame is bad.
 func (l *Log) Replay(from Place, last entry.Position, visit Visitor) (dropped int64, err error) {
 	l.end, err = l.Scan(from, func(e *raftpb.Entry, commit uint64, at Place) error {
-		last = entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		last = positionOf(e)
 		return visit(e, commit, at)
 	})
 	if err == nil && l.end.Segment > 0 {

@@ -81,6 +81,7 @@ type Replica struct {
 	peers    peers
 	measured measurements
 	twins    twins.Watch
+	forks    forks
 	// supersededAt is when it last learned that its peers have met a later run of it.
 	supersededAt atomic.Pointer[time.Time]
 	throttle     *throttle.Throttle
@@ -209,6 +210,7 @@ func (r *Replica) hear(name string, b *rpc.Announcement) {
 		return
 	}
 	r.clock.Hear(name, b.Clock)
+	_ = r.use(func(e *engine) { e.compare(name, b.Digest) }) // with no engine it has no state
 	if b.Leader && b.Cluster != r.currentStatus().Cluster {
 		_ = r.use(func(e *engine) { e.post(func() { e.node.HearOfLeader(b.Cluster, b.Term) }) }) // with no engine it takes no part
 	}
@@ -247,6 +249,9 @@ func (r *Replica) member() entry.Member {
 	})
 	if m.Problem == "" && r.full() {
 		m.Problem = errFull.Error()
+	}
+	if forked := r.forks.err(); forked != nil {
+		m.Problem = forked.Error()
 	}
 	if problem != nil {
 		m.Problem, m.Recovering = problem.Error(), true

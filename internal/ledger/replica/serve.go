@@ -192,6 +192,10 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 			}
 		}
 		if role == identity.Coordinator && f.Kind != rpc.KindMarks {
+			if err = e.forks.err(); err != nil {
+				err = fmt.Errorf("%w: %w", rpc.ErrElsewhere, err)
+				return
+			}
 			if err = e.repay(); err != nil {
 				return
 			}
@@ -213,7 +217,9 @@ func (r *Replica) sendAnnouncements(ctx context.Context, conn *rpc.Conn) {
 		announcement := rpc.Announcement{
 			Cluster: status.Cluster, Term: status.Term, Leader: status.Leader, Excluded: status.Excluded(), Clock: r.clock.Read(), View: status.View,
 		}
-		_ = r.use(func(e *engine) { announcement.Verdicts = e.store.Applied().Verdicts }) // none while its folder is closed
+		_ = r.use(func(e *engine) {
+			announcement.Verdicts, announcement.Digest = e.store.Applied().Verdicts, e.store.Digest()
+		}) // none while its folder is closed
 		next, direct := r.towardsLeader(status)
 		announcement.Relays, announcement.HearsLeader = next != "", direct
 		r.measured.mu.Lock()

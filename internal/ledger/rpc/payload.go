@@ -19,6 +19,7 @@ type Announcement struct {
 	View    entry.View
 	// Verdicts is how many it has applied.
 	Verdicts uint64
+	Digest   entry.Digest
 	// Excluded says that the replica's log is not the ledger's.
 	Excluded bool
 	// Relays says that it will pass requests on to the leader, and HearsLeader that it needs no other follower for that.
@@ -35,7 +36,7 @@ func (b Announcement) Encode() []byte {
 		numbers = codec.AppendBool(numbers, flag)
 	}
 	numbers = appendRoundTrips(codec.AppendUvarints(numbers, uint64(b.Measured.Sync)), b.Measured.RoundTrips)
-	return b.View.Append(codec.AppendList(numbers, b.Heirs, codec.AppendBytes[string]))
+	return b.Digest.Append(b.View.Append(codec.AppendList(numbers, b.Heirs, codec.AppendBytes[string])))
 }
 
 // DecodeAnnouncement reads what Encode wrote.
@@ -46,7 +47,7 @@ func DecodeAnnouncement(payload []byte) (Announcement, error) {
 		Clock:  clock.Reading{Wall: time.Duration(r.Uvarint()), Ledger: time.Duration(r.Uvarint()), Epoch: r.Uvarint()},
 		Leader: r.Bool(), Excluded: r.Bool(), Relays: r.Bool(), HearsLeader: r.Bool(),
 		Measured: placement.Replica{Fit: r.Bool(), Sync: time.Duration(r.Uvarint()), RoundTrips: readRoundTrips(&r)},
-		Heirs:    codec.List(&r, func() string { return string(r.Bytes()) }), View: entry.ReadView(&r),
+		Heirs:    codec.List(&r, func() string { return string(r.Bytes()) }), View: entry.ReadView(&r), Digest: entry.ReadDigest(&r),
 	}
 	return b, r.Close()
 }

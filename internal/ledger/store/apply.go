@@ -27,6 +27,7 @@ type Outcome struct {
 // applier is the memory of the goroutine that applies.
 type applier struct {
 	saver     saver
+	sum       stateSum
 	unflushed int
 	pacedAt   time.Time
 	encoded   []byte
@@ -57,8 +58,12 @@ func (s *Store) Apply(e *raftpb.Entry) (Outcome, error) {
 	}
 	s.applier.encoded = next.append(s.applier.encoded[:0])
 	set(batch, []byte{tableApplied}, s.applier.encoded)
+	set(batch, []byte{tableSum}, s.applier.sum.encode())
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return Outcome{}, err
+	}
+	if mark := s.Mark(); mark.Index == next.Index {
+		s.digests.add(entry.Digest{After: mark, Sum: uint64(s.applier.sum)})
 	}
 	before := s.applied.Swap(&next)
 	s.tail.trim(next.Index)

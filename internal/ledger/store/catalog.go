@@ -74,7 +74,9 @@ func (s *Store) applyTxn(batch *pebble.Batch, next *Applied, payload []byte) (Ou
 			return Outcome{}, err
 		}
 		// A refusal is kept too: a late copy must not succeed after the caller was told no.
-		set(batch, txnKey, appendNumber(nil, outcome.Rev))
+		rev := appendNumber(nil, outcome.Rev)
+		set(batch, txnKey, rev)
+		s.applier.sum.addTxn(txnKey, rev)
 	}
 	if outcome.Rev == 0 {
 		outcome.Err = entry.ErrConflict

@@ -16,6 +16,7 @@ const (
 	tableLayout   = 'd' // nothing -> indexLayout
 	tableEpoch    = 'e' // log index at which an epoch starts -> nothing
 	tableFlush    = 'f' // nothing -> nothing, to give a flush something to write
+	tableSum      = 'g' // nothing -> the stateSum
 	tableIDs      = 'i' // slot of issue, log index, tenant -> the ids and sequence numbers of that entry's verdicts
 	tableKey      = 'k' // catalog key -> revision, and whether it is live
 	tableEntry    = 'l' // log index -> step
@@ -26,7 +27,7 @@ const (
 )
 
 // indexLayout changes with the layout of any table. An index of another is made again from the log.
-const indexLayout = 4
+const indexLayout = 5
 
 func appendNumber(b []byte, n uint64) []byte { return binary.BigEndian.AppendUint64(b, n) }
 

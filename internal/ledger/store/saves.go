@@ -115,8 +115,10 @@ func (s *Store) extend(next *Applied, p *entry.Logged) (*tenantLog, error) {
 		}
 		t.head, a.tenants[t.name] = head{stored.Seq, stored.Chain}, t
 	}
+	s.applier.sum.toggleHead(&t.head)
 	t.seq = max(t.seq, next.floor()) + 1
 	t.chain = chain.Next(t.chain, t.seq, next.TimeMs, sha256.Sum256(p.Body))
+	s.applier.sum.toggleHead(&t.head)
 	next.Verdicts++
 	if t.run == nil {
 		if len(a.touched) == len(a.runs) {

@@ -173,11 +173,17 @@ func (snap *Snapshot) fill(index *pebble.DB) error {
 		return err
 	}
 	set(batch, []byte{tableLayout}, []byte{indexLayout})
+	var state stateSum
+	for _, h := range snap.heads {
+		state.toggleHead(&h)
+	}
 	for n, sum := range snap.partSums() {
 		slots := map[uint64][]byte{}
 		if err := snap.eachRow(sum, func(key, value []byte) {
 			if n < len(snap.catalog) {
-				set(batch, key, value)
+				if set(batch, key, value); key[0] == tableTxn {
+					state.addTxn(key, value)
+				}
 			} else {
 				id := wire.ChallengeID(key[1:])
 				slots[slotOf(id)] = appendIDRow(slots[slotOf(id)], id, 0)
@@ -193,6 +199,7 @@ func (snap *Snapshot) fill(index *pebble.DB) error {
 		}
 		batch.Reset()
 	}
+	set(batch, []byte{tableSum}, state.encode())
 	set(batch, []byte{tableApplied}, snap.encode())
 	set(batch, []byte{tableTrimmed}, appendNumber(nil, snap.Index))
 	return batch.Commit(pebble.NoSync)

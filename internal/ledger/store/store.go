@@ -72,6 +72,7 @@ type Store struct {
 	applied atomic.Pointer[Applied]
 	mark    atomic.Pointer[entry.Mark]
 	applier applier
+	digests digests
 	watch   watch
 	recent  recent
 	// trees holds a *windowTree for each tenant whose tree has been asked for.
@@ -152,7 +153,7 @@ func (s *Store) load() error {
 		return err
 	}
 	revoked, err := s.versions(entry.Txn{If: []entry.Cond{{Key: entry.LastRevocationKey}}})
-	if err = errors.Join(err, s.loadRemovals()); err != nil {
+	if err = errors.Join(err, s.loadRemovals(), s.loadSum()); err != nil {
 		return err
 	}
 	applied.revokedRev = revoked[entry.LastRevocationKey].rev
