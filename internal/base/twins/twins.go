@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// overlap is how long each of two runs must be heard after the other began. The last messages of a run that has ended
-	// can arrive late, but not so late.
+	// overlap is how long two runs must be heard side by side, with no silence as long. The last messages of a run
+	// that has ended can arrive very late, but they arrive together.
 	overlap = 2 * time.Second
 	// memory is how long a twin is named for after it was last heard.
 	memory = 10 * time.Second
@@ -26,7 +26,7 @@ type Watch struct {
 
 type run struct {
 	id          uint64
-	since, last time.Time
+	since, last time.Time // of the time for which it has been heard without a break
 }
 
 // Hear notes a sign of life from one run of the named node.
@@ -41,9 +41,12 @@ func (w *Watch) Hear(now time.Time, name string, id uint64) {
 	case i < 0:
 		w.runs[name] = append(runs[max(len(runs)+1-runsKept, 0):], run{id, now, now})
 	default:
+		if now.Sub(runs[i].last) > overlap {
+			runs[i].since = now
+		}
 		runs[i].last = now
 		for _, other := range runs {
-			beside := other.id != id && now.Sub(other.since) > overlap && other.last.Sub(runs[i].since) > overlap
+			beside := other.id != id && other.last.Sub(other.since) > overlap && other.last.Sub(runs[i].since) > overlap
 			if until := other.last.Add(memory); beside && until.After(w.until[name]) {
 				w.until[name] = until
 			}

@@ -27,3 +27,16 @@ func TestOnlyRunsThatOverlapAreNamed(t *testing.T) {
 	hear(memory, 100)
 	require.Empty(t, w.Names(now), "the newer one has been stopped")
 }
+
+// A kernel goes on sending what a dead process wrote, at intervals that double while the link is down.
+func TestLastWordsThatComeLongAfterACutAreNoTwin(t *testing.T) {
+	var w Watch
+	start := time.Unix(0, 0)
+	w.Hear(start, "a", 1)
+	for at := 7 * time.Second; at < 20*time.Second; at += 100 * time.Millisecond {
+		if w.Hear(start.Add(at), "a", 2); at == 12*time.Second || at == 13*time.Second {
+			w.Hear(start.Add(at), "a", 1)
+		}
+		require.Empty(t, w.Names(start.Add(at)))
+	}
+}

@@ -16,6 +16,8 @@ type pace struct {
 	// goal is what was committed at the tick keptAt, when the follower had reached the goal before. Tick 0 is never.
 	goal   uint64
 	keptAt int
+	// hasAllOf is the keptAt before that: it has all that was committed then.
+	hasAllOf int
 }
 
 // notePace follows an answer to a heartbeat or an append, which shows that messages get there and back.
@@ -26,7 +28,7 @@ func (n *Node) notePace(p *peer) {
 	follower := entry.RaftID(p.name)
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == follower && progress.Match >= p.pace.goal {
-			p.pace = pace{goal: n.commit, keptAt: n.ticks}
+			p.pace = pace{goal: n.commit, keptAt: n.ticks, hasAllOf: p.pace.keptAt}
 		}
 	})
 }

@@ -253,7 +253,7 @@ func (n *Node) HandOver() bool {
 
 // HandOverTo asks the named voter to lead, and reports whether it is far enough to be asked.
 func (n *Node) HandOverTo(name string) bool {
-	return n.role == raft.StateLeader && name != n.cfg.Name && slices.Contains(n.membership.Voters(), name) && n.keepsUp(name) && n.transfer(entry.RaftID(name))
+	return n.role == raft.StateLeader && name != n.cfg.Name && slices.Contains(n.membership.Voters(), name) && n.keepsUp(name, 2*n.roundTripTicks) && n.transfer(entry.RaftID(name))
 }
 
 func (n *Node) transfer(heir uint64) bool {

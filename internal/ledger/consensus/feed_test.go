@@ -79,7 +79,7 @@ func TestTheLeaderFallsBackWhenBothFeedersFail(t *testing.T) {
 	s, m := zoned(t)
 	m[1].frozen, m[2].frozen = true, true
 	before := m[0].node.last.Index
-	s.carried(m[0], lateTicks+2*heartbeatTicks+2)
+	s.carried(m[0], 2*heartbeatTicks+6)
 	require.Greater(t, m[0].node.commit, before)
 }
 

@@ -20,11 +20,10 @@ const (
 	// leastDirect followers get entries from the leader if they keep up. Feeders share the work evenly, so with three
 	// or five replicas a majority goes on at once when any one follower fails.
 	leastDirect = 2
-	// A follower is late once it has fallen behind another by lateTicks if it is silent, or by slowTicks if it still
-	// answers. It then gets its entries from a feeder for steadyTicks, however near it is. slowTicks is long because
+	// A follower is late once it is silent while another answers, or has fallen behind another by slowTicks.
+	// It then gets its entries from a feeder for steadyTicks, however near it is. slowTicks is long because
 	// changing a follower's route moves the load to a connection whose TCP window is still small, and because the fed
 	// followers complete the majority meanwhile.
-	lateTicks   = 4
 	slowTicks   = 60
 	steadyTicks = 80
 	// A fed follower that answers and gets no further for slowTicks is
@@ -84,9 +83,10 @@ func (n *Node) chooseFeeders() {
 	}
 	var followers []follower
 	var latest int
+	var answered bool
 	for _, name := range n.membership.Voters() {
-		if name != n.cfg.Name {
-			latest = max(latest, n.peer(name).pace.keptAt)
+		if p := n.peer(name); name != n.cfg.Name {
+			latest, answered = max(latest, p.pace.keptAt), answered || n.ticks < p.silentAt
 		}
 	}
 	for _, replica := range n.membership.Replicas {
@@ -97,7 +97,7 @@ func (n *Node) chooseFeeders() {
 			continue
 		case replica.Learner:
 			f.rank = 3
-		case lag > slowTicks || lag > lateTicks && n.ticks >= p.silentAt:
+		case lag > slowTicks || answered && n.ticks >= p.silentAt:
 			f.rank, p.route.steadyAt = 2, n.ticks+steadyTicks
 		case n.ticks < p.route.steadyAt && p.route.feeder != nil:
 			f.rank = 1

@@ -8,8 +8,8 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-// promoteWithin is how many entries a learner may be behind and still get its vote.
-const promoteWithin = 64
+// keepsUpWithin is how many entries a follower may be behind and count as at the end of the log, however old they are.
+const keepsUpWithin = 64
 
 // ProposeMembership proposes the next membership, which must differ from the current one
 // in a single replica. It has no effect while another change is on its way.
@@ -29,7 +29,7 @@ func (n *Node) promote() {
 		return
 	}
 	for _, replica := range n.membership.Replicas {
-		if replica.Learner && n.peer(replica.Name).whole && n.keepsUp(replica.Name) {
+		if replica.Learner && n.peer(replica.Name).whole && n.keepsUp(replica.Name, behindTicks) {
 			replica.Learner = false
 			_, _ = n.ProposeMembership(n.membership.With(replica)) // tried again on a later tick
 			return
@@ -37,11 +37,14 @@ func (n *Node) promote() {
 	}
 }
 
-// keepsUp reports whether the leader sees the named replica at the end of the log.
-func (n *Node) keepsUp(name string) (ok bool) {
+// keepsUp reports whether the leader sees the named replica at the end of the log. A far one is many entries
+// behind while the ledger is busy, so it also does if it has all that was committed some ticks ago.
+func (n *Node) keepsUp(name string, ticks int) (ok bool) {
+	since := n.peer(name).pace.hasAllOf
+	recent := since > n.ledAt && n.ticks-since <= ticks
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == entry.RaftID(name) {
-			ok = p.State == tracker.StateReplicate && p.Match+promoteWithin >= n.commit
+			ok = p.State == tracker.StateReplicate && (recent || p.Match+keepsUpWithin >= n.commit)
 		}
 	})
 	return ok
