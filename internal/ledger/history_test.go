@@ -225,7 +225,7 @@ func TestOldMachineThatLedAloneStopsWhenItMeetsTheOthers(t *testing.T) {
 	t.Parallel()
 	var disk, credentials *vfs.MemFS
 	cluster, _, late := grown(t, func(n *ledgertest.Node) {
-		disk, credentials = n.Snapshot(100), n.Credentials.CrashClone(vfs.CrashCloneCfg{})
+		credentials, disk = n.Credentials.CrashClone(vfs.CrashCloneCfg{}), n.Snapshot(100)
 	})
 	old, newcomer := cluster.Nodes[0], cluster.NewClient(identity.Coordinator)
 	old.Disk, old.Credentials = disk, credentials

@@ -78,6 +78,8 @@ func TestClientShunsALedgerThatWasFoundedAgain(t *testing.T) {
 	p := proposal(cluster.Client(), "north", "ann")
 	save(t, cluster.Client(), p)
 	cluster.Founding.Store(true) // as with a copy of the first credentials
+	cluster.Nodes[0].Kill()
+	cluster.Nodes[0].Credentials = vfs.NewCrashableMem()
 	wipeAndStart(cluster.Nodes...)
 	cluster.Await(cluster.Nodes[0].Ready)
 	requireNoVerdict(t, cluster.Client(), p)

@@ -61,7 +61,7 @@ func TestABackupKeepsTheVerdictsThatARollbackLost(t *testing.T) {
 	}
 	c := cluster.Client()
 	save(t, c, proposal(c, "north", "ann"))
-	rollBack := copyDisks(n)
+	rollBack := copyMachines(n)
 	rollBack()
 	cluster.Await(n.Ready)
 	c = cluster.NewClient(identity.Coordinator)

@@ -30,6 +30,82 @@ func copyDisks(nodes ...*ledgertest.Node) (rollBack func()) {
 	}
 }
 
+// copyMachines is copyDisks, and also puts back what the replicas note beside their credentials.
+func copyMachines(nodes ...*ledgertest.Node) (rollBack func()) {
+	notes := make([]*vfs.MemFS, len(nodes))
+	for i, n := range nodes {
+		notes[i] = n.Credentials.CrashClone(vfs.CrashCloneCfg{})
+	}
+	rollBackDisks := copyDisks(nodes...)
+	return func() {
+		ledgertest.PowerCut(0, nodes...)
+		for i, n := range nodes {
+			n.Credentials = notes[i].CrashClone(vfs.CrashCloneCfg{})
+		}
+		rollBackDisks()
+	}
+}
+
+func TestReplicasRefuseTheirOldDataFoldersWithNoClientsHelp(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{1, 3} {
+		cluster := ledgertest.Start(t, replicas)
+		rollBack := copyDisks(cluster.Nodes...)
+		p := proposal(cluster.Client(), "north", "ann")
+		first := save(t, cluster.Client(), p)
+		cluster.Client().Close()
+		bringBack := copyDisks(cluster.Nodes...)
+		rollBack()
+		newcomer := cluster.NewClient(identity.Coordinator)
+		requireNoVerdict(t, newcomer, p)
+		require.ErrorContains(t, cluster.Nodes[0].Ready(), "old data folders")
+
+		bringBack()
+		require.Equal(t, first.Chain, save(t, newcomer, p).Chain)
+	}
+}
+
+// The replica that was cut off keeps running, and still counts the challenge's epoch.
+func TestARollbackThatNobodyNoticesGivesNoSecondVerdict(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	leader, followers := cluster.Roles()
+	followers[0].Freeze()
+	rollBack := copyMachines(leader, followers[1])
+	p := proposal(cluster.Client(), "north", "ann")
+	save(t, cluster.Client(), p)
+	cluster.Client().Close()
+	rollBack()
+	followers[0].GiveAddress(followers[0]) // which drops what was on its way
+	followers[0].Thaw()
+	_, err := cluster.NewClient(identity.Coordinator).Save(patient(t), p)
+	require.ErrorIs(t, err, ledger.ErrExpired)
+}
+
+func TestAReplicaWhoseFolderIsDeletedIsNoCopy(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	c := cluster.Client()
+	leader, followers := cluster.Roles()
+	save(t, c, proposal(c, "north", "ann"))
+	followers[0].Kill()
+	segments, err := followers[1].Disk.List(ledgertest.Dir + "/log")
+	require.NoError(t, err)
+	for _, name := range segments {
+		require.NoError(t, followers[1].Disk.RemoveAll(ledgertest.Dir+"/log/"+name))
+	}
+	requireNoVerdict(t, c, proposal(c, "north", "bob"))
+	followers[0].Start()
+	cluster.AwaitReady()
+
+	require.NoError(t, leader.Disk.RemoveAll(ledgertest.Dir))
+	cluster.Await(func() error {
+		_, err := leader.Disk.Stat(ledgertest.Dir + "/log")
+		return err
+	})
+	cluster.AwaitReady()
+}
+
 func requireRefusal(t *testing.T, c *ledger.Client, p ledger.Proposal) {
 	t.Helper()
 	for deadline := time.Now().Add(ledgertest.Patience); ; {
@@ -50,7 +126,7 @@ func TestClientShunsARolledBackLedgerUntilItIsRestored(t *testing.T) {
 	writer, reader := cluster.Client(), cluster.NewClient(identity.Coordinator)
 	// On its first membership, the old ledger would be shunned after the restore as one founded again.
 	require.NoError(t, writer.AddMember(patient(t), "ledger-4", cluster.NewNode().Addr))
-	rollBack := copyDisks(cluster.Nodes[:3]...)
+	rollBack, rollBackDisks := copyMachines(cluster.Nodes[:3]...), copyDisks(cluster.Nodes[:3]...)
 	p := proposal(writer, "north", "ann")
 	lost := save(t, writer, p)
 	_, _, err := reader.Find(patient(t), p.ID)
@@ -73,7 +149,7 @@ func TestClientShunsARolledBackLedgerUntilItIsRestored(t *testing.T) {
 	p = proposal(writer, "north", "ann")
 	require.Greater(t, save(t, writer, p).Seq, lost.Seq)
 
-	rollBack() // to the ledger that the restore replaced
+	rollBackDisks() // to the ledger that the restore replaced
 	awaitProblem(cluster, n, "old data folders")
 	requireNoVerdict(t, writer, p)
 }
@@ -83,7 +159,7 @@ func TestClientShunsARolledBackLedgerThatHasGrownSince(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, 1)
 	c := cluster.Client()
-	rollBack := copyDisks(cluster.Nodes...)
+	rollBack := copyMachines(cluster.Nodes...)
 	rollBack()
 	cluster.AwaitReady()
 	p := proposal(c, "north", "ann")
@@ -103,10 +179,10 @@ func TestNewerDisksServeOnlyTheClientsThatShunnedTheOld(t *testing.T) {
 	writer, idle := cluster.Client(), cluster.NewClient(identity.Coordinator)
 	_, err := idle.Changes(patient(t), 0, 0)
 	require.NoError(t, err)
-	rollBack := copyDisks(cluster.Nodes...)
+	rollBack := copyMachines(cluster.Nodes...)
 	p := proposal(writer, "north", "ann")
 	first := save(t, writer, p)
-	bringBack := copyDisks(cluster.Nodes...)
+	bringBack := copyMachines(cluster.Nodes...)
 	rollBack()
 	requireRefusal(t, writer, p)
 	require.Equal(t, first.Seq, save(t, idle, proposal(idle, "north", "bob")).Seq)
@@ -124,7 +200,7 @@ func TestClientAcceptsOnlyTheLossThatAnOperatorForced(t *testing.T) {
 	c := cluster.Client()
 	wipeAndStart(dead)
 	cluster.AwaitReady()
-	rollBack := copyDisks(a, b, dead)
+	rollBack := copyMachines(a, b, dead)
 	p := proposal(c, "north", "bob")
 	save(t, c, p)
 	rollBack()
@@ -135,7 +211,7 @@ func TestNewClientShunsALedgerThatLacksAnothersMark(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, 1)
 	writer := cluster.Client()
-	rollBack, early := copyDisks(cluster.Nodes...), writer.Mark()
+	rollBack, early := copyMachines(cluster.Nodes...), writer.Mark()
 	p := proposal(writer, "north", "ann")
 	save(t, writer, p)
 	rollBack()

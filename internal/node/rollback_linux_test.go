@@ -34,6 +34,8 @@ func TestANewCoordinatorRefusesALedgerThatWasRolledBack(t *testing.T) {
 
 	require.True(t, lab.Injure(scenario.Kill, coordinator))
 	require.True(t, lab.Injure(scenario.Rewind, replica))
+	credentials, _ := lab.CredentialsDir(replica)
+	require.NoError(t, os.Remove(filepath.Join(credentials, "ledger-progress"))) // The replica's whole machine goes back.
 	require.NoError(t, lab.Heal(scenario.Rewind, replica))
 	require.NoError(t, lab.Heal(scenario.Kill, coordinator))
 	require.NoError(t, lab.Await(t.Context(), func(ctx context.Context) error {

@@ -24,6 +24,7 @@ func (n *nodes) wipe(names ...string) {
 }
 
 // snapshot copies the replicas' data to their spares, all as of one moment, which is after the one that it gives.
+// It also copies their notes, for swapNotes.
 func (n *nodes) snapshot(names ...string) (copied instant) {
 	copied = now()
 	n.pause(names...)
@@ -31,6 +32,7 @@ func (n *nodes) snapshot(names ...string) (copied instant) {
 		n.fail(os.RemoveAll(n.spare(name)))
 		n.fail(os.CopyFS(n.spare(name), os.DirFS(n.data(name))))
 	}
+	n.copyNotes(names...)
 	n.revive(names...)
 	return copied
 }
@@ -43,6 +45,40 @@ func (n *nodes) swap(names ...string) {
 		n.fail(os.Rename(n.spare(name), n.data(name)))
 		n.fail(os.Rename(aside, n.spare(name)))
 	}
+}
+
+// noteFiles are what nodes keep in their credentials folders to notice a rollback.
+var noteFiles = []string{"ledger-progress", "ledger-lacks", "ledger-marks"}
+
+// eachNote visits the paths of the nodes' notes and of their spares. Neither need exist.
+func (n *nodes) eachNote(names []string, visit func(note, spare string) error) {
+	for _, name := range names {
+		for _, file := range noteFiles {
+			n.fail(visit(filepath.Join(n.site.credentials(name), file), n.site.path(name+"."+file)))
+		}
+	}
+}
+
+func (n *nodes) copyNotes(names ...string) {
+	n.eachNote(names, func(note, spare string) error {
+		content, err := os.ReadFile(note)
+		if errors.Is(err, os.ErrNotExist) {
+			return os.RemoveAll(spare)
+		}
+		return errors.Join(err, os.WriteFile(spare, content, 0o600))
+	})
+}
+
+// swapNotes exchanges dead nodes' notes with their spares. With swap, it puts whole machines back.
+func (n *nodes) swapNotes(names ...string) {
+	n.eachNote(names, func(note, spare string) error {
+		for _, move := range [][2]string{{note, note + ".aside"}, {spare, note}, {note + ".aside", spare}} {
+			if err := os.Rename(move[0], move[1]); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // The log's layout, from internal/ledger/README.md.

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// startAfterRollback rolls every disk back, and restarts one coordinator; all of them; all nodes but one coordinator;
+// startAfterRollback puts every replica's whole machine back, and restarts one coordinator; all of them; all nodes but one coordinator;
 // and at last every node. Each starts twice, so that it cannot have erased what the first start learnt from.
 func (d *drill) startAfterRollback() {
 	rollBack := func(restarted ...string) instant {
@@ -18,6 +18,7 @@ func (d *drill) startAfterRollback() {
 		down := slices.Concat(d.names, restarted)
 		d.kill(down...)
 		d.swap(d.names...)
+		d.swapNotes(d.names...)
 		return copied
 	}
 	for _, restarted := range [][]string{coordinatorNames[:1], coordinatorNames, slices.Concat(coordinatorNames[:2], verifierNames)} {
@@ -31,6 +32,7 @@ func (d *drill) startAfterRollback() {
 		d.expect(false, when, "status")
 		d.kill(d.names...)
 		d.swap(d.names...)
+		d.swapNotes(d.names...)
 		d.revive(d.names...)
 		d.settled()
 		d.hold(d.ctx, period{Kind: broughtBack, Each: true}, normalWithin)
@@ -38,7 +40,9 @@ func (d *drill) startAfterRollback() {
 
 	// Nobody can know of this loss. The service must go on, and still give no second verdict.
 	others := slices.Concat(coordinatorNames, verifierNames)
+	d.copyNotes(others...)
 	d.accept(loss{From: rollBack(others...), Unnoticed: true})
+	d.swapNotes(others...)
 	d.revive(slices.Concat(d.names, others)...)
 	d.healthy()
 	d.serves("after a rollback that no node outlived")

@@ -96,7 +96,9 @@ func (l *ledger) rollbacks(ctx context.Context) []step {
 		l.kill(l.names...)
 		l.swap(names...)
 		l.revive(l.names...)
-		if _, ok := l.recovered(ctx); ok {
+		if s.Stops { // The replicas' own notes keep them from electing a leader.
+			l.hold(ctx, s, periodLength)
+		} else if _, ok := l.recovered(ctx); ok {
 			l.hold(ctx, s, periodLength)
 		}
 	}

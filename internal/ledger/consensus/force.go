@@ -29,6 +29,8 @@ func (n *Node) Force(now time.Time) error {
 	}
 	history := max(entry.HistoryOf(term), n.known.History).Next(now, n.cfg.Rand)
 	n.cfg.Logger.Warn("recovery forced by an operator", "without", n.Waiting())
+	n.commitHeld()
+	n.drain()
 	n.settle(history.FirstTerm(), best)
 	n.drain()
 	if n.gap != nil {

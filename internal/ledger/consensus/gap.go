@@ -70,7 +70,7 @@ func (n *Node) hearCopy(p *peer, m Message) {
 		g.filled, n.out.Repair = true, entries
 		return
 	}
-	g.lacking[p.name] = !s.damaged && !s.emptied
+	g.lacking[p.name] = !s.damaged && !s.lost()
 	othersWhole := !slices.ContainsFunc(n.logHolders(), func(name string) bool { return name != n.cfg.Name && !g.lacking[name] })
 	if s.leader && s.term >= n.state.Term || othersWhole && !n.alone(n.known.Membership) {
 		n.abandonGap()

@@ -12,7 +12,7 @@ import (
 
 // startTwin starts a copy of a replica. Each sender reaches one of the two, as s.reachTwin says.
 func (s *sim) startTwin(m *machine, d *disk) {
-	s.twin = &machine{name: m.name, disk: d.clone(), view: m.view, used: m.used, old: &disk{}}
+	s.twin = &machine{name: m.name, disk: d.clone(), view: m.view, progress: m.progress, used: m.used, old: &disk{}}
 	s.machines = append(s.machines, s.twin)
 	s.start(s.twin)
 	s.count("twins")
@@ -44,7 +44,7 @@ func (s *sim) receiver(p *packet) *machine {
 }
 
 // meddleWithTwin starts a twin, changes who reaches it, or ends it. It must end once no other replica remembers
-// which copy is the later, since nothing then tells them apart.
+// or has noted which copy is the later, since nothing then tells them apart.
 func (s *sim) meddleWithTwin() {
 	if s.twin == nil {
 		if m := s.machines[s.rand.IntN(len(s.machines))]; s.rand.IntN(10) == 0 && len(s.committed) > 1 && s.mayForget(m) {
@@ -54,7 +54,11 @@ func (s *sim) meddleWithTwin() {
 		return
 	}
 	remembered := s.rules.skipGenerations || slices.ContainsFunc(s.machines, func(m *machine) bool {
-		return m.name != s.twin.name && m.node != nil && !s.recovered[s.twin.name].after(m.node.generations[s.twin.name])
+		known := m.progress.generations
+		if m.node != nil {
+			known = m.node.generations
+		}
+		return m.name != s.twin.name && !s.recovered[s.twin.name].after(known[s.twin.name])
 	})
 	switch draw := s.rand.IntN(300); {
 	case draw == 0 || !remembered:

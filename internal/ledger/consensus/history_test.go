@@ -80,7 +80,7 @@ func TestALateMessageOfAReplacedLeaderStopsNobody(t *testing.T) {
 
 	n := m[2].node
 	n.Receive(m[0].name, Message{
-		kind: kindAsk, cluster: n.state.Cluster, run: 1, view: entry.View{History: lost, Membership: n.membership},
+		kind: kindAsk, cluster: n.state.Cluster, run: 1, generations: n.generations, view: entry.View{History: lost, Membership: n.membership},
 		standing: standing{leader: true, term: lost.FirstTerm(), final: fingerprint{Position: entry.Position{Term: lost.FirstTerm(), Index: before.Index + 1}}},
 	})
 	require.Equal(t, []string{m[0].name}, n.conflicting())
@@ -116,6 +116,7 @@ func TestAMarkConfirmsOnlyTheVeryEntry(t *testing.T) {
 }
 
 // stranded returns two waiting replicas whose logs end in a committed entry that neither knows to be so.
+// One has seen a later term, so their logs do not prove it either.
 func stranded(t *testing.T) (*sim, []*machine) {
 	t.Helper()
 	s, m := serving(t, 3, Config{})
@@ -124,6 +125,7 @@ func stranded(t *testing.T) (*sim, []*machine) {
 	for _, each := range m {
 		s.crash(each)
 	}
+	m[2].disk.state.Term++
 	s.start(m[1])
 	s.start(m[2])
 	s.run(50)

@@ -2,8 +2,6 @@ package consensus
 
 import (
 	"encoding/binary"
-	"maps"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -56,10 +54,16 @@ func (m *Message) Run() uint64 { return m.run }
 type standing struct {
 	term    uint64
 	last    entry.Position
+	durable entry.Position
 	final   fingerprint
-	leader  bool
-	settled bool // its term can be trusted: it has finished asking
-	emptied bool
+	// These three are as in noting.
+	owed, applied entry.Position
+	led           uint64
+	doubt         uint64
+	leader        bool
+	settled       bool // its term can be trusted: it has finished asking
+	caughtUp      bool
+	emptied       bool
 	// changing says that its log has a change of the membership that it has not applied.
 	changing bool
 	damaged  bool // its log goes on beyond last, after entries that it cannot read
@@ -76,37 +80,34 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 	}
 	if s := m.standing; !m.kind.replicates() {
 		b = codec.AppendUvarints(b, m.nonce, s.term, s.last.Term, s.last.Index, s.final.Term, s.final.Index, s.final.sum)
-		for _, flag := range []bool{s.leader, s.settled, s.emptied, s.changing, s.damaged} {
+		b = codec.AppendUvarints(b, s.durable.Term, s.durable.Index, s.owed.Term, s.owed.Index, s.applied.Term, s.applied.Index, s.led, s.doubt)
+		for _, flag := range []bool{s.leader, s.settled, s.caughtUp, s.emptied, s.changing, s.damaged} {
 			b = codec.AppendBool(b, flag)
 		}
-		b = codec.AppendList(m.view.Append(b), slices.Sorted(maps.Keys(m.generations)), func(b []byte, name string) []byte {
-			return codec.AppendUvarints(codec.AppendBytes(b, name), m.generations[name].number, m.generations[name].draw)
-		})
+		b = m.generations.append(m.view.Append(b))
 	}
 	return proto.MarshalOptions{}.MarshalAppend(b, m.raft)
+}
+
+func readPosition(r *codec.Reader) entry.Position {
+	return entry.Position{Term: r.Uvarint(), Index: r.Uvarint()}
 }
 
 // Decode reads what Append wrote. The result shares no memory with b.
 func Decode(b []byte) (Message, error) {
 	r := codec.NewReader(b)
 	m := Message{kind: kind(r.Below(int(kinds))), cluster: r.Uint64(), run: r.Uint64(), token: r.Uint64(), raft: new(raftpb.Message)}
-	position := func() entry.Position { return entry.Position{Term: r.Uvarint(), Index: r.Uvarint()} }
 	if m.kind == kindOrder {
-		m.order = order{token: r.Uvarint(), last: fingerprint{position(), r.Uvarint()}}
+		m.order = order{token: r.Uvarint(), last: fingerprint{readPosition(&r), r.Uvarint()}}
 	}
 	if !m.kind.replicates() {
 		m.nonce = r.Uvarint()
 		m.standing = standing{
-			term: r.Uvarint(), last: position(), final: fingerprint{position(), r.Uvarint()},
-			leader: r.Bool(), settled: r.Bool(), emptied: r.Bool(), changing: r.Bool(), damaged: r.Bool(),
+			term: r.Uvarint(), last: readPosition(&r), final: fingerprint{readPosition(&r), r.Uvarint()},
+			durable: readPosition(&r), owed: readPosition(&r), applied: readPosition(&r), led: r.Uvarint(), doubt: r.Uvarint(),
+			leader: r.Bool(), settled: r.Bool(), caughtUp: r.Bool(), emptied: r.Bool(), changing: r.Bool(), damaged: r.Bool(),
 		}
-		m.view, m.generations = entry.ReadView(&r), generations{}
-		names := codec.List(&r, func() string {
-			name := string(r.Bytes())
-			m.generations[name] = generation{r.Uvarint(), r.Uvarint()}
-			return name
-		})
-		r.Require(len(names) == len(m.generations) && slices.IsSorted(names))
+		m.view, m.generations = entry.ReadView(&r), readGenerations(&r)
 	}
 	r.Require(proto.Unmarshal(r.Rest(), m.raft) == nil)
 	return m, r.Close()

@@ -83,6 +83,8 @@ type Config struct {
 	// Remembered is the View of the last Write, kept apart from the log. An old or half-copied log
 	// cannot tell that the cluster has grown since, or been restored.
 	Remembered entry.View
+	// Progress is that of the last Write, kept in the same place.
+	Progress Progress
 	// Gap is set if the log ends at damage.
 	Gap Gap
 	// Resume is set if the last run, in this process, ended with that write.
@@ -131,8 +133,12 @@ type Node struct {
 	emptied    bool // it started without its log, and has yet to catch up
 	installing bool // the run is over but for its writes
 	gap        *gap
+	progress   noting
 	recovery   recovery
 	election   election
+
+	// doubted is the last term that may have lost entries, and commandTerm that of the last command handed out to apply.
+	doubted, commandTerm uint64
 
 	roundTripTicks int
 	heirs          []string
@@ -154,7 +160,6 @@ func New(cfg Config) (*Node, error) {
 		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, membership: cfg.Membership, peers: map[uint64]*peer{},
 		known: cfg.Remembered, saved: cfg.Remembered,
 	}
-	n.setGeneration(cfg.Name, generation{uint64(max(cfg.Started.UnixMilli(), 0)), n.fresh()})
 	if cfg.Gap != nil {
 		n.gap = &gap{Gap: cfg.Gap, nonce: n.fresh(), lacking: map[string]bool{}}
 	}
@@ -166,7 +171,11 @@ func New(cfg Config) (*Node, error) {
 		n.known.Replicas = cfg.Members
 	}
 	n.durable, n.emptied = n.last, n.last.Index == 0 && !cfg.Founder
-	n.state.Term = max(n.state.Term, n.last.Term)
+	n.recall(cfg.Progress)
+	n.setGeneration(cfg.Name, generation{max(uint64(max(cfg.Started.UnixMilli(), 0)), n.generations[cfg.Name].number+1), n.fresh()})
+	if n.state.Term < n.last.Term {
+		n.state.Term = n.last.Term + 1 // The state was lost, so the last entry may have come from a later leader.
+	}
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        n.id,
 		ElectionTick:              quorumTicks,

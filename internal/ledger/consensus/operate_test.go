@@ -29,6 +29,7 @@ const (
 	marks
 	setAsideByForce
 	setAsideByRestore
+	progress
 )
 
 type operations struct {
@@ -261,7 +262,7 @@ func (s *sim) restore(from, to *machine, coordinatorRuns bool) {
 	}
 	state := Restore(end(log).History(), s.clock(), s.rand)
 	if s.without == restoredHistory {
-		state.Term, to.view = end(log).Term+1, entry.View{}
+		state.Term, to.view, to.progress = end(log).Term+1, entry.View{}, Progress{}
 	}
 	if s.without != setAsideByRestore {
 		log = append(log[:known], SetAside(log[known:], state.Term)...)
@@ -309,7 +310,7 @@ func (s *sim) meddle() {
 		}
 	case 7:
 		if len(s.committed) > 1 && len(m.disk.beyond) == 0 {
-			m.old = m.disk.clone()
+			m.old, m.oldProgress = m.disk.clone(), m.progress
 		}
 	case 8:
 		s.strand(m, pick())

@@ -57,7 +57,7 @@ func (s *sim) injure() {
 		}
 	case 3:
 		if len(s.committed) > 1 && len(m.disk.beyond) == 0 { // until then the founder may found again, and this would be another ledger's disk
-			m.old = m.disk.clone()
+			m.old, m.oldProgress = m.disk.clone(), m.progress
 		}
 	case 4:
 		m.frozen = true

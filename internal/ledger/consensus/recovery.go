@@ -22,7 +22,7 @@ const (
 )
 
 // recovery replaces what a replica may have forgotten. A replica cannot see
-// its own rollback, so every start is a recovery. It asks its peers, with a
+// a rollback of its whole machine, so every start is a recovery. It asks its peers, with a
 // fresh nonce, until the answers bound every vote and acknowledgement that its
 // earlier runs can have given.
 type recovery struct {
@@ -47,12 +47,6 @@ func (n *Node) beginRound() {
 }
 
 func (n *Node) caughtUp() bool { return n.recovery.settled && !n.durable.Behind(n.recovery.floor) }
-
-// noteWhole ends the count of a lost disk at the moment that the replica reports having caught up. It then holds all
-// that it had helped to commit, even if the members have changed since and a later round asks for more.
-func (n *Node) noteWhole() {
-	n.emptied = n.emptied && (!n.caughtUp() || n.last.Index == 0)
-}
 
 // hearCandidate passes on a request for a vote if an earlier run cannot have ruled it out.
 func (n *Node) hearCandidate(m *raftpb.Message) {
@@ -184,23 +178,17 @@ func (n *Node) closeRound() {
 		n.settle(term, leader.last)
 	case n.ticks < aloneTicks && (best.Index == 0 || n.alone(n.known.Membership)):
 	case len(n.awaited(standing.counts)) > 0:
-	case old || n.emptiedVoters() >= n.known.Quorum() && !n.forcedSince(term):
+	case old || n.entriesLost(term, best):
 		r.majorityLost = true
 	default:
+		if best.Index > 0 && n.doubtLog(term) && leader.leader {
+			term++ // so that it is elected again, and hears of the doubt
+		}
 		n.settle(term, best)
 		if founding && n.cfg.Name == slices.Min(voters) {
 			n.found()
 		}
 	}
-}
-
-func (n *Node) emptiedVoters() (count int) {
-	for _, name := range n.known.Voters() {
-		if n.recovery.answers[name].emptied || name == n.cfg.Name && n.emptied {
-			count++
-		}
-	}
-	return count
 }
 
 func (n *Node) settle(term uint64, floor entry.Position) {

@@ -27,8 +27,10 @@ type peer struct {
 	foreign bool
 	// conflicts is set from a refusal, by either side, until its next answer.
 	conflicts bool
-	pace      pace
-	route     route
+	// unanswered has the nonces of asks that wait for its generation to be noted.
+	unanswered []uint64
+	pace       pace
+	route      route
 }
 
 func (n *Node) peer(name string) *peer {
@@ -64,10 +66,10 @@ func (n *Node) Receive(from string, m Message) {
 		n.refuse(p, m)
 	case m.kind == kindAsk:
 		n.meet(p, m)
-		n.tell(p, Message{kind: kindAnswer, nonce: m.nonce, token: p.gave})
+		n.answer(p, m.nonce)
 	case m.kind == kindAnswer:
 		n.meet(p, m)
-		p.got, p.whole, p.conflicts = m.token, !m.standing.emptied && !m.standing.damaged, false
+		p.got, p.whole, p.conflicts = m.token, !m.standing.lost() && !m.standing.damaged, false
 		n.hearStanding(p, m)
 		n.hearRecount(p, m)
 	case m.kind == kindFetch:
@@ -87,7 +89,7 @@ func (n *Node) sameCluster(p *peer, m *Message) bool {
 		return true
 	case stands && m.standing.last.Index == 0:
 		// The sender has no log, so it may yet join. Its term must not bring another cluster's history in.
-		m.view, m.standing.term, m.standing.settled = entry.View{}, 0, false
+		m.view, m.standing.term, m.standing.settled, m.standing.doubt = entry.View{}, 0, false, 0
 		return true
 	case n.state.Cluster == 0 && n.last.Index > 0: // the state file was lost
 		n.state.Cluster = m.cluster
@@ -121,6 +123,7 @@ func (n *Node) meet(p *peer, m Message) {
 	if p.final.Behind(m.standing.final.Position) {
 		p.final = m.standing.final
 	}
+	n.doubted = max(n.doubted, m.standing.doubt)
 	if p.run != m.run {
 		n.dropRun(p)
 		p.run, p.gave, p.foreign = m.run, n.fresh(), false
@@ -198,6 +201,10 @@ func (n *Node) acknowledge(m *raftpb.Message) {
 }
 
 func (n *Node) sendRaft(m *raftpb.Message) {
+	// Followers apply nothing before the leader has written it, which entriesLost counts on. Only a membership cannot wait.
+	if written := max(n.durable.Index, n.membershipIndex); m.GetCommit() > written {
+		m.Commit = &written
+	}
 	switch p, appends := n.member(m.GetTo()), m.GetType() == raftpb.MsgApp; {
 	case p == nil: // the phantom
 	case p.got == 0:
@@ -237,11 +244,17 @@ func (n *Node) ask(p *peer, nonce uint64) { n.tell(p, Message{kind: kindAsk, non
 
 // tell sends a message with this replica's view and standing.
 func (n *Node) tell(p *peer, m Message) {
-	m.view, m.standing = n.known, standing{
-		term: n.state.Term, last: n.last, final: n.fingerprint(n.final()),
-		leader: n.role == raft.StateLeader, settled: n.recovery.settled, emptied: n.emptied, changing: n.membershipIndex > n.applied, damaged: n.gap != nil,
-	}
+	m.view, m.standing = n.known, n.standing()
 	n.send(p, m)
+}
+
+func (n *Node) standing() standing {
+	return standing{
+		term: n.state.Term, last: n.last, durable: n.durable, final: n.fingerprint(n.final()),
+		owed: n.progress.owed, applied: n.progress.applied, led: n.progress.led, doubt: n.doubt(),
+		leader: n.role == raft.StateLeader, settled: n.recovery.settled, caughtUp: n.caughtUp(),
+		emptied: n.emptied, changing: n.membershipIndex > n.applied, damaged: n.gap != nil,
+	}
 }
 
 func (n *Node) send(p *peer, m Message) {

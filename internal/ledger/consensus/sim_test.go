@@ -53,7 +53,7 @@ func (d *disk) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
 
 func (s *sim) write(m *machine, w Write) {
 	d := m.disk
-	if d.state, m.view = w.State, w.View; w.Abandon {
+	if d.state, m.view, m.progress = w.State, w.View, w.Progress; w.Abandon {
 		d.beyond, d.damaged, m.forgetful = nil, nil, true
 	}
 	if w.Install != nil {
@@ -67,16 +67,18 @@ func (s *sim) write(m *machine, w Write) {
 }
 
 type machine struct {
-	name     string
-	disk     *disk
-	old      *disk      // a copy from some earlier moment
-	node     *Node      // nil while it is down
-	view     entry.View // kept with its credentials
-	checked  uint64     // how much of its log is known to be the ledger's
-	writes   []Write
-	applies  []Apply
-	transfer *transfer
-	resume   *Install
+	name        string
+	disk        *disk
+	old         *disk      // a copy from some earlier moment
+	node        *Node      // nil while it is down
+	view        entry.View // kept with its credentials
+	progress    Progress   // and so is this
+	oldProgress Progress   // from the same moment as old
+	checked     uint64     // how much of its log is known to be the ledger's
+	writes      []Write
+	applies     []Apply
+	transfer    *transfer
+	resume      *Install
 	// forgetful is set from the loss of a disk until the replica has caught up.
 	forgetful bool
 	frozen    bool
@@ -109,6 +111,9 @@ type sim struct {
 	blocked func(from, to string, m Message) bool
 	// hears, if set, loses the packets between some machines, and can tell a twin from its original.
 	hears func(from, to *machine) bool
+
+	// keepProgress spares the notes when disks are lost.
+	keepProgress bool
 
 	twins     bool
 	twin      *machine
@@ -169,6 +174,9 @@ func (s *sim) start(m *machine) {
 	if s.without != rememberedView {
 		cfg.Remembered = m.view
 	}
+	if s.without != progress && s.without != repair { // The note would show what a torn write lacks.
+		cfg.Progress = m.progress
+	}
 	if len(m.disk.beyond) > 0 {
 		cfg.Gap = m.disk
 	}
@@ -180,8 +188,13 @@ func (s *sim) start(m *machine) {
 
 // crash loses all of the unfinished writes but a random few of the first.
 func (s *sim) crash(m *machine) {
-	for _, w := range m.writes[:s.rand.IntN(len(m.writes)+1)] {
+	for i, w := range m.writes[:s.rand.IntN(len(m.writes)+1)] {
+		noted := m.progress.Before(m.writes[i : i+1])
 		if s.write(m, w); w.Install != nil {
+			break
+		}
+		if (s.now+i)%3 == 0 { // It ends between the log and the note.
+			m.progress = noted
 			break
 		}
 	}
@@ -192,7 +205,11 @@ func (s *sim) crash(m *machine) {
 func (s *sim) forget(m *machine, d *disk) {
 	s.crash(m)
 	wasForeign := s.foreign(m)
-	m.disk, m.forgetful = d.clone(), true
+	if m.disk, m.forgetful = d.clone(), true; s.now%2 == 0 && !s.keepProgress { // The note is as old as the disk.
+		if m.progress = (Progress{}); d == m.old {
+			m.progress = m.oldProgress
+		}
+	}
 	if wasForeign || s.foreign(m) && len(d.entries) > 0 {
 		s.noteLostDisk(m)
 	}

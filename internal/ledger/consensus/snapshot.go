@@ -34,6 +34,7 @@ type Install struct {
 	floor    entry.Position
 	emptied  bool
 	known    generations
+	doubted  uint64
 }
 
 // Snapshot gives Raft only the position.
@@ -83,7 +84,7 @@ func (n *Node) Install(offer *Offer, snap Snapshot) bool {
 		return false // the logs conflict, as the next greeting shows
 	}
 	n.installing = true
-	n.push(Write{Install: &Install{Snapshot: snap, spent: r.spent, floor: r.floor, emptied: n.emptied, known: n.generations}})
+	n.push(Write{Install: &Install{Snapshot: snap, spent: r.spent, floor: r.floor, emptied: n.emptied, known: n.generations, doubted: n.doubt()}})
 	return true
 }
 
@@ -91,7 +92,7 @@ func (n *Node) Install(offer *Offer, snap Snapshot) bool {
 func (n *Node) resume(from *Install) {
 	if from != nil && from.Snapshot.Last() == n.last {
 		n.recovery.settled, n.recovery.spent, n.recovery.floor, n.emptied = true, from.spent, from.floor, from.emptied
-		n.generations = from.known
+		n.generations, n.doubted = from.known, from.doubted
 		n.noteWhole()
 	}
 }

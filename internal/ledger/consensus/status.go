@@ -40,7 +40,7 @@ const (
 func (n *Node) Status() Status {
 	s := Status{
 		Cluster: n.state.Cluster, Term: n.state.Term, Leader: n.role == raft.StateLeader, Led: n.leader != raft.None,
-		Recovering: !n.caughtUp(), View: n.known,
+		Recovering: !n.caughtUp() || !n.notedWhole(), View: n.known,
 	}
 	switch {
 	case n.recovery.diverged:

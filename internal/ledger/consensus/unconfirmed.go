@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -38,6 +40,27 @@ func (n *Node) HearMark(m entry.Mark) {
 	if entries, err := n.cfg.Log.Entries(m.Index, m.Index+1, 0); err == nil && m.Names(entries[0].GetTerm(), entries[0].GetData()) {
 		n.commitUpTo(m.Index)
 		n.drain()
+	}
+}
+
+// commitHeld commits what a majority of the voters have written in the term that it was made in, which no later leader
+// can have replaced. Their leader may have returned it, and died before it told them.
+func (n *Node) commitHeld() {
+	term, voters := n.state.Term, n.membership.Voters()
+	if n.last.Term != term || n.membershipIndex > n.applied || n.known.After(entry.View{History: entry.HistoryOf(term), Membership: n.membership}) {
+		return
+	}
+	var held []uint64 // by the other voters
+	for _, name := range voters {
+		if a := n.recovery.answers[name]; a.term == term && a.durable.Term == term {
+			held = append(held, min(a.durable.Index, n.last.Index))
+		}
+	}
+	slices.Sort(held)
+	if others := n.membership.Quorum() - 1; others > 0 && len(held) >= others && slices.Contains(voters, n.cfg.Name) {
+		if at := (entry.Position{Term: term, Index: held[len(held)-others]}); n.couldCommit(at) {
+			n.commitUpTo(at.Index)
+		}
 	}
 }
 

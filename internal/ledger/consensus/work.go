@@ -12,6 +12,9 @@ type Write struct {
 	State State
 	// View is to be kept for Config.Remembered, before the entries are written.
 	View entry.View
+	// Progress is to be kept for Config.Progress once the state and the entries are durable. See also Progress.Before.
+	Progress Progress
+	rewinds  entry.Position // where the log may end for a moment, if that is behind its present end
 	// Abandon gives up all that comes after Config.Gap, once the state is written.
 	Abandon bool
 	// Entries replace any in the log from their first index on.
@@ -34,6 +37,7 @@ type Receipt struct {
 	responses []*raftpb.Message
 	last      entry.Position // of a Write's entries
 	rewrites  int            // as counted when the Write was made
+	noted     Progress       // a Write's
 	applied   uint64         // the index of an Apply's last entry
 }
 
@@ -56,6 +60,9 @@ type Output struct {
 func (n *Node) Done(r Receipt) {
 	if r.applied > 0 {
 		n.applied, n.appliedAt = r.applied, n.ticks
+	} else {
+		n.progress.noted = r.noted
+		n.answerWaiting()
 	}
 	if r.last.Index > 0 {
 		n.durable = r.last
@@ -96,6 +103,7 @@ func (n *Node) drain() {
 		if ready.SoftState != nil {
 			if n.role, n.leader = ready.RaftState, ready.Lead; n.role == raft.StateLeader {
 				n.ledFrom, n.ledAt = n.last.Index+1, n.ticks
+				n.progress.led = max(n.state.Term, ready.GetTerm())
 			}
 		}
 		if !raft.IsEmptyHardState(ready.HardState) {
@@ -119,7 +127,7 @@ func (n *Node) drain() {
 		}
 	}
 	n.sendOrders(false)
-	if n.noteWhole(); !n.known.Same(n.saved) {
+	if n.noteWhole(); n.progress.due || !n.known.Same(n.saved) {
 		n.push(Write{})
 	}
 }
@@ -127,6 +135,7 @@ func (n *Node) drain() {
 // push hands out a write, with the latest state and view.
 func (n *Node) push(w Write) {
 	w.State, w.View, w.Commit = n.state, n.known, n.commit
+	n.noteProgress(&w)
 	n.written, n.saved = n.state, n.known
 	n.out.Writes = append(n.out.Writes, w)
 }
@@ -172,6 +181,8 @@ func (n *Node) apply(m *raftpb.Message) {
 			n.adoptMembership(next)
 		}
 		n.noteApplied(e.GetTerm())
+		n.noteCommand(e)
+		n.progress.applied = later(n.progress.applied, entry.Position{Term: e.GetTerm(), Index: e.GetIndex()})
 	}
 	a := Apply{Entries: m.GetEntries(), Receipt: Receipt{responses: m.GetResponses()}}
 	a.applied = a.Entries[len(a.Entries)-1].GetIndex()

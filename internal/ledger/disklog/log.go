@@ -116,8 +116,11 @@ func (l *Log) Sync() error {
 	if l.spare != nil {
 		l.spare.wrote(size)
 	}
-	_, err = l.file.WriteAt(appendSeal(l.buffer, l.end), int64(sealAt))
-	return err
+	seal := appendSeal(l.buffer, l.end)
+	if _, err = l.file.WriteAt(seal, int64(sealAt)); err != nil {
+		return err
+	}
+	return l.checkPresent(seal, sealAt)
 }
 
 func (l *Log) nextSegment() (err error) {

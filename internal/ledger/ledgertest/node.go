@@ -114,43 +114,40 @@ func (n *Node) Ready() error {
 func (n *Node) Stop() { n.end((*replica.Replica).Close) }
 
 // Kill stops the replica without warning. What it wrote stays, synced or not.
-func (n *Node) Kill() {
-	n.crash(func() *vfs.MemFS { return n.Snapshot(100) })
-}
+func (n *Node) Kill() { PowerCut(100, n) }
 
 // Snapshot returns the disk as a power cut would now leave it, with the given
 // percentage of what is not synced.
-func (n *Node) Snapshot(unsynced int) *vfs.MemFS {
-	return n.Disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: rand.New(rand.NewPCG(1, 1))})
-}
+func (n *Node) Snapshot(unsynced int) *vfs.MemFS { return afterPowerCut(n.Disk, unsynced) }
 
-// crash freezes the node first, so that nothing it does after the disk is copied is heard.
-func (n *Node) crash(disk func() *vfs.MemFS) {
-	n.Freeze()
-	left := disk()
-	n.end((*replica.Replica).Abort)
-	n.door.network.drop(n.door)
-	n.Disk = left
-	n.Thaw()
+func afterPowerCut(disk *vfs.MemFS, unsynced int) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: rand.New(rand.NewPCG(1, 1))})
 }
 
 // PowerCut kills the nodes at one moment. Their disks keep only the given
 // percentage of what was not synced.
 func PowerCut(unsynced int, nodes ...*Node) {
 	for _, n := range nodes {
-		n.Freeze()
+		n.Freeze() // so that nothing it does after its disks are copied is heard
 	}
-	left := make([]*vfs.MemFS, len(nodes))
+	notes, data := make([]*vfs.MemFS, len(nodes)), make([]*vfs.MemFS, len(nodes))
 	for i, n := range nodes {
-		left[i] = n.Snapshot(unsynced)
+		notes[i] = afterPowerCut(n.Credentials, unsynced) // first, since it speaks of the other
+		data[i] = n.Snapshot(unsynced)
 	}
 	for i, n := range nodes {
-		n.crash(func() *vfs.MemFS { return left[i] })
+		n.end((*replica.Replica).Abort)
+		n.door.network.drop(n.door)
+		n.Credentials, n.Disk = notes[i], data[i]
+		n.Thaw()
 	}
 }
 
 // Wipe kills the replica and gives it an empty disk.
-func (n *Node) Wipe() { n.crash(vfs.NewCrashableMem) }
+func (n *Node) Wipe() {
+	n.Kill()
+	n.Disk = vfs.NewCrashableMem()
+}
 
 func (n *Node) end(how func(*replica.Replica) error) {
 	if r := n.replica.Swap(nil); r != nil {

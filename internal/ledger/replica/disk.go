@@ -30,8 +30,8 @@ func (e *engine) writeLoop() error {
 			}
 			e.view = view
 		}
-		if err := e.store.Write(writes); err != nil {
-			return fmt.Errorf("write the log: %w", err)
+		if err := e.write(writes); err != nil {
+			return err
 		}
 		if install := writes[len(writes)-1].Install; install != nil {
 			return e.install(install)
@@ -60,6 +60,17 @@ func (e *engine) writeLoop() error {
 		e.awaitApplier(writes[len(writes)-1])
 	}
 	return nil
+}
+
+// write syncs the log, and then the note of how far it goes.
+func (e *engine) write(writes []consensus.Write) error {
+	if err := e.progress.note(e.progress.noted.Before(writes)); err != nil {
+		return err
+	}
+	if err := e.store.Write(writes); err != nil {
+		return fmt.Errorf("write the log: %w", err)
+	}
+	return e.progress.note(writes[len(writes)-1].Progress)
 }
 
 // awaitApplier holds back acknowledgements, and so the leader, while too much

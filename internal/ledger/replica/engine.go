@@ -40,6 +40,7 @@ type engine struct {
 	// preference is the catalog's entry for the preferred leader, with the catalog's revision when it was read.
 	preference atomic.Pointer[entry.Entry]
 	view       entry.View // as last saved; the writer owns it
+	progress   progress
 
 	// repaid says that the log has every removal in that note. repaying is held to make it so.
 	repaid    atomic.Bool
@@ -73,13 +74,7 @@ func newEngine(r *Replica) (*engine, error) {
 	r.resume = nil
 	e.proposals = proposals{proposed: map[entry.Position]*proposal{}, pacer: time.NewTimer(0), finish: e.finishSave}
 	began := time.Now()
-	var err error
-	if e.view, err = r.loadView(); err == nil {
-		e.store, err = store.Open(store.Options{
-			FS: r.cfg.FS, Dir: r.cfg.Dir, Log: r.cfg.Log, SegmentSize: r.cfg.SegmentSize, Failed: e.fail,
-			Window: r.cfg.Window, Archive: r.cfg.Archive, Context: e.ctx,
-		})
-	}
+	err := e.open()
 	if err != nil {
 		e.fail(err)
 		return nil, err
@@ -93,7 +88,7 @@ func newEngine(r *Replica) (*engine, error) {
 	cfg := consensus.Config{
 		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: repairingLog{e.store, e}, State: e.store.State(),
 		Applied: applied.Index, Membership: applied.Membership, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
-		Congested: r.peers.congested, Resume: resume, Started: time.Unix(0, int64(r.clock.Read().Wall)),
+		Progress: e.progress.noted, Congested: r.peers.congested, Resume: resume, Started: time.Unix(0, int64(r.clock.Read().Wall)),
 	}
 	if gap := e.store.Gap(); gap != nil {
 		cfg.Gap = gap
@@ -108,6 +103,24 @@ func newEngine(r *Replica) (*engine, error) {
 	return e, nil
 }
 
+// open reads the notes in the credentials folder, and then the data folder.
+func (e *engine) open() (err error) {
+	if e.view, err = e.loadView(); err != nil {
+		return err
+	}
+	if e.progress, err = e.openProgress(); err != nil {
+		return err
+	}
+	e.store, err = store.Open(store.Options{
+		FS: e.cfg.FS, Dir: e.cfg.Dir, Log: e.cfg.Log, SegmentSize: e.cfg.SegmentSize, Failed: e.fail,
+		Window: e.cfg.Window, Archive: e.cfg.Archive, Context: e.ctx,
+	})
+	if err != nil {
+		return errors.Join(err, e.progress.file.Close())
+	}
+	return nil
+}
+
 func (e *engine) close() {
 	e.fail(context.Canceled)
 	e.turn.Lock()
@@ -115,7 +128,7 @@ func (e *engine) close() {
 	e.proposals.abandon()
 	e.turn.Unlock()
 	e.users.Wait()
-	if err := e.store.Close(); err != nil {
+	if err := errors.Join(e.store.Close(), e.progress.file.Close()); err != nil {
 		e.cfg.Log.Warn("closing the data folder", "error", err)
 	}
 }
@@ -125,6 +138,7 @@ func (e *engine) run() error {
 	e.users.Go(func() { e.fail(e.writeLoop()) })
 	e.users.Go(func() { e.fail(e.applyLoop()) })
 	e.users.Go(func() { e.fail(e.watchSpace()) })
+	e.users.Go(func() { e.fail(e.watchFolder()) })
 	e.users.Go(e.packLoop)
 	e.users.Go(e.archiveLoop)
 	e.users.Go(e.claimLoop)

@@ -19,7 +19,7 @@ type newEpoch struct {
 }
 
 // keepEpoch reports whether the leader's clock is counting in the epoch that its next entry would
-// fall in. If the clock has lost the log's epoch, it proposes another.
+// fall in. If the clock has lost the log's epoch, or the log may have lost verdicts of it, it proposes another.
 func (e *engine) keepEpoch() bool {
 	ps := &e.proposals
 	if next := ps.epoch; next != nil {
@@ -38,7 +38,7 @@ func (e *engine) keepEpoch() bool {
 	if ps.appliedTerm != e.status.Term {
 		return false // an earlier leader's entries may yet change the epoch
 	}
-	if e.clock.Read().Epoch != 0 {
+	if e.clock.Read().Epoch != 0 && !e.node.MayHaveLost() {
 		return true
 	}
 	if timeMs, known := e.clock.FirstMs(); known {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -28,7 +27,6 @@ import (
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
-	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/ledger/throttle"
 	"regioncheck/internal/pki/identity"
 )
@@ -44,7 +42,7 @@ const (
 type Config struct {
 	Identity *identity.Identity
 	Dir      string
-	// Credentials is a folder that does not share the fate of Dir. The replica keeps ViewFile there.
+	// Credentials is a folder that does not share the fate of Dir. The replica keeps ViewFile and ProgressFile there.
 	Credentials string
 	Listen      string
 	// Members gives each replica's address by name, and is used only while Dir is
@@ -74,7 +72,7 @@ type Config struct {
 type Replica struct {
 	cfg      Config
 	members  []entry.Replica
-	lock     io.Closer
+	lock     folderLock
 	listener net.Listener
 	clock    *clock.Clock
 	arrivals rpc.Arrivals
@@ -119,8 +117,9 @@ func Start(cfg Config) (*Replica, error) {
 	for _, name := range slices.Sorted(maps.Keys(cfg.Members)) {
 		r.members = append(r.members, entry.Replica{Name: name, Addr: cfg.Members[name]})
 	}
-	var err error
-	if r.lock, err = store.Lock(cfg.FS, cfg.Dir); err != nil {
+	r.lock = folderLock{disk: cfg.FS, dir: cfg.Dir}
+	err := r.lock.renew()
+	if err != nil {
 		return nil, err
 	}
 	if r.listener, err = cfg.Identity.Listen(cfg.Listen, identity.Ledger, identity.Coordinator); err != nil {
@@ -144,7 +143,11 @@ func (r *Replica) supervise() {
 	r.awaitUpgrade()
 	var reported string
 	for r.ctx.Err() == nil {
-		e, err := newEngine(r)
+		var e *engine
+		err := r.lock.renew()
+		if err == nil {
+			e, err = newEngine(r)
+		}
 		if err == nil {
 			r.setEngine(e, nil)
 			reported, err = "", e.run()

@@ -18,7 +18,7 @@ const (
 	viewVersion = 1
 )
 
-var errCredentials = errors.New("the credentials folder must be readable and writable, since the replica notes the ledger's members there")
+var errCredentials = errors.New("the credentials folder must be readable and writable, since the replica notes the ledger's members and progress there")
 
 func (r *Replica) viewPath() string { return r.cfg.CredentialsFS.PathJoin(r.cfg.Credentials, ViewFile) }
 

@@ -1,0 +1,166 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/ledger/entry"
+)
+
+// Progress is what a replica notes apart from its log before it acknowledges anything, so that it can tell an old
+// copy of that log. The note can be old too, if the whole machine was put back. So it only ever adds to what a
+// recovery waits for.
+type Progress struct {
+	// acknowledged is at or past every committed entry that the replica has acknowledged.
+	acknowledged entry.Position
+	applied      entry.Position
+	led          uint64 // the last term in which it did
+	// owes says that acknowledged is an earlier run's. It is not kept, since the next start sees that.
+	owes bool
+	// emptied says that it has lost its log, and has yet to catch up with that history.
+	emptied     bool
+	history     entry.History
+	generations generations
+}
+
+// Append appends the note's encoding.
+func (p Progress) Append(b []byte) []byte {
+	b = codec.AppendUvarints(b, p.acknowledged.Term, p.acknowledged.Index, p.applied.Term, p.applied.Index, p.led, uint64(p.history))
+	return p.generations.append(codec.AppendBool(b, p.emptied))
+}
+
+// ReadProgress reads what Append wrote.
+func ReadProgress(r *codec.Reader) Progress {
+	return Progress{
+		acknowledged: readPosition(r), applied: readPosition(r), led: r.Uvarint(), history: entry.History(r.Uvarint()),
+		emptied: r.Bool(), generations: readGenerations(r),
+	}
+}
+
+// Before returns what must be noted in place of p before the writes begin. A crash in the middle of them must leave
+// neither a good log that is behind its note, nor part of a lost log that passes for whole.
+func (p Progress) Before(writes []Write) Progress {
+	for _, w := range writes {
+		if w.rewinds.Index > 0 && w.rewinds.Behind(p.acknowledged) {
+			p.acknowledged = w.rewinds
+		}
+		if w.Progress.emptied {
+			p.emptied, p.history = true, w.Progress.history
+		}
+	}
+	return p
+}
+
+// noting is a node's side of its Progress.
+type noting struct {
+	noted Progress // as it is on disk
+	due   bool     // it has changed, and cannot wait for the next entry
+	// owed is how far an earlier run's log went, until this one has got as far or has caught up.
+	owed    entry.Position
+	last    entry.Position // of the log, after the last write that was handed out
+	applied entry.Position
+	led     uint64
+}
+
+// recall compares the log with what the last run noted.
+func (n *Node) recall(noted Progress) {
+	n.progress = noting{noted: noted, due: true, last: n.last, applied: noted.applied, led: noted.led}
+	// The first entry does not count, since a founder may found again. Nor does a loss from before a restore.
+	if noted.acknowledged.Index > 1 && n.last.Behind(noted.acknowledged) {
+		n.progress.owed = noted.acknowledged
+		n.cfg.Logger.Warn("the log ends before entries that this replica has acknowledged", "last_entry", n.last.Index, "acknowledged", noted.acknowledged.Index)
+	}
+	n.progress.noted.owes = n.progress.owed.Index > 0
+	n.emptied = n.emptied || noted.emptied && !n.last.History().Replaces(noted.history)
+	for _, replica := range n.known.Replicas {
+		if g, ok := noted.generations[replica.Name]; ok {
+			n.setGeneration(replica.Name, g)
+		}
+	}
+}
+
+// noteWhole ends the count of a lost disk at the moment that the replica has caught up. It then holds all
+// that it had helped to commit, even if the members have changed since and a later round asks for more.
+func (n *Node) noteWhole() {
+	p := &n.progress
+	if n.emptied && n.caughtUp() && n.last.Index > 0 {
+		n.emptied, p.due = false, true
+	}
+	if p.owed.Index > 0 && (n.caughtUp() || !n.durable.Behind(p.owed)) {
+		p.owed, p.due = entry.Position{}, true
+	}
+	if n.caughtUp() && n.last.Behind(p.applied) {
+		p.applied = entry.Position{} // an operator has given it up
+	}
+}
+
+// notedWhole reports whether the next start would know that the replica has caught up.
+func (n *Node) notedWhole() bool {
+	return n.emptied || !n.progress.noted.emptied && !n.progress.noted.owes
+}
+
+// noteProgress fills in what is to be noted with a write.
+func (n *Node) noteProgress(w *Write) {
+	p, was, end := &n.progress, n.progress.last, n.last
+	first := end
+	if len(w.Entries) > 0 {
+		first = entry.Position{Term: w.Entries[0].GetTerm(), Index: w.Entries[0].GetIndex()}
+	} else if w.Install != nil {
+		first, end = w.Install.Snapshot.Last(), w.Install.Snapshot.Last()
+	}
+	if first.Behind(was) {
+		w.rewinds = later(first, p.owed)
+	}
+	if w.Install != nil && was.Behind(end) {
+		end = was // the snapshot is written after the note
+	}
+	w.Progress = Progress{
+		acknowledged: later(end, p.owed), applied: p.applied, led: p.led, owes: p.owed.Index > 0,
+		emptied: n.emptied, history: n.known.History, generations: n.generations,
+	}
+	w.noted, p.due, p.last = w.Progress, false, n.last
+}
+
+func later(a, b entry.Position) entry.Position {
+	if a.Behind(b) {
+		return b
+	}
+	return a
+}
+
+// lost reports whether the replica knows that it has lost part of its log.
+func (a standing) lost() bool { return a.emptied || a.owed.Index > 0 }
+
+// entriesLost reports whether the answers show that an entry which no log has may have been committed.
+func (n *Node) entriesLost(term uint64, best entry.Position) bool {
+	answers := maps.Clone(n.recovery.answers)
+	answers[n.cfg.Name] = n.standing()
+	lacking := func(at entry.Position) bool { return best.Behind(at) && !entry.HistoryOf(term).Replaces(at.History()) }
+	var unknown int
+	var owed []entry.Position
+	for _, name := range n.known.Voters() {
+		switch a := answers[name]; {
+		case a.emptied: // Its note may be of a log that an operator has taken away.
+			unknown++
+		case a.owed.Index > 0 && lacking(a.applied):
+			return true
+		case lacking(a.owed):
+			owed = append(owed, a.owed)
+		}
+	}
+	if unknown >= n.known.Quorum() {
+		return !n.forcedSince(term)
+	}
+	return slices.ContainsFunc(owed, func(at entry.Position) bool {
+		holders := unknown
+		for _, other := range owed {
+			if !other.Behind(at) {
+				holders++
+			}
+		}
+		// Nobody applies an entry before its leader has written it, so a leader that has lost nothing speaks for its term.
+		return holders >= n.known.Quorum() &&
+			!slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(a standing) bool { return a.led == at.Term && !a.lost() })
+	})
+}

@@ -1,0 +1,88 @@
+// Package notefile keeps one small note that changes often, at the cost of one sync for each change.
+//
+// The file has two slots, which are overwritten in turn. So a write that is cut short leaves the note before it,
+// and a full disk refuses none. A slot holds a checksum (4), a count of writes (8), a length (4) and the note.
+package notefile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regioncheck/internal/ledger/disklog"
+)
+
+const (
+	slotSize   = 8 << 10
+	headerSize = 16
+)
+
+// A File is not safe for concurrent use.
+type File struct {
+	file   vfs.File
+	writes uint64
+	note   []byte
+	// Damaged says that the file had been written, and held no whole note when it was opened.
+	Damaged bool
+}
+
+// Open reads the file, and makes it if need be.
+func Open(disk vfs.FS, path string) (*File, error) {
+	content, err := disklog.ReadFile(disk, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	f, whole := new(File), make([]byte, 2*slotSize)
+	f.Damaged = copy(whole, content) > 0 && slices.Max(whole) > 0
+	for slot := range slices.Chunk(whole, slotSize) {
+		writes, size := binary.BigEndian.Uint64(slot[4:]), binary.BigEndian.Uint32(slot[12:])
+		if writes > f.writes && size <= slotSize-headerSize && binary.BigEndian.Uint32(slot) == disklog.Checksum(slot[4:headerSize+size]) {
+			f.writes, f.note, f.Damaged = writes, slot[headerSize:][:size], false
+		}
+	}
+	if len(content) != len(whole) {
+		if err := disklog.WriteFile(disk, path, whole); err != nil {
+			return nil, err
+		}
+	}
+	if f.file, err = disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	// A killed process leaves a note that can be read but is not yet durable.
+	if err := f.file.SyncData(); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// Note returns the latest note, or nil if there is none.
+func (f *File) Note() []byte { return f.note }
+
+// Write makes a note durable, unless it is the latest already.
+func (f *File) Write(note []byte) error {
+	if bytes.Equal(note, f.note) {
+		return nil
+	}
+	if len(note) > slotSize-headerSize {
+		return fmt.Errorf("a note of %d bytes does not fit its file", len(note))
+	}
+	slot := binary.BigEndian.AppendUint64(make([]byte, 4, headerSize+len(note)), f.writes+1)
+	slot = append(binary.BigEndian.AppendUint32(slot, uint32(len(note))), note...)
+	binary.BigEndian.PutUint32(slot, disklog.Checksum(slot[4:]))
+	if _, err := f.file.WriteAt(slot, int64(f.writes%2*slotSize)); err != nil {
+		return err
+	}
+	if err := f.file.SyncData(); err != nil {
+		return err
+	}
+	f.writes, f.note = f.writes+1, note
+	return nil
+}
+
+// Close releases the file.
+func (f *File) Close() error { return f.file.Close() }

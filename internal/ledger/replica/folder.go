@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/store"
+)
+
+// A folderLock keeps other processes out of the data folder.
+type folderLock struct {
+	disk vfs.FS
+	dir  string
+	held io.Closer
+}
+
+// renew locks whatever folder now has the name, since the one that was locked may have been deleted or moved.
+func (l *folderLock) renew() error {
+	if err := l.Close(); err != nil {
+		return err
+	}
+	var err error
+	l.held, err = store.Lock(l.disk, l.dir)
+	return err
+}
+
+// Close gives the lock up.
+func (l *folderLock) Close() error {
+	held := l.held
+	if l.held = nil; held == nil {
+		return nil
+	}
+	return held.Close()
+}
+
+// watchFolder ends the engine of a quiet replica whose log is gone. A write would find that out by itself.
+func (e *engine) watchFolder() error {
+	for sleep.For(e.ctx, reopenPause) == nil {
+		if _, err := e.cfg.FS.Stat(e.cfg.FS.PathJoin(e.cfg.Dir, "log")); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %w", disklog.ErrGone, err)
+		}
+	}
+	return context.Cause(e.ctx)
+}
