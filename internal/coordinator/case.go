@@ -27,6 +27,7 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 		return record.Case{}, err
 	}
 	prepared := record.Case{Record: rec, Region: shape.Region}
+	wasReady := c.Roster.Ready()
 	var failure error
 	err = c.Catalog.Seek(ctx, func(snapshot *catalog.Snapshot) bool {
 		prepared.Verifiers, failure = c.lookUp(snapshot, rec)
@@ -38,17 +39,22 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 	if _, err := c.Roster.NoLater(c.Ledger.Now().Ms); err != nil { // The verdict would be saved at that time.
 		return record.Case{}, web.Unavailable(err.Error())
 	}
-	unheard := slices.ContainsFunc(rec.Measurements, func(w record.Measurement) bool { return w.Health == api.DiscardDown })
-	if unheard && !c.Roster.Ready() {
-		return record.Case{}, web.Unavailable(roster.ErrGracePeriod.Error())
-	}
-	if unheard {
-		if err := c.countedElsewhere(rec); err != nil {
+	if slices.ContainsFunc(rec.Measurements, func(w record.Measurement) bool { return w.Health == api.DiscardDown }) {
+		if err := c.mayBlame(rec, wasReady); err != nil {
 			return record.Case{}, err
 		}
 	}
 	c.excuseWebSockets(rec)
 	return prepared, nil
+}
+
+// mayBlame is for a record in which a verifier has just been marked as down. It returns a problem if the fault may be this
+// coordinator's. wasReady is what the roster said beforehand.
+func (c *Coordinator) mayBlame(rec *record.Record, wasReady bool) error {
+	if !wasReady || !c.Roster.Ready() {
+		return web.Unavailable(roster.ErrGracePeriod.Error())
+	}
+	return c.countedElsewhere(rec)
 }
 
 // excuseWebSockets marks a verifier as down if its WebSocket fails and a server has no report from it. The agent may be

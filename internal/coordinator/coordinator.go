@@ -44,6 +44,7 @@ type Roster interface {
 	Ready() bool
 	NoLater(dateMs int64) (int64, error)
 	Verifier(name string) roster.Verifier
+	RollCall(names []string, done func(silent []string, err error))
 }
 
 // Config holds what a coordinator works with. Whoever made each part keeps it running.
@@ -68,9 +69,10 @@ type Coordinator struct {
 	turns     *fair.Turns // for intricate regions
 	cold      atomic.Bool // it has yet to plan for its regions
 
-	// These are the queue's lines. A submission passes through two: to be judged, and once it is saved, to be signed.
+	// These are the queue's lines. A submission passes through three: to be opened, to be judged once its verifiers have
+	// answered a roll call, and to be signed once it is saved.
 	asks, preparations, submissions *queue.Line[web.Call]
-	saved                           *queue.Line[*submitting]
+	called, saved                   *queue.Line[*submitting]
 
 	fleet     atomic.Pointer[fleet]
 	refreshed sync.Mutex
@@ -83,8 +85,8 @@ func New(config Config) *Coordinator {
 }
 
 const (
-	// judging is the work of judging a submission, in asks.
-	judging = 4
+	// opening and judging are the work of a submission's first two stages, in asks.
+	opening, judging = 1, 3
 	// Up to batchRate submissions a second are each judged at once, even in clumps of batchBurst. Beyond that they wait a
 	// millisecond at most, and share their signatures' check and their request to the ledger. journal/loops.md has the gain.
 	batchRate, batchBurst = 1000, 8
@@ -100,8 +102,9 @@ var noWait = func() context.Context {
 func newOn(q *queue.Queue, config Config) *Coordinator {
 	c := &Coordinator{Config: config, sets: pick.NewMemory(), queue: q}
 	c.asks, c.preparations = queue.NewLine(q, 1, c.answerAsks), queue.NewLine(q, 1, c.answerPreparations)
-	c.submissions, c.saved = queue.NewLine(q, judging, c.judgeSubmissions), queue.NewLine(q, 1, c.signVerdicts)
-	c.submissions.Pace = rate.NewLimiter(batchRate, batchBurst)
+	c.submissions = queue.NewLine(q, opening, c.openSubmissions)
+	c.called, c.saved = queue.NewLine(q, judging, c.judgeSubmissions), queue.NewLine(q, 1, c.signVerdicts)
+	c.called.Pace = rate.NewLimiter(batchRate, batchBurst)
 	c.submitted.waiting, c.turns, c.lookups = map[wire.ChallengeID]*pending{}, newIntricateTurns(), semaphore.NewWeighted(maxLookups)
 	began := time.Now()
 	c.admission = admit.New(admit.Config{

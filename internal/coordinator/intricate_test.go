@@ -33,7 +33,7 @@ func TestChecksInAnIntricateRegionHoldNoCoreAndAreChargedToTheirTenant(t *testin
 
 		submission := r.measure()
 		require.NotEmpty(t, r.submit(submission).Token)
-		require.EqualValues(t, judging, r.queue.Reading().Served, "the queue only read the submission")
+		require.EqualValues(t, opening, r.queue.Reading().Served, "the queue only read the submission")
 
 		r.turns.Charge(northline, time.Hour)
 		_, err = r.ask()

@@ -130,14 +130,23 @@ func codeOf(err error) api.Code {
 }
 
 type fakeRoster struct {
-	unready   atomic.Bool
-	dateErr   error
-	verifiers map[string]*fakeVerifier
+	unready    atomic.Bool
+	dateErr    error
+	onRollCall func(names []string) (silent []string, err error)
+	verifiers  map[string]*fakeVerifier
 }
 
 func (r *fakeRoster) Ready() bool                          { return !r.unready.Load() }
 func (r *fakeRoster) NoLater(dateMs int64) (int64, error)  { return dateMs, r.dateErr }
 func (r *fakeRoster) Verifier(name string) roster.Verifier { return r.verifiers[name] }
+
+func (r *fakeRoster) RollCall(names []string, done func([]string, error)) {
+	if r.onRollCall == nil {
+		done(nil, nil)
+	} else {
+		go func() { done(r.onRollCall(names)) }()
+	}
+}
 
 type fakeVerifier struct {
 	busy     float64

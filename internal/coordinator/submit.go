@@ -31,12 +31,14 @@ type submitting struct {
 	catalogRev uint64
 	save       *pending
 	clock      *ledgerClock
+	opened     time.Time
 }
 
 // pending is a submission on its way to the ledger. It outlives its callers.
 type pending struct {
 	record.Case
 	catalogRev uint64
+	roll       roll
 	proposed   []byte
 	retryHint  *api.Point
 	// abandoned says that a caller was told to come back for it.
@@ -46,26 +48,47 @@ type pending struct {
 	done   chan struct{}
 }
 
-// judgeSubmissions judges a batch and sends it to the ledger, without leaving its core. Together, signatures are cheaper to
-// check and records are cheaper to save.
-func (c *Coordinator) judgeSubmissions(calls []web.Call) {
+// openSubmissions begins the save of each submission that is its challenge's first, with a roll call of its verifiers.
+func (c *Coordinator) openSubmissions(calls []web.Call) {
 	began, nowMs := c.metrics.stages.Done(stages.Queue, calls[0].Arrived, len(calls)), c.Ledger.Now().Ms
 	all, clock := make([]submitting, len(calls)), new(ledgerClock)
-	firsts, saves := make([]*submitting, 0, len(calls)), make([]*pending, 0, len(calls))
+	firsts := make([]*submitting, 0, len(calls))
 	for i, call := range calls {
 		s := &all[i]
 		s.Call = call
 		s.Guard(func() {
 			if c.route(s, nowMs, clock) {
-				firsts, saves = append(firsts, s), append(saves, s.save)
+				firsts = append(firsts, s)
 			}
 		})
 	}
 	web.Flush(calls)
+	opened := c.metrics.stages.Done(stages.Open, began, len(firsts))
+	for _, s := range firsts {
+		s.opened = opened
+		c.callRoll(s.save, func() {
+			c.called.AddFor(s.Caller, s)
+			c.queue.Wake()
+		})
+	}
+}
+
+// judgeSubmissions judges a batch and sends it to the ledger, without leaving its core. Together, signatures are cheaper to
+// check and records are cheaper to save.
+func (c *Coordinator) judgeSubmissions(batch []*submitting) {
+	began := time.Now()
+	firsts, saves := make([]*submitting, 0, len(batch)), make([]*pending, 0, len(batch))
+	for _, s := range batch {
+		c.metrics.stages.Done(stages.Call, s.opened, 1)
+		if c.endRoll(s.save) {
+			firsts, saves = append(firsts, s), append(saves, s.save)
+		} else {
+			go c.answerApart(s, c.await)
+		}
+	}
 	if len(firsts) == 0 {
 		return
 	}
-	opened := c.metrics.stages.Done(stages.Open, began, len(firsts))
 	if web.Contain(func() { c.judge(saves...) }) != nil {
 		for _, s := range firsts { // Judged one by one, only the submission that caused the panic fails.
 			go c.judgeAndSaveApart(s.save)
@@ -73,7 +96,7 @@ func (c *Coordinator) judgeSubmissions(calls []web.Call) {
 		}
 		return
 	}
-	judged := c.metrics.stages.Done(stages.Judge, opened, len(firsts))
+	judged := c.metrics.stages.Done(stages.Judge, began, len(firsts))
 	late := time.AfterFunc(time.Until(firsts[0].Arrived.Add(ledgerWait)), func() { c.abandon(firsts) })
 	c.save(saves, func() {
 		if c.metrics.stages.Done(stages.Save, judged, len(firsts)); late.Stop() {

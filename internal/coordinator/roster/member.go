@@ -29,9 +29,12 @@ type Member struct {
 	view   atomic.Pointer[view]
 
 	// Guarded by roster.mu.
-	streams  []*stream // of the current run, oldest first
-	round    uint64    // the latest grace period that it has answered
+	streams  []*stream     // of the current run, oldest first
+	aliveAt  time.Duration // when the latest call that it has answered was sent
+	rolls    []*roll       // those that wait for it, oldest first
+	wanted   bool          // it is in roster.wanted
 	expected bool
+	hearsay  finding // another coordinator's, from before this one had heard it
 	gauges   gauges
 }
 
@@ -39,9 +42,10 @@ type Member struct {
 type view struct {
 	beat.Status
 	issuer    *wire.PassIssuer
-	heardAt   time.Duration // on the roster's clock
+	heardAt   time.Duration // when its last beat was read, on the roster's clock. It may have been sent long before.
 	connected bool
-	present   bool          // heard, and not given up since
+	present   bool          // it has answered a call in time, and has not been given up since
+	missed    bool          // it went unheard in this grace period, for so long that it may have been cut off
 	lostUntil time.Duration // on the verifier's clock: earlier passes span an outage
 	slow      bool          // its clock is known to run slow
 	slowUntil time.Duration // on the verifier's clock: when that was last so
@@ -110,10 +114,11 @@ func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priori
 
 // Fault says why the verifier's report does not count, if its heartbeats have shown anything against it since any
 // coordinator's Lease gave run and issuedClock. It compares only readings of the verifier's own clock. Ask Ready after
-// it: while that is false, api.DiscardDown may only mean that this coordinator has not been listening.
+// it: while that is false, api.DiscardDown may only mean that this coordinator has not been listening. Only a RollCall
+// shows that the heartbeats are up to date.
 func (m *Member) Fault(run uint64, issuedClock time.Duration) api.Discard {
 	switch v := m.view.Load(); {
-	case !v.up():
+	case !v.up() || v.missed:
 		return api.DiscardDown
 	case v.overdue(m.roster.now()) > silenceLimit && !m.roster.Ready():
 		return api.DiscardDown // a grace period gives nobody up, but must not vouch for the silent either

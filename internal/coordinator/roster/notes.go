@@ -95,6 +95,11 @@ func (r *Roster) findings(now time.Duration) (all []finding) {
 			all = append(all, f)
 		}
 	}
+	for _, m := range r.members { // These notes replace the ones that it came in.
+		if m.hearsay.verifier != "" && m.view.Load().issuer == nil {
+			all = append(all, m.hearsay)
+		}
+	}
 	return all[:min(len(all), maxFindings)]
 }
 

@@ -56,7 +56,8 @@ type Roster struct {
 	cfg    Config
 	now    func() time.Duration
 	raw    func() time.Duration // no time daemon steers it
-	byName sync.Map             // of *Member
+	after  func(time.Duration, func())
+	byName sync.Map // of *Member
 
 	// readyUntil is pushed on by each tick outside a grace period. After a stall
 	// it has lapsed already, before any tick can run.
@@ -73,9 +74,12 @@ type Roster struct {
 	members                        []*Member
 	coordinators                   []string
 	lastTick                       time.Duration
-	round                          uint64       // numbers the grace periods
-	call                           *gracePeriod // nil when none is under way
-	accepted                       uint64       // numbers the streams
+	graces                         int           // counts the grace periods
+	graceBegan                     time.Duration // the latest
+	call                           *gracePeriod  // nil when none is under way
+	wanted                         []*Member     // roll calls are waiting for them to be called
+	callsHeld                      bool
+	accepted                       uint64 // numbers the streams
 	windowEnds                     [len(scales)]time.Duration
 	ownClock                       gauge // against the verifiers' median
 	datesDue                       time.Duration
@@ -86,9 +90,9 @@ type Roster struct {
 }
 
 type gracePeriod struct {
-	began                   time.Duration
 	answered                bool
 	firstAnswer, lastAnswer time.Duration
+	asking, asked           bool // the other coordinators, for what they saw meanwhile
 }
 
 // New returns a roster that knows nobody. Serve brings it to life.
@@ -97,7 +101,7 @@ func New(cfg Config) *Roster {
 	start := time.Now()
 	r := &Roster{cfg: cfg, now: func() time.Duration { return time.Since(start) }}
 	r.listened, r.opened, r.told = make(chan struct{}), map[[32]byte]bool{}, map[string]told{}
-	r.raw = r.now
+	r.raw, r.after = r.now, func(d time.Duration, f func()) { time.AfterFunc(d, f) }
 	if clock := stamp.SystemClock(); clock != nil {
 		r.raw = func() time.Duration { return clock().After }
 	}
@@ -157,28 +161,35 @@ func (r *Roster) watch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.now()
-	if r.round == 0 || now-r.lastTick > stallLimit || r.call == nil && r.mostAreLate(now) {
+	if r.graces == 0 || now-r.lastTick >= stallLimit || r.call == nil && r.mostAreLate(now) {
 		r.beginGracePeriod(now)
 	}
 	r.lastTick = now
 	r.compareClocks(now)
 	r.writeNotes(now)
-	if r.call != nil && !r.gracePeriodOver(now) {
+	if r.call != nil && (!r.gracePeriodOver(now) || !r.catchUp()) {
+		for _, m := range r.members {
+			m.missRolls(now - answerLimit)
+		}
 		return
 	}
 	r.call = nil
+	var lost []*Member
 	for _, m := range r.members {
-		if v := m.view.Load(); v.present && v.overdue(now) > silenceLimit {
+		if v := m.view.Load(); v.present && (v.overdue(now) > silenceLimit || m.owesAnswer(now)) {
 			r.cfg.Log.Warn("verifier is down", "verifier", m.name)
 			m.change(func(v *view) {
-				// Another coordinator may have heard a beat or two more. A pass
-				// from a later beat than this was issued after the return.
+				// Another coordinator may have heard a beat or two more.
 				v.present, v.lostUntil = false, v.Clock+v.Interval()+silenceLimit-beat.Interval
 			})
+			lost = append(lost, m)
 		}
 	}
 	r.readDates(now)
 	r.readyUntil.Store(int64(now + stallLimit))
+	for _, m := range lost {
+		m.missRolls(now)
+	}
 	if !r.hasListened {
 		r.hasListened = true
 		close(r.listened)
@@ -189,7 +200,7 @@ func (r *Roster) mostAreLate(now time.Duration) bool {
 	present, late := 0, 0
 	for _, m := range r.members {
 		// Those that the last grace period missed are known to be silent already.
-		if v := m.view.Load(); v.present && !v.Stopping && m.round == r.round {
+		if v := m.view.Load(); v.present && !v.Stopping && m.aliveAt >= r.graceBegan {
 			present++
 			if !v.connected || v.overdue(now) > lateLimit {
 				late++
@@ -201,42 +212,34 @@ func (r *Roster) mostAreLate(now time.Duration) bool {
 
 func (r *Roster) beginGracePeriod(now time.Duration) {
 	r.readyUntil.Store(0)
-	r.round++
-	r.call = &gracePeriod{began: now}
+	r.graces++
+	r.call, r.graceBegan = &gracePeriod{}, now
 	for _, m := range r.members {
-		for _, s := range m.streams {
-			r.callOn(s)
-		}
+		m.call(now)
 	}
 }
 
-// callOn posts a call. A new round in it makes the verifier beat at once.
-func (r *Roster) callOn(s *stream) {
-	if s.post(beat.Call{Round: r.round, Notes: r.notes.unsent(s.notes), Coordinators: r.coordinators}) {
-		s.notes = r.notes.versions
-	}
-}
-
-// answer notes that a verifier has been heard since the latest grace period began.
-func (r *Roster) answer(m *Member, now time.Duration) {
-	if c := r.call; c != nil && m.round != r.round {
+// answer notes that a verifier has answered a call that was sent at that time.
+func (r *Roster) answer(m *Member, called, now time.Duration) {
+	if c := r.call; c != nil && m.aliveAt < r.graceBegan && called >= r.graceBegan {
 		if !c.answered {
 			c.answered, c.firstAnswer = true, now
 		}
 		c.lastAnswer = now
 	}
-	m.round = r.round
+	m.aliveAt = max(m.aliveAt, called)
+	m.answerRolls()
 }
 
 func (r *Roster) gracePeriodOver(now time.Duration) bool {
 	var present, missing int
-	knowsFleet := r.round > 1 || r.expecting // after the first call, those present are the fleet
+	knowsFleet := r.graces > 1 || r.expecting // after the first call, those present are the fleet
 	for _, m := range r.members {
 		v := m.view.Load()
 		if v.present {
 			present++
 		}
-		if awaited := v.present || m.expected && r.round == 1; awaited && m.round != r.round {
+		if awaited := v.present || m.expected && r.graces == 1; awaited && m.aliveAt < r.graceBegan {
 			missing++
 		}
 	}
@@ -247,6 +250,6 @@ func (r *Roster) gracePeriodOver(now time.Duration) bool {
 		return now-c.lastAnswer > gracePeriodQuiet || now-c.firstAnswer > gracePeriodLimit
 	default:
 		// If a whole fleet stays silent, it is the coordinator that is cut off.
-		return present < crowd && now-c.began > gracePeriodQuiet
+		return present < crowd && now-r.graceBegan > gracePeriodQuiet
 	}
 }

@@ -21,9 +21,10 @@ var quiet = slog.New(slog.DiscardHandler)
 // A rig drives a roster by hand, on a clock of its own.
 type rig struct {
 	*Roster
-	t     *testing.T
-	clock time.Duration
-	fleet []*fake
+	t      *testing.T
+	clock  time.Duration
+	fleet  []*fake
+	timers []func() // for the next tick
 }
 
 // A fake is a verifier's end of a stream.
@@ -51,6 +52,7 @@ func coldRig(t *testing.T, n int) *rig {
 	r := &rig{Roster: New(Config{Log: quiet}), t: t, clock: time.Minute}
 	r.now = func() time.Duration { return r.clock }
 	r.raw = r.now
+	r.after = func(_ time.Duration, f func()) { r.timers = append(r.timers, f) }
 	var names []string
 	for i := range n {
 		f := &fake{Member: r.Member(fmt.Sprint("v", i))}
@@ -72,12 +74,23 @@ func (r *rig) kill(f *fake) {
 	r.detach(f.Member, f.stream)
 }
 
-func (r *rig) beat(f *fake) { require.NoError(r.t, r.hear(f.Member, f.stream, r.nextBeat(f))) }
+// beat sends a beat, and answers the call that it brings if that has a new round, as a verifier does.
+func (r *rig) beat(f *fake) {
+	for again := true; again; again = f.readCalls() {
+		require.NoError(r.t, r.hear(f.Member, f.stream, r.nextBeat(f)))
+	}
+}
 
-func (r *rig) nextBeat(f *fake) beat.Beat {
+func (f *fake) readCalls() (newRound bool) {
+	last := f.round
 	for len(f.stream.outbox) > 0 {
 		f.round = (<-f.stream.outbox).(beat.Call).Round
 	}
+	return f.round != last
+}
+
+func (r *rig) nextBeat(f *fake) beat.Beat {
+	f.readCalls()
 	f.status.Clock = r.clock - f.born
 	return beat.Beat{Status: f.status, Wall: today + r.clock + f.wrong, Round: f.round}
 }
@@ -85,6 +98,11 @@ func (r *rig) nextBeat(f *fake) beat.Beat {
 func (r *rig) run(d time.Duration) {
 	for range d / tick {
 		r.clock += tick
+		timers := r.timers
+		r.timers = nil
+		for _, fire := range timers {
+			fire()
+		}
 		for _, f := range r.fleet {
 			if !f.silent && r.clock%beat.Interval == 0 {
 				r.beat(f)

@@ -36,6 +36,7 @@ type stream struct {
 	relayed int // counts the notes that its reader has had
 
 	// Guarded by roster.mu.
+	round   time.Duration    // of its last call
 	callDue time.Duration    // on the verifier's clock
 	notes   [beat.Topics]int // the versions that it has been sent
 	waiting map[wire.ChallengeID]chan []byte
@@ -169,11 +170,10 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 			return errReplaced // the last words of an earlier run
 		}
 		m.keepStreams(0, s)
-		v, m.round = view{issuer: wire.NewPassIssuer(b.PassKey), slow: v.slow}, 0
+		v, m.aliveAt = view{Status: b.Status, issuer: wire.NewPassIssuer(b.PassKey), slow: v.slow}, 0
+		v.adopt(m.hearsay)
 		m.gauges.restart()
-		if r.hasListened { // it was out of reach until now, whoever else has heard this run
-			v.lostUntil = max(0, b.Clock-beat.IdleInterval-silenceLimit)
-		}
+		defer m.missRolls(now)
 		r.firstHeard = cmp.Or(r.firstHeard, now)
 	}
 	m.gauges.hear(heardAt, b.Clock)
@@ -181,22 +181,40 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		m.keepStreams(maxStreams-1, s)
 		m.streams = append(m.streams, s)
 	}
-	if b.Round == r.round {
-		r.answer(m, now)
-	}
-	if b.Clock >= s.callDue {
-		r.callOn(s)
-		s.callDue = b.Clock.Truncate(beat.CallEvery) + beat.CallEvery
-	}
+	v.missed = v.missed || v.present && v.overdue(now) > silenceLimit && !r.Ready()
 	if b.Clock >= v.Clock { // beats on two streams can cross
-		if !v.present && v.heardAt > 0 {
-			r.cfg.Log.Info("verifier is back", "verifier", m.name)
-		}
-		v.Status, v.wall, v.heardAt, v.present = b.Status, b.Wall, now, true
+		v.Status, v.wall, v.heardAt = b.Status, b.Wall, now
+	}
+	called := time.Duration(min(b.Round, uint64(s.round)))
+	if !v.present && called > m.aliveAt && now-called <= answerLimit {
+		r.welcome(m, &v)
 	}
 	v.connected = true
-	m.view.Store(&v)
+	if m.view.Store(&v); v.present {
+		r.answer(m, called, now)
+	}
+	switch {
+	case s.round == 0 || !v.present && called == s.round:
+		r.callOn(s, now)
+	case b.Clock >= s.callDue:
+		r.callOn(s, s.round)
+	default:
+		return nil
+	}
+	s.callDue = b.Clock.Truncate(beat.CallEvery) + beat.CallEvery
 	return nil
+}
+
+// welcome makes a verifier present.
+func (r *Roster) welcome(m *Member, v *view) {
+	if v.present = true; !r.hasListened {
+		return
+	}
+	if v.lostUntil > 0 {
+		r.cfg.Log.Info("verifier is back", "verifier", m.name)
+	}
+	// It was out of reach until now. Another coordinator may have heard it for a part of that time, but this one cannot tell which.
+	v.lostUntil = max(v.lostUntil, v.Clock-beat.IdleInterval-silenceLimit)
 }
 
 // Twins names the verifiers that are running twice. Each takes the other's place in turn, so few of their reports count.
@@ -220,5 +238,6 @@ func (r *Roster) detach(m *Member, s *stream) {
 	m.streams = slices.DeleteFunc(m.streams, func(other *stream) bool { return other == s })
 	if len(m.streams) == 0 {
 		m.change(func(v *view) { v.connected = false })
+		m.missRolls(r.now())
 	}
 }

@@ -69,7 +69,7 @@ type Beat struct {
 	marked bool // the round had roundMark, since the verifier does not know it
 }
 
-// Call tells a verifier that the coordinator is listening.
+// Call tells a verifier that the coordinator is listening. If its Round is a new one, the verifier beats at once.
 type Call struct {
 	Round        uint64
 	Notes        [Topics][]byte // each is empty if it has not changed
