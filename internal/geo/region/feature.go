@@ -46,6 +46,11 @@ type geometry interface {
 	addTo(c *contents, name string) error
 }
 
+// unreadable stands for a part of a file that may have polygons, but cannot be read. The file is refused if it is chosen.
+type unreadable struct{ cause error }
+
+func (u unreadable) addTo(*contents, string) error { return u.cause }
+
 // label names the feature in a message.
 func (f feature) label() string {
 	for _, property := range []string{"name", "NAME", "Name", "id"} {

@@ -1,15 +1,12 @@
 package region
 
 import (
-	"archive/zip"
 	"bytes"
 	"compress/bzip2"
 	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
-	"path"
-	"strings"
 
 	"github.com/gabriel-vasile/mimetype"
 	"github.com/klauspost/compress/zstd"
@@ -84,81 +81,4 @@ func readPlain(data []byte) ([]feature, error) {
 	}
 	return nil, fmt.Errorf("the file is %s, not GeoJSON, TopoJSON, KML or a zipped Shapefile: if it holds polygons, convert it with %s",
 		mimetype.Detect(data), convert)
-}
-
-// archive is a zip file. What is unpacked from it shares one limit.
-type archive struct {
-	members map[string]*zip.File // by name in lower case
-	left    int
-}
-
-// read returns a member, or nil if there is none of that name.
-func (a *archive) read(name string) ([]byte, error) {
-	member := a.members[strings.ToLower(name)]
-	if member == nil {
-		return nil, nil
-	}
-	r, err := member.Open()
-	return unpack(r, err, &a.left)
-}
-
-// maxLayers limits the boundary files in a zip.
-const maxLayers = 100
-
-// readZip reads every boundary file of a zip, each as a layer. A KMZ file is a zip too.
-func readZip(data []byte) (features []feature, err error) {
-	files, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
-	if err != nil {
-		return nil, fmt.Errorf("the file cannot be unpacked: %w", err)
-	}
-	a := archive{members: map[string]*zip.File{}, left: MaxBytes}
-	var layers []string
-	for _, member := range files.File {
-		a.members[strings.ToLower(member.Name)] = member
-		switch strings.ToLower(path.Ext(member.Name)) {
-		case ".shp", ".kml", ".geojson", ".topojson", ".json":
-			if !strings.HasPrefix(path.Base(member.Name), "._") { // macOS adds one of these for each file
-				layers = append(layers, member.Name)
-			}
-		}
-	}
-	if len(layers) == 0 || len(layers) > maxLayers {
-		return nil, fmt.Errorf("the zip has %d Shapefiles, KML, GeoJSON or TopoJSON files, and needs 1 to %d: unpack it, and convert the boundary with %s",
-			len(layers), maxLayers, convert)
-	}
-	for _, name := range layers {
-		if err := checkLayerName(name); err != nil {
-			return nil, err
-		}
-		found, err := a.readLayer(name)
-		if errors.Is(err, errUntyped) && len(layers) > 1 {
-			continue // metadata
-		} else if err != nil {
-			return nil, fmt.Errorf("%.80q: %w", name, err)
-		}
-		joined := map[string]string{} // so that features share one copy of a name
-		for _, f := range found {
-			if joined[f.layer] == "" {
-				joined[f.layer] = path.Join(strings.TrimSuffix(name, path.Ext(name)), f.layer)
-			}
-			f.layer = joined[f.layer]
-			features = append(features, f)
-		}
-		if len(features) > maxObjects {
-			return nil, errTooManyObjects
-		}
-	}
-	return features, nil
-}
-
-func (a *archive) readLayer(name string) ([]feature, error) {
-	extension := path.Ext(name)
-	if strings.EqualFold(extension, ".shp") {
-		return readShapefile(a, strings.TrimSuffix(name, extension))
-	}
-	data, err := a.read(name)
-	if err != nil {
-		return nil, err
-	}
-	return readPlain(data)
 }

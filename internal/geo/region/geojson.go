@@ -37,6 +37,33 @@ type object struct {
 	Objects   map[string]*object `json:"objects"`
 	Arcs      jsontext.Value     `json:"arcs"`
 	Transform *transform         `json:"transform"`
+
+	Others jsontext.Value `json:",embed"`
+}
+
+// mayHoldRings reports whether JSON that is not understood names what GeoJSON, TopoJSON or Esri JSON keeps rings in.
+var mayHoldRings = regexp.MustCompile(`(?i)"(coordinates|arcs|rings)"\s*:\s*\[\s*\[`).Match
+
+// checkMembers refuses an object with rings in a member that its type does not read.
+func (o *object) checkMembers() error {
+	polygonal := o.Type == "Polygon" || o.Type == "MultiPolygon"
+	hasOwn := o.Geometry != nil || len(o.Features)+len(o.Geometries)+len(o.Objects) > 0 || polygonal
+	var stray string
+	switch nested := func(list jsontext.Value) bool { return bytes.Count(list, []byte("[")) > 1 }; {
+	case o.Geometry != nil && o.Type != "Feature":
+		stray = `"geometry"`
+	case len(o.Features) > 0 && o.Type != "FeatureCollection":
+		stray = `"features"`
+	case len(o.Geometries) > 0 && o.Type != "GeometryCollection":
+		stray = `"geometries"`
+	case nested(o.Coordinates) && !polygonal && o.Type != "MultiPoint" && !strings.HasSuffix(o.Type, "LineString"):
+		stray = `"coordinates"`
+	case !hasOwn && mayHoldRings(o.Others): // Beside the proper member, it is a copy in another system, or a label's outline.
+		stray = "a member whose name is unknown or misspelt"
+	default:
+		return nil
+	}
+	return fmt.Errorf("a %.40s has a border in %s, where that type has none", o.Type, stray)
 }
 
 // properties is the one member in which names may repeat. Anywhere else that would leave the border in doubt.
@@ -116,6 +143,9 @@ func readJSON(text []byte) (features []feature, err error) {
 		if err := top.checkCRS(); err != nil {
 			return nil, err
 		}
+		if err := top.checkMembers(); err != nil && (top.Type == "FeatureCollection" || top.Type == "Topology") {
+			return nil, err
+		}
 		members := []*object{&top}
 		switch top.Type {
 		case "":
@@ -152,6 +182,9 @@ func (o *object) feature(number int) (feature, error) {
 	}
 	if err := o.checkCRS(); err != nil {
 		return f, fmt.Errorf("%s: %w", f.label(), err)
+	}
+	if err := o.checkMembers(); err != nil && o.Type == "Feature" {
+		f.geometry = unreadable{fmt.Errorf("%s: %w", f.label(), err)}
 	}
 	return f, nil
 }
@@ -224,7 +257,9 @@ func (o *object) eachPolygonal(c *contents, name string, add func(g *object, nam
 	}
 	switch o.Type {
 	case "Polygon", "MultiPolygon":
-		return add(o, name)
+		if err := add(o, name); err != nil {
+			return err
+		}
 	case "GeometryCollection":
 		for i, member := range o.Geometries {
 			if err := member.eachPolygonal(c, fmt.Sprintf("%.200s, geometry %d", name, i+1), add); err != nil {
@@ -238,6 +273,9 @@ func (o *object) eachPolygonal(c *contents, name string, add func(g *object, nam
 		return fmt.Errorf(`%s has no "type" member, so it is not GeoJSON`, name)
 	default:
 		return fmt.Errorf("%s has the type %.40q, where a Polygon or MultiPolygon is needed", name, o.Type)
+	}
+	if err := o.checkMembers(); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
 }

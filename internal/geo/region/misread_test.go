@@ -92,10 +92,25 @@ func TestNoRingOfAKMLFileIsDropped(t *testing.T) {
 		{"</innerBoundaryIs>", coordinates, "a ring that is not"},
 		{"</Folder>", "<Placemark>" + ring + "</Placemark>", "feature 2 has a ring"},
 		{"</Folder>", "<Polygon>" + outer + "</Polygon>", "outside any Placemark"},
+		{"</Folder>", "<placemark><polygon/></placemark>", "outside any Placemark"},
+		{"</Folder>", "<NetworkLink><Link><href>islands.kml</href></Link></NetworkLink>", "NetworkLink"},
+		{"</Polygon>", "<InnerBoundaryIs>" + ring + "</InnerBoundaryIs>", "a ring that is not"},
+		{"</innerBoundaryIs>", "<LineString>" + coordinates + "</LineString>", "a ring that is not"},
+		{"</innerBoundaryIs>", "<Polygon>" + outer + "</Polygon>", "a ring that is not"},
+		{"</innerBoundaryIs>", "<LinearRing><coordinate>1,1 2,1 2,2 1,1</coordinate></LinearRing>", "a ring that is not"},
+		{"</innerBoundaryIs>", "<LinearRing>1,1 2,1 2,2 1,1</LinearRing>", "a ring that is not"},
+		{"</MultiGeometry>", "<polygon>" + coordinates + "</polygon>", "a ring that is not"},
+		{"</innerBoundaryIs>", "<LinearRing><coordinates>1,1,0, 2,1,0, 2,2,0, 1,1,0</coordinates></LinearRing>", "spaces between positions"},
+		{"</innerBoundaryIs>", "<LinearRing><coordinates>1,1 2,1, 2,2 1,2 1,1</coordinates></LinearRing>", "spaces between positions"},
 	} {
 		_, err := Parse(before(c[0], c[1]), Options{})
 		assert.ErrorContains(t, err, c[2], c[:2])
 	}
+	mustParse(t, string(before("</Polygon>", "<extrude>1</extrude><altitudeMode>clampToGround</altitudeMode>")))
+	_, err := Parse(before("</Folder>", "<NetworkLink/>"), Options{Where: []string{"code=8"}})
+	assert.NoError(t, err)
+	_, err = Parse(before("</SchemaData>", `<SimpleData name="code">9</SimpleData>`), Options{Where: []string{"code=9"}})
+	assert.ErrorContains(t, err, `"code" twice`)
 	wrapped := before("</MultiGeometry>", "<MultiPolygon><Polygon>"+outer+"</Polygon></MultiPolygon>")
 	assert.Len(t, mustParse(t, string(wrapped)).Rings(), 3)
 }
@@ -120,4 +135,68 @@ func TestALayersNameIsBounded(t *testing.T) {
 		_, err := Parse(file, Options{})
 		assert.ErrorContains(t, err, "over the limit of 1024 bytes")
 	}
+}
+
+func TestNoRingOfAJSONFileIsDropped(t *testing.T) {
+	const rings = `[[[20,0],[21,0],[21,1],[20,0]]]`
+	const island = `{"type":"Polygon","coordinates":` + rings + `}`
+	beside := func(feature string) string {
+		return `{"type":"FeatureCollection","features":[{"type":"Feature","geometry":` + polygonOf(square) + `},` + feature + `]}`
+	}
+	for file, refusal := range map[string]string{
+		beside(`{"type":"Feature","Geometry":` + island + `}`):                                       "misspelt",
+		beside(`{"type":"Feature","coordinates":` + rings + `}`):                                     `"coordinates"`,
+		beside(`{"type":"Feature","geometries":[` + island + `]}`):                                   `"geometries"`,
+		beside(`{"type":"GeometryCollection","geometry":` + island + `}`):                            `"geometry"`,
+		beside(`{"type":"Point","coordinates":` + rings + `}`):                                       `"coordinates"`,
+		polygonOf(square) + `{"type":"FeatureCollection","Features":[` + island + `]}`:               "misspelt",
+		polygonOf(square, `[[4,4,6,4,6,6,4,4]]`):                                                     "has 8 numbers",
+		`{"type":"Topology","objects":{"a":` + topoSquare + `,"b":{"arcs":[[2]]}},` + topoArcs + `}`: `no "type"`,
+	} {
+		_, err := Parse([]byte(file), Options{})
+		assert.ErrorContains(t, err, refusal, file)
+	}
+	mustParse(t, beside(`{"type":"Feature","geometry":null,"bbox":[1,2,3,4],"coordinates":[1,2]}`))
+}
+
+func TestNoRingOfAShapefileIsDropped(t *testing.T) {
+	const record = shapeHeader + recordHeader
+	for refusal, change := range map[string][2]int{"MultiPatch": {record, 31}, "damaged": {record + polygonHeader, 5}} {
+		shp := []byte(shpOf(shpSquare, shpOther))
+		shp[change[0]] = byte(change[1])
+		_, err := Parse(zipOf(t, "s.shp", string(shp), "s.prj", prjNAD83), Options{})
+		assert.ErrorContains(t, err, refusal)
+	}
+}
+
+func TestNoMemberOfAZipIsTakenForAnother(t *testing.T) {
+	wanted, other := polygonOf(square, hole), polygonOf(square)
+	for layer, members := range map[string][]string{
+		"CO":         {"CO.geojson", wanted, "co.geojson", other},
+		"border.kml": {"border.kml", kmlSquare, "border.geojson", other},
+		"S":          {"S.shp", shpOf(shpSquare), "S.prj", prjNAD83, "s.shp", shpOf(shpOther), "s.prj", prjNAD83, "s.dbf", dbfOf("*gone")},
+		"a":          {"a.geojson", wanted, "esri.json", `{"rings":[[[20,0],[21,0],[21,1],[20,0]]]}`},
+	} {
+		file := zipOf(t, members...)
+		r, err := Parse(file, Options{Layer: layer})
+		require.NoError(t, err, layer)
+		assert.Equal(t, mustParse(t, wanted).Hash(), r.Hash(), layer)
+		if _, err = Parse(file, Options{}); layer != "S" {
+			assert.Error(t, err, layer)
+		}
+	}
+	_, err := Parse(zipOf(t, "a.geojson", wanted, "a.geojson", other), Options{})
+	assert.ErrorContains(t, err, "two layers named")
+}
+
+func TestAStepAcrossTheCutIsNoBand(t *testing.T) {
+	for _, ring := range []string{
+		`[[177,-19],[180,-19],[180,-19],[-180,-19],[-180,-19],[-178,-19],[-178,-16],[-180,-16],[-180,-16],[180,-16],[180,-16],[177,-16],[177,-19]]`,
+		`[[177,-19],[180,-19.000001],[180,-19],[-180,-19],[-180,-19.000001],[-178,-17],[-180,-16.000001],[-180,-16],[180,-16],[180,-16.000001],[177,-19]]`,
+		`[[177,-19],[180,-20],[180,-19],[-180,-19],[-180,-18.5],[-178,-17],[-180,-16.5],[-180,-16],[180,-16],[180,-15],[177,-19]]`,
+	} {
+		_, err := Parse([]byte(polygonOf(ring)), Options{})
+		assert.ErrorContains(t, err, "either way around the Earth", ring)
+	}
+	mustParse(t, polygonOf(`[[-180,10],[-180,10],[180,10],[180,10],[180,20],[-180,20],[-180,20],[-180,10]]`))
 }

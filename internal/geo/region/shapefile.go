@@ -24,11 +24,11 @@ const (
 	polygonHeader = 44 // type, box, and the numbers of rings and points
 )
 
-func readShapefile(a *archive, stem string) ([]feature, error) {
-	files := map[string][]byte{}
-	for _, extension := range []string{".shp", ".shx", ".dbf", ".prj", ".cpg"} {
+func readShapefile(a *archive, shp []byte, stem string) ([]feature, error) {
+	files := map[string][]byte{".shp": shp}
+	for _, extension := range []string{".shx", ".dbf", ".prj", ".cpg"} {
 		var err error
-		if files[extension], err = a.read(stem + extension); err != nil {
+		if files[extension], err = a.readSideFile(stem, extension); err != nil {
 			return nil, err
 		}
 	}
@@ -138,8 +138,10 @@ func (r shapeRecord) addTo(c *contents, name string) error {
 	case 3, 13, 23:
 		c.lines++
 		return nil
-	default:
+	case 0, 1, 11, 21, 8, 18, 28: // nothing, or points
 		return nil
+	default:
+		return fmt.Errorf("%s is a MultiPatch, or a shape of an unknown type: export it as a polygon", name)
 	}
 	if r.wrongSystem != nil {
 		return r.wrongSystem
@@ -151,7 +153,7 @@ func (r shapeRecord) addTo(c *contents, name string) error {
 	number := func(at int) float64 { return math.Float64frombits(littleEndian.Uint64(s[at:])) }
 	rings, points := count(36), count(40)
 	first := polygonHeader + 4*rings
-	if first+16*points > len(s) {
+	if first+16*points > len(s) || points > 0 && (rings == 0 || count(polygonHeader) != 0) {
 		return errCutShort
 	}
 	if err := c.reserve(points + rings); err != nil {

@@ -47,7 +47,7 @@ func readTopology(top *object) (features []feature, err error) {
 			members = o.Geometries
 		}
 		for i, member := range members {
-			if member == nil || member.Type == "" { // a feature with no geometry
+			if member == nil || member.Type == "" && len(member.Arcs) <= len("null") && len(member.Geometries) == 0 { // a feature with no geometry
 				continue
 			}
 			f, err := member.feature(i + 1)
