@@ -3,6 +3,7 @@ package api
 import (
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/hex"
 	"time"
 )
 
@@ -29,6 +30,9 @@ type JWK struct {
 	// Endorsement is the audit key's signature of EndorsedMessage.
 	Endorsement Bytes `json:"endorsement"`
 }
+
+// SigningKeyID returns the id of a signing key.
+func SigningKeyID(key ed25519.PublicKey) string { return hex.EncodeToString(key[:6]) }
 
 // NewJWK returns the JWK of a signing key.
 func NewJWK(id string, key ed25519.PublicKey, endorsement []byte) JWK {

@@ -40,7 +40,13 @@ type Span struct {
 
 // Export writes a tenant's verdicts to the file at path, with all that Verify needs. If the file
 // holds an earlier export with the same options, whole or interrupted, it adds what is missing.
-func Export(ctx context.Context, service *client.Client, path string, options ExportOptions) (Span, error) {
+// What it adds to a whole export waits in path+".part" until it is signed. A second run on the same file is refused meanwhile.
+func Export(ctx context.Context, service *client.Client, path string, options ExportOptions) (_ Span, err error) {
+	file, err := openExport(path)
+	if err != nil {
+		return Span{}, err
+	}
+	defer func() { err = errors.Join(err, file.finish()) }()
 	first, last, closing, err := plan(ctx, service, options)
 	if err != nil {
 		return Span{}, err
@@ -50,7 +56,7 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 		return Span{}, err
 	}
 	before := place{first.After, first.Chain}
-	file, at, err := resume(path, &first, options.After, func(at place) error {
+	at, err := file.resume(&first, options.After, func(at place) error {
 		same, err := before, error(nil)
 		if at.seq != before.seq {
 			same, err = placeAt(ctx, service, at.seq)
@@ -61,9 +67,9 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 		return err
 	})
 	if err != nil {
-		return Span{}, err
+		return Span{}, fmt.Errorf("%s: %w", path, err)
 	}
-	e := &exporter{service: service, file: file, version: first.Version, written: map[any]bool{}}
+	e := &exporter{service: service, file: file.to, version: first.Version, written: map[any]bool{}}
 	prepare := func(records []api.Record) (page, error) { return e.pageOf(records, nil) }
 	err = readRange(ctx, service, at, last, prepare, func(p page, end uint64) error {
 		err := e.write(ctx, p)
@@ -76,9 +82,9 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 		if closing.Keys = keys.Keys; first.chainOnly() {
 			closing.Checkpoint = ""
 		}
-		err = writeLine(file, line{End: &closing})
+		err = writeLine(file.to, line{End: &closing})
 	}
-	return Span{first.Tenant, first.After, last}, errors.Join(err, file.Sync(), file.Close())
+	return Span{first.Tenant, first.After, last}, err
 }
 
 // plan finds where the export starts and ends, and what vouches for its end.

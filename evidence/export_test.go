@@ -120,11 +120,10 @@ func (s *service) alterEveryByte(export []byte) {
 	t := s.t
 	want, err := s.verify(export, evidence.VerifyOptions{})
 	require.NoError(t, err)
-	// These matter to nobody: the spare bits of padded base64, and a key's labels. In an extract, no token names a key by its id.
+	// These matter to nobody: the spare bits of padded base64, and a key's labels.
 	harmless := func(i int) bool {
 		before := string(export[max(i-12, 0):i])
-		inID := want.Extract != nil && bytes.Contains(export[max(i-18, 0):i], []byte(`"kid":"`))
-		return inID || export[i+1] == '=' || strings.Contains(before, `"alg":"`) || strings.Contains(before, `"use":"`)
+		return export[i+1] == '=' || strings.Contains(before, `"alg":"`) || strings.Contains(before, `"use":"`)
 	}
 	for i := range len(export) - 1 {
 		export[i] ^= 1

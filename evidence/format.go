@@ -57,6 +57,25 @@ func (s *start) chainOnly() bool {
 	return s.Version == chainVersion || s.Version == exportVersion && s.Challenge != ""
 }
 
+// checkMembers refuses those that nothing would check in a file of this kind, since a reader might take them for signed.
+func (s *start) checkMembers(last *end) error {
+	extract := s.Extract != nil
+	for _, member := range []struct {
+		name  string
+		stray bool
+	}{
+		{"a checkpoint on its first line", !extract && s.Checkpoint != ""},
+		{"a proof of its start", len(s.Proof) > 0 && s.Tree == nil},
+		{"a chain before its verdict", s.Challenge != "" && s.Chain != ""},
+		{"a head or a checkpoint on its last line", extract && last != nil && last.Head+last.Checkpoint != ""},
+	} {
+		if member.stray {
+			return fmt.Errorf("it has %s, which such a file does not have", member.name)
+		}
+	}
+	return nil
+}
+
 // entry is a stored verdict, and beside it what a person looks for, which Verify holds to the record.
 type entry struct {
 	gist
@@ -146,6 +165,8 @@ func parseLine(text []byte) (l line, err error) {
 	}
 	if l.Start != nil && (l.Start.Version < chainVersion || l.Start.Version > exportVersion) {
 		return l, fmt.Errorf("export format %d is unknown to this version", l.Start.Version)
+	} else if l.Start != nil {
+		return l, l.Start.checkMembers(nil)
 	}
 	return l, nil
 }

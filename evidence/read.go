@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -12,7 +11,7 @@ import (
 )
 
 // ReadPeriod reads the records that were saved at or after from, and before to. It passes each page to prepare, and passes
-// the results to take in order. It fetches and prepares several pages at once, and holds only those in memory. It checks
+// the results to take in order. It prepares several pages at once, and holds only those in memory. It checks
 // nothing, so the records are the service's word.
 func ReadPeriod[T any](ctx context.Context, service *client.Client, from, to time.Time,
 	prepare func([]api.Record) (T, error), take func(T) error,
@@ -21,30 +20,10 @@ func ReadPeriod[T any](ctx context.Context, service *client.Client, from, to tim
 	if err != nil {
 		return "", err
 	}
-	after, err := lastBefore(ctx, service, from, head.Seq)
-	if err != nil {
-		return "", err
-	}
-	last, err := lastBefore(ctx, service, to, head.Seq)
-	if err != nil {
-		return "", err
-	}
-	inPeriod := func(records []api.Record) (T, error) { // After a jump in the numbers, a page can end beyond last.
-		return prepare(slices.DeleteFunc(records, func(r api.Record) bool { return r.Seq > last }))
-	}
-	return head.Tenant, readRange(ctx, service, after, last, inPeriod, func(page T, _ uint64) error { return take(page) })
-}
-
-// lastBefore returns the number just before that of the first verdict that was saved at or after a time, or else last.
-func lastBefore(ctx context.Context, service *client.Client, moment time.Time, last uint64) (uint64, error) {
-	for records, err := range (&Selection{From: moment}).pages(ctx, service, last) {
-		if err != nil {
-			return 0, err
-		} else if len(records) > 0 {
-			return records[0].Seq - 1, nil
-		}
-	}
-	return last, nil
+	// The ledger's time can go back at a new epoch, so a period is no one range of numbers, and only the service can find its pages.
+	period := ExtractOptions{Selection: Selection{From: from, To: to}}
+	_, err = each(ctx, service, period, head, func(_ context.Context, records []api.Record) (T, error) { return prepare(records) }, take)
+	return head.Tenant, err
 }
 
 var errJump = errors.New("the sequence numbers jump")

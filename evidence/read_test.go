@@ -39,3 +39,22 @@ func TestAPeriodIsReadWholeAndInOrderAcrossARestore(t *testing.T) {
 		assert.Equal(t, seqs[period[0]:period[1]], read, period)
 	}
 }
+
+func TestAPeriodIsReadWholeThoughTimeWentBack(t *testing.T) {
+	s := newService(t)
+	s.grow(5)
+	for i, timeMs := range []int64{500, 1100, 9000, 1200, 700} {
+		s.log[i].TimeMs = timeMs
+	}
+	var read []uint64
+	_, err := evidence.ReadPeriod(t.Context(), s.client(), time.UnixMilli(1000), time.UnixMilli(2000),
+		func(records []api.Record) ([]api.Record, error) { return records, nil },
+		func(records []api.Record) error {
+			for _, r := range records {
+				read = append(read, r.Seq)
+			}
+			return nil
+		})
+	require.NoError(t, err)
+	assert.Equal(t, []uint64{2, 4}, read)
+}

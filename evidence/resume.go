@@ -6,51 +6,88 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 )
 
-// resume opens an export for appending, just after its last whole verdict, and returns that
-// verdict's sequence number. It leaves alone a file that is anything but an earlier try at the same export,
-// and gives first that file's start, which is earlier if verdicts after the one asked for have expired since.
-func resume(path string, first *start, asked uint64, inLog func(place) error) (*os.File, uint64, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, 0, err
-	}
-	at, err := rewind(file, first, asked, inLog)
-	if err != nil {
-		return nil, at, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
-	}
-	return file, at, nil
+// An exportFile is an export that one run has open, and locked against others.
+type exportFile struct {
+	*os.File
+	// to takes the new lines. It is the file itself, or an addition if the file is whole.
+	to *os.File
 }
 
-func rewind(file *os.File, first *start, asked uint64, inLog func(place) error) (uint64, error) {
-	at := first.After
-	opening, err := bufio.NewReader(file).ReadSlice('\n')
+// openExport also finishes an earlier run that was stopped while it was joining its addition to the file.
+func openExport(path string) (*exportFile, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	f := &exportFile{file, file}
+	if err = lock(file); err != nil {
+		err = fmt.Errorf("cannot lock it, so another export may be writing it: %w", err)
+	} else if err = f.join(); errors.Is(err, fs.ErrNotExist) {
+		return f, nil
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return f, nil
+}
+
+// resume makes ready to write just after the last whole verdict, and returns that verdict's sequence number.
+// It leaves alone a file that is anything but an earlier try at the same export, and gives first that
+// file's start, which is earlier if verdicts after the one asked for have expired since.
+func (f *exportFile) resume(first *start, asked uint64, inLog func(place) error) (uint64, error) {
+	opening, err := firstLine(f.File)
 	if len(opening) == 0 && errors.Is(err, io.EOF) {
-		return at, writeLine(file, line{Start: first})
+		return first.After, writeLine(f, line{Start: first})
 	}
 	l, parseErr := parseLine(opening)
 	if err != nil || parseErr != nil || l.Start == nil || !l.Start.sameExport(first, asked) {
-		return at, errors.New("the file is not an export of this tenant with these options: name another")
+		return 0, errors.New("the file is not an export of this tenant with these options: name another")
 	}
-	*first, at = *l.Start, l.Start.After
-	verdict, keep, err := lastVerdict(file, int64(len(opening)))
+	*first = *l.Start
+	t, err := readTail(f.File, int64(len(opening)))
+	if err == nil && t.last.seq != 0 {
+		err = inLog(t.last)
+	}
+	if err == nil && t.ended {
+		t, err = f.beginAddition(t, inLog)
+	}
 	if err != nil {
-		return at, err
+		return 0, err
 	}
-	if verdict != nil {
-		if err := inLog(place{verdict.Seq, verdict.Chain}); err != nil {
-			return at, err
+	return max(first.After, t.last.seq), cut(f.to, t.size)
+}
+
+// finish makes all that was written durable, and joins an addition to the file if that has its signed end.
+func (f *exportFile) finish() error {
+	err := f.to.Sync()
+	if f.to != f.File {
+		if err = errors.Join(err, f.to.Close()); err == nil {
+			err = f.join()
 		}
-		at = verdict.Seq
 	}
-	if err := file.Truncate(keep); err != nil {
-		return at, err
+	stat, statErr := f.Stat()
+	if err = errors.Join(err, statErr, f.Close()); err == nil && stat.Size() == 0 {
+		return os.Remove(f.Name())
 	}
-	_, err = file.Seek(keep, io.SeekStart)
-	return at, err
+	return err
+}
+
+func firstLine(file *os.File) ([]byte, error) {
+	return bufio.NewReader(io.NewSectionReader(file, 0, maxLineBytes)).ReadBytes('\n')
+}
+
+// cut ends a file at a size, and has it written from there.
+func cut(file *os.File, size int64) error {
+	err := file.Truncate(size)
+	if err == nil {
+		_, err = file.Seek(size, io.SeekStart)
+	}
+	return err
 }
 
 func (s *start) sameExport(other *start, asked uint64) bool {
@@ -61,28 +98,38 @@ func (s *start) sameExport(other *start, asked uint64) bool {
 	return s.Tenant == other.Tenant && samePlace && s.Challenge == other.Challenge && s.Extract == nil
 }
 
-// lastVerdict returns the last whole verdict after the offset from, and the offset at which its
-// line ends. With none it returns nil and from. It reads only as much of the tail as it needs.
-func lastVerdict(file *os.File, from int64) (*entry, int64, error) {
-	size, err := file.Seek(0, io.SeekEnd)
+// A tail is how a file of lines ends.
+type tail struct {
+	// last is the last whole verdict, if there is any, and size the offset at which its line ends.
+	last place
+	size int64
+	// ended says that a signed end comes after that.
+	ended bool
+}
+
+// readTail looks only at what follows the offset from, and at no more of that than it needs.
+func readTail(file *os.File, from int64) (t tail, _ error) {
+	stat, err := file.Stat()
 	if err != nil {
-		return nil, 0, err
+		return t, err
 	}
 	for window := int64(1 << 20); ; window *= 4 {
-		offset := max(size-window, from)
-		tail := make([]byte, size-offset)
-		if _, err := file.ReadAt(tail, offset); err != nil {
-			return nil, 0, err
+		offset := max(stat.Size()-window, from)
+		text := make([]byte, stat.Size()-offset)
+		if _, err := file.ReadAt(text, offset); err != nil {
+			return t, err
 		}
-		ends := size
-		for _, text := range slices.Backward(slices.Collect(bytes.Lines(tail))) {
-			if l, err := parseLine(text); err == nil && l.Verdict != nil && bytes.HasSuffix(text, []byte("\n")) {
-				return l.Verdict, ends, nil
+		t.size = stat.Size()
+		for _, each := range slices.Backward(slices.Collect(bytes.Lines(text))) {
+			l, err := parseLine(each)
+			if t.ended = t.ended || err == nil && l.End != nil; err == nil && l.Verdict != nil && bytes.HasSuffix(each, []byte("\n")) {
+				t.last = place{l.Verdict.Seq, l.Verdict.Chain}
+				return t, nil
 			}
-			ends -= int64(len(text))
+			t.size -= int64(len(each))
 		}
 		if offset == from {
-			return nil, from, nil
+			return t, nil
 		}
 	}
 }

@@ -21,6 +21,9 @@ func (s *service) selects(r *http.Request, saved ledger.Saved) bool {
 	if from, err := time.Parse(time.RFC3339, r.FormValue("from")); err == nil && !s.careless && saved.TimeMs < from.UnixMilli() {
 		return false
 	}
+	if to, err := time.Parse(time.RFC3339, r.FormValue("to")); err == nil && !s.careless && saved.TimeMs >= to.UnixMilli() {
+		return false
+	}
 	if r.FormValue("subject") == "" || s.careless {
 		return true
 	}

@@ -139,9 +139,10 @@ type verification struct {
 	extract *extract
 	history history
 
-	at      link              // the latest verdict
-	met     map[uint64]judged // at each kept verdict's sequence number
-	summary Summary
+	firstSeq uint64            // that of the first verdict
+	at       link              // the latest verdict
+	met      map[uint64]judged // at each kept verdict's sequence number
+	summary  Summary
 }
 
 type job = func(context.Context) ([]judged, error)
@@ -198,7 +199,7 @@ func (v *verification) note(text []byte) error {
 		return v.begin(l.Start)
 	case l.End != nil:
 		v.end = l.End
-		return nil
+		return v.start.checkMembers(l.End)
 	case l.Key != nil:
 		v.library.keys = append(slices.Clip(v.library.keys), *l.Key)
 		return v.checkEndorsed(*l.Key)
@@ -237,6 +238,9 @@ func (v *verification) follow(next link) error {
 		}
 	} else if v.at.seq != v.start.After || next.seq != v.at.seq+1 {
 		return fmt.Errorf("the export is of verdict %d alone", v.start.After+1)
+	}
+	if v.firstSeq == 0 {
+		v.firstSeq = next.seq
 	}
 	if next.seq != v.at.seq+1 {
 		v.summary.RestoredAfter = append(v.summary.RestoredAfter, v.at.seq)

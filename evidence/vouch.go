@@ -71,6 +71,23 @@ func (v *verification) checkEndorsed(key api.JWK) error {
 	if !key.EndorsedBy(v.auditKey) {
 		return fmt.Errorf("the audit key does not vouch for the signing key %.40q: the export is forged, or of another cluster", key.ID)
 	}
+	// The endorsement covers only the key, and an auditor knows keys by their ids.
+	if public, _ := key.PublicKey(); key.ID != api.SigningKeyID(public) {
+		return fmt.Errorf("the signing key %s is labelled %.40q, which is not that key's id", api.SigningKeyID(public), key.ID)
+	}
+	return nil
+}
+
+// checkStart refuses a start that hides verdicts. The numbers may jump after it, and then the chain does not show
+// which verdict the first one follows. A tree shows that, and so does the head, of the last verdict that has expired.
+func (v *verification) checkStart(head *api.HeadClaims) error {
+	s := v.start
+	switch jumps := v.firstSeq > s.After+1; {
+	case s.Expired && (head.Expired < s.After || jumps && v.firstSeq > head.Expired && (place{s.After, s.Chain}) != place{head.Expired, head.ExpiredChain}):
+		return fmt.Errorf("the export lacks the verdicts up to %d, and the service has not signed that they expired", max(s.After+1, v.firstSeq)-1)
+	case jumps && !s.Expired && s.After != 0 && s.Tree == nil:
+		return fmt.Errorf("nothing signed shows that verdict %d is the first after %d: export it again, to a new file", v.firstSeq, s.After)
+	}
 	return nil
 }
 
@@ -81,8 +98,8 @@ func (v *verification) checkHead() error {
 		head, err := open[api.HeadClaims](v.end.Head, v.end.Keys, api.HeadType)
 		if err != nil {
 			return fmt.Errorf("the head: %w", err)
-		} else if v.start.Expired && head.Expired < v.start.After {
-			return fmt.Errorf("the export lacks the verdicts up to %d, and the service has not signed that they expired", v.start.After)
+		} else if err := v.checkStart(head); err != nil {
+			return err
 		}
 		tenant, signed, v.summary.CompleteAt = head.Tenant, place{head.Seq, head.Chain}, time.UnixMilli(head.ReadMs).UTC()
 	} else {

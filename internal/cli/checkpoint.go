@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -91,11 +92,14 @@ func readKept(cmd *cobra.Command, file string) (string, error) {
 		return kept, nil
 	}
 	var signed struct {
-		Note  string `json:"note"`
-		Token string `json:"token"`
+		Note     string `json:"note"`
+		Token    string `json:"token"`
+		Redacted struct {
+			Token string `json:"token"`
+		} `json:"redacted"`
 	}
 	if err := json.Unmarshal(text, &signed); err != nil {
 		return "", fmt.Errorf("%s: %w", file, err)
 	}
-	return signed.Note + signed.Token, nil
+	return signed.Note + cmp.Or(signed.Token, signed.Redacted.Token), nil
 }

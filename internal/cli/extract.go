@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -23,7 +23,7 @@ var selectors = []string{"subject", "region", "context", "from", "to"}
 // refuseEmptySelectors keeps a variable that was not set from putting everybody's verdicts in the file.
 func refuseEmptySelectors(cmd *cobra.Command, _ []string) error {
 	for _, name := range append([]string{"challenge"}, selectors...) {
-		if flag := cmd.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+		if flag := cmd.Flags().Lookup(name); flag.Changed && strings.TrimSpace(flag.Value.String()) == "" {
 			return usageErrorf("--%s is empty: give it a value, or leave it out", name)
 		}
 	}
@@ -58,17 +58,20 @@ func (a *app) extract(cmd *cobra.Command, service *client.Client, path string, s
 	})
 }
 
-// intoNewFile has write fill a file that does not exist yet.
+// intoNewFile has write fill a file that does not exist yet. It gets its name only once it is whole, since a table that is cut short would look whole.
 func intoNewFile(path string, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
+	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists, and an extract or a table needs a new file: name another", path)
-	} else if err != nil {
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
+	if err != nil {
 		return err
 	}
-	if err = errors.Join(write(file), file.Sync(), file.Close()); err != nil {
-		// A table that is cut short would look whole.
-		return errors.Join(err, os.Remove(path))
+	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return nil
 }

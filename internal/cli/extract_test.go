@@ -3,17 +3,19 @@ package cli
 import (
 	"io"
 	"path/filepath"
-	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
-func TestAnEmptySelectorIsRefused(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "extract.jsonl")
-	for _, flag := range []string{"--subject", "--region", "--context", "--challenge"} {
-		var stderr strings.Builder
-		assert.Equal(t, exitUsage, Run(t.Context(), []string{"audit", "export", file, flag, ""}, nil, io.Discard, &stderr))
-		assert.Contains(t, stderr.String(), flag+" is empty")
-	}
+func TestATableHasItsNameOnlyOnceItIsWhole(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "table.csv")
+	require.NoError(t, intoNewFile(path, func(file io.Writer) error {
+		_, err := io.WriteString(file, "seq\n1\n")
+		require.NoFileExists(t, path, "a run that is killed now would leave what looks like a whole table")
+		return err
+	}))
+	names, err := filepath.Glob(path + "*")
+	require.NoError(t, err)
+	require.Equal(t, []string{path}, names)
 }

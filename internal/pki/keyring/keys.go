@@ -88,7 +88,7 @@ func (k *Keys) Stage(kind api.KeyKind) (*Key, error) {
 		key.ID = hex.EncodeToString(random(4))
 	case api.KeySigning:
 		public := sig.NewSigner(ed25519.NewKeyFromSeed(key.Secret)).Public()
-		key.Public, key.ID = public[:], hex.EncodeToString(public[:6])
+		key.Public, key.ID = public[:], api.SigningKeyID(public[:])
 	case api.KeyAuthority:
 		authority, err := identity.NewAuthority()
 		if err != nil {
