@@ -138,7 +138,9 @@ type AgentAsk struct {
 	ReplyKey Bytes `json:"reply_key"`
 	// FollowUp, if set, asks for a follow-up. It names a failed check, and then that one's follow-ups so far.
 	FollowUp []string `json:"follow_up,omitzero"`
-	// Signature is by the server's key, and covers the other fields.
+	// UnlessIntervalSeconds, if set, has the ask refused with not_due while that is the server's interval.
+	UnlessIntervalSeconds int `json:"unless_interval_seconds,omitzero"`
+	// Signature is by the server's key, and covers the fields up to FollowUp.
 	Signature Bytes `json:"signature"`
 }
 
@@ -149,6 +151,6 @@ type AgentChallenge struct {
 	// SealedToken is the token in a NaCl sealed box for the ask's ReplyKey.
 	SealedToken     Bytes `json:"sealed_token"`
 	IntervalSeconds int   `json:"interval_seconds"`
-	// NextSlotMs, for a server with data, is how long it is until its next slot. Until then it gets no other challenge.
+	// NextSlotMs, for a server with data, is how soon to ask again: at its next slot, or sooner if that is far off.
 	NextSlotMs int64 `json:"next_slot_ms,omitzero"`
 }

@@ -1775,6 +1775,9 @@ components:
           type: array
           maxItems: 3
           items: {$ref: '#/components/schemas/ChallengeID'}
+        unless_interval_seconds:
+          type: integer
+          description: The answer is not_due while this is the server's interval. An agent asks so every 50 s between checks, to learn of another.
         signature:
           type: string
           contentEncoding: base64
@@ -1801,7 +1804,7 @@ components:
           minimum: 0
           maximum: 86400
         next_slot_ms:
-          description: For a server with data, the time until its next slot. Until then every ask gets this same challenge, or not_due.
+          description: For a server with data, how soon to ask again. That is at its next slot, and within 50 s. Until that slot every ask gets this same challenge, or not_due.
           type: integer
         data:
           description: The ask's commitment, if it had one.

@@ -7,7 +7,8 @@ const (
 	StatementType = "regioncheck-statement+jwt"
 	// StatementVersion is that of its claims. Version 1 has no gaps, intervals or commitments, and took the servers to
 	// have been enrolled all day as they were at its end. Version 2 has no edits, and in it an edit could clear a flag.
-	StatementVersion = 3
+	// Version 3 has no edits in gaps, and in it a confirmation could outlast its commitment, border or interval.
+	StatementVersion = 4
 
 	// StatementTitle is the first line of its text.
 	StatementTitle = "RESIDENCY STATEMENT"
@@ -98,7 +99,8 @@ type Gap struct {
 	LastedMs int64 `json:"lasted_ms,omitzero"`
 }
 
-// Edit is a change that the tenant made to a server. A removal is not listed here, since it begins a Gap.
+// Edit is a change that the tenant made to a server, also in a Gap from which it came back. A removal is not listed here,
+// since it begins a Gap.
 type Edit struct {
 	Server string    `json:"server"`
 	Number int       `json:"number"`
@@ -133,7 +135,7 @@ type Sampling struct {
 	UnnoticedPercent int `json:"unnoticed_percent"`
 }
 
-// ServerStatement is a server's time under one enrolment, site and interval.
+// ServerStatement is a server's time under one enrolment, site, interval and commitment.
 type ServerStatement struct {
 	// Number counts the statement's servers from 1. The rows of one server have the same.
 	Number    int    `json:"number,omitzero"`
@@ -174,6 +176,7 @@ type Incident struct {
 }
 
 // BorderUse is a version of a region that the tenant's servers were checked against, first at From and last at To.
+// From is before the period if a confirmation from then reaches into it.
 type BorderUse struct {
 	Region string    `json:"region"`
 	Hash   string    `json:"hash"`

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"regioncheck/api"
@@ -95,6 +96,14 @@ func (c citation) check(e *entry, s *api.Statement) error {
 		return nil
 	case rec.Challenge.Proof() != c.of.Proof || len(rec.Challenge.Policy.Waive) > 0:
 		return fmt.Errorf("it is not a proof of %s under the default rule", c.of.Proof)
+	case len(c.of.Commitments) > 0 && !slices.ContainsFunc(c.of.Commitments, func(use api.CommitmentUse) bool {
+		return rec.Challenge.Data != nil && use.Data == rec.Challenge.Data.String()
+	}):
+		return errors.New("it proves another commitment than those listed for the server")
+	case !slices.ContainsFunc(s.Borders, func(use api.BorderUse) bool {
+		return use.Region == e.Region && use.Hash == hex.EncodeToString(rec.Challenge.RegionHash[:])
+	}):
+		return errors.New("it was judged by a border that is not listed")
 	case e.SavedMs < s.From.UnixMilli() || e.SavedMs > s.To.UnixMilli():
 		return errors.New("it is not from the period")
 	}

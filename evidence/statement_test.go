@@ -12,14 +12,18 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/dataproof"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
 func TestAStatementMustAgreeWithItsEvidence(t *testing.T) {
 	colorado, verdicts := recordtest.NewColorado(t), map[string]*entry{}
+	var data *dataproof.Commitment
 	save := func(at geo.Point, waive ...api.Waiver) string {
-		c := colorado.Check(at, func(terms *challenge.Terms) { terms.Context, terms.Policy.Waive = api.ServerContext+"E1", waive })
+		c := colorado.Check(at, func(terms *challenge.Terms) {
+			terms.Context, terms.Policy.Waive, terms.Data = api.ServerContext+"E1", waive, data
+		})
 		record.Decide(c)
 		e, _, err := entryOf(api.Record{SavedMs: 1500, Body: c.Record.Encode()})
 		require.NoError(t, err)
@@ -27,6 +31,14 @@ func TestAStatementMustAgreeWithItsEvidence(t *testing.T) {
 		return e.Challenge
 	}
 	confirmed, rejected, waived := save(recordtest.Denver), save(recordtest.Casper), save(recordtest.Denver, api.WaiveAnchor)
+	own, border := dataproof.Commitment{Blocks: 1}, colorado.Region.Hash()
+	data = &own
+	ofData := save(recordtest.Denver)
+	withData := func(listed dataproof.Commitment) api.ServerStatement {
+		return api.ServerStatement{
+			Name: "alice", Region: "US-CO", Enrolment: "E1", Proof: api.ProofData, Challenge: ofData, Commitments: []api.CommitmentUse{{Data: listed.String()}},
+		}
+	}
 	text := []byte("the text")
 	hash := sha256.Sum256(text)
 	for _, c := range []struct {
@@ -48,12 +60,16 @@ func TestAStatementMustAgreeWithItsEvidence(t *testing.T) {
 		{"not REJECTED", func(s *api.Statement) { s.Incidents[0].Challenge = confirmed }},
 		{"proof of data", func(s *api.Statement) { s.Servers[0].Proof = api.ProofData }},
 		{"default rule", func(s *api.Statement) { s.Servers[0].Challenge = waived }},
+		{"border that is not listed", func(s *api.Statement) { s.Borders[0].Hash = "00" }},
+		{"", func(s *api.Statement) { s.Servers[0] = withData(own) }},
+		{"another commitment", func(s *api.Statement) { s.Servers[0] = withData(dataproof.Commitment{Blocks: 2}) }},
 		{"the period", func(s *api.Statement) { s.From = time.UnixMilli(1600) }},
 	} {
 		s := &api.Statement{
 			Version: api.StatementVersion, Tenant: "cobalt", From: time.UnixMilli(1000), To: time.UnixMilli(2000), Speed: api.LeastSpeed,
 			Servers:   []api.ServerStatement{{Name: "alice", Region: "US-CO", Enrolment: "E1", Proof: api.ProofKey, Challenge: confirmed}},
 			Incidents: []api.Incident{{Enrolment: "E1", State: api.StateOutside, Challenge: rejected}}, TextHash: hex.EncodeToString(hash[:]),
+			Borders: []api.BorderUse{{Region: "US-CO", Hash: hex.EncodeToString(border[:])}},
 		}
 		extract := &Summary{Span: Span{Tenant: "cobalt"}, Root: s.Checkpoint.Root.String()}
 		c.edit(s)

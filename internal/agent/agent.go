@@ -18,9 +18,12 @@ const (
 	// startSpread keeps servers that start together from asking at one instant.
 	startSpread = 2 * time.Second
 	// A failed check is repeated after a pause that doubles from firstPause to three quarters of the interval, and at
-	// most to longestPause. After an outage agents then return at about their usual rate, and before any server turns silent.
-	firstPause   = 500 * time.Millisecond
-	longestPause = 4 * time.Minute
+	// most to LongestPause. After an outage agents then return at about their usual rate, and before any server turns silent.
+	firstPause = 500 * time.Millisecond
+	// LongestPause is the longest after a failure, unless the service asks for more.
+	LongestPause = 4 * time.Minute
+	// LongestSleep is how long an agent waits for its next check without asking whether its interval has changed.
+	LongestSleep = 50 * time.Second
 	// refusedPause is the longest for an agent that is refused before it has had a challenge.
 	refusedPause = 30 * time.Second
 )
@@ -64,7 +67,7 @@ func (a *Agent) Run(ctx context.Context) {
 	var doubts int
 	var backoff time.Duration
 	settled := false
-	for wait := rand.N(startSpread); sleep.For(ctx, wait) == nil; {
+	for wait := rand.N(startSpread); a.rest(ctx, wait, backoff == 0) == nil; {
 		began := time.Now()
 		verdict, err := a.Check(ctx)
 		if err != nil {
@@ -93,6 +96,24 @@ func (a *Agent) Run(ctx context.Context) {
 	}
 }
 
+// rest waits until the next check. After one that went well, it stops early if the server gets another interval.
+func (a *Agent) rest(ctx context.Context, wait time.Duration, well bool) error {
+	end := time.Now().Add(wait)
+	for pause := between(LongestSleep*9/10, LongestSleep); well && !a.slotted && time.Until(end) > pause; {
+		if err := sleep.For(ctx, pause); err != nil {
+			return err
+		}
+		changed, retryAfter := a.intervalChanged(ctx, end)
+		if changed {
+			return nil
+		}
+		if pause = max(retryAfter, between(LongestSleep*9/10, LongestSleep)); time.Until(end) < retryAfter {
+			end = time.Now().Add(retryAfter)
+		}
+	}
+	return sleep.Until(ctx, end)
+}
+
 // pause returns the next backoff, and how long to wait after a failure.
 func (a *Agent) pause(backoff time.Duration, err error) (next, wait time.Duration) {
 	problem, answered := errors.AsType[*api.Problem](err)
@@ -100,7 +121,7 @@ func (a *Agent) pause(backoff time.Duration, err error) (next, wait time.Duratio
 	case a.slotted && a.interval != 0: // It must not sleep through its moment, and the moments spread the agents.
 		next = min(next, api.SlotPoll(a.interval))
 	case a.interval != 0:
-		next = min(next, a.interval*3/4, longestPause)
+		next = min(next, a.interval*3/4, LongestPause)
 	case !answered || problem.Temporary(): // The interval may be the shortest.
 		next = min(next, api.MinInterval)
 	default:
@@ -143,7 +164,7 @@ func (a *Agent) Check(ctx context.Context) (*api.Verdict, error) {
 func (a *Agent) followUp(ctx context.Context, failed *api.Verdict) *api.Verdict {
 	for chain := []string{failed.Challenge}; len(chain) <= api.MaxFollowUps; {
 		var verdict *api.Verdict
-		challenge, err := a.ask(ctx, chain...)
+		challenge, err := a.ask(ctx, api.AgentAsk{FollowUp: chain})
 		if err == nil {
 			verdict, err = a.answer(ctx, challenge)
 		}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -35,6 +36,8 @@ type service struct {
 	chains    [][]string
 	// due, if set, says whether a slot's challenge is to be had.
 	due func() bool
+	// interval, if set, is not the usual one.
+	interval time.Duration
 }
 
 func (s *service) JoinFleet(context.Context, api.FleetJoin) (api.Server, error) {
@@ -61,6 +64,10 @@ func (s *service) AgentChallenge(_ context.Context, ask api.AgentAsk) (api.Agent
 	if len(ask.FollowUp) > len(s.followUps) {
 		return api.AgentChallenge{}, api.Refuse(api.CodeNotFound, "none")
 	}
+	seconds := int(cmp.Or(s.interval, interval).Seconds())
+	if ask.UnlessIntervalSeconds == seconds {
+		return api.AgentChallenge{}, api.RetryLater(api.CodeNotDue, LongestSleep, "unchanged")
+	}
 	var slotLeft time.Duration
 	if s.due != nil {
 		if slotLeft = time.Until(time.Now().Truncate(interval / 2).Add(interval / 2)); !s.due() {
@@ -69,7 +76,7 @@ func (s *service) AgentChallenge(_ context.Context, ask api.AgentAsk) (api.Agent
 	}
 	s.chains = append(s.chains, ask.FollowUp)
 	sealed, err := box.SealAnonymous(nil, []byte{byte(len(ask.FollowUp))}, (*[32]byte)(ask.ReplyKey), rand.Reader)
-	return api.AgentChallenge{SealedToken: sealed, IntervalSeconds: int(interval.Seconds()), NextSlotMs: slotLeft.Milliseconds() + int64(min(slotLeft, 1))}, err
+	return api.AgentChallenge{SealedToken: sealed, IntervalSeconds: seconds, NextSlotMs: slotLeft.Milliseconds() + int64(min(slotLeft, 1))}, err
 }
 
 func (s *service) Submit(_ context.Context, submission api.Submission) (*api.Verdict, error) {
@@ -121,6 +128,15 @@ func TestItChecksWithinEachIntervalAtVaryingTimes(t *testing.T) {
 		}
 		assert.InDelta(t, 113, len(checks), 13)
 		assert.Greater(t, len(gaps), 90)
+	})
+}
+
+func TestItSoonLearnsOfAShorterInterval(t *testing.T) {
+	run(t, func(t require.TestingT, s *service, pass func(time.Duration) []time.Time) {
+		s.interval = api.MaxInterval
+		assert.Len(t, pass(time.Hour), 1)
+		s.interval = api.MinInterval
+		assert.NotEmpty(t, pass(LongestSleep))
 	})
 }
 

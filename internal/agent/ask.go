@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"golang.org/x/crypto/nacl/box"
 
@@ -28,7 +29,7 @@ func Signed(ask *api.AgentAsk) []byte {
 // askWhenDue asks until it is not told that it is too soon. A server with data does not know when its challenge comes.
 func (a *Agent) askWhenDue(ctx context.Context) (*api.AgentChallenge, error) {
 	for {
-		answer, err := a.ask(ctx)
+		answer, err := a.ask(ctx, api.AgentAsk{})
 		problem, ok := errors.AsType[*api.Problem](err)
 		if !ok || problem.Code != api.CodeNotDue {
 			return answer, err
@@ -44,8 +45,24 @@ func (a *Agent) askWhenDue(ctx context.Context) (*api.AgentChallenge, error) {
 	}
 }
 
-// ask returns a challenge with its token opened.
-func (a *Agent) ask(ctx context.Context, followUp ...string) (*api.AgentChallenge, error) {
+// intervalChanged gives up at a deadline. If the service is too busy to tell, it returns how long to leave it alone.
+func (a *Agent) intervalChanged(ctx context.Context, deadline time.Time) (changed bool, retryAfter time.Duration) {
+	defer a.Service.Close()
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	answer, err := a.ask(ctx, api.AgentAsk{UnlessIntervalSeconds: int(a.interval.Seconds())})
+	switch problem, refused := errors.AsType[*api.Problem](err); {
+	case !refused:
+		return err == nil && answer.IntervalSeconds != int(a.interval.Seconds()), 0
+	case problem.Code == api.CodeNotDue: // A shorter wait is for the moment of a slot.
+		return problem.RetryAfter() < LongestSleep, 0
+	default:
+		return false, problem.RetryAfter()
+	}
+}
+
+// ask completes an ask, and returns its challenge with the token opened.
+func (a *Agent) ask(ctx context.Context, ask api.AgentAsk) (*api.AgentChallenge, error) {
 	now, err := a.Service.ServiceTime(ctx)
 	if err != nil {
 		return nil, err
@@ -54,7 +71,7 @@ func (a *Agent) ask(ctx context.Context, followUp ...string) (*api.AgentChalleng
 	if err != nil {
 		return nil, err
 	}
-	ask := api.AgentAsk{Tenant: a.Tenant, Name: a.Name, NowMs: now.NowMs, ReplyKey: public[:], FollowUp: followUp}
+	ask.Tenant, ask.Name, ask.NowMs, ask.ReplyKey = a.Tenant, a.Name, now.NowMs, public[:]
 	signature := a.Key.Sign(Signed(&ask))
 	ask.Signature = signature[:]
 	answer, err := a.Service.AgentChallenge(ctx, ask)

@@ -50,6 +50,8 @@ type RegionVersion struct {
 	// Replaces is the number, from 1, of the version that withdrawing this one goes back to, or 0 for
 	// none. If it is absent, that is the one before.
 	Replaces *int `json:"replaces,omitzero"`
+	// Removed is when it was withdrawn, if that removed the region.
+	Removed time.Time `json:"removed,omitzero"`
 }
 
 // Current returns the hash of the last version.
@@ -131,6 +133,8 @@ func WithdrawRegion(tx *Tx, id, hash string, now time.Time) (current string, err
 	}
 	replaced := *numbered(entry.Earlier + len(entry.Versions)).Replaces
 	if replaced == 0 {
+		entry.Versions = slices.Clone(entry.Versions)
+		entry.Versions[len(entry.Versions)-1].Removed = now
 		entry.retire(tx, id)
 		removedRegions.Put(tx, id, entry)
 		Regions.Delete(tx, id)

@@ -1,7 +1,7 @@
 package watch
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"regioncheck/api"
@@ -37,8 +37,8 @@ type span struct {
 	Cited     citation        `json:"cited,omitzero"`
 }
 
-// settle adds the time from c.nowMs until just before toMs, in which the server had no verdict.
-func (a *account) settle(s *server, m *memory, c circumstances, toMs int64) {
+// settle adds the time from c.nowMs until just before toMs, in which the server had no verdict. It reports whether any was confirmed.
+func (a *account) settle(s *server, m *memory, c circumstances, toMs int64) (confirmed bool) {
 	// A confirmation still holds at the very instant when it lapses, but not for the millisecond that follows.
 	// Silence begins with that same millisecond, so that no other state comes between the two.
 	m = new(*m)
@@ -50,8 +50,9 @@ func (a *account) settle(s *server, m *memory, c circumstances, toMs int64) {
 		state, cause := stateOf(s, m, &c)
 		next := min(toMs, nextChange(s, m, &c))
 		a.add(state, cause, c.nowMs, next, m)
-		c.nowMs = next
+		c.nowMs, confirmed = next, confirmed || state == api.StateConfirmed
 	}
+	return confirmed
 }
 
 func (a *account) add(state api.ServerState, cause api.Cause, fromMs, toMs int64, m *memory) {
@@ -64,9 +65,12 @@ func (a *account) add(state api.ServerState, cause api.Cause, fromMs, toMs int64
 		return
 	}
 	if s.Stretches == 0 {
-		if s.FromMs, s.Cited = fromMs, (citation{m.Challenge, m.Seq}); state == api.StateOutside {
-			s.Cited = m.Rejection
-		}
+		s.FromMs = fromMs
+	}
+	if state == api.StateOutside {
+		s.Cited = cmp.Or(s.Cited, m.Rejection)
+	} else if s.Stretches == 0 {
+		s.Cited = citation{m.Challenge, m.Seq}
 	}
 	if s.ToMs != fromMs {
 		s.Stretches++
@@ -76,21 +80,20 @@ func (a *account) add(state api.ServerState, cause api.Cause, fromMs, toMs int64
 
 // nextChange returns a time after c.nowMs before which, with no verdict, the server's state stays as it is.
 func nextChange(s *server, m *memory, c *circumstances) int64 {
-	heardMs, next := m.heardMs(s), int64(math.MaxInt64)
-	lastsMs := patience * m.intervalMs(s)
+	next := never
 	consider := func(ms int64) {
 		if ms > c.nowMs {
 			next = min(next, ms)
 		}
 	}
 	consider(m.ConfirmedMs + m.confirmedForMs(s) + 1)
-	consider(heardMs + lastsMs + 1)
+	consider(m.silentAfterMs(s, nil) + 1)
+	consider(m.silentAfterMs(s, c.down) + 1)
 	if rest := c.down.since(c.nowMs); len(rest) > 0 {
 		consider(rest[0].FromMs)
 		consider(rest[0].ToMs + 1)
 	}
 	if !c.down.covers(c.nowMs) {
-		consider(heardMs + lastsMs + c.down.between(heardMs, c.nowMs) + 1)
 		consider(m.ConfirmedMs + m.confirmedForMs(s) + c.down.between(m.ConfirmedMs, c.nowMs) + 1)
 	}
 	return next

@@ -57,11 +57,14 @@ func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentC
 		// The agent may have done nothing wrong, since the ledger's time can be set between its two calls.
 		return nil, api.RetryLater(api.CodeUnavailable, time.Second, "now_ms is not the service's time from the last minute: get the time again")
 	}
+	if ask.UnlessIntervalSeconds == asker.IntervalSeconds {
+		return nil, api.RetryLater(api.CodeNotDue, agent.LongestSleep, "the server's interval is unchanged")
+	}
 	issued, slotLeft, err := s.issue(ctx, asker, ask)
 	if err != nil {
 		return nil, err
 	}
-	answer := &api.AgentChallenge{Challenge: *issued, IntervalSeconds: asker.IntervalSeconds, NextSlotMs: slotLeft.Milliseconds()}
+	answer := &api.AgentChallenge{Challenge: *issued, IntervalSeconds: asker.IntervalSeconds, NextSlotMs: min(slotLeft, agent.LongestSleep).Milliseconds()}
 	answer.Token = ""
 	answer.SealedToken, err = box.SealAnonymous(nil, []byte(issued.Token), &replyKey, rand.Reader)
 	return answer, err

@@ -2,14 +2,18 @@ package watch
 
 // A new key, region, position or kind of proof starts a new enrolment, and so does enrolling a name again after its
 // removal. The old enrolment's confirmations do not count for the new one. The evidence against it does, or a host
-// could avoid every flag by editing its servers. This file moves that evidence across.
+// could avoid every flag by editing its servers. This file moves that evidence across, also from a verdict that is saved
+// only after the edit.
 
 import (
 	"cmp"
 	"net/netip"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/record"
 )
 
 const (
@@ -25,6 +29,10 @@ type carried struct {
 	AwaitedMs int64 `json:"awaited_ms,omitzero"`
 	// OldFlagMs dates a flag whose cause was about something that an edit has since replaced, such as the region.
 	OldFlagMs int64 `json:"old_flag_ms,omitzero"`
+	// SharedMs dates a shared address that an edit of either server has hidden, until its address is next seen.
+	SharedMs int64 `json:"shared_ms,omitzero"`
+	// Refuted says that it has not been confirmed since a proof against its site, which has lapsed.
+	Refuted bool `json:"refuted,omitzero"`
 	// Site is where the server was enrolled before small corrections of its position. It keeps its neighbours from there.
 	Site *api.Point `json:"site,omitzero"`
 	// Proofs up to LongerUntilMs lapse by the interval LongerMs, which an edit shortened at that time.
@@ -46,7 +54,7 @@ func (m *memory) flag(s *server, down downtime) (cause api.Cause, isFlagged bool
 // reenrol turns the memory of an enrolment into that of the next one with the same name.
 func (m *memory) reenrol(old, next *server, down downtime, nowMs int64) {
 	cause, wasFlagged := m.flag(old, down)
-	site := m.site(old)
+	provenMs, site := max(m.CheckedMs, m.OutsideMs, m.ElsewhereMs, m.OldFlagMs), m.site(old)
 	moved := geo.DistanceKm(geo.Point(site), geo.Point(next.Position)) > api.SiteErrorKm
 
 	// The time for which it was removed is a gap in statements, and not silence.
@@ -58,7 +66,7 @@ func (m *memory) reenrol(old, next *server, down downtime, nowMs int64) {
 	m.Challenge, m.Seq, m.Rejection = "", 0, citation{}
 
 	if next.Region != old.Region {
-		m.OutsideMs = 0
+		m.OutsideMs, m.OverruledMs = 0, max(m.OverruledMs, m.OutsideMs)
 	}
 	if next.Position != old.Position {
 		m.ElsewhereMs = 0
@@ -71,7 +79,52 @@ func (m *memory) reenrol(old, next *server, down downtime, nowMs int64) {
 		m.Address, m.AddressMs, m.AddressConfirmed, m.Shared = netip.Addr{}, 0, false, false
 	}
 	if now, isFlagged := m.flag(next, down); wasFlagged && (moved || !isFlagged || now != cause) {
-		m.OldFlagMs = m.CheckedMs
+		m.OldFlagMs = provenMs
+	}
+}
+
+// addLate takes in what a verdict proves against a server whose terms have ended. It was asked of one version, and the
+// memory is now that of another, or of the same under another border.
+func (m *memory) addLate(snapshot *catalog.Snapshot, asked, now *server, saved ledger.Saved, rec *record.Record) error {
+	if verifiersWereDown(rec) {
+		return nil
+	}
+	found, err := examine(snapshot, geo.Point(asked.Position), rec, saved.TimeMs)
+	if err != nil {
+		return err
+	}
+	switch outcome := rec.Judgement.Outcome; {
+	case outcome == api.Rejected && asked.Stamp == now.Stamp:
+		m.reject(saved.TimeMs, rec, citation{saved.ID.String(), saved.Seq})
+	case outcome == api.Rejected && asked.Region == now.Region:
+		m.reject(saved.TimeMs, rec, citation{})
+	case outcome == api.Rejected:
+		m.OldFlagMs, m.OverruledMs, m.RejectedIn, m.Rejection = saved.TimeMs, saved.TimeMs, rec.Challenge.RegionHash, citation{}
+	case found.elsewhere && asked.Position != now.Position:
+		m.OldFlagMs = saved.TimeMs
+	case found.elsewhere:
+		m.ElsewhereMs = saved.TimeMs
+	}
+	if found.split {
+		m.TwoPlacesMs = saved.TimeMs
+	}
+	if found.mismatch && !isFollowUp(rec) {
+		m.MismatchMs = saved.TimeMs
+	}
+	return nil
+}
+
+// dropLapsed comes before each edit, so that a longer interval brings back no proof that has lapsed.
+func (m *memory) dropLapsed(s *server, down downtime) {
+	m.Refuted = m.Refuted || m.OutsideMs != 0 || m.ElsewhereMs != 0 || m.OldFlagMs != 0 || m.ConfirmedAway
+	m.ConfirmedAway = m.ConfirmedAway && m.stands(m.ConfirmedMs, s, down)
+	for _, proofMs := range []*int64{&m.OutsideMs, &m.OverruledMs, &m.ElsewhereMs, &m.MismatchMs, &m.TwoPlacesMs, &m.OldFlagMs, &m.SharedMs} {
+		if !m.stands(*proofMs, s, down) {
+			*proofMs = 0
+		}
+	}
+	if m.SettledMs-m.Place.AtMs > m.proofLastsMs(m.Place.AtMs, s) {
+		m.Place = sighting{}
 	}
 }
 

@@ -173,7 +173,7 @@ func TestALongIntervalThatIsUndoneProlongsNoLaterConfirmation(t *testing.T) {
 	r.change("a", api.ServerChange{IntervalSeconds: 60})
 	r.check("a", honest)
 	r.serve(3 * interval)
-	assert.Equal(t, "unprovable fits_site", r.state("a"))
+	assert.Equal(t, "silent stopped", r.state("a"))
 }
 
 func TestASmallMoveDoesNotEndTheComparisonWithNeighbours(t *testing.T) {
@@ -198,7 +198,7 @@ func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T
 	r.skip(time.Duration(was.start(was.at(r.NowMs())+1)-r.NowMs()) * time.Millisecond)
 	r.check("a", r.slot(0))
 	r.change("a", api.ServerChange{IntervalSeconds: 60})
-	r.skip(30 * time.Minute)
+	r.skip(interval) // by when the agent has asked again
 	r.check("a", r.slot(0))
 	sampling := func() *api.Sampling {
 		r.serve(5 * time.Second)
@@ -211,6 +211,18 @@ func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T
 	r.serve(3*interval/2 - 5*time.Second)
 	r.check("a", r.slot(0))
 	assert.Equal(t, &api.Sampling{Slots: 3, Missed: 2, UnnoticedPercent: 50}, sampling())
+}
+
+func TestALongIntervalThatIsUndoneExcusesNoSlots(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.setData("a", commitment(1).String())
+	r.check("a", r.slot(0))
+	r.change("a", api.ServerChange{IntervalSeconds: 86400})
+	r.change("a", api.ServerChange{IntervalSeconds: 60})
+	r.serve(12 * interval)
+	r.check("a", r.slot(0))
+	assert.Equal(t, "unconfirmed slow_answers", r.state("a"))
 }
 
 func TestARemovedServersEvidenceIsKeptForADay(t *testing.T) {

@@ -70,7 +70,7 @@ type addressUser struct {
 func userOf(s *server, m *memory) addressUser {
 	expected, _ := s.ExpectAddress.Prefixes() // They were checked at enrolment.
 	u := addressUser{s, unproven, 1, slices.ContainsFunc(expected, func(p netip.Prefix) bool { return p.Contains(m.Address) })}
-	if m.OutsideMs != 0 || m.ElsewhereMs != 0 || m.ConfirmedAway || m.OldFlagMs != 0 {
+	if m.OutsideMs != 0 || m.ElsewhereMs != 0 || m.ConfirmedAway || m.OldFlagMs != 0 || m.Refuted {
 		u.claim = refuted
 	} else if m.AddressConfirmed {
 		u.claim = proven
@@ -94,7 +94,7 @@ func sharedAddresses(all []*server, memories map[string]*memory, down *outages, 
 	byNetwork := map[netip.Prefix][]addressUser{}
 	for _, s := range all {
 		m := memories[s.Stamp]
-		if m != nil && m.Address.IsValid() && down.in(s.Region).working(m.AddressMs, nowMs) <= patience*m.intervalMs(s) {
+		if m != nil && m.Address.IsValid() && down.in(s.Region).working(m.AddressMs+m.waitedMs(s)-m.heardMs(s), nowMs) <= patience*m.intervalMs(s) {
 			byNetwork[networkOf(m.Address)] = append(byNetwork[networkOf(m.Address)], userOf(s, m))
 		}
 	}

@@ -41,7 +41,7 @@ func TestOnlyAProofOfDataConfirmsAServerWithData(t *testing.T) {
 	r.check("a", ofData(1, true))
 	assert.Equal(t, "confirmed", r.state("a"))
 	r.setData("a", commitment(2).String())
-	assert.Equal(t, "confirmed", r.state("a"), "a renewal keeps its state")
+	assert.Equal(t, "silent new", r.state("a"), "the new commitment has not been proven")
 
 	for range 3 {
 		r.serve(interval)

@@ -10,7 +10,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/protocol/challenge"
 )
 
 const dayMs = int64(24 * time.Hour / time.Millisecond)
@@ -77,17 +76,13 @@ func (d *day) put(tx *catalog.Tx, tenant string) error {
 	return err
 }
 
-func useOf(terms *challenge.Terms, atMs int64) borderUse {
-	return borderUse{terms.Region, terms.RegionHash, atMs, atMs}
-}
-
-// withUse adds a later use of a border to a list.
+// withUse adds a use of a border to a list.
 func withUse(uses []borderUse, use borderUse) []borderUse {
 	i := slices.IndexFunc(uses, func(u borderUse) bool { return u.Hash == use.Hash && u.Region == use.Region })
 	if i < 0 {
 		return append(uses, use)
 	}
-	uses[i].ToMs = use.ToMs
+	uses[i].FromMs, uses[i].ToMs = min(uses[i].FromMs, use.FromMs), max(uses[i].ToMs, use.ToMs)
 	return uses
 }
 

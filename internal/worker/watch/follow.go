@@ -34,6 +34,8 @@ type follower struct {
 	// The timeline is as of a revision of the tenant's servers.
 	*timeline
 	revision uint64
+	// assumed are the outages by which its time has been counted.
+	assumed []outage
 	// statements bounds how much its statements store, in servers.
 	statements *rate.Limiter
 	// followed is its Seq, and dayEndMs the end of its day.
@@ -71,18 +73,12 @@ func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, us
 	if err != nil {
 		return err
 	}
-	if err := s.resume(ctx, snapshot, tenant, f, head); err != nil {
+	record := outagesOf(snapshot, tenant, head.TimeMs)
+	if err := s.resume(ctx, snapshot, tenant, f, head, record); err != nil {
 		return err
 	}
-	// A tenant with no servers has no revision, and may have had some in between.
-	if revision := watchers.RevisionOf(snapshot, tenant); f.timeline == nil || revision != f.revision || revision == 0 {
-		next, err := s.timelineOf(ctx, snapshot, tenant, &f.progress)
-		if err != nil {
-			return err
-		}
-		f.timeline, f.revision = next, revision
-	}
-	folding := &fold{&f.progress, f.timeline, snapshot, outagesOf(snapshot, tenant, head.TimeMs)}
+	folding := &fold{&f.progress, f.timeline, snapshot, record}
+	defer func() { f.assumed = record.within(0, f.LatestMs) }()
 	if err := s.catchUp(ctx, tenant, folding, head); err != nil {
 		return err
 	}
@@ -102,7 +98,7 @@ func (s *Service) catchUp(ctx context.Context, tenant string, f *fold, head ledg
 		}
 		f.SettledMs = f.Today.FromMs
 	}
-	if len(f.enrolments) == 0 { // No verdict counts before the next edit.
+	if len(f.enrolments)+len(f.ended) == 0 { // No verdict counts before the next edit.
 		nextSeq := head.Seq
 		if len(f.edits) > 0 {
 			nextSeq = min(nextSeq, f.edits[0].Seq)

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -32,10 +33,21 @@ func gapsOf(rows []*row, from, to time.Time) (gaps []api.Gap) {
 	return gaps
 }
 
-// editsOf compares each version of a server with the one before it, in rows that gapsOf has numbered. The earliest edit
-// comes first.
-func editsOf(rows []*row) (edits []api.Edit) {
+// absence is a time in which a statement's server was in a gap, and after which it came back.
+type absence struct {
+	row *row
+	// before is its last version so far, and back the number of the edit that ended the gap.
+	before *server
+	back   uint64
+}
+
+// owner is the same for all the versions of one name, even after its erasure.
+func (s *server) owner() [2]string { return [2]string{s.Name, s.ErasedAs} }
+
+// editsOf compares each version of a server with the one before it, in rows that gapsOf has numbered.
+func editsOf(rows []*row) (edits []api.Edit, absences map[[2]string][]*absence) {
 	var before *part
+	absences = map[[2]string][]*absence{}
 	for i, r := range rows {
 		if i > 0 && r.Number != rows[i-1].Number {
 			before = nil
@@ -43,12 +55,48 @@ func editsOf(rows []*row) (edits []api.Edit) {
 		for _, p := range r.parts {
 			if before != nil && before.version != p.version {
 				edits = append(edits, api.Edit{Server: r.Name, Number: r.Number, At: instant(p.fromMs), Changed: changes(before.of, p.of)})
+				if before.of != nil && p.of != nil && before.of.Ended != p.of.Began {
+					absences[p.of.owner()] = append(absences[p.of.owner()], &absence{r, before.of, p.of.Began.Number})
+				}
 			}
 			before = p
 		}
 	}
-	slices.SortStableFunc(edits, func(a, b api.Edit) int { return a.At.Compare(b.At) })
-	return edits
+	return edits, absences
+}
+
+// listEdits gives a statement its servers' edits, the earliest first. Those that were made in a gap begin versions of
+// which it has no account, so they are read from the former servers.
+func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows []*row) (err error) {
+	edits, absences := editsOf(rows)
+	keepEarliest := func() {
+		slices.SortStableFunc(edits, func(a, b api.Edit) int { return a.At.Compare(b.At) })
+		more := max(0, len(edits)-api.MaxEdits)
+		edits, statement.MoreEdits = edits[:len(edits)-more], statement.MoreEdits+more
+	}
+	visit := func(_ string, version *server) {
+		for _, a := range absences[version.owner()] {
+			if number := version.Began.Number; number < a.before.Ended.Number || number >= a.back || number == 0 {
+				continue
+			}
+			changed := slices.DeleteFunc(changes(a.before, version), func(name string) bool { return name == api.EditReturn })
+			if a.before = version; len(changed) > 0 || version.ErasedAs != "" {
+				edits = append(edits, api.Edit{Server: a.row.Name, Number: a.row.Number, At: instant(version.Began.AtMs), Changed: changed})
+			}
+		}
+		if len(edits) > 2*api.MaxEdits {
+			keepEarliest()
+		}
+	}
+	if len(absences) > 0 {
+		returns := edits
+		edits = nil // Of two edits at one instant, the one in the gap comes first.
+		err = s.eachFormer(ctx, statement.Tenant, statement.From.UnixMilli()-clockSlack.Milliseconds(), visit)
+		edits = append(edits, returns...)
+	}
+	keepEarliest()
+	statement.Edits = edits
+	return err
 }
 
 // changes names the settings in which two versions differ. It gives no values, since a label may name another customer.

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"cmp"
 	"net/netip"
 
 	"regioncheck/api"
@@ -19,11 +18,19 @@ type memory struct {
 	Seq         uint64 `json:"seq,omitzero"`
 	CheckedMs   int64  `json:"checked_ms"`
 	ConfirmedMs int64  `json:"confirmed_ms,omitzero"`
-	// IntervalMs is the one in which its next check is due, and ConfirmedEveryMs the one at its last confirmation.
+	// IntervalMs is the one in which its next check is due, and ConfirmedEveryMs the shortest since its last confirmation.
 	IntervalMs       int64 `json:"interval_ms,omitzero"`
 	ConfirmedEveryMs int64 `json:"confirmed_every_ms,omitzero"`
-	// Rejection is its last REJECTED.
-	Rejection citation `json:"rejection,omitzero"`
+	// WakesMs is when its agent must have learnt of a shorter one.
+	WakesMs int64 `json:"wakes_ms,omitzero"`
+	// ConfirmedIn is the border of that confirmation. TermsEnded says that it, or the commitment, has been replaced since.
+	ConfirmedIn [32]byte `json:"confirmed_in,omitzero"`
+	TermsEnded  bool     `json:"terms_ended,omitzero"`
+	// Rejection is its last REJECTED, and RejectedIn the border of that. OverruledMs dates it while the server has been
+	// confirmed only under other borders, since it holds again if that one comes back.
+	Rejection   citation `json:"rejection,omitzero"`
+	RejectedIn  [32]byte `json:"rejected_in,omitzero"`
+	OverruledMs int64    `json:"overruled_ms,omitzero"`
 	// OutsideMs and ElsewhereMs are when it was last proven outside its region and away from its
 	// site, since it was confirmed. ConfirmedAway says that its last confirmation left the site out.
 	OutsideMs     int64 `json:"outside_ms,omitzero"`
@@ -52,18 +59,6 @@ type memory struct {
 	Shared    bool  `json:"shared,omitzero"`
 }
 
-// heardMs is the time from which the server's silence is counted.
-func (m *memory) heardMs(s *server) int64 { return max(m.CheckedMs, cmp.Or(m.AwaitedMs, s.SinceMs)) }
-
-func (m *memory) intervalMs(s *server) int64 {
-	return cmp.Or(m.IntervalMs, s.intervalAfterMs(m.heardMs(s)))
-}
-
-// confirmedForMs is how long its last confirmation lasts. A longer interval does not prolong it.
-func (m *memory) confirmedForMs(s *server) int64 {
-	return patience * min(m.intervalMs(s), cmp.Or(m.ConfirmedEveryMs, m.intervalMs(s)))
-}
-
 // sighting is a verdict's signed circle. Someone with the server's key was inside it, even if one verifier lied.
 type sighting struct {
 	api.Circle
@@ -74,7 +69,7 @@ type sighting struct {
 func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, rec *record.Record, down downtime) error {
 	if verifiersWereDown(rec) { // It shows only that the agent is running.
 		m.Challenge, m.Seq, m.Spoiled = saved.ID.String(), saved.Seq, true
-		m.CheckedMs, m.AwaitedMs, m.IntervalMs = saved.TimeMs, 0, s.intervalAfterMs(saved.TimeMs)
+		m.hear(s, saved.TimeMs)
 		return nil
 	}
 	found, err := examine(snapshot, geo.Point(s.Position), rec, saved.TimeMs)
@@ -83,24 +78,24 @@ func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, 
 	}
 	m.Challenge, m.Seq = saved.ID.String(), saved.Seq
 	if within := rec.Judgement.Within; within != nil && rec.Challenge.Format() != challenge.FirstFormat {
-		m.sight(sighting{*within, saved.TimeMs}, proofLasts*s.intervalAfterMs(m.Place.AtMs))
+		m.sight(sighting{*within, saved.TimeMs}, m.proofLastsMs(m.Place.AtMs, s))
 	}
 	if found.split {
 		m.TwoPlacesMs = saved.TimeMs
 	}
 	if rec.Judgement.Outcome == api.Rejected {
-		m.OutsideMs, m.Rejection = saved.TimeMs, citation{m.Challenge, m.Seq}
+		m.reject(saved.TimeMs, rec, citation{m.Challenge, m.Seq})
 	} else if found.elsewhere {
 		m.ElsewhereMs = saved.TimeMs
 	}
 	if isFollowUp(rec) { // Its verifiers are far from the site, and it proves no data.
 		return nil
 	}
-	m.CheckedMs, m.AwaitedMs, m.Spoiled, m.Disputed = saved.TimeMs, 0, found.spoiled, found.disputed
-	m.IntervalMs = s.intervalAfterMs(saved.TimeMs)
+	m.hear(s, saved.TimeMs)
+	m.Spoiled, m.Disputed = found.spoiled, found.disputed
 	if found.address.IsValid() {
 		m.AddressConfirmed = rec.Judgement.Outcome == api.Confirmed || m.AddressConfirmed && networkOf(found.address) == networkOf(m.Address)
-		m.Address, m.AddressMs = found.address, saved.TimeMs
+		m.Address, m.AddressMs, m.SharedMs = found.address, saved.TimeMs, 0
 	}
 	m.read(&found, rec.Judgement.Outcome == api.Confirmed, s.Interval().Milliseconds(), down)
 	switch {
@@ -114,13 +109,25 @@ func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, 
 		m.MismatchMs = saved.TimeMs
 	}
 	if rec.Judgement.Outcome == api.Confirmed {
-		m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs = saved.TimeMs, found.elsewhere, s.Interval().Milliseconds()
-		m.OutsideMs, m.ElsewhereMs, m.MismatchMs, m.OldFlagMs = 0, 0, 0, 0
-		if s.Data != "" {
-			m.NoData = 0
-		}
+		m.confirm(s, saved.TimeMs, rec, found.elsewhere)
 	}
 	return nil
+}
+
+func (m *memory) reject(savedMs int64, rec *record.Record, cited citation) {
+	m.OutsideMs, m.Rejection, m.RejectedIn, m.OverruledMs = savedMs, cited, rec.Challenge.RegionHash, 0
+}
+
+func (m *memory) confirm(s *server, savedMs int64, rec *record.Record, away bool) {
+	m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs = savedMs, away, s.Interval().Milliseconds()
+	m.ConfirmedIn, m.TermsEnded = rec.Challenge.RegionHash, false
+	if m.OverruledMs = max(m.OverruledMs, m.OutsideMs); m.RejectedIn == m.ConfirmedIn || m.RejectedIn == [32]byte{} {
+		m.OverruledMs = 0
+	}
+	m.OutsideMs, m.ElsewhereMs, m.MismatchMs, m.OldFlagMs, m.Refuted = 0, 0, 0, 0, false
+	if s.Data != "" {
+		m.NoData = 0
+	}
 }
 
 // verifiersWereDown reports whether a check was made with too few verifiers to confirm anyone, and proved nothing.

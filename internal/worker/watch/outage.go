@@ -40,7 +40,7 @@ func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages 
 			}
 		}
 	}
-	slices.SortFunc(record.all, func(a, b outage) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	slices.SortFunc(record.all, func(a, b outage) int { return cmp.Or(cmp.Compare(a.FromMs, b.FromMs), cmp.Compare(a.Area, b.Area)) })
 	return record
 }
 
@@ -134,3 +134,26 @@ func (d downtime) between(fromMs, toMs int64) int64 { return max(0, d.before(toM
 
 // working returns how much of it was not.
 func (d downtime) working(fromMs, toMs int64) int64 { return toMs - fromMs - d.between(fromMs, toMs) }
+
+// after returns the last time at which the service had worked for no more than so long since another.
+func (d downtime) after(fromMs, workedMs int64) int64 {
+	toMs := fromMs + workedMs
+	for _, o := range d.since(fromMs) {
+		if o.FromMs > toMs {
+			break
+		}
+		toMs += o.ToMs - max(o.FromMs, fromMs)
+	}
+	return toMs
+}
+
+// unbroken returns when the service had first worked for so long without a break since some time, or latestMs if that is sooner.
+func (d downtime) unbroken(fromMs, lengthMs, latestMs int64) int64 {
+	for _, o := range d.since(fromMs) {
+		if o.FromMs > fromMs+lengthMs || fromMs > latestMs {
+			break
+		}
+		fromMs = o.ToMs
+	}
+	return min(fromMs+lengthMs, latestMs)
+}

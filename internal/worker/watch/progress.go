@@ -48,15 +48,18 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record) error {
 		return nil
 	}
 	stamp := strings.TrimSuffix(strings.TrimPrefix(rec.Challenge.Context, api.ServerContext), followUpSuffix)
-	s := f.enrolments[stamp]
+	s := cmp.Or(f.enrolments[stamp], f.ended[stamp])
 	if s == nil || !s.owns(rec) || saved.TimeMs >= s.unmarkedEndMs() {
 		return nil
+	}
+	if !f.inForce(s, rec) {
+		return f.addLate(s, saved, rec)
 	}
 	m, a := f.settle(s, saved.TimeMs)
 	if err := m.add(f.snapshot, s, saved, rec, f.outages.in(s.Region)); err != nil {
 		return err
 	}
-	f.Today.Borders = withUse(f.Today.Borders, useOf(&rec.Challenge.Terms, saved.TimeMs))
+	f.Today.Borders = withUse(f.Today.Borders, borderUse{s.Region, rec.Challenge.RegionHash, saved.TimeMs, saved.TimeMs})
 	if isFollowUp(rec) {
 		return nil
 	}
@@ -67,6 +70,18 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record) error {
 		}
 	}
 	return nil
+}
+
+// addLate gives a verdict whose terms have ended to the server that has its name now.
+func (f *fold) addLate(asked *server, saved ledger.Saved, rec *record.Record) error {
+	now := cmp.Or(f.enrolments[asked.Stamp], f.latest[asked.Name])
+	if now == nil || f.Memories[now.Stamp] == nil || f.enrolments[asked.Stamp] == nil && !asked.endedLately(f.LatestMs) {
+		return nil
+	}
+	if f.enrolments[now.Stamp] != nil {
+		f.settle(now, saved.TimeMs)
+	}
+	return f.Memories[now.Stamp].addLate(f.snapshot, asked, now, saved, rec)
 }
 
 // settle brings a server's account up to a time.
@@ -82,8 +97,19 @@ func (f *fold) settle(s *server, toMs int64) (*memory, *account) {
 		f.Today.Accounts[s.version()] = a
 	}
 	m.SettledMs = max(fromMs, min(toMs, s.unmarkedEndMs()))
-	a.settle(s, m, circumstances{nowMs: fromMs, down: f.outages.in(s.Region), peers: m.Peers, shared: m.Shared}, m.SettledMs)
-	return m, a
+	for drawn := f.borders[s.Region].since(fromMs); ; drawn = drawn[1:] {
+		untilMs := never
+		if len(drawn) > 1 {
+			untilMs = drawn[1].fromMs
+		}
+		m.under(s, drawn[0], fromMs)
+		if a.settle(s, m, circumstances{nowMs: fromMs, down: f.outages.in(s.Region), peers: m.Peers, shared: m.Shared}, min(untilMs, m.SettledMs)) {
+			f.Today.Borders = withUse(f.Today.Borders, borderUse{s.Region, m.ConfirmedIn, m.ConfirmedMs, m.ConfirmedMs})
+		}
+		if fromMs = untilMs; fromMs > m.SettledMs {
+			return m, a
+		}
+	}
 }
 
 // settleAll brings every account up to a time, and forgets the enrolments that 0.2.0 had ended by then.
@@ -97,6 +123,7 @@ func (f *fold) settleAll(toMs int64) {
 			delete(f.enrolments, stamp)
 		}
 	}
+	maps.DeleteFunc(f.ended, func(_ string, s *server) bool { return !s.endedLately(toMs) })
 	f.SettledMs, f.LatestMs = toMs, max(f.LatestMs, toMs)
 }
 

@@ -4,16 +4,18 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 )
 
 // Progress is stored for each statement that ends now, each day, and after storeAfter verdicts or storeAfterEach for each
-// server, whichever is more. A coordinator that starts reads no more than that.
+// server, whichever is more, or after storeAfterEdits. A coordinator that starts, or goes back, reads no more than that.
 const (
-	storeAfter     = 10_000
-	storeAfterEach = 5
+	storeAfter      = 10_000
+	storeAfterEach  = 5
+	storeAfterEdits = 200
 )
 
 // All are kept by tenant.
@@ -59,10 +61,11 @@ func sealOf(snapshot *catalog.Snapshot, tenant string) seal {
 	return seal{}
 }
 
-// resume goes to the stored progress, unless f continues it and the ledger has lost nothing that f holds.
-func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant string, f *follower, head ledger.Head) error {
-	last := lastEdit(snapshot, tenant)
-	sound := f.Today.FromMs != 0 && f.seal == sealOf(snapshot, tenant) && (f.Edit == last || f.Edit.Number < last.Number)
+// resume brings f's timeline up to the snapshot. It first goes back to the stored progress, unless f holds just what
+// reading on from there would give. So what a coordinator says does not depend on when it has looked before.
+func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant string, f *follower, head ledger.Head, record *outages) error {
+	sound := f.Today.FromMs != 0 && f.timeline != nil && f.seal == sealOf(snapshot, tenant) && !f.redrawn(snapshot, tenant) &&
+		slices.Equal(f.assumed, record.within(0, f.LatestMs))
 	if sound && f.Seq > head.Expired {
 		page, err := s.Ledger.Read(ctx, ledger.Query{Tenant: tenant, After: f.Seq - 1, Limit: 1})
 		if err != nil {
@@ -70,9 +73,30 @@ func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant
 		}
 		sound = len(page.Saved) == 1 && page.Saved[0].Seq == f.Seq
 	}
-	if sound {
+	// A tenant with no servers has no revision, and may have had some in between.
+	revision := watchers.RevisionOf(snapshot, tenant)
+	if sound && revision == f.revision && revision != 0 && f.last == lastEdit(snapshot, tenant) {
 		return nil
 	}
+	for ; ; sound = false {
+		if !sound {
+			if err := s.load(ctx, snapshot, tenant, f, head); err != nil {
+				return err
+			}
+		}
+		next, err := s.timelineOf(ctx, snapshot, tenant, &f.progress, head.TimeMs)
+		if err != nil {
+			return err
+		}
+		if passed := len(next.edits) > 0 && next.edits[0].Seq < f.Seq; !sound || next.continues && !passed {
+			f.timeline, f.revision = next, revision
+			return nil
+		}
+	}
+}
+
+// load takes up the stored progress.
+func (s *Service) load(ctx context.Context, snapshot *catalog.Snapshot, tenant string, f *follower, head ledger.Head) error {
 	if err := s.migrateProgress(ctx, tenant, head.TimeMs); err != nil {
 		return err
 	}
@@ -87,7 +111,7 @@ func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant
 	if f.progress, f.timeline, f.seal = *next, nil, sealOf(snapshot, tenant); f.Memories == nil {
 		f.Memories = map[string]*memory{}
 	}
-	if f.Seq > head.Seq {
+	if f.Seq > head.Seq || f.Edit.Number > lastEdit(snapshot, tenant).Number {
 		return errOvertaken
 	}
 	return nil
@@ -95,7 +119,7 @@ func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant
 
 // dueToStore reports whether the stored progress is far behind.
 func (f *follower) dueToStore() bool {
-	return f.Seq >= f.seal.Seq+uint64(max(storeAfter, storeAfterEach*len(f.Memories)))
+	return f.Seq >= f.seal.Seq+uint64(max(storeAfter, storeAfterEach*len(f.Memories))) || f.Edit.Number >= f.seal.Edit+storeAfterEdits
 }
 
 // store saves the tenant's progress, in one step with any day that it has just ended. The caller has the follower's turn.
@@ -117,7 +141,7 @@ func (s *Service) store(ctx context.Context, tenant string, ended *day) (kept st
 		if ended != nil {
 			err = ended.put(tx, tenant)
 		}
-		if len(f.enrolments)+len(f.edits)+len(f.Today.Accounts) == 0 && f.revision == watchers.RevisionOf(tx.Snapshot(), tenant) {
+		if len(f.enrolments)+len(f.ended)+len(f.edits)+len(f.Today.Accounts) == 0 && f.revision == watchers.RevisionOf(tx.Snapshot(), tenant) {
 			watchers.Read(tx, tenant)
 			watchers.Delete(tx, tenant)
 		}

@@ -108,7 +108,11 @@ func (r *rig) NowMs() int64 { return r.nowMs.Load() }
 func (r *rig) Head(context.Context, string) (ledger.Head, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return ledger.Head{Seq: uint64(len(r.saved)), TimeMs: r.NowMs(), Expired: r.expired}, nil
+	last := len(r.saved)
+	for last > 0 && r.saved[last-1].Tenant == "" { // A restore has lost it.
+		last--
+	}
+	return ledger.Head{Seq: uint64(last), TimeMs: r.NowMs(), Expired: r.expired}, nil
 }
 
 func (r *rig) Prove(context.Context, ledger.ProofQuery) (ledger.Proofs, error) {
@@ -123,7 +127,7 @@ func (r *rig) Read(_ context.Context, q ledger.Query) (page ledger.Page, _ error
 		if page.More = len(page.Saved) == pageSize || q.Limit > 0 && len(page.Saved) == q.Limit; page.More {
 			break
 		}
-		if page.Next = saved.Seq; q.Tenant == cobalt && saved.Seq > r.expired && saved.TimeMs >= q.FromMs && (q.ToMs == 0 || saved.TimeMs < q.ToMs) {
+		if page.Next = saved.Seq; q.Tenant == saved.Tenant && saved.Seq > r.expired && saved.TimeMs >= q.FromMs && (q.ToMs == 0 || saved.TimeMs < q.ToMs) {
 			page.Saved = append(page.Saved, saved)
 		}
 	}
@@ -205,7 +209,9 @@ type attempt struct {
 
 func (r *rig) check(name string, a attempt) api.Outcome {
 	s, ok := servers.Get(r.Catalog.Snapshot(), scoped(cobalt, name))
-	require.True(r.t, ok)
+	if !ok { // The attempt has the terms of a former one.
+		s = &server{}
+	}
 	at := recordtest.Denver
 	if a.at != nil {
 		at = *a.at
@@ -217,6 +223,7 @@ func (r *rig) check(name string, a attempt) api.Outcome {
 	})
 	for i := range c.Record.Measurements {
 		report := r.colorado.Report(i, at)
+		report.Data = c.Record.Challenge.Data != nil
 		report.RTT = time.Duration(float64(report.RTT)*max(1, a.stretch)) + a.access
 		if a.nat && i%2 == 1 {
 			report.Addr = report.Addr.Next()

@@ -90,7 +90,9 @@ func (h *history) note(s span, dayFromMs int64) {
 	if open.Stretches += s.Stretches; open.ToMs == s.FromMs {
 		open.Stretches--
 	}
-	open.ToMs, open.Ms = s.ToMs, open.Ms+s.Ms
+	if open.ToMs, open.Ms = s.ToMs, open.Ms+s.Ms; s.State == api.StateOutside {
+		open.Cited = cmp.Or(open.Cited, s.Cited)
+	}
 }
 
 // know gives a part its version, which also bounds one that 0.2.0 counted.
@@ -105,8 +107,8 @@ func (p *part) know(version *server) {
 type row struct {
 	api.ServerStatement
 	counts counts
-	// guessable says that one of its commitments was enrolled before guessable data was refused.
-	guessable bool
+	// dataSinceMs tells its commitment from the next. Without it, that was enrolled before guessable data was refused.
+	dataSinceMs int64
 	// owner is the same for all the rows of one name, even after its erasure.
 	owner string
 	parts []*part
@@ -115,13 +117,14 @@ type row struct {
 func (h *history) rows() (rows []*row) {
 	for _, p := range h.parts {
 		s := cmp.Or(p.of, &server{ErasedAs: h.stamp})
-		next := &row{owner: s.ErasedAs, ServerStatement: api.ServerStatement{
+		next := &row{owner: s.ErasedAs, dataSinceMs: s.DataSinceMs, ServerStatement: api.ServerStatement{
 			Name: cmp.Or(s.Name, api.ErasedServer), Region: s.Region, Site: s.Site, Enrolment: h.stamp, Proof: s.Proof(), From: instant(p.fromMs),
 		}}
 		if p.exact {
 			next.IntervalSeconds = s.IntervalSeconds
 		}
-		if n := len(rows) - 1; n < 0 || !rows[n].To.Equal(next.From) || rows[n].Site != next.Site || rows[n].IntervalSeconds != next.IntervalSeconds {
+		if n := len(rows) - 1; n < 0 || !rows[n].To.Equal(next.From) || rows[n].Site != next.Site || rows[n].IntervalSeconds != next.IntervalSeconds ||
+			rows[n].dataSinceMs != s.DataSinceMs {
 			rows = append(rows, next)
 		}
 		r := rows[len(rows)-1]
@@ -129,8 +132,7 @@ func (h *history) rows() (rows []*row) {
 		r.parts = append(r.parts, p)
 		r.To, r.Times, r.Checks, r.Confirmed = instant(p.toMs), r.counts.Times, r.counts.checks, r.counts.confirmed
 		if r.Proof == api.ProofData {
-			r.guessable = r.guessable || s.DataSinceMs == 0
-			r.Sampling = r.counts.sampling(r.guessable)
+			r.Sampling = r.counts.sampling(r.dataSinceMs == 0)
 		}
 		if commitment, err := dataproof.Parse(s.Data); err == nil && p.exact {
 			r.use(api.CommitmentUse{

@@ -31,6 +31,8 @@ var (
 	watchers = catalog.NewKind[struct{}]("fleet")
 )
 
+const never = int64(math.MaxInt64)
+
 func scoped(tenant, id string) string { return tenant + "/" + id }
 
 // formerID sorts a tenant's former servers by their ends.
@@ -55,8 +57,7 @@ type server struct {
 	DataSinceMs int64 `json:"data_since_ms,omitzero"`
 	// ErasedAs is the same for all that is left of one name after its erasure.
 	ErasedAs string `json:"erased_as,omitzero"`
-	// An agent learns of a shorter interval only at its next check. OldSeconds is the one that it
-	// may still be waiting out, if its last check was before ShortenedMs.
+	// OldSeconds is the interval that the agent was told, if it asked before that was shortened at ShortenedMs.
 	OldSeconds  int   `json:"old_seconds,omitzero"`
 	ShortenedMs int64 `json:"shortened_ms,omitzero"`
 }
@@ -72,7 +73,7 @@ func (s *server) version() string {
 // unmarkedEndMs is when 0.2.0 ended the enrolment, or never.
 func (s *server) unmarkedEndMs() int64 {
 	if s.Ended.Number != 0 || s.UntilMs == 0 {
-		return math.MaxInt64
+		return never
 	}
 	return s.UntilMs
 }
@@ -86,8 +87,8 @@ func isFollowUp(rec *record.Record) bool {
 	return strings.HasSuffix(rec.Challenge.Context, followUpSuffix)
 }
 
-// owns reports whether a verdict counts for the server. One that its tenant asked for with a waiver
-// does not, unless it is from before the protections were the default.
+// owns reports whether a verdict is of the enrolment. One that its tenant asked for with a waiver
+// is not, unless it is from before the protections were the default.
 func (s *server) owns(rec *record.Record) bool {
 	terms := &rec.Challenge
 	if len(terms.Policy.Waive) > 0 && terms.Format() != challenge.FirstFormat {
@@ -98,15 +99,6 @@ func (s *server) owns(rec *record.Record) bool {
 	}
 	return terms.Subject == s.Name && strings.TrimSuffix(terms.Context, followUpSuffix) == s.context() &&
 		terms.Region == s.Region && terms.SubjectKey.String() == s.Key
-}
-
-// intervalAfterMs is how long the agent may wait after a check that was saved at that time.
-func (s *server) intervalAfterMs(checkedMs int64) int64 {
-	seconds := s.IntervalSeconds
-	if checkedMs <= s.ShortenedMs+api.ChallengeLife.Milliseconds() {
-		seconds = max(seconds, s.OldSeconds)
-	}
-	return 1000 * int64(seconds)
 }
 
 // checkServer refuses a server that cannot be enrolled, and fills in the default interval.

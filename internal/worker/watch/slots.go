@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/agent"
 )
 
 const (
@@ -54,7 +55,7 @@ func due(s *server, secret []byte, askedMs, nowMs int64) (issuedMs int64, left t
 	case min(askedMs, nowMs) < momentMs:
 		return 0, 0, api.RetryLater(api.CodeNotDue, api.SlotPoll(s.Interval()), "the moment of this slot's challenge has not come")
 	case nowMs >= momentMs+openMs:
-		return 0, 0, api.RetryLater(api.CodeNotDue, left, "this slot's challenge is over")
+		return 0, 0, api.RetryLater(api.CodeNotDue, min(left, agent.LongestSleep), "this slot's challenge is over")
 	}
 	return momentMs - leadMs, left, nil
 }

@@ -35,7 +35,7 @@ func stateOf(s *server, m *memory, c *circumstances) (api.ServerState, api.Cause
 	switch {
 	case m.stands(m.TwoPlacesMs, s, c.down):
 		cause = api.CauseTwoPlaces
-	case c.shared:
+	case c.shared || m.stands(m.SharedMs, s, c.down):
 		cause = api.CauseSharedAddress
 	case m.ConfirmedAway && m.stands(m.ConfirmedMs, s, c.down):
 		cause = api.CauseNotAtSite
@@ -50,15 +50,14 @@ func stateOf(s *server, m *memory, c *circumstances) (api.ServerState, api.Cause
 
 // stands reports whether a proof against the server, made at that time, has not lapsed yet.
 func (m *memory) stands(proofMs int64, s *server, down downtime) bool {
-	intervalMs := m.intervalMs(s)
-	if proofMs <= m.LongerUntilMs {
-		intervalMs = max(intervalMs, m.LongerMs)
-	}
-	return proofMs != 0 && down.working(proofMs, m.CheckedMs) <= proofLasts*intervalMs
+	return proofMs != 0 && down.working(proofMs, m.CheckedMs) <= m.proofLastsMs(proofMs, s)
 }
 
-func (m *memory) silent(s *server, down downtime, nowMs int64) bool {
-	return down.working(m.heardMs(s), nowMs) > patience*m.intervalMs(s)
+func (m *memory) proofLastsMs(proofMs int64, s *server) int64 {
+	if proofMs <= m.LongerUntilMs {
+		return proofLasts * max(m.intervalMs(s), m.LongerMs)
+	}
+	return proofLasts * m.intervalMs(s)
 }
 
 // stateByChecks gives the state by the first rule that applies. Whatever raises or clears a flag is counted in time in
@@ -67,7 +66,7 @@ func stateByChecks(s *server, m *memory, c *circumstances) (api.ServerState, api
 	knownMs := min(c.nowMs, cmp.Or(c.knownMs, c.nowMs))
 	silent, overdue := m.silent(s, c.down, knownMs), m.silent(s, nil, c.nowMs)
 	// Wrong clocks may have dated a confirmation in the future.
-	dated := m.ConfirmedMs != 0 && m.ConfirmedMs-c.nowMs <= clockSlack.Milliseconds()
+	dated := m.ConfirmedMs != 0 && !m.TermsEnded && m.ConfirmedMs-c.nowMs <= clockSlack.Milliseconds()
 	excused := dated && c.down.working(m.ConfirmedMs, knownMs) <= m.confirmedForMs(s)
 	usual, hasData := m.usual(c.peers), s.Data != ""
 

@@ -154,7 +154,7 @@ func TestAShorterIntervalWaitsForTheAgentToLearnOfIt(t *testing.T) {
 	_, err := r.tenant.ChangeServer(t.Context(), "a", api.ServerChange{IntervalSeconds: 20})
 	require.NoError(t, err)
 	r.serve(interval)
-	assert.Equal(t, "confirmed", r.state("a"))
+	assert.Equal(t, "unprovable fits_site", r.state("a"), "it is not flagged, but its confirmation is over two intervals old")
 	r.check("a", honest)
 	r.serve(45 * time.Second)
 	assert.Equal(t, "silent stopped", r.state("a"))

@@ -120,9 +120,12 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 	if err := s.name(ctx, snapshot, tenant, fromMs, sum.histories); err != nil {
 		return nil, err
 	}
-	statement := sum.statement(toMs, head.Expired)
+	statement, rows := sum.statement(toMs, func(string) uint64 { return head.Expired })
 	statement.Issuer, statement.Version, statement.Tenant, statement.Label = api.Issuer, api.StatementVersion, tenant, label
 	statement.From, statement.To, statement.SignedAt = instant(fromMs), instant(toMs), instant(head.TimeMs)
+	if err := s.listEdits(ctx, statement, rows); err != nil {
+		return nil, err
+	}
 	if settings, ok := catalog.Cluster.Get(snapshot, catalog.SettingsID); ok {
 		statement.Speed = settings.Speed
 	}

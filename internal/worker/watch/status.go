@@ -3,10 +3,10 @@ package watch
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"regioncheck/api"
-	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 )
@@ -40,25 +40,28 @@ func (s *Service) status(ctx context.Context, tenant string) (status *api.FleetS
 	// Taken before the reads, the time is never later than what they show.
 	nowMs := s.Ledger.NowMs()
 	err = s.follow(ctx, tenant, func(f *fold, _ ledger.Head) error {
-		status = statusOf(f.snapshot, tenant, f.progress, nowMs)
+		status = f.status(tenant, nowMs)
 		return nil
 	})
 	return status, err
 }
 
-func statusOf(snapshot *catalog.Snapshot, tenant string, p *progress, nowMs int64) *api.FleetStatus {
-	var all []*server
-	for _, s := range servers.All(snapshot, scoped(tenant, "")) {
-		all = append(all, s)
-	}
-	slices.SortStableFunc(all, func(a, b *server) int { return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Site, b.Site)) })
-	record := outagesOf(snapshot, tenant, nowMs)
-	compared := compare(all, p.Memories, record, nowMs)
+// status is of the servers as the fold has them. The snapshot may have later edits.
+func (f *fold) status(tenant string, nowMs int64) *api.FleetStatus {
+	all := slices.DeleteFunc(slices.Collect(maps.Values(f.enrolments)), func(s *server) bool { return s.unmarkedEndMs() != never })
+	slices.SortFunc(all, func(a, b *server) int {
+		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name))
+	})
+	record := outagesOf(f.snapshot, tenant, nowMs)
+	compared := compare(all, f.Memories, record, nowMs)
 	status := &api.FleetStatus{
-		Tenant: tenant, At: instant(nowMs), Seq: p.Seq, Tally: newTally(), Outages: record.open, Servers: make([]api.ServerStatus, len(all)),
+		Tenant: tenant, At: instant(nowMs), Seq: f.Seq, Tally: newTally(), Outages: record.open, Servers: make([]api.ServerStatus, len(all)),
 	}
 	for i, s := range all {
-		m := cmp.Or(p.Memories[s.Stamp], &memory{})
+		m := new(*cmp.Or(f.Memories[s.Stamp], &memory{}))
+		for _, b := range f.borders[s.Region].since(m.SettledMs) {
+			m.under(s, b, max(b.fromMs, m.SettledMs))
+		}
 		state, cause := stateOf(s, m, &circumstances{nowMs, record.knownMs, record.in(s.Region), compared.usual[m.site(s)], compared.shared[s.Stamp]})
 		status.Servers[i] = api.ServerStatus{
 			Server: s.Server, State: state, Cause: cause, Flagged: flagged(state, cause),

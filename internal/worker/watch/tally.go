@@ -30,8 +30,10 @@ type tally struct {
 	Slot     int64  `json:"slot,omitzero"`
 	LengthMs int64  `json:"length_ms,omitzero"`
 	Epoch    uint64 `json:"epoch,omitzero"`
-	Points   int    `json:"points,omitzero"`
-	Flagged  bool   `json:"flagged,omitzero"`
+	// Reached is the latest that was dealt with before the ledger's time was last set back.
+	Reached int64 `json:"reached,omitzero"`
+	Points  int   `json:"points,omitzero"`
+	Flagged bool  `json:"flagged,omitzero"`
 	// LearnsMs is when the agent must have learnt of an edit that changed its slots. A slot that begins earlier cannot be
 	// missed. It takes no point off either, or a host would submit only the lucky ones. A challenge from well after the
 	// edit, which was made at EditedMs, tells the agent sooner.
@@ -54,15 +56,19 @@ func (c slotCounts) plus(d slotCounts) slotCounts {
 func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCounts) {
 	terms, times := &rec.Challenge, slotsOf(s)
 	slot := times.at(terms.IssuedMs + leadMs)
-	comparable := t.LengthMs == times.lengthMs && t.Epoch == terms.Epoch
-	// A slot has another id in a new epoch.
-	if !terms.Slot || comparable && slot < t.Slot || t.LengthMs == times.lengthMs && slot == t.Slot {
+	comparable := t.LengthMs == times.lengthMs
+	switch {
+	case !terms.Slot, comparable && (slot == t.Slot || slot < t.Slot && t.Epoch == terms.Epoch):
 		return counts
-	}
-	if comparable {
+	case !comparable:
+		t.LearnsMs, t.Reached = 0, 0
+	case slot < t.Slot:
+		t.LearnsMs, t.Reached = 0, max(t.Reached, t.Slot)
+	case t.Epoch == terms.Epoch:
 		counts = t.miss(t.missedBefore(slot, times, down))
-	} else {
-		t.LearnsMs = 0
+	default: // Time that a new epoch skips is an outage, unless it had passed once already.
+		t.Slot = max(t.Slot, t.Reached)
+		counts = t.miss(t.missedBefore(slot, times, down))
 	}
 	t.Slot, t.LengthMs, t.Epoch = slot, times.lengthMs, terms.Epoch
 	excused := times.start(slot) <= t.LearnsMs
@@ -130,8 +136,10 @@ func (t *tally) restart(old, next *server, nowMs int64) {
 		wakesMs = was.start(was.at(nowMs)+1) + api.SlotPoll(old.Interval()).Milliseconds()
 	}
 	times := slotsOf(next)
-	t.Slot, t.LengthMs = times.at(nowMs)-1, times.lengthMs
-	t.LearnsMs, t.EditedMs = max(t.LearnsMs, wakesMs), nowMs
+	t.Slot, t.LengthMs, t.Reached = times.at(nowMs)-1, times.lengthMs, 0
+	if t.LearnsMs, t.EditedMs = max(t.LearnsMs, wakesMs), nowMs; next.Interval() < old.Interval() {
+		t.LearnsMs = min(t.LearnsMs, nowMs+max(learnsMs, next.Interval().Milliseconds()))
+	}
 }
 
 func (t *tally) score(points int) {

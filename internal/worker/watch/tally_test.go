@@ -159,15 +159,38 @@ func TestASlotCountsOnceAcrossASettingOfTheTime(t *testing.T) {
 }
 
 func TestNoSlotIsMissedAcrossANewIntervalOrASettingOfTheTime(t *testing.T) {
-	for _, change := range []func(*watched){func(w *watched) { w.IntervalSeconds *= 2 }, func(w *watched) { w.Epoch++ }} {
+	setTime := func(w *watched, jump int64) {
+		if times := slotsOf(&w.server); jump > 0 { // The next uptime entry is late by as much.
+			w.record.all = append(w.record.all, outage{Area: everywhere, FromMs: times.start(w.now), ToMs: times.start(w.now+jump+1) - 1})
+		}
+		w.Epoch++
+	}
+	for _, change := range []func(*watched, int64){func(w *watched, _ int64) { w.IntervalSeconds *= 2 }, setTime} {
 		for _, jump := range []int64{-500, 500} {
 			w := newWatched()
-			change(w)
+			change(w, jump)
 			w.now += jump
 			w.play(1, api.Confirmed, 0, 0)
 			assert.Equal(t, slotCounts{Counted: 1}, w.counts)
 		}
 	}
+
+	w := newWatched()
+	for _, jump := range []int64{-500, 499} { // Putting it right again is no outage.
+		w.Epoch++
+		w.now += jump
+		w.play(1, api.Confirmed, 0, 0)
+	}
+	assert.Equal(t, slotCounts{Counted: 2}, w.counts)
+}
+
+func TestANewEpochForgivesNoMissedSlot(t *testing.T) {
+	w := newWatched()
+	w.now += flagPoints/slowPoints + 1
+	w.Epoch++
+	w.play(1, api.Confirmed, 0, 0)
+	assert.True(t, w.Flagged)
+	assert.Equal(t, 19, w.counts.Missed)
 }
 
 // host gives the chance of each number of points in a slot, in each of its moods, and of the mood in the next slot.

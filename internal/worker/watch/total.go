@@ -72,9 +72,9 @@ func gravity(s span) int {
 	return 3
 }
 
-// statement returns the facts of the days that were added. It cites no verdict up to the number expired, as the ledger
-// no longer has those.
-func (t *total) statement(toMs int64, expired uint64) *api.Statement {
+// statement returns the facts of the days that were added, but for the edits, and their rows. It cites no verdict up to
+// the number that gone gives for its server, as the ledger no longer has those whole.
+func (t *total) statement(toMs int64, gone func(name string) uint64) (*api.Statement, []*row) {
 	type incident struct {
 		span
 		of *row
@@ -105,9 +105,6 @@ func (t *total) statement(toMs int64, expired uint64) *api.Statement {
 	for _, gap := range s.Gaps {
 		s.GapMs += gap.LastedMs
 	}
-	edits := editsOf(rows)
-	s.MoreEdits = max(0, len(edits)-api.MaxEdits)
-	s.Edits = edits[:len(edits)-s.MoreEdits]
 	slices.SortStableFunc(incidents, func(a, b incident) int {
 		return cmp.Or(gravity(a.span)-gravity(b.span), cmp.Compare(a.FromMs, b.FromMs), a.of.Number-b.of.Number)
 	})
@@ -115,7 +112,7 @@ func (t *total) statement(toMs int64, expired uint64) *api.Statement {
 	// Incidents get up to half of the citations, and the rest are spread evenly over the servers.
 	room := api.MaxCited
 	cite := func(c citation, of *row, may bool) string {
-		if !may || c.Seq <= expired || of.Name == api.ErasedServer {
+		if !may || c.Seq <= gone(of.Name) || of.Name == api.ErasedServer {
 			return ""
 		}
 		room--
@@ -140,11 +137,13 @@ func (t *total) statement(toMs int64, expired uint64) *api.Statement {
 			s.Borders = append(s.Borders, api.BorderUse{Region: use.Region, Hash: hex.EncodeToString(use.Hash[:]), From: instant(use.FromMs), To: instant(use.ToMs)})
 		}
 	}
-	slices.SortStableFunc(s.Borders, func(a, b api.BorderUse) int { return cmp.Compare(a.Region, b.Region) })
+	slices.SortFunc(s.Borders, func(a, b api.BorderUse) int {
+		return cmp.Or(cmp.Compare(a.Region, b.Region), a.From.Compare(b.From), cmp.Compare(a.Hash, b.Hash))
+	})
 	for _, o := range joined(t.outages) {
 		if _, region, _ := strings.Cut(o.Area, "/"); o.Area == everywhere || regions[region] {
 			s.Outages = append(s.Outages, api.Outage{Region: region, From: instant(o.FromMs), To: instant(o.ToMs)})
 		}
 	}
-	return s
+	return s, rows
 }

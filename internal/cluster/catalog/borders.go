@@ -1,0 +1,85 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// Border is the version of a region that RegionFor gave a tenant, from some time until the next Border's.
+type Border struct {
+	// Hash is empty if there was no such region.
+	Hash string
+	From time.Time
+}
+
+// BorderRevision changes whenever a result of Borders does.
+func BorderRevision(s *Snapshot, tenant, name string) (rev uint64) {
+	for _, id := range []string{RegionID(tenant, name), RegionID("", name)} {
+		rev = max(rev, Regions.RevisionOf(s, id), removedRegions.RevisionOf(s, id))
+	}
+	return rev
+}
+
+// Borders returns what a region's name has meant to a tenant, in order. The first was in force at since.
+func (c *Catalog) Borders(ctx context.Context, s *Snapshot, tenant, name string, since time.Time) ([]Border, error) {
+	own, err := c.bordersOf(ctx, s, RegionID(tenant, name), since)
+	if err != nil {
+		return nil, err
+	}
+	shared, err := c.bordersOf(ctx, s, RegionID("", name), since)
+	if err != nil {
+		return nil, err
+	}
+	var all []Border
+	for {
+		next := own[0]
+		if next.Hash == "" {
+			next.Hash = shared[0].Hash
+		}
+		if shared[0].From.After(next.From) {
+			next.From = shared[0].From
+		}
+		if len(all) == 0 || all[len(all)-1].Hash != next.Hash {
+			all = append(all, next)
+		}
+		switch {
+		case len(own) > 1 && (len(shared) == 1 || !own[1].From.After(shared[1].From)):
+			own = own[1:]
+		case len(shared) > 1:
+			shared = shared[1:]
+		default:
+			return all, nil
+		}
+	}
+}
+
+// bordersOf is Borders for one region, whether or not another hides it.
+func (c *Catalog) bordersOf(ctx context.Context, s *Snapshot, id string, since time.Time) ([]Border, error) {
+	entry, exists := Regions.Get(s, id)
+	if !exists && removedRegions.RevisionOf(s, id) == 0 {
+		return []Border{{}}, nil
+	}
+	if exists && !entry.Versions[len(entry.Versions)-1].Created.After(since) {
+		return []Border{{entry.Current(), entry.Versions[len(entry.Versions)-1].Created}}, nil
+	}
+	histories, err := c.Histories(ctx, s, id)
+	borders := []Border{{}}
+	for _, version := range histories[id] {
+		if borders = append(borders, Border{version.Hash, version.Created}); !version.Removed.IsZero() {
+			borders = append(borders, Border{From: version.Removed})
+		}
+	}
+	if last := borders[len(borders)-1]; !exists && last.Hash != "" { // Release 0.4.0 did not date a removal.
+		borders = append(borders, Border{From: last.From})
+	}
+	for i, b := range slices.Backward(borders) {
+		if i+1 < len(borders) && b.From.After(borders[i+1].From) { // Clocks went back.
+			borders[i].From = borders[i+1].From
+		}
+		if !b.From.After(since) {
+			return borders[i:], err
+		}
+	}
+	return borders, err
+}

@@ -1,0 +1,62 @@
+package watch
+
+import (
+	"cmp"
+	"time"
+
+	"regioncheck/internal/agent"
+)
+
+const (
+	// learnsMs is how soon a running agent knows of another interval.
+	learnsMs = int64((agent.LongestSleep + 10*time.Second) / time.Millisecond)
+	// returnsMs is how soon it tries again after a failure, at the longest intervals.
+	returnsMs = int64(agent.LongestPause/time.Millisecond) + lifeMs
+)
+
+// heardMs is the time from which the server's silence is counted.
+func (m *memory) heardMs(s *server) int64 { return max(m.CheckedMs, cmp.Or(m.AwaitedMs, s.SinceMs)) }
+
+func (m *memory) intervalMs(s *server) int64 {
+	return cmp.Or(m.IntervalMs, s.Interval().Milliseconds())
+}
+
+// hear takes in a check, at which the agent was told its interval.
+func (m *memory) hear(s *server, savedMs int64) {
+	m.CheckedMs, m.AwaitedMs, m.IntervalMs, m.WakesMs = savedMs, 0, s.Interval().Milliseconds(), 0
+	if savedMs <= s.ShortenedMs+lifeMs { // It may have asked before the edit.
+		m.WakesMs = min(savedMs+1000*int64(s.OldSeconds), s.ShortenedMs+learnsMs)
+	}
+}
+
+// expect takes in the interval of the server's next version. That ends no silence, and only the first edit after a check
+// gives the agent time to learn of it.
+func (m *memory) expect(next *server, down downtime, nowMs int64) {
+	if m.silent(next, down, nowMs) {
+		return
+	}
+	was := m.intervalMs(next)
+	if m.IntervalMs = next.Interval().Milliseconds(); m.IntervalMs < was && m.WakesMs == 0 {
+		m.WakesMs = min(down.after(m.heardMs(next), was), nowMs+learnsMs)
+	}
+}
+
+// waitedMs is heardMs, or later if the agent has yet to learn of a shorter interval.
+func (m *memory) waitedMs(s *server) int64 { return max(m.heardMs(s), m.WakesMs-m.intervalMs(s)) }
+
+// silentAfterMs is the last time at which the server is not silent, if it has no more verdicts.
+//
+// An agent pauses after each failure, so its tries can all fall into outages that come in a row. Once its check is due, the
+// service must therefore also have worked for longer than such a pause without a break, or for very many in all.
+func (m *memory) silentAfterMs(s *server, down downtime) int64 {
+	fromMs, intervalMs := m.waitedMs(s), m.intervalMs(s)
+	patientMs, pauseMs := down.after(fromMs, patience*intervalMs), min(intervalMs*4/5, returnsMs)
+	if m.WakesMs != 0 && down.between(m.heardMs(s), patientMs) > 0 { // It may pause as its former interval had it.
+		pauseMs = returnsMs
+	}
+	return max(patientMs, down.unbroken(fromMs+intervalMs, pauseMs, down.after(fromMs, proofLasts*max(intervalMs, pauseMs))))
+}
+
+func (m *memory) silent(s *server, down downtime, nowMs int64) bool {
+	return nowMs > m.waitedMs(s)+patience*m.intervalMs(s) && nowMs > m.silentAfterMs(s, down)
+}

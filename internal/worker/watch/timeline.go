@@ -1,0 +1,158 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+)
+
+// lateMs is for how long after its mark an edit may be followed by verdicts that were asked for before it was saved.
+const lateMs = int64(5 * time.Minute / time.Millisecond)
+
+// lastEdits has each tenant's latest mark.
+var lastEdits = catalog.NewKind[mark]("fleetedit")
+
+// mark says where an edit of a tenant's servers lies among its other edits and its verdicts. Edits by 0.2.0 have none.
+//
+// It is taken before the edit is saved. If a progress that is stored meanwhile has passed it, the edit comes right after
+// that progress. A follower that has passed it in memory goes back.
+type mark struct {
+	Number uint64 `json:"number"`
+	// The edit comes after the verdict Seq. AtMs is never before the last edit's, whatever the clocks did.
+	Seq  uint64 `json:"seq"`
+	AtMs int64  `json:"at_ms"`
+}
+
+// edit ends some versions of servers, and begins others.
+type edit struct {
+	mark
+	ended, begun []*server
+}
+
+// timeline holds a tenant's servers as they were when some progress was reached, and the edits since then.
+type timeline struct {
+	// enrolments are by stamp. They include those that 0.2.0 ended after the progress was settled.
+	enrolments map[string]*server
+	// ended has the last version of each enrolment that ended within lateMs, by stamp.
+	ended map[string]*server
+	// latest has the last version of each name that is enrolled, or was removed and may still have a memory.
+	latest map[string]*server
+	// edits go up to last. continues says that the ledger has the progress's own last edit, which a restore may have lost.
+	edits     []*edit
+	last      mark
+	continues bool
+	// borders are by region.
+	borders map[string]borders
+	// compareEveryMs is how often the accounts take in what servers show of one another. A status does so at once.
+	compareEveryMs int64
+}
+
+// timelineOf reads the versions of servers and borders that come after some progress, up to a snapshot.
+func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, tenant string, p *progress, nowMs int64) (*timeline, error) {
+	t := &timeline{
+		enrolments: map[string]*server{}, ended: map[string]*server{}, latest: map[string]*server{}, borders: map[string]borders{},
+		last: lastEdit(snapshot, tenant),
+	}
+	t.continues = p.Edit == t.last || p.Edit.Number == 0
+	edits := map[uint64]*edit{}
+	at := func(m mark) *edit {
+		if edits[m.Number] == nil {
+			edits[m.Number] = &edit{mark: m}
+		}
+		return edits[m.Number]
+	}
+	keep := func(v *server) {
+		if t.borders[v.Region] = (borders{}); v.Began.Number > p.Edit.Number {
+			at(v.Began).begun = append(at(v.Began).begun, v)
+		} else if t.enrolments[v.Stamp] = v; v.unmarkedEndMs() == never {
+			t.latest[v.Name] = v
+		}
+	}
+	for _, current := range servers.All(snapshot, scoped(tenant, "")) {
+		t.continues = t.continues || current.Began == p.Edit
+		keep(current)
+	}
+	err := s.eachFormer(ctx, tenant, p.formerSinceMs(t.last), func(_ string, former *server) {
+		t.continues = t.continues || former.Began == p.Edit || former.Ended == p.Edit
+		switch number := former.Ended.Number; {
+		case former.ErasedAs != "":
+		case number == 0 && former.UntilMs > p.SettledMs:
+			keep(former)
+		case number > p.Edit.Number && number <= t.last.Number: // The snapshot still has one that ended later.
+			keep(former)
+			at(former.Ended).ended = append(at(former.Ended).ended, former)
+		case number <= p.Edit.Number && former.UntilMs != 0:
+			t.recall(former, p)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	t.edits = slices.SortedFunc(maps.Values(edits), func(a, b *edit) int { return cmp.Compare(a.Number, b.Number) })
+	t.pace()
+	for region := range t.borders {
+		if t.borders[region], err = s.bordersOf(ctx, snapshot, tenant, region, cmp.Or(p.SettledMs, t.firstMs(nowMs)), max(nowMs, p.LatestMs)); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+// formerSinceMs is when the earliest version ended that a timeline needs.
+func (p *progress) formerSinceMs(last mark) int64 {
+	sinceMs := min(p.Edit.AtMs, p.LatestMs-lateMs)
+	if last.Number == 0 && p.Seq != 0 {
+		sinceMs = p.SettledMs
+	}
+	for _, m := range p.Memories {
+		if m.RemovedMs != 0 && last.Number > p.Edit.Number { // One of the new edits may enrol its name again.
+			sinceMs = min(sinceMs, m.RemovedMs)
+		}
+	}
+	return sinceMs
+}
+
+// recall keeps the last version of an enrolment that the progress has seen end, if anything may yet need it.
+func (t *timeline) recall(former *server, p *progress) {
+	if former.endedLately(p.LatestMs) {
+		t.ended[former.Stamp] = former
+	}
+	known := t.latest[former.Name]
+	if p.Memories[former.Stamp] != nil && (known == nil || known.UntilMs != 0 && known.Ended.Number < former.Ended.Number) {
+		t.latest[former.Name] = former
+	}
+}
+
+func (s *server) endedLately(nowMs int64) bool {
+	return s.Ended.Number != 0 && nowMs <= s.Ended.AtMs+lateMs
+}
+
+func lastEdit(snapshot *catalog.Snapshot, tenant string) mark {
+	last, _ := lastEdits.Get(snapshot, tenant)
+	return *cmp.Or(last, &mark{})
+}
+
+func (t *timeline) pace() {
+	const quickest = 15 * time.Second
+	shortest := api.DefaultInterval
+	for _, s := range t.enrolments {
+		shortest = min(shortest, s.Interval())
+	}
+	t.compareEveryMs = max(shortest, quickest).Milliseconds()
+}
+
+// firstMs is when the first of its servers was enrolled, unless that is after nowMs.
+func (t *timeline) firstMs(nowMs int64) int64 {
+	if len(t.edits) > 0 {
+		nowMs = min(nowMs, t.edits[0].AtMs)
+	}
+	for _, s := range t.enrolments {
+		nowMs = min(nowMs, s.SinceMs)
+	}
+	return nowMs
+}
