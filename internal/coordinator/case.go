@@ -79,20 +79,18 @@ func (c *Coordinator) lookUp(snapshot *catalog.Snapshot, rec *record.Record) ([]
 		}
 		verifiers[i] = listing.Verifier
 		if w := &rec.Measurements[i]; w.Report != nil || !rec.Challenge.IsSpare(i) {
-			w.Health = cmp.Or(listing.discard(snapshot, revision), listing.member.Fault(pick.Run, pick.Clock))
+			w.Health = cmp.Or(listing.discard(snapshot, revision, rec.Challenge.IssuedMs), listing.member.Fault(pick.Run, pick.Clock))
 		}
 	}
 	return verifiers, nil
 }
 
-// discard returns what the catalog, at its standing.Revision, has against a listing that was picked, or nothing.
-func (listing *listed) discard(snapshot *catalog.Snapshot, revision uint64) api.Discard {
-	if listing.clearAt.Load() == revision {
-		return ""
+// discard returns what the catalog, at its standing.Revision, has against a listing that was picked at that time, or nothing.
+func (listing *listed) discard(snapshot *catalog.Snapshot, revision uint64, issuedMs int64) api.Discard {
+	past := listing.past.Load()
+	if past == nil || past.revision != revision {
+		past = &pastAt{standing.PastOf(snapshot, listing.entry), revision}
+		listing.past.Store(past)
 	}
-	discard := standing.Listed(snapshot, listing.entry).Discard()
-	if discard == "" {
-		listing.clearAt.Store(revision)
-	}
-	return discard
+	return past.Discard(issuedMs)
 }

@@ -23,14 +23,19 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
-// listed is a listing made ready for use. A listing never changes, so neither does this, but for clearAt.
+// listed is a listing made ready for use. A listing never changes, so neither does this, but for past.
 type listed struct {
 	*record.Verifier
 	id     challenge.ListingID
 	entry  string // its id in the catalog
 	member roster.Verifier
-	// clearAt is the last standing.Revision at which the catalog was seen to have nothing against it.
-	clearAt atomic.Uint64
+	past   atomic.Pointer[pastAt]
+}
+
+// pastAt is what the catalog had against a listing at one standing.Revision.
+type pastAt struct {
+	standing.Past
+	revision uint64
 }
 
 // candidate is a verifier that new challenges may name.

@@ -49,6 +49,27 @@ type Verifier struct {
 	Note string `json:"note,omitzero"`
 	// Draining keeps it out of new challenges. Its reports still count.
 	Draining bool `json:"draining,omitzero"`
+	// DoubtedUntil is when its position was last put in doubt, or cleared of that. Its reports for earlier challenges stay void.
+	DoubtedUntil time.Time `json:"doubted_until,omitzero"`
+}
+
+// SetStanding gives the verifier a standing. The caller stores it.
+func (v *Verifier) SetStanding(tx *Tx, standing Standing) {
+	switch {
+	case standing != Active:
+		v.Doubt(tx)
+	case v.Standing != Active && !v.DoubtedUntil.IsZero(): // A coordinator that was behind may have picked it meanwhile.
+		v.DoubtedUntil = tx.Now()
+	}
+	v.Standing = standing
+}
+
+// Doubt voids an active verifier's reports for every challenge so far, also in verdicts that are about to be saved.
+func (v *Verifier) Doubt(tx *Tx) {
+	if v.Standing == Active {
+		v.DoubtedUntil = tx.Now()
+		tx.VoidJudgements()
+	}
 }
 
 // Listing is a verifier's key and position. Only Revoked ever changes.

@@ -113,7 +113,9 @@ func list(tx *catalog.Tx, node *Node, settings *catalog.Settings) {
 	spec := node.Spec
 	verifier, known := catalog.Verifiers.Read(tx, spec.Name)
 	if old, _ := catalog.Listings.Get(tx.Snapshot(), verifier.Listing); !known || old.Position != spec.Position || old.ErrorKm != spec.ErrorKm {
-		verifier.Standing, verifier.Note = settings.FirstStanding(spec.PeerUDP), ""
+		verifier.Doubt(tx)
+		verifier.SetStanding(tx, settings.FirstStanding(spec.PeerUDP))
+		verifier.Note = ""
 	}
 	verifier.UDP, verifier.WebSocket, verifier.PeerUDP = spec.Address, spec.WebSocket, spec.PeerUDP
 	verifier.Listing = catalog.PutListing(tx, api.Listing{

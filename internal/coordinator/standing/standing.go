@@ -4,6 +4,8 @@
 package standing
 
 import (
+	"time"
+
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/reach"
@@ -20,14 +22,15 @@ const (
 
 	// These leave it out of new challenges. The reports that it has been asked for still count.
 	Draining    State = "draining"
-	Retired     State = "retired" // it has been removed, or has a newer listing at the same position
+	Retired     State = "retired" // it has a newer listing at the same position
 	Unreachable State = "unreachable"
 
 	// These void its reports too.
 	Down      State = "down"
 	Probation State = "probation"
 	SetAside  State = "set_aside"
-	Moved     State = "moved" // it has been listed elsewhere since
+	Moved     State = "moved"   // it has been listed elsewhere since
+	Removed   State = "removed" // whatever was known against it went with its entry
 	Revoked   State = "revoked"
 )
 
@@ -44,7 +47,7 @@ func Listed(s *catalog.Snapshot, id string) State {
 	}
 	v, ok := catalog.Verifiers.Get(s, listing.Verifier)
 	if !ok {
-		return Retired
+		return Removed
 	}
 	switch current, _ := catalog.Listings.Get(s, v.Listing); {
 	case v.Standing == catalog.SetAside:
@@ -90,9 +93,35 @@ func (s State) Discard() api.Discard {
 	switch s {
 	case Revoked:
 		return api.DiscardRevoked
-	case SetAside, Probation, Moved: // It was active when it was picked.
+	case SetAside, Probation, Moved, Removed: // It was active when it was picked.
 		return api.DiscardSetAside
 	default:
 		return ""
 	}
+}
+
+// A Past is what the catalog has against one listing's reports.
+type Past struct {
+	discard      api.Discard
+	doubtedUntil time.Time
+}
+
+// PastOf returns the Past of the listing with that id. It holds until the Revision changes.
+func PastOf(s *catalog.Snapshot, id string) Past {
+	past := Past{discard: Listed(s, id).Discard()}
+	if past.discard == "" {
+		listing, _ := catalog.Listings.Get(s, id)
+		v, _ := catalog.Verifiers.Get(s, listing.Verifier)
+		past.doubtedUntil = v.DoubtedUntil
+	}
+	return past
+}
+
+// Discard says why a report for a challenge that was issued at that time does not count, if it does not.
+func (p Past) Discard(issuedMs int64) api.Discard {
+	// A doubt that is dated long after a challenge has expired is from a time when the ledger's clock was ahead.
+	if after := p.doubtedUntil.UnixMilli() - issuedMs; after >= 0 && after < 2*api.ChallengeLife.Milliseconds() {
+		return api.DiscardSetAside
+	}
+	return p.discard
 }

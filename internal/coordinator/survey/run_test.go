@@ -209,6 +209,8 @@ func TestAVerifierThatIsMovedIsFoundWhenItRestarts(t *testing.T) {
 	w.edit("Durban", func(n *node) { n.truth, n.run = cities["Sofia"], n.run+1 })
 	w.await(catalog.SetAside, "Durban")
 	w.await(catalog.Active, five[:4]...)
+	require.NotZero(t, w.entry("Durban").DoubtedUntil)
+	require.Zero(t, w.entry("Sofia").DoubtedUntil)
 }
 
 func TestAVerifierThatIsMovedRunningIsFoundWithinThePeriod(t *testing.T) {

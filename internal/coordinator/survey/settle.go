@@ -72,7 +72,8 @@ func (f *fleet) settle(tx *catalog.Tx, sightings []sighting, nowMs int64) map[st
 			continue
 		}
 		entry, _ := catalog.Verifiers.Read(tx, name)
-		entry.Standing, entry.Note = finding.Standing, finding.Note
+		entry.SetStanding(tx, finding.Standing)
+		entry.Note = finding.Note
 		catalog.Verifiers.Put(tx, name, entry)
 		if finding.Standing == catalog.SetAside {
 			appointments.Delete(tx, name) // so that it is due as soon as it is back on probation
