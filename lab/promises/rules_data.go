@@ -26,8 +26,6 @@ const (
 	slotsAsked = "verdicts of servers with data"
 	// slotLength is the least in docs/data.md, which is what checkInterval gives.
 	slotLength = 5 * second
-	// A challenge's id begins with its date, in so many digits.
-	dateDigits = 12
 )
 
 func (c *check) ofASlot() bool { return c.ByAgent && c.Ask.Data != "" }
@@ -40,27 +38,18 @@ func (c *check) earliest() instant {
 	return c.Asked.Sent
 }
 
-// judgeSlots allows a server with data, however often it asks, no more verdicts than it has had slots. A slot in which
-// an epoch ends has another challenge in the new one.
+// judgeSlots allows a server with data, however often it asks, no more verdicts than it has had slots.
 func (f *findings) judgeSlots() {
-	asked, ends := map[string][]instant{}, f.epochEnds()
-	dated, again := map[[2]string]instant{}, map[string]int{}
+	asked := map[string][]instant{}
 	for _, c := range f.Checks {
 		if c.ofASlot() && (f.savedBy[c.Challenge.ID] != nil || f.lost[c.Challenge.ID]) {
 			f.seen[slotsAsked]++
 			asked[c.Ask.Subject] = append(asked[c.Ask.Subject], c.Asked.Ended)
-			slot := [2]string{c.Ask.Subject, c.Challenge.ID[:min(dateDigits, len(c.Challenge.ID))]}
-			if other, seen := dated[slot]; seen && slices.ContainsFunc(ends, func(end instant) bool {
-				return min(other, c.Asked.Ended) < end && end <= max(other, c.Asked.Ended)
-			}) {
-				again[c.Ask.Subject]++
-			}
-			dated[slot] = c.Asked.Ended
 		}
 	}
 	for server, times := range asked {
 		// The first and the last slot are not whole.
-		slots := int((slices.Max(times)-slices.Min(times))/slotLength) + 2 + again[server]
+		slots := int((slices.Max(times)-slices.Min(times))/slotLength) + 2
 		if len(times) > slots {
 			f.breaks("1 a server with data has one challenge in each slot", "%s had %d in %d", server, len(times), slots)
 		}

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -79,19 +80,42 @@ func (s *Service) issue(ctx context.Context, asker *server, ask *api.AgentAsk) (
 		Region: asker.Region, Subject: asker.Name, SubjectKey: asker.Key, Hint: &asker.Position, Context: asker.context(),
 		ExpectAddress: asker.ExpectAddress, Data: asker.Data,
 	}
+	before := s.Catalog.Snapshot()
 	if asker.Data == "" {
 		issued, err = s.Checks.Issue(ctx, ask.Tenant, terms)
 	} else {
-		_, secret := s.Keys.Seal()
-		var issuedMs int64
-		if issuedMs, slotLeft, err = due(asker, secret, ask.NowMs, s.Ledger.NowMs()); err == nil {
-			issued, err = s.Checks.IssueSlot(ctx, ask.Tenant, terms, issuedMs)
-		}
+		issued, slotLeft, err = s.issueSlot(ctx, asker, ask, terms)
 	}
-	if problem, ok := errors.AsType[*api.Problem](err); ok && (problem.Code == api.CodeOverloaded || problem.Code == api.CodeNoCoverage) {
-		s.refused.Store(scoped(ask.Tenant, asker.Region), true)
+	area, after := scoped(ask.Tenant, asker.Region), s.Catalog.Snapshot()
+	border := settingsOf(before, ask.Tenant, asker.Region).Border
+	redrawn := catalog.BorderRevision(before, ask.Tenant, asker.Region) != catalog.BorderRevision(after, ask.Tenant, asker.Region)
+	switch problem, refused := errors.AsType[*api.Problem](err); {
+	case refused && problem.Code == api.CodeOverloaded:
+		s.refused.Store(refusal{area, true}, true)
+	case redrawn:
+	case refused && problem.Code == api.CodeNoCoverage && owed(after, ask.Tenant, asker.Region):
+		s.refused.Store(refusal{area, false}, true)
+	case err == nil:
+		s.served.Store(area, border)
 	}
 	return issued, slotLeft, err
+}
+
+func (s *Service) issueSlot(ctx context.Context, asker *server, ask *api.AgentAsk, terms *api.Ask) (*api.Challenge, time.Duration, error) {
+	times, nowMs := slotsOf(asker), s.Ledger.NowMs()
+	secret, err := s.secretOf(times.start(times.at(nowMs)))
+	if err != nil {
+		return nil, 0, err
+	}
+	issuedMs, left, err := due(asker, secret, ask.NowMs, nowMs)
+	if err != nil {
+		return nil, 0, err
+	}
+	issued, err := s.Checks.IssueSlot(ctx, ask.Tenant, terms, issuedMs)
+	if err = cmp.Or(err, s.checkNoted(ask.Tenant, asker.Region, issuedMs+leadMs, left)); err != nil {
+		return nil, 0, err
+	}
+	return issued, left, nil
 }
 
 // signerOf returns the server that signed the ask, or nil.

@@ -35,7 +35,7 @@ func (f *fold) end(old, next *server) {
 	m.ConfirmedEveryMs = m.confirmedForMs(old) / patience
 	m.dropLapsed(old, f.outages.in(old.Region))
 	if !sameSlots(old, next) {
-		a.Slots = a.Slots.plus(m.Slots.stop(old, f.LatestMs, f.outages.in(old.Region)))
+		a.Slots = a.Slots.plus(m.Slots.stop(old, f.LatestMs, f.excused(old, m, f.LatestMs)))
 	}
 	delete(f.enrolments, old.Stamp)
 	if f.latest[old.Name] = old; next == nil || next.Stamp != old.Stamp {

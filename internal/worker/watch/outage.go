@@ -14,6 +14,12 @@ type outage struct {
 	Area   string `json:"area"`
 	FromMs int64  `json:"from_ms"`
 	ToMs   int64  `json:"to_ms"`
+	// Load says that agents were refused for load.
+	Load bool `json:"load,omitzero"`
+}
+
+func byStart(a, b outage) int {
+	return cmp.Or(cmp.Compare(a.FromMs, b.FromMs), cmp.Compare(a.Area, b.Area))
 }
 
 // outages is the record of one tenant's outages, up to some moment.
@@ -22,45 +28,69 @@ type outages struct {
 	all      []outage // by start
 	open     []api.Outage
 	byRegion map[string]downtime
+	// apart has each region's faults and its load.
+	apart map[string][2]downtime
 	// knownMs is the last uptime entry, if there is one. An outage may yet turn out to have begun then.
 	knownMs int64
 }
 
 func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages {
-	record := &outages{tenant: tenant, byRegion: map[string]downtime{}}
+	record := &outages{tenant: tenant, byRegion: map[string]downtime{}, apart: map[string][2]downtime{}}
 	for _, o := range pastOutages.All(snapshot, "") {
 		record.all = append(record.all, *o)
 	}
 	if last, ok := uptimes.Get(snapshot, uptimeID); ok {
 		record.knownMs = last.AtMs
-		for _, o := range last.openAt(nowMs) {
-			record.all = append(record.all, o)
+		open := last.openAt(nowMs)
+		record.all = append(record.all, open...)
+		slices.SortStableFunc(open, byStart)
+		for _, o := range joined(open) {
 			if region, own := strings.CutPrefix(o.Area, scoped(tenant, "")); own || o.Area == everywhere {
 				record.open = append(record.open, api.Outage{Region: region, From: instant(o.FromMs), To: instant(o.ToMs)})
 			}
 		}
 	}
-	slices.SortFunc(record.all, func(a, b outage) int { return cmp.Or(cmp.Compare(a.FromMs, b.FromMs), cmp.Compare(a.Area, b.Area)) })
+	slices.SortStableFunc(record.all, byStart)
 	return record
 }
 
 // in returns the times when one region was not served.
 func (record *outages) in(region string) downtime {
 	down, known := record.byRegion[region]
-	if known {
-		return down
+	if !known {
+		down = downtimeOf(record.all, record.affects(region))
+		record.byRegion[region] = down
 	}
+	return down
+}
+
+// byCause is in, with the times when agents were refused for load apart from the rest.
+func (record *outages) byCause(region string) (faults, loads downtime) {
+	both, known := record.apart[region]
+	if affects := record.affects(region); !known {
+		both[0] = downtimeOf(record.all, func(o outage) bool { return affects(o) && !o.Load })
+		both[1] = downtimeOf(record.all, func(o outage) bool { return affects(o) && o.Load })
+		record.apart[region] = both
+	}
+	return both[0], both[1]
+}
+
+func (record *outages) affects(region string) func(outage) bool {
 	area := scoped(record.tenant, region)
-	for _, o := range record.all {
+	return func(o outage) bool { return o.Area == everywhere || o.Area == area }
+}
+
+// downtimeOf joins some of the outages, which are in order.
+func downtimeOf(all []outage, counts func(outage) bool) (down downtime) {
+	for _, o := range all {
 		switch n := len(down) - 1; {
-		case o.Area != everywhere && o.Area != area:
+		case !counts(o):
 		case n >= 0 && o.FromMs <= down[n].ToMs:
 			down[n].ToMs = max(down[n].ToMs, o.ToMs)
 		default:
 			down = append(down, stoppage{o, down.before(o.FromMs)})
 		}
 	}
-	record.byRegion[region] = down
 	return down
 }
 

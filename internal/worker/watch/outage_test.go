@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record/recordtest"
@@ -178,4 +179,43 @@ func TestACheckThatVerifiersWereDownForCountsAgainstNoServer(t *testing.T) {
 		assert.Equal(t, "unprovable service_outage", r.state("a"), name)
 		assert.Empty(t, r.stated("", fromMs).Incidents, name)
 	}
+}
+
+func TestATenantsOwnBorderMakesNoOutage(t *testing.T) {
+	for name, redraw := range map[string]func(*rig){
+		"drawn where there are no verifiers": func(r *rig) { r.draw(5) },
+		"withdrawn": func(r *rig) {
+			require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+				_, err := catalog.WithdrawRegion(tx, catalog.RegionID("", denver.Region), catalog.ShapeID(r.colorado.Region.Hash()), instant(r.NowMs()))
+				return err
+			}))
+		},
+	} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("db")
+		r.check("db", honest)
+		r.serve(5 * time.Second)
+		redraw(r)
+		r.uncovered, r.refusal = true, api.RetryLater(api.CodeNoCoverage, time.Second, "none")
+		for range 3 {
+			_, err := r.askSlot()
+			require.Error(t, err)
+			r.serve(interval)
+		}
+		assert.Equal(t, "silent stopped", r.state("db"), name)
+		assert.Empty(t, r.stated("", fromMs).Outages, name)
+	}
+}
+
+func TestABorderThatHasBeenServedCanHaveAnOutage(t *testing.T) {
+	r := newRig(t)
+	r.enrol("db")
+	r.draw(5)
+	_, err := r.askSlot()
+	require.NoError(t, err)
+	r.serve(5 * time.Second)
+	r.uncovered = true
+	r.serve(3 * interval)
+	assert.Equal(t, "unprovable service_outage", r.state("db"))
 }

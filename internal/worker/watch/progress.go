@@ -63,13 +63,22 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record) error {
 	if isFollowUp(rec) {
 		return nil
 	}
-	a.Slots = a.Slots.plus(m.Slots.add(s, rec, f.outages.in(s.Region)))
+	a.Slots = a.Slots.plus(m.Slots.add(s, rec, f.excused(s, m, rec.Challenge.IssuedMs)))
 	if a.Checks++; rec.Judgement.Outcome == api.Confirmed {
 		if a.Confirmed++; saved.TimeMs >= s.SinceMs-clockSlack.Milliseconds() { // or it is misdated, and would fail as evidence
 			a.Confirmation = citation{m.Challenge, m.Seq}
 		}
 	}
 	return nil
+}
+
+// excused returns the outages that bear on a server's slots, from the last that was dealt with up to a time.
+func (f *fold) excused(s *server, m *memory, nowMs int64) downtime {
+	if s.Data == "" {
+		return nil
+	}
+	times := slotsOf(s)
+	return times.excused(f.outages, s.Region, times.start(min(m.Slots.Slot, times.at(nowMs))))
 }
 
 // addLate gives a verdict whose terms have ended to the server that has its name now.

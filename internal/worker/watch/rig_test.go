@@ -49,12 +49,14 @@ type rig struct {
 	keys                    map[string]*sig.Signer
 
 	nowMs     atomic.Int64
+	epoch     uint64
 	uncovered bool
 	mu        sync.Mutex
 	saved     []ledger.Saved
 	reads     int
 	expired   uint64
 	ring      *keyring.Ring
+	ringKeys  *keyring.Keys
 	refusal   error
 	// followedUp and discs are what the last follow-up was asked with.
 	followedUp *api.Ask
@@ -67,6 +69,7 @@ func newRig(tb testing.TB) *rig {
 	r.nowMs.Store(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
 	keys, err := keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	require.NoError(tb, err)
+	r.ringKeys = keys
 	r.ring, err = keyring.NewRing(keys)
 	require.NoError(tb, err)
 	r.Service = r.coordinator()
@@ -104,6 +107,8 @@ func (r *rig) coordinator() *Service {
 }
 
 func (r *rig) NowMs() int64 { return r.nowMs.Load() }
+
+func (r *rig) Now() ledger.Instant { return ledger.Instant{Epoch: r.epoch + 1, Ms: r.NowMs()} }
 
 func (r *rig) Head(context.Context, string) (ledger.Head, error) {
 	r.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -55,9 +56,34 @@ func due(s *server, secret []byte, askedMs, nowMs int64) (issuedMs int64, left t
 	case min(askedMs, nowMs) < momentMs:
 		return 0, 0, api.RetryLater(api.CodeNotDue, api.SlotPoll(s.Interval()), "the moment of this slot's challenge has not come")
 	case nowMs >= momentMs+openMs:
-		return 0, 0, api.RetryLater(api.CodeNotDue, min(left, agent.LongestSleep), "this slot's challenge is over")
+		return 0, 0, slotOver(left)
 	}
 	return momentMs - leadMs, left, nil
+}
+
+func slotOver(left time.Duration) error {
+	return api.RetryLater(api.CodeNotDue, min(left, agent.LongestSleep), "this slot's challenge is over")
+}
+
+// excused returns the outages that excuse a server's slots from some time on.
+//
+// A host can overload the service once it has seen a slot's challenge. So load excuses only the slots that follow it.
+func (t slots) excused(record *outages, region string, sinceMs int64) downtime {
+	// An outage is dated from the uptime entry before its first refusal.
+	const backdatedMs = int64((slowestBeat + time.Second) / time.Millisecond)
+	faults, loads := record.byCause(region)
+	if loads = loads.since(sinceMs - backdatedMs - 2*t.lengthMs); len(loads) == 0 {
+		return faults
+	}
+	var all []outage
+	for _, o := range faults.since(sinceMs) {
+		all = append(all, o.outage)
+	}
+	for _, o := range loads {
+		all = append(all, outage{FromMs: t.start(t.at(o.FromMs+backdatedMs) + 1), ToMs: t.start(t.at(o.ToMs+backdatedMs)+2) - 1})
+	}
+	slices.SortFunc(all, byStart)
+	return downtimeOf(all, func(outage) bool { return true })
 }
 
 // missed counts the slots between two others that no outage touched.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 )
 
 func TestASlotHasOneChallengeAtAMomentThatNoAnswerForetells(t *testing.T) {
@@ -61,4 +62,107 @@ func TestOnlyAServerWithDataWaitsForItsSlot(t *testing.T) {
 	}
 	assert.Equal(t, 2, challenges("db"))
 	assert.Equal(t, 60, challenges("keyed"))
+}
+
+// askSlot asks for the challenge of the server "db", and returns its date.
+func (r *rig) askSlot() (time.Time, error) {
+	issued, _, err := r.issue(r.t.Context(), serversOf(r.Catalog.Snapshot(), cobalt)["db"], &api.AgentAsk{Tenant: cobalt, NowMs: r.NowMs()})
+	if err != nil {
+		return time.Time{}, err
+	}
+	return issued.ExpiresAt, nil
+}
+
+// untilSlotEnds asks each second, and returns the dates that it got.
+func (r *rig) untilSlotEnds(stopAtFirst bool) map[time.Time]bool {
+	times, dates := slotsOf(serversOf(r.Catalog.Snapshot(), cobalt)["db"]), map[time.Time]bool{}
+	for slot := times.at(r.NowMs()); times.at(r.NowMs()) == slot; r.fail(time.Second) {
+		if date, err := r.askSlot(); err == nil {
+			if dates[date] = true; stopAtFirst {
+				break
+			}
+		}
+		require.NoError(r.t, r.uptimeRecorder.tick(r.t.Context()))
+	}
+	return dates
+}
+
+func TestNoChangeOfTermsGivesASlotASecondChallenge(t *testing.T) {
+	for name, change := range map[string]func(*rig){
+		"epoch":  func(r *rig) { r.epoch++ },
+		"border": func(r *rig) { r.draw(5) },
+		"fresh_seconds": func(r *rig) {
+			require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+				catalog.Tenants.Put(tx, cobalt, catalog.Tenant{FreshSeconds: 200})
+				return nil
+			}))
+		},
+	} {
+		r := newRig(t)
+		r.enrol("db")
+		r.setData("db", commitment(1).String())
+		r.untilSlotEnds(false)
+		require.Len(t, r.untilSlotEnds(true), 1, name)
+		r.fail(time.Millisecond)
+		change(r)
+		assert.Empty(t, r.untilSlotEnds(false), name)
+		assert.Len(t, r.untilSlotEnds(false), 1, name)
+		assert.Equal(t, name == "epoch", len(outagesOf(r.Catalog.Snapshot(), cobalt, r.NowMs()).all) == 1, name)
+	}
+}
+
+func TestASlotKeepsItsMomentWhenTheSealingKeyIsReplaced(t *testing.T) {
+	r := newRig(t)
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.untilSlotEnds(false)
+	first := r.untilSlotEnds(true)
+	old, _ := r.ring.Seal()
+	staged, err := r.ringKeys.Stage(api.KeySealing)
+	require.NoError(t, err)
+	require.NoError(t, r.ringKeys.Activate(staged))
+	require.NoError(t, r.ring.Set(r.ringKeys))
+	now, _ := r.ring.Seal()
+	require.NotEqual(t, old, now)
+	assert.Equal(t, first, r.untilSlotEnds(false))
+	assert.Len(t, r.untilSlotEnds(false), 1)
+}
+
+func TestAHostCannotExcuseASlotByOverloadingTheService(t *testing.T) {
+	r := newRig(t)
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	slot := func(answered bool) {
+		if r.untilSlotEnds(true); answered {
+			r.check("db", r.slot(0))
+		} else {
+			r.refusal = api.RetryLater(api.CodeOverloaded, time.Second, "full")
+			_, err := r.askSlot()
+			require.ErrorContains(t, err, "full")
+			r.refusal = nil
+		}
+		r.untilSlotEnds(false)
+	}
+	r.untilSlotEnds(false)
+	for i := range 4*flagPoints + 1 {
+		slot(i%4 != 3)
+	}
+	assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
+}
+
+func TestALongOverloadFlagsNoServerWithData(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.check("db", r.slot(0))
+	r.refusal = api.RetryLater(api.CodeOverloaded, time.Second, "full")
+	for range 25 {
+		r.untilSlotEnds(false)
+	}
+	r.check("db", r.slot(0))
+	r.serve(5 * time.Second)
+	statement := r.stated("", fromMs)
+	assert.LessOrEqual(t, statement.Servers[0].Sampling.Missed, 2)
+	assert.Empty(t, statement.Incidents)
 }

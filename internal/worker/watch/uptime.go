@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,8 +37,23 @@ type uptime struct {
 	AtMs int64 `json:"at_ms"`
 	// DueMs is when the next entry is late.
 	DueMs int64 `json:"due_ms"`
-	// Open says since when each area has not been served.
-	Open map[string]int64 `json:"open,omitzero"`
+	// Open says since when each area has lacked verifiers, and Loaded since when its agents have been refused for load.
+	Open   map[string]int64 `json:"open,omitzero"`
+	Loaded map[string]int64 `json:"loaded,omitzero"`
+}
+
+// since returns Loaded or Open.
+func (p *uptime) since(load bool) map[string]int64 {
+	if load {
+		return p.Loaded
+	}
+	return p.Open
+}
+
+// refusal is one way in which an area was not served.
+type refusal struct {
+	area string
+	load bool
 }
 
 // uptimeRecorder belongs to one goroutine.
@@ -102,8 +118,12 @@ func (p *uptimeRecorder) due(last *uptime) bool {
 func (p *uptimeRecorder) tick(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, uptimeWait)
 	defer cancel()
+	p.survey(p.Catalog.Snapshot())
+	return errors.Join(p.note(ctx), p.record(ctx))
+}
+
+func (p *uptimeRecorder) record(ctx context.Context) error {
 	snapshot := p.Catalog.Snapshot()
-	p.survey(snapshot)
 	last, _ := uptimes.Get(snapshot, uptimeID)
 	switch {
 	case len(p.areas) == 0 && last != nil:
@@ -114,17 +134,20 @@ func (p *uptimeRecorder) tick(ctx context.Context) error {
 	case len(p.areas) == 0 || !p.due(last):
 		return nil
 	}
-	var unserved []string
+	var unserved []refusal
 	// A late entry is an outage for every tenant. So areas are tried in random order, while there is time.
 	enough := time.Now().Add(uptimeTick)
 	for area, s := range p.areas {
-		if _, refused := p.refused.LoadAndDelete(area); refused || time.Now().Before(enough) && !p.Checks.Covers(ctx, s.tenant, s.region, s.at) {
-			unserved = append(unserved, area)
+		if _, refused := p.refused.LoadAndDelete(refusal{area, true}); refused {
+			unserved = append(unserved, refusal{area, true})
+		}
+		if _, refused := p.refused.LoadAndDelete(refusal{area, false}); refused || time.Now().Before(enough) && p.uncovered(ctx, s) {
+			unserved = append(unserved, refusal{area, false})
 		}
 	}
-	p.refused.Range(func(area, _ any) bool {
-		if _, watched := p.areas[area.(string)]; !watched {
-			p.refused.Delete(area)
+	p.refused.Range(func(key, _ any) bool {
+		if _, watched := p.areas[key.(refusal).area]; !watched {
+			p.refused.Delete(key)
 		}
 		return true
 	})
@@ -138,18 +161,38 @@ func (p *uptimeRecorder) tick(ctx context.Context) error {
 	})
 }
 
-func (p *uptimeRecorder) write(tx *catalog.Tx, last uptime, unserved []string) {
+// uncovered reports whether the service lacks the verifiers for an area, through no doing of its tenant.
+func (p *uptimeRecorder) uncovered(ctx context.Context, s sample) bool {
+	return owed(p.Catalog.Snapshot(), s.tenant, s.region) && !p.Checks.Covers(ctx, s.tenant, s.region, s.at) && owed(p.Catalog.Snapshot(), s.tenant, s.region)
+}
+
+// recordEpoch records that an epoch began after the last uptime entry. That ended the open challenges, however brief the outage.
+func (p *uptimeRecorder) recordEpoch(tx *catalog.Tx, nowMs int64) {
+	if last, known := uptimes.Get(tx.Snapshot(), uptimeID); known && nowMs <= last.DueMs && last.AtMs < nowMs {
+		outage{Area: everywhere, FromMs: last.AtMs, ToMs: nowMs}.put(tx)
+	}
+}
+
+func (o outage) put(tx *catalog.Tx) {
+	id := fmt.Sprintf("%015d/%s", o.ToMs, o.Area)
+	if o.Load {
+		id += "/load"
+	}
+	pastOutages.Put(tx, id, o)
+}
+
+func (p *uptimeRecorder) write(tx *catalog.Tx, last uptime, unserved []refusal) {
 	now := max(p.Ledger.NowMs(), last.AtMs)
-	next := uptime{AtMs: now, DueMs: now + (2*p.beat + uptimeTick).Milliseconds(), Open: map[string]int64{}}
-	for _, area := range unserved {
-		next.Open[area] = last.AtMs
+	next := uptime{AtMs: now, DueMs: now + (2*p.beat + uptimeTick).Milliseconds(), Open: map[string]int64{}, Loaded: map[string]int64{}}
+	for _, each := range unserved {
+		next.since(each.load)[each.area] = last.AtMs
 	}
 	ended := 0
 	for _, o := range last.openAt(now) {
-		if _, goesOn := next.Open[o.Area]; goesOn {
-			next.Open[o.Area] = o.FromMs
+		if _, goesOn := next.since(o.Load)[o.Area]; goesOn {
+			next.since(o.Load)[o.Area] = o.FromMs
 		} else {
-			pastOutages.Put(tx, fmt.Sprintf("%015d/%s", now, o.Area), o)
+			o.put(tx)
 			ended++
 		}
 	}
@@ -182,10 +225,12 @@ func forgetOutages(tx *catalog.Tx) {
 // openAt returns the outages that have not been seen to end.
 func (p *uptime) openAt(nowMs int64) (open []outage) {
 	if nowMs > p.DueMs {
-		open = append(open, outage{everywhere, p.AtMs, nowMs})
+		open = append(open, outage{everywhere, p.AtMs, nowMs, false})
 	}
-	for _, area := range slices.Sorted(maps.Keys(p.Open)) {
-		open = append(open, outage{area, p.Open[area], max(nowMs, p.AtMs)})
+	for _, load := range []bool{false, true} {
+		for _, area := range slices.Sorted(maps.Keys(p.since(load))) {
+			open = append(open, outage{area, p.since(load)[area], max(nowMs, p.AtMs), load})
+		}
 	}
 	return open
 }

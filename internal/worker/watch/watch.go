@@ -7,7 +7,7 @@
 //
 // A coordinator has a Service in each of its two processes. The one in the worker has Mount and Run, which are nearly all
 // of this package. The one in the coordinator's own process has only MountAgents and RunBesideChecks: it gives agents their
-// challenges (ask.go, followup.go and slots.go) and records the service's outages (uptime.go). Those need the verifiers'
+// challenges (ask.go, followup.go, slots.go and noted.go) and records the service's outages (uptime.go). Those need the verifiers'
 // health, and must not wait for the worker. They stay in this package because both sides share the stored servers and
 // outages, the slots, and the rule for which verdicts are a server's.
 package watch
@@ -33,6 +33,7 @@ type Ledger interface {
 	Read(ctx context.Context, query ledger.Query) (ledger.Page, error)
 	Find(ctx context.Context, id wire.ChallengeID) (saved ledger.Saved, found bool, err error)
 	Prove(ctx context.Context, query ledger.ProofQuery) (ledger.Proofs, error)
+	Now() ledger.Instant
 	NowMs() int64
 }
 
@@ -59,7 +60,8 @@ type Service struct {
 	Config
 	joins     sync.Map // tenant to *joinQueue
 	followers sync.Map // tenant to *follower
-	refused   sync.Map // the areas in which an agent was turned away since the last entry
+	refused   sync.Map // the refusals that agents have had since the last uptime entry
+	served    sync.Map // area to the border under which an agent last had a challenge
 	// reportVerdicts is about the most that one report reads. It takes a second or two.
 	reportVerdicts int
 	// reportRows is the most former servers that it holds.

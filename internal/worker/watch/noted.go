@@ -1,0 +1,179 @@
+package watch
+
+// Coordinators keep nothing about a challenge, and a slot's has one id only for as long as its terms stay the same. So the
+// terms that do not come from the server are noted in the catalog, with when they changed. A challenge is given out only
+// under the noted terms, and only if they are older than its moment.
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+)
+
+// spreadMs is for how long after a change a coordinator may go on without knowing of it.
+const spreadMs = 5000
+
+var (
+	// notedTerms has one entry, under uptimeID.
+	notedTerms = catalog.NewKind[serviceTerms]("fleetterms")
+	// notedAreas has one for each area with servers.
+	notedAreas = catalog.NewKind[areaTerms]("fleetarea")
+)
+
+var errUnnoted = api.RetryLater(api.CodeNotDue, time.Second, "the terms of this slot's challenge are changing")
+
+type serviceTerms struct {
+	Epoch   uint64 `json:"epoch"`
+	EpochMs int64  `json:"epoch_ms,omitzero"`
+	// Seals are the sealing keys from which moments come, the latest first. A slot keeps the one that it began with.
+	Seals [2]sealTerm `json:"seals"`
+}
+
+type sealTerm struct {
+	ID      uint32 `json:"id"`
+	SinceMs int64  `json:"since_ms,omitzero"`
+}
+
+type areaTerms struct {
+	settings
+	SinceMs int64 `json:"since_ms,omitzero"`
+	// Untried says that the tenant has drawn the border, and no server has had a challenge under it. If none can have one,
+	// that is no outage.
+	Untried bool `json:"untried,omitzero"`
+}
+
+// settings are what the catalog adds to the terms of an area's challenges. Border is empty if there is no such region.
+type settings struct {
+	Border       string  `json:"border"`
+	FreshSeconds uint32  `json:"fresh_seconds"`
+	Speed        float64 `json:"speed"`
+}
+
+func settingsOf(snapshot *catalog.Snapshot, tenant, region string) (found settings) {
+	if entry, ok := catalog.RegionFor(snapshot, tenant, region); ok {
+		found.Border = entry.Current()
+	}
+	if entry, ok := catalog.Tenants.Get(snapshot, tenant); ok {
+		found.FreshSeconds = entry.FreshSeconds
+	}
+	if entry, ok := catalog.Cluster.Get(snapshot, catalog.SettingsID); ok {
+		found.Speed = entry.Speed
+	}
+	return found
+}
+
+// owed reports whether a lack of verifiers in an area would be the service's fault, and not that of the tenant's border.
+func owed(snapshot *catalog.Snapshot, tenant, region string) bool {
+	border := settingsOf(snapshot, tenant, region).Border
+	noted, found := notedAreas.Get(snapshot, scoped(tenant, region))
+	return border != "" && (!found || noted.Border == border && !noted.Untried)
+}
+
+// secretOf returns what the moment of the slot that began at a time comes from.
+func (s *Service) secretOf(startMs int64) ([]byte, error) {
+	if noted, found := notedTerms.Get(s.Catalog.Snapshot(), uptimeID); found {
+		seal := noted.Seals[0]
+		if seal.SinceMs > startMs {
+			seal = noted.Seals[1]
+		}
+		if secret, known := s.Keys.SealKey(seal.ID); known && seal.SinceMs <= startMs {
+			return secret, nil
+		}
+	}
+	return nil, errUnnoted
+}
+
+// checkNoted refuses a challenge that has just been made, unless its slot can have had no other.
+func (s *Service) checkNoted(tenant, region string, momentMs int64, left time.Duration) error {
+	snapshot := s.Catalog.Snapshot()
+	service, _ := notedTerms.Get(snapshot, uptimeID)
+	area, _ := notedAreas.Get(snapshot, scoped(tenant, region))
+	switch {
+	case service == nil || area == nil || service.Epoch != s.Ledger.Now().Epoch || area.settings != settingsOf(snapshot, tenant, region):
+		return errUnnoted
+	case momentMs < max(service.EpochMs, area.SinceMs):
+		return slotOver(left)
+	}
+	return nil
+}
+
+// note brings the noted terms up to date.
+func (p *uptimeRecorder) note(ctx context.Context) error {
+	if p.noteChanges(p.Catalog.Snapshot(), nil) == 0 {
+		return nil
+	}
+	return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+		p.survey(tx.Snapshot())
+		p.noteChanges(tx.Snapshot(), tx)
+		return nil
+	})
+}
+
+// noteChanges counts the entries that are out of date, and writes them if there is a tx.
+func (p *uptimeRecorder) noteChanges(snapshot *catalog.Snapshot, tx *catalog.Tx) (count int) {
+	write := func(change func()) {
+		if count++; tx != nil {
+			change()
+		}
+	}
+	old, _ := notedTerms.Get(snapshot, uptimeID)
+	switch next := p.serviceTermsAfter(old); {
+	case len(p.areas) == 0 && old != nil:
+		write(func() { notedTerms.Delete(tx, uptimeID) })
+	case len(p.areas) > 0 && next.Epoch != 0 && (old == nil || *old != next):
+		write(func() {
+			notedTerms.Read(tx, uptimeID)
+			if notedTerms.Put(tx, uptimeID, next); old != nil && old.Epoch != next.Epoch {
+				p.recordEpoch(tx, next.EpochMs)
+			}
+		})
+	}
+	for area, s := range p.areas {
+		old, _ := notedAreas.Get(snapshot, area)
+		if next := p.areaTermsAfter(snapshot, old, s); old == nil || *old != next {
+			write(func() {
+				notedAreas.Read(tx, area)
+				notedAreas.Put(tx, area, next)
+			})
+		}
+	}
+	for area := range notedAreas.All(snapshot, "") {
+		if _, watched := p.areas[area]; !watched {
+			write(func() { notedAreas.Delete(tx, area) })
+			p.served.Delete(area)
+		}
+	}
+	return count
+}
+
+func (p *uptimeRecorder) serviceTermsAfter(old *serviceTerms) serviceTerms {
+	now := p.Ledger.Now()
+	active, _ := p.Keys.Seal()
+	next := *cmp.Or(old, &serviceTerms{Epoch: now.Epoch, Seals: [2]sealTerm{{ID: active}, {ID: active}}})
+	// Clocks that were ahead must not hold up the slots after they are put right.
+	if next.Epoch != now.Epoch {
+		next.Epoch, next.EpochMs, next.Seals[0].SinceMs = now.Epoch, now.Ms, min(next.Seals[0].SinceMs, now.Ms)
+	}
+	if active != next.Seals[0].ID && active != next.Seals[1].ID { // With the earlier one, this coordinator is behind.
+		next.Seals = [2]sealTerm{{active, now.Ms + spreadMs}, next.Seals[0]}
+	}
+	return next
+}
+
+func (p *uptimeRecorder) areaTermsAfter(snapshot *catalog.Snapshot, old *areaTerms, s sample) areaTerms {
+	now := settingsOf(snapshot, s.tenant, s.region)
+	next := *cmp.Or(old, &areaTerms{settings: now})
+	if next.Border != now.Border {
+		_, next.Untried = catalog.Regions.Get(snapshot, catalog.RegionID(s.tenant, s.region))
+	}
+	if spreadsMs := p.Ledger.NowMs() + spreadMs; next.settings != now || next.SinceMs > spreadsMs+clockSlack.Milliseconds() {
+		next.settings, next.SinceMs = now, spreadsMs
+	}
+	if border, _ := p.served.Load(scoped(s.tenant, s.region)); border == now.Border {
+		next.Untried = false
+	}
+	return next
+}
