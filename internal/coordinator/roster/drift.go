@@ -25,11 +25,13 @@ var scales = [...]scale{
 
 const (
 	// A verifier is set aside after risesToBlame windows in a row in which its clock fell further behind, and is brought
-	// back after steadiesToClear in which it did not.
+	// back after steadiesToClear in which it did not, if noise cannot explain those.
 	risesToBlame, steadiesToClear = 4, 3
 	// aboveNoise is how many times the median clock's unsteadiness a rise must also be.
 	// An overloaded coordinator hears every beat late by chance.
 	aboveNoise = 4
+	// A gauge's doubt is at most mostDoubt, and each window keeps so much of it.
+	mostDoubt, doubtKept = 500 * time.Millisecond, 0.9
 )
 
 // A sample is one beat's lag, and when it was heard by the raw clock. The zero sample is none.
@@ -40,6 +42,8 @@ type gauge struct {
 	least, previous sample // of this window, and of the last that had a beat
 	rises, steadies int    // in a row
 	slow            bool
+	// While it is slow, credit is how far the lag has lately stayed under the limit, and doubt is how much of that noise could explain.
+	credit, doubt float64
 }
 
 type gauges [len(scales)]gauge
@@ -89,7 +93,12 @@ func (g *gauge) count(rise, limit, noise float64) {
 	default:
 		g.rises, g.steadies = 0, 0
 	}
-	g.slow = g.rises >= risesToBlame || g.slow && g.steadies < steadiesToClear
+	if g.slow { // Rises add up to the whole change in lag, so credit grows with time if the clock is good, and noise does not.
+		g.credit, g.doubt = max(0, g.credit+limit-rise), max(doubtKept*g.doubt, min(aboveNoise*max(noise, -rise), float64(mostDoubt)))
+	} else {
+		g.credit, g.doubt = 0, 0
+	}
+	g.slow = g.rises >= risesToBlame || g.slow && (g.steadies < steadiesToClear || g.credit < g.doubt)
 }
 
 // compareClocks ends the windows that are due. The caller holds r.mu.

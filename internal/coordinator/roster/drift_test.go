@@ -189,3 +189,18 @@ func when[T any](on bool, value T) (otherwise T) {
 	}
 	return otherwise
 }
+
+func TestNoiseDoesNotClearASlowClock(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, 7, 2*ms)
+		w.random = rand.New(rand.NewPCG(seed, 1))
+		m := w.machines[0]
+		m.slow = 0.003
+		w.until(time.Minute, m.setAside)
+		w.jitter = 300 * ms
+		cleared := func() bool { return !m.setAside() }
+		require.Equal(t, 30*time.Minute, w.until(30*time.Minute, cleared), seed)
+		m.slow = 0
+		require.Less(t, w.until(5*time.Minute, cleared), 5*time.Minute, "a fixed clock returns, however noisy its path")
+	}
+}
