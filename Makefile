@@ -11,7 +11,7 @@ export CGO_ENABLED := 0
 at_least = $(shell share=$$(($$(nproc) / 4)); echo $$((share > $(1) ? share : $(1))))
 GO_TEST = $(GO) test -p $(call at_least,3) -parallel $(call at_least,6) -short -vet=off
 
-.PHONY: build test test-api lint cross demo promises sdk test-sdk package clean
+.PHONY: build test test-api lint cross test-arm64 demo promises sdk test-sdk package clean
 
 # Builds bin/regioncheck and bin/regionlab. The compiler needs a sixth less time if it collects its garbage less often.
 build:
@@ -38,6 +38,10 @@ lint:
 cross:
 	GOOS=darwin GOARCH=arm64 $(GO) build -o dist/darwin-arm64/ ./cmd/regioncheck
 	GOOS=windows GOARCH=amd64 $(GO) build -o dist/windows-amd64/ ./cmd/regioncheck
+
+# `verify` compares the judge's results bit for bit, on any processor. This needs qemu-user.
+test-arm64:
+	GOARCH=arm64 $(GO) test -exec qemu-aarch64 -run SameEverywhere ./internal/geo/judge
 
 demo: build
 	bin/regionlab demo

@@ -97,7 +97,7 @@ rounded explicitly, and `geo` has its own series for the sine and the arc tangen
 
     GOARCH=arm64 go build -gcflags=-S ./internal/{geo,border,region,judge} 2>&1 | grep -E '\sFN?M(ADD|SUB)'
 
-The pinned digest is the same with `GOAMD64=v1` and `v3`. It has not been run on an arm64 machine.
+The pinned digest is the same with `GOAMD64=v1` and `v3`. It is also the same on arm64 under QEMU, which fuses as the processor does (`make test-arm64`). It has not been run on real arm64 hardware.
 
 ## The method as built
 
