@@ -17,7 +17,7 @@ func TestMissingStampsAreToldOf(t *testing.T) {
 		"departures": func(r *rig) { r.Stamped = func(stamp.Datagram) []stamp.Datagram { return nil } },
 	} {
 		r, log := newRig(t), new(strings.Builder)
-		v := &Verifier{engine: r.engine, cfg: Config{Log: slog.New(slog.NewTextHandler(log, nil))}}
+		v := &Verifier{engine: r.engine, ticks: steps(1), cfg: Config{Log: slog.New(slog.NewTextHandler(log, nil))}}
 		unstamped := func() bool {
 			for range 10 {
 				c := r.client(ms)
@@ -38,4 +38,33 @@ func TestMissingStampsAreToldOf(t *testing.T) {
 		r.NoReceiveStamps, r.Stamped = false, nil
 		assert.False(t, unstamped(), missing)
 	}
+}
+
+// steps is a clock that moves in steps of that length.
+func steps(tick time.Duration) stamp.Clock {
+	var now time.Duration
+	return func() stamp.Reading {
+		now += 200
+		return stamp.Reading{Before: (now - 100).Truncate(tick), After: now.Truncate(tick)}
+	}
+}
+
+func TestAClockThatTurnsCoarseVoidsWhatItMeasured(t *testing.T) {
+	r := newRig(t)
+	v := &Verifier{engine: r.engine, ticks: steps(1), cfg: Config{Log: slog.New(slog.DiscardHandler)}}
+	picked := v.Status()
+	assert.False(t, picked.Stopping)
+	assert.LessOrEqual(t, picked.StalledUntil, picked.Clock)
+
+	v.ticks = steps(4 * ms)
+	during := v.Status()
+	assert.True(t, during.Stopping)
+	assert.Greater(t, during.StalledUntil, during.Clock)
+
+	v.ticks = steps(1)
+	r.run(time.Second)
+	after := v.Status()
+	assert.False(t, after.Stopping)
+	assert.Greater(t, after.StalledUntil, during.Clock)
+	assert.Less(t, after.StalledUntil, after.Clock)
 }

@@ -52,11 +52,15 @@ type Config struct {
 type Verifier struct {
 	cfg      Config
 	engine   *engine
+	ticks    stamp.Clock  // only its steps matter
 	alarm    *stamp.Alarm // for the engine's ticks
 	port     *stamp.Port
 	browsers *browsers // or nil
 	// unstamped is what the log last said of the kernel's stamps.
 	unstamped atomic.Bool
+	// coarse says that the clock last moved in coarse steps, and coarseUntil is when it was last seen to.
+	coarse      atomic.Bool
+	coarseUntil atomic.Int64
 }
 
 // New opens the verifier's sockets. Run closes them.
@@ -71,7 +75,7 @@ func New(cfg Config) (*Verifier, error) {
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
-	v := &Verifier{cfg: cfg}
+	v := &Verifier{cfg: cfg, ticks: stamp.SystemClock()}
 	var err error
 	if v.alarm, err = stamp.NewAlarm(); err != nil {
 		return nil, err
@@ -93,7 +97,7 @@ func (v *Verifier) listen() (err error) {
 	if v.port, err = stamp.Listen(v.cfg.UDP, min(v.cfg.Cores, mostWorkers), dealBy); err != nil {
 		return err
 	}
-	if err := stamp.CheckTick(stamp.SystemClock()); err != nil {
+	if err := stamp.CheckTick(v.ticks); err != nil {
 		return errors.Join(err, v.port.Close())
 	}
 	if v.cfg.WebSocket != "" {
@@ -118,15 +122,34 @@ func (v *Verifier) WebSocketAddr() netip.AddrPort {
 // Status returns what its next heartbeat would say.
 func (v *Verifier) Status() beat.Status {
 	s := v.engine.status()
+	v.checkTick(&s)
 	switch {
 	case v.unstamped.Swap(s.Unstamped) == s.Unstamped:
 	case s.Unstamped:
 		v.cfg.Log.Warn("packets have no kernel stamps that can be used, so round trips are longer and fewer honest provers are confirmed",
-			"causes", "a kernel without SO_TIMESTAMPING, net.core.tstamp_allow_data=0, packets that come through a tunnel or a bridge, or a full receive buffer")
+			"causes", "a kernel without SO_TIMESTAMPING, net.core.tstamp_allow_data=0, packets that come through a tunnel or a bridge, "+
+				"an ingress or clsact qdisc, IPv6 segment routing, or a full receive buffer")
 	default:
 		v.cfg.Log.Info("packets have kernel stamps again")
 	}
 	return s
+}
+
+// checkTick withdraws the verifier while its clock moves in coarse steps, and voids what it has measured, as a stall does. The
+// kernel can change its clock source at any time, and every verdict waits for a status from after its measurements.
+func (v *Verifier) checkTick(s *beat.Status) {
+	err := stamp.CheckTick(v.ticks)
+	if err != nil {
+		v.coarseUntil.Store(int64(s.Clock + beat.IdleInterval))
+	}
+	switch coarse := err != nil; {
+	case v.coarse.Swap(coarse) == coarse:
+	case coarse:
+		v.cfg.Log.Error("this verifier's reports do not count", "error", err)
+	default:
+		v.cfg.Log.Info("the clock moves in fine steps again")
+	}
+	s.StalledUntil, s.Stopping = max(s.StalledUntil, time.Duration(v.coarseUntil.Load())), s.Stopping || err != nil
 }
 
 // Stalled yields when a stall has been noticed. A beat should then go at once: a report

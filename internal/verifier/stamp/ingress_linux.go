@@ -19,8 +19,8 @@ import (
 // or may have put the outer packet together from fragments. Nothing tells a socket of either. So only the kinds of
 // interface that are known to be safe count. journal/stamps.md goes through the kernel's source for each.
 type ingress struct {
-	// changes is a netlink socket that is told of every change to an interface. It is in blocking mode, so that Go's
-	// poller leaves it alone.
+	// changes is a netlink socket that is told of every change to an interface or its filters. It is in blocking mode, so
+	// that Go's poller leaves it alone.
 	changes *os.File
 	raw     syscall.RawConn
 	direct  map[int32]bool // by index, or nil if they must be listed again
@@ -35,7 +35,7 @@ func newIngress() (*ingress, error) {
 	g := &ingress{changes: os.NewFile(uintptr(fd), "netlink")}
 	g.raw, _ = g.changes.SyscallConn() // fails only on a nil file
 	g.discard = g.discardChanges
-	if err = unix.Bind(fd, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_LINK}); err == nil {
+	if err = unix.Bind(fd, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_LINK | unix.RTMGRP_TC}); err == nil {
 		err = control(g.raw, g.list)
 	}
 	if err != nil {
@@ -81,9 +81,13 @@ func (g *ingress) list(socket int) error {
 			all[(*unix.IfInfomsg)(unsafe.Pointer(&m.Data[0])).Index] = parseLink(socket, m.Data[unix.SizeofIfInfomsg:])
 		}
 	}
+	hidden, err := hiddenPaths()
+	if err != nil {
+		return err
+	}
 	g.direct = make(map[int32]bool, len(all))
 	for index := range all {
-		g.direct[index] = all.direct(index)
+		g.direct[index] = all.direct(index) && (!hidden || index == loopbackIndex)
 	}
 	return nil
 }
