@@ -38,7 +38,7 @@ type object struct {
 	Arcs      jsontext.Value     `json:"arcs"`
 	Transform *transform         `json:"transform"`
 
-	Others jsontext.Value `json:",embed"`
+	Others jsontext.Value `json:",embed"` //nolint:staticcheck // It does not know this package's option for unknown members.
 }
 
 // mayHoldRings reports whether JSON that is not understood names what GeoJSON, TopoJSON or Esri JSON keeps rings in.
