@@ -166,7 +166,10 @@ func (a *app) verifiersRetireCommand() *cobra.Command {
 on record, so its verdicts still verify.`,
 		Example: "  regioncheck verifiers retire den-2",
 	}, func(cmd *cobra.Command, name string, service *operator.Client) error {
-		_, err := service.Drain(cmd.Context(), true, name)
+		force, err := cmd.Flags().GetBool("force")
+		if err == nil {
+			_, err = service.Drain(cmd.Context(), force, name)
+		}
 		return err
 	})
 }

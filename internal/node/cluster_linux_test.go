@@ -54,11 +54,17 @@ type cluster struct {
 	shared atomic.Pointer[client.Client]
 }
 
+// No two clusters of one run share a subnet.
+var (
+	network, firstSubnet = 1 + rand.N(250), rand.Int32N(250)
+	subnets              atomic.Int32
+)
+
 // start installs and runs a cluster. Its verifiers v1, v2 and so on stand evenly around the centre
 // of the region "wide".
 func start(t *testing.T, replicas, coordinators, verifiers int) *cluster {
 	t.Helper()
-	c := &cluster{t: t, subnet: fmt.Sprintf("127.%d.%d", 1+rand.N(250), rand.N(250)), stops: map[string]func(){}}
+	c := &cluster{t: t, subnet: fmt.Sprintf("127.%d.%d", network, (firstSubnet+subnets.Add(1))%250), stops: map[string]func(){}}
 	plan := install.Plan{Lab: true}
 	for i := range replicas {
 		plan.Nodes = append(plan.Nodes, api.NodeSpec{Name: fmt.Sprint("l", i+1), Role: "ledger", Address: c.host() + ":17400"})

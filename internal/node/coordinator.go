@@ -169,6 +169,7 @@ func (n *node) lookAround(ctx context.Context, r *roster.Roster) (peers []string
 func (s *supervisor) routes(ctx context.Context) *web.Router {
 	n, p := s.node, s.parts
 	router := web.NewRouter(p.catalog)
+	router.Log = n.Log
 	checks := coordinator.New(coordinator.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Roster: p.roster, Reach: p.reach, Metrics: n.metrics})
 	p.ready = checks.Ready
 	ready := func() error { return n.ready(ctx) }

@@ -142,6 +142,7 @@ func (w *worker) routes(p *parts) (*web.Router, []func(context.Context)) {
 		program = confine.Self
 	}
 	router := web.NewRouter(p.catalog)
+	router.Log = w.Log
 	audit.Mount(router, audit.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring})
 	servers := watch.New(watch.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Log: w.Log})
 	servers.Mount(router)

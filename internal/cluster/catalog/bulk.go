@@ -35,6 +35,15 @@ func (b Bulk[T]) Read(tx *Tx, id string) (value T, found bool) {
 	return value, rev != 0
 }
 
+// PutOnceDecided is Put for an entry that must be there exactly if the change is sure to be saved whole.
+func (b Bulk[T]) PutOnceDecided(tx *Tx, id string, value T) {
+	if tx.decisive == nil {
+		b.Put(tx, id, value)
+	} else {
+		b.putIn(tx, &tx.parts[*tx.decisive], id, &value)
+	}
+}
+
 // GetWithRevision is Get with the revision that last wrote the entry, or 0 if there is none.
 func (b Bulk[T]) GetWithRevision(ctx context.Context, c *Catalog, id string) (value T, rev uint64, err error) {
 	err = b.scan(ctx, c, id, id+"\x00", func(_ string, at uint64, found *T) { value, rev = *found, at })

@@ -24,6 +24,7 @@ type Tx struct {
 	guards   []ledger.Cond
 	parts    []ledger.Txn
 	cut      bool
+	decisive *int // the part after which the rest is sure to be saved, if that is not the last
 	resumed  bool
 	admitted bool
 	by       api.Actor
@@ -43,6 +44,15 @@ func (tx *Tx) Now() time.Time { return tx.catalog.Now() }
 // Cut ends a part of a change that would hold up the saving of verdicts if it were one entry of
 // the log. Parts are saved in order and may be the last, so each must leave the catalog sound.
 func (tx *Tx) Cut() { tx.cut = true }
+
+// Decide says that once the current part is saved, the rest will be, if need be by another coordinator.
+func (tx *Tx) Decide() {
+	tx.part()
+	tx.decisive = new(len(tx.parts) - 1)
+}
+
+// Exempt keeps quotas and allowances from refusing the change.
+func (tx *Tx) Exempt() { tx.admitted = true }
 
 // Resumed reports whether an earlier attempt saved some of its parts.
 func (tx *Tx) Resumed() bool { return tx.resumed }

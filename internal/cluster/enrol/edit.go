@@ -1,7 +1,6 @@
 package enrol
 
 import (
-	"context"
 	"slices"
 
 	"regioncheck/api"
@@ -22,32 +21,30 @@ func CheckEdit(old, spec api.NodeSpec) error {
 
 // Edit changes what is said of a node, which hears of it at its next check-in. A verifier with a new position is
 // surveyed again, and a node with new host names gets a new certificate.
-func (r *Registry) Edit(ctx context.Context, spec api.NodeSpec) error {
-	return r.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		node, err := Read(tx, spec.Name)
-		if err != nil {
+func Edit(tx *catalog.Tx, spec api.NodeSpec) error {
+	node, err := Read(tx, spec.Name)
+	if err != nil {
+		return err
+	}
+	if err := CheckEdit(node.Spec, spec); err != nil {
+		return err
+	}
+	for _, other := range Nodes.All(tx.Snapshot(), "") {
+		if err := CheckApart(spec, other.Spec); err != nil {
 			return err
 		}
-		if err := CheckEdit(node.Spec, spec); err != nil {
-			return err
+	}
+	if !slices.Equal(publicHosts(node.Spec), publicHosts(spec)) {
+		for i := range node.Certificates {
+			node.Certificates[i].Stale = true
 		}
-		for _, other := range Nodes.All(tx.Snapshot(), "") {
-			if err := CheckApart(spec, other.Spec); err != nil {
-				return err
-			}
-		}
-		if !slices.Equal(publicHosts(node.Spec), publicHosts(spec)) {
-			for i := range node.Certificates {
-				node.Certificates[i].Stale = true
-			}
-		}
-		tx.Outlast("changed the description of the node %s", spec.Name)
-		node.Spec = spec
-		Nodes.Put(tx, spec.Name, node)
-		if node.Role() == identity.Verifier {
-			settings, _ := catalog.Cluster.Get(tx.Snapshot(), catalog.SettingsID)
-			list(tx, &node, settings)
-		}
-		return nil
-	})
+	}
+	tx.Outlast("changed the description of the node %s", spec.Name)
+	node.Spec = spec
+	Nodes.Put(tx, spec.Name, node)
+	if node.Role() == identity.Verifier {
+		settings, _ := catalog.Cluster.Get(tx.Snapshot(), catalog.SettingsID)
+		list(tx, &node, settings)
+	}
+	return nil
 }

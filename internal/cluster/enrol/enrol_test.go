@@ -241,3 +241,17 @@ func TestTokensAndRotationsGoByTheLedgersTime(t *testing.T) {
 		require.WithinDuration(t, time.Now(), keys.List[0].Since, time.Minute)
 	})
 }
+
+func TestAReplacementKeepsALaterEdit(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		o.join(api.Invitation{Node: denver})
+		request, corrected := o.invite(api.Invitation{Node: denver, Replace: true}), denver
+		corrected.ErrorKm = 40
+		o.change(func(tx *catalog.Tx) error { return enrol.Edit(tx, corrected) })
+		welcome, err := o.Join(t.Context(), request)
+		require.NoError(t, err)
+		node, _ := enrol.Nodes.Get(o.current(), denver.Name)
+		require.Equal(t, []api.NodeSpec{corrected, corrected}, []api.NodeSpec{welcome.Spec, node.Spec})
+	})
+}

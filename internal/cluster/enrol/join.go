@@ -6,6 +6,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/x509"
+	"reflect"
 	"time"
 
 	"regioncheck/api"
@@ -23,7 +24,9 @@ var tokens = catalog.NewKind[token]("nodetoken")
 type token struct {
 	Spec    api.NodeSpec `json:"spec"`
 	Replace bool         `json:"replace,omitzero"`
-	Expires time.Time    `json:"expires"`
+	// Was is what was said of the node to be replaced when the token was made. 0.4.0 kept none.
+	Was     *api.NodeSpec `json:"was,omitzero"`
+	Expires time.Time     `json:"expires"`
 	// Issued is the certificate that it bought, so that a lost answer can be asked for again.
 	Issued []byte `json:"issued,omitzero"`
 }
@@ -56,8 +59,11 @@ func Invite(tx *catalog.Tx, invitation api.Invitation) (api.JoinToken, error) {
 	}
 	secret := catalog.NewSecret("rcjoin")
 	t := token{Spec: invitation.Node, Replace: invitation.Replace, Expires: tx.Now().Add(life).Truncate(time.Second)}
-	if _, err := t.predecessor(tx); err != nil {
+	old, err := t.predecessor(tx)
+	if err != nil {
 		return api.JoinToken{}, err
+	} else if t.Replace {
+		t.Was = &old.Spec
 	}
 	dropTokens(tx, t.Spec.Name)
 	tokens.Put(tx, catalog.HashSecret(secret), t)
@@ -94,8 +100,8 @@ func (t *token) predecessor(tx *catalog.Tx) (Node, error) {
 		return Node{}, nil
 	case err == nil && old.Spec.Role != t.Spec.Role:
 		return old, api.Refuse(api.CodeConflict, "%s is a %s, and a %s cannot replace it", t.Spec.Name, old.Role(), t.Spec.Role)
-	case err == nil && old.Role() == identity.Ledger && old.Spec.Address != t.Spec.Address:
-		return old, api.Refuse(api.CodeConflict, "a replica keeps its address: add one under a new name, then remove %s", t.Spec.Name)
+	case err == nil:
+		return old, CheckEdit(old.Spec, t.Spec)
 	}
 	return old, err
 }
@@ -134,6 +140,9 @@ func (r *Registry) Join(ctx context.Context, request JoinRequest) (Welcome, erro
 
 // admit stores a new node and returns its certificate.
 func (r *Registry) admit(tx *catalog.Tx, t *token, key *ecdsa.PublicKey, request JoinRequest) ([]byte, error) {
+	if now, found := Nodes.Read(tx, t.Spec.Name); found && t.Replace && now.Spec.Role == t.Spec.Role && !reflect.DeepEqual(t.Was, &now.Spec) {
+		t.Spec = now.Spec // It was edited after the invitation.
+	}
 	old, err := t.predecessor(tx)
 	if err != nil {
 		return nil, err

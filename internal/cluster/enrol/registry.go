@@ -54,9 +54,12 @@ func (r *Registry) Keys(s *catalog.Snapshot) (*keyring.Keys, error) {
 	return keys, err
 }
 
+// GuardKeys makes a change depend on the keyring staying as it is.
+func GuardKeys(tx *catalog.Tx) { keyrings.Read(tx, keyringID) }
+
 // guardedKeys is Keys for a change that must not outlive them.
 func (r *Registry) guardedKeys(tx *catalog.Tx) (*keyring.Keys, error) {
-	keyrings.Read(tx, keyringID)
+	GuardKeys(tx)
 	return r.Keys(tx.Snapshot())
 }
 

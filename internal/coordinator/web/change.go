@@ -7,6 +7,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha512"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -33,44 +34,86 @@ var receipts = catalog.NewBulk[receipt]("receipt")
 
 const maxReceiptBytes = 64 << 10
 
-// Change changes the catalog at the expense of the API key's tenant, and returns what change does.
-// If the request repeats one that has been saved, it changes nothing and returns that one's answer.
-// It is for a JSON route.
+// Change is the one way in which a request changes the catalog. It runs change at the expense of the API key's tenant, only
+// while the key holds, and logs the request. If the request repeats one that has succeeded, it runs nothing and returns that
+// one's answer. So all that depends on the cluster's state belongs inside change: tests, refusals and the answer.
+// It is for a JSON route. A Public one must have a secret in its body, and check that first.
 func (r *Request) Change(change func(tx *catalog.Tx) (answer any, err error)) (answer any, err error) {
-	r.startClock() // The work before may have used up the time.
 	id, box := r.receiptKeys()
-	err = r.catalog.UpdateFor(r.Context(), r.Key.Tenant, func(tx *catalog.Tx) (err error) {
-		// Reading the key makes the ledger refuse the change if a revocation is saved first.
-		key, known := catalog.APIKeys.Read(tx, r.KeyHash)
-		if err := refuseRevoked(&key, known); err != nil {
+	earlier, err := r.update(func(tx *catalog.Tx) (err error) {
+		if answer, err = change(tx); err != nil || box == nil {
 			return err
 		}
-		tx.By(api.Actor{APIKey: r.KeyHash[:catalog.IDDigits], Label: r.Key.Label, Operator: r.Key.Tenant == ""})
-		if box == nil {
-			answer, err = change(tx)
-			return err
-		}
-		if earlier, repeated := receipts.Read(tx, id); repeated {
-			if earlier.Listed {
-				tx.AwaitList()
-			}
-			answer, err = earlier.open(box)
-			return err
-		}
-		if answer, err = change(tx); err != nil || !tx.Writes() {
-			return err
-		}
+		// A change that writes nothing needs a receipt too, since its repeat may find something to undo.
 		part, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
 		kept := receipt{Topic: r.Tenant + "/" + part, Listed: tx.Listed()}
 		encoded, err := json.Marshal(answer)
 		if len(encoded) <= maxReceiptBytes {
 			kept.Answer = box.Seal(nil, nil, encoded, nil)
 		}
-		receipts.Put(tx, id, kept)
+		receipts.PutOnceDecided(tx, id, kept)
 		return err
 	})
-	r.changed = err == nil
+	r.logChange(earlier != nil, err)
+	if r.changed = err == nil; r.changed && earlier != nil {
+		return earlier.open(box)
+	}
 	return answer, err
+}
+
+// Begin is the first step of a change that must also act outside the catalog, and then ends with Change. If the request
+// repeats one that has succeeded, it runs nothing and says so.
+func (r *Request) Begin(step func(tx *catalog.Tx) error) (repeated bool, err error) {
+	earlier, err := r.update(step)
+	return earlier != nil, err
+}
+
+// update saves change, unless the key is revoked or the request has a receipt, which it returns.
+func (r *Request) update(change func(tx *catalog.Tx) error) (earlier *receipt, err error) {
+	r.startClock() // The work before may have used up the time.
+	id, _ := r.receiptKeys()
+	var payer string
+	if r.Key != nil {
+		payer = r.Key.Tenant
+	}
+	err = r.catalog.UpdateFor(r.Context(), payer, func(tx *catalog.Tx) error {
+		if earlier = nil; r.Key != nil {
+			// Reading the key makes the ledger refuse the change if a revocation is saved first.
+			key, known := catalog.APIKeys.Read(tx, r.KeyHash)
+			if err := refuseRevoked(&key, known); err != nil {
+				return err
+			}
+			tx.By(api.Actor{APIKey: r.KeyHash[:catalog.IDDigits], Label: r.Key.Label, Operator: r.Key.Tenant == ""})
+		}
+		if id == "" {
+			return change(tx)
+		}
+		kept, repeated := receipts.Read(tx, id)
+		if !repeated {
+			return change(tx)
+		}
+		if earlier = &kept; kept.Listed {
+			tx.AwaitList()
+		}
+		return nil
+	})
+	return earlier, err
+}
+
+// logChange logs a change that was saved, or may have been.
+func (r *Request) logChange(repeated bool, err error) {
+	message := "changed by request"
+	if _, refused := errors.AsType[*api.Problem](err); refused {
+		return
+	} else if err != nil {
+		message = "perhaps changed by request"
+	}
+	url := r.URL.RequestURI()
+	if strings.HasPrefix(url, "/v1/fleet/") { // A server's name is a subject, and no erasure reaches a log.
+		_, url, _ = strings.Cut(r.Pattern, " ")
+	}
+	r.log.Info(message, "method", r.Method, "url", url, "tenant", r.Tenant,
+		"key", r.KeyHash[:min(len(r.KeyHash), catalog.IDDigits)], "from", r.RemoteAddr, "repeat", repeated)
 }
 
 // ForgetAnswers deletes the answers that are kept for a tenant's requests under /v1/PART. They are encrypted, so it cannot

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -85,4 +86,37 @@ func TestARepeatIsNotAnsweredUntilItsChangeIsListed(t *testing.T) {
 	assert.Equal(t, []int{503, 503}, []int{post(), post()})
 	store.mended = true
 	assert.Equal(t, 200, post())
+}
+
+// dying is a ledger whose coordinator dies after it has saved one part.
+type dying struct{ *catalogtest.Store }
+
+func (d dying) Txn(ctx context.Context, txn ledger.Txn) (uint64, error) {
+	if slices.ContainsFunc(txn.Put, func(kv ledger.KV) bool { return kv.Key == "tenant/second" }) {
+		return 0, errors.New("died")
+	}
+	return d.Store.Txn(ctx, txn)
+}
+
+func TestAChangeInPartsHasItsReceiptOnceItIsDecided(t *testing.T) {
+	for decided, wantRuns := range map[bool]int{true: 1, false: 2} {
+		rt, runs := routerOn(t, dying{catalogtest.New()}), 0
+		rt.JSON("POST /long", api.ScopeFleet, func(r *Request) (any, error) {
+			return r.Change(func(tx *catalog.Tx) (any, error) {
+				runs++
+				if catalog.Tenants.Put(tx, "first", catalog.Tenant{}); decided {
+					tx.Decide()
+				}
+				tx.Cut()
+				catalog.Tenants.Put(tx, "second", catalog.Tenant{})
+				return "done", nil
+			})
+		})
+		for range 2 {
+			r := request(t.Context(), "a", "POST /long", nil)
+			r.Header.Set(api.IdempotencyHeader, "1")
+			rt.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		assert.Equal(t, wantRuns, runs)
+	}
 }

@@ -32,6 +32,9 @@ const requestTimeout = 10 * time.Second
 
 // Router sends each request to its route once its API key has been checked.
 type Router struct {
+	// Log gets a line for each change.
+	Log *slog.Logger
+
 	mux     *http.ServeMux
 	catalog *catalog.Catalog
 	routes  map[string]api.Scope
@@ -52,6 +55,7 @@ type Request struct {
 
 	exchange *exchange
 	catalog  *catalog.Catalog
+	log      *slog.Logger
 	secret   string // the API key
 	body     []byte
 	changed  bool // Change has succeeded
@@ -63,7 +67,7 @@ type Request struct {
 
 // NewRouter returns a router with no routes.
 func NewRouter(c *catalog.Catalog) *Router {
-	rt := &Router{mux: http.NewServeMux(), catalog: c, routes: map[string]api.Scope{}, limits: newLimits()}
+	rt := &Router{Log: slog.Default(), mux: http.NewServeMux(), catalog: c, routes: map[string]api.Scope{}, limits: newLimits()}
 	rt.streams.ending, rt.streams.end = context.WithCancel(context.Background())
 	return rt
 }
@@ -140,7 +144,7 @@ func (rt *Router) serve(e *exchange, plain *http.Request, to route) error {
 	if err != nil {
 		return err
 	}
-	r.exchange = e
+	r.exchange, r.catalog, r.log = e, rt.catalog, rt.Log
 	defer r.cleanUp()
 	if to.scope != Public {
 		err = e.holdFor(to.pool, "tenant "+r.Key.Tenant)

@@ -59,10 +59,10 @@ func Mount(rt *web.Router, config Config) Losses {
 	config.Metrics.MustRegister(statusMetrics{s})
 
 	rt.JSON("GET /v1/tenants", api.ScopeMonitor, s.tenants)
-	rt.JSON("PUT /v1/tenants/{name}", api.ScopeAdmin, s.logged(s.putTenant))
+	rt.JSON("PUT /v1/tenants/{name}", api.ScopeAdmin, s.putTenant)
 	rt.JSON("GET /v1/api-keys", api.ScopeAdmin, s.apiKeys)
-	rt.JSON("POST /v1/api-keys", api.ScopeAdmin, s.logged(s.createAPIKey))
-	rt.JSON("DELETE /v1/api-keys/{id}", api.ScopeAdmin, s.logged(s.revokeAPIKey))
+	rt.JSON("POST /v1/api-keys", api.ScopeAdmin, s.createAPIKey)
+	rt.JSON("DELETE /v1/api-keys/{id}", api.ScopeAdmin, s.revokeAPIKey)
 
 	rt.JSON("GET /v1/ready", web.Public, s.ready)
 	rt.JSON("GET /v1/status", api.ScopeMonitor, s.status)
@@ -70,21 +70,21 @@ func Mount(rt *web.Router, config Config) Losses {
 	rt.JSON("POST /v1/impact", api.ScopeMonitor, s.impactOfProposal)
 	rt.JSON("GET /v1/nodes", api.ScopeMonitor, s.nodes)
 	rt.JSON("GET /v1/in-service", web.AnyKey, s.inService)
-	rt.JSON("POST /v1/join-tokens", api.ScopeAdmin, s.logged(s.invite))
-	rt.JSON("PUT /v1/nodes/{name}", api.ScopeAdmin, s.logged(s.editNode))
-	rt.JSON("DELETE /v1/nodes/{name}", api.ScopeAdmin, s.logged(s.removeNode))
-	rt.JSON("POST /v1/nodes/{name}/rotate", api.ScopeAdmin, s.logged(s.rotateNode))
-	rt.JSON("POST /v1/nodes/{name}/revoke", api.ScopeAdmin, s.logged(s.revokeVerifier))
-	rt.JSON("POST /v1/nodes/{name}/resurvey", api.ScopeAdmin, s.logged(s.resurvey))
-	rt.JSON("POST /v1/drain", api.ScopeAdmin, s.logged(s.drain))
-	rt.JSON("POST /v1/undrain", api.ScopeAdmin, s.logged(s.undrain))
+	rt.JSON("POST /v1/join-tokens", api.ScopeAdmin, s.invite)
+	rt.JSON("PUT /v1/nodes/{name}", api.ScopeAdmin, s.editNode)
+	rt.JSON("DELETE /v1/nodes/{name}", api.ScopeAdmin, s.removeNode)
+	rt.JSON("POST /v1/nodes/{name}/rotate", api.ScopeAdmin, s.rotateNode)
+	rt.JSON("POST /v1/nodes/{name}/revoke", api.ScopeAdmin, s.revokeVerifier)
+	rt.JSON("POST /v1/nodes/{name}/resurvey", api.ScopeAdmin, s.resurvey)
+	rt.JSON("POST /v1/drain", api.ScopeAdmin, s.drain)
+	rt.JSON("POST /v1/undrain", api.ScopeAdmin, s.undrain)
 
 	rt.JSON("GET /v1/keyring", api.ScopeMonitor, s.keyring)
-	rt.JSON("POST /v1/keyring", api.ScopeAdmin, s.logged(s.stageKey))
-	rt.JSON("PUT /v1/keyring/endorsements", api.ScopeAdmin, s.logged(s.endorse))
-	rt.JSON("PUT /v1/keyring/recovery", api.ScopeAdmin, s.logged(s.setRecoveryKey))
-	rt.JSON("POST /v1/keyring/{id}/activate", api.ScopeAdmin, s.logged(s.activateKey))
-	rt.JSON("POST /v1/keyring/{id}/revoke", api.ScopeAdmin, s.logged(s.revokeKey))
+	rt.JSON("POST /v1/keyring", api.ScopeAdmin, s.stageKey)
+	rt.JSON("PUT /v1/keyring/endorsements", api.ScopeAdmin, s.endorse)
+	rt.JSON("PUT /v1/keyring/recovery", api.ScopeAdmin, s.setRecoveryKey)
+	rt.JSON("POST /v1/keyring/{id}/activate", api.ScopeAdmin, s.activateKey)
+	rt.JSON("POST /v1/keyring/{id}/revoke", api.ScopeAdmin, s.revokeKey)
 
 	// These take the recovery key, a join token or a node's certificate in place of an API key.
 	rt.JSON("POST /v1/api-keys/recover", web.Public, s.recoverAdminKey)
@@ -92,20 +92,6 @@ func Mount(rt *web.Router, config Config) Losses {
 	rt.JSON(http.MethodPost+" "+enrol.CheckInPath, web.Public, s.checkIn)
 	rt.JSON(http.MethodPost+" "+healthPath, web.Public, s.health)
 	return s.currentLosses
-}
-
-type handler = func(*web.Request) (any, error)
-
-// logged records who made each change that succeeded.
-func (s *service) logged(change handler) handler {
-	return func(r *web.Request) (any, error) {
-		answer, err := change(r)
-		if err == nil {
-			s.Log.Info("changed by request", "method", r.Method, "url", r.URL.RequestURI(), "tenant", r.Tenant,
-				"key", r.KeyHash[:catalog.IDDigits], "from", r.RemoteAddr)
-		}
-		return answer, err
-	}
 }
 
 // done is the answer of a route that has nothing to say.

@@ -92,63 +92,6 @@ func (s *service) rotateNode(r *web.Request) (any, error) {
 	return r.Change(func(tx *catalog.Tx) (any, error) { return done{}, enrol.Rotate(tx, r.PathValue("name")) })
 }
 
-func (s *service) removeNode(r *web.Request) (any, error) {
-	ctx, name := r.Context(), r.PathValue("name")
-	node, known, err := enrol.Nodes.Find(ctx, s.Catalog, name)
-	if err != nil {
-		return nil, err
-	}
-	if !known { // This may repeat the request that removed it.
-		return r.Change(func(*catalog.Tx) (any, error) {
-			return nil, api.Refuse(api.CodeNotFound, "there is no node %.80q", name)
-		})
-	}
-	if name == s.Identity.Name {
-		return nil, web.Unavailable("a coordinator cannot remove itself: ask another")
-	}
-	if !forced(r) {
-		if err := s.checkRemoval(ctx, name); err != nil {
-			return nil, err
-		}
-	}
-	// A replica needs its certificate for as long as it is a member.
-	if node.Role() == identity.Ledger {
-		if err := r.ConfirmKey(ctx); err != nil {
-			return nil, err
-		}
-		if err := s.setMember(ctx, node.Spec, false); err != nil {
-			return nil, err
-		}
-	}
-	return r.Change(func(tx *catalog.Tx) (any, error) {
-		node, err := enrol.Read(tx, name)
-		if err != nil {
-			return nil, err
-		}
-		return done{}, s.Registry.Remove(tx, node)
-	})
-}
-
-// checkRemoval refuses to remove a node that the service, or a check in flight, depends on.
-func (s *service) checkRemoval(ctx context.Context, name string) error {
-	view, err := s.look(ctx)
-	if err != nil {
-		return err
-	}
-	if impact := s.impact(ctx, view, api.Proposal{Stop: []string{name}}); !impact.Safe {
-		return refuseImpact(impact)
-	}
-	i := slices.IndexFunc(view.Verifiers, func(v api.VerifierStatus) bool { return v.Name == name })
-	if i < 0 || !view.Verifiers[i].Up {
-		return nil
-	}
-	if !view.Verifiers[i].Draining {
-		return api.Refuse(api.CodeConflict, "%s is running and not drained: drain it first", name)
-	}
-	node, _ := enrol.Nodes.Get(view.snapshot, name)
-	return s.waitUntil(node.DrainedAt.Add(api.ChallengeLife), "challenges that name "+name+" may still be in flight")
-}
-
 func refuseImpact(impact api.Impact) error {
 	return api.Refuse(api.CodeConflict, "without %s, %s", strings.Join(impact.Nodes, ", "), strings.Join(impact.Reasons, "; "))
 }

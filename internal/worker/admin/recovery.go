@@ -3,6 +3,7 @@ package admin
 import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/pki/keyring"
 )
@@ -23,25 +24,33 @@ func (s *service) recoverAdminKey(r *web.Request) (any, error) {
 	if err := r.Decode(&proof, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	secret := catalog.NewSecret(APIKeyPrefix)
-	hash, key := catalog.HashSecret(secret), catalog.AdminKey("made with the recovery key")
-	err := s.Catalog.Update(r.Context(), func(tx *catalog.Tx) error {
-		keys, err := s.Registry.Keys(tx.Snapshot())
-		if err != nil {
-			return err
-		}
-		if !keys.Proves(proof) {
+	proven := func(snapshot *catalog.Snapshot) error {
+		keys, err := s.Registry.Keys(snapshot)
+		if err == nil && !keys.Proves(proof) {
 			return api.Refuse(api.CodeUnauthorized, "that is not this cluster's recovery key")
 		}
-		tx.Outlast("created the admin key %s", hash[:catalog.IDDigits])
-		catalog.APIKeys.Put(tx, hash, key)
-		return nil
-	})
+		return err
+	}
+	// A recovery key that has been replaced does not even get its earlier answer.
+	snapshot, err := s.Catalog.Sync(r.Context())
 	if err != nil {
 		return nil, err
+	} else if err := proven(snapshot); err != nil {
+		return nil, err
 	}
+	secret := catalog.NewSecret(APIKeyPrefix)
+	hash, key := catalog.HashSecret(secret), catalog.AdminKey("made with the recovery key")
 	created := describeAPIKey(hash, &key)
 	created.Secret = secret
-	s.Log.Warn("made an admin key for the holder of the recovery key", "key", created.ID, "from", r.RemoteAddr)
-	return created, nil
+	answer, err := r.Change(func(tx *catalog.Tx) (any, error) {
+		enrol.GuardKeys(tx)
+		tx.Exempt()
+		tx.Outlast("created the admin key %s", created.ID)
+		catalog.APIKeys.Put(tx, hash, key)
+		return created, proven(tx.Snapshot())
+	})
+	if _, made := answer.(api.APIKey); made && err == nil {
+		s.Log.Warn("made an admin key for the holder of the recovery key", "key", created.ID, "from", r.RemoteAddr)
+	}
+	return answer, err
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/sha256"
 	"strings"
 	"time"
 
@@ -25,8 +26,8 @@ func MountRegions(rt *web.Router, config Config) {
 	s := &service{Config: config}
 	rt.JSON("GET /v1/regions", web.AnyKey, s.regions)
 	rt.JSON("GET /v1/regions/{name}", web.AnyKey, s.region)
-	rt.JSON("PUT /v1/regions/{name}", api.ScopeRegions, s.logged(s.putRegion))
-	rt.JSON("DELETE /v1/regions/{name}/versions/{hash}", api.ScopeRegions, s.logged(s.withdrawRegion))
+	rt.JSON("PUT /v1/regions/{name}", api.ScopeRegions, s.putRegion)
+	rt.JSON("DELETE /v1/regions/{name}/versions/{hash}", api.ScopeRegions, s.withdrawRegion)
 	rt.JSON("GET /v1/shapes/{hash}", web.AnyKey, s.shape)
 	rt.JSON("GET /v1/listings", web.AnyKey, s.listings)
 }
@@ -43,35 +44,36 @@ func (s *service) describeRegions(ctx context.Context, prefixes ...string) (regi
 			return nil, err
 		}
 		for id := range catalog.Regions.All(snapshot, prefix) {
-			tenant, name, _ := strings.Cut(id, "/")
-			described := api.Region{Name: name, Tenant: tenant}
-			for _, version := range histories[id] {
-				described.Versions = append(described.Versions, api.RegionVersion{Hash: version.Hash, CreatedAt: version.Created})
-			}
-			regions = append(regions, described)
+			regions = append(regions, describeRegion(id, histories[id]))
 		}
 	}
 	return regions, nil
+}
+
+func describeRegion(id string, versions []catalog.RegionVersion) (described api.Region) {
+	described.Tenant, described.Name, _ = strings.Cut(id, "/")
+	for _, version := range versions {
+		described.Versions = append(described.Versions, api.RegionVersion{Hash: version.Hash, CreatedAt: version.Created})
+	}
+	return described
 }
 
 func (s *service) regions(r *web.Request) (any, error) {
 	return s.describeRegions(r.Context(), catalog.VisiblePrefixes(r.Tenant)...)
 }
 
-func (s *service) region(r *web.Request) (any, error) { return s.namedRegion(r) }
-
-func (s *service) namedRegion(r *web.Request) (api.Region, error) {
+func (s *service) region(r *web.Request) (any, error) {
 	name := r.PathValue("name")
 	regions, err := s.describeRegions(r.Context(), catalog.RegionID(r.Tenant, name), catalog.RegionID("", name))
 	if err != nil {
-		return api.Region{}, err
+		return nil, err
 	}
 	for _, found := range regions {
 		if found.Name == name {
 			return found, nil
 		}
 	}
-	return api.Region{}, catalog.NoRegion(name)
+	return nil, catalog.NoRegion(name)
 }
 
 func (s *service) shape(r *web.Request) (any, error) {
@@ -92,15 +94,21 @@ func (s *service) putRegion(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = r.Change(func(tx *catalog.Tx) (any, error) {
-		return done{}, catalog.PutRegion(tx, catalog.RegionID(r.Tenant, name), shape, tx.Now())
+	id := catalog.RegionID(r.Tenant, name)
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		histories, err := s.Catalog.Histories(r.Context(), tx.Snapshot(), id)
+		if err != nil {
+			return nil, err
+		}
+		versions := histories[id]
+		added := catalog.RegionVersion{Hash: catalog.ShapeID(sha256.Sum256(shape.Encode())), Created: tx.Now()}
+		if old, exists := catalog.Regions.Get(tx.Snapshot(), id); !exists || old.Current() != added.Hash {
+			versions = append(versions, added)
+		}
+		stored := describeRegion(id, versions)
+		stored.Notes = shape.Notes
+		return stored, catalog.PutRegion(tx, id, shape, added.Created)
 	})
-	if err != nil {
-		return nil, err
-	}
-	stored, err := s.namedRegion(r)
-	stored.Notes = shape.Notes
-	return stored, err
 }
 
 func (s *service) withdrawRegion(r *web.Request) (any, error) {

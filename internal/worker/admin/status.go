@@ -73,7 +73,13 @@ func (s *service) look(ctx context.Context) (*view, error) {
 	asking.Wait()
 	v.RunningTwice = append(ledger.Twins(replicas), s.Roster.Twins()...)
 	for _, member := range replicas.Members {
-		v.Replicas = append(v.Replicas, ReplicaStatus(member, replicas.Leader))
+		status := ReplicaStatus(member, replicas.Leader)
+		if node, known := enrol.Nodes.Get(snapshot, member.Name); !known {
+			status.Problem = cmp.Or(status.Problem, "has been removed, and is still in the ledger")
+		} else if isLeaving(snapshot, node) {
+			status.Problem = "is being removed: if that lasts, run 'regioncheck replica remove' again"
+		}
+		v.Replicas = append(v.Replicas, status)
 	}
 	return v, err
 }

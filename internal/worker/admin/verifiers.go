@@ -27,26 +27,27 @@ func (s *service) listings(r *web.Request) (any, error) {
 }
 
 func (s *service) drain(r *web.Request) (any, error) {
-	impact, err := s.impactOfNamed(r)
-	if err != nil {
-		return nil, err
-	}
-	if len(impact.Unsurrounded)+len(impact.Unanchored)+len(impact.Drops) > 0 && !forced(r) {
-		return nil, refuseImpact(impact)
-	}
-	return r.Change(func(tx *catalog.Tx) (any, error) { return impact, setDraining(tx, impact.Nodes, true) })
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		takeTurn(tx)
+		impact, err := s.impactOfNamed(r)
+		if err != nil {
+			return nil, err
+		}
+		if len(impact.Unsurrounded)+len(impact.Unanchored)+len(impact.Drops) > 0 && !forced(r) {
+			return nil, refuseImpact(impact)
+		}
+		return impact, setDraining(tx, impact.Nodes, true)
+	})
 }
 
 func (s *service) undrain(r *web.Request) (any, error) {
-	snapshot, err := s.Catalog.Sync(r.Context())
-	if err != nil {
-		return nil, err
-	}
-	names, err := namedNodes(r, snapshot)
-	if err != nil {
-		return nil, err
-	}
-	return r.Change(func(tx *catalog.Tx) (any, error) { return names, setDraining(tx, names, false) })
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		names, err := namedNodes(r, tx.Snapshot())
+		if err != nil {
+			return nil, err
+		}
+		return names, setDraining(tx, names, false)
+	})
 }
 
 func setDraining(tx *catalog.Tx, names []string, draining bool) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/pki/identity"
@@ -44,5 +45,8 @@ func (s *service) editNode(r *web.Request) (any, error) {
 	if spec.Name != r.PathValue("name") {
 		return nil, api.Refuse(api.CodeBadRequest, "a node cannot be renamed: the path and the body must name the same one")
 	}
-	return done{}, s.Registry.Edit(r.Context(), spec)
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		takeTurn(tx)
+		return done{}, enrol.Edit(tx, spec)
+	})
 }

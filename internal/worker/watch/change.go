@@ -25,7 +25,7 @@ type change struct {
 // changeFor saves what edit does for a request, unless it refuses any of it.
 func (s *Service) changeFor(r *web.Request, edit func(*change) (any, error)) (any, error) {
 	var answer any
-	return r.Change(func(tx *catalog.Tx) (_ any, err error) {
+	first, err := r.Change(func(tx *catalog.Tx) (_ any, err error) {
 		if tx.Resumed() { // Its plan is saved.
 			return answer, finishStored(tx, r.Tenant)
 		}
@@ -38,6 +38,10 @@ func (s *Service) changeFor(r *web.Request, edit func(*change) (any, error)) (an
 		}
 		return answer, c.finish()
 	})
+	if err == nil && unfinished.RevisionOf(s.Catalog.Snapshot(), r.Tenant) != 0 { // A repeat can find its plan half saved.
+		_, err = s.syncWhole(r.Context(), r.Tenant)
+	}
+	return first, err
 }
 
 func (s *Service) newChange(ctx context.Context, tx *catalog.Tx, tenant string) (*change, error) {

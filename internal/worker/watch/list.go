@@ -69,6 +69,7 @@ func (p *plan) save(tx *catalog.Tx, tenant string) error {
 	whole, err := pack(p)
 	plans.Put(tx, tenant, whole)
 	unfinished.Put(tx, tenant, p.Mark)
+	tx.Decide()
 	p.finish(tx, tenant)
 	return err
 }
