@@ -30,6 +30,7 @@ type Client struct {
 	seeds  []string
 	closed chan struct{}
 	memory memory
+	kept   atomic.Pointer[keptMarks]
 	// savedBytes counts saves since the last report.
 	savedBytes atomic.Uint64
 	outbox     outbox
@@ -89,6 +90,13 @@ func (c *Client) Close() {
 	}
 	c.servers, c.leader, c.relay = nil, nil, nil
 	close(c.closed)
+}
+
+// Verdicts returns how many the leader last said that it has.
+func (c *Client) Verdicts() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.verdicts
 }
 
 func (s *server) stop() {

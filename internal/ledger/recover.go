@@ -8,7 +8,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
@@ -32,11 +31,11 @@ func (c *Client) tellMarks() {
 		case <-c.closed:
 			return
 		}
-		marks, _ := c.memory.recall()
+		own, others := c.memory.all()
 		c.mu.Lock()
 		for _, s := range c.servers {
 			if b := s.announcement; b != nil && !b.Leader && !b.Relays {
-				s.link.Send(rpc.KindMarks, codec.AppendList(nil, marks, func(b []byte, m entry.Mark) []byte { return m.Append(b) }))
+				s.link.Send(rpc.KindMarks, entry.AppendMarks(entry.AppendMarks(nil, own), others))
 			}
 		}
 		c.mu.Unlock()

@@ -13,11 +13,15 @@ import (
 	"regioncheck/internal/ledger/rpc"
 )
 
-// memory is what a client remembers of the ledger's history. Replicas that are rolled back
-// together agree with each other, so only a client can tell.
+// ownMarks covers 16 terms or more.
+const ownMarks = 32
+
+// memory is what a client remembers of the ledger's history. Replicas whose whole machines are
+// rolled back together agree with each other, so only a client can tell.
 type memory struct {
 	mu        sync.Mutex
 	seen      entry.Mark   // the latest that any reply has carried
+	own       []entry.Mark // the first and the last that were so in each of the latest terms, for a survivor that is behind
 	unchecked []entry.Mark // other clients' marks, until the ledger has shown that it has them
 	refusal   error        // set while the ledger lacks one of these
 }
@@ -29,12 +33,23 @@ func (m *memory) recall() (marks []entry.Mark, refusal error) {
 	return append([]entry.Mark{m.seen}, m.unchecked...), m.refusal
 }
 
+func (m *memory) all() (own, others []entry.Mark) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.own), slices.Clone(m.unchecked)
+}
+
 // note takes the mark of a ledger that had all the given ones, and so stands for them.
 func (m *memory) note(mark entry.Mark, had []entry.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.refusal = nil; m.seen.Compare(mark) < 0 {
-		m.seen = mark
+		if last := len(m.own) - 1; last > 0 && m.own[last-1].Term == mark.Term {
+			m.own = m.own[:last]
+		} else if len(m.own) == ownMarks {
+			m.own = slices.Delete(m.own, 0, 1)
+		}
+		m.seen, m.own = mark, append(m.own, mark)
 	}
 	m.unchecked = slices.DeleteFunc(m.unchecked, func(other entry.Mark) bool { return slices.Contains(had, other) })
 }
@@ -54,11 +69,16 @@ func (c *Client) Mark() []byte {
 // Require makes every later call fail on a ledger that lacks another client's Mark, unless an
 // operator has restored or forced it since. It ignores what is not a mark.
 func (c *Client) Require(encoded []byte) {
-	r, m := codec.NewReader(encoded), &c.memory
-	mark := entry.ReadMark(&r)
+	r := codec.NewReader(encoded)
+	if mark := entry.ReadMark(&r); r.Close() == nil {
+		c.memory.require(mark)
+	}
+}
+
+func (m *memory) require(mark entry.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if r.Close() != nil || mark == m.seen || slices.Contains(m.unchecked, mark) {
+	if mark == m.seen || slices.Contains(m.unchecked, mark) {
 		return
 	}
 	if m.unchecked = append(m.unchecked, mark); len(m.unchecked) == rpc.MaxMarks {
@@ -70,7 +90,7 @@ func (c *Client) Require(encoded []byte) {
 // callMarked makes a request that only a ledger with all that this client has seen will carry out.
 func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan struct{}, kind rpc.Kind, payload []byte) ([]byte, error) {
 	if kind == rpc.KindApplied {
-		return link.Call(ctx, abort, kind, payload) // a backup is of whatever is there
+		return link.Call(ctx, abort, kind, payload) // a backup has no marks of its own
 	}
 	marks, _ := c.memory.recall()
 	reply, err := link.Exchange(ctx, abort, rpc.Frame{Kind: kind, Marks: marks, Payload: payload})
@@ -78,8 +98,11 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 		c.memory.refuse()
 		return nil, rpc.ErrElsewhere
 	}
-	if len(reply.Marks) > 0 {
-		c.memory.note(reply.Marks[0], marks)
+	if len(reply.Marks) == 0 {
+		return reply.Payload, err
+	}
+	if c.memory.note(reply.Marks[0], marks); err == nil && kind&^rpc.Relayed == rpc.KindSave {
+		err = c.keep(ctx, &reply.Marks[0])
 	}
 	return reply.Payload, err
 }

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -172,8 +173,8 @@ func TestClientShunsARolledBackLedgerThatHasGrownSince(t *testing.T) {
 	requireRefusal(t, c, p)
 }
 
-// A client whose mark is older than the old disks cannot tell, and from then on belongs to their history.
-func TestNewerDisksServeOnlyTheClientsThatShunnedTheOld(t *testing.T) {
+// One client's mark is older than the old disks, so it cannot tell by itself.
+func TestALedgerThatLacksOneClientsMarkServesNobody(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, 3)
 	writer, idle := cluster.Client(), cluster.NewClient(identity.Coordinator)
@@ -185,11 +186,78 @@ func TestNewerDisksServeOnlyTheClientsThatShunnedTheOld(t *testing.T) {
 	bringBack := copyMachines(cluster.Nodes...)
 	rollBack()
 	requireRefusal(t, writer, p)
-	require.Equal(t, first.Seq, save(t, idle, proposal(idle, "north", "bob")).Seq)
+	writer.Close()
+	for _, n := range cluster.Nodes {
+		awaitProblem(cluster, n, "rolled back")
+	}
+	ledgertest.PowerCut(0, cluster.Nodes...)
+	for _, n := range cluster.Nodes {
+		n.Start()
+	}
+	requireRefusal(t, idle, p)
+	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), vfs.NewMem(), "/backup", nil, quietly)
+	require.NoError(t, err)
+	require.False(t, taken.Complete)
 
 	bringBack()
-	require.Equal(t, first.Chain, save(t, writer, p).Chain)
-	requireRefusal(t, idle, p)
+	require.Equal(t, first.Chain, save(t, idle, p).Chain)
+}
+
+// keeping returns a new client that keeps its marks on the disk.
+func keeping(t *testing.T, cluster *ledgertest.Cluster, disk vfs.FS) *ledger.Client {
+	t.Helper()
+	c := cluster.NewClient(identity.Coordinator)
+	stop, err := c.KeepMarks(disk, "/"+ledger.MarksFile, slog.Default())
+	require.NoError(t, err)
+	t.Cleanup(stop)
+	return c
+}
+
+func TestAClientsMarksOutlastAPowerCut(t *testing.T) {
+	t.Parallel()
+	cluster, disk := ledgertest.Start(t, 1), vfs.NewCrashableMem()
+	cluster.Client().Close()
+	c, rollBack := keeping(t, cluster, disk), copyMachines(cluster.Nodes...)
+	_, err := c.Head(patient(t), "north")
+	require.NoError(t, err)
+	p := proposal(c, "north", "ann")
+	save(t, c, p)
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	c.Close()
+	rollBack()
+	requireRefusal(t, keeping(t, cluster, disk), p)
+}
+
+// The survivor dies before it learns that the verdict is committed, and the client's marks go on past its log.
+func TestARestoreKeepsTheLastVerdictOfASurvivorThatIsBehind(t *testing.T) {
+	t.Parallel()
+	cluster, disk := ledgertest.Start(t, 3), vfs.NewCrashableMem()
+	c := keeping(t, cluster, disk)
+	_, err := c.Head(patient(t), "north")
+	require.NoError(t, err)
+	leader, followers := cluster.Roles()
+	survivor := followers[0]
+	followers[1].Freeze()
+	returned := save(t, c, proposal(c, "north", "ann"))
+	survivor.Kill()
+	followers[1].Thaw()
+	save(t, c, proposal(c, "south", "bob"))
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	c.Close()
+	cluster.Client().Close()
+	leader.Wipe()
+	followers[1].Wipe()
+
+	survivor.Start()
+	c, tape := keeping(t, cluster, disk), vfs.NewMem()
+	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+	require.NoError(t, err)
+	require.Zero(t, taken.Unconfirmed)
+	survivor.Wipe()
+	_, err = restore(t, tape, survivor)
+	require.NoError(t, err)
+	survivor.Start()
+	require.Equal(t, []ledger.Saved{returned}, readAll(t, c, ledger.Query{Tenant: "north"}))
 }
 
 func TestClientAcceptsOnlyTheLossThatAnOperatorForced(t *testing.T) {

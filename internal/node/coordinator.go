@@ -6,10 +6,12 @@ import (
 	"errors"
 	"maps"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/sleep"
@@ -62,6 +64,11 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	state := n.keeper.state.Load()
 	client := n.newLedgerClient()
 	defer client.Close()
+	stopKeeping, err := client.KeepMarks(vfs.Default, filepath.Join(n.Credentials, ledger.MarksFile), n.Log)
+	if err != nil {
+		return err
+	}
+	defer stopKeeping()
 	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Log: n.Log})
 	p := n.newParts(datedLedger{client, verifiers.NoLater}, catalog.New)
 	p.roster = verifiers

@@ -29,18 +29,30 @@ func SetAside(tail []*raftpb.Entry, term uint64) []*raftpb.Entry {
 // HearMark takes a client's word that a command is committed. A replica learns of a commit
 // only after its verdicts have been returned, and with no leader it has no other way.
 func (n *Node) HearMark(m entry.Mark) {
-	// A candidate would follow the phantom, so it is told again once its voters have had their time.
-	if n.role == raft.StateCandidate && n.election.silent-n.lease() < 2*voteTicks+3*n.roundTripTicks {
-		return
-	}
-	// Once a force has raised the term, the entry may already be set aside elsewhere.
-	if n.recovery.diverged || n.installing || entry.HistoryOf(n.state.Term).Replaces(m.History()) || !n.couldCommit(m.Position) {
+	if !n.mayConfirm(m.Position) {
 		return
 	}
 	if entries, err := n.cfg.Log.Entries(m.Index, m.Index+1, 0); err == nil && m.Names(entries[0].GetTerm(), entries[0].GetData()) {
 		n.commitUpTo(m.Index)
 		n.drain()
 	}
+}
+
+// HearCommitBeyond takes a client's word that the leader which made this log's last entry has committed a later one.
+func (n *Node) HearCommitBeyond(at entry.Position) {
+	if at.Term == n.last.Term && at.Index > n.last.Index && n.mayConfirm(n.last) {
+		n.commitUpTo(n.last.Index)
+		n.drain()
+	}
+}
+
+func (n *Node) mayConfirm(at entry.Position) bool {
+	// A candidate would follow the phantom, so it is told again once its voters have had their time.
+	if n.role == raft.StateCandidate && n.election.silent-n.lease() < 2*voteTicks+3*n.roundTripTicks {
+		return false
+	}
+	// Once a force has raised the term, the entry may already be set aside elsewhere.
+	return !n.recovery.diverged && !n.installing && !entry.HistoryOf(n.state.Term).Replaces(at.History()) && n.couldCommit(at)
 }
 
 // commitHeld commits what a majority of the voters have written in the term that it was made in, which no later leader

@@ -33,3 +33,11 @@ func (m Mark) Append(b []byte) []byte {
 func ReadMark(r *codec.Reader) Mark {
 	return Mark{Position: Position{Term: r.Uvarint(), Index: r.Uvarint()}, TimeMs: int64(r.Uvarint())}
 }
+
+// AppendMarks appends a list of marks.
+func AppendMarks(b []byte, marks []Mark) []byte {
+	return codec.AppendList(b, marks, func(b []byte, m Mark) []byte { return m.Append(b) })
+}
+
+// ReadMarks reads what AppendMarks wrote.
+func ReadMarks(r *codec.Reader) []Mark { return codec.List(r, func() Mark { return ReadMark(r) }) }

@@ -1,7 +1,7 @@
 // Package notefile keeps one small note that changes often, at the cost of one sync for each change.
 //
 // The file has two slots, which are overwritten in turn. So a write that is cut short leaves the note before it,
-// and a full disk refuses none. A slot holds a checksum (4), a count of writes (8), a length (4) and the note.
+// and a full disk refuses none. A slot holds a checksum (4), a count of writes (8), a length (4), and the note, which begins with its version (1).
 package notefile
 
 import (
@@ -10,10 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/disklog"
 )
 
@@ -24,25 +26,34 @@ const (
 
 // A File is not safe for concurrent use.
 type File struct {
-	file   vfs.File
-	writes uint64
-	note   []byte
-	// Damaged says that the file had been written, and held no whole note when it was opened.
-	Damaged bool
+	file    vfs.File
+	writes  uint64
+	version byte
+	note    []byte // with its version
 }
 
-// Open reads the file, and makes it if need be.
-func Open(disk vfs.FS, path string) (*File, error) {
+// Open makes the file if need be, and has read take its note, if it has one that is not empty.
+// Damage is logged, and leaves the file with no note.
+func Open(disk vfs.FS, path string, version byte, log *slog.Logger, read func(*codec.Reader)) (*File, error) {
 	content, err := disklog.ReadFile(disk, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	f, whole := new(File), make([]byte, 2*slotSize)
-	f.Damaged = copy(whole, content) > 0 && slices.Max(whole) > 0
+	f, whole := &File{version: version}, make([]byte, 2*slotSize)
+	copy(whole, content)
 	for slot := range slices.Chunk(whole, slotSize) {
 		writes, size := binary.BigEndian.Uint64(slot[4:]), binary.BigEndian.Uint32(slot[12:])
 		if writes > f.writes && size <= slotSize-headerSize && binary.BigEndian.Uint32(slot) == disklog.Checksum(slot[4:headerSize+size]) {
-			f.writes, f.note, f.Damaged = writes, slot[headerSize:][:size], false
+			f.writes, f.note = writes, slot[headerSize:][:size]
+		}
+	}
+	if f.writes == 0 && slices.Max(whole) > 0 {
+		log.Error("a note is damaged; going on without it", "file", path)
+	}
+	if len(f.note) > 1 {
+		fields := codec.NewReader(f.note[1:])
+		if read(&fields); f.note[0] != version || fields.Close() != nil {
+			return nil, errors.New(path + " needs a newer version of this program")
 		}
 	}
 	if len(content) != len(whole) {
@@ -60,12 +71,9 @@ func Open(disk vfs.FS, path string) (*File, error) {
 	return f, nil
 }
 
-// Note returns the latest note, or nil if there is none.
-func (f *File) Note() []byte { return f.note }
-
 // Write makes a note durable, unless it is the latest already.
 func (f *File) Write(note []byte) error {
-	if bytes.Equal(note, f.note) {
+	if note = append([]byte{f.version}, note...); bytes.Equal(note, f.note) {
 		return nil
 	}
 	if len(note) > slotSize-headerSize {

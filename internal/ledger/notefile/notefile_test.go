@@ -2,21 +2,26 @@ package notefile_test
 
 import (
 	"bytes"
+	"log/slog"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/notefile"
 )
 
 func TestANoteOutlastsAPowerCutAndATornWrite(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	open := func() *notefile.File {
+	var log bytes.Buffer
+	open := func(want string) *notefile.File {
+		var found []byte
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
-		f, err := notefile.Open(disk, "/note")
+		f, err := notefile.Open(disk, "/note", 1, slog.New(slog.NewTextHandler(&log, nil)), func(r *codec.Reader) { found = r.Rest() })
 		require.NoError(t, err)
+		require.Equal(t, want, string(found))
 		return f
 	}
 	tear := func(note string) {
@@ -25,16 +30,18 @@ func TestANoteOutlastsAPowerCutAndATornWrite(t *testing.T) {
 		content[bytes.Index(content, []byte(note))]++
 		require.NoError(t, disklog.WriteFile(disk, "/note", content))
 	}
-	require.Nil(t, open().Note())
+	f := open("")
 	for _, note := range []string{"the first", "second", "third"} {
-		f := open()
-		require.False(t, f.Damaged)
 		require.NoError(t, f.Write([]byte(note)))
-		require.Equal(t, note, string(open().Note()))
+		f = open(note)
 	}
-	require.Error(t, open().Write(make([]byte, 1<<20)))
+	require.Error(t, f.Write(make([]byte, 1<<20)))
+	_, err := notefile.Open(disk, "/note", 0, nil, func(r *codec.Reader) { r.Rest() })
+	require.ErrorContains(t, err, "newer version")
 	tear("third")
-	require.Equal(t, "second", string(open().Note()))
+	open("second")
+	require.Empty(t, log.String())
 	tear("second")
-	require.True(t, open().Damaged)
+	open("")
+	require.Contains(t, log.String(), "damaged")
 }

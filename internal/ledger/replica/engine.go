@@ -41,6 +41,7 @@ type engine struct {
 	preference atomic.Pointer[entry.Entry]
 	view       entry.View // as last saved; the writer owns it
 	progress   progress
+	lacks      lacks
 
 	// repaid says that the log has every removal in that note. repaying is held to make it so.
 	repaid    atomic.Bool
@@ -105,10 +106,7 @@ func newEngine(r *Replica) (*engine, error) {
 
 // open reads the notes in the credentials folder, and then the data folder.
 func (e *engine) open() (err error) {
-	if e.view, err = e.loadView(); err != nil {
-		return err
-	}
-	if e.progress, err = e.openProgress(); err != nil {
+	if err := e.openNotes(); err != nil {
 		return err
 	}
 	e.store, err = store.Open(store.Options{
@@ -116,7 +114,7 @@ func (e *engine) open() (err error) {
 		Window: e.cfg.Window, Archive: e.cfg.Archive, Context: e.ctx,
 	})
 	if err != nil {
-		return errors.Join(err, e.progress.file.Close())
+		return errors.Join(err, e.closeNotes())
 	}
 	return nil
 }
@@ -128,7 +126,7 @@ func (e *engine) close() {
 	e.proposals.abandon()
 	e.turn.Unlock()
 	e.users.Wait()
-	if err := errors.Join(e.store.Close(), e.progress.file.Close()); err != nil {
+	if err := errors.Join(e.store.Close(), e.closeNotes()); err != nil {
 		e.cfg.Log.Warn("closing the data folder", "error", err)
 	}
 }

@@ -22,25 +22,29 @@ type progress struct {
 	noted consensus.Progress
 }
 
-func (r *Replica) openProgress() (p progress, err error) {
-	path := r.cfg.CredentialsFS.PathJoin(r.cfg.Credentials, ProgressFile)
-	if p.file, err = notefile.Open(r.cfg.CredentialsFS, path); err != nil {
-		return p, fmt.Errorf("%w: %w", errCredentials, err)
+// openNotes reads what the replica has noted in its credentials folder.
+func (e *engine) openNotes() (err error) {
+	open := func(name string, version byte, read func(*codec.Reader)) (*notefile.File, error) {
+		return notefile.Open(e.cfg.CredentialsFS, e.cfg.CredentialsFS.PathJoin(e.cfg.Credentials, name), version, e.cfg.Log, read)
 	}
-	if p.file.Damaged {
-		r.cfg.Log.Error("the note of how far the log goes is damaged; making it again from the log", "file", path)
+	if e.view, err = e.loadView(); err != nil {
+		return err
 	}
-	if note := p.file.Note(); len(note) > 0 {
-		fields := codec.NewReader(note[1:])
-		if p.noted = consensus.ReadProgress(&fields); note[0] != progressVersion || fields.Close() != nil {
-			return p, errors.Join(errors.New(path+" needs a newer version of this program"), p.file.Close())
-		}
+	if e.progress.file, err = open(ProgressFile, progressVersion, func(r *codec.Reader) { e.progress.noted = consensus.ReadProgress(r) }); err != nil {
+		return fmt.Errorf("%w: %w", errCredentials, err)
 	}
-	return p, nil
+	if e.lacks.file, err = open(LacksFile, lacksVersion, e.lacks.read); err != nil {
+		return errors.Join(fmt.Errorf("%w: %w", errCredentials, err), e.progress.file.Close())
+	}
+	return nil
+}
+
+func (e *engine) closeNotes() error {
+	return errors.Join(e.progress.file.Close(), e.lacks.file.Close())
 }
 
 func (p *progress) note(next consensus.Progress) error {
-	if err := p.file.Write(next.Append([]byte{progressVersion})); err != nil {
+	if err := p.file.Write(next.Append(nil)); err != nil {
 		return fmt.Errorf("%w: %w", errCredentials, err)
 	}
 	p.noted = next

@@ -42,7 +42,7 @@ const (
 type Config struct {
 	Identity *identity.Identity
 	Dir      string
-	// Credentials is a folder that does not share the fate of Dir. The replica keeps ViewFile and ProgressFile there.
+	// Credentials is a folder that does not share the fate of Dir. The replica keeps ViewFile, ProgressFile and LacksFile there.
 	Credentials string
 	Listen      string
 	// Members gives each replica's address by name, and is used only while Dir is
@@ -213,7 +213,12 @@ func (r *Replica) hear(name string, b *rpc.Announcement) {
 		return
 	}
 	r.clock.Hear(name, b.Clock)
-	_ = r.use(func(e *engine) { e.compare(name, b.Digest) }) // with no engine it has no state
+	_ = r.use(func(e *engine) {
+		e.compare(name, b.Digest)
+		for _, mark := range b.Lacks {
+			e.noteLacking(mark)
+		}
+	}) // with no engine it has no state
 	if b.Leader && b.Cluster != r.currentStatus().Cluster {
 		_ = r.use(func(e *engine) { e.post(func() { e.node.HearOfLeader(b.Cluster, b.Term) }) }) // with no engine it takes no part
 	}
@@ -249,6 +254,9 @@ func (r *Replica) member() entry.Member {
 		m.Purged = e.purger.Purged()
 		m.Preferred, m.Behind = e.preferred() == m.Name, own.Behind
 		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.damage.problem())
+		if m.Problem == "" && len(e.lacking()) > 0 {
+			m.Problem = errLacks.Error()
+		}
 	})
 	if m.Problem == "" && r.full() {
 		m.Problem = errFull.Error()

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
@@ -10,13 +12,26 @@ import (
 // hearMarks commits what a coordinator knows to be committed, for a replica that has no leader to tell it.
 func (e *engine) hearMarks(_ *call, request []byte) ([]byte, error) {
 	r := codec.NewReader(request)
-	marks := codec.List(&r, func() entry.Mark { return entry.ReadMark(&r) })
-	if r.Close() != nil || len(marks) > rpc.MaxMarks {
+	own, others := entry.ReadMarks(&r), entry.ReadMarks(&r)
+	if r.Close() != nil || len(own) > rpc.MaxMarks || len(others) > rpc.MaxMarks {
 		return nil, entry.ErrInvalid
 	}
+	// Two of one client's marks in one term are from one leader, even if a rollback has used that term again.
+	var beyond []entry.Mark
+	for i := 1; i < len(own); i++ {
+		if own[i].Term != own[i-1].Term {
+			continue
+		}
+		if honoured, _ := e.store.Honours(own[i-1]); honoured { // After an error it is told again.
+			beyond = append(beyond, own[i])
+		}
+	}
 	e.post(func() {
-		for _, mark := range marks {
+		for _, mark := range slices.Concat(own, others) {
 			e.node.HearMark(mark)
+		}
+		for _, mark := range beyond {
+			e.node.HearCommitBeyond(mark.Position)
 		}
 	})
 	return nil, nil
@@ -42,6 +57,7 @@ func (e *engine) honour(seen entry.Mark) error {
 	if err := e.repairing(look); err != nil || honoured {
 		return err
 	}
+	e.noteLacking(seen)
 	e.post(func() { e.node.Replaced(seen.History()) })
 	return rpc.ErrRolledBack
 }

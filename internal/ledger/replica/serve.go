@@ -186,7 +186,11 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 		return nil, fmt.Errorf("%w: a %s may not make a request of kind %d", entry.ErrInvalid, role, f.Kind)
 	}
 	problem := r.use(func(e *engine) {
-		for _, mark := range f.Marks {
+		marks := f.Marks
+		if f.Kind == rpc.KindApplied || f.Kind != rpc.KindMarks && role == identity.Coordinator {
+			marks = append(e.lacking(), marks...)
+		}
+		for _, mark := range marks {
 			if err = e.honour(mark); err != nil {
 				return
 			}
@@ -219,6 +223,7 @@ func (r *Replica) sendAnnouncements(ctx context.Context, conn *rpc.Conn) {
 		}
 		_ = r.use(func(e *engine) {
 			announcement.Verdicts, announcement.Digest = e.store.Applied().Verdicts, e.store.Digest()
+			announcement.Lacks = e.lacking()
 		}) // none while its folder is closed
 		next, direct := r.towardsLeader(status)
 		announcement.Relays, announcement.HearsLeader = next != "", direct

@@ -174,7 +174,7 @@ func readFrame(r io.Reader) (Frame, error) {
 		return f, nil
 	}
 	list := codec.NewReader(body[:marks])
-	f.Marks = codec.List(&list, func() entry.Mark { return entry.ReadMark(&list) })
+	f.Marks = entry.ReadMarks(&list)
 	list.Require(len(f.Marks) > 0)
 	return f, list.Close()
 }
@@ -183,7 +183,7 @@ func readFrame(r io.Reader) (Frame, error) {
 func (f Frame) appendHeader(b []byte) []byte {
 	var marks []byte
 	if len(f.Marks) > 0 {
-		marks = codec.AppendList(nil, f.Marks, func(b []byte, m entry.Mark) []byte { return m.Append(b) })
+		marks = entry.AppendMarks(nil, f.Marks)
 	}
 	b = binary.BigEndian.AppendUint64(append(b, version, byte(f.Kind)), f.ID)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(marks)))

@@ -20,6 +20,8 @@ type Announcement struct {
 	// Verdicts is how many it has applied.
 	Verdicts uint64
 	Digest   entry.Digest
+	// Lacks has a mark that a leader has been shown and did not have, if there is one.
+	Lacks []entry.Mark
 	// Excluded says that the replica's log is not the ledger's.
 	Excluded bool
 	// Relays says that it will pass requests on to the leader, and HearsLeader that it needs no other follower for that.
@@ -36,7 +38,7 @@ func (b Announcement) Encode() []byte {
 		numbers = codec.AppendBool(numbers, flag)
 	}
 	numbers = appendRoundTrips(codec.AppendUvarints(numbers, uint64(b.Measured.Sync)), b.Measured.RoundTrips)
-	return b.Digest.Append(b.View.Append(codec.AppendList(numbers, b.Heirs, codec.AppendBytes[string])))
+	return entry.AppendMarks(b.Digest.Append(b.View.Append(codec.AppendList(numbers, b.Heirs, codec.AppendBytes[string]))), b.Lacks)
 }
 
 // DecodeAnnouncement reads what Encode wrote.
@@ -48,6 +50,7 @@ func DecodeAnnouncement(payload []byte) (Announcement, error) {
 		Leader: r.Bool(), Excluded: r.Bool(), Relays: r.Bool(), HearsLeader: r.Bool(),
 		Measured: placement.Replica{Fit: r.Bool(), Sync: time.Duration(r.Uvarint()), RoundTrips: readRoundTrips(&r)},
 		Heirs:    codec.List(&r, func() string { return string(r.Bytes()) }), View: entry.ReadView(&r), Digest: entry.ReadDigest(&r),
+		Lacks: entry.ReadMarks(&r),
 	}
 	return b, r.Close()
 }

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/notefile"
+)
+
+// LacksFile is where a replica notes a mark that a leader has been shown and lacks, in its credentials folder.
+// The note is a version (1) and the mark, or is empty.
+const (
+	LacksFile    = "ledger-lacks"
+	lacksVersion = 1
+)
+
+var errLacks = errors.New("the ledger has been rolled back, and lacks entries that a coordinator was given: " +
+	"bring back the newer disks, or take a backup and restore it")
+
+// lacks has the mark that every request must be checked against, until the log has it or a later history has begun.
+// Replicas pass it on in their announcements, so that the next leader has it too.
+type lacks struct {
+	mark atomic.Pointer[entry.Mark]
+
+	mu   sync.Mutex
+	file *notefile.File
+}
+
+func (l *lacks) read(r *codec.Reader) { l.mark.Store(new(entry.ReadMark(r))) }
+
+// noteLacking takes up a mark that a leader lacks, unless this replica has it.
+func (e *engine) noteLacking(m entry.Mark) {
+	e.lacks.mu.Lock()
+	defer e.lacks.mu.Unlock()
+	if known := e.lacks.mark.Load(); known != nil && known.Compare(m) >= 0 {
+		return
+	}
+	if honoured, _ := e.store.Honours(m); !honoured { // After an error it is looked for again.
+		e.cfg.Log.Error(errLacks.Error(), "entry", m.Index)
+		e.setLacking(&m, m.Append(nil))
+	}
+}
+
+// lacking returns the mark, or none. It forgets one that the ledger has come to honour.
+func (e *engine) lacking() []entry.Mark {
+	if e.lacks.mark.Load() == nil {
+		return nil
+	}
+	e.lacks.mu.Lock()
+	defer e.lacks.mu.Unlock()
+	if m := e.lacks.mark.Load(); m != nil {
+		if honoured, _ := e.store.Honours(*m); !honoured { // After an error it is looked for again.
+			return []entry.Mark{*m}
+		}
+		e.setLacking(nil, nil)
+	}
+	return nil
+}
+
+func (e *engine) setLacking(m *entry.Mark, note []byte) {
+	e.lacks.mark.Store(m)
+	if err := e.lacks.file.Write(note); err != nil {
+		e.fail(fmt.Errorf("%w: %w", errCredentials, err))
+	}
+}
