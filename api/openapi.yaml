@@ -1726,7 +1726,9 @@ components:
         application/problem+json:
           schema: {$ref: '#/components/schemas/Problem'}
     Expired:
-      description: 'challenge_expired. There is no verdict and will be none, so ask again.'
+      description: >-
+        challenge_expired: there is no verdict and will be none. verdict_set_aside: a recovery of the ledger has set one aside.
+        Either way, ask again.
       content:
         application/problem+json:
           schema: {$ref: '#/components/schemas/Problem'}
@@ -1986,8 +1988,8 @@ components:
         The kind of problem. Codes are stable. overloaded, subject_limit, no_coverage and unavailable are retry-later.
       type: string
       enum: [bad_request, bad_subject_key, bad_token, bad_report, bad_region, unauthorized, forbidden, not_found,
-        unknown_region, method_not_allowed, conflict, challenge_expired, too_large, wrong_media_type, slow_body,
-        no_second_look, not_due, overloaded, subject_limit, no_coverage, unavailable]
+        unknown_region, method_not_allowed, conflict, challenge_expired, verdict_set_aside, too_large, wrong_media_type,
+        slow_body, no_second_look, not_due, overloaded, subject_limit, no_coverage, unavailable]
     CoordinatorStatus:
       description: The state of one coordinator.
       type: object

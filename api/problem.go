@@ -23,6 +23,7 @@ const (
 	CodeMethodNotAllowed Code = "method_not_allowed"
 	CodeConflict         Code = "conflict"
 	CodeExpired          Code = "challenge_expired"
+	CodeSetAside         Code = "verdict_set_aside"
 	CodeTooLarge         Code = "too_large"
 	CodeWrongMediaType   Code = "wrong_media_type"
 	CodeSlowBody         Code = "slow_body"
@@ -55,6 +56,7 @@ var statuses = map[Code]int{
 	CodeNoSecondLook:     http.StatusConflict,
 	CodeNotDue:           http.StatusConflict,
 	CodeExpired:          http.StatusGone,
+	CodeSetAside:         http.StatusGone,
 	CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	CodeWrongMediaType:   http.StatusUnsupportedMediaType,
 	CodeSlowBody:         http.StatusRequestTimeout,

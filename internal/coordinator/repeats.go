@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -123,6 +124,9 @@ func (c *Coordinator) lookUpVerdict(ctx context.Context, s *submitting, obstacle
 		}
 	}
 	saved, found, err := c.find(ctx, s.terms.ID)
+	if err == nil && !found && obstacle != nil && s.terms.Epoch != c.Ledger.Now().Epoch { // A recovery ends the epoch.
+		obstacle = cmp.Or(c.refuseSetAside(ctx, s), obstacle)
+	}
 	c.lookups.Release(1)
 	switch {
 	case err != nil:
@@ -143,6 +147,15 @@ func (c *Coordinator) find(ctx context.Context, id wire.ChallengeID) (ledger.Sav
 		c.submitted.deliver(id)
 	}
 	return saved, found, err
+}
+
+// refuseSetAside returns nil if no recovery has set aside a verdict of the challenge.
+func (c *Coordinator) refuseSetAside(ctx context.Context, s *submitting) error {
+	if aside, err := c.Catalog.IsSetAside(ctx, s.terms.Tenant, s.terms.Subject, s.terms.ID); !aside {
+		return err
+	}
+	return api.Refuse(api.CodeSetAside,
+		"a recovery of the ledger has set aside a verdict of this challenge, which may have been returned: it is not signed again, so ask for a new challenge")
 }
 
 func expired() error {

@@ -11,6 +11,9 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/protocol/challenge"
 )
 
 func TestARepeatJoinsTheSaveThatOutlivedItsFirstCaller(t *testing.T) {
@@ -45,6 +48,25 @@ func TestAnExpiredSubmissionIsJudgedOnlyIfTheLedgerMayStillSaveIt(t *testing.T) 
 
 		r.ledger.lagMs = 500
 		require.Equal(t, api.Confirmed, r.submit(submission).Outcome)
+	})
+}
+
+func TestAChallengeWhoseVerdictWasSetAsideIsNotToldThatItHasNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submission, other := r.measure(), r.measure()
+		terms, err := challenge.Open(submission.Token, r.Keys.SealKey)
+		require.NoError(t, err)
+		aside, err := entry.SetAsideOf(&ledger.Proposal{ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject}, 0)
+		require.NoError(t, err)
+		_, err = r.store.Txn(t.Context(), ledger.Txn{Put: []ledger.KV{aside}})
+		require.NoError(t, err)
+		r.ledger.epoch, r.ledger.packed = 2, true
+
+		_, err = r.Submit(t.Context(), submission)
+		require.Equal(t, api.CodeSetAside, codeOf(err))
+		_, err = r.Submit(t.Context(), other)
+		require.Equal(t, api.CodeExpired, codeOf(err))
 	})
 }
 

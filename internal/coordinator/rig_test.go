@@ -39,6 +39,7 @@ type rig struct {
 	colorado *recordtest.Colorado
 	roster   *fakeRoster
 	ledger   *fakeLedger
+	store    catalog.Store
 }
 
 func newRig(t *testing.T) *rig {
@@ -50,7 +51,8 @@ func newRig(t *testing.T) *rig {
 	require.NoError(t, err)
 	oneCore := queue.New(1, func(resume func()) { resume() })
 	t.Cleanup(oneCore.Close)
-	r.Coordinator = newOn(oneCore, Config{Ledger: r.ledger, Catalog: catalog.New(catalogtest.New()), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
+	r.store = catalogtest.New()
+	r.Coordinator = newOn(oneCore, Config{Ledger: r.ledger, Catalog: catalog.New(r.store), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
 	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
 		catalog.Cluster.Put(tx, catalog.SettingsID, catalog.Settings{Speed: api.LeastSpeed})
 		catalog.Tenants.Put(tx, northline, catalog.Tenant{FreshSeconds: 300, SubjectRate: 10})

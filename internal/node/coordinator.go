@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -64,7 +63,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	state := n.keeper.state.Load()
 	client := n.newLedgerClient()
 	defer client.Close()
-	stopKeeping, err := client.KeepMarks(vfs.Default, filepath.Join(n.Credentials, ledger.MarksFile), n.Log)
+	stopKeeping, err := client.KeepMarks(vfs.Default, n.marksPath(), n.Log)
 	if err != nil {
 		return err
 	}
@@ -164,6 +163,9 @@ func (n *node) lookAround(ctx context.Context, r *roster.Roster) (peers []string
 	p := n.newParts(datedLedger{client, r.NoLater}, catalog.WithoutTenants)
 	p.roster = r
 	err = n.openCatalog(ctx, p)
+	if !n.WithoutWitness && client.Verdicts() > 0 && len(enrol.WithRole(p.catalog.Snapshot(), identity.Verifier)) > 0 {
+		r.RequireWitness()
+	}
 	for _, node := range enrol.WithRole(p.catalog.Snapshot(), identity.Coordinator) {
 		if node.Spec.Name != n.id.Name {
 			peers = append(peers, node.Spec.NodeAddress)

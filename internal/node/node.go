@@ -40,6 +40,8 @@ type Config struct {
 	SourceIP netip.Addr
 	// TLSCert and TLSKey, if set, are PEM files to show clients in place of the node's own certificate.
 	TLSCert, TLSKey string
+	// WithoutWitness lets a coordinator take the ledger's word though it has heard no verifier and no other coordinator.
+	WithoutWitness bool
 	// OwnsProcess says that nothing else runs in the process, so a coordinator may start the program again as its
 	// worker. Without it, the worker runs in this process.
 	OwnsProcess bool

@@ -19,7 +19,7 @@ import (
 	"regioncheck/lab/run/scenario"
 )
 
-// Only the verifiers keep running.
+// The replica's and the coordinator's whole machines go back, and the verifiers restart on their own disks.
 func TestANewCoordinatorRefusesALedgerThatWasRolledBack(t *testing.T) {
 	t.Parallel()
 	const replica, coordinator = "replica-1", "coordinator-1"
@@ -34,8 +34,14 @@ func TestANewCoordinatorRefusesALedgerThatWasRolledBack(t *testing.T) {
 
 	require.True(t, lab.Injure(scenario.Kill, coordinator))
 	require.True(t, lab.Injure(scenario.Rewind, replica))
-	credentials, _ := lab.CredentialsDir(replica)
-	require.NoError(t, os.Remove(filepath.Join(credentials, "ledger-progress"))) // The replica's whole machine goes back.
+	for node, note := range map[string]string{replica: "ledger-progress", coordinator: "ledger-marks"} {
+		credentials, _ := lab.CredentialsDir(node)
+		require.NoError(t, os.Remove(filepath.Join(credentials, note)))
+	}
+	for _, verifier := range lab.Nodes().Of(scenario.Verifier).Names() {
+		require.True(t, lab.Injure(scenario.Kill, verifier))
+		require.NoError(t, lab.Heal(scenario.Kill, verifier))
+	}
 	require.NoError(t, lab.Heal(scenario.Rewind, replica))
 	require.NoError(t, lab.Heal(scenario.Kill, coordinator))
 	require.NoError(t, lab.Await(t.Context(), func(ctx context.Context) error {

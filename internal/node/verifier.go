@@ -37,7 +37,9 @@ func (n *node) runVerifier(ctx context.Context) error {
 		}
 		n.ListenWebSocket = listenAddress(net.JoinHostPort(dialled.Hostname(), cmp.Or(dialled.Port(), "443")))
 	}
-	for notes := new(beat.Notes); ctx.Err() == nil; {
+	notes := new(beat.Notes)
+	defer n.keepMarks(ctx, notes)()
+	for ctx.Err() == nil {
 		if err := n.runWithKey(ctx, notes); err != nil {
 			return err
 		}

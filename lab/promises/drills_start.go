@@ -24,7 +24,12 @@ func (d *drill) startAfterRollback() {
 	for _, restarted := range [][]string{coordinatorNames[:1], coordinatorNames, slices.Concat(coordinatorNames[:2], verifierNames)} {
 		copied := rollBack(restarted...)
 		d.revive(slices.Concat(d.names, restarted)...)
-		d.settled()
+		d.must(until(d.ctx, func() error {
+			if printed, _ := d.site.command(d.ctx, nil, "replica", "status", "--credentials", d.site.credentials(d.site.operator)); !bytes.Contains(printed, []byte("rolled back")) {
+				return fmt.Errorf("the replicas do not name the rollback: %s", printed)
+			}
+			return nil
+		}))
 		when := fmt.Sprintf("%s, and %d nodes new", rolledBack, len(restarted))
 		d.hold(d.ctx, period{Kind: when, Stops: true, Copied: copied}, periodLength)
 		d.restart(restarted...)

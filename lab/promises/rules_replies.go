@@ -99,6 +99,9 @@ func (f *findings) judgeRefusal(what string, r reply, codes ...string) {
 
 func (f *findings) judgeSubmissions(c *check, s *saved) {
 	allowed, returned := []string{"challenge_expired"}, 0
+	if slices.ContainsFunc(f.Losses, func(l loss) bool { return !l.Unnoticed && c.Asked.Sent < l.To }) {
+		allowed = append(allowed, "verdict_set_aside")
+	}
 	if c.Kind == "forger" || c.Kind == "replayer" {
 		allowed = append(allowed, "bad_report")
 	}

@@ -7,6 +7,7 @@ import (
 
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/protocol/wire"
 )
 
 // setAside is written and erased by the ledger itself.
@@ -26,4 +27,10 @@ func (c *Catalog) SetAside(ctx context.Context, tenant, cursor string) (found []
 		}
 	}
 	return found, strings.TrimPrefix(page.Next, prefix), nil
+}
+
+// IsSetAside reports whether a recovery has set aside a verdict of the challenge.
+func (c *Catalog) IsSetAside(ctx context.Context, tenant, subject string, id wire.ChallengeID) (bool, error) {
+	_, found, err := setAside.Get(ctx, c, entry.SetAsideName(tenant, subject, id))
+	return found, err
 }

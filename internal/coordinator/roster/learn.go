@@ -29,6 +29,9 @@ func (r *Roster) Learn(ctx context.Context, addrs []string) {
 	case <-ctx.Done():
 		return
 	}
+	if !r.awaitWitness(ctx, addrs) {
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.learnt = true
@@ -88,6 +91,7 @@ func (r *Roster) askCoordinator(ctx context.Context, addr string) {
 		msg, _ := beat.Read(conn)
 		if relay, ok := msg.(beat.Relay); ok {
 			r.readNote(relay.Note)
+			r.heardCoordinator.Store(true) // It has notes only once it has learnt.
 		}
 	}
 }

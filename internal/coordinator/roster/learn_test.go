@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -159,6 +160,37 @@ func TestNotesReachANewCoordinatorDirectlyOrThroughAVerifier(t *testing.T) {
 	go beating(t.Context(), authority.Issue(identity.Verifier, "den-1"), 1, firstAddr)
 	require.Eventually(t, func() bool { return isUp(third.Member("den-1")) }, patience, poll)
 	require.Equal(t, []string{"mark of c1"}, told.all())
+
+	third.Learn(t.Context(), nil)
+	firstTold, _ := first.cfg.Marks.(*marks)
+	require.Eventually(t, func() bool { return slices.Contains(firstTold.all(), "mark of c3") }, patience, poll, "on a stream that was open")
+}
+
+func TestACoordinatorThatHearsNoWitnessWaits(t *testing.T) {
+	authority := identitytest.New(t)
+	learn := func(name string, peers ...string) (addr string, learnt chan struct{}) {
+		r, addr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, name), Marks: &marks{own: name}})
+		r.Expect(nil)
+		r.RequireWitness()
+		learnt = make(chan struct{})
+		go func() {
+			defer close(learnt)
+			r.Learn(t.Context(), peers)
+		}()
+		return addr, learnt
+	}
+	firstAddr, first := learn("c1")
+	_, second := learn("c2", firstAddr)
+	select {
+	case <-first:
+		t.Fatal("it heard nobody")
+	case <-second:
+		t.Fatal("it heard only a coordinator that had heard nobody")
+	case <-time.After(2 * gracePeriodQuiet):
+	}
+	go beating(t.Context(), authority.Issue(identity.Verifier, "den-1"), 1, firstAddr)
+	<-first
+	<-second
 }
 
 func TestNoDateIsLaterThanMostVerifiersClocks(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"regioncheck/internal/protocol/beat"
 )
 
-// A coordinator stores nothing, yet one that starts must know what the others have seen. So each
+// A coordinator that starts must know what the others have seen. So each
 // leaves signed notes with every verifier, and a verifier begins every stream with those that it has.
 //
 // A note is a version (1), a topic (1), its writer's wall clock (8) and a body.
@@ -21,8 +21,8 @@ const (
 	notePurpose = "coordinator's note"
 	noteVersion = 1
 
-	topicMark     = 0 // the latest commit that the writer knows of
-	topicFindings = 1 // what it holds against verifiers
+	topicMark     = beat.TopicMark // the latest commit that the writer knows of
+	topicFindings = 1              // what it holds against verifiers
 
 	// findingLife outlasts every challenge that a finding is about.
 	findingLife = api.ChallengeLife + 10*time.Second

@@ -67,6 +67,8 @@ type Roster struct {
 	// listened closes when the first grace period ends.
 	listened chan struct{}
 
+	needsWitness, heardCoordinator atomic.Bool
+
 	opening sync.Mutex
 	opened  map[[32]byte]bool // digests of notes
 

@@ -33,7 +33,7 @@ type stream struct {
 	outbox  chan beat.Message
 	ctx     context.Context // ends with the stream
 	stop    context.CancelCauseFunc
-	relayed int // counts the notes that its reader has had
+	relayed int // counts the notes since the last beat
 
 	// Guarded by roster.mu.
 	round   time.Duration    // of its last call
@@ -140,6 +140,7 @@ func (r *Roster) receive(conn net.Conn, m *Member, s *stream) error {
 	}
 	switch msg := msg.(type) {
 	case beat.Beat:
+		s.relayed = 0
 		return r.hear(m, s, msg)
 	case beat.Relay:
 		if s.relayed++; s.relayed > beat.MaxRelayed {

@@ -151,8 +151,7 @@ func (s *sim) checkSigned(m *machine, e *raftpb.Entry) {
 	if err != nil || e.GetType() != raftpb.EntryNormal || entry.IsUnconfirmed(e.GetData()) {
 		return
 	}
-	// A replica that has no node yet is replaying what it had committed.
-	if s.foreign(m) && s.rolledBack && (m.node == nil || 2*len(s.lostDisks) >= len(m.node.membership.Voters())) {
+	if s.foreign(m) && s.rolledBack && 2*len(s.lostDisks) >= len(m.disk.membershipAt(e.GetIndex()).Voters()) {
 		return // Lost disks are limited only in the new ledger, and nothing protects one whose majority has gone back.
 	}
 	if s.signed == nil {
@@ -166,6 +165,13 @@ func (s *sim) checkSigned(m *machine, e *raftpb.Entry) {
 	if mark := (entry.Mark{Position: entry.Position{Term: e.GetTerm(), Index: e.GetIndex()}, TimeMs: command.TimeMs}); !s.foreign(m) && s.mark.Compare(mark) < 0 {
 		s.mark = mark
 	}
+}
+
+func (d *disk) membershipAt(index uint64) (membership entry.Membership) {
+	for _, e := range d.entries[:index] {
+		membership = membership.After(e)
+	}
+	return membership
 }
 
 // checkSetAside finds a recovery that drops a verdict or a change to the catalog, such as an erasure, from the end of its own log.
@@ -389,16 +395,20 @@ func (s *sim) remedy(m *machine) {
 	if _, isMember := s.membership.Replica(m.name); m.node == nil || !isMember || len(m.disk.entries)+len(m.disk.beyond) == 0 {
 		return
 	}
-	if stop := m.node.Status().Stop; stop == Diverged || s.foreign(m) {
-		// A returner can win a term after a force and lose the next, so the end of its log does not show what it has applied.
-		givenUp := slices.ContainsFunc(m.disk.entries[:min(int(m.node.applied), len(m.disk.entries), len(s.committed))], func(e *raftpb.Entry) bool {
-			return s.history.Replaces(entry.HistoryOf(e.GetTerm())) && !same(e, s.committed[e.GetIndex()-1])
-		})
-		if stop == Diverged && s.current(m) && !s.history.Replaces(end(m.disk.entries).History()) && !givenUp {
-			s.violate("lost entry: %s is of the ledger's history, and is told to give up its data", m.name)
-		}
+	if m.node.Status().Stop == Diverged || s.foreign(m) {
 		s.count("replicas shut out")
 		s.forget(m, &disk{})
+	}
+}
+
+// checkShutOut finds a replica that has stopped for good, though no operator has given up anything that it holds.
+func (s *sim) checkShutOut(m *machine) {
+	// A returner can win a term after a force and lose the next, so the end of its log does not show what it has applied.
+	givenUp := slices.ContainsFunc(m.disk.entries[:min(int(m.node.applied), len(m.disk.entries), len(s.committed))], func(e *raftpb.Entry) bool {
+		return s.history.Replaces(entry.HistoryOf(e.GetTerm())) && !same(e, s.committed[e.GetIndex()-1])
+	})
+	if !s.operated || s.current(m) && !s.history.Replaces(end(m.disk.entries).History()) && !givenUp {
+		s.violate("lost entry: %s is of the ledger's history, and is told to give up its data", m.name)
 	}
 }
 

@@ -258,8 +258,8 @@ func (s *sim) on(m *machine, f func(*Node)) {
 		s.start(m)
 		return
 	}
-	if status.Stop == Diverged && !s.excused && !s.operated {
-		s.violate("lost entry: the leader contradicts what %s applied", m.name)
+	if status.Stop == Diverged && !s.excused {
+		s.checkShutOut(m)
 	}
 	if other := s.leaders[status.Term]; status.Leader && other != "" && other != m.name && !s.rules.skipRecovery && !s.foreign(m) && s.without == nothing {
 		s.violate("two leaders: %s and %s in term %d", other, m.name, status.Term)

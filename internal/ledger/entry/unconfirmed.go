@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/go-json-experiment/json"
+
+	"regioncheck/internal/protocol/wire"
 )
 
 // Unconfirmed returns what a force or a restore makes of a command that is not known to be committed.
@@ -46,11 +48,15 @@ type SetAside struct {
 // SetAsidePrefix starts the keys of a tenant's.
 func SetAsidePrefix(tenant string) string { return SetAsideKind + "/" + tenant + "/" }
 
+// SetAsideName is the key of a challenge's, after its kind.
+func SetAsideName(tenant, subject string, id wire.ChallengeID) string {
+	return fmt.Sprintf("%s/%x/%x", tenant, SubjectHash(tenant, subject), id[:])
+}
+
 // SetAsideOf returns the entry of the catalog that holds an unconfirmed proposal.
 func SetAsideOf(p *Proposal, timeMs int64) (KV, error) {
 	encoded, err := json.Marshal(SetAside{TimeMs: timeMs, Body: p.Body})
-	key := fmt.Sprintf("%s%x/%x", SetAsidePrefix(p.Tenant), SubjectHash(p.Tenant, p.Subject), p.ID[:])
-	return KV{Key: key, Value: append([]byte{setAsideVersion}, encoded...)}, err
+	return KV{Key: SetAsideKind + "/" + SetAsideName(p.Tenant, p.Subject, p.ID), Value: append([]byte{setAsideVersion}, encoded...)}, err
 }
 
 // DecodeSetAside reads the value of such an entry.

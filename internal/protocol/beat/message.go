@@ -66,7 +66,7 @@ type Beat struct {
 	// after that call and has not been lying in a buffer since before it.
 	Round uint64
 
-	marked bool // the round had roundMark, since the verifier does not know it
+	marks uint64 // that the round had, since the verifier does not know them
 }
 
 // Call tells a verifier that the coordinator is listening. If its Round is a new one, the verifier beats at once.
@@ -76,9 +76,11 @@ type Call struct {
 	Coordinators []string       // where every coordinator takes beats
 	// Older says that the coordinator runs release 0.3.0, which refuses a beat that has Unstamped set.
 	Older bool
+	// RefusesRelays says that it runs release 0.4.0 or earlier, which takes only so many in a stream's life.
+	RefusesRelays bool
 }
 
-// Relay carries a coordinator's note to another. They come before a stream's first beat.
+// Relay carries a coordinator's note to another. All come before a stream's first beat, and marks also later.
 type Relay struct{ Note []byte }
 
 // Order asks a verifier to act as a prover against a peer, with its own key.
@@ -110,13 +112,18 @@ const (
 
 // roundMark in a call's round says that its coordinator knows flagUnstamped. Release 0.3.0 refuses any new field or
 // flag, but its verifiers repeat whatever round they are given.
-const roundMark = 1 << 63
+// In the same way relayMark says that it takes relays at any time.
+const (
+	roundMark  = 1 << 63
+	relayMark  = 1 << 62
+	roundMarks = roundMark | relayMark
+)
 
-func mark(round uint64, marked bool) uint64 {
-	if marked {
-		return round | roundMark
+func unless(older bool, mark uint64) uint64 {
+	if older {
+		return 0
 	}
-	return round
+	return mark
 }
 
 // The flags of a beat.
@@ -133,7 +140,7 @@ func (m Beat) build(b *cryptobyte.Builder) {
 	b.AddBytes(m.PassKey[:])
 	b.AddBytes(m.Key[:])
 	for _, v := range [...]uint64{
-		mark(m.Round, m.marked), m.Run, uint64(m.Clock), uint64(m.Wall), uint64(m.StalledUntil), math.Float64bits(m.Busy), m.Exchanges, m.Refused,
+		m.Round | m.marks, m.Run, uint64(m.Clock), uint64(m.Wall), uint64(m.StalledUntil), math.Float64bits(m.Busy), m.Exchanges, m.Refused,
 	} {
 		b.AddUint64(v)
 	}
@@ -154,14 +161,14 @@ func (m *Beat) parse(s *cryptobyte.String) bool {
 		readDuration(s, &m.Clock) && readDuration(s, &m.Wall) && readDuration(s, &m.StalledUntil) && s.ReadUint64(&busy) &&
 		s.ReadUint64(&m.Exchanges) && s.ReadUint64(&m.Refused) && s.ReadUint8(&flags)
 	m.Busy, m.Stopping, m.Unstamped = math.Float64frombits(busy), flags&flagStopping != 0, flags&flagUnstamped != 0
-	m.Round, m.marked = m.Round&^roundMark, m.Round&roundMark != 0
+	m.Round, m.marks = m.Round&^roundMarks, m.Round&roundMarks
 	// The comparisons also keep NaN out of admission's arithmetic.
 	return ok && flags <= flagStopping|flagUnstamped && m.Busy >= 0 && m.Busy <= math.MaxFloat32
 }
 
 func (m Call) build(b *cryptobyte.Builder) {
 	b.AddUint8(kindCall)
-	b.AddUint64(mark(m.Round, !m.Older))
+	b.AddUint64(m.Round | unless(m.Older, roundMark) | unless(m.RefusesRelays, relayMark))
 	for _, note := range m.Notes {
 		addField(b, note)
 	}
@@ -174,7 +181,7 @@ func (m *Call) parse(s *cryptobyte.String) bool {
 	if !s.ReadUint64(&m.Round) {
 		return false
 	}
-	m.Round, m.Older = m.Round&^roundMark, m.Round&roundMark == 0
+	m.Round, m.Older, m.RefusesRelays = m.Round&^roundMarks, m.Round&roundMark == 0, m.Round&relayMark == 0
 	for topic := range m.Notes {
 		if !readField(s, &m.Notes[topic]) {
 			return false

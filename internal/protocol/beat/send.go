@@ -180,10 +180,14 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 	for failures := 0; ; failures++ {
 		conn, err := s.connect(ctx, addr, attempts)
 		if err == nil {
-			err = s.stream(ctx, conn, func(c Call) {
+			passed := passing{}
+			err = s.stream(ctx, conn, func(c Call) []Message {
 				failures = 0
 				s.Notes.keep(addr, c.Notes)
-				learn(c.Coordinators)
+				if learn(c.Coordinators); c.RefusesRelays {
+					return nil
+				}
+				return s.Notes.stalled(addr, passed)
 			})
 		}
 		if ctx.Err() != nil {
@@ -238,7 +242,7 @@ func (s *sender) connect(ctx context.Context, addr string, attempts chan attempt
 }
 
 // stream has beats sent on conn and obeys what comes back, until either fails.
-func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call)) error {
+func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call) (relays []Message)) error {
 	out := &outlet{conn: conn}
 	err := conn.SetDeadline(time.Now().Add(callTimeout))
 	if err == nil {
@@ -264,10 +268,13 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call)) e
 			m, err := Read(conn)
 			switch m := m.(type) {
 			case Call:
-				called(m)
+				relays := called(m)
 				out.current.Store(!m.Older)
 				if out.round.Swap(m.Round) != m.Round {
 					err = Write(conn, out.fit(s.beat(m.Round)))
+				}
+				if err == nil && len(relays) > 0 {
+					err = Write(conn, relays...)
 				}
 			case Order:
 				if s.Probe == nil || !g.TryGo(func() error { return Write(conn, Result{m.Challenge, s.Probe(ctx, m)}) }) {

@@ -245,7 +245,7 @@ func TestOnlyACoordinatorThatKnowsOfMissingStampsIsTold(t *testing.T) {
 	for _, older := range []bool{false, true} {
 		ours, theirs := net.Pipe()
 		s := &sender{Config: Config{Notes: new(Notes), Status: func() Status { return Status{Unstamped: true} }}}
-		go func() { _ = s.stream(t.Context(), theirs, func(Call) {}) }()
+		go func() { _ = s.stream(t.Context(), theirs, func(Call) []Message { return nil }) }()
 		told := func() bool {
 			m, err := Read(ours)
 			require.NoError(t, err)
