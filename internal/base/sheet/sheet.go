@@ -79,6 +79,7 @@ func (l Layout) Read(file []byte, each func(Row) error) (ignored []string, err e
 		}
 		row := Row{cells: cells, columns: t.columns}
 		row.Line, _ = t.rows.FieldPos(0)
+		ignored = t.withHeadless(ignored, cells)
 		if err = t.check(row, needed); err == nil {
 			err = each(row)
 		}
@@ -145,15 +146,18 @@ type table struct {
 	rows    *csv.Reader
 	header  []string
 	columns map[string]int
+	// headless has the columns that have been seen with a cell, and have no heading.
+	headless map[int]bool
 }
 
 // findHeader takes as the separator the one that makes a header of an early row.
 func (l Layout) findHeader(text string) (*table, error) {
 	missing := names(l.Needed)
 	for _, separator := range ",;\t|" {
-		t := &table{rows: csv.NewReader(strings.NewReader(text))}
+		t := &table{rows: csv.NewReader(strings.NewReader(text)), headless: map[int]bool{}}
 		// With tabs, trimming would swallow empty cells.
 		t.rows.Comma, t.rows.FieldsPerRecord, t.rows.TrimLeadingSpace = separator, -1, separator != '\t'
+		var above []Row
 		for range headerWithin {
 			t.header, _ = t.next() // A title need not be well formed.
 			t.columns = map[string]int{}
@@ -162,7 +166,11 @@ func (l Layout) findHeader(text string) (*table, error) {
 			}
 			lacks := slices.DeleteFunc(names(l.Needed), func(column string) bool { _, ok := t.columns[column]; return ok })
 			if len(lacks) == 0 {
-				return t, nil
+				return t, t.checkTitle(above)
+			}
+			if len(t.header) > 0 {
+				line, _ := t.rows.FieldPos(0)
+				above = append(above, Row{Line: line, cells: t.header})
 			}
 			if len(lacks) < len(missing) {
 				missing = lacks
@@ -174,6 +182,18 @@ func (l Layout) findHeader(text string) (*table, error) {
 		problem += ", and may have " + strings.Join(names(l.Optional), ", ")
 	}
 	return nil, errors.New(problem)
+}
+
+// checkTitle refuses a row above the header that has a position, as when a sheet is sorted together with its header.
+func (t *table) checkTitle(above []Row) error {
+	for _, row := range above {
+		row.columns = t.columns
+		if _, _, err := row.Degrees(); err == nil {
+			line, _ := t.rows.FieldPos(0)
+			return fmt.Errorf("line %d has a position, but is above the header: move the header, at line %d, to the top", row.Line, line)
+		}
+	}
+	return nil
 }
 
 func names(columns []string) []string {
@@ -217,6 +237,16 @@ func (t *table) next() ([]string, error) {
 			return row, nil
 		}
 	}
+}
+
+// withHeadless adds to a list of columns those in which a row has a cell under no heading.
+func (t *table) withHeadless(columns, cells []string) []string {
+	for i, cell := range cells[:min(len(cells), len(t.header))] {
+		if cell != "" && t.header[i] == "" && !t.headless[i] {
+			t.headless[i], columns = true, append(columns, fmt.Sprintf("column %d", i+1))
+		}
+	}
+	return columns
 }
 
 func invisible(r rune) bool { return unicode.IsSpace(r) || unicode.In(r, unicode.Cf, unicode.Cc) }

@@ -53,8 +53,8 @@ func words(cell string) []string {
 	return slices.Collect(strings.FieldsFuncSeq(cell, func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }))
 }
 
-// spacedWords finds a space between two words, with or without a comma.
-var spacedWords = regexp.MustCompile(`[^;\s\pZ][\t\pZ]+[^;\s\pZ]`)
+// spacedWords finds a space or a line break between two words, with or without a comma.
+var spacedWords = regexp.MustCompile(`[^;\s\pZ][\s\pZ]+[^;\s\pZ]`)
 
 // labels splits a cell of labels. It refuses "Acme Corp" and "Acme, Inc", because each may be one customer's name, and
 // splitting it would put the server on the statement of everyone who shares a word of that name.

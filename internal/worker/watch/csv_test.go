@@ -82,14 +82,23 @@ func TestACustomersNameIsNeverSplitIntoLabels(t *testing.T) {
 		list, _, err := parseCSV([]byte("name,country,site,lat,lon,labels\na,DE,x,49,11,\"" + cell + "\""))
 		return list, err
 	}
-	for _, cell := range []string{"acme;zenith", "acme; zenith", " acme ; zenith; ", "acme,zenith", "acme\nzenith", "acme \r\n zenith"} {
+	for _, cell := range []string{"acme;zenith", "acme; zenith", " acme ; zenith; ", "acme,zenith", "acme;\nzenith", "acme ;\r\n zenith"} {
 		list, err := read(cell)
 		require.NoError(t, err, cell)
 		assert.Equal(t, []string{"acme", "zenith"}, list[0].Labels, cell)
 	}
-	for _, cell := range []string{"Acme Corp", "Acme\u00a0Corp", "Acme\tCorp", "Acme, Corp", "Acme  Corp"} {
+	for _, cell := range []string{"Acme Corp", "Acme\u00a0Corp", "Acme\tCorp", "Acme, Corp", "Acme  Corp", "Acme\nCorp", "Acme \r\n Corp"} {
 		_, err := read(cell)
 		assert.ErrorContains(t, err, `line 2: the labels`, cell)
 		assert.ErrorContains(t, err, `write "Acme-Corp" for one, or "Acme;Corp" for several`, cell)
 	}
+}
+
+func TestASheetLosesNoRowOrColumnInSilence(t *testing.T) {
+	_, _, err := parseCSV([]byte("Our servers\na,DE,x,49,11\nname,country,site,lat,lon\nz,DE,x,49,11\n"))
+	require.ErrorContains(t, err, "line 2 has a position, but is above the header: move the header, at line 3")
+
+	_, ignored, err := parseCSV([]byte("Our servers,2027\nname,country,site,labels,,,lat,lon\na,DE,x,acme,zenith,,49,11\nb,DE,x,acme,zenith,,49,11\n"))
+	require.NoError(t, err)
+	assert.Equal(t, []string{"column 5"}, ignored)
 }
