@@ -37,7 +37,7 @@ groups:
       - alert: ServersUnprovableAtAProvableSite
         expr: |
           regioncheck_fleet_servers{state="unprovable"} > 0
-            and regioncheck_fleet_servers{state="unprovable"} * 20 < ignoring (state) regioncheck_fleet_servers{state="confirmed"}
+            and ignoring (state) regioncheck_fleet_servers{state="unprovable"} * 20 < ignoring (state) regioncheck_fleet_servers{state="confirmed"}
         for: 6h
         labels: {severity: info}
         annotations:
