@@ -12,14 +12,11 @@ import (
 	"regioncheck/internal/ledger"
 )
 
-// Forget takes a subject that is being erased out of past enrolments and changes. One that is still enrolled would only be checked again.
+// Forget takes a subject that is being erased out of past enrolments and changes.
 // The change names the subject only if it was a server, whose name is in the log already.
 func (s *Service) Forget(ctx context.Context, tx *catalog.Tx, tenant, subject string) error {
-	if watchers.Read(tx, tenant); unfinished.RevisionOf(tx.Snapshot(), tenant) != 0 {
-		return errUnfinished
-	}
-	if _, enrolled := servers.Get(tx.Snapshot(), scoped(tenant, subject)); enrolled {
-		return api.Refuse(api.CodeConflict, "that subject is a watched server: remove it with 'regioncheck fleet remove' first")
+	if err := checkRemoved(tx, tenant, subject); err != nil {
+		return err
 	}
 	found, counted, last, erasedAs := false, true, sealOf(tx.Snapshot(), tenant), rand.Text()
 	err := formerServers.Each(ctx, s.Catalog, scoped(tenant, ""), scoped(tenant, ledger.LastKey), func(id string, former *server) {
@@ -41,9 +38,23 @@ func (s *Service) Forget(ctx context.Context, tx *catalog.Tx, tenant, subject st
 	return errors.Join(tx.ForgetChanges(tenant, api.ChangeServer, subject), web.ForgetAnswers(ctx, s.Catalog, tx, tenant, "fleet"))
 }
 
-// WatchedSince reports whether a subject has been enrolled at any time since then.
+// checkRemoved refuses to erase a subject that is still enrolled, and would only be checked again.
+func checkRemoved(tx *catalog.Tx, tenant, subject string) error {
+	if watchers.Read(tx, tenant); unfinished.RevisionOf(tx.Snapshot(), tenant) != 0 {
+		return errUnfinished
+	}
+	if _, enrolled := servers.Get(tx.Snapshot(), scoped(tenant, subject)); enrolled {
+		return api.Refuse(api.CodeConflict, "that subject is a watched server: remove it with 'regioncheck fleet remove' first")
+	}
+	return nil
+}
+
+// WatchedSince reports whether a subject that is being erased has been enrolled at any time since then. It refuses what Forget would.
 func (s *Service) WatchedSince(ctx context.Context, tx *catalog.Tx, tenant, subject string, since time.Time) (bool, error) {
-	_, watched := servers.Get(tx.Snapshot(), scoped(tenant, subject))
+	if err := checkRemoved(tx, tenant, subject); err != nil {
+		return false, err
+	}
+	watched := false
 	err := formerServers.Each(ctx, s.Catalog, scoped(tenant, ""), scoped(tenant, ledger.LastKey), func(_ string, former *server) {
 		watched = watched || former.Name == subject && former.UntilMs >= since.UnixMilli()
 	})

@@ -13,6 +13,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/redaction"
 )
 
@@ -97,9 +98,28 @@ func TestAServerIsWatchedUntilItsLastEnrolmentEnds(t *testing.T) {
 		return watched
 	}
 	r.enrol("gone")
-	require.True(t, watchedSince("gone", 0))
+	require.ErrorContains(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		_, err := r.WatchedSince(t.Context(), tx, cobalt, "gone", instant(r.NowMs()))
+		return err
+	}), "remove it")
 	_, err := r.tenant.RemoveServers(t.Context(), []string{"gone"})
 	require.NoError(t, err)
 	r.skip(time.Hour)
 	require.Equal(t, []bool{true, false, false}, []bool{watchedSince("gone", 2*time.Hour), watchedSince("gone", time.Minute), watchedSince("other", 2*time.Hour)})
+}
+
+func TestAStatementCitesNoVerdictThatAnErasureUnderALeastAgeTook(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("goes", "stays")
+	r.check("goes", honest)
+	r.check("stays", honest)
+	r.serve(interval)
+	erasure, err := (&ledger.Removal{ID: "1", Tenant: cobalt, Subject: entry.SubjectHash(cobalt, "goes"), UpTo: 2}).KV()
+	require.NoError(t, err)
+	_, err = r.store.Txn(t.Context(), ledger.Txn{Put: []ledger.KV{erasure}})
+	require.NoError(t, err)
+	rows := r.stated("", fromMs).Servers
+	assert.Empty(t, rows[0].Challenge)
+	assert.NotEmpty(t, rows[1].Challenge)
 }

@@ -13,6 +13,7 @@ import (
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/worker/removal"
 	"regioncheck/internal/worker/watch/wording"
 )
 
@@ -120,7 +121,11 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 	if err := s.name(ctx, snapshot, tenant, fromMs, sum.histories); err != nil {
 		return nil, err
 	}
-	statement, rows := sum.statement(toMs, func(string) uint64 { return head.Expired })
+	erased, err := removal.ErasedUpTo(ctx, s.Catalog, tenant)
+	if err != nil {
+		return nil, err
+	}
+	statement, rows := sum.statement(toMs, func(name string) uint64 { return max(head.Expired, erased(name)) })
 	statement.Issuer, statement.Version, statement.Tenant, statement.Label = api.Issuer, api.StatementVersion, tenant, label
 	statement.From, statement.To, statement.SignedAt = instant(fromMs), instant(toMs), instant(head.TimeMs)
 	if err := s.listEdits(ctx, statement, rows); err != nil {
