@@ -35,6 +35,9 @@ type carried struct {
 	Refuted bool `json:"refuted,omitzero"`
 	// Site is where the server was enrolled before small corrections of its position. It keeps its neighbours from there.
 	Site *api.Point `json:"site,omitzero"`
+	// Left is where it was last confirmed, if it has been moved away since, and LeftUsual its usual reading there.
+	Left      *api.Point `json:"left,omitzero"`
+	LeftUsual reading    `json:"left_usual,omitzero"`
 	// Proofs up to LongerUntilMs lapse by the interval LongerMs, which an edit shortened at that time.
 	LongerMs      int64 `json:"longer_ms,omitzero"`
 	LongerUntilMs int64 `json:"longer_until_ms,omitzero"`
@@ -75,7 +78,13 @@ func (m *memory) reenrol(old, next *server, down downtime, nowMs int64) {
 		m.Place = sighting{}
 	}
 	if moved || m.CheckedMs == 0 { // The round trips that were usual at the old site say nothing about the new one.
+		if m.Usual.measured() {
+			m.Left, m.LeftUsual = &site, m.Usual
+		}
 		m.readings, m.Site = readings{Recent: m.Recent, Doubted: m.Doubted}, nil
+		if m.Left != nil && geo.DistanceKm(geo.Point(*m.Left), geo.Point(next.Position)) <= api.SiteErrorKm {
+			m.Usual, m.Site, m.Left = m.LeftUsual, m.Left, nil
+		}
 		m.Address, m.AddressMs, m.AddressConfirmed, m.Shared = netip.Addr{}, 0, false, false
 	}
 	if now, isFlagged := m.flag(next, down); wasFlagged && (moved || !isFlagged || now != cause) {
@@ -141,7 +150,7 @@ func (m *memory) keepProofs(old, next *server, nowMs int64) {
 
 // remove drops what tells where the server was, since an erasure does not rewrite memories.
 func (m *memory) remove(atMs int64) {
-	m.RemovedMs, m.Address, m.Place, m.Site = atMs, netip.Addr{}, sighting{}, nil
+	m.RemovedMs, m.Address, m.Place, m.Site, m.Left = atMs, netip.Addr{}, sighting{}, nil, nil
 }
 
 // awaitsReturn reports whether the memory is a removed server's that is still kept.

@@ -189,6 +189,16 @@ func TestASmallMoveDoesNotEndTheComparisonWithNeighbours(t *testing.T) {
 	assert.Equal(t, "unconfirmed slower_than_usual", r.state("a"))
 }
 
+func TestAMoveThatIsUndoneKeepsTheUsualRoundTrip(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.check("a", honest)
+	r.rounds(3, map[string]attempt{"a": internet}, 0)
+	edits["another site and back"](r)
+	r.rounds(proofLasts+2, map[string]attempt{"a": internet}, 0)
+	assert.Equal(t, "unconfirmed slower_than_usual", r.state("a"))
+}
+
 func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()

@@ -120,7 +120,7 @@ func (m *memory) reject(savedMs int64, rec *record.Record, cited citation) {
 
 func (m *memory) confirm(s *server, savedMs int64, rec *record.Record, away bool) {
 	m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs = savedMs, away, s.Interval().Milliseconds()
-	m.ConfirmedIn, m.TermsEnded = rec.Challenge.RegionHash, false
+	m.ConfirmedIn, m.TermsEnded, m.Left = rec.Challenge.RegionHash, false, nil
 	if m.OverruledMs = max(m.OverruledMs, m.OutsideMs); m.RejectedIn == m.ConfirmedIn || m.RejectedIn == [32]byte{} {
 		m.OverruledMs = 0
 	}

@@ -177,13 +177,16 @@ func (d downtime) after(fromMs, workedMs int64) int64 {
 	return toMs
 }
 
-// unbroken returns when the service had first worked for so long without a break since some time, or latestMs if that is sooner.
+// unbroken returns when the service had first worked for so long without a break since some time, or latestMs if that is
+// sooner. An overload is recorded only around each refusal, and may have gone on between them, so it puts latestMs off.
 func (d downtime) unbroken(fromMs, lengthMs, latestMs int64) int64 {
 	for _, o := range d.since(fromMs) {
-		if o.FromMs > fromMs+lengthMs || fromMs > latestMs {
+		if o.FromMs > min(fromMs+lengthMs, latestMs) {
 			break
 		}
-		fromMs = o.ToMs
+		if fromMs = o.ToMs; o.Load {
+			latestMs = max(latestMs, fromMs+lengthMs)
+		}
 	}
 	return min(fromMs+lengthMs, latestMs)
 }

@@ -219,3 +219,17 @@ func TestABorderThatHasBeenServedCanHaveAnOutage(t *testing.T) {
 	r.serve(3 * interval)
 	assert.Equal(t, "unprovable service_outage", r.state("db"))
 }
+
+func TestAnAgentThatIsRefusedAtEachTryIsNeverFlagged(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("db")
+	r.check("db", honest)
+	r.refusal = api.RetryLater(api.CodeOverloaded, time.Second, "full")
+	for range 4 * proofLasts {
+		_, err := r.askSlot()
+		require.Error(t, err)
+		r.serve(interval * 3 / 4)
+	}
+	assert.Empty(t, r.stated("", fromMs).Incidents)
+}
