@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass
 
 import jwt
+from jwt.utils import base64url_decode, base64url_encode
 
 # A verdict with a lower signal speed, in km per ms, comes from a lab's slowed map.
 LEAST_SPEED = 205
@@ -39,6 +40,10 @@ def decide(token: str, keys: jwt.PyJWKClient, want: Want) -> tuple[str, str | No
         # The same keys sign other things than verdicts, under other types.
         if jwt.get_unverified_header(token).get("typ") != "JWT":
             raise Refused("it is not a verdict")
+        # PyJWT reads many spellings of one signature, and each would get past a list of spent tokens.
+        signature = token.rpartition(".")[2]
+        if base64url_encode(base64url_decode(signature)).decode() != signature:
+            raise Refused("its signature has been altered")
         key = keys.get_signing_key_from_jwt(token).key
         claims = jwt.decode(token, key, algorithms=["EdDSA"], issuer="regioncheck", leeway=CLOCK_SLACK)
     except (jwt.InvalidTokenError, jwt.PyJWKClientError) as error:

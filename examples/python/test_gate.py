@@ -79,6 +79,11 @@ class GateTest(unittest.TestCase):
                 changes: dict[str, Any] = {name: other}
                 self.assert_refused(f"its {name} is", sign(**changes))
 
+    def test_another_spelling_of_the_signature_is_refused(self) -> None:
+        good = sign()
+        for respelt in [good[:-1] + chr(ord(good[-1]) + 1), good[:-8] + "!!!!" + good[-8:], good + "=="]:
+            self.assert_refused("altered|could not be verified", respelt)
+
     def test_a_forgery_is_refused(self) -> None:
         good, bad = sign().split("."), sign(decision="neither").split(".")
         unsigned = jwt.encode({}, "", algorithm="none", headers={"kid": "own"}).split(".")[0]

@@ -23,7 +23,7 @@ func (a *app) verifiersVerdictsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verdicts (NAME... | --plan FILE)",
 		Short: "List the verdicts that rested on some verifiers",
-		Long: `List the verdicts that rested on verifiers, named or matched by a pattern, each with the outcome that it would
+		Long: `List the verdicts that rested on verifiers, named or matched by a pattern, each with the outcome and decision that it would
 have had without all of them and any revoked one. With --off-km their reports are kept, and their discs widened.
 It reads every tenant's log for the period, or only --tenant's, so give --from if you can. With --json it
 prints one object a line.`,
@@ -62,13 +62,13 @@ prints one object a line.`,
 			var rested, changed int
 			for _, tenant := range tenants {
 				err := a.searchTenant(cmd, tenant, search, func(v recall.Verdict) error {
-					if rested++; v.Without != v.Outcome {
+					if rested++; v.Changed() {
 						changed++
 					} else if onlyChanged {
 						return nil
 					}
 					return a.printLine(cmd, &v, "%s %d %s %s %s %q %s, %s %s",
-						v.Tenant, v.Seq, v.Challenge, timeCell(v.SavedAt), v.Region, v.Subject, v.Outcome, doubt, v.Without)
+						v.Tenant, v.Seq, v.Challenge, timeCell(v.SavedAt), v.Region, v.Subject, withDecision(v.Outcome, v.Decision), doubt, withDecision(v.Without, v.DecisionWithout))
 				})
 				if err != nil {
 					return err
@@ -80,10 +80,17 @@ prints one object a line.`,
 	}
 	timeFlag(command.Flags(), &search.From, "from", "start with the verdicts saved at this time")
 	timeFlag(command.Flags(), &search.To, "to", "end before this time")
-	command.Flags().BoolVar(&onlyChanged, "changed", false, "print only those whose outcome would differ")
+	command.Flags().BoolVar(&onlyChanged, "changed", false, "print only those whose outcome or decision would differ")
 	command.Flags().StringVar(&planFile, "plan", "", "doubt every verifier that is, or was, listed exactly where this plan's `FILE` has it")
 	command.Flags().Float64Var(&search.OffKm, "off-km", 0, "judge again as if each machine could be this much farther from its listed position")
 	return command
+}
+
+func withDecision(outcome api.Outcome, decision api.Decision) string {
+	if decision == "" {
+		return string(outcome)
+	}
+	return fmt.Sprintf("%s (%s)", outcome, decision)
 }
 
 // doubtedListings returns every listing, past or present, that the patterns name or that was copied from the plan.

@@ -27,7 +27,15 @@ type Verdict struct {
 	Outcome   api.Outcome `json:"outcome"`
 	// Without is the outcome with the reports of revoked verifiers left out, and those of doubted ones left out or widened.
 	Without api.Outcome `json:"outcome_without"`
+	// The decisions are set if the ask had near_km.
+	Decision        api.Decision `json:"decision,omitzero"`
+	DecisionWithout api.Decision `json:"decision_without,omitzero"`
+	// MaxKmOutsideWithout is the bound that is left, if any is, for a tenant whose gate applies its own limit.
+	MaxKmOutsideWithout *float64 `json:"max_km_outside_without,omitzero"`
 }
+
+// Changed reports whether the outcome or the decision would differ.
+func (v *Verdict) Changed() bool { return v.Without != v.Outcome || v.DecisionWithout != v.Decision }
 
 // Search reads one tenant's log for the verdicts saved between From and To.
 type Search struct {
@@ -86,7 +94,7 @@ func (s *Search) examine(ctx context.Context, stored api.Record, found func(Verd
 	}
 	verdict := Verdict{
 		Tenant: terms.Tenant, Seq: stored.Seq, Challenge: terms.ID.String(), SavedAt: time.UnixMilli(stored.SavedMs).UTC(),
-		Subject: terms.Subject, Region: terms.Region, Outcome: rec.Judgement.Outcome,
+		Subject: terms.Subject, Region: terms.Region, Outcome: rec.Judgement.Outcome, Decision: rec.Finding().Decision,
 	}
 	again := record.Case{Record: rec}
 	if again.Region, err = s.region(ctx, terms.RegionHash); err != nil {
@@ -102,7 +110,8 @@ func (s *Search) examine(ctx context.Context, stored api.Record, found func(Verd
 		}
 	}
 	record.Decide(again)
-	verdict.Without = rec.Judgement.Outcome
+	left := rec.Finding()
+	verdict.Without, verdict.DecisionWithout, verdict.MaxKmOutsideWithout = left.Outcome, left.Decision, left.MaxKmOutside
 	return found(verdict)
 }
 
