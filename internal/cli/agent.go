@@ -52,7 +52,8 @@ standard error.`,
 			if err != nil {
 				return err
 			}
-			log := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
+			log, flush := serviceLog(cmd, slog.LevelInfo)
+			defer flush()
 			running := &agent.Agent{
 				Service: service, Tenant: tenant, Name: name, Key: sig.NewSigner(key), JoinToken: token,
 				Measure: func(ctx context.Context, c *api.Challenge) ([][]byte, error) {

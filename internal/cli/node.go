@@ -29,7 +29,9 @@ func nodeCommand(role identity.Role, config *node.Config, command *cobra.Command
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(gcPercent[role])
 		}
-		logJSON(cmd, config.LogLevel)
+		log, flush := serviceLog(cmd, config.LogLevel)
+		defer flush()
+		slog.SetDefault(log)
 		config.OwnsProcess = true
 		return node.Run(cmd.Context(), *config)
 	}
@@ -44,10 +46,6 @@ func nodeCommand(role identity.Role, config *node.Config, command *cobra.Command
 	return command
 }
 
-func logJSON(cmd *cobra.Command, level slog.Level) {
-	slog.SetDefault(slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
-}
-
 func workerCommand() *cobra.Command {
 	var level slog.Level
 	command := &cobra.Command{
@@ -59,8 +57,10 @@ func workerCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// A terminal and systemd signal both processes, and the worker must serve for as long as its coordinator does.
 			signal.Ignore(os.Interrupt, syscall.SIGTERM)
-			logJSON(cmd, level)
-			return node.RunWorker(cmd.InOrStdin(), cmd.OutOrStdout(), slog.Default())
+			log, flush := serviceLog(cmd, level)
+			defer flush()
+			slog.SetDefault(log)
+			return node.RunWorker(cmd.InOrStdin(), cmd.OutOrStdout(), log)
 		},
 	}
 	command.Flags().TextVar(&level, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
