@@ -146,7 +146,8 @@ func (c *Clock) advance() {
 	c.ledger, c.at, c.last[c.name] = c.ledger+elapsed, now, heard{Reading{Wall: wall}, now}
 
 	reached, notPassed, known := c.majority()
-	if !known || c.ledger <= notPassed+maxGap {
+	// A dead peer's last reading may have waited in a socket, so it must not count for all of aheadFor.
+	if _, notPassed, known := c.majorityWithin(aheadFor / 2); !known || c.ledger <= notPassed+maxGap {
 		c.nearAt = now
 	}
 	switch {
@@ -163,9 +164,14 @@ func (c *Clock) advance() {
 // majority returns the latest time that a majority of the voters' wall clocks have reached, and the
 // earliest that a majority have not passed. No minority of clocks, however wrong, moves a time between the two.
 func (c *Clock) majority() (reached, notPassed time.Duration, known bool) {
+	return c.majorityWithin(freshFor)
+}
+
+// majorityWithin is majority for the readings that are younger than an age.
+func (c *Clock) majorityWithin(age time.Duration) (reached, notPassed time.Duration, known bool) {
 	walls := make([]time.Duration, 0, 9)
 	for _, voter := range c.voters {
-		if h, ok := c.last[voter]; ok && c.at-h.at < freshFor {
+		if h, ok := c.last[voter]; ok && c.at-h.at < age {
 			walls = append(walls, h.Wall+c.at-h.at)
 		}
 	}

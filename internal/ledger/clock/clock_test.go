@@ -125,6 +125,17 @@ func TestLateReadingsEndNoEpoch(t *testing.T) {
 	require.EqualValues(t, 1, s.epoch)
 }
 
+func TestADeadReplicasLateReadingAndOneWrongClockEndNoEpoch(t *testing.T) {
+	s := newSite(t, 0, 0, 0)
+	s.steps[1] = -time.Hour
+	last := s.clocks[2].Read()
+	s.now += 9 * time.Second
+	s.clocks[0].Hear(s.names[2], last)
+	s.run(t, 2, 2*freshFor)
+	require.EqualValues(t, 1, s.epoch)
+	require.Less(t, s.errorOf(0).Abs(), 2*tolerance)
+}
+
 func TestAnEpochLastsWhileOneReplicaKeepsRunning(t *testing.T) {
 	s := newSite(t, 0, 0, 0)
 	s.restart(0)
