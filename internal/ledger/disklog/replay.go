@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"slices"
 	"strconv"
@@ -93,7 +94,9 @@ func (l *Log) header(segment uint32) (before uint32, ok bool, err error) {
 
 func (l *Log) scanSegment(at Place, limit uint32, visit Visitor) (Place, error) {
 	file, err := l.fs.Open(l.path(at.Segment))
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return at, fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
 		return at, err
 	}
 	defer file.Close()

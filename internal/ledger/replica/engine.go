@@ -143,6 +143,7 @@ func (e *engine) run() error {
 	e.users.Go(e.scrubLoop)
 	e.users.Go(e.removalLoop)
 	e.users.Go(e.owedLoop)
+	e.users.Go(e.dropAside)
 	e.post(func() { e.publish(e.status) })
 	for ticks := time.Tick(consensus.TickEvery); ; {
 		select {

@@ -25,6 +25,8 @@ const (
 	chunkTimeout = 30 * time.Second
 )
 
+const packChore = "pack"
+
 // errInstalled ends an engine that has been given a snapshot.
 var errInstalled = errors.New("reading the leader's snapshot")
 
@@ -66,7 +68,7 @@ func (c *chore) done(err error) time.Duration {
 }
 
 func (e *engine) packLoop() {
-	packer, installer := chore{engine: e, name: "pack"}, chore{engine: e, name: "catch up"}
+	packer, installer := chore{engine: e, name: packChore}, chore{engine: e, name: "catch up"}
 	var nextPack, nextInstall time.Time
 	for ticks := time.Tick(packPause); ; {
 		select {
@@ -89,6 +91,13 @@ func (e *engine) packLoop() {
 			}
 		}
 	}
+}
+
+// packProblem says why the log is growing, if packing fails.
+func (e *engine) packProblem() string {
+	failure, _ := e.packing.failures.Load(packChore)
+	problem, _ := failure.(string)
+	return problem
 }
 
 // pack makes as many packs as are due.

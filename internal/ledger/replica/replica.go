@@ -27,6 +27,7 @@ import (
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/placement"
 	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/ledger/throttle"
 	"regioncheck/internal/pki/identity"
 )
@@ -148,6 +149,9 @@ func (r *Replica) supervise() {
 		if err == nil {
 			e, err = newEngine(r)
 		}
+		if errors.Is(err, store.ErrBeyondRepair) {
+			err = r.startAfresh(err)
+		}
 		if err == nil {
 			r.setEngine(e, nil)
 			reported, err = "", e.run()
@@ -253,7 +257,7 @@ func (r *Replica) member() entry.Member {
 		m.Packed, m.Purging, m.ArchiveProblem = e.store.Snapshot().Index, e.purger.Pending(), e.archiveProblem()
 		m.Purged = e.purger.Purged()
 		m.Preferred, m.Behind = e.preferred() == m.Name, own.Behind
-		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.damage.problem())
+		m.Waiting, m.Unconfirmed, m.Problem = own.Waiting, own.Unconfirmed, cmp.Or(own.Problem, e.damage.problem(), e.packProblem())
 		if m.Problem == "" && len(e.lacking()) > 0 {
 			m.Problem = errLacks.Error()
 		}

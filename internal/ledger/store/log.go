@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -18,8 +19,9 @@ type DamagedError struct{ Index uint64 }
 
 func (e DamagedError) Error() string { return fmt.Sprintf("entry %d of the log is damaged", e.Index) }
 
+// damaged also takes a read that the disk fails for damage, since writing a bad sector again mends it.
 func damaged(index uint64, err error) error {
-	if errors.Is(err, disklog.ErrDamaged) {
+	if errors.Is(err, disklog.ErrDamaged) || errors.Is(err, syscall.EIO) {
 		return DamagedError{index}
 	}
 	return err

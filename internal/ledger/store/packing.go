@@ -46,7 +46,7 @@ func (s *Store) Pack(ctx context.Context, upTo uint64) (bool, error) {
 		return false, err
 	}
 	if cut, err := s.stepToCut(ctx, snap, upTo); err != nil || !cut {
-		return false, withRemedy(err)
+		return false, beyondRepair(err)
 	}
 	if err := s.packVerdicts(ctx, snap); err != nil {
 		return false, err

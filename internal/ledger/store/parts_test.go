@@ -83,6 +83,6 @@ func TestALargeCatalogIsFetchedInPartsAndADamagedPartIsNeverServed(t *testing.T)
 	require.NoError(t, errors.Join(s.Close(), ours.RemoveAll("/index"), disklog.WriteFile(ours, "/rows/"+snap.catalog[1].sum.name(), nil)))
 	for range 2 {
 		_, err = openSmall(ours, nil)
-		require.ErrorContains(t, err, "move the data folder aside")
+		require.ErrorIs(t, err, ErrBeyondRepair)
 	}
 }

@@ -215,24 +215,16 @@ func (s *Store) loadSnapshot(applied Applied) (Applied, error) {
 		err = snap.Write(s.opts.FS, s.opts.Dir)
 	}
 	if err != nil {
-		return applied, withRemedy(err)
+		return applied, beyondRepair(err)
 	}
 	s.snapshot.Store(snap)
 	if trimmed, err := s.trimmed(); err != nil {
 		return applied, err
 	} else if trimmed > snap.Index {
-		return applied, fmt.Errorf("%s is missing or old: move the data folder aside, and start on an empty one or restore a backup", s.path(SnapshotFile))
+		return applied, fmt.Errorf("%w: %s is missing or old", ErrBeyondRepair, s.path(SnapshotFile))
 	}
 	if applied.Index >= snap.Index {
 		return applied, nil
 	}
-	return snap.Applied, withRemedy(snap.fill(s.index))
-}
-
-// withRemedy says what to do about a damaged snapshot.
-func withRemedy(err error) error {
-	if errors.Is(err, disklog.ErrDamaged) {
-		return fmt.Errorf("%w: move the data folder aside, and start on an empty one or restore a backup", err)
-	}
-	return err
+	return snap.Applied, beyondRepair(snap.fill(s.index))
 }

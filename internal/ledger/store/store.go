@@ -191,7 +191,7 @@ func (s *Store) replayLog() error {
 		s.opts.Log.Warn("the log ends in a write that was cut short", "dropped_bytes", dropped)
 	}
 	if s.gap, _ = errors.AsType[*disklog.GapError](err); s.gap == nil {
-		return err
+		return beyondRepair(err)
 	}
 	s.opts.Log.Error("the log is damaged; asking the other replicas for a copy", "error", err)
 	last, _ := s.LastIndex() // it never fails

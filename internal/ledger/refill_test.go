@@ -1,0 +1,108 @@
+package ledger_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/store"
+)
+
+func asideIn(t *testing.T, n *ledgertest.Node) bool {
+	t.Helper()
+	names, err := n.Disk.List(ledgertest.Dir)
+	require.NoError(t, err)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".aside") })
+}
+
+func spoilSnapshot(n *ledgertest.Node) error {
+	return disklog.WriteFile(n.Disk, ledgertest.Dir+"/"+store.SnapshotFile, []byte("spoilt"))
+}
+
+func TestAFolderThatIsBeyondRepairIsFilledAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startPacking(t, 3, nil)
+	c, victim := cluster.Client(), cluster.Nodes[0]
+	saved := save(t, c, proposal(c, "north", "ann"))
+	outgrow(t, cluster)
+	for _, harm := range []func(*ledgertest.Node) error{func(n *ledgertest.Node) error {
+		snap, err := store.ReadSnapshot(n.Disk, ledgertest.Dir)
+		require.NoError(t, err)
+		return errors.Join(n.Disk.RemoveAll(ledgertest.Dir+"/index"), n.Disk.Remove(fmt.Sprintf("%s/log/%010d.log", ledgertest.Dir, snap.Start.Segment)))
+	}, spoilSnapshot} {
+		victim.Stop()
+		require.NoError(t, harm(victim))
+		victim.Start()
+		cluster.AwaitReady()
+		require.Eventually(t, func() bool { return !asideIn(t, victim) }, ledgertest.Patience, ledgertest.Patience/1000)
+	}
+	require.Equal(t, 2, strings.Count(victim.Log(), "moved the damaged files aside"))
+	require.Equal(t, saved, audit(t, c)[0])
+}
+
+func TestNothingIsMovedAsideWhileMostFoldersAreBeyondRepair(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	for _, n := range cluster.Nodes[:2] {
+		n.Stop()
+	}
+	for _, n := range cluster.Nodes[:2] {
+		require.NoError(t, spoilSnapshot(n))
+		n.Start()
+	}
+	requireNoVerdict(t, cluster.Client(), proposal(cluster.Client(), "north", "ann"))
+	for _, n := range cluster.Nodes[:2] {
+		awaitProblem(cluster, n, "otherwise restore a backup")
+		require.False(t, asideIn(t, n))
+	}
+}
+
+func TestTwoOfFiveWithDamageThatNoCopyFillsStopNothing(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 5)
+	c := cluster.Client()
+	saved := save(t, c, proposal(c, "north", "ann"))
+	ledgertest.PowerCut(100, cluster.Nodes...)
+	for i, n := range cluster.Nodes {
+		if i < 2 {
+			require.Positive(t, damage(t, n.Disk, ledgertest.Dir+"/log", []byte("rclog")))
+		}
+		n.Start()
+	}
+	cluster.AwaitReady()
+	require.Equal(t, saved, audit(t, c)[0])
+}
+
+// A disk maps a bad sector anew when it is written.
+func TestAnEntryThatCannotBeReadIsRepairedWithNoElection(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	c := cluster.Client()
+	saved := save(t, c, proposal(c, "north", "ann"))
+	startLoad(t, cluster).check()
+	leader := cluster.Leader()
+	leader.Fault.Store(new(errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch {
+		case !strings.HasSuffix(op.Path, "0000000001.log"):
+		case op.Kind == errorfs.OpFileReadAt:
+			return syscall.EIO
+		case op.Kind == errorfs.OpOpen || op.Kind.ReadOrWrite() == errorfs.OpIsRead:
+		default:
+			leader.Fault.Store(nil)
+		}
+		return nil
+	})))
+	found, _, err := c.Find(patient(t), saved.ID)
+	require.NoError(t, err)
+	require.Equal(t, saved.Body, found.Body)
+	require.Contains(t, leader.Log(), "repaired a damaged entry")
+	require.NotContains(t, leader.Log(), "takes no part until its data folder")
+}

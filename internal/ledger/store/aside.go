@@ -1,0 +1,51 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
+)
+
+// ErrBeyondRepair means that a data folder lacks what its log starts from, so no copy of an entry can mend it.
+var ErrBeyondRepair = errors.New("the data folder is beyond repair")
+
+// beyondRepair marks damage to the snapshot, or to where the log starts.
+func beyondRepair(err error) error {
+	if errors.Is(err, disklog.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrBeyondRepair, err)
+	}
+	return err
+}
+
+func asidePrefix(history entry.History) string { return fmt.Sprintf("damaged-%d-", history) }
+
+// MoveAside empties a data folder that is not open into a new folder within it, and returns that. If it is
+// cut short, what is left is empty or still beyond repair.
+func MoveAside(disk vfs.FS, dir string, history entry.History) (string, error) {
+	aside := disk.PathJoin(dir, fmt.Sprint(asidePrefix(history), time.Now().UnixNano(), ".aside"))
+	err := disklog.MakeDir(disk, aside)
+	for _, name := range []string{"log", PacksDir, partsDir, stateFile, SnapshotFile, "index"} {
+		if _, missing := disk.Stat(disk.PathJoin(dir, name)); err == nil && missing == nil {
+			err = errors.Join(disk.Rename(disk.PathJoin(dir, name), disk.PathJoin(aside, name)), disklog.SyncDir(disk, aside), disklog.SyncDir(disk, dir))
+		}
+	}
+	return aside, err
+}
+
+// DropAside deletes what MoveAside kept of a history. The store must have caught up with that same history, since
+// a later one may have lost entries that only those files have.
+func (s *Store) DropAside(history entry.History) error {
+	names, err := s.opts.FS.List(s.opts.Dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, asidePrefix(history)) {
+			err = errors.Join(err, s.opts.FS.RemoveAll(s.path(name)), disklog.SyncDir(s.opts.FS, s.opts.Dir))
+		}
+	}
+	return err
+}
