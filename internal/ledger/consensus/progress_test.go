@@ -186,3 +186,13 @@ func TestPeersThatRestartStillRefuseTheOlderCopy(t *testing.T) {
 		require.Equal(t, without == progress, s.violation != nil, s.violation)
 	}
 }
+
+// This is expected to fail, and journal/bugs/dead-and-restarted.md says why.
+func TestARestartBesideADeadReplicaNeedsNoOperator(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	s.crash(m[2])
+	s.crash(m[1])
+	s.start(m[1])
+	require.False(t, s.serves(200), "it now passes, so it is no known issue")
+	t.Skip("known issue: the restarted replica waits for the dead one")
+}

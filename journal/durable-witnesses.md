@@ -1,0 +1,53 @@
+# Durable witnesses of the ledger
+
+Up to 0.4.0 only memory could show that the ledger had gone back: coordinators' marks, verifiers' copies of them, and replicas' knowledge of each other's runs.
+A rollback is usually followed by a restart of everything, so testers found six ways past them. [docs/ledger.md](../docs/ledger.md#rollback) has what was built.
+
+## A replica's note
+
+| Option | Why not |
+|---|---|
+| Note the log's end every 300 ms | Misses the last verdicts, which a snapshot just before a crash loses |
+| Sync the note beside the log | After a power cut the note can be ahead of a good log, so it must lag by one write, and misses that write |
+| Refuse any folder that is behind its note | One old disk would need an operator, where it now catches up |
+| **Sync the note after the log, and count who is behind** | Built. A second sync before each acknowledgement |
+
+The ledger stops if a majority have acknowledged an entry that no log has, or if any replica has applied one. Two details came from reasoning about false alarms:
+
+- A new leader can make a log end at an earlier term. So the note is lowered before such a write.
+- Two followers can hold an entry that their leader has yet to write. If they are put back, the leader's log is whole, though their notes are ahead of it.
+  So a leader announces no commit beyond its own disk, and a leader that has lost nothing speaks for its term.
+
+The note can be old too, so it never shortens a recovery.
+
+## What a force and a restore keep
+
+| Option | Result |
+|---|---|
+| Return a verdict once a majority has synced its commit | One more round trip, and a lone survivor may still be outside that majority. Not built. |
+| Commit what a majority holds in its own term, at every start | The simulation found stale reads in 6 of 280 seeds: a follower applied what its live leader had yet to count |
+| **The same, only in a force** | Built |
+| Take any mark of the log's last term for proof of the whole log | A rollback can use a term twice. Not built. |
+| **The same, if the log has that coordinator's first mark of the term** | Built |
+| Write the coordinator's mark before the verdict leaves, and sync it later | Passes a test that kills processes, and fails in a power cut |
+| **Sync it first** | Built. Requests share a sync |
+
+## What cannot be had
+
+Each case is two runs that leave the same state on every node that can be asked, so no rule can be right in both.
+
+- **Every disk of every node is put back.** The cluster really was in that state once, and had to serve then. Only a client's kept verdict shows the loss.
+- **Two resumed copies of one memory.** Both are in the same state and draw the same numbers, so each sends what the other would.
+- **A stranded entry, and a rollback that nobody notices.** One replica of three has a verdict that the other two lack. Either it was returned, and the other machine that had it was put back.
+  Or it was not, the other two returned another for that challenge, and both their machines were put back with every witness. The first needs only one fault, so the entry is kept,
+  and in the second the challenge then has two verdicts. Ending the epoch stops any second verdict that is not already in a log.
+- **A clean restart beside a dead replica.** The stopping replica could tell its leader its last term, and the leader vouch for it. But suppose that the leader is then cut off,
+  the other two are forced and return verdicts, one dies, and the other's machine is put back to its clean stop. The leader and that machine hold just what they would after a plain restart.
+  With five replicas it takes no force. So the ledger still waits, and a force now keeps all that both survivors have.
+
+## The simulation's excuses
+
+It excused second verdicts in a replaced ledger whenever a replica replayed its log. It now asks there too that half of that entry's voters have lost their disks.
+After a force it looked for a replica that was wrongly shut out only when an operator came to it, and now looks at every step. Both pass.
+
+The outside check excuses an early expiry when most replicas are dead together. That is now when an epoch ends.
