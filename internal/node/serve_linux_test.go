@@ -84,6 +84,7 @@ func TestAnEmptiedLedgerIsNotQuietlyBegunAgain(t *testing.T) {
 	// With its credentials as they were installed, the replica founds a ledger again. Only the coordinator can notice.
 	_, state := c.credentialsOf("l1")
 	state.Founder = true
+	require.NoError(t, os.Remove(filepath.Join(c.Credentials("l1"), "ledger-progress")))
 	require.NoError(t, state.Save(c.Credentials("l1")))
 	c.stop("c1")
 	c.run("l1")
