@@ -4,10 +4,12 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/followup"
 	"regioncheck/internal/coordinator/verdict"
+	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -37,7 +39,7 @@ func (s *Service) followUp(ctx context.Context, asker *server, ask *api.AgentAsk
 		if err != nil {
 			return nil, err
 		}
-		if !asker.owns(rec) {
+		if !asker.made(rec) {
 			return nil, errNotItsOwn
 		}
 		reports, _, err := reportsOf(s.Catalog.Snapshot(), rec)
@@ -52,6 +54,12 @@ func (s *Service) followUp(ctx context.Context, asker *server, ask *api.AgentAsk
 		Region: asker.Region, Subject: asker.Name, SubjectKey: asker.Key, Hint: &asker.Position,
 		Context: asker.context() + followUpSuffix, ExpectAddress: networksOf(seen),
 	}, discs)
+}
+
+// made reports whether a check was its agent's. An edit since then does not cut the follow-ups short.
+func (s *server) made(rec *record.Record) bool {
+	terms := &rec.Challenge
+	return terms.Subject == s.Name && terms.SubjectKey.String() == s.Key && strings.HasPrefix(terms.Context, api.ServerContext)
 }
 
 // networksOf returns what a follow-up expects of a server that was seen at these addresses. What its tenant expects would

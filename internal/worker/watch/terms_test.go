@@ -149,6 +149,16 @@ func TestAVerdictThatIsSavedAfterAnEditStillCountsAgainstTheName(t *testing.T) {
 	}
 }
 
+func TestAnEditDoesNotCutFollowUpsShort(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.check("a", hiding)
+	edits["a metre away"](r)
+	_, err := r.followUp(t.Context(), r.edited(), &api.AgentAsk{Tenant: cobalt, FollowUp: []string{r.saved[0].ID.String()}})
+	require.NoError(t, err)
+	assert.Equal(t, r.edited().context()+followUpSuffix, r.followedUp.Context)
+}
+
 func TestCoordinatorsAgreeOnAVerdictThatOvertookAnEdit(t *testing.T) {
 	r := newRig(t)
 	r.enrol("a")
