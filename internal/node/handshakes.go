@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"hash/maphash"
 	"net"
@@ -26,7 +27,7 @@ func inTurns(listener net.Listener, secure *tls.Config, atOnce int) (net.Listene
 	secure.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		conn := hello.Conn.(*turnConn)
 		owner := maphash.String(seed, web.Source(conn.RemoteAddr().String())) % handshakeOwners
-		end, err := turns.Take(hello.Context(), strconv.FormatUint(owner, 10))
+		end, err := turns.Take(conn.open, strconv.FormatUint(owner, 10))
 		if err != nil {
 			return nil, err
 		}
@@ -46,12 +47,17 @@ func (l turnListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &turnConn{Conn: conn}, nil
+	c := &turnConn{Conn: conn}
+	c.open, c.closed = context.WithCancel(context.Background())
+	return c, nil
 }
 
 type turnConn struct {
 	net.Conn
-	end atomic.Pointer[func()]
+	// open ends at Close, which a handshake's own context does not.
+	open   context.Context
+	closed context.CancelFunc
+	end    atomic.Pointer[func()]
 }
 
 // NetConn is for web.ConnContext.
@@ -69,6 +75,7 @@ func (c *turnConn) Write(p []byte) (int, error) {
 }
 
 func (c *turnConn) Close() error {
+	c.closed()
 	c.endTurn()
 	return c.Conn.Close()
 }

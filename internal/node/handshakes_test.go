@@ -53,3 +53,36 @@ func TestHandshakesComputeInTurnsThatNoPeerCanHold(t *testing.T) {
 	require.Eventually(t, func() bool { return begun.Load() == peers }, 10*time.Second, time.Millisecond)
 	assert.Zero(t, overlaps.Load())
 }
+
+func TestAClosedConnectionStopsWaitingForItsTurn(t *testing.T) {
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = tcp.Close() }()
+	computing := make(chan struct{}, 2)
+	listener, secure := inTurns(tcp, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		computing <- struct{}{}
+		<-t.Context().Done()
+		return nil, net.ErrClosed
+	}}, 1)
+	var ended atomic.Int32
+	begin := func() net.Conn {
+		peer, err := net.Dial("tcp", tcp.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = peer.Close() })
+		conn, err := listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		go func() { _ = tls.Client(peer, &tls.Config{ServerName: "example.com"}).Handshake() }()
+		go func() {
+			_ = tls.Server(conn, secure).Handshake()
+			ended.Add(1)
+		}()
+		return conn
+	}
+	begin()
+	<-computing
+	waiting := begin()
+	time.Sleep(100 * time.Millisecond) // for its hello to be read
+	require.NoError(t, waiting.Close())
+	require.Eventually(t, func() bool { return ended.Load() == 1 }, 10*time.Second, time.Millisecond)
+}

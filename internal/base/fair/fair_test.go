@@ -45,6 +45,7 @@ func TestAPoolRefusesWhileTooMuchIsStillLeaving(t *testing.T) {
 	assert.True(t, next.Grow(1))
 	next.Release()
 	assert.Empty(t, pool.owners)
+	assert.Empty(t, pool.leavingOf)
 	assert.Zero(t, pool.held+pool.leaving)
 }
 
@@ -95,4 +96,17 @@ func TestATurnIsChargedForItsWork(t *testing.T) {
 	defer cancel()
 	_, err = turns.Take(ctx, "a")
 	assert.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestOnlyTheOwnerThatIsSlowToLeaveIsRefused(t *testing.T) {
+	pool := NewPool(16)
+	hold := func(owner string) bool { return pool.Hold(owner, func() {}).Grow(1) }
+	for range 21 {
+		require.True(t, hold("greedy"))
+	}
+	assert.False(t, hold("greedy"))
+	for range 4 {
+		assert.True(t, hold("modest"))
+	}
+	assert.False(t, hold("new"), "what is still to be released stays bounded")
 }

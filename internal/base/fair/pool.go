@@ -12,10 +12,11 @@ import (
 type Pool struct {
 	capacity int64
 
-	mu      sync.Mutex
-	owners  map[string]*holder
-	held    int64
-	leaving int64 // evicted, and not yet released
+	mu        sync.Mutex
+	owners    map[string]*holder
+	held      int64
+	leaving   int64            // evicted, and not yet released
+	leavingOf map[string]int64 // the same by owner
 }
 
 type holder struct {
@@ -34,7 +35,9 @@ type Holding struct {
 }
 
 // NewPool returns an empty pool.
-func NewPool(capacity int64) *Pool { return &Pool{capacity: capacity, owners: map[string]*holder{}} }
+func NewPool(capacity int64) *Pool {
+	return &Pool{capacity: capacity, owners: map[string]*holder{}, leavingOf: map[string]int64{}}
+}
 
 // Hold returns an empty holding. If the pool takes it back, it calls evict, which must not wait
 // and must lead to Release.
@@ -50,11 +53,11 @@ func (p *Pool) Hold(owner string, evict func()) *Holding {
 }
 
 // Grow adds to the holding, and evicts others until the pool is within its capacity. It fails if
-// the holding was evicted, or if a quarter as much again as the capacity is still to be released.
+// the holding was evicted, or if too much of what was evicted is still to be released.
 func (h *Holding) Grow(size int64) bool {
 	p := h.pool
 	p.mu.Lock()
-	if h.place == nil || p.leaving > p.capacity/4 {
+	if h.place == nil || size > 0 && p.mustWait(h.owner.name, size) {
 		p.mu.Unlock()
 		return false
 	}
@@ -66,13 +69,30 @@ func (h *Holding) Grow(size int64) bool {
 			break
 		}
 		victim.remove()
-		p.leaving, evicted = p.leaving+victim.size, append(evicted, victim)
+		p.countLeaving(victim.owner.name, victim.size)
+		evicted = append(evicted, victim)
 	}
 	p.mu.Unlock()
 	for _, victim := range evicted {
 		victim.evict()
 	}
 	return true
+}
+
+// mustWait bounds what is leaving. The owners that it belongs to are stopped well before the others, who wait only if they
+// would add to it.
+func (p *Pool) mustWait(owner string, size int64) bool {
+	if p.leavingOf[owner] > 0 {
+		return p.leaving > p.capacity/4
+	}
+	return p.leaving > p.capacity/2 && p.held+size > p.capacity
+}
+
+func (p *Pool) countLeaving(owner string, size int64) {
+	p.leaving += size
+	if p.leavingOf[owner] += size; p.leavingOf[owner] == 0 {
+		delete(p.leavingOf, owner)
+	}
 }
 
 func (p *Pool) victim(spared *Holding) (victim *Holding) {
@@ -112,7 +132,7 @@ func (h *Holding) Release() {
 	if h.place != nil {
 		h.remove()
 	} else {
-		h.pool.leaving -= h.size
+		h.pool.countLeaving(h.owner.name, -h.size)
 	}
 	h.size = 0
 }

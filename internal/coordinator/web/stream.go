@@ -120,7 +120,7 @@ func (s *stream) awaitOpen(most int64) {
 	}
 }
 
-// hold charges the stream, and so many bytes more, to its owner's share of the memory for transit. The pool refuses everyone
+// hold charges the stream, and so many bytes more, to its owner's share of the memory for transit. The pool may refuse
 // for a moment while it evicts others. The charge then waits for the next read, since only the stream's own eviction may end it.
 func (s *stream) hold(more int64) (held bool) {
 	holding, charge := s.request.exchange.holding, streamBytes+s.open.Load()+s.socket.untaken.Load()+more
@@ -257,7 +257,8 @@ func (s *stream) refuseLate(call Call, err error, delay time.Duration) {
 	if s.late = append(s.late, func() { call.Answer(nil, err) }); len(s.late) > 1 {
 		return
 	}
-	time.AfterFunc(delay, func() {
+	go func() {
+		_ = sleep.For(s.request.Context(), delay) // A stream that has ended must give its memory back at once.
 		s.mu.Lock()
 		due := s.late
 		s.late = nil
@@ -266,7 +267,7 @@ func (s *stream) refuseLate(call Call, err error, delay time.Duration) {
 			refuse()
 		}
 		s.flush()
-	})
+	}()
 }
 
 // put adds a line to the next message.

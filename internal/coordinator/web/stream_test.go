@@ -280,3 +280,17 @@ func TestAMessageOfManyCallsIsChargedBeforeItIsAnswered(t *testing.T) {
 	c.receive()
 	assert.True(t, evicted.Load(), "the pool is full")
 }
+
+func TestAStreamThatHasEndedHoldsNoRefusalBack(t *testing.T) {
+	r := newStreamRig(t)
+	c := r.dial("a")
+	c.send("submit 1 {}")
+	(<-r.taken).RefuseLate(Unavailable("late"), time.Hour)
+	require.NoError(t, c.CloseNow())
+	var ended atomic.Bool
+	go func() {
+		r.EndStreams()
+		ended.Store(true)
+	}()
+	require.Eventually(t, ended.Load, 20*time.Second, time.Millisecond)
+}
