@@ -9,6 +9,8 @@
 **Fix.** The replicas' notes now stop this ledger. If whole machines go back, the epoch ends: the first replica to recover beside a recovering majority notes the term,
 and every later leader hears of that before it leads. [One case remains](../durable-witnesses.md#what-cannot-be-had).
 
+The first version missed a replica that recovered during the election, and so doubted the winner's own term. One run of ten of the test showed it. That winner is now elected again.
+
 **Cost.** Open challenges expire when two replicas of three restart together.
 
 **Tests.** `TestARollbackThatNobodyNoticesGivesNoSecondVerdict` and `TestALeaderKnowsWhenAMajorityHasStartedAfresh`.

@@ -1,6 +1,11 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regioncheck/internal/ledger/entry"
+)
 
 // If a majority of the voters start at once, their whole machines may have been put back, and no replica can tell.
 // A verdict that they have lost must not be given again, though a replica that kept running still counts its epoch.
@@ -21,6 +26,18 @@ func (n *Node) doubtLog(term uint64) bool {
 	return recovering >= n.known.Quorum()
 }
 
+// hearDoubt takes a peer's. Only the leader of a later term can settle it, so a campaign or a lead in any other ends.
+func (n *Node) hearDoubt(term uint64) {
+	if entry.HistoryOf(term) == entry.HistoryOf(n.state.Term) { // A new history begins an epoch anyway.
+		n.doubted = max(n.doubted, term)
+	}
+	if n.doubt() >= n.state.Term && (n.role == raft.StateLeader || n.role == raft.StateCandidate) {
+		n.raiseTerm(n.doubted + 1)
+		n.drain()
+		n.campaignSoon()
+	}
+}
+
 // doubt returns the last term that may have lost entries, or 0 once a command of a later term has been applied.
 func (n *Node) doubt() uint64 {
 	if n.commandTerm > n.doubted {
@@ -36,4 +53,4 @@ func (n *Node) noteCommand(e *raftpb.Entry) {
 }
 
 // MayHaveLost reports whether a leader's first command must expire every open challenge.
-func (n *Node) MayHaveLost() bool { return n.doubt() != 0 && n.doubt() < n.state.Term }
+func (n *Node) MayHaveLost() bool { return n.doubt() != 0 }

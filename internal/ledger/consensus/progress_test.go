@@ -196,3 +196,17 @@ func TestARestartBesideADeadReplicaNeedsNoOperator(t *testing.T) {
 	require.False(t, s.serves(200), "it now passes, so it is no known issue")
 	t.Skip("known issue: the restarted replica waits for the dead one")
 }
+
+// A replica that recovers during an election doubts that very term. The winner must neither miss that, nor leave it for the next leader.
+func TestALeaderWhoseOwnTermIsDoubtedIsElectedAgain(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	doubted := m[0].term()
+	m[1].node.doubted = doubted
+	s.run(100)
+	require.Greater(t, s.leader().term(), doubted)
+	require.True(t, s.leader().node.MayHaveLost())
+	require.True(t, s.serves(200))
+	for _, each := range m {
+		require.Zero(t, each.node.doubt())
+	}
+}

@@ -123,11 +123,11 @@ func (n *Node) meet(p *peer, m Message) {
 	if p.final.Behind(m.standing.final.Position) {
 		p.final = m.standing.final
 	}
-	n.doubted = max(n.doubted, m.standing.doubt)
 	if p.run != m.run {
 		n.dropRun(p)
 		p.run, p.gave, p.foreign = m.run, n.fresh(), false
 	}
+	n.hearDoubt(m.standing.doubt)
 }
 
 // forgetProgress drops a follower's acknowledgements. Raft never lowers them,
