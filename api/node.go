@@ -52,6 +52,8 @@ type Invitation struct {
 	Node NodeSpec `json:"node"`
 	// Replace lets the machine take the place of the node of that name, whose keys are then revoked.
 	Replace bool `json:"replace,omitzero"`
+	// Force lets it replace a working replica that the ledger cannot do without.
+	Force bool `json:"force,omitzero"`
 	// LifeSeconds is how long the token is good for. Zero means DefaultJoinLife.
 	LifeSeconds uint32 `json:"life_seconds,omitzero"`
 }
@@ -61,6 +63,15 @@ type JoinToken struct {
 	Node      NodeSpec  `json:"node"`
 	Token     string    `json:"token"`
 	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// OpenInvitation describes a node's join token that still works.
+type OpenInvitation struct {
+	Node      NodeSpec  `json:"node"`
+	Replace   bool      `json:"replace,omitzero"`
+	ExpiresAt time.Time `json:"expires_at"`
+	// By is the id of the API key that made it.
+	By string `json:"by,omitzero"`
 }
 
 // Proposal is a change to the cluster, for its Impact to be judged.

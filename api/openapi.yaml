@@ -1254,7 +1254,39 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/join-tokens/{name}:
+    delete:
+      operationId: revokeInvitation
+      tags: [operator]
+      summary: Revoke a node's join token
+      security: [{apiKey: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/name'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Done'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/join-tokens:
+    get:
+      operationId: listInvitations
+      tags: [operator]
+      summary: List the nodes' join tokens that still work
+      description: A token ends with the API key that made it, with a revocation of the authority, and with a restore or a force.
+      security: [{apiKey: [admin]}]
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: '#/components/schemas/OpenInvitation'}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
     post:
       operationId: invite
       tags: [operator]
@@ -1585,7 +1617,7 @@ paths:
           description: OK
           content:
             application/json:
-              schema: {$ref: '#/components/schemas/CoordinatorStatus'}
+              schema: {$ref: '#/components/schemas/NodeMessage'}
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
@@ -2405,7 +2437,24 @@ components:
         replace:
           description: 'Lets the machine take the place of the node of that name, whose keys are then revoked.'
           type: boolean
+        force: {type: boolean, description: Lets it replace a working replica that the ledger cannot do without.}
         life_seconds: {type: integer, minimum: 0, maximum: 86400, description: '0 means 15 minutes.'}
+    OpenInvitation:
+      description: A node's join token that still works.
+      type: object
+      required: [node, expires_at]
+      properties:
+        node: {$ref: '#/components/schemas/NodeSpec'}
+        replace: {type: boolean}
+        expires_at: {type: string, format: date-time}
+        by: {type: string, description: The id of the API key that made it.}
+    NodeTrouble:
+      description: 'Why a running node may not obey a revocation, or renew its certificate.'
+      type: object
+      required: [node, problem]
+      properties:
+        node: {type: string}
+        problem: {type: string}
     JWK:
       description: 'One Ed25519 public key, in the form of RFC 8037.'
       type: object
@@ -2804,6 +2853,8 @@ components:
         up: {type: boolean}
         leader: {type: boolean}
         learner: {type: boolean, description: 'Says that it is new, and has no vote until it has copied the ledger.'}
+        outside: {type: boolean, description: 'It is a node of the cluster and no member of the ledger, as after a restore.'}
+        unheard: {type: array, items: {type: string}, description: The working replicas that it does not hear.}
         problem: {type: string, description: Says why it does not count towards a majority.}
         archive_problem: {type: string, description: 'Says why it cannot reach, write or purge its archive. It saves verdicts all the same.'}
         lag: {type: integer, format: int64, minimum: 0, description: How many log entries it is behind.}
@@ -3130,6 +3181,7 @@ components:
           description: 'The regions of which less can be confirmed than if every verifier were in service, the worst first.'
           type: array
           items: {$ref: '#/components/schemas/Drop'}
+        troubles: {type: array, items: {$ref: '#/components/schemas/NodeTrouble'}}
         to_redo:
           description: The changes that a recovery has lost, and that coordinators have yet to make again.
           type: array

@@ -20,11 +20,19 @@ type Status struct {
 	RestingOnOne []string `json:"resting_on_one"`
 	// RunningTwice are the nodes of which two copies are running.
 	RunningTwice []string `json:"running_twice,omitempty"`
+	// Troubles are those of running nodes that do not check in, or cannot act on what they hear.
+	Troubles []NodeTrouble `json:"troubles,omitempty"`
 	// ToRedo are the changes that a recovery has lost, and that coordinators have yet to make again.
 	ToRedo []string `json:"to_redo,omitempty"`
 	// Losses are the regions of which less can be confirmed than if every verifier were in service, the worst first.
 	Losses []Drop       `json:"losses"`
 	Zones  []ZoneStatus `json:"zones"`
+}
+
+// NodeTrouble is why a running node may not obey a revocation, or renew its certificate.
+type NodeTrouble struct {
+	Node    string `json:"node"`
+	Problem string `json:"problem"`
 }
 
 // ZoneStatus says whether the cluster, as it is now, would survive the loss of one zone.
@@ -45,6 +53,10 @@ type ReplicaStatus struct {
 	Leader  bool   `json:"leader"`
 	// Learner says that it is new, and has no vote until it has copied the ledger.
 	Learner bool `json:"learner"`
+	// Outside says that it is a node of the cluster and no member of the ledger, as after a restore.
+	Outside bool `json:"outside,omitzero"`
+	// Unheard names the working replicas that it does not hear.
+	Unheard []string `json:"unheard,omitempty"`
 	// Problem says why it does not count towards a majority.
 	Problem string `json:"problem,omitzero"`
 	// ArchiveProblem says why it cannot reach, write or purge its archive. It saves verdicts all the same.

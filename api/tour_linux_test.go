@@ -161,6 +161,8 @@ func (s *server) nodes(t *testing.T) {
 	ok[none](t, s, key, "POST /v1/join-tokens", api.Invitation{Node: api.NodeSpec{
 		Name: "cos-1", Role: "verifier", Address: "127.0.0.9:7400", Metro: "cos", Position: api.Point{Lat: 38.8, Lon: -104.8}, ErrorKm: 1,
 	}})
+	ok[none](t, s, key, "GET /v1/join-tokens", nil)
+	ok[none](t, s, key, "DELETE /v1/join-tokens/cos-1", nil)
 	ok[none](t, s, "", "GET /v1/ready", nil)
 	spec := ok[[]api.Node](t, s, key, "GET /v1/nodes", nil)[0].NodeSpec
 	ok[none](t, s, key, "PUT /v1/nodes/"+spec.Name, spec)

@@ -35,6 +35,16 @@ func (c *Client) Invite(ctx context.Context, invitation api.Invitation) (api.Joi
 	return answer[api.JoinToken](ctx, c, http.MethodPost, "/v1/join-tokens", &invitation)
 }
 
+// Invitations lists the nodes' join tokens that still work.
+func (c *Client) Invitations(ctx context.Context) ([]api.OpenInvitation, error) {
+	return answer[[]api.OpenInvitation](ctx, c, http.MethodGet, "/v1/join-tokens", nil)
+}
+
+// RevokeInvitation revokes the named node's join token.
+func (c *Client) RevokeInvitation(ctx context.Context, name string) error {
+	return c.Do(ctx, http.MethodDelete, "/v1/join-tokens/"+url.PathEscape(name), nil, nil)
+}
+
 // EditNode changes what is said of a node. It keeps its role, and only a verifier can change its address.
 func (c *Client) EditNode(ctx context.Context, spec api.NodeSpec) error {
 	return c.Do(ctx, http.MethodPut, "/v1/nodes/"+url.PathEscape(spec.Name), &spec, nil)

@@ -12,7 +12,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/client/operator"
 	"regioncheck/internal/cli/install"
-	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -84,9 +83,8 @@ func compareWithPlan(
 	if err != nil {
 		return changes, impact, err
 	}
-	changes, err = install.Compare(plan, nodes, status)
-	for _, spec := range changes.Add {
-		err = cmp.Or(err, credentials.Vacant(in.Credentials(spec.Name)))
+	if changes, err = install.Compare(plan, nodes, status); err == nil {
+		err = changes.Resume(plan, nodes, status, in)
 	}
 	if err != nil || force {
 		return changes, api.Impact{Safe: true}, err
@@ -112,7 +110,7 @@ func applyChanges(cmd *cobra.Command, service *operator.Client, changes install.
 		do    func(api.NodeSpec) error
 	}{
 		{changes.Add, func(spec api.NodeSpec) error {
-			token, err := service.Invite(ctx, api.Invitation{Node: spec})
+			token, err := service.Invite(ctx, changes.Invitation(spec))
 			if err == nil {
 				_, err = install.Join(ctx, service.Client, token.Token, in.Credentials(spec.Name))
 			}

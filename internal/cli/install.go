@@ -90,7 +90,8 @@ func (a *app) joinCommand() *cobra.Command {
 		Use:   "join DIR",
 		Short: "Trade a join token for a node's credentials",
 		Long: `Make this machine's keys, trade a join token for their certificate, and write the node's
-credentials to DIR, which must be new or empty. No API key is needed.
+credentials to DIR, which must be new or empty. No API key is needed. If it is interrupted, run it
+again with the same DIR and token, or once that has expired with one from "nodes replace".
 
 The token is read from --token-file or $REGIONCHECK_JOIN_TOKEN. It comes from "verifiers add",
 "coordinators add", "replica add" or "nodes replace".`,

@@ -17,7 +17,7 @@ import (
 
 func (a *app) nodesCommand() *cobra.Command {
 	return parent("nodes", "List nodes, rotate their own keys, and replace their machines",
-		a.nodesListCommand(), a.nodesRotateCommand(), a.replaceCommand("", "nodes replace den-1"))
+		a.nodesListCommand(), a.nodesRotateCommand(), a.replaceCommand("", "nodes replace den-1"), a.nodesTokensCommand(), a.nodesRevokeTokenCommand())
 }
 
 func (a *app) nodesListCommand() *cobra.Command {
@@ -32,6 +32,36 @@ func (a *app) nodesListCommand() *cobra.Command {
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 					n.Name, n.Role, cell(n.Zone), n.Address, n.Authority, timeCell(n.CertificateExpires), yesNo(n.Rotating))
 			}
+		}),
+	}
+}
+
+func (a *app) nodesTokensCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "tokens",
+		Short:   "List the nodes' join tokens that still work",
+		Example: "  regioncheck nodes tokens",
+		Args:    cobra.NoArgs,
+		RunE: showing(a, (*operator.Client).Invitations, func(w io.Writer, invitations []api.OpenInvitation) {
+			fmt.Fprintln(w, "NODE\tROLE\tADDRESS\tREPLACES\tEXPIRES\tMADE BY")
+			for _, i := range invitations {
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", i.Node.Name, i.Node.Role, i.Node.Address, yesNo(i.Replace), timeCell(i.ExpiresAt), cell(i.By))
+			}
+		}),
+	}
+}
+
+func (a *app) nodesRevokeTokenCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "revoke-token NAME",
+		Short:   "Revoke a node's join token",
+		Example: "  regioncheck nodes revoke-token c3",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+			if err := service.RevokeInvitation(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			return a.say(cmd, args, "The join token of %s is revoked.", args[0])
 		}),
 	}
 }
@@ -157,16 +187,20 @@ func (a *app) adding(role identity.Role, spec *api.NodeSpec, command *cobra.Comm
 
 // replaceCommand replaces a node of that role, or with none of any.
 func (a *app) replaceCommand(role identity.Role, example string) *cobra.Command {
-	return a.inviting(&cobra.Command{
+	var force bool
+	command := a.inviting(&cobra.Command{
 		Use:   "replace NAME",
 		Short: "Let a new machine take a node's name and address",
 		Long: `Let a new machine take a node's name and address, after the old one or its credentials were lost.
-The old certificates are revoked when the new machine joins. A replica then copies the ledger.`,
+The old certificates are revoked when the new machine joins. A replica then copies the ledger.
+A coordinator's replacement needs another coordinator that works.`,
 		Example: "  regioncheck " + example + " > token",
 	}, func(cmd *cobra.Command, name string, service *operator.Client) (api.Invitation, error) {
 		node, err := findNode(cmd, service, name, role)
-		return api.Invitation{Node: node.NodeSpec, Replace: true}, err
+		return api.Invitation{Node: node.NodeSpec, Replace: true, Force: force}, err
 	})
+	command.Flags().BoolVar(&force, "force", false, "replace a working replica even if the ledger stops until the new one runs")
+	return command
 }
 
 // removing completes a command that removes a node of that role, after doing first.

@@ -43,8 +43,8 @@ nine tenths of its confirmed share. The exit code is 3 if not.`,
 
 // healthy leaves out the regions: a tenant can upload one that no fleet surrounds.
 func healthy(s api.Status) bool {
-	return len(s.RunningTwice) == 0 && len(s.ToRedo) == 0 &&
-		!slices.ContainsFunc(s.Replicas, func(r api.ReplicaStatus) bool { return r.Problem != "" || r.ArchiveProblem != "" }) &&
+	return len(s.RunningTwice) == 0 && len(s.ToRedo) == 0 && len(s.Troubles) == 0 &&
+		!slices.ContainsFunc(s.Replicas, func(r api.ReplicaStatus) bool { return r.Problem+r.ArchiveProblem != "" || len(r.Unheard) > 0 }) &&
 		!slices.ContainsFunc(s.Coordinators, func(c api.CoordinatorStatus) bool { return !c.Ready }) &&
 		!slices.ContainsFunc(s.Verifiers, func(v api.VerifierStatus) bool {
 			return !v.Draining && (!v.InService || slices.ContainsFunc(v.Problems, failed))
@@ -75,6 +75,9 @@ func writeStatus(w io.Writer, s api.Status) {
 	}
 	writeRouteProblems(w, s.Verifiers)
 	writeUnstamped(w, s.Verifiers)
+	for _, trouble := range s.Troubles {
+		fmt.Fprintf(w, "\n%s: %s.\n", trouble.Node, trouble.Problem)
+	}
 	if len(s.RunningTwice) > 0 {
 		fmt.Fprintf(w, "\nRunning twice, so find each copy and stop it: %s.\n", strings.Join(s.RunningTwice, ", "))
 	}
@@ -132,6 +135,9 @@ func replicaState(r api.ReplicaStatus) string {
 	state := cmp.Or(r.Problem, "follower")
 	if r.Leader {
 		state = cmp.Or(r.Problem, "leader")
+	}
+	if len(r.Unheard) > 0 {
+		state += "; does not hear " + strings.Join(r.Unheard, ", ")
 	}
 	if r.ArchiveProblem != "" {
 		state += "; " + strings.Join(strings.Fields(r.ArchiveProblem), " ")

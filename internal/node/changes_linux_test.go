@@ -82,7 +82,7 @@ func (c *changer) succeed(ch change) string {
 }
 
 func (c *changer) state() (state []string) {
-	for _, path := range []string{"tenants", "api-keys", "regions", "keyring", "audit/holds", "audit/changes", "fleet/tokens"} {
+	for _, path := range []string{"tenants", "api-keys", "regions", "keyring", "audit/holds", "audit/changes", "fleet/tokens", "join-tokens"} {
 		state = append(state, c.succeed(change{method: "GET", path: "/v1/" + path}))
 	}
 	for _, node := range decoded[[]api.Node](c.cluster, "nodes", "list") {
@@ -229,6 +229,7 @@ func TestEveryChangeIsLoggedObeysARevocationAndIsMadeOnce(t *testing.T) {
 	c.do("DELETE /v1/nodes/{name}?force=true", "", "v4")
 	l2 := api.NodeSpec{Name: "l2", Role: "ledger", Address: c.host() + ":17400"}
 	c.do("POST /v1/join-tokens", api.Invitation{Node: l2})
+	c.do("DELETE /v1/join-tokens/{name}", "", "l2")
 	c.must("join", t.TempDir(), "--token-file", c.file(c.must("replica", "add", "l2", "--address", l2.Address)))
 	c.do("DELETE /v1/nodes/{name}?force=true", "", "l2")
 	c.must("join", t.TempDir(), "--token-file", c.file(c.must("replica", "add", "l2", "--address", l2.Address)))

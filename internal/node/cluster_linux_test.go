@@ -48,6 +48,8 @@ type cluster struct {
 	subnet string
 	hosts  int
 	stops  map[string]func()
+	// ousted is a coordinator that is removed while it runs, and so exits with an error.
+	ousted string
 	// tenantKey has every scope of tenant.
 	tenantKey string
 	// shared is a client of the tenant that follows trust.
@@ -125,7 +127,9 @@ func (c *cluster) runWith(name string, config node.Config) {
 	go func() { result <- node.Run(ctx, config) }()
 	c.stops[name] = func() {
 		cancel()
-		assert.NoError(c.t, <-result, name)
+		if err := <-result; name != c.ousted {
+			assert.NoError(c.t, err, name)
+		}
 	}
 }
 

@@ -108,7 +108,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer func() { _ = supervisor.listener.Close() }()
 	router := supervisor.routes(ctx)
 	defer background(ctx, supervisor.run)()
-	server, err := n.serveHTTP(ctx, n.Listen, n.id.AlsoForNodes(secure), hangingUp(ctx, router))
+	server, err := n.serveHTTP(ctx, n.Listen, n.id.AlsoForNodes(secure), n.id.CheckingPeers(hangingUp(ctx, router)))
 	if err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (n *node) newLedgerClient() *ledger.Client {
 func (n *node) newParts(client datedLedger, newCatalog func(catalog.Store) *catalog.Catalog) *parts {
 	p := &parts{ledger: client, ring: new(keyring.Ring)}
 	p.catalog = newCatalog(p.ledger)
-	p.registry = &enrol.Registry{Catalog: p.catalog, Decrypt: func(encrypted *keyring.Encrypted) (*keyring.Keys, error) {
+	p.registry = &enrol.Registry{Name: n.id.Name, Catalog: p.catalog, Decrypt: func(encrypted *keyring.Encrypted) (*keyring.Keys, error) {
 		return encrypted.Decrypt(n.id.Name, n.keeper.state.Load().Secrets)
 	}}
 	return p
@@ -194,7 +194,7 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	go p.reach.Compare(ctx, sight)
 	losses := admin.Mount(router, admin.Config{
 		Identity: n.id, Catalog: p.catalog, Registry: p.registry, Roster: p.roster, Replicas: p.ledger, Ready: ready, Log: n.Log,
-		Reach: p.reach, Metrics: n.metrics, RestsOnOne: checks.RestsOnOne,
+		Reach: p.reach, Metrics: n.metrics, RestsOnOne: checks.RestsOnOne, Unreachable: n.publicProblem,
 	})
 	console.Mount(ctx, router, console.Config{Identity: n.id, Ledger: p.ledger, Catalog: p.catalog, Metrics: n.metrics, Losses: losses})
 	forwarded, _ := (&worker{node: n}).routes(p)

@@ -127,13 +127,30 @@ func (n *node) publicTLS() (*tls.Config, error) {
 		return nil
 	}
 	reread := rate.Sometimes{Interval: rereadEvery}
-	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	shown := func() *tls.Certificate {
 		reread.Do(func() {
 			if err := read(); err != nil {
 				n.Log.Warn("keeping the last public certificate", "error", err)
 			}
 		})
-		return current.Load(), nil
+		return current.Load()
 	}
-	return config, read()
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return shown(), nil }
+	if err := read(); err != nil {
+		return nil, err
+	}
+	n.public.Store(&shown)
+	return config, nil
+}
+
+// publicProblem says why clients refuse the operator's certificate, if there is one and they do.
+func (n *node) publicProblem() error {
+	shown := n.public.Load()
+	if shown == nil {
+		return nil
+	}
+	if cert, now := (*shown)().Leaf, time.Now(); now.After(cert.NotAfter) || now.Before(cert.NotBefore) {
+		return fmt.Errorf("clients refuse its --tls-cert, which runs from %s to %s", cert.NotBefore.Format(time.RFC3339), cert.NotAfter.Format(time.RFC3339))
+	}
+	return nil
 }

@@ -27,6 +27,8 @@ const (
 	// checkInEvery is the mean time between check-ins, and so about how long a revocation takes.
 	checkInEvery   = 2 * time.Second
 	checkInTimeout = 3 * time.Second
+	// failingFor is how long a failure must last before the node reports it.
+	failingFor = 15 * time.Second
 )
 
 // A registrar is where a node checks in.
@@ -46,6 +48,11 @@ type keeper struct {
 	// nextKey is the key of a renewal that has not finished. A node may have only a few certificates that it has not used,
 	// and asking again for the same key gets the same one.
 	nextKey *ecdsa.PrivateKey
+	// revoked is the latest list of revoked certificates, which is obeyed even if it cannot be saved.
+	revoked atomic.Pointer[[]string]
+	// failure is why it could not act on its last news, as has been so since failingSince.
+	failure      error
+	failingSince time.Time
 
 	// reconnect, if set, replaces the node's long-lived connections without a gap. It is called
 	// before the ones that are open can be cut.
@@ -59,7 +66,8 @@ type keeper struct {
 func newKeeper(dir string, id *identity.Identity, state credentials.State, log *slog.Logger) *keeper {
 	k := &keeper{dir: dir, id: id, log: log}
 	k.state.Store(&state)
-	id.SetRevoked(func(fingerprint string) bool { return slices.Contains(k.state.Load().Cluster.Revoked, fingerprint) })
+	k.revoked.Store(&state.Cluster.Revoked)
+	id.SetRevoked(func(fingerprint string) bool { return slices.Contains(*k.revoked.Load(), fingerprint) })
 	return k
 }
 
@@ -82,6 +90,7 @@ func (k *keeper) reload() error {
 	saved, state, err := credentials.Load(k.dir)
 	if err == nil {
 		k.id.Become(saved)
+		k.revoked.Store(&state.Cluster.Revoked)
 		k.state.Store(&state)
 	}
 	return err
@@ -98,15 +107,22 @@ func (k *keeper) run(ctx context.Context, at registrar) {
 }
 
 func (k *keeper) checkIn(ctx context.Context, at registrar) error {
+	var unsaved error
 	if k.state.Load().Founder && k.used() {
-		if err := k.change(func(s *credentials.State) { s.Founder = false }); err != nil {
-			return err
-		}
+		unsaved = k.change(func(s *credentials.State) { s.Founder = false })
 	}
 	news, err := k.ask(ctx, at, nil)
 	if err != nil {
-		return err
+		return errors.Join(unsaved, err)
 	}
+	if k.failure == nil {
+		k.failingSince = time.Now()
+	}
+	k.failure = errors.Join(unsaved, k.act(ctx, at, news))
+	return k.failure
+}
+
+func (k *keeper) act(ctx context.Context, at registrar, news enrol.News) (err error) {
 	if err := k.learn(ctx, news.Cluster); err != nil {
 		return err
 	}
@@ -133,7 +149,10 @@ func (k *keeper) ask(ctx context.Context, at registrar, certificateKey []byte) (
 	if err != nil {
 		return enrol.News{}, err
 	}
-	in := enrol.CheckIn{PublicKey: public, CertificateKey: certificateKey}
+	in := enrol.CheckIn{PublicKey: public, CertificateKey: certificateKey, Report: enrol.Report{Coordinators: k.state.Load().Cluster.Coordinators}}
+	if k.failure != nil && time.Since(k.failingSince) > failingFor {
+		in.Report.Failing = k.failure.Error()
+	}
 	for _, authority := range k.id.Trusted() {
 		in.Trusts = append(in.Trusts, keyring.AuthorityID(authority))
 	}
@@ -146,6 +165,7 @@ func (k *keeper) ask(ctx context.Context, at registrar, certificateKey []byte) (
 func (k *keeper) learn(ctx context.Context, cluster enrol.Cluster) error {
 	old := k.state.Load().Cluster
 	if old.Equal(cluster) {
+		k.revoked.Store(&cluster.Revoked)
 		return nil
 	}
 	trusted, err := identity.ParseCertificates([]byte(cluster.Authorities))
@@ -156,9 +176,10 @@ func (k *keeper) learn(ctx context.Context, cluster enrol.Cluster) error {
 	if !slices.ContainsFunc(trusted, func(a *x509.Certificate) bool { return k.id.Certificate().CheckSignatureFrom(a) == nil }) {
 		return errors.New("the catalog does not trust this node's authority: was it restored from before a rotation?")
 	}
-	if k.reconnect != nil && (old.Authorities != cluster.Authorities || !slices.Equal(old.Revoked, cluster.Revoked)) {
+	if k.reconnect != nil && (old.Authorities != cluster.Authorities || !slices.Equal(*k.revoked.Load(), cluster.Revoked)) {
 		k.reconnect(ctx)
 	}
+	k.revoked.Store(&cluster.Revoked)
 	if err := k.id.Trust(k.dir, trusted); err != nil {
 		return err
 	}
@@ -215,20 +236,34 @@ func (k *keeper) renew(ctx context.Context, at registrar) (err error) {
 	return nil
 }
 
-// runRemote checks in with one coordinator for as long as it answers, and then with the next.
+// runRemote checks in with the coordinators until ctx ends.
 func (k *keeper) runRemote(ctx context.Context) {
-	caller, turn, shown := enrol.NewCaller(k.id), rand.N(1<<20), k.id.Certificate()
+	caller := enrol.NewCaller(k.id)
 	defer caller.Reset()
-	k.run(ctx, func(ctx context.Context, in enrol.CheckIn) (news enrol.News, err error) {
-		if current := k.id.Certificate(); current != shown {
-			caller.Reset()
-			shown = current
+	k.run(ctx, k.remote(caller))
+}
+
+// checkInAnywhere tries each coordinator once, until one answers.
+func (k *keeper) checkInAnywhere(ctx context.Context) {
+	caller := enrol.NewCaller(k.id)
+	defer caller.Reset()
+	at := k.remote(caller)
+	for range k.state.Load().Cluster.Coordinators {
+		if k.checkIn(ctx, at) == nil {
+			return
 		}
-		addrs := k.state.Load().Cluster.Coordinators
-		if err = caller.Post(ctx, addrs[turn%len(addrs)], enrol.CheckInPath, &in, &news); err != nil {
+	}
+}
+
+// remote uses one coordinator for as long as it answers, and then the next.
+func (k *keeper) remote(caller *enrol.Caller) registrar {
+	turn := rand.N(1 << 20)
+	return func(ctx context.Context, in enrol.CheckIn) (news enrol.News, err error) {
+		addrs := in.Report.Coordinators
+		if err = caller.Post(ctx, addrs[turn%len(addrs)], enrol.CheckInPath+"?"+in.Report.Query(), &in, &news); err != nil {
 			caller.Reset()
 			turn++
 		}
 		return news, err
-	})
+	}
 }

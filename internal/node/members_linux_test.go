@@ -35,10 +35,10 @@ func TestVerifiersJoinDrainAndRetire(t *testing.T) {
 
 	add := []string{"verifiers", "add", "v6", "--address", c.host() + ":17402", "--metro", "v6", "--position", "10.04,10", "--error-km", "10"}
 	superseded, token := c.must(add...), c.must(add...)
-	c.refused(1, "unknown, expired or used", "join", t.TempDir(), "--token-file", c.file(superseded))
+	c.refused(1, "unknown, revoked, expired, used", "join", t.TempDir(), "--token-file", c.file(superseded))
 	c.refused(1, "not empty", "join", c.Credentials("v1"), "--token-file", c.file(token))
 	c.join("v6", "\uFEFF"+token+"\r\n")
-	c.refused(1, "unknown, expired or used", "join", t.TempDir(), "--token-file", c.file(token))
+	c.refused(1, "unknown, revoked, expired, used", "join", t.TempDir(), "--token-file", c.file(token))
 	c.refused(1, "already", add...)
 	c.awaitHealth()
 

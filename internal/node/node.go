@@ -5,6 +5,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -59,6 +60,8 @@ type node struct {
 	metrics *prometheus.Registry
 	pollers pollers
 
+	// public returns the operator's certificate, if the node shows one.
+	public atomic.Pointer[func() *tls.Certificate]
 	// part is the role's own code, once it has started.
 	part atomic.Pointer[part]
 }
@@ -71,10 +74,20 @@ type part struct {
 var (
 	errStarting = errors.New("starting")
 	errStopping = errors.New("stopping")
+	// errRedescribed comes with an error that the node's new description may cure.
+	errRedescribed = errors.New("its description has changed since")
 )
 
 // Run runs a node until ctx ends, and then stops it gracefully.
 func Run(ctx context.Context, config Config) error {
+	err := run(ctx, config)
+	if errors.Is(err, errRedescribed) {
+		return run(ctx, config)
+	}
+	return err
+}
+
+func run(ctx context.Context, config Config) error {
 	id, state, err := credentials.Load(config.Credentials)
 	if err != nil {
 		return err
@@ -95,10 +108,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer stopOps()
 	n.Log.Info("starting", "role", id.Role, "version", version.String(), "listen", n.Listen)
-	run := map[identity.Role]func(context.Context) error{
+	play := map[identity.Role]func(context.Context) error{
 		identity.Verifier: n.runVerifier, identity.Coordinator: n.runCoordinator, identity.Ledger: n.runReplica,
 	}[id.Role]
-	if err := run(ctx); err != nil {
+	if err := play(ctx); err != nil {
 		return err
 	}
 	n.Log.Info("stopped")

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net"
 	"net/url"
+	"reflect"
 	"sync"
 	"time"
 
@@ -59,6 +61,10 @@ func (n *node) runWithKey(ctx context.Context, notes *beat.Notes) error {
 		SourceIP: n.SourceIP, Slowdown: judge.Slowdown(state.Cluster.Speed), Log: n.Log, Metrics: metrics,
 	})
 	if err != nil {
+		// It could never hear that a wrong port has been corrected.
+		if n.keeper.checkInAnywhere(ctx); !reflect.DeepEqual(state.Spec, n.keeper.state.Load().Spec) {
+			return errors.Join(err, errRedescribed)
+		}
 		return err
 	}
 	n.part.Store(&part{ready: func() error { return nil }, metrics: prometheus.Gatherers{metrics}})
@@ -77,7 +83,10 @@ func (n *node) runWithKey(ctx context.Context, notes *beat.Notes) error {
 		})
 	}
 	stopBeats := startBeats()
-	defer func() { stopBeats() }()
+	defer func() {
+		stopBeats()
+		n.keeper.reconnect = nil
+	}()
 	// Coordinators discard the reports of a verifier whose stream has closed, even for a moment.
 	n.keeper.reconnect = func(ctx context.Context) {
 		stopOld := stopBeats

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/pki/identity"
@@ -27,6 +28,8 @@ type Changes struct {
 	Awaited []api.NodeSpec `json:"awaited"`
 
 	working map[string]bool
+	// rejoins names those of Add that the cluster has admitted already.
+	rejoins []string
 }
 
 // A Field is one difference in a node's description. Its name is the plan's.
@@ -51,6 +54,9 @@ func Compare(plan Plan, nodes []api.Node, status api.Status) (c Changes, err err
 			c.Remove, c.Interrupted = append(c.Remove, node.NodeSpec), append(c.Interrupted, node.Name)
 		}
 	}
+	// Coordinators go last, since their removal waits for every node that is left.
+	last := map[string]int{string(identity.Coordinator): 1}
+	slices.SortStableFunc(c.Remove, func(a, b api.NodeSpec) int { return cmp.Compare(last[a.Role], last[b.Role]) })
 	for _, spec := range plan.Nodes {
 		i := slices.IndexFunc(nodes, func(node api.Node) bool { return node.Name == spec.Name })
 		if i < 0 {
@@ -68,6 +74,31 @@ func Compare(plan Plan, nodes []api.Node, status api.Status) (c Changes, err err
 		}
 	}
 	return c, nil
+}
+
+// Resume adds again the nodes whose join in this installation was saved, and did not finish.
+// It refuses a plan with any other replica that the ledger lacks, since only its machine can mend that.
+func (c *Changes) Resume(plan Plan, nodes []api.Node, status api.Status, in *Installation) error {
+	for _, spec := range plan.Nodes {
+		name := spec.Name
+		joining := credentials.IsJoining(in.Credentials(name))
+		switch admitted := slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Name == name }); {
+		case !admitted && !joining:
+			if err := credentials.Vacant(in.Credentials(name)); err != nil {
+				return err
+			}
+		case admitted && joining && !c.working[name]:
+			c.Add, c.rejoins = append(c.Add, spec), append(c.rejoins, name)
+		case slices.ContainsFunc(status.Replicas, func(r api.ReplicaStatus) bool { return r.Name == name && r.Outside }):
+			return fmt.Errorf("the replica %s is not in the ledger: run 'regioncheck replica replace %[1]s' and join it again", name)
+		}
+	}
+	return nil
+}
+
+// Invitation returns that of one of Add.
+func (c *Changes) Invitation(spec api.NodeSpec) api.Invitation {
+	return api.Invitation{Node: spec, Replace: slices.Contains(c.rejoins, spec.Name)}
 }
 
 func working(status api.Status) map[string]bool {

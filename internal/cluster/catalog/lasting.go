@@ -62,3 +62,15 @@ func (tx *Tx) recordLasting() error {
 	lasting.putIn(tx, &tx.parts[0], l.ID, &l) // Another coordinator may save the later parts.
 	return tx.err
 }
+
+// A recoverable Store is a running ledger, and not a backup that is being read.
+type recoverable interface{ Floor() uint64 }
+
+var _ recoverable = (*ledger.Client)(nil)
+
+// RecoveredSince reports whether there has been a restore or a force since that revision. Any later change may then have
+// been lost, with or without a list, so nothing from before it that may be used only so often is safe to use.
+func (c *Catalog) RecoveredSince(rev uint64) bool {
+	store, running := c.store.(recoverable)
+	return running && rev < store.Floor()
+}

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -70,10 +72,13 @@ func (s *State) PublicKey() ([]byte, error) {
 	return nil, nil
 }
 
-// Vacant refuses a folder that has anything in it, so that no key is ever overwritten.
+// Vacant refuses a folder that has anything in it, so that no key is ever overwritten. A new volume's lost+found is nothing,
+// and nor is what a crash has left of a join's first write.
 func Vacant(dir string) error {
 	entries, err := os.ReadDir(dir)
-	if len(entries) > 0 {
+	if slices.ContainsFunc(entries, func(e os.DirEntry) bool {
+		return e.Name() != "lost+found" && !strings.HasPrefix(e.Name(), "."+joiningFile)
+	}) {
 		return fmt.Errorf("%s is not empty: choose a new folder", dir)
 	}
 	if errors.Is(err, os.ErrNotExist) {
@@ -111,6 +116,9 @@ func (s State) Save(dir string) error {
 // Load reads a folder.
 func Load(dir string) (*identity.Identity, State, error) {
 	var state State
+	if IsJoining(dir) {
+		return nil, state, fmt.Errorf("the join in %s did not finish: run it again", dir)
+	}
 	id, err := identity.Load(dir)
 	if err != nil {
 		return nil, state, err

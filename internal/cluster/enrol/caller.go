@@ -3,10 +3,12 @@ package enrol
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -19,11 +21,15 @@ import (
 const maxAnswerBytes = 8 << 20
 
 // Caller calls coordinators as a node, over mutual TLS.
-type Caller struct{ transport *http.Transport }
+type Caller struct {
+	transport *http.Transport
+	id        *identity.Identity
+	shown     atomic.Pointer[x509.Certificate]
+}
 
 // NewCaller returns a caller that shows id's certificate.
 func NewCaller(id *identity.Identity) *Caller {
-	return &Caller{&http.Transport{
+	return &Caller{id: id, transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			return id.Dial(ctx, addr, identity.Coordinator)
 		},
@@ -37,6 +43,9 @@ func (c *Caller) Reset() { c.transport.CloseIdleConnections() }
 
 // Post sends in to the coordinator at addr, and decodes its answer into out.
 func (c *Caller) Post(ctx context.Context, addr, path string, in, out any) error {
+	if current := c.id.Certificate(); c.shown.Swap(current) != current {
+		c.Reset()
+	}
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err

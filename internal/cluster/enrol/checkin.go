@@ -35,6 +35,8 @@ type CheckIn struct {
 	PublicKey []byte `json:"public_key,omitzero"`
 	// CertificateKey answers News.Renew, in the form of JoinRequest.CertificateKey.
 	CertificateKey []byte `json:"certificate_key,omitzero"`
+	// Report travels as the query of the request.
+	Report Report `json:"-"`
 }
 
 // News answers a CheckIn. It depends only on the state of the two sides, so a lost one costs nothing.
@@ -72,7 +74,15 @@ func (r *Registry) CheckIn(ctx context.Context, peer identity.Peer, in CheckIn) 
 		news.Spec = &node.Spec
 	}
 	var err error
-	news.Cluster, err = r.cluster(r.Catalog.Snapshot(), peer.Role)
+	if news.Cluster, err = r.cluster(r.Catalog.Snapshot(), peer.Role); err == nil {
+		if in.Report.Coordinators == nil { // A verifier of 0.4.0 does not say, and knows what it is told.
+			in.Report.Coordinators = news.Cluster.Coordinators
+		}
+		if peer.Name == r.Name {
+			r.Heard(r.Catalog.Snapshot())
+		}
+		r.reports.note(peer.Name, in.Report.within(news.Cluster))
+	}
 	return news, err
 }
 
@@ -127,6 +137,9 @@ func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News
 		changed = true
 	case slices.ContainsFunc(node.Certificates, isStale):
 		revoke(tx, &node, isStale)
+		node.Rotations = append(slices.Clone(node.Rotations), node.InUse.Fingerprint[:catalog.IDDigits])
+		// It is listed as this change leaves it, with any new PublicKey.
+		defer func() { rotatedNodes.List(tx, node, "retired the old keys of the node %s", peer.Name) }()
 		changed = true
 	}
 
@@ -135,7 +148,7 @@ func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News
 			return news, err
 		}
 		node.PublicKey, node.StaleKey = in.PublicKey, false
-		return news, r.putWithKey(tx, node)
+		return news, r.putWithKey(tx, node, false)
 	}
 	news.NewSecret = node.StaleKey
 	if changed {

@@ -44,7 +44,7 @@ func withOffice(t *testing.T, test func(*testing.T, office)) {
 		require.NoError(t, err)
 		store := catalogtest.New()
 		registry := &enrol.Registry{
-			Catalog: catalog.New(store),
+			Name: "c1", Catalog: catalog.New(store),
 			Decrypt: func(e *keyring.Encrypted) (*keyring.Keys, error) { return e.Decrypt("c1", state.Secrets) },
 		}
 		require.NoError(t, state.Seed.Plant(t.Context(), registry.Catalog))
@@ -74,8 +74,12 @@ func (o office) invite(invitation api.Invitation) enrol.JoinRequest {
 	return enrol.JoinRequest{Token: token.Token, CertificateKey: o.newPoint(), ReportKey: credentials.ReportSigner(credentials.NewSecret()).Public()}
 }
 
+func (o office) admit(request enrol.JoinRequest) (enrol.Welcome, error) {
+	return o.Join(o.t.Context(), request, func(*catalog.Tx, *enrol.Node) error { return nil })
+}
+
 func (o office) join(invitation api.Invitation) identity.Peer {
-	welcome, err := o.Join(o.t.Context(), o.invite(invitation))
+	welcome, err := o.admit(o.invite(invitation))
 	require.NoError(o.t, err)
 	return o.holder(welcome.Certificate)
 }
@@ -97,7 +101,7 @@ func TestATokenServesOneMachineForAShortTime(t *testing.T) {
 		t.Helper()
 		late := o.invite(api.Invitation{Node: denver})
 		time.Sleep(api.DefaultJoinLife + time.Second)
-		_, err := o.Join(t.Context(), late)
+		_, err := o.admit(late)
 		apitest.RequireProblem(t, err, api.CodeUnauthorized)
 		_, err = o.token(api.Invitation{Node: denver, LifeSeconds: 2 * 24 * 3600})
 		apitest.RequireProblem(t, err, api.CodeBadRequest)
@@ -105,16 +109,16 @@ func TestATokenServesOneMachineForAShortTime(t *testing.T) {
 		request := o.invite(api.Invitation{Node: denver})
 		weak := request
 		weak.ReportKey = sig.PublicKey{}
-		_, err = o.Join(t.Context(), weak)
+		_, err = o.admit(weak)
 		apitest.RequireProblem(t, err, api.CodeBadRequest)
 
-		first, err := o.Join(t.Context(), request)
+		first, err := o.admit(request)
 		require.NoError(t, err)
-		again, err := o.Join(t.Context(), request)
+		again, err := o.admit(request)
 		require.NoError(t, err)
 		require.Equal(t, first, again, "the answer may have been lost")
 		request.CertificateKey = o.newPoint()
-		_, err = o.Join(t.Context(), request)
+		_, err = o.admit(request)
 		apitest.RequireProblem(t, err, api.CodeUnauthorized)
 
 		verifier, _ := catalog.Verifiers.Get(o.Catalog.Snapshot(), denver.Name)
@@ -226,7 +230,7 @@ func TestTokensAndRotationsGoByTheLedgersTime(t *testing.T) {
 		t.Helper()
 		request := o.invite(api.Invitation{Node: denver})
 		o.store.Ahead = 48 * time.Hour // This coordinator's clock falls behind.
-		_, err := o.Join(t.Context(), request)
+		_, err := o.admit(request)
 		apitest.RequireProblem(t, err, api.CodeUnauthorized)
 
 		require.NoError(t, o.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
@@ -249,9 +253,17 @@ func TestAReplacementKeepsALaterEdit(t *testing.T) {
 		request, corrected := o.invite(api.Invitation{Node: denver, Replace: true}), denver
 		corrected.ErrorKm = 40
 		o.change(func(tx *catalog.Tx) error { return enrol.Edit(tx, corrected) })
-		welcome, err := o.Join(t.Context(), request)
+		welcome, err := o.admit(request)
 		require.NoError(t, err)
 		node, _ := enrol.Nodes.Get(o.current(), denver.Name)
 		require.Equal(t, []api.NodeSpec{corrected, corrected}, []api.NodeSpec{welcome.Spec, node.Spec})
+	})
+}
+
+func TestTwoReplicasCannotShareAnAddress(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		_, err := o.token(api.Invitation{Node: api.NodeSpec{Name: "l2", Role: "ledger", Address: "l1.example.com:7400"}})
+		apitest.RequireProblem(t, err, api.CodeBadRequest)
 	})
 }

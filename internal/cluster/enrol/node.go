@@ -39,6 +39,8 @@ type Node struct {
 	InUse        Certificate   `json:"in_use"`
 	// Offered is the last certificate that it was given, until it uses it. A node that asks again for the same key gets it again.
 	Offered []byte `json:"offered,omitzero"`
+	// Rotations names each time that it retired its keys, by the start of the next certificate's fingerprint.
+	Rotations []string `json:"rotations,omitempty"`
 	// Trusts holds the ids of the authorities that it last said it trusts.
 	Trusts []string `json:"trusts"`
 	// DrainedAt is when a verifier was last drained or undrained.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 
 	"regioncheck/api"
@@ -16,6 +17,7 @@ import (
 // A node's entry and the keyring change for many reasons, so their revocations are also listed by what they mean.
 const (
 	endedNodes      = catalog.Redo[endedNode]("node")
+	rotatedNodes    = catalog.Redo[Node]("noderotation")
 	revokedKeys     = catalog.Redo[revokedKey]("sharedkey")
 	recoveryKeys    = catalog.Redo[replacedRecoveryKey]("recoverykey")
 	auditKeys       = catalog.Redo[replacedAuditKey]("auditkey")
@@ -64,10 +66,13 @@ func listRevocations(tx *catalog.Tx, before, after *keyring.Keys, encrypted *key
 		if old.Kind == api.KeySigning {
 			revoked.Keyring = encrypted
 		}
+		if old.Kind == api.KeyAuthority && old.State != api.KeyStaged { // Its thief could have written any token.
+			dropTokens(tx, func(t *token) bool { return t.Issued == nil })
+		}
 		tx.VoidJudgements()
 		revokedKeys.List(tx, revoked, "revoked the %s key %s", old.Kind, old.ID)
 	}
-	if id := before.Recovery.ID(); id != after.Recovery.ID() {
+	if id := before.Recovery.ID(); !reflect.DeepEqual(before.Recovery, after.Recovery) {
 		recoveryKeys.List(tx, replacedRecoveryKey{id, after.Recovery}, "set the recovery key %s", after.Recovery.ID())
 	}
 	if before.AuditKey != after.AuditKey {
@@ -85,6 +90,7 @@ func listRevocations(tx *catalog.Tx, before, after *keyring.Keys, encrypted *key
 func (r *Registry) Redo(ctx context.Context) error {
 	return errors.Join(
 		endedNodes.Run(ctx, r.Catalog, r.endNode),
+		rotatedNodes.Run(ctx, r.Catalog, r.endRetiredKeys),
 		withdrawnTokens.Run(ctx, r.Catalog, r.endBearer),
 		revokedKeys.Run(ctx, r.Catalog, r.revokeKey),
 		auditKeys.Run(ctx, r.Catalog, r.replaceAuditKey), // A new audit key has not endorsed the keys that were revoked before it.
@@ -114,13 +120,31 @@ func (r *Registry) endNode(tx *catalog.Tx, ended endedNode) error {
 	case verifies && node.Role() != identity.Verifier:
 		catalog.Verifiers.Delete(tx, ended.Name)
 	case verifies && listing.Key != sig.PublicKey(node.PublicKey).String():
-		return r.putWithKey(tx, node)
+		return r.putWithKey(tx, node, true)
 	case reads && node.Role() != identity.Coordinator:
 		return r.dropReader(tx, ended.Name)
 	case reads && !bytes.Equal(reader, node.PublicKey):
-		return r.putWithKey(tx, node)
+		return r.putWithKey(tx, node, true)
 	}
 	return nil
+}
+
+const errOwnKeys = catalog.UnfinishedError("this coordinator runs on the retired keys, so only another can end them: add one")
+
+// endRetiredKeys gives a node the keys that a lost rotation left it with. Any that it has got since the recovery were
+// earned with the retired ones.
+func (r *Registry) endRetiredKeys(tx *catalog.Tx, rotated Node) error {
+	node, found := Nodes.Read(tx, rotated.Spec.Name)
+	switch {
+	case !found || node.Joined != rotated.Joined || slices.Contains(node.Rotations, rotated.Rotations[len(rotated.Rotations)-1]):
+		return nil
+	case node.Spec.Name == r.Name:
+		return errOwnKeys
+	}
+	node.Certificates = slices.Clone(node.Certificates)
+	revoke(tx, &node, func(c Certificate) bool { return c.Fingerprint != rotated.InUse.Fingerprint })
+	rotated.Spec, rotated.DrainedAt = node.Spec, node.DrainedAt
+	return r.putWithKey(tx, rotated, true)
 }
 
 // endBearer removes a node that has joined with the token since the recovery brought that back.
@@ -172,7 +196,7 @@ func certifiesANode(s *catalog.Snapshot, authority string) bool {
 
 func (r *Registry) replaceRecoveryKey(tx *catalog.Tx, replaced replacedRecoveryKey) error {
 	keys, err := r.guardedKeys(tx)
-	if err != nil || keys.Recovery.ID() != replaced.ID {
+	if err != nil || keys.Recovery.ID() != replaced.ID || reflect.DeepEqual(keys.Recovery, replaced.Successor) {
 		return err
 	}
 	return r.ChangeKeys(tx, func(keys *keyring.Keys) error { return keys.SetRecovery(replaced.Successor) })

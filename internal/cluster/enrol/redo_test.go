@@ -118,7 +118,7 @@ func TestALateListTakesAnEndedNodeOutOfTheFleetAndTheKeyring(t *testing.T) {
 			join := func(spec api.NodeSpec, replace bool) enrol.JoinRequest {
 				request := o.invite(api.Invitation{Node: spec, Replace: replace})
 				request.ReaderKey, _ = keyring.ReaderKey(credentials.NewSecret())
-				_, err := o.Join(t.Context(), request)
+				_, err := o.admit(request)
 				require.NoError(t, err)
 				return request
 			}
@@ -256,7 +256,7 @@ func TestALateListEndsOnlyANodeThatJoinedWithAWithdrawnToken(t *testing.T) {
 			if o.current(); !withdrawn {
 				request = o.invite(api.Invitation{Node: denver})
 			}
-			welcome, err := o.Join(t.Context(), request)
+			welcome, err := o.admit(request)
 			require.NoError(t, err)
 			peer := o.rotate(o.holder(welcome.Certificate))
 			deliver()

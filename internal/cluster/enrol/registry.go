@@ -21,12 +21,15 @@ const keyringID = "shared"
 
 // Registry is one coordinator's access to the record of nodes and to the keyring.
 type Registry struct {
+	// Name is the coordinator's.
+	Name    string
 	Catalog *catalog.Catalog
 	// Decrypt opens this coordinator's copy of the keyring.
 	Decrypt func(*keyring.Encrypted) (*keyring.Keys, error)
 
 	opened   atomic.Pointer[opened]
 	board    atomic.Pointer[board]
+	reports  reports
 	limiters sync.Map // of *rate.Limiter, by node
 }
 
@@ -73,7 +76,9 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 	if err != nil {
 		return err
 	}
+	keys.Prune()
 	before := keyring.Keys{List: slices.Clone(keys.List), Recovery: keys.Recovery, AuditKey: keys.AuditKey}
+	dropStrangers(tx.Snapshot(), keys)
 	if err := change(keys); err != nil {
 		return err
 	}
@@ -92,8 +97,17 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 	return nil
 }
 
-// putWithKey stores a node whose PublicKey is new, and puts that key to use.
-func (r *Registry) putWithKey(tx *catalog.Tx, node Node) error {
+// dropStrangers drops the readers that are no coordinator. No list would show one that a thief had written into the keyring.
+func dropStrangers(s *catalog.Snapshot, keys *keyring.Keys) {
+	for name := range keys.Readers {
+		if node, found := Nodes.Get(s, name); !found || node.Role() != identity.Coordinator {
+			keys.DropReader(name)
+		}
+	}
+}
+
+// putWithKey stores a node whose PublicKey is new, and puts that key to use. ousts says that the old key is another machine's.
+func (r *Registry) putWithKey(tx *catalog.Tx, node Node, ousts bool) error {
 	tx.Outlast("gave new keys to the node %s", node.Spec.Name)
 	Nodes.Put(tx, node.Spec.Name, node)
 	switch node.Role() {
@@ -102,6 +116,9 @@ func (r *Registry) putWithKey(tx *catalog.Tx, node Node) error {
 		list(tx, &node, settings)
 	case identity.Coordinator:
 		return r.ChangeKeys(tx, func(keys *keyring.Keys) error {
+			if ousts {
+				keys.DropReader(node.Spec.Name)
+			}
 			keys.Readers[node.Spec.Name] = node.PublicKey
 			return nil
 		})
@@ -120,7 +137,7 @@ func (r *Registry) remove(tx *catalog.Tx, node Node) error {
 	tx.Outlast("removed the node %s", name)
 	revoke(tx, &node, every)
 	Nodes.Delete(tx, name)
-	dropTokens(tx, name)
+	dropTokensOf(tx, name)
 	switch node.Role() {
 	case identity.Verifier:
 		catalog.Verifiers.Delete(tx, name)
@@ -132,7 +149,7 @@ func (r *Registry) remove(tx *catalog.Tx, node Node) error {
 
 func (r *Registry) dropReader(tx *catalog.Tx, name string) error {
 	return r.ChangeKeys(tx, func(keys *keyring.Keys) error {
-		if delete(keys.Readers, name); len(keys.Readers) == 0 {
+		if keys.DropReader(name); len(keys.Readers) == 0 {
 			return api.Refuse(api.CodeConflict, "%s is the last coordinator, and the keyring would be lost with it", name)
 		}
 		return nil

@@ -53,8 +53,11 @@ func publicHosts(spec api.NodeSpec) []string {
 }
 
 // CheckApart refuses two nodes if the certificate of one that is no coordinator would pass for
-// the other's, as whoever stole its key could then collect tenants' API keys.
+// the other's, as whoever stole its key could then collect tenants' API keys. It also refuses two replicas at one address.
 func CheckApart(a, b api.NodeSpec) error {
+	if a.Role == string(identity.Ledger) && b.Role == a.Role && a.Name != b.Name && a.Address == b.Address {
+		return api.Refuse(api.CodeBadRequest, "the replicas %s and %s would both be at %s", a.Name, b.Name, a.Address)
+	}
 	if (a.Role == string(identity.Coordinator)) == (b.Role == string(identity.Coordinator)) {
 		return nil
 	}

@@ -69,7 +69,7 @@ func (r *Request) Begin(step func(tx *catalog.Tx) error) (repeated bool, err err
 }
 
 // update saves change, unless the key is revoked or the request has a receipt, which it returns.
-func (r *Request) update(change func(tx *catalog.Tx) error) (earlier *receipt, err error) {
+func (r *Request) update(change func(tx *catalog.Tx) error) (found *receipt, err error) {
 	r.startClock() // The work before may have used up the time.
 	id, _ := r.receiptKeys()
 	var payer string
@@ -77,7 +77,7 @@ func (r *Request) update(change func(tx *catalog.Tx) error) (earlier *receipt, e
 		payer = r.Key.Tenant
 	}
 	err = r.catalog.UpdateFor(r.Context(), payer, func(tx *catalog.Tx) error {
-		if earlier = nil; r.Key != nil {
+		if found = nil; r.Key != nil {
 			// Reading the key makes the ledger refuse the change if a revocation is saved first.
 			key, known := catalog.APIKeys.Read(tx, r.KeyHash)
 			if err := refuseRevoked(&key, known); err != nil {
@@ -88,16 +88,16 @@ func (r *Request) update(change func(tx *catalog.Tx) error) (earlier *receipt, e
 		if id == "" {
 			return change(tx)
 		}
-		kept, repeated := receipts.Read(tx, id)
-		if !repeated {
-			return change(tx)
+		if earlier, repeated := receipts.Read(tx, id); repeated {
+			if earlier.Listed {
+				tx.AwaitList()
+			}
+			found = &earlier
+			return nil
 		}
-		if earlier = &kept; kept.Listed {
-			tx.AwaitList()
-		}
-		return nil
+		return change(tx)
 	})
-	return earlier, err
+	return found, err
 }
 
 // logChange logs a change that was saved, or may have been.

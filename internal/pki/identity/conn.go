@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -126,7 +127,7 @@ func (id *Identity) PublicTLS() *tls.Config {
 // AlsoForNodes lets other nodes Dial a public server: they get mutual TLS,
 // and PeerOfState names them. Everyone else gets public and is not asked for
 // a certificate, which would make a browser show a dialog. Such connections
-// are not closed on revocation, so handlers must check each request's peer.
+// are not closed on revocation, so the server needs CheckingPeers.
 func (id *Identity) AlsoForNodes(public *tls.Config) *tls.Config {
 	config := public.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -136,6 +137,24 @@ func (id *Identity) AlsoForNodes(public *tls.Config) *tls.Config {
 		return id.mutualTLS([]Role{Verifier, Coordinator, Ledger}, func(Peer) {}), nil
 	}
 	return config
+}
+
+// CheckingPeers makes a stranger of a node that would no longer be admitted, and closes its connection after the answer.
+func (id *Identity) CheckingPeers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.TLS != nil && len(r.TLS.VerifiedChains) > 0 {
+			if peer, err := PeerOfState(r.TLS); err != nil || !id.stillAdmits(peer) {
+				w.Header().Set("Connection", "close")
+				r = r.WithContext(r.Context())
+				r.TLS = nil
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (id *Identity) stillAdmits(peer Peer) bool {
+	return !id.isRevoked(peer.Fingerprint) && slices.ContainsFunc(id.Trusted(), peer.authority.Equal)
 }
 
 // mutualTLS configures either end of one connection. It calls admitted with a
@@ -191,7 +210,7 @@ func (c *watchedConn) watch(peer Peer) {
 	time.AfterFunc(recheckEvery-time.Since(processStart)%recheckEvery, func() {
 		switch {
 		case c.closed.Load():
-		case c.id.isRevoked(peer.Fingerprint) || !slices.ContainsFunc(c.id.Trusted(), peer.authority.Equal):
+		case !c.id.stillAdmits(peer):
 			_ = c.Close()
 		default:
 			c.watch(peer)

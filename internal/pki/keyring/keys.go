@@ -107,6 +107,41 @@ func (k *Keys) Stage(kind api.KeyKind) (*Key, error) {
 	return &k.List[len(k.List)-1], nil
 }
 
+// revokedKept is how many revoked sealing keys stay on show.
+const revokedKept = 8
+
+// Prune forgets old revoked sealing keys, since an unknown one is refused just the same. Each change stores and lists
+// the whole keyring, so all that it keeps is paid for again and again.
+func (k *Keys) Prune() {
+	var kept []Key
+	revoked := 0
+	for _, key := range slices.Backward(k.List) {
+		if key.Kind == api.KeySealing && key.State == api.KeyRevoked {
+			if revoked++; revoked > revokedKept {
+				continue
+			}
+		}
+		kept = append(kept, key)
+	}
+	slices.Reverse(kept)
+	k.List = kept
+}
+
+// DropReader keeps later versions of the keyring from a coordinator.
+func (k *Keys) DropReader(name string) {
+	delete(k.Readers, name)
+	k.revokeStaged()
+}
+
+// revokeStaged is for when a reader leaves. It knows the staged keys, and the next rotation would put them to use.
+func (k *Keys) revokeStaged() {
+	for i := range k.List {
+		if key := &k.List[i]; key.State == api.KeyStaged {
+			_ = key.Revoke() // Only an active key refuses.
+		}
+	}
+}
+
 // Activate puts a staged key to use, and retires the one before it.
 func (k *Keys) Activate(key *Key) error {
 	switch {

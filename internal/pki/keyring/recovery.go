@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -72,6 +73,9 @@ const recoveryReader = "recovery key"
 func (k *Keys) SetRecovery(key *api.RecoveryKey) error {
 	if _, err := seal(key.Reader, nil); err != nil || len(key.ProofHash) != sha256.Size {
 		return errors.New("reader must be an X25519 public key, and proof_hash a SHA-256")
+	}
+	if k.Recovery != nil && !bytes.Equal(k.Recovery.Reader, key.Reader) {
+		k.revokeStaged()
 	}
 	k.Recovery = key
 	return nil

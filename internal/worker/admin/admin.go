@@ -41,6 +41,8 @@ type Config struct {
 	Program string
 	// Ready says why this coordinator takes no checks, if it does not.
 	Ready func() error
+	// Unreachable says why clients cannot connect to it, if it knows that they cannot.
+	Unreachable func() error
 	// RestsOnOne says whether every proof in a region would rest on one verifier.
 	RestsOnOne func(ctx context.Context, tenant, region string) bool
 	Log        *slog.Logger
@@ -71,6 +73,8 @@ func Mount(rt *web.Router, config Config) Losses {
 	rt.JSON("GET /v1/nodes", api.ScopeMonitor, s.nodes)
 	rt.JSON("GET /v1/in-service", web.AnyKey, s.inService)
 	rt.JSON("POST /v1/join-tokens", api.ScopeAdmin, s.invite)
+	rt.JSON("GET /v1/join-tokens", api.ScopeAdmin, s.invitations)
+	rt.JSON("DELETE /v1/join-tokens/{name}", api.ScopeAdmin, s.revokeInvitation)
 	rt.JSON("PUT /v1/nodes/{name}", api.ScopeAdmin, s.editNode)
 	rt.JSON("DELETE /v1/nodes/{name}", api.ScopeAdmin, s.removeNode)
 	rt.JSON("POST /v1/nodes/{name}/rotate", api.ScopeAdmin, s.rotateNode)

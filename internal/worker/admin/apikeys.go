@@ -8,6 +8,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/web"
 )
 
@@ -99,6 +100,7 @@ func (s *service) revokeAPIKey(r *web.Request) (any, error) {
 			key.Revoked = cmp.Or(key.Revoked, tx.Now())
 			catalog.APIKeys.Put(tx, hash, key)
 			tx.Outlast("revoked the API key %s", id)
+			enrol.RevokeTokensBy(tx, id)
 			return describeAPIKey(hash, &key), nil
 		}
 		return nil, api.Refuse(api.CodeNotFound, "no API key has that id")

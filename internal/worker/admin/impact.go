@@ -164,21 +164,31 @@ func newly(before, after []string) []string {
 
 // ledgerHarm says why the ledger cannot do without the stopped nodes, if it cannot.
 func (v *view) ledgerHarm(stopped []string) string {
-	var voters, left int
+	var voters int
+	var left []api.ReplicaStatus
 	var touched bool
 	for _, replica := range v.Replicas {
-		if replica.Learner {
+		if replica.Learner || replica.Outside {
 			continue
 		}
 		voters++
 		if slices.Contains(stopped, replica.Name) {
 			touched = true
 		} else if replica.Problem == "" {
-			left++
+			left = append(left, replica)
 		}
 	}
-	if majority := voters/2 + 1; touched && left < majority {
-		return fmt.Sprintf("%d of %d replicas would be working, and the ledger needs %d", left, voters, majority)
+	majority := voters/2 + 1
+	couldLead := func(a api.ReplicaStatus) bool {
+		return len(slices.DeleteFunc(slices.Clone(left), func(b api.ReplicaStatus) bool {
+			return slices.Contains(a.Unheard, b.Name) || slices.Contains(b.Unheard, a.Name)
+		})) >= majority
+	}
+	switch {
+	case touched && len(left) < majority:
+		return fmt.Sprintf("%d of %d replicas would be working, and the ledger needs %d", len(left), voters, majority)
+	case touched && !slices.ContainsFunc(left, couldLead):
+		return fmt.Sprintf("the other replicas do not all hear each other, so none could reach the %d that the ledger needs", majority)
 	}
 	return ""
 }

@@ -132,7 +132,6 @@ func (s *service) revokeKey(r *web.Request) (any, error) {
 // only verifiers that are down. A node left behind can be replaced only through a working
 // cluster, so leaving the replicas or the coordinators behind could never be fixed.
 func (s *service) waitForNodes(r *web.Request, snapshot *catalog.Snapshot, what string, behind func(*enrol.Node) bool) error {
-	const mostNamed = 10
 	var names []string
 	for name, node := range enrol.Nodes.All(snapshot, "") {
 		if behind(node) && (!forced(r) || !s.isDownVerifier(node)) {
@@ -142,11 +141,17 @@ func (s *service) waitForNodes(r *web.Request, snapshot *catalog.Snapshot, what 
 	if len(names) == 0 {
 		return nil
 	}
+	return api.RetryLater(api.CodeUnavailable, time.Second, "waiting for "+some(names)+" "+what)
+}
+
+// some lists the first few names.
+func some(names []string) string {
+	const mostNamed = 10
 	list := strings.Join(names[:min(len(names), mostNamed)], ", ")
 	if len(names) > mostNamed {
 		list += fmt.Sprintf(" and %d more", len(names)-mostNamed)
 	}
-	return api.RetryLater(api.CodeUnavailable, time.Second, "waiting for "+list+" "+what)
+	return list
 }
 
 func (s *service) isDownVerifier(node *enrol.Node) bool {

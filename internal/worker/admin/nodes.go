@@ -37,12 +37,26 @@ func (s *service) invite(r *web.Request) (any, error) {
 	return r.Change(func(tx *catalog.Tx) (any, error) { return enrol.Invite(tx, invitation) })
 }
 
+func (s *service) invitations(r *web.Request) (any, error) {
+	snapshot, err := s.Catalog.Sync(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	return s.Registry.Invited(snapshot), nil
+}
+
+func (s *service) revokeInvitation(r *web.Request) (any, error) {
+	return r.Change(func(tx *catalog.Tx) (any, error) { return done{}, enrol.RevokeToken(tx, r.PathValue("name")) })
+}
+
 func (s *service) join(r *web.Request) (any, error) {
 	var request enrol.JoinRequest
 	if err := r.Decode(&request, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	welcome, err := s.Registry.Join(r.Context(), request)
+	welcome, err := s.Registry.Join(r.Context(), request, func(tx *catalog.Tx, old *enrol.Node) error {
+		return s.checkReplacement(r.Context(), tx, old)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +99,7 @@ func (s *service) checkIn(r *web.Request) (any, error) {
 	if err := r.Decode(&in, maxBodyBytes); err != nil {
 		return nil, err
 	}
+	in.Report = enrol.ReportIn(r.URL.Query())
 	return s.Registry.CheckIn(r.Context(), peer, in)
 }
 

@@ -26,10 +26,13 @@ func (s *service) recoverAdminKey(r *web.Request) (any, error) {
 	}
 	proven := func(snapshot *catalog.Snapshot) error {
 		keys, err := s.Registry.Keys(snapshot)
-		if err == nil && !keys.Proves(proof) {
+		if err != nil {
+			return err
+		}
+		if !keys.Proves(proof) {
 			return api.Refuse(api.CodeUnauthorized, "that is not this cluster's recovery key")
 		}
-		return err
+		return nil
 	}
 	// A recovery key that has been replaced does not even get its earlier answer.
 	snapshot, err := s.Catalog.Sync(r.Context())

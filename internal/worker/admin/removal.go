@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -110,6 +111,11 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 	if impact := s.impact(ctx, view, api.Proposal{Stop: []string{name}}); !impact.Safe {
 		return refuseImpact(impact)
 	}
+	if node.Role() == identity.Coordinator {
+		if names := view.strandedWithout(name); len(names) > 0 {
+			return api.RetryLater(api.CodeUnavailable, time.Second, "waiting for "+some(names)+" to hear from "+name+" of a coordinator that stays")
+		}
+	}
 	i := slices.IndexFunc(view.Verifiers, func(v api.VerifierStatus) bool { return v.Name == name })
 	if i < 0 || !view.Verifiers[i].Up {
 		return nil
@@ -118,4 +124,22 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 		return api.Refuse(api.CodeConflict, "%s is running and not drained: drain it first", name)
 	}
 	return s.waitUntil(node.DrainedAt.Add(api.ChallengeLife), "challenges that name "+name+" may still be in flight")
+}
+
+// checkReplacement refuses to end a working replica that the ledger cannot do without.
+func (s *service) checkReplacement(ctx context.Context, tx *catalog.Tx, old *enrol.Node) error {
+	if old.Role() != identity.Ledger {
+		return nil
+	}
+	takeTurn(tx)
+	view, err := s.look(ctx)
+	if err != nil {
+		return err
+	}
+	name := old.Spec.Name
+	works := slices.ContainsFunc(view.Replicas, func(r api.ReplicaStatus) bool { return r.Name == name && r.Problem == "" })
+	if harm := view.ledgerHarm([]string{name}); works && harm != "" {
+		return api.Refuse(api.CodeConflict, "%s works, and without it %s: mend that first, or make the token with --force", name, harm)
+	}
+	return nil
 }

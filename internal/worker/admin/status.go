@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ type view struct {
 	api.Status
 	snapshot *catalog.Snapshot
 	regions  []centred
+	// heard has what each of Coordinators has heard, which is nothing if it did not answer.
+	heard []enrol.Heard
 	// listed has each verifier's listing, and states its state. Serving has the listings of those in service.
 	listed, serving []api.ListingRecord
 	states          []standing.State
@@ -48,7 +51,7 @@ func (s *service) status(r *web.Request) (any, error) {
 	for i := range v.Coordinators {
 		v.Coordinators[i].SafeToStop = v.coordinatorHarm([]string{v.Coordinators[i].Name}) == ""
 	}
-	v.Zones, v.ToRedo = v.zones(), v.snapshot.ToRedo()
+	v.Zones, v.ToRedo, v.Troubles = v.zones(), v.snapshot.ToRedo(), v.troubles()
 	return v.Status, nil
 }
 
@@ -65,23 +68,37 @@ func (s *service) look(ctx context.Context) (*view, error) {
 
 	var asking sync.WaitGroup
 	coordinators := enrol.WithRole(snapshot, identity.Coordinator)
-	v.Coordinators = make([]api.CoordinatorStatus, len(coordinators))
+	v.Coordinators, v.heard = make([]api.CoordinatorStatus, len(coordinators)), make([]enrol.Heard, len(coordinators))
 	for i, node := range coordinators {
-		asking.Go(func() { v.Coordinators[i] = s.coordinatorStatus(ctx, node.Spec) })
+		asking.Go(func() { v.Coordinators[i], v.heard[i] = s.coordinatorStatus(ctx, node.Spec) })
 	}
 	replicas, err := s.Replicas.Status(ctx)
 	asking.Wait()
 	v.RunningTwice = append(ledger.Twins(replicas), s.Roster.Twins()...)
-	for _, member := range replicas.Members {
-		status := ReplicaStatus(member, replicas.Leader)
+	v.Replicas = replicasAt(snapshot, replicas)
+	return v, err
+}
+
+// replicasAt sets the ledger's members against the nodes that should be.
+func replicasAt(snapshot *catalog.Snapshot, ledgerStatus ledger.Status) (replicas []api.ReplicaStatus) {
+	for _, member := range ledgerStatus.Members {
+		status := ReplicaStatus(member, ledgerStatus.Leader)
 		if node, known := enrol.Nodes.Get(snapshot, member.Name); !known {
 			status.Problem = cmp.Or(status.Problem, "has been removed, and is still in the ledger")
 		} else if isLeaving(snapshot, node) {
 			status.Problem = "is being removed: if that lasts, run 'regioncheck replica remove' again"
 		}
-		v.Replicas = append(v.Replicas, status)
+		replicas = append(replicas, status)
 	}
-	return v, err
+	for _, node := range enrol.WithRole(snapshot, identity.Ledger) {
+		if !slices.ContainsFunc(replicas, func(r api.ReplicaStatus) bool { return r.Name == node.Spec.Name }) {
+			replicas = append(replicas, api.ReplicaStatus{
+				Name: node.Spec.Name, Address: node.Spec.Address, Outside: true,
+				Problem: "is not in the ledger: run its join again, or 'regioncheck replica replace', or remove it",
+			})
+		}
+	}
+	return replicas
 }
 
 // ReplicaStatus describes a member of a ledger with that leader.
@@ -132,31 +149,39 @@ func (s *service) verifiersAt(snapshot *catalog.Snapshot) *view {
 	return v
 }
 
-func (s *service) coordinatorStatus(ctx context.Context, spec api.NodeSpec) api.CoordinatorStatus {
-	status := s.ownStatus()
-	if spec.Name != s.Identity.Name {
-		ctx, cancel := context.WithTimeout(ctx, healthTimeout)
-		defer cancel()
-		status = api.CoordinatorStatus{}
-		if err := s.peers.Post(ctx, spec.Address, healthPath, done{}, &status); err != nil || status.Name != spec.Name {
-			status = api.CoordinatorStatus{Name: spec.Name, Problem: "does not answer"}
-		}
-	}
-	status.Address = spec.Address
-	return status
+// health is what one coordinator tells another of itself.
+type health struct {
+	api.CoordinatorStatus
+	Heard enrol.Heard `json:"heard"`
 }
 
-func (s *service) ownStatus() api.CoordinatorStatus {
-	status := api.CoordinatorStatus{Name: s.Identity.Name, Version: version.String(), Ready: true}
-	if err := s.Ready(); err != nil {
-		status.Ready, status.Problem = false, err.Error()
+func (s *service) coordinatorStatus(ctx context.Context, spec api.NodeSpec) (api.CoordinatorStatus, enrol.Heard) {
+	var h health
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	if spec.Name == s.Identity.Name {
+		h = s.ownHealth()
+	} else if err := s.peers.Post(ctx, spec.Address, healthPath, done{}, &h); err != nil || h.Name != spec.Name {
+		h = health{CoordinatorStatus: api.CoordinatorStatus{Name: spec.Name, Problem: "does not answer"}}
 	}
-	return status
+	h.Address = spec.Address
+	return h.CoordinatorStatus, h.Heard
+}
+
+func (s *service) ownHealth() health {
+	h := health{api.CoordinatorStatus{Name: s.Identity.Name, Version: version.String(), Ready: true}, s.Registry.Heard(s.Catalog.Snapshot())}
+	if err := cmp.Or(s.Ready(), s.Unreachable()); err != nil {
+		h.Ready, h.Problem = false, err.Error()
+	}
+	return h
 }
 
 func (s *service) health(r *web.Request) (any, error) {
+	if err := r.NeedCoordinator(); err != nil {
+		return nil, err
+	}
 	r.Pad()
-	return s.ownStatus(), r.NeedCoordinator()
+	return s.ownHealth(), nil
 }
 
 func (s *service) inService(r *web.Request) (any, error) {

@@ -21,7 +21,7 @@ const (
 	joinWait  = 8 * time.Second
 )
 
-var errBadToken = api.Refuse(api.CodeUnauthorized, "the join token is unknown, revoked, expired, used up or another tenant's")
+var errBadToken = api.Refuse(api.CodeUnauthorized, "the join token is unknown, revoked, expired, used up, older than a restore or another tenant's")
 
 func tokenIDOf(join *api.FleetJoin) string {
 	return scoped(join.Tenant, catalog.HashSecret(strings.TrimSpace(join.Token)))
@@ -45,6 +45,9 @@ func (s *Service) postJoin(r *web.Request) (any, error) {
 	group, place := queue.(*joinQueue).add(&join, s.joinAll)
 	select {
 	case <-group.done:
+		if group.results[place].Err == nil {
+			s.Log.Info("a server joined", "tenant", join.Tenant, "from", r.RemoteAddr)
+		}
 		return group.results[place].Value, group.results[place].Err
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
@@ -109,7 +112,7 @@ func (s *Service) saveJoins(tenant string, joins []*api.FleetJoin, results []joi
 		if err != nil {
 			return err
 		}
-		d := newDoor(c)
+		d := s.newDoor(c)
 		d.whole = true // No server is saved without its token's use.
 		for i, join := range joins {
 			results[i].Value, results[i].Err = d.admit(join)
@@ -125,12 +128,13 @@ func (s *Service) saveJoins(tenant string, joins []*api.FleetJoin, results []joi
 // door admits joins to a change. It refuses by itself any that would spoil the change for the rest.
 type door struct {
 	*change
-	keys map[string]bool
-	used map[string]api.FleetToken
+	service *Service
+	keys    map[string]bool
+	used    map[string]api.FleetToken
 }
 
-func newDoor(c *change) *door {
-	d := &door{change: c, keys: make(map[string]bool, len(c.all)), used: map[string]api.FleetToken{}}
+func (s *Service) newDoor(c *change) *door {
+	d := &door{change: c, service: s, keys: make(map[string]bool, len(c.all)), used: map[string]api.FleetToken{}}
 	for _, s := range c.all {
 		d.keys[s.Key] = true
 	}
@@ -147,7 +151,7 @@ func (d *door) admit(join *api.FleetJoin) (none api.Server, err error) {
 	switch {
 	case known && old != nil && old.Key == join.Key:
 		return old.Server, nil
-	case !known || !works(&token, d.NowMs):
+	case !known || !d.service.works(d.Snapshot(), id, &token):
 		return none, errBadToken
 	case old != nil && old.Key != "":
 		return none, api.Refuse(api.CodeConflict, "the server %s has another key: if it was rebuilt, remove it first", old.Name)

@@ -59,3 +59,19 @@ func TestALateListRevokesAJoinTokenThatHasBeenUsedSince(t *testing.T) {
 	r.redo()
 	require.ErrorContains(t, join("b"), "revoked")
 }
+
+func TestARecoveryEndsEveryJoinToken(t *testing.T) {
+	r := newRig(t)
+	join := func(token api.FleetToken, name string) error {
+		_, err := r.stranger.JoinFleet(t.Context(), api.FleetJoin{Tenant: cobalt, Token: token.Secret, Name: name, Key: r.key(name).Public().String()})
+		return err
+	}
+	token, err := r.tenant.CreateFleetToken(t.Context(), api.NewFleetToken{Placement: &denver, Uses: 1})
+	require.NoError(t, err)
+	r.store.Lose(t, func() { require.NoError(t, join(token, "a")) })
+	r.store.Recover()
+	require.ErrorContains(t, join(token, "b"), "older than a restore")
+	token, err = r.tenant.CreateFleetToken(t.Context(), api.NewFleetToken{Placement: &denver, Uses: 1})
+	require.NoError(t, err)
+	require.NoError(t, join(token, "b"))
+}

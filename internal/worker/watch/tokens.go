@@ -17,8 +17,9 @@ var tokens = catalog.NewKind[api.FleetToken]("fleettoken").WithQuota(catalog.Quo
 
 const tokenPrefix = "rcf"
 
-func works(token *api.FleetToken, nowMs int64) bool {
-	return token.UsesLeft > 0 && nowMs < token.ExpiresAt.UnixMilli()
+// works is false after a recovery, which may have lost some of the token's uses.
+func (s *Service) works(snapshot *catalog.Snapshot, id string, token *api.FleetToken) bool {
+	return token.UsesLeft > 0 && s.Ledger.NowMs() < token.ExpiresAt.UnixMilli() && !s.Catalog.RecoveredSince(tokens.RevisionOf(snapshot, id))
 }
 
 func (s *Service) postToken(r *web.Request) (any, error) {
@@ -37,7 +38,7 @@ func (s *Service) postToken(r *web.Request) (any, error) {
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		for id, old := range tokens.All(tx.Snapshot(), scoped(r.Tenant, "")) {
-			if !works(old, s.Ledger.NowMs()) {
+			if !s.works(tx.Snapshot(), id, old) {
 				tokens.Delete(tx, id)
 			}
 		}
@@ -59,8 +60,8 @@ func (s *Service) getTokens(r *web.Request) (any, error) {
 		return nil, err
 	}
 	var working []*api.FleetToken
-	for _, token := range tokens.All(snapshot, scoped(r.Tenant, "")) {
-		if works(token, s.Ledger.NowMs()) {
+	for id, token := range tokens.All(snapshot, scoped(r.Tenant, "")) {
+		if s.works(snapshot, id, token) {
 			working = append(working, token)
 		}
 	}

@@ -20,6 +20,7 @@ type Store struct {
 
 	mu      sync.Mutex
 	rev     uint64
+	floor   uint64
 	entries map[string]ledger.Entry
 }
 
@@ -28,6 +29,21 @@ func New() *Store { return &Store{entries: map[string]ledger.Entry{}} }
 
 // NowMs is as the ledger's.
 func (s *Store) NowMs() int64 { return time.Now().Add(s.Ahead).UnixMilli() }
+
+// Floor is as the ledger's.
+func (s *Store) Floor() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.floor
+}
+
+// Recover begins another history, as a restore does.
+func (s *Store) Recover() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rev++
+	s.floor = s.rev
+}
 
 // Txn is as the ledger's.
 func (s *Store) Txn(_ context.Context, txn ledger.Txn) (uint64, error) {

@@ -1,0 +1,170 @@
+package node_test
+
+import (
+	"bufio"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/client/operator"
+	"regioncheck/internal/cli/install"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/node"
+	"regioncheck/internal/pki/identity"
+)
+
+// together runs the commands at once, each through its own coordinator, and counts those that succeed.
+func (c *cluster) together(commands ...[]string) (succeeded int) {
+	codes := make([]int, len(commands))
+	var running sync.WaitGroup
+	for i, args := range commands {
+		running.Go(func() { codes[i], _, _ = c.settled(append(args, "--url", c.URLs[i])...) })
+	}
+	running.Wait()
+	return len(slices.DeleteFunc(codes, func(code int) bool { return code != 0 }))
+}
+
+func TestOfTwoStopsAtOnceThatAreSafeOnlyAloneOneIsRefused(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3, 2, 5)
+	assert.Equal(t, 1, c.together([]string{"verifiers", "drain", "v1"}, []string{"verifiers", "drain", "v3"}))
+	assert.LessOrEqual(t, c.together([]string{"replica", "remove", "l2"}, []string{"replica", "remove", "l3"}), 1)
+}
+
+func TestARemovedCoordinatorStrandsNobodyAndLosesItsOpenConnections(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 5)
+	id, _ := c.credentialsOf("c1")
+	host := c.host()
+	c.join("c2", c.must("coordinators", "add", "c2", "--address", host+":17443", "--node-address", host+":17401"))
+	c.URLs = []string{"https://" + host + ":17443"}
+	c.await("status", "c1")
+
+	conn, err := id.Dial(t.Context(), host+":17443", identity.Coordinator)
+	require.NoError(t, err)
+	defer conn.Close()
+	answers := bufio.NewReader(conn)
+	served := func() bool {
+		_, _ = io.WriteString(conn, "POST /v1/peer-health HTTP/1.1\r\nHost: c2\r\nContent-Length: 0\r\n\r\n")
+		response, err := http.ReadResponse(answers, nil)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK
+	}
+	require.True(t, served())
+
+	c.ousted = "c1"
+	c.must("coordinators", "remove", "c1")
+	for _, name := range []string{"l1", "v1", "v2", "v3", "v4", "v5"} {
+		_, state := c.credentialsOf(name)
+		assert.Contains(t, state.Cluster.Coordinators, host+":17443", name)
+	}
+	require.Eventually(t, func() bool { return !served() }, patience, tick)
+}
+
+func TestAJoinWhoseAnswerIsLostCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 0)
+	target, err := url.Parse(c.URLs[0])
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if r.Request.URL.Path == enrol.JoinPath && r.StatusCode == http.StatusOK {
+			return errors.New("lost")
+		}
+		return nil
+	}
+	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusTeapot) }
+	front := httptest.NewTLSServer(proxy)
+	defer front.Close()
+	lose := func(args ...string) {
+		code, _, _ := c.command(append(args, "--url", front.URL, "--ca", c.file(pemOf("CERTIFICATE", front.Certificate().Raw)))...)
+		require.NotZero(t, code)
+	}
+
+	require.NoError(t, os.MkdirAll(filepath.Join(c.Credentials("l2"), "lost+found"), 0o700))
+	join := []string{"join", c.Credentials("l2"), "--token-file", c.file(c.must("replica", "add", "l2", "--address", c.host()+":17400"))}
+	lose(join...)
+	c.must(join...)
+	c.run("l2")
+
+	plan := install.Plan{Nodes: []api.NodeSpec{{Name: "l3", Role: "ledger", Address: c.host() + ":17400"}}}
+	for _, node := range decoded[[]api.Node](c, "nodes", "list") {
+		plan.Nodes = append(plan.Nodes, node.NodeSpec)
+	}
+	encoded, err := json.Marshal(plan)
+	require.NoError(t, err)
+	apply := []string{"apply", c.Dir, "--plan", c.file(string(encoded))}
+	c.awaitHealth()
+	lose(apply...)
+	c.must(apply...)
+	c.run("l3")
+	c.awaitHealth()
+	assert.Contains(t, c.must(apply...), "matches the plan")
+
+	// With l3 down, the ledger cannot do without l2.
+	c.stop("l3")
+	c.refused(1, "l2 works", "join", t.TempDir(), "--token-file", c.file(c.must("replica", "replace", "l2")))
+}
+
+func pemOf(kind string, der []byte) string {
+	return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
+}
+
+func TestACoordinatorWithAnExpiredPublicCertificateCountsForNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 2, 0)
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	expired := &x509.Certificate{NotAfter: time.Now().Add(-time.Hour)}
+	cert, err := x509.CreateCertificate(rand.Reader, expired, expired, &key.PublicKey, key)
+	require.NoError(t, err)
+	private, err := x509.MarshalPKCS8PrivateKey(key)
+	require.NoError(t, err)
+	c.stop("c2")
+	c.runWith("c2", node.Config{Credentials: c.Credentials("c2"), TLSCert: c.file(pemOf("CERTIFICATE", cert)), TLSKey: c.file(pemOf("PRIVATE KEY", private))})
+	require.Eventually(t, func() bool {
+		_, stdout, _ := c.command("status", "--url", c.URLs[0])
+		return strings.Contains(stdout, "--tls-cert")
+	}, patience, tick)
+	c.refused(3, "no coordinator would be ready", "status", "c1", "--url", c.URLs[0])
+}
+
+func TestAVerifierThatCannotListenLearnsTheCorrection(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 5)
+	c.stop("v1")
+	_, state := c.credentialsOf("v1")
+	taken, err := new(net.ListenConfig).ListenPacket(t.Context(), "udp", state.Spec.Address)
+	require.NoError(t, err)
+	defer taken.Close()
+	state.Spec.Address = c.host() + ":17402"
+	require.NoError(t, operator.For(c.client(c.AdminKey)).EditNode(t.Context(), state.Spec))
+	c.run("v1")
+	c.awaitHealth()
+}
