@@ -263,7 +263,8 @@ func TestAListThatArrivesLateRevokesWhateverHasChangedSince(t *testing.T) {
 	o.startAll()
 
 	require.NotContains(t, o.must("nodes list"), "v6")
-	require.Regexp(t, keys.Keys[1].ID+` +signing +revoked(?s:.*)sealing +staged(?s:.*)`+lost.Keys[3].ID+` +signing +active`, o.must("keys list"))
+	// The key that was staged since the restore is kept, and revoked: the recovery key that has now been replaced could read it.
+	require.Regexp(t, keys.Keys[1].ID+` +signing +revoked(?s:.*)sealing +revoked(?s:.*)`+lost.Keys[3].ID+` +signing +active`, o.must("keys list"))
 	o.refused("not this cluster's recovery key", "api-keys recover --recovery-key old/recovery.key")
 	require.Regexp(t, `"least_age_days": *30`, o.must("audit holds list --json --tenant northline"))
 	require.Regexp(t, `"subject_rate": *7,(?s:.*)"retention_days": *3653`, o.must("tenants list --json"))
