@@ -80,6 +80,7 @@ Exit codes:
 		workerCommand(),
 		parseUploadCommand(),
 	)
+	readDecimal(root)
 	return root
 }
 

@@ -36,8 +36,8 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 	if err := cmp.Or(err, failure); err != nil {
 		return record.Case{}, err
 	}
-	if _, err := c.Roster.NoLater(c.Ledger.Now().Ms); err != nil { // The verdict would be saved at that time.
-		return record.Case{}, web.Unavailable(err.Error())
+	if err := c.admitDate(ctx); err != nil {
+		return record.Case{}, err
 	}
 	if slices.ContainsFunc(rec.Measurements, func(w record.Measurement) bool { return w.Health == api.DiscardDown }) {
 		if err := c.mayBlame(rec, wasReady); err != nil {

@@ -43,6 +43,7 @@ type Ledger interface {
 type Roster interface {
 	Ready() bool
 	NoLater(dateMs int64) (int64, error)
+	DateMs() int64
 	Verifier(name string) roster.Verifier
 	RollCall(names []string, done func(silent []string, err error))
 }

@@ -1,6 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
+	"context"
+	"time"
+
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 )
@@ -15,4 +19,13 @@ func (c *Coordinator) now() (ledger.Instant, error) {
 		return now, web.Unavailable(err.Error())
 	}
 	return now, nil
+}
+
+// admitDate returns nil if a verdict may be saved at the ledger's time. One that is dated early must not expire early.
+func (c *Coordinator) admitDate(ctx context.Context) error {
+	nowMs := c.Ledger.Now().Ms
+	if _, err := c.Roster.NoLater(nowMs); err != nil {
+		return web.Unavailable(err.Error())
+	}
+	return c.Catalog.NoteDate(ctx, time.UnixMilli(nowMs), time.UnixMilli(cmp.Or(c.Roster.DateMs(), time.Now().UnixMilli())))
 }

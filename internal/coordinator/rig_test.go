@@ -134,12 +134,14 @@ func codeOf(err error) api.Code {
 type fakeRoster struct {
 	unready    atomic.Bool
 	dateErr    error
+	dateMs     int64
 	onRollCall func(names []string) (silent []string, err error)
 	verifiers  map[string]*fakeVerifier
 }
 
 func (r *fakeRoster) Ready() bool                          { return !r.unready.Load() }
 func (r *fakeRoster) NoLater(dateMs int64) (int64, error)  { return dateMs, r.dateErr }
+func (r *fakeRoster) DateMs() int64                        { return r.dateMs }
 func (r *fakeRoster) Verifier(name string) roster.Verifier { return r.verifiers[name] }
 
 func (r *fakeRoster) RollCall(names []string, done func([]string, error)) {

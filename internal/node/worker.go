@@ -146,7 +146,7 @@ func (w *worker) routes(p *parts) (*web.Router, []func(context.Context)) {
 	audit.Mount(router, audit.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring})
 	servers := watch.New(watch.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Log: w.Log})
 	servers.Mount(router)
-	removals := &removal.Service{Ledger: p.ledger, Catalog: p.catalog, Forget: servers.Forget, WatchedSince: servers.WatchedSince, Log: w.Log}
+	removals := &removal.Service{Ledger: p.ledger, Catalog: p.catalog, DateMs: w.dateMs, Forget: servers.Forget, WatchedSince: servers.WatchedSince, Log: w.Log}
 	removals.Mount(router)
 	admin.MountRegions(router, admin.Config{Catalog: p.catalog, Program: program, Log: w.Log})
 	console.Mount(router, console.Config{Ledger: p.ledger, Catalog: p.catalog})
@@ -178,6 +178,9 @@ func (w *worker) setKeys(p *parts, snapshot *catalog.Snapshot) error {
 	}
 	return errors.Join(w.keeper.reload(), p.setKeys(snapshot))
 }
+
+// dateMs errs early, by the age of the news.
+func (w *worker) dateMs() int64 { return w.latest.Load().DateMs }
 
 func (w *worker) noLater(dateMs int64) (int64, error) {
 	told := w.latest.Load()

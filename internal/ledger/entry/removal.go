@@ -27,7 +27,7 @@ type Removal struct {
 	Subject [32]byte `json:"subject_hash,omitzero"`
 	After   uint64   `json:"after,omitzero"`
 	UpTo    uint64   `json:"up_to"`
-	// KeptFromMs is set by a least age. It ends an erasure among the verdicts that are set aside, which have no numbers.
+	// KeptFromMs is set by a least age or a retention period. It ends the removal among the verdicts that are set aside, which have no numbers.
 	KeptFromMs int64 `json:"kept_from_ms,omitzero"`
 	// Chain is that of an expiry's last verdict.
 	Chain [32]byte `json:"chain,omitzero"`

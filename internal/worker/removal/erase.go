@@ -36,6 +36,7 @@ type Ledger interface {
 	Read(ctx context.Context, query ledger.Query) (ledger.Page, error)
 	Latest(ctx context.Context, query ledger.Query) (ledger.Page, error)
 	Status(ctx context.Context) (ledger.Status, error)
+	Scan(ctx context.Context, keys ledger.Range) (ledger.Rows, error)
 	NowMs() int64
 }
 
@@ -43,6 +44,8 @@ type Ledger interface {
 type Service struct {
 	Ledger  Ledger
 	Catalog *catalog.Catalog
+	// DateMs returns the date by most verifiers' clocks, or 0 if too few are up.
+	DateMs func() int64
 	// Forget deletes what the catalog holds of a subject, or refuses its erasure.
 	Forget func(ctx context.Context, tx *catalog.Tx, tenant, subject string) error
 	// WatchedSince reports whether a subject has been a watched server at any time since then.
@@ -85,7 +88,10 @@ func (s *Service) erase(r *web.Request) (any, error) {
 			return nil, api.Refuse(api.CodeConflict, "that subject has the hold %s, and cannot be erased until that is removed", hold.ID)
 		}
 		policy, _ := policies.Read(tx, r.Tenant)
-		now := earlier(time.UnixMilli(s.Ledger.NowMs()), time.Now())
+		now, err := s.now()
+		if err != nil && policy.LeastAgeDays > 0 {
+			return nil, err
+		}
 		erasure, err := s.cover(r.Context(), r.Tenant, wanted.Subject, policy.LeastAgeDays, now)
 		if err != nil {
 			return nil, err
@@ -94,7 +100,7 @@ func (s *Service) erase(r *web.Request) (any, error) {
 		removals.Put(tx, erasure.Name(), erasure)
 		// A server's enrolments stay for as long as any of its verdicts may.
 		stay := erasure.Kept > 0 && policy.LeastAgeDays > 0
-		if !stay && policy.LeastAgeDays > 0 && !erasure.Counted { // In a long log no count ever ends.
+		if !stay && policy.LeastAgeDays > 0 { // It may have been silent, and in a long log no count ever ends.
 			stay, err = s.WatchedSince(r.Context(), tx, r.Tenant, wanted.Subject, time.UnixMilli(erasure.KeptFromMs).Add(-lastVerdictTime))
 		}
 		if !stay && err == nil {
@@ -107,15 +113,14 @@ func (s *Service) erase(r *web.Request) (any, error) {
 // cover returns an erasure of those of a subject's verdicts that are old enough, with as much of their count as is quick to find.
 func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDays uint32, now time.Time) (ledger.Removal, error) {
 	head, err := s.Ledger.Head(ctx, tenant)
-	last, keptFromMs := ledger.Saved{Seq: head.Seq}, int64(0)
+	b := bound{last: ledger.Saved{Seq: head.Seq}}
 	if err == nil && leastAgeDays > 0 {
-		keptFromMs = max(now.Add(-time.Duration(leastAgeDays)*day).UnixMilli(), 1)
-		last, err = s.lastBefore(ctx, tenant, head, time.UnixMilli(keptFromMs))
+		b, err = s.boundAt(ctx, tenant, head, now.Add(-time.Duration(leastAgeDays)*day))
 	}
 	if err != nil {
 		return ledger.Removal{}, err
 	}
-	erasure := ledger.Removal{Tenant: tenant, Subject: entry.SubjectHash(tenant, subject), UpTo: last.Seq, KeptFromMs: keptFromMs}
+	erasure := ledger.Removal{Tenant: tenant, Subject: entry.SubjectHash(tenant, subject), UpTo: b.last.Seq, KeptFromMs: b.keptFromMs}
 	ctx, cancel := context.WithTimeout(ctx, countTime)
 	defer cancel()
 	for query := (ledger.Query{Tenant: tenant, Subject: subject, After: head.Seq + 1}); !erasure.Counted; {

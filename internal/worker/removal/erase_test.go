@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/x509"
+	"log/slog"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
@@ -29,6 +30,7 @@ type rig struct {
 	eraser, holder *client.Client
 	forgotten      atomic.Int64
 	hidden, absent atomic.Bool
+	undated        atomic.Bool
 }
 
 // Latest fails in the archive while hidden is set.
@@ -61,6 +63,14 @@ func newRigOn(t *testing.T, c *ledger.Client, store catalog.Store) *rig {
 		r.forgotten.Add(1)
 		return nil
 	}}
+	r.service.Log = slog.New(slog.DiscardHandler)
+	r.service.WatchedSince = func(context.Context, *catalog.Tx, string, string, time.Time) (bool, error) { return false, nil }
+	r.service.DateMs = func() int64 {
+		if r.undated.Load() {
+			return 0
+		}
+		return time.Now().UnixMilli()
+	}
 	go r.service.Catalog.Follow(t.Context())
 	router := web.NewRouter(r.service.Catalog)
 	r.service.Mount(router)
@@ -221,4 +231,15 @@ func TestALateListHoldsWhateverHasBeenHeldAndReleasedSince(t *testing.T) {
 	require.Equal(t, api.Holds{LeastAgeDays: 30, Holds: []api.Hold{lost}}, held)
 	_, err = r.eraser.Erase(t.Context(), "alice")
 	require.ErrorContains(t, err, lost.ID)
+}
+
+func TestALeastAgeKeepsTheEnrolmentsOfAServerThatHasNoVerdict(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.service.WatchedSince = func(context.Context, *catalog.Tx, string, string, time.Time) (bool, error) { return true, nil }
+	_, err := r.holder.SetLeastAge(t.Context(), 2)
+	require.NoError(t, err)
+	_, err = r.eraser.Erase(t.Context(), "silent")
+	require.NoError(t, err)
+	require.Zero(t, r.forgotten.Load())
 }

@@ -9,6 +9,7 @@ import (
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 )
 
 const (
@@ -21,36 +22,39 @@ const (
 func (s *Service) Run(ctx context.Context) {
 	done := map[string]time.Time{}
 	for sleep.For(ctx, lookEvery/2+rand.N(lookEvery)) == nil {
-		snapshot := s.Catalog.Snapshot()
-		// Revisions go on from the time of a restore or a force, in microseconds.
-		restored := time.UnixMicro(int64(catalog.Tenants.Revision(snapshot)))
-		for name, tenant := range catalog.Tenants.All(snapshot, "") {
-			before := cutOff(tenant, restored, time.UnixMilli(s.Ledger.NowMs()), time.Now())
-			if before.IsZero() || before.Equal(done[name]) {
-				continue
-			}
-			if err := s.expire(ctx, name, *tenant, before); err == nil {
+		s.expireAll(ctx, done)
+	}
+}
+
+// expireAll leaves out a tenant whose cut-off is in done, and adds those that it finishes.
+func (s *Service) expireAll(ctx context.Context, done map[string]time.Time) {
+	now, err := s.now()
+	if err == nil && time.UnixMilli(max(s.DateMs(), time.Now().UnixMilli())).Sub(now) <= catalog.MisdatedBy {
+		err = s.Catalog.SettleDates(ctx, now)
+	}
+	snapshot := s.Catalog.Snapshot()
+	// Revisions go on from the time of a restore or a force, in microseconds.
+	restored := time.UnixMicro(int64(catalog.Tenants.Revision(snapshot)))
+	for name, tenant := range catalog.Tenants.All(snapshot, "") {
+		failure := err
+		if before := cutOff(tenant, restored, now); err == nil && !before.IsZero() && !before.Equal(done[name]) {
+			if failure = s.expire(ctx, name, *tenant, before); failure == nil {
 				done[name] = before
-			} else if ctx.Err() == nil && !errors.Is(err, errHeld) {
-				s.Log.Warn("cannot end the retention of old verdicts", "tenant", name, "error", err)
 			}
+		}
+		if failure != nil && tenant.RetentionDays != 0 && ctx.Err() == nil && !errors.Is(failure, errHeld) {
+			s.Log.Warn("cannot end the retention of old verdicts", "tenant", name, "error", failure)
 		}
 	}
 }
 
 // cutOff returns the midnight before which a tenant's verdicts have expired, or zero if none may. Nothing
-// undoes an expiry, so it takes the earlier of two clocks, and leaves a day to correct a period that is new,
-// or that a restore has brought back.
-func cutOff(tenant *catalog.Tenant, restored, ledgerTime, wallTime time.Time) time.Time {
-	now := earlier(ledgerTime, wallTime)
+// undoes an expiry, so it leaves a day to correct a period that is new, or that a restore has brought back.
+func cutOff(tenant *catalog.Tenant, restored, now time.Time) time.Time {
 	if tenant.RetentionDays == 0 || now.Sub(tenant.RetentionSet) < day || now.Sub(restored) < day {
 		return time.Time{}
 	}
 	return now.Truncate(day).AddDate(0, 0, -int(tenant.RetentionDays))
-}
-
-func earlier(ledgerTime, wallTime time.Time) time.Time {
-	return time.UnixMilli(min(ledgerTime.UnixMilli(), wallTime.UnixMilli())).UTC()
 }
 
 var errHeld = errors.New("the tenant has a hold")
@@ -63,11 +67,19 @@ func (s *Service) expire(ctx context.Context, name string, tenant catalog.Tenant
 	if err != nil {
 		return err
 	}
-	last, err := s.lastBefore(ctx, name, head, before)
-	if err != nil || last.Seq <= head.Expired {
+	b, err := s.boundAt(ctx, name, head, before)
+	if err != nil {
 		return err
 	}
-	expiry := ledger.Removal{ID: before.Format(time.DateOnly), Tenant: name, After: head.Expired, UpTo: last.Seq, Chain: last.Chain, AtMs: s.Ledger.NowMs()}
+	if b.last.Seq <= head.Expired {
+		if due, err := s.setAsideBefore(ctx, name, b.keptFromMs); !due {
+			return err
+		}
+		b.last = ledger.Saved{Seq: head.Expired, Chain: head.ExpiredChain}
+	}
+	expiry := ledger.Removal{
+		ID: before.Format(time.DateOnly), Tenant: name, After: head.Expired, UpTo: b.last.Seq, Chain: b.last.Chain, KeptFromMs: b.keptFromMs, AtMs: s.Ledger.NowMs(),
+	}
 	return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
 		if _, held := firstHold(tx, name, name+"/"); held {
 			return errHeld // Only the start of a log can expire, and the subject may be there.
@@ -80,23 +92,20 @@ func (s *Service) expire(ctx context.Context, name string, tenant catalog.Tenant
 	})
 }
 
-// lastBefore returns the number and chain of the verdict before a tenant's first that is not from before a time, or the zero value.
-func (s *Service) lastBefore(ctx context.Context, tenant string, head ledger.Head, before time.Time) (ledger.Saved, error) {
-	kept, err := first(ctx, s.Ledger.Read, ledger.Query{Tenant: tenant, FromMs: max(before.UnixMilli(), 1)})
-	if err != nil || kept.Seq == 0 {
-		return ledger.Saved{Seq: head.Seq, Chain: head.Chain}, err
-	}
-	return first(ctx, s.Ledger.Latest, ledger.Query{Tenant: tenant, After: kept.Seq})
-}
-
-// first returns the first verdict that a query selects, or the zero value.
-func first(ctx context.Context, read func(context.Context, ledger.Query) (ledger.Page, error), query ledger.Query) (ledger.Saved, error) {
-	for query.Limit = 1; ; {
-		page, err := read(ctx, query)
-		if len(page.Saved) > 0 {
-			return page.Saved[0], err
-		} else if query.After = page.Next; err != nil || !page.More {
-			return ledger.Saved{}, err
+// setAsideBefore reports whether the tenant has a verdict from before a time that a recovery has set aside.
+func (s *Service) setAsideBefore(ctx context.Context, tenant string, timeMs int64) (bool, error) {
+	prefix := entry.SetAsidePrefix(tenant)
+	for keys := (ledger.Range{From: prefix, To: prefix + ledger.LastKey}); keys.From != ""; {
+		page, err := s.Ledger.Scan(ctx, keys)
+		if err != nil {
+			return false, err
 		}
+		for _, e := range page.Entries {
+			if aside, err := entry.DecodeSetAside(e.Value); err != nil || aside.TimeMs < timeMs {
+				return err == nil, err
+			}
+		}
+		keys.From = page.Next
 	}
+	return false, nil
 }

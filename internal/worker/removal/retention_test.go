@@ -8,20 +8,81 @@ import (
 
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/protocol/wire"
 )
 
 func TestNothingExpiresByDefaultTooSoonOrByOneClock(t *testing.T) {
 	now := time.Date(2027, 3, 10, 15, 0, 0, 0, time.UTC)
-	month, late := &catalog.Tenant{RetentionDays: 30, RetentionSet: now.Add(-day)}, now.AddDate(10, 0, 0)
-	want := time.Date(2027, 2, 8, 0, 0, 0, 0, time.UTC)
-	for _, clocks := range [][2]time.Time{{now, now}, {late, now}, {now, late}} {
-		require.Equal(t, want, cutOff(month, time.Time{}, clocks[0], clocks[1]))
+	month := &catalog.Tenant{RetentionDays: 30, RetentionSet: now.Add(-day)}
+	require.Equal(t, time.Date(2027, 2, 8, 0, 0, 0, 0, time.UTC), cutOff(month, time.Time{}, now))
+	require.Zero(t, cutOff(month, time.Time{}, now.Add(-time.Second)), "the period is less than a day old")
+	require.Zero(t, cutOff(month, now.Add(-time.Hour), now), "the ledger has just been restored")
+	require.Zero(t, cutOff(&catalog.Tenant{}, time.Time{}, now.AddDate(10, 0, 0)))
+
+	early, late := time.Now().Add(-day).UnixMilli(), time.Now().AddDate(10, 0, 0).UnixMilli()
+	for _, clocks := range [][2]int64{{late, early}, {early, late}, {late, late}} {
+		got, err := (&Service{Ledger: stopped{nowMs: clocks[0]}, DateMs: func() int64 { return clocks[1] }}).now()
+		require.NoError(t, err)
+		require.WithinDuration(t, time.UnixMilli(min(clocks[0], clocks[1], time.Now().UnixMilli())), got, time.Minute)
 	}
-	require.Zero(t, cutOff(month, time.Time{}, now.Add(-time.Second), now), "the period is less than a day old")
-	require.Zero(t, cutOff(month, now.Add(-time.Hour), now, now), "the ledger has just been restored")
-	require.Zero(t, cutOff(&catalog.Tenant{}, time.Time{}, late, late))
+}
+
+type stopped struct {
+	Ledger
+	nowMs int64
+}
+
+func (s stopped) NowMs() int64 { return s.nowMs }
+
+func TestNothingExpiresUntilTheVerifiersConfirmTheDate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	require.NoError(t, r.service.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		catalog.Tenants.Put(tx, "north", catalog.Tenant{RetentionDays: 30})
+		return nil
+	}))
+	done := map[string]time.Time{}
+	r.undated.Store(true)
+	r.service.expireAll(t.Context(), done)
+	require.Empty(t, done)
+	r.undated.Store(false)
+	r.service.expireAll(t.Context(), done)
+	require.Contains(t, done, "north")
+}
+
+func TestAVerdictThatWasDatedEarlyIsKeptForItsWholePeriod(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	dated := time.UnixMilli(r.save(t, "alice").TimeMs)
+	require.NoError(t, r.service.Catalog.NoteDate(t.Context(), dated, dated.Add(4000*day)))
+	whole := func(after time.Duration) int {
+		require.NoError(t, r.service.expire(t.Context(), "north", catalog.Tenant{}, dated.Add(after)))
+		return r.whole(t, "alice")
+	}
+	require.Equal(t, 1, whole(50*day))
+	erasure, err := r.service.cover(t.Context(), "north", "alice", 2, dated.Add(40*day))
+	require.NoError(t, err)
+	require.Zero(t, erasure.UpTo, "a least age keeps it too")
+
+	require.NoError(t, r.service.Catalog.SettleDates(t.Context(), dated.Add(40*day)))
+	require.Equal(t, []int{1, 0}, []int{whole(39 * day), whole(41 * day)})
+}
+
+func TestVerdictsThatAreSetAsideExpireThoughNoOtherDoes(t *testing.T) {
+	t.Parallel()
+	r, savedAt := newRig(t), time.Now().Add(-10*day)
+	aside, err := entry.SetAsideOf(&ledger.Proposal{Tenant: "north", Subject: "alice"}, savedAt.UnixMilli())
+	require.NoError(t, err)
+	_, err = r.Txn(t.Context(), ledger.Txn{Put: []ledger.KV{aside}})
+	require.NoError(t, err)
+	for days, left := range []int{1, 0} {
+		require.NoError(t, r.service.expire(t.Context(), "north", catalog.Tenant{}, savedAt.AddDate(0, 0, days)))
+		rows, err := r.Scan(t.Context(), ledger.Range{From: aside.Key, To: aside.Key + ledger.LastKey})
+		require.NoError(t, err)
+		require.Len(t, rows.Entries, left)
+	}
 }
 
 func TestOnlyTheTenantsVerdictsFromBeforeTheCutOffExpire(t *testing.T) {
