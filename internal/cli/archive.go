@@ -30,13 +30,14 @@ func (a *app) takeArchiveCommand() *cobra.Command {
 		Short: "Let a restored or forced ledger write to the archive",
 		Long: `Let a restored or forced ledger write to the archive, which it only reads until then. The ledger that had
 it can then no longer write there, and this one's erasures and expiries apply to it for good. So never
-run this in a rehearsal. Without --yes, it only says who has the archive.`,
+run this in a rehearsal or a clone. It refuses another cluster's archive. Without --yes, it only says who has the archive.`,
 		Example: "  regioncheck replica take-archive --credentials /var/lib/regioncheck-ledger --archive https://s3.example.com/verdicts --yes",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), takeArchivePatience)
 		defer cancel()
-		bucket, held, history, err := archiveAndClaim(ctx, address, replicas)
+		bucket, held, leader, err := archiveAndClaim(ctx, address, replicas)
+		history := leader.History
 		if err != nil {
 			return err
 		} else if !yes {
@@ -46,13 +47,10 @@ run this in a rehearsal. Without --yes, it only says who has the archive.`,
 			}
 			return &exitError{code: exitNo, message: fmt.Sprintf("the archive belongs to %s, and this one comes from %v: add --yes to take it over", holder, history)}
 		}
-		if held.Turn == 0 || held.History != history { // A new turn would forget how far the purging has come.
-			held, err = pack.Claim{Turn: held.Turn + 1, History: history}.Make(ctx, bucket)
-		}
-		if err != nil {
+		if err := backup.TakeArchive(ctx, replicas, leader, bucket); err != nil {
 			return err
-		} else if held.History != history {
-			return errors.New("another ledger has taken the archive meanwhile")
+		} else if err := awaitTakeOver(ctx, replicas); err != nil {
+			return err
 		}
 		return a.say(cmd, map[string]entry.History{"history": history}, "The archive now belongs to this ledger, which comes from %v.\n"+
 			"Next, 'regioncheck replica stray-packs' finds what the lost history left there.", history)
@@ -69,8 +67,8 @@ func (a *app) strayPacksCommand() *cobra.Command {
 	command := asReplica(&cobra.Command{
 		Use:   "stray-packs --archive URL",
 		Short: "List or delete the archive's packs that no replica names",
-		Long: `List the archive's packs that no replica names, such as those that a restore or a force lost. No erasure or
-expiry reaches them, but they may be the only copy of lost verdicts, or be needed by an earlier backup.
+		Long: `List the archive's packs that no replica names, such as those that a restore or a force lost. Erasures and
+expiries apply to them too. They may be the only copy of lost verdicts, or be needed by an earlier backup.
 Every replica must be up. The exit code is 3 if any is left, and 4 if --delete must wait until the
 replicas have packed all that the ledger recovered.`,
 		Example: "  regioncheck replica stray-packs --credentials /var/lib/regioncheck-ledger --archive https://s3.example.com/verdicts",
@@ -78,7 +76,8 @@ replicas have packed all that the ledger recovered.`,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), store.WholePackTimeout)
 		defer cancel()
-		bucket, held, history, err := archiveAndClaim(ctx, address, replicas)
+		bucket, held, leader, err := archiveAndClaim(ctx, address, replicas)
+		history := leader.History
 		if err != nil {
 			return err
 		} else if held.Turn == 0 || held.History != history {
@@ -110,40 +109,54 @@ replicas have packed all that the ledger recovered.`,
 	return command
 }
 
-// archiveAndClaim also returns the ledger's own history.
-func archiveAndClaim(ctx context.Context, address string, replicas *ledger.Client) (bucket pack.Archive, held pack.Claim, own entry.History, err error) {
+// archiveAndClaim also returns the ledger's leader. It refuses another cluster's archive.
+func archiveAndClaim(ctx context.Context, address string, replicas *ledger.Client) (bucket pack.Archive, held pack.Claim, leader ledger.Member, err error) {
 	if bucket, err = archive.New(address); err == nil && bucket == nil {
 		err = usageErrorf("--archive needs the replicas' URL")
 	}
 	if err == nil {
-		own, err = leadersHistory(ctx, replicas)
+		leader, err = presentLeader(ctx, replicas)
 	}
 	if err == nil {
-		held, err = pack.ReadClaim(ctx, bucket)
+		held, err = backup.CheckOwner(ctx, replicas, leader, bucket)
 	}
-	return bucket, held, own, err
+	return bucket, held, leader, err
 }
 
-// A statusSource is the part of a ledger's client that leadersHistory needs.
+const askEvery = 100 * time.Millisecond
+
+// awaitTakeOver returns once no replica asks for take-archive.
+func awaitTakeOver(ctx context.Context, replicas statusSource) error {
+	for {
+		status, err := replicas.Status(ctx)
+		if i := slices.IndexFunc(status.Members, func(m ledger.Member) bool { return strings.Contains(m.ArchiveProblem, store.TakeOver) }); i >= 0 {
+			err = fmt.Errorf("the claim is made, but %s does not see it: check that this is its --archive", status.Members[i].Name)
+		}
+		if err == nil || sleep.For(ctx, askEvery) != nil {
+			return err
+		}
+	}
+}
+
+// A statusSource is the part of a ledger's client that presentLeader needs.
 type statusSource interface {
 	Applied(context.Context) (uint64, error)
 	Status(context.Context) (ledger.Status, error)
 }
 
-// leadersHistory waits for a leader that has applied the log up to the present. The lead can pass to a replica
+// presentLeader waits for a leader that has applied the log up to the present. The lead can pass to a replica
 // that is still applying older entries, and that one would name the history from before a force or a restore.
-func leadersHistory(ctx context.Context, replicas statusSource) (entry.History, error) {
-	const askEvery = 100 * time.Millisecond
+func presentLeader(ctx context.Context, replicas statusSource) (ledger.Member, error) {
 	present, err := replicas.Applied(ctx)
 	for ; err == nil; err = sleep.For(ctx, askEvery) {
 		status, err := replicas.Status(ctx)
 		leader := slices.IndexFunc(status.Members, func(m ledger.Member) bool { return m.Name == status.Leader })
 		if err != nil || leader < 0 {
-			return 0, errors.Join(errors.New("the ledger has no leader"), err)
+			return ledger.Member{}, errors.Join(errors.New("the ledger has no leader"), err)
 		}
 		if m := status.Members[leader]; m.Applied >= present {
-			return m.History, nil
+			return m, nil
 		}
 	}
-	return 0, err
+	return ledger.Member{}, err
 }

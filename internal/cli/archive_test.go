@@ -27,7 +27,7 @@ func (l *catchingUp) Status(context.Context) (ledger.Status, error) {
 }
 
 func TestTheArchiveIsNotTakenForAHistoryThatANewLeaderIsStillApplying(t *testing.T) {
-	if got, err := leadersHistory(t.Context(), &catchingUp{}); got != afterForce || err != nil {
-		t.Errorf("got history %d and %v, want %d", got, err, afterForce)
+	if got, err := presentLeader(t.Context(), &catchingUp{}); got.History != afterForce || err != nil {
+		t.Errorf("got history %d and %v, want %d", got.History, err, afterForce)
 	}
 }

@@ -51,22 +51,36 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 		})
 	})
 	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive, if they have one")
-	command.AddCommand(a.backupAuditCommand(), a.backupListsCommand(), &cobra.Command{
+	command.AddCommand(a.backupAuditCommand(), a.backupListsCommand(), a.backupCheckCommand())
+	return command
+}
+
+func (a *app) backupCheckCommand() *cobra.Command {
+	var address string
+	command := &cobra.Command{
 		Use:     "check FOLDER",
 		Short:   "Read a whole backup against its checksums",
+		Long:    "Read a whole backup against its checksums. With --archive it also reads every archived pack that a restore needs.",
 		Example: "  regioncheck backup check /mnt/backup/ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			store, err := archive.New(address)
+			if err != nil {
+				return err
+			}
 			report := progress(cmd)
-			entries, err := backup.Check(cmd.Context(), vfs.Default, args[0], func(done, total uint64) {
+			checked, err := backup.Check(cmd.Context(), vfs.Default, args[0], store, func(done, total uint64) {
 				report("checked %d of %d entries", done, total)
 			})
 			if err != nil {
 				return err
+			} else if checked.Unread > 0 {
+				return a.say(cmd, checked, "The folder is good, but a restore also needs %d packs in the archive. Add --archive to check those.", checked.Unread)
 			}
-			return a.say(cmd, map[string]uint64{"entries": entries}, "All %d entries are good.", entries)
+			return a.say(cmd, checked, "All %d entries are good.", checked.Entries)
 		},
-	})
+	}
+	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive, if they have one")
 	return command
 }
 

@@ -39,7 +39,7 @@ func TestABackupTurnsToAnotherReplicaAtADamagedEntry(t *testing.T) {
 	}
 	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
 	require.NoError(t, err)
-	entries, err := backup.Check(t.Context(), tape, "/backup", quietly)
+	checked, err := backup.Check(t.Context(), tape, "/backup", nil, quietly)
 	require.NoError(t, err)
-	require.Equal(t, taken.Entries, entries)
+	require.Equal(t, taken.Entries, checked.Entries)
 }

@@ -193,9 +193,9 @@ func TestABackupFollowsThePacksAndIsRestored(t *testing.T) {
 			taken, err := backup.Take(t.Context(), operator, tape, "/backup", archive, quietly)
 			require.NoError(t, err)
 			tape = tape.CrashClone(vfs.CrashCloneCfg{})
-			entries, err := backup.Check(t.Context(), tape, "/backup", quietly)
+			checked, err := backup.Check(t.Context(), tape, "/backup", nil, quietly)
 			require.NoError(t, err)
-			require.Equal(t, taken.Entries, entries)
+			require.Equal(t, taken.Entries, checked.Entries)
 		}
 		take()
 		outgrow(t, cluster) // the backup falls behind the snapshot
@@ -228,7 +228,7 @@ func TestABackupFollowsThePacksAndIsRestored(t *testing.T) {
 
 		if archive == nil {
 			require.NoError(t, tape.Remove("/backup/packs/"+snap.Packs[0].Name()))
-			_, err = backup.Check(t.Context(), tape, "/backup", quietly)
+			_, err = backup.Check(t.Context(), tape, "/backup", nil, quietly)
 			require.ErrorContains(t, err, "the backup is damaged")
 		}
 	})

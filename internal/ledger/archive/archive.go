@@ -13,6 +13,8 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/encrypt"
@@ -21,10 +23,20 @@ import (
 	"regioncheck/internal/ledger/pack"
 )
 
+// These keep an answer that stalls from holding up its caller for ever. A listing has many pages.
+const (
+	requestTimeout = time.Minute
+	listTimeout    = 3 * time.Minute
+)
+
 type bucket struct {
 	client       minio.Core
 	name, prefix string
 	encryption   encrypt.ServerSide
+	// versioned is set once the store has named a version.
+	versioned atomic.Bool
+	// patience bounds a request that moves little data.
+	patience time.Duration
 }
 
 // New returns the archive at https://HOST/BUCKET or https://HOST/BUCKET/PREFIX, or nil for an empty
@@ -37,7 +49,7 @@ func New(address string) (pack.Archive, error) {
 	if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" || u.User != nil {
 		return nil, errors.New("an archive is named https://HOST/BUCKET or https://HOST/BUCKET/PREFIX, with no key in it")
 	}
-	b := new(bucket)
+	b := &bucket{patience: requestTimeout}
 	b.name, b.prefix, _ = strings.Cut(strings.Trim(u.Path, "/"), "/")
 	if err := s3utils.CheckValidBucketName(b.name); err != nil {
 		return nil, fmt.Errorf("the archive's address must have a bucket after its host: %w", err)
@@ -74,6 +86,9 @@ func encryption(query string) (encrypt.ServerSide, error) {
 	return nil, errors.New("the archive's address may end only in ?sse=AES256, ?sse=aws:kms or ?sse=aws:kms&kms-key=ID")
 }
 
+// String returns the archive's address.
+func (b *bucket) String() string { return b.client.EndpointURL().JoinPath(b.name, b.prefix).String() }
+
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
 func (b *bucket) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
@@ -91,6 +106,8 @@ func (b *bucket) Open(ctx context.Context, name string) (io.ReaderAt, int64, err
 }
 
 func (b *bucket) List(ctx context.Context, prefix string) (names []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
 	for found := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(prefix)}) {
 		if found.Err != nil {
 			return nil, unreachable(found.Err)
@@ -100,18 +117,38 @@ func (b *bucket) List(ctx context.Context, prefix string) (names []string, _ err
 	return names, ctx.Err() // A listing that is cut short just ends.
 }
 
+func (b *bucket) ListVersions(ctx context.Context, prefix string) (names []string, _ error) {
+	kept, err := b.eachVersion(ctx, prefix, func(found minio.ObjectInfo) { names = append(names, path.Base(found.Key)) })
+	if err == nil && !kept {
+		return b.List(ctx, prefix)
+	}
+	return names, err
+}
+
 func (b *bucket) Earlier(ctx context.Context, name string) (earlier []pack.Version, _ error) {
-	for found := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(name), WithVersions: true}) {
-		switch {
-		case minio.ToErrorResponse(found.Err).StatusCode == http.StatusNotImplemented:
-			return nil, nil // The store keeps no versions.
-		case found.Err != nil:
-			return nil, fmt.Errorf("list its versions, which needs s3:ListBucketVersions: %w", unreachable(found.Err))
-		case found.Key == b.key(name) && !found.IsLatest && !found.IsDeleteMarker && found.VersionID != "":
+	_, err := b.eachVersion(ctx, name, func(found minio.ObjectInfo) {
+		if found.Key == b.key(name) && !found.IsLatest && found.VersionID != "" {
 			earlier = append(earlier, version{b, found.Key, found.VersionID})
 		}
+	})
+	return earlier, err
+}
+
+// eachVersion visits those that hold data, and returns false if the store keeps no versions.
+func (b *bucket) eachVersion(ctx context.Context, prefix string, visit func(minio.ObjectInfo)) (kept bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	for found := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(prefix), WithVersions: true}) {
+		switch {
+		case minio.ToErrorResponse(found.Err).StatusCode == http.StatusNotImplemented && !b.versioned.Load(): // It may be a gateway's answer.
+			return false, nil
+		case found.Err != nil:
+			return true, fmt.Errorf("list its versions, which needs s3:ListBucketVersions: %w", unreachable(found.Err))
+		case !found.IsDeleteMarker && strings.HasPrefix(found.Key, b.key(prefix)) && path.Dir(found.Key) == path.Dir(b.key(prefix)):
+			visit(found)
+		}
 	}
-	return earlier, ctx.Err()
+	return true, ctx.Err()
 }
 
 // A version of an object is the current one if it has no id.
@@ -126,6 +163,8 @@ func missing(err error) bool {
 }
 
 func (v version) Delete(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, v.bucket.patience)
+	defer cancel()
 	if err := v.bucket.client.RemoveObject(ctx, v.bucket.name, v.key, minio.RemoveObjectOptions{VersionID: v.id}); !missing(err) {
 		return err
 	}
@@ -133,9 +172,13 @@ func (v version) Delete(ctx context.Context) error {
 }
 
 func (v version) Open(ctx context.Context) (io.ReaderAt, int64, error) {
-	info, err := v.bucket.client.StatObject(ctx, v.bucket.name, v.key, minio.StatObjectOptions{VersionID: v.id})
+	asking, cancel := context.WithTimeout(ctx, v.bucket.patience)
+	defer cancel()
+	info, err := v.bucket.client.StatObject(asking, v.bucket.name, v.key, minio.StatObjectOptions{VersionID: v.id})
 	if missing(err) {
 		return nil, 0, fs.ErrNotExist
+	} else if info.VersionID != "" && info.VersionID != "null" {
+		v.bucket.versioned.Store(true)
 	}
 	return io.NewSectionReader(opened{ctx, v, info.ETag}, 0, info.Size), info.Size, unreachable(err)
 }
@@ -161,7 +204,9 @@ func (o opened) ReadAt(b []byte, offset int64) (int, error) {
 	if err := options.SetRange(offset, offset+int64(len(b))-1); err != nil {
 		return 0, err
 	}
-	body, info, _, err := o.bucket.client.GetObject(o.ctx, o.bucket.name, o.key, options)
+	ctx, cancel := context.WithTimeout(o.ctx, o.bucket.patience)
+	defer cancel()
+	body, info, _, err := o.bucket.client.GetObject(ctx, o.bucket.name, o.key, options)
 	if missing(err) || minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return 0, pack.ErrReplaced
 	} else if err != nil {
@@ -170,6 +215,8 @@ func (o opened) ReadAt(b []byte, offset int64) (int, error) {
 	defer body.Close()
 	if strings.TrimPrefix(info.ETag, `W/"`) != strings.TrimPrefix(o.etag, `W/"`) {
 		return 0, pack.ErrReplaced
+	} else if offset > 0 && info.Size > int64(len(b)) {
+		return 0, errors.New("the archive, or a proxy before it, ignores the range of a read")
 	}
 	n, err := io.ReadFull(body, b)
 	return n, unreachable(err)

@@ -12,21 +12,58 @@ import (
 	"regioncheck/internal/ledger/store"
 )
 
-// Check reads a whole backup against its checksums, and returns how many entries it has.
-func Check(ctx context.Context, fs vfs.FS, dir string, progress Progress) (uint64, error) {
-	m, snap, err := readBackup(fs, dir)
-	if err == nil {
-		err = eachPack(fs, dir, snap, func(info *pack.Info) error { return packsIn(fs, dir).Check(ctx, info) })
+// Checked describes a backup that is good.
+type Checked struct {
+	Entries uint64 `json:"entries"`
+	// Unread counts the packs that it leaves to an archive, if that was not given.
+	Unread int `json:"unread_packs,omitzero"`
+}
+
+// Check reads a whole backup against its checksums, and the packs that it needs of the archive, unless that is nil.
+func Check(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (Checked, error) {
+	for {
+		m, snap, err := readBackup(fs, dir)
+		if err != nil {
+			return Checked{}, err
+		}
+		checked, err := m.check(ctx, fs, dir, snap, archive, progress)
+		if err == nil || ctx.Err() != nil {
+			return checked, err
+		}
+		// It takes no lock, so that it holds up no run. One may have replaced the snapshot, and deleted what that stands for.
+		if later, _ := store.ReadSnapshot(fs, dir); later == nil || later.Index == snap.Index && later.Start == snap.Start {
+			return Checked{}, err
+		}
 	}
+}
+
+func (m *manifest) check(ctx context.Context, fs vfs.FS, dir string, snap *store.Snapshot, archive pack.Archive, progress Progress) (Checked, error) {
+	folder, checked := packsIn(fs, dir), Checked{Entries: snap.Index}
+	if err := eachPack(fs, dir, snap, func(info *pack.Info) error { return folder.Check(ctx, info) }); err != nil {
+		return checked, err
+	}
+	removals, err := snap.Removals()
 	if err != nil {
-		return 0, err
+		return checked, err
 	}
-	entries := snap.Index
-	unconfirmed, err := m.walk(ctx, fs, dir, snap, progress, func(*raftpb.Entry) error {
-		entries++
-		return nil
+	unconfirmed, err := m.walk(ctx, fs, dir, snap, progress, func(e *raftpb.Entry) error {
+		checked.Entries++
+		made, err := removalsIn(e)
+		removals = append(removals, made...)
+		return err
 	})
-	return entries + uint64(len(unconfirmed)), err
+	checked.Entries += uint64(len(unconfirmed))
+	needed := leftToArchive(snap, folder, pack.NewRemovals(removals))
+	if folder.Archive = archive; archive == nil {
+		checked.Unread = len(needed)
+		return checked, err
+	}
+	for i := 0; i < len(needed) && err == nil; i++ {
+		if err = folder.Check(ctx, &needed[i]); pack.Lost(err) {
+			err = fmt.Errorf("the backup cannot be restored whole, unless the pack has expired since it was taken: %w", err)
+		}
+	}
+	return checked, err
 }
 
 // walk visits every committed entry after the snapshot, and returns the unconfirmed ones that follow. It fails

@@ -84,6 +84,15 @@ func EverPut(ctx context.Context, fs vfs.FS, dir string, match func(entry.KV) bo
 	return false, err
 }
 
+// removalsIn returns those that an entry asks for.
+func removalsIn(e *raftpb.Entry) ([]entry.Removal, error) {
+	txn, err := txnIn(e)
+	if err != nil {
+		return nil, err
+	}
+	return txn.Removals(0)
+}
+
 // txnIn returns the change to the catalog that an entry holds, or an empty one.
 func txnIn(e *raftpb.Entry) (txn entry.Txn, err error) {
 	if e.GetType() != raftpb.EntryNormal || len(e.GetData()) == 0 {

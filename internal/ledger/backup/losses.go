@@ -36,11 +36,7 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note) (los
 		if members = members.After(e); e.GetIndex() == 1 {
 			founding = e.GetTerm()
 		}
-		txn, err := txnIn(e)
-		if err != nil {
-			return err
-		}
-		removals, err := txn.Removals(0)
+		removals, err := removalsIn(e)
 		made.Removals = append(made.Removals, removals...)
 		return err
 	})

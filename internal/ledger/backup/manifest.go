@@ -80,7 +80,8 @@ func vacant(fs vfs.FS, dir string) (bool, error) {
 	return len(slices.DeleteFunc(names, spare)) == 0, err
 }
 
-// spare reports whether a name is a folder's lock, what a new file system has, or an earlier release's backup.
+// spare reports whether a name is a folder's lock, what a new file system has, an earlier release's backup,
+// or a first manifest that was never finished.
 func spare(name string) bool {
-	return name == "lock" || name == "lost+found" || strings.HasPrefix(name, earlierPrefix)
+	return name == "lock" || name == "lost+found" || name == manifestFile+".new" || strings.HasPrefix(name, earlierPrefix)
 }

@@ -98,7 +98,7 @@ func (t *taker) checkArchive(ctx context.Context, snap *store.Snapshot) error {
 			continue
 		}
 		if t.archive == nil {
-			return errors.New("the replicas have moved verdicts to an archive: give this command their --archive")
+			return errNoArchive
 		}
 		if err := folder.Check(ctx, &archived[i]); err != nil {
 			return fmt.Errorf("the backup keeps what it has, which may now be the only copy: %w", err)

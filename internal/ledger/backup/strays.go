@@ -9,14 +9,13 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
-	"regioncheck/internal/ledger/store"
 )
 
 // ErrNotYetPacked puts off the deletion of stray packs.
 var ErrNotYetPacked = errors.New("a replica has not yet packed all that the ledger recovered, and may need some of these packs: " +
 	"try again later, or a few minutes after the next erasure or expiry")
 
-// Strays returns the packs in the archive that no replica names, and so no purge reaches. After a restore or a force
+// Strays returns the packs in the archive that no replica names. After a restore or a force
 // they are those of the history that was lost. Only their sums are known.
 func Strays(ctx context.Context, client *ledger.Client, archive pack.Archive) ([]pack.Info, error) {
 	strays, _, err := findStrays(ctx, client, archive)
@@ -39,28 +38,22 @@ func DeleteStrays(ctx context.Context, client *ledger.Client, archive pack.Archi
 // findStrays also returns the history of each replica's last packed entry.
 func findStrays(ctx context.Context, client *ledger.Client, archive pack.Archive) (strays []pack.Info, packedTo []entry.History, err error) {
 	// A replica names a pack before it archives it, so the archive is listed first.
-	if strays, err = pack.ListArchive(ctx, archive); err != nil {
+	if strays, err = pack.ListVersions(ctx, archive); err != nil {
 		return nil, nil, err
 	}
 	status, err := client.Status(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	named := map[[32]byte]bool{}
 	for _, m := range status.Members {
-		snap := new(store.Snapshot)
 		if !m.Up || m.Problem != "" {
 			return nil, nil, fmt.Errorf("the replica %s is down or failing, and may need packs that the others do not", m.Name)
-		} else if m.Packed > 0 {
-			snap, err = store.Source(func(name string, offset uint64) ([]byte, error) { return client.Chunk(ctx, m.Name, name, offset) }).Snapshot()
 		}
+		snap, err := snapshotOf(ctx, client, m)
 		if err != nil {
-			return nil, nil, fmt.Errorf("the snapshot of %s: %w", m.Name, err)
+			return nil, nil, err
 		}
-		for _, info := range snap.Packs {
-			named[info.Sum] = true
-		}
-		packedTo = append(packedTo, snap.History)
+		strays, packedTo = pack.Unnamed(strays, snap.Packs), append(packedTo, snap.History)
 	}
-	return slices.DeleteFunc(strays, func(info pack.Info) bool { return named[info.Sum] }), packedTo, nil
+	return strays, packedTo, nil
 }

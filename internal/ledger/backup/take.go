@@ -83,11 +83,13 @@ func (t *taker) finish(ctx context.Context) error {
 	if err == nil && t.Complete && t.packed[t.From] > t.snapshot.Index {
 		err = t.fromAny(ctx, t.takeSnapshot)
 	}
+	var unfound error
 	if err == nil {
+		unfound = t.findArchived(ctx)
 		err = t.purge(ctx)
 	}
 	t.Entries = t.manifest.Entries
-	return errors.Join(err, t.takeUnconfirmed(ctx))
+	return errors.Join(err, unfound, t.takeUnconfirmed(ctx))
 }
 
 type taker struct {
@@ -130,6 +132,11 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	}
 	// A replica that a restore or a force has left behind may have the longest log.
 	members := slices.DeleteFunc(slices.Clone(status.Members), func(m ledger.Member) bool { return m.Excluded || m.Applied == 0 })
+	// So may one that was given another cluster's data folder.
+	if i := slices.IndexFunc(members, func(m ledger.Member) bool { return m.Name == status.Leader }); t.Complete && i >= 0 {
+		leads := members[i].History
+		members = slices.DeleteFunc(members, func(m ledger.Member) bool { return m.History != leads })
+	}
 	if len(members) == 0 {
 		members = status.Members
 	}

@@ -1,12 +1,12 @@
 package pack
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 )
 
@@ -20,6 +20,8 @@ type Archive interface {
 	Delete(ctx context.Context, name string) error
 	// List returns the names that start with a prefix.
 	List(ctx context.Context, prefix string) ([]string, error)
+	// ListVersions is List, and includes objects of which only earlier versions are left. A name may come more than once.
+	ListVersions(ctx context.Context, prefix string) ([]string, error)
 	// Earlier returns the versions of an object that the store has kept since they were replaced or deleted.
 	Earlier(ctx context.Context, name string) ([]Version, error)
 }
@@ -37,16 +39,25 @@ var (
 	ErrKept = errors.New("an earlier version holds removed data, and is locked or cannot be deleted")
 
 	errStale = errors.New("it still holds data that has been removed")
+	errLeft  = errors.New("the archive still lists a version that should be gone")
 )
 
 // ListArchive returns the packs that an archive has. Only their sums are known.
-func ListArchive(ctx context.Context, a Archive) (packs []Info, _ error) {
+func ListArchive(ctx context.Context, a Archive) ([]Info, error) { return listPacks(ctx, a.List) }
+
+// ListVersions is ListArchive, and includes packs of which only earlier versions are left.
+func ListVersions(ctx context.Context, a Archive) ([]Info, error) {
+	return listPacks(ctx, a.ListVersions)
+}
+
+func listPacks(ctx context.Context, list func(context.Context, string) ([]string, error)) (packs []Info, _ error) {
 	for _, digit := range "0123456789abcdef" {
-		names, err := a.List(ctx, string(digit))
+		names, err := list(ctx, string(digit))
 		if err != nil {
 			return nil, fmt.Errorf("list the archive: %w", err)
 		}
-		for _, name := range names {
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
 			var info Info
 			sum, _ := hex.DecodeString(strings.TrimSuffix(name, ".pack")) // Another object's name does not come back the same.
 			if copy(info.Sum[:], sum); info.Name() == name {
@@ -78,8 +89,8 @@ func (f Folder) useArchived(ctx context.Context, info *Info, use func(*Reader) e
 func (f Folder) Upload(ctx context.Context, info *Info, p Purge) error {
 	readBack := func() error {
 		return f.useArchived(ctx, info, func(r *Reader) error {
-			if stale, err := p.stale(r); stale || err != nil {
-				return cmp.Or(err, errStale)
+			if err := p.requirePurged(r); err != nil {
+				return err
 			}
 			// The file was checked when it was saved, and comparing costs far less.
 			var same bool
@@ -113,7 +124,31 @@ func (f Folder) Discard(ctx context.Context, info *Info) error {
 	if err := f.Archive.Delete(ctx, info.Name()); err != nil {
 		return fmt.Errorf("delete %s from the archive: %w", info.Name(), err)
 	}
-	return f.deleteEarlier(ctx, info, func(Version) (bool, error) { return true, nil })
+	if err := f.deleteEarlier(ctx, info, func(Version) (bool, error) { return true, nil }); err != nil {
+		return err
+	}
+	return f.requireGone(ctx, info)
+}
+
+// requireGone takes only a listing's word that an object has no version. A gateway's "not found" is no proof.
+func (f Folder) requireGone(ctx context.Context, info *Info) error {
+	names, err := f.Archive.ListVersions(ctx, info.Name())
+	if err == nil && slices.Contains(names, info.Name()) {
+		err = errLeft
+	}
+	if err != nil {
+		return fmt.Errorf("%s in the archive: %w", info.Name(), err)
+	}
+	return nil
+}
+
+// Archived reports whether the archive has any version of a pack.
+func (f Folder) Archived(ctx context.Context, info *Info) (bool, error) {
+	err := f.requireGone(ctx, info)
+	if errors.Is(err, errLeft) {
+		return true, nil
+	}
+	return false, err
 }
 
 // PurgeEarlier deletes the earlier versions of a pack that hold removed data, or may. One of them could be the last
@@ -137,18 +172,28 @@ func (f Folder) PurgeEarlier(ctx context.Context, info *Info, p Purge) error {
 	})
 }
 
-func (f Folder) deleteEarlier(ctx context.Context, info *Info, due func(Version) (bool, error)) error {
-	versions, err := f.Archive.Earlier(ctx, info.Name())
-	for i := 0; i < len(versions) && err == nil; i++ {
-		var goes bool
-		if goes, err = due(versions[i]); goes && err == nil {
-			if err = versions[i].Delete(ctx); err != nil {
-				err = fmt.Errorf("%w: %w", ErrKept, err)
-			}
+// deleteEarlier succeeds only once a listing has no version that is due.
+func (f Folder) deleteEarlier(ctx context.Context, info *Info, due func(Version) (bool, error)) (err error) {
+	for tries, deleted := 0, true; deleted && err == nil; tries++ {
+		if deleted, err = f.deleteListed(ctx, info, due); deleted && err == nil && tries == replacedTries {
+			err = errLeft
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("%s in the archive: %w", info.Name(), err)
 	}
 	return nil
+}
+
+func (f Folder) deleteListed(ctx context.Context, info *Info, due func(Version) (bool, error)) (deleted bool, _ error) {
+	versions, err := f.Archive.Earlier(ctx, info.Name())
+	for i := 0; i < len(versions) && err == nil; i++ {
+		var goes bool
+		if goes, err = due(versions[i]); goes && err == nil {
+			if deleted, err = true, versions[i].Delete(ctx); err != nil {
+				err = fmt.Errorf("%w: %w", ErrKept, err)
+			}
+		}
+	}
+	return deleted, err
 }

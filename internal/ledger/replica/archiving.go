@@ -50,19 +50,6 @@ func (e *engine) standing() (entry.History, bool) {
 	return history, status.Led && !status.Recovering && entry.HistoryOf(status.Term) == history
 }
 
-// claimLoop finds a refused key, or another ledger's claim, while there is nothing to archive.
-func (e *engine) claimLoop() {
-	looker := chore{engine: e, name: claimChore}
-	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
-		ctx, cancel := context.WithTimeout(e.ctx, claimTimeout)
-		_, err := e.purger.CheckClaim(ctx)
-		cancel()
-		if pause = looker.done(err); err == nil {
-			pause = cmp.Or(e.cfg.ScrubEvery, scrubEvery) / 4
-		}
-	}
-}
-
 // archiveProblem says why the archive does not work, if there is one.
 func (e *engine) archiveProblem() string {
 	if e.cfg.Archive == nil {

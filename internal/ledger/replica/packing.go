@@ -173,7 +173,10 @@ func (e *engine) chunk(_ *call, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, entry.ErrInvalid
 	}
-	e.servedAt.Store(new(time.Now()))
+	// Whoever only looks at the snapshot, however often, leaves time for packing.
+	if name != store.SnapshotFile || time.Since(*e.servedAt.Load()) > 2*servingPause {
+		e.servedAt.Store(new(time.Now()))
+	}
 	return store.SourceAt(e.cfg.FS, e.cfg.Dir)(name, offset)
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,29 +16,40 @@ import (
 // ErrBehind means that a replica must catch up with the others before it changes the archive.
 var ErrBehind = errors.New("this replica has not caught up")
 
-const takeOver = "it is only read until `regioncheck replica take-archive`, which is not for a rehearsal"
+// TakeOver ends each refusal that an operator can overrule.
+const TakeOver = "it is only read until `regioncheck replica take-archive`, which is not for a rehearsal or a clone"
 
 // A Standing returns the ledger's history, or false while the replica cannot be sure of it.
 type Standing func() (entry.History, bool)
 
 // CheckClaim returns the archive's claim, or the first one to make, unless this ledger may not change the archive. It is safe at any time.
 func (p *Purger) CheckClaim(ctx context.Context) (pack.Claim, error) {
-	claim, err := pack.ReadClaim(ctx, p.store.opts.Archive)
+	claim, holder, err := p.checkArchive(ctx)
+	if err == nil && holder.Founding != 0 && holder.Epoch != p.store.Applied().Epoch {
+		err = ErrBehind // until the leader has seen that no other copy of the ledger runs
+	}
+	return claim, err
+}
+
+func (p *Purger) checkArchive(ctx context.Context) (claim pack.Claim, holder pack.Holder, err error) {
+	claim, err = pack.ReadClaim(ctx, p.store.opts.Archive)
 	history, sure := p.standing()
+	if err != nil || !sure {
+		return claim, holder, cmp.Or(err, ErrBehind)
+	}
+	holder, unheld := p.checkHolder(ctx, pack.Claim{Turn: max(claim.Turn, 1), History: history})
 	switch {
-	case err != nil:
-	case !sure:
-		err = ErrBehind
+	case errors.Is(unheld, pack.ErrForeign):
 	case claim.Turn == 0 && history.Floor() > 0:
-		err = fmt.Errorf("this ledger comes from %v, and another may be using the archive: %s", history, takeOver)
+		err = fmt.Errorf("this ledger comes from %v, and another may be using the archive: %s", history, TakeOver)
 	case claim.Turn == 0:
 		claim.History, err = history, p.checkPacksAreThere(ctx)
 	case claim.History != history:
-		err = fmt.Errorf("the archive belongs to another ledger, which comes from %v: %s", claim.History, takeOver)
+		err = fmt.Errorf("the archive belongs to another ledger, which comes from %v: %s", claim.History, TakeOver)
 	case claim.Rev > p.store.Applied().Rev:
-		err = fmt.Errorf("the archive has been purged of erasures or expiries that this replica lacks: if the ledger has lost them, %s", takeOver)
+		err = fmt.Errorf("the archive has been purged of erasures or expiries that this replica lacks: if the ledger has lost them, %s", TakeOver)
 	}
-	return claim, err
+	return claim, holder, cmp.Or(err, unheld)
 }
 
 // checkPacksAreThere keeps a replica that was given the wrong bucket from moving its packs there.

@@ -39,6 +39,9 @@ type Purger struct {
 	// done is the snapshot that a whole pass last succeeded for, and doneRev its last removal.
 	done    atomic.Pointer[Snapshot]
 	doneRev atomic.Uint64
+	// seen is the archive's holder as Hold last read it, and seenAt when it first did.
+	seen   pack.Holder
+	seenAt time.Time
 }
 
 // A passage is how the purge of an object ended, and when to try again if it failed.
@@ -143,7 +146,8 @@ func (p *Purger) purgeDisk(ctx context.Context, snap *Snapshot) (failures error)
 	return failures
 }
 
-// purgeArchive starts anywhere, so that replicas share the work. A pack that is not known to be archived may be there too.
+// purgeArchive starts anywhere, so that replicas share the work. A pack that is not known to be archived may be there too,
+// and so may some that the snapshot does not name: a lost history's, or those of a replica that had another window.
 func (p *Purger) purgeArchive(ctx context.Context, snap *Snapshot) (failure error) {
 	switch {
 	case p.packs.Archive == nil && snap.Archived > 0:
@@ -154,12 +158,25 @@ func (p *Purger) purgeArchive(ctx context.Context, snap *Snapshot) (failure erro
 	if err := p.claim(ctx); err != nil {
 		return err
 	}
-	for n, start := 0, rand.IntN(len(snap.Packs)+1); n < len(snap.Packs); n++ {
-		i := (start + n) % len(snap.Packs)
-		info := &snap.Packs[i]
+	listed, err := pack.ListVersions(ctx, p.packs.Archive)
+	if err != nil {
+		return err
+	}
+	all := slices.Concat(snap.Packs, pack.Unnamed(listed, snap.Packs))
+	purge := func(i int) error {
+		if i < len(snap.Packs) {
+			return p.purgeObject(ctx, &all[i], i < snap.Archived, snap.Purged)
+		}
+		ctx, cancel := context.WithTimeout(ctx, WholePackTimeout)
+		defer cancel()
+		return p.packs.PurgeStray(ctx, all[i], p.since(0))
+	}
+	for n, start := 0, rand.IntN(len(all)+1); n < len(all); n++ {
+		i := (start + n) % len(all)
+		info := &all[i]
 		last, tried := p.passed[info.Sum]
 		if began := time.Now(); !tried || last.err != nil && began.After(last.retry) {
-			if last = (passage{err: p.purgeObject(ctx, info, i < snap.Archived, snap.Purged)}); errors.Is(last.err, pack.ErrKept) {
+			if last = (passage{err: purge(i)}); errors.Is(last.err, pack.ErrKept) {
 				last.retry = began.Add(min(lockedRest*time.Since(began), time.Hour))
 			}
 		}
@@ -180,8 +197,8 @@ func (p *Purger) purgeObject(ctx context.Context, info *pack.Info, archived bool
 	case !p.since(since).Concerns(info):
 		return nil
 	case !archived:
-		if _, _, err := p.packs.Archive.Open(ctx, info.Name()); pack.Lost(err) {
-			return nil
+		if there, err := p.packs.Archived(ctx, info); !there {
+			return err
 		}
 		err = p.upload(ctx, info)
 	default:
@@ -318,7 +335,7 @@ func (snap *Snapshot) PurgeCopy(ctx context.Context, log *disklog.Log, packs pac
 		}
 	}
 	if len(purge.Due) > 0 {
-		err = log.Blank(snap.Start)
+		err = log.BlankAnew(snap.Start)
 	}
 	return errors.Join(err, packs.Keep(snap.Packs))
 }

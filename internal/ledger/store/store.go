@@ -153,7 +153,7 @@ func (s *Store) load() error {
 		return err
 	}
 	revoked, err := s.versions(entry.Txn{If: []entry.Cond{{Key: entry.LastRevocationKey}}})
-	if err = errors.Join(err, s.loadRemovals(), s.loadSum()); err != nil {
+	if err = errors.Join(err, s.loadRemovals(), s.loadSum(), s.noteAddress()); err != nil {
 		return err
 	}
 	applied.revokedRev = revoked[entry.LastRevocationKey].rev

@@ -22,6 +22,8 @@ type Archive struct {
 	// Versioned keeps what is replaced or deleted, and Locked refuses to delete that.
 	Versioned bool
 	Locked    atomic.Bool
+	// Deaf reports that it has deleted an earlier version, and keeps it.
+	Deaf atomic.Bool
 
 	earlier sync.Map // of *version
 }
@@ -39,6 +41,8 @@ func (v *version) Open(context.Context) (io.ReaderAt, int64, error) {
 func (v *version) Delete(context.Context) error {
 	if v.archive.Locked.Load() {
 		return fs.ErrPermission
+	} else if v.archive.Deaf.Load() {
+		return nil
 	}
 	v.archive.earlier.Delete(v)
 	return nil
@@ -68,6 +72,17 @@ func (a *Archive) List(ctx context.Context, prefix string) (names []string, _ er
 		}
 	}
 	return names, a.fault(ctx)
+}
+
+// ListVersions returns the names in any order.
+func (a *Archive) ListVersions(ctx context.Context, prefix string) ([]string, error) {
+	names, err := a.List(ctx, prefix)
+	for key := range a.earlier.Range {
+		if v, _ := key.(*version); strings.HasPrefix(v.name, prefix) {
+			names = append(names, v.name)
+		}
+	}
+	return names, err
 }
 
 func (a *Archive) fault(ctx context.Context) error {

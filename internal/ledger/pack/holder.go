@@ -1,0 +1,85 @@
+package pack
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+const (
+	holderName     = "holder.json"
+	holderVersion  = 1
+	maxHolderBytes = 4 << 10
+)
+
+// A Holder says which ledger has the claim, and how far its log has come. A claim alone cannot tell a ledger from another
+// cluster's, or from a clone that was started on copies of its disks.
+type Holder struct {
+	Version int `json:"version"`
+	// Founding is the term of the ledger's first entry, which no restore changes. It is 0 if the archive has no holder.
+	Founding uint64 `json:"founding,string"`
+	// Turn is that of the claim which the rest was written under.
+	Turn uint64 `json:"turn"`
+	// Epoch is another in a clone, since all of its replicas have started afresh.
+	Epoch uint64 `json:"epoch,string"`
+	// Term, Index and TimeMs are a mark, which a clone's log lacks once the two have parted.
+	Term   uint64 `json:"term,string"`
+	Index  uint64 `json:"index"`
+	TimeMs int64  `json:"time_ms"`
+}
+
+// ErrForeign refuses the archive of another cluster.
+var ErrForeign = errors.New("the archive is another cluster's: check the address")
+
+// Mark names a command that the holder has committed.
+func (h Holder) Mark() entry.Mark {
+	return entry.Mark{Position: entry.Position{Term: h.Term, Index: h.Index}, TimeMs: h.TimeMs}
+}
+
+// ReadHolder returns the archive's, or the zero value.
+func ReadHolder(ctx context.Context, a Archive) (h Holder, err error) {
+	for range replacedTries {
+		content, size, failure := a.Open(ctx, holderName)
+		if err = failure; errors.Is(err, fs.ErrNotExist) {
+			return Holder{}, nil
+		} else if err == nil {
+			err = json.UnmarshalRead(io.NewSectionReader(content, 0, min(size, maxHolderBytes)), &h)
+		}
+		if !errors.Is(err, ErrReplaced) {
+			break
+		}
+	}
+	if err == nil && h.Version != holderVersion {
+		err = errors.New("it needs a newer version of this program")
+	}
+	if err != nil {
+		return Holder{}, fmt.Errorf("read %s in the archive: %w", holderName, err)
+	}
+	return h, nil
+}
+
+// Write replaces the archive's.
+func (h Holder) Write(ctx context.Context, a Archive) error {
+	h.Version = holderVersion
+	content, err := json.Marshal(h)
+	if err == nil {
+		err = a.Put(ctx, holderName, bytes.NewReader(content), int64(len(content)))
+	}
+	if err != nil {
+		return fmt.Errorf("put %s in the archive: %w", holderName, err)
+	}
+	earlier, _ := a.Earlier(ctx, holderName)
+	for _, v := range earlier {
+		if v.Delete(ctx) != nil {
+			break // One that is left has no force.
+		}
+	}
+	return nil
+}

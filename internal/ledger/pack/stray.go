@@ -1,0 +1,75 @@
+package pack
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+)
+
+// PurgeStray takes removed data out of every version of an object that the caller's snapshot does not name. Another replica's
+// may, or it may be the only copy of a lost history's verdicts, so all the rest of it stays. Only the sum need be known.
+func (f Folder) PurgeStray(ctx context.Context, info Info, p Purge) error {
+	f.Removals = nil // A lost history may have had other expiries.
+	var purged bytes.Buffer
+	err := f.useArchived(ctx, &info, func(r *Reader) error {
+		purged.Reset()
+		info.Spans = nil
+		for _, block := range r.blocks {
+			info.Spans = append(info.Spans, block.Span)
+		}
+		if stale, err := p.stale(r); !stale || p.Expired(info.Spans...) {
+			return err
+		}
+		return p.rewrite(ctx, r, &purged)
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = f.requireGone(ctx, &info)
+	case err != nil:
+	case p.Expired(info.Spans...):
+		err = f.Discard(ctx, &info)
+	default:
+		if err = f.replace(ctx, &info, purged.Bytes(), p); err == nil {
+			err = f.PurgeEarlier(ctx, &info, p)
+		}
+	}
+	if Lost(err) || errors.Is(err, errLeft) { // No peer can repair it, and other packs need not wait for it.
+		return fmt.Errorf("%w: the stray pack %s cannot be purged, so run `regioncheck replica stray-packs`: %s", ErrKept, info.Name(), err.Error())
+	}
+	return err
+}
+
+// replace puts purged content in place of an object, unless there is none.
+func (f Folder) replace(ctx context.Context, info *Info, content []byte, p Purge) error {
+	if len(content) == 0 {
+		return nil
+	}
+	reader := bytes.NewReader(content)
+	if err := f.useContent(ctx, reader, reader.Size(), info, check(ctx)); err != nil {
+		return err
+	}
+	if err := f.Archive.Put(ctx, info.Name(), reader, reader.Size()); err != nil {
+		return fmt.Errorf("put %s in the archive: %w", info.Name(), err)
+	}
+	return f.useArchived(ctx, info, p.requirePurged)
+}
+
+func (p Purge) requirePurged(r *Reader) error {
+	stale, err := p.stale(r)
+	if stale {
+		return errStale
+	}
+	return err
+}
+
+// Unnamed returns those of the listed packs that are not among the named.
+func Unnamed(listed, named []Info) []Info {
+	sums := make(map[[32]byte]bool, len(named))
+	for i := range named {
+		sums[named[i].Sum] = true
+	}
+	return slices.DeleteFunc(slices.Clone(listed), func(info Info) bool { return sums[info.Sum] })
+}

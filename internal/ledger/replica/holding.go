@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/store"
+)
+
+// holdEvery is how often the leader tells the archive that its ledger still runs. One that has started afresh waits three times as long.
+const holdEvery = scrubEvery / 6
+
+// claimLoop finds a refused key, or another ledger's claim, while there is nothing to archive. In the leader it keeps the claim.
+func (e *engine) claimLoop() {
+	looker, every := chore{engine: e, name: claimChore}, cmp.Or(e.cfg.ScrubEvery, scrubEvery)/6
+	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
+		err := e.keepClaim(3 * every)
+		if pause = looker.done(err); err == nil {
+			pause = every
+		}
+	}
+}
+
+func (e *engine) keepClaim(quiet time.Duration) error {
+	ctx, cancel := context.WithTimeout(e.ctx, claimTimeout)
+	defer cancel()
+	if !e.currentStatus().Leader || e.linearize() != nil {
+		_, err := e.purger.CheckClaim(ctx)
+		return err
+	}
+	if e.clock.NowMs()-e.store.Applied().TimeMs > holdEvery.Milliseconds()/2 && !e.full() {
+		_, _ = e.propose(entry.KindSave, nil) // An idle log must part from its copies too. It is tried again.
+	}
+	err := e.purger.Hold(ctx, quiet)
+	if errors.Is(err, store.ErrAhead) && e.linearize() == nil { // It still leads, so no later leader wrote that.
+		return store.ErrParted
+	}
+	return err
+}

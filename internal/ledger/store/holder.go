@@ -1,0 +1,94 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/pack"
+)
+
+// A clone that starts from copies of a ledger's disks has its history, and so its claim. So the leader keeps writing the end
+// of its log to the archive, and a ledger that has started afresh leaves the archive alone until it has seen that stop.
+
+// ErrAhead means that the archive's holder has entries which this replica has not applied. A leader that is up to date never will.
+var ErrAhead = fmt.Errorf("%w with the archive's holder", ErrBehind)
+
+// ErrParted means that the ledger is a clone of the archive's holder, or has been rolled back.
+var ErrParted = errors.New("the archive's holder has entries that this ledger lacks, so this is a clone, or was started from older disks: " + TakeOver)
+
+// checkHolder returns the archive's holder, if this ledger has all that it has committed under the claim.
+func (p *Purger) checkHolder(ctx context.Context, claim pack.Claim) (pack.Holder, error) {
+	holder, err := pack.ReadHolder(ctx, p.store.opts.Archive)
+	if err != nil || holder.Founding == 0 {
+		return holder, err
+	}
+	if founding, err := p.store.Term(1); err != nil {
+		return holder, err
+	} else if founding != holder.Founding {
+		return holder, pack.ErrForeign
+	}
+	if holder.Turn != claim.Turn || holder.Mark().History() != claim.History {
+		return pack.Holder{}, nil
+	} else if holder.Index > p.store.Applied().Index {
+		return holder, ErrAhead
+	}
+	honoured, err := p.store.Honours(holder.Mark())
+	if err == nil && !honoured {
+		err = ErrParted
+	}
+	return holder, err
+}
+
+// Hold writes the end of the log to the archive. It is for the leader, and for one goroutine. If the holder is of another epoch,
+// it first waits until that has stood still for the given time.
+func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
+	claim, held, err := p.checkArchive(ctx)
+	if err != nil {
+		return err
+	}
+	mark, epoch := p.store.Mark(), p.store.Applied().Epoch
+	if held != p.seen {
+		p.seen, p.seenAt = held, time.Now()
+	}
+	if epoch == 0 || mark.Index == 0 || mark.History() != claim.History || held.Founding != 0 && held.Epoch != epoch && time.Since(p.seenAt) < quiet {
+		return ErrBehind
+	} else if held.Mark() == mark {
+		return nil
+	}
+	founding, err := p.store.Term(1)
+	if err != nil {
+		return err
+	}
+	holder := pack.Holder{Founding: founding, Turn: max(claim.Turn, 1), Epoch: epoch, Term: mark.Term, Index: mark.Index, TimeMs: mark.TimeMs}
+	return holder.Write(ctx, p.store.opts.Archive)
+}
+
+// addressFile names the archive that Snapshot.Purged is true of, after a version (1).
+const addressFile = "archive-address"
+
+// noteAddress has every removal purged again from an archive that has been moved, since it may be a copy from before some.
+func (s *Store) noteAddress() error {
+	named, ok := s.opts.Archive.(fmt.Stringer)
+	if !ok {
+		return nil
+	}
+	address := "\x01" + named.String()
+	if noted, err := disklog.ReadFile(s.opts.FS, s.path(addressFile)); string(noted) == address || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if s.Snapshot().Purged > 0 {
+		snap, err := s.wholeSnapshot()
+		if err != nil {
+			return err
+		}
+		snap.Purged = 0
+		if err := s.replaceSnapshot(snap); err != nil {
+			return err
+		}
+	}
+	return disklog.WriteFile(s.opts.FS, s.path(addressFile), []byte(address))
+}
