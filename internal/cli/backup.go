@@ -106,11 +106,12 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		if _, err := replicaStatus(cmd, replicas); err == nil || errors.As(err, new(rpc.OtherVersionError)) {
 			return errors.New("a replica is still running: stop them all first, or there would be two ledgers")
 		}
-		noted, err := losses.check(cmd, args[0], self.Name, cmd.Flag("credentials").Value.String())
+		folder := cmd.Flag("credentials").Value.String()
+		noted, err := losses.check(cmd, args[0], self.Name, folder)
 		if err != nil {
 			return err
 		}
-		to := backup.Target{FS: vfs.Default, Dir: data, Replica: self, Removals: noted}
+		to := backup.Target{FS: vfs.Default, Dir: data, Replica: self, Removals: noted, Use: losses.fit(cmd.Context(), folder)}
 		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], to, restoreProgress(cmd))
 		if err != nil {
 			return err

@@ -2,10 +2,8 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,11 +37,7 @@ so with --json each line has its evidence but no token. It first indexes a copy 
 			if err != nil {
 				return err
 			}
-			work, err := os.MkdirTemp("", "regioncheck-backup-")
-			if err != nil {
-				return err
-			}
-			err = backup.Read(cmd.Context(), vfs.Default, args[0], work, store, restoreProgress(cmd), func(content *backup.Content) error {
+			list := func(content *backup.Content) error {
 				stored := catalog.New(content)
 				snapshot, err := stored.Sync(cmd.Context())
 				if err != nil {
@@ -58,8 +52,11 @@ so with --json each line has its evidence but no token. It first indexes a copy 
 					})
 				}
 				return a.listVerdicts(cmd, storedAudit(content, a.tenantName()), query, math.MaxUint, false)
+			}
+			return inScratch(cmd.Context(), func(ctx context.Context, work string) error {
+				cmd.SetContext(ctx)
+				return backup.Read(ctx, vfs.Default, args[0], work, store, restoreProgress(cmd), list)
 			})
-			return errors.Join(err, os.RemoveAll(work))
 		},
 	}
 	auditFlags(command.Flags(), &query)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,15 +12,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/worker/removal"
 )
 
 // lossFlags are what restore and recover are told of erasures and of loss.
 type lossFlags struct {
 	lists                []string
 	accept, erasuresOnly bool
+	// nodes are what check has found of them in the lists.
+	nodes enrol.ListedNodes
 }
 
 func (f *lossFlags) add(command *cobra.Command) {
@@ -30,8 +38,8 @@ func (f *lossFlags) add(command *cobra.Command) {
 
 // check returns all the erasures that it can find, unless a restore would lose something that the operator
 // has not accepted. self is a replica whose credentials are in the given folder, or empty.
-func (f *lossFlags) check(cmd *cobra.Command, dir, self, credentials string) (all *store.Note, err error) {
-	paths, own := f.lists, filepath.Join(credentials, store.NoteFile)
+func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *store.Note, err error) {
+	paths, own := f.lists, filepath.Join(folder, store.NoteFile)
 	_, missing := vfs.Default.Stat(own)
 	hasOwn := self != "" && !errors.Is(missing, fs.ErrNotExist)
 	if hasOwn {
@@ -42,11 +50,15 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, credentials string) (al
 			return nil, fmt.Errorf("%w. If no good copy of that list exists, move it away and add --accept-loss", err)
 		}
 	}
+	if all != nil {
+		f.nodes = enrol.NodesIn(all.Lasting)
+	}
 	if all != nil && f.erasuresOnly {
 		// The new ledger records each change as made, with no writes. Otherwise every replica that still lists it would make it again.
 		for i := range all.Lasting {
-			l := &all.Lasting[i]
-			l.What, l.Writes = "left out by --erasures-only: "+l.What, nil
+			if l := &all.Lasting[i]; !removal.ErasesAServer(l) {
+				l.What, l.Writes = "left out by --erasures-only: "+l.What, nil
+			}
 		}
 	}
 	if hasOwn { // A list of version 1 names no replica.
@@ -55,7 +67,7 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, credentials string) (al
 	if f.accept {
 		return all, nil
 	}
-	losses, err := backup.Foresee(cmd.Context(), vfs.Default, dir, all)
+	losses, err := backup.Foresee(cmd.Context(), vfs.Default, dir, all, f.nodes.Replicas())
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +86,29 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, credentials string) (al
 		return nil, &exitError{code: exitNo, message: "nothing was changed.\n" + strings.Join(lines, "\n") + "\nTo go on even so, add --accept-loss."}
 	}
 	return all, nil
+}
+
+// fit returns a restore's last step, after which the catalog knows the nodes that run. The credentials are those that it is given.
+func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *backup.Target) error {
+	return func(content *backup.Content, _ *backup.Target) error {
+		id, _, err := credentials.Load(dir)
+		if err != nil {
+			return err
+		}
+		restored := catalog.New(content)
+		if snapshot, err := restored.Sync(ctx); err != nil {
+			return err
+		} else if enrol.Foreign(snapshot, id.Trusted()) {
+			return errors.New("the backup is from before these credentials' authority, and no change that is applied has that, so no node could use it: " +
+				"empty the data folder, and give every list or use 'regioncheck recover'")
+		} else if !f.erasuresOnly {
+			return nil
+		}
+		return restored.Update(ctx, func(tx *catalog.Tx) error {
+			f.nodes.AccountFor(tx, identity.Fingerprint(id.Certificate()))
+			return nil
+		})
+	}
 }
 
 func uncheckedAdvice(removals []entry.Removal) string {

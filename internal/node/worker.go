@@ -146,7 +146,7 @@ func (w *worker) routes(p *parts) (*web.Router, []func(context.Context)) {
 	audit.Mount(router, audit.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring})
 	servers := watch.New(watch.Config{Ledger: p.ledger, Catalog: p.catalog, Keys: p.ring, Log: w.Log})
 	servers.Mount(router)
-	removals := &removal.Service{Ledger: p.ledger, Catalog: p.catalog, DateMs: w.dateMs, Forget: servers.Forget, WatchedSince: servers.WatchedSince, Log: w.Log}
+	removals := &removal.Service{Ledger: p.ledger, Catalog: p.catalog, DateMs: w.dateMs, Forget: servers.Forget, WatchedSince: servers.WatchedSince, Erased: servers.Erased, Log: w.Log}
 	removals.Mount(router)
 	admin.MountRegions(router, admin.Config{Catalog: p.catalog, Program: program, Log: w.Log})
 	console.Mount(router, console.Config{Ledger: p.ledger, Catalog: p.catalog})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -44,6 +45,9 @@ func (r Redo[T]) List(tx *Tx, value T, format string, args ...any) {
 	redos.putIn(tx, &listed, fmt.Sprintf("%s/%020d/%s", r, tx.snapshot.rev, rand.Text()), &redo{what, encoded})
 	tx.redos = append(tx.redos, listed.Put...)
 }
+
+// Wrote reports whether a key in the lists is that of one of its values.
+func (r Redo[T]) Wrote(key string) bool { return strings.HasPrefix(key, redos.key(string(r)+"/")) }
 
 // UnfinishedError is what an act returns when the rest is up to the operator. Its writes are saved, and it is tried again.
 type UnfinishedError string

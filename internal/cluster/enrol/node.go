@@ -15,9 +15,11 @@ import (
 	"regioncheck/internal/pki/sig"
 )
 
+const nodeKind = "node"
+
 var (
 	// Nodes are kept by name.
-	Nodes = catalog.NewKind[Node]("node")
+	Nodes = catalog.NewKind[Node](nodeKind)
 
 	// revocations are kept by the certificate's fingerprint.
 	revocations = catalog.NewKind[revocation]("revocation")

@@ -15,14 +15,15 @@ import (
 type Losses struct {
 	// Unconfirmed counts the verdicts that would be set aside.
 	Unconfirmed int
-	// Unheard names the voters whose lists of erasures are not among those given.
+	// Unheard names the replicas whose lists of erasures are not among those given.
 	Unheard []string
 	// Unchecked are removals that the backup lacks, and that would not be applied because they have no checksum.
 	Unchecked []entry.Removal
 }
 
-// Foresee returns the losses of a restore with these lists of erasures, which may be nil. It reads only the backup's log.
-func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note) (losses Losses, err error) {
+// Foresee returns the losses of a restore with these lists of erasures, which may be nil. joined are the replicas that those
+// know of, and the backup may not. It reads only the backup's log.
+func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note, joined []string) (losses Losses, err error) {
 	m, snap, err := readBackup(fs, dir)
 	if err != nil {
 		return losses, err
@@ -43,7 +44,10 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note) (los
 	if err != nil {
 		return losses, err
 	}
-	if losses.Unheard = members.Voters(); lists != nil {
+	for _, replica := range members.Replicas {
+		joined = append(slices.Clip(joined), replica.Name)
+	}
+	if losses.Unheard = slices.Compact(slices.Sorted(slices.Values(joined))); lists != nil {
 		if lists.Founding != founding {
 			return losses, errAnotherList
 		}

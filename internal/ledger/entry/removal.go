@@ -31,6 +31,9 @@ type Removal struct {
 	KeptFromMs int64 `json:"kept_from_ms,omitzero"`
 	// Chain is that of an expiry's last verdict.
 	Chain [32]byte `json:"chain,omitzero"`
+	// WholeUpTo and WholeChain are what UpTo and Chain were, if a recovery has cut an expiry down to the verdicts that it kept.
+	WholeUpTo  uint64   `json:"whole_up_to,omitzero"`
+	WholeChain [32]byte `json:"whole_chain,omitzero"`
 	// AtMs is the ledger's time, and By the id of the API key that asked for an erasure.
 	AtMs int64  `json:"at_ms"`
 	By   string `json:"by,omitzero"`
@@ -50,6 +53,15 @@ func SubjectHash(tenant, subject string) [32]byte {
 
 // Expiry reports whether it is one.
 func (r *Removal) Expiry() bool { return r.Subject == [32]byte{} }
+
+// Whole returns it as it was made.
+func (r *Removal) Whole() Removal {
+	whole := *r
+	if r.WholeUpTo != 0 {
+		whole.UpTo, whole.Chain, whole.WholeUpTo, whole.WholeChain = r.WholeUpTo, r.WholeChain, 0, [32]byte{}
+	}
+	return whole
+}
 
 // Name is its id in the catalog.
 func (r *Removal) Name() string { return r.Tenant + "/" + r.ID }

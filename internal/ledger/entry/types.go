@@ -77,6 +77,8 @@ type Head struct {
 	// Expired is the last verdict whose retention has ended, or 0, and ExpiredChain its chain.
 	Expired      uint64
 	ExpiredChain [32]byte
+	// Floor is above every number that was given before the last restore or force, and below every one since.
+	Floor uint64
 }
 
 // A Query selects some of one tenant's verdicts, in order.

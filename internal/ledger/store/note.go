@@ -132,6 +132,16 @@ func (r *noteReader) add(source string, line *noteLine) {
 }
 
 func (r *noteReader) union() *Note {
+	// 0.4.0 listed an expiry that a restore had cut short under the name of the whole one.
+	longest := map[string]entry.Removal{}
+	for _, removal := range r.all.Removals {
+		if other, seen := longest[removal.Name()]; !seen || removal.Whole().UpTo > other.Whole().UpTo {
+			longest[removal.Name()] = removal
+		}
+	}
+	for i := range r.all.Removals {
+		r.all.Removals[i] = longest[r.all.Removals[i].Name()]
+	}
 	known := knownKeys{}
 	r.all.List = known.add(r.all.List)
 	r.all.Unchecked = slices.DeleteFunc(r.all.Unchecked, func(removal entry.Removal) bool {

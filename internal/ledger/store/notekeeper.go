@@ -3,14 +3,19 @@ package store
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 )
+
+// readBackEvery is how long damage to a list that gains nothing can go unnoticed.
+const readBackEvery = 15 * time.Second
 
 // A NoteKeeper only ever adds to a replica's NoteFile, since the data folder may be behind it. It is for one goroutine at a time.
 type NoteKeeper struct {
@@ -19,15 +24,16 @@ type NoteKeeper struct {
 
 	// size is that of the file as it was left, or 0 if it must be read again.
 	size int64
+	// sum is its checksum, and readAt when it was last read back against that.
+	sum    uint32
+	readAt time.Time
 	// keptRev is the revision up to which it is known to have the ledger's own.
 	keptRev uint64
 }
 
 // Add durably adds what the file lacks, and makes the file if there is none.
 func (k *NoteKeeper) Add(note *Note) error {
-	if !k.unchanged() {
-		k.keptRev = 0
-	}
+	k.readBack()
 	all, err := ReadNote(k.FS, k.Path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -38,24 +44,33 @@ func (k *NoteKeeper) Add(note *Note) error {
 		return ErrOtherLedger
 	}
 	added := all.Lacks(note.List)
-	if k.unchanged() {
+	if k.size > 0 {
 		return k.append(&Note{Founding: note.Founding, List: added})
 	}
 	// It is written again, so that it ends in a whole line and all of it is durable.
-	k.size, all.Replicas = 0, union(all.Replicas, k.Replica)
+	all.Replicas = union(all.Replicas, k.Replica)
 	all.Removals, all.Lasting = append(all.Removals, added.Removals...), append(all.Lasting, added.Lasting...)
 	all.Unchecked = (&Note{List: added}).Lacks(entry.List{Removals: all.Unchecked}).Removals
-	if err := all.Write(k.FS, k.Path); err != nil {
-		return err
-	}
-	stat, err := k.FS.Stat(k.Path)
+	content, err := all.lines()
 	if err == nil {
-		k.size = stat.Size()
+		err = all.Write(k.FS, k.Path)
+	}
+	if err == nil {
+		k.size, k.sum = int64(len(content)), crc32.ChecksumIEEE(content)
 	}
 	return err
 }
 
-func (k *NoteKeeper) unchanged() bool {
+// readBack reports whether the file is as it was left, and otherwise forgets what it knew of it.
+func (k *NoteKeeper) readBack() bool {
+	content, err := disklog.ReadFile(k.FS, k.Path)
+	if k.readAt = time.Now(); err != nil || k.size == 0 || int64(len(content)) != k.size || crc32.ChecksumIEEE(content) != k.sum {
+		k.size, k.keptRev = 0, 0
+	}
+	return k.size > 0
+}
+
+func (k *NoteKeeper) sameSize() bool {
 	stat, err := k.FS.Stat(k.Path)
 	return k.size > 0 && err == nil && stat.Size() == k.size
 }
@@ -73,7 +88,7 @@ func (k *NoteKeeper) append(note *Note) error {
 		_, err = file.WriteAt(line, k.size)
 		err = errors.Join(err, file.Sync(), file.Close())
 	}
-	if k.size += int64(len(line)); err != nil {
+	if k.size, k.sum = k.size+int64(len(line)), crc32.Update(k.sum, crc32.IEEETable, line); err != nil {
 		k.size = 0
 	}
 	return err
@@ -84,13 +99,13 @@ type NoteSource interface {
 	NoteAfter(rev uint64) (note *Note, upTo uint64, err error)
 }
 
-// Keep adds what a store has gained. It reads the file only if that is not as it was left, so it may repeat what Add
+// Keep adds what a store has gained. It decodes the file only if that is not as it was left, so it may repeat what Add
 // has written. It moves aside a file that is damaged or another ledger's, and returns where to.
 func (k *NoteKeeper) Keep(source NoteSource) (aside string, err error) {
-	if !k.unchanged() {
-		k.size, k.keptRev = 0, 0
-	}
 	own, upTo, err := source.NoteAfter(k.keptRev)
+	if err == nil && (own.Len() > 0 || !k.sameSize() || time.Since(k.readAt) > readBackEvery) && !k.readBack() {
+		own, upTo, err = source.NoteAfter(0)
+	}
 	if err == nil && k.keptRev > 0 {
 		err = k.append(own)
 	} else if err == nil && (k.size == 0 || upTo > 0) {

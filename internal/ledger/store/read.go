@@ -55,6 +55,7 @@ func (s *Store) Head(tenant string) (entry.Head, error) {
 		// The time is read first, so that no verdict after the head is earlier.
 		applied := s.Applied()
 		h = entry.Head{Seq: snap.heads[tenant].seq, Chain: snap.heads[tenant].chain, TimeMs: applied.TimeMs, Expired: expiry.UpTo, ExpiredChain: expiry.Chain}
+		h.Floor = applied.floor()
 		return s.scanVerdicts(tenant, snap, func(c *cursor) error {
 			if !c.seekLast() {
 				return nil

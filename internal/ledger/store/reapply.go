@@ -26,12 +26,12 @@ func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 		if len(entry.RemovalKind+"/"+r.Name())+len(r.By) > entry.MaxName {
 			continue // No ledger made it, and it could not be applied.
 		}
-		if r.Expiry() {
+		if r = r.Whole(); r.Expiry() {
 			switch head, err := s.Head(r.Tenant); {
 			case err != nil:
 				return missing, err
 			case r.UpTo > head.Seq: // The chain goes on from what was kept.
-				r.UpTo, r.Chain = head.Seq, head.Chain
+				r.WholeUpTo, r.WholeChain, r.UpTo, r.Chain = r.UpTo, r.Chain, head.Seq, head.Chain
 			case r.UpTo < head.Seq && entry.NumberedAfter(head.Seq, r.AtMs):
 				continue // Its last verdict may have been lost, and retention makes it again.
 			}

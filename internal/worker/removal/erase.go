@@ -50,7 +50,9 @@ type Service struct {
 	Forget func(ctx context.Context, tx *catalog.Tx, tenant, subject string) error
 	// WatchedSince reports whether a subject has been a watched server at any time since then.
 	WatchedSince func(ctx context.Context, tx *catalog.Tx, tenant, subject string, since time.Time) (bool, error)
-	Log          *slog.Logger
+	// Erased returns the name of a watched server that is back in the catalog after an erasure, if any.
+	Erased func(ctx context.Context, tx *catalog.Tx, erasure *ledger.Removal) (string, error)
+	Log    *slog.Logger
 }
 
 // Mount adds the routes.
@@ -104,7 +106,7 @@ func (s *Service) erase(r *web.Request) (any, error) {
 			stay, err = s.WatchedSince(r.Context(), tx, r.Tenant, wanted.Subject, time.UnixMilli(erasure.KeptFromMs).Add(-lastVerdictTime))
 		}
 		if !stay && err == nil {
-			err = s.Forget(r.Context(), tx, r.Tenant, wanted.Subject)
+			err = s.forget(r.Context(), tx, &erasure, wanted.Subject)
 		}
 		return describe(&erasure), err
 	})
@@ -121,6 +123,10 @@ func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDay
 		return ledger.Removal{}, err
 	}
 	erasure := ledger.Removal{Tenant: tenant, Subject: entry.SubjectHash(tenant, subject), UpTo: b.last.Seq, KeptFromMs: b.keptFromMs}
+	// A later restore may bring back verdicts that an earlier one lost. They are numbered between the head and the floor.
+	if b.last.Seq == head.Seq && (leastAgeDays == 0 || head.Floor/1000 < uint64(b.keptFromMs)) {
+		erasure.UpTo = max(head.Seq, head.Floor)
+	}
 	ctx, cancel := context.WithTimeout(ctx, countTime)
 	defer cancel()
 	for query := (ledger.Query{Tenant: tenant, Subject: subject, After: head.Seq + 1}); !erasure.Counted; {

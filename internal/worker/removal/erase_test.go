@@ -243,3 +243,28 @@ func TestALeastAgeKeepsTheEnrolmentsOfAServerThatHasNoVerdict(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, r.forgotten.Load())
 }
+
+// recovered is a ledger that has been restored, and has saved nothing since.
+type recovered struct {
+	Ledger
+	floor uint64
+}
+
+func (r recovered) Head(ctx context.Context, tenant string) (ledger.Head, error) {
+	head, err := r.Ledger.Head(ctx, tenant)
+	head.Floor = r.floor
+	return head, err
+}
+
+func TestAnErasureCoversTheVerdictsThatARestoreLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.save(t, "alice")
+	floor := uint64(time.Now().UnixMicro())
+	r.service.Ledger = recovered{r, floor}
+	for leastAge, upTo := range map[uint32]uint64{0: floor, 2: floor, 5: 0} {
+		erasure, err := r.service.cover(t.Context(), "north", "alice", leastAge, time.Now().Add(3*day))
+		require.NoError(t, err)
+		require.Equal(t, upTo, erasure.UpTo)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"regioncheck/internal/base/sleep"
@@ -18,8 +19,11 @@ const (
 	lookEvery = time.Minute
 )
 
-// Run ends the retention of verdicts as their tenants' periods pass, until ctx ends.
+// Run ends the retention of verdicts as their tenants' periods pass, and redoes what a recovery has lost, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	var redoing sync.WaitGroup
+	defer redoing.Wait()
+	redoing.Go(func() { s.Catalog.KeepRedoing(ctx, s.Log, s.Redo) })
 	done := map[string]time.Time{}
 	for sleep.For(ctx, lookEvery/2+rand.N(lookEvery)) == nil {
 		s.expireAll(ctx, done)

@@ -1,0 +1,77 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (o *operator) loseTheData() {
+	o.killAll()
+	require.NoError(o.t, os.RemoveAll(filepath.Join(o.dir, o.cluster+"-data")))
+}
+
+func TestARestoreOfABackupFromBeforeARecoveryKeepsTheNodesThatRun(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("backup tape --credentials old/nodes/l1")
+	o.killAll()
+	o.must("recover tape new --recovery-key old/recovery.key --data new-data/l1 --erasures old/nodes/l1/ledger-erasures.json")
+	o.cluster = "new"
+	o.startAll()
+	o.loseTheData()
+	o.refused("from before these credentials' authority", "restore tape --credentials new/nodes/l1 --data other --erasures-only")
+	o.must("restore tape --credentials new/nodes/l1 --data new-data/l1")
+	o.startAll()
+}
+
+func TestARestoreNeedsTheListOfAReplicaThatJoinedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("backup tape --credentials old/nodes/l1")
+	o.write("token", o.must("replica add l2 --address 127.0.0.1:1"))
+	o.must("join l2 --token-file token")
+	o.loseTheData()
+	o.refused("without the lists of l2", "restore tape --credentials old/nodes/l1 --data old-data/l1")
+}
+
+func TestAnErasedServerStaysErasedAfterARestore(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("tenants add northline")
+	o.write("square.json", `{"type":"Polygon","coordinates":[[[5,5],[15,5],[15,15],[5,15],[5,5]]]}`)
+	o.must("region upload XX square.json")
+	o.write("servers.csv", "name,country,site,lat,lon,key\nprivate,XX,Mid,10,10,"+o.must("keygen private.key"))
+	o.must("fleet enrol servers.csv --tenant northline")
+	o.must("backup tape --credentials old/nodes/l1")
+	require.Contains(t, o.must("audit changes --tenant northline"), "private")
+	o.must("fleet remove private --tenant northline")
+	o.await("audit erase --subject private --tenant northline --yes")
+	o.loseTheData()
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1")
+	o.startAll()
+	require.NotContains(t, o.must("audit changes --tenant northline"), "private")
+
+	// A reader that leaves does not keep the copy of the backup from being deleted.
+	scratch := t.TempDir()
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	audit := o.command("backup", "audit", "tape", "--tenant", "northline")
+	audit.Env, audit.Stdout = append(audit.Env, "TMPDIR="+scratch), writer
+	require.NoError(t, reader.Close())
+	_, _ = audit.Run(), writer.Close()
+	left, err := os.ReadDir(scratch)
+	require.NoError(t, err)
+	require.Empty(t, left)
+}

@@ -1,0 +1,31 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+
+	"regioncheck/api"
+	"regioncheck/internal/coordinator/verdict"
+)
+
+// awaitOthers is await for a save that another submission began. The ledger may have made its reply before this
+// submission came, and have erased the verdict since.
+func (c *Coordinator) awaitOthers(ctx context.Context, s *submitting) (*api.Verdict, error) {
+	signed, err := c.await(ctx, s)
+	if err != nil || s.save.result.Err != nil {
+		return signed, err
+	}
+	if err := c.lookups.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.lookups.Release(1)
+	switch saved, found, err := c.Ledger.FindOwed(ctx, s.terms.ID); {
+	case err != nil:
+		return nil, err
+	case !found:
+		return nil, expired()
+	case !bytes.Equal(saved.Body, s.save.result.Saved.Body):
+		return verdict.Of(saved, nil, c.Keys, s.WithEvidence)
+	}
+	return signed, nil
+}

@@ -1,0 +1,47 @@
+package removal
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
+)
+
+// erasedServers are the erasures that have also taken a watched server's enrolments, which the ledger itself knows nothing of.
+const erasedServers = catalog.Redo[ledger.Removal]("erasedserver")
+
+// ErasesAServer reports whether a listed change is one of those, and nothing else.
+func ErasesAServer(l *entry.Lasting) bool {
+	return len(l.Writes) == 1 && erasedServers.Wrote(l.Writes[0].Key)
+}
+
+// forget deletes what the catalog holds of an erasure's subject, in a way that outlasts a recovery.
+func (s *Service) forget(ctx context.Context, tx *catalog.Tx, erasure *ledger.Removal, subject string) error {
+	watched, err := s.WatchedSince(ctx, tx, erasure.Tenant, subject, time.UnixMilli(0))
+	if err != nil {
+		return err
+	} else if watched {
+		erasedServers.List(tx, *erasure, "erased a watched server of %s, in the erasure %s", erasure.Tenant, erasure.ID)
+	}
+	return s.Forget(ctx, tx, erasure.Tenant, subject)
+}
+
+// Redo erases the enrolments that a recovery has brought back. A server that is enrolled again is refused until its removal is redone.
+func (s *Service) Redo(ctx context.Context) error {
+	return erasedServers.Run(ctx, s.Catalog, func(tx *catalog.Tx, erasure ledger.Removal) error {
+		name, err := s.Erased(ctx, tx, &erasure)
+		if _, held := firstHold(tx, erasure.Tenant, subjectID(erasure.Tenant, name)); err != nil || name == "" || held {
+			return err
+		}
+		// Only a new erasure makes the replicas purge their disks.
+		again := ledger.Removal{
+			ID: rand.Text(), Tenant: erasure.Tenant, Subject: entry.SubjectHash(erasure.Tenant, name), UpTo: erasure.UpTo, KeptFromMs: erasure.KeptFromMs,
+			AtMs: s.Ledger.NowMs(), By: erasure.By,
+		}
+		removals.Put(tx, again.Name(), again)
+		return s.Forget(ctx, tx, erasure.Tenant, name)
+	})
+}
