@@ -113,6 +113,9 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		}
 		to := backup.Target{FS: vfs.Default, Dir: data, Replica: self, Removals: noted, Use: losses.fit(cmd.Context(), folder)}
 		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], to, restoreProgress(cmd))
+		if err == nil {
+			err = giveToOwner(data)
+		}
 		if err != nil {
 			return err
 		}

@@ -55,6 +55,9 @@ known to be committed, it needs --accept-loss, and otherwise exits with 3.`,
 			}
 			recovery.Backup, recovery.Progress = args[0], restoreProgress(cmd)
 			made, err := install.Recover(cmd.Context(), args[1], recovery)
+			if err == nil {
+				err = giveToOwner(recovery.Data)
+			}
 			if err != nil {
 				return err
 			}

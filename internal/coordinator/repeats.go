@@ -47,6 +47,8 @@ func (c *Coordinator) beginApart(ctx context.Context, s *submitting) (*api.Verdi
 		return nil, errRepeats
 	case obstacle != nil:
 		return c.lookUpVerdict(ctx, s, obstacle)
+	case !first:
+		return c.awaitOthers(ctx, s)
 	}
 	return c.await(ctx, s)
 }
@@ -57,11 +59,13 @@ func (c *Coordinator) repeat(ctx context.Context, s *submitting) (*api.Verdict, 
 		if signed, err := c.lookUpVerdict(ctx, s, nil); signed != nil || err != nil {
 			return signed, err
 		}
-		if _, err := c.begin(ctx, s); err != nil {
+		if first, err := c.begin(ctx, s); err != nil {
 			return nil, err
+		} else if first {
+			return c.await(ctx, s)
 		}
 	}
-	return c.await(ctx, s)
+	return c.awaitOthers(ctx, s)
 }
 
 // begin gives the submission a save, and reports whether that is a new one.

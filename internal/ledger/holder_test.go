@@ -27,6 +27,10 @@ func archiving(t *testing.T, archive pack.Archive) *ledgertest.Cluster {
 	save(t, cluster.Client(), proposal(cluster.Client(), "north", forgotten))
 	outgrow(t, cluster)
 	awaitSnapshots(cluster, allArchived)
+	require.Eventually(t, func() bool {
+		holder, _ := pack.ReadHolder(t.Context(), archive)
+		return holder.Founding != 0
+	}, ledgertest.Patience, 10*time.Millisecond)
 	return cluster
 }
 

@@ -72,6 +72,9 @@ func (f *fleet) settle(tx *catalog.Tx, sightings []sighting, nowMs int64) map[st
 			continue
 		}
 		entry, _ := catalog.Verifiers.Read(tx, name)
+		if finding.Standing == catalog.SetAside && entry.Standing != catalog.SetAside { // Its links may hide the error again.
+			tx.Outlast("set the verifier %s aside", name)
+		}
 		entry.SetStanding(tx, finding.Standing)
 		entry.Note = finding.Note
 		catalog.Verifiers.Put(tx, name, entry)

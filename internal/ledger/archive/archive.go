@@ -91,9 +91,37 @@ func (b *bucket) String() string { return b.client.EndpointURL().JoinPath(b.name
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
+// Put replaces a pack only as it was when the call began, if the store takes conditions. A put that seems to have
+// failed can still land much later, and would then undo a purge. Callers read a pack back, whoever has put it.
 func (b *bucket) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
-	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), io.NewSectionReader(content, 0, size), size,
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ServerSideEncryption: b.encryption})
+	plain := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ServerSideEncryption: b.encryption}
+	put := func(options minio.PutObjectOptions) error {
+		_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), io.NewSectionReader(content, 0, size), size, options)
+		return err
+	}
+	if path.Ext(name) != ".pack" {
+		return put(plain)
+	}
+	conditional := plain
+	before, err := version{bucket: b, key: b.key(name)}.stat(ctx)
+	switch {
+	case missing(err):
+		conditional.SetMatchETagExcept("*")
+	case err != nil:
+		return err
+	default:
+		conditional.SetMatchETag(before.ETag)
+	}
+	err = put(conditional)
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed, http.StatusConflict:
+		if now, _ := (version{bucket: b, key: b.key(name)}).stat(ctx); now.ETag != before.ETag {
+			return nil
+		}
+		return put(plain) // The store's tags are weak, and satisfy no condition.
+	case http.StatusNotImplemented, http.StatusBadRequest:
+		return put(plain)
+	}
 	return err
 }
 
@@ -171,10 +199,14 @@ func (v version) Delete(ctx context.Context) error {
 	return nil
 }
 
-func (v version) Open(ctx context.Context) (io.ReaderAt, int64, error) {
-	asking, cancel := context.WithTimeout(ctx, v.bucket.patience)
+func (v version) stat(ctx context.Context) (minio.ObjectInfo, error) {
+	ctx, cancel := context.WithTimeout(ctx, v.bucket.patience)
 	defer cancel()
-	info, err := v.bucket.client.StatObject(asking, v.bucket.name, v.key, minio.StatObjectOptions{VersionID: v.id})
+	return v.bucket.client.StatObject(ctx, v.bucket.name, v.key, minio.StatObjectOptions{VersionID: v.id})
+}
+
+func (v version) Open(ctx context.Context) (io.ReaderAt, int64, error) {
+	info, err := v.stat(ctx)
 	if missing(err) {
 		return nil, 0, fs.ErrNotExist
 	} else if info.VersionID != "" && info.VersionID != "null" {

@@ -134,7 +134,7 @@ func DecodeResults(payload []byte, count int) ([]entry.Result, error) {
 // EncodeHead returns the reply to KindHead.
 func EncodeHead(h entry.Head) []byte {
 	b := appendPlacing(nil, &entry.Saved{Seq: h.Seq, TimeMs: h.TimeMs, Chain: h.Chain})
-	return append(codec.AppendUvarints(b, h.Expired), h.ExpiredChain[:]...)
+	return append(codec.AppendUvarints(b, h.Expired, h.Floor), h.ExpiredChain[:]...)
 }
 
 // DecodeHead reads what EncodeHead wrote.
@@ -142,7 +142,7 @@ func DecodeHead(payload []byte) (entry.Head, error) {
 	var s entry.Saved
 	r := codec.NewReader(payload)
 	readPlacing(&r, &s)
-	h := entry.Head{Seq: s.Seq, TimeMs: s.TimeMs, Chain: s.Chain, Expired: r.Uvarint()}
+	h := entry.Head{Seq: s.Seq, TimeMs: s.TimeMs, Chain: s.Chain, Expired: r.Uvarint(), Floor: r.Uvarint()}
 	r.Fill(h.ExpiredChain[:])
 	return h, r.Close()
 }

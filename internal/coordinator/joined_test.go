@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/redaction"
+)
+
+// lateReplies saves at once, erases the verdict, and replies a second later.
+type lateReplies struct{ *fakeLedger }
+
+func (l lateReplies) Submit(proposals []ledger.Proposal, done func([]ledger.Result)) {
+	go func() {
+		results := l.save(proposals)
+		erased := results[0].Saved
+		erased.Body = redaction.Redaction{AtMs: erased.TimeMs, By: "key"}.Encode()
+		l.saved.Store(erased.ID, erased)
+		time.Sleep(time.Second)
+		done(results)
+	}()
+}
+
+func TestARepeatThatJoinsASaveSeesAnErasureThatCameFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		submission := r.measure()
+		r.Ledger = lateReplies{r.ledger}
+		go r.Submit(t.Context(), submission) //nolint:errcheck // only the repeat is looked at
+		time.Sleep(time.Second / 2)
+		again, err := r.Submit(t.Context(), submission)
+		require.NoError(t, err)
+		require.NotNil(t, again.Redacted)
+	})
+}
