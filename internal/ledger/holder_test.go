@@ -3,10 +3,12 @@ package ledger_test
 import (
 	"maps"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/sleep"
@@ -108,6 +110,40 @@ func TestABackupIsNotGoodUnlessTheArchiveHasItsPacks(t *testing.T) {
 	require.ErrorContains(t, take(), "the archive lacks")
 	_, err = backup.Check(t.Context(), tape, "/backup", archive, quietly)
 	require.ErrorContains(t, err, "cannot be restored whole")
+}
+
+func TestACheckGoesOnWhenARunReplacesTheSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster, tape := startPacking(t, 1, nil), vfs.NewMem()
+	take := func() {
+		outgrow(t, cluster)
+		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+		require.NoError(t, err)
+	}
+	take()
+	meanwhile := sync.OnceFunc(func() { take(); take() })
+	watched := errorfs.Wrap(tape, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.HasSuffix(op.Path, ".pack") {
+			meanwhile()
+		}
+		return nil
+	}))
+	_, err := backup.Check(t.Context(), watched, "/backup", nil, quietly)
+	require.NoError(t, err)
+}
+
+func TestABackupPassesOverAnotherClustersFolder(t *testing.T) {
+	t.Parallel()
+	other, cluster := ledgertest.Start(t, 3), ledgertest.Start(t, 3)
+	saveFillers(t, other)
+	foreign, n := other.Leader(), cluster.Followers()[0]
+	foreign.Stop()
+	n.Stop()
+	n.Disk = foreign.Disk
+	n.Start()
+	awaitLog(cluster, n, "opened the data folder\" verdicts=30")
+	_, err := backup.Take(patient(t), cluster.NewClient(identity.Ledger), vfs.NewMem(), "/backup", nil, quietly)
+	require.NoError(t, err)
 }
 
 func TestAFirstBackupThatWasStoppedIsTakenUpAgain(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/standing"
 	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
 	"regioncheck/internal/pki/sig"
@@ -40,6 +41,7 @@ type world struct {
 	authority *identitytest.Authority
 	settings  catalog.Settings
 	catalog   *catalog.Catalog
+	store     *catalogtest.Store
 	addrs     []string
 	leapMs    atomic.Int64
 	running   sync.WaitGroup
@@ -70,6 +72,7 @@ func newWorld(t *testing.T, lab bool, sites ...site) *world {
 	}
 	t.Cleanup(w.running.Wait)
 	store := catalogtest.New()
+	w.store = store
 	for _, name := range []string{"c1", "c2"} {
 		l, err := w.authority.Issue(identity.Coordinator, name).Listen("127.0.0.1:0", identity.Verifier)
 		require.NoError(t, err)
@@ -192,6 +195,10 @@ func TestANewClusterGetsGoingWithoutItsMisplacedVerifier(t *testing.T) {
 	w.await(catalog.SetAside, "pry-1")
 	w.await(catalog.Active, five...)
 	require.True(t, w.pickable("Bucharest"))
+	listed, err := w.store.Scan(t.Context(), entry.Range{From: entry.LastingKind + "/", To: entry.LastingKind + "/" + entry.LastKey})
+	require.NoError(t, err)
+	require.Len(t, listed.Entries, 1, "no restore may undo it")
+	require.Contains(t, string(listed.Entries[0].Value), "set the verifier pry-1 aside")
 
 	// The operator ships it to Pretoria, and asks for a new survey.
 	w.edit("pry-1", func(n *node) { n.truth = cities["Pretoria"] })
