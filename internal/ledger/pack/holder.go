@@ -76,10 +76,8 @@ func (h Holder) Write(ctx context.Context, a Archive) error {
 		return fmt.Errorf("put %s in the archive: %w", holderName, err)
 	}
 	earlier, _ := a.Earlier(ctx, holderName)
-	for _, v := range earlier {
-		if v.Delete(ctx) != nil {
-			break // One that is left has no force.
-		}
+	for _, v := range earlier[:min(len(earlier), replacedTries)] { // A bucket that locks them has very many.
+		_ = v.Delete(ctx) // One that is left has no force.
 	}
 	return nil
 }
