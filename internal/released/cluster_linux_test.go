@@ -95,6 +95,7 @@ func (c *cluster) start(names ...string) {
 	for _, name := range names {
 		ctx, cancel := context.WithCancel(context.Background())
 		config := node.Config{Credentials: c.credentials(name), Data: c.path("data", name), Log: slog.New(slog.NewTextHandler(c.t.Output(), nil))}
+		config.WithoutWitness = true // The stored verifiers are not run.
 		config.Window, config.Archive = c.window, c.archive
 		result := make(chan error, 1)
 		go func() { result <- node.Run(ctx, config) }()
