@@ -48,7 +48,7 @@ type Service struct {
 	DateMs func() int64
 	// Forget deletes what the catalog holds of a subject, or refuses its erasure.
 	Forget func(ctx context.Context, tx *catalog.Tx, tenant, subject string) error
-	// WatchedSince reports whether a subject has been a watched server at any time since then.
+	// WatchedSince reports whether a subject has been a watched server at any time since then, or refuses its erasure.
 	WatchedSince func(ctx context.Context, tx *catalog.Tx, tenant, subject string, since time.Time) (bool, error)
 	// Erased returns the name of a watched server that is back in the catalog after an erasure, if any.
 	Erased func(ctx context.Context, tx *catalog.Tx, erasure *ledger.Removal) (string, error)
@@ -101,9 +101,10 @@ func (s *Service) erase(r *web.Request) (any, error) {
 		erasure.ID, erasure.AtMs, erasure.By = rand.Text(), s.Ledger.NowMs(), r.KeyHash[:catalog.IDDigits]
 		removals.Put(tx, erasure.Name(), erasure)
 		// A server's enrolments stay for as long as any of its verdicts may.
-		stay := erasure.Kept > 0 && policy.LeastAgeDays > 0
-		if !stay && policy.LeastAgeDays > 0 { // It may have been silent, and in a long log no count ever ends.
+		stay := false
+		if policy.LeastAgeDays > 0 { // It may have been silent, and in a long log no count ever ends.
 			stay, err = s.WatchedSince(r.Context(), tx, r.Tenant, wanted.Subject, time.UnixMilli(erasure.KeptFromMs).Add(-lastVerdictTime))
+			stay = stay || erasure.Kept > 0
 		}
 		if !stay && err == nil {
 			err = s.forget(r.Context(), tx, &erasure, wanted.Subject)

@@ -182,6 +182,12 @@ func TestAnErasureLeavesVerdictsBelowTheLeastAge(t *testing.T) {
 	require.Equal(t, []any{uint64(0), uint64(3), 3, int64(0)}, []any{erasure.Verdicts, erasure.Kept, r.whole(t, "alice"), r.forgotten.Load()})
 	require.Equal(t, []api.ChangeKind{api.ChangeLeastAge, api.ChangeErasure}, r.changes(t))
 
+	r.service.WatchedSince = func(context.Context, *catalog.Tx, string, string, time.Time) (bool, error) {
+		return false, api.Refuse(api.CodeConflict, "it is enrolled")
+	}
+	_, err = r.eraser.Erase(t.Context(), "alice")
+	require.ErrorContains(t, err, "it is enrolled")
+
 	later := time.UnixMilli(young.TimeMs).Add(2 * day)
 	erased, err := r.service.cover(t.Context(), "north", "alice", 2, later)
 	require.NoError(t, err)

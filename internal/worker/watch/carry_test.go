@@ -207,8 +207,8 @@ func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T
 	was := slotsOf(r.edited())
 	r.skip(time.Duration(was.start(was.at(r.NowMs())+1)-r.NowMs()) * time.Millisecond)
 	r.check("a", r.slot(0))
-	r.change("a", api.ServerChange{IntervalSeconds: 60})
-	r.skip(interval) // by when the agent has asked again
+	r.change("a", api.ServerChange{IntervalSeconds: 20})
+	r.skip(api.ChallengeLife + time.Second)
 	r.check("a", r.slot(0))
 	sampling := func() *api.Sampling {
 		r.serve(5 * time.Second)
@@ -217,8 +217,8 @@ func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T
 	}
 	assert.Zero(t, sampling().Slots)
 
-	// That check told the agent of the edit. If later slots were still excused, a host could submit only the lucky ones for hours.
-	r.serve(3*interval/2 - 5*time.Second)
+	// That check told the agent of the edit. If later slots were still excused, a host could submit only the lucky ones.
+	r.serve(25 * time.Second)
 	r.check("a", r.slot(0))
 	assert.Equal(t, &api.Sampling{Slots: 3, Missed: 2, UnnoticedPercent: 50}, sampling())
 }
