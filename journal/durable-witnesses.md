@@ -18,6 +18,8 @@ The ledger stops if a majority have acknowledged an entry that no log has, or if
 - Two followers can hold an entry that their leader has yet to write. If they are put back, the leader's log is whole, though their notes are ahead of it.
   So a leader announces no commit beyond its own disk, and a leader that has lost nothing speaks for its term.
 
+The note also has the term. Without it, one seed in 300 elected two leaders in one term, after three of five had forgotten an election and no entry.
+
 The note can be old too, so it never shortens a recovery.
 
 ## What a force and a restore keep

@@ -15,7 +15,7 @@ type Progress struct {
 	// acknowledged is at or past every committed entry that the replica has acknowledged.
 	acknowledged entry.Position
 	applied      entry.Position
-	led          uint64 // the last term in which it did
+	term, led    uint64 // its term, and the last in which it led
 	// owes says that acknowledged is an earlier run's. It is not kept, since the next start sees that.
 	owes bool
 	// emptied says that it has lost its log, and has yet to catch up with that history.
@@ -26,14 +26,14 @@ type Progress struct {
 
 // Append appends the note's encoding.
 func (p Progress) Append(b []byte) []byte {
-	b = codec.AppendUvarints(b, p.acknowledged.Term, p.acknowledged.Index, p.applied.Term, p.applied.Index, p.led, uint64(p.history))
+	b = codec.AppendUvarints(b, p.acknowledged.Term, p.acknowledged.Index, p.applied.Term, p.applied.Index, p.term, p.led, uint64(p.history))
 	return p.generations.append(codec.AppendBool(b, p.emptied))
 }
 
 // ReadProgress reads what Append wrote.
 func ReadProgress(r *codec.Reader) Progress {
 	return Progress{
-		acknowledged: readPosition(r), applied: readPosition(r), led: r.Uvarint(), history: entry.History(r.Uvarint()),
+		acknowledged: readPosition(r), applied: readPosition(r), term: r.Uvarint(), led: r.Uvarint(), history: entry.History(r.Uvarint()),
 		emptied: r.Bool(), generations: readGenerations(r),
 	}
 }
@@ -70,6 +70,9 @@ func (n *Node) recall(noted Progress) {
 	if noted.acknowledged.Index > 1 && n.last.Behind(noted.acknowledged) {
 		n.progress.owed = noted.acknowledged
 		n.cfg.Logger.Warn("the log ends before entries that this replica has acknowledged", "last_entry", n.last.Index, "acknowledged", noted.acknowledged.Index)
+	}
+	if entry.HistoryOf(noted.term) == entry.HistoryOf(n.state.Term) { // A majority may have forgotten an election, and no entry.
+		n.state.Term = max(n.state.Term, noted.term)
 	}
 	n.progress.noted.owes = n.progress.owed.Index > 0
 	n.emptied = n.emptied || noted.emptied && !n.last.History().Replaces(noted.history)
@@ -116,7 +119,7 @@ func (n *Node) noteProgress(w *Write) {
 		end = was // the snapshot is written after the note
 	}
 	w.Progress = Progress{
-		acknowledged: later(end, p.owed), applied: p.applied, led: p.led, owes: p.owed.Index > 0,
+		acknowledged: later(end, p.owed), applied: p.applied, term: n.state.Term, led: p.led, owes: p.owed.Index > 0,
 		emptied: n.emptied, history: n.known.History, generations: n.generations,
 	}
 	w.noted, p.due, p.last = w.Progress, false, n.last

@@ -61,6 +61,20 @@ func TestRandomRollbacks(t *testing.T) {
 	}
 }
 
+func TestAnOldDataFolderForgetsNoTerm(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	old := m[1].disk.clone()
+	s.cutOff(m[1])
+	s.on(m[1], func(n *Node) {
+		n.raiseTerm(n.state.Term + 1)
+		n.drain()
+	})
+	s.run(2)
+	s.keepProgress = true
+	s.forget(m[1], old)
+	require.Equal(t, old.state.Term+1, m[1].term())
+}
+
 // withOneBehind returns a cluster whose last replica is cut off, and lacks the entries since the others' old disks.
 func withOneBehind(t *testing.T) (*sim, []*machine) {
 	t.Helper()
