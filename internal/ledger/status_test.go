@@ -30,6 +30,15 @@ func TestAFollowerThatIsCutOffFromAQuietLedgerHasAProblem(t *testing.T) {
 	followers := cluster.Followers()
 	followers[0].Isolate(true)
 	await(followers[0].Name)
+	cluster.Await(func() error {
+		status, err := cluster.Client().Status(patient(t))
+		if !slices.ContainsFunc(status.Members, func(m ledger.Member) bool {
+			return m.Name == followers[1].Name && slices.Equal(m.Behind, []string{followers[0].Name})
+		}) {
+			return errors.New("the other follower does not say whom it misses")
+		}
+		return err
+	})
 	require.ErrorContains(t, cluster.Client().RemoveMember(patient(t), followers[1].Name), "only 1 of 2 voters would be working")
 	followers[0].Isolate(false)
 	await()

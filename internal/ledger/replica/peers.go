@@ -19,6 +19,8 @@ type peers struct {
 	hear     func(name string, b *rpc.Announcement)
 	// sent counts bytes.
 	sent atomic.Uint64
+	// heardAt has the time of each replica's last announcement, by name.
+	heardAt sync.Map
 
 	mu    sync.Mutex
 	links map[string]*rpc.Link
@@ -54,7 +56,12 @@ func (p *peers) follow(membership entry.Membership) {
 		if old := p.links[replica.Name]; old != nil && old.Addr() == replica.Addr {
 			links[replica.Name] = old
 		} else if replica.Name != p.identity.Name {
-			links[replica.Name] = rpc.NewLink(p.identity, replica.Addr, p.hear)
+			links[replica.Name] = rpc.NewLink(p.identity, replica.Addr, func(name string, b *rpc.Announcement) {
+				if b != nil {
+					p.heardAt.Store(name, time.Now())
+				}
+				p.hear(name, b)
+			})
 		}
 	}
 	for name, old := range p.links {
@@ -70,6 +77,20 @@ func (p *peers) all() map[string]*rpc.Link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.links
+}
+
+// unheardAfter is far more than a busy replica's announcements are late by.
+const unheardAfter = 3 * time.Second
+
+// unheard names the replicas that this one could not hold an election with.
+func (p *peers) unheard() (names []string) {
+	for name := range p.all() {
+		if at, ever := p.heardAt.Load(name); !ever || time.Since(at.(time.Time)) > unheardAfter {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // queue is how long pings wait on this replica's own link. One slow peer says nothing of that, so it is the least of them.

@@ -262,6 +262,9 @@ func (r *Replica) member() entry.Member {
 			m.Problem = errLacks.Error()
 		}
 	})
+	if !m.Leads { // These are the ones that it could not commit with if it led.
+		m.Behind = r.peers.unheard()
+	}
 	if m.Problem == "" && r.full() {
 		m.Problem = errFull.Error()
 	}

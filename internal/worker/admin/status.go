@@ -90,6 +90,13 @@ func replicasAt(snapshot *catalog.Snapshot, ledgerStatus ledger.Status) (replica
 		}
 		replicas = append(replicas, status)
 	}
+	for i, member := range ledgerStatus.Members {
+		for _, other := range replicas {
+			if replicas[i].Problem == "" && other.Problem == "" && !member.Leads && slices.Contains(member.Behind, other.Name) {
+				replicas[i].Unheard = append(replicas[i].Unheard, other.Name)
+			}
+		}
+	}
 	for _, node := range enrol.WithRole(snapshot, identity.Ledger) {
 		if !slices.ContainsFunc(replicas, func(r api.ReplicaStatus) bool { return r.Name == node.Spec.Name }) {
 			replicas = append(replicas, api.ReplicaStatus{

@@ -1,0 +1,13 @@
+# A coordinator was safe to stop beside one that no client accepted
+
+**Found by** an independent tester (a model) of keys and nodes.
+
+**How it showed.** The other's `--tls-cert` had expired.
+
+**Cause.** Nothing looked at that certificate.
+
+**Fix.** `status` counts such a coordinator as not ready.
+
+**Cost.** None.
+
+**Test.** `TestACoordinatorWithAnExpiredPublicCertificateCountsForNothing`.
