@@ -106,6 +106,9 @@ The token is read from --token-file or $REGIONCHECK_JOIN_TOKEN. It comes from "v
 				return usageErrorf("give a join token with --token-file or $REGIONCHECK_JOIN_TOKEN")
 			}
 			spec, err := install.Join(cmd.Context(), service, token, args[0])
+			if err == nil {
+				err = giveToOwner(args[0])
+			}
 			if err != nil {
 				return err
 			}

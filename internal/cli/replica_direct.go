@@ -17,7 +17,6 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/pki/identity"
-	"regioncheck/internal/pki/keyfile"
 	"regioncheck/internal/worker/admin"
 )
 
@@ -43,12 +42,7 @@ func asReplica(command *cobra.Command, run func(cmd *cobra.Command, args []strin
 		}
 		replicas := ledger.NewClient(id, append(slices.Collect(maps.Values(state.Cluster.Replicas)), state.Spec.Address))
 		defer replicas.Close()
-		data, _ := cmd.Flags().GetString("data") // Only restore has one.
-		handOverData, handOverCredentials := keyfile.KeepOwner(data), keyfile.KeepOwner(*dir)
-		if err = run(cmd, args, entry.Replica{Name: id.Name, Addr: state.Spec.Address}, replicas); data == "" {
-			return err
-		}
-		return cmp.Or(err, handOverData(), handOverCredentials())
+		return run(cmd, args, entry.Replica{Name: id.Name, Addr: state.Spec.Address}, replicas)
 	}
 	return command
 }

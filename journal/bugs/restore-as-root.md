@@ -6,7 +6,7 @@
 
 **Cause.** The data folder was the service's user's, and its content root's.
 
-**Fix.** `restore` and `recover` give the content to the folder's owner.
+**Fix.** `restore`, `recover` and `join` give the content to the folder's owner.
 
 **Cost.** None.
 

@@ -1,7 +1,6 @@
 package install
 
 import (
-	"cmp"
 	"context"
 	"crypto/x509"
 	"net/http"
@@ -11,15 +10,12 @@ import (
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/pki/identity"
-	"regioncheck/internal/pki/keyfile"
 	"regioncheck/internal/pki/keyring"
 )
 
 // Join trades a token for a node's credentials, which it writes to dir. The client needs no API key.
 // If it is interrupted, it can be called again with the same token, or with one that replaces the node.
-func Join(ctx context.Context, c *client.Client, token, dir string) (_ api.NodeSpec, err error) {
-	handOver := keyfile.KeepOwner(dir)
-	defer func() { err = cmp.Or(err, handOver()) }()
+func Join(ctx context.Context, c *client.Client, token, dir string) (api.NodeSpec, error) {
 	var welcome enrol.Welcome
 	joining, err := credentials.BeginJoining(dir)
 	if err != nil {

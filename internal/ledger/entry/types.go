@@ -165,7 +165,7 @@ type Member struct {
 	Problem string `json:"problem,omitempty"`
 	// Leads says that it takes itself for the leader.
 	Leads bool `json:"leads,omitzero"`
-	// Behind names, if it leads, the voters that it could not commit with now.
+	// Behind names the replicas that it could not commit with now: a leader's slow voters, or those that a follower does not hear.
 	Behind []string `json:"behind,omitempty"`
 	// Twins names the replicas and coordinators that it knows to be running twice.
 	Twins []string `json:"twins,omitempty"`
