@@ -98,7 +98,7 @@ func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *
 		restored := catalog.New(content)
 		if snapshot, err := restored.Sync(ctx); err != nil {
 			return err
-		} else if enrol.Foreign(snapshot, id.Trusted()) {
+		} else if !f.accept && enrol.Foreign(snapshot, id.Trusted()) {
 			return errors.New("the backup is from before these credentials' authority, and no change that is applied has that, so no node could use it: " +
 				"empty the data folder, and give every list or use 'regioncheck recover'")
 		} else if !f.erasuresOnly {

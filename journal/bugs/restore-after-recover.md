@@ -6,7 +6,7 @@
 
 **Cause.** The recovery's keys and nodes were on no list.
 
-**Fix.** They are listed, and `restore` refuses credentials whose authority the restored catalog does not know.
+**Fix.** They are listed, and `restore` refuses credentials whose authority the restored catalog does not know, unless a loss is accepted.
 
 **Cost.** The lists grow by a few KB for each node at a recovery.
 
