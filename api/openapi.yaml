@@ -1922,7 +1922,7 @@ components:
         token: {type: string, description: 'Lets its bearer submit. It travels only over TLS, and never to a verifier.'}
         subject_key: {$ref: '#/components/schemas/PublicKey'}
         expires_at: {type: string, format: date-time}
-        verifiers: {type: array, items: {$ref: '#/components/schemas/Target'}, minItems: 4, maxItems: 8}
+        verifiers: {type: array, items: {$ref: '#/components/schemas/Target'}, minItems: 1, maxItems: 8}
         data:
           description: The ask's commitment, if it had one.
           $ref: '#/components/schemas/Commitment'
