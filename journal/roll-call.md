@@ -22,3 +22,13 @@ All nodes and the lab shared four cores of a busy machine, on a map slowed 10 ti
 
 No run confirmed a cheater. The share falls where the four cores are nearly full. In the second `hot-five`, 2.3% of asks were refused because verifiers were full,
 though each used under a fifth of a core. The cause was not established. Real links add a round trip to the furthest verifier, which these runs lack.
+
+On a quiet machine with 32 cores, 0.4.0 and 39d6dd4d were run in turn, three times each. These figures include the replicas' second sync.
+
+| Run | 0.4.0 | 39d6dd4d |
+|---|---|---|
+| `daily --seconds 10`: wait p50, ms | 16.0 to 16.3 | 20.1 to 20.8 |
+| The same: confirmed | 45.9% | 45.3 to 45.9% |
+| `gameday --scale 0.5 --seconds 23`, which fills the machine: verdicts a second, of 9,003 | 8,289 to 8,977 | 7,436 to 8,282 |
+| The same: coordinators' CPU a check, µs | 786 to 835 | 1,022 to 1,050 |
+| The same: verifiers' | 1,823 to 2,027 | 2,151 to 2,259 |
