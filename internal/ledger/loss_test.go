@@ -115,3 +115,20 @@ func TestReadsGoOnWhenOneVoterIsLeft(t *testing.T) {
 	_, err := c.Head(patient(t), "north")
 	require.NoError(t, err)
 }
+
+// Replicas can start before their volumes are mounted.
+func TestTheLedgerReturnsOnceItsFoldersAreBroughtBack(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	c := cluster.Client()
+	saved := save(t, c, proposal(c, "north", "ann"))
+	ledgertest.PowerCut(100, cluster.Nodes...)
+	bringBack := copyDisks(cluster.Nodes...)
+	wipeAndStart(cluster.Nodes...)
+	for _, n := range cluster.Nodes {
+		awaitProblem(cluster, n, "bring the folders back")
+	}
+	bringBack()
+	cluster.AwaitReady()
+	require.Equal(t, saved, audit(t, c)[0])
+}

@@ -18,7 +18,7 @@ type Progress struct {
 	term, led    uint64 // its term, and the last in which it led
 	// owes says that acknowledged is an earlier run's. It is not kept, since the next start sees that.
 	owes bool
-	// emptied says that it has lost its log, and has yet to catch up with that history.
+	// emptied says that it has lost its log, and has copied a part of that history but not all.
 	emptied     bool
 	history     entry.History
 	generations generations
@@ -118,9 +118,11 @@ func (n *Node) noteProgress(w *Write) {
 	if w.Install != nil && was.Behind(end) {
 		end = was // the snapshot is written after the note
 	}
+	// A log that is still empty shows that by itself. If the next start finds one, an operator has brought the folder back.
+	refilling := n.emptied && (n.last.Index > 0 || w.Install != nil || p.noted.emptied)
 	w.Progress = Progress{
 		acknowledged: later(end, p.owed), applied: p.applied, term: n.state.Term, led: p.led, owes: p.owed.Index > 0,
-		emptied: n.emptied, history: n.known.History, generations: n.generations,
+		emptied: refilling, history: n.known.History, generations: n.generations,
 	}
 	w.noted, p.due, p.last = w.Progress, false, n.last
 }
