@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/protocol/beat"
 )
@@ -231,4 +232,40 @@ func TestAVerifierIsNotLimitedForWhatItRefusedLongAgo(t *testing.T) {
 		*now, one[0].heard = span, beat.Status{Clock: span, Exchanges: 1000, Refused: 100, Busy: 0.3}
 		assert.Equal(t, limited, c.Load(VerifiersBusy).Budget > 0, span)
 	}
+}
+
+func TestALowSubjectRateEndsWhenItIsRaised(t *testing.T) {
+	c, _ := stopped()
+	for range subjectBurst {
+		require.False(t, c.Admit("northline", "grace", 0.01).Refused())
+	}
+	require.True(t, c.Admit("northline", "grace", 0.01).Refused())
+	for range 200 {
+		require.False(t, c.Admit("northline", "grace", 200).Refused())
+	}
+	assert.True(t, c.Admit("northline", "grace", 200).Refused())
+}
+
+func TestATenantUnderItsShareGetsWholeBatches(t *testing.T) {
+	const seconds = 40
+	// It returns how many of the small tenant's asks a second were admitted, beside a flood.
+	admitted := func(budget float64, every time.Duration) (perSecond float64) {
+		c, now := stopped()
+		for ; *now < seconds*time.Second; *now += ms {
+			c.own[0].divide(*now, budget)
+			c.Admit("greedy", now.String(), 200)
+			if *now%every != time.Second%every || c.Full("small", api.MaxBatch).Refused() {
+				continue
+			}
+			for i := range api.MaxBatch {
+				if !c.Admit("small", strconv.Itoa(i), 200).Refused() {
+					perSecond++
+				}
+			}
+		}
+		return perSecond / seconds
+	}
+	assert.Equal(t, api.MaxBatch/2.0, admitted(500, 2*time.Second))
+	assert.Equal(t, api.MaxBatch*2.0, admitted(500, 500*ms))
+	assert.Less(t, admitted(10, 2*time.Second), 13.0, "pauses between batches earn no more than the rate")
 }

@@ -37,14 +37,19 @@ type control struct {
 	beganAt, refusedAt, fullUntil time.Duration
 }
 
+// notch is the least change of the wait that counts.
+func (k kind) notch() time.Duration { return k.short / 4 }
+
 // steer sets the budget. Delay is the feedback delay: how long a change of the budget takes to show in the wait.
 func (l *limiter) steer(now time.Duration, serves float64, delay time.Duration) {
-	notch := l.short / 4 // the least change that counts
+	l.resume(now, delay)
+	notch := l.notch()
 	switch {
 	case l.budget == 0:
 		l.draining, l.high, l.low, l.movedAt, l.beganAt, l.refusedAt = true, l.wait, l.wait, now, now, now
 	case !l.draining:
 		if l.queue() > l.short {
+			l.interrupt(now)
 			l.draining, l.high, l.low, l.movedAt, l.resuming = true, l.wait, l.wait, now, false
 		}
 	case l.wait > l.high+notch:
@@ -67,7 +72,9 @@ func (l *limiter) steer(now time.Duration, serves float64, delay time.Duration) 
 	}
 }
 
-func (l *limiter) lift() { l.budget, l.resuming, l.onset = 0, false, onset{usual: l.wait} }
+func (l *limiter) lift() {
+	l.budget, l.resuming, l.interrupted, l.onset = 0, false, nil, onset{usual: l.wait}
+}
 
 // rising is the budget so many feedback delays after a drain.
 func (l *limiter) rising(delays float64) float64 {
@@ -91,6 +98,9 @@ func (l *limiter) endDrain(now, delay time.Duration) {
 		l.refusedAt = now - liftAfter
 	} else if drained {
 		l.carried, l.fullUntil = min(l.carried, (l.carried+l.capacity)/2), now+fullFor
+	}
+	if drained {
+		l.interrupted = nil
 	}
 	l.draining, l.floor, l.movedAt = false, least, now
 }

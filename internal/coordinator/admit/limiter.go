@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/meter"
 )
 
@@ -35,7 +36,8 @@ type limiter struct {
 	shares
 	onset
 	control
-	read func() meter.Reading
+	interrupted *interruption // nil if there is none
+	read        func() meter.Reading
 
 	readAt, takenSince time.Duration
 	stalled            bool
@@ -53,7 +55,11 @@ type limiter struct {
 }
 
 func newLimiter(k kind, read func() meter.Reading) *limiter {
-	return &limiter{kind: k, read: read, floor: k.long, onset: onset{usual: k.long}, shares: shares{accounts: map[string]*account{}}}
+	l := &limiter{kind: k, read: read, floor: k.long, onset: onset{usual: k.long}, shares: shares{accounts: map[string]*account{}}}
+	if k.cause != VerifiersBusy { // A verifier's queue is too short for a batch.
+		l.batch = api.MaxBatch
+	}
+	return l
 }
 
 func (l *limiter) queue() time.Duration { return l.wait - l.floor }
@@ -81,7 +87,7 @@ func (l *limiter) update(now, lag time.Duration) {
 		return
 	}
 	r := l.read()
-	l.tally(elapsed)
+	l.tally(now, elapsed)
 	smooth(&l.offered, l.demand, elapsed, max(lag-demandHalfLife, 0))
 	switch l.readAt, l.stalled = now, r.Silent > LongestPause; {
 	case l.stalled: // If the stall leaves a backlog, it is drained at once.

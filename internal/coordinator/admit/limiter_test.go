@@ -220,3 +220,19 @@ func TestARushThatFollowsAStallGetsTheWholeCapacityAtOnce(t *testing.T) {
 	assert.Greater(t, large.worstSecond(6, 10), 0.85*s.link)
 	assert.Less(t, large.p99(6, 10), 300*ms)
 }
+
+func TestJitterDoesNotKeepTheBudgetOfAPause(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second} {
+		for _, hold := range []time.Duration{0, 800 * ms, 1600 * ms} {
+			for first := time.Duration(0); first < every; first += every / 4 {
+				s := sim{link: 5000, coordinators: 1, hold: hold, patient: true, pauses: []span{{8 * time.Second, time.Second}}}
+				for at := first; at < 30*time.Second; at += every {
+					s.spikes = append(s.spikes, span{at, 300 * ms})
+				}
+				large, _ := s.beside(steady(0, 30, 900))
+				assert.Equal(t, 1.0, large.admittedShare(15, 30), "a spike every %v from %v, and checks of %v", every, first, hold)
+			}
+		}
+	}
+}

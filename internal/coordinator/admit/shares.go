@@ -26,6 +26,7 @@ type account struct {
 // shares divide a budget between tenants, max-min fairly.
 type shares struct {
 	accounts map[string]*account
+	batch    int     // asks that a tenant under its share may make at once
 	level    float64 // asks a second for any one tenant, or 0 for no limit
 	demand   float64 // of all tenants
 	taken    int     // since its reader last cleared it
@@ -44,13 +45,21 @@ func (s *shares) account(tenant string) *account {
 
 func (s *shares) burst() int { return max(int(s.level*burst.Seconds()), leastBurst) }
 
+// burstOf lets a tenant that is under its share ask in whole batches.
+func (s *shares) burstOf(a *account) int {
+	if a.demand < s.level {
+		return max(s.burst(), s.batch)
+	}
+	return s.burst()
+}
+
 // hasRoom reports whether the tenant is within its rate. If it may overdraw, it gets a second burst.
 func (s *shares) hasRoom(now time.Duration, a *account, overdraw bool) bool {
 	if s.level == 0 {
 		return true
 	}
 	if a.bucket == nil {
-		a.bucket = rate.NewLimiter(rate.Limit(s.level), s.burst())
+		a.bucket = rate.NewLimiter(rate.Limit(s.level), s.burstOf(a))
 	}
 	tokens := a.bucket.TokensAt(instant(now))
 	return tokens > 0 || overdraw && tokens > -float64(s.burst())
@@ -65,12 +74,17 @@ func (s *shares) take(now time.Duration, a *account) {
 // modest reports whether a tenant asks for less than half of what tenants do on average.
 func (s *shares) modest(a *account) bool { return a.demand < s.demand/float64(2*len(s.accounts)) }
 
+// owes reports whether the tenant would gain by being forgotten.
+func (a *account) owes(now time.Duration) bool {
+	return a.bucket != nil && a.bucket.TokensAt(instant(now)) < float64(a.bucket.Burst())
+}
+
 // tally brings the demands up to date.
-func (s *shares) tally(elapsed time.Duration) {
+func (s *shares) tally(now, elapsed time.Duration) {
 	weight, total := 1-math.Exp2(-float64(elapsed)/float64(demandHalfLife)), 0.0
 	for tenant, a := range s.accounts {
 		a.demand += weight * (float64(a.asked)/elapsed.Seconds() - a.demand)
-		if a.asked, total = 0, total+a.demand; a.demand < 0.01 {
+		if a.asked, total = 0, total+a.demand; a.demand < 0.01 && !a.owes(now) {
 			delete(s.accounts, tenant)
 		}
 	}
@@ -88,7 +102,7 @@ func (s *shares) divide(now time.Duration, budget float64) {
 			a.bucket = nil
 		} else if a.bucket != nil {
 			a.bucket.SetLimitAt(instant(now), rate.Limit(s.level))
-			a.bucket.SetBurstAt(instant(now), s.burst())
+			a.bucket.SetBurstAt(instant(now), s.burstOf(a))
 		}
 	}
 }

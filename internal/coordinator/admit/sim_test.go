@@ -23,6 +23,7 @@ const (
 	// refusalCost is a verifier's work in saying "busy", and askCost a coordinator's in an ask, as shares of a check.
 	refusalCost, askCost = 0.1, 0.2
 	saveBytes            = 1000
+	spike                = 50 * ms
 	// A follower campaigns once its leader's heartbeats fall further behind by lease and a round trip.
 	lease, electionTime = 175 * ms, 300 * ms
 	// A client submits to another coordinator after so long without an answer.
@@ -203,6 +204,9 @@ type pipe struct{ sentAt, arrives time.Duration }
 
 func (s *sim) cross(p *pipe, delay time.Duration, troubled bool, arrive func()) {
 	if p.sentAt != s.now {
+		if troubled && s.during(s.spikes) {
+			delay += spike
+		}
 		if t := s.trouble; troubled && t.has(s.now) {
 			delay += t.delay + time.Duration(s.rng.Float64()*float64(t.jitter))
 			if lost := s.rng.Float64(); lost < t.loss/20 {
@@ -238,6 +242,8 @@ type sim struct {
 	patient  bool
 	// trouble is what is wrong with the ledger's links. The first coordinator's own route is longer by detour meanwhile.
 	trouble
+	// In spikes, each hop of a save after the leader takes longer by spike.
+	spikes []span
 	// abandoned is the share of challenges that are never submitted.
 	abandoned float64
 	out, back pipe // between the leader and its followers

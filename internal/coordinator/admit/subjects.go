@@ -49,8 +49,12 @@ func (t *subjects) take(now time.Duration, tenant, subject string, rate float64)
 		*cell = subjectCell{hash: hash}
 	}
 	cost := time.Duration(float64(time.Second) / max(rate, slowestSubjectRate))
-	debt := max(cell.paidAt-now, 0) + cost
-	if wait := debt - max(time.Second, subjectBurst*cost); wait > 0 {
+	most, debt := max(time.Second, subjectBurst*cost), max(cell.paidAt-now, 0)
+	if debt > most { // It was run up at a lower rate, which no longer holds.
+		debt = 0
+	}
+	debt += cost
+	if wait := debt - most; wait > 0 {
 		return wait
 	}
 	cell.paidAt = now + debt
