@@ -3,6 +3,8 @@
 Each file is one decision: the problem, the options with their numbers, the choice and the wrong guesses. It describes the code of its
 day, in the words of its day. [The docs](../README.md#documentation) describe the product as it is.
 
+[bugs/](bugs) has one file for each bug that was fixed in 0.5.0, or is still open. The testers who found them were models.
+
 ## Geometry and the rule
 
 - [The judge's geometry](judge.md)
@@ -120,3 +122,11 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Stamps that belong to an earlier packet](stamps.md)
 - [One stream from a client to a coordinator](stream.md)
 - [The log is written over zeros](zeros.md)
+
+## Release 0.5.0
+
+- [Comparing what replicas have applied](forks.md)
+- [Durable witnesses of the ledger](durable-witnesses.md)
+- [A roll call for each submission](roll-call.md)
+- [A verdict counts only under its own terms](watched-terms.md)
+- [What the fixes cost](performance-0.5.0.md)
