@@ -120,6 +120,7 @@ regioncheck verifiers add v8 --address 127.0.77.28:17402 --metro M8 --position 1
 regioncheck keys recovery cluster/second-recovery.key
 regioncheck keys revoke "$(regioncheck keys stage signing --json | jq -r .id)"
 regioncheck fleet tokens revoke "$(regioncheck fleet tokens create --json "${as[@]}" | jq -r .id)" "${as[@]}"
+regioncheck fleet tokens create "${as[@]}" > /dev/null # The restore has ended the first.
 regioncheck keygen other-audit.key
 regioncheck keys endorse other-audit.key
 regioncheck keys endorse cluster/audit.key
