@@ -21,6 +21,12 @@ func BorderRevision(s *Snapshot, tenant, name string) (rev uint64) {
 	return rev
 }
 
+// HasRemovedRegion reports whether the tenant had its own region of that name, and has withdrawn all of it.
+func HasRemovedRegion(s *Snapshot, tenant, name string) bool {
+	_, removed := removedRegions.Get(s, RegionID(tenant, name))
+	return removed
+}
+
 // Borders returns what a region's name has meant to a tenant, in order. The first was in force at since.
 func (c *Catalog) Borders(ctx context.Context, s *Snapshot, tenant, name string, since time.Time) ([]Border, error) {
 	own, err := c.bordersOf(ctx, s, RegionID(tenant, name), since)

@@ -103,9 +103,9 @@ func (s *Service) issue(ctx context.Context, asker *server, ask *api.AgentAsk) (
 
 func (s *Service) issueSlot(ctx context.Context, asker *server, ask *api.AgentAsk, terms *api.Ask) (*api.Challenge, time.Duration, error) {
 	times, nowMs := slotsOf(asker), s.Ledger.NowMs()
-	secret, err := s.secretOf(times.start(times.at(nowMs)))
-	if err != nil {
-		return nil, 0, err
+	secret, known := s.secretOf(times.start(times.at(nowMs)))
+	if !known {
+		return nil, 0, api.RetryLater(api.CodeNotDue, api.SlotPoll(asker.Interval()), errUnnoted.Detail)
 	}
 	issuedMs, left, err := due(asker, secret, ask.NowMs, nowMs)
 	if err != nil {

@@ -21,8 +21,9 @@ type memory struct {
 	// IntervalMs is the one in which its next check is due, and ConfirmedEveryMs the shortest since its last confirmation.
 	IntervalMs       int64 `json:"interval_ms,omitzero"`
 	ConfirmedEveryMs int64 `json:"confirmed_every_ms,omitzero"`
-	// WakesMs is when its agent must have learnt of a shorter one.
-	WakesMs int64 `json:"wakes_ms,omitzero"`
+	// WakesMs is when its agent must have learnt of a shorter one. Shortened says that an edit has set it since the last check.
+	WakesMs   int64 `json:"wakes_ms,omitzero"`
+	Shortened bool  `json:"shortened,omitzero"`
 	// ConfirmedIn is the border of that confirmation. TermsEnded says that it, or the commitment, has been replaced since.
 	ConfirmedIn [32]byte `json:"confirmed_in,omitzero"`
 	TermsEnded  bool     `json:"terms_ended,omitzero"`

@@ -68,22 +68,39 @@ func settingsOf(snapshot *catalog.Snapshot, tenant, region string) (found settin
 // owed reports whether a lack of verifiers in an area would be the service's fault, and not that of the tenant's border.
 func owed(snapshot *catalog.Snapshot, tenant, region string) bool {
 	border := settingsOf(snapshot, tenant, region).Border
-	noted, found := notedAreas.Get(snapshot, scoped(tenant, region))
-	return border != "" && (!found || noted.Border == border && !noted.Untried)
+	noted := notedArea(snapshot, tenant, region)
+	return (border != "" || !catalog.HasRemovedRegion(snapshot, tenant, region)) && noted.Border == border && !noted.Untried
 }
 
-// secretOf returns what the moment of the slot that began at a time comes from.
-func (s *Service) secretOf(startMs int64) ([]byte, error) {
+// notedArea returns an area's noted terms, or else those that it begins with.
+func notedArea(snapshot *catalog.Snapshot, tenant, region string) areaTerms {
+	if noted, found := notedAreas.Get(snapshot, scoped(tenant, region)); found {
+		return *noted
+	}
+	// 0.4.0 watched servers and noted no terms. Its borders are taken as tried.
+	_, watching := uptimes.Get(snapshot, uptimeID)
+	_, noting := notedTerms.Get(snapshot, uptimeID)
+	return areaTerms{settings: settingsOf(snapshot, tenant, region), Untried: drawnBy(snapshot, tenant, region) && (noting || !watching)}
+}
+
+// drawnBy reports whether a region is the tenant's own.
+func drawnBy(snapshot *catalog.Snapshot, tenant, region string) bool {
+	_, own := catalog.Regions.Get(snapshot, catalog.RegionID(tenant, region))
+	return own
+}
+
+// secretOf returns what the moment of the slot that began at a time comes from. A revoked one is gone for the rest of it.
+func (s *Service) secretOf(startMs int64) (secret []byte, known bool) {
 	if noted, found := notedTerms.Get(s.Catalog.Snapshot(), uptimeID); found {
 		seal := noted.Seals[0]
 		if seal.SinceMs > startMs {
 			seal = noted.Seals[1]
 		}
-		if secret, known := s.Keys.SealKey(seal.ID); known && seal.SinceMs <= startMs {
-			return secret, nil
+		if seal.SinceMs <= startMs {
+			return s.Keys.SealKey(seal.ID)
 		}
 	}
-	return nil, errUnnoted
+	return nil, false
 }
 
 // checkNoted refuses a challenge that has just been made, unless its slot can have had no other.
@@ -133,7 +150,7 @@ func (p *uptimeRecorder) noteChanges(snapshot *catalog.Snapshot, tx *catalog.Tx)
 	}
 	for area, s := range p.areas {
 		old, _ := notedAreas.Get(snapshot, area)
-		if next := p.areaTermsAfter(snapshot, old, s); old == nil || *old != next {
+		if next := p.areaTermsAfter(snapshot, s); old == nil || *old != next {
 			write(func() {
 				notedAreas.Read(tx, area)
 				notedAreas.Put(tx, area, next)
@@ -163,11 +180,11 @@ func (p *uptimeRecorder) serviceTermsAfter(old *serviceTerms) serviceTerms {
 	return next
 }
 
-func (p *uptimeRecorder) areaTermsAfter(snapshot *catalog.Snapshot, old *areaTerms, s sample) areaTerms {
+func (p *uptimeRecorder) areaTermsAfter(snapshot *catalog.Snapshot, s sample) areaTerms {
 	now := settingsOf(snapshot, s.tenant, s.region)
-	next := *cmp.Or(old, &areaTerms{settings: now})
+	next := notedArea(snapshot, s.tenant, s.region)
 	if next.Border != now.Border {
-		_, next.Untried = catalog.Regions.Get(snapshot, catalog.RegionID(s.tenant, s.region))
+		next.Untried = drawnBy(snapshot, s.tenant, s.region)
 	}
 	if spreadsMs := p.Ledger.NowMs() + spreadMs; next.settings != now || next.SinceMs > spreadsMs+clockSlack.Milliseconds() {
 		next.settings, next.SinceMs = now, spreadsMs

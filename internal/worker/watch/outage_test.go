@@ -181,14 +181,30 @@ func TestACheckThatVerifiersWereDownForCountsAgainstNoServer(t *testing.T) {
 	}
 }
 
+func (r *rig) withdrawShared() {
+	require.NoError(r.t, r.Catalog.Update(r.t.Context(), func(tx *catalog.Tx) error {
+		_, err := catalog.WithdrawRegion(tx, catalog.RegionID("", denver.Region), catalog.ShapeID(r.colorado.Region.Hash()), instant(r.NowMs()))
+		return err
+	}))
+}
+
+func TestWithdrawingASharedRegionIsTheServicesOutage(t *testing.T) {
+	r := newRig(t)
+	r.enrol("db")
+	r.check("db", honest)
+	r.withdrawShared()
+	r.uncovered = true
+	r.serve(3 * interval)
+	assert.Equal(t, "unprovable service_outage", r.state("db"))
+}
+
 func TestATenantsOwnBorderMakesNoOutage(t *testing.T) {
 	for name, redraw := range map[string]func(*rig){
 		"drawn where there are no verifiers": func(r *rig) { r.draw(5) },
 		"withdrawn": func(r *rig) {
-			require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
-				_, err := catalog.WithdrawRegion(tx, catalog.RegionID("", denver.Region), catalog.ShapeID(r.colorado.Region.Hash()), instant(r.NowMs()))
-				return err
-			}))
+			r.draw(5)
+			r.withdrawShared()
+			r.draw(0)
 		},
 	} {
 		r := newRig(t)
@@ -232,4 +248,25 @@ func TestAnAgentThatIsRefusedAtEachTryIsNeverFlagged(t *testing.T) {
 		r.serve(interval * 3 / 4)
 	}
 	assert.Empty(t, r.stated("", fromMs).Incidents)
+}
+
+func TestABorderThatWasDrawnBeforeItsFirstServerMakesNoOutage(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		r := newRig(t)
+		r.draw(5)
+		r.enrol("db")
+		want := "silent never_checked"
+		if upgraded { // 0.4.0 noted no terms, and may have served the border for long.
+			require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+				uptimes.Put(tx, uptimeID, uptime{AtMs: r.NowMs(), DueMs: r.NowMs() + 20_000})
+				notedTerms.Delete(tx, uptimeID)
+				notedAreas.Delete(tx, scoped(cobalt, denver.Region))
+				return nil
+			}))
+			want = "unprovable service_outage"
+		}
+		r.uncovered = true
+		r.serve(3 * interval)
+		assert.Equal(t, want, r.state("db"))
+	}
 }

@@ -23,7 +23,7 @@ func (m *memory) intervalMs(s *server) int64 {
 
 // hear takes in a check, at which the agent was told its interval.
 func (m *memory) hear(s *server, savedMs int64) {
-	m.CheckedMs, m.AwaitedMs, m.IntervalMs, m.WakesMs = savedMs, 0, s.Interval().Milliseconds(), 0
+	m.CheckedMs, m.AwaitedMs, m.IntervalMs, m.WakesMs, m.Shortened = savedMs, 0, s.Interval().Milliseconds(), 0, false
 	if savedMs <= s.ShortenedMs+lifeMs { // It may have asked before the edit.
 		m.WakesMs = min(savedMs+1000*int64(s.OldSeconds), s.ShortenedMs+learnsMs)
 	}
@@ -36,8 +36,8 @@ func (m *memory) expect(next *server, down downtime, nowMs int64) {
 		return
 	}
 	was := m.intervalMs(next)
-	if m.IntervalMs = next.Interval().Milliseconds(); m.IntervalMs < was && m.WakesMs == 0 {
-		m.WakesMs = min(down.after(m.heardMs(next), was), nowMs+learnsMs)
+	if m.IntervalMs = next.Interval().Milliseconds(); m.IntervalMs < was && !m.Shortened {
+		m.WakesMs, m.Shortened = max(m.WakesMs, min(down.after(m.heardMs(next), was), nowMs+learnsMs)), true
 	}
 }
 

@@ -128,6 +128,24 @@ func TestASlotKeepsItsMomentWhenTheSealingKeyIsReplaced(t *testing.T) {
 	assert.Len(t, r.untilSlotEnds(false), 1)
 }
 
+func TestAgentsAskNoMoreOftenWhenTheirSlotsSealingKeyIsGone(t *testing.T) {
+	r := newRig(t)
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.untilSlotEnds(false)
+	old := r.ringKeys.Active(api.KeySealing).ID
+	staged, err := r.ringKeys.Stage(api.KeySealing)
+	require.NoError(t, err)
+	require.NoError(t, r.ringKeys.Activate(staged))
+	require.NoError(t, r.ringKeys.Find(old).Revoke())
+	require.NoError(t, r.ring.Set(r.ringKeys))
+	require.NoError(t, r.uptimeRecorder.tick(t.Context()))
+	_, err = r.askSlot()
+	var problem *api.Problem
+	require.ErrorAs(t, err, &problem)
+	assert.Equal(t, api.SlotPoll(interval), problem.RetryAfter())
+}
+
 func TestAHostCannotExcuseASlotByOverloadingTheService(t *testing.T) {
 	r := newRig(t)
 	r.enrol("db")

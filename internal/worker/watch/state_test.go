@@ -160,6 +160,22 @@ func TestAShorterIntervalWaitsForTheAgentToLearnOfIt(t *testing.T) {
 	assert.Equal(t, "silent stopped", r.state("a"))
 }
 
+func TestTheAgentHasTimeToLearnOfEachShorterIntervalThatFollowsACheck(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.change("a", api.ServerChange{IntervalSeconds: 7200})
+	r.change("a", api.ServerChange{IntervalSeconds: 3600})
+	r.check("a", honest)
+	r.serve(5 * time.Minute)
+	r.change("a", api.ServerChange{IntervalSeconds: 20})
+	r.serve(time.Minute)
+	assert.Equal(t, "unprovable fits_site", r.state("a"))
+	r.change("a", api.ServerChange{IntervalSeconds: 3600})
+	r.change("a", api.ServerChange{IntervalSeconds: 20})
+	r.serve(25 * time.Second)
+	assert.Equal(t, "silent stopped", r.state("a"), "more edits give it no more time")
+}
+
 func TestANewCoordinatorReadsOnlyFromTheCheckpoint(t *testing.T) {
 	r := newRig(t)
 	r.enrol("a", "b")
