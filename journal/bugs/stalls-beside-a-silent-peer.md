@@ -1,9 +1,8 @@
-# Beside a silent peer, short stalls keep a coordinator from giving verdicts
+# Beside a silent peer, short stalls kept a coordinator from giving verdicts
 
-**Found by** an independent tester (a model) of verifiers' health. **Open.**
-
-**How it shows.** One coordinator is frozen. The other stalls for 0.3 s in every 1.1 s, and answers 503 for as long as that lasts. 0.4.0 refused few checks.
-
-**Cause.** After a stall, `catchUp` waits its whole limit for the silent peer, and each new stall starts that wait again.
-
-**Test.** `lab/known/stalls-beside-a-silent-peer.sh` is expected to fail.
+- **Found by** a reviewer (a model) of the [roll call](../roll-call.md), which brought it in. No release had it.
+- **Showed:** with one coordinator frozen, and the other stalling for 0.3 s in every 1.1 s, all got 503 for as long as the stalls went on.
+- **Cause:** a grace period waited 1 s for the silent peer's findings, and each stall began that wait again.
+- **Fix:** the question outlives the grace period, unless another verifier is missed. A peer that timed out in the last 10 s is awaited for only 100 ms.
+- **Cost:** if that peer is back and takes over 100 ms, a cut that only it saw, and that has healed, voids reports only once its answer arrives.
+- **Test:** `TestStallsBesideASilentCoordinatorDoNotKeepOneUnready`.

@@ -2,6 +2,8 @@ package roster
 
 import (
 	"context"
+	"maps"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -11,8 +13,12 @@ import (
 	"regioncheck/internal/protocol/beat"
 )
 
-// askLimit bounds the wait for another coordinator's notes.
-const askLimit = time.Second
+const (
+	// askLimit bounds the wait for another coordinator's notes.
+	askLimit = time.Second
+	// One that has run into askLimit within timeoutMemory holds up a grace period only for briefAskLimit.
+	briefAskLimit, timeoutMemory = 100 * time.Millisecond, 10 * time.Second
+)
 
 // told is the findings in one note.
 type told struct {
@@ -42,33 +48,65 @@ func (r *Roster) Learn(ctx context.Context, addrs []string) {
 
 // catchUp is for the end of a grace period. If a verifier went unheard in it, only the other coordinators can tell whether
 // it was cut off. catchUp reports whether they have been asked, and their findings taken. The caller holds r.mu.
-func (r *Roster) catchUp() bool {
-	if !slices.ContainsFunc(r.members, func(m *Member) bool { return m.view.Load().missed }) {
+func (r *Roster) catchUp(now time.Duration) bool {
+	missed := slices.DeleteFunc(slices.Clone(r.members), func(m *Member) bool { return !m.view.Load().missed })
+	if len(missed) == 0 {
 		return true
 	}
-	if c, addrs := r.call, r.coordinators; len(addrs) > 0 && !c.asked {
-		if !c.asking {
-			c.asking = true
-			go func() {
-				r.askCoordinators(context.Background(), addrs)
-				r.mu.Lock()
-				defer r.mu.Unlock()
-				c.asked = true
-			}()
-		}
-		return false
+	if r.ask == nil {
+		r.ask = r.askAbout(missed, now)
 	}
+	for _, until := range r.ask.awaited {
+		if now < until {
+			return false
+		}
+	}
+	r.adoptAbout(missed)
+	for _, m := range missed {
+		m.change(func(v *view) { v.missed = false })
+	}
+	return true
+}
+
+// An ask is one question to all coordinators. It outlives a grace period, or short stalls would restart it for ever.
+type ask struct {
+	awaited map[string]time.Duration // until when, by address. It is guarded by roster.mu.
+}
+
+// askAbout asks the coordinators, and takes each one's findings when they come, even if it is no longer awaited.
+func (r *Roster) askAbout(missed []*Member, now time.Duration) *ask {
+	a := &ask{awaited: map[string]time.Duration{}}
+	maps.DeleteFunc(r.timedOut, func(_ string, at time.Duration) bool { return now-at > timeoutMemory })
+	for _, addr := range r.coordinators {
+		a.awaited[addr] = math.MaxInt64 // askCoordinator has its own limit
+		if _, lately := r.timedOut[addr]; lately {
+			a.awaited[addr] = now + briefAskLimit
+		}
+		go func() {
+			timedOut := r.askCoordinator(context.Background(), addr)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			delete(a.awaited, addr)
+			if timedOut {
+				r.timedOut[addr] = r.now()
+				return
+			}
+			delete(r.timedOut, addr)
+			r.adoptAbout(missed)
+		}()
+	}
+	return a
+}
+
+// adoptAbout takes others' findings about these members. The caller holds r.mu.
+func (r *Roster) adoptAbout(members []*Member) {
 	for _, t := range r.told {
 		for _, f := range t.findings {
-			if m := r.known(f.verifier); m != nil && m.view.Load().missed {
+			if m := r.known(f.verifier); slices.Contains(members, m) {
 				m.change(func(v *view) { v.adopt(f) })
 			}
 		}
 	}
-	for _, m := range r.members {
-		m.change(func(v *view) { v.missed = false })
-	}
-	return true
 }
 
 func (r *Roster) askCoordinators(ctx context.Context, addrs []string) {
@@ -79,12 +117,13 @@ func (r *Roster) askCoordinators(ctx context.Context, addrs []string) {
 	asking.Wait()
 }
 
-func (r *Roster) askCoordinator(ctx context.Context, addr string) {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
+func (r *Roster) askCoordinator(ctx context.Context, addr string) (timedOut bool) {
+	deadline := time.Now().Add(askLimit)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	conn, err := r.cfg.Identity.Dial(ctx, addr, identity.Coordinator)
 	if err != nil {
-		return // the verifiers have its notes
+		return time.Now().After(deadline) // the verifiers have its notes
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	for range beat.Topics {
@@ -94,6 +133,7 @@ func (r *Roster) askCoordinator(ctx context.Context, addr string) {
 			r.heardCoordinator.Store(true) // It has notes only once it has learnt.
 		}
 	}
+	return time.Now().After(deadline)
 }
 
 // answerCoordinator gives one that has not been listening this one's notes.

@@ -36,6 +36,7 @@ type Member struct {
 	expected bool
 	hearsay  finding // another coordinator's, from before this one had heard it
 	gauges   gauges
+	lag      lag
 }
 
 // A view is a member's state at one moment. It is replaced, never changed.

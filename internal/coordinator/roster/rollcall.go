@@ -12,7 +12,7 @@ import (
 // round is the time at which it was sent, and a beat that repeats that round was made afterwards.
 
 const (
-	// answerLimit is how long a verifier has to answer a call. It allows for the longest route, and a lost packet.
+	// answerLimit is how long a verifier has to answer a call, unless most are slow. It allows for the longest route, and a lost packet.
 	answerLimit = time.Second
 	// Under load, roll calls share their calls. Between two sets of calls there is a gap, of callShare for each call and
 	// core, so that they take under a tenth of the cores' time. journal/roll-call.md has the cost.
@@ -76,6 +76,7 @@ func (r *Roster) callWanted() {
 
 // call makes the verifier beat at once.
 func (m *Member) call(now time.Duration) {
+	m.lag.call(now)
 	for _, s := range m.streams {
 		m.roster.callOn(s, now)
 	}
@@ -114,5 +115,5 @@ func (m *Member) endRolls(until time.Duration, note func(*roll)) {
 
 // owesAnswer reports whether a roll call has waited too long for the member.
 func (m *Member) owesAnswer(now time.Duration) bool {
-	return len(m.rolls) > 0 && now-m.rolls[0].began > answerLimit
+	return len(m.rolls) > 0 && now-m.rolls[0].began > m.roster.answerWithin
 }

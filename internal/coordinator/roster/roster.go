@@ -76,10 +76,14 @@ type Roster struct {
 	members                        []*Member
 	coordinators                   []string
 	lastTick                       time.Duration
-	graces                         int           // counts the grace periods
-	graceBegan                     time.Duration // the latest
-	call                           *gracePeriod  // nil when none is under way
-	wanted                         []*Member     // roll calls are waiting for them to be called
+	graces                         int                      // counts the grace periods
+	graceBegan                     time.Duration            // the latest
+	call                           *gracePeriod             // nil when none is under way
+	wanted                         []*Member                // roll calls are waiting for them to be called
+	answerWithin                   time.Duration            // the time that a verifier has to answer a call
+	allCalled                      time.Duration            // when all were last called
+	ask                            *ask                     // nil unless the other coordinators have been asked since a verifier was last missed
+	timedOut                       map[string]time.Duration // when each coordinator's address last did
 	callsHeld                      bool
 	accepted                       uint64 // numbers the streams
 	windowEnds                     [len(scales)]time.Duration
@@ -94,7 +98,6 @@ type Roster struct {
 type gracePeriod struct {
 	answered                bool
 	firstAnswer, lastAnswer time.Duration
-	asking, asked           bool // the other coordinators, for what they saw meanwhile
 }
 
 // New returns a roster that knows nobody. Serve brings it to life.
@@ -103,6 +106,7 @@ func New(cfg Config) *Roster {
 	start := time.Now()
 	r := &Roster{cfg: cfg, now: func() time.Duration { return time.Since(start) }}
 	r.listened, r.opened, r.told = make(chan struct{}), map[[32]byte]bool{}, map[string]told{}
+	r.answerWithin, r.timedOut = answerLimit, map[string]time.Duration{}
 	r.raw, r.after = r.now, func(d time.Duration, f func()) { time.AfterFunc(d, f) }
 	if clock := stamp.SystemClock(); clock != nil {
 		r.raw = func() time.Duration { return clock().After }
@@ -163,15 +167,16 @@ func (r *Roster) watch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.now()
-	if r.graces == 0 || now-r.lastTick >= stallLimit || r.call == nil && r.mostAreLate(now) {
+	lagging := r.followLag(now)
+	if r.graces == 0 || now-r.lastTick >= stallLimit || lagging || r.call == nil && r.mostAreLate(now) {
 		r.beginGracePeriod(now)
 	}
 	r.lastTick = now
 	r.compareClocks(now)
 	r.writeNotes(now)
-	if r.call != nil && (!r.gracePeriodOver(now) || !r.catchUp()) {
+	if r.call != nil && (!r.gracePeriodOver(now) || !r.catchUp(now)) {
 		for _, m := range r.members {
-			m.missRolls(now - answerLimit)
+			m.missRolls(now - r.answerWithin)
 		}
 		return
 	}
@@ -216,9 +221,7 @@ func (r *Roster) beginGracePeriod(now time.Duration) {
 	r.readyUntil.Store(0)
 	r.graces++
 	r.call, r.graceBegan = &gracePeriod{}, now
-	for _, m := range r.members {
-		m.call(now)
-	}
+	r.callAll(now)
 }
 
 // answer notes that a verifier has answered a call that was sent at that time.
@@ -252,6 +255,6 @@ func (r *Roster) gracePeriodOver(now time.Duration) bool {
 		return now-c.lastAnswer > gracePeriodQuiet || now-c.firstAnswer > gracePeriodLimit
 	default:
 		// If a whole fleet stays silent, it is the coordinator that is cut off.
-		return present < crowd && now-r.graceBegan > gracePeriodQuiet
+		return present < crowd && now-r.graceBegan > max(gracePeriodQuiet, r.answerWithin)
 	}
 }

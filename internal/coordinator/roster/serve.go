@@ -174,6 +174,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		v, m.aliveAt = view{Status: b.Status, issuer: wire.NewPassIssuer(b.PassKey), slow: v.slow}, 0
 		v.adopt(m.hearsay)
 		m.gauges.restart()
+		m.lag = lag{}
 		defer m.missRolls(now)
 		r.firstHeard = cmp.Or(r.firstHeard, now)
 	}
@@ -182,12 +183,15 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		m.keepStreams(maxStreams-1, s)
 		m.streams = append(m.streams, s)
 	}
-	v.missed = v.missed || v.present && v.overdue(now) > silenceLimit && !r.Ready()
+	if v.present && v.overdue(now) > silenceLimit && !r.Ready() {
+		v.missed, r.ask = true, nil
+	}
 	if b.Clock >= v.Clock { // beats on two streams can cross
 		v.Status, v.wall, v.heardAt = b.Status, b.Wall, now
 	}
 	called := time.Duration(min(b.Round, uint64(s.round)))
-	if !v.present && called > m.aliveAt && now-called <= answerLimit {
+	m.lag.answer(called, now)
+	if !v.present && called > m.aliveAt && now-called <= r.answerWithin {
 		r.welcome(m, &v)
 	}
 	v.connected = true
@@ -196,6 +200,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	}
 	switch {
 	case s.round == 0 || !v.present && called == s.round:
+		m.lag.call(now)
 		r.callOn(s, now)
 	case b.Clock >= s.callDue:
 		r.callOn(s, s.round)
