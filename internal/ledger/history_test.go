@@ -16,7 +16,9 @@ import (
 
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/replica"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -56,6 +58,17 @@ func TestOneOldDiskOfThreeDoesNotLeadAlone(t *testing.T) {
 	var rollBack func()
 	cluster, _, late := grown(t, func(n *ledgertest.Node) { rollBack = copyDisks(n) })
 	rollBack() // starts the first replica only
+	requireNoSecondVerdict(t, cluster, late)
+}
+
+// 0.4.0 noted only the members, so they are all that a replica has just after the upgrade.
+func TestTheNotedMembersKeepAnOldDiskFromLeadingAlone(t *testing.T) {
+	t.Parallel()
+	var rollBack func()
+	cluster, _, late := grown(t, func(n *ledgertest.Node) { rollBack = copyDisks(n) })
+	credentials := cluster.Nodes[0].Credentials
+	require.NoError(t, errors.Join(credentials.Remove("/"+replica.ProgressFile), disklog.SyncDir(credentials, "/")))
+	rollBack()
 	requireNoSecondVerdict(t, cluster, late)
 }
 
