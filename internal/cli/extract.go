@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -61,19 +62,37 @@ func (a *app) extract(cmd *cobra.Command, service *client.Client, path string, s
 // intoNewFile has write fill a file that does not exist yet. It gets its name only once it is whole, since a table that is cut short would look whole.
 func intoNewFile(path string, write func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s exists, and an extract or a table needs a new file: name another", path)
+		return nameTaken(path)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
 	if err != nil {
 		return err
 	}
 	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = renameToNew(file.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return nil
+}
+
+// renameToNew takes the name first, since a rename would replace a file that another run has made meanwhile.
+func renameToNew(from, to string) error {
+	empty, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return nameTaken(to)
+	} else if err != nil {
+		return err
+	}
+	if err = errors.Join(empty.Close(), os.Rename(from, to)); err != nil {
+		return errors.Join(err, os.Remove(to))
+	}
+	return nil
+}
+
+func nameTaken(path string) error {
+	return fmt.Errorf("%s exists, and an extract or a table needs a new file: name another", path)
 }
 
 func describeSelection(s evidence.Selection) (text string) {

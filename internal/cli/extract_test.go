@@ -2,11 +2,36 @@ package cli
 
 import (
 	"io"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
+
+func TestAnEmptySelectorIsRefused(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "extract.jsonl")
+	for _, flag := range []string{"--subject", "--region", "--context", "--challenge"} {
+		for _, value := range []string{"", " "} {
+			var stderr strings.Builder
+			assert.Equal(t, exitUsage, Run(t.Context(), []string{"audit", "export", file, flag, value}, nil, io.Discard, &stderr))
+			assert.Contains(t, stderr.String(), flag+" is empty")
+		}
+	}
+}
+
+func TestAnExtractReplacesNoFileThatWasMadeMeanwhile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history.jsonl")
+	require.ErrorContains(t, intoNewFile(path, func(io.Writer) error { return os.WriteFile(path, []byte("another run's"), 0o600) }), "exists")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "another run's", string(content))
+	names, err := filepath.Glob(path + "*")
+	require.NoError(t, err)
+	require.Equal(t, []string{path}, names)
+}
 
 func TestATableHasItsNameOnlyOnceItIsWhole(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "table.csv")
