@@ -28,8 +28,8 @@ type Bytes = []byte
 
 // Point is a position in degrees.
 type Point struct {
-	Lat float64 `json:"lat"`
-	Lon float64 `json:"lon"`
+	Lat float64 `json:"lat" member:"required"`
+	Lon float64 `json:"lon" member:"required"`
 }
 
 // Circle is everywhere within RadiusKm of Centre.
@@ -57,9 +57,9 @@ type Ask struct {
 	NearKm *float64 `json:"near_km,omitzero"`
 	// Device needs NearKm. Its position also serves as the hint, unless the ask has one.
 	Device    *DevicePosition `json:"device,omitzero"`
-	Reference Reference       `json:"reference,omitzero"`
+	Reference Reference       `json:"reference,omitzero" member:"filled"`
 	// Data, if set, is a commitment from `regioncheck data commit`. Each timed answer must then come from that data.
-	Data string `json:"data,omitzero"`
+	Data string `json:"data,omitzero" member:"filled"`
 	// FreshSeconds, if set, shortens how long after the challenge's issue its verdict is fresh.
 	FreshSeconds *int `json:"fresh_seconds,omitzero"`
 	// Prepared names verifiers that the subject has connected to. It steers only which are picked.

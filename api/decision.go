@@ -5,9 +5,9 @@ const MaxNearKm = 20_000
 
 // DevicePosition is what the subject's own location check says. The service cannot check it, and takes the tenant's word.
 type DevicePosition struct {
-	Position Point `json:"position"`
+	Position Point `json:"position" member:"required"`
 	// AccuracyKm is how far from Position the device may be.
-	AccuracyKm float64 `json:"accuracy_km"`
+	AccuracyKm float64 `json:"accuracy_km" member:"required"`
 }
 
 // StatedDevice is an ask's Device, as its verdict gives it.

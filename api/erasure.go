@@ -58,7 +58,7 @@ type Holds struct {
 
 // LeastAge is how old a verdict must be before an erasure covers it.
 type LeastAge struct {
-	Days uint32 `json:"days"`
+	Days uint32 `json:"days" member:"required"`
 }
 
 // Redaction marks a verdict whose subject has been erased. Of the rest of the verdict, only its

@@ -27,7 +27,7 @@ type Placement struct {
 	Region string `json:"region"`
 	Site   string `json:"site"`
 	// Position is the site's, which must be in the region. It may be up to 25 km out.
-	Position Point `json:"position"`
+	Position Point `json:"position" member:"required"`
 	// IntervalSeconds is the longest time between checks. Zero means DefaultInterval.
 	IntervalSeconds int `json:"interval_seconds,omitzero"`
 	// ExpectAddress holds the addresses that verifiers may see, for a server behind a NAT with several.
@@ -133,7 +133,7 @@ type AgentAsk struct {
 	Tenant string `json:"tenant"`
 	Name   string `json:"name"`
 	// NowMs is a ServiceTime from the last minute.
-	NowMs int64 `json:"now_ms"`
+	NowMs int64 `json:"now_ms" member:"required"`
 	// ReplyKey is an X25519 public key, new for each ask.
 	ReplyKey Bytes `json:"reply_key"`
 	// FollowUp, if set, asks for a follow-up. It names a failed check, and then that one's follow-ups so far.

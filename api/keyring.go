@@ -58,5 +58,5 @@ type Keyring struct {
 // may be a new one if it endorses every signing key that is not revoked.
 type Endorsements struct {
 	AuditKey   string           `json:"audit_key"`
-	Signatures map[string]Bytes `json:"signatures"`
+	Signatures map[string]Bytes `json:"signatures" member:"required"`
 }

@@ -45,12 +45,14 @@ func (s *server) badBodies(t *testing.T) {
 			askWith(`,"policy":{"anchor":null}`):   "policy.anchor is null",
 			askWith(`,"policy":{"anchor":"true"}`): "policy.anchor must be true or false",
 			askWith(`,"policy":{"min_verifiers":4.5}`): "policy.min_verifiers must be a whole number",
-			askWith(`,"hint":{"lat":39}`):              "hint needs both lat and lon",
-			askWith(`,"hint":{}`):                      "hint needs both lat and lon",
+			askWith(`,"hint":{"lat":39}`):              "hint.lon is missing",
+			askWith(`,"hint":{}`):                      "hint.lat is missing",
 			askWith(`,"hint":{"lat":39,"lng":-105}`):   "hint.lng is not a known member",
 			askWith(`,"hint":{"lat":"39","lon":-105}`): "hint.lat must be a number",
 			askWith(`,"hint":{"lat":1e999,"lon":0}`):   "hint.lat must be a number",
 			askWith(`,"hint":[39,-105]`):               "hint must be an object",
+			askWith(`,"data":""`):                      "data is empty",
+			askWith(`,"reference":""`):                 "reference is empty",
 			strings.Repeat("[", 15_000):                "the body",
 		},
 		"POST /v1/verdicts": {
@@ -66,7 +68,7 @@ func (s *server) badBodies(t *testing.T) {
 			`[{"token":"` + token + `"}][]`: "goes on after",
 		},
 		"POST /v1/fleet/servers": {
-			`[{"name":"a","region":"US-CO","site":"x","position":{"lat":39}}]`: "0.position needs both lat and lon",
+			`[{"name":"a","region":"US-CO","site":"x","position":{"lat":39}}]`: "0.position.lon is missing",
 		},
 		"PUT /v1/regions/mine?were=NAME=Colorado": {square: "the parameters are where, layer, centre"},
 	} {

@@ -30,11 +30,13 @@ type server struct {
 	tenantKey string
 	// served holds the operations that have answered 200.
 	served map[string]bool
+	// omitted holds the required members that a request has been sent without.
+	omitted map[string]bool
 }
 
 func TestTheServerKeepsToTheDescription(t *testing.T) {
 	lab := labtest.Start(t, sandbox.Config{})
-	s := &server{Lab: lab, tenantKey: lab.APIKeys[sandbox.Tenant], served: map[string]bool{}}
+	s := &server{Lab: lab, tenantKey: lab.APIKeys[sandbox.Tenant], served: map[string]bool{}, omitted: map[string]bool{}}
 	s.transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: lab.Roots(), MinVersion: tls.VersionTLS13}, ExpectContinueTimeout: time.Minute}
 	defer s.transport.CloseIdleConnections()
 	s.model, s.checker = describe(t)
@@ -54,6 +56,7 @@ func TestTheServerKeepsToTheDescription(t *testing.T) {
 	t.Run("fleet", s.fleet)
 	t.Run("tenants and keys", s.tenantsAndKeys)
 	t.Run("nodes", s.nodes)
+	t.Run("every required member was left out once", s.everyRequiredMemberWasOmitted)
 	t.Run("every operation was tried", func(t *testing.T) {
 		s.eachOperation(func(route string, operation *v3.Operation) {
 			// These need a node's certificate or a verifier that is set aside. Only their refusals are tried.
@@ -131,6 +134,7 @@ func (s *server) send(t *testing.T, request *http.Request) reply {
 // ok returns the answer of a call that must succeed, once any retry-later is over.
 func ok[T any](t *testing.T, s *server, key, route string, body any) (answer T) {
 	t.Helper()
+	s.withoutEachRequired(t, key, route, body)
 	got := s.send(t, s.request(t, key, route, body))
 	for began := time.Now(); got.status == http.StatusServiceUnavailable && time.Since(began) < 10*time.Second; {
 		time.Sleep(100 * time.Millisecond)

@@ -40,6 +40,10 @@ func (s *server) checks(t *testing.T) {
 		ExpectAddress: api.Addresses{"192.0.2.1"}, Context: "wager-1", Policy: api.Policy{MinVerifiers: 5, Anchor: true},
 	}
 	unmeasured := api.Submission{Token: ok[api.Challenge](t, s, key, "POST /v1/challenges", ask).Token}
+	s.withoutEachRequired(t, key, "POST /v1/challenges", api.Ask{
+		Region: "US-CO", Subject: "alice", SubjectKey: exampleKey, NearKm: new(100.0), Device: &api.DevicePosition{Position: *ask.Hint, AccuracyKm: 1},
+	})
+	s.withoutEachRequired(t, key, "POST /v1/challenges", api.Ask{Region: "US-CO", Subject: "alice", SubjectKey: exampleKey, After: &api.FirstLook{Token: unmeasured.Token}})
 	ok[none](t, s, key, "POST /v1/preparations", api.PreparationRequest{Region: ask.Region, Hint: ask.Hint})
 	ok[none](t, s, key, "POST /v1/preparations/batch", []api.PreparationRequest{{Region: ask.Region}, {Region: "US-ZZ"}})
 	ok[none](t, s, key, "POST /v1/challenges/batch", []api.Ask{ask, {Region: "US-ZZ", Subject: "bob", SubjectKey: exampleKey}})

@@ -21,10 +21,10 @@ const incomplete = "An extract cannot prove that it is complete: only an export 
 // selectors are the flags that make an export an extract.
 var selectors = []string{"subject", "region", "context", "from", "to"}
 
-// refuseEmptySelectors keeps a variable that was not set from putting everybody's verdicts in the file.
+// refuseEmptySelectors keeps a variable that was not set from selecting everybody's verdicts.
 func refuseEmptySelectors(cmd *cobra.Command, _ []string) error {
 	for _, name := range append([]string{"challenge"}, selectors...) {
-		if flag := cmd.Flags().Lookup(name); flag.Changed && strings.TrimSpace(flag.Value.String()) == "" {
+		if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && strings.TrimSpace(flag.Value.String()) == "" {
 			return usageErrorf("--%s is empty: give it a value, or leave it out", name)
 		}
 	}

@@ -14,8 +14,8 @@ import (
 func TestInitNeedsBothHalvesOfAPosition(t *testing.T) {
 	for position, want := range map[string]string{
 		`{"lat": 51.5, "lon": 0}`:    "",
-		`{"lat": 39.7}`:              "nodes.2.position needs both lat and lon",
-		`{"lon": -105}`:              "nodes.2.position needs both lat and lon",
+		`{"lat": 39.7}`:              "nodes.2.position.lon is missing",
+		`{"lon": -105}`:              "nodes.2.position.lat is missing",
 		`{"lat": 39.7, "lon": null}`: "nodes.2.position.lon is null",
 		`{"lat": 39.7, "lng": -105}`: "nodes.2.position.lng is not a known member",
 	} {

@@ -78,34 +78,16 @@ func (r *Request) readJSON(limit int64) ([]byte, error) {
 	return body, nil
 }
 
-var errHalfPoint = errors.New("needs both lat and lon")
-
-var strict = json.JoinOptions(json.RejectUnknownMembers(true), json.WithUnmarshalers(json.UnmarshalFromFunc(
-	func(decoder *jsontext.Decoder, point *api.Point) error {
-		var given struct {
-			Lat *float64 `json:"lat"`
-			Lon *float64 `json:"lon"`
-		}
-		if err := json.UnmarshalDecode(decoder, &given); err != nil {
-			return err
-		}
-		if given.Lat == nil || given.Lon == nil {
-			return errHalfPoint
-		}
-		*point = api.Point{Lat: *given.Lat, Lon: *given.Lon}
-		return nil
-	})))
-
-// Unmarshal decodes a caller's JSON. It refuses unknown members, null and half a position, since
+// Unmarshal decodes a caller's JSON. It refuses unknown members, null and the lack of a required member, since
 // a policy that is misspelt or unset by mistake must not pass as none, nor a missing lon as Greenwich.
 func Unmarshal(body []byte, value any) error {
 	if err := refuseNull(body); err != nil {
 		return err
 	}
-	if err := json.Unmarshal(body, value, strict); err != nil {
+	if err := json.Unmarshal(body, value, json.RejectUnknownMembers(true)); err != nil {
 		return explain(err)
 	}
-	return nil
+	return checkMembers(jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true)), reflect.TypeOf(value))
 }
 
 func refuseNull(body []byte) error {
@@ -135,12 +117,9 @@ func explain(err error) error {
 			fault = place(syntax.JSONPointer) + " is given more than once"
 		}
 	} else if meaning, ok := errors.AsType[*json.SemanticError](err); ok {
-		switch fault = place(meaning.JSONPointer); {
-		case errors.Is(err, json.ErrUnknownName):
+		if fault = place(meaning.JSONPointer); errors.Is(err, json.ErrUnknownName) {
 			fault += " is not a known member"
-		case errors.Is(err, errHalfPoint):
-			fault += " " + errHalfPoint.Error()
-		default:
+		} else {
 			fault += " must be " + wanted(meaning.GoType)
 		}
 	}

@@ -1,0 +1,91 @@
+package web
+
+// This file checks what a decoded value cannot show: whether a member that is zero was given. A field's tag
+// `member:"required"` refuses a body without it, and `member:"filled"` one that gives it as an empty string.
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"regioncheck/api"
+)
+
+type member struct {
+	name, rule string
+	of         reflect.Type
+}
+
+var knownMembers sync.Map // from a struct's type to its []member
+
+func membersOf(t reflect.Type) []member {
+	if known, ok := knownMembers.Load(t); ok {
+		return known.([]member)
+	}
+	var members []member
+	for _, field := range reflect.VisibleFields(t) {
+		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
+			members = append(members, member{name, field.Tag.Get("member"), field.Type})
+		}
+	}
+	knownMembers.Store(t, members)
+	return members
+}
+
+// checkMembers reads a value that is known to decode as a t.
+func checkMembers(decoder *jsontext.Decoder, t reflect.Type) error {
+	switch kind := decoder.PeekKind(); {
+	case t.Kind() == reflect.Pointer:
+		return checkMembers(decoder, t.Elem())
+	case kind == '{' && t.Kind() == reflect.Struct:
+		return checkObject(decoder, membersOf(t))
+	case kind == '[' && t.Kind() == reflect.Slice:
+		_, err := decoder.ReadToken()
+		for err == nil && decoder.PeekKind() != ']' {
+			err = checkMembers(decoder, t.Elem())
+		}
+		if err == nil {
+			_, err = decoder.ReadToken()
+		}
+		return err
+	}
+	return decoder.SkipValue()
+}
+
+func checkObject(decoder *jsontext.Decoder, members []member) error {
+	given := make([]bool, len(members))
+	_, err := decoder.ReadToken()
+	for err == nil {
+		var token jsontext.Token
+		if token, err = decoder.ReadToken(); err != nil || token.Kind() == '}' {
+			break
+		}
+		name := token.String()
+		if i := slices.IndexFunc(members, func(m member) bool { return m.name == name }); i < 0 {
+			err = decoder.SkipValue()
+		} else {
+			given[i], err = true, members[i].check(decoder)
+		}
+	}
+	for i, m := range members {
+		if err == nil && m.rule == "required" && !given[i] {
+			return api.Refuse(api.CodeBadRequest, "%s is missing", place(decoder.StackPointer().AppendToken(m.name)))
+		}
+	}
+	return err
+}
+
+func (m member) check(decoder *jsontext.Decoder) error {
+	if m.rule != "filled" {
+		return checkMembers(decoder, m.of)
+	}
+	value, err := decoder.ReadValue()
+	if bytes.Equal(value, []byte(`""`)) {
+		return api.Refuse(api.CodeBadRequest, "%s is empty: give a value, or leave it out", place(decoder.StackPointer()))
+	}
+	return err
+}
