@@ -9,6 +9,9 @@ import (
 	"regioncheck/api"
 )
 
+// longestPath is well within the 8 KiB that proxies commonly allow for a request's first line.
+const longestPath = 6000
+
 // Checkpoint returns the signed Merkle tree of the tenant's log.
 func (c *Client) Checkpoint(ctx context.Context) (*api.Checkpoint, error) {
 	return get[api.Checkpoint](ctx, c, 0, "/v1/audit/checkpoint")
@@ -30,7 +33,9 @@ func (c *Client) Inclusions(ctx context.Context, size uint64, seqs []uint64) (al
 	for len(seqs) > 0 {
 		path := fmt.Append(nil, "/v1/audit/inclusions?size=", size)
 		for _, seq := range seqs[:min(len(seqs), api.MaxInclusions)] {
-			path = fmt.Append(path, "&seq=", seq)
+			if path = fmt.Append(path, "&seq=", seq); len(path) > longestPath {
+				break
+			}
 		}
 		some, err := answer[[]api.Inclusion](ctx, c, http.MethodGet, string(path), nil)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -47,7 +48,6 @@ type transport struct {
 func newTransport(config Config) (*transport, error) {
 	t := &transport{caFile: config.CAFile}
 	t.current = &http.Transport{
-		Proxy:               proxy.FromEnvironment(),
 		DialContext:         t.dial,
 		TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS12},
 		TLSHandshakeTimeout: connectTimeout,
@@ -56,6 +56,7 @@ func newTransport(config Config) (*transport, error) {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}
+	proxy.Use(t.current)
 	return t, t.reread()
 }
 
@@ -110,7 +111,7 @@ type request struct {
 	header      http.Header
 	body        []byte
 	out         any // as for Do
-	// timeout leaves out the making of a connection. connected is called once there is one.
+	// timeout leaves out the making of a connection, and starts again whenever more of the answer comes. connected is called once there is one.
 	timeout   time.Duration
 	connected func()
 }
@@ -122,6 +123,7 @@ func (t *transport) do(ctx context.Context, r request) error {
 	var reused atomic.Bool
 	deadline := time.AfterFunc(r.timeout, func() { cancel(context.DeadlineExceeded) })
 	defer deadline.Stop()
+	awaitAnswer := func() { deadline.Reset(r.timeout + min(time.Duration(t.setup.Load()), connectTimeout)) }
 	ctx = httptrace.WithClientTrace(context.WithValue(ctx, callKey{}, ctx), &httptrace.ClientTrace{
 		DNSStart:     func(httptrace.DNSStartInfo) { deadline.Reset(connectTimeout) },
 		ConnectStart: func(string, string) { deadline.Reset(connectTimeout) },
@@ -129,7 +131,7 @@ func (t *transport) do(ctx context.Context, r request) error {
 			if reused.Store(got.Reused); !got.Reused {
 				t.setup.Store(int64(time.Since(began)))
 			}
-			deadline.Reset(r.timeout + min(time.Duration(t.setup.Load()), connectTimeout))
+			awaitAnswer()
 			r.connected()
 		},
 	})
@@ -148,5 +150,17 @@ func (t *transport) do(ctx context.Context, r request) error {
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
+	response.Body = arriving{response.Body, awaitAnswer}
 	return decode(response, r.out)
+}
+
+// arriving is a body that tells when it starts to wait for more.
+type arriving struct {
+	io.ReadCloser
+	waiting func()
+}
+
+func (a arriving) Read(b []byte) (int, error) {
+	a.waiting()
+	return a.ReadCloser.Read(b)
 }

@@ -1,3 +1,3 @@
 package prover
 
-func ForgetSpoiledUDP() { udpSpoiledAt.Store(nil) }
+func ForgetTheNetwork() { network = experience{} }

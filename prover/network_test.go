@@ -2,37 +2,38 @@ package prover_test
 
 import (
 	"context"
-	"crypto/x509"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/coder/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/dns/dnsmessage"
 
-	"regioncheck/api"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/prover"
 )
 
 // bothVersions resolves every name to 127.0.0.1 and ::1, with no network.
-var bothVersions = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
-	client, server := net.Pipe()
-	go func() {
+var bothVersions = resolverThatLoses(0)
+
+func resolverThatLoses(lost dnsmessage.Type) *net.Resolver {
+	serve := func(server net.Conn) {
 		defer server.Close()
 		var size uint16
 		_ = binary.Read(server, binary.BigEndian, &size)
 		query, _ := io.ReadAll(io.LimitReader(server, int64(size)))
 		var m dnsmessage.Message
 		if m.Unpack(query) != nil {
+			return
+		}
+		if m.Questions[0].Type == lost {
+			_, _ = io.Copy(io.Discard, server)
 			return
 		}
 		answer := dnsmessage.Resource{Header: dnsmessage.ResourceHeader{Name: m.Questions[0].Name, Class: dnsmessage.ClassINET}}
@@ -42,9 +43,25 @@ var bothVersions = &net.Resolver{PreferGo: true, Dial: func(context.Context, str
 		m.Response, m.Answers = true, []dnsmessage.Resource{answer}
 		packed, _ := m.Pack()
 		_, _ = server.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(packed))), packed...))
-	}()
-	return client, nil
-}}
+	}
+	return &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		client, server := net.Pipe()
+		go serve(server)
+		return client, nil
+	}}
+}
+
+func TestALostReplyForOneIPVersionIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	c := challenge(1)
+	serve(t, c, true)
+	c.Verifiers[0].UDP = strings.Replace(c.Verifiers[0].UDP, loopback.String(), "verifier.test.", 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // less than a resolver waits
+	defer cancel()
+	reports, err := prover.Prover{Resolver: resolverThatLoses(dnsmessage.TypeAAAA)}.Measure(ctx, c, key)
+	require.NoError(t, err)
+	assert.Len(t, reports, 1)
+}
 
 func TestAHostWithOneIPVersionReachesVerifiersThatHaveBoth(t *testing.T) {
 	t.Parallel()
@@ -88,63 +105,4 @@ func TestTheIPVersionThatTheSystemPrefersGoesFirst(t *testing.T) {
 	_, from, err := conn.ReadFromUDPAddrPort(make([]byte, wire.MaxPacket))
 	require.NoError(t, err)
 	assert.Equal(t, order[0].Unmap(), from.Addr().Unmap())
-}
-
-// withWebSockets returns a challenge for five verifiers whose WebSockets work, and a prover that trusts them. Over UDP
-// a verifier gets only the packets that the firewall lets out.
-func withWebSockets(t *testing.T, firewall func(verifier int, p wire.Packet) bool) (*api.Challenge, prover.Prover) {
-	t.Helper()
-	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{wire.Subprotocol}})
-		if err != nil {
-			return // The prover has taken another route.
-		}
-		defer func() { _ = conn.CloseNow() }()
-		for _, b, err := conn.Read(t.Context()); err == nil; _, b, err = conn.Read(t.Context()) {
-			p := reply(t, r.URL.Path[1:], b)
-			_ = conn.Write(t.Context(), websocket.MessageBinary, p.Append(nil))
-		}
-	}))
-	t.Cleanup(server.Close)
-	c := challenge(5)
-	for i := range c.Verifiers {
-		conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(loopback, 0)))
-		require.NoError(t, err)
-		t.Cleanup(func() { conn.Close() })
-		v := &c.Verifiers[i]
-		v.UDP, v.WebSocket = conn.LocalAddr().String(), strings.Replace(server.URL, "https", "wss", 1)+"/"+v.ID
-		v.ExpectMicros, v.BoundMicros = 125_000, 250_000 // patient with a busy machine
-		go func() {
-			b := make([]byte, wire.MaxPacket)
-			for n, from, err := conn.ReadFromUDPAddrPort(b); err == nil; n, from, err = conn.ReadFromUDPAddrPort(b) {
-				if sent, _ := wire.ParsePacket(b[:n]); firewall(i, sent) {
-					p := reply(t, v.ID, b[:n])
-					_, _ = conn.WriteToUDPAddrPort(p.Append(nil), from)
-				}
-			}
-		}()
-	}
-	p := prover.Prover{RootCAs: x509.NewCertPool()}
-	p.RootCAs.AddCert(server.Certificate())
-	return c, p
-}
-
-func TestWebSocketsReachTheVerifiersThatUDPDoesNot(t *testing.T) {
-	t.Parallel()
-	for _, open := range []int{0, 3} {
-		c, p := withWebSockets(t, func(verifier int, _ wire.Packet) bool { return verifier < open })
-		reports, err := p.Measure(t.Context(), c, keptElsewhere{Signer: key})
-		require.NoError(t, err)
-		assert.Len(t, reports, 5, "UDP reaches %d", open)
-	}
-}
-
-func TestOnceUDPHasCutExchangesShortTheNextChallengeTakesWebSockets(t *testing.T) {
-	t.Cleanup(prover.ForgetSpoiledUDP)
-	c, p := withWebSockets(t, func(_ int, p wire.Packet) bool { return p.Kind == wire.KindHello })
-	for _, want := range []int{0, 5} {
-		reports, err := p.Measure(t.Context(), c, key)
-		require.NoError(t, err)
-		assert.Len(t, reports, want)
-	}
 }

@@ -1,17 +1,19 @@
 package prover
 
-// This file chooses the route to the verifiers: UDP on either IP version, or WebSockets.
+// This file tries the routes to the verifiers: UDP on either IP version, or WebSockets.
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/protocol/wire"
 )
 
 const (
@@ -19,37 +21,11 @@ const (
 	leastHeadStart = 250 * time.Millisecond
 	// fillInWait is how long WebSockets get to make up for verifiers that UDP did not reach. Those may simply be down.
 	fillInWait = time.Second
-	// spoiledFor is how long WebSockets are tried first, after the network has cut exchanges over UDP short.
-	spoiledFor = time.Minute
 )
-
-// udpSpoiledAt is when this machine's network last let exchanges over UDP begin but not finish, as some firewalls do.
-// That spends a challenge's passes, so only the next challenge can take another route.
-var udpSpoiledAt atomic.Pointer[time.Time]
 
 // A route runs a challenge's exchanges in one way. It calls claim at the first sign of a verifier, and gives up if that
 // returns false, since a pass is good for only one address.
 type route func(ctx context.Context, claim func() bool) (reports [][]byte, err error)
-
-// routes returns the routes that the challenge's verifiers offer, best first. The error says why there is none over UDP.
-func (p Prover) routes(ctx context.Context, challenge *api.Challenge, signer *keySigner) (routes []route, err error) {
-	versions, err := p.resolveAll(ctx, challenge.Verifiers)
-	for _, addrs := range versions {
-		routes = append(routes, func(ctx context.Context, claim func() bool) ([][]byte, error) {
-			return p.overUDP(ctx, challenge, signer, addrs, claim)
-		})
-	}
-	if !slices.ContainsFunc(challenge.Verifiers, func(t api.Target) bool { return t.WebSocket != "" }) {
-		return routes, err
-	}
-	place := len(routes)
-	if at := udpSpoiledAt.Load(); at != nil && time.Since(*at) < spoiledFor && challenge.Data == "" {
-		place = 0
-	}
-	return slices.Insert(routes, place, func(ctx context.Context, claim func() bool) ([][]byte, error) {
-		return p.overWebSockets(ctx, challenge, challenge.Verifiers, signer, claim), nil
-	}), err
-}
 
 // race starts each route when the one before has failed or has had its head start. It returns the result of the first
 // to reach a verifier, and stops the others. If none does, it returns their errors.
@@ -97,8 +73,20 @@ func race(ctx context.Context, routes []route, headStart time.Duration) (reports
 // measure takes the first route that works. Silence is no error, but having no way to send anything over UDP is one,
 // unless WebSockets work.
 func (p Prover) measure(ctx context.Context, challenge *api.Challenge, signer *keySigner) ([][]byte, error) {
-	routes, unresolved := p.routes(ctx, challenge, signer)
-	reports, reached, errs := race(ctx, routes, max(leastHeadStart, patienceFor(challenge.Verifiers)))
+	versions, unresolved := p.resolveAll(ctx, challenge.Verifiers)
+	first, last := p.order(ctx, challenge, signer, versions)
+	headStart := max(leastHeadStart, patienceFor(challenge.Verifiers))
+	reports, reached, errs := race(ctx, first, headStart)
+	if !reached && len(last) > 0 {
+		var more []error
+		if reports, reached, more = race(ctx, last, headStart); reached {
+			errs = nil
+		}
+		errs = append(errs, more...)
+	}
+	if len(reports) < api.MinVerifiers && len(challenge.Verifiers) >= api.MinVerifiers && !errors.Is(ctx.Err(), context.Canceled) {
+		network.doubt(true)
+	}
 	if reached {
 		return reports, errs[0]
 	}
@@ -109,7 +97,7 @@ func (p Prover) measure(ctx context.Context, challenge *api.Challenge, signer *k
 }
 
 // fillIn makes up for a session over UDP that gave too few reports. It calls the verifiers that never replied over their
-// WebSockets, from the same address.
+// WebSockets, by no proxy. Reports that show another address than the session's would look like a relay's, and are left out.
 func (p Prover) fillIn(ctx context.Context, challenge *api.Challenge, signer *keySigner, session *Session) [][]byte {
 	if session.measured >= min(api.MinVerifiers, len(session.exchanges)) || challenge.Data != "" {
 		return nil
@@ -124,9 +112,18 @@ func (p Prover) fillIn(ctx context.Context, challenge *api.Challenge, signer *ke
 		}
 	}
 	if cutOff > 1 { // One may be a verifier that failed.
-		udpSpoiledAt.Store(new(time.Now()))
+		network.noteCutShort()
 	}
 	ctx, cancel := context.WithTimeout(ctx, fillInWait+patienceFor(challenge.Verifiers))
 	defer cancel()
-	return p.overWebSockets(ctx, challenge, silent, signer, func() bool { return true })
+	reports := p.overWebSockets(ctx, challenge, silent, signer, func() bool { return true }, false)
+	return slices.DeleteFunc(reports, func(report []byte) bool {
+		return session.measured > 0 && !slices.ContainsFunc(session.reports, func(own []byte) bool { return seenIn(own) == seenIn(report) })
+	})
+}
+
+// seenIn returns the prover's address as a report has it.
+func seenIn(report []byte) netip.Addr {
+	parsed, _ := wire.ParseReport(report) // A session keeps only those that parse.
+	return parsed.Addr
 }

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -49,8 +48,7 @@ func (p Prover) overUDP(ctx context.Context, challenge *api.Challenge, signer *k
 		return nil, err
 	}
 	defer done()
-	defer context.AfterFunc(ctx, func() { link.conn.Close() })()
-	if err := link.drive(session); err != nil {
+	if err := link.drive(ctx, session); err != nil {
 		return nil, err
 	} else if !link.heard {
 		return nil, errSilence
@@ -59,70 +57,29 @@ func (p Prover) overUDP(ctx context.Context, challenge *api.Challenge, signer *k
 	return append(session.Reports(), p.fillIn(ctx, challenge, signer, session)...), nil
 }
 
-// resolveAll returns the verifiers' addresses for each IP version that any has. The version that reaches more of them
-// comes first, or else the one that the system prefers. Names are looked up before any hello, so that takes no part in
-// a round trip. It fails only if no verifier is left.
-func (p Prover) resolveAll(ctx context.Context, targets []api.Target) ([][]netip.AddrPort, error) {
-	found, failures := make([][]netip.AddrPort, len(targets)), make([]error, len(targets))
-	forMost(ctx, targets, func(ctx context.Context, i int, target api.Target) bool {
-		found[i], failures[i] = p.resolve(ctx, target.UDP)
-		return failures[i] == nil
-	})
-	resolved := slices.Index(failures, nil)
-	if resolved < 0 {
-		return nil, fmt.Errorf("the address of verifier %q: %w", targets[0].ID, failures[0])
-	}
-	preferred, other := make([]netip.AddrPort, len(targets)), make([]netip.AddrPort, len(targets))
-	for i, addrs := range found {
-		for _, addr := range slices.Backward(addrs) {
-			if addr.Addr().Is4() == found[resolved][0].Addr().Is4() {
-				preferred[i] = addr
-			} else {
-				other[i] = addr
-			}
-		}
-	}
-	count := func(addrs []netip.AddrPort) int { return len(slices.DeleteFunc(slices.Clone(addrs), unresolved)) }
-	versions := [][]netip.AddrPort{preferred, other}
-	slices.SortStableFunc(versions, func(a, b []netip.AddrPort) int { return count(b) - count(a) })
-	return slices.DeleteFunc(versions, func(addrs []netip.AddrPort) bool { return count(addrs) == 0 }), nil
-}
-
-// resolve reads HOST:PORT, and returns its addresses in the system's order of preference (RFC 6724).
-func (p Prover) resolve(ctx context.Context, hostPort string) (addrs []netip.AddrPort, err error) {
-	host, service, err := net.SplitHostPort(hostPort)
-	if err != nil {
-		return nil, err
-	}
-	port, err := strconv.ParseUint(service, 10, 16)
-	if err != nil {
-		return nil, err
-	}
-	ips, err := p.Resolver.LookupNetIP(ctx, "ip", host)
-	for _, ip := range ips {
-		addrs = append(addrs, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
-	}
-	return addrs, err
-}
-
-func unresolved(addr netip.AddrPort) bool { return !addr.IsValid() }
-
 // open binds the socket to source, or else to the address from which the system would reach the verifiers.
 func (l *udpLink) open(source netip.Addr) (err error) {
 	for _, addr := range slices.DeleteFunc(slices.Clone(l.addrs), unresolved) {
-		var route *net.UDPConn // It sends nothing.
-		if route, err = net.DialUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), net.UDPAddrFromAddrPort(addr)); err != nil {
+		var local netip.Addr
+		if local, err = sourceFor(source, addr); err != nil {
 			continue
 		}
-		local := *route.LocalAddr().(*net.UDPAddr)
-		route.Close()
-		local.Port = 0
-		if l.conn, err = net.ListenUDP("udp", &local); err != nil {
+		if l.conn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0))); err != nil {
 			return fmt.Errorf("open a socket to the verifiers: %w", err)
 		}
 		return nil
 	}
 	return fmt.Errorf("no route to any verifier: %w", err)
+}
+
+// sourceFor returns the address from which a packet would leave, if there is a route from source. It sends nothing.
+func sourceFor(source netip.Addr, to netip.AddrPort) (netip.Addr, error) {
+	route, err := net.DialUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), net.UDPAddrFromAddrPort(to))
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	defer route.Close()
+	return route.LocalAddr().(*net.UDPAddr).AddrPort().Addr(), nil
 }
 
 func unmap(addr netip.AddrPort) netip.AddrPort {
@@ -134,8 +91,9 @@ func (l *udpLink) send(verifier int, packet []byte) {
 	_, _ = l.conn.WriteToUDPAddrPort(packet, l.addrs[verifier])
 }
 
-// drive runs the session to its end, or until the socket is closed.
-func (l *udpLink) drive(session *Session) error {
+// drive runs the session to its end, or until ctx ends.
+func (l *udpLink) drive(ctx context.Context, session *Session) error {
+	defer context.AfterFunc(ctx, func() { l.conn.Close() })()
 	for i, addr := range l.addrs {
 		if unresolved(addr) {
 			session.Leave(i)

@@ -16,18 +16,21 @@ import (
 // streamPatience lets TCP send a lost packet again, which takes 200 ms.
 const streamPatience = 250 * time.Millisecond
 
-// overWebSockets runs each exchange on a connection of its own, by way of any proxy that the environment names.
-func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, targets []api.Target, signer *keySigner, claim func() bool) [][]byte {
+// overWebSockets runs each exchange on a connection of its own. If proxied, that is by way of any proxy that the environment names.
+func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, targets []api.Target, signer *keySigner, claim func() bool, proxied bool) [][]byte {
 	reports := make([][][]byte, len(targets))
 	forMost(ctx, targets, func(ctx context.Context, i int, target api.Target) bool {
 		if target.WebSocket == "" {
 			return false
 		}
-		conn, err := packets.DialWebSocket(ctx, target.WebSocket, &http.Transport{
-			Proxy:           proxy.FromEnvironment(),
-			DialContext:     (&net.Dialer{LocalAddr: &net.TCPAddr{IP: p.SourceIP.AsSlice()}}).DialContext,
-			TLSClientConfig: &tls.Config{RootCAs: p.RootCAs, MinVersion: tls.VersionTLS12}, TLSHandshakeTimeout: longestWait,
-		})
+		transport := &http.Transport{
+			DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: p.SourceIP.AsSlice()}}).DialContext, TLSHandshakeTimeout: longestWait,
+			TLSClientConfig: &tls.Config{RootCAs: p.RootCAs, MinVersion: tls.VersionTLS12, CurvePreferences: packets.Curves},
+		}
+		if proxied {
+			proxy.Use(transport)
+		}
+		conn, err := packets.DialWebSocket(ctx, target.WebSocket, transport)
 		if err != nil {
 			return false
 		}

@@ -72,7 +72,7 @@ func (e *endpoint) tlsConfig() *tls.Config {
 	}
 	return &tls.Config{
 		RootCAs: roots, MinVersion: tls.VersionTLS12,
-		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256}, // Verifiers take no other, so a post-quantum share would be wasted.
+		CurvePreferences: packets.Curves,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			first := slices.MinFunc(state.VerifiedChains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 			e.expires.Store(&first.NotAfter)

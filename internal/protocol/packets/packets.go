@@ -3,6 +3,7 @@ package packets
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -16,6 +17,10 @@ import (
 
 // ErrWrongService means that what answers at a verifier's address is not that verifier.
 var ErrWrongService = errors.New("something other than this verifier answers")
+
+// Curves are the key exchanges to offer a verifier. It takes no other, and a post-quantum share would make the TLS hello
+// too large for some middleboxes.
+var Curves = []tls.CurveID{tls.X25519, tls.CurveP256}
 
 // Conn carries one exchange's packets. A packet that cannot be sent is lost. Close ends a Receive.
 type Conn struct {

@@ -1,0 +1,13 @@
+# The prover never left UDP whose replies were dropped
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** Behind a stateless firewall every check was `too_few_verifiers`, though WebSockets worked.
+
+**Cause.** The hello over UDP arrived and spent the pass, so the verifier ignored the WebSocket's. The prover remembered bad UDP only if it had heard a reply.
+
+**Fix.** After a challenge with too few reports, the prover pings before it spends a pass. See [the prover's routes](../prover-routes.md).
+
+**Cost.** On such a network a process's first challenge is still lost, and each later one waits a second for its pings.
+
+**Test.** `TestWhileRepliesOverUDPAreDroppedLaterChallengesTakeWebSockets`.
