@@ -1,0 +1,13 @@
+# Behind nginx, one coordinator that was not ready stopped all agents
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** With one of two coordinators cut from the ledger, nearly every try of an agent failed, and running servers were flagged as stopped.
+
+**Cause.** nginx passed only the calls of checks on after a 503. An agent's ask is two requests in a row, so round robin gave one of them to the bad coordinator each time.
+
+**Fix.** An agent's two requests are handled as the calls of checks are. Other requests also go on after a 503, if nginx can repeat them.
+
+**Cost.** Operators must copy the new file. Another POST still gets the 503 of the coordinator that it reaches.
+
+**Test.** `.ci/nginx`, with a balancer one of whose servers answers 503.
