@@ -24,15 +24,17 @@ const (
 	idleFor = 30 * time.Second
 	// upgradeTimeout is a proxy's time to get the upgrade from a coordinator, which may be frozen.
 	upgradeTimeout = 2 * checkTimeout
-	// plainFor is how long a URL that refused a stream gets plain requests.
-	plainFor = time.Minute
+	// plainFor is how long a URL that refused a stream gets plain requests. After a proxy's 5xx it is plainBriefly, since
+	// that may also mean that a coordinator is restarting.
+	plainFor, plainBriefly = time.Minute, 2 * time.Second
 	// maxAnswerBytes is far more than a coordinator puts in one message.
 	maxAnswerBytes = 64 << 20
 )
 
 var (
-	errNoStream = errors.New("the coordinator, or a proxy before it, does not take streams")
-	errClosed   = errors.New("the stream to the coordinator was closed")
+	errNoStream    = errors.New("the coordinator, or a proxy before it, does not take streams")
+	errProxyFailed = fmt.Errorf("%w for now", errNoStream)
+	errClosed      = errors.New("the stream to the coordinator was closed")
 )
 
 // streams holds one stream for each coordinator that is in use.
@@ -150,7 +152,9 @@ func (s *stream) run() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if errors.Is(err, errNoStream) {
+	if errors.Is(err, errProxyFailed) {
+		s.plainUntil[s.base] = time.Now().Add(plainBriefly)
+	} else if errors.Is(err, errNoStream) {
 		s.plainUntil[s.base] = time.Now().Add(plainFor)
 	}
 	for _, c := range s.open {
@@ -174,8 +178,13 @@ func (s *stream) dial(trusting *http.Transport) (*websocket.Conn, error) {
 		return conn, nil
 	case response == nil:
 		return nil, err
-	case response.StatusCode == http.StatusTooManyRequests || response.StatusCode >= http.StatusInternalServerError:
+	case response.StatusCode == http.StatusTooManyRequests:
 		return nil, decode(response, nil)
+	case response.StatusCode >= http.StatusInternalServerError:
+		if problem, ok := errors.AsType[*api.Problem](decode(response, nil)); ok {
+			return nil, problem
+		}
+		return nil, errProxyFailed
 	}
 	return nil, errNoStream
 }
@@ -281,8 +290,8 @@ func (s *stream) deliver(message []byte) error {
 			if err := json.Unmarshal(body, problem); err != nil {
 				return err
 			}
-			if s.finish(c, problem); c.word == calls.Ping {
-				s.retire() // Behind a load balancer, a new stream may reach a coordinator that is ready.
+			if s.finish(c, problem); c.word == calls.Ping || problem.Code == api.CodeUnavailable && s.now >= pingEvery {
+				s.retire() // Behind a load balancer, a new stream may reach a coordinator that can serve.
 			}
 		}
 	}

@@ -117,3 +117,23 @@ func TestACallWhoseStreamBreaksIsRepeatedOnANewOne(t *testing.T) {
 		assert.EqualValues(t, 2, streams.Load())
 	}
 }
+
+func TestACallGoesAsARequestIfAProxyFailsTheUpgrade(t *testing.T) {
+	for _, status := range []int{http.StatusNotImplemented, http.StatusBadGateway} {
+		c, streams := withFirstStream(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+		_, err := c.SubmitOnce(t.Context(), api.Submission{})
+		require.NoError(t, err)
+		assert.EqualValues(t, 1, streams.Load())
+	}
+}
+
+func TestAStreamWhoseCoordinatorIsReadyButCannotServeIsReplaced(t *testing.T) {
+	t.Parallel()
+	c, _ := withFirstStream(t, coordinator(func(string) result {
+		return result{Problem: api.RetryLater(api.CodeUnavailable, time.Second, "another can")}
+	}).serveStream)
+	require.Eventually(t, func() bool {
+		_, err := c.SubmitOnce(t.Context(), api.Submission{})
+		return err == nil
+	}, 20*time.Second, 50*time.Millisecond)
+}

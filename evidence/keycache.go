@@ -20,7 +20,13 @@ const (
 type keyCache struct {
 	cached   atomic.Pointer[fetchedKeys]
 	triedAt  atomic.Pointer[time.Time]
+	failed   atomic.Pointer[failedFetch]
 	fetching singleflight.Group
+}
+
+type failedFetch struct {
+	err error
+	at  time.Time
 }
 
 type fetchedKeys struct {
@@ -48,8 +54,12 @@ func (c *keyCache) get(ctx context.Context, fetch func(context.Context) (api.JWK
 }
 
 // renew starts a fetch, or joins the one that is running. Callers share it, so it outlives the one that began it.
+// For refetchPause after a failure, it gives that failure again.
 func (c *keyCache) renew(ctx context.Context, fetch func(context.Context) (api.JWKS, error)) <-chan singleflight.Result {
 	return c.fetching.DoChan("", func() (any, error) {
+		if failed := c.failed.Load(); failed != nil && time.Since(failed.at) < refetchPause {
+			return nil, failed.err
+		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
 		defer cancel()
 		began := time.Now()
@@ -57,6 +67,8 @@ func (c *keyCache) renew(ctx context.Context, fetch func(context.Context) (api.J
 		set, err := fetch(ctx)
 		if err == nil {
 			c.cached.Store(&fetchedKeys{set.Keys, began})
+		} else {
+			c.failed.Store(&failedFetch{err, time.Now()})
 		}
 		return nil, err
 	})

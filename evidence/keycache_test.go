@@ -40,3 +40,20 @@ func TestKeysOutlastAShortOutageButNeverTheirLife(t *testing.T) {
 		time.Sleep(fetchTimeout)
 	})
 }
+
+func TestAFetchThatFailsIsNotRepeatedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache keyCache
+		fetches, outage := 0, api.Refuse(api.CodeUnavailable, "no ledger")
+		fetch := func(context.Context) (api.JWKS, error) {
+			fetches++
+			return api.JWKS{}, outage
+		}
+		for range 30 {
+			_, err := cache.get(t.Context(), fetch, refetchPause)
+			require.ErrorIs(t, err, outage)
+			time.Sleep(refetchPause / 10)
+		}
+		assert.Equal(t, 3, fetches)
+	})
+}

@@ -4,7 +4,7 @@ import type { JSONWebKeySet } from "jose";
 
 import type { Ask, Challenge, Preparation, PreparationRequest, Problem, Submission, Verdict } from "./api.js";
 import { Batcher, type Item } from "./batch.js";
-import { type CallOptions, within } from "./deadline.js";
+import { type CallOptions, defaultTime, within } from "./deadline.js";
 import { type Coordinator, Pool } from "./pool.js";
 import { BrokenConnectionError } from "./stream.js";
 import { type CallKind, Transport } from "./transport.js";
@@ -13,6 +13,8 @@ import { type CallKind, Transport } from "./transport.js";
 const lostPauseMs = 200;
 /** A whole call's time, unless its caller gives another. It outlasts the ledger's election of a new leader. */
 const defaultTimeoutMs = 5000;
+/** A submission that has only a signal is not repeated after a challenge's whole life. */
+const challengeLifeMs = 30_000;
 /** Going on at once after `unavailable` costs 1, and a success earns a tenth, so that retries cannot multiply an outage's load. */
 const [mostRetries, retriesEarned] = [100, 0.1];
 
@@ -47,7 +49,7 @@ export interface ClientConfig {
   apiKey: string;
   /** The PEM of the authority that vouches for the coordinators. By default Node's own are trusted. */
   ca?: string;
-  /** The time for each call, with all its tries. It is 5 s by default. */
+  /** The time for each call, with all its tries. By default it is 5 s, except for a call that has a `signal`. */
   timeoutMs?: number;
 }
 
@@ -57,13 +59,13 @@ export interface ClientConfig {
  */
 export class Client {
   readonly #pool: Pool;
-  readonly #timeoutMs: number;
+  readonly #timeoutMs: number | undefined;
   #retries = mostRetries;
   readonly #preparations = new Batcher<Preparation>((items) => void this.#callAll("prepare", items));
   readonly #asks = new Batcher<Challenge>((items) => void this.#callAll("ask", items));
   readonly #submissions = new Batcher<Verdict>((items) => void this.#callAll("submit", items));
 
-  constructor({ urls, apiKey, ca, timeoutMs = defaultTimeoutMs }: ClientConfig) {
+  constructor({ urls, apiKey, ca, timeoutMs }: ClientConfig) {
     if (urls.length === 0) throw new TypeError("no coordinator URL was given");
     for (const url of urls) {
       if (!URL.canParse(url) || new URL(url).protocol !== "https:") {
@@ -77,14 +79,14 @@ export class Client {
 
   /** Names the verifiers that an ask would likely get, for `Prover.prepare`. If it fails, go on without preparing. */
   prepare(request: PreparationRequest, options?: CallOptions): Promise<Preparation> {
-    return within(options, this.#timeoutMs, (signal) => this.#preparations.add(JSON.stringify(request), signal));
+    return within(options, this.#time(options), (signal) => this.#preparations.add(JSON.stringify(request), signal));
   }
 
   /** Asks for a challenge. It does not wait out a retry-later: whether to is the caller's choice. */
   challenge(ask: Ask, options?: CallOptions): Promise<Challenge> {
     // JSON would drop an address that is undefined, and its check with it. The service refuses null.
     const address = "expect_address" in ask && { expect_address: ask.expect_address ?? null };
-    return within(options, this.#timeoutMs, (signal) => this.#asks.add(JSON.stringify({ ...ask, ...address }), signal));
+    return within(options, this.#time(options), (signal) => this.#asks.add(JSON.stringify({ ...ask, ...address }), signal));
   }
 
   /**
@@ -93,7 +95,8 @@ export class Client {
    */
   submit(submission: Submission, options?: CallOptions): Promise<Verdict> {
     const body = JSON.stringify(submission);
-    return within(options, this.#timeoutMs, async (signal, giveUp) => {
+    return within(options, this.#time(options), async (signal, deadline) => {
+      const giveUp = (options?.timeoutMs ?? this.#timeoutMs) ? deadline : Math.min(deadline, performance.now() + challengeLifeMs);
       for (;;) {
         try {
           return await this.#submissions.add(body, signal);
@@ -108,13 +111,17 @@ export class Client {
 
   /** Fetches the keys that verdicts are signed with. */
   keys(options?: CallOptions): Promise<JSONWebKeySet> {
-    return within(options, this.#timeoutMs, (left) =>
+    return within(options, this.#time(options), (left) =>
       this.#call(left, async (transport, signal) => {
         const { ok, problem } = await transport.fetch("/v1/keys", undefined, signal);
         if (problem) throw new ProblemError(problem);
         return ok as JSONWebKeySet;
       }),
     );
+  }
+
+  #time(options: CallOptions | undefined): number {
+    return this.#timeoutMs ?? defaultTime(options, defaultTimeoutMs);
   }
 
   /** Gives each item the tries that it would get alone: those that one coordinator could not serve go on to the next. */

@@ -1,5 +1,5 @@
 export interface CallOptions {
-  /** Ends the call, which then rejects with the signal's reason. */
+  /** Ends the call, which then rejects with the signal's reason. It takes the place of the default time, but not of a `timeoutMs`. */
   signal?: AbortSignal;
   /** The time for this call, with all its tries. It then rejects with an error whose name is `TimeoutError`. */
   timeoutMs?: number;
@@ -7,6 +7,9 @@ export interface CallOptions {
 
 /** A timer set for longer fires at once. */
 const longestMs = 2 ** 31 - 1;
+
+/** The time for a call whose caller has set no `timeoutMs`. */
+export const defaultTime = (options: CallOptions | undefined, usualMs: number) => (options?.signal ? longestMs : usualMs);
 
 /** Settles as the work does, or as soon as its caller has left. The work is told of that, and of the deadline on the clock of `performance.now`. */
 export async function within<T>(

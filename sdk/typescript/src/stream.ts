@@ -22,7 +22,14 @@ export interface Result {
 }
 
 /** The coordinator, or a proxy before it, answered the upgrade but does not take streams. */
-export class NoStreamError extends Error {}
+export class NoStreamError extends Error {
+  constructor(
+    message: string,
+    readonly status: number,
+  ) {
+    super(message);
+  }
+}
 
 /** A connection that had worked has broken, as when a NAT forgets it. A new one to the same coordinator may work. */
 export class BrokenConnectionError extends Error {}
@@ -71,9 +78,10 @@ export class Stream {
         this.#flush();
       })
       .on("message", (message: Buffer) => this.#receive(message.toString()))
-      .on("unexpected-response", (_, { statusCode = 0 }: IncomingMessage) => {
-        const Kind = statusCode === 429 || statusCode >= 500 ? Error : NoStreamError;
-        this.end(new Kind(`${url} answered the upgrade with the status ${statusCode}`));
+      .on("unexpected-response", (_, { statusCode = 0, headers }: IncomingMessage) => {
+        const retryLater = statusCode === 429 || (statusCode >= 500 && headers["content-type"]?.startsWith("application/problem+json"));
+        const message = `${url} answered the upgrade with the status ${statusCode}`;
+        this.end(retryLater ? new Error(message) : new NoStreamError(message, statusCode));
       })
       .on("error", (error) => this.#fail(error))
       .on("close", (code) => this.#fail(new Error(`the stream to ${url} was closed with the status ${code}`)));
@@ -138,7 +146,9 @@ export class Stream {
       for (const [, word, id, json = ""] of message.matchAll(/(\S+) (\d+) ([^\n]*)\n/gy)) {
         if (word === "bye") this.retired = true;
         if (word !== "ok" && word !== "problem") continue;
-        const result = { [word]: JSON.parse(json) as unknown };
+        const result: Result = { [word]: JSON.parse(json) as unknown };
+        // Behind a load balancer, a new stream may reach a coordinator that can serve.
+        this.retired ||= result.problem?.code === "unavailable" && this.#now >= pingEveryMs;
         this.#finish(Number(id))?.resolve(result);
       }
     } catch (error) {
@@ -164,7 +174,6 @@ export class Stream {
     this.#closeIfDone();
     // Callers may give up too soon to tell that the connection is dead.
     if (!this.retired && this.#now - this.#pingedAt >= pingEveryMs && !this.#open.has(this.#ping)) {
-      // Behind a load balancer, a new stream may reach a coordinator that is ready.
       this.#add("ping", "{}").then(({ problem }) => (this.retired ||= problem !== undefined), () => undefined);
       [this.#ping, this.#pingedAt] = [this.#lastId, this.#now];
       this.#flush();

@@ -6,10 +6,11 @@ import { Agent, request } from "node:https";
 import { json } from "node:stream/consumers";
 
 import { HttpsProxyAgent } from "https-proxy-agent";
-import { getProxyForUrl } from "proxy-from-env";
 
 import type { Problem } from "./api.js";
 import { maxBodyBytes } from "./batch.js";
+import { keptLookup } from "./lookup.js";
+import { proxyFor } from "./proxy.js";
 import { BrokenConnectionError, NoStreamError, type Result, Stream } from "./stream.js";
 
 /** One coordinator's time to answer. It outlasts the coordinator's own wait for the ledger. */
@@ -21,8 +22,8 @@ const pingTimeoutMs = 2000;
 const padding = { Padding: "x".repeat(1600) };
 /** Shorter than a coordinator keeps an idle connection, so that none closes under a request. */
 const idleMs = 30_000;
-/** How long a URL that refused a stream gets plain requests. */
-const plainForMs = 60_000;
+/** How long a URL that refused a stream gets plain requests: briefly after a proxy's 5xx, which may also mean that a coordinator is restarting. */
+const [plainForMs, plainBrieflyMs] = [60_000, 2000];
 
 const paths = { ask: "/v1/challenges", prepare: "/v1/preparations", submit: "/v1/verdicts" };
 export type CallKind = keyof typeof paths;
@@ -38,11 +39,9 @@ export class Transport {
     apiKey: string,
     ca: string | undefined,
   ) {
-    const keep = { keepAlive: true, timeout: idleMs };
-    const proxy = /^(localhost|127(\.\d+){3}|\[::1\])$/.test(new URL(url).hostname) ? "" : getProxyForUrl(url);
-    // Like curl, it takes a proxy with no scheme to be plain HTTP. The library would take the coordinator's.
-    const plain = Object.values(process.env).includes(proxy) ? proxy : proxy.replace(/^https:/, "http:");
-    this.#agent = proxy ? new HttpsProxyAgent(plain, keep) : new Agent(keep);
+    const keep = { keepAlive: true, timeout: idleMs, lookup: keptLookup() };
+    const proxy = proxyFor(url);
+    this.#agent = proxy ? new HttpsProxyAgent(proxy, keep) : new Agent(keep);
     this.#options = { agent: this.#agent, ca, headers: { "Content-Type": "application/json", Authorization: `Bearer ${apiKey}` } };
   }
 
@@ -58,7 +57,7 @@ export class Transport {
       answer.catch((error: unknown) => {
         if (error instanceof BrokenConnectionError) this.#dropIdle();
         if (!(error instanceof NoStreamError)) throw error;
-        this.#plainUntil = performance.now() + plainForMs;
+        this.#plainUntil = performance.now() + (error.status >= 500 ? plainBrieflyMs : plainForMs);
         return plain(bodies[i]);
       }),
     );

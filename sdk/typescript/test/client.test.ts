@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { subscribe, unsubscribe } from "node:diagnostics_channel";
+import dns from "node:dns";
 import { once } from "node:events";
 import type { ClientRequest } from "node:http";
 import { connect, createServer, type Socket } from "node:net";
@@ -217,3 +218,22 @@ for (const silently of [false, true]) {
     assert.equal(sockets.length, 2);
   });
 }
+
+test("a signal takes the place of the default time", async () => {
+  const frozen = await listen(createServer((socket) => socket.unref().resume()));
+  const [leaving, why] = [new AbortController(), new Error("the bettor has left")];
+  setTimeout(() => leaving.abort(why), 5500);
+  await assert.rejects(new Client({ ...config, urls: [`https://${frozen}`] }).submit({ token: "any" }, { signal: leaving.signal }), why);
+});
+
+test("a look-up that outlasts its call serves the next ones", async (t) => {
+  const answers: ((addresses: unknown) => void)[] = [];
+  t.mock.method(dns.promises, "lookup", () => new Promise((resolve) => answers.push(resolve)));
+  const slow = new Client({ ...config, urls: [`https://localhost:${String(port)}`], timeoutMs: 30_000 });
+  await assert.rejects(slow.keys({ timeoutMs: 100 }), { name: "TimeoutError" });
+  answers[0]?.([{ address: "127.0.0.1", family: 4 }]);
+  await sleep(0);
+  // It gets as far as the certificate, which is for the address alone.
+  await slow.keys().catch((error: unknown) => assert.match(String(error), /altnames/));
+  assert.equal(answers.length, 2);
+});

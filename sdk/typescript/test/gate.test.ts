@@ -209,3 +209,13 @@ test("without the keys nothing passes, and nothing is called forged", async () =
   const outage = new Error("no coordinator answered");
   await assert.rejects(new Gate({ keys: () => Promise.reject(outage), lab: true }).pass(token, want), outage);
 });
+
+test("a fetch of the keys that fails is repeated at most once a second", async (t) => {
+  let now = Date.now();
+  t.mock.method(Date, "now", () => now);
+  const outage = new Error("no coordinator answered");
+  const fetchKeys = t.mock.fn(() => Promise.reject(outage));
+  const gate = new Gate({ keys: fetchKeys, lab: true });
+  for (let i = 0; i < 30; i++, now += 100) await assert.rejects(gate.pass(token, want), outage);
+  assert.equal(fetchKeys.mock.callCount(), 3);
+});

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { WebSocketServer } from "ws";
 
-import { Stream } from "../dist/stream.js";
+import { NoStreamError, Stream } from "../dist/stream.js";
 import { listen } from "./chromium.js";
 
 const staying = new AbortController().signal;
@@ -32,4 +32,23 @@ test("an upgrade that a proxy passes to a frozen coordinator is given up", { tim
   const server = createServer().on("upgrade", (_, socket) => socket.resume().on("end", () => socket.destroy()));
   const stream = new Stream(`http://${await listen(server)}`, {}, 100);
   await assert.rejects(Promise.all(stream.send("ask", ["{}"], staying)), /did not answer the upgrade/);
+});
+
+test("a stream whose coordinator is ready but cannot serve is retired", { timeout: 20_000 }, async () => {
+  const server = createServer();
+  new WebSocketServer({ server }).on("connection", (socket) => {
+    socket.on("message", (message: Buffer) => {
+      socket.send(message.toString().replace(/^ping/gm, "ok").replace(/^ask (\d+) .*$/gm, 'problem $1 {"code":"unavailable"}'));
+    });
+  });
+  const stream = new Stream(`http://${await listen(server)}`, {}, 30_000);
+  while (!stream.retired) await Promise.all([...stream.send("ask", ["{}"], new AbortController().signal), sleep(100)]);
+});
+
+test("a 5xx to the upgrade means plain requests, unless it is a coordinator's own", async () => {
+  for (const [type, plain] of [["text/html", true], ["application/problem+json", false]] as const) {
+    const server = createServer((_, response) => response.writeHead(501, { "Content-Type": type }).end());
+    const stream = new Stream(`http://${await listen(server)}`, {}, 30_000);
+    await assert.rejects(Promise.all(stream.send("ask", ["{}"], staying)), (error) => error instanceof NoStreamError === plain);
+  }
 });
