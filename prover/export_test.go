@@ -1,3 +1,5 @@
 package prover
 
 func ForgetTheNetwork() { network = experience{} }
+
+var CountMeasured = countMeasured

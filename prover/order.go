@@ -25,7 +25,7 @@ const (
 // experience is what earlier challenges have shown of this machine's network.
 type experience struct {
 	mu sync.Mutex
-	// doubted is set when a challenge gets too few reports. Until pings show that the usual route works, they choose.
+	// doubted is set when a challenge gets too few measured reports. Until pings show that the usual route works, they choose.
 	doubted bool
 	// cutShort is set when exchanges over UDP begin but do not finish, as with some firewalls. Pings cannot show that.
 	cutShort   bool

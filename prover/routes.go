@@ -84,7 +84,7 @@ func (p Prover) measure(ctx context.Context, challenge *api.Challenge, signer *k
 		}
 		errs = append(errs, more...)
 	}
-	if len(reports) < api.MinVerifiers && len(challenge.Verifiers) >= api.MinVerifiers && !errors.Is(ctx.Err(), context.Canceled) {
+	if countMeasured(reports) < api.MinVerifiers && len(challenge.Verifiers) >= api.MinVerifiers && !errors.Is(ctx.Err(), context.Canceled) {
 		network.doubt(true)
 	}
 	if reached {
@@ -126,4 +126,14 @@ func (p Prover) fillIn(ctx context.Context, challenge *api.Challenge, signer *ke
 func seenIn(report []byte) netip.Addr {
 	parsed, _ := wire.ParseReport(report) // A session keeps only those that parse.
 	return parsed.Addr
+}
+
+// countMeasured leaves out void reports, such as those of exchanges that another route began.
+func countMeasured(reports [][]byte) (n int) {
+	for _, report := range reports {
+		if parsed, _ := wire.ParseReport(report); parsed.Status == wire.Measured {
+			n++
+		}
+	}
+	return n
 }

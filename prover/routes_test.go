@@ -62,7 +62,7 @@ func newFleet(t *testing.T, overTCP netip.Addr, passes firewall) *fleet {
 			for n, from, err := conn.ReadFromUDPAddrPort(b); err == nil; n, from, err = conn.ReadFromUDPAddrPort(b) {
 				sent, _ := wire.ParsePacket(b[:n])
 				if out, back := passes(i, from.Addr().Unmap(), sent); out {
-					if answer := f.reply(t, v.ID, from.String(), loopback, b[:n]); answer != nil && back {
+					if answer := f.reply(t, v.ID, from.String(), loopback, b[:n]); back {
 						_, _ = conn.WriteToUDPAddrPort(answer, from)
 					}
 				}
@@ -80,11 +80,7 @@ func (f *fleet) serveWebSocket(t *testing.T, w http.ResponseWriter, r *http.Requ
 	}
 	defer func() { _ = conn.CloseNow() }()
 	for _, b, err := conn.Read(t.Context()); err == nil; _, b, err = conn.Read(t.Context()) {
-		answer := f.reply(t, r.URL.Path[1:], "tcp", f.overTCP, b)
-		if answer == nil {
-			return // A real one stays silent, which only takes longer.
-		}
-		_ = conn.Write(t.Context(), websocket.MessageBinary, answer)
+		_ = conn.Write(t.Context(), websocket.MessageBinary, f.reply(t, r.URL.Path[1:], "tcp", f.overTCP, b))
 	}
 }
 
@@ -95,21 +91,22 @@ func (f *fleet) reply(t *testing.T, verifier, path string, seen netip.Addr, b []
 		f.pings.Add(1)
 		p = wire.Packet{Kind: wire.KindRefusal, Challenge: id, Refusal: wire.BadPass}
 	} else if began, _ := f.paths.LoadOrStore(verifier, path); began != path {
-		return nil
+		// A real one is silent until the exchange has run out of time, and then sends its void report.
+		p = wire.Packet{Kind: wire.KindReport, Challenge: id, Report: wire.Report{Verifier: verifier, Status: wire.TooFewAnswers, Addr: seen}.Append(nil)}
 	} else if p = reply(t, verifier, b); p.Kind == wire.KindReport {
 		p.Report = wire.Report{Verifier: verifier, Status: wire.Measured, Addr: seen}.Append(nil)
 	}
 	return p.Append(nil)
 }
 
-// expect measures a new challenge for each count of reports.
+// expect measures a new challenge for each count of measured reports.
 func (f *fleet) expect(t *testing.T, counts ...int) {
 	t.Helper()
 	for i, want := range counts {
 		f.paths.Clear()
 		reports, err := f.prover.Measure(t.Context(), f.challenge, keptElsewhere{Signer: key})
 		require.NoError(t, err)
-		assert.Len(t, reports, want, "challenge %d", i)
+		assert.Equal(t, want, prover.CountMeasured(reports), "challenge %d", i)
 	}
 }
 
