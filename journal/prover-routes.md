@@ -13,6 +13,6 @@ These options were weighed by reasoning. Only the last was built.
 | Ping only after a challenge with too few reports | A process's first challenge can be lost |
 
 A ping is a hello with no key, which a verifier refuses. It spends nothing, so the doubt needs no time limit: it ends when pings show that the usual route is the best.
-A route on which no ping was answered is not raced against the others, since its hellos could spend the passes. It is tried only if they all fail.
+A route on which no ping was answered is not raced against the others, since its hellos could spend the passes. It is tried only if they all fail, or [reach nobody in 2 s](bugs/blip-waits-for-websockets.md).
 
 Pings cannot show a firewall that lets an exchange begin and then cuts it. That still moves the prover to WebSockets for a minute, now counted from the next challenge, so that an agent with a long interval gains from it.

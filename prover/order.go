@@ -56,7 +56,7 @@ func (e *experience) recall(now time.Time) (doubted, avoidUDP bool) {
 	return e.doubted, now.Before(e.avoidUntil)
 }
 
-// order returns the routes to race, best first, and those to try only if none of these reaches a verifier. versions has
+// order returns the routes to race, best first, and those to try only if none of these reaches a verifier soon. versions has
 // the verifiers' addresses for each IP version.
 func (p Prover) order(ctx context.Context, challenge *api.Challenge, signer *keySigner, versions [][]netip.AddrPort) (first, last []route) {
 	var udp, webSockets []route

@@ -19,6 +19,8 @@ import (
 const (
 	// leastHeadStart is how long a route is tried alone before the next is tried beside it, as in RFC 8305.
 	leastHeadStart = 250 * time.Millisecond
+	// lastResortWait is how long the others are tried before a route that is known to spend passes for nothing. They may be blocked.
+	lastResortWait = 2 * time.Second
 	// fillInWait is how long WebSockets get to make up for verifiers that UDP did not reach. Those may simply be down.
 	fillInWait = time.Second
 )
@@ -29,7 +31,9 @@ type route func(ctx context.Context, claim func() bool) (reports [][]byte, err e
 
 // race starts each route when the one before has failed or has had its head start. It returns the result of the first
 // to reach a verifier, and stops the others. If none does, it returns their errors.
-func race(ctx context.Context, routes []route, headStart time.Duration) (reports [][]byte, reached bool, errs []error) {
+// The routes in last wait for lastResortWait more.
+func race(ctx context.Context, first, last []route, headStart time.Duration) (reports [][]byte, reached bool, errs []error) {
+	routes := slices.Concat(first, last)
 	var winner atomic.Int32 // a route's number, from 1
 	undecided, decide := context.WithCancel(ctx)
 	defer decide()
@@ -54,8 +58,12 @@ func race(ctx context.Context, routes []route, headStart time.Duration) (reports
 				reports = got
 			}
 		})
+		wait := headStart
+		if i == len(first)-1 {
+			wait += lastResortWait
+		}
 		select {
-		case <-time.After(headStart):
+		case <-time.After(wait):
 		case <-ctx.Done():
 		case <-undecided.Done():
 		}
@@ -75,15 +83,7 @@ func race(ctx context.Context, routes []route, headStart time.Duration) (reports
 func (p Prover) measure(ctx context.Context, challenge *api.Challenge, signer *keySigner) ([][]byte, error) {
 	versions, unresolved := p.resolveAll(ctx, challenge.Verifiers)
 	first, last := p.order(ctx, challenge, signer, versions)
-	headStart := max(leastHeadStart, patienceFor(challenge.Verifiers))
-	reports, reached, errs := race(ctx, first, headStart)
-	if !reached && len(last) > 0 {
-		var more []error
-		if reports, reached, more = race(ctx, last, headStart); reached {
-			errs = nil
-		}
-		errs = append(errs, more...)
-	}
+	reports, reached, errs := race(ctx, first, last, max(leastHeadStart, patienceFor(challenge.Verifiers)))
 	if countMeasured(reports) < api.MinVerifiers && len(challenge.Verifiers) >= api.MinVerifiers && !errors.Is(ctx.Err(), context.Canceled) {
 		network.doubt(true)
 	}

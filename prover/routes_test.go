@@ -1,6 +1,7 @@
 package prover_test
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/assert"
@@ -126,6 +128,27 @@ func TestReportsFromAnotherAddressDoNotFillIn(t *testing.T) {
 
 func TestOnceUDPHasCutExchangesShortTheNextChallengeTakesWebSockets(t *testing.T) {
 	newFleet(t, loopback, func(_ int, _ netip.Addr, p wire.Packet) (bool, bool) { return p.Kind == wire.KindHello, true }).expect(t, 0, 5)
+}
+
+func TestWebSocketsThatAreBlockedDoNotKeepTheProverFromUDP(t *testing.T) {
+	var healed atomic.Bool
+	f := newFleet(t, loopback, func(_ int, _ netip.Addr, p wire.Packet) (bool, bool) {
+		return healed.Load() || p.Kind == wire.KindHello, true
+	})
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	for i := range f.challenge.Verifiers {
+		f.challenge.Verifiers[i].WebSocket = "wss://" + silent.Addr().String()
+	}
+	f.expect(t, 0)
+	healed.Store(true)
+	f.paths.Clear()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // less than a connection may take
+	defer cancel()
+	reports, err := f.prover.Measure(ctx, f.challenge, key)
+	require.NoError(t, err)
+	assert.Len(t, reports, 5)
 }
 
 func TestWhileRepliesOverUDPAreDroppedLaterChallengesTakeWebSockets(t *testing.T) {
