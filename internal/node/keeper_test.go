@@ -53,3 +53,40 @@ func TestARenewalOutlastsFailuresAndRefusesAnExpiredCertificate(t *testing.T) {
 	require.Equal(t, asked[1], asked[2])
 	require.NotEqual(t, asked[0], asked[1])
 }
+
+func TestANodeObeysRevocationsThatItCannotSave(t *testing.T) {
+	authority, err := identity.NewAuthority()
+	require.NoError(t, err)
+	id, err := authority.NewIdentity(identity.Ledger, "l1", nil)
+	require.NoError(t, err)
+	peer, err := authority.NewIdentity(identity.Ledger, "l2", nil)
+	require.NoError(t, err)
+	k := newKeeper(filepath.Join(t.TempDir(), "l1"), id, credentials.State{}, slog.New(slog.DiscardHandler))
+	require.NoError(t, os.WriteFile(k.dir, nil, 0o600))
+
+	listener, err := peer.Listen("127.0.0.1:0", identity.Ledger)
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			_, _ = conn.Read(make([]byte, 1))
+			_ = conn.Close()
+		}
+	}()
+	dial := func() error {
+		conn, err := id.Dial(t.Context(), listener.Addr().String(), identity.Ledger)
+		if err == nil {
+			_ = conn.Close()
+		}
+		return err
+	}
+	require.NoError(t, dial())
+
+	require.Error(t, k.checkIn(t.Context(), func(context.Context, enrol.CheckIn) (enrol.News, error) {
+		return enrol.News{Cluster: enrol.Cluster{
+			Authorities: string(identity.EncodeCertificates(id.Trusted()...)), Revoked: []string{identity.Fingerprint(peer.Certificate())},
+		}}, nil
+	}))
+	require.Empty(t, k.state.Load().Cluster.Revoked)
+	require.ErrorContains(t, dial(), "revoked")
+}

@@ -10,4 +10,4 @@
 
 **Cost.** A removal may wait a few seconds. Reports are kept in memory, so nothing is known of a node that has been off since the coordinators started.
 
-**Test.** `TestARemovedCoordinatorStrandsNobodyAndLosesItsOpenConnections` and `TestNodesThatAreSilentFailingOrAboutToBeStrandedAreNamed`.
+**Test.** `TestARemovedCoordinatorStrandsNobodyAndLosesItsOpenConnections`, `TestNodesThatAreSilentFailingOrAboutToBeStrandedAreNamed` and `TestANodeObeysRevocationsThatItCannotSave`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Only the tester's script, which cuts a coordinator off at the firewall.
+**Test.** `TestACoordinatorThatHearsNoVerifierRemovesNone`.

@@ -19,18 +19,21 @@ import (
 // maxProposalBytes has room for thousands of nodes.
 const maxProposalBytes = 4 << 20
 
-func (s *service) impactOfStopping(r *web.Request) (any, error) { return s.impactOfNamed(r) }
+func (s *service) impactOfStopping(r *web.Request) (any, error) {
+	_, impact, err := s.impactOfNamed(r)
+	return impact, err
+}
 
-func (s *service) impactOfNamed(r *web.Request) (api.Impact, error) {
-	v, err := s.steadyLook(r.Context())
-	if err != nil {
-		return api.Impact{}, err
+// impactOfNamed also returns the view that it went by.
+func (s *service) impactOfNamed(r *web.Request) (v *view, impact api.Impact, err error) {
+	if v, err = s.steadyLook(r.Context()); err != nil {
+		return nil, impact, err
 	}
 	names, err := namedNodes(r, v.snapshot)
-	if err != nil {
-		return api.Impact{}, err
+	if err == nil {
+		impact, err = s.weighedImpact(r.Context(), v, api.Proposal{Stop: names})
 	}
-	return s.weighedImpact(r.Context(), v, api.Proposal{Stop: names})
+	return v, impact, err
 }
 
 func (s *service) impactOfProposal(r *web.Request) (any, error) {

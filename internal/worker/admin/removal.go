@@ -108,6 +108,9 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 	if err != nil {
 		return err
 	}
+	if err := s.refuseUnheard(view, name); err != nil {
+		return err
+	}
 	if impact := s.impact(ctx, view, api.Proposal{Stop: []string{name}}); !impact.Safe {
 		return refuseImpact(impact)
 	}
@@ -124,6 +127,21 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 		return api.Refuse(api.CodeConflict, "%s is running and not drained: drain it first", name)
 	}
 	return s.waitUntil(node.DrainedAt.Add(api.ChallengeLife), "challenges that name "+name+" may still be in flight")
+}
+
+// refuseUnheard leaves a verifier that this coordinator does not hear to one that does. Here it would seem to serve nobody.
+func (s *service) refuseUnheard(v *view, names ...string) error {
+	for _, verifier := range v.Verifiers {
+		if verifier.Up || !slices.Contains(names, verifier.Name) {
+			continue
+		}
+		for i, c := range v.Coordinators {
+			if c.Name != s.Identity.Name && slices.Contains(v.up[i], verifier.Name) {
+				return web.Unavailable(s.Identity.Name + " does not hear " + verifier.Name + ", and " + c.Name + " does: ask that coordinator")
+			}
+		}
+	}
+	return nil
 }
 
 // checkReplacement refuses to end a working replica that the ledger cannot do without.

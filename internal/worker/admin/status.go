@@ -33,6 +33,8 @@ type view struct {
 	regions  []centred
 	// heard has what each of Coordinators has heard, which is nothing if it did not answer.
 	heard []enrol.Heard
+	// up has the verifiers that each of Coordinators knows to be up.
+	up [][]string
 	// listed has each verifier's listing, and states its state. Serving has the listings of those in service.
 	listed, serving []api.ListingRecord
 	states          []standing.State
@@ -69,8 +71,12 @@ func (s *service) look(ctx context.Context) (*view, error) {
 	var asking sync.WaitGroup
 	coordinators := enrol.WithRole(snapshot, identity.Coordinator)
 	v.Coordinators, v.heard = make([]api.CoordinatorStatus, len(coordinators)), make([]enrol.Heard, len(coordinators))
+	v.up = make([][]string, len(coordinators))
 	for i, node := range coordinators {
-		asking.Go(func() { v.Coordinators[i], v.heard[i] = s.coordinatorStatus(ctx, node.Spec) })
+		asking.Go(func() {
+			h := s.healthOf(ctx, node.Spec)
+			v.Coordinators[i], v.heard[i], v.up[i] = h.CoordinatorStatus, h.Heard, h.Up
+		})
 	}
 	replicas, err := s.Replicas.Status(ctx)
 	asking.Wait()
@@ -160,9 +166,11 @@ func (s *service) verifiersAt(snapshot *catalog.Snapshot) *view {
 type health struct {
 	api.CoordinatorStatus
 	Heard enrol.Heard `json:"heard"`
+	// Up names the verifiers whose heartbeats it hears.
+	Up []string `json:"up"`
 }
 
-func (s *service) coordinatorStatus(ctx context.Context, spec api.NodeSpec) (api.CoordinatorStatus, enrol.Heard) {
+func (s *service) healthOf(ctx context.Context, spec api.NodeSpec) health {
 	var h health
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
@@ -172,11 +180,17 @@ func (s *service) coordinatorStatus(ctx context.Context, spec api.NodeSpec) (api
 		h = health{CoordinatorStatus: api.CoordinatorStatus{Name: spec.Name, Problem: "does not answer"}}
 	}
 	h.Address = spec.Address
-	return h.CoordinatorStatus, h.Heard
+	return h
 }
 
 func (s *service) ownHealth() health {
-	h := health{api.CoordinatorStatus{Name: s.Identity.Name, Version: version.String(), Ready: true}, s.Registry.Heard(s.Catalog.Snapshot())}
+	snapshot := s.Catalog.Snapshot()
+	h := health{CoordinatorStatus: api.CoordinatorStatus{Name: s.Identity.Name, Version: version.String(), Ready: true}, Heard: s.Registry.Heard(snapshot)}
+	for name := range catalog.Verifiers.All(snapshot, "") {
+		if _, up := s.Roster.Member(name).Status(); up {
+			h.Up = append(h.Up, name)
+		}
+	}
 	if err := cmp.Or(s.Ready(), s.Unreachable()); err != nil {
 		h.Ready, h.Problem = false, err.Error()
 	}

@@ -29,7 +29,10 @@ func (s *service) listings(r *web.Request) (any, error) {
 func (s *service) drain(r *web.Request) (any, error) {
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		takeTurn(tx)
-		impact, err := s.impactOfNamed(r)
+		view, impact, err := s.impactOfNamed(r)
+		if err == nil && !forced(r) {
+			err = s.refuseUnheard(view, impact.Nodes...)
+		}
 		if err != nil {
 			return nil, err
 		}

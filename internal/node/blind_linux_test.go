@@ -1,0 +1,78 @@
+package node_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/client/operator"
+	"regioncheck/internal/coordinator/roster"
+	"regioncheck/internal/node"
+)
+
+// relayHeartbeats restarts c1 behind a relay, which passes on every connection but those from one address, until it is cut.
+func (c *cluster) relayHeartbeats(barred string) (cut func()) {
+	_, state := c.credentialsOf("c1")
+	back := c.host() + ":17401"
+	c.stop("c1")
+	ctx, cut := context.WithCancel(c.t.Context())
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", state.Spec.NodeAddress)
+	require.NoError(c.t, err)
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	relay := func(outer net.Conn) {
+		defer outer.Close()
+		if strings.HasPrefix(outer.RemoteAddr().String(), barred+":") {
+			return
+		}
+		if inner, err := new(net.Dialer).DialContext(ctx, "tcp", back); err == nil {
+			context.AfterFunc(ctx, func() { _ = inner.Close() })
+			go func() {
+				defer inner.Close()
+				_, _ = io.Copy(inner, outer)
+			}()
+			_, _ = io.Copy(outer, inner)
+		}
+	}
+	go func() {
+		for outer, err := listener.Accept(); err == nil; outer, err = listener.Accept() {
+			go relay(outer)
+		}
+	}()
+	c.runWith("c1", node.Config{Credentials: c.Credentials("c1"), ListenNodes: back})
+	return cut
+}
+
+func TestACoordinatorThatHearsNoVerifierRemovesNone(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 5)
+	cut := c.relayHeartbeats("")
+	c.awaitHealth()
+	cut()
+	require.Eventually(t, func() bool {
+		_, _, stderr := c.command("status", "v1")
+		return strings.Contains(stderr, roster.ErrGracePeriod.Error())
+	}, patience, tick)
+	require.ErrorContains(t, operator.For(c.client(c.AdminKey)).RemoveNode(t.Context(), "v1", false), roster.ErrGracePeriod.Error())
+}
+
+func TestACoordinatorDrainsNoVerifierThatOnlyAnotherHears(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 2, 5)
+	source := c.host()
+	c.stop("v1")
+	c.relayHeartbeats(source)
+	c.runWith("v1", node.Config{Credentials: c.Credentials("v1"), SourceIP: netip.MustParseAddr(source)})
+
+	c.URLs = c.URLs[:1]
+	service := operator.For(c.client(c.AdminKey))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, err := service.Drain(c.t.Context(), false, "v1")
+		assert.ErrorContains(t, err, "c1 does not hear v1, and c2 does")
+	}, patience, tick)
+}

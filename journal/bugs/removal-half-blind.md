@@ -1,0 +1,13 @@
+# A coordinator removed working verifiers that only it could not hear
+
+**Found by** an independent reviewer (a model) of the fixes to keys and nodes.
+
+**How it showed.** One coordinator was cut off from two of five verifiers, which still served the other. It removed both without force, and every ask got `no_coverage`.
+
+**Cause.** A coordinator doubts itself only when it hears almost nobody. To it the two were down, so they seemed to serve nobody.
+
+**Fix.** Coordinators tell each other which verifiers they hear. One that does not hear a verifier which another does answers a drain or a removal with 503, and the client asks the next.
+
+**Cost.** A list of names in each answer between coordinators. The other verifiers are still weighed as the answering coordinator sees them.
+
+**Test.** `TestACoordinatorDrainsNoVerifierThatOnlyAnotherHears`.
