@@ -45,6 +45,8 @@ type Node struct {
 	CertificateExpires time.Time `json:"certificate_expires"`
 	// Rotating says that it has yet to replace keys that it was told to.
 	Rotating bool `json:"rotating"`
+	// JoinKey is the public key that it traded its join token with, if it had one.
+	JoinKey Bytes `json:"join_key,omitzero"`
 }
 
 // Invitation asks for a token with which one machine can join.

@@ -2617,6 +2617,7 @@ components:
         authority: {type: string, description: The id of the key that issued the certificate that it uses.}
         certificate_expires: {type: string, format: date-time}
         rotating: {type: boolean, description: Says that it has yet to replace keys that it was told to.}
+        join_key: {type: string, description: 'The public key that it traded its join token with, if it had one.'}
     NodeMessage:
       description: Private to the cluster's own nodes, and may change between versions.
       type: object

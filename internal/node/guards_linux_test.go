@@ -132,6 +132,22 @@ func TestAJoinWhoseAnswerIsLostCanBeRunAgain(t *testing.T) {
 	c.refused(1, "l2 works", "join", t.TempDir(), "--token-file", c.file(c.must("replica", "replace", "l2")))
 }
 
+func TestApplyLeavesANodeThatJoinedElsewhereAfterAFailedJoin(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 0)
+	token := c.must("verifiers", "add", "v1", "--address", c.host()+":17402", "--metro", "v1", "--position", "10,10", "--error-km", "10")
+	c.refused(1, "unknown", "join", c.Credentials("v1"), "--token-file", c.file("mistyped"))
+	c.must("join", t.TempDir(), "--token-file", c.file(token))
+
+	var plan install.Plan
+	for _, node := range decoded[[]api.Node](c, "nodes", "list") {
+		plan.Nodes = append(plan.Nodes, node.NodeSpec)
+	}
+	encoded, err := json.Marshal(plan)
+	require.NoError(t, err)
+	assert.Contains(t, c.must("apply", c.Dir, "--plan", c.file(string(encoded))), "matches the plan")
+}
+
 func pemOf(kind string, der []byte) string {
 	return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
 }

@@ -76,18 +76,17 @@ func Compare(plan Plan, nodes []api.Node, status api.Status) (c Changes, err err
 	return c, nil
 }
 
-// Resume adds again the nodes whose join in this installation was saved, and did not finish.
+// Resume adds again the nodes whose join in this installation was saved, and did not finish. One that has joined elsewhere stays.
 // It refuses a plan with any other replica that the ledger lacks, since only its machine can mend that.
 func (c *Changes) Resume(plan Plan, nodes []api.Node, status api.Status, in *Installation) error {
 	for _, spec := range plan.Nodes {
 		name := spec.Name
-		joining := credentials.IsJoining(in.Credentials(name))
-		switch admitted := slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Name == name }); {
-		case !admitted && !joining:
+		switch i := slices.IndexFunc(nodes, func(n api.Node) bool { return n.Name == name }); {
+		case i < 0 && !credentials.IsJoining(in.Credentials(name)):
 			if err := credentials.Vacant(in.Credentials(name)); err != nil {
 				return err
 			}
-		case admitted && joining && !c.working[name]:
+		case i >= 0 && !c.working[name] && credentials.IsJoiningWith(in.Credentials(name), nodes[i].JoinKey):
 			c.Add, c.rejoins = append(c.Add, spec), append(c.rejoins, name)
 		case slices.ContainsFunc(status.Replicas, func(r api.ReplicaStatus) bool { return r.Name == name && r.Outside }):
 			return fmt.Errorf("the replica %s is not in the ledger: run 'regioncheck replica replace %[1]s' and join it again", name)

@@ -33,15 +33,26 @@ func IsJoining(dir string) bool {
 	return err == nil
 }
 
+// IsJoiningWith reports whether the folder has an unfinished join whose certificate key is that uncompressed point.
+func IsJoiningWith(dir string, point []byte) bool {
+	j, unread := readJoining(dir)
+	own, damaged := j.CertificateKey()
+	public, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), point)
+	return errors.Join(unread, damaged, err) == nil && own.PublicKey.Equal(public)
+}
+
+func readJoining(dir string) (j Joining, err error) {
+	path := filepath.Join(dir, joiningFile)
+	encoded, err := keyfile.Read(path)
+	if err == nil && (json.Unmarshal(encoded, &j) != nil || j.Version != formatVersion) {
+		err = fmt.Errorf("%s is damaged, or of a later release", path)
+	}
+	return j, err
+}
+
 // BeginJoining returns the keys of the folder's unfinished join, or saves new ones in a vacant folder.
 func BeginJoining(dir string) (j Joining, err error) {
-	path := filepath.Join(dir, joiningFile)
-	if encoded, err := keyfile.Read(path); err == nil {
-		if json.Unmarshal(encoded, &j) != nil || j.Version != formatVersion {
-			return j, fmt.Errorf("%s is damaged, or of a later release", path)
-		}
-		return j, nil
-	} else if !errors.Is(err, os.ErrNotExist) {
+	if j, err = readJoining(dir); !errors.Is(err, os.ErrNotExist) {
 		return j, err
 	}
 	if err := Vacant(dir); err != nil {
@@ -63,7 +74,7 @@ func BeginJoining(dir string) (j Joining, err error) {
 	if err != nil {
 		return j, err
 	}
-	return j, keyfile.Write(path, encoded)
+	return j, keyfile.Write(filepath.Join(dir, joiningFile), encoded)
 }
 
 // CertificateKey returns Key.

@@ -106,7 +106,7 @@ func (r *Registry) admit(tx *catalog.Tx, t *token, key *ecdsa.PublicKey, request
 		return nil, err
 	}
 	node := NewNode(t.Spec, public, cert, keys)
-	node.Token = catalog.HashSecret(request.Token)
+	node.Token, node.JoinKey = catalog.HashSecret(request.Token), request.CertificateKey
 	return cert.Raw, r.putWithKey(tx, node, t.Replace)
 }
 

@@ -32,6 +32,8 @@ type Node struct {
 	Joined string `json:"joined,omitzero"`
 	// Token is the hash of the join token that it used, if any. 0.3.0 kept none.
 	Token string `json:"token,omitzero"`
+	// JoinKey is the JoinRequest.CertificateKey that came with the token. 0.4.0 kept none.
+	JoinKey []byte `json:"join_key,omitzero"`
 	// PublicKey is a verifier's report key, or the key that a coordinator's copy of the keyring
 	// is encrypted to. StaleKey asks the node for another.
 	PublicKey []byte `json:"public_key,omitzero"`
