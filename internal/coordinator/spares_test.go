@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record/recordtest"
 )
@@ -50,6 +52,23 @@ func TestASpareThatReportsIsHeldToItsHealth(t *testing.T) {
 	require.NoError(t, err)
 	for _, m := range verdict.Evidence.Measurements {
 		assert.Equal(t, api.DiscardPaused, m.Reason, m.Verifier)
+	}
+}
+
+func TestASpareThatReportsIsHeldToItsListing(t *testing.T) {
+	r := newRig(t)
+	submission := r.measure()
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		for _, v := range r.colorado.Verifiers {
+			catalog.Listings.Put(tx, challenge.ListingIDOf(v.Listing).String(), catalog.Listing{Listing: v.Listing, Revoked: time.Now()})
+		}
+		return nil
+	}))
+	r.Keys.CatalogRev.Store(r.Catalog.Snapshot().Revision())
+	verdict, err := r.Submit(t.Context(), submission)
+	require.NoError(t, err)
+	for _, m := range verdict.Evidence.Measurements {
+		assert.Equal(t, api.DiscardRevoked, m.Reason, m.Verifier)
 	}
 }
 

@@ -48,7 +48,6 @@ func (d *drill) upgradeAndGoBack() {
 		lists := d.joinLists()
 		d.run("backup", "lists", lists)
 		d.site.upgrade(d.load.previous)
-		d.note(func(t *trace) { t.Previous = append(t.Previous, period{From: now(), To: never}) })
 		d.wipe(d.names...)
 		d.accept(loss{From: began})
 		defer d.excuse(oneVoter)()
@@ -75,7 +74,6 @@ func (d *drill) upgradeNodes(flags ...string) {
 	for _, name := range d.names {
 		d.byName[name].flags = d.site.archived(flags...)
 	}
-	d.note(func(t *trace) { t.Previous[0].To = now() })
 	d.revive(slices.Concat(d.names, coordinatorNames)...)
 	d.healthy()
 	d.normal("after the upgrade")

@@ -153,9 +153,6 @@ func play(ctx context.Context, s *site, load workload) (err error) {
 	if err != nil {
 		return err
 	}
-	if plan.upgrades {
-		r.trace.Previous = []period{{To: never}}
-	}
 	defer func() {
 		if r.trace.Unended != "" {
 			n.dump()

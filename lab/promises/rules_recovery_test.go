@@ -52,11 +52,10 @@ func (f *fake) refuseLook(code string) {
 
 func TestGoodRecoveriesPass(t *testing.T) {
 	for seen, make := range map[string]func(*fake){
-		asideWithAnother:                       func(f *fake) { f.setAside() },
-		purgedFromBucket:                       func(f *fake) { f.purge(); f.Barred = []fault{{Node: rehearsal, To: never}} },
-		statedAgain:                            func(f *fake) { f.stateTwice(func(*statement, *statementRow) {}) },
-		"asks for a second look 400 bad_token": func(f *fake) { f.refuseLook("bad_token"); f.Previous = []period{{From: 125 * second, To: never}} },
-		secondLooks:                            func(f *fake) { f.lookAgain(2) },
+		asideWithAnother: func(f *fake) { f.setAside() },
+		purgedFromBucket: func(f *fake) { f.purge(); f.Barred = []fault{{Node: rehearsal, To: never}} },
+		statedAgain:      func(f *fake) { f.stateTwice(func(*statement, *statementRow) {}) },
+		secondLooks:      func(f *fake) { f.lookAgain(2) },
 	} {
 		f := newFake()
 		make(f)
@@ -98,9 +97,4 @@ var recoveryPlants = []violation{
 	{"2 a second look leads to no third", func(f *fake) { f.lookAgain(1) }},
 	{"2 trouble is retry-later", func(f *fake) { f.refuseLook("bad_request") }},
 	{"2 trouble is retry-later", func(f *fake) { f.refuseLook("bad_token") }},
-	{"2 trouble is retry-later", func(f *fake) { f.refuseLook("bad_token"); f.Previous = []period{{From: 119 * second, To: never}} }},
-	{"2 trouble is retry-later", func(f *fake) {
-		f.refuseLook("bad_token")
-		f.Previous = []period{{From: 124 * second, To: 125 * second}}
-	}},
 }

@@ -47,16 +47,9 @@ func (f *findings) judgeReplies() {
 	}
 }
 
-// previousRan says that a coordinator of the previous release may have answered.
-func (f *findings) previousRan(r reply) bool {
-	return slices.ContainsFunc(f.Previous, func(p period) bool { return p.From < r.Ended && r.Sent < p.To })
-}
-
-// unreadable says that the coordinator which gave the reply may not have been able to open the check's token. Either
-// the cluster had been recovered with new keys since its issue, or this release issued it and the previous one replied.
+// unreadable says that the cluster had been recovered with new keys since the check's issue, so that nobody can open its token.
 func (f *findings) unreadable(c *check, r reply) bool {
-	return f.previousRan(r) && !f.previousRan(c.Asked) ||
-		slices.ContainsFunc(f.Losses, func(l loss) bool { return l.NewKeys && c.Asked.Ended < l.To && l.To < r.Ended })
+	return slices.ContainsFunc(f.Losses, func(l loss) bool { return l.NewKeys && c.Asked.Ended < l.To && l.To < r.Ended })
 }
 
 const (

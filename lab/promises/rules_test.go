@@ -273,12 +273,11 @@ var plants = []violation{
 		f.Changes = []change{{revokedVerifier, "v1", 900 * second}}
 		f.log()[0].Evidence.Measurements[0] = measurement{Verifier: "v1", Reason: "revoked"}
 	}},
-	{"2 trouble is retry-later", func(f *fake) { // The previous release must read its own tokens.
-		f.Previous = []period{{To: never}}
+	{"2 trouble is retry-later", func(f *fake) {
 		f.resubmit(submission{reply: reply{Sent: 70 * second, Ended: 71 * second, Status: 400, Code: "bad_token"}})
 	}},
-	{"2 trouble is retry-later", func(f *fake) { // The previous release must take every ask.
-		f.Previous, f.Refused = []period{{To: never}}, []reply{{Sent: 2 * second, Ended: 3 * second, Status: 400, Code: "bad_request"}}
+	{"2 trouble is retry-later", func(f *fake) {
+		f.Refused = []reply{{Sent: 2 * second, Ended: 3 * second, Status: 400, Code: "bad_request"}}
 	}},
 	{"1 a change to the catalog is obeyed", func(f *fake) { f.Changes, f.Checks[0].Ask.Region = []change{{Kind: redrawnBorder}}, movable }},
 	{"4 a command ends as the docs say", func(f *fake) { f.Commands = []command{{What: "status"}} }},

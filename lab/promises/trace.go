@@ -181,7 +181,6 @@ type harm struct {
 	Losses   []loss
 	Barred   []fault   // the times in which a writer may only read the bucket
 	Steps    []instant // of most replicas' or verifiers' clocks
-	Previous []period  // when the coordinators and replicas were of the previous release
 	Changes  []change
 	Commands []command
 }
@@ -302,8 +301,6 @@ func parseHarm(text string) (h harm, _ error) {
 			}
 		case "loss", "recovery":
 			h.Losses = append(h.Losses, loss{From: from, To: to, NewKeys: f.Kind == "recovery"})
-		case "previous":
-			h.Previous = append(h.Previous, period{From: from, To: to})
 		case "revoked":
 			h.Changes = append(h.Changes, change{revokedVerifier, f.Node, to + skew})
 		case "barred":
