@@ -75,4 +75,14 @@ func TestACoordinatorDrainsNoVerifierThatOnlyAnotherHears(t *testing.T) {
 		_, err := service.Drain(c.t.Context(), false, "v1")
 		assert.ErrorContains(t, err, "c1 does not hear v1, and c2 does")
 	}, patience, tick)
+
+	// Without v3, the region is surrounded only for c2, and only while it has v4.
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, err := service.Undrain(c.t.Context(), "v*")
+		require.NoError(t, err)
+		_, err = service.Drain(c.t.Context(), true, "v3")
+		require.NoError(t, err)
+		_, err = service.Drain(c.t.Context(), false, "v4")
+		assert.ErrorContains(t, err, "c1 does not hear v1, and c2 does")
+	}, patience, tick)
 }

@@ -108,11 +108,10 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 	if err != nil {
 		return err
 	}
-	if err := s.refuseUnheard(view, name); err != nil {
-		return err
-	}
 	if impact := s.impact(ctx, view, api.Proposal{Stop: []string{name}}); !impact.Safe {
 		return refuseImpact(impact)
+	} else if err := s.refuseUnheard(ctx, view, name); err != nil {
+		return err
 	}
 	if node.Role() == identity.Coordinator {
 		if names := view.strandedWithout(name); len(names) > 0 {
@@ -129,16 +128,25 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 	return s.waitUntil(node.DrainedAt.Add(api.ChallengeLife), "challenges that name "+name+" may still be in flight")
 }
 
-// refuseUnheard leaves a verifier that this coordinator does not hear to one that does. Here it would seem to serve nobody.
-func (s *service) refuseUnheard(v *view, names ...string) error {
-	for _, verifier := range v.Verifiers {
-		if verifier.Up || !slices.Contains(names, verifier.Name) {
+// refuseUnheard leaves a stop to another coordinator if that one hears a verifier which this one does not, and the verifier
+// is to stop, or lets a region be served that the stop would end. Here the stop would seem to cost nothing.
+func (s *service) refuseUnheard(ctx context.Context, v *view, names ...string) error {
+	for i, c := range v.Coordinators {
+		theirs, unheard := *v, []string(nil)
+		for j, verifier := range v.Verifiers {
+			if c.Name == s.Identity.Name || verifier.Up || !slices.Contains(v.up[i], verifier.Name) {
+				continue
+			}
+			if unheard = append(unheard, verifier.Name); !verifier.Draining && verifier.Standing == string(catalog.Active) {
+				theirs.serving = append(slices.Clip(theirs.serving), v.listed[j])
+			}
+		}
+		if len(unheard) == 0 {
 			continue
 		}
-		for i, c := range v.Coordinators {
-			if c.Name != s.Identity.Name && slices.Contains(v.up[i], verifier.Name) {
-				return web.Unavailable(s.Identity.Name + " does not hear " + verifier.Name + ", and " + c.Name + " does: ask that coordinator")
-			}
+		impact := s.impact(ctx, &theirs, api.Proposal{Stop: names})
+		if len(impact.Unsurrounded)+len(impact.Unanchored) > 0 || slices.ContainsFunc(names, func(name string) bool { return slices.Contains(unheard, name) }) {
+			return web.Unavailable(s.Identity.Name + " does not hear " + some(unheard) + ", and " + c.Name + " does: ask that coordinator")
 		}
 	}
 	return nil

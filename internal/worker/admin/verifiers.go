@@ -30,14 +30,13 @@ func (s *service) drain(r *web.Request) (any, error) {
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		takeTurn(tx)
 		view, impact, err := s.impactOfNamed(r)
-		if err == nil && !forced(r) {
-			err = s.refuseUnheard(view, impact.Nodes...)
-		}
 		if err != nil {
 			return nil, err
 		}
 		if len(impact.Unsurrounded)+len(impact.Unanchored)+len(impact.Drops) > 0 && !forced(r) {
 			return nil, refuseImpact(impact)
+		} else if err := s.refuseUnheard(r.Context(), view, impact.Nodes...); err != nil && !forced(r) {
+			return nil, err
 		}
 		return impact, setDraining(tx, impact.Nodes, true)
 	})
