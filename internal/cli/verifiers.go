@@ -163,7 +163,8 @@ func (a *app) verifiersRetireCommand() *cobra.Command {
 		Use:   "retire NAME",
 		Short: "Drain a verifier, and then remove it",
 		Long: `Drain a verifier, wait for the challenges that name it, and remove it. Its key and position stay
-on record, so its verdicts still verify.`,
+on record, so its verdicts still verify. With --force it does not wait: its reports in checks under
+way are discarded as set_aside, which can make those checks INCONCLUSIVE.`,
 		Example: "  regioncheck verifiers retire den-2",
 	}, func(cmd *cobra.Command, name string, service *operator.Client) error {
 		force, err := cmd.Flags().GetBool("force")

@@ -1,9 +1,8 @@
-# A killed verifier counts if it was cut off shortly before
+# A killed verifier counted if it was cut off shortly before
 
-**Found by** an independent tester (a model) of verifiers' health. **Open.**
-
-**How it shows.** A verifier returns from a cut of 4 s, reports and is killed. For 0.7 s its report still counts, though a kill should be known at once.
-
-**Cause.** The coordinator's end of the stream from before the cut is still open, so the end of the new stream is not taken for a death.
-
-**Test.** `lab/known/killed-after-a-cut.sh` is expected to fail.
+- **Found by** an independent tester (a model) of verifiers' health.
+- **Showed:** a verifier returned from a cut of 4 s, reported and was killed. For 0.7 s its report still counted.
+- **Cause:** the coordinator's end of the stream from before the cut was still open, so the end of the new stream was not taken for a death.
+- **Fix:** the [roll call](../roll-call.md), which a dead verifier cannot answer.
+- **Cost:** the old stream still hides the death for up to 0.7 s, so the verdict waits that long.
+- **Test:** `TestAStreamLeftOverFromACutDoesNotHideAKill`.

@@ -6,4 +6,6 @@
 
 **Cause.** A coordinator that loses most verifiers at once blames none. When no peer has a finding either, `catchUp` forgets the gap.
 
+**Not tried.** A coordinator cannot tell this from its own cut, which must void nothing. A cure needs the verifiers to say when they had no coordinator, in a new field of the beat.
+
 **Test.** `lab/known/unseen-cut-counts.sh` is expected to fail.

@@ -9,6 +9,8 @@ import (
 const (
 	// noticeWithin is docs/admission.md's 300 ms between beats and 400 ms overdue, with 300 ms to spare.
 	noticeWithin = second
+	// takesHold is how long a fault may take to begin once it has been noted.
+	takesHold = 100 * millisecond
 	// shortestPause is twice what docs/time.md says is always noticed.
 	shortestPause = 150 * millisecond
 	// clockRates is the most by which two machines' clocks are taken to differ in rate.
@@ -113,12 +115,12 @@ func (f *findings) signed(c *check, m measurement) bool {
 }
 
 // voids finds a fault that the service had to know of: one in the middle of the exchange, or one
-// that came after its start and long enough before the first submission.
+// that came after its start and either long enough before the first submission, or is a pause or kill that lasted through its roll call.
 func (f *findings) voids(c *check, e exchange) (fault, bool) {
 	if len(e.Probes) == 0 {
 		return fault{}, false
 	}
-	sent, _ := c.span()
+	sent, returned := c.span()
 	for _, fault := range f.Faults {
 		if fault.Node == e.Verifier && fault.Kind == foundSlow && fault.From < sent && e.Probes[0].Got < fault.To {
 			return fault, true
@@ -127,7 +129,8 @@ func (f *findings) voids(c *check, e exchange) (fault, bool) {
 			continue
 		}
 		midway := fault.Kind == paused && fault.From < e.Probes[len(e.Probes)-1].Answered
-		if midway || fault.From+noticeWithin < sent {
+		throughout := fault.Kind != cutOff && fault.From+takesHold < sent && returned < fault.To // a cut is noted before it is made
+		if midway || throughout || fault.From+noticeWithin < sent {
 			return fault, true
 		}
 	}

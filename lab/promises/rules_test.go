@@ -256,6 +256,10 @@ var plants = []violation{
 		f.save(f.measure(denver, ring...), confirmed, func(c *claims) { c.MinKmInside = new(150.0) })
 	}},
 	{"1 a paused or crashed verifier is discarded", func(f *fake) { f.Faults = []fault{{"v4", cutOff, 61900 * millisecond, 65 * second}} }},
+	{"1 a paused or crashed verifier is discarded", func(f *fake) {
+		sent, returned := f.Checks[0].span()
+		f.Faults = []fault{{"v4", paused, sent - 2*takesHold, returned + second}}
+	}},
 	{"1 a paused or crashed verifier is discarded", func(f *fake) { f.Faults = []fault{{"v4", foundSlow, 50 * second, 62 * second}} }},
 	{"1 a verdict has the right date", func(f *fake) { f.wrongBy = 7 * second; f.confirm(denver, ring, asIs) }},
 	{"1 a verdict has the right date", func(f *fake) { f.wrongBy = -10 * second; f.confirm(denver, ring, asIs) }},

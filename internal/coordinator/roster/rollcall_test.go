@@ -158,3 +158,14 @@ func TestACutOutlastsTwoRestarts(t *testing.T) {
 	require.True(t, third.fleet[0].pickable())
 	require.Equal(t, api.DiscardDown, third.fleet[0].since(before))
 }
+
+func TestAStreamLeftOverFromACutDoesNotHideAKill(t *testing.T) {
+	r := newRig(t, 5)
+	f := r.fleet[0]
+	f.stream = r.newStream(t.Context())
+	r.run(time.Second)
+	r.kill(f)
+	roll := r.rollCall("v0")
+	r.run(answerLimit)
+	require.Equal(t, outcome{true, []string{"v0"}, nil}, *roll)
+}

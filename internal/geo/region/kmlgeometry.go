@@ -102,7 +102,7 @@ func readTuples(c *contents, text string) (r []position, err error) {
 		lat, errLat := strconv.ParseFloat(second, 64)
 		_, errHeight := strconv.ParseFloat(height, 64)
 		if errLon != nil || errLat != nil || hasHeight && errHeight != nil {
-			return nil, fmt.Errorf("the position %.40q, where longitude,latitude and perhaps a height are needed: put spaces between positions, and no commas", tuple)
+			return nil, fmt.Errorf("the position %.40q, where longitude,latitude and perhaps a height are needed: give each at most three numbers, and put spaces between positions, and no commas", tuple)
 		}
 		if err := c.reserve(1); err != nil {
 			return nil, fmt.Errorf("too many positions: %w", err)
