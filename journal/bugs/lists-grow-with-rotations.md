@@ -10,4 +10,4 @@
 
 **Cost.** `keys list` shows only the last eight or so revoked sealing keys.
 
-**Test.** `TestRevokedSealingKeysDoNotPileUp`.
+**Test.** `TestRevokedSealingKeysDoNotPileUp`. `lab/known/lists-grow-with-rotations.sh` shows what is left.

@@ -100,8 +100,6 @@ measure_all() { measure "$@" && is '.reports | length == 5' $2; }
 # submit URL FILE leaves the answer in verdict.json, and succeeds if it is a verdict.
 submit() { post $1/v1/verdicts -d @$2 >verdict.json && is .seq verdict.json; }
 check() { measure $1 submission.json && submit $1 submission.json; }
-# counted VERIFIER succeeds if its report counts in verdict.json.
-counted() { is 'any(.evidence.measurements[]; .verifier == "'$1'" and .reason == null)' verdict.json; }
 
 # Cuts
 

@@ -1,0 +1,10 @@
+#!/bin/bash
+# Admission's simulation should pass with any seed. This plays the test that fails with most.
+. "$(dirname "$0")/lib/cluster.sh"
+cd "$lib/../../.." || exit
+for seed in 1 2 3 4; do
+	said=$(CGO_ENABLED=0 go test ./internal/coordinator/admit -run '^TestAPauseIsAbsorbed$' -seed $seed 2>&1) && continue
+	[[ $said == *"--- FAIL: TestAPauseIsAbsorbed"* ]] || setup_failed "$said"
+	shows "TestAPauseIsAbsorbed fails with the seed $seed"
+done
+holds "it passes with four other seeds"
