@@ -32,10 +32,16 @@ type firewall func(verifier int, from netip.Addr, p wire.Packet) (out, back bool
 type fleet struct {
 	prover    prover.Prover
 	challenge *api.Challenge
-	paths     sync.Map // by verifier
+	paths     sync.Map // by exchange
+	round     byte     // is in each pass, since a repeated packet can outlast its challenge
 	pings     atomic.Int32
 	// overTCP is the address that they see on a WebSocket.
 	overTCP netip.Addr
+}
+
+type exchangeID struct {
+	verifier string
+	round    byte
 }
 
 // newFleet must not be used in parallel, since the prover's memory is the process's.
@@ -92,7 +98,7 @@ func (f *fleet) reply(t *testing.T, verifier, path string, seen netip.Addr, b []
 	if p.Kind == wire.KindHello && p.SubjectKey == (sig.PublicKey{}) {
 		f.pings.Add(1)
 		p = wire.Packet{Kind: wire.KindRefusal, Challenge: id, Refusal: wire.BadPass}
-	} else if began, _ := f.paths.LoadOrStore(verifier, path); began != path {
+	} else if p.Kind == wire.KindHello && !f.begins(exchangeID{verifier, p.Pass[0]}, path) {
 		// A real one is silent until the exchange has run out of time, and then sends its void report.
 		p = wire.Packet{Kind: wire.KindReport, Challenge: id, Report: wire.Report{Verifier: verifier, Status: wire.TooFewAnswers, Addr: seen}.Append(nil)}
 	} else if p = reply(t, verifier, b); p.Kind == wire.KindReport {
@@ -101,11 +107,24 @@ func (f *fleet) reply(t *testing.T, verifier, path string, seen netip.Addr, b []
 	return p.Append(nil)
 }
 
+// begins reports whether the path is the first to say hello.
+func (f *fleet) begins(exchange exchangeID, path string) bool {
+	began, _ := f.paths.LoadOrStore(exchange, path)
+	return began == path
+}
+
+func (f *fleet) newChallenge() {
+	f.round++
+	for i := range f.challenge.Verifiers {
+		f.challenge.Verifiers[i].Pass = append([]byte{f.round}, make([]byte, wire.PassSize-1)...)
+	}
+}
+
 // expect measures a new challenge for each count of measured reports.
 func (f *fleet) expect(t *testing.T, counts ...int) {
 	t.Helper()
 	for i, want := range counts {
-		f.paths.Clear()
+		f.newChallenge()
 		reports, err := f.prover.Measure(t.Context(), f.challenge, keptElsewhere{Signer: key})
 		require.NoError(t, err)
 		assert.Equal(t, want, prover.CountMeasured(reports), "challenge %d", i)
@@ -143,7 +162,7 @@ func TestWebSocketsThatAreBlockedDoNotKeepTheProverFromUDP(t *testing.T) {
 	}
 	f.expect(t, 0)
 	healed.Store(true)
-	f.paths.Clear()
+	f.newChallenge()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // less than a connection may take
 	defer cancel()
 	reports, err := f.prover.Measure(ctx, f.challenge, key)
@@ -160,8 +179,8 @@ func TestWhileRepliesOverUDPAreDroppedLaterChallengesTakeWebSockets(t *testing.T
 	pings := f.pings.Load()
 	f.expect(t, 5)
 	assert.Less(t, f.pings.Load(), pings+5, "it still doubts UDP")
-	path, _ := f.paths.Load("v0")
-	assert.NotEqual(t, "tcp", path)
+	path, _ := f.paths.Load(exchangeID{"v0", f.round})
+	assert.Contains(t, path, "127.0.0.1")
 }
 
 func TestAnIPVersionThatReachesTooFewGivesWayToTheOther(t *testing.T) {
