@@ -129,4 +129,5 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Durable witnesses of the ledger](durable-witnesses.md)
 - [A roll call for each submission](roll-call.md)
 - [A verdict counts only under its own terms](watched-terms.md)
+- [How the Go prover chooses a route](prover-routes.md)
 - [What the fixes cost](performance-0.5.0.md)

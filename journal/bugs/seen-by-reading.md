@@ -1,0 +1,26 @@
+# Open bugs and leads that have no test
+
+Each was seen by a model, in fixing or reviewing something nearby. None has been shown on a cluster, and none has had a real attempt at a fix, except where this says so.
+Those that users can meet are in [the known issues](../../README.md#known-issues).
+
+| What may go wrong | Cause | Found by |
+|---|---|---|
+| A rollback of whole machines with all their witnesses | No node has evidence left. [Shown to be impossible to notice](../durable-witnesses.md#what-cannot-be-had). | The developer of the rollback fixes |
+| A restore from one survivor sets aside the last returned verdicts | Only their coordinator's mark shows them committed, and its disk is lost too. | The same |
+| A clone of a ledger that has not run since the copy erases in the real archive | The archive's holder has not moved on, so the clone looks like a restart. | The developer of the backup fixes |
+| An erasure between two restores misses verdicts under a least age | Its bound is worked out from the history that is there. | The same |
+| A late upload brings erased data back until the scrub | The store takes no conditional puts. | The same |
+| `restore` misses an erasure | It does not read a list that was moved aside as damaged. | The same |
+| A thief renews a certificate through a rotation of the authority | It was written into another node's entry, which nothing compares with that node. | The developer of the revocation fixes |
+| A node that cannot save goes on trusting a revoked authority | Only revoked certificates are obeyed unsaved. | A reviewer of those fixes |
+| A coordinator's removal waits for a verifier that is dead, or does not wait for a node that is off | It goes by the nodes that have checked in. | Both |
+| Rings in an undefined GeoJSON member are dropped | The format allows foreign members, and the reader refuses only misplaced ones of its own. | A reviewer of the fixes to borders |
+| A finding about a verifier that never returns is passed on for ever | Nothing ages findings. | The same |
+| A hung credentials disk stops a coordinator's verdicts, and a full one its start | Its mark is synced before a verdict leaves, with no time limit. | A reviewer of the ledger's fixes |
+| A locked bucket gains 8,640 versions of `holder.json` a day, and a damaged one blocks `take-archive` | The leader rewrites and lists it every 10 s. | A reviewer of the backup fixes |
+| Clean slots under a host's own commitment lower its score of slow answers | The score belongs to the name. The statement lists the swaps. | A reviewer of the fixes to watched servers |
+| A restore that applies a server's erasure counts its redacted verdicts as none | Not looked into. | The developer of those fixes |
+| With two of five verifiers' clocks behind and two others stopped, asks get retry-later and not `verifiers_down` | Seen once on a cluster. Not looked into. | An independent tester of the core |
+| `status` stays unhealthy for 40 s after a purge that follows a change of `--window` | Seen once in six runs, on a crowded machine. Not known. | A reviewer of the backup fixes |
+| In Firefox, `abort(null)` makes the next call fail | Seen once. Not looked into. | An independent tester of the clients |
+| The outside check allows `verdict_set_aside` for any check from before a loss | The rule has no lower bound in time. | A reviewer of the ledger's fixes |
