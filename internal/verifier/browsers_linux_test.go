@@ -102,7 +102,7 @@ func closedWithin(conn net.Conn, limit time.Duration) bool {
 
 func TestHandshakesAreLoadAndTheExcessIsRefused(t *testing.T) {
 	t.Parallel()
-	s := startSite(t)
+	s := startSite(t, func(e *engine) { e.longestQueue = longestQueue })
 	s.handshake.Store(int64(2 * ms))
 	// The clients all send one recorded ClientHello. Whole handshakes would keep the verifier from a core, which is a stall and not load.
 	near, far := net.Pipe()

@@ -25,9 +25,6 @@ type returning struct {
 	hello wire.Packet
 }
 
-// patient keeps a busy machine from making the verifier shed a connection.
-func patient(e *engine) { e.longestQueue = time.Hour }
-
 func (s *site) returning() *returning {
 	r := &returning{site: s}
 	require.Eventually(s.t, func() bool { r.conn, _ = s.dialWith("", wire.KeptSubprotocol); return r.conn != nil }, 20*time.Second, ms)
@@ -60,7 +57,7 @@ func (r *returning) closed() bool {
 }
 
 func TestAKeptConnectionCarriesAnyNumberOfExchangesAndHoldsNoStack(t *testing.T) {
-	s := startSite(t, patient)
+	s := startSite(t)
 	for reused, r := 0, s.returning(); reused < 100; reused++ { // beyond the bytes and the messages that one exchange may have
 		require.True(t, r.check())
 	}
@@ -73,7 +70,7 @@ func TestAKeptConnectionCarriesAnyNumberOfExchangesAndHoldsNoStack(t *testing.T)
 
 func TestEveryProbeOnAConnectionThatWasIdleCanHaveAStamp(t *testing.T) {
 	t.Parallel()
-	r := startSite(t, patient).returning()
+	r := startSite(t).returning()
 	clocked := func() uint64 {
 		r.engine.mu.Lock()
 		defer r.engine.mu.Unlock()
@@ -89,7 +86,7 @@ func TestEveryProbeOnAConnectionThatWasIdleCanHaveAStamp(t *testing.T) {
 
 func TestAFullRoomKeepsThoseThatItHas(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, patient, func(e *engine) { e.mostKept = 1 })
+	s := startSite(t, func(e *engine) { e.mostKept = 1 })
 	first, second := s.returning(), s.returning()
 	require.True(t, first.check())
 	require.False(t, second.check())
@@ -102,7 +99,7 @@ func TestAFullRoomKeepsThoseThatItHas(t *testing.T) {
 
 func TestOnlyAFreshPassRenewsAKeptConnection(t *testing.T) {
 	t.Parallel()
-	r := startSite(t, patient).returning()
+	r := startSite(t).returning()
 	require.True(t, r.check())
 	r.say(r.hello.Append(nil))
 	require.False(t, r.kept)
@@ -111,7 +108,7 @@ func TestOnlyAFreshPassRenewsAKeptConnection(t *testing.T) {
 
 func TestAKeptConnectionIsShedAsANewOneIsButStaysOpen(t *testing.T) {
 	t.Parallel()
-	r := startSite(t, patient).returning()
+	r := startSite(t).returning()
 	require.True(t, r.check())
 	shedAfter := func(wait time.Duration) {
 		r.engine.mu.Lock()
@@ -130,7 +127,7 @@ func TestAKeptConnectionIsShedAsANewOneIsButStaysOpen(t *testing.T) {
 
 func TestAKeptConnectionExpires(t *testing.T) {
 	t.Parallel()
-	r := startSite(t, patient, func(e *engine) { e.keptLife = 50 * ms }).returning()
+	r := startSite(t, func(e *engine) { e.keptLife = 50 * ms }).returning()
 	require.True(t, r.check())
 	assert.True(t, r.closed())
 }

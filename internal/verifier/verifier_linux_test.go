@@ -33,6 +33,7 @@ func start(t *testing.T, cfg Config, edits ...func(*Verifier)) *Verifier {
 	cfg.Name, cfg.Key, cfg.UDP = name, testKey(0), "127.0.0.1:0"
 	v, err := New(cfg)
 	require.NoError(t, err)
+	v.engine.longestQueue = time.Hour // or a busy machine would make it shed a connection
 	for _, edit := range edits {
 		edit(v)
 	}
@@ -141,7 +142,7 @@ func TestWebSocket(t *testing.T) {
 	t.Parallel()
 	certified := httptest.NewTLSServer(nil) // lends its certificate, and a client that trusts it
 	defer certified.Close()
-	v := start(t, Config{WebSocket: "127.0.0.1:0", TLS: certified.TLS})
+	v := start(t, Config{WebSocket: "127.0.0.1:0", TLS: certified.TLS}, func(v *Verifier) { v.engine.life = time.Minute })
 	dial := func(protocols ...string) *websocket.Conn {
 		conn, _, err := websocket.Dial(t.Context(), "wss://"+v.WebSocketAddr().String(), &websocket.DialOptions{ //nolint:bodyclose // Dial does
 			HTTPClient: certified.Client(), Subprotocols: protocols, HTTPHeader: http.Header{"Origin": {"https://shop.example"}},
