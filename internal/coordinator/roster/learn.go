@@ -26,6 +26,13 @@ type told struct {
 	findings []finding
 }
 
+// A gap is a time whose beats were lost, not just late, while this coordinator was running and blamed nobody. Either end
+// may have been cut off. Only another coordinator that listened throughout can show that the verifier was not.
+type gap struct {
+	began time.Duration // on the roster's clock
+	until time.Duration // on the verifier's
+}
+
 // Learn returns once the roster has what the verifiers, and the coordinators at addrs, can tell of the
 // time before its start. Serve must be running. Config.Marks must not have been used, nor anything answered.
 func (r *Roster) Learn(ctx context.Context, addrs []string) {
@@ -63,19 +70,25 @@ func (r *Roster) catchUp(now time.Duration) bool {
 	}
 	r.adoptAbout(missed)
 	for _, m := range missed {
-		m.change(func(v *view) { v.missed = false })
+		if r.ask.listenedSince <= m.gap.began {
+			m.gap = gap{}
+		}
+		m.change(func(v *view) { v.missed, v.lostUntil = false, max(v.lostUntil, m.gap.until) })
+		m.gap = gap{}
 	}
 	return true
 }
 
 // An ask is one question to all coordinators. It outlives a grace period, or short stalls would restart it for ever.
+// It is guarded by roster.mu.
 type ask struct {
-	awaited map[string]time.Duration // until when, by address. It is guarded by roster.mu.
+	awaited       map[string]time.Duration // until when, by address
+	listenedSince time.Duration            // the earliest start of those that were Ready as they answered
 }
 
 // askAbout asks the coordinators, and takes each one's findings when they come, even if it is no longer awaited.
 func (r *Roster) askAbout(missed []*Member, now time.Duration) *ask {
-	a := &ask{awaited: map[string]time.Duration{}}
+	a := &ask{awaited: map[string]time.Duration{}, listenedSince: math.MaxInt64}
 	maps.DeleteFunc(r.timedOut, func(_ string, at time.Duration) bool { return now-at > timeoutMemory })
 	for _, addr := range r.coordinators {
 		a.awaited[addr] = math.MaxInt64 // askCoordinator has its own limit
@@ -83,10 +96,13 @@ func (r *Roster) askAbout(missed []*Member, now time.Duration) *ask {
 			a.awaited[addr] = now + briefAskLimit
 		}
 		go func() {
-			timedOut := r.askCoordinator(context.Background(), addr)
+			listened, timedOut := r.askCoordinator(context.Background(), addr)
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			delete(a.awaited, addr)
+			if listened > 0 {
+				a.listenedSince = min(a.listenedSince, r.now()-listened)
+			}
 			if timedOut {
 				r.timedOut[addr] = r.now()
 				return
@@ -117,34 +133,40 @@ func (r *Roster) askCoordinators(ctx context.Context, addrs []string) {
 	asking.Wait()
 }
 
-func (r *Roster) askCoordinator(ctx context.Context, addr string) (timedOut bool) {
+// askCoordinator takes in a coordinator's notes. If that one is Ready, listened is how long ago it started.
+func (r *Roster) askCoordinator(ctx context.Context, addr string) (listened time.Duration, timedOut bool) {
 	deadline := time.Now().Add(askLimit)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	conn, err := r.cfg.Identity.Dial(ctx, addr, identity.Coordinator)
 	if err != nil {
-		return time.Now().After(deadline) // the verifiers have its notes
+		return 0, time.Now().After(deadline) // the verifiers have its notes
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	for range beat.Topics {
-		msg, _ := beat.Read(conn)
-		if relay, ok := msg.(beat.Relay); ok {
-			r.readNote(relay.Note)
+	for range beat.Topics + 1 {
+		switch msg, _ := beat.Read(conn); msg := msg.(type) {
+		case beat.Relay:
+			r.readNote(msg.Note)
 			r.heardCoordinator.Store(true) // It has notes only once it has learnt.
+		case beat.Call:
+			listened = time.Duration(msg.Round)
 		}
 	}
-	return time.Now().After(deadline)
+	return listened, time.Now().After(deadline)
 }
 
-// answerCoordinator gives one that has not been listening this one's notes.
+// answerCoordinator gives one that has not been listening this one's notes. A call follows if they are complete.
 func (r *Roster) answerCoordinator(conn net.Conn) {
 	r.mu.Lock()
 	r.notes.due = 0
 	r.writeNotes(r.now())
-	notes := r.notes.signed
+	answer := beat.RelaysOf(r.notes.signed)
+	if r.learnt && r.Ready() {
+		answer = append(answer, beat.Call{Round: uint64(r.now())})
+	}
 	r.mu.Unlock()
 	_ = conn.SetDeadline(time.Now().Add(askLimit))
-	_ = beat.Write(conn, beat.RelaysOf(notes)...) // it can do without
+	_ = beat.Write(conn, answer...) // it can do without
 }
 
 // tell keeps a coordinator's latest findings, so that a verifier gains nothing by bringing old ones.

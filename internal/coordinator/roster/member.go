@@ -35,6 +35,7 @@ type Member struct {
 	wanted   bool          // it is in roster.wanted
 	expected bool
 	hearsay  finding // another coordinator's, from before this one had heard it
+	gap      gap     // in its beats, until catchUp has settled whose fault that was
 	gauges   gauges
 	lag      lag
 }

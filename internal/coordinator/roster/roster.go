@@ -76,6 +76,7 @@ type Roster struct {
 	members                        []*Member
 	coordinators                   []string
 	lastTick                       time.Duration
+	resumed                        time.Duration            // when it started, or its last stall ended
 	graces                         int                      // counts the grace periods
 	graceBegan                     time.Duration            // the latest
 	call                           *gracePeriod             // nil when none is under way
@@ -168,7 +169,11 @@ func (r *Roster) watch() {
 	defer r.mu.Unlock()
 	now := r.now()
 	lagging := r.followLag(now)
-	if r.graces == 0 || now-r.lastTick >= stallLimit || lagging || r.call == nil && r.mostAreLate(now) {
+	stalled := r.graces == 0 || now-r.lastTick >= stallLimit
+	if stalled {
+		r.resumed = now
+	}
+	if stalled || lagging || r.call == nil && r.mostAreLate(now) {
 		r.beginGracePeriod(now)
 	}
 	r.lastTick = now
@@ -201,6 +206,14 @@ func (r *Roster) watch() {
 		r.hasListened = true
 		close(r.listened)
 	}
+}
+
+// ranFor is how long the roster has run without a stall.
+func (r *Roster) ranFor(now time.Duration) time.Duration {
+	if now-r.lastTick >= stallLimit {
+		return 0
+	}
+	return now - r.resumed
 }
 
 func (r *Roster) mostAreLate(now time.Duration) bool {

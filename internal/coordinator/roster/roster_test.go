@@ -238,25 +238,6 @@ func TestACoordinatorsOwnStallIsBlamedOnNobody(t *testing.T) {
 	require.Empty(t, f.since(before))
 }
 
-func TestACoordinatorThatIsCutOffBlamesNobody(t *testing.T) {
-	r := newRig(t, 5)
-	before := r.lease(r.fleet[0])
-	for _, f := range r.fleet {
-		f.silent = true
-	}
-	r.run(beat.Interval + silenceLimit)
-	for range 10 * time.Second / tick {
-		require.False(t, r.Ready())
-		r.run(tick)
-	}
-	for _, f := range r.fleet {
-		f.silent = false
-	}
-	r.run(beat.Interval)
-	require.True(t, r.Ready())
-	require.Empty(t, r.fleet[0].since(before))
-}
-
 func TestAGracePeriodDoesNotVouchForTheSilent(t *testing.T) {
 	r := newRig(t, 5)
 	silent, heard := r.lease(r.fleet[0]), r.lease(r.fleet[4])

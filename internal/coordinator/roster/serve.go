@@ -174,7 +174,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		v, m.aliveAt = view{Status: b.Status, issuer: wire.NewPassIssuer(b.PassKey), slow: v.slow}, 0
 		v.adopt(m.hearsay)
 		m.gauges.restart()
-		m.lag = lag{}
+		m.lag, m.gap = lag{}, gap{}
 		defer m.missRolls(now)
 		r.firstHeard = cmp.Or(r.firstHeard, now)
 	}
@@ -185,6 +185,10 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	}
 	if v.present && v.overdue(now) > silenceLimit && !r.Ready() {
 		v.missed, r.ask = true, nil
+	}
+	if lost := b.Clock - v.Clock; v.present && lost > v.Interval()+silenceLimit && !r.Ready() && r.ranFor(now) > min(lost, gracePeriodLimit) {
+		v.missed, r.ask = true, nil
+		m.gap = gap{began: cmp.Or(m.gap.began, now-lost), until: b.Clock}
 	}
 	if b.Clock >= v.Clock { // beats on two streams can cross
 		v.Status, v.wall, v.heardAt = b.Status, b.Wall, now

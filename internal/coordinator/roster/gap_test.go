@@ -1,0 +1,78 @@
+package roster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
+	"regioncheck/internal/protocol/beat"
+)
+
+func (r *rig) silenceAll(silent bool) {
+	for _, f := range r.fleet {
+		f.silent = silent
+	}
+}
+
+// cutOff loses every beat for 10 s, in which the roster must not be believed.
+func (r *rig) cutOff() {
+	r.silenceAll(true)
+	r.run(beat.Interval + silenceLimit)
+	for range 10 * time.Second / tick {
+		require.False(r.t, r.Ready())
+		r.run(tick)
+	}
+}
+
+func TestACutFromAllVerifiersIsTheirsUnlessAnotherCoordinatorHeardThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		other func(*rig)
+		want  api.Discard
+	}{
+		"the other listened":         {func(other *rig) { other.run(11 * time.Second) }, ""},
+		"the other is cut off too":   {(*rig).cutOff, api.DiscardDown},
+		"the other started too late": {func(other *rig) { other.clock = time.Second; other.readyUntil.Store(int64(time.Hour)) }, api.DiscardDown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			authority := identitytest.New(t)
+			r, other := learntRig(t, authority.Issue(identity.Coordinator, "c1")), learntRig(t, authority.Issue(identity.Coordinator, "c2"))
+			l, err := other.cfg.Identity.Listen("127.0.0.1:0", identity.Coordinator)
+			require.NoError(t, err)
+			defer l.Close()
+			r.SetCoordinators([]string{l.Addr().String()})
+			before := r.lease(r.fleet[0])
+			c.other(other)
+			r.cutOff()
+			r.silenceAll(false)
+			r.run(beat.Interval)
+
+			conn, err := l.Accept()
+			require.NoError(t, err)
+			other.serveConn(t.Context(), conn)
+			require.Eventually(t, func() bool { r.watch(); return r.Ready() }, patience, poll)
+			require.Equal(t, c.want, r.fleet[0].since(before))
+			require.Empty(t, r.fleet[0].since(r.lease(r.fleet[0])))
+		})
+	}
+}
+
+func TestASoleCoordinatorTellsLostBeatsFromLateOnes(t *testing.T) {
+	for lost, want := range map[bool]api.Discard{true: api.DiscardDown, false: ""} {
+		r := newRig(t, 5)
+		before := r.lease(r.fleet[0])
+		r.cutOff()
+		for _, f := range r.fleet {
+			for late := f.status; !lost && late.Clock < r.clock-f.born; late.Clock += beat.Interval {
+				require.NoError(t, r.hear(f.Member, f.stream, beat.Beat{Status: late, Round: f.round}))
+			}
+		}
+		r.silenceAll(false)
+		r.run(beat.Interval)
+		require.True(t, r.Ready())
+		require.Equal(t, want, r.fleet[0].since(before))
+	}
+}
