@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/x509"
@@ -29,6 +30,8 @@ const (
 	checkInTimeout = 3 * time.Second
 	// failingFor is how long a failure must last before the node reports it.
 	failingFor = 15 * time.Second
+	// saveDateEvery is how old the saved date may get.
+	saveDateEvery = 24 * time.Hour
 )
 
 // A registrar is where a node checks in.
@@ -67,8 +70,22 @@ func newKeeper(dir string, id *identity.Identity, state credentials.State, log *
 	k := &keeper{dir: dir, id: id, log: log}
 	k.state.Store(&state)
 	k.revoked.Store(&state.Cluster.Revoked)
+	id.KnowDate(k.savedDate())
 	id.SetRevoked(func(fingerprint string) bool { return slices.Contains(*k.revoked.Load(), fingerprint) })
 	return k
+}
+
+// savedDate is the latest date in the folder. A new certificate has one too.
+func (k *keeper) savedDate() time.Time {
+	return slices.MaxFunc([]time.Time{k.state.Load().Date, k.id.Issued()}, time.Time.Compare)
+}
+
+// saveDate saves the date of some news, unless the folder has one that is near enough.
+func (k *keeper) saveDate(date time.Time) error {
+	if saved := k.state.Load().Date; date.Sub(k.savedDate()) < saveDateEvery && saved.Sub(date) < saveDateEvery {
+		return nil
+	}
+	return k.change(func(s *credentials.State) { s.Date = date })
 }
 
 // change saves an edited state, and then puts it to use.
@@ -92,6 +109,7 @@ func (k *keeper) reload() error {
 		k.id.Become(saved)
 		k.revoked.Store(&state.Cluster.Revoked)
 		k.state.Store(&state)
+		k.id.KnowDate(k.savedDate())
 	}
 	return err
 }
@@ -123,6 +141,8 @@ func (k *keeper) checkIn(ctx context.Context, at registrar) error {
 }
 
 func (k *keeper) act(ctx context.Context, at registrar, news enrol.News) (err error) {
+	news.Date = cmp.Or(news.Date, time.Now()) // A coordinator of 0.4.0 does not say.
+	k.id.KnowDate(news.Date)
 	if err := k.learn(ctx, news.Cluster); err != nil {
 		return err
 	}
@@ -141,7 +161,7 @@ func (k *keeper) act(ctx context.Context, at registrar, news enrol.News) (err er
 	if news.Renew {
 		err = errors.Join(err, k.renew(ctx, at))
 	}
-	return err
+	return errors.Join(err, k.saveDate(news.Date))
 }
 
 func (k *keeper) ask(ctx context.Context, at registrar, certificateKey []byte) (enrol.News, error) {
@@ -180,7 +200,7 @@ func (k *keeper) learn(ctx context.Context, cluster enrol.Cluster) error {
 		k.reconnect(ctx)
 	}
 	k.revoked.Store(&cluster.Revoked)
-	if err := k.id.Trust(k.dir, trusted); err != nil {
+	if err := errors.Join(k.id.Narrow(trusted), k.id.Trust(k.dir, trusted)); err != nil {
 		return err
 	}
 	k.log.Info("the cluster has changed", "authorities", len(trusted), "revoked", len(cluster.Revoked), "coordinators", cluster.Coordinators)

@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"crypto/x509"
 	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -89,4 +91,34 @@ func TestANodeObeysRevocationsThatItCannotSave(t *testing.T) {
 	}))
 	require.Empty(t, k.state.Load().Cluster.Revoked)
 	require.ErrorContains(t, dial(), "revoked")
+}
+
+func TestANodeThatCannotSaveDropsARevokedAuthorityAndAddsNone(t *testing.T) {
+	revoked, active, staged := newAuthority(t), newAuthority(t), newAuthority(t)
+	id, err := active.NewIdentity(identity.Ledger, "l1", nil)
+	require.NoError(t, err)
+	require.NoError(t, id.Trust(t.TempDir(), []*x509.Certificate{revoked.Certificate, active.Certificate}))
+	k := newKeeper(filepath.Join(t.TempDir(), "l1"), id, credentials.State{}, slog.New(slog.DiscardHandler))
+	require.NoError(t, os.WriteFile(k.dir, nil, 0o600))
+
+	require.Error(t, k.learn(t.Context(), enrol.Cluster{Authorities: string(identity.EncodeCertificates(active.Certificate, staged.Certificate))}))
+	require.Equal(t, []*x509.Certificate{active.Certificate}, id.Trusted())
+}
+
+func TestANodeSavesTheClustersDateOnceADay(t *testing.T) {
+	id, err := newAuthority(t).NewIdentity(identity.Ledger, "l1", nil)
+	require.NoError(t, err)
+	cluster := enrol.Cluster{Authorities: string(identity.EncodeCertificates(id.Trusted()...))}
+	k := newKeeper(t.TempDir(), id, credentials.State{Cluster: cluster}, slog.New(slog.DiscardHandler))
+	for _, step := range [][2]time.Duration{{1, 0}, {25, 25}, {30, 25}, {9000, 9000}, {50, 50}} {
+		require.NoError(t, k.act(t.Context(), nil, enrol.News{Cluster: cluster, Date: id.Issued().Add(step[0] * time.Hour)}))
+		require.Equal(t, step[1]*time.Hour, k.savedDate().Sub(id.Issued()))
+	}
+}
+
+func newAuthority(t *testing.T) *identity.Authority {
+	t.Helper()
+	authority, err := identity.NewAuthority()
+	require.NoError(t, err)
+	return authority
 }

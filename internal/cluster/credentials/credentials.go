@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -39,6 +40,8 @@ type State struct {
 	Secrets []Secret `json:"secrets,omitempty"`
 	// Cluster is as the node last heard.
 	Cluster enrol.Cluster `json:"cluster"`
+	// Date is the ledger's time when it last heard, to within a day. 0.4.0 kept none.
+	Date time.Time `json:"date,omitzero"`
 	// Seed is set on a founding coordinator until it has seen the catalog filled. Kept longer, it
 	// could begin a second history on an emptied ledger.
 	Seed *enrol.Seed `json:"seed,omitzero"`

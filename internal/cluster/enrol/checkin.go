@@ -42,6 +42,8 @@ type CheckIn struct {
 // News answers a CheckIn. It depends only on the state of the two sides, so a lost one costs nothing.
 type News struct {
 	Cluster Cluster `json:"cluster"`
+	// Date is the ledger's time, as of which the node then knows every revocation.
+	Date time.Time `json:"date,omitzero"`
 	// Spec is what the operator now says of the node.
 	Spec *api.NodeSpec `json:"spec,omitzero"`
 	// Renew asks for a CheckIn with a CertificateKey, which is answered with Certificate.
@@ -73,6 +75,7 @@ func (r *Registry) CheckIn(ctx context.Context, peer identity.Peer, in CheckIn) 
 	if node, member := Nodes.Get(r.Catalog.Snapshot(), peer.Name); member {
 		news.Spec = &node.Spec
 	}
+	news.Date = r.Catalog.Now()
 	var err error
 	if news.Cluster, err = r.cluster(r.Catalog.Snapshot(), peer.Role); err == nil {
 		if in.Report.Coordinators == nil { // A verifier of 0.4.0 does not say, and knows what it is told.
@@ -90,7 +93,8 @@ func (r *Registry) settled(s *catalog.Snapshot, peer identity.Peer, in CheckIn) 
 	keys, err := r.Keys(s)
 	node, member := Nodes.Get(s, peer.Name)
 	return err == nil && member && r.Catalog.Fresh() && node.InUse.Fingerprint == peer.Fingerprint &&
-		!node.Rotating() && !node.due(keys) && slices.Equal(node.Trusts, known(in.Trusts, keys))
+		!node.Rotating() && !node.due(keys) && slices.Equal(node.Trusts, known(in.Trusts, keys)) &&
+		!slices.ContainsFunc(node.Certificates, node.offLine(peer.Fingerprint))
 }
 
 // known keeps a node from filling the catalog with ids of its own invention.
@@ -110,8 +114,7 @@ func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News
 	var news News
 	node, _ := Read(tx, peer.Name)
 	// A good signature is not enough: whoever stole an authority's key could then follow a rotation.
-	shown := slices.IndexFunc(node.Certificates, func(c Certificate) bool { return c.Fingerprint == peer.Fingerprint })
-	if shown < 0 {
+	if !node.has(peer.Fingerprint) {
 		return news, errNotAMember
 	}
 	keys, err := r.guardedKeys(tx)
@@ -123,6 +126,11 @@ func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News
 	if node.InUse.Fingerprint != peer.Fingerprint {
 		node.Offered = nil
 	}
+	if stored := node; slices.ContainsFunc(node.Certificates, stored.offLine(peer.Fingerprint)) {
+		node.Certificates, changed = slices.Clone(node.Certificates), true
+		revoke(tx, &node, stored.offLine(peer.Fingerprint))
+	}
+	shown := node.find(peer.Fingerprint)
 	node.Trusts, node.InUse = trusts, node.Certificates[shown]
 
 	switch due := node.due(keys); {
@@ -186,7 +194,8 @@ func renew(tx *catalog.Tx, node *Node, unused []Certificate, keys *keyring.Keys,
 	}
 	node.Certificates = slices.DeleteFunc(node.Certificates, func(c Certificate) bool { return longExpired(tx, c.Expires) })
 	tx.Outlast("renewed the certificate of the node %s", node.Spec.Name)
-	node.Certificates = append(node.Certificates, describe(cert, keys.Active(api.KeyAuthority).ID))
-	node.Offered = cert.Raw
+	earned := describe(cert, keys.Active(api.KeyAuthority).ID)
+	earned.From = node.InUse.Fingerprint
+	node.Certificates, node.Offered = append(node.Certificates, earned), cert.Raw
 	return cert.Raw, nil
 }

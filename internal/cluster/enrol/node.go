@@ -56,6 +56,8 @@ type Certificate struct {
 	Fingerprint string    `json:"fingerprint"`
 	Authority   string    `json:"authority"`
 	Expires     time.Time `json:"expires"`
+	// From is the fingerprint of the certificate with which it was earned. A node's first has none, and 0.4.0 kept none.
+	From string `json:"from,omitzero"`
 	// Stale has it revoked as soon as the node uses a newer one.
 	Stale bool `json:"stale,omitzero"`
 }

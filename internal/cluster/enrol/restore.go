@@ -77,9 +77,7 @@ func (listed ListedNodes) AccountFor(tx *catalog.Tx, own string) {
 	}
 }
 
-func (n *Node) has(fingerprint string) bool {
-	return slices.ContainsFunc(n.Certificates, func(c Certificate) bool { return c.Fingerprint == fingerprint })
-}
+func (n *Node) has(fingerprint string) bool { return n.find(fingerprint) >= 0 }
 
 // Foreign reports whether the catalog has nodes, and none of them trusts any of these authorities.
 func Foreign(s *catalog.Snapshot, authorities []*x509.Certificate) (foreign bool) {

@@ -13,6 +13,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 )
 
@@ -142,5 +143,85 @@ func TestRevokedSealingKeysDoNotPileUp(t *testing.T) {
 			o.changeKeys(func(keys *keyring.Keys) error { return keys.Withdraw(keys.Active(api.KeySealing).ID, nil) })
 		}
 		require.Less(t, len(o.keys().List), 15)
+	})
+}
+
+func TestOnlyOneMachineFollowsARotationOfTheAuthorityInANodesName(t *testing.T) {
+	const minted = "made with a stolen authority"
+	for name, forge := range map[string]func(own, forged enrol.Certificate) []enrol.Certificate{
+		"after":  func(own, forged enrol.Certificate) []enrol.Certificate { return []enrol.Certificate{own, forged} },
+		"before": func(own, forged enrol.Certificate) []enrol.Certificate { return []enrol.Certificate{forged, own} },
+		"in a circle": func(own, forged enrol.Certificate) []enrol.Certificate {
+			own.From, forged.From = forged.Fingerprint, own.Fingerprint
+			return []enrol.Certificate{own, forged}
+		},
+	} {
+		for _, thiefFirst := range []bool{false, true} {
+			withOffice(t, func(t *testing.T, o office) {
+				t.Helper()
+				own := o.join(api.Invitation{Node: denver})
+				thief := own
+				thief.Fingerprint = minted
+				o.change(func(tx *catalog.Tx) error {
+					node, err := enrol.Read(tx, denver.Name)
+					forged := node.InUse
+					forged.Fingerprint = minted
+					node.Certificates = forge(node.InUse, forged)
+					enrol.Nodes.Put(tx, denver.Name, node)
+					return err
+				})
+				o.changeKeys(func(keys *keyring.Keys) error { return keys.Withdraw(keys.Active(api.KeyAuthority).ID, nil) })
+				renew := func(peer *identity.Peer) {
+					if news, err := o.checkIn(*peer, enrol.CheckIn{CertificateKey: o.newPoint()}); err == nil {
+						*peer = o.holder(news.Certificate)
+					}
+				}
+				if thiefFirst {
+					renew(&thief) // It never shows what it gets.
+				}
+				renew(&own)
+				for range 2 {
+					_, err := o.checkIn(own, enrol.CheckIn{})
+					require.NoError(t, err, name)
+				}
+				if !thiefFirst {
+					renew(&thief)
+				}
+
+				news, err := o.checkIn(own, enrol.CheckIn{})
+				if err != nil { // The thief has taken the name, for all to see.
+					require.False(t, thiefFirst, name)
+					apitest.RequireProblem(t, err, api.CodeUnauthorized)
+					return
+				}
+				require.False(t, news.Renew)
+				_, err = o.checkIn(thief, enrol.CheckIn{})
+				apitest.RequireProblem(t, err, api.CodeUnauthorized)
+				news, err = o.checkIn(o.self(), enrol.CheckIn{})
+				require.NoError(t, err)
+				require.Contains(t, news.Cluster.Revoked, thief.Fingerprint, name)
+			})
+		}
+	}
+}
+
+// self is the coordinator c1.
+func (o office) self() identity.Peer {
+	node, _ := enrol.Nodes.Get(o.current(), "c1")
+	return identity.Peer{Name: "c1", Role: identity.Coordinator, Fingerprint: node.InUse.Fingerprint}
+}
+
+func TestALateCheckInWithAnOldCertificateEndsNoNewerOne(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		old := o.join(api.Invitation{Node: denver})
+		time.Sleep(identity.CertificateLife * 3 / 4)
+		news, err := o.checkIn(old, enrol.CheckIn{CertificateKey: o.newPoint()})
+		require.NoError(t, err)
+		renewed := o.holder(news.Certificate)
+		for _, peer := range []identity.Peer{renewed, old, renewed} {
+			_, err = o.checkIn(peer, enrol.CheckIn{CertificateKey: o.newPoint()})
+			require.NoError(t, err)
+		}
 	})
 }

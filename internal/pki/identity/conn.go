@@ -168,7 +168,7 @@ func (id *Identity) mutualTLS(allow []Role, admitted func(Peer)) *tls.Config {
 		ClientCAs:              c.roots,
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled: true,
-		Time:                   c.now,
+		Time:                   id.now,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			peer, err := PeerOfState(&state)
 			switch {
@@ -183,15 +183,6 @@ func (id *Identity) mutualTLS(allow []Role, admitted func(Peer)) *tls.Config {
 			return nil
 		},
 	}
-}
-
-// now is the time by which peers' certificates are judged. A clock that is before the node's own certificate began is
-// wrong, as after a flat battery, and one such replica would keep a restarted ledger down. The time of issue stands in for it.
-func (c *credentials) now() time.Time {
-	if now := time.Now(); now.After(c.cert.NotBefore.Add(Backdate)) {
-		return now
-	}
-	return c.cert.NotAfter.Add(-CertificateLife)
 }
 
 // A watchedConn closes itself once its peer would no longer be admitted.

@@ -59,6 +59,7 @@ type Identity struct {
 
 	current atomic.Pointer[credentials]
 	revoked atomic.Pointer[func(fingerprint string) bool]
+	date    atomic.Pointer[knownDate]
 }
 
 // credentials is never changed once it is published.
@@ -141,6 +142,18 @@ func (id *Identity) Trust(dir string, trusted []*x509.Certificate) error {
 		return err
 	}
 	return id.adopt(c, filepath.Join(dir, TrustFile), EncodeCertificates(trusted...))
+}
+
+// Narrow stops trusting every authority but these at once, and saves nothing. It adds none, since a restart would forget it.
+func (id *Identity) Narrow(to []*x509.Certificate) error {
+	old := id.current.Load()
+	c, err := id.assemble(old.cert, old.key, slices.DeleteFunc(slices.Clone(old.trusted), func(a *x509.Certificate) bool {
+		return !slices.ContainsFunc(to, a.Equal)
+	}))
+	if err == nil {
+		id.current.Store(c)
+	}
+	return err
 }
 
 func (id *Identity) adopt(c *credentials, path string, content []byte) error {

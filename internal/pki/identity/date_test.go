@@ -1,0 +1,64 @@
+package identity
+
+import (
+	"cmp"
+	"crypto/tls"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newReplica(t *testing.T) *Identity {
+	t.Helper()
+	authority, err := NewAuthority()
+	require.NoError(t, err)
+	id, err := authority.NewIdentity(Ledger, "l1", nil)
+	require.NoError(t, err)
+	return id
+}
+
+// meetItself makes a handshake with id at both ends.
+func meetItself(id *Identity) error {
+	near, far := net.Pipe()
+	defer near.Close()
+	defer far.Close()
+	_ = near.SetDeadline(time.Now().Add(time.Second)) // A refusal may cross a write.
+	config := id.mutualTLS([]Role{Ledger}, func(Peer) {})
+	config.ServerName = Ledger.serverName()
+	served := make(chan error, 1)
+	go func() { served <- tls.Server(far, config).Handshake() }()
+	err := tls.Client(near, config).Handshake()
+	_, _ = io.Copy(io.Discard, near)
+	_ = near.Close()
+	return cmp.Or(err, <-served)
+}
+
+func TestANodeWhoseClockIsYearsBehindStillMeetsItsPeers(t *testing.T) {
+	id := newReplica(t)
+	synctest.Test(t, func(t *testing.T) { // Its clock starts in 2000.
+		require.NoError(t, meetItself(id))
+	})
+}
+
+func TestCertificatesExpireByTheClustersDateAndNotByOneClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id := newReplica(t)
+		lastHeard := time.Now().Add(CertificateLife / 4)
+		time.Sleep(2 * CertificateLife)
+		require.ErrorContains(t, meetItself(id), "expired")
+
+		id.KnowDate(lastHeard)
+		require.NoError(t, meetItself(id))
+		time.Sleep(CertificateLife)
+		require.ErrorContains(t, meetItself(id), "expired", "time passes for a node that hears nothing")
+
+		id.KnowDate(time.Time{})
+		require.NoError(t, meetItself(id), "the date of issue stands in")
+		id.KnowDate(time.Now())
+		require.ErrorContains(t, meetItself(id), "expired")
+	})
+}

@@ -1,0 +1,13 @@
+# A node that could not save went on trusting a revoked authority
+
+**Found by** an independent reviewer (a model) of the revocation fixes.
+
+**How it showed.** With its credentials folder full or read-only, a node still admitted every certificate of an authority that had been revoked.
+
+**Cause.** It put a new set of authorities to use only after saving it.
+
+**Fix.** It drops revoked authorities at once. It still adds one only after saving it, since a rotation waits for that and a restart must not undo it.
+
+**Cost.** None. After a restart it trusts what is saved until its first check-in.
+
+**Test.** `TestANodeThatCannotSaveDropsARevokedAuthorityAndAddsNone`.
