@@ -7,6 +7,7 @@
 **Cause.** That replica refused its peers' certificates by its own clock, and a recovery needs an answer from every voter.
 
 **Fix, for a clock that is behind.** A clock that is before the node's own certificate began is certainly wrong, so the node then judges its peers at that certificate's time of issue.
+Nor does it ever judge them over six months before that time, when a peer's newer certificate may not have begun.
 
 **Fix, for a clock that is ahead.** Each check-in tells a node the ledger's time, which it saves once a day. It judges its peers by that date plus the time that it has run since, or by its wall clock
 if that is earlier. A revocation is passed on until a week after its certificate has expired, so the date is as old as the node's list of revocations, and admits no certificate that was refused then.

@@ -20,6 +20,10 @@ func (id *Identity) now() time.Time {
 	if !now.After(id.Certificate().NotBefore.Add(Backdate)) { // as after a flat battery
 		return issued
 	}
+	// A peer's certificate may be half a life newer than this one, and so begin that much later.
+	if earliest := issued.Add(-CertificateLife / 2); now.Before(earliest) {
+		return earliest
+	}
 	known := id.date.Load()
 	if known == nil {
 		return now

@@ -62,3 +62,15 @@ func TestCertificatesExpireByTheClustersDateAndNotByOneClock(t *testing.T) {
 		require.ErrorContains(t, meetItself(id), "expired")
 	})
 }
+
+func TestANodeWhoseClockIsMonthsBehindAcceptsANewerCertificate(t *testing.T) {
+	var id *Identity
+	var newer time.Time
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(CertificateLife * 9 / 10)
+		id = newReplica(t)
+		time.Sleep(CertificateLife / 2)
+		newer = newReplica(t).Certificate().NotBefore
+	})
+	synctest.Test(t, func(t *testing.T) { require.False(t, id.now().Before(newer)) })
+}
