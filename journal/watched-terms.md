@@ -36,3 +36,5 @@ asks for one unbroken stretch that is longer than an agent's pause.
 
 Never refusing a slot's ask for load would close the excuse, but a tenant could then get 10,000 checks a second past admission. Instead load excuses only later slots. Whether a slot counts
 is then fixed before its challenge is known, so the slots that count are a fair sample.
+
+That still let a host stop the scoring for as long as it kept up the load. Slots now have [their own share](bugs/overload-excuses-slots.md).

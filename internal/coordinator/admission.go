@@ -32,7 +32,7 @@ func (c *Coordinator) place(a *admitted, choices []choice) (priority bool, refus
 			called = append(called, a.plan.candidates[choices[i].Index].member)
 		}
 	}
-	return admit.Place(c.admission, a.tenant, called)
+	return admit.Place(c.admission, a.account, called)
 }
 
 // vainPicks is how many searches a second a region may make in vain for verifiers that have room. Refusing must stay cheap.

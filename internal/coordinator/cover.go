@@ -8,6 +8,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/pick"
+	"regioncheck/internal/geo"
 )
 
 // Covers reports whether the verifiers that are up could confirm an agent in the tenant's region, through this coordinator
@@ -27,6 +28,18 @@ func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint ap
 	}
 	cutOff := slices.DeleteFunc(choices, func(picked choice) bool { return !plan.candidates[picked.Index].reach.NoUDP() })
 	return len(cutOff) < 2 // One verifier alone must not be able to declare an outage.
+}
+
+// Coverable reports whether the verifiers in service are known to cover the tenant's region when all of them are up.
+func (c *Coordinator) Coverable(ctx context.Context, tenant, region string, hint api.Point) bool {
+	if c.unasked(tenant, region) {
+		return false
+	}
+	plan, err := c.planFor(ctx, tenant, region)
+	if err == nil {
+		_, err = plan.picker.Pick((*geo.Point)(&hint), api.Policy{}, func(int) (float64, bool) { return 0, true })
+	}
+	return err == nil
 }
 
 // RestsOnOne reports whether asks in the tenant's region are refused because no proof there could survive a liar.

@@ -88,6 +88,12 @@ func TestACheckIsStillMeasuredWhileTheOnlyAnchorIsDown(t *testing.T) {
 		assert.Equal(t, api.ReasonVerifiersDown, verdict.Reason)
 		assert.NotNil(t, verdict.Within)
 		assert.False(t, r.Covers(t.Context(), northline, "US-CO", api.Point(recordtest.Denver)))
+		assert.True(t, r.Coverable(t.Context(), northline, "US-CO", api.Point(recordtest.Denver)))
+		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			catalog.Verifiers.Delete(tx, "den-1")
+			return nil
+		}))
+		assert.False(t, r.Coverable(t.Context(), northline, "US-CO", api.Point(recordtest.Denver)))
 	})
 }
 

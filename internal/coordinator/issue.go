@@ -23,9 +23,11 @@ import (
 type admitted struct {
 	*api.Ask
 	tenant string
-	fresh  uint32 // the tenant's FreshSeconds
-	plan   *plan
-	now    ledger.Instant
+	// account is whose share of the service it takes.
+	account string
+	fresh   uint32 // the tenant's FreshSeconds
+	plan    *plan
+	now     ledger.Instant
 	// picked, if set, is taken in place of the verifiers around the region.
 	picked []pick.Choice
 	// slotMs, if set, dates the one challenge of a time slot.
@@ -38,7 +40,7 @@ func (c *Coordinator) Issue(ctx context.Context, tenant string, ask *api.Ask) (i
 	if err := checkAsk(ask); err != nil {
 		return nil, err
 	}
-	a, err := c.admit(ctx, tenant, ask)
+	a, err := c.admit(ctx, tenant, tenant, ask)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +73,7 @@ func (c *Coordinator) answerAsk(call web.Call) {
 			go call.AnswerApart(func(ctx context.Context) (any, error) { return c.Issue(ctx, call.Tenant, ask) })
 			return
 		}
-		a, err = c.admitFor(plan, call.Tenant, ask)
+		a, err = c.admitFor(plan, call.Tenant, call.Tenant, ask)
 	}
 	var issued *api.Challenge
 	if err == nil {
@@ -101,15 +103,15 @@ func (c *Coordinator) refuseUnread(tenant string, asks int) error {
 	return problem
 }
 
-func (c *Coordinator) admit(ctx context.Context, tenant string, ask *api.Ask) (*admitted, error) {
+func (c *Coordinator) admit(ctx context.Context, tenant, account string, ask *api.Ask) (*admitted, error) {
 	plan, err := c.freshPlanFor(ctx, tenant, ask.Region)
 	if err != nil {
 		return nil, err
 	}
-	return c.admitFor(plan, tenant, ask)
+	return c.admitFor(plan, tenant, account, ask)
 }
 
-func (c *Coordinator) admitFor(plan *plan, tenantName string, ask *api.Ask) (*admitted, error) {
+func (c *Coordinator) admitFor(plan *plan, tenantName, account string, ask *api.Ask) (*admitted, error) {
 	now, err := c.now()
 	if err != nil {
 		return nil, err
@@ -119,10 +121,10 @@ func (c *Coordinator) admitFor(plan *plan, tenantName string, ask *api.Ask) (*ad
 		return nil, api.Refuse(api.CodeForbidden, "there is no tenant %.80q", tenantName)
 	}
 	// Admission comes before everything costly, so that refusing is cheap.
-	if refusal := c.admission.Admit(tenantName, limitedAs(ask), tenant.SubjectRate); refusal.Refused() {
+	if refusal := c.admission.Admit(account, limitedAs(ask), tenant.SubjectRate); refusal.Refused() {
 		return nil, c.refuse(refusal, 1)
 	}
-	return &admitted{ask, tenantName, tenant.FreshSeconds, plan, now, nil, 0}, nil
+	return &admitted{ask, tenantName, account, tenant.FreshSeconds, plan, now, nil, 0}, nil
 }
 
 func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {

@@ -13,8 +13,15 @@ import (
 
 // IssueSlot returns a server's one challenge of a time slot, dated issuedMs. Every coordinator gives it the same id, however
 // often it is asked, and the ledger takes its verdict until api.ChallengeLife after that date.
-func (c *Coordinator) IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64) (issued *api.Challenge, err error) {
-	a, err := c.admit(ctx, tenant, ask)
+//
+// The first ask of each slot draws on a share of the service that is apart from its tenant's. So a host cannot crowd out
+// its own slots, with other asks or by asking again.
+func (c *Coordinator) IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64, first bool) (issued *api.Challenge, err error) {
+	account := tenant
+	if first {
+		account += "/slots" // No tenant has such a name.
+	}
+	a, err := c.admit(ctx, tenant, account, ask)
 	if err == nil {
 		a.slotMs = issuedMs
 		bug := c.inQueue(func() { issued, err = c.issue(a) })

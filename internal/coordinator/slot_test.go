@@ -26,7 +26,7 @@ func (r *rig) slot(issuedMs int64) (*api.Challenge, challenge.Challenge) {
 	issued, err := r.IssueSlot(r.t.Context(), northline, &api.Ask{
 		Region: "US-CO", Subject: "db", SubjectKey: r.colorado.Verifiers[0].Key, Hint: (*api.Point)(&recordtest.Denver),
 		Data: dataproof.Commitment{Blocks: 1}.String(),
-	}, issuedMs)
+	}, issuedMs, true)
 	require.NoError(r.t, err)
 	terms, err := challenge.Open(issued.Token, r.Keys.SealKey)
 	require.NoError(r.t, err)
@@ -172,4 +172,25 @@ func TestASlotsPassesCountAnswersFromBeyondTheMargin(t *testing.T) {
 		}
 	}
 	assert.Positive(t, counting)
+}
+
+func TestATenantsFloodDoesNotCrowdOutItsSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.refusedIn(300 * time.Millisecond)
+		r.roster.verifiers["den-1"].refusing = true
+		refused := map[bool]int{}
+		for i := range 40 {
+			r.refusedIn(50 * time.Millisecond)
+			_, err := r.IssueSlot(t.Context(), northline, &api.Ask{
+				Region: "US-CO", Subject: rand.Text(), SubjectKey: r.colorado.Verifiers[0].Key, Hint: (*api.Point)(&recordtest.Denver),
+				Data: dataproof.Commitment{Blocks: 1}.String(),
+			}, time.Now().UnixMilli(), i%2 == 0)
+			if err != nil {
+				refused[i%2 == 0]++
+			}
+		}
+		assert.Zero(t, refused[true], "first asks")
+		assert.Positive(t, refused[false], "repeats")
+	})
 }

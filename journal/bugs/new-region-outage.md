@@ -8,6 +8,6 @@
 
 **Fix.** A tenant's own border is also untried when the region gets its first server. Those that 0.4.0 watched are taken as tried.
 
-**Cost.** If verifiers are down when a tenant's own region gets its first server, that is no outage until one has had a challenge.
+**Cost.** It hid [real outages of a new border](new-border-no-outage.md), until that was fixed.
 
 **Test.** `TestABorderThatWasDrawnBeforeItsFirstServerMakesNoOutage`.

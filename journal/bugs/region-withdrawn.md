@@ -8,6 +8,6 @@
 
 **Fix.** A region that is gone has no outage, nor has a tenant's new border until a server has had a challenge under it. A refusal for load excuses only the slots after it, which a host cannot choose by their luck.
 
-**Cost.** The first slot of a real overload can count as missed, or the first 11 s of slots if they are shorter. Verifiers that fail between a tenant's new border and its first challenge make no outage.
+**Cost.** The first slot of a real overload can count as missed, or the first 11 s of slots if they are shorter. This left [a lasting overload](overload-excuses-slots.md) and [a new border's outages](new-border-no-outage.md) open.
 
 **Test.** `TestATenantsOwnBorderMakesNoOutage`, `TestAHostCannotExcuseASlotByOverloadingTheService` and `TestALongOverloadFlagsNoServerWithData`.

@@ -93,6 +93,9 @@ func (c *Catalog) CachedShape(id string) (*Shape, bool) {
 	return shape, true
 }
 
+// ErrLargeRegions is the refusal of a tenant whose turn to have a shape decoded has not come in time.
+var ErrLargeRegions = api.RetryLater(api.CodeOverloaded, time.Second, "this tenant uses more large regions than a coordinator keeps ready")
+
 // Shape returns a shape. If it must be fetched and decoded, that is in the tenant's turn and room.
 func (c *Catalog) Shape(ctx context.Context, tenant, id string) (*Shape, error) {
 	if shape, ok := c.CachedShape(id); ok {
@@ -102,7 +105,7 @@ func (c *Catalog) Shape(ctx context.Context, tenant, id string) (*Shape, error) 
 	}
 	end, err := c.shapes.decoding.Take(ctx, tenant)
 	if err != nil {
-		return nil, api.RetryLater(api.CodeOverloaded, time.Second, "this tenant uses more large regions than a coordinator keeps ready")
+		return nil, ErrLargeRegions
 	}
 	defer end()
 	if shape, ok := c.CachedShape(id); ok {

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -80,42 +79,61 @@ func (s *Service) issue(ctx context.Context, asker *server, ask *api.AgentAsk) (
 		Region: asker.Region, Subject: asker.Name, SubjectKey: asker.Key, Hint: &asker.Position, Context: asker.context(),
 		ExpectAddress: asker.ExpectAddress, Data: asker.Data,
 	}
-	before := s.Catalog.Snapshot()
+	before, first := s.Catalog.Snapshot(), false
 	if asker.Data == "" {
 		issued, err = s.Checks.Issue(ctx, ask.Tenant, terms)
 	} else {
-		issued, slotLeft, err = s.issueSlot(ctx, asker, ask, terms)
+		var issuedMs int64
+		if issuedMs, slotLeft, err = s.slotDue(asker, ask); err != nil {
+			return nil, 0, err
+		}
+		given, _ := s.given.Load(asker.Stamp)
+		first = given != issuedMs
+		issued, err = s.Checks.IssueSlot(ctx, ask.Tenant, terms, issuedMs, first)
+		if err == nil {
+			s.given.Store(asker.Stamp, issuedMs)
+			err = s.checkNoted(ask.Tenant, asker.Region, issuedMs+leadMs, slotLeft)
+		}
 	}
-	area, after := scoped(ask.Tenant, asker.Region), s.Catalog.Snapshot()
-	border := settingsOf(before, ask.Tenant, asker.Region).Border
-	redrawn := catalog.BorderRevision(before, ask.Tenant, asker.Region) != catalog.BorderRevision(after, ask.Tenant, asker.Region)
-	switch problem, refused := errors.AsType[*api.Problem](err); {
-	case refused && problem.Code == api.CodeOverloaded:
-		s.refused.Store(refusal{area, true}, true)
-	case redrawn:
-	case refused && problem.Code == api.CodeNoCoverage && owed(after, ask.Tenant, asker.Region):
-		s.refused.Store(refusal{area, false}, true)
-	case err == nil:
-		s.served.Store(area, border)
+	if s.noteAnswer(before, ask.Tenant, asker.Region, first, err); err != nil {
+		return nil, 0, err
 	}
-	return issued, slotLeft, err
+	return issued, slotLeft, nil
 }
 
-func (s *Service) issueSlot(ctx context.Context, asker *server, ask *api.AgentAsk, terms *api.Ask) (*api.Challenge, time.Duration, error) {
+// noteAnswer keeps what the answer to an ask shows of the service, for its record of outages.
+func (s *Service) noteAnswer(before *catalog.Snapshot, tenant, region string, firstOfSlot bool, err error) {
+	area, after := scoped(tenant, region), s.Catalog.Snapshot()
+	switch problem, refused := errors.AsType[*api.Problem](err); {
+	case refused && problem.Code == api.CodeOverloaded && firstOfSlot && !errors.Is(err, catalog.ErrLargeRegions):
+		s.refused.Store(refusal{area, lostSlots}, true)
+	case refused && problem.Code == api.CodeOverloaded:
+		s.refused.Store(refusal{area, overload}, true)
+	case redrawn(before, after, tenant, region):
+	case refused && problem.Code == api.CodeNoCoverage && s.owed(after, tenant, region):
+		s.refused.Store(refusal{area, fault}, true)
+	case err == nil:
+		s.tried.Store(area, settingsOf(before, tenant, region).Border)
+	}
+}
+
+// slotDue is due, by the noted secret.
+func (s *Service) slotDue(asker *server, ask *api.AgentAsk) (issuedMs int64, left time.Duration, err error) {
 	times, nowMs := slotsOf(asker), s.Ledger.NowMs()
 	secret, known := s.secretOf(times.start(times.at(nowMs)))
 	if !known {
-		return nil, 0, api.RetryLater(api.CodeNotDue, api.SlotPoll(asker.Interval()), errUnnoted.Detail)
+		return 0, 0, api.RetryLater(api.CodeNotDue, api.SlotPoll(asker.Interval()), errUnnoted.Detail)
 	}
-	issuedMs, left, err := due(asker, secret, ask.NowMs, nowMs)
-	if err != nil {
-		return nil, 0, err
+	return due(asker, secret, ask.NowMs, nowMs)
+}
+
+// forgetGiven drops the slots' challenges that have expired.
+func (s *Service) forgetGiven() {
+	for stamp, issuedMs := range s.given.Range {
+		if issuedMs.(int64) < s.Ledger.NowMs()-lifeMs {
+			s.given.CompareAndDelete(stamp, issuedMs)
+		}
 	}
-	issued, err := s.Checks.IssueSlot(ctx, ask.Tenant, terms, issuedMs)
-	if err = cmp.Or(err, s.checkNoted(ask.Tenant, asker.Region, issuedMs+leadMs, left)); err != nil {
-		return nil, 0, err
-	}
-	return issued, left, nil
 }
 
 // signerOf returns the server that signed the ask, or nil.

@@ -68,7 +68,9 @@ func (f *fold) begin(next *server) {
 	if m.keepProofs(old, next, f.LatestMs); !sameSlots(old, next) {
 		m.Slots.restart(old, next, f.LatestMs)
 	}
-	m.expect(next, f.outages.in(next.Region), f.LatestMs)
+	if m.expect(next, f.outages.in(next.Region), f.LatestMs); !sameSlots(old, next) || old.Data != next.Data {
+		m.interrupt(next, f.outages.in(next.Region), f.LatestMs, f.LatestMs)
+	}
 }
 
 // sharingWith returns the servers that have a distant site's address, if ending some versions could change which do.

@@ -24,6 +24,8 @@ type memory struct {
 	// WakesMs is when its agent must have learnt of a shorter one. Shortened says that an edit has set it since the last check.
 	WakesMs   int64 `json:"wakes_ms,omitzero"`
 	Shortened bool  `json:"shortened,omitzero"`
+	// ResumesMs is when it must have had a slot, after a change of terms that may have cost it the last.
+	ResumesMs int64 `json:"resumes_ms,omitzero"`
 	// ConfirmedIn is the border of that confirmation. TermsEnded says that it, or the commitment, has been replaced since.
 	ConfirmedIn [32]byte `json:"confirmed_in,omitzero"`
 	TermsEnded  bool     `json:"terms_ended,omitzero"`

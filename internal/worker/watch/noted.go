@@ -40,8 +40,8 @@ type sealTerm struct {
 type areaTerms struct {
 	settings
 	SinceMs int64 `json:"since_ms,omitzero"`
-	// Untried says that the tenant has drawn the border, and no server has had a challenge under it. If none can have one,
-	// that is no outage.
+	// Untried says that the tenant has drawn the border, and that the verifiers have not been found to cover it, even if
+	// all were up. If no server can have a challenge, that is then no outage.
 	Untried bool `json:"untried,omitzero"`
 }
 
@@ -66,10 +66,11 @@ func settingsOf(snapshot *catalog.Snapshot, tenant, region string) (found settin
 }
 
 // owed reports whether a lack of verifiers in an area would be the service's fault, and not that of the tenant's border.
-func owed(snapshot *catalog.Snapshot, tenant, region string) bool {
+func (s *Service) owed(snapshot *catalog.Snapshot, tenant, region string) bool {
 	border := settingsOf(snapshot, tenant, region).Border
 	noted := notedArea(snapshot, tenant, region)
-	return (border != "" || !catalog.HasRemovedRegion(snapshot, tenant, region)) && noted.Border == border && !noted.Untried
+	tried, _ := s.tried.Load(scoped(tenant, region))
+	return (border != "" || !catalog.HasRemovedRegion(snapshot, tenant, region)) && noted.Border == border && (!noted.Untried || tried == border)
 }
 
 // notedArea returns an area's noted terms, or else those that it begins with.
@@ -125,6 +126,7 @@ func (p *uptimeRecorder) note(ctx context.Context) error {
 	return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
 		p.survey(tx.Snapshot())
 		p.noteChanges(tx.Snapshot(), tx)
+		forgetOutages(tx)
 		return nil
 	})
 }
@@ -146,6 +148,9 @@ func (p *uptimeRecorder) noteChanges(snapshot *catalog.Snapshot, tx *catalog.Tx)
 			if notedTerms.Put(tx, uptimeID, next); old != nil && old.Epoch != next.Epoch {
 				p.recordEpoch(tx, next.EpochMs)
 			}
+			if old != nil && old.Seals[0].ID != next.Seals[0].ID { // The key before may be revoked at once.
+				pauseUntil(everywhere, next.Seals[0].SinceMs).put(tx)
+			}
 		})
 	}
 	for area, s := range p.areas {
@@ -153,18 +158,23 @@ func (p *uptimeRecorder) noteChanges(snapshot *catalog.Snapshot, tx *catalog.Tx)
 		if next := p.areaTermsAfter(snapshot, s); old == nil || *old != next {
 			write(func() {
 				notedAreas.Read(tx, area)
-				notedAreas.Put(tx, area, next)
+				if notedAreas.Put(tx, area, next); old != nil && old.settings != next.settings {
+					pauseUntil(area, next.SinceMs).put(tx)
+				}
 			})
 		}
 	}
 	for area := range notedAreas.All(snapshot, "") {
 		if _, watched := p.areas[area]; !watched {
 			write(func() { notedAreas.Delete(tx, area) })
-			p.served.Delete(area)
+			p.tried.Delete(area)
 		}
 	}
 	return count
 }
+
+// pauseUntil is the pause while a change spreads.
+func pauseUntil(area string, ms int64) outage { return outage{area, ms - spreadMs, ms, pause} }
 
 func (p *uptimeRecorder) serviceTermsAfter(old *serviceTerms) serviceTerms {
 	now := p.Ledger.Now()
@@ -189,7 +199,7 @@ func (p *uptimeRecorder) areaTermsAfter(snapshot *catalog.Snapshot, s sample) ar
 	if spreadsMs := p.Ledger.NowMs() + spreadMs; next.settings != now || next.SinceMs > spreadsMs+clockSlack.Milliseconds() {
 		next.settings, next.SinceMs = now, spreadsMs
 	}
-	if border, _ := p.served.Load(scoped(s.tenant, s.region)); border == now.Border {
+	if border, _ := p.tried.Load(scoped(s.tenant, s.region)); border == now.Border {
 		next.Untried = false
 	}
 	return next

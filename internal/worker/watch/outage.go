@@ -14,9 +14,26 @@ type outage struct {
 	Area   string `json:"area"`
 	FromMs int64  `json:"from_ms"`
 	ToMs   int64  `json:"to_ms"`
-	// Load says that agents were refused for load.
-	Load bool `json:"load,omitzero"`
+	outageKind
 }
+
+// outageKind is the zero value for a fault.
+type outageKind struct {
+	// Load says that agents were refused for load, and Slots that this kept some from the challenges of their slots.
+	Load  bool `json:"load,omitzero"`
+	Slots bool `json:"slots,omitzero"`
+	// Terms marks no outage, but a pause in which slots had no challenges because their terms were changing.
+	Terms bool `json:"terms,omitzero"`
+}
+
+var (
+	fault     = outageKind{}
+	overload  = outageKind{Load: true}
+	lostSlots = outageKind{Load: true, Slots: true}
+	pause     = outageKind{Terms: true}
+	// refusalKinds are those that last until an uptime entry is without them.
+	refusalKinds = []outageKind{fault, overload, lostSlots}
+)
 
 func byStart(a, b outage) int {
 	return cmp.Or(cmp.Compare(a.FromMs, b.FromMs), cmp.Compare(a.Area, b.Area))
@@ -28,14 +45,13 @@ type outages struct {
 	all      []outage // by start
 	open     []api.Outage
 	byRegion map[string]downtime
-	// apart has each region's faults and its load.
-	apart map[string][2]downtime
+	byKind   map[refusal]downtime
 	// knownMs is the last uptime entry, if there is one. An outage may yet turn out to have begun then.
 	knownMs int64
 }
 
 func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages {
-	record := &outages{tenant: tenant, byRegion: map[string]downtime{}, apart: map[string][2]downtime{}}
+	record := &outages{tenant: tenant, byRegion: map[string]downtime{}, byKind: map[refusal]downtime{}}
 	for _, o := range pastOutages.All(snapshot, "") {
 		record.all = append(record.all, *o)
 	}
@@ -58,21 +74,22 @@ func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages 
 func (record *outages) in(region string) downtime {
 	down, known := record.byRegion[region]
 	if !known {
-		down = downtimeOf(record.all, record.affects(region))
+		affects := record.affects(region)
+		down = downtimeOf(record.all, func(o outage) bool { return affects(o) && o.outageKind != pause })
 		record.byRegion[region] = down
 	}
 	return down
 }
 
-// byCause is in, with the times when agents were refused for load apart from the rest.
-func (record *outages) byCause(region string) (faults, loads downtime) {
-	both, known := record.apart[region]
-	if affects := record.affects(region); !known {
-		both[0] = downtimeOf(record.all, func(o outage) bool { return affects(o) && !o.Load })
-		both[1] = downtimeOf(record.all, func(o outage) bool { return affects(o) && o.Load })
-		record.apart[region] = both
+// of is in, for one kind.
+func (record *outages) of(kind outageKind, region string) downtime {
+	down, known := record.byKind[refusal{region, kind}]
+	if !known {
+		affects := record.affects(region)
+		down = downtimeOf(record.all, func(o outage) bool { return affects(o) && o.outageKind == kind })
+		record.byKind[refusal{region, kind}] = down
 	}
-	return both[0], both[1]
+	return down
 }
 
 func (record *outages) affects(region string) func(outage) bool {
@@ -94,7 +111,7 @@ func downtimeOf(all []outage, counts func(outage) bool) (down downtime) {
 	return down
 }
 
-// within returns the parts of the tenant's outages that lie in a period.
+// within returns the parts of the tenant's outages and pauses that lie in a period.
 func (record *outages) within(fromMs, toMs int64) (parts []outage) {
 	for _, o := range record.all {
 		if o.FromMs, o.ToMs = max(o.FromMs, fromMs), min(o.ToMs, toMs); o.FromMs < o.ToMs && (o.Area == everywhere || strings.HasPrefix(o.Area, scoped(record.tenant, ""))) {

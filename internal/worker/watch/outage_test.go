@@ -270,3 +270,15 @@ func TestABorderThatWasDrawnBeforeItsFirstServerMakesNoOutage(t *testing.T) {
 		assert.Equal(t, want, r.state("db"))
 	}
 }
+
+func TestVerifiersThatFailBeforeANewBordersFirstChallengeAreAnOutage(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("db")
+	r.check("db", honest)
+	r.draw(5)
+	r.uncovered, r.coverable = true, true
+	r.serve(3 * interval)
+	assert.Equal(t, "unprovable service_outage", r.state("db"))
+	assert.Empty(t, r.stated("", fromMs).Incidents)
+}

@@ -106,6 +106,7 @@ func (f *fold) settle(s *server, toMs int64) (*memory, *account) {
 		f.Today.Accounts[s.version()] = a
 	}
 	m.SettledMs = max(fromMs, min(toMs, s.unmarkedEndMs()))
+	m.takePauses(s, f.outages, m.SettledMs)
 	for drawn := f.borders[s.Region].since(fromMs); ; drawn = drawn[1:] {
 		untilMs := never
 		if len(drawn) > 1 {
@@ -153,6 +154,7 @@ func (f *fold) close(toMs int64) {
 	f.advance(toMs)
 	toMs = f.LatestMs
 	f.settleAll(toMs)
-	f.Today.Outages = joined(append(f.Today.Outages, f.outages.within(cmp.Or(f.Today.ToMs, f.Today.FromMs), toMs)...))
+	down := slices.DeleteFunc(f.outages.within(cmp.Or(f.Today.ToMs, f.Today.FromMs), toMs), func(o outage) bool { return o.outageKind == pause })
+	f.Today.Outages = joined(append(f.Today.Outages, down...))
 	f.Today.ToMs, f.Today.Last = toMs, f.Seq
 }

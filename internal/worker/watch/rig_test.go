@@ -51,6 +51,7 @@ type rig struct {
 	nowMs     atomic.Int64
 	epoch     uint64
 	uncovered bool
+	coverable bool
 	mu        sync.Mutex
 	saved     []ledger.Saved
 	reads     int
@@ -58,6 +59,7 @@ type rig struct {
 	ring      *keyring.Ring
 	ringKeys  *keyring.Keys
 	refusal   error
+	answered  time.Time
 	// followedUp and discs are what the last follow-up was asked with.
 	followedUp *api.Ask
 	discs      []followup.Disc
@@ -146,7 +148,7 @@ func (r *rig) Issue(_ context.Context, _ string, ask *api.Ask) (*api.Challenge, 
 	return &api.Challenge{Token: "the token", SubjectKey: ask.SubjectKey}, r.refusal
 }
 
-func (r *rig) IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64) (*api.Challenge, error) {
+func (r *rig) IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64, _ bool) (*api.Challenge, error) {
 	issued, err := r.Issue(ctx, tenant, ask)
 	issued.ExpiresAt = instant(issuedMs + lifeMs)
 	return issued, err
@@ -167,6 +169,8 @@ func (r *rig) FollowUp(ctx context.Context, tenant string, ask *api.Ask, discs [
 }
 
 func (r *rig) Covers(context.Context, string, string, api.Point) bool { return !r.uncovered }
+
+func (r *rig) Coverable(context.Context, string, string, api.Point) bool { return r.coverable }
 
 func (r *rig) Ready() error { return nil }
 

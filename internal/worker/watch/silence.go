@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"regioncheck/api"
 	"regioncheck/internal/agent"
 )
 
@@ -24,6 +25,7 @@ func (m *memory) intervalMs(s *server) int64 {
 // hear takes in a check, at which the agent was told its interval.
 func (m *memory) hear(s *server, savedMs int64) {
 	m.CheckedMs, m.AwaitedMs, m.IntervalMs, m.WakesMs, m.Shortened = savedMs, 0, s.Interval().Milliseconds(), 0, false
+	m.ResumesMs = 0
 	if savedMs <= s.ShortenedMs+lifeMs { // It may have asked before the edit.
 		m.WakesMs = min(savedMs+1000*int64(s.OldSeconds), s.ShortenedMs+learnsMs)
 	}
@@ -41,8 +43,28 @@ func (m *memory) expect(next *server, down downtime, nowMs int64) {
 	}
 }
 
-// waitedMs is heardMs, or later if the agent has yet to learn of a shorter interval.
-func (m *memory) waitedMs(s *server) int64 { return max(m.heardMs(s), m.WakesMs-m.intervalMs(s)) }
+// interrupt takes in a change of terms, for which a server with data may get no challenge between two times. At the shortest
+// intervals it has no slot to spare, so it is given two more. Changes in a row put its silence off by less than a minute.
+func (m *memory) interrupt(s *server, down downtime, fromMs, toMs int64) {
+	if s.Data != "" && fromMs <= m.heardMs(s)+lifeMs && !m.silent(s, down, fromMs) {
+		m.ResumesMs = max(m.ResumesMs, min(toMs, m.heardMs(s)+lifeMs+spreadMs)+2*api.SlotLength(api.MinInterval).Milliseconds())
+	}
+}
+
+// takePauses takes in those since it was last heard from, up to a time.
+func (m *memory) takePauses(s *server, record *outages, toMs int64) {
+	for _, p := range record.of(pause, s.Region).since(m.heardMs(s)) {
+		if p.FromMs > min(toMs, m.heardMs(s)+lifeMs) {
+			break
+		}
+		m.interrupt(s, record.in(s.Region), p.FromMs, p.ToMs)
+	}
+}
+
+// waitedMs is heardMs, or later if the agent has yet to learn of a shorter interval, or to get a slot under new terms.
+func (m *memory) waitedMs(s *server) int64 {
+	return max(m.heardMs(s), m.WakesMs-m.intervalMs(s), m.ResumesMs-patience*m.intervalMs(s))
+}
 
 // silentAfterMs is the last time at which the server is not silent, if it has no more verdicts.
 //

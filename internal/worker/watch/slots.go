@@ -67,11 +67,12 @@ func slotOver(left time.Duration) error {
 
 // excused returns the outages that excuse a server's slots from some time on.
 //
-// A host can overload the service once it has seen a slot's challenge. So load excuses only the slots that follow it.
+// A host can overload the service once it has seen a slot's challenge. So load excuses only the slots that follow it,
+// and only if slots were refused, which the rest of its tenant's load does not bring about.
 func (t slots) excused(record *outages, region string, sinceMs int64) downtime {
 	// An outage is dated from the uptime entry before its first refusal.
 	const backdatedMs = int64((slowestBeat + time.Second) / time.Millisecond)
-	faults, loads := record.byCause(region)
+	faults, loads := record.of(fault, region), record.of(lostSlots, region)
 	if loads = loads.since(sinceMs - backdatedMs - 2*t.lengthMs); len(loads) == 0 {
 		return faults
 	}

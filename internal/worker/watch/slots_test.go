@@ -107,7 +107,7 @@ func TestNoChangeOfTermsGivesASlotASecondChallenge(t *testing.T) {
 		change(r)
 		assert.Empty(t, r.untilSlotEnds(false), name)
 		assert.Len(t, r.untilSlotEnds(false), 1, name)
-		assert.Equal(t, name == "epoch", len(outagesOf(r.Catalog.Snapshot(), cobalt, r.NowMs()).all) == 1, name)
+		assert.Equal(t, name == "epoch", len(outagesOf(r.Catalog.Snapshot(), cobalt, r.NowMs()).in(denver.Region)) == 1, name)
 	}
 }
 
@@ -154,6 +154,7 @@ func TestAHostCannotExcuseASlotByOverloadingTheService(t *testing.T) {
 		if r.untilSlotEnds(true); answered {
 			r.check("db", r.slot(0))
 		} else {
+			r.given.Clear() // as at another coordinator
 			r.refusal = api.RetryLater(api.CodeOverloaded, time.Second, "full")
 			_, err := r.askSlot()
 			require.ErrorContains(t, err, "full")
@@ -183,4 +184,79 @@ func TestALongOverloadFlagsNoServerWithData(t *testing.T) {
 	statement := r.stated("", fromMs)
 	assert.LessOrEqual(t, statement.Servers[0].Sampling.Missed, 2)
 	assert.Empty(t, statement.Incidents)
+}
+
+func TestAHostThatKeepsItsTenantOverloadedHasItsSlotsScored(t *testing.T) {
+	full := api.RetryLater(api.CodeOverloaded, time.Second, "full")
+	for name, c := range map[string]struct {
+		asker   string
+		refusal error
+		before  bool
+	}{
+		"another agent is refused": {"keyed", full, false},
+		"it asks again":            {"db", full, false},
+		"its regions are too many": {"db", catalog.ErrLargeRegions, true},
+	} {
+		r := newRig(t)
+		r.enrol("db", "keyed")
+		r.setData("db", commitment(1).String())
+		r.untilSlotEnds(false)
+		for range flagPoints/slowPoints + 1 {
+			if r.untilSlotEnds(true); c.before {
+				r.given.Clear()
+			}
+			r.check("db", r.slot(4))
+			r.refusal = c.refusal
+			_, _, err := r.issue(t.Context(), serversOf(r.Catalog.Snapshot(), cobalt)[c.asker], &api.AgentAsk{Tenant: cobalt, NowMs: r.NowMs()})
+			require.ErrorIs(t, err, c.refusal, name)
+			r.refusal = nil
+			r.untilSlotEnds(false)
+		}
+		assert.Equal(t, "unconfirmed slow_answers", r.state("db"), name)
+	}
+}
+
+// answerSlots plays an agent that answers each challenge of the server "db" once.
+func (r *rig) answerSlots(d time.Duration) {
+	const step = 500 * time.Millisecond
+	for range d / step {
+		if date, err := r.askSlot(); err == nil && !date.Equal(r.answered) {
+			r.answered = date
+			r.check("db", attempt{terms: r.asked("db")})
+		}
+		r.fail(step)
+		require.NoError(r.t, r.uptimeRecorder.tick(r.t.Context()))
+	}
+}
+
+func TestAChangeOfTermsFlagsNoServerAtTheShortestInterval(t *testing.T) {
+	for name, change := range map[string]func(*rig, int){
+		"border": func(r *rig, i int) { r.draw(1 + i%2) },
+		"fresh_seconds": func(r *rig, i int) {
+			require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+				catalog.Tenants.Put(tx, cobalt, catalog.Tenant{FreshSeconds: uint32(200 + i)})
+				return nil
+			}))
+		},
+	} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("db")
+		r.change("db", api.ServerChange{Data: commitment(1).String(), IntervalSeconds: 5})
+		for i := range 10 {
+			r.answerSlots(17 * time.Second)
+			change(r, i)
+		}
+		r.answerSlots(17 * time.Second)
+		statement := r.stated("", fromMs)
+		assert.Empty(t, statement.Incidents, name)
+		assert.Empty(t, statement.Outages, name)
+
+		for i := range 60 {
+			change(r, i)
+			r.fail(time.Second)
+			require.NoError(t, r.uptimeRecorder.tick(t.Context()))
+		}
+		assert.Equal(t, "silent stopped", r.state("db"), "changes in a row do not hide a stopped agent")
+	}
 }

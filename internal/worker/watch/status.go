@@ -59,6 +59,7 @@ func (f *fold) status(tenant string, nowMs int64) *api.FleetStatus {
 	}
 	for i, s := range all {
 		m := new(*cmp.Or(f.Memories[s.Stamp], &memory{}))
+		m.takePauses(s, record, nowMs)
 		for _, b := range f.borders[s.Region].since(m.SettledMs) {
 			m.under(s, b, max(b.fromMs, m.SettledMs))
 		}

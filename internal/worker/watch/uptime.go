@@ -37,15 +37,20 @@ type uptime struct {
 	AtMs int64 `json:"at_ms"`
 	// DueMs is when the next entry is late.
 	DueMs int64 `json:"due_ms"`
-	// Open says since when each area has lacked verifiers, and Loaded since when its agents have been refused for load.
+	// Open says since when each area has lacked verifiers, Loaded since when its agents have been refused for load, and
+	// Slots since when its slots have.
 	Open   map[string]int64 `json:"open,omitzero"`
 	Loaded map[string]int64 `json:"loaded,omitzero"`
+	Slots  map[string]int64 `json:"slots,omitzero"`
 }
 
-// since returns Loaded or Open.
-func (p *uptime) since(load bool) map[string]int64 {
-	if load {
+// since returns the map for one of the refusalKinds.
+func (p *uptime) since(kind outageKind) map[string]int64 {
+	switch kind {
+	case overload:
 		return p.Loaded
+	case lostSlots:
+		return p.Slots
 	}
 	return p.Open
 }
@@ -53,7 +58,7 @@ func (p *uptime) since(load bool) map[string]int64 {
 // refusal is one way in which an area was not served.
 type refusal struct {
 	area string
-	load bool
+	kind outageKind
 }
 
 // uptimeRecorder belongs to one goroutine.
@@ -119,6 +124,7 @@ func (p *uptimeRecorder) tick(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, uptimeWait)
 	defer cancel()
 	p.survey(p.Catalog.Snapshot())
+	p.forgetGiven()
 	return errors.Join(p.note(ctx), p.record(ctx))
 }
 
@@ -138,11 +144,10 @@ func (p *uptimeRecorder) record(ctx context.Context) error {
 	// A late entry is an outage for every tenant. So areas are tried in random order, while there is time.
 	enough := time.Now().Add(uptimeTick)
 	for area, s := range p.areas {
-		if _, refused := p.refused.LoadAndDelete(refusal{area, true}); refused {
-			unserved = append(unserved, refusal{area, true})
-		}
-		if _, refused := p.refused.LoadAndDelete(refusal{area, false}); refused || time.Now().Before(enough) && p.uncovered(ctx, s) {
-			unserved = append(unserved, refusal{area, false})
+		for _, kind := range refusalKinds {
+			if _, refused := p.refused.LoadAndDelete(refusal{area, kind}); refused || kind == fault && time.Now().Before(enough) && p.uncovered(ctx, s) {
+				unserved = append(unserved, refusal{area, kind})
+			}
 		}
 	}
 	p.refused.Range(func(key, _ any) bool {
@@ -163,7 +168,11 @@ func (p *uptimeRecorder) record(ctx context.Context) error {
 
 // uncovered reports whether the service lacks the verifiers for an area, through no doing of its tenant.
 func (p *uptimeRecorder) uncovered(ctx context.Context, s sample) bool {
-	return owed(p.Catalog.Snapshot(), s.tenant, s.region) && !p.Checks.Covers(ctx, s.tenant, s.region, s.at) && owed(p.Catalog.Snapshot(), s.tenant, s.region)
+	before := p.Catalog.Snapshot()
+	if notedArea(before, s.tenant, s.region).Untried && p.Checks.Coverable(ctx, s.tenant, s.region, s.at) && !redrawn(before, p.Catalog.Snapshot(), s.tenant, s.region) {
+		p.tried.Store(scoped(s.tenant, s.region), settingsOf(before, s.tenant, s.region).Border)
+	}
+	return p.owed(before, s.tenant, s.region) && !p.Checks.Covers(ctx, s.tenant, s.region, s.at) && p.owed(p.Catalog.Snapshot(), s.tenant, s.region)
 }
 
 // recordEpoch records that an epoch began after the last uptime entry. That ended the open challenges, however brief the outage.
@@ -175,22 +184,27 @@ func (p *uptimeRecorder) recordEpoch(tx *catalog.Tx, nowMs int64) {
 
 func (o outage) put(tx *catalog.Tx) {
 	id := fmt.Sprintf("%015d/%s", o.ToMs, o.Area)
-	if o.Load {
+	switch o.outageKind {
+	case overload:
 		id += "/load"
+	case lostSlots:
+		id += "/slots"
+	case pause:
+		id += "/terms"
 	}
 	pastOutages.Put(tx, id, o)
 }
 
 func (p *uptimeRecorder) write(tx *catalog.Tx, last uptime, unserved []refusal) {
 	now := max(p.Ledger.NowMs(), last.AtMs)
-	next := uptime{AtMs: now, DueMs: now + (2*p.beat + uptimeTick).Milliseconds(), Open: map[string]int64{}, Loaded: map[string]int64{}}
+	next := uptime{AtMs: now, DueMs: now + (2*p.beat + uptimeTick).Milliseconds(), Open: map[string]int64{}, Loaded: map[string]int64{}, Slots: map[string]int64{}}
 	for _, each := range unserved {
-		next.since(each.load)[each.area] = last.AtMs
+		next.since(each.kind)[each.area] = last.AtMs
 	}
 	ended := 0
 	for _, o := range last.openAt(now) {
-		if _, goesOn := next.since(o.Load)[o.Area]; goesOn {
-			next.since(o.Load)[o.Area] = o.FromMs
+		if _, goesOn := next.since(o.outageKind)[o.Area]; goesOn {
+			next.since(o.outageKind)[o.Area] = o.FromMs
 		} else {
 			o.put(tx)
 			ended++
@@ -225,11 +239,11 @@ func forgetOutages(tx *catalog.Tx) {
 // openAt returns the outages that have not been seen to end.
 func (p *uptime) openAt(nowMs int64) (open []outage) {
 	if nowMs > p.DueMs {
-		open = append(open, outage{everywhere, p.AtMs, nowMs, false})
+		open = append(open, outage{everywhere, p.AtMs, nowMs, fault})
 	}
-	for _, load := range []bool{false, true} {
-		for _, area := range slices.Sorted(maps.Keys(p.since(load))) {
-			open = append(open, outage{area, p.since(load)[area], max(nowMs, p.AtMs), load})
+	for _, kind := range refusalKinds {
+		for _, area := range slices.Sorted(maps.Keys(p.since(kind))) {
+			open = append(open, outage{area, p.since(kind)[area], max(nowMs, p.AtMs), kind})
 		}
 	}
 	return open

@@ -40,9 +40,10 @@ type Ledger interface {
 // Checks is the part of a coordinator that a Service needs.
 type Checks interface {
 	Issue(ctx context.Context, tenant string, ask *api.Ask) (*api.Challenge, error)
-	IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64) (*api.Challenge, error)
+	IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64, first bool) (*api.Challenge, error)
 	FollowUp(ctx context.Context, tenant string, ask *api.Ask, discs []followup.Disc) (*api.Challenge, error)
 	Covers(ctx context.Context, tenant, region string, hint api.Point) bool
+	Coverable(ctx context.Context, tenant, region string, hint api.Point) bool
 	Ready() error
 }
 
@@ -61,7 +62,8 @@ type Service struct {
 	joins     sync.Map // tenant to *joinQueue
 	followers sync.Map // tenant to *follower
 	refused   sync.Map // the refusals that agents have had since the last uptime entry
-	served    sync.Map // area to the border under which an agent last had a challenge
+	tried     sync.Map // area to the last border that the verifiers were found to cover
+	given     sync.Map // stamp to the date of the last slot's challenge that was given out here, while that is open
 	// reportVerdicts is about the most that one report reads. It takes a second or two.
 	reportVerdicts int
 	// reportRows is the most former servers that it holds.
