@@ -12,6 +12,7 @@ info:
     Every error is an RFC 9457 problem with a stable `code`. 429 and 503 are retry-later and carry
     Retry-After. After a 503 a change may have been saved. To make a change safe to repeat, send it with
     the header `Idempotency-Key` and a random value: a repeat changes nothing, and gets the first answer.
+    It gets `conflict` if that answer was over 64 KiB, or was about servers of which one has since been erased.
 
     **Size.** `x-max-bytes` is the limit on each body, and headers are limited to about 16 KiB. A body
     must arrive within 5 s. An upload, which is a body whose limit is over 2 MiB, has 90 s. A
@@ -140,7 +141,8 @@ paths:
       summary: Submit reports for the verdict
       description: >-
         The token is the credential. The first submission decides, and any later one gets the same verdict, even after
-        the challenge has expired. After a 503 the verdict may have been saved, so submit again.
+        the challenge has expired. It is redacted after an erasure, and refused once it is past its retention or set aside, or the
+        token's sealing key is revoked. After a 503 the verdict may have been saved, so submit again.
       security: []
       requestBody:
         required: true
@@ -1759,7 +1761,7 @@ components:
           schema: {$ref: '#/components/schemas/Problem'}
     Expired:
       description: >-
-        challenge_expired: there is no verdict and will be none. verdict_set_aside: a recovery of the ledger has set one aside.
+        challenge_expired: the log has no verdict of the challenge, and will get none. verdict_set_aside: a recovery of the ledger has set one aside.
         Either way, ask again.
       content:
         application/problem+json:
@@ -1790,7 +1792,7 @@ components:
         created_at: {type: string, format: date-time}
         revoked_at: {type: string, format: date-time}
         secret:
-          description: 'The key itself. It is given once, when the key is made, and is not stored.'
+          description: 'The key itself. Only the request that makes the key, and a repeat with its Idempotency-Key, get it. The service cannot show it otherwise.'
           type: string
     AgentAsk:
       description: An enrolled server's request for a challenge.
@@ -3192,11 +3194,11 @@ components:
           type: array
           items: {type: string}
         resting_on_one:
-          description: 'The regions in which every proof would rest on one verifier, where only an ask that waives survive_liar is served.'
+          description: 'The regions in which every proof would rest on one verifier, where only an ask that waives survive_liar can be confirmed.'
           type: array
           items: {type: string}
         unanchored:
-          description: 'The regions with no verifier in service inside, where only an ask that waives the anchor is served.'
+          description: 'The regions with no verifier in service inside, where only an ask that waives the anchor can be confirmed.'
           type: array
           items: {type: string}
         unsurrounded:

@@ -3,7 +3,7 @@ package api
 // Scope is one thing that an API key may do.
 type Scope string
 
-// A tenant's key has any of the first five. ScopeAdmin and ScopeMonitor belong to the operator.
+// A tenant's key has any of the first six. ScopeAdmin and ScopeMonitor belong to the operator.
 const (
 	// ScopeCheck asks for challenges.
 	ScopeCheck Scope = "check"

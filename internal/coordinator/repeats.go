@@ -164,5 +164,5 @@ func (c *Coordinator) refuseSetAside(ctx context.Context, s *submitting) error {
 
 func expired() error {
 	return api.Refuse(api.CodeExpired,
-		"the challenge has no verdict, and is over %v old or from before the ledger last set its time: ask for a new one", api.ChallengeLife)
+		"the log has no verdict of the challenge, which is over %v old or from before the ledger last set its time: ask for a new one", api.ChallengeLife)
 }

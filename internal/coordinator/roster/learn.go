@@ -146,7 +146,7 @@ func (r *Roster) askCoordinator(ctx context.Context, addr string) (listened time
 	for range beat.Topics + 1 {
 		switch msg, _ := beat.Read(conn); msg := msg.(type) {
 		case beat.Relay:
-			r.readNote(msg.Note)
+			r.takeNote(msg.Note, true)
 			r.heardCoordinator.Store(true) // It has notes only once it has learnt.
 		case beat.Call:
 			listened = time.Duration(msg.Round)
@@ -171,10 +171,10 @@ func (r *Roster) answerCoordinator(conn net.Conn) {
 
 // tell keeps a coordinator's latest findings, so that a verifier gains nothing by bringing old ones.
 // They count until the roster has had time to hear the fleet. From then on it sees for itself, but for catchUp.
-func (r *Roster) tell(writer string, t told) {
+func (r *Roster) tell(writer string, t told, firstHand bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if t.written <= r.told[writer].written {
+	if t.written <= r.told[writer].written && !firstHand {
 		return
 	}
 	if r.told[writer] = t; r.learnt && (r.firstHeard == 0 || r.now() <= r.firstHeard+gracePeriodLimit) {

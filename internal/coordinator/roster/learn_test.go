@@ -214,3 +214,32 @@ func TestNoDateIsLaterThanMostVerifiersClocks(t *testing.T) {
 	r.fleet[2].wrong = -day
 	require.True(t, refused(0))
 }
+
+func TestANoteFromTheFutureHidesNoLaterOne(t *testing.T) {
+	authority := identitytest.New(t)
+	id := authority.Issue(identity.Coordinator, "c1")
+	writer := learntRig(t, id)
+	writer.wall = func() time.Time { return time.Now().Add(time.Hour) }
+	writer.blameClock(writer.fleet[0], true)
+	future := writer.notes.signed[topicFindings]
+	writer.wall = time.Now
+
+	restarted, unaware := writer.successor(id, future), writer.successor(id)
+	for name, r := range map[string]*rig{"the same run": writer, "the next": restarted} {
+		r.blameClock(r.fleet[1], true)
+		require.False(t, r.successor(id, future, r.notes.signed[topicFindings]).fleet[1].pickable(), name)
+	}
+
+	unaware.blameClock(unaware.fleet[1], true)
+	l, err := id.Listen("127.0.0.1:0", identity.Coordinator)
+	require.NoError(t, err)
+	defer l.Close()
+	go func() {
+		if conn, err := l.Accept(); err == nil {
+			unaware.serveConn(t.Context(), conn)
+		}
+	}()
+	reader := writer.successor(authority.Issue(identity.Coordinator, "c2"), future, unaware.notes.signed[topicFindings])
+	reader.askCoordinator(t.Context(), l.Addr().String())
+	require.Equal(t, "v1", reader.told["c1"].findings[0].verifier, "a run that never saw that note is believed first-hand")
+}

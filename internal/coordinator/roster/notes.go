@@ -16,7 +16,8 @@ import (
 // A coordinator that starts must know what the others have seen. So each
 // leaves signed notes with every verifier, and a verifier begins every stream with those that it has.
 //
-// A note is a version (1), a topic (1), its writer's wall clock (8) and a body.
+// A note is a version (1), a topic (1), a stamp (8) and a body. The stamp orders one writer's notes. It is the
+// writer's wall clock, unless that is behind an earlier note of the writer's.
 const (
 	notePurpose = "coordinator's note"
 	noteVersion = 1
@@ -60,6 +61,7 @@ type ownNotes struct {
 	bodies, signed [beat.Topics][]byte
 	versions       [beat.Topics]int
 	due            time.Duration
+	stamp          uint64 // of the latest
 }
 
 // writeNotes signs each note whose body has changed. The caller holds r.mu.
@@ -74,7 +76,8 @@ func (r *Roster) writeNotes(now time.Duration) {
 		if bytes.Equal(body, r.notes.bodies[topic]) {
 			continue
 		}
-		head := binary.BigEndian.AppendUint64([]byte{noteVersion, byte(topic)}, uint64(time.Now().UnixNano()))
+		r.notes.stamp = max(uint64(r.wall().UnixNano()), r.notes.stamp+1, r.told[r.cfg.Identity.Name].written+1)
+		head := binary.BigEndian.AppendUint64([]byte{noteVersion, byte(topic)}, r.notes.stamp)
 		signed, err := r.cfg.Identity.Sign(notePurpose, append(head, body...))
 		if err != nil {
 			r.cfg.Log.Error("cannot sign a note for coordinators that start later", "error", err)
@@ -113,15 +116,18 @@ func (n *ownNotes) unsent(sent [beat.Topics]int) (notes [beat.Topics][]byte) {
 	return notes
 }
 
-// readNote takes in a note of any coordinator, and ignores what is not one.
-func (r *Roster) readNote(signed []byte) {
+// readNote takes in a note of any coordinator that a verifier has brought.
+func (r *Roster) readNote(signed []byte) { r.takeNote(signed, false) }
+
+// takeNote ignores what is no coordinator's note. One that comes first-hand from its writer is the latest, whatever its stamp.
+func (r *Roster) takeNote(signed []byte, firstHand bool) {
 	if r.cfg.Identity == nil {
 		return
 	}
 	sum := sha256.Sum256(signed)
 	r.opening.Lock() // so that a stream's first beat is heard after its notes, even if another stream brought them too
 	defer r.opening.Unlock()
-	if r.opened[sum] {
+	if r.opened[sum] && !firstHand {
 		return
 	}
 	if len(r.opened) >= maxOpened {
@@ -138,7 +144,7 @@ func (r *Roster) readNote(signed []byte) {
 		r.cfg.Marks.Require(in.Rest())
 	case topic == topicFindings:
 		if findings := codec.List(&in, func() finding { return readFinding(&in) }); in.Close() == nil {
-			r.tell(writer.Name, told{written, findings})
+			r.tell(writer.Name, told{written, findings}, firstHand)
 		}
 	}
 }

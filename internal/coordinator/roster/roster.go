@@ -56,6 +56,7 @@ type Roster struct {
 	cfg    Config
 	now    func() time.Duration
 	raw    func() time.Duration // no time daemon steers it
+	wall   func() time.Time
 	after  func(time.Duration, func())
 	byName sync.Map // of *Member
 
@@ -105,7 +106,7 @@ type gracePeriod struct {
 func New(cfg Config) *Roster {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	start := time.Now()
-	r := &Roster{cfg: cfg, now: func() time.Duration { return time.Since(start) }}
+	r := &Roster{cfg: cfg, wall: time.Now, now: func() time.Duration { return time.Since(start) }}
 	r.listened, r.opened, r.told = make(chan struct{}), map[[32]byte]bool{}, map[string]told{}
 	r.answerWithin, r.timedOut = answerLimit, map[string]time.Duration{}
 	r.raw, r.after = r.now, func(d time.Duration, f func()) { time.AfterFunc(d, f) }
