@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -202,6 +204,22 @@ func TestAnExportResumesFromAnyPoint(t *testing.T) {
 			require.EqualValues(t, 7, summary.Last)
 		}
 	}
+}
+
+func TestAnExportOnASlowLinkAsksForSmallPages(t *testing.T) {
+	t.Parallel()
+	s := newService(t)
+	s.grow(220)
+	var reads atomic.Int64
+	s.onRead = func(limit int) {
+		assert.LessOrEqual(t, limit, 32)
+		if reads.Add(1) <= 6 { // The last page is planned once the first is written.
+			time.Sleep(4 * time.Second)
+		}
+	}
+	summary, err := s.verify(s.export(evidence.ExportOptions{}), evidence.VerifyOptions{})
+	require.NoError(t, err)
+	assert.EqualValues(t, 220, summary.Last)
 }
 
 func TestAnExportHarmsNoOtherFile(t *testing.T) {

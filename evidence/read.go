@@ -26,6 +26,13 @@ func ReadPeriod[T any](ctx context.Context, service *client.Client, from, to tim
 	return head.Tenant, err
 }
 
+// The service ends an answer after two minutes, and several pages share the link. So pages start small, grow
+// while they come quickly, and shrink when they are slow.
+const (
+	leastPage           = 32
+	quickPage, slowPage = 4 * time.Second, 20 * time.Second
+)
+
 var errJump = errors.New("the sequence numbers jump")
 
 // readRange reads the records whose numbers are above after, up to last. It passes each page to prepare, and passes the
@@ -37,16 +44,20 @@ func readRange[T any](ctx context.Context, service *client.Client, after, last u
 	type page struct {
 		value     T
 		upTo, end uint64 // where it was meant to end, and where it does
+		took      time.Duration
 	}
+	size := uint64(leastPage)
 	pages := func(yield func(func(context.Context) (page, error)) bool) {
-		for from := after; from < last; from += api.MaxAuditLimit {
-			if !yield(func(ctx context.Context) (p page, err error) {
-				p.upTo = min(from+api.MaxAuditLimit, last)
+		for from, upTo := after, after; from < last; from = upTo {
+			upTo = min(from+size, last)
+			p := page{upTo: upTo}
+			if !yield(func(ctx context.Context) (page, error) {
+				began := time.Now()
 				records, err := fetch(ctx, service, from, p.upTo)
 				if err != nil {
 					return p, err
 				}
-				p.end = records[len(records)-1].Seq
+				p.end, p.took = records[len(records)-1].Seq, time.Since(began)
 				p.value, err = prepare(records)
 				return p, err
 			}) {
@@ -56,6 +67,11 @@ func readRange[T any](ctx context.Context, service *client.Client, after, last u
 	}
 	for after < last {
 		err := inOrder(ctx, exportReaders, pages, func(p page) error {
+			if p.took < quickPage {
+				size = min(size+size/4, api.MaxAuditLimit)
+			} else if p.took > slowPage {
+				size = max(size/2, leastPage)
+			}
 			err := take(p.value, p.end)
 			if after = p.end; err == nil && p.end != p.upTo {
 				return errJump

@@ -15,6 +15,7 @@ import (
 	"regioncheck/evidence"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/redaction"
 )
 
@@ -109,6 +110,26 @@ func TestARedactionsKeyMustBeAmongThoseOfTheLastLine(t *testing.T) {
 	thief.redactAs(0, func(r *redaction.Redaction) { r.Outcome = api.Rejected })
 	forged := slices.Collect(bytes.Lines(thief.export(evidence.ExportOptions{})))
 	s.requireFlaw(slices.Concat(whole[0], forged[1], forged[2], whole[len(whole)-1]), evidence.VerifyOptions{}, "revoked")
+}
+
+func TestAnExportWithARedactionGoesOnUnderANewAuditKey(t *testing.T) {
+	s, path := newService(t), filepath.Join(t.TempDir(), "history")
+	_, first, _ := ed25519.GenerateKey(nil)
+	keys, err := keyring.NewKeys(first)
+	require.NoError(t, err)
+	require.NoError(t, s.ring.Set(keys))
+	s.bet("alice")
+	s.redact(0)
+	s.exportTo(path, evidence.ExportOptions{})
+
+	_, second, _ := ed25519.GenerateKey(nil)
+	signing := keys.Active(api.KeySigning)
+	require.NoError(t, keys.Endorse(sig.NewSigner(second).Public(), map[string][]byte{signing.ID: ed25519.Sign(second, api.EndorsedMessage(signing.Public))}))
+	require.NoError(t, s.ring.Set(keys))
+	s.bet("bob")
+	summary, err := s.verify(s.exportTo(path, evidence.ExportOptions{}), evidence.VerifyOptions{})
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, summary.Redacted)
 }
 
 func TestAnExportStartsWhereRetentionDoes(t *testing.T) {

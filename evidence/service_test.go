@@ -43,6 +43,8 @@ type service struct {
 	treeOf []ledger.Saved
 	// expired is how many of the first verdicts are no longer retained.
 	expired int
+	// onRead, if set, is called with the limit of each read of records.
+	onRead func(limit int)
 }
 
 func newService(tb testing.TB) *service {
@@ -112,6 +114,9 @@ func (s *service) client() *client.Client {
 		cursor, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
 		after := max(s.expired, sort.Search(len(s.log), func(i int) bool { return s.log[i].Seq > cursor }))
 		limit, err := strconv.Atoi(r.FormValue("limit"))
+		if s.onRead != nil {
+			s.onRead(limit)
+		}
 		page := api.RecordPage{Next: cursor}
 		for _, v := range s.log[after:min(after+min(limit, 700), len(s.log))] { // A page may be short.
 			if page.Next = v.Seq; s.selects(r, v) {

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -47,7 +48,8 @@ func (v *verification) finish() error {
 	// An endorsement outlasts a revocation, and an auditor compares only the last line's keys with the current ones.
 	for _, key := range v.library.keys {
 		if !slices.ContainsFunc(v.end.Keys, func(listed api.JWK) bool { return listed.X == key.X }) {
-			return fmt.Errorf("the key %.40q signed redactions, and is not on the last line: if it was revoked, export to a new file", key.ID)
+			return cmp.Or(v.checkEndorsed(key),
+				fmt.Errorf("the key %.40q signed redactions, and is not on the last line: if it was revoked, export to a new file", key.ID))
 		}
 	}
 	if v.extract == nil {
@@ -71,7 +73,11 @@ func (v *verification) checkEndorsed(key api.JWK) error {
 	if !key.EndorsedBy(v.auditKey) {
 		return fmt.Errorf("the audit key does not vouch for the signing key %.40q: the export is forged, or of another cluster", key.ID)
 	}
-	// The endorsement covers only the key, and an auditor knows keys by their ids.
+	return checkLabel(key)
+}
+
+// checkLabel is needed since an endorsement covers only the key, and an auditor knows keys by their ids.
+func checkLabel(key api.JWK) error {
 	if public, _ := key.PublicKey(); key.ID != api.SigningKeyID(public) {
 		return fmt.Errorf("the signing key %s is labelled %.40q, which is not that key's id", api.SigningKeyID(public), key.ID)
 	}
