@@ -63,6 +63,9 @@ func change(t *testing.T) {
 	t.Helper()
 	out, err := exec.Command("sh", "-ec", os.Getenv("CHANGE")).CombinedOutput()
 	require.NoError(t, err, "%s", out)
+	if name := os.Getenv("TCX"); name != "" {
+		attachWithoutQdisc(t, name)
+	}
 	time.Sleep(100 * time.Millisecond)
 }
 
