@@ -2451,7 +2451,7 @@ components:
         expires_at: {type: string, format: date-time}
         by: {type: string, description: The id of the API key that made it.}
     NodeTrouble:
-      description: 'Why a running node may not obey a revocation, or renew its certificate.'
+      description: 'Why a running node may not obey a revocation, renew its certificate or date verdicts rightly.'
       type: object
       required: [node, problem]
       properties:

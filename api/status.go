@@ -20,7 +20,8 @@ type Status struct {
 	RestingOnOne []string `json:"resting_on_one"`
 	// RunningTwice are the nodes of which two copies are running.
 	RunningTwice []string `json:"running_twice,omitempty"`
-	// Troubles are those of running nodes that do not check in, or cannot act on what they hear.
+	// Troubles are those of running nodes that do not check in, or cannot act on what they hear,
+	// and the leader's if the ledger's time is behind the verifiers'.
 	Troubles []NodeTrouble `json:"troubles,omitempty"`
 	// ToRedo are the changes that a recovery has lost, and that coordinators have yet to make again.
 	ToRedo []string `json:"to_redo,omitempty"`
@@ -29,7 +30,7 @@ type Status struct {
 	Zones  []ZoneStatus `json:"zones"`
 }
 
-// NodeTrouble is why a running node may not obey a revocation, or renew its certificate.
+// NodeTrouble is why a running node may not obey a revocation, renew its certificate or date verdicts rightly.
 type NodeTrouble struct {
 	Node    string `json:"node"`
 	Problem string `json:"problem"`

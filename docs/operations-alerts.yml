@@ -20,6 +20,10 @@ groups:
         expr: regioncheck_node_certificate_expiry_timestamp_seconds - time() < 150 * 86400
         annotations:
           summary: "{{ $labels.instance }} should have renewed its certificate a month ago. Is its credentials folder writable?"
+      - alert: RegioncheckPublicCertificateExpiring
+        expr: regioncheck_node_public_certificate_expiry_timestamp_seconds - time() < 2 * 86400
+        annotations:
+          summary: "The --tls-cert of {{ $labels.instance }} has expired, or will within two days. Renew its files."
       - alert: RegioncheckRefusingChecks
         expr: |
           sum by (result) (rate(regioncheck_asks_total{result=~"overloaded|no_coverage|unavailable"}[5m]))

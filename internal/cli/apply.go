@@ -39,6 +39,9 @@ why, changes nothing and exits with code 3.`,
 			if err != nil {
 				return err
 			}
+			if err := changes.CheckAsked(a.urls()); err != nil && remove && impact.Safe {
+				return err
+			}
 			var outcome error
 			switch {
 			case len(changes.Remove)+len(changes.Later) > 0 && !remove:

@@ -39,6 +39,7 @@ type Client struct {
 
 	mu      sync.Mutex
 	servers map[string]*server // by address; nil once closed
+	told    []string           // further seeds
 	view    entry.View
 	leader  *server
 	relay   *server       // the follower that requests go through, if the leader is out of reach
@@ -78,6 +79,15 @@ func NewClient(id *identity.Identity, addrs []string) *Client {
 	return c
 }
 
+// Tell gives the replicas' addresses as someone else knows them. The client may know none that is left.
+func (c *Client) Tell(addrs []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.told = addrs; c.servers != nil {
+		c.connect()
+	}
+}
+
 // Close ends the connections, and fails the calls that are waiting.
 func (c *Client) Close() {
 	c.mu.Lock()
@@ -109,7 +119,7 @@ func (s *server) stop() {
 // connect keeps a link to each seed and each replica of the membership. Seeds stay
 // even when they are not on it: a restored ledger may appear there.
 func (c *Client) connect() {
-	wanted := slices.Clone(c.seeds)
+	wanted := slices.Concat(c.seeds, c.told)
 	for _, replica := range c.view.Replicas {
 		wanted = append(wanted, replica.Addr)
 	}

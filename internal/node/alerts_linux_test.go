@@ -4,6 +4,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,8 @@ func TestEveryAlertFiresOnARealScrape(t *testing.T) {
 	for _, name := range []string{"l1", "c1", "v1"} {
 		c.stop(name)
 		ops[name] = c.host() + ":19400"
-		c.runWith(name, node.Config{Credentials: c.Credentials(name), Data: c.data(name), ListenOps: ops[name]})
+		pair := filepath.Join(c.Credentials(name), "node.pem")
+		c.runWith(name, node.Config{Credentials: c.Credentials(name), Data: c.data(name), ListenOps: ops[name], TLSCert: pair, TLSKey: pair})
 	}
 	c.awaitHealth()
 	c.confirm()
@@ -70,6 +72,7 @@ func TestEveryAlertFiresOnARealScrape(t *testing.T) {
 		"RegioncheckWorkerFailing":             with("regioncheck_worker_failures_total", rising, 10),
 		"RegioncheckNodeNotCheckingIn":         with("regioncheck_node_check_in_timestamp_seconds", "0x20", 10),
 		"RegioncheckCertificateNotRenewed":     with("regioncheck_node_certificate_expiry_timestamp_seconds", "86400x10", 1),
+		"RegioncheckPublicCertificateExpiring": with("regioncheck_node_public_certificate_expiry_timestamp_seconds", "86400x10", 1),
 		"RegioncheckRefusingChecks":            another("regioncheck_asks_total", `result="ok"`, `result="overloaded"`, rising, 10),
 		"RegioncheckRegionUncovered":           another("regioncheck_verdicts_total", `reason=""`, `reason="verifiers_down"`, rising, 10),
 		"RegioncheckSlowVerdicts":              with(`regioncheck_submission_seconds_bucket{.*le="\+Inf"`, rising, 10),

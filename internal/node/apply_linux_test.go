@@ -144,3 +144,13 @@ func TestAnEditedPlanIsAppliedAndStatusSaysWhichZonesCanBeLost(t *testing.T) {
 	assert.Regexp(t, `^remove +verifier +v5$`, c.must(apply("--remove")...))
 	require.Equal(t, "The cluster matches the plan.", c.must(apply()...))
 }
+
+func TestAPlanCannotRemoveEveryCoordinatorThatItIsSentTo(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 2, 0)
+	plan := c.draft()
+	plan.Nodes = slices.DeleteFunc(plan.Nodes, func(s api.NodeSpec) bool { return s.Name == "c1" })
+	plan.refused(1, "none can remove itself", "--remove", "--force", "--url", c.URLs[0])
+	c.ousted = "c1"
+	assert.Regexp(t, `^remove +coordinator +c1$`, c.must(plan.apply("--remove", "--force")...))
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/client/operator"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/node"
@@ -85,4 +86,14 @@ func TestACoordinatorDrainsNoVerifierThatOnlyAnotherHears(t *testing.T) {
 		_, err = service.Drain(c.t.Context(), false, "v4")
 		assert.ErrorContains(t, err, "c1 does not hear v1, and c2 does")
 	}, patience, tick)
+
+	moved := c.draft()
+	moved.spec("v1").Position = api.Point{Lat: 9, Lon: 10}
+	for _, args := range [][]string{{"status", "v1"}, moved.apply("--dry-run")} {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			code, stdout, stderr := c.command(args...)
+			assert.Equal(t, 3, code)
+			assert.Contains(t, stdout+stderr, "with the verifiers that c2 hears, wide would stop being surrounded")
+		}, patience, tick)
+	}
 }

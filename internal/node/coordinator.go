@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"os"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,7 +21,6 @@ import (
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/survey"
 	"regioncheck/internal/coordinator/web"
-	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/worker/admin"
@@ -61,7 +58,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 		debug.SetMemoryLimit(heapLimit)
 	}
 	state := n.keeper.state.Load()
-	client := n.newLedgerClient()
+	client := n.keeper.newLedgerClient()
 	defer client.Close()
 	stopKeeping, err := client.KeepMarks(vfs.Default, n.marksPath(), n.Log)
 	if err != nil {
@@ -71,6 +68,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Log: n.Log})
 	p := n.newParts(datedLedger{client, verifiers.NoLater}, catalog.New)
 	p.roster = verifiers
+	defer background(ctx, func(ctx context.Context) { n.keepCurrent(ctx, p) })()
 	peers, err := n.lookAround(ctx, p.roster)
 	if err != nil || ctx.Err() != nil {
 		return err
@@ -94,7 +92,6 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer background(ctx, func(ctx context.Context) {
 		p.catalog.KeepRedoing(ctx, n.Log, p.registry.Redo, func(ctx context.Context) error { return admin.RedoRetention(ctx, p.catalog) })
 	})()
-	defer background(ctx, func(ctx context.Context) { n.keeper.run(ctx, n.ownRegistrar(p.registry)) })()
 	defer background(ctx, func(ctx context.Context) {
 		survey.Run(ctx, survey.Config{Catalog: p.catalog, Roster: p.roster, NowMs: p.ledger.NowMs, Log: n.Log})
 	})()
@@ -142,10 +139,6 @@ func (p *parts) eachSnapshot(ctx context.Context, apply func(*catalog.Snapshot) 
 	}
 }
 
-func (n *node) newLedgerClient() *ledger.Client {
-	return ledger.NewClient(n.id, slices.Collect(maps.Values(n.keeper.state.Load().Cluster.Replicas)))
-}
-
 func (n *node) newParts(client datedLedger, newCatalog func(catalog.Store) *catalog.Catalog) *parts {
 	p := &parts{ledger: client, ring: new(keyring.Ring)}
 	p.catalog = newCatalog(p.ledger)
@@ -158,7 +151,7 @@ func (n *node) newParts(client datedLedger, newCatalog func(catalog.Store) *cata
 // lookAround tells the roster which verifiers to expect, and returns the other coordinators' addresses.
 // Only those nodes can tell whether the ledger has been rolled back, so all else that it reads is dropped.
 func (n *node) lookAround(ctx context.Context, r *roster.Roster) (peers []string, err error) {
-	client := n.newLedgerClient()
+	client := n.keeper.newLedgerClient()
 	defer client.Close()
 	p := n.newParts(datedLedger{client, r.NoLater}, catalog.WithoutTenants)
 	p.roster = r
@@ -271,9 +264,16 @@ func (p *parts) setKeys(snapshot *catalog.Snapshot) error {
 	return err
 }
 
-// ownRegistrar lets a coordinator check in with itself.
-func (n *node) ownRegistrar(registry *enrol.Registry) registrar {
-	return func(ctx context.Context, in enrol.CheckIn) (enrol.News, error) {
-		return registry.CheckIn(ctx, n.id.Self(), in)
-	}
+// keepCurrent has a coordinator check in with itself. While it cannot read the catalog it asks the others, since
+// every replica that it knows may have been replaced.
+func (n *node) keepCurrent(ctx context.Context, p *parts) {
+	caller := enrol.NewCaller(n.id)
+	defer caller.Reset()
+	elsewhere := n.keeper.remote(caller)
+	n.keeper.run(ctx, func(ctx context.Context, in enrol.CheckIn) (enrol.News, error) {
+		if !p.catalog.Fresh() {
+			return elsewhere(ctx, in)
+		}
+		return p.registry.CheckIn(ctx, n.id.Self(), in)
+	})
 }

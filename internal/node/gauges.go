@@ -20,5 +20,12 @@ func (n *node) watchDisk() {
 	gauge("regioncheck_ledger_disk_size_bytes", "The size of the disk of the data folder.", func(u vfs.DiskUsage) uint64 { return u.TotalBytes })
 }
 
+// watchPublicCertificate exports the end of the operator's certificate.
+func (n *node) watchPublicCertificate() {
+	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "regioncheck_node_public_certificate_expiry_timestamp_seconds", Help: "When the certificate in --tls-cert expires.",
+	}, func() float64 { return float64((*n.public.Load())().Leaf.NotAfter.Unix()) })
+}
+
 // wallSeconds is the node's wall clock. Prometheus notes its own at each scrape, and the difference is the offset.
 func wallSeconds() float64 { return float64(time.Now().UnixMicro()) / 1e6 }

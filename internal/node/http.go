@@ -139,7 +139,9 @@ func (n *node) publicTLS() (*tls.Config, error) {
 	if err := read(); err != nil {
 		return nil, err
 	}
-	n.public.Store(&shown)
+	if n.public.Swap(&shown) == nil { // A verifier comes here again with each new report key.
+		n.watchPublicCertificate()
+	}
 	return config, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 )
@@ -37,8 +39,8 @@ const (
 // A registrar is where a node checks in.
 type registrar func(context.Context, enrol.CheckIn) (enrol.News, error)
 
-// A keeper keeps a node's credentials current. One goroutine at a time changes them, and it saves
-// each change before it tells a coordinator, so a crash never leaves the catalog ahead of the disk.
+// A keeper keeps a node's credentials current. It saves each change before it tells a coordinator,
+// so a crash never leaves the catalog ahead of the disk.
 type keeper struct {
 	dir   string
 	id    *identity.Identity
@@ -46,8 +48,10 @@ type keeper struct {
 	state atomic.Pointer[credentials.State]
 	heard atomic.Int64 // Unix seconds
 	// changes counts the writes to the folder.
-	changes   atomic.Uint64
-	reloading sync.Mutex
+	changes atomic.Uint64
+	// mu is held while the state is replaced. clients are told of the replicas in it.
+	mu      sync.Mutex
+	clients []*ledger.Client
 	// nextKey is the key of a renewal that has not finished. A node may have only a few certificates that it has not used,
 	// and asking again for the same key gets the same one.
 	nextKey *ecdsa.PrivateKey
@@ -90,25 +94,43 @@ func (k *keeper) saveDate(date time.Time) error {
 
 // change saves an edited state, and then puts it to use.
 func (k *keeper) change(edit func(*credentials.State)) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	state := *k.state.Load()
 	edit(&state)
 	if err := state.Save(k.dir); err != nil {
 		return err
 	}
-	k.state.Store(&state)
+	k.use(&state)
 	k.changes.Add(1)
 	return nil
 }
 
+func (k *keeper) use(state *credentials.State) {
+	k.state.Store(state)
+	for _, client := range k.clients {
+		client.Tell(slices.Collect(maps.Values(state.Cluster.Replicas)))
+	}
+}
+
+// newLedgerClient returns a client that follows what the node hears of the replicas.
+func (k *keeper) newLedgerClient() *ledger.Client {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	client := ledger.NewClient(k.id, slices.Collect(maps.Values(k.state.Load().Cluster.Replicas)))
+	k.clients = append(k.clients, client)
+	return client
+}
+
 // reload is for a worker, whose coordinator keeps the folder current.
 func (k *keeper) reload() error {
-	k.reloading.Lock()
-	defer k.reloading.Unlock()
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	saved, state, err := credentials.Load(k.dir)
 	if err == nil {
 		k.id.Become(saved)
 		k.revoked.Store(&state.Cluster.Revoked)
-		k.state.Store(&state)
+		k.use(&state)
 		k.id.KnowDate(k.savedDate())
 	}
 	return err

@@ -97,3 +97,45 @@ func TestFounderWhoseDataIsGoneFoundsNothing(t *testing.T) {
 		assert.Contains(t, stdout, "restore a backup")
 	}, patience, tick)
 }
+
+func TestACoordinatorThatWasOffFindsALedgerWithNoneOfItsReplicas(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 2, 0)
+	c.stop("c2")
+	both := c.URLs
+	c.URLs = both[:1]
+	c.join("l2", c.must("replica", "add", "l2", "--address", c.host()+":17400"))
+	service := operator.For(c.client(c.AdminKey))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		status, err := service.Status(c.t.Context())
+		require.NoError(t, err)
+		require.Len(t, status.Replicas, 2)
+		assert.Empty(t, status.Replicas[0].Problem+status.Replicas[1].Problem)
+	}, patience, tick)
+	c.await("replica", "remove", "l1", "--force")
+	c.stop("l1")
+
+	c.run("c2")
+	c.URLs = both
+	c.awaitHealth()
+	c.await("region", "list", "--url", both[1]) // The worker serves this.
+}
+
+func TestACoordinatorStaysWhileANodeThatIsOffKnowsNoOther(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 1)
+	c.stop("v1")
+	c.stop("c1") // It forgets what it has heard.
+	c.run("c1")
+	host := c.host()
+	c.await("tenants", "list")
+	c.join("c2", c.must("coordinators", "add", "c2", "--address", host+":17443", "--node-address", host+":17401"))
+	c.URLs, c.ousted = []string{"https://" + host + ":17443"}, "c1"
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, _, stderr := c.command("coordinators", "remove", "c1", "--wait", "0s")
+		assert.Contains(t, stderr, "which are off, would know no working coordinator: v1.")
+	}, patience, tick)
+
+	c.run("v1")
+	c.await("coordinators", "remove", "c1")
+}

@@ -99,7 +99,7 @@ func runWorker(from io.Reader, to io.Writer, listener net.Listener, config Confi
 	}
 	w := &worker{node: &node{Config: config, id: id, keeper: newKeeper(told.Credentials, id, state, config.Log)}}
 	w.latest.Store(told)
-	client := w.newLedgerClient()
+	client := w.keeper.newLedgerClient()
 	defer client.Close()
 	client.Require(told.Mark)
 	ctx, cancel := context.WithCancelCause(context.Background())

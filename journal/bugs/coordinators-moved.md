@@ -8,6 +8,6 @@
 
 **Fix.** Each check-in reports the coordinators that the node has saved, and what it is failing to do. A removal waits until every node knows one that stays. `status` names a running node that is silent or failing. A node obeys revocations that it cannot save.
 
-**Cost.** A removal may wait a few seconds. Reports are kept in memory, so nothing is known of a node that has been off since the coordinators started.
+**Cost.** A removal may wait a few seconds. [A node that is off](removal-strands-node.md) needed a second fix.
 
 **Test.** `TestARemovedCoordinatorStrandsNobodyAndLosesItsOpenConnections`, `TestNodesThatAreSilentFailingOrAboutToBeStrandedAreNamed` and `TestANodeObeysRevocationsThatItCannotSave`.

@@ -6,8 +6,8 @@
 
 **Cause.** Nothing looked at that certificate.
 
-**Fix.** `status` counts such a coordinator as not ready.
+**Fix.** `status` counts such a coordinator as not ready. Coordinators and verifiers export the certificate's end, and an alert fires two days before it.
 
 **Cost.** None.
 
-**Test.** `TestACoordinatorWithAnExpiredPublicCertificateCountsForNothing`.
+**Test.** `TestACoordinatorWithAnExpiredPublicCertificateCountsForNothing` and `TestEveryAlertFiresOnARealScrape`.

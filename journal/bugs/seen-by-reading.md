@@ -11,7 +11,6 @@ Those that users can meet are in [the known issues](../../README.md#known-issues
 | An erasure between two restores misses verdicts under a least age | Its bound is worked out from the history that is there. | The same |
 | A late upload brings erased data back until the scrub | The store takes no conditional puts. | The same |
 | `restore` misses an erasure | It does not read a list that was moved aside as damaged. | The same |
-| A coordinator's removal waits for a verifier that is dead, or does not wait for a node that is off | It goes by the nodes that have checked in. | Both |
 | Rings in an undefined GeoJSON member are dropped | The format allows foreign members, and the reader refuses only misplaced ones of its own. | A reviewer of the fixes to borders |
 | A finding about a verifier that never returns is passed on for ever | Nothing ages findings. | The same |
 | A hung credentials disk stops a coordinator's verdicts, and a full one its start | Its mark is synced before a verdict leaves, with no time limit. | A reviewer of the ledger's fixes |

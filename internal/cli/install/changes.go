@@ -2,7 +2,10 @@ package install
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"reflect"
 	"slices"
 	"strings"
@@ -27,6 +30,7 @@ type Changes struct {
 	Later   []api.NodeSpec `json:"later"`
 	Awaited []api.NodeSpec `json:"awaited"`
 
+	planned []api.NodeSpec
 	working map[string]bool
 	// rejoins names those of Add that the cluster has admitted already.
 	rejoins []string
@@ -48,7 +52,7 @@ func Compare(plan Plan, nodes []api.Node, status api.Status) (c Changes, err err
 	if err := plan.check(); err != nil {
 		return c, err
 	}
-	c.Fields, c.working = map[string][]Field{}, working(status)
+	c.Fields, c.planned, c.working = map[string][]Field{}, plan.Nodes, working(status)
 	for _, node := range nodes {
 		if !slices.ContainsFunc(plan.Nodes, func(spec api.NodeSpec) bool { return spec.Name == node.Name }) {
 			c.Remove, c.Interrupted = append(c.Remove, node.NodeSpec), append(c.Interrupted, node.Name)
@@ -93,6 +97,26 @@ func (c *Changes) Resume(plan Plan, nodes []api.Node, status api.Status, in *Ins
 		}
 	}
 	return nil
+}
+
+// CheckAsked refuses to remove the coordinators at all of these URLs, since the last would have to remove itself.
+// Any other URL may be a load balancer's.
+func (c *Changes) CheckAsked(urls []string) error {
+	for _, text := range urls {
+		asked, err := url.Parse(text)
+		if err != nil {
+			return err
+		}
+		host, port := asked.Hostname(), cmp.Or(asked.Port(), "443")
+		at := func(spec api.NodeSpec) bool {
+			_, own, _ := net.SplitHostPort(spec.Address)
+			return spec.Role == string(identity.Coordinator) && (spec.Address == net.JoinHostPort(host, port) || own == port && slices.Contains(spec.Hosts, host))
+		}
+		if !slices.ContainsFunc(c.Remove, at) || slices.ContainsFunc(c.planned, at) {
+			return nil
+		}
+	}
+	return errors.New("the plan removes every coordinator in --url or $REGIONCHECK_URL, and none can remove itself: name one that stays")
 }
 
 // Invitation returns that of one of Add.

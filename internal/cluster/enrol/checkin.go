@@ -78,13 +78,10 @@ func (r *Registry) CheckIn(ctx context.Context, peer identity.Peer, in CheckIn) 
 	news.Date = r.Catalog.Now()
 	var err error
 	if news.Cluster, err = r.cluster(r.Catalog.Snapshot(), peer.Role); err == nil {
-		if in.Report.Coordinators == nil { // A verifier of 0.4.0 does not say, and knows what it is told.
-			in.Report.Coordinators = news.Cluster.Coordinators
-		}
 		if peer.Name == r.Name {
 			r.Heard(r.Catalog.Snapshot())
 		}
-		r.reports.note(peer.Name, in.Report.within(news.Cluster))
+		r.reports.note(peer.Name, in.Report.kept())
 	}
 	return news, err
 }
@@ -94,6 +91,7 @@ func (r *Registry) settled(s *catalog.Snapshot, peer identity.Peer, in CheckIn) 
 	node, member := Nodes.Get(s, peer.Name)
 	return err == nil && member && r.Catalog.Fresh() && node.InUse.Fingerprint == peer.Fingerprint &&
 		!node.Rotating() && !node.due(keys) && slices.Equal(node.Trusts, known(in.Trusts, keys)) &&
+		slices.Equal(node.Knows, r.knownIn(s, peer.Role, in.Report.Coordinators)) &&
 		!slices.ContainsFunc(node.Certificates, node.offLine(peer.Fingerprint))
 }
 
@@ -121,8 +119,8 @@ func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News
 	if err != nil {
 		return news, err
 	}
-	trusts := known(in.Trusts, keys)
-	changed := node.InUse.Fingerprint != peer.Fingerprint || !slices.Equal(node.Trusts, trusts)
+	trusts, knows := known(in.Trusts, keys), r.knownIn(tx.Snapshot(), peer.Role, in.Report.Coordinators)
+	changed := node.InUse.Fingerprint != peer.Fingerprint || !slices.Equal(node.Trusts, trusts) || !slices.Equal(node.Knows, knows)
 	if node.InUse.Fingerprint != peer.Fingerprint {
 		node.Offered = nil
 	}
@@ -131,7 +129,7 @@ func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News
 		revoke(tx, &node, stored.offLine(peer.Fingerprint))
 	}
 	shown := node.find(peer.Fingerprint)
-	node.Trusts, node.InUse = trusts, node.Certificates[shown]
+	node.Trusts, node.Knows, node.InUse = trusts, knows, node.Certificates[shown]
 
 	switch due := node.due(keys); {
 	case due && in.CertificateKey == nil:

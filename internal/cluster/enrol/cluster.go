@@ -52,8 +52,9 @@ func Describe(role identity.Role, speed float64, keys *keyring.Keys, nodes []api
 
 // A board holds each role's Cluster for one snapshot, as every node asks every few seconds.
 type board struct {
-	of     *catalog.Snapshot
-	byRole map[identity.Role]Cluster
+	of           *catalog.Snapshot
+	byRole       map[identity.Role]Cluster
+	coordinators []*Node
 }
 
 func (r *Registry) cluster(s *catalog.Snapshot, role identity.Role) (Cluster, error) {
@@ -69,7 +70,7 @@ func (r *Registry) cluster(s *catalog.Snapshot, role identity.Role) (Cluster, er
 	for _, node := range Nodes.All(s, "") {
 		specs = append(specs, node.Spec)
 	}
-	next := &board{of: s, byRole: map[identity.Role]Cluster{}}
+	next := &board{of: s, byRole: map[identity.Role]Cluster{}, coordinators: WithRole(s, identity.Coordinator)}
 	for _, reader := range []identity.Role{identity.Verifier, identity.Coordinator, identity.Ledger} {
 		c, err := Describe(reader, settings.Speed, keys, specs)
 		if err != nil {

@@ -66,7 +66,7 @@ func (r *Registry) Join(ctx context.Context, request JoinRequest, mayReplace fun
 	})
 	if err == nil {
 		welcome.Cluster, err = r.cluster(r.Catalog.Snapshot(), identity.Role(welcome.Spec.Role))
-		r.reports.note(welcome.Spec.Name, Report{Coordinators: welcome.Cluster.Coordinators})
+		r.reports.note(welcome.Spec.Name, Report{})
 	}
 	return welcome, err
 }
@@ -107,6 +107,7 @@ func (r *Registry) admit(tx *catalog.Tx, t *token, key *ecdsa.PublicKey, request
 	}
 	node := NewNode(t.Spec, public, cert, keys)
 	node.Token, node.JoinKey = catalog.HashSecret(request.Token), request.CertificateKey
+	node.Knows = r.knownIn(tx.Snapshot(), role, nil)
 	return cert.Raw, r.putWithKey(tx, node, t.Replace)
 }
 

@@ -47,6 +47,8 @@ type Node struct {
 	Rotations []string `json:"rotations,omitempty"`
 	// Trusts holds the ids of the authorities that it last said it trusts.
 	Trusts []string `json:"trusts"`
+	// Knows holds the coordinators' addresses that a replica or verifier last said it has saved, in order. 0.4.0 kept none.
+	Knows []string `json:"knows,omitempty"`
 	// DrainedAt is when a verifier was last drained or undrained.
 	DrainedAt time.Time `json:"drained_at,omitzero"`
 }

@@ -34,10 +34,5 @@ func Rebuild(tx *catalog.Tx, keys *keyring.Encrypted, nodes []Node) {
 		tokens.Delete(tx, id)
 	}
 	settings, _ := catalog.Cluster.Get(before, catalog.SettingsID)
-	for _, node := range nodes {
-		Nodes.Put(tx, node.Spec.Name, node)
-		if node.Role() == identity.Verifier {
-			list(tx, &node, settings)
-		}
-	}
+	putFounders(tx, nodes, settings)
 }

@@ -214,12 +214,7 @@ func (s *Seed) Plant(ctx context.Context, c *catalog.Catalog) error {
 		for hash, key := range s.APIKeys {
 			catalog.APIKeys.Put(tx, hash, key)
 		}
-		for _, node := range s.Nodes {
-			Nodes.Put(tx, node.Spec.Name, node)
-			if node.Role() == identity.Verifier {
-				list(tx, &node, &s.Settings)
-			}
-		}
+		putFounders(tx, s.Nodes, &s.Settings)
 		return nil
 	})
 }

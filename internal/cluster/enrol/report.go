@@ -11,10 +11,11 @@ import (
 	"regioncheck/internal/pki/identity"
 )
 
-// A Report is what a node says of its credentials folder when it checks in. Coordinators keep it only in memory.
+// A Report is what a node says of its credentials folder when it checks in.
 type Report struct {
 	// Coordinators are the addresses that it has saved, and so the only ones at which it will ever check in.
-	Coordinators []string `json:"coordinators"`
+	// They go to Node.Knows, and coordinators keep the rest only in memory.
+	Coordinators []string `json:"-"`
 	// Failing says why it has been unable to act on its news for some time, if it has.
 	Failing string `json:"failing,omitzero"`
 	// AgeMs is how long ago a coordinator heard it.
@@ -31,13 +32,10 @@ func ReportIn(query url.Values) Report {
 	return Report{Coordinators: query["knows"], Failing: query.Get("failing")}
 }
 
-// within keeps a node from filling a coordinator's memory, or an operator's terminal, with its own inventions.
-func (r Report) within(c Cluster) Report {
+// kept returns what a coordinator keeps in memory. It stops a node from filling a coordinator's memory, or an operator's terminal, with its own inventions.
+func (r Report) kept() Report {
 	quoted := fmt.Sprintf("%.300q", r.Failing)
-	return Report{
-		Coordinators: slices.DeleteFunc(slices.Clone(c.Coordinators), func(addr string) bool { return !slices.Contains(r.Coordinators, addr) }),
-		Failing:      quoted[1 : len(quoted)-1],
-	}
+	return Report{Failing: quoted[1 : len(quoted)-1]}
 }
 
 // Heard is what one coordinator has heard from the nodes.

@@ -20,8 +20,11 @@ import (
 const maxProposalBytes = 4 << 20
 
 func (s *service) impactOfStopping(r *web.Request) (any, error) {
-	_, impact, err := s.impactOfNamed(r)
-	return impact, err
+	v, impact, err := s.impactOfNamed(r)
+	if err != nil {
+		return nil, err
+	}
+	return s.withOthers(r.Context(), v, api.Proposal{Stop: impact.Nodes}, impact)
 }
 
 // impactOfNamed also returns the view that it went by.
@@ -55,7 +58,11 @@ func (s *service) impactOfProposal(r *web.Request) (any, error) {
 			return nil, api.Refuse(api.CodeNotFound, "there is no node %.80q", name)
 		}
 	}
-	return s.weighedImpact(r.Context(), v, proposal)
+	impact, err := s.weighedImpact(r.Context(), v, proposal)
+	if err != nil {
+		return nil, err
+	}
+	return s.withOthers(r.Context(), v, proposal, impact)
 }
 
 // steadyLook refuses during a grace period. Then every verifier may look down, and nothing would seem to matter.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -114,9 +113,7 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 		return err
 	}
 	if node.Role() == identity.Coordinator {
-		if names := view.strandedWithout(name); len(names) > 0 {
-			return api.RetryLater(api.CodeUnavailable, time.Second, "waiting for "+some(names)+" to hear from "+name+" of a coordinator that stays")
-		}
+		return view.refuseStranding(name)
 	}
 	i := slices.IndexFunc(view.Verifiers, func(v api.VerifierStatus) bool { return v.Name == name })
 	if i < 0 || !view.Verifiers[i].Up {
@@ -126,30 +123,6 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 		return api.Refuse(api.CodeConflict, "%s is running and not drained: drain it first", name)
 	}
 	return s.waitUntil(node.DrainedAt.Add(api.ChallengeLife), "challenges that name "+name+" may still be in flight")
-}
-
-// refuseUnheard leaves a stop to another coordinator if that one hears a verifier which this one does not, and the verifier
-// is to stop, or lets a region be served that the stop would end. Here the stop would seem to cost nothing.
-func (s *service) refuseUnheard(ctx context.Context, v *view, names ...string) error {
-	for i, c := range v.Coordinators {
-		theirs, unheard := *v, []string(nil)
-		for j, verifier := range v.Verifiers {
-			if c.Name == s.Identity.Name || verifier.Up || !slices.Contains(v.up[i], verifier.Name) {
-				continue
-			}
-			if unheard = append(unheard, verifier.Name); !verifier.Draining && verifier.Standing == string(catalog.Active) {
-				theirs.serving = append(slices.Clip(theirs.serving), v.listed[j])
-			}
-		}
-		if len(unheard) == 0 {
-			continue
-		}
-		impact := s.impact(ctx, &theirs, api.Proposal{Stop: names})
-		if len(impact.Unsurrounded)+len(impact.Unanchored) > 0 || slices.ContainsFunc(names, func(name string) bool { return slices.Contains(unheard, name) }) {
-			return web.Unavailable(s.Identity.Name + " does not hear " + some(unheard) + ", and " + c.Name + " does: ask that coordinator")
-		}
-	}
-	return nil
 }
 
 // checkReplacement refuses to end a working replica that the ledger cannot do without.

@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 )
 
@@ -57,19 +59,53 @@ func (v *view) troubles() (troubles []api.NodeTrouble) {
 	return troubles
 }
 
-// strandedWithout names the nodes that might never check in again if that coordinator left.
-// Nothing is known of one that has been off for as long as the coordinators have run.
-func (v *view) strandedWithout(leaver string) (names []string) {
+// strandedWithout names the nodes that might never check in again if that coordinator left. Those that have been heard
+// lately are about to learn of another. Those that are off will not.
+func (v *view) strandedWithout(leaver string, knows func(name string) []string) (learning, off []string) {
 	for name, running := range v.eachNode {
 		if slices.ContainsFunc(v.Coordinators, func(c api.CoordinatorStatus) bool { return c.Name == name }) {
 			continue
 		}
 		report, found := v.lastReport(name)
-		if (running || found) && !slices.ContainsFunc(v.Coordinators, func(c api.CoordinatorStatus) bool {
-			return c.Name != leaver && c.Ready && slices.Contains(report.Coordinators, c.Address)
-		}) {
-			names = append(names, name)
+		running = running || found && report.AgeMs <= silentAfter.Milliseconds()
+		switch safe := slices.ContainsFunc(v.Coordinators, func(c api.CoordinatorStatus) bool {
+			return c.Name != leaver && c.Ready && slices.Contains(knows(name), c.Address)
+		}); {
+		case !safe && running:
+			learning = append(learning, name)
+		case !safe:
+			off = append(off, name)
 		}
 	}
-	return names
+	return learning, off
+}
+
+// refuseStranding keeps a coordinator until every node has saved the address of one that stays.
+func (v *view) refuseStranding(leaver string) error {
+	learning, off := v.strandedWithout(leaver, func(name string) []string {
+		if node, found := enrol.Nodes.Get(v.snapshot, name); found {
+			return node.Knows
+		}
+		return nil
+	})
+	switch {
+	case len(off) > 0:
+		return api.Refuse(api.CodeConflict, "without %s, these nodes, which are off, would know no working coordinator: %s. "+
+			"Start or remove them first, or use --force and replace them", leaver, some(off))
+	case len(learning) > 0:
+		return api.RetryLater(api.CodeUnavailable, time.Second, "waiting for "+some(learning)+" to hear from "+leaver+" of a coordinator that stays")
+	}
+	return nil
+}
+
+// lateLedger names the leader if the ledger's time is behind the date by most verifiers' clocks. Nothing is refused for that.
+func (v *view) lateLedger(ledgerTime, date time.Time) (troubles []api.NodeTrouble) {
+	for _, r := range v.Replicas {
+		if behind := date.Sub(ledgerTime); r.Leader && behind > catalog.MisdatedBy {
+			troubles = append(troubles, api.NodeTrouble{Node: r.Name, Problem: fmt.Sprintf(
+				"the ledger's time is %v behind most verifiers' clocks, so gates may find verdicts stale: set the clocks of the replicas, or of the verifiers",
+				behind.Round(time.Second))})
+		}
+	}
+	return troubles
 }

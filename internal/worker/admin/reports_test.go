@@ -2,6 +2,7 @@ package admin
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -17,10 +18,10 @@ func TestNodesThatAreSilentFailingOrAboutToBeStrandedAreNamed(t *testing.T) {
 		Verifiers:    []api.VerifierStatus{{Name: "failing", Up: true}, {Name: "cut off"}},
 	}, heard: []enrol.Heard{
 		{ForMs: 1e6, Reports: map[string]enrol.Report{
-			"old": {}, "well": {Coordinators: both[:1], AgeMs: 1e5}, "cut off": {Coordinators: both[:1], AgeMs: 1e5},
-			"failing": {Coordinators: both[:1], Failing: "the disk is full"},
+			"old": {}, "well": {AgeMs: 1e5}, "cut off": {AgeMs: 1e5},
+			"failing": {Failing: "the disk is full"},
 		}},
-		{ForMs: 1e6, Reports: map[string]enrol.Report{"new": {}, "well": {Coordinators: both}}},
+		{ForMs: 1e6, Reports: map[string]enrol.Report{"new": {}, "well": {}}},
 	}}
 	troubled := func() (names []string) {
 		for _, trouble := range v.troubles() {
@@ -29,7 +30,11 @@ func TestNodesThatAreSilentFailingOrAboutToBeStrandedAreNamed(t *testing.T) {
 		return names
 	}
 	assert.Equal(t, []string{"silent", "failing"}, troubled())
-	assert.Equal(t, []string{"silent", "failing", "cut off"}, v.strandedWithout("old"))
+	learning, off := v.strandedWithout("old", func(name string) []string {
+		return map[string][]string{"well": both, "cut off": both[:1], "failing": both[:1], "off": both[:1]}[name]
+	})
+	assert.Equal(t, []string{"silent", "failing"}, learning)
+	assert.Equal(t, []string{"off", "cut off"}, off)
 	v.heard[1].ForMs = 0
 	assert.Equal(t, []string{"failing"}, troubled(), "it may have reported to a coordinator that has just restarted")
 }
@@ -39,4 +44,13 @@ func TestTheLeaderIsNotSafeToStopWhileItsFollowersAreApart(t *testing.T) {
 	assert.Contains(t, v.ledgerHarm([]string{"l1"}), "hear each other")
 	assert.Empty(t, v.ledgerHarm([]string{"l2"}))
 	assert.Empty(t, v.ledgerHarm([]string{"l3"}))
+}
+
+func TestALedgerWhoseTimeIsBehindTheVerifiersIsNamed(t *testing.T) {
+	v, now := &view{Status: api.Status{Replicas: []api.ReplicaStatus{{Name: "l1"}, {Name: "l2", Leader: true}}}}, time.Now()
+	assert.Empty(t, v.lateLedger(now, now.Add(10*time.Second)))
+	assert.Empty(t, v.lateLedger(now, time.UnixMilli(0)), "too few verifiers are up to give a date")
+	if troubles := v.lateLedger(now, now.Add(time.Hour)); assert.Len(t, troubles, 1) {
+		assert.Contains(t, troubles[0].Problem, "1h0m0s behind")
+	}
 }

@@ -54,6 +54,7 @@ func (s *service) status(r *web.Request) (any, error) {
 		v.Coordinators[i].SafeToStop = v.coordinatorHarm([]string{v.Coordinators[i].Name}) == ""
 	}
 	v.Zones, v.ToRedo, v.Troubles = v.zones(), v.snapshot.ToRedo(), v.troubles()
+	v.Troubles = append(v.Troubles, v.lateLedger(s.Catalog.Now(), time.UnixMilli(s.Roster.DateMs()))...)
 	return v.Status, nil
 }
 
