@@ -15,7 +15,13 @@ Support could see only the last 100 verdicts, lists stopped at 500 names, and ea
 ## Focus and Back
 
 Restoring the focus by a selector after each refresh would lose selections and inner scrolling. So a refresh changes the nodes that are
-there, matching rows by key, and the last 20 views are kept whole for Back. A library for either would need a build step, which the page does not have.
+there, matching rows by key. A library for that would need a build step, which the page does not have.
+
+| What Back gets | Why, or why not |
+|---|---|
+| The last 20 views, kept whole | It was instant. But it showed erased subjects, another tenant's rows and lists that had stopped |
+| Those views, hidden until a refresh | Each view must still be sure to replace all that it holds, and a list must catch up from any distance |
+| **A new view, and only the reader's place** | Nothing old can show. It costs a call for each 50 rows, and the place is lost if its row is no longer among them |
 
 ## A list that stays true
 

@@ -41,8 +41,17 @@ type activity struct {
 	Regions []*regionActivity `json:"regions"`
 	// Missing names the coordinators that did not answer, whose checks are left out.
 	Missing []string `json:"missing"`
+	// Removed names those that have left the cluster, and taken their checks with them.
+	Removed []string `json:"removed"`
+	// Started are those that started after the first slot began. Any checks that they made before that are left out.
+	Started []start `json:"started"`
 	// Losses are those of status, in the regions that the key may know of.
 	Losses []api.Drop `json:"losses"`
+}
+
+type start struct {
+	Name string    `json:"name"`
+	At   time.Time `json:"at"`
 }
 
 // regionActivity counts one region's outcomes in the last recentSlots, and in those before.
@@ -82,24 +91,33 @@ func (s *service) activity(r *web.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), peerTimeout)
 	defer cancel()
 	coordinators := enrol.WithRole(s.Catalog.Snapshot(), identity.Coordinator)
-	rises, failures := make([][]rise, len(coordinators)), make([]error, len(coordinators))
+	shares, failures := make([]share, len(coordinators)), make([]error, len(coordinators))
 	var asking sync.WaitGroup
 	for i, node := range coordinators {
 		if node.Spec.Name == s.Identity.Name {
-			rises[i] = s.history.of(q)
+			shares[i] = s.history.of(q)
 		} else {
-			asking.Go(func() { failures[i] = s.peers.Post(ctx, node.Spec.Address, peerPath, q, &rises[i]) })
+			asking.Go(func() { failures[i] = s.peers.Post(ctx, node.Spec.Address, peerPath, q, &shares[i]) })
 		}
 	}
 	asking.Wait()
-	var missing []string
-	for i, err := range failures {
-		if err != nil {
-			rises[i], missing = nil, append(missing, coordinators[i].Spec.Name)
+	var (
+		rises   []rise
+		missing []string
+		started []start
+	)
+	for i, node := range coordinators {
+		if failures[i] != nil {
+			missing = append(missing, node.Spec.Name)
+			continue
+		}
+		rises = append(rises, shares[i].Rises...)
+		if startMs := s.Ledger.NowMs() - shares[i].UpMs; startMs > lastMs-keptSlots*slotMs {
+			started = append(started, start{node.Spec.Name, time.UnixMilli(startMs).UTC()})
 		}
 	}
-	answer := sum(slices.Concat(rises...), lastMs)
-	answer.Missing = missing
+	answer := sum(rises, lastMs)
+	answer.Missing, answer.Removed, answer.Started = missing, s.history.removed(coordinators), started
 	losses, err := s.Losses(r.Context())
 	answer.Losses = slices.DeleteFunc(losses, func(loss api.Drop) bool {
 		owner, _, own := strings.Cut(loss.Region, "/")
@@ -147,7 +165,7 @@ func sum(rises []rise, lastMs int64) activity {
 	}
 	a.Total.rankWaits()
 	for s, count := range reasons {
-		a.Reasons = append(a.Reasons, rise{s, lastMs, count})
+		a.Reasons = append(a.Reasons, rise{series: s, EndMs: lastMs, Count: count})
 	}
 	slices.SortFunc(a.Reasons, func(a, b rise) int { return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Reason, b.Reason)) })
 	return a

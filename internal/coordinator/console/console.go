@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -60,8 +61,8 @@ type service struct {
 
 // Mount adds the page and the routes about health, and keeps the history of checks until ctx ends.
 func Mount(ctx context.Context, rt *web.Router, config Config) {
-	s := &service{Config: config, peers: enrol.NewCaller(config.Identity), history: new(history)}
-	go s.history.keep(ctx, config.Metrics, config.Ledger.NowMs)
+	s := &service{Config: config, peers: enrol.NewCaller(config.Identity), history: &history{started: time.Now(), listed: map[string]int64{}}}
+	go s.history.keep(ctx, config)
 
 	rt.Stream("GET /console/{file...}", web.Public, serveFile)
 	rt.JSON("GET /v1/console/key", web.LastKnownKey, s.key)

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/http"
 	"os"
@@ -168,4 +169,56 @@ func TestTheConsoleAndThePicturesOnARealCluster(t *testing.T) {
 			run(t, 2, "coverage", "US-CO", flag)
 		}
 	})
+}
+
+func TestTheOverviewKeepsRegionsApartAndOwnsUpToARestart(t *testing.T) {
+	lab := labtest.Start(t, sandbox.Config{Tenants: []string{sandbox.Tenant, "other"}, Coordinators: 2})
+	own, other := lab.As(lab.APIKeys[sandbox.Tenant]), lab.As(lab.APIKeys["other"])
+	_, err := other.PutRegion(t.Context(), "US-CO", []byte(`{"type":"Polygon","coordinates":[[[10,50],[12,50],[12,52],[10,52],[10,50]]]}`), api.RegionOptions{})
+	require.NoError(t, err)
+	look := func(c *assert.CollectT, as *client.Client) (regions []string, starts map[string]time.Time) {
+		var activity struct {
+			Regions []struct {
+				Name string `json:"name"`
+			} `json:"regions"`
+			Started []struct {
+				Name string    `json:"name"`
+				At   time.Time `json:"at"`
+			} `json:"started"`
+		}
+		require.NoError(c, as.Do(t.Context(), http.MethodGet, "/v1/console/activity", nil, &activity))
+		for _, region := range activity.Regions {
+			regions = append(regions, region.Name)
+		}
+		starts = map[string]time.Time{}
+		for _, start := range activity.Started {
+			starts[start.Name] = start.At
+		}
+		return regions, starts
+	}
+
+	var savedAt time.Time
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		ask := api.Ask{Region: "US-CO", Subject: rand.Text(), SubjectKey: "ed25519:11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"}
+		brief, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		_, _ = other.Challenge(brief, ask) // No verifiers surround its region, and refusals are counted too.
+		issued, err := own.Challenge(t.Context(), ask)
+		require.NoError(c, err)
+		verdict, err := own.Submit(t.Context(), api.Submission{Token: issued.Token})
+		require.NoError(c, err)
+		savedAt = verdict.SavedAt
+		for as, want := range map[*client.Client][]string{lab.Admin().Client: {"US-CO", "other/US-CO"}, own: {"US-CO"}, other: {"US-CO"}} {
+			regions, _ := look(c, as)
+			assert.Equal(c, want, regions)
+		}
+	}, time.Minute, 200*time.Millisecond)
+
+	require.NoError(t, lab.Restart("coordinator-2"))
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, starts := look(c, own)
+		require.Len(c, starts, 2)
+		assert.True(c, starts["coordinator-1"].Before(starts["coordinator-2"]))
+		assert.WithinRange(c, starts["coordinator-2"], savedAt.Add(-time.Second), savedAt.Add(time.Minute))
+	}, time.Minute, 200*time.Millisecond)
 }

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -11,6 +12,9 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/enrol"
+	"regioncheck/internal/pki/identity"
 )
 
 const (
@@ -40,28 +44,40 @@ type rise struct {
 	series
 	EndMs int64  `json:"end_ms"`
 	Count uint64 `json:"count"`
+	// own says that the region was the tenant's own, and not the shared one of that name.
+	own bool
 }
 
 // history is what this coordinator has done lately. It comes from the metrics that are kept anyway,
 // so a check does nothing for it.
 type history struct {
+	started time.Time
+
 	mu     sync.Mutex
 	totals map[series]uint64
 	rises  []rise // in order of time
+	// listed has the end of the last slot in which each coordinator was in the cluster.
+	listed map[string]int64
 }
 
 // keep ends a slot whenever the ledger's time passes a multiple of slotMs, as every coordinator does.
-func (h *history) keep(ctx context.Context, metrics prometheus.Gatherer, nowMs func() int64) {
+func (h *history) keep(ctx context.Context, config Config) {
+	nowMs := config.Ledger.NowMs
 	for {
 		endMs := (nowMs()/slotMs + 1) * slotMs
 		if sleep.For(ctx, time.Duration(min(endMs-nowMs(), slotMs))*time.Millisecond) != nil {
 			return
 		}
-		h.note(endMs, totalsOf(metrics))
+		snapshot := config.Catalog.Snapshot()
+		h.note(endMs, totalsOf(config.Metrics), func(s series) bool {
+			_, own := catalog.Regions.Get(snapshot, catalog.RegionID(s.Tenant, s.Region))
+			return own
+		})
+		h.noteListed(endMs, enrol.WithRole(snapshot, identity.Coordinator))
 	}
 }
 
-func (h *history) note(endMs int64, totals map[series]uint64) {
+func (h *history) note(endMs int64, totals map[series]uint64, ownRegion func(series) bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.rises = slices.DeleteFunc(h.rises, func(r rise) bool {
@@ -69,26 +85,57 @@ func (h *history) note(endMs int64, totals map[series]uint64) {
 	})
 	for s, total := range totals {
 		if total > h.totals[s] {
-			h.rises = append(h.rises, rise{s, endMs, total - h.totals[s]})
+			h.rises = append(h.rises, rise{s, endMs, total - h.totals[s], ownRegion(s)})
 		}
 	}
 	h.totals = totals
 }
 
+func (h *history) noteListed(endMs int64, coordinators []*enrol.Node) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	maps.DeleteFunc(h.listed, func(_ string, lastMs int64) bool { return lastMs < endMs-keptSlots*slotMs })
+	for _, node := range coordinators {
+		h.listed[node.Spec.Name] = endMs
+	}
+}
+
+// removed names the coordinators that were in the cluster during the history, and are not among these.
+func (h *history) removed(coordinators []*enrol.Node) []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.listed)), func(name string) bool {
+		return slices.ContainsFunc(coordinators, func(node *enrol.Node) bool { return node.Spec.Name == name })
+	})
+}
+
+// A share is one coordinator's part of the activity.
+type share struct {
+	Rises []rise `json:"rises"`
+	// UpMs is how long it has run. What it did before that is lost.
+	UpMs int64 `json:"up_ms"`
+}
+
 // of returns one tenant's rises or, with no tenant, the sum of all, and the waits if they are wanted.
-func (h *history) of(q question) (rises []rise) {
+// In the sum of all, a tenant's own region is TENANT/NAME.
+func (h *history) of(q question) share {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	sums := map[rise]uint64{}
 	for _, r := range h.rises {
 		if r.WaitMs > 0 && q.Waits || r.WaitMs == 0 && (q.Tenant == "" || q.Tenant == r.Tenant) {
+			if r.own && q.Tenant == "" {
+				r.Region = catalog.RegionID(r.Tenant, r.Region)
+			}
 			sums[rise{series: series{Region: r.Region, Outcome: r.Outcome, Reason: r.Reason, WaitMs: r.WaitMs}, EndMs: r.EndMs}] += r.Count
 		}
 	}
+	answer := share{UpMs: time.Since(h.started).Milliseconds()}
 	for r, sum := range sums {
-		rises = append(rises, rise{r.series, r.EndMs, sum})
+		r.Count = sum
+		answer.Rises = append(answer.Rises, r)
 	}
-	return rises
+	return answer
 }
 
 func totalsOf(metrics prometheus.Gatherer) map[series]uint64 {

@@ -72,6 +72,7 @@ for (const [engine, browser] of Object.entries({ Chromium: await launch(), Firef
 
     for (let n = 0; n < 110; n++) await saveVerdict("flood", `flood-${engine}-${n}`);
     await page.getByText("There may be newer ones.").waitFor();
+    await page.locator(".stale table").waitFor();
     await page.getByRole("button", { name: "Show the newest" }).click();
     await cell(page, `flood-${engine}-109`).waitFor();
   });

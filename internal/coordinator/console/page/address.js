@@ -32,3 +32,32 @@ export function remember(key, value) {
   query.set(key, value);
   history.replaceState(history.state, "", hashOf(name, detail, query));
 }
+
+/**
+ * What the console has noted in this step of the history, if it has shown it.
+ * @param {{ state: { user: string, step: string } | null }} of
+ */
+function noted(of = history) {
+  return of.state;
+}
+
+/** Marks this step of the history as belonging to whoever is signed in, and returns its id. */
+export function claimStep() {
+  const [user, step] = [sessionStorage.getItem("user") ?? crypto.randomUUID(), noted()?.step ?? crypto.randomUUID()];
+  sessionStorage.setItem("user", user);
+  history.replaceState({ user, step }, "");
+  return step;
+}
+
+/** Empties the address of a step that belongs to an earlier sign-in, since its search may name a subject. */
+export function forgetOthersStep() {
+  if (noted() && noted()?.user !== sessionStorage.getItem("user")) history.replaceState(null, "", location.pathname);
+}
+
+/**
+ * How many rows of a list the address asks for.
+ * @param {number} least
+ */
+export function rowsWanted(least) {
+  return Math.max(least, parseInt(address().query.get("rows") ?? "") || 0);
+}

@@ -6,7 +6,7 @@ import { causeOf, health } from "./verifiers.js";
 
 /** @type {Partial<Record<string, string>>} */
 const refusals = {
-  no_coverage: "too few of the verifiers there are in service",
+  no_coverage: "no set of verifiers can confirm anybody there",
   overloaded: "the service or the verifiers there are full",
   unavailable: "the service is not ready",
   subject_limit: "one subject asks too often",
@@ -52,7 +52,7 @@ export function trouble({ recent, earlier }) {
 }
 
 /** @param {Activity} activity */
-export function activityAlerts({ regions, missing, losses }) {
+export function activityAlerts({ regions, missing, removed, losses }) {
   const refused = Map.groupBy(regions.filter((r) => trouble(r) === "refused"), (r) => commonest(r.reasons));
   const fallen = regions.filter((r) => trouble(r) === "fallen").map((r) => `${r.name} (${percent(r.earlier)} to ${percent(r.recent)})`);
   const none = regions.filter((r) => trouble(r) === "none").map((r) => r.name);
@@ -63,6 +63,7 @@ export function activityAlerts({ regions, missing, losses }) {
     ...Array.from(refused, ([code, where]) => `Asks for ${listOf(where.map((r) => r.name))} are being refused: ${refusals[code] ?? words(code)}.`),
     fallen.length ? `Fewer checks are confirmed than a minute ago in ${listOf(fallen)}.` : [],
     missing.length ? `These figures lack the checks of ${listOf(missing)}: no answer.` : [],
+    removed.length ? `These figures lack the checks of ${listOf(removed)}: removed from the cluster.` : [],
   ].flat();
 }
 

@@ -1,7 +1,7 @@
 // The page's building blocks. Every string becomes a text node or an attribute, and never markup.
 
 /** @import { Tone } from "./types.js" */
-import { address, remember } from "./address.js";
+import { remember, rowsWanted } from "./address.js";
 
 /** @typedef {Node | string} Child */
 
@@ -185,9 +185,10 @@ export function table(headings, items, row, empty) {
  */
 export function pager(changed) {
   const [pageSize, said, button] = [100, el("span"), el("button", {}, "Show more")];
-  let shown = pageSize;
+  let shown = rowsWanted(pageSize);
   button.addEventListener("click", () => {
     shown += pageSize;
+    remember("rows", String(shown));
     changed();
   });
   return {
@@ -199,25 +200,6 @@ export function pager(changed) {
       return items.slice(0, shown);
     },
   };
-}
-
-/**
- * A search box that is kept in the address, and a test of whether some texts hold every word that is typed in it.
- * @param {string} label
- * @param {string} name Its name in the address.
- * @param {() => unknown} changed
- */
-export function search(label, name, changed) {
-  const input = el("input", { type: "search", placeholder: label, "aria-label": label, value: address().query.get(name) ?? "" });
-  input.addEventListener("input", () => {
-    remember(name, input.value);
-    changed();
-  });
-  const finds = (/** @type {string[]} */ ...texts) => {
-    const all = texts.join(" ").toLowerCase();
-    return input.value.toLowerCase().split(/\s+/).every((word) => all.includes(word));
-  };
-  return { input, finds };
 }
 
 /**

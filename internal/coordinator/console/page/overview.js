@@ -2,7 +2,7 @@
 /** @import { Session } from "./session.js" */
 import { activityAlerts, commonest, percent, statusAlerts, total, trouble } from "./alerts.js";
 import { columns } from "./chart.js";
-import { badge, bar, card, count, duration, el, fill, legend, named, table, tile, warning, widthOf, words } from "./dom.js";
+import { badge, bar, card, count, duration, el, fill, legend, listOf, moment, named, note, table, tile, warning, widthOf, words } from "./dom.js";
 import { PlaceMap } from "./map.js";
 import { outcomeTones } from "./verdicts.js";
 import { healthTones, markOf } from "./verifiers.js";
@@ -14,18 +14,25 @@ const outcomes = Object.entries(tones);
 const recentSlots = 3;
 
 /** @param {Activity} activity */
-function activityTiles({ slots, slot_ms, total: all }) {
+function activityTiles({ slots, slot_ms, total: all, missing, removed, started }) {
+  const some = (/** @type {number} */ n) => (missing.length + removed.length + started.length ? `at least ${count(n)}` : count(n));
   /** @type {Counts} */
   const now = Object.fromEntries(outcomes.map(([name]) => [name, slots.slice(-recentSlots).reduce((n, slot) => n + (slot.outcomes[name] ?? 0), 0)]));
   const verdicts = (/** @type {Counts} */ counts) => total(counts) - (counts.refused ?? 0);
   const [seconds, period] = [(recentSlots * slot_ms) / 1000, `in ${(slots.length * slot_ms) / 60_000} min`];
   const tone = now.refused ? (verdicts(now) ? "unsure" : "bad") : "";
   return [
-    tile("Verdicts a second", count(verdicts(now) / seconds), `${count(verdicts(all.outcomes))} ${period}`),
+    tile("Verdicts a second", count(verdicts(now) / seconds), `${some(verdicts(all.outcomes))} ${period}`),
     tile(`Asks confirmed, in ${seconds} s`, percent(now, ["CONFIRMED"]), `${percent(all.outcomes, ["CONFIRMED"])} ${period}`, tone),
-    ...(all.outcomes.waived ? [tile(`With a waiver, in ${seconds} s`, percent(now, ["waived"]), `${count(all.outcomes.waived)} ${period}`, "accent")] : []),
-    tile(`Asks refused, in ${seconds} s`, count(now.refused ?? 0), `${count(all.outcomes.refused ?? 0)} ${period}`, tone),
+    ...(all.outcomes.waived ? [tile(`With a waiver, in ${seconds} s`, percent(now, ["waived"]), `${some(all.outcomes.waived)} ${period}`, "accent")] : []),
+    tile(`Asks refused, in ${seconds} s`, count(now.refused ?? 0), `${some(all.outcomes.refused ?? 0)} ${period}`, tone),
   ];
+}
+
+/** @param {Activity} activity */
+function startNotes({ started }) {
+  const starts = started.map(({ name, at }) => `${name} started at ${moment(at).slice(11)} UTC`);
+  return starts.length ? [note(`These figures lack any checks that a coordinator made before its start: ${listOf(starts)}.`)] : [];
 }
 
 /**
@@ -33,8 +40,8 @@ function activityTiles({ slots, slot_ms, total: all }) {
  * @param {Slot} total
  */
 function clusterTiles(status, { p50_ms, p99_ms }) {
-  const working = (/** @type {string} */ label, /** @type {boolean[]} */ all, /** @type {string} */ note) =>
-    tile(label, `${all.filter(Boolean).length} of ${all.length}`, note, all.every(Boolean) ? "good" : "unsure");
+  const working = (/** @type {string} */ label, /** @type {boolean[]} */ all, /** @type {string} */ state) =>
+    tile(label, `${all.filter(Boolean).length} of ${all.length}`, state, all.every(Boolean) ? "good" : "unsure");
   return [
     tile("Wait for a verdict, p99", p99_ms ? `≤ ${duration(p99_ms)}` : "–", p50_ms ? `median ≤ ${duration(p50_ms)}` : "no submissions"),
     working("Verifiers", status.verifiers.map((v) => v.in_service), "in service"),
@@ -127,7 +134,7 @@ export function overviewView(session) {
       ]);
       /** @type {(slot: Slot) => [Tone, number][]} */
       const rateParts = (slot) => outcomes.map(([name, tone]) => [tone, (1000 * (slot.outcomes[name] ?? 0)) / activity.slot_ms]);
-      fill(warnings, ...[...(status ? statusAlerts(status) : []), ...activityAlerts(activity)].map(warning));
+      fill(warnings, ...[...(status ? statusAlerts(status) : []), ...activityAlerts(activity)].map(warning), ...startNotes(activity));
       fill(tiles, ...activityTiles(activity), ...(status ? clusterTiles(status, activity.total) : []));
       fill(rates, columns("Checks a second", [widthOf(rates), operator ? 190 : 320], activity.slots, rateParts, count));
       fill(regions, regionTable(session, activity));

@@ -1,8 +1,9 @@
 /** @import { Fleet, Server, Site, Tone, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
 import { address, remember } from "./address.js";
-import { badge, bar, card, count, el, fill, legend, moment, named, pager, search, select, table, tile, warning, words } from "./dom.js";
+import { badge, bar, card, count, el, fill, legend, moment, named, pager, select, table, tile, warning, words } from "./dom.js";
 import { PlaceMap } from "./map.js";
+import { search } from "./search.js";
 
 /** @type {[string, Tone, string][]} */
 const states = [
@@ -97,7 +98,7 @@ export function serversView(session, chosenSite) {
 
   function showServers() {
     const fits = (/** @type {Server} */ s) => (shown.value ? [s.state, "all", s.flagged && "flagged"].includes(shown.value) : s.state !== "confirmed" || s.flagged);
-    const matches = servers.filter((s) => serverSearch.finds(s.name, s.site, s.region, s.state, s.flagged ? "flagged" : "", words(s.cause ?? ""), why(s)));
+    const matches = serverSearch.filter(servers, (s) => [s.name, s.site, s.state, s.flagged ? "flagged" : "", words(s.cause ?? ""), why(s)], (s) => s.region);
     const found = matches.filter(fits);
     const none = matches.length ? `None in that state. Choose "all" to see the ${count(matches.length)} in others.` : "No server was found.";
     fill(serverList, table(["Server", "Site", "Region", "State", "Last verdict, UTC", "~Why"], more.first(found), serverRow, none));
@@ -105,7 +106,7 @@ export function serversView(session, chosenSite) {
 
   /** @returns {Promise<void>} */
   function showSites() {
-    const found = sites.filter((site) => siteSearch.finds(site.site, site.region)).sort((a, b) => b.flagged - a.flagged);
+    const found = siteSearch.filter(sites, (s) => [s.site], (s) => s.region).sort((a, b) => b.flagged - a.flagged);
     fill(siteList, table(["Site", "", "#Servers", "#Flagged"], found, siteRow, "No site was found."));
     const marks = found.flatMap(({ site, region, position, states: counts }) =>
       states.map(([state, tone]) => ({ label: `${site} (${region})`, position, tone, count: counts[state] ?? 0 })),

@@ -17,13 +17,27 @@ export class Refusal extends Error {
 export class Session {
   #secret;
   /** @type {Key} */
-  key = { scopes: [], tenants: [] };
+  key = { scopes: [], tenants: [], cut_off: false };
   /** The key's tenant, or the one that an admin key acts for. */
   tenant = "";
 
-  /** @param {string} secret */
-  constructor(secret) {
+  /**
+   * @param {string} secret
+   * @param {AbortSignal} signal Ends the session, and its calls.
+   */
+  constructor(secret, signal) {
     this.#secret = secret;
+    this.signal = signal;
+  }
+
+  /**
+   * Each view has a session of its own, so its tenant never changes and its calls end when it is left.
+   * @param {string} tenant Only an admin key can choose one.
+   * @param {AbortSignal} left
+   */
+  forView(tenant, left) {
+    const session = new Session(this.#secret, AbortSignal.any([this.signal, left]));
+    return Object.assign(session, { key: this.key, tenant: this.allows("admin") ? tenant : this.tenant });
   }
 
   /** Finds out what the key may do. */
@@ -58,11 +72,17 @@ export class Session {
     if (this.tenant) headers.set("Regioncheck-Tenant", this.tenant);
     if (body) headers.set("Content-Type", "application/json");
     const method = body === undefined ? "GET" : "POST";
-    const response = await fetch(`../v1/${path}`, { method, headers, body, signal: AbortSignal.timeout(12_000) });
-    if (response.ok) return response.json();
-    // A load balancer's answer may not be JSON.
-    const problem = await /** @type {Promise<{ detail?: string }>} */ (response.json()).catch(() => undefined);
-    throw new Refusal(response.status, problem?.detail ?? `the answer was HTTP ${response.status}`);
+    const late = new AbortController();
+    const timer = setTimeout(() => late.abort(new Error("no answer in time")), 12_000);
+    try {
+      const response = await fetch(`../v1/${path}`, { method, headers, body, signal: AbortSignal.any([this.signal, late.signal]) });
+      if (response.ok) return await /** @type {Promise<unknown>} */ (response.json());
+      // A load balancer's answer may not be JSON.
+      const problem = await /** @type {Promise<{ detail?: string }>} */ (response.json()).catch(() => undefined);
+      throw new Refusal(response.status, problem?.detail ?? `the answer was HTTP ${response.status}`);
+    } finally {
+      clearTimeout(timer);
+    }
   }
 }
 

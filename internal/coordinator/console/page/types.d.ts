@@ -10,6 +10,7 @@ export interface Key {
   scopes: string[];
   label?: string;
   tenants: string[];
+  cut_off: boolean;
 }
 
 export interface Verifier {
@@ -55,6 +56,8 @@ export interface Activity {
   reasons: { outcome: string; reason: string; count: number }[];
   regions: { name: string; recent: Counts; earlier: Counts; reasons: Counts }[];
   missing: string[];
+  removed: string[];
+  started: { name: string; at: string }[];
   losses: { region: string; before: number; after: number }[];
 }
 

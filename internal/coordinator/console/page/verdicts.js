@@ -1,6 +1,6 @@
 /** @import { Found, Removal, Tone, Verdict, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
-import { address } from "./address.js";
+import { address, remember, rowsWanted } from "./address.js";
 import { badge, card, count, el, fill, moment, named, quoted, select, table, words } from "./dom.js";
 import { explain } from "./session.js";
 
@@ -86,8 +86,8 @@ export function searchView(session) {
   const newest = el("button", { hidden: "" }, "Show the newest");
   /** @type {Found} */
   let found = { verdicts: [] };
-  /** `pages` counts the calls that the search has taken, and `behind` says that newer verdicts may be missing from it. */
-  let [pages, behind] = [0, false];
+  /** `pages` counts the calls that the search has taken, and `behind` says that newer verdicts may be missing from it, and `overtaken` that some are. */
+  let [pages, behind, overtaken] = [0, false, false];
   /** One thing at a time reads or changes the list. */
   let turn = Promise.resolve();
   const inTurn = (/** @type {() => Promise<void>} */ work) => (turn = turn.then(work, work));
@@ -109,6 +109,7 @@ export function searchView(session) {
     const extent = found.older ? `, back to ${moment(found.reached)}` : behind ? "" : " in all";
     said.textContent = `${count(found.verdicts.length)} found${extent}.${behind ? " There may be newer ones." : ""}`;
     [older.disabled, newest.hidden] = [!found.older, !behind];
+    list.classList.toggle("stale", overtaken);
   }
 
   /**
@@ -121,16 +122,21 @@ export function searchView(session) {
     return page.verdicts.length === limit ? { ...page, reached: page.verdicts.at(-1)?.saved_at } : page;
   }
 
-  /** @param {Found} before What is already known, or nothing to start from the newest. */
-  async function readOn(before) {
-    const [goal, giveUp] = [before.verdicts.length + pageSize, Date.now() + searchMs];
+  /**
+   * @param {Found} before What is already known, or nothing to start from the newest.
+   * @param {number} goal How many rows are wanted in all. The address keeps it, so Back and a reload read as far.
+   */
+  async function readOn(before, goal = before.verdicts.length + pageSize) {
+    const giveUp = Date.now() + searchMs;
+    session.signal.throwIfAborted();
+    remember("rows", goal > pageSize ? String(goal) : "");
     do {
-      const page = await read(before.older ?? "0", goal - before.verdicts.length);
-      if (!before.older) [pages, behind] = [0, false];
+      const page = await read(before.older ?? "0", Math.min(pageSize, goal - before.verdicts.length));
+      if (!before.older) [pages, behind, overtaken] = [0, false, false];
       found = before = { ...page, verdicts: [...before.verdicts, ...page.verdicts] };
       pages++;
       show();
-    } while (found.older && found.verdicts.length < goal && Date.now() < giveUp && list.isConnected);
+    } while (found.older && found.verdicts.length < goal && Date.now() < giveUp);
   }
 
   /** Takes erased subjects and expired verdicts out of the rows. */
@@ -160,6 +166,7 @@ export function searchView(session) {
     if (!page.older || (pages === 1 && !beingRead)) found = page;
     else if (newer >= 0 && known.size < mostRows) found.verdicts.unshift(...page.verdicts.slice(0, newer));
     else behind = true;
+    overtaken = behind && page.verdicts.length > 0 && newer !== 0;
     show();
   }
 
@@ -173,6 +180,6 @@ export function searchView(session) {
   return {
     nodes: [card("Verdicts", newest, form, list, el("footer", {}, said, older))],
     everyMs: 10_000,
-    refresh: () => inTurn(() => (pages === 0 ? readOn({ verdicts: [] }) : dropRemoved().then(addNewer))),
+    refresh: () => inTurn(() => (pages === 0 ? readOn({ verdicts: [] }, Math.min(rowsWanted(pageSize), mostRows)) : dropRemoved().then(addNewer))),
   };
 }

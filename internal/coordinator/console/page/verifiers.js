@@ -1,7 +1,8 @@
 /** @import { Mark, Status, Tone, Verifier, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
-import { badge, bar, card, el, fill, legend, named, search, table, words } from "./dom.js";
+import { badge, bar, card, el, fill, legend, named, table, words } from "./dom.js";
 import { PlaceMap } from "./map.js";
+import { search } from "./search.js";
 
 /** @type {Record<"in service" | "probation" | "draining" | "set aside" | "unreachable" | "down", Tone>} */
 export const healthTones = { "in service": "good", probation: "accent", draining: "idle", "set aside": "unsure", unreachable: "bad", down: "bad" };
@@ -36,12 +37,12 @@ export function markOf(verifier) {
 export function verifiersView(session) {
   const map = new PlaceMap(session);
   const list = el("div", { class: "scroll" });
-  const { input, finds } = search("Find a verifier, metro or state", "find", show);
+  const { input, filter } = search("Find a verifier, metro or state", "find", show);
   /** @type {Verifier[]} */
   let verifiers = [];
 
   function show() {
-    const found = verifiers.filter((v) => finds(v.name, v.metro, health(v)));
+    const found = filter(verifiers, (v) => [v.name, v.metro, health(v)]);
     /** @type {(v: Verifier) => [string, ...(Node | string)[]]} */
     const cells = (v) => [
       v.name,
