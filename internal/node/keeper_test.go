@@ -110,9 +110,9 @@ func TestANodeSavesTheClustersDateOnceADay(t *testing.T) {
 	require.NoError(t, err)
 	cluster := enrol.Cluster{Authorities: string(identity.EncodeCertificates(id.Trusted()...))}
 	k := newKeeper(t.TempDir(), id, credentials.State{Cluster: cluster}, slog.New(slog.DiscardHandler))
-	for _, step := range [][2]time.Duration{{1, 0}, {25, 25}, {30, 25}, {9000, 9000}, {50, 50}} {
-		require.NoError(t, k.act(t.Context(), nil, enrol.News{Cluster: cluster, Date: id.Issued().Add(step[0] * time.Hour)}))
-		require.Equal(t, step[1]*time.Hour, k.savedDate().Sub(id.Issued()))
+	for _, step := range [][2]int{{1, 0}, {25, 25}, {30, 25}, {9000, 9000}, {50, 50}} {
+		require.NoError(t, k.act(t.Context(), nil, enrol.News{Cluster: cluster, Date: id.Issued().Add(time.Duration(step[0]) * time.Hour)}))
+		require.Equal(t, time.Duration(step[1])*time.Hour, k.savedDate().Sub(id.Issued()))
 	}
 }
 
