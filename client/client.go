@@ -24,6 +24,9 @@ import (
 // callTimeout is one coordinator's time for a call that is not part of a check.
 const callTimeout = 15 * time.Second
 
+// slowestByte is how long a byte of a request may take to arrive, which is 64 kbit/s.
+const slowestByte = 125 * time.Microsecond
+
 // Config says how to reach a cluster.
 type Config struct {
 	// URLs are the coordinators', such as https://c1.example.com:8443.
@@ -132,12 +135,13 @@ func get[T any](ctx context.Context, c *Client, wait time.Duration, path string)
 	return out, nil
 }
 
-// call gives each coordinator that it tries at most timeout.
+// call gives each coordinator that it tries at most timeout, and the time that a slow link needs for the body.
 func (c *Client) call(ctx context.Context, timeout time.Duration, method, path string, in, out any) error {
 	body, err := encode(in)
 	if err != nil {
 		return err
 	}
+	timeout = max(timeout, min(timeout+time.Duration(len(body))*slowestByte, uploadTimeout))
 	return c.send(ctx, false, request{method: method, url: path, header: c.headerFor(ctx, method), body: body, out: out, timeout: timeout})
 }
 

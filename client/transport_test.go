@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/x509"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -59,4 +60,14 @@ func TestProofsAreAskedForInURLsThatAProxyTakes(t *testing.T) {
 	proofs, err := c.Inclusions(t.Context(), 1, seqs)
 	require.NoError(t, err)
 	assert.Len(t, proofs, len(seqs))
+}
+
+func TestALongBodyHasTimeToArrive(t *testing.T) {
+	const timeout = 100 * time.Millisecond
+	c := clientOf(t, func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(10 * timeout)
+		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = w.Write([]byte("{}"))
+	})
+	require.NoError(t, c.call(t.Context(), timeout, http.MethodPost, "/v1/fleet/csv", make([]byte, 1<<20), nil))
 }
