@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"regioncheck/api"
 	"regioncheck/client"
@@ -22,13 +23,26 @@ const incomplete = "An extract cannot prove that it is complete: only an export 
 var selectors = []string{"subject", "region", "context", "from", "to"}
 
 // refuseEmptySelectors keeps a variable that was not set from selecting everybody's verdicts.
-func refuseEmptySelectors(cmd *cobra.Command, _ []string) error {
-	for _, name := range append([]string{"challenge"}, selectors...) {
-		if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && strings.TrimSpace(flag.Value.String()) == "" {
-			return usageErrorf("--%s is empty: give it a value, or leave it out", name)
+var refuseEmptySelectors = refuseEmpty(append([]string{"challenge"}, selectors...)...)
+
+// refuseEmpty returns a command's check that none of these flags was given with nothing in it.
+func refuseEmpty(names ...string) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, _ []string) error {
+		for _, name := range names {
+			flag := cmd.Flags().Lookup(name)
+			if flag == nil || !flag.Changed {
+				continue
+			}
+			value := flag.Value.String()
+			if list, ok := flag.Value.(pflag.SliceValue); ok {
+				value = strings.Join(list.GetSlice(), "")
+			}
+			if strings.TrimSpace(value) == "" {
+				return usageErrorf("--%s is empty: give it a value, or leave it out", name)
+			}
 		}
+		return nil
 	}
-	return nil
 }
 
 func selection(q api.AuditQuery, challenge string) evidence.Selection {

@@ -22,6 +22,16 @@ func TestAnEmptySelectorIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnUnsetVariableDropsNoPartOfACheckOrAnEdit(t *testing.T) {
+	for command, flags := range map[string]string{"check US": "--commitment --context --expect-address --key", "fleet change db": "--country --site --key --data"} {
+		for flag := range strings.FieldsSeq(flags) {
+			var stderr strings.Builder
+			assert.Equal(t, exitUsage, Run(t.Context(), append(strings.Fields(command), flag, ""), nil, io.Discard, &stderr))
+			assert.Contains(t, stderr.String(), flag+" is empty")
+		}
+	}
+}
+
 func TestAnExtractReplacesNoFileThatWasMadeMeanwhile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history.jsonl")
 	require.ErrorContains(t, intoNewFile(path, func(io.Writer) error { return os.WriteFile(path, []byte("another run's"), 0o600) }), "exists")
