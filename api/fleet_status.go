@@ -131,10 +131,12 @@ type ServerReport struct {
 	// Enrolment tells a server's records apart.
 	Enrolment string `json:"enrolment"`
 	// From and To are the part of the period in which it was so enrolled.
-	From         time.Time `json:"from"`
-	To           time.Time `json:"to"`
-	Checks       int       `json:"checks"`
-	Confirmed    int       `json:"confirmed"`
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+	// Checks are those that a statement counts: no follow-ups, and none whose commitment or border had been replaced.
+	Checks    int `json:"checks"`
+	Confirmed int `json:"confirmed"`
+	// Rejected counts every REJECTED, also those that are not among the checks.
 	Rejected     int       `json:"rejected"`
 	Inconclusive int       `json:"inconclusive"`
 	FirstCheck   time.Time `json:"first_check,omitzero"`

@@ -2948,9 +2948,11 @@ components:
           type: string
           format: date-time
         to: {type: string, format: date-time}
-        checks: {type: integer}
+        checks:
+          description: 'Those that a statement counts: no follow-ups, and none whose commitment or border had been replaced.'
+          type: integer
         confirmed: {type: integer}
-        rejected: {type: integer}
+        rejected: {type: integer, description: 'Counts every REJECTED, also those that are not among the checks.'}
         inconclusive: {type: integer}
         first_check: {type: string, format: date-time}
         last_check: {type: string, format: date-time}

@@ -15,7 +15,6 @@ Those that users can meet are in [the known issues](../../README.md#known-issues
 | A finding about a verifier that never returns is passed on for ever | Nothing ages findings. | The same |
 | A hung credentials disk stops a coordinator's verdicts, and a full one its start | Its mark is synced before a verdict leaves, with no time limit. | A reviewer of the ledger's fixes |
 | A locked bucket gains 8,640 versions of `holder.json` a day, and a damaged one blocks `take-archive` | The leader rewrites and lists it every 10 s. | A reviewer of the backup fixes |
-| Clean slots under a host's own commitment lower its score of slow answers | The score belongs to the name. The statement lists the swaps. | A reviewer of the fixes to watched servers |
 | A restore that applies a server's erasure counts its redacted verdicts as none | Not looked into. | The developer of those fixes |
 | With two of five verifiers' clocks behind and two others stopped, asks get retry-later and not `verifiers_down` | Seen once on a cluster. Not looked into. | An independent tester of the core |
 | `status` stays unhealthy for 40 s after a purge that follows a change of `--window` | Seen once in six runs, on a crowded machine. Not known. | A reviewer of the backup fixes |

@@ -16,13 +16,6 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
-const (
-	// removedKeptMs is how long a removed server's memory is kept, in case its name is enrolled again.
-	removedKeptMs = dayMs
-	// mostMemories bounds the memories of a tenant that keeps removing servers and adding others.
-	mostMemories = 2 * api.MaxServers
-)
-
 // carried is the part of a server's memory that edits write.
 type carried struct {
 	// AwaitedMs is set until the first check of a new enrolment. Silence is counted from then, and not from the edit.
@@ -61,12 +54,16 @@ func (m *memory) reenrol(old, next *server, down downtime, nowMs int64) {
 	moved := geo.DistanceKm(geo.Point(site), geo.Point(next.Position)) > api.SiteErrorKm
 
 	// The time for which it was removed is a gap in statements, and not silence.
-	m.AwaitedMs = m.heardMs(old) + nowMs - cmp.Or(m.RemovedMs, nowMs)
+	awayMs := nowMs - cmp.Or(m.RemovedMs, nowMs)
+	m.AwaitedMs = m.heardMs(old) + awayMs
 	m.RemovedMs, m.SettledMs, m.Site = 0, nowMs, &site
 	m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs = 0, false, 0
 	m.Spoiled, m.Disputed = false, false
 	// A statement can cite a verdict only for the enrolment that it was made under.
 	m.Challenge, m.Seq, m.Rejection = "", 0, citation{}
+	for i := range m.Rejections {
+		m.Rejections[i].Cited = citation{}
+	}
 
 	if next.Region != old.Region {
 		m.OutsideMs, m.OverruledMs = 0, max(m.OverruledMs, m.OutsideMs)
@@ -90,6 +87,7 @@ func (m *memory) reenrol(old, next *server, down downtime, nowMs int64) {
 	if now, isFlagged := m.flag(next, down); wasFlagged && (moved || !isFlagged || now != cause) {
 		m.OldFlagMs = provenMs
 	}
+	m.skipAbsence(awayMs, nowMs)
 }
 
 // addLate takes in what a verdict proves against a server whose terms have ended. It was asked of one version, and the
@@ -104,11 +102,14 @@ func (m *memory) addLate(snapshot *catalog.Snapshot, asked, now *server, saved l
 	}
 	switch outcome := rec.Judgement.Outcome; {
 	case outcome == api.Rejected && asked.Stamp == now.Stamp:
-		m.reject(saved.TimeMs, rec, citation{saved.ID.String(), saved.Seq})
+		m.reject(rejection{rec.Challenge.RegionHash, saved.TimeMs, citation{saved.ID.String(), saved.Seq}})
 	case outcome == api.Rejected && asked.Region == now.Region:
-		m.reject(saved.TimeMs, rec, citation{})
+		m.reject(rejection{In: rec.Challenge.RegionHash, AtMs: saved.TimeMs})
 	case outcome == api.Rejected:
-		m.OldFlagMs, m.OverruledMs, m.RejectedIn, m.Rejection = saved.TimeMs, saved.TimeMs, rec.Challenge.RegionHash, citation{}
+		if m.OldFlagMs = saved.TimeMs; m.OutsideMs == 0 { // Otherwise it is outside the region that it has now.
+			m.reject(rejection{In: rec.Challenge.RegionHash, AtMs: saved.TimeMs})
+			m.OutsideMs, m.OverruledMs = 0, saved.TimeMs
+		}
 	case found.elsewhere && asked.Position != now.Position:
 		m.OldFlagMs = saved.TimeMs
 	case found.elsewhere:
@@ -123,11 +124,20 @@ func (m *memory) addLate(snapshot *catalog.Snapshot, asked, now *server, saved l
 	return nil
 }
 
+// proofs are the dates of what has been proven against it.
+func (m *memory) proofs() []*int64 {
+	all := []*int64{&m.OutsideMs, &m.OverruledMs, &m.DroppedMs, &m.ElsewhereMs, &m.MismatchMs, &m.TwoPlacesMs, &m.OldFlagMs, &m.SharedMs}
+	for i := range m.Rejections {
+		all = append(all, &m.Rejections[i].AtMs)
+	}
+	return all
+}
+
 // dropLapsed comes before each edit, so that a longer interval brings back no proof that has lapsed.
 func (m *memory) dropLapsed(s *server, down downtime) {
 	m.Refuted = m.Refuted || m.OutsideMs != 0 || m.ElsewhereMs != 0 || m.OldFlagMs != 0 || m.ConfirmedAway
 	m.ConfirmedAway = m.ConfirmedAway && m.stands(m.ConfirmedMs, s, down)
-	for _, proofMs := range []*int64{&m.OutsideMs, &m.OverruledMs, &m.ElsewhereMs, &m.MismatchMs, &m.TwoPlacesMs, &m.OldFlagMs, &m.SharedMs} {
+	for _, proofMs := range m.proofs() {
 		if !m.stands(*proofMs, s, down) {
 			*proofMs = 0
 		}
@@ -146,14 +156,4 @@ func (m *memory) keepProofs(old, next *server, nowMs int64) {
 		m.LongerMs = 0
 	}
 	m.LongerMs, m.LongerUntilMs = max(m.LongerMs, old.Interval().Milliseconds()), nowMs
-}
-
-// remove drops what tells where the server was, since an erasure does not rewrite memories.
-func (m *memory) remove(atMs int64) {
-	m.RemovedMs, m.Address, m.Place, m.Site, m.Left = atMs, netip.Addr{}, sighting{}, nil, nil
-}
-
-// awaitsReturn reports whether the memory is a removed server's that is still kept.
-func (m *memory) awaitsReturn(nowMs int64) bool {
-	return m.RemovedMs != 0 && nowMs-m.RemovedMs <= removedKeptMs
 }

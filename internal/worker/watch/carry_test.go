@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -235,17 +236,41 @@ func TestALongIntervalThatIsUndoneExcusesNoSlots(t *testing.T) {
 	assert.Equal(t, "unconfirmed slow_answers", r.state("a"))
 }
 
-func TestARemovedServersEvidenceIsKeptForADay(t *testing.T) {
-	for away, want := range map[time.Duration]string{23 * time.Hour: "outside", 25 * time.Hour: "silent new"} {
+func TestARemovedServersEvidenceStaysWithItsName(t *testing.T) {
+	for _, away := range []time.Duration{time.Hour, 23 * time.Hour, 25 * time.Hour, 100 * time.Hour} {
 		r := newRig(t)
-		r.enrol("a")
+		r.enrol("a", "far", "honest")
 		r.check("a", casper)
-		r.remove("a")
+		r.rounds(3, map[string]attempt{"a": internet, "far": distant, "honest": honest}, 0)
+		for _, name := range []string{"a", "far", "honest"} {
+			r.remove(name)
+			r.serve(5 * time.Second)
+		}
 		r.skip(away)
-		require.NoError(t, r.followAll(t.Context()))
-		r.enrol("a")
-		assert.Equal(t, want, r.state("a"))
+		r.enrol("other")
+		r.serve(interval)
+		require.NoError(t, r.storeNow(t.Context(), cobalt))
+		assert.Equal(t, away < 24*time.Hour, len(r.follower(cobalt).Memories) == 4, "a memory without evidence is kept for a day")
+		r.remove("other")
+		r.enrol("a", "far", "honest")
+		assert.Equal(t, []string{"outside", "unconfirmed too_far", "silent new"}, []string{r.state("a"), r.state("far"), r.state("honest")}, away)
+
+		r.rounds(proofLasts-4, map[string]attempt{"a": internet}, 0)
+		assert.Equal(t, "outside", r.state("a"), "the proof does not lapse while it is away")
+		r.rounds(2, map[string]attempt{"a": internet}, 0)
+		assert.Equal(t, "unprovable fits_site", r.state("a"))
 	}
+}
+
+func TestRemovingOtherServersPushesOutNoEvidence(t *testing.T) {
+	removed := func(atMs, outsideMs int64) *memory {
+		return &memory{OutsideMs: outsideMs, carried: carried{RemovedMs: atMs}}
+	}
+	p := progress{Memories: map[string]*memory{"enrolled": {}, "first": removed(1, 1), "second": removed(2, 1), "clean": removed(3, 0)}}
+	p.makeRoom(3)
+	assert.Equal(t, []string{"enrolled", "first", "second"}, slices.Sorted(maps.Keys(p.Memories)))
+	p.makeRoom(2)
+	assert.Equal(t, []string{"enrolled", "second"}, slices.Sorted(maps.Keys(p.Memories)))
 }
 
 func TestAStatementListsTheEdits(t *testing.T) {

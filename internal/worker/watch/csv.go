@@ -53,15 +53,12 @@ func words(cell string) []string {
 	return slices.Collect(strings.FieldsFuncSeq(cell, func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }))
 }
 
-// spacedWords finds a space or a line break between two words, with or without a comma.
-var spacedWords = regexp.MustCompile(`[^;\s\pZ][\s\pZ]+[^;\s\pZ]`)
-
-// labels splits a cell of labels. It refuses "Acme Corp" and "Acme, Inc", because each may be one customer's name, and
+// labels splits a cell at its semicolons. It refuses "Acme Corp" and "Acme,Inc", because each may be one customer's name, and
 // splitting it would put the server on the statement of everyone who shares a word of that name.
 func labels(cell string) ([]string, error) {
 	list := words(cell)
-	if spacedWords.MatchString(cell) {
-		return nil, fmt.Errorf("the labels %.80q may be one name or several, and a label has no spaces: write %.80q for one, or %.80q for several",
+	if slices.ContainsFunc(strings.Split(cell, ";"), func(label string) bool { return len(words(label)) > 1 }) {
+		return nil, fmt.Errorf("the labels %.80q may be one name or several, and a label has no spaces or commas: write %.80q for one, or %.80q for several",
 			cell, strings.Join(list, "-"), strings.Join(list, ";"))
 	}
 	return list, nil

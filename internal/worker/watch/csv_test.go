@@ -82,12 +82,12 @@ func TestACustomersNameIsNeverSplitIntoLabels(t *testing.T) {
 		list, _, err := parseCSV([]byte("name,country,site,lat,lon,labels\na,DE,x,49,11,\"" + cell + "\""))
 		return list, err
 	}
-	for _, cell := range []string{"acme;zenith", "acme; zenith", " acme ; zenith; ", "acme,zenith", "acme;\nzenith", "acme ;\r\n zenith"} {
+	for _, cell := range []string{"acme;zenith", "acme; zenith", " acme ; zenith; ", "acme;\nzenith", "acme ;\r\n zenith"} {
 		list, err := read(cell)
 		require.NoError(t, err, cell)
 		assert.Equal(t, []string{"acme", "zenith"}, list[0].Labels, cell)
 	}
-	for _, cell := range []string{"Acme Corp", "Acme\u00a0Corp", "Acme\tCorp", "Acme, Corp", "Acme  Corp", "Acme\nCorp", "Acme \r\n Corp"} {
+	for _, cell := range []string{"Acme Corp", "Acme\u00a0Corp", "Acme\tCorp", "Acme, Corp", "Acme,Corp", "Acme\vCorp", "Acme\u0085Corp", "Acme  Corp", "Acme\nCorp", "Acme \r\n Corp"} {
 		_, err := read(cell)
 		assert.ErrorContains(t, err, `line 2: the labels`, cell)
 		assert.ErrorContains(t, err, `write "Acme-Corp" for one, or "Acme;Corp" for several`, cell)

@@ -25,6 +25,7 @@ func (f *fold) applyEdit() {
 		f.begin(next)
 	}
 	f.keepSharing(sharing)
+	f.makeRoom(mostMemories)
 	f.pace()
 }
 
@@ -37,15 +38,15 @@ func (f *fold) end(old, next *server) {
 	if !sameSlots(old, next) {
 		a.Slots = a.Slots.plus(m.Slots.stop(old, f.LatestMs, f.excused(old, m, f.LatestMs)))
 	}
+	if old.Data != "" && (next == nil || next.Data != old.Data) {
+		a.Slots = a.Slots.plus(m.Slots.leave(old, f.LatestMs, f.excused(old, m, f.LatestMs)))
+	}
 	delete(f.enrolments, old.Stamp)
 	if f.latest[old.Name] = old; next == nil || next.Stamp != old.Stamp {
 		f.ended[old.Stamp] = old
 	}
-	if next != nil {
-		return
-	}
-	if m.remove(f.Edit.AtMs); len(f.Memories) > mostMemories {
-		delete(f.Memories, old.Stamp)
+	if next == nil {
+		m.remove(f.Edit.AtMs)
 	}
 }
 
@@ -65,6 +66,7 @@ func (f *fold) begin(next *server) {
 	} else if old.Data != next.Data {
 		m.endConfirmation(old, f.LatestMs)
 	}
+	m.Slots.resume(next.Data)
 	if m.keepProofs(old, next, f.LatestMs); !sameSlots(old, next) {
 		m.Slots.restart(old, next, f.LatestMs)
 	}

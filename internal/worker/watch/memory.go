@@ -34,6 +34,9 @@ type memory struct {
 	Rejection   citation `json:"rejection,omitzero"`
 	RejectedIn  [32]byte `json:"rejected_in,omitzero"`
 	OverruledMs int64    `json:"overruled_ms,omitzero"`
+	// Rejections are those under other borders. DroppedMs dates the last for which there was no room.
+	Rejections []rejection `json:"rejections,omitempty"`
+	DroppedMs  int64       `json:"dropped_ms,omitzero"`
 	// OutsideMs and ElsewhereMs are when it was last proven outside its region and away from its
 	// site, since it was confirmed. ConfirmedAway says that its last confirmation left the site out.
 	OutsideMs     int64 `json:"outside_ms,omitzero"`
@@ -87,7 +90,7 @@ func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, 
 		m.TwoPlacesMs = saved.TimeMs
 	}
 	if rec.Judgement.Outcome == api.Rejected {
-		m.reject(saved.TimeMs, rec, citation{m.Challenge, m.Seq})
+		m.reject(rejection{rec.Challenge.RegionHash, saved.TimeMs, citation{m.Challenge, m.Seq}})
 	} else if found.elsewhere {
 		m.ElsewhereMs = saved.TimeMs
 	}
@@ -117,17 +120,11 @@ func (m *memory) add(snapshot *catalog.Snapshot, s *server, saved ledger.Saved, 
 	return nil
 }
 
-func (m *memory) reject(savedMs int64, rec *record.Record, cited citation) {
-	m.OutsideMs, m.Rejection, m.RejectedIn, m.OverruledMs = savedMs, cited, rec.Challenge.RegionHash, 0
-}
-
 func (m *memory) confirm(s *server, savedMs int64, rec *record.Record, away bool) {
 	m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs = savedMs, away, s.Interval().Milliseconds()
 	m.ConfirmedIn, m.TermsEnded, m.Left = rec.Challenge.RegionHash, false, nil
-	if m.OverruledMs = max(m.OverruledMs, m.OutsideMs); m.RejectedIn == m.ConfirmedIn || m.RejectedIn == [32]byte{} {
-		m.OverruledMs = 0
-	}
-	m.OutsideMs, m.ElsewhereMs, m.MismatchMs, m.OldFlagMs, m.Refuted = 0, 0, 0, 0, false
+	m.overrule()
+	m.ElsewhereMs, m.MismatchMs, m.OldFlagMs, m.Refuted = 0, 0, 0, false
 	if s.Data != "" {
 		m.NoData = 0
 	}

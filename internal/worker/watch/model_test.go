@@ -37,6 +37,10 @@ type modelled struct {
 	provenMs, untilMs, confirmedMs int64
 	// accused says that it has not been confirmed since a REJECTED, and everAccused that it has had one.
 	accused, everAccused bool
+	// rejectedMs dates its last REJECTED under each border, unless it has been confirmed under that one since.
+	rejectedMs [3]int64
+	// checks are the verdicts under its terms, and rejections all that were REJECTED.
+	checks, rejections int
 	// quietMs is the time without an outage, an edit or a check.
 	quietMs int64
 }
@@ -83,9 +87,15 @@ func (m *model) redraw(border int) {
 
 func (m *model) verdict(name string, asked modelTerms, outcome api.Outcome) {
 	s := m.servers[name]
+	inForce := s.enrolled && asked == m.termsOf(name)
+	if inForce {
+		s.checks++
+	}
 	if s.quietMs = 0; outcome == api.Rejected {
-		s.accused, s.everAccused, s.untilMs = true, true, 0
-	} else if s.enrolled && asked == m.termsOf(name) {
+		s.accused, s.everAccused, s.untilMs, s.rejections = true, true, 0, s.rejections+1
+		s.rejectedMs[asked.border] = m.nowMs
+	} else if inForce {
+		s.rejectedMs[asked.border] = 0
 		s.accused, s.provenMs, s.untilMs = false, m.nowMs, m.nowMs+2000*int64(s.IntervalSeconds)
 	}
 	m.servers[name] = s
@@ -101,6 +111,8 @@ func (m *model) require(t *testing.T, status *api.FleetStatus) {
 		got := status.Servers[i]
 		require.Equal(t, m.nowMs <= want.untilMs, got.State == api.StateConfirmed, "%+v\n%+v", want, got)
 		switch {
+		case want.rejectedMs[m.border] > m.nowMs-10*shortestModelled.Milliseconds():
+			require.True(t, got.State == api.StateOutside || got.Flagged && got.State == api.StateSilent || got.Cause == api.CauseFlaggedBeforeEdit, "%+v\n%+v", want, got)
 		case want.accused, want.quietMs > 2*longestModelled.Milliseconds()+60_000:
 			require.True(t, got.Flagged, "%+v\n%+v", want, got)
 		case !want.everAccused:
@@ -109,7 +121,7 @@ func (m *model) require(t *testing.T, status *api.FleetStatus) {
 	}
 }
 
-const longestModelled = 2 * time.Minute
+const shortestModelled, longestModelled = 20 * time.Second, 2 * time.Minute
 
 // trial does the same things at random to a rig and to a model.
 type trial struct {
@@ -145,7 +157,7 @@ func (x *trial) edited(name string) *api.Server {
 	case n < 6:
 		next.Data = []string{"", commitment(1).String(), commitment(2).String()}[x.rng.IntN(3)]
 	default:
-		next.IntervalSeconds = []int{20, 60, int(longestModelled.Seconds())}[x.rng.IntN(3)]
+		next.IntervalSeconds = []int{int(shortestModelled.Seconds()), 60, int(longestModelled.Seconds())}[x.rng.IntN(3)]
 	}
 	return &next
 }
@@ -217,6 +229,11 @@ func (x *trial) step(mayRestore bool) {
 		require.NoError(x.t, x.uptimeRecorder.tick(x.t.Context()))
 	case n < 33:
 		x.coordinators[x.rng.IntN(len(x.coordinators))] = x.coordinator()
+	case n < 35 && mayRestore && x.rng.IntN(3) == 0:
+		x.finish()
+		x.fail(25 * time.Hour)
+		x.pass((25 * time.Hour).Milliseconds(), false)
+		require.NoError(x.t, x.uptimeRecorder.tick(x.t.Context()))
 	case n < 34:
 		require.NoError(x.t, x.coordinators[x.rng.IntN(len(x.coordinators))].storeNow(x.t.Context(), cobalt))
 	default:
@@ -256,12 +273,19 @@ func TestEveryCoordinatorAgreesWithTheModel(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, fresh, running)
 			}
-			confirmedMs := map[string]int64{}
+			confirmedMs, stated, reported, rejected := map[string]int64{}, map[string]int{}, map[string]int{}, map[string]int{}
 			for _, row := range facts(t, x.coordinators[0], "", fromMs, x.NowMs()|1).Servers {
 				confirmedMs[row.Name] += row.StateMs[api.StateConfirmed]
+				stated[row.Name] += row.Checks
+			}
+			report, err := x.report(t.Context(), cobalt, fromMs, x.NowMs()+1)
+			require.NoError(t, err)
+			for _, row := range report.Servers {
+				reported[row.Name], rejected[row.Name] = reported[row.Name]+row.Checks, rejected[row.Name]+row.Rejected
 			}
 			for name, want := range x.servers {
 				require.Equal(t, want.confirmedMs, confirmedMs[name], name)
+				require.Equal(t, []int{want.checks, want.checks, want.rejections}, []int{stated[name], reported[name], rejected[name]}, name)
 			}
 		})
 	}

@@ -33,6 +33,14 @@ func (s *Service) getReport(r *web.Request) (any, error) {
 type tallied struct {
 	server *server
 	api.ServerReport
+	// earlier are the commitments that it had before its last version, in order.
+	earlier []commitmentUntil
+}
+
+// commitmentUntil is a commitment that was enrolled up to a verdict.
+type commitmentUntil struct {
+	data string
+	seq  uint64
 }
 
 // report covers the period, or as much of its start as one answer may read.
@@ -41,17 +49,22 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 	if err != nil {
 		return nil, err
 	}
-	former, endMs, err := s.formerIn(ctx, tenant, fromMs, toMs)
+	former, earlier, endMs, err := s.formerIn(ctx, tenant, fromMs, toMs)
 	if err != nil {
 		return nil, err
 	}
 	report := &api.FleetReport{Tenant: tenant, From: instant(fromMs), More: endMs < toMs}
-	rows, toMs := map[string]*tallied{}, endMs
+	rows, drawn, toMs := map[string]*tallied{}, map[string]borders{}, endMs
 	// One that has ended since the snapshot is in both.
 	for _, enrolled := range append(slices.Collect(maps.Values(serversOf(snapshot, tenant))), former...) {
 		rows[enrolled.context()] = &tallied{enrolled, api.ServerReport{
 			Server: enrolled.Server, Enrolment: enrolled.Stamp, From: instant(max(fromMs, enrolled.SinceMs)),
-		}}
+		}, earlier[enrolled.Stamp]}
+		if _, known := drawn[enrolled.Region]; !known {
+			if drawn[enrolled.Region], err = s.bordersOf(ctx, snapshot, tenant, enrolled.Region, fromMs, s.Ledger.NowMs()); err != nil {
+				return nil, err
+			}
+		}
 	}
 	lastMs, most, enough := int64(0), s.reportVerdicts, time.Now().Add(reportTime)
 	err = s.read(ctx, ledger.Query{Tenant: tenant, FromMs: fromMs, ToMs: toMs}, func(saved ledger.Saved, rec *record.Record) (bool, error) {
@@ -62,10 +75,8 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 		if lastMs = saved.TimeMs; rec == nil {
 			return true, nil
 		}
-		// A follow-up that proves nothing is no check of its own.
-		counts := !isFollowUp(rec) || rec.Judgement.Outcome == api.Rejected
-		if row := rows[strings.TrimSuffix(rec.Challenge.Context, followUpSuffix)]; counts && row != nil && row.server.owns(rec) {
-			row.count(saved.TimeMs, rec.Judgement.Outcome)
+		if row := rows[strings.TrimSuffix(rec.Challenge.Context, followUpSuffix)]; row != nil && row.server.owns(rec) {
+			row.count(saved, rec, drawn[row.Region])
 		}
 		return true, nil
 	})
@@ -86,10 +97,17 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 }
 
 // formerIn returns the enrolments that have ended and were in force in the period, or if those are
-// too many, in the part of it before endMs.
-func (s *Service) formerIn(ctx context.Context, tenant string, fromMs, toMs int64) (former []*server, endMs int64, err error) {
-	endMs = toMs
+// too many, in the part of it before endMs. It also returns the commitments of versions that ended no enrolment, by stamp.
+func (s *Service) formerIn(ctx context.Context, tenant string, fromMs, toMs int64) (former []*server, earlier map[string][]commitmentUntil, endMs int64, err error) {
+	endMs, earlier = toMs, map[string][]commitmentUntil{}
 	visit := func(_ string, enrolled *server) {
+		if enrolled.UntilMs == 0 && enrolled.Data != "" && enrolled.Began.AtMs <= endMs+clockSlack.Milliseconds() {
+			list := earlier[enrolled.Stamp]
+			if n := len(list) - 1; n >= 0 && list[n].data == enrolled.Data {
+				list = list[:n]
+			}
+			earlier[enrolled.Stamp] = append(list, commitmentUntil{enrolled.Data, enrolled.Ended.Seq})
+		}
 		if enrolled.UntilMs <= fromMs || enrolled.SinceMs >= endMs || enrolled.ErasedAs != "" {
 			return
 		}
@@ -101,7 +119,7 @@ func (s *Service) formerIn(ctx context.Context, tenant string, fromMs, toMs int6
 		}
 	}
 	err = s.eachFormer(ctx, tenant, fromMs, visit)
-	return former, endMs, err
+	return former, earlier, endMs, err
 }
 
 // eachFormer visits the versions that ended since a time.
@@ -112,21 +130,34 @@ func (s *Service) eachFormer(ctx context.Context, tenant string, sinceMs int64, 
 	return formerServers.Each(ctx, s.Catalog, formerID(tenant, max(sinceMs, 0), ""), scoped(tenant, ledger.LastKey), visit)
 }
 
-func (row *tallied) count(savedMs int64, outcome api.Outcome) {
-	if until := row.server.UntilMs; until != 0 && savedMs >= until {
+// dataAt returns the commitment that was enrolled when a verdict was saved.
+func (row *tallied) dataAt(seq uint64) string {
+	if i, _ := slices.BinarySearchFunc(row.earlier, seq, func(c commitmentUntil, seq uint64) int { return cmp.Compare(c.seq, seq) }); i < len(row.earlier) {
+		return row.earlier[i].data
+	}
+	return row.Data
+}
+
+// count takes for checks what a statement does. A REJECTED is evidence even if it is no check.
+func (row *tallied) count(saved ledger.Saved, rec *record.Record, drawn borders) {
+	if rec.Judgement.Outcome == api.Rejected {
+		row.Rejected++
+	}
+	last := row.server
+	ended := saved.TimeMs >= last.unmarkedEndMs() || last.Ended.Number != 0 && saved.Seq > last.Ended.Seq
+	if ended || isFollowUp(rec) || !askedUnder(rec, drawn.since(saved.TimeMs)[0], row.dataAt(saved.Seq)) {
 		return
 	}
-	at := instant(savedMs)
+	at := instant(saved.TimeMs)
 	row.noteGap(at)
 	row.FirstCheck, row.LastCheck = cmp.Or(row.FirstCheck, at), at
 	row.Checks++
-	switch outcome {
+	switch rec.Judgement.Outcome {
 	case api.Confirmed:
 		row.Confirmed++
-	case api.Rejected:
-		row.Rejected++
 	case api.Inconclusive:
 		row.Inconclusive++
+	case api.Rejected:
 	}
 }
 

@@ -39,6 +39,11 @@ type tally struct {
 	// edit, which was made at EditedMs, tells the agent sooner.
 	LearnsMs int64 `json:"learns_ms,omitzero"`
 	EditedMs int64 `json:"edited_ms,omitzero"`
+	// Inherited is the part of Points that is from other commitments, and Former has their scores. If there was no room for
+	// one, no slot takes a point off until clean slots could have cleared it, which is at HeldUntilMs.
+	Inherited   int           `json:"inherited,omitzero"`
+	Former      []formerScore `json:"former,omitempty"`
+	HeldUntilMs int64         `json:"held_until_ms,omitzero"`
 }
 
 // slotCounts are of the slots that were not excused. Counted includes the Slow and the Missed.
@@ -63,7 +68,7 @@ func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCo
 	case !comparable:
 		t.LearnsMs, t.Reached = 0, 0
 	case slot < t.Slot:
-		t.LearnsMs, t.Reached = 0, max(t.Reached, t.Slot)
+		t.LearnsMs, t.HeldUntilMs, t.Reached = 0, 0, max(t.Reached, t.Slot)
 	case t.Epoch == terms.Epoch:
 		counts = t.miss(t.missedBefore(slot, times, down))
 	default: // Time that a new epoch skips is an outage, unless it had passed once already.
@@ -93,7 +98,9 @@ func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCo
 	if counts.Counted++; points > 0 {
 		counts.Slow++
 	}
-	t.score(points)
+	if points > 0 || terms.IssuedMs >= t.HeldUntilMs {
+		t.score(points)
+	}
 	return counts
 }
 
@@ -143,7 +150,9 @@ func (t *tally) restart(old, next *server, nowMs int64) {
 }
 
 func (t *tally) score(points int) {
+	own := min(max(t.Points-t.Inherited+points, 0), flagPoints)
 	t.Points = min(max(t.Points+points, 0), flagPoints)
+	t.Inherited = t.Points - own
 	t.Flagged = t.Points == flagPoints || t.Flagged && t.Points > 0
 }
 

@@ -12,9 +12,12 @@ import (
 
 // inForce reports whether the terms of a verdict of that enrolment are still its server's.
 func (f *fold) inForce(s *server, rec *record.Record) bool {
+	return f.enrolments[s.Stamp] == s && askedUnder(rec, f.borders[s.Region].since(f.LatestMs)[0], s.Data)
+}
+
+func askedUnder(rec *record.Record, b border, commitment string) bool {
 	terms := &rec.Challenge
-	return f.enrolments[s.Stamp] == s && terms.RegionHash == f.borders[s.Region].since(f.LatestMs)[0].hash &&
-		(terms.Data == nil || terms.Data.String() == s.Data)
+	return terms.RegionHash == b.hash && (terms.Data == nil || terms.Data.String() == commitment)
 }
 
 // confirmedForMs is how long its last confirmation lasts, unless its terms end first.
@@ -40,7 +43,5 @@ func (m *memory) under(s *server, b border, nowMs int64) {
 	if m.ConfirmedIn != b.hash {
 		m.endConfirmation(s, nowMs)
 	}
-	if m.OverruledMs != 0 && m.RejectedIn == b.hash && m.OldFlagMs == 0 {
-		m.OutsideMs, m.OverruledMs = m.OverruledMs, 0
-	}
+	m.reinstate(s, b)
 }

@@ -250,3 +250,27 @@ func TestOutagesInARowFlagNoAgentThatCanHaveSleptBetweenThem(t *testing.T) {
 	flap(10)
 	assert.Equal(t, "silent stopped", r.state("a"), "they do not hide a stopped one for ever")
 }
+
+func TestARejectionHoldsAgainWhateverBordersCameBetween(t *testing.T) {
+	for between, want := range map[int]string{1: "outside", mostRejections: "outside", mostRejections + 1: "unconfirmed flagged_before_edit"} {
+		r := newRig(t)
+		r.enrol("moved")
+		r.draw(8)
+		r.check("moved", attempt{at: casper.at, terms: r.asked("moved")})
+		for wider := range between {
+			r.serve(5 * time.Second)
+			r.draw(1 + wider)
+			require.Equal(t, api.Rejected, r.check("moved", attempt{at: casper.at, terms: r.asked("moved")}))
+		}
+		r.draw(9)
+		r.check("moved", attempt{terms: r.asked("moved")})
+		r.serve(5 * time.Second)
+		require.Equal(t, "confirmed two_places", r.state("moved"))
+		r.draw(8)
+		assert.Equal(t, want, r.state("moved"), between)
+		r.check("moved", attempt{terms: r.asked("moved")})
+		r.draw(9)
+		r.draw(8)
+		assert.NotEqual(t, "outside", r.state("moved"), "it has been confirmed under that border")
+	}
+}

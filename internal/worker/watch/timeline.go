@@ -94,6 +94,9 @@ func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, te
 		return nil, err
 	}
 	t.edits = slices.SortedFunc(maps.Values(edits), func(a, b *edit) int { return cmp.Compare(a.Number, b.Number) })
+	if err := s.recallRemoved(ctx, tenant, t, p); err != nil {
+		return nil, err
+	}
 	t.pace()
 	for region := range t.borders {
 		if t.borders[region], err = s.bordersOf(ctx, snapshot, tenant, region, cmp.Or(p.SettledMs, t.firstMs(nowMs)), max(nowMs, p.LatestMs)); err != nil {
@@ -108,11 +111,6 @@ func (p *progress) formerSinceMs(last mark) int64 {
 	sinceMs := min(p.Edit.AtMs, p.LatestMs-lateMs)
 	if last.Number == 0 && p.Seq != 0 {
 		sinceMs = p.SettledMs
-	}
-	for _, m := range p.Memories {
-		if m.RemovedMs != 0 && last.Number > p.Edit.Number { // One of the new edits may enrol its name again.
-			sinceMs = min(sinceMs, m.RemovedMs)
-		}
 	}
 	return sinceMs
 }

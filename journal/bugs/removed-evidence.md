@@ -1,0 +1,13 @@
+# A removed server's evidence was kept for only a day
+
+**Found by** the developer (a model) of the fixes to watched servers, by reading.
+
+**How it showed.** A server that was `outside` was removed, and enrolled again a day later with no flag. After ten intervals away, its first check that proved nothing ended the flag too. A tenant that had removed 100,000 others lost the evidence at once.
+
+**Cause.** Its memory was dropped after a day or when there was no room, and the time away counted towards the lapse of a proof.
+
+**Fix.** A memory that holds evidence is kept, and its proofs are moved on by the time away. When there is no room, those without evidence go first. An index by name was not built, since 0.4.0 would not erase it after going back.
+
+**Cost.** Enrolling a new name makes up to 32 more reads. A tenant's 100,000 memories are still a limit, past which the evidence against the first removed goes.
+
+**Test.** `TestARemovedServersEvidenceStaysWithItsName`, `TestRemovingOtherServersPushesOutNoEvidence`, and the model's absences of 25 hours.
