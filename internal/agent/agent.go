@@ -120,6 +120,8 @@ func (a *Agent) pause(backoff time.Duration, err error) (next, wait time.Duratio
 	switch next = max(2*backoff, firstPause); {
 	case a.slotted && a.interval != 0: // It must not sleep through its moment, and the moments spread the agents.
 		next = min(next, api.SlotPoll(a.interval))
+	case a.interval != 0 && answered && !problem.Temporary(): // It may be enrolled again, with another interval.
+		next = min(next, a.interval*3/4, LongestSleep)
 	case a.interval != 0:
 		next = min(next, a.interval*3/4, LongestPause)
 	case !answered || problem.Temporary(): // The interval may be the shortest.

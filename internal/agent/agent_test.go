@@ -228,3 +228,16 @@ func TestARemovedServerDoesNotJoinAgain(t *testing.T) {
 		assert.Equal(t, 1, s.joins)
 	})
 }
+
+func TestItSoonLearnsThatItIsEnrolledAgain(t *testing.T) {
+	run(t, func(t require.TestingT, s *service, pass func(time.Duration) []time.Time) {
+		for range 10 {
+			s.interval = time.Hour
+			pass(2 * time.Hour)
+			s.enrolled = false
+			pass(2 * time.Hour)
+			s.enrolled, s.interval = true, api.MinInterval
+			assert.NotEmpty(t, pass(LongestSleep))
+		}
+	})
+}

@@ -55,7 +55,9 @@ func (m *memory) reenrol(old, next *server, down downtime, nowMs int64) {
 
 	// The time for which it was removed is a gap in statements, and not silence.
 	awayMs := nowMs - cmp.Or(m.RemovedMs, nowMs)
-	m.AwaitedMs = m.heardMs(old) + awayMs
+	if m.AwaitedMs = m.heardMs(old) + awayMs; m.WakesMs != 0 {
+		m.WakesMs += awayMs
+	}
 	m.RemovedMs, m.SettledMs, m.Site = 0, nowMs, &site
 	m.ConfirmedMs, m.ConfirmedAway, m.ConfirmedEveryMs = 0, false, 0
 	m.Spoiled, m.Disputed = false, false

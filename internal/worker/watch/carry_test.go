@@ -310,3 +310,20 @@ func TestAnEditDoesNotChangeWhoseAnAddressIs(t *testing.T) {
 	r.change("stray", api.ServerChange{Position: &api.Point{Lat: pueblo.Lat + 1e-5, Lon: pueblo.Lon}})
 	assert.Equal(t, []string{"stray"}, r.flags())
 }
+
+func TestAnAgentThatWasRefusedHasTimeToLearnOfAShorterInterval(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.check("a", honest)
+	r.serve(interval)
+	back := r.edited().Server
+	r.remove("a")
+	r.serve(2 * interval)
+	back.IntervalSeconds = 30
+	_, err := r.tenant.Enrol(t.Context(), []api.Server{back})
+	require.NoError(t, err)
+	r.serve(interval + 25*time.Second)
+	assert.Empty(t, r.flags())
+	r.serve(15 * time.Second)
+	assert.Equal(t, "silent stopped", r.state("a"))
+}

@@ -59,6 +59,7 @@ func (f *fold) begin(next *server) {
 		f.Memories[next.Stamp] = &memory{SettledMs: f.LatestMs}
 		return
 	}
+	returned := m.RemovedMs != 0
 	if old.Stamp != next.Stamp {
 		delete(f.Memories, old.Stamp)
 		f.Memories[next.Stamp] = m
@@ -70,7 +71,7 @@ func (f *fold) begin(next *server) {
 	if m.keepProofs(old, next, f.LatestMs); !sameSlots(old, next) {
 		m.Slots.restart(old, next, f.LatestMs)
 	}
-	if m.expect(next, f.outages.in(next.Region), f.LatestMs); !sameSlots(old, next) || old.Data != next.Data {
+	if m.expect(next, returned, f.outages.in(next.Region), f.LatestMs); !sameSlots(old, next) || old.Data != next.Data {
 		m.interrupt(next, f.outages.in(next.Region), f.LatestMs, f.LatestMs)
 	}
 }

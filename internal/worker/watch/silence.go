@@ -32,14 +32,18 @@ func (m *memory) hear(s *server, savedMs int64) {
 }
 
 // expect takes in the interval of the server's next version. That ends no silence, and only the first edit after a check
-// gives the agent time to learn of it.
-func (m *memory) expect(next *server, down downtime, nowMs int64) {
+// gives the agent time to learn of it. If the server has returned from a removal, its agent may have just been refused.
+func (m *memory) expect(next *server, returned bool, down downtime, nowMs int64) {
 	if m.silent(next, down, nowMs) {
 		return
 	}
 	was := m.intervalMs(next)
 	if m.IntervalMs = next.Interval().Milliseconds(); m.IntervalMs < was && !m.Shortened {
-		m.WakesMs, m.Shortened = max(m.WakesMs, min(down.after(m.heardMs(next), was), nowMs+learnsMs)), true
+		dueMs := down.after(m.heardMs(next), was)
+		if returned {
+			dueMs = nowMs + was
+		}
+		m.WakesMs, m.Shortened = max(m.WakesMs, min(dueMs, nowMs+learnsMs)), true
 	}
 }
 
