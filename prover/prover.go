@@ -37,7 +37,7 @@ type Prover struct {
 	// SourceIP is the local address to send from. By default it is the one that
 	// the system would use to reach the verifiers.
 	SourceIP netip.Addr
-	// Resolver looks up verifiers' names for UDP, and RootCAs vouch for their WebSockets. Nil means the system's.
+	// Resolver looks up verifiers' names, and RootCAs vouch for their WebSockets. Nil means the system's.
 	Resolver *net.Resolver
 	RootCAs  *x509.CertPool
 	// Data answers a challenge that names a commitment, over UDP. Without it such a challenge cannot be confirmed.

@@ -18,6 +18,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/dns/dnsmessage"
 
 	"regioncheck/api"
 	"regioncheck/internal/pki/sig"
@@ -197,4 +198,22 @@ func TestAnIPVersionThatReachesTooFewGivesWayToTheOther(t *testing.T) {
 		v.UDP, v.WebSocket = strings.Replace(v.UDP, "127.0.0.1", "verifier.test", 1), ""
 	}
 	f.expect(t, 3, 5, 5)
+}
+
+func TestALostReplyForAWebSocketsNameIsNotWaitedFor(t *testing.T) {
+	// With both replies, the server is at only one of the name's addresses.
+	for _, resolver := range []*net.Resolver{resolverThatLoses(dnsmessage.TypeAAAA), bothVersions} {
+		f := newFleet(t, loopback, reaching(0))
+		f.prover.Resolver = resolver
+		for i := range f.challenge.Verifiers {
+			v := &f.challenge.Verifiers[i]
+			v.WebSocket = strings.Replace(v.WebSocket, loopback.String(), "example.com", 1) // as in httptest's certificate
+		}
+		t.Setenv("NO_PROXY", "*")
+		ctx, cancel := context.WithTimeout(t.Context(), 4500*time.Millisecond) // less than a resolver waits
+		defer cancel()
+		reports, err := f.prover.Measure(ctx, f.challenge, key)
+		require.NoError(t, err)
+		assert.Equal(t, 5, prover.CountMeasured(reports))
+	}
 }

@@ -1,10 +1,12 @@
 package prover
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -24,7 +26,7 @@ func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, ta
 			return false
 		}
 		transport := &http.Transport{
-			DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: p.SourceIP.AsSlice()}}).DialContext, TLSHandshakeTimeout: longestWait,
+			DialContext: p.dial, TLSHandshakeTimeout: longestWait,
 			TLSClientConfig: &tls.Config{RootCAs: p.RootCAs, MinVersion: tls.VersionTLS12, CurvePreferences: packets.Curves},
 		}
 		if proxied {
@@ -48,4 +50,36 @@ func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, ta
 		return len(reports[i]) > 0
 	})
 	return slices.Concat(reports...)
+}
+
+// dial is net.Dialer's, but does not wait for a lost DNS reply. Each of a name's addresses gets a head start, and the first
+// to connect wins.
+func (p Prover) dial(ctx context.Context, network, hostPort string) (net.Conn, error) {
+	addrs, err := p.resolve(ctx, hostPort)
+	if err != nil {
+		return nil, err
+	}
+	// The other IP version comes second, as in RFC 8305.
+	if other := slices.IndexFunc(addrs, func(a netip.AddrPort) bool { return a.Addr().Is4() != addrs[0].Addr().Is4() }); other > 0 {
+		addrs[1], addrs[other] = addrs[other], addrs[1]
+	}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: p.SourceIP.AsSlice()}}
+	var won net.Conn
+	routes := make([]route, len(addrs))
+	for i, addr := range addrs {
+		routes[i] = func(ctx context.Context, claim func() bool) ([][]byte, error) {
+			conn, err := dialer.DialContext(ctx, network, addr.String())
+			if err != nil {
+				return nil, err
+			} else if !claim() {
+				return nil, conn.Close()
+			}
+			won = conn
+			return nil, nil
+		}
+	}
+	if _, reached, errs := race(ctx, routes, nil, leastHeadStart); !reached {
+		return nil, cmp.Or(errs...)
+	}
+	return won, nil
 }

@@ -6,8 +6,8 @@
 
 **Cause.** Go's look-up of both IP versions returns only once it has both replies.
 
-**Fix.** If that look-up takes over 50 ms, each version is also asked for alone. An address that has a route is used 50 ms after it comes. The joint look-up stays, since only it gives the system's order.
+**Fix.** If that look-up takes over 50 ms, each version is also asked for alone. An address that has a route is used 50 ms after it comes. The joint look-up stays, since only it gives the system's order. WebSockets' names are looked up in the same way, and their addresses are tried 250 ms apart.
 
-**Cost.** Twice the queries with a resolver that takes over 50 ms. The names of WebSockets still wait for both replies.
+**Cost.** Twice the queries with a resolver that takes over 50 ms.
 
-**Test.** `TestALostReplyForOneIPVersionIsNotWaitedFor`.
+**Test.** `TestALostReplyForOneIPVersionIsNotWaitedFor` and `TestALostReplyForAWebSocketsNameIsNotWaitedFor`.
