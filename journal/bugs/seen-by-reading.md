@@ -18,5 +18,4 @@ Those that users can meet are in [the known issues](../../README.md#known-issues
 | A restore that applies a server's erasure counts its redacted verdicts as none | Not looked into. | The developer of those fixes |
 | With two of five verifiers' clocks behind and two others stopped, asks get retry-later and not `verifiers_down` | Seen once on a cluster. Not looked into. | An independent tester of the core |
 | `status` stays unhealthy for 40 s after a purge that follows a change of `--window` | Seen once in six runs, on a crowded machine. Not known. | A reviewer of the backup fixes |
-| In Firefox, `abort(null)` makes the next call fail | Seen once. Not looked into. | An independent tester of the clients |
 | The outside check allows `verdict_set_aside` for any check from before a loss | The rule has no lower bound in time. | A reviewer of the ledger's fixes |

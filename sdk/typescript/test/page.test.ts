@@ -63,3 +63,15 @@ for (const [name, fault] of Object.entries({
     assert.equal(await tab.keyState(), "new");
   });
 }
+
+test("on the page's thread, a call that is aborted for no reason leaves the next one alone", async () => {
+  const tab = await Tab.open(await browser.newContext({ userAgent: firefox }));
+  const [reason, next] = await tab.prover.evaluate(async (prover) => {
+    const left = new AbortController();
+    const aborted = prover.subjectKey({ signal: left.signal }).catch((error: unknown) => error);
+    left.abort(null);
+    return [await aborted, await prover.subjectKey()];
+  });
+  assert.equal(reason, null);
+  assert.match(next, /^ed25519:/);
+});

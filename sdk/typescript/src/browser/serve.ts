@@ -49,7 +49,7 @@ export function start(loadKey: () => Promise<SubjectKey>): Serve {
 
 /** Loading a key gives its own codes, so any other error comes of what the page passed in. The script signer has its own copy of the class. */
 function describe(error: unknown): Result {
-  const { name, code, message } = error as ProverError;
+  const { name, code, message } = Object(error) as ProverError; // A signal's reason can be null.
   return name === "ProverError" ? { code, message } : { code: "bad_challenge", message: `the challenge or preparation is malformed: ${message}` };
 }
 
