@@ -8,4 +8,4 @@
 
 **Fix.** The ledger is called down only if a new read fails, and a first 503 is tried again before its words are shown. The sentence for `no_coverage` names no outage.
 
-**Test.** "a hung coordinator that resumes" and "blames no verifier" in `sdk/typescript/test/console-truth.test.ts`, in Chromium and Firefox.
+**Test.** "a hung coordinator that resumes" and "blames no verifier" in `sdk/typescript/test/console-truth.test.ts`, in Chromium and Firefox, and `TestALedgerThatAnswersIsNotDownThoughItWasLongUnheard`. A real pause alone did not show the first fault, since the moment is short, so the test also gives two answers as if from that moment.

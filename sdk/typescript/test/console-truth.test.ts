@@ -194,6 +194,11 @@ test("a hung coordinator that resumes does not blame the ledger", async (t) => {
   thaw();
   await inEach(async (page) => {
     await cell(page, "den-1").waitFor();
+    // For a moment it had not heard from the ledger. Whether any call came in that moment is chance, so these two are answered as if they had.
+    await page.route("**/v1/console/key", (route) => route.fulfill({ json: { cut_off: true } }), { times: 1 });
+    await page.route("**/v1/console/activity", (route) => route.fulfill({ status: 503, json: { detail: "this coordinator cannot reach the ledger" } }), { times: 1 });
+    await page.getByRole("link", { name: "overview" }).click();
+    await page.getByText("Verdicts a second").waitFor();
     await page.locator(".stale").waitFor({ state: "detached" });
     assert.doesNotMatch(await page.title(), /ledger/);
   });
