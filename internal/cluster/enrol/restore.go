@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/x509"
 	"maps"
@@ -65,8 +66,14 @@ func (listed ListedNodes) AccountFor(tx *catalog.Tx, own string) {
 			})
 			if !member || other.Joined != node.Joined {
 				revoke(tx, &unknown, every)
-			} else if len(unknown.Certificates) > 0 {
+				continue
+			}
+			if len(unknown.Certificates) > 0 {
 				node.Certificates, changed = append(node.Certificates, unknown.Certificates...), true
+			}
+			// It may have deleted the key that the backup has. An intruder may have listed this one, so the node is asked.
+			if !bytes.Equal(other.PublicKey, node.PublicKey) && other == entries[len(entries)-1] {
+				node.StaleKey, changed = true, true
 			}
 		}
 		if changed {

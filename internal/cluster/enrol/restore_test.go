@@ -10,6 +10,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/sig"
 )
 
 func TestChangesThatARestoreLeavesOutLeaveNoCertificateUnaccountedFor(t *testing.T) {
@@ -42,5 +43,29 @@ func TestChangesThatARestoreLeavesOutLeaveNoCertificateUnaccountedFor(t *testing
 		news, err := o.checkIn(identity.Peer{Name: "c1", Role: identity.Coordinator, Fingerprint: node.InUse.Fingerprint}, enrol.CheckIn{})
 		require.NoError(t, err)
 		require.Equal(t, []string{intruder.Fingerprint}, news.Cluster.Revoked)
+	})
+}
+
+func TestARestoreThatLeavesOutARotationTakesTheKeyThatTheNodeHas(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		peer, listed := o.join(api.Invitation{Node: denver}), enrol.ListedNodes{}
+		o.store.Lose(t, func() {
+			peer = o.rotate(peer)
+			node, _ := enrol.Nodes.Get(o.current(), denver.Name)
+			listed[denver.Name] = []*enrol.Node{node}
+		})
+		o.current()
+		o.change(func(tx *catalog.Tx) error {
+			listed.AccountFor(tx, "")
+			return nil
+		})
+
+		key := listed[denver.Name][0].PublicKey
+		_, err := o.checkIn(peer, enrol.CheckIn{PublicKey: key})
+		require.NoError(t, err)
+		verifier, _ := catalog.Verifiers.Get(o.current(), denver.Name)
+		listing, _ := catalog.Listings.Get(o.current(), verifier.Listing)
+		require.Equal(t, sig.PublicKey(key).String(), listing.Key)
 	})
 }
