@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,7 +52,11 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *st
 			return nil, fmt.Errorf("%w. If no good copy of that list exists, move it away and add --accept-loss", err)
 		}
 	}
+	var damaged []string
 	if all != nil {
+		if damaged, err = all.AddAside(vfs.Default, paths...); err != nil {
+			return nil, err
+		}
 		f.nodes = enrol.NodesIn(all.Lasting)
 	}
 	if all != nil && f.erasuresOnly {
@@ -76,6 +82,10 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *st
 		lines = append(lines, fmt.Sprintf("Erasures and revocations could be undone without the lists of %s: give each one's %s, from its credentials folder, as --erasures.",
 			strings.Join(losses.Unheard, ", "), store.NoteFile))
 	}
+	if len(damaged) > 0 {
+		lines = append(lines, fmt.Sprintf("These lists were moved aside as damaged, and may be the only record of an erasure or a revocation: %s. "+
+			"Their sound lines are applied. If the other lists are whole, move these away.", strings.Join(damaged, ", ")))
+	}
 	if len(losses.Unchecked) > 0 {
 		lines = append(lines, uncheckedAdvice(losses.Unchecked))
 	}
@@ -90,15 +100,20 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *st
 
 // fit returns a restore's last step, after which the catalog knows the nodes that run. The credentials are those that it is given.
 func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *backup.Target) error {
-	return func(content *backup.Content, _ *backup.Target) error {
+	return func(content *backup.Content, to *backup.Target) error {
 		id, _, err := credentials.Load(dir)
 		if err != nil {
 			return err
 		}
+		if err := store.NoteRestored(to.FS, to.Dir, identity.Fingerprint(id.Certificate())); err != nil {
+			return err
+		}
 		restored := catalog.New(content)
+		// After a rotation they trust the backup's authority too, which does not make it trust them.
+		issuers := slices.DeleteFunc(slices.Clone(id.Trusted()), func(ca *x509.Certificate) bool { return id.Certificate().CheckSignatureFrom(ca) != nil })
 		if snapshot, err := restored.Sync(ctx); err != nil {
 			return err
-		} else if !f.accept && enrol.Foreign(snapshot, id.Trusted()) {
+		} else if !f.accept && enrol.Foreign(snapshot, issuers) {
 			return errors.New("the backup is from before these credentials' authority, and no change that is applied has that, so no node could use it: " +
 				"empty the data folder, and give every list or use 'regioncheck recover'")
 		} else if !f.erasuresOnly {

@@ -75,3 +75,46 @@ func TestAnErasedServerStaysErasedAfterARestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, left)
 }
+
+func TestARestoreStopsAtAListThatWasMovedAsideAsDamaged(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("backup tape --credentials old/nodes/l1")
+	o.loseTheData()
+	o.write("old/nodes/l1/ledger-erasures.json.1.aside", "damaged\n")
+	o.refused("ledger-erasures.json.1.aside", "restore tape --credentials old/nodes/l1 --data old-data/l1")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
+}
+
+func TestARestoreThatWasNeverStartedIsRefusedWithOtherCredentials(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("backup tape --credentials old/nodes/l1")
+	o.write("token", o.must("replica add l2 --address 127.0.0.1:1"))
+	o.must("join l2 --token-file token")
+	o.loseTheData()
+	o.must("restore tape --credentials old/nodes/l1 --data unused --accept-loss")
+	o.refused("restored for other credentials", "ledger --credentials l2 --data unused")
+}
+
+func TestARestoreThatLeavesOutARotationRefusesTheNewAuthoritysCredentials(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("backup tape --credentials old/nodes/l1")
+	o.must("keys stage authority")
+	o.write("old/ca.pem", o.must("keys ca"))
+	o.must("keys rotate authority")
+	o.must("nodes rotate l1")
+	o.loseTheData()
+	o.refused("from before these credentials' authority", "restore tape --credentials old/nodes/l1 --data other --erasures-only")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1")
+}

@@ -54,6 +54,19 @@ func TestAnotherClustersArchiveCannotBeTaken(t *testing.T) {
 	require.NoError(t, backup.TakeArchive(t.Context(), client, leader, ours))
 }
 
+func TestAnArchiveWhoseHolderIsDamagedCanBeTaken(t *testing.T) {
+	t.Parallel()
+	archive := new(packtest.Archive)
+	cluster := archiving(t, archive)
+	cluster.Nodes[0].Stop()
+	archive.Objects.Store("holder.json", []byte(`{"version":1,"fou`))
+	cluster.Nodes[0].Start()
+	leader := awaitArchiveProblem(t, cluster, "take-archive")
+	require.NoError(t, backup.TakeArchive(t.Context(), cluster.NewClient(identity.Ledger), leader, archive))
+	remove(t, cluster.Client(), forgotten)
+	awaitPurge(t, cluster)
+}
+
 func TestALedgerFromCopiedDisksLeavesTheArchiveAloneUntilItTakesOver(t *testing.T) {
 	t.Parallel()
 	archive := new(packtest.Archive)

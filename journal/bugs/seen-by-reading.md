@@ -7,14 +7,10 @@ Those that users can meet are in [the known issues](../../README.md#known-issues
 |---|---|---|
 | A rollback of whole machines with all their witnesses | No node has evidence left. [Shown to be impossible to notice](../durable-witnesses.md#what-cannot-be-had). | The developer of the rollback fixes |
 | A restore from one survivor sets aside the last returned verdicts | Only their coordinator's mark shows them committed, and its disk is lost too. | The same |
-| A clone of a ledger that has not run since the copy erases in the real archive | The archive's holder has not moved on, so the clone looks like a restart. | The developer of the backup fixes |
-| An erasure between two restores misses verdicts under a least age | Its bound is worked out from the history that is there. | The same |
 | A late upload brings erased data back until the scrub | The store takes no conditional puts. | The same |
-| `restore` misses an erasure | It does not read a list that was moved aside as damaged. | The same |
 | Rings in an undefined GeoJSON member are dropped | The format allows foreign members, and the reader refuses only misplaced ones of its own. | A reviewer of the fixes to borders |
 | A finding about a verifier that never returns is passed on for ever | Nothing ages findings. | The same |
 | A hung credentials disk stops a coordinator's verdicts, and a full one its start | Its mark is synced before a verdict leaves, with no time limit. | A reviewer of the ledger's fixes |
-| A locked bucket gains 8,640 versions of `holder.json` a day, and a damaged one blocks `take-archive` | The leader rewrites and lists it every 10 s. | A reviewer of the backup fixes |
 | A restore that applies a server's erasure counts its redacted verdicts as none | Not looked into. | The developer of those fixes |
 | With two of five verifiers' clocks behind and two others stopped, asks get retry-later and not `verifiers_down` | Seen once on a cluster. Not looked into. | An independent tester of the core |
 | `status` stays unhealthy for 40 s after a purge that follows a change of `--window` | Seen once in six runs, on a crowded machine. Not known. | A reviewer of the backup fixes |

@@ -55,14 +55,14 @@ func CheckOwner(ctx context.Context, client *ledger.Client, leader ledger.Member
 		return claim, err
 	}
 	switch holder, err := pack.ReadHolder(ctx, archive); {
-	case err != nil || holder.Founding == founding:
+	case err != nil && !errors.Is(err, pack.ErrDamagedHolder) || holder.Founding == founding:
 		return claim, err
 	case holder.Founding != 0:
 		return claim, pack.ErrForeign
 	case claim.Turn > 0 && claim.History != 0 && (claim.History == entry.HistoryOf(founding) || claim.History == leader.History):
 		return claim, nil
 	}
-	// An earlier release wrote no holder, so only the packs can tell.
+	// An earlier release wrote no holder, or it is damaged, so only the packs can tell.
 	packs, err := pack.ListArchive(ctx, archive)
 	if err == nil && len(packs) > 0 && len(pack.Unnamed(packs, snap.Packs)) == len(packs) {
 		err = errors.New("the archive has no pack of this ledger, and may be another cluster's: check the address, or give the replicas an empty archive")
@@ -75,6 +75,11 @@ func TakeArchive(ctx context.Context, client *ledger.Client, leader ledger.Membe
 	held, err := CheckOwner(ctx, client, leader, archive)
 	if err != nil {
 		return err
+	}
+	if _, err := pack.ReadHolder(ctx, archive); errors.Is(err, pack.ErrDamagedHolder) {
+		if err := pack.DeleteHolder(ctx, archive); err != nil {
+			return err
+		}
 	}
 	wanted := pack.Claim{Turn: held.Turn + 1, History: leader.History}
 	if held.History == leader.History { // It goes on keeping out any replica that lacks a removal.

@@ -121,10 +121,27 @@ func (l *Log) SetAside() error {
 	l.readers.closeAll()
 	later, err := l.segmentsAfter(l.end.Segment)
 	for _, segment := range later {
-		err = errors.Join(err, l.fs.Rename(l.path(segment), l.path(segment)+".aside"))
+		err = errors.Join(err, l.fs.Rename(l.path(segment), l.path(segment)+asideSuffix))
 	}
 	if err = errors.Join(err, SyncDir(l.fs, l.dir)); err != nil {
 		return err
 	}
 	return l.nextSegment()
+}
+
+const asideSuffix = ".aside"
+
+// Aside names the segments that SetAside has renamed.
+func (l *Log) Aside() ([]string, error) {
+	names, err := l.fs.List(l.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, asideSuffix) }), err
+}
+
+// DropAside deletes them.
+func (l *Log) DropAside() error {
+	names, err := l.Aside()
+	for _, name := range names {
+		err = errors.Join(err, l.fs.Remove(l.fs.PathJoin(l.dir, name)), SyncDir(l.fs, l.dir))
+	}
+	return err
 }

@@ -29,6 +29,9 @@ type Removal struct {
 	UpTo    uint64   `json:"up_to"`
 	// KeptFromMs is set by a least age or a retention period. It ends the removal among the verdicts that are set aside, which have no numbers.
 	KeptFromMs int64 `json:"kept_from_ms,omitzero"`
+	// LostUpTo extends an erasure under a least age to higher numbers, as far as their verdicts are from before KeptFromMs.
+	// A recovery had lost those, and a later restore may bring them back.
+	LostUpTo uint64 `json:"lost_up_to,omitzero"`
 	// Chain is that of an expiry's last verdict.
 	Chain [32]byte `json:"chain,omitzero"`
 	// WholeUpTo and WholeChain are what UpTo and Chain were, if a recovery has cut an expiry down to the verdicts that it kept.
@@ -53,6 +56,11 @@ func SubjectHash(tenant, subject string) [32]byte {
 
 // Expiry reports whether it is one.
 func (r *Removal) Expiry() bool { return r.Subject == [32]byte{} }
+
+// Covers reports whether it applies to a verdict of its subject with that number and time.
+func (r *Removal) Covers(seq uint64, timeMs int64) bool {
+	return seq <= r.UpTo || seq <= r.LostUpTo && timeMs < r.KeptFromMs
+}
 
 // Whole returns it as it was made.
 func (r *Removal) Whole() Removal {

@@ -17,6 +17,8 @@ const (
 	holderName     = "holder.json"
 	holderVersion  = 1
 	maxHolderBytes = 4 << 10
+	// keptHolders is more earlier versions than a passing fault leaves.
+	keptHolders = 100
 )
 
 // A Holder says which ledger has the claim, and how far its log has come. A claim alone cannot tell a ledger from another
@@ -33,10 +35,15 @@ type Holder struct {
 	Term   uint64 `json:"term,string"`
 	Index  uint64 `json:"index"`
 	TimeMs int64  `json:"time_ms"`
+	// Seldom says that the holder writes far less often, since the bucket has kept many of its earlier versions.
+	Seldom bool `json:"seldom,omitzero"`
 }
 
 // ErrForeign refuses the archive of another cluster.
 var ErrForeign = errors.New("the archive is another cluster's: check the address")
+
+// ErrDamagedHolder means that the archive's holder has been read, and makes no sense.
+var ErrDamagedHolder = errors.New("it is damaged")
 
 // Mark names a command that the holder has committed.
 func (h Holder) Mark() entry.Mark {
@@ -45,16 +52,20 @@ func (h Holder) Mark() entry.Mark {
 
 // ReadHolder returns the archive's, or the zero value.
 func ReadHolder(ctx context.Context, a Archive) (h Holder, err error) {
+	var text []byte
 	for range replacedTries {
 		content, size, failure := a.Open(ctx, holderName)
 		if err = failure; errors.Is(err, fs.ErrNotExist) {
 			return Holder{}, nil
 		} else if err == nil {
-			err = json.UnmarshalRead(io.NewSectionReader(content, 0, min(size, maxHolderBytes)), &h)
+			text, err = io.ReadAll(io.NewSectionReader(content, 0, min(size, maxHolderBytes)))
 		}
 		if !errors.Is(err, ErrReplaced) {
 			break
 		}
+	}
+	if err == nil && (json.Unmarshal(text, &h) != nil || h.Version < 1) {
+		err = ErrDamagedHolder
 	}
 	if err == nil && h.Version != holderVersion {
 		err = errors.New("it needs a newer version of this program")
@@ -65,9 +76,10 @@ func ReadHolder(ctx context.Context, a Archive) (h Holder, err error) {
 	return h, nil
 }
 
-// Write replaces the archive's.
+// Write replaces the archive's, and sets Seldom as it does.
 func (h Holder) Write(ctx context.Context, a Archive) error {
-	h.Version = holderVersion
+	earlier, _ := a.Earlier(ctx, holderName)
+	h.Version, h.Seldom = holderVersion, len(earlier) > keptHolders
 	content, err := json.Marshal(h)
 	if err == nil {
 		err = a.Put(ctx, holderName, bytes.NewReader(content), int64(len(content)))
@@ -75,9 +87,12 @@ func (h Holder) Write(ctx context.Context, a Archive) error {
 	if err != nil {
 		return fmt.Errorf("put %s in the archive: %w", holderName, err)
 	}
-	earlier, _ := a.Earlier(ctx, holderName)
-	for _, v := range earlier[:min(len(earlier), replacedTries)] { // A bucket that locks them has very many.
+	// A listing has the newest first, and the oldest are the first whose locks end.
+	for _, v := range earlier[max(len(earlier)-replacedTries, 0):] {
 		_ = v.Delete(ctx) // One that is left has no force.
 	}
 	return nil
 }
+
+// DeleteHolder leaves the archive with none.
+func DeleteHolder(ctx context.Context, a Archive) error { return a.Delete(ctx, holderName) }

@@ -23,7 +23,7 @@ type Purge struct {
 
 // concerns reports whether a removal applies to any number of the span.
 func concerns(r *entry.Removal, s Span) bool {
-	return r.Tenant == s.Tenant && s.First <= r.UpTo && s.Last > r.After
+	return r.Tenant == s.Tenant && s.First <= max(r.UpTo, r.LostUpTo) && s.Last > r.After
 }
 
 // Concerns reports whether the pack is worth opening.

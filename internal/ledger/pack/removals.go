@@ -84,7 +84,7 @@ func (rs *Removals) cause(v *Verdict) (entry.Removal, bool) {
 		return expiry, v.Seq <= expiry.UpTo
 	}
 	for _, place := range rs.erasures[entry.SubjectHash(v.Tenant, v.Subject)] {
-		if v.Seq <= rs.all[place].UpTo {
+		if rs.all[place].Covers(v.Seq, v.TimeMs) {
 			return rs.all[place], true
 		}
 	}

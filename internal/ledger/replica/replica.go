@@ -123,6 +123,9 @@ func Start(cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := store.UseRestored(cfg.FS, cfg.Dir, identity.Fingerprint(cfg.Identity.Certificate())); err != nil {
+		return nil, errors.Join(err, r.lock.Close())
+	}
 	if r.listener, err = cfg.Identity.Listen(cfg.Listen, identity.Ledger, identity.Coordinator); err != nil {
 		return nil, errors.Join(err, r.lock.Close())
 	}

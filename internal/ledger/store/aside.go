@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,7 +24,9 @@ func beyondRepair(err error) error {
 	return err
 }
 
-func asidePrefix(history entry.History) string { return fmt.Sprintf("damaged-%d-", history) }
+const damagedPrefix = "damaged-"
+
+func asidePrefix(history entry.History) string { return fmt.Sprintf("%s%d-", damagedPrefix, history) }
 
 // MoveAside empties a data folder that is not open into a new folder within it, and returns that. If it is
 // cut short, what is left is empty or still beyond repair.
@@ -46,6 +49,31 @@ func (s *Store) DropAside(history entry.History) error {
 		if strings.HasPrefix(name, asidePrefix(history)) {
 			err = errors.Join(err, s.opts.FS.RemoveAll(s.path(name)), disklog.SyncDir(s.opts.FS, s.opts.Dir))
 		}
+	}
+	return err
+}
+
+// purgeAside deletes the damaged files that may hold removed data, since they cannot be redacted. Until the replica has
+// caught up they may be the only copy of what the ledger still wants, so the purge waits.
+func (p *Purger) purgeAside(snap *Snapshot) error {
+	s := p.store
+	names, err := s.opts.FS.List(s.opts.Dir)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, damagedPrefix) || !strings.HasSuffix(name, ".aside") })
+	segments, unlisted := s.log.Aside()
+	if snap.Purged >= p.rev { // They were in the log when that was purged.
+		segments = nil
+	}
+	if err = errors.Join(err, unlisted); err != nil || len(names)+len(segments) == 0 {
+		return err
+	} else if _, sure := p.standing(); !sure {
+		return ErrBehind
+	}
+	s.opts.Log.Warn("deleting damaged files that were moved aside, since they may hold erased or expired data", "names", slices.Concat(names, segments))
+	for _, name := range names {
+		err = errors.Join(err, s.opts.FS.RemoveAll(s.path(name)), disklog.SyncDir(s.opts.FS, s.opts.Dir))
+	}
+	if len(segments) > 0 {
+		err = errors.Join(err, s.log.DropAside())
 	}
 	return err
 }

@@ -110,6 +110,11 @@ func (c claimed) Earlier(ctx context.Context, name string) ([]pack.Version, erro
 // inherit gives a peer's snapshot the purging that this store still owes. A put that began before the peer's purge may have ended after it.
 func (s *Store) inherit(snap *Snapshot) error {
 	own := s.Snapshot()
+	if aside, err := s.log.Aside(); err != nil {
+		return err
+	} else if len(aside) > 0 {
+		snap.Purged = min(snap.Purged, own.Purged)
+	}
 	if s.opts.Archive == nil || len(own.Packs) == 0 {
 		return nil
 	}

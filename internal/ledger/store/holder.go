@@ -23,7 +23,9 @@ var ErrParted = errors.New("the archive's holder has entries that this ledger la
 // checkHolder returns the archive's holder, if this ledger has all that it has committed under the claim.
 func (p *Purger) checkHolder(ctx context.Context, claim pack.Claim) (pack.Holder, error) {
 	holder, err := pack.ReadHolder(ctx, p.store.opts.Archive)
-	if err != nil || holder.Founding == 0 {
+	if errors.Is(err, pack.ErrDamagedHolder) {
+		return holder, fmt.Errorf("%w, so the archive may be another ledger's: %s", err, TakeOver)
+	} else if err != nil || holder.Founding == 0 {
 		return holder, err
 	}
 	if founding, err := p.store.Term(1); err != nil {
@@ -39,9 +41,14 @@ func (p *Purger) checkHolder(ctx context.Context, claim pack.Claim) (pack.Holder
 	honoured, err := p.store.Honours(holder.Mark())
 	if err == nil && !honoured {
 		err = ErrParted
+	} else if err == nil && holder.Epoch == p.store.Applied().Epoch {
+		err = p.store.adoptPlace(holder.Index)
 	}
 	return holder, err
 }
+
+// seldom is how many times as long the holder stands still in a bucket that will not delete its earlier versions.
+const seldom = 30
 
 // Hold writes the end of the log to the archive. It is for the leader, and for one goroutine. If the holder is of another epoch,
 // it first waits until that has stood still for the given time.
@@ -54,9 +61,18 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 	if held != p.seen {
 		p.seen, p.seenAt = held, time.Now()
 	}
-	if epoch == 0 || mark.Index == 0 || mark.History() != claim.History || held.Founding != 0 && held.Epoch != epoch && time.Since(p.seenAt) < quiet {
+	if held.Seldom {
+		quiet *= seldom
+	}
+	afresh := held.Founding != 0 && held.Epoch != epoch
+	switch stood := time.Since(p.seenAt); {
+	case epoch == 0 || mark.Index == 0 || mark.History() != claim.History:
 		return ErrBehind
-	} else if held.Mark() == mark {
+	case afresh && p.store.copiedBefore.Load() != 0:
+		return ErrCopied
+	case afresh && stood < quiet:
+		return ErrBehind
+	case held.Mark() == mark || held.Seldom && stood < quiet/3:
 		return nil
 	}
 	founding, err := p.store.Term(1)

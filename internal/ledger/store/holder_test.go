@@ -23,16 +23,38 @@ func TestALedgerThatHasStartedAfreshWaitsUntilTheHolderStandsStill(t *testing.T)
 	f := newFixture(t)
 	f.opts.Archive = archive
 	purger := f.NewPurger(new(sync.Mutex), in(0))
-	epoch := func(id byte) {
-		f.commit(entry.Command{Kind: entry.KindEpoch, TimeMs: int64(id), Payload: []byte{7: id}})
-	}
-	epoch(1)
+	f.startEpoch(1)
 	require.NoError(t, purger.Hold(t.Context(), time.Hour))
-	epoch(2)
+	f.startEpoch(2)
 	require.ErrorIs(t, purger.Hold(t.Context(), time.Hour), ErrBehind)
 	require.ErrorIs(t, purger.claim(t.Context()), ErrBehind)
 	require.NoError(t, purger.Hold(t.Context(), 0))
 	require.NoError(t, purger.claim(t.Context()))
+}
+
+func (f *fixture) startEpoch(id byte) {
+	f.commit(entry.Command{Kind: entry.KindEpoch, TimeMs: int64(id), Payload: []byte{7: id}})
+}
+
+func TestABucketThatLocksVersionsGainsFewOfTheHolder(t *testing.T) {
+	archive, f := &packtest.Archive{Versioned: true}, newFixture(t)
+	f.opts.Archive = archive
+	archive.Locked.Store(true)
+	purger := f.NewPurger(new(sync.Mutex), in(0))
+	f.startEpoch(1)
+	for n := range int64(200) {
+		f.commit(saves(2 + n))
+		require.NoError(t, purger.Hold(t.Context(), time.Hour))
+	}
+	earlier, err := archive.Earlier(t.Context(), "holder.json")
+	require.NoError(t, err)
+	require.Less(t, len(earlier), 110)
+
+	// So another epoch waits for longer.
+	f.startEpoch(2)
+	purger.seenAt = time.Now().Add(-2 * time.Hour)
+	require.ErrorIs(t, purger.Hold(t.Context(), time.Hour), ErrBehind)
+	require.NoError(t, purger.Hold(t.Context(), time.Hour/seldom))
 }
 
 type addressed struct {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -113,8 +113,10 @@ func (k *NoteKeeper) Keep(source NoteSource) (aside string, err error) {
 	}
 	if errors.Is(err, errNotANote) || errors.Is(err, ErrOtherLedger) {
 		aside = fmt.Sprintf("%s.%d.aside", k.Path, time.Now().UnixMilli())
+		content, _ := disklog.ReadFile(k.FS, k.Path) // What cannot be read now is still in the file that is kept.
 		if err = k.FS.Rename(k.Path, aside); err == nil {
-			err = k.Add(own)
+			sound := soundLines(content, own.Founding)
+			err = k.Add(&Note{Founding: own.Founding, List: entry.List{Removals: slices.Concat(own.Removals, sound.Removals), Lasting: slices.Concat(own.Lasting, sound.Lasting)}})
 		}
 	}
 	if err == nil {
@@ -128,7 +130,7 @@ func (k *NoteKeeper) Readable() error {
 	dir, own := k.FS.PathDir(k.Path), k.FS.PathBase(k.Path)
 	names, err := k.FS.List(dir)
 	for _, name := range names {
-		if name == own || strings.HasPrefix(name, own+".") && strings.HasSuffix(name, ".aside") {
+		if name == own || movedAside(name, own) {
 			note, unread := ReadNote(k.FS, k.FS.PathJoin(dir, name))
 			if unread == nil && name == own && len(note.Unchecked) > 0 {
 				unread = fmt.Errorf("%s: %d of its removals are only in lines with no checksum", k.Path, len(note.Unchecked))

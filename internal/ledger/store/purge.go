@@ -102,7 +102,7 @@ func (p *Purger) Purge(ctx context.Context) error {
 	if p.rev == 0 || p.store.tidied.Load() < snap.Index || p.done.Swap(snap) == snap {
 		return nil
 	}
-	err := cmp.Or(errors.Join(p.purgeLogAndIndex(ctx), p.purgeDisk(ctx, snap)), p.purgeArchive(ctx, snap))
+	err := cmp.Or(errors.Join(p.purgeLogAndIndex(ctx), p.purgeDisk(ctx, snap)), p.purgeArchive(ctx, snap), p.purgeAside(snap))
 	if err == nil && (snap.Purged < p.rev || slices.ContainsFunc(snap.Packs, p.expired)) {
 		err = p.locked(func() error { return p.record(snap) })
 	}
@@ -335,7 +335,7 @@ func (snap *Snapshot) PurgeCopy(ctx context.Context, log *disklog.Log, packs pac
 		}
 	}
 	if len(purge.Due) > 0 {
-		err = log.BlankAnew(snap.Start)
+		err = errors.Join(log.BlankAnew(snap.Start), log.DropAside())
 	}
 	return errors.Join(err, packs.Keep(snap.Packs))
 }

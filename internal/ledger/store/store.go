@@ -84,6 +84,8 @@ type Store struct {
 	compacting atomic.Pointer[time.Time]
 	// indexDamaged makes Close discard the index.
 	indexDamaged atomic.Bool
+	// copiedBefore is the first entry that the log lacked when it was opened, if the folder is a copy, and otherwise 0.
+	copiedBefore atomic.Uint64
 }
 
 // Open opens or makes a data folder, and applies what its log shows to be
@@ -162,7 +164,10 @@ func (s *Store) load() error {
 	s.recent.slots = map[uint64]map[uint64]uint64{}
 	s.tail.first = applied.Index + 1
 
-	return s.replayLog()
+	if err := s.replayLog(); err != nil {
+		return err
+	}
+	return s.loadPlace()
 }
 
 // replayLog applies what the index lacks, up to any damage.

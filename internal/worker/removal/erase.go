@@ -127,6 +127,8 @@ func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDay
 	// A later restore may bring back verdicts that an earlier one lost. They are numbered between the head and the floor.
 	if b.last.Seq == head.Seq && (leastAgeDays == 0 || head.Floor/1000 < uint64(b.keptFromMs)) {
 		erasure.UpTo = max(head.Seq, head.Floor)
+	} else if head.Floor > erasure.UpTo {
+		erasure.LostUpTo = head.Floor
 	}
 	ctx, cancel := context.WithTimeout(ctx, countTime)
 	defer cancel()
@@ -136,7 +138,7 @@ func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDay
 			break // The erasure needs no count, and no archive.
 		}
 		for _, v := range page.Saved {
-			if v.Seq <= erasure.UpTo {
+			if erasure.Covers(v.Seq, v.TimeMs) {
 				erasure.Verdicts++
 			} else {
 				erasure.Kept++

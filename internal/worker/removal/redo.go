@@ -39,7 +39,7 @@ func (s *Service) Redo(ctx context.Context) error {
 		// Only a new erasure makes the replicas purge their disks.
 		again := ledger.Removal{
 			ID: rand.Text(), Tenant: erasure.Tenant, Subject: entry.SubjectHash(erasure.Tenant, name), UpTo: erasure.UpTo, KeptFromMs: erasure.KeptFromMs,
-			AtMs: s.Ledger.NowMs(), By: erasure.By,
+			LostUpTo: erasure.LostUpTo, AtMs: s.Ledger.NowMs(), By: erasure.By,
 		}
 		removals.Put(tx, again.Name(), again)
 		return s.Forget(ctx, tx, erasure.Tenant, name)

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// If a ledger has not run since its folders were copied, the archive cannot tell the copy from a restart. But a copied file has
+// another inode. So a replica whose folder is a copy never takes the archive over from an earlier epoch.
+
+// placeFile holds a version (1) and its own inode's number, as of when the folder last belonged to the archive's holder.
+const placeFile = "archive-place"
+
+// ErrCopied means that the leader's data folder has been copied or moved, and may be a clone's.
+var ErrCopied = errors.New("this data folder was copied from another, so this may be a clone: " + TakeOver)
+
+// notePlace makes the folder the original, if it has no place yet or adopt is set. It reports whether the folder is a copy.
+func (s *Store) notePlace(adopt bool) (copied bool, err error) {
+	file, err := s.opts.FS.OpenReadWrite(s.path(placeFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	stat, err := file.Stat()
+	if err != nil {
+		return false, err
+	}
+	place := binary.BigEndian.AppendUint64([]byte{1}, inode(stat))
+	if stat.Size() == int64(len(place)) && !adopt {
+		noted := make([]byte, len(place))
+		if _, err = file.ReadAt(noted, 0); err != nil && !errors.Is(err, io.EOF) || noted[0] != 0 { // A power cut can leave zeros.
+			return string(noted) != string(place), err
+		}
+	}
+	_, err = file.WriteAt(place, 0)
+	return false, errors.Join(err, file.Sync())
+}
+
+// loadPlace needs the log to have been read.
+func (s *Store) loadPlace() error {
+	if s.opts.Archive == nil {
+		return nil
+	}
+	copied, err := s.notePlace(false)
+	if last, _ := s.LastIndex(); copied { // it never fails
+		s.copiedBefore.Store(last + 1)
+	}
+	return err
+}
+
+// adoptPlace is given an entry that this store and the archive's holder both have. If that is later than the copy, the folder is no clone's.
+func (s *Store) adoptPlace(shared uint64) error {
+	if before := s.copiedBefore.Load(); before == 0 || shared < before {
+		return nil
+	}
+	_, err := s.notePlace(true)
+	if err == nil {
+		s.copiedBefore.Store(0)
+	}
+	return err
+}
