@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -44,10 +46,15 @@ type object struct {
 // mayHoldRings reports whether JSON that is not understood names what GeoJSON, TopoJSON or Esri JSON keeps rings in.
 var mayHoldRings = regexp.MustCompile(`(?i)"(coordinates|arcs|rings)"\s*:\s*\[\s*\[`).Match
 
+// ringLike finds rings in the unknown members of an object that is read: by the name of their list, as three positions in a
+// row, or as WKT. Two positions are a bounding box.
+var ringLike = regexp.MustCompile(`(?i)"(?:coordinates|arcs|rings|holes)"\s*:\s*\[\s*[\[{]` +
+	`|(?:\[[-+\d.e\s"]+,[-+\d.e\s",]+\]\s*,\s*){2}\[\s*"?[-\d]` +
+	`|POLYGON[ZM\s]*\(\s*\(`)
+
 // checkMembers refuses an object with rings in a member that its type does not read.
 func (o *object) checkMembers() error {
 	polygonal := o.Type == "Polygon" || o.Type == "MultiPolygon"
-	hasOwn := o.Geometry != nil || len(o.Features)+len(o.Geometries)+len(o.Objects) > 0 || polygonal
 	var stray string
 	switch nested := func(list jsontext.Value) bool { return bytes.Count(list, []byte("[")) > 1 }; {
 	case o.Geometry != nil && o.Type != "Feature":
@@ -58,12 +65,24 @@ func (o *object) checkMembers() error {
 		stray = `"geometries"`
 	case nested(o.Coordinates) && !polygonal && o.Type != "MultiPoint" && !strings.HasSuffix(o.Type, "LineString"):
 		stray = `"coordinates"`
-	case !hasOwn && mayHoldRings(o.Others): // Beside the proper member, it is a copy in another system, or a label's outline.
-		stray = "a member whose name is unknown or misspelt"
+	case ringLike.Match(o.Others):
+		stray = fmt.Sprintf("the unknown or misspelt member %.40q", o.strayMember())
 	default:
 		return nil
 	}
 	return fmt.Errorf("a %.40s has a border in %s, where that type has none", o.Type, stray)
+}
+
+// strayMember names the first of the other members that has rings.
+func (o *object) strayMember() string {
+	var members map[string]jsontext.Value
+	_ = json.Unmarshal(o.Others, &members, lenient) // They have been decoded once.
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		if ringLike.Match(fmt.Appendf(nil, "%q:%s", name, []byte(members[name]))) {
+			return name
+		}
+	}
+	return ""
 }
 
 // properties is the one member in which names may repeat. Anywhere else that would leave the border in doubt.

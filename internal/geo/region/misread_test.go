@@ -144,19 +144,25 @@ func TestNoRingOfAJSONFileIsDropped(t *testing.T) {
 		return `{"type":"FeatureCollection","features":[{"type":"Feature","geometry":` + polygonOf(square) + `},` + feature + `]}`
 	}
 	for file, refusal := range map[string]string{
-		beside(`{"type":"Feature","Geometry":` + island + `}`):                                       "misspelt",
-		beside(`{"type":"Feature","coordinates":` + rings + `}`):                                     `"coordinates"`,
-		beside(`{"type":"Feature","geometries":[` + island + `]}`):                                   `"geometries"`,
-		beside(`{"type":"GeometryCollection","geometry":` + island + `}`):                            `"geometry"`,
-		beside(`{"type":"Point","coordinates":` + rings + `}`):                                       `"coordinates"`,
-		polygonOf(square) + `{"type":"FeatureCollection","Features":[` + island + `]}`:               "misspelt",
-		polygonOf(square, `[[4,4,6,4,6,6,4,4]]`):                                                     "has 8 numbers",
-		`{"type":"Topology","objects":{"a":` + topoSquare + `,"b":{"arcs":[[2]]}},` + topoArcs + `}`: `no "type"`,
+		beside(`{"type":"Feature","Geometry":` + island + `}`):                                                     "misspelt",
+		beside(`{"type":"Feature","coordinates":` + rings + `}`):                                                   `"coordinates"`,
+		beside(`{"type":"Feature","geometries":[` + island + `]}`):                                                 `"geometries"`,
+		beside(`{"type":"GeometryCollection","geometry":` + island + `}`):                                          `"geometry"`,
+		beside(`{"type":"Point","coordinates":` + rings + `}`):                                                     `"coordinates"`,
+		polygonOf(square) + `{"type":"FeatureCollection","Features":[` + island + `]}`:                             "misspelt",
+		beside(`{"type":"Polygon","coordinates":` + rings + `,"holes":` + rings + `}`):                             `member "holes"`,
+		beside(`{"type":"Feature","geometry":{"type":"Polygon","coordinates":` + rings + `,"cut":` + rings + `}}`): `member "cut"`,
+		beside(`{"type":"Feature","geometry":` + island + `,"name":"a","less":` + island + `}`):                    `member "less"`,
+		beside(`{"type":"Feature","geometry":` + island + `,"wkt":"POLYGON ((1 1, 2 1, 2 2, 1 1))"}`):              `member "wkt"`,
+		`{"type":"FeatureCollection","features":[` + island + `],"enclaves":` + rings + `}`:                        `member "enclaves"`,
+		polygonOf(square, `[[4,4,6,4,6,6,4,4]]`):                                                                   "has 8 numbers",
+		`{"type":"Topology","objects":{"a":` + topoSquare + `,"b":{"arcs":[[2]]}},` + topoArcs + `}`:               `no "type"`,
 	} {
 		_, err := Parse([]byte(file), Options{})
 		assert.ErrorContains(t, err, refusal, file)
 	}
 	mustParse(t, beside(`{"type":"Feature","geometry":null,"bbox":[1,2,3,4],"coordinates":[1,2]}`))
+	mustParse(t, beside(`{"type":"Feature","geometry":`+island+`,"bounds":[[20,0],[21,1]],"label":{"coordinates":[20.5,0.2]}}`))
 }
 
 func TestNoRingOfAShapefileIsDropped(t *testing.T) {
