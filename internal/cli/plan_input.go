@@ -96,7 +96,7 @@ func (a *app) readQuestion(cmd *cobra.Command, regions []string, f *planFlags, q
 			return usageErrorf("%.80q is not one of the regions to plan for", name)
 		}
 	}
-	if err := a.readExisting(cmd, f.verifiers, q); err != nil {
+	if err := a.readExisting(cmd, f.verifiers, regions, q); err != nil {
 		return err
 	}
 	var idle []string
@@ -109,8 +109,11 @@ func (a *app) readQuestion(cmd *cobra.Command, regions []string, f *planFlags, q
 	return nil
 }
 
+// isStored reports whether a region is given by its name in the cluster, and not as a file.
+func isStored(name string) bool { return !strings.EqualFold(filepath.Ext(name), ".geojson") }
+
 func (a *app) readRegion(cmd *cobra.Command, name string) (r plan.Region, err error) {
-	if !strings.EqualFold(filepath.Ext(name), ".geojson") {
+	if isStored(name) {
 		r.Name = name
 		err = a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) (err error) {
 			r.Shape, err = currentShape(cmd.Context(), service, name)
@@ -129,21 +132,23 @@ func (a *app) readRegion(cmd *cobra.Command, name string) (r plan.Region, err er
 	return r, nil
 }
 
-func (a *app) readExisting(cmd *cobra.Command, file string, q *plan.Question) (err error) {
-	q.Speed = judge.DefaultSpeed
-	switch file {
-	case "none":
-		return nil
-	case "":
-		return a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
-			inService, err := service.InService(cmd.Context())
-			for _, v := range inService.Verifiers {
-				q.Existing = append(q.Existing, places.Verifier{ID: v.Verifier, Metro: v.Metro, Position: geo.Point(v.Position), ErrorKm: v.ErrorKm})
-			}
-			q.Speed = inService.Speed
+// readExisting reads the verifiers that exist. It takes the cluster's speed if they or any region come from the cluster.
+func (a *app) readExisting(cmd *cobra.Command, file string, regions []string, q *plan.Question) (err error) {
+	inService := api.InService{Speed: judge.DefaultSpeed}
+	if file == "" || slices.ContainsFunc(regions, isStored) {
+		err = a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) (err error) {
+			inService, err = service.InService(cmd.Context())
 			return err
 		})(cmd, nil)
 	}
-	q.Existing, err = readFleet(cmd, file, q.ErrorKm)
+	switch q.Speed = inService.Speed; {
+	case err != nil, file == "none":
+	case file == "":
+		for _, v := range inService.Verifiers {
+			q.Existing = append(q.Existing, places.Verifier{ID: v.Verifier, Metro: v.Metro, Position: geo.Point(v.Position), ErrorKm: v.ErrorKm})
+		}
+	default:
+		q.Existing, err = readFleet(cmd, file, q.ErrorKm)
+	}
 	return err
 }
