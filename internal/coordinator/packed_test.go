@@ -20,6 +20,6 @@ func TestAResubmissionGetsItsVerdictOnceThatIsPacked(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, first.Token, again.Token)
 		_, err = r.Submit(t.Context(), late)
-		require.ErrorContains(t, err, "the challenge has no verdict")
+		require.ErrorContains(t, err, "the log has no verdict of the challenge")
 	})
 }
