@@ -54,6 +54,5 @@ acknowledgements until the report. Only that first probe is timed by the clock. 
 
 ## What remains
 
-Over UDP, a verifier cannot see joining that shows no interface and leaves no mark: an eBPF program or `tc` action that reassembles, unpacks or redirects, an IPsec
-policy whose peer is the cheater, and IPv6 segment routing that is open to strangers. None is on by default. Linux gives a program without privileges no time of
-delivery to a UDP socket, so the only cure would be to read the clock always, which makes every disc a quarter larger. `docs/time.md` names them.
+Over UDP, a verifier cannot see an eBPF program with no qdisc that reassembles, unpacks or redirects, or an IPsec policy whose peer is the cheater. Neither is on by default.
+[The options](bugs/hidden-packet-paths.md#what-is-left-and-why) are with the fix for `tc` and segment routing.
