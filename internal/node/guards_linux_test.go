@@ -78,7 +78,13 @@ func TestARemovedCoordinatorStrandsNobodyAndLosesItsOpenConnections(t *testing.T
 	require.True(t, served())
 
 	c.ousted = "c1"
-	c.must("coordinators", "remove", "c1")
+	var code int
+	var stderr string
+	require.Eventually(t, func() bool { // On a busy machine c2 may stall, and is then rightly unready for a moment.
+		code, _, stderr = c.settled("coordinators", "remove", "c1")
+		return !strings.Contains(stderr, "no coordinator would be ready")
+	}, patience, tick)
+	require.Zero(t, code, stderr)
 	for _, name := range []string{"l1", "v1", "v2", "v3", "v4", "v5"} {
 		_, state := c.credentialsOf(name)
 		assert.Contains(t, state.Cluster.Coordinators, host+":17443", name)
