@@ -240,6 +240,7 @@ func TestOldMachineThatLedAloneStopsWhenItMeetsTheOthers(t *testing.T) {
 	cluster, _, late := grown(t, func(n *ledgertest.Node) {
 		credentials, disk = n.Credentials.CrashClone(vfs.CrashCloneCfg{}), n.Snapshot(100)
 	})
+	cluster.Client().Close() // Its mark would stop the old machine at once.
 	old, newcomer := cluster.Nodes[0], cluster.NewClient(identity.Coordinator)
 	old.Disk, old.Credentials = disk, credentials
 	old.Start()
@@ -247,12 +248,15 @@ func TestOldMachineThatLedAloneStopsWhenItMeetsTheOthers(t *testing.T) {
 		_, err := newcomer.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "alone"}}})
 		require.NoError(t, err)
 	}
+	newcomer.Close() // Its mark would stop the others, as any request of its own would.
 	for _, n := range cluster.Nodes[1:] {
 		n.Start()
 	}
 	awaitProblem(cluster, old, "move its data folder aside")
 	wipeAndStart(old)
-	require.EqualValues(t, 2, save(t, cluster.Client(), late).Seq)
+	returned := cluster.NewClient(identity.Coordinator)
+	returned.Require(cluster.Client().Mark())
+	require.EqualValues(t, 2, save(t, returned, late).Seq)
 }
 
 func TestForceGivesNoSecondVerdictAndNoNumberTwice(t *testing.T) {

@@ -68,6 +68,7 @@ func TestABackupKeepsTheVerdictsThatARollbackLost(t *testing.T) {
 	lost := save(t, c, proposal(c, "north", "bob"))
 	require.NoError(t, take())
 
+	c.Close() // Its mark would stop the ledger.
 	rollBack()
 	cluster.Await(n.Ready)
 	c = cluster.NewClient(identity.Coordinator)

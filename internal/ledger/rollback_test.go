@@ -165,12 +165,15 @@ func TestClientShunsARolledBackLedgerThatHasGrownSince(t *testing.T) {
 	cluster.AwaitReady()
 	p := proposal(c, "north", "ann")
 	save(t, c, p)
+	c.Close() // While it is in reach, the ledger does not grow.
 	rollBack()
 	newcomer := cluster.NewClient(identity.Coordinator)
 	for range 10 {
 		save(t, newcomer, proposal(newcomer, "north", "bob"))
 	}
-	requireRefusal(t, c, p)
+	returned := cluster.NewClient(identity.Coordinator)
+	returned.Require(c.Mark())
+	requireRefusal(t, returned, p)
 }
 
 // One client's mark is older than the old disks, so it cannot tell by itself.
@@ -201,6 +204,35 @@ func TestALedgerThatLacksOneClientsMarkServesNobody(t *testing.T) {
 
 	bringBack()
 	require.Equal(t, first.Chain, save(t, idle, p).Chain)
+}
+
+// The client that knows of the verdict makes no request after the rollback. It has only told its marks.
+func TestANewLeaderHonoursTheMarksThatItWasToldBeforeItServes(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	writer, n := cluster.Client(), cluster.Nodes[0]
+	rollBack := copyMachines(n)
+	p := proposal(writer, "north", "ann")
+	save(t, writer, p)
+	writer.Close()
+	rollBack()
+	idle := cluster.NewClient(identity.Coordinator)
+	require.NoError(t, idle.TellMarksOf(patient(t), writer, n.Name))
+	requireRefusal(t, idle, p)
+}
+
+func TestAReplicaThatHasJustStartedServesNobodyUntilAllCouldTellTheirMarks(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	n := cluster.Nodes[0]
+	save(t, cluster.Client(), proposal(cluster.Client(), "north", "ann"))
+	n.Stop()
+	n.Settle = time.Second
+	began := time.Now()
+	n.Start()
+	_, err := cluster.NewClient(identity.Ledger).Applied(patient(t))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(began), n.Settle)
 }
 
 // keeping returns a new client that keeps its marks on the disk.
@@ -282,6 +314,7 @@ func TestNewClientShunsALedgerThatLacksAnothersMark(t *testing.T) {
 	rollBack, early := copyMachines(cluster.Nodes...), writer.Mark()
 	p := proposal(writer, "north", "ann")
 	save(t, writer, p)
+	writer.Close() // or it would tell its mark itself
 	rollBack()
 	newcomer := cluster.NewClient(identity.Coordinator)
 	require.Nil(t, newcomer.Mark())

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"os"
 	"path"
@@ -96,7 +97,12 @@ func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 func (b *bucket) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
 	plain := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ServerSideEncryption: b.encryption}
 	put := func(options minio.PutObjectOptions) error {
-		_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), io.NewSectionReader(content, 0, size), size, options)
+		var tries atomic.Int32 // The library repeats a request with no word.
+		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { tries.Add(1) }})
+		_, err := b.client.Client.PutObject(traced, b.name, b.key(name), io.NewSectionReader(content, 0, size), size, options)
+		if err == nil && tries.Load() > 1 && path.Ext(name) == ".pack" {
+			return pack.ErrRepeated
+		}
 		return err
 	}
 	if path.Ext(name) != ".pack" {

@@ -43,6 +43,8 @@ type Node struct {
 	// Window and Archive are as for a replica, and may be set while the node is stopped.
 	Window  uint64
 	Archive pack.Archive
+	// Settle is how long it serves nobody after a start.
+	Settle time.Duration
 
 	tb       testing.TB
 	identity *identity.Identity
@@ -88,7 +90,7 @@ func (n *Node) Start() {
 	r, err := replica.Start(replica.Config{
 		Identity: n.identity, Dir: Dir, Listen: "127.0.0.1:0", Members: n.founders, Founder: n.founder, Log: n.logger,
 		FS: faulty, Credentials: "/", CredentialsFS: credentials, SegmentSize: uint32(min(segmentSize, cmp.Or(n.Window/4, segmentSize))),
-		Window: n.Window, Archive: n.Archive, ScrubEvery: 50 * time.Millisecond,
+		Window: n.Window, Archive: n.Archive, ScrubEvery: 50 * time.Millisecond, Settle: max(n.Settle, 1),
 		Clock: func() (wall, monotonic time.Duration) {
 			wall, monotonic = clock.System()
 			return wall + time.Duration(n.step.Load()), monotonic

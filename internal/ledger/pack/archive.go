@@ -35,6 +35,8 @@ type Version interface {
 var (
 	// ErrReplaced is an archive's answer to a read of an object that has been replaced since it was opened.
 	ErrReplaced = errors.New("it was replaced while it was being read")
+	// ErrRepeated is an archive's answer to a put of a pack that succeeded only when it was repeated.
+	ErrRepeated = errors.New("an earlier try had no answer, and may yet land")
 	// ErrKept means that an archive would not delete an earlier version of an object.
 	ErrKept = errors.New("an earlier version holds removed data, and is locked or cannot be deleted")
 
@@ -86,7 +88,8 @@ func (f Folder) useArchived(ctx context.Context, info *Info, use func(*Reader) e
 }
 
 // Upload returns nil once the archive's copy of a pack has been read back whole and purged. The file, which must be purged, stays.
-func (f Folder) Upload(ctx context.Context, info *Info, p Purge) error {
+// It calls unanswered if a request to put it may yet land.
+func (f Folder) Upload(ctx context.Context, info *Info, p Purge, unanswered func()) error {
 	readBack := func() error {
 		return f.useArchived(ctx, info, func(r *Reader) error {
 			if err := p.requirePurged(r); err != nil {
@@ -114,6 +117,9 @@ func (f Folder) Upload(ctx context.Context, info *Info, p Purge) error {
 	}
 	err := f.withFile(f.Path(info), func(content io.ReaderAt, size int64) error { return f.Archive.Put(ctx, info.Name(), content, size) })
 	if err != nil {
+		unanswered()
+	}
+	if err != nil && !errors.Is(err, ErrRepeated) {
 		return fmt.Errorf("put %s in the archive: %w", info.Name(), err)
 	}
 	return readBack()

@@ -74,6 +74,9 @@ func (e *engine) purge() error {
 	if info := e.packing.scrubbed.Swap(nil); info != nil && err == nil {
 		err = e.purger.Recheck(e.ctx, info)
 	}
+	if err == nil {
+		err = e.purger.RecheckDoubts(e.ctx)
+	}
 	e.noteLoss(err)
 	return err
 }

@@ -42,6 +42,10 @@ type engine struct {
 	view       entry.View // as last saved; the writer owns it
 	progress   progress
 	lacks      lacks
+	// settledAt is when it may first serve.
+	settledAt time.Time
+	// told is the latest mark that a coordinator gave before it could be served, until the log is known to have it.
+	told atomic.Pointer[entry.Mark]
 
 	// repaid says that the log has every removal in that note. repaying is held to make it so.
 	repaid    atomic.Bool
@@ -84,6 +88,9 @@ func newEngine(r *Replica) (*engine, error) {
 	var seed [32]byte
 	rand.Read(seed[:])
 	applied := e.store.Applied()
+	if last, _ := e.store.LastIndex(); last > 0 { // It never fails, and an empty log is no old copy.
+		e.settledAt = r.started.Add(cmp.Or(r.cfg.Settle, settle))
+	}
 	e.followLog()
 	e.reads.applied = applied.Index
 	cfg := consensus.Config{

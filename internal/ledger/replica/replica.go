@@ -65,6 +65,7 @@ type Config struct {
 	Clock             clock.Source
 	SegmentSize       uint32
 	ScrubEvery        time.Duration
+	Settle            time.Duration
 	PackAtPeak        bool
 }
 
@@ -75,6 +76,7 @@ type Replica struct {
 	members  []entry.Replica
 	lock     folderLock
 	listener net.Listener
+	started  time.Time
 	clock    *clock.Clock
 	arrivals rpc.Arrivals
 	peers    peers
@@ -112,7 +114,7 @@ func Start(cfg Config) (*Replica, error) {
 		return nil, fmt.Errorf("these credentials are a %s's, not a ledger replica's", cfg.Identity.Role)
 	}
 	r := &Replica{
-		cfg: cfg, clock: clock.New(cfg.Identity.Name, cfg.Clock), throttle: throttle.New(),
+		cfg: cfg, clock: clock.New(cfg.Identity.Name, cfg.Clock), throttle: throttle.New(), started: time.Now(),
 		problem: errors.New("reading the data folder"), news: make(chan struct{}),
 	}
 	for _, name := range slices.Sorted(maps.Keys(cfg.Members)) {

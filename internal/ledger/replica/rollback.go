@@ -2,8 +2,10 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
@@ -26,6 +28,7 @@ func (e *engine) hearMarks(_ *call, request []byte) ([]byte, error) {
 			beyond = append(beyond, own[i])
 		}
 	}
+	e.tell(slices.Concat(own, others))
 	e.post(func() {
 		for _, mark := range slices.Concat(own, others) {
 			e.node.HearMark(mark)
@@ -35,6 +38,37 @@ func (e *engine) hearMarks(_ *call, request []byte) ([]byte, error) {
 		}
 	})
 	return nil, nil
+}
+
+// settle is how long after its start a replica serves nobody. Coordinators that are in reach connect well within it.
+const settle = time.Second
+
+func (e *engine) tell(marks []entry.Mark) {
+	for _, mark := range marks {
+		for told := e.told.Load(); (told == nil || told.Compare(mark) < 0) && !e.told.CompareAndSwap(told, &mark); {
+			told = e.told.Load()
+		}
+	}
+}
+
+// awaitMarks keeps a new leader from serving whoever asks first, while another client knows of commits that it lacks.
+// It is given the marks of a request.
+func (e *engine) awaitMarks(c *call, marks []entry.Mark) error {
+	if wait := time.Until(e.settledAt); wait > 0 {
+		e.tell(marks)
+		if err := sleep.For(c.ctx, wait); err != nil {
+			return elsewhere(consensus.ErrNotLeader)
+		}
+	}
+	told := e.told.Load()
+	if told == nil {
+		return nil
+	}
+	err := e.honour(*told)
+	if err == nil {
+		e.told.CompareAndSwap(told, nil)
+	}
+	return err
 }
 
 // honour returns nil if this ledger may serve a client that has been told of a mark.

@@ -188,6 +188,9 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 	problem := r.use(func(e *engine) {
 		marks := f.Marks
 		if f.Kind == rpc.KindApplied || f.Kind != rpc.KindMarks && role == identity.Coordinator {
+			if err = e.awaitMarks(c, marks); err != nil {
+				return
+			}
 			marks = append(e.lacking(), marks...)
 		}
 		for _, mark := range marks {

@@ -58,7 +58,9 @@ func (s *Store) DropAside(history entry.History) error {
 func (p *Purger) purgeAside(snap *Snapshot) error {
 	s := p.store
 	names, err := s.opts.FS.List(s.opts.Dir)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, damagedPrefix) || !strings.HasSuffix(name, ".aside") })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, damagedPrefix) || !strings.HasSuffix(name, ".aside")
+	})
 	segments, unlisted := s.log.Aside()
 	if snap.Purged >= p.rev { // They were in the log when that was purged.
 		segments = nil

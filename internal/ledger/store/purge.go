@@ -21,7 +21,7 @@ const WholePackTimeout = 15 * time.Minute
 
 // A Purger takes removed data off the disk and out of the archive, and moves packs from one to the other.
 // It acts only on the removals that the snapshot holds, so that no snapshot lacks the reason why a verdict is gone.
-// Purge, Recheck and Archive belong to one goroutine.
+// Purge, Recheck, RecheckDoubts and Archive belong to one goroutine.
 type Purger struct {
 	store *Store
 	// changing is held by all who change the snapshot or the folder of packs.
@@ -36,6 +36,7 @@ type Purger struct {
 	clean sync.Map
 	// passed has the objects that have been purged up to rev, or are locked, so that a pass that is tried again goes on.
 	passed map[[32]byte]passage
+	doubts map[[32]byte]*doubt
 	// done is the snapshot that a whole pass last succeeded for, and doneRev its last removal.
 	done    atomic.Pointer[Snapshot]
 	doneRev atomic.Uint64
@@ -55,7 +56,7 @@ const lockedRest = 1000
 
 // NewPurger returns the store's one purger.
 func (s *Store) NewPurger(changing sync.Locker, standing Standing) *Purger {
-	p := &Purger{store: s, changing: changing, standing: standing, packs: s.packs, removals: new(pack.Removals)}
+	p := &Purger{store: s, changing: changing, standing: standing, packs: s.packs, removals: new(pack.Removals), doubts: map[[32]byte]*doubt{}}
 	if s.opts.Archive != nil {
 		p.packs.Archive = claimed{s.opts.Archive, p}
 	}
@@ -312,7 +313,7 @@ func (p *Purger) upload(ctx context.Context, info *pack.Info) error {
 	if err := p.purgePack(ctx, info, 0); err != nil {
 		return err
 	}
-	return p.packs.Upload(ctx, info, p.since(0))
+	return p.packs.Upload(ctx, info, p.since(0), func() { p.doubt(info) })
 }
 
 // PurgeCopy purges a folder that is laid out like a data folder, and that no store has open.

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"context"
+	"io"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/pack/packtest"
+)
+
+// repeating has to repeat the first put of each pack, and keeps what that sent.
+type repeating struct {
+	*packtest.Archive
+	late map[string]any
+}
+
+func (r repeating) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+	if err := r.Archive.Put(ctx, name, content, size); err != nil || size == 0 || r.late[name] != nil {
+		return err
+	}
+	r.late[name], _ = r.Objects.Load(name)
+	return pack.ErrRepeated
+}
+
+func TestAPutThatLandsAfterAPurgeIsPurgedAgain(t *testing.T) {
+	t.Parallel()
+	p, archive := newPurgedPast(t, 1, 120, 100, 101, 102, 103), repeating{new(packtest.Archive), map[string]any{}}
+	s := mustOpenSmall(t, vfs.NewMem(), archive)
+	defer s.Close()
+	purger := s.NewPurger(new(sync.Mutex), in(founding))
+	for _, upTo := range []int{100, len(p.entries)} {
+		p.feed(t, s, upTo)
+		s.pack(t)
+		require.NoError(t, s.Tidy(t.Context()))
+		require.NoError(t, purger.Purge(t.Context()))
+		for info := new(pack.Info); info != nil; {
+			var err error
+			info, err = purger.Archive(t.Context())
+			require.NoError(t, err)
+		}
+	}
+	for name, object := range archive.late {
+		archive.Objects.Store(name, object)
+	}
+	require.Positive(t, p.leftIn(t, archive.Archive))
+	require.NoError(t, purger.RecheckDoubts(t.Context()))
+	require.Zero(t, p.leftIn(t, archive.Archive))
+}
