@@ -80,6 +80,8 @@ type OpenInvitation struct {
 type Proposal struct {
 	// Stop names the nodes that would stop, or be removed.
 	Stop []string `json:"stop,omitempty"`
+	// InTurn says that the replicas in Stop are removed one at a time, in that order, and do not stop together.
+	InTurn bool `json:"in_turn,omitzero"`
 	// Run describes nodes, new or not, that would work as described.
 	Run []NodeSpec `json:"run,omitempty"`
 }

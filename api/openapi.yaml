@@ -2397,6 +2397,9 @@ components:
       type: object
       additionalProperties: false
       properties:
+        in_turn:
+          description: The replicas in `stop` are removed one at a time, in that order, and do not stop together.
+          type: boolean
         stop: {type: array, items: {type: string}, description: 'The nodes that would stop, or be removed.'}
         run:
           description: 'Nodes, new or not, that would work as described.'

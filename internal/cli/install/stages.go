@@ -47,12 +47,14 @@ func (c *Changes) await(role identity.Role, idle []api.NodeSpec) bool {
 
 // now is the cluster just after the changes, when no new node has started.
 func (c *Changes) now() api.Proposal {
-	return api.Proposal{Stop: c.Interrupted, Run: slices.DeleteFunc(slices.Clone(c.Edit), func(spec api.NodeSpec) bool { return !c.working[spec.Name] })}
+	return api.Proposal{
+		Stop: c.Interrupted, InTurn: true, Run: slices.DeleteFunc(slices.Clone(c.Edit), func(spec api.NodeSpec) bool { return !c.working[spec.Name] }),
+	}
 }
 
 // end is the cluster once the awaited nodes work, and the rest have been removed.
 func (c *Changes) end() api.Proposal {
-	return api.Proposal{Stop: Names(slices.Concat(c.Remove, c.Later)), Run: append(c.now().Run, c.Awaited...)}
+	return api.Proposal{Stop: Names(slices.Concat(c.Remove, c.Later)), InTurn: true, Run: append(c.now().Run, c.Awaited...)}
 }
 
 // Names returns the nodes' names.

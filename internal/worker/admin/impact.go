@@ -154,7 +154,7 @@ func (s *service) impact(ctx context.Context, v *view, p api.Proposal) api.Impac
 	if len(impact.Unanchored) > 0 {
 		impact.Reasons = append(impact.Reasons, strings.Join(impact.Unanchored, ", ")+" would have no verifier inside")
 	}
-	for _, harm := range []string{left.ledgerHarm(p.Stop), left.coordinatorHarm(p.Stop)} {
+	for _, harm := range []string{left.ledgerHarmOf(p), left.coordinatorHarm(p.Stop)} {
 		if harm != "" {
 			impact.Reasons = append(impact.Reasons, harm)
 		}
@@ -170,6 +170,21 @@ func newly(before, after []string) []string {
 		_, found := slices.BinarySearch(before, name)
 		return found
 	})
+}
+
+// ledgerHarmOf is ledgerHarm for a proposal. Each replica that is removed in turn leaves a smaller ledger for the next.
+func (v *view) ledgerHarmOf(p api.Proposal) string {
+	if !p.InTurn {
+		return v.ledgerHarm(p.Stop)
+	}
+	left := *v
+	for _, name := range p.Stop {
+		if harm := left.ledgerHarm([]string{name}); harm != "" {
+			return harm
+		}
+		left.Replicas = slices.DeleteFunc(slices.Clone(left.Replicas), func(r api.ReplicaStatus) bool { return r.Name == name })
+	}
+	return ""
 }
 
 // ledgerHarm says why the ledger cannot do without the stopped nodes, if it cannot.

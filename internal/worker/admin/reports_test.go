@@ -54,3 +54,12 @@ func TestALedgerWhoseTimeIsBehindTheVerifiersIsNamed(t *testing.T) {
 		assert.Contains(t, troubles[0].Problem, "1h0m0s behind")
 	}
 }
+
+func TestReplicasThatAreRemovedInTurnAreWeighedInTurn(t *testing.T) {
+	v := &view{Status: api.Status{Replicas: []api.ReplicaStatus{{Name: "l1"}, {Name: "l2"}, {Name: "l3"}, {Name: "l4"}, {Name: "l5"}, {Name: "l6"}}}}
+	old := []string{"l1", "l2", "l3"}
+	assert.Empty(t, v.ledgerHarmOf(api.Proposal{Stop: old, InTurn: true}))
+	assert.Contains(t, v.ledgerHarmOf(api.Proposal{Stop: old}), "3 of 6")
+	v.Replicas[4].Problem, v.Replicas[5].Problem = "does not answer", "does not answer"
+	assert.NotEmpty(t, v.ledgerHarmOf(api.Proposal{Stop: old, InTurn: true}))
+}
