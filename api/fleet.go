@@ -54,9 +54,9 @@ type Server struct {
 	Name string `json:"name"`
 	Placement
 	// Key is its public key. Without one it must join with a token, or keeps the key that it has.
-	Key string `json:"key,omitzero"`
+	Key string `json:"key,omitzero" member:"filled"`
 	// Data is the commitment to its data, which every check must then prove. Enrolled without one, it keeps the one that it has.
-	Data string `json:"data,omitzero"`
+	Data string `json:"data,omitzero" member:"filled"`
 }
 
 // NoData stands in place of a commitment, and has a server checked for its key alone again.
@@ -83,14 +83,14 @@ type Enrolment struct {
 
 // ServerChange changes a server in the fields that are set.
 type ServerChange struct {
-	Region          string    `json:"region,omitzero"`
-	Site            string    `json:"site,omitzero"`
+	Region          string    `json:"region,omitzero" member:"filled"`
+	Site            string    `json:"site,omitzero" member:"filled"`
 	Position        *Point    `json:"position,omitzero"`
 	IntervalSeconds int       `json:"interval_seconds,omitzero"`
 	ExpectAddress   Addresses `json:"expect_address,omitzero"`
-	Key             string    `json:"key,omitzero"`
+	Key             string    `json:"key,omitzero" member:"filled"`
 	// Data renews its commitment, or is NoData.
-	Data string `json:"data,omitzero"`
+	Data string `json:"data,omitzero" member:"filled"`
 	// Labels replace its labels. An empty list removes them.
 	Labels []string `json:"labels,omitzero"`
 }

@@ -69,7 +69,10 @@ func (s *server) badBodies(t *testing.T) {
 		},
 		"POST /v1/fleet/servers": {
 			`[{"name":"a","region":"US-CO","site":"x","position":{"lat":39}}]`: "0.position.lon is missing",
+			`[{"name":"a","data":""}]`: "0.data is empty",
+			`[{"name":"a","key":""}]`:  "0.key is empty",
 		},
+		"PATCH /v1/fleet/servers/a":               {`{"data":""}`: "data is empty", `{"key":""}`: "key is empty", `{"region":""}`: "region is empty", `{"site":""}`: "site is empty"},
 		"PUT /v1/regions/mine?were=NAME=Colorado": {square: "the parameters are where, layer, centre"},
 	} {
 		for body, detail := range details {
@@ -103,6 +106,9 @@ func (s *server) badAddressing(t *testing.T) {
 	s.refused(t, with("Content-Encoding", "gzip"), api.CodeWrongMediaType, "uncompressed")
 	s.refused(t, with("Authorization", s.tenantKey), api.CodeUnauthorized, "Bearer")
 	s.refused(t, with("Authorization", "Bearer "+s.AdminKey), api.CodeBadRequest, api.TenantHeader)
+	forNobody := s.request(t, s.AdminKey, "PUT /v1/regions/mine", square)
+	forNobody.Header.Set(api.TenantHeader, "")
+	s.refused(t, forNobody, api.CodeBadRequest, "is empty")
 	s.refused(t, with(api.TenantHeader, "other"), api.CodeForbidden, "another tenant")
 	assert.Equal(t, http.StatusOK, s.send(t, with("Content-Type", "application/json; charset=UTF-8")).status)
 

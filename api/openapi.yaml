@@ -1670,7 +1670,7 @@ components:
       name: Regioncheck-Tenant
       in: header
       description: The tenant that an admin key acts for. A tenant's own key needs none.
-      schema: {type: string}
+      schema: {type: string, minLength: 1}
     force:
       name: force
       in: query
@@ -2895,16 +2895,18 @@ components:
         key:
           description: 'Its public key. Without one it must join with a token, or keeps the key that it has.'
           type: string
+          minLength: 1
         data:
           description: The commitment that its checks must prove, or "none" for its key alone. If absent, it keeps the one that it has.
           type: string
+          minLength: 1
     ServerChange:
       description: Changes a server in the fields that are set.
       type: object
       additionalProperties: false
       properties:
-        region: {type: string}
-        site: {type: string, maxLength: 128}
+        region: {type: string, minLength: 1}
+        site: {type: string, minLength: 1, maxLength: 128}
         position: {$ref: '#/components/schemas/Point'}
         labels: {$ref: '#/components/schemas/Labels'}
         expect_address:
@@ -2915,10 +2917,11 @@ components:
           type: integer
           minimum: 0
           maximum: 86400
-        key: {type: string}
+        key: {type: string, minLength: 1}
         data:
           description: The commitment that its checks must prove, or "none" for its key alone. If absent, it keeps the one that it has.
           type: string
+          minLength: 1
     ServerReport:
       description: >-
         One server's record under one key, region and position. A server that was changed within the period has

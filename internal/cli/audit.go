@@ -34,8 +34,7 @@ With --json each is one line, with its token and evidence.`,
   regioncheck audit --subject alice --from 2027-01-03 --to 2027-01-04
   regioncheck audit --context wager-17 --from 2027-01-03
   regioncheck audit --after 812 --follow --json`,
-		Args:    cobra.NoArgs,
-		PreRunE: refuseEmptySelectors,
+		Args: cobra.NoArgs,
 		RunE: a.connected(func(cmd *cobra.Command, _ []string, service *client.Client) error {
 			err := a.listVerdicts(cmd, service.Audit, query, cmp.Or(limit, math.MaxUint), follow)
 			if follow && cmd.Context().Err() != nil {

@@ -24,8 +24,7 @@ func (a *app) checkCommand() *cobra.Command {
 With no hint it may check a second time, aimed by the first. The exit code is 0 only for CONFIRMED.`,
 		Example: `  regioncheck check US-OH --subject alice --hint 39.96,-83.00
   regioncheck check DE --key server.key --json`,
-		Args:    cobra.ExactArgs(1),
-		PreRunE: refuseEmpty("commitment", "context", "expect-address", "key"),
+		Args: cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			key, err := subjectKey(keyFile)
 			if err != nil {

@@ -33,8 +33,7 @@ those verdicts, each with the proof that it is in the log.
   regioncheck audit export wager.jsonl --challenge 01a2b3c4d5e6f708192a3b4c5d6e7f8091a2b3c4d5e6f708
   regioncheck audit export alice.jsonl --subject alice --from 2027-01-03 --to 2027-01-04
   regioncheck audit export colorado.csv --region US-CO --from 2027-01-03`,
-		Args:    cobra.ExactArgs(1),
-		PreRunE: refuseEmptySelectors,
+		Args: cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			if table = table || strings.EqualFold(filepath.Ext(args[0]), ".csv"); table || slices.ContainsFunc(selectors, cmd.Flags().Changed) {
 				return a.extract(cmd, service, args[0], selection(query, challenge), table)

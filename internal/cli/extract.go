@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"regioncheck/api"
 	"regioncheck/client"
@@ -21,29 +20,6 @@ const incomplete = "An extract cannot prove that it is complete: only an export 
 
 // selectors are the flags that make an export an extract.
 var selectors = []string{"subject", "region", "context", "from", "to"}
-
-// refuseEmptySelectors keeps a variable that was not set from selecting everybody's verdicts.
-var refuseEmptySelectors = refuseEmpty(append([]string{"challenge"}, selectors...)...)
-
-// refuseEmpty returns a command's check that none of these flags was given with nothing in it.
-func refuseEmpty(names ...string) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, _ []string) error {
-		for _, name := range names {
-			flag := cmd.Flags().Lookup(name)
-			if flag == nil || !flag.Changed {
-				continue
-			}
-			value := flag.Value.String()
-			if list, ok := flag.Value.(pflag.SliceValue); ok {
-				value = strings.Join(list.GetSlice(), "")
-			}
-			if strings.TrimSpace(value) == "" {
-				return usageErrorf("--%s is empty: give it a value, or leave it out", name)
-			}
-		}
-		return nil
-	}
-}
 
 func selection(q api.AuditQuery, challenge string) evidence.Selection {
 	return evidence.Selection{

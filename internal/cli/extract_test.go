@@ -23,7 +23,13 @@ func TestAnEmptySelectorIsRefused(t *testing.T) {
 }
 
 func TestAnUnsetVariableDropsNoPartOfACheckOrAnEdit(t *testing.T) {
-	for command, flags := range map[string]string{"check US": "--commitment --context --expect-address --key", "fleet change db": "--country --site --key --data"} {
+	for command, flags := range map[string]string{
+		"check US":                    "--commitment --context --expect-address --key --subject",
+		"fleet change db":             "--country --site --key --data",
+		"fleet status":                "--site --state",
+		"region upload US us.geojson": "--tenant --layer --where --api-key --ca --url",
+		"api-keys create":             "--tenant --scope",
+	} {
 		for flag := range strings.FieldsSeq(flags) {
 			var stderr strings.Builder
 			assert.Equal(t, exitUsage, Run(t.Context(), append(strings.Fields(command), flag, ""), nil, io.Discard, &stderr))

@@ -93,8 +93,7 @@ func (a *app) fleetChangeCommand() *cobra.Command {
 		Long:  "Change a server. With a new country, position or key, or when it begins or ceases to prove data,\nits earlier confirmations no longer count. The evidence against it still does, and statements list the edit.",
 		Example: `  regioncheck fleet change fra-web-17 --interval 1m
   regioncheck fleet change fra-web-17 --country FR --site Paris --position 48.85,2.35`,
-		Args:    cobra.ExactArgs(1),
-		PreRunE: refuseEmpty("country", "site", "key", "data"),
+		Args: cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			s, err := service.ChangeServer(cmd.Context(), args[0], api.ServerChange{
 				Region: to.region, Site: to.site, Position: (*api.Point)(to.position.point), IntervalSeconds: wholeSeconds(to.interval), Key: key, Data: data,

@@ -36,6 +36,8 @@ Exit codes:
 		Version:       version.String(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
+
+		PersistentPreRunE: refuseEmptyFlags,
 	}
 	a.addFlags(root.PersistentFlags())
 	root.AddGroup(

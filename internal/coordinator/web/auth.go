@@ -51,7 +51,11 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 	if scope != AnyKey && !request.Allows(scope) {
 		return nil, api.Refuse(api.CodeForbidden, "the API key lacks the scope %q", scope)
 	}
-	if named := r.Header.Get(api.TenantHeader); named != "" && named != key.Tenant {
+	named := r.Header.Get(api.TenantHeader)
+	if named == "" && r.Header.Values(api.TenantHeader) != nil && request.Allows(api.ScopeAdmin) { // It would act for all tenants.
+		return nil, api.Refuse(api.CodeBadRequest, "the header %s is empty: give a value, or leave it out", api.TenantHeader)
+	}
+	if named != "" && named != key.Tenant {
 		if !request.Allows(api.ScopeAdmin) {
 			return nil, api.Refuse(api.CodeForbidden, "only an admin key can act for another tenant")
 		}

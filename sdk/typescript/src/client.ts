@@ -84,9 +84,9 @@ export class Client {
 
   /** Asks for a challenge. It does not wait out a retry-later: whether to is the caller's choice. */
   challenge(ask: Ask, options?: CallOptions): Promise<Challenge> {
-    // JSON would drop an address that is undefined, and its check with it. The service refuses null.
-    const address = "expect_address" in ask && { expect_address: ask.expect_address ?? null };
-    return within(options, this.#time(options), (signal) => this.#asks.add(JSON.stringify({ ...ask, ...address }), signal));
+    // JSON would drop an address or a commitment that is undefined, and its check with it. The service refuses null.
+    const checks = Object.fromEntries((["expect_address", "data"] as const).filter((name) => name in ask).map((name) => [name, ask[name] ?? null]));
+    return within(options, this.#time(options), (signal) => this.#asks.add(JSON.stringify({ ...ask, ...checks }), signal));
   }
 
   /**

@@ -164,6 +164,7 @@ test("a refusal comes back with its code, and is not repeated", async () => {
   await assert.rejects(client.challenge({ ...ask, region: "Atlantis" }), refusal("unknown_region"));
   await assert.rejects(new Client({ ...config, apiKey: "wrong" }).challenge(ask), refusal("unauthorized"));
   for (const expect_address of ["", undefined]) await assert.rejects(client.challenge({ ...ask, expect_address }), refusal("bad_request"));
+  for (const data of ["", undefined]) await assert.rejects(client.challenge({ ...ask, data }), refusal("bad_request"));
   await assert.rejects(client.submit({ token: "junk", reports: [] }), refusal("bad_token"));
 });
 
