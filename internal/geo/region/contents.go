@@ -61,8 +61,9 @@ func (c *contents) reserve(positions int) error {
 	return nil
 }
 
-// addParts adds polygons, each a list of rings. The format's rule tells their holes.
+// addParts adds one geometry's polygons, each a list of rings. The format's rule tells their holes.
 func (c *contents) addParts(parts [][][]position, name string, rule func([]ring) polygon) error {
+	before := len(c.polygons)
 	for i, part := range parts {
 		name := name
 		if len(parts) > 1 {
@@ -81,7 +82,7 @@ func (c *contents) addParts(parts [][][]position, name string, rule func([]ring)
 		}
 		if len(rings) > 0 {
 			p := rule(rings)
-			p.name = name
+			p.name, p.sibling = name, len(c.polygons) > before
 			c.polygons = append(c.polygons, p)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // feature is a geometry and its properties, in any format. A bare geometry is a feature too.
@@ -21,7 +23,11 @@ type attributes struct {
 	ambiguous  map[string]bool   // the names that have several values
 }
 
+// composed gives one spelling to a letter with an accent, which Unicode can write as one character or as two.
+var composed = norm.NFC.String
+
 func (a *attributes) add(name, value string) {
+	name, value = composed(name), composed(value)
 	if old, repeated := a.properties[name]; repeated && old != value {
 		if a.ambiguous == nil {
 			a.ambiguous = map[string]bool{}
@@ -67,7 +73,7 @@ func choose(features []feature, options Options) ([]feature, error) {
 		layers := map[string]bool{}
 		features = slices.DeleteFunc(features, func(f feature) bool {
 			layers[f.layer] = true
-			return f.layer != options.Layer
+			return composed(f.layer) != composed(options.Layer)
 		})
 		if delete(layers, ""); len(features) == 0 {
 			return nil, fmt.Errorf("there is no layer %.80q; the file has %s", options.Layer, some(layers, options.Layer))
@@ -97,7 +103,7 @@ const maxConditions = 256
 
 // match marks the features that have "PROPERTY=VALUE", or says what would have matched.
 func match(features []feature, where string, matched []bool) error {
-	property, want, ok := strings.Cut(where, "=")
+	property, want, ok := strings.Cut(composed(where), "=")
 	if !ok {
 		return fmt.Errorf("features are chosen by PROPERTY=VALUE, not by %.80q", where)
 	}

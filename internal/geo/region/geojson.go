@@ -65,6 +65,12 @@ func (o *object) checkMembers() error {
 		stray = `"geometries"`
 	case nested(o.Coordinates) && !polygonal && o.Type != "MultiPoint" && !strings.HasSuffix(o.Type, "LineString"):
 		stray = `"coordinates"`
+	case len(o.Objects) > 0 && o.Type != "Topology":
+		stray = `"objects"`
+	case nested(o.Arcs) && !polygonal && o.Type != "Topology" && o.Type != "MultiLineString":
+		stray = `"arcs"`
+	case nested(o.Arcs) && nested(o.Coordinates):
+		return fmt.Errorf(`a %.40s has a border in both "arcs" and "coordinates": keep one`, o.Type)
 	case ringLike.Match(o.Others):
 		stray = fmt.Sprintf("the unknown or misspelt member %.40q", o.strayMember())
 	default:
@@ -197,7 +203,7 @@ func (o *object) feature(number int) (feature, error) {
 		return f, fmt.Errorf("%s: %w", f.label(), err)
 	}
 	if _, has := f.properties["id"]; !has && len(o.ID) > 0 {
-		f.properties["id"] = typed(o.ID)
+		f.add("id", typed(o.ID))
 	}
 	if err := o.checkCRS(); err != nil {
 		return f, fmt.Errorf("%s: %w", f.label(), err)

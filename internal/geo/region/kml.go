@@ -78,7 +78,7 @@ func (p *placemark) feature(number int) feature {
 	}
 	for name, value := range map[string]string{"id": p.ID, "name": strings.TrimSpace(p.Name)} {
 		if _, extended := a.properties[name]; value != "" && !extended {
-			a.properties[name] = value
+			a.add(name, value)
 		}
 	}
 	return feature{geometry: &kmlElement{Children: p.Geometry}, number: number, attributes: a}

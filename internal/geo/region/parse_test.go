@@ -143,7 +143,7 @@ func TestOneRegionHoweverWritten(t *testing.T) {
 		"neighbours":                     collectionOf(featureOf("{}", polygonOf(westHalf)), featureOf("{}", polygonOf(eastHalf))),
 		"a feature to a line":            featureOf("{}", polygonOf(westHalf)) + "\n" + featureOf("{}", polygonOf(eastHalf)) + "\n",
 		"overlapping parts":              partsOf(`[[0,0],[8,0],[3,10],[0,10],[0,0]]`, `[[1,0],[10,0],[10,10],[2,10],[1,0]]`),
-		"the same part twice":            partsOf(square, square, hole),
+		"the same part twice":            partsOf(square, square) + polygonOf(hole),
 		"a hole and what fills it":       `{"type":"GeometryCollection","geometries":[` + polygonOf(square, hole) + `,` + polygonOf(hole) + `]}`,
 		"another kind of centre":         featureOf(`{"centre":"Springfield"}`, plain),
 		"a line left by a repair":        `{"type":"GeometryCollection","geometries":[{"type":"LineString","coordinates":[[10,0],[12,0]]},` + plain + `]}`,

@@ -2,6 +2,7 @@ package region
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,12 +43,17 @@ func readTopology(top *object) (features []feature, err error) {
 		if err := checkLayerName(layer); err != nil {
 			return nil, err
 		}
+		var refusal error // matters only if one of the layer's features is chosen
 		members := []*object{top.Objects[layer]}
 		if o := members[0]; o != nil && o.Type == "GeometryCollection" {
-			members = o.Geometries
+			members, refusal = o.Geometries, cmp.Or(o.checkCRS(), o.checkMembers())
+		}
+		if refusal != nil {
+			refusal = fmt.Errorf("the layer %.80q: %w", layer, refusal)
+			features = append(features, feature{layer: layer, geometry: unreadable{refusal}}) // It may have no other.
 		}
 		for i, member := range members {
-			if member == nil || member.Type == "" && len(member.Arcs) <= len("null") && len(member.Geometries) == 0 { // a feature with no geometry
+			if member == nil || member.Type == "" && len(member.Arcs) <= len("null") && member.checkMembers() == nil { // a feature with no geometry
 				continue
 			}
 			f, err := member.feature(i + 1)
@@ -55,6 +61,9 @@ func readTopology(top *object) (features []feature, err error) {
 				return nil, err
 			}
 			f.layer, f.geometry = layer, topoGeometry{member, arcs}
+			if refusal != nil {
+				f.geometry = unreadable{refusal}
+			}
 			features = append(features, f)
 		}
 	}

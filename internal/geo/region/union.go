@@ -31,6 +31,7 @@ var (
 type polygon struct {
 	name          string // where it is in the file
 	outers, holes []ring
+	sibling       bool // it is of the same geometry as the polygon before
 }
 
 // overlay finds the outline of what rings enclose, in exact arithmetic.
@@ -42,13 +43,19 @@ type overlay struct {
 // unite returns the outline of the polygons' union, with the inside on its left, and says what it repaired.
 func unite(polygons []polygon) (all []ring, repairs []string, err error) {
 	var o overlay
-	for _, p := range polygons {
-		rings, err := o.resolve(p)
-		if err != nil {
+	outlines, first := make([][]ring, len(polygons)), 0
+	for i, p := range polygons {
+		if outlines[i], err = o.resolve(p); err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", p.name, err)
 		}
-		all = append(all, rings...)
+		if next := i + 1; next == len(polygons) || !polygons[next].sibling {
+			if err := o.checkNesting(polygons[first:next], outlines[first:next]); err != nil {
+				return nil, nil, err
+			}
+			first = next
+		}
 	}
+	all = slices.Concat(outlines...)
 	if len(polygons) > 1 {
 		paths, err := o.arrange(all, betweenPolygons)
 		if err != nil {

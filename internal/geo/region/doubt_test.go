@@ -1,0 +1,73 @@
+package region
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAPartWithinAnotherIsNotTakenForLand(t *testing.T) {
+	const (
+		tiny, atTheEdge = `[[4,4],[4,4.001],[4.001,4],[4,4]]`, `[[0,4],[2,4],[2,6],[0,6],[0,4]]`
+		island, across  = `[[4.5,4.5],[5.5,4.5],[5,5.5],[4.5,4.5]]`, `[[8,4],[12,4],[12,6],[8,6],[8,4]]`
+	)
+	multi := func(parts ...string) string {
+		return `{"type":"MultiPolygon","coordinates":[[` + strings.Join(parts, "],[") + `]]}`
+	}
+	kml := func(ring string) string {
+		return `<Polygon><outerBoundaryIs><LinearRing><coordinates>` + ring + `</coordinates></LinearRing></outerBoundaryIs></Polygon>`
+	}
+	for _, file := range []string{
+		multi(square, hole), multi(hole, square), multi(square, tiny), multi(square, atTheEdge),
+		`{"type":"Topology","objects":{"a":{"type":"MultiPolygon","arcs":[[[0]],[[1]]]}},"arcs":[` + square + `,` + hole + `]}`,
+		`<kml><Placemark><MultiGeometry>` + kml("0,0 9,0 9,9 0,9 0,0") + kml("4,4 6,4 6,6 4,4") + `</MultiGeometry></Placemark></kml>`,
+	} {
+		_, err := Parse([]byte(file), Options{})
+		assert.ErrorContains(t, err, "may be meant as a hole", file)
+	}
+	for _, file := range []string{multi(square+","+hole, island), multi(square, across), multi(square, square), polygonOf(square) + polygonOf(hole)} {
+		mustParse(t, file)
+	}
+}
+
+func TestNothingThatATopologySaysOfItsRingsIsIgnored(t *testing.T) {
+	const part = `{"type":"Polygon","id":"x","arcs":[[0]]}`
+	layers := func(objects string) string {
+		return `{"type":"Topology","objects":{` + objects + `},"arcs":[` + square + `,` + hole + `]}`
+	}
+	collection := func(member string) string {
+		return `"a":{"type":"GeometryCollection",` + member + `,"geometries":[` + part + `]}`
+	}
+	tokyo := collection(`"crs":{"properties":{"name":"EPSG:4301"}}`)
+	for file, refusal := range map[string]string{
+		layers(tokyo):                       "EPSG:4301",
+		layers(collection(`"holes":[[1]]`)): `"holes"`,
+		layers(collection(`"arcs":[[1]]`)):  `"arcs"`,
+		layers(`"a":{"type":"Polygon","id":"x","arcs":[[0]],"coordinates":[` + hole + `]}`):                             "keep one",
+		layers(`"a":{"type":"GeometryCollection","geometries":[` + part + `,{"id":"x","coordinates":[` + hole + `]}]}`): `no "type"`,
+		`{"type":"Polygon","id":"x","coordinates":[` + square + `],"objects":{"a":` + part + `}}`:                       `"objects"`,
+	} {
+		for _, where := range [][]string{nil, {"id=x"}} {
+			_, err := Parse([]byte(file), Options{Where: where})
+			assert.ErrorContains(t, err, refusal, file)
+		}
+	}
+	_, err := Parse([]byte(layers(tokyo+`,"b":`+part)), Options{Layer: "b"})
+	assert.NoError(t, err)
+}
+
+func TestAnAccentMatchesHoweverItIsWritten(t *testing.T) {
+	const one, two = "Qu\u00e9bec", "Que\u0301bec"
+	const east = `[[20,0],[21,0],[21,1],[20,0]]`
+	named := func(name, ring string) string {
+		return `{"type":"Feature","properties":{"name":"` + name + `"},"geometry":` + polygonOf(ring) + `}`
+	}
+	both := named(one, square) + named(two, east)
+	for _, name := range []string{one, two} {
+		r, err := Parse(zipOf(t, two+".geojson", both), Options{Where: []string{"name=" + name}, Layer: name})
+		require.NoError(t, err)
+		assert.Equal(t, mustParse(t, both).Hash(), r.Hash())
+	}
+}
