@@ -60,7 +60,7 @@ func TestServersFromEnrolmentToReport(t *testing.T) {
 	}
 
 	today := time.Now().UTC().Format(time.DateOnly)
-	sheet := fmt.Sprintf("name;country;site;lat;lon;interval;labels;key\r\nhonest;US-CO;=1+1;39,74;-104,99;5;acme;\r\nmoved;US-CO;Denver;39,74;-104,99;1h;acme,zenith;%s",
+	sheet := fmt.Sprintf("name;country;site;lat;lon;interval;labels;key\r\nhonest;US-CO;=1+1;39,74;-104,99;5;acme;\r\nmoved;US-CO;Denver;39,74;-104,99;1h;\"acme;zenith\";%s",
 		run(0, "keygen", "moved.key"))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "servers.csv"), []byte(sheet), 0o600))
 	assert.Contains(t, run(0, "fleet", "enrol", "servers.csv"), "Added 2")
