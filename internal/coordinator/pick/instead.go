@@ -68,10 +68,13 @@ func (u UncoveredError) Unwrap() error { return u.error }
 // despite returns the error for a pick that failed. That is an UncoveredError if some verifier is up, and the pick would
 // have succeeded with all of them up. Otherwise it is the fault as given.
 func (d *draft) despite(fault error, policy api.Policy) error {
-	if len(d.chosen) == 0 || !d.coverable(policy) {
+	if !d.coverable(policy) {
 		return fault
 	}
 	_ = d.fill() // It may be too few, which is known.
+	if len(d.chosen) == 0 {
+		return fault
+	}
 	choices := make([]Choice, len(d.chosen))
 	for i := range choices {
 		choices[i].Index = d.chosen[i].index

@@ -64,3 +64,13 @@ func TestVerifiersThatAreDownLeaveASetThatMeasuresADistance(t *testing.T) {
 	picker = pick.New(box(t, centre, 1), fleet[:4], judge.DefaultSpeed)
 	assert.Empty(t, choose(api.Policy{}, 0, 1, 2), "the whole fleet has no anchor either")
 }
+
+func TestAVerifierAtTheCentreStillMeasuresADistance(t *testing.T) {
+	centre, fleet := town()
+	picker := pick.New(box(t, centre, 4.7), fleet, judge.DefaultSpeed)
+	for _, hint := range []geo.Point{centre, {Lat: 35.4, Lon: -105.07}, {Lat: 35.35, Lon: -104.65}, {Lat: 44.8, Lon: -95}} {
+		_, err := pick.NewMemory().Choose(picker, &hint, api.Policy{}, func(i int) (float64, bool) { return 0, i == 5 })
+		uncovered, _ := errors.AsType[pick.UncoveredError](err)
+		assert.Equal(t, []int{5}, pick.Indexes(uncovered.Choices), "%v", hint)
+	}
+}
