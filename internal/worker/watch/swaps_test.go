@@ -68,7 +68,7 @@ func TestAScoreThatThereIsNoRoomForIsNotLowered(t *testing.T) {
 func TestSlotsThatAreMissedBeforeASwapStayWithTheirCommitment(t *testing.T) {
 	r := newRig(t)
 	r.enrol("a")
-	for range 6 {
+	for range 9 { // Each round misses three slots or four, by where the boundaries fall.
 		r.playSlots(1, 1, 0)
 		r.serve(2 * interval)
 		r.playSlots(2, 20, 0)
