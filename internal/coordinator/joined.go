@@ -15,7 +15,7 @@ func (c *Coordinator) awaitOthers(ctx context.Context, s *submitting) (*api.Verd
 	if err != nil || s.save.result.Err != nil {
 		return signed, err
 	}
-	if err := c.lookups.Acquire(ctx, 1); err != nil {
+	if err := takeTurn(ctx, c.lookups); err != nil {
 		return nil, err
 	}
 	defer c.lookups.Release(1)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/coordinator/web"
@@ -110,9 +112,18 @@ type ledgerClock struct {
 	err  error
 }
 
+// takeTurn waits for a turn at the look-ups, for a third of the caller's time. In a long line each turn would otherwise go to
+// the caller that is about to give up, and the ledger would send replies that nobody gets.
+func takeTurn(ctx context.Context, lookups *semaphore.Weighted) error {
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/3)
+	defer cancel()
+	return lookups.Acquire(ctx, 1)
+}
+
 // lookUpVerdict returns the challenge's saved verdict. With none it returns the obstacle to judging it now, or nothing if there is none.
 func (c *Coordinator) lookUpVerdict(ctx context.Context, s *submitting, obstacle error) (*api.Verdict, error) {
-	if err := c.lookups.Acquire(ctx, 1); err != nil {
+	if err := takeTurn(ctx, c.lookups); err != nil {
 		return nil, err
 	}
 	// Only the ledger's own time can tell that a challenge has expired, since another coordinator's save may be on its

@@ -184,7 +184,7 @@ func (c *Coordinator) save(batch []*pending, then func()) {
 			ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject, Epoch: terms.Epoch, ExpiresMs: terms.ExpiresMs(), Body: p.proposed,
 			CatalogRev: p.catalogRev,
 		}
-		c.admission.Submitted(time.Duration(nowMs-terms.IssuedMs) * time.Millisecond)
+		c.admission.Submitted(terms.Tenant, time.Duration(nowMs-terms.IssuedMs)*time.Millisecond)
 	}
 	c.Ledger.Submit(proposals, func(results []ledger.Result) {
 		for i, p := range batch {

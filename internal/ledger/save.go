@@ -50,9 +50,19 @@ type outbox struct {
 	window   window.Window
 }
 
+func (o *outbox) backlog() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.waiting) == 0 {
+		return 0
+	}
+	return time.Since(o.waiting[0].came)
+}
+
 // Load is the reading of the saves since it was last called. Their wait includes the way to the ledger and back.
 func (c *Client) Load() meter.Reading {
 	r := c.admitted.Read(time.Now())
+	r.Backlog = c.outbox.backlog()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r.Spare = c.total.Spare()

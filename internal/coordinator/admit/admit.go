@@ -6,6 +6,7 @@
 package admit
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -26,6 +27,7 @@ const (
 	Stalled         Cause = "stalled" // the ledger or the cores serve nothing, perhaps only for this coordinator
 	LedgerBusy      Cause = "ledger"
 	VerifiersBusy   Cause = "verifiers"
+	TooManyOut      Cause = "unsubmitted" // the tenant has more challenges out than the ledger is known to save in time
 )
 
 // Refusal is the answer to an ask. The zero value admits it.
@@ -69,6 +71,7 @@ type Controller struct {
 	mu        sync.Mutex
 	subjects  *subjects
 	repeats   repeats
+	out       outstanding
 	own       []*limiter // the ledger and the cores
 	verifiers map[Verifier]*limiter
 	lag       time.Duration // from an ask to its submission
@@ -78,7 +81,7 @@ type Controller struct {
 func New(cfg Config) *Controller {
 	return &Controller{
 		now: cfg.Now, repeats: repeats{most: cfg.RepeatRate, level: cfg.RepeatRate}, subjects: newSubjects(), verifiers: map[Verifier]*limiter{},
-		own: []*limiter{newLimiter(ledgerKind, cfg.Ledger), newLimiter(coresKind, cfg.Cores)},
+		own: []*limiter{newLimiter(ledgerKind, cfg.Ledger), newLimiter(coresKind, cfg.Cores)}, out: outstanding{tabs: map[string]*tab{}},
 	}
 }
 
@@ -86,7 +89,7 @@ func New(cfg Config) *Controller {
 func (c *Controller) Full(tenant string, asks int) Refusal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	refusal := c.refusalOf(c.now(), tenant, c.own, false)
+	refusal := cmp.Or(c.refusalOf(c.now(), tenant, c.own, false), c.tooManyOut(c.now(), tenant))
 	if refusal.Refused() {
 		for _, l := range c.own {
 			l.account(tenant).asked += asks
@@ -105,14 +108,25 @@ func (c *Controller) Admit(tenant, subject string, subjectRate float64) Refusal 
 	if wait := c.subjects.take(now, tenant, subject, subjectRate); wait > 0 {
 		return refuse(SubjectLimit, wait)
 	}
+	if r := c.tooManyOut(now, tenant); r.Refused() {
+		return r
+	}
 	// A batch that Full let in may overdraw. Otherwise every batch would be decoded, for the sake of its first few asks.
 	return c.take(now, tenant, c.own, true)
 }
 
-// Submitted notes how long after its ask a check was first submitted.
-func (c *Controller) Submitted(lag time.Duration) {
+func (c *Controller) tooManyOut(now time.Duration, tenant string) Refusal {
+	if c.out.hasRoom(now, tenant, c.own[0].proven, c.own[0].queueing()) {
+		return Refusal{}
+	}
+	return refuse(TooManyOut, 0)
+}
+
+// Submitted notes how long after its ask a tenant's check was first submitted.
+func (c *Controller) Submitted(tenant string, lag time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.out.submitted(c.now(), tenant, lag)
 	if !c.own[0].held() && !c.own[1].held() { // Checks that a pause or a queue has held up would slow its draining.
 		c.lag += (min(max(lag, 0), longestLag) - c.lag) / lagChecks
 	}
@@ -146,7 +160,10 @@ func Place[V Verifier](c *Controller, tenant string, picked []V) (priority bool,
 	for _, verifier := range picked {
 		limiters = append(limiters, c.limiterOf(verifier))
 	}
-	r = c.take(c.now(), tenant, limiters, false)
+	now := c.now()
+	if r = c.take(now, tenant, limiters, false); !r.Refused() {
+		c.out.issued(now, tenant)
+	}
 	busiest := -1.0
 	for _, l := range limiters {
 		if l.served > busiest {

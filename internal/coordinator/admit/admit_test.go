@@ -165,9 +165,9 @@ func TestAFloodOfBatchesIsRefusedUndecoded(t *testing.T) {
 
 func TestAQueueIsNotTakenForSlowChecks(t *testing.T) {
 	c, _ := stopped()
-	c.Submitted(time.Hour)
+	c.Submitted("northline", time.Hour)
 	c.own[1].wait = time.Second
-	c.Submitted(time.Hour)
+	c.Submitted("northline", time.Hour)
 	assert.Equal(t, longestLag/lagChecks, c.lag)
 }
 

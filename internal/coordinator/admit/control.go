@@ -56,15 +56,20 @@ func (l *limiter) steer(now time.Duration, serves float64, delay time.Duration) 
 		l.high, l.low, l.movedAt = l.wait, l.wait, now
 	case l.queue() > notch && l.wait < l.low-notch:
 		l.low, l.movedAt = l.wait, now
-	case l.queue() <= notch || now-l.movedAt > 2*delay+l.queue():
+	case l.queue() <= notch || now-l.movedAt > 2*delay+l.queue() && l.backlog < l.short:
 		l.endDrain(now, delay)
 	}
 	switch {
 	case l.draining:
 		if l.queue() > notch {
 			l.capacity = serves
+			if l.resuming && l.cause == LedgerBusy { // Few asks were admitted for the saves that a stall has left.
+				l.capacity = max(serves, l.served)
+			}
 		}
 		l.budget = max(serves*mostShare, leastBudget) / (1 + float64(l.queue())/float64(drainDelays*delay))
+		// However slow the checks, next to nothing is added to a backlog that makes them late.
+		l.budget = max(l.budget*(1-float64(l.backlog)/float64(longestBacklog)), min(l.budget, leastBudget))
 	case now-l.refusedAt < liftAfter:
 		l.budget = min(l.rising(float64(now-l.movedAt)/float64(delay)), mostBudget)
 	default:

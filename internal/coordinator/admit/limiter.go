@@ -11,6 +11,9 @@ import (
 // LongestPause is how long a resource may serve nothing before asks are refused. A change of leader takes less.
 const LongestPause = 750 * time.Millisecond
 
+// The first answer after a pause takes a few round trips more, on a new connection.
+const reconnectTrips, longestReconnect = 4, 250 * time.Millisecond
+
 // A kind says how one kind of resource is read.
 type kind struct {
 	cause Cause
@@ -52,6 +55,10 @@ type limiter struct {
 	served               float64 // pieces of work a second
 	// carried is the most asks a second that the resource has lately served. It halves in a minute.
 	carried float64
+	// proven is the most pieces of work a second that it has lately served, or is known to have room for. It halves in a minute.
+	proven float64
+	// backlog is how long work has been held back from the resource. That is a queue for certain.
+	backlog time.Duration
 }
 
 func newLimiter(k kind, read func() meter.Reading) *limiter {
@@ -63,6 +70,14 @@ func newLimiter(k kind, read func() meter.Reading) *limiter {
 }
 
 func (l *limiter) queue() time.Duration { return l.wait - l.floor }
+
+// queueing reports whether the wait has lately risen, or is being drained.
+func (l *limiter) queueing() bool {
+	if l.budget > 0 {
+		return l.draining
+	}
+	return l.wait-l.usual > l.short
+}
 
 // held reports whether the resource is holding work up.
 func (l *limiter) held() bool { return l.stalled || l.queue() > l.long }
@@ -88,8 +103,9 @@ func (l *limiter) update(now, lag time.Duration) {
 	}
 	r := l.read()
 	l.tally(now, elapsed)
+	l.backlog = r.Backlog
 	smooth(&l.offered, l.demand, elapsed, max(lag-demandHalfLife, 0))
-	switch l.readAt, l.stalled = now, r.Silent > LongestPause; {
+	switch l.readAt, l.stalled = now, r.Silent > LongestPause+min(reconnectTrips*l.floor, longestReconnect); {
 	case l.stalled: // If the stall leaves a backlog, it is drained at once.
 		l.stood, l.highest, l.resuming = l.patience, 0, true
 		return
@@ -114,6 +130,7 @@ func (l *limiter) update(now, lag time.Duration) {
 	asksEach := l.meanDue / max(l.meanArrived, 1)
 	serves := l.served * asksEach
 	l.carried = max(l.carried*math.Exp2(-elapsed.Minutes()), min(l.due, serves))
+	l.proven = max(l.proven*math.Exp2(-elapsed.Minutes()), l.served+r.Spare)
 	if r.Busy > 0 && r.Busy < fullAt { // It can tell its own capacity.
 		l.capacity, l.carried = (l.capacity+float64(r.Served)/r.Span.Seconds()*asksEach*fullAt/r.Busy)/2, 0
 	}

@@ -11,6 +11,8 @@ const (
 	rush, leastRush = 1.25, 150
 	// A rush is limited once it has raised the wait for so long.
 	rushFor = 100 * ms
+	// Work that has been held back for longer is late for its caller, whatever the reason.
+	longestBacklog = 1500 * ms
 	// The usual wait follows a rise so many times slower than time passes.
 	usualSlowness = 20
 )
@@ -37,10 +39,10 @@ func (l *limiter) overloaded(now, elapsed time.Duration, r meter.Reading, serves
 	if now < l.fullUntil {
 		tolerated = l.short
 	}
-	if l.highest = max(l.highest, l.wait); l.queue() <= tolerated || l.wait < l.highest-l.long {
+	if l.highest = max(l.highest, l.wait); l.queue() <= tolerated || l.wait < l.highest-l.long/2 {
 		l.stood, l.highest = 0, l.wait
 	} else if r.Served > 0 {
 		l.stood++
 	}
-	return l.rushed >= rushFor || l.stood >= l.patience
+	return l.rushed >= max(rushFor, 2*l.floor) || l.stood >= l.patience || l.backlog > longestBacklog
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/meter"
 )
@@ -55,4 +56,15 @@ func TestABurstThatPassesByItselfLeavesNoBudget(t *testing.T) {
 	}
 	assert.True(t, limited)
 	assert.Zero(t, l.budget)
+}
+
+// Saves are given up after a time, so the wait of a long backlog does not fall however much is refused.
+func TestABacklogIsLimitedAtOnceAndNeverTakenForDelay(t *testing.T) {
+	l, read := quietLedger()
+	for range 300 {
+		read(5, meter.Reading{Span: 100 * ms, Arrived: 30, Served: 30, Wait: 5 * time.Second, Backlog: 4 * time.Second})
+		require.Positive(t, l.budget)
+		require.LessOrEqual(t, l.budget, float64(leastBudget))
+	}
+	assert.Equal(t, 2*ms, l.floor)
 }

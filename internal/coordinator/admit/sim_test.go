@@ -289,7 +289,9 @@ func (s *sim) run() {
 			Cores: func() meter.Reading { return c.cores.Read(s.clock()) },
 			Ledger: func() meter.Reading {
 				r := c.ledger.Read(s.clock())
-				r.Spare = s.total.Spare()
+				if r.Spare = s.total.Spare(); len(c.unsent) > 0 {
+					r.Backlog = s.now - c.unsent[0].came
+				}
 				return r
 			},
 		})
@@ -435,7 +437,7 @@ func (s *sim) submit(k *check) {
 		return // It joins the save that is waiting.
 	}
 	k.waitsAt = append(k.waitsAt, c)
-	c.Submitted(s.now - k.asked)
+	c.Submitted(k.tenant, s.now-k.asked)
 	s.onCore(c, &c.submissions, 1-askCost, func() {
 		c.ledger.Enter(s.clock(), 1)
 		c.unsent = append(c.unsent, save{k, s.now})

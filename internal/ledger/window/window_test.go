@@ -43,3 +43,33 @@ func TestAPauseDoesNotOpenTheWindow(t *testing.T) {
 	}
 	require.LessOrEqual(t, w.Room(), 2*before)
 }
+
+func TestABacklogDoesNotMoveIntoAFullLink(t *testing.T) {
+	var w Window
+	start := time.Now()
+	play(&w, start, time.Second, 3*time.Millisecond)
+	const each = 16 * time.Millisecond // The link has fallen to a sixteenth of the load.
+	var out []time.Time
+	for now := start.Add(time.Second); now.Sub(start) < time.Minute; now = now.Add(each) {
+		for ; w.Room() > 0; out = append(out, now) {
+			w.Take(request)
+		}
+		if now.Sub(start) > 20*time.Second {
+			require.Less(t, time.Duration(len(out))*each, 1500*time.Millisecond, "the queue on the link is less than a caller waits")
+		}
+		w.Answer(out[0], now.Add(each), request, request)
+		out = out[1:]
+	}
+}
+
+func TestTheWindowDoesNotLeap(t *testing.T) {
+	var w Window
+	start := time.Now()
+	play(&w, start, time.Second, 3*time.Millisecond)
+	before := w.Room()
+	w.Take(request)
+	w.Answer(start.Add(time.Second), start.Add(1300*time.Millisecond), request, request)
+	w.Take(request)
+	w.Answer(start.Add(1300*time.Millisecond), start.Add(1600*time.Millisecond), request, request)
+	require.LessOrEqual(t, w.Room(), before+(2*growth+1)*request)
+}
