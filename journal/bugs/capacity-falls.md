@@ -4,6 +4,21 @@
 
 **How it shows.** Under 3,000 checks a second, the replicas' links fall to what carries 600. For 50 s or more there are waits of up to 41 s, elections and expired challenges.
 
-**Cause.** A save is given up after 5 s, so a long queue's wait stays near 5 s however much is refused. Admission takes a wait that does not fall for a delay, and lets the load in again.
+**Causes that are fixed.** They were not enough: waits still reach 40 s and the lead still moves, though no challenge expired in the runs since.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A save is given up after 5 s, so a long queue's wait did not fall, and was taken for a delay | Saves that wait to be sent are a queue for certain. After 1.5 s they begin refusals at once | `TestABacklogIsLimitedAtOnceAndNeverTakenForDelay` |
+| The window followed the round trip that it had made itself, without end | It halves once the round trip has grown by 400 ms in two rounds or more | `TestABacklogDoesNotMoveIntoAFullLink` |
+| The window grew in leaps, which reached the link as bursts | It grows by twice what is answered | `TestTheWindowDoesNotLeap` |
+| Each turn at the look-ups went to the caller that was about to give up | A caller waits for a third of its time | `TestNoLookUpBeginsForACallerThatIsAboutToGiveUp` |
+
+Cutting the window to a quarter, or at 250 ms, starved TCP's ramp on a longer route, and the simulation refused asks.
+
+**What is left,** by reading and not traced. With almost every ask refused, the link still carried only about 100 verdicts a second.
+
+- A request that is given up after 2 s opens the window while its entries still wait at the leader, and its saves are proposed again.
+- Every caller that was told to come back needs a look-up, whose reply shares the full link, and which admission does not see.
+- A link that slows is spread over eight connections, as if its route had grown.
 
 **Test.** `lab/known/capacity-falls.sh` is expected to fail.

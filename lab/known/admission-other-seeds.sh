@@ -2,9 +2,10 @@
 # Admission's simulation should pass with any seed. This plays the test that fails with most.
 . "$(dirname "$0")/lib/cluster.sh"
 cd "$lib/../../.." || exit
+name=TestAWanderingCapacityIsFollowedWithoutSwinging
 for seed in 1 2 3 4; do
-	said=$(CGO_ENABLED=0 go test ./internal/coordinator/admit -run '^TestAPauseIsAbsorbed$' -seed $seed 2>&1) && continue
-	[[ $said == *"--- FAIL: TestAPauseIsAbsorbed"* ]] || setup_failed "$said"
-	shows "TestAPauseIsAbsorbed fails with the seed $seed"
+	said=$(CGO_ENABLED=0 go test ./internal/coordinator/admit -run "^$name\$" -seed $seed 2>&1) && continue
+	[[ $said == *"--- FAIL: $name"* ]] || setup_failed "$said"
+	shows "$name fails with the seed $seed"
 done
 holds "it passes with four other seeds"

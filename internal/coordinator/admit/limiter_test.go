@@ -40,6 +40,7 @@ func TestARushCostsOnlyRefusals(t *testing.T) {
 			t.Logf("worst second %.2f of the capacity, p99 %v", large.worstSecond(9, 14)/capacity, large.p99(6, 14))
 			assert.Greater(t, large.worstSecond(9, 14), 0.85*capacity)
 			assert.Less(t, large.p99(6, 14), 300*ms)
+			assert.Less(t, large.p99(9, 14), 150*ms+s.distance+3*s.jitter)
 			assert.Greater(t, small.admittedShare(7, 20), 0.99)
 			assert.InDelta(t, 1-s.abandoned, sum(large.good, 0, 20)/sum(large.admitted, 0, 20), s.abandoned/20, "a check that got a challenge finishes")
 			assert.Equal(t, 1.0, large.admittedShare(17, 20))
@@ -137,7 +138,7 @@ func TestARouteThatGrowsDuringARushCostsLittle(t *testing.T) {
 	large, _ := s.beside(surge(0.6*s.link, 3*s.link))
 	t.Log(large.verdicts[7:20], large.p99(11, 14))
 	assert.Greater(t, sum(large.verdicts, 11, 14)/3, 0.9*s.link)
-	assert.Greater(t, large.worstSecond(11, 14), 0.8*s.link)
+	assert.Greater(t, large.worstSecond(11, 14), 0.85*s.link)
 	assert.Equal(t, 1.0, large.goodShare(17, 20))
 }
 

@@ -11,6 +11,8 @@ const (
 	rush, leastRush = 1.25, 150
 	// A rush is limited once it has raised the wait for so long.
 	rushFor = 100 * ms
+	// On a long route that is so many round trips, since a window that is opening raises the wait too.
+	openingTrips = 3
 	// Work that has been held back for longer is late for its caller, whatever the reason.
 	longestBacklog = 1500 * ms
 	// The usual wait follows a rise so many times slower than time passes.
@@ -44,5 +46,5 @@ func (l *limiter) overloaded(now, elapsed time.Duration, r meter.Reading, serves
 	} else if r.Served > 0 {
 		l.stood++
 	}
-	return l.rushed >= max(rushFor, 2*l.floor) || l.stood >= l.patience || l.backlog > longestBacklog
+	return l.rushed >= max(rushFor, openingTrips*l.floor) || l.stood >= l.patience || l.backlog > longestBacklog
 }

@@ -68,3 +68,14 @@ func TestABacklogIsLimitedAtOnceAndNeverTakenForDelay(t *testing.T) {
 	}
 	assert.Equal(t, 2*ms, l.floor)
 }
+
+func TestTheBudgetAfterAStallStartsFromWhatWasSaved(t *testing.T) {
+	l, read := quietLedger()
+	read(0, meter.Reading{Span: 5 * time.Second, Silent: 5 * time.Second})
+	for wait := 4 * time.Second; wait > 0; wait -= 100 * ms {
+		read(5, meter.Reading{Span: 100 * ms, Arrived: 30, Served: 50, Wait: wait})
+		l.refusedAt = l.readAt
+	}
+	read(5, meter.Reading{Span: 100 * ms, Arrived: 5, Served: 5, Wait: 2 * ms})
+	assert.Greater(t, l.budget, 400.0)
+}
