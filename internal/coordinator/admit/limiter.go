@@ -71,6 +71,18 @@ func newLimiter(k kind, read func() meter.Reading) *limiter {
 
 func (l *limiter) queue() time.Duration { return l.wait - l.floor }
 
+// roundTrip is the floor, once work has been served to measure it by.
+func (l *limiter) roundTrip() time.Duration {
+	if l.served == 0 {
+		return 0
+	}
+	return l.floor
+}
+
+func (l *limiter) longestSilence() time.Duration {
+	return LongestPause + min(reconnectTrips*l.roundTrip(), longestReconnect)
+}
+
 // queueing reports whether the wait has lately risen, or is being drained.
 func (l *limiter) queueing() bool {
 	if l.budget > 0 {
@@ -105,7 +117,7 @@ func (l *limiter) update(now, lag time.Duration) {
 	l.tally(now, elapsed)
 	l.backlog = r.Backlog
 	smooth(&l.offered, l.demand, elapsed, max(lag-demandHalfLife, 0))
-	switch l.readAt, l.stalled = now, r.Silent > LongestPause+min(reconnectTrips*l.floor, longestReconnect); {
+	switch l.readAt, l.stalled = now, r.Silent > l.longestSilence(); {
 	case l.stalled: // If the stall leaves a backlog, it is drained at once.
 		l.stood, l.highest, l.resuming = l.patience, 0, true
 		return

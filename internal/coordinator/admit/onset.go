@@ -46,5 +46,5 @@ func (l *limiter) overloaded(now, elapsed time.Duration, r meter.Reading, serves
 	} else if r.Served > 0 {
 		l.stood++
 	}
-	return l.rushed >= max(rushFor, openingTrips*l.floor) || l.stood >= l.patience || l.backlog > longestBacklog
+	return l.rushed >= max(rushFor, openingTrips*l.roundTrip()) || l.stood >= l.patience || l.backlog > longestBacklog
 }
