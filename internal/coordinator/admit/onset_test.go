@@ -79,3 +79,11 @@ func TestTheBudgetAfterAStallStartsFromWhatWasSaved(t *testing.T) {
 	read(5, meter.Reading{Span: 100 * ms, Arrived: 5, Served: 5, Wait: 2 * ms})
 	assert.Greater(t, l.budget, 400.0)
 }
+
+func TestLoadThatMovesHereFitsInTheSpareCapacity(t *testing.T) {
+	for spare, limited := range map[float64]bool{0: true, 3000: false} {
+		l, read := quietLedger()
+		read(1500, meter.Reading{Span: 500 * ms, Arrived: 1500, Served: 120, Wait: 560 * ms, Spare: spare})
+		assert.Equal(t, limited, l.budget > 0, spare)
+	}
+}
