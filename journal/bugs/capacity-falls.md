@@ -4,7 +4,7 @@
 
 **How it shows.** Under 3,000 checks a second, the replicas' links fall to what carries 600. For 50 s or more there are waits of up to 41 s, elections and expired challenges.
 
-**Causes that are fixed.** They were not enough: waits still reach 40 s and the lead still moves, though no challenge expired in the runs since.
+**Causes that are fixed.** They were not enough. In three runs on the way, waits still reached 25 to 41 s and the lead still moved, though no challenge expired.
 
 | Cause | Fix | Test |
 |---|---|---|

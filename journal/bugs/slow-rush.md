@@ -14,7 +14,7 @@ and almost nothing while saves queue. The 25,000 lets two coordinators that have
 | No bound | Not counted | 2,564 and 6,308 |
 | The bound, with the rate past it | 45,373 | 208 |
 | The rate holds until half as many are out | About 38,700 | 126 |
-| Almost nothing while saves queue (kept) | 32,819 | 0 |
+| Almost nothing while saves queue (kept) | 32,819, and 37,411 in a second run | 0 and 0 |
 
 **Cost.** A tenant whose provers are slow, or mostly leave, is refused if it jumps to thousands a second on a ledger that has not yet shown that rate.
 
