@@ -12,7 +12,7 @@ import (
 )
 
 // Covers reports whether the verifiers that are up could confirm an agent in the tenant's region, through this coordinator
-// or another. They would not if several of them fail its tests over UDP, as when a firewall drops the probes to all.
+// or another. They would not if several of them fail every coordinator's tests over UDP, as when a firewall drops the probes to all.
 func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint api.Point) bool {
 	if c.unasked(tenant, region) {
 		return true
@@ -26,7 +26,7 @@ func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint ap
 	if err != nil || down {
 		return c.elsewhere(plan, ask) != nil
 	}
-	cutOff := slices.DeleteFunc(choices, func(picked choice) bool { return !plan.candidates[picked.Index].reach.NoUDP() })
+	cutOff := slices.DeleteFunc(choices, func(picked choice) bool { return !c.Reach.NoUDP(plan.candidates[picked.Index].Listing.Verifier) })
 	return len(cutOff) < 2 // One verifier alone must not be able to declare an outage.
 }
 

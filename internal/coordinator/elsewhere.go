@@ -23,6 +23,9 @@ func (c *Coordinator) Sight(ready bool) reach.Sight {
 	for i, v := range f.candidates {
 		if _, usable := f.load(i); usable {
 			sight.Usable = append(sight.Usable, v.Listing.Verifier)
+			if v.reach.AnswersOverUDP() {
+				sight.OverUDP = append(sight.OverUDP, v.Listing.Verifier)
+			}
 		}
 	}
 	return sight

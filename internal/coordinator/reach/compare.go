@@ -28,6 +28,8 @@ type Sight struct {
 	// Usable names the verifiers that its challenges may have, and Listed counts those that the catalog has in service.
 	Usable []string `json:"usable"`
 	Listed int      `json:"listed"`
+	// OverUDP names those of Usable that answered its latest test over UDP.
+	OverUDP []string `json:"over_udp"`
 }
 
 // A Peer is another coordinator, which is ready and can use some verifier that this one cannot.
@@ -70,6 +72,7 @@ func (m *Monitor) Outdone() error {
 
 // NoteSight takes a peer's answer, and this coordinator's own sight from just before it asked.
 func (m *Monitor) NoteSight(name string, theirs, own Sight, askedAt time.Time) {
+	m.vouching.Store(name, &vouched{askedAt, theirs.OverUDP})
 	peer, shared := &Peer{Name: name, askedAt: askedAt, usable: make(map[string]bool, len(theirs.Usable))}, 0
 	for _, verifier := range theirs.Usable {
 		peer.usable[verifier] = false
@@ -101,7 +104,7 @@ func MountSight(rt *web.Router, sight func() Sight) {
 	})
 }
 
-// Compare asks the other coordinators what they can use, whenever this one lacks a verifier, until ctx ends.
+// Compare asks the other coordinators what they can use, whenever this one lacks a verifier or its UDP, until ctx ends.
 func (m *Monitor) Compare(ctx context.Context, sight func() Sight) {
 	var last Sight
 	var askedAt time.Time
@@ -112,7 +115,7 @@ func (m *Monitor) Compare(ctx context.Context, sight func() Sight) {
 		case <-ticks:
 		}
 		switch own := sight(); {
-		case len(own.Usable) == own.Listed:
+		case len(own.Usable) == own.Listed && !m.missesUDP():
 			m.better.Clear()
 			last = own
 		case !slices.Equal(own.Usable, last.Usable) || time.Since(askedAt) >= compareEvery:

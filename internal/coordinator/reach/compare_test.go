@@ -19,6 +19,24 @@ import (
 	"regioncheck/internal/pki/identity/identitytest"
 )
 
+// withPeer returns the monitor of a coordinator whose one peer has that sight.
+func withPeer(t *testing.T, theirs func() Sight) *Monitor {
+	t.Helper()
+	authority, nodes := identitytest.New(t), catalog.New(catalogtest.New())
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	router, peer := web.NewRouter(nodes), authority.Issue(identity.Coordinator, "c2")
+	MountSight(router, theirs)
+	server := &http.Server{Handler: router, TLSConfig: peer.AlsoForNodes(peer.PublicTLS()), ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.ServeTLS(listener, "", "") }()
+	t.Cleanup(func() { _ = server.Close() })
+	require.NoError(t, nodes.Update(t.Context(), func(tx *catalog.Tx) error {
+		enrol.Nodes.Put(tx, "c2", enrol.Node{Spec: api.NodeSpec{Name: "c2", Role: "coordinator", Address: listener.Addr().String()}})
+		return nil
+	}))
+	return New(Config{Identity: authority.Issue(identity.Coordinator, "c1"), Catalog: nodes})
+}
+
 func TestACoordinatorLearnsFromAnotherWhetherItsLossIsItsOwn(t *testing.T) {
 	var here, there atomic.Int32 // how many of five verifiers each can use
 	sight := func(usable *atomic.Int32) func() Sight {
@@ -26,19 +44,7 @@ func TestACoordinatorLearnsFromAnotherWhetherItsLossIsItsOwn(t *testing.T) {
 			return Sight{Ready: true, Listed: 5, Usable: []string{"a", "b", "c", "d", "e"}[:usable.Load()]}
 		}
 	}
-	authority, nodes := identitytest.New(t), catalog.New(catalogtest.New())
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	router, peer := web.NewRouter(nodes), authority.Issue(identity.Coordinator, "c2")
-	MountSight(router, sight(&there))
-	server := &http.Server{Handler: router, TLSConfig: peer.AlsoForNodes(peer.PublicTLS()), ReadHeaderTimeout: time.Minute}
-	go func() { _ = server.ServeTLS(listener, "", "") }()
-	defer server.Close()
-	require.NoError(t, nodes.Update(t.Context(), func(tx *catalog.Tx) error {
-		enrol.Nodes.Put(tx, "c2", enrol.Node{Spec: api.NodeSpec{Name: "c2", Role: "coordinator", Address: listener.Addr().String()}})
-		return nil
-	}))
-	m := New(Config{Identity: authority.Issue(identity.Coordinator, "c1"), Catalog: nodes})
+	m := withPeer(t, sight(&there))
 	go m.Compare(t.Context(), sight(&here))
 
 	for _, step := range []struct {
@@ -51,4 +57,29 @@ func TestACoordinatorLearnsFromAnotherWhetherItsLossIsItsOwn(t *testing.T) {
 			return len(m.Better()) > 0 == step.better && m.Outdone() != nil == step.outdone
 		}, 30*time.Second, 10*time.Millisecond, "%+v", step)
 	}
+}
+
+func TestUDPThatAnotherCoordinatorCanUseIsNotBlocked(t *testing.T) {
+	all := []string{"a", "b"}
+	var answering atomic.Int32 // how many of them answer the peer
+	answering.Store(1)
+	m := withPeer(t, func() Sight { return Sight{Ready: true, Listed: 2, Usable: all, OverUDP: all[:answering.Load()]} })
+	for _, name := range all {
+		v := m.Verifier(name)
+		v.noteUDP([]outcome{{RouteProblem: api.RouteProblem{Route: "udp/ipv4"}}})
+		require.True(t, v.AnswersOverUDP())
+		v.noteUDP([]outcome{
+			{RouteProblem: api.RouteProblem{Route: "udp/ipv4", Cause: api.RouteNoReply}}, {RouteProblem: api.RouteProblem{Route: "websocket/ipv4"}},
+		})
+		require.False(t, v.AnswersOverUDP())
+		v.finding.Store(&finding{noUDP: true})
+	}
+	m.NoteSight("gone", Sight{OverUDP: all}, Sight{}, time.Now().Add(-answerLife))
+	require.True(t, m.NoUDP("a"), "an old answer counts for nothing")
+
+	go m.Compare(t.Context(), func() Sight { return Sight{Ready: true, Listed: 2, Usable: all} })
+	require.Eventually(t, func() bool { return !m.NoUDP("a") }, 30*time.Second, 10*time.Millisecond)
+	assert.True(t, m.NoUDP("b"))
+	answering.Store(0)
+	assert.Eventually(t, func() bool { return m.NoUDP("a") }, 30*time.Second, 10*time.Millisecond)
 }

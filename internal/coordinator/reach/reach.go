@@ -46,6 +46,7 @@ type Monitor struct {
 	peers     *enrol.Caller
 	verifiers sync.Map // of *Verifier, by name
 	better    sync.Map // of *Peer, by name
+	vouching  sync.Map // of *vouched, by the peer's name
 }
 
 // New returns a monitor that knows nothing against any verifier until it is Run.
@@ -62,6 +63,8 @@ type Verifier struct {
 	// doubted makes the next test a whole one. So does urged, and brings it forward.
 	doubted, urged atomic.Bool
 	finding        atomic.Pointer[finding]
+	// udpWorked and udpFailed tell of the latest test alone. Neither is set if it had no outcomes.
+	udpWorked, udpFailed atomic.Bool
 
 	schedule // belongs to the goroutine of Run
 }
@@ -83,11 +86,8 @@ func (v *Verifier) Usable() bool { return !v.finding.Load().unusable }
 // UsableOverUDP is Usable for a prover that needs no WebSocket.
 func (v *Verifier) UsableOverUDP() bool { return !v.finding.Load().unusableOverUDP }
 
-// NoUDP reports whether this coordinator cannot use the verifier over UDP. Such a verifier stays Usable if the fault may lie
-// with the coordinator's own network, or if most verifiers share it.
-func (v *Verifier) NoUDP() bool { return v.finding.Load().noUDP }
-
-// NoWebSocket is NoUDP for the verifier's WebSocket.
+// NoWebSocket reports whether this coordinator cannot use the verifier's WebSocket. Such a verifier stays Usable if the fault
+// may lie with the coordinator's own network, or if most verifiers share it.
 func (v *Verifier) NoWebSocket() bool { return v.finding.Load().noWebSocket }
 
 // Problems lists the routes that fail. The caller must not change the list.
@@ -109,6 +109,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			return
 		case t := <-results:
 			record.add(t)
+			m.Verifier(t.name).noteUDP(t.outcomes)
 			m.Verifier(t.name).finish(t, record.failures(t.name))
 			troubled = troubled || record.troubled(t.name)
 		case now := <-ticks:
@@ -137,6 +138,7 @@ func (m *Monitor) listed(snapshot *catalog.Snapshot, record *record) (fleet []*V
 		_, listed := catalog.Verifiers.Get(snapshot, name)
 		if !listed {
 			m.Verifier(name).finding.Store(new(finding))
+			m.Verifier(name).noteUDP(nil)
 		}
 		return listed
 	})
