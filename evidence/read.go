@@ -48,9 +48,9 @@ func readRange[T any](ctx context.Context, service *client.Client, after, last u
 	}
 	size := uint64(leastPage)
 	pages := func(yield func(func(context.Context) (page, error)) bool) {
-		for from, upTo := after, after; from < last; from = upTo {
-			upTo = min(from+size, last)
-			p := page{upTo: upTo}
+		for next := after; next < last; {
+			from, p := next, page{upTo: min(next+size, last)}
+			next = p.upTo
 			if !yield(func(ctx context.Context) (page, error) {
 				began := time.Now()
 				records, err := fetch(ctx, service, from, p.upTo)

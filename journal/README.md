@@ -130,4 +130,6 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [A roll call for each submission](roll-call.md)
 - [A verdict counts only under its own terms](watched-terms.md)
 - [How the Go prover chooses a route](prover-routes.md)
+- [Where the documents contradicted each other](contradictions.md)
+- [Leads, and what came of them](leads.md)
 - [What the fixes cost](performance-0.5.0.md)

@@ -21,5 +21,20 @@ coordinators' marks. It lacks later fixes, among them a second scan of each requ
 | Time that the cores waited for the host, s | 31, 64, 19 | 45, 29, 8 |
 
 Half the peak already fills this machine with either release, so the second table shows what more CPU for a check does to a full machine, and not what a sized cluster does.
-By arithmetic, the 23 machines of the published peak still have room: coordinators would use 14 of their 24 cores, and verifiers 32 of 104. **The peak of 18,000 a second was not run.**
+By arithmetic, the 23 machines of the published peak still have room: coordinators would use 14 of their 24 cores, and verifiers 32 of 104. That layout was not run.
 The roll call and the syncs were not timed apart on this machine. [The roll call's own runs](roll-call.md) were on four shared cores.
+
+## 18,000 a second, with the roll call
+
+`hot-five` puts the whole peak on five verifiers, and fits on such a machine. 0.4.0 and fbebe154 took turns three times. In 0.4.0's first run the cores waited 101 s for their host, and in the others 3 to 8 s.
+
+| `hot-five` | 0.4.0 | fbebe154 |
+|---|---|---|
+| Verdicts a second, of 18,036 | 11,548, 18,014, 18,014 | 17,870, 17,996, 17,952 |
+| Confirmed, % | 26.4, 66.2, 66.5 | 65.6, 65.7, 63.7 |
+| Wait at p50, ms | 19,270, 66, 73 | 98, 102, 101 |
+| Wait at p99 | endless, 154, 161 | 308, 259, 238 |
+| Coordinators' CPU for a check at the peak, µs | 312, 282, 283 | 284, 289, 285 |
+| Verifiers' | 525, 497, 517 | 532, 527, 536 |
+
+So the roll call keeps the rate, and stays. Its CPU grows with the number of verifiers that are called, and not with the checks.

@@ -8,7 +8,7 @@
 
 ## Cost
 
-All nodes and the lab shared four cores of a busy machine, on a map slowed 10 times. Each cell is before, then after. **The peak of 18,000 a second was not run.**
+All nodes and the lab shared four cores of a busy machine, on a map slowed 10 times. Each cell is before, then after. [The peak of 18,000 a second](performance-0.5.0.md#18000-a-second-with-the-roll-call) was run later.
 
 | Run | Hinted and provable, confirmed | Wait p50, ms | Verifiers' CPU a check, µs |
 |---|---|---|---|
