@@ -1,7 +1,7 @@
 package prover
 
 // This file puts the routes in order. A hello that arrives spends its pass, even if no reply gets back, so a challenge
-// cannot leave a route that turns out to be bad. Only the next challenge can, by what is remembered here.
+// cannot leave a route that turns out to be bad. So pings, which spend nothing, try a route that is not known to work.
 
 import (
 	"context"
@@ -25,8 +25,8 @@ const (
 // experience is what earlier challenges have shown of this machine's network.
 type experience struct {
 	mu sync.Mutex
-	// doubted is set when a challenge gets too few measured reports. Until pings show that the usual route works, they choose.
-	doubted bool
+	// trusted is set when pings show that the usual route is the best, until a challenge gets too few measured reports.
+	trusted bool
 	// cutShort is set when exchanges over UDP begin but do not finish, as with some firewalls. Pings cannot show that.
 	cutShort   bool
 	avoidUntil time.Time
@@ -34,10 +34,10 @@ type experience struct {
 
 var network experience
 
-func (e *experience) doubt(doubted bool) {
+func (e *experience) trust(trusted bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.doubted = doubted
+	e.trusted = trusted
 }
 
 func (e *experience) noteCutShort() {
@@ -47,13 +47,13 @@ func (e *experience) noteCutShort() {
 }
 
 // recall is for a challenge that is about to start.
-func (e *experience) recall(now time.Time) (doubted, avoidUDP bool) {
+func (e *experience) recall(now time.Time) (trusted, avoidUDP bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.cutShort {
 		e.cutShort, e.avoidUntil = false, now.Add(avoidFor)
 	}
-	return e.doubted, now.Before(e.avoidUntil)
+	return e.trusted, now.Before(e.avoidUntil)
 }
 
 // order returns the routes to race, best first, and those to try only if none of these reaches a verifier soon. versions has
@@ -74,35 +74,45 @@ func (p Prover) order(ctx context.Context, challenge *api.Challenge, signer *key
 	if len(usual) < 2 || len(challenge.Verifiers) < api.MinVerifiers {
 		return usual, nil
 	}
-	doubted, avoidUDP := network.recall(time.Now())
+	trusted, avoidUDP := network.recall(time.Now())
 	canLeaveUDP := len(webSockets) > 0 && challenge.Data == ""
 	if avoidUDP && canLeaveUDP {
 		return webSockets, udp
 	}
-	if !doubted {
+	if trusted || len(udp) == 0 || len(udp) == 1 && !canLeaveUDP {
 		return usual, nil
 	}
-	answers := p.ping(ctx, challenge, signer, versions)
-	switch most := slices.Max(answers); {
-	case answers[0] >= api.MinVerifiers && answers[0] == most:
-		network.doubt(false)
-	case most > 0:
-		best := slices.Index(answers, most)
-		return append([]route{udp[best]}, webSockets...), slices.Delete(udp, best, best+1)
-	case canLeaveUDP:
-		return webSockets, udp
+	pinged := func(ctx context.Context, claim func() bool) ([][]byte, error) {
+		answers := p.ping(ctx, challenge, signer, versions, claim)
+		best := slices.Index(answers, slices.Max(answers))
+		if answers[best] == 0 || !claim() {
+			return nil, nil
+		}
+		network.trust(best == 0 && (len(udp) == 1 || answers[0] >= api.MinVerifiers))
+		return udp[best](ctx, claim)
 	}
-	return usual, nil
+	if canLeaveUDP {
+		return append([]route{pinged}, webSockets...), udp
+	}
+	return []route{pinged}, usual
 }
 
-// ping counts the verifiers that reply on each IP version. A hello with no key is refused, which spends nothing.
-func (p Prover) ping(ctx context.Context, challenge *api.Challenge, signer *keySigner, versions [][]netip.AddrPort) []int {
-	patience := patienceFor(challenge.Verifiers)
-	ctx, cancel := context.WithTimeout(ctx, pingWait+patience)
+// ping counts the verifiers that reply on each IP version, for as long as that can change the choice between them. A hello with
+// no key is refused, which spends nothing. It calls claim as a route does.
+func (p Prover) ping(ctx context.Context, challenge *api.Challenge, signer *keySigner, versions [][]netip.AddrPort, claim func() bool) []int {
+	ctx, cancel := context.WithTimeout(ctx, pingWait+patienceFor(challenge.Verifiers))
 	defer cancel()
+	heard := func() bool {
+		if len(versions) == 1 {
+			cancel()
+		} else {
+			time.AfterFunc(headStartFor(challenge), cancel)
+		}
+		return claim()
+	}
 	answers := make([]int, len(versions))
 	parallel.AtMost(len(versions), versions, func(i int, addrs *[]netip.AddrPort) {
-		link := &udpLink{addrs: *addrs, claim: func() bool { return true }}
+		link := &udpLink{addrs: *addrs, claim: heard}
 		if link.open(p.SourceIP) != nil {
 			return
 		}
@@ -115,8 +125,8 @@ func (p Prover) ping(ctx context.Context, challenge *api.Challenge, signer *keyS
 				answers[i]++
 			}
 		}
-		if answers[i] == len(*addrs) {
-			time.AfterFunc(patience, cancel)
+		if i == 0 && answers[i] == len(*addrs) {
+			cancel()
 		}
 	})
 	return answers

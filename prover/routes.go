@@ -25,6 +25,10 @@ const (
 	fillInWait = time.Second
 )
 
+func headStartFor(challenge *api.Challenge) time.Duration {
+	return max(leastHeadStart, patienceFor(challenge.Verifiers))
+}
+
 // A route runs a challenge's exchanges in one way. It calls claim at the first sign of a verifier, and gives up if that
 // returns false, since a pass is good for only one address.
 type route func(ctx context.Context, claim func() bool) (reports [][]byte, err error)
@@ -83,9 +87,9 @@ func race(ctx context.Context, first, last []route, headStart time.Duration) (re
 func (p Prover) measure(ctx context.Context, challenge *api.Challenge, signer *keySigner) ([][]byte, error) {
 	versions, unresolved := p.resolveAll(ctx, challenge.Verifiers)
 	first, last := p.order(ctx, challenge, signer, versions)
-	reports, reached, errs := race(ctx, first, last, max(leastHeadStart, patienceFor(challenge.Verifiers)))
+	reports, reached, errs := race(ctx, first, last, headStartFor(challenge))
 	if countMeasured(reports) < api.MinVerifiers && len(challenge.Verifiers) >= api.MinVerifiers && !errors.Is(ctx.Err(), context.Canceled) {
-		network.doubt(true)
+		network.trust(false)
 	}
 	if reached {
 		return reports, errs[0]

@@ -171,10 +171,10 @@ func TestWebSocketsThatAreBlockedDoNotKeepTheProverFromUDP(t *testing.T) {
 	assert.Len(t, reports, 5)
 }
 
-func TestWhileRepliesOverUDPAreDroppedLaterChallengesTakeWebSockets(t *testing.T) {
+func TestWhileRepliesOverUDPAreDroppedChallengesTakeWebSockets(t *testing.T) {
 	var healed atomic.Bool
 	f := newFleet(t, loopback, func(int, netip.Addr, wire.Packet) (bool, bool) { return true, healed.Load() })
-	f.expect(t, 0, 5, 5)
+	f.expect(t, 5, 5)
 	healed.Store(true)
 	f.expect(t, 5)
 	pings := f.pings.Load()
@@ -182,6 +182,14 @@ func TestWhileRepliesOverUDPAreDroppedLaterChallengesTakeWebSockets(t *testing.T
 	assert.Less(t, f.pings.Load(), pings+5, "it still doubts UDP")
 	path, _ := f.paths.Load(exchangeID{"v0", f.round})
 	assert.Contains(t, path, "127.0.0.1")
+}
+
+func TestRepliesThatComeToBeDroppedCostOneChallenge(t *testing.T) {
+	var broken atomic.Bool
+	f := newFleet(t, loopback, func(int, netip.Addr, wire.Packet) (bool, bool) { return true, !broken.Load() })
+	f.expect(t, 5)
+	broken.Store(true)
+	f.expect(t, 0, 5)
 }
 
 func TestAnIPVersionThatReachesTooFewGivesWayToTheOther(t *testing.T) {
@@ -197,7 +205,7 @@ func TestAnIPVersionThatReachesTooFewGivesWayToTheOther(t *testing.T) {
 		v := &f.challenge.Verifiers[i]
 		v.UDP, v.WebSocket = strings.Replace(v.UDP, "127.0.0.1", "verifier.test", 1), ""
 	}
-	f.expect(t, 3, 5, 5)
+	f.expect(t, 5, 5)
 }
 
 func TestALostReplyForAWebSocketsNameIsNotWaitedFor(t *testing.T) {

@@ -6,8 +6,8 @@
 
 **Cause.** The first reply chose the route, and nothing was remembered of how it ended.
 
-**Fix.** After a challenge with too few reports, the prover pings on both versions and takes the one on which most reply. See [the prover's routes](../prover-routes.md).
+**Fix.** For a process's first challenge, and after one with too few reports, the prover pings on both versions and takes the one on which most reply. See [the prover's routes](../prover-routes.md).
 
-**Cost.** A process's first challenge is still lost, and each later one waits for its pings.
+**Cost.** A process's first challenge takes one more round trip. On such a network each waits 250 ms for its pings.
 
 **Test.** `TestAnIPVersionThatReachesTooFewGivesWayToTheOther`.

@@ -6,8 +6,8 @@
 
 **Cause.** The hello over UDP arrived and spent the pass, so the verifier ignored the WebSocket's. The prover remembered bad UDP only if it had heard a reply.
 
-**Fix.** After a challenge with too few measured reports, the prover pings before it spends a pass. A first try counted all reports, and failed on the cluster: a verifier sends the WebSocket the void report of the exchange that UDP began. See [the prover's routes](../prover-routes.md).
+**Fix.** For a process's first challenge, and after one with too few measured reports, the prover pings before it spends a pass. A first try counted all reports, and failed on the cluster: a verifier sends the WebSocket the void report of the exchange that UDP began. See [the prover's routes](../prover-routes.md).
 
-**Cost.** On such a network a process's first challenge is still lost, and each later one waits a second for its pings.
+**Cost.** A process's first challenge takes one more round trip. A network that begins to drop replies later still costs one challenge.
 
-**Test.** `TestWhileRepliesOverUDPAreDroppedLaterChallengesTakeWebSockets`.
+**Test.** `TestWhileRepliesOverUDPAreDroppedChallengesTakeWebSockets`.
