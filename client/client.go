@@ -98,7 +98,7 @@ func New(config Config) (*Client, error) {
 	c.asks = service[api.Challenge]{client: c, word: calls.Ask, path: "/v1/challenges", transport: usual}
 	c.submissions = service[api.Verdict]{client: c, word: calls.Submit, path: "/v1/verdicts", transport: submissions}
 	if !config.Unbatched && !config.Sticky {
-		c.streams = &streams{transport: usual, header: header, current: map[string]*stream{}, plainUntil: map[string]time.Time{}}
+		c.streams = &streams{transport: usual, header: header, oneURL: len(c.coordinators.pool.members) == 1, current: map[string]*stream{}, plainUntil: map[string]time.Time{}}
 	}
 	return c, nil
 }

@@ -22,6 +22,8 @@ const (
 	tick = 250 * time.Millisecond
 	// A stream is pinged every pingEvery, and closed when it has had no call for idleFor.
 	idleFor = 30 * time.Second
+	// moveWhenFull is the least age of a stream that leaves an overloaded coordinator, so that handshakes add little to the load.
+	moveWhenFull = 5 * time.Second
 	// upgradeTimeout is a proxy's time to get the upgrade from a coordinator, which may be frozen.
 	upgradeTimeout = 2 * checkTimeout
 	// plainFor is how long a URL that refused a stream gets plain requests. After a proxy's 5xx it is plainBriefly, since
@@ -41,6 +43,7 @@ var (
 type streams struct {
 	transport *transport
 	header    http.Header
+	oneURL    bool // With more, the pool moves calls off an overloaded coordinator.
 
 	mu         sync.Mutex // It guards each stream too.
 	current    map[string]*stream
@@ -126,6 +129,11 @@ func (s *stream) add(word string, body []byte) *call {
 func (s *stream) finish(c *call, err error) {
 	delete(s.open, c.id)
 	c.done <- err
+}
+
+// shouldMove reports whether a new stream is worth its cost. Behind a load balancer, it may reach a coordinator that can serve.
+func (s *stream) shouldMove(p *api.Problem) bool {
+	return p.Code == api.CodeUnavailable && s.now >= pingEvery || s.oneURL && onlyThisIsFull(p) && s.now >= moveWhenFull
 }
 
 // retire sends later calls to a new stream, and ends this one if it has no open call. It needs mu.
@@ -290,8 +298,8 @@ func (s *stream) deliver(message []byte) error {
 			if err := json.Unmarshal(body, problem); err != nil {
 				return err
 			}
-			if s.finish(c, problem); c.word == calls.Ping || problem.Code == api.CodeUnavailable && s.now >= pingEvery {
-				s.retire() // Behind a load balancer, a new stream may reach a coordinator that can serve.
+			if s.finish(c, problem); c.word == calls.Ping || s.shouldMove(problem) {
+				s.retire()
 			}
 		}
 	}

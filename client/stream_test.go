@@ -127,6 +127,17 @@ func TestACallGoesAsARequestIfAProxyFailsTheUpgrade(t *testing.T) {
 	}
 }
 
+func TestAStreamLeavesACoordinatorThatAloneIsOverloaded(t *testing.T) {
+	t.Parallel()
+	c, _ := withFirstStream(t, coordinator(func(string) result {
+		return result{Problem: api.RetryLater(api.CodeOverloaded, time.Second, "another has room")}
+	}).serveStream)
+	require.Eventually(t, func() bool {
+		_, err := c.SubmitOnce(t.Context(), api.Submission{})
+		return err == nil
+	}, 40*time.Second, 50*time.Millisecond)
+}
+
 func TestAStreamWhoseCoordinatorIsReadyButCannotServeIsReplaced(t *testing.T) {
 	t.Parallel()
 	c, _ := withFirstStream(t, coordinator(func(string) result {

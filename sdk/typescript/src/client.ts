@@ -73,7 +73,7 @@ export class Client {
       }
     }
     const distinct = new Set(urls.map((url) => url.trim().replace(/\/$/, "")));
-    this.#pool = new Pool([...distinct].map((url) => new Transport(url, apiKey.trim(), ca)));
+    this.#pool = new Pool([...distinct].map((url) => new Transport(url, apiKey.trim(), ca, distinct.size === 1)));
     this.#timeoutMs = timeoutMs;
   }
 

@@ -55,11 +55,12 @@ export class Stream {
   #usedAt = 0;
   #pingedAt = 0;
 
-  /** `timeoutMs` is the coordinator's time to answer a call. */
+  /** `timeoutMs` is the coordinator's time to answer a call. From the age of `moveWhenFullMs`, the stream leaves one that alone is overloaded. */
   constructor(
     private readonly url: string,
     options: ClientOptions,
     timeoutMs: number,
+    private readonly moveWhenFullMs = Infinity,
   ) {
     const began = performance.now();
     // A proxy may accept the connection, and pass the upgrade to a coordinator that is frozen.
@@ -148,7 +149,9 @@ export class Stream {
         if (word !== "ok" && word !== "problem") continue;
         const result: Result = { [word]: JSON.parse(json) as unknown };
         // Behind a load balancer, a new stream may reach a coordinator that can serve.
-        this.retired ||= result.problem?.code === "unavailable" && this.#now >= pingEveryMs;
+        const { code, everywhere } = result.problem ?? {};
+        this.retired ||= code === "unavailable" && this.#now >= pingEveryMs;
+        this.retired ||= code === "overloaded" && !everywhere && this.#now >= this.moveWhenFullMs;
         this.#finish(Number(id))?.resolve(result);
       }
     } catch (error) {

@@ -24,6 +24,8 @@ const padding = { Padding: "x".repeat(1600) };
 const idleMs = 30_000;
 /** How long a URL that refused a stream gets plain requests: briefly after a proxy's 5xx, which may also mean that a coordinator is restarting. */
 const [plainForMs, plainBrieflyMs] = [60_000, 2000];
+/** With one URL, a stream this old leaves an overloaded coordinator, so handshakes add little to the load. With more, the pool moves the calls. */
+const moveWhenFullMs = 5000;
 
 const paths = { ask: "/v1/challenges", prepare: "/v1/preparations", submit: "/v1/verdicts" };
 export type CallKind = keyof typeof paths;
@@ -38,6 +40,7 @@ export class Transport {
     private readonly url: string,
     apiKey: string,
     ca: string | undefined,
+    private readonly oneURL: boolean,
   ) {
     const keep = { keepAlive: true, timeout: idleMs, lookup: keptLookup() };
     const proxy = proxyFor(url);
@@ -51,7 +54,8 @@ export class Transport {
     // A body that is too long could end the stream. It comes alone.
     if (performance.now() < this.#plainUntil || Buffer.byteLength(bodies[0] ?? "") > maxBodyBytes) return bodies.map(plain);
     if (!this.#stream || this.#stream.retired) {
-      this.#stream = new Stream(this.url, { ...this.#options, handshakeTimeout: connectTimeoutMs }, callTimeoutMs);
+      const options = { ...this.#options, handshakeTimeout: connectTimeoutMs };
+      this.#stream = new Stream(this.url, options, callTimeoutMs, this.oneURL ? moveWhenFullMs : Infinity);
     }
     return this.#stream.send(kind, bodies, signal).map((answer, i) =>
       answer.catch((error: unknown) => {

@@ -45,6 +45,22 @@ test("a stream whose coordinator is ready but cannot serve is retired", { timeou
   while (!stream.retired) await Promise.all([...stream.send("ask", ["{}"], new AbortController().signal), sleep(100)]);
 });
 
+test("a stream leaves an overloaded coordinator, unless all are", async () => {
+  for (const everywhere of [true, false]) {
+    const server = createServer();
+    new WebSocketServer({ server }).on("connection", (socket) => {
+      socket.on("message", (message: Buffer) => {
+        const problem = JSON.stringify({ code: "overloaded", everywhere });
+        socket.send(message.toString().replace(/^ping/gm, "ok").replace(/^ask (\d+) .*$/gm, `problem $1 ${problem}`));
+      });
+    });
+    const stream = new Stream(`http://${await listen(server)}`, {}, 30_000, 0);
+    await Promise.all(stream.send("ask", ["{}"], staying));
+    assert.equal(stream.retired, !everywhere);
+    stream.end(undefined);
+  }
+});
+
 test("a 5xx to the upgrade means plain requests, unless it is a coordinator's own", async () => {
   for (const [type, plain] of [["text/html", true], ["application/problem+json", false]] as const) {
     const server = createServer((_, response) => response.writeHead(501, { "Content-Type": type }).end());
