@@ -58,7 +58,7 @@ func (e *experience) recall(now time.Time) (trusted, avoidUDP bool) {
 
 // order returns the routes to race, best first, and those to try only if none of these reaches a verifier soon. versions has
 // the verifiers' addresses for each IP version.
-func (p Prover) order(ctx context.Context, challenge *api.Challenge, signer *keySigner, versions [][]netip.AddrPort) (first, last []route) {
+func (p Prover) order(challenge *api.Challenge, signer *keySigner, versions [][]netip.AddrPort) (first, last []route) {
 	var udp, webSockets []route
 	for _, addrs := range versions {
 		udp = append(udp, func(ctx context.Context, claim func() bool) ([][]byte, error) {

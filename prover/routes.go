@@ -86,7 +86,7 @@ func race(ctx context.Context, first, last []route, headStart time.Duration) (re
 // unless WebSockets work.
 func (p Prover) measure(ctx context.Context, challenge *api.Challenge, signer *keySigner) ([][]byte, error) {
 	versions, unresolved := p.resolveAll(ctx, challenge.Verifiers)
-	first, last := p.order(ctx, challenge, signer, versions)
+	first, last := p.order(challenge, signer, versions)
 	reports, reached, errs := race(ctx, first, last, headStartFor(challenge))
 	if countMeasured(reports) < api.MinVerifiers && len(challenge.Verifiers) >= api.MinVerifiers && !errors.Is(ctx.Err(), context.Canceled) {
 		network.trust(false)

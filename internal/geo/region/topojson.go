@@ -40,32 +40,41 @@ func readTopology(top *object) (features []feature, err error) {
 		}
 	}
 	for _, layer := range slices.Sorted(maps.Keys(top.Objects)) {
-		if err := checkLayerName(layer); err != nil {
+		found, err := top.Objects[layer].readLayer(layer, arcs)
+		if err != nil {
 			return nil, err
 		}
-		var refusal error // matters only if one of the layer's features is chosen
-		members := []*object{top.Objects[layer]}
-		if o := members[0]; o != nil && o.Type == "GeometryCollection" {
-			members, refusal = o.Geometries, cmp.Or(o.checkCRS(), o.checkMembers())
+		features = append(features, found...)
+	}
+	return features, nil
+}
+
+// readLayer returns the features of one of a topology's named objects, which may be nil.
+func (o *object) readLayer(layer string, arcs [][]position) (features []feature, err error) {
+	if err := checkLayerName(layer); err != nil {
+		return nil, err
+	}
+	var refusal geometry // matters only if one of the layer's features is chosen
+	members := []*object{o}
+	if o != nil && o.Type == "GeometryCollection" {
+		members = o.Geometries
+		if err := cmp.Or(o.checkCRS(), o.checkMembers()); err != nil {
+			refusal = unreadable{fmt.Errorf("the layer %.80q: %w", layer, err)}
+			features = append(features, feature{layer: layer, geometry: refusal}) // It may have no other.
 		}
-		if refusal != nil {
-			refusal = fmt.Errorf("the layer %.80q: %w", layer, refusal)
-			features = append(features, feature{layer: layer, geometry: unreadable{refusal}}) // It may have no other.
+	}
+	for i, member := range members {
+		if member == nil || member.Type == "" && len(member.Arcs) <= len("null") && member.checkMembers() == nil { // a feature with no geometry
+			continue
 		}
-		for i, member := range members {
-			if member == nil || member.Type == "" && len(member.Arcs) <= len("null") && member.checkMembers() == nil { // a feature with no geometry
-				continue
-			}
-			f, err := member.feature(i + 1)
-			if err != nil {
-				return nil, err
-			}
-			f.layer, f.geometry = layer, topoGeometry{member, arcs}
-			if refusal != nil {
-				f.geometry = unreadable{refusal}
-			}
-			features = append(features, f)
+		f, err := member.feature(i + 1)
+		if err != nil {
+			return nil, err
 		}
+		if f.layer, f.geometry = layer, (topoGeometry{member, arcs}); refusal != nil {
+			f.geometry = refusal
+		}
+		features = append(features, f)
 	}
 	return features, nil
 }
