@@ -33,9 +33,10 @@ func TestACutFromAllVerifiersIsTheirsUnlessAnotherCoordinatorHeardThem(t *testin
 		other func(*rig)
 		want  api.Discard
 	}{
-		"the other listened":         {func(other *rig) { other.run(11 * time.Second) }, ""},
-		"the other is cut off too":   {(*rig).cutOff, api.DiscardDown},
-		"the other started too late": {func(other *rig) { other.clock = time.Second; other.readyUntil.Store(int64(time.Hour)) }, api.DiscardDown},
+		"the other listened":          {func(other *rig) { other.run(11 * time.Second) }, ""},
+		"the other is cut off too":    {(*rig).cutOff, api.DiscardDown},
+		"the other gave it up before": {func(other *rig) { other.fleet[0].silent = true; other.run(11 * time.Second) }, api.DiscardDown},
+		"the other started too late":  {func(other *rig) { other.clock = time.Second; other.readyUntil.Store(int64(time.Hour)) }, api.DiscardDown},
 	} {
 		t.Run(name, func(t *testing.T) {
 			authority := identitytest.New(t)
@@ -44,6 +45,7 @@ func TestACutFromAllVerifiersIsTheirsUnlessAnotherCoordinatorHeardThem(t *testin
 			require.NoError(t, err)
 			defer l.Close()
 			r.SetCoordinators([]string{l.Addr().String()})
+			r.run(2 * time.Second) // so the pass is later than the other's first finding
 			before := r.lease(r.fleet[0])
 			c.other(other)
 			r.cutOff()
@@ -58,6 +60,17 @@ func TestACutFromAllVerifiersIsTheirsUnlessAnotherCoordinatorHeardThem(t *testin
 			require.Empty(t, r.fleet[0].since(r.lease(r.fleet[0])))
 		})
 	}
+}
+
+func TestAShortStallHidesNoLongCut(t *testing.T) {
+	r := newRig(t, 5)
+	before := r.lease(r.fleet[0])
+	r.cutOff()
+	r.clock += 4 * beat.Interval
+	r.silenceAll(false)
+	r.run(2 * beat.Interval)
+	require.True(t, r.Ready())
+	require.Equal(t, api.DiscardDown, r.fleet[0].since(before))
 }
 
 func TestASoleCoordinatorTellsLostBeatsFromLateOnes(t *testing.T) {

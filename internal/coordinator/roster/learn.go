@@ -27,7 +27,7 @@ type told struct {
 }
 
 // A gap is a time whose beats were lost, not just late, while this coordinator was running and blamed nobody. Either end
-// may have been cut off. Only another coordinator that listened throughout can show that the verifier was not.
+// may have been cut off. Only another coordinator that heard the verifier throughout can show that it was not.
 type gap struct {
 	began time.Duration // on the roster's clock
 	until time.Duration // on the verifier's
@@ -70,7 +70,7 @@ func (r *Roster) catchUp(now time.Duration) bool {
 	}
 	r.adoptAbout(missed)
 	for _, m := range missed {
-		if r.ask.listenedSince <= m.gap.began {
+		if r.ask.vouched[m] {
 			m.gap = gap{}
 		}
 		m.change(func(v *view) { v.missed, v.lostUntil = false, max(v.lostUntil, m.gap.until) })
@@ -82,13 +82,13 @@ func (r *Roster) catchUp(now time.Duration) bool {
 // An ask is one question to all coordinators. It outlives a grace period, or short stalls would restart it for ever.
 // It is guarded by roster.mu.
 type ask struct {
-	awaited       map[string]time.Duration // until when, by address
-	listenedSince time.Duration            // the earliest start of those that were Ready as they answered
+	awaited map[string]time.Duration // until when, by address
+	vouched map[*Member]bool         // another coordinator's findings cover its gap
 }
 
 // askAbout asks the coordinators, and takes each one's findings when they come, even if it is no longer awaited.
 func (r *Roster) askAbout(missed []*Member, now time.Duration) *ask {
-	a := &ask{awaited: map[string]time.Duration{}, listenedSince: math.MaxInt64}
+	a := &ask{awaited: map[string]time.Duration{}, vouched: map[*Member]bool{}}
 	maps.DeleteFunc(r.timedOut, func(_ string, at time.Duration) bool { return now-at > timeoutMemory })
 	for _, addr := range r.coordinators {
 		a.awaited[addr] = math.MaxInt64 // askCoordinator has its own limit
@@ -96,12 +96,14 @@ func (r *Roster) askAbout(missed []*Member, now time.Duration) *ask {
 			a.awaited[addr] = now + briefAskLimit
 		}
 		go func() {
-			listened, timedOut := r.askCoordinator(context.Background(), addr)
+			hearing, timedOut := r.askCoordinator(context.Background(), addr)
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			delete(a.awaited, addr)
-			if listened > 0 {
-				a.listenedSince = min(a.listenedSince, r.now()-listened)
+			for _, m := range missed {
+				if hearing.For >= r.now()-m.gap.began && !slices.Contains(hearing.Unheard, m.name) {
+					a.vouched[m] = true
+				}
 			}
 			if timedOut {
 				r.timedOut[addr] = r.now()
@@ -133,14 +135,14 @@ func (r *Roster) askCoordinators(ctx context.Context, addrs []string) {
 	asking.Wait()
 }
 
-// askCoordinator takes in a coordinator's notes. If that one is Ready, listened is how long ago it started.
-func (r *Roster) askCoordinator(ctx context.Context, addr string) (listened time.Duration, timedOut bool) {
+// askCoordinator takes in a coordinator's notes. The hearing is empty unless that one is Ready.
+func (r *Roster) askCoordinator(ctx context.Context, addr string) (hearing beat.Hearing, timedOut bool) {
 	deadline := time.Now().Add(askLimit)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	conn, err := r.cfg.Identity.Dial(ctx, addr, identity.Coordinator)
 	if err != nil {
-		return 0, time.Now().After(deadline) // the verifiers have its notes
+		return hearing, time.Now().After(deadline) // the verifiers have its notes
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	for range beat.Topics + 1 {
@@ -148,21 +150,27 @@ func (r *Roster) askCoordinator(ctx context.Context, addr string) (listened time
 		case beat.Relay:
 			r.takeNote(msg.Note, true)
 			r.heardCoordinator.Store(true) // It has notes only once it has learnt.
-		case beat.Call:
-			listened = time.Duration(msg.Round)
+		case beat.Hearing:
+			hearing = msg
 		}
 	}
-	return listened, time.Now().After(deadline)
+	return hearing, time.Now().After(deadline)
 }
 
-// answerCoordinator gives one that has not been listening this one's notes. A call follows if they are complete.
+// answerCoordinator gives one that has not been listening this one's notes. A hearing follows if they are complete.
 func (r *Roster) answerCoordinator(conn net.Conn) {
 	r.mu.Lock()
 	r.notes.due = 0
 	r.writeNotes(r.now())
 	answer := beat.RelaysOf(r.notes.signed)
-	if r.learnt && r.Ready() {
-		answer = append(answer, beat.Call{Round: uint64(r.now())})
+	hearing := beat.Hearing{For: r.now()}
+	for _, m := range r.members {
+		if m.expected && !m.view.Load().present {
+			hearing.Unheard = append(hearing.Unheard, m.name)
+		}
+	}
+	if r.learnt && r.Ready() && len(hearing.Unheard) <= maxFindings {
+		answer = append(answer, hearing)
 	}
 	r.mu.Unlock()
 	_ = conn.SetDeadline(time.Now().Add(askLimit))

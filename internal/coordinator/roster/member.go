@@ -29,15 +29,16 @@ type Member struct {
 	view   atomic.Pointer[view]
 
 	// Guarded by roster.mu.
-	streams  []*stream     // of the current run, oldest first
-	aliveAt  time.Duration // when the latest call that it has answered was sent
-	rolls    []*roll       // those that wait for it, oldest first
-	wanted   bool          // it is in roster.wanted
-	expected bool
-	hearsay  finding // another coordinator's, from before this one had heard it
-	gap      gap     // in its beats, until catchUp has settled whose fault that was
-	gauges   gauges
-	lag      lag
+	streams   []*stream     // of the current run, oldest first
+	aliveAt   time.Duration // when the latest call that it has answered was sent
+	ranAtBeat time.Duration // roster.ran at its last beat
+	rolls     []*roll       // those that wait for it, oldest first
+	wanted    bool          // it is in roster.wanted
+	expected  bool
+	hearsay   finding // another coordinator's, from before this one had heard it
+	gap       gap     // in its beats, until catchUp has settled whose fault that was
+	gauges    gauges
+	lag       lag
 }
 
 // A view is a member's state at one moment. It is replaced, never changed.

@@ -78,6 +78,7 @@ type Roster struct {
 	coordinators                   []string
 	lastTick                       time.Duration
 	resumed                        time.Duration            // when it started, or its last stall ended
+	ran                            time.Duration            // in all, without its stalls
 	graces                         int                      // counts the grace periods
 	graceBegan                     time.Duration            // the latest
 	call                           *gracePeriod             // nil when none is under way
@@ -173,6 +174,8 @@ func (r *Roster) watch() {
 	stalled := r.graces == 0 || now-r.lastTick >= stallLimit
 	if stalled {
 		r.resumed = now
+	} else {
+		r.ran += now - r.lastTick
 	}
 	if stalled || lagging || r.call == nil && r.mostAreLate(now) {
 		r.beginGracePeriod(now)
@@ -209,12 +212,10 @@ func (r *Roster) watch() {
 	}
 }
 
-// ranFor is how long the roster has run without a stall.
-func (r *Roster) ranFor(now time.Duration) time.Duration {
-	if now-r.lastTick >= stallLimit {
-		return 0
-	}
-	return now - r.resumed
+// ranThrough reports whether no stall of the roster's own explains why the member's beats were lost for that long.
+// After a stall, a verifier that is in reach is heard within gracePeriodLimit.
+func (r *Roster) ranThrough(m *Member, lost, now time.Duration) bool {
+	return r.ran-m.ranAtBeat > gracePeriodLimit || now-r.lastTick < stallLimit && now-r.resumed > min(lost, gracePeriodLimit)
 }
 
 func (r *Roster) mostAreLate(now time.Duration) bool {

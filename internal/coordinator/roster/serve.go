@@ -186,12 +186,13 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	if v.present && v.overdue(now) > silenceLimit && !r.Ready() {
 		v.missed, r.ask = true, nil
 	}
-	if lost := b.Clock - v.Clock; v.present && lost > v.Interval()+silenceLimit && !r.Ready() && r.ranFor(now) > min(lost, gracePeriodLimit) {
+	if lost := b.Clock - v.Clock; v.present && lost > v.Interval()+silenceLimit && !r.Ready() && r.ranThrough(m, lost, now) {
 		v.missed, r.ask = true, nil
 		m.gap = gap{began: cmp.Or(m.gap.began, now-lost), until: b.Clock}
 	}
 	if b.Clock >= v.Clock { // beats on two streams can cross
 		v.Status, v.wall, v.heardAt = b.Status, b.Wall, now
+		m.ranAtBeat = r.ran
 	}
 	called := time.Duration(min(b.Round, uint64(s.round)))
 	m.lag.answer(called, now)

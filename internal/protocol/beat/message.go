@@ -51,7 +51,7 @@ func (s Status) Interval() time.Duration {
 	return Interval
 }
 
-// Message is a Beat, a Result or a Relay from a verifier, or a Call or an Order from a
+// Message is a Beat, a Result or a Relay from a verifier, or a Call, an Order or a Hearing from a
 // coordinator.
 type Message interface {
 	build(b *cryptobyte.Builder)
@@ -99,6 +99,13 @@ type Result struct {
 	Report    []byte
 }
 
+// Hearing ends one coordinator's answer to another. It says that the notes before it tell of every verifier
+// that has been cut off for that long, but for those that it does not hear now.
+type Hearing struct {
+	For     time.Duration
+	Unheard []string
+}
+
 // A frame is a 16-bit length, then the version, the kind and the fields.
 const version = 2
 
@@ -108,6 +115,7 @@ const (
 	kindOrder
 	kindResult
 	kindRelay
+	kindHearing
 )
 
 // roundMark in a call's round says that its coordinator knows flagUnstamped. Release 0.3.0 refuses any new field or
@@ -187,14 +195,19 @@ func (m *Call) parse(s *cryptobyte.String) bool {
 			return false
 		}
 	}
-	for !s.Empty() {
-		var addr string
-		if !readField(s, &addr) {
-			return false
-		}
-		m.Coordinators = append(m.Coordinators, addr)
+	return readRest(s, &m.Coordinators)
+}
+
+func (m Hearing) build(b *cryptobyte.Builder) {
+	b.AddUint8(kindHearing)
+	b.AddUint64(uint64(m.For))
+	for _, name := range m.Unheard {
+		addField(b, []byte(name))
 	}
-	return true
+}
+
+func (m *Hearing) parse(s *cryptobyte.String) bool {
+	return readDuration(s, &m.For) && readRest(s, &m.Unheard)
 }
 
 func (m Order) build(b *cryptobyte.Builder) {
@@ -240,6 +253,17 @@ func readField[T string | []byte](s *cryptobyte.String, out *T) bool {
 		*out = T(field)
 	}
 	return ok
+}
+
+func readRest(s *cryptobyte.String, out *[]string) bool {
+	for !s.Empty() {
+		var field string
+		if !readField(s, &field) {
+			return false
+		}
+		*out = append(*out, field)
+	}
+	return true
 }
 
 func readDuration(s *cryptobyte.String, out *time.Duration) bool {
@@ -292,6 +316,8 @@ func Read(r io.Reader) (Message, error) {
 		return parseWhole(s, (*Result).parse)
 	case kindRelay:
 		return parseWhole(s, (*Relay).parse)
+	case kindHearing:
+		return parseWhole(s, (*Hearing).parse)
 	}
 	return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, kind)
 }

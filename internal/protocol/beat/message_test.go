@@ -24,6 +24,7 @@ var samples = []Message{
 	Call{Round: 9, Older: true},
 	Call{Notes: [Topics][]byte{1: {7}}},
 	Relay{Note: []byte{7}},
+	Hearing{For: time.Hour, Unheard: []string{"den-1", "den-2"}},
 	Call{Round: 9, Coordinators: []string{"a:1", "b:2"}},
 	Order{Challenge: wire.ChallengeID{4}, Peer: "den-1", UDP: "127.0.0.1:9", Pass: []byte{1, 2}, Expect: 1, Patience: 2},
 	Result{Challenge: wire.ChallengeID{4}, Report: []byte("report")},

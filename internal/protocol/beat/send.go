@@ -280,7 +280,7 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call) (r
 				if s.Probe == nil || !g.TryGo(func() error { return Write(conn, Result{m.Challenge, s.Probe(ctx, m)}) }) {
 					err = Write(conn, Result{Challenge: m.Challenge})
 				}
-			case Beat, Result, Relay:
+			case Beat, Result, Relay, Hearing:
 				err = fmt.Errorf("%w: a coordinator sent a %T", ErrMalformed, m)
 			}
 			if err != nil {
