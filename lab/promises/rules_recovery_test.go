@@ -50,9 +50,17 @@ func (f *fake) refuseLook(code string) {
 	f.NoLooks = []refusedLook{{reply{Sent: 130 * second, Ended: 131 * second, Status: 400, Code: code}, f.Checks[1].Challenge.ID}}
 }
 
+// refuseAsSetAside resubmits a verdict that a loss has taken.
+func (f *fake) refuseAsSetAside() *check {
+	lost := f.restored()
+	lost.Submissions = append(lost.Submissions, submission{reply: reply{Sent: 230 * second, Ended: 231 * second, Status: 410, Code: "verdict_set_aside"}})
+	return lost
+}
+
 func TestGoodRecoveriesPass(t *testing.T) {
 	for seen, make := range map[string]func(*fake){
 		asideWithAnother: func(f *fake) { f.setAside() },
+		lostExpired:      func(f *fake) { f.refuseAsSetAside() },
 		purgedFromBucket: func(f *fake) { f.purge(); f.Barred = []fault{{Node: rehearsal, To: never}} },
 		statedAgain:      func(f *fake) { f.stateTwice(func(*statement, *statementRow) {}) },
 		secondLooks:      func(f *fake) { f.lookAgain(2) },
@@ -94,6 +102,9 @@ var recoveryPlants = []violation{
 	{"4 a statement's past does not change", func(f *fake) { f.stateTwice(func(_ *statement, r *statementRow) { delete(r.StateMs, "outside") }) }},
 	{"1 a server with data has one challenge in each slot", func(f *fake) { f.slots(3) }},
 	{"1 a verdict has the right date", func(f *fake) { f.wrongBy = -10 * second; f.slots(1) }},
+	{"2 trouble is retry-later", func(f *fake) { c := f.refuseAsSetAside(); c.Submissions = c.Submissions[1:] }}, // first sent after the loss
+	{"2 trouble is retry-later", func(f *fake) { f.refuseAsSetAside().Submissions[0].Ended = 169 * second }},     // returned before it
+	{"2 trouble is retry-later", func(f *fake) { f.refuseAsSetAside().Asked.Ended = 130 * second }},              // expired before it
 	{"2 a second look leads to no third", func(f *fake) { f.lookAgain(1) }},
 	{"2 trouble is retry-later", func(f *fake) { f.refuseLook("bad_request") }},
 	{"2 trouble is retry-later", func(f *fake) { f.refuseLook("bad_token") }},

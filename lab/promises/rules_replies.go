@@ -90,16 +90,31 @@ func (f *findings) judgeRefusal(what string, r reply, codes ...string) {
 	}
 }
 
+// mayBeSetAside says that the check could have had a verdict among the last entries before a force or a restore, when it got the reply.
+func (f *findings) mayBeSetAside(c *check, r reply) bool {
+	sent, settled := never, r.Ended
+	for _, sub := range c.Submissions {
+		if sent = min(sent, sub.Sent); sub.ok() || sub.Code == "challenge_expired" {
+			settled = min(settled, sub.Ended)
+		}
+	}
+	return slices.ContainsFunc(f.Losses, func(l loss) bool {
+		// A loss that takes no returned verdict does not say when the ledger stopped.
+		open := l.From == l.To || l.From < c.Asked.Ended+longestLife
+		return !l.Unnoticed && sent < l.To && l.From < settled && open
+	})
+}
+
 func (f *findings) judgeSubmissions(c *check, s *saved) {
 	allowed, returned := []string{"challenge_expired"}, 0
-	if slices.ContainsFunc(f.Losses, func(l loss) bool { return !l.Unnoticed && c.Asked.Sent < l.To }) {
-		allowed = append(allowed, "verdict_set_aside")
-	}
 	if c.Kind == "forger" || c.Kind == "replayer" {
 		allowed = append(allowed, "bad_report")
 	}
 	for _, sub := range c.Submissions {
 		v, allowed := sub.Verdict, allowed
+		if f.mayBeSetAside(c, sub.reply) {
+			allowed = append(slices.Clip(allowed), "verdict_set_aside")
+		}
 		if f.unreadable(c, sub.reply) {
 			allowed = []string{"bad_token"}
 		}
