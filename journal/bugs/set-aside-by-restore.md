@@ -6,7 +6,7 @@
 
 **Cause.** One disk cannot tell a returned entry from a replaced one, and the coordinator's mark died with it.
 
-**Fix.** A coordinator [syncs the mark before it returns the verdict](../durable-witnesses.md#what-a-force-and-a-restore-keep). If its disk is lost too, the verdict is still set aside.
+**Fix.** A coordinator [syncs the mark before it returns the verdict](../durable-witnesses.md#what-a-force-and-a-restore-keep). If its disk is lost too, the verdict is [still set aside](restore-without-marks.md).
 
 **Cost.** A sync on the coordinator in each verdict's wait.
 
