@@ -22,6 +22,17 @@ The note also has the term. Without it, one seed in 300 elected two leaders in o
 
 The note can be old too, so it never shortens a recovery.
 
+## A coordinator that was absent
+
+Its own marks say nothing of what others were given meanwhile, and a healed cut can bring the ledger back before any witness.
+
+| Option | Result |
+|---|---|
+| Wait for one verifier, as at a start | That verifier may have been on the same side of the cut. Not built. |
+| Go by the verifiers' latest beats | After a pause those are old, and come before the notes. Not built. |
+| Wait for a fixed time | Costs that time after every outage, and serves a cut that heals in steps. Not built. |
+| **Ask all other coordinators and call all verifiers, and go on when either set has answered** | Built. It costs a few round trips. If some of each are silent, it takes one verifier and 2 s |
+
 ## What a force and a restore keep
 
 | Option | Result |
@@ -43,9 +54,17 @@ Each case is two runs that leave the same state on every node that can be asked,
 - **A stranded entry, and a rollback that nobody notices.** One replica of three has a verdict that the other two lack. Either it was returned, and the other machine that had it was put back.
   Or it was not, the other two returned another for that challenge, and both their machines were put back with every witness. The first needs only one fault, so the entry is kept,
   and in the second the challenge then has two verdicts. Ending the epoch stops any second verdict that is not already in a log.
+- **A lone survivor's last entries, with no mark left.** The survivor has an entry and has not heard that it is committed. Either its leader returned that verdict, or the survivor was cut off and the others
+  returned another for the same challenge. Only the disks that are lost differ, so a restore that signed the entry could give a second verdict. To rule the state out, a verdict would have to wait until
+  every replica that may hold it has synced its commit, and then one frozen follower would stop all saves. So the verdict is set aside, where its tenant can still read it.
 - **A clean restart beside a dead replica.** The stopping replica could tell its leader its last term, and the leader vouch for it. But suppose that the leader is then cut off,
   the other two are forced and return verdicts, one dies, and the other's machine is put back to its clean stop. The leader and that machine hold just what they would after a plain restart.
   With five replicas it takes no force. So the ledger still waits, and a force now keeps all that both survivors have.
+
+## A machine from when it was the only voter
+
+It was tried on a cluster that had grown from one replica to three. In reach of its peers, the machine catches up. Cut off from them, it leads alone and serves nobody: coordinators stay with the real leader,
+and one that can reach no other refuses it, by its own marks or, if its machine was put back too, by the verifiers'. When the cut heals it is shut out, and the rest go on. No verdict was lost or denied.
 
 ## The simulation's excuses
 

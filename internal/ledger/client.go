@@ -46,6 +46,8 @@ type Client struct {
 	cluster uint64        // of the last leader
 	changed chan struct{} // closes when leader or relay does change
 	time    leaderTime
+	// absences hold requests back.
+	absences absences
 	// verdicts is the leader's last count of them, and total follows that.
 	verdicts uint64
 	total    meter.Total
@@ -151,7 +153,10 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 	if now.Sub(from.heardAt) > 3*rpc.AnnouncementEvery {
 		from.steadyAt = now
 	}
-	from.name, from.announcement, from.heardAt = name, b, now
+	lost := from.announcement != nil && b == nil
+	if from.name, from.announcement, from.heardAt = name, b, now; lost {
+		c.noteLoss()
+	}
 	leader := c.chooseLeader()
 	relay := c.chooseRelay(leader, now)
 	if leader != c.leader && relay == nil || relay != c.relay {
@@ -168,6 +173,7 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 		}
 		c.cluster, c.verdicts = b.Cluster, b.Verdicts
 		c.time.hear(b.Clock)
+		c.absences.hearLeader(now)
 	}
 	c.total.Note(now, c.verdicts)
 	if from == leader || leader == nil && !b.Excluded && b.View.After(c.view) || len(c.view.Replicas) == 0 {
@@ -229,6 +235,9 @@ func (c *Client) gaveUp(ctx context.Context) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.absences.held() {
+		return fmt.Errorf("the ledger is back, but no other node has yet shown that it is not rolled back: %w", ctx.Err())
+	}
 	if c.leader != nil || c.relay != nil {
 		return fmt.Errorf("the ledger has not answered: %w", ctx.Err())
 	}

@@ -24,6 +24,9 @@ func (c *Client) find(ctx context.Context, request []byte) (Saved, bool, error) 
 	if err != nil || len(page.Saved) == 0 {
 		return Saved{}, false, err
 	}
+	if err := c.keep(ctx, new(c.memory.latest())); err != nil { // The save's own reply may have been lost.
+		return Saved{}, false, err
+	}
 	return page.Saved[0], true, nil
 }
 

@@ -33,6 +33,12 @@ func (m *memory) recall() (marks []entry.Mark, refusal error) {
 	return append([]entry.Mark{m.seen}, m.unchecked...), m.refusal
 }
 
+func (m *memory) latest() entry.Mark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.seen
+}
+
 func (m *memory) all() (own, others []entry.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -69,10 +75,23 @@ func (c *Client) Mark() []byte {
 // Require makes every later call fail on a ledger that lacks another client's Mark, unless an
 // operator has restored or forced it since. It ignores what is not a mark.
 func (c *Client) Require(encoded []byte) {
-	r := codec.NewReader(encoded)
-	if mark := entry.ReadMark(&r); r.Close() == nil {
+	if mark, ok := decodeMark(encoded); ok {
 		c.memory.require(mark)
 	}
+}
+
+// RequireAndKeep is Require, and returns once the mark is on disk, as a save's is.
+func (c *Client) RequireAndKeep(encoded []byte) {
+	if mark, ok := decodeMark(encoded); ok {
+		c.memory.require(mark)
+		_ = c.keep(context.Background(), &mark) // it fails only if the context ends
+	}
+}
+
+func decodeMark(encoded []byte) (entry.Mark, bool) {
+	r := codec.NewReader(encoded)
+	mark := entry.ReadMark(&r)
+	return mark, r.Close() == nil
 }
 
 func (m *memory) require(mark entry.Mark) {

@@ -21,6 +21,7 @@ import (
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/survey"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/worker/admin"
@@ -87,6 +88,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	if err := n.openCatalog(ctx, p); err != nil || ctx.Err() != nil {
 		return err
 	}
+	client.GuardAbsences(ctx, func(ctx context.Context) { p.roster.Relearn(ctx, n.otherCoordinators(p)) })
 	defer background(ctx, client.Attend)()
 	defer background(ctx, p.catalog.Follow)()
 	defer background(ctx, func(ctx context.Context) {
@@ -159,12 +161,16 @@ func (n *node) lookAround(ctx context.Context, r *roster.Roster) (peers []string
 	if !n.WithoutWitness && client.Verdicts() > 0 && len(enrol.WithRole(p.catalog.Snapshot(), identity.Verifier)) > 0 {
 		r.RequireWitness()
 	}
+	return n.otherCoordinators(p), err
+}
+
+func (n *node) otherCoordinators(p *parts) (addrs []string) {
 	for _, node := range enrol.WithRole(p.catalog.Snapshot(), identity.Coordinator) {
 		if node.Spec.Name != n.id.Name {
-			peers = append(peers, node.Spec.NodeAddress)
+			addrs = append(addrs, node.Spec.NodeAddress)
 		}
 	}
-	return peers, err
+	return addrs
 }
 
 // routes returns the routes of checks and of what they depend on, and forwards the rest to the worker.
@@ -191,9 +197,14 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	})
 	console.Mount(ctx, router, console.Config{Identity: n.id, Ledger: p.ledger, Catalog: p.catalog, Metrics: n.metrics, Losses: losses})
 	forwarded, _ := (&worker{node: n}).routes(p)
-	router.Forward(forwarded, s.listener.Addr(), s.secret, p.ledger)
+	router.Forward(forwarded, s.listener.Addr(), s.secret, keepingMarks{p.ledger.Client})
 	return router
 }
+
+// keepingMarks syncs the mark of a worker's answer, which may hold verdicts, before that answer leaves.
+type keepingMarks struct{ *ledger.Client }
+
+func (m keepingMarks) Require(mark []byte) { m.RequireAndKeep(mark) }
 
 // openCatalog waits for the ledger, and fills the catalog of a new cluster.
 func (n *node) openCatalog(ctx context.Context, p *parts) error {

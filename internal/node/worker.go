@@ -19,6 +19,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"regioncheck/internal/base/confine"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/coordinator/roster"
@@ -44,7 +45,9 @@ type news struct {
 	// Changes counts the changes to the credentials folder, which only the coordinator writes.
 	Changes uint64 `json:"changes"`
 	Ready   bool   `json:"ready"`
-	Mark    []byte `json:"mark"`
+	// Absent is ledger.Client.Absent, from just before Mark.
+	Absent bool   `json:"absent"`
+	Mark   []byte `json:"mark"`
 	// DateMs is roster.Roster.DateMs, as of At.
 	DateMs int64     `json:"date_ms"`
 	At     time.Time `json:"at"`
@@ -105,6 +108,7 @@ func runWorker(from io.Reader, to io.Writer, listener net.Listener, config Confi
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	go func() { cancel(w.follow(stream, to, client)) }()
+	client.GuardAbsences(ctx, w.awaitMarks)
 
 	p := w.newParts(datedLedger{client, w.noLater}, catalog.New)
 	err = w.awaitLedger(ctx, func() error {
@@ -167,6 +171,15 @@ func (w *worker) follow(stream *jsontext.Decoder, to io.Writer, marks web.Marks)
 			if err := w.keeper.reload(); err != nil {
 				return err
 			}
+		}
+	}
+}
+
+// awaitMarks returns once the coordinator has passed on all the marks that it could learn until now.
+func (w *worker) awaitMarks(ctx context.Context) {
+	for began := time.Now(); sleep.For(ctx, newsEvery/10) == nil; {
+		if told := w.latest.Load(); !told.Absent && told.At.After(began) {
+			return
 		}
 	}
 }

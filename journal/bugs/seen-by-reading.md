@@ -5,10 +5,6 @@ Those that users can meet are in [the known issues](../../README.md#known-issues
 
 | What may go wrong | Cause | Found by |
 |---|---|---|
-| A rollback of whole machines with all their witnesses | No node has evidence left. [Shown to be impossible to notice](../durable-witnesses.md#what-cannot-be-had). | The developer of the rollback fixes |
-| A restore from one survivor sets aside the last returned verdicts | Only their coordinator's mark shows them committed, and its disk is lost too. | The same |
 | A finding about a verifier that never returns is passed on for ever | Nothing ages findings. | The same |
-| A hung credentials disk stops a coordinator's verdicts, and a full one its start | Its mark is synced before a verdict leaves, with no time limit. | A reviewer of the ledger's fixes |
 | With two of five verifiers' clocks behind and two others stopped, asks get retry-later and not `verifiers_down` | Seen once on a cluster. Not looked into. | An independent tester of the core |
 | `status` stays unhealthy for 40 s after a purge that follows a change of `--window` | Seen once in six runs, on a crowded machine. Not known. | A reviewer of the backup fixes |
-| The outside check allows `verdict_set_aside` for any check from before a loss | The rule has no lower bound in time. | A reviewer of the ledger's fixes |

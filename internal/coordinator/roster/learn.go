@@ -96,7 +96,7 @@ func (r *Roster) askAbout(missed []*Member, now time.Duration) *ask {
 			a.awaited[addr] = now + briefAskLimit
 		}
 		go func() {
-			hearing, timedOut := r.askCoordinator(context.Background(), addr)
+			hearing, _, timedOut := r.askCoordinator(context.Background(), addr)
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			delete(a.awaited, addr)
@@ -135,26 +135,27 @@ func (r *Roster) askCoordinators(ctx context.Context, addrs []string) {
 	asking.Wait()
 }
 
-// askCoordinator takes in a coordinator's notes. The hearing is empty unless that one is Ready.
-func (r *Roster) askCoordinator(ctx context.Context, addr string) (hearing beat.Hearing, timedOut bool) {
+// askCoordinator takes in a coordinator's notes, and says whether it had any. The hearing is empty unless that one is Ready.
+func (r *Roster) askCoordinator(ctx context.Context, addr string) (hearing beat.Hearing, noted, timedOut bool) {
 	deadline := time.Now().Add(askLimit)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	conn, err := r.cfg.Identity.Dial(ctx, addr, identity.Coordinator)
 	if err != nil {
-		return hearing, time.Now().After(deadline) // the verifiers have its notes
+		return hearing, false, time.Now().After(deadline) // the verifiers have its notes
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	for range beat.Topics + 1 {
 		switch msg, _ := beat.Read(conn); msg := msg.(type) {
 		case beat.Relay:
 			r.takeNote(msg.Note, true)
+			noted = true
 			r.heardCoordinator.Store(true) // It has notes only once it has learnt.
 		case beat.Hearing:
 			hearing = msg
 		}
 	}
-	return hearing, time.Now().After(deadline)
+	return hearing, noted, time.Now().After(deadline)
 }
 
 // answerCoordinator gives one that has not been listening this one's notes. A hearing follows if they are complete.

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"regioncheck/internal/base/sleep"
@@ -14,6 +15,8 @@ const (
 	witnessPause = 200 * time.Millisecond
 	// witnessAsks is how many such pauses pass between two complaints.
 	witnessAsks = 50
+	// relearnLimit is how long Relearn waits for the rest once it has heard one verifier. Each dials again within it.
+	relearnLimit = 2 * time.Second
 )
 
 // RequireWitness makes Learn wait for one.
@@ -32,8 +35,7 @@ func (r *Roster) awaitWitness(ctx context.Context, addrs []string) bool {
 	}
 	for asks := 0; !r.witnessed(); asks++ {
 		if asks%witnessAsks == 0 {
-			r.cfg.Log.Warn("answering nothing until a verifier or another coordinator shows that the ledger has not been rolled back; " +
-				"if all are gone for good, start with --without-witness")
+			r.warnOfNoWitness()
 		}
 		if sleep.For(ctx, witnessPause) != nil {
 			return false
@@ -41,4 +43,80 @@ func (r *Roster) awaitWitness(ctx context.Context, addrs []string) bool {
 		r.askCoordinators(ctx, addrs)
 	}
 	return sleep.For(ctx, gracePeriodQuiet) == nil // Others may be a moment behind the first.
+}
+
+func (r *Roster) warnOfNoWitness() {
+	r.cfg.Log.Warn("answering nothing until a verifier or another coordinator shows that the ledger has not been rolled back; " +
+		"if all are gone for good, start with --without-witness")
+}
+
+// Relearn returns once Config.Marks has been told what the other coordinators, which are at addrs, have been given until now.
+// All of them can tell that, and so can all verifiers. Failing both, it takes the verifiers that answer, but needs one.
+func (r *Roster) Relearn(ctx context.Context, addrs []string) {
+	verifiers := r.witnesses()
+	if len(verifiers) == 0 {
+		return
+	}
+	ctx, told := context.WithCancel(ctx)
+	defer told()
+	var asking, askedOnce sync.WaitGroup
+	askedOnce.Add(len(addrs))
+	for _, addr := range addrs {
+		asking.Go(func() { r.awaitNotes(ctx, addr, sync.OnceFunc(askedOnce.Done)) })
+	}
+	go func() {
+		asking.Wait()
+		told()
+	}()
+	r.awaitVerifiers(ctx, verifiers)
+	askedOnce.Wait() // A coordinator's own mark is later than the verifiers' copies.
+}
+
+// witnesses names the verifiers that should be running. There are none in a cluster that has yet to start any.
+func (r *Roster) witnesses() (names []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.members {
+		if m.expected && (r.firstHeard != 0 || r.needsWitness.Load()) {
+			names = append(names, m.name)
+		}
+	}
+	return names
+}
+
+func (r *Roster) awaitNotes(ctx context.Context, addr string, asked func()) {
+	for {
+		_, noted, _ := r.askCoordinator(ctx, addr)
+		if asked(); noted || sleep.For(ctx, witnessPause) != nil {
+			return
+		}
+	}
+}
+
+// awaitVerifiers calls the roll, since a beat may be an old one.
+func (r *Roster) awaitVerifiers(ctx context.Context, names []string) {
+	for calls, unheard, allSilentAt := 1, names, time.Now(); ; calls++ {
+		if unheard = r.silentOf(ctx, unheard); len(unheard) == len(names) {
+			if allSilentAt = time.Now(); calls%witnessAsks == 0 {
+				r.warnOfNoWitness()
+			}
+		}
+		if len(unheard) == 0 || time.Since(allSilentAt) > relearnLimit || sleep.For(ctx, witnessPause) != nil {
+			break
+		}
+	}
+	// A new stream begins with the marks. An old one brings them after its answer to the second call that finds them unchanged.
+	r.silentOf(ctx, names)
+	r.silentOf(ctx, names)
+}
+
+func (r *Roster) silentOf(ctx context.Context, names []string) []string {
+	answer := make(chan []string, 1)
+	r.RollCall(names, func(silent []string, _ error) { answer <- silent })
+	select {
+	case silent := <-answer:
+		return silent
+	case <-ctx.Done():
+		return names
+	}
 }

@@ -1,0 +1,39 @@
+package roster
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
+)
+
+func TestAfterAnAbsenceItHearsAllOtherCoordinatorsOrAVerifier(t *testing.T) {
+	t.Parallel()
+	authority := identitytest.New(t)
+	peer, peerAddr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c1"), Marks: &marks{own: "mark of c1"}})
+	peer.Expect(nil)
+	peer.Learn(t.Context(), nil)
+	_, unlearnt := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c3"), Marks: &marks{}})
+	told := &marks{}
+	r, addr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c2"), Marks: told})
+	r.Expect([]string{"den-1", "den-2"})
+	r.RequireWitness()
+	returns := func(within time.Duration, peers ...string) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		r.Relearn(ctx, peers)
+		return ctx.Err() == nil
+	}
+	require.True(t, returns(patience), "no other coordinator can have been given a verdict")
+	require.True(t, returns(patience, peerAddr))
+	require.Equal(t, []string{"mark of c1"}, told.all())
+	require.False(t, returns(relearnLimit+2*witnessPause, peerAddr, unlearnt), "nobody speaks for c3")
+
+	go beating(t.Context(), authority.Issue(identity.Verifier, "den-1"), 1, addr)
+	require.False(t, returns(relearnLimit/2, unlearnt), "den-1 may have been cut off too")
+	require.True(t, returns(patience, unlearnt), "den-2 may be dead")
+}
