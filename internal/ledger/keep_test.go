@@ -17,6 +17,7 @@ func TestTheMarkOfAVerdictThatWasOnlyReadOutlastsAPowerCut(t *testing.T) {
 	t.Parallel()
 	for name, read := range map[string]func(t *testing.T, reader, writer *ledger.Client, p ledger.Proposal){
 		"by a look-up": func(t *testing.T, reader, _ *ledger.Client, p ledger.Proposal) {
+			t.Helper()
 			_, found, err := reader.Find(patient(t), p.ID)
 			require.NoError(t, err)
 			require.True(t, found)
