@@ -87,6 +87,8 @@ func TestAnEmptiedLedgerIsNotQuietlyBegunAgain(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(c.Credentials("l1"), "ledger-progress")))
 	require.NoError(t, state.Save(c.Credentials("l1")))
 	c.stop("c1")
+	// With its marks, it might first have the replica stop as one that was rolled back.
+	require.NoError(t, os.Remove(filepath.Join(c.Credentials("c1"), "ledger-marks")))
 	c.run("l1")
 	log := make(lines, 100)
 	c.runWith("c1", node.Config{Credentials: c.Credentials("c1"), Log: slog.New(slog.NewTextHandler(log, nil))})
