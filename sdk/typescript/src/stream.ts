@@ -46,6 +46,7 @@ export class Stream {
   readonly #socket: WebSocket;
   readonly #open = new Map<number, Call>();
   readonly #unsent = new Map<number, string>();
+  #upgrade: ClientRequest | undefined;
   #lastId = 0;
   #ping = 0;
   #watch: NodeJS.Timeout | undefined;
@@ -65,8 +66,8 @@ export class Stream {
     const began = performance.now();
     // A proxy may accept the connection, and pass the upgrade to a coordinator that is frozen.
     const finishRequest = (upgrade: ClientRequest) => {
-      upgrade.end(() => {
-        const late = () => this.#watch ?? this.end(new Error(`${url} did not answer the upgrade in time`));
+      this.#upgrade = upgrade.end(() => {
+        const late = () => this.#watch ?? this.#fail(new Error(`${url} did not answer the upgrade in time`));
         setTimeout(late, 2 * timeoutMs + performance.now() - began).unref();
       });
     };
@@ -111,7 +112,8 @@ export class Stream {
   }
 
   #fail(cause: Error): void {
-    this.end(this.#watch ? new BrokenConnectionError(cause.message, { cause }) : cause);
+    const hadWorked = this.#watch ?? this.#upgrade?.reusedSocket;
+    this.end(hadWorked ? new BrokenConnectionError(cause.message, { cause }) : cause);
   }
 
   #add(word: Word, body: string): Promise<Result> {

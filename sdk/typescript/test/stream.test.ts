@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
-import { createServer } from "node:http";
+import { once } from "node:events";
+import { Agent, createServer, get } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { WebSocketServer } from "ws";
 
-import { NoStreamError, Stream } from "../dist/stream.js";
+import { BrokenConnectionError, NoStreamError, Stream } from "../dist/stream.js";
 import { listen } from "./chromium.js";
 
 const staying = new AbortController().signal;
@@ -58,6 +59,18 @@ test("a stream leaves an overloaded coordinator, unless all are", async () => {
     await Promise.all(stream.send("ask", ["{}"], staying));
     assert.equal(stream.retired, !everywhere);
     stream.end(undefined);
+  }
+});
+
+test("an upgrade on a kept connection that has died may be tried again", async () => {
+  const server = createServer((_, response) => response.end()).on("upgrade", (_, socket) => socket.destroy());
+  const [url, agent] = [`http://${await listen(server)}`, new Agent({ keepAlive: true })];
+  server.keepAliveTimeout = 0;
+  get(url, { agent }, (response) => response.resume());
+  await once(agent, "free");
+  for (const kept of [true, false]) {
+    const calls = new Stream(url, { agent }, 30_000).send("ask", ["{}"], staying);
+    await assert.rejects(Promise.all(calls), (error) => error instanceof BrokenConnectionError === kept);
   }
 });
 
