@@ -8,6 +8,6 @@
 
 **Fix.** The prover offers only the two curves that verifiers take.
 
-**Cost.** None. Calls to coordinators keep the post-quantum share, so behind such a middlebox they need `GODEBUG=tlsmlkem=0`. A fallback to a small hello was weighed and left out: whoever can drop a packet could then take that protection from every client.
+**Cost.** None. Calls to coordinators keep the post-quantum share, so behind such a middlebox [they still fail](big-hello-to-coordinators.md).
 
 **Test.** Every test of `prover/routes_test.go` that opens a WebSocket checks the hello.
