@@ -112,6 +112,14 @@ func TestARedactionsKeyMustBeAmongThoseOfTheLastLine(t *testing.T) {
 	s.requireFlaw(slices.Concat(whole[0], forged[1], forged[2], whole[len(whole)-1]), evidence.VerifyOptions{}, "revoked")
 }
 
+func TestAKeyLineThatHoldsNoKeyIsAFlaw(t *testing.T) {
+	s := newService(t)
+	s.bet("alice")
+	first, rest, _ := bytes.Cut(s.export(evidence.ExportOptions{}), []byte("\n"))
+	key := []byte("\n" + `{"key":{"kty":"OKP","crv":"Ed25519","kid":"short","x":"AA"}}` + "\n")
+	s.requireFlaw(slices.Concat(first, key, rest), evidence.VerifyOptions{}, "no Ed25519 key")
+}
+
 func TestAnExportWithARedactionGoesOnUnderANewAuditKey(t *testing.T) {
 	s, path := newService(t), filepath.Join(t.TempDir(), "history")
 	_, first, _ := ed25519.GenerateKey(nil)

@@ -78,7 +78,9 @@ func (v *verification) checkEndorsed(key api.JWK) error {
 
 // checkLabel is needed since an endorsement covers only the key, and an auditor knows keys by their ids.
 func checkLabel(key api.JWK) error {
-	if public, _ := key.PublicKey(); key.ID != api.SigningKeyID(public) {
+	if public, ok := key.PublicKey(); !ok {
+		return fmt.Errorf("the signing key %.40q is no Ed25519 key", key.ID)
+	} else if key.ID != api.SigningKeyID(public) {
 		return fmt.Errorf("the signing key %s is labelled %.40q, which is not that key's id", api.SigningKeyID(public), key.ID)
 	}
 	return nil
