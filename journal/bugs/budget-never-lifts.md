@@ -19,4 +19,4 @@ Those five have spikes for 70% of the time or more.
 
 **Cost.** A real queue that is taken for jitter is drained one round later.
 
-**Test.** `TestJitterDoesNotKeepTheBudgetOfAPause`.
+**Test.** `TestJitterDoesNotKeepTheBudgetOfAPause`. For spikes that fill most of the time, `lab/known/budget-never-lifts.sh` is expected to fail.

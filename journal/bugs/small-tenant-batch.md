@@ -12,4 +12,4 @@
 
 **Cost.** A rush gets up to 64 more asks in at its start, for each tenant and coordinator.
 
-**Test.** `TestATenantUnderItsShareGetsWholeBatches`.
+**Test.** `TestATenantUnderItsShareGetsWholeBatches`. For verifiers, `lab/known/small-tenant-batch.sh` is expected to fail.

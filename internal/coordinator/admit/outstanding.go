@@ -86,7 +86,7 @@ func (o *outstanding) hasRoom(now time.Duration, tenant string, saves float64, q
 	if t.pace != nil { // Or each submission would make room for an ask, however long it then waits for its save.
 		most /= 2
 	}
-	if float64(t.out) < most {
+	if float64(t.out)-t.lapsing*float64(lifeSeconds) < most { // Those that will lapse are no load.
 		t.pace = nil
 		return true
 	}

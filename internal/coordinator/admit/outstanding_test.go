@@ -54,3 +54,10 @@ func TestChallengesThatAreNeverSubmittedDoNotHoldATenantBackForGood(t *testing.T
 	issue(c, now, "other", 1, 1)
 	assert.NotContains(t, c.out.tabs, "leaves")
 }
+
+func TestChallengesThatLapseDoNotMakeALongerRouteRefuseAsks(t *testing.T) {
+	t.Parallel()
+	s := sim{coordinators: 1, abandoned: 0.2, trouble: trouble{span: span{35 * time.Second, 5 * time.Second}, delay: 100 * ms}}
+	large, _ := s.beside(steady(0, 40, 6000))
+	assert.Equal(t, 1.0, large.admittedShare(31, 40))
+}
