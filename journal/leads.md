@@ -1,0 +1,75 @@
+# Leads
+
+A reading of 0.4.0's history and journal listed tests that had been made to wait longer or to repeat, and faults that were admitted and left. This is what came of each.
+A reviewer (a model) who wrote none of those tests judged them against 0.5.0.
+
+**Run** means on the real programs, as separate processes on one shared machine, once unless a number is given. **Read** means that only the code, the manual or the journal was read.
+
+| Lead | What came of it |
+|---|---|
+| **Tests that were loosened** | |
+| The test of reads on a full link waits up to 15 batches (75edd3c, 2677648), so reads may get nothing for ten seconds | Run three times. All 150 small reads were answered, within 2.9 s. But when the link fell suddenly the lead moved: [open](bugs/reads-move-the-lead.md). The test's own failures on starved cores have [their file](bugs/full-link-on-starved-cores.md). |
+| Reads timed out for 30 s with full disks, and the fix was a guess (09e86f2) | Run with both followers full, and with all three. All reads and a backup succeeded. With all full, 56 of 60 resubmissions of saved verdicts to another coordinator got retry-later, which the promises allow. |
+| The client's guard against floods went with its five tests (e28b0b2) | Run: an `Unbatched` client asked 15,000 times a second of a coordinator with one core. It kept to 256 connections, and three quarters of its own asks failed, with a limit of 5 s. Another tenant had no refusal, and nine in ten of its verdicts took under 110 ms. `Unbatched` says that a flood queues. |
+| A backup is not held back for the leader's link | Run on links of 2 MB/s, also with one follower dead. It reads from a follower. No ask was refused, and nine in ten verdicts took under 90 ms. A ledger of one replica, and a snapshot, were not tried. |
+| Tests repeat until a check is confirmed (363d3f9, 8d4b6d4, b42a700, 0251f1d, 7ea3776), and may hide that a short stall voids checks for long | Run with eight pauses of 0.1 to 2 s, of verifiers, a coordinator or all nodes, under 100 checks a second. Checks were lost for about as long as each pause, and the next whole second was normal. No fault. |
+| The verifier's test of handshakes uses a recorded hello (c9dd533), and may hide that a crowd counts as a stall | Run: 3,000 real handshakes a second at a verifier with one core. It refused an eighth, counted no stall, and all 449 checks beside them were confirmed. With RSA keys of 4,096 bits and bursts of 20, one run of three counted a few stalls, on crowded cores. The manual says to use ECDSA. |
+| The outside check excuses early expiry whenever most replicas die | Run. An open challenge outlived the death of the leader, and of both followers. It expired when the leader and a follower were killed together. 0.5.0 does that on purpose, [against rollbacks](durable-witnesses.md), and the manual says so. The excuse is still wider than that when the leader lives. |
+| A test's load was given 30 s (4236687), since a save is given up after 5 s | Run. A fault: [the counter of verdicts misses late saves](bugs/uncounted-verdicts.md). Open. No verdict was lost. |
+| The placement test starts its replica far away (3bd9ec6) | Run twice. A leader whose routes grew by 40 ms handed over after 18 and 20 s, and nothing was refused. It waits because load lengthens a round trip too. The manual said "within seconds", and was corrected. |
+| A test lets `replica status` fail after `take-archive` (1f772f3) | [Fixed](bugs/take-archive-does-nothing.md). Run after a restore and after a start from copied disks: the status passed at once. The test still tolerates it. |
+| The load balancer's test polls slowly (ae9ce52) | Run with polls every 0.1 and 0.3 s. No request failed before the third failed poll. No fault. |
+| Handshakes can take half of a coordinator's cores, proofs half of a replica's, and reading a stream is charged to nobody | Read. Still so. The two ways in which one address locked out the rest are fixed: [handshakes](bugs/handshake-lockout.md) and [streams](bugs/pool-lockout.md). |
+| A coordinator that served rolled-back disks refuses the right ones until it is restarted | Read. [Witnesses on disk](durable-witnesses.md) replaced that mechanism, and the ledger [returns with its folders](bugs/folders-brought-back.md). A rollback that had no witness and is later undone was not tried. |
+| The share of prepared verifiers went from 90% to 86% (0408db5); 0.3.0's answers to `near_km` (76a3489); either of two witnesses passes (e4f0340) | Read, in the list only. The tests had asked for more than is true. |
+| The store is closed before its memory is measured (6f2358c) | Read. Only Pebble's part is freed. What the store itself holds is still measured. |
+| The outside check passes a needless `--accept-loss` (da39939) | Read. Still so, but only for a backup that no leader confirmed. |
+| The drill `upgrade` lost its small window (c39209a) | Read. The new release still gets a small one, but its comment gives a reason that dates from 0.2.0. |
+| Four lines of the show are figures and no checks (42f5d72); the flood grows until it is refused (fdfcdf6) | Read, in the list only. Nothing there bounds how soon `status` answers or a flood is refused. The outside check's page admits the second. |
+| Fewer tests run at once, some fail on a busy machine, and `make test` leaves out `api` | Read. `.ci/run` runs `api`. The pauses above show why a starved machine confirms nobody. |
+| Skipped tests | Read. All are for the environment, but one that marks [a known issue](bugs/dead-and-restarted.md). `.ci/race` fails on a failed test, and names what it leaves out. |
+| `.ci/run` silently leaves out the upgrade if the history is missing | Read. It now fails. |
+| `.ci/upgrade` ignores the exit code of `replica force` | Read. It checks the message, which is what that step is for. |
+| What the outside check does not cover | Read. [Its page](../docs/lab/promises.md#limits) lists it. Other excuses there, for wrong clocks and for tokens after going back, stand. |
+| The simulation excuses second verdicts on a replaced ledger (48be54a) | Read. It now does so only after a rollback, on a replaced ledger that has lost half of its voters' disks. |
+| **Lost data and second verdicts** | |
+| A replica that runs twice gives a challenge two verdicts | [Fixed](bugs/twin-replica.md). Run, and held. Copies of a machine's memory, or of most replicas, remain a documented limit. |
+| A rollback of most disks goes unnoticed | Fixed, [after a restart of all](bugs/rollback-all-restart.md) and [under a second](bugs/rollback-under-a-second.md). Both were run, and held. One that leaves no witness is a known issue. |
+| A wiped replica that is half caught up is not counted as lost; zeros over the last write pass for a torn write | [Fixed](bugs/lost-majority-unseen.md). Read. Only the simulation has shown either. |
+| A snapshot of a sole voter's machine leads alone | Run twice, with that machine in reach of all, and cut off with one coordinator. No returned verdict was missing or denied, since a coordinator's mark shows the loss. |
+| A force or a restore sets aside returned verdicts | Fixed, [for a force](bugs/set-aside-by-force.md) and [for a restore](bugs/set-aside-by-restore.md). Both were run, and held. It still happens if the coordinator's disk is lost too. |
+| A restore cannot tell that a replica's list is an old copy | Run. With one current list of three, the erasure held. With all three old, 15 erased verdicts came back and `restore` exited with 0. Nothing that it is given then knows of the erasure. The manual says to repeat any change that is on no list. |
+| Wrong clocks make retention delete early | [Fixed](bugs/clocks-behind-expire.md). Run with two replicas of three behind, and held. |
+| One verdict that is dated ahead stops all later expiry | Run. [Open](bugs/future-date-stops-expiry.md). |
+| A cluster that is started from copied disks erases in the real archive | [Fixed](bugs/clone-erases-in-archive.md). Run, and held. Images of a ledger that has not run since [remain open](bugs/clone-of-stopped-ledger.md). |
+| An erased watched server comes back after a restore, and erased data stays in files that were moved aside | Fixed: [the server](bugs/erased-server-returns.md) and [the files](bugs/aside-outlives-erasure.md). Read. |
+| Erased or expired verdicts stay in the bucket | Fixed for [packs that no replica names](bugs/window-orphans.md) and [late uploads](bugs/late-put.md). Read. A hold's label and the hash of an erased name are still kept. |
+| Whoever can write to the bucket can make a verdict look redacted | Read. Still so, and such a key can delete it too. The threat model now says so. |
+| **Wrong answers** | |
+| A slot gets a second challenge | [Fixed](bugs/slot-second-challenge.md), and the outside check is strict again. Run, and held. |
+| A verifier that was set aside, or is frozen, counts towards CONFIRMED | Fixed, [for the first](bugs/retired-counts.md) and [the second](bugs/frozen-after-report.md). Both were run, and held. That the survey's finding stops a save on its way was only read. |
+| Round trips over UDP can be shortened by eBPF, `tc`, IPsec or segment routing | [Half fixed](bugs/hidden-packet-paths.md), and the rest is a known issue. Read. |
+| A bad clock on a verifier shortens round trips | Fixed, [for noise](bugs/noise-clears-slow-clock.md) and [a coarse clock](bugs/coarse-clock.md). Read. A slow clock still counts until it is noticed, as the threat model says. |
+| A challenge outlives its 30 s if all replicas' machines are suspended | Read. Still a documented limit. Machines could not be suspended here. |
+| After wrong clocks a statement fails `verify`, or stands still | Run with all clocks a day ahead for about 20 s. `verify` passed three times. The statement's period ended a day after its signing, with that day `unprovable`. That is the documented limit, and no fix was tried. |
+| A coordinator whose own network is at fault records outages | Run. A fault, which also kept a stopped server from being flagged. [Fixed](bugs/own-network-outage.md), and run again. |
+| Flags were wrong after all coordinators were down | Run with 458 servers and 400 verifiers on four shared cores. Before the outage every flag was right. After it the coordinators' TLS handshakes timed out and the run ended, so this lead is **not settled**. One cause of false flags is [fixed](bugs/outages-in-a-row.md). |
+| A host hides moved data behind an overload or an outage | [Fixed](bugs/overload-excuses-slots.md) for overload, but for a known issue. Read. Missing reports of verifiers whose WebSockets fail still count against no server, even over UDP. That can delay a flag, and confirms nobody. |
+| Proofs of data flag a swamped disk, and miss a host that was never confirmed; a host drops the start of a period by its labels | Read, in the list only. They are limits that the manual or the statement's heading states. |
+| The decision `near` accepts most cheaters at 2,500 km | Read, in the list only. That is [by design](signed-decision.md). |
+| `status` can pass while checks fail | Read. Still so for a small town, and for up to 70 s after a new forwarder or a bad certificate. It also passed in the run in which one coordinator's UDP was blocked, where checks did not fail. |
+| A coordinator that alone loses verifiers serves asks as if the loss were real, for a round trip | Read. Still so. It costs an INCONCLUSIVE. |
+| The judge's exact results were never run on arm64 | Read. CI runs them under QEMU. |
+| **Security** | |
+| A late list does not end a renewed certificate, and a used join token works again | Fixed: [the certificate](bugs/known-renewed-certificate.md) and [the token](bugs/server-token-used-again.md). Both were run, and held. An authority that a late list revokes is still trusted until it is rotated, and `status` says so. |
+| A revoked API key can ask for 5 s | Read. Still a documented limit. |
+| The keyring's ciphertext and the records of changes are not signed | Read. Still so. Only a replica or a coordinator can write them, and the threat model gives a thief of either the power of an admin key. |
+| Two routes of the console take a revoked key while the ledger is down; verdicts have no `aud`; a cloned prover can leak its key; TLS tickets last a week; a library of signatures is unmaintained | Read, in the list and the journal. No fix is on record for any. |
+| **Outages** | |
+| A rush on thin links with five replicas; a fall in the ledger's capacity; admission's tests pass only with their own seed | Each was shown on a cluster or in its simulation by others: [the rush](bugs/five-rush.md), [the fall](bugs/capacity-falls.md), [the seeds](bugs/admission-other-seeds.md). Read. |
+| The lead moved 5.5 s after a rush, and five other things were seen once | Not tried. They remain unexplained. |
+| A route that grows by 200 ms gives waits of 6 to 8 s | An independent tester (a model) ran it on 0.4.0, and it did not show. Not run again. |
+| After four leaders in 30 s the lead is slow to move; one stuck route in the worker is not found; a greedy tenant raises the others' p99; honest bettors go unconfirmed in overload | Not tried. No fix is on record. None loses data or gives a wrong answer. |
+| Restarts and revocations cost open challenges and saves | Run for restarts, as above. It now takes only most replicas, which is a cost of the fix for rollbacks. |
+| One failing route takes a verifier out for all provers | Run, by accident: with untrusted WebSocket certificates on two verifiers of five, checks over UDP were `verifiers_down`. That is [the documented rule](../docs/health.md). |
+| The hot five at 18,000 a second with browsers; the last code on separate machines; Safari; a failed sync on a real disk | Still never run. |
