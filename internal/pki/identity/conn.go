@@ -28,6 +28,8 @@ type Peer struct {
 	Fingerprint string
 
 	authority *x509.Certificate // that vouched for it
+	// expired is when its certificate ended, if that was past by the wall clock when it was shown.
+	expired time.Time
 }
 
 func peerFrom(cert *x509.Certificate) (Peer, error) {
@@ -153,7 +155,11 @@ func (id *Identity) CheckingPeers(next http.Handler) http.Handler {
 	})
 }
 
+// stillAdmits judges again a peer that only an old date let in. If its certificate was revoked, no list says so any more.
 func (id *Identity) stillAdmits(peer Peer) bool {
+	if !peer.expired.IsZero() && id.now().After(peer.expired) {
+		return false
+	}
 	return !id.isRevoked(peer.Fingerprint) && slices.ContainsFunc(id.Trusted(), peer.authority.Equal)
 }
 
@@ -178,6 +184,9 @@ func (id *Identity) mutualTLS(allow []Role, admitted func(Peer)) *tls.Config {
 				return fmt.Errorf("%s %s has the wrong role for this connection", peer.Role, peer.Name)
 			case id.isRevoked(peer.Fingerprint):
 				return fmt.Errorf("the certificate of %s %s is revoked", peer.Role, peer.Name)
+			}
+			if end := state.VerifiedChains[0][0].NotAfter; time.Now().After(end) {
+				peer.expired = end
 			}
 			admitted(peer)
 			return nil

@@ -74,3 +74,36 @@ func TestANodeWhoseClockIsMonthsBehindAcceptsANewerCertificate(t *testing.T) {
 	})
 	synctest.Test(t, func(t *testing.T) { require.False(t, id.now().Before(newer)) })
 }
+
+func TestAnExpiredCertificateThatAnOldDateLetInIsCutOffByTheNewDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id := newReplica(t)
+		time.Sleep(CertificateLife - time.Minute)
+		inTime := acceptItself(t, id)
+		time.Sleep(2 * time.Minute)
+		id.KnowDate(id.Issued())
+		late := acceptItself(t, id)
+		time.Sleep(3 * recheckEvery)
+		require.False(t, late.closed.Load(), "this node's clock may be the one that is wrong")
+
+		id.KnowDate(time.Now())
+		time.Sleep(3 * recheckEvery)
+		require.True(t, late.closed.Load())
+		require.False(t, inTime.closed.Load())
+	})
+}
+
+// acceptItself returns the server's end of a connection with id at both ends.
+func acceptItself(t *testing.T, id *Identity) *watchedConn {
+	t.Helper()
+	near, far := net.Pipe()
+	conn := &watchedConn{Conn: far, id: id}
+	t.Cleanup(func() { _ = conn.Close() })
+	config := id.mutualTLS([]Role{Ledger}, func(Peer) {})
+	config.ServerName = Ledger.serverName()
+	dialed := make(chan error, 1)
+	go func() { dialed <- tls.Client(near, config).Handshake() }()
+	require.NoError(t, tls.Server(conn, id.mutualTLS([]Role{Ledger}, conn.watch)).Handshake())
+	require.NoError(t, <-dialed)
+	return conn
+}
