@@ -48,13 +48,20 @@ func (c *Changes) await(role identity.Role, idle []api.NodeSpec) bool {
 // now is the cluster just after the changes, when no new node has started.
 func (c *Changes) now() api.Proposal {
 	return api.Proposal{
-		Stop: c.Interrupted, InTurn: true, Run: slices.DeleteFunc(slices.Clone(c.Edit), func(spec api.NodeSpec) bool { return !c.working[spec.Name] }),
+		Stop: c.Interrupted, InTurn: severalReplicas(c.Remove),
+		Run: slices.DeleteFunc(slices.Clone(c.Edit), func(spec api.NodeSpec) bool { return !c.working[spec.Name] }),
 	}
 }
 
 // end is the cluster once the awaited nodes work, and the rest have been removed.
 func (c *Changes) end() api.Proposal {
-	return api.Proposal{Stop: Names(slices.Concat(c.Remove, c.Later)), InTurn: true, Run: append(c.now().Run, c.Awaited...)}
+	gone := slices.Concat(c.Remove, c.Later)
+	return api.Proposal{Stop: Names(gone), InTurn: severalReplicas(gone), Run: append(c.now().Run, c.Awaited...)}
+}
+
+// severalReplicas reports whether their order matters. A coordinator that has yet to be upgraded refuses Proposal.InTurn.
+func severalReplicas(specs []api.NodeSpec) bool {
+	return len(slices.DeleteFunc(slices.Clone(specs), func(spec api.NodeSpec) bool { return spec.Role != string(identity.Ledger) })) > 1
 }
 
 // Names returns the nodes' names.
