@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,6 +12,8 @@ type Border struct {
 	// Hash is empty if there was no such region.
 	Hash string
 	From time.Time
+	// Undated is a version that went on being given until its removal, which release 0.4.0 did not date.
+	Undated string
 }
 
 // BorderRevision changes whenever a result of Borders does.
@@ -41,7 +44,7 @@ func (c *Catalog) Borders(ctx context.Context, s *Snapshot, tenant, name string,
 	for {
 		next := own[0]
 		if next.Hash == "" {
-			next.Hash = shared[0].Hash
+			next.Hash, next.Undated = shared[0].Hash, cmp.Or(next.Undated, shared[0].Undated)
 		}
 		if shared[0].From.After(next.From) {
 			next.From = shared[0].From
@@ -67,17 +70,17 @@ func (c *Catalog) bordersOf(ctx context.Context, s *Snapshot, id string, since t
 		return []Border{{}}, nil
 	}
 	if exists && !entry.Versions[len(entry.Versions)-1].Created.After(since) {
-		return []Border{{entry.Current(), entry.Versions[len(entry.Versions)-1].Created}}, nil
+		return []Border{{Hash: entry.Current(), From: entry.Versions[len(entry.Versions)-1].Created}}, nil
 	}
 	histories, err := c.Histories(ctx, s, id)
 	borders := []Border{{}}
 	for _, version := range histories[id] {
-		if borders = append(borders, Border{version.Hash, version.Created}); !version.Removed.IsZero() {
+		if borders = append(borders, Border{Hash: version.Hash, From: version.Created}); !version.Removed.IsZero() {
 			borders = append(borders, Border{From: version.Removed})
 		}
 	}
-	if last := borders[len(borders)-1]; !exists && last.Hash != "" { // Release 0.4.0 did not date a removal.
-		borders = append(borders, Border{From: last.From})
+	if last := borders[len(borders)-1]; !exists && last.Hash != "" {
+		borders = append(borders, Border{From: last.From, Undated: last.Hash})
 	}
 	for i, b := range slices.Backward(borders) {
 		if i+1 < len(borders) && b.From.After(borders[i+1].From) { // Clocks went back.

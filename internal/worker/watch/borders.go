@@ -13,6 +13,8 @@ import (
 type border struct {
 	hash   [32]byte
 	fromMs int64
+	// undated is a version that was removed at an unknown time since then. Checks under it count, but earn no confirmed time.
+	undated [32]byte
 }
 
 // borders are those of one region in order, as of a revision of it. There is at least one.
@@ -33,6 +35,7 @@ func (s *Service) bordersOf(ctx context.Context, snapshot *catalog.Snapshot, ten
 	for _, each := range history {
 		next := border{fromMs: each.From.UnixMilli()}
 		_, _ = hex.Decode(next.hash[:], []byte(each.Hash))
+		_, _ = hex.Decode(next.undated[:], []byte(each.Undated))
 		if next.fromMs > nowMs+clockSlack.Milliseconds() { // Wrong clocks dated it, and it is in force already.
 			found.all = nil
 		}

@@ -103,10 +103,10 @@ func (s *Service) formerIn(ctx context.Context, tenant string, fromMs, toMs int6
 	visit := func(_ string, enrolled *server) {
 		if enrolled.UntilMs == 0 && enrolled.Data != "" && enrolled.Began.AtMs <= endMs+clockSlack.Milliseconds() {
 			list := earlier[enrolled.Stamp]
-			if n := len(list) - 1; n >= 0 && list[n].data == enrolled.Data {
+			if n := len(list) - 1; n >= 0 && list[n].data == enrolled.soleData() {
 				list = list[:n]
 			}
-			earlier[enrolled.Stamp] = append(list, commitmentUntil{enrolled.Data, enrolled.Ended.Seq})
+			earlier[enrolled.Stamp] = append(list, commitmentUntil{enrolled.soleData(), enrolled.Ended.Seq})
 		}
 		if enrolled.UntilMs <= fromMs || enrolled.SinceMs >= endMs || enrolled.ErasedAs != "" {
 			return
@@ -130,12 +130,20 @@ func (s *Service) eachFormer(ctx context.Context, tenant string, sinceMs int64, 
 	return formerServers.Each(ctx, s.Catalog, formerID(tenant, max(sinceMs, 0), ""), scoped(tenant, ledger.LastKey), visit)
 }
 
-// dataAt returns the commitment that was enrolled when a verdict was saved.
+// soleData is a version's commitment, unless 0.2.0 made it, which kept no record of those that it replaced.
+func (s *server) soleData() string {
+	if s.Began.Number == 0 {
+		return ""
+	}
+	return s.Data
+}
+
+// dataAt returns the commitment that was enrolled when a verdict was saved, if that is known.
 func (row *tallied) dataAt(seq uint64) string {
 	if i, _ := slices.BinarySearchFunc(row.earlier, seq, func(c commitmentUntil, seq uint64) int { return cmp.Compare(c.seq, seq) }); i < len(row.earlier) {
 		return row.earlier[i].data
 	}
-	return row.Data
+	return row.server.soleData()
 }
 
 // count takes for checks what a statement does. A REJECTED is evidence even if it is no check.

@@ -10,6 +10,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/apitest"
+	"regioncheck/internal/cluster/catalog"
 )
 
 func TestAReportCountsEachEnrolmentHoweverItIsPaged(t *testing.T) {
@@ -59,4 +60,34 @@ func TestAReportCountsEachEnrolmentHoweverItIsPaged(t *testing.T) {
 
 	_, err = r.tenant.FleetReport(t.Context(), from, from, nil)
 	apitest.RequireProblem(t, err, api.CodeBadRequest, "before to")
+}
+
+func TestAReportKeepsTheChecksBeforeAChangeThatAnEarlierReleaseDidNotDate(t *testing.T) {
+	for name, change := range map[string]func(*catalog.Tx, server){
+		"the region was removed": func(tx *catalog.Tx, s server) {
+			id := catalog.RegionID("", s.Region)
+			entry, _ := catalog.Regions.Read(tx, id)
+			_, err := catalog.WithdrawRegion(tx, id, entry.Current(), time.Time{})
+			require.NoError(t, err)
+		},
+		"the commitment was renewed": func(tx *catalog.Tx, s server) {
+			s.Data, s.Began = commitment(2).String(), mark{}
+			servers.Put(tx, scoped(cobalt, s.Name), s)
+		},
+	} {
+		r := newRig(t)
+		r.enrol("a")
+		r.setData("a", commitment(1).String())
+		fromMs := r.NowMs()
+		r.check("a", ofData(1, true))
+		r.serve(interval)
+		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			change(tx, *serversOf(tx.Snapshot(), cobalt)["a"])
+			return nil
+		}))
+		report, err := r.report(t.Context(), cobalt, fromMs, r.NowMs())
+		require.NoError(t, err)
+		require.Len(t, report.Servers, 1, name)
+		assert.Equal(t, 1, report.Servers[0].Confirmed, name)
+	}
 }

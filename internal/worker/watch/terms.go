@@ -15,9 +15,10 @@ func (f *fold) inForce(s *server, rec *record.Record) bool {
 	return f.enrolments[s.Stamp] == s && askedUnder(rec, f.borders[s.Region].since(f.LatestMs)[0], s.Data)
 }
 
+// askedUnder takes any commitment if it is given none.
 func askedUnder(rec *record.Record, b border, commitment string) bool {
 	terms := &rec.Challenge
-	return terms.RegionHash == b.hash && (terms.Data == nil || terms.Data.String() == commitment)
+	return (terms.RegionHash == b.hash || terms.RegionHash == b.undated) && (terms.Data == nil || commitment == "" || terms.Data.String() == commitment)
 }
 
 // confirmedForMs is how long its last confirmation lasts, unless its terms end first.

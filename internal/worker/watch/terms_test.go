@@ -274,3 +274,21 @@ func TestARejectionHoldsAgainWhateverBordersCameBetween(t *testing.T) {
 		assert.NotEqual(t, "outside", r.state("moved"), "it has been confirmed under that border")
 	}
 }
+
+func TestARemovalOfTheRegionThatWasNotDatedBlamesNoServer(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	for range 5 {
+		r.check("a", honest)
+		r.serve(interval)
+	}
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		_, err := catalog.WithdrawRegion(tx, catalog.RegionID("", denver.Region), catalog.ShapeID(r.colorado.Region.Hash()), time.Time{})
+		return err
+	}))
+	statement := r.stated("", fromMs)
+	assert.Empty(t, statement.Incidents)
+	assert.Equal(t, 5, statement.Servers[0].Checks)
+	assert.Zero(t, statement.StateMs[api.StateConfirmed], "any confirmation may have outlasted the border")
+}
