@@ -142,6 +142,11 @@ func (s *Service) reach(ctx context.Context, tenant string, f *fold, seq uint64,
 
 // endDays stores each day that ended by a time. Of several without servers, it stores only that the last has ended.
 func (s *Service) endDays(ctx context.Context, tenant string, f *fold, nowMs int64) error {
+	if f.Today.endMs() <= nowMs {
+		if err := s.dropErased(ctx, tenant, f.progress); err != nil {
+			return err
+		}
+	}
 	for f.Today.endMs() <= nowMs {
 		f.close(f.Today.endMs())
 		ended := f.Today

@@ -3,6 +3,8 @@ package watch
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -122,4 +124,29 @@ func TestAStatementCitesNoVerdictThatAnErasureUnderALeastAgeTook(t *testing.T) {
 	rows := r.stated("", fromMs).Servers
 	assert.Empty(t, rows[0].Challenge)
 	assert.NotEmpty(t, rows[1].Challenge)
+}
+
+func TestTheEvidenceAgainstAnErasedServerIsNotKept(t *testing.T) {
+	r := newRig(t)
+	r.enrol("erased", "removed")
+	removed := serversOf(r.Catalog.Snapshot(), cobalt)["removed"]
+	for _, name := range []string{"erased", "removed"} {
+		r.check(name, casper)
+		r.remove(name)
+	}
+	endDay := func() {
+		r.skip(25 * time.Hour)
+		require.NoError(t, r.followAll(t.Context()))
+	}
+	endDay()
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return r.Forget(t.Context(), tx, cobalt, "erased") }))
+	endDay()
+
+	last, _, err := storedProgress.Get(t.Context(), r.Catalog, cobalt)
+	require.NoError(t, err)
+	kept, err := last.Progress.unpack()
+	require.NoError(t, err)
+	assert.Equal(t, []string{removed.Stamp}, slices.Collect(maps.Keys(kept.Memories)))
+	r.enrol("erased", "removed")
+	assert.Equal(t, []string{"removed"}, r.flags())
 }

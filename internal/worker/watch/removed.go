@@ -21,7 +21,7 @@ const (
 	mostRecalls = 32
 )
 
-// remove drops what tells where the server was, since an erasure does not rewrite memories.
+// remove drops what tells where the server was, since an erasure leaves its memory until the day ends.
 func (m *memory) remove(atMs int64) {
 	m.RemovedMs, m.Address, m.Place, m.Site, m.Left = atMs, netip.Addr{}, sighting{}, nil, nil
 }
@@ -77,6 +77,24 @@ func (s *Service) recallRemoved(ctx context.Context, tenant string, t *timeline,
 	if !slices.ContainsFunc(t.edits, func(e *edit) bool { return slices.ContainsFunc(e.begun, isNew) }) {
 		return nil
 	}
+	return s.eachRemoved(ctx, tenant, p, func(_ string, former *server) {
+		if former.ErasedAs == "" && former.UntilMs != 0 && former.Ended.Number <= p.Edit.Number {
+			t.recall(former, p)
+		}
+	})
+}
+
+// dropErased drops the memories of the servers that have been erased.
+func (s *Service) dropErased(ctx context.Context, tenant string, p *progress) error {
+	return s.eachRemoved(ctx, tenant, p, func(_ string, former *server) {
+		if former.ErasedAs != "" {
+			delete(p.Memories, former.Stamp)
+		}
+	})
+}
+
+// eachRemoved visits the last version of each removed server that the progress remembers, among others.
+func (s *Service) eachRemoved(ctx context.Context, tenant string, p *progress, visit func(string, *server)) error {
 	var times []int64
 	for _, m := range p.Memories {
 		if m.RemovedMs != 0 {
@@ -86,12 +104,7 @@ func (s *Service) recallRemoved(ctx context.Context, tenant string, t *timeline,
 	slices.Sort(times)
 	times = slices.Compact(times)
 	for some := range slices.Chunk(times, len(times)/mostRecalls+1) {
-		err := formerServers.Each(ctx, s.Catalog, formerID(tenant, some[0], ""), formerID(tenant, some[len(some)-1]+1, ""), func(_ string, former *server) {
-			if former.ErasedAs == "" && former.UntilMs != 0 && former.Ended.Number <= p.Edit.Number {
-				t.recall(former, p)
-			}
-		})
-		if err != nil {
+		if err := formerServers.Each(ctx, s.Catalog, formerID(tenant, some[0], ""), formerID(tenant, some[len(some)-1]+1, ""), visit); err != nil {
 			return err
 		}
 	}
