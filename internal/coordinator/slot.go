@@ -19,7 +19,7 @@ import (
 func (c *Coordinator) IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64, first bool) (issued *api.Challenge, err error) {
 	account := tenant
 	if first {
-		account += "/slots" // No tenant has such a name.
+		account = slotsAccount(tenant)
 	}
 	a, err := c.admit(ctx, tenant, account, ask)
 	if err == nil {
@@ -30,6 +30,9 @@ func (c *Coordinator) IssueSlot(ctx context.Context, tenant string, ask *api.Ask
 	c.metrics.countAsks(tenant, ask.Region, err, 1)
 	return issued, err
 }
+
+// slotsAccount is no tenant's name.
+func slotsAccount(tenant string) string { return tenant + "/slots" }
 
 // pickForSlot takes no account of load, so that asking again brings no other verifiers to try one's luck at.
 func (c *Coordinator) pickForSlot(plan *plan, ask *api.Ask) ([]choice, error) {

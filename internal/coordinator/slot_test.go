@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/admit"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
@@ -192,5 +193,29 @@ func TestATenantsFloodDoesNotCrowdOutItsSlots(t *testing.T) {
 		}
 		assert.Zero(t, refused[true], "first asks")
 		assert.Positive(t, refused[false], "repeats")
+	})
+}
+
+func TestASubmittedSlotIsNoLongerOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const mostOut, atOnce = 25_000, 2 * api.MaxBatch
+		r := newRig(t)
+		for range mostOut - atOnce {
+			admit.Place(r.admission, slotsAccount(northline), []admit.Verifier{})
+		}
+		for range 2 {
+			var submissions []*api.Submission
+			for range atOnce {
+				issued, err := r.IssueSlot(t.Context(), northline, &api.Ask{
+					Region: "US-CO", Subject: rand.Text(), SubjectKey: r.colorado.Verifiers[0].Key, Hint: (*api.Point)(&recordtest.Denver),
+					Data: dataproof.Commitment{Blocks: 1}.String(),
+				}, time.Now().UnixMilli(), true)
+				require.NoError(t, err)
+				submissions = append(submissions, &api.Submission{Token: issued.Token})
+			}
+			for _, submission := range submissions {
+				r.submit(submission)
+			}
+		}
 	})
 }

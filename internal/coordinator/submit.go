@@ -184,7 +184,11 @@ func (c *Coordinator) save(batch []*pending, then func()) {
 			ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject, Epoch: terms.Epoch, ExpiresMs: terms.ExpiresMs(), Body: p.proposed,
 			CatalogRev: p.catalogRev,
 		}
-		c.admission.Submitted(terms.Tenant, time.Duration(nowMs-terms.IssuedMs)*time.Millisecond)
+		account := terms.Tenant
+		if terms.Slot {
+			account = slotsAccount(account)
+		}
+		c.admission.Submitted(account, time.Duration(nowMs-terms.IssuedMs)*time.Millisecond)
 	}
 	c.Ledger.Submit(proposals, func(results []ledger.Result) {
 		for i, p := range batch {
