@@ -53,7 +53,7 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0.
 | A challenge outlives its 30 s if all replicas' machines are suspended | Read. Still a documented limit. Machines could not be suspended here. |
 | After wrong clocks a statement fails `verify`, or stands still | Run with all clocks a day ahead for about 20 s. `verify` passed three times. The statement's period ended a day after its signing, with that day `unprovable`. That is the documented limit, and no fix was tried. |
 | A coordinator whose own network is at fault records outages | Run. A fault, which also kept a stopped server from being flagged. [Fixed](bugs/own-network-outage.md), and run again. |
-| Flags were wrong after all coordinators were down | Run with 458 servers and 400 verifiers on four shared cores. Before the outage every flag was right. After it the coordinators' TLS handshakes timed out and the run ended, so this lead is **not settled**. One cause of false flags is [fixed](bugs/outages-in-a-row.md). |
+| Flags were wrong after all coordinators were down | Run with 458 servers and 400 verifiers on four shared cores. Before the outage every flag was right, and it was not seen to add or clear one. But the cluster [did not recover](bugs/fleet-returns-at-once.md), so the lead is not settled. Runs that began with the outage flagged four of five misplaced servers, on 0.4.0 too, and the fifth had no flag before it either. |
 | A host hides moved data behind an overload or an outage | [Fixed](bugs/overload-excuses-slots.md) for overload, but for a known issue. Read. Missing reports of verifiers whose WebSockets fail still count against no server, even over UDP. That can delay a flag, and confirms nobody. |
 | Proofs of data flag a swamped disk, and miss a host that was never confirmed; a host drops the start of a period by its labels | Read, in the list only. They are limits that the manual or the statement's heading states. |
 | The decision `near` accepts most cheaters at 2,500 km | Read, in the list only. That is [by design](signed-decision.md). |

@@ -1,0 +1,11 @@
+# On four cores, 400 verifiers do not get back to restarted coordinators
+
+**Found by** a reviewer (a model), in trying [a lead about flags](../leads.md). **Open.** It may be new in 0.5.0.
+
+**How it shows.** `taskset -c 0-3 regionlab fleet --share 0.05 --interval 25s --slow 4 --play outage` kills all coordinators for 52 s. After their return the cores had no idle time,
+TLS handshakes and heartbeat streams timed out, and hardly a server was confirmed. That lasted until each of three runs ended, one to two minutes later. No honest server was seen flagged.
+0.4.0 recovered within an interval in one run. While the coordinators were down it left about 70% of the cores idle, where 0.5.0 left about 45%. Other work shared the machine.
+
+**Cause.** Not known. All nodes share those four cores, so verifiers that have machines of their own may not show it.
+
+**Test.** None. The command takes three minutes.
