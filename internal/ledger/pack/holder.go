@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -19,6 +20,8 @@ const (
 	maxHolderBytes = 4 << 10
 	// keptHolders is more earlier versions than a passing fault leaves.
 	keptHolders = 100
+	// listHoldersFor leaves time for the put, in a bucket that has kept years of versions.
+	listHoldersFor = 4 * time.Second
 )
 
 // A Holder says which ledger has the claim, and how far its log has come. A claim alone cannot tell a ledger from another
@@ -78,7 +81,9 @@ func ReadHolder(ctx context.Context, a Archive) (h Holder, err error) {
 
 // Write replaces the archive's, and sets Seldom as it does.
 func (h Holder) Write(ctx context.Context, a Archive) error {
-	earlier, _ := a.Earlier(ctx, holderName)
+	listing, cancel := context.WithTimeout(ctx, listHoldersFor)
+	defer cancel()
+	earlier, _ := a.Earlier(listing, holderName) // as many as it has found by then
 	h.Version, h.Seldom = holderVersion, len(earlier) > keptHolders
 	content, err := json.Marshal(h)
 	if err == nil {
