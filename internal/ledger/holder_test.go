@@ -67,6 +67,29 @@ func TestAnArchiveWhoseHolderIsDamagedCanBeTaken(t *testing.T) {
 	awaitPurge(t, cluster)
 }
 
+func TestACopiedFolderBesideAnOriginalIsNoClone(t *testing.T) {
+	t.Parallel()
+	const place = ledgertest.Dir + "/archive-place"
+	cluster := startPacking(t, 3, new(packtest.Archive))
+	for _, n := range cluster.Nodes {
+		n.Stop()
+	}
+	original, err := disklog.ReadFile(cluster.Nodes[0].Disk, place)
+	require.NoError(t, err)
+	for _, n := range cluster.Nodes[1:] {
+		require.NoError(t, disklog.WriteFile(n.Disk, place, []byte("\x01an inode")))
+	}
+	for _, n := range cluster.Nodes {
+		n.Start()
+	}
+	for _, n := range cluster.Nodes {
+		require.Eventually(t, func() bool {
+			noted, _ := disklog.ReadFile(n.Disk, place)
+			return string(noted) == string(original)
+		}, ledgertest.Patience, 10*time.Millisecond)
+	}
+}
+
 func TestALedgerFromCopiedDisksLeavesTheArchiveAloneUntilItTakesOver(t *testing.T) {
 	t.Parallel()
 	archive := new(packtest.Archive)

@@ -222,7 +222,11 @@ func (r *Replica) hear(name string, b *rpc.Announcement) {
 		return
 	}
 	r.clock.Hear(name, b.Clock)
+	vouched := b.Original && !b.Excluded && b.Cluster == r.currentStatus().Cluster
 	_ = r.use(func(e *engine) {
+		if vouched {
+			_ = e.store.AdoptPlace() // The next announcement tries again.
+		}
 		e.compare(name, b.Digest)
 		for _, mark := range b.Lacks {
 			e.noteLacking(mark)

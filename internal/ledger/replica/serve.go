@@ -226,7 +226,7 @@ func (r *Replica) sendAnnouncements(ctx context.Context, conn *rpc.Conn) {
 		}
 		_ = r.use(func(e *engine) {
 			announcement.Verdicts, announcement.Digest = e.store.Applied().Verdicts, e.store.Digest()
-			announcement.Lacks = e.lacking()
+			announcement.Lacks, announcement.Original = e.lacking(), e.store.Original()
 		}) // none while its folder is closed
 		next, direct := r.towardsLeader(status)
 		announcement.Relays, announcement.HearsLeader = next != "", direct

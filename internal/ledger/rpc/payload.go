@@ -24,6 +24,8 @@ type Announcement struct {
 	Lacks []entry.Mark
 	// Excluded says that the replica's log is not the ledger's.
 	Excluded bool
+	// Original says that it has an archive, and its data folder is no copy.
+	Original bool
 	// Relays says that it will pass requests on to the leader, and HearsLeader that it needs no other follower for that.
 	Relays, HearsLeader bool
 	Measured            placement.Replica
@@ -34,7 +36,7 @@ type Announcement struct {
 // Encode returns the announcement's payload.
 func (b Announcement) Encode() []byte {
 	numbers := codec.AppendUvarints(nil, b.Cluster, b.Term, b.Verdicts, uint64(b.Clock.Wall), uint64(b.Clock.Ledger), b.Clock.Epoch)
-	for _, flag := range []bool{b.Leader, b.Excluded, b.Relays, b.HearsLeader, b.Measured.Fit} {
+	for _, flag := range []bool{b.Leader, b.Excluded, b.Original, b.Relays, b.HearsLeader, b.Measured.Fit} {
 		numbers = codec.AppendBool(numbers, flag)
 	}
 	numbers = appendRoundTrips(codec.AppendUvarints(numbers, uint64(b.Measured.Sync)), b.Measured.RoundTrips)
@@ -47,7 +49,7 @@ func DecodeAnnouncement(payload []byte) (Announcement, error) {
 	b := Announcement{
 		Cluster: r.Uvarint(), Term: r.Uvarint(), Verdicts: r.Uvarint(),
 		Clock:  clock.Reading{Wall: time.Duration(r.Uvarint()), Ledger: time.Duration(r.Uvarint()), Epoch: r.Uvarint()},
-		Leader: r.Bool(), Excluded: r.Bool(), Relays: r.Bool(), HearsLeader: r.Bool(),
+		Leader: r.Bool(), Excluded: r.Bool(), Original: r.Bool(), Relays: r.Bool(), HearsLeader: r.Bool(),
 		Measured: placement.Replica{Fit: r.Bool(), Sync: time.Duration(r.Uvarint()), RoundTrips: readRoundTrips(&r)},
 		Heirs:    codec.List(&r, func() string { return string(r.Bytes()) }), View: entry.ReadView(&r), Digest: entry.ReadDigest(&r),
 		Lacks: entry.ReadMarks(&r),

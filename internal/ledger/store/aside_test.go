@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"strings"
 	"sync"
 	"testing"
@@ -21,7 +22,7 @@ func TestFilesThatWereMovedAsideStayUntilAPurge(t *testing.T) {
 	defer s.Close()
 	require.NoError(t, disk.MkdirAll("/damaged-1-2.aside", 0o700))
 	for _, path := range []string{"/damaged-1-2.aside/snapshot", "/log/0000000009.log.aside"} {
-		require.NoError(t, disklog.WriteFile(disk, path, secret))
+		require.NoError(t, disklog.WriteFile(disk, path, bytes.Clone(secret))) // Under the race detector this disk spoils what it is given.
 	}
 	left := func() []string { return packtest.Stored{}.AddFolder(t, disk, "/").Holding(secret) }
 	p.feed(t, s, 90)

@@ -41,8 +41,8 @@ func (p *Purger) checkHolder(ctx context.Context, claim pack.Claim) (pack.Holder
 	honoured, err := p.store.Honours(holder.Mark())
 	if err == nil && !honoured {
 		err = ErrParted
-	} else if err == nil && holder.Epoch == p.store.Applied().Epoch {
-		err = p.store.adoptPlace(holder.Index)
+	} else if err == nil && holder.Epoch == p.store.Applied().Epoch && holder.Index >= p.store.copiedBefore.Load() {
+		err = p.store.AdoptPlace()
 	}
 	return holder, err
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // If a ledger has not run since its folders were copied, the archive cannot tell the copy from a restart. But a copied file has
-// another inode. So a replica whose folder is a copy never takes the archive over from an earlier epoch.
+// another inode. So a replica whose folder is a copy never takes the archive over from an earlier epoch, unless a peer's is not.
 
 // placeFile holds a version (1) and its own inode's number, as of when the folder last belonged to the archive's holder.
 const placeFile = "archive-place"
@@ -51,9 +51,13 @@ func (s *Store) loadPlace() error {
 	return err
 }
 
-// adoptPlace is given an entry that this store and the archive's holder both have. If that is later than the copy, the folder is no clone's.
-func (s *Store) adoptPlace(shared uint64) error {
-	if before := s.copiedBefore.Load(); before == 0 || shared < before {
+// Original reports whether the store has an archive, and its folder is no copy.
+func (s *Store) Original() bool { return s.opts.Archive != nil && s.copiedBefore.Load() == 0 }
+
+// AdoptPlace is for a folder that is shown to be no clone's: a peer's folder is an original, or the archive's holder has an entry
+// of this log from after the copy.
+func (s *Store) AdoptPlace() error {
+	if s.copiedBefore.Load() == 0 {
 		return nil
 	}
 	_, err := s.notePlace(true)
