@@ -1,7 +1,7 @@
 # Leads
 
 A reading of 0.4.0's history and journal listed tests that had been made to wait longer or to repeat, and faults that were admitted and left. This is what came of each.
-A reviewer (a model) who wrote none of those tests judged them against 0.5.0.
+A reviewer (a model) who wrote none of those tests judged them against 0.5.0. The leads from "Backups, erasure and the archive" on are testers', and were tried by whoever fixed that part.
 
 **Run** means on the real programs, as separate processes on one shared machine, once unless a number is given. **Read** means that only the code, the manual or the journal was read.
 
@@ -73,3 +73,55 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0.
 | Restarts and revocations cost open challenges and saves | Run for restarts, as above. It now takes only most replicas, which is a cost of the fix for rollbacks. |
 | One failing route takes a verifier out for all provers | Run, by accident: with untrusted WebSocket certificates on two verifiers of five, checks over UDP were `verifiers_down`. That is [the documented rule](../docs/health.md). |
 | The hot five at 18,000 a second with browsers; the last code on separate machines; Safari; a failed sync on a real disk | Still never run. |
+| **Backups, erasure and the archive** | |
+| `restore` ignores `*.aside` lists | Fixed |
+| A clone erases in the real archive | Fixed for copies of files; impossible for images |
+| `take-archive` with a higher `Rev`; an expiry cut short; a node added since `--erasures-only` | By reading, already fixed |
+| 404, 501 and ignored `Range` from a gateway | By reading, already fixed |
+| `clean` after an old pack is put back; `snapshot.go:32`; `kept` and set-aside verdicts; a late list's period and hold; `restore` does not lock the backup | Not reached |
+| **Keys and nodes** | |
+| The lists grow with the square of the rotations | Still open. Three cures are weighed in its journal file, and none was built. |
+| Another token after a new signing key; the recovery key's place in the runbook; no receipt or guard in `api-keys recover`; a replacement changes a coordinator's address; no test of impact in `replica replace` | Fixed already, by reading. |
+| A repeated upload answers with the region as it is now | Has a journal file as fixed. Not tried again. |
+| A folder that cannot be written keeps old revocations | Certificates were fixed already. The authority is fixed now. |
+| A coordinator that is off while its replicas are replaced | Fixed. |
+| A late list does not end a renewed certificate; a used token works again | `known-renewed-certificate` and `known-used-token` hold. |
+| A revoked API key can ask for 5 s; the keyring is not signed; `status` can be green for 70 s | Documented limits. Not tried. |
+| **The ledger** | |
+| A whole machine from when it was the only voter | Holds on a cluster in four layouts. See [durable witnesses](durable-witnesses.md). |
+| A look-up does not sync its mark | Shown in a test, and fixed. |
+| A hung credentials disk | Shown in a test, and fixed. A full disk still stops a coordinator's first start, with an error that names the file. |
+| The 1 s hold after a replica's start is a timing guard | No sound form exists on the replica without waiting for dead coordinators. A coordinator now asks the others after any loss of most replicas, however quick. Backups rest on the hold alone. |
+| A torn write alone gives a wrong repair; emptied beside rolled back | Already fixed, with tests. Not run again on a cluster. |
+| A leader's first command is proposed once; `holds` and `entries` ending the engine; jitter; an unfit leader | Outages only. Not tried. |
+| **Watched servers** | |
+| An incident may cite a verdict from before the period | By reading: intended, and statements.md says so. |
+| After removal and enrolment an `outside` incident cites nothing | By reading: fixed already (`account.add` takes the first citation that there is). |
+| `fleet report` counts a REJECTED follow-up | Fixed. |
+| A long overload flags a region's few agents | Fixed already: `TestAnAgentThatIsRefusedAtEachTryIsNeverFlagged`. |
+| A coordinator that has not decoded a region ends another's outage | By reading only: the other reopens it from the last entry at its next turn, which leaves at most a beat uncovered. Not run. |
+| An interval of 24 h and back excuses slots | Fixed already: `TestALongIntervalThatIsUndoneExcusesNoSlots`. |
+| A move and back wipes the usual round trip | Fixed already: `TestAMoveThatIsUndoneKeepsTheUsualRoundTrip`. |
+| An edit between the head and the snapshot | By reading: fixed already (status is of the fold's servers). |
+| A restore that applies a server's erasure counts its redacted verdicts as none | True by reading (`fold.add` skips a redacted verdict), for the time between the backup's stored progress and the backup. Not run, not fixed. |
+| Overloading excuses slots | Fixed, but for the case under Known issues. |
+| A missing report from a verifier whose WebSocket fails is marked down for a UDP agent | Not tried. |
+| `verify` fails after wrong clocks; a coordinator with a bad network records outages; no witnesses without a confirmation | Not tried. The docs state the first and last. |
+| An agent that was refused before its server's first enrolment pauses up to 30 s | At an interval under 15 s the server can be `never_checked` for some seconds. Not run, not changed. |
+| **Clients and verdicts** | |
+| `--challenge " "` exports everybody's | Fixed already, and tested. |
+| `verify --kept` fails on a redacted verdict | By reading: fixed already. |
+| A killed CSV export looks whole | By reading: fixed already (it is renamed once whole). |
+| NUL and escapes go raw into a CSV | By reading: true, and the cell is the subject's own. Not changed. |
+| Node's upgrade takes a dead idle socket | Reproduced in a test, and fixed. |
+| Node's `MaxListenersExceededWarning`; a lost CONNECT with one URL; `audit --follow` on a slow link | Not tried. None gives a wrong answer. |
+| The Python example's fetch of keys | It checks one verdict and exits. Not changed. |
+| A starting coordinator drops a finding; peers' findings only at a start | By reading: fixed already (`hearsay`, `catchUp` in roster/learn.go). |
+| A killed verifier's report counts for 0.32 s | Not run. The roll call is meant for it. |
+| A verifier at the centre has no `faces` | `no_coverage` reproduced (1 of 1,675 picks) and fixed. From 1 to 10 m off the centre, the picker still ignores a bearing that the judge takes; not changed. |
+| KML `NetworkLink`, repeated ExtendedData | By reading: fixed already. |
+| `near` on two reports whatever `min_verifiers` is | True, and by the rule. docs/judge.md now says so. Changing it would need a new rule version. |
+| **The console** | |
+| A browser may keep the console's whole page for Back | It is emptied when left. Tested with events sent by hand, since browsers under test keep no pages. |
+| A removed coordinator's checks vanish from the figures too | The page names it. Unit test only. |
+| In Firefox, `abort(null)` fails the next call | Reproduced and fixed. |

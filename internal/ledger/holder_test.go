@@ -29,11 +29,16 @@ func archiving(t *testing.T, archive pack.Archive) *ledgertest.Cluster {
 	save(t, cluster.Client(), proposal(cluster.Client(), "north", forgotten))
 	outgrow(t, cluster)
 	awaitSnapshots(cluster, allArchived)
+	awaitHolder(t, archive)
+	return cluster
+}
+
+func awaitHolder(t *testing.T, archive pack.Archive) {
+	t.Helper()
 	require.Eventually(t, func() bool {
 		holder, _ := pack.ReadHolder(t.Context(), archive)
 		return holder.Founding != 0
 	}, ledgertest.Patience, 10*time.Millisecond)
-	return cluster
 }
 
 func packsOf(archive *packtest.Archive) map[any]any {
@@ -70,10 +75,13 @@ func TestAnArchiveWhoseHolderIsDamagedCanBeTaken(t *testing.T) {
 func TestACopiedFolderBesideAnOriginalIsNoClone(t *testing.T) {
 	t.Parallel()
 	const place = ledgertest.Dir + "/archive-place"
-	cluster := startPacking(t, 3, new(packtest.Archive))
+	archive := new(packtest.Archive)
+	cluster := startPacking(t, 3, archive)
+	awaitHolder(t, archive)
 	for _, n := range cluster.Nodes {
 		n.Stop()
 	}
+	cluster.Nodes[0].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40}) // so that a copy leads
 	original, err := disklog.ReadFile(cluster.Nodes[0].Disk, place)
 	require.NoError(t, err)
 	for _, n := range cluster.Nodes[1:] {

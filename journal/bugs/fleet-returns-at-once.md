@@ -6,6 +6,9 @@
 TLS handshakes and heartbeat streams timed out, and hardly a server was confirmed. That lasted until each of three runs ended, one to two minutes later. No honest server was seen flagged.
 0.4.0 recovered within an interval in one run. While the coordinators were down it left about 70% of the cores idle, where 0.5.0 left about 45%. Other work shared the machine.
 
+On four cores with little else on them, 0.4.0 and 0.5.0 then ran once each, and both had 389 honest servers confirmed an interval after the return. So the crowding is a part of it.
+Both flagged only four of the five misplaced servers at that small scale, which was not looked into.
+
 **Cause.** Not known. All nodes share those four cores, so verifiers that have machines of their own may not show it.
 
 **Test.** None. The command takes three minutes.
