@@ -38,3 +38,15 @@ The roll call and the syncs were not timed apart on this machine. [The roll call
 | Verifiers' | 525, 497, 517 | 532, 527, 536 |
 
 So the roll call keeps the rate, and stays. Its CPU grows with the number of verifiers that are called, and not with the checks.
+
+## Checks that go unanswered
+
+The share of honest checks that got a verdict, in three turns each. The aim was no fewer than with 0.4.0.
+
+| Scenario | 0.4.0 | 0.5.0 | Its commit |
+|---|---|---|---|
+| `failover` | 97.68, 97.67, 97.60% | 97.08, 97.64, 97.39% | 970c74e3 |
+| `hot-five --seconds 40` | 99.94, 99.89, 90.01% | 99.74, 99.65, 99.02% | 66702f50 |
+
+Both miss it, by up to 0.9 points, apart from one run of 0.4.0 on a busy host. In `failover` every check that got a challenge got its verdict, with over 55,000 in flight. In `hot-five` the rest were told that the verifiers were full.
+An earlier try ran `failover`, `long-links` and `zone-returns` at once. That filled the machine, and `failover` ranged from 86 to 96% with 0.4.0 and from 80 to 95% with 66702f50.

@@ -22,3 +22,7 @@ Those that users can meet are in [the known issues](../../README.md#known-issues
 | A restore replays a recovery key's change and its undoing through the key between; after `--erasures-only`, a second restore depends on the lists' order | By reading. | The same |
 | One slow roll call gives its whole batch `unavailable` | `judgeSubmissions` fails them together. | An independent tester of the core |
 | Asking at one coordinator and submitting at another looks like abandoning challenges | Each coordinator counts its own. | A reviewer of the fixes to admission |
+| One burst of lapsed challenges lifts the bound on unsubmitted ones for a minute | `admit/outstanding.go` takes the peak second 30 times. It could take the sum of the last 30 s. | A second reader of the clients' fixes |
+| Evidence against an erased server stays if its tenant has no other server | A store before midnight deletes the watcher, so `dropErased` in `watch/resume.go` is not reached. | The same |
+| A Go prover waits 250 ms for each challenge if one verifier answers only on its second IP version | `prover/order.go` never comes to trust the first, though that reaches enough. | The same |
+| A border is refused if one part bridges another's bay | `region/nested.go` tests edges only at their ends. | The same |
