@@ -47,6 +47,8 @@ The share of honest checks that got a verdict, in three turns each. The aim was 
 |---|---|---|---|
 | `failover` | 97.68, 97.67, 97.60% | 97.08, 97.64, 97.39% | 970c74e3 |
 | `hot-five --seconds 40` | 99.94, 99.89, 90.01% | 99.74, 99.65, 99.02% | 66702f50 |
+| `long-links`, beside the next | 99.95, 100, 100% | 100, 100, 100% | 970c74e3 |
+| `zone-returns` | 100, 100, 100% | 100, 100, 100% | 970c74e3 |
 
-Both miss it, by up to 0.9 points, apart from one run of 0.4.0 on a busy host. In `failover` every check that got a challenge got its verdict, with over 55,000 in flight. In `hot-five` the rest were told that the verifiers were full.
+The first two miss it, by up to 0.9 points, apart from one run of 0.4.0 on a busy host. In `failover` every check that got a challenge got its verdict, with over 55,000 in flight. In `hot-five` the rest were told that the verifiers were full.
 An earlier try ran `failover`, `long-links` and `zone-returns` at once. That filled the machine, and `failover` ranged from 86 to 96% with 0.4.0 and from 80 to 95% with 66702f50.
