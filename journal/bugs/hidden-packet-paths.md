@@ -20,7 +20,17 @@ An eBPF program that is attached by `tcx` has no qdisc, and an IPsec policy has 
 |---|---|
 | Ask the kernel, with `CAP_NET_ADMIN` | Not built. It gives a process that faces strangers control of its host's network, and proves nothing in a container, whose host's programs stay hidden. Neither would it show `nfqueue` or a module. |
 | Look for IPsec's ciphers in `/proc/crypto` | Not built. The kernel that was at hand has no ESP, so neither the bug nor the cure could be tried. |
-| Never believe a stamp over UDP | Sound, and not taken. On an idle verifier it adds 70 to 80 µs to each trip, which is 7 km, and under load [up to 2 ms](../stamps.md#tcp), which is 200 km. That is the false reject by queueing that the product exists to avoid, on every host. |
+| Never believe a stamp over UDP | Built, by clearing every stamp in `receiveOn`, and undone. It is sound, but a fifth to three quarters of the honest provers who can be confirmed no longer are, on every host. |
+
+That build and 8480b1d5 took turns three times, on a fresh machine with 32 cores. These are the shares of provable honest checks that were confirmed.
+
+| Scenario | With stamps | With the clock |
+|---|---|---|
+| `daily --seconds 12` | 98.0, 97.8, 97.9% | 79.9, 77.7, 77.4% |
+| `gameday --scale 0.2 --seconds 20` | 98.5, 98.8, 98.9% | 76.0, 77.1, 65.7% |
+| `hot-five --seconds 23` | 83.1, 94.1, 93.9% | 28.9, 29.8, 25.5% |
+
+The verifier's own queue then decides the verdict, which the brief rules out. That is a worse bug than the one that it cures.
 
 So no check can rule these out. Each needs the root of the verifier's host to have installed code that joins strangers' packets, which makes that verifier a liar, and the default rule survives one of those, but not a whole fleet that is set up so.
 No trip has been seen timed short in this way. `.ci/stamps` has a case that attaches such a program, and fails once a verifier notices it.
