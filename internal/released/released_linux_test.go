@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
@@ -26,6 +25,9 @@ import (
 	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
 )
+
+// sameFormatsSince is the first release whose data folders and backups need no conversion.
+const sameFormatsSince = "0.5.0"
 
 func TestAnExportVerifies(t *testing.T) {
 	forEachRelease(t, func(c *cluster) {
@@ -85,7 +87,7 @@ func TestDataFoldersReadTheSame(t *testing.T) {
 		c.must("verify", c.path("export.jsonl"), "--key", c.read("audit.pub"))
 		before := c.read("backup/backup.json") + c.read("backup/log/0000000001.log")
 		added := values(t, c.must("backup", c.path("backup"), "--credentials", c.credentials("l1")))[0].(map[string]any)
-		if c.release != version.Release {
+		if c.release < sameFormatsSince {
 			earlier := added["earlier"].(string)
 			kept := "backup/" + filepath.Base(earlier)
 			require.Equal(t, before, c.read(kept+"/backup.json")+c.read(kept+"/log/0000000001.log"))
@@ -265,7 +267,7 @@ func TestTheKeyringOpens(t *testing.T) {
 func TestAReplicaConvertsNothingUntilAMajorityIsUpgraded(t *testing.T) {
 	forEachRelease(t, func(c *cluster) {
 		t := c.t
-		if c.release == version.Release {
+		if c.release >= sameFormatsSince {
 			return
 		}
 		c.prepare()
