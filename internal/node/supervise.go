@@ -66,12 +66,12 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	}
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	var silence silence
-	defer background(ctx, func(running context.Context) { end(s.tell(running, told, &silence)) })()
+	var answers answers
+	defer background(ctx, func(running context.Context) { end(s.tell(running, told, &answers)) })()
 	defer func() { _, _ = told.Close(), heard.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = told.Close() })()
 	if !s.OwnsProcess || confine.Self == "" {
-		return runWorker(heard, &silence, s.listener, Config{Log: s.Log})
+		return runWorker(heard, &answers, s.listener, Config{Log: s.Log})
 	}
 	socket, err := s.listener.(*net.UnixListener).File()
 	if err != nil {
@@ -79,26 +79,31 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	}
 	defer func() { _ = socket.Close() }()
 	child := exec.CommandContext(ctx, confine.Self, WorkerCommand, "--log-level", s.LogLevel.String())
-	child.Args[0], child.Stdin, child.Stdout, child.Stderr, child.ExtraFiles = os.Args[0], heard, &silence, os.Stderr, []*os.File{socket}
+	child.Args[0], child.Stdin, child.Stdout, child.Stderr, child.ExtraFiles = os.Args[0], heard, &answers, os.Stderr, []*os.File{socket}
 	return errors.Join(confine.RunTied(child), context.Cause(ctx))
 }
 
-// silence counts the news since the worker last wrote anything.
-type silence struct{ atomic.Int32 }
+// answers takes what a worker writes, which is a byte for each piece of news.
+type answers struct {
+	count atomic.Uint64
+	// missed counts the news since the last.
+	missed atomic.Int32
+}
 
-func (s *silence) Write(p []byte) (int, error) {
-	s.Store(0)
+func (a *answers) Write(p []byte) (int, error) {
+	a.count.Add(uint64(len(p)))
+	a.missed.Store(0)
 	return len(p), nil
 }
 
 // tell sends news until ctx ends or the worker hangs. A pipe holds more than deafNews of it.
-func (s *supervisor) tell(ctx context.Context, to io.Writer, silence *silence) error {
+func (s *supervisor) tell(ctx context.Context, to io.Writer, answers *answers) error {
 	for ; ctx.Err() == nil; _ = sleep.For(ctx, newsEvery) {
-		if silence.Add(1) > deafNews {
+		if answers.missed.Add(1) > deafNews {
 			return errors.New("it hangs")
 		}
 		err := json.MarshalWrite(to, news{
-			Credentials: s.Credentials, SourceIP: s.SourceIP, Secret: s.secret, Changes: s.keeper.changes.Load(),
+			Credentials: s.Credentials, SourceIP: s.SourceIP, Secret: s.secret, Changes: s.keeper.changes.Load(), Answers: answers.count.Load(),
 			Ready: s.parts.ready() == nil, Absent: s.parts.ledger.Absent(), Mark: s.parts.ledger.Mark(), DateMs: s.parts.roster.DateMs(), At: time.Now(),
 		})
 		if err != nil {

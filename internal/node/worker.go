@@ -45,6 +45,8 @@ type news struct {
 	// Changes counts the changes to the credentials folder, which only the coordinator writes.
 	Changes uint64 `json:"changes"`
 	Ready   bool   `json:"ready"`
+	// Answers counts the worker's answers that had been read before Absent was.
+	Answers uint64 `json:"answers"`
 	// Absent is ledger.Client.Absent, from just before Mark.
 	Absent bool   `json:"absent"`
 	Mark   []byte `json:"mark"`
@@ -67,6 +69,8 @@ func hear(stream *jsontext.Decoder) (*news, error) {
 type worker struct {
 	*node
 	latest atomic.Pointer[news]
+	// answers counts each answer to the news before it is written.
+	answers atomic.Uint64
 }
 
 // RunWorker confines this process and serves the listener that it inherited, until the coordinator's news ends.
@@ -165,6 +169,7 @@ func (w *worker) follow(stream *jsontext.Decoder, to io.Writer, marks web.Marks)
 		if err != nil {
 			return err
 		}
+		w.answers.Add(1)
 		_, _ = to.Write([]byte{'\n'}) // If the coordinator has gone, the news ends too.
 		marks.Require(told.Mark)
 		if w.latest.Swap(told).Changes != told.Changes {
@@ -177,8 +182,8 @@ func (w *worker) follow(stream *jsontext.Decoder, to io.Writer, marks web.Marks)
 
 // awaitMarks returns once the coordinator has passed on all the marks that it could learn until now.
 func (w *worker) awaitMarks(ctx context.Context) {
-	for began := time.Now(); sleep.For(ctx, newsEvery/10) == nil; {
-		if told := w.latest.Load(); !told.Absent && told.At.After(began) {
+	for before := w.answers.Load(); sleep.For(ctx, newsEvery/10) == nil; {
+		if told := w.latest.Load(); !told.Absent && told.Answers > before {
 			return
 		}
 	}
