@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,3 +50,34 @@ func TestAReportCountsOnlyIfItsVerifierAnswersAfterTheSubmission(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowRollCallUsesUpOnlyItsOwnSubmissionsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		slow, prompt := r.measure(), r.measure()
+		r.ledger.delay = ledgerWait / 2
+		// Both are ready to be judged before the queue looks again, so they share a batch.
+		var ends []func([]string, error)
+		r.Roster = heldRolls{r.roster, func(done func([]string, error)) {
+			if ends = append(ends, done); len(ends) == 2 {
+				ends[0](nil, nil)
+				ends[1](nil, nil)
+			}
+		}}
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		callers.Go(func() {
+			_, err := r.Submit(t.Context(), slow)
+			assert.ErrorIs(t, err, context.DeadlineExceeded)
+		})
+		time.Sleep(ledgerWait * 3 / 4)
+		assert.Equal(t, api.Confirmed, r.submit(prompt).Outcome)
+	})
+}
+
+type heldRolls struct {
+	Roster
+	hold func(done func([]string, error))
+}
+
+func (h heldRolls) RollCall(_ []string, done func([]string, error)) { h.hold(done) }

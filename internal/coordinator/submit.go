@@ -2,10 +2,10 @@ package coordinator
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -97,7 +97,12 @@ func (c *Coordinator) judgeSubmissions(batch []*submitting) {
 		return
 	}
 	judged := c.metrics.stages.Done(stages.Judge, began, len(firsts))
-	late := time.AfterFunc(time.Until(firsts[0].Arrived.Add(ledgerWait)), func() { c.abandon(firsts) })
+	oldest := slices.MinFunc(firsts, func(a, b *submitting) int { return a.Arrived.Compare(b.Arrived) })
+	late := time.AfterFunc(time.Until(oldest.Arrived.Add(ledgerWait)), func() {
+		for _, s := range firsts { // One may have spent its time on a slow roll call, so each waits out its own.
+			go c.answerApart(s, c.await)
+		}
+	})
 	c.save(saves, func() {
 		if c.metrics.stages.Done(stages.Save, judged, len(firsts)); late.Stop() {
 			c.saved.Add(firsts...)
@@ -200,15 +205,6 @@ func (c *Coordinator) save(batch []*pending, then func()) {
 		}
 		then()
 	})
-}
-
-// abandon tells callers to come back for verdicts that the ledger is slow to save.
-func (c *Coordinator) abandon(batch []*submitting) {
-	for _, s := range batch {
-		s.save.abandoned.Store(s.Context.Err() == nil)
-		c.answer(s, nil, cmp.Or(s.Context.Err(), context.DeadlineExceeded))
-	}
-	flush(batch)
 }
 
 // signVerdicts answers submissions whose saves have ended.
