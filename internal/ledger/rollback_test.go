@@ -4,10 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/ledger"
@@ -233,6 +235,30 @@ func TestAReplicaThatHasJustStartedServesNobodyUntilAllCouldTellTheirMarks(t *te
 	_, err := cluster.NewClient(identity.Ledger).Applied(patient(t))
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, time.Since(began), n.Settle)
+}
+
+func TestASlowStartLeavesTheWholeTimeForMarks(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	n := cluster.Nodes[0]
+	save(t, cluster.Client(), proposal(cluster.Client(), "north", "ann"))
+	n.Stop()
+	n.Settle = time.Second
+	opened := make(chan time.Time, 1)
+	stall := sync.OnceFunc(func() {
+		time.Sleep(n.Settle)
+		opened <- time.Now()
+	})
+	n.Fault.Store(new(errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, "/log/") {
+			stall()
+		}
+		return nil
+	})))
+	n.Start()
+	_, err := cluster.NewClient(identity.Ledger).Applied(patient(t))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(<-opened), n.Settle)
 }
 
 // keeping returns a new client that keeps its marks on the disk.

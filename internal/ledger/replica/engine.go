@@ -42,8 +42,7 @@ type engine struct {
 	view       entry.View // as last saved; the writer owns it
 	progress   progress
 	lacks      lacks
-	// settledAt is when it may first serve.
-	settledAt time.Time
+	settling   settling
 	// told is the latest mark that a coordinator gave before it could be served, until the log is known to have it.
 	told atomic.Pointer[entry.Mark]
 
@@ -89,7 +88,7 @@ func newEngine(r *Replica) (*engine, error) {
 	rand.Read(seed[:])
 	applied := e.store.Applied()
 	if last, _ := e.store.LastIndex(); last > 0 { // It never fails, and an empty log is no old copy.
-		e.settledAt = r.started.Add(cmp.Or(r.cfg.Settle, settle))
+		e.settling.begin(cmp.Or(r.cfg.Settle, settle))
 	}
 	e.followLog()
 	e.reads.applied = applied.Index
@@ -159,6 +158,7 @@ func (e *engine) run() error {
 		case <-ticks:
 			e.post(func() {
 				e.node.Tick()
+				e.settling.tick()
 				e.reportWaiting()
 				e.place()
 			})

@@ -76,7 +76,6 @@ type Replica struct {
 	members  []entry.Replica
 	lock     folderLock
 	listener net.Listener
-	started  time.Time
 	clock    *clock.Clock
 	arrivals rpc.Arrivals
 	peers    peers
@@ -114,7 +113,7 @@ func Start(cfg Config) (*Replica, error) {
 		return nil, fmt.Errorf("these credentials are a %s's, not a ledger replica's", cfg.Identity.Role)
 	}
 	r := &Replica{
-		cfg: cfg, clock: clock.New(cfg.Identity.Name, cfg.Clock), throttle: throttle.New(), started: time.Now(),
+		cfg: cfg, clock: clock.New(cfg.Identity.Name, cfg.Clock), throttle: throttle.New(),
 		problem: errors.New("reading the data folder"), news: make(chan struct{}),
 	}
 	for _, name := range slices.Sorted(maps.Keys(cfg.Members)) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/base/codec"
@@ -40,8 +41,17 @@ func (e *engine) hearMarks(_ *call, request []byte) ([]byte, error) {
 	return nil, nil
 }
 
-// settle is how long after its start a replica serves nobody. Coordinators that are in reach connect well within it.
+// settle is how long a replica serves nobody once it has opened its data folder. Coordinators that are in reach connect well within it.
 const settle = time.Second
+
+// settling counts that time in ticks, so a process that is stalled, and hears nothing, uses none of it up.
+type settling struct{ ticksLeft atomic.Int64 }
+
+func (s *settling) begin(length time.Duration) {
+	s.ticksLeft.Store(int64(length / consensus.TickEvery))
+}
+func (s *settling) tick()      { s.ticksLeft.Add(-1) }
+func (s *settling) over() bool { return s.ticksLeft.Load() <= 0 }
 
 func (e *engine) tell(marks []entry.Mark) {
 	for _, mark := range marks {
@@ -54,9 +64,9 @@ func (e *engine) tell(marks []entry.Mark) {
 // awaitMarks keeps a new leader from serving whoever asks first, while another client knows of commits that it lacks.
 // It is given the marks of a request.
 func (e *engine) awaitMarks(c *call, marks []entry.Mark) error {
-	if wait := time.Until(e.settledAt); wait > 0 {
+	for !e.settling.over() {
 		e.tell(marks)
-		if err := sleep.For(c.ctx, wait); err != nil {
+		if sleep.For(c.ctx, consensus.TickEvery) != nil || e.ctx.Err() != nil {
 			return elsewhere(consensus.ErrNotLeader)
 		}
 	}
