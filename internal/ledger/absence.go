@@ -3,10 +3,17 @@ package ledger
 import (
 	"context"
 	"time"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/ledger/rpc"
 )
 
 // absenceLimit is the longest silence of the ledger that is no absence. A failover takes less.
 const absenceLimit = time.Second
+
+// witnessesFirst is how long others get to tell their marks, before the ledger is asked to show that it has kept running.
+const witnessesFirst = 3 * time.Second
 
 // While a client hears no leader, others may be given verdicts, and the ledger may then be rolled back. That client's own marks
 // would not show it. Its absences are under the client's lock.
@@ -17,9 +24,11 @@ type absences struct {
 	// ended counts those that are over, and vouched is how many of them the client has since been told others' marks for.
 	ended, vouched int
 	news           chan struct{} // nil unless they are guarded
+	// trusted is the ledger's time as it was last heard outside an absence.
+	trusted leaderTime
 }
 
-func (a *absences) hearLeader(now time.Time) {
+func (a *absences) hearLeader(now time.Time, heard leaderTime) {
 	if a.news != nil && a.underWay(now) {
 		a.ended++
 		select {
@@ -27,7 +36,9 @@ func (a *absences) hearLeader(now time.Time) {
 		default:
 		}
 	}
-	a.ledAt, a.mostLost = now, false
+	if a.ledAt, a.mostLost = now, false; !a.held() && heard.epoch != 0 {
+		a.trusted = heard
+	}
 }
 
 func (a *absences) underWay(now time.Time) bool { return a.mostLost || now.Sub(a.ledAt) > absenceLimit }
@@ -44,7 +55,7 @@ func (c *Client) noteLoss() {
 }
 
 // GuardAbsences holds every request after an absence until learn has returned, which must Require the marks that others know of.
-// It goes on until ctx ends, which must end learn too.
+// If that takes long, it is enough that the ledger has kept running. It goes on until ctx ends. Learn must end with its own context.
 func (c *Client) GuardAbsences(ctx context.Context, learn func(context.Context)) {
 	a, news := &c.absences, make(chan struct{}, 1)
 	c.mu.Lock()
@@ -58,15 +69,36 @@ func (c *Client) GuardAbsences(ctx context.Context, learn func(context.Context))
 				return
 			}
 			c.mu.Lock()
-			ended := a.ended
+			ended, trusted := a.ended, a.trusted
 			c.mu.Unlock()
-			if learn(ctx); ctx.Err() == nil {
+			learning, enough := context.WithCancel(ctx)
+			go func() {
+				if c.awaitUnbrokenTime(learning, trusted) {
+					enough()
+				}
+			}()
+			learn(learning)
+			if enough(); ctx.Err() == nil {
 				c.mu.Lock()
 				a.vouched = ended
 				c.mu.Unlock()
 			}
 		}
 	}()
+}
+
+// awaitUnbrokenTime reports, before ctx ends, that the ledger has counted on from a reading. Most replicas cannot have started
+// on old disks, which would have ended the epoch, nor woken from an old memory, which would have lost time or ended it too.
+func (c *Client) awaitUnbrokenTime(ctx context.Context, from leaderTime) bool {
+	for sleep.For(ctx, witnessesFirst) == nil {
+		least := from.ledger + time.Since(from.heardAt) - absenceLimit
+		reply, err := c.call(ctx, rpc.KindTime, nil)
+		r := codec.NewReader(reply)
+		if epoch, ms := r.Uvarint(), r.Uvarint(); err == nil && r.Close() == nil {
+			return epoch == from.epoch && int64(ms) >= least.Milliseconds()
+		}
+	}
+	return false
 }
 
 // Absent reports whether the client is in an absence, or has yet to learn others' marks after one.

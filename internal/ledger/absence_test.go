@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
 )
@@ -52,4 +53,38 @@ func TestAClientThatHearsNoLeaderIsAbsent(t *testing.T) {
 	followers[1].Thaw()
 	close(learnt)
 	save(t, c, proposal(c, "north", "ann"))
+}
+
+func TestWithNoWitnessAClientGoesOnOnlyIfTheLedgerHasKeptRunning(t *testing.T) {
+	t.Parallel()
+	start := func(t *testing.T) (*ledgertest.Cluster, *ledger.Client) {
+		t.Helper()
+		cluster := ledgertest.Start(t, 3)
+		c := cluster.NewClient(identity.Coordinator)
+		save(t, c, proposal(c, "north", "ann"))
+		c.GuardAbsences(t.Context(), func(ctx context.Context) { <-ctx.Done() })
+		return cluster, c
+	}
+	t.Run("a pause", func(t *testing.T) {
+		t.Parallel()
+		cluster, c := start(t)
+		_, followers := cluster.Roles()
+		followers[0].Freeze()
+		followers[1].Freeze()
+		require.Eventually(t, c.Absent, ledgertest.Patience, 10*time.Millisecond)
+		followers[0].Thaw()
+		followers[1].Thaw()
+		_, err := c.Head(patient(t), "north")
+		require.NoError(t, err)
+	})
+	// The third replica counts the old epoch throughout.
+	t.Run("a rollback of two", func(t *testing.T) {
+		t.Parallel()
+		cluster, c := start(t)
+		copyMachines(cluster.Nodes[:2]...)()
+		_, err := cluster.Client().Head(patient(t), "north")
+		require.NoError(t, err)
+		_, err = c.Head(within(t, 5*time.Second), "north")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
 }

@@ -173,7 +173,7 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 		}
 		c.cluster, c.verdicts = b.Cluster, b.Verdicts
 		c.time.hear(b.Clock)
-		c.absences.hearLeader(now)
+		c.absences.hearLeader(now, c.time)
 	}
 	c.total.Note(now, c.verdicts)
 	if from == leader || leader == nil && !b.Excluded && b.View.After(c.view) || len(c.view.Replicas) == 0 {

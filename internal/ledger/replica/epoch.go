@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 )
@@ -56,6 +57,15 @@ func (e *engine) confirmEpoch(epoch uint64) error {
 		return err
 	}
 	return errNewEpoch
+}
+
+// commitTime replies with the log's epoch and time. It commits an entry first, since a leader may have yet to end the epoch.
+func (e *engine) commitTime(*call, []byte) ([]byte, error) {
+	if _, err := e.propose(entry.KindSave, nil); err != nil {
+		return nil, err
+	}
+	applied := e.store.Applied()
+	return codec.AppendUvarints(nil, applied.Epoch, uint64(applied.TimeMs)), nil
 }
 
 // followLog tells the clock what has been applied.

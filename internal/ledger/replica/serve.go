@@ -42,6 +42,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindAddMember:    (*engine).addMember,
 		rpc.KindRemoveMember: (*engine).removeMember,
 		rpc.KindMarks:        (*engine).hearMarks,
+		rpc.KindTime:         (*engine).commitTime,
 	},
 	identity.Ledger: {
 		rpc.KindForce:        (*engine).force,

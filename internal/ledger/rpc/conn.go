@@ -71,6 +71,7 @@ const (
 	KindChunk        Kind = 50
 	KindMarks        Kind = 60
 	KindErasures     Kind = 61
+	KindTime         Kind = 62
 )
 
 // Relayed is added to the kind of a coordinator's request that a follower is to pass on to the leader.
