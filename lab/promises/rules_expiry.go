@@ -17,13 +17,7 @@ const (
 func (f *findings) judgeExpiries() {
 	var ends []period
 	for _, at := range f.epochEnds() {
-		served := never - epochSpreads
-		for _, c := range f.Checks {
-			if _, returned := c.span(); c.Asked.Sent > at {
-				served = min(served, returned)
-			}
-		}
-		ends = append(ends, period{From: at, To: served + epochSpreads})
+		ends = append(ends, period{From: at, To: f.servedAfter(at) + epochSpreads})
 	}
 	for _, c := range f.Checks {
 		for _, sub := range c.Submissions {
@@ -36,7 +30,19 @@ func (f *findings) judgeExpiries() {
 	}
 }
 
-// epochEnds gives the instants of restores, forces and steps of clocks, and those at which most replicas were dead.
+// servedAfter gives the first instant at which a check that was asked after the given one had its verdict.
+func (f *findings) servedAfter(at instant) instant {
+	served := never - epochSpreads
+	for _, c := range f.Checks {
+		if _, returned := c.span(); c.Asked.Sent > at {
+			served = min(served, returned)
+		}
+	}
+	return served
+}
+
+// epochEnds gives the instants of restores, forces and steps of clocks, and those at which most replicas were starting at once.
+// It is not enough that most were dead: if the ledger served before the last of a majority started, the others had recovered.
 func (f *findings) epochEnds() []instant {
 	ends := slices.Clone(f.Steps)
 	for _, l := range f.Losses {
@@ -44,14 +50,14 @@ func (f *findings) epochEnds() []instant {
 	}
 	dead := slices.DeleteFunc(slices.Clone(f.Faults), func(fault fault) bool { return fault.Kind != killed || !strings.HasPrefix(fault.Node, "l") })
 	for _, death := range dead {
-		together := 0
+		var starts []instant
 		for _, other := range dead {
 			if other.From <= death.From && death.From <= other.To {
-				together++
+				starts = append(starts, other.To)
 			}
 		}
-		if together > f.Replicas/2 {
-			ends = append(ends, death.From)
+		if slices.Sort(starts); len(starts) > f.Replicas/2 && starts[f.Replicas/2] < f.servedAfter(death.From) {
+			ends = append(ends, starts[f.Replicas/2])
 		}
 	}
 	return ends

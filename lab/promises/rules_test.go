@@ -150,6 +150,14 @@ func (f *fake) restored() (lost *check) {
 	return lost
 }
 
+// expireBeside has a challenge expire early, after both followers have died. They start again at the given instants.
+func (f *fake) expireBeside(first, next instant) {
+	f.Scenario, f.Faults = "three", []fault{{"l2", killed, 170 * second, first}, {"l3", killed, 170 * second, next}}
+	c := f.measure(denver)
+	c.Asked = replyAt(169 * second)
+	c.Submissions = []submission{{reply: reply{Sent: 183 * second, Ended: 184 * second, Status: 410, Code: "challenge_expired"}}}
+}
+
 func asIs(*check) {}
 
 func asks(p policy) func(*check) { return func(c *check) { c.Ask.Policy = p } }
@@ -168,6 +176,7 @@ func TestTheStatedLimitsAreExcused(t *testing.T) {
 	for name, limit := range map[string]func(*fake){
 		"a restore":             func(f *fake) { f.restored() },
 		"an unnoticed rollback": func(f *fake) { f.lose(); f.Losses[0].Unnoticed = true; f.confirm(denver, ring, asIs) },
+		"most replicas start":   func(f *fake) { f.expireBeside(181*second, 182*second) },
 		"copies, waived":        func(f *fake) { f.confirm(denver, ring, cheats(true, false, policy{Waive: []string{waiveAnchor}})) },
 		"a liar, waived":        func(f *fake) { f.confirm(denver, ring, cheats(false, true, policy{Waive: []string{waiveLiar}})) },
 		"copies and a liar":     func(f *fake) { f.confirm(denver, ring, cheats(true, true, policy{})) },
@@ -315,6 +324,11 @@ var plants = []violation{
 	{"2 a challenge lives its time", func(f *fake) {
 		f.Scenario, f.Faults = "three", []fault{{"l1", killed, 180 * second, 182 * second}}
 		f.measure(denver).Submissions = []submission{{reply: reply{Sent: 183 * second, Ended: 184 * second, Status: 410, Code: "challenge_expired"}}}
+	}},
+	{"2 a challenge lives its time", func(f *fake) { f.expireBeside(185*second, 185*second) }}, // before any had started
+	{"2 a challenge lives its time", func(f *fake) { // the first had recovered, and served with the leader
+		f.confirm(denver, ring, asIs)
+		f.expireBeside(180*second, 183900*millisecond)
 	}},
 	{"3 a challenge is issued once", func(f *fake) { f.Checks = append(f.Checks, f.Checks[0]) }},
 	{"3 a challenge has one verdict", func(f *fake) { f.save(f.Checks[0], confirmed) }},
