@@ -165,7 +165,12 @@ func (r *Replica) reply(c *call, conn *rpc.Conn, to identity.Peer, request rpc.F
 	if err == nil && c.throttled != (lane{}) && r.throttle.Wait(c.ctx, c.throttled, len(payload)) != nil {
 		return // The caller has left, or the connection is closing.
 	}
-	_ = conn.Write(replyFrame(request.ID, c.marks, payload, err)) // a failure closes the connection, which ends its loop
+	// A failure to write closes the connection, which ends its loop.
+	if reply := replyFrame(request.ID, c.marks, payload, err); c.throttled != (lane{}) && request.Kind.Bulk() {
+		_ = conn.WritePaced(reply)
+	} else {
+		_ = conn.Write(reply)
+	}
 }
 
 func (r *Replica) receive(from string, payload []byte) error {

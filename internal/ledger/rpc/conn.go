@@ -29,6 +29,9 @@ const (
 	// maxPayload admits the largest Txn with a page of other things around it.
 	maxPayload = entry.MaxTxn + 16<<20
 
+	// record is the most that one TLS record holds.
+	record = 16 << 10
+
 	writeTimeout = 10 * time.Second
 )
 
@@ -111,6 +114,7 @@ type Conn struct {
 
 	mu     sync.Mutex
 	buffer *bufio.Writer
+	pace   pace
 
 	queueMu sync.Mutex
 	queue   []Frame
@@ -119,7 +123,6 @@ type Conn struct {
 
 // NewConn frames a connection. If patience is not zero, a read fails after so long without a byte.
 func NewConn(conn net.Conn, patience time.Duration) *Conn {
-	const record = 16 << 10 // the most that one TLS record holds
 	return &Conn{conn: conn, reader: bufio.NewReader(impatient{conn, patience}), buffer: bufio.NewWriterSize(conn, record), queued: make(chan struct{}, 1)}
 }
 
@@ -201,6 +204,10 @@ func (c *Conn) Write(frames ...Frame) error {
 		_, _ = c.buffer.Write(f.appendHeader(c.buffer.AvailableBuffer()))
 		_, _ = c.buffer.Write(f.Payload)
 	}
+	return c.flush()
+}
+
+func (c *Conn) flush() error {
 	if err := c.buffer.Flush(); err != nil {
 		return errors.Join(err, HangUp(c.conn))
 	}

@@ -31,3 +31,9 @@ func pathOf(conn net.Conn) (p path) {
 	})
 	return p
 }
+
+// unacknowledged counts the bytes that have been written to a connection, and may not have arrived.
+func unacknowledged(conn net.Conn) (bytes int) {
+	onSocket(conn, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) }) // 0 after an error
+	return bytes
+}

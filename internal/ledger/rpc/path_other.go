@@ -7,3 +7,5 @@ import "net"
 func pathOf(net.Conn) path { return path{} }
 
 func limitUnsent(net.Conn) {}
+
+func unacknowledged(net.Conn) int { return 0 }

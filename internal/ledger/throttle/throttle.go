@@ -65,7 +65,7 @@ func (t *Throttle) Steer(queue time.Duration, replicated uint64) {
 	t.bytes.SetBurst(int(limit * burst.Seconds()))
 }
 
-// Page is how many bytes a reply should have at most. It goes out whole, and heartbeats may wait behind it.
+// Page is how many bytes a reply should have at most. Other owners' replies wait behind it.
 func (t *Throttle) Page() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
