@@ -61,14 +61,15 @@ type Config struct {
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
 	Config
-	admission *admit.Controller
-	queue     *queue.Queue
-	sets      *pick.Memory
-	metrics   *metrics
-	submitted submitted
-	lookups   *semaphore.Weighted
-	turns     *fair.Turns // for intricate regions
-	cold      atomic.Bool // it has yet to plan for its regions
+	admission  *admit.Controller
+	queue      *queue.Queue
+	sets       *pick.Memory
+	metrics    *metrics
+	submitted  submitted
+	unanswered unanswered
+	lookups    *semaphore.Weighted
+	turns      *fair.Turns // for intricate regions
+	cold       atomic.Bool // it has yet to plan for its regions
 
 	// These are the queue's lines. A submission passes through three: to be opened, to be judged once its verifiers have
 	// answered a roll call, and to be signed once it is saved.

@@ -35,7 +35,7 @@ func newMetrics(registerer prometheus.Registerer, admission *admit.Controller) *
 		submissions: counter("submissions_total",
 			"Submissions, repeats included, by ok or the problem's code.", "result"),
 		verdicts: counter("verdicts_total",
-			"Verdicts saved, except any that the ledger did not acknowledge within 5 s. Over all coordinators, asks that were ok less these are the abandoned challenges.",
+			"Verdicts saved. Over all coordinators, asks that were ok less these are the abandoned challenges.",
 			"tenant", "region", "outcome", "reason", "waived"),
 		discards: counter("discards_total", "Picked verifiers that did not count in a saved verdict.", "reason"),
 		wait: factory.NewHistogram(prometheus.HistogramOpts{

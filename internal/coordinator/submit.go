@@ -198,10 +198,10 @@ func (c *Coordinator) save(batch []*pending, then func()) {
 	c.Ledger.Submit(proposals, func(results []ledger.Result) {
 		for i, p := range batch {
 			if results[i].Saved.First {
-				c.metrics.countVerdict(p.Record)
 				c.doubt(p.Record)
 			}
 			c.submitted.end(p, results[i])
+			c.count(p)
 		}
 		then()
 	})

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,8 +39,24 @@ type batch struct {
 type save struct {
 	*batch
 	index int
-	// tried says that an earlier request, whose answer never came, may have saved it.
-	tried bool
+	// tried is set if an earlier request, whose answer never came, may have saved it.
+	tried *UnansweredError
+}
+
+// An UnansweredError is that of a save which was sent and then given up. The ledger may have committed it, or may yet.
+type UnansweredError struct {
+	Err error
+	// Its requests were out between these times of the ledger.
+	FromMs, ToMs int64
+}
+
+func (e UnansweredError) Error() string { return e.Err.Error() }
+func (e UnansweredError) Unwrap() error { return e.Err }
+
+// Covers reports whether a verdict of that time can have come from those requests.
+func (e UnansweredError) Covers(timeMs int64) bool {
+	const slackMs = 200 // for the way to the leader and back
+	return e.FromMs-slackMs <= timeMs && timeMs <= e.ToMs+slackMs
 }
 
 // The outbox holds saves, first come, first served, until a sender takes them.
@@ -170,7 +187,10 @@ func (c *Client) send() {
 		results, err = rpc.DecodeResults(reply, len(saves))
 	}
 	if err != nil {
-		c.putBack(saves, len(request), sent, err)
+		if sent {
+			c.noteTried(saves, began)
+		}
+		c.putBack(saves, len(request), err)
 		return
 	}
 	now, firsts := time.Now(), 0
@@ -192,12 +212,19 @@ func (c *Client) send() {
 	}
 }
 
+func (c *Client) noteTried(saves []save, began time.Time) {
+	nowMs := c.NowMs()
+	for i, s := range saves {
+		saves[i].tried = cmp.Or(s.tried, &UnansweredError{FromMs: nowMs - time.Since(began).Milliseconds()})
+		saves[i].tried.ToMs = nowMs
+	}
+}
+
 // putBack ends a request that failed. Its deadline was that of its oldest save, so the others may have time left.
-func (c *Client) putBack(saves []save, bytes int, sent bool, err error) {
+func (c *Client) putBack(saves []save, bytes int, err error) {
 	var again []save
 	for _, s := range saves {
 		if errors.Is(err, rpc.ErrElsewhere) || errors.Is(err, context.DeadlineExceeded) && time.Now().Before(s.until) {
-			s.tried = s.tried || sent
 			again = append(again, s)
 		} else {
 			s.finish(Result{Err: err})
@@ -220,7 +247,10 @@ func (c *Client) meters() [2]*meter.Meter { return [...]*meter.Meter{&c.admitted
 
 func (s save) finish(r Result) {
 	p := &s.proposals[s.index]
-	if r.Saved.First || s.tried && r.Err == nil && bytes.Equal(r.Saved.Body, p.Body) {
+	if s.tried != nil && errors.Is(r.Err, context.DeadlineExceeded) {
+		r.Err = UnansweredError{r.Err, s.tried.FromMs, s.tried.ToMs}
+	}
+	if r.Saved.First || s.tried != nil && r.Err == nil && bytes.Equal(r.Saved.Body, p.Body) {
 		r.Saved.First, r.Saved.ID, r.Saved.Tenant, r.Saved.Body = true, p.ID, p.Tenant, p.Body
 	}
 	if s.results[s.index] = r; s.left.Add(-1) == 0 {

@@ -47,3 +47,19 @@ func TestASaveThatIsSentNearTheEndOfItsLifeIsAwaited(t *testing.T) {
 	leader.Thaw()
 	assert.NoError(t, (<-done)[0].Err)
 }
+
+func TestASaveThatIsGivenUpSaysWhenItMayHaveBeenMade(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	client, leader := cluster.Client(), cluster.Leader()
+	save(t, client, proposal(client, "north", "ann"))
+	leader.Freeze()
+	defer leader.Thaw()
+	sentMs, done := client.NowMs(), make(chan []ledger.Result, 1)
+	client.SubmitUntil([]ledger.Proposal{proposal(client, "north", "bob")}, time.Now().Add(2*time.Second), func(r []ledger.Result) { done <- r })
+	var unanswered ledger.UnansweredError
+	require.ErrorAs(t, (<-done)[0].Err, &unanswered)
+	assert.GreaterOrEqual(t, unanswered.FromMs, sentMs-100)
+	assert.LessOrEqual(t, unanswered.FromMs, unanswered.ToMs)
+	assert.False(t, unanswered.Covers(client.NowMs()+1000))
+}
