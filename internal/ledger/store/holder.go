@@ -41,8 +41,6 @@ func (p *Purger) checkHolder(ctx context.Context, claim pack.Claim) (pack.Holder
 	honoured, err := p.store.Honours(holder.Mark())
 	if err == nil && !honoured {
 		err = ErrParted
-	} else if err == nil && holder.Epoch == p.store.Applied().Epoch && holder.Index >= p.store.copiedBefore.Load() {
-		err = p.store.AdoptPlace()
 	}
 	return holder, err
 }
@@ -65,9 +63,15 @@ func (p *Purger) Hold(ctx context.Context, quiet time.Duration) error {
 		quiet *= seldom
 	}
 	afresh := held.Founding != 0 && held.Epoch != epoch
-	switch stood := time.Since(p.seenAt); {
-	case epoch == 0 || mark.Index == 0 || mark.History() != claim.History:
+	if epoch == 0 || mark.Index == 0 || mark.History() != claim.History {
 		return ErrBehind
+	}
+	if held.Founding == 0 || !afresh && held.Index >= p.store.copiedBefore.Load() {
+		if err := p.store.AdoptPlace(); err != nil {
+			return err
+		}
+	}
+	switch stood := time.Since(p.seenAt); {
 	case afresh && p.store.copiedBefore.Load() != 0:
 		return ErrCopied
 	case afresh && stood < quiet:

@@ -5,6 +5,7 @@ package store
 import (
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -39,6 +40,10 @@ func TestACopyOfAFolderThatHasNotRunSinceDoesNotTakeTheArchiveOver(t *testing.T)
 	require.NoError(t, os.CopyFS(copied, os.DirFS(original)))
 	require.ErrorIs(t, run(copied, 3, func() {}), ErrCopied)
 	require.ErrorIs(t, run(copied, 4, func() {}), ErrCopied)
+	// An emptied replica has no place, and nor has a folder of 0.4.0.
+	require.NoError(t, os.Remove(filepath.Join(copied, placeFile)))
+	require.ErrorIs(t, run(copied, 7, func() {}), ErrCopied)
+	require.Error(t, run(t.TempDir(), 8, func() { require.False(t, f.Original(), "it would vouch for the clone") }))
 	require.NoError(t, run(copied, 5, func() {
 		_, err := pack.Claim{Turn: 2}.Make(t.Context(), archive)
 		require.NoError(t, err)
