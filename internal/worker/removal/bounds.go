@@ -29,14 +29,16 @@ type bound struct {
 	keptFromMs int64
 }
 
-// boundAt ends before the first verdict that is dated from a time on, or that a wrong clock may have dated earlier.
+// boundAt ends before the first verdict that may have been saved from a time on.
 func (s *Service) boundAt(ctx context.Context, tenant string, head ledger.Head, before time.Time) (bound, error) {
 	snapshot, err := s.Catalog.Sync(ctx) // It is read after the head, so it has the days of all verdicts up to that.
 	if err != nil {
 		return bound{}, err
 	}
 	b := bound{keptFromMs: max(before.UnixMilli(), 1)}
-	young := []ledger.Query{{Tenant: tenant, FromMs: b.keptFromMs}}
+	oldMs := b.keptFromMs
+	futureMs := max(s.Ledger.NowMs(), time.Now().UnixMilli(), oldMs) + catalog.MisdatedBy.Milliseconds()
+	young := []ledger.Query{{Tenant: tenant, FromMs: oldMs, ToMs: futureMs}}
 	for _, misdated := range catalog.MisdatedDays.All(snapshot, "") {
 		if fromMs := max(misdated.Day.UnixMilli(), 1); misdated.Day.Before(before) && !misdated.SavedBy.Before(before) {
 			young = append(young, ledger.Query{Tenant: tenant, FromMs: fromMs, ToMs: misdated.Day.Add(day).UnixMilli()})
@@ -52,10 +54,30 @@ func (s *Service) boundAt(ctx context.Context, tenant string, head ledger.Head, 
 			kept = min(kept, found.Seq)
 		}
 	}
+	if kept, err = s.keptAhead(ctx, tenant, kept, oldMs, futureMs); err != nil {
+		return b, err
+	}
 	if b.last = (ledger.Saved{Seq: head.Seq, Chain: head.Chain}); kept <= head.Seq {
 		b.last, err = first(ctx, s.Ledger.Latest, ledger.Query{Tenant: tenant, After: kept})
 	}
 	return b, err
+}
+
+// keptAhead lowers kept to the first verdict that is dated in the future, unless one from before oldMs lies between the two.
+// Whichever clock was wrong, that one is old enough by the clock that still runs, and so are all before it. Once the date
+// has come it is believed, since it may be the later verdict that a slow clock dated.
+func (s *Service) keptAhead(ctx context.Context, tenant string, kept uint64, oldMs, futureMs int64) (uint64, error) {
+	for after := uint64(0); ; {
+		ahead, err := first(ctx, s.Ledger.Read, ledger.Query{Tenant: tenant, After: after, FromMs: futureMs})
+		if err != nil || ahead.Seq == 0 || ahead.Seq >= kept {
+			return kept, err
+		}
+		old, err := first(ctx, s.Ledger.Read, ledger.Query{Tenant: tenant, After: ahead.Seq, ToMs: oldMs})
+		if err != nil || old.Seq == 0 || old.Seq >= kept {
+			return ahead.Seq, err
+		}
+		after = old.Seq
+	}
 }
 
 // first returns the first verdict that a query selects, or the zero value.

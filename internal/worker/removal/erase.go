@@ -5,6 +5,7 @@ package removal
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -129,6 +130,16 @@ func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDay
 		erasure.UpTo = max(head.Seq, head.Floor)
 	} else if head.Floor > erasure.UpTo {
 		erasure.LostUpTo = head.Floor
+	}
+	if leastAgeDays > 0 {
+		if err := s.eachSetAside(ctx, entry.SetAsidePrefix(tenant)+fmt.Sprintf("%x/", erasure.Subject), func(timeMs int64) bool {
+			if timeMs >= erasure.KeptFromMs {
+				erasure.Kept++
+			}
+			return true
+		}); err != nil {
+			return ledger.Removal{}, err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, countTime)
 	defer cancel()

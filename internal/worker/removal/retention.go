@@ -97,19 +97,27 @@ func (s *Service) expire(ctx context.Context, name string, tenant catalog.Tenant
 }
 
 // setAsideBefore reports whether the tenant has a verdict from before a time that a recovery has set aside.
-func (s *Service) setAsideBefore(ctx context.Context, tenant string, timeMs int64) (bool, error) {
-	prefix := entry.SetAsidePrefix(tenant)
+func (s *Service) setAsideBefore(ctx context.Context, tenant string, timeMs int64) (found bool, _ error) {
+	err := s.eachSetAside(ctx, entry.SetAsidePrefix(tenant), func(savedMs int64) bool {
+		found = savedMs < timeMs
+		return !found
+	})
+	return found, err
+}
+
+// eachSetAside visits the times of the set-aside verdicts under a prefix, until visit returns false.
+func (s *Service) eachSetAside(ctx context.Context, prefix string, visit func(timeMs int64) bool) error {
 	for keys := (ledger.Range{From: prefix, To: prefix + ledger.LastKey}); keys.From != ""; {
 		page, err := s.Ledger.Scan(ctx, keys)
 		if err != nil {
-			return false, err
+			return err
 		}
 		for _, e := range page.Entries {
-			if aside, err := entry.DecodeSetAside(e.Value); err != nil || aside.TimeMs < timeMs {
-				return err == nil, err
+			if aside, err := entry.DecodeSetAside(e.Value); err != nil || !visit(aside.TimeMs) {
+				return err
 			}
 		}
 		keys.From = page.Next
 	}
-	return false, nil
+	return nil
 }

@@ -1,6 +1,7 @@
 package removal
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -85,6 +86,20 @@ func TestVerdictsThatAreSetAsideExpireThoughNoOtherDoes(t *testing.T) {
 	}
 }
 
+func TestALeastAgeCountsTheSetAsideVerdictsThatItKeeps(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for n, age := range []time.Duration{day, 10 * day} {
+		aside, err := entry.SetAsideOf(&ledger.Proposal{ID: wire.ChallengeID{byte(n)}, Tenant: "north", Subject: "alice"}, time.Now().Add(-age).UnixMilli())
+		require.NoError(t, err)
+		_, err = r.Txn(t.Context(), ledger.Txn{Put: []ledger.KV{aside}})
+		require.NoError(t, err)
+	}
+	erasure, err := r.service.cover(t.Context(), "north", "alice", 5, time.Now())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, erasure.Kept)
+}
+
 func TestOnlyTheTenantsVerdictsFromBeforeTheCutOffExpire(t *testing.T) {
 	c := ledgertest.Start(t, 1).Client()
 	s, tenant := &Service{Ledger: c, Catalog: catalog.New(c)}, catalog.Tenant{RetentionDays: 30}
@@ -117,4 +132,42 @@ func TestOnlyTheTenantsVerdictsFromBeforeTheCutOffExpire(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{saved[2].Seq, saved[2].Chain}, []any{head.Expired, head.ExpiredChain})
 	require.Equal(t, []int{0}, expire(tenant, time.Now().Add(2*day)))
+}
+
+// datedLog is a ledger whose verdicts have the given dates, which may go back.
+type datedLog struct {
+	Ledger
+	dates []time.Time
+}
+
+func (l datedLog) Read(_ context.Context, q ledger.Query) (ledger.Page, error) {
+	for seq := q.After + 1; seq <= uint64(len(l.dates)); seq++ {
+		if ms := l.dates[seq-1].UnixMilli(); ms >= q.FromMs && (q.ToMs == 0 || ms < q.ToMs) {
+			return ledger.Page{Saved: []ledger.Saved{{Seq: seq}}}, nil
+		}
+	}
+	return ledger.Page{}, nil
+}
+
+func (datedLog) Latest(_ context.Context, q ledger.Query) (ledger.Page, error) {
+	return ledger.Page{Saved: []ledger.Saved{{Seq: q.After - 1}}}, nil
+}
+
+func TestADateInTheFutureHoldsBackNoOldVerdictAfterIt(t *testing.T) {
+	t.Parallel()
+	c, now := ledgertest.Start(t, 1).Client(), time.Now()
+	expired := func(days ...int) uint64 {
+		log := datedLog{Ledger: c}
+		for _, n := range days {
+			log.dates = append(log.dates, now.AddDate(0, 0, n))
+		}
+		b, err := (&Service{Ledger: log, Catalog: catalog.New(c)}).boundAt(t.Context(), "north", ledger.Head{Seq: uint64(len(days))}, now.Add(-2*day))
+		require.NoError(t, err)
+		return b.last.Seq
+	}
+	require.EqualValues(t, 3, expired(-9, 100, -5, -1))
+	require.EqualValues(t, 5, expired(100, -9, 100, 100, -5, 100, 0))
+	require.EqualValues(t, 1, expired(-9, 100), "nothing shows its age")
+	require.EqualValues(t, 1, expired(-9, 100, -1, -5))
+	require.EqualValues(t, 1, expired(-9, -1, -40), "clocks may have been behind for the last")
 }
