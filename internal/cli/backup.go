@@ -45,6 +45,9 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 			if taken.Unconfirmed > 0 {
 				fmt.Fprintln(w, unconfirmedAdvice(taken.Unconfirmed))
 			}
+			if taken.Unpurged {
+				fmt.Fprintln(w, "It may still hold data of a recent erasure or expiry. Run this again once the replicas have purged that.")
+			}
 			if taken.Earlier != "" {
 				fmt.Fprintf(w, "%s holds the backup of an earlier release, which no erasure reaches. Delete it once you will not go back.\n", taken.Earlier)
 			}

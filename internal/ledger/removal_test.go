@@ -112,6 +112,24 @@ func TestAnErasureReachesAnIdleLedgerAReplicaThatWasDownAndTheNextBackup(t *test
 	})
 }
 
+func TestABackupThatFollowsAnErasureAtOnceLacksTheSubjectOrSaysSo(t *testing.T) {
+	t.Parallel()
+	cluster := startPacking(t, 3, nil)
+	c, tape := cluster.Client(), vfs.NewMem()
+	take := func() (said, holds bool) {
+		taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+		require.NoError(t, err)
+		return taken.Unpurged, len(packtest.Stored{}.AddFolder(t, tape, "/").Holding([]byte(forgotten))) > 0
+	}
+	save(t, c, proposal(c, "north", forgotten))
+	remove(t, c, forgotten)
+	said, holds := take()
+	require.True(t, said || !holds)
+	awaitPurge(t, cluster)
+	said, holds = take()
+	require.False(t, said || holds)
+}
+
 func TestAScrubPurgesAnOlderCopyThatIsPutBackInTheArchive(t *testing.T) {
 	t.Parallel()
 	archive := new(packtest.Archive)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
@@ -22,7 +23,10 @@ import (
 const (
 	callTimeout   = 15 * time.Second
 	leaderTimeout = 3 * time.Second
-	lagPause      = 20 * time.Millisecond
+	// purgeTimeout is longer than the purge of a lone erasure takes.
+	purgeTimeout = 15 * time.Second
+	purgePause   = 200 * time.Millisecond
+	lagPause     = 20 * time.Millisecond
 	// checkpointBytes is how much is copied between manifests, and so lost by an interruption.
 	checkpointBytes = 64 << 20
 )
@@ -38,6 +42,8 @@ type Taken struct {
 	AddedBytes uint64 `json:"added_bytes"`
 	// Unconfirmed counts its verdicts that are not known to be committed.
 	Unconfirmed int `json:"unconfirmed,omitzero"`
+	// Unpurged says that it may hold data which has been erased or has expired, until it is next brought up to date.
+	Unpurged bool `json:"unpurged,omitzero"`
 	// Earlier is the folder inside it that holds the backup of an earlier release, if any does.
 	Earlier string `json:"earlier,omitzero"`
 }
@@ -47,6 +53,12 @@ type Taken struct {
 func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (Taken, error) {
 	t := taker{client: from, archive: archive, fs: fs, dir: dir, log: disklog.Open(fs, fs.PathJoin(dir, logDir), 0)}
 	goal, err := t.chooseSource(ctx)
+	// A backup is purged by the source's snapshot, which gains an erasure some seconds after the log.
+	for end := time.Now().Add(purgeTimeout); err == nil && t.Complete && t.Unpurged && time.Now().Before(end); {
+		if err = sleep.For(ctx, purgePause); err == nil {
+			goal, err = t.chooseSource(ctx)
+		}
+	}
 	if err != nil {
 		return Taken{}, err
 	}
@@ -88,7 +100,7 @@ func (t *taker) finish(ctx context.Context) error {
 		unfound = t.findArchived(ctx)
 		err = t.purge(ctx)
 	}
-	t.Entries = t.manifest.Entries
+	t.Entries, t.Unpurged = t.manifest.Entries, t.Unpurged || t.snapshot.Rev < t.front.Purged
 	return errors.Join(err, unfound, t.takeUnconfirmed(ctx))
 }
 
@@ -146,7 +158,7 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	if front.Applied == 0 {
 		return 0, errors.New("no replica that answers has any data")
 	}
-	t.front, t.From, t.packed = front, front.Name, map[string]uint64{}
+	t.front, t.From, t.sources, t.packed = front, front.Name, nil, map[string]uint64{}
 	for _, m := range members {
 		if m.Applied == 0 || front.History.Replaces(m.History) {
 			continue
@@ -156,6 +168,7 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 			t.From = m.Name
 		}
 	}
+	t.Unpurged = slices.ContainsFunc(members, func(m ledger.Member) bool { return m.Purging > 0 && (m.Name == t.From || m.Name == status.Leader) })
 	return max(goal, front.Applied), nil
 }
 
