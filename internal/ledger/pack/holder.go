@@ -83,8 +83,8 @@ func ReadHolder(ctx context.Context, a Archive) (h Holder, err error) {
 func (h Holder) Write(ctx context.Context, a Archive) error {
 	listing, cancel := context.WithTimeout(ctx, listHoldersFor)
 	defer cancel()
-	earlier, _ := a.Earlier(listing, holderName) // as many as it has found by then
-	h.Version, h.Seldom = holderVersion, len(earlier) > keptHolders
+	earlier, _ := a.Earlier(listing, holderName) // as many as it has found by then, which may be none of very many
+	h.Version, h.Seldom = holderVersion, len(earlier) > keptHolders || listing.Err() != nil
 	content, err := json.Marshal(h)
 	if err == nil {
 		err = a.Put(ctx, holderName, bytes.NewReader(content), int64(len(content)))

@@ -44,3 +44,13 @@ func TestTheHolderIsWrittenHoweverManyVersionsItHas(t *testing.T) {
 		require.Equal(t, pack.Holder{Version: 1, Founding: 1, Epoch: 2, Seldom: true}, holder)
 	})
 }
+
+func TestAListingThatFindsNothingInTimeIsNoShortOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		archive := new(packtest.Archive)
+		require.NoError(t, pack.Holder{Founding: 1}.Write(t.Context(), endless{archive}))
+		holder, err := pack.ReadHolder(t.Context(), archive)
+		require.NoError(t, err)
+		require.True(t, holder.Seldom)
+	})
+}
