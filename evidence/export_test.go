@@ -222,6 +222,22 @@ func TestAnExportOnASlowLinkAsksForSmallPages(t *testing.T) {
 	assert.EqualValues(t, 220, summary.Last)
 }
 
+func TestAnExtractOnASlowLinkAsksForSmallPages(t *testing.T) {
+	t.Parallel()
+	s := newService(t)
+	s.grow(40)
+	var reads atomic.Int64
+	s.onRead = func(limit int) {
+		assert.LessOrEqual(t, limit, 32)
+		if reads.Add(1) == 1 {
+			time.Sleep(4 * time.Second)
+		}
+	}
+	summary, err := s.verify(s.extract(evidence.Selection{After: 1}), evidence.VerifyOptions{})
+	require.NoError(t, err)
+	assert.EqualValues(t, 40, summary.Last)
+}
+
 func TestAnExportHarmsNoOtherFile(t *testing.T) {
 	s, other := newService(t), newService(t)
 	s.grow(3)

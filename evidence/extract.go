@@ -46,12 +46,17 @@ func (s *Selection) pages(ctx context.Context, service *client.Client, last uint
 			yield(lookUp(ctx, service, s.Challenges, last))
 			return
 		}
-		query := api.AuditQuery{After: s.After, Limit: api.MaxAuditLimit, Subject: s.Subject, Region: s.Region, Context: s.Context, From: s.From, To: s.To}
-		for {
+		query := api.AuditQuery{After: s.After, Subject: s.Subject, Region: s.Region, Context: s.Context, From: s.From, To: s.To}
+		for size := uint64(leastPage); ; {
+			began := time.Now()
+			query.Limit = int(size)
 			page, err := patiently(ctx, func(ctx context.Context) (*api.RecordPage, error) { return service.Records(ctx, query) })
 			if err != nil {
 				yield(nil, err)
 				return
+			}
+			if took := time.Since(began); took > slowPage || len(page.Records) == query.Limit { // A short page says little of the link.
+				size = nextPage(size, took)
 			}
 			records := slices.DeleteFunc(page.Records, func(r api.Record) bool { return r.Seq > last })
 			if query.After = page.Next; !yield(records, nil) || !page.More || page.Next >= last {

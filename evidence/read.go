@@ -33,6 +33,17 @@ const (
 	quickPage, slowPage = 4 * time.Second, 20 * time.Second
 )
 
+// nextPage returns the size of a page that follows one which took so long.
+func nextPage(size uint64, took time.Duration) uint64 {
+	switch {
+	case took < quickPage:
+		return min(size+size/4, api.MaxAuditLimit)
+	case took > slowPage:
+		return max(size/2, leastPage)
+	}
+	return size
+}
+
 var errJump = errors.New("the sequence numbers jump")
 
 // readRange reads the records whose numbers are above after, up to last. It passes each page to prepare, and passes the
@@ -67,11 +78,7 @@ func readRange[T any](ctx context.Context, service *client.Client, after, last u
 	}
 	for after < last {
 		err := inOrder(ctx, exportReaders, pages, func(p page) error {
-			if p.took < quickPage {
-				size = min(size+size/4, api.MaxAuditLimit)
-			} else if p.took > slowPage {
-				size = max(size/2, leastPage)
-			}
+			size = nextPage(size, p.took)
 			err := take(p.value, p.end)
 			if after = p.end; err == nil && p.end != p.upTo {
 				return errJump
