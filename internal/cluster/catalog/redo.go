@@ -87,6 +87,16 @@ func (r Redo[T]) Run(ctx context.Context, c *Catalog, act func(*Tx, T) error) (l
 	return left
 }
 
+// Waiting returns the values that a recovery has left, in order. An act that follows them all passes through none that was undone.
+func (r Redo[T]) Waiting(tx *Tx) (values []T) {
+	for _, found := range redos.All(tx.snapshot, string(r)+"/") {
+		var value T
+		tx.err = errors.Join(tx.err, json.Unmarshal(found.Value, &value))
+		values = append(values, value)
+	}
+	return values
+}
+
 // ToRedo describes the changes that a recovery has lost, and that have yet to be made again.
 func (s *Snapshot) ToRedo() (changes []string) {
 	for _, r := range redos.All(s, "") {

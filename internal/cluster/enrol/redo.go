@@ -194,12 +194,22 @@ func certifiesANode(s *catalog.Snapshot, authority string) bool {
 	})
 }
 
-func (r *Registry) replaceRecoveryKey(tx *catalog.Tx, replaced replacedRecoveryKey) error {
+// replaceRecoveryKey goes straight to the last of the lost keys, since one between may have been stolen.
+func (r *Registry) replaceRecoveryKey(tx *catalog.Tx, _ replacedRecoveryKey) error {
 	keys, err := r.guardedKeys(tx)
-	if err != nil || keys.Recovery.ID() != replaced.ID || reflect.DeepEqual(keys.Recovery, replaced.Successor) {
+	if err != nil {
 		return err
 	}
-	return r.ChangeKeys(tx, func(keys *keyring.Keys) error { return keys.SetRecovery(replaced.Successor) })
+	last := keys.Recovery
+	for _, replaced := range recoveryKeys.Waiting(tx) {
+		if last.ID() == replaced.ID {
+			last = replaced.Successor
+		}
+	}
+	if reflect.DeepEqual(keys.Recovery, last) {
+		return nil
+	}
+	return r.ChangeKeys(tx, func(keys *keyring.Keys) error { return keys.SetRecovery(last) })
 }
 
 func (r *Registry) replaceAuditKey(tx *catalog.Tx, replaced replacedAuditKey) error {

@@ -247,6 +247,25 @@ func TestALateListReplacesOnlyTheRecoveryKeyThatWasReplaced(t *testing.T) {
 	}
 }
 
+func TestALateListNeverSetsARecoveryKeyThatWasUndone(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		own, _ := keyring.NewRecoverySecret().Public()
+		between, _ := keyring.NewRecoverySecret().Public()
+		set := func(key *api.RecoveryKey) {
+			o.changeKeys(func(keys *keyring.Keys) error { return keys.SetRecovery(key) })
+		}
+		set(own)
+		o.store.Lose(t, func() { set(between); set(own) })()
+		saved := len(o.store.Saved)
+		require.NoError(t, o.redo())
+		for _, txn := range o.store.Saved[saved:] {
+			require.Empty(t, txn.Put, "the keyring was right already")
+		}
+		require.Equal(t, own.ID(), o.keys().Recovery.ID())
+	})
+}
+
 func TestALateListEndsOnlyANodeThatJoinedWithAWithdrawnToken(t *testing.T) {
 	for _, withdrawn := range []bool{true, false} {
 		withOffice(t, func(t *testing.T, o office) {

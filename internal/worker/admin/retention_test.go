@@ -1,0 +1,50 @@
+package admin
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+)
+
+func TestALateListNeverSetsAPeriodThatWasCorrected(t *testing.T) {
+	store := catalogtest.New()
+	c := catalog.New(store)
+	change := func(edit func(*catalog.Tx, *catalog.Tenant)) {
+		_, err := c.Sync(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
+			tenant, _ := catalog.Tenants.Read(tx, "north")
+			edit(tx, &tenant)
+			catalog.Tenants.Put(tx, "north", tenant)
+			return nil
+		}))
+	}
+	touch := func(_ *catalog.Tx, tenant *catalog.Tenant) { tenant.SubjectRate++ }
+	change(touch)
+	deliver := store.Lose(t, func() {
+		for _, days := range []uint32{3, 3000} {
+			change(func(tx *catalog.Tx, tenant *catalog.Tenant) {
+				setRetention(tx, tenant, retention{Tenant: "north", Replaces: tenant.RetentionSet, Days: days, Set: time.Unix(int64(days), 0).UTC()})
+			})
+		}
+	})
+	change(touch)
+	deliver()
+	_, err := c.Sync(t.Context())
+	require.NoError(t, err)
+	saved := len(store.Saved)
+	require.NoError(t, RedoRetention(t.Context(), c))
+	var periods []string
+	for _, txn := range store.Saved[saved:] {
+		list, err := txn.List()
+		require.NoError(t, err)
+		for _, l := range list.Lasting {
+			periods = append(periods, l.What)
+		}
+	}
+	require.Equal(t, []string{"set the retention period of north to 3000 days"}, periods)
+}
