@@ -8,7 +8,6 @@
 
 **Fix.** A purge deletes them, and waits until the replica has caught up. Keeping the purge pending until an operator deletes them was the other choice. But no command can read them, their loss has been accepted, and the erasure would miss its hour.
 
-**Cost.** Whoever wants to salvage them by hand must copy them before the force. Once the ledger has had any erasure or expiry, the next pass deletes them, even if they hold none of that data:
-the damaged snapshot was the only record of how far they had been purged.
+**Cost.** Whoever wants to salvage them by hand must copy them before the force. At first [even an old erasure deleted them](aside-deleted-for-old-erasure.md).
 
 **Test.** `TestFilesThatWereMovedAsideStayUntilAPurge`.

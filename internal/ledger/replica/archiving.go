@@ -160,7 +160,8 @@ func (e *engine) restorePack(info *pack.Info) {
 	e.packing.changing.Lock()
 	defer e.packing.changing.Unlock()
 	for name := range e.peers.all() {
-		if _, lost := e.packing.lost.Load(info.Name()); lost && !e.full() && e.source(name).CopyPack(e.ctx, info, e.store.Packs()) == nil {
+		if _, lost := e.packing.lost.Load(info.Name()); lost && !e.full() && e.store.ForgetPurged() == nil &&
+			e.source(name).CopyPack(e.ctx, info, e.store.Packs()) == nil {
 			e.packing.lost.Delete(info.Name())
 			e.purger.Replaced(info)
 			e.cfg.Log.Warn("repaired a pack", "pack", info.Name(), "from", name)

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,12 +30,46 @@ const damagedPrefix = "damaged-"
 
 func asidePrefix(history entry.History) string { return fmt.Sprintf("%s%d-", damagedPrefix, history) }
 
+// purgedFile holds a version (1), the revision of the last removal whose data has left the folder, and a checksum.
+// It is apart from the snapshot, so that it can still be read among files that were moved aside.
+const purgedFile = "purged"
+
+func encodePurged(rev uint64) []byte {
+	content := binary.BigEndian.AppendUint64([]byte{1}, rev)
+	return binary.BigEndian.AppendUint32(content, disklog.Checksum(content))
+}
+
+// purgedIn returns the revision in a folder's purgedFile, or 0 if that is missing or damaged.
+func (s *Store) purgedIn(dir string) uint64 {
+	content, err := disklog.ReadFile(s.opts.FS, s.opts.FS.PathJoin(dir, purgedFile))
+	if err == nil && len(content) == len(encodePurged(0)) {
+		if rev := binary.BigEndian.Uint64(content[1:]); bytes.Equal(content, encodePurged(rev)) {
+			return rev
+		}
+	}
+	return 0
+}
+
+// notePurged records a whole pass over a snapshot, unless files have come from a peer meanwhile.
+func (p *Purger) notePurged(passed *Snapshot) error {
+	s := p.store
+	if s.purgedIn(s.opts.Dir) == p.rev || p.done.Load() != passed || s.fetched.Load() > passed.Index {
+		return nil
+	}
+	return disklog.WriteFile(s.opts.FS, s.path(purgedFile), encodePurged(p.rev))
+}
+
+// ForgetPurged comes before packs are copied from a peer, which may not have purged them.
+func (s *Store) ForgetPurged() error {
+	return errors.Join(s.opts.FS.RemoveAll(s.path(purgedFile)), disklog.SyncDir(s.opts.FS, s.opts.Dir))
+}
+
 // MoveAside empties a data folder that is not open into a new folder within it, and returns that. If it is
 // cut short, what is left is empty or still beyond repair.
 func MoveAside(disk vfs.FS, dir string, history entry.History) (string, error) {
 	aside := disk.PathJoin(dir, fmt.Sprint(asidePrefix(history), time.Now().UnixNano(), ".aside"))
 	err := disklog.MakeDir(disk, aside)
-	for _, name := range []string{"log", PacksDir, partsDir, stateFile, SnapshotFile, "index"} {
+	for _, name := range []string{purgedFile, "log", PacksDir, partsDir, stateFile, SnapshotFile, "index"} {
 		if _, missing := disk.Stat(disk.PathJoin(dir, name)); err == nil && missing == nil {
 			err = errors.Join(disk.Rename(disk.PathJoin(dir, name), disk.PathJoin(aside, name)), disklog.SyncDir(disk, aside), disklog.SyncDir(disk, dir))
 		}
@@ -59,7 +95,7 @@ func (p *Purger) purgeAside(snap *Snapshot) error {
 	s := p.store
 	names, err := s.opts.FS.List(s.opts.Dir)
 	names = slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasPrefix(name, damagedPrefix) || !strings.HasSuffix(name, ".aside")
+		return !strings.HasPrefix(name, damagedPrefix) || !strings.HasSuffix(name, ".aside") || s.purgedIn(s.path(name)) >= p.rev
 	})
 	segments, unlisted := s.log.Aside()
 	if snap.Purged >= p.rev { // They were in the log when that was purged.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -39,6 +40,31 @@ func TestFilesThatWereMovedAsideStayUntilAPurge(t *testing.T) {
 	require.Empty(t, left())
 }
 
+func TestFilesThatWereMovedAsideOutlastTheRemovalsThatHadLeftThem(t *testing.T) {
+	t.Parallel()
+	p := newPurgedPast(t, 1, 120, 100, 101, 102, 103)
+	for _, fetched := range []bool{false, true} {
+		disk := vfs.NewMem()
+		fill := func() *Store {
+			s := mustOpenSmall(t, disk, nil)
+			p.feed(t, s, len(p.entries))
+			require.NoError(t, shrink(t.Context(), s))
+			return s
+		}
+		s := fill()
+		if fetched {
+			_, err := s.Fetch(t.Context(), SourceAt(disk, "/"))
+			require.NoError(t, err)
+		}
+		require.NoError(t, s.Close())
+		aside, err := MoveAside(disk, "/", 1)
+		require.NoError(t, err)
+		require.NoError(t, fill().Close())
+		_, err = disk.Stat(aside)
+		require.Equal(t, fetched, err != nil, "only a peer's packs may hold what was purged here")
+	}
+}
+
 func TestTheSoundLinesOfADamagedListAreKept(t *testing.T) {
 	lineOf := func(founding uint64, id string) Note {
 		return Note{Founding: founding, List: entry.List{Removals: []entry.Removal{{ID: id, Tenant: "north"}}}}
@@ -69,4 +95,47 @@ func TestAnErasureUnderALeastAgeCoversOldVerdictsThatARestoreBringsBack(t *testi
 	}
 	require.Equal(t, []bool{true, false, false}, []bool{redacts(3, 49), redacts(4, 50), redacts(101, 49)})
 	require.True(t, purge.Concerns(&pack.Info{Spans: []pack.Span{{Tenant: "north", First: 3, Last: 4}}}))
+}
+
+func TestAChangeThatARestoreLeftOutStaysOutInAnyOrderOfTheLists(t *testing.T) {
+	f, disk := newFixture(t), vfs.NewMem()
+	made := Note{Founding: 5, List: entry.List{Lasting: []entry.Lasting{{ID: "a", Writes: []entry.Write{{Key: "intruder", Value: []byte{1}}}}}}}
+	leftOut := Note{Founding: 5, List: entry.List{Lasting: []entry.Lasting{{ID: "a"}}}}
+	require.NoError(t, errors.Join(made.Write(disk, "/old"), leftOut.Write(disk, "/new"), made.Write(disk, "/both")))
+	require.NoError(t, (&NoteKeeper{FS: disk, Path: "/both", Replica: "l1"}).Add(&leftOut))
+	for _, paths := range [][]string{{"/old", "/new"}, {"/new", "/old"}, {"/both"}} {
+		all, err := ReadNote(disk, paths...)
+		require.NoError(t, err)
+		lacking, err := f.Lacks(all.List)
+		require.NoError(t, err)
+		require.Len(t, lacking.Lasting, 1)
+		require.Empty(t, lacking.Lasting[0].Writes, paths)
+	}
+}
+
+func TestAnOlderFileThatIsPutBackIsPurgedBeforeItIsArchived(t *testing.T) {
+	t.Parallel()
+	p, disk, archive := newPurgedPast(t, 1, 120, 100, 101, 102, 103), vfs.NewMem(), new(packtest.Archive)
+	s := mustOpenSmall(t, disk, archive)
+	defer s.Close()
+	p.feed(t, s, 90)
+	s.pack(t)
+	older := map[string][]byte{}
+	for _, info := range s.Snapshot().Packs {
+		content, err := disklog.ReadFile(disk, s.packs.Path(&info))
+		require.NoError(t, err)
+		older[s.packs.Path(&info)] = content
+	}
+	p.feed(t, s, len(p.entries))
+	s.pack(t)
+	require.NoError(t, s.Tidy(t.Context()))
+	purger := s.NewPurger(new(sync.Mutex), in(founding))
+	require.NoError(t, purger.Purge(t.Context()))
+	for path, content := range older {
+		require.NoError(t, disklog.WriteFile(disk, path, content))
+	}
+	for range s.Snapshot().Packs {
+		_, err := purger.Archive(t.Context())
+		require.NoError(t, err)
+	}
 }

@@ -66,14 +66,16 @@ func (s *Store) eachOfKind(kind string, visit func(entry.Entry) error) error {
 	return nil
 }
 
-// Lacks returns what a list has and the ledger does not, each once.
+// Lacks returns what a list has and the ledger does not, each once. A change that a restore has left out stays out.
 func (s *Store) Lacks(list entry.List) (entry.List, error) {
 	lacking := (&Note{List: entry.List{Removals: s.removals.Between(0, math.MaxUint64)}}).Lacks(list)
 	var keys entry.Txn
-	for i := range lacking.Lasting {
-		keys.If = append(keys.If, entry.Cond{Key: lacking.Lasting[i].Key()})
+	leftOut := map[string]bool{}
+	for _, l := range lacking.Lasting {
+		keys.If = append(keys.If, entry.Cond{Key: l.Key()})
+		leftOut[l.ID] = leftOut[l.ID] || len(l.Writes) == 0
 	}
 	made, err := s.versions(keys)
-	lacking.Lasting = slices.DeleteFunc(lacking.Lasting, func(l entry.Lasting) bool { return made[l.Key()].live })
+	lacking.Lasting = slices.DeleteFunc(lacking.Lasting, func(l entry.Lasting) bool { return made[l.Key()].live || leftOut[l.ID] && len(l.Writes) > 0 })
 	return lacking, err
 }

@@ -197,8 +197,12 @@ func (known knownKeys) add(list entry.List) (added entry.List) {
 		}
 	}
 	for _, l := range list.Lasting {
-		if !known[l.ID] {
-			known[l.ID], added.Lasting = true, append(added.Lasting, l)
+		key := l.ID
+		if len(l.Writes) == 0 { // A restore may have left the change out, and the lists must say so too.
+			key += " left out"
+		}
+		if !known[key] {
+			known[key], added.Lasting = true, append(added.Lasting, l)
 		}
 	}
 	return added

@@ -107,6 +107,9 @@ func (p *Purger) Purge(ctx context.Context) error {
 	if err == nil && (snap.Purged < p.rev || slices.ContainsFunc(snap.Packs, p.expired)) {
 		err = p.locked(func() error { return p.record(snap) })
 	}
+	if err == nil {
+		err = p.locked(func() error { return p.notePurged(snap) })
+	}
 	if err != nil {
 		p.done.Store(nil)
 		return err
@@ -310,6 +313,7 @@ func (p *Purger) upload(ctx context.Context, info *pack.Info) error {
 	if err := p.claim(ctx); err != nil {
 		return err
 	}
+	p.clean.Delete(info.Sum) // An operator may have put back an older file.
 	if err := p.purgePack(ctx, info, 0); err != nil {
 		return err
 	}

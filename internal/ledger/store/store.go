@@ -84,7 +84,9 @@ type Store struct {
 	compacting atomic.Pointer[time.Time]
 	// indexDamaged makes Close discard the index.
 	indexDamaged atomic.Bool
-	// copiedBefore is the first entry that the log lacked when it was opened, if the folder is a copy, and otherwise 0.
+	// fetched is the index of the last peer's snapshot for which packs were copied here.
+	fetched atomic.Uint64
+	// copiedBefore is the first entry that the log lacked when it was opened, unless the folder is an original, and then 0.
 	copiedBefore atomic.Uint64
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,7 +113,8 @@ func (s *Store) Fetch(ctx context.Context, from Source) (*Snapshot, error) {
 	if snap.Archived > 0 && s.opts.Archive == nil {
 		return nil, errNoArchive
 	}
-	if err := snap.CopyRows(s.opts.FS, s.opts.Dir); err != nil {
+	s.fetched.Store(snap.Index)
+	if err := cmp.Or(s.ForgetPurged(), snap.CopyRows(s.opts.FS, s.opts.Dir)); err != nil {
 		return nil, err
 	}
 	return snap, errors.Join(from.CopyPacks(ctx, snap, s.packs), s.inherit(snap))
