@@ -10,6 +10,8 @@
 
 An image of a disk keeps its inodes. Take two runs: in one the operator moves the images to new machines for good, in the other they are a clone and the old machines start tomorrow. Until tomorrow every node reads the same bytes, so any rule acts alike in both. It could only ask an operator after every restart of all replicas, and then no erasure would be purged after a power cut. Host names and machine ids were rejected: containers change them at each start, and images keep them.
 
+Nor can a clone from folders of 0.4.0 be told from an upgrade while the archive has no holder, since that release noted nothing about its place.
+
 **Cost.** After all replicas are stopped and their folders copied elsewhere, the operator runs `take-archive`, as `status` says.
 
-**Test.** `TestACopyOfAFolderThatHasNotRunSinceDoesNotTakeTheArchiveOver`.
+**Test.** `TestACopyOfAFolderThatHasNotRunSinceDoesNotTakeTheArchiveOver`. For images, `lab/known/clone-of-stopped-ledger.sh` is expected to fail.

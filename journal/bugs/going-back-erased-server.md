@@ -9,4 +9,4 @@
 **Why it stays.** Only 0.4.0's code runs then, and that erases enrolments only when it is given the server's name. The lists are kept for ever, so they must not have it.
 The entry could be listed under a name that 0.4.0 clears, but `status` would then be silent about enrolments that are back. The upgrade guide says to repeat the erasure.
 
-**Test.** None, since it needs the program of 0.4.0.
+**Test.** `lab/known/going-back-erased-server.sh` is expected to fail.

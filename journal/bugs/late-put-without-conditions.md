@@ -10,4 +10,4 @@
 
 **Cost.** A few reads for each such look. The memory does not outlast a restart, after which only the scrub finds it.
 
-**Test.** `TestAPutThatLandsAfterAPurgeIsPurgedAgain`, `TestAPutOfAPackSaysThatItWasRepeated`.
+**Test.** `TestAPutThatLandsAfterAPurgeIsPurgedAgain`, `TestAPutOfAPackSaysThatItWasRepeated`. `lab/known/late-put-without-conditions.sh` shows the seconds between, and is expected to fail.
