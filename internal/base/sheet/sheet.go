@@ -106,11 +106,11 @@ func (r Row) Has(column string) bool {
 	return ok
 }
 
-var plainNumber = strings.NewReplacer(",", ".", "−", "-", "°", "")
+var plainNumber = strings.NewReplacer(",", ".", "−", "-")
 
 // Small reads a number that never has thousands, so that a comma in it is a decimal comma.
 func (r Row) Small(column string) (n float64, ok bool) {
-	n, err := strconv.ParseFloat(plainNumber.Replace(r.Cell(column)), 64)
+	n, err := strconv.ParseFloat(plainNumber.Replace(strings.TrimSuffix(r.Cell(column), "°")), 64)
 	return n, err == nil
 }
 

@@ -40,6 +40,7 @@ func TestABrokenSheetIsRefusedWithTheLineAndTheCause(t *testing.T) {
 		header:                               "no servers",
 		header + "a,DE,N\xfcrnberg,49,11":    "line 3 is not UTF-8",
 		header + "a,DE,x,49,45,11,07,300":    "line 3: it has 8 cells and the header has 6",
+		header + "a,DE,x,49,1°30":            "line 3: the lon",
 		header + "a,DE,x,49°27'N,11":         "line 3: the lat",
 		header + "a,DE,x,49,11,3.600":        "line 3: the interval",
 		header + "a,DE,,49,11":               "line 3: the site is empty",
