@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+
+	"regioncheck/internal/base/filelock"
 )
 
 // An exportFile is an export that one run has open, and locked against others.
@@ -25,7 +27,7 @@ func openExport(path string) (*exportFile, error) {
 		return nil, err
 	}
 	f := &exportFile{file, file}
-	if err = lock(file); err != nil {
+	if err = filelock.Try(file); err != nil {
 		err = fmt.Errorf("cannot lock it, so another export may be writing it: %w", err)
 	} else if err = f.join(); errors.Is(err, fs.ErrNotExist) {
 		return f, nil

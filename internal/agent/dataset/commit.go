@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"regioncheck/internal/base/filelock"
 	"regioncheck/internal/pki/keyfile"
 	"regioncheck/internal/protocol/dataproof"
 )
@@ -44,6 +45,11 @@ type Progress func(done, all int64)
 // Commit reads the sources, and writes an index of them under a new key. On the server they have the other paths.
 // What a run that was cut short has left beside the index is resumed, if the sources have not changed.
 func Commit(ctx context.Context, index string, sources, serverPaths []string, progress Progress) (s Summary, err error) {
+	release, err := filelock.Hold(index + ".lock")
+	if err != nil {
+		return s, fmt.Errorf("%s: cannot lock it, so another commit may be writing it: %w", index, err)
+	}
+	defer release()
 	if _, err := os.Lstat(index); err == nil {
 		return s, fmt.Errorf("%s: %w, and a server may still need it: give the new index another name", index, fs.ErrExist)
 	}

@@ -185,6 +185,24 @@ func TestACommitResumesUnlessItsFilesHaveChanged(t *testing.T) {
 	assert.NoFileExists(t, index)
 }
 
+func TestACommitKeepsOthersFromItsIndex(t *testing.T) {
+	paths, _ := write(t, groupBytes)
+	others, _ := write(t, 2*groupBytes)
+	index := filepath.Join(t.TempDir(), "a.index")
+	summary, err := Commit(t.Context(), index, paths, paths, func(_, _ int64) {
+		_, err := Commit(t.Context(), index, others, others, quiet)
+		assert.ErrorContains(t, err, "another commit")
+	})
+	require.NoError(t, err)
+	x, err := OpenIndex(index)
+	require.NoError(t, err)
+	assert.Equal(t, summary.Commitment, x.Commitment.String())
+	require.NoError(t, x.Close())
+	left, err := os.ReadDir(filepath.Dir(index))
+	require.NoError(t, err)
+	assert.Len(t, left, 1)
+}
+
 func TestDataThatAHostCouldGuessIsRefused(t *testing.T) {
 	const size = 100 * sectorSize
 	for name, guess := range map[string]func(sector, first []byte, n int){
