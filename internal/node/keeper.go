@@ -164,7 +164,7 @@ func (k *keeper) checkIn(ctx context.Context, at registrar) error {
 
 func (k *keeper) act(ctx context.Context, at registrar, news enrol.News) (err error) {
 	news.Date = cmp.Or(news.Date, time.Now()) // A coordinator of 0.4.0 does not say.
-	k.id.KnowDate(news.Date)
+	k.id.HearDate(news.Date)
 	if err := k.learn(ctx, news.Cluster); err != nil {
 		return err
 	}

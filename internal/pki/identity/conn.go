@@ -28,8 +28,9 @@ type Peer struct {
 	Fingerprint string
 
 	authority *x509.Certificate // that vouched for it
-	// expired is when its certificate ended, if that was past by the wall clock when it was shown.
-	expired time.Time
+	// ends is when its certificate expires, and shown when it showed that. They are set until a date that the node has
+	// heard proves that it came in time.
+	ends, shown time.Time
 }
 
 func peerFrom(cert *x509.Certificate) (Peer, error) {
@@ -155,9 +156,9 @@ func (id *Identity) CheckingPeers(next http.Handler) http.Handler {
 	})
 }
 
-// stillAdmits judges again a peer that only an old date let in. If its certificate was revoked, no list says so any more.
+// stillAdmits judges again a peer that only an old date or a slow clock let in. If its certificate was revoked, no list says so any more.
 func (id *Identity) stillAdmits(peer Peer) bool {
-	if !peer.expired.IsZero() && id.now().After(peer.expired) {
+	if !peer.ends.IsZero() && id.now().Add(-time.Since(peer.shown)).After(peer.ends) {
 		return false
 	}
 	return !id.isRevoked(peer.Fingerprint) && slices.ContainsFunc(id.Trusted(), peer.authority.Equal)
@@ -185,9 +186,7 @@ func (id *Identity) mutualTLS(allow []Role, admitted func(Peer)) *tls.Config {
 			case id.isRevoked(peer.Fingerprint):
 				return fmt.Errorf("the certificate of %s %s is revoked", peer.Role, peer.Name)
 			}
-			if end := state.VerifiedChains[0][0].NotAfter; time.Now().After(end) {
-				peer.expired = end
-			}
+			peer.ends, peer.shown = state.VerifiedChains[0][0].NotAfter, time.Now()
 			admitted(peer)
 			return nil
 		},
@@ -208,11 +207,14 @@ var processStart = time.Now()
 
 func (c *watchedConn) watch(peer Peer) {
 	time.AfterFunc(recheckEvery-time.Since(processStart)%recheckEvery, func() {
-		switch {
+		switch dated := c.id.date.Load().fresh(); {
 		case c.closed.Load():
 		case !c.id.stillAdmits(peer):
 			_ = c.Close()
 		default:
+			if dated {
+				peer.ends = time.Time{}
+			}
 			c.watch(peer)
 		}
 	})

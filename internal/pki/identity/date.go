@@ -2,8 +2,20 @@ package identity
 
 import "time"
 
+// heardFor is how long the date of a check-in overrules a wall clock that is behind it. It must lapse: a date that is far
+// ahead makes the node refuse the coordinators that could correct it.
+const heardFor = time.Minute
+
 // A knownDate is a date, and the moment at which the node was told it.
-type knownDate struct{ date, toldAt time.Time }
+type knownDate struct {
+	date, toldAt time.Time
+	heard        bool // from a coordinator, and not read from a disk
+}
+
+// current adds the time since, by the monotonic clock.
+func (k *knownDate) current() time.Time { return k.date.Add(time.Since(k.toldAt)) }
+
+func (k *knownDate) fresh() bool { return k != nil && k.heard && time.Since(k.toldAt) < heardFor }
 
 // Issued returns when the node's certificate was issued.
 func (id *Identity) Issued() time.Time { return id.Certificate().NotAfter.Add(-CertificateLife) }
@@ -11,11 +23,27 @@ func (id *Identity) Issued() time.Time { return id.Certificate().NotAfter.Add(-C
 // KnowDate gives the cluster's date when the node last heard which certificates are revoked. From then on, the wall clock
 // alone cannot make a peer's certificate expire. That admits no certificate that the node would have refused then: a
 // revocation is passed on until its certificate has expired.
-func (id *Identity) KnowDate(date time.Time) { id.date.Store(&knownDate{date, time.Now()}) }
+func (id *Identity) KnowDate(date time.Time) { id.date.Store(&knownDate{date: date, toldAt: time.Now()}) }
 
-// now is the time by which peers' certificates are judged. One replica that refused its peers, because its clock is wrong,
-// would keep a restarted ledger down.
+// HearDate is KnowDate for a date that a coordinator has just given. For a while, a wall clock that is behind then admits no
+// certificate that has expired, whose revocation may no longer be passed on.
+func (id *Identity) HearDate(date time.Time) {
+	id.date.Store(&knownDate{date: date, toldAt: time.Now(), heard: true})
+}
+
+// now is the time by which peers' certificates are judged.
 func (id *Identity) now() time.Time {
+	known := id.date.Load()
+	own := id.ownTime(known)
+	if known.fresh() && known.current().After(own) {
+		return known.current()
+	}
+	return own
+}
+
+// ownTime is the wall clock, within what the node knows. One replica that refused its peers, because its clock is wrong,
+// would keep a restarted ledger down.
+func (id *Identity) ownTime(known *knownDate) time.Time {
 	now, issued := time.Now(), id.Issued()
 	if !now.After(id.Certificate().NotBefore.Add(Backdate)) { // as after a flat battery
 		return issued
@@ -24,11 +52,10 @@ func (id *Identity) now() time.Time {
 	if earliest := issued.Add(-CertificateLife / 2); now.Before(earliest) {
 		return earliest
 	}
-	known := id.date.Load()
 	if known == nil {
 		return now
 	}
-	latest := known.date.Add(time.Since(known.toldAt)) // That is on the monotonic clock.
+	latest := known.current()
 	if latest.Before(issued) {
 		latest = issued
 	}

@@ -107,3 +107,28 @@ func acceptItself(t *testing.T, id *Identity) *watchedConn {
 	require.NoError(t, <-dialed)
 	return conn
 }
+
+func TestANodeWhoseClockIsBehindJudgesExpiryByTheDateThatItHears(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id := newReplica(t)
+		time.Sleep(time.Hour)
+		early := acceptItself(t, id)
+		id.HearDate(time.Now().Add(2 * CertificateLife))
+		time.Sleep(3 * recheckEvery)
+		require.True(t, early.closed.Load())
+		require.ErrorContains(t, meetItself(id), "expired")
+	})
+}
+
+func TestAWrongDateThatANodeHearsCutsNoConnectionAndLapses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id := newReplica(t)
+		conn := acceptItself(t, id)
+		id.HearDate(time.Now())
+		time.Sleep(3 * recheckEvery)
+		id.HearDate(time.Now().Add(2 * CertificateLife))
+		time.Sleep(heardFor)
+		require.False(t, conn.closed.Load())
+		require.NoError(t, meetItself(id))
+	})
+}
