@@ -71,3 +71,9 @@ func TestAnAccentMatchesHoweverItIsWritten(t *testing.T) {
 		assert.Equal(t, mustParse(t, both).Hash(), r.Hash())
 	}
 }
+
+func TestAPartThatBridgesAnothersBayIsLand(t *testing.T) {
+	const bay, bridge = `[[0,0],[9,0],[9,9],[6,9],[6,3],[3,3],[3,9],[0,9],[0,0]]`, `[[1,5],[8,5],[8,7],[1,7],[1,5]]`
+	together := mustParse(t, `{"type":"MultiPolygon","coordinates":[[`+bay+`],[`+bridge+`]]}`)
+	assert.Equal(t, mustParse(t, polygonOf(bay)+polygonOf(bridge)), together)
+}

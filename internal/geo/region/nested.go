@@ -11,21 +11,37 @@ func (o *overlay) checkNesting(parts []polygon, outlines [][]ring) error {
 	if len(parts) < 2 {
 		return nil
 	}
-	inside := newWinding(slices.Concat(outlines...))
-	for i, rings := range outlines {
-		for _, r := range rings {
-			if o.isNested(inside, r) {
-				return fmt.Errorf("%s lies within another polygon of its geometry, at %v, so it may be meant as a hole: make it one, or remove it", parts[i].name, r[0])
-			} else if o.work > maxWork {
-				return errTangled
-			}
+	rings := slices.Concat(outlines...)
+	first := o.firstNested(rings)
+	if first >= 0 {
+		// An edge may leave the other parts between its ends, as over a bay. Cutting the edges shows that, but takes longer.
+		cut, _, err := o.node(slices.Clone(rings), betweenPolygons)
+		if err != nil {
+			return err
 		}
+		first = o.firstNested(cut)
 	}
-	return nil
+	if o.work > maxWork {
+		return errTangled
+	}
+	if first < 0 {
+		return nil
+	}
+	part := 0
+	for before := len(outlines[0]); before <= first; before += len(outlines[part]) {
+		part++
+	}
+	return fmt.Errorf("%s lies within another polygon of its geometry, at %v, so it may be meant as a hole: make it one, or remove it", parts[part].name, rings[first][0])
 }
 
-// isNested reports whether other rings cover the inside of each of an outer ring's edges, and the outside of some. A ring that
-// is only repeated is not nested.
+// firstNested returns the index of a ring that isNested, or -1.
+func (o *overlay) firstNested(rings []ring) int {
+	inside := newWinding(rings)
+	return slices.IndexFunc(rings, func(r ring) bool { return o.isNested(inside, r) })
+}
+
+// isNested reports whether other rings cover the inside of each of an outer ring's edges, and the outside of some, where
+// those begin. A ring that is only repeated is not nested.
 func (o *overlay) isNested(inside *winding, r ring) (nested bool) {
 	if r.area() < 0 {
 		return false
