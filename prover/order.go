@@ -25,8 +25,8 @@ const (
 // experience is what earlier challenges have shown of this machine's network.
 type experience struct {
 	mu sync.Mutex
-	// trusted is set when pings show that the usual route is the best, until a challenge gets too few measured reports.
-	trusted bool
+	// trusted is the route that pings showed to be the best, until a challenge gets too few measured reports.
+	trusted udpRoute
 	// cutShort is set when exchanges over UDP begin but do not finish, as with some firewalls. Pings cannot show that.
 	cutShort   bool
 	avoidUntil time.Time
@@ -34,7 +34,28 @@ type experience struct {
 
 var network experience
 
-func (e *experience) trust(trusted bool) {
+// A udpRoute names an IP version in a way that holds for other challenges too.
+type udpRoute int
+
+const (
+	noRoute    udpRoute = iota
+	usualRoute          // whichever comes first
+	overIPv4
+	overIPv6
+)
+
+// routeOf names one of the versions that resolveAll returns.
+func routeOf(versions [][]netip.AddrPort, i int) udpRoute {
+	switch {
+	case i == 0:
+		return usualRoute
+	case slices.ContainsFunc(versions[i], func(addr netip.AddrPort) bool { return addr.Addr().Is6() }):
+		return overIPv6
+	}
+	return overIPv4
+}
+
+func (e *experience) trust(trusted udpRoute) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.trusted = trusted
@@ -47,7 +68,7 @@ func (e *experience) noteCutShort() {
 }
 
 // recall is for a challenge that is about to start.
-func (e *experience) recall(now time.Time) (trusted, avoidUDP bool) {
+func (e *experience) recall(now time.Time) (trusted udpRoute, avoidUDP bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.cutShort {
@@ -79,7 +100,11 @@ func (p Prover) order(challenge *api.Challenge, signer *keySigner, versions [][]
 	if avoidUDP && canLeaveUDP {
 		return webSockets, udp
 	}
-	if trusted || len(udp) == 0 || len(udp) == 1 && !canLeaveUDP {
+	if len(udp) == 2 && trusted == routeOf(versions, 1) && countResolved(versions[1]) >= api.MinVerifiers {
+		usual[0], usual[1] = usual[1], usual[0]
+		return usual, nil
+	}
+	if trusted == usualRoute || len(udp) == 0 || len(udp) == 1 && !canLeaveUDP {
 		return usual, nil
 	}
 	pinged := func(ctx context.Context, claim func() bool) ([][]byte, error) {
@@ -88,7 +113,9 @@ func (p Prover) order(challenge *api.Challenge, signer *keySigner, versions [][]
 		if answers[best] == 0 || !claim() {
 			return nil, nil
 		}
-		network.trust(best == 0 && (len(udp) == 1 || answers[0] >= api.MinVerifiers))
+		if len(udp) == 1 || answers[best] >= api.MinVerifiers {
+			network.trust(routeOf(versions, best))
+		}
 		return udp[best](ctx, claim)
 	}
 	if canLeaveUDP {

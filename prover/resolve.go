@@ -38,10 +38,9 @@ func (p Prover) resolveAll(ctx context.Context, targets []api.Target) ([][]netip
 			}
 		}
 	}
-	count := func(addrs []netip.AddrPort) int { return len(slices.DeleteFunc(slices.Clone(addrs), unresolved)) }
 	versions := [][]netip.AddrPort{preferred, other}
-	slices.SortStableFunc(versions, func(a, b []netip.AddrPort) int { return count(b) - count(a) })
-	return slices.DeleteFunc(versions, func(addrs []netip.AddrPort) bool { return count(addrs) == 0 }), nil
+	slices.SortStableFunc(versions, func(a, b []netip.AddrPort) int { return countResolved(b) - countResolved(a) })
+	return slices.DeleteFunc(versions, func(addrs []netip.AddrPort) bool { return countResolved(addrs) == 0 }), nil
 }
 
 // resolve reads HOST:PORT, and returns its addresses in the system's order of preference (RFC 6724).
@@ -90,3 +89,7 @@ func (p Prover) lookUp(ctx context.Context, host string, port uint16) ([]netip.A
 }
 
 func unresolved(addr netip.AddrPort) bool { return !addr.IsValid() }
+
+func countResolved(addrs []netip.AddrPort) int {
+	return len(slices.DeleteFunc(slices.Clone(addrs), unresolved))
+}

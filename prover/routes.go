@@ -89,7 +89,7 @@ func (p Prover) measure(ctx context.Context, challenge *api.Challenge, signer *k
 	first, last := p.order(challenge, signer, versions)
 	reports, reached, errs := race(ctx, first, last, headStartFor(challenge))
 	if countMeasured(reports) < api.MinVerifiers && len(challenge.Verifiers) >= api.MinVerifiers && !errors.Is(ctx.Err(), context.Canceled) {
-		network.trust(false)
+		network.trust(noRoute)
 	}
 	if reached {
 		return reports, errs[0]

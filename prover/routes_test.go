@@ -192,20 +192,34 @@ func TestRepliesThatComeToBeDroppedCostOneChallenge(t *testing.T) {
 	f.expect(t, 0, 5)
 }
 
-func TestAnIPVersionThatReachesTooFewGivesWayToTheOther(t *testing.T) {
+// fleetOnBothVersions has no WebSockets, and only some of its verifiers answer on the IP version that the system prefers.
+func fleetOnBothVersions(t *testing.T, onFirst int) *fleet {
+	t.Helper()
 	if probe, err := net.ListenPacket("udp6", "[::1]:0"); err != nil || probe.Close() != nil {
 		t.Skip("this machine has no IPv6")
 	}
 	order, err := bothVersions.LookupNetIP(t.Context(), "ip", "verifier.test")
 	require.NoError(t, err)
 	f := newFleet(t, loopback, func(verifier int, from netip.Addr, _ wire.Packet) (bool, bool) {
-		return verifier < 3 || from != order[0].Unmap(), true
+		return verifier < onFirst || from != order[0].Unmap(), true
 	})
 	for i := range f.challenge.Verifiers {
 		v := &f.challenge.Verifiers[i]
 		v.UDP, v.WebSocket = strings.Replace(v.UDP, "127.0.0.1", "verifier.test", 1), ""
 	}
-	f.expect(t, 5, 5)
+	return f
+}
+
+func TestAnIPVersionThatReachesTooFewGivesWayToTheOther(t *testing.T) {
+	fleetOnBothVersions(t, 3).expect(t, 5, 5)
+}
+
+func TestTheIPVersionThatReachedMoreIsTakenWithoutPingingAgain(t *testing.T) {
+	f := fleetOnBothVersions(t, 4)
+	f.expect(t, 5)
+	pings := f.pings.Load()
+	f.expect(t, 5, 5, 5)
+	assert.Less(t, f.pings.Load(), pings+9, "it still compares the versions")
 }
 
 func TestALostReplyForAWebSocketsNameIsNotWaitedFor(t *testing.T) {
