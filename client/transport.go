@@ -73,7 +73,11 @@ func (t *transport) dial(ctx context.Context, network, address string) (net.Conn
 			cancel()
 		}
 	})()
-	return new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return smallHellos{conn}, nil
 }
 
 // reread needs mu.

@@ -1,12 +1,16 @@
-# Go programs reach no coordinator where a large TLS hello is dropped
+# Go programs reached no coordinator where a large TLS hello is dropped
 
-**Found by** an independent tester (a model) of bad networks. **Open.**
+**Found by** an independent tester (a model) of bad networks.
 
-**How it shows.** Behind a middlebox that drops a hello of over 1,200 bytes, every call times out. `GODEBUG=tlsmlkem=0` gets it through.
+**How it showed.** Behind a middlebox that drops a hello of over 1,200 bytes, every call timed out. `GODEBUG=tlsmlkem=0` got it through.
 
 **Cause.** Go's hello has a post-quantum key share, and coordinators take it, unlike [verifiers](big-hello.md).
 
-**Why it is open.** Two cures were weighed, and neither was built. With a fallback to a small hello, whoever can drop a packet could take that protection from any client's
-API key and subjects. A hello that offers the share only when asked would be small, but Go's TLS cannot send one.
+**Fix.** The client sends its hello in pieces of 1,000 bytes, and keeps the share. On a cluster behind a filter of packets over 1,200 bytes, a call now gets through.
 
-**Test.** `lab/known/big-hello-to-coordinators.sh` is expected to fail.
+**What is left.** A middlebox that puts the pieces together and then refuses the hello still needs `GODEBUG=tlsmlkem=0`. A fallback to a small hello would pass it, but the
+client cannot tell it from an attacker who wants to take that protection from an API key and its subjects. Go's TLS cannot offer the share only when asked.
+
+**Cost.** One more write for each connection.
+
+**Test.** `TestAPostQuantumHelloLeavesInSmallPieces`.

@@ -8,6 +8,6 @@
 
 **Fix.** The prover offers only the two curves that verifiers take.
 
-**Cost.** None. Calls to coordinators keep the post-quantum share, so behind such a middlebox [they still fail](big-hello-to-coordinators.md).
+**Cost.** None. Calls to coordinators keep the post-quantum share, and [send it in pieces](big-hello-to-coordinators.md).
 
 **Test.** Every test of `prover/routes_test.go` that opens a WebSocket checks the hello.
