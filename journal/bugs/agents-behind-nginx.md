@@ -8,6 +8,6 @@
 
 **Fix.** An agent's two requests are handled as the calls of checks are. Other requests also go on after a 503, if they are reads, or changes of under 10 KB with an `Idempotency-Key`.
 
-**Cost.** Operators must copy the new file. A POST with no such key, or a larger one, still gets the 503 of the coordinator that it reaches.
+**Cost.** Operators must copy the new file. Other changes have [a fix of their own](nginx-post-not-repeated.md).
 
 **Test.** `.ci/nginx`, with a balancer one of whose servers answers 503.

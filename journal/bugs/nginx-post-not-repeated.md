@@ -1,10 +1,15 @@
-# Behind nginx, some changes get the 503 of a coordinator that is not ready
+# Behind nginx, some changes got the 503 of a coordinator that was not ready
 
-**Found by** an independent tester (a model) of the clients. **Open**, for what [the fix](agents-behind-nginx.md) left.
+**Found by** an independent tester (a model) of the clients, in what [an earlier fix](agents-behind-nginx.md) left.
 
-**How it shows.** A change with no `Idempotency-Key`, or of over 10 KB, gets retry-later although another coordinator is ready.
+**How it showed.** A change with no `Idempotency-Key`, or of over 10 KB, got retry-later although another coordinator was ready.
 
 **Cause.** nginx cannot tell that 503 from one whose change may have been made, so it may repeat only a change that has a key. To repeat a large one it would have to keep
-the body, on its disk or in its memory, before any API key has been checked.
+the body before any API key has been checked.
 
-**Test.** `lab/known/nginx-post-not-repeated.sh` is expected to fail.
+**Fix.** Before such a change nginx calls `/v1/ready` on each coordinator in turn, and then sends the change once, unbuffered, to the first that is ready. If none is, any gets it.
+On a cluster, uploads of 3 MB and changes with no key all succeeded with one coordinator cut from the ledger, and with one frozen.
+
+**Cost.** One more connection for each such change. Operators must copy the new file, which needs nginx's `auth_request` module.
+
+**Test.** `.ci/nginx`, with a balancer one of whose servers answers 503.
