@@ -4,16 +4,18 @@
 
 **How it showed.** 450 rotations of the sealing key left 467 MiB in each credentials folder.
 
-**Cause.** Each change lists the whole keyring, which kept every key for ever.
+**Cause.** Each step of a rotation listed the whole keyring, which keeps every retired key.
 
-**Fix.** In part. Old revoked sealing keys are pruned, so rotating and revoking costs the same each time. Retired keys must stay, so rotating without revoking still grows as before.
+**Fix.** Putting a sealing or signing key to use lists that key alone, with the id of the one that it retires. Staging one lists nothing. After a recovery the coordinators
+make each rotation again if the retired key is still the one in use, and `recover` does so offline. Every other change lists the whole keyring as before, so the
+readers of a listed key are always those of the keyring before it. Old revoked sealing keys are pruned.
 
-**Cures that we weighed, and did not build.** Each changes what a restore and `recover` need to open the keyring, and a mistake there locks the operator out.
+On a cluster, three rounds of five rotations added 20,778 bytes each. `restore` and `recover` of a backup from before them all kept every key.
 
-- One entry for each retired key. Each must be encrypted again whenever a reader leaves, and a late list could then leave entries that no coordinator opens.
-- Listing only the keys that changed. `recover` would have to merge those offline, and a restore would run on the backup's keys until a coordinator had.
-- Dropping old retired sealing keys. Their challenges would stop fetching verdicts, though nobody revoked them, and signing keys must stay anyway.
+**Cures that we did not build.** One entry for each retired key would hide those keys from a coordinator of 0.5.0. Dropping old retired sealing keys would end challenges that nobody revoked.
 
-**Cost.** `keys list` shows only the last eight or so revoked sealing keys.
+**Cost.** The lists have a new kind of change, `keyrotation`. A coordinator of 0.5.0 leaves it undone, and `status` says so. After a restore, coordinators use the backup's keys
+until they have made the rotations again. A key that was only staged is lost. A revocation, or a change of the authority or the coordinators, still lists every key.
+`keys list` shows only the last eight or so revoked sealing keys.
 
-**Test.** `TestRevokedSealingKeysDoNotPileUp`. `lab/known/lists-grow-with-rotations.sh` shows what is left.
+**Tests.** `TestEachRotationAddsAsMuchToTheLists`, `TestARecoveryKeepsEveryRotation`, `TestALateListUndoesNoRotationSinceTheRecovery` and `TestRevokedSealingKeysDoNotPileUp`.

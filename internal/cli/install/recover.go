@@ -116,11 +116,18 @@ func (r *Recovery) nodes(s *catalog.Snapshot) (specs []api.NodeSpec) {
 
 // rebuild gives the catalog new nodes and keys, writes their files, and returns the nodes.
 func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recovery) ([]api.NodeSpec, error) {
+	registry := &enrol.Registry{Catalog: c, Decrypt: r.Open}
+	if _, err := c.Sync(ctx); err != nil {
+		return nil, err
+	}
+	if err := registry.RedoRotations(ctx); err != nil { // The new coordinators cannot read them.
+		return nil, err
+	}
 	before, err := c.Sync(ctx)
 	if err != nil {
 		return nil, err
 	}
-	keys, err := (&enrol.Registry{Decrypt: r.Open}).Keys(before)
+	keys, err := registry.Keys(before)
 	if err != nil {
 		return nil, err
 	}

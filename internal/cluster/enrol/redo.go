@@ -89,6 +89,7 @@ func listRevocations(tx *catalog.Tx, before, after *keyring.Keys, encrypted *key
 // Redo makes again the revocations that a recovery has lost.
 func (r *Registry) Redo(ctx context.Context) error {
 	return errors.Join(
+		r.RedoRotations(ctx),
 		endedNodes.Run(ctx, r.Catalog, r.endNode),
 		rotatedNodes.Run(ctx, r.Catalog, r.endRetiredKeys),
 		withdrawnTokens.Run(ctx, r.Catalog, r.endBearer),

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -77,7 +76,7 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 		return err
 	}
 	keys.Prune()
-	before := keyring.Keys{List: slices.Clone(keys.List), Recovery: keys.Recovery, AuditKey: keys.AuditKey}
+	before := keys.Clone()
 	dropStrangers(tx.Snapshot(), keys)
 	if err := change(keys); err != nil {
 		return err
@@ -91,10 +90,8 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 	if err != nil {
 		return err
 	}
-	listRevocations(tx, &before, keys, changed)
-	tx.Outlast("changed the shared keys")
 	keyrings.Put(tx, keyringID, *changed)
-	return nil
+	return listKeys(tx, before, keys, changed)
 }
 
 // dropStrangers drops the readers that are no coordinator. No list would show one that a thief had written into the keyring.

@@ -110,8 +110,8 @@ func (k *Keys) Stage(kind api.KeyKind) (*Key, error) {
 // revokedKept is how many revoked sealing keys stay on show.
 const revokedKept = 8
 
-// Prune forgets old revoked sealing keys, since an unknown one is refused just the same. Each change stores and lists
-// the whole keyring, so all that it keeps is paid for again and again.
+// Prune forgets old revoked sealing keys, since an unknown one is refused just the same. Each revocation stores and
+// lists the whole keyring, so all that it keeps is paid for again and again.
 func (k *Keys) Prune() {
 	var kept []Key
 	revoked := 0
@@ -177,14 +177,10 @@ func (key *Key) Revoke() error {
 func (k *Keys) Withdraw(id string, successor *Key) (err error) {
 	if old := k.Find(id); old.State == api.KeyActive {
 		kind := old.Kind
-		if successor != nil && k.Find(successor.ID) == nil {
-			adopted := *successor
-			if adopted.State = api.KeyStaged; !adopted.JWK().EndorsedBy(k.AuditKey) {
-				adopted.Endorsement = nil
-			}
-			k.List = append(k.List, adopted)
+		var next *Key
+		if successor != nil {
+			next = k.Adopt(*successor)
 		}
-		next := k.first(func(key Key) bool { return successor != nil && key.ID == successor.ID && key.State == api.KeyStaged })
 		if next == nil {
 			if next, err = k.Stage(kind); err != nil {
 				return err
