@@ -77,3 +77,25 @@ func TestAPartThatBridgesAnothersBayIsLand(t *testing.T) {
 	together := mustParse(t, `{"type":"MultiPolygon","coordinates":[[`+bay+`],[`+bridge+`]]}`)
 	assert.Equal(t, mustParse(t, polygonOf(bay)+polygonOf(bridge)), together)
 }
+
+func TestAHoleInAnUnusualFormIsNotFilled(t *testing.T) {
+	kml := func(ring string) string {
+		return `<MultiGeometry><Polygon><outerBoundaryIs><LinearRing><coordinates>` + ring + `</coordinates></LinearRing></outerBoundaryIs></Polygon></MultiGeometry>`
+	}
+	with := func(member string) string { return `{"type":"Polygon","coordinates":[` + square + `],` + member + `}` }
+	for file, refusal := range map[string]string{
+		`<kml><Placemark><MultiGeometry>` + kml("0,0 9,0 9,9 0,9 0,0") + kml("4,4 6,4 6,6 4,4") + `</MultiGeometry></Placemark></kml>`: "meant as a hole",
+		with(`"cut":[[{"lng":4,"lat":4},{"lng":6,"lat":4},{"lng":6,"lat":6}]]`):                                                        `"cut"`,
+		with(`"cut":[{"x":4,"y":4,"z":0},{"x":6,"y":4,"z":0},{"x":6,"y":6,"z":0}]`):                                                    `"cut"`,
+		with(`"holes":[4,4,6,4,6,6]`):         `"holes"`,
+		with(`"interiors":"4,4 6,4 6,6 4,4"`): `"interiors"`,
+	} {
+		_, err := Parse([]byte(file), Options{})
+		assert.ErrorContains(t, err, refusal, file)
+	}
+	for _, member := range []string{
+		`"holes":0`, `"bbox":[0,0,0,9,9,0]`, `"label":{"lng":4,"lat":4}`, `"people":[{"year":1,"n":2},{"year":2,"n":3},{"year":3,"n":4}]`,
+	} {
+		mustParse(t, with(member))
+	}
+}

@@ -47,8 +47,9 @@ type object struct {
 var mayHoldRings = regexp.MustCompile(`(?i)"(coordinates|arcs|rings)"\s*:\s*\[\s*\[`).Match
 
 // ringLike finds rings in the unknown members of an object that is read: by the name of their list, as three positions in a
-// row, or as WKT. Two positions are a bounding box.
-var ringLike = regexp.MustCompile(`(?i)"(?:coordinates|arcs|rings|holes)"\s*:\s*\[\s*[\[{]` +
+// row, which may be lists or objects, or as WKT. Two positions are a bounding box.
+var ringLike = regexp.MustCompile(`(?i)"(?:coordinates|arcs|rings|holes|interiors)"\s*:\s*(?:\[\s*[\[{]|[\["](?:[\s,"]*[-+]?\.?\d[-+\d.e]*[\s,"]){5})` +
+	`|(?:\{[^{}]*"(?:lat|latitude|y)"\s*:\s*"?[-\d][^{}]*\}[\s,]*){3}` +
 	`|(?:\[[-+\d.e\s"]+,[-+\d.e\s",]+\]\s*,\s*){2}\[\s*"?[-\d]` +
 	`|POLYGON[ZM\s]*\(\s*\(`)
 

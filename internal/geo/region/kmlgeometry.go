@@ -19,35 +19,40 @@ type kmlElement struct {
 // errBareRing is for a ring that could be a part or a hole.
 var errBareRing = errors.New("a ring that is not a LinearRing in a Polygon's outerBoundaryIs or innerBoundaryIs: put it in one, or remove it")
 
-// addTo adds the polygons among the element's children, whatever a program has wrapped them in.
+// addTo adds the polygons within the element as one geometry.
 func (e *kmlElement) addTo(c *contents, name string) error {
-	var parts [][][]position
-	var wrappers []*kmlElement
+	parts, err := e.appendParts(nil, c)
+	if err != nil {
+		return fmt.Errorf("%s has %w", name, err)
+	}
+	return c.addParts(parts, name, byOrder)
+}
+
+// appendParts finds the polygons among the element's children, whatever a program has wrapped them in.
+func (e *kmlElement) appendParts(parts [][][]position, c *contents) (_ [][][]position, err error) {
 	for i := range e.Children {
 		switch child := &e.Children[i]; {
 		case child.is("Polygon"):
 			rings, err := child.polygon(c)
 			if err != nil {
-				return fmt.Errorf("%s has %w", name, err)
+				return nil, err
 			}
 			parts = append(parts, rings)
 		case child.is("coordinates") && (e.is("Point") || e.is("LineString")):
 		case strings.EqualFold(child.XMLName.Local, "coordinates") || strings.EqualFold(child.XMLName.Local, "LinearRing"):
-			return fmt.Errorf("%s has %w", name, errBareRing)
+			return nil, errBareRing
 		case child.is("NetworkLink"):
-			return fmt.Errorf("%s has a NetworkLink: copy its polygons in, or remove it", name)
+			return nil, errors.New("a NetworkLink: copy its polygons in, or remove it")
 		default:
 			if child.is("LineString") || child.is("Track") {
 				c.lines++
 			}
-			wrappers = append(wrappers, child)
+			if parts, err = child.appendParts(parts, c); err != nil {
+				return nil, err
+			}
 		}
 	}
-	err := c.addParts(parts, name, byOrder)
-	for i := 0; err == nil && i < len(wrappers); i++ {
-		err = wrappers[i].addTo(c, name)
-	}
-	return err
+	return parts, nil
 }
 
 func (e *kmlElement) is(name string) bool { return e.XMLName.Local == name }
