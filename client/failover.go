@@ -49,7 +49,7 @@ func (f *failover) try(ctx context.Context, repeatable bool, attempt attempt) er
 			return nil
 		case ctx.Err() != nil:
 			return err
-		case answered && onlyThisIsFull(problem) && repeatable:
+		case answered && onlyThisIsFull(problem): // A change has an Idempotency-Key.
 			shed = true
 		case answered && (problem.Code != api.CodeUnavailable || !f.budget.spend()):
 			return err

@@ -100,3 +100,19 @@ func TestHowManyCoordinatorsARefusalIsTriedAt(t *testing.T) {
 		require.Equal(t, 2, tries(1, unavailable))
 	})
 }
+
+func TestAReadOrAChangeLeavesACoordinatorThatAloneIsOverloaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &failover{pool: newPool([]string{"test://a", "test://b"}, false), ping: &transport{current: new(http.Transport)}}
+		f.ping.current.RegisterProtocol("test", pings(func(string) bool { return true }))
+		defer time.Sleep(time.Second) // for the watch to end
+		defer f.close()
+		var full string
+		require.NoError(t, f.try(t.Context(), false, func(_ context.Context, base string, _ func()) error {
+			if full = cmp.Or(full, base); base == full {
+				return api.RetryLater(api.CodeOverloaded, time.Second, "full")
+			}
+			return nil
+		}))
+	})
+}
