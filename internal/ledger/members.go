@@ -35,10 +35,12 @@ func (c *Client) statusWithin(ctx context.Context, timeout time.Duration) (Statu
 	var asking sync.WaitGroup
 	for i, replica := range replicas {
 		asking.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
 			m := &members[i]
-			reply, err := c.callOne(ctx, replica.Name, rpc.KindStatus, nil)
+			reply, err := c.askStatus(ctx, replica.Name, timeout)
+			// One stall, at either end, must not pass for a failure: a replica that is down may be removed without waiting.
+			if errors.Is(err, context.DeadlineExceeded) && c.linkTo(replica.Name) != nil {
+				reply, err = c.askStatus(ctx, replica.Name, statusTimeout)
+			}
 			m.Up = err == nil && json.Unmarshal(reply, m) == nil
 			if release := c.otherRelease(replica.Addr); release != "" {
 				m.Problem = "it runs " + release + ", which cannot work with this release"
@@ -80,6 +82,12 @@ func (c *Client) statusWithin(ctx context.Context, timeout time.Duration) (Statu
 		}
 	}
 	return status, nil
+}
+
+func (c *Client) askStatus(ctx context.Context, name string, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return c.callOne(ctx, name, rpc.KindStatus, nil)
 }
 
 // otherRelease names the release of the replica at an address, if that is not this one.

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +44,24 @@ func TestAFollowerThatIsCutOffFromAQuietLedgerHasAProblem(t *testing.T) {
 	require.ErrorContains(t, cluster.Client().RemoveMember(patient(t), followers[1].Name), "only 1 of 2 voters would be working")
 	followers[0].Isolate(false)
 	await()
+}
+
+func TestAReplicaThatStallsOnceIsNotTakenForDown(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	follower := cluster.Followers()[0]
+	cluster.Await(func() error { // A busy machine can make the stall longer.
+		follower.Freeze()
+		var thawing sync.WaitGroup
+		defer thawing.Wait()
+		thawing.Go(func() {
+			time.Sleep(700 * time.Millisecond)
+			follower.Thaw()
+		})
+		status, err := cluster.Client().Status(patient(t))
+		if slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return !m.Up }) {
+			return errors.New("a replica is taken for down")
+		}
+		return err
+	})
 }
