@@ -28,6 +28,30 @@ func (r *rig) cutOff() {
 	}
 }
 
+// afterGap lets two coordinators go through something each, and returns what the first then holds against a pass from before.
+func afterGap(t *testing.T, own, others func(*rig)) api.Discard {
+	t.Helper()
+	authority := identitytest.New(t)
+	r, other := learntRig(t, authority.Issue(identity.Coordinator, "c1")), learntRig(t, authority.Issue(identity.Coordinator, "c2"))
+	l, err := other.cfg.Identity.Listen("127.0.0.1:0", identity.Coordinator)
+	require.NoError(t, err)
+	defer l.Close()
+	r.SetCoordinators([]string{l.Addr().String()})
+	r.run(2 * time.Second) // so the pass is later than the other's first finding
+	before := r.lease(r.fleet[0])
+	others(other)
+	own(r)
+	r.silenceAll(false)
+	r.run(beat.Interval)
+
+	conn, err := l.Accept()
+	require.NoError(t, err)
+	other.serveConn(t.Context(), conn)
+	require.Eventually(t, func() bool { r.watch(); return r.Ready() }, patience, poll)
+	require.Empty(t, r.fleet[0].since(r.lease(r.fleet[0])))
+	return r.fleet[0].since(before)
+}
+
 func TestACutFromAllVerifiersIsTheirsUnlessAnotherCoordinatorHeardThem(t *testing.T) {
 	for name, c := range map[string]struct {
 		other func(*rig)
@@ -39,25 +63,23 @@ func TestACutFromAllVerifiersIsTheirsUnlessAnotherCoordinatorHeardThem(t *testin
 		"the other started too late":  {func(other *rig) { other.clock = time.Second; other.readyUntil.Store(int64(time.Hour)) }, api.DiscardDown},
 	} {
 		t.Run(name, func(t *testing.T) {
-			authority := identitytest.New(t)
-			r, other := learntRig(t, authority.Issue(identity.Coordinator, "c1")), learntRig(t, authority.Issue(identity.Coordinator, "c2"))
-			l, err := other.cfg.Identity.Listen("127.0.0.1:0", identity.Coordinator)
-			require.NoError(t, err)
-			defer l.Close()
-			r.SetCoordinators([]string{l.Addr().String()})
-			r.run(2 * time.Second) // so the pass is later than the other's first finding
-			before := r.lease(r.fleet[0])
-			c.other(other)
-			r.cutOff()
-			r.silenceAll(false)
-			r.run(beat.Interval)
+			require.Equal(t, c.want, afterGap(t, (*rig).cutOff, c.other))
+		})
+	}
+}
 
-			conn, err := l.Accept()
-			require.NoError(t, err)
-			other.serveConn(t.Context(), conn)
-			require.Eventually(t, func() bool { r.watch(); return r.Ready() }, patience, poll)
-			require.Equal(t, c.want, r.fleet[0].since(before))
-			require.Empty(t, r.fleet[0].since(r.lease(r.fleet[0])))
+func TestAStallHidesNoCutThatAnotherCoordinatorRanThrough(t *testing.T) {
+	stall := func(r *rig) { r.clock += 10 * time.Second }
+	for name, c := range map[string]struct {
+		other func(*rig)
+		want  api.Discard
+	}{
+		"the other listened":         {func(other *rig) { other.run(11 * time.Second) }, ""},
+		"the other stalled too":      {stall, ""},
+		"the other is still cut off": {(*rig).cutOff, api.DiscardDown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, c.want, afterGap(t, stall, c.other))
 		})
 	}
 }

@@ -26,11 +26,13 @@ type told struct {
 	findings []finding
 }
 
-// A gap is a time whose beats were lost, not just late, while this coordinator was running and blamed nobody. Either end
-// may have been cut off. Only another coordinator that heard the verifier throughout can show that it was not.
+// A gap is a time whose beats were lost, not just late, while this coordinator blamed nobody. Either end may have been
+// cut off. Only another coordinator that heard the verifier throughout can show that it was not.
 type gap struct {
 	began time.Duration // on the roster's clock
 	until time.Duration // on the verifier's
+	// running is set unless a stall of this coordinator's explains the gap. Such a one counts only if another that ran had it too.
+	running bool
 }
 
 // Learn returns once the roster has what the verifiers, and the coordinators at addrs, can tell of the
@@ -70,7 +72,7 @@ func (r *Roster) catchUp(now time.Duration) bool {
 	}
 	r.adoptAbout(missed)
 	for _, m := range missed {
-		if r.ask.vouched[m] {
+		if r.ask.vouched[m] || !m.gap.running && !r.ask.doubted[m] {
 			m.gap = gap{}
 		}
 		m.change(func(v *view) { v.missed, v.lostUntil = false, max(v.lostUntil, m.gap.until) })
@@ -84,11 +86,12 @@ func (r *Roster) catchUp(now time.Duration) bool {
 type ask struct {
 	awaited map[string]time.Duration // until when, by address
 	vouched map[*Member]bool         // another coordinator's findings cover its gap
+	doubted map[*Member]bool         // another coordinator has been running, and has not heard it
 }
 
 // askAbout asks the coordinators, and takes each one's findings when they come, even if it is no longer awaited.
 func (r *Roster) askAbout(missed []*Member, now time.Duration) *ask {
-	a := &ask{awaited: map[string]time.Duration{}, vouched: map[*Member]bool{}}
+	a := &ask{awaited: map[string]time.Duration{}, vouched: map[*Member]bool{}, doubted: map[*Member]bool{}}
 	maps.DeleteFunc(r.timedOut, func(_ string, at time.Duration) bool { return now-at > timeoutMemory })
 	for _, addr := range r.coordinators {
 		a.awaited[addr] = math.MaxInt64 // askCoordinator has its own limit
@@ -101,7 +104,9 @@ func (r *Roster) askAbout(missed []*Member, now time.Duration) *ask {
 			defer r.mu.Unlock()
 			delete(a.awaited, addr)
 			for _, m := range missed {
-				if hearing.For >= r.now()-m.gap.began && !slices.Contains(hearing.Unheard, m.name) {
+				if slices.Contains(hearing.Unheard, m.name) {
+					a.doubted[m] = a.doubted[m] || hearing.For == 0
+				} else if hearing.For >= r.now()-m.gap.began {
 					a.vouched[m] = true
 				}
 			}
@@ -135,7 +140,7 @@ func (r *Roster) askCoordinators(ctx context.Context, addrs []string) {
 	asking.Wait()
 }
 
-// askCoordinator takes in a coordinator's notes, and says whether it had any. The hearing is empty unless that one is Ready.
+// askCoordinator takes in a coordinator's notes, and says whether it had any. The hearing is for no time unless that one is Ready.
 func (r *Roster) askCoordinator(ctx context.Context, addr string) (hearing beat.Hearing, noted, timedOut bool) {
 	deadline := time.Now().Add(askLimit)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -158,24 +163,34 @@ func (r *Roster) askCoordinator(ctx context.Context, addr string) (hearing beat.
 	return hearing, noted, time.Now().After(deadline)
 }
 
-// answerCoordinator gives one that has not been listening this one's notes. A hearing follows if they are complete.
+// answerCoordinator gives one that has not been listening this one's notes, and a hearing.
 func (r *Roster) answerCoordinator(conn net.Conn) {
 	r.mu.Lock()
 	r.notes.due = 0
 	r.writeNotes(r.now())
 	answer := beat.RelaysOf(r.notes.signed)
-	hearing := beat.Hearing{For: r.now()}
-	for _, m := range r.members {
-		if m.expected && !m.view.Load().present {
-			hearing.Unheard = append(hearing.Unheard, m.name)
-		}
-	}
-	if r.learnt && r.Ready() && len(hearing.Unheard) <= maxFindings {
+	if hearing := r.hearing(r.now()); r.learnt && len(hearing.Unheard) <= maxFindings {
 		answer = append(answer, hearing)
 	}
 	r.mu.Unlock()
 	_ = conn.SetDeadline(time.Now().Add(askLimit))
 	_ = beat.Write(conn, answer...) // it can do without
+}
+
+// hearing names the verifiers that the notes do not account for. The caller holds r.mu.
+func (r *Roster) hearing(now time.Duration) (hearing beat.Hearing) {
+	ready := r.Ready()
+	if ready {
+		hearing.For = now
+	}
+	for _, m := range r.members {
+		v := m.view.Load()
+		silent := v.present && v.overdue(now) > silenceLimit && r.ranThrough(m, now-v.heardAt, now)
+		if ready && m.expected && !v.present || !ready && (silent || m.gap.running) {
+			hearing.Unheard = append(hearing.Unheard, m.name)
+		}
+	}
+	return hearing
 }
 
 // tell keeps a coordinator's latest findings, so that a verifier gains nothing by bringing old ones.

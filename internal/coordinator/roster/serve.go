@@ -186,9 +186,9 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	if v.present && v.overdue(now) > silenceLimit && !r.Ready() {
 		v.missed, r.ask = true, nil
 	}
-	if lost := b.Clock - v.Clock; v.present && lost > v.Interval()+silenceLimit && !r.Ready() && r.ranThrough(m, lost, now) {
+	if lost := b.Clock - v.Clock; v.present && lost > v.Interval()+silenceLimit && !r.Ready() {
 		v.missed, r.ask = true, nil
-		m.gap = gap{began: cmp.Or(m.gap.began, now-lost), until: b.Clock}
+		m.gap = gap{began: cmp.Or(m.gap.began, now-lost), until: b.Clock, running: m.gap.running || r.ranThrough(m, lost, now)}
 	}
 	if b.Clock >= v.Clock { // beats on two streams can cross
 		v.Status, v.wall, v.heardAt = b.Status, b.Wall, now

@@ -101,6 +101,7 @@ type Result struct {
 
 // Hearing ends one coordinator's answer to another. It says that the notes before it tell of every verifier
 // that has been cut off for that long, but for those that it does not hear now.
+// One that is still in a grace period vouches for no time, and names those that it has gone without while it ran.
 type Hearing struct {
 	For     time.Duration
 	Unheard []string
