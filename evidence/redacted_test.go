@@ -164,3 +164,25 @@ func TestAnExportStartsWhereRetentionDoes(t *testing.T) {
 	_, err := evidence.Export(t.Context(), s.client(), stale, evidence.ExportOptions{})
 	require.ErrorContains(t, err, "retention period")
 }
+
+func TestAStatementIsMadeAgainIfAVerdictThatItCitesGoesMeanwhile(t *testing.T) {
+	for name, lose := range map[string]func(*service){
+		"erased":  func(s *service) { s.redact(0) },
+		"expired": func(s *service) { s.expired = 1 },
+	} {
+		s := newService(t)
+		saved, made := s.bet("a", "b"), 0
+		s.statement = func() *api.Statement {
+			statement := &api.Statement{Checkpoint: *s.checkpoint(), Servers: []api.ServerStatement{{Challenge: saved[made].Challenge}}}
+			if made++; made == 1 {
+				lose(s)
+			}
+			return statement
+		}
+		var file strings.Builder
+		statement, err := evidence.WriteStatement(t.Context(), s.client(), &file, api.StatementQuery{})
+		require.NoError(t, err, name)
+		assert.Equal(t, saved[1].Challenge, statement.Servers[0].Challenge, name)
+		assert.NotContains(t, file.String(), saved[0].Challenge, name)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sort"
@@ -45,6 +46,8 @@ type service struct {
 	expired int
 	// onRead, if set, is called with the limit of each read of records.
 	onRead func(limit int)
+	// statement, if set, makes each statement.
+	statement func() *api.Statement
 }
 
 func newService(tb testing.TB) *service {
@@ -102,6 +105,11 @@ func (s *service) client() *client.Client {
 	route := func(path string, answer func(r *http.Request) (any, error)) {
 		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 			value, err := answer(r)
+			if problem, refused := errors.AsType[*api.Problem](err); refused {
+				w.Header().Set("Content-Type", "application/problem+json")
+				w.WriteHeader(problem.Status)
+				value, err = problem, nil
+			}
 			assert.NoError(s.t, err)
 			body, err := json.Marshal(value)
 			assert.NoError(s.t, err)
@@ -130,12 +138,16 @@ func (s *service) client() *client.Client {
 	})
 	s.routeProofs(route)
 	route("/v1/verdicts/{id}", func(r *http.Request) (any, error) {
-		for _, saved := range s.log {
+		for _, saved := range s.log[s.expired:] {
 			if saved.ID.String() == r.PathValue("id") {
 				return verdict.Of(saved, nil, s.ring, true)
 			}
 		}
-		return nil, assert.AnError
+		return nil, api.Refuse(api.CodeNotFound, "no such verdict")
+	})
+	route("/v1/fleet/statement", func(*http.Request) (any, error) {
+		token, err := verdict.Statement(s.statement(), s.ring)
+		return api.SignedStatement{Token: token}, err
 	})
 	for _, v := range s.Verifiers {
 		route("/v1/audit/listings/"+challenge.ListingIDOf(v.Listing).String(), func(*http.Request) (any, error) { return v.Listing, nil })

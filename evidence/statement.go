@@ -23,8 +23,22 @@ const statementRule = "\n----- The signature and the evidence follow. They are f
 // MaxStatementBytes is more than the largest statement's file takes.
 const MaxStatementBytes = 512 << 20
 
+// statementTries bounds how often a statement is asked for again, because a verdict that it cites has gone meanwhile.
+const statementTries = 10
+
+var errCitationGone = errors.New("one was erased or expired while the statement was made: try again")
+
 // WriteStatement writes a residency statement, with all that VerifyStatement needs.
 func WriteStatement(ctx context.Context, service *client.Client, to io.Writer, query api.StatementQuery) (*api.Statement, error) {
+	for try := 1; ; try++ {
+		if statement, err := writeStatement(ctx, service, to, query); !errors.Is(err, errCitationGone) || try == statementTries {
+			return statement, err
+		}
+	}
+}
+
+// writeStatement writes nothing unless it has every verdict that the statement cites.
+func writeStatement(ctx context.Context, service *client.Client, to io.Writer, query api.StatementQuery) (*api.Statement, error) {
 	signed, err := patiently(ctx, func(ctx context.Context) (api.SignedStatement, error) { return service.FleetStatement(ctx, query) })
 	if err != nil {
 		return nil, err
@@ -40,12 +54,41 @@ func WriteStatement(ctx context.Context, service *client.Client, to io.Writer, q
 	if len(options.Challenges) == 0 {
 		options.After = p.claims.Checkpoint.Head.Seq // Selecting nothing would keep all.
 	}
-	file := bytes.NewBufferString(signed.Text + statementRule + signed.Token + "\n")
-	if _, err := Extract(ctx, service, file, options); err != nil {
+	extract, err := extractWhole(ctx, service, options)
+	if err != nil {
 		return nil, fmt.Errorf("the verdicts that the statement cites: %w", err)
 	}
-	_, err = file.WriteTo(to)
+	_, err = io.Copy(to, io.MultiReader(strings.NewReader(signed.Text+statementRule+signed.Token+"\n"), extract))
 	return &p.claims, err
+}
+
+// extractWhole returns errCitationGone unless it finds each of the challenges' verdicts, unredacted.
+func extractWhole(ctx context.Context, service *client.Client, options ExtractOptions) (*bytes.Buffer, error) {
+	extract := new(bytes.Buffer)
+	_, err := Extract(ctx, service, extract, options)
+	if problem, _ := errors.AsType[*api.Problem](err); problem != nil && problem.Code == api.CodeNotFound {
+		return nil, errCitationGone
+	} else if err != nil {
+		return nil, err
+	}
+	verdicts, _ := contentsOf(extract.Bytes())
+	if slices.ContainsFunc(options.Challenges, func(id string) bool { return verdicts[id] == nil || verdicts[id].Redacted != nil }) {
+		return nil, errCitationGone
+	}
+	return extract, nil
+}
+
+// contentsOf returns a sound extract's verdicts, by challenge, and its keys.
+func contentsOf(extract []byte) (verdicts map[string]*entry, keys []api.JWK) {
+	verdicts = map[string]*entry{}
+	for each := range bytes.Lines(extract) {
+		if l, _ := parseLine(trimLine(each)); l.Verdict != nil {
+			verdicts[l.Verdict.Challenge] = l.Verdict
+		} else if l.End != nil {
+			keys = l.End.Keys
+		}
+	}
+	return verdicts, keys
 }
 
 // IsStatement tells a statement's file by its first 32 bytes.
@@ -144,16 +187,7 @@ func VerifyStatement(ctx context.Context, file []byte, options VerifyOptions) (*
 	if err != nil {
 		return nil, err
 	}
-	// Verify has vouched for these lines.
-	var keys []api.JWK
-	verdicts := map[string]*entry{}
-	for each := range bytes.Lines(extract) {
-		if l, _ := parseLine(trimLine(each)); l.Verdict != nil {
-			verdicts[l.Verdict.Challenge] = l.Verdict
-		} else if l.End != nil {
-			keys = l.End.Keys
-		}
-	}
+	verdicts, keys := contentsOf(extract)
 	s, err := open[api.Statement](string(token), keys, api.StatementType)
 	if err == nil {
 		err = checkStatement(s, text, summary, verdicts, options.Lab)
