@@ -64,7 +64,7 @@ func (c *Coordinator) excuseWebSockets(rec *record.Record) {
 		return
 	}
 	for i, pick := range rec.Challenge.Picks {
-		if w := &rec.Measurements[i]; w.Report == nil && w.Health == "" && c.Reach.Verifier(pick.Verifier).NoWebSocket() {
+		if w := &rec.Measurements[i]; w.Report == nil && w.Health == "" && c.Reach.NoWebSocket(pick.Verifier) {
 			w.Health = api.DiscardDown
 		}
 	}

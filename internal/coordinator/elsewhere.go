@@ -26,6 +26,9 @@ func (c *Coordinator) Sight(ready bool) reach.Sight {
 			if v.reach.AnswersOverUDP() {
 				sight.OverUDP = append(sight.OverUDP, v.Listing.Verifier)
 			}
+			if v.reach.AnswersOverWebSocket() {
+				sight.OverWebSocket = append(sight.OverWebSocket, v.Listing.Verifier)
+			}
 		}
 	}
 	return sight

@@ -11,6 +11,5 @@ and a server whose agent had stopped was still not flagged nine intervals later.
 On the same cluster the server is now flagged and no outage is listed. With UDP dropped for everyone there is still an outage, and no honest server is flagged.
 
 **Cost.** A firewall that admits one coordinator and no agent is no longer an outage. Before, it had to admit all coordinators to go unseen.
-A coordinator whose own WebSockets are blocked still excuses the missing reports that it judges.
 
 **Test.** `TestUDPThatAnotherCoordinatorCanUseIsNotBlocked`.

@@ -28,8 +28,9 @@ type Sight struct {
 	// Usable names the verifiers that its challenges may have, and Listed counts those that the catalog has in service.
 	Usable []string `json:"usable"`
 	Listed int      `json:"listed"`
-	// OverUDP names those of Usable that answered its latest test over UDP.
-	OverUDP []string `json:"over_udp"`
+	// OverUDP and OverWebSocket name those of Usable that answered its latest test on that transport.
+	OverUDP       []string `json:"over_udp"`
+	OverWebSocket []string `json:"over_websocket"`
 }
 
 // A Peer is another coordinator, which is ready and can use some verifier that this one cannot.
@@ -72,7 +73,7 @@ func (m *Monitor) Outdone() error {
 
 // NoteSight takes a peer's answer, and this coordinator's own sight from just before it asked.
 func (m *Monitor) NoteSight(name string, theirs, own Sight, askedAt time.Time) {
-	m.vouching.Store(name, &vouched{askedAt, theirs.OverUDP})
+	m.vouching.Store(name, &vouched{askedAt, theirs})
 	peer, shared := &Peer{Name: name, askedAt: askedAt, usable: make(map[string]bool, len(theirs.Usable))}, 0
 	for _, verifier := range theirs.Usable {
 		peer.usable[verifier] = false
@@ -104,7 +105,7 @@ func MountSight(rt *web.Router, sight func() Sight) {
 	})
 }
 
-// Compare asks the other coordinators what they can use, whenever this one lacks a verifier or its UDP, until ctx ends.
+// Compare asks the other coordinators what they can use, whenever this one lacks a verifier or one of its transports, until ctx ends.
 func (m *Monitor) Compare(ctx context.Context, sight func() Sight) {
 	var last Sight
 	var askedAt time.Time
@@ -115,7 +116,7 @@ func (m *Monitor) Compare(ctx context.Context, sight func() Sight) {
 		case <-ticks:
 		}
 		switch own := sight(); {
-		case len(own.Usable) == own.Listed && !m.missesUDP():
+		case len(own.Usable) == own.Listed && !m.missesATransport():
 			m.better.Clear()
 			last = own
 		case !slices.Equal(own.Usable, last.Usable) || time.Since(askedAt) >= compareEvery:

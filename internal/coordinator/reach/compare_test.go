@@ -66,9 +66,9 @@ func TestUDPThatAnotherCoordinatorCanUseIsNotBlocked(t *testing.T) {
 	m := withPeer(t, func() Sight { return Sight{Ready: true, Listed: 2, Usable: all, OverUDP: all[:answering.Load()]} })
 	for _, name := range all {
 		v := m.Verifier(name)
-		v.noteUDP([]outcome{{RouteProblem: api.RouteProblem{Route: "udp/ipv4"}}})
+		v.noteLatest([]outcome{{RouteProblem: api.RouteProblem{Route: "udp/ipv4"}}})
 		require.True(t, v.AnswersOverUDP())
-		v.noteUDP([]outcome{
+		v.noteLatest([]outcome{
 			{RouteProblem: api.RouteProblem{Route: "udp/ipv4", Cause: api.RouteNoReply}}, {RouteProblem: api.RouteProblem{Route: "websocket/ipv4"}},
 		})
 		require.False(t, v.AnswersOverUDP())
@@ -82,4 +82,21 @@ func TestUDPThatAnotherCoordinatorCanUseIsNotBlocked(t *testing.T) {
 	assert.True(t, m.NoUDP("b"))
 	answering.Store(0)
 	assert.Eventually(t, func() bool { return m.NoUDP("a") }, 30*time.Second, 10*time.Millisecond)
+}
+
+func TestAWebSocketThatAnotherCoordinatorCanUseIsNotBlocked(t *testing.T) {
+	all := []string{"a", "b", "expired"}
+	m := withPeer(t, func() Sight {
+		return Sight{Ready: true, Listed: 3, Usable: all, OverUDP: all, OverWebSocket: []string{"a", "expired"}}
+	})
+	for name, cause := range map[string]api.RouteCause{"a": api.RouteNoReply, "b": api.RouteNoReply, "expired": api.RouteCertificate} {
+		v, problem := m.Verifier(name), api.RouteProblem{Route: "websocket/ipv4", Cause: cause}
+		v.noteLatest([]outcome{{RouteProblem: api.RouteProblem{Route: "udp/ipv4"}}, {RouteProblem: problem}})
+		require.False(t, v.AnswersOverWebSocket())
+		v.finding.Store(&finding{noWebSocket: true, problems: []api.RouteProblem{problem}})
+	}
+	go m.Compare(t.Context(), func() Sight { return Sight{Ready: true, Listed: 3, Usable: all} })
+	require.Eventually(t, func() bool { return !m.NoWebSocket("a") }, 30*time.Second, 10*time.Millisecond)
+	assert.True(t, m.NoWebSocket("b"))
+	assert.True(t, m.NoWebSocket("expired"))
 }

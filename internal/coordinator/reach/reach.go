@@ -61,10 +61,9 @@ func New(cfg Config) *Monitor {
 // Verifier is what is known of the ways to one verifier. Its methods take no lock.
 type Verifier struct {
 	// doubted makes the next test a whole one. So does urged, and brings it forward.
-	doubted, urged atomic.Bool
-	finding        atomic.Pointer[finding]
-	// udpWorked and udpFailed tell of the latest test alone. Neither is set if it had no outcomes.
-	udpWorked, udpFailed atomic.Bool
+	doubted, urged         atomic.Bool
+	finding                atomic.Pointer[finding]
+	overUDP, overWebSocket latest
 
 	schedule // belongs to the goroutine of Run
 }
@@ -86,10 +85,6 @@ func (v *Verifier) Usable() bool { return !v.finding.Load().unusable }
 // UsableOverUDP is Usable for a prover that needs no WebSocket.
 func (v *Verifier) UsableOverUDP() bool { return !v.finding.Load().unusableOverUDP }
 
-// NoWebSocket reports whether this coordinator cannot use the verifier's WebSocket. Such a verifier stays Usable if the fault
-// may lie with the coordinator's own network, or if most verifiers share it.
-func (v *Verifier) NoWebSocket() bool { return v.finding.Load().noWebSocket }
-
 // Problems lists the routes that fail. The caller must not change the list.
 func (v *Verifier) Problems() []api.RouteProblem { return v.finding.Load().problems }
 
@@ -109,7 +104,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			return
 		case t := <-results:
 			record.add(t)
-			m.Verifier(t.name).noteUDP(t.outcomes)
+			m.Verifier(t.name).noteLatest(t.outcomes)
 			m.Verifier(t.name).finish(t, record.failures(t.name))
 			troubled = troubled || record.troubled(t.name)
 		case now := <-ticks:
@@ -138,7 +133,7 @@ func (m *Monitor) listed(snapshot *catalog.Snapshot, record *record) (fleet []*V
 		_, listed := catalog.Verifiers.Get(snapshot, name)
 		if !listed {
 			m.Verifier(name).finding.Store(new(finding))
-			m.Verifier(name).noteUDP(nil)
+			m.Verifier(name).noteLatest(nil)
 		}
 		return listed
 	})
