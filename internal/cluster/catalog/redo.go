@@ -49,6 +49,17 @@ func (r Redo[T]) List(tx *Tx, value T, format string, args ...any) {
 // Wrote reports whether a key in the lists is that of one of its values.
 func (r Redo[T]) Wrote(key string) bool { return strings.HasPrefix(key, redos.key(string(r)+"/")) }
 
+// Waiting returns the values that a recovery has left, and that Run has yet to act on.
+func (r Redo[T]) Waiting(s *Snapshot) (values []T) {
+	for _, found := range redos.All(s, string(r)+"/") {
+		var value T
+		if json.Unmarshal(found.Value, &value) == nil { // Run reports one that cannot be read.
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
 // UnfinishedError is what an act returns when the rest is up to the operator. Its writes are saved, and it is tried again.
 type UnfinishedError string
 

@@ -3,6 +3,7 @@ package removal
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"regioncheck/internal/cluster/catalog"
@@ -16,6 +17,16 @@ const erasedServers = catalog.Redo[ledger.Removal]("erasedserver")
 // ErasesAServer reports whether a listed change is one of those, and nothing else.
 func ErasesAServer(l *entry.Lasting) bool {
 	return len(l.Writes) == 1 && erasedServers.Wrote(l.Writes[0].Key)
+}
+
+// ErasingAgain returns a test of whether an enrolment, which a recovery has brought back, is about to be erased again.
+func ErasingAgain(snapshot *catalog.Snapshot, tenant string) func(name string, sinceMs int64) bool {
+	waiting := erasedServers.Waiting(snapshot)
+	return func(name string, sinceMs int64) bool {
+		return slices.ContainsFunc(waiting, func(r ledger.Removal) bool {
+			return r.Tenant == tenant && sinceMs <= r.AtMs && r.Subject == entry.SubjectHash(tenant, name)
+		})
+	}
 }
 
 // forget deletes what the catalog holds of an erasure's subject, in a way that outlasts a recovery.

@@ -17,6 +17,7 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/redaction"
+	"regioncheck/internal/worker/removal"
 )
 
 func TestAnErasureDoesNotWriteTheNameOfASubjectThatWasNoServer(t *testing.T) {
@@ -127,26 +128,78 @@ func TestAStatementCitesNoVerdictThatAnErasureUnderALeastAgeTook(t *testing.T) {
 }
 
 func TestTheEvidenceAgainstAnErasedServerIsNotKept(t *testing.T) {
-	r := newRig(t)
-	r.enrol("erased", "removed")
-	removed := serversOf(r.Catalog.Snapshot(), cobalt)["removed"]
-	for _, name := range []string{"erased", "removed"} {
-		r.check(name, casper)
-		r.remove(name)
-	}
-	endDay := func() {
-		r.skip(25 * time.Hour)
-		require.NoError(t, r.followAll(t.Context()))
-	}
-	endDay()
-	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return r.Forget(t.Context(), tx, cobalt, "erased") }))
-	endDay()
+	for name, meanwhile := range map[string]func(*rig){
+		"when the day ends":               func(*rig) {},
+		"if the progress is stored first": func(r *rig) { require.NoError(r.t, r.storeNow(r.t.Context(), cobalt)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.enrol("erased", "removed")
+			removed := serversOf(r.Catalog.Snapshot(), cobalt)["removed"]
+			for _, name := range []string{"erased", "removed"} {
+				r.check(name, casper)
+				r.remove(name)
+			}
+			endDay := func() {
+				r.skip(25 * time.Hour)
+				require.NoError(t, r.followAll(t.Context()))
+			}
+			endDay()
+			require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return r.Forget(t.Context(), tx, cobalt, "erased") }))
+			meanwhile(r)
+			endDay()
 
-	last, _, err := storedProgress.Get(t.Context(), r.Catalog, cobalt)
-	require.NoError(t, err)
-	kept, err := last.Progress.unpack()
-	require.NoError(t, err)
-	assert.Equal(t, []string{removed.Stamp}, slices.Collect(maps.Keys(kept.Memories)))
-	r.enrol("erased", "removed")
-	assert.Equal(t, []string{"removed"}, r.flags())
+			last, _, err := storedProgress.Get(t.Context(), r.Catalog, cobalt)
+			require.NoError(t, err)
+			kept, err := last.Progress.unpack()
+			require.NoError(t, err)
+			assert.Equal(t, []string{removed.Stamp}, slices.Collect(maps.Keys(kept.Memories)))
+			r.enrol("erased", "removed")
+			assert.Equal(t, []string{"removed"}, r.flags())
+		})
+	}
 }
+
+func TestChecksThatARestoreErasesAreNotSilence(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("erased", "stays")
+	for range 10 {
+		r.check("erased", honest)
+		r.check("stays", honest)
+		r.serve(interval)
+	}
+	erasures := &removal.Service{Ledger: removalClock{rig: r}, Catalog: r.Catalog, Forget: r.Forget, Erased: r.Erased}
+	deliver := r.store.Lose(t, func() {
+		r.remove("erased")
+		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			erasure := ledger.Removal{ID: "1", Tenant: cobalt, Subject: entry.SubjectHash(cobalt, "erased"), UpTo: 20, AtMs: r.NowMs()}
+			catalog.Redo[ledger.Removal]("erasedserver").List(tx, erasure, "erased a server")
+			watchers.Put(tx, cobalt, struct{}{})
+			return nil
+		}))
+	})
+	for i := 0; i < len(r.saved); i += 2 {
+		r.saved[i].Body = redaction.Of(r.saved[i].Body).Encode()
+	}
+	deliver()
+
+	before := r.stated("", fromMs)
+	require.Len(t, r.Catalog.Snapshot().ToRedo(), 2)
+	assert.Equal(t, []string{"not enrolled", "confirmed"}, []string{r.state("erased"), r.state("stays")})
+	require.NoError(t, r.Redo(t.Context()))
+	require.NoError(t, erasures.Redo(t.Context()))
+	require.Empty(t, r.Catalog.Snapshot().ToRedo())
+	for _, statement := range []*api.Statement{before, r.stated("", fromMs)} {
+		assert.Empty(t, statement.Incidents)
+		assert.Equal(t, map[api.ServerState]int64{api.StateConfirmed: 600_000}, statement.StateMs)
+	}
+}
+
+// removalClock is a ledger that only tells the time.
+type removalClock struct {
+	removal.Ledger
+	rig *rig
+}
+
+func (c removalClock) NowMs() int64 { return c.rig.NowMs() }

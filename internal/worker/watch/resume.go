@@ -130,6 +130,12 @@ func (s *Service) store(ctx context.Context, tenant string, ended *day) (kept st
 			f.progress = progress{} // It is closed, and might be taken for stored.
 		}
 	}()
+	idle := len(f.enrolments)+len(f.ended)+len(f.edits)+len(f.Today.Accounts) == 0
+	if idle { // Nobody follows the tenant after this.
+		if err := s.dropErased(ctx, tenant, &f.progress); err != nil {
+			return kept, err
+		}
+	}
 	if kept, err = f.stored(); err != nil {
 		return kept, err
 	}
@@ -141,7 +147,7 @@ func (s *Service) store(ctx context.Context, tenant string, ended *day) (kept st
 		if ended != nil {
 			err = ended.put(tx, tenant)
 		}
-		if len(f.enrolments)+len(f.ended)+len(f.edits)+len(f.Today.Accounts) == 0 && f.revision == watchers.RevisionOf(tx.Snapshot(), tenant) {
+		if idle && f.revision == watchers.RevisionOf(tx.Snapshot(), tenant) {
 			watchers.Read(tx, tenant)
 			watchers.Delete(tx, tenant)
 		}

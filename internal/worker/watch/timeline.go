@@ -9,6 +9,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/worker/removal"
 )
 
 // lateMs is for how long after its mark an edit may be followed by verdicts that were asked for before it was saved.
@@ -73,14 +74,17 @@ func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, te
 			t.latest[v.Name] = v
 		}
 	}
+	// A recovery has already redacted the verdicts of such a server, so its time would count as silence.
+	erasing := removal.ErasingAgain(snapshot, tenant)
 	for _, current := range servers.All(snapshot, scoped(tenant, "")) {
-		t.continues = t.continues || current.Began == p.Edit
-		keep(current)
+		if t.continues = t.continues || current.Began == p.Edit; !erasing(current.Name, current.SinceMs) {
+			keep(current)
+		}
 	}
 	err := s.eachFormer(ctx, tenant, p.formerSinceMs(t.last), func(_ string, former *server) {
 		t.continues = t.continues || former.Began == p.Edit || former.Ended == p.Edit
 		switch number := former.Ended.Number; {
-		case former.ErasedAs != "":
+		case former.ErasedAs != "", erasing(former.Name, former.SinceMs):
 		case number == 0 && former.UntilMs > p.SettledMs:
 			keep(former)
 		case number > p.Edit.Number && number <= t.last.Number: // The snapshot still has one that ended later.
