@@ -49,7 +49,7 @@ func (r Redo[T]) List(tx *Tx, value T, format string, args ...any) {
 // Wrote reports whether a key in the lists is that of one of its values.
 func (r Redo[T]) Wrote(key string) bool { return strings.HasPrefix(key, redos.key(string(r)+"/")) }
 
-// Waiting returns the values that a recovery has left, and that Run has yet to act on.
+// Waiting returns the values that a recovery has left, in order. An act that follows them all passes through none that was undone.
 func (r Redo[T]) Waiting(s *Snapshot) (values []T) {
 	for _, found := range redos.All(s, string(r)+"/") {
 		var value T
@@ -96,16 +96,6 @@ func (r Redo[T]) Run(ctx context.Context, c *Catalog, act func(*Tx, T) error) (l
 		}
 	}
 	return left
-}
-
-// Waiting returns the values that a recovery has left, in order. An act that follows them all passes through none that was undone.
-func (r Redo[T]) Waiting(tx *Tx) (values []T) {
-	for _, found := range redos.All(tx.snapshot, string(r)+"/") {
-		var value T
-		tx.err = errors.Join(tx.err, json.Unmarshal(found.Value, &value))
-		values = append(values, value)
-	}
-	return values
 }
 
 // ToRedo describes the changes that a recovery has lost, and that have yet to be made again.

@@ -202,7 +202,7 @@ func (r *Registry) replaceRecoveryKey(tx *catalog.Tx, _ replacedRecoveryKey) err
 		return err
 	}
 	last := keys.Recovery
-	for _, replaced := range recoveryKeys.Waiting(tx) {
+	for _, replaced := range recoveryKeys.Waiting(tx.Snapshot()) {
 		if last.ID() == replaced.ID {
 			last = replaced.Successor
 		}

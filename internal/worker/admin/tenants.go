@@ -85,7 +85,7 @@ func RedoRetention(ctx context.Context, c *catalog.Catalog) error {
 	return retentions.Run(ctx, c, func(tx *catalog.Tx, r retention) error {
 		if tenant, found := catalog.Tenants.Read(tx, r.Tenant); found && tenant.RetentionSet.Equal(r.Replaces) {
 			// A period that was corrected must not apply even for a moment, since its day of grace is long past.
-			for _, later := range retentions.Waiting(tx) {
+			for _, later := range retentions.Waiting(tx.Snapshot()) {
 				if later.Tenant == r.Tenant && later.Replaces.Equal(r.Set) {
 					r.Days, r.Set = later.Days, later.Set
 				}
