@@ -31,6 +31,8 @@ type Client struct {
 	closed chan struct{}
 	memory memory
 	kept   atomic.Pointer[keptMarks]
+	// answered says that a leader has carried out a request, and so has checked the marks that the client began with.
+	answered atomic.Bool
 	// savedBytes counts saves since the last report.
 	savedBytes atomic.Uint64
 	outbox     outbox

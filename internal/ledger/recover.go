@@ -22,6 +22,7 @@ const (
 )
 
 // tellMarks shows replicas that have no leader which of their entries are committed, until the client is closed.
+// It tells the leader too while no request does, since that may be about to serve others from a rollback.
 func (c *Client) tellMarks() {
 	ticker := time.NewTicker(tellEvery)
 	defer ticker.Stop()
@@ -32,10 +33,14 @@ func (c *Client) tellMarks() {
 			return
 		}
 		own, others := c.memory.all()
+		marks := entry.AppendMarks(entry.AppendMarks(nil, own), others)
+		if link, kind, _ := c.route(rpc.KindMarks); link != nil && (!c.answered.Load() || c.Absent()) {
+			link.Send(kind, marks)
+		}
 		c.mu.Lock()
 		for _, s := range c.servers {
 			if b := s.announcement; b != nil && !b.Leader && !b.Relays {
-				s.link.Send(rpc.KindMarks, entry.AppendMarks(entry.AppendMarks(nil, own), others))
+				s.link.Send(rpc.KindMarks, marks)
 			}
 		}
 		c.mu.Unlock()

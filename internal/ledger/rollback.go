@@ -120,6 +120,7 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 	if len(reply.Marks) == 0 {
 		return reply.Payload, err
 	}
+	c.answered.Store(true)
 	if c.memory.note(reply.Marks[0], marks); err == nil && kind&^rpc.Relayed == rpc.KindSave {
 		err = c.keep(ctx, &reply.Marks[0])
 	}

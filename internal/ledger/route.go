@@ -69,7 +69,7 @@ func (c *Client) route(kind rpc.Kind) (*rpc.Link, rpc.Kind, <-chan struct{}) {
 		s, sent = c.relay, kind|rpc.Relayed
 	}
 	switch {
-	case s == nil || c.absences.held() && kind != rpc.KindTime:
+	case s == nil || c.absences.held() && kind != rpc.KindTime && kind != rpc.KindMarks:
 		return nil, sent, c.changed
 	case !kind.Bulk():
 		return s.link, sent, c.changed
