@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -348,4 +350,53 @@ func TestNewClientShunsALedgerThatLacksAnothersMark(t *testing.T) {
 	save(t, newcomer, proposal(newcomer, "north", "bob"))
 	newcomer.Require(writer.Mark())
 	requireRefusal(t, newcomer, p)
+}
+
+// The client takes up a mark after the election, as from its disk, and makes no request.
+func TestAClientThatIsStartingTellsTheLeaderItsMarks(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	writer := cluster.Client()
+	rollBack := copyMachines(cluster.Nodes...)
+	save(t, writer, proposal(writer, "north", "ann"))
+	mark := writer.Mark()
+	writer.Close()
+	rollBack()
+	other := cluster.NewClient(identity.Coordinator)
+	_, err := other.Head(patient(t), "north")
+	require.NoError(t, err)
+
+	cluster.NewClient(identity.Coordinator).Require(mark)
+	require.Eventually(t, func() bool {
+		_, err := other.Head(within(t, 200*time.Millisecond), "north")
+		return errors.Is(err, rpc.ErrRolledBack)
+	}, ledgertest.Patience, 10*time.Millisecond)
+}
+
+func TestAReplicaThatRanOnAfterARollbackReplacesNothingOnTheNewerDisks(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	writer, newer, third := cluster.Client(), cluster.Nodes[:2], cluster.Nodes[2]
+	third.Kill()
+	save(t, writer, proposal(writer, "north", "bob"))
+	rollBack, p := copyMachines(newer...), proposal(writer, "north", "ann")
+	first := save(t, writer, p)
+	bringBack := copyMachines(newer...)
+	rollBack()
+	third.Start()
+	requireRefusal(t, writer, p)
+	awaitProblem(cluster, third, "rolled back")
+	writer.Close()
+	third.Kill()
+
+	bringBack()
+	third.Start()
+	awaitProblem(cluster, newer[0], "no newer disk")
+	third.Kill()
+	third.Disk = vfs.NewCrashableMem()
+	third.Start()
+	saved, found, err := cluster.NewClient(identity.Coordinator).Find(patient(t), p.ID)
+	require.NoError(t, err)
+	require.True(t, found)
+	require.Equal(t, first.Chain, saved.Chain)
 }

@@ -80,7 +80,8 @@ func (n *Node) Problem() string {
 			"move its data folder aside as evidence, and start it on an empty one"
 	case Conflicting:
 		return fmt.Sprintf("this replica (on the history of %v) and %s have committed different entries: erase nothing; "+
-			"move aside the data folder of whichever came back last, and start that one on an empty folder",
+			"move aside the data folder of whichever came back last, and start that one on an empty folder; "+
+			"but if you have put newer disks back after a rollback, do that to each replica that has no newer disk",
 			n.last.History(), strings.Join(n.conflicting(), ", "))
 	case Damaged:
 		return fmt.Sprintf("the log is damaged after entry %d, and no replica has supplied a copy: start every replica; "+

@@ -38,6 +38,9 @@ func (n *Node) HearMark(m entry.Mark) {
 	}
 }
 
+// Applying reports whether the entry at an index is committed, and has yet to be applied.
+func (n *Node) Applying(index uint64) bool { return n.applied < index && index <= n.commit }
+
 // HearCommitBeyond takes a client's word that the leader which made this log's last entry has committed a later one.
 func (n *Node) HearCommitBeyond(at entry.Position) {
 	if at.Term == n.last.Term && at.Index > n.last.Index && n.mayConfirm(n.last) {

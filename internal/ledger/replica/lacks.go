@@ -45,6 +45,17 @@ func (e *engine) noteLacking(m entry.Mark) {
 	}
 }
 
+// confirmLacked commits the entry that a peer says it lacks, if this log has it, and reports whether that has been applied.
+// A peer that ran on after a rollback has later terms, and would replace the entry. Once it is applied, the two are kept apart.
+func (e *engine) confirmLacked(peer string) bool {
+	for _, mark := range e.measured.lackedBy(peer) {
+		if e.node.HearMark(mark); e.node.Applying(mark.Index) {
+			return false
+		}
+	}
+	return true
+}
+
 // lacking returns the mark, or none. It forgets one that the ledger has come to honour.
 func (e *engine) lacking() []entry.Mark {
 	if e.lacks.mark.Load() == nil {

@@ -59,6 +59,15 @@ func (m *measurements) leader(cluster, term uint64) string {
 	return ""
 }
 
+func (m *measurements) lackedBy(name string) []entry.Mark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if b := m.announcements[name].value; b != nil {
+		return b.Lacks
+	}
+	return nil
+}
+
 func (e *engine) report(_ *call, request []byte) ([]byte, error) {
 	report, err := rpc.DecodeReport(request)
 	if err != nil {

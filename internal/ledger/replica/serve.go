@@ -177,8 +177,14 @@ func (r *Replica) receive(from string, payload []byte) error {
 	m, err := consensus.Decode(payload)
 	if err == nil {
 		r.twins.Hear(time.Now(), from, m.Run())
-		// Without an engine the message is lost, as any may be.
-		_ = r.use(func(e *engine) { e.post(func() { e.receive(from, m) }) })
+		// Without an engine, or too early for it, the message is lost, as any may be.
+		_ = r.use(func(e *engine) {
+			e.post(func() {
+				if e.confirmLacked(from) {
+					e.receive(from, m)
+				}
+			})
+		})
 	}
 	return err
 }
