@@ -71,4 +71,25 @@ and one that can reach no other refuses it, by its own marks or, if its machine 
 It excused second verdicts in a replaced ledger whenever a replica replayed its log. It now asks there too that half of that entry's voters have lost their disks.
 After a force it looked for a replica that was wrongly shut out only when an operator came to it, and now looks at every step. Both pass.
 
-The outside check excuses an early expiry when most replicas are dead together. That is now when an epoch ends.
+The outside check excused an early expiry from the moment that most replicas were dead together. It now does so only once the last of a majority has started again, and not if the ledger has served since they died.
+
+## Mixed losses on a cluster
+
+Each case ran on the real programs. Unless it says otherwise, all coordinators' and verifiers' marks were deleted first, so that only the replicas could notice.
+
+| Case | Result |
+|---|---|
+| An emptied replica restarts with a fifth of the log, and a second is emptied. Also with both notes deleted | They wait for the third, and then stop as a lost majority |
+| One is emptied and one rolled back, beside a third that is behind | They stop as a lost majority |
+| The same, with both notes put back too, and the marks kept | They stop as rolled back |
+| The same, with no mark left anywhere | The old log is served. Every node that knew has been put back, which [cannot be noticed](#what-cannot-be-had) |
+| The last write and its seal are zeroed, or a bit of it is flipped, on one of its two holders | Nothing is served until the other returns, and then all is |
+| The same on both holders, or zeros on a sole replica | The ledger stops |
+
+| Kind of fault | Where it is played |
+|---|---|
+| A repair that could fork the log | `ALostHeaderIsNeverRepairedWithAnotherEntry` and `ATornWriteIsNeverRepairedWithAnotherEntry` in `disklog`, and the outside check's `damage` |
+| A rollback of most replicas | `TestRandomRollbacks`, and the outside check's `rollback` and `newcomer` |
+| A replica's copy | `TestRandomTwins`, and the outside check's `twin` |
+| A folder that is deleted while its replica runs | The outside check's `deleted` |
+| A force or a restore beside a survivor | `TestRandomOperations`, and the outside check's `survivor` and three `tail` drills |

@@ -1,13 +1,21 @@
 # With a full link and starved cores, saves can stop
 
-**Found by** the developer (a model), when `TestReadsLeaveAFullLinkToSaves` failed under the race detector, beside the other tests. The leader stepped down, and no read got through.
+**Found by** the developer (a model), when `TestReadsLeaveAFullLinkToSaves` failed under the race detector, beside the other tests. The leader stepped down, and no read got through. **Open.**
 
 | Copies of the test, under the detector | 0.4.0 fails | 0.5.0 fails | 0.5.0 without its change to hand-overs |
 |---|---|---|---|
 | Three on each core | 5 of 12 | 9 of 12 | 10 of 12 |
 | One on each core | 0 of 6 | 0 of 6 | 0 of 6 |
 
-**Cause.** It follows the lack of cores, and 0.4.0 has it too. In the crowded runs a batch of saves got no answer in 30 s. We guessed at the new rule for hand-overs, which was wrong.
-We did not find the mechanism, and twelve runs cannot show whether 0.5.0 is worse.
+**Cause.** Under the detector each of the test's two clusters needs half a core, so three copies get a third of what they need. It also fails in its first batch, before there is a reader or a narrow link.
+A trace of the client's window showed saves answered after 0.3 to 1 s, which is longer than a replica may be silent. Requests are then sent again, the window starts small each time, and 1 MB takes about the test's 30 s. Leaders step down for the same reason.
 
-**Still open.** `.ci/race` now runs that test by itself, with its limits and workload unchanged. That is no fix, and nothing has shown the fault on the real programs.
+| Tried, with three copies on a core | Clusters that fail |
+|---|---|
+| Nothing | 5 of 6 |
+| Links bear ten times as long a silence, so that requests are not sent again | 4 of 6 |
+| A least window of 256 KiB, in place of 16 | 6 of 6 |
+
+Neither was kept. What is left to lengthen is the leader's lease, and every failover would pay for that.
+
+`.ci/race` runs that test by itself, with its limits and workload unchanged. That is no fix.

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -139,6 +141,20 @@ func (d *drill) catalogAfterForce() {
 	d.wipe(third)
 	d.revive(third)
 	d.settled()
+}
+
+// deleteARunningFolder takes the data folder from the leader's only follower, whose open files still take writes.
+func (d *drill) deleteARunningFolder() {
+	_, followers := d.settled()
+	d.kill(followers[1])
+	d.serves("with one replica dead")
+	d.must(errors.Join(os.Rename(d.data(followers[0]), d.spare(followers[0])), os.RemoveAll(d.spare(followers[0]))))
+	d.wait(time.Second)
+	d.stops("while the only follower's folder is deleted")
+	d.kill(followers[0]) // It is starting afresh too, which the trace must show.
+	d.revive(followers...)
+	d.settled()
+	d.serves("after a deleted folder has been filled again")
 }
 
 // damageInTwoLogs flips a bit in entries that the third replica lacks: different ones in the other two, and then the same.

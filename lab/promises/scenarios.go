@@ -50,6 +50,7 @@ var scenarios = map[string]scenario{
 	"force":     {replicas: 3, drill: (*drill).returnAfterForce, tests: []string{lostExpired, forked}},
 	"catalog":   {replicas: 3, drill: (*drill).catalogAfterForce, cuts: true, tests: catalogTests},
 	"damage":    {replicas: 3, drill: (*drill).damageInTwoLogs},
+	"deleted":   {replicas: 3, drill: (*drill).deleteARunningFolder},
 	"restore":   {replicas: 1, drill: (*drill).returnAfterRestore, cuts: true, tests: []string{lostExpired}},
 	"survivor":  {replicas: 3, drill: (*drill).backUpASurvivor},
 	"erasure":   {replicas: 3, drill: (*drill).eraseAmidFaults, window: "256KiB"},
