@@ -2,6 +2,8 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +22,50 @@ import (
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 )
+
+func TestABackupThatEndsWithItsSnapshotGoesOnFromASurvivorThatHasPackedLess(t *testing.T) {
+	t.Parallel()
+	cluster, tape := ledgertest.New(t, 3), vfs.NewMem()
+	survivor, others := cluster.Nodes[0], cluster.Nodes[1:]
+	survivor.Start()
+	for _, n := range others {
+		n.Window = smallWindow
+		n.Start()
+	}
+	cluster.AwaitReady()
+	saveFillers(t, cluster)
+	cluster.Await(func() error {
+		for _, n := range others {
+			if snap, err := store.ReadSnapshot(n.Disk, ledgertest.Dir); err != nil || snap.Index == 0 {
+				return errors.New("a replica has packed nothing")
+			}
+		}
+		return nil
+	})
+	c, operator := cluster.Client(), cluster.NewClient(identity.Ledger)
+	save(t, c, proposal(c, "north", "last"))
+	end, err := operator.Applied(patient(t))
+	require.NoError(t, err)
+	cluster.Await(func() error {
+		status, err := operator.Status(patient(t))
+		if err == nil && slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Applied < end }) {
+			return errors.New("a replica is behind")
+		}
+		return err
+	})
+	survivor.Kill()
+	interrupted, interrupt := context.WithCancel(t.Context())
+	_, err = backup.Take(interrupted, operator, tape, "/backup", nil, func(_, _ uint64) { interrupt() })
+	require.ErrorIs(t, err, context.Canceled)
+
+	for _, n := range others {
+		n.Kill()
+	}
+	survivor.Start()
+	taken, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+	require.NoError(t, err)
+	require.Greater(t, taken.Entries+uint64(taken.Unconfirmed), end-1)
+}
 
 // A coordinator that cannot read the catalog for 5 s refuses every check.
 func TestReadsThatWaitForTheArchiveDoNotHoldUpTheCatalog(t *testing.T) {

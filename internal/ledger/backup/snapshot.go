@@ -72,6 +72,23 @@ func (t *taker) takeSnapshot(ctx context.Context) error {
 	return t.log.Trim(snap.Start)
 }
 
+// checkSnapshot makes sure that a source which has packed less has the entry with which the backup's ends.
+func (t *taker) checkSnapshot(ctx context.Context) error {
+	run, err := t.client.Entries(ctx, t.From, t.snapshot.Index)
+	if err != nil {
+		return fmt.Errorf("%w entry %d from %s: %w", errNotFetched, t.snapshot.Index, t.From, err)
+	}
+	entries, err := readFrames(run.Frames)
+	if err != nil || len(entries) == 0 { // With none, it has packed that entry meanwhile, and its snapshot will do.
+		return err
+	}
+	if position(entries[0]) != t.snapshot.Last() || t.snapshot.UsesTermAgain(new(store.Snapshot), entries[0]) {
+		return errAnotherLedger
+	}
+	t.uncheckedSnapshot = false
+	return nil
+}
+
 // purge takes out of the backup what the removals in its snapshot have taken out of the ledger.
 func (t *taker) purge(ctx context.Context) error {
 	if err := t.snapshot.PurgeCopy(ctx, t.log, packsIn(t.fs, t.dir), t.manifest.Purged); err != nil {

@@ -258,6 +258,11 @@ func (t *taker) fetch(whole context.Context) error {
 		return errAnotherLedger
 	}
 	t.manifest.Cluster = run.Cluster
+	if t.uncheckedSnapshot && t.packed[t.From] < t.snapshot.Index {
+		if err := t.checkSnapshot(ctx); err != nil {
+			return err
+		}
+	}
 	if len(run.Frames) == 0 || t.uncheckedSnapshot {
 		return t.takeSnapshot(whole)
 	}
