@@ -23,6 +23,5 @@ rm -r data/l?
 regioncheck restore backup-1 --credentials cluster/nodes/l1 --data data/l1 --erasures erasures.json || setup_failed "no restore"
 start l1 c1 c2 v1 v2 v3 v4 v5
 must tenant audit changes >/dev/null
-sleep 3
-named && shows "the erased server's enrolment is back"
+within 20 named && shows "the erased server's enrolment is back"
 holds "the server is still erased"

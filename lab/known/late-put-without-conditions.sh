@@ -15,5 +15,5 @@ must purged
 pack=$(basename "$(compgen -G 'late/*.pack' | head -n 1)")
 cmp -s late/$pack bucket/$pack && setup_failed "the purge did not change the pack"
 cp late/$pack bucket
-purged && shows "the erasure counts as purged, and the bucket has had the whole verdict again"
+within 20 purged && shows "the erasure counts as purged, and the bucket has had the whole verdict again"
 holds "the erasure no longer counts as purged"

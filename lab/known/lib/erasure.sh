@@ -5,7 +5,7 @@
 bucket() {
 	"$BUILT/bucket" &
 	export AWS_ACCESS_KEY_ID=case AWS_SECRET_ACCESS_KEY=case
-	LEDGER_FLAGS="--archive http://127.0.7.100:9000/packs"
+	export LEDGER_FLAGS="--archive http://127.0.7.100:9000/packs"
 }
 # erase SUBJECT also makes the replicas pack their logs. `purged` succeeds once the service says that its data is gone.
 erase() { post $C1/v1/audit/erasures -d '{"subject":"'$1'"}' >erasure.json && is .id erasure.json; }
