@@ -167,6 +167,11 @@ func (s *Service) getErasure(r *web.Request) (any, error) {
 	} else if rev == 0 || erasure.Expiry() {
 		return nil, api.Refuse(api.CodeNotFound, "there is no such erasure")
 	}
+	redone, err := s.redoneAt(r.Context(), &erasure)
+	if err != nil {
+		return nil, err
+	}
+	rev = max(rev, redone)
 	status, err := s.Ledger.Status(r.Context())
 	purging := slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Purged < rev })
 	return api.ErasureState{Erasure: describe(&erasure), Purged: !purging}, err

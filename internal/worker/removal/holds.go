@@ -41,8 +41,10 @@ var (
 
 // subjectID does not name the subject, as it may be erased later.
 func subjectID(tenant, subject string) string {
-	return fmt.Sprintf("%s/%x", tenant, entry.SubjectHash(tenant, subject))
+	return hashedSubjectID(tenant, entry.SubjectHash(tenant, subject))
 }
+
+func hashedSubjectID(tenant string, hash [32]byte) string { return fmt.Sprintf("%s/%x", tenant, hash) }
 
 func (s *Service) getHolds(r *web.Request) (any, error) {
 	query, err := r.Query("subject")

@@ -3,6 +3,7 @@ package removal
 import (
 	"context"
 	"crypto/rand"
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // erasedServers are the erasures that have also taken a watched server's enrolments, which the ledger itself knows nothing of.
 const erasedServers = catalog.Redo[ledger.Removal]("erasedserver")
+
+// erasedAgain is kept by subjectID. An entry's revision is that at which the server was last erased again.
+var erasedAgain = catalog.NewBulk[struct{}]("erasedagain")
 
 // ErasesAServer reports whether a listed change is one of those, and nothing else.
 func ErasesAServer(l *entry.Lasting) bool {
@@ -40,11 +44,11 @@ func (s *Service) forget(ctx context.Context, tx *catalog.Tx, erasure *ledger.Re
 	return s.Forget(ctx, tx, erasure.Tenant, subject)
 }
 
-// Redo erases the enrolments that a recovery has brought back. A server that is enrolled again is refused until its removal is redone.
+// Redo erases the enrolments that a recovery has brought back. No hold stops it, since none stopped the erasure.
 func (s *Service) Redo(ctx context.Context) error {
 	return erasedServers.Run(ctx, s.Catalog, func(tx *catalog.Tx, erasure ledger.Removal) error {
 		name, err := s.Erased(ctx, tx, &erasure)
-		if _, held := firstHold(tx, erasure.Tenant, subjectID(erasure.Tenant, name)); err != nil || name == "" || held {
+		if err != nil || name == "" {
 			return err
 		}
 		// Only a new erasure makes the replicas purge their disks.
@@ -53,6 +57,21 @@ func (s *Service) Redo(ctx context.Context) error {
 			LostUpTo: erasure.LostUpTo, AtMs: s.Ledger.NowMs(), By: erasure.By,
 		}
 		removals.Put(tx, again.Name(), again)
+		erasedAgain.Put(tx, hashedSubjectID(again.Tenant, again.Subject), struct{}{})
 		return s.Forget(ctx, tx, erasure.Tenant, name)
 	})
+}
+
+// redoneAt returns the revision at which an erasure's subject was last erased again, or 0. While that has yet to be done,
+// it returns one that no purge reaches.
+func (s *Service) redoneAt(ctx context.Context, erasure *ledger.Removal) (uint64, error) {
+	snapshot, err := s.Catalog.Sync(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if slices.ContainsFunc(erasedServers.Waiting(snapshot), func(r ledger.Removal) bool { return r.Tenant == erasure.Tenant && r.Subject == erasure.Subject }) {
+		return math.MaxUint64, nil
+	}
+	_, rev, err := erasedAgain.GetWithRevision(ctx, s.Catalog, hashedSubjectID(erasure.Tenant, erasure.Subject))
+	return rev, err
 }

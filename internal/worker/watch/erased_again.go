@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 
 	"regioncheck/internal/cluster/catalog"
@@ -8,8 +9,11 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
+const errRemovedFirst = catalog.UnfinishedError("the server is being removed first")
+
 // Erased returns the name of the server that an erasure is of, if a recovery has brought its enrolments back. It returns
-// none for a server that has been enrolled again since the erasure.
+// none for a server that has been enrolled again since the erasure. One that is still enrolled is only removed this time,
+// because the recovery may have left its removal out.
 func (s *Service) Erased(ctx context.Context, tx *catalog.Tx, erasure *ledger.Removal) (name string, _ error) {
 	var since bool
 	look := func(_ string, each *server) {
@@ -23,5 +27,13 @@ func (s *Service) Erased(ctx context.Context, tx *catalog.Tx, erasure *ledger.Re
 	if err := formerServers.Each(ctx, s.Catalog, scoped(erasure.Tenant, ""), scoped(erasure.Tenant, ledger.LastKey), look); err != nil || since {
 		return "", err
 	}
-	return name, nil
+	if _, enrolled := servers.Get(tx.Snapshot(), scoped(erasure.Tenant, name)); !enrolled {
+		return name, nil
+	}
+	c, err := s.newChange(ctx, tx, erasure.Tenant)
+	if err != nil {
+		return "", err
+	}
+	c.set(name, nil)
+	return "", cmp.Or[error](c.finish(), errRemovedFirst)
 }

@@ -22,14 +22,22 @@ type agentKeys struct {
 	Tenant string `json:"tenant"`
 	AtMs   int64  `json:"at_ms"`
 	// Hashes has a keyHash for each, one after another. It names no server, since that may be erased later.
+	// A removed server also has one with anyKey, since a join is on no list.
 	Hashes []byte `json:"hashes"`
 }
 
 type keyHash [12]byte
 
-func hashOf(tenant string, s *server) keyHash {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", tenant, s.Name, s.Key))
+const anyKey = ""
+
+func hashOf(tenant, name, key string) keyHash {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", tenant, name, key))
 	return keyHash(sum[:len(keyHash{})])
+}
+
+func (a *agentKeys) add(name, key string) {
+	hash := hashOf(a.Tenant, name, key)
+	a.Hashes = append(a.Hashes, hash[:]...)
 }
 
 // listEndedKeys lists the keys that the change ends.
@@ -37,9 +45,14 @@ func (c *change) listEndedKeys() {
 	ended, count := agentKeys{Tenant: c.tenant, AtMs: c.Mark.AtMs}, 0
 	for _, each := range c.Steps {
 		old, found := servers.Get(c.Snapshot(), scoped(c.tenant, each.Name))
-		if found && (each.Next == nil || old.Key != "" && old.Key != each.Next.Key) {
-			hash := hashOf(c.tenant, old)
-			ended.Hashes, count = append(ended.Hashes, hash[:]...), count+1
+		if !found || each.Next != nil && (old.Key == "" || old.Key == each.Next.Key) {
+			continue
+		}
+		if count++; old.Key != "" {
+			ended.add(each.Name, old.Key)
+		}
+		if each.Next == nil {
+			ended.add(each.Name, anyKey)
 		}
 	}
 	if count > 0 {
@@ -71,7 +84,8 @@ func (s *Service) endKeys(ctx context.Context, tx *catalog.Tx, ended agentKeys) 
 		hashes[keyHash(rest)] = true
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.all)) {
-		if each := c.all[name]; each.SinceMs <= ended.AtMs && hashes[hashOf(ended.Tenant, each)] {
+		each := c.all[name]
+		if each.SinceMs <= ended.AtMs && (hashes[hashOf(ended.Tenant, name, each.Key)] || hashes[hashOf(ended.Tenant, name, anyKey)]) {
 			c.set(name, nil)
 		}
 	}

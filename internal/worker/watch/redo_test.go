@@ -10,7 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/internal/worker/removal"
 )
 
 func (r *rig) redo() (enrolled []string) {
@@ -74,4 +78,62 @@ func TestARecoveryEndsEveryJoinToken(t *testing.T) {
 	token, err = r.tenant.CreateFleetToken(t.Context(), api.NewFleetToken{Placement: &denver, Uses: 1})
 	require.NoError(t, err)
 	require.NoError(t, join(token, "b"))
+}
+
+func TestARemovalIsMadeAgainWhateverKeyTheServerHasBeenLeftWith(t *testing.T) {
+	r := newRig(t)
+	join := func(name, key string) {
+		token, err := r.tenant.CreateFleetToken(t.Context(), api.NewFleetToken{Uses: 1})
+		require.NoError(t, err)
+		_, err = r.stranger.JoinFleet(t.Context(), api.FleetJoin{Tenant: cobalt, Token: token.Secret, Name: name, Key: r.key(key).Public().String()})
+		require.NoError(t, err)
+	}
+	names := []string{"keyless", "rejoined", "stays"}
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		c, err := r.newChange(t.Context(), tx, cobalt)
+		require.NoError(t, err)
+		for _, name := range names {
+			_, err := c.put(api.Server{Name: name, Placement: denver})
+			require.NoError(t, err)
+		}
+		return c.finish()
+	}))
+	deliver := r.store.Lose(t, func() {
+		for _, name := range names {
+			join(name, name)
+		}
+		r.remove("keyless")
+		r.remove("rejoined")
+	})
+	join("rejoined", "another")
+	deliver()
+	require.Equal(t, []string{"stays"}, r.redo())
+}
+
+func TestAnErasureIsMadeAgainThoughItsServersRemovalIsNot(t *testing.T) {
+	r := newRig(t)
+	r.enrol("erased", "stays")
+	r.serve(time.Minute)
+	r.store.Lose(t, func() {
+		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			erasure := ledger.Removal{ID: "1", Tenant: cobalt, Subject: entry.SubjectHash(cobalt, "erased"), AtMs: r.NowMs()}
+			catalog.Redo[ledger.Removal]("erasedserver").List(tx, erasure, "erased a server")
+			watchers.Put(tx, cobalt, struct{}{})
+			return nil
+		}))
+	})()
+	_, err := r.Catalog.Sync(t.Context())
+	require.NoError(t, err)
+	erasures := &removal.Service{Ledger: removalClock{rig: r}, Catalog: r.Catalog, Forget: r.Forget, Erased: r.Erased}
+	_ = erasures.Redo(t.Context()) // The first round only removes it.
+	require.NoError(t, erasures.Redo(t.Context()))
+	require.Equal(t, []string{"stays"}, r.redo())
+	changes, err := r.Catalog.Changes(t.Context(), cobalt, 0)
+	require.NoError(t, err)
+	var named []string
+	for _, change := range changes.Changes {
+		named = append(named, change.Name)
+	}
+	require.Contains(t, named, "stays")
+	require.NotContains(t, named, "erased")
 }

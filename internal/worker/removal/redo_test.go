@@ -1,0 +1,81 @@
+package removal
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/ledgertest"
+)
+
+// purgedTo is a ledger whose one replica has purged up to a revision.
+type purgedTo struct {
+	Ledger
+	rev atomic.Uint64
+}
+
+func (p *purgedTo) Status(context.Context) (ledger.Status, error) {
+	return ledger.Status{Members: []ledger.Member{{Purged: p.rev.Load()}}}, nil
+}
+
+// recoveredRig has erased the watched server alice, whose enrolments a recovery has then brought back.
+func recoveredRig(t *testing.T, beforeTheList func(*rig)) (*rig, api.Erasure) {
+	t.Helper()
+	store := catalogtest.New()
+	r := newRigOn(t, ledgertest.Start(t, 1).Client(), store)
+	r.service.WatchedSince = func(context.Context, *catalog.Tx, string, string, time.Time) (bool, error) { return true, nil }
+	r.service.Erased = func(context.Context, *catalog.Tx, *ledger.Removal) (string, error) { return "alice", nil }
+	var erasure api.Erasure
+	var listed ledger.Removal
+	deliver := store.Lose(t, func() {
+		var err error
+		erasure, err = r.eraser.Erase(t.Context(), "alice")
+		require.NoError(t, err)
+		listed, _, err = removals.Get(t.Context(), r.service.Catalog, "north/"+erasure.ID)
+		require.NoError(t, err)
+	})
+	r.forgotten.Store(0)
+	beforeTheList(r)
+	deliver()
+	require.NoError(t, r.service.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		removals.Put(tx, listed.Name(), listed)
+		return nil
+	}))
+	return r, erasure
+}
+
+func TestALaterHoldDoesNotBringAnErasedServerBack(t *testing.T) {
+	t.Parallel()
+	r, _ := recoveredRig(t, func(r *rig) {
+		_, err := r.holder.Hold(t.Context(), api.NewHold{Subject: "alice"})
+		require.NoError(t, err)
+	})
+	require.NoError(t, r.service.Redo(t.Context()))
+	require.EqualValues(t, 1, r.forgotten.Load())
+}
+
+func TestAnErasureIsNotPurgedUntilWhatARecoveryBroughtBackIs(t *testing.T) {
+	t.Parallel()
+	r, erasure := recoveredRig(t, func(*rig) {})
+	replica := &purgedTo{Ledger: r}
+	r.service.Ledger = replica
+	purged := func(upTo uint64) bool {
+		replica.rev.Store(upTo)
+		state, err := r.eraser.Erasure(t.Context(), erasure.ID)
+		require.NoError(t, err)
+		return state.Purged
+	}
+	_, rev, err := removals.GetWithRevision(t.Context(), r.service.Catalog, "north/"+erasure.ID)
+	require.NoError(t, err)
+	require.False(t, purged(rev+100), "it waits to be made again")
+	require.NoError(t, r.service.Redo(t.Context()))
+	require.False(t, purged(rev), "the enrolments are still on the replica's disk")
+	require.True(t, purged(rev+1))
+}
