@@ -25,6 +25,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/internal/cli"
 	"regioncheck/internal/cli/install"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/node"
@@ -153,11 +154,12 @@ func (c *cluster) command(args ...string) (code int, stdout, stderr string) {
 	return code, strings.TrimSpace(out.String()), errs.String()
 }
 
-// settled repeats a command while the coordinator is unsure of its verifiers, as it is after a busy machine has stalled it.
+// settled repeats a command while the coordinator is unsure of its verifiers or its catalog, as it is after a busy machine has stalled it.
 func (c *cluster) settled(args ...string) (code int, stdout, stderr string) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(tick) {
 		code, stdout, stderr = c.command(args...)
-		if !strings.Contains(stderr, roster.ErrGracePeriod.Error()) || time.Now().After(deadline) {
+		unsure := strings.Contains(stderr, roster.ErrGracePeriod.Error()) || strings.Contains(stderr, catalog.ErrStale.Error())
+		if !unsure || time.Now().After(deadline) {
 			return code, stdout, stderr
 		}
 	}

@@ -87,14 +87,24 @@ func (c *cluster) load() (finish func() []*api.Verdict) {
 			if verdict.Outcome != api.Confirmed {
 				c.t.Logf("verdict %d is %s: %s", verdict.Seq, verdict.Reason, discards(verdict))
 			}
-			saved, err := c.shared.Load().Verdict(c.t.Context(), verdict.Challenge)
-			require.NoError(c.t, err)
-			require.Equal(c.t, verdict.Finding, saved.Finding)
+			require.Equal(c.t, verdict.Finding, c.saved(verdict.Challenge).Finding)
 		}
 		c.t.Logf("%d verdicts, by reason: %v", len(verdicts), outcomes)
 		c.confirm()
 		c.must("verify", c.export(), "--key", c.AuditKey, "--kept", c.file(verdicts[0].Token), "--kept", c.file(verdicts[len(verdicts)-1].Token))
 		return verdicts
+	}
+}
+
+// saved reads a verdict. It repeats only after retry-later, which a coordinator rightly answers once a busy machine has stalled it.
+func (c *cluster) saved(challenge string) *api.Verdict {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(tick) {
+		verdict, err := c.shared.Load().Verdict(c.t.Context(), challenge)
+		if problem, ok := errors.AsType[*api.Problem](err); !ok || !problem.Temporary() || time.Now().After(deadline) {
+			require.NoError(c.t, err)
+			return verdict
+		}
 	}
 }
 

@@ -9,6 +9,8 @@
 **Fix.** Each certificate names the one that earned it. A check-in revokes all that are neither ancestors nor descendants of the one shown, so only one machine keeps the name.
 We did not revoke all others at each renewal: a request that a stalled coordinator answers late would then end the certificate that the node has begun to use.
 
+On a cluster, with a forged certificate in a verifier's entry, both machines renewed and then one was refused. In two runs of two that was the real node, which logged it.
+
 **What is left.** The entry cannot say which machine is the operator's. If the thief's can still reach a coordinator and is the quicker, it keeps the name and the real node is locked out. The runbook looks for that.
 
 **Cost.** 74 bytes for each certificate on record.
