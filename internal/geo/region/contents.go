@@ -27,6 +27,9 @@ func collect(features []feature) (*contents, error) {
 		if err := f.geometry.addTo(c, f.label()); err != nil {
 			return nil, err
 		}
+		for i := before + 1; i < len(c.polygons); i++ {
+			c.polygons[i].sibling = true
+		}
 		if len(c.polygons) > before {
 			layers[f.layer] = true
 		}
@@ -63,7 +66,6 @@ func (c *contents) reserve(positions int) error {
 
 // addParts adds one geometry's polygons, each a list of rings. The format's rule tells their holes.
 func (c *contents) addParts(parts [][][]position, name string, rule func([]ring) polygon) error {
-	before := len(c.polygons)
 	for i, part := range parts {
 		name := name
 		if len(parts) > 1 {
@@ -82,7 +84,7 @@ func (c *contents) addParts(parts [][][]position, name string, rule func([]ring)
 		}
 		if len(rings) > 0 {
 			p := rule(rings)
-			p.name, p.sibling = name, len(c.polygons) > before
+			p.name = name
 			c.polygons = append(c.polygons, p)
 		}
 	}

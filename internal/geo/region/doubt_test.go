@@ -1,6 +1,7 @@
 package region
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -98,4 +99,31 @@ func TestAHoleInAnUnusualFormIsNotFilled(t *testing.T) {
 	} {
 		mustParse(t, with(member))
 	}
+}
+
+func TestAPolygonWithinAnotherOfItsGeometryCollectionIsRefused(t *testing.T) {
+	_, err := Parse([]byte(`{"type":"GeometryCollection","geometries":[`+polygonOf(square)+`,`+polygonOf(hole)+`]}`), Options{})
+	assert.ErrorContains(t, err, "may be meant as a hole")
+}
+
+func TestAnotherDatumIsRefusedUnderAnyUsualName(t *testing.T) {
+	for _, member := range []string{
+		`"spatialReference":{"wkid":%d}`, `"coordRefSys":"http://www.opengis.net/def/crs/EPSG/0/%d"`, `"coordRefSys":"[EPSG:%d]"`,
+		`"CRS":{"type":"name","properties":{"name":"EPSG:%d"}}`, `"srsName":"EPSG:%d"`,
+	} {
+		file := `{"type":"Polygon","coordinates":[` + square + `],` + member + `}`
+		_, err := Parse(fmt.Appendf(nil, file, 4301), Options{})
+		assert.ErrorContains(t, err, "4301", member)
+		mustParse(t, fmt.Sprintf(file, 4326))
+	}
+	mustParse(t, `{"type":"Polygon","coordinates":[`+square+`],"spatialReference":null}`)
+}
+
+func TestArcsThatDoNotMeetAreRefused(t *testing.T) {
+	ringOf := func(arcs string) string {
+		return `{"type":"Topology","objects":{"a":{"type":"Polygon","arcs":[[` + arcs + `]]}},"arcs":[[[0,0],[9,0],[9,9]],[[9,9],[0,9],[0,0]],[[5,9],[0,9],[0,0]]]}`
+	}
+	mustParse(t, ringOf("0,1"))
+	_, err := Parse([]byte(ringOf("0,2")), Options{})
+	assert.ErrorContains(t, err, "arc 2 does not begin where")
 }

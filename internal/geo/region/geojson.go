@@ -82,8 +82,7 @@ func (o *object) checkMembers() error {
 
 // strayMember names the first of the other members that has rings.
 func (o *object) strayMember() string {
-	var members map[string]jsontext.Value
-	_ = json.Unmarshal(o.Others, &members, lenient) // They have been decoded once.
+	members := o.otherMembers()
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		if ringLike.Match(fmt.Appendf(nil, "%q:%s", name, []byte(members[name]))) {
 			return name
@@ -128,18 +127,6 @@ func typed(value jsontext.Value) string {
 	text, _ := jsontext.AppendUnquote(nil, value) // bad bytes become U+FFFD
 	return string(text)
 }
-
-// crs is the member by which GeoJSON before RFC 7946 named its coordinate system.
-type crs struct {
-	Properties struct {
-		Name string         `json:"name"`
-		Code jsontext.Value `json:"code"`
-	} `json:"properties"`
-}
-
-// likeWGS84 matches WGS 84, and the datums of North America, Europe, Australia, Brazil,
-// New Zealand and Japan that are within a few metres of it.
-var likeWGS84 = regexp.MustCompile(`(?i)(^|[:/#])(CRS:?8[34]h?|WGS ?84|4326|4979|4269|4617|6318|4258|4283|7844|4674|4167|4612|6668)$`)
 
 // lenient lets through the names in old code pages that converted shapefiles have.
 var lenient = jsontext.AllowInvalidUTF8(true)
@@ -227,17 +214,6 @@ func explainJSON(data []byte, err error) error {
 	before := data[:min(offset, int64(len(data)))]
 	return fmt.Errorf("the file is not GeoJSON: line %d, column %d: %w",
 		bytes.Count(before, []byte("\n"))+1, len(before)-bytes.LastIndexByte(before, '\n'), err)
-}
-
-func (o *object) checkCRS() error {
-	if o.CRS == nil {
-		return nil
-	}
-	name := cmp.Or(o.CRS.Properties.Name, strings.Trim(string(o.CRS.Properties.Code), `"`))
-	if !likeWGS84.MatchString(name) {
-		return fmt.Errorf("the crs member names %.80q, but longitude and latitude on WGS 84 are needed: convert the file with %s", name, convert)
-	}
-	return nil
 }
 
 func (o *object) addTo(c *contents, name string) error {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -118,10 +119,23 @@ func (g topoGeometry) join(c *contents, numbers []int32) (r []position, err erro
 		if err := c.reserve(max(1, len(g.arcs[index])-1)); err != nil {
 			return nil, err
 		}
-		r = append(r, g.arcs[index]...)
-		if number < 0 {
-			slices.Reverse(r[len(r)-len(g.arcs[index]):])
+		joint := len(r)
+		if r = append(r, g.arcs[index]...); number < 0 {
+			slices.Reverse(r[joint:])
+		}
+		if 0 < joint && joint < len(r) && apart(r[joint-1], r[joint]) {
+			return nil, fmt.Errorf("arc %d does not begin where the one before it ends: export the file again", index)
 		}
 	}
 	return r, nil
+}
+
+// apart reports whether two positions are different places, by more than the grid. One that is incomplete is refused later.
+func apart(p, q position) bool {
+	const step = 1.0 / stepsPerDegree
+	if !p.complete() || !q.complete() {
+		return false
+	}
+	atPole := math.Abs(*p[1]) > 90-step
+	return math.Abs(*p[1]-*q[1]) > step || !atPole && math.Abs(math.Remainder(*p[0]-*q[0], 360)) > step
 }

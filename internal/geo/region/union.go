@@ -31,7 +31,7 @@ var (
 type polygon struct {
 	name          string // where it is in the file
 	outers, holes []ring
-	sibling       bool // it is of the same geometry as the polygon before
+	sibling       bool // it is of the same feature as the polygon before
 }
 
 // overlay finds the outline of what rings enclose, in exact arithmetic.

@@ -1,0 +1,60 @@
+package region
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// crs is the member by which GeoJSON before RFC 7946 named its coordinate system.
+type crs struct {
+	Properties struct {
+		Name string         `json:"name"`
+		Code jsontext.Value `json:"code"`
+	} `json:"properties"`
+}
+
+// likeWGS84 matches WGS 84, and the datums of North America, Europe, Australia, Brazil,
+// New Zealand and Japan that are within a few metres of it.
+var likeWGS84 = regexp.MustCompile(`(?i)(^|[:/#])(CRS:?8[34]h?|WGS ?84|4326|4979|4269|4617|6318|4258|4283|7844|4674|4167|4612|6668)$`)
+
+// otherCRSMembers are where other dialects of GeoJSON name it, in lower case.
+var otherCRSMembers = []string{"crs", "srs", "srsname", "spatialreference", "coordrefsys"}
+
+func (o *object) checkCRS() error {
+	refusal := func(member, name string) error {
+		return fmt.Errorf("the %s member names %.80q, but longitude and latitude on WGS 84 are needed: convert the file with %s", member, name, convert)
+	}
+	if o.CRS != nil {
+		if name := cmp.Or(o.CRS.Properties.Name, strings.Trim(string(o.CRS.Properties.Code), `"`)); !likeWGS84.MatchString(name) {
+			return refusal("crs", name)
+		}
+	}
+	others := o.otherMembers()
+	for _, member := range slices.Sorted(maps.Keys(others)) {
+		if value := others[member]; slices.Contains(otherCRSMembers, strings.ToLower(member)) && value.Kind() != 'n' && !namesWGS84(value) {
+			return refusal(member, string(value))
+		}
+	}
+	return nil
+}
+
+// namesWGS84 looks at each word of a value, since the dialects differ in its shape.
+func namesWGS84(value jsontext.Value) bool {
+	words := strings.FieldsFunc(string(value), func(r rune) bool { return strings.ContainsRune(`"{}[],:`, r) })
+	return slices.ContainsFunc(words, func(word string) bool { return likeWGS84.MatchString(strings.TrimSpace(word)) })
+}
+
+// otherMembers returns the members that no type reads.
+func (o *object) otherMembers() (members map[string]jsontext.Value) {
+	if len(o.Others) > 0 {
+		_ = json.Unmarshal(o.Others, &members, lenient) // They have been decoded once.
+	}
+	return members
+}
