@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/prover"
 )
@@ -22,6 +24,11 @@ func (c *cluster) measure(ctx context.Context) (api.Submission, error) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	ask := api.Ask{Region: "wide", Subject: rand.Text(), SubjectKey: sig.NewSigner(key).Public().String()}
 	challenge, err := c.shared.Load().Challenge(ctx, ask)
+	// A busy machine can stall the coordinator, which is then unsure of its verifiers.
+	for deadline := time.Now().Add(patience); err != nil && strings.Contains(err.Error(), roster.ErrGracePeriod.Error()) && time.Now().Before(deadline); {
+		time.Sleep(tick)
+		challenge, err = c.shared.Load().Challenge(ctx, ask)
+	}
 	if err != nil {
 		return api.Submission{}, err
 	}

@@ -11,3 +11,5 @@ The promises allow that, but the test read each verdict only once.
 **Fix.** The test repeats a read after retry-later, and after nothing else. It repeats a command after that refusal too, as it did while a coordinator was unsure of its verifiers.
 
 **Cost.** None.
+
+`TestRegionsAreVersionedAndPrivate` failed once in a like way, on an ask. The tests now repeat an ask while the coordinator is unsure of its verifiers.

@@ -23,7 +23,9 @@ func (id *Identity) Issued() time.Time { return id.Certificate().NotAfter.Add(-C
 // KnowDate gives the cluster's date when the node last heard which certificates are revoked. From then on, the wall clock
 // alone cannot make a peer's certificate expire. That admits no certificate that the node would have refused then: a
 // revocation is passed on until its certificate has expired.
-func (id *Identity) KnowDate(date time.Time) { id.date.Store(&knownDate{date: date, toldAt: time.Now()}) }
+func (id *Identity) KnowDate(date time.Time) {
+	id.date.Store(&knownDate{date: date, toldAt: time.Now()})
+}
 
 // HearDate is KnowDate for a date that a coordinator has just given. For a while, a wall clock that is behind then admits no
 // certificate that has expired, whose revocation may no longer be passed on.
