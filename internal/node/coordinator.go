@@ -66,7 +66,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 		return err
 	}
 	defer stopKeeping()
-	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Log: n.Log})
+	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Absent: client.Absent, Log: n.Log})
 	p := n.newParts(datedLedger{client, verifiers.NoLater}, catalog.New)
 	p.roster = verifiers
 	defer background(ctx, func(ctx context.Context) { n.keepCurrent(ctx, p) })()

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -54,4 +55,23 @@ func TestANewCoordinatorRefusesALedgerThatWasRolledBack(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// The replica's restart looks like a rollback, and no node is left that could tell them apart.
+func TestANewWorkerWaitsForMarksWithItsCoordinator(t *testing.T) {
+	t.Parallel()
+	const replica, coordinator = "replica-1", "coordinator-1"
+	lab := labtest.Start(t, sandbox.Config{Coordinators: 2})
+	require.NotNil(t, lab.Check(labtest.Denver).Verdict)
+	for _, name := range append(lab.Nodes().Of(scenario.Verifier).Names(), "coordinator-2", replica) {
+		require.True(t, lab.Injure(scenario.Kill, name))
+	}
+	require.NoError(t, lab.Heal(scenario.Kill, replica))
+	require.NoError(t, syscall.Kill(lab.Processes(coordinator)[1], syscall.SIGKILL))
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(tick) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := lab.As(lab.APIKeys[sandbox.Tenant]).Audit(ctx, api.AuditQuery{})
+		cancel()
+		require.Error(t, err, "the audit log is served with no witness")
+	}
 }

@@ -113,6 +113,7 @@ func runWorker(from io.Reader, to io.Writer, listener net.Listener, config Confi
 	defer cancel(nil)
 	go func() { cancel(w.follow(stream, to, client)) }()
 	client.GuardAbsences(ctx, w.awaitMarks)
+	w.awaitMarks(ctx) // It may have been started during its coordinator's absence.
 
 	p := w.newParts(datedLedger{client, w.noLater}, catalog.New)
 	err = w.awaitLedger(ctx, func() error {

@@ -2,6 +2,8 @@ package roster
 
 import (
 	"context"
+	"errors"
+	"io"
 	"maps"
 	"math"
 	"net"
@@ -150,27 +152,38 @@ func (r *Roster) askCoordinator(ctx context.Context, addr string) (hearing beat.
 		return hearing, false, time.Now().After(deadline) // the verifiers have its notes
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	for range beat.Topics + 1 {
-		switch msg, _ := beat.Read(conn); msg := msg.(type) {
+	var absent bool
+	for range beat.Topics + 2 {
+		var msg beat.Message
+		switch msg, err = beat.Read(conn); msg := msg.(type) {
 		case beat.Relay:
-			r.takeNote(msg.Note, true)
-			noted = true
-			r.heardCoordinator.Store(true) // It has notes only once it has learnt.
+			if absent = len(msg.Note) == 0; !absent {
+				r.takeNote(msg.Note, true)
+				noted = true
+			}
 		case beat.Hearing:
 			hearing = msg
 		}
+	}
+	if noted && !absent && errors.Is(err, io.EOF) { // It has notes only once it has learnt.
+		r.heardCoordinator.Store(true)
 	}
 	return hearing, noted, time.Now().After(deadline)
 }
 
 // answerCoordinator gives one that has not been listening this one's notes, and a hearing.
+// An empty note follows if it may have missed verdicts itself.
 func (r *Roster) answerCoordinator(conn net.Conn) {
+	absent := r.cfg.Absent != nil && r.cfg.Absent()
 	r.mu.Lock()
 	r.notes.due = 0
 	r.writeNotes(r.now())
 	answer := beat.RelaysOf(r.notes.signed)
 	if hearing := r.hearing(r.now()); r.learnt && len(hearing.Unheard) <= maxFindings {
 		answer = append(answer, hearing)
+	}
+	if absent && r.learnt {
+		answer = append(answer, beat.Relay{})
 	}
 	r.mu.Unlock()
 	_ = conn.SetDeadline(time.Now().Add(askLimit))

@@ -46,6 +46,8 @@ type Config struct {
 	// Identity signs and checks notes, and Marks gives and takes those about the ledger. Learn needs both.
 	Identity *identity.Identity
 	Marks    Marks
+	// Absent, if set, is ledger.Client.Absent. While it is true this coordinator is no witness for another.
+	Absent func() bool
 	// Log defaults to slog.Default.
 	Log *slog.Logger
 }

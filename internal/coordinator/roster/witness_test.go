@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,4 +37,26 @@ func TestAfterAnAbsenceItHearsAllOtherCoordinatorsOrAVerifier(t *testing.T) {
 	go beating(t.Context(), authority.Issue(identity.Verifier, "den-1"), 1, addr)
 	require.False(t, returns(relearnLimit/2, unlearnt), "den-1 may have been cut off too")
 	require.True(t, returns(patience, unlearnt), "den-2 may be dead")
+}
+
+func TestACoordinatorThatMayHaveMissedVerdictsIsNoWitness(t *testing.T) {
+	t.Parallel()
+	authority := identitytest.New(t)
+	var serving atomic.Bool
+	peer, peerAddr := serve(t, Config{
+		Identity: authority.Issue(identity.Coordinator, "c1"), Marks: &marks{own: "mark of c1"}, Absent: func() bool { return !serving.Load() },
+	})
+	peer.Expect(nil)
+	peer.Learn(t.Context(), nil)
+	told := &marks{}
+	r, _ := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c2"), Marks: told})
+	r.RequireWitness()
+	witnessed := func() bool {
+		r.askCoordinator(t.Context(), peerAddr)
+		return r.witnessed()
+	}
+	require.Eventually(t, func() bool { return witnessed() || len(told.all()) > 0 }, patience, poll)
+	require.False(t, witnessed())
+	serving.Store(true)
+	require.Eventually(t, witnessed, patience, poll)
 }
