@@ -31,7 +31,7 @@ const (
 	// attempt was refused, or a whole fleet would dial a dead coordinator thousands of times a second. A coordinator
 	// that starts listens for longer than that.
 	redialPause, latePause = 2 * Interval, 8 * Interval
-	hastyDials             = 5
+	hastyDials             = 15
 	// An attempt that hangs is joined by another after dialEvery, so that a healed
 	// partition is noticed soon. It keeps going for dialTimeout, so that a distant
 	// or busy coordinator can finish.

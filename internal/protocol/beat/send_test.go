@@ -207,6 +207,22 @@ func TestADeadCoordinatorIsDialledOnceOrTwiceASecond(t *testing.T) {
 	})
 }
 
+func TestACoordinatorThatRestartsSoonIsDialledAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int64
+		cfg := Config{Coordinators: []string{"a"}, Log: slog.New(slog.DiscardHandler), Status: func() Status { return Status{} }}
+		go send(t.Context(), cfg, func(context.Context, string) (net.Conn, error) {
+			dials.Add(1)
+			return nil, syscall.ECONNREFUSED
+		})
+		for range 7 {
+			before := dials.Load()
+			time.Sleep(redialPause)
+			require.Greater(t, dials.Load(), before)
+		}
+	})
+}
+
 func TestASlowHandshakeIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := &listener{handshake: 2500 * time.Millisecond}
