@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"regioncheck/internal/protocol/beat"
 )
 
 const (
@@ -13,7 +15,9 @@ const (
 	memory = 50 * time.Millisecond
 	// saturated is the load above which a wait means a queue, and not a hiccup.
 	saturated = 0.85
-	// Once saturated, a wait of behindWait starts the rationing of exchanges. The
+	// A hiccup counts as work, and leaves a backlog. So it looks saturated too, but for less than hiccupLimit.
+	hiccupLimit = 2 * stallLimit
+	// Once saturated for longer, a wait of behindWait starts the rationing of exchanges. The
 	// ration aims at targetWait, and corrects an error over the settling time.
 	behindWait = 10 * time.Millisecond
 	targetWait = 3 * time.Millisecond
@@ -62,6 +66,7 @@ type load struct {
 
 	usualWait time.Duration // for a core, at the start of a turn
 
+	roomAt      time.Duration // when it was last not saturated
 	rationUntil time.Duration
 	ration      rate.Limiter // of exchanges begun
 }
@@ -90,6 +95,9 @@ func (l *load) advance(now time.Duration) {
 	smooth(&l.longCores, l.worked.Seconds(), l.settling())
 	smooth(&l.reportRate, float64(l.reports), l.settling())
 	smooth(&l.starved, l.unserved, starvedMemory)
+	if l.busy() < saturated {
+		l.roomAt = now
+	}
 	l.stepped, l.worked, l.packets, l.reports, l.unserved = now, 0, 0, 0, 0
 }
 
@@ -100,9 +108,8 @@ func (l *load) busy() float64 { return l.cores / float64(l.workers) }
 // from a core is nearly full however little it works, once that puts it as far behind as a queue would. So the picker
 // avoids it, but no ask is refused for it, which would not get it a core.
 func (l *load) steadyBusy() float64 {
-	const nearlyFull = 0.9
 	behind := min(1, l.starved/behindWait.Seconds())
-	return max(l.longCores/float64(l.workers), nearlyFull*behind*behind)
+	return max(l.longCores/float64(l.workers), beat.Starved*behind*behind)
 }
 
 // period returns the time from one of a worker's turns to the next, or 0 to wait for a packet.
@@ -122,7 +129,7 @@ func (l *load) admit(now, waited time.Duration, priority bool) bool {
 		return false // its prover has probably given up
 	}
 	if now >= l.rationUntil {
-		if l.busy() < saturated || waited < behindWait {
+		if now-l.roomAt < hiccupLimit || waited < behindWait {
 			return true
 		}
 		l.rationUntil = now + rationHold

@@ -3,6 +3,7 @@ package verifier
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,7 +25,8 @@ const capacity = 2000
 // offer sends Poisson hellos for three seconds, one in fifty with priority.
 // Costs are in the proportions of a real verifier's, where a refusal is about a
 // fifteenth of an exchange. Answers go unsigned, since they cost the same.
-func offer(t *testing.T, rate float64, rtt time.Duration) (o offered) {
+// The verifier loses its core for each of the hiccups, in the middle of a turn.
+func offer(t *testing.T, rate float64, rtt time.Duration, hiccups ...time.Duration) (o offered) {
 	t.Helper()
 	const cost = time.Second / capacity
 	r := newRig(t)
@@ -34,11 +36,16 @@ func offer(t *testing.T, rate float64, rtt time.Duration) (o offered) {
 		if sent(d); wire.Kind(d.Data[1]) == wire.KindReport {
 			r.Pass(cost - (wire.UsualProbes+1)*r.SendTime)
 		}
+		if len(hiccups) > 0 && r.Now > 3*time.Second-time.Duration(len(hiccups))*300*ms {
+			r.Pass(hiccups[0])
+			hiccups = hiccups[1:]
+		}
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	var counted []*client
+	ahead := 10*ms + slices.Max(append(hiccups, 0)) // keeps few in flight
 	for at := time.Duration(0); at < 3*time.Second; at += time.Duration(random.ExpFloat64() / rate * 1e9) {
-		r.run(at - 10*ms - r.Now) // keeps few in flight
+		r.run(at - ahead - r.Now)
 		c := r.client(0)
 		c.pass.SubjectKey, c.pass.Priority = [32]byte{1}, len(r.clients)%50 == 0
 		c.onProbe = func(p wire.Packet) { p.Kind = wire.KindAnswer; c.send(p, rtt+time.Duration(p.Number)*ms/10) }
@@ -90,6 +97,12 @@ func TestBelowCapacityNobodyIsRefusedAndBeatsShowTheHeadroom(t *testing.T) {
 		assert.InEpsilon(t, share*capacity, r.ordinary+r.priority, 0.1)
 		assert.Zero(t, r.refused)
 		assert.InDelta(t, share, r.busy, 0.15)
+	}
+}
+
+func TestTheBacklogOfAHiccupIsServed(t *testing.T) {
+	for _, share := range []float64{0.5, 0.6} {
+		assert.Zero(t, offer(t, share*capacity, 10*ms, 30*ms, 40*ms, 35*ms).refused, share)
 	}
 }
 

@@ -51,6 +51,9 @@ func (s Status) Interval() time.Duration {
 	return Interval
 }
 
+// Starved is how Busy a verifier says that it is while other programs keep it from a core.
+const Starved = 0.9
+
 // Message is a Beat, a Result or a Relay from a verifier, or a Call, an Order or a Hearing from a
 // coordinator.
 type Message interface {
