@@ -64,7 +64,7 @@ func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
 	mean, rate := w.total/time.Duration(w.answers), float64(w.saved)/round.Seconds()
 	span := min(mean, w.fastest+slack) + slack
 	if w.trend.follow(mean) {
-		span = w.fastest / 2
+		span, w.trend.rises = w.fastest/2, 0 // Only new rises halve it again, or others' queue would starve this client.
 	} else if rate = max(kept*w.rate, rate); w.trend.rises < mostRises && (w.fastest-w.before).Abs() < slack/4 {
 		span += w.fastest
 	}

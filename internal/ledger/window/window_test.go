@@ -62,6 +62,22 @@ func TestABacklogDoesNotMoveIntoAFullLink(t *testing.T) {
 	}
 }
 
+func TestOneRiseOfOthersQueueHalvesTheWindowOnce(t *testing.T) {
+	var w Window
+	now := time.Now()
+	play(&w, now, time.Second, 3*time.Millisecond)
+	now = now.Add(time.Second)
+	var rooms []int
+	for _, roundTrip := range []int{100, 300, 900, 870, 840, 810} {
+		sent, room := now, w.Room()
+		now = now.Add(time.Duration(roundTrip) * time.Millisecond)
+		w.Take(room)
+		w.Answer(sent, now, room, room)
+		rooms = append(rooms, w.Room())
+	}
+	require.GreaterOrEqual(t, rooms[5], rooms[2], rooms)
+}
+
 func TestTheWindowDoesNotLeap(t *testing.T) {
 	var w Window
 	start := time.Now()
