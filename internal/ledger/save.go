@@ -82,7 +82,7 @@ func (c *Client) Load() meter.Reading {
 	r.Backlog = c.outbox.backlog()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r.Spare = c.total.Spare()
+	r.Spare, r.Total = c.total.Spare(), c.total.Rate()
 	return r
 }
 

@@ -16,6 +16,8 @@ type Reading struct {
 	Busy float64
 	// Spare is how much more a second it has lately served than it serves now, counting what others send it.
 	Spare float64
+	// Total is how much it serves a second, counting what others send it, or 0 if it cannot tell.
+	Total float64
 	// Backlog is how long the oldest work that has not been sent to it has been held back.
 	Backlog time.Duration
 	// Silent is how long work has waited with none served.

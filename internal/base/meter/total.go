@@ -18,8 +18,8 @@ const (
 type Total struct {
 	count            uint64
 	notedAt, movedAt time.Time
-	// These are rates: the mean of about a second, and the highest such mean, which halves in a minute.
-	mean, peak, spare float64
+	// These are rates: the latest, the mean of about a second, and the highest such mean, which halves in a minute.
+	rate, mean, peak, spare float64
 }
 
 // Note takes the latest count that is known. A lower one comes from a source that is behind, and is ignored.
@@ -31,11 +31,14 @@ func (t *Total) Note(now time.Time, count uint64) {
 	if count > t.count {
 		rate, t.movedAt = float64(count-t.count)/now.Sub(t.movedAt).Seconds(), now
 	}
-	t.count, t.notedAt = max(t.count, count), now
+	t.count, t.notedAt, t.rate = max(t.count, count), now, rate
 	t.mean += (rate - t.mean) * span.Seconds() / (span.Seconds() + 1)
 	t.peak = max(t.peak*math.Exp2(-span.Minutes()), t.mean)
 	t.spare = max(t.spare*math.Exp2(-float64(span)/float64(spareHalfLife)), sure*t.peak-rate)
 }
+
+// Rate is how much work a second the resource serves now.
+func (t *Total) Rate() float64 { return t.rate }
 
 // Spare is how much more work a second the resource has lately served than it serves now.
 func (t *Total) Spare() float64 { return t.spare }

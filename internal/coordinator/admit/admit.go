@@ -116,7 +116,7 @@ func (c *Controller) Admit(tenant, subject string, subjectRate float64) Refusal 
 }
 
 func (c *Controller) tooManyOut(now time.Duration, tenant string) Refusal {
-	if c.out.hasRoom(now, tenant, c.own[0].proven, c.own[0].queueing()) {
+	if c.out.hasRoom(now, tenant, c.own[0]) {
 		return Refusal{}
 	}
 	return refuse(TooManyOut, 0)

@@ -269,3 +269,41 @@ func TestATenantUnderItsShareGetsWholeBatches(t *testing.T) {
 	assert.Equal(t, api.MaxBatch*2.0, admitted(500, 500*ms))
 	assert.Less(t, admitted(10, 2*time.Second), 13.0, "pauses between batches earn no more than the rate")
 }
+
+func TestASmallTenantsBatchFitsOnAFullVerifier(t *testing.T) {
+	c, now := stopped()
+	five, asked, refused := models(5, 500), 0, 0
+	for ; *now < 20*time.Second; *now += ms {
+		for _, m := range five {
+			c.limiterOf(m).divide(*now, m.capacity)
+		}
+		if Place(c, "greedy", five); *now%(2*time.Second) != time.Second {
+			continue
+		}
+		for range api.MaxBatch {
+			asked++
+			if _, refusal := Place(c, "small", five); refusal.Refused() {
+				refused++
+			}
+		}
+	}
+	assert.Zero(t, refused, "of %d asks, which are far under the tenant's share", asked)
+}
+
+func TestAVerifiersHiccupIsNotTakenForItsCapacity(t *testing.T) {
+	for lasts, limited := range map[time.Duration]bool{2 * beat.Interval: false, time.Second: true} {
+		c, now := stopped()
+		one, refused := models(1, 1), 0
+		for heard := &one[0].heard; *now < 7*time.Second; *now += ms {
+			if _, refusal := Place(c, "northline", one); refusal.Refused() {
+				refused++
+			} else if (span{5 * time.Second, lasts}).has(*now) && *now%(2*ms) == 0 {
+				heard.Refused++
+			} else {
+				heard.Exchanges++
+			}
+			heard.Clock, heard.Busy = *now, 0.4
+		}
+		assert.Equal(t, limited, refused > 0, "it turns provers away for %v, and %d asks are refused", lasts, refused)
+	}
+}

@@ -19,7 +19,7 @@ func (l *limiter) interrupt(now time.Duration) {
 }
 
 // resume lets the rise go on where it stopped, if refusing cannot be what has ended the wait: it has gone within one feedback
-// delay, or mostly at once.
+// delay, or mostly at once. After the latter, such a wait no longer interrupts it.
 func (l *limiter) resume(now, delay time.Duration) {
 	i := l.interrupted
 	if i == nil {
@@ -29,8 +29,12 @@ func (l *limiter) resume(now, delay time.Duration) {
 		i.high, i.last, i.lastAt = max(i.high, l.wait), l.wait, now
 		return
 	}
-	if lasted := now - i.at; lasted < delay || 2*(i.last-l.wait) > max(i.high-i.floor, now-i.lastAt) {
+	sudden := 2*(i.last-l.wait) > max(i.high-i.floor, now-i.lastAt)
+	if lasted := now - i.at; lasted < delay || sudden {
 		l.control = i.rise
+		if sudden {
+			l.jitter = min(i.high-i.floor, l.long)
+		}
 		l.movedAt, l.refusedAt = l.movedAt+lasted, l.refusedAt+lasted
 	}
 	l.interrupted = nil

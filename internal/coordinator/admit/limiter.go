@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"regioncheck/api"
 	"regioncheck/internal/base/meter"
 )
 
@@ -23,14 +22,16 @@ type kind struct {
 	patience    int
 	// After a queue has drained, the budget rises, slowly at first and then ever faster. It doubles in so many feedback delays.
 	doubling float64
+	// It starts from this share of the capacity, and so many asks a second more, which evens out the budgets of several coordinators.
+	share, added float64
 }
 
 const ms = time.Millisecond
 
 var (
-	coresKind    = kind{CoordinatorBusy, 25 * ms, 20 * ms, 50 * ms, 40, 12}
-	ledgerKind   = kind{LedgerBusy, 50 * ms, 60 * ms, 400 * ms, 36, 16}
-	verifierKind = kind{VerifiersBusy, 100 * ms, ms, ms, 1, 50}
+	coresKind    = kind{CoordinatorBusy, 25 * ms, 20 * ms, 50 * ms, 40, 12, mostShare, leastBudget / 5}
+	ledgerKind   = kind{LedgerBusy, 50 * ms, 60 * ms, 400 * ms, 36, 16, mostShare, leastBudget / 5}
+	verifierKind = kind{VerifiersBusy, 100 * ms, ms, ms, 1, 200, 1, 0} // It tells its capacity, less a margin, so that needs no search.
 )
 
 // A limiter limits the asks that one coordinator puts on one resource.
@@ -39,6 +40,7 @@ type limiter struct {
 	shares
 	onset
 	control
+	telling
 	interrupted *interruption // nil if there is none
 	read        func() meter.Reading
 
@@ -57,15 +59,15 @@ type limiter struct {
 	carried float64
 	// proven is the most pieces of work a second that it has lately served, or is known to have room for. It halves in a minute.
 	proven float64
+	// total is how many it serves a second, whoever sends them.
+	total float64
 	// backlog is how long work has been held back from the resource. That is a queue for certain.
 	backlog time.Duration
 }
 
 func newLimiter(k kind, read func() meter.Reading) *limiter {
 	l := &limiter{kind: k, read: read, floor: k.long, onset: onset{usual: k.long}, shares: shares{accounts: map[string]*account{}}}
-	if k.cause != VerifiersBusy { // A verifier's queue is too short for a batch.
-		l.batch = api.MaxBatch
-	}
+	l.shallow = k.cause == VerifiersBusy
 	return l
 }
 
@@ -115,7 +117,7 @@ func (l *limiter) update(now, lag time.Duration) {
 	}
 	r := l.read()
 	l.tally(now, elapsed)
-	l.backlog = r.Backlog
+	l.backlog, l.total = r.Backlog, r.Total
 	smooth(&l.offered, l.demand, elapsed, max(lag-demandHalfLife, 0))
 	switch l.readAt, l.stalled = now, r.Silent > l.longestSilence(); {
 	case l.stalled: // If the stall leaves a backlog, it is drained at once.
@@ -143,9 +145,7 @@ func (l *limiter) update(now, lag time.Duration) {
 	serves := l.served * asksEach
 	l.carried = max(l.carried*math.Exp2(-elapsed.Minutes()), min(l.due, serves))
 	l.proven = max(l.proven*math.Exp2(-elapsed.Minutes()), l.served+r.Spare)
-	if r.Busy > 0 && r.Busy < fullAt { // It can tell its own capacity.
-		l.capacity, l.carried = (l.capacity+float64(r.Served)/r.Span.Seconds()*asksEach*fullAt/r.Busy)/2, 0
-	}
+	l.believe(now, r, asksEach)
 	if l.budget > 0 || l.overloaded(now, elapsed, r, serves) {
 		l.steer(now, serves, lag+l.floor+2*l.step)
 	}

@@ -237,3 +237,12 @@ func TestJitterDoesNotKeepTheBudgetOfAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestLongSpikesDoNotKeepTheBudgetOfAPause(t *testing.T) {
+	s := sim{link: 5000, coordinators: 1, hold: 1600 * ms, patient: true, pauses: []span{{8 * time.Second, time.Second}}}
+	for at := time.Second; at < 30*time.Second; at += 2 * time.Second {
+		s.spikes = append(s.spikes, span{at, 1800 * ms})
+	}
+	large, _ := s.beside(steady(0, 30, 900))
+	assert.Equal(t, 1.0, large.admittedShare(20, 30))
+}

@@ -25,6 +25,7 @@ type onset struct {
 	rushed  time.Duration // how long there has been both a rush and a rise
 	stood   int           // readings with a queue that has not been going away
 	highest time.Duration // of their waits
+	creep   creep
 }
 
 func (l *limiter) rushes(carried float64) bool { return l.offered > leastRush+rush*carried }
@@ -39,12 +40,15 @@ func (l *limiter) overloaded(now, elapsed time.Duration, r meter.Reading, serves
 	}
 	tolerated := l.long
 	if now < l.fullUntil {
-		tolerated = l.short
+		tolerated = min(l.short+l.jitter, l.long)
 	}
-	if l.highest = max(l.highest, l.wait); l.queue() <= tolerated || l.wait < l.highest-l.long/2 {
+	if l.highest = max(l.highest, l.wait); l.queue() <= tolerated {
 		l.stood, l.highest = 0, l.wait
+	} else if l.wait < l.highest-l.long/2 { // One fall may only be another coordinator's turn at a queue that stands.
+		l.stood, l.highest = max(l.stood-l.patience/2, 0), l.wait
 	} else if r.Served > 0 {
 		l.stood++
 	}
-	return l.rushed >= max(rushFor, openingTrips*l.roundTrip()) || l.stood >= l.patience || l.backlog > longestBacklog
+	l.creep.follow(now, l.wait, l.kind)
+	return l.creep.creeps() || l.rushed >= max(rushFor, openingTrips*l.roundTrip()) || l.stood >= l.patience || l.backlog > longestBacklog
 }

@@ -87,3 +87,15 @@ func TestLoadThatMovesHereFitsInTheSpareCapacity(t *testing.T) {
 		assert.Equal(t, limited, l.budget > 0, spare)
 	}
 }
+
+func TestTheTroughBetweenTwoWavesOfABacklogIsNoFloor(t *testing.T) {
+	l, read := quietLedger()
+	read(5, meter.Reading{Span: 100 * ms, Arrived: 30, Served: 30, Wait: 5 * time.Second, Backlog: 4 * time.Second})
+	read(5, meter.Reading{Span: 100 * ms, Arrived: 30, Served: 30, Wait: 400 * ms})
+	for range 60 {
+		read(5, meter.Reading{Span: 100 * ms, Arrived: 30, Served: 30, Wait: 3 * time.Second, Backlog: 2 * time.Second})
+	}
+	read(5, meter.Reading{Span: 100 * ms, Arrived: 30, Served: 30, Wait: 1700 * ms})
+	assert.Positive(t, l.budget)
+	assert.Equal(t, 2*ms, l.floor)
+}

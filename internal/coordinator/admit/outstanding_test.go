@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/meter"
 )
 
 // issue asks at a rate for some seconds, and returns how many challenges it got. It submits none.
@@ -60,4 +61,28 @@ func TestChallengesThatLapseDoNotMakeALongerRouteRefuseAsks(t *testing.T) {
 	s := sim{coordinators: 1, abandoned: 0.2, trouble: trouble{span: span{35 * time.Second, 5 * time.Second}, delay: 100 * ms}}
 	large, _ := s.beside(steady(0, 40, 6000))
 	assert.Equal(t, 1.0, large.admittedShare(31, 40))
+}
+
+func TestASuddenLoadIsNotRefusedForChallengesThatWillNotComeBackHere(t *testing.T) {
+	t.Parallel()
+	for name, s := range map[string]sim{"half of the provers leave": {abandoned: 0.5}, "they submit at another coordinator": {apart: true}} {
+		s.coordinators = 2
+		large, _ := s.beside(steady(0, 15, 18000))
+		assert.Equal(t, 1.0, large.admittedShare(0, 15), name)
+	}
+}
+
+func TestOneBurstOfLapsedChallengesRaisesTheBoundOnlyByItsSize(t *testing.T) {
+	const burst = 5000
+	c, now := stopped()
+	issue(c, now, "slow", burst, 1)
+	issue(c, now, "slow", 1, int(lifeSeconds)+1)
+	assert.Less(t, issue(c, now, "slow", 10000, 10), leastOut+2*burst)
+}
+
+func TestSavesThatTheLedgerWasMakingAlreadyAreNotTakenForATenants(t *testing.T) {
+	c, now := stopped()
+	c.own[0].read = func() meter.Reading { return meter.Reading{Total: 10000} }
+	issue(c, now, "other", 1, int(lifeSeconds)+1)
+	assert.Less(t, issue(c, now, "slow", 10000, 10), leastOut+10*leastRush)
 }

@@ -6,12 +6,16 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"regioncheck/api"
 )
 
 const (
 	// A tenant may run burst ahead of its rate, and at least leastBurst asks.
 	burst      = 30 * time.Millisecond
 	leastBurst = 8
+	// The asks of one batch are placed within batchSpan.
+	batchSpan = 20 * time.Millisecond
 	// demandHalfLife is how soon a tenant's demand is forgotten.
 	demandHalfLife = 100 * time.Millisecond
 )
@@ -21,12 +25,14 @@ type account struct {
 	bucket *rate.Limiter // nil while there is no limit
 	asked  int           // since the last tally
 	demand float64       // asks a second
+	// Until batchUntil, it may overdraw a shallow resource by a batch.
+	batchUntil time.Duration
 }
 
 // shares divide a budget between tenants, max-min fairly.
 type shares struct {
 	accounts map[string]*account
-	batch    int     // asks that a tenant under its share may make at once
+	shallow  bool    // the resource turns a batch away, unless that has priority
 	level    float64 // asks a second for any one tenant, or 0 for no limit
 	demand   float64 // of all tenants
 	taken    int     // since its reader last cleared it
@@ -47,13 +53,14 @@ func (s *shares) burst() int { return max(int(s.level*burst.Seconds()), leastBur
 
 // burstOf lets a tenant that is under its share ask in whole batches.
 func (s *shares) burstOf(a *account) int {
-	if a.demand < s.level {
-		return max(s.burst(), s.batch)
+	if a.demand < s.level && !s.shallow {
+		return max(s.burst(), api.MaxBatch)
 	}
 	return s.burst()
 }
 
 // hasRoom reports whether the tenant is within its rate. If it may overdraw, it gets a second burst.
+// A modest tenant's passes have priority, so a shallow resource takes one batch of them from a tenant that owes nothing.
 func (s *shares) hasRoom(now time.Duration, a *account, overdraw bool) bool {
 	if s.level == 0 {
 		return true
@@ -62,7 +69,10 @@ func (s *shares) hasRoom(now time.Duration, a *account, overdraw bool) bool {
 		a.bucket = rate.NewLimiter(rate.Limit(s.level), s.burstOf(a))
 	}
 	tokens := a.bucket.TokensAt(instant(now))
-	return tokens > 0 || overdraw && tokens > -float64(s.burst())
+	if s.shallow && tokens >= float64(a.bucket.Burst()) && s.modest(a) {
+		a.batchUntil = now + batchSpan
+	}
+	return tokens > 0 || overdraw && tokens > -float64(s.burst()) || now < a.batchUntil && tokens > -api.MaxBatch
 }
 
 func (s *shares) take(now time.Duration, a *account) {

@@ -246,6 +246,8 @@ type sim struct {
 	spikes []span
 	// abandoned is the share of challenges that are never submitted.
 	abandoned float64
+	// If apart is set, all asks go to the first coordinator, and all submissions to the last.
+	apart     bool
 	out, back pipe // between the leader and its followers
 
 	now       time.Duration
@@ -289,7 +291,7 @@ func (s *sim) run() {
 			Cores: func() meter.Reading { return c.cores.Read(s.clock()) },
 			Ledger: func() meter.Reading {
 				r := c.ledger.Read(s.clock())
-				if r.Spare = s.total.Spare(); len(c.unsent) > 0 {
+				if r.Spare, r.Total = s.total.Spare(), s.total.Rate(); len(c.unsent) > 0 {
 					r.Backlog = s.now - c.unsent[0].came
 				}
 				return r
@@ -395,6 +397,9 @@ func (s *sim) onCore(c *site, l *line, cost float64, done func()) {
 
 func (s *sim) ask(f *flow) {
 	c, subject, priority := s.any(), f.subject, false
+	if s.apart {
+		c = s.sites[0]
+	}
 	if s.requests++; subject == "" {
 		subject = strconv.Itoa(s.requests)
 	}
@@ -433,6 +438,9 @@ func (s *sim) submit(k *check) {
 	}
 	s.after(clientPatience, func() { s.submit(k) })
 	c := s.any()
+	if s.apart {
+		c = s.sites[len(s.sites)-1]
+	}
 	if slices.Contains(k.waitsAt, c) {
 		return // It joins the save that is waiting.
 	}
