@@ -13,16 +13,19 @@ const (
 	dateEvery = 250 * time.Millisecond
 )
 
-// readDates takes the median of the wall clocks of the verifiers that are up. The caller holds r.mu.
+// readDates takes the median of the wall clocks of the verifiers that are up. Those that are down keep their votes for a
+// later one of these clocks, so that a few that are behind do not become most when others stop. The caller holds r.mu.
 func (r *Roster) readDates(now time.Duration) {
 	if now < r.datesDue && r.dateOrigin.Load() != nil {
 		return
 	}
 	r.datesDue = now + dateEvery
-	origins := make([]time.Duration, 0, len(r.members))
+	var origins, absent []time.Duration
 	for _, m := range r.members {
 		if v := m.view.Load(); v.up() {
 			origins = append(origins, v.wall-v.heardAt)
+		} else if v.issuer != nil && m.expected {
+			absent = append(absent, v.wall-v.heardAt)
 		}
 	}
 	if len(origins) < crowd { // one liar would decide
@@ -30,7 +33,9 @@ func (r *Roster) readDates(now time.Duration) {
 		return
 	}
 	slices.Sort(origins)
-	r.dateOrigin.Store(&origins[len(origins)/2])
+	all := slices.Concat(origins, absent)
+	slices.Sort(all)
+	r.dateOrigin.Store(new(min(max(origins[len(origins)/2], all[len(all)/2]), origins[len(origins)-1])))
 }
 
 // DateMs returns the date in Unix milliseconds by most verifiers' clocks, or 0 if too few are up.

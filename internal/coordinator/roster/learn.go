@@ -229,7 +229,7 @@ func (r *Roster) adopt(findings []finding) {
 		if m.view.Load().issuer != nil {
 			m.change(func(v *view) { v.adopt(f) })
 		} else if f.run != m.hearsay.run || f.lostUntil > m.hearsay.lostUntil {
-			m.hearsay = finding{verifier: f.verifier, run: f.run, lostUntil: f.lostUntil, slowUntil: f.slowUntil}
+			m.hearsay = hearsay{finding{verifier: f.verifier, run: f.run, lostUntil: f.lostUntil, slowUntil: f.slowUntil}, r.now() + findingLife}
 		}
 		if f.slow && !m.gauges.slow() {
 			m.gauges[len(scales)-1].slow, m.gauges[len(scales)-1].steadies = true, 0

@@ -215,6 +215,36 @@ func TestNoDateIsLaterThanMostVerifiersClocks(t *testing.T) {
 	require.True(t, refused(0))
 }
 
+func TestVerifiersThatStopLeaveTheDateToNoMinority(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, wrong := range map[string][5]time.Duration{
+		"two that run are behind":    {0, 0, 0, -day, -day},
+		"those that stop are behind": {-day, -day, -day, 0, 0},
+		"those that stop are ahead":  {day, day, 0, 0, 0},
+	} {
+		r := newRig(t, 5)
+		for i, f := range r.fleet {
+			f.wrong = wrong[i]
+		}
+		r.run(time.Second)
+		r.fleet[0].silent, r.fleet[1].silent = true, true
+		r.run(5 * time.Second)
+		require.InDelta(t, (today + r.clock).Milliseconds(), r.DateMs(), 1000, name)
+	}
+}
+
+func TestAFindingAboutAVerifierThatNeverReturnsIsDropped(t *testing.T) {
+	id := identitytest.New(t).Issue(identity.Coordinator, "c1")
+	old := learntRig(t, id)
+	old.fleet[0].silent = true
+	old.run(2 * time.Second)
+	r := old.successor(id, old.notes.signed[:]...)
+	r.run(api.ChallengeLife)
+	require.Len(t, r.findings(r.clock), 1)
+	r.run(findingLife)
+	require.Empty(t, r.findings(r.clock))
+}
+
 func TestANoteFromTheFutureHidesNoLaterOne(t *testing.T) {
 	authority := identitytest.New(t)
 	id := authority.Issue(identity.Coordinator, "c1")

@@ -35,8 +35,8 @@ type Member struct {
 	rolls     []*roll       // those that wait for it, oldest first
 	wanted    bool          // it is in roster.wanted
 	expected  bool
-	hearsay   finding // another coordinator's, from before this one had heard it
-	gap       gap     // in its beats, until catchUp has settled whose fault that was
+	hearsay   hearsay
+	gap       gap // in its beats, until catchUp has settled whose fault that was
 	gauges    gauges
 	lag       lag
 }

@@ -47,6 +47,12 @@ type finding struct {
 	slow                 bool
 }
 
+// hearsay is another coordinator's finding, from before this one had heard the verifier.
+type hearsay struct {
+	finding
+	until time.Duration // it is passed on until then, on the roster's clock
+}
+
 func appendFinding(b []byte, f finding) []byte {
 	b = binary.BigEndian.AppendUint64(codec.AppendBytes(b, f.verifier), f.run)
 	return codec.AppendBool(codec.AppendUvarints(b, uint64(f.lostUntil), uint64(f.slowUntil)), f.slow)
@@ -99,8 +105,8 @@ func (r *Roster) findings(now time.Duration) (all []finding) {
 		}
 	}
 	for _, m := range r.members { // These notes replace the ones that it came in.
-		if m.hearsay.verifier != "" && m.view.Load().issuer == nil {
-			all = append(all, m.hearsay)
+		if now < m.hearsay.until && m.view.Load().issuer == nil {
+			all = append(all, m.hearsay.finding)
 		}
 	}
 	return all[:min(len(all), maxFindings)]

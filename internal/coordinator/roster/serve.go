@@ -172,7 +172,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		}
 		m.keepStreams(0, s)
 		v, m.aliveAt = view{Status: b.Status, issuer: wire.NewPassIssuer(b.PassKey), slow: v.slow}, 0
-		v.adopt(m.hearsay)
+		v.adopt(m.hearsay.finding)
 		m.gauges.restart()
 		m.lag, m.gap = lag{}, gap{}
 		defer m.missRolls(now)
