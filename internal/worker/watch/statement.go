@@ -24,6 +24,9 @@ const (
 	storedAtOnce     = 10 * api.MaxServers
 )
 
+// mostAhead is how long after its signing a period may end, since coordinators date edits by their own reckoning of the time.
+const mostAhead = 5 * time.Second
+
 func (s *Service) getStatement(r *web.Request) (any, error) {
 	values, err := r.Query("from", "to", "label")
 	if err != nil {
@@ -49,6 +52,10 @@ func (s *Service) getStatement(r *web.Request) (any, error) {
 	statement, err := s.statement(r.Context(), r.Tenant, label, fromMs, toMs)
 	if err != nil {
 		return nil, err
+	}
+	if statement.To.Sub(statement.SignedAt) > mostAhead {
+		return nil, api.Refuse(api.CodeConflict, "after wrong clocks, time has been counted up to %s, which is in the future: until then, end the period at a past midnight",
+			statement.To.Format(time.RFC3339))
 	}
 	signed := &api.SignedStatement{Text: wording.Text(statement)}
 	hash := sha256.Sum256([]byte(signed.Text))

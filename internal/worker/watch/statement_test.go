@@ -52,6 +52,26 @@ func TestAVerdictFromJustBeforeClocksWentBackIsCounted(t *testing.T) {
 	assert.EqualValues(t, 1, r.stated("", fromMs).Servers[0].Checks)
 }
 
+func TestNoStatementEndsInTheFuture(t *testing.T) {
+	for _, ahead := range []time.Duration{time.Minute, 30 * time.Hour} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("a")
+		r.skip(25 * time.Hour)
+		r.fail(ahead)
+		r.check("a", honest)
+		r.fail(-ahead)
+		sign := func(to time.Time) error {
+			_, err := r.tenant.FleetStatement(t.Context(), api.StatementQuery{From: instant(fromMs), To: to})
+			return err
+		}
+		require.ErrorContains(t, sign(time.Time{}), "in the future")
+		require.NoError(t, sign(instant(fromMs+dayMs)))
+		r.skip(ahead)
+		require.NoError(t, sign(time.Time{}))
+	}
+}
+
 func TestAStatementHasTheTimesThatStatusesShowed(t *testing.T) {
 	const step = 10 * time.Second
 	r, rng, names := newRig(t), rand.New(rand.NewPCG(1, 1)), []string{"a", "b", "c"}
