@@ -15,4 +15,4 @@ Where all inputs remain it could be done, but a statement would then contradict 
 **What shows it.** `verify` refuses a cited proof of another commitment, and a new statement lists the edits that were made in gaps. `fleet report` reads the verdicts, and goes by today's rules for any day:
 if it has fewer `confirmed` than the statement for the same servers and days, or a `rejected` with no incident, that statement is wrong.
 
-**Test.** None. It needs a day that 0.4.0 has counted under one of those bugs.
+**Test.** `lab/known/old-days-keep-figures.sh` has 0.4.0 count a confirmation for too long, and then upgrades. It is expected to fail.

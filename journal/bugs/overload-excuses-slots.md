@@ -12,8 +12,27 @@
 |---|---|
 | Never refuse a slot | Tenants could get 10,000 checks a second past admission |
 | Excuse no slot for load | An overload would flag honest servers |
-| Score only the slots that were answered | A host would answer the lucky ones |
+| Score only the slots that were answered, like any others | A host would answer the lucky ones, and clear its score |
 
-**Cost.** A tenant with data can take two shares of a full service. If its slots alone exceed a share, they are still refused and excused: nothing tells that from an honest fleet on a service that is too small. Its statement then lists the outage, and gives no credit for those slots.
+**Cost.** A tenant with data can take two shares of a full service.
 
 **Test.** `TestATenantsFloodDoesNotCrowdOutItsSlots` and `TestAHostThatKeepsItsTenantOverloadedHasItsSlotsScored`.
+
+## Slots that are still excused
+
+A tenant's slots alone can exceed its share, and a flood can stop the ledger. If that touched every slot, a server with slow answers stayed `confirmed` on the verdicts that got through.
+
+**Fix.** A CONFIRMED slot is now scored whatever the outage, by its anchors' signed counts. A clean one takes off only what such slots have added, and none earns credit in a statement.
+So a host must choose between the flag and its confirmed time. The stored progress has one more optional field, which 0.5.0 ignores.
+
+On a cluster, all replicas were paused for half of each slot, and one read in eight of the server's disk took 60 ms. Before, it was `confirmed` after 33 such checks, with no incident.
+After, it was flagged with `slow_answers`. With a sound disk it stayed `confirmed`.
+
+**Test.** `TestNoOutageLetsAServerWithSlowAnswersStayConfirmed`, `TestLuckySlotsInAnOutageClearNoFlagFromBeforeIt` and `TestASlotThatAnOutageTouchedCountsOnlyByAConfirmationsSlowAnswers`.
+
+**Open.** A host that withholds its slow slots in such a time is not flagged. It stays `confirmed` only while one slot in four is clean, and with 5% moved few are.
+The statement lists the outage, and gives no credit for those slots.
+
+While the ledger is stopped no fix is possible: an honest agent's submission is not saved either, so both leave the same record, and a flag for one is a flag for both.
+The same holds for a slot whose ask was refused. A slot that got its challenge in an overload could be told apart, but only by a write to the ledger for each challenge, just when it is full. That was not built.
+`lab/known/overload-excuses-slots.sh` shows both, and is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** The catalog notes those terms and when they changed. A challenge is given out only if they are older than its moment, and a slot keeps the sealing key that it began with. The outside check is strict again.
 
-**Cost.** A slot whose moment comes just before such a change, or within 5 s after a new border or setting, may be lost. That counts as missed, except at a new epoch, which is now recorded as an outage.
+**Cost.** A slot whose moment comes just before such a change, or [within 1 s after](borders-cost-slots.md) a new border or setting, may be lost. That counts as missed, except at a new epoch, which is now recorded as an outage.
 
 **Test.** `TestNoChangeOfTermsGivesASlotASecondChallenge` and `TestASlotKeepsItsMomentWhenTheSealingKeyIsReplaced`.

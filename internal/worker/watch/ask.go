@@ -87,6 +87,9 @@ func (s *Service) issue(ctx context.Context, asker *server, ask *api.AgentAsk) (
 		if issuedMs, slotLeft, err = s.slotDue(asker, ask); err != nil {
 			return nil, 0, err
 		}
+		if before, err = s.Catalog.Sync(ctx); err != nil { // So no coordinator gives it under terms that ended before its moment.
+			return nil, 0, err
+		}
 		given, _ := s.given.Load(asker.Stamp)
 		first = given != issuedMs
 		issued, err = s.Checks.IssueSlot(ctx, ask.Tenant, terms, issuedMs, first)

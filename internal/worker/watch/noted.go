@@ -13,8 +13,12 @@ import (
 	"regioncheck/internal/cluster/catalog"
 )
 
-// spreadMs is for how long after a change a coordinator may go on without knowing of it.
-const spreadMs = 5000
+const (
+	// spreadMs is for how long after a change a coordinator may go on without knowing of it, unless it asks the ledger.
+	spreadMs = 5000
+	// skewMs is more than two coordinators' reckonings of the ledger's time differ by.
+	skewMs = 1000
+)
 
 var (
 	// notedTerms has one entry, under uptimeID.
@@ -39,6 +43,7 @@ type sealTerm struct {
 
 type areaTerms struct {
 	settings
+	// SinceMs is spreadMs after they were noted.
 	SinceMs int64 `json:"since_ms,omitzero"`
 	// Untried says that the tenant has drawn the border, and that the verifiers have not been found to cover it, even if
 	// all were up. If no server can have a challenge, that is then no outage.
@@ -112,7 +117,7 @@ func (s *Service) checkNoted(tenant, region string, momentMs int64, left time.Du
 	switch {
 	case service == nil || area == nil || service.Epoch != s.Ledger.Now().Epoch || area.settings != settingsOf(snapshot, tenant, region):
 		return errUnnoted
-	case momentMs < max(service.EpochMs, area.SinceMs):
+	case momentMs < max(service.EpochMs, area.SinceMs-spreadMs+skewMs):
 		return slotOver(left)
 	}
 	return nil

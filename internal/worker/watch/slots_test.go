@@ -111,6 +111,27 @@ func TestNoChangeOfTermsGivesASlotASecondChallenge(t *testing.T) {
 	}
 }
 
+func TestABorderFromBeforeASlotsMomentCostsItNoChallenge(t *testing.T) {
+	r := newRig(t)
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.untilSlotEnds(false)
+	s, behind := serversOf(r.Catalog.Snapshot(), cobalt)["db"], r.coordinator()
+	require.NoError(t, behind.Catalog.Load(t.Context()))
+	times := slotsOf(s)
+	slot := times.at(r.NowMs()) + 1
+	secret, _ := r.secretOf(times.start(slot))
+	r.nowMs.Store(times.moment(secret, s.Stamp, slot) - 2000)
+	r.draw(5)
+	require.NoError(t, r.uptimeRecorder.tick(t.Context()))
+	r.fail(2 * time.Second)
+	for _, c := range []*Service{r.Service, behind} {
+		_, _, err := c.issue(t.Context(), s, &api.AgentAsk{Tenant: cobalt, NowMs: r.NowMs()})
+		require.NoError(t, err)
+		assert.Equal(t, settingsOf(r.Catalog.Snapshot(), cobalt, s.Region), settingsOf(c.Catalog.Snapshot(), cobalt, s.Region))
+	}
+}
+
 func TestASlotKeepsItsMomentWhenTheSealingKeyIsReplaced(t *testing.T) {
 	r := newRig(t)
 	r.enrol("db")
@@ -214,6 +235,50 @@ func TestAHostThatKeepsItsTenantOverloadedHasItsSlotsScored(t *testing.T) {
 		}
 		assert.Equal(t, "unconfirmed slow_answers", r.state("db"), name)
 	}
+}
+
+// troubledSlot has the server "db" answer a slot that an overload or a fault excuses.
+func (r *rig) troubledSlot(load bool, slow uint8) {
+	if load {
+		r.refusal = api.RetryLater(api.CodeOverloaded, time.Second, "full")
+	}
+	r.uncovered = !load
+	r.untilSlotEnds(false)
+	r.check("db", r.slot(slow))
+}
+
+func TestNoOutageLetsAServerWithSlowAnswersStayConfirmed(t *testing.T) {
+	for _, load := range []bool{true, false} {
+		r := newRig(t)
+		r.enrol("db")
+		r.setData("db", commitment(1).String())
+		slots := func(count int, slow uint8) {
+			for range count {
+				r.troubledSlot(load, slow)
+			}
+		}
+		for range 2 * flagPoints / slowPoints {
+			slots(1, 4)
+			slots(slowPoints, 0)
+		}
+		require.Equal(t, "confirmed", r.state("db"), "an honest server's bad luck does not add up")
+		slots(flagPoints/slowPoints, 4)
+		assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
+	}
+}
+
+func TestLuckySlotsInAnOutageClearNoFlagFromBeforeIt(t *testing.T) {
+	r := newRig(t)
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	for range flagPoints/slowPoints + 1 {
+		r.serve(interval / 2)
+		r.check("db", r.slot(4))
+	}
+	for i := range 3 * flagPoints {
+		r.troubledSlot(true, uint8(max(0, 4-i)))
+	}
+	assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
 }
 
 // answerSlots plays an agent that answers each challenge of the server "db" once.

@@ -61,6 +61,7 @@ func (t *tally) resume(commitment string) {
 	hash := hashOfData(commitment)
 	if i := slices.IndexFunc(t.Former, func(former formerScore) bool { return former.Data == hash }); i >= 0 {
 		t.Points, t.Flagged = max(t.Points, t.Former[i].Points), t.Flagged || t.Former[i].Flagged
+		t.Troubled = min(t.Troubled, t.Points-t.Former[i].Points)
 		t.Inherited, t.Former = t.Points-t.Former[i].Points, slices.Concat(t.Former[:i], t.Former[i+1:])
 	}
 }

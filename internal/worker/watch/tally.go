@@ -34,6 +34,8 @@ type tally struct {
 	Reached int64 `json:"reached,omitzero"`
 	Points  int   `json:"points,omitzero"`
 	Flagged bool  `json:"flagged,omitzero"`
+	// Troubled is the part of Points that is from slots which an outage touched.
+	Troubled int `json:"troubled,omitzero"`
 	// LearnsMs is when the agent must have learnt of an edit that changed its slots. A slot that begins earlier cannot be
 	// missed. It takes no point off either, or a host would submit only the lucky ones. A challenge from well after the
 	// edit, which was made at EditedMs, tells the agent sooner.
@@ -87,8 +89,11 @@ func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCo
 			slow = slowAt(t.Witnesses, rec)
 		}
 	}
-	// A slot that an outage touched may be missed at no cost. So it earns nothing either, or a host would submit only the lucky ones.
-	if len(slow) == 0 || down.between(times.start(slot), terms.IssuedMs+leadMs+1) > 0 {
+	if down.between(times.start(slot), terms.IssuedMs+leadMs+1) > 0 {
+		t.addTroubled(rec)
+		return counts
+	}
+	if len(slow) == 0 {
 		return counts
 	}
 	points := pointsFor(slow)
@@ -102,6 +107,21 @@ func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCo
 		t.score(points)
 	}
 	return counts
+}
+
+// addTroubled takes in a slot that an outage touched. It could have been missed at no cost, and a host may submit only the
+// lucky ones. So it earns no credit, and takes off only what such slots have added. But no confirmation goes unscored, or a host
+// that brings outages about would stay confirmed. Only its anchors' signed counts are used, as the outage may have cost reports.
+func (t *tally) addTroubled(rec *record.Record) {
+	slow := slowAt(bestAnchors(rec), rec)
+	if rec.Judgement.Outcome != api.Confirmed || len(slow) == 0 {
+		return
+	}
+	if points := pointsFor(slow); points > 0 || t.Troubled > 0 && rec.Challenge.IssuedMs >= t.HeldUntilMs {
+		others := t.Points - t.Troubled
+		t.score(points)
+		t.Troubled = t.Points - others
+	}
 }
 
 // missedBefore counts the slots since the last verdict that the server could have answered, up to but not including one.
@@ -152,7 +172,7 @@ func (t *tally) restart(old, next *server, nowMs int64) {
 func (t *tally) score(points int) {
 	own := min(max(t.Points-t.Inherited+points, 0), flagPoints)
 	t.Points = min(max(t.Points+points, 0), flagPoints)
-	t.Inherited = t.Points - own
+	t.Inherited, t.Troubled = t.Points-own, min(t.Troubled, t.Points)
 	t.Flagged = t.Points == flagPoints || t.Flagged && t.Points > 0
 }
 

@@ -135,18 +135,28 @@ func TestAMissedSlotCountsUnlessTheServiceFailed(t *testing.T) {
 	assert.True(t, w.Flagged)
 }
 
-func TestASlotThatAnOutageTouchedCountsNeitherWay(t *testing.T) {
-	for _, flagged := range []bool{false, true} {
-		w, slow := newWatched(), 5
-		if flagged {
-			w.play(flagPoints/slowPoints, api.Confirmed, slow, slow)
-			slow = 0
+func TestASlotThatAnOutageTouchedCountsOnlyByAConfirmationsSlowAnswers(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after bool
+		outcome       api.Outcome
+		slow          []int
+	}{
+		"clean":                 {true, true, api.Confirmed, []int{0, 0}},
+		"slow":                  {false, true, api.Confirmed, []int{5, 5}},
+		"slow, and unconfirmed": {false, false, api.Inconclusive, []int{5, 5}},
+		"reports lost":          {false, false, api.Confirmed, []int{leftOut, leftOut, 0}},
+	} {
+		w := newWatched()
+		if c.before {
+			w.play(flagPoints/slowPoints, api.Confirmed, 5, 5)
 		}
+		counts := w.counts
 		for range flagPoints {
 			w.outage(1)
-			w.play(1, api.Confirmed, slow, slow)
+			w.play(1, c.outcome, c.slow...)
 		}
-		assert.Equal(t, flagged, w.Flagged)
+		assert.Equal(t, c.after, w.Flagged, name)
+		assert.Equal(t, counts, w.counts, name)
 	}
 }
 
