@@ -3,7 +3,7 @@
 Each file is one decision: the problem, the options with their numbers, the choice and the wrong guesses. It describes the code of its
 day, in the words of its day. [The docs](../README.md#documentation) describe the product as it is.
 
-[bugs/](bugs) has one file for each bug that was fixed in 0.5.0, or is still open. The testers who found them were models.
+[bugs/](bugs) has one file for each bug that was fixed in 0.5.0 or 0.5.1, or is still open. The testers who found them were models.
 
 ## Geometry and the rule
 
@@ -133,3 +133,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Where the documents contradicted each other](contradictions.md)
 - [Leads, and what came of them](leads.md)
 - [What the fixes cost](performance-0.5.0.md)
+
+## Release 0.5.1
+
+- [What the fixes cost](performance-0.5.1.md)

@@ -8,14 +8,14 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | Lead | What came of it |
 |---|---|
 | **Tests that were loosened** | |
-| The test of reads on a full link waits up to 15 batches (75edd3c, 2677648), so reads may get nothing for ten seconds | Run three times. All 150 small reads were answered, within 2.9 s. But when the link fell suddenly the lead moved: [open](bugs/reads-move-the-lead.md). The test's own failures on starved cores have [their file](bugs/full-link-on-starved-cores.md). |
+| The test of reads on a full link waits up to 15 batches (75edd3c, 2677648), so reads may get nothing for ten seconds | Run three times. All 150 small reads were answered, within 2.9 s. But when the link fell suddenly the lead moved: [fixed](bugs/reads-move-the-lead.md). The test's own failures on starved cores have [their file](bugs/full-link-on-starved-cores.md). |
 | Reads timed out for 30 s with full disks, and the fix was a guess (09e86f2) | Run with both followers full, and with all three. All reads and a backup succeeded. With all full, 56 of 60 resubmissions of saved verdicts to another coordinator got retry-later, which the promises allow. |
 | The client's guard against floods went with its five tests (e28b0b2) | Run: an `Unbatched` client asked 15,000 times a second of a coordinator with one core. It kept to 256 connections, and three quarters of its own asks failed, with a limit of 5 s. Another tenant had no refusal, and nine in ten of its verdicts took under 110 ms. `Unbatched` says that a flood queues. |
 | A backup is not held back for the leader's link | Run on links of 2 MB/s, also with one follower dead. It reads from a follower. No ask was refused, and nine in ten verdicts took under 90 ms. A ledger of one replica, and a snapshot, were not tried. |
 | Tests repeat until a check is confirmed (363d3f9, 8d4b6d4, b42a700, 0251f1d, 7ea3776), and may hide that a short stall voids checks for long | Run with eight pauses of 0.1 to 2 s, of verifiers, a coordinator or all nodes, under 100 checks a second. Checks were lost for about as long as each pause, and the next whole second was normal. No fault. |
 | The verifier's test of handshakes uses a recorded hello (c9dd533), and may hide that a crowd counts as a stall | Run: 3,000 real handshakes a second at a verifier with one core. It refused an eighth, counted no stall, and all 449 checks beside them were confirmed. With RSA keys of 4,096 bits and bursts of 20, one run of three counted a few stalls, on crowded cores. The manual says to use ECDSA. |
-| The outside check excuses early expiry whenever most replicas die | Run. An open challenge outlived the death of the leader, and of both followers. It expired when the leader and a follower were killed together. 0.5.0 does that on purpose, [against rollbacks](durable-witnesses.md), and the manual says so. The excuse is still wider than that when the leader lives. |
-| A test's load was given 30 s (4236687), since a save is given up after 5 s | Run. A fault: [the counter of verdicts misses late saves](bugs/uncounted-verdicts.md). Open. No verdict was lost. |
+| The outside check excuses early expiry whenever most replicas die | Run. An open challenge outlived the death of the leader, and of both followers. It expired when the leader and a follower were killed together. 0.5.0 does that on purpose, [against rollbacks](durable-witnesses.md), and the manual says so. The excuse now needs most replicas to be starting at once. |
+| A test's load was given 30 s (4236687), since a save is given up after 5 s | Run. A fault: [the counter of verdicts misses late saves](bugs/uncounted-verdicts.md). Fixed. No verdict was lost. |
 | The placement test starts its replica far away (3bd9ec6) | Run twice. A leader whose routes grew by 40 ms handed over after 18 and 20 s, and nothing was refused. It waits because load lengthens a round trip too. The manual said "within seconds", and was corrected. |
 | A test lets `replica status` fail after `take-archive` (1f772f3) | [Fixed](bugs/take-archive-does-nothing.md). Run after a restore and after a start from copied disks: the status passed at once. The test still tolerates it. |
 | The load balancer's test polls slowly (ae9ce52) | Run with polls every 0.1 and 0.3 s. No request failed before the third failed poll. No fault. |
@@ -40,7 +40,7 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | A force or a restore sets aside returned verdicts | Fixed, [for a force](bugs/set-aside-by-force.md) and [for a restore](bugs/set-aside-by-restore.md). Both were run, and held. It still happens if the coordinator's disk is lost too. |
 | A restore cannot tell that a replica's list is an old copy | Run. With one current list of three, the erasure held. With all three old, 15 erased verdicts came back and `restore` exited with 0. Nothing that it is given then knows of the erasure. The manual says to repeat any change that is on no list. |
 | Wrong clocks make retention delete early | [Fixed](bugs/clocks-behind-expire.md). Run with two replicas of three behind, and held. |
-| One verdict that is dated ahead stops all later expiry | Run. [Open](bugs/future-date-stops-expiry.md). |
+| One verdict that is dated ahead stops all later expiry | Run. [Fixed](bugs/future-date-stops-expiry.md), but for [a date that is only a little ahead](bugs/near-date-delays-expiry.md). |
 | A cluster that is started from copied disks erases in the real archive | [Fixed](bugs/clone-erases-in-archive.md). Run, and held. Images of a ledger that has not run since [remain open](bugs/clone-of-stopped-ledger.md). |
 | An erased watched server comes back after a restore, and erased data stays in files that were moved aside | Fixed: [the server](bugs/erased-server-returns.md) and [the files](bugs/aside-outlives-erasure.md). Read. |
 | Erased or expired verdicts stay in the bucket | Fixed for [packs that no replica names](bugs/window-orphans.md) and [late uploads](bugs/late-put.md). Read. A hold's label and the hash of an erased name are still kept. |
@@ -51,7 +51,7 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | Round trips over UDP can be shortened by eBPF, `tc`, IPsec or segment routing | [Half fixed](bugs/hidden-packet-paths.md), and the rest is a known issue. Read. |
 | A bad clock on a verifier shortens round trips | Fixed, [for noise](bugs/noise-clears-slow-clock.md) and [a coarse clock](bugs/coarse-clock.md). Read. A slow clock still counts until it is noticed, as the threat model says. |
 | A challenge outlives its 30 s if all replicas' machines are suspended | Read. Still a documented limit. Machines could not be suspended here. |
-| After wrong clocks a statement fails `verify`, or stands still | Run with all clocks a day ahead for about 20 s. `verify` passed three times. The statement's period ended a day after its signing, with that day `unprovable`. That is the documented limit, and no fix was tried. |
+| After wrong clocks a statement fails `verify`, or stands still | Run with all clocks a day ahead for about 20 s. `verify` passed three times. The statement's period ended a day after its signing, with that day `unprovable`. [Fixed](bugs/statement-ends-in-future.md). |
 | A coordinator whose own network is at fault records outages | Run. A fault, which also kept a stopped server from being flagged. [Fixed](bugs/own-network-outage.md), and run again. |
 | Flags were wrong after all coordinators were down | Run with 458 servers and 400 verifiers on four shared cores. Before the outage every flag was right, and it was not seen to add or clear one. But the cluster [did not recover](bugs/fleet-returns-at-once.md), so the lead is not settled. Runs that began with the outage flagged four of five misplaced servers, on 0.4.0 too, and the fifth had no flag before it either. |
 | A host hides moved data behind an overload or an outage | [Fixed](bugs/overload-excuses-slots.md) for overload, but for a known issue. Read. Missing reports of verifiers whose WebSockets fail still count against no server, even over UDP. That can delay a flag, and confirms nobody. |
@@ -78,9 +78,11 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | A clone erases in the real archive | Fixed for copies of files; impossible for images |
 | `take-archive` with a higher `Rev`; an expiry cut short; a node added since `--erasures-only` | By reading, already fixed |
 | 404, 501 and ignored `Range` from a gateway | By reading, already fixed |
-| `clean` after an old pack is put back; `snapshot.go:32`; `kept` and set-aside verdicts; a late list's period and hold; `restore` does not lock the backup | Not reached |
+| `clean` after an old pack is put back; `snapshot.go:32`; `kept` and set-aside verdicts | Each was shown in a test, and fixed: [the pack](bugs/old-pack-put-back-unpurged.md), [the snapshot](bugs/backup-refuses-survivor.md) and [`kept`](bugs/kept-leaves-out-set-aside.md). |
+| A late list's period and hold; `restore` does not lock the backup | Not reached |
+| `status` stays unhealthy for 40 s after a purge that follows a change of `--window` | Seen once in six runs on a crowded machine, and in none of eight more. Not explained. |
 | **Keys and nodes** | |
-| The lists grow with the square of the rotations | Still open. Three cures are weighed in its journal file, and none was built. |
+| The lists grow with the square of the rotations | [Fixed](bugs/lists-grow-with-rotations.md). |
 | Another token after a new signing key; the recovery key's place in the runbook; no receipt or guard in `api-keys recover`; a replacement changes a coordinator's address; no test of impact in `replica replace` | Fixed already, by reading. |
 | A repeated upload answers with the region as it is now | Has a journal file as fixed. Not tried again. |
 | A folder that cannot be written keeps old revocations | Certificates were fixed already. The authority is fixed now. |
@@ -103,7 +105,8 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | An interval of 24 h and back excuses slots | Fixed already: `TestALongIntervalThatIsUndoneExcusesNoSlots`. |
 | A move and back wipes the usual round trip | Fixed already: `TestAMoveThatIsUndoneKeepsTheUsualRoundTrip`. |
 | An edit between the head and the snapshot | By reading: fixed already (status is of the fold's servers). |
-| A restore that applies a server's erasure counts its redacted verdicts as none | True by reading (`fold.add` skips a redacted verdict), for the time between the backup's stored progress and the backup. Not run, not fixed. |
+| A restore that applies a server's erasure counts its redacted verdicts as none | Shown in a test, and [fixed](bugs/erased-checks-as-silence.md). |
+| Renewing a commitment five times a slot keeps an honest score from falling | True by reading, and [the manual](../docs/data.md) has it as a limit. It clears no flag, and ends with the renewals. |
 | Overloading excuses slots | Fixed, but for the case under Known issues. |
 | A missing report from a verifier whose WebSocket fails is marked down for a UDP agent | Not tried. |
 | `verify` fails after wrong clocks; a coordinator with a bad network records outages; no witnesses without a confirmation | Not tried. The docs state the first and last. |
