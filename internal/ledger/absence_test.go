@@ -88,3 +88,16 @@ func TestWithNoWitnessAClientGoesOnOnlyIfTheLedgerHasKeptRunning(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
+
+func TestAClientThatIsHeldTakesNoMarkFromARollback(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 1)
+	c := cluster.NewClient(identity.Coordinator)
+	save(t, c, proposal(c, "north", "ann"))
+	mark := c.Mark()
+	copyMachines(cluster.Nodes...)()
+	ctx := patient(t)
+	require.False(t, c.AwaitUnbrokenTime(ctx))
+	require.NoError(t, ctx.Err(), "the ledger has not answered")
+	require.Equal(t, mark, c.Mark(), "the newer disks would lack it")
+}

@@ -19,3 +19,8 @@ func (c *Client) TellMarksOf(ctx context.Context, other *Client, name string) er
 	_, err := c.callOne(ctx, name, rpc.KindMarks, entry.AppendMarks(entry.AppendMarks(nil, own), others))
 	return err
 }
+
+// AwaitUnbrokenTime is what a client asks of the ledger while no witness answers, here with no reading to count on from.
+func (c *Client) AwaitUnbrokenTime(ctx context.Context) bool {
+	return c.awaitUnbrokenTime(ctx, leaderTime{heardAt: time.Now()})
+}

@@ -117,7 +117,8 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 		c.memory.refuse()
 		return nil, rpc.ErrElsewhere
 	}
-	if len(reply.Marks) == 0 {
+	// A ledger that is asked for its time may be a rollback, whose mark would make the client refuse the newer disks.
+	if len(reply.Marks) == 0 || kind&^rpc.Relayed == rpc.KindTime {
 		return reply.Payload, err
 	}
 	c.answered.Store(true)
