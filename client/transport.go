@@ -154,17 +154,23 @@ func (t *transport) do(ctx context.Context, r request) error {
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
-	response.Body = arriving{response.Body, awaitAnswer}
+	response.Body = arriving{response.Body, ctx, awaitAnswer}
 	return decode(response, r.out)
 }
 
 // arriving is a body that tells when it starts to wait for more.
 type arriving struct {
 	io.ReadCloser
+	call    context.Context
 	waiting func()
 }
 
+// Read believes no end that comes after the call has hung up, since that may be why the server ended its answer.
 func (a arriving) Read(b []byte) (int, error) {
 	a.waiting()
-	return a.ReadCloser.Read(b)
+	n, err := a.ReadCloser.Read(b)
+	if errors.Is(err, io.EOF) && a.call.Err() != nil {
+		err = context.Cause(a.call)
+	}
+	return n, err
 }

@@ -48,6 +48,12 @@ func TestAnAnswerIsWaitedForOnlyWhileItKeepsComing(t *testing.T) {
 	assert.ErrorIs(t, c.call(t.Context(), timeout, http.MethodGet, "/stalls", nil, &got), context.DeadlineExceeded)
 }
 
+func TestAnAnswerThatEndsAfterItsCallIsNotTakenForWhole(t *testing.T) {
+	call, hangUp := context.WithCancelCause(t.Context())
+	_, err := io.ReadAll(arriving{http.NoBody, call, func() { hangUp(context.DeadlineExceeded) }})
+	assert.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
 func TestProofsAreAskedForInURLsThatAProxyTakes(t *testing.T) {
 	c := clientOf(t, func(w http.ResponseWriter, r *http.Request) {
 		assert.Less(t, len(r.RequestURI), 8000)
