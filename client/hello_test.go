@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"testing"
@@ -22,6 +23,16 @@ func TestAPostQuantumHelloLeavesInSmallPieces(t *testing.T) {
 	}}).Handshake()
 	require.Contains(t, offered, tls.X25519MLKEM768)
 	assert.Less(t, arrived.largest, 1100)
+}
+
+func TestEveryConnectionSendsItsHelloInPieces(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	conn, err := new(transport).dial(context.WithValue(t.Context(), callKey{}, t.Context()), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	assert.IsType(t, smallHellos{}, conn)
 }
 
 type largestRead struct {

@@ -13,4 +13,4 @@ client cannot tell it from an attacker who wants to take that protection from an
 
 **Cost.** One more write for each connection.
 
-**Test.** `TestAPostQuantumHelloLeavesInSmallPieces`. `lab/known/big-hello-to-coordinators.sh` shows what is left.
+**Test.** `TestAPostQuantumHelloLeavesInSmallPieces` and `TestEveryConnectionSendsItsHelloInPieces`. `lab/known/big-hello-to-coordinators.sh` shows what is left.
