@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model) of the clients, as leads.
 
-**How it showed.** GeoJSON that named another datum in `spatialReference`, `coordRefSys` or `CRS` was read as WGS 84. TopoJSON arcs that did not meet were joined by a straight edge.
+**How it showed.** GeoJSON that named another datum in `spatialReference`, `coordRefSys`, `srid` or `CRS` was read as WGS 84. TopoJSON arcs that did not meet were joined by a straight edge.
 A polygon within another of its GeometryCollection was filled, though it may have been meant as a hole.
 
 **Cause.** Only `crs` was read. Arcs were put end to end unchecked. Only the parts of one MultiPolygon were tested for nesting.

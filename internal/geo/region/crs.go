@@ -25,7 +25,7 @@ type crs struct {
 var likeWGS84 = regexp.MustCompile(`(?i)(^|[:/#])(CRS:?8[34]h?|WGS ?84|4326|4979|4269|4617|6318|4258|4283|7844|4674|4167|4612|6668)$`)
 
 // otherCRSMembers are where other dialects of GeoJSON name it, in lower case.
-var otherCRSMembers = []string{"crs", "srs", "srsname", "spatialreference", "coordrefsys"}
+var otherCRSMembers = []string{"crs", "srid", "srs", "srsname", "spatialreference", "coordrefsys"}
 
 func (o *object) checkCRS() error {
 	refusal := func(member, name string) error {

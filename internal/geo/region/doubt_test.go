@@ -109,7 +109,7 @@ func TestAPolygonWithinAnotherOfItsGeometryCollectionIsRefused(t *testing.T) {
 func TestAnotherDatumIsRefusedUnderAnyUsualName(t *testing.T) {
 	for _, member := range []string{
 		`"spatialReference":{"wkid":%d}`, `"coordRefSys":"http://www.opengis.net/def/crs/EPSG/0/%d"`, `"coordRefSys":"[EPSG:%d]"`,
-		`"CRS":{"type":"name","properties":{"name":"EPSG:%d"}}`, `"srsName":"EPSG:%d"`,
+		`"CRS":{"type":"name","properties":{"name":"EPSG:%d"}}`, `"srsName":"EPSG:%d"`, `"srid":%d`,
 	} {
 		file := `{"type":"Polygon","coordinates":[` + square + `],` + member + `}`
 		_, err := Parse(fmt.Appendf(nil, file, 4301), Options{})
