@@ -2,7 +2,8 @@
 
 **Found by** a second reader (a model) of the fixes to watched servers.
 
-**How it showed.** By reading, and then in a test.
+**How it showed.** By reading, and then on a cluster whose clocks were set a day ahead twice. A server was proven outside, removed and erased, and a statement was asked for.
+A day later the stored progress of 0.5.0 still had its last check.
 
 **Cause.** Erased servers' memories were dropped when a day ended. A progress that was stored before then found no server, and stopped the following of that tenant, so the day never ended.
 
@@ -10,4 +11,4 @@
 
 **Cost.** None.
 
-**Test.** `TestTheEvidenceAgainstAnErasedServerIsNotKept`. It needs a day to pass, so it was not played on a cluster.
+**Test.** `TestTheEvidenceAgainstAnErasedServerIsNotKept`. On that cluster the check is now gone after the statement.

@@ -9,4 +9,4 @@
 **Fix.** A verifier that is down keeps its vote, by its last beat. Such votes can only choose a later clock among those that are up, so a stale one cannot stop checks or supply a date.
 A coordinator that starts later has no such votes, and cannot tell which clocks are wrong. It answers retry-later, and names the clocks.
 
-**Test.** `TestVerifiersThatStopLeaveTheDateToNoMinority`. It also held on a cluster.
+**Test.** `TestVerifiersThatStopLeaveTheDateToNoMinority`. On a cluster with two clocks an hour behind, 0.5.0 answered retry-later, and both coordinators now give `verifiers_down`.
