@@ -170,9 +170,10 @@ func (t *tally) restart(old, next *server, nowMs int64) {
 }
 
 func (t *tally) score(points int) {
-	own := min(max(t.Points-t.Inherited+points, 0), flagPoints)
-	t.Points = min(max(t.Points+points, 0), flagPoints)
-	t.Inherited, t.Troubled = t.Points-own, min(t.Troubled, t.Points)
+	add := func(to int) int { return min(max(to+points, 0), flagPoints) }
+	own, untroubled := add(t.Points-t.Inherited), add(t.Points-t.Troubled)
+	t.Points = add(t.Points)
+	t.Inherited, t.Troubled = t.Points-own, t.Points-untroubled
 	t.Flagged = t.Points == flagPoints || t.Flagged && t.Points > 0
 }
 

@@ -160,6 +160,21 @@ func TestASlotThatAnOutageTouchedCountsOnlyByAConfirmationsSlowAnswers(t *testin
 	}
 }
 
+func TestLuckySlotsInAnOutageClearNothingThatOtherSlotsAddedToAFullScore(t *testing.T) {
+	w := newWatched()
+	troubled := func(count, slow int) {
+		for range count {
+			w.outage(1)
+			w.play(1, api.Confirmed, slow, slow)
+		}
+	}
+	troubled(flagPoints/slowPoints, 5)
+	w.play(flagPoints/slowPoints, api.Confirmed, 5, 5)
+	troubled(2*flagPoints, 0)
+	assert.True(t, w.Flagged)
+	assert.Equal(t, flagPoints, w.Points)
+}
+
 func TestASlotCountsOnceAcrossASettingOfTheTime(t *testing.T) {
 	w := newWatched()
 	w.Epoch++
