@@ -26,7 +26,7 @@ const (
 // They are signed, and mean nothing to the verifier. The zero value is ready for concurrent use.
 type Notes struct {
 	mu   sync.Mutex
-	kept []left // the latest last
+	kept []left // in the order in which their marks last changed
 }
 
 type left struct {
@@ -37,17 +37,21 @@ type left struct {
 func (n *Notes) keep(addr string, notes [Topics][]byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	next := left{addr: addr}
-	if i := slices.IndexFunc(n.kept, func(l left) bool { return l.addr == addr }); i >= 0 {
-		next = n.kept[i]
-		n.kept = slices.Delete(n.kept, i, i+1)
+	i := slices.IndexFunc(n.kept, func(l left) bool { return l.addr == addr })
+	if i < 0 {
+		n.kept = append(n.kept[max(0, len(n.kept)+1-keptCoordinators):], left{addr: addr})
+		i = len(n.kept) - 1
 	}
+	was, next := n.kept[i], n.kept[i]
 	for topic, note := range notes {
 		if len(note) > 0 {
 			next.notes[topic] = note
 		}
 	}
-	n.kept = append(n.kept[max(0, len(n.kept)+1-keptCoordinators):], next)
+	// A coordinator that has lost the ledger goes on calling, and its old mark must not push a newer one off the disk.
+	if n.kept[i] = next; !bytes.Equal(next.notes[TopicMark], was.notes[TopicMark]) {
+		n.kept = append(slices.Delete(n.kept, i, i+1), next)
+	}
 }
 
 func (n *Notes) relays() (relays []Message) {
@@ -59,7 +63,7 @@ func (n *Notes) relays() (relays []Message) {
 	return relays
 }
 
-// AppendMarks appends the latest notes of TopicMark, in a form to be stored.
+// AppendMarks appends the notes of TopicMark that changed last, in a form to be stored.
 func (n *Notes) AppendMarks(b []byte) []byte {
 	n.mu.Lock()
 	defer n.mu.Unlock()

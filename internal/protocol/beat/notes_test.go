@@ -1,6 +1,7 @@
 package beat
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,20 @@ func TestAMarkIsPassedOnOnceItStandsStill(t *testing.T) {
 	}
 	require.Equal(t, []Message{Relay{[]byte{2}}}, notes.stalled("c2", passed))
 	require.Empty(t, notes.stalled("c2", passed))
+}
+
+func TestMarksThatStandStillPushNoNewerOneOffTheDisk(t *testing.T) {
+	var before, after Notes
+	othersCall := func(note []byte) {
+		for i := range storedCoordinators {
+			before.keep(fmt.Sprint("cut-off-", i), [Topics][]byte{note})
+		}
+	}
+	othersCall([]byte("old"))
+	before.keep("c1", [Topics][]byte{[]byte("new")})
+	othersCall(nil)
+	othersCall([]byte("old")) // as on a new stream
+	r := codec.NewReader(before.AppendMarks(nil))
+	after.ReadMarks(&r)
+	require.Contains(t, after.relays(), Relay{[]byte("new")})
 }
