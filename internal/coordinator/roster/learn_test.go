@@ -53,7 +53,7 @@ func (r *rig) successor(id *identity.Identity, notes ...[]byte) *rig {
 		next.fleet[i].status, next.fleet[i].born, next.fleet[i].silent = f.status, f.born, f.silent
 	}
 	for _, note := range notes {
-		next.readNote(note)
+		require.NoError(r.t, next.readNote(note))
 	}
 	next.run(2 * time.Second)
 	next.Learn(r.t.Context(), nil)
@@ -135,7 +135,7 @@ func TestOnlyACoordinatorsLatestNoteCounts(t *testing.T) {
 
 	r := old.successor(id)
 	r.run(gracePeriodLimit)
-	r.readNote(outdated)
+	require.NoError(t, r.readNote(outdated))
 	require.True(t, r.fleet[1].pickable(), "a running coordinator sees for itself")
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -122,25 +123,35 @@ func (n *ownNotes) unsent(sent [beat.Topics]int) (notes [beat.Topics][]byte) {
 	return notes
 }
 
-// readNote takes in a note of any coordinator that a verifier has brought.
-func (r *Roster) readNote(signed []byte) { r.takeNote(signed, false) }
+// readNote takes in a note of any coordinator that a verifier has brought. It fails if that verifier must not be the first witness:
+// a coordinator that was put back to before a new authority cannot check the marks that would show it.
+func (r *Roster) readNote(signed []byte) error {
+	if tooNew := r.takeNote(signed, false); tooNew && !r.witnessed() {
+		return identity.ErrLaterAuthority
+	}
+	return nil
+}
 
 // takeNote ignores what is no coordinator's note. One that comes first-hand from its writer is the latest, whatever its stamp.
-func (r *Roster) takeNote(signed []byte, firstHand bool) {
+// It reports whether the note is too new to be checked.
+func (r *Roster) takeNote(signed []byte, firstHand bool) (tooNew bool) {
 	if r.cfg.Identity == nil {
-		return
+		return false
 	}
 	sum := sha256.Sum256(signed)
 	r.opening.Lock() // so that a stream's first beat is heard after its notes, even if another stream brought them too
 	defer r.opening.Unlock()
 	if r.opened[sum] && !firstHand {
-		return
+		return false
+	}
+	note, writer, err := r.cfg.Identity.Open(notePurpose, signed)
+	if errors.Is(err, identity.ErrLaterAuthority) {
+		return true
 	}
 	if len(r.opened) >= maxOpened {
 		clear(r.opened)
 	}
 	r.opened[sum] = true
-	note, writer, err := r.cfg.Identity.Open(notePurpose, signed)
 	in := codec.NewReader(note)
 	version, topic, written := in.Below(256), in.Below(256), in.Uint64()
 	switch {
@@ -153,4 +164,5 @@ func (r *Roster) takeNote(signed []byte, firstHand bool) {
 			r.tell(writer.Name, told{written, findings}, firstHand)
 		}
 	}
+	return false
 }

@@ -146,8 +146,7 @@ func (r *Roster) receive(conn net.Conn, m *Member, s *stream) error {
 		if s.relayed++; s.relayed > beat.MaxRelayed {
 			return fmt.Errorf("%w: a verifier sent too many notes", beat.ErrMalformed)
 		}
-		r.readNote(msg.Note)
-		return nil
+		return r.readNote(msg.Note)
 	case beat.Result:
 		r.deliver(s, msg)
 		return nil

@@ -10,6 +10,7 @@ import (
 
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
+	"regioncheck/internal/protocol/beat"
 )
 
 func TestAfterAnAbsenceItHearsAllOtherCoordinatorsOrAVerifier(t *testing.T) {
@@ -59,4 +60,31 @@ func TestACoordinatorThatMayHaveMissedVerdictsIsNoWitness(t *testing.T) {
 	require.False(t, witnessed())
 	serving.Store(true)
 	require.Eventually(t, witnessed, patience, poll)
+}
+
+func TestAVerifierWithMarksUnderALaterAuthorityIsNoWitness(t *testing.T) {
+	t.Parallel()
+	noteOfAnother := func() []byte {
+		return learntRig(t, identitytest.New(t).Issue(identity.Coordinator, "c2")).notes.signed[topicMark]
+	}
+	earlier, authority := noteOfAnother(), identitytest.New(t)
+	id := authority.Issue(identity.Coordinator, "c1")
+	r, addr := serve(t, Config{Identity: id, Marks: &marks{}})
+	r.RequireWitness()
+	time.Sleep(time.Second) // A certificate's dates are in seconds.
+	later := noteOfAnother()
+	bring := func(note []byte) {
+		conn, err := authority.Issue(identity.Verifier, "den-1").Dial(t.Context(), addr, identity.Coordinator)
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, beat.Write(conn, beat.Relay{Note: note}, beat.Beat{Status: beat.Status{Run: 1}}))
+		_, _ = beat.Read(conn) // It is called, or hung up on.
+	}
+	for range 2 {
+		bring(later)
+		require.False(t, r.witnessed())
+	}
+	bring(earlier)
+	require.Eventually(t, r.witnessed, patience, poll, "a revoked authority's notes stay with the verifiers")
+	require.NoError(t, r.readNote(later), "the verifier is of use again")
 }

@@ -11,6 +11,10 @@ import (
 	"regioncheck/internal/base/codec"
 )
 
+// ErrLaterAuthority is Open's error for a certificate that is newer than this node's own, and from an authority that it does not know.
+// Nothing vouches for that date.
+var ErrLaterAuthority = errors.New("it is signed under an authority that came after this node's")
+
 // digest keeps what is signed for one purpose from passing for another, or for part of a TLS handshake.
 func digest(purpose string, message []byte) []byte {
 	sum := sha256.Sum256(append(codec.AppendBytes([]byte("regioncheck signed message v1"), purpose), message...))
@@ -34,6 +38,9 @@ func (id *Identity) Open(purpose string, signed []byte) ([]byte, Peer, error) {
 		return nil, Peer{}, err
 	}
 	if _, err := cert.Verify(x509.VerifyOptions{Roots: id.current.Load().roots, CurrentTime: cert.NotAfter}); err != nil {
+		if errors.As(err, new(x509.UnknownAuthorityError)) && cert.NotAfter.After(id.Certificate().NotAfter) {
+			err = ErrLaterAuthority
+		}
 		return nil, Peer{}, err
 	}
 	if key, ok := cert.PublicKey.(*ecdsa.PublicKey); !ok || !ecdsa.VerifyASN1(key, digest(purpose, message), signature) {
