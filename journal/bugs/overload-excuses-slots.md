@@ -26,7 +26,7 @@ A tenant's slots alone can exceed its share, and a flood can stop the ledger. If
 So a host must choose between the flag and its confirmed time. The stored progress has one more optional field, which 0.5.0 ignores.
 
 On a cluster, all replicas were paused for half of each slot, and one read in eight of the server's disk took 60 ms. Before, it was `confirmed` after 33 such checks, with no incident.
-After, it was flagged with `slow_answers`. With a sound disk it stayed `confirmed`.
+After, it was flagged with `slow_answers`. With a sound disk it stayed `confirmed`. Another tester's run gave the same: flagged within 23 checks, where 0.5.0 was not after 35.
 
 **Test.** `TestNoOutageLetsAServerWithSlowAnswersStayConfirmed`, `TestLuckySlotsInAnOutageClearNoFlagFromBeforeIt` and `TestASlotThatAnOutageTouchedCountsOnlyByAConfirmationsSlowAnswers`.
 
