@@ -1,0 +1,39 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+)
+
+func TestARecoveryLeavesAVerifierDrainedOnlyIfItLastWas(t *testing.T) {
+	store := catalogtest.New()
+	c := catalog.New(store)
+	rewrite := func(tx *catalog.Tx) error { // as a rotation of its keys does
+		verifier, _ := catalog.Verifiers.Read(tx, "v1")
+		catalog.Verifiers.Put(tx, "v1", verifier)
+		tx.Outlast("gave it new keys")
+		return nil
+	}
+	drain := func(draining bool) {
+		require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error { return setDraining(tx, []string{"v1"}, draining) }))
+	}
+	draining := func() bool {
+		snapshot, err := c.Sync(t.Context())
+		require.NoError(t, err)
+		verifier, _ := catalog.Verifiers.Get(snapshot, "v1")
+		return verifier.Draining
+	}
+	require.NoError(t, c.Update(t.Context(), rewrite))
+	store.Lose(t, func() {
+		drain(true)
+		require.NoError(t, c.Update(t.Context(), rewrite))
+		drain(false)
+	})()
+	require.False(t, draining())
+	store.Lose(t, func() { drain(true) })()
+	require.True(t, draining())
+}
