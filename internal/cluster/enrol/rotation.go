@@ -48,6 +48,12 @@ func (r *Registry) rotateKey(tx *catalog.Tx, rotated rotatedKey) error {
 	if err != nil || keys.Active(rotated.Kind).ID != rotated.Retired {
 		return err
 	}
+	// If a recovery lost a rotation and the operator made another, the other's key is the one in use.
+	for _, later := range rotatedKeys.Waiting(tx.Snapshot()) {
+		if later.Kind == rotated.Kind && later.Retired == rotated.Retired {
+			rotated = later
+		}
+	}
 	lost, err := r.Decrypt(rotated.Successor)
 	if errors.Is(err, keyring.ErrNotAReader) || errors.Is(err, keyring.ErrWrongRecoveryKey) || errors.Is(err, keyring.ErrNoRecoveryKey) {
 		return nil // The readers have changed since the recovery.

@@ -98,3 +98,17 @@ func TestALateListUndoesNoRotationSinceTheRecovery(t *testing.T) {
 		require.Equal(t, latest, o.keys().Active(api.KeySealing).ID)
 	})
 }
+
+func TestOfTwoRotationsOfOneKeyTheLaterIsMadeAgain(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		o.rotateShared(api.KeySigning)
+		late := o.store.Lose(t, func() { o.rotateShared(api.KeySigning) })
+		_ = o.current()
+		var inUse string
+		o.store.Lose(t, func() { inUse = o.rotateShared(api.KeySigning) })()
+		late()
+		require.NoError(t, o.redo())
+		require.Equal(t, inUse, o.keys().Active(api.KeySigning).ID)
+	})
+}
