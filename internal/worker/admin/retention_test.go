@@ -28,7 +28,7 @@ func TestALateListNeverSetsAPeriodThatWasCorrected(t *testing.T) {
 	deliver := store.Lose(t, func() {
 		for _, days := range []uint32{3, 3000} {
 			change(func(tx *catalog.Tx, tenant *catalog.Tenant) {
-				setRetention(tx, tenant, retention{Tenant: "north", Replaces: tenant.RetentionSet, Days: days, Set: time.Unix(int64(days), 0).UTC()})
+				setRetention(tx, tenant, catalog.Retention{Tenant: "north", Replaces: tenant.RetentionSet, Days: days, Set: time.Unix(int64(days), 0).UTC()})
 			})
 		}
 	})
@@ -47,4 +47,27 @@ func TestALateListNeverSetsAPeriodThatWasCorrected(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"set the retention period of north to 3000 days"}, periods)
+}
+
+func TestALateListLeavesAPeriodThatWasSetAgainToTheSame(t *testing.T) {
+	for settings, want := range map[string]uint32{`{"retention_days":0}`: 0, `{"fresh_seconds":9}`: 1} {
+		store := catalogtest.New()
+		s := &service{Config: Config{Catalog: catalog.New(store)}}
+		synced := func() *catalog.Snapshot {
+			snapshot, err := s.Catalog.Sync(t.Context())
+			require.NoError(t, err)
+			return snapshot
+		}
+		s.setTenant(t, `{}`)
+		deliver := store.Lose(t, func() { s.setTenant(t, `{"retention_days":1}`) })
+		store.Recover()
+		synced()
+		s.setTenant(t, settings)
+		deliver()
+		synced()
+		require.NoError(t, RedoRetention(t.Context(), s.Catalog))
+		tenant, _ := catalog.Tenants.Get(synced(), "north")
+		require.Equal(t, want, tenant.RetentionDays)
+		require.WithinDuration(t, time.Now(), synced().RetentionRedone("north", time.Time{}), time.Hour)
+	}
 }

@@ -54,38 +54,29 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 		tenant.Created = cmp.Or(tenant.Created, tx.Now())
 		tenant.FreshSeconds = cmp.Or(settings.FreshSeconds, tenant.FreshSeconds, catalog.DefaultFreshSeconds)
 		tenant.SubjectRate = cmp.Or(settings.SubjectRate, tenant.SubjectRate, catalog.DefaultSubjectRate)
-		if days != nil && *days != tenant.RetentionDays {
-			setRetention(tx, &tenant, retention{Tenant: name, Replaces: tenant.RetentionSet, Days: *days, Set: laterClock(tx)})
+		// The first setting after a recovery counts even if it is the same, or a late list would replace it.
+		if days != nil && (*days != tenant.RetentionDays || s.Catalog.RecoveredSince(uint64(max(tenant.RetentionSet.UnixMicro(), 0)))) {
+			setRetention(tx, &tenant, catalog.Retention{Tenant: name, Replaces: tenant.RetentionSet, Days: *days, Set: laterClock(tx)})
 		}
 		catalog.Tenants.Put(tx, name, tenant)
 		return describeTenant(name, &tenant), nil
 	})
 }
 
-// A retention period shares its entry with the tenant's other settings.
-const retentions = catalog.Redo[retention]("retention")
-
-type retention struct {
-	Tenant string `json:"tenant"`
-	// Replaces is when the period before it was set.
-	Replaces time.Time `json:"replaces,omitzero"`
-	Days     uint32    `json:"days"`
-	Set      time.Time `json:"set"`
-}
-
-func setRetention(tx *catalog.Tx, tenant *catalog.Tenant, r retention) {
+func setRetention(tx *catalog.Tx, tenant *catalog.Tenant, r catalog.Retention) {
 	const what = "set the retention period of %s to %d days"
 	tenant.RetentionDays, tenant.RetentionSet = r.Days, r.Set
 	tx.Outlast(what, r.Tenant, r.Days)
-	retentions.List(tx, r, what, r.Tenant, r.Days)
+	catalog.Retentions.List(tx, r, what, r.Tenant, r.Days)
 }
 
 // RedoRetention sets again each period that a recovery has lost, unless the operator has set another since.
 func RedoRetention(ctx context.Context, c *catalog.Catalog) error {
-	return retentions.Run(ctx, c, func(tx *catalog.Tx, r retention) error {
+	return catalog.Retentions.Run(ctx, c, func(tx *catalog.Tx, r catalog.Retention) error {
+		catalog.RetentionsRedone.Put(tx, r.Tenant, laterClock(tx))
 		if tenant, found := catalog.Tenants.Read(tx, r.Tenant); found && tenant.RetentionSet.Equal(r.Replaces) {
-			// A period that was corrected must not apply even for a moment, since its day of grace is long past.
-			for _, later := range retentions.Waiting(tx.Snapshot()) {
+			// A period that was corrected must not apply even for a moment.
+			for _, later := range catalog.Retentions.Waiting(tx.Snapshot()) {
 				if later.Tenant == r.Tenant && later.Replaces.Equal(r.Set) {
 					r.Days, r.Set = later.Days, later.Set
 				}

@@ -40,8 +40,11 @@ func (s *Service) expireAll(ctx context.Context, done map[string]time.Time) {
 	// Revisions go on from the time of a restore or a force, in microseconds.
 	restored := time.UnixMicro(int64(catalog.Tenants.Revision(snapshot)))
 	for name, tenant := range catalog.Tenants.All(snapshot, "") {
-		failure := err
-		if before := cutOff(tenant, restored, now); err == nil && !before.IsZero() && !before.Equal(done[name]) {
+		failure, back := err, snapshot.RetentionRedone(name, now)
+		if restored.After(back) {
+			back = restored
+		}
+		if before := cutOff(tenant, back, now); err == nil && !before.IsZero() && !before.Equal(done[name]) {
 			if failure = s.expire(ctx, name, *tenant, before); failure == nil {
 				done[name] = before
 			}
@@ -53,7 +56,7 @@ func (s *Service) expireAll(ctx context.Context, done map[string]time.Time) {
 }
 
 // cutOff returns the midnight before which a tenant's verdicts have expired, or zero if none may. Nothing
-// undoes an expiry, so it leaves a day to correct a period that is new, or that a restore has brought back.
+// undoes an expiry, so it leaves a day to correct a period that is new, or that a restore or a late list has brought back.
 func cutOff(tenant *catalog.Tenant, restored, now time.Time) time.Time {
 	if tenant.RetentionDays == 0 || now.Sub(tenant.RetentionSet) < day || now.Sub(restored) < day {
 		return time.Time{}

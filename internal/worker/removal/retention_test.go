@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
@@ -51,6 +52,38 @@ func TestNothingExpiresUntilTheVerifiersConfirmTheDate(t *testing.T) {
 	r.undated.Store(false)
 	r.service.expireAll(t.Context(), done)
 	require.Contains(t, done, "north")
+}
+
+func TestAPeriodThatALateListBringsHasItsDayOfGrace(t *testing.T) {
+	t.Parallel()
+	store := catalogtest.New()
+	r := newRigOn(t, ledgertest.Start(t, 1).Client(), store)
+	change := func(edit func(*catalog.Tx)) {
+		require.NoError(t, r.service.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			edit(tx)
+			return nil
+		}))
+	}
+	expires := func() bool {
+		_, err := r.service.Catalog.Sync(t.Context())
+		require.NoError(t, err)
+		done := map[string]time.Time{}
+		r.service.expireAll(t.Context(), done)
+		return len(done) > 0
+	}
+	store.Lose(t, func() {
+		change(func(tx *catalog.Tx) {
+			tx.Outlast("set a period")
+			catalog.Tenants.Put(tx, "north", catalog.Tenant{RetentionDays: 1})
+			catalog.Retentions.List(tx, catalog.Retention{Tenant: "north", Days: 1}, "set a period")
+		})
+	})()
+	require.False(t, expires(), "no coordinator has yet noted when it came")
+	require.NoError(t, catalog.Retentions.Run(t.Context(), r.service.Catalog, func(*catalog.Tx, catalog.Retention) error { return nil }))
+	for age, want := range map[time.Duration]bool{day - time.Hour: false, day + time.Hour: true} {
+		change(func(tx *catalog.Tx) { catalog.RetentionsRedone.Put(tx, "north", time.Now().Add(-age)) })
+		require.Equal(t, want, expires())
+	}
 }
 
 func TestAVerdictThatWasDatedEarlyIsKeptForItsWholePeriod(t *testing.T) {
