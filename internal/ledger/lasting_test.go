@@ -1,15 +1,19 @@
 package ledger_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/identity"
 )
 
 // setDays writes a tenant's entry, or with no days deletes it.
@@ -82,4 +86,40 @@ func TestALeaderThatCannotWriteItsListLetsAnotherAnswer(t *testing.T) {
 		}
 	}
 	require.NotZero(t, listed)
+}
+
+func TestAReplicaThatARestoreLeftOutPassesItsListOn(t *testing.T) {
+	t.Parallel()
+	for name, wipe := range map[string]bool{"with its data": false, "empty": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, tape := ledgertest.Start(t, 3), vfs.NewMem()
+			c := cluster.Client()
+			setDays(t, c, false, "north", 1)
+			_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+			require.NoError(t, err)
+			restored, returner := cluster.Nodes[0], cluster.Nodes[1]
+			setDays(t, c, true, "north", 2)
+			cluster.Await(func() error {
+				list, err := store.ReadNote(returner.Credentials, "/"+store.NoteFile)
+				if err == nil && list.Len() == 0 {
+					return errors.New("it has not listed the change")
+				}
+				return err
+			})
+			for _, n := range cluster.Nodes {
+				n.Kill()
+			}
+			if restored.Wipe(); wipe {
+				returner.Wipe()
+			}
+			require.NoError(t, restored.Credentials.RemoveAll("/"+store.NoteFile))
+			_, err = restore(t, tape, restored)
+			require.NoError(t, err)
+			restored.Start()
+			require.EqualValues(t, 1, allDays(t, c)["north"])
+			returner.Start()
+			require.Eventually(t, func() bool { return allDays(t, c)["north"] == 2 }, ledgertest.Patience, 20*time.Millisecond)
+		})
+	}
 }

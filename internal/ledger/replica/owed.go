@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -15,9 +16,12 @@ import (
 )
 
 // The set of erasures and lasting changes only grows. After a force or a restore, a replica's list can have some that the log
-// lacks. A leader applies those before it answers a coordinator, and a follower passes them on.
+// lacks. A leader applies those before it answers a coordinator, and a follower passes them on. So does a replica that a restore has left out.
 
-const reapplyPause = 250 * time.Millisecond
+const (
+	reapplyPause  = 250 * time.Millisecond
+	passOnTimeout = 5 * time.Minute
+)
 
 // list returns the replica's list of erasures. One that cannot be read has none, and noteRemovals reports it.
 func (e *engine) list() *store.Note {
@@ -68,8 +72,13 @@ func (e *engine) repay() error {
 }
 
 func (e *engine) owedLoop() {
+	passedOn := false
 	for sleep.For(e.ctx, reapplyPause) == nil {
-		switch status := e.currentStatus(); {
+		status := e.currentStatus()
+		if name := e.measured.restoredWithout(e.cfg.Identity.Name, status.View.History); name != "" && !passedOn {
+			passedOn = e.passOn(name) == nil
+		}
+		switch {
 		case e.repaid.Load() || !status.Led || status.Recovering:
 		case status.Leader:
 			_ = e.repay() // it is tried again
@@ -83,6 +92,45 @@ func (e *engine) owedLoop() {
 			}
 		}
 	}
+}
+
+// restoredWithout names the leader of a later history that the named replica is no member of, if one is heard.
+func (m *measurements) restoredWithout(self string, own entry.History) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for name, b := range m.announcements {
+		if _, member := b.value.View.Replica(self); b.value.Leader && !member && b.value.View.History.Replaces(own) && time.Since(b.at) < rpc.Silence {
+			return name
+		}
+	}
+	return ""
+}
+
+// passOn sends that leader the whole list, since this replica will never have its log to compare with.
+func (e *engine) passOn(name string) error {
+	leader := e.peers.all()[name]
+	if leader == nil {
+		return rpc.ErrElsewhere
+	}
+	e.noting.Lock()
+	list, err := store.ReadNote(e.note.FS, e.note.Path)
+	e.noting.Unlock()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, passOnTimeout)
+	defer cancel()
+	for page := range list.Pages {
+		payload, err := json.Marshal(rpc.Erasures{Founding: list.Founding, List: page})
+		if err == nil {
+			_, err = leader.Call(ctx, nil, rpc.KindErasures, payload)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	e.cfg.Log.Warn("passed the list of erasures on to the restored ledger", "to", name)
+	return nil
 }
 
 func (e *engine) erasures(_ *call, request []byte) ([]byte, error) {
