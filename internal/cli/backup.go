@@ -18,6 +18,7 @@ import (
 
 func (a *app) backupCommand() *cobra.Command {
 	var address string
+	var shutOut bool
 	command := asReplica(&cobra.Command{
 		Use:   "backup FOLDER",
 		Short: "Bring a backup of the ledger up to date",
@@ -30,11 +31,16 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 		if err != nil {
 			return err
 		}
-		report := progress(cmd)
-		taken, err := backup.Take(cmd.Context(), replicas, vfs.Default, args[0], store, func(done, total uint64) {
+		report, take := progress(cmd), backup.Take
+		if shutOut {
+			take = backup.TakeShutOut
+		}
+		taken, err := take(cmd.Context(), replicas, vfs.Default, args[0], store, func(done, total uint64) {
 			report("copied %d of %d entries", min(done, total), total)
 		})
-		if err != nil {
+		if errors.Is(err, backup.ErrShutOut) {
+			return fmt.Errorf("%w: start another replica, or add --shut-out to copy that ledger", err)
+		} else if err != nil {
 			return err
 		}
 		return a.print(cmd, taken, func(w io.Writer) {
@@ -54,6 +60,7 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 		})
 	})
 	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive, if they have one")
+	command.Flags().BoolVar(&shutOut, "shut-out", false, "copy from replicas that are shut out, if no other answers with data")
 	command.AddCommand(a.backupAuditCommand(), a.backupListsCommand(), a.backupCheckCommand())
 	return command
 }
@@ -109,6 +116,11 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		if _, err := replicaStatus(cmd, replicas); err == nil || errors.As(err, new(rpc.OtherVersionError)) {
 			return errors.New("a replica is still running: stop them all first, or there would be two ledgers")
 		}
+		release, err := backup.Hold(vfs.Default, args[0])
+		if err != nil {
+			return err
+		}
+		defer release()
 		folder := cmd.Flag("credentials").Value.String()
 		noted, err := losses.check(cmd, args[0], self.Name, folder)
 		if err != nil {

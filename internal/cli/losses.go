@@ -30,6 +30,8 @@ type lossFlags struct {
 	accept, erasuresOnly bool
 	// nodes are what check has found of them in the lists.
 	nodes enrol.ListedNodes
+	// inForce are the listed changes that no earlier restore has left out, and so those that the running nodes have heard of.
+	inForce []entry.Lasting
 }
 
 func (f *lossFlags) add(command *cobra.Command) {
@@ -57,7 +59,12 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *st
 		if damaged, err = all.AddAside(vfs.Default, paths...); err != nil {
 			return nil, err
 		}
-		f.nodes = enrol.NodesIn(all.Lasting)
+		f.nodes, f.inForce = enrol.NodesIn(all.Lasting), withoutLeftOut(all.Lasting)
+	}
+	if self != "" {
+		if err := f.checkNotRevoked(self, folder); err != nil {
+			return nil, err
+		}
 	}
 	if all != nil && f.erasuresOnly {
 		// The new ledger records each change as made, with no writes. Otherwise every replica that still lists it would make it again.
@@ -98,6 +105,25 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *st
 	return all, nil
 }
 
+func withoutLeftOut(changes []entry.Lasting) []entry.Lasting {
+	leftOut := map[string]bool{}
+	for _, l := range changes {
+		leftOut[l.ID] = leftOut[l.ID] || len(l.Writes) == 0
+	}
+	return slices.DeleteFunc(slices.Clone(changes), func(l entry.Lasting) bool { return leftOut[l.ID] })
+}
+
+// checkNotRevoked refuses a replica that the coordinators would. Leaving its revocation out is no help, since they could
+// hear of that only from this replica.
+func (f *lossFlags) checkNotRevoked(self, folder string) error {
+	id, _, err := credentials.Load(folder)
+	if err == nil && enrol.Revokes(f.inForce, identity.Fingerprint(id.Certificate())) {
+		return fmt.Errorf("%s's credentials have been revoked, so no coordinator would use this ledger: "+
+			"restore with another replica's, or use 'regioncheck recover'", self)
+	}
+	return err
+}
+
 // fit returns a restore's last step, after which the catalog knows the nodes that run. The credentials are those that it is given.
 func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *backup.Target) error {
 	return func(content *backup.Content, to *backup.Target) error {
@@ -118,6 +144,9 @@ func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *
 				"empty the data folder, and give every list or use 'regioncheck recover'")
 		} else if !f.erasuresOnly {
 			return nil
+		} else if enrol.NodesIn(f.inForce).EndsEveryCoordinator(snapshot) {
+			return errors.New("the changes to leave out removed or replaced every coordinator in the backup, and the other nodes would go on refusing those: " +
+				"empty the data folder, and use 'regioncheck recover' with --erasures-only")
 		}
 		return restored.Update(ctx, func(tx *catalog.Tx) error {
 			f.nodes.AccountFor(tx, identity.Fingerprint(id.Certificate()))

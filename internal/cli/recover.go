@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"regioncheck/internal/cli/install"
@@ -36,6 +37,11 @@ known to be committed, it needs --accept-loss, and otherwise exits with 3.`,
 		Example: "  regioncheck recover /mnt/backup/ledger cluster --recovery-key recovery.key --data /var/lib/regioncheck-data --plan plan.json",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			release, err := backup.Hold(vfs.Default, args[0])
+			if err != nil {
+				return err
+			}
+			defer release()
 			if recovery.NewRecoveryKey = coordinator != ""; recovery.NewRecoveryKey {
 				recovery.Open, err = coordinatorsOpener(coordinator)
 			} else {

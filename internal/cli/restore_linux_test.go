@@ -3,9 +3,13 @@ package cli_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger/store"
 )
 
 func (o *operator) loseTheData() {
@@ -117,4 +121,49 @@ func TestARestoreThatLeavesOutARotationRefusesTheNewAuthoritysCredentials(t *tes
 	o.loseTheData()
 	o.refused("from before these credentials' authority", "restore tape --credentials old/nodes/l1 --data other --erasures-only")
 	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1")
+}
+
+func TestARestoreRefusesToMakeALedgerThatNoCoordinatorWouldUse(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("backup tape --credentials old/nodes/l1")
+	o.write("token", o.must("replica add l2 --address 127.0.0.1:1"))
+	o.must("join l2 --token-file token")
+	o.await("replica remove l2")
+	host := strings.TrimSuffix(strings.TrimPrefix(o.url, "https://"), ":17443")
+	o.write("token", o.must("coordinators add c2 --address "+host+":17444 --node-address "+host+":17404"))
+	o.must("join c2 --token-file token")
+	second := o.command("coordinator", "--credentials", "c2", "--data", "old-data/c2")
+	require.NoError(t, second.Start())
+	o.running, o.url = append(o.running, second), "https://"+host+":17444"
+	o.await("status")
+	o.await("coordinators remove c1 --force")
+	o.loseTheData()
+
+	for _, flags := range []string{"", " --erasures-only --accept-loss"} {
+		o.refused("l2's credentials have been revoked", "restore tape --credentials l2 --data unused --erasures old/nodes/l1/ledger-erasures.json"+flags)
+		require.NoDirExists(t, filepath.Join(o.dir, "unused"))
+	}
+	o.refused("removed or replaced every coordinator", "restore tape --credentials old/nodes/l1 --data other --erasures-only")
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1")
+}
+
+func TestNoRestoreReadsABackupThatIsBeingWritten(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("backup tape --credentials old/nodes/l1")
+	o.loseTheData()
+	lock, err := store.Lock(vfs.Default, filepath.Join(o.dir, "tape"))
+	require.NoError(t, err)
+	const restore = "restore tape --credentials old/nodes/l1 --data old-data/l1"
+	o.refused("another command is using tape", restore)
+	o.refused("another command is using tape", "recover tape new --recovery-key old/recovery.key --data new-data/l1 --accept-loss")
+	require.NoError(t, lock.Close())
+	o.must(restore)
 }

@@ -442,6 +442,14 @@ func TestOldReplicasStopWhenTheyHearTheRestoredLeader(t *testing.T) {
 		awaitProblem(cluster, n, "has been replaced")
 	}
 	require.NoError(t, restored.Ready())
+
+	// While only they answer, their ledger does not pass for the real one.
+	restored.Kill()
+	_, err = backup.Take(t.Context(), cluster.NewClient(identity.Ledger), vfs.NewMem(), "/backup", nil, quietly)
+	require.ErrorIs(t, err, backup.ErrShutOut)
+	taken, err := backup.TakeShutOut(t.Context(), cluster.NewClient(identity.Ledger), vfs.NewMem(), "/backup", nil, quietly)
+	require.NoError(t, err)
+	require.NotZero(t, taken.Entries)
 }
 
 // backUpStranded kills a ledger, and backs up its leader with one verdict that nobody else has. A coordinator can confirm

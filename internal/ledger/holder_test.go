@@ -176,6 +176,25 @@ func TestACheckGoesOnWhenARunReplacesTheSnapshot(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestAReadOfABackupGoesOnWhenARunReplacesTheSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster, tape := startPacking(t, 1, nil), vfs.NewMem()
+	take := func() {
+		outgrow(t, cluster)
+		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+		require.NoError(t, err)
+	}
+	take()
+	meanwhile := sync.OnceFunc(func() { take(); take() })
+	watched := errorfs.Wrap(tape, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.HasSuffix(op.Path, ".pack") {
+			meanwhile()
+		}
+		return nil
+	}))
+	require.NoError(t, backup.Read(t.Context(), watched, "/backup", "/work", nil, quietly, func(*backup.Content) error { return nil }))
+}
+
 func TestABackupPassesOverAnotherClustersFolder(t *testing.T) {
 	t.Parallel()
 	other, cluster := ledgertest.Start(t, 3), ledgertest.Start(t, 3)

@@ -15,14 +15,17 @@ import (
 	"regioncheck/internal/pki/sig"
 )
 
-const nodeKind = "node"
+const (
+	nodeKind       = "node"
+	revocationKind = "revocation"
+)
 
 var (
 	// Nodes are kept by name.
 	Nodes = catalog.NewKind[Node](nodeKind)
 
 	// revocations are kept by the certificate's fingerprint.
-	revocations = catalog.NewKind[revocation]("revocation")
+	revocations = catalog.NewKind[revocation](revocationKind)
 )
 
 // Node is a member of the cluster.

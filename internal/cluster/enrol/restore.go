@@ -84,6 +84,21 @@ func (listed ListedNodes) AccountFor(tx *catalog.Tx, own string) {
 	}
 }
 
+// Revokes reports whether one of the changes revokes a certificate.
+func Revokes(changes []entry.Lasting, fingerprint string) bool {
+	return slices.ContainsFunc(changes, func(change entry.Lasting) bool {
+		return slices.ContainsFunc(change.Writes, func(w entry.Write) bool { return w.Key == revocationKind+"/"+fingerprint && len(w.Value) > 0 })
+	})
+}
+
+// EndsEveryCoordinator reports whether each of the catalog's has been removed or replaced.
+func (listed ListedNodes) EndsEveryCoordinator(s *catalog.Snapshot) bool {
+	return !slices.ContainsFunc(WithRole(s, identity.Coordinator), func(node *Node) bool {
+		entries := listed[node.Spec.Name]
+		return len(entries) == 0 || entries[len(entries)-1] != nil && entries[len(entries)-1].Joined == node.Joined
+	})
+}
+
 func (n *Node) has(fingerprint string) bool { return n.find(fingerprint) >= 0 }
 
 // Foreign reports whether the catalog has nodes, and none of them trusts any of these authorities.

@@ -20,21 +20,15 @@ type Checked struct {
 }
 
 // Check reads a whole backup against its checksums, and the packs that it needs of the archive, unless that is nil.
-func Check(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (Checked, error) {
-	for {
+func Check(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (checked Checked, err error) {
+	err = readUnheld(fs, dir, func() error {
 		m, snap, err := readBackup(fs, dir)
-		if err != nil {
-			return Checked{}, err
+		if err == nil {
+			checked, err = m.check(ctx, fs, dir, snap, archive, progress)
 		}
-		checked, err := m.check(ctx, fs, dir, snap, archive, progress)
-		if err == nil || ctx.Err() != nil {
-			return checked, err
-		}
-		// It takes no lock, so that it holds up no run. One may have replaced the snapshot, and deleted what that stands for.
-		if later, _ := store.ReadSnapshot(fs, dir); later == nil || later.Index == snap.Index && later.Start == snap.Start {
-			return Checked{}, err
-		}
-	}
+		return err
+	})
+	return checked, err
 }
 
 func (m *manifest) check(ctx context.Context, fs vfs.FS, dir string, snap *store.Snapshot, archive pack.Archive, progress Progress) (Checked, error) {

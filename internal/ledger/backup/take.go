@@ -51,7 +51,19 @@ type Taken struct {
 // Take brings the backup in dir up to date. The client must have a replica's identity,
 // and archive must be the replicas' if they have one.
 func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (Taken, error) {
-	t := taker{client: from, archive: archive, fs: fs, dir: dir, log: disklog.Open(fs, fs.PathJoin(dir, logDir), 0)}
+	return take(ctx, taker{client: from, archive: archive, fs: fs, dir: dir}, progress)
+}
+
+// ErrShutOut refuses a backup that would not be of the ledger.
+var ErrShutOut = errors.New("every replica that answers with data is shut out, so the backup would be of a ledger that has been replaced or has forked")
+
+// TakeShutOut is Take, but reads replicas that are shut out if no other has data.
+func TakeShutOut(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (Taken, error) {
+	return take(ctx, taker{client: from, archive: archive, fs: fs, dir: dir, shutOut: true}, progress)
+}
+
+func take(ctx context.Context, t taker, progress Progress) (Taken, error) {
+	t.log = disklog.Open(t.fs, t.fs.PathJoin(t.dir, logDir), 0)
 	goal, err := t.chooseSource(ctx)
 	// A backup is purged by the source's snapshot, which gains an erasure some seconds after the log.
 	for end := time.Now().Add(purgeTimeout); err == nil && t.Complete && t.Unpurged && time.Now().Before(end); {
@@ -62,7 +74,7 @@ func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, archi
 	if err != nil {
 		return Taken{}, err
 	}
-	lock, err := store.Lock(fs, dir)
+	lock, err := store.Lock(t.fs, t.dir)
 	if err != nil {
 		return Taken{}, err
 	}
@@ -81,7 +93,7 @@ func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, archi
 			return t.Taken, err
 		}
 		if t.AddedBytes >= checkpoint {
-			if err := t.manifest.write(fs, dir); err != nil {
+			if err := t.manifest.write(t.fs, t.dir); err != nil {
 				return Taken{}, err
 			}
 			checkpoint = t.AddedBytes + checkpointBytes
@@ -114,6 +126,7 @@ type taker struct {
 	manifest manifest
 	snapshot *store.Snapshot
 	last     entry.Position // of the log
+	shutOut  bool           // lets it read replicas that are shut out
 	// sources are the replicas that have data, and front is the one that had the most.
 	sources []string
 	front   ledger.Member
@@ -157,6 +170,8 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	})
 	if front.Applied == 0 {
 		return 0, errors.New("no replica that answers has any data")
+	} else if front.Excluded && !t.shutOut {
+		return 0, ErrShutOut
 	}
 	t.front, t.From, t.sources, t.packed = front, front.Name, nil, map[string]uint64{}
 	for _, m := range members {
