@@ -137,14 +137,15 @@ func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *
 		restored := catalog.New(content)
 		// After a rotation they trust the backup's authority too, which does not make it trust them.
 		issuers := slices.DeleteFunc(slices.Clone(id.Trusted()), func(ca *x509.Certificate) bool { return id.Certificate().CheckSignatureFrom(ca) != nil })
-		if snapshot, err := restored.Sync(ctx); err != nil {
+		switch snapshot, err := restored.Sync(ctx); {
+		case err != nil:
 			return err
-		} else if !f.accept && enrol.Foreign(snapshot, issuers) {
+		case !f.accept && enrol.Foreign(snapshot, issuers):
 			return errors.New("the backup is from before these credentials' authority, and no change that is applied has that, so no node could use it: " +
 				"empty the data folder, and give every list or use 'regioncheck recover'")
-		} else if !f.erasuresOnly {
+		case !f.erasuresOnly:
 			return nil
-		} else if enrol.NodesIn(f.inForce).EndsEveryCoordinator(snapshot) {
+		case enrol.NodesIn(f.inForce).EndsEveryCoordinator(snapshot):
 			return errors.New("the changes to leave out removed or replaced every coordinator in the backup, and the other nodes would go on refusing those: " +
 				"empty the data folder, and use 'regioncheck recover' with --erasures-only")
 		}
