@@ -2,15 +2,21 @@
 
 **Found by** a reader (a model) of admission's tests. **Partly fixed, and open.** No limit was loosened, and [some were restored](../loosened-admission-tests.md).
 
-| Test | Failed before, of 12 seeds | Fails now | Cause |
-|---|---|---|---|
-| `TestAPauseIsAbsorbed` | 8 | 0 of 100 | The first answer on a new connection made a pause of 700 ms pass for a stall, and an opening window on a long route for a rush. Both now allow for a few round trips |
-| `TestARouteThatGrowsDuringARushCostsLittle` | 0 | 0 of 100, at a stricter limit | |
-| `TestALoadReturnsAsSoonAsItsConnectionsCarryIt` | 2 | 7 of 100 | Not traced |
-| `TestTheBacklogOfAPauseDoesNotStand` | 0 | 1 of 100, with 378 ms for 300 | Not traced |
-| `TestAWanderingCapacityIsFollowedWithoutSwinging` | 3 | The same 3, by up to 3% | Not traced. The modelled capacity itself strays by about as much as the test allows |
+All of the tests were played on the seeds 1 to 100, and all pass on 87 of them.
 
-The other tests were played on only a few seeds. Of those, `TestDelayIsNotLoad` and `TestJitterDoesNotKeepTheBudgetOfAPause` had each failed on 1 of 12.
+| Test | Failed in 0.5.0 | Fails now, of 100 | How |
+|---|---|---|---|
+| `TestAWanderingCapacityIsFollowedWithoutSwinging` | 3 of 12 | 7 | The worst second has down to 88.7% of the best, for 90% |
+| `TestARushCostsOnlyRefusals` | Not counted | 3 | A p99 of up to 540 ms, or an election |
+| `TestALoadReturnsAsSoonAsItsConnectionsCarryIt` | 7 of 100 | 2 | 98.2 and 98.8% are served, for 99% |
+| `TestDelayIsNotLoad` | 1 of 12 | 1 | 99.0% are served, for 99.9%, while TCP opens its window |
+| `TestTheBacklogOfAPauseDoesNotStand` | 1 of 100 | 0 | |
+| `TestJitterDoesNotKeepTheBudgetOfAPause` | 1 of 12 | 0 | |
+
+**Fixes.** The first answer on a new connection made a pause of 700 ms pass for a stall, and an opening window on a long route for a rush. Both allow for a few round trips.
+A wait that creeps is limited, a drain that other coordinators absorb is deepened, and a nearly full verifier's budget follows a rise slowly. The remaining failures were not traced.
+
+**Tried.** With a weight of 0.02 for such a rise, in place of 0.05, the first test fails on 3 seeds. It was not kept, since it was tried on nothing else.
 
 **Cost.** On a long route a stall is refused up to 250 ms later, and a rush after three round trips, where it was 100 ms.
 

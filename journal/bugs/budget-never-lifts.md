@@ -17,6 +17,9 @@
 
 Those five have spikes for 70% of the time or more.
 
+**Second fix.** Once a wait has gone suddenly, waits of that size no longer stop the rise. With spikes for nine tenths of the time, the simulation had admitted 62% from 11 to 21 s after the pause, and now admits all.
+The 128 patterns were not played again. On a real cluster the tester's script held in one run, but its spikes are short.
+
 **Cost.** A real queue that is taken for jitter is drained one round later.
 
-**Test.** `TestJitterDoesNotKeepTheBudgetOfAPause`. For spikes that fill most of the time, `lab/known/budget-never-lifts.sh` is expected to fail.
+**Tests.** `TestJitterDoesNotKeepTheBudgetOfAPause` and `TestLongSpikesDoNotKeepTheBudgetOfAPause`.

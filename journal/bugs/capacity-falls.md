@@ -12,6 +12,9 @@
 | The window followed the round trip that it had made itself, without end | It halves once the round trip has grown by 400 ms in two rounds or more | `TestABacklogDoesNotMoveIntoAFullLink` |
 | The window grew in leaps, which reached the link as bursts | It grows by twice what is answered | `TestTheWindowDoesNotLeap` |
 | Each turn at the look-ups went to the caller that was about to give up | A caller waits for a third of its time | `TestNoLookUpBeginsForACallerThatIsAboutToGiveUp` |
+| The trough between two waves of a backlog was taken for the floor | A wait that rises again by 400 ms starts its drain over | `TestTheTroughBetweenTwoWavesOfABacklogIsNoFloor` |
+
+With all of these and [the window's fix](window-halved-again.md), one run had waits of up to 35 s, three elections and no expired challenge. It was well again 38 s after the fall.
 
 Cutting the window to a quarter, or at 250 ms, starved TCP's ramp on a longer route, and the simulation refused asks.
 

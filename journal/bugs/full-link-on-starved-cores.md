@@ -18,4 +18,6 @@ A trace of the client's window showed saves answered after 0.3 to 1 s, which is 
 
 Neither was kept. What is left to lengthen is the leader's lease, and every failover would pay for that.
 
+Without the detector, the test passed in one run in which it was stopped for 300 ms after each 20 ms. So that makes no case for `lab/known`.
+
 `.ci/race` runs that test by itself, with its limits and workload unchanged. That is no fix.

@@ -8,8 +8,11 @@
 
 **Fix.** For the cores and the ledger, a tenant under its share has room for a whole batch. It is not forgotten until its bucket is full again, so pauses earn it nothing.
 
-**Tried and undone.** With the same for verifiers, `TestTooManyServersToServeAtOnceAreSpreadOut` failed on 3 of 8 seeds (94.7 to 94.9% served, for 95%). So a verifier's budget can still refuse part of a batch.
+**Tried and undone.** With the same for verifiers, `TestTooManyServersToServeAtOnceAreSpreadOut` failed on 3 of 8 seeds (94.7 to 94.9% served, for 95%).
+
+**Second fix.** A tenant whose passes have priority, and that owes nothing, may overdraw a full verifier by one batch. In a test 490 of 640 asks had been refused, and now none. The test above passes on 100 seeds.
+On a real cluster with a full ledger the small tenant got 640 of 640. A full verifier was not tried there.
 
 **Cost.** A rush gets up to 64 more asks in at its start, for each tenant and coordinator.
 
-**Test.** `TestATenantUnderItsShareGetsWholeBatches`. For verifiers, `lab/known/small-tenant-batch.sh` is expected to fail.
+**Tests.** `TestATenantUnderItsShareGetsWholeBatches` and `TestASmallTenantsBatchFitsOnAFullVerifier`.

@@ -4,20 +4,29 @@
 
 **How it showed.** In the simulation the ledger had no limit, and one tenant asked 18,000 times a second at two coordinators.
 
-| Its provers | Refused | Now |
+| Its provers | Refused | After the first fix |
 |---|---|---|
 | A fifth leave, and the route to the ledger grows by 300 ms | Up to 73%, for 6 s | None |
 | Half leave, from a sudden start | Up to 42%, from the 6th second to the 30th | The same |
 | They take 3 s, after a leap from 400 a second | Up to 19%, for 2 s | The same |
 | They take 10 s, after that leap | Up to 98%, for 12 s | The same |
 
-On a real cluster, with 2,500 asks a second of which half were submitted, a route of 300 ms had 3,285 refused, and now none. Up to a quarter are still refused from the 21st second to the 30th.
+On a real cluster, with 2,500 asks a second of which half were submitted, a route of 300 ms had 3,285 refused, and after that fix none. Up to a quarter were still refused from the 21st second to the 30th.
 
 **Cause.** A challenge that is never submitted counts as out for 30 s. So a steady tenant that loses a fifth was always over the bound, and any rise of the ledger's wait cut it to the rate of its losses.
 
 **Fix.** As many challenges as have lately expired unsubmitted in one life are not counted.
 
-**What is left.** Until the first ones expire, a coordinator cannot tell a prover that has left from a slow one, nor knows what a ledger can save that has never been asked to.
-The same goes for a tenant that asks at one coordinator and submits at another. Refusing was kept, since the other choice lets challenges expire that were submitted in time.
+**Second fix.** Once a second's submissions have stopped, the rest of its challenges count as abandoned, up to two for each that was submitted. When half of the provers leave, the simulation had admitted 83% in the first 15 s, and now admits all.
+One burst of lapsed challenges had also lifted the bound: 100,000 were issued where under 35,000 are now. Neither was run on a real cluster.
 
-**Tests.** `TestChallengesThatLapseDoNotMakeALongerRouteRefuseAsks`. For what is left, `lab/known/unsubmitted-refusals.sh` is expected to fail.
+**What is left.** Until slow provers submit, a ledger that has room looks the same as one that has none. A higher bound only trades this bug for the other. In the simulation:
+
+| Bound | Admitted of a load that fits | p99 of the wait in a rush that does not |
+|---|---|---|
+| 25,000 (kept) | 59% | 4.8 s |
+| 50,000 | 77% | 13.3 s |
+| 100,000 | All | 16.2 s, which lets challenges expire |
+
+**Tests.** `TestChallengesThatLapseDoNotMakeALongerRouteRefuseAsks`, `TestASuddenLoadIsNotRefusedForChallengesThatWillNotComeBackHere` and `TestOneBurstOfLapsedChallengesRaisesTheBoundOnlyByItsSize`.
+For what is left, `lab/known/unsubmitted-refusals.sh` is expected to fail.

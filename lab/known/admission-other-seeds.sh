@@ -3,9 +3,9 @@
 . "$(dirname "$0")/lib/cluster.sh"
 cd "$lib/../../.." || exit
 name=TestAWanderingCapacityIsFollowedWithoutSwinging
-for seed in 1 2 3 4; do
+for seed in 6 8 11 23 28 48 97; do
 	said=$(CGO_ENABLED=0 go test ./internal/coordinator/admit -run "^$name\$" -seed $seed 2>&1) && continue
 	[[ $said == *"--- FAIL: $name"* ]] || setup_failed "$said"
 	shows "$name fails with the seed $seed"
 done
-holds "it passes with four other seeds"
+holds "it passes with the seeds that it failed with"
