@@ -18,6 +18,14 @@ With all of these and [the window's fix](window-halved-again.md), one run had wa
 
 Cutting the window to a quarter, or at 250 ms, starved TCP's ramp on a longer route, and the simulation refused asks.
 
+| Tried on a real cluster, one run each | Slow seconds of 50, where 5 are allowed | Highest p90 | Elections |
+|---|---|---|---|
+| Nothing more | 27 | 35 s | 3 |
+| A request is awaited for 15 s, and a link that slows is not spread | 12 | 21 s | 1 |
+| That, and refusals begin once a save has waited 400 ms to be sent | 2 | 11 s | 0 |
+
+Neither was kept. The last holds here, but refuses asks for a pause or a longer route, so four of the simulation's tests fail. Both give up the spreading that a longer route needs. The longer wait for a request was not tried alone.
+
 **What is left,** by reading and not traced. With almost every ask refused, the link still carried only about 100 verdicts a second.
 
 - A request that is given up after 2 s opens the window while its entries still wait at the leader, and its saves are proposed again.
