@@ -219,6 +219,7 @@ func TestAHostThatKeepsItsTenantOverloadedHasItsSlotsScored(t *testing.T) {
 		"its regions are too many": {"db", catalog.ErrLargeRegions, true},
 	} {
 		r := newRig(t)
+		fromMs := r.NowMs()
 		r.enrol("db", "keyed")
 		r.setData("db", commitment(1).String())
 		r.untilSlotEnds(false)
@@ -234,6 +235,8 @@ func TestAHostThatKeepsItsTenantOverloadedHasItsSlotsScored(t *testing.T) {
 			r.untilSlotEnds(false)
 		}
 		assert.Equal(t, "unconfirmed slow_answers", r.state("db"), name)
+		r.serve(5 * time.Second)
+		assert.EqualValues(t, flagPoints/slowPoints+1, r.stated("", fromMs).Servers[0].Sampling.Slow, "%s: no slot is excused", name)
 	}
 }
 
