@@ -79,7 +79,7 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | `take-archive` with a higher `Rev`; an expiry cut short; a node added since `--erasures-only` | By reading, already fixed |
 | 404, 501 and ignored `Range` from a gateway | By reading, already fixed |
 | `clean` after an old pack is put back; `snapshot.go:32`; `kept` and set-aside verdicts | Each was shown in a test, and fixed: [the pack](bugs/old-pack-put-back-unpurged.md), [the snapshot](bugs/backup-refuses-survivor.md) and [`kept`](bugs/kept-leaves-out-set-aside.md). |
-| A late list's period and hold; `restore` does not lock the backup | Not reached |
+| A late list's period and hold; `restore` does not lock the backup | Each was shown on a cluster, and fixed: [the period](bugs/late-list-overrides-retention.md), [the hold](bugs/returning-replica-list-ignored.md) and [the lock](bugs/restore-beside-backup.md). |
 | `status` stays unhealthy for 40 s after a purge that follows a change of `--window` | Seen once in six runs on a crowded machine, and in none of eight more. Not explained. |
 | **Keys and nodes** | |
 | The lists grow with the square of the rotations | [Fixed](bugs/lists-grow-with-rotations.md). |
@@ -128,3 +128,11 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | A browser may keep the console's whole page for Back | It is emptied when left. Tested with events sent by hand, since browsers under test keep no pages. |
 | A removed coordinator's checks vanish from the figures too | The page names it. Unit test only. |
 | In Firefox, `abort(null)` fails the next call | Reproduced and fixed. |
+| **Left by the testers and reviewers of 0.5.1, all by reading** | |
+| `replica force` does not refuse a ledger that has a leader, so verdicts might be set aside if that leader dies just then | Forces beside a leader lost nothing. The death was not tried. |
+| `Log.SetAside` leaves sound frames after a gap in the live log, and may rename over an earlier `.aside`; stray packs are purged by a cut-down expiry's `UpTo` | Not tried. |
+| A verifier with no marks counts as a witness; a running coordinator that lacks a new authority counts one whose marks it cannot check | Not tried. |
+| `recover` keeps a staged signing key; a late list may replace a recovery or audit key that was set again; a late rotation is dropped with no word if the readers have changed | Not tried. |
+| `nodes rotate` and `apply`'s edits have no guard at the service; an interrupted `apply --remove` leaves verifiers drained; a coordinator with a slow credentials disk stays ready | Not tried. |
+| A malformed row above a sheet's header is dropped; one failed poll after a shorter interval flags a server; a REJECTED in a statement's last millisecond gives no incident | Not tried. |
+| `--to 0001-01-01` is no limit; a CSV lists a challenge twice if it is named twice | Each was seen once. |

@@ -7,5 +7,6 @@
 **Cause.** Damaged files cannot be shown to lack the removed data, and without the snapshot nothing says where the log starts or what the packs hold.
 
 **Not tried.** Copy the frames that still fit their checksums to a new file, without the removed verdicts and without changes to the catalog, and purge that file at each removal. Packs would need the same.
+A draft that purges those files in place, by the rule for set-aside verdicts, was begun and never ran.
 
 **Test.** `lab/known/aside-deleted-for-later-removal.sh` is expected to fail.
