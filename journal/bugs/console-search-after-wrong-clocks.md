@@ -8,4 +8,4 @@
 
 **No fix has been tried.** The search must not take dates for the log's order.
 
-**Test.** It has no case in `lab/known`.
+**Test.** `lab/known/console-search-after-wrong-clocks.sh` is expected to fail.

@@ -8,4 +8,4 @@
 
 **No fix has been tried.** It could fall back on the coordinator's own clock.
 
-**Test.** It has no case in `lab/known`.
+**Test.** `lab/known/deaf-start-signs-future-head.sh` is expected to fail.

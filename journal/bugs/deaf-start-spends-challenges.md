@@ -8,4 +8,4 @@
 
 **No fix has been tried.** The first grace period could count the expected verifiers, not those present.
 
-**Test.** It has no case in `lab/known`.
+**Test.** `lab/known/deaf-start-spends-challenges.sh` is expected to fail.

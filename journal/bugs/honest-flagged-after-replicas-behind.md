@@ -8,4 +8,4 @@
 
 **No fix has been tried.** The fold could date a verdict no earlier than the latest time that it has seen.
 
-**Test.** It has no case in `lab/known`.
+**Test.** `lab/known/honest-flagged-after-replicas-behind.sh` is expected to fail.

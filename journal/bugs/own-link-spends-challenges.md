@@ -8,4 +8,4 @@
 
 **No fix has been tried.** It could answer retry-later until then, which would delay verdicts when a verifier really dies.
 
-**Test.** It has no case in `lab/known`.
+**Test.** `lab/known/own-link-spends-challenges.sh` is expected to fail.

@@ -8,4 +8,4 @@
 
 **No fix has been tried.** `Learn` could take a verifier that a running peer calls `Unheard` as lost until its first beat.
 
-**Test.** It has no case in `lab/known`.
+**Test.** `lab/known/restart-hides-cut.sh` is expected to fail.

@@ -8,4 +8,4 @@
 
 **No fix has been tried.** At a new epoch whose time is before the last uptime entry, the outages could be cut back to that time.
 
-**Test.** It has no case in `lab/known`.
+**Test.** `lab/known/stopped-unflagged-after-clocks-ahead.sh` is expected to fail.

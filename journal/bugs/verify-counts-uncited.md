@@ -8,4 +8,4 @@
 
 **No fix has been tried.** It could refuse such a verdict, or count only those that are cited.
 
-**Test.** It has no case in `lab/known`.
+**Test.** `lab/known/verify-counts-uncited.sh` is expected to fail.
