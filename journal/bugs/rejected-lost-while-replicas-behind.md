@@ -8,4 +8,4 @@
 
 **No fix has been tried.** Each REJECTED could record an `outside` span, even of no length.
 
-**Test.** It has no case in `lab/known`.
+**Test.** `lab/known/rejected-lost-while-replicas-behind.sh` is expected to fail.
