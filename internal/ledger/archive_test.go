@@ -161,7 +161,8 @@ func TestReadsEndWhenTheirCallersLeaveAndHoldUpNoOtherTenant(t *testing.T) {
 	recent := save(t, c, proposal(c, "west", "bob"))
 	var waiting, left atomic.Int64
 	archive.Fault.Store(new(func(ctx context.Context) error {
-		if end, _ := ctx.Deadline(); time.Until(end) > 8*time.Second { // not a read
+		// A read has 8 s. The listing of the holder's versions has 4, and all else more.
+		if end, _ := ctx.Deadline(); time.Until(end) > 8*time.Second || time.Until(end) <= 4*time.Second {
 			return nil
 		}
 		waiting.Add(1)
