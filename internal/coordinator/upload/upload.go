@@ -66,8 +66,8 @@ type limits struct {
 	CPUSeconds uint64 `json:"cpu_seconds"`
 }
 
-// outOfMemory matches what Go's runtime says when the kernel refuses it.
-var outOfMemory = regexp.MustCompile(`out of memory|cannot allocate memory`)
+// outOfMemory matches what Go's runtime says when the kernel refuses it. The collector does not check for that when it grows its queue, and crashes.
+var outOfMemory = regexp.MustCompile(`out of memory|cannot allocate memory|(?s:^SIGSEGV.*runtime\.\(\*spanQueue\))`)
 
 func (j job) run(ctx context.Context, program string, file []byte) (parsed Parsed, err error) {
 	argument, err := json.Marshal(j, anyText)

@@ -2,6 +2,8 @@ package upload_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -42,4 +44,15 @@ func TestAFileThatTakesTooMuchIsRefused(t *testing.T) {
 	parsed, err = upload.ParseWithin(t.Context(), program, file, slices.Repeat([]string{"id=1"}, 256), 2<<30, 1)
 	require.NoError(t, err)
 	assert.Contains(t, parsed.Refusal, "1 s of CPU time")
+}
+
+func TestACollectorThatCrashesForLackOfMemoryIsARefusal(t *testing.T) {
+	for frame, refused := range map[string]bool{"runtime.(*spanQueue).tryDrain": true, "region.Parse": false} {
+		program := filepath.Join(t.TempDir(), "crash")
+		script := "#!/bin/sh\necho 'SIGSEGV: segmentation violation\n\n" + frame + "' >&2\nexit 2\n"
+		require.NoError(t, os.WriteFile(program, []byte(script), 0o700))
+		parsed, err := upload.Parse(t.Context(), program, nil, region.Options{})
+		assert.Equal(t, refused, err == nil, frame)
+		assert.Equal(t, refused, strings.Contains(parsed.Refusal, "of memory"), frame)
+	}
 }
