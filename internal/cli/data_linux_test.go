@@ -89,6 +89,7 @@ func TestAProofOfDataOnARunningCluster(t *testing.T) {
 	assert.Contains(t, run(3, "data", "check", "first.index"), "DOES NOT MATCH")
 	second := commit("second.index")
 	run(0, "fleet", "change", "db", "--data", second)
+	time.Sleep(api.MinInterval) // A slot has one challenge whatever the commitment, so the first one's must end.
 	assert.Contains(t, confirmed(agent...), second)
 
 	require.NoError(t, os.Remove(filepath.Join(dir, "second.index")))
