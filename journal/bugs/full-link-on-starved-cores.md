@@ -21,3 +21,8 @@ Neither was kept. What is left to lengthen is the leader's lease, and every fail
 Without the detector, the test passed in one run in which it was stopped for 300 ms after each 20 ms. So that makes no case for `lab/known`.
 
 `.ci/race` runs that test by itself, with its limits and workload unchanged. That is no fix.
+
+## When it runs by itself
+
+It failed once there too, beside the browsers' tests, with no read in the batches that it counts. The leader had reckoned its own saves at 239 ms and the others' at 1 ms, and handed the lead over.
+The new leader's first pages were probably sized for a free link again. In 15 more runs each, ten at once, neither 0.5.0 nor 0.5.1 failed, and both read about 200 verdicts. Neither the test nor the product was changed.
