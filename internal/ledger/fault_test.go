@@ -96,6 +96,7 @@ func TestFailingDisks(t *testing.T) {
 			t.Parallel()
 			cluster := ledgertest.Start(t, 3)
 			l := startLoad(t, cluster)
+			open := proposal(cluster.Client(), "south", "bob")
 			fault := errorfs.InjectorFunc(func(op errorfs.Op) error {
 				switch {
 				case !fails(op):
@@ -119,6 +120,8 @@ func TestFailingDisks(t *testing.T) {
 			for _, n := range cluster.Nodes {
 				n.Fault.Store(nil)
 			}
+			_, err = cluster.Client().Save(patient(t), open)
+			require.NoError(t, err, "no process has started, so the epoch goes on")
 			l.check()
 		})
 	}

@@ -11,12 +11,35 @@ import (
 // A verdict that they have lost must not be given again, though a replica that kept running still counts its epoch.
 // So the first of them to recover notes the term, and each passes that on. A later leader hears of it in its recount.
 
+// Earlier is what a run that had an intact log leaves to the next in its process. That process was not put back,
+// so a log that still has all of it is intact too.
+type Earlier struct {
+	acknowledged entry.Position
+	doubted      uint64
+}
+
+// End returns what the run leaves, if anything. It is given the last note that was written.
+func (n *Node) End(noted Progress) *Earlier {
+	if !n.intact() {
+		return nil
+	}
+	return &Earlier{acknowledged: later(noted.acknowledged, n.durable), doubted: n.doubt()}
+}
+
+func (n *Node) reopen(from *Earlier) {
+	if from != nil && n.gap == nil && !n.emptied && n.last.History() == from.acknowledged.History() && !n.last.Behind(from.acknowledged) {
+		n.reopened, n.doubted = true, from.doubted
+	}
+}
+
+func (n *Node) intact() bool { return n.reopened || n.caughtUp() }
+
 // doubtLog is called as a round closes on the answers of all voters, who know of no later term than the given one.
 // It reports whether a majority were recovering.
 func (n *Node) doubtLog(term uint64) bool {
 	var recovering int
 	for _, name := range n.known.Voters() {
-		if !n.recovery.answers[name].caughtUp {
+		if !n.recovery.answers[name].intact && (name != n.cfg.Name || !n.reopened) {
 			recovering++
 		}
 	}

@@ -62,8 +62,9 @@ type standing struct {
 	doubt         uint64
 	leader        bool
 	settled       bool // its term can be trusted: it has finished asking
-	caughtUp      bool
-	emptied       bool
+	// intact says that its log is no old copy: it has caught up since its process started.
+	intact  bool
+	emptied bool
 	// changing says that its log has a change of the membership that it has not applied.
 	changing bool
 	damaged  bool // its log goes on beyond last, after entries that it cannot read
@@ -81,7 +82,7 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 	if s := m.standing; !m.kind.replicates() {
 		b = codec.AppendUvarints(b, m.nonce, s.term, s.last.Term, s.last.Index, s.final.Term, s.final.Index, s.final.sum)
 		b = codec.AppendUvarints(b, s.durable.Term, s.durable.Index, s.owed.Term, s.owed.Index, s.applied.Term, s.applied.Index, s.led, s.doubt)
-		for _, flag := range []bool{s.leader, s.settled, s.caughtUp, s.emptied, s.changing, s.damaged} {
+		for _, flag := range []bool{s.leader, s.settled, s.intact, s.emptied, s.changing, s.damaged} {
 			b = codec.AppendBool(b, flag)
 		}
 		b = m.generations.append(m.view.Append(b))
@@ -105,7 +106,7 @@ func Decode(b []byte) (Message, error) {
 		m.standing = standing{
 			term: r.Uvarint(), last: readPosition(&r), final: fingerprint{readPosition(&r), r.Uvarint()},
 			durable: readPosition(&r), owed: readPosition(&r), applied: readPosition(&r), led: r.Uvarint(), doubt: r.Uvarint(),
-			leader: r.Bool(), settled: r.Bool(), caughtUp: r.Bool(), emptied: r.Bool(), changing: r.Bool(), damaged: r.Bool(),
+			leader: r.Bool(), settled: r.Bool(), intact: r.Bool(), emptied: r.Bool(), changing: r.Bool(), damaged: r.Bool(),
 		}
 		m.view, m.generations = entry.ReadView(&r), readGenerations(&r)
 	}

@@ -89,6 +89,8 @@ type Config struct {
 	Gap Gap
 	// Resume is set if the last run, in this process, ended with that write.
 	Resume *Install
+	// Earlier is what the last run in this process left.
+	Earlier *Earlier
 	// Started is the wall clock's time. The run's generation starts from it, which saves most runs a round of messages.
 	Started time.Time
 	// Congested, if set, reports whether messages to or from a peer are waiting in a queue. It must not block.
@@ -131,6 +133,7 @@ type Node struct {
 	applied    uint64
 	appliedAt  int  // the last tick at which nothing committed was left waiting, or some was applied
 	emptied    bool // it started without its log, and has yet to catch up
+	reopened   bool // it started with all that an intact run of this process had acknowledged
 	installing bool // the run is over but for its writes
 	gap        *gap
 	progress   noting
@@ -198,6 +201,7 @@ func New(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.recovery.settled = cfg.skipRecovery
+	n.reopen(cfg.Earlier)
 	n.resume(cfg.Resume)
 	n.beginRound()
 	return n, nil

@@ -211,6 +211,42 @@ func TestARestartBesideADeadReplicaNeedsNoOperator(t *testing.T) {
 	t.Skip("known issue: the restarted replica waits for the dead one")
 }
 
+// A process that opens its folder again vouches for the log, unless the disk was put back under it.
+func TestFoldersThatAreOpenedAgainAreDoubtedOnlyIfTheyWentBack(t *testing.T) {
+	for _, wentBack := range []bool{false, true} {
+		s, m := serving(t, 3, Config{})
+		old, noted := []*disk{m[0].disk.clone(), m[1].disk.clone()}, []Progress{m[0].progress, m[1].progress}
+		require.True(t, s.serves(200))
+		s.run(20)
+		for i, each := range m[:2] {
+			each.earlier = each.node.End(each.progress)
+			if s.crash(each); wentBack {
+				each.disk, each.progress = old[i], noted[i]
+			}
+			s.start(each)
+		}
+		s.run(100)
+		require.Equal(t, wentBack, s.leader().node.MayHaveLost())
+	}
+}
+
+func TestADoubtOutlastsOpeningTheFoldersAgain(t *testing.T) {
+	s, m := serving(t, 3, Config{})
+	for _, each := range m {
+		s.forget(each, each.disk)
+	}
+	s.run(100)
+	for _, each := range m {
+		each.earlier = each.node.End(each.progress)
+		s.crash(each)
+	}
+	for _, each := range m {
+		s.start(each)
+	}
+	s.run(100)
+	require.True(t, s.leader().node.MayHaveLost())
+}
+
 // A replica that recovers during an election doubts that very term. The winner must neither miss that, nor leave it for the next leader.
 func TestALeaderWhoseOwnTermIsDoubtedIsElectedAgain(t *testing.T) {
 	s, m := serving(t, 3, Config{})

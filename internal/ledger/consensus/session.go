@@ -252,7 +252,7 @@ func (n *Node) standing() standing {
 	return standing{
 		term: n.state.Term, last: n.last, durable: n.durable, final: n.fingerprint(n.final()),
 		owed: n.progress.owed, applied: n.progress.applied, led: n.progress.led, doubt: n.doubt(),
-		leader: n.role == raft.StateLeader, settled: n.recovery.settled, caughtUp: n.caughtUp(),
+		leader: n.role == raft.StateLeader, settled: n.recovery.settled, intact: n.intact(),
 		emptied: n.emptied, changing: n.membershipIndex > n.applied, damaged: n.gap != nil,
 	}
 }

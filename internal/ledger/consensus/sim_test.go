@@ -79,6 +79,7 @@ type machine struct {
 	applies     []Apply
 	transfer    *transfer
 	resume      *Install
+	earlier     *Earlier
 	// forgetful is set from the loss of a disk until the replica has caught up.
 	forgetful bool
 	frozen    bool
@@ -158,6 +159,7 @@ func (s *sim) violate(format string, v ...any) {
 func (s *sim) start(m *machine) {
 	cfg := s.rules
 	m.checked, cfg.Resume, m.resume = 0, m.resume, nil
+	cfg.Earlier, m.earlier = m.earlier, nil
 	cfg.Name, cfg.Log, cfg.State, cfg.Applied = m.name, m.disk, m.disk.state, m.disk.commit
 	cfg.Rand, cfg.Logger = rand.New(rand.NewPCG(s.rand.Uint64(), 2)), slog.New(slog.DiscardHandler)
 	if s.rand.IntN(2) == 0 { // Otherwise its clock is far behind.

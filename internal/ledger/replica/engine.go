@@ -95,7 +95,7 @@ func newEngine(r *Replica) (*engine, error) {
 	cfg := consensus.Config{
 		Name: r.cfg.Identity.Name, Members: r.members, Founder: r.cfg.Founder(), Log: repairingLog{e.store, e}, State: e.store.State(),
 		Applied: applied.Index, Membership: applied.Membership, Remembered: e.view, Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.cfg.Log,
-		Progress: e.progress.noted, Congested: r.peers.congested, Resume: resume, Started: time.Unix(0, int64(r.clock.Read().Wall)),
+		Progress: e.progress.noted, Congested: r.peers.congested, Resume: resume, Earlier: r.earlier, Started: time.Unix(0, int64(r.clock.Read().Wall)),
 	}
 	if gap := e.store.Gap(); gap != nil {
 		cfg.Gap = gap

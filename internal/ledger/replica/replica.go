@@ -91,6 +91,7 @@ type Replica struct {
 	// ballasted has the ballast files that this process has made. A copy of one holds no space.
 	ballasted sync.Map
 	resume    *consensus.Install // passes from one engine to the next
+	earlier   *consensus.Earlier // and so does this
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -177,6 +178,7 @@ func (r *Replica) supervise() {
 		}
 		if e != nil {
 			e.close()
+			r.earlier = e.node.End(e.progress.noted)
 		}
 		if r.resume == nil {
 			_ = sleep.For(r.ctx, pause)
