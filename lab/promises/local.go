@@ -51,6 +51,9 @@ func runLocally(ctx context.Context, dir, source string, names []string, load wo
 			defer free.Release(cores)
 			begin := time.Now()
 			printed, err := playApart(ctx, filepath.Join(dir, name), programs[scenarios[name].setsClocks], name, load)
+			if err == nil { // All scenarios' disks together would need about 15 GB.
+				err = os.RemoveAll(filepath.Join(dir, name, "disks"))
+			}
 			printing.Lock()
 			defer printing.Unlock()
 			fmt.Printf("=== %s, %.0f s: %v\n%s", name, time.Since(begin).Seconds(), cmp.Or[any](err, "passed"), printed)
