@@ -39,9 +39,17 @@ type opened struct {
 
 var errNotSeeded = errors.New("the ledger holds no cluster: start a founding coordinator, or restore a backup")
 
-// Keys returns the keyring of a snapshot, which must not be changed.
-// It is the same pointer for as long as the keyring is the same.
+// Keys returns the keyring of a snapshot, which must not be changed. It has the rotations that a recovery
+// has lost even before they are stored again, so that the keys that they retired are never served.
 func (r *Registry) Keys(s *catalog.Snapshot) (*keyring.Keys, error) {
+	keys, err := r.storedKeys(s)
+	if err != nil {
+		return nil, err
+	}
+	return r.withLostRotations(s, keys), nil
+}
+
+func (r *Registry) storedKeys(s *catalog.Snapshot) (*keyring.Keys, error) {
 	encrypted, ok := keyrings.Get(s, keyringID)
 	if !ok {
 		return nil, errNotSeeded
@@ -59,10 +67,10 @@ func (r *Registry) Keys(s *catalog.Snapshot) (*keyring.Keys, error) {
 // GuardKeys makes a change depend on the keyring staying as it is.
 func GuardKeys(tx *catalog.Tx) { keyrings.Read(tx, keyringID) }
 
-// guardedKeys is Keys for a change that must not outlive them.
+// guardedKeys is storedKeys for a change that must not outlive them.
 func (r *Registry) guardedKeys(tx *catalog.Tx) (*keyring.Keys, error) {
 	GuardKeys(tx)
-	return r.Keys(tx.Snapshot())
+	return r.storedKeys(tx.Snapshot())
 }
 
 // ChangeKeys stores the keyring as change leaves it.

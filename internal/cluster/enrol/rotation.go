@@ -42,31 +42,54 @@ func (r *Registry) RedoRotations(ctx context.Context) error {
 	return rotatedKeys.Run(ctx, r.Catalog, r.rotateKey)
 }
 
-// rotateKey leaves a keyring that has moved on. So does a late list that has the whole keyring.
 func (r *Registry) rotateKey(tx *catalog.Tx, rotated rotatedKey) error {
 	keys, err := r.guardedKeys(tx)
-	if err != nil || keys.Active(rotated.Kind).ID != rotated.Retired {
+	if err != nil {
 		return err
 	}
+	successor, err := r.successor(tx.Snapshot(), keys, rotated)
+	if successor == nil {
+		return err
+	}
+	return r.ChangeKeys(tx, func(keys *keyring.Keys) error { return putToUse(keys, successor) })
+}
+
+// withLostRotations returns the keys as RedoRotations will leave them. That reports any error.
+func (r *Registry) withLostRotations(s *catalog.Snapshot, keys *keyring.Keys) *keyring.Keys {
+	for _, rotated := range rotatedKeys.Waiting(s) {
+		if successor, _ := r.successor(s, keys, rotated); successor != nil {
+			if changed := keys.Clone(); putToUse(changed, successor) == nil {
+				keys = changed
+			}
+		}
+	}
+	return keys
+}
+
+// successor returns the key of a lost rotation, or nil if the keyring has moved on. So it has if a list had the whole keyring.
+func (r *Registry) successor(s *catalog.Snapshot, keys *keyring.Keys, rotated rotatedKey) (*keyring.Key, error) {
+	if keys.Active(rotated.Kind).ID != rotated.Retired {
+		return nil, nil //nolint:nilnil // nothing is due
+	}
 	// If a recovery lost a rotation and the operator made another, the other's key is the one in use.
-	for _, later := range rotatedKeys.Waiting(tx.Snapshot()) {
+	for _, later := range rotatedKeys.Waiting(s) {
 		if later.Kind == rotated.Kind && later.Retired == rotated.Retired {
 			rotated = later
 		}
 	}
 	lost, err := r.Decrypt(rotated.Successor)
 	if errors.Is(err, keyring.ErrNotAReader) || errors.Is(err, keyring.ErrWrongRecoveryKey) || errors.Is(err, keyring.ErrNoRecoveryKey) {
-		return nil // The readers have changed since the recovery.
+		return nil, nil //nolint:nilnil // the readers have changed since the recovery
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	return r.ChangeKeys(tx, func(keys *keyring.Keys) error {
-		// It may have been revoked since the recovery, or its audit key replaced.
-		if successor := lost.Active(rotated.Kind); successor != nil {
-			if key := keys.Adopt(*successor); key != nil && (key.Kind != api.KeySigning || key.Endorsement != nil) {
-				return keys.Activate(key)
-			}
-		}
-		return nil
-	})
+	return lost.Active(rotated.Kind), nil
+}
+
+// putToUse leaves out a key that has been revoked since the recovery, or whose audit key has been replaced.
+func putToUse(keys *keyring.Keys, successor *keyring.Key) error {
+	if key := keys.Adopt(*successor); key != nil && (key.Kind != api.KeySigning || key.Endorsement != nil) {
+		return keys.Activate(key)
+	}
+	return nil
 }

@@ -55,6 +55,29 @@ func TestEachRotationAddsAsMuchToTheLists(t *testing.T) {
 	}
 }
 
+func TestALostRotationHoldsBeforeItIsStoredAgain(t *testing.T) {
+	withOffice(t, func(t *testing.T, o office) {
+		t.Helper()
+		o.rotateShared(api.KeySigning)
+		var sealing, signing string
+		o.store.Lose(t, func() {
+			for range 2 {
+				sealing, signing = o.rotateShared(api.KeySealing), o.rotateShared(api.KeySigning)
+			}
+		})()
+		require.NotEmpty(t, o.current().ToRedo())
+		served := o.keys()
+		require.Equal(t, []string{sealing, signing}, []string{served.Active(api.KeySealing).ID, served.Active(api.KeySigning).ID})
+		require.NoError(t, o.redo())
+		require.Empty(t, o.current().ToRedo())
+		before, err := keyring.NewRing(served)
+		require.NoError(t, err)
+		after, err := keyring.NewRing(o.keys())
+		require.NoError(t, err)
+		require.Equal(t, after.JWKS(), before.JWKS())
+	})
+}
+
 func TestARecoveryKeepsEveryRotation(t *testing.T) {
 	for name, between := range map[string]func(o office, sealing string){
 		"alone": func(office, string) {},
