@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -209,10 +210,15 @@ func checkStatement(s *api.Statement, text []byte, extract *Summary, verdicts ma
 	case s.Speed < api.LeastSpeed && !lab:
 		return ErrLab
 	}
+	uncited := maps.Clone(verdicts)
 	for _, c := range citationsOf(s) {
 		if err := c.check(verdicts[c.challenge], s); err != nil {
 			return fmt.Errorf("it cites the verdict %s for %s, but %w", c.challenge, c.of.Name, err)
 		}
+		delete(uncited, c.challenge)
+	}
+	if len(uncited) > 0 {
+		return fmt.Errorf("its evidence has verdicts that it does not cite, such as %s", slices.Min(slices.Collect(maps.Keys(uncited))))
 	}
 	return nil
 }

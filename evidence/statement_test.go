@@ -63,6 +63,8 @@ func TestAStatementMustAgreeWithItsEvidence(t *testing.T) {
 		{"border that is not listed", func(s *api.Statement) { s.Borders[0].Hash = "00" }},
 		{"", func(s *api.Statement) { s.Servers[0] = withData(own) }},
 		{"another commitment", func(s *api.Statement) { s.Servers[0] = withData(dataproof.Commitment{Blocks: 2}) }},
+		{"does not cite", func(s *api.Statement) { s.Servers[0].Challenge, s.Incidents = "", nil }},
+		{"does not cite", func(s *api.Statement) { s.Incidents = nil }},
 		{"the period", func(s *api.Statement) { s.From = time.UnixMilli(1600) }},
 	} {
 		s := &api.Statement{
@@ -73,7 +75,11 @@ func TestAStatementMustAgreeWithItsEvidence(t *testing.T) {
 		}
 		extract := &Summary{Span: Span{Tenant: "cobalt"}, Root: s.Checkpoint.Root.String()}
 		c.edit(s)
-		if err := checkStatement(s, text, extract, verdicts, false); c.want == "" {
+		inFile := map[string]*entry{rejected: verdicts[rejected]}
+		for _, each := range citationsOf(s) {
+			inFile[each.challenge] = verdicts[each.challenge]
+		}
+		if err := checkStatement(s, text, extract, inFile, false); c.want == "" {
 			assert.NoError(t, err)
 		} else {
 			assert.ErrorContains(t, err, c.want)
