@@ -45,7 +45,7 @@ func (c *Client) Read(ctx context.Context, q Query) (Page, error) {
 	return c.page(ctx, rpc.KindRead, rpc.EncodeQuery(q))
 }
 
-// Latest is Read from the newest verdict back, without the query's times and wait. Its After and Next are
+// Latest is Read from the newest verdict back, without the query's wait. Its After and Next are
 // numbers to read before, and zero means the end.
 func (c *Client) Latest(ctx context.Context, q Query) (Page, error) {
 	return c.page(ctx, rpc.KindLatest, rpc.EncodeQuery(q))

@@ -1,11 +1,13 @@
-# After one misdated verdict, the console's search by time leaves verdicts out
+# After one misdated verdict, the console's search by time left verdicts out
 
-**Found by** an independent tester (a model) of the clients. **Open.**
+**Found by** an independent tester (a model) of the clients.
 
-**How it shows.** All clocks are a day ahead for one verdict, and are corrected. `/v1/console/verdicts` with `to` gives none of a subject's 20 later verdicts, and says that there are no more. `/v1/audit` gives all 20. After clocks were behind, a search with `from` gives 20 of 23.
+**How it showed.** All clocks were a day ahead for one verdict, and were corrected. `/v1/console/verdicts` with `to` gave none of a subject's 20 later verdicts, and said that there were no more. After clocks were behind, a search with `from` gave 20 of 23.
 
-**Cause,** by reading. `internal/worker/console/verdicts.go` reads back from the first verdict dated at or after `to`, and stops at the first dated before `from`. Both assume that time never goes back.
+**Cause.** The console read back from the first verdict dated at or after `to`, and stopped at the first dated before `from`. Both assume that time never goes back.
 
-**No fix has been tried.** The search must not take dates for the log's order.
+**Fix.** A replica selects by time when it reads back, as it does when it reads forward: within each epoch, and by the dates of packs and blocks. The request had the times already, so no format changes.
 
-**Test.** `lab/known/console-search-after-wrong-clocks.sh` is expected to fail.
+**Cost.** A replica of 0.5.0 ignores those times. While one answers, the search is right but reads through the whole log.
+
+**Test.** `TestASearchByTimeGoesOnPastMisdatedVerdicts`. `TestPackingChangesNoAnswer` requires both directions to select the same.

@@ -3,11 +3,12 @@ package store
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"regioncheck/internal/ledger/entry"
 )
 
-// Latest is Read from the newest verdict back, without the query's times. Its After and Next are
+// Latest is Read from the newest verdict back. Its After and Next are
 // numbers to read before, and zero means the end.
 func (rs Reads) Latest(q entry.Query) (entry.Page, error) {
 	s := rs.store
@@ -28,16 +29,27 @@ func (rs Reads) Latest(q entry.Query) (entry.Page, error) {
 }
 
 // readBack reads the index as far back as first.
-func (r *reader) readBack(first uint64) (err error) {
-	switch c := r.verdicts; {
-	case !c.seekBefore(r.page.Next):
-	case r.query.Subject != "":
-		err = r.readSubject(first, c.seq())
-	default:
-		for valid := true; err == nil && valid && r.hasRoom(); valid = c.previous() {
-			err = r.take()
+func (r *reader) readBack(first uint64) error {
+	c := r.verdicts
+	if !c.seekBefore(r.page.Next) {
+		return nil
+	}
+	ranges, err := r.rangesWithin(first, c.seq())
+	if err != nil {
+		return err
+	}
+	for _, each := range slices.Backward(ranges) {
+		r.page.Next = each.most + 1
+		if r.query.Subject != "" {
+			err = r.readSubject(each.least, each.most)
+		} else {
+			for valid := c.seekBefore(r.page.Next); err == nil && valid && c.seq() >= each.least && r.hasRoom(); valid = c.previous() {
+				err = r.take()
+			}
+		}
+		if r.page.More = c.seekBefore(r.page.Next) && c.seq() >= each.least; err != nil || r.page.More {
+			return err
 		}
 	}
-	r.page.More = r.verdicts.seekBefore(r.page.Next)
-	return err
+	return nil
 }

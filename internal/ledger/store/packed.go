@@ -90,10 +90,10 @@ func (r *reader) inOrder(n int) func(yield func(int) bool) {
 
 // wants reports whether some of a span is still to be read, and within the query's times.
 func (r *reader) wants(span pack.Span) bool {
-	if q := &r.query; span.Tenant != q.Tenant || span.Last <= r.expired {
+	if q := &r.query; span.Tenant != q.Tenant || span.Last <= r.expired || q.FromMs != 0 && span.MostMs < q.FromMs || q.ToMs != 0 && span.LeastMs >= q.ToMs {
 		return false
 	} else if !r.back {
-		return span.Last > r.page.Next && (q.FromMs == 0 || span.MostMs >= q.FromMs) && (q.ToMs == 0 || span.LeastMs < q.ToMs)
+		return span.Last > r.page.Next
 	}
 	return span.First < r.page.Next
 }

@@ -119,6 +119,9 @@ func (p *past) answers(t *testing.T, s *Store) (all []any) {
 			}
 			add(verdicts, nil)
 		}
+		back := slices.Clone(all[len(all)-1].([]entry.Saved))
+		slices.Reverse(back)
+		require.Equal(t, all[len(all)-2], back, "both directions select the same for %+v", q)
 	}
 	return all
 }

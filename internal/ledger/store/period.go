@@ -25,6 +25,24 @@ func (r *reader) narrow(end uint64) (_ uint64, err error) {
 	return end, nil
 }
 
+// A seqRange includes both its ends.
+type seqRange struct{ least, most uint64 }
+
+// rangesWithin returns, in order, the ranges from first to end that the query's times select. It leaves the page as it is.
+func (r *reader) rangesWithin(first, end uint64) (ranges []seqRange, err error) {
+	scout := *r
+	for done := first - 1; done < end; {
+		scout.page.Next = done
+		if done, err = scout.narrow(end); err != nil {
+			return nil, err
+		}
+		if scout.page.Next < scout.last {
+			ranges = append(ranges, seqRange{scout.page.Next + 1, scout.last})
+		}
+	}
+	return ranges, nil
+}
+
 // epochEnd returns the last number in the epoch of the next verdict.
 func (r *reader) epochEnd(end uint64) (uint64, error) {
 	if !r.verdicts.seek(r.page.Next + 1) {

@@ -47,30 +47,20 @@ type found struct {
 	Reached time.Time `json:"reached,omitzero"`
 }
 
-// search takes the parameters of the audit log, and reads back in time.
+// search takes the parameters of the audit log, and reads it from its end.
 func (s *service) search(r *web.Request) (any, error) {
 	query, filter, err := audit.ParseQuery(r, "region", "outcome")
 	if err != nil {
 		return nil, err
 	}
-	if query.ToMs != 0 && query.After == 0 {
-		later, err := s.Ledger.Read(r.Context(), ledger.Query{Tenant: r.Tenant, FromMs: query.ToMs, Limit: 1})
-		if err != nil {
-			return nil, err
-		}
-		if len(later.Saved) > 0 {
-			query.After = later.Saved[0].Seq
-		}
-	}
 	var answer found
 	page, err := audit.Search(r.Context(), func(ctx context.Context, query ledger.Query) (ledger.Page, error) {
 		page, err := s.Ledger.Latest(ctx, query)
-		if early := slices.IndexFunc(page.Saved, func(v ledger.Saved) bool { return v.TimeMs < query.FromMs }); early >= 0 {
-			page.Saved, page.More = page.Saved[:early], false
-		}
 		if len(page.Saved) > 0 {
 			answer.Reached = time.UnixMilli(page.Saved[len(page.Saved)-1].TimeMs).UTC()
 		}
+		// During an upgrade, a replica of 0.5.0 may answer. It ignores the times.
+		page.Saved = slices.DeleteFunc(page.Saved, func(v ledger.Saved) bool { return v.TimeMs < query.FromMs || query.ToMs != 0 && v.TimeMs >= query.ToMs })
 		return page, err
 	}, query, filter)
 	if err != nil {

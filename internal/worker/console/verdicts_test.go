@@ -1,6 +1,7 @@
 package console
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -68,24 +69,62 @@ func TestASearchReachesBackAcrossRestores(t *testing.T) {
 		})
 	}
 
-	// contexts pages through a search.
-	contexts := func(query string) (all string) {
-		for after := "0"; after != ""; {
-			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?limit=2&after="+after+"&"+query, nil)
-			answer, err := (&service{Config: Config{Ledger: c}}).search(&web.Request{Request: request, Tenant: "northline"})
-			require.NoError(t, err)
-			for _, v := range answer.(found).Verdicts {
-				all += " " + v.Context
-			}
-			after = answer.(found).Older
-		}
-		return all
-	}
 	for query, want := range map[string]string{
 		"subject=1": " 111 101 91 81 71 61 51 41 31 21 11 1", "subject=none": "", "context=11": " 11", "subject=1&context=12": "",
 		"subject=0&outcome=CONFIRMED&region=US-CO&to=" + times[40]: " 30 20 10", "outcome=REJECTED": "", "region=US": "",
 		"from=" + times[69] + "&to=" + times[72]: " 71 70 69",
 	} {
-		require.Equal(t, want, contexts(query), query)
+		require.Equal(t, want, contextsFound(t, c, query), query)
 	}
+}
+
+// timeless is a ledger whose replicas ignore the times when they read back, as those of 0.5.0 do.
+type timeless struct{ *ledger.Client }
+
+func (l timeless) Latest(ctx context.Context, query ledger.Query) (ledger.Page, error) {
+	query.FromMs, query.ToMs = 0, 0
+	return l.Client.Latest(ctx, query)
+}
+
+func TestASearchByTimeGoesOnPastMisdatedVerdicts(t *testing.T) {
+	cluster, colorado := ledgertest.Start(t, 1), recordtest.NewColorado(t)
+	c := cluster.Client()
+	for i, wrongBy := range []time.Duration{0, 24 * time.Hour, 0, -24 * time.Hour, 0} {
+		cluster.Nodes[0].StepClock(wrongBy)
+		check := colorado.Check(recordtest.Denver, func(terms *challenge.Terms) { terms.Subject, terms.Context = "alice", strconv.Itoa(i) })
+		record.Decide(check)
+		terms := check.Record.Challenge
+		cluster.Await(func() error {
+			now := c.Now()
+			if off := time.Until(time.UnixMilli(now.Ms)) - wrongBy; now.Epoch == 0 || off.Abs() > time.Hour {
+				return fmt.Errorf("the ledger's time is off by %v", off)
+			}
+			_, err := c.Save(t.Context(), ledger.Proposal{
+				ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject, Epoch: now.Epoch, ExpiresMs: now.Ms + 30_000, Body: check.Record.Encode(),
+			})
+			return err
+		})
+	}
+	from, to := "from="+time.Now().UTC().Add(-time.Hour).Format(time.RFC3339), "to="+time.Now().UTC().Add(time.Hour).Format(time.RFC3339)
+	for query, want := range map[string]string{
+		to: " 4 3 2 0", from: " 4 2 1 0", from + "&" + to: " 4 2 0", "subject=alice&" + to: " 4 3 2 0", "region=US-CO&" + from: " 4 2 1 0",
+	} {
+		require.Equal(t, want, contextsFound(t, c, query), query)
+		require.Equal(t, want, contextsFound(t, timeless{c}, query), query)
+	}
+}
+
+// contextsFound pages through a search.
+func contextsFound(t *testing.T, l Ledger, query string) (all string) {
+	t.Helper()
+	for after := "0"; after != ""; {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?limit=2&after="+after+"&"+query, nil)
+		answer, err := (&service{Config: Config{Ledger: l}}).search(&web.Request{Request: request, Tenant: "northline"})
+		require.NoError(t, err)
+		for _, v := range answer.(found).Verdicts {
+			all += " " + v.Context
+		}
+		after = answer.(found).Older
+	}
+	return all
 }
