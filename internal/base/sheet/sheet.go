@@ -150,15 +150,20 @@ type table struct {
 	headless map[int]bool
 }
 
+func newTable(text string, separator rune) *table {
+	t := &table{rows: csv.NewReader(strings.NewReader(text)), headless: map[int]bool{}}
+	// With tabs, trimming would swallow empty cells.
+	t.rows.Comma, t.rows.FieldsPerRecord, t.rows.TrimLeadingSpace = separator, -1, separator != '\t'
+	return t
+}
+
 // findHeader takes as the separator the one that makes a header of an early row.
 func (l Layout) findHeader(text string) (*table, error) {
 	missing := names(l.Needed)
 	for _, separator := range ",;\t|" {
-		t := &table{rows: csv.NewReader(strings.NewReader(text)), headless: map[int]bool{}}
-		// With tabs, trimming would swallow empty cells.
-		t.rows.Comma, t.rows.FieldsPerRecord, t.rows.TrimLeadingSpace = separator, -1, separator != '\t'
-		var above []Row
+		t := newTable(text, separator)
 		for range headerWithin {
+			above := text[:t.rows.InputOffset()]
 			t.header, _ = t.next() // A title need not be well formed.
 			t.columns = map[string]int{}
 			for i, heading := range t.header {
@@ -166,11 +171,7 @@ func (l Layout) findHeader(text string) (*table, error) {
 			}
 			lacks := slices.DeleteFunc(names(l.Needed), func(column string) bool { _, ok := t.columns[column]; return ok })
 			if len(lacks) == 0 {
-				return t, t.checkTitle(above)
-			}
-			if len(t.header) > 0 {
-				line, _ := t.rows.FieldPos(0)
-				above = append(above, Row{Line: line, cells: t.header})
+				return t, t.checkTitle(above, names(l.Needed))
 			}
 			if len(lacks) < len(missing) {
 				missing = lacks
@@ -182,18 +183,6 @@ func (l Layout) findHeader(text string) (*table, error) {
 		problem += ", and may have " + strings.Join(names(l.Optional), ", ")
 	}
 	return nil, errors.New(problem)
-}
-
-// checkTitle refuses a row above the header that has a position, as when a sheet is sorted together with its header.
-func (t *table) checkTitle(above []Row) error {
-	for _, row := range above {
-		row.columns = t.columns
-		if _, _, err := row.Degrees(); err == nil {
-			line, _ := t.rows.FieldPos(0)
-			return fmt.Errorf("line %d has a position, but is above the header: move the header, at line %d, to the top", row.Line, line)
-		}
-	}
-	return nil
 }
 
 func names(columns []string) []string {
@@ -227,16 +216,21 @@ func (t *table) next() ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		for i, cell := range row {
-			row[i] = norm.NFC.String(strings.TrimFunc(cell, invisible))
-		}
-		for len(row) > 0 && row[len(row)-1] == "" {
-			row = row[:len(row)-1]
-		}
-		if len(row) > 0 {
+		if row = trimmed(row); len(row) > 0 {
 			return row, nil
 		}
 	}
+}
+
+// trimmed trims each cell, and drops the empty ones at the row's end.
+func trimmed(row []string) []string {
+	for i, cell := range row {
+		row[i] = norm.NFC.String(strings.TrimFunc(cell, invisible))
+	}
+	for len(row) > 0 && row[len(row)-1] == "" {
+		row = row[:len(row)-1]
+	}
+	return row
 }
 
 // withHeadless adds to a list of columns those in which a row has a cell under no heading.
