@@ -40,6 +40,22 @@ func (f *pointFlag) Set(text string) error {
 // timeFlag adds a flag that takes a date, which means its first moment in UTC, or a time with its zone.
 func timeFlag(flags *pflag.FlagSet, value *time.Time, name, usage string) {
 	flags.TimeVar(value, name, time.Time{}, []string{time.DateOnly, time.RFC3339}, usage+", such as 2027-01-31 (UTC) or 2027-01-31T18:00:00-05:00")
+	flag := flags.Lookup(name)
+	flag.Value = givenTime{flag.Value, value}
+}
+
+// givenTime keeps a time that is given apart from the zero time, which stands for no limit.
+type givenTime struct {
+	pflag.Value
+	at *time.Time
+}
+
+func (g givenTime) Set(text string) error {
+	err := g.Value.Set(text)
+	if err == nil && g.at.IsZero() {
+		*g.at = g.at.Add(time.Nanosecond)
+	}
+	return err
 }
 
 func addPolicyFlags(command *cobra.Command, policy *api.Policy) {
