@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"regioncheck/api"
@@ -28,6 +29,15 @@ type Selection struct {
 	After uint64 `json:"after,omitzero"`
 	// Challenges keeps the verdicts of these challenges, each of which must have one.
 	Challenges []string `json:"challenges,omitzero"`
+}
+
+// distinct returns each challenge's id once, as a verdict spells it, and in order.
+func distinct(challenges []string) (ids []string) {
+	for _, id := range challenges {
+		ids = append(ids, strings.ToLower(id))
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // keeps needs Challenges to be sorted.
@@ -144,7 +154,7 @@ func each[T any](ctx context.Context, service *client.Client, options ExtractOpt
 // Extract writes the selected verdicts and no others, each with the proof that it is in the tenant's
 // log, and all else that Verify needs. Nothing in an extract proves that it is complete.
 func Extract(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
-	options.Challenges = slices.Compact(slices.Sorted(slices.Values(options.Challenges)))
+	options.Challenges = distinct(options.Challenges)
 	keys, err := patiently(ctx, service.Keys)
 	checkpoint := options.Checkpoint
 	if checkpoint == nil && err == nil {

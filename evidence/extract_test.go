@@ -99,6 +99,17 @@ func TestVerifyFindsEveryAlteredByteOfAnExtract(t *testing.T) {
 	s.alterEveryByte(s.extract(ofAlice))
 }
 
+func TestATableListsAChallengeOnceThoughItIsNamedTwice(t *testing.T) {
+	s := newService(t)
+	both := s.bet("alice", "bob")
+	var file strings.Builder
+	named := evidence.Selection{Challenges: []string{both[1].Challenge, both[0].Challenge, strings.ToUpper(both[1].Challenge), both[1].Challenge}}
+	done, err := evidence.WriteCSV(t.Context(), s.client(), &file, evidence.ExtractOptions{Selection: named})
+	require.NoError(t, err)
+	assert.Equal(t, 2, done.Verdicts)
+	assert.Equal(t, 1, strings.Count(file.String(), both[1].Challenge))
+}
+
 func TestATableKeepsTextAsText(t *testing.T) {
 	s := newService(t)
 	first := s.bet("zoë, \"z\"", "=1+1", "a;@b")[0]

@@ -23,6 +23,7 @@ const columns = "seq,saved_at,challenge,subject,region,outcome,reason,context,er
 
 // WriteCSV writes the selected verdicts as a table for a spreadsheet. It has no evidence, so Verify cannot check it.
 func WriteCSV(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
+	options.Challenges = distinct(options.Challenges)
 	head, err := patiently(ctx, service.Head)
 	if err != nil {
 		return Extracted{}, err
