@@ -6,8 +6,8 @@
 
 **Cause.** The two releases speak different versions of the ledger's protocol, and the guide installed everywhere before a step that may take days.
 
-**Fix.** The guide installs only on the verifiers' machines before that step. The program is unchanged, and still cannot back up 0.4.0.
+**Fix.** The guide installs only on the verifiers' machines before that step. The program is unchanged, and still cannot back up 0.4.0, which would need that release's protocol to be kept. So much is **not fixed**.
 
 **Cost.** None.
 
-**Test.** None. By hand, 0.4.0's `backup` went on with the folder after the failed run.
+**Test.** `lab/known/backups-fail-during-upgrade.sh` is expected to fail. By hand, 0.4.0's `backup` went on with the folder after the failed run.
