@@ -111,3 +111,80 @@ func TestASoleCoordinatorTellsLostBeatsFromLateOnes(t *testing.T) {
 		require.Equal(t, want, r.fleet[0].since(before))
 	}
 }
+
+// afterStart starts a coordinator once another has gone through something, lets it go through something itself, and
+// returns what it then holds against the other's pass from before.
+func afterStart(t *testing.T, own, others func(*rig)) api.Discard {
+	t.Helper()
+	authority := identitytest.New(t)
+	other := learntRig(t, authority.Issue(identity.Coordinator, "c2"))
+	l, err := other.cfg.Identity.Listen("127.0.0.1:0", identity.Coordinator)
+	require.NoError(t, err)
+	defer l.Close()
+	before := other.lease(other.fleet[0])
+	others(other)
+
+	r := other.next(authority.Issue(identity.Coordinator, "c1"))
+	r.SetCoordinators([]string{l.Addr().String()})
+	r.RequireWitness()
+	own(r)
+	r.silenceAll(false)
+	r.run(3 * beat.Interval)
+	require.False(t, r.Ready(), "it has yet to hear from the other")
+
+	conn, err := l.Accept()
+	require.NoError(t, err)
+	other.serveConn(t.Context(), conn)
+	require.Eventually(t, func() bool { r.watch(); return r.Ready() }, patience, poll)
+	require.Empty(t, r.fleet[0].since(r.lease(r.fleet[0])))
+	return r.fleet[0].since(before)
+}
+
+func TestAStartHidesNoCutThatAnotherCoordinatorRanThrough(t *testing.T) {
+	nothing, listen := func(*rig) {}, func(r *rig) { r.run(11 * time.Second) }
+	stall := func(r *rig) { r.clock += 10 * time.Second }
+	restartCutOff := func(r *rig) {
+		r.silenceAll(true)
+		next := r.next(r.cfg.Identity)
+		next.RequireWitness()
+		next.heardCoordinator.Store(true)
+		next.cutOff()
+		next.Learn(r.t.Context(), nil)
+		*r = *next
+	}
+	for name, c := range map[string]struct {
+		own, other func(*rig)
+		want       api.Discard
+	}{
+		"the other listened":                 {nothing, listen, ""},
+		"the other stalled":                  {nothing, stall, ""},
+		"the other is still cut off":         {nothing, (*rig).cutOff, api.DiscardDown},
+		"the other started in the cut":       {nothing, restartCutOff, api.DiscardDown},
+		"it starts cut off, the other heard": {(*rig).cutOff, listen, ""},
+		"it starts cut off, nobody heard":    {(*rig).cutOff, stall, api.DiscardDown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, c.want, afterStart(t, c.own, c.other))
+		})
+	}
+}
+
+func TestACoordinatorThatStartsCutOffFromAFleetThatHasServedIsNotReady(t *testing.T) {
+	r := coldRig(t, 5)
+	r.RequireWitness()
+	r.cutOff()
+	require.True(t, r.hasListened, "it can serve reads")
+	r.clock += time.Second
+	r.cutOff()
+
+	r.fleet[0].silent = false
+	r.run(gracePeriodQuiet)
+	require.False(t, r.Ready(), "the others may be a moment behind")
+	r.run(3 * beat.Interval)
+	require.True(t, r.Ready())
+
+	r = coldRig(t, 5)
+	r.silenceAll(true)
+	r.run(2 * gracePeriodQuiet)
+	require.True(t, r.Ready(), "a new cluster's verifiers may have yet to be started")
+}

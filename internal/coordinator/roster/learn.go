@@ -33,7 +33,7 @@ type told struct {
 type gap struct {
 	began time.Duration // on the roster's clock
 	until time.Duration // on the verifier's
-	// running is set unless a stall of this coordinator's explains the gap. Such a one counts only if another that ran had it too.
+	// running is set unless this coordinator's stall or start explains the gap. Such a one counts only if another that ran had it too.
 	running bool
 }
 
@@ -199,7 +199,7 @@ func (r *Roster) hearing(now time.Duration) (hearing beat.Hearing) {
 	for _, m := range r.members {
 		v := m.view.Load()
 		silent := v.present && v.overdue(now) > silenceLimit && r.ranThrough(m, now-v.heardAt, now)
-		if ready && m.expected && !v.present || !ready && (silent || m.gap.running) {
+		if m.expected && !v.present || !ready && (silent || m.gap.running) {
 			hearing.Unheard = append(hearing.Unheard, m.name)
 		}
 	}

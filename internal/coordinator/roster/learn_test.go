@@ -45,13 +45,19 @@ func learntRig(t *testing.T, id *identity.Identity) *rig {
 	return r
 }
 
-// successor starts a coordinator over the same verifiers, which bring it the given notes.
-func (r *rig) successor(id *identity.Identity, notes ...[]byte) *rig {
+// next returns a coordinator over the same verifiers that has yet to run.
+func (r *rig) next(id *identity.Identity) *rig {
 	next := coldRig(r.t, len(r.fleet))
 	next.cfg.Identity, next.cfg.Marks, next.clock = id, &marks{}, r.clock
 	for i, f := range r.fleet {
 		next.fleet[i].status, next.fleet[i].born, next.fleet[i].silent = f.status, f.born, f.silent
 	}
+	return next
+}
+
+// successor starts such a coordinator. The verifiers bring it the given notes.
+func (r *rig) successor(id *identity.Identity, notes ...[]byte) *rig {
+	next := r.next(id)
 	for _, note := range notes {
 		require.NoError(r.t, next.readNote(note))
 	}

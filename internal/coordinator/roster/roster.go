@@ -67,7 +67,7 @@ type Roster struct {
 	readyUntil atomic.Int64
 	// dateOrigin is the verifiers' date when the roster's clock read 0, or nil if too few are up.
 	dateOrigin atomic.Pointer[time.Duration]
-	// listened closes when the first grace period ends.
+	// listened closes when the first grace period ends, or would end if any verifier had been heard.
 	listened chan struct{}
 
 	needsWitness, heardCoordinator atomic.Bool
@@ -96,6 +96,7 @@ type Roster struct {
 	datesDue                       time.Duration
 	firstHeard                     time.Duration // 0 until a verifier has been
 	expecting, hasListened, learnt bool
+	wasReady                       bool
 	told                           map[string]told // by coordinator
 	notes                          ownNotes
 }
@@ -185,13 +186,18 @@ func (r *Roster) watch() {
 	r.lastTick = now
 	r.compareClocks(now)
 	r.writeNotes(now)
-	if r.call != nil && (!r.gracePeriodOver(now) || !r.catchUp(now)) {
+	over := r.call == nil || r.gracePeriodOver(now) && r.catchUp(now)
+	if over && !r.hasListened {
+		r.hasListened = true
+		defer close(r.listened)
+	}
+	if !over || r.startedCutOff() {
 		for _, m := range r.members {
 			m.missRolls(now - r.answerWithin)
 		}
 		return
 	}
-	r.call = nil
+	r.call, r.wasReady = nil, true
 	var lost []*Member
 	for _, m := range r.members {
 		if v := m.view.Load(); v.present && (v.overdue(now) > silenceLimit || m.owesAnswer(now)) {
@@ -208,10 +214,23 @@ func (r *Roster) watch() {
 	for _, m := range lost {
 		m.missRolls(now)
 	}
-	if !r.hasListened {
-		r.hasListened = true
-		close(r.listened)
+}
+
+// startedCutOff reports whether a fleet that has served has been silent as a whole since the roster's start.
+func (r *Roster) startedCutOff() bool {
+	if r.wasReady || !r.needsWitness.Load() {
+		return false
 	}
+	expected := 0
+	for _, m := range r.members {
+		if m.view.Load().present {
+			return false
+		}
+		if m.expected {
+			expected++
+		}
+	}
+	return expected >= crowd
 }
 
 // ranThrough reports whether no stall of the roster's own explains why the member's beats were lost for that long.
@@ -255,13 +274,13 @@ func (r *Roster) answer(m *Member, called, now time.Duration) {
 
 func (r *Roster) gracePeriodOver(now time.Duration) bool {
 	var present, missing int
-	knowsFleet := r.graces > 1 || r.expecting // after the first call, those present are the fleet
+	knowsFleet := r.wasReady || r.expecting // after the first grace period, those present are the fleet
 	for _, m := range r.members {
 		v := m.view.Load()
 		if v.present {
 			present++
 		}
-		if awaited := v.present || m.expected && r.graces == 1; awaited && m.aliveAt < r.graceBegan {
+		if awaited := v.present || m.expected && !r.wasReady; awaited && m.aliveAt < r.graceBegan {
 			missing++
 		}
 	}

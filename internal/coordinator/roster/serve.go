@@ -174,6 +174,10 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		v.adopt(m.hearsay.finding)
 		m.gauges.restart()
 		m.lag, m.gap = lag{}, gap{}
+		if !r.wasReady { // The time before a start is a gap too.
+			v.missed, r.ask = true, nil
+			m.gap = gap{began: now - r.ran, until: b.Clock, running: r.hasListened}
+		}
 		defer m.missRolls(now)
 		r.firstHeard = cmp.Or(r.firstHeard, now)
 	}
@@ -217,7 +221,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 
 // welcome makes a verifier present.
 func (r *Roster) welcome(m *Member, v *view) {
-	if v.present = true; !r.hasListened {
+	if v.present = true; !r.wasReady {
 		return
 	}
 	if v.lostUntil > 0 {

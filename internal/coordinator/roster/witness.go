@@ -19,7 +19,7 @@ const (
 	relearnLimit = 2 * time.Second
 )
 
-// RequireWitness makes Learn wait for one.
+// RequireWitness is for a cluster whose verifiers have served. Learn then waits for a witness, and Ready for a verifier.
 func (r *Roster) RequireWitness() { r.needsWitness.Store(true) }
 
 func (r *Roster) witnessed() bool {
