@@ -5,6 +5,7 @@ package coordinator
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/reach"
@@ -50,6 +51,22 @@ func (c *Coordinator) elsewhere(plan *plan, ask *api.Ask) error {
 		}
 	}
 	return nil
+}
+
+// comparePoll is how often a submission looks for the end of a comparison.
+const comparePoll = 20 * time.Millisecond
+
+// awaitComparison returns once countedElsewhere can speak for each verifier that reported and is down here.
+func (c *Coordinator) awaitComparison(rec *record.Record) {
+	until := time.Now().Add(reach.CompareLimit)
+	for i, pick := range rec.Challenge.Picks {
+		for rec.Measurements[i].Report != nil && time.Now().Before(until) {
+			if _, up := c.Roster.Verifier(pick.Verifier).Status(); up || c.Reach.Compared(pick.Verifier) {
+				break
+			}
+			time.Sleep(comparePoll)
+		}
+	}
 }
 
 // countedElsewhere is for a submission that names a verifier which is down here. It returns a problem if another coordinator

@@ -88,3 +88,42 @@ func TestReportsAreNotDiscardedByACoordinatorThatAloneMissesTheirVerifiers(t *te
 		})
 	}
 }
+
+func TestASubmissionWaitsToLearnWhetherALossIsThisCoordinatorsOwn(t *testing.T) {
+	for name, c := range map[string]struct{ inRollCall, lostThere, noAnswer bool }{
+		"lost before the submission": {},
+		"lost in the roll call":      {inRollCall: true},
+		"lost at both":               {inRollCall: true, lostThere: true},
+		"the other does not answer":  {noAnswer: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			submission, theirs := r.measure(), r.Sight(true)
+			lose := func() {
+				r.lose(2)
+				own := r.Sight(true)
+				if c.lostThere {
+					theirs = own
+				}
+				if !c.noAnswer {
+					time.AfterFunc(300*time.Millisecond, func() { r.Reach.NoteSight("c2", theirs, own, time.Now()) })
+				}
+			}
+			if c.inRollCall {
+				r.roster.onRollCall = func([]string) ([]string, error) {
+					lose()
+					return []string{r.colorado.Verifiers[0].Verifier, r.colorado.Verifiers[1].Verifier}, nil
+				}
+			} else {
+				lose()
+			}
+			_, err := r.Submit(t.Context(), submission)
+			if c.lostThere || c.noAnswer {
+				assert.NoError(t, err, name)
+			} else {
+				assert.Equal(t, api.CodeUnavailable, codeOf(err), name)
+				assert.Zero(t, r.ledger.proposals.Load(), name)
+			}
+		})
+	}
+}

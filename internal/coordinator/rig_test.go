@@ -165,7 +165,7 @@ func (v *fakeVerifier) Status() (beat.Status, bool) {
 	if v.refusing {
 		status.Refused = uint64(now)
 	}
-	return status, true
+	return status, !v.down
 }
 func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)      { return v.busy, !v.down }
 func (v *fakeVerifier) Fault(uint64, time.Duration) api.Discard { return v.health }

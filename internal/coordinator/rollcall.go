@@ -17,7 +17,12 @@ type roll struct {
 
 func mayCount(w *record.Measurement) bool { return w.Report != nil && w.Health == "" }
 
-// callRoll asks each verifier whose report may count for a sign of life from after the submission. then must not block.
+func reportedButDown(w record.Measurement) bool {
+	return w.Report != nil && w.Health == api.DiscardDown
+}
+
+// callRoll asks each verifier whose report may count for a sign of life from after the submission. If one is down, it also
+// waits to learn whether the other coordinators hear it. then must not block.
 func (c *Coordinator) callRoll(p *pending, then func()) {
 	names := make([]string, 0, len(p.Record.Measurements))
 	for i, pick := range p.Record.Challenge.Picks {
@@ -26,8 +31,14 @@ func (c *Coordinator) callRoll(p *pending, then func()) {
 		}
 	}
 	c.Roster.RollCall(names, func(silent []string, err error) {
-		p.roll = roll{silent, err}
-		then()
+		if p.roll = (roll{silent, err}); err != nil || len(silent) == 0 && !slices.ContainsFunc(p.Record.Measurements, reportedButDown) {
+			then()
+			return
+		}
+		go func() {
+			c.awaitComparison(p.Record)
+			then()
+		}()
 	})
 }
 
@@ -47,7 +58,7 @@ func (c *Coordinator) applyRoll(rec *record.Record, result roll) error {
 	if result.err != nil {
 		return web.Unavailable(result.err.Error())
 	}
-	wasReady, unheard := c.Roster.Ready(), false
+	wasReady, unheard := c.Roster.Ready(), slices.ContainsFunc(rec.Measurements, reportedButDown)
 	for i, pick := range rec.Challenge.Picks {
 		w := &rec.Measurements[i]
 		if !mayCount(w) {

@@ -20,6 +20,10 @@ const (
 	compareEvery = time.Second
 	// answerLife is how long a peer's answer is used. It is long enough for the next one to be lost.
 	answerLife = 3 * compareEvery
+	// answerLimit is how long a comparison waits for a peer. It allows for a new connection on a long route.
+	answerLimit = time.Second
+	// CompareLimit is the longest time from a loss to the end of its comparison.
+	CompareLimit = 2*tick + answerLimit
 )
 
 // A Sight is what one coordinator can use.
@@ -73,6 +77,11 @@ func (m *Monitor) Outdone() error {
 
 // NoteSight takes a peer's answer, and this coordinator's own sight from just before it asked.
 func (m *Monitor) NoteSight(name string, theirs, own Sight, askedAt time.Time) {
+	m.noting.Lock()
+	defer m.noting.Unlock()
+	if last, ok := m.vouching.Load(name); ok && last.(*vouched).askedAt.After(askedAt) {
+		return // Answers can cross.
+	}
 	m.vouching.Store(name, &vouched{askedAt, theirs})
 	peer, shared := &Peer{Name: name, askedAt: askedAt, usable: make(map[string]bool, len(theirs.Usable))}, 0
 	for _, verifier := range theirs.Usable {
@@ -109,34 +118,72 @@ func MountSight(rt *web.Router, sight func() Sight) {
 func (m *Monitor) Compare(ctx context.Context, sight func() Sight) {
 	var last Sight
 	var askedAt time.Time
-	for ticks := time.Tick(tick); ; {
+	for ticks, changed := time.Tick(tick), false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		switch own := sight(); {
+		own, again := sight(), changed // A peer may be a moment behind in noticing the same loss, so a change is asked about twice.
+		changed = !slices.Equal(own.Usable, last.Usable)
+		switch now, before := time.Now(), last; {
 		case len(own.Usable) == own.Listed && !m.missesATransport():
 			m.better.Clear()
-			last = own
-		case !slices.Equal(own.Usable, last.Usable) || time.Since(askedAt) >= compareEvery:
-			last, askedAt = own, time.Now()
-			m.askPeers(ctx, own, askedAt)
+			m.noteCompared(&comparison{now, own, own})
+		case changed || again || now.Sub(askedAt) >= compareEvery:
+			askedAt = now
+			go func() {
+				m.askPeers(ctx, own, now)
+				m.noteCompared(&comparison{now, own, before})
+			}()
+		}
+		last = own
+	}
+}
+
+// askPeers returns once all have answered or failed, or after answerLimit. A later answer still counts.
+func (m *Monitor) askPeers(ctx context.Context, own Sight, now time.Time) {
+	peers := slices.DeleteFunc(enrol.WithRole(m.cfg.Catalog.Snapshot(), identity.Coordinator), func(node *enrol.Node) bool {
+		return node.Spec.Name == m.cfg.Identity.Name
+	})
+	ended := make(chan struct{}, len(peers))
+	for _, node := range peers {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, testTimeout)
+			defer cancel()
+			var theirs Sight
+			if m.peers.Post(ctx, node.Spec.Address, sightPath, struct{}{}, &theirs) == nil {
+				m.NoteSight(node.Spec.Name, theirs, own, now)
+			}
+			ended <- struct{}{}
+		}()
+	}
+	late := time.After(answerLimit)
+	for range peers {
+		select {
+		case <-ended:
+		case <-late:
+			return
 		}
 	}
 }
 
-func (m *Monitor) askPeers(ctx context.Context, own Sight, now time.Time) {
-	for _, node := range enrol.WithRole(m.cfg.Catalog.Snapshot(), identity.Coordinator) {
-		if node.Spec.Name != m.cfg.Identity.Name {
-			go func() {
-				ctx, cancel := context.WithTimeout(ctx, testTimeout)
-				defer cancel()
-				var theirs Sight
-				if m.peers.Post(ctx, node.Spec.Address, sightPath, struct{}{}, &theirs) == nil {
-					m.NoteSight(node.Spec.Name, theirs, own, now)
-				}
-			}()
-		}
+// A comparison is a question to all peers that has ended. It has this coordinator's sight then, and a tick before.
+type comparison struct {
+	askedAt     time.Time
+	own, before Sight
+}
+
+func (m *Monitor) noteCompared(c *comparison) {
+	m.noting.Lock()
+	defer m.noting.Unlock()
+	if last := m.compared.Load(); last == nil || last.askedAt.Before(c.askedAt) {
+		m.compared.Store(c)
 	}
+}
+
+// Compared reports whether Better allows for this coordinator's loss of a verifier. That takes at most CompareLimit.
+func (m *Monitor) Compared(lost string) bool {
+	c := m.compared.Load()
+	return c != nil && !slices.Contains(c.own.Usable, lost) && !slices.Contains(c.before.Usable, lost)
 }

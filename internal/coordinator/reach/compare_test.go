@@ -100,3 +100,31 @@ func TestAWebSocketThatAnotherCoordinatorCanUseIsNotBlocked(t *testing.T) {
 	assert.True(t, m.NoWebSocket("b"))
 	assert.True(t, m.NoWebSocket("expired"))
 }
+
+func TestALossIsComparedOnceThePeersHaveAnswered(t *testing.T) {
+	all := []string{"a", "b"}
+	var here atomic.Int32
+	here.Store(2)
+	m := withPeer(t, func() Sight {
+		return Sight{Ready: true, Listed: 2, Usable: all}
+	})
+	require.False(t, m.Compared("b"), "nothing has been compared")
+	go m.Compare(t.Context(), func() Sight { return Sight{Ready: true, Listed: 2, Usable: all[:here.Load()]} })
+	require.Eventually(t, func() bool { return m.Compared("unlisted") }, 30*time.Second, time.Millisecond)
+	require.False(t, m.Compared("b"))
+
+	lostAt := time.Now()
+	here.Store(1)
+	require.Eventually(t, func() bool { return m.Compared("b") }, 30*time.Second, time.Millisecond)
+	assert.False(t, m.Compared("a"))
+	if time.Since(lostAt) < answerLimit { // or the peer was not waited for
+		assert.NotEmpty(t, m.Better())
+	}
+}
+
+func TestAnOlderAnswerReplacesNoNewerOne(t *testing.T) {
+	m, own := New(Config{}), Sight{Ready: true}
+	m.NoteSight("c2", own, own, time.Now())
+	m.NoteSight("c2", Sight{Ready: true, Usable: []string{"a"}}, own, time.Now().Add(-tick))
+	assert.Empty(t, m.Better())
+}

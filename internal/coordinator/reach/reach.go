@@ -44,9 +44,11 @@ type Monitor struct {
 	cfg       Config
 	prover    tester
 	peers     *enrol.Caller
-	verifiers sync.Map // of *Verifier, by name
-	better    sync.Map // of *Peer, by name
-	vouching  sync.Map // of *vouched, by the peer's name
+	verifiers sync.Map                   // of *Verifier, by name
+	better    sync.Map                   // of *Peer, by name
+	vouching  sync.Map                   // of *vouched, by the peer's name
+	compared  atomic.Pointer[comparison] // the latest
+	noting    sync.Mutex                 // for changes to vouching and compared
 }
 
 // New returns a monitor that knows nothing against any verifier until it is Run.
