@@ -104,7 +104,8 @@ func (s *supervisor) tell(ctx context.Context, to io.Writer, answers *answers) e
 		}
 		err := json.MarshalWrite(to, news{
 			Credentials: s.Credentials, SourceIP: s.SourceIP, Secret: s.secret, Changes: s.keeper.changes.Load(), Answers: answers.count.Load(),
-			Ready: s.parts.ready() == nil, Absent: s.parts.ledger.Absent(), Mark: s.parts.ledger.Mark(), DateMs: s.parts.roster.DateMs(), At: time.Now(),
+			Ready: s.parts.ready() == nil, Absent: s.parts.ledger.Absent(), Mark: s.parts.ledger.Mark(),
+			DateMs: s.parts.roster.DateMs(), LatestMs: s.parts.roster.LatestMs(), At: time.Now(),
 		})
 		if err != nil {
 			return err

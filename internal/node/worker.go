@@ -50,9 +50,10 @@ type news struct {
 	// Absent is ledger.Client.Absent, from just before Mark.
 	Absent bool   `json:"absent"`
 	Mark   []byte `json:"mark"`
-	// DateMs is roster.Roster.DateMs, as of At.
-	DateMs int64     `json:"date_ms"`
-	At     time.Time `json:"at"`
+	// DateMs and LatestMs are those of roster.Roster, as of At.
+	DateMs   int64     `json:"date_ms"`
+	LatestMs int64     `json:"latest_ms"`
+	At       time.Time `json:"at"`
 }
 
 // hear reads the next news, which may have waited. Its At is then on the monotonic clock.
@@ -203,8 +204,9 @@ func (w *worker) dateMs() int64 { return w.latest.Load().DateMs }
 
 func (w *worker) noLater(dateMs int64) (int64, error) {
 	told := w.latest.Load()
+	ageMs := time.Since(told.At).Milliseconds()
 	if told.DateMs == 0 {
-		return dateMs, nil
+		return dateMs, roster.Supported(dateMs, told.LatestMs+ageMs)
 	}
-	return roster.NoLater(dateMs, told.DateMs+time.Since(told.At).Milliseconds())
+	return roster.NoLater(dateMs, told.DateMs+ageMs)
 }

@@ -28,6 +28,16 @@ func TestAWorkerKnowsTheVerifiersDateFromNewsThatHasWaited(t *testing.T) {
 	assert.InDelta(t, dateMs+hourMs, theirs, hourMs/10)
 }
 
+func TestAWorkerThatIsToldOfTooFewVerifiersStillRefusesAFutureDate(t *testing.T) {
+	const dateMs, hourMs = 1e12, 3600e3
+	var w worker
+	w.latest.Store(&news{LatestMs: dateMs, At: time.Now().Add(-time.Hour)})
+	_, err := w.noLater(dateMs + hourMs)
+	require.NoError(t, err)
+	_, err = w.noLater(dateMs + 2*hourMs)
+	require.ErrorContains(t, err, "ahead")
+}
+
 type ignoredMarks struct{}
 
 func (ignoredMarks) Mark() []byte   { return nil }

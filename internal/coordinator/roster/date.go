@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -28,36 +27,59 @@ func (r *Roster) readDates(now time.Duration) {
 			absent = append(absent, v.wall-v.heardAt)
 		}
 	}
+	slices.Sort(origins)
+	if len(origins) == 0 {
+		r.latestOrigin.Store(nil)
+	} else {
+		r.latestOrigin.Store(&origins[len(origins)-1])
+	}
 	if len(origins) < crowd { // one liar would decide
 		r.dateOrigin.Store(nil)
 		return
 	}
-	slices.Sort(origins)
 	all := slices.Concat(origins, absent)
 	slices.Sort(all)
 	r.dateOrigin.Store(new(min(max(origins[len(origins)/2], all[len(all)/2]), origins[len(origins)-1])))
 }
 
-// DateMs returns the date in Unix milliseconds by most verifiers' clocks, or 0 if too few are up.
-func (r *Roster) DateMs() int64 {
-	origin := r.dateOrigin.Load()
+func (r *Roster) dateFrom(origin *time.Duration) int64 {
 	if origin == nil {
 		return 0
 	}
 	return (*origin + r.now()).Milliseconds()
 }
 
-// NoLater returns a date as it is, unless most verifiers' clocks put it in the future. Then it returns
-// their date, and an error that says so.
-func (r *Roster) NoLater(dateMs int64) (int64, error) {
-	return NoLater(dateMs, cmp.Or(r.DateMs(), dateMs))
+// DateMs returns the date in Unix milliseconds by most verifiers' clocks, or 0 if too few are up.
+func (r *Roster) DateMs() int64 { return r.dateFrom(r.dateOrigin.Load()) }
+
+// LatestMs returns the date by the latest of this machine's clock and those of the verifiers that are up.
+func (r *Roster) LatestMs() int64 {
+	return max(r.wall().UnixMilli(), r.dateFrom(r.latestOrigin.Load()))
 }
 
-// NoLater is Roster.NoLater for a caller that has been told the verifiers' date.
+// NoLater returns a date as it is, unless most verifiers' clocks put it in the future. Then it returns their date, and an
+// error that says so. If too few are up, it never changes the date, and the error means that every clock at hand is behind it.
+func (r *Roster) NoLater(dateMs int64) (int64, error) {
+	if theirs := r.DateMs(); theirs != 0 {
+		return NoLater(dateMs, theirs)
+	}
+	return dateMs, Supported(dateMs, r.LatestMs())
+}
+
+// NoLater is Roster.NoLater for a caller that has been told DateMs.
 func NoLater(dateMs, theirs int64) (int64, error) {
 	if ahead := time.Duration(dateMs-theirs) * time.Millisecond; ahead > dateSlack {
 		return theirs, fmt.Errorf("the ledger's time is %v ahead of most verifiers' clocks: set the clocks of the replicas, or of the verifiers",
 			ahead.Round(time.Second))
 	}
 	return dateMs, nil
+}
+
+// Supported is the error of Roster.NoLater while DateMs is 0, for a caller that has been told LatestMs.
+func Supported(dateMs, latestMs int64) error {
+	if lead := time.Duration(dateMs-latestMs) * time.Millisecond; lead > dateSlack {
+		return fmt.Errorf("the ledger's time is %v ahead of this coordinator's clock, and no verifier that it hears bears that out: "+
+			"set the clocks of the replicas, or of the coordinator", lead.Round(time.Second))
+	}
+	return nil
 }

@@ -221,6 +221,32 @@ func TestNoDateIsLaterThanMostVerifiersClocks(t *testing.T) {
 	require.True(t, refused(0))
 }
 
+func TestWithTooFewVerifiersADateNeedsOneClockThatBearsItOut(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		heard       int
+		own, ledger time.Duration // their errors
+		refused     bool
+	}{
+		"none is heard":                  {0, 0, 0, false},
+		"none, and the ledger is ahead":  {0, 0, day, true},
+		"two, and the ledger is ahead":   {2, 0, day, true},
+		"one, and this clock is behind":  {1, -day, 0, false},
+		"none, and the ledger is behind": {0, 0, -day, false},
+	} {
+		r := coldRig(t, 5)
+		r.wall = func() time.Time { return time.Unix(0, int64(today+r.clock+c.own)) }
+		for _, f := range r.fleet[c.heard:] {
+			f.silent = true
+		}
+		r.run(3 * time.Second)
+		dateMs := (today + r.clock + c.ledger).Milliseconds()
+		got, err := r.NoLater(dateMs)
+		require.Equal(t, c.refused, err != nil, name)
+		require.Equal(t, dateMs, got, "so few clocks set no date")
+	}
+}
+
 func TestVerifiersThatStopLeaveTheDateToNoMinority(t *testing.T) {
 	const day = 24 * time.Hour
 	for name, wrong := range map[string][5]time.Duration{
