@@ -6,7 +6,7 @@
 
 **Cause.** Only the damaged snapshot said how far they had been purged.
 
-**Fix.** After each purge a replica writes that revision to the file `purged`, with a checksum, and deletes the file before it copies packs from a peer. It moves aside with the rest, which only a later removal deletes. Earlier releases ignore it.
+**Fix.** After each purge a replica writes that revision to the file `purged`, with a checksum, and deletes the file before it copies packs from a peer. It moves aside with the rest, which only [a later removal](aside-deleted-for-later-removal.md) touches. Earlier releases ignore it.
 
 **Cost.** One small synced file for each purge.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A purge deletes them, and waits until the replica has caught up. Keeping the purge pending until an operator deletes them was the other choice. But no command can read them, their loss has been accepted, and the erasure would miss its hour.
 
-**Cost.** Whoever wants to salvage them by hand must copy them before the force. At first [even an old erasure deleted them](aside-deleted-for-old-erasure.md).
+**Cost.** Whoever wants to salvage them by hand must copy them before the force. At first [even an old erasure deleted them](aside-deleted-for-old-erasure.md). A purge now [keeps their sound verdicts](aside-deleted-for-later-removal.md).
 
 **Test.** `TestFilesThatWereMovedAsideStayUntilAPurge`.

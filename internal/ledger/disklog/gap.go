@@ -127,17 +127,9 @@ func (l *Log) salvage(from Place, visit func(h header, data []byte, at Place) (m
 		if err != nil {
 			return err
 		}
-		for zeros := len(rest) - withoutZeros(rest); len(rest) > zeros; {
-			size := 1
-			if h, ok := readHeader(rest); ok {
-				size = min(frameHeader+int(h.size), len(rest))
-				if data := rest[frameHeader:size]; h.fits(data) && !visit(h, data, at) {
-					return nil
-				}
-			}
-			rest, at.Offset = rest[size:], at.Offset+uint32(size)
-		}
-		if len(later) == 0 {
+		if !eachSound(rest, func(h header, data []byte, offset int) bool {
+			return visit(h, data, Place{at.Segment, at.Offset + uint32(offset)})
+		}) || len(later) == 0 {
 			return nil
 		}
 	}

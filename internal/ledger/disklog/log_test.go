@@ -84,6 +84,40 @@ func TestDamageCutsOffAndKeepsLaterSegments(t *testing.T) {
 	require.ElementsMatch(t, []string{"0000000001.log", "0000000002.log", "0000000002.log.aside", "0000000003.log.aside"}, names)
 }
 
+func TestNoSoundFrameThatIsGivenUpGoesWithATrimOrALaterGap(t *testing.T) {
+	fs := vfs.NewMem()
+	l, _ := reopen(t, fs)
+	write := func(index uint64, text string) Place {
+		places, err := l.Append([]*raftpb.Entry{numbered(index, []byte(text))}, 0)
+		require.NoError(t, errors.Join(err, l.Sync()))
+		return places[0]
+	}
+	spoil := func(at Place) {
+		require.NoError(t, l.overwrite([]byte{1}, at.Data(0)))
+		l, _ = reopen(t, fs)
+	}
+	first, second := write(1, "first"), write(2, "second")
+	write(3, "in the same segment")
+	l, _ = reopen(t, fs)
+	write(4, "in the next segment")
+	spoil(second)
+	write(2, "after the first gap")
+	spoil(first)
+	require.NoError(t, l.Trim(write(1, "kept")))
+
+	names, err := l.Aside()
+	require.NoError(t, err)
+	var aside []byte
+	for _, name := range names {
+		content, err := ReadFile(fs, "/log/"+name)
+		require.NoError(t, err)
+		aside = append(aside, content...)
+	}
+	for _, text := range []string{"in the same segment", "in the next segment", "after the first gap"} {
+		require.Contains(t, string(aside), text)
+	}
+}
+
 func TestEveryAlteredBitIsNoticed(t *testing.T) {
 	frame := AppendFrame(nil, numbered(3, []byte("data")), 2)
 	for bit := range 8 * len(frame) {

@@ -116,12 +116,19 @@ func (l *Log) scanSegment(at Place, limit uint32, visit Visitor) (Place, error) 
 	}
 }
 
-// SetAside gives up all that follows a gap, and renames the later segments.
+// SetAside gives up all that follows a gap. It copies the rest of that segment, and renames the later ones, so that no trim takes them.
 func (l *Log) SetAside() error {
+	rest, err := l.rest(l.end)
+	if rest = Salvage(rest, (*raftpb.Entry).GetData); err == nil && len(rest) > 0 {
+		err = WriteFile(l.fs, l.asidePath(l.end.Segment), rest)
+	}
+	if err != nil {
+		return err
+	}
 	l.readers.closeAll()
 	later, err := l.segmentsAfter(l.end.Segment)
 	for _, segment := range later {
-		err = errors.Join(err, l.fs.Rename(l.path(segment), l.path(segment)+asideSuffix))
+		err = errors.Join(err, l.fs.Rename(l.path(segment), l.asidePath(segment)))
 	}
 	if err = errors.Join(err, SyncDir(l.fs, l.dir)); err != nil {
 		return err
@@ -131,10 +138,19 @@ func (l *Log) SetAside() error {
 
 const asideSuffix = ".aside"
 
-// Aside names the segments that SetAside has renamed.
+// asidePath returns a free name. A segment's number is used again after SetAside.
+func (l *Log) asidePath(segment uint32) string {
+	for path, n := l.path(segment), 2; ; path, n = fmt.Sprint(l.path(segment), ".", n), n+1 {
+		if _, err := l.fs.Stat(path + asideSuffix); err != nil {
+			return path + asideSuffix
+		}
+	}
+}
+
+// Aside names the files that SetAside has made, even in part.
 func (l *Log) Aside() ([]string, error) {
 	names, err := l.fs.List(l.dir)
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, asideSuffix) }), err
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, asideSuffix) }), err
 }
 
 // DropAside deletes them.

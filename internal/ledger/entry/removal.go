@@ -62,6 +62,15 @@ func (r *Removal) Covers(seq uint64, timeMs int64) bool {
 	return seq <= r.UpTo || seq <= r.LostUpTo && timeMs < r.KeptFromMs
 }
 
+// CoversUnnumbered is Covers for a verdict that has no number, and was proposed before the removal was applied.
+// An expiry of 0.4.0 has no cut-off, and takes them with the first verdict that was saved after the recovery.
+func (r *Removal) CoversUnnumbered(timeMs int64) bool {
+	if r.KeptFromMs != 0 {
+		return timeMs < r.KeptFromMs
+	}
+	return !r.Expiry() || NumberedAfter(r.UpTo, timeMs)
+}
+
 // Whole returns it as it was made.
 func (r *Removal) Whole() Removal {
 	whole := *r

@@ -3,7 +3,6 @@ package pack
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -103,13 +102,18 @@ func (p Purge) rewrite(ctx context.Context, r *Reader, to io.Writer) error {
 			w.writePart(nil)
 			continue
 		}
-		encoded, err := r.readPart(r.parts[block])
-		if err = errors.Join(err, context.Cause(ctx)); err != nil {
+		if err := context.Cause(ctx); err != nil {
 			return err
 		}
-		verdicts, err := r.decode(block, encoded, false)
-		if err != nil {
+		var verdicts []Verdict
+		encoded, err := r.readPart(r.parts[block])
+		if err == nil {
+			verdicts, err = r.decode(block, encoded, false)
+		}
+		if r.fatal(err) {
 			return err
+		} else if err != nil {
+			encoded = nil
 		}
 		if p.redactAll(verdicts) {
 			encoded = encodeBlock(verdicts, false)
@@ -120,7 +124,7 @@ func (p Purge) rewrite(ctx context.Context, r *Reader, to io.Writer) error {
 	pages := len(r.idPages)
 	for n := range pages {
 		page, err := r.page(n)
-		if err != nil {
+		if r.fatal(err) {
 			return err
 		}
 		w.writePart(page)
@@ -130,7 +134,7 @@ func (p Purge) rewrite(ctx context.Context, r *Reader, to io.Writer) error {
 	}
 	for _, t := range r.trees {
 		section, err := r.Tree(t.tenant)
-		if err != nil {
+		if r.fatal(err) {
 			return err
 		}
 		w.writePart(section)

@@ -23,6 +23,8 @@ type Reader struct {
 	directory
 	// removals, if set, say which blocks may have been dropped. Without them any may.
 	removals *Removals
+	// salvaging lets a rewrite go on past damage.
+	salvaging bool
 }
 
 // Open reads the directory of a pack of the given size, which must be the one that info names.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -89,9 +90,9 @@ func (s *Store) DropAside(history entry.History) error {
 	return err
 }
 
-// purgeAside deletes the damaged files that may hold removed data, since they cannot be redacted. Until the replica has
-// caught up they may be the only copy of what the ledger still wants, so the purge waits.
-func (p *Purger) purgeAside(snap *Snapshot) error {
+// purgeAside takes removed data out of the damaged files. Until the replica has caught up, the ledger may still
+// want what a salvager drops, so the purge waits.
+func (p *Purger) purgeAside(ctx context.Context, snap *Snapshot) error {
 	s := p.store
 	names, err := s.opts.FS.List(s.opts.Dir)
 	names = slices.DeleteFunc(names, func(name string) bool {
@@ -106,12 +107,20 @@ func (p *Purger) purgeAside(snap *Snapshot) error {
 	} else if _, sure := p.standing(); !sure {
 		return ErrBehind
 	}
-	s.opts.Log.Warn("deleting damaged files that were moved aside, since they may hold erased or expired data", "names", slices.Concat(names, segments))
+	s.opts.Log.Warn("purging damaged files that were moved aside; they keep only sound verdicts that are not erased or expired", "names", slices.Concat(names, segments))
 	for _, name := range names {
-		err = errors.Join(err, s.opts.FS.RemoveAll(s.path(name)), disklog.SyncDir(s.opts.FS, s.opts.Dir))
+		if err := p.newSalvager(snap).folder(ctx, s.path(name)); err != nil {
+			return fmt.Errorf("purge %s: %w", name, err)
+		}
+		if err := disklog.WriteFile(s.opts.FS, s.opts.FS.PathJoin(s.path(name), purgedFile), encodePurged(p.rev)); err != nil {
+			return err
+		}
 	}
-	if len(segments) > 0 {
-		err = errors.Join(err, s.log.DropAside())
+	salvager := p.newSalvager(snap)
+	for _, name := range slices.Sorted(slices.Values(segments)) {
+		if err := salvager.segment(ctx, s.opts.FS.PathJoin(s.path("log"), name)); err != nil {
+			return fmt.Errorf("purge %s: %w", name, err)
+		}
 	}
-	return err
+	return nil
 }

@@ -60,7 +60,7 @@ func TestFilesThatWereMovedAsideOutlastTheRemovalsThatHadLeftThem(t *testing.T) 
 		aside, err := MoveAside(disk, "/", 1)
 		require.NoError(t, err)
 		require.NoError(t, fill().Close())
-		_, err = disk.Stat(aside)
+		_, err = disk.Stat(disk.PathJoin(aside, SnapshotFile))
 		require.Equal(t, fetched, err != nil, "only a peer's packs may hold what was purged here")
 	}
 }

@@ -93,12 +93,20 @@ func (snap *Snapshot) eachRow(sum partSum, visit func(key, value []byte)) error 
 	return err
 }
 
+// entryOfRow returns the entry of the catalog that a row holds, if any.
+func entryOfRow(key, value []byte) (e entry.Entry, is bool) {
+	if key[0] != tableRevision || value[0] != 1 {
+		return e, false
+	}
+	return entry.Entry{Key: string(key[9:]), Value: value[1:], Rev: lastNumber(key[:9])}, true
+}
+
 // eachEntry visits the entries of the catalog.
 func (snap *Snapshot) eachEntry(visit func(entry.Entry)) error {
 	for _, p := range snap.catalog {
 		if err := snap.eachRow(p.sum, func(key, value []byte) {
-			if key[0] == tableRevision && value[0] == 1 {
-				visit(entry.Entry{Key: string(key[9:]), Value: value[1:], Rev: lastNumber(key[:9])})
+			if e, is := entryOfRow(key, value); is {
+				visit(e)
 			}
 		}); err != nil {
 			return err

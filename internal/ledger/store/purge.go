@@ -90,6 +90,17 @@ func (p *Purger) since(rev uint64) pack.Purge {
 	return pack.Purge{Removals: p.removals, Due: p.removals.Between(rev, p.rev)}
 }
 
+// whole is for the packs of a lost history. It has each expiry as it was before a recovery cut it down.
+func (p *Purger) whole() pack.Purge {
+	due := slices.Clone(p.since(0).Due)
+	for i := range due {
+		if due[i].WholeUpTo < due[i].Rev { // Otherwise a wrong clock has let this history use the same numbers.
+			due[i] = due[i].Whole()
+		}
+	}
+	return pack.Purge{Removals: pack.NewRemovals(due), Due: due}
+}
+
 func (p *Purger) locked(change func() error) error {
 	p.changing.Lock()
 	defer p.changing.Unlock()
@@ -103,7 +114,7 @@ func (p *Purger) Purge(ctx context.Context) error {
 	if p.rev == 0 || p.store.tidied.Load() < snap.Index || p.done.Swap(snap) == snap {
 		return nil
 	}
-	err := cmp.Or(errors.Join(p.purgeLogAndIndex(ctx), p.purgeDisk(ctx, snap)), p.purgeArchive(ctx, snap), p.purgeAside(snap))
+	err := cmp.Or(errors.Join(p.purgeLogAndIndex(ctx), p.purgeDisk(ctx, snap)), p.purgeArchive(ctx, snap), p.purgeAside(ctx, snap))
 	if err == nil && (snap.Purged < p.rev || slices.ContainsFunc(snap.Packs, p.expired)) {
 		err = p.locked(func() error { return p.record(snap) })
 	}
@@ -166,14 +177,14 @@ func (p *Purger) purgeArchive(ctx context.Context, snap *Snapshot) (failure erro
 	if err != nil {
 		return err
 	}
-	all := slices.Concat(snap.Packs, pack.Unnamed(listed, snap.Packs))
+	all, whole := slices.Concat(snap.Packs, pack.Unnamed(listed, snap.Packs)), sync.OnceValue(p.whole)
 	purge := func(i int) error {
 		if i < len(snap.Packs) {
 			return p.purgeObject(ctx, &all[i], i < snap.Archived, snap.Purged)
 		}
 		ctx, cancel := context.WithTimeout(ctx, WholePackTimeout)
 		defer cancel()
-		return p.packs.PurgeStray(ctx, all[i], p.since(0))
+		return p.packs.PurgeStray(ctx, all[i], whole())
 	}
 	for n, start := 0, rand.IntN(len(all)+1); n < len(all); n++ {
 		i := (start + n) % len(all)

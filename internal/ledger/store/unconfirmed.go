@@ -44,8 +44,7 @@ func (s *Store) setAside(batch *pebble.Batch, next *Applied, command entry.Comma
 	return err
 }
 
-// removeSetAside deletes those that a removal covers. An expiry of 0.4.0 has no cut-off,
-// and takes them with the first verdict that was saved after the recovery.
+// removeSetAside deletes those that a removal covers.
 func (s *Store) removeSetAside(batch *pebble.Batch, r *entry.Removal) error {
 	prefix := entry.SetAsidePrefix(r.Tenant)
 	if !r.Expiry() {
@@ -57,7 +56,7 @@ func (s *Store) removeSetAside(batch *pebble.Batch, r *entry.Removal) error {
 			row := revisionKey(fields.Uint64(), string(it.Key()[1:]))
 			_, err = get(s.index, row, func(value []byte) error {
 				aside, err := entry.DecodeSetAside(value[1:])
-				if err != nil || r.Expiry() && r.KeptFromMs == 0 && !entry.NumberedAfter(r.UpTo, aside.TimeMs) || r.KeptFromMs != 0 && aside.TimeMs >= r.KeptFromMs {
+				if err != nil || !r.CoversUnnumbered(aside.TimeMs) {
 					return err
 				}
 				return errors.Join(batch.Delete(row, nil), batch.Delete(bytes.Clone(it.Key()), nil))
