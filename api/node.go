@@ -54,7 +54,7 @@ type Invitation struct {
 	Node NodeSpec `json:"node"`
 	// Replace lets the machine take the place of the node of that name, whose keys are then revoked.
 	Replace bool `json:"replace,omitzero"`
-	// Force lets it replace a working replica that the ledger cannot do without.
+	// Force lets it replace a replica that the ledger cannot do without.
 	Force bool `json:"force,omitzero"`
 	// LifeSeconds is how long the token is good for. Zero means DefaultJoinLife.
 	LifeSeconds uint32 `json:"life_seconds,omitzero"`
@@ -78,7 +78,7 @@ type OpenInvitation struct {
 
 // Proposal is a change to the cluster, for its Impact to be judged.
 type Proposal struct {
-	// Stop names the nodes that would stop, or be removed.
+	// Stop names the nodes that would stop, or be removed. Coordinators are judged as removed.
 	Stop []string `json:"stop,omitempty"`
 	// InTurn says that the replicas in Stop are removed one at a time, in that order, and do not stop together.
 	InTurn bool `json:"in_turn,omitzero"`

@@ -1318,10 +1318,11 @@ paths:
       summary: Change what is said of a node
       description: >-
         It keeps its role, and only a verifier can change its address. A verifier with a new position is surveyed again,
-        and a node with new host names gets a new certificate.
+        and a node with new host names gets a new certificate. Without `force`, a verifier is not moved if a region cannot do without it meanwhile.
       security: [{apiKey: [admin]}]
       parameters:
         - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/force'
       requestBody:
         required: true
         x-max-bytes: 65536
@@ -1362,9 +1363,11 @@ paths:
       operationId: rotateNode
       tags: [operator]
       summary: Have a node replace its keys
+      description: Without `force` it is refused for a verifier that a region cannot do without meanwhile.
       security: [{apiKey: [admin]}]
       parameters:
         - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/force'
       responses:
         '200':
           description: OK
@@ -1372,6 +1375,7 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Done'}
         '404': {$ref: '#/components/responses/NotFound'}
+        '409': {$ref: '#/components/responses/Conflict'}
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
@@ -1421,6 +1425,12 @@ paths:
       parameters:
         - $ref: '#/components/parameters/node'
         - $ref: '#/components/parameters/force'
+        - name: weighed_without
+          in: query
+          description: >-
+            Says that the caller has weighed the regions' confirmed shares itself, so their areas are not weighed. It names the verifiers that were
+            draining then, with commas between, and may be empty. The drain is refused if another has been drained since.
+          schema: {type: string}
       responses:
         '200':
           description: OK
@@ -2400,7 +2410,7 @@ components:
         in_turn:
           description: The replicas in `stop` are removed one at a time, in that order, and do not stop together.
           type: boolean
-        stop: {type: array, items: {type: string}, description: 'The nodes that would stop, or be removed.'}
+        stop: {type: array, items: {type: string}, description: 'The nodes that would stop, or be removed. Coordinators are judged as removed.'}
         run:
           description: 'Nodes, new or not, that would work as described.'
           type: array
@@ -2442,7 +2452,7 @@ components:
         replace:
           description: 'Lets the machine take the place of the node of that name, whose keys are then revoked.'
           type: boolean
-        force: {type: boolean, description: Lets it replace a working replica that the ledger cannot do without.}
+        force: {type: boolean, description: Lets it replace a replica that the ledger cannot do without.}
         life_seconds: {type: integer, minimum: 0, maximum: 86400, description: '0 means 15 minutes.'}
     OpenInvitation:
       description: A node's join token that still works.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"regioncheck/api"
 )
@@ -46,8 +47,14 @@ func (c *Client) RevokeInvitation(ctx context.Context, name string) error {
 }
 
 // EditNode changes what is said of a node. It keeps its role, and only a verifier can change its address.
+// It is refused if it moves a verifier that a region cannot do without until the next survey.
 func (c *Client) EditNode(ctx context.Context, spec api.NodeSpec) error {
 	return c.Do(ctx, http.MethodPut, "/v1/nodes/"+url.PathEscape(spec.Name), &spec, nil)
+}
+
+// ForceEditNode is EditNode, even if the service suffers.
+func (c *Client) ForceEditNode(ctx context.Context, spec api.NodeSpec) error {
+	return c.Do(ctx, http.MethodPut, "/v1/nodes/"+url.PathEscape(spec.Name)+forced(true), &spec, nil)
 }
 
 // RemoveNode takes a node out of the cluster and revokes its certificates. Without force it is
@@ -56,15 +63,28 @@ func (c *Client) RemoveNode(ctx context.Context, name string, force bool) error 
 	return c.Do(ctx, http.MethodDelete, "/v1/nodes/"+url.PathEscape(name)+forced(force), nil, nil)
 }
 
-// RotateNode tells a node to replace its own keys. Node.Rotating is false once it has.
+// RotateNode tells a node to replace its own keys. Node.Rotating is false once it has. It is refused for a
+// verifier that a region cannot do without meanwhile.
 func (c *Client) RotateNode(ctx context.Context, name string) error {
 	return c.Do(ctx, http.MethodPost, "/v1/nodes/"+url.PathEscape(name)+"/rotate", nil, nil)
+}
+
+// ForceRotateNode is RotateNode, even if the service suffers.
+func (c *Client) ForceRotateNode(ctx context.Context, name string) error {
+	return c.Do(ctx, http.MethodPost, "/v1/nodes/"+url.PathEscape(name)+"/rotate"+forced(true), nil, nil)
 }
 
 // Drain keeps the verifiers out of new challenges. Without force it is refused if a region would
 // stop being surrounded.
 func (c *Client) Drain(ctx context.Context, force bool, verifiers ...string) (api.Impact, error) {
 	query := url.Values{"node": verifiers, "force": {strconv.FormatBool(force)}}
+	return answer[api.Impact](ctx, c, http.MethodPost, "/v1/drain?"+query.Encode(), nil)
+}
+
+// DrainWeighed is Drain for a caller that has weighed the regions' confirmed shares itself, while the verifiers in
+// without were draining. It is refused if another has been drained since, and makes Drain's other tests.
+func (c *Client) DrainWeighed(ctx context.Context, without []string, verifiers ...string) (api.Impact, error) {
+	query := url.Values{"node": verifiers, "weighed_without": {strings.Join(without, ",")}}
 	return answer[api.Impact](ctx, c, http.MethodPost, "/v1/drain?"+query.Encode(), nil)
 }
 

@@ -108,6 +108,10 @@ func applyChanges(cmd *cobra.Command, service *operator.Client, changes install.
 		}
 		return nil
 	}
+	edit := service.EditNode
+	if force {
+		edit = service.ForceEditNode
+	}
 	steps := []struct {
 		specs []api.NodeSpec
 		do    func(api.NodeSpec) error
@@ -119,7 +123,7 @@ func applyChanges(cmd *cobra.Command, service *operator.Client, changes install.
 			}
 			return err
 		}},
-		{changes.Edit, func(spec api.NodeSpec) error { return service.EditNode(ctx, spec) }},
+		{changes.Edit, func(spec api.NodeSpec) error { return edit(ctx, spec) }},
 		// All are drained before any is removed, so that they wait out their challenges together.
 		{changes.Remove, func(spec api.NodeSpec) (err error) {
 			if spec.Role == string(identity.Verifier) {

@@ -24,5 +24,5 @@ func (a *app) coordinatorsCommand() *cobra.Command {
 		Long: `Remove a coordinator. --url must name another one. It has seen every shared key, so if its
 machine is not trusted, rotate them afterwards.`,
 		Example: "  regioncheck coordinators remove c1",
-	}, nil))
+	}))
 }

@@ -126,12 +126,15 @@ func rotateNode(cmd *cobra.Command, service *operator.Client, name string, force
 	if err != nil {
 		return node, err
 	}
-	if node.Role == string(identity.Verifier) && !force {
+	rotate := service.RotateNode
+	if force {
+		rotate = service.ForceRotateNode
+	} else if node.Role == string(identity.Verifier) {
 		if err := checkImpact(cmd, service, name); err != nil {
 			return node, err
 		}
 	}
-	if err := service.RotateNode(ctx, name); err != nil {
+	if err := rotate(ctx, name); err != nil {
 		return node, err
 	}
 	err = patiently(cmd, func() error {
@@ -199,21 +202,20 @@ A coordinator's replacement needs another coordinator that works.`,
 		node, err := findNode(cmd, service, name, role)
 		return api.Invitation{Node: node.NodeSpec, Replace: true, Force: force}, err
 	})
-	command.Flags().BoolVar(&force, "force", false, "replace a working replica even if the ledger stops until the new one runs")
+	command.Flags().BoolVar(&force, "force", false, "replace a replica even if the ledger stops until the new one runs")
 	return command
 }
 
-// removing completes a command that removes a node of that role, after doing first.
-func (a *app) removing(role identity.Role, command *cobra.Command, first func(*cobra.Command, string, *operator.Client) error) *cobra.Command {
+// removing completes a command that removes a node of that role. A verifier is drained first.
+func (a *app) removing(role identity.Role, command *cobra.Command) *cobra.Command {
 	var force bool
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
 		node, err := findNode(cmd, service, args[0], role)
-		if err == nil && !force {
+		if err == nil && role == identity.Verifier {
+			_, err = drain(cmd, service, force, node.Name)
+		} else if err == nil && !force {
 			err = checkImpact(cmd, service, node.Name)
-		}
-		if err == nil && first != nil {
-			err = first(cmd, node.Name, service)
 		}
 		if err == nil {
 			err = patiently(cmd, func() error { return service.RemoveNode(cmd.Context(), node.Name, force) })

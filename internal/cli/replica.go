@@ -33,5 +33,5 @@ func (a *app) replicaRemoveCommand() *cobra.Command {
 		Use:     "remove NAME",
 		Short:   "Remove a replica",
 		Example: "  regioncheck replica remove l1",
-	}, nil)
+	})
 }

@@ -102,12 +102,7 @@ over a tenth of its confirmed share, say which, change nothing and exit with cod
 		Example: "  regioncheck verifiers drain cmh-1\n  regioncheck verifiers drain 'abq-*' --force",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
-			if !force {
-				if err := checkImpact(cmd, service, args...); err != nil {
-					return err
-				}
-			}
-			impact, err := service.Drain(cmd.Context(), force || peopleFile(cmd) != "", args...) // The service knows only areas.
+			impact, err := drain(cmd, service, force, args...)
 			if err != nil {
 				return err
 			}
@@ -123,6 +118,34 @@ over a tenth of its confirmed share, say which, change nothing and exit with cod
 	}
 	command.Flags().BoolVar(&force, "force", false, "drain them even if a region stops being served")
 	return addPeopleFlag(command)
+}
+
+// drain answers no, unless it is forced or the verifiers are safe to stop.
+func drain(cmd *cobra.Command, service *operator.Client, force bool, verifiers ...string) (api.Impact, error) {
+	ctx := cmd.Context()
+	if force {
+		return service.Drain(ctx, true, verifiers...)
+	}
+	var status api.Status
+	var err error
+	if peopleFile(cmd) != "" {
+		status, err = service.Status(ctx) // First, so that a drain which the weighing misses is not in it.
+	}
+	if err == nil {
+		err = checkImpact(cmd, service, verifiers...)
+	}
+	if err != nil {
+		return api.Impact{}, err
+	} else if peopleFile(cmd) == "" {
+		return service.Drain(ctx, false, verifiers...)
+	}
+	var draining []string
+	for _, v := range status.Verifiers {
+		if v.Draining {
+			draining = append(draining, v.Name)
+		}
+	}
+	return service.DrainWeighed(ctx, draining, verifiers...)
 }
 
 func (a *app) verifiersUndrainCommand() *cobra.Command {
@@ -166,12 +189,6 @@ func (a *app) verifiersRetireCommand() *cobra.Command {
 on record, so its verdicts still verify. With --force it does not wait: its reports in checks under
 way are discarded as set_aside, which can make those checks INCONCLUSIVE.`,
 		Example: "  regioncheck verifiers retire den-2",
-	}, func(cmd *cobra.Command, name string, service *operator.Client) error {
-		force, err := cmd.Flags().GetBool("force")
-		if err == nil {
-			_, err = service.Drain(cmd.Context(), force, name)
-		}
-		return err
 	})
 }
 

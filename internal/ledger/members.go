@@ -136,6 +136,9 @@ func (c *Client) callOne(ctx context.Context, name string, kind rpc.Kind, payloa
 	}
 }
 
+// Reaches reports whether the client has a link to the named replica.
+func (c *Client) Reaches(name string) bool { return c.linkTo(name) != nil }
+
 func (c *Client) linkTo(name string) *rpc.Link {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/assert"
@@ -153,4 +155,33 @@ func TestAPlanCannotRemoveEveryCoordinatorThatItIsSentTo(t *testing.T) {
 	plan.refused(1, "none can remove itself", "--remove", "--force", "--url", c.URLs[0])
 	c.ousted = "c1"
 	assert.Regexp(t, `^remove +coordinator +c1$`, c.must(plan.apply("--remove", "--force")...))
+}
+
+func TestAPlanCannotHaveMoreReplicasThanALedger(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 0)
+	plan := c.draft()
+	for i := 2; i <= 10; i++ {
+		plan.Nodes = append(plan.Nodes, api.NodeSpec{Name: fmt.Sprint("l", i), Role: "ledger", Address: c.host() + ":17400"})
+	}
+	plan.refused(1, "at most 9 replicas", "--force")
+	plan.Nodes = plan.Nodes[:len(plan.Nodes)-1]
+	c.must(plan.apply()...)
+	c.refused(1, "at most 9 replicas", "replica", "add", "l10", "--address", c.host()+":17400")
+}
+
+func TestAPlanCannotStrandANodeThatIsOff(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 5)
+	plan, host := c.draft(), c.host()
+	c.stop("v5")
+	*plan.spec("c1") = api.NodeSpec{Name: "c2", Role: "coordinator", Address: host + ":17443", NodeAddress: host + ":17401"}
+	c.URLs = append(c.URLs, "https://"+host+":17443")
+	c.refused(4, "start c2", plan.apply("--remove")...)
+	c.run("c2")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		code, _, stderr := c.command(plan.apply("--remove", "--dry-run")...)
+		assert.Equal(t, 3, code)
+		assert.Contains(t, stderr, "would know no working coordinator: v5")
+	}, patience, time.Second)
 }

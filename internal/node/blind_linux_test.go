@@ -97,3 +97,20 @@ func TestACoordinatorDrainsNoVerifierThatOnlyAnotherHears(t *testing.T) {
 		}, patience, tick)
 	}
 }
+
+func TestTheOnlyCoordinatorThatHearsEnoughVerifiersIsNotSafeToStop(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 2, 4)
+	source := c.host()
+	c.stop("v1")
+	c.relayHeartbeats(source)
+	c.runWith("v1", node.Config{Credentials: c.Credentials("v1"), SourceIP: netip.MustParseAddr(source)})
+	for _, url := range c.URLs {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			_, stdout, _ := c.command("status", "c2", "--url", url)
+			assert.Contains(t, stdout, "no coordinator that stays hears the verifiers that are needed for wide")
+			_, stdout, _ = c.command("status", "--url", url)
+			assert.Regexp(t, `\nc1 .* ready .* yes\nc2 .* ready .* no\n`, stdout)
+		}, patience, tick)
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,24 +93,32 @@ func TestARemovedCoordinatorStrandsNobodyAndLosesItsOpenConnections(t *testing.T
 	require.Eventually(t, func() bool { return !served() }, patience, tick)
 }
 
+// front returns the flags that send a command to c1 through a proxy.
+func (c *cluster) front(configure func(*httputil.ReverseProxy)) []string {
+	target, err := url.Parse(c.URLs[0])
+	require.NoError(c.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
+	configure(proxy)
+	server := httptest.NewTLSServer(proxy)
+	c.t.Cleanup(server.Close)
+	return []string{"--url", server.URL, "--ca", c.file(pemOf("CERTIFICATE", server.Certificate().Raw))}
+}
+
 func TestAJoinWhoseAnswerIsLostCanBeRunAgain(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, 1, 0)
-	target, err := url.Parse(c.URLs[0])
-	require.NoError(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
-	proxy.ModifyResponse = func(r *http.Response) error {
-		if r.Request.URL.Path == enrol.JoinPath && r.StatusCode == http.StatusOK {
-			return errors.New("lost")
+	front := c.front(func(proxy *httputil.ReverseProxy) {
+		proxy.ModifyResponse = func(r *http.Response) error {
+			if r.Request.URL.Path == enrol.JoinPath && r.StatusCode == http.StatusOK {
+				return errors.New("lost")
+			}
+			return nil
 		}
-		return nil
-	}
-	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusTeapot) }
-	front := httptest.NewTLSServer(proxy)
-	defer front.Close()
+		proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusTeapot) }
+	})
 	lose := func(args ...string) {
-		code, _, _ := c.command(append(args, "--url", front.URL, "--ca", c.file(pemOf("CERTIFICATE", front.Certificate().Raw)))...)
+		code, _, _ := c.command(append(args, front...)...)
 		require.NotZero(t, code)
 	}
 
@@ -189,4 +198,76 @@ func TestAVerifierThatCannotListenLearnsTheCorrection(t *testing.T) {
 	require.NoError(t, operator.For(c.client(c.AdminKey)).EditNode(t.Context(), state.Spec))
 	c.run("v1")
 	c.awaitHealth()
+}
+
+func TestADrainThatIsWeighedByPeopleIsStillGuarded(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 5)
+	service := operator.For(c.client(c.AdminKey))
+	var raced atomic.Bool
+	front := c.front(func(proxy *httputil.ReverseProxy) {
+		proxy.ModifyResponse = func(r *http.Response) error { // Another drain comes after the command's last look.
+			if r.Request.URL.Path == "/v1/in-service" && r.StatusCode == http.StatusOK && !raced.Swap(true) {
+				c.await("verifiers", "drain", "v3", "--force")
+			}
+			return nil
+		}
+	})
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		raced.Store(false)
+		_, err := service.Undrain(c.t.Context(), "v*")
+		require.NoError(t, err)
+		_, _, stderr := c.command(append(front, "verifiers", "drain", "v1", "--people", c.file("lat,lon,people\n10,10,1000\n"))...)
+		assert.Contains(t, stderr, "v3 was drained meanwhile")
+	}, patience, tick)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, err := service.DrainWeighed(c.t.Context(), []string{"v3"}, "v1")
+		assert.ErrorContains(t, err, "wide would stop being surrounded")
+	}, patience, tick)
+}
+
+// awaitConflict repeats a call while its answer is retry-later, and requires it to be refused for that reason.
+func (c *cluster) awaitConflict(why string, call func() error) {
+	c.t.Helper()
+	var err error
+	require.Eventually(c.t, func() bool {
+		err = call()
+		problem, answered := errors.AsType[*api.Problem](err)
+		return !answered || !problem.Temporary()
+	}, patience, tick)
+	require.ErrorContains(c.t, err, why)
+}
+
+func TestAnOutageLeavesTheOtherVerifiersGuarded(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 5)
+	c.stop("v4")
+	c.stop("v5")
+	require.Eventually(t, func() bool {
+		_, stdout, _ := c.command("status")
+		return strings.Contains(stdout, "3 of 5 verifiers are in service")
+	}, patience, tick)
+	c.await("verifiers", "drain", "v1")
+	const why = "back in service, wide would stop being surrounded"
+	c.refused(3, why, "verifiers", "retire", "v2", "--wait", "0")
+	service := operator.For(c.client(c.AdminKey))
+	c.awaitConflict(why, func() error { return service.RemoveNode(t.Context(), "v2", false) })
+	c.awaitConflict(why, func() error {
+		_, err := service.Drain(t.Context(), false, "v2")
+		return err
+	})
+	c.await("verifiers", "retire", "v4")
+}
+
+func TestTheServiceWeighsRotationsAndMoves(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 5)
+	const why = "wide would stop being surrounded"
+	service, moved := operator.For(c.client(c.AdminKey)), c.draft()
+	moved.spec("v1").ErrorKm = 11
+	c.must("verifiers", "drain", "v3", "--force")
+	c.awaitConflict(why, func() error { return service.RotateNode(t.Context(), "v1") })
+	c.awaitConflict(why, func() error { return service.EditNode(t.Context(), *moved.spec("v1")) })
+	c.must(moved.apply("--force")...)
+	require.NoError(t, service.ForceRotateNode(t.Context(), "v1"))
 }

@@ -1,9 +1,13 @@
 # `apply --dry-run` passes plans that `apply` refuses half way
 
-**Found by** an independent tester (a model) of the operator's tools. **Open.** No fix has been tried.
+**Found by** an independent tester (a model) of the operator's tools.
 
 **How it shows.** One plan removes every coordinator that a stopped verifier knows. Another has ten replicas.
 
-**Cause.** The dry run asks only for the impact. Stranding is checked by the removal, and the number of replicas after the join is saved.
+**Cause.** The dry run asked only for the impact. Stranding was checked by the removal, and the number of replicas after the join was saved.
 
-**Test.** `lab/known/dry-run-passes-real-refuses.sh` is expected to fail.
+**Fix.** A proposal's impact includes the nodes that its coordinators' removal would strand. Replicas are counted when a plan is compared, when a token is made, and before a join is saved.
+
+**Left.** A verifier that is off, and that the same plan moves, is taken for one that is removed, so only the real run finds that it would be stranded. That is by reading.
+
+**Test.** `TestAPlanCannotStrandANodeThatIsOff` and `TestAPlanCannotHaveMoreReplicasThanALedger` in `internal/node`.

@@ -77,6 +77,9 @@ func Compare(plan Plan, nodes []api.Node, status api.Status) (c Changes, err err
 			}
 		}
 	}
+	if added := replicasIn(c.Add); added > 0 {
+		return c, enrol.CheckReplicas(len(status.Replicas) + added)
+	}
 	return c, nil
 }
 

@@ -60,8 +60,10 @@ func (c *Changes) end() api.Proposal {
 }
 
 // severalReplicas reports whether their order matters. A coordinator that has yet to be upgraded refuses Proposal.InTurn.
-func severalReplicas(specs []api.NodeSpec) bool {
-	return len(slices.DeleteFunc(slices.Clone(specs), func(spec api.NodeSpec) bool { return spec.Role != string(identity.Ledger) })) > 1
+func severalReplicas(specs []api.NodeSpec) bool { return replicasIn(specs) > 1 }
+
+func replicasIn(specs []api.NodeSpec) int {
+	return len(slices.DeleteFunc(slices.Clone(specs), func(spec api.NodeSpec) bool { return spec.Role != string(identity.Ledger) }))
 }
 
 // Names returns the nodes' names.

@@ -8,6 +8,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -137,6 +138,8 @@ func (t *token) predecessor(tx *catalog.Tx) (Node, error) {
 	switch {
 	case !t.Replace && err == nil:
 		return old, api.Refuse(api.CodeConflict, "there is a %s called %s already", old.Role(), t.Spec.Name)
+	case !t.Replace && t.Spec.Role == string(identity.Ledger):
+		return Node{}, CheckReplicas(len(WithRole(tx.Snapshot(), identity.Ledger)) + 1)
 	case !t.Replace:
 		return Node{}, nil
 	case err == nil && old.Spec.Role != t.Spec.Role:
@@ -145,4 +148,12 @@ func (t *token) predecessor(tx *catalog.Tx) (Node, error) {
 		return old, CheckEdit(old.Spec, t.Spec)
 	}
 	return old, err
+}
+
+// CheckReplicas refuses to let a ledger grow to that many replicas, if they are too many.
+func CheckReplicas(count int) error {
+	if count > entry.MaxReplicas {
+		return api.Refuse(api.CodeConflict, "a ledger has at most %d replicas, and this would make %d: remove some first", entry.MaxReplicas, count)
+	}
+	return nil
 }

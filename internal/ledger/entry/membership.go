@@ -32,6 +32,9 @@ func RaftID(name string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])>>2 + 2
 }
 
+// MaxReplicas is how many members a ledger can grow to.
+const MaxReplicas = 9
+
 // A Membership lists the replicas. Its slice is never changed in place.
 type Membership struct {
 	// Version counts the memberships from 1.

@@ -10,8 +10,6 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-const maxReplicas = 9
-
 func (e *engine) addMember(_ *call, request []byte) ([]byte, error) {
 	r := codec.NewReader(request)
 	name, addr := string(r.Bytes()), string(r.Rest())
@@ -23,8 +21,8 @@ func (e *engine) addMember(_ *call, request []byte) ([]byte, error) {
 		switch {
 		case old.Addr == addr:
 			return membership, nil
-		case !isMember && len(membership.Replicas) >= maxReplicas:
-			return membership, fmt.Errorf("%w: a ledger has at most %d replicas", entry.ErrInvalid, maxReplicas)
+		case !isMember && len(membership.Replicas) >= entry.MaxReplicas:
+			return membership, fmt.Errorf("%w: a ledger has at most %d replicas", entry.ErrInvalid, entry.MaxReplicas)
 		}
 		return membership.With(entry.Replica{Name: name, Addr: addr, Learner: old.Learner || !isMember}), nil
 	})

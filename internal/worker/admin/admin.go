@@ -25,6 +25,7 @@ const maxBodyBytes = 64 << 10
 // Replicas is the part of the ledger that says and changes who its replicas are.
 type Replicas interface {
 	Status(ctx context.Context) (ledger.Status, error)
+	Reaches(name string) bool
 	AddMember(ctx context.Context, name, addr string) error
 	RemoveMember(ctx context.Context, name string) error
 }

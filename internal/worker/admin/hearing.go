@@ -41,10 +41,7 @@ func (s *service) withOthers(ctx context.Context, v *view, p api.Proposal, impac
 			return impact, err
 		}
 		if !there.Safe {
-			for j, reason := range there.Reasons {
-				there.Reasons[j] = "with the verifiers that " + c.Name + " hears, " + reason
-			}
-			return there, nil
+			return qualified(there, "with the verifiers that "+c.Name+" hears"), nil
 		}
 	}
 	return impact, nil
@@ -59,7 +56,7 @@ func (s *service) refuseUnheard(ctx context.Context, v *view, names ...string) e
 			continue
 		}
 		impact := s.impact(ctx, theirs, api.Proposal{Stop: names})
-		if len(impact.Unsurrounded)+len(impact.Unanchored) > 0 || slices.ContainsFunc(names, func(name string) bool { return slices.Contains(unheard, name) }) {
+		if endsService(impact) || slices.ContainsFunc(names, func(name string) bool { return slices.Contains(unheard, name) }) {
 			return web.Unavailable(s.Identity.Name + " does not hear " + some(unheard) + ", and " + c.Name + " does: ask that coordinator")
 		}
 	}

@@ -24,7 +24,7 @@ func (s *service) impactOfStopping(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.withOthers(r.Context(), v, api.Proposal{Stop: impact.Nodes}, impact)
+	return s.inFull(r.Context(), v, api.Proposal{Stop: impact.Nodes}, impact)
 }
 
 // impactOfNamed also returns the view that it went by.
@@ -62,16 +62,34 @@ func (s *service) impactOfProposal(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.withOthers(r.Context(), v, proposal, impact)
+	if harm := v.strandingHarm(proposal); harm != "" {
+		impact.Reasons, impact.Safe = append(impact.Reasons, harm), false
+	}
+	return s.inFull(r.Context(), v, proposal, impact)
+}
+
+// inFull looks beyond a proposal's impact here and now, if that is safe.
+func (s *service) inFull(ctx context.Context, v *view, p api.Proposal, impact api.Impact) (api.Impact, error) {
+	impact, err := s.withOthers(ctx, v, p, impact)
+	if err == nil && impact.Safe {
+		impact, err = s.handingOver(ctx, v, p)
+	}
+	if err == nil && impact.Safe {
+		impact = s.afterOutage(ctx, v, p)
+	}
+	return impact, err
 }
 
 // steadyLook refuses during a grace period. Then every verifier may look down, and nothing would seem to matter.
 func (s *service) steadyLook(ctx context.Context) (*view, error) {
 	v, err := s.look(ctx)
-	if err == nil && !s.Roster.Ready() {
+	if err != nil {
+		return nil, err
+	} else if !s.Roster.Ready() {
 		return nil, web.Unavailable(roster.ErrGracePeriod.Error())
 	}
-	return v, err
+	v.discountRotating()
+	return v, nil
 }
 
 // namedNodes returns the nodes that the request's names and patterns match. Each must match one.
@@ -91,22 +109,20 @@ func namedNodes(r *web.Request, s *catalog.Snapshot) ([]string, error) {
 	return names, nil
 }
 
-// after returns the cluster as the proposal would leave it. Stopped replicas and coordinators stay in it, to be counted as lost.
+// after returns the cluster as the proposal would leave it. Stopped replicas stay in it, to be counted as lost.
+// Its coordinators are as they were.
 func (v *view) after(p api.Proposal) *view {
 	left := *v
 	runs := func(name string) bool {
 		return slices.ContainsFunc(p.Run, func(spec api.NodeSpec) bool { return spec.Name == name })
 	}
 	left.Replicas = slices.DeleteFunc(slices.Clone(v.Replicas), func(r api.ReplicaStatus) bool { return runs(r.Name) })
-	left.Coordinators = slices.DeleteFunc(slices.Clone(v.Coordinators), func(c api.CoordinatorStatus) bool { return runs(c.Name) })
 	left.serving = slices.DeleteFunc(slices.Clone(v.serving), func(l api.ListingRecord) bool { return runs(l.Verifier) })
 	for _, spec := range p.Run {
 		switch identity.Role(spec.Role) {
 		case identity.Ledger:
 			left.Replicas = append(left.Replicas, api.ReplicaStatus{Name: spec.Name})
-		case identity.Coordinator:
-			left.Coordinators = append(left.Coordinators, api.CoordinatorStatus{Name: spec.Name, Ready: true})
-		default:
+		case identity.Verifier:
 			left.serving = append(left.serving, v.relisted(spec))
 		}
 	}
@@ -127,7 +143,11 @@ func (v *view) relisted(spec api.NodeSpec) (l api.ListingRecord) {
 
 // weighedImpact is impact, and the drops in the other regions' shares.
 func (s *service) weighedImpact(ctx context.Context, v *view, p api.Proposal) (api.Impact, error) {
-	impact, after := s.impact(ctx, v, p), v.after(p).serving
+	return s.withDrops(ctx, v, v.after(p).serving, s.impact(ctx, v, p))
+}
+
+// withDrops adds the regions that would keep their service and lose much of their share, if only those verifiers served.
+func (s *service) withDrops(ctx context.Context, v *view, after []api.ListingRecord, impact api.Impact) (api.Impact, error) {
 	for _, r := range v.nearChange(v.serving, after, mostWeighed) {
 		if slices.Contains(impact.Unsurrounded, r.name) || slices.Contains(impact.Unanchored, r.name) {
 			continue
@@ -154,7 +174,7 @@ func (s *service) impact(ctx context.Context, v *view, p api.Proposal) api.Impac
 	if len(impact.Unanchored) > 0 {
 		impact.Reasons = append(impact.Reasons, strings.Join(impact.Unanchored, ", ")+" would have no verifier inside")
 	}
-	for _, harm := range []string{left.ledgerHarmOf(p), left.coordinatorHarm(p.Stop)} {
+	for _, harm := range []string{left.ledgerHarmOf(p), v.coordinatorHarm(p, anchors)} {
 		if harm != "" {
 			impact.Reasons = append(impact.Reasons, harm)
 		}
@@ -214,15 +234,6 @@ func (v *view) ledgerHarm(stopped []string) string {
 		return fmt.Sprintf("%d of %d replicas would be working, and the ledger needs %d", len(left), voters, majority)
 	case touched && !slices.ContainsFunc(left, couldLead):
 		return fmt.Sprintf("the other replicas do not all hear each other, so none could reach the %d that the ledger needs", majority)
-	}
-	return ""
-}
-
-func (v *view) coordinatorHarm(stopped []string) string {
-	isStopped := func(c api.CoordinatorStatus) bool { return slices.Contains(stopped, c.Name) }
-	carriesOn := func(c api.CoordinatorStatus) bool { return c.Ready && !isStopped(c) }
-	if slices.ContainsFunc(v.Coordinators, isStopped) && !slices.ContainsFunc(v.Coordinators, carriesOn) {
-		return "no coordinator would be ready"
 	}
 	return ""
 }

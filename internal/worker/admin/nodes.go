@@ -105,7 +105,13 @@ func (s *service) checkIn(r *web.Request) (any, error) {
 }
 
 func (s *service) rotateNode(r *web.Request) (any, error) {
-	return r.Change(func(tx *catalog.Tx) (any, error) { return done{}, enrol.Rotate(tx, r.PathValue("name")) })
+	name := r.PathValue("name")
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		if err := s.checkInterruption(r, tx, name); err != nil {
+			return nil, err
+		}
+		return done{}, enrol.Rotate(tx, name)
+	})
 }
 
 func refuseImpact(impact api.Impact) error {

@@ -109,7 +109,7 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 	}
 	if impact := s.impact(ctx, view, api.Proposal{Stop: []string{name}}); !impact.Safe {
 		return refuseImpact(impact)
-	} else if err := s.refuseUnheard(ctx, view, name); err != nil {
+	} else if err := s.checkCoverage(ctx, view, impact); err != nil {
 		return err
 	}
 	if node.Role() == identity.Coordinator {
@@ -125,7 +125,7 @@ func (s *service) checkRemoval(ctx context.Context, node *enrol.Node) error {
 	return s.waitUntil(node.DrainedAt.Add(api.ChallengeLife), "challenges that name "+name+" may still be in flight")
 }
 
-// checkReplacement refuses to end a working replica that the ledger cannot do without.
+// checkReplacement refuses to end a replica that the ledger cannot do without.
 func (s *service) checkReplacement(ctx context.Context, tx *catalog.Tx, old *enrol.Node) error {
 	if old.Role() != identity.Ledger {
 		return nil
@@ -135,10 +135,17 @@ func (s *service) checkReplacement(ctx context.Context, tx *catalog.Tx, old *enr
 	if err != nil {
 		return err
 	}
-	name := old.Spec.Name
-	works := slices.ContainsFunc(view.Replicas, func(r api.ReplicaStatus) bool { return r.Name == name && r.Problem == "" })
-	if harm := view.ledgerHarm([]string{name}); works && harm != "" {
-		return api.Refuse(api.CodeConflict, "%s works, and without it %s: mend that first, or make the token with --force", name, harm)
+	return view.refuseReplacing(old.Spec.Name)
+}
+
+func (v *view) refuseReplacing(name string) error {
+	const remedy = ": mend that first, or make the token with --force"
+	harm := v.ledgerHarm([]string{name})
+	if harm == "" {
+		return nil
+	} else if slices.ContainsFunc(v.Replicas, func(r api.ReplicaStatus) bool { return r.Name == name && r.Problem == "" }) {
+		return api.Refuse(api.CodeConflict, "%s works, and without it %s"+remedy, name, harm)
 	}
-	return nil
+	// A majority has just served this request, so this coordinator is wrong about some replica, and it may be this one.
+	return web.Unavailable(name + " may still vote, and without it, as far as " + v.Coordinator + " can tell, " + harm + remedy)
 }

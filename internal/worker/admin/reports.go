@@ -59,17 +59,17 @@ func (v *view) troubles() (troubles []api.NodeTrouble) {
 	return troubles
 }
 
-// strandedWithout names the nodes that might never check in again if that coordinator left. Those that have been heard
+// strandedWithout names the nodes that might never check in again if those nodes left. Those that have been heard
 // lately are about to learn of another. Those that are off will not.
-func (v *view) strandedWithout(leaver string, knows func(name string) []string) (learning, off []string) {
+func (v *view) strandedWithout(leavers []string, knows func(name string) []string) (learning, off []string) {
 	for name, running := range v.eachNode {
-		if slices.ContainsFunc(v.Coordinators, func(c api.CoordinatorStatus) bool { return c.Name == name }) {
+		if slices.Contains(leavers, name) || slices.ContainsFunc(v.Coordinators, func(c api.CoordinatorStatus) bool { return c.Name == name }) {
 			continue
 		}
 		report, found := v.lastReport(name)
 		running = running || found && report.AgeMs <= silentAfter.Milliseconds()
 		switch safe := slices.ContainsFunc(v.Coordinators, func(c api.CoordinatorStatus) bool {
-			return c.Name != leaver && c.Ready && slices.Contains(knows(name), c.Address)
+			return !slices.Contains(leavers, c.Name) && c.Ready && slices.Contains(knows(name), c.Address)
 		}); {
 		case !safe && running:
 			learning = append(learning, name)
@@ -80,18 +80,36 @@ func (v *view) strandedWithout(leaver string, knows func(name string) []string) 
 	return learning, off
 }
 
+// knownBy returns the coordinators' addresses that a node has saved.
+func (v *view) knownBy(name string) []string {
+	if node, found := enrol.Nodes.Get(v.snapshot, name); found {
+		return node.Knows
+	}
+	return nil
+}
+
+// strandingHarm says why the removal of a proposal's coordinators would be refused, if it would. One that waits for a new
+// coordinator is judged once that works.
+func (v *view) strandingHarm(p api.Proposal) string {
+	if v.startsCoordinator(p) || !slices.ContainsFunc(v.Coordinators, func(c api.CoordinatorStatus) bool { return slices.Contains(p.Stop, c.Name) }) {
+		return ""
+	}
+	if _, off := v.strandedWithout(p.Stop, v.knownBy); len(off) > 0 {
+		return strands(off)
+	}
+	return ""
+}
+
+func strands(off []string) string {
+	return "these nodes, which are off, would know no working coordinator: " + some(off)
+}
+
 // refuseStranding keeps a coordinator until every node has saved the address of one that stays.
 func (v *view) refuseStranding(leaver string) error {
-	learning, off := v.strandedWithout(leaver, func(name string) []string {
-		if node, found := enrol.Nodes.Get(v.snapshot, name); found {
-			return node.Knows
-		}
-		return nil
-	})
+	learning, off := v.strandedWithout([]string{leaver}, v.knownBy)
 	switch {
 	case len(off) > 0:
-		return api.Refuse(api.CodeConflict, "without %s, these nodes, which are off, would know no working coordinator: %s. "+
-			"Start or remove them first, or use --force and replace them", leaver, some(off))
+		return api.Refuse(api.CodeConflict, "without %s, %s. Start or remove them first, or use --force and replace them", leaver, strands(off))
 	case len(learning) > 0:
 		return api.RetryLater(api.CodeUnavailable, time.Second, "waiting for "+some(learning)+" to hear from "+leaver+" of a coordinator that stays")
 	}

@@ -30,7 +30,7 @@ func TestNodesThatAreSilentFailingOrAboutToBeStrandedAreNamed(t *testing.T) {
 		return names
 	}
 	assert.Equal(t, []string{"silent", "failing"}, troubled())
-	learning, off := v.strandedWithout("old", func(name string) []string {
+	learning, off := v.strandedWithout([]string{"old"}, func(name string) []string {
 		return map[string][]string{"well": both, "cut off": both[:1], "failing": both[:1], "off": both[:1]}[name]
 	})
 	assert.Equal(t, []string{"silent", "failing"}, learning)

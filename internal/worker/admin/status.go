@@ -35,6 +35,8 @@ type view struct {
 	heard []enrol.Heard
 	// up has the verifiers that each of Coordinators knows to be up.
 	up [][]string
+	// unreached has the replicas to which each of Coordinators has no link.
+	unreached [][]string
 	// listed has each verifier's listing, and states its state. Serving has the listings of those in service.
 	listed, serving []api.ListingRecord
 	states          []standing.State
@@ -45,15 +47,19 @@ func (s *service) status(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.Unsurrounded, v.Unanchored = v.unsurrounded(), v.unanchored(findAnchors(r.Context(), v.snapshot))
+	anchors := findAnchors(r.Context(), v.snapshot)
+	v.Unsurrounded, v.Unanchored = v.unsurrounded(), v.unanchored(anchors)
 	v.RestingOnOne, v.Losses = s.restingOnOne(r.Context(), v), s.losses(r.Context(), v)
+	safeToStop := func(names ...string) bool {
+		return v.ledgerHarm(names)+v.coordinatorHarm(api.Proposal{Stop: names}, anchors) == ""
+	}
 	for i := range v.Replicas {
-		v.Replicas[i].SafeToStop = v.ledgerHarm([]string{v.Replicas[i].Name}) == ""
+		v.Replicas[i].SafeToStop = safeToStop(v.Replicas[i].Name)
 	}
 	for i := range v.Coordinators {
-		v.Coordinators[i].SafeToStop = v.coordinatorHarm([]string{v.Coordinators[i].Name}) == ""
+		v.Coordinators[i].SafeToStop = safeToStop(v.Coordinators[i].Name)
 	}
-	v.Zones, v.ToRedo, v.Troubles = v.zones(), v.snapshot.ToRedo(), v.troubles()
+	v.Zones, v.ToRedo, v.Troubles = v.zones(anchors), v.snapshot.ToRedo(), v.troubles()
 	v.Troubles = append(v.Troubles, v.lateLedger(s.Catalog.Now(), time.UnixMilli(s.Roster.DateMs()))...)
 	return v.Status, nil
 }
@@ -72,11 +78,11 @@ func (s *service) look(ctx context.Context) (*view, error) {
 	var asking sync.WaitGroup
 	coordinators := enrol.WithRole(snapshot, identity.Coordinator)
 	v.Coordinators, v.heard = make([]api.CoordinatorStatus, len(coordinators)), make([]enrol.Heard, len(coordinators))
-	v.up = make([][]string, len(coordinators))
+	v.up, v.unreached = make([][]string, len(coordinators)), make([][]string, len(coordinators))
 	for i, node := range coordinators {
 		asking.Go(func() {
 			h := s.healthOf(ctx, node.Spec)
-			v.Coordinators[i], v.heard[i], v.up[i] = h.CoordinatorStatus, h.Heard, h.Up
+			v.Coordinators[i], v.heard[i], v.up[i], v.unreached[i] = h.CoordinatorStatus, h.Heard, h.Up, h.Unreached
 		})
 	}
 	replicas, err := s.Replicas.Status(ctx)
@@ -169,6 +175,8 @@ type health struct {
 	Heard enrol.Heard `json:"heard"`
 	// Up names the verifiers whose heartbeats it hears.
 	Up []string `json:"up"`
+	// Unreached names the replicas to which it has no link. 0.5.0 names none.
+	Unreached []string `json:"unreached,omitempty"`
 }
 
 func (s *service) healthOf(ctx context.Context, spec api.NodeSpec) health {
@@ -190,6 +198,11 @@ func (s *service) ownHealth() health {
 	for name := range catalog.Verifiers.All(snapshot, "") {
 		if _, up := s.Roster.Member(name).Status(); up {
 			h.Up = append(h.Up, name)
+		}
+	}
+	for _, node := range enrol.WithRole(snapshot, identity.Ledger) {
+		if !s.Replicas.Reaches(node.Spec.Name) {
+			h.Unreached = append(h.Unreached, node.Spec.Name)
 		}
 	}
 	if err := cmp.Or(s.Ready(), s.Unreachable()); err != nil {

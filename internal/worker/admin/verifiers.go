@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -34,13 +35,31 @@ func (s *service) drain(r *web.Request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(impact.Unsurrounded)+len(impact.Unanchored)+len(impact.Drops) > 0 && !forced(r) {
-			return nil, refuseImpact(impact)
-		} else if err := s.refuseUnheard(r.Context(), view, impact.Nodes...); err != nil && !forced(r) {
-			return nil, err
+		if !forced(r) {
+			if err := cmp.Or(checkShares(r, view, impact), s.checkCoverage(r.Context(), view, impact)); err != nil {
+				return nil, err
+			}
 		}
 		return impact, setDraining(tx, impact.Nodes, true)
 	})
+}
+
+// checkShares refuses a drain that costs a region much of its area, unless the caller has weighed the shares itself,
+// and has missed no other drain.
+func checkShares(r *web.Request, v *view, impact api.Impact) error {
+	without, weighed := r.URL.Query()["weighed_without"]
+	if !weighed && len(impact.Drops) > 0 {
+		return refuseImpact(impact)
+	} else if !weighed {
+		return nil
+	}
+	known := slices.Concat(strings.Split(without[0], ","), impact.Nodes)
+	for _, verifier := range v.Verifiers {
+		if verifier.Draining && !slices.Contains(known, verifier.Name) {
+			return api.Refuse(api.CodeConflict, "%s was drained meanwhile, so nothing was changed: try again", verifier.Name)
+		}
+	}
+	return nil
 }
 
 func (s *service) undrain(r *web.Request) (any, error) {

@@ -13,7 +13,7 @@ import (
 
 // zones says whether the cluster, as it is now, would survive the loss of each zone. Nodes that name none may all be
 // in one place, and are taken to be.
-func (v *view) zones() (zones []api.ZoneStatus) {
+func (v *view) zones(anchors map[string][]string) (zones []api.ZoneStatus) {
 	members := map[string][]string{}
 	for name, node := range enrol.Nodes.All(v.snapshot, "") {
 		if node.Role() != identity.Verifier {
@@ -22,7 +22,7 @@ func (v *view) zones() (zones []api.ZoneStatus) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		nodes := members[name]
-		reasons := slices.DeleteFunc([]string{v.ledgerHarm(nodes), v.coordinatorHarm(nodes)}, func(harm string) bool { return harm == "" })
+		reasons := slices.DeleteFunc([]string{v.ledgerHarm(nodes), v.coordinatorHarm(api.Proposal{Stop: nodes}, anchors)}, func(harm string) bool { return harm == "" })
 		zones = append(zones, api.ZoneStatus{Name: name, Nodes: nodes, SafeToLose: len(reasons) == 0, Reasons: reasons})
 	}
 	return zones
@@ -47,6 +47,11 @@ func (s *service) editNode(r *web.Request) (any, error) {
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		takeTurn(tx)
-		return done{}, enrol.Edit(tx, spec)
+		old, _ := enrol.Nodes.Read(tx, spec.Name)
+		err := enrol.Edit(tx, spec)
+		if err == nil && (old.Spec.Position != spec.Position || old.Spec.ErrorKm != spec.ErrorKm) {
+			err = s.checkInterruption(r, tx, spec.Name)
+		}
+		return done{}, err
 	})
 }
