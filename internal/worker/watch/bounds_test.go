@@ -72,7 +72,7 @@ func TestOneTenantsOutagesDoNotPushOutAnothers(t *testing.T) {
 			if _, few := area[i]; !few {
 				area[i] = scoped("other", "US-CO")
 			}
-			pastOutages.Put(tx, fmt.Sprintf("%015d/%s", i, area[i]), outage{area[i], int64(10 * i), int64(10*i + 1), fault})
+			pastOutages.Put(tx, fmt.Sprintf("%015d/%s", i, area[i]), outage{Area: area[i], FromMs: int64(10 * i), ToMs: int64(10*i + 1)})
 		}
 		return nil
 	}))

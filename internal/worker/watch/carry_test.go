@@ -140,7 +140,11 @@ func TestAFlagOutlivesWhatItWasAboutUnderAnotherCause(t *testing.T) {
 	edits["a metre away"](r)
 	assert.Equal(t, "outside", r.state("a"))
 	r.serve(5 * time.Second)
-	assert.Empty(t, r.stated("", fromMs).Incidents[0].Challenge, "the verdict is of another enrolment, so it would not verify")
+	incidents := r.stated("", fromMs).Incidents
+	require.Len(t, incidents, 2)
+	for _, i := range incidents {
+		assert.Equal(t, i.Enrolment == r.edited().Stamp, i.Challenge == "", "cited for another enrolment, the verdict would not verify")
+	}
 
 	edits["another region and back"](r)
 	assert.Equal(t, "unconfirmed flagged_before_edit", r.state("a"))

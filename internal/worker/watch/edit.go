@@ -36,10 +36,10 @@ func (f *fold) end(old, next *server) {
 	m.ConfirmedEveryMs = m.confirmedForMs(old) / patience
 	m.dropLapsed(old, f.outages.in(old.Region))
 	if !sameSlots(old, next) {
-		a.Slots = a.Slots.plus(m.Slots.stop(old, f.LatestMs, f.excused(old, m, f.LatestMs)))
+		a.Slots = a.Slots.plus(m.Slots.stop(old, f.LatestMs, f.outages.excusing(old, m, f.LatestMs)))
 	}
 	if old.Data != "" && (next == nil || next.Data != old.Data) {
-		a.Slots = a.Slots.plus(m.Slots.leave(old, f.LatestMs, f.excused(old, m, f.LatestMs)))
+		a.Slots = a.Slots.plus(m.Slots.leave(old, f.LatestMs, f.outages.excusing(old, m, f.LatestMs)))
 	}
 	delete(f.enrolments, old.Stamp)
 	if f.latest[old.Name] = old; next == nil || next.Stamp != old.Stamp {

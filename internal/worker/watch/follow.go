@@ -77,8 +77,8 @@ func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, us
 	if err := s.resume(ctx, snapshot, tenant, f, head, record); err != nil {
 		return err
 	}
-	folding := &fold{&f.progress, f.timeline, snapshot, record}
-	defer func() { f.assumed = record.within(0, f.LatestMs) }()
+	folding := &fold{progress: &f.progress, timeline: f.timeline, snapshot: snapshot, record: record, outages: record}
+	defer func() { f.assumed = record.until(f.LatestMs) }()
 	if err := s.catchUp(ctx, tenant, folding, head); err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (s *Service) reach(ctx context.Context, tenant string, f *fold, seq uint64,
 
 // endDays stores each day that ended by a time. Of several without servers, it stores only that the last has ended.
 func (s *Service) endDays(ctx context.Context, tenant string, f *fold, nowMs int64) error {
-	if f.Today.endMs() <= nowMs {
+	if f.outages = f.record.at(max(nowMs, f.LatestMs)); f.Today.endMs() <= nowMs {
 		if err := s.dropErased(ctx, tenant, f.progress); err != nil {
 			return err
 		}

@@ -18,6 +18,8 @@ type memory struct {
 	Seq         uint64 `json:"seq,omitzero"`
 	CheckedMs   int64  `json:"checked_ms"`
 	ConfirmedMs int64  `json:"confirmed_ms,omitzero"`
+	// ReachedMs is how far the time had come before its last check, if clocks that had gone back dated that.
+	ReachedMs int64 `json:"reached_ms,omitzero"`
 	// IntervalMs is the one in which its next check is due, and ConfirmedEveryMs the shortest since its last confirmation.
 	IntervalMs       int64 `json:"interval_ms,omitzero"`
 	ConfirmedEveryMs int64 `json:"confirmed_every_ms,omitzero"`

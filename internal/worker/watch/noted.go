@@ -179,7 +179,9 @@ func (p *uptimeRecorder) noteChanges(snapshot *catalog.Snapshot, tx *catalog.Tx)
 }
 
 // pauseUntil is the pause while a change spreads.
-func pauseUntil(area string, ms int64) outage { return outage{area, ms - spreadMs, ms, pause} }
+func pauseUntil(area string, ms int64) outage {
+	return outage{Area: area, FromMs: ms - spreadMs, ToMs: ms, outageKind: pause}
+}
 
 func (p *uptimeRecorder) serviceTermsAfter(old *serviceTerms) serviceTerms {
 	now := p.Ledger.Now()

@@ -15,6 +15,8 @@ type outage struct {
 	FromMs int64  `json:"from_ms"`
 	ToMs   int64  `json:"to_ms"`
 	outageKind
+	// Undone is set if clocks that were ahead dated its end.
+	Undone correction `json:"undone,omitzero"`
 }
 
 // outageKind is the zero value for a fault.
@@ -48,17 +50,24 @@ type outages struct {
 	byKind   map[refusal]downtime
 	// knownMs is the last uptime entry, if there is one. An outage may yet turn out to have begun then.
 	knownMs int64
+	// recorded is all as it was dated, and corrections are those that have cut some short. misdated has the record as it
+	// stood before each.
+	recorded    []outage
+	corrections []correction
+	misdated    map[correction]*outages
 }
 
 func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages {
-	record := &outages{tenant: tenant, byRegion: map[string]downtime{}, byKind: map[refusal]downtime{}}
+	record := &outages{tenant: tenant, misdated: map[correction]*outages{}}
 	for _, o := range pastOutages.All(snapshot, "") {
-		record.all = append(record.all, *o)
+		if record.recorded = append(record.recorded, *o); o.Undone != (correction{}) && !slices.Contains(record.corrections, o.Undone) {
+			record.corrections = append(record.corrections, o.Undone)
+		}
 	}
 	if last, ok := uptimes.Get(snapshot, uptimeID); ok {
 		record.knownMs = last.AtMs
 		open := last.openAt(nowMs)
-		record.all = append(record.all, open...)
+		record.recorded = append(record.recorded, open...)
 		slices.SortStableFunc(open, byStart)
 		for _, o := range joined(open) {
 			if region, own := strings.CutPrefix(o.Area, scoped(tenant, "")); own || o.Area == everywhere {
@@ -66,8 +75,8 @@ func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages 
 			}
 		}
 	}
-	slices.SortStableFunc(record.all, byStart)
-	return record
+	slices.SortStableFunc(record.recorded, byStart)
+	return record.without(correction{})
 }
 
 // in returns the times when one region was not served.
@@ -112,8 +121,15 @@ func downtimeOf(all []outage, counts func(outage) bool) (down downtime) {
 }
 
 // within returns the parts of the tenant's outages and pauses that lie in a period.
-func (record *outages) within(fromMs, toMs int64) (parts []outage) {
-	for _, o := range record.all {
+func (record *outages) within(fromMs, toMs int64) []outage {
+	return record.partsOf(record.all, fromMs, toMs)
+}
+
+// until returns all that the counting of time up to some moment can have depended on.
+func (record *outages) until(ms int64) []outage { return record.partsOf(record.recorded, 0, ms) }
+
+func (record *outages) partsOf(all []outage, fromMs, toMs int64) (parts []outage) {
+	for _, o := range all {
 		if o.FromMs, o.ToMs = max(o.FromMs, fromMs), min(o.ToMs, toMs); o.FromMs < o.ToMs && (o.Area == everywhere || strings.HasPrefix(o.Area, scoped(record.tenant, ""))) {
 			parts = append(parts, o)
 		}

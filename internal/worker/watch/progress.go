@@ -29,7 +29,8 @@ type fold struct {
 	*progress
 	*timeline
 	snapshot *catalog.Snapshot
-	outages  *outages
+	// outages is the record as it holds for the time that is being counted.
+	record, outages *outages
 }
 
 // advance comes before each verdict and edit. Time that has been counted stays so, even if clocks go back.
@@ -55,15 +56,20 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record) error {
 	if !f.inForce(s, rec) {
 		return f.addLate(s, saved, rec)
 	}
-	m, a := f.settle(s, saved.TimeMs)
-	if err := m.add(f.snapshot, s, saved, rec, f.outages.in(s.Region)); err != nil {
+	m, a := f.settle(s, f.countedMs(saved))
+	record := f.record.at(saved.TimeMs)
+	if !isFollowUp(rec) {
+		f.bridge(s, m, saved)
+	}
+	if err := m.add(f.snapshot, s, saved, rec, record.in(s.Region)); err != nil {
 		return err
 	}
 	f.Today.Borders = withUse(f.Today.Borders, borderUse{s.Region, rec.Challenge.RegionHash, saved.TimeMs, saved.TimeMs})
+	defer f.noteFlag(s, m, a, saved, rec)
 	if isFollowUp(rec) {
 		return nil
 	}
-	a.Slots = a.Slots.plus(m.Slots.add(s, rec, f.excused(s, m, rec.Challenge.IssuedMs)))
+	a.Slots = a.Slots.plus(m.Slots.add(s, rec, record.excusing(s, m, rec.Challenge.IssuedMs)))
 	if a.Checks++; rec.Judgement.Outcome == api.Confirmed {
 		if a.Confirmed++; saved.TimeMs >= s.SinceMs-clockSlack.Milliseconds() { // or it is misdated, and would fail as evidence
 			a.Confirmation = citation{m.Challenge, m.Seq}
@@ -72,13 +78,25 @@ func (f *fold) add(saved ledger.Saved, rec *record.Record) error {
 	return nil
 }
 
-// excused returns the outages that bear on a server's slots, from the last that was dealt with up to a time.
-func (f *fold) excused(s *server, m *memory, nowMs int64) downtime {
+// noteFlag makes an incident of a flag that a verdict has just left, even if no time is ever counted under it.
+func (f *fold) noteFlag(s *server, m *memory, a *account, saved ledger.Saved, rec *record.Record) {
+	if rec.Judgement.Outcome == api.Rejected && m.OutsideMs == saved.TimeMs {
+		a.add(api.StateOutside, "", m.SettledMs, m.SettledMs, m)
+	} else if f.backdated(saved) {
+		state, cause := stateOf(s, m, &circumstances{nowMs: saved.TimeMs, down: f.record.at(saved.TimeMs).in(s.Region), peers: m.Peers})
+		if flagged(state, cause) && state != api.StateSilent {
+			a.add(state, cause, m.SettledMs, m.SettledMs, m)
+		}
+	}
+}
+
+// excusing returns the outages that bear on a server's slots, from the last that was dealt with up to a time.
+func (record *outages) excusing(s *server, m *memory, nowMs int64) downtime {
 	if s.Data == "" {
 		return nil
 	}
 	times := slotsOf(s)
-	return times.excused(f.outages, s.Region, times.start(min(m.Slots.Slot, times.at(nowMs))))
+	return times.excused(record, s.Region, times.start(min(m.Slots.Slot, times.at(nowMs))))
 }
 
 // addLate gives a verdict whose terms have ended to the server that has its name now.
@@ -88,7 +106,8 @@ func (f *fold) addLate(asked *server, saved ledger.Saved, rec *record.Record) er
 		return nil
 	}
 	if f.enrolments[now.Stamp] != nil {
-		f.settle(now, saved.TimeMs)
+		m, a := f.settle(now, f.countedMs(saved))
+		defer f.noteFlag(now, m, a, saved, rec)
 	}
 	return f.Memories[now.Stamp].addLate(f.snapshot, asked, now, saved, rec)
 }

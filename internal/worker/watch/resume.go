@@ -65,7 +65,7 @@ func sealOf(snapshot *catalog.Snapshot, tenant string) seal {
 // reading on from there would give. So what a coordinator says does not depend on when it has looked before.
 func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant string, f *follower, head ledger.Head, record *outages) error {
 	sound := f.Today.FromMs != 0 && f.timeline != nil && f.seal == sealOf(snapshot, tenant) && !f.redrawn(snapshot, tenant) &&
-		slices.Equal(f.assumed, record.within(0, f.LatestMs))
+		slices.Equal(f.assumed, record.until(f.LatestMs))
 	if sound && f.Seq > head.Expired {
 		page, err := s.Ledger.Read(ctx, ledger.Query{Tenant: tenant, After: f.Seq - 1, Limit: 1})
 		if err != nil {

@@ -16,7 +16,9 @@ const (
 )
 
 // heardMs is the time from which the server's silence is counted.
-func (m *memory) heardMs(s *server) int64 { return max(m.CheckedMs, cmp.Or(m.AwaitedMs, s.SinceMs)) }
+func (m *memory) heardMs(s *server) int64 {
+	return max(m.CheckedMs, m.ReachedMs, cmp.Or(m.AwaitedMs, s.SinceMs))
+}
 
 func (m *memory) intervalMs(s *server) int64 {
 	return cmp.Or(m.IntervalMs, s.Interval().Milliseconds())

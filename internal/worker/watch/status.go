@@ -38,16 +38,17 @@ func (s *Service) getStatus(r *web.Request) (any, error) {
 
 func (s *Service) status(ctx context.Context, tenant string) (status *api.FleetStatus, err error) {
 	// Taken before the reads, the time is never later than what they show.
-	nowMs := s.Ledger.NowMs()
-	err = s.follow(ctx, tenant, func(f *fold, _ ledger.Head) error {
-		status = f.status(tenant, nowMs)
+	now := s.Ledger.Now()
+	err = s.follow(ctx, tenant, func(f *fold, head ledger.Head) error {
+		status = f.status(tenant, now, head)
 		return nil
 	})
 	return status, err
 }
 
 // status is of the servers as the fold has them. The snapshot may have later edits.
-func (f *fold) status(tenant string, nowMs int64) *api.FleetStatus {
+func (f *fold) status(tenant string, now ledger.Instant, head ledger.Head) *api.FleetStatus {
+	nowMs := now.Ms
 	all := slices.DeleteFunc(slices.Collect(maps.Values(f.enrolments)), func(s *server) bool { return s.unmarkedEndMs() != never })
 	slices.SortFunc(all, func(a, b *server) int {
 		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name))
@@ -59,6 +60,8 @@ func (f *fold) status(tenant string, nowMs int64) *api.FleetStatus {
 	}
 	for i, s := range all {
 		m := new(*cmp.Or(f.Memories[s.Stamp], &memory{}))
+		checkedMs := m.CheckedMs
+		s := f.redate(s, m, now, head)
 		m.takePauses(s, record, nowMs)
 		for _, b := range f.borders[s.Region].since(m.SettledMs) {
 			m.under(s, b, max(b.fromMs, m.SettledMs))
@@ -66,7 +69,7 @@ func (f *fold) status(tenant string, nowMs int64) *api.FleetStatus {
 		state, cause := stateOf(s, m, &circumstances{nowMs, record.knownMs, record.in(s.Region), compared.usual[m.site(s)], compared.shared[s.Stamp]})
 		status.Servers[i] = api.ServerStatus{
 			Server: s.Server, State: state, Cause: cause, Flagged: flagged(state, cause),
-			Challenge: m.Challenge, CheckedAt: instant(m.CheckedMs), ConfirmedAt: instant(m.ConfirmedMs),
+			Challenge: m.Challenge, CheckedAt: instant(checkedMs), ConfirmedAt: instant(m.ConfirmedMs),
 			Address: m.Address,
 		}
 		if i == 0 || s.Region != all[i-1].Region || s.Site != all[i-1].Site {

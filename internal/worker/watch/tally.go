@@ -64,8 +64,10 @@ func (t *tally) add(s *server, rec *record.Record, down downtime) (counts slotCo
 	terms, times := &rec.Challenge, slotsOf(s)
 	slot := times.at(terms.IssuedMs + leadMs)
 	comparable := t.LengthMs == times.lengthMs
+	// No verdict is overtaken by more than lateMs. Such a slot is from an edit that was counted at a time from wrong clocks.
+	overtaken := slot < t.Slot && t.Epoch == terms.Epoch && times.start(t.Slot) <= terms.IssuedMs+lateMs
 	switch {
-	case !terms.Slot, comparable && (slot == t.Slot || slot < t.Slot && t.Epoch == terms.Epoch):
+	case !terms.Slot, comparable && (slot == t.Slot || overtaken):
 		return counts
 	case !comparable:
 		t.LearnsMs, t.Reached = 0, 0

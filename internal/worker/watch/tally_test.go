@@ -42,7 +42,7 @@ func newWatched() *watched {
 // outage lasts for a second, in the slot that is so many from now.
 func (w *watched) outage(in int64) {
 	fromMs := slotsOf(&w.server).start(w.now + in)
-	w.record.all = append(w.record.all, outage{everywhere, fromMs, fromMs + 1000, fault})
+	w.record.all = append(w.record.all, outage{Area: everywhere, FromMs: fromMs, ToMs: fromMs + 1000, outageKind: fault})
 }
 
 // play has so many slots in which each verifier has those slow answers. The first is the best anchor.

@@ -125,7 +125,7 @@ func (p *uptimeRecorder) tick(ctx context.Context) error {
 	defer cancel()
 	p.survey(p.Catalog.Snapshot())
 	p.forgetGiven()
-	return errors.Join(p.note(ctx), p.record(ctx))
+	return errors.Join(p.correct(ctx), p.note(ctx), p.record(ctx))
 }
 
 func (p *uptimeRecorder) record(ctx context.Context) error {
@@ -239,11 +239,11 @@ func forgetOutages(tx *catalog.Tx) {
 // openAt returns the outages that have not been seen to end.
 func (p *uptime) openAt(nowMs int64) (open []outage) {
 	if nowMs > p.DueMs {
-		open = append(open, outage{everywhere, p.AtMs, nowMs, fault})
+		open = append(open, outage{Area: everywhere, FromMs: p.AtMs, ToMs: nowMs})
 	}
 	for _, kind := range refusalKinds {
 		for _, area := range slices.Sorted(maps.Keys(p.since(kind))) {
-			open = append(open, outage{area, p.since(kind)[area], max(nowMs, p.AtMs), kind})
+			open = append(open, outage{Area: area, FromMs: p.since(kind)[area], ToMs: max(nowMs, p.AtMs), outageKind: kind})
 		}
 	}
 	return open

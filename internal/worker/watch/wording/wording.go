@@ -104,12 +104,18 @@ func Text(s *api.Statement) string {
 type whole struct{ data, confirmedByKey, confirmed, outside, flagged, gap bool }
 
 func summary(w io.Writer, s *api.Statement) {
+	// An incident can have lasted no time.
+	flagged, outside := map[string]bool{}, map[string]bool{}
+	for _, i := range s.Incidents {
+		flagged[i.Enrolment], outside[i.Enrolment] = true, outside[i.Enrolment] || i.State == api.StateOutside
+	}
 	servers, totalMs := map[int]whole{}, s.GapMs
 	for _, r := range s.Servers {
 		was, data, confirmed := servers[r.Number], r.Proof == api.ProofData, r.StateMs[api.StateConfirmed] > 0 || r.Confirmed > 0
 		servers[r.Number] = whole{
 			data: was.data || data, confirmedByKey: was.confirmedByKey || confirmed && !data, confirmed: was.confirmed || confirmed,
-			outside: was.outside || r.StateMs[api.StateOutside] > 0, flagged: was.flagged || r.FlaggedMs > 0,
+			outside: was.outside || r.StateMs[api.StateOutside] > 0 || outside[r.Enrolment],
+			flagged: was.flagged || r.FlaggedMs > 0 || flagged[r.Enrolment],
 		}
 	}
 	for _, gap := range s.Gaps {

@@ -1,0 +1,151 @@
+package watch
+
+// The ledger's time goes back when clocks are set wrong, and when they are put right, and nothing says which it was. Time
+// that has been counted stays so. This file keeps such a step from raising a flag, or hiding one.
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+)
+
+// correction is a step back, to BackMs, that undid a leap ahead. The wrong dates were from FromMs to ToMs.
+//
+// The leap is on record as an outage, which the true time has yet to pass through. It excuses only what has a wrong date.
+type correction struct {
+	BackMs int64 `json:"back_ms"`
+	FromMs int64 `json:"from_ms"`
+	ToMs   int64 `json:"to_ms"`
+}
+
+// without returns the record with every correction but one applied.
+func (record *outages) without(skipped correction) *outages {
+	view := *record
+	view.all, view.byRegion, view.byKind = make([]outage, 0, len(record.recorded)), map[string]downtime{}, map[refusal]downtime{}
+	for _, o := range record.recorded {
+		if o.Undone != (correction{}) && o.Undone != skipped {
+			if o.ToMs = o.Undone.BackMs; o.ToMs < o.FromMs {
+				continue
+			}
+		}
+		o.Undone = correction{}
+		view.all = append(view.all, o)
+	}
+	return &view
+}
+
+// at returns the record as it holds for a verdict or an edit with some date.
+func (record *outages) at(ms int64) *outages {
+	for _, c := range slices.Backward(record.corrections) {
+		if c.FromMs <= ms && ms <= c.ToMs {
+			if record.misdated[c] == nil {
+				record.misdated[c] = record.without(c)
+			}
+			return record.misdated[c]
+		}
+	}
+	return record
+}
+
+// correctionTo reports whether going back from the last uptime entry undoes a leap. It must then land in an outage of the
+// whole service, and at least as far into it as the service has worked since.
+func correctionTo(snapshot *catalog.Snapshot, last *uptime, nowMs int64) (c correction, undoes bool) {
+	if nowMs >= last.AtMs-skewMs {
+		return c, false
+	}
+	down := downtimeOf(outagesOf(snapshot, "", nowMs).all, func(o outage) bool { return o.Area == everywhere && o.outageKind == fault })
+	if !down.covers(nowMs) {
+		return c, false
+	}
+	leap, slackMs := down.since(nowMs)[0], clockSlack.Milliseconds()
+	return correction{nowMs, leap.ToMs - slackMs, last.DueMs + slackMs}, nowMs-leap.FromMs+skewMs >= down.working(leap.ToMs, last.AtMs)
+}
+
+// correct records a correction, after which uptime entries go by the true time again.
+func (p *uptimeRecorder) correct(ctx context.Context) error {
+	snapshot := p.Catalog.Snapshot()
+	seen, known := uptimes.Get(snapshot, uptimeID)
+	if !known || len(p.needs) == 0 {
+		return nil
+	}
+	if _, undoes := correctionTo(snapshot, seen, p.Ledger.NowMs()); !undoes {
+		return nil
+	}
+	// This coordinator's reckoning of the time may only be stale. Any tenant's head has the ledger's own.
+	head, err := p.Ledger.Head(ctx, slices.Min(slices.Collect(maps.Keys(p.needs))))
+	if err != nil {
+		return err
+	}
+	return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+		last, _ := uptimes.Read(tx, uptimeID)
+		c, undoes := correctionTo(tx.Snapshot(), &last, head.TimeMs)
+		if !undoes || last.AtMs != seen.AtMs {
+			return nil
+		}
+		all := last.openAt(last.AtMs)
+		for _, o := range pastOutages.All(tx.Snapshot(), "") {
+			all = append(all, *o)
+		}
+		for _, o := range all {
+			if o.ToMs > c.BackMs && o.Undone == (correction{}) {
+				o.Undone = c
+				o.put(tx)
+			}
+		}
+		p.write(tx, uptime{AtMs: c.BackMs, DueMs: c.BackMs + p.beat.Milliseconds()}, nil)
+		return nil
+	})
+}
+
+// backdated reports whether a verdict is dated before a time that had already come.
+func (f *fold) backdated(saved ledger.Saved) bool { return saved.TimeMs < f.LatestMs-skewMs }
+
+// countedMs is where a verdict lies in the accounts.
+func (f *fold) countedMs(saved ledger.Saved) int64 {
+	if f.backdated(saved) {
+		return f.LatestMs
+	}
+	return saved.TimeMs
+}
+
+// bridge comes before a check. If the clocks have gone back, it brings back no proof that has lapsed. If they then leap to
+// where they had been, the time in between is not silence, and no proof lapses in it.
+func (f *fold) bridge(s *server, m *memory, saved ledger.Saved) {
+	if saved.TimeMs < m.CheckedMs {
+		m.dropLapsed(s, f.outages.in(s.Region))
+	}
+	if !f.backdated(saved) && m.ReachedMs != 0 {
+		m.skipAbsence(m.ReachedMs-m.CheckedMs, m.ReachedMs)
+	}
+	// After a correction no such leap is to come.
+	corrected := func(c correction) bool { return c.BackMs-skewMs <= saved.TimeMs && f.LatestMs <= c.ToMs }
+	if m.ReachedMs = 0; f.backdated(saved) && !slices.ContainsFunc(f.record.corrections, corrected) {
+		m.ReachedMs = f.LatestMs
+	}
+}
+
+// redate is for a status. A check or an enrolment that is dated in the future came before this epoch, so silence is counted
+// from when that began. It changes m, which must be a copy, and returns the server to go with it.
+func (f *fold) redate(s *server, m *memory, now ledger.Instant, head ledger.Head) *server {
+	futureMs := max(now.Ms, head.TimeMs) + clockSlack.Milliseconds()
+	if m.ReachedMs > futureMs {
+		m.ReachedMs = 0
+	}
+	noted, found := notedTerms.Get(f.snapshot, uptimeID)
+	if !found || noted.Epoch != now.Epoch || noted.EpochMs == 0 {
+		return s
+	}
+	if m.CheckedMs > futureMs {
+		m.Rejections = slices.Clone(m.Rejections)
+		m.dropLapsed(s, f.record.at(m.CheckedMs).in(s.Region))
+		m.CheckedMs = noted.EpochMs
+	}
+	if s.SinceMs > futureMs {
+		s = new(*s)
+		s.SinceMs = noted.EpochMs
+	}
+	return s
+}

@@ -1,0 +1,187 @@
+package watch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/worker/watch/wording"
+)
+
+// step sets the ledger's time, which begins an epoch.
+func (r *rig) step(by time.Duration) {
+	r.fail(by)
+	r.epoch++
+	require.NoError(r.t, r.uptimeRecorder.tick(r.t.Context()))
+}
+
+// leap has the clocks ahead for 10 s, in which some servers are checked.
+func (r *rig) leap(by time.Duration, checked ...string) {
+	r.step(by)
+	r.serve(5 * time.Second)
+	for _, name := range checked {
+		r.check(name, honest)
+	}
+	r.serve(5 * time.Second)
+	r.step(-by)
+}
+
+func TestAServerThatStopsAfterClocksWereAheadIsFlagged(t *testing.T) {
+	for _, by := range []time.Duration{time.Hour, 24 * time.Hour} {
+		for _, checked := range [][]string{nil, {"running"}, {"running", "stops", "stops-at-once"}} {
+			t.Run(fmt.Sprint(by, checked), func(t *testing.T) {
+				r := newRig(t)
+				fromMs, running := r.NowMs(), map[string]attempt{"running": honest}
+				r.enrol("running", "stops", "stops-at-once")
+				r.rounds(2, map[string]attempt{"running": honest, "stops": honest, "stops-at-once": honest}, 0)
+				r.leap(by, checked...)
+				r.check("stops", honest)
+				r.rounds(1, running, 0)
+				assert.Empty(t, r.flags())
+				r.rounds(2, running, 0)
+				assert.Equal(t, "silent stopped", r.state("stops"))
+				assert.Equal(t, "silent stopped", r.state("stops-at-once"))
+
+				r.fail(5 * interval)
+				r.serve(interval / 2)
+				assert.Equal(t, "unprovable service_outage", r.state("running"), "outages are recorded again")
+				for r.NowMs() < fromMs+(time.Hour+10*interval).Milliseconds() {
+					r.rounds(1, running, 0)
+					require.Equal(t, "silent stopped", r.state("stops"))
+				}
+				var blamed []string
+				for _, i := range r.stated("", fromMs).Incidents {
+					blamed = append(blamed, i.Server)
+				}
+				assert.NotContains(t, blamed, "running")
+				if by == time.Hour {
+					assert.Contains(t, blamed, "stops")
+				}
+			})
+		}
+	}
+}
+
+func TestAServerThatWasEnrolledWhileClocksWereAheadIsFlagged(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.step(time.Hour)
+	r.enrol("b")
+	r.step(-time.Hour)
+	r.serve(interval)
+	assert.Equal(t, "silent new", r.state("b"))
+	r.serve(2 * interval)
+	assert.Equal(t, "silent never_checked", r.state("b"))
+}
+
+// slots has the server "db" answer so many in a row.
+func (r *rig) slots(count int, slow uint8) {
+	for range count {
+		r.serve(interval / 2)
+		a := r.slot(slow)
+		terms := a.terms
+		a.terms = func(t *challenge.Terms) { terms(t); t.Epoch = r.Now().Epoch }
+		r.check("db", a)
+	}
+}
+
+func TestSlotsAreScoredAfterClocksWereAhead(t *testing.T) {
+	for name, misdeed := range map[string]func(*rig){
+		"missed": func(r *rig) { r.serve(10 * interval); r.slots(1, 0) },
+		"slow after an edit": func(r *rig) {
+			r.change("db", api.ServerChange{IntervalSeconds: 62})
+			r.change("db", api.ServerChange{IntervalSeconds: 60})
+			r.slots(flagPoints/slowPoints+1, 4)
+		},
+	} {
+		r := newRig(t)
+		r.enrol("db")
+		r.setData("db", commitment(1).String())
+		r.slots(4, 0)
+		r.step(time.Hour)
+		r.slots(2, 0)
+		r.step(-time.Hour)
+		r.slots(4, 0)
+		require.Equal(t, "confirmed", r.state("db"), name)
+		misdeed(r)
+		assert.Equal(t, "unconfirmed slow_answers", r.state("db"), name)
+	}
+}
+
+func TestClocksThatWereBehindFlagNoHonestServerAndExcuseNoOther(t *testing.T) {
+	r := newRig(t)
+	fromMs, running := r.NowMs(), map[string]attempt{"running": honest}
+	r.enrol("running", "stopped")
+	r.check("stopped", honest)
+	r.rounds(20, running, 0)
+	r.fail(10 * time.Minute) // The clocks go back into this outage.
+	r.rounds(30, running, 0)
+	r.step(-35 * time.Minute)
+	r.rounds(3, running, 0)
+	assert.Equal(t, []string{"stopped"}, r.flags())
+	r.step(35 * time.Minute)
+	r.serve(interval / 2)
+	assert.Equal(t, "unprovable service_outage", r.state("running"))
+	r.rounds(1, running, 0)
+	incidents := r.stated("", fromMs).Incidents
+	require.Len(t, incidents, 1)
+	assert.Equal(t, "stopped", incidents[0].Server)
+	assert.Greater(t, incidents[0].LastedMs, (58 * time.Minute).Milliseconds())
+	r.serve(3 * interval)
+	assert.Equal(t, "silent stopped", r.state("running"))
+}
+
+func TestAProofFromWhileClocksWereBehindIsAnIncident(t *testing.T) {
+	for want, a := range map[string]attempt{"outside": casper, "unconfirmed not_at_site": cheyenne} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("home", "away")
+		r.rounds(1, map[string]attempt{"home": internet, "away": internet}, 0)
+		r.step(-time.Hour)
+		r.rounds(1, map[string]attempt{"home": a, "away": a}, 0)
+		r.check("home", honest)
+		r.step(time.Hour)
+		r.check("away", internet)
+		assert.Equal(t, want, r.state("away"), "the proof has not lapsed")
+		var states []string
+		for _, i := range r.stated("", fromMs).Incidents {
+			if i.Server == "home" {
+				states = append(states, fmt.Sprint(i.State, " ", i.Cause))
+			}
+		}
+		require.NotEmpty(t, states)
+		assert.Contains(t, states[0], want)
+	}
+}
+
+func TestClocksThatGoBackBringBackNoProof(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.check("a", casper)
+	r.rounds(proofLasts+2, map[string]attempt{"a": honest}, 0)
+	r.step(-time.Hour)
+	assert.Empty(t, r.flags())
+	r.check("a", honest)
+	assert.Equal(t, "confirmed", r.state("a"))
+}
+
+func TestARejectionInAStatementsLastMillisecondIsAnIncident(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.serve(interval)
+	r.check("a", casper)
+	statement := r.stated("", fromMs)
+	require.Len(t, statement.Incidents, 1)
+	assert.NotEmpty(t, statement.Incidents[0].Challenge)
+	assert.Regexp(t, `Proven outside at some time +1\nWith an incident of any kind +1\n`, wording.Text(statement))
+	r.serve(interval)
+	later := r.stated("", fromMs).Incidents
+	require.Len(t, later, 1)
+	assert.Equal(t, 1, later[0].Stretches)
+}
