@@ -24,6 +24,10 @@ const (
 	LongestPause = 4 * time.Minute
 	// LongestSleep is how long an agent waits for its next check without asking whether its interval has changed.
 	LongestSleep = 50 * time.Second
+	// If that question fails, it is asked again within pollPause, up to pollRepeats times in a row. A longer failure is an
+	// outage, for which the service allows.
+	pollPause   = 3 * time.Second
+	pollRepeats = 2
 	// refusedPause is the longest for an agent that is refused before it has had a challenge.
 	refusedPause = 30 * time.Second
 )
@@ -98,16 +102,22 @@ func (a *Agent) Run(ctx context.Context) {
 
 // rest waits until the next check. After one that went well, it stops early if the server gets another interval.
 func (a *Agent) rest(ctx context.Context, wait time.Duration, well bool) error {
-	end := time.Now().Add(wait)
+	end, failures := time.Now().Add(wait), 0
 	for pause := between(LongestSleep*9/10, LongestSleep); well && !a.slotted && time.Until(end) > pause; {
 		if err := sleep.For(ctx, pause); err != nil {
 			return err
 		}
-		changed, retryAfter := a.intervalChanged(ctx, end)
+		changed, failed, retryAfter := a.intervalChanged(ctx, end)
 		if changed {
 			return nil
 		}
-		if pause = max(retryAfter, between(LongestSleep*9/10, LongestSleep)); time.Until(end) < retryAfter {
+		pause = between(LongestSleep*9/10, LongestSleep)
+		if failures++; !failed {
+			failures = 0
+		} else if failures <= pollRepeats {
+			pause = between(pollPause/2, pollPause)
+		}
+		if pause = max(retryAfter, pause); time.Until(end) < retryAfter {
 			end = time.Now().Add(retryAfter)
 		}
 	}

@@ -140,6 +140,31 @@ func TestItSoonLearnsOfAShorterInterval(t *testing.T) {
 	})
 }
 
+func TestAFailedPollDoesNotKeepItFromLearningOfAShorterInterval(t *testing.T) {
+	for _, failure := range []error{errors.New("connection refused"), api.RetryLater(api.CodeUnavailable, time.Second, "starting")} {
+		run(t, func(t require.TestingT, s *service, pass func(time.Duration) []time.Time) {
+			s.interval = api.MaxInterval
+			pass(time.Hour)
+			s.interval, s.failure = api.MinInterval, failure
+			for pass(time.Second); s.calls == 0; {
+				pass(time.Second)
+			}
+			s.failure = nil
+			assert.NotEmpty(t, pass(5*time.Second))
+		})
+	}
+}
+
+func TestItPollsCalmlyThroughAnOutage(t *testing.T) {
+	run(t, func(t require.TestingT, s *service, pass func(time.Duration) []time.Time) {
+		s.interval = api.MaxInterval
+		pass(time.Hour)
+		s.failure = errors.New("connection refused")
+		pass(time.Hour)
+		assert.Less(t, s.calls, 90)
+	})
+}
+
 func TestItRechecksSoonButNotForEver(t *testing.T) {
 	run(t, func(t require.TestingT, s *service, pass func(time.Duration) []time.Time) {
 		pass(3 * interval)

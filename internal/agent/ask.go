@@ -46,18 +46,18 @@ func (a *Agent) askWhenDue(ctx context.Context) (*api.AgentChallenge, error) {
 }
 
 // intervalChanged gives up at a deadline. If the service is too busy to tell, it returns how long to leave it alone.
-func (a *Agent) intervalChanged(ctx context.Context, deadline time.Time) (changed bool, retryAfter time.Duration) {
+func (a *Agent) intervalChanged(ctx context.Context, deadline time.Time) (changed, failed bool, retryAfter time.Duration) {
 	defer a.Service.Close()
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	answer, err := a.ask(ctx, api.AgentAsk{UnlessIntervalSeconds: int(a.interval.Seconds())})
 	switch problem, refused := errors.AsType[*api.Problem](err); {
 	case !refused:
-		return err == nil && answer.IntervalSeconds != int(a.interval.Seconds()), 0
+		return err == nil && answer.IntervalSeconds != int(a.interval.Seconds()), err != nil, 0
 	case problem.Code == api.CodeNotDue: // A shorter wait is for the moment of a slot.
-		return problem.RetryAfter() < LongestSleep, 0
+		return problem.RetryAfter() < LongestSleep, false, 0
 	default:
-		return false, problem.RetryAfter()
+		return false, problem.Temporary(), problem.RetryAfter()
 	}
 }
 
