@@ -331,3 +331,24 @@ func TestAnAgentThatWasRefusedHasTimeToLearnOfAShorterInterval(t *testing.T) {
 	r.serve(15 * time.Second)
 	assert.Equal(t, "silent stopped", r.state("a"))
 }
+
+func TestAnIntervalThatIsPutBackCostsTheNextChangeNoTimeToLearn(t *testing.T) {
+	for _, c := range []struct {
+		undone       int
+		lasted, back time.Duration
+	}{{1800, 0, 5 * interval}, {7200, 0, 5 * interval}, {1800, 0, 40 * time.Second}, {1800, 40 * time.Second, interval}} {
+		r := newRig(t)
+		r.enrol("a")
+		r.change("a", api.ServerChange{IntervalSeconds: 3600})
+		r.check("a", honest)
+		r.change("a", api.ServerChange{IntervalSeconds: c.undone})
+		r.serve(c.lasted)
+		r.change("a", api.ServerChange{IntervalSeconds: 3600})
+		r.serve(c.back)
+		r.change("a", api.ServerChange{IntervalSeconds: 30})
+		r.serve(interval + 25*time.Second)
+		assert.Empty(t, r.flags())
+		r.serve(15 * time.Second)
+		assert.Equal(t, "silent stopped", r.state("a"))
+	}
+}

@@ -24,7 +24,10 @@ type memory struct {
 	IntervalMs       int64 `json:"interval_ms,omitzero"`
 	ConfirmedEveryMs int64 `json:"confirmed_every_ms,omitzero"`
 	// WakesMs is when its agent must have learnt of a shorter one. Shortened says that an edit has set it since the last check.
+	// After any edit, ToldMs is the interval as of that check, and PutBackMs when one last restored it.
 	WakesMs   int64 `json:"wakes_ms,omitzero"`
+	ToldMs    int64 `json:"told_ms,omitzero"`
+	PutBackMs int64 `json:"put_back_ms,omitzero"`
 	Shortened bool  `json:"shortened,omitzero"`
 	// ResumesMs is when it must have had a slot, after a change of terms that may have cost it the last.
 	ResumesMs int64 `json:"resumes_ms,omitzero"`

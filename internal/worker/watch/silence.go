@@ -27,26 +27,36 @@ func (m *memory) intervalMs(s *server) int64 {
 // hear takes in a check, at which the agent was told its interval.
 func (m *memory) hear(s *server, savedMs int64) {
 	m.CheckedMs, m.AwaitedMs, m.IntervalMs, m.WakesMs, m.Shortened = savedMs, 0, s.Interval().Milliseconds(), 0, false
-	m.ResumesMs = 0
+	m.ResumesMs, m.ToldMs, m.PutBackMs = 0, 0, 0
 	if savedMs <= s.ShortenedMs+lifeMs { // It may have asked before the edit.
 		m.WakesMs = min(savedMs+1000*int64(s.OldSeconds), s.ShortenedMs+learnsMs)
 	}
 }
 
-// expect takes in the interval of the server's next version. That ends no silence, and only the first edit after a check
-// gives the agent time to learn of it. If the server has returned from a removal, its agent may have just been refused.
+// expect takes in the interval of the server's next version. That ends no silence, and only the first shorter one after a
+// check gives the agent time to learn of it. If the server has returned from a removal, its agent may have just been refused.
+//
+// While the interval that the agent was told is back, it has nothing to learn. That uses up none of its time, and if it lasts
+// as long as the agent needs, gives all of it back.
 func (m *memory) expect(next *server, returned bool, down downtime, nowMs int64) {
 	if m.silent(next, down, nowMs) {
 		return
 	}
 	was := m.intervalMs(next)
-	if m.IntervalMs = next.Interval().Milliseconds(); m.IntervalMs < was && !m.Shortened {
-		dueMs := down.after(m.heardMs(next), was)
-		if returned {
-			dueMs = nowMs + was
-		}
-		m.WakesMs, m.Shortened = max(m.WakesMs, min(dueMs, nowMs+learnsMs)), true
+	m.IntervalMs, m.ToldMs = next.Interval().Milliseconds(), cmp.Or(m.ToldMs, was)
+	if m.IntervalMs == m.ToldMs && was != m.ToldMs {
+		m.PutBackMs = nowMs
 	}
+	if m.IntervalMs >= was || m.Shortened && was != m.ToldMs {
+		return
+	}
+	dueMs := down.after(m.heardMs(next), was)
+	if backMs := nowMs - cmp.Or(m.PutBackMs, nowMs); m.Shortened && backMs < learnsMs {
+		dueMs = min(dueMs, m.WakesMs+backMs)
+	} else if returned && !m.Shortened {
+		dueMs = nowMs + was
+	}
+	m.WakesMs, m.Shortened = max(m.WakesMs, min(dueMs, nowMs+learnsMs)), true
 }
 
 // interrupt takes in a change of terms, for which a server with data may get no challenge between two times. At the shortest
