@@ -158,7 +158,7 @@ func TestAHoldStopsErasureAndExpiry(t *testing.T) {
 	require.ErrorContains(t, err, hold.ID)
 	_, err = r.eraser.RemoveHold(t.Context(), hold.ID)
 	require.ErrorContains(t, err, "forbidden")
-	require.ErrorIs(t, r.service.expire(t.Context(), "north", catalog.Tenant{}, time.Now().Add(time.Hour)), errHeld)
+	require.ErrorIs(t, r.service.expire(t.Context(), "north", dueAt(time.Now().Add(time.Hour))), errHeld)
 	require.Equal(t, 1, r.whole(t, "alice"))
 	all, err := r.holder.Holds(t.Context())
 	require.NoError(t, err)
@@ -166,7 +166,7 @@ func TestAHoldStopsErasureAndExpiry(t *testing.T) {
 
 	_, err = r.holder.RemoveHold(t.Context(), hold.ID)
 	require.NoError(t, err)
-	require.NoError(t, r.service.expire(t.Context(), "north", catalog.Tenant{}, time.Now().Add(time.Hour)))
+	require.NoError(t, r.service.expire(t.Context(), "north", dueAt(time.Now().Add(time.Hour))))
 	require.Zero(t, r.whole(t, "alice"))
 	require.Equal(t, []api.ChangeKind{api.ChangeHold, api.ChangeHold}, r.changes(t))
 }

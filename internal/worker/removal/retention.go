@@ -37,22 +37,30 @@ func (s *Service) expireAll(ctx context.Context, done map[string]time.Time) {
 		err = s.Catalog.SettleDates(ctx, now)
 	}
 	snapshot := s.Catalog.Snapshot()
-	// Revisions go on from the time of a restore or a force, in microseconds.
-	restored := time.UnixMicro(int64(catalog.Tenants.Revision(snapshot)))
 	for name, tenant := range catalog.Tenants.All(snapshot, "") {
-		failure, back := err, snapshot.RetentionRedone(name, now)
-		if restored.After(back) {
-			back = restored
-		}
-		if before := cutOff(tenant, back, now); err == nil && !before.IsZero() && !before.Equal(done[name]) {
-			if failure = s.expire(ctx, name, *tenant, before); failure == nil {
+		failure, due := err, func(in *catalog.Snapshot) time.Time { return cutOffIn(in, name, now) }
+		if before := due(snapshot); err == nil && !before.IsZero() && !before.Equal(done[name]) {
+			if failure = s.expire(ctx, name, due); failure == nil {
 				done[name] = before
 			}
 		}
-		if failure != nil && tenant.RetentionDays != 0 && ctx.Err() == nil && !errors.Is(failure, errHeld) {
+		if failure != nil && tenant.RetentionDays != 0 && ctx.Err() == nil && !errors.Is(failure, errHeld) && !errors.Is(failure, errNotDue) {
 			s.Log.Warn("cannot end the retention of old verdicts", "tenant", name, "error", failure)
 		}
 	}
+}
+
+func cutOffIn(snapshot *catalog.Snapshot, name string, now time.Time) time.Time {
+	tenant, found := catalog.Tenants.Get(snapshot, name)
+	if !found {
+		return time.Time{}
+	}
+	back := snapshot.RetentionRedone(name, now)
+	// Revisions go on from the time of a restore or a force, in microseconds.
+	if restored := time.UnixMicro(int64(catalog.Tenants.Revision(snapshot))); restored.After(back) {
+		back = restored
+	}
+	return cutOff(tenant, back, now)
 }
 
 // cutOff returns the midnight before which a tenant's verdicts have expired, or zero if none may. Nothing
@@ -64,10 +72,18 @@ func cutOff(tenant *catalog.Tenant, restored, now time.Time) time.Time {
 	return now.Truncate(day).AddDate(0, 0, -int(tenant.RetentionDays))
 }
 
-var errHeld = errors.New("the tenant has a hold")
+var (
+	errHeld   = errors.New("the tenant has a hold")
+	errNotDue = errors.New("the cut-off has changed")
+)
 
 // expire removes the start of a tenant's log, up to its first verdict that is not from before the cut-off.
-func (s *Service) expire(ctx context.Context, name string, tenant catalog.Tenant, before time.Time) error {
+// It asks for that again as it commits, since the ledger that it has waited for may be a restored one.
+func (s *Service) expire(ctx context.Context, name string, due func(*catalog.Snapshot) time.Time) error {
+	before := due(s.Catalog.Snapshot())
+	if before.IsZero() {
+		return errNotDue
+	}
 	ctx, cancel := context.WithTimeout(ctx, lookEvery)
 	defer cancel()
 	head, err := s.Ledger.Head(ctx, name)
@@ -79,7 +95,7 @@ func (s *Service) expire(ctx context.Context, name string, tenant catalog.Tenant
 		return err
 	}
 	if b.last.Seq <= head.Expired {
-		if due, err := s.setAsideBefore(ctx, name, b.keptFromMs); !due {
+		if found, err := s.setAsideBefore(ctx, name, b.keptFromMs); !found {
 			return err
 		}
 		b.last = ledger.Saved{Seq: head.Expired, Chain: head.ExpiredChain}
@@ -91,8 +107,10 @@ func (s *Service) expire(ctx context.Context, name string, tenant catalog.Tenant
 		if _, held := firstHold(tx, name, name+"/"); held {
 			return errHeld // Only the start of a log can expire, and the subject may be there.
 		}
-		current, _ := catalog.Tenants.Read(tx, name)
-		if _, made := removals.Read(tx, expiry.Name()); !made && current.RetentionDays == tenant.RetentionDays {
+		if catalog.Tenants.Read(tx, name); !due(tx.Snapshot()).Equal(before) {
+			return errNotDue
+		}
+		if _, made := removals.Read(tx, expiry.Name()); !made {
 			removals.Put(tx, expiry.Name(), expiry)
 		}
 		return nil

@@ -86,13 +86,55 @@ func TestAPeriodThatALateListBringsHasItsDayOfGrace(t *testing.T) {
 	}
 }
 
+func dueAt(before time.Time) func(*catalog.Snapshot) time.Time {
+	return func(*catalog.Snapshot) time.Time { return before }
+}
+
+// interrupted runs meanwhile during each read of the head.
+type interrupted struct {
+	Ledger
+	meanwhile func()
+}
+
+func (i interrupted) Head(ctx context.Context, tenant string) (ledger.Head, error) {
+	i.meanwhile()
+	return i.Ledger.Head(ctx, tenant)
+}
+
+func TestANewPeriodOrDayOfGraceStopsAnExpiryUnderWay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	saved := time.UnixMilli(r.save(t, "alice").TimeMs)
+	change := func(edit func(*catalog.Tx)) {
+		require.NoError(t, r.service.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			edit(tx)
+			return nil
+		}))
+	}
+	change(func(tx *catalog.Tx) { catalog.Tenants.Put(tx, "north", catalog.Tenant{RetentionDays: 1}) })
+	now := saved.Add(5 * day)
+	due := func(in *catalog.Snapshot) time.Time { return cutOffIn(in, "north", now) }
+	for _, edit := range []func(*catalog.Tx){
+		func(tx *catalog.Tx) { catalog.Tenants.Put(tx, "north", catalog.Tenant{RetentionDays: 2}) },
+		func(tx *catalog.Tx) { catalog.RetentionsRedone.Put(tx, "north", now) },
+	} {
+		r.service.Ledger = interrupted{r, func() { change(edit) }}
+		require.ErrorIs(t, r.service.expire(t.Context(), "north", due), errNotDue)
+		require.Equal(t, 1, r.whole(t, "alice"))
+	}
+
+	r.service.Ledger, now = r, now.Add(day)
+	require.NoError(t, r.service.expire(t.Context(), "north", due))
+	require.Zero(t, r.whole(t, "alice"))
+}
+
 func TestAVerdictThatWasDatedEarlyIsKeptForItsWholePeriod(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	dated := time.UnixMilli(r.save(t, "alice").TimeMs)
 	require.NoError(t, r.service.Catalog.NoteDate(t.Context(), dated, dated.Add(4000*day)))
 	whole := func(after time.Duration) int {
-		require.NoError(t, r.service.expire(t.Context(), "north", catalog.Tenant{}, dated.Add(after)))
+		require.NoError(t, r.service.expire(t.Context(), "north", dueAt(dated.Add(after))))
 		return r.whole(t, "alice")
 	}
 	require.Equal(t, 1, whole(50*day))
@@ -112,7 +154,7 @@ func TestVerdictsThatAreSetAsideExpireThoughNoOtherDoes(t *testing.T) {
 	_, err = r.Txn(t.Context(), ledger.Txn{Put: []ledger.KV{aside}})
 	require.NoError(t, err)
 	for days, left := range []int{1, 0} {
-		require.NoError(t, r.service.expire(t.Context(), "north", catalog.Tenant{}, savedAt.AddDate(0, 0, days)))
+		require.NoError(t, r.service.expire(t.Context(), "north", dueAt(savedAt.AddDate(0, 0, days))))
 		rows, err := r.Scan(t.Context(), ledger.Range{From: aside.Key, To: aside.Key + ledger.LastKey})
 		require.NoError(t, err)
 		require.Len(t, rows.Entries, left)
@@ -148,8 +190,8 @@ func TestOnlyTheTenantsVerdictsFromBeforeTheCutOffExpire(t *testing.T) {
 		require.NoError(t, err)
 		saved = append(saved, v)
 	}
-	expire := func(tenant catalog.Tenant, before time.Time) (kept []int) {
-		require.NoError(t, s.expire(t.Context(), "north", tenant, before))
+	expire := func(before time.Time) (kept []int) {
+		require.NoError(t, s.expire(t.Context(), "north", dueAt(before)))
 		for n, v := range saved {
 			_, found, err := c.Find(t.Context(), v.ID)
 			if require.NoError(t, err); found {
@@ -158,13 +200,12 @@ func TestOnlyTheTenantsVerdictsFromBeforeTheCutOffExpire(t *testing.T) {
 		}
 		return kept
 	}
-	require.Equal(t, []int{0, 1, 2, 3}, expire(tenant, time.Now().Add(-day)))
-	require.Equal(t, []int{0, 1, 2, 3}, expire(catalog.Tenant{RetentionDays: 3}, time.Now().Add(day)), "the period has been changed meanwhile")
-	require.Equal(t, []int{0, 3}, expire(tenant, time.UnixMilli(saved[3].TimeMs)))
+	require.Equal(t, []int{0, 1, 2, 3}, expire(time.Now().Add(-day)))
+	require.Equal(t, []int{0, 3}, expire(time.UnixMilli(saved[3].TimeMs)))
 	head, err := c.Head(t.Context(), "north")
 	require.NoError(t, err)
 	require.Equal(t, []any{saved[2].Seq, saved[2].Chain}, []any{head.Expired, head.ExpiredChain})
-	require.Equal(t, []int{0}, expire(tenant, time.Now().Add(2*day)))
+	require.Equal(t, []int{0}, expire(time.Now().Add(2*day)))
 }
 
 // datedLog is a ledger whose verdicts have the given dates, which may go back.
