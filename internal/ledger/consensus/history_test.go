@@ -146,6 +146,35 @@ func TestAMarkThatComesAfterTheVoteShutsNobodyOut(t *testing.T) {
 	require.NoError(t, s.violation)
 }
 
+func TestACrashJustAfterAForceForgetsNoMark(t *testing.T) {
+	for i := range 6 { // Either replica crashes, in some runs between its term and its note.
+		s, m := stranded(t)
+		mark, told := s.mark, m[i%2]
+		s.tellMark(told)
+		s.run(1 + i)
+		s.force(told)
+		for told.disk.state.Term != told.node.state.Term {
+			if len(told.writes) == 1 && i >= 2 {
+				noted := told.progress.Before(told.writes)
+				s.write(told, told.writes[0])
+				told.writes, told.progress = nil, noted
+			} else {
+				s.work(told)
+			}
+		}
+		s.crash(told)
+		s.crash(m[1-i%2])
+		s.start(m[0])
+		s.start(m[1])
+		s.run(50)
+		s.force(m[0])
+		s.force(m[1])
+		require.True(t, s.serves(400))
+		require.NoError(t, s.violation)
+		require.Equal(t, mark.Term, s.committed[mark.Index-1].GetTerm())
+	}
+}
+
 func TestAForceKeepsWhatASlowVoterHasYetToApply(t *testing.T) {
 	for slow := range 2 {
 		s, m := stranded(t)

@@ -203,6 +203,7 @@ func New(cfg Config) (*Node, error) {
 	n.recovery.settled = cfg.skipRecovery
 	n.reopen(cfg.Earlier)
 	n.resume(cfg.Resume)
+	n.commitNoted()
 	n.beginRound()
 	return n, nil
 }

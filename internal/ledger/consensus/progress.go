@@ -45,6 +45,9 @@ func (p Progress) Before(writes []Write) Progress {
 		if w.rewinds.Index > 0 && w.rewinds.Behind(p.acknowledged) {
 			p.acknowledged = w.rewinds
 		}
+		if entry.HistoryOf(w.Progress.term) != entry.HistoryOf(p.term) { // for commitNoted
+			p.applied = later(p.applied, w.Progress.applied)
+		}
 		if w.Progress.emptied {
 			p.emptied, p.history = true, w.Progress.history
 		}

@@ -79,6 +79,15 @@ func (n *Node) commitHeld() {
 	}
 }
 
+// commitNoted commits again what an earlier run had applied when a force raised its term. The log has no later entry
+// to record that, and marks no longer count.
+func (n *Node) commitNoted() {
+	if at := n.progress.applied; n.crossing(n.state.Term) && n.couldCommit(at) {
+		n.commitUpTo(at.Index)
+		n.drain()
+	}
+}
+
 // couldCommit reports whether the log holds the entry, and no leader is there to say that it is committed.
 func (n *Node) couldCommit(at entry.Position) bool {
 	return n.leader == raft.None && at.Index > n.commit && n.durable == n.last && n.holds(at)
