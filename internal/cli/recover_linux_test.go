@@ -163,6 +163,7 @@ func TestTheRecoveryKeyAndABackupAreEnough(t *testing.T) {
 	o.write("old/ca.pem", o.must("keys ca"))
 	o.must("keys rotate authority")
 	o.must("nodes rotate c1 l1")
+	o.must("keys stage signing")
 	o.await("backup tape --credentials old/nodes/l1")
 	verdicts, published := o.must("audit --tenant northline --json"), o.must("keys list --json")
 	table := o.must("audit --tenant northline")
@@ -188,8 +189,8 @@ func TestTheRecoveryKeyAndABackupAreEnough(t *testing.T) {
 	var before, after api.Keyring
 	require.NoError(t, json.Unmarshal([]byte(published), &before))
 	require.NoError(t, json.Unmarshal([]byte(o.must("keys list --json")), &after))
-	for _, key := range after.Keys[:len(before.Keys)] {
-		require.Equal(t, key.Kind != api.KeySigning, key.State == api.KeyRevoked, "%s %s", key.Kind, key.ID)
+	for i, key := range after.Keys[:len(before.Keys)] {
+		require.Equal(t, key.Kind != api.KeySigning || before.Keys[i].State == api.KeyStaged, key.State == api.KeyRevoked, "%s %s", key.Kind, key.ID)
 	}
 	o.must("audit export history --tenant northline")
 	o.must("verify history --key " + before.AuditKey)

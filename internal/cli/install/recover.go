@@ -139,6 +139,9 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 	if err := cmp.Or(checkNodes(specs), keys.Renew(api.KeyAuthority), keys.Renew(api.KeySealing)); err != nil {
 		return nil, err
 	}
+	for name := range keys.Readers { // The old coordinators know the staged signing key too.
+		keys.DropReader(name)
+	}
 	if r.NewRecoveryKey {
 		if err := in.makeRecoveryKey(keys); err != nil {
 			return nil, err
