@@ -119,6 +119,23 @@ by default. The exit code is 3 if the replica has not taken the lead within 10 s
 	return command
 }
 
+// replicasToForce returns those that are stuck. It refuses a ledger that works without them, which a force could only harm.
+func replicasToForce(cmd *cobra.Command, replicas *ledger.Client) ([]ledger.Member, error) {
+	status, err := replicaStatus(cmd, replicas)
+	if err != nil {
+		return nil, err
+	}
+	stuck := slices.DeleteFunc(status.Members, func(m ledger.Member) bool { return m.Excluded || len(m.Waiting) == 0 && !m.Damaged })
+	if len(stuck) > 0 && status.Leader != "" {
+		ctx, cancel := context.WithTimeout(cmd.Context(), replicaPatience)
+		defer cancel()
+		if _, err := replicas.Applied(ctx); err == nil { // Only a leader that a majority still follows can answer.
+			return nil, fmt.Errorf("nothing was changed: the ledger works, and %s catches up once it can reach the leader %s", stuck[0].Name, status.Leader)
+		}
+	}
+	return stuck, nil
+}
+
 func (a *app) replicaForceCommand() *cobra.Command {
 	var accept bool
 	command := asReplica(&cobra.Command{
@@ -133,11 +150,10 @@ this only says who is waiting for whom.`,
 		Example: "  regioncheck replica force --credentials /var/lib/regioncheck-ledger --accept-loss",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
-		status, err := replicaStatus(cmd, replicas)
+		stuck, err := replicasToForce(cmd, replicas)
 		if err != nil {
 			return err
 		}
-		stuck := slices.DeleteFunc(status.Members, func(m ledger.Member) bool { return m.Excluded || len(m.Waiting) == 0 && !m.Damaged })
 		lines := []string{"No replica is waiting for another."}
 		if len(stuck) > 0 {
 			lines = nil
