@@ -124,7 +124,7 @@ func (f *failover) keepWatch() {
 func (f *failover) watch(ctx context.Context) (again bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if ctx.Err() == nil && time.Since(f.pool.usedAt) > inUseFor {
+	if ctx.Err() == nil && !f.pool.inUse(time.Now()) {
 		f.endWatch()
 	}
 	if ctx.Err() != nil {

@@ -54,6 +54,25 @@ func TestACallComesBackToACoordinatorThatWasOnlyBusy(t *testing.T) {
 	})
 }
 
+func TestALoneCallFindsTheCoordinatorThatReturnsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var frozen atomic.Value
+		back := time.Now().Add(2 * inUseFor)
+		f := &failover{pool: newPool([]string{"test://a", "test://b"}, false), ping: &transport{current: new(http.Transport)}}
+		f.ping.current.RegisterProtocol("test", pings(func(host string) bool { return "test://"+host != frozen.Load() && time.Now().After(back) }))
+		defer time.Sleep(time.Second) // for the watch to end
+		defer f.close()
+		ctx, cancel := context.WithDeadline(t.Context(), back.Add(pingTimeout))
+		defer cancel()
+		require.NoError(t, f.try(ctx, true, func(ctx context.Context, base string, _ func()) error {
+			if frozen.CompareAndSwap(nil, base) || base == frozen.Load() {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}))
+	})
+}
+
 func TestACoordinatorThatAnswersOnlyPingsIsLeftAndThenAvoided(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &failover{pool: newPool([]string{"test://a", "test://b"}, false), ping: &transport{current: new(http.Transport)}}

@@ -26,7 +26,7 @@ const (
 	leastQuiet, firstQuiet = 60 * time.Millisecond, 500 * time.Millisecond
 	// A coordinator that answers pings, but no call for stuckAfter, is tried only after the others for stuckFor.
 	stuckAfter, stuckFor = checkTimeout, 10 * time.Second
-	// inUseFor is how long after its last call a client stops pinging.
+	// inUseFor is how long after its last call a client stops pinging, unless an answer is still owed.
 	inUseFor = 5 * time.Second
 )
 
@@ -99,6 +99,10 @@ func (p *pool) take(tried []*coordinator, shed bool, now time.Time) *coordinator
 	p.home, p.usedAt = left[rand.N(len(left))], now
 	p.home.open++
 	return p.home
+}
+
+func (p *pool) inUse(now time.Time) bool {
+	return now.Sub(p.usedAt) <= inUseFor || slices.ContainsFunc(p.members, func(c *coordinator) bool { return len(c.owed) > 0 })
 }
 
 // nearest returns those that are about as near as the nearest with room, and are keeping up.

@@ -73,7 +73,7 @@ func (t *transport) dial(ctx context.Context, network, address string) (net.Conn
 			cancel()
 		}
 	})()
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := redial(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, network, address) })
 	if err != nil {
 		return nil, err
 	}

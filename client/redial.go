@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// redialEvery bounds how late a healed network is noticed. TCP's own tries come up to 16 s apart.
+const redialEvery = 2 * time.Second
+
+// redial dials, and while that hangs it makes short dials beside it. Only the first dial's failure counts.
+func redial(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conns, failed := make(chan net.Conn), make(chan error, 1)
+	try := func(limited context.Context) error {
+		conn, err := dial(limited)
+		if err != nil {
+			return err
+		}
+		select {
+		case conns <- conn:
+		case <-ctx.Done():
+			_ = conn.Close() // nobody wants it any more
+		}
+		return ctx.Err()
+	}
+	go func() {
+		if err := try(ctx); err != nil {
+			failed <- err
+		}
+	}()
+	for ticks := time.Tick(redialEvery); ; {
+		select {
+		case conn := <-conns:
+			return conn, nil
+		case err := <-failed:
+			return nil, err
+		case <-ticks:
+			go func() {
+				limited, stop := context.WithTimeout(ctx, redialEvery)
+				defer stop()
+				_ = try(limited)
+			}()
+		}
+	}
+}
