@@ -43,9 +43,11 @@ func TestNothingThatATopologySaysOfItsRingsIsIgnored(t *testing.T) {
 	}
 	tokyo := collection(`"crs":{"properties":{"name":"EPSG:4301"}}`)
 	for file, refusal := range map[string]string{
-		layers(tokyo):                       "EPSG:4301",
-		layers(collection(`"holes":[[1]]`)): `"holes"`,
-		layers(collection(`"arcs":[[1]]`)):  `"arcs"`,
+		layers(tokyo): "EPSG:4301",
+		layers(`"a":{"type":"Polygon","id":"x","arcs":[[null]]}`):                                                       "numbers of arcs",
+		`{"transform":{"scale":[1,1]},` + layers(`"a":` + part)[1:]:                                                     "translate",
+		layers(collection(`"holes":[[1]]`)):                                                                             `"holes"`,
+		layers(collection(`"arcs":[[1]]`)):                                                                              `"arcs"`,
 		layers(`"a":{"type":"Polygon","id":"x","arcs":[[0]],"coordinates":[` + hole + `]}`):                             "keep one",
 		layers(`"a":{"type":"GeometryCollection","geometries":[` + part + `,{"id":"x","coordinates":[` + hole + `]}]}`): `no "type"`,
 		`{"type":"Polygon","id":"x","coordinates":[` + square + `],"objects":{"a":` + part + `}}`:                       `"objects"`,

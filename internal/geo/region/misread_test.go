@@ -181,6 +181,7 @@ func TestNoMemberOfAZipIsTakenForAnother(t *testing.T) {
 		"CO":         {"CO.geojson", wanted, "co.geojson", other},
 		"border.kml": {"border.kml", kmlSquare, "border.geojson", other},
 		"S":          {"S.shp", shpOf(shpSquare), "S.prj", prjNAD83, "s.shp", shpOf(shpOther), "s.prj", prjNAD83, "s.dbf", dbfOf("*gone")},
+		"plain":      {"plain.geojson", wanted, "packed.kmz", "PK"},
 		"a":          {"a.geojson", wanted, "esri.json", `{"rings":[[[20,0],[21,0],[21,1],[20,0]]]}`},
 	} {
 		file := zipOf(t, members...)

@@ -3,6 +3,7 @@ package region
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -16,8 +17,8 @@ const maxArcPoints = 2 * MaxPoints
 
 // transform says how a quantised topology's whole numbers become degrees.
 type transform struct {
-	Scale     [2]float64 `json:"scale"`
-	Translate [2]float64 `json:"translate"`
+	Scale     position `json:"scale"`
+	Translate position `json:"translate"`
 }
 
 // readTopology returns the features of a TopoJSON file. Each of its named objects is a layer.
@@ -30,12 +31,15 @@ func readTopology(top *object) (features []feature, err error) {
 		return nil, fmt.Errorf("the arcs of a Topology are lists of positions, but these are %.40q", top.Arcs)
 	}
 	if t := top.Transform; t != nil {
+		if !t.Scale.complete() || !t.Translate.complete() {
+			return nil, errors.New("the transform of a Topology needs two numbers each for scale and translate")
+		}
 		for _, arc := range arcs {
 			var x, y float64
 			for _, p := range arc {
 				if p.complete() { // others are refused if they are used
 					x, y = x+*p[0], y+*p[1]
-					*p[0], *p[1] = x*t.Scale[0]+t.Translate[0], y*t.Scale[1]+t.Translate[1]
+					*p[0], *p[1] = x*(*t.Scale[0])+*t.Translate[0], y*(*t.Scale[1])+*t.Translate[1]
 				}
 			}
 		}
@@ -92,7 +96,7 @@ func (g topoGeometry) addTo(c *contents, name string) error {
 			return err
 		}
 		indexes, err := unmarshalParts[int32](o.Type, o.Arcs)
-		if err != nil {
+		if err != nil || bytes.Index(o.Arcs, []byte("null")) > 0 { // A null in a list would be read as arc 0
 			return fmt.Errorf("%s: a %s needs lists of the numbers of arcs", name, o.Type)
 		}
 		parts := make([][][]position, len(indexes))

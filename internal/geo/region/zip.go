@@ -41,6 +41,12 @@ func stemOf(name string) string { return strings.TrimSuffix(name, path.Ext(name)
 // maxLayers limits the boundary files in a zip.
 const maxLayers = 100
 
+// These are the extensions of its layers. One that is not read may still be the border that was meant.
+var (
+	readInZips    = []string{".shp", ".kml", ".geojson", ".topojson", ".json"}
+	notReadInZips = []string{".kmz", ".zip", ".gz", ".bz2", ".zst", ".geojsonl"}
+)
+
 // readZip reads every boundary file of a zip, each as a layer. A KMZ file is a zip too.
 func readZip(data []byte) ([]feature, error) {
 	files, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
@@ -52,11 +58,9 @@ func readZip(data []byte) ([]feature, error) {
 	for _, member := range files.File {
 		name := strings.ToLower(member.Name)
 		a.members[name] = append(a.members[name], member)
-		switch path.Ext(name) {
-		case ".shp", ".kml", ".geojson", ".topojson", ".json":
-			if !strings.HasPrefix(path.Base(name), "._") { // macOS adds one of these for each file
-				layers = append(layers, member)
-			}
+		// macOS adds a "._" file for each.
+		if slices.Contains(slices.Concat(readInZips, notReadInZips), path.Ext(name)) && !strings.HasPrefix(path.Base(name), "._") {
+			layers = append(layers, member)
 		}
 	}
 	if len(layers) == 0 || len(layers) > maxLayers {
@@ -108,6 +112,9 @@ func nameLayers(members []*zip.File, found [][]feature) error {
 }
 
 func (a *archive) readLayer(member *zip.File, alone bool) ([]feature, error) {
+	if slices.Contains(notReadInZips, strings.ToLower(path.Ext(member.Name))) {
+		return []feature{{number: 1, geometry: unreadable{fmt.Errorf("%.80q is not read inside a zip: unpack it, and give that file", member.Name)}}}, nil
+	}
 	data, err := a.read(member)
 	if err != nil {
 		return nil, err
