@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -20,6 +22,8 @@ const (
 	// outagePatience is how long an export waits for a service that says retry-later.
 	outagePatience = 30 * time.Second
 )
+
+var errOtherLog = errors.New("the service's log is not the one that this run began with, as if it was restored meanwhile")
 
 // ExportOptions say what to export. The zero value is the tenant's whole history.
 type ExportOptions struct {
@@ -51,10 +55,6 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 	if err != nil {
 		return Span{}, err
 	}
-	keys, err := patiently(ctx, service.Keys)
-	if err != nil {
-		return Span{}, err
-	}
 	before := place{first.After, first.Chain}
 	at, err := file.resume(&first, options.After, func(at place) error {
 		same, err := before, error(nil)
@@ -71,37 +71,51 @@ func Export(ctx context.Context, service *client.Client, path string, options Ex
 	}
 	e := &exporter{service: service, file: file.to, version: first.Version, written: map[any]bool{}}
 	prepare := func(records []api.Record) (page, error) { return e.pageOf(records, nil) }
-	err = readRange(ctx, service, at, last, prepare, func(p page, end uint64) error {
+	err = readRange(ctx, service, at.seq, last.seq, prepare, func(p page, end uint64) error {
+		for _, next := range p.links {
+			if err := next.extends(at.chain); err != nil && first.Challenge == "" {
+				return fmt.Errorf("%w: %w", errOtherLog, err)
+			}
+			at = next.place
+		}
 		err := e.write(ctx, p)
 		if err == nil && options.Progress != nil {
-			options.Progress(end, last)
+			options.Progress(end, last.seq)
 		}
 		return err
 	})
+	if err == nil && at != last {
+		err = fmt.Errorf("%w: it no longer has verdict %d", errOtherLog, last.seq)
+	}
 	if err == nil {
-		if closing.Keys = keys.Keys; first.chainOnly() {
+		closing.Keys, err = e.keys(ctx, closing.Head)
+	}
+	if err == nil {
+		if first.chainOnly() {
 			closing.Checkpoint = ""
 		}
 		err = writeLine(file.to, line{End: &closing})
 	}
-	return Span{first.Tenant, first.After, last}, err
+	return Span{first.Tenant, first.After, last.seq}, err
 }
 
 // plan finds where the export starts and ends, and what vouches for its end.
-func plan(ctx context.Context, service *client.Client, options ExportOptions) (first start, last uint64, closing end, err error) {
+func plan(ctx context.Context, service *client.Client, options ExportOptions) (first start, last place, closing end, err error) {
 	if options.Challenge != "" {
 		v, err := patiently(ctx, func(ctx context.Context) (*api.Verdict, error) { return service.Verdict(ctx, options.Challenge) })
 		if err != nil {
-			return first, 0, closing, err
+			return first, last, closing, err
 		}
 		if v.Redacted != nil {
 			v.Token = v.Redacted.Token
 		}
-		return start{Version: exportVersion, Tenant: v.Tenant, After: v.Seq - 1, Challenge: v.Challenge}, v.Seq, end{Head: v.Token}, nil
+		var p payload[api.Claims]
+		_, _, err = parser.ParseUnverified(v.Token, &p)
+		return start{Version: exportVersion, Tenant: v.Tenant, After: v.Seq - 1, Challenge: v.Challenge}, place{v.Seq, p.claims.Chain}, end{Head: v.Token}, err
 	}
 	c, err := patiently(ctx, service.Checkpoint)
 	if err != nil {
-		return first, 0, closing, err
+		return first, last, closing, err
 	}
 	before, expired := place{c.Head.Expired, c.Head.ExpiredChain}, c.Head.Expired != 0 && options.After <= c.Head.Expired
 	if options.After > c.Head.Seq {
@@ -110,13 +124,13 @@ func plan(ctx context.Context, service *client.Client, options ExportOptions) (f
 		before, err = placeAt(ctx, service, options.After)
 	}
 	if err != nil {
-		return first, 0, closing, err
+		return first, last, closing, err
 	}
 	first = start{Version: exportVersion, Tenant: c.Head.Tenant, After: before.seq, Chain: before.chain, Expired: expired}
 	if first.After > 0 {
 		first.Tree, err = patiently(ctx, func(ctx context.Context) (*tree.Frontier, error) { return first.findTree(ctx, service) })
 	}
-	return first, c.Head.Seq, end{Head: c.Head.Token, Checkpoint: c.Note}, err
+	return first, place{c.Head.Seq, c.Head.Chain}, end{Head: c.Head.Token, Checkpoint: c.Note}, err
 }
 
 func placeAt(ctx context.Context, service *client.Client, seq uint64) (place, error) {
@@ -148,6 +162,7 @@ type exporter struct {
 // page is a run of verdicts, ready to be written.
 type page struct {
 	text  []byte
+	links []link
 	needs []any // listing ids, region hashes and key ids, each once
 }
 
@@ -167,6 +182,7 @@ func (e *exporter) pageOf(records []api.Record, proofs []api.Inclusion) (p page,
 		} else if proofs != nil {
 			verdict.Proof = &proofs[i]
 		}
+		p.links = append(p.links, linkOf(&stored))
 		if e.version < exportVersion {
 			verdict.Basis = nil
 		}
@@ -206,6 +222,25 @@ func (e *exporter) write(ctx context.Context, p page) error {
 	}
 	_, err := e.file.Write(p.text)
 	return err
+}
+
+// keys returns those for the last line. They are read last, since a redaction is signed with the key that is active when it is read.
+func (e *exporter) keys(ctx context.Context, head string) ([]api.JWK, error) {
+	token, _, err := parser.ParseUnverified(head, new(payload[api.Claims]))
+	if err != nil {
+		return nil, err
+	}
+	set, err := patiently(ctx, e.service.Keys)
+	if err != nil {
+		return nil, err
+	}
+	signer, _ := token.Header["kid"].(string)
+	for _, used := range append(slices.Collect(maps.Keys(e.written)), keyID(signer)) {
+		if id, isKey := used.(keyID); isKey && !slices.ContainsFunc(set.Keys, func(k api.JWK) bool { return k.ID == string(id) }) {
+			return nil, fmt.Errorf("the service no longer lists the key %.40q, which signed part of this run: try again", id)
+		}
+	}
+	return set.Keys, nil
 }
 
 func writeLine(file io.Writer, l line) error {

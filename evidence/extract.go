@@ -155,9 +155,8 @@ func each[T any](ctx context.Context, service *client.Client, options ExtractOpt
 // log, and all else that Verify needs. Nothing in an extract proves that it is complete.
 func Extract(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
 	options.Challenges = distinct(options.Challenges)
-	keys, err := patiently(ctx, service.Keys)
-	checkpoint := options.Checkpoint
-	if checkpoint == nil && err == nil {
+	checkpoint, err := options.Checkpoint, error(nil)
+	if checkpoint == nil {
 		checkpoint, err = patiently(ctx, service.Checkpoint)
 	}
 	if err != nil {
@@ -181,10 +180,32 @@ func Extract(ctx context.Context, service *client.Client, to io.Writer, options 
 		}
 		return e.pageOf(records, proofs)
 	}, func(p page) error { return e.write(ctx, p) })
+	if err == nil {
+		err = stillInLog(ctx, service, &checkpoint.Head)
+	}
 	if err != nil {
 		return done, err
 	}
-	return done, writeLine(to, line{End: &end{Keys: keys.Keys}})
+	keys, err := e.keys(ctx, checkpoint.Head.Token)
+	if err != nil {
+		return done, err
+	}
+	return done, writeLine(to, line{End: &end{Keys: keys}})
+}
+
+// stillInLog fails if the log has lost an earlier head's verdict, since the proofs that were read meanwhile are then of another tree.
+func stillInLog(ctx context.Context, service *client.Client, earlier *api.Head) error {
+	now, err := patiently(ctx, service.Head)
+	if err != nil || now.Chain == earlier.Chain || now.Expired >= earlier.Seq {
+		return err
+	}
+	page, err := patiently(ctx, func(ctx context.Context) (*api.RecordPage, error) {
+		return service.Records(ctx, api.AuditQuery{After: earlier.Seq - 1, Limit: 1})
+	})
+	if err == nil && (len(page.Records) == 0 || page.Records[0].Chain != earlier.Chain) {
+		err = fmt.Errorf("%w: it no longer has verdict %d", errOtherLog, earlier.Seq)
+	}
+	return err
 }
 
 // An extract is what the verdicts of one are checked against. Its checkpoint's signature waits for the keys.

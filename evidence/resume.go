@@ -38,17 +38,17 @@ func openExport(path string) (*exportFile, error) {
 	return f, nil
 }
 
-// resume makes ready to write just after the last whole verdict, and returns that verdict's sequence number.
+// resume makes ready to write just after the last whole verdict, and returns that verdict's place.
 // It leaves alone a file that is anything but an earlier try at the same export, and gives first that
 // file's start, which is earlier if verdicts after the one asked for have expired since.
-func (f *exportFile) resume(first *start, asked uint64, inLog func(place) error) (uint64, error) {
+func (f *exportFile) resume(first *start, asked uint64, inLog func(place) error) (place, error) {
 	opening, err := firstLine(f.File)
 	if len(opening) == 0 && errors.Is(err, io.EOF) {
-		return first.After, writeLine(f, line{Start: first})
+		return place{first.After, first.Chain}, writeLine(f, line{Start: first})
 	}
 	l, parseErr := parseLine(opening)
 	if err != nil || parseErr != nil || l.Start == nil || !l.Start.sameExport(first, asked) {
-		return 0, errors.New("the file is not an export of this tenant with these options: name another")
+		return place{}, errors.New("the file is not an export of this tenant with these options: name another")
 	}
 	*first = *l.Start
 	t, err := readTail(f.File, int64(len(opening)))
@@ -59,9 +59,12 @@ func (f *exportFile) resume(first *start, asked uint64, inLog func(place) error)
 		t, err = f.beginAddition(t, inLog)
 	}
 	if err != nil {
-		return 0, err
+		return place{}, err
 	}
-	return max(first.After, t.last.seq), cut(f.to, t.size)
+	if t.last.seq == 0 {
+		t.last = place{first.After, first.Chain}
+	}
+	return t.last, cut(f.to, t.size)
 }
 
 // finish makes all that was written durable, and joins an addition to the file if that has its signed end.

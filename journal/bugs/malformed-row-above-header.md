@@ -1,6 +1,6 @@
 # A sheet lost a malformed row above its header
 
-**Found by** an independent tester (a model) of the clients, by reading. A developer (a model) showed it on a cluster.
+**Found by** an independent tester (a model) of the clients, by reading. Another showed it on a cluster.
 
 **How it showed.** `fleet enrol` left out a server above the header, with no warning, if its row had a stray quote, a comma too many, or a position that could not be read.
 
