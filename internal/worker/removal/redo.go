@@ -38,8 +38,15 @@ func (s *Service) forget(ctx context.Context, tx *catalog.Tx, erasure *ledger.Re
 	watched, err := s.WatchedSince(ctx, tx, erasure.Tenant, subject, time.UnixMilli(0))
 	if err != nil {
 		return err
-	} else if watched {
+	}
+	head, err := s.Ledger.Head(ctx, erasure.Tenant)
+	switch {
+	case err != nil:
+		return err
+	case watched:
 		erasedServers.List(tx, *erasure, "erased a watched server of %s, in the erasure %s", erasure.Tenant, erasure.ID)
+	case head.Floor > 0 && erasure.UpTo >= head.Floor: // A later restore may bring back a server that an earlier one lost.
+		erasedServers.List(tx, *erasure, "erased any watched server that %s had of the subject, in the erasure %s", erasure.Tenant, erasure.ID)
 	}
 	return s.Forget(ctx, tx, erasure.Tenant, subject)
 }

@@ -51,6 +51,32 @@ func recoveredRig(t *testing.T, beforeTheList func(*rig)) (*rig, api.Erasure) {
 	return r, erasure
 }
 
+// restored is a ledger that has lost a history.
+type restored struct{ Ledger }
+
+func (r restored) Head(ctx context.Context, tenant string) (ledger.Head, error) {
+	head, err := r.Ledger.Head(ctx, tenant)
+	head.Floor = 1e15
+	return head, err
+}
+
+func TestAnErasureReachesAServerThatOnlyALostHistoryHas(t *testing.T) {
+	t.Parallel()
+	store := catalogtest.New()
+	r := newRigOn(t, ledgertest.Start(t, 1).Client(), store)
+	r.service.Ledger = restored{r}
+	r.service.Erased = func(context.Context, *catalog.Tx, *ledger.Removal) (string, error) { return "alice", nil }
+	store.Lose(t, func() {
+		_, err := r.eraser.Erase(t.Context(), "alice")
+		require.NoError(t, err)
+	})()
+	r.forgotten.Store(0)
+	_, err := r.service.Catalog.Sync(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, r.service.Redo(t.Context()))
+	require.EqualValues(t, 1, r.forgotten.Load())
+}
+
 func TestALaterHoldDoesNotBringAnErasedServerBack(t *testing.T) {
 	t.Parallel()
 	r, _ := recoveredRig(t, func(r *rig) {

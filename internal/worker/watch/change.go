@@ -126,8 +126,12 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 		if wanted.Data == old.Data {
 			next.DataSinceMs = old.DataSinceMs
 		}
-		if wanted.Region == old.Region && wanted.Position == old.Position && (wanted.Key == old.Key || old.Key == "") && wanted.Proof() == old.Proof() {
+		sameKey := wanted.Key == old.Key || old.Key == ""
+		if wanted.Region == old.Region && wanted.Position == old.Position && sameKey && wanted.Proof() == old.Proof() {
 			next.Stamp, next.SinceMs = old.Stamp, old.SinceMs
+		}
+		if sameKey && old.keySinceMs() != next.SinceMs {
+			next.KeySinceMs = old.keySinceMs()
 		}
 		next.OldSeconds, next.ShortenedMs = old.OldSeconds, old.ShortenedMs
 		if wanted.IntervalSeconds < old.IntervalSeconds {

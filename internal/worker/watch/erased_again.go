@@ -18,7 +18,7 @@ func (s *Service) Erased(ctx context.Context, tx *catalog.Tx, erasure *ledger.Re
 	var since bool
 	look := func(_ string, each *server) {
 		if each.Name != "" && entry.SubjectHash(erasure.Tenant, each.Name) == erasure.Subject {
-			name, since = each.Name, since || each.SinceMs > erasure.AtMs
+			name, since = each.Name, since || each.keySinceMs() > erasure.AtMs
 		}
 	}
 	for id, each := range servers.All(tx.Snapshot(), scoped(erasure.Tenant, "")) {

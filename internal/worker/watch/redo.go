@@ -73,7 +73,7 @@ func (s *Service) Redo(ctx context.Context) error {
 	)
 }
 
-// endKeys leaves a server that has been enrolled again since the edit.
+// endKeys leaves a server that has been enrolled again, or given another key, since the edit.
 func (s *Service) endKeys(ctx context.Context, tx *catalog.Tx, ended agentKeys) error {
 	c, err := s.newChange(ctx, tx, ended.Tenant)
 	if err != nil {
@@ -85,7 +85,7 @@ func (s *Service) endKeys(ctx context.Context, tx *catalog.Tx, ended agentKeys) 
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.all)) {
 		each := c.all[name]
-		if each.SinceMs <= ended.AtMs && (hashes[hashOf(ended.Tenant, name, each.Key)] || hashes[hashOf(ended.Tenant, name, anyKey)]) {
+		if each.keySinceMs() <= ended.AtMs && (hashes[hashOf(ended.Tenant, name, each.Key)] || hashes[hashOf(ended.Tenant, name, anyKey)]) {
 			c.set(name, nil)
 		}
 	}

@@ -40,6 +40,9 @@ func TestNoRecoveryGivesAnAgentsKeyItsPowerBack(t *testing.T) {
 	})
 	r.serve(time.Minute)
 	r.change("removed", api.ServerChange{Site: "Boulder"})
+	for _, lat := range []float64{39.1, 39.2} { // Each begins an enrolment, under the key that it had.
+		r.change("rekeyed", api.ServerChange{Position: &api.Point{Lat: lat, Lon: -105}})
+	}
 	r.remove("returned")
 	r.enrol("returned")
 	deliver()
@@ -122,6 +125,8 @@ func TestAnErasureIsMadeAgainThoughItsServersRemovalIsNot(t *testing.T) {
 			return nil
 		}))
 	})()
+	r.serve(time.Minute)
+	r.change("erased", api.ServerChange{Position: &api.Point{Lat: 39.1, Lon: -105}})
 	_, err := r.Catalog.Sync(t.Context())
 	require.NoError(t, err)
 	erasures := &removal.Service{Ledger: removalClock{rig: r}, Catalog: r.Catalog, Forget: r.Forget, Erased: r.Erased}

@@ -50,6 +50,8 @@ type server struct {
 	// The enrolment lasts from SinceMs to UntilMs, which only its last version has.
 	SinceMs int64 `json:"since_ms"`
 	UntilMs int64 `json:"until_ms,omitzero"`
+	// KeySinceMs is when the name got its key, if that was in an earlier enrolment.
+	KeySinceMs int64 `json:"key_since_ms,omitzero"`
 	// The version lasts from the edit Began to the edit Ended.
 	Began mark `json:"began,omitzero"`
 	Ended mark `json:"ended,omitzero"`
@@ -61,6 +63,9 @@ type server struct {
 	OldSeconds  int   `json:"old_seconds,omitzero"`
 	ShortenedMs int64 `json:"shortened_ms,omitzero"`
 }
+
+// keySinceMs is when the name was last enrolled afresh or given another key. No other edit changes it.
+func (s *server) keySinceMs() int64 { return cmp.Or(s.KeySinceMs, s.SinceMs) }
 
 // version is the stamp alone for one that 0.2.0 made.
 func (s *server) version() string {

@@ -77,14 +77,14 @@ func (s *Service) timelineOf(ctx context.Context, snapshot *catalog.Snapshot, te
 	// A recovery has already redacted the verdicts of such a server, so its time would count as silence.
 	erasing := removal.ErasingAgain(snapshot, tenant)
 	for _, current := range servers.All(snapshot, scoped(tenant, "")) {
-		if t.continues = t.continues || current.Began == p.Edit; !erasing(current.Name, current.SinceMs) {
+		if t.continues = t.continues || current.Began == p.Edit; !erasing(current.Name, current.keySinceMs()) {
 			keep(current)
 		}
 	}
 	err := s.eachFormer(ctx, tenant, p.formerSinceMs(t.last), func(_ string, former *server) {
 		t.continues = t.continues || former.Began == p.Edit || former.Ended == p.Edit
 		switch number := former.Ended.Number; {
-		case former.ErasedAs != "", erasing(former.Name, former.SinceMs):
+		case former.ErasedAs != "", erasing(former.Name, former.keySinceMs()):
 		case number == 0 && former.UntilMs > p.SettledMs:
 			keep(former)
 		case number > p.Edit.Number && number <= t.last.Number: // The snapshot still has one that ended later.
