@@ -12,5 +12,5 @@ enrol db 10s
 must tenant fleet change db --data "$(regioncheck data commit db.bin --out db.index --json | jq -r .commitment)"
 REGIONCHECK_DATA=db.index run_agent db
 within 40 confirmed db || holds "the server was not confirmed"
-within 60 flagged_after_redraw && shows "an honest server with a running agent is flagged: $(jq -r '.servers[0].cause' fleet.json)"
+within 90 flagged_after_redraw && shows "an honest server with a running agent is flagged: $(jq -r '.servers[0].cause' fleet.json)"
 holds "the server is not flagged"
