@@ -119,19 +119,33 @@ by default. The exit code is 3 if the replica has not taken the lead within 10 s
 	return command
 }
 
-// replicasToForce returns those that are stuck. It refuses a ledger that works without them, which a force could only harm.
+// leaderLapse is longer than a leader outlasts its majority, or a follower its leader.
+const leaderLapse = 6 * time.Second
+
+// replicasToForce returns those that are stuck, once any leader has had time to lapse.
 func replicasToForce(cmd *cobra.Command, replicas *ledger.Client) ([]ledger.Member, error) {
-	status, err := replicaStatus(cmd, replicas)
-	if err != nil {
-		return nil, err
-	}
-	stuck := slices.DeleteFunc(status.Members, func(m ledger.Member) bool { return m.Excluded || len(m.Waiting) == 0 && !m.Damaged })
-	if len(stuck) > 0 && status.Leader != "" {
-		ctx, cancel := context.WithTimeout(cmd.Context(), replicaPatience)
-		defer cancel()
-		if _, err := replicas.Applied(ctx); err == nil { // Only a leader that a majority still follows can answer.
-			return nil, fmt.Errorf("nothing was changed: the ledger works, and %s catches up once it can reach the leader %s", stuck[0].Name, status.Leader)
+	for began := time.Now(); ; {
+		last := time.Since(began) > leaderLapse
+		status, err := replicaStatus(cmd, replicas)
+		if err != nil {
+			return nil, err
 		}
+		if stuck, err := stuckAmong(status.Members); err == nil || last {
+			return stuck, err
+		}
+		if err := sleep.For(cmd.Context(), leaderLapse/30); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// stuckAmong refuses while any replica has a leader, even one that is out of reach from here. The ledger would
+// go on returning verdicts, which the force would set aside at the next election.
+func stuckAmong(members []ledger.Member) ([]ledger.Member, error) {
+	members = slices.DeleteFunc(members, func(m ledger.Member) bool { return m.Excluded })
+	stuck := slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return len(m.Waiting) == 0 && !m.Damaged })
+	if led := slices.IndexFunc(members, func(m ledger.Member) bool { return m.Leads || m.Led }); led >= 0 && len(stuck) > 0 {
+		return nil, fmt.Errorf("nothing was changed: %s has a leader, so the ledger works, and %s catches up once it can reach that leader", members[led].Name, stuck[0].Name)
 	}
 	return stuck, nil
 }

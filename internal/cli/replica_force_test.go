@@ -18,10 +18,11 @@ func TestOnlyALedgerThatHasStoppedIsForced(t *testing.T) {
 	cluster, cmd := ledgertest.Start(t, 3), new(cobra.Command)
 	cmd.SetContext(t.Context())
 	operator := cluster.NewClient(identity.Ledger)
-	dead, restarted := cluster.Nodes[0], cluster.Nodes[1]
+	dead, followers := cluster.Roles()
+	restarted, other := followers[0], followers[1]
 	restarted.Kill()
 	restarted.Part(dead, true)
-	restarted.Part(cluster.Nodes[2], true)
+	restarted.Part(other, true)
 	restarted.Start()
 	cluster.Await(func() error {
 		if _, err := replicasToForce(cmd, operator); err == nil || !strings.Contains(err.Error(), "the ledger works") {
@@ -29,9 +30,16 @@ func TestOnlyALedgerThatHasStoppedIsForced(t *testing.T) {
 		}
 		return nil
 	})
+	cluster.Await(func() error { // So it is if the leader is out of the operator's reach.
+		status, err := operator.Status(t.Context())
+		if _, refusal := stuckAmong(slices.DeleteFunc(status.Members, func(m ledger.Member) bool { return m.Leads })); refusal == nil {
+			return errors.Join(errors.New("a follower's leader does not count"), err)
+		}
+		return nil
+	})
 
 	dead.Kill()
-	restarted.Part(cluster.Nodes[2], false)
+	restarted.Part(other, false)
 	cluster.Await(func() error {
 		if stuck, err := replicasToForce(cmd, operator); !slices.ContainsFunc(stuck, func(m ledger.Member) bool { return m.Name == restarted.Name }) {
 			return errors.Join(errors.New("it is not forced"), err)

@@ -165,6 +165,8 @@ type Member struct {
 	Problem string `json:"problem,omitempty"`
 	// Leads says that it takes itself for the leader.
 	Leads bool `json:"leads,omitzero"`
+	// Led says that it leads, or has lately heard from a leader. 0.5.0 does not say.
+	Led bool `json:"led,omitzero"`
 	// Behind names the replicas that it could not commit with now: a leader's slow voters, or those that a follower does not hear.
 	Behind []string `json:"behind,omitempty"`
 	// Twins names the replicas and coordinators that it knows to be running twice.

@@ -253,7 +253,7 @@ func (r *Replica) currentStatus() consensus.Status {
 func (r *Replica) member() entry.Member {
 	status := r.currentStatus()
 	m := entry.Member{
-		Name: r.cfg.Identity.Name, Up: true, Recovering: status.Recovering, Term: entry.Elections(status.Term), Leads: status.Leader,
+		Name: r.cfg.Identity.Name, Up: true, Recovering: status.Recovering, Term: entry.Elections(status.Term), Leads: status.Leader, Led: status.Led,
 		Excluded: status.Excluded(), Damaged: status.Stop == consensus.Damaged, Twins: r.runningTwice(),
 	}
 	replica, _ := status.View.Replica(m.Name)
