@@ -15,6 +15,17 @@ import (
 
 const releasedNote = `{"version":1,"founding":"5","removals":[{"id":"old","tenant":"north","up_to":1,"at_ms":1}]}` + "\n"
 
+func TestAListThatWasAppendedToStandsOnlyForItsOwnReplica(t *testing.T) {
+	appended := Note{Founding: 5, Replicas: []string{"l2"}, List: entry.List{Removals: []entry.Removal{{ID: "of l2", Tenant: "north"}}}}
+	keeper := NoteKeeper{FS: vfs.NewMem(), Path: "/note", Replica: "l1"}
+	require.NoError(t, disklog.WriteFile(keeper.FS, keeper.Path, []byte(linesOf(t, Note{Founding: 5, Replicas: []string{"l1"}}, appended))))
+	_, err := keeper.Keep(growing{&Note{Founding: 5}})
+	require.NoError(t, err)
+	read, err := ReadNote(keeper.FS, keeper.Path)
+	require.NoError(t, err)
+	require.Equal(t, []any{[]string{"l1"}, appended.Removals}, []any{read.Replicas, read.Removals})
+}
+
 func TestTheNoteIsAppendedToAndIsDurable(t *testing.T) {
 	disk, made := vfs.NewCrashableMem(), 0
 	require.NoError(t, disklog.WriteFile(disk, "/note", []byte(releasedNote+`{"version":2,"fou`)))

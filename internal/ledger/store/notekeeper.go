@@ -48,7 +48,7 @@ func (k *NoteKeeper) Add(note *Note) error {
 		return k.append(&Note{Founding: note.Founding, List: added})
 	}
 	// It is written again, so that it ends in a whole line and all of it is durable.
-	all.Replicas = union(all.Replicas, k.Replica)
+	all.Replicas = []string{k.Replica} // A list that was appended to it does not stand for what that replica lists later.
 	all.Removals, all.Lasting = append(all.Removals, added.Removals...), append(all.Lasting, added.Lasting...)
 	all.Unchecked = (&Note{List: added}).Lacks(entry.List{Removals: all.Unchecked}).Removals
 	content, err := all.lines()
