@@ -71,6 +71,15 @@ func (r *Removal) CoversUnnumbered(timeMs int64) bool {
 	return !r.Expiry() || NumberedAfter(r.UpTo, timeMs)
 }
 
+// CutTo returns a whole expiry as it applies to a log in which the given verdict is the last that it covers.
+func (r *Removal) CutTo(seq uint64, chain [32]byte) Removal {
+	cut := *r
+	if seq < r.UpTo {
+		cut.WholeUpTo, cut.WholeChain, cut.UpTo, cut.Chain = r.UpTo, r.Chain, seq, chain
+	}
+	return cut
+}
+
 // Whole returns it as it was made.
 func (r *Removal) Whole() Removal {
 	whole := *r

@@ -3,11 +3,13 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"time"
 
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 )
 
 // Missing returns what a list has and the ledger lacks, with each removal as it applies to this ledger.
@@ -22,6 +24,8 @@ func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 		return missing, err
 	}
 	missing.Lasting = slices.DeleteFunc(lacking.Lasting, func(l entry.Lasting) bool { return !l.Applicable() })
+	ctx, cancel := context.WithTimeout(context.Background(), lateReadTimeout)
+	defer cancel()
 	for _, r := range lacking.Removals {
 		if len(entry.RemovalKind+"/"+r.Name())+len(r.By) > entry.MaxName {
 			continue // No ledger made it, and it could not be applied.
@@ -31,14 +35,40 @@ func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 			case err != nil:
 				return missing, err
 			case r.UpTo > head.Seq: // The chain goes on from what was kept.
-				r.WholeUpTo, r.WholeChain, r.UpTo, r.Chain = r.UpTo, r.Chain, head.Seq, head.Chain
-			case r.UpTo < head.Seq && entry.NumberedAfter(head.Seq, r.AtMs):
-				continue // Its last verdict may have been lost, and retention makes it again.
+				r = r.CutTo(head.Seq, head.Chain)
+			case r.UpTo < head.Seq && entry.NumberedAfter(head.Seq, r.AtMs): // Its last verdict may have been lost.
+				last := s.lastExpiring(ctx, &r)
+				if last.Seq <= head.Expired {
+					continue
+				}
+				r = r.CutTo(last.Seq, last.Chain)
 			}
 		}
 		missing.Removals = append(missing.Removals, r)
 	}
 	return missing, nil
+}
+
+// lateReadTimeout bounds the reading of packs for late expiries, since coordinators wait meanwhile.
+const lateReadTimeout = 2 * time.Second
+
+// lastExpiring returns the number and chain of the last verdict here that an expiry covers, or zeros if it finds none.
+// It reads a pack only if it must, since the expiry may have deleted that from the archive.
+func (s *Store) lastExpiring(ctx context.Context, r *entry.Removal) entry.Saved {
+	snap := s.Snapshot()
+	for i := range snap.Packs {
+		if slices.ContainsFunc(snap.Packs[i].Spans, func(span pack.Span) bool {
+			return span.Tenant == r.Tenant && span.First <= r.UpTo && r.UpTo <= span.Last && !entry.NumberedAfter(span.Last, r.AtMs)
+		}) {
+			return entry.Saved{Seq: r.UpTo, Chain: r.Chain}
+		}
+	}
+	if page, _ := s.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, Limit: 1}); len(page.Saved) > 0 {
+		return page.Saved[0]
+	} else if packed := snap.heads[r.Tenant]; packed.seq <= r.UpTo {
+		return entry.Saved{Seq: packed.seq, Chain: packed.chain}
+	}
+	return entry.Saved{}
 }
 
 // Reapply applies what is missing, with the given function. It logs each change that comes too late to be made in full.

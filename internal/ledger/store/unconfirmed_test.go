@@ -53,7 +53,38 @@ func TestOnlyWhatCanBeAppliedIsMissing(t *testing.T) {
 	f.commitRecovered(saves(recoveredMs, proposal(recoveredMs, 2, "bob")))
 	missing, err = f.Missing(list)
 	require.NoError(t, err)
-	require.Empty(t, missing.Removals, "the log would start after a chain that it never had")
+	require.Len(t, missing.Removals, 1)
+	require.Equal(t, []any{kept.Seq, kept.Chain}, []any{missing.Removals[0].UpTo, missing.Removals[0].Chain}, "the log must start after a chain that it had")
+}
+
+func TestALateExpiryEndsAtAVerdictThatTheLogHad(t *testing.T) {
+	t.Parallel()
+	for _, where := range []string{"in the log", "in a pack that has gone", "in a pack with later ones"} {
+		l := newForcedLedger(t, nil)
+		l.save(entry.KindSave, "ann first", "ann second", "ann third")
+		old, err := l.Read(entry.Query{Tenant: "north"})
+		require.NoError(t, err)
+		if where == "in a pack that has gone" {
+			l.purge(erasureOf("nobody", 3))
+			require.NoError(t, l.disk.Remove(l.packs.Path(&l.Snapshot().Packs[0])))
+		}
+		l.term = laterHistory.FirstTerm()
+		l.save(entry.KindSave, "bob later")
+		if where == "in a pack with later ones" {
+			l.purge(erasureOf("nobody", 3))
+		}
+		for upTo, last := range map[uint64]entry.Saved{2: old.Saved[1], 3: old.Saved[2], 9: old.Saved[2]} {
+			expiry := entry.Removal{ID: "late", Tenant: "north", UpTo: upTo, AtMs: l.timeMs}
+			if upTo == last.Seq {
+				expiry.Chain = last.Chain
+			}
+			missing, err := l.Missing(&Note{Founding: 1, List: entry.List{Removals: []entry.Removal{expiry}}})
+			require.NoError(t, err)
+			require.Len(t, missing.Removals, 1, where)
+			got := missing.Removals[0]
+			require.Equal(t, []any{last.Seq, last.Chain, expiry}, []any{got.UpTo, got.Chain, got.Whole()}, where)
+		}
+	}
 }
 
 func TestOnlyWhatCouldHaveBeenReturnedIsSetAside(t *testing.T) {
