@@ -16,4 +16,7 @@ A returned verdict was `not_found`, though every verifier had kept running.
 
 A revoked coordinator's marks are still ignored. By reading, whoever knows of the revocation has a mark or a ledger from after it.
 
-**Test.** `TestAVerifierWithMarksUnderALaterAuthorityIsNoWitness`.
+**The same in a running coordinator.** A developer (a model) showed it on a cluster, with a coordinator that woke from a memory older than the new authority. After an absence, it now needs a verifier whose notes it can check.
+A coordinator that is only cut off cannot get there: a rotation waits for it, and once it is removed the verifiers refuse it. Both were tried.
+
+**Test.** `TestAVerifierWithMarksUnderALaterAuthorityIsNoWitness` and `TestAfterAnAbsenceAVerifierWithMarksUnderALaterAuthorityIsNoWitness`.

@@ -59,7 +59,7 @@ func (r *rig) next(id *identity.Identity) *rig {
 func (r *rig) successor(id *identity.Identity, notes ...[]byte) *rig {
 	next := r.next(id)
 	for _, note := range notes {
-		require.NoError(r.t, next.readNote(note))
+		require.NoError(r.t, next.readNote(next.fleet[0].stream, note))
 	}
 	next.run(2 * time.Second)
 	next.Learn(r.t.Context(), nil)
@@ -141,7 +141,7 @@ func TestOnlyACoordinatorsLatestNoteCounts(t *testing.T) {
 
 	r := old.successor(id)
 	r.run(gracePeriodLimit)
-	require.NoError(t, r.readNote(outdated))
+	require.NoError(t, r.readNote(r.fleet[0].stream, outdated))
 	require.True(t, r.fleet[1].pickable(), "a running coordinator sees for itself")
 }
 

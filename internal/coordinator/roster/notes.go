@@ -125,8 +125,11 @@ func (n *ownNotes) unsent(sent [beat.Topics]int) (notes [beat.Topics][]byte) {
 
 // readNote takes in a note of any coordinator that a verifier has brought. It fails if that verifier must not be the first witness:
 // a coordinator that was put back to before a new authority cannot check the marks that would show it.
-func (r *Roster) readNote(signed []byte) error {
-	if tooNew := r.takeNote(signed, false); tooNew && !r.witnessed() {
+func (r *Roster) readNote(s *stream, signed []byte) error {
+	if tooNew := r.takeNote(signed, false); !tooNew {
+		return nil
+	}
+	if s.tooNew.Store(new(bytes.Clone(signed))); !r.witnessed() {
 		return identity.ErrLaterAuthority
 	}
 	return nil

@@ -108,7 +108,7 @@ func TestACutThatOnlyAnotherCoordinatorSawCounts(t *testing.T) {
 	other.run(time.Second)
 	r.run(5 * time.Second)
 	heard := r.lease(r.fleet[2])
-	require.NoError(t, r.readNote(other.notes.signed[topicFindings]))
+	require.NoError(t, r.readNote(r.fleet[0].stream, other.notes.signed[topicFindings]))
 	require.Empty(t, r.fleet[2].since(heard))
 
 	other.run(4 * time.Second)

@@ -98,6 +98,7 @@ type Roster struct {
 	datesDue                       time.Duration
 	firstHeard                     time.Duration // 0 until a verifier has been
 	expecting, hasListened, learnt bool
+	heardNotes                     bool // a verifier has brought some, and then a beat
 	wasReady                       bool
 	told                           map[string]told // by coordinator
 	notes                          ownNotes

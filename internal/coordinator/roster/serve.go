@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/pki/identity"
@@ -33,7 +34,8 @@ type stream struct {
 	outbox  chan beat.Message
 	ctx     context.Context // ends with the stream
 	stop    context.CancelCauseFunc
-	relayed int // counts the notes since the last beat
+	relayed int                    // counts the notes since the last beat
+	tooNew  atomic.Pointer[[]byte] // a note that it has brought under a later authority
 
 	// Guarded by roster.mu.
 	round   time.Duration    // of its last call
@@ -140,13 +142,14 @@ func (r *Roster) receive(conn net.Conn, m *Member, s *stream) error {
 	}
 	switch msg := msg.(type) {
 	case beat.Beat:
+		err := r.hear(m, s, msg)
 		s.relayed = 0
-		return r.hear(m, s, msg)
+		return err
 	case beat.Relay:
 		if s.relayed++; s.relayed > beat.MaxRelayed {
 			return fmt.Errorf("%w: a verifier sent too many notes", beat.ErrMalformed)
 		}
-		return r.readNote(msg.Note)
+		return r.readNote(s, msg.Note)
 	case beat.Result:
 		r.deliver(s, msg)
 		return nil
@@ -181,6 +184,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		defer m.missRolls(now)
 		r.firstHeard = cmp.Or(r.firstHeard, now)
 	}
+	r.heardNotes = r.heardNotes || s.relayed > 0
 	m.gauges.hear(heardAt, b.Clock)
 	if !slices.Contains(m.streams, s) {
 		m.keepStreams(maxStreams-1, s)

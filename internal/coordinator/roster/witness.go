@@ -2,14 +2,17 @@ package roster
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/sleep"
 )
 
 // A coordinator's own machine may have been put back with the replicas'. So it takes the ledger's word only once
-// it has heard a witness: a verifier, or a coordinator that has heard one.
+// it has heard a witness: a verifier that keeps marks, or a coordinator that has heard one.
 
 const (
 	witnessPause = 200 * time.Millisecond
@@ -25,7 +28,21 @@ func (r *Roster) RequireWitness() { r.needsWitness.Store(true) }
 func (r *Roster) witnessed() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.needsWitness.Load() || r.firstHeard != 0 || r.heardCoordinator.Load()
+	return !r.needsWitness.Load() || r.heardCoordinator.Load() || r.firstHeard != 0 && (r.heardNotes || r.noNotesAreKept())
+}
+
+// noNotesAreKept reports whether it is no use to wait for a verifier that has notes: this coordinator has no mark that it could
+// have left, or most verifiers have come without any. The caller holds r.mu.
+func (r *Roster) noNotesAreKept() bool {
+	heard, missing := 0, 0
+	for _, m := range r.members {
+		if m.view.Load().issuer != nil {
+			heard++
+		} else if m.expected {
+			missing++
+		}
+	}
+	return heard > missing || len(r.cfg.Marks.Mark()) == 0
 }
 
 // awaitWitness reports whether one was heard before ctx ended.
@@ -68,7 +85,10 @@ func (r *Roster) Relearn(ctx context.Context, addrs []string) {
 		asking.Wait()
 		told()
 	}()
-	r.awaitVerifiers(ctx, verifiers)
+	complain := rate.Sometimes{Interval: witnessAsks * witnessPause}
+	for !slices.ContainsFunc(r.awaitVerifiers(ctx, verifiers), r.canCheckNotesOf) && sleep.For(ctx, witnessPause) == nil {
+		complain.Do(r.warnOfNoWitness)
+	}
 	askedOnce.Wait() // A coordinator's own mark is later than the verifiers' copies.
 }
 
@@ -93,9 +113,22 @@ func (r *Roster) awaitNotes(ctx context.Context, addr string, asked func()) {
 	}
 }
 
-// awaitVerifiers calls the roll, since a beat may be an old one.
-func (r *Roster) awaitVerifiers(ctx context.Context, names []string) {
-	for calls, unheard, allSilentAt := 1, names, time.Now(); ; calls++ {
+// canCheckNotesOf reports whether the verifier is connected, and has brought no note under an authority that this coordinator still lacks.
+func (r *Roster) canCheckNotesOf(verifier string) bool {
+	m := r.Member(verifier)
+	r.mu.Lock()
+	streams := slices.Clone(m.streams)
+	r.mu.Unlock()
+	return len(streams) > 0 && !slices.ContainsFunc(streams, func(s *stream) bool {
+		note := s.tooNew.Load()
+		return note != nil && r.takeNote(*note, false)
+	})
+}
+
+// awaitVerifiers calls the roll, since a beat may be an old one. It returns those that answered.
+func (r *Roster) awaitVerifiers(ctx context.Context, names []string) []string {
+	unheard := names
+	for calls, allSilentAt := 1, time.Now(); ; calls++ {
 		if unheard = r.silentOf(ctx, unheard); len(unheard) == len(names) {
 			if allSilentAt = time.Now(); calls%witnessAsks == 0 {
 				r.warnOfNoWitness()
@@ -108,6 +141,7 @@ func (r *Roster) awaitVerifiers(ctx context.Context, names []string) {
 	// A new stream begins with the marks. An old one brings them after its answer to the second call that finds them unchanged.
 	r.silentOf(ctx, names)
 	r.silentOf(ctx, names)
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(unheard, name) })
 }
 
 func (r *Roster) silentOf(ctx context.Context, names []string) []string {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
 	"regioncheck/internal/protocol/beat"
@@ -86,5 +87,57 @@ func TestAVerifierWithMarksUnderALaterAuthorityIsNoWitness(t *testing.T) {
 	}
 	bring(earlier)
 	require.Eventually(t, r.witnessed, patience, poll, "a revoked authority's notes stay with the verifiers")
-	require.NoError(t, r.readNote(later), "the verifier is of use again")
+	require.NoError(t, r.readNote(new(stream), later), "the verifier is of use again")
+}
+
+func TestAfterAnAbsenceAVerifierWithMarksUnderALaterAuthorityIsNoWitness(t *testing.T) {
+	t.Parallel()
+	authority := identitytest.New(t)
+	r, addr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c1"), Marks: &marks{}})
+	r.Expect([]string{"den-1"})
+	time.Sleep(time.Second) // A certificate's dates are in seconds.
+	later := learntRig(t, identitytest.New(t).Issue(identity.Coordinator, "c2")).notes.signed[topicMark]
+	notes, stored := new(beat.Notes), codec.NewReader(codec.AppendBytes(codec.AppendBytes([]byte{1}, "c2"), later))
+	notes.ReadMarks(&stored)
+	running, stop := context.WithCancel(t.Context())
+	defer stop()
+	id, born := authority.Issue(identity.Verifier, "den-1"), time.Now()
+	go beat.Send(running, beat.Config{
+		Identity: id, Coordinators: []string{addr}, Log: quiet, Notes: notes, Status: func() beat.Status { return beat.Status{Run: 1, Clock: time.Since(born)} },
+	})
+	require.Eventually(t, func() bool { return isUp(r.Member("den-1")) }, patience, poll)
+	_, unlearnt := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c3"), Marks: &marks{}})
+	returns := func(within time.Duration) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		r.Relearn(ctx, []string{unlearnt})
+		return ctx.Err() == nil
+	}
+	require.False(t, returns(relearnLimit))
+
+	stop()
+	go beating(t.Context(), id, 2, addr)
+	require.True(t, returns(patience), "it no longer has that note")
+}
+
+func TestAVerifierWithNoMarksIsAWitnessOnlyIfNoneIsLikelyToHaveAny(t *testing.T) {
+	for name, c := range map[string]struct {
+		ownMark        string
+		heard, relayed int
+		want           bool
+	}{
+		"one has notes":                   {"mark", 1, 1, true},
+		"two have none":                   {"mark", 2, 0, false},
+		"most have none":                  {"mark", 3, 0, true},
+		"the coordinator has no mark yet": {"", 1, 0, true},
+	} {
+		r := coldRig(t, 5)
+		r.cfg.Marks = &marks{own: c.ownMark}
+		r.RequireWitness()
+		for _, f := range r.fleet[:c.heard] {
+			f.stream.relayed = c.relayed
+			r.beat(f)
+		}
+		require.Equal(t, c.want, r.witnessed(), name)
+	}
 }
