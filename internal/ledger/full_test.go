@@ -70,6 +70,30 @@ func TestFullDisksStopOnlyWrites(t *testing.T) {
 	}
 }
 
+func TestReadsGoOnWhenALeaderWithAVerdictThatFullDisksRefusedIsElectedAgain(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, 3)
+	c := cluster.Client()
+	saved := save(t, c, proposal(c, "north", "ann"))
+	_, followers := cluster.Roles()
+	setFree(20<<20, followers...)
+	for _, n := range followers {
+		awaitProblem(cluster, n, "the disk is full")
+	}
+	_, err := c.Save(within(t, 1500*time.Millisecond), proposal(c, "north", "bob"))
+	require.Error(t, err)
+	for _, n := range followers {
+		n.Stop()
+	}
+	for _, n := range followers {
+		n.Start()
+	}
+	_, found, err := c.Find(patient(t), saved.ID)
+	require.True(t, found, err)
+	_, err = c.Head(patient(t), "north")
+	require.NoError(t, err)
+}
+
 func TestASoleReplicaWithAFullDiskGivesUpItsBallastAndSavesNothing(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, 1)

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regioncheck/internal/ledger/entry"
@@ -10,12 +12,21 @@ import (
 // may overtake them.
 func (m *Message) Appends() bool { return m.kind.replicates() && m.raft.GetType() == raftpb.MsgApp }
 
-// PayloadBytes returns the size of the verdicts and catalog changes that the message would add to a log.
-// The few bytes that a new leader must commit count as none.
-func (m *Message) PayloadBytes() (size int) {
+// Inherited reports whether the message's verdicts and catalog changes are all from before its leader's term.
+func (m *Message) Inherited() bool {
+	return !slices.ContainsFunc(m.raft.GetEntries(), func(e *raftpb.Entry) bool { return hasPayload(e) && e.GetTerm() == m.raft.GetTerm() })
+}
+
+// hasPayload is false of the few bytes that a new leader must commit.
+func hasPayload(e *raftpb.Entry) bool {
 	const epochBytes = entry.HeaderSize + 8
+	return e.GetType() == raftpb.EntryNormal && len(e.GetData()) > epochBytes
+}
+
+// PayloadBytes returns the size of the verdicts and catalog changes that the message would add to a log.
+func (m *Message) PayloadBytes() (size int) {
 	for _, e := range m.raft.GetEntries() {
-		if m.kind.replicates() && e.GetType() == raftpb.EntryNormal && len(e.GetData()) > epochBytes {
+		if m.kind.replicates() && hasPayload(e) {
 			size += len(e.GetData())
 		}
 	}

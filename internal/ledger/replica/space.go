@@ -22,7 +22,7 @@ const (
 	// reserve is the free space below which a disk counts as full.
 	reserve = 256 << 20
 	// catchUpBytes is what a full replica still takes in one term, since a new leader serves no read
-	// until a majority has all its log. It takes none with less than leastFree.
+	// until a majority has all its log. With less than leastFree it takes only earlier terms' entries, up to half its room.
 	catchUpBytes = 16 << 20
 	leastFree    = 32 << 20
 	// Ballast files hold space to give back when something else fills the disk, since votes and starts must write.
@@ -113,8 +113,11 @@ func (e *engine) receive(from string, m consensus.Message) {
 		e.intake = intake{term: e.status.Term}
 	}
 	size := m.PayloadBytes()
-	if size > 0 && e.full() && (e.intake.bytes > catchUpBytes || e.free.Load() < leastFree) {
-		return
+	if free := e.free.Load(); size > 0 && free < reserve {
+		fits := free >= leastFree || m.Inherited() && uint64(e.intake.bytes+size) <= free/2
+		if !fits || e.intake.bytes > catchUpBytes {
+			return
+		}
 	}
 	e.intake.bytes += size
 	e.node.Receive(from, m)
