@@ -224,6 +224,9 @@ func (s *stream) watch(timeout time.Duration, trusting *http.Transport) {
 		if outdated || s.current[s.base] != s || s.now-s.usedAt > idleFor {
 			s.retire()
 		} else if s.now-pingedAt >= pingEvery && s.open[ping] == nil { // Callers may give up too soon to tell.
+			if ping != 0 && s.now-pingedAt == pingEvery { // The network is no longer slow.
+				timeout = min(timeout, checkTimeout+pingEvery)
+			}
 			ping, pingedAt = s.add(calls.Ping, []byte("{}")).id, s.now
 		}
 		s.mu.Unlock()

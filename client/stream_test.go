@@ -91,6 +91,36 @@ func TestAStreamWhoseCoordinatorIsNotReadyIsReplaced(t *testing.T) {
 	}, 20*time.Second, 50*time.Millisecond)
 }
 
+func TestAStreamThatWasSlowToOpenGetsNoMoreTimeOnceItIsQuick(t *testing.T) {
+	t.Parallel()
+	const opening, timeout = 4 * time.Second, 3 * time.Second
+	pinged := make(chan struct{})
+	c, _ := withFirstStream(t, func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(opening)
+		conn, err := websocket.Accept(w, r, nil)
+		for pings := 0; err == nil; {
+			var message []byte
+			if _, message, err = conn.Read(r.Context()); pings < 2 && bytes.HasPrefix(message, []byte("ping")) {
+				err = conn.Write(r.Context(), websocket.MessageText, bytes.Replace(message, []byte("ping"), []byte("ok"), 1))
+				if pings++; pings == 2 {
+					close(pinged)
+				}
+			}
+		}
+	})
+	first := make(chan error)
+	go func() {
+		_, err := c.SubmitOnce(t.Context(), api.Submission{})
+		first <- err
+	}()
+	<-pinged
+	began := time.Now()
+	_, err := c.SubmitOnce(t.Context(), api.Submission{})
+	require.NoError(t, err)
+	assert.Less(t, time.Since(began), opening+timeout)
+	<-first
+}
+
 func TestADeadStreamIsReplacedThoughNoCallerWaitsLongEnoughToTell(t *testing.T) {
 	t.Parallel()
 	c, _ := withFirstStream(t, saying())

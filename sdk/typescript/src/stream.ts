@@ -49,6 +49,7 @@ export class Stream {
   #upgrade: ClientRequest | undefined;
   #lastId = 0;
   #ping = 0;
+  #slackMs = 0;
   #watch: NodeJS.Timeout | undefined;
   // These are times since the stream connected.
   #now = 0;
@@ -75,8 +76,8 @@ export class Stream {
       .on("upgrade", ({ socket }) => socket.unref())
       .on("open", () => {
         // A network that was slow to connect needs as long for an answer.
-        const patienceMs = timeoutMs + performance.now() - began;
-        this.#watch = setInterval(() => this.#tick(patienceMs), tickMs).unref();
+        this.#slackMs = performance.now() - began;
+        this.#watch = setInterval(() => this.#tick(timeoutMs + this.#slackMs), tickMs).unref();
         this.#flush();
       })
       .on("message", (message: Buffer) => this.#receive(message.toString()))
@@ -179,6 +180,8 @@ export class Stream {
     this.#closeIfDone();
     // Callers may give up too soon to tell that the connection is dead.
     if (!this.retired && this.#now - this.#pingedAt >= pingEveryMs && !this.#open.has(this.#ping)) {
+      // If the last was answered so soon, the network is no longer slow.
+      if (this.#ping && this.#now - this.#pingedAt === pingEveryMs) this.#slackMs = Math.min(this.#slackMs, pingEveryMs);
       this.#add("ping", "{}").then(({ problem }) => (this.retired ||= problem !== undefined), () => undefined);
       [this.#ping, this.#pingedAt] = [this.#lastId, this.#now];
       this.#flush();

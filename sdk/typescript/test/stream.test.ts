@@ -35,6 +35,26 @@ test("an upgrade that a proxy passes to a frozen coordinator is given up", { tim
   await assert.rejects(Promise.all(stream.send("ask", ["{}"], staying)), /did not answer the upgrade/);
 });
 
+test("a stream that was slow to open gets no more time once it is quick", { timeout: 60_000 }, async () => {
+  const [timeoutMs, openingMs] = [3000, 4000];
+  const server = createServer();
+  const pinged = new Promise<void>((resolve) => {
+    const verifyClient = (_: unknown, accept: (ok: boolean) => void) => void setTimeout(accept, openingMs, true);
+    new WebSocketServer({ server, verifyClient }).on("connection", (socket) => {
+      let pings = 0;
+      socket.on("message", (message: Buffer) => {
+        if (++pings <= 2) socket.send(message.toString().replace("ping", "ok"));
+        if (pings === 3) resolve();
+      });
+    });
+  });
+  const stream = new Stream(`http://${await listen(server)}`, {}, timeoutMs);
+  await pinged;
+  const began = performance.now();
+  await assert.rejects(Promise.all(stream.send("ask", ["{}"], staying)), /did not answer in time/);
+  assert.ok(performance.now() - began < timeoutMs + openingMs - 500);
+});
+
 test("a stream whose coordinator is ready but cannot serve is retired", { timeout: 20_000 }, async () => {
   const server = createServer();
   new WebSocketServer({ server }).on("connection", (socket) => {
