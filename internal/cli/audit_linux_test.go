@@ -66,6 +66,12 @@ func (a auditor) extractsAndProofs() {
 	assert.Contains(t, a.run(3, "verify alice.jsonl --kept monday.jsonl"+key), "audit prove")
 	a.write("proof.json", a.run(0, "audit prove monday.checkpoint alice.jsonl"))
 	a.run(0, "verify alice.jsonl --kept monday.jsonl --proof proof.json"+key)
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	unsaved := a.Command(a.Env(a.APIKeys[sandbox.Tenant]), "audit", "prove", "monday.checkpoint", "alice.jsonl")
+	unsaved.Dir, unsaved.Stdout = a.dir, full
+	assert.Error(t, unsaved.Run(), "the proof was not written")
+	require.NoError(t, full.Close())
 
 	assert.Contains(t, a.run(0, "audit export utah.jsonl --region US-UT"), "holds 0 of")
 	assert.Contains(t, a.run(0, "audit export all.CSV"), "holds 5 of")

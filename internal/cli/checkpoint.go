@@ -60,7 +60,9 @@ func (a *app) auditProveCommand() *cobra.Command {
 				return err
 			}
 			encoded, err := json.Marshal(proof)
-			fmt.Fprintf(cmd.OutOrStdout(), "%s\n", encoded)
+			if err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", encoded)
+			}
 			return err
 		}),
 	}
