@@ -129,10 +129,14 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | A removed coordinator's checks vanish from the figures too | The page names it. Unit test only. |
 | In Firefox, `abort(null)` fails the next call | Reproduced and fixed. |
 | **Left by the testers and reviewers of 0.5.1, all by reading** | |
-| `replica force` does not refuse a ledger that has a leader, so verdicts might be set aside if that leader dies just then | Forces beside a leader lost nothing. The death was not tried. |
-| `Log.SetAside` leaves sound frames after a gap in the live log, and may rename over an earlier `.aside`; stray packs are purged by a cut-down expiry's `UpTo` | Not tried. |
+| `replica force` does not refuse a ledger that has a leader | Shown on a cluster, and [fixed](bugs/force-beside-a-leader.md). The guard is in the command, so it misses a leader that is elected just after it looks. |
+| `Log.SetAside` leaves sound frames after a gap in the live log; stray packs are purged by a cut-down expiry's `UpTo` | Each was shown in a test, and fixed: [the frames](bugs/frames-after-gap-trimmed.md) and [the packs](bugs/cut-expiry-misses-strays.md). |
 | A verifier with no marks counts as a witness; a running coordinator that lacks a new authority counts one whose marks it cannot check | Not tried. |
-| `recover` keeps a staged signing key; a late list may replace a recovery or audit key that was set again; a late rotation is dropped with no word if the readers have changed | Not tried. |
-| `nodes rotate` and `apply`'s edits have no guard at the service; an interrupted `apply --remove` leaves verifiers drained; a coordinator with a slow credentials disk stays ready | Not tried. |
-| A malformed row above a sheet's header is dropped; one failed poll after a shorter interval flags a server; a REJECTED in a statement's last millisecond gives no incident | Not tried. |
-| `--to 0001-01-01` is no limit; a CSV lists a challenge twice if it is named twice | Each was seen once. |
+| `recover` keeps a staged signing key | Shown on a cluster, and [fixed](bugs/recover-keeps-staged-key.md). |
+| A late list may replace a recovery or audit key that was set again | Run in a test. A new key stays. A key that the lost change had revoked, and that was set again, gives way, since revocations always apply. |
+| A late rotation is dropped with no word if the readers have changed; a coordinator with a slow credentials disk stays ready | Not tried. |
+| `nodes rotate` and `apply`'s edits have no guard at the service | Shown on a cluster, and fixed for rotations and moves. Only the command weighs an edit of a metro or an address. |
+| An interrupted `apply --remove` leaves verifiers drained | Run with SIGKILL. Checks go on, the guards count the drain, and another run finishes. Not changed. |
+| A malformed row above a sheet's header; one failed poll after a shorter interval; a REJECTED in a statement's last millisecond; `--to 0001-01-01`; a challenge named twice | Each was shown, and fixed. |
+| A CSV that runs across a restore; a stalled coordinator that returns a buffered reply after a force | Not tried. |
+| A replica panics in Pebble when its disk reaches 0 bytes just after a start; no search answered for 5 s with two disks full | Each was seen once. |
