@@ -158,7 +158,11 @@ func (c *cluster) command(args ...string) (code int, stdout, stderr string) {
 func (c *cluster) settled(args ...string) (code int, stdout, stderr string) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(tick) {
 		code, stdout, stderr = c.command(args...)
-		unsure := strings.Contains(stderr, roster.ErrGracePeriod.Error()) || strings.Contains(stderr, catalog.ErrStale.Error())
+		said := stderr
+		if code != 0 && slices.Contains(args, "--json") { // Its problems are then in the output.
+			said += stdout
+		}
+		unsure := strings.Contains(said, roster.ErrGracePeriod.Error()) || strings.Contains(said, catalog.ErrStale.Error())
 		if !unsure || time.Now().After(deadline) {
 			return code, stdout, stderr
 		}
