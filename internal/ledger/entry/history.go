@@ -59,6 +59,9 @@ func (h History) Floor() uint64 {
 // NumberedAfter reports whether a sequence number is of a history that began after the given time.
 func NumberedAfter(seq uint64, timeMs int64) bool { return seq > uint64(timeMs)*1000 }
 
+// NumberedAfterRecovery reports whether a sequence number is of any history but the founding one.
+func NumberedAfterRecovery(seq uint64) bool { return NumberedAfter(seq, int64(firstRecovery)) }
+
 // String says how the history began.
 func (h History) String() string {
 	if h < firstRecovery {

@@ -42,11 +42,25 @@ func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 					continue
 				}
 				r = r.CutTo(last.Seq, last.Chain)
+			case head.Expired < r.UpTo && r.UpTo < head.Seq && entry.NumberedAfterRecovery(head.Seq):
+				r = s.outOfGap(ctx, r, head)
 			}
 		}
 		missing.Removals = append(missing.Removals, r)
 	}
 	return missing, nil
+}
+
+// outOfGap cuts down an expiry that ends in a gap of this log's numbers, since it was made in another history.
+// If the log cannot be read there, the expiry has most likely deleted that pack, and stays as it is.
+func (s *Store) outOfGap(ctx context.Context, r entry.Removal, head entry.Head) entry.Removal {
+	switch page, err := s.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, Limit: 1}); {
+	case len(page.Saved) > 0 && page.Saved[0].Seq < r.UpTo:
+		return r.CutTo(page.Saved[0].Seq, page.Saved[0].Chain)
+	case len(page.Saved) == 0 && err == nil && !page.More:
+		return r.CutTo(head.Expired, head.ExpiredChain)
+	}
+	return r
 }
 
 // lateReadTimeout bounds the reading of packs for late expiries, since coordinators wait meanwhile.

@@ -87,6 +87,26 @@ func TestALateExpiryEndsAtAVerdictThatTheLogHad(t *testing.T) {
 	}
 }
 
+func TestAnExpiryOfAnotherHistoryEndsAtAVerdictThatTheLogHad(t *testing.T) {
+	t.Parallel()
+	for _, before := range [][]string{nil, {"ann first", "ann second"}} {
+		l := newForcedLedger(t, nil)
+		l.put(entry.KV{Key: "first/entry", Value: []byte("1")})
+		l.save(entry.KindSave, before...)
+		last, err := l.Head("north")
+		require.NoError(t, err)
+		l.term = laterHistory.FirstTerm()
+		l.save(entry.KindSave, "bob later")
+		expiry := entry.Removal{ID: "other", Tenant: "north", UpTo: 5, AtMs: int64(laterHistory) + 1000}
+		expiry.Chain[0] = 1
+		missing, err := l.Missing(&Note{Founding: 1, List: entry.List{Removals: []entry.Removal{expiry}}})
+		require.NoError(t, err)
+		require.Len(t, missing.Removals, 1)
+		got := missing.Removals[0]
+		require.Equal(t, []any{last.Seq, last.Chain, expiry}, []any{got.UpTo, got.Chain, got.Whole()})
+	}
+}
+
 func TestOnlyWhatCouldHaveBeenReturnedIsSetAside(t *testing.T) {
 	f := newFixture(t)
 	decided, late, open := proposal(50_000, 1, "ann"), proposal(1, 2, "bob"), proposal(50_000, 3, "cy")
