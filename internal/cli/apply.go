@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -112,6 +113,15 @@ func applyChanges(cmd *cobra.Command, service *operator.Client, changes install.
 	if force {
 		edit = service.ForceEditNode
 	}
+	drainVerifier := func(spec api.NodeSpec) (err error) {
+		if spec.Role == string(identity.Verifier) {
+			_, err = service.Drain(ctx, force, spec.Name)
+		}
+		return err
+	}
+	// The service weighs each step alone: it keeps verifiers for when the idle ones are back, and knows of no edit that is to come.
+	harmless, moves := changes.Split(changes.Edit)
+	idle, working := changes.Split(changes.Remove)
 	steps := []struct {
 		specs []api.NodeSpec
 		do    func(api.NodeSpec) error
@@ -123,14 +133,10 @@ func applyChanges(cmd *cobra.Command, service *operator.Client, changes install.
 			}
 			return err
 		}},
-		{changes.Edit, func(spec api.NodeSpec) error { return edit(ctx, spec) }},
+		{idle, drainVerifier},
+		{slices.Concat(harmless, moves), func(spec api.NodeSpec) error { return edit(ctx, spec) }},
 		// All are drained before any is removed, so that they wait out their challenges together.
-		{changes.Remove, func(spec api.NodeSpec) (err error) {
-			if spec.Role == string(identity.Verifier) {
-				_, err = service.Drain(ctx, force, spec.Name)
-			}
-			return err
-		}},
+		{working, drainVerifier},
 		{changes.Remove, func(spec api.NodeSpec) error { return service.RemoveNode(ctx, spec.Name, force) }},
 	}
 	for _, step := range steps {

@@ -185,3 +185,31 @@ func TestAPlanCannotStrandANodeThatIsOff(t *testing.T) {
 		assert.Contains(t, stderr, "would know no working coordinator: v5")
 	}, patience, time.Second)
 }
+
+func TestAPlanThatGivesUpDeadVerifiersIsNotHeldUpByThem(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 5)
+	c.stop("v4")
+	c.stop("v5")
+	require.Eventually(t, func() bool {
+		_, stdout, _ := c.command("status")
+		return strings.Contains(stdout, "3 of 5 verifiers are in service")
+	}, patience, tick)
+	c.await("verifiers", "drain", "v3", "--force")
+	plan := c.draft()
+	plan.spec("v1").ErrorKm = 11
+	plan.Nodes = slices.DeleteFunc(plan.Nodes, func(spec api.NodeSpec) bool { return spec.Name == "v4" || spec.Name == "v5" })
+	c.await(plan.apply("--remove", "--dry-run")...)
+	c.await(plan.apply("--remove")...)
+}
+
+func TestAPlanMovesAVerifierAfterTheEditsThatMakeThatSafe(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, 1, 5)
+	plan := c.draft()
+	plan.spec("v3").Metro, plan.spec("v5").Metro = "v2", "v4"
+	c.await(plan.apply()...)
+	plan.spec("v1").ErrorKm, plan.spec("v3").Metro = 11, "v3"
+	c.await(plan.apply("--dry-run")...)
+	c.await(plan.apply()...)
+}

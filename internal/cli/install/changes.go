@@ -127,6 +127,18 @@ func (c *Changes) Invitation(spec api.NodeSpec) api.Invitation {
 	return api.Invitation{Node: spec, Replace: slices.Contains(c.rejoins, spec.Name)}
 }
 
+// Split parts the changes that take a working node out of service from the rest.
+func (c *Changes) Split(specs []api.NodeSpec) (rest, interrupting []api.NodeSpec) {
+	for _, spec := range specs {
+		if c.working[spec.Name] && slices.Contains(c.Interrupted, spec.Name) {
+			interrupting = append(interrupting, spec)
+		} else {
+			rest = append(rest, spec)
+		}
+	}
+	return rest, interrupting
+}
+
 func working(status api.Status) map[string]bool {
 	names := map[string]bool{}
 	for _, r := range status.Replicas {
