@@ -131,7 +131,7 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | **Left by the testers and reviewers of 0.5.1, all by reading** | |
 | `replica force` does not refuse a ledger that has a leader | Shown on a cluster, and [fixed](bugs/force-beside-a-leader.md). The guard is in the command, so it misses a leader that is elected just after it looks. |
 | `Log.SetAside` leaves sound frames after a gap in the live log; stray packs are purged by a cut-down expiry's `UpTo` | Each was shown in a test, and fixed: [the frames](bugs/frames-after-gap-trimmed.md) and [the packs](bugs/cut-expiry-misses-strays.md). |
-| A verifier with no marks counts as a witness; a running coordinator that lacks a new authority counts one whose marks it cannot check | Not tried. |
+| A verifier with no marks counts as a witness; a running coordinator that lacks a new authority counts one whose marks it cannot check | Each was shown on a cluster, and fixed. |
 | `recover` keeps a staged signing key | Shown on a cluster, and [fixed](bugs/recover-keeps-staged-key.md). |
 | A late list may replace a recovery or audit key that was set again | Run in a test. A new key stays. A key that the lost change had revoked, and that was set again, gives way, since revocations always apply. |
 | A late rotation is dropped with no word if the readers have changed; a coordinator with a slow credentials disk stays ready | Not tried. |
