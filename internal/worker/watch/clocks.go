@@ -21,12 +21,12 @@ type correction struct {
 	ToMs   int64 `json:"to_ms"`
 }
 
-// without returns the record with every correction but one applied.
-func (record *outages) without(skipped correction) *outages {
+// without returns the record with every correction applied but some.
+func (record *outages) without(skipped []correction) *outages {
 	view := *record
 	view.all, view.byRegion, view.byKind = make([]outage, 0, len(record.recorded)), map[string]downtime{}, map[refusal]downtime{}
 	for _, o := range record.recorded {
-		if o.Undone != (correction{}) && o.Undone != skipped {
+		if o.Undone != (correction{}) && !slices.Contains(skipped, o.Undone) {
 			if o.ToMs = o.Undone.BackMs; o.ToMs < o.FromMs {
 				continue
 			}
@@ -37,17 +37,22 @@ func (record *outages) without(skipped correction) *outages {
 	return &view
 }
 
-// at returns the record as it holds for a verdict or an edit with some date.
+// at returns the record as it holds for a verdict or an edit with some date. Several leaps may have given that date.
 func (record *outages) at(ms int64) *outages {
-	for _, c := range slices.Backward(record.corrections) {
+	var leaps []correction
+	common := [2]int64{0, never}
+	for _, c := range record.corrections {
 		if c.FromMs <= ms && ms <= c.ToMs {
-			if record.misdated[c] == nil {
-				record.misdated[c] = record.without(c)
-			}
-			return record.misdated[c]
+			leaps, common = append(leaps, c), [2]int64{max(common[0], c.FromMs), min(common[1], c.ToMs)}
 		}
 	}
-	return record
+	if len(leaps) == 0 {
+		return record
+	}
+	if record.misdated[common] == nil {
+		record.misdated[common] = record.without(leaps)
+	}
+	return record.misdated[common]
 }
 
 // correctionTo reports whether going back from the last uptime entry undoes a leap. It must then land in an outage of the
@@ -56,12 +61,15 @@ func correctionTo(snapshot *catalog.Snapshot, last *uptime, nowMs int64) (c corr
 	if nowMs >= last.AtMs-skewMs {
 		return c, false
 	}
-	down := downtimeOf(outagesOf(snapshot, "", nowMs).all, func(o outage) bool { return o.Area == everywhere && o.outageKind == fault })
-	if !down.covers(nowMs) {
+	all := slices.DeleteFunc(outagesOf(snapshot, "", nowMs).all, func(o outage) bool {
+		return o.Area != everywhere || o.outageKind != fault || o.ToMs < nowMs
+	})
+	if len(all) == 0 || all[0].FromMs > nowMs {
 		return c, false
 	}
-	leap, slackMs := down.since(nowMs)[0], clockSlack.Milliseconds()
-	return correction{nowMs, leap.ToMs - slackMs, last.DueMs + slackMs}, nowMs-leap.FromMs+skewMs >= down.working(leap.ToMs, last.AtMs)
+	// The first leap's end is the first wrong date, even if another follows at once.
+	down, slackMs := downtimeOf(all, func(outage) bool { return true }), clockSlack.Milliseconds()
+	return correction{nowMs, all[0].ToMs - slackMs, last.DueMs + slackMs}, nowMs-down[0].FromMs+skewMs >= down.working(down[0].ToMs, last.AtMs)
 }
 
 // correct records a correction, after which uptime entries go by the true time again.
@@ -90,8 +98,15 @@ func (p *uptimeRecorder) correct(ctx context.Context) error {
 			all = append(all, *o)
 		}
 		for _, o := range all {
-			if o.ToMs > c.BackMs && o.Undone == (correction{}) {
+			switch {
+			case o.ToMs > c.BackMs && o.Undone == (correction{}):
 				o.Undone = c
+				o.put(tx)
+			case o.ToMs > c.BackMs && o.Undone.BackMs > c.BackMs: // An earlier step went only part of the way back.
+				if rest := (outage{o.Area, o.FromMs, o.Undone.BackMs, o.outageKind, c}); rest.FromMs < rest.ToMs {
+					rest.put(tx)
+				}
+				o.Undone.BackMs = c.BackMs
 				o.put(tx)
 			}
 		}
@@ -138,12 +153,14 @@ func (f *fold) redate(s *server, m *memory, now ledger.Instant, head ledger.Head
 	if !found || noted.Epoch != now.Epoch || noted.EpochMs == 0 {
 		return s
 	}
+	m.ReachedMs = min(m.ReachedMs, noted.EpochMs) // Time that has passed in this epoch was not skipped.
 	if m.CheckedMs > futureMs {
 		m.Rejections = slices.Clone(m.Rejections)
 		m.dropLapsed(s, f.record.at(m.CheckedMs).in(s.Region))
 		m.CheckedMs = noted.EpochMs
 	}
-	if s.SinceMs > futureMs {
+	checkedSince := m.CheckedMs != 0 && m.AwaitedMs == 0
+	if s.SinceMs > futureMs || checkedSince && s.SinceMs > max(m.CheckedMs, noted.EpochMs) {
 		s = new(*s)
 		s.SinceMs = noted.EpochMs
 	}

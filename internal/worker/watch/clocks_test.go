@@ -185,3 +185,65 @@ func TestARejectionInAStatementsLastMillisecondIsAnIncident(t *testing.T) {
 	require.Len(t, later, 1)
 	assert.Equal(t, 1, later[0].Stretches)
 }
+
+func TestClocksThatLeapTwiceToTheSameDateBlameNoHonestServer(t *testing.T) {
+	r := newRig(t)
+	fromMs, running := r.NowMs(), map[string]attempt{"running": honest}
+	r.enrol("running")
+	r.rounds(2, running, 0)
+	r.leap(time.Hour, "running")
+	r.rounds(20, running, 0)
+	r.leap(40*time.Minute, "running")
+	r.rounds(50, running, 0)
+	assert.Empty(t, r.stated("", fromMs).Incidents)
+}
+
+func TestClocksThatArePutRightInTwoStepsExcuseNoServer(t *testing.T) {
+	r := newRig(t)
+	fromMs, running := r.NowMs(), map[string]attempt{"running": honest}
+	r.enrol("running", "stops")
+	r.rounds(2, map[string]attempt{"running": honest, "stops": honest}, 0)
+	r.step(time.Hour)
+	r.check("running", honest)
+	for range 2 {
+		r.step(-30 * time.Minute)
+		r.serve(5 * time.Second)
+		r.check("running", honest)
+	}
+	r.check("stops", honest)
+	r.rounds(3, running, 0)
+	assert.Equal(t, []string{"stops"}, r.flags())
+	r.rounds(70, running, 0)
+	incidents := r.stated("", fromMs).Incidents
+	require.Len(t, incidents, 1)
+	assert.Equal(t, "stops", incidents[0].Server)
+}
+
+func TestClocksThatLeapTwiceInARowBlameNoHonestServer(t *testing.T) {
+	r := newRig(t)
+	fromMs, running := r.NowMs(), map[string]attempt{"running": honest}
+	r.enrol("running")
+	r.rounds(2, running, 0)
+	for range 2 {
+		r.step(10 * time.Minute)
+		r.check("running", honest)
+	}
+	r.step(-20 * time.Minute)
+	r.rounds(25, running, 0)
+	assert.Empty(t, r.stated("", fromMs).Incidents)
+}
+
+func TestAStoppedServerStaysFlaggedWhileTheTimeComesToWhereItHadBeen(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.rounds(20, map[string]attempt{"a": honest}, 0)
+	r.enrol("late")
+	r.step(-10 * time.Minute)
+	r.check("a", honest)
+	r.check("late", honest)
+	r.serve(2 * interval)
+	for range 12 {
+		r.serve(interval)
+		require.Equal(t, []string{"a", "late"}, r.flags())
+	}
+}

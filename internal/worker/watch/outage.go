@@ -51,14 +51,14 @@ type outages struct {
 	// knownMs is the last uptime entry, if there is one. An outage may yet turn out to have begun then.
 	knownMs int64
 	// recorded is all as it was dated, and corrections are those that have cut some short. misdated has the record as it
-	// stood before each.
+	// stood before some of them, by the wrong dates that those have in common.
 	recorded    []outage
 	corrections []correction
-	misdated    map[correction]*outages
+	misdated    map[[2]int64]*outages
 }
 
 func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages {
-	record := &outages{tenant: tenant, misdated: map[correction]*outages{}}
+	record := &outages{tenant: tenant, misdated: map[[2]int64]*outages{}}
 	for _, o := range pastOutages.All(snapshot, "") {
 		if record.recorded = append(record.recorded, *o); o.Undone != (correction{}) && !slices.Contains(record.corrections, o.Undone) {
 			record.corrections = append(record.corrections, o.Undone)
@@ -76,7 +76,7 @@ func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages 
 		}
 	}
 	slices.SortStableFunc(record.recorded, byStart)
-	return record.without(correction{})
+	return record.without(nil)
 }
 
 // in returns the times when one region was not served.
