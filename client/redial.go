@@ -39,8 +39,10 @@ func redial(ctx context.Context, dial func(context.Context) (net.Conn, error)) (
 			return nil, err
 		case <-ticks:
 			go func() {
-				limited, stop := context.WithTimeout(ctx, redialEvery)
+				// It goes without the call's trace, which would put off the deadline of a call that has found another connection.
+				limited, stop := context.WithTimeout(context.Background(), redialEvery)
 				defer stop()
+				defer context.AfterFunc(ctx, stop)()
 				_ = try(limited)
 			}()
 		}

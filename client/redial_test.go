@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net"
+	"net/http/httptrace"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,4 +39,22 @@ func TestAHealedNetworkIsNoticedSoonAndASlowOneIsWaitedFor(t *testing.T) {
 			require.LessOrEqual(t, time.Since(began), c.within)
 		})
 	}
+}
+
+// By then the call may have been sent on another connection, and its trace would put off its deadline.
+func TestOnlyTheFirstDialIsTraced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(httptrace.WithClientTrace(t.Context(), new(httptrace.ClientTrace)), 5*redialEvery/2)
+		defer cancel()
+		var dials, traced atomic.Int32
+		_, err := redial(ctx, func(ctx context.Context) (net.Conn, error) {
+			if dials.Add(1); httptrace.ContextClientTrace(ctx) != nil {
+				traced.Add(1)
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, []int32{3, 1}, []int32{dials.Load(), traced.Load()})
+	})
 }

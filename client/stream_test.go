@@ -100,11 +100,13 @@ func TestAStreamThatWasSlowToOpenGetsNoMoreTimeOnceItIsQuick(t *testing.T) {
 		conn, err := websocket.Accept(w, r, nil)
 		for pings := 0; err == nil; {
 			var message []byte
-			if _, message, err = conn.Read(r.Context()); pings < 2 && bytes.HasPrefix(message, []byte("ping")) {
+			if _, message, err = conn.Read(r.Context()); !bytes.HasPrefix(message, []byte("ping")) {
+				continue
+			}
+			if pings++; pings <= 2 {
 				err = conn.Write(r.Context(), websocket.MessageText, bytes.Replace(message, []byte("ping"), []byte("ok"), 1))
-				if pings++; pings == 2 {
-					close(pinged)
-				}
+			} else if pings == 3 { // The client has read the last answer that it will get.
+				close(pinged)
 			}
 		}
 	})

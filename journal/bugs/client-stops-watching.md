@@ -9,3 +9,5 @@
 **Fix.** It pings for as long as an answer is owed. A client with one URL pings nobody, so a dial that hangs now has a fresh one beside it every 2 s.
 
 **Tests.** `TestALoneCallFindsTheCoordinatorThatReturnsFirst` and `TestAHealedNetworkIsNoticedSoonAndASlowOneIsWaitedFor`. The tester's three scripts hold. They all use two URLs.
+
+**A bug in the fix.** A second reader (a model) found that each fresh dial put off the call's deadline by 30 s, even after the call had been sent on another connection: a call of 3 s took 58 s. The fresh dials now go without the call's trace. `TestOnlyTheFirstDialIsTraced` shows it.
