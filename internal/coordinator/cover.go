@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -28,6 +29,26 @@ func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint ap
 	}
 	cutOff := slices.DeleteFunc(choices, func(picked choice) bool { return !c.Reach.NoUDP(plan.candidates[picked.Index].Listing.Verifier) })
 	return len(cutOff) < 2 // One verifier alone must not be able to declare an outage.
+}
+
+// CutOff returns how long ago two of the verifiers that would be picked lost UDP, if they have lacked it within some time. Otherwise it is 0.
+func (c *Coordinator) CutOff(ctx context.Context, tenant, region string, hint api.Point, within time.Duration) time.Duration {
+	if !c.Reach.AnyLostUDP(within) || c.unasked(tenant, region) {
+		return 0
+	}
+	plan, err := c.planFor(ctx, tenant, region)
+	if err != nil {
+		return 0
+	}
+	choices, _, err := c.pick(plan, &api.Ask{Hint: &hint, Context: api.ServerContext})
+	if err != nil {
+		return 0
+	}
+	names := make([]string, len(choices))
+	for i, picked := range choices {
+		names[i] = plan.candidates[picked.Index].Listing.Verifier
+	}
+	return c.Reach.LostUDP(names, within)
 }
 
 // Coverable reports whether the verifiers in service are known to cover the tenant's region when all of them are up.

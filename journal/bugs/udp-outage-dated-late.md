@@ -1,14 +1,17 @@
-# Short outages of the verifiers' UDP are dated late, and count against honest servers with data
+# Short outages of the verifiers' UDP were dated late, and counted against honest servers with data
 
-**Found by** an independent tester (a model) of the clients. **Open.**
+**Found by** an independent tester (a model) of the clients.
 
-**How it shows.** All five verifiers lose UDP for 8 s, with 6 s between, 20 times. Four honest servers with data at an interval of 10 s are all flagged, and 24 to 31 of their 42 slots are signed as slow. One unbroken cut costs a slot or two, and flags nobody.
+**How it showed.** All five verifiers lost UDP for 8 s, with 6 s between, 20 times. Four honest servers with data at an interval of 10 s were all flagged, and 24 to 31 of their 42 slots were signed as slow.
 
-**Cause.** A route counts as dead after two failed tests, up to 9 s after the cut. The outage is dated from the last uptime entry, which at that interval is 2 s old. By reading, the default interval hides most of the lag, since its entries are 10 s apart.
+**Cause.** A route counts as dead after two failed tests, up to 9 s after the cut. The outage was dated from the last uptime entry, which at that interval is 2 s old. A loss that ended between two entries was not listed.
 
-**Tried.** Counting a route as dead from its first failed test. In one run 19 cuts of 20 were listed and nobody was flagged, but 13 to 19 of 29 to 36 slots were still signed as slow.
-It was not kept: it is no cure, and a coordinator would declare an outage before its peers have said whether only its own UDP is blocked.
+**Fix.** A coordinator remembers each verifier's latest loss, from its last good test (`reach/loss.go`). The next uptime entry dates the outage from when two picked verifiers both lacked UDP, even if that is over.
+What makes a loss is unchanged: two failed tests, and no other coordinator that gets an answer. Coordinators already count again when the outages change, so they agree.
+Side by side on clusters, each server had 25 to 27 slow slots and an incident before, and 2 to 4 and no incident after.
 
-**Not tried.** Dating the outage from the route's last good test. Coordinators have scored those slots by then, so they would disagree after a restart, unless every state waited 9 s longer.
+Counting a route as dead from its first failed test left 13 to 19 slow slots, and would declare an outage before the peers have answered.
 
-**Test.** `lab/known/udp-outage-dated-late.sh` is expected to fail.
+**Cost.** Such an outage can begin up to 4 s before the cut, and end up to two uptime entries after it. No format changes.
+
+**Test.** `TestALossOfUDPThatIsNoticedLateCostsNoSlot` and `TestALossOfUDPIsDatedFromTheLastGoodTestOfTheSecondVerifier`. What is left is in [udp-cuts-unnoticed](udp-cuts-unnoticed.md).

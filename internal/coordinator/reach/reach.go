@@ -66,6 +66,7 @@ type Verifier struct {
 	doubted, urged         atomic.Bool
 	finding                atomic.Pointer[finding]
 	overUDP, overWebSocket latest
+	loss                   atomic.Pointer[loss] // the latest
 
 	schedule // belongs to the goroutine of Run
 }
@@ -185,6 +186,7 @@ func (m *Monitor) publish(ctx context.Context, findings map[string]*finding) (tr
 	sameCause := func(a, b api.RouteProblem) bool { return a.Route == b.Route && a.Cause == b.Cause }
 	for name, now := range findings {
 		was := m.Verifier(name).finding.Swap(now)
+		m.noteLoss(name, time.Now())
 		troubled = troubled || len(now.problems) > 0
 		switch {
 		case was.unusable == now.unusable && slices.EqualFunc(was.problems, now.problems, sameCause):

@@ -21,6 +21,7 @@ const (
 type schedule struct {
 	subject  subject
 	began    time.Time // the latest test
+	answered time.Time // the latest that worked over UDP
 	testing  bool
 	failures int  // in a row
 	passed   test // the latest, if it did
@@ -52,6 +53,9 @@ func (v *Verifier) begin(now time.Time) (subject, test) {
 }
 
 func (v *Verifier) finish(t test, failures int) {
+	if v.AnswersOverUDP() {
+		v.answered = t.began
+	}
 	if v.testing, v.failures, v.passed = false, failures, t; failures > 0 {
 		v.passed = test{}
 	}

@@ -48,7 +48,7 @@ type outages struct {
 	open     []api.Outage
 	byRegion map[string]downtime
 	byKind   map[refusal]downtime
-	// knownMs is the last uptime entry, if there is one. An outage may yet turn out to have begun then.
+	// knownMs is the last uptime entry, if there is one. An outage may yet turn out to have begun then, or for a loss of UDP some seconds before.
 	knownMs int64
 	// recorded is all as it was dated, and corrections are those that have cut some short. misdated has the record as it
 	// stood before some of them, by the wrong dates that those have in common.

@@ -282,3 +282,27 @@ func TestVerifiersThatFailBeforeANewBordersFirstChallengeAreAnOutage(t *testing.
 	assert.Equal(t, "unprovable service_outage", r.state("db"))
 	assert.Empty(t, r.stated("", fromMs).Incidents)
 }
+
+func TestALossOfUDPThatIsNoticedLateCostsNoSlot(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.slots(4, 0)
+	for range flagPoints {
+		r.serve(interval / 2)
+		lost := r.slot(0)
+		lost.lost = firewalled.lost
+		r.check("db", lost)
+		r.serve(10 * time.Second)
+		r.state("db") // The slot is scored before the loss is known.
+		r.cutOff = 21 * time.Second
+		r.serve(10 * time.Second)
+		r.cutOff = 0
+		r.serve(10 * time.Second)
+		r.check("db", r.slot(0))
+	}
+	rows := r.stated("", fromMs).Servers
+	assert.Zero(t, rows[len(rows)-1].Sampling.Slow)
+	assert.Equal(t, "confirmed", r.state("db"))
+}

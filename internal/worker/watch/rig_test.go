@@ -51,6 +51,7 @@ type rig struct {
 	nowMs     atomic.Int64
 	epoch     uint64
 	uncovered bool
+	cutOff    time.Duration
 	coverable bool
 	mu        sync.Mutex
 	saved     []ledger.Saved
@@ -169,6 +170,10 @@ func (r *rig) FollowUp(ctx context.Context, tenant string, ask *api.Ask, discs [
 }
 
 func (r *rig) Covers(context.Context, string, string, api.Point) bool { return !r.uncovered }
+
+func (r *rig) CutOff(context.Context, string, string, api.Point, time.Duration) time.Duration {
+	return r.cutOff
+}
 
 func (r *rig) Coverable(context.Context, string, string, api.Point) bool { return r.coverable }
 

@@ -140,13 +140,18 @@ func (p *uptimeRecorder) record(ctx context.Context) error {
 	case len(p.areas) == 0 || !p.due(last):
 		return nil
 	}
-	var unserved []refusal
+	unserved := map[refusal]int64{}
 	// A late entry is an outage for every tenant. So areas are tried in random order, while there is time.
 	enough := time.Now().Add(uptimeTick)
 	for area, s := range p.areas {
 		for _, kind := range refusalKinds {
 			if _, refused := p.refused.LoadAndDelete(refusal{area, kind}); refused || kind == fault && time.Now().Before(enough) && p.uncovered(ctx, s) {
-				unserved = append(unserved, refusal{area, kind})
+				unserved[refusal{area, kind}] = never
+			}
+		}
+		if last != nil && last.Open[area] == 0 && time.Now().Before(enough) {
+			if fromMs, lost := p.cutOff(ctx, s, last.AtMs); lost {
+				unserved[refusal{area, fault}] = fromMs
 			}
 		}
 	}
@@ -175,6 +180,13 @@ func (p *uptimeRecorder) uncovered(ctx context.Context, s sample) bool {
 	return p.owed(before, s.tenant, s.region) && !p.Checks.Covers(ctx, s.tenant, s.region, s.at) && p.owed(p.Catalog.Snapshot(), s.tenant, s.region)
 }
 
+// cutOff returns when an area's verifiers lost UDP, if they have lacked it since an entry. That entry may have been too early to know.
+func (p *uptimeRecorder) cutOff(ctx context.Context, s sample, sinceMs int64) (fromMs int64, lost bool) {
+	nowMs := p.Ledger.NowMs()
+	ago := p.Checks.CutOff(ctx, s.tenant, s.region, s.at, time.Duration(nowMs-sinceMs)*time.Millisecond)
+	return nowMs - ago.Milliseconds(), ago > 0 && p.owed(p.Catalog.Snapshot(), s.tenant, s.region)
+}
+
 // recordEpoch records that an epoch began after the last uptime entry. That ended the open challenges, however brief the outage.
 func (p *uptimeRecorder) recordEpoch(tx *catalog.Tx, nowMs int64) {
 	if last, known := uptimes.Get(tx.Snapshot(), uptimeID); known && nowMs <= last.DueMs && last.AtMs < nowMs {
@@ -195,11 +207,12 @@ func (o outage) put(tx *catalog.Tx) {
 	pastOutages.Put(tx, id, o)
 }
 
-func (p *uptimeRecorder) write(tx *catalog.Tx, last uptime, unserved []refusal) {
+// write dates each new refusal from the last entry, or from its time in unserved if that is earlier.
+func (p *uptimeRecorder) write(tx *catalog.Tx, last uptime, unserved map[refusal]int64) {
 	now := max(p.Ledger.NowMs(), last.AtMs)
 	next := uptime{AtMs: now, DueMs: now + (2*p.beat + uptimeTick).Milliseconds(), Open: map[string]int64{}, Loaded: map[string]int64{}, Slots: map[string]int64{}}
-	for _, each := range unserved {
-		next.since(each.kind)[each.area] = last.AtMs
+	for each, fromMs := range unserved {
+		next.since(each.kind)[each.area] = min(last.AtMs, fromMs)
 	}
 	ended := 0
 	for _, o := range last.openAt(now) {

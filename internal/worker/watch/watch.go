@@ -43,6 +43,7 @@ type Checks interface {
 	IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64, first bool) (*api.Challenge, error)
 	FollowUp(ctx context.Context, tenant string, ask *api.Ask, discs []followup.Disc) (*api.Challenge, error)
 	Covers(ctx context.Context, tenant, region string, hint api.Point) bool
+	CutOff(ctx context.Context, tenant, region string, hint api.Point, within time.Duration) time.Duration
 	Coverable(ctx context.Context, tenant, region string, hint api.Point) bool
 	Ready() error
 }

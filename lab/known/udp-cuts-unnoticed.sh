@@ -1,6 +1,6 @@
 #!/bin/bash
-# All verifiers lose UDP for 8 s, again and again. An honest server with data should not be scored as slow for that.
-# Depends on timing: a slot must fall in the first seconds of a cut.
+# All verifiers lose UDP for 4 s, again and again, which is too short for two tests to fail. An honest server with data should not be scored as slow for that.
+# Depends on timing: a slot must fall at the start of a cut.
 . "$(dirname "$0")/lib/cluster.sh"
 . "$lib/watched.sh"
 up
@@ -15,11 +15,11 @@ slow_slots() {
 	awk '$1 == "DATA" { data = 1 } data && $1 == "db" { slow += $7 } END { print slow + 0 }' statement.txt
 }
 before=$(slow_slots)
-for _ in 1 2 3 4; do
+for _ in {1..9}; do
 	cuts "udp dport 7402 drop;" || setup_failed "no packet filter"
-	sleep 8
+	sleep 4
 	whole
-	sleep 6
+	sleep 2
 done
 slow=$(($(slow_slots) - before))
 [ "$slow" -ge 2 ] && shows "the verifiers' own fault cost an honest server $slow slow slots"
