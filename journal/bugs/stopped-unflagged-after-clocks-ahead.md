@@ -10,8 +10,7 @@
 Such an outage then excuses only what is dated in the clocks' wrong time. It is not deleted, or a coordinator that reads the log again would blame honest servers for the leap.
 In a status, a check or an enrolment that is dated in the future counts from when the epoch began. A slot is scored even if an edit was counted at the wrong time.
 
-**What is left,** by reading, until the true time reaches the wrong one. Statements still count the skipped time as `unprovable`, an edit forgives the slots missed since the server's last, and a shortened interval puts off its silence until it is next checked. If the clocks were ahead for longer than they leapt, no outage is recorded.
-On a cluster, 20 missed slots still counted after an edit of the site, and after one of the interval.
+**What is left,** by reading, until the true time reaches the wrong one. Statements still count the skipped time as `unprovable`. For edits, see [edit-after-clocks-ahead](edit-after-clocks-ahead.md). If the clocks were ahead for longer than they leapt, no outage is recorded.
 When it reaches the wrong one, a stopped server whose last check had a wrong date is unflagged for two intervals.
 Clocks that go behind into a long, real outage, soon after it, look like a correction: the time since that outage can then be excused, if it is not yet stored.
 

@@ -2,7 +2,7 @@
 
 **Found by** the developer (a model) of the fix to [udp-outage-dated-late](udp-outage-dated-late.md). **Open.**
 
-**How it shows.** Of 20 cuts of 8 s, two were not listed, and each of four honest servers had 2 to 4 slots signed as slow. By reading, a cut of under 4.5 s is never listed, and one of over 9 s always is.
+**How it shows.** Of 20 cuts of 8 s, two were not listed, and each of four honest servers had 2 to 4 slots signed as slow. Nine cuts of 4 s, 2 s apart, cost a server 8 slow slots. By reading, a cut of under 4.5 s is never listed, and one of over 9 s always is.
 Also by reading, a slot stays slow if a statement was signed between it and the notice of its outage, since what is signed never changes.
 
 **Cause.** Verifiers are tested every 4 s, and a loss needs two failed tests of 2.5 s each.

@@ -126,6 +126,20 @@ func (f *fold) countedMs(saved ledger.Saved) int64 {
 	return saved.TimeMs
 }
 
+// corrected reports whether a time is from after the correction of a leap, to whose wrong dates the accounts have come.
+func (f *fold) corrected(ms int64) bool {
+	return slices.ContainsFunc(f.record.corrections, func(c correction) bool { return c.BackMs-skewMs <= ms && f.LatestMs <= c.ToMs })
+}
+
+// editedAt returns the time of the current edit for a server's slots and silence, and the outages to go with it. After a
+// correction those go by the true time, while the accounts wait at the wrong one.
+func (f *fold) editedAt() (ms int64, record *outages) {
+	if ms = f.Edit.AtMs; ms < f.LatestMs-skewMs && f.corrected(ms) {
+		return ms, f.record.at(ms)
+	}
+	return f.LatestMs, f.outages
+}
+
 // bridge comes before a check. If the clocks have gone back, it brings back no proof that has lapsed. If they then leap to
 // where they had been, the time in between is not silence, and no proof lapses in it.
 func (f *fold) bridge(s *server, m *memory, saved ledger.Saved) {
@@ -136,8 +150,7 @@ func (f *fold) bridge(s *server, m *memory, saved ledger.Saved) {
 		m.skipAbsence(m.ReachedMs-m.CheckedMs, m.ReachedMs)
 	}
 	// After a correction no such leap is to come.
-	corrected := func(c correction) bool { return c.BackMs-skewMs <= saved.TimeMs && f.LatestMs <= c.ToMs }
-	if m.ReachedMs = 0; f.backdated(saved) && !slices.ContainsFunc(f.record.corrections, corrected) {
+	if m.ReachedMs = 0; f.backdated(saved) && !f.corrected(saved.TimeMs) {
 		m.ReachedMs = f.LatestMs
 	}
 }

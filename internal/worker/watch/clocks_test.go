@@ -247,3 +247,38 @@ func TestAStoppedServerStaysFlaggedWhileTheTimeComesToWhereItHadBeen(t *testing.
 		require.Equal(t, []string{"a", "late"}, r.flags())
 	}
 }
+
+func TestAShorterIntervalAfterClocksWereAheadPutsOffNoSilence(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	r.rounds(2, map[string]attempt{"a": honest}, 0)
+	r.leap(time.Hour, "a")
+	r.check("a", honest)
+	r.change("a", api.ServerChange{IntervalSeconds: 30})
+	r.serve(interval)
+	assert.Empty(t, r.flags())
+	r.serve(9 * interval)
+	assert.Equal(t, "silent stopped", r.state("a"))
+}
+
+// editAfterALeap has "db" miss some slots after clocks were ahead, and then changes its slots. It returns its state.
+func (r *rig) editAfterALeap(missed int, whileAhead func()) string {
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.slots(4, 0)
+	r.step(time.Hour)
+	r.slots(2, 0)
+	whileAhead()
+	r.step(-time.Hour)
+	r.slots(4, 0)
+	r.serve(time.Duration(missed) * interval / 2)
+	r.change("db", api.ServerChange{IntervalSeconds: 62})
+	r.change("db", api.ServerChange{IntervalSeconds: 60})
+	r.slots(1, 0)
+	return r.state("db")
+}
+
+func TestAnEditAfterClocksWereAheadForgivesNoSlot(t *testing.T) {
+	assert.Equal(t, "unconfirmed slow_answers", newRig(t).editAfterALeap(20, func() {}))
+	assert.Equal(t, "confirmed", newRig(t).editAfterALeap(0, func() {}))
+}

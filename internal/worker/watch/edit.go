@@ -35,11 +35,12 @@ func (f *fold) end(old, next *server) {
 	m.IntervalMs = m.intervalMs(old)
 	m.ConfirmedEveryMs = m.confirmedForMs(old) / patience
 	m.dropLapsed(old, f.outages.in(old.Region))
+	nowMs, record := f.editedAt()
 	if !sameSlots(old, next) {
-		a.Slots = a.Slots.plus(m.Slots.stop(old, f.LatestMs, f.outages.excusing(old, m, f.LatestMs)))
+		a.Slots = a.Slots.plus(m.Slots.stop(old, nowMs, record.excusing(old, m, nowMs)))
 	}
 	if old.Data != "" && (next == nil || next.Data != old.Data) {
-		a.Slots = a.Slots.plus(m.Slots.leave(old, f.LatestMs, f.outages.excusing(old, m, f.LatestMs)))
+		a.Slots = a.Slots.plus(m.Slots.leave(old, nowMs, record.excusing(old, m, nowMs)))
 	}
 	delete(f.enrolments, old.Stamp)
 	if f.latest[old.Name] = old; next == nil || next.Stamp != old.Stamp {
@@ -68,11 +69,12 @@ func (f *fold) begin(next *server) {
 		m.endConfirmation(old, f.LatestMs)
 	}
 	m.Slots.resume(next.Data)
+	nowMs, record := f.editedAt()
 	if m.keepProofs(old, next, f.LatestMs); !sameSlots(old, next) {
-		m.Slots.restart(old, next, f.LatestMs)
+		m.Slots.restart(old, next, nowMs)
 	}
-	if m.expect(next, returned, f.outages.in(next.Region), f.LatestMs); !sameSlots(old, next) || old.Data != next.Data {
-		m.interrupt(next, f.outages.in(next.Region), f.LatestMs, f.LatestMs)
+	if m.expect(next, returned, record.in(next.Region), nowMs); !sameSlots(old, next) || old.Data != next.Data {
+		m.interrupt(next, record.in(next.Region), nowMs, nowMs)
 	}
 }
 

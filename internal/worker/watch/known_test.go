@@ -22,3 +22,8 @@ func TestAHostThatWithholdsSlotsInOutagesIsFlagged(t *testing.T) {
 		assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
 	}
 }
+
+func TestAnEditAfterOneWithAWrongDateForgivesNoSlot(t *testing.T) {
+	r := newRig(t)
+	assert.Equal(t, "unconfirmed slow_answers", r.editAfterALeap(20, func() { r.enrol("other") }))
+}
