@@ -9,3 +9,5 @@
 **Fix.** In a log whose numbers have jumped, an expiry from a list is cut down to the last verdict that it covers. It stays as it is if that part of the log cannot be read.
 
 **Test.** `TestAnExpiryOfAnotherHistoryEndsAtAVerdictThatTheLogHad`. The tester's script holds.
+
+**The same with a late list.** An independent tester (a model) of this fix had the jump packed, and let the list turn up after a new verdict. The expiry's number lay within the pack's span, so it passed for a verdict, and the export failed again. A span whose numbers jump is now read. `TestALateExpiryThatEndsInAGapWithinAPackIsCutDown` shows it.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"regioncheck/internal/ledger/entry"
-	"regioncheck/internal/ledger/pack"
 )
 
 // Missing returns what a list has and the ledger lacks, with each removal as it applies to this ledger.
@@ -69,16 +68,20 @@ const lateReadTimeout = 2 * time.Second
 // lastExpiring returns the number and chain of the last verdict here that an expiry covers, or zeros if it finds none.
 // It reads a pack only if it must, since the expiry may have deleted that from the archive.
 func (s *Store) lastExpiring(ctx context.Context, r *entry.Removal) entry.Saved {
-	snap := s.Snapshot()
+	snap, spanned := s.Snapshot(), false
 	for i := range snap.Packs {
-		if slices.ContainsFunc(snap.Packs[i].Spans, func(span pack.Span) bool {
-			return span.Tenant == r.Tenant && span.First <= r.UpTo && r.UpTo <= span.Last && !entry.NumberedAfter(span.Last, r.AtMs)
-		}) {
-			return entry.Saved{Seq: r.UpTo, Chain: r.Chain}
+		for _, span := range snap.Packs[i].Spans {
+			if span.Tenant == r.Tenant && span.First <= r.UpTo && r.UpTo <= span.Last && !entry.NumberedAfter(span.Last, r.AtMs) {
+				if spanned = true; !entry.NumberedAfter(span.Last, span.LeastMs) { // Otherwise the span's numbers jump.
+					return entry.Saved{Seq: r.UpTo, Chain: r.Chain}
+				}
+			}
 		}
 	}
 	if page, _ := s.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, Limit: 1}); len(page.Saved) > 0 {
 		return page.Saved[0]
+	} else if spanned {
+		return entry.Saved{Seq: r.UpTo, Chain: r.Chain}
 	} else if packed := snap.heads[r.Tenant]; packed.seq <= r.UpTo {
 		return entry.Saved{Seq: packed.seq, Chain: packed.chain}
 	}

@@ -107,6 +107,23 @@ func TestAnExpiryOfAnotherHistoryEndsAtAVerdictThatTheLogHad(t *testing.T) {
 	}
 }
 
+func TestALateExpiryThatEndsInAGapWithinAPackIsCutDown(t *testing.T) {
+	t.Parallel()
+	l := newForcedLedger(t, nil)
+	l.save(entry.KindSave, "ann first", "ann second")
+	last, err := l.Head("north")
+	require.NoError(t, err)
+	l.term = laterHistory.FirstTerm()
+	l.save(entry.KindSave, "bob later")
+	l.purge(erasureOf("nobody", 2))
+	l.term = (laterHistory + 2000).FirstTerm()
+	l.save(entry.KindSave, "bob latest")
+	expiry := entry.Removal{ID: "other", Tenant: "north", UpTo: 5, Chain: [32]byte{1}, AtMs: int64(laterHistory) + 1000}
+	missing, err := l.Missing(&Note{Founding: 1, List: entry.List{Removals: []entry.Removal{expiry}}})
+	require.NoError(t, err)
+	require.Equal(t, []entry.Removal{expiry.CutTo(last.Seq, last.Chain)}, missing.Removals)
+}
+
 func TestOnlyWhatCouldHaveBeenReturnedIsSetAside(t *testing.T) {
 	f := newFixture(t)
 	decided, late, open := proposal(50_000, 1, "ann"), proposal(1, 2, "bob"), proposal(50_000, 3, "cy")
