@@ -113,7 +113,7 @@ func nameLayers(members []*zip.File, found [][]feature) error {
 
 func (a *archive) readLayer(member *zip.File, alone bool) ([]feature, error) {
 	if slices.Contains(notReadInZips, strings.ToLower(path.Ext(member.Name))) {
-		return []feature{{number: 1, geometry: unreadable{fmt.Errorf("%.80q is not read inside a zip: unpack it, and give that file", member.Name)}}}, nil
+		return []feature{{number: 1, geometry: unreadable{fmt.Errorf("%.80q is not read inside a zip: unpack it and give that file, or choose another layer", member.Name)}}}, nil
 	}
 	data, err := a.read(member)
 	if err != nil {
