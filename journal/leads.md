@@ -140,3 +140,6 @@ A reviewer (a model) who wrote none of those tests judged them against 0.5.0. Th
 | A malformed row above a sheet's header; one failed poll after a shorter interval; a REJECTED in a statement's last millisecond; `--to 0001-01-01`; a challenge named twice | Each was shown, and fixed. |
 | A CSV that runs across a restore; a stalled coordinator that returns a buffered reply after a force | Not tried. |
 | A replica panics in Pebble when its disk reaches 0 bytes just after a start; no search answered for 5 s with two disks full | Each was seen once. |
+| After a slow connect, the Go client's plain requests keep that much more patience until its next connection | By reading. It is [mended for streams](bugs/slow-connect-sticks.md), and costs only time. |
+| A coordinator that starts cut off, hears one beat and loses that verifier again records no second gap; a dry run passes an edit of the address of a verifier that is down | By reading. Not tried. |
+| An export was still running after 60 s of repeated forces; a refilled replica took 60 s to catch up | Each was seen in the record checker on a crowded machine. Not explained. |
