@@ -62,23 +62,28 @@ func TestProbesThatAreBlockedAtEveryVerifierAreAnOutageForWatchedServers(t *test
 		Region: "US-CO", Site: "Denver", Position: api.Point{Lat: 39.74, Lon: -104.99}, IntervalSeconds: 5,
 	}}})
 	require.NoError(t, err)
-	await := func(outage bool) {
+	await := func(outage bool, lasting time.Duration) {
+		since := time.Now()
 		require.Eventually(t, func() bool {
 			status, err := tenant.FleetStatus(t.Context(), api.FleetQuery{})
-			return err == nil && slices.ContainsFunc(status.Outages, func(o api.Outage) bool { return o.Region == "US-CO" }) == outage
+			if err != nil || slices.ContainsFunc(status.Outages, func(o api.Outage) bool { return o.Region == "US-CO" }) != outage {
+				since = time.Now()
+				return false
+			}
+			return time.Since(since) >= lasting
 		}, 40*time.Second, 100*time.Millisecond)
 	}
-	await(false)
+	await(false, 0)
 	status, err := lab.Admin().Status(t.Context())
 	require.NoError(t, err)
 	for _, v := range status.Verifiers {
 		require.True(t, lab.Injure(scenario.BlockProbes, v.Name))
 	}
-	await(true)
+	await(true, 4*time.Second) // It stays open from one uptime entry to the next.
 	for _, v := range status.Verifiers {
 		require.NoError(t, lab.Heal(scenario.BlockProbes, v.Name))
 	}
-	await(false)
+	await(false, 0)
 }
 
 func TestWebSocketsThatFailAreNoOutageForAgentsAndCountAgainstNone(t *testing.T) {
