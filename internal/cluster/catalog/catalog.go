@@ -44,6 +44,7 @@ type Catalog struct {
 	snapshot atomic.Pointer[Snapshot]
 	// confirmed is when the latest successful read began.
 	confirmed atomic.Pointer[time.Time]
+	steady    atomic.Pointer[steadyReading]
 	applying  sync.Mutex
 	syncing   *semaphore.Weighted // a lock whose waiters can give up
 
@@ -144,7 +145,7 @@ func (c *Catalog) Seek(ctx context.Context, look func(*Snapshot) (found bool)) e
 }
 
 func (c *Catalog) read(ctx context.Context, wait time.Duration) error {
-	began := time.Now()
+	began, instant := time.Now(), c.instant()
 	changes, err := c.store.Changes(ctx, c.Snapshot().rev, wait, c.skip...)
 	if err != nil {
 		return fmt.Errorf("read the catalog: %w", err)
@@ -163,6 +164,7 @@ func (c *Catalog) read(ctx context.Context, wait time.Duration) error {
 		close(old.superseded)
 	}
 	if latest {
+		c.noteSteady(instant, began)
 		c.confirmed.Store(&began)
 	}
 	return nil

@@ -17,6 +17,8 @@ type Store struct {
 	Saved []ledger.Txn
 	// Ahead is how far the ledger's time is ahead of this machine's.
 	Ahead time.Duration
+	// Clock, if set, is the ledger's time.
+	Clock func() int64
 
 	mu      sync.Mutex
 	rev     uint64
@@ -28,7 +30,12 @@ type Store struct {
 func New() *Store { return &Store{entries: map[string]ledger.Entry{}} }
 
 // NowMs is as the ledger's.
-func (s *Store) NowMs() int64 { return time.Now().Add(s.Ahead).UnixMilli() }
+func (s *Store) NowMs() int64 {
+	if s.Clock != nil {
+		return s.Clock()
+	}
+	return time.Now().Add(s.Ahead).UnixMilli()
+}
 
 // Floor is as the ledger's.
 func (s *Store) Floor() uint64 {
