@@ -10,9 +10,16 @@ import (
 
 // bug is an edit that turns a guard off, and the test that must then fail.
 type bug struct {
-	description, file, test string
-	old, replacement        string
+	number            int // from 1
+	description, file string
+	old, replacement  string
+	test              test
 }
+
+// A test is a package's folder, and flags of go test that name one or more of its tests.
+type test struct{ pkg, flags string }
+
+var testLine = regexp.MustCompile(`^(\./[\w/]+) (-run \S.*)$`)
 
 func readLists(paths []string) (bugs []bug, err error) {
 	for _, path := range paths {
@@ -25,6 +32,7 @@ func readLists(paths []string) (bugs []bug, err error) {
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", path, err)
 			}
+			b.number = len(bugs) + 1
 			bugs = append(bugs, b)
 		}
 	}
@@ -46,12 +54,16 @@ func parseBug(paragraph string) (b bug, err error) {
 		case key == "file":
 			b.file = value
 		case key == "test":
-			b.test = value
+			match := testLine.FindStringSubmatch(value)
+			if match == nil {
+				return b, fmt.Errorf("%q must name one package, and then its test with -run", value)
+			}
+			b.test = test{pkg: match[1], flags: match[2]}
 		default:
 			return b, fmt.Errorf("cannot read the line %q", line)
 		}
 	}
-	if b.description == "" || b.file == "" || b.test == "" || b.old == "" {
+	if b.description == "" || b.file == "" || b.test.pkg == "" || b.old == "" {
 		return b, fmt.Errorf("a bug needs the lines bug, file, test and -:\n%s", paragraph)
 	}
 	return b, nil

@@ -1,5 +1,5 @@
 // Command planted shows that the tests hold the product's guards. It plants each bug that is listed in
-// lab/planted/bugs, and fails unless a test catches it. The tree is not changed: Go builds with an overlay.
+// lab/planted/bugs, and fails unless the named test catches it. The tree is not changed: Go builds with an overlay.
 //
 //	go run ./lab/planted [-jobs 4] [-only TEXT] [FILE...]
 //
@@ -12,17 +12,22 @@
 //	+ e.expiries.add(e.now, id)
 //
 // The lines after "-" must stand in the file exactly once, whatever the white space. Those after "+" replace them.
-// "test" has the arguments of go test, with no quotes. Name the test with -run, so that the list stays quick.
+// "test" has the arguments of go test, with no quotes: one package, and -run. That test must pass with no bug planted.
+//
+// All bugs that change a function's body share one build. Any other, such as a changed constant, costs a build of its own.
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,8 +35,9 @@ import (
 
 func main() {
 	log.SetFlags(0)
-	jobs := flag.Int("jobs", max(1, runtime.NumCPU()/2), "how many bugs to try at once")
+	jobs := flag.Int("jobs", runtime.NumCPU(), "how many bugs to try at once")
 	only := flag.String("only", "", "try only the bugs whose description has this `text`")
+	compile := flag.Bool("compile", false, "only fill Go's build cache, and run no test")
 	flag.Parse()
 	lists := flag.Args()
 	if len(lists) == 0 {
@@ -41,25 +47,61 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	var group errgroup.Group
-	group.SetLimit(*jobs)
-	var tester tester
+	bugs = slices.DeleteFunc(bugs, func(b bug) bool { return !strings.Contains(b.description, *only) })
+	if len(bugs) == 0 {
+		log.Fatalf("no bug's description has %q", *only)
+	}
+	dir, err := os.MkdirTemp("", "planted")
+	if err != nil {
+		log.Fatal(err)
+	}
+	t, err := buildAll(bugs, dir)
+	if err == nil && !*compile {
+		err = tryAll(t, bugs, *jobs)
+	}
+	if err := errors.Join(err, os.RemoveAll(dir)); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// buildAll ends before any test begins, since the compiler would stall the tests' clusters.
+func buildAll(bugs []bug, dir string) (*tester, error) {
+	began := time.Now()
+	shared, own, err := planBuilds(bugs, dir)
+	if err != nil {
+		return nil, err
+	}
+	var builds errgroup.Group
+	builds.SetLimit(max(1, runtime.NumCPU()/2))
+	builds.Go(shared.make)
+	for _, b := range own {
+		builds.Go(b.make)
+	}
+	if err := builds.Wait(); err != nil {
+		return nil, err
+	}
+	fmt.Printf("Built %d bugs together and %d alone in %v.\n", len(bugs)-len(own), len(own), time.Since(began).Round(time.Second))
+	return &tester{shared: shared, own: own}, nil
+}
+
+func tryAll(t *tester, bugs []bug, jobs int) error {
+	var tries errgroup.Group
+	tries.SetLimit(jobs)
+	var failed atomic.Int64
 	for _, b := range bugs {
-		if !strings.Contains(b.description, *only) {
-			continue
-		}
-		group.Go(func() error {
+		tries.Go(func() error {
 			began := time.Now()
-			caughtBy, err := tester.try(b)
+			caughtBy, err := t.try(b)
 			if err != nil {
+				failed.Add(1)
 				fmt.Printf("FAILED  %s\n        %v\n", b.description, err)
-				return err
+				return errors.New("not every bug was caught")
 			}
 			fmt.Printf("caught  %s (%s, %v)\n", b.description, caughtBy, time.Since(began).Round(time.Second))
 			return nil
 		})
 	}
-	if group.Wait() != nil {
-		os.Exit(1)
-	}
+	err := tries.Wait()
+	fmt.Printf("%d passed, %d failed\n", int64(len(bugs))-failed.Load(), failed.Load())
+	return err
 }

@@ -1,71 +1,78 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 )
 
-var failedTest = regexp.MustCompile(`(?m)^--- FAIL: (\S+)|^(panic|fatal error): `)
+var testEvent = regexp.MustCompile(`(?m)^(=== RUN|--- PASS:|--- SKIP:|--- FAIL:) +([^/\s]+)(?: |$)`)
 
-// tester runs tests with and without bugs.
+// A tester runs tests with and without bugs.
 type tester struct {
-	clean sync.Map // for each test, a function that runs it once with no bug
+	shared *build
+	own    map[int]*build
+	clean  sync.Map // for each test, a function that runs it once with no bug
 }
 
 // try returns the name of the test that catches the bug.
 func (t *tester) try(b bug) (string, error) {
-	dir, err := os.MkdirTemp("", "planted")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(dir)
-	overlay, err := writeOverlay(b, dir)
-	if err != nil {
-		return "", err
-	}
-	clean, _ := t.clean.LoadOrStore(b.test, sync.OnceValues(func() ([]byte, error) { return goTest(b.test) }))
-	if output, err := clean.(func() ([]byte, error))(); err != nil {
+	clean, _ := t.clean.LoadOrStore(b.test, sync.OnceValues(func() (string, error) { return b.test.run(t.shared, 0) }))
+	if output, err := clean.(func() (string, error))(); err != nil {
 		return "", fmt.Errorf("the test fails with no bug planted:\n%s", output)
 	}
-	// The flag is in the environment, so that the programs that a test builds have the bug too.
-	output, err := goTest(b.test, "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "LABTEST_PROGRAMS="+dir)
+	build, hasOwn := t.own[b.number]
+	if !hasOwn {
+		build = t.shared
+	}
+	output, err := b.test.run(build, b.number)
 	if err == nil {
-		return "", errors.New("it survives go test " + b.test)
+		return "", errors.New("it survives go test " + b.test.pkg + " " + b.test.flags)
 	}
-	match := failedTest.FindSubmatch(output)
-	if match == nil {
-		return "", fmt.Errorf("no test ran to a failure:\n%s", output)
+	failed := failedTest(output)
+	if failed == "" {
+		return "", fmt.Errorf("it is not the named test that fails: %w\n%s", err, output)
 	}
-	return string(match[1]) + string(match[2]), nil
+	return failed, nil
 }
 
-func writeOverlay(b bug, dir string) (string, error) {
-	source, err := os.ReadFile(b.file)
-	if err != nil {
-		return "", err
+// run runs the test with one bug turned on, or with none if the number is 0.
+func (t test) run(b *build, number int) (string, error) {
+	arguments := []string{"-test.v", "-test.failfast", "-test.timeout=3m"}
+	for word := range strings.FieldsSeq(t.flags) {
+		if flag, isFlag := strings.CutPrefix(word, "-"); isFlag {
+			word = "-test." + flag
+		}
+		arguments = append(arguments, word)
 	}
-	planted, err := b.plant(string(source))
-	if err != nil {
-		return "", err
-	}
-	original, err := filepath.Abs(b.file)
-	if err != nil {
-		return "", err
-	}
-	changed, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
-	index, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
-	return overlay, errors.Join(err, os.WriteFile(changed, []byte(planted), 0o600), os.WriteFile(overlay, index, 0o600))
+	command := exec.Command(b.program(t.pkg), arguments...)
+	command.Dir = t.pkg
+	command.Env = append(b.environment(), fmt.Sprint(switchVariable, "=", number))
+	output, err := command.CombinedOutput()
+	return string(output), err
 }
 
-func goTest(arguments string, environment ...string) ([]byte, error) {
-	command := exec.Command("go", append([]string{"test", "-vet=off", "-failfast", "-timeout=3m"}, strings.Fields(arguments)...)...)
-	command.Env = append(os.Environ(), environment...)
-	return command.CombinedOutput()
+// failedTest returns the first test that failed, or else one that was running when the program panicked.
+// Only the named tests are run. So it returns "" if something else failed, such as the package's start.
+func failedTest(output string) string {
+	var running []string
+	for _, event := range testEvent.FindAllStringSubmatch(output, -1) {
+		switch kind, name := event[1], event[2]; kind {
+		case "--- FAIL:":
+			return name
+		case "=== RUN":
+			running = append(running, name)
+		default:
+			running = slices.DeleteFunc(running, func(other string) bool { return other == name })
+		}
+	}
+	panicked := strings.Contains(output, "\npanic: ") || strings.Contains(output, "\nfatal error: ")
+	if !panicked || len(running) == 0 {
+		return ""
+	}
+	return running[0] + ", by a panic"
 }
