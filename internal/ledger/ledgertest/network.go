@@ -2,6 +2,7 @@ package ledgertest
 
 import (
 	"cmp"
+	"context"
 	"net"
 	"net/netip"
 	"sync"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
 )
 
 const relayBuffer = 32 << 10
@@ -18,6 +22,8 @@ const relayBuffer = 32 << 10
 // A network relays every connection to a node, so that it can hold bytes back.
 // It knows a connection from a node by its source address.
 type network struct {
+	wires identity.Network
+
 	mu      sync.Mutex
 	changed *sync.Cond
 	frozen  map[netip.Addr]bool
@@ -35,6 +41,7 @@ func newNetwork() *network {
 	n := &network{frozen: map[netip.Addr]bool{}, hidden: map[netip.Addr]bool{}, delays: map[netip.Addr]time.Duration{}, drops: map[netip.Addr]int{}}
 	n.isolated, n.links = map[netip.Addr]bool{}, map[netip.Addr]*rate.Limiter{}
 	n.parted, n.diverted = map[[2]netip.Addr]bool{}, map[[2]netip.Addr]*door{}
+	n.wires = identitytest.Network()
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -51,7 +58,7 @@ type door struct {
 func (n *network) newDoor(tb testing.TB, number int) *door {
 	tb.Helper()
 	ip := netip.AddrFrom4([4]byte{127, 0, 1, byte(number)})
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
+	listener, err := n.wires.Listen(netip.AddrPortFrom(ip, 0).String())
 	require.NoError(tb, err)
 	tb.Cleanup(func() { _ = listener.Close() })
 	d := &door{network: n, ip: ip, listener: listener}
@@ -118,7 +125,7 @@ func (d *door) relay(outer net.Conn) {
 	if target == nil {
 		return
 	}
-	inner, err := net.Dial("tcp", *target)
+	inner, err := d.network.wires.Dial(context.Background(), netip.Addr{}, *target)
 	if err != nil {
 		return
 	}

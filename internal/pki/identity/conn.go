@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -71,7 +70,7 @@ func PeerOfState(state *tls.ConnectionState) (Peer, error) {
 // Listen accepts mutual TLS connections from nodes with an allowed role. Each
 // is a *tls.Conn whose handshake runs on first use.
 func (id *Identity) Listen(addr string, allow ...Role) (net.Listener, error) {
-	inner, err := new(net.ListenConfig).Listen(context.Background(), "tcp", addr)
+	inner, err := id.Network.Listen(addr)
 	if err != nil {
 		return nil, err
 	}
@@ -97,11 +96,7 @@ func (l *listener) Accept() (net.Conn, error) {
 func (id *Identity) Dial(ctx context.Context, addr string, want Role) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	var dialer net.Dialer
-	if id.SourceIP.IsValid() {
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(id.SourceIP, 0))
-	}
-	raw, err := dialer.DialContext(ctx, "tcp", addr)
+	raw, err := id.Network.Dial(ctx, id.SourceIP, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -56,6 +56,8 @@ type Identity struct {
 
 	// SourceIP, if set before the first Dial, is where connections come from.
 	SourceIP netip.Addr
+	// Network may be replaced before the first Listen or Dial.
+	Network Network
 
 	current atomic.Pointer[credentials]
 	revoked atomic.Pointer[func(fingerprint string) bool]
@@ -80,7 +82,7 @@ func New(cert *x509.Certificate, key *ecdsa.PrivateKey, trusted []*x509.Certific
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{Name: self.Name, Role: self.Role}
+	id := &Identity{Name: self.Name, Role: self.Role, Network: TCP{}}
 	c, err := id.assemble(cert, key, trusted)
 	if err != nil {
 		return nil, err
