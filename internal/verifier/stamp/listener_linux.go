@@ -35,10 +35,14 @@ func ListenStreams(address string, count int) (listeners []*Listener, err error)
 	return listeners, nil
 }
 
-func listenStreams(config net.ListenConfig, address string, shared bool) (*Listener, error) {
-	// Go accepts Multipath TCP by default. With it a prover could connect from one address and be timed from others.
+// onePath refuses Multipath TCP, which Go accepts by default. With it a prover could connect from one address and be timed from others.
+func onePath(config net.ListenConfig) *net.ListenConfig {
 	config.SetMultipathTCP(false)
-	original, err := config.Listen(context.Background(), "tcp", address)
+	return &config
+}
+
+func listenStreams(config net.ListenConfig, address string, shared bool) (*Listener, error) {
+	original, err := onePath(config).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
