@@ -6,7 +6,7 @@
 //
 // Time passes only while every goroutine waits, as in testing/synctest. So:
 //   - A loop that waits for something must sleep.
-//   - A wait for a sync.Mutex does not count. If its holder waits for time or for the network, the test hangs.
+//   - A wait for a sync.Mutex does not count. If its holder waits for time or for the network, the test fails, and says so.
 //   - Real sockets and other programs cannot take part, and computing takes no time.
 //
 // Each test has a process of its own. In one process, two tests would meet in package variables, such as a semaphore,
@@ -65,6 +65,9 @@ func inFakeTime(t *testing.T, test func(*testing.T)) {
 	}()
 	current = newNetwork()
 	defer func() { current = nil }()
+	ended := make(chan struct{})
+	defer close(ended)
+	go exitOnHang(ended)
 	today := time.Now()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(today)) // Fake time begins in 2000, long before the times that packages noted at their start.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -48,7 +50,7 @@ type engine struct {
 
 	// repaid says that the log has every removal in that note. repaying is held to make it so.
 	repaid    atomic.Bool
-	repaying  sync.Mutex
+	repaying  *semaphore.Weighted
 	yieldedAt time.Time // for yieldToLister; turn guards it
 
 	// turn guards the rest.
@@ -69,7 +71,7 @@ func newEngine(r *Replica) (*engine, error) {
 	r.measureSpace(startBallastFile, true)
 	e := &engine{
 		Replica: r, distances: placement.Distances{}, progressed: make(chan struct{}, 1),
-		writes: newQueue[consensus.Write](), applies: newQueue[consensus.Apply](),
+		writes: newQueue[consensus.Write](), applies: newQueue[consensus.Apply](), repaying: semaphore.NewWeighted(1),
 	}
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)
 	e.packing.offers, e.packing.repairs = make(chan *consensus.Offer, 1), make(chan *pack.Info, 1)

@@ -48,8 +48,8 @@ func (e *engine) repay() error {
 	if e.repaid.Load() {
 		return nil
 	}
-	e.repaying.Lock()
-	defer e.repaying.Unlock()
+	_ = e.repaying.Acquire(context.Background(), 1) // fails only if the context ends
+	defer e.repaying.Release(1)
 	for !e.repaid.Load() {
 		if err := e.linearize(); err != nil {
 			return err
