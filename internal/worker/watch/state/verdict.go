@@ -1,0 +1,184 @@
+package state
+
+import (
+	"net/netip"
+
+	"regioncheck/api"
+)
+
+// A Verdict is one of a name's, under whatever terms.
+type Verdict struct {
+	Cited   Citation
+	Outcome api.Outcome
+	Asked   Asked
+	// FollowUp says that its verifiers were far from the site, and that it proves no data.
+	FollowUp bool
+	// VerifiersDown says that it was made with too few verifiers to confirm anyone, and proved nothing.
+	VerifiersDown bool
+	Findings
+	// Slot is set if its challenge was a slot's.
+	Slot *Answers
+}
+
+// Asked are the terms of a verdict's challenge.
+type Asked struct {
+	Enrolment, Region string
+	Position          api.Point
+	Border            Hash
+	// Data is empty if it timed the key alone.
+	Data string
+}
+
+// Findings are what one check shows of a server. All but Anchor rest on two verifiers or more.
+type Findings struct {
+	// Best and Second are the quickest readings at two or more verifiers. One verifier's lie can make the best no slower, and
+	// the second no quicker, than an honest one.
+	Best, Second Reading
+	// Anchor is the quickest at the healthy verifiers nearest to the site, even if that is one, and NearestKm their distance.
+	// LoneAnchor says that it is.
+	Anchor     Reading
+	NearestKm  int
+	LoneAnchor bool
+	// Elsewhere says that the site was left out, Split that no one place fits the discs, and Mismatch that verifiers saw
+	// unexpected or differing addresses. Disputed says that one of these rests on one verifier.
+	Elsewhere, Split, Mismatch, Disputed bool
+	// Within is a circle that held the key, and Address the one that most verifiers saw.
+	Within  *api.Circle
+	Address netip.Addr
+	// NoData says that its answers were not from its data, and Spoiled that a verifier failed.
+	NoData, Spoiled bool
+}
+
+// Counts are what an event adds to a server's account.
+type Counts struct {
+	// Check says that a verdict was under the terms in force, and no follow-up.
+	Check bool
+	Slots SlotCounts
+}
+
+// InForce reports whether a verdict was asked under the terms that the server has now.
+func (s *Server) InForce(asked *Asked) bool {
+	return s.enrolledAs(asked) && (asked.Border == s.Border.Hash || asked.Border == s.Border.Undated)
+}
+
+func (s *Server) enrolledAs(asked *Asked) bool {
+	return s.RemovedMs == 0 && asked.Enrolment == s.Terms.Enrolment && (asked.Data == "" || asked.Data == s.Terms.Data)
+}
+
+// Take takes in the name's next verdict. It speaks for the server only if its terms are in force, but against it under any.
+func (s *Server) Take(v *Verdict, x *Excuses) (counts Counts) {
+	if !s.InForce(&v.Asked) {
+		if s.enrolledAs(&v.Asked) && v.Slot != nil { // A slot is served under the border that it had at its moment.
+			s.Pace.HeardMs = max(s.Pace.HeardMs, s.AtMs)
+			counts.Slots = s.scoreSlot(v, x)
+		}
+		s.takeLate(v)
+		return counts
+	}
+	s.Last.Cited = v.Cited
+	switch {
+	case v.FollowUp:
+		s.takeEvidence(v)
+		return counts
+	case v.VerifiersDown: // It shows only that the agent is running.
+		s.Last.Spoiled = true
+	default:
+		s.Proofs = s.Proofs.aged(&s.Pace, s.AtMs, x.down)
+		s.takeEvidence(v)
+		s.takeCheck(v, x)
+	}
+	s.Pace.hear(&s.Terms, s.AtMs)
+	counts = Counts{Check: true, Slots: s.scoreSlot(v, x)}
+	if v.Outcome == api.Confirmed {
+		s.confirm(v)
+	}
+	return counts
+}
+
+// takeEvidence takes in what even a follow-up can show.
+func (s *Server) takeEvidence(v *Verdict) {
+	if v.Within != nil {
+		s.sight(*v.Within)
+	}
+	if v.Split {
+		s.prove(TwoPlaces)
+	}
+	if v.Outcome == api.Rejected {
+		s.reject(Outside, v.Asked.Border, v.Cited)
+	} else if v.Elsewhere {
+		s.prove(Elsewhere)
+	}
+}
+
+func (s *Server) takeCheck(v *Verdict, x *Excuses) {
+	confirmed := v.Outcome == api.Confirmed
+	s.Last.Spoiled = v.Spoiled
+	s.Last.Disputed = v.Disputed
+	if v.Address.IsValid() {
+		site := &s.Site
+		site.AddressConfirmed = confirmed || site.AddressConfirmed && networkOf(v.Address) == networkOf(site.Address)
+		site.Address = v.Address
+		site.AddressMs = s.AtMs
+		s.Proofs = s.Proofs.without(Shared)
+	}
+	if v.Mismatch {
+		s.prove(Mismatch)
+	}
+	// In an outage, and in the rush after it, the service's own trouble may have slowed a check or lost its blocks.
+	disturbed := x.down.disturbs(s.AtMs, Patience*s.Terms.IntervalMs)
+	if confirmed || !disturbed {
+		s.takeTrip(v, x.down)
+	}
+	switch {
+	case s.Terms.Data == "": // A check of the key alone does not excuse data that was not proven.
+	case confirmed, !v.NoData && v.Best.measured():
+		s.Last.NoData = 0
+	case v.NoData && !disturbed:
+		s.Last.NoData++
+	}
+}
+
+func (s *Server) confirm(v *Verdict) {
+	s.Confirmation = Confirmation{AtMs: s.AtMs, ForMs: Patience * s.Terms.IntervalMs, Border: v.Asked.Border}
+	// Releases before 0.5.0 did not keep a rejection's border.
+	s.Proofs = s.Proofs.withoutRejection(v.Asked.Border).withoutRejection(Hash{}).overruled().without(Elsewhere, ConfirmedAway, Mismatch, BeforeEdit)
+	s.Site.Refuted = false
+	if v.Elsewhere {
+		s.prove(ConfirmedAway)
+	}
+	s.Trips.confirm(&v.Findings, s.Site.Left != nil)
+	switch {
+	case v.Slot != nil:
+		s.Score.Witnesses = v.Slot.Anchors
+	case s.Site.Left != nil:
+		s.Score.Witnesses = Witnesses{}
+	}
+	s.Site.Left = nil
+}
+
+// takeLate takes in what a verdict proves against a server whose terms have ended.
+func (s *Server) takeLate(v *Verdict) {
+	switch rejected := v.Outcome == api.Rejected; {
+	case v.VerifiersDown:
+		return
+	case rejected && v.Asked.Enrolment == s.Terms.Enrolment:
+		s.reject(Outside, v.Asked.Border, v.Cited)
+	case rejected && v.Asked.Region == s.Terms.Region: // A statement can cite it only for the enrolment that it was made under.
+		s.reject(Outside, v.Asked.Border, Citation{})
+	case rejected:
+		s.prove(BeforeEdit)
+		if !s.Proofs.has(Outside) { // Otherwise it is outside the region that it has now.
+			s.reject(Overruled, v.Asked.Border, Citation{})
+		}
+	case v.Elsewhere && v.Asked.Position != s.Terms.Position:
+		s.prove(BeforeEdit)
+	case v.Elsewhere:
+		s.prove(Elsewhere)
+	}
+	if v.Split {
+		s.prove(TwoPlaces)
+	}
+	if v.Mismatch && !v.FollowUp {
+		s.prove(Mismatch)
+	}
+}
