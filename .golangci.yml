@@ -35,6 +35,10 @@ linters:
       - std-error-handling
     paths:
       - node_modules
+    rules:
+      # What simtest runs is a test, and not a helper.
+      - linters: [thelper]
+        source: '(^func test[A-Z]\w*|simtest\.Run\(.*func|\btest := func)\(t \*testing\.T\) \{$'
 
 issues:
   max-issues-per-linter: 0

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,7 +34,8 @@ type operator struct {
 func (o *operator) command(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(o.t.Context(), labtest.Program(o.t, "regioncheck"), args...)
 	cmd.Dir = o.dir
-	cmd.Env = []string{"REGIONCHECK_URL=" + o.url, "REGIONCHECK_CA=" + o.cluster + "/ca.pem", "REGIONCHECK_API_KEY_FILE=" + o.cluster + "/admin.key"}
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "REGIONCHECK_") })
+	cmd.Env = append(cmd.Env, "REGIONCHECK_URL="+o.url, "REGIONCHECK_CA="+o.cluster+"/ca.pem", "REGIONCHECK_API_KEY_FILE="+o.cluster+"/admin.key")
 	return cmd
 }
 

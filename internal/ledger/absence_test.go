@@ -7,13 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
 )
 
 func TestAClientThatWasAbsentIsToldOthersMarksBeforeItAsks(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAClientThatWasAbsentIsToldOthersMarksBeforeItAsks)
+}
+
+func testAClientThatWasAbsentIsToldOthersMarksBeforeItAsks(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	writer, absent := cluster.Client(), cluster.NewClient(identity.Coordinator)
 	_, err := absent.Head(patient(t), "north")
@@ -65,8 +69,7 @@ func TestWithNoWitnessAClientGoesOnOnlyIfTheLedgerHasKeptRunning(t *testing.T) {
 		c.GuardAbsences(t.Context(), func(ctx context.Context) { <-ctx.Done() })
 		return cluster, c
 	}
-	t.Run("a pause", func(t *testing.T) {
-		t.Parallel()
+	simtest.Run(t, "a pause", func(t *testing.T) {
 		cluster, c := start(t)
 		_, followers := cluster.Roles()
 		followers[0].Freeze()
@@ -78,8 +81,7 @@ func TestWithNoWitnessAClientGoesOnOnlyIfTheLedgerHasKeptRunning(t *testing.T) {
 		require.NoError(t, err)
 	})
 	// The third replica counts the old epoch throughout.
-	t.Run("a rollback of two", func(t *testing.T) {
-		t.Parallel()
+	simtest.Run(t, "a rollback of two", func(t *testing.T) {
 		cluster, c := start(t)
 		copyMachines(cluster.Nodes[:2]...)()
 		_, err := cluster.Client().Head(patient(t), "north")
@@ -90,7 +92,10 @@ func TestWithNoWitnessAClientGoesOnOnlyIfTheLedgerHasKeptRunning(t *testing.T) {
 }
 
 func TestAClientThatIsHeldTakesNoMarkFromARollback(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAClientThatIsHeldTakesNoMarkFromARollback)
+}
+
+func testAClientThatIsHeldTakesNoMarkFromARollback(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	c := cluster.NewClient(identity.Coordinator)
 	save(t, c, proposal(c, "north", "ann"))

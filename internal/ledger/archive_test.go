@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
@@ -53,7 +54,10 @@ func TestARefusedKeyShowsInTheStatusOfAnIdleLedgerAndInReads(t *testing.T) {
 }
 
 func TestARestoredLedgerPurgesTheArchiveOnlyOnceItHasTakenItOver(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testARestoredLedgerPurgesTheArchiveOnlyOnceItHasTakenItOver)
+}
+
+func testARestoredLedgerPurgesTheArchiveOnlyOnceItHasTakenItOver(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 1, archive)
 	c, n, tape := cluster.Client(), cluster.Nodes[0], vfs.NewMem()
@@ -90,7 +94,10 @@ func TestARestoredLedgerPurgesTheArchiveOnlyOnceItHasTakenItOver(t *testing.T) {
 }
 
 func TestNoStrayIsDeletedThatARestoredLedgerMayMakeAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testNoStrayIsDeletedThatARestoredLedgerMayMakeAgain)
+}
+
+func testNoStrayIsDeletedThatARestoredLedgerMayMakeAgain(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 1, archive)
 	n, tape := cluster.Nodes[0], vfs.NewMem()
@@ -124,7 +131,10 @@ func TestNoStrayIsDeletedThatARestoredLedgerMayMakeAgain(t *testing.T) {
 }
 
 func TestAPurgeEndsWhileArchivingIsBehind(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAPurgeEndsWhileArchivingIsBehind)
+}
+
+func testAPurgeEndsWhileArchivingIsBehind(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 1, archive)
 	c := cluster.Client()
@@ -142,7 +152,10 @@ func TestAPurgeEndsWhileArchivingIsBehind(t *testing.T) {
 }
 
 func TestNoPackIsCalledAStrayWhileAReplicaIsDown(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testNoPackIsCalledAStrayWhileAReplicaIsDown)
+}
+
+func testNoPackIsCalledAStrayWhileAReplicaIsDown(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 3, archive)
 	cluster.Nodes[2].Stop()
@@ -151,7 +164,10 @@ func TestNoPackIsCalledAStrayWhileAReplicaIsDown(t *testing.T) {
 }
 
 func TestReadsEndWhenTheirCallersLeaveAndHoldUpNoOtherTenant(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testReadsEndWhenTheirCallersLeaveAndHoldUpNoOtherTenant)
+}
+
+func testReadsEndWhenTheirCallersLeaveAndHoldUpNoOtherTenant(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 1, archive)
 	c := cluster.Client()

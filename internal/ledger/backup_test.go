@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
@@ -96,8 +97,9 @@ func TestBackupAndRestore(t *testing.T) {
 	require.Equal(t, before, audit(t, c))
 }
 
-func TestRestoreRefusals(t *testing.T) {
-	t.Parallel()
+func TestRestoreRefusals(t *testing.T) { simtest.Test(t, testRestoreRefusals) }
+
+func testRestoreRefusals(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	c, n, tape := cluster.Client(), cluster.Nodes[0], vfs.NewMem()
 	_, err := restore(t, tape, n)
@@ -121,7 +123,10 @@ func TestRestoreRefusals(t *testing.T) {
 }
 
 func TestABackupIsTakenFromReplicasThatAreSlowToSayHowTheyAre(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testABackupIsTakenFromReplicasThatAreSlowToSayHowTheyAre)
+}
+
+func testABackupIsTakenFromReplicasThatAreSlowToSayHowTheyAre(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	operator := cluster.NewClient(identity.Ledger)
 	_, err := operator.Applied(patient(t))

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
@@ -46,8 +47,7 @@ type story struct {
 func TestRandomDisasters(t *testing.T) {
 	t.Parallel()
 	for seed := range *disasters {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
+		simtest.Run(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := &story{
 				t: t, rand: rand.New(rand.NewPCG(seed, 0)), archive: new(packtest.Archive),
 				returned: map[wire.ChallengeID]ledger.Saved{}, numbered: map[uint64]wire.ChallengeID{}, erased: map[wire.ChallengeID][]byte{},

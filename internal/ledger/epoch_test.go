@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 )
@@ -57,7 +58,10 @@ func TestTheTimeComesBackWithTheClocks(t *testing.T) {
 }
 
 func TestOnlyAColdStartOfEveryReplicaExpiresOpenChallenges(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testOnlyAColdStartOfEveryReplicaExpiresOpenChallenges)
+}
+
+func testOnlyAColdStartOfEveryReplicaExpiresOpenChallenges(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c := cluster.Client()
 	first, second := proposal(c, "north", "ann"), proposal(c, "north", "ann")

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
@@ -38,7 +39,10 @@ func TestLeaderFails(t *testing.T) {
 }
 
 func TestOldDiskWaitsForTheOnlyOtherCopy(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testOldDiskWaitsForTheOnlyOtherCopy)
+}
+
+func testOldDiskWaitsForTheOnlyOtherCopy(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	leader, followers := cluster.Roles()
 	old := followers[0].Snapshot(100)
@@ -56,8 +60,9 @@ func TestOldDiskWaitsForTheOnlyOtherCopy(t *testing.T) {
 	l.check()
 }
 
-func TestForceRecovery(t *testing.T) {
-	t.Parallel()
+func TestForceRecovery(t *testing.T) { simtest.Test(t, testForceRecovery) }
+
+func testForceRecovery(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	l := startLoad(t, cluster)
 	dead, restarted := cluster.Nodes[0], cluster.Nodes[1]
@@ -70,8 +75,9 @@ func TestForceRecovery(t *testing.T) {
 	l.check()
 }
 
-func TestPowerLossOnEveryReplica(t *testing.T) {
-	t.Parallel()
+func TestPowerLossOnEveryReplica(t *testing.T) { simtest.Test(t, testPowerLossOnEveryReplica) }
+
+func testPowerLossOnEveryReplica(t *testing.T) {
 	for _, replicas := range []int{1, 3} {
 		cluster := ledgertest.Start(t, replicas)
 		l := startLoad(t, cluster)
@@ -128,7 +134,10 @@ func TestFailingDisks(t *testing.T) {
 }
 
 func TestNearlyFullDiskStopsOnlyItsReplica(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testNearlyFullDiskStopsOnlyItsReplica)
+}
+
+func testNearlyFullDiskStopsOnlyItsReplica(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	l := startLoad(t, cluster)
 	leader := cluster.Leader()
@@ -159,7 +168,10 @@ func damage(t *testing.T, disk *vfs.MemFS, dir string, text []byte) (flipped int
 }
 
 func TestDamagedLogIsRepairedAndNeverServed(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testDamagedLogIsRepairedAndNeverServed)
+}
+
+func testDamagedLogIsRepairedAndNeverServed(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c := cluster.Client()
 	repairable, lost := save(t, c, proposal(c, "north", "ann")), save(t, c, proposal(c, "north", "bob"))
@@ -184,8 +196,7 @@ func TestDamagedLogIsRepairedAndNeverServed(t *testing.T) {
 func TestDamageOnAStoppedReplica(t *testing.T) {
 	t.Parallel()
 	for _, dir := range []string{"/log", "/index"} {
-		t.Run(dir, func(t *testing.T) {
-			t.Parallel()
+		simtest.Run(t, dir, func(t *testing.T) {
 			cluster := ledgertest.Start(t, 3)
 			c := cluster.Client()
 			saved := save(t, c, proposal(c, "north", "ann"))
@@ -213,7 +224,10 @@ func TestDamageOnAStoppedReplica(t *testing.T) {
 }
 
 func TestSoleReplicaDoesNotGoOnWithoutADamagedEntry(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testSoleReplicaDoesNotGoOnWithoutADamagedEntry)
+}
+
+func testSoleReplicaDoesNotGoOnWithoutADamagedEntry(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	c, n := cluster.Client(), cluster.Nodes[0]
 	saved := save(t, c, proposal(c, "north", "ann"))
@@ -224,7 +238,10 @@ func TestSoleReplicaDoesNotGoOnWithoutADamagedEntry(t *testing.T) {
 }
 
 func TestReplaceEveryReplicaUnderLoad(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testReplaceEveryReplicaUnderLoad)
+}
+
+func testReplaceEveryReplicaUnderLoad(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c := cluster.Client()
 	l := startLoad(t, cluster)
@@ -248,8 +265,9 @@ func TestReplaceEveryReplicaUnderLoad(t *testing.T) {
 	l.check()
 }
 
-func TestOneSteppedClockMovesNothing(t *testing.T) {
-	t.Parallel()
+func TestOneSteppedClockMovesNothing(t *testing.T) { simtest.Test(t, testOneSteppedClockMovesNothing) }
+
+func testOneSteppedClockMovesNothing(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c := cluster.Client()
 	expired := proposal(c, "north", "ann")

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
 )
@@ -32,7 +33,10 @@ func forge(t *testing.T, n *ledgertest.Node, body []byte) {
 }
 
 func TestAForkStopsTheLedgerUntilTheOddReplicaIsStopped(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAForkStopsTheLedgerUntilTheOddReplicaIsStopped)
+}
+
+func testAForkStopsTheLedgerUntilTheOddReplicaIsStopped(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c := cluster.Client()
 	p := proposal(c, "north", "ann")

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/disklog"
@@ -32,8 +33,7 @@ func TestFullDisksStopOnlyWrites(t *testing.T) {
 		"every disk":         func(c *ledgertest.Cluster) []*ledgertest.Node { return c.Nodes },
 		"all but the leader": (*ledgertest.Cluster).Followers,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simtest.Run(t, name, func(t *testing.T) {
 			cluster := ledgertest.Start(t, 3)
 			c := cluster.Client()
 			saved := save(t, c, proposal(c, "north", "ann"))
@@ -71,7 +71,10 @@ func TestFullDisksStopOnlyWrites(t *testing.T) {
 }
 
 func TestReadsGoOnWhenALeaderWithAVerdictThatFullDisksRefusedIsElectedAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testReadsGoOnWhenALeaderWithAVerdictThatFullDisksRefusedIsElectedAgain)
+}
+
+func testReadsGoOnWhenALeaderWithAVerdictThatFullDisksRefusedIsElectedAgain(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c := cluster.Client()
 	saved := save(t, c, proposal(c, "north", "ann"))
@@ -95,7 +98,10 @@ func TestReadsGoOnWhenALeaderWithAVerdictThatFullDisksRefusedIsElectedAgain(t *t
 }
 
 func TestASoleReplicaWithAFullDiskGivesUpItsBallastAndSavesNothing(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testASoleReplicaWithAFullDiskGivesUpItsBallastAndSavesNothing)
+}
+
+func testASoleReplicaWithAFullDiskGivesUpItsBallastAndSavesNothing(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	c, n := cluster.Client(), cluster.Nodes[0]
 	for _, free := range []uint64{1 << 30, 1} {
@@ -143,7 +149,10 @@ func TestACopiedDataFolderGetsItsReserveBack(t *testing.T) {
 }
 
 func TestAReplicaThatCannotWriteToItsCredentialsSaysSo(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAReplicaThatCannotWriteToItsCredentialsSaysSo)
+}
+
+func testAReplicaThatCannotWriteToItsCredentialsSaysSo(t *testing.T) {
 	cluster := ledgertest.New(t, 1)
 	n := cluster.Nodes[0]
 	n.ReadOnlyCredentials.Store(true)

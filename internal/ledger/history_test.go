@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/disklog"
@@ -54,7 +55,10 @@ func requireNoSecondVerdict(t *testing.T, cluster *ledgertest.Cluster, p ledger.
 }
 
 func TestOneOldDiskOfThreeDoesNotLeadAlone(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testOneOldDiskOfThreeDoesNotLeadAlone)
+}
+
+func testOneOldDiskOfThreeDoesNotLeadAlone(t *testing.T) {
 	var rollBack func()
 	cluster, _, late := grown(t, func(n *ledgertest.Node) { rollBack = copyDisks(n) })
 	rollBack() // starts the first replica only
@@ -63,7 +67,10 @@ func TestOneOldDiskOfThreeDoesNotLeadAlone(t *testing.T) {
 
 // 0.4.0 noted only the members, so they are all that a replica has just after the upgrade.
 func TestTheNotedMembersKeepAnOldDiskFromLeadingAlone(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testTheNotedMembersKeepAnOldDiskFromLeadingAlone)
+}
+
+func testTheNotedMembersKeepAnOldDiskFromLeadingAlone(t *testing.T) {
 	var rollBack func()
 	cluster, _, late := grown(t, func(n *ledgertest.Node) { rollBack = copyDisks(n) })
 	credentials := cluster.Nodes[0].Credentials
@@ -73,7 +80,10 @@ func TestTheNotedMembersKeepAnOldDiskFromLeadingAlone(t *testing.T) {
 }
 
 func TestOneFlippedBitOfThreeDoesNotLeadAlone(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testOneFlippedBitOfThreeDoesNotLeadAlone)
+}
+
+func testOneFlippedBitOfThreeDoesNotLeadAlone(t *testing.T) {
 	cluster, early, late := grown(t, func(*ledgertest.Node) {})
 	n := cluster.Nodes[0]
 	require.Equal(t, 1, damage(t, n.Disk, ledgertest.Dir+"/log", early.Body))
@@ -131,7 +141,10 @@ func requireOnlyTheReturnerIsOut(t *testing.T, cluster *ledgertest.Cluster, a, b
 }
 
 func TestReturnerOfTheSameTermTakesNoPart(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testReturnerOfTheSameTermTakesNoPart)
+}
+
+func testReturnerOfTheSameTermTakesNoPart(t *testing.T) {
 	cluster, a, b, c := forcedLoss(t, func(cluster *ledgertest.Cluster) {
 		for range 3 {
 			save(t, cluster.Client(), proposal(cluster.Client(), "north", "lost"))
@@ -141,7 +154,10 @@ func TestReturnerOfTheSameTermTakesNoPart(t *testing.T) {
 }
 
 func TestReturnerOfAHigherTermTakesNoPart(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testReturnerOfAHigherTermTakesNoPart)
+}
+
+func testReturnerOfAHigherTermTakesNoPart(t *testing.T) {
 	cluster, a, b, c := forcedLoss(t, func(cluster *ledgertest.Cluster) {
 		for range 2 {
 			save(t, cluster.Client(), proposal(cluster.Client(), "north", "lost"))
@@ -157,7 +173,10 @@ func TestReturnerOfAHigherTermTakesNoPart(t *testing.T) {
 
 // A copy of the catalog that holds lost revisions must be replaced, or at least be sent the new ones.
 func TestCatalogChangeAfterAForceReachesEveryCopy(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testCatalogChangeAfterAForceReachesEveryCopy)
+}
+
+func testCatalogChangeAfterAForceReachesEveryCopy(t *testing.T) {
 	put := func(c *ledger.Client, key string) uint64 {
 		rev, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: key}}})
 		require.NoError(t, err)
@@ -177,7 +196,10 @@ func TestCatalogChangeAfterAForceReachesEveryCopy(t *testing.T) {
 
 // "If any replica's disk has survived, start that replica and bring the backup up to date from it first."
 func TestBackupFromASurvivorHasWhatItsDiskHas(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testBackupFromASurvivorHasWhatItsDiskHas)
+}
+
+func testBackupFromASurvivorHasWhatItsDiskHas(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c, tape := cluster.Client(), vfs.NewMem()
 	survivor, lost := cluster.Roles()
@@ -235,7 +257,10 @@ func TestAnEmptyDiskThatIsHalfCopiedDoesNotLeadAlone(t *testing.T) {
 
 // A snapshot of the whole machine has an old note of the members too, so the replica does lead alone.
 func TestOldMachineThatLedAloneStopsWhenItMeetsTheOthers(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testOldMachineThatLedAloneStopsWhenItMeetsTheOthers)
+}
+
+func testOldMachineThatLedAloneStopsWhenItMeetsTheOthers(t *testing.T) {
 	var disk, credentials *vfs.MemFS
 	cluster, _, late := grown(t, func(n *ledgertest.Node) {
 		credentials, disk = n.Credentials.CrashClone(vfs.CrashCloneCfg{}), n.Snapshot(100)
@@ -260,7 +285,10 @@ func TestOldMachineThatLedAloneStopsWhenItMeetsTheOthers(t *testing.T) {
 }
 
 func TestForceGivesNoSecondVerdictAndNoNumberTwice(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testForceGivesNoSecondVerdictAndNoNumberTwice)
+}
+
+func testForceGivesNoSecondVerdictAndNoNumberTwice(t *testing.T) {
 	var p ledger.Proposal
 	var lost ledger.Saved
 	cluster, _, _, _ := forcedLoss(t, func(cluster *ledgertest.Cluster) {
@@ -274,7 +302,10 @@ func TestForceGivesNoSecondVerdictAndNoNumberTwice(t *testing.T) {
 }
 
 func TestReturnerThatAForceLostNothingOfJoinsUnaided(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testReturnerThatAForceLostNothingOfJoinsUnaided)
+}
+
+func testReturnerThatAForceLostNothingOfJoinsUnaided(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	dead, followers := cluster.Roles()
 	c, restarted := cluster.Client(), followers[0]
@@ -297,8 +328,7 @@ func TestReturnerThatAForceLostNothingOfJoinsUnaided(t *testing.T) {
 func TestDamageIsRepairedFromAPeerThatIsDamagedElsewhere(t *testing.T) {
 	t.Parallel()
 	for name, entries := range map[string][2]int{"early": {0, 1}, "last": {8, 9}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simtest.Run(t, name, func(t *testing.T) {
 			cluster := ledgertest.Start(t, 3)
 			c := cluster.Client()
 			leader, followers := cluster.Roles()
@@ -321,7 +351,10 @@ func TestDamageIsRepairedFromAPeerThatIsDamagedElsewhere(t *testing.T) {
 }
 
 func TestDamageWithNoGoodCopyStopsTheLedgerUntilItIsForced(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testDamageWithNoGoodCopyStopsTheLedgerUntilItIsForced)
+}
+
+func testDamageWithNoGoodCopyStopsTheLedgerUntilItIsForced(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	leader, followers := cluster.Roles()
 	c, damaged := cluster.Client(), []*ledgertest.Node{leader, followers[0]}
@@ -349,7 +382,10 @@ func TestDamageWithNoGoodCopyStopsTheLedgerUntilItIsForced(t *testing.T) {
 
 // The old ledger has a majority without the restored replica, and has held more elections.
 func TestOldLedgerThatReturnsAfterARestoreIsNotFollowed(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testOldLedgerThatReturnsAfterARestoreIsNotFollowed)
+}
+
+func testOldLedgerThatReturnsAfterARestoreIsNotFollowed(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c, old, tape := cluster.Client(), slices.Clone(cluster.Nodes), vfs.NewMem()
 	restored := cluster.NewNode()
@@ -397,7 +433,10 @@ func TestOldLedgerThatReturnsAfterARestoreIsNotFollowed(t *testing.T) {
 }
 
 func TestClientFollowsNoOldLeaderWhileTheRestoredLedgerHasNone(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testClientFollowsNoOldLeaderWhileTheRestoredLedgerHasNone)
+}
+
+func testClientFollowsNoOldLeaderWhileTheRestoredLedgerHasNone(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	c, old, tape := cluster.Client(), cluster.Nodes[0], vfs.NewMem()
 	restored, second := cluster.NewNode(), cluster.NewNode()
@@ -429,7 +468,10 @@ func TestClientFollowsNoOldLeaderWhileTheRestoredLedgerHasNone(t *testing.T) {
 }
 
 func TestOldReplicasStopWhenTheyHearTheRestoredLeader(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testOldReplicasStopWhenTheyHearTheRestoredLeader)
+}
+
+func testOldReplicasStopWhenTheyHearTheRestoredLeader(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	tape, restored := vfs.NewMem(), cluster.Nodes[0]
 	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
@@ -483,7 +525,10 @@ func allBut(cluster *ledgertest.Cluster, one *ledgertest.Node) []*ledgertest.Nod
 
 // What a backup took without a leader may be replaced when the ledger goes on.
 func TestBackupGoesOnAfterItsUnconfirmedEntriesAreReplaced(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testBackupGoesOnAfterItsUnconfirmedEntriesAreReplaced)
+}
+
+func testBackupGoesOnAfterItsUnconfirmedEntriesAreReplaced(t *testing.T) {
 	cluster, leader, tape := backUpStranded(t)
 	c, operator, followers := cluster.Client(), cluster.NewClient(identity.Ledger), allBut(cluster, leader)
 	for _, n := range followers {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
@@ -60,7 +61,10 @@ func TestAnotherClustersArchiveCannotBeTaken(t *testing.T) {
 }
 
 func TestAnArchiveWhoseHolderIsDamagedCanBeTaken(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAnArchiveWhoseHolderIsDamagedCanBeTaken)
+}
+
+func testAnArchiveWhoseHolderIsDamagedCanBeTaken(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := archiving(t, archive)
 	cluster.Nodes[0].Stop()
@@ -73,7 +77,10 @@ func TestAnArchiveWhoseHolderIsDamagedCanBeTaken(t *testing.T) {
 }
 
 func TestACopiedFolderBesideAnOriginalIsNoClone(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testACopiedFolderBesideAnOriginalIsNoClone)
+}
+
+func testACopiedFolderBesideAnOriginalIsNoClone(t *testing.T) {
 	const place = ledgertest.Dir + "/archive-place"
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 3, archive)
@@ -99,7 +106,10 @@ func TestACopiedFolderBesideAnOriginalIsNoClone(t *testing.T) {
 }
 
 func TestALedgerFromCopiedDisksLeavesTheArchiveAloneUntilItTakesOver(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testALedgerFromCopiedDisksLeavesTheArchiveAloneUntilItTakesOver)
+}
+
+func testALedgerFromCopiedDisksLeavesTheArchiveAloneUntilItTakesOver(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := archiving(t, archive)
 	c, n := cluster.Client(), cluster.Nodes[0]
@@ -134,7 +144,10 @@ func TestALedgerFromCopiedDisksLeavesTheArchiveAloneUntilItTakesOver(t *testing.
 }
 
 func TestABackupIsNotGoodUnlessTheArchiveHasItsPacks(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testABackupIsNotGoodUnlessTheArchiveHasItsPacks)
+}
+
+func testABackupIsNotGoodUnlessTheArchiveHasItsPacks(t *testing.T) {
 	archive, tape := new(packtest.Archive), vfs.NewMem()
 	cluster := archiving(t, archive)
 	take := func() error {
@@ -157,7 +170,10 @@ func TestABackupIsNotGoodUnlessTheArchiveHasItsPacks(t *testing.T) {
 }
 
 func TestACheckGoesOnWhenARunReplacesTheSnapshot(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testACheckGoesOnWhenARunReplacesTheSnapshot)
+}
+
+func testACheckGoesOnWhenARunReplacesTheSnapshot(t *testing.T) {
 	cluster, tape := startPacking(t, 1, nil), vfs.NewMem()
 	take := func() {
 		outgrow(t, cluster)
@@ -177,7 +193,10 @@ func TestACheckGoesOnWhenARunReplacesTheSnapshot(t *testing.T) {
 }
 
 func TestAReadOfABackupGoesOnWhenARunReplacesTheSnapshot(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAReadOfABackupGoesOnWhenARunReplacesTheSnapshot)
+}
+
+func testAReadOfABackupGoesOnWhenARunReplacesTheSnapshot(t *testing.T) {
 	cluster, tape := startPacking(t, 1, nil), vfs.NewMem()
 	take := func() {
 		outgrow(t, cluster)
@@ -196,7 +215,10 @@ func TestAReadOfABackupGoesOnWhenARunReplacesTheSnapshot(t *testing.T) {
 }
 
 func TestABackupPassesOverAnotherClustersFolder(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testABackupPassesOverAnotherClustersFolder)
+}
+
+func testABackupPassesOverAnotherClustersFolder(t *testing.T) {
 	other, cluster := ledgertest.Start(t, 3), ledgertest.Start(t, 3)
 	saveFillers(t, other)
 	foreign, n := other.Leader(), cluster.Followers()[0]
@@ -210,7 +232,10 @@ func TestABackupPassesOverAnotherClustersFolder(t *testing.T) {
 }
 
 func TestAFirstBackupThatWasStoppedIsTakenUpAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAFirstBackupThatWasStoppedIsTakenUpAgain)
+}
+
+func testAFirstBackupThatWasStoppedIsTakenUpAgain(t *testing.T) {
 	cluster, tape := ledgertest.Start(t, 1), vfs.NewMem()
 	require.NoError(t, disklog.WriteFile(tape, "/backup.json.new", nil))
 	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/", nil, quietly)
@@ -218,7 +243,10 @@ func TestAFirstBackupThatWasStoppedIsTakenUpAgain(t *testing.T) {
 }
 
 func TestTheHeadOfARestoredLedgerHasAFloorAboveWhatWasLost(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testTheHeadOfARestoredLedgerHasAFloorAboveWhatWasLost)
+}
+
+func testTheHeadOfARestoredLedgerHasAFloorAboveWhatWasLost(t *testing.T) {
 	cluster, tape := ledgertest.Start(t, 1), vfs.NewMem()
 	c, n := cluster.Client(), cluster.Nodes[0]
 	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
@@ -235,7 +263,10 @@ func TestTheHeadOfARestoredLedgerHasAFloorAboveWhatWasLost(t *testing.T) {
 }
 
 func TestLookingAtTheSnapshotAgainAndAgainDoesNotStopPacking(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testLookingAtTheSnapshotAgainAndAgainDoesNotStopPacking)
+}
+
+func testLookingAtTheSnapshotAgainAndAgainDoesNotStopPacking(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := archiving(t, archive)
 	client := cluster.NewClient(identity.Ledger)

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 )
@@ -42,7 +43,10 @@ func TestTheMarkOfAVerdictThatWasOnlyReadOutlastsAPowerCut(t *testing.T) {
 }
 
 func TestAHungDiskForMarksStopsNoVerdict(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAHungDiskForMarksStopsNoVerdict)
+}
+
+func testAHungDiskForMarksStopsNoVerdict(t *testing.T) {
 	var hangs atomic.Bool
 	var hanging sync.WaitGroup
 	hanging.Add(1)

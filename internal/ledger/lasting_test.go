@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
@@ -74,7 +75,10 @@ func TestLastingChangesOutlastARecoveryAndUndoNothingLater(t *testing.T) {
 }
 
 func TestALeaderThatCannotWriteItsListLetsAnotherAnswer(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testALeaderThatCannotWriteItsListLetsAnotherAnswer)
+}
+
+func testALeaderThatCannotWriteItsListLetsAnotherAnswer(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	leader, followers := cluster.Roles()
 	leader.ReadOnlyCredentials.Store(true)
@@ -91,8 +95,7 @@ func TestALeaderThatCannotWriteItsListLetsAnotherAnswer(t *testing.T) {
 func TestAReplicaThatARestoreLeftOutPassesItsListOn(t *testing.T) {
 	t.Parallel()
 	for name, wipe := range map[string]bool{"with its data": false, "empty": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simtest.Run(t, name, func(t *testing.T) {
 			cluster, tape := ledgertest.Start(t, 3), vfs.NewMem()
 			c := cluster.Client()
 			setDays(t, c, false, "north", 1)

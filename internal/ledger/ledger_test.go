@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
@@ -118,8 +119,9 @@ func TestFirstVerdictWins(t *testing.T) {
 	require.Len(t, audit(t, clients[0]), 20)
 }
 
-func TestExpiryStopsOnlyANewVerdict(t *testing.T) {
-	t.Parallel()
+func TestExpiryStopsOnlyANewVerdict(t *testing.T) { simtest.Test(t, testExpiryStopsOnlyANewVerdict) }
+
+func testExpiryStopsOnlyANewVerdict(t *testing.T) {
 	c := ledgertest.Start(t, 1).Client()
 	late := proposal(c, "north", "ann")
 	late.ExpiresMs = c.NowMs() - 1
@@ -137,8 +139,9 @@ func TestExpiryStopsOnlyANewVerdict(t *testing.T) {
 	require.Equal(t, saved, save(t, c, p))
 }
 
-func TestQueries(t *testing.T) {
-	t.Parallel()
+func TestQueries(t *testing.T) { simtest.Test(t, testQueries) }
+
+func testQueries(t *testing.T) {
 	c := ledgertest.Start(t, 1).Client()
 	var all, anns []ledger.Saved
 	for i := range 30 {
@@ -172,8 +175,9 @@ func TestQueries(t *testing.T) {
 	require.Zero(t, head.Seq)
 }
 
-func TestReadFollowsTheTail(t *testing.T) {
-	t.Parallel()
+func TestReadFollowsTheTail(t *testing.T) { simtest.Test(t, testReadFollowsTheTail) }
+
+func testReadFollowsTheTail(t *testing.T) {
 	c := ledgertest.Start(t, 1).Client()
 	page, err := c.Read(patient(t), ledger.Query{Tenant: "north", Wait: time.Millisecond})
 	require.NoError(t, err)
@@ -222,8 +226,9 @@ func TestCatalog(t *testing.T) {
 	require.Len(t, waited.Put, 2)
 }
 
-func TestCatalogOfSeveralPages(t *testing.T) {
-	t.Parallel()
+func TestCatalogOfSeveralPages(t *testing.T) { simtest.Test(t, testCatalogOfSeveralPages) }
+
+func testCatalogOfSeveralPages(t *testing.T) {
 	c := ledgertest.Start(t, 1).Client()
 	for i, size := range []int{16 << 20, 5 << 20, 1} {
 		_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: fmt.Sprint(i), Value: make([]byte, size)}}})
@@ -236,8 +241,9 @@ func TestCatalogOfSeveralPages(t *testing.T) {
 	require.Equal(t, 16<<20, len(changes.Put[0].Value))
 }
 
-func TestLimitsAndRights(t *testing.T) {
-	t.Parallel()
+func TestLimitsAndRights(t *testing.T) { simtest.Test(t, testLimitsAndRights) }
+
+func testLimitsAndRights(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	c := cluster.Client()
 	large := proposal(c, "north", "ann")

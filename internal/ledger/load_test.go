@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
@@ -132,7 +133,10 @@ func awaitVote(t *testing.T, cluster *ledgertest.Cluster, n *ledgertest.Node) {
 }
 
 func TestAClientLearnsWhatTheLedgerHasCarriedForOthers(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAClientLearnsWhatTheLedgerHasCarriedForOthers)
+}
+
+func testAClientLearnsWhatTheLedgerHasCarriedForOthers(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	idle := cluster.NewClient(identity.Coordinator)
 	l := startLoad(t, cluster)

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
@@ -31,7 +32,10 @@ func requireNoVerdict(t *testing.T, c *ledger.Client, p ledger.Proposal) {
 }
 
 func TestLosingEveryDiskFoundsNothing(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testLosingEveryDiskFoundsNothing)
+}
+
+func testLosingEveryDiskFoundsNothing(t *testing.T) {
 	for _, replicas := range []int{1, 3} {
 		cluster := ledgertest.Start(t, replicas)
 		p := proposal(cluster.Client(), "north", "ann")
@@ -62,7 +66,10 @@ func TestLosingAMajorityOfDisksStops(t *testing.T) {
 }
 
 func TestALeaderWithNoFollowerDoesNotEvenRepeatAVerdict(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testALeaderWithNoFollowerDoesNotEvenRepeatAVerdict)
+}
+
+func testALeaderWithNoFollowerDoesNotEvenRepeatAVerdict(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	p := proposal(cluster.Client(), "north", "ann")
 	save(t, cluster.Client(), p)
@@ -73,7 +80,10 @@ func TestALeaderWithNoFollowerDoesNotEvenRepeatAVerdict(t *testing.T) {
 }
 
 func TestClientShunsALedgerThatWasFoundedAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testClientShunsALedgerThatWasFoundedAgain)
+}
+
+func testClientShunsALedgerThatWasFoundedAgain(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	p := proposal(cluster.Client(), "north", "ann")
 	save(t, cluster.Client(), p)
@@ -86,7 +96,10 @@ func TestClientShunsALedgerThatWasFoundedAgain(t *testing.T) {
 }
 
 func TestBackupFromADeposedLeaderIsNotComplete(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testBackupFromADeposedLeaderIsNotComplete)
+}
+
+func testBackupFromADeposedLeaderIsNotComplete(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	operator := cluster.NewClient(identity.Ledger)
 	_, err := operator.Status(patient(t))
@@ -100,8 +113,9 @@ func TestBackupFromADeposedLeaderIsNotComplete(t *testing.T) {
 }
 
 // Raft confirms a read when an answer to a heartbeat comes, and a sole voter gets none.
-func TestReadsGoOnWhenOneVoterIsLeft(t *testing.T) {
-	t.Parallel()
+func TestReadsGoOnWhenOneVoterIsLeft(t *testing.T) { simtest.Test(t, testReadsGoOnWhenOneVoterIsLeft) }
+
+func testReadsGoOnWhenOneVoterIsLeft(t *testing.T) {
 	cluster := ledgertest.Start(t, 2)
 	c := cluster.Client()
 	for range 64 {
@@ -118,7 +132,10 @@ func TestReadsGoOnWhenOneVoterIsLeft(t *testing.T) {
 
 // Replicas can start before their volumes are mounted.
 func TestTheLedgerReturnsOnceItsFoldersAreBroughtBack(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testTheLedgerReturnsOnceItsFoldersAreBroughtBack)
+}
+
+func testTheLedgerReturnsOnceItsFoldersAreBroughtBack(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c := cluster.Client()
 	saved := save(t, c, proposal(c, "north", "ann"))

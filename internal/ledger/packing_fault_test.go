@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
@@ -24,7 +25,10 @@ import (
 )
 
 func TestABackupThatEndsWithItsSnapshotGoesOnFromASurvivorThatHasPackedLess(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testABackupThatEndsWithItsSnapshotGoesOnFromASurvivorThatHasPackedLess)
+}
+
+func testABackupThatEndsWithItsSnapshotGoesOnFromASurvivorThatHasPackedLess(t *testing.T) {
 	cluster, tape := ledgertest.New(t, 3), vfs.NewMem()
 	survivor, others := cluster.Nodes[0], cluster.Nodes[1:]
 	survivor.Start()
@@ -69,7 +73,10 @@ func TestABackupThatEndsWithItsSnapshotGoesOnFromASurvivorThatHasPackedLess(t *t
 
 // A coordinator that cannot read the catalog for 5 s refuses every check.
 func TestReadsThatWaitForTheArchiveDoNotHoldUpTheCatalog(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testReadsThatWaitForTheArchiveDoNotHoldUpTheCatalog)
+}
+
+func testReadsThatWaitForTheArchiveDoNotHoldUpTheCatalog(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 1, archive)
 	c := cluster.Client()
@@ -98,7 +105,10 @@ func TestReadsThatWaitForTheArchiveDoNotHoldUpTheCatalog(t *testing.T) {
 
 // A ledger that starts again from old disks uses its terms again.
 func TestABackupKeepsTheVerdictsThatARollbackLost(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testABackupKeepsTheVerdictsThatARollbackLost)
+}
+
+func testABackupKeepsTheVerdictsThatARollbackLost(t *testing.T) {
 	cluster := startPacking(t, 1, nil)
 	n, tape := cluster.Nodes[0], vfs.NewMem()
 	take := func() error {
@@ -136,7 +146,10 @@ func TestABackupKeepsTheVerdictsThatARollbackLost(t *testing.T) {
 }
 
 func TestABackupKeepsItsEntriesUnlessItHasReadTheirPackInTheArchive(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testABackupKeepsItsEntriesUnlessItHasReadTheirPackInTheArchive)
+}
+
+func testABackupKeepsItsEntriesUnlessItHasReadTheirPackInTheArchive(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 1, archive)
 	c, n, tape := cluster.Client(), cluster.Nodes[0], vfs.NewMem()

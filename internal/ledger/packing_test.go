@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
@@ -75,8 +76,7 @@ func allArchived(snap *store.Snapshot) bool { return snap.Archived == len(snap.P
 func eachPlace(t *testing.T, test func(*testing.T, pack.Archive)) {
 	t.Helper()
 	for name, archive := range map[string]pack.Archive{"on disk": nil, "in an archive": new(packtest.Archive)} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simtest.Run(t, name, func(t *testing.T) {
 			test(t, archive)
 		})
 	}
@@ -109,7 +109,10 @@ func TestReplicasThatAreBehindThePacksCatchUpAndServeThem(t *testing.T) {
 }
 
 func TestDamageToAPackOrToAnEntryThatPeersHavePackedIsRepaired(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testDamageToAPackOrToAnEntryThatPeersHavePackedIsRepaired)
+}
+
+func testDamageToAPackOrToAnEntryThatPeersHavePackedIsRepaired(t *testing.T) {
 	// Nothing is packed until every replica has the entries. One that lacked any would be sent a snapshot in their place.
 	cluster := ledgertest.Start(t, 3)
 	c, n, late := cluster.Client(), cluster.Nodes[0], cluster.Nodes[2]
@@ -147,7 +150,10 @@ func TestDamageToAPackOrToAnEntryThatPeersHavePackedIsRepaired(t *testing.T) {
 }
 
 func TestAnArchiveThatHangsCostsOnlyDiskAndALostObjectIsReported(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAnArchiveThatHangsCostsOnlyDiskAndALostObjectIsReported)
+}
+
+func testAnArchiveThatHangsCostsOnlyDiskAndALostObjectIsReported(t *testing.T) {
 	archive := new(packtest.Archive)
 	back := make(chan struct{})
 	archive.Fault.Store(new(func(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
@@ -36,8 +37,7 @@ func TestLeadLeavesAPreferredReplicaOnlyWhileItIsUnfit(t *testing.T) {
 		"slow disk": func(n *ledgertest.Node, on bool) { n.Fault.Store(map[bool]*errorfs.InjectorFunc{true: &slow}[on]) },
 		"cut off":   (*ledgertest.Node).Hide,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simtest.Run(t, name, func(t *testing.T) {
 			cluster := ledgertest.Start(t, 3)
 			l, chosen := startLoad(t, cluster), cluster.Followers()[0]
 			require.NoError(t, cluster.NewClient(identity.Ledger).Prefer(patient(t), chosen.Name))
@@ -60,7 +60,10 @@ func TestLeadLeavesAPreferredReplicaOnlyWhileItIsUnfit(t *testing.T) {
 }
 
 func TestLeadLeavesAFarReplicaOnceItIsNotPreferred(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testLeadLeavesAFarReplicaOnceItIsNotPreferred)
+}
+
+func testLeadLeavesAFarReplicaOnceItIsNotPreferred(t *testing.T) {
 	// It is far from the start, since links remember a shorter round trip for most of a test's patience.
 	cluster := ledgertest.New(t, 3)
 	far := cluster.Nodes[2]
@@ -80,7 +83,10 @@ func TestLeadLeavesAFarReplicaOnceItIsNotPreferred(t *testing.T) {
 
 // The client reaches only a replica with a full disk, which will not take the lead.
 func TestClientSavesThroughAnyReplicaThatHearsTheLeader(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testClientSavesThroughAnyReplicaThatHearsTheLeader)
+}
+
+func testClientSavesThroughAnyReplicaThatHearsTheLeader(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c, reached := cluster.Client(), cluster.Followers()[0]
 	reached.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})

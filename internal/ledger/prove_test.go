@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/pack/packtest"
@@ -14,7 +15,10 @@ import (
 )
 
 func TestATreeOutlivesItsReplicasAndShowsWhatARestoreLost(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testATreeOutlivesItsReplicasAndShowsWhatARestoreLost)
+}
+
+func testATreeOutlivesItsReplicasAndShowsWhatARestoreLost(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 3, archive)
 	c, tape := cluster.Client(), vfs.NewMem()

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/disklog"
@@ -55,8 +56,7 @@ func restoreFromSurvivor(t *testing.T, cluster *ledgertest.Cluster, survivor, _ 
 func eachRunbook(t *testing.T, story func(*testing.T, *ledgertest.Cluster, runbook)) {
 	t.Helper()
 	for name, follow := range map[string]runbook{"force": force, "restore": restoreFromSurvivor} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simtest.Run(t, name, func(t *testing.T) {
 			story(t, startPacking(t, 3, nil), follow)
 		})
 	}
@@ -200,7 +200,10 @@ func eraseWithout(t *testing.T, cluster *ledgertest.Cluster) (behind, leader, fo
 }
 
 func TestAForceAppliesEveryListBeforeItServes(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAForceAppliesEveryListBeforeItServes)
+}
+
+func testAForceAppliesEveryListBeforeItServes(t *testing.T) {
 	cluster := startPacking(t, 3, nil)
 	behind, leader, _ := eraseWithout(t, cluster)
 	force(t, cluster, behind, leader)
@@ -208,7 +211,10 @@ func TestAForceAppliesEveryListBeforeItServes(t *testing.T) {
 }
 
 func TestAForceDoesNotTakeADamagedListForAnEmptyOne(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAForceDoesNotTakeADamagedListForAnEmptyOne)
+}
+
+func testAForceDoesNotTakeADamagedListForAnEmptyOne(t *testing.T) {
 	cluster := startPacking(t, 3, nil)
 	behind, leader, _ := eraseWithout(t, cluster)
 	whole, err := store.ReadNote(leader.Credentials, "/"+store.NoteFile)
@@ -256,7 +262,10 @@ func TestAReplicaThatReturnsBringsTheErasuresOnItsList(t *testing.T) {
 
 // The runbook brings the backup up to date from any survivor.
 func TestABackupThatIsAheadOfTheSurvivorIsKept(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testABackupThatIsAheadOfTheSurvivorIsKept)
+}
+
+func testABackupThatIsAheadOfTheSurvivorIsKept(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	c, tape := cluster.Client(), vfs.NewMem()
 	leader, followers := cluster.Roles()
@@ -310,7 +319,10 @@ func awaitApplied(t *testing.T, cluster *ledgertest.Cluster, n *ledgertest.Node)
 
 // A replica has only half a second to say how it is.
 func TestABackupAndAForceWaitForASurvivorThatIsSlowToAnswer(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testABackupAndAForceWaitForASurvivorThatIsSlowToAnswer)
+}
+
+func testABackupAndAForceWaitForASurvivorThatIsSlowToAnswer(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	operator, survivor := cluster.NewClient(identity.Ledger), cluster.Leader()
 	_, err := operator.Applied(patient(t))

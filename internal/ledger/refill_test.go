@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/store"
@@ -28,7 +29,10 @@ func spoilSnapshot(n *ledgertest.Node) error {
 }
 
 func TestAFolderThatIsBeyondRepairIsFilledAgain(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAFolderThatIsBeyondRepairIsFilledAgain)
+}
+
+func testAFolderThatIsBeyondRepairIsFilledAgain(t *testing.T) {
 	cluster := startPacking(t, 3, nil)
 	c, victim := cluster.Client(), cluster.Nodes[0]
 	saved := save(t, c, proposal(c, "north", "ann"))
@@ -49,7 +53,10 @@ func TestAFolderThatIsBeyondRepairIsFilledAgain(t *testing.T) {
 }
 
 func TestNothingIsMovedAsideWhileMostFoldersAreBeyondRepair(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testNothingIsMovedAsideWhileMostFoldersAreBeyondRepair)
+}
+
+func testNothingIsMovedAsideWhileMostFoldersAreBeyondRepair(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	for _, n := range cluster.Nodes[:2] {
 		n.Stop()
@@ -66,7 +73,10 @@ func TestNothingIsMovedAsideWhileMostFoldersAreBeyondRepair(t *testing.T) {
 }
 
 func TestTwoOfFiveWithDamageThatNoCopyFillsStopNothing(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testTwoOfFiveWithDamageThatNoCopyFillsStopNothing)
+}
+
+func testTwoOfFiveWithDamageThatNoCopyFillsStopNothing(t *testing.T) {
 	cluster := ledgertest.Start(t, 5)
 	c := cluster.Client()
 	saved := save(t, c, proposal(c, "north", "ann"))

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
@@ -113,7 +114,10 @@ func TestAnErasureReachesAnIdleLedgerAReplicaThatWasDownAndTheNextBackup(t *test
 }
 
 func TestABackupThatFollowsAnErasureAtOnceLacksTheSubjectOrSaysSo(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testABackupThatFollowsAnErasureAtOnceLacksTheSubjectOrSaysSo)
+}
+
+func testABackupThatFollowsAnErasureAtOnceLacksTheSubjectOrSaysSo(t *testing.T) {
 	cluster := startPacking(t, 3, nil)
 	c, tape := cluster.Client(), vfs.NewMem()
 	take := func() (said, holds bool) {
@@ -131,7 +135,10 @@ func TestABackupThatFollowsAnErasureAtOnceLacksTheSubjectOrSaysSo(t *testing.T) 
 }
 
 func TestAScrubPurgesAnOlderCopyThatIsPutBackInTheArchive(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAScrubPurgesAnOlderCopyThatIsPutBackInTheArchive)
+}
+
+func testAScrubPurgesAnOlderCopyThatIsPutBackInTheArchive(t *testing.T) {
 	archive := new(packtest.Archive)
 	cluster := startPacking(t, 1, archive)
 	c := cluster.Client()
@@ -189,7 +196,10 @@ func TestARestoreAppliesLaterRemovalsAgain(t *testing.T) {
 }
 
 func TestARemovalThatCannotBeReadNeverReachesTheLog(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testARemovalThatCannotBeReadNeverReachesTheLog)
+}
+
+func testARemovalThatCannotBeReadNeverReachesTheLog(t *testing.T) {
 	_, err := ledgertest.Start(t, 1).Client().Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: entry.RemovalKind + "/north/1"}}})
 	require.ErrorIs(t, err, ledger.ErrInvalid)
 }

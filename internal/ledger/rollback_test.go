@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
@@ -52,7 +53,10 @@ func copyMachines(nodes ...*ledgertest.Node) (rollBack func()) {
 }
 
 func TestReplicasRefuseTheirOldDataFoldersWithNoClientsHelp(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testReplicasRefuseTheirOldDataFoldersWithNoClientsHelp)
+}
+
+func testReplicasRefuseTheirOldDataFoldersWithNoClientsHelp(t *testing.T) {
 	for _, replicas := range []int{1, 3} {
 		cluster := ledgertest.Start(t, replicas)
 		rollBack := copyDisks(cluster.Nodes...)
@@ -72,7 +76,10 @@ func TestReplicasRefuseTheirOldDataFoldersWithNoClientsHelp(t *testing.T) {
 
 // The replica that was cut off keeps running, and still counts the challenge's epoch.
 func TestARollbackThatNobodyNoticesGivesNoSecondVerdict(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testARollbackThatNobodyNoticesGivesNoSecondVerdict)
+}
+
+func testARollbackThatNobodyNoticesGivesNoSecondVerdict(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	leader, followers := cluster.Roles()
 	followers[0].Freeze()
@@ -126,7 +133,10 @@ func requireRefusal(t *testing.T, c *ledger.Client, p ledger.Proposal) {
 }
 
 func TestClientShunsARolledBackLedgerUntilItIsRestored(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testClientShunsARolledBackLedgerUntilItIsRestored)
+}
+
+func testClientShunsARolledBackLedgerUntilItIsRestored(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	writer, reader := cluster.Client(), cluster.NewClient(identity.Coordinator)
 	// On its first membership, the old ledger would be shunned after the restore as one founded again.
@@ -161,7 +171,10 @@ func TestClientShunsARolledBackLedgerUntilItIsRestored(t *testing.T) {
 
 // The rolled-back ledger has an entry of the same index and the same term as the lost one.
 func TestClientShunsARolledBackLedgerThatHasGrownSince(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testClientShunsARolledBackLedgerThatHasGrownSince)
+}
+
+func testClientShunsARolledBackLedgerThatHasGrownSince(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	c := cluster.Client()
 	rollBack := copyMachines(cluster.Nodes...)
@@ -182,7 +195,10 @@ func TestClientShunsARolledBackLedgerThatHasGrownSince(t *testing.T) {
 
 // One client's mark is older than the old disks, so it cannot tell by itself.
 func TestALedgerThatLacksOneClientsMarkServesNobody(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testALedgerThatLacksOneClientsMarkServesNobody)
+}
+
+func testALedgerThatLacksOneClientsMarkServesNobody(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	writer, idle := cluster.Client(), cluster.NewClient(identity.Coordinator)
 	_, err := idle.Changes(patient(t), 0, 0)
@@ -212,7 +228,10 @@ func TestALedgerThatLacksOneClientsMarkServesNobody(t *testing.T) {
 
 // The client that knows of the verdict makes no request after the rollback. It has only told its marks.
 func TestANewLeaderHonoursTheMarksThatItWasToldBeforeItServes(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testANewLeaderHonoursTheMarksThatItWasToldBeforeItServes)
+}
+
+func testANewLeaderHonoursTheMarksThatItWasToldBeforeItServes(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	writer, n := cluster.Client(), cluster.Nodes[0]
 	rollBack := copyMachines(n)
@@ -226,7 +245,10 @@ func TestANewLeaderHonoursTheMarksThatItWasToldBeforeItServes(t *testing.T) {
 }
 
 func TestAReplicaThatHasJustStartedServesNobodyUntilAllCouldTellTheirMarks(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAReplicaThatHasJustStartedServesNobodyUntilAllCouldTellTheirMarks)
+}
+
+func testAReplicaThatHasJustStartedServesNobodyUntilAllCouldTellTheirMarks(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	n := cluster.Nodes[0]
 	save(t, cluster.Client(), proposal(cluster.Client(), "north", "ann"))
@@ -274,7 +296,10 @@ func keeping(t *testing.T, cluster *ledgertest.Cluster, disk vfs.FS) *ledger.Cli
 }
 
 func TestAClientsMarksOutlastAPowerCut(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAClientsMarksOutlastAPowerCut)
+}
+
+func testAClientsMarksOutlastAPowerCut(t *testing.T) {
 	cluster, disk := ledgertest.Start(t, 1), vfs.NewCrashableMem()
 	cluster.Client().Close()
 	c, rollBack := keeping(t, cluster, disk), copyMachines(cluster.Nodes...)
@@ -290,7 +315,10 @@ func TestAClientsMarksOutlastAPowerCut(t *testing.T) {
 
 // The survivor dies before it learns that the verdict is committed, and the client's marks go on past its log.
 func TestARestoreKeepsTheLastVerdictOfASurvivorThatIsBehind(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testARestoreKeepsTheLastVerdictOfASurvivorThatIsBehind)
+}
+
+func testARestoreKeepsTheLastVerdictOfASurvivorThatIsBehind(t *testing.T) {
 	cluster, disk := ledgertest.Start(t, 3), vfs.NewCrashableMem()
 	c := keeping(t, cluster, disk)
 	_, err := c.Head(patient(t), "north")
@@ -321,7 +349,10 @@ func TestARestoreKeepsTheLastVerdictOfASurvivorThatIsBehind(t *testing.T) {
 }
 
 func TestClientAcceptsOnlyTheLossThatAnOperatorForced(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testClientAcceptsOnlyTheLossThatAnOperatorForced)
+}
+
+func testClientAcceptsOnlyTheLossThatAnOperatorForced(t *testing.T) {
 	cluster, a, b, dead := forcedLoss(t, func(cluster *ledgertest.Cluster) {
 		save(t, cluster.Client(), proposal(cluster.Client(), "north", "ann"))
 	})
@@ -336,7 +367,10 @@ func TestClientAcceptsOnlyTheLossThatAnOperatorForced(t *testing.T) {
 }
 
 func TestNewClientShunsALedgerThatLacksAnothersMark(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testNewClientShunsALedgerThatLacksAnothersMark)
+}
+
+func testNewClientShunsALedgerThatLacksAnothersMark(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	writer := cluster.Client()
 	rollBack, early := copyMachines(cluster.Nodes...), writer.Mark()
@@ -354,7 +388,10 @@ func TestNewClientShunsALedgerThatLacksAnothersMark(t *testing.T) {
 
 // The client takes up a mark after the election, as from its disk, and makes no request.
 func TestAClientThatIsStartingTellsTheLeaderItsMarks(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAClientThatIsStartingTellsTheLeaderItsMarks)
+}
+
+func testAClientThatIsStartingTellsTheLeaderItsMarks(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	writer := cluster.Client()
 	rollBack := copyMachines(cluster.Nodes...)
@@ -374,7 +411,10 @@ func TestAClientThatIsStartingTellsTheLeaderItsMarks(t *testing.T) {
 }
 
 func TestAReplicaThatRanOnAfterARollbackReplacesNothingOnTheNewerDisks(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAReplicaThatRanOnAfterARollbackReplacesNothingOnTheNewerDisks)
+}
+
+func testAReplicaThatRanOnAfterARollbackReplacesNothingOnTheNewerDisks(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	writer, newer, third := cluster.Client(), cluster.Nodes[:2], cluster.Nodes[2]
 	third.Kill()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 )
@@ -34,7 +35,10 @@ func TestASaveWhoseAnswerWasLostIsStillFirst(t *testing.T) {
 
 // Behind a backlog, a save reaches the head of the outbox with little of its life left. To give it up would open the window while it is on the link.
 func TestASaveThatIsSentNearTheEndOfItsLifeIsAwaited(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testASaveThatIsSentNearTheEndOfItsLifeIsAwaited)
+}
+
+func testASaveThatIsSentNearTheEndOfItsLifeIsAwaited(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	client, leader := cluster.Client(), cluster.Leader()
 	_, err := client.Save(patient(t), proposal(client, "north", "ann"))
@@ -49,7 +53,10 @@ func TestASaveThatIsSentNearTheEndOfItsLifeIsAwaited(t *testing.T) {
 }
 
 func TestASaveThatIsGivenUpSaysWhenItMayHaveBeenMade(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testASaveThatIsGivenUpSaysWhenItMayHaveBeenMade)
+}
+
+func testASaveThatIsGivenUpSaysWhenItMayHaveBeenMade(t *testing.T) {
 	cluster := ledgertest.Start(t, 1)
 	client, leader := cluster.Client(), cluster.Leader()
 	save(t, client, proposal(client, "north", "ann"))

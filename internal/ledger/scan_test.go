@@ -6,12 +6,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 )
 
 func TestSkippedKeysAreLeftOutOfChangesAndFoundByScan(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testSkippedKeysAreLeftOutOfChangesAndFoundByScan)
+}
+
+func testSkippedKeysAreLeftOutOfChangesAndFoundByScan(t *testing.T) {
 	c := ledgertest.Start(t, 1).Client()
 	put := func(keys ...string) uint64 {
 		var txn ledger.Txn
@@ -44,7 +48,10 @@ func TestSkippedKeysAreLeftOutOfChangesAndFoundByScan(t *testing.T) {
 }
 
 func TestAWholeCatalogIsOfOneRevisionThoughItChangesBetweenPages(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAWholeCatalogIsOfOneRevisionThoughItChangesBetweenPages)
+}
+
+func testAWholeCatalogIsOfOneRevisionThoughItChangesBetweenPages(t *testing.T) {
 	c := ledgertest.Start(t, 1).Client()
 	write := func(n int) error {
 		value := fmt.Append(nil, n)

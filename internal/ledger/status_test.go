@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 )
@@ -47,7 +48,10 @@ func TestAFollowerThatIsCutOffFromAQuietLedgerHasAProblem(t *testing.T) {
 }
 
 func TestAReplicaThatStallsOnceIsNotTakenForDown(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAReplicaThatStallsOnceIsNotTakenForDown)
+}
+
+func testAReplicaThatStallsOnceIsNotTakenForDown(t *testing.T) {
 	cluster := ledgertest.Start(t, 3)
 	follower := cluster.Followers()[0]
 	cluster.Await(func() error { // A busy machine can make the stall longer.

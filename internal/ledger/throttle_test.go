@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
@@ -30,8 +31,7 @@ func TestReadsLeaveAFullLinkToSaves(t *testing.T) {
 			return 0
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		test := func(t *testing.T) {
 			cluster := ledgertest.Start(t, 3)
 			saveBatch := func() ledger.Saved {
 				proposals := make([]ledger.Proposal, batch)
@@ -77,6 +77,11 @@ func TestReadsLeaveAFullLinkToSaves(t *testing.T) {
 			t.Log(verdictsRead.Load())
 			assert.Less(t, verdictsRead.Load(), int64(2*batch), "more was read than saved")
 			assert.Positive(t, verdictsRead.Load(), "reads have a share")
+		}
+		simtest.Run(t, name, test)
+		t.Run(name+" on real sockets", func(t *testing.T) {
+			t.Parallel()
+			test(t)
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/pki/identity"
@@ -64,7 +65,10 @@ func TestAReplicasCopyDoesNotVoteBesideIt(t *testing.T) {
 }
 
 func TestACoordinatorThatRunsTwiceIsNamed(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testACoordinatorThatRunsTwiceIsNamed)
+}
+
+func testACoordinatorThatRunsTwiceIsNamed(t *testing.T) {
 	c := ledgertest.Start(t, 1)
 	for range 2 {
 		go c.NewClient(identity.Coordinator).Attend(t.Context())

@@ -15,6 +15,7 @@
 // "test" has the arguments of go test, with no quotes: one package, and -run. That test must pass with no bug planted.
 //
 // All bugs that change a function's body share one build. Any other, such as a changed constant, costs a build of its own.
+// A variable in the environment turns a bug on, so a test must pass its environment to the programs that it starts.
 package main
 
 import (
