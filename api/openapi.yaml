@@ -683,7 +683,7 @@ paths:
       security: [{apiKey: [regions]}]
       parameters:
         - $ref: '#/components/parameters/name'
-        - {name: where, in: query, schema: {type: array, items: {type: string}}, description: Each PROPERTY=VALUE chooses features. Without it all are joined.}
+        - {name: where, in: query, schema: {type: array, items: {type: string}}, description: Each is PROPERTY=VALUE. A feature needs one of the values of each property. Without it all are joined.}
         - {name: layer, in: query, schema: {type: string}, description: A member of a zip or an object of a TopoJSON file.}
         - {name: centre, in: query, schema: {type: string}, description: 'LAT,LON of the point that verifiers must surround.'}
         - $ref: '#/components/parameters/tenant'

@@ -4,7 +4,7 @@ import "time"
 
 // RegionOptions say how to read an uploaded boundary file.
 type RegionOptions struct {
-	// Where chooses the features that match any of its conditions, each PROPERTY=VALUE. Without it all are joined.
+	// Where has conditions, each PROPERTY=VALUE. A feature is chosen if it has one of the values of each property. Without it all are joined.
 	Where []string
 	// Layer chooses a member of a zip, or an object of a TopoJSON file.
 	Layer string

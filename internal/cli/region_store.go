@@ -131,7 +131,7 @@ func writeNotes(w io.Writer, notes []string) {
 
 // addRegionFlags adds the flags that say how to read a boundary file.
 func addRegionFlags(command *cobra.Command, where *[]string, layer *string, centre *pointFlag) {
-	command.Flags().StringArrayVar(where, "where", nil, "use the features with this `PROPERTY=VALUE`; repeat it to add others; default: all")
+	command.Flags().StringArrayVar(where, "where", nil, "use the features with this `PROPERTY=VALUE`; more values of a property add features, and more properties narrow them; default: all")
 	command.Flags().StringVar(layer, "layer", "", "use this member of a zip, or object of a TopoJSON file")
 	command.Flags().Var(centre, "centre", "the point that verifiers must surround; default: the file's centre property, or derived")
 }

@@ -16,7 +16,7 @@ type contents struct {
 	centres  []geo.Point
 	notes    []string
 	// How many of each have been read.
-	positions, rings, lines int
+	positions, rings, lines, blanks int
 }
 
 // collect reads the geometries of the chosen features.
@@ -52,6 +52,9 @@ func collect(features []feature) (*contents, error) {
 		return nil, errors.New("the boundary is a LineString, which has no inside: make it a Polygon, or choose other features")
 	} else if c.lines > 0 {
 		c.notes = append(c.notes, fmt.Sprintf("ignored lines, which have no inside: %d", c.lines))
+	}
+	if c.blanks > 0 {
+		c.notes = append(c.notes, fmt.Sprintf("ignored features that have no geometry: %d", c.blanks))
 	}
 	return c, nil
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -49,12 +48,4 @@ func (o *object) checkCRS() error {
 func namesWGS84(value jsontext.Value) bool {
 	words := strings.FieldsFunc(string(value), func(r rune) bool { return strings.ContainsRune(`"{}[],:`, r) })
 	return slices.ContainsFunc(words, func(word string) bool { return likeWGS84.MatchString(strings.TrimSpace(word)) })
-}
-
-// otherMembers returns the members that no type reads.
-func (o *object) otherMembers() (members map[string]jsontext.Value) {
-	if len(o.Others) > 0 {
-		_ = json.Unmarshal(o.Others, &members, lenient) // They have been decoded once.
-	}
-	return members
 }

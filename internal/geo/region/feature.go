@@ -14,6 +14,8 @@ type feature struct {
 	geometry geometry
 	number   int    // from 1, in the file's order
 	layer    string // the member of a zip or a topology that it is from
+	// wholeLayer says that it stands for a layer that cannot be read. Any condition might match there.
+	wholeLayer bool
 	attributes
 }
 
@@ -67,7 +69,7 @@ func (f feature) label() string {
 	return fmt.Sprintf("feature %d", f.number)
 }
 
-// choose returns the features of the layer that match any of the conditions.
+// choose returns the features of the layer that the conditions choose.
 func choose(features []feature, options Options) ([]feature, error) {
 	if options.Layer != "" {
 		layers := map[string]bool{}
@@ -84,53 +86,91 @@ func choose(features []feature, options Options) ([]feature, error) {
 	} else if len(options.Where) > maxConditions {
 		return nil, fmt.Errorf("features are chosen by at most %d conditions", maxConditions)
 	}
-	matched := make([]bool, len(features))
-	for _, where := range options.Where {
-		if err := match(features, where, matched); err != nil {
-			return nil, err
-		}
+	if i := slices.IndexFunc(features, func(f feature) bool { return f.wholeLayer }); i >= 0 {
+		return features[i : i+1], nil // Reading it gives the cause.
 	}
-	var chosen []feature
-	for i, f := range features {
-		if matched[i] {
-			chosen = append(chosen, f)
-		}
-	}
-	return chosen, nil
+	return narrow(features, options.Where)
 }
 
 const maxConditions = 256
 
-// match marks the features that have "PROPERTY=VALUE", or says what would have matched.
-func match(features []feature, where string, matched []bool) error {
-	property, want, ok := strings.Cut(composed(where), "=")
-	if !ok {
-		return fmt.Errorf("features are chosen by PROPERTY=VALUE, not by %.80q", where)
-	}
-	found := false
-	for i, f := range features {
-		if f.ambiguous[property] {
-			return fmt.Errorf("%s has the property %.80q twice, with different values: choose by another", f.label(), property)
+// A condition is PROPERTY=VALUE.
+type condition struct{ property, value string }
+
+func (c condition) String() string { return c.property + "=" + c.value }
+
+func (c condition) holds(f feature) bool {
+	value, has := f.properties[c.property]
+	return has && value == c.value
+}
+
+// narrow keeps the features that have, for each property that is named, one of the values given for it. Every condition
+// must hold for one that is kept, so that none is ignored.
+func narrow(features []feature, where []string) ([]feature, error) {
+	conditions := make([]condition, len(where))
+	byProperty := map[string][]condition{}
+	for i, text := range where {
+		property, value, ok := strings.Cut(composed(text), "=")
+		if !ok {
+			return nil, fmt.Errorf("features are chosen by PROPERTY=VALUE, not by %.80q", text)
 		}
-		if value, has := f.properties[property]; has && value == want {
-			matched[i], found = true, true
+		conditions[i] = condition{property, value}
+		if err := conditions[i].check(features); err != nil {
+			return nil, err
+		}
+		byProperty[property] = append(byProperty[property], conditions[i])
+	}
+	for _, alternatives := range byProperty {
+		features = slices.DeleteFunc(features, func(f feature) bool {
+			return !slices.ContainsFunc(alternatives, func(c condition) bool { return c.holds(f) })
+		})
+	}
+	for _, c := range conditions {
+		if !slices.ContainsFunc(features, c.holds) {
+			return nil, fmt.Errorf("no feature has both %.80q and what is asked of the other properties: to join features, choose them all by one property", c)
 		}
 	}
-	if found {
+	return features, nil
+}
+
+// check says what would have matched, if no feature does.
+func (c condition) check(features []feature) error {
+	for _, f := range features {
+		if f.ambiguous[c.property] {
+			return fmt.Errorf("%s has the property %.80q twice, with different values: choose by another", f.label(), c.property)
+		}
+	}
+	if slices.ContainsFunc(features, c.holds) {
 		return nil
 	}
 	properties, values := map[string]bool{}, map[string]bool{}
 	for _, f := range features {
 		for name, value := range f.properties {
-			if properties[name] = true; name == property {
+			if properties[name] = true; name == c.property {
 				values[value] = true
 			}
 		}
 	}
 	if len(values) == 0 {
-		return fmt.Errorf("no feature has the property %.80q; the file has %s", property, some(properties, property))
+		return fmt.Errorf("no feature has the property %.80q; the file has %s", c.property, some(properties, c.property))
 	}
-	return fmt.Errorf("no feature has %.80q; the values are %s", where, some(values, want))
+	return fmt.Errorf("no feature has %.80q; the values are %s", c, some(values, c.value))
+}
+
+// noteJoined names the features that conditions chose, if there are several, since a value may be less rare than its user thinks.
+func noteJoined(chosen []feature, options Options) []string {
+	const shown = 5
+	if len(options.Where) == 0 || len(chosen) < 2 {
+		return nil
+	}
+	var labels []string
+	for _, f := range chosen[:min(shown, len(chosen))] {
+		labels = append(labels, f.label())
+	}
+	if len(chosen) > shown {
+		labels = append(labels, "and more")
+	}
+	return []string{fmt.Sprintf("joined %d features: %s", len(chosen), strings.Join(labels, ", "))}
 }
 
 // some lists a few of names, beginning with those that resemble wanted.

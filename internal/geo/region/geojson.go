@@ -6,10 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"regexp"
-	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -41,54 +37,6 @@ type object struct {
 	Transform *transform         `json:"transform"`
 
 	Others jsontext.Value `json:",embed"` //nolint:staticcheck // It does not know this package's option for unknown members.
-}
-
-// mayHoldRings reports whether JSON that is not understood names what GeoJSON, TopoJSON or Esri JSON keeps rings in.
-var mayHoldRings = regexp.MustCompile(`(?i)"(coordinates|arcs|rings)"\s*:\s*\[\s*\[`).Match
-
-// ringLike finds rings in the unknown members of an object that is read: by the name of their list, as three positions in a
-// row, which may be lists or objects, or as WKT. Two positions are a bounding box.
-var ringLike = regexp.MustCompile(`(?i)"(?:coordinates|arcs|rings|holes|interiors)"\s*:\s*(?:\[\s*[\[{]|[\["](?:[\s,"]*[-+]?\.?\d[-+\d.e]*[\s,"]){5})` +
-	`|(?:\{[^{}]*"(?:lat|latitude|y)"\s*:\s*"?[-\d][^{}]*\}[\s,]*){3}` +
-	`|(?:\[[-+\d.e\s"]+,[-+\d.e\s",]+\]\s*,\s*){2}\[\s*"?[-\d]` +
-	`|POLYGON[ZM\s]*\(\s*\(`)
-
-// checkMembers refuses an object with rings in a member that its type does not read.
-func (o *object) checkMembers() error {
-	polygonal := o.Type == "Polygon" || o.Type == "MultiPolygon"
-	var stray string
-	switch nested := func(list jsontext.Value) bool { return bytes.Count(list, []byte("[")) > 1 }; {
-	case o.Geometry != nil && o.Type != "Feature":
-		stray = `"geometry"`
-	case len(o.Features) > 0 && o.Type != "FeatureCollection":
-		stray = `"features"`
-	case len(o.Geometries) > 0 && o.Type != "GeometryCollection":
-		stray = `"geometries"`
-	case nested(o.Coordinates) && !polygonal && o.Type != "MultiPoint" && !strings.HasSuffix(o.Type, "LineString"):
-		stray = `"coordinates"`
-	case len(o.Objects) > 0 && o.Type != "Topology":
-		stray = `"objects"`
-	case nested(o.Arcs) && !polygonal && o.Type != "Topology" && o.Type != "MultiLineString":
-		stray = `"arcs"`
-	case nested(o.Arcs) && nested(o.Coordinates):
-		return fmt.Errorf(`a %.40s has a border in both "arcs" and "coordinates": keep one`, o.Type)
-	case ringLike.Match(o.Others):
-		stray = fmt.Sprintf("the unknown or misspelt member %.40q", o.strayMember())
-	default:
-		return nil
-	}
-	return fmt.Errorf("a %.40s has a border in %s, where that type has none", o.Type, stray)
-}
-
-// strayMember names the first of the other members that has rings.
-func (o *object) strayMember() string {
-	members := o.otherMembers()
-	for _, name := range slices.Sorted(maps.Keys(members)) {
-		if ringLike.Match(fmt.Appendf(nil, "%q:%s", name, []byte(members[name]))) {
-			return name
-		}
-	}
-	return ""
 }
 
 // properties is the one member in which names may repeat. Anywhere else that would leave the border in doubt.
@@ -170,6 +118,9 @@ func readJSON(text []byte) (features []feature, err error) {
 			}
 			features, members = append(features, found...), nil
 		case "FeatureCollection":
+			if err := top.checkWhole(); err != nil {
+				return nil, err
+			}
 			members = top.Features
 		}
 		for _, member := range members {
@@ -252,6 +203,7 @@ func unmarshalParts[T any](kind string, text jsontext.Value) ([][][]T, error) {
 // eachPolygonal calls add with each Polygon and MultiPolygon of a geometry, and counts its lines.
 func (o *object) eachPolygonal(c *contents, name string, add func(g *object, name string) error) error {
 	if o == nil {
+		c.blanks++
 		return nil
 	}
 	if err := o.checkCRS(); err != nil {

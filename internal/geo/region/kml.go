@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/html/charset"
@@ -37,12 +38,20 @@ func readKML(text []byte) (features []feature, err error) {
 		}
 		return charset.NewReaderLabel(label, r)
 	}
+	described := 0 // how deep it is in a description or an overlay
 	for root := true; ; {
 		token, err := in.Token()
 		if errors.Is(err, io.EOF) {
 			return features, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("the file is not KML: %w", err)
+		}
+		if text, ok := token.(xml.CharData); ok && described == 0 && showsPositions(text) {
+			line, _ := in.InputPos()
+			return nil, fmt.Errorf("line %d has positions outside any Placemark: make them a Polygon in one, or remove them", line)
+		}
+		if _, ends := token.(xml.EndElement); ends && described > 0 {
+			described--
 		}
 		element, ok := token.(xml.StartElement)
 		switch {
@@ -62,6 +71,8 @@ func readKML(text []byte) (features []feature, err error) {
 		case strings.EqualFold(element.Name.Local, "Polygon") || strings.EqualFold(element.Name.Local, "LinearRing"):
 			line, _ := in.InputPos()
 			return nil, fmt.Errorf("line %d has a %s outside any Placemark: put it in one, or remove it", line, element.Name.Local)
+		case described > 0 || slices.Contains(kmlDescriptions, element.Name.Local) || strings.HasSuffix(element.Name.Local, "Overlay"):
+			described++
 		default:
 			root = false
 		}

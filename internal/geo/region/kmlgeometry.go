@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -12,16 +13,25 @@ import (
 // kmlElement is any part of a Placemark. All are kept, so that no position can be passed over.
 type kmlElement struct {
 	XMLName  xml.Name
+	Attrs    []xml.Attr   `xml:",any,attr"`
 	Text     string       `xml:",chardata"`
 	Children []kmlElement `xml:",any"`
 }
+
+var (
+	// kmlDescriptions say how a feature is named or shown, or are parts of a track or a model.
+	kmlDescriptions = strings.Fields(`name description Snippet snippet address AddressDetails phoneNumber author link Metadata
+		styleUrl Style StyleMap LookAt Camera Region TimeStamp TimeSpan Carousel Model ExtendedData when coord angles`)
+	// kmlSettings are all that a Polygon may have beside its rings.
+	kmlSettings = []string{"extrude", "tessellate", "altitudeMode", "altitudeOffset", "drawOrder"}
+)
 
 // errBareRing is for a ring that could be a part or a hole.
 var errBareRing = errors.New("a ring that is not a LinearRing in a Polygon's outerBoundaryIs or innerBoundaryIs: put it in one, or remove it")
 
 // addTo adds the polygons within the element as one geometry.
 func (e *kmlElement) addTo(c *contents, name string) error {
-	parts, err := e.appendParts(nil, c)
+	parts, err := e.appendParts(nil, c, false)
 	if err != nil {
 		return fmt.Errorf("%s has %w", name, err)
 	}
@@ -29,9 +39,11 @@ func (e *kmlElement) addTo(c *contents, name string) error {
 }
 
 // appendParts finds the polygons among the element's children, whatever a program has wrapped them in.
-func (e *kmlElement) appendParts(parts [][][]position, c *contents) (_ [][][]position, err error) {
+func (e *kmlElement) appendParts(parts [][][]position, c *contents, inDescription bool) (_ [][][]position, err error) {
 	for i := range e.Children {
-		switch child := &e.Children[i]; {
+		child := &e.Children[i]
+		described := inDescription || slices.Contains(kmlDescriptions, child.XMLName.Local)
+		switch {
 		case child.is("Polygon"):
 			rings, err := child.polygon(c)
 			if err != nil {
@@ -43,11 +55,13 @@ func (e *kmlElement) appendParts(parts [][][]position, c *contents) (_ [][][]pos
 			return nil, errBareRing
 		case child.is("NetworkLink"):
 			return nil, errors.New("a NetworkLink: copy its polygons in, or remove it")
+		case !child.isHarmless() && !described:
+			return nil, fmt.Errorf("the unknown element %.40q, which may be part of the border: correct it, remove it, or move it into ExtendedData", child.XMLName.Local)
 		default:
 			if child.is("LineString") || child.is("Track") {
 				c.lines++
 			}
-			if parts, err = child.appendParts(parts, c); err != nil {
+			if parts, err = child.appendParts(parts, c, described); err != nil {
 				return nil, err
 			}
 		}
@@ -56,6 +70,18 @@ func (e *kmlElement) appendParts(parts [][][]position, c *contents) (_ [][][]pos
 }
 
 func (e *kmlElement) is(name string) bool { return e.XMLName.Local == name }
+
+// isHarmless reports whether the element itself, apart from its children, can be no part of a ring. A number under an
+// unknown name may be one of many.
+func (e *kmlElement) isHarmless() bool {
+	if slices.Contains(kmlSettings, e.XMLName.Local) || e.is("visibility") || e.is("open") || e.is("balloonVisibility") || e.is("interpolate") {
+		return isPlainText(e.Text)
+	}
+	unknown := func(a xml.Attr) bool {
+		return a.Name.Local != "id" && a.Name.Local != "targetId" && a.Name.Local != "xmlns" && a.Name.Space != "xmlns"
+	}
+	return isPlainText(e.Text) && !anyNumber.MatchString(e.Text) && !slices.ContainsFunc(e.Attrs, unknown)
+}
 
 // polygon returns a Polygon's outer ring, and then its holes.
 func (e *kmlElement) polygon(c *contents) (rings [][]position, err error) {
@@ -75,8 +101,7 @@ func (e *kmlElement) polygon(c *contents) (rings [][]position, err error) {
 	return rings, nil
 }
 
-// gather collects the texts at the wanted paths. It reports false if anything else may hold a position. Settings such as
-// altitudeMode do not: they have no comma, and no children.
+// gather collects the texts at the wanted paths. It reports false if there is anything else but settings.
 func (e *kmlElement) gather(wanted map[string]*[]string, path string) bool {
 	if texts := wanted[path]; texts != nil {
 		*texts = append(*texts, e.Text)
@@ -86,7 +111,10 @@ func (e *kmlElement) gather(wanted map[string]*[]string, path string) bool {
 	for full := range wanted {
 		onTheWay = onTheWay || strings.HasPrefix(full, path+"/")
 	}
-	if strings.Contains(e.Text, ",") || !onTheWay && len(e.Children) > 0 {
+	if !onTheWay {
+		return slices.Contains(kmlSettings, e.XMLName.Local) && len(e.Children) == 0 && e.isHarmless()
+	}
+	if strings.TrimSpace(e.Text) != "" {
 		return false
 	}
 	for i := range e.Children {

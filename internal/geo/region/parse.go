@@ -13,7 +13,7 @@ type Options struct {
 	// Centre overrides the file's "centre" property. With neither, or if several
 	// features have one, it is derived.
 	Centre *geo.Point
-	// Where has conditions of the form "PROPERTY=VALUE". If there are any, only features that match one are kept.
+	// Where has conditions of the form "PROPERTY=VALUE". A feature is kept if it has one of the values of each property.
 	Where []string
 	// Layer chooses a member of a zip, or an object of a TopoJSON file.
 	Layer string
@@ -47,7 +47,7 @@ func Parse(data []byte, options Options) (*Region, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.notes = slices.Concat(repairs, file.notes)
+	r.notes = slices.Concat(repairs, file.notes, noteJoined(features, options))
 	var centre geo.Point
 	switch {
 	case options.Centre != nil:

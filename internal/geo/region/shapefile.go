@@ -138,7 +138,10 @@ func (r shapeRecord) addTo(c *contents, name string) error {
 	case 3, 13, 23:
 		c.lines++
 		return nil
-	case 0, 1, 11, 21, 8, 18, 28: // nothing, or points
+	case 0:
+		c.blanks++
+		return nil
+	case 1, 11, 21, 8, 18, 28: // points
 		return nil
 	default:
 		return fmt.Errorf("%s is a MultiPatch, or a shape of an unknown type: export it as a polygon", name)

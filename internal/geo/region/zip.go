@@ -41,13 +41,15 @@ func stemOf(name string) string { return strings.TrimSuffix(name, path.Ext(name)
 // maxLayers limits the boundary files in a zip.
 const maxLayers = 100
 
-// These are the extensions of its layers. One that is not read may still be the border that was meant.
-var (
-	readInZips    = []string{".shp", ".kml", ".geojson", ".topojson", ".json"}
-	notReadInZips = []string{".kmz", ".zip", ".gz", ".bz2", ".zst", ".geojsonl"}
-)
+// readInZips are the extensions of the members that are read.
+var readInZips = []string{".shp", ".kml", ".geojson", ".topojson", ".json"}
 
-// readZip reads every boundary file of a zip, each as a layer. A KMZ file is a zip too.
+func isReadInZips(member *zip.File) bool {
+	return slices.Contains(readInZips, strings.ToLower(path.Ext(member.Name)))
+}
+
+// readZip reads every boundary file of a zip, each as a layer. Any other member that is not known to be harmless is a layer
+// too, which cannot be read, since it may be the border that was meant. A KMZ file is a zip.
 func readZip(data []byte) ([]feature, error) {
 	files, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
@@ -55,24 +57,28 @@ func readZip(data []byte) ([]feature, error) {
 	}
 	a := archive{members: map[string][]*zip.File{}, left: MaxBytes}
 	var layers []*zip.File
+	readable := 0
 	for _, member := range files.File {
+		if isSystemFile(member) {
+			continue
+		}
 		name := strings.ToLower(member.Name)
 		a.members[name] = append(a.members[name], member)
-		// macOS adds a "._" file for each.
-		if slices.Contains(slices.Concat(readInZips, notReadInZips), path.Ext(name)) && !strings.HasPrefix(path.Base(name), "._") {
-			layers = append(layers, member)
+		layers = append(layers, member)
+		if isReadInZips(member) {
+			readable++
 		}
 	}
-	if len(layers) == 0 || len(layers) > maxLayers {
+	if readable == 0 || readable > maxLayers {
 		return nil, fmt.Errorf("the zip has %d Shapefiles, KML, GeoJSON or TopoJSON files, and needs 1 to %d: unpack it, and convert the boundary with %s",
-			len(layers), maxLayers, convert)
+			readable, maxLayers, convert)
 	}
 	found, count := make([][]feature, len(layers)), 0
 	for i, member := range layers {
 		if err := checkLayerName(member.Name); err != nil {
 			return nil, err
 		}
-		if found[i], err = a.readLayer(member, len(layers) == 1); err != nil {
+		if found[i], err = a.readLayer(member, readable == 1); err != nil {
 			return nil, fmt.Errorf("%.80q: %w", member.Name, err)
 		}
 		if count += len(found[i]); count > maxObjects {
@@ -112,8 +118,12 @@ func nameLayers(members []*zip.File, found [][]feature) error {
 }
 
 func (a *archive) readLayer(member *zip.File, alone bool) ([]feature, error) {
-	if slices.Contains(notReadInZips, strings.ToLower(path.Ext(member.Name))) {
-		return []feature{{number: 1, geometry: unreadable{fmt.Errorf("%.80q is not read inside a zip: unpack it and give that file, or choose another layer", member.Name)}}}, nil
+	if !isReadInZips(member) {
+		if extra, err := a.isExtra(member); extra || err != nil {
+			return nil, err
+		}
+		return unreadLayer(fmt.Errorf("%.80q is not read inside a zip, and may be the border: "+
+			"unpack it and give that file, converted if need be with %s, or choose another with --layer", member.Name, convert)), nil
 	}
 	data, err := a.read(member)
 	if err != nil {
@@ -126,8 +136,12 @@ func (a *archive) readLayer(member *zip.File, alone bool) ([]feature, error) {
 	switch {
 	case alone || !errors.Is(err, errUntyped):
 		return features, err
-	case mayHoldRings(data):
-		return []feature{{number: 1, geometry: unreadable{fmt.Errorf("%.80q: %w", member.Name, err)}}}, nil
+	case textNames.MatchString(path.Base(member.Name)) && !showsPositions(data):
+		return nil, nil
 	}
-	return nil, nil // metadata
+	return unreadLayer(fmt.Errorf("%.80q: %w, or choose another with --layer", member.Name, err)), nil
+}
+
+func unreadLayer(cause error) []feature {
+	return []feature{{number: 1, geometry: unreadable{cause}, wholeLayer: true}}
 }

@@ -1,0 +1,120 @@
+package region
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// descriptive are the members, in lower case, that the standards, map servers and geocoders use to describe an object.
+var descriptive = slices.Concat(otherCRSMembers, strings.Fields(`
+	bbox bounds boundingbox center centre centroid label style tippecanoe tags
+	name title description metadata source generator attribution copyright copyrighturl licence license url
+	time timestamp when links conformsto featuretype featureschema geometry_name $schema @context
+	assets stac_extensions query context place_type geocoding`))
+
+// checkMembers refuses an object with a member that its type does not read, unless that is known to hold no part of a border.
+func (o *object) checkMembers() error {
+	polygonal := o.Type == "Polygon" || o.Type == "MultiPolygon"
+	var stray string
+	switch nested := func(list jsontext.Value) bool { return bytes.Count(list, []byte("[")) > 1 }; {
+	case o.Geometry != nil && o.Type != "Feature":
+		stray = "geometry"
+	case len(o.Features) > 0 && o.Type != "FeatureCollection":
+		stray = "features"
+	case len(o.Geometries) > 0 && o.Type != "GeometryCollection":
+		stray = "geometries"
+	case nested(o.Coordinates) && !polygonal && o.Type != "MultiPoint" && !strings.HasSuffix(o.Type, "LineString"):
+		stray = "coordinates"
+	case len(o.Objects) > 0 && o.Type != "Topology":
+		stray = "objects"
+	case o.Transform != nil && o.Type != "Topology":
+		stray = "transform"
+	case nested(o.Arcs) && !polygonal && o.Type != "Topology" && o.Type != "MultiLineString":
+		stray = "arcs"
+	case nested(o.Arcs) && nested(o.Coordinates):
+		return fmt.Errorf(`a %.40s has a border in both "arcs" and "coordinates": keep one`, o.Type)
+	default:
+		return o.checkOtherMembers()
+	}
+	return fmt.Errorf("a %.40s has part of a border in %q, where that type has none", o.Type, stray)
+}
+
+func (o *object) checkOtherMembers() error {
+	members := o.otherMembers()
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		if !isHarmlessMember(name, members[name]) {
+			return fmt.Errorf(`a %.40s has the unknown or misspelt member %.40q, which may be part of the border: correct it, remove it, or move it into "properties"`,
+				o.Type, name)
+		}
+	}
+	return nil
+}
+
+// isHarmlessMember accepts a description with no ring in it, and under any name a value that is too simple to be a ring.
+func isHarmlessMember(name string, value jsontext.Value) bool {
+	switch kind := value.Kind(); {
+	case slices.Contains(descriptive, strings.ToLower(name)):
+		return !ringLike.Match(value)
+	case kind == '"':
+		return isPlainText(typed(value))
+	case kind == '[' || kind == '{':
+		return len(bytes.Trim(value, "[]{} \t\r\n")) == 0
+	default:
+		return true
+	}
+}
+
+// otherMembers returns the members that no type reads.
+func (o *object) otherMembers() (members map[string]jsontext.Value) {
+	if len(o.Others) > 0 {
+		_ = json.Unmarshal(o.Others, &members, lenient) // They have been decoded once.
+	}
+	return members
+}
+
+// checkWhole refuses a map server's answer that says that it has only some of the features.
+func (o *object) checkWhole() error {
+	if sign := o.signOfMore(); sign != "" {
+		return fmt.Errorf("the file is only part of a download, as its %s shows: fetch the rest, as ogr2ogr does from the server's URL, or ask for fewer features", sign)
+	}
+	return nil
+}
+
+// signOfMore knows how ArcGIS, WFS, OGC API - Features and Overpass mark an answer that is cut short.
+func (o *object) signOfMore() string {
+	members := o.otherMembers()
+	own := attributes{properties: map[string]string{}}
+	_ = o.Properties.addTo(&own) // They have been decoded once.
+	if cmp.Or(own.properties["exceededTransferLimit"], "false") != "false" || cmp.Or(typed(members["exceededTransferLimit"]), "false") != "false" {
+		return `"exceededTransferLimit"`
+	}
+	if strings.Contains(typed(members["remark"]), "error") {
+		return fmt.Sprintf(`"remark" of %.80q`, typed(members["remark"]))
+	}
+	totalKnown := false
+	for _, name := range []string{"numberMatched", "totalFeatures", "numberReturned"} {
+		count, err := strconv.ParseFloat(typed(members[name]), 64) // WFS may say "unknown".
+		if err == nil && count > float64(len(o.Features)) {
+			return fmt.Sprintf("%q of %v, with %d features,", name, count, len(o.Features))
+		}
+		totalKnown = totalKnown || err == nil && count > 0 && name != "numberReturned"
+	}
+	var links []struct {
+		Rel string `json:"rel"`
+	}
+	_ = json.Unmarshal(members["links"], &links, lenient) // Links of another shape name no page.
+	for _, link := range links {
+		if !totalKnown && slices.Contains([]string{"next", "prev", "previous"}, link.Rel) {
+			return fmt.Sprintf("link to a %s page", link.Rel)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,37 @@
+package region
+
+import (
+	"regexp"
+	"strings"
+)
+
+// What a reader does not understand may be a hole, or the border that was meant. So it passes over only what its format's
+// list names as a description, or what is plain text, and refuses the rest. These tests of text serve every format.
+
+// ringLike finds a ring in a description: by the name of its list, as three positions in a row, which may be lists or
+// objects, or as WKT. Two positions are a bounding box.
+var ringLike = regexp.MustCompile(`(?i)"(?:coordinates|arcs|rings|holes|interiors)"\s*:\s*(?:\[\s*[\[{]|[\["](?:[\s,"]*[-+]?\.?\d[-+\d.e]*[\s,"]){5})` +
+	`|(?:\{[^{}]*"(?:lat|latitude|y)"\s*:\s*"?[-\d][^{}]*\}[\s,]*){3}` +
+	`|(?:\[[-+\d.e\s"]+,[-+\d.e\s",]+\]\s*,\s*){2}\[\s*"?[-\d]` +
+	`|POLYGON[ZM\s]*\(\s*\(`)
+
+// numbersInARow finds more numbers than a bounding box with heights has, with no word between them. A closed ring has eight.
+var numbersInARow = regexp.MustCompile(`(?:[-+]?\d+(?:\.\d+)?[\s,;|"()\[\]]+){6}[-+]?\d`)
+
+// showsPositions reports whether a document has a ring in a notation that a person could read.
+func showsPositions(text []byte) bool { return ringLike.Match(text) || numbersInARow.Match(text) }
+
+var (
+	wordsOnly = regexp.MustCompile(`^[\pL\pM\pN\s.,:;!&'’"()©/_+-]*$`)
+	anyNumber = regexp.MustCompile(`\d+(?:\.\d+)?`)
+	date      = regexp.MustCompile(`\d{4}-\d\d-\d\d(?:[T ][\d:.]+(?:[-+]\d\d:?\d\d)?)?`)
+	longWord  = regexp.MustCompile(`[A-Za-z0-9+]{32}`)
+)
+
+// isPlainText reports whether text is words, dates and fewer numbers than three positions need. Encodings of geometry, such
+// as WKB or a polyline, have other signs or long runs of letters.
+func isPlainText(text string) bool {
+	const threePositions = 6
+	text = date.ReplaceAllString(strings.TrimSpace(text), "")
+	return wordsOnly.MatchString(text) && !longWord.MatchString(text) && len(anyNumber.FindAllString(text, threePositions)) < threePositions
+}
