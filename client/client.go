@@ -172,6 +172,10 @@ func decode(response *http.Response, out any) error {
 		return err
 	}
 	body := buffer.Bytes()
+	if location, err := response.Location(); err == nil && response.StatusCode/100 == 3 {
+		return fmt.Errorf("%s answered %s, and no redirect is followed: if the service has moved to %s://%.200s, use that URL",
+			response.Request.URL.Host, response.Status, location.Scheme, location.Host)
+	}
 	if response.StatusCode != http.StatusOK {
 		problem := new(api.Problem)
 		if json.Unmarshal(body, problem) != nil || problem.Code == "" {

@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/proxy"
 	"regioncheck/internal/protocol/calls"
 )
 
@@ -178,7 +179,7 @@ func (s *stream) dial(trusting *http.Transport) (*websocket.Conn, error) {
 	upgrading.ResponseHeaderTimeout = upgradeTimeout
 	defer upgrading.CloseIdleConnections()
 	conn, response, err := websocket.Dial(ctx, s.base+calls.Path, &websocket.DialOptions{ //nolint:bodyclose // Dial does.
-		HTTPClient: &http.Client{Transport: upgrading}, HTTPHeader: s.header, Subprotocols: []string{calls.Subprotocol},
+		HTTPClient: proxy.Client(upgrading), HTTPHeader: s.header, Subprotocols: []string{calls.Subprotocol},
 	})
 	switch {
 	case err == nil:

@@ -146,7 +146,7 @@ func (t *transport) do(ctx context.Context, r request) error {
 	if r.header != nil {
 		sent.Header = r.header
 	}
-	response, err := (&http.Client{Transport: t.get()}).Do(sent)
+	response, err := proxy.Client(t.get()).Do(sent)
 	if err != nil && reused.Load() && !errors.Is(err, context.Canceled) {
 		t.closeIdle() // Whatever broke this connection has probably broken the idle ones too.
 		return fmt.Errorf("%w: %w", errBroken, err)

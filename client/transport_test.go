@@ -77,3 +77,14 @@ func TestALongBodyHasTimeToArrive(t *testing.T) {
 	})
 	require.NoError(t, c.call(t.Context(), timeout, http.MethodPost, "/v1/fleet/csv", make([]byte, 1<<20), nil))
 }
+
+func TestNoRedirectIsFollowed(t *testing.T) {
+	for _, status := range []int{http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect} {
+		plain := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Error("followed to", r.URL) }))
+		t.Cleanup(plain.Close)
+		c := clientOf(t, func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, plain.URL+r.URL.Path, status) })
+		assert.ErrorContains(t, c.Do(t.Context(), http.MethodPut, "/v1/regions/a", []byte("{}"), nil), "moved to "+plain.URL)
+		_, err := c.SubmitOnce(t.Context(), api.Submission{}) // It tries a stream first.
+		assert.ErrorContains(t, err, "moved to "+plain.URL)
+	}
+}

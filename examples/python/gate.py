@@ -2,7 +2,9 @@
 
 import ipaddress
 import time
+import urllib.request
 from dataclasses import dataclass
+from typing import Any
 
 import jwt
 from jwt.utils import base64url_decode, base64url_encode
@@ -32,6 +34,16 @@ class Want:
 
 class Refused(Exception):
     """The token is stale or about something else, or its signature could not be verified."""
+
+
+class NoRedirect(urllib.request.HTTPRedirectHandler):
+    def redirect_request(self, *_: Any, **__: Any) -> None:
+        return None
+
+
+def refuse_redirects() -> None:
+    """Call it at the start. urllib, by which PyJWT fetches the keys, would follow a redirect even to plain HTTP."""
+    urllib.request.install_opener(urllib.request.build_opener(NoRedirect))
 
 
 def decide(token: str, keys: jwt.PyJWKClient, want: Want) -> tuple[str, str | None]:

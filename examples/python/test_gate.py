@@ -12,7 +12,7 @@ import jwt
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from jwt.algorithms import OKPAlgorithm
 
-from gate import Refused, Want, decide
+from gate import Refused, Want, decide, refuse_redirects
 
 KEY = Ed25519PrivateKey.generate()
 WANT = Want(
@@ -53,7 +53,8 @@ def sign(key: Ed25519PrivateKey = KEY, typ: str = "JWT", kid: str = "own", age: 
 class PublishedKeys(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         jwk = json.loads(OKPAlgorithm.to_jwk(KEY.public_key())) | {"kid": "own", "use": "sig", "alg": "EdDSA"}
-        self.send_response_only(200)
+        self.send_response_only(200 if self.path == "/v1/keys" else 302)
+        self.send_header("Location", "/v1/keys")
         self.end_headers()
         self.wfile.write(json.dumps({"keys": [jwk]}).encode())
 
@@ -68,6 +69,11 @@ class GateTest(unittest.TestCase):
     def assert_refused(self, words: str, token: str, want: Want = WANT) -> None:
         with self.subTest(words), self.assertRaisesRegex(Refused, words):
             decide(token, self.keys, want)
+
+    def test_keys_are_not_fetched_through_a_redirect(self) -> None:
+        refuse_redirects()
+        self.keys = jwt.PyJWKClient(self.keys.uri + "/moved")
+        self.assert_refused("302", sign())
 
     def test_the_signed_decision_comes_back(self) -> None:
         for decision, doubt in [("near", None), ("confirmed", "device_vague"), ("neither", "too_far")]:

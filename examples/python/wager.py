@@ -10,7 +10,7 @@ from typing import Any
 
 import jwt
 
-from gate import Want, decide
+from gate import Want, decide, refuse_redirects
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--key", required=True, help="the bettor's key file, which is made if it is missing")
@@ -21,6 +21,7 @@ flags = parser.parse_args()
 
 URL = os.environ["REGIONCHECK_URL"].split(",")[0]
 os.environ["SSL_CERT_FILE"] = os.environ["REGIONCHECK_CA"]  # PyJWT fetches the keys by urllib too.
+refuse_redirects()
 KEYS = jwt.PyJWKClient(URL + "/v1/keys")
 
 

@@ -73,7 +73,7 @@ function locate(): Promise<Glance["device"]> {
 }
 
 function post(path: string, body: Glance | Visit | Proof | Slip): Promise<Response> {
-  return fetch(path, { method: "POST", body: JSON.stringify(body) });
+  return fetch(path, { method: "POST", body: JSON.stringify(body), redirect: "error" });
 }
 
 async function read<T>(response: Response): Promise<T> {

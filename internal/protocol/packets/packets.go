@@ -12,6 +12,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"regioncheck/internal/base/proxy"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -45,9 +46,8 @@ func Datagrams(conn net.Conn) *Conn {
 // DialWebSocket connects to a wss:// URL, for as long as ctx lasts.
 func DialWebSocket(ctx context.Context, url string, by *http.Transport) (*Conn, error) {
 	defer by.CloseIdleConnections() // and a dial that ctx has left behind
-	client := &http.Client{Transport: by, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	//nolint:bodyclose // Dial closes it
-	conn, response, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{wire.Subprotocol}})
+	conn, response, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: proxy.Client(by), Subprotocols: []string{wire.Subprotocol}})
 	if err != nil && response != nil {
 		return nil, fmt.Errorf("%w, with %s", ErrWrongService, response.Status)
 	} else if err != nil {

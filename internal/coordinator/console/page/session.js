@@ -75,7 +75,7 @@ export class Session {
     const late = new AbortController();
     const timer = setTimeout(() => late.abort(new Error("no answer in time")), 12_000);
     try {
-      const response = await fetch(`../v1/${path}`, { method, headers, body, signal: AbortSignal.any([this.signal, late.signal]) });
+      const response = await fetch(`../v1/${path}`, { method, headers, body, redirect: "error", signal: AbortSignal.any([this.signal, late.signal]) });
       if (response.ok) return await /** @type {Promise<unknown>} */ (response.json());
       // A load balancer's answer may not be JSON.
       const problem = await /** @type {Promise<{ detail?: string }>} */ (response.json()).catch(() => undefined);
