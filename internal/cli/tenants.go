@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -11,19 +13,42 @@ import (
 )
 
 func (a *app) tenantsCommand() *cobra.Command {
-	return parent("tenants", "Add and list tenants", a.tenantsAddCommand(), a.tenantsListCommand())
+	return parent("tenants", "Add, change and list tenants", a.tenantsAddCommand(), a.tenantsSetCommand(), a.tenantsListCommand())
 }
 
 func (a *app) tenantsAddCommand() *cobra.Command {
+	command := a.putTenantCommand()
+	command.Use, command.Short, command.Example = "add NAME", "Add a tenant", "  regioncheck tenants add northline"
+	return command
+}
+
+func (a *app) tenantsSetCommand() *cobra.Command {
+	command := a.putTenantCommand()
+	command.Use, command.Short = "set NAME", "Change a tenant's settings"
+	command.Example = "  regioncheck tenants set northline --fresh-seconds 60\n  regioncheck tenants set northline --retention-days 3653"
+	return command
+}
+
+// checkTenantExists keeps a typo from making a tenant, which cannot be removed.
+func checkTenantExists(ctx context.Context, service *operator.Client, name string) error {
+	tenants, err := service.Tenants(ctx)
+	if err == nil && !slices.ContainsFunc(tenants, func(t api.Tenant) bool { return t.Name == name }) {
+		return api.Refuse(api.CodeNotFound, "there is no tenant %.80q: 'regioncheck tenants list' shows those that there are", name)
+	}
+	return err
+}
+
+func (a *app) putTenantCommand() *cobra.Command {
 	var settings api.TenantSettings
 	var days uint32
 	command := &cobra.Command{
-		Use:     "add NAME",
-		Aliases: []string{"set"},
-		Short:   "Add a tenant, or change its settings",
-		Example: "  regioncheck tenants add northline\n  regioncheck tenants set northline --fresh-seconds 60\n  regioncheck tenants set northline --retention-days 3653",
-		Args:    cobra.ExactArgs(1),
+		Args: cobra.ExactArgs(1),
 		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+			if cmd.Name() == "set" {
+				if err := checkTenantExists(cmd.Context(), service, args[0]); err != nil {
+					return err
+				}
+			}
 			if cmd.Flags().Changed("retention-days") {
 				settings.RetentionDays = &days
 			}
