@@ -73,6 +73,7 @@ Any API key will do. The exit code is 3 if a prover is confirmed nowhere.`,
 				if err != nil {
 					return err
 				}
+				tellLeftOut(cmd, people, map[string]*region.Region{q.Name: q.Region})
 				if q.People = people.In(q.Name, q.Region); len(q.People) == 0 {
 					return fmt.Errorf("nobody in %s is in %s", peopleFile(cmd), q.Name)
 				}

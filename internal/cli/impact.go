@@ -13,6 +13,7 @@ import (
 	"regioncheck/client/operator"
 	"regioncheck/internal/coordinator/forecast"
 	"regioncheck/internal/geo/places"
+	"regioncheck/internal/geo/region"
 )
 
 // weighedPeople is how many provers stand for a region's people.
@@ -47,13 +48,14 @@ func impactOf(cmd *cobra.Command, service *operator.Client, nodes ...string) (ap
 	if err != nil {
 		return impact, err
 	}
-	weighed := false
+	weighed, shapes := false, map[string]*region.Region{}
 	left := slices.DeleteFunc(slices.Clone(inService.Verifiers), func(l api.Listing) bool { return slices.Contains(impact.Nodes, l.Verifier) })
 	for _, r := range regions {
 		shape, err := shapeOf(cmd.Context(), service.Client, r)
 		if err != nil {
 			return impact, err
 		}
+		shapes[r.Name] = shape
 		here := people.In(r.Name, shape)
 		if len(here) == 0 {
 			continue
@@ -68,6 +70,7 @@ func impactOf(cmd *cobra.Command, service *operator.Client, nodes ...string) (ap
 			impact.Drops, impact.Reasons = append(impact.Drops, drop), append(impact.Reasons, drop.String())
 		}
 	}
+	tellLeftOut(cmd, people, shapes)
 	if !weighed {
 		return impact, fmt.Errorf("nobody in %s is in a shared region, or in one of the tenant that --tenant names", peopleFile(cmd))
 	}

@@ -179,7 +179,7 @@ func (a *app) inviting(command *cobra.Command, describe func(*cobra.Command, str
 func (a *app) adding(role identity.Role, spec *api.NodeSpec, command *cobra.Command) *cobra.Command {
 	command.Flags().StringVar(&spec.Address, "address", "", "`HOST:PORT` at which others reach it")
 	if role != identity.Verifier {
-		command.Flags().StringVar(&spec.Zone, "zone", "", "its data centre, spelt as for the other nodes there")
+		command.Flags().StringVar(&spec.Zone, "zone", "", "its data centre")
 	}
 	needFlags(command, "address")
 	return a.inviting(command, func(_ *cobra.Command, name string, _ *operator.Client) (api.Invitation, error) {

@@ -12,6 +12,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/base/glob"
+	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/cli/plan"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
@@ -24,8 +25,8 @@ const peopleUsage = "CSV `FILE` of where provers are: lat, lon, and people or se
 // maxTableBytes bounds a file of people, sites or verifiers.
 const maxTableBytes = 32 << 20
 
-// readTable reads and parses a CSV file.
-func readTable[T any](cmd *cobra.Command, file string, parse func([]byte) (T, error)) (table T, err error) {
+// readTable reads and parses a CSV file, and names the columns that it ignored.
+func readTable[T any](cmd *cobra.Command, file string, parse func([]byte) (T, []string, error)) (table T, err error) {
 	data, err := readUpTo(cmd, file, maxTableBytes+1)
 	if err != nil {
 		return table, err
@@ -33,14 +34,25 @@ func readTable[T any](cmd *cobra.Command, file string, parse func([]byte) (T, er
 	if len(data) > maxTableBytes {
 		return table, fmt.Errorf("%s is over the limit of %d bytes", file, maxTableBytes)
 	}
-	if table, err = parse(data); err != nil {
+	table, ignored, err := parse(data)
+	if err != nil {
 		return table, fmt.Errorf("%s: %w", file, err)
+	}
+	if len(ignored) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Ignored the columns %.40q of %s.\n", ignored, file)
 	}
 	return table, nil
 }
 
+// tellLeftOut names the rows of people that count in none of the regions.
+func tellLeftOut(cmd *cobra.Command, people places.People, regions map[string]*region.Region) {
+	for _, note := range people.LeftOut(regions) {
+		fmt.Fprintln(cmd.ErrOrStderr(), note)
+	}
+}
+
 func readFleet(cmd *cobra.Command, file string, errorKm float64) ([]places.Verifier, error) {
-	return readTable(cmd, file, func(data []byte) ([]places.Verifier, error) { return places.ReadVerifiers(data, errorKm) })
+	return readTable(cmd, file, func(data []byte) ([]places.Verifier, []string, error) { return places.ReadVerifiers(data, errorKm) })
 }
 
 // readPlanned gives a verifier its metro in a plan, and says how far the machine is from where that wanted it.
@@ -75,12 +87,13 @@ func (a *app) readQuestion(cmd *cobra.Command, regions []string, f *planFlags, q
 		}
 		people = append(people, more...)
 	}
+	shapes := map[string]*region.Region{}
 	for _, name := range regions {
 		r, err := a.readRegion(cmd, name)
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(q.Regions, func(other plan.Region) bool { return other.Name == r.Name }) {
+		if slices.ContainsFunc(q.Regions, func(other plan.Region) bool { return spelling.Same(other.Name, r.Name) }) {
 			return usageErrorf("the region %s is given twice", r.Name)
 		}
 		r.People, r.Weight, r.Closed = people.In(r.Name, r.Shape), 1, slices.Contains(f.closed, r.Name)
@@ -90,7 +103,9 @@ func (a *app) readQuestion(cmd *cobra.Command, regions []string, f *planFlags, q
 			}
 		}
 		q.Regions = append(q.Regions, r)
+		shapes[r.Name] = r.Shape
 	}
+	tellLeftOut(cmd, people, shapes)
 	for _, name := range slices.Concat(f.closed, slices.Sorted(maps.Keys(f.weights))) {
 		if !slices.ContainsFunc(q.Regions, func(r plan.Region) bool { return r.Name == name }) {
 			return usageErrorf("%.80q is not one of the regions to plan for", name)
@@ -128,6 +143,9 @@ func (a *app) readRegion(cmd *cobra.Command, name string) (r plan.Region, err er
 	}
 	if r.Shape, err = region.Parse(data, region.Options{}); err != nil {
 		return r, fmt.Errorf("%s: %w", name, err)
+	}
+	for _, note := range r.Shape.Notes() {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s: %s\n", name, note)
 	}
 	return r, nil
 }

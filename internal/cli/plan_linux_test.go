@@ -3,6 +3,7 @@ package cli_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -45,7 +46,9 @@ func TestAnOperatorWeighsADrainAndPlansAnAddition(t *testing.T) {
 	assert.Contains(t, run(0, "coverage", "US-CO", "--people", "denver.csv"), "100% of the people in US-CO")
 
 	var made plan.Plan
-	require.NoError(t, json.Unmarshal([]byte(run(0, "plan", "US-CO", "--people", "towns.csv", "--hosting", "hosting.csv", "--add", "1", "--rounds", "1", "--json")), &made))
+	notes, printed, _ := strings.Cut(run(0, "plan", "US-CO", "--people", "towns.csv", "--hosting", "hosting.csv", "--add", "1", "--rounds", "1", "--json"), "{")
+	assert.Regexp(t, `^Ignored the columns \["town"\] of towns.csv.\nLeft out \d+ of \d+ rows`, notes)
+	require.NoError(t, json.Unmarshal([]byte("{"+printed), &made))
 	require.Len(t, made.Changes, 1)
 	assert.Equal(t, "grand-junction-1", made.Changes[0].To.Name)
 	assert.Greater(t, made.Expected.After, made.Expected.Before)

@@ -42,7 +42,7 @@ Every verdict rests on its position, so give that of the building, and let --err
 		return err
 	})
 	flags.Float64Var(&spec.ErrorKm, "error-km", 0, "how far from that position it can be")
-	flags.StringVar(&spec.Metro, "metro", "", "its metro, spelt as for the others there")
+	flags.StringVar(&spec.Metro, "metro", "", "its metro")
 	flags.StringVar(&spec.WebSocket, "websocket", "", "wss:// `URL` at which browsers reach it")
 	flags.StringVar(&spec.PeerUDP, "peer-udp", "", "`HOST:PORT` at which other verifiers reach it; default: --address")
 	planFile := flags.String("plan", "", "take the metro from NAME's row in this `FILE`, as \"regioncheck plan\" writes it")

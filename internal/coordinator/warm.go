@@ -10,6 +10,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/standing"
 )
 
@@ -34,6 +35,9 @@ func (c *Coordinator) KeepWarm(ctx context.Context) {
 		_ = sleep.For(ctx, firstWarming/100)
 	}
 	for warmed := [2]uint64{}; ctx.Err() == nil; _ = sleep.For(ctx, warmEvery) {
+		if err := enrol.RespellMetros(ctx, c.Catalog); err != nil {
+			slog.Warn("cannot give each metro one spelling", "error", err)
+		}
 		if err := c.Catalog.MigrateRegions(ctx); err != nil {
 			slog.Warn("cannot rewrite the regions of an earlier release", "error", err)
 			continue

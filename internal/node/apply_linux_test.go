@@ -105,7 +105,7 @@ func TestAnEditedPlanIsAppliedAndStatusSaysWhichZonesCanBeLost(t *testing.T) {
 	require.Equal(t, "The cluster matches the plan.", c.must(apply()...))
 	assert.Regexp(t, `\(none\) +c1, c2, l1, l2, l3 +no: 0 of 3 replicas`, c.must("status"))
 
-	for name, zone := range map[string]string{"l1": "east", "l2": "east", "l3": "west", "c1": "east", "c2": "west"} {
+	for name, zone := range map[string]string{"l1": "east", "l2": "East", "l3": "west", "c1": "east", "c2": "west"} {
 		spec(name).Zone = zone
 	}
 	spec("c1").Hosts, spec("v1").Metro = []string{"localhost"}, "renamed"

@@ -19,6 +19,8 @@ func TestAPIKeysAreScopedAndRevocable(t *testing.T) {
 	c.refused(1, "no other", "api-keys", "create", "--scope", "check")
 	c.refused(1, "no tenant", "api-keys", "create", "--tenant", "nobody", "--scope", "check")
 	c.refused(1, "letters, digits", "tenants", "add", "a/b")
+	c.refused(1, "no tenant", "tenants", "set", "nobody", "--retention-days", "30")
+	c.refused(1, "already a tenant "+tenant, "tenants", "add", strings.ToUpper(tenant))
 
 	monitor := c.must("api-keys", "create", "--scope", "monitor")
 	c.await("status", "--api-key", monitor)
@@ -78,6 +80,7 @@ func TestRegionsAreVersionedAndPrivate(t *testing.T) {
 	require.Contains(t, c.must("region", "fetch", own.Versions[0].Hash, "--contains", "69.5,0", "--api-key", c.tenantKey), "outside")
 	c.refused(1, "not_found", "region", "fetch", own.Versions[0].Hash, "--api-key", other)
 	require.Equal(t, []api.Region{shared}, decoded[[]api.Region](c, "region", "list", "--api-key", other))
+	c.refused(1, "already a region wide", "region", "upload", "WIDE", smaller, "--api-key", other)
 	c.refused(1, "bad_region", "region", "upload", "broken", c.file(`{"type":"Point","coordinates":[1,2]}`))
 	c.refused(1, "unknown_region", "region", "versions", "broken")
 

@@ -23,7 +23,15 @@ type Verifier = places.Verifier
 var fleets = map[string]func() []Verifier{"first": builtIn("verifiers.csv"), "planned": builtIn("planned.csv")}
 
 func builtIn(file string) func() []Verifier {
-	return sync.OnceValue(func() []Verifier { return must(places.ReadVerifiers(File(file), PositionErrorKm)) })
+	return sync.OnceValue(func() []Verifier { return must(readFleet(File(file))) })
+}
+
+func readFleet(file []byte) ([]Verifier, error) {
+	fleet, ignored, err := places.ReadVerifiers(file, PositionErrorKm)
+	if len(ignored) > 0 {
+		return nil, fmt.Errorf("a fleet has no columns %q", ignored)
+	}
+	return fleet, err
 }
 
 // File returns one of the world's files, such as hosting.csv.
@@ -57,7 +65,7 @@ func wholeFleet(name string) ([]Verifier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the fleet is not first, planned or a file: %w", err)
 	}
-	fleet, err := places.ReadVerifiers(file, PositionErrorKm)
+	fleet, err := readFleet(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}

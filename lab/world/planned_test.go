@@ -18,7 +18,7 @@ import (
 func TestThePlannedFleetKeepsTheRules(t *testing.T) {
 	fleet, err := world.Fleet("planned")
 	require.NoError(t, err)
-	towns, err := places.ReadSites(world.File("hosting.csv"))
+	towns, _, err := places.ReadSites(world.File("hosting.csv"))
 	require.NoError(t, err)
 	colorado, err := world.Region("US-CO")
 	require.NoError(t, err)

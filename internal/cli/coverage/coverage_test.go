@@ -77,7 +77,7 @@ func TestColorado(t *testing.T) {
 func TestPeopleAreWeighedWhenGiven(t *testing.T) {
 	q := question(t, "US-CO", fibre, "den-1", "slc-1", "abq-1", "cpr-1", "ict-1")
 	q.Policy = api.Policy{Waive: []api.Waiver{api.WaiveAnchor, api.WaiveSurviveLiar}}
-	people, err := places.ReadPeople(world.File("places.csv"))
+	people, _, err := places.ReadPeople(world.File("places.csv"))
 	require.NoError(t, err)
 	shares := func(hole string) (area, ofPeople *Report) {
 		q.Region, err = region.Parse([]byte(`{"type":"Polygon","coordinates":[[[-109,37],[-102,37],[-102,41],[-109,41],[-109,37]]`+hole+`]}`), region.Options{})

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/cli/plan/search"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/places"
@@ -153,7 +154,14 @@ func (n *namer) metro(sites []int) string {
 		}))
 		town = cmp.Or(strings.TrimSpace(strings.ToValidUTF8(clip(unsafeText.ReplaceAllString(town, " ")), "")), "Metro")
 		name = town
-		for i := 2; n.metros[name] || slices.ContainsFunc(n.Existing, func(v places.Verifier) bool { return v.Metro == name }); i++ {
+		taken := map[string]bool{}
+		for metro := range n.metros {
+			taken[spelling.Key(metro)] = true
+		}
+		for _, v := range n.Existing {
+			taken[spelling.Key(v.Metro)] = true
+		}
+		for i := 2; taken[spelling.Key(name)]; i++ {
 			name = fmt.Sprint(town, " ", i)
 		}
 	}

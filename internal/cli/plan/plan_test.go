@@ -29,9 +29,9 @@ func questionAbout(t *testing.T, name string, verifiers ...string) *plan.Questio
 	t.Helper()
 	shape, err := world.Region(name)
 	require.NoError(t, err)
-	people, err := places.ReadPeople(world.File("places.csv"))
+	people, _, err := places.ReadPeople(world.File("places.csv"))
 	require.NoError(t, err)
-	sites, err := places.ReadSites(world.File("hosting.csv"))
+	sites, _, err := places.ReadSites(world.File("hosting.csv"))
 	require.NoError(t, err)
 	q := &plan.Question{
 		Regions: []plan.Region{{Name: name, Shape: shape, People: people.In(name, shape), Weight: 1}},
@@ -64,7 +64,7 @@ func made(t *testing.T, q *plan.Question) *plan.Plan {
 			fleet = append(fleet, places.Verifier{ID: to.Name, Metro: to.Metro, Position: geo.Point(to.Position), ErrorKm: to.ErrorKm})
 		}
 	}
-	read, err := places.ReadVerifiers(places.WriteVerifiers(p.Fleet), 1)
+	read, _, err := places.ReadVerifiers(places.WriteVerifiers(p.Fleet), 1)
 	require.NoError(t, err)
 	assert.ElementsMatch(t, fleet, read)
 
@@ -109,7 +109,7 @@ func TestMachinesThatLandAwayFromTheirSitesConfirmFewer(t *testing.T) {
 func TestAPriceOnTheWaitBuysANearerSurround(t *testing.T) {
 	q := questionAbout(t, "US-MI")
 	var err error
-	q.Existing, err = places.ReadVerifiers(world.File("planned.csv"), 0.1)
+	q.Existing, _, err = places.ReadVerifiers(world.File("planned.csv"), 0.1)
 	require.NoError(t, err)
 	q.Existing = slices.DeleteFunc(q.Existing, func(v places.Verifier) bool { return geo.DistanceKm(v.Position, q.Regions[0].Shape.Centre()) > 1000 })
 	q.Kept, q.Budget, q.LeastGain = q.Existing, len(q.Existing)+2, 0.02

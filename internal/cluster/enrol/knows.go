@@ -3,6 +3,7 @@ package enrol
 import (
 	"slices"
 
+	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/pki/identity"
 )
@@ -33,15 +34,19 @@ func (r *Registry) knownIn(s *catalog.Snapshot, role identity.Role, saved []stri
 // putFounders stores nodes that were made together, and so know each other.
 func putFounders(tx *catalog.Tx, nodes []Node, settings *catalog.Settings) {
 	var coordinators []*Node
+	var specs []api.NodeSpec
 	for _, node := range nodes {
+		specs = append(specs, node.Spec)
 		if node.Role() == identity.Coordinator {
 			coordinators = append(coordinators, &node)
 		}
 	}
+	metros := usualMetros(tx.Snapshot(), specs...)
 	for _, node := range nodes {
 		node.Knows = knownBy(node.Role(), nil, coordinators)
 		Nodes.Put(tx, node.Spec.Name, node)
 		if node.Role() == identity.Verifier {
+			node.Spec.Metro = metros.Of(node.Spec.Metro) // The snapshot has none of the others yet.
 			list(tx, &node, settings)
 		}
 	}

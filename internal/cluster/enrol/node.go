@@ -132,7 +132,7 @@ func list(tx *catalog.Tx, node *Node, settings *catalog.Settings) {
 	}
 	verifier.UDP, verifier.WebSocket, verifier.PeerUDP = spec.Address, spec.WebSocket, spec.PeerUDP
 	verifier.Listing = catalog.PutListing(tx, api.Listing{
-		Verifier: spec.Name, Metro: spec.Metro, Position: spec.Position, ErrorKm: spec.ErrorKm,
+		Verifier: spec.Name, Metro: usualMetros(tx.Snapshot(), spec).Of(spec.Metro), Position: spec.Position, ErrorKm: spec.ErrorKm,
 		Key: sig.PublicKey(node.PublicKey).String(),
 	}, tx.Now())
 	catalog.Verifiers.Put(tx, spec.Name, verifier)

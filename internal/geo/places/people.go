@@ -3,14 +3,15 @@ package places
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"regioncheck/internal/base/sheet"
+	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
 )
@@ -37,7 +38,7 @@ var peopleSheet = sheet.Layout{
 }
 
 // ReadPeople reads towns with their people, or sites with their servers.
-func ReadPeople(file []byte) (People, error) {
+func ReadPeople(file []byte) (people People, ignored []string, err error) {
 	return read(file, peopleSheet, func(row sheet.Row, at geo.Point) (g Group, err error) {
 		g = Group{Region: row.Cell("region"), Position: at, Town: row.Has("people")}
 		column := "servers"
@@ -66,18 +67,46 @@ func count(column, text string) (float64, error) {
 	return strconv.ParseFloat(notDigits.ReplaceAllString(match[1], ""), 64)
 }
 
-// In returns the groups that have provers in the region of that name. A town that names the region may lie just outside it.
+// In returns the groups that have provers in the region of that name.
 func (p People) In(name string, r *region.Region) People {
-	return slices.DeleteFunc(slices.Clone(p), func(g Group) bool {
+	isIn := memberOf(name, r)
+	return slices.DeleteFunc(slices.Clone(p), func(g Group) bool { return !isIn(g) })
+}
+
+// memberOf returns the test of In. A town that names the region may lie just outside it.
+func memberOf(name string, r *region.Region) func(Group) bool {
+	claims := map[string]bool{"": true}
+	return func(g Group) bool {
+		if _, known := claims[g.Region]; !known {
+			claims[g.Region] = spelling.Same(g.Region, name)
+		}
 		switch {
-		case g.Count == 0 || g.Region != "" && !strings.EqualFold(g.Region, name):
-			return true
-		case r.Contains(g.Position):
+		case g.Count == 0 || !claims[g.Region]:
 			return false
+		case r.Contains(g.Position):
+			return true
 		}
 		_, km := r.NearestBorder(g.Position)
-		return !g.Town || g.Region == "" || km > TownKm
-	})
+		return g.Town && g.Region != "" && km <= TownKm
+	}
+}
+
+// LeftOut says, in sentences, which rows are in none of the regions. Those whose position and region disagree are likely mistakes.
+func (p People) LeftOut(regions map[string]*region.Region) (notes []string) {
+	left := slices.DeleteFunc(slices.Clone(p), func(g Group) bool { return g.Count == 0 })
+	for name, r := range regions {
+		left = slices.DeleteFunc(left, memberOf(name, r))
+	}
+	if len(left) == 0 {
+		return nil
+	}
+	notes = append(notes, fmt.Sprintf("Left out %d of %d rows, with %.0f of %.0f provers, which are in none of the regions.", len(left), len(p), left.Total(), p.Total()))
+	for _, name := range slices.Sorted(maps.Keys(regions)) {
+		if i := slices.IndexFunc(left, func(g Group) bool { return regions[name].Contains(g.Position) }); i >= 0 {
+			notes = append(notes, fmt.Sprintf("Some lie in %s but name another region, such as %.40q at %v,%v.", name, left[i].Region, left[i].Position.Lat, left[i].Position.Lon))
+		}
+	}
+	return notes
 }
 
 // Total counts the provers.

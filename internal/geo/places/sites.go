@@ -14,6 +14,6 @@ type Site struct {
 var siteSheet = sheet.Layout{Needed: []string{"town site name", sheet.Lat, sheet.Lon}}
 
 // ReadSites reads hosting sites.
-func ReadSites(file []byte) ([]Site, error) {
+func ReadSites(file []byte) (sites []Site, ignored []string, err error) {
 	return read(file, siteSheet, func(row sheet.Row, at geo.Point) (Site, error) { return Site{row.Cell("town"), at}, nil })
 }

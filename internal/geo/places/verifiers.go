@@ -1,4 +1,5 @@
-// Package places reads the tables that say where verifiers, provers and hosting sites are.
+// Package places reads the tables that say where verifiers, provers and hosting sites are. Each reader also returns the
+// headings of the columns that it ignored, which its caller must show.
 package places
 
 import (
@@ -9,6 +10,7 @@ import (
 	"strconv"
 
 	"regioncheck/internal/base/sheet"
+	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/geo"
 )
 
@@ -25,18 +27,20 @@ type Verifier struct {
 
 var verifierSheet = sheet.Layout{
 	Needed:   []string{"id name verifier", "metro", sheet.Lat, sheet.Lon},
-	Optional: []string{"error_km"},
+	Optional: []string{"error_km position_error_km"},
 }
 
-// ReadVerifiers reads a fleet. A verifier with no error_km gets errorKm.
-func ReadVerifiers(file []byte, errorKm float64) ([]Verifier, error) {
+// ReadVerifiers reads a fleet, and gives each metro one spelling. A verifier with no error_km gets errorKm.
+func ReadVerifiers(file []byte, errorKm float64) (fleet []Verifier, ignored []string, err error) {
 	lines := map[string]int{}
-	return read(file, verifierSheet, func(row sheet.Row, at geo.Point) (Verifier, error) {
+	var metros []string
+	fleet, ignored, err = read(file, verifierSheet, func(row sheet.Row, at geo.Point) (Verifier, error) {
 		v := Verifier{ID: row.Cell("id"), Metro: row.Cell("metro"), Position: at, ErrorKm: errorKm}
 		if line, seen := lines[v.ID]; seen {
 			return v, fmt.Errorf("%.80q is on line %d too", v.ID, line)
 		}
 		lines[v.ID] = row.Line
+		metros = append(metros, v.Metro)
 		if text := row.Cell("error_km"); text != "" {
 			var ok bool
 			if v.ErrorKm, ok = row.Small("error_km"); !ok || !(v.ErrorKm >= 0 && v.ErrorKm <= geo.HalfTurnKm) {
@@ -45,6 +49,11 @@ func ReadVerifiers(file []byte, errorKm float64) ([]Verifier, error) {
 		}
 		return v, nil
 	})
+	usual := spelling.Usual(metros)
+	for i := range fleet {
+		fleet[i].Metro = usual.Of(fleet[i].Metro)
+	}
+	return fleet, ignored, err
 }
 
 // WriteVerifiers returns the table that ReadVerifiers reads.
@@ -60,8 +69,8 @@ func WriteVerifiers(fleet []Verifier) []byte {
 }
 
 // read parses each row of a table that has positions.
-func read[T any](file []byte, layout sheet.Layout, parse func(sheet.Row, geo.Point) (T, error)) (all []T, err error) {
-	_, err = layout.Read(file, func(row sheet.Row) (err error) {
+func read[T any](file []byte, layout sheet.Layout, parse func(sheet.Row, geo.Point) (T, error)) (all []T, ignored []string, err error) {
+	ignored, err = layout.Read(file, func(row sheet.Row) (err error) {
 		var at geo.Point
 		if at.Lat, at.Lon, err = row.Degrees(); err != nil {
 			return err
@@ -77,10 +86,10 @@ func read[T any](file []byte, layout sheet.Layout, parse func(sheet.Row, geo.Poi
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(all) == 0 {
-		return nil, errors.New("there are no rows under the header")
+		return nil, nil, errors.New("there are no rows under the header")
 	}
-	return all, nil
+	return all, ignored, nil
 }

@@ -137,7 +137,7 @@ func (v *view) relisted(spec api.NodeSpec) (l api.ListingRecord) {
 	}); i >= 0 {
 		l = v.listed[i]
 	}
-	l.Verifier, l.Metro, l.Position, l.ErrorKm = spec.Name, spec.Metro, spec.Position, spec.ErrorKm
+	l.Verifier, l.Metro, l.Position, l.ErrorKm = spec.Name, enrol.ListedMetros(v.snapshot).Of(spec.Metro), spec.Position, spec.ErrorKm
 	return l
 }
 

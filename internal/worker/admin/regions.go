@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/upload"
 	"regioncheck/internal/coordinator/web"
@@ -96,6 +97,9 @@ func (s *service) putRegion(r *web.Request) (any, error) {
 	}
 	id := catalog.RegionID(r.Tenant, name)
 	return r.Change(func(tx *catalog.Tx) (any, error) {
+		if err := checkSpelling(tx.Snapshot(), r.Tenant, name); err != nil {
+			return nil, err
+		}
 		histories, err := s.Catalog.Histories(r.Context(), tx.Snapshot(), id)
 		if err != nil {
 			return nil, err
@@ -109,6 +113,21 @@ func (s *service) putRegion(r *web.Request) (any, error) {
 		stored.Notes = shape.Notes
 		return stored, catalog.PutRegion(tx, id, shape, added.Created)
 	})
+}
+
+// checkSpelling refuses a new region under another spelling of one that the tenant has, which would stay uncorrected.
+func checkSpelling(s *catalog.Snapshot, tenant, name string) error {
+	if _, exists := catalog.RegionFor(s, tenant, name); exists {
+		return nil
+	}
+	for _, prefix := range []string{catalog.RegionID(tenant, ""), catalog.RegionID("", "")} {
+		for id := range catalog.Regions.All(s, prefix) {
+			if other := strings.TrimPrefix(id, prefix); spelling.Same(name, other) {
+				return api.Refuse(api.CodeConflict, "there is already a region %s: use that name, or one that differs more", other)
+			}
+		}
+	}
+	return nil
 }
 
 func (s *service) withdrawRegion(r *web.Request) (any, error) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 )
@@ -50,7 +51,12 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 		return nil, api.Refuse(api.CodeBadRequest, "retention_days is at most %d, or 0 for ever", api.MaxRetentionDays)
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
-		tenant, _ := catalog.Tenants.Read(tx, name)
+		tenant, exists := catalog.Tenants.Read(tx, name)
+		for other := range catalog.Tenants.All(tx.Snapshot(), "") {
+			if !exists && spelling.Same(name, other) {
+				return nil, api.Refuse(api.CodeConflict, "there is already a tenant %s: use that name, or one that differs more", other)
+			}
+		}
 		tenant.Created = cmp.Or(tenant.Created, tx.Now())
 		tenant.FreshSeconds = cmp.Or(settings.FreshSeconds, tenant.FreshSeconds, catalog.DefaultFreshSeconds)
 		tenant.SubjectRate = cmp.Or(settings.SubjectRate, tenant.SubjectRate, catalog.DefaultSubjectRate)

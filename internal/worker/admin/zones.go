@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/web"
@@ -14,11 +16,16 @@ import (
 // zones says whether the cluster, as it is now, would survive the loss of each zone. Nodes that name none may all be
 // in one place, and are taken to be.
 func (v *view) zones(anchors map[string][]string) (zones []api.ZoneStatus) {
-	members := map[string][]string{}
-	for name, node := range enrol.Nodes.All(v.snapshot, "") {
-		if node.Role() != identity.Verifier {
-			members[node.Spec.Zone] = append(members[node.Spec.Zone], name)
-		}
+	inZones := slices.Concat(enrol.WithRole(v.snapshot, identity.Coordinator), enrol.WithRole(v.snapshot, identity.Ledger))
+	slices.SortFunc(inZones, func(a, b *enrol.Node) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
+	var typed []string
+	for _, node := range inZones {
+		typed = append(typed, node.Spec.Zone)
+	}
+	usual, members := spelling.Usual(typed), map[string][]string{}
+	for _, node := range inZones {
+		zone := usual.Of(node.Spec.Zone)
+		members[zone] = append(members[zone], node.Spec.Name)
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		nodes := members[name]

@@ -84,7 +84,7 @@ func studyOn(tb testing.TB, fleet, delays string) *Study {
 // hostingTowns draws from the world's towns with data centres, half of them within 1,000 km of a place.
 func hostingTowns(tb testing.TB, near geo.Point, count int, rng *rand.Rand) (towns []geo.Point) {
 	tb.Helper()
-	all, err := places.ReadSites(world.File("hosting.csv"))
+	all, _, err := places.ReadSites(world.File("hosting.csv"))
 	require.NoError(tb, err)
 	for len(towns) < count {
 		if at := all[rng.IntN(len(all))].Position; len(towns)%2 == 0 || geo.DistanceKm(at, near) < 1000 {
