@@ -78,7 +78,7 @@ func TestBackupAndRestore(t *testing.T) {
 		require.Equal(t, []ledger.Saved{fresh}, readAll(t, c, ledger.Query{Tenant: "north", FromMs: fresh.TimeMs}))
 
 		put("new")
-		changes, err := c.Changes(patient(t), lostRev, 0)
+		changes, err := c.Changes(patient(t), lostRev, 0, entry.VersionKey)
 		require.NoError(t, err)
 		require.True(t, changes.Full, "a copy of the catalog from before the restore must be dropped")
 		require.Len(t, changes.Put, 2)

@@ -204,7 +204,7 @@ func TestCatalog(t *testing.T) {
 		return rev
 	}
 	changes := func(after uint64) ledger.Changes {
-		changes, err := c.Changes(patient(t), after, 0)
+		changes, err := c.Changes(patient(t), after, 0, entry.VersionKey)
 		require.NoError(t, err)
 		return changes
 	}
@@ -234,7 +234,7 @@ func testCatalogOfSeveralPages(t *testing.T) {
 		_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: fmt.Sprint(i), Value: make([]byte, size)}}})
 		require.NoError(t, err)
 	}
-	changes, err := c.Changes(patient(t), 0, 0)
+	changes, err := c.Changes(patient(t), 0, 0, entry.VersionKey)
 	require.NoError(t, err)
 	require.True(t, changes.Full)
 	require.Equal(t, 3, len(changes.Put))

@@ -17,6 +17,7 @@ import (
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
@@ -98,7 +99,7 @@ func testReadsThatWaitForTheArchiveDoNotHoldUpTheCatalog(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // for the rest to queue
 	_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "key"}}})
 	require.NoError(t, err)
-	changes, err := c.Changes(within(t, 5*time.Second), 0, 0)
+	changes, err := c.Changes(within(t, 5*time.Second), 0, 0, entry.VersionKey)
 	require.NoError(t, err)
 	require.Len(t, changes.Put, 1)
 }

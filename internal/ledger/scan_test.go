@@ -8,6 +8,7 @@ import (
 
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
 )
 
@@ -36,7 +37,7 @@ func testSkippedKeysAreLeftOutOfChangesAndFoundByScan(t *testing.T) {
 	first := put("a", "big/1", "big/2", "bigger")
 	put("big/3", "z")
 	for after, want := range map[uint64][]string{0: {"a", "bigger", "z"}, first: {"z"}} {
-		changes, err := c.Changes(patient(t), after, 0, "big/")
+		changes, err := c.Changes(patient(t), after, 0, "big/", entry.VersionKey)
 		require.NoError(t, err)
 		require.Equal(t, want, keysOf(changes.Put))
 	}
@@ -69,7 +70,7 @@ func testAWholeCatalogIsOfOneRevisionThoughItChangesBetweenPages(t *testing.T) {
 		}
 	}()
 	for range 5 {
-		changes, err := c.Changes(patient(t), 0, 0)
+		changes, err := c.Changes(patient(t), 0, 0, entry.VersionKey)
 		require.NoError(t, err)
 		values := map[string][]byte{}
 		for _, e := range changes.Put {

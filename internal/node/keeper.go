@@ -98,6 +98,7 @@ func (k *keeper) change(edit func(*credentials.State)) error {
 	defer k.mu.Unlock()
 	state := *k.state.Load()
 	edit(&state)
+	state.Version = k.id.Version.Active()
 	if err := state.Save(k.dir); err != nil {
 		return err
 	}
@@ -129,6 +130,7 @@ func (k *keeper) reload() error {
 	saved, state, err := credentials.Load(k.dir)
 	if err == nil {
 		k.id.Become(saved)
+		k.id.Version.Hear(state.Version)
 		k.revoked.Store(&state.Cluster.Revoked)
 		k.use(&state)
 		k.id.KnowDate(k.savedDate())
@@ -165,6 +167,8 @@ func (k *keeper) checkIn(ctx context.Context, at registrar) error {
 func (k *keeper) act(ctx context.Context, at registrar, news enrol.News) (err error) {
 	news.Date = cmp.Or(news.Date, time.Now()) // A coordinator of 0.4.0 does not say.
 	k.id.HearDate(news.Date)
+	k.id.Version.Hear(news.Cluster.Version)
+	news.Cluster.Version = k.id.Version.Active()
 	if err := k.learn(ctx, news.Cluster); err != nil {
 		return err
 	}

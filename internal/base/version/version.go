@@ -1,10 +1,10 @@
-// Package version says which release a program was built from.
+// Package version says which release a program was built from, and which cluster versions it supports.
 package version
 
 import "runtime/debug"
 
 // Release is the newest entry of CHANGELOG.md, with -dev until it is released. packaging/build.sh reads this line.
-const Release = "0.5.1"
+const Release = "0.6.0-dev"
 
 // String returns the release, with the commit if the build recorded it.
 func String() string {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
@@ -118,7 +119,7 @@ func Init(dir string, plan Plan) (*Installation, error) {
 	if err := in.makeRecoveryKey(keys); err != nil {
 		return nil, err
 	}
-	founders, err := enlist(plan.Nodes, plan.Speed, keys)
+	founders, err := enlist(plan.Nodes, version.Newest, plan.Speed, keys)
 	if err != nil {
 		return nil, err
 	}

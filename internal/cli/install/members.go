@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/pki/identity"
@@ -56,7 +57,7 @@ func checkNodes(specs []api.NodeSpec) error {
 }
 
 // enlist makes every node's keys, and makes the coordinators among them the keyring's only readers.
-func enlist(specs []api.NodeSpec, speed float64, keys *keyring.Keys) (all members, err error) {
+func enlist(specs []api.NodeSpec, active version.Cluster, speed float64, keys *keyring.Keys) (all members, err error) {
 	keys.Readers = map[string][]byte{}
 	for _, spec := range specs {
 		role := identity.Role(spec.Role)
@@ -71,7 +72,7 @@ func enlist(specs []api.NodeSpec, speed float64, keys *keyring.Keys) (all member
 		if role == identity.Coordinator {
 			keys.Readers[spec.Name] = public
 		}
-		if m.state.Cluster, err = enrol.Describe(role, speed, keys, specs); err != nil {
+		if m.state.Cluster, err = enrol.Describe(role, active, speed, keys, specs); err != nil {
 			return nil, err
 		}
 		if m.key, err = identity.NewKey(); err != nil {

@@ -147,7 +147,7 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 			return nil, err
 		}
 	}
-	members, err := enlist(specs, settings.Speed, keys)
+	members, err := enlist(specs, before.Version(), settings.Speed, keys)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyfile"
@@ -26,15 +27,14 @@ import (
 	"regioncheck/internal/pki/sig"
 )
 
-const (
-	stateFile     = "node.json"
-	formatVersion = 1
-)
+const stateFile = "node.json"
 
 // State is all of a credentials folder but the certificates.
 type State struct {
-	Version int          `json:"version"`
-	Spec    api.NodeSpec `json:"spec"`
+	// Version is the cluster version that the node has heard of. It is also the file's format, so that a release which
+	// does not support it refuses to start.
+	Version version.Cluster `json:"version"`
+	Spec    api.NodeSpec    `json:"spec"`
 	// Secrets, newest first, are a verifier's report key or what opens a coordinator's copy of the
 	// keyring. A coordinator keeps its old ones, which open the keyring in old backups.
 	Secrets []Secret `json:"secrets,omitempty"`
@@ -108,7 +108,7 @@ func Create(dir string, state State, cert *x509.Certificate, key *ecdsa.PrivateK
 
 // Save replaces the state in a folder.
 func (s State) Save(dir string) error {
-	s.Version = formatVersion
+	s.Version = max(s.Version, s.Cluster.Version, version.V1)
 	encoded, err := json.Marshal(&s, jsontext.WithIndent("  "), json.Deterministic(true))
 	if err != nil {
 		return err
@@ -132,10 +132,12 @@ func Load(dir string) (*identity.Identity, State, error) {
 		return nil, state, err
 	}
 	switch err := json.Unmarshal(encoded, &state); {
+	case state.Version > version.Newest: // It comes first in the file, and the rest may have changed.
+		return nil, state, fmt.Errorf("%s: %w", path, state.Version.Check())
 	case err != nil:
 		return nil, state, fmt.Errorf("%s: %w", path, err)
-	case state.Version != formatVersion:
-		return nil, state, fmt.Errorf("%s has format %d, and this release reads %d", path, state.Version, formatVersion)
+	case state.Version < version.V1:
+		return nil, state, fmt.Errorf("%s has no version", path)
 	case state.Spec.Name != id.Name || state.Spec.Role != string(id.Role):
 		return nil, state, fmt.Errorf("%s is not for %s %s, whose certificate is beside it", path, id.Role, id.Name)
 	case id.Role != identity.Ledger && (len(state.Secrets) == 0 || len(state.Secrets[0]) != ed25519.SeedSize):
@@ -143,5 +145,6 @@ func Load(dir string) (*identity.Identity, State, error) {
 	case len(state.Cluster.Coordinators) == 0:
 		return nil, state, fmt.Errorf("%s names no coordinator", path)
 	}
+	id.Version.Hear(state.Version)
 	return id, state, nil
 }

@@ -14,6 +14,9 @@ import (
 	"regioncheck/internal/pki/keyfile"
 )
 
+// joiningVersion is the format of that file.
+const joiningVersion = 1
+
 const joiningFile = "joining.json"
 
 // Joining holds a machine's keys from before it asks to join until its folder is whole. The cluster may have admitted
@@ -44,7 +47,7 @@ func IsJoiningWith(dir string, point []byte) bool {
 func readJoining(dir string) (j Joining, err error) {
 	path := filepath.Join(dir, joiningFile)
 	encoded, err := keyfile.Read(path)
-	if err == nil && (json.Unmarshal(encoded, &j) != nil || j.Version != formatVersion) {
+	if err == nil && (json.Unmarshal(encoded, &j) != nil || j.Version != joiningVersion) {
 		err = fmt.Errorf("%s is damaged, or of a later release", path)
 	}
 	return j, err
@@ -66,7 +69,7 @@ func BeginJoining(dir string) (j Joining, err error) {
 	if err != nil {
 		return j, err
 	}
-	j = Joining{Version: formatVersion, Report: NewSecret(), Reader: NewSecret()}
+	j = Joining{Version: joiningVersion, Report: NewSecret(), Reader: NewSecret()}
 	if j.Key, err = key.Bytes(); err != nil {
 		return j, err
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
@@ -12,7 +13,9 @@ import (
 
 // Cluster is what a node must know of the rest. Nothing in it is secret.
 type Cluster struct {
-	Speed float64 `json:"speed"`
+	// Version is the cluster version. 0.5.1 does not say.
+	Version version.Cluster `json:"version,omitzero"`
+	Speed   float64         `json:"speed"`
 	// Authorities holds the trusted certificates, as PEM.
 	Authorities string `json:"authorities"`
 	// Revoked holds the fingerprints of revoked certificates that the node could be shown.
@@ -26,15 +29,15 @@ type Cluster struct {
 
 // Equal reports whether the two say the same.
 func (c Cluster) Equal(other Cluster) bool {
-	return c.Speed == other.Speed && c.Authorities == other.Authorities && slices.Equal(c.Revoked, other.Revoked) &&
+	return c.Version == other.Version && c.Speed == other.Speed && c.Authorities == other.Authorities && slices.Equal(c.Revoked, other.Revoked) &&
 		slices.Equal(c.Coordinators, other.Coordinators) && slices.Equal(c.Heartbeats, other.Heartbeats) &&
 		maps.Equal(c.Replicas, other.Replicas)
 }
 
 // Describe returns the cluster that has these nodes, as told to a node with that role.
-func Describe(role identity.Role, speed float64, keys *keyring.Keys, nodes []api.NodeSpec) (Cluster, error) {
+func Describe(role identity.Role, active version.Cluster, speed float64, keys *keyring.Keys, nodes []api.NodeSpec) (Cluster, error) {
 	trusted, err := keys.Trusted()
-	c := Cluster{Speed: speed, Authorities: string(identity.EncodeCertificates(trusted...))}
+	c := Cluster{Version: active, Speed: speed, Authorities: string(identity.EncodeCertificates(trusted...))}
 	if role != identity.Verifier {
 		c.Replicas = map[string]string{}
 	}
@@ -72,7 +75,7 @@ func (r *Registry) cluster(s *catalog.Snapshot, role identity.Role) (Cluster, er
 	}
 	next := &board{of: s, byRole: map[identity.Role]Cluster{}, coordinators: WithRole(s, identity.Coordinator)}
 	for _, reader := range []identity.Role{identity.Verifier, identity.Coordinator, identity.Ledger} {
-		c, err := Describe(reader, settings.Speed, keys, specs)
+		c, err := Describe(reader, s.Version(), settings.Speed, keys, specs)
 		if err != nil {
 			return c, err
 		}

@@ -30,6 +30,10 @@ const (
 	KindSave Kind = 19
 	// KindUnconfirmedSave is what Unconfirmed makes of a KindSave.
 	KindUnconfirmedSave Kind = 20
+	// KindVersion holds a Raise of the cluster version.
+	KindVersion Kind = 21
+
+	lastKind = KindVersion
 )
 
 // Saves reports whether the kind is a KindSave of any release.
@@ -61,7 +65,7 @@ func DecodeCommand(data []byte) (Command, error) {
 		return Command{}, codec.ErrMalformed
 	}
 	c := Command{Kind: Kind(data[0]), TimeMs: int64(binary.BigEndian.Uint64(data[1:])), Payload: data[HeaderSize:]}
-	if c.Kind < KindSaveV1 || c.Kind > KindRestore && c.Kind < KindEpoch || c.Kind > KindUnconfirmedSave {
+	if c.Kind < KindSaveV1 || c.Kind > KindRestore && c.Kind < KindEpoch || c.Kind > lastKind {
 		return Command{}, fmt.Errorf("command of kind %d needs a newer version of this program", c.Kind)
 	}
 	return c, nil

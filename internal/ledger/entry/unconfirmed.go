@@ -9,7 +9,7 @@ import (
 )
 
 // Unconfirmed returns what a force or a restore makes of a command that is not known to be committed.
-// It keeps saves and changes to the catalog, under kinds of their own. Any other data becomes a save of nothing.
+// It keeps saves, changes to the catalog and raises of the version, each marked as unconfirmed. Any other data becomes a save of nothing.
 func Unconfirmed(data []byte) []byte {
 	c, _ := DecodeCommand(data)
 	switch c.Kind {
@@ -19,6 +19,8 @@ func Unconfirmed(data []byte) []byte {
 		c.Kind = KindUnconfirmedSaveV1
 	case KindTxn, KindUnconfirmedTxn:
 		c.Kind = KindUnconfirmedTxn
+	case KindVersion: // The changes that follow count on its revision, and may need its formats.
+		c = Raise{To: RaiseIn(data).To, Unconfirmed: true}.Command(c.TimeMs)
 	default:
 		c = Command{Kind: KindUnconfirmedSaveV1}
 	}
@@ -28,7 +30,7 @@ func Unconfirmed(data []byte) []byte {
 // IsUnconfirmed reports whether Unconfirmed made the command.
 func IsUnconfirmed(data []byte) bool {
 	c, _ := DecodeCommand(data)
-	return c.Kind.SetsAside() || c.Kind == KindUnconfirmedTxn
+	return c.Kind.SetsAside() || c.Kind == KindUnconfirmedTxn || RaiseIn(data).Unconfirmed
 }
 
 // SetAsideKind is the kind of catalog entry that holds a SetAside.

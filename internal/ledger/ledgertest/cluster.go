@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
@@ -38,18 +39,20 @@ type Cluster struct {
 // Start starts a ledger of so many replicas, and waits until all are ready.
 func Start(tb testing.TB, replicas int) *Cluster {
 	tb.Helper()
-	c := New(tb, replicas)
-	for _, n := range c.Nodes {
-		n.Start()
-	}
-	c.AwaitReady()
-	return c
+	return StartAt(tb, replicas, version.Newest)
 }
 
 // New prepares a ledger whose replicas are not yet started.
 func New(tb testing.TB, replicas int) *Cluster {
 	tb.Helper()
+	return NewAt(tb, replicas, version.Newest)
+}
+
+// NewAt is New for a ledger that will start at some cluster version.
+func NewAt(tb testing.TB, replicas int, active version.Cluster) *Cluster {
+	tb.Helper()
 	c := &Cluster{Authority: identitytest.New(tb), tb: tb, network: newNetwork(), founders: map[string]string{}}
+	c.Authority.Version = active
 	c.Founding.Store(true)
 	for range replicas {
 		n := c.NewNode()

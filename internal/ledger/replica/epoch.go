@@ -68,8 +68,9 @@ func (e *engine) commitTime(*call, []byte) ([]byte, error) {
 	return codec.AppendUvarints(nil, applied.Epoch, uint64(applied.TimeMs)), nil
 }
 
-// followLog tells the clock what has been applied.
+// followLog tells the clock and the node what has been applied.
 func (e *engine) followLog() {
 	applied := e.store.Applied()
 	e.clock.Follow(applied.Epoch, applied.TimeMs)
+	e.cfg.Identity.Version.Hear(applied.Version)
 }

@@ -49,6 +49,8 @@ type proposals struct {
 	// appliedTerm is that of the last entry applied.
 	appliedTerm uint64
 	epoch       *newEpoch
+	// raise is a command of KindVersion that this leader has proposed, and that is not yet applied.
+	raise *proposal
 	// due is when the pace lets the next entry of saves go, and pacer ends the wait for it.
 	due     time.Time
 	pacer   *time.Timer
@@ -103,7 +105,7 @@ func (ps *proposals) paced(now time.Time) bool {
 // proposePending makes an entry of each proposal that there is room for.
 func (e *engine) proposePending() {
 	ps := &e.proposals
-	if e.status.Leader && !e.keepEpoch() {
+	if e.status.Leader && (!e.keepEpoch() || !e.keepVersion()) {
 		return
 	}
 	ps.refuseIfStalled()

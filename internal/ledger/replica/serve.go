@@ -43,6 +43,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindRemoveMember: (*engine).removeMember,
 		rpc.KindMarks:        (*engine).hearMarks,
 		rpc.KindTime:         (*engine).commitTime,
+		rpc.KindRaiseVersion: (*engine).raiseVersion,
 	},
 	identity.Ledger: {
 		rpc.KindForce:        (*engine).force,
@@ -80,7 +81,7 @@ func (r *Replica) serve(raw net.Conn) {
 		r.cfg.Log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
 		return
 	}
-	conn := rpc.NewConn(raw, 0) // only now, so that a stranger costs no memory
+	conn := rpc.NewConn(raw, 0, &r.cfg.Identity.Version) // only now, so that a stranger costs no memory
 	working.Go(func() { r.sendAnnouncements(ctx, conn) })
 	working.Go(func() { conn.Drain(ctx) })
 

@@ -16,14 +16,17 @@ import (
 	"time"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 )
 
 // A frame is a version (1), a kind (1), a request's number (8), the lengths of its marks (2)
 // and its payload (4), the marks and the payload.
 const (
-	version    = 6
-	headerSize = 16
+	// protocolOffset plus the cluster version that the sender knows to be active is a frame's version. So the version
+	// spreads with the first frame, and a node that does not support it hangs up before it has taken any part.
+	protocolOffset = 5
+	headerSize     = 16
 	// MaxMarks bounds a frame's marks, so that their length fits.
 	MaxMarks = 1024
 	// maxPayload admits the largest Txn with a page of other things around it.
@@ -75,6 +78,7 @@ const (
 	KindMarks        Kind = 60
 	KindErasures     Kind = 61
 	KindTime         Kind = 62
+	KindRaiseVersion Kind = 63
 )
 
 // Relayed is added to the kind of a coordinator's request that a follower is to pass on to the leader.
@@ -111,6 +115,7 @@ type Frame struct {
 type Conn struct {
 	conn   net.Conn
 	reader *bufio.Reader
+	known  *version.Known
 
 	mu     sync.Mutex
 	buffer *bufio.Writer
@@ -122,8 +127,12 @@ type Conn struct {
 }
 
 // NewConn frames a connection. If patience is not zero, a read fails after so long without a byte.
-func NewConn(conn net.Conn, patience time.Duration) *Conn {
-	return &Conn{conn: conn, reader: bufio.NewReader(impatient{conn, patience}), buffer: bufio.NewWriterSize(conn, record), queued: make(chan struct{}, 1)}
+// The two ends tell each other the cluster version that they know.
+func NewConn(conn net.Conn, patience time.Duration, known *version.Known) *Conn {
+	return &Conn{
+		conn: conn, known: known, queued: make(chan struct{}, 1),
+		reader: bufio.NewReader(impatient{conn, patience}), buffer: bufio.NewWriterSize(conn, record),
+	}
 }
 
 type impatient struct {
@@ -139,13 +148,13 @@ func (r impatient) Read(b []byte) (int, error) {
 }
 
 // Read returns the next frame, whose payload is the caller's to keep.
-func (c *Conn) Read() (Frame, error) { return readFrame(c.reader) }
+func (c *Conn) Read() (Frame, error) { return readFrame(c.reader, c.known) }
 
 // An OtherVersionError says that the peer speaks another version of the protocol, and so runs another release.
 type OtherVersionError struct{ Version byte }
 
 func (e OtherVersionError) Error() string {
-	return fmt.Sprintf("the peer runs %s, whose version of the ledger's protocol is %d and not %d: run one release on all replicas and coordinators", e.Release(), e.Version, version)
+	return fmt.Sprintf("the peer runs %s, whose version of the ledger's protocol is %d and not %d: run one release on all replicas and coordinators", e.Release(), e.Version, version.V1+protocolOffset)
 }
 
 // versionOf reads the version from the first byte of a frame. Version 4 sent a Zstandard stream, whose first byte is fixed.
@@ -157,18 +166,24 @@ func versionOf(first byte) byte {
 	return first
 }
 
-func readFrame(r io.Reader) (Frame, error) {
+func readFrame(r io.Reader, known *version.Known) (Frame, error) {
 	var h [headerSize]byte
 	if _, err := io.ReadFull(r, h[:]); err != nil {
 		return Frame{}, err
 	}
 	marks, size := int(binary.BigEndian.Uint16(h[10:])), binary.BigEndian.Uint32(h[12:])
+	protocol := versionOf(h[0])
+	if protocol <= protocolOffset {
+		return Frame{}, OtherVersionError{protocol}
+	}
+	active := version.Cluster(protocol - protocolOffset)
 	switch {
-	case h[0] != version:
-		return Frame{}, OtherVersionError{versionOf(h[0])}
+	case active > version.Newest:
+		return Frame{}, active.Check()
 	case size > maxPayload:
 		return Frame{}, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, maxPayload)
 	}
+	known.Hear(active)
 	body := make([]byte, marks+int(size))
 	if _, err := io.ReadFull(r, body); err != nil {
 		return Frame{}, err
@@ -184,12 +199,12 @@ func readFrame(r io.Reader) (Frame, error) {
 }
 
 // appendHeader appends all of the frame but its payload.
-func (f Frame) appendHeader(b []byte) []byte {
+func (f Frame) appendHeader(b []byte, active version.Cluster) []byte {
 	var marks []byte
 	if len(f.Marks) > 0 {
 		marks = entry.AppendMarks(nil, f.Marks)
 	}
-	b = binary.BigEndian.AppendUint64(append(b, version, byte(f.Kind)), f.ID)
+	b = binary.BigEndian.AppendUint64(append(b, byte(active+protocolOffset), byte(f.Kind)), f.ID)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(marks)))
 	return append(binary.BigEndian.AppendUint32(b, uint32(len(f.Payload))), marks...)
 }
@@ -201,7 +216,7 @@ func (c *Conn) Write(frames ...Frame) error {
 	_ = c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only once Write will too
 	for _, f := range frames {
 		// The buffer keeps its first error for Flush.
-		_, _ = c.buffer.Write(f.appendHeader(c.buffer.AvailableBuffer()))
+		_, _ = c.buffer.Write(f.appendHeader(c.buffer.AvailableBuffer(), c.known.Active()))
 		_, _ = c.buffer.Write(f.Payload)
 	}
 	return c.flush()

@@ -9,6 +9,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/version"
 )
 
 type counted struct {
@@ -26,7 +28,7 @@ func TestAFramesSizeOnTheLinkSaysNothingOfEarlierFrames(t *testing.T) {
 	near, far := net.Pipe()
 	require.NoError(t, far.SetDeadline(time.Now().Add(time.Minute)))
 	link := &counted{Conn: far}
-	client, replica := NewConn(near, time.Minute), NewConn(link, 0)
+	client, replica := NewConn(near, time.Minute, new(version.Known)), NewConn(link, 0, new(version.Known))
 	defer near.Close()
 	for _, size := range []int{0, 1, 10_000, 1 << 20} {
 		payload := make([]byte, size)
@@ -47,13 +49,13 @@ func TestAPeerOfAnotherReleaseIsNamedByItsVersion(t *testing.T) {
 	require.NoError(t, err)
 	noise := make([]byte, headerSize)
 	rand.Read(noise)
-	for version, sent := range map[byte][]byte{
-		3: append([]byte{3}, noise...), 4: compressor.EncodeAll(noise, nil), version + 1: append([]byte{version + 1}, noise...),
+	for protocol, sent := range map[byte][]byte{
+		3: append([]byte{3}, noise...), 4: compressor.EncodeAll(noise, nil), 5: append([]byte{5}, noise...),
 	} {
 		near, far := net.Pipe()
 		go func() { _, _ = near.Write(sent) }()
-		_, err := NewConn(far, 0).Read()
-		require.Equal(t, OtherVersionError{version}, err)
+		_, err := NewConn(far, 0, new(version.Known)).Read()
+		require.Equal(t, OtherVersionError{protocol}, err)
 		require.NoError(t, near.Close())
 	}
 }

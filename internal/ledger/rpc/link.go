@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/pki/identity"
 )
@@ -69,6 +70,9 @@ func newLink(id *identity.Identity, addr string, heard func(name string, b *Anno
 		defer close(l.done)
 		for ctx.Err() == nil {
 			err := l.connect(ctx)
+			if tooOld, is := errors.AsType[version.TooOldError](err); is {
+				l.id.Version.Hear(tooOld.Active)
+			}
 			l.mu.Lock()
 			l.lastErr = err
 			l.mu.Unlock()
@@ -100,7 +104,7 @@ func (l *Link) dial(ctx context.Context) (*Conn, error) {
 	}
 	context.AfterFunc(ctx, func() { _ = HangUp(raw) })
 	limitUnsent(raw)
-	conn := NewConn(raw, patience)
+	conn := NewConn(raw, patience, &l.id.Version)
 	go conn.Drain(ctx)
 	return conn, nil
 }

@@ -38,8 +38,8 @@ func (c *Conn) WritePaced(f Frame) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	deadline := time.Now().Add(writeTimeout)
-	_ = c.conn.SetWriteDeadline(deadline)                             // fails only once Write will too
-	_, _ = c.buffer.Write(f.appendHeader(c.buffer.AvailableBuffer())) // The buffer keeps its first error for Flush.
+	_ = c.conn.SetWriteDeadline(deadline)                                               // fails only once Write will too
+	_, _ = c.buffer.Write(f.appendHeader(c.buffer.AvailableBuffer(), c.known.Active())) // The buffer keeps its first error for Flush.
 	for piece := range slices.Chunk(f.Payload, record) {
 		for room := c.pace.room(time.Now(), pathOf(c.conn).roundTrip, len(piece)); unacknowledged(c.conn) > room; time.Sleep(paceEvery) {
 			if time.Now().After(deadline) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/version"
 )
 
 // A narrowEnd reads slowly, and notes the most that its sender has had on the way.
@@ -37,9 +39,9 @@ func TestAPacedFrameLeavesLittleOnTheWay(t *testing.T) {
 
 	page := Frame{Kind: KindReply, Payload: bytes.Repeat([]byte("verdict"), 100_000)}
 	written := make(chan error, 1)
-	go func() { written <- NewConn(sender, 0).WritePaced(page) }()
+	go func() { written <- NewConn(sender, 0, new(version.Known)).WritePaced(page) }()
 	end := &narrowEnd{Conn: receiver, sender: sender}
-	read, err := NewConn(end, 0).Read()
+	read, err := NewConn(end, 0, new(version.Known)).Read()
 	require.NoError(t, err)
 	require.NoError(t, <-written)
 	assert.Equal(t, page, read)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/entry"
 )
 
@@ -24,7 +25,7 @@ func FuzzPayloads(f *testing.F) {
 	f.Add(EncodeQuery(entry.Query{Tenant: "north", Limit: -1}))
 	f.Add(EncodeChanges(entry.Changes{Put: []entry.Entry{{Key: "a"}}, Deleted: []string{"b"}}, true))
 	f.Add(EncodeResults([]entry.Result{{Saved: saved}, {Saved: entry.Saved{First: true}}, {Err: entry.ErrExpired}}))
-	f.Add(Frame{Kind: KindSave, Marks: []entry.Mark{{TimeMs: 4}}}.appendHeader(nil))
+	f.Add(Frame{Kind: KindSave, Marks: []entry.Mark{{TimeMs: 4}}}.appendHeader(nil, version.V1))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, DecodeAnnouncement, Announcement.Encode)
 		roundTrip(t, b, DecodeHead, EncodeHead)
@@ -43,16 +44,17 @@ func FuzzPayloads(f *testing.F) {
 		if results, err := DecodeResults(b, 3); err == nil {
 			require.Len(t, results, 3)
 		}
-		if frame, err := readFrame(bytes.NewReader(b)); err == nil {
+		known := new(version.Known)
+		if frame, err := readFrame(bytes.NewReader(b), known); err == nil {
 			require.LessOrEqual(t, headerSize+len(frame.Payload), len(b))
-			require.True(t, bytes.HasPrefix(b, append(frame.appendHeader(nil), frame.Payload...)))
+			require.True(t, bytes.HasPrefix(b, append(frame.appendHeader(nil, known.Active()), frame.Payload...)))
 		}
 	})
 }
 
 func TestFrameRefusals(t *testing.T) {
-	_, err := readFrame(bytes.NewReader(append([]byte{1}, make([]byte, 15)...)))
+	_, err := readFrame(bytes.NewReader(append([]byte{1}, make([]byte, 15)...)), new(version.Known))
 	require.ErrorContains(t, err, "protocol is 1 and")
-	_, err = readFrame(bytes.NewReader(append([]byte{version}, bytes.Repeat([]byte{255}, 15)...)))
+	_, err = readFrame(bytes.NewReader(append([]byte{6}, bytes.Repeat([]byte{255}, 15)...)), new(version.Known))
 	require.ErrorContains(t, err, "over the limit")
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
 )
@@ -54,7 +55,7 @@ func TestAppendsKeepTheirOrderWhileALinkSpreadsAndGathers(t *testing.T) {
 	var disordered atomic.Bool
 	var lastBy sync.Map // by connection, the number of its last append
 	serve := func(raw net.Conn) {
-		conn := NewConn(raw, 0)
+		conn := NewConn(raw, 0, new(version.Known))
 		inlet := arrivals.Connect(func(payload []byte) error {
 			if number, _ := DecodeNumber(payload); number != received.Add(1) {
 				disordered.Store(true)

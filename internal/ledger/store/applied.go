@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/protocol/wire"
@@ -12,6 +13,8 @@ import (
 // Applied is the state of the ledger after some entry.
 type Applied struct {
 	Index uint64
+	// Version is the cluster version, by whose rules the next entry is applied.
+	Version version.Cluster
 	// History is that entry's.
 	History entry.History
 	// Epoch is what TimeMs is counted in, or 0 before the first and at the start of a history.
@@ -33,30 +36,47 @@ type Applied struct {
 	at       disklog.Place
 }
 
-// appliedVersion is that of the encoding. Version 1 has no epoch or history.
-const appliedVersion = 2
+// The layouts of the encoding. Each adds fields to the one before.
+const (
+	appliedFirst     = 1
+	appliedWithEpoch = 2
+	// appliedWithVersion is written from cluster version 2 on.
+	appliedWithVersion = 3
+)
 
 func (a *Applied) encode() []byte { return a.append(nil) }
 
 func (a *Applied) append(b []byte) []byte {
-	b = append(b, appliedVersion)
+	layout := byte(appliedWithEpoch)
+	if a.Version >= version.V2 {
+		layout = appliedWithVersion
+	}
+	b = append(b, layout)
 	for _, n := range []uint64{a.Index, uint64(a.TimeMs), a.Verdicts, a.Rev, uint64(a.fenceMs), a.logBytes} {
 		b = appendNumber(b, n)
 	}
 	b = a.Membership.Append(appendPlace(codec.AppendBool(b, a.Restoring), a.at))
-	return appendNumber(appendNumber(b, a.Epoch), uint64(a.History))
+	b = appendNumber(appendNumber(b, a.Epoch), uint64(a.History))
+	if layout >= appliedWithVersion {
+		b = appendNumber(b, uint64(a.Version))
+	}
+	return b
 }
 
 func decodeApplied(b []byte) (Applied, error) {
 	r := codec.NewReader(b)
-	version := r.Below(appliedVersion + 1)
-	r.Require(version > 0)
+	layout := r.Below(appliedWithVersion + 1)
+	r.Require(layout >= appliedFirst)
 	a := Applied{
-		Index: r.Uint64(), TimeMs: int64(r.Uint64()), Verdicts: r.Uint64(), Rev: r.Uint64(),
+		Version: version.V1,
+		Index:   r.Uint64(), TimeMs: int64(r.Uint64()), Verdicts: r.Uint64(), Rev: r.Uint64(),
 		fenceMs: int64(r.Uint64()), logBytes: r.Uint64(), Restoring: r.Bool(), at: readPlace(&r), Membership: entry.ReadMembership(&r),
 	}
-	if version > 1 {
+	if layout >= appliedWithEpoch {
 		a.Epoch, a.History = r.Uint64(), entry.History(r.Uint64())
+	}
+	if layout >= appliedWithVersion {
+		a.Version = version.Cluster(r.Uint64())
 	}
 	return a, r.Close()
 }

@@ -103,6 +103,9 @@ func (s *Store) applyCommand(batch *pebble.Batch, next *Applied, e *raftpb.Entry
 		set(batch, numberKey(tableEpoch, next.Index), nil)
 		return Outcome{}, r.Close()
 	}
+	if command.Kind == entry.KindVersion {
+		return Outcome{}, s.applyRaise(batch, next, command.Payload)
+	}
 	if command.Kind == entry.KindTxn || command.Kind == entry.KindUnconfirmedTxn {
 		return s.applyTxn(batch, next, command.Payload)
 	}

@@ -23,15 +23,15 @@ func catalogKey(key string) []byte { return append([]byte{tableKey}, key...) }
 
 func revisionKey(rev uint64, key string) []byte { return append(numberKey(tableRevision, rev), key...) }
 
-// A version is the revision that last put or deleted a key.
-type version struct {
+// A keyVersion is the revision that last put or deleted a key.
+type keyVersion struct {
 	rev  uint64
 	live bool
 }
 
 // versions reads every key that a Txn names. Verdicts wait meanwhile, and one iterator that only goes forward is
 // several times as quick as a Get for each.
-func (s *Store) versions(txn entry.Txn) (map[string]version, error) {
+func (s *Store) versions(txn entry.Txn) (map[string]keyVersion, error) {
 	keys := slices.Clone(txn.Delete)
 	for _, cond := range txn.If {
 		keys = append(keys, cond.Key)
@@ -40,12 +40,12 @@ func (s *Store) versions(txn entry.Txn) (map[string]version, error) {
 		keys = append(keys, kv.Key)
 	}
 	slices.Sort(keys)
-	found := make(map[string]version, len(keys))
+	found := make(map[string]keyVersion, len(keys))
 	return found, scan(s.index, []byte{tableKey}, []byte{tableKey + 1}, func(it *pebble.Iterator) (err error) {
 		for _, key := range keys {
 			if wanted := catalogKey(key); it.SeekGE(wanted) && bytes.Equal(it.Key(), wanted) {
 				r := codec.NewReader(it.Value())
-				found[key], err = version{r.Uint64(), r.Bool()}, r.Close()
+				found[key], err = keyVersion{r.Uint64(), r.Bool()}, r.Close()
 			}
 			if err = errors.Join(err, it.Error()); err != nil {
 				break // the next seek would clear the iterator's

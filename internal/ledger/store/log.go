@@ -35,6 +35,9 @@ func (s *Store) Write(writes []consensus.Write) error {
 			return err
 		}
 	}
+	if err := s.requireVersion(raisedBy(writes)); err != nil {
+		return err
+	}
 	for _, w := range writes {
 		if w.Abandon {
 			if err := s.log.SetAside(); err != nil {

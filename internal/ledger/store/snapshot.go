@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -25,7 +26,8 @@ const (
 	PacksDir     = "packs"
 )
 
-const snapshotVersion = 2
+// A snapshot's first byte is its cluster version plus snapshotVersionOffset. The rows of one that starts with 1 are inside it.
+const snapshotVersionOffset = 1
 
 // A Snapshot stands for the log up to some entry. Replacing its file is the one step in which
 // entries leave the log. It is never changed once a store has published it.
@@ -92,7 +94,7 @@ func (snap *Snapshot) Write(disk vfs.FS, dir string) error {
 	if err := snap.CopyRows(disk, dir); err != nil {
 		return err
 	}
-	b := appendPlace(codec.AppendBytes([]byte{snapshotVersion}, snap.encode()), snap.Start)
+	b := appendPlace(codec.AppendBytes([]byte{byte(max(snap.Version, version.V1) + snapshotVersionOffset)}, snap.encode()), snap.Start)
 	b = codec.AppendUvarints(codec.AppendList(b, snap.Packs, pack.AppendInfo), uint64(snap.Archived), snap.Purged, uint64(snap.removalCutMs))
 	b = codec.AppendList(b, snap.terms, func(b []byte, r termRun) []byte {
 		return codec.AppendUvarints(b, r.term, r.first, uint64(r.leastMs), uint64(r.mostMs))
@@ -113,7 +115,7 @@ func ReadSnapshot(disk vfs.FS, dir string) (*Snapshot, error) {
 	path := disk.PathJoin(dir, SnapshotFile)
 	b, err := disklog.ReadFile(disk, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return &Snapshot{Start: disklog.Start, heads: map[string]head{}, trees: treeEnds{}, from: SourceAt(disk, dir)}, nil
+		return &Snapshot{Applied: Applied{Version: version.V1}, Start: disklog.Start, heads: map[string]head{}, trees: treeEnds{}, from: SourceAt(disk, dir)}, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -129,8 +131,8 @@ func decodeSnapshot(b []byte, from Source) (*Snapshot, error) {
 	if end < 1 || binary.BigEndian.Uint32(b[end:]) != disklog.Checksum(b[:end]) {
 		return nil, disklog.ErrDamaged
 	}
-	if b[0] > snapshotVersion {
-		return nil, errors.New("it needs a newer version of this program")
+	if err := version.Cluster(b[0] - snapshotVersionOffset).Check(); err != nil {
+		return nil, err
 	}
 	r := codec.NewReader(b[1:end])
 	applied, err := decodeApplied(r.Bytes())
@@ -224,6 +226,7 @@ func (s *Store) loadSnapshot(applied Applied) (Applied, error) {
 		return applied, fmt.Errorf("%w: %s is missing or old", ErrBeyondRepair, s.path(SnapshotFile))
 	}
 	if applied.Index >= snap.Index {
+		applied.Version = max(applied.Version, version.V1) // An empty index has none.
 		return applied, nil
 	}
 	return snap.Applied, beyondRepair(snap.fill(s.index))

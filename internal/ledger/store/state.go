@@ -7,28 +7,29 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
 )
 
 // The state file holds a version (1), the cluster, term and vote (8 each), and a checksum (8). The file's version is also
-// that of the whole data folder. Open writes it first, and earlier releases then refuse the folder.
+// that of the whole data folder, and a release refuses one that is later than it knows. It is the cluster version plus stateVersionOffset.
 const (
-	stateFile    = "state"
-	stateVersion = 3
+	stateFile          = "state"
+	stateVersionOffset = 2
 )
 
 // OfEarlierRelease reports whether Open would convert the folder, so that the release which wrote it could no longer use it.
 func OfEarlierRelease(disk vfs.FS, dir string) bool {
 	b, _ := disklog.ReadFile(disk, disk.PathJoin(dir, stateFile)) // Open reports a failure.
-	return len(b) > 0 && b[0] < stateVersion
+	return len(b) > 0 && b[0] <= stateVersionOffset
 }
 
 // State returns what was last written beside the log.
 func (s *Store) State() consensus.State { return s.state }
 
 func (s *Store) saveState(state consensus.State) error {
-	b := []byte{stateVersion}
+	b := []byte{byte(s.folderVersion + stateVersionOffset)}
 	for _, n := range []uint64{state.Cluster, state.Term, state.Vote} {
 		b = appendNumber(b, n)
 	}
@@ -45,15 +46,15 @@ func (s *Store) loadState() error {
 		return err
 	}
 	r := codec.NewReader(b)
-	version := r.Below(256)
+	needs := version.Cluster(max(r.Below(256)-stateVersionOffset, int(version.V1)))
 	state := consensus.State{Cluster: r.Uint64(), Term: r.Uint64(), Vote: r.Uint64()}
 	switch sum := r.Uint64(); {
 	case r.Close() != nil || sum != uint64(disklog.Checksum(b[:len(b)-8])):
 		s.opts.Log.Error("the state file is damaged; the other replicas will supply it", "file", s.path(stateFile))
-	case version > stateVersion:
-		return errors.New("the data folder needs a newer version of this program")
+	case needs > version.Newest:
+		return needs.Check()
 	default:
-		s.state = state
+		s.state, s.folderVersion = state, needs
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
@@ -58,8 +59,10 @@ type Store struct {
 	pace  *rate.Limiter
 	tail  tail
 	state consensus.State
-	gap   *disklog.GapError
-	packs pack.Folder
+	// folderVersion is the cluster version that the state file says the folder needs.
+	folderVersion version.Cluster
+	gap           *disklog.GapError
+	packs         pack.Folder
 
 	removals pack.Removals
 
@@ -117,7 +120,7 @@ func Lock(fs vfs.FS, dir string) (io.Closer, error) {
 
 func open(opts Options) (*Store, error) {
 	opts.Context = cmp.Or(opts.Context, context.Background())
-	s := &Store{opts: opts, pace: rate.NewLimiter(indexRate, indexBurst)}
+	s := &Store{opts: opts, folderVersion: version.V1, pace: rate.NewLimiter(indexRate, indexBurst)}
 	s.Reads = Reads{s, opts.Context}
 	s.log = disklog.Open(opts.FS, s.path("log"), cmp.Or(opts.SegmentSize, uint32(opts.packBytes())))
 	s.log.PrepareSegments()
@@ -169,7 +172,7 @@ func (s *Store) load() error {
 	if err := s.replayLog(); err != nil {
 		return err
 	}
-	return s.loadPlace()
+	return errors.Join(s.requireVersion(s.Applied().Version), s.loadPlace())
 }
 
 // replayLog applies what the index lacks, up to any damage.

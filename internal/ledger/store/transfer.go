@@ -126,6 +126,9 @@ func (s *Store) Install(snap *Snapshot) (err error) {
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
 	s.installed = true
+	if err := s.requireVersion(snap.Version); err != nil {
+		return err
+	}
 	if snap.Start, err = s.log.Restart(); err != nil {
 		return err
 	}

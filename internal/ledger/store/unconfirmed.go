@@ -38,7 +38,7 @@ func (s *Store) setAside(batch *pebble.Batch, next *Applied, command entry.Comma
 		if rev := max(next.Rev, 1); !before[kv.Key].live {
 			set(batch, catalogKey(kv.Key), codec.AppendBool(appendNumber(nil, rev), true))
 			set(batch, revisionKey(rev, kv.Key), append(codec.AppendBool(nil, true), kv.Value...))
-			before[kv.Key] = version{rev, true}
+			before[kv.Key] = keyVersion{rev, true}
 		}
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/pki/keyfile"
 )
 
@@ -58,6 +59,9 @@ type Identity struct {
 	SourceIP netip.Addr
 	// Network may be replaced before the first Listen or Dial.
 	Network Network
+
+	// Version is the cluster version, as far as the node has heard.
+	Version version.Known
 
 	current atomic.Pointer[credentials]
 	revoked atomic.Pointer[func(fingerprint string) bool]

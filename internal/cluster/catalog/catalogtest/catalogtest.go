@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 )
 
 // Store is the ledger's catalog, without the ledger.
@@ -26,8 +28,27 @@ type Store struct {
 	entries map[string]ledger.Entry
 }
 
-// New returns an empty store.
-func New() *Store { return &Store{entries: map[string]ledger.Entry{}} }
+// New returns the store of a new cluster.
+func New() *Store { return NewAt(version.Newest) }
+
+// NewAt returns an empty store at some cluster version.
+func NewAt(active version.Cluster) *Store {
+	s := &Store{entries: map[string]ledger.Entry{}}
+	if active > version.V1 {
+		s.raise(active)
+	}
+	return s
+}
+
+// Finish raises the cluster version to the newest. A catalog shows that after its next Sync.
+func (s *Store) Finish() { s.raise(version.Newest) }
+
+func (s *Store) raise(to version.Cluster) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rev++
+	s.entries[entry.VersionKey] = ledger.Entry{Key: entry.VersionKey, Value: entry.VersionKV(to).Value, Rev: s.rev}
+}
 
 // NowMs is as the ledger's.
 func (s *Store) NowMs() int64 {

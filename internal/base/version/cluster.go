@@ -1,0 +1,92 @@
+package version
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"regioncheck/api"
+)
+
+// A Cluster version says which formats and rules a cluster uses. It is one integer in the ledger's log.
+//
+// A program reads every version up to Newest, and writes only the active one. The version is raised only once every node
+// supports the next, and never falls. So whoever has heard of a version may use it at once, with any peer.
+type Cluster uint64
+
+const (
+	// V1 is that of release 0.5.1, which knows of no versions.
+	V1 Cluster = 1
+	// V2 is that of release 0.6.0.
+	V2 Cluster = 2
+	// Newest is the last that this program supports. New clusters start there.
+	Newest = V2
+)
+
+// Check returns a TooOldError if this program does not support the version.
+func (v Cluster) Check() error {
+	if v > Newest {
+		return TooOldError{v}
+	}
+	return nil
+}
+
+// A TooOldError says that the cluster, or something that it stored, is of a later version than this program supports.
+type TooOldError struct{ Active Cluster }
+
+func (e TooOldError) Error() string {
+	return fmt.Sprintf("cluster version %d is active, and release %s supports only up to %d: install a later release", e.Active, Release, Newest)
+}
+
+// Known is the highest version that a node has heard to be active. The zero value is V1. It is safe for concurrent use.
+type Known struct{ highest atomic.Uint64 }
+
+// Active returns the version to write.
+func (k *Known) Active() Cluster { return min(max(Cluster(k.highest.Load()), V1), Newest) }
+
+// Hear notes that a version is active.
+func (k *Known) Hear(v Cluster) {
+	for was := k.highest.Load(); was < uint64(v); was = k.highest.Load() {
+		k.highest.CompareAndSwap(was, uint64(v))
+	}
+}
+
+// Err is not nil once the node has heard of a version that it does not support.
+func (k *Known) Err() error { return Cluster(k.highest.Load()).Check() }
+
+// A Feature is a fix or a feature that needs the formats of some version.
+type Feature struct {
+	since Cluster
+	what  string
+}
+
+var features []Feature
+
+// Since declares a feature. Operators read what in a list, so it is a short noun phrase, such as "retention by steady time".
+// Call it only to initialise a package variable.
+func Since(v Cluster, what string) Feature {
+	features = append(features, Feature{v, what})
+	return Feature{v, what}
+}
+
+// On reports whether the feature has begun.
+func (f Feature) On(active Cluster) bool { return active >= f.since }
+
+// Require returns the refusal of a request that needs the feature, unless it has begun.
+func (f Feature) Require(active Cluster) error {
+	if f.On(active) {
+		return nil
+	}
+	return api.Refuse(api.CodeConflict, "this needs cluster version %d (%s): upgrade every node, then run `regioncheck upgrade finish`", f.since, f.what)
+}
+
+// Waiting names the features that have not begun.
+func Waiting(active Cluster) (names []string) {
+	for _, f := range features {
+		if !f.On(active) {
+			names = append(names, f.what)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
