@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -22,10 +23,10 @@ func runCommand() *cobra.Command {
 		Long: `Start every node as its own process, play a scenario, stop the nodes, check the
 four promises, write the results and print a summary.
 
-SCENARIO is a file, or one of the built-in smoke, short-faults, cheaters,
-failover, disks, hot-five, kickoff and overload.`,
+SCENARIO is a file, or the name of a built-in one, such as smoke, three-sites,
+bad-night, cheaters or failover.`,
 		Example: `  regionlab run scenarios/smoke.json --out /tmp/smoke
-  regionlab run kickoff --scale 0.5 --profile --out /tmp/kickoff
+  regionlab run three-sites --scale 0.3 --profile --out /tmp/peak
   regionlab run disks --random-faults 7 --seconds 300 --out /tmp/random`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -106,6 +107,7 @@ func planFlags(cmd *cobra.Command) func(scenarioName string) (*run.Plan, error) 
 // hostFlags adds the flags that say how this machine plays, and returns what reads them.
 func hostFlags(cmd *cobra.Command) func() (run.Options, error) {
 	var options run.Options
+	findProgram := programFlag(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&options.Out, "out", "", "`folder` for the results and the logs (required)")
 	flags.StringVar(&options.Data, "data", "", "`folder` on the disk that the nodes should use (default: --out)")
@@ -122,7 +124,18 @@ func hostFlags(cmd *cobra.Command) func() (run.Options, error) {
 			return options, errors.New("say where the results go, with --out DIR")
 		}
 		options.Progress = cmd.ErrOrStderr()
-		options.Program, err = cluster.FindProgram()
+		options.Program, err = findProgram()
 		return options, err
+	}
+}
+
+// programFlag adds the flag that chooses the regioncheck to run, and returns what finds it.
+func programFlag(cmd *cobra.Command) func() (string, error) {
+	program := cmd.Flags().String("program", "", "`path` of the regioncheck to run, such as another release's (default: the one beside regionlab)")
+	return func() (string, error) {
+		if *program == "" {
+			return cluster.FindProgram()
+		}
+		return exec.LookPath(*program)
 	}
 }

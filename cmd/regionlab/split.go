@@ -30,7 +30,7 @@ with the role "load" leads the run, and gets its results.
 		Example: `  regionlab split kickoff --hosts hosts.txt --slow 10 --out parts`,
 		Args:    cobra.ExactArgs(1),
 	}
-	readPlan := planFlags(cmd)
+	readPlan, findProgram := planFlags(cmd), programFlag(cmd)
 	hostsFile := cmd.Flags().String("hosts", "", "`file` that lists the hosts (required)")
 	out := cmd.Flags().String("out", "", "`folder` for the parts (required)")
 	port := cmd.Flags().Int("port", cluster.DefaultPort, fmt.Sprintf("each host's first port; each node takes %d more", cluster.PortsPerNode))
@@ -49,7 +49,11 @@ with the role "load" leads the run, and gets its results.
 		if err != nil {
 			return err
 		}
-		if err := run.Split(plan, string(hosts), *port, *out); err != nil {
+		program, err := findProgram()
+		if err != nil {
+			return err
+		}
+		if err := run.Split(cmd.Context(), program, plan, string(hosts), *port, *out); err != nil {
 			return fmt.Errorf("%s: %w", *hostsFile, err)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %d parts to %s. On each host run: regionlab part HOST.json --out DIR\n%s gets the results.\n",

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +16,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/client/operator"
-	"regioncheck/internal/cli/install"
 	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
@@ -96,17 +97,17 @@ func invite(ctx context.Context, admin *operator.Client, layout Layout, listings
 
 // Join trades the tokens of the verifiers here for their credentials, unless they have some, and starts them.
 func (c *Cluster) Join(ctx context.Context, in *Installation, tokens map[string]string) error {
-	anyone, err := in.Client("")
-	if err != nil {
+	if err := (Files{"ca.pem": in.CA}).Write(c.config.Dir); err != nil {
 		return err
 	}
-	defer anyone.Close()
+	how := []string{"--token-file", "-", "--url", strings.Join(in.URLs, ","), "--ca", filepath.Join(c.config.Dir, "ca.pem")}
 	var joins errgroup.Group
 	joins.SetLimit(joinsAtOnce)
 	for _, m := range c.members {
 		if _, missing := os.Stat(m.credentialsDir()); m.Role == scenario.Verifier && missing != nil {
 			joins.Go(func() error {
-				if _, err := install.Join(ctx, anyone, tokens[m.Name], m.credentialsDir()); err != nil {
+				args := append([]string{"join", m.credentialsDir()}, how...)
+				if _, err := runProgram(ctx, c.config.Program, []byte(tokens[m.Name]), args...); err != nil {
 					return fmt.Errorf("joining %s: %w", m.Name, err)
 				}
 				return nil

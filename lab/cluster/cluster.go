@@ -3,7 +3,6 @@
 package cluster
 
 import (
-	"context"
 	"errors"
 	"net/netip"
 	"os"
@@ -31,8 +30,8 @@ type Config struct {
 	LinkCPUs int
 	// Guest asks for cores for a greedy tenant, out of those that verifiers would share.
 	Guest bool
-	// Zones has the delays that proxies add. Nodes need Layout.Deal for them.
-	Zones scenario.Zones
+	// Distances has the delays that proxies add. Nodes need Layout.Deal for them.
+	Distances Distances
 	// LedgerMbit, if set, caps all that is sent to the replicas here. They need Layout.ThinLedger for it.
 	LedgerMbit float64
 	// Window and Archive are the replicas' flags, or empty.
@@ -47,17 +46,13 @@ type Cluster struct {
 	members []*member
 	// addresses has the address of every node in the layout.
 	addresses map[string]netip.Addr
-	byAddress map[netip.Addr]Node
 	spareCPUs []int
 	linkCPUs  []int
 	guestCPUs []int
 
-	cutting     sync.Mutex // keeps CutUDP's calls in the order of the cuts
-	cuts        *cuts
-	thin        thinLink
-	lags        lags
-	stopProxies context.CancelFunc
-	proxies     sync.WaitGroup
+	cutting sync.Mutex // guards cuts, and keeps CutUDP's calls in their order
+	cuts    cuts
+	proxies []*proxyProcess
 }
 
 // New prepares a cluster, and starts its proxies but no node. The caller must Stop it.
@@ -69,12 +64,8 @@ func New(config Config) (*Cluster, error) {
 	if err := os.MkdirAll(config.Logs, 0o755); err != nil {
 		return nil, err
 	}
-	c := &Cluster{config: config, addresses: addresses, byAddress: map[netip.Addr]Node{}, cuts: newCuts(), thin: thinLink{mbit: config.LedgerMbit}}
-	c.lags.of = map[string][]scenario.Lag{}
+	c := &Cluster{config: config, addresses: addresses, cuts: cuts{}}
 	for _, n := range config.Layout {
-		if c.nodeAt(addresses[n.Name]).Role != scenario.Coordinator { // On a shared host, it is the one that calls most nodes.
-			c.byAddress[addresses[n.Name]] = n
-		}
 		if config.Host == "" || n.Host == config.Host {
 			m := &member{Node: n, dir: filepath.Join(config.Dir, n.Name), logPath: filepath.Join(config.Logs, n.Name+".log")}
 			m.argv = append([]string{config.Program}, m.arguments(&config)...)
@@ -106,7 +97,7 @@ func (m *member) arguments(config *Config) []string {
 	case scenario.Verifier:
 		args = append(args, "--listen-websocket", m.listen(portSecond))
 	}
-	if ip, ok := m.loopback(); ok {
+	if ip, ok := m.source(); ok {
 		args = append(args, "--source-ip", ip.String())
 	}
 	return args
@@ -162,9 +153,7 @@ func (c *Cluster) Stop() error {
 	for _, role := range []scenario.Role{scenario.Verifier, scenario.Coordinator, scenario.Replica} {
 		_ = c.each(role, func(m *member) error { m.stop(); return nil })
 	}
-	c.stopProxies()
-	c.proxies.Wait()
-	return c.Failures()
+	return errors.Join(c.stopProxies(), c.Failures())
 }
 
 // Restart stops a node that runs here gracefully, as an operator would, and starts it again.

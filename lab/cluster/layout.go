@@ -23,7 +23,7 @@ const (
 	portHidden         // where the node really listens for portService, if it is proxied
 	_                  // the same for portSecond
 	portOps            // metrics, readiness and profiles
-	// PortsPerNode is how many ports each node takes on its host.
+	// PortsPerNode is how many ports each node takes on its host. A coordinator has one more for each of its Backends.
 	PortsPerNode
 )
 
@@ -41,6 +41,15 @@ type Node struct {
 	// Lagging says that the lab can slow its links.
 	Lagging bool   `json:"lagging,omitzero"`
 	Zone    string `json:"zone,omitzero"`
+	// Placed says that a verifier's links to coordinators have a length, so a proxy has its listed UDP port.
+	Placed bool `json:"placed,omitzero"`
+	// Backends is for how many tenants' backends a coordinator has a port, by which a proxy knows their distance.
+	Backends int `json:"backends,omitzero"`
+	// Source is a loopback address that tells a placed verifier from the others on its host.
+	Source netip.Addr `json:"source,omitzero"`
+	// Door, if set, is listed for a coordinator's heartbeats in place of its own port. It is a loopback address, at which
+	// each host has a proxy, since a Source is known only on its own machine.
+	Door netip.AddrPort `json:"door,omitzero"`
 	// Cores is how many a verifier is told of where it shares them with many others. It defaults to 1.
 	Cores int `json:"cores,omitzero"`
 }
@@ -146,35 +155,77 @@ func (l Layout) Allow(action scenario.Action, role scenario.Role) {
 	}
 }
 
-// Deal puts the coordinators in the zones in turn, and the replicas too. Proxies add the delays.
-func (l Layout) Deal(zones scenario.Zones) {
+// Deal puts the coordinators in the zones in turn, and the replicas too. Proxies add the delays, which for zones on the
+// map include those to verifiers and to that many backends.
+func (l Layout) Deal(zones scenario.Zones, backends int) {
 	dealt := map[scenario.Role]int{}
-	for i, n := range l {
-		if n.Role != scenario.Verifier {
-			l[i].Zone = zones.Of(dealt[n.Role])
-			l[i].Proxied = n.Proxied || len(zones) > 1
-			dealt[n.Role]++
+	for i := range l {
+		n := &l[i]
+		if n.Role == scenario.Verifier {
+			n.Placed = zones.OnMap()
+			continue
+		}
+		n.Zone = zones.Of(dealt[n.Role])
+		dealt[n.Role]++
+		n.Proxied = n.Proxied || len(zones) > 1
+		if n.Role == scenario.Coordinator && zones.OnMap() {
+			n.Proxied = true
+			n.Backends = backends
 		}
 	}
 }
 
-// proxiedPorts returns the offsets of the public ports that a proxy has.
-func (n Node) proxiedPorts() []int {
-	switch {
-	case !n.Proxied:
-		return nil
-	case n.Role == scenario.Replica:
-		return []int{portService}
+// ShareHosts lets proxies tell apart the placed verifiers that share a host. Doors get that port, which no host may use otherwise.
+func (l Layout) ShareHosts(doorPort int) {
+	for i := range l {
+		n, own := &l[i], netip.AddrFrom4([4]byte{127, 255, byte(i >> 8), byte(i)}) // No Block has it.
+		_, oneMachine := n.loopback()
+		if n.Role == scenario.Verifier {
+			n.Source = own
+		} else if n.Role == scenario.Coordinator && !oneMachine {
+			n.Door = netip.AddrPortFrom(own, uint16(doorPort))
+		}
 	}
-	return []int{portService, portSecond}
+}
+
+// Ports is how many ports the node takes on its host.
+func (n Node) Ports() int { return PortsPerNode + n.Backends }
+
+// BackendURLs returns the coordinators' URLs for the nth backend that Deal was told of, counting from 0.
+func (l Layout) BackendURLs(backend int) []string {
+	return l.Of(scenario.Coordinator).each(func(n Node) string { return "https://" + n.public(PortsPerNode+backend) })
+}
+
+// behindProxy reports whether a proxy on the node's own host has one of its public ports.
+func (n Node) behindProxy(offset int) bool {
+	if offset == portService {
+		return n.Proxied || n.Placed
+	}
+	return n.Proxied && n.Role != scenario.Replica && !n.Door.IsValid()
 }
 
 // own is the offset of the port on which the node's own process gets a public port's traffic.
 func (n Node) own(offset int) int {
-	if n.Proxied {
+	if n.behindProxy(offset) {
 		return offset + portHidden
 	}
 	return offset
+}
+
+// heartbeats is where verifiers are told to reach a coordinator.
+func (n Node) heartbeats() string {
+	if n.Door.IsValid() {
+		return n.Door.String()
+	}
+	return n.public(portSecond)
+}
+
+// source returns the address that the node's connections come from, unless that is left to the kernel.
+func (n Node) source() (netip.Addr, bool) {
+	if n.Source.IsValid() {
+		return n.Source, true
+	}
+	return n.loopback()
 }
 
 // Address is where others reach the node's main service.
@@ -205,7 +256,7 @@ func (n Node) private(offset int) string {
 
 // listen is where the node's own process listens for a public port's traffic.
 func (n Node) listen(offset int) string {
-	if n.Proxied && n.Role != scenario.Verifier { // The link reaches a verifier from other hosts too.
+	if n.behindProxy(offset) && n.Role != scenario.Verifier { // The link reaches a verifier from other hosts too.
 		return n.private(n.own(offset))
 	}
 	return n.front(n.own(offset))

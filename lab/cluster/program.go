@@ -1,10 +1,15 @@
 package cluster
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 )
 
 // FindProgram returns the regioncheck that was built or installed beside this program.
@@ -18,4 +23,17 @@ func FindProgram() (string, error) {
 		return "", errors.Join(errors.New("regioncheck must be in the same folder as regionlab: go build -o bin/ ./cmd/... builds both"), err)
 	}
 	return program, nil
+}
+
+// runProgram runs one command of regioncheck, and returns what it printed. The user's settings for other clusters are left out.
+func runProgram(ctx context.Context, program string, input []byte, args ...string) ([]byte, error) {
+	var complaint bytes.Buffer
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &complaint
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, "REGIONCHECK_") })
+	printed, err := cmd.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: %w: %s", program, args[0], err, bytes.TrimSpace(complaint.Bytes()))
+	}
+	return printed, nil
 }

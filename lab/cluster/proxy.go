@@ -1,203 +1,193 @@
 package cluster
 
+// Proxies stand in front of nodes' ports, to delay and to cut their links. They run in processes of their own.
+
 import (
-	"bytes"
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
-	"os"
-	"sync"
+	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"regioncheck/internal/base/sleep"
+	"regioncheck/lab/link"
 	"regioncheck/lab/run/scenario"
 )
 
-const (
-	// chunksInFlight is how many reads one direction of a connection holds back. It is a link's window.
-	chunksInFlight = 4096
-	// flowLife is how long a UDP proxy remembers a caller that gets no reply.
-	flowLife = 10 * time.Second
-)
+// coresPerProxy is for how many of a machine's cores it gets one more process of proxies.
+const coresPerProxy = 4
 
-// A proxy stands in front of one of a node's ports, and adds the delay between zones. A cut is silence, as on a real
-// network: nothing is refused or closed, and what TCP sent meanwhile arrives late, when the cut heals.
-type proxy struct {
-	*Cluster
-	node    Node
-	backend string
+// Any program that can run a cluster, a test included, can also be one of its proxies' processes.
+func init() { link.ServeForwarder(new(proxies).obey) }
+
+type proxyProcess = link.ForwarderProcess[proxyOrder, []time.Duration]
+
+// A proxyOrder has one of its fields set. With none, it asks for the sample of lateness.
+type proxyOrder struct {
+	Setup *proxySetup
+	Fault *linkFault
 }
 
+// proxySetup is the first order.
+type proxySetup struct {
+	Distances  Distances
+	LedgerMbit float64
+	// Callers has the nodes by the address that their traffic comes from.
+	Callers map[netip.Addr]Node
+	Ports   []proxiedPort
+}
+
+// A proxiedPort is a public port of a node, or its door.
+type proxiedPort struct {
+	Node        Node
+	Offset      int
+	Front, Back netip.AddrPort
+}
+
+// proxies is the state of one such process.
+type proxies struct{ network *network }
+
+func (p *proxies) obey(f *link.Forwarder, order *proxyOrder) (late []time.Duration, err error) {
+	switch {
+	case order.Setup != nil:
+		err = p.setUp(f, order.Setup)
+	case order.Fault != nil:
+		p.network.apply(*order.Fault)
+		f.CutsChanged()
+	default:
+		late = f.TakeLateness()
+	}
+	return late, err
+}
+
+func (p *proxies) setUp(f *link.Forwarder, setup *proxySetup) error {
+	p.network = newNetwork(setup.Distances, setup.LedgerMbit)
+	for _, port := range setup.Ports {
+		routeFrom := func(caller netip.Addr) link.Route {
+			if backend := port.Offset - PortsPerNode; backend >= 0 {
+				return p.network.route(Node{Name: BackendName(backend)}, port.Node)
+			}
+			return p.network.route(setup.Callers[caller], port.Node)
+		}
+		udp := port.Node.Role == scenario.Verifier && port.Offset == portService
+		if err := f.Serve(link.Port{Front: port.Front, Back: port.Back, UDP: udp, RouteFrom: routeFrom}); err != nil {
+			return fmt.Errorf("the proxy of %s: %w", port.Node.Name, err)
+		}
+	}
+	return nil
+}
+
+// startProxies deals out the ports, so that each process gets its share of each kind.
 func (c *Cluster) startProxies() error {
-	var ctx context.Context
-	ctx, c.stopProxies = context.WithCancel(context.Background())
+	ports := c.proxiedPorts()
+	slices.SortStableFunc(ports, func(a, b proxiedPort) int { return cmp.Or(cmp.Compare(a.Node.Role, b.Node.Role), a.Offset-b.Offset) })
+	shares := make([][]proxiedPort, max(1, runtime.NumCPU()/coresPerProxy))
+	for i, port := range ports {
+		share := i % len(shares)
+		if port.Node.Role == scenario.Replica && c.config.LedgerMbit > 0 {
+			share = 0 // They have one link.
+		}
+		shares[share] = append(shares[share], port)
+	}
+	for _, share := range slices.DeleteFunc(shares, func(share []proxiedPort) bool { return len(share) == 0 }) {
+		if err := c.startProxy(share); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) startProxy(ports []proxiedPort) error {
+	p, err := link.StartForwarder[proxyOrder, []time.Duration]()
+	if err != nil {
+		return err
+	}
+	c.proxies = append(c.proxies, p)
+	setup := &proxySetup{Distances: c.config.Distances, LedgerMbit: c.config.LedgerMbit, Callers: c.callers(), Ports: ports}
+	if _, err := p.Do(&proxyOrder{Setup: setup}); err != nil || c.spareCPUs == nil {
+		return err
+	}
+	return eachThread(p.PID(), "choosing cores", func(id int) error { return unix.SchedSetaffinity(id, cpuSet(c.spareCPUs)) })
+}
+
+// proxiedPorts lists what this host's proxies serve.
+func (c *Cluster) proxiedPorts() (ports []proxiedPort) {
 	for _, m := range c.members {
-		for _, offset := range m.proxiedPorts() {
-			p, start := proxy{c, m.Node, m.listen(offset)}, proxy.startTCP
-			if m.Role == scenario.Verifier && offset == portService {
-				start = proxy.startUDP
-			}
-			if err := start(p, ctx, m.front(offset)); err != nil {
-				return fmt.Errorf("the proxy of %s: %w", m.Name, err)
+		front, back := netip.IPv4Unspecified(), localhost
+		if ip, ok := m.loopback(); ok {
+			front, back = ip, ip
+		}
+		add := func(offset, own int) {
+			ports = append(ports, proxiedPort{m.Node, offset, m.at(front, offset), m.at(back, own)})
+		}
+		for _, offset := range []int{portService, portSecond} {
+			if m.behindProxy(offset) {
+				add(offset, m.own(offset))
 			}
 		}
-	}
-	return nil
-}
-
-// standIn is the address from which to pass on a caller's traffic. On one machine the node sees the caller's own.
-func standIn(caller netip.AddrPort) net.IP {
-	if ip := caller.Addr().Unmap(); ip.Is4() && ip.IsLoopback() {
-		return ip.AsSlice()
-	}
-	return nil
-}
-
-func (p proxy) startTCP(ctx context.Context, front string) error {
-	listener, err := net.Listen("tcp", front)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	p.proxies.Go(func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			p.proxies.Go(func() { p.carry(ctx, conn) })
-		}
-	})
-	return nil
-}
-
-func (p proxy) carry(ctx context.Context, client net.Conn) {
-	defer func() { _ = client.Close() }()
-	source := client.RemoteAddr().(*net.TCPAddr).AddrPort()
-	caller := p.nodeAt(source.Addr())
-	if sleep.For(ctx, 2*p.config.Zones.OneWay(caller.Zone, p.node.Zone)) != nil { // TCP's handshake
-		return
-	}
-	// A real node never hears of a caller that gave up during a cut.
-	if open, _ := p.cuts.open(caller, p.node); !open && (!p.cuts.pass(ctx, caller, p.node) || hasLeft(client.(*net.TCPConn))) {
-		return
-	}
-	server, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: standIn(source)}}).DialContext(ctx, "tcp", p.backend)
-	if err != nil {
-		return
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() { _, _ = client.Close(), server.Close() })
-	pump := func(to, from net.Conn, link *thinLink, delay func() time.Duration) {
-		defer cancel()
-		for read := delayed(ctx, from, link, delay); ; {
-			data, readErr := read()
-			// The end of a connection is news too, and waits like the rest.
-			if !p.cuts.pass(ctx, caller, p.node) {
-				return
-			}
-			if _, err := to.Write(data); err != nil || readErr != nil {
-				return
-			}
+		for backend := range m.Backends {
+			add(PortsPerNode+backend, m.own(portService))
 		}
 	}
-	var upstream sync.WaitGroup
-	upstream.Go(func() { pump(server, client, p.linkTo(p.node), p.oneWay(caller, p.node)) })
-	pump(client, server, p.linkTo(caller), p.oneWay(p.node, caller))
-	upstream.Wait()
-}
-
-// hasLeft reports whether the other end has closed, even if what it sent is still unread.
-func hasLeft(conn *net.TCPConn) (left bool) {
-	raw, _ := conn.SyscallConn() // fails only for a nil connection
-	_ = raw.Control(func(fd uintptr) {
-		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
-		left = ready > 0
-	})
-	return left
-}
-
-// delayed returns a function that gives each read of conn once it has crossed the link, if any, and the delay has passed.
-// Reads keep their order, so one that drew a long delay holds up those behind it.
-func delayed(ctx context.Context, conn net.Conn, link *thinLink, delay func() time.Duration) func() ([]byte, error) {
-	buffer := make([]byte, 32<<10)
-	read := func() ([]byte, error) {
-		n, err := conn.Read(buffer)
-		return buffer[:n], err
-	}
-	if delay == nil && link == nil {
-		return read
-	}
-	type chunk struct {
-		data []byte
-		err  error
-		due  time.Time
-	}
-	chunks := make(chan chunk, chunksInFlight)
-	go func() {
-		for c := (chunk{}); c.err == nil; {
-			c.data, c.err = read()
-			if c.due = link.send(len(c.data)); delay != nil {
-				c.due = c.due.Add(delay())
-			}
-			select {
-			case chunks <- chunk{bytes.Clone(c.data), c.err, c.due}:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return func() ([]byte, error) {
-		select {
-		case c := <-chunks:
-			time.Sleep(time.Until(c.due))
-			return c.data, c.err
-		case <-ctx.Done():
-			return nil, ctx.Err()
+	for _, n := range c.config.Layout {
+		if n.Door.IsValid() && len(c.members) > 0 {
+			ports = append(ports, proxiedPort{n, portSecond, n.Door, n.at(c.addresses[n.Name], portSecond)})
 		}
 	}
+	return ports
 }
 
-// startUDP serves a verifier's listed port, where coordinators test it. The link's provers go straight to the verifier.
-func (p proxy) startUDP(ctx context.Context, front string) error {
-	listener, err := net.ListenPacket("udp", front)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	var flows sync.Map // a net.Conn to the verifier, by the caller's address
-	p.proxies.Go(func() {
-		buffer := make([]byte, 1500)
-		for n, from, err := listener.ReadFrom(buffer); err == nil; n, from, err = listener.ReadFrom(buffer) {
-			source := from.(*net.UDPAddr).AddrPort()
-			if open, _ := p.cuts.open(p.nodeAt(source.Addr()), p.node); !open {
-				continue
-			}
-			flow, known := flows.Load(source)
-			if !known {
-				conn, err := (&net.Dialer{LocalAddr: &net.UDPAddr{IP: standIn(source)}}).Dial("udp", p.backend)
-				if err != nil {
-					continue
-				}
-				flow, _ = flows.LoadOrStore(source, conn)
-				go func() {
-					defer flows.Delete(source)
-					relayReplies(conn, listener, from)
-				}()
-			}
-			_, _ = flow.(net.Conn).Write(buffer[:n])
-		}
-	})
-	return nil
+var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+func (n Node) at(ip netip.Addr, offset int) netip.AddrPort {
+	return netip.AddrPortFrom(ip, uint16(n.Port+offset))
 }
 
-func relayReplies(from net.Conn, by net.PacketConn, to net.Addr) {
-	defer func() { _ = from.Close() }()
-	for buffer := make([]byte, 1500); from.SetReadDeadline(time.Now().Add(flowLife)) == nil; {
-		if n, err := from.Read(buffer); err == nil {
-			_, _ = by.WriteTo(buffer[:n], to)
-		} else if errors.Is(err, os.ErrDeadlineExceeded) {
-			return
+// callers returns the nodes by the address that their traffic comes from.
+func (c *Cluster) callers() map[netip.Addr]Node {
+	callers := map[netip.Addr]Node{}
+	for _, n := range c.config.Layout {
+		switch address := c.addresses[n.Name]; {
+		case n.Source.IsValid():
+			callers[n.Source] = n
+		case callers[address].Role != scenario.Coordinator: // On a shared host, it is the one that calls most nodes.
+			callers[address] = n
 		}
 	}
+	for _, m := range c.membersOf(scenario.Coordinator) {
+		if m.Door.IsValid() {
+			callers[localhost] = m.Node // at the other coordinators' doors
+		}
+	}
+	return callers
+}
+
+// tellProxies returns once all have obeyed. A process that has gone is reported by Stop.
+func (c *Cluster) tellProxies(order *proxyOrder) (late []time.Duration) {
+	for _, p := range c.proxies {
+		theirs, _ := p.Do(order)
+		late = append(late, theirs...)
+	}
+	return late
+}
+
+// TakeLateness returns a sample of how much later than due the proxies passed things on, since it was last called.
+func (c *Cluster) TakeLateness() []time.Duration { return c.tellProxies(&proxyOrder{}) }
+
+// ProxyPIDs returns the ids of the proxies' processes.
+func (c *Cluster) ProxyPIDs() (pids []int) {
+	for _, p := range c.proxies {
+		pids = append(pids, p.PID())
+	}
+	return pids
+}
+
+func (c *Cluster) stopProxies() (err error) {
+	for _, p := range c.proxies {
+		err = errors.Join(err, p.Close())
+	}
+	return err
 }

@@ -2,21 +2,21 @@ package cluster
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 )
 
 func TestAThinLinkQueuesUpToItsLimitAndThenHoldsSendersBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		link, began := thinLink{mbit: 8}, time.Now()
-		assert.Equal(t, time.Second, link.send(1e6).Sub(began))
-		assert.Equal(t, time.Second+time.Microsecond, link.send(1).Sub(began), "a small message waits behind a large one")
-		assert.Zero(t, time.Since(began))
-		link.send(thinQueueBytes)
-		assert.InDelta(t, 1, time.Since(began).Seconds(), 0.001)
-		time.Sleep(time.Minute)
-		assert.Equal(t, time.Second, time.Until(link.send(1e6)), "idle time is not saved up")
-	})
+	link := thinLink{mbit: 8}
+	crossed, room := link.send(0, 1e6)
+	assert.Equal(t, time.Second, crossed)
+	assert.Negative(t, room)
+	crossed, room = link.send(0, 1)
+	assert.Equal(t, time.Second+time.Microsecond, crossed, "a small message waits behind a large one")
+	assert.Negative(t, room)
+	_, room = link.send(0, thinQueueBytes)
+	assert.InDelta(t, 1, room.Seconds(), 0.001)
+	crossed, _ = link.send(time.Minute, 1e6)
+	assert.Equal(t, time.Minute+time.Second, crossed, "idle time is not saved up")
 }

@@ -2,7 +2,8 @@
 //
 // The delay line is one thread that holds packets until they are due, and never lets one go early. A Network
 // puts the load generator's provers on a line, and a Pool gives networks processes of their own. A Relay and a
-// PeerRelay put unmodified programs behind a line. A Path says how long each packet is held.
+// PeerRelay put unmodified programs behind a line. A Path says how long each packet is held. A Forwarder delays and cuts
+// what nodes send each other.
 package link
 
 import (
@@ -166,16 +167,7 @@ func (l *line) run() {
 	var events [64]unix.EpollEvent
 	for !l.stopping {
 		l.releasePunctual()
-		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
-			uintptr(l.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-		if errno != 0 {
-			continue
-		}
-		for _, event := range events[:n] {
-			if s := l.sources[event.Fd]; s != nil {
-				s.receive()
-			}
-		}
+		n := l.poll(events[:])
 		switch {
 		case l.hasMail.Load():
 			l.runMail()
@@ -186,6 +178,20 @@ func (l *line) run() {
 			l.sleep()
 		}
 	}
+}
+
+// poll lets each source that is ready receive once, and returns how many there were.
+func (l *line) poll(events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	for _, event := range events[:n] {
+		if s := l.sources[event.Fd]; s != nil {
+			s.receive()
+		}
+	}
+	return int(n)
 }
 
 // lend lets any other goroutines run, and reports whether the line has something to do again.

@@ -7,15 +7,11 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
 	"net/netip"
 	"os"
-	"os/exec"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
@@ -86,12 +82,11 @@ func (r *reply[Result]) err() error {
 // Thousands of checks may wait for one worker, so they wait on channels. With Go 1.26, moving the stack of a goroutine
 // that waits for a mutex takes time in proportion to the number of other waiters.
 type worker[Job, Result any] struct {
-	process *exec.Cmd
-	stdin   io.WriteCloser
-	cuts    *os.File // a pipe of their own, so that cuts never queue behind jobs
-	orders  chan *order[Job, Result]
-	open    atomic.Int64
-	gone    chan struct{}
+	*aloneProcess
+	cuts   *os.File // a pipe of their own, so that cuts never queue behind jobs
+	orders chan *order[Job, Result]
+	open   atomic.Int64
+	gone   chan struct{}
 
 	mu      sync.Mutex
 	waiting map[uint64]chan *reply[Result]
@@ -128,35 +123,17 @@ func startWorker[Job, Result any](cpu int, first setup) (*worker[Job, Result], e
 		return nil, err
 	}
 	defer theirs.Close()
-	process := exec.Command("/proc/self/exe")
-	process.ExtraFiles = []*os.File{theirs}
-	process.Args = []string{workerName}
-	process.Env = append(os.Environ(), "GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1", "GOGC=off", "GOMEMLIMIT="+workerMemory)
-	process.Stderr = os.Stderr
-	// It outlasts an interrupt from the terminal, and ends when its input does.
-	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	stdin, inErr := process.StdinPipe()
-	stdout, outErr := process.StdoutPipe()
-	started := make(chan error)
-	go func() {
-		// The process inherits this thread's settings. The thread is never unlocked, so it ends here.
-		runtime.LockOSThread()
-		if err := cmp.Or(inErr, outErr, tuneThread(cpu)); err != nil {
-			started <- err
-			return
-		}
-		started <- process.Start()
-	}()
-	if err := <-started; err != nil {
+	process, err := startAlone(workerName, cpu, []string{"GOGC=off", "GOMEMLIMIT=" + workerMemory}, theirs)
+	if err != nil {
 		return nil, errors.Join(err, cuts.Close())
 	}
 	ready := make(chan *reply[Result], 1)
 	w := &worker[Job, Result]{
-		process: process, stdin: stdin, cuts: cuts,
+		aloneProcess: process, cuts: cuts,
 		orders: make(chan *order[Job, Result], 256), gone: make(chan struct{}),
 		waiting: map[uint64]chan *reply[Result]{0: ready},
 	}
-	go w.listen(gob.NewDecoder(stdout))
+	go w.listen(gob.NewDecoder(process.stdout))
 	go w.write(first)
 	if _, err := w.await(context.Background(), ready); err != nil {
 		w.close()

@@ -4,9 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
-	"fmt"
 	"io"
-	"os"
 	"slices"
 	"sync"
 	"unsafe"
@@ -29,33 +27,13 @@ const (
 // Serve returns at once, unless a Pool started this process. Then it does the pool's jobs, each in a goroutine that
 // shares the line's thread and so must never compute for long, and it exits when the pool closes.
 func Serve[Job, Result any](do func(*Network, *api.Challenge, Job) (Result, error)) {
-	if os.Args[0] != workerName {
-		return
-	}
-	_ = os.WriteFile("/proc/self/comm", []byte(workerName), 0) // only so that top does not call it "exe"
-	go func() {
-		if err := serve(do); !errors.Is(err, io.EOF) {
-			fmt.Fprintf(os.Stderr, "%s: %v\n", workerName, err)
-			os.Exit(1)
-		}
-		os.Exit(0)
-	}()
-	select {} // while packages are initialised, this goroutine is locked to its thread
+	serveAlone(workerName, func(l *line, orders *gob.Decoder) error { return serve(l, orders, do) })
 }
 
-func serve[Job, Result any](do func(*Network, *api.Challenge, Job) (Result, error)) error {
-	l, err := newLine()
-	if err != nil {
-		return err
-	}
-	l.alone = true
-	stdin := &input{readable: make(chan struct{}, 1)}
-	if err := errors.Join(unix.SetNonblock(unix.Stdin, true), l.watch(unix.Stdin, stdin)); err != nil {
-		return err
-	}
+func serve[Job, Result any](l *line, orders *gob.Decoder, do func(*Network, *api.Challenge, Job) (Result, error)) error {
 	go l.run()
 
-	orders, replies := gob.NewDecoder(stdin), gob.NewEncoder(output{})
+	replies := gob.NewEncoder(output{})
 	var replying sync.Mutex
 	answer := func(number uint64, result Result, err error) {
 		r := reply[Result]{Number: number, Result: result}

@@ -46,9 +46,10 @@ type check struct {
 	verdict *api.Verdict
 }
 
-func (g *Generator) newCheck(p Prover, origin, due link.Time, seed uint64) *check {
+func (g *Generator) newCheck(p Prover, backend *[2]float64, origin, due link.Time, seed uint64) *check {
 	return &check{
-		Prover: p, generator: g, tenant: g.tenants[p.Tenant], origin: origin, due: due, rng: rand.New(rand.NewPCG(seed, 0)),
+		Prover: p, generator: g, tenant: g.tenantAt(p.Tenant, backend), backend: backend,
+		origin: origin, due: due, rng: rand.New(rand.NewPCG(seed, 0)),
 		line: history.Check{
 			Tenant: p.Tenant, Region: p.Region, Kind: p.Kind, Lat: p.Position.Lat, Lon: p.Position.Lon, Hint: p.Hint, Data: p.Data,
 			StartMs: link.Millis(due - origin), Browser: p.Transport == scenario.Browser,
@@ -105,8 +106,8 @@ func (c *check) finish(ctx context.Context, j job, ask api.Ask) error {
 
 // lookAgain asks for a second look while it submits the first, as client.Check does. If there is none, the first verdict stands.
 func (c *check) lookAgain(ctx context.Context, j job, ask api.Ask) error {
-	second := c.generator.newCheck(c.Prover, c.origin, c.due, c.rng.Uint64())
-	second.backend, second.hold, second.resubmit, second.withEvidence, second.line = c.backend, c.hold, c.resubmit, c.withEvidence, c.line
+	second := c.generator.newCheck(c.Prover, c.backend, c.origin, c.due, c.rng.Uint64())
+	second.hold, second.resubmit, second.withEvidence, second.line = c.hold, c.resubmit, c.withEvidence, c.line
 	second.line.Copies, second.line.Liars = nil, nil
 	var saving sync.WaitGroup
 	defer saving.Wait()
@@ -158,11 +159,16 @@ func (c *check) offer(hint geo.Point) *api.Point {
 func (c *check) look(ctx context.Context, j job, challenge *api.Challenge) (err error) {
 	issued := link.Now()
 	c.line.Challenge, c.line.IssuedMs, c.expires = challenge.ID, link.Millis(issued-c.origin), issued+api.ChallengeLife
+	// Half of the trip comes first, or the reports would be older than real ones when they are submitted.
+	trip, outward := c.tripToBackend(j), time.Duration(0)
+	if trip > 0 {
+		_ = sleep.For(ctx, trip/2)
+		outward = link.Now() - issued
+	}
 	m, err := c.generator.measure(ctx, challenge, j)
 	if err != nil {
 		return err
 	}
-	trip := c.tripToBackend(j)
 	c.submissions, c.line.Links, c.line.FlightMs = m.Submissions, m.Links, m.FlightMs+link.Millis(trip)
 	for _, at := range m.Copies {
 		c.line.Copies = append(c.line.Copies, [2]float64{at.Lat, at.Lon})
@@ -172,7 +178,7 @@ func (c *check) look(ctx context.Context, j job, challenge *api.Challenge) (err 
 	c.line.QueuedMs = m.QueuedMs
 	c.line.HoldMs = link.Millis(c.hold)
 	// The real trip to a station and back was a part of the one to the backend.
-	if rest := c.hold + max(0, trip-m.Crossed); rest > 0 {
+	if rest := c.hold + max(0, trip-outward-m.Crossed); rest > 0 {
 		_ = sleep.For(ctx, rest)
 	}
 	return ctx.Err()
@@ -184,7 +190,7 @@ func (c *check) tripToBackend(j job) time.Duration {
 		return 0
 	}
 	path := j.path()
-	return path.RoundTripTo(geo.Point{Lat: c.backend[0], Lon: c.backend[1]})
+	return path.RoundTripTo(scenario.Point(*c.backend))
 }
 
 // key returns a subject's one key.

@@ -37,6 +37,8 @@ type Config struct {
 	URLs    []string
 	RootCAs *x509.CertPool
 	APIKeys map[string]string
+	// URLsFrom has other URLs for the backends at some positions, whose links to the coordinators have a length.
+	URLsFrom map[[2]float64][]string
 	// Unbatched gives each submission its own HTTP request, and so shows what a coordinator spends when provers submit for
 	// themselves. It is off because a tenant's backend submits on a stream, at under half of that cost. Turn it on to size
 	// a cluster for provers that submit directly. See journal/stream.md.
@@ -58,8 +60,23 @@ type Generator struct {
 	delays   world.Map
 	lines    *lines
 	stations *stations // or nil
-	tenants  map[string]*tenant
+	tenants  map[caller]*tenant
 	liars    sync.Map // a verifier's id to its cheat.Liar
+}
+
+// A caller is a tenant's backend. It is placed if Config.URLsFrom has its position.
+type caller struct {
+	tenant string
+	placed bool
+	at     [2]float64
+}
+
+// tenantAt returns the clients of a tenant's backend, or nil if it has no API key.
+func (g *Generator) tenantAt(name string, backend *[2]float64) *tenant {
+	if backend != nil && g.config.URLsFrom[*backend] != nil {
+		return g.tenants[caller{name, true, *backend}]
+	}
+	return g.tenants[caller{tenant: name}]
 }
 
 // tenant has clients of its own, so that one tenant's queue for connections never holds up another's.
@@ -88,14 +105,19 @@ func Lines(s *scenario.Scenario, scale float64) int {
 // New starts the link. It does not call the cluster yet.
 func New(config Config) (*Generator, error) {
 	config.Slow = cmp.Or(config.Slow, 1)
-	g := &Generator{config: config, tenants: map[string]*tenant{}}
+	g := &Generator{config: config, tenants: map[caller]*tenant{}}
 	var err error
 	if g.delays, err = world.MapNamed(cmp.Or(config.Map, "fibre")); err != nil {
 		return nil, err
 	}
 	for name, apiKey := range config.APIKeys {
-		if g.tenants[name], err = newTenant(config, apiKey); err != nil {
+		if g.tenants[caller{tenant: name}], err = newTenant(config, apiKey, config.URLs); err != nil {
 			return nil, err
+		}
+		for at, urls := range config.URLsFrom { // A client that is never used never connects.
+			if g.tenants[caller{name, true, at}], err = newTenant(config, apiKey, urls); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if g.lines, err = startLines(link.PoolConfig{Fleet: config.Fleet, SourceIP: config.SourceIP, CPUs: orAnyCPU(config.LinkCPUs)}); err != nil {
@@ -114,7 +136,7 @@ func orAnyCPU(cpus []int) []int {
 	return cpus
 }
 
-func newTenant(config Config, apiKey string) (*tenant, error) {
+func newTenant(config Config, apiKey string, all []string) (*tenant, error) {
 	var failure error
 	connect := func(apiKey string, urls ...string) *client.Client {
 		c, err := client.New(client.Config{
@@ -123,8 +145,8 @@ func newTenant(config Config, apiKey string) (*tenant, error) {
 		failure = cmp.Or(failure, err)
 		return c
 	}
-	t := &tenant{backend: connect(apiKey, config.URLs...), provers: connect("", config.URLs...)}
-	for _, url := range config.URLs {
+	t := &tenant{backend: connect(apiKey, all...), provers: connect("", all...)}
+	for _, url := range all {
 		t.each = append(t.each, connect("", url))
 	}
 	return t, failure
@@ -173,7 +195,7 @@ type Result struct {
 // One plays one check now, and asks for the verdict's evidence. Its times count from its start.
 func (g *Generator) One(ctx context.Context, p Prover) (Result, error) {
 	now := link.Now()
-	c := g.newCheck(p, now, now, link.Mix(g.config.Seed, uint64(now)))
+	c := g.newCheck(p, nil, now, now, link.Mix(g.config.Seed, uint64(now)))
 	c.withEvidence = true
 	if err := c.play(ctx); err != nil {
 		return Result{}, err

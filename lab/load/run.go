@@ -137,9 +137,10 @@ func (r *run) player(ctx context.Context, c *crowd, first *arrival, idle *player
 func (r *run) play(ctx, whole context.Context, crowd *crowd, a *arrival) {
 	p := crowd.prover(a.member)
 	p.Hint, p.Transport = a.hint, crowd.stream.Transport
-	c := r.newCheck(p, r.origin, r.origin+a.at, a.seed)
-	c.backend, c.hold, c.resubmit = crowd.stream.Backend, scenario.Duration(crowd.stream.HoldSeconds), a.resubmit
+	c := r.newCheck(p, crowd.stream.Backend, r.origin, r.origin+a.at, a.seed)
+	c.hold, c.resubmit = scenario.Duration(crowd.stream.HoldSeconds), a.resubmit
 	c.trial = crowd.stream.Trial
+	c.line.Server = crowd.stream.From == scenario.FromSites
 	c.returning = float64(link.Mix(a.seed, 1)>>11)/(1<<53) < crowd.stream.Returning // which leaves the other draws as they are
 	if c.prepares = crowd.stream.PrepareSeconds > 0; !c.prepares {
 		r.end(c, c.play(ctx))
@@ -200,7 +201,7 @@ func (r *run) submitAgain(ctx context.Context) {
 	var submitters errgroup.Group
 	submitters.SetLimit(lastSubmitters)
 	for i, kept := range again {
-		c := &check{tenant: r.tenants[kept.Line.Tenant], origin: r.origin, line: kept.Line}
+		c := &check{tenant: r.tenantAt(kept.Line.Tenant, nil), origin: r.origin, line: kept.Line}
 		submission := kept.Submission
 		// Half come without their reports, so that a verdict that was lost and judged again cannot pass for the first.
 		if i%2 == 1 && c.line.Verdict() != nil {

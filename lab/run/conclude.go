@@ -143,9 +143,10 @@ func (l *leader) conclude(ctx context.Context) (*report.Report, error) {
 	})
 
 	record.Verify(&l.found)
-	setting := report.Setting{Scenario: l.Scenario, Scale: l.Scale, Slow: l.Slow, Hosts: len(l.Hosts), Cores: all.Cores}
+	setting := report.Setting{Scenario: l.Scenario, Scale: l.Scale, Slow: l.Slow, Hosts: len(l.Hosts), Cores: all.Cores, Program: l.install.Version}
 	r := report.Build(setting, record, all.Usage, l.found.List())
 	r.Rejudged, r.Stages = l.audit.rejudged, all.Stages.Times()
+	r.MeasureProxies(all.ProxiesLate)
 	r.MeasureActs(record, l.acts)
 	r.MeasurePacking(record, all.Packing)
 	write(reportFile, func(w io.Writer) error {
@@ -185,6 +186,7 @@ func (l *leader) gather(ctx context.Context) result {
 			all.Packing.Add(second, sample)
 		}
 		all.Stages.Add(theirs.Stages, 1)
+		all.ProxiesLate = append(all.ProxiesLate, theirs.ProxiesLate...)
 		l.found.Merge(theirs.Broken)
 	}
 	slices.SortFunc(all.Checks, func(a, b history.Check) int { return cmp.Compare(a.StartMs, b.StartMs) })

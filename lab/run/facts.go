@@ -45,8 +45,10 @@ type result struct {
 	Usage   report.Usage
 	Stages  report.StageCounts
 	Packing report.PackingLog
-	Broken  []history.Violation
-	Cores   int
+	// ProxiesLate is a sample of its proxies' lateness at the peak.
+	ProxiesLate []time.Duration
+	Broken      []history.Violation
+	Cores       int
 	// Doubt bounds how far its times are from the first host's.
 	Doubt time.Duration
 }

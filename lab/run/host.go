@@ -92,12 +92,8 @@ func (h *host) open(runID string) (err error) {
 			return err
 		}
 	}
-	zones := h.Scenario.Zones
-	if h.RealZones {
-		zones = nil
-	}
 	h.cluster, err = cluster.New(cluster.Config{
-		Zones: zones, LedgerMbit: h.Scenario.LedgerMbit, Window: h.Window, Archive: h.Archive,
+		Distances: h.distances(), LedgerMbit: h.Scenario.LedgerMbit, Window: h.Window, Archive: h.Archive,
 		Program: h.Program, Layout: h.Layout, Host: h.Name, Dir: h.dir, Logs: filepath.Join(h.Out, logsDir),
 		VerifierCPUs: h.Scenario.VerifierCPUs, CoordinatorCPUs: h.Scenario.CoordinatorCPUs, LinkCPUs: h.linkCPUs(), CutUDP: h.fleet.SetCut,
 		Guest: h.Scenario.Greedy != nil && h.Name == h.Hosts[0].Name,
@@ -182,7 +178,7 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 		}
 		config := load.Config{
 			Fleet: h.fleet, Map: h.Scenario.Map, Slow: h.Slow, Seed: h.Scenario.Seed,
-			URLs: h.install.URLs, RootCAs: h.install.Roots(), APIKeys: w.APIKeys, Unbatched: h.Unbatched, SingleAsks: h.SingleAsks,
+			URLs: h.install.URLs, URLsFrom: h.backendURLs(), RootCAs: h.install.Roots(), APIKeys: w.APIKeys, Unbatched: h.Unbatched, SingleAsks: h.SingleAsks,
 			LinkCPUs: h.cluster.LinkCPUs(), Reads: reads,
 		}
 		if h.hasStations() {
@@ -216,6 +212,7 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 
 	watchers.Go(func() { h.result.Usage = h.sample(ctx, start) })
 	watchers.Go(func() { h.timeStages(ctx, start) })
+	watchers.Go(func() { h.result.ProxiesLate = h.timeProxies(ctx, start) })
 	if h.Window != "" {
 		watchers.Go(func() { h.result.Packing = h.watchPacking(ctx, start) })
 	}

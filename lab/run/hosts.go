@@ -83,12 +83,8 @@ func (p *Plan) Place(list string, firstPort int) error {
 			return err
 		}
 	}
-	nodesOn := map[string]int{}
-	for i, n := range p.Layout {
-		p.Layout[i].Port = firstPort + 1 + nodesOn[n.Host]*cluster.PortsPerNode
-		if nodesOn[n.Host]++; firstPort < 1024 || p.Layout[i].Port+cluster.PortsPerNode > PortLimit {
-			return fmt.Errorf("the ports of %s, counted from %d, must lie from 1024 to %d", n.Host, firstPort, PortLimit-1)
-		}
+	if err := p.givePorts(firstPort); err != nil {
+		return err
 	}
 	p.Hosts = nil
 	for _, h := range hosts {
@@ -97,6 +93,24 @@ func (p *Plan) Place(list string, firstPort int) error {
 	// The first host plays any greedy tenant, which would slow its provers.
 	p.Hosts[0].Load = p.Scenario.Greedy == nil || len(p.loadHosts()) == 1
 	return p.checkCuts()
+}
+
+// givePorts numbers the ports of each host's nodes. The board's comes before them, and then that of any doors.
+func (p *Plan) givePorts(firstPort int) error {
+	start := firstPort + 1
+	if p.Scenario.Zones.OnMap() {
+		p.Layout.ShareHosts(start)
+		start++
+	}
+	taken := map[string]int{}
+	for i, n := range p.Layout {
+		p.Layout[i].Port = start + taken[n.Host]
+		taken[n.Host] += n.Ports()
+		if firstPort < 1024 || start+taken[n.Host] > PortLimit {
+			return fmt.Errorf("the ports of %s, counted from %d, must lie from 1024 to %d", n.Host, firstPort, PortLimit-1)
+		}
+	}
+	return nil
 }
 
 // placeNamed gives each verifier that is asked for to the first host that asks.

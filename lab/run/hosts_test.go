@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/lab/cluster"
+	"regioncheck/lab/labtest"
 	"regioncheck/lab/load"
 	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
@@ -107,7 +108,7 @@ func TestEachOf400HostsGetsOnlyItsOwnSecrets(t *testing.T) {
 		list = append(list, fmt.Sprintf("v%d verifier", i))
 	}
 	dir := t.TempDir()
-	require.NoError(t, Split(planOf(t, "kickoff"), strings.Join(list, "\n"), cluster.DefaultPort, dir))
+	require.NoError(t, Split(t.Context(), labtest.Program(t, "regioncheck"), planOf(t, "kickoff"), strings.Join(list, "\n"), cluster.DefaultPort, dir))
 	for host, credentials := range map[string]int{"lab": 0, "c": 3, "r": 3, "v399": 0} {
 		path := filepath.Join(dir, host+".json")
 		part, err := ReadPart(path)

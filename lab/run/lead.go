@@ -38,7 +38,7 @@ func Alone(ctx context.Context, plan *Plan, options Options) (*report.Report, er
 	}
 	defer block.Release()
 	plan.Hosts = []Host{{Load: true}}
-	install, err := cluster.Install(plan.Layout, plan.Slow)
+	install, err := cluster.Install(ctx, options.Program, plan.Layout, plan.Slow)
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 // partVersion covers a part's file and the facts that parts post.
-const partVersion = 2
+const partVersion = 3
 
 // Part is all that one host needs for its share of a run. It holds secrets.
 type Part struct {
@@ -32,12 +32,12 @@ type Part struct {
 	BoardKey  cluster.Files `json:"board_key"`
 }
 
-// Split places the plan on a list of hosts, installs its cluster, and writes each host's part to dir as HOST.json.
-func Split(plan *Plan, hosts string, firstPort int, dir string) error {
+// Split places the plan on a list of hosts, has a regioncheck program install its cluster, and writes each host's part to dir as HOST.json.
+func Split(ctx context.Context, program string, plan *Plan, hosts string, firstPort int, dir string) error {
 	if err := plan.Place(hosts, firstPort); err != nil {
 		return err
 	}
-	install, err := cluster.Install(plan.Layout, plan.Slow)
+	install, err := cluster.Install(ctx, program, plan.Layout, plan.Slow)
 	if err != nil {
 		return err
 	}

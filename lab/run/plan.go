@@ -26,7 +26,7 @@ type Plan struct {
 	Layout cluster.Layout `json:"layout"`
 	// Verifiers are those that run. Only the first host has the file that they may come from.
 	Verifiers []world.Verifier `json:"verifiers"`
-	// RealZones says that the hosts really are as far apart as the zones, so the lab adds no delay.
+	// RealZones says that the hosts really are as far apart as the zones, so the lab adds no delay between those.
 	RealZones bool `json:"real_zones,omitzero"`
 	// RealLinks has probes cross the links between hosts. Otherwise each verifier's own host plays the provers' end.
 	RealLinks bool `json:"real_links,omitzero"`
@@ -57,7 +57,8 @@ func NewPlan(s *scenario.Scenario, scale, slow float64) (*Plan, error) {
 		return nil, err
 	}
 	p := &Plan{Scenario: s, Scale: scale, Slow: slow, Verifiers: verifiers, Layout: cluster.NewLayout(verifiers, s.Coordinators, s.Replicas)}
-	if p.Layout.Deal(s.Zones); s.LedgerMbit > 0 {
+	p.Layout.Deal(s.Zones, len(p.backends()))
+	if s.LedgerMbit > 0 {
 		p.Layout.ThinLedger()
 	}
 	if err := faults.Check(s, p.Layout); err != nil {

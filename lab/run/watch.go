@@ -35,12 +35,12 @@ func (h *host) sample(ctx context.Context, start time.Time) report.Usage {
 		}
 	}
 	nodes := h.cluster.Nodes()
-	var lines []int
+	helpers := map[string][]int{report.Lab: {os.Getpid()}, report.Proxy: h.cluster.ProxyPIDs()}
 	if h.generator != nil {
-		lines = h.generator.LinkPIDs()
+		helpers[report.Link] = h.generator.LinkPIDs()
 	}
 	if h.station != nil {
-		lines = append(lines, h.station.LinkPIDs()...)
+		helpers[report.Link] = append(helpers[report.Link], h.station.LinkPIDs()...)
 	}
 	for second, more := max(0, int(time.Since(start).Seconds())), true; more; second++ {
 		more = sleep.Until(ctx, start.Add(time.Duration(second)*time.Second)) == nil
@@ -51,12 +51,11 @@ func (h *host) sample(ctx context.Context, start time.Time) report.Usage {
 		for _, n := range nodes {
 			note(ended, string(n.Role), n.Name, h.cluster.Usage(n.Name))
 		}
-		if own, err := cluster.ProcessUsage(os.Getpid()); err == nil {
-			note(ended, report.Lab, "", own)
-		}
-		for _, pid := range lines {
-			if line, err := cluster.ProcessUsage(pid); err == nil {
-				note(ended, report.Link, strconv.Itoa(pid), line)
+		for role, pids := range helpers {
+			for _, pid := range pids {
+				if used, err := cluster.ProcessUsage(pid); err == nil {
+					note(ended, role, strconv.Itoa(pid), used)
+				}
 			}
 		}
 	}
@@ -89,6 +88,16 @@ func (h *host) timeStages(ctx context.Context, start time.Time) {
 			h.result.Stages.Add(counts, 1)
 		}
 	}
+}
+
+// timeProxies returns a sample of the proxies' lateness during the peak.
+func (h *host) timeProxies(ctx context.Context, start time.Time) (late []time.Duration) {
+	from, to := report.PeakSpan(h.Scenario)
+	for _, second := range []int{from, to} {
+		_ = sleep.Until(ctx, start.Add(time.Duration(second)*time.Second))
+		late = h.cluster.TakeLateness()
+	}
+	return late
 }
 
 // profile takes CPU profiles, early in the peak, of the lab and of the node of each role that was busiest just before.

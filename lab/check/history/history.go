@@ -42,6 +42,8 @@ type Check struct {
 	// Liars are the verifiers that signed a false round trip for this prover.
 	Liars []string `json:"liars,omitempty"`
 	Hint  bool     `json:"hint"`
+	// Server says that the prover was one, and no bettor.
+	Server bool `json:"server,omitzero"`
 	// Browser says that the prover was one, and answered as slowly.
 	Browser bool `json:"browser,omitzero"`
 	// Prepared counts the connections that it opened ahead, and Unused those to verifiers that it did not call at first.

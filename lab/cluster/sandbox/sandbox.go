@@ -84,7 +84,7 @@ func Start(ctx context.Context, program, dir string, config Config) (*Sandbox, e
 	if err == nil {
 		err = s.start(ctx, listings, cluster.Config{
 			Program: program, Layout: layout, Dir: filepath.Join(dir, "nodes"), Logs: filepath.Join(dir, "logs"), CutUDP: s.Fleet.SetCut,
-			CoordinatorCPUs: config.CoordinatorCPUs, Zones: config.Zones,
+			CoordinatorCPUs: config.CoordinatorCPUs, Distances: cluster.Distances{Zones: config.Zones},
 		})
 	}
 	if err != nil {
@@ -110,7 +110,7 @@ func (s *Sandbox) lay() (cluster.Layout, []cluster.Listing, error) {
 	for action, role := range s.config.Faults {
 		layout.Allow(action, role)
 	}
-	layout.Deal(s.config.Zones)
+	layout.Deal(s.config.Zones, 0)
 	block, err := cluster.ClaimBlock(layout)
 	if err != nil {
 		return nil, nil, err
@@ -135,7 +135,7 @@ func (s *Sandbox) lay() (cluster.Layout, []cluster.Listing, error) {
 }
 
 func (s *Sandbox) start(ctx context.Context, listings []cluster.Listing, nodes cluster.Config) (err error) {
-	if s.Installation, err = cluster.Install(nodes.Layout, s.config.Slow); err != nil {
+	if s.Installation, err = cluster.Install(ctx, nodes.Program, nodes.Layout, s.config.Slow); err != nil {
 		return err
 	}
 	if s.Cluster, err = cluster.New(nodes); err != nil {

@@ -4,8 +4,9 @@ import "regioncheck/lab/run/scenario"
 
 // These stand beside the kinds of node for the lab's own processes.
 const (
-	Lab  = "lab"  // provers' HTTPS calls, and proxies
-	Link = "link" // delay lines, and provers' exchanges with verifiers
+	Lab   = "lab"   // provers' HTTPS calls
+	Link  = "link"  // delay lines, and provers' exchanges with verifiers
+	Proxy = "proxy" // what delays and cuts the links between nodes
 )
 
 // Sample is what the processes of one role used in one second.
@@ -45,7 +46,10 @@ type Cost struct {
 
 func (r *Report) measureCosts(usage Usage) {
 	isPeak := peakSeconds(r.Scenario)
-	for _, role := range []string{string(scenario.Verifier), string(scenario.Coordinator), string(scenario.Replica), Lab, Link} {
+	for _, role := range []string{string(scenario.Verifier), string(scenario.Coordinator), string(scenario.Replica), Lab, Link, Proxy} {
+		if role == Proxy && usage[role] == nil {
+			continue
+		}
 		cost := Cost{Role: role}
 		for i, sample := range usage[role] {
 			cost.CPUMicros += 1e6 * sample.Cores / float64(max(1, r.Verdicts))

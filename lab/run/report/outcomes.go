@@ -26,6 +26,9 @@ type Group struct {
 	Verdicts Share  `json:"verdicts"`
 	OfIssued Share  `json:"verdicts_of_issued"`
 	Wait     Spread `json:"wait"`
+	// Missed is those with no verdict in time, out of all of them.
+	Missed           Share `json:"missed"`
+	MissedPerMillion int   `json:"missed_per_million"`
 
 	waits times
 }
@@ -36,6 +39,7 @@ func (g *Group) add(c *history.Check, verdict *history.Answer) {
 	g.Provable.add(c.Provable)
 	g.Verdicts.add(verdict != nil)
 	g.waits.add(wait(c, verdict))
+	g.Missed.add(missed(c, verdict))
 	if c.Challenge != "" {
 		g.OfIssued.add(verdict != nil)
 	}
@@ -63,6 +67,15 @@ func wait(c *history.Check, verdict *history.Answer) float64 {
 		return endless
 	}
 	return verdict.GotMs - c.StartMs - c.HoldMs
+}
+
+// missed reports whether a check had no verdict within 1 s, or 2 s for a server. A refusal is a miss.
+func missed(c *history.Check, verdict *history.Answer) bool {
+	const bettorMs, serverMs = 1000, 2000
+	if c.Server {
+		return wait(c, verdict) > serverMs
+	}
+	return wait(c, verdict) > bettorMs
 }
 
 // ending names how a check ended: by its verdict, or else by its last answer.
@@ -103,6 +116,7 @@ func (r *Report) countOutcomes(record *history.Record) {
 	}
 	for _, g := range groups {
 		g.Wait, g.waits = g.waits.spread(), nil
+		g.MissedPerMillion = g.Missed.perMillion()
 		switch {
 		case g.Region != "":
 			r.Regions = append(r.Regions, *g)

@@ -3,6 +3,7 @@ package report
 
 import (
 	"sync"
+	"time"
 
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/run/scenario"
@@ -18,6 +19,8 @@ type Setting struct {
 	Slow     float64            `json:"slow"`
 	Hosts    int                `json:"hosts"`
 	Cores    int                `json:"cores"`
+	// Program is what regioncheck says of its version.
+	Program string `json:"program"`
 }
 
 // Report is report.json. docs/lab/lab.md says what each figure means.
@@ -50,6 +53,7 @@ type Report struct {
 	Packing      *Packing    `json:"packing,omitzero"`
 	Costs        []Cost      `json:"costs"`
 	Inflation    Inflation   `json:"inflation"`
+	ProxiesLate  Spread      `json:"peak_proxies_late"`
 	Timeline     []Second    `json:"timeline"`
 	SkewMs       Ms          `json:"clock_skew_ms"`
 }
@@ -67,4 +71,13 @@ func Build(setting Setting, record *history.Record, usage Usage, broken []histor
 	r.measureOutages(record)
 	r.measureCosts(usage)
 	return r
+}
+
+// MeasureProxies takes a sample of how late the lab's proxies passed things on at the peak.
+func (r *Report) MeasureProxies(late []time.Duration) {
+	var sample times
+	for _, d := range late {
+		sample.add(history.Ms(d))
+	}
+	r.ProxiesLate = sample.spread()
 }

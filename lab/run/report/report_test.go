@@ -119,3 +119,22 @@ func BenchmarkWholeKickOff(b *testing.B) {
 		build(record, nil)
 	}
 }
+
+func TestAMissIsAnHonestCheckWithNoVerdictInTime(t *testing.T) {
+	record := steady(3000)
+	takes := func(i int, ms float64) { record.Checks[i].Answers[0].GotMs = record.Checks[i].StartMs + ms }
+	takes(0, 1000)
+	takes(1, 1001) // missed
+	takes(2, 1999)
+	takes(3, 2001) // missed
+	record.Checks[2].Server, record.Checks[3].Server = true, true
+	record.Checks[4].Answers[0].Outcome = history.RetryLater // missed
+	record.Checks[5].Answers[0].Outcome = history.Refused    // missed
+	record.Checks[6].Answers[0].Outcome = history.Inconclusive
+	takes(7, 5000)
+	record.Checks[7].Kind = "outside"
+	r := build(record, nil)
+	assert.Equal(t, Share{4, 2999}, r.Honest.Missed)
+	assert.Equal(t, 1334, r.Honest.MissedPerMillion)
+	assert.Contains(t, string(r.Summary()), " missed_per_million=1334 ")
+}

@@ -70,6 +70,11 @@ func (s *Share) add(has bool) {
 	}
 }
 
+// perMillion rounds up, as it counts failures.
+func (s Share) perMillion() int {
+	return int(math.Ceil(1e6 * float64(s.Count) / float64(max(1, s.Of))))
+}
+
 // String rounds down, so that a target is never shown as met when it is not.
 func (s Share) String() string {
 	if s.Of == 0 {

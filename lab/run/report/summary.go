@@ -20,8 +20,8 @@ func (r *Report) Summary() []byte {
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	row := func(format string, args ...any) { _, _ = fmt.Fprintf(table, format+"\n", args...) }
-	row("%d checks and %d verdicts in %g s, on the %s map at scale %g and slowed %g times. Hosts: %d. Cores: %d.",
-		r.Checks, r.Verdicts, r.Scenario.Seconds, r.Scenario.Map, r.Scale, r.Slow, r.Hosts, r.Cores)
+	row("%d checks and %d verdicts in %g s, on the %s map at scale %g and slowed %g times. Hosts: %d. Cores: %d. %s.",
+		r.Checks, r.Verdicts, r.Scenario.Seconds, r.Scenario.Map, r.Scale, r.Slow, r.Hosts, r.Cores, r.Program)
 	for _, section := range []func(printer){r.printGroups, r.printKinds, r.printNearness, r.printTimes, r.printStages, r.printTimeline, r.printFaults, r.printActs, r.printPacking, r.printCosts, r.printBroken} {
 		section(row)
 	}
@@ -33,10 +33,10 @@ func (r *Report) Summary() []byte {
 type printer func(format string, args ...any)
 
 func (r *Report) printGroups(row printer) {
-	row("\nHonest\tchecks\tverdicts\tconfirmed\tprovable\tof provable\thinted\tno hint\tp50 ms\tp99 ms")
+	row("\nHonest\tchecks\tverdicts\tconfirmed\tprovable\tof provable\thinted\tno hint\tp50 ms\tp99 ms\tmissed in a million")
 	line := func(name string, g Group) {
-		row("%s\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v",
-			name, g.Confirmed.Of, g.Verdicts, g.Confirmed, g.Provable, g.OfProvable, g.Hinted, g.Unhinted, g.Wait.P50, g.Wait.P99)
+		row("%s\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%d",
+			name, g.Confirmed.Of, g.Verdicts, g.Confirmed, g.Provable, g.OfProvable, g.Hinted, g.Unhinted, g.Wait.P50, g.Wait.P99, g.MissedPerMillion)
 	}
 	for _, tenant := range r.Tenants {
 		line(tenant.Tenant, tenant)
@@ -47,6 +47,8 @@ func (r *Report) printGroups(row printer) {
 		}
 	}
 	line("all", r.Honest)
+	row("Missed: %d of %d honest checks, or %d in a million, had no verdict within 1 s (2 s for a server).",
+		r.Honest.Missed.Count, r.Honest.Missed.Of, r.Honest.MissedPerMillion)
 	row("Of those that got a challenge, %v got a verdict. Of the provable that got a verdict, %v were confirmed.",
 		r.Honest.OfIssued, r.Honest.OfJudged)
 }
@@ -98,6 +100,7 @@ func (r *Report) printTimes(row printer) {
 	line("measured less injected round trip", r.Inflation.Total)
 	line("  the lab's lateness", r.Inflation.Lab)
 	line("  the product's", r.Inflation.Product)
+	line("the proxies' lateness, sampled at the peak", r.ProxiesLate)
 	row("In %d s at the peak, %.0f checks a second were due and %.0f got verdicts (worst second %d, best %d). At most %d were in flight.",
 		r.Peak.Seconds, r.Peak.Due, r.Peak.Verdicts, r.Peak.Worst, r.Peak.Best, r.MostInFlight)
 	if r.Waits.Unused.Of > 0 {
@@ -178,9 +181,9 @@ func (r *Report) headline() string {
 	for _, o := range r.Faults {
 		pause = max(pause, o.Pause)
 	}
-	line := fmt.Appendf(nil, "RESULT %s checks=%d peak_due=%.0f peak_verdicts=%.0f p50_ms=%v p99_ms=%v calm_over_flight_p50_ms=%v calm_over_flight_p99_ms=%v "+
+	line := fmt.Appendf(nil, "RESULT %s checks=%d missed_per_million=%d peak_due=%.0f peak_verdicts=%.0f p50_ms=%v p99_ms=%v calm_over_flight_p50_ms=%v calm_over_flight_p99_ms=%v "+
 		"confirmed=%v hinted_provable=%v cheaters_confirmed=%d in_flight=%d pause_ms=%v excess_p99_ms=%v product_excess_p99_ms=%v",
-		status, r.Checks, r.Peak.Due, r.Peak.Verdicts, r.Waits.Peak.P50, r.Waits.Peak.P99, r.Waits.OutsideFaultsOverFlight.P50, r.Waits.OutsideFaultsOverFlight.P99,
+		status, r.Checks, r.Honest.MissedPerMillion, r.Peak.Due, r.Peak.Verdicts, r.Waits.Peak.P50, r.Waits.Peak.P99, r.Waits.OutsideFaultsOverFlight.P50, r.Waits.OutsideFaultsOverFlight.P99,
 		r.Honest.Confirmed, r.Honest.Hinted, cheated, r.MostInFlight, pause, r.Inflation.Total.P99, r.Inflation.Product.P99)
 	for _, c := range r.Costs {
 		line = fmt.Appendf(line, " %s_us=%.0f", c.Role, c.PeakCPUMicros)

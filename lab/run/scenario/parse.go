@@ -12,7 +12,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"regioncheck/api"
-	"regioncheck/internal/geo"
 	"regioncheck/scenarios"
 )
 
@@ -93,7 +92,7 @@ func (s *Stream) check() error {
 		return errors.New("data and moved_data are for servers: they need from to be sites, and transport udp")
 	case s.ReadUs != nil && (!s.Data || *s.ReadUs < 0 || *s.ReadUs > 1e6):
 		return errors.New("read_us needs data, and is from 0 to 1000000")
-	case s.Backend != nil && !(geo.Point{Lat: s.Backend[0], Lon: s.Backend[1]}).Valid():
+	case s.Backend != nil && !Point(*s.Backend).Valid():
 		return errors.New("backend is [lat, lon], from -90 to 90 and from -180 to 180")
 	case s.PrepareSeconds != 0 && (s.Transport != Browser || s.PrepareSeconds < 0 || s.PrepareSeconds >= api.IdleLife.Seconds()):
 		return fmt.Errorf("prepare_seconds needs transport browser, and is from 0 to under %v", api.IdleLife.Seconds())

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"regioncheck/internal/geo"
 )
 
 // Zone is a data centre.
@@ -11,6 +13,8 @@ type Zone struct {
 	Name string `json:"name"`
 	// RTTMs has its round trip to each zone that is listed before it.
 	RTTMs map[string]float64 `json:"rtt_ms,omitempty"`
+	// At is its latitude and longitude. With it, its links to verifiers and to streams' backends take the map's delay.
+	At *[2]float64 `json:"at,omitzero"`
 }
 
 // Zones are a scenario's data centres. With none, there is no delay between nodes.
@@ -33,6 +37,14 @@ func (z Zones) OneWay(a, b string) time.Duration {
 	return Duration(z[max(i, j)].RTTMs[z[min(i, j)].Name] / 2000)
 }
 
+// OnMap reports whether any zone has a position.
+func (z Zones) OnMap() bool {
+	return slices.ContainsFunc(z, func(zone Zone) bool { return zone.At != nil })
+}
+
+// Point converts a scenario's [lat, lon].
+func Point(at [2]float64) geo.Point { return geo.Point{Lat: at[0], Lon: at[1]} }
+
 func (z Zones) index(name string) int {
 	return slices.IndexFunc(z, func(zone Zone) bool { return zone.Name == name })
 }
@@ -41,6 +53,9 @@ func (z Zones) check() error {
 	for i, zone := range z {
 		if zone.Name == "" || z.index(zone.Name) != i {
 			return fmt.Errorf("zone %d needs a name of its own", i+1)
+		}
+		if zone.At != nil && !Point(*zone.At).Valid() {
+			return fmt.Errorf("the at of zone %s is [lat, lon], from -90 to 90 and from -180 to 180", zone.Name)
 		}
 		lacks := func(earlier Zone) bool {
 			ms, given := zone.RTTMs[earlier.Name]
