@@ -112,21 +112,18 @@ func TestShortFaults(t *testing.T) {
 	assert.GreaterOrEqual(t, confirmedShare(readLines[history.Check](t, out, "history.jsonl"), 14_000), 0.9, "service did not return")
 }
 
-func TestSeveralHosts(t *testing.T) {
+// playOnHosts plays a scenario on loopback hosts with those roles, and returns the folder of its results.
+func playOnHosts(t *testing.T, scenario string, roles ...string) string {
+	t.Helper()
 	block, err := cluster.ClaimBlock(nil)
 	require.NoError(t, err)
 	defer block.Release()
 	var hosts strings.Builder
-	roles := []string{"load", "load,coordinator", "replica", "replica", "replica", "verifier cpr-1", "verifier,coordinator"}
 	for i, role := range roles {
 		fmt.Fprintln(&hosts, block.Host(i), role)
 	}
-	scenario := writeFile(t, `{"seconds": 5, "verifiers": ["den-1", "slc-1", "abq-1", "cpr-1", "ict-1"],
-		"load": [{"tenant": "northline", "rate": [[0, 100]], "regions": {"US-CO": 1}, "resubmit": 0.2, "cheaters": {"delay": 0.1}}],
-		"faults": [{"at": 1, "do": "cut", "who": "cpr-1", "for": 1}, {"at": 2, "do": "cut", "who": "replica:leader", "for": 1.5},
-			{"at": 3, "do": "kill", "who": "coordinator:any", "for": 0.5}]}`)
 	parts, out := t.TempDir(), results(t)
-	succeed(t, regionlab(t, "split", scenario, slowed, "--hosts", writeFile(t, hosts.String()), "--port", "9000", "--out", parts))
+	succeed(t, regionlab(t, "split", writeFile(t, scenario), slowed, "--hosts", writeFile(t, hosts.String()), "--port", "9000", "--out", parts))
 
 	part := func(i int, out string) *exec.Cmd {
 		return regionlab(t, "part", filepath.Join(parts, block.Host(i)+".json"), "--out", out)
@@ -138,10 +135,35 @@ func TestSeveralHosts(t *testing.T) {
 		require.NoError(t, follower.Start())
 		followers = append(followers, follower)
 	}
-	assert.Contains(t, succeed(t, part(0, out)), "Hosts: 7")
+	assert.Contains(t, succeed(t, part(0, out)), fmt.Sprint("Hosts: ", len(roles)))
 	for _, follower := range followers {
 		assert.NoError(t, follower.Wait())
 	}
+	return out
+}
+
+// The zone is in Dublin, 5,700 km from the backend and over 6,800 km from each verifier.
+func TestAZoneOnTheMapOnSeveralHosts(t *testing.T) {
+	out := playOnHosts(t, `{"seconds": 2, "coordinators": 1, "replicas": 1, "verifiers": ["den-1", "slc-1", "abq-1", "cpr-1", "ict-1"],
+		"zones": [{"name": "dublin", "at": [53.35, -6.26]}],
+		"load": [{"tenant": "northline", "backend": [39.96, -83], "rate": [[0, 30]], "regions": {"US-CO": 1}, "resubmit": 0}]}`,
+		"load", "coordinator,replica", "verifier", "verifier")
+	checks := readLines[history.Check](t, out, "history.jsonl")
+	require.Positive(t, confirmedShare(checks, 0))
+	for _, c := range checks {
+		if v := c.Verdict(); v != nil && v.Outcome == history.Confirmed {
+			assert.Greater(t, c.IssuedMs-c.StartMs, 56.0, "an ask goes there and back")
+			assert.Greater(t, v.GotMs-v.SentMs, 56.0+68, "a submission also waits for a call to its verifiers")
+		}
+	}
+}
+
+func TestSeveralHosts(t *testing.T) {
+	out := playOnHosts(t, `{"seconds": 5, "verifiers": ["den-1", "slc-1", "abq-1", "cpr-1", "ict-1"],
+		"load": [{"tenant": "northline", "rate": [[0, 100]], "regions": {"US-CO": 1}, "resubmit": 0.2, "cheaters": {"delay": 0.1}}],
+		"faults": [{"at": 1, "do": "cut", "who": "cpr-1", "for": 1}, {"at": 2, "do": "cut", "who": "replica:leader", "for": 1.5},
+			{"at": 3, "do": "kill", "who": "coordinator:any", "for": 0.5}]}`,
+		"load", "load,coordinator", "replica", "replica", "replica", "verifier cpr-1", "verifier,coordinator")
 	checks := readLines[history.Check](t, out, "history.jsonl")
 	assert.InDelta(t, 500, len(checks), 100)
 	assert.True(t, slices.ContainsFunc(checks, func(c history.Check) bool {
@@ -166,6 +188,7 @@ func TestExitCodes(t *testing.T) {
 		{[]string{writeFile(t, `{"secs": 1}`)}, 2, `"secs"`},
 		{[]string{"smoke", "--scale", "0"}, 2, "scale must be above 0"},
 		{[]string{"smoke", "--map", "moon"}, 2, "moon"},
+		{[]string{"smoke", "--program", "false"}, 2, "false init: exit status 1"},
 	} {
 		cmd := regionlab(t, append([]string{"run", "--out", t.TempDir()}, test.args...)...)
 		out, _ := cmd.CombinedOutput()

@@ -33,7 +33,8 @@ func runProgram(ctx context.Context, program string, input []byte, args ...strin
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, "REGIONCHECK_") })
 	printed, err := cmd.Output()
 	if err != nil {
-		return nil, fmt.Errorf("%s %s: %w: %s", program, args[0], err, bytes.TrimSpace(complaint.Bytes()))
+		// It is not wrapped, since regionlab passes an exec.ExitError on as its own status.
+		return nil, fmt.Errorf("%s %s: %s: %s", program, args[0], err.Error(), bytes.TrimSpace(complaint.Bytes()))
 	}
 	return printed, nil
 }
