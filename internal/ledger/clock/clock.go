@@ -3,13 +3,16 @@
 // The time is counted in epochs. Within one it runs on the monotonic clock, passes from replica
 // to replica, and never goes back, so it measures a challenge's age. It also keeps near a majority
 // of the voters' wall clocks, so it serves as a date. A replica that cannot have both has lost the
-// epoch, and if it leads it starts another.
+// epoch, and if it leads it starts another. It goes on counting until then, so that it can say how far the date
+// leaps, which is what package steady needs.
 package clock
 
 import (
 	"slices"
 	"sync"
 	"time"
+
+	"regioncheck/internal/ledger/steady"
 )
 
 const (
@@ -19,7 +22,7 @@ const (
 	slowBy    = 20
 	tolerance = 100 * time.Millisecond
 	// maxGap is how far from most wall clocks the time can be within an epoch.
-	maxGap = 2 * time.Second
+	maxGap = steady.MaxSlip
 	// aheadFor is how long the time must be that far ahead. A late reading makes it seem so for a moment.
 	aheadFor = time.Second
 )
@@ -55,7 +58,9 @@ type Clock struct {
 	mu       sync.Mutex
 	epoch    uint64 // the log's
 	counting bool   // ledger is the time of that epoch
+	measured bool   // it has been, and so ledger is what that time would be now
 	ledger   time.Duration
+	first    heard         // the time that First last gave
 	at       time.Duration // the monotonic time at which ledger was right
 	nearAt   time.Duration // when it was last not known to be over maxGap ahead
 	voters   []string
@@ -87,7 +92,8 @@ func (c *Clock) Hear(peer string, r Reading) {
 // catchUp counts on from a voter's last reading, if that is of the log's epoch.
 func (c *Clock) catchUp(peer string) {
 	if h := c.last[peer]; h.Epoch != 0 && h.Epoch == c.epoch && slices.Contains(c.voters, peer) {
-		c.ledger, c.counting = max(c.ledger, h.Ledger+c.at-h.at), true
+		c.ledger = max(c.ledger, h.Ledger+c.at-h.at)
+		c.counting, c.measured = true, true
 	}
 }
 
@@ -98,7 +104,8 @@ func (c *Clock) Follow(epoch uint64, timeMs int64) {
 	defer c.mu.Unlock()
 	c.advance()
 	if epoch != c.epoch {
-		c.epoch, c.counting, c.ledger = epoch, false, 0
+		c.epoch, c.ledger = epoch, 0
+		c.counting, c.measured = false, false
 		for peer := range c.last { // the leader's reading can come before its entry is applied
 			c.catchUp(peer)
 		}
@@ -106,22 +113,34 @@ func (c *Clock) Follow(epoch uint64, timeMs int64) {
 	c.ledger = max(c.ledger, time.Duration(timeMs)*time.Millisecond)
 }
 
-// FirstMs returns the time at which a new epoch should start, if a majority of the voters has been heard.
-func (c *Clock) FirstMs() (int64, bool) {
+// A Change is one instant in the times of two epochs.
+type Change struct {
+	// Last is the old epoch's time. Unless Measured is set, that may be later.
+	Last     time.Duration
+	Measured bool
+	First    time.Duration
+}
+
+// First returns the time at which a new epoch should start, if a majority of the voters has been heard.
+func (c *Clock) First() (Change, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.advance()
 	reached, notPassed, known := c.majority()
-	return max(reached, min(c.ledger, notPassed)).Milliseconds(), known
+	change := Change{Last: c.ledger, Measured: c.measured, First: max(reached, min(c.ledger, notPassed))}
+	c.first = heard{Reading{Ledger: change.First}, c.at}
+	return change, known
 }
 
-// Start begins to count an epoch. Only its proposer may call it, once, when the log has it.
+// Start begins to count an epoch, from the instant of First. Only its proposer may call it, once, when the log has it.
 func (c *Clock) Start(epoch uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.advance()
-	if reached, _, _ := c.majority(); epoch == c.epoch {
-		c.ledger, c.counting, c.nearAt = max(c.ledger, reached), true, c.at
+	if epoch == c.epoch {
+		c.ledger = max(c.ledger, c.first.Ledger+c.at-c.first.at)
+		c.nearAt = c.at
+		c.counting, c.measured = true, true
 	}
 }
 

@@ -15,11 +15,12 @@ const (
 
 // A site is some replicas whose wall clocks are each off by a step. The first leads.
 type site struct {
-	now    time.Duration
-	epoch  uint64
-	names  []string
-	steps  []time.Duration
-	clocks []*Clock
+	now     time.Duration
+	epoch   uint64
+	names   []string
+	steps   []time.Duration
+	clocks  []*Clock
+	changes []Change
 }
 
 func newSite(t *testing.T, steps ...time.Duration) *site {
@@ -53,10 +54,11 @@ func (s *site) run(t *testing.T, alive int, lasting time.Duration) {
 		}
 		if after := leader.Read(); after.Epoch != 0 {
 			require.Greater(t, after.Ledger, before.Ledger)
-		} else if first, known := leader.FirstMs(); known {
+		} else if change, known := leader.First(); known {
 			s.epoch++
+			s.changes = append(s.changes, change)
 			for _, c := range s.clocks {
-				c.Follow(s.epoch, first)
+				c.Follow(s.epoch, change.First.Milliseconds())
 			}
 			leader.Start(s.epoch)
 		}
@@ -160,4 +162,34 @@ func TestAReadingThatCameBeforeItsEpochCounts(t *testing.T) {
 	s.clocks[1].Hear("a", Reading{Wall: today + s.now, Ledger: today + s.now, Epoch: 7})
 	s.clocks[1].Follow(7, today.Milliseconds())
 	require.EqualValues(t, 7, s.clocks[1].Read().Epoch)
+}
+
+func TestALeapIsMeasuredUnlessEveryReplicaRestarted(t *testing.T) {
+	s := newSite(t, 0, 0, 0)
+	was := time.Duration(0)
+	for _, step := range []time.Duration{day, -day, 0} {
+		s.steps = []time.Duration{step, step, step}
+		s.run(t, 3, 5*time.Second)
+		change := s.changes[len(s.changes)-1]
+		require.True(t, change.Measured)
+		require.InDelta(t, step-was, change.First-change.Last, float64(100*time.Millisecond))
+		was = step
+	}
+	for i := range 3 {
+		s.restart(i)
+	}
+	s.run(t, 3, time.Second)
+	require.False(t, s.changes[len(s.changes)-1].Measured)
+}
+
+func TestClocksThatLeapWhileAnEpochIsProposedDoNotMoveItsTime(t *testing.T) {
+	s := newSite(t, 0)
+	leader := s.clocks[0]
+	change, _ := leader.First()
+	s.now += 3 * time.Second
+	s.steps[0] = day
+	leader.Follow(2, change.First.Milliseconds())
+	leader.Start(2)
+	require.Equal(t, change.First+3*time.Second, leader.Read().Ledger)
+	require.Zero(t, leader.Read().Epoch)
 }

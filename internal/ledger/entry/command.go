@@ -21,8 +21,8 @@ const (
 	KindTxn Kind = 2
 	// KindRestore marks a restore in a log from before histories had identities.
 	KindRestore Kind = 3
-	// KindEpoch holds the random id of a new epoch, and sets the ledger's time, forward or back.
-	KindEpoch Kind = 16
+	// KindEpochV1 is the KindEpoch of cluster version 1. It does not say how far the date leaps.
+	KindEpochV1 Kind = 16
 	// KindUnconfirmedSaveV1 and KindUnconfirmedTxn are what Unconfirmed makes of a KindSaveV1 and a KindTxn.
 	KindUnconfirmedSaveV1 Kind = 17
 	KindUnconfirmedTxn    Kind = 18
@@ -32,8 +32,10 @@ const (
 	KindUnconfirmedSave Kind = 20
 	// KindVersion holds a Raise of the cluster version.
 	KindVersion Kind = 21
+	// KindEpoch holds a new Epoch, and sets the ledger's time, forward or back.
+	KindEpoch Kind = 22
 
-	lastKind = KindVersion
+	lastKind = KindEpoch
 )
 
 // Saves reports whether the kind is a KindSave of any release.
@@ -65,7 +67,7 @@ func DecodeCommand(data []byte) (Command, error) {
 		return Command{}, codec.ErrMalformed
 	}
 	c := Command{Kind: Kind(data[0]), TimeMs: int64(binary.BigEndian.Uint64(data[1:])), Payload: data[HeaderSize:]}
-	if c.Kind < KindSaveV1 || c.Kind > KindRestore && c.Kind < KindEpoch || c.Kind > lastKind {
+	if c.Kind < KindSaveV1 || c.Kind > KindRestore && c.Kind < KindEpochV1 || c.Kind > lastKind {
 		return Command{}, fmt.Errorf("command of kind %d needs a newer version of this program", c.Kind)
 	}
 	return c, nil

@@ -1,15 +1,18 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 )
+
+var steadyTime = version.Since(version.V2, "counting durations in a time that does not step with the clocks")
 
 var errNewEpoch = fmt.Errorf("%w: an epoch has just started", rpc.ErrElsewhere)
 
@@ -42,13 +45,23 @@ func (e *engine) keepEpoch() bool {
 	if e.clock.Read().Epoch != 0 && !e.node.MayHaveLost() {
 		return true
 	}
-	if timeMs, known := e.clock.FirstMs(); known {
-		ps.epoch = &newEpoch{rand.Uint64() | 1, &proposal{done: make(chan decision, 1)}}
-		command := entry.Command{Kind: entry.KindEpoch, TimeMs: timeMs, Payload: binary.BigEndian.AppendUint64(nil, ps.epoch.id)}
-		at, err := e.node.Propose(command.Append(nil))
-		ps.track(at, err, ps.epoch.proposal)
+	if change, known := e.clock.First(); known {
+		e.proposeEpoch(change)
 	}
 	return false
+}
+
+func (e *engine) proposeEpoch(change clock.Change) {
+	kind := entry.KindEpochV1
+	if steadyTime.On(e.store.Applied().Version) {
+		kind = entry.KindEpoch
+	}
+	epoch := entry.Epoch{ID: rand.Uint64() | 1, LastMs: change.Last.Milliseconds(), Measured: change.Measured}
+	command := entry.Command{Kind: kind, TimeMs: change.First.Milliseconds(), Payload: epoch.Append(nil, kind)}
+	ps := &e.proposals
+	ps.epoch = &newEpoch{epoch.ID, &proposal{done: make(chan decision, 1)}}
+	at, err := e.node.Propose(command.Append(nil))
+	ps.track(at, err, ps.epoch.proposal)
 }
 
 // confirmEpoch returns nil if the epoch is still the ledger's, so that any other that a request names is over.

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 )
 
@@ -97,11 +96,8 @@ func (s *Store) applyCommand(batch *pebble.Batch, next *Applied, e *raftpb.Entry
 	}
 	// The mark moves first, so that no read is ahead of it.
 	s.mark.Store(&entry.Mark{Position: entry.Position{Term: e.GetTerm(), Index: next.Index}, TimeMs: command.TimeMs})
-	if command.Kind == entry.KindEpoch {
-		r := codec.NewReader(command.Payload)
-		next.Epoch, next.TimeMs = r.Uint64(), command.TimeMs
-		set(batch, numberKey(tableEpoch, next.Index), nil)
-		return Outcome{}, r.Close()
+	if command.Kind == entry.KindEpoch || command.Kind == entry.KindEpochV1 {
+		return Outcome{}, s.applyEpoch(batch, next, command)
 	}
 	if command.Kind == entry.KindVersion {
 		return Outcome{}, s.applyRaise(batch, next, command.Payload)

@@ -33,7 +33,7 @@ func TestALedgerThatHasStartedAfreshWaitsUntilTheHolderStandsStill(t *testing.T)
 }
 
 func (f *fixture) startEpoch(id byte) {
-	f.commit(entry.Command{Kind: entry.KindEpoch, TimeMs: int64(id), Payload: []byte{7: id}})
+	f.commit(entry.Command{Kind: entry.KindEpochV1, TimeMs: int64(id), Payload: []byte{7: id}})
 }
 
 func TestABucketThatLocksVersionsGainsFewOfTheHolder(t *testing.T) {

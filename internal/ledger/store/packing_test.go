@@ -45,7 +45,7 @@ func newPast(seed uint64, length int) *past {
 		switch random.IntN(20) {
 		case 0:
 			timeMs, epochStart = timeMs-random.Int64N(50_000), len(p.proposals)
-			command = entry.Command{Kind: entry.KindEpoch, TimeMs: timeMs, Payload: appendNumber(nil, index)}
+			command = entry.Command{Kind: entry.KindEpoch, TimeMs: timeMs, Payload: entry.Epoch{ID: index}.Append(nil, entry.KindEpoch)}
 		case 1, 2:
 			txn := entry.Txn{Put: []entry.KV{{Key: fmt.Sprint(random.IntN(5)), Value: fmt.Append(nil, index)}}, Delete: []string{fmt.Sprint(5 - random.IntN(9))}}
 			txn.Delete = slices.DeleteFunc(txn.Delete, func(key string) bool { return key == txn.Put[0].Key })

@@ -301,7 +301,7 @@ func TestAStreamOfErasuresCutsTheLogOnlyEveryFewMinutes(t *testing.T) {
 	for second := int64(10_000); second < 10_700; second += 20 {
 		step(second)
 	}
-	f.commit(entry.Command{Kind: entry.KindEpoch, TimeMs: 1000, Payload: appendNumber(nil, 1)})
+	f.commit(entry.Command{Kind: entry.KindEpochV1, TimeMs: 1000, Payload: appendNumber(nil, 1)})
 	step(20)
 	require.Equal(t, []int64{10_020, 10_060, 10_100, 10_140, 10_320, 10_620, 1}, cuts)
 }

@@ -29,8 +29,8 @@ type bound struct {
 	keptFromMs int64
 }
 
-// boundAt ends before the first verdict that may have been saved from a time on.
-func (s *Service) boundAt(ctx context.Context, tenant string, head ledger.Head, before time.Time) (bound, error) {
+// boundAt ends before the first verdict that may be younger than an age, and may have been saved from a date on.
+func (s *Service) boundAt(ctx context.Context, tenant string, head ledger.Head, age time.Duration, before time.Time) (bound, error) {
 	snapshot, err := s.Catalog.Sync(ctx) // It is read after the head, so it has the days of all verdicts up to that.
 	if err != nil {
 		return bound{}, err
@@ -38,10 +38,12 @@ func (s *Service) boundAt(ctx context.Context, tenant string, head ledger.Head, 
 	b := bound{keptFromMs: max(before.UnixMilli(), 1)}
 	oldMs := b.keptFromMs
 	futureMs := max(s.Ledger.NowMs(), time.Now().UnixMilli(), oldMs) + catalog.MisdatedBy.Milliseconds()
-	young := []ledger.Query{{Tenant: tenant, FromMs: oldMs, ToMs: futureMs}}
+	// Up to here, verdicts are old by the time that has been measured since, even if a wrong clock dated them later.
+	old := snapshot.Timeline().OlderThan(tenant, age, s.Catalog.SteadyMs())
+	young := []ledger.Query{{Tenant: tenant, After: old, FromMs: oldMs, ToMs: futureMs}}
 	for _, misdated := range catalog.MisdatedDays.All(snapshot, "") {
 		if fromMs := max(misdated.Day.UnixMilli(), 1); misdated.Day.Before(before) && !misdated.SavedBy.Before(before) {
-			young = append(young, ledger.Query{Tenant: tenant, FromMs: fromMs, ToMs: misdated.Day.Add(day).UnixMilli()})
+			young = append(young, ledger.Query{Tenant: tenant, After: old, FromMs: fromMs, ToMs: misdated.Day.Add(day).UnixMilli()})
 			b.keptFromMs = min(b.keptFromMs, fromMs)
 		}
 	}
@@ -54,7 +56,7 @@ func (s *Service) boundAt(ctx context.Context, tenant string, head ledger.Head, 
 			kept = min(kept, found.Seq)
 		}
 	}
-	if kept, err = s.keptAhead(ctx, tenant, kept, oldMs, futureMs); err != nil {
+	if kept, err = s.keptAhead(ctx, tenant, old, kept, oldMs, futureMs); err != nil {
 		return b, err
 	}
 	if b.last = (ledger.Saved{Seq: head.Seq, Chain: head.Chain}); kept <= head.Seq {
@@ -63,11 +65,11 @@ func (s *Service) boundAt(ctx context.Context, tenant string, head ledger.Head, 
 	return b, err
 }
 
-// keptAhead lowers kept to the first verdict that is dated in the future, unless one from before oldMs lies between the two.
+// keptAhead lowers kept to the first verdict after a number that is dated in the future, unless one from before oldMs lies between the two.
 // Whichever clock was wrong, that one is old enough by the clock that still runs, and so are all before it. Once the date
 // has come it is believed, since it may be the later verdict that a slow clock dated.
-func (s *Service) keptAhead(ctx context.Context, tenant string, kept uint64, oldMs, futureMs int64) (uint64, error) {
-	for after := uint64(0); ; {
+func (s *Service) keptAhead(ctx context.Context, tenant string, after, kept uint64, oldMs, futureMs int64) (uint64, error) {
+	for {
 		ahead, err := first(ctx, s.Ledger.Read, ledger.Query{Tenant: tenant, After: after, FromMs: futureMs})
 		if err != nil || ahead.Seq == 0 || ahead.Seq >= kept {
 			return kept, err

@@ -119,7 +119,8 @@ func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDay
 	head, err := s.Ledger.Head(ctx, tenant)
 	b := bound{last: ledger.Saved{Seq: head.Seq}}
 	if err == nil && leastAgeDays > 0 {
-		b, err = s.boundAt(ctx, tenant, head, now.Add(-time.Duration(leastAgeDays)*day))
+		age := time.Duration(leastAgeDays) * day
+		b, err = s.boundAt(ctx, tenant, head, age, now.Add(-age))
 	}
 	if err != nil {
 		return ledger.Removal{}, err

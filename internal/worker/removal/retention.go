@@ -80,9 +80,14 @@ var (
 // expire removes the start of a tenant's log, up to its first verdict that is not from before the cut-off.
 // It asks for that again as it commits, since the ledger that it has waited for may be a restored one.
 func (s *Service) expire(ctx context.Context, name string, due func(*catalog.Snapshot) time.Time) error {
-	before := due(s.Catalog.Snapshot())
+	snapshot := s.Catalog.Snapshot()
+	before := due(snapshot)
 	if before.IsZero() {
 		return errNotDue
+	}
+	var period time.Duration
+	if tenant, found := catalog.Tenants.Get(snapshot, name); found {
+		period = time.Duration(tenant.RetentionDays) * day
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookEvery)
 	defer cancel()
@@ -90,7 +95,7 @@ func (s *Service) expire(ctx context.Context, name string, due func(*catalog.Sna
 	if err != nil {
 		return err
 	}
-	b, err := s.boundAt(ctx, name, head, before)
+	b, err := s.boundAt(ctx, name, head, period, before)
 	if err != nil {
 		return err
 	}

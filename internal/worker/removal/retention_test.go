@@ -12,6 +12,7 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/steady"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -235,7 +236,7 @@ func TestADateInTheFutureHoldsBackNoOldVerdictAfterIt(t *testing.T) {
 		for _, n := range days {
 			log.dates = append(log.dates, now.AddDate(0, 0, n))
 		}
-		b, err := (&Service{Ledger: log, Catalog: catalog.New(c)}).boundAt(t.Context(), "north", ledger.Head{Seq: uint64(len(days))}, now.Add(-2*day))
+		b, err := (&Service{Ledger: log, Catalog: catalog.New(c)}).boundAt(t.Context(), "north", ledger.Head{Seq: uint64(len(days))}, 2*day, now.Add(-2*day))
 		require.NoError(t, err)
 		return b.last.Seq
 	}
@@ -244,4 +245,26 @@ func TestADateInTheFutureHoldsBackNoOldVerdictAfterIt(t *testing.T) {
 	require.EqualValues(t, 1, expired(-9, 100), "nothing shows its age")
 	require.EqualValues(t, 1, expired(-9, 100, -1, -5))
 	require.EqualValues(t, 1, expired(-9, -1, -40), "clocks may have been behind for the last")
+}
+
+func TestADateALittleAheadHoldsBackNoVerdictOnceItsAgeHasBeenMeasured(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	ago := func(days int) time.Time { return now.AddDate(0, 0, -days) }
+	// Four days ago the clocks were three days ahead for one verdict, and were then put right.
+	log := datedLog{Ledger: stopped{nowMs: now.UnixMilli()}, dates: []time.Time{ago(1), ago(4), ago(0)}}
+	putRight := steady.Between(2, ago(1).UnixMilli(), true, ago(4).UnixMilli())
+	putRight.Heads = map[string]uint64{"north": 1}
+	expired := func(steps ...steady.Step) uint64 {
+		store := catalogtest.New()
+		for _, step := range steps {
+			store.RecordStep(t, step)
+		}
+		b, err := (&Service{Ledger: log, Catalog: catalog.New(store)}).boundAt(t.Context(), "north", ledger.Head{Seq: 3}, 2*day, ago(2))
+		require.NoError(t, err)
+		return b.last.Seq
+	}
+	require.EqualValues(t, 2, expired(putRight))
+	require.Zero(t, expired(putRight, steady.Between(3, ago(4).UnixMilli(), true, ago(1).UnixMilli())), "the clocks only leapt again")
+	require.Zero(t, expired(putRight, steady.Between(3, ago(4).UnixMilli(), false, ago(1).UnixMilli())), "nobody measured three of the days")
 }

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/steady"
+)
+
+// applyEpoch starts an epoch. From cluster version 2 on, it also records in the catalog what the date did.
+func (s *Store) applyEpoch(batch *pebble.Batch, next *Applied, command entry.Command) error {
+	epoch, err := entry.DecodeEpoch(command)
+	if err != nil {
+		return err
+	}
+	next.Epoch = epoch.ID
+	next.TimeMs = command.TimeMs
+	set(batch, numberKey(tableEpoch, next.Index), nil)
+
+	loggedMs := s.Applied().TimeMs
+	if command.Kind == entry.KindEpochV1 || loggedMs == 0 {
+		return nil
+	}
+	step := steady.Between(epoch.ID, max(epoch.LastMs, loggedMs), epoch.Measured, command.TimeMs)
+	if step.Leaps() {
+		if step.Heads, err = s.lastNumbers(); err != nil {
+			return err
+		}
+	}
+	row, err := step.KV(next.Rev + 1)
+	if err != nil {
+		return err
+	}
+	_, err = s.change(batch, next, entry.Txn{Put: []entry.KV{row}})
+	return err
+}
+
+// lastNumbers returns the number of each tenant's last verdict.
+func (s *Store) lastNumbers() (map[string]uint64, error) {
+	var tenants []string
+	err := s.steadily(func(snap *Snapshot) error {
+		tenants = slices.Collect(maps.Keys(snap.heads))
+		return scan(s.index, []byte{tableRun}, []byte{tableRun + 1}, func(runs *pebble.Iterator) error {
+			for runs.First(); runs.Valid(); {
+				r := codec.NewReader(runs.Key()[1:])
+				tenant := string(r.Bytes())
+				tenants = append(tenants, tenant)
+				runs.SeekGE(tenantKey(nil, tableRun, tenant, math.MaxUint64))
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	numbers := map[string]uint64{}
+	for _, tenant := range tenants {
+		head, err := s.Head(tenant)
+		if err != nil {
+			return nil, err
+		}
+		if head.Seq != 0 {
+			numbers[tenant] = head.Seq
+		}
+	}
+	return numbers, nil
+}
