@@ -45,6 +45,22 @@ Its own marks say nothing of what others were given meanwhile, and a healed cut 
 | Write the coordinator's mark before the verdict leaves, and sync it later | Passes a test that kills processes, and fails in a power cut |
 | **Sync it first** | Built. Requests share a sync |
 
+## A disk that cannot keep marks
+
+Up to 0.5.1 (8cff8e7d) a coordinator whose sync failed or took 2 s logged that, and returned verdicts anyway. A force then set them aside though it had heard every coordinator.
+And a disk at 400 ms was worse than a dead one, since its coordinator stayed ready.
+
+| Option | Result |
+|---|---|
+| Keep the mark with a peer or a verifier instead | A force would need every node's word, and not only the coordinators'. Not built |
+| Step aside whenever the disk is slow | Slow disks at all coordinators would stop all checks. Not built |
+| **Return nothing without its mark. If the disk is only slow, step aside while a peer is ready and quicker** | Built. With syncs of 400 ms at one of two, no check is slow or refused from 3 s on, and p99 is 15 ms |
+| A repeat waits for the mark of its own reply, as before | That mark never stands still, so with syncs of 1.8 s no repeat could end within its caller's 1.5 s |
+| **A repeat waits for nothing if a kept save of that tenant has a number as high** | Built. With 1.8 s at both, the longest gap between verdicts is 1.8 s |
+
+Pages of the audit log wait for their marks too. Changes to the catalog that the coordinator's own process makes do not: a force applies those even if they are unconfirmed.
+The file is read back by name before each write, since a deleted one still takes writes.
+
 ## What cannot be had
 
 Each case is two runs that leave the same state on every node that can be asked, so no rule can be right in both.

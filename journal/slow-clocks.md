@@ -54,8 +54,8 @@ EPYC, shared). That is about 0.002 of a core, where their beats already take 0.5
 
 - **A new verifier, or a new coordinator's fleet, is trusted at once.** Waiting for proof of 0.3% would add 25 s to every
   start and failover. What is known against a verifier does outlive its restart, so a crash loop hides nothing.
-- **The median is the reference.** Trusting the coordinator would let one fast machine set the whole fleet aside. The
-  price is that a slow majority is only logged.
+- **The median is the reference.** Trusting the coordinator would let one fast machine set the whole fleet aside. A
+  slow majority [stops the coordinator](#a-slow-majority).
 - Reports are discarded as `clock_jumped`, which every stored record and client already knows.
 
 A queue on one path that grows steadily for four windows is taken for a slow clock, until three windows after it stops.
@@ -66,3 +66,29 @@ A beat's lag is the coordinator's `CLOCK_MONOTONIC_RAW` on hearing it, less the 
 raises it once. So a verifier is set aside when its least lag has risen in four windows in a row, and returns after three in which it has not.
 Windows of 0.3, 1.2 and 5 s count rises of 25, 15 and 7.5 ms. A good verifier is set aside while most clocks run 0.3% fast or more, for about 2 s at a time if its
 path alone has 300 ms of jitter, and for about 30 s if its beats fall seconds behind. That costs only its reports.
+
+## A slow majority
+
+Up to 0.5.1 (8cff8e7d) a coordinator that saw the median fall behind its own clock logged an error, and went on confirming on round trips that might all be short.
+
+| Option | Result |
+|---|---|
+| Ask the other coordinators or the replicas whose clock is right | Not built. It needs a vote, and gains only the case of a sole coordinator that is fast |
+| Void the reports | Signs INCONCLUSIVE for honest provers at a coordinator that is itself wrong. Not built |
+| **Each coordinator that sees it answers retry-later** | Built. One fast coordinator steps aside, and slow verifiers stop them all, with no message between them |
+
+Seconds until the doubt begins, for seven verifiers, as the median and the worst of 40 seeds:
+
+| Slow | By | Jitter 2 ms | 20 ms | 50 ms |
+|---|---|---|---|---|
+| All | 0.3% | 25, 25 | 25, 25 | 25, 30 |
+| All | 2% | 6, 6 | 6, 6 | 6, 16 |
+| All | 10% | 1.5, 1.5 | 1.5, 3.6 | 4.2, 6 |
+| Five | 0.3% | 25, 25 | 25, 35 | 25, 65 |
+| Five, by a median that counts the coordinator's own clock (the first try) | 0.3% | 25, 25 | 25, 50 | 70, over 300 |
+
+A queue that grows at the coordinator looks the same, and would turn an overload into an outage: in the simulation one that grew by 11% of the time began a doubt in 1.5 s,
+and one of 0.5% in 25 s. But a queue also lengthens the answers to roll calls, which every submission makes. With their growth taken off, neither did in 20 minutes.
+That costs the worst seed of the fourth row 110 s in place of 65.
+
+A challenge that was issued before a doubt ended gets retry-later there until it expires. The doubt is in the coordinator's notes with the verifiers, so its own restart does not end it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
@@ -37,6 +38,9 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 		return record.Case{}, err
 	}
 	if err := c.admitDate(ctx); err != nil {
+		return record.Case{}, err
+	}
+	if err := c.admitClocks(time.Duration(c.Ledger.Now().Ms-terms.IssuedMs) * time.Millisecond); err != nil {
 		return record.Case{}, err
 	}
 	if slices.ContainsFunc(rec.Measurements, func(w record.Measurement) bool { return w.Health == api.DiscardDown }) {

@@ -37,6 +37,7 @@ type Ledger interface {
 	Head(ctx context.Context, tenant string) (ledger.Head, error)
 	Now() ledger.Instant
 	Load() meter.Reading
+	MarksDisk() (slow bool, err error)
 }
 
 // Roster is the part of a roster.Roster that a check needs.
@@ -44,6 +45,7 @@ type Roster interface {
 	Ready() bool
 	NoLater(dateMs int64) (int64, error)
 	DateMs() int64
+	ClockDoubt(span time.Duration) error
 	Verifier(name string) roster.Verifier
 	RollCall(names []string, done func(silent []string, err error))
 }
@@ -130,5 +132,5 @@ func (c *Coordinator) Ready() error {
 		return errWarming
 	}
 	_, err := c.now()
-	return cmp.Or(err, c.Reach.Outdone())
+	return cmp.Or(err, c.stepAside(), c.Reach.Outdone())
 }

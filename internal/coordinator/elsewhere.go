@@ -20,7 +20,8 @@ func (c *Coordinator) Sight(ready bool) reach.Sight {
 	if err != nil {
 		return reach.Sight{}
 	}
-	sight := reach.Sight{Ready: ready, Listed: len(f.candidates), Usable: make([]string, 0, len(f.candidates))}
+	slowDisk, _ := c.Ledger.MarksDisk() // One that fails is not ready.
+	sight := reach.Sight{Ready: ready, SlowDisk: slowDisk, Listed: len(f.candidates), Usable: make([]string, 0, len(f.candidates))}
 	for i, v := range f.candidates {
 		if _, usable := f.load(i); usable {
 			sight.Usable = append(sight.Usable, v.Listing.Verifier)

@@ -113,7 +113,7 @@ func (c *Coordinator) admit(ctx context.Context, tenant, account string, ask *ap
 
 func (c *Coordinator) admitFor(plan *plan, tenantName, account string, ask *api.Ask) (*admitted, error) {
 	now, err := c.now()
-	if err != nil {
+	if err := cmp.Or(err, c.stepAside()); err != nil {
 		return nil, err
 	}
 	tenant, ok := catalog.Tenants.Get(c.Catalog.Snapshot(), tenantName)

@@ -135,6 +135,7 @@ type fakeRoster struct {
 	unready    atomic.Bool
 	dateErr    error
 	dateMs     int64
+	doubtEnds  time.Time
 	onRollCall func(names []string) (silent []string, err error)
 	verifiers  map[string]*fakeVerifier
 }
@@ -143,6 +144,13 @@ func (r *fakeRoster) Ready() bool                          { return !r.unready.L
 func (r *fakeRoster) NoLater(dateMs int64) (int64, error)  { return dateMs, r.dateErr }
 func (r *fakeRoster) DateMs() int64                        { return r.dateMs }
 func (r *fakeRoster) Verifier(name string) roster.Verifier { return r.verifiers[name] }
+
+func (r *fakeRoster) ClockDoubt(span time.Duration) error {
+	if time.Now().Add(-span).Before(r.doubtEnds) {
+		return roster.ErrClocks
+	}
+	return nil
+}
 
 func (r *fakeRoster) RollCall(names []string, done func([]string, error)) {
 	if r.onRollCall == nil {
@@ -187,6 +195,8 @@ type fakeLedger struct {
 	finds     atomic.Int64
 	heads     atomic.Int64
 	findDelay time.Duration
+	slowDisk  bool
+	diskErr   error
 	// revokedRev is the catalog's revision at the last revocation.
 	revokedRev atomic.Uint64
 }
@@ -238,5 +248,7 @@ func (l *fakeLedger) Head(context.Context, string) (ledger.Head, error) {
 	l.heads.Add(1)
 	return ledger.Head{TimeMs: l.Now().Ms - l.lagMs}, nil
 }
+
+func (l *fakeLedger) MarksDisk() (bool, error) { return l.slowDisk, l.diskErr }
 
 func (l *fakeLedger) Load() meter.Reading { return l.load.Read(time.Now()) }

@@ -119,6 +119,10 @@ func (c *Coordinator) route(s *submitting, nowMs int64, clock *ledgerClock) bool
 		c.answer(s, nil, err)
 		return false
 	}
+	if err := c.stepAside(); err != nil {
+		c.answer(s, nil, err)
+		return false
+	}
 	s.catalogRev, s.clock = c.Keys.CatalogRev.Load(), clock
 	switch err := c.open(s); {
 	case err == nil && c.isFirst(s, nowMs):

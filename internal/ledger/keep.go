@@ -6,15 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/codec"
-	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/notefile"
 )
@@ -26,102 +24,242 @@ const (
 	marksVersion = 1
 )
 
-// hungAfter is how long a write of that file may take before its disk counts as failed. It is well within SaveLife.
-const hungAfter = 2 * time.Second
+const (
+	// hungAfter is how long a write of that file may take before its disk counts as failed. It is well within SaveLife.
+	hungAfter = 2 * time.Second
+	// The disk is slow from when slowWrites in a row have taken slowAfter, until quickWrites in a row have not.
+	slowAfter               = 200 * time.Millisecond
+	slowWrites, quickWrites = 3, 10
+)
 
-const cannotKeep = "cannot keep the ledger's marks in the credentials folder"
+var errHung = fmt.Errorf("%w: its disk hangs", entry.ErrMarkNotKept)
 
-var errHung = errors.New("its disk hangs")
-
-// keptMarks is that file. Its fields after turn belong to whoever has that.
+// keptMarks is that file. No verdict leaves the client until the file has a mark at or past the verdict's commit, whatever
+// the disk does. So a ledger that has every coordinator's mark has every verdict that was returned.
+//
+// One goroutine writes, and callers share its next write. It also writes every tellEvery: that keeps the marks which reads
+// and other nodes bring, and finds out when a disk that failed or was slow is well again.
 type keptMarks struct {
-	writingSince atomic.Pointer[time.Time]
-	complain     rate.Sometimes
+	memory *memory
+	log    *slog.Logger
+	wake   chan struct{}
 
-	turn    *semaphore.Weighted
-	file    *notefile.File // nil once closed
-	latest  entry.Mark     // of the client's own that it holds
-	failing bool
-	log     *slog.Logger
+	// These belong to the writer. against counts the writes in a row that contradict slow.
+	file    notefile.Mending
+	against int
+
+	failure atomic.Pointer[error] // nil unless the last write failed or the present one hangs
+	slow    atomic.Bool
+
+	mu sync.Mutex
+	// own is the latest of the client's own marks that is on disk, and told the latest of any.
+	own, told entry.Mark
+	// numbered has, for each tenant, a verdict's number that own is known to be past.
+	numbered map[string]uint64
+	changed  chan struct{} // closes when a write ends or hangs
 }
 
 // KeepMarks takes up the marks in a file, and keeps the client's there until stop is called. Call it before any request.
-// A save is then answered only once its mark is on disk, so that a restore can keep its verdict.
+// A request that would return a verdict then fails with entry.ErrMarkNotKept, unless its mark is on disk.
 func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop func(), err error) {
-	file, err := notefile.Open(disk, path, marksVersion, log, func(r *codec.Reader) {
-		for _, mark := range entry.ReadMarks(r) {
-			c.memory.note(mark, nil)
-		}
-		for _, mark := range entry.ReadMarks(r) {
-			c.memory.require(mark)
-		}
-	})
-	if err != nil {
+	k := &keptMarks{
+		memory: &c.memory, log: log, wake: make(chan struct{}, 1), numbered: map[string]uint64{}, changed: make(chan struct{}),
+		file: notefile.Mending{Disk: disk, Path: path, Version: marksVersion, Log: log},
+	}
+	if err := k.file.Open(c.memory.read); err != nil {
 		return nil, fmt.Errorf("keep the ledger's marks: %w", err)
 	}
-	k := &keptMarks{turn: semaphore.NewWeighted(1), file: file, log: log, complain: rate.Sometimes{Interval: time.Minute}}
 	c.kept.Store(k)
 	ctx, cancel := context.WithCancel(context.Background())
-	go func() { // Reads and other nodes bring marks too.
-		for sleep.For(ctx, tellEvery) == nil {
-			_ = c.keep(ctx, nil) // it fails only if the context ends
-		}
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		k.run(ctx)
 	}()
 	return func() {
 		cancel()
-		_ = k.inTurn(context.Background(), func() { // it fails only if the context ends
-			_ = k.file.Close() // all is synced
-			k.file = nil
-		})
+		select {
+		case <-stopped:
+		case <-time.After(hungAfter):
+		}
 	}, nil
 }
 
-// keep returns once the file has the mark, or if that is nil, all that the client now knows. Callers share a sync.
-// A disk that fails or hangs stops no verdict, since the replicas have it.
-func (c *Client) keep(ctx context.Context, mark *entry.Mark) error {
+// read takes up the note of MarksFile.
+func (m *memory) read(r *codec.Reader) {
+	for _, mark := range entry.ReadMarks(r) {
+		m.note(mark, nil)
+	}
+	for _, mark := range entry.ReadMarks(r) {
+		m.require(mark)
+	}
+}
+
+// MarksDisk says whether the disk that keeps the marks is slow, and why it cannot keep them, if it cannot.
+func (c *Client) MarksDisk() (slow bool, err error) {
 	k := c.kept.Load()
 	if k == nil {
-		return nil
+		return false, nil
 	}
-	return k.inTurn(ctx, func() {
-		if k.file != nil && (mark == nil || mark.Compare(k.latest) > 0) {
-			k.write(c.memory.all())
-		}
+	return k.slow.Load(), k.err()
+}
+
+func (k *keptMarks) err() error {
+	if failure := k.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// keep returns nil once the file has one of the client's own marks, or a later one.
+func (c *Client) keep(ctx context.Context, mark entry.Mark) error {
+	return c.kept.Load().await(ctx, func(k *keptMarks) bool { return mark.Compare(k.own) <= 0 })
+}
+
+// keepTold is keep for another client's mark.
+func (c *Client) keepTold(ctx context.Context, mark entry.Mark) error {
+	return c.kept.Load().await(ctx, func(k *keptMarks) bool { return mark.Compare(k.told) <= 0 })
+}
+
+// keepRead is keep for verdicts that have just been read. The ledger's mark never stands still, so on a slow disk a caller
+// that came back for its verdict would wait each time as long as it did at first. An earlier mark may be past the verdict too.
+func (c *Client) keepRead(ctx context.Context, verdicts []Saved) error {
+	mark := c.memory.latest()
+	return c.kept.Load().await(ctx, func(k *keptMarks) bool {
+		return mark.Compare(k.own) <= 0 || !slices.ContainsFunc(verdicts, func(v Saved) bool { return v.Seq > k.numbered[v.Tenant] })
 	})
 }
 
-// inTurn waits for its turn, and then until use has returned. It gives up either wait if the disk hangs.
-func (k *keptMarks) inTurn(ctx context.Context, use func()) error {
-	if since := k.writingSince.Load(); since != nil && time.Since(*since) >= hungAfter {
-		return nil
+// noteKept takes the results of saves whose mark is on disk.
+func (c *Client) noteKept(saves []save, results []Result) {
+	k := c.kept.Load()
+	if k == nil {
+		return
 	}
-	waiting, done := context.WithTimeoutCause(ctx, hungAfter, errHung)
-	defer done()
-	if k.turn.Acquire(waiting, 1) == nil {
-		go func() {
-			defer k.turn.Release(1)
-			defer done()
-			use()
-		}()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for i, s := range saves {
+		if tenant, saved := s.proposals[s.index].Tenant, &results[i].Saved; saved.First && saved.Seq > k.numbered[tenant] {
+			k.numbered[tenant] = saved.Seq
+		}
 	}
-	if <-waiting.Done(); errors.Is(context.Cause(waiting), errHung) {
-		k.complain.Do(func() { k.log.Error(cannotKeep, "error", errHung) })
-	}
-	return ctx.Err()
 }
 
-func (k *keptMarks) write(own, others []entry.Mark) {
-	k.writingSince.Store(new(time.Now()))
-	defer k.writingSince.Store(nil)
+// await has the file written until kept is true, which it calls under the lock. A client with no file keeps nothing.
+func (k *keptMarks) await(ctx context.Context, kept func(*keptMarks) bool) error {
+	if k == nil {
+		return nil
+	}
+	for {
+		k.mu.Lock()
+		done, changed, err := kept(k), k.changed, k.err()
+		k.mu.Unlock()
+		if done {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		select {
+		case k.wake <- struct{}{}:
+		default:
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (k *keptMarks) run(ctx context.Context) {
+	for ticks := time.Tick(tellEvery); ctx.Err() == nil; {
+		select {
+		case <-k.wake:
+		case <-ticks:
+		case <-ctx.Done():
+		}
+		k.write()
+	}
+	_ = k.file.Close() // All is synced.
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.announce(ErrClosed)
+}
+
+func (k *keptMarks) write() {
+	own, others := k.memory.all()
+	var latest entry.Mark
 	if len(own) > 0 {
-		k.latest = own[len(own)-1]
+		latest = own[len(own)-1]
 	}
-	if others = slices.DeleteFunc(others, func(other entry.Mark) bool { return other.Compare(k.latest) <= 0 }); len(others) > 0 {
-		others = []entry.Mark{slices.MaxFunc(others, entry.Mark.Compare)}
+	told := slices.MaxFunc(append(others, latest), entry.Mark.Compare)
+	others = nil
+	if told.Compare(latest) > 0 {
+		others = []entry.Mark{told}
 	}
-	err := k.file.Write(entry.AppendMarks(entry.AppendMarks(nil, own), others))
-	if err != nil && !k.failing {
-		k.log.Error(cannotKeep, "error", err)
+	err := k.sync(entry.AppendMarks(entry.AppendMarks(nil, own), others), latest != k.own || told != k.told)
+
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err == nil {
+		k.own, k.told = latest, told
 	}
-	k.failing = err != nil
+	k.announce(err)
+}
+
+// sync writes a note, and judges the disk by that. One that is not well is tested even if the marks have not moved.
+func (k *keptMarks) sync(note []byte, moved bool) error {
+	began, flagged := time.Now(), make(chan struct{})
+	hanging := time.AfterFunc(hungAfter, func() {
+		defer close(flagged)
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.announce(errHung)
+	})
+	var err error
+	if moved || k.slow.Load() || k.err() != nil {
+		err = k.file.Rewrite(note)
+		k.judgeSpeed(time.Since(began))
+	} else {
+		err = k.file.Write(note)
+	}
+	if !hanging.Stop() {
+		<-flagged
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", entry.ErrMarkNotKept, err)
+	}
+	return nil
+}
+
+func (k *keptMarks) judgeSpeed(took time.Duration) {
+	wasSlow := k.slow.Load()
+	if took >= slowAfter == wasSlow {
+		k.against = 0
+		return
+	}
+	k.against++
+	switch {
+	case !wasSlow && k.against == slowWrites:
+		k.log.Warn("the disk of the credentials folder is slow", "sync", took.Round(time.Millisecond).String())
+	case wasSlow && k.against == quickWrites:
+		k.log.Info("the disk of the credentials folder is quick again")
+	default:
+		return
+	}
+	k.slow.Store(!wasSlow)
+	k.against = 0
+}
+
+// announce tells those who wait how a write has fared. It needs the lock.
+func (k *keptMarks) announce(err error) {
+	if err == nil {
+		if k.failure.Swap(nil) != nil {
+			k.log.Info("keeping the ledger's marks again")
+		}
+	} else if k.failure.Swap(&err) == nil && !errors.Is(err, ErrClosed) {
+		k.log.Error("returning no verdict", "error", err)
+	}
+	close(k.changed)
+	k.changed = make(chan struct{})
 }

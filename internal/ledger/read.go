@@ -24,9 +24,6 @@ func (c *Client) find(ctx context.Context, request []byte) (Saved, bool, error) 
 	if err != nil || len(page.Saved) == 0 {
 		return Saved{}, false, err
 	}
-	if err := c.keep(ctx, new(c.memory.latest())); err != nil { // The save's own reply may have been lost.
-		return Saved{}, false, err
-	}
 	return page.Saved[0], true, nil
 }
 
@@ -56,5 +53,12 @@ func (c *Client) page(ctx context.Context, kind rpc.Kind, request []byte) (Page,
 	if err != nil {
 		return Page{}, err
 	}
-	return rpc.DecodePage(reply)
+	page, err := rpc.DecodePage(reply)
+	if err != nil {
+		return Page{}, err
+	}
+	if err := c.keepRead(ctx, page.Saved); err != nil { // Their saves' replies may have been lost.
+		return Page{}, err
+	}
+	return page, nil
 }

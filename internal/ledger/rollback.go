@@ -80,12 +80,14 @@ func (c *Client) Require(encoded []byte) {
 	}
 }
 
-// RequireAndKeep is Require, and returns once the mark is on disk, as a save's is.
-func (c *Client) RequireAndKeep(encoded []byte) {
-	if mark, ok := decodeMark(encoded); ok {
-		c.memory.require(mark)
-		_ = c.keep(context.Background(), &mark) // it fails only if the context ends
+// RequireAndKeep is Require, and returns nil once the mark is on disk, as a save's is.
+func (c *Client) RequireAndKeep(ctx context.Context, encoded []byte) error {
+	mark, ok := decodeMark(encoded)
+	if !ok {
+		return nil
 	}
+	c.memory.require(mark)
+	return c.keepTold(ctx, mark)
 }
 
 func decodeMark(encoded []byte) (entry.Mark, bool) {
@@ -123,7 +125,7 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 	}
 	c.answered.Store(true)
 	if c.memory.note(reply.Marks[0], marks); err == nil && kind&^rpc.Relayed == rpc.KindSave {
-		err = c.keep(ctx, &reply.Marks[0])
+		err = c.keep(ctx, reply.Marks[0])
 	}
 	return reply.Payload, err
 }

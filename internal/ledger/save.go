@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"regioncheck/internal/base/meter"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/ledger/window"
 )
@@ -193,6 +194,7 @@ func (c *Client) send() {
 		c.putBack(saves, len(request), err)
 		return
 	}
+	c.noteKept(saves, results)
 	now, firsts := time.Now(), 0
 	for _, r := range results {
 		if r.Saved.First {
@@ -247,7 +249,7 @@ func (c *Client) meters() [2]*meter.Meter { return [...]*meter.Meter{&c.admitted
 
 func (s save) finish(r Result) {
 	p := &s.proposals[s.index]
-	if s.tried != nil && errors.Is(r.Err, context.DeadlineExceeded) {
+	if s.tried != nil && (errors.Is(r.Err, context.DeadlineExceeded) || errors.Is(r.Err, entry.ErrMarkNotKept)) {
 		r.Err = UnansweredError{r.Err, s.tried.FromMs, s.tried.ToMs}
 	}
 	if r.Saved.First || s.tried != nil && r.Err == nil && bytes.Equal(r.Saved.Body, p.Body) {

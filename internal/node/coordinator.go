@@ -21,7 +21,6 @@ import (
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/survey"
 	"regioncheck/internal/coordinator/web"
-	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/worker/admin"
@@ -197,14 +196,9 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	})
 	console.Mount(ctx, router, console.Config{Identity: n.id, Ledger: p.ledger, Catalog: p.catalog, Metrics: n.metrics, Losses: losses})
 	forwarded, _ := (&worker{node: n}).routes(p)
-	router.Forward(forwarded, s.listener.Addr(), s.secret, keepingMarks{p.ledger.Client})
+	router.Forward(forwarded, s.listener.Addr(), s.secret, p.ledger)
 	return router
 }
-
-// keepingMarks syncs the mark of a worker's answer, which may hold verdicts, before that answer leaves.
-type keepingMarks struct{ *ledger.Client }
-
-func (m keepingMarks) Require(mark []byte) { m.RequireAndKeep(mark) }
 
 // openCatalog waits for the ledger, and fills the catalog of a new cluster.
 func (n *node) openCatalog(ctx context.Context, p *parts) error {

@@ -6,8 +6,6 @@
 
 **Cause.** That write had no time limit.
 
-**Fix.** A disk that takes 2 s counts as one that has failed: the coordinator logs an error, and returns verdicts without waiting until the write ends. They are on a majority of the replicas.
+**Fix.** A disk that takes 2 s counts as one that has failed. The first fix then returned verdicts with no mark. Now [the coordinator steps aside](../durable-witnesses.md#a-disk-that-cannot-keep-marks).
 
-**Cost.** Meanwhile their marks are only in its memory and with the verifiers. A coordinator still needs room for that file at its first start.
-
-**Test.** `TestAHungDiskForMarksStopsNoVerdict`.
+**Test.** `TestNoVerdictIsReturnedWithoutItsMark`.

@@ -29,6 +29,8 @@ const (
 // A Sight is what one coordinator can use.
 type Sight struct {
 	Ready bool `json:"ready"`
+	// SlowDisk says that its verdicts wait for its own disk. 0.5.1 does not say.
+	SlowDisk bool `json:"slow_disk,omitzero"`
 	// Usable names the verifiers that its challenges may have, and Listed counts those that the catalog has in service.
 	Usable []string `json:"usable"`
 	Listed int      `json:"listed"`
@@ -75,6 +77,17 @@ func (m *Monitor) Outdone() error {
 	return nil
 }
 
+// Outpaced is for a coordinator whose disk is slow. It returns an error if another is ready, has no slow disk, and is not Outdone
+// by this one. So two never leave the work to each other.
+func (m *Monitor) Outpaced() error {
+	for name, askedAt := range m.quicker.Range {
+		if time.Since(askedAt.(time.Time)) < answerLife {
+			return fmt.Errorf("the disk of this coordinator's credentials folder is slow, and that of %s is not", name)
+		}
+	}
+	return nil
+}
+
 // NoteSight takes a peer's answer, and this coordinator's own sight from just before it asked.
 func (m *Monitor) NoteSight(name string, theirs, own Sight, askedAt time.Time) {
 	m.noting.Lock()
@@ -92,6 +105,11 @@ func (m *Monitor) NoteSight(name string, theirs, own Sight, askedAt time.Time) {
 			peer.usable[verifier] = true
 			shared++
 		}
+	}
+	if theirs.Ready && !theirs.SlowDisk && 2*shared >= len(own.Usable) {
+		m.quicker.Store(name, askedAt)
+	} else {
+		m.quicker.Delete(name)
 	}
 	if !theirs.Ready || shared == len(peer.usable) {
 		m.better.Delete(name)
@@ -114,7 +132,7 @@ func MountSight(rt *web.Router, sight func() Sight) {
 	})
 }
 
-// Compare asks the other coordinators what they can use, whenever this one lacks a verifier or one of its transports, until ctx ends.
+// Compare asks the other coordinators what they can use, whenever this one lacks a verifier or one of its transports or has a slow disk, until ctx ends.
 func (m *Monitor) Compare(ctx context.Context, sight func() Sight) {
 	var last Sight
 	var askedAt time.Time
@@ -125,9 +143,9 @@ func (m *Monitor) Compare(ctx context.Context, sight func() Sight) {
 		case <-ticks:
 		}
 		own, again := sight(), changed // A peer may be a moment behind in noticing the same loss, so a change is asked about twice.
-		changed = !slices.Equal(own.Usable, last.Usable)
+		changed = !slices.Equal(own.Usable, last.Usable) || own.SlowDisk != last.SlowDisk
 		switch now, before := time.Now(), last; {
-		case len(own.Usable) == own.Listed && !m.missesATransport():
+		case len(own.Usable) == own.Listed && !m.missesATransport() && !own.SlowDisk:
 			m.better.Clear()
 			m.noteCompared(&comparison{now, own, own})
 		case changed || again || now.Sub(askedAt) >= compareEvery:

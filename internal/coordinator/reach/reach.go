@@ -46,6 +46,7 @@ type Monitor struct {
 	peers     *enrol.Caller
 	verifiers sync.Map                   // of *Verifier, by name
 	better    sync.Map                   // of *Peer, by name
+	quicker   sync.Map                   // when each peer that outpaces a slow disk was asked, by name
 	vouching  sync.Map                   // of *vouched, by the peer's name
 	compared  atomic.Pointer[comparison] // the latest
 	noting    sync.Mutex                 // for changes to vouching and compared

@@ -11,7 +11,7 @@ import (
 //
 // Delay adds to the lag too. But queues leave the least lag of a window alone, and a new route or a
 // pause raises it only once. So a clock is slow if its least lag rises window after window. The rise
-// is taken against the median of all clocks, since it may be the coordinator's that is wrong.
+// is taken against the median of all clocks, since it may be the coordinator's that is wrong. A fleetClock follows that median.
 
 // A scale is a length of window, and the rise in one that counts.
 type scale struct{ window, rise time.Duration }
@@ -40,8 +40,10 @@ type sample struct{ at, lag time.Duration }
 // A gauge follows one clock at one scale.
 type gauge struct {
 	least, previous sample // of this window, and of the last that had a beat
-	rises, steadies int    // in a row
-	slow            bool
+	// trip and previousTrip are the least times that the verifier took to answer a call in those windows, or 0.
+	trip, previousTrip time.Duration
+	rises, steadies    int // in a row
+	slow               bool
 	// While it is slow, credit is how far the lag has lately stayed under the limit, and doubt is how much of that noise could explain.
 	credit, doubt float64
 }
@@ -52,6 +54,14 @@ func (gs *gauges) hear(at, clock time.Duration) {
 	for i := range gs {
 		if g := &gs[i]; g.least.at == 0 || at-clock < g.least.lag {
 			g.least = sample{at, at - clock}
+		}
+	}
+}
+
+func (gs *gauges) hearAnswer(trip time.Duration) {
+	for i := range gs {
+		if g := &gs[i]; g.trip == 0 || trip < g.trip {
+			g.trip = max(trip, 1)
 		}
 	}
 }
@@ -71,6 +81,9 @@ func (gs *gauges) slow() bool {
 type step struct {
 	member     *Member
 	took, rise float64
+	// called says that it answered calls in both windows, and tripRise is how much longer that now takes.
+	called   bool
+	tripRise float64
 }
 
 // endWindow returns the window's step, if it has one.
@@ -79,8 +92,13 @@ func (g *gauge) endWindow(m *Member) (step, bool) {
 	if least.at == 0 {
 		return step{}, false
 	}
+	s := step{
+		member: m, took: float64(least.at - previous.at), rise: float64(least.lag - previous.lag),
+		called: g.trip != 0 && g.previousTrip != 0, tripRise: float64(g.trip - g.previousTrip),
+	}
 	g.least, g.previous = sample{}, least
-	return step{m, float64(least.at - previous.at), float64(least.lag - previous.lag)}, previous.at != 0 && least.at > previous.at
+	g.trip, g.previousTrip = 0, g.trip
+	return s, previous.at != 0 && least.at > previous.at
 }
 
 // count takes in one window. A rise that is over the limit but within the noise is evidence of nothing.
@@ -125,12 +143,7 @@ func (r *Roster) endWindows(i int) {
 		s.member.gauges[i].count(s.rise-drift*s.took, limit*max(1, s.took/window), noise)
 		r.noteClock(s.member, s.rise/s.took-drift)
 	}
-	if i == len(scales)-1 {
-		agreed := !r.ownClock.slow
-		if r.ownClock.count(math.Abs(drift)*window, limit, 0); agreed && r.ownClock.slow {
-			r.cfg.Log.Error("either this coordinator's clock is wrong, or most verifiers' are", "verifiers_lose_percent", 100*drift)
-		}
-	}
+	r.compareFleet(i, steps)
 }
 
 // median includes the coordinator's own clock, as a zero, and gives it the last word in a tie.

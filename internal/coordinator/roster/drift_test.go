@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
 	"regioncheck/internal/protocol/beat"
 )
 
@@ -23,8 +25,11 @@ type world struct {
 	// slew and fast are the shares by which the coordinator's monotonic clock, and both its clocks, gain.
 	slew, fast float64
 	stalled    bool
-	time       time.Duration // the truth
-	rawClock   time.Duration
+	// queue delays every beat. With calling, each beat also answers a call, as under load.
+	queue    time.Duration
+	calling  bool
+	time     time.Duration // the truth
+	rawClock time.Duration
 }
 
 type machine struct {
@@ -36,7 +41,7 @@ type machine struct {
 	sent     []sentBeat
 }
 
-type sentBeat struct{ clock, arrives time.Duration }
+type sentBeat struct{ clock, arrives, trip time.Duration }
 
 func newWorld(t *testing.T, n int, jitter time.Duration) *world {
 	t.Helper()
@@ -62,12 +67,19 @@ func (w *world) step() {
 	w.clock += scaled(tick, w.fast+w.slew)
 	for _, m := range w.machines {
 		if m.own += scaled(tick, -m.slow); m.own >= m.due && !m.paused {
-			m.sent, m.due = append(m.sent, sentBeat{m.own, w.time + m.path + w.upTo(w.jitter)}), m.own+beat.IdleInterval
+			delay := m.path + w.queue + w.upTo(w.jitter)
+			m.sent, m.due = append(m.sent, sentBeat{m.own, w.time + delay, m.path + delay}), m.own+beat.IdleInterval
+			if w.calling {
+				m.sent[len(m.sent)-1].trip += w.upTo(w.jitter)
+			}
 		}
 		for ; len(m.sent) > 0 && m.sent[0].arrives <= w.time && !w.stalled; m.sent = m.sent[1:] {
 			// A beat is heard as it arrives, unless it has lain in a queue.
 			w.rawClock = scaled(max(m.sent[0].arrives, w.time-tick), w.fast)
 			m.born = w.clock - m.sent[0].clock
+			if w.calling {
+				m.stream.round, m.round = w.clock-m.sent[0].trip, uint64(w.clock-m.sent[0].trip)
+			}
 			w.beat(m.fake)
 		}
 	}
@@ -203,4 +215,76 @@ func TestNoiseDoesNotClearASlowClock(t *testing.T) {
 		m.slow = 0
 		require.Less(t, w.until(5*time.Minute, cleared), 5*time.Minute, "a fixed clock returns, however noisy its path")
 	}
+}
+
+func (w *world) inDoubt() bool { return w.ClockDoubt(0) != nil }
+
+func TestMostClocksThatRunSlowPutEveryRoundTripInDoubt(t *testing.T) {
+	for _, c := range []struct {
+		slow, fast     float64
+		jitter, within time.Duration
+	}{
+		{0.003, 0, 2 * ms, 30 * time.Second},
+		{0.003, 0, 30 * ms, 60 * time.Second},
+		{0.02, 0, 2 * ms, 8 * time.Second},
+		{0.1, 0, 2 * ms, 2 * time.Second},
+		{0, 0.01, 2 * ms, 30 * time.Second},
+	} {
+		for _, called := range []bool{false, true} {
+			w := newWorld(t, 7, c.jitter)
+			w.fast, w.calling = c.fast, called
+			for _, m := range w.machines[:5] {
+				m.slow = c.slow
+			}
+			require.Less(t, w.until(c.within, w.inDoubt), c.within, "%+v", c)
+			trusted := func() bool { return !w.inDoubt() }
+			require.Equal(t, 5*time.Minute, w.until(5*time.Minute, trusted), "%+v stays in doubt", c)
+			if c.fast != 0 {
+				continue // The world cannot change that rate without a step.
+			}
+			for _, m := range w.machines {
+				m.slow = 0
+			}
+			require.Less(t, w.until(time.Minute, trusted), time.Minute, "%+v returns by itself", c)
+			w.blameNobody(time.Second)
+			require.ErrorIs(t, w.ClockDoubt(2*time.Second), ErrClocks, "but not for what was measured before")
+			require.NoError(t, w.ClockDoubt(time.Second/2))
+		}
+	}
+}
+
+func TestDelayPutsNoClocksInDoubt(t *testing.T) {
+	for name, upset := range map[string]func(w *world, since time.Duration){
+		"jitter":             func(w *world, _ time.Duration) { w.jitter = 300 * ms },
+		"a slow coordinator": func(w *world, _ time.Duration) { w.slew = -0.08 },
+		"a queue that grows quickly": func(w *world, since time.Duration) {
+			w.calling, w.queue = true, since%(3*time.Second)/9
+		},
+		"a queue that grows slowly": func(w *world, since time.Duration) {
+			w.calling, w.queue = true, since%time.Minute/200
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, n := range []int{4, 40} {
+				w := newWorld(t, n, 10*ms)
+				require.Equal(t, 20*time.Minute, w.until(20*time.Minute, func() bool {
+					upset(w, w.time)
+					return w.inDoubt()
+				}), n)
+			}
+		})
+	}
+}
+
+func TestARestartDoesNotEndACoordinatorsOwnDoubt(t *testing.T) {
+	authority := identitytest.New(t)
+	c1, c2 := authority.Issue(identity.Coordinator, "c1"), authority.Issue(identity.Coordinator, "c2")
+	old := learntRig(t, c1)
+	old.adoptDoubt()
+	old.run(time.Second)
+	require.NoError(t, old.successor(c2, old.notes.signed[:]...).ClockDoubt(0), "the other's own clock may be fast")
+	r := old.successor(c1, old.notes.signed[:]...)
+	require.ErrorIs(t, r.ClockDoubt(0), ErrClocks)
+	r.run(20 * time.Second)
+	require.NoError(t, r.ClockDoubt(0), "it has seen the clocks agree")
 }

@@ -55,6 +55,9 @@ func (r *Roster) Learn(ctx context.Context, addrs []string) {
 	for _, t := range r.told {
 		r.adopt(t.findings)
 	}
+	if slices.Contains(r.told[r.cfg.Identity.Name].findings, fleetIsSlow) {
+		r.adoptDoubt()
+	}
 }
 
 // catchUp is for the end of a grace period. If a verifier went unheard in it, only the other coordinators can tell whether

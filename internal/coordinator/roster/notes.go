@@ -48,6 +48,9 @@ type finding struct {
 	slow                 bool
 }
 
+// fleetIsSlow is a finding against no one verifier. It stands for ErrClocks, and binds only its writer's next run.
+var fleetIsSlow = finding{slow: true}
+
 // hearsay is another coordinator's finding, from before this one had heard the verifier.
 type hearsay struct {
 	finding
@@ -96,6 +99,9 @@ func (r *Roster) writeNotes(now time.Duration) {
 }
 
 func (r *Roster) findings(now time.Duration) (all []finding) {
+	if r.ClockDoubt(0) != nil {
+		all = append(all, fleetIsSlow)
+	}
 	for _, m := range r.members {
 		v := m.view.Load()
 		f := finding{m.name, v.Run, v.lostUntil, v.slowUntil, v.slow}

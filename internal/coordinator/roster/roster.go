@@ -74,6 +74,8 @@ type Roster struct {
 
 	needsWitness, heardCoordinator atomic.Bool
 
+	fleetClock fleetClock
+
 	opening sync.Mutex
 	opened  map[[32]byte]bool // digests of notes
 
@@ -94,7 +96,6 @@ type Roster struct {
 	callsHeld                      bool
 	accepted                       uint64 // numbers the streams
 	windowEnds                     [len(scales)]time.Duration
-	ownClock                       gauge // against the verifiers' median
 	datesDue                       time.Duration
 	firstHeard                     time.Duration // 0 until a verifier has been
 	expecting, hasListened, learnt bool

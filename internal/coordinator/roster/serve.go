@@ -202,6 +202,9 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		m.ranAtBeat = r.ran
 	}
 	called := time.Duration(min(b.Round, uint64(s.round)))
+	if called > m.lag.round {
+		m.gauges.hearAnswer(now - called)
+	}
 	m.lag.answer(called, now)
 	if !v.present && called > m.aliveAt && now-called <= r.answerWithin {
 		r.welcome(m, &v)

@@ -67,7 +67,7 @@ func (s *surveyor) fleetAt(snapshot *catalog.Snapshot) *fleet {
 // round claims some verifiers that are due, measures them and saves what follows.
 func (s *surveyor) round(ctx context.Context) (worked bool, err error) {
 	snapshot := s.Catalog.Snapshot()
-	if !s.Catalog.Fresh() || !s.Roster.Ready() || len(s.fleetAt(snapshot).due(snapshot, s.NowMs())) == 0 {
+	if !s.Catalog.Fresh() || !s.Roster.Ready() || s.Roster.ClockDoubt(0) != nil || len(s.fleetAt(snapshot).due(snapshot, s.NowMs())) == 0 {
 		return false, nil
 	}
 	var subjects []*member

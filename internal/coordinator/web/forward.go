@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"encoding/hex"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"regioncheck/internal/base/fair"
+	"regioncheck/internal/ledger/entry"
 )
 
 const (
@@ -34,17 +36,23 @@ type Marks interface {
 	Require(mark []byte)
 }
 
+// KeptMarks is the same for the coordinator, which has a disk. A worker's answer may hold verdicts, so it leaves only once its mark is there.
+type KeptMarks interface {
+	Marks
+	RequireAndKeep(ctx context.Context, mark []byte) error
+}
+
 func sendMark(m Marks, h http.Header) { h.Set(markHeader, hex.EncodeToString(m.Mark())) }
 
-func takeMark(m Marks, h http.Header) {
+func takeMark(h http.Header) []byte {
 	mark, _ := hex.DecodeString(h.Get(markHeader)) // Require ignores what is not a mark.
-	m.Require(mark)
 	h.Del(markHeader)
+	return mark
 }
 
 // Forward adds the routes of the worker, which listens at an address and wants a secret. It checks each request's API key,
 // and streams the rest. The router's own routes then run without turns, so they must be checks, the operator's or cheap.
-func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks Marks) {
+func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks KeptMarks) {
 	rt.limits.turns = nil
 	open := fair.NewPool(maxForwarded * requestBytes)
 	transport := &http.Transport{
@@ -72,7 +80,10 @@ func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks Mark
 				sendMark(marks, p.Out.Header)
 			},
 			ModifyResponse: func(answer *http.Response) error {
-				if takeMark(marks, answer.Header); answer.Close {
+				if err := marks.RequireAndKeep(ctx, takeMark(answer.Header)); err != nil {
+					return err
+				}
+				if answer.Close {
 					hangUp()
 				}
 				// The caller's next ask must see its change.
@@ -86,9 +97,12 @@ func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks Mark
 				}
 				return e.unlessEvicted(func() { e.sending = true })
 			},
-			ErrorHandler: func(http.ResponseWriter, *http.Request, error) {
+			ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
 				hangUp()
 				failure = Unavailable("this coordinator's worker did not answer, so the result is unknown")
+				if errors.Is(err, entry.ErrMarkNotKept) {
+					failure = err
+				}
 			},
 		}
 		streamed := r.WithContext(ctx)
@@ -118,7 +132,7 @@ func (rt *Router) Forwarded(secret string, marks Marks) http.Handler {
 			http.Error(w, "only the coordinator may call its worker", http.StatusForbidden)
 			return
 		}
-		takeMark(marks, r.Header)
+		marks.Require(takeMark(r.Header))
 		r.RemoteAddr = r.Header.Get(sourceHeader)
 		rt.ServeHTTP(w, r)
 	})

@@ -17,6 +17,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/ledger/entry"
 )
 
 // marks has a mark of its own, and keeps the last that it was given.
@@ -24,6 +25,7 @@ type marks struct {
 	own      string
 	mu       sync.Mutex
 	required string
+	unkept   error
 }
 
 func (m *marks) Mark() []byte { return []byte(m.own) }
@@ -32,6 +34,22 @@ func (m *marks) Require(mark []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.required = string(mark)
+}
+
+func (m *marks) RequireAndKeep(_ context.Context, mark []byte) error {
+	m.Require(mark)
+	return m.unkept
+}
+
+func TestAWorkersAnswerIsWithheldIfItsMarkIsNotKept(t *testing.T) {
+	p := newPair(t, func(worker *Router) {
+		worker.JSON("GET /x", api.ScopeAudit, func(*Request) (any, error) { return "a verdict", nil })
+	})
+	p.frontMarks.unkept = entry.ErrMarkNotKept
+	header, text := call(t.Context(), p.public, "a", "GET /x", nil)
+	assert.Contains(t, text, entry.ErrMarkNotKept.Error())
+	assert.NotContains(t, text, "a verdict")
+	assert.NotEmpty(t, header.Get("Retry-After"))
 }
 
 // A pair is a router that forwards to another. Each has its own copy of one catalog.

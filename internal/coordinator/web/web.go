@@ -234,6 +234,9 @@ func ProblemOf(err error) *api.Problem {
 	if !errors.Is(err, context.Canceled) {
 		logFailure.Do(func() { slog.Warn("answering retry-later", "error", err) })
 	}
+	if errors.Is(err, entry.ErrMarkNotKept) {
+		return Unavailable(entry.ErrMarkNotKept.Error() + ", so the result is unknown")
+	}
 	if errors.Is(err, entry.ErrArchive) {
 		return Unavailable(entry.ErrArchive.Error() + ": the operator's `regioncheck status` says why")
 	}

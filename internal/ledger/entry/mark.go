@@ -2,9 +2,13 @@ package entry
 
 import (
 	"cmp"
+	"errors"
 
 	"regioncheck/internal/base/codec"
 )
+
+// ErrMarkNotKept is why a coordinator withholds a verdict, which the ledger may have saved.
+var ErrMarkNotKept = errors.New("this coordinator cannot save the ledger's marks in its credentials folder")
 
 // A Mark names a committed command, and so all that led to it. The zero Mark is in every ledger.
 type Mark struct {

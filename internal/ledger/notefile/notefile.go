@@ -73,16 +73,24 @@ func Open(disk vfs.FS, path string, version byte, log *slog.Logger, read func(*c
 
 // Write makes a note durable, unless it is the latest already.
 func (f *File) Write(note []byte) error {
-	if note = append([]byte{f.version}, note...); bytes.Equal(note, f.note) {
+	if len(f.note) > 0 && f.note[0] == f.version && bytes.Equal(note, f.note[1:]) {
 		return nil
 	}
+	return f.rewrite(note)
+}
+
+// slotAt returns the offset of the slot that takes the nth write.
+func slotAt(n uint64) int64 { return int64((n + 1) % 2 * slotSize) }
+
+func (f *File) rewrite(note []byte) error {
+	note = append([]byte{f.version}, note...)
 	if len(note) > slotSize-headerSize {
 		return fmt.Errorf("a note of %d bytes does not fit its file", len(note))
 	}
 	slot := binary.BigEndian.AppendUint64(make([]byte, 4, headerSize+len(note)), f.writes+1)
 	slot = append(binary.BigEndian.AppendUint32(slot, uint32(len(note))), note...)
 	binary.BigEndian.PutUint32(slot, disklog.Checksum(slot[4:]))
-	if _, err := f.file.WriteAt(slot, int64(f.writes%2*slotSize)); err != nil {
+	if _, err := f.file.WriteAt(slot, slotAt(f.writes+1)); err != nil {
 		return err
 	}
 	if err := f.file.SyncData(); err != nil {
