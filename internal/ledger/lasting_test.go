@@ -21,13 +21,14 @@ import (
 func setDays(t *testing.T, c *ledger.Client, lasting bool, tenant string, days uint32) {
 	t.Helper()
 	require.NoError(t, catalog.New(c).Update(patient(t), func(tx *catalog.Tx) error {
-		if lasting {
-			tx.Outlast("a test")
+		tenants := catalog.Tenants
+		if !lasting {
+			tenants = tenants.Unlisted()
 		}
 		if days == 0 {
-			catalog.Tenants.Delete(tx, tenant)
+			tenants.Delete(tx, tenant)
 		} else {
-			catalog.Tenants.Put(tx, tenant, catalog.Tenant{RetentionDays: days})
+			tenants.Put(tx, tenant, catalog.Tenant{RetentionDays: days})
 		}
 		return nil
 	}))

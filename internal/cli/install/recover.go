@@ -156,7 +156,7 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 		return nil, err
 	}
 	err = c.Update(ctx, func(tx *catalog.Tx) error {
-		tx.Outlast("recovered the cluster under a new authority") // A later restore of an older backup keeps the nodes that now run.
+		tx.Describe("recovered the cluster under a new authority")
 		enrol.Rebuild(tx, encrypted, members.nodes())
 		catalog.APIKeys.Put(tx, catalog.HashSecret(in.AdminKey), catalog.AdminKey("made by a recovery"))
 		return nil

@@ -22,7 +22,7 @@ import (
 	"regioncheck/internal/ledger"
 )
 
-var things = NewKind[string]("thing").WithQuota(Quota{What: "things", Each: 2, All: 3})
+var things = NewKind[string]("thing").Unlisted().WithQuota(Quota{What: "things", Each: 2, All: 3})
 
 // circle returns a region that differs for each n.
 func circle(t *testing.T, points int, radius float64, n int) *region.Region {

@@ -13,7 +13,7 @@ import (
 var bulkPrefixes []string
 
 // Bulk is a type of entry that is large, or grows with history. It stays in the ledger, so each
-// read is a call, and is linearizable.
+// read is a call, and is linearizable. Its writes outlast a restore, unless it is Unlisted.
 type Bulk[T any] struct{ format[T] }
 
 // NewBulk declares a kind that stays in the ledger. Call it only to initialise a package variable.

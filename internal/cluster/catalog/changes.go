@@ -13,9 +13,9 @@ import (
 
 var (
 	// changes are kept by changeID. Each is saved in one step with what it tells of.
-	changes = NewBulk[api.Change]("change")
+	changes = NewBulk[api.Change]("change").Unlisted()
 	// changeCounts are kept by tenant and a slash. Every recorded change depends on its count, so none is numbered twice.
-	changeCounts = NewKind[uint64]("changecount")
+	changeCounts = NewKind[uint64]("changecount").Unlisted()
 )
 
 // changesPage is how many changes one read returns.

@@ -17,11 +17,14 @@ const formatVersion = 1
 var decoders = map[string]func([]byte) (any, error){}
 
 // format is how one type of entry is stored, under the keys "name/id".
-type format[T any] struct{ name string }
+type format[T any] struct {
+	name string
+	listing[T]
+}
 
 func declare[T any](name string) format[T] {
 	decoders[name] = func(stored []byte) (any, error) { return decode[T](stored) }
-	return format[T]{name}
+	return format[T]{name, listing[T]{copied: true}}
 }
 
 func decode[T any](stored []byte) (*T, error) {
@@ -41,9 +44,16 @@ func (f format[T]) Put(tx *Tx, id string, value T) {
 }
 
 func (f format[T]) putIn(tx *Tx, part *ledger.Txn, id string, value *T) {
+	stored := tx.encode(value)
+	part.Put = append(part.Put, ledger.KV{Key: f.key(id), Value: stored})
+	f.list(tx, id, value, stored)
+}
+
+// encode returns a value as it is stored.
+func (tx *Tx) encode(value any) []byte {
 	encoded, err := json.Marshal(value)
 	tx.err = errors.Join(tx.err, err)
-	part.Put = append(part.Put, ledger.KV{Key: f.key(id), Value: append([]byte{formatVersion}, encoded...)})
+	return append([]byte{formatVersion}, encoded...)
 }
 
 // Delete removes an entry, if there is one.
@@ -51,10 +61,11 @@ func (f format[T]) Delete(tx *Tx, id string) {
 	part := tx.part()
 	part.Delete = append(part.Delete, f.key(id))
 	tx.note(f.name, id, nil)
+	f.list(tx, id, nil, nil)
 }
 
 // Kind is a type of entry that every coordinator keeps in memory, and reads before it starts.
-// One that tenants can add to needs a Quota.
+// One that tenants can add to needs a Quota. Its writes outlast a restore, unless it is Unlisted.
 type Kind[T any] struct{ format[T] }
 
 // NewKind declares a kind. Call it only to initialise a package variable.

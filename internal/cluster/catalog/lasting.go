@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -11,22 +12,95 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-var lasting = NewBulk[entry.Lasting](entry.LastingKind)
+// Every change outlasts a restore or a force, unless it opts out. Update saves one entry.Lasting with it, the replicas add
+// that to their lists, and a ledger that lacks it writes what it holds before it serves.
+//
+// The kind of each write decides what it holds:
+//
+//   - By default, a copy. A list that arrives late leaves an entry that has been changed since.
+//   - ListedAs and AlsoListedAs give a rule, which lists what the write means as a Redo. That is for an entry which is too
+//     large to copy, names a subject, or has parts that change apart.
+//   - Unlisted lists nothing.
+//
+// The lists are kept for ever, and no erasure reaches them. So a kind that names a subject, or that traffic or a timer
+// writes, must not be copied. What a Redo cannot make again is marked as lost: see Kind.Lose.
+var lasting = NewBulk[entry.Lasting](entry.LastingKind).Unlisted()
 
-// Outlast makes the change outlast a restore of an older backup, or a force: the replicas list what it writes to any
-// Kind, and a ledger that lacks it writes that again. The list is kept for ever, so the change must name no subject.
-// A list that arrives late leaves an entry that has changed since, so a revocation in a shared entry also needs a Redo.
-func (tx *Tx) Outlast(format string, args ...any) {
-	tx.describe(fmt.Sprintf(format, args...))
-	tx.copied = true
+// A Write is a change to one entry. Before is nil if the entry is new, and After if it is deleted.
+type Write[T any] struct {
+	ID            string
+	Before, After *T
 }
 
-// describe makes the change a lasting one. The first description is the one that an operator sees.
-func (tx *Tx) describe(what string) { tx.outlasts = cmp.Or(tx.outlasts, what) }
+// A listing is how a kind's writes are listed. The zero value lists nothing.
+type listing[T any] struct {
+	copied bool
+	rule   func(tx *Tx, writes []Write[T])
+}
 
-// Listed reports whether the replicas must list the change before it is answered.
+// Unlisted returns the kind with no listing of its writes, so that a restore of an older backup undoes them.
+// It serves for a whole kind, in its declaration, or for one routine write to a kind that is listed.
+func (k Kind[T]) Unlisted() Kind[T] {
+	k.listing = listing[T]{}
+	return k
+}
+
+// Unlisted is as a Kind's.
+func (b Bulk[T]) Unlisted() Bulk[T] { return Bulk[T](Kind[T](b).Unlisted()) }
+
+// ListedAs has rule list what one change's writes to the kind mean, in place of a copy.
+func (k Kind[T]) ListedAs(rule func(tx *Tx, writes []Write[T])) Kind[T] {
+	return k.Unlisted().AlsoListedAs(rule)
+}
+
+// AlsoListedAs is ListedAs, beside the copy.
+func (k Kind[T]) AlsoListedAs(rule func(tx *Tx, writes []Write[T])) Kind[T] {
+	k.rule = rule
+	return k
+}
+
+// toList gathers one change's entry.Lasting.
+type toList struct {
+	what   string
+	writes []entry.Write
+	// rules have yet to run. They are kept by kind.
+	rules map[string]runner
+}
+
+type runner interface{ run(tx *Tx) }
+
+type pendingRule[T any] struct {
+	rule   func(tx *Tx, writes []Write[T])
+	writes []Write[T]
+}
+
+func (p *pendingRule[T]) run(tx *Tx) { p.rule(tx, p.writes) }
+
+// list comes after an entry is put, or with no value deleted.
+func (f format[T]) list(tx *Tx, id string, value *T, stored []byte) {
+	if f.copied {
+		tx.toList.writes = append(tx.toList.writes, entry.Write{Key: f.key(id), Value: stored})
+	}
+	if f.rule == nil {
+		return
+	}
+	pending, begun := tx.toList.rules[f.name].(*pendingRule[T])
+	if !begun {
+		pending = &pendingRule[T]{rule: f.rule}
+		tx.toList.rules[f.name] = pending
+	}
+	before, _ := Kind[T]{f}.Get(tx.snapshot, id)
+	pending.writes = append(pending.writes, Write[T]{id, before, value})
+}
+
+// Describe words the change for an operator who reads the lists. The first description stands. It must name no subject.
+func (tx *Tx) Describe(format string, args ...any) {
+	tx.toList.what = cmp.Or(tx.toList.what, fmt.Sprintf(format, args...))
+}
+
+// Listed reports whether the replicas may have to list the change before it is answered.
 func (tx *Tx) Listed() bool {
-	return tx.outlasts != "" || slices.ContainsFunc(tx.parts, ledger.Txn.AwaitsList)
+	return len(tx.toList.writes) > 0 || len(tx.toList.rules) > 0 || slices.ContainsFunc(tx.parts, ledger.Txn.AwaitsList)
 }
 
 // AwaitList makes the change succeed only once all earlier ones are listed. It is for the repeat of a change that
@@ -36,30 +110,20 @@ func (tx *Tx) AwaitList() {
 	tx.part()
 }
 
-// recordLasting adds what Outlast and Redo ask for. It leaves out the record of changes, whose numbers a restore uses again.
+// recordLasting adds the change's entry.Lasting, if it has anything to list.
 func (tx *Tx) recordLasting() error {
-	if tx.outlasts == "" {
-		return nil
+	for _, kind := range slices.Sorted(maps.Keys(tx.toList.rules)) {
+		tx.toList.rules[kind].run(tx)
 	}
-	l := entry.Lasting{ID: rand.Text(), What: tx.outlasts, AtMs: tx.Now().UnixMilli(), After: tx.snapshot.rev}
-	add := func(w entry.Write) {
-		if tx.copied && !strings.HasPrefix(w.Key, redos.key("")) &&
-			!slices.ContainsFunc(bulkPrefixes, func(prefix string) bool { return strings.HasPrefix(w.Key, prefix) }) {
-			l.Writes = append(l.Writes, w)
-		}
+	writes := tx.toList.writes
+	if len(writes) == 0 {
+		return tx.err
 	}
-	for _, part := range tx.parts {
-		for _, kv := range part.Put {
-			add(entry.Write(kv))
-		}
-		for _, key := range part.Delete {
-			add(entry.Write{Key: key})
-		}
-	}
-	for _, kv := range tx.redos {
-		l.Writes = append(l.Writes, entry.Write(kv))
-	}
-	lasting.putIn(tx, &tx.parts[0], l.ID, &l) // Another coordinator may save the later parts.
+	kind, _, _ := strings.Cut(writes[0].Key, "/")
+	tx.Describe("changed an entry of the kind %q", kind)
+	l := entry.Lasting{ID: rand.Text(), What: tx.toList.what, AtMs: tx.Now().UnixMilli(), After: tx.snapshot.rev, Writes: writes}
+	decisive := cmp.Or(tx.decisive, new(len(tx.parts)-1))
+	lasting.putIn(tx, &tx.parts[*decisive], l.ID, &l)
 	return tx.err
 }
 

@@ -16,7 +16,7 @@ const (
 )
 
 // MisdatedDays are kept by their dates.
-var MisdatedDays = NewKind[MisdatedDay]("misdated")
+var MisdatedDays = NewKind[MisdatedDay]("misdated").Unlisted()
 
 // A MisdatedDay is one on which the ledger's time was behind other clocks, so that its verdicts may be younger than they seem.
 type MisdatedDay struct {

@@ -14,11 +14,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/api"
-	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 )
 
 // redos are kept by the Redo's name, and then in the order of the changes. Only a recovery writes them.
-var redos = NewKind[redo]("redo")
+var redos = NewKind[redo]("redo").Unlisted()
 
 type redo struct {
 	What  string         `json:"what"`
@@ -38,12 +38,11 @@ type Redo[T any] string
 // List adds a value to the replicas' lists. They are kept for ever, so it must name no subject.
 func (r Redo[T]) List(tx *Tx, value T, format string, args ...any) {
 	what := fmt.Sprintf(format, args...)
-	tx.describe(what)
+	tx.Describe("%s", what)
 	encoded, err := json.Marshal(value)
 	tx.err = errors.Join(tx.err, err)
-	var listed ledger.Txn
-	redos.putIn(tx, &listed, fmt.Sprintf("%s/%020d/%s", r, tx.snapshot.rev, rand.Text()), &redo{what, encoded})
-	tx.redos = append(tx.redos, listed.Put...)
+	id := fmt.Sprintf("%s/%020d/%s", r, tx.snapshot.rev, rand.Text())
+	tx.toList.writes = append(tx.toList.writes, entry.Write{Key: redos.key(id), Value: tx.encode(redo{what, encoded})})
 }
 
 // Wrote reports whether a key in the lists is that of one of its values.

@@ -16,11 +16,11 @@ import (
 
 var (
 	// Regions are kept by RegionID.
-	Regions = NewKind[Region]("region").WithQuota(Quota{What: "regions", Each: 1000, All: 20_000}).Audited(api.ChangeRegion, showRegion)
+	Regions = NewKind[Region]("region").Unlisted().WithQuota(Quota{What: "regions", Each: 1000, All: 20_000}).Audited(api.ChangeRegion, showRegion)
 	// earlierVersions are kept by RegionID and number, so an upload writes none of them again.
-	earlierVersions = NewBulk[RegionVersion]("regionversion")
+	earlierVersions = NewBulk[RegionVersion]("regionversion").Unlisted()
 	// removedRegions keep the count of versions and bytes. Their quota bounds the names that metrics can have.
-	removedRegions = NewKind[Region]("removedregion").WithQuota(Quota{What: "removed regions", Each: 1000, All: 20_000})
+	removedRegions = NewKind[Region]("removedregion").Unlisted().WithQuota(Quota{What: "removed regions", Each: 1000, All: 20_000})
 )
 
 const (

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -17,8 +18,19 @@ type Retention struct {
 	Set      time.Time `json:"set"`
 }
 
+func listRetentions(tx *Tx, writes []Write[Tenant]) {
+	for _, w := range writes {
+		before, after := cmp.Or(w.Before, &Tenant{}), cmp.Or(w.After, &Tenant{})
+		if after.RetentionDays != before.RetentionDays || !after.RetentionSet.Equal(before.RetentionSet) {
+			set := Retention{Tenant: w.ID, Replaces: before.RetentionSet, Days: after.RetentionDays, Set: after.RetentionSet}
+			Retentions.List(tx, set, "set the retention period of %s to %d days", w.ID, set.Days)
+		}
+		tx.Describe("added or changed the tenant %s", w.ID)
+	}
+}
+
 // RetentionsRedone are kept by tenant. Each is when a list last brought it a period.
-var RetentionsRedone = NewKind[time.Time]("retentionredone")
+var RetentionsRedone = NewKind[time.Time]("retentionredone").Unlisted()
 
 // RetentionRedone returns that time, or now while such a period waits to be set.
 func (s *Snapshot) RetentionRedone(tenant string, now time.Time) time.Time {

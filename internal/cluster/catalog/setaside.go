@@ -11,7 +11,7 @@ import (
 )
 
 // setAside is written and erased by the ledger itself.
-var setAside = NewBulk[entry.SetAside](entry.SetAsideKind)
+var setAside = NewBulk[entry.SetAside](entry.SetAsideKind).Unlisted()
 
 // SetAside returns a page of a tenant's verdicts that a recovery has set aside, and the next cursor if there are more.
 func (c *Catalog) SetAside(ctx context.Context, tenant, cursor string) (found []entry.SetAside, next string, err error) {

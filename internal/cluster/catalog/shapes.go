@@ -18,7 +18,7 @@ import (
 
 // shapes are kept by their hash in hexadecimal. None is ever changed or removed, as verdicts name them.
 // A large one goes on in parts, whose ids add a slash and a number.
-var shapes = NewBulk[storedShape]("shape")
+var shapes = NewBulk[storedShape]("shape").Unlisted()
 
 type storedShape struct {
 	Encoded []byte `json:"encoded"`

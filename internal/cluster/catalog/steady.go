@@ -8,7 +8,7 @@ import (
 	"regioncheck/internal/ledger/steady"
 )
 
-var epochs = NewKind[steady.Step](steady.Kind)
+var epochs = NewKind[steady.Step](steady.Kind).Unlisted()
 
 // Timeline converts between the ledger's dates and its steady time.
 func (s *Snapshot) Timeline() steady.Timeline {

@@ -14,7 +14,7 @@ var (
 	// Cluster holds one entry, with the id SettingsID.
 	Cluster = NewKind[Settings]("cluster")
 	// Tenants are kept by name.
-	Tenants = NewKind[Tenant]("tenant").WithQuota(Quota{What: "tenants", All: 10_000}).
+	Tenants = NewKind[Tenant]("tenant").WithQuota(Quota{What: "tenants", All: 10_000}).AlsoListedAs(listRetentions).
 		Audited(api.ChangeTenant, func(name string, t *Tenant) Shown { return Shown{name, name, t} })
 	// APIKeys are kept by HashSecret of the key.
 	APIKeys = NewKind[APIKey]("apikey").WithQuota(Quota{What: "API keys, revoked ones included", All: 50_000}).

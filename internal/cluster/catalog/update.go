@@ -29,9 +29,7 @@ type Tx struct {
 	admitted bool
 	by       api.Actor
 	noted    []noted
-	outlasts string // describes a lasting change
-	copied   bool   // its writes are listed
-	redos    []ledger.KV
+	toList   toList
 	err      error
 }
 
@@ -84,7 +82,7 @@ func (c *Catalog) UpdateFor(ctx context.Context, tenant string, change func(tx *
 		if err != nil {
 			return err
 		}
-		tx := &Tx{ctx: ctx, catalog: c, snapshot: snapshot, resumed: resumed}
+		tx := &Tx{ctx: ctx, catalog: c, snapshot: snapshot, resumed: resumed, toList: toList{rules: map[string]runner{}}}
 		// What a change made of a failed read means nothing.
 		if err := change(tx); tx.err != nil {
 			return tx.err

@@ -120,7 +120,8 @@ func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News
 		return news, err
 	}
 	trusts, knows := known(in.Trusts, keys), r.knownIn(tx.Snapshot(), peer.Role, in.Report.Coordinators)
-	changed := node.InUse.Fingerprint != peer.Fingerprint || !slices.Equal(node.Trusts, trusts) || !slices.Equal(node.Knows, knows)
+	// What a node only reports, it reports again after a recovery.
+	changed, reported := false, node.InUse.Fingerprint != peer.Fingerprint || !slices.Equal(node.Trusts, trusts) || !slices.Equal(node.Knows, knows)
 	if node.InUse.Fingerprint != peer.Fingerprint {
 		node.Offered = nil
 	}
@@ -159,6 +160,8 @@ func (r *Registry) advance(tx *catalog.Tx, peer identity.Peer, in CheckIn) (News
 	news.NewSecret = node.StaleKey
 	if changed {
 		Nodes.Put(tx, peer.Name, node)
+	} else if reported {
+		Nodes.Unlisted().Put(tx, peer.Name, node)
 	}
 	return news, nil
 }
@@ -191,7 +194,7 @@ func renew(tx *catalog.Tx, node *Node, unused []Certificate, keys *keyring.Keys,
 		return nil, err
 	}
 	node.Certificates = slices.DeleteFunc(node.Certificates, func(c Certificate) bool { return longExpired(tx, c.Expires) })
-	tx.Outlast("renewed the certificate of the node %s", node.Spec.Name)
+	tx.Describe("renewed the certificate of the node %s", node.Spec.Name)
 	earned := describe(cert, keys.Active(api.KeyAuthority).ID)
 	earned.From = node.InUse.Fingerprint
 	node.Certificates, node.Offered = append(node.Certificates, earned), cert.Raw

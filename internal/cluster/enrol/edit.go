@@ -39,7 +39,7 @@ func Edit(tx *catalog.Tx, spec api.NodeSpec) error {
 			node.Certificates[i].Stale = true
 		}
 	}
-	tx.Outlast("changed the description of the node %s", spec.Name)
+	tx.Describe("changed the description of the node %s", spec.Name)
 	node.Spec = spec
 	Nodes.Put(tx, spec.Name, node)
 	if node.Role() == identity.Verifier {

@@ -148,7 +148,7 @@ func revoke(tx *catalog.Tx, node *Node, match func(Certificate) bool) {
 	}
 	node.Certificates = slices.DeleteFunc(node.Certificates, func(c Certificate) bool {
 		if match(c) {
-			tx.Outlast("revoked a certificate of the node %s", node.Spec.Name)
+			tx.Describe("revoked a certificate of the node %s", node.Spec.Name)
 			revocations.Put(tx, c.Fingerprint, revocation{Role: node.Role(), Expires: c.Expires})
 		}
 		return match(c)

@@ -56,6 +56,15 @@ type withdrawnToken struct {
 	Hash string `json:"hash"`
 }
 
+// listWithdrawals lists no new token, since every recovery ends them all.
+func listWithdrawals(tx *catalog.Tx, writes []catalog.Write[token]) {
+	for _, w := range writes {
+		if t := w.Before; t != nil && w.After == nil && t.Issued == nil && !tx.Now().After(t.Expires) {
+			withdrawnTokens.List(tx, withdrawnToken{Node: t.Spec.Name, Hash: w.ID}, "withdrew a join token of the node %s", t.Spec.Name)
+		}
+	}
+}
+
 // listRevocations lists what a change of the keyring has revoked.
 func listRevocations(tx *catalog.Tx, before, after *keyring.Keys, encrypted *keyring.Encrypted) {
 	for _, old := range before.List {
@@ -148,8 +157,11 @@ func (r *Registry) endRetiredKeys(tx *catalog.Tx, rotated Node) error {
 	return r.putWithKey(tx, rotated, true)
 }
 
-// endBearer removes a node that has joined with the token since the recovery brought that back.
+// endBearer deletes a token that a recovery has brought back, and removes a node that has joined with it since.
 func (r *Registry) endBearer(tx *catalog.Tx, token withdrawnToken) error {
+	if _, found := tokens.Read(tx, token.Hash); found {
+		tokens.Unlisted().Delete(tx, token.Hash)
+	}
 	if bearer, _ := Read(tx, token.Node); bearer.Token == token.Hash {
 		return r.Remove(tx, bearer)
 	}

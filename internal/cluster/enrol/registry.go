@@ -98,8 +98,7 @@ func (r *Registry) ChangeKeys(tx *catalog.Tx, change func(*keyring.Keys) error) 
 	if err != nil {
 		return err
 	}
-	keyrings.Put(tx, keyringID, *changed)
-	return listKeys(tx, before, keys, changed)
+	return putKeys(tx, before, keys, changed)
 }
 
 // dropStrangers drops the readers that are no coordinator. No list would show one that a thief had written into the keyring.
@@ -113,7 +112,7 @@ func dropStrangers(s *catalog.Snapshot, keys *keyring.Keys) {
 
 // putWithKey stores a node whose PublicKey is new, and puts that key to use. ousts says that the old key is another machine's.
 func (r *Registry) putWithKey(tx *catalog.Tx, node Node, ousts bool) error {
-	tx.Outlast("gave new keys to the node %s", node.Spec.Name)
+	tx.Describe("gave new keys to the node %s", node.Spec.Name)
 	Nodes.Put(tx, node.Spec.Name, node)
 	switch node.Role() {
 	case identity.Verifier:
@@ -139,7 +138,7 @@ func (r *Registry) Remove(tx *catalog.Tx, node Node) error {
 
 func (r *Registry) remove(tx *catalog.Tx, node Node) error {
 	name := node.Spec.Name
-	tx.Outlast("removed the node %s", name)
+	tx.Describe("removed the node %s", name)
 	revoke(tx, &node, every)
 	Nodes.Delete(tx, name)
 	dropTokensOf(tx, name)
@@ -177,7 +176,7 @@ func (r *Registry) RevokeVerifier(tx *catalog.Tx, name string) (map[string]catal
 		return nil, api.Refuse(api.CodeNotFound, "there has been no verifier %.80q", name)
 	}
 	tx.VoidJudgements()
-	tx.Outlast("revoked the verifier %s", name)
+	tx.Describe("revoked the verifier %s", name)
 	if node, _ := Read(tx, name); node.Role() == identity.Verifier {
 		endedNodes.List(tx, endedNode{Name: name, Joined: node.Joined, Revoked: true}, "revoked the verifier %s", name)
 		return revoked, r.remove(tx, node)
@@ -191,6 +190,7 @@ func Rotate(tx *catalog.Tx, name string) error {
 	if err != nil {
 		return err
 	}
+	tx.Describe("asked the node %s for new keys", name)
 	node.StaleKey = node.PublicKey != nil
 	for i := range node.Certificates {
 		node.Certificates[i].Stale = true
@@ -214,6 +214,7 @@ func (s *Seed) Plant(ctx context.Context, c *catalog.Catalog) error {
 		if _, planted := catalog.Cluster.Read(tx, catalog.SettingsID); planted {
 			return nil
 		}
+		tx.Describe("founded the cluster")
 		catalog.Cluster.Put(tx, catalog.SettingsID, s.Settings)
 		keyrings.Put(tx, keyringID, *s.Keyring)
 		for hash, key := range s.APIKeys {

@@ -78,7 +78,7 @@ func (listed ListedNodes) AccountFor(tx *catalog.Tx, own string) {
 		}
 		if changed {
 			slices.SortStableFunc(node.Certificates, func(a, b Certificate) int { return a.Expires.Compare(b.Expires) })
-			tx.Outlast("kept the certificates that nodes were given after a backup")
+			tx.Describe("kept the certificates that nodes were given after a backup")
 			Nodes.Put(tx, name, node)
 		}
 	}

@@ -20,12 +20,15 @@ type rotatedKey struct {
 	Successor *keyring.Encrypted `json:"successor"`
 }
 
-// listKeys makes a change of the keyring outlast a recovery.
-func listKeys(tx *catalog.Tx, before, after *keyring.Keys, encrypted *keyring.Encrypted) error {
+// putKeys stores the keyring, and lists what its change means. No rule of its kind could, since it is encrypted.
+func putKeys(tx *catalog.Tx, before, after *keyring.Keys, encrypted *keyring.Encrypted) error {
 	activated, onlyRotates := after.OnlyRotates(before)
-	if !onlyRotates {
+	if onlyRotates {
+		keyrings.Unlisted().Put(tx, keyringID, *encrypted)
+	} else {
+		keyrings.Put(tx, keyringID, *encrypted)
 		listRevocations(tx, before, after, encrypted)
-		tx.Outlast("changed the shared keys")
+		tx.Describe("changed the shared keys")
 	}
 	for _, key := range activated {
 		successor, err := after.EncryptOne(key)

@@ -13,7 +13,7 @@ import (
 )
 
 // tokens are kept by the hash of their secret.
-var tokens = catalog.NewKind[token]("nodetoken")
+var tokens = catalog.NewKind[token]("nodetoken").ListedAs(listWithdrawals)
 
 type token struct {
 	Spec    api.NodeSpec `json:"spec"`
@@ -114,10 +114,7 @@ func dropTokensOf(tx *catalog.Tx, name string) {
 func dropTokens(tx *catalog.Tx, match func(*token) bool) (matched bool) {
 	for id, t := range tokens.All(tx.Snapshot(), "") {
 		if match(t) && t.Issued == nil {
-			const what = "withdrew a join token of the node %s"
 			tokens.Read(tx, id) // It may be in use at this moment.
-			tx.Outlast(what, t.Spec.Name)
-			withdrawnTokens.List(tx, withdrawnToken{Node: t.Spec.Name, Hash: id}, what, t.Spec.Name)
 		}
 		if matched = matched || match(t); match(t) || tx.Now().After(t.Expires) {
 			tokens.Delete(tx, id)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -197,8 +198,11 @@ func TestANewClusterGetsGoingWithoutItsMisplacedVerifier(t *testing.T) {
 	require.True(t, w.pickable("Bucharest"))
 	listed, err := w.store.Scan(t.Context(), entry.Range{From: entry.LastingKind + "/", To: entry.LastingKind + "/" + entry.LastKey})
 	require.NoError(t, err)
-	require.Len(t, listed.Entries, 1, "no restore may undo it")
-	require.Contains(t, string(listed.Entries[0].Value), "set the verifier pry-1 aside")
+	const setUp = 7 // the settings, and each verifier's joining
+	require.Len(t, listed.Entries, setUp+1, "no restore may undo it, and no routine survey is listed")
+	require.True(t, slices.ContainsFunc(listed.Entries, func(e entry.Entry) bool {
+		return strings.Contains(string(e.Value), "set the verifier pry-1 aside")
+	}))
 
 	// The operator ships it to Pretoria, and asks for a new survey.
 	w.edit("pry-1", func(n *node) { n.truth = cities["Pretoria"] })

@@ -28,7 +28,7 @@ const (
 
 // appointments are kept by the verifier's name, apart from catalog.Verifiers,
 // whose every change makes coordinators prepare their picking again.
-var appointments = catalog.NewKind[appointment]("survey")
+var appointments = catalog.NewKind[appointment]("survey").Unlisted()
 
 // An appointment says when a verifier is next surveyed. A new listing or a new
 // run makes it due at once, since a machine is restarted when it is moved.

@@ -14,7 +14,7 @@ import (
 const disputeLife = 24 * time.Hour
 
 // disputes are the conflicts that have set nobody aside, kept by "timer/prover".
-var disputes = catalog.NewKind[dispute]("dispute")
+var disputes = catalog.NewKind[dispute]("dispute").Unlisted()
 
 type dispute struct {
 	Timer         string `json:"timer"`
@@ -72,12 +72,18 @@ func (f *fleet) settle(tx *catalog.Tx, sightings []sighting, nowMs int64) map[st
 			continue
 		}
 		entry, _ := catalog.Verifiers.Read(tx, name)
-		if finding.Standing == catalog.SetAside && entry.Standing != catalog.SetAside { // Its links may hide the error again.
-			tx.Outlast("set the verifier %s aside", name)
+		verifiers := catalog.Verifiers
+		switch {
+		case finding.Standing == entry.Standing || finding.Standing == catalog.Active: // The next survey finds it again.
+			verifiers = verifiers.Unlisted()
+		case finding.Standing == catalog.SetAside:
+			tx.Describe("set the verifier %s aside", name)
+		default:
+			tx.Describe("put the verifier %s back on probation", name)
 		}
 		entry.SetStanding(tx, finding.Standing)
 		entry.Note = finding.Note
-		catalog.Verifiers.Put(tx, name, entry)
+		verifiers.Put(tx, name, entry)
 		if finding.Standing == catalog.SetAside {
 			appointments.Delete(tx, name) // so that it is due as soon as it is back on probation
 		}

@@ -30,7 +30,7 @@ type receipt struct {
 	Listed bool `json:"listed,omitzero"`
 }
 
-var receipts = catalog.NewBulk[receipt]("receipt")
+var receipts = catalog.NewBulk[receipt]("receipt").Unlisted()
 
 const maxReceiptBytes = 64 << 10
 

@@ -68,11 +68,11 @@ func (u *unlisted) Txn(ctx context.Context, txn ledger.Txn) (uint64, error) {
 }
 
 func TestARepeatIsNotAnsweredUntilItsChangeIsListed(t *testing.T) {
-	store := &unlisted{Store: catalogtest.New()}
+	store := &unlisted{Store: catalogtest.New(), mended: true}
 	rt := routerOn(t, store)
+	store.mended = false
 	rt.JSON("POST /erase", api.ScopeErase, func(r *Request) (any, error) {
 		return r.Change(func(tx *catalog.Tx) (any, error) {
-			tx.Outlast("a test")
 			catalog.Tenants.Put(tx, "north", catalog.Tenant{})
 			return "done", nil
 		})

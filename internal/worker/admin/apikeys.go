@@ -76,9 +76,10 @@ func (s *service) createAPIKey(r *web.Request) (any, error) {
 		if _, ok := catalog.Tenants.Read(tx, key.Tenant); !ok && key.Tenant != "" {
 			return nil, api.Refuse(api.CodeNotFound, "there is no tenant %.80q", key.Tenant)
 		}
-		if isAdmin(&key) { // or a restore that revokes the one before it would leave none
-			tx.Outlast("created the admin key %s", hash[:catalog.IDDigits])
+		if isAdmin(&key) {
+			tx.Describe("created the admin key %s", hash[:catalog.IDDigits])
 		}
+		tx.Describe("created the API key %s", hash[:catalog.IDDigits])
 		catalog.APIKeys.Put(tx, hash, key)
 		created := describeAPIKey(hash, &key)
 		created.Secret = secret
@@ -99,7 +100,7 @@ func (s *service) revokeAPIKey(r *web.Request) (any, error) {
 			}
 			key.Revoked = cmp.Or(key.Revoked, tx.Now())
 			catalog.APIKeys.Put(tx, hash, key)
-			tx.Outlast("revoked the API key %s", id)
+			tx.Describe("revoked the API key %s", id)
 			enrol.RevokeTokensBy(tx, id)
 			return describeAPIKey(hash, &key), nil
 		}

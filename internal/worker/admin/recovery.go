@@ -48,7 +48,7 @@ func (s *service) recoverAdminKey(r *web.Request) (any, error) {
 	answer, err := r.Change(func(tx *catalog.Tx) (any, error) {
 		enrol.GuardKeys(tx)
 		tx.Exempt()
-		tx.Outlast("created the admin key %s", created.ID)
+		tx.Describe("created the admin key %s", created.ID)
 		catalog.APIKeys.Put(tx, hash, key)
 		return created, proven(tx.Snapshot())
 	})

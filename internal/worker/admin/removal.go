@@ -14,9 +14,9 @@ import (
 
 var (
 	// turns has one entry, of which only the revision matters.
-	turns = catalog.NewKind[struct{}]("stopturn")
+	turns = catalog.NewKind[struct{}]("stopturn").Unlisted()
 	// leaving has, by name, the first certificate of each replica whose removal has begun. Nothing may count on such a replica.
-	leaving = catalog.NewKind[string]("leaving")
+	leaving = catalog.NewKind[string]("leaving").Unlisted()
 )
 
 // takeTurn puts the changes that take nodes out of service in one order, so that each is weighed with those before it.

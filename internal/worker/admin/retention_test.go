@@ -27,8 +27,8 @@ func TestALateListNeverSetsAPeriodThatWasCorrected(t *testing.T) {
 	change(touch)
 	deliver := store.Lose(t, func() {
 		for _, days := range []uint32{3, 3000} {
-			change(func(tx *catalog.Tx, tenant *catalog.Tenant) {
-				setRetention(tx, tenant, catalog.Retention{Tenant: "north", Replaces: tenant.RetentionSet, Days: days, Set: time.Unix(int64(days), 0).UTC()})
+			change(func(_ *catalog.Tx, tenant *catalog.Tenant) {
+				tenant.RetentionDays, tenant.RetentionSet = days, time.Unix(int64(days), 0).UTC()
 			})
 		}
 	})

@@ -62,18 +62,11 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 		tenant.SubjectRate = cmp.Or(settings.SubjectRate, tenant.SubjectRate, catalog.DefaultSubjectRate)
 		// The first setting after a recovery counts even if it is the same, or a late list would replace it.
 		if days != nil && (*days != tenant.RetentionDays || s.Catalog.RecoveredSince(uint64(max(tenant.RetentionSet.UnixMicro(), 0)))) {
-			setRetention(tx, &tenant, catalog.Retention{Tenant: name, Replaces: tenant.RetentionSet, Days: *days, Set: laterClock(tx)})
+			tenant.RetentionDays, tenant.RetentionSet = *days, laterClock(tx)
 		}
 		catalog.Tenants.Put(tx, name, tenant)
 		return describeTenant(name, &tenant), nil
 	})
-}
-
-func setRetention(tx *catalog.Tx, tenant *catalog.Tenant, r catalog.Retention) {
-	const what = "set the retention period of %s to %d days"
-	tenant.RetentionDays, tenant.RetentionSet = r.Days, r.Set
-	tx.Outlast(what, r.Tenant, r.Days)
-	catalog.Retentions.List(tx, r, what, r.Tenant, r.Days)
 }
 
 // RedoRetention sets again each period that a recovery has lost, unless the operator has set another since.
@@ -87,7 +80,7 @@ func RedoRetention(ctx context.Context, c *catalog.Catalog) error {
 					r.Days, r.Set = later.Days, later.Set
 				}
 			}
-			setRetention(tx, &tenant, r)
+			tenant.RetentionDays, tenant.RetentionSet = r.Days, r.Set
 			catalog.Tenants.Put(tx, r.Tenant, tenant)
 		}
 		return nil

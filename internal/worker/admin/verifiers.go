@@ -82,8 +82,7 @@ func setDraining(tx *catalog.Tx, names []string, draining bool) error {
 			continue
 		}
 		verifier.Draining = draining
-		// Other listed changes copy the entry, and would bring back a drain that has ended.
-		tx.Outlast("drained or undrained the verifiers %s", strings.Join(names, ", "))
+		tx.Describe("drained or undrained the verifiers %s", strings.Join(names, ", "))
 		catalog.Verifiers.Put(tx, name, verifier)
 		node, _ := enrol.Nodes.Read(tx, name)
 		node.DrainedAt = tx.Now()
@@ -104,7 +103,7 @@ func (s *service) resurvey(r *web.Request) (any, error) {
 			return nil, api.Refuse(api.CodeConflict, "%s is not set aside", name)
 		}
 		verifier.Standing, verifier.Note = catalog.Probation, ""
-		tx.Outlast("put the verifier %s back on probation", name)
+		tx.Describe("put the verifier %s back on probation", name)
 		catalog.Verifiers.Put(tx, name, verifier)
 		return done{}, nil
 	})

@@ -15,7 +15,7 @@ func TestARecoveryLeavesAVerifierDrainedOnlyIfItLastWas(t *testing.T) {
 	rewrite := func(tx *catalog.Tx) error { // as a rotation of its keys does
 		verifier, _ := catalog.Verifiers.Read(tx, "v1")
 		catalog.Verifiers.Put(tx, "v1", verifier)
-		tx.Outlast("gave it new keys")
+		tx.Describe("gave it new keys")
 		return nil
 	}
 	drain := func(draining bool) {

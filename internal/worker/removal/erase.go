@@ -24,7 +24,8 @@ const (
 	lastVerdictTime = time.Minute
 )
 
-var removals = catalog.NewBulk[ledger.Removal](entry.RemovalKind).Audited(api.ChangeErasure, func(_ string, r *ledger.Removal) catalog.Shown {
+// removals are acted on by the ledger itself, which therefore lists them, and fits each to a log that has lost verdicts.
+var removals = catalog.NewBulk[ledger.Removal](entry.RemovalKind).Unlisted().Audited(api.ChangeErasure, func(_ string, r *ledger.Removal) catalog.Shown {
 	if r.Expiry() {
 		return catalog.Shown{}
 	}

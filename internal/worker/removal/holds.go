@@ -82,7 +82,7 @@ func (s *Service) postHold(r *web.Request) (any, error) {
 		}
 		hold := api.Hold{ID: rand.Text(), Label: wanted.Label, At: time.UnixMilli(s.Ledger.NowMs()).UTC()}
 		holds.Put(tx, subjectID(r.Tenant, wanted.Subject)+"/"+hold.ID, hold)
-		tx.Outlast("added the hold %s of %s", hold.ID, r.Tenant)
+		tx.Describe("added the hold %s of %s", hold.ID, r.Tenant)
 		holdChanges.Put(tx, r.Tenant, struct{}{})
 		return hold, nil
 	})
@@ -93,7 +93,7 @@ func (s *Service) deleteHold(r *web.Request) (any, error) {
 		for id, hold := range holds.All(tx.Snapshot(), r.Tenant+"/") {
 			if hold.ID == r.PathValue("id") {
 				holds.Delete(tx, id)
-				tx.Outlast("removed the hold %s of %s", hold.ID, r.Tenant)
+				tx.Describe("removed the hold %s of %s", hold.ID, r.Tenant)
 				holdChanges.Put(tx, r.Tenant, struct{}{})
 				return hold, nil
 			}
@@ -114,7 +114,7 @@ func (s *Service) putLeastAge(r *web.Request) (any, error) {
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		policies.Read(tx, r.Tenant)
 		policies.Put(tx, r.Tenant, policy{LeastAgeDays: *wanted.Days})
-		tx.Outlast("set the least age of %s to %d days", r.Tenant, *wanted.Days)
+		tx.Describe("set the least age of %s to %d days", r.Tenant, *wanted.Days)
 		return api.LeastAge{Days: *wanted.Days}, nil
 	})
 }

@@ -16,7 +16,7 @@ import (
 const erasedServers = catalog.Redo[ledger.Removal]("erasedserver")
 
 // erasedAgain is kept by subjectID. An entry's revision is that at which the server was last erased again.
-var erasedAgain = catalog.NewBulk[struct{}]("erasedagain")
+var erasedAgain = catalog.NewBulk[struct{}]("erasedagain").Unlisted()
 
 // ErasesAServer reports whether a listed change is one of those, and nothing else.
 func ErasesAServer(l *entry.Lasting) bool {

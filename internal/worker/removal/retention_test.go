@@ -74,7 +74,7 @@ func TestAPeriodThatALateListBringsHasItsDayOfGrace(t *testing.T) {
 	}
 	store.Lose(t, func() {
 		change(func(tx *catalog.Tx) {
-			tx.Outlast("set a period")
+			tx.Describe("set a period")
 			catalog.Tenants.Put(tx, "north", catalog.Tenant{RetentionDays: 1})
 			catalog.Retentions.List(tx, catalog.Retention{Tenant: "north", Days: 1}, "set a period")
 		})

@@ -75,7 +75,6 @@ func (c *change) finish() error {
 	if len(c.Steps) == 0 {
 		return nil
 	}
-	c.listEndedKeys()
 	err := c.check()
 	if lastEdits.Put(c.Tx, c.tenant, c.Mark); err == nil && !c.whole {
 		err = c.save(c.Tx, c.tenant)

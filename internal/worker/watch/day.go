@@ -15,7 +15,7 @@ import (
 const dayMs = int64(24 * time.Hour / time.Millisecond)
 
 // days are kept by dayID, and never change.
-var days = catalog.NewBulk[packed[day]]("fleetday")
+var days = catalog.NewBulk[packed[day]]("fleetday").Unlisted()
 
 func midnightBefore(ms int64) int64 { return ms - ms%dayMs }
 

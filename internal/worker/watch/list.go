@@ -20,8 +20,8 @@ const (
 // A long plan is saved whole before its first part, and deleted with its last. From then on any coordinator can finish it,
 // and nothing else reads or changes the tenant's servers until one has. Both kinds are kept by tenant.
 var (
-	plans      = catalog.NewBulk[packed[plan]]("fleetplan")
-	unfinished = catalog.NewKind[mark]("fleetunfinished")
+	plans      = catalog.NewBulk[packed[plan]]("fleetplan").Unlisted()
+	unfinished = catalog.NewKind[mark]("fleetunfinished").Unlisted()
 )
 
 var errUnfinished = api.RetryLater(api.CodeUnavailable, time.Second, "a list of the tenant's servers is being saved")

@@ -11,7 +11,7 @@ import (
 )
 
 // firstProgress is kept by tenant. It has no accounts.
-var firstProgress = catalog.NewBulk[progress]("fleetcheckpoint")
+var firstProgress = catalog.NewBulk[progress]("fleetcheckpoint").Unlisted()
 
 // migrateProgress begins the accounts now, unless a later release has.
 func (s *Service) migrateProgress(ctx context.Context, tenant string, nowMs int64) error {

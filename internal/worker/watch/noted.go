@@ -22,9 +22,9 @@ const (
 
 var (
 	// notedTerms has one entry, under uptimeID.
-	notedTerms = catalog.NewKind[serviceTerms]("fleetterms")
+	notedTerms = catalog.NewKind[serviceTerms]("fleetterms").Unlisted()
 	// notedAreas has one for each area with servers.
-	notedAreas = catalog.NewKind[areaTerms]("fleetarea")
+	notedAreas = catalog.NewKind[areaTerms]("fleetarea").Unlisted()
 )
 
 var errUnnoted = api.RetryLater(api.CodeNotDue, time.Second, "the terms of this slot's challenge are changing")

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 
+	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 )
 
@@ -40,23 +42,34 @@ func (a *agentKeys) add(name, key string) {
 	a.Hashes = append(a.Hashes, hash[:]...)
 }
 
-// listEndedKeys lists the keys that the change ends.
-func (c *change) listEndedKeys() {
-	ended, count := agentKeys{Tenant: c.tenant, AtMs: c.Mark.AtMs}, 0
-	for _, each := range c.Steps {
-		old, found := servers.Get(c.Snapshot(), scoped(c.tenant, each.Name))
-		if !found || each.Next != nil && (old.Key == "" || old.Key == each.Next.Key) {
+// listEdits lists the keys that one edit of a tenant's servers ends.
+func listEdits(tx *catalog.Tx, writes []catalog.Write[server]) {
+	ended, count := agentKeys{Tenant: path.Dir(writes[0].ID), AtMs: tx.Now().UnixMilli()}, 0
+	for _, w := range writes {
+		old := w.Before
+		if old == nil || w.After != nil && (old.Key == "" || old.Key == w.After.Key) {
 			continue
 		}
-		if count++; old.Key != "" {
-			ended.add(each.Name, old.Key)
+		count++
+		ended.AtMs = max(ended.AtMs, old.keySinceMs()) // Clocks may have gone back.
+		if old.Key != "" {
+			ended.add(old.Name, old.Key)
 		}
-		if each.Next == nil {
-			ended.add(each.Name, anyKey)
+		if w.After == nil {
+			ended.add(old.Name, anyKey)
 		}
 	}
 	if count > 0 {
-		endedKeys.List(c.Tx, ended, "removed or gave new keys to watched servers of %s: %d", c.tenant, count)
+		endedKeys.List(tx, ended, "removed or gave new keys to watched servers of %s: %d", ended.Tenant, count)
+	}
+}
+
+// listRevokedTokens lists no new token and no use of one, since every recovery ends them all.
+func listRevokedTokens(tx *catalog.Tx, writes []catalog.Write[api.FleetToken]) {
+	for _, w := range writes {
+		if token := w.Before; token != nil && w.After == nil && token.UsesLeft > 0 && tx.Now().Before(token.ExpiresAt) {
+			revokedTokens.List(tx, w.ID, "revoked the join token %s of %s", token.ID, path.Dir(w.ID))
+		}
 	}
 }
 
@@ -65,7 +78,7 @@ func (s *Service) Redo(ctx context.Context) error {
 	return errors.Join(
 		revokedTokens.Run(ctx, s.Catalog, func(tx *catalog.Tx, id string) error {
 			if _, found := tokens.Read(tx, id); found {
-				tokens.Delete(tx, id)
+				tokens.Unlisted().Delete(tx, id)
 			}
 			return nil
 		}),

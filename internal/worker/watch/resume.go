@@ -21,9 +21,9 @@ const (
 // All are kept by tenant.
 var (
 	// Each stored progress continues the last, and only what is stored is signed. So nothing that is signed can change.
-	storedProgress = catalog.NewBulk[stored]("fleetprogress")
+	storedProgress = catalog.NewBulk[stored]("fleetprogress").Unlisted()
 	// seals are written with it, and tell every coordinator to go on from there. 0.2.0 wrote an empty one, at erasures only.
-	seals = catalog.NewKind[seal]("fleeterasure")
+	seals = catalog.NewKind[seal]("fleeterasure").Unlisted()
 )
 
 // errOvertaken says that a follower must begin again from the stored progress.

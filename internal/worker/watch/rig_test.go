@@ -70,6 +70,7 @@ func newRig(tb testing.TB) *rig {
 	tb.Helper()
 	r := &rig{t: tb, store: catalogtest.New(), colorado: recordtest.NewColorado(tb), keys: map[string]*sig.Signer{}}
 	r.nowMs.Store(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
+	r.store.Clock = r.nowMs.Load
 	keys, err := keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	require.NoError(tb, err)
 	r.ringKeys = keys

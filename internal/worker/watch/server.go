@@ -20,15 +20,15 @@ import (
 
 var (
 	// servers are kept by tenant and name.
-	servers = catalog.NewKind[server]("server").WithQuota(catalog.Quota{What: "servers", Each: api.MaxServers, All: 5 * api.MaxServers}).
+	servers = catalog.NewKind[server]("server").WithQuota(catalog.Quota{What: "servers", Each: api.MaxServers, All: 5 * api.MaxServers}).ListedAs(listEdits).
 		Audited(api.ChangeServer, func(id string, s *server) catalog.Shown {
 			return catalog.Shown{Tenant: path.Dir(id), Name: s.Name, Value: s.Server}
 		})
 	// formerServers are the versions that an edit has ended, by formerID.
-	formerServers = catalog.NewBulk[server]("formerserver")
+	formerServers = catalog.NewBulk[server]("formerserver").Unlisted()
 	// watchers has an entry for each tenant with servers, until the day on which its last was removed is stored. Every
 	// change to them writes it, so two changes never pass each other.
-	watchers = catalog.NewKind[struct{}]("fleet")
+	watchers = catalog.NewKind[struct{}]("fleet").Unlisted()
 )
 
 const never = int64(math.MaxInt64)

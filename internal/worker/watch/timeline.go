@@ -16,7 +16,7 @@ import (
 const lateMs = int64(5 * time.Minute / time.Millisecond)
 
 // lastEdits has each tenant's latest mark.
-var lastEdits = catalog.NewKind[mark]("fleetedit")
+var lastEdits = catalog.NewKind[mark]("fleetedit").Unlisted()
 
 // mark says where an edit of a tenant's servers lies among its other edits and its verdicts. Edits by 0.2.0 have none.
 //

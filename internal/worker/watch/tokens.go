@@ -10,7 +10,7 @@ import (
 )
 
 // tokens are kept by tenant and the hash of their secret.
-var tokens = catalog.NewKind[api.FleetToken]("fleettoken").WithQuota(catalog.Quota{What: "join tokens", Each: 1000, All: 20_000}).
+var tokens = catalog.NewKind[api.FleetToken]("fleettoken").WithQuota(catalog.Quota{What: "join tokens", Each: 1000, All: 20_000}).ListedAs(listRevokedTokens).
 	Audited(api.ChangeJoinToken, func(id string, token *api.FleetToken) catalog.Shown {
 		return catalog.Shown{Tenant: path.Dir(id), Name: token.ID, Value: token}
 	})
@@ -72,9 +72,6 @@ func (s *Service) deleteToken(r *web.Request) (any, error) {
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		for id, token := range tokens.All(tx.Snapshot(), scoped(r.Tenant, "")) {
 			if token.ID == r.PathValue("id") {
-				const what = "revoked the join token %s of %s"
-				tx.Outlast(what, token.ID, r.Tenant)
-				revokedTokens.List(tx, id, what, token.ID, r.Tenant) // Each use changes its entry.
 				tokens.Delete(tx, id)
 				return token, nil
 			}

@@ -28,9 +28,9 @@ const (
 )
 
 var (
-	uptimes = catalog.NewKind[uptime]("fleetpulse")
+	uptimes = catalog.NewKind[uptime]("fleetpulse").Unlisted()
 	// pastOutages have ids that sort by their ends.
-	pastOutages = catalog.NewKind[outage]("fleetoutage")
+	pastOutages = catalog.NewKind[outage]("fleetoutage").Unlisted()
 )
 
 type uptime struct {
