@@ -8,7 +8,7 @@ import (
 )
 
 // activeVersion has at most one entry, which only the ledger writes.
-var activeVersion = NewKind[version.Cluster](strings.TrimSuffix(entry.VersionKey, "/"))
+var activeVersion = NewKind[version.Cluster](strings.TrimSuffix(entry.VersionKey, "/")).Unlisted()
 
 // Version is the cluster version at the snapshot's revision.
 func (s *Snapshot) Version() version.Cluster {
