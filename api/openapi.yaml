@@ -3093,8 +3093,24 @@ components:
           description: The parts of the period of which the service has no account.
           type: array
           items: {$ref: '#/components/schemas/Outage'}
+        counted_earlier:
+          description: The parts that release 0.5.1 or an earlier one counted, whose figures bugs may have made wrong.
+          type: array
+          items: {$ref: '#/components/schemas/Outage'}
+        clock_steps:
+          description: The settings of the service's clocks. Dates are as those showed, and lengths are true all the same.
+          type: array
+          items: {$ref: '#/components/schemas/ClockStep'}
+        cites_only_period: {type: boolean, description: Incidents too cite only verdicts that are dated in the period.}
         borders: {type: array, items: {$ref: '#/components/schemas/BorderUse'}}
         text_hash: {type: string, description: 'The SHA-256 of the text, in hexadecimal.'}
+    ClockStep:
+      description: One instant, at which the service's clocks were set from one date to another.
+      type: object
+      required: [from, to]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
     StateTimes:
       description: Milliseconds by state. A state with none is left out.
       type: object

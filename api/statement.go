@@ -75,11 +75,24 @@ type Statement struct {
 	Incidents     []Incident `json:"incidents"`
 	MoreIncidents int        `json:"more_incidents,omitzero"`
 	Outages       []Outage   `json:"outages"`
-	// Unrecorded are the parts of the period of which the service has no account: it watched none of the tenant's servers.
-	Unrecorded []Outage    `json:"unrecorded"`
-	Borders    []BorderUse `json:"borders"`
+	// Unrecorded are the parts of the period of which the service has no account: it watched none of the tenant's
+	// servers, or a restore removed their verdicts before they were counted.
+	Unrecorded []Outage `json:"unrecorded"`
+	// CountedEarlier are the parts that release 0.5.1 or an earlier one counted, whose figures bugs may have made wrong.
+	CountedEarlier []Outage `json:"counted_earlier,omitzero"`
+	// ClockSteps are the settings of the service's clocks. Dates are as those showed, and lengths are true all the same.
+	ClockSteps []ClockStep `json:"clock_steps,omitzero"`
+	// CitesOnlyPeriod says that incidents too cite only verdicts that are dated in the period. It is set unless any part is CountedEarlier.
+	CitesOnlyPeriod bool        `json:"cites_only_period,omitzero"`
+	Borders         []BorderUse `json:"borders"`
 	// TextHash is the SHA-256 of the statement's text, in hexadecimal.
 	TextHash string `json:"text_hash"`
+}
+
+// ClockStep is one instant, at which the service's clocks were set from one date to another.
+type ClockStep struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
 }
 
 // Times says for how long one server, or the sum of several, stood where.
@@ -95,7 +108,7 @@ type Gap struct {
 	Number int       `json:"number"`
 	From   time.Time `json:"from"`
 	To     time.Time `json:"to"`
-	// LastedMs is all the time from From to To, except for a server that release 0.2.0 erased.
+	// LastedMs is all the time from From to To, except across a ClockStep, or for a server that release 0.2.0 erased.
 	LastedMs int64 `json:"lasted_ms,omitzero"`
 }
 
@@ -171,7 +184,7 @@ type Incident struct {
 	To        time.Time `json:"to"`
 	LastedMs  int64     `json:"lasted_ms"`
 	Stretches int       `json:"stretches"`
-	// Challenge, if it is cited, names the REJECTED that put the server outside, or else its last verdict at From.
+	// Challenge, if it is cited, names a REJECTED that put the server outside, or else its last verdict at From.
 	Challenge string `json:"challenge,omitzero"`
 }
 

@@ -136,6 +136,8 @@ func (c citation) check(e *entry, s *api.Statement) error {
 		return errors.New("it is of another server or region")
 	case c.outcome != "" && e.Outcome != c.outcome:
 		return fmt.Errorf("it is %s, and not %s", e.Outcome, c.outcome)
+	case (c.outcome == api.Confirmed || s.CitesOnlyPeriod) && (e.SavedMs < s.From.UnixMilli() || e.SavedMs > s.To.UnixMilli()):
+		return errors.New("it is not from the period")
 	case c.outcome != api.Confirmed:
 		return nil
 	case rec.Challenge.Proof() != c.of.Proof || len(rec.Challenge.Policy.Waive) > 0:
@@ -148,8 +150,6 @@ func (c citation) check(e *entry, s *api.Statement) error {
 		return use.Region == e.Region && use.Hash == hex.EncodeToString(rec.Challenge.RegionHash[:])
 	}):
 		return errors.New("it was judged by a border that is not listed")
-	case e.SavedMs < s.From.UnixMilli() || e.SavedMs > s.To.UnixMilli():
-		return errors.New("it is not from the period")
 	}
 	return nil
 }

@@ -66,6 +66,10 @@ func TestAStatementMustAgreeWithItsEvidence(t *testing.T) {
 		{"does not cite", func(s *api.Statement) { s.Servers[0].Challenge, s.Incidents = "", nil }},
 		{"does not cite", func(s *api.Statement) { s.Incidents = nil }},
 		{"the period", func(s *api.Statement) { s.From = time.UnixMilli(1600) }},
+		{"", func(s *api.Statement) { s.From, s.Servers[0].Challenge = time.UnixMilli(1600), "" }},
+		{"the period", func(s *api.Statement) {
+			s.From, s.Servers[0].Challenge, s.CitesOnlyPeriod = time.UnixMilli(1600), "", true
+		}},
 	} {
 		s := &api.Statement{
 			Version: api.StatementVersion, Tenant: "cobalt", From: time.UnixMilli(1000), To: time.UnixMilli(2000), Speed: api.LeastSpeed,

@@ -7,16 +7,16 @@ import (
 	"regioncheck/internal/geo"
 )
 
-// Remove takes in the server's removal, and returns the slots that it had missed. Its Terms stay those that it had.
+// Remove takes in a removal that is dated atMs, and returns the slots that it had missed. Its Terms stay those that it had.
 // It drops what tells where the server was, since the name may be erased.
-func (s *Server) Remove(x *Excuses) SlotCounts {
+func (s *Server) Remove(atMs int64, x *Excuses) SlotCounts {
 	counts := s.leaveSlots(nil, x)
 	if s.Site.Left != nil {
 		s.Trips.Usual = Usual{}
 		s.Score.Witnesses = Witnesses{}
 	}
 	s.Site = Site{Refuted: s.Site.Refuted}
-	s.RemovedMs = s.AtMs
+	s.RemovedMs = atMs
 	return counts
 }
 

@@ -36,7 +36,7 @@ type Pace struct {
 	IntervalMs int64 `json:"interval_ms"`
 	// WakesMs is when its agent must have learnt of a shorter interval. It then has one of them for its check.
 	WakesMs int64 `json:"wakes_ms,omitzero"`
-	// Lengthenings counts those since its last check, of which the last was at LengthenedMs.
+	// Lengthenings counts those since WakesMs was set, of which the last was at LengthenedMs.
 	Lengthenings int   `json:"lengthenings,omitzero"`
 	LengthenedMs int64 `json:"lengthened_ms,omitzero"`
 	// GraceMs is when it must have had a check, after an enrolment or an edit that can have cost it one.
@@ -72,8 +72,10 @@ func (p *Pace) expect(intervalMs int64, returned bool, nowMs int64, down downtim
 	}
 	p.IntervalMs = intervalMs
 	if intervalMs > wasMs {
-		p.Lengthenings++
-		p.LengthenedMs = nowMs
+		if p.WakesMs != 0 {
+			p.Lengthenings++
+			p.LengthenedMs = nowMs
+		}
 		return
 	}
 	// No agent has been told of an interval that lasted no time.
