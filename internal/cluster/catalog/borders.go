@@ -7,13 +7,20 @@ import (
 	"time"
 )
 
-// Border is the version of a region that RegionFor gave a tenant, from some time until the next Border's.
+// Border is the version of a region that RegionFor gave a tenant, from some steady time until the next Border's.
 type Border struct {
 	// Hash is empty if there was no such region.
 	Hash string
 	From time.Time
 	// Undated is a version that went on being given until its removal, which release 0.4.0 did not date.
 	Undated string
+}
+
+// aheadMs is how far the ledger's date is ahead of its steady time.
+func (tx *Tx) aheadMs() int64 { return -tx.snapshot.Timeline().Latest(0) }
+
+func steadyAt(date time.Time, aheadMs int64) time.Time {
+	return date.Add(-time.Duration(aheadMs) * time.Millisecond)
 }
 
 // BorderRevision changes whenever a result of Borders does.
@@ -69,21 +76,24 @@ func (c *Catalog) bordersOf(ctx context.Context, s *Snapshot, id string, since t
 	if !exists && removedRegions.RevisionOf(s, id) == 0 {
 		return []Border{{}}, nil
 	}
-	if exists && !entry.Versions[len(entry.Versions)-1].Created.After(since) {
-		return []Border{{Hash: entry.Current(), From: entry.Versions[len(entry.Versions)-1].Created}}, nil
+	if exists {
+		last := entry.Versions[len(entry.Versions)-1]
+		if from := steadyAt(last.Created, last.CreatedAhead); !from.After(since) {
+			return []Border{{Hash: last.Hash, From: from}}, nil
+		}
 	}
 	histories, err := c.Histories(ctx, s, id)
 	borders := []Border{{}}
 	for _, version := range histories[id] {
-		if borders = append(borders, Border{Hash: version.Hash, From: version.Created}); !version.Removed.IsZero() {
-			borders = append(borders, Border{From: version.Removed})
+		if borders = append(borders, Border{Hash: version.Hash, From: steadyAt(version.Created, version.CreatedAhead)}); !version.Removed.IsZero() {
+			borders = append(borders, Border{From: steadyAt(version.Removed, version.RemovedAhead)})
 		}
 	}
 	if last := borders[len(borders)-1]; !exists && last.Hash != "" {
 		borders = append(borders, Border{From: last.From, Undated: last.Hash})
 	}
 	for i, b := range slices.Backward(borders) {
-		if i+1 < len(borders) && b.From.After(borders[i+1].From) { // Clocks went back.
+		if i+1 < len(borders) && b.From.After(borders[i+1].From) { // Clocks went back before steady time was kept.
 			borders[i].From = borders[i+1].From
 		}
 		if !b.From.After(since) {

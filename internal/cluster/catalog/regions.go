@@ -52,6 +52,9 @@ type RegionVersion struct {
 	Replaces *int `json:"replaces,omitzero"`
 	// Removed is when it was withdrawn, if that removed the region.
 	Removed time.Time `json:"removed,omitzero"`
+	// CreatedAhead and RemovedAhead are how far those dates were ahead of steady time.
+	CreatedAhead int64 `json:"created_ahead_ms,omitzero"`
+	RemovedAhead int64 `json:"removed_ahead_ms,omitzero"`
 }
 
 // Current returns the hash of the last version.
@@ -78,7 +81,7 @@ func NoRegion(name string) error {
 // PutRegion makes shape the region's current version, unless it already is.
 func PutRegion(tx *Tx, id string, shape interface{ Encode() []byte }, now time.Time) error {
 	encoded := shape.Encode()
-	version := RegionVersion{Hash: ShapeID(sha256.Sum256(encoded)), Created: now}
+	version := RegionVersion{Hash: ShapeID(sha256.Sum256(encoded)), Created: now, CreatedAhead: tx.aheadMs()}
 	entry, exists := Regions.Read(tx, id)
 	if exists && entry.Current() == version.Hash {
 		return nil
@@ -135,6 +138,7 @@ func WithdrawRegion(tx *Tx, id, hash string, now time.Time) (current string, err
 	if replaced == 0 {
 		entry.Versions = slices.Clone(entry.Versions)
 		entry.Versions[len(entry.Versions)-1].Removed = now
+		entry.Versions[len(entry.Versions)-1].RemovedAhead = tx.aheadMs()
 		entry.retire(tx, id)
 		removedRegions.Put(tx, id, entry)
 		Regions.Delete(tx, id)
@@ -146,7 +150,7 @@ func WithdrawRegion(tx *Tx, id, hash string, now time.Time) (current string, err
 		return "", err
 	}
 	entry.retire(tx, id)
-	back.Created = now
+	back.Created, back.CreatedAhead = now, tx.aheadMs()
 	entry.Versions, entry.Centre = []RegionVersion{back}, new(api.Point(region.CentreOf(encoded)))
 	Regions.Put(tx, id, entry)
 	return back.Hash, nil
