@@ -47,6 +47,8 @@ type Node struct {
 	Rotating bool `json:"rotating"`
 	// JoinKey is the public key that it traded its join token with, if it had one.
 	JoinKey Bytes `json:"join_key,omitzero"`
+	// Version is its release, if it has checked in lately.
+	Version string `json:"version,omitzero"`
 }
 
 // Invitation asks for a token with which one machine can join.

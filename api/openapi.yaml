@@ -1460,6 +1460,22 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/upgrade/finish:
+    post:
+      operationId: finishUpgrade
+      tags: [operator]
+      summary: Raise the cluster version for good
+      description: It takes up to 5 s. Unless every node is running and supports the newest version, it is refused with conflict.
+      security: [{apiKey: [admin]}]
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Upgrade'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/keyring:
     get:
       operationId: getKeyring
@@ -2633,6 +2649,7 @@ components:
         certificate_expires: {type: string, format: date-time}
         rotating: {type: boolean, description: Says that it has yet to replace keys that it was told to.}
         join_key: {type: string, description: 'The public key that it traded its join token with, if it had one.'}
+        version: {type: string, description: 'Its release, if it has checked in lately.'}
     NodeMessage:
       description: Private to the cluster's own nodes, and may change between versions.
       type: object
@@ -2867,6 +2884,7 @@ components:
         name: {type: string}
         address: {type: string}
         up: {type: boolean}
+        version: {type: string, description: 'Its release, if it is up.'}
         leader: {type: boolean}
         learner: {type: boolean, description: 'Says that it is new, and has no vote until it has copied the ledger.'}
         outside: {type: boolean, description: 'It is a node of the cluster and no member of the ledger, as after a restore.'}
@@ -3214,6 +3232,7 @@ components:
         coordinators: {type: array, items: {$ref: '#/components/schemas/CoordinatorStatus'}}
         verifiers: {type: array, items: {$ref: '#/components/schemas/VerifierStatus'}}
         zones: {type: array, items: {$ref: '#/components/schemas/ZoneStatus'}}
+        upgrade: {$ref: '#/components/schemas/Upgrade'}
         losses:
           description: 'The regions of which less can be confirmed than if every verifier were in service, the worst first.'
           type: array
@@ -3398,6 +3417,14 @@ components:
         nodes: {type: array, items: {type: string}}
         safe_to_lose: {type: boolean}
         reasons: {type: array, items: {type: string}, description: Why it is not safe.}
+    Upgrade:
+      description: Which formats and rules the cluster uses.
+      type: object
+      required: [active, supported]
+      properties:
+        active: {type: integer, format: int64, minimum: 0, description: The cluster version.}
+        supported: {type: integer, format: int64, minimum: 0, description: The newest that the answering coordinator supports.}
+        waiting: {type: array, items: {type: string}, description: The fixes and features that begin when the upgrade is finished.}
     VerifierStatus:
       description: The state of one verifier.
       type: object
@@ -3411,6 +3438,7 @@ components:
           description: 'Says that its heartbeats arrive, that it is not stopping and that it has its listed key.'
           type: boolean
         in_service: {type: boolean, description: Says that new challenges may name it.}
+        version: {type: string, description: 'Its release, if it has checked in lately.'}
         problems:
           description: The routes on which provers cannot use it.
           type: array

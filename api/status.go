@@ -26,8 +26,9 @@ type Status struct {
 	// ToRedo are the changes that a recovery has lost, and that coordinators have yet to make again.
 	ToRedo []string `json:"to_redo,omitempty"`
 	// Losses are the regions of which less can be confirmed than if every verifier were in service, the worst first.
-	Losses []Drop       `json:"losses"`
-	Zones  []ZoneStatus `json:"zones"`
+	Losses  []Drop       `json:"losses"`
+	Zones   []ZoneStatus `json:"zones"`
+	Upgrade Upgrade      `json:"upgrade,omitzero"`
 }
 
 // NodeTrouble is why a running node may not obey a revocation, renew its certificate or date verdicts rightly.
@@ -50,6 +51,8 @@ type ZoneStatus struct {
 type ReplicaStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	// Version is its release, if it is up.
+	Version string `json:"version,omitzero"`
 	Up      bool   `json:"up"`
 	Leader  bool   `json:"leader"`
 	// Learner says that it is new, and has no vote until it has copied the ledger.
@@ -86,6 +89,8 @@ type VerifierStatus struct {
 	Address  string `json:"address"`
 	Metro    string `json:"metro"`
 	Position Point  `json:"position"`
+	// Version is its release, if it has checked in lately.
+	Version string `json:"version,omitzero"`
 	// Up says that its heartbeats arrive, that it is not stopping and that it has its listed key.
 	Up bool `json:"up"`
 	// InService says that new challenges may name it.

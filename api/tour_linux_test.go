@@ -175,6 +175,7 @@ func (s *server) nodes(t *testing.T) {
 	s.refused(t, s.request(t, key, "POST /v1/nodes/den-1/resurvey", nil), api.CodeConflict, "not set aside")
 	for _, route := range []string{
 		"GET /v1/status", "GET /v1/nodes", "GET /v1/impact?node=abq-1&node=den-1", "POST /v1/drain?node=abq-1&force=true",
+		"POST /v1/upgrade/finish",
 		"POST /v1/undrain?node=abq-1", "POST /v1/nodes/den-1/rotate?force=true", "POST /v1/nodes/cpr-1/revoke", "DELETE /v1/nodes/slc-1?force=true",
 	} {
 		ok[none](t, s, key, route, nil)

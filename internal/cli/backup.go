@@ -54,9 +54,6 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 			if taken.Unpurged {
 				fmt.Fprintln(w, "It may still hold data of a recent erasure or expiry. Run this again once the replicas have purged that.")
 			}
-			if taken.Earlier != "" {
-				fmt.Fprintf(w, "%s holds the backup of an earlier release, which no erasure reaches. Delete it once you will not go back.\n", taken.Earlier)
-			}
 		})
 	})
 	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive, if they have one")
@@ -126,7 +123,7 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		if err != nil {
 			return err
 		}
-		to := backup.Target{FS: vfs.Default, Dir: data, Replica: self, Removals: noted, Use: losses.fit(cmd.Context(), folder)}
+		to := backup.Target{FS: vfs.Default, Dir: data, Replica: self, Version: replicas.Version(), Removals: noted, Use: losses.fit(cmd.Context(), folder)}
 		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], to, restoreProgress(cmd))
 		if err == nil {
 			err = giveToOwner(data)

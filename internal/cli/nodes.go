@@ -23,14 +23,14 @@ func (a *app) nodesCommand() *cobra.Command {
 func (a *app) nodesListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
-		Short:   "List every node with its certificate",
+		Short:   "List every node with its certificate and its release",
 		Example: "  regioncheck nodes list",
 		Args:    cobra.NoArgs,
 		RunE: showing(a, (*operator.Client).Nodes, func(w io.Writer, nodes []api.Node) {
-			fmt.Fprintln(w, "NODE\tROLE\tZONE\tADDRESS\tAUTHORITY\tCERTIFICATE EXPIRES\tROTATING")
+			fmt.Fprintln(w, "NODE\tROLE\tZONE\tADDRESS\tAUTHORITY\tCERTIFICATE EXPIRES\tROTATING\tVERSION")
 			for _, n := range nodes {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-					n.Name, n.Role, cell(n.Zone), n.Address, n.Authority, timeCell(n.CertificateExpires), yesNo(n.Rotating))
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+					n.Name, n.Role, cell(n.Zone), n.Address, n.Authority, timeCell(n.CertificateExpires), yesNo(n.Rotating), cell(n.Version))
 			}
 		}),
 	}

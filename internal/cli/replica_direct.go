@@ -67,14 +67,14 @@ func (a *app) replicaStatusCommand() *cobra.Command {
 		}
 		well := status.Leader != "" && !slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Problem != "" || m.ArchiveProblem != "" })
 		return cmp.Or(a.print(cmd, status, func(w io.Writer) {
-			fmt.Fprintln(w, "REPLICA\tADDRESS\tSTATE\tLAG\tVERDICTS")
+			fmt.Fprintln(w, "REPLICA\tADDRESS\tSTATE\tLAG\tVERDICTS\tVERSION")
 			for _, m := range status.Members {
 				r := admin.ReplicaStatus(m, status.Leader)
 				state := replicaState(r)
 				if m.Preferred {
 					state += " (preferred)"
 				}
-				fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\n", r.Name, r.Address, state, r.Lag, r.Verdicts)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%s\n", r.Name, r.Address, state, r.Lag, r.Verdicts, cell(r.Version))
 			}
 		}), noUnless(well))
 	})

@@ -74,6 +74,7 @@ Exit codes:
 		a.recoverCommand(),
 		a.nodesCommand(),
 		a.keysCommand(),
+		a.upgradeCommand(),
 	)
 	addTo(root, groupNode,
 		verifierCommand(),

@@ -54,10 +54,10 @@ func healthy(s api.Status) bool {
 func failed(p api.RouteProblem) bool { return p.Cause != api.RouteUntested }
 
 func writeStatus(w io.Writer, s api.Status) {
-	fmt.Fprintln(w, "REPLICA\tADDRESS\tSTATE\tLAG\tVERDICTS\tDISK\tSAFE TO STOP")
+	fmt.Fprintln(w, "REPLICA\tADDRESS\tSTATE\tLAG\tVERDICTS\tDISK\tVERSION\tSAFE TO STOP")
 	for _, r := range s.Replicas {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%.1f GB\t%s\n",
-			r.Name, r.Address, replicaState(r), r.Lag, r.Verdicts, float64(r.DiskBytes)/1e9, yesNo(r.SafeToStop))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%.1f GB\t%s\t%s\n",
+			r.Name, r.Address, replicaState(r), r.Lag, r.Verdicts, float64(r.DiskBytes)/1e9, cell(r.Version), yesNo(r.SafeToStop))
 	}
 	fmt.Fprintln(w, "\nCOORDINATOR\tADDRESS\tSTATE\tVERSION\tSAFE TO STOP")
 	for _, c := range s.Coordinators {
@@ -75,6 +75,7 @@ func writeStatus(w io.Writer, s api.Status) {
 	}
 	writeRouteProblems(w, s.Verifiers)
 	writeUnstamped(w, s.Verifiers)
+	writeUpgrade(w, s)
 	for _, trouble := range s.Troubles {
 		fmt.Fprintf(w, "\n%s: %s.\n", trouble.Node, trouble.Problem)
 	}

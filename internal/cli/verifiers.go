@@ -84,10 +84,10 @@ func (a *app) verifiersListCommand() *cobra.Command {
 }
 
 func writeVerifiers(w io.Writer, verifiers []api.VerifierStatus) {
-	fmt.Fprintln(w, "VERIFIER\tMETRO\tADDRESS\tUP\tDRAINING\tBUSY\tSTANDING")
+	fmt.Fprintln(w, "VERIFIER\tMETRO\tADDRESS\tUP\tDRAINING\tBUSY\tVERSION\tSTANDING")
 	for _, v := range verifiers {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%.0f%%\t%s\n",
-			v.Name, v.Metro, v.Address, yesNo(v.Up), yesNo(v.Draining), 100*v.Busy, strings.TrimSuffix(v.Standing+": "+v.Note, ": "))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%.0f%%\t%s\t%s\n",
+			v.Name, v.Metro, v.Address, yesNo(v.Up), yesNo(v.Draining), 100*v.Busy, cell(v.Version), strings.TrimSuffix(v.Standing+": "+v.Note, ": "))
 	}
 }
 

@@ -42,9 +42,6 @@ func (c *Client) statusWithin(ctx context.Context, timeout time.Duration) (Statu
 				reply, err = c.askStatus(ctx, replica.Name, statusTimeout)
 			}
 			m.Up = err == nil && json.Unmarshal(reply, m) == nil
-			if release := c.otherRelease(replica.Addr); release != "" {
-				m.Problem = "it runs " + release + ", which cannot work with this release"
-			}
 			// A vote is of no use until its holder knows of it.
 			m.Name, m.Addr, m.Learner = replica.Name, replica.Addr, replica.Learner || m.Learner
 		})
@@ -88,18 +85,6 @@ func (c *Client) askStatus(ctx context.Context, name string, timeout time.Durati
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return c.callOne(ctx, name, rpc.KindStatus, nil)
-}
-
-// otherRelease names the release of the replica at an address, if that is not this one.
-func (c *Client) otherRelease(addr string) string {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if s := c.servers[addr]; s != nil {
-		if other, is := errors.AsType[rpc.OtherVersionError](s.link.Err()); is {
-			return other.Release()
-		}
-	}
-	return ""
 }
 
 // replicas returns the membership, once any replica has told it, and any other replica that says that it leads.

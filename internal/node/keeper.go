@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/x509"
@@ -19,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/ledger"
@@ -165,7 +165,6 @@ func (k *keeper) checkIn(ctx context.Context, at registrar) error {
 }
 
 func (k *keeper) act(ctx context.Context, at registrar, news enrol.News) (err error) {
-	news.Date = cmp.Or(news.Date, time.Now()) // A coordinator of 0.4.0 does not say.
 	k.id.HearDate(news.Date)
 	k.id.Version.Hear(news.Cluster.Version)
 	news.Cluster.Version = k.id.Version.Active()
@@ -196,6 +195,7 @@ func (k *keeper) ask(ctx context.Context, at registrar, certificateKey []byte) (
 		return enrol.News{}, err
 	}
 	in := enrol.CheckIn{PublicKey: public, CertificateKey: certificateKey, Report: enrol.Report{Coordinators: k.state.Load().Cluster.Coordinators}}
+	in.Report.Release, in.Report.Supports = version.String(), version.Newest
 	if k.failure != nil && time.Since(k.failingSince) > failingFor {
 		in.Report.Failing = k.failure.Error()
 	}

@@ -95,7 +95,9 @@ func run(ctx context.Context, config Config) error {
 	if config.Role != "" && config.Role != id.Role {
 		return fmt.Errorf("%s holds the credentials of %s %s: run regioncheck %[2]s", config.Credentials, id.Role, id.Name)
 	}
-	id.SourceIP = config.SourceIP
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	id.SourceIP, id.Version.TooOld = config.SourceIP, stop
 	config.Log = cmp.Or(config.Log, slog.Default()).With("node", id.Name)
 	config.Listen = cmp.Or(config.Listen, listenAddress(state.Spec.Address))
 	n := &node{Config: config, id: id, keeper: newKeeper(config.Credentials, id, state, config.Log)}
@@ -113,6 +115,9 @@ func run(ctx context.Context, config Config) error {
 	}[id.Role]
 	if err := play(ctx); err != nil {
 		return err
+	}
+	if tooOld, is := errors.AsType[version.TooOldError](context.Cause(ctx)); is {
+		return tooOld
 	}
 	n.Log.Info("stopped")
 	return nil

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/assert"
@@ -22,12 +21,8 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
 )
-
-// sameFormatsSince is the first release whose data folders and backups need no conversion.
-const sameFormatsSince = "0.5.0"
 
 func TestAnExportVerifies(t *testing.T) {
 	forEachRelease(t, func(c *cluster) {
@@ -82,17 +77,10 @@ func TestDataFoldersReadTheSame(t *testing.T) {
 		sameCatalog(t, c)
 		c.start("c1")
 		sameAnswers(t, c)
-		// The release's export can be added to, and an earlier release's backup is kept as it was.
+		// The release's export and backup can be added to.
 		c.must("audit", "export", c.path("export.jsonl"), "--tenant", "northline")
 		c.must("verify", c.path("export.jsonl"), "--key", c.read("audit.pub"))
-		before := c.read("backup/backup.json") + c.read("backup/log/0000000001.log")
-		added := values(t, c.must("backup", c.path("backup"), "--credentials", c.credentials("l1")))[0].(map[string]any)
-		if c.release < sameFormatsSince {
-			earlier := added["earlier"].(string)
-			kept := "backup/" + filepath.Base(earlier)
-			require.Equal(t, before, c.read(kept+"/backup.json")+c.read(kept+"/log/0000000001.log"))
-			c.must("backup", "check", earlier)
-		}
+		c.must("backup", c.path("backup"), "--credentials", c.credentials("l1"))
 		c.must("backup", "check", c.path("backup"))
 		// The cluster can be given a recovery key.
 		c.must("keys", "recovery", c.path("recovery.key"))
@@ -261,25 +249,5 @@ func TestTheKeyringOpens(t *testing.T) {
 		keys, err := founder.Seed.Keyring.Decrypt("c1", founder.Secrets)
 		require.NoError(t, err)
 		assert.Equal(t, c.read("audit.pub"), keys.AuditKey.String())
-	})
-}
-
-func TestAReplicaConvertsNothingUntilAMajorityIsUpgraded(t *testing.T) {
-	forEachRelease(t, func(c *cluster) {
-		t := c.t
-		if c.release >= sameFormatsSince {
-			return
-		}
-		c.prepare()
-		stored := func() packtest.Stored { return packtest.Stored{}.AddFolder(t, vfs.Default, c.path("data/l1")) }
-		before := stored()
-		c.start("l1")
-		require.Eventually(t, func() bool {
-			_, status, _ := c.command("replica", "status", "--credentials", c.credentials("l1"))
-			return strings.Contains(status, "stays as it is until a majority")
-		}, patience, tick)
-		require.Equal(t, before, stored())
-		c.start("l2")
-		require.Eventually(t, func() bool { return !store.OfEarlierRelease(vfs.Default, c.path("data/l1")) }, patience, tick)
 	})
 }

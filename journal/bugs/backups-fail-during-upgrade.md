@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `lab/known/backups-fail-during-upgrade.sh` is expected to fail. By hand, 0.4.0's `backup` went on with the folder after the failed run.
+**Closed** in 0.6.0, which neither runs beside 0.4.0 nor goes back to it. [From 0.5.1 on](../cluster-version.md), going back is a rolling restart.

@@ -1,6 +1,6 @@
 # After a key's rotation, the way back to 0.4.0 never gets healthy
 
-**Found by** an independent tester (a model) of the operator's tools. **Open.** No fix has been tried.
+**Found by** an independent tester (a model) of the operator's tools.
 
 **How it shows.** A shared key is rotated after the upgrade, and the operator goes back as the guide says. Checks work, but `status` exits with 3 until the cluster is upgraded again.
 The rotation is lost, like other changes since the backup, so the signing key that it brought is no longer published.
@@ -9,4 +9,4 @@ The rotation is lost, like other changes since the backup, so the signing key th
 
 **Why it stays.** 0.4.0 reads only the whole keyring, and listing that at each rotation is what made the lists grow to 467 MiB.
 
-**Test.** `lab/known/going-back-after-rotation.sh` is expected to fail.
+**Closed** in 0.6.0, which neither runs beside 0.4.0 nor goes back to it. [From 0.5.1 on](../cluster-version.md), going back is a rolling restart.

@@ -1,6 +1,7 @@
 package version
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -23,6 +24,9 @@ const (
 	Newest = V2
 )
 
+// Unnamed stands for the release of a node that does not say.
+const Unnamed = "0.5.x"
+
 // Check returns a TooOldError if this program does not support the version.
 func (v Cluster) Check() error {
 	if v > Newest {
@@ -39,20 +43,35 @@ func (e TooOldError) Error() string {
 }
 
 // Known is the highest version that a node has heard to be active. The zero value is V1. It is safe for concurrent use.
-type Known struct{ highest atomic.Uint64 }
+type Known struct {
+	// TooOld, if set before any use, is told of each version that this program does not support.
+	TooOld func(error)
+
+	highest atomic.Uint64
+}
 
 // Active returns the version to write.
-func (k *Known) Active() Cluster { return min(max(Cluster(k.highest.Load()), V1), Newest) }
+func (k *Known) Active() Cluster { return max(Cluster(k.highest.Load()), V1) }
 
 // Hear notes that a version is active.
 func (k *Known) Hear(v Cluster) {
+	if err := v.Check(); err != nil {
+		if k.TooOld != nil {
+			k.TooOld(err)
+		}
+		return
+	}
 	for was := k.highest.Load(); was < uint64(v); was = k.highest.Load() {
 		k.highest.CompareAndSwap(was, uint64(v))
 	}
 }
 
-// Err is not nil once the node has heard of a version that it does not support.
-func (k *Known) Err() error { return Cluster(k.highest.Load()).Check() }
+// HearOf is Hear for the version in a TooOldError. It ignores any other error.
+func (k *Known) HearOf(err error) {
+	if tooOld, is := errors.AsType[TooOldError](err); is {
+		k.Hear(tooOld.Active)
+	}
+}
 
 // A Feature is a fix or a feature that needs the formats of some version.
 type Feature struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
@@ -68,7 +69,7 @@ func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
 		return err
 	}
 	var err error
-	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, backup.Target{FS: vfs.Default, Dir: r.Data, Removals: r.Removals, Use: use}, r.Progress)
+	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, backup.Target{FS: vfs.Default, Dir: r.Data, Version: version.Newest, Removals: r.Removals, Use: use}, r.Progress)
 	return made, err
 }
 

@@ -12,7 +12,7 @@ import (
 // strands no node, even one that is off.
 
 // knownBy returns the addresses of those coordinators that a node says it has saved. A nil list stands for all of
-// them, since a new node is told so, and a verifier of 0.4.0 does not say. Coordinators read the catalog, and need none.
+// them, since a new node is told so. Coordinators read the catalog, and need none.
 func knownBy(role identity.Role, saved []string, coordinators []*Node) (addrs []string) {
 	for _, c := range coordinators {
 		if role != identity.Coordinator && (saved == nil || slices.Contains(saved, c.Spec.Address)) {

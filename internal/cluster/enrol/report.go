@@ -1,12 +1,15 @@
 package enrol
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/pki/identity"
 )
@@ -18,24 +21,34 @@ type Report struct {
 	Coordinators []string `json:"-"`
 	// Failing says why it has been unable to act on its news for some time, if it has.
 	Failing string `json:"failing,omitzero"`
+	// Release is its program's, and Supports the newest cluster version of that.
+	Release  string          `json:"release,omitzero"`
+	Supports version.Cluster `json:"supports,omitzero"`
 	// AgeMs is how long ago a coordinator heard it.
 	AgeMs int64 `json:"age_ms"`
 }
 
 // Query is how a node sends a report, and ReportIn reads that.
 func (r Report) Query() string {
-	return url.Values{"knows": r.Coordinators, "failing": {fmt.Sprintf("%.300s", r.Failing)}}.Encode()
+	return url.Values{
+		"knows": r.Coordinators, "failing": {fmt.Sprintf("%.300s", r.Failing)}, "release": {r.Release}, "supports": {fmt.Sprint(r.Supports)},
+	}.Encode()
 }
 
 // ReportIn returns the report in a check-in's query.
 func ReportIn(query url.Values) Report {
-	return Report{Coordinators: query["knows"], Failing: query.Get("failing")}
+	supports, _ := strconv.ParseUint(query.Get("supports"), 10, 8) // 0.5.1 does not say.
+	return Report{Coordinators: query["knows"], Failing: query.Get("failing"), Release: query.Get("release"), Supports: version.Cluster(supports)}
 }
 
 // kept returns what a coordinator keeps in memory. It stops a node from filling a coordinator's memory, or an operator's terminal, with its own inventions.
 func (r Report) kept() Report {
-	quoted := fmt.Sprintf("%.300q", r.Failing)
-	return Report{Failing: quoted[1 : len(quoted)-1]}
+	return Report{Failing: printable(r.Failing, 300), Release: cmp.Or(printable(r.Release, 40), version.Unnamed), Supports: max(r.Supports, version.V1)}
+}
+
+func printable(text string, most int) string {
+	quoted := fmt.Sprintf("%.*q", most, text)
+	return quoted[1 : len(quoted)-1]
 }
 
 // Heard is what one coordinator has heard from the nodes.

@@ -84,7 +84,11 @@ func (m *Member) call(now time.Duration) {
 
 // callOn posts a call with that round. The verifier answers it unless it is the same as the last.
 func (r *Roster) callOn(s *stream, round time.Duration) {
-	if s.post(beat.Call{Round: uint64(round), Notes: r.notes.unsent(s.notes), Coordinators: r.coordinators}) {
+	call := beat.Call{Round: uint64(round), Notes: r.notes.unsent(s.notes), Coordinators: r.coordinators}
+	if id := r.cfg.Identity; id != nil {
+		call.Version = id.Version.Active()
+	}
+	if s.post(call) {
 		s.round, s.notes = round, r.notes.versions
 	}
 }

@@ -6,19 +6,21 @@ package backup
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/store"
 )
 
 const (
-	manifestFile    = "backup.json"
-	manifestVersion = 5 // each release that stores what the one before cannot read raises it
-	logDir          = "log"
+	manifestFile = "backup.json"
+	// A manifest's version is the cluster version plus manifestVersionOffset. Releases before 0.5.0 wrote 1 to 4.
+	manifestVersionOffset = 4
+	manifestVersion       = int(version.Newest) + manifestVersionOffset
+	logDir                = "log"
 )
 
 type manifest struct {
@@ -63,7 +65,6 @@ func readManifest(fs vfs.FS, dir string) (m manifest, err error) {
 }
 
 func (m *manifest) write(fs vfs.FS, dir string) error {
-	m.Version = manifestVersion
 	content, err := json.Marshal(m)
 	if err != nil {
 		return err
@@ -80,8 +81,7 @@ func vacant(fs vfs.FS, dir string) (bool, error) {
 	return len(slices.DeleteFunc(names, spare)) == 0, err
 }
 
-// spare reports whether a name is a folder's lock, what a new file system has, an earlier release's backup,
-// or a first manifest that was never finished.
+// spare reports whether a name is a folder's lock, what a new file system has, or a first manifest that was never finished.
 func spare(name string) bool {
-	return name == "lock" || name == "lost+found" || name == manifestFile+".new" || strings.HasPrefix(name, earlierPrefix)
+	return name == "lock" || name == "lost+found" || name == manifestFile+".new"
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
@@ -47,6 +48,8 @@ type Target struct {
 	Archive pack.Archive
 	// Removals is the replicas' list, which is applied again as far as the backup lacks it. It may be nil.
 	Removals *store.Note
+	// Version is the least cluster version of the new ledger. The list may need it, if the backup is from before an upgrade.
+	Version version.Cluster
 	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog and the replicas.
 	Use func(*Content, *Target) error
 }
@@ -118,6 +121,16 @@ func (r *restorer) flush() error {
 	return r.store.ApplyUpTo(r.last.Index)
 }
 
+// raise brings the ledger up to a cluster version.
+func (r *restorer) raise(to version.Cluster) error {
+	applied := r.store.Applied()
+	if applied.Version >= to {
+		return nil
+	}
+	data := entry.Raise{To: to}.Command(applied.TimeMs).Append(nil)
+	return errors.Join(r.add(&raftpb.Entry{Term: new(r.state.Term), Index: new(r.last.Index + 1), Data: data}), r.flush())
+}
+
 // finish begins the new history: with the old log's unconfirmed end, the removals that it lacks, and the new replicas.
 func (r *restorer) finish(to Target, unconfirmed []*raftpb.Entry) (Restored, error) {
 	if err := r.flush(); err != nil {
@@ -133,6 +146,9 @@ func (r *restorer) finish(to Target, unconfirmed []*raftpb.Entry) (Restored, err
 	first := &raftpb.Entry{Term: new(r.state.Term), Index: new(latest.Index + 1)}
 	r.pending, r.last = append(consensus.SetAside(unconfirmed, r.state.Term), first), position(first)
 	err := r.flush()
+	if err == nil {
+		err = r.raise(to.Version)
+	}
 	if err == nil {
 		err = r.reapply(to.Removals, &restored)
 	}

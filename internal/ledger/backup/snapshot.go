@@ -62,7 +62,7 @@ func (t *taker) takeSnapshot(ctx context.Context) error {
 		t.last, t.unchecked = snap.Last(), nil
 	}
 	// The manifest goes first, to name the cluster and the version.
-	if err := t.manifest.write(t.fs, t.dir); err != nil {
+	if err := t.writeManifest(); err != nil {
 		return err
 	}
 	if err := snap.Write(t.fs, t.dir); err != nil {
@@ -95,7 +95,7 @@ func (t *taker) purge(ctx context.Context) error {
 		return err
 	}
 	t.manifest.Purged = t.snapshot.Rev
-	return t.manifest.write(t.fs, t.dir)
+	return t.writeManifest()
 }
 
 // checkArchive reads back the packs that a snapshot leaves to the archive, before the backup gives up its

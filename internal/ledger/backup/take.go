@@ -44,8 +44,6 @@ type Taken struct {
 	Unconfirmed int `json:"unconfirmed,omitzero"`
 	// Unpurged says that it may hold data which has been erased or has expired, until it is next brought up to date.
 	Unpurged bool `json:"unpurged,omitzero"`
-	// Earlier is the folder inside it that holds the backup of an earlier release, if any does.
-	Earlier string `json:"earlier,omitzero"`
 }
 
 // Take brings the backup in dir up to date. The client must have a replica's identity,
@@ -93,7 +91,7 @@ func take(ctx context.Context, t taker, progress Progress) (Taken, error) {
 			return t.Taken, err
 		}
 		if t.AddedBytes >= checkpoint {
-			if err := t.manifest.write(t.fs, t.dir); err != nil {
+			if err := t.writeManifest(); err != nil {
 				return Taken{}, err
 			}
 			checkpoint = t.AddedBytes + checkpointBytes
@@ -103,7 +101,7 @@ func take(ctx context.Context, t taker, progress Progress) (Taken, error) {
 
 // finish also gives up the entries that the source has packed, and what it has removed.
 func (t *taker) finish(ctx context.Context) error {
-	err := t.manifest.write(t.fs, t.dir)
+	err := t.writeManifest()
 	if err == nil && t.Complete && t.packed[t.From] > t.snapshot.Index {
 		err = t.fromAny(ctx, t.takeSnapshot)
 	}
@@ -189,13 +187,9 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 
 // open finds the end of what earlier runs wrote.
 func (t *taker) open() error {
-	err := t.keepEarlier()
-	var empty bool
-	if err == nil {
-		empty, err = vacant(t.fs, t.dir)
-	}
+	empty, err := vacant(t.fs, t.dir)
 	if empty && err == nil {
-		err = new(manifest).write(t.fs, t.dir)
+		err = t.writeManifest()
 	}
 	if err == nil {
 		t.manifest, t.snapshot, err = readBackup(t.fs, t.dir)
@@ -223,6 +217,12 @@ func (t *taker) open() error {
 		return t.log.SetAside() // it is past the manifest, and is fetched again
 	}
 	return err
+}
+
+// writeManifest also makes programs that do not support the ledger's cluster version refuse the backup.
+func (t *taker) writeManifest() error {
+	t.manifest.Version = max(t.manifest.Version, int(t.client.Version())+manifestVersionOffset)
+	return t.manifest.write(t.fs, t.dir)
 }
 
 func (t *taker) reached(e *raftpb.Entry, at disklog.Place) {

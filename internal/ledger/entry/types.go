@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -157,6 +158,9 @@ type Member struct {
 	Learner bool `json:"learner,omitempty"`
 	// Up says that the replica answered. The fields below are its own account.
 	Up bool `json:"up"`
+	// Release is its program's, and Supports the newest cluster version of that. 0.5.1 says neither.
+	Release  string          `json:"release,omitzero"`
+	Supports version.Cluster `json:"supports,omitzero"`
 	// Recovering says that it has not caught up since it started.
 	Recovering bool `json:"recovering,omitempty"`
 	// Waiting names the replicas that it must hear from before it takes part.
@@ -165,7 +169,7 @@ type Member struct {
 	Problem string `json:"problem,omitempty"`
 	// Leads says that it takes itself for the leader.
 	Leads bool `json:"leads,omitzero"`
-	// Led says that it leads, or has lately heard from a leader. 0.5.0 does not say.
+	// Led says that it leads, or has lately heard from a leader.
 	Led bool `json:"led,omitzero"`
 	// Behind names the replicas that it could not commit with now: a leader's slow voters, or those that a follower does not hear.
 	Behind []string `json:"behind,omitempty"`

@@ -21,6 +21,7 @@ import (
 
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/base/twins"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/clock"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
@@ -140,13 +141,11 @@ func Start(cfg Config) (*Replica, error) {
 	r.running.Go(r.accept)
 	r.running.Go(r.steerReads)
 	r.running.Go(r.supervise)
-	r.running.Go(r.reportReleases)
 	return r, nil
 }
 
 // supervise runs one engine after another, until the replica is closed.
 func (r *Replica) supervise() {
-	r.awaitUpgrade()
 	var reported string
 	for r.ctx.Err() == nil {
 		var e *engine
@@ -161,6 +160,7 @@ func (r *Replica) supervise() {
 			r.setEngine(e, nil)
 			reported, err = "", e.run()
 		}
+		r.cfg.Identity.Version.HearOf(err)
 		r.setEngine(nil, err)
 		r.publish(consensus.Status{Recovering: true, View: r.currentStatus().View})
 		pause := reopenPause
@@ -255,6 +255,7 @@ func (r *Replica) member() entry.Member {
 	m := entry.Member{
 		Name: r.cfg.Identity.Name, Up: true, Recovering: status.Recovering, Term: entry.Elections(status.Term), Leads: status.Leader, Led: status.Led,
 		Excluded: status.Excluded(), Damaged: status.Stop == consensus.Damaged, Twins: r.runningTwice(),
+		Release: version.String(), Supports: version.Newest,
 	}
 	replica, _ := status.View.Replica(m.Name)
 	m.Learner = replica.Learner

@@ -150,11 +150,19 @@ func (r impatient) Read(b []byte) (int, error) {
 // Read returns the next frame, whose payload is the caller's to keep.
 func (c *Conn) Read() (Frame, error) { return readFrame(c.reader, c.known) }
 
-// An OtherVersionError says that the peer speaks another version of the protocol, and so runs another release.
+// An OtherVersionError says that the peer speaks a version of the protocol that this program does not.
 type OtherVersionError struct{ Version byte }
 
 func (e OtherVersionError) Error() string {
-	return fmt.Sprintf("the peer runs %s, whose version of the ledger's protocol is %d and not %d: run one release on all replicas and coordinators", e.Release(), e.Version, version.V1+protocolOffset)
+	if tooOld := e.Unwrap(); tooOld != nil {
+		return tooOld.Error()
+	}
+	return fmt.Sprintf("the peer speaks version %d of the ledger's protocol: upgrade the cluster to 0.5.1 first", e.Version)
+}
+
+// Unwrap returns a version.TooOldError if the peer's version is a later one.
+func (e OtherVersionError) Unwrap() error {
+	return version.Cluster(max(e.Version, protocolOffset) - protocolOffset).Check()
 }
 
 // versionOf reads the version from the first byte of a frame. Version 4 sent a Zstandard stream, whose first byte is fixed.
@@ -173,13 +181,10 @@ func readFrame(r io.Reader, known *version.Known) (Frame, error) {
 	}
 	marks, size := int(binary.BigEndian.Uint16(h[10:])), binary.BigEndian.Uint32(h[12:])
 	protocol := versionOf(h[0])
-	if protocol <= protocolOffset {
-		return Frame{}, OtherVersionError{protocol}
-	}
 	active := version.Cluster(protocol - protocolOffset)
 	switch {
-	case active > version.Newest:
-		return Frame{}, active.Check()
+	case active < version.V1 || active > version.Newest:
+		return Frame{}, OtherVersionError{protocol}
 	case size > maxPayload:
 		return Frame{}, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, maxPayload)
 	}

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"regioncheck/internal/base/version"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/pki/identity"
 )
@@ -70,9 +69,7 @@ func newLink(id *identity.Identity, addr string, heard func(name string, b *Anno
 		defer close(l.done)
 		for ctx.Err() == nil {
 			err := l.connect(ctx)
-			if tooOld, is := errors.AsType[version.TooOldError](err); is {
-				l.id.Version.Hear(tooOld.Active)
-			}
+			l.id.Version.HearOf(err)
 			l.mu.Lock()
 			l.lastErr = err
 			l.mu.Unlock()

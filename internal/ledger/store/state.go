@@ -4,8 +4,6 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/consensus"
@@ -18,12 +16,6 @@ const (
 	stateFile          = "state"
 	stateVersionOffset = 2
 )
-
-// OfEarlierRelease reports whether Open would convert the folder, so that the release which wrote it could no longer use it.
-func OfEarlierRelease(disk vfs.FS, dir string) bool {
-	b, _ := disklog.ReadFile(disk, disk.PathJoin(dir, stateFile)) // Open reports a failure.
-	return len(b) > 0 && b[0] <= stateVersionOffset
-}
 
 // State returns what was last written beside the log.
 func (s *Store) State() consensus.State { return s.state }

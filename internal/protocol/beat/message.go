@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/wire"
 )
@@ -68,19 +69,14 @@ type Beat struct {
 	// Round repeats the last Call's, which shows that this beat was sent
 	// after that call and has not been lying in a buffer since before it.
 	Round uint64
-
-	marks uint64 // that the round had, since the verifier does not know them
 }
 
 // Call tells a verifier that the coordinator is listening. If its Round is a new one, the verifier beats at once.
 type Call struct {
 	Round        uint64
-	Notes        [Topics][]byte // each is empty if it has not changed
-	Coordinators []string       // where every coordinator takes beats
-	// Older says that the coordinator runs release 0.3.0, which refuses a beat that has Unstamped set.
-	Older bool
-	// RefusesRelays says that it runs release 0.4.0 or earlier, which takes only so many in a stream's life.
-	RefusesRelays bool
+	Notes        [Topics][]byte  // each is empty if it has not changed
+	Coordinators []string        // where every coordinator takes beats
+	Version      version.Cluster // the active one
 }
 
 // Relay carries a coordinator's note to another. All come before a stream's first beat, and marks also later.
@@ -110,8 +106,19 @@ type Hearing struct {
 	Unheard []string
 }
 
-// A frame is a 16-bit length, then the version, the kind and the fields.
-const version = 2
+// A frame is a 16-bit length, then the format, the kind and the fields. A call's format is its cluster version plus
+// formatOffset, so a verifier that does not support that version answers no call, and none of its reports counts.
+const (
+	formatOffset = 1
+	firstFormat  = uint8(version.V1 + formatOffset)
+)
+
+func formatOf(m Message) uint8 {
+	if call, is := m.(Call); is {
+		return max(uint8(call.Version+formatOffset), firstFormat)
+	}
+	return firstFormat
+}
 
 const (
 	kindBeat = iota + 1
@@ -122,21 +129,8 @@ const (
 	kindHearing
 )
 
-// roundMark in a call's round says that its coordinator knows flagUnstamped. Release 0.3.0 refuses any new field or
-// flag, but its verifiers repeat whatever round they are given.
-// In the same way relayMark says that it takes relays at any time.
-const (
-	roundMark  = 1 << 63
-	relayMark  = 1 << 62
-	roundMarks = roundMark | relayMark
-)
-
-func unless(older bool, mark uint64) uint64 {
-	if older {
-		return 0
-	}
-	return mark
-}
+// roundMarks are set in every call's round. Without them, a verifier of 0.5.1 would hold back flags and relays.
+const roundMarks = 1<<63 | 1<<62
 
 // The flags of a beat.
 const (
@@ -152,7 +146,7 @@ func (m Beat) build(b *cryptobyte.Builder) {
 	b.AddBytes(m.PassKey[:])
 	b.AddBytes(m.Key[:])
 	for _, v := range [...]uint64{
-		m.Round | m.marks, m.Run, uint64(m.Clock), uint64(m.Wall), uint64(m.StalledUntil), math.Float64bits(m.Busy), m.Exchanges, m.Refused,
+		m.Round, m.Run, uint64(m.Clock), uint64(m.Wall), uint64(m.StalledUntil), math.Float64bits(m.Busy), m.Exchanges, m.Refused,
 	} {
 		b.AddUint64(v)
 	}
@@ -173,14 +167,13 @@ func (m *Beat) parse(s *cryptobyte.String) bool {
 		readDuration(s, &m.Clock) && readDuration(s, &m.Wall) && readDuration(s, &m.StalledUntil) && s.ReadUint64(&busy) &&
 		s.ReadUint64(&m.Exchanges) && s.ReadUint64(&m.Refused) && s.ReadUint8(&flags)
 	m.Busy, m.Stopping, m.Unstamped = math.Float64frombits(busy), flags&flagStopping != 0, flags&flagUnstamped != 0
-	m.Round, m.marks = m.Round&^roundMarks, m.Round&roundMarks
 	// The comparisons also keep NaN out of admission's arithmetic.
 	return ok && flags <= flagStopping|flagUnstamped && m.Busy >= 0 && m.Busy <= math.MaxFloat32
 }
 
 func (m Call) build(b *cryptobyte.Builder) {
 	b.AddUint8(kindCall)
-	b.AddUint64(m.Round | unless(m.Older, roundMark) | unless(m.RefusesRelays, relayMark))
+	b.AddUint64(m.Round | roundMarks)
 	for _, note := range m.Notes {
 		addField(b, note)
 	}
@@ -190,10 +183,10 @@ func (m Call) build(b *cryptobyte.Builder) {
 }
 
 func (m *Call) parse(s *cryptobyte.String) bool {
-	if !s.ReadUint64(&m.Round) {
+	if !s.ReadUint64(&m.Round) || m.Round&roundMarks != roundMarks {
 		return false
 	}
-	m.Round, m.Older, m.RefusesRelays = m.Round&^roundMarks, m.Round&roundMark == 0, m.Round&relayMark == 0
+	m.Round &^= roundMarks
 	for topic := range m.Notes {
 		if !readField(s, &m.Notes[topic]) {
 			return false
@@ -283,7 +276,7 @@ func Write(w io.Writer, messages ...Message) error {
 	b := cryptobyte.NewBuilder(make([]byte, 0, 128))
 	for _, m := range messages {
 		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
-			b.AddUint8(version)
+			b.AddUint8(formatOf(m))
 			m.build(b)
 		})
 	}
@@ -305,15 +298,25 @@ func Read(r io.Reader) (Message, error) {
 	if _, err := io.ReadFull(r, s); err != nil {
 		return nil, err
 	}
-	var v, kind uint8
-	if !s.ReadUint8(&v) || v != version || !s.ReadUint8(&kind) {
-		return nil, fmt.Errorf("%w: version %d, and this build speaks %d", ErrMalformed, v, version)
+	var format, kind uint8
+	if !s.ReadUint8(&format) || format < firstFormat || !s.ReadUint8(&kind) {
+		return nil, fmt.Errorf("%w: format %d", ErrMalformed, format)
+	}
+	active := version.Cluster(format - formatOffset)
+	if err := active.Check(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if kind != kindCall && format != firstFormat {
+		return nil, fmt.Errorf("%w: kind %d has no format %d", ErrMalformed, kind, format)
 	}
 	switch kind {
 	case kindBeat:
 		return parseWhole(s, (*Beat).parse)
 	case kindCall:
-		return parseWhole(s, (*Call).parse)
+		return parseWhole(s, func(m *Call, s *cryptobyte.String) bool {
+			m.Version = active
+			return m.parse(s)
+		})
 	case kindOrder:
 		return parseWhole(s, (*Order).parse)
 	case kindResult:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/wire"
 )
@@ -18,14 +19,12 @@ var samples = []Message{
 		Run: math.MaxUint64, PassKey: wire.PassKey{1}, Key: sig.PublicKey{2}, Clock: time.Hour, StalledUntil: time.Minute,
 		Busy: 0.25, Exchanges: 7, Refused: 5, Stopping: true, Unstamped: true,
 	}},
-	Beat{Round: 3, marks: roundMarks},
-	Call{Round: 9, RefusesRelays: true},
-	Call{Round: 9},
-	Call{Round: 9, Older: true},
-	Call{Notes: [Topics][]byte{1: {7}}},
+	Call{Round: 9, Version: version.V1},
+	Call{Round: 9, Version: version.V2},
+	Call{Version: version.V1, Notes: [Topics][]byte{1: {7}}},
 	Relay{Note: []byte{7}},
 	Hearing{For: time.Hour, Unheard: []string{"den-1", "den-2"}},
-	Call{Round: 9, Coordinators: []string{"a:1", "b:2"}},
+	Call{Round: 9, Version: version.V1, Coordinators: []string{"a:1", "b:2"}},
 	Order{Challenge: wire.ChallengeID{4}, Peer: "den-1", UDP: "127.0.0.1:9", Pass: []byte{1, 2}, Expect: 1, Patience: 2},
 	Result{Challenge: wire.ChallengeID{4}, Report: []byte("report")},
 }
@@ -54,9 +53,9 @@ func TestMessagesSurviveTheStream(t *testing.T) {
 func TestMalformedFramesAreRefused(t *testing.T) {
 	for name, bad := range map[string][]byte{
 		"empty":          {0, 0},
-		"later version":  {0, 10, version + 1, kindCall, 0, 0, 0, 0, 0, 0, 0, 1},
-		"unknown kind":   {0, 2, version, 99},
-		"short fields":   {0, 3, version, kindCall, 0},
+		"later version":  frame(t, Call{Version: version.Newest + 1}),
+		"unknown kind":   {0, 2, firstFormat, 99},
+		"short fields":   {0, 3, firstFormat, kindCall, 0},
 		"busy is NaN":    frame(t, Beat{Status: Status{Busy: math.NaN()}}),
 		"busy is inf":    frame(t, Beat{Status: Status{Busy: math.Inf(1)}}),
 		"negative busy":  frame(t, Beat{Status: Status{Busy: -1}}),

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/pki/identity"
 )
 
@@ -73,7 +74,10 @@ type dialer func(ctx context.Context, addr string) (net.Conn, error)
 
 func send(ctx context.Context, cfg Config, dial dialer) {
 	cfg.Notes = cmp.Or(cfg.Notes, new(Notes))
-	s := &sender{Config: cfg, dial: dial, links: map[string]*link{}}
+	s := &sender{Config: cfg, dial: dial, known: new(version.Known), links: map[string]*link{}}
+	if cfg.Identity != nil {
+		s.known = &cfg.Identity.Version
+	}
 	s.learn(ctx, nil, nil)
 	s.pace(ctx)
 	s.running.Wait()
@@ -82,6 +86,7 @@ func send(ctx context.Context, cfg Config, dial dialer) {
 type sender struct {
 	Config
 	dial    dialer
+	known   *version.Known
 	running sync.WaitGroup
 	outlets sync.Map // the set of open *outlet
 
@@ -93,14 +98,6 @@ type sender struct {
 type outlet struct {
 	conn  net.Conn
 	round atomic.Uint64 // of the last call
-	// current is set once the coordinator's call has shown that it understands Unstamped.
-	current atomic.Bool
-}
-
-// fit leaves out of a beat what this coordinator would refuse.
-func (o *outlet) fit(b Beat) Beat {
-	b.Unstamped = b.Unstamped && o.current.Load()
-	return b
 }
 
 // pace beats on all streams from one goroutine, since waking threads is most of
@@ -122,7 +119,7 @@ func (s *sender) pace(ctx context.Context) {
 		beat := s.beat(0)
 		next.Reset(beat.Interval())
 		for o, round := range rounds {
-			if beat.Round = round; Write(o.conn, o.fit(beat)) != nil {
+			if beat.Round = round; Write(o.conn, beat) != nil {
 				_ = o.conn.Close() // its reader reports the failure
 			}
 		}
@@ -184,12 +181,12 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 			err = s.stream(ctx, conn, func(c Call) []Message {
 				failures = 0
 				s.Notes.keep(addr, c.Notes)
-				if learn(c.Coordinators); c.RefusesRelays {
-					return nil
-				}
+				s.known.Hear(c.Version)
+				learn(c.Coordinators)
 				return s.Notes.stalled(addr, passed)
 			})
 		}
+		s.known.HearOf(err)
 		if ctx.Err() != nil {
 			return
 		}
@@ -246,7 +243,7 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call) (r
 	out := &outlet{conn: conn}
 	err := conn.SetDeadline(time.Now().Add(callTimeout))
 	if err == nil {
-		err = Write(conn, append(s.Notes.relays(), out.fit(s.beat(0)))...)
+		err = Write(conn, append(s.Notes.relays(), s.beat(0))...)
 	}
 	if err != nil {
 		return errors.Join(err, conn.Close())
@@ -269,9 +266,8 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call) (r
 			switch m := m.(type) {
 			case Call:
 				relays := called(m)
-				out.current.Store(!m.Older)
 				if out.round.Swap(m.Round) != m.Round {
-					err = Write(conn, out.fit(s.beat(m.Round)))
+					err = Write(conn, s.beat(m.Round))
 				}
 				if err == nil && len(relays) > 0 {
 					err = Write(conn, relays...)

@@ -256,19 +256,3 @@ func TestOrdersAreBoundedAndDoNotHoldUpBeats(t *testing.T) {
 		})
 	})
 }
-
-func TestOnlyACoordinatorThatKnowsOfMissingStampsIsTold(t *testing.T) {
-	for _, older := range []bool{false, true} {
-		ours, theirs := net.Pipe()
-		s := &sender{Config: Config{Notes: new(Notes), Status: func() Status { return Status{Unstamped: true} }}}
-		go func() { _ = s.stream(t.Context(), theirs, func(Call) []Message { return nil }) }()
-		told := func() bool {
-			m, err := Read(ours)
-			require.NoError(t, err)
-			return m.(Beat).Unstamped
-		}
-		require.False(t, told(), "before any call")
-		require.NoError(t, Write(ours, Call{Round: 1, Older: older}))
-		require.Equal(t, !older, told())
-	}
-}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/reach"
@@ -22,12 +23,13 @@ import (
 // maxBodyBytes bounds every request but a region's upload.
 const maxBodyBytes = 64 << 10
 
-// Replicas is the part of the ledger that says and changes who its replicas are.
+// Replicas is the part of the ledger that says and changes who its replicas are, and its version.
 type Replicas interface {
 	Status(ctx context.Context) (ledger.Status, error)
 	Reaches(name string) bool
 	AddMember(ctx context.Context, name, addr string) error
 	RemoveMember(ctx context.Context, name string) error
+	RaiseVersion(ctx context.Context, to version.Cluster) (version.Cluster, error)
 }
 
 // Config holds the parts of a coordinator that the routes use.
@@ -83,6 +85,7 @@ func Mount(rt *web.Router, config Config) Losses {
 	rt.JSON("POST /v1/nodes/{name}/resurvey", api.ScopeAdmin, s.resurvey)
 	rt.JSON("POST /v1/drain", api.ScopeAdmin, s.drain)
 	rt.JSON("POST /v1/undrain", api.ScopeAdmin, s.undrain)
+	rt.JSON("POST /v1/upgrade/finish", api.ScopeAdmin, s.finishUpgrade)
 
 	rt.JSON("GET /v1/keyring", api.ScopeMonitor, s.keyring)
 	rt.JSON("POST /v1/keyring", api.ScopeAdmin, s.stageKey)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/web"
@@ -21,10 +22,11 @@ func (s *service) nodes(r *web.Request) (any, error) {
 		return nil, err
 	}
 	var nodes []api.Node
+	heard := s.heardByAll(r.Context(), snapshot)
 	for _, node := range enrol.Nodes.All(snapshot, "") {
 		nodes = append(nodes, api.Node{
 			NodeSpec: node.Spec, Authority: node.InUse.Authority, CertificateExpires: node.InUse.Expires, Rotating: node.Rotating(),
-			JoinKey: node.JoinKey,
+			JoinKey: node.JoinKey, Version: releaseOf(heard, node.Spec.Name),
 		})
 	}
 	return nodes, nil
@@ -101,7 +103,11 @@ func (s *service) checkIn(r *web.Request) (any, error) {
 		return nil, err
 	}
 	in.Report = enrol.ReportIn(r.URL.Query())
-	return s.Registry.CheckIn(r.Context(), peer, in)
+	news, err := s.Registry.CheckIn(r.Context(), peer, in)
+	if active := news.Cluster.Version; err == nil && max(in.Report.Supports, version.V1) < active {
+		return nil, api.Refuse(api.CodeConflict, "%s", tooOldFor(active)) // The node logs this, which is how it says why it is shut out.
+	}
+	return news, err
 }
 
 func (s *service) rotateNode(r *web.Request) (any, error) {

@@ -61,6 +61,8 @@ func (s *service) status(r *web.Request) (any, error) {
 	}
 	v.Zones, v.ToRedo, v.Troubles = v.zones(anchors), v.snapshot.ToRedo(), v.troubles()
 	v.Troubles = append(v.Troubles, v.lateLedger(s.Catalog.Now(), time.UnixMilli(s.Roster.DateMs()))...)
+	v.Troubles = append(v.Troubles, v.tooOld()...)
+	v.showReleases()
 	return v.Status, nil
 }
 
@@ -125,7 +127,7 @@ func replicasAt(snapshot *catalog.Snapshot, ledgerStatus ledger.Status) (replica
 func ReplicaStatus(m ledger.Member, leader string) api.ReplicaStatus {
 	status := api.ReplicaStatus{
 		Name: m.Name, Address: m.Addr, Up: m.Up, Leader: m.Name == leader, Learner: m.Learner, Problem: m.Problem,
-		Lag: m.Lag, Verdicts: m.Verdicts, DiskBytes: m.DiskBytes, ArchiveProblem: m.ArchiveProblem,
+		Version: releaseOfReplica(m), Lag: m.Lag, Verdicts: m.Verdicts, DiskBytes: m.DiskBytes, ArchiveProblem: m.ArchiveProblem,
 	}
 	switch {
 	case !m.Up:
@@ -175,7 +177,7 @@ type health struct {
 	Heard enrol.Heard `json:"heard"`
 	// Up names the verifiers whose heartbeats it hears.
 	Up []string `json:"up"`
-	// Unreached names the replicas to which it has no link. 0.5.0 names none.
+	// Unreached names the replicas to which it has no link.
 	Unreached []string `json:"unreached,omitempty"`
 }
 
@@ -189,6 +191,7 @@ func (s *service) healthOf(ctx context.Context, spec api.NodeSpec) health {
 		h = health{CoordinatorStatus: api.CoordinatorStatus{Name: spec.Name, Problem: "does not answer"}}
 	}
 	h.Address = spec.Address
+	h.noteOldRelease()
 	return h
 }
 

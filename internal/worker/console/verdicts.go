@@ -2,7 +2,6 @@ package console
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"time"
 
@@ -59,8 +58,6 @@ func (s *service) search(r *web.Request) (any, error) {
 		if len(page.Saved) > 0 {
 			answer.Reached = time.UnixMilli(page.Saved[len(page.Saved)-1].TimeMs).UTC()
 		}
-		// During an upgrade, a replica of 0.5.0 may answer. It ignores the times.
-		page.Saved = slices.DeleteFunc(page.Saved, func(v ledger.Saved) bool { return v.TimeMs < query.FromMs || query.ToMs != 0 && v.TimeMs >= query.ToMs })
 		return page, err
 	}, query, filter)
 	if err != nil {

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -78,14 +77,6 @@ func TestASearchReachesBackAcrossRestores(t *testing.T) {
 	}
 }
 
-// timeless is a ledger whose replicas ignore the times when they read back, as those of 0.5.0 do.
-type timeless struct{ *ledger.Client }
-
-func (l timeless) Latest(ctx context.Context, query ledger.Query) (ledger.Page, error) {
-	query.FromMs, query.ToMs = 0, 0
-	return l.Client.Latest(ctx, query)
-}
-
 func TestASearchByTimeGoesOnPastMisdatedVerdicts(t *testing.T) {
 	cluster, colorado := ledgertest.Start(t, 1), recordtest.NewColorado(t)
 	c := cluster.Client()
@@ -110,7 +101,6 @@ func TestASearchByTimeGoesOnPastMisdatedVerdicts(t *testing.T) {
 		to: " 4 3 2 0", from: " 4 2 1 0", from + "&" + to: " 4 2 0", "subject=alice&" + to: " 4 3 2 0", "region=US-CO&" + from: " 4 2 1 0",
 	} {
 		require.Equal(t, want, contextsFound(t, c, query), query)
-		require.Equal(t, want, contextsFound(t, timeless{c}, query), query)
 	}
 }
 
