@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/cli"
 	"regioncheck/internal/node"
 	"regioncheck/internal/pki/identity"
@@ -43,12 +44,18 @@ type cluster struct {
 // forEachRelease runs test on a copy of each release's folder.
 func forEachRelease(t *testing.T, test func(*cluster)) {
 	t.Helper()
+	t.Parallel()
+	run := simtest.RunApart
+	if os.Getenv("TEST_ARCHIVE") != "" { // That server is on this network.
+		run = func(t *testing.T, name string, test func(*testing.T)) { t.Helper(); t.Run(name, test) }
+	}
 	found, err := filepath.Glob("testdata/*/export.jsonl")
 	require.NoError(t, err)
 	require.NotEmpty(t, found)
 	for _, export := range found {
 		release := filepath.Base(filepath.Dir(export))
-		t.Run(release, func(t *testing.T) {
+		run(t, release, func(t *testing.T) {
+			t.Helper()
 			c := &cluster{t: t, dir: t.TempDir(), release: release}
 			require.NoError(t, os.CopyFS(c.dir, os.DirFS(filepath.Dir(export))))
 			require.NoError(t, filepath.WalkDir(c.dir, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
@@ -67,7 +74,7 @@ func (c *cluster) read(name string) string {
 	return strings.TrimSpace(string(content))
 }
 
-// awaitAddresses has test runs on one machine take turns at the addresses, which are in the stored log.
+// awaitAddresses has tests that share a network take turns at the addresses, which are in the stored log.
 func (c *cluster) awaitAddresses() {
 	require.Eventually(c.t, func() bool {
 		turn, err := net.Listen("tcp", "127.0.77.1:17399")

@@ -51,7 +51,9 @@ var built = sync.OnceValues(func() (string, error) {
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", dir, "regioncheck/cmd/...").CombinedOutput(); err != nil {
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", dir, "regioncheck/cmd/...")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0") // as they are shipped, also for tests that the race detector needs C for
+	if out, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building the programs: %w\n%s", err, out)
 	}
 	return dir, nil

@@ -23,6 +23,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,7 +47,7 @@ func Test(t *testing.T, test func(*testing.T)) {
 	case "here":
 		inFakeTime(t, test)
 	default:
-		inOwnProcess(t)
+		inOwnProcess(t, "here", nil)
 	}
 }
 
@@ -57,6 +58,7 @@ func Run(t *testing.T, name string, test func(*testing.T)) {
 }
 
 func inFakeTime(t *testing.T, test func(*testing.T)) {
+	t.Helper()
 	defer func() {
 		// As in real time, a goroutine may outlive its test.
 		if cause := recover(); cause != nil && !strings.Contains(fmt.Sprint(cause), "main bubble goroutine has exited") {
@@ -75,7 +77,8 @@ func inFakeTime(t *testing.T, test func(*testing.T)) {
 	})
 }
 
-func inOwnProcess(t *testing.T) {
+// inOwnProcess runs this test again in a child, which learns from the mode what to do, and takes its result.
+func inOwnProcess(t *testing.T, mode string, attributes *syscall.SysProcAttr) {
 	t.Helper()
 	var only []string
 	for name := range strings.SplitSeq(t.Name(), "/") {
@@ -96,11 +99,12 @@ func inOwnProcess(t *testing.T) {
 		t.Fatal(err)
 	}
 	child := exec.CommandContext(t.Context(), program, arguments...)
-	child.Env = append(os.Environ(), modeVariable+"=here")
+	child.Env = append(os.Environ(), modeVariable+"="+mode)
+	child.SysProcAttr = attributes
 	output, err := child.CombinedOutput()
 	switch {
 	case err != nil:
-		t.Fatalf("in fake time: %v\n%s", err, output)
+		t.Fatalf("in its own process: %v\n%s", err, output)
 	case strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("%s", output)
 	case !strings.Contains(string(output), "--- PASS: "+t.Name()+" "):

@@ -15,7 +15,7 @@ import (
 )
 
 func TestAConnectionBehavesLikeTCP(t *testing.T) {
-	inFakeTime(t, func(t *testing.T) {
+	test := func(t *testing.T) {
 		listener, err := Current().Listen("127.0.0.1:0")
 		require.NoError(t, err)
 		client, err := Current().Dial(t.Context(), netip.MustParseAddr("127.0.0.9"), listener.Addr().String())
@@ -45,7 +45,8 @@ func TestAConnectionBehavesLikeTCP(t *testing.T) {
 		require.NoError(t, listener.Close())
 		_, err = Current().Dial(t.Context(), netip.Addr{}, listener.Addr().String())
 		assert.ErrorIs(t, err, syscall.ECONNREFUSED)
-	})
+	}
+	Test(t, test)
 }
 
 // The test runs itself again, with subtests that are meant to fail.
@@ -53,7 +54,10 @@ func TestWhatHappensInFakeTimeIsReported(t *testing.T) {
 	t.Parallel()
 	if os.Getenv("SIMTEST_SAMPLES") != "" {
 		Run(t, "waits (for a year)", func(*testing.T) { time.Sleep(365 * 24 * time.Hour) })
-		Run(t, "fails", func(t *testing.T) { t.Error("on purpose") })
+		Run(t, "fails", func(t *testing.T) {
+			t.Helper()
+			t.Error("on purpose")
+		})
 		Run(t, "hangs", func(*testing.T) {
 			var held sync.Mutex
 			held.Lock()
