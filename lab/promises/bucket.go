@@ -70,9 +70,13 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case name == "":
 		_ = xml.NewEncoder(w).Encode(b.list(r.URL.Query().Get("prefix"), r.URL.Query().Has("versions")))
 	case r.Method == http.MethodPut:
-		w.Header().Set("ETag", strconv.Quote(b.put(name, writer, content)))
+		if id, met := b.put(name, writer, content, r.Header); met {
+			w.Header().Set("ETag", strconv.Quote(id))
+		} else {
+			refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+		}
 	case r.Method == http.MethodDelete && id == "":
-		b.put(name, writer, nil)
+		b.put(name, writer, nil, nil)
 		w.WriteHeader(http.StatusNoContent)
 	case r.Method == http.MethodDelete:
 		b.delete(name, id, writer)
@@ -112,12 +116,20 @@ func payload(r *http.Request) ([]byte, error) {
 	}
 }
 
-func (b *bucket) put(name, writer string, content []byte) (id string) {
+// put adds a version, if the conditions in the header are met.
+func (b *bucket) put(name, writer string, content []byte, header http.Header) (id string, met bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	tag := ""
+	if kept := b.byName[name]; len(kept) > 0 && kept[len(kept)-1].content != nil {
+		tag = strconv.Quote(kept[len(kept)-1].id)
+	}
+	if match := header.Get("If-Match"); match != "" && match != tag || header.Get("If-None-Match") != "" && tag != "" {
+		return "", false
+	}
 	v := &version{Name: name, Writer: writer, Put: now(), Deleted: never, id: fmt.Sprint("v", len(b.versions)), content: content}
 	b.versions, b.byName[name] = append(b.versions, v), append(b.byName[name], v)
-	return v.id
+	return v.id, true
 }
 
 func (b *bucket) delete(name, id, deleter string) {

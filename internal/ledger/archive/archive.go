@@ -9,10 +9,10 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -36,6 +36,8 @@ type bucket struct {
 	encryption   encrypt.ServerSide
 	// versioned is set once the store has named a version.
 	versioned atomic.Bool
+	// probed is when the store last showed that it takes conditional puts.
+	probed atomic.Pointer[time.Time]
 	// patience bounds a request that moves little data.
 	patience time.Duration
 }
@@ -92,97 +94,14 @@ func (b *bucket) String() string { return b.client.EndpointURL().JoinPath(b.name
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
-// Put replaces a pack only as it was when the call began, if the store takes conditions. A put that seems to have
-// failed can still land much later, and would then undo a purge. Callers read a pack back, whoever has put it.
-func (b *bucket) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
-	plain := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ServerSideEncryption: b.encryption}
-	put := func(options minio.PutObjectOptions) error {
-		var tries atomic.Int32 // The library repeats a request with no word.
-		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { tries.Add(1) }})
-		_, err := b.client.Client.PutObject(traced, b.name, b.key(name), io.NewSectionReader(content, 0, size), size, options)
-		if err == nil && tries.Load() > 1 && path.Ext(name) == ".pack" {
-			return pack.ErrRepeated
-		}
-		return err
-	}
-	if path.Ext(name) != ".pack" {
-		return put(plain)
-	}
-	conditional := plain
-	before, err := version{bucket: b, key: b.key(name)}.stat(ctx)
-	switch {
-	case missing(err):
-		conditional.SetMatchETagExcept("*")
-	case err != nil:
-		return err
-	default:
-		conditional.SetMatchETag(before.ETag)
-	}
-	err = put(conditional)
-	switch minio.ToErrorResponse(err).StatusCode {
-	case http.StatusPreconditionFailed, http.StatusConflict:
-		if now, _ := (version{bucket: b, key: b.key(name)}).stat(ctx); now.ETag != before.ETag {
-			return nil
-		}
-		return put(plain) // The store's tags are weak, and satisfy no condition.
-	case http.StatusNotImplemented, http.StatusBadRequest:
-		return put(plain)
-	}
-	return err
-}
+func (b *bucket) current(name string) version { return version{bucket: b, key: b.key(name)} }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	return version{bucket: b, key: b.key(name)}.Delete(ctx)
+	return b.current(name).Delete(ctx)
 }
 
 func (b *bucket) Open(ctx context.Context, name string) (io.ReaderAt, int64, error) {
-	return version{bucket: b, key: b.key(name)}.Open(ctx)
-}
-
-func (b *bucket) List(ctx context.Context, prefix string) (names []string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	for found := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(prefix)}) {
-		if found.Err != nil {
-			return nil, unreachable(found.Err)
-		}
-		names = append(names, path.Base(found.Key))
-	}
-	return names, ctx.Err() // A listing that is cut short just ends.
-}
-
-func (b *bucket) ListVersions(ctx context.Context, prefix string) (names []string, _ error) {
-	kept, err := b.eachVersion(ctx, prefix, func(found minio.ObjectInfo) { names = append(names, path.Base(found.Key)) })
-	if err == nil && !kept {
-		return b.List(ctx, prefix)
-	}
-	return names, err
-}
-
-func (b *bucket) Earlier(ctx context.Context, name string) (earlier []pack.Version, _ error) {
-	_, err := b.eachVersion(ctx, name, func(found minio.ObjectInfo) {
-		if found.Key == b.key(name) && !found.IsLatest && found.VersionID != "" {
-			earlier = append(earlier, version{b, found.Key, found.VersionID})
-		}
-	})
-	return earlier, err
-}
-
-// eachVersion visits those that hold data, and returns false if the store keeps no versions.
-func (b *bucket) eachVersion(ctx context.Context, prefix string, visit func(minio.ObjectInfo)) (kept bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	for found := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(prefix), WithVersions: true}) {
-		switch {
-		case minio.ToErrorResponse(found.Err).StatusCode == http.StatusNotImplemented && !b.versioned.Load(): // It may be a gateway's answer.
-			return false, nil
-		case found.Err != nil:
-			return true, fmt.Errorf("list its versions, which needs s3:ListBucketVersions: %w", unreachable(found.Err))
-		case !found.IsDeleteMarker && strings.HasPrefix(found.Key, b.key(prefix)) && path.Dir(found.Key) == path.Dir(b.key(prefix)):
-			visit(found)
-		}
-	}
-	return true, ctx.Err()
+	return b.current(name).Open(ctx)
 }
 
 // A version of an object is the current one if it has no id.
@@ -208,15 +127,22 @@ func (v version) Delete(ctx context.Context) error {
 func (v version) stat(ctx context.Context) (minio.ObjectInfo, error) {
 	ctx, cancel := context.WithTimeout(ctx, v.bucket.patience)
 	defer cancel()
-	return v.bucket.client.StatObject(ctx, v.bucket.name, v.key, minio.StatObjectOptions{VersionID: v.id})
+	info, err := v.bucket.client.StatObject(ctx, v.bucket.name, v.key, minio.StatObjectOptions{VersionID: v.id})
+	v.bucket.noteVersion(info.VersionID)
+	// S3 gives 403 for a missing object if the key may list only a prefix of the bucket.
+	if v.id == "" && minio.ToErrorResponse(err).StatusCode == http.StatusForbidden {
+		name := path.Base(v.key)
+		if names, failure := v.bucket.List(ctx, name); failure == nil && !slices.Contains(names, name) {
+			err = minio.ErrorResponse{Code: minio.NoSuchKey}
+		}
+	}
+	return info, err
 }
 
 func (v version) Open(ctx context.Context) (io.ReaderAt, int64, error) {
 	info, err := v.stat(ctx)
 	if missing(err) {
 		return nil, 0, fs.ErrNotExist
-	} else if info.VersionID != "" && info.VersionID != "null" {
-		v.bucket.versioned.Store(true)
 	}
 	return io.NewSectionReader(opened{ctx, v, info.ETag}, 0, info.Size), info.Size, unreachable(err)
 }
@@ -236,7 +162,7 @@ type opened struct {
 	etag string
 }
 
-// ReadAt compares the tags itself, as a weak one never satisfies If-Match (RFC 9110, 13.1.1).
+// ReadAt compares the tags itself, as they may be weak.
 func (o opened) ReadAt(b []byte, offset int64) (int, error) {
 	options := minio.GetObjectOptions{VersionID: o.id}
 	if err := options.SetRange(offset, offset+int64(len(b))-1); err != nil {
@@ -251,7 +177,7 @@ func (o opened) ReadAt(b []byte, offset int64) (int, error) {
 		return 0, unreachable(err)
 	}
 	defer body.Close()
-	if strings.TrimPrefix(info.ETag, `W/"`) != strings.TrimPrefix(o.etag, `W/"`) {
+	if strong(info.ETag) != strong(o.etag) {
 		return 0, pack.ErrReplaced
 	} else if offset > 0 && info.Size > int64(len(b)) {
 		return 0, errors.New("the archive, or a proxy before it, ignores the range of a read")

@@ -48,9 +48,7 @@ func (k *keyCommand) RetrieveWithCredContext(*credentials.CredContext) (credenti
 func (k *keyCommand) Retrieve() (credentials.Value, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), keyTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "/bin/sh", "-c", k.command)
-	command.Stderr, command.WaitDelay = os.Stderr, time.Second
-	printed, err := command.Output()
+	printed, err := shell(ctx, k.command).Output()
 	if err != nil {
 		return credentials.Value{}, fmt.Errorf("%s failed: %w", KeyCommandVariable, cmp.Or(ctx.Err(), err))
 	}
@@ -73,4 +71,11 @@ func (k *keyCommand) Retrieve() (credentials.Value, error) {
 	}
 	k.SetExpiration(time.Now().Add(life), 0)
 	return credentials.Value{AccessKeyID: key.ID, SecretAccessKey: key.Secret, SessionToken: key.Token, SignerType: credentials.SignatureV4}, nil
+}
+
+func shell(ctx context.Context, text string) *exec.Cmd {
+	command := exec.CommandContext(ctx, "/bin/sh", "-c", text)
+	command.Stderr, command.WaitDelay = os.Stderr, time.Second
+	cancelWithChildren(command)
+	return command
 }

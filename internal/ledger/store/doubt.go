@@ -9,8 +9,8 @@ import (
 	"regioncheck/internal/ledger/pack"
 )
 
-// A put that had no answer can land at any later time. A store that takes no conditional puts then undoes a purge, and
-// nothing can prevent that. So a pack with such a put is looked at again and again.
+// A put that had no answer can land at any later time. Its condition keeps it from replacing a purged pack, but one that
+// needs the pack to be absent is met again once that has expired. So a pack with such a put is looked at again and again.
 const (
 	doubtEvery = 5 * time.Second
 	// doubtFor is far longer than any gateway holds a request.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"io"
+	"path"
 	"sync"
 	"testing"
 
@@ -49,5 +50,38 @@ func TestAPutThatLandsAfterAPurgeIsPurgedAgain(t *testing.T) {
 	}
 	require.Positive(t, p.leftIn(t, archive.Archive))
 	require.NoError(t, purger.RecheckDoubts(t.Context()))
+	require.Zero(t, p.leftIn(t, archive.Archive))
+}
+
+// delaying gives no answer to a put of a pack while it is on, and does not store it yet.
+type delaying struct {
+	*packtest.Archive
+	on *bool
+}
+
+func (d delaying) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+	if *d.on && path.Ext(name) == ".pack" {
+		return context.DeadlineExceeded
+	}
+	return d.Archive.Put(ctx, name, content, size)
+}
+
+func TestAPurgeShutsOutAFirstPutThatIsStillOnItsWay(t *testing.T) {
+	t.Parallel()
+	p, archive := newPurgedPast(t, 1, 120, 100, 101, 102, 103), delaying{new(packtest.Archive), new(true)}
+	s := mustOpenSmall(t, vfs.NewMem(), archive)
+	defer s.Close()
+	purger := s.NewPurger(new(sync.Mutex), in(founding))
+	p.feed(t, s, 100)
+	s.pack(t)
+	for _, info := range s.Snapshot().Packs {
+		require.Error(t, purger.upload(t.Context(), &info))
+	}
+	*archive.on = false
+	p.feed(t, s, len(p.entries))
+	s.pack(t)
+	require.NoError(t, s.Tidy(t.Context()))
+	require.NoError(t, purger.Purge(t.Context()))
+	require.NotEmpty(t, archive.Names(), "a put on the condition that there is no object could still land")
 	require.Zero(t, p.leftIn(t, archive.Archive))
 }

@@ -212,7 +212,8 @@ func (p *Purger) purgeObject(ctx context.Context, info *pack.Info, archived bool
 	case !p.since(since).Concerns(info):
 		return nil
 	case !archived:
-		if there, err := p.packs.Archived(ctx, info); !there {
+		// A put that is still on its way needs the object to be absent, so making it shuts that put out.
+		if there, err := p.packs.Archived(ctx, info); err != nil || !there && p.doubts[info.Sum] == nil {
 			return err
 		}
 		err = p.upload(ctx, info)

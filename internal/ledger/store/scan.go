@@ -30,32 +30,41 @@ func skipped(key string, skip []string) (prefix string, found bool) {
 
 // Scan returns a page of the catalog, in the order of its keys. Skipped keys cost nothing.
 func (s *Store) Scan(r entry.Range) (page entry.Rows, err error) {
-	moment := s.index.NewSnapshot()
-	err = scan(moment, catalogKey(r.From), catalogKey(max(r.From, r.To)), func(keys *pebble.Iterator) error {
-		return scan(moment, []byte{tableRevision}, []byte{tableRevision + 1}, func(values *pebble.Iterator) error {
-			size, visited := 0, 0
-			for valid := keys.First(); valid; visited++ {
-				key := string(keys.Key()[1:])
-				if size > scanBytes || visited == scanKeys {
-					page.Next = key
-					break
-				}
-				if prefix, skip := skipped(key, r.Skip); skip {
-					valid = keys.SeekGE(catalogKey(prefix + entry.LastKey))
-					continue
-				}
-				state := codec.NewReader(keys.Value())
-				if rev, live := state.Uint64(), state.Bool(); live {
-					if at := revisionKey(rev, key); !values.SeekGE(at) || !bytes.Equal(at, values.Key()) {
-						return fmt.Errorf("the index has lost the value of %q", key)
-					}
-					page.Entries = append(page.Entries, entry.Entry{Key: key, Value: bytes.Clone(values.Value()[1:]), Rev: rev})
-					size += len(key) + len(values.Value())
-				}
-				valid = keys.Next()
+	err = s.withCatalog(r, func(keys, values *pebble.Iterator) error {
+		size, visited := 0, 0
+		for valid := keys.First(); valid; visited++ {
+			key := string(keys.Key()[1:])
+			if size > scanBytes || visited == scanKeys {
+				page.Next = key
+				break
 			}
-			return nil
-		})
+			if prefix, skip := skipped(key, r.Skip); skip {
+				valid = keys.SeekGE(catalogKey(prefix + entry.LastKey))
+				continue
+			}
+			state := codec.NewReader(keys.Value())
+			if rev, live := state.Uint64(), state.Bool(); live {
+				if at := revisionKey(rev, key); !values.SeekGE(at) || !bytes.Equal(at, values.Key()) {
+					return fmt.Errorf("the index has lost the value of %q", key)
+				}
+				page.Entries = append(page.Entries, entry.Entry{Key: key, Value: bytes.Clone(values.Value()[1:]), Rev: rev})
+				size += len(key) + len(values.Value())
+			}
+			valid = keys.Next()
+		}
+		return nil
 	})
-	return page, errors.Join(err, moment.Close())
+	return page, err
+}
+
+// withCatalog gives a range of the catalog's keys, and all its values, as of one moment. It takes no Pebble snapshot, for which
+// a purge's compaction would copy removed data into its new files.
+func (s *Store) withCatalog(r entry.Range, use func(keys, values *pebble.Iterator) error) error {
+	return scan(s.index, catalogKey(r.From), catalogKey(max(r.From, r.To)), func(keys *pebble.Iterator) error {
+		values, err := keys.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: []byte{tableRevision}, UpperBound: []byte{tableRevision + 1}}})
+		if err != nil {
+			return err
+		}
+		return errors.Join(use(keys, values), values.Close())
+	})
 }

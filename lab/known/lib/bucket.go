@@ -1,7 +1,6 @@
 //go:build ignore
 
-// Bucket is an S3 store with no versions and no conditional puts, whose objects are the files in the folder bucket.
-// While there is a file named gateway, a put of a pack gets 504, and waits in the folder late.
+// Bucket is an S3 store with no versions, whose objects are the files in the folder bucket.
 package main
 
 import (
@@ -20,10 +19,8 @@ import (
 )
 
 func main() {
-	for _, dir := range []string{"bucket", "late"} {
-		if err := os.MkdirAll(dir, 0o700); err != nil {
-			log.Fatal(err)
-		}
+	if err := os.MkdirAll("bucket", 0o700); err != nil {
+		log.Fatal(err)
 	}
 	var one sync.Mutex
 	log.Fatal(http.ListenAndServe("127.0.7.100:9000", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -42,14 +39,14 @@ func main() {
 func serve(w http.ResponseWriter, r *http.Request, content []byte) error {
 	_, name, _ := strings.Cut(r.URL.Path[1:], "/")
 	file := path.Join("bucket", path.Base(name))
-	switch _, direct := os.Stat("gateway"); {
+	stored, missing := os.ReadFile(file)
+	switch match := r.Header.Get("If-Match"); {
 	case r.URL.Query().Has("versions"):
 		w.WriteHeader(http.StatusNotImplemented)
 	case name == "":
 		return list(w, r.URL.Query().Get("prefix"))
-	case r.Method == http.MethodPut && direct == nil && path.Ext(name) == ".pack":
-		w.WriteHeader(http.StatusGatewayTimeout)
-		return os.WriteFile(path.Join("late", path.Base(name)), content, 0o600)
+	case match != "" && (missing != nil || match != tag(stored)), r.Header.Get("If-None-Match") != "" && missing == nil:
+		w.WriteHeader(http.StatusPreconditionFailed)
 	case r.Method == http.MethodPut:
 		w.Header().Set("ETag", tag(content))
 		return os.WriteFile(file, content, 0o600)
@@ -57,7 +54,7 @@ func serve(w http.ResponseWriter, r *http.Request, content []byte) error {
 		w.WriteHeader(http.StatusNoContent)
 		return os.RemoveAll(file)
 	default:
-		if stored, err := os.ReadFile(file); err == nil {
+		if missing == nil {
 			w.Header().Set("ETag", tag(stored))
 			http.ServeContent(w, r, "", time.Now(), bytes.NewReader(stored))
 		} else {
