@@ -3238,6 +3238,10 @@ components:
           type: array
           items: {$ref: '#/components/schemas/Drop'}
         troubles: {type: array, items: {$ref: '#/components/schemas/NodeTrouble'}}
+        lost:
+          description: The changes that a recovery has lost, and that only a person can make again. Each says how.
+          type: array
+          items: {type: string}
         to_redo:
           description: The changes that a recovery has lost, and that coordinators have yet to make again.
           type: array

@@ -196,11 +196,13 @@ func (c *Coordinator) freshPlanFor(ctx context.Context, tenant, name string) (*p
 
 func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, error) {
 	var entry *catalog.Region
+	var lost error
 	err := c.Catalog.Seek(ctx, func(s *catalog.Snapshot) (found bool) {
 		entry, found = catalog.RegionFor(s, tenant, name)
-		return found
+		lost = s.CheckRegion(tenant, name)
+		return found || lost != nil
 	})
-	if err != nil {
+	if err := cmp.Or(err, lost); err != nil {
 		return nil, err
 	}
 	if entry == nil {

@@ -91,7 +91,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	defer background(ctx, client.Attend)()
 	defer background(ctx, p.catalog.Follow)()
 	defer background(ctx, func(ctx context.Context) {
-		p.catalog.KeepRedoing(ctx, n.Log, p.registry.Redo, func(ctx context.Context) error { return admin.RedoRetention(ctx, p.catalog) })
+		p.catalog.KeepRedoing(ctx, n.Log, p.registry.Redo, p.catalog.RedoBorders, func(ctx context.Context) error { return admin.RedoRetention(ctx, p.catalog) })
 	})()
 	defer background(ctx, func(ctx context.Context) {
 		survey.Run(ctx, survey.Config{Catalog: p.catalog, Roster: p.roster, NowMs: p.ledger.NowMs, Log: n.Log})

@@ -65,5 +65,6 @@ func TestOnlyTheseKindsAreCopiedToTheLists(t *testing.T) {
 	}))
 	require.ElementsMatch(t, []string{
 		"Cluster", "Tenants", "APIKeys", "Verifiers", "Listings", "lastRevocation", "Nodes", "revocations", "keyrings", "policies", "holdChanges", "holds",
+		"shapes", // only small ones
 	}, copied)
 }

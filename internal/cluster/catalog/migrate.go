@@ -36,6 +36,7 @@ func migrateRegion(tx *Tx, id string) error {
 	entry.Versions = earlier
 	entry.retire(tx, id)
 	entry.Versions, entry.ShapeBytes = current, max(entry.ShapeBytes, size)
-	Regions.Put(tx, id, entry)
+	Regions.Unlisted().Put(tx, id, entry)
+	bordersAsOf.Put(tx, id, borderAsOf(tx, id))
 	return nil
 }

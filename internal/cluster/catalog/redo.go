@@ -18,7 +18,9 @@ import (
 )
 
 // redos are kept by the Redo's name, and then in the order of the changes. Only a recovery writes them.
-var redos = NewKind[redo]("redo").Unlisted()
+var redos = NewKind[redo](redoKind).Unlisted()
+
+const redoKind = "redo"
 
 type redo struct {
 	What  string         `json:"what"`
@@ -49,13 +51,18 @@ func (r Redo[T]) List(tx *Tx, value T, format string, args ...any) {
 func (r Redo[T]) Wrote(key string) bool { return strings.HasPrefix(key, redos.key(string(r)+"/")) }
 
 // Waiting returns the values that a recovery has left, in order. An act that follows them all passes through none that was undone.
+// The caller must not change them.
 func (r Redo[T]) Waiting(s *Snapshot) (values []T) {
+	if decoded, known := s.waiting.Load(r); known {
+		return decoded.([]T)
+	}
 	for _, found := range redos.All(s, string(r)+"/") {
 		var value T
 		if json.Unmarshal(found.Value, &value) == nil { // Run reports one that cannot be read.
 			values = append(values, value)
 		}
 	}
+	s.waiting.Store(r, values)
 	return values
 }
 

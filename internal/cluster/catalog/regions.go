@@ -16,7 +16,8 @@ import (
 
 var (
 	// Regions are kept by RegionID.
-	Regions = NewKind[Region]("region").Unlisted().WithQuota(Quota{What: "regions", Each: 1000, All: 20_000}).Audited(api.ChangeRegion, showRegion)
+	Regions = NewKind[Region]("region").ListedAs(listBorders).WithQuota(Quota{What: "regions", Each: 1000, All: 20_000}).
+		Audited(api.ChangeRegion, showRegion)
 	// earlierVersions are kept by RegionID and number, so an upload writes none of them again.
 	earlierVersions = NewBulk[RegionVersion]("regionversion").Unlisted()
 	// removedRegions keep the count of versions and bytes. Their quota bounds the names that metrics can have.
@@ -81,19 +82,33 @@ func NoRegion(name string) error {
 // PutRegion makes shape the region's current version, unless it already is.
 func PutRegion(tx *Tx, id string, shape interface{ Encode() []byte }, now time.Time) error {
 	encoded := shape.Encode()
-	version := RegionVersion{Hash: ShapeID(sha256.Sum256(encoded)), Created: now, CreatedAhead: tx.aheadMs()}
-	entry, exists := Regions.Read(tx, id)
-	if exists && entry.Current() == version.Hash {
+	hash := ShapeID(sha256.Sum256(encoded))
+	asOf := borderAsOf(tx, id)
+	if entry, exists := Regions.Read(tx, id); exists && entry.Current() == hash {
+		// After a recovery, this overrules a change that was lost.
+		if Regions.IsLost(tx.snapshot, id) || tx.catalog.RecoveredSince(asOf) {
+			Regions.Put(tx, id, entry)
+		}
 		return nil
 	}
+	tenant, _, _ := strings.Cut(id, "/")
+	total := regionBytes(tx.snapshot, tenant) + len(encoded)
+	if tenant != "" && total > maxTenantBytes {
+		return api.Refuse(api.CodeTooLarge, "a tenant's regions, with all their versions, take at most %d MiB", maxTenantBytes>>20)
+	}
+	putShape(tx, hash, encoded, len(encoded) <= listedShapeBytes && total <= listedTenantBytes && listedBorders.On(tx.Version()))
+	addVersion(tx, id, encoded, now)
+	return nil
+}
+
+// addVersion gives a region, which may be new, a version whose shape is stored.
+func addVersion(tx *Tx, id string, encoded []byte, now time.Time) {
+	version := RegionVersion{Hash: ShapeID(sha256.Sum256(encoded)), Created: now}
+	entry, exists := Regions.Read(tx, id)
 	if !exists {
 		entry, _ = removedRegions.Read(tx, id)
 		version.Replaces = new(0)
 	}
-	if tenant, _, _ := strings.Cut(id, "/"); tenant != "" && regionBytes(tx.snapshot, tenant)+len(encoded) > maxTenantBytes {
-		return api.Refuse(api.CodeTooLarge, "a tenant's regions, with all their versions, take at most %d MiB", maxTenantBytes>>20)
-	}
-	putShape(tx, version.Hash, encoded)
 	if _, wasRemoved := removedRegions.Get(tx.snapshot, id); wasRemoved {
 		removedRegions.Delete(tx, id)
 	}
@@ -101,7 +116,6 @@ func PutRegion(tx *Tx, id string, shape interface{ Encode() []byte }, now time.T
 	entry.Versions, entry.ShapeBytes = []RegionVersion{version}, entry.ShapeBytes+len(encoded)
 	entry.Centre = new(api.Point(region.CentreOf(encoded)))
 	Regions.Put(tx, id, entry)
-	return nil
 }
 
 func versionID(id string, number int) string { return fmt.Sprintf("%s/%09d", id, number-1) }
@@ -118,6 +132,7 @@ func (r *Region) retire(tx *Tx, id string) {
 // WithdrawRegion takes back a region's current version, which must have that hash, and returns the
 // hash of the one that it had replaced. If there was none, it removes the region.
 func WithdrawRegion(tx *Tx, id, hash string, now time.Time) (current string, err error) {
+	bordersAsOf.Read(tx, id)
 	entry, exists := Regions.Read(tx, id)
 	if _, name, _ := strings.Cut(id, "/"); !exists {
 		return "", api.Refuse(api.CodeUnknownRegion, "you have uploaded no region %.80q", name)
@@ -125,26 +140,11 @@ func WithdrawRegion(tx *Tx, id, hash string, now time.Time) (current string, err
 	if entry.Current() != hash {
 		return "", api.Refuse(api.CodeConflict, "only the current version can be withdrawn, and that is %s", entry.Current())
 	}
-	numbered := func(number int) (version RegionVersion) {
-		if number > entry.Earlier {
-			version = entry.Versions[number-entry.Earlier-1]
-		} else {
-			version, _ = earlierVersions.Read(tx, versionID(id, number))
-		}
-		version.Replaces = cmp.Or(version.Replaces, new(number-1))
-		return version
-	}
-	replaced := *numbered(entry.Earlier + len(entry.Versions)).Replaces
-	if replaced == 0 {
-		entry.Versions = slices.Clone(entry.Versions)
-		entry.Versions[len(entry.Versions)-1].Removed = now
-		entry.Versions[len(entry.Versions)-1].RemovedAhead = tx.aheadMs()
-		entry.retire(tx, id)
-		removedRegions.Put(tx, id, entry)
-		Regions.Delete(tx, id)
+	back := entry.replaced(tx, id)
+	if back.Hash == "" {
+		entry.remove(tx, id, now)
 		return "", nil
 	}
-	back := numbered(replaced)
 	encoded, err := tx.catalog.EncodedShape(tx.ctx, back.Hash)
 	if err != nil {
 		return "", err
@@ -154,6 +154,31 @@ func WithdrawRegion(tx *Tx, id, hash string, now time.Time) (current string, err
 	entry.Versions, entry.Centre = []RegionVersion{back}, new(api.Point(region.CentreOf(encoded)))
 	Regions.Put(tx, id, entry)
 	return back.Hash, nil
+}
+
+// replaced returns the version that withdrawing the current one goes back to, or the zero value.
+func (r *Region) replaced(tx *Tx, id string) RegionVersion {
+	numbered := func(number int) (version RegionVersion) {
+		if number > r.Earlier {
+			version = r.Versions[number-r.Earlier-1]
+		} else {
+			version, _ = earlierVersions.Read(tx, versionID(id, number))
+		}
+		version.Replaces = cmp.Or(version.Replaces, new(number-1))
+		return version
+	}
+	if number := *numbered(r.Earlier + len(r.Versions)).Replaces; number > 0 {
+		return numbered(number)
+	}
+	return RegionVersion{}
+}
+
+func (r *Region) remove(tx *Tx, id string, now time.Time) {
+	r.Versions = slices.Clone(r.Versions)
+	r.Versions[len(r.Versions)-1].Removed = now
+	r.retire(tx, id)
+	removedRegions.Put(tx, id, *r)
+	Regions.Delete(tx, id)
 }
 
 func regionBytes(s *Snapshot, tenant string) (total int) {

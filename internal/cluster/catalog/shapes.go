@@ -18,7 +18,7 @@ import (
 
 // shapes are kept by their hash in hexadecimal. None is ever changed or removed, as verdicts name them.
 // A large one goes on in parts, whose ids add a slash and a number.
-var shapes = NewBulk[storedShape]("shape").Unlisted()
+var shapes = NewBulk[storedShape]("shape")
 
 type storedShape struct {
 	Encoded []byte `json:"encoded"`
@@ -56,16 +56,21 @@ type shapeCache struct {
 }
 
 // putShape stores a shape, unless it is there. Its start is saved last, so a shape that is found is whole.
-func putShape(tx *Tx, id string, encoded []byte) {
+// Only if copied is set does it go in the lists.
+func putShape(tx *Tx, id string, encoded []byte, copied bool) {
 	if _, stored := shapes.Read(tx, id); stored {
 		return
 	}
 	parts := slices.Collect(slices.Chunk(encoded, partBytes))
 	for i, part := range parts[1:] {
-		shapes.Put(tx, fmt.Sprintf("%s/%04d", id, i+1), storedShape{part})
+		shapes.Unlisted().Put(tx, fmt.Sprintf("%s/%04d", id, i+1), storedShape{part})
 		tx.Cut()
 	}
-	shapes.Put(tx, id, storedShape{parts[0]})
+	if copied {
+		shapes.Put(tx, id, storedShape{parts[0]})
+	} else {
+		shapes.Unlisted().Put(tx, id, storedShape{parts[0]})
+	}
 }
 
 // EncodedShape returns a shape as it is stored.

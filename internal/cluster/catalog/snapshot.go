@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"sync"
 
 	"github.com/tidwall/btree"
 
@@ -17,6 +18,7 @@ type Snapshot struct {
 	rev        uint64
 	tables     map[string]table
 	superseded chan struct{}
+	waiting    sync.Map // each Redo's values, once they are decoded
 }
 
 type table struct {

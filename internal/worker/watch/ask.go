@@ -53,6 +53,9 @@ func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentC
 	if asker == nil {
 		return nil, errStranger
 	}
+	if lossOf(s.Catalog.Snapshot(), ask.Tenant, asker) != nothingLost {
+		return nil, errOutdated
+	}
 	if now, life := s.Ledger.NowMs(), askLife.Milliseconds(); ask.NowMs < now-life || ask.NowMs > now+life {
 		// The agent may have done nothing wrong, since the ledger's time can be set between its two calls.
 		return nil, api.RetryLater(api.CodeUnavailable, time.Second, "now_ms is not the service's time from the last minute: get the time again")

@@ -130,6 +130,10 @@ func (s *Service) postRemovals(r *web.Request) (any, error) {
 	removed := make([]api.Server, len(names))
 	return s.changeFor(r, func(c *change) (any, error) {
 		for i, name := range names {
+			if giveUpLost(c.Tx, r.Tenant, name) {
+				removed[i].Name = name
+				continue
+			}
 			old, err := c.find(name)
 			if err != nil {
 				return nil, err

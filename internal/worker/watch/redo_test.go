@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/agent"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/entry"
@@ -31,12 +32,11 @@ func TestNoRecoveryGivesAnAgentsKeyItsPowerBack(t *testing.T) {
 	for n := range 2 * partSize {
 		many = append(many, fmt.Sprint("many-", n))
 	}
-	r.enrol(append(many, "removed", "rekeyed", "edited", "returned")...)
+	r.enrol(append(many, "removed", "rekeyed", "untouched", "returned")...)
 	deliver := r.store.Lose(t, func() {
 		_, err := r.tenant.RemoveServers(t.Context(), append(many, "removed", "returned"))
 		require.NoError(t, err)
 		r.change("rekeyed", api.ServerChange{Key: recordtest.NewSigner(t).Public().String()})
-		r.change("edited", api.ServerChange{Site: "Boulder"})
 	})
 	r.serve(time.Minute)
 	r.change("removed", api.ServerChange{Site: "Boulder"})
@@ -46,7 +46,8 @@ func TestNoRecoveryGivesAnAgentsKeyItsPowerBack(t *testing.T) {
 	r.remove("returned")
 	r.enrol("returned")
 	deliver()
-	require.Equal(t, []string{"edited", "returned"}, r.redo())
+	require.Equal(t, []string{"returned", "untouched"}, r.redo())
+	require.Len(t, r.Catalog.Snapshot().Lost(), 1, "the server with another key is named, and no removed one")
 }
 
 func TestALateListRevokesAJoinTokenThatHasBeenUsedSince(t *testing.T) {
@@ -141,4 +142,39 @@ func TestAnErasureIsMadeAgainThoughItsServersRemovalIsNot(t *testing.T) {
 	}
 	require.Contains(t, named, "stays")
 	require.NotContains(t, named, "erased")
+}
+
+func TestNoRecoveryChecksAServerUnderTermsThatWereReplaced(t *testing.T) {
+	r := newRig(t)
+	r.enrol("enrolled-again", "given-up", "put-back", "said-since", "untouched")
+	saved := len(r.store.Saved)
+	deliver := r.store.Lose(t, func() {
+		for _, name := range []string{"enrolled-again", "given-up", "put-back", "said-since"} {
+			r.change(name, api.ServerChange{Site: "Boulder"})
+		}
+		r.change("put-back", api.ServerChange{Site: denver.Site})
+	})
+	for _, txn := range r.store.Saved[saved:] {
+		list, err := txn.List()
+		require.NoError(t, err)
+		require.NotRegexp(t, "Boulder|given-up", fmt.Sprintf("%s", list.Lasting[0].Writes)+list.Lasting[0].What)
+	}
+	r.change("said-since", api.ServerChange{Site: "Golden"})
+	deliver()
+	snapshot, err := r.Catalog.Sync(t.Context())
+	require.NoError(t, err)
+	ask := &api.AgentAsk{Tenant: cobalt, Name: "given-up", NowMs: r.NowMs(), ReplyKey: make([]byte, 32)}
+	signature := r.key("given-up").Sign(agent.Signed(ask))
+	ask.Signature = signature[:]
+	_, err = r.challenge(t.Context(), ask)
+	require.ErrorIs(t, err, errOutdated)
+	require.Empty(t, snapshot.Lost())
+
+	require.Equal(t, []string{"put-back", "said-since", "untouched"}, r.redo())
+	lost := r.Catalog.Snapshot().Lost()
+	require.Len(t, lost, 2)
+	require.Contains(t, lost[0], "the server enrolled-again of cobalt")
+	r.enrol("enrolled-again")
+	r.remove("given-up")
+	require.Empty(t, r.Catalog.Snapshot().Lost())
 }
