@@ -136,6 +136,7 @@ replica's list, or if the backup has verdicts that are not known to be committed
 	})
 	command.Flags().StringVar(&data, "data", "", "the replica's data folder, which must be empty")
 	losses.add(command)
+	losses.without.add(command)
 	needFlags(command, "data")
 	return command
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -28,6 +29,8 @@ import (
 type lossFlags struct {
 	lists                []string
 	accept, erasuresOnly bool
+	// without is only restore's, since recover gives up every coordinator.
+	without givenUp
 	// nodes are what check has found of them in the lists.
 	nodes enrol.ListedNodes
 	// inForce are the listed changes that no earlier restore has left out, and so those that the running nodes have heard of.
@@ -62,7 +65,7 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *st
 		f.nodes, f.inForce = enrol.NodesIn(all.Lasting), withoutLeftOut(all.Lasting)
 	}
 	if self != "" {
-		if err := f.checkNotRevoked(self, folder); err != nil {
+		if err := cmp.Or(f.checkNotRevoked(self, folder), f.checkHeard(dir)); err != nil {
 			return nil, err
 		}
 	}
@@ -103,6 +106,11 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *st
 		return nil, &exitError{code: exitNo, message: "nothing was changed.\n" + strings.Join(lines, "\n") + "\nTo go on even so, add --accept-loss."}
 	}
 	return all, nil
+}
+
+func (f *lossFlags) checkHeard(dir string) error {
+	unheard, err := backup.Unheard(vfs.Default, dir)
+	return cmp.Or(err, f.without.check(unheard, "bring the backup up to date from the replica that survives"))
 }
 
 func withoutLeftOut(changes []entry.Lasting) []entry.Lasting {
@@ -166,7 +174,7 @@ func uncheckedAdvice(removals []entry.Removal) string {
 
 func unconfirmedAdvice(verdicts int) string {
 	return fmt.Sprintf("Verdicts in the backup that are not known to be committed, and would be set aside: %d. "+
-		"If a coordinator that returned them still runs, let it reach the replica, and back up again.", verdicts)
+		"Start every coordinator that you still have, let it reach the replica, and back up again.", verdicts)
 }
 
 func restoredNotes(restored backup.Restored) (notes string) {

@@ -152,15 +152,16 @@ func stuckAmong(members []ledger.Member) ([]ledger.Member, error) {
 
 func (a *app) replicaForceCommand() *cobra.Command {
 	var accept bool
+	var without givenUp
 	command := asReplica(&cobra.Command{
 		Use:   "force",
 		Short: "Let restarted replicas go on without those that do not answer",
 		Long: `Let restarted replicas go on without those that do not answer. A replica cannot tell whether its disk
 has been rolled back, so it waits for the others. Verdicts and catalog changes that only the silent
-replicas hold are lost. Verdicts that no replica or running coordinator knows to be committed are set
-aside, and never signed. Every erasure on the list of a replica that answers is applied. Open challenges
-expire and each tenant's sequence numbers jump, so that nothing is given twice. Without --accept-loss,
-this only says who is waiting for whom.`,
+replicas hold are lost. Verdicts that no replica or coordinator knows to be committed are set aside, and
+never signed: if there are any, every coordinator must run or be given up by name. Every erasure on the
+list of a replica that answers is applied. Open challenges expire and each tenant's sequence numbers
+jump, so that nothing is given twice. Without --accept-loss, this only says who is waiting for whom.`,
 		Example: "  regioncheck replica force --credentials /var/lib/regioncheck-ledger --accept-loss",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, _ []string, _ entry.Replica, replicas *ledger.Client) error {
@@ -185,7 +186,7 @@ this only says who is waiting for whom.`,
 			lines = append(lines, fmt.Sprintf("%s (%d verdicts on its disk) %s %s.", m.Name, m.Verdicts, state, strings.Join(missing, ", ")))
 		}
 		if accept && len(names) > 0 {
-			if err := replicas.ForceRecovery(cmd.Context(), names...); err != nil {
+			if err := force(cmd.Context(), replicas, names, without); err != nil {
 				return err
 			}
 		}
@@ -195,5 +196,14 @@ this only says who is waiting for whom.`,
 		return &exitError{code: exitNo, message: "nothing was changed: add --accept-loss to go on"}
 	})
 	command.Flags().BoolVar(&accept, "accept-loss", false, "go on, even though verdicts may be lost or set aside")
+	without.add(command)
 	return command
+}
+
+func force(ctx context.Context, replicas *ledger.Client, names []string, without givenUp) error {
+	unheard, err := replicas.AwaitCoordinators(ctx)
+	if err := cmp.Or(err, without.check(unheard, "run this again")); err != nil {
+		return err
+	}
+	return replicas.ForceRecovery(ctx, names...)
 }

@@ -14,6 +14,7 @@ import (
 
 	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
 )
@@ -135,7 +136,7 @@ func testAFileOfMarksThatIsDeletedIsMadeAgain(t *testing.T) {
 	cluster, disk := ledgertest.Start(t, 1), vfs.NewCrashableMem()
 	cluster.Client().Close()
 	c, rollBack := keeping(t, cluster, disk), copyMachines(cluster.Nodes...)
-	require.NoError(t, disk.Remove("/"+ledger.MarksFile))
+	require.NoError(t, errors.Join(disk.Remove("/"+ledger.MarksFile), disklog.SyncDir(disk, "/")))
 	p := proposal(c, "north", "ann")
 	save(t, c, p)
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})

@@ -70,6 +70,26 @@ func (c *Client) AwaitMarks(ctx context.Context) (Status, error) {
 	}
 }
 
+// AwaitCoordinators names those that may have returned verdicts which a force would set aside, once the ones that run have
+// had the time to tell their marks.
+func (c *Client) AwaitCoordinators(ctx context.Context) ([]string, error) {
+	for began := time.Now(); ; {
+		status, err := c.AwaitStatus(ctx)
+		var unheard []string
+		for _, m := range status.Members {
+			if m.InDoubt && !m.Excluded {
+				unheard = append(unheard, m.Unheard...)
+			}
+		}
+		if err != nil || len(unheard) == 0 || time.Since(began) > marksTimeout {
+			return slices.Compact(slices.Sorted(slices.Values(unheard))), err
+		}
+		if err := sleep.For(ctx, tellEvery); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // ForceRecovery makes the named replicas take part without waiting for the peers that do not answer,
 // and begins a new history. What only those peers hold is lost, and what is not known to be committed is set
 // aside. First each replica that answers is given the others' lists of erasures. It needs a replica's identity.

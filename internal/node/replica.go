@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/replica"
 )
@@ -29,7 +30,7 @@ func (n *node) runReplica(ctx context.Context) error {
 	r, err := replica.Start(replica.Config{
 		Window: window, Archive: bucket,
 		Identity: n.id, Dir: n.Data, Credentials: n.Credentials, Listen: n.Listen, Members: n.keeper.state.Load().Cluster.Replicas, Log: n.Log, Metrics: n.metrics,
-		Founder: func() bool { return n.keeper.state.Load().Founder },
+		Founder: func() bool { return n.keeper.state.Load().Founder }, Coordinators: enrol.CoordinatorsIn,
 	})
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@ start l2
 must regioncheck backup backup-1 --credentials cluster/nodes/l2
 stop l2
 mv data/l2 data/l2.old
-regioncheck restore backup-1 --credentials cluster/nodes/l2 --data data/l2 --accept-loss \
+regioncheck restore backup-1 --credentials cluster/nodes/l2 --data data/l2 --accept-loss --without-coordinator c1,c2 \
 	--erasures cluster/nodes/l1/ledger-erasures.json --erasures cluster/nodes/l3/ledger-erasures.json || setup_failed "no restore"
 start ${nodes#l1}
 must tenant audit --json >log.json

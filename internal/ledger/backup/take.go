@@ -42,6 +42,8 @@ type Taken struct {
 	AddedBytes uint64 `json:"added_bytes"`
 	// Unconfirmed counts its verdicts that are not known to be committed.
 	Unconfirmed int `json:"unconfirmed,omitzero"`
+	// Unheard names the coordinators whose marks might confirm some of them.
+	Unheard []string `json:"unheard,omitempty"`
 	// Unpurged says that it may hold data which has been erased or has expired, until it is next brought up to date.
 	Unpurged bool `json:"unpurged,omitzero"`
 }
@@ -130,6 +132,8 @@ type taker struct {
 	front   ledger.Member
 	// packed has the last entry that each had packed.
 	packed map[string]uint64
+	// unheard has the coordinators that each had not heard.
+	unheard map[string][]string
 	// unchecked is the backup's last entry, until the ledger has shown that it has the same.
 	unchecked *raftpb.Entry
 	// uncheckedSnapshot is set instead if the backup ends with its snapshot.
@@ -172,7 +176,9 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 		return 0, ErrShutOut
 	}
 	t.front, t.From, t.sources, t.packed = front, front.Name, nil, map[string]uint64{}
+	t.unheard = map[string][]string{}
 	for _, m := range members {
+		t.unheard[m.Name] = m.Unheard
 		if m.Applied == 0 || front.History.Replaces(m.History) {
 			continue
 		}

@@ -54,6 +54,12 @@ func readUnconfirmed(fs vfs.FS, dir string, last entry.Position) ([]*raftpb.Entr
 	return nil, nil
 }
 
+// Unheard names the coordinators that may have returned verdicts which a restore of the backup would set aside.
+func Unheard(fs vfs.FS, dir string) ([]string, error) {
+	m, err := readManifest(fs, dir)
+	return m.Unheard, err
+}
+
 // takeUnconfirmed keeps the most up to date continuation of the backup that it has, or that any source has.
 func (t *taker) takeUnconfirmed(ctx context.Context) error {
 	var best []*raftpb.Entry
@@ -64,10 +70,17 @@ func (t *taker) takeUnconfirmed(ctx context.Context) error {
 			if err != nil {
 				return fmt.Errorf("fetch the last entries of %s: %w", name, err)
 			}
-			if len(entries) > 0 && (len(best) == 0 || position(best[len(best)-1]).Behind(position(entries[len(entries)-1]))) {
-				best = entries
+			if len(entries) > 0 && (len(best) == 0 || !position(entries[len(entries)-1]).Behind(position(best[len(best)-1]))) {
+				best, t.manifest.Unheard = entries, t.unheard[name]
 			}
 		}
+	}
+	if countSaves(best) == 0 {
+		t.manifest.Unheard = nil
+	}
+	t.Unheard = t.manifest.Unheard
+	if err := t.manifest.write(t.fs, t.dir); err != nil {
+		return err
 	}
 	path := t.fs.PathJoin(t.dir, unconfirmedFile)
 	t.Unconfirmed = countSaves(best)

@@ -49,9 +49,40 @@ func (n *Node) HearCommitBeyond(at entry.Position) {
 	}
 }
 
+// MarksCount reports whether a mark could still confirm entries of this log.
+func (n *Node) MarksCount() bool {
+	return n.leader == raft.None && !n.recovery.diverged && !n.crossing(n.state.Term)
+}
+
+// HasTakenMarks reports whether all is applied that the marks which were just heard can confirm.
+func (n *Node) HasTakenMarks() bool {
+	return n.MarksCount() && !n.campaigning() && !n.installing && n.durable == n.last && n.applied == n.commit
+}
+
+// VerdictsInDoubt reports whether a force could set any verdict of this log aside.
+func (n *Node) VerdictsInDoubt() bool {
+	for next := max(n.confirmed(), n.heldByMajority()) + 1; next <= n.last.Index; {
+		entries, err := n.cfg.Log.Entries(next, n.last.Index+1, maxApplyBytes)
+		if err != nil || len(entries) == 0 || slices.ContainsFunc(entries, hasVerdicts) {
+			return true
+		}
+		next += uint64(len(entries))
+	}
+	return false
+}
+
+func hasVerdicts(e *raftpb.Entry) bool {
+	command, err := entry.DecodeCommand(e.GetData())
+	return e.GetType() == raftpb.EntryNormal && err == nil && command.Kind.Saves() && len(command.Payload) > 0
+}
+
+// campaigning reports whether the node is a candidate whose voters have yet to have their time.
+func (n *Node) campaigning() bool {
+	return n.role == raft.StateCandidate && n.election.silent-n.lease() < 2*voteTicks+3*n.roundTripTicks
+}
+
 func (n *Node) mayConfirm(at entry.Position) bool {
-	// A candidate would follow the phantom, so it is told again once its voters have had their time.
-	if n.role == raft.StateCandidate && n.election.silent-n.lease() < 2*voteTicks+3*n.roundTripTicks {
+	if n.campaigning() { // It would follow the phantom, so it is told again later.
 		return false
 	}
 	// Once a force has raised the term, the entry may already be set aside elsewhere.
@@ -61,9 +92,16 @@ func (n *Node) mayConfirm(at entry.Position) bool {
 // commitHeld commits what a majority of the voters have written in the term that it was made in, which no later leader
 // can have replaced. Their leader may have returned it, and died before it told them.
 func (n *Node) commitHeld() {
+	if index := n.heldByMajority(); index > 0 {
+		n.commitUpTo(index)
+	}
+}
+
+// heldByMajority returns the last entry that commitHeld would commit, or 0.
+func (n *Node) heldByMajority() uint64 {
 	term, voters := n.state.Term, n.membership.Voters()
 	if n.last.Term != term || n.membershipIndex > n.applied || n.known.After(entry.View{History: entry.HistoryOf(term), Membership: n.membership}) {
-		return
+		return 0
 	}
 	var held []uint64 // by the other voters
 	for _, name := range voters {
@@ -74,9 +112,10 @@ func (n *Node) commitHeld() {
 	slices.Sort(held)
 	if others := n.membership.Quorum() - 1; others > 0 && len(held) >= others && slices.Contains(voters, n.cfg.Name) {
 		if at := (entry.Position{Term: term, Index: held[len(held)-others]}); n.couldCommit(at) {
-			n.commitUpTo(at.Index)
+			return at.Index
 		}
 	}
+	return 0
 }
 
 // commitNoted commits again what an earlier run had applied when a force raised its term. The log has no later entry

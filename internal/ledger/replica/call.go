@@ -33,6 +33,8 @@ var (
 type call struct {
 	// ctx ends when the caller leaves.
 	ctx context.Context
+	// from names the node at the other end.
+	from string
 	// lanes has the connection's *semaphore.Weighted for each, with a place for each large reply that is being made or sent.
 	lanes *sync.Map
 	held  *semaphore.Weighted

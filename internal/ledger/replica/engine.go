@@ -57,6 +57,7 @@ type engine struct {
 	turn      sync.Mutex
 	node      *consensus.Node
 	ticks     int
+	heard     map[string]time.Time // when each coordinator's marks were last taken
 	status    consensus.Status
 	proposals proposals
 	reads     reads
@@ -72,6 +73,7 @@ func newEngine(r *Replica) (*engine, error) {
 	e := &engine{
 		Replica: r, distances: placement.Distances{}, progressed: make(chan struct{}, 1),
 		writes: newQueue[consensus.Write](), applies: newQueue[consensus.Apply](), repaying: semaphore.NewWeighted(1),
+		heard: map[string]time.Time{},
 	}
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)
 	e.packing.offers, e.packing.repairs = make(chan *consensus.Offer, 1), make(chan *pack.Info, 1)

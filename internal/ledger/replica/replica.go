@@ -53,7 +53,9 @@ type Config struct {
 	// Founder reports whether this is a founder of which Used has never been true. Only
 	// then is an empty Dir no loss, and only such replicas can found a ledger.
 	Founder func() bool
-	Log     *slog.Logger
+	// Coordinators, if set, names those in the catalog.
+	Coordinators func(Scan) ([]string, error)
+	Log          *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	// Window is how many bytes of the log are kept unpacked, or 0 for the default.

@@ -13,7 +13,7 @@ import (
 )
 
 // hearMarks commits what a coordinator knows to be committed, for a replica that has no leader to tell it.
-func (e *engine) hearMarks(_ *call, request []byte) ([]byte, error) {
+func (e *engine) hearMarks(c *call, request []byte) ([]byte, error) {
 	r := codec.NewReader(request)
 	own, others := entry.ReadMarks(&r), entry.ReadMarks(&r)
 	if r.Close() != nil || len(own) > rpc.MaxMarks || len(others) > rpc.MaxMarks {
@@ -37,6 +37,7 @@ func (e *engine) hearMarks(_ *call, request []byte) ([]byte, error) {
 		for _, mark := range beyond {
 			e.node.HearCommitBeyond(mark.Position)
 		}
+		e.noteHeard(c.from, own)
 	})
 	return nil, nil
 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
@@ -115,7 +113,7 @@ func (r *Replica) serve(raw net.Conn) {
 		if f.Kind == rpc.KindSave && peer.Role == identity.Coordinator && r.serveSave(conn, f, open) {
 			continue
 		}
-		c, end := &call{ctx: ctx, lanes: &lanes}, context.CancelFunc(nil)
+		c, end := &call{ctx: ctx, from: peer.Name, lanes: &lanes}, context.CancelFunc(nil)
 		if f.Kind.Reads() {
 			c.ctx, end = context.WithCancel(ctx)
 			cancels.Store(f.ID, end)
@@ -192,7 +190,7 @@ func (r *Replica) receive(from string, payload []byte) error {
 
 func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte, err error) {
 	if f.Kind == rpc.KindStatus {
-		return json.Marshal(r.member())
+		return r.statusReply()
 	}
 	handle := handlers[role][f.Kind]
 	if handle == nil {

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"log/slog"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/protocol/wire"
+)
+
+// A blackout is a site that lost power just after c1 had returned a verdict. The leader is gone, the followers are back, and c1 is off.
+type blackout struct {
+	*ledgertest.Cluster
+	t         *testing.T
+	operator  *ledger.Client
+	followers []string
+	returned  ledger.Saved
+	disk      *vfs.MemFS // c1's
+}
+
+// newBlackout leaves the verdict on one follower, or on both.
+func newBlackout(t *testing.T, onBoth bool) *blackout {
+	t.Helper()
+	b := &blackout{Cluster: ledgertest.Start(t, 3), t: t, disk: vfs.NewMem()}
+	leader, followers := b.Roles()
+	b.Client().Close()
+	c1, stop := b.coordinator("c1", b.disk)
+	_, err := c1.Head(t.Context(), "north")
+	require.NoError(t, err)
+	if !onBoth {
+		followers[1].Kill()
+	}
+	b.returned, err = c1.Save(t.Context(), ledger.Proposal{
+		ID: wire.ChallengeID{1}, Tenant: "north", Subject: "ann", Epoch: ledgertest.Now(c1).Epoch, ExpiresMs: math.MaxInt64, Body: []byte("verdict"),
+	})
+	require.NoError(t, err)
+	time.Sleep(10 * time.Millisecond)
+	ledgertest.PowerCut(0, leader, followers[0], followers[1])
+	stop()
+	for _, n := range followers {
+		n.Coordinators, b.followers = []string{"c1"}, append(b.followers, n.Name)
+		n.Start()
+	}
+	b.operator = b.NewClient(identity.Ledger)
+	time.Sleep(time.Second)
+	return b
+}
+
+func (b *blackout) coordinator(name string, disk vfs.FS) (c *ledger.Client, stop func()) {
+	c = ledger.NewClient(b.Authority.Issue(identity.Coordinator, name), b.Addrs())
+	stopKeeping, err := c.KeepMarks(disk, "/"+ledger.MarksFile, slog.Default())
+	require.NoError(b.t, err)
+	stop = func() {
+		stopKeeping()
+		c.Close()
+	}
+	b.t.Cleanup(stop)
+	return c, stop
+}
+
+func (b *blackout) force(without ...string) error {
+	return force(b.t.Context(), b.operator, b.followers, without)
+}
+
+func (b *blackout) hasTheVerdict() bool {
+	_, found, err := b.NewClient(identity.Coordinator).Find(b.t.Context(), b.returned.ID)
+	require.NoError(b.t, err)
+	return found
+}
+
+func TestAForceWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
+	simtest.Run(t, "until it starts", func(t *testing.T) {
+		b := newBlackout(t, false)
+		require.ErrorContains(t, b.force(), "--without-coordinator c1")
+		require.ErrorContains(t, b.force("c2"), "--without-coordinator c1")
+		_, stop := b.coordinator("c1", vfs.NewMem())
+		require.ErrorContains(t, b.force(), "--without-coordinator c1", "it has none of its marks")
+		stop()
+		b.coordinator("c1", b.disk)
+		require.NoError(t, b.force())
+		require.True(t, b.hasTheVerdict())
+	})
+	simtest.Run(t, "or is given up", func(t *testing.T) {
+		b := newBlackout(t, false)
+		require.NoError(t, b.force("c1"))
+		require.False(t, b.hasTheVerdict())
+	})
+	simtest.Run(t, "unless a majority has the verdict", func(t *testing.T) {
+		b := newBlackout(t, true)
+		require.NoError(t, b.force())
+		require.True(t, b.hasTheVerdict())
+	})
+}
+
+func TestARestoreWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		b, tape := newBlackout(t, false), t.TempDir()
+		restore := func(without ...string) error {
+			_, err := backup.Take(t.Context(), b.operator, vfs.Default, tape, nil, func(_, _ uint64) {})
+			require.NoError(t, err)
+			return (&lossFlags{accept: true, without: without}).checkHeard(tape)
+		}
+		require.ErrorContains(t, restore(), "--without-coordinator c1")
+		require.NoError(t, restore("c1"))
+		b.coordinator("c1", b.disk)
+		require.NoError(t, restore())
+	})
+}
