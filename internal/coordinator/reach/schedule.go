@@ -23,6 +23,7 @@ type schedule struct {
 	began    time.Time // the latest test
 	answered time.Time // the latest that worked over UDP
 	testing  bool
+	asked    bool // the latest was for a doubt, or at a peer's urging
 	failures int  // in a row
 	passed   test // the latest, if it did
 }
@@ -46,13 +47,18 @@ func due(fleet []*Verifier, now time.Time) []*Verifier {
 // begin returns what to test, and the earlier test that this one may rest on.
 func (v *Verifier) begin(now time.Time) (subject, test) {
 	v.began, v.testing = now, true
-	if doubted, urged := v.doubted.Swap(false), v.urged.Swap(false); doubted || urged {
+	doubted, urged := v.doubted.Swap(false), v.urged.Swap(false)
+	v.asked = doubted || urged
+	if v.asked {
 		return v.subject, test{}
 	}
 	return v.subject, v.passed
 }
 
 func (v *Verifier) finish(t test, failures int) {
+	if v.asked && len(t.outcomes) == 0 { // It was void, and each stall would otherwise cost a whole round.
+		v.urged.Store(true)
+	}
 	if v.AnswersOverUDP() {
 		v.answered = t.began
 	}

@@ -47,3 +47,18 @@ func TestNoTestRestsOnOneThatFailedOrIsDoubted(t *testing.T) {
 	assert.Empty(t, restsOn(1, false))
 	assert.Empty(t, restsOn(0, true))
 }
+
+// A test is void if either side stalled during it.
+func TestADoubtOutlastsATestThatWasVoid(t *testing.T) {
+	v, now := new(Verifier), time.Now()
+	dueAfter := func(result test) bool {
+		v.begin(now)
+		v.finish(result, 0)
+		return len(due([]*Verifier{v}, now.Add(tick))) > 0
+	}
+	assert.False(t, dueAfter(test{}), "nobody has asked for a test")
+	v.Doubt()
+	assert.True(t, dueAfter(test{}))
+	assert.True(t, dueAfter(test{}))
+	assert.False(t, dueAfter(test{outcomes: make([]outcome, 1)}))
+}
