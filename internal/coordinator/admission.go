@@ -49,7 +49,7 @@ func (c *Coordinator) pickWithRoom(a *admitted, ask *api.Ask, full []choice) []c
 	for i := range full {
 		given[i] = full[i].Choice
 	}
-	hasRoom := func(i int) bool { return c.admission.HasRoom(a.tenant, plan.candidates[i].member) }
+	hasRoom := func(i int) bool { return c.admission.HasRoom(a.account, plan.candidates[i].member) }
 	picked := plan.picker.Instead(given, (*geo.Point)(ask.Hint), ask.Policy, plan.load, hasRoom)
 	if picked == nil {
 		plan.vain.Allow()

@@ -14,7 +14,7 @@ import (
 // FollowUp is Issue with the verifiers that may prove the subject to be outside the region, given the discs of its
 // failed checks. The ask's hint is where the subject is said to be. It refuses with not_found if there are none.
 func (c *Coordinator) FollowUp(ctx context.Context, tenant string, ask *api.Ask, discs []followup.Disc) (issued *api.Challenge, err error) {
-	a, err := c.admit(ctx, tenant, tenant, ask)
+	a, err := c.admit(ctx, tenant, ask)
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ func (c *Coordinator) Issue(ctx context.Context, tenant string, ask *api.Ask) (i
 	if err := checkAsk(ask); err != nil {
 		return nil, err
 	}
-	a, err := c.admit(ctx, tenant, tenant, ask)
+	a, err := c.admit(ctx, tenant, ask)
 	if err != nil {
 		return nil, err
 	}
@@ -103,12 +103,12 @@ func (c *Coordinator) refuseUnread(tenant string, asks int) error {
 	return problem
 }
 
-func (c *Coordinator) admit(ctx context.Context, tenant, account string, ask *api.Ask) (*admitted, error) {
+func (c *Coordinator) admit(ctx context.Context, tenant string, ask *api.Ask) (*admitted, error) {
 	plan, err := c.freshPlanFor(ctx, tenant, ask.Region)
 	if err != nil {
 		return nil, err
 	}
-	return c.admitFor(plan, tenant, account, ask)
+	return c.admitFor(plan, tenant, tenant, ask)
 }
 
 func (c *Coordinator) admitFor(plan *plan, tenantName, account string, ask *api.Ask) (*admitted, error) {
@@ -120,8 +120,12 @@ func (c *Coordinator) admitFor(plan *plan, tenantName, account string, ask *api.
 	if !ok {
 		return nil, api.Refuse(api.CodeForbidden, "there is no tenant %.80q", tenantName)
 	}
+	subjectRate := tenant.SubjectRate
+	if account != tenantName {
+		subjectRate = owedRate
+	}
 	// Admission comes before everything costly, so that refusing is cheap.
-	if refusal := c.admission.Admit(account, limitedAs(ask), tenant.SubjectRate); refusal.Refused() {
+	if refusal := c.admission.Admit(account, limitedAs(ask), subjectRate); refusal.Refused() {
 		return nil, c.refuse(refusal, 1)
 	}
 	return &admitted{ask, tenantName, account, tenant.FreshSeconds, plan, now, nil, 0}, nil
@@ -208,7 +212,11 @@ func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, 
 	if entry == nil {
 		return nil, api.Refuse(api.CodeUnknownRegion, "there is no region %.80q", name)
 	}
-	shape, err := c.Catalog.Shape(ctx, tenant, entry.Current())
+	return c.planOfShape(ctx, tenant, entry.Current())
+}
+
+func (c *Coordinator) planOfShape(ctx context.Context, tenant, id string) (*plan, error) {
+	shape, err := c.Catalog.Shape(ctx, tenant, id)
 	if err != nil {
 		return nil, err
 	}

@@ -1,38 +1,105 @@
 package coordinator
 
+// This file has what differs for the checks of watched servers.
+
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/followup"
+	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
+	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/dataproof"
 )
 
-// IssueSlot returns a server's one challenge of a time slot, dated issuedMs. Every coordinator gives it the same id, however
-// often it is asked, and the ledger takes its verdict until api.ChallengeLife after that date.
-//
-// The first ask of each slot draws on a share of the service that is apart from its tenant's. So a host cannot crowd out
-// its own slots, with other asks or by asking again.
-func (c *Coordinator) IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64, first bool) (issued *api.Challenge, err error) {
-	account := tenant
-	if first {
-		account = slotsAccount(tenant)
-	}
-	a, err := c.admit(ctx, tenant, account, ask)
-	if err == nil {
-		a.slotMs = issuedMs
-		bug := c.inQueue(func() { issued, err = c.issue(a) })
-		err = cmp.Or(bug, err)
-	}
-	c.metrics.countAsks(tenant, ask.Region, err, 1)
-	return issued, err
+// owedRate is how often a second an agent may try for a challenge that it is owed. An honest one pauses for longer.
+const owedRate = 10
+
+// A ServerAsk is an agent's, in the terms of its server's enrolment.
+type ServerAsk struct {
+	api.Ask
+	// Owed says that the server has had no challenge in this time slot. The ask then draws on a share of the service that is
+	// apart from its tenant's, and the tenant's subject rate does not apply. So a host cannot crowd out its own checks.
+	Owed bool
+	// Slot is set for a server with data.
+	Slot *SlotTerms
 }
 
-// slotsAccount is no tenant's name.
-func slotsAccount(tenant string) string { return tenant + "/slots" }
+// SlotTerms are all that the id of a slot's challenge depends on, beside the server. Every coordinator gives the same id for
+// them however often it is asked, and the ledger takes its verdict until api.ChallengeLife after IssuedMs.
+type SlotTerms struct {
+	Epoch    uint64
+	IssuedMs int64
+	// Border is the id of a shape, which need no longer be the region's.
+	Border       string
+	FreshSeconds uint32
+	Speed        float64
+}
+
+// IssueForServer is Issue for a watched server.
+func (c *Coordinator) IssueForServer(ctx context.Context, tenant string, ask *ServerAsk) (issued *api.Challenge, err error) {
+	defer func() { c.countAsk(tenant, ask.Region, err) }()
+	if err := checkAsk(&ask.Ask); err != nil {
+		return nil, err
+	}
+	plan, err := c.planForServer(ctx, tenant, ask)
+	if err != nil {
+		return nil, err
+	}
+	account := tenant
+	if ask.Owed {
+		account = owedAccount(tenant)
+	}
+	a, err := c.admitFor(plan, tenant, account, &ask.Ask)
+	if err != nil {
+		return nil, err
+	}
+	if ask.Slot == nil {
+		refusal := c.onCore(ctx, turnWait, account, plan.region, func() { issued, err = c.issue(a) })
+		return issued, cmp.Or(refusal, err)
+	}
+	if a.now.Epoch != ask.Slot.Epoch || plan.speed != ask.Slot.Speed {
+		return nil, web.Unavailable("the terms of this slot's challenge have just changed")
+	}
+	a.slotMs = ask.Slot.IssuedMs
+	a.fresh = ask.Slot.FreshSeconds
+	bug := c.inQueue(func() { issued, err = c.issue(a) })
+	if err := cmp.Or(bug, err); err != nil {
+		return nil, err
+	}
+	for _, target := range issued.Verifiers {
+		c.Reach.Attend(target.ID)
+	}
+	return issued, nil
+}
+
+func (c *Coordinator) planForServer(ctx context.Context, tenant string, ask *ServerAsk) (*plan, error) {
+	if ask.Slot == nil {
+		return c.freshPlanFor(ctx, tenant, ask.Region)
+	}
+	return c.planOfShape(ctx, tenant, ask.Slot.Border)
+}
+
+// owedAccount is no tenant's name.
+func owedAccount(tenant string) string { return tenant + "/servers" }
+
+// accountOf is whose share a challenge is taken to have drawn on. A token does not say that it was a repeat.
+func accountOf(terms *challenge.Terms) string {
+	if isServersOwn(terms.Context) {
+		return owedAccount(terms.Tenant)
+	}
+	return terms.Tenant
+}
+
+// isServersOwn reports whether a context is of a watched server's check, and not of a follow-up.
+func isServersOwn(context string) bool {
+	return isServer(context) && !strings.HasSuffix(context, followup.Suffix)
+}
 
 // pickForSlot takes no account of load, so that asking again brings no other verifiers to try one's luck at.
 func (c *Coordinator) pickForSlot(plan *plan, ask *api.Ask) ([]choice, error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/admit"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
@@ -23,11 +24,22 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
+func (r *rig) slotAsk(issuedMs int64) *ServerAsk {
+	return &ServerAsk{
+		Ask: api.Ask{
+			Region: "US-CO", Subject: "db", SubjectKey: r.colorado.Verifiers[0].Key, Hint: (*api.Point)(&recordtest.Denver),
+			Context: api.ServerContext + "stamp", Data: dataproof.Commitment{Blocks: 1}.String(),
+		},
+		Owed: true,
+		Slot: &SlotTerms{
+			Epoch: r.Ledger.Now().Epoch, IssuedMs: issuedMs, Border: catalog.ShapeID(r.colorado.Region.Hash()),
+			FreshSeconds: catalog.DefaultFreshSeconds, Speed: api.LeastSpeed,
+		},
+	}
+}
+
 func (r *rig) slot(issuedMs int64) (*api.Challenge, challenge.Challenge) {
-	issued, err := r.IssueSlot(r.t.Context(), northline, &api.Ask{
-		Region: "US-CO", Subject: "db", SubjectKey: r.colorado.Verifiers[0].Key, Hint: (*api.Point)(&recordtest.Denver),
-		Data: dataproof.Commitment{Blocks: 1}.String(),
-	}, issuedMs, true)
+	issued, err := r.IssueForServer(r.t.Context(), northline, r.slotAsk(issuedMs))
 	require.NoError(r.t, err)
 	terms, err := challenge.Open(issued.Token, r.Keys.SealKey)
 	require.NoError(r.t, err)
@@ -183,10 +195,12 @@ func TestATenantsFloodDoesNotCrowdOutItsSlots(t *testing.T) {
 		refused := map[bool]int{}
 		for i := range 40 {
 			r.refusedIn(50 * time.Millisecond)
-			_, err := r.IssueSlot(t.Context(), northline, &api.Ask{
-				Region: "US-CO", Subject: rand.Text(), SubjectKey: r.colorado.Verifiers[0].Key, Hint: (*api.Point)(&recordtest.Denver),
-				Data: dataproof.Commitment{Blocks: 1}.String(),
-			}, time.Now().UnixMilli(), i%2 == 0)
+			ask := r.slotAsk(time.Now().UnixMilli())
+			ask.Subject, ask.Owed = rand.Text(), i%2 == 0
+			if i%4 < 2 {
+				ask.Data, ask.Slot = "", nil
+			}
+			_, err := r.IssueForServer(t.Context(), northline, ask)
 			if err != nil {
 				refused[i%2 == 0]++
 			}
@@ -201,15 +215,14 @@ func TestASubmittedSlotIsNoLongerOut(t *testing.T) {
 		const mostOut, atOnce = 25_000, 2 * api.MaxBatch
 		r := newRig(t)
 		for range mostOut - atOnce {
-			admit.Place(r.admission, slotsAccount(northline), []admit.Verifier{})
+			admit.Place(r.admission, owedAccount(northline), []admit.Verifier{})
 		}
 		for range 2 {
 			var submissions []*api.Submission
 			for range atOnce {
-				issued, err := r.IssueSlot(t.Context(), northline, &api.Ask{
-					Region: "US-CO", Subject: rand.Text(), SubjectKey: r.colorado.Verifiers[0].Key, Hint: (*api.Point)(&recordtest.Denver),
-					Data: dataproof.Commitment{Blocks: 1}.String(),
-				}, time.Now().UnixMilli(), true)
+				ask := r.slotAsk(time.Now().UnixMilli())
+				ask.Subject = rand.Text()
+				issued, err := r.IssueForServer(t.Context(), northline, ask)
 				require.NoError(t, err)
 				submissions = append(submissions, &api.Submission{Token: issued.Token})
 			}
@@ -218,4 +231,66 @@ func TestASubmittedSlotIsNoLongerOut(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestATenantsSubjectRateHoldsBackNoChallengeThatIsOwed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+			catalog.Tenants.Put(tx, northline, catalog.Tenant{FreshSeconds: 300, SubjectRate: 0.001})
+			return nil
+		}))
+		ask := r.slotAsk(0)
+		ask.Data, ask.Slot = "", nil
+		refusals := func(owed bool, pause time.Duration) (count int) {
+			for range 20 {
+				time.Sleep(pause)
+				require.NoError(t, r.Catalog.Load(t.Context()))
+				ask.Owed = owed
+				if _, err := r.IssueForServer(t.Context(), northline, ask); err != nil {
+					require.Equal(t, api.CodeSubjectLimit, codeOf(err))
+					count++
+				}
+			}
+			return count
+		}
+		assert.Positive(t, refusals(false, 200*time.Millisecond))
+		assert.Zero(t, refusals(true, 200*time.Millisecond))
+		assert.Positive(t, refusals(true, 0), "an agent in a loop")
+	})
+}
+
+func TestASlotKeepsItsIDWhenTheBorderAndTheTenantChange(t *testing.T) {
+	r, moment := newRig(t), time.Now().UnixMilli()
+	first, _ := r.slot(moment)
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		catalog.Tenants.Put(tx, northline, catalog.Tenant{FreshSeconds: 7, SubjectRate: 10})
+		_, err := catalog.WithdrawRegion(tx, catalog.RegionID("", "US-CO"), catalog.ShapeID(r.colorado.Region.Hash()), time.Now())
+		return err
+	}))
+	again, _ := r.slot(moment)
+	assert.Equal(t, first.ID, again.ID)
+
+	ask := r.slotAsk(moment)
+	r.ledger.epoch++
+	_, err := r.IssueForServer(t.Context(), northline, ask)
+	assert.Equal(t, api.CodeUnavailable, codeOf(err), "in another epoch it would have another id")
+}
+
+func TestOnlyAServersFirstSubmissionIsReported(t *testing.T) {
+	r := newRig(t)
+	var answers []error
+	r.ServerSubmits = func(*challenge.Challenge) func(error) {
+		return func(err error) { answers = append(answers, err) }
+	}
+	issued, _ := r.slot(time.Now().UnixMilli())
+	r.ledger.revokedRev.Store(1)
+	_, failure := r.Submit(t.Context(), &api.Submission{Token: issued.Token})
+	require.Error(t, failure)
+	r.ledger.revokedRev.Store(0)
+	for _, submission := range []*api.Submission{{Token: issued.Token}, {Token: issued.Token}, r.measure()} {
+		_, err := r.Submit(t.Context(), submission)
+		require.NoError(t, err)
+	}
+	assert.Equal(t, []error{failure, nil}, answers)
 }

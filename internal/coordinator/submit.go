@@ -32,6 +32,8 @@ type submitting struct {
 	save       *pending
 	clock      *ledgerClock
 	opened     time.Time
+	// answered, if set, is told how a watched server's submission ended.
+	answered func(error)
 }
 
 // pending is a submission on its way to the ledger. It outlives its callers.
@@ -126,6 +128,9 @@ func (c *Coordinator) route(s *submitting, nowMs int64, clock *ledgerClock) bool
 	s.catalogRev, s.clock = c.Keys.CatalogRev.Load(), clock
 	switch err := c.open(s); {
 	case err == nil && c.isFirst(s, nowMs):
+		if c.ServerSubmits != nil && isServersOwn(s.terms.Context) {
+			s.answered = c.ServerSubmits(&s.terms)
+		}
 		if c.beginAtOnce(s) {
 			return true
 		}
@@ -193,11 +198,7 @@ func (c *Coordinator) save(batch []*pending, then func()) {
 			ID: terms.ID, Tenant: terms.Tenant, Subject: terms.Subject, Epoch: terms.Epoch, ExpiresMs: terms.ExpiresMs(), Body: p.proposed,
 			CatalogRev: p.catalogRev,
 		}
-		account := terms.Tenant
-		if terms.Slot {
-			account = slotsAccount(account)
-		}
-		c.admission.Submitted(account, time.Duration(nowMs-terms.IssuedMs)*time.Millisecond)
+		c.admission.Submitted(accountOf(&terms.Terms), time.Duration(nowMs-terms.IssuedMs)*time.Millisecond)
 	}
 	c.Ledger.Submit(proposals, func(results []ledger.Result) {
 		for i, p := range batch {
@@ -247,6 +248,9 @@ func (c *Coordinator) sign(s *submitting) (*api.Verdict, error) {
 
 func (c *Coordinator) answer(s *submitting, signed *api.Verdict, err error) {
 	c.metrics.countSubmission(time.Since(s.Arrived), err)
+	if s.answered != nil {
+		s.answered(err)
+	}
 	if errors.Is(err, errRepeats) {
 		s.RefuseLate(err, repeatPause+rand.N(repeatPause)) // It is spread, or the caller's requests would come in waves.
 	} else {

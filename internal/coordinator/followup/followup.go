@@ -207,3 +207,6 @@ func misfit(kms []float64, discs []Disc) float64 {
 	}
 	return least
 }
+
+// Suffix ends the context of a follow-up.
+const Suffix = "/follow-up"

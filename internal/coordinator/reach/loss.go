@@ -16,11 +16,18 @@ func (m *Monitor) noteLoss(verifier string, now time.Time) {
 		return
 	}
 	v := m.Verifier(verifier)
-	from := later(v.answered, now.Add(-noticeLimit)) // It may have answered other coordinators for long after.
-	if last := v.loss.Load(); last != nil && !last.until.Before(from) {
-		from = last.from
+	v.addLoss(loss{later(v.answered, now.Add(-noticeLimit)), now}) // It may have answered other coordinators for long after.
+}
+
+// addLoss joins a loss to the one before, if they touch.
+func (v *Verifier) addLoss(next loss) {
+	if last := v.loss.Load(); last != nil && !last.until.Before(next.from) {
+		next.until = later(last.until, next.until)
+		if last.from.Before(next.from) {
+			next.from = last.from
+		}
 	}
-	v.loss.Store(&loss{from, now})
+	v.loss.Store(&next)
 }
 
 // LostUDP returns how long ago two of the verifiers began to be without UDP together, if they still were within some time

@@ -68,6 +68,8 @@ type Verifier struct {
 	finding                atomic.Pointer[finding]
 	overUDP, overWebSocket latest
 	loss                   atomic.Pointer[loss] // the latest
+	// wanted says that a slot's challenge has named it since the last tick.
+	wanted atomic.Bool
 
 	schedule // belongs to the goroutine of Run
 }
@@ -99,7 +101,7 @@ func (v *Verifier) Doubt() { v.doubted.Store(true) }
 func (m *Monitor) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	record, results := newRecord(), make(chan test)
+	record, results, cuts := newRecord(), make(chan test), make(chan attendance)
 	var snapshot *catalog.Snapshot
 	var fleet []*Verifier
 	for ticks, troubled := time.Tick(tick), false; ; {
@@ -111,12 +113,24 @@ func (m *Monitor) Run(ctx context.Context) {
 			m.Verifier(t.name).noteLatest(t.outcomes)
 			m.Verifier(t.name).finish(t, record.failures(t.name))
 			troubled = troubled || record.troubled(t.name)
+		case a := <-cuts:
+			m.Verifier(a.name).finishAttending(a)
 		case now := <-ticks:
 			if current := m.cfg.Catalog.Snapshot(); current != snapshot {
 				snapshot, fleet = current, m.listed(current, record)
 			}
 			if troubled {
 				troubled = m.publish(ctx, record.findings())
+			}
+			for _, v := range fleet {
+				if a, due := v.beginAttending(now); due {
+					running.Go(func() {
+						select {
+						case cuts <- m.attend(ctx, a):
+						case <-ctx.Done():
+						}
+					})
+				}
 			}
 			for _, v := range due(fleet, now) {
 				s, passed := v.begin(now)

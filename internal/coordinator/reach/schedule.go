@@ -26,6 +26,12 @@ type schedule struct {
 	asked    bool // the latest was for a doubt, or at a peer's urging
 	failures int  // in a row
 	passed   test // the latest, if it did
+
+	// overUDPAt is the route on which it last answered.
+	overUDPAt outcome
+	// It is attended until attendedUntil. attending is set from each time that it is pinged until it answers.
+	attendedUntil, pinged time.Time
+	attending             bool
 }
 
 // due returns those whose first failure needs its repeat, those urged, and a tick's share of the rest, so that tests are spread evenly.
@@ -61,6 +67,9 @@ func (v *Verifier) finish(t test, failures int) {
 	}
 	if v.AnswersOverUDP() {
 		v.answered = t.began
+	}
+	if i := slices.IndexFunc(t.outcomes, outcome.workedOverUDP); i >= 0 {
+		v.overUDPAt = t.outcomes[i]
 	}
 	if v.testing, v.failures, v.passed = false, failures, t; failures > 0 {
 		v.passed = test{}

@@ -3,7 +3,6 @@ package watch
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"time"
 
 	"golang.org/x/crypto/nacl/box"
@@ -13,6 +12,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/worker/watch/serving"
 )
 
 // askLife is how long an ask is taken for. Within it, a repeat gets only a challenge that nobody
@@ -78,68 +78,11 @@ func (s *Service) issue(ctx context.Context, asker *server, ask *api.AgentAsk) (
 		issued, err = s.followUp(ctx, asker, ask)
 		return issued, 0, err
 	}
-	terms := &api.Ask{
-		Region: asker.Region, Subject: asker.Name, SubjectKey: asker.Key, Hint: &asker.Position, Context: asker.context(),
-		ExpectAddress: asker.ExpectAddress, Data: asker.Data,
-	}
-	before, first := s.Catalog.Snapshot(), false
-	if asker.Data == "" {
-		issued, err = s.Checks.Issue(ctx, ask.Tenant, terms)
-	} else {
-		var issuedMs int64
-		if issuedMs, slotLeft, err = s.slotDue(asker, ask); err != nil {
-			return nil, 0, err
-		}
-		if before, err = s.Catalog.Sync(ctx); err != nil { // So no coordinator gives it under terms that ended before its moment.
-			return nil, 0, err
-		}
-		given, _ := s.given.Load(asker.Stamp)
-		first = given != issuedMs
-		issued, err = s.Checks.IssueSlot(ctx, ask.Tenant, terms, issuedMs, first)
-		if err == nil {
-			s.given.Store(asker.Stamp, issuedMs)
-			err = s.checkNoted(ask.Tenant, asker.Region, issuedMs+leadMs, slotLeft)
-		}
-	}
-	if s.noteAnswer(before, ask.Tenant, asker.Region, first, err); err != nil {
-		return nil, 0, err
-	}
-	return issued, slotLeft, nil
+	return s.serving.Issue(ctx, asker.served(ask.Tenant), ask.NowMs)
 }
 
-// noteAnswer keeps what the answer to an ask shows of the service, for its record of outages.
-func (s *Service) noteAnswer(before *catalog.Snapshot, tenant, region string, firstOfSlot bool, err error) {
-	area, after := scoped(tenant, region), s.Catalog.Snapshot()
-	switch problem, refused := errors.AsType[*api.Problem](err); {
-	case refused && problem.Code == api.CodeOverloaded && firstOfSlot && !errors.Is(err, catalog.ErrLargeRegions):
-		s.refused.Store(refusal{area, lostSlots}, true)
-	case refused && problem.Code == api.CodeOverloaded:
-		s.refused.Store(refusal{area, overload}, true)
-	case redrawn(before, after, tenant, region):
-	case refused && problem.Code == api.CodeNoCoverage && s.owed(after, tenant, region):
-		s.refused.Store(refusal{area, fault}, true)
-	case err == nil:
-		s.tried.Store(area, settingsOf(before, tenant, region).Border)
-	}
-}
-
-// slotDue is due, by the noted secret.
-func (s *Service) slotDue(asker *server, ask *api.AgentAsk) (issuedMs int64, left time.Duration, err error) {
-	times, nowMs := slotsOf(asker), s.Ledger.NowMs()
-	secret, known := s.secretOf(times.start(times.at(nowMs)))
-	if !known {
-		return 0, 0, api.RetryLater(api.CodeNotDue, api.SlotPoll(asker.Interval()), errUnnoted.Detail)
-	}
-	return due(asker, secret, ask.NowMs, nowMs)
-}
-
-// forgetGiven drops the slots' challenges that have expired.
-func (s *Service) forgetGiven() {
-	for stamp, issuedMs := range s.given.Range {
-		if issuedMs.(int64) < s.Ledger.NowMs()-lifeMs {
-			s.given.CompareAndDelete(stamp, issuedMs)
-		}
-	}
+func (s *server) served(tenant string) *serving.Server {
+	return &serving.Server{Server: s.Server, Tenant: tenant, Stamp: s.Stamp}
 }
 
 // signerOf returns the server that signed the ask, or nil.

@@ -44,11 +44,6 @@ func (s *Service) bordersOf(ctx context.Context, snapshot *catalog.Snapshot, ten
 	return found, err
 }
 
-// redrawn reports whether a region has had another border between two snapshots.
-func redrawn(before, after *catalog.Snapshot, tenant, region string) bool {
-	return catalog.BorderRevision(before, tenant, region) != catalog.BorderRevision(after, tenant, region)
-}
-
 // redrawn reports whether any of the timeline's regions has another border in the snapshot.
 func (t *timeline) redrawn(snapshot *catalog.Snapshot, tenant string) bool {
 	for region, known := range t.borders {

@@ -64,27 +64,6 @@ func TestAReportOfManyFormerServersComesInPeriods(t *testing.T) {
 	}
 }
 
-func TestOneTenantsOutagesDoNotPushOutAnothers(t *testing.T) {
-	r := newRig(t)
-	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
-		for i := range keptOutages + 10 {
-			area := map[int]string{0: everywhere, 1: scoped(cobalt, "US-CO")}
-			if _, few := area[i]; !few {
-				area[i] = scoped("other", "US-CO")
-			}
-			pastOutages.Put(tx, fmt.Sprintf("%015d/%s", i, area[i]), outage{Area: area[i], FromMs: int64(10 * i), ToMs: int64(10*i + 1)})
-		}
-		return nil
-	}))
-	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
-		forgetOutages(tx)
-		return nil
-	}))
-	record := outagesOf(r.Catalog.Snapshot(), cobalt, 0)
-	assert.Len(t, record.all, keptOutages)
-	assert.Len(t, record.in("US-CO"), 2)
-}
-
 // breaking is a ledger that takes only so many more changes.
 type breaking struct {
 	*catalogtest.Store

@@ -55,9 +55,7 @@ func (s *Service) newChange(ctx context.Context, tx *catalog.Tx, tenant string) 
 	// Clocks that have gone back must not date the edit before time that has passed.
 	last := lastEdit(tx.Snapshot(), tenant)
 	at := mark{last.Number + 1, head.Seq, max(head.TimeMs, last.AtMs, sealOf(tx.Snapshot(), tenant).SettledMs)}
-	if pulse, found := uptimes.Get(tx.Snapshot(), uptimeID); found {
-		at.AtMs = max(at.AtMs, pulse.AtMs)
-	}
+	at.AtMs = max(at.AtMs, excusesOf(tx.Snapshot(), tenant, 0).KnownMs)
 	return &change{Tx: tx, plan: plan{Mark: at, NowMs: head.TimeMs}, tenant: tenant, all: serversOf(tx.Snapshot(), tenant)}, nil
 }
 

@@ -4,12 +4,10 @@ package watch
 // that has been counted stays so. This file keeps such a step from raising a flag, or hiding one.
 
 import (
-	"context"
-	"maps"
 	"slices"
 
-	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/worker/watch/serving"
 )
 
 // correction is a step back, to BackMs, that undid a leap ahead. The wrong dates were from FromMs to ToMs.
@@ -53,66 +51,6 @@ func (record *outages) at(ms int64) *outages {
 		record.misdated[common] = record.without(leaps)
 	}
 	return record.misdated[common]
-}
-
-// correctionTo reports whether going back from the last uptime entry undoes a leap. It must then land in an outage of the
-// whole service, and at least as far into it as the service has worked since.
-func correctionTo(snapshot *catalog.Snapshot, last *uptime, nowMs int64) (c correction, undoes bool) {
-	if nowMs >= last.AtMs-skewMs {
-		return c, false
-	}
-	all := slices.DeleteFunc(outagesOf(snapshot, "", nowMs).all, func(o outage) bool {
-		return o.Area != everywhere || o.outageKind != fault || o.ToMs < nowMs
-	})
-	if len(all) == 0 || all[0].FromMs > nowMs {
-		return c, false
-	}
-	// The first leap's end is the first wrong date, even if another follows at once.
-	down, slackMs := downtimeOf(all, func(outage) bool { return true }), clockSlack.Milliseconds()
-	return correction{nowMs, all[0].ToMs - slackMs, last.DueMs + slackMs}, nowMs-down[0].FromMs+skewMs >= down.working(down[0].ToMs, last.AtMs)
-}
-
-// correct records a correction, after which uptime entries go by the true time again.
-func (p *uptimeRecorder) correct(ctx context.Context) error {
-	snapshot := p.Catalog.Snapshot()
-	seen, known := uptimes.Get(snapshot, uptimeID)
-	if !known || len(p.needs) == 0 {
-		return nil
-	}
-	if _, undoes := correctionTo(snapshot, seen, p.Ledger.NowMs()); !undoes {
-		return nil
-	}
-	// This coordinator's reckoning of the time may only be stale. Any tenant's head has the ledger's own.
-	head, err := p.Ledger.Head(ctx, slices.Min(slices.Collect(maps.Keys(p.needs))))
-	if err != nil {
-		return err
-	}
-	return p.Catalog.Update(ctx, func(tx *catalog.Tx) error {
-		last, _ := uptimes.Read(tx, uptimeID)
-		c, undoes := correctionTo(tx.Snapshot(), &last, head.TimeMs)
-		if !undoes || last.AtMs != seen.AtMs {
-			return nil
-		}
-		all := last.openAt(last.AtMs)
-		for _, o := range pastOutages.All(tx.Snapshot(), "") {
-			all = append(all, *o)
-		}
-		for _, o := range all {
-			switch {
-			case o.ToMs > c.BackMs && o.Undone == (correction{}):
-				o.Undone = c
-				o.put(tx)
-			case o.ToMs > c.BackMs && o.Undone.BackMs > c.BackMs: // An earlier step went only part of the way back.
-				if rest := (outage{o.Area, o.FromMs, o.Undone.BackMs, o.outageKind, c}); rest.FromMs < rest.ToMs {
-					rest.put(tx)
-				}
-				o.Undone.BackMs = c.BackMs
-				o.put(tx)
-			}
-		}
-		p.write(tx, uptime{AtMs: c.BackMs, DueMs: c.BackMs + p.beat.Milliseconds()}, nil)
-		return nil
-	})
 }
 
 // backdated reports whether a verdict is dated before a time that had already come.
@@ -162,20 +100,20 @@ func (f *fold) redate(s *server, m *memory, now ledger.Instant, head ledger.Head
 	if m.ReachedMs > futureMs {
 		m.ReachedMs = 0
 	}
-	noted, found := notedTerms.Get(f.snapshot, uptimeID)
-	if !found || noted.Epoch != now.Epoch || noted.EpochMs == 0 {
+	epochMs := serving.EpochMs(f.snapshot, now.Epoch)
+	if epochMs == 0 {
 		return s
 	}
-	m.ReachedMs = min(m.ReachedMs, noted.EpochMs) // Time that has passed in this epoch was not skipped.
+	m.ReachedMs = min(m.ReachedMs, epochMs) // Time that has passed in this epoch was not skipped.
 	if m.CheckedMs > futureMs {
 		m.Rejections = slices.Clone(m.Rejections)
 		m.dropLapsed(s, f.record.at(m.CheckedMs).in(s.Region))
-		m.CheckedMs = noted.EpochMs
+		m.CheckedMs = epochMs
 	}
 	checkedSince := m.CheckedMs != 0 && m.AwaitedMs == 0
-	if s.SinceMs > futureMs || checkedSince && s.SinceMs > max(m.CheckedMs, noted.EpochMs) {
+	if s.SinceMs > futureMs || checkedSince && s.SinceMs > max(m.CheckedMs, epochMs) {
 		s = new(*s)
-		s.SinceMs = noted.EpochMs
+		s.SinceMs = epochMs
 	}
 	return s
 }

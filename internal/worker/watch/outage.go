@@ -7,6 +7,8 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/worker/watch/excuse"
+	"regioncheck/internal/worker/watch/serving"
 )
 
 // outage is a time in which the service could not be relied on in an area.
@@ -29,12 +31,9 @@ type outageKind struct {
 }
 
 var (
-	fault     = outageKind{}
-	overload  = outageKind{Load: true}
-	lostSlots = outageKind{Load: true, Slots: true}
-	pause     = outageKind{Terms: true}
-	// refusalKinds are those that last until an uptime entry is without them.
-	refusalKinds = []outageKind{fault, overload, lostSlots}
+	fault    = outageKind{}
+	overload = outageKind{Load: true}
+	pause    = outageKind{Terms: true}
 )
 
 func byStart(a, b outage) int {
@@ -59,25 +58,54 @@ type outages struct {
 
 func outagesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) *outages {
 	record := &outages{tenant: tenant, misdated: map[[2]int64]*outages{}}
-	for _, o := range pastOutages.All(snapshot, "") {
-		if record.recorded = append(record.recorded, *o); o.Undone != (correction{}) && !slices.Contains(record.corrections, o.Undone) {
+	excuses := excusesOf(snapshot, tenant, nowMs)
+	record.knownMs = excuses.KnownMs
+	for _, e := range excuses.All {
+		record.recorded = append(record.recorded, outageOf(tenant, e))
+	}
+	for _, e := range serving.Undone(snapshot, tenant) {
+		o := outageOf(tenant, e.Excuse)
+		o.Undone = correction{e.BackMs, e.WrongFromMs, e.WrongToMs}
+		record.recorded = append(record.recorded, o)
+		if !slices.Contains(record.corrections, o.Undone) {
 			record.corrections = append(record.corrections, o.Undone)
 		}
 	}
-	if last, ok := uptimes.Get(snapshot, uptimeID); ok {
-		record.knownMs = last.AtMs
-		open := last.openAt(nowMs)
-		record.recorded = append(record.recorded, open...)
-		slices.SortStableFunc(open, byStart)
-		for _, o := range joined(open) {
-			if region, own := strings.CutPrefix(o.Area, scoped(tenant, "")); own || o.Area == everywhere {
-				record.open = append(record.open, api.Outage{Region: region, From: instant(o.FromMs), To: instant(o.ToMs)})
-			}
-		}
-	}
 	slices.SortStableFunc(record.recorded, byStart)
+	var open []outage
+	for _, e := range excuses.Open {
+		open = append(open, outageOf(tenant, e))
+	}
+	for _, o := range joined(open) {
+		record.open = append(record.open, api.Outage{Region: strings.TrimPrefix(o.Area, scoped(tenant, "")), From: instant(o.FromMs), To: instant(o.ToMs)})
+	}
 	return record.without(nil)
 }
+
+func outageOf(tenant string, e excuse.Excuse) outage {
+	o := outage{FromMs: e.FromMs, ToMs: e.ToMs}
+	if e.Region != "" {
+		o.Area = scoped(tenant, e.Region)
+	}
+	switch {
+	case e.Stamp != "":
+		o.Area, o.outageKind = scoped(tenant, "/"+e.Stamp), pause
+	case e.Kind == excuse.LostSlots:
+		o.Area, o.outageKind = scoped(tenant, "/"+e.Region), pause
+	case e.Kind == excuse.Refusing:
+		o.outageKind = overload
+	}
+	return o
+}
+
+// refusal is one way in which an area was not served.
+type refusal struct {
+	area string
+	kind outageKind
+}
+
+// everywhere is the area of an outage in all regions. Any other is a tenant and a region.
+const everywhere = ""
 
 // in returns the times when one region was not served.
 func (record *outages) in(region string) downtime {

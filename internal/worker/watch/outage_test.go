@@ -251,24 +251,12 @@ func TestAnAgentThatIsRefusedAtEachTryIsNeverFlagged(t *testing.T) {
 }
 
 func TestABorderThatWasDrawnBeforeItsFirstServerMakesNoOutage(t *testing.T) {
-	for _, upgraded := range []bool{false, true} {
-		r := newRig(t)
-		r.draw(5)
-		r.enrol("db")
-		want := "silent never_checked"
-		if upgraded { // 0.4.0 noted no terms, and may have served the border for long.
-			require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
-				uptimes.Put(tx, uptimeID, uptime{AtMs: r.NowMs(), DueMs: r.NowMs() + 20_000})
-				notedTerms.Delete(tx, uptimeID)
-				notedAreas.Delete(tx, scoped(cobalt, denver.Region))
-				return nil
-			}))
-			want = "unprovable service_outage"
-		}
-		r.uncovered = true
-		r.serve(3 * interval)
-		assert.Equal(t, want, r.state("db"))
-	}
+	r := newRig(t)
+	r.draw(5)
+	r.enrol("db")
+	r.uncovered = true
+	r.serve(3 * interval)
+	assert.Equal(t, "silent never_checked", r.state("db"))
 }
 
 func TestVerifiersThatFailBeforeANewBordersFirstChallengeAreAnOutage(t *testing.T) {

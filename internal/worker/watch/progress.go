@@ -96,7 +96,7 @@ func (record *outages) excusing(s *server, m *memory, nowMs int64) downtime {
 		return nil
 	}
 	times := slotsOf(s)
-	return times.excused(record, s.Region, times.start(min(m.Slots.Slot, times.at(nowMs))))
+	return times.excused(record, s.Region, s.Stamp, times.start(min(m.Slots.Slot, times.at(nowMs))))
 }
 
 // addLate gives a verdict whose terms have ended to the server that has its name now.

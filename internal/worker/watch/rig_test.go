@@ -18,6 +18,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/coordinator"
 	"regioncheck/internal/coordinator/followup"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
@@ -43,7 +44,7 @@ type rig struct {
 	t              testing.TB
 	store          *catalogtest.Store
 	colorado       *recordtest.Colorado
-	uptimeRecorder *uptimeRecorder
+	uptimeRecorder ticker
 	// tenant has every scope of cobalt, other of another tenant, and stranger no API key.
 	tenant, other, stranger *client.Client
 	keys                    map[string]*sig.Signer
@@ -66,6 +67,8 @@ type rig struct {
 	discs      []followup.Disc
 }
 
+type ticker struct{ tick func(context.Context) error }
+
 func newRig(tb testing.TB) *rig {
 	tb.Helper()
 	r := &rig{t: tb, store: catalogtest.New(), colorado: recordtest.NewColorado(tb), keys: map[string]*sig.Signer{}}
@@ -77,7 +80,7 @@ func newRig(tb testing.TB) *rig {
 	r.ring, err = keyring.NewRing(keys)
 	require.NoError(tb, err)
 	r.Service = r.coordinator()
-	r.uptimeRecorder = &uptimeRecorder{Service: r.Service}
+	r.uptimeRecorder = ticker{r.serving.NewRecorder().Tick}
 	require.NoError(tb, r.Catalog.Update(tb.Context(), func(tx *catalog.Tx) error {
 		require.NoError(tb, catalog.PutRegion(tx, catalog.RegionID("", "US-CO"), r.colorado.Region, time.Time{}))
 		require.NoError(tb, catalog.PutRegion(tx, catalog.RegionID("", "twin"), r.colorado.Region, time.Time{}))
@@ -107,7 +110,8 @@ func newRig(tb testing.TB) *rig {
 
 // coordinator returns a service that has just started on the same ledger.
 func (r *rig) coordinator() *Service {
-	return New(Config{Ledger: r, Catalog: catalog.New(r.store), Checks: r, Keys: r.ring, Log: slog.New(slog.DiscardHandler)})
+	answers := func(context.Context) error { return nil }
+	return New(Config{Ledger: r, Catalog: catalog.New(r.store), Checks: r, Keys: r.ring, Probe: answers, Log: slog.New(slog.DiscardHandler)})
 }
 
 func (r *rig) NowMs() int64 { return r.nowMs.Load() }
@@ -150,9 +154,11 @@ func (r *rig) Issue(_ context.Context, _ string, ask *api.Ask) (*api.Challenge, 
 	return &api.Challenge{Token: "the token", SubjectKey: ask.SubjectKey}, r.refusal
 }
 
-func (r *rig) IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64, _ bool) (*api.Challenge, error) {
-	issued, err := r.Issue(ctx, tenant, ask)
-	issued.ExpiresAt = instant(issuedMs + lifeMs)
+func (r *rig) IssueForServer(ctx context.Context, tenant string, ask *coordinator.ServerAsk) (*api.Challenge, error) {
+	issued, err := r.Issue(ctx, tenant, &ask.Ask)
+	if ask.Slot != nil {
+		issued.ExpiresAt = instant(ask.Slot.IssuedMs + lifeMs)
+	}
 	return issued, err
 }
 

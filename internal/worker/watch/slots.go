@@ -1,15 +1,11 @@
 package watch
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
 	"hash/crc32"
 	"slices"
 	"time"
 
 	"regioncheck/api"
-	"regioncheck/internal/agent"
 )
 
 const (
@@ -17,8 +13,10 @@ const (
 	// A slot's challenge is dated leadMs before its moment. It then expires before a verifier forgets its exchange, and
 	// would make another.
 	leadMs = 1000
-	// openMs is how long after the moment it is given out. The rest of its life is for the check.
-	openMs = 25_000
+	// spreadMs is for how long after a change a coordinator may go on without knowing of it.
+	spreadMs = 5000
+	// skewMs is more than two coordinators' reckonings of the ledger's time differ by.
+	skewMs = 1000
 )
 
 // slots divides time for a server with data. Each slot has one challenge, from a moment that only coordinators know.
@@ -39,52 +37,17 @@ func (t slots) at(ms int64) (slot int64) { return (ms - t.startMs) / t.lengthMs 
 
 func (t slots) start(slot int64) (ms int64) { return t.startMs + slot*t.lengthMs }
 
-// moment leaves the end of the slot free for the check.
-func (t slots) moment(secret []byte, stamp string, slot int64) (ms int64) {
-	mac := hmac.New(sha256.New, secret)
-	mac.Write(binary.BigEndian.AppendUint64([]byte("regioncheck slot v1\x00"+stamp), uint64(t.start(slot))))
-	return t.start(slot) + int64(binary.BigEndian.Uint64(mac.Sum(nil))>>1)%max(t.lengthMs/2, t.lengthMs-lifeMs)
-}
-
-// due returns the date of the challenge that an ask gets, and how long the slot has left. A refusal tells nothing of a
-// moment that is to come. It goes by the ask's time too, or a copy of an earlier ask could spend the slot's passes.
-func due(s *server, secret []byte, askedMs, nowMs int64) (issuedMs int64, left time.Duration, err error) {
-	t := slotsOf(s)
-	slot := t.at(nowMs)
-	momentMs, left := t.moment(secret, s.Stamp, slot), time.Duration(t.start(slot+1)-nowMs)*time.Millisecond
-	switch {
-	case min(askedMs, nowMs) < momentMs:
-		return 0, 0, api.RetryLater(api.CodeNotDue, api.SlotPoll(s.Interval()), "the moment of this slot's challenge has not come")
-	case nowMs >= momentMs+openMs:
-		return 0, 0, slotOver(left)
-	}
-	return momentMs - leadMs, left, nil
-}
-
-func slotOver(left time.Duration) error {
-	return api.RetryLater(api.CodeNotDue, min(left, agent.LongestSleep), "this slot's challenge is over")
-}
-
 // excused returns the outages that excuse a server's slots from some time on.
-//
-// A host can overload the service once it has seen a slot's challenge. So load excuses only the slots that follow it,
-// and only if slots were refused, which the rest of its tenant's load does not bring about.
-func (t slots) excused(record *outages, region string, sinceMs int64) downtime {
-	// An outage is dated from the uptime entry before its first refusal.
-	const backdatedMs = int64((slowestBeat + time.Second) / time.Millisecond)
-	faults, loads := record.of(fault, region), record.of(lostSlots, region)
-	if loads = loads.since(sinceMs - backdatedMs - 2*t.lengthMs); len(loads) == 0 {
-		return faults
-	}
+func (t slots) excused(record *outages, region, stamp string, sinceMs int64) downtime {
 	var all []outage
-	for _, o := range faults.since(sinceMs) {
+	for _, o := range slices.Concat(record.of(fault, region).since(sinceMs), record.of(pause, "/"+stamp).since(sinceMs)) {
 		all = append(all, o.outage)
 	}
-	for _, o := range loads {
-		all = append(all, outage{FromMs: t.start(t.at(o.FromMs+backdatedMs) + 1), ToMs: t.start(t.at(o.ToMs+backdatedMs)+2) - 1})
+	for _, o := range record.of(pause, "/"+region).since(sinceMs - t.lengthMs) {
+		all = append(all, outage{FromMs: t.start(t.at(o.FromMs-1) + 1), ToMs: o.ToMs})
 	}
 	slices.SortFunc(all, byStart)
-	return downtimeOf(all, func(outage) bool { return true })
+	return downtimeOf(slices.DeleteFunc(all, func(o outage) bool { return o.ToMs < o.FromMs }), func(outage) bool { return true })
 }
 
 // missed counts the slots between two others that no outage touched.

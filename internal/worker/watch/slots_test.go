@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -11,36 +10,6 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 )
-
-func TestASlotHasOneChallengeAtAMomentThatNoAnswerForetells(t *testing.T) {
-	for _, seconds := range []int{5, 60, 300, 3600} {
-		s := &server{Stamp: "stamp", Server: api.Server{Placement: api.Placement{IntervalSeconds: seconds}}}
-		times, moments := slotsOf(s), map[int64]bool{}
-		for slot := int64(1e5); slot < 1e5+30; slot++ {
-			dates := map[int64]bool{}
-			for now := times.start(slot); now < times.start(slot+1); now += api.SlotPoll(s.Interval()).Milliseconds() {
-				issuedMs, left, err := due(s, []byte("secret"), now, now)
-				if problem, refused := errors.AsType[*api.Problem](err); refused {
-					if len(dates) == 0 {
-						require.Equal(t, api.SlotPoll(s.Interval()), problem.RetryAfter())
-					}
-					continue
-				}
-				dates[issuedMs], moments[issuedMs-times.start(slot)] = true, true
-				assert.Equal(t, times.start(slot+1), now+left.Milliseconds())
-				assert.Less(t, issuedMs, now, "it expires before any of its passes")
-				assert.Greater(t, issuedMs+lifeMs, now+3000)
-
-				other, _, _ := due(s, []byte("another secret"), now, now)
-				assert.NotEqual(t, issuedMs, other)
-				_, _, err = due(s, []byte("secret"), issuedMs, now)
-				require.Error(t, err, "an ask from before the moment")
-			}
-			require.Len(t, dates, 1)
-		}
-		assert.Greater(t, len(moments), 25)
-	}
-}
 
 func TestOnlyAServerWithDataWaitsForItsSlot(t *testing.T) {
 	r := newRig(t)
@@ -87,84 +56,16 @@ func (r *rig) untilSlotEnds(stopAtFirst bool) map[time.Time]bool {
 	return dates
 }
 
-func TestNoChangeOfTermsGivesASlotASecondChallenge(t *testing.T) {
-	for name, change := range map[string]func(*rig){
-		"epoch":  func(r *rig) { r.epoch++ },
-		"border": func(r *rig) { r.draw(5) },
-		"fresh_seconds": func(r *rig) {
-			require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
-				catalog.Tenants.Put(tx, cobalt, catalog.Tenant{FreshSeconds: 200})
-				return nil
-			}))
-		},
-	} {
-		r := newRig(t)
-		r.enrol("db")
-		r.setData("db", commitment(1).String())
-		r.untilSlotEnds(false)
-		require.Len(t, r.untilSlotEnds(true), 1, name)
-		r.fail(time.Millisecond)
-		change(r)
-		assert.Empty(t, r.untilSlotEnds(false), name)
-		assert.Len(t, r.untilSlotEnds(false), 1, name)
-		assert.Equal(t, name == "epoch", len(outagesOf(r.Catalog.Snapshot(), cobalt, r.NowMs()).in(denver.Region)) == 1, name)
-	}
-}
-
-func TestABorderFromBeforeASlotsMomentCostsItNoChallenge(t *testing.T) {
-	r := newRig(t)
-	r.enrol("db")
-	r.setData("db", commitment(1).String())
-	r.untilSlotEnds(false)
-	s, behind := serversOf(r.Catalog.Snapshot(), cobalt)["db"], r.coordinator()
-	require.NoError(t, behind.Catalog.Load(t.Context()))
-	times := slotsOf(s)
-	slot := times.at(r.NowMs()) + 1
-	secret, _ := r.secretOf(times.start(slot))
-	r.nowMs.Store(times.moment(secret, s.Stamp, slot) - 2000)
-	r.draw(5)
-	require.NoError(t, r.uptimeRecorder.tick(t.Context()))
-	r.fail(2 * time.Second)
-	for _, c := range []*Service{r.Service, behind} {
-		_, _, err := c.issue(t.Context(), s, &api.AgentAsk{Tenant: cobalt, NowMs: r.NowMs()})
-		require.NoError(t, err)
-		assert.Equal(t, settingsOf(r.Catalog.Snapshot(), cobalt, s.Region), settingsOf(c.Catalog.Snapshot(), cobalt, s.Region))
-	}
-}
-
-func TestASlotKeepsItsMomentWhenTheSealingKeyIsReplaced(t *testing.T) {
-	r := newRig(t)
-	r.enrol("db")
-	r.setData("db", commitment(1).String())
-	r.untilSlotEnds(false)
-	first := r.untilSlotEnds(true)
-	old, _ := r.ring.Seal()
-	staged, err := r.ringKeys.Stage(api.KeySealing)
-	require.NoError(t, err)
-	require.NoError(t, r.ringKeys.Activate(staged))
-	require.NoError(t, r.ring.Set(r.ringKeys))
-	now, _ := r.ring.Seal()
-	require.NotEqual(t, old, now)
-	assert.Equal(t, first, r.untilSlotEnds(false))
-	assert.Len(t, r.untilSlotEnds(false), 1)
-}
-
-func TestAgentsAskNoMoreOftenWhenTheirSlotsSealingKeyIsGone(t *testing.T) {
-	r := newRig(t)
-	r.enrol("db")
-	r.setData("db", commitment(1).String())
-	r.untilSlotEnds(false)
-	old := r.ringKeys.Active(api.KeySealing).ID
-	staged, err := r.ringKeys.Stage(api.KeySealing)
-	require.NoError(t, err)
-	require.NoError(t, r.ringKeys.Activate(staged))
-	require.NoError(t, r.ringKeys.Find(old).Revoke())
-	require.NoError(t, r.ring.Set(r.ringKeys))
-	require.NoError(t, r.uptimeRecorder.tick(t.Context()))
-	_, err = r.askSlot()
-	var problem *api.Problem
-	require.ErrorAs(t, err, &problem)
-	assert.Equal(t, api.SlotPoll(interval), problem.RetryAfter())
+// refusedElsewhere has another coordinator refuse a server's ask, and record that.
+func (r *rig) refusedElsewhere(name string, refusal error) error {
+	other := r.coordinator()
+	require.NoError(r.t, other.Catalog.Load(r.t.Context()))
+	r.refusal = refusal
+	_, _, err := other.issue(r.t.Context(), serversOf(r.Catalog.Snapshot(), cobalt)[name], &api.AgentAsk{Tenant: cobalt, NowMs: r.NowMs()})
+	r.refusal = nil
+	require.NoError(r.t, other.serving.NewRecorder().Tick(r.t.Context()))
+	require.NoError(r.t, r.Catalog.Load(r.t.Context()))
+	return err
 }
 
 func TestAHostCannotExcuseASlotByOverloadingTheService(t *testing.T) {
@@ -175,18 +76,18 @@ func TestAHostCannotExcuseASlotByOverloadingTheService(t *testing.T) {
 		if r.untilSlotEnds(true); answered {
 			r.check("db", r.slot(0))
 		} else {
-			r.given.Clear() // as at another coordinator
-			r.refusal = api.RetryLater(api.CodeOverloaded, time.Second, "full")
-			_, err := r.askSlot()
-			require.ErrorContains(t, err, "full")
-			r.refusal = nil
+			require.ErrorContains(t, r.refusedElsewhere("db", api.RetryLater(api.CodeOverloaded, time.Second, "full")), "full")
 		}
 		r.untilSlotEnds(false)
 	}
 	r.untilSlotEnds(false)
-	for i := range 4*flagPoints + 1 {
-		slot(i%4 != 3)
+	fromMs := r.NowMs() - r.NowMs()%(24*time.Hour).Milliseconds()
+	for i := range 3*flagPoints + 1 {
+		slot(i%3 != 2)
 	}
+	assert.EqualValues(t, flagPoints, r.stated("", fromMs).Servers[0].Sampling.Missed)
+	slot(false)
+	slot(true)
 	assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
 }
 
@@ -203,19 +104,39 @@ func TestALongOverloadFlagsNoServerWithData(t *testing.T) {
 	r.check("db", r.slot(0))
 	r.serve(5 * time.Second)
 	statement := r.stated("", fromMs)
-	assert.LessOrEqual(t, statement.Servers[0].Sampling.Missed, 2)
+	assert.Zero(t, statement.Servers[0].Sampling.Missed)
 	assert.Empty(t, statement.Incidents)
+}
+
+func TestAHostThatWithholdsSlotsWhileOthersAreRefusedIsFlagged(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.check("db", r.slot(0))
+	r.untilSlotEnds(false)
+	for range flagPoints / slowPoints {
+		r.refusal = api.RetryLater(api.CodeOverloaded, time.Second, "full")
+		require.Empty(t, r.untilSlotEnds(false))
+		r.refusal = nil
+		require.Len(t, r.untilSlotEnds(false), 1)
+	}
+	r.check("db", r.slot(4))
+	assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
+	r.serve(5 * time.Second)
+	assert.EqualValues(t, flagPoints/slowPoints, r.stated("", fromMs).Servers[0].Sampling.Missed)
 }
 
 func TestAHostThatKeepsItsTenantOverloadedHasItsSlotsScored(t *testing.T) {
 	full := api.RetryLater(api.CodeOverloaded, time.Second, "full")
 	for name, c := range map[string]struct {
-		asker   string
-		refusal error
-		before  bool
+		asker     string
+		refusal   error
+		elsewhere bool
 	}{
 		"another agent is refused": {"keyed", full, false},
 		"it asks again":            {"db", full, false},
+		"it asks again elsewhere":  {"db", full, true},
 		"its regions are too many": {"db", catalog.ErrLargeRegions, true},
 	} {
 		r := newRig(t)
@@ -224,14 +145,16 @@ func TestAHostThatKeepsItsTenantOverloadedHasItsSlotsScored(t *testing.T) {
 		r.setData("db", commitment(1).String())
 		r.untilSlotEnds(false)
 		for range flagPoints/slowPoints + 1 {
-			if r.untilSlotEnds(true); c.before {
-				r.given.Clear()
-			}
+			r.untilSlotEnds(true)
 			r.check("db", r.slot(4))
-			r.refusal = c.refusal
-			_, _, err := r.issue(t.Context(), serversOf(r.Catalog.Snapshot(), cobalt)[c.asker], &api.AgentAsk{Tenant: cobalt, NowMs: r.NowMs()})
-			require.ErrorIs(t, err, c.refusal, name)
-			r.refusal = nil
+			if c.elsewhere {
+				require.ErrorIs(t, r.refusedElsewhere(c.asker, c.refusal), c.refusal, name)
+			} else {
+				r.refusal = c.refusal
+				_, _, err := r.issue(t.Context(), serversOf(r.Catalog.Snapshot(), cobalt)[c.asker], &api.AgentAsk{Tenant: cobalt, NowMs: r.NowMs()})
+				require.ErrorIs(t, err, c.refusal, name)
+				r.refusal = nil
+			}
 			r.untilSlotEnds(false)
 		}
 		assert.Equal(t, "unconfirmed slow_answers", r.state("db"), name)
@@ -279,7 +202,7 @@ func TestLuckySlotsInAnOutageClearNoFlagFromBeforeIt(t *testing.T) {
 		r.check("db", r.slot(4))
 	}
 	for i := range 3 * flagPoints {
-		r.troubledSlot(true, uint8(max(0, 4-i)))
+		r.troubledSlot(false, uint8(max(0, 4-i)))
 	}
 	assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
 }

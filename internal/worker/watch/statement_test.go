@@ -22,10 +22,10 @@ import (
 // skip lets a long time pass with the coordinator up.
 func (r *rig) skip(d time.Duration) {
 	r.fail(d)
-	require.NoError(r.t, r.Catalog.Update(r.t.Context(), func(tx *catalog.Tx) error {
-		uptimes.Put(tx, uptimeID, uptime{AtMs: r.NowMs(), DueMs: r.NowMs() + 20_000})
-		return nil
-	}))
+	entry := fmt.Appendf([]byte{1}, `{"at_ms":%d,"due_ms":%d}`, r.NowMs(), r.NowMs()+20_000)
+	_, err := r.store.Txn(r.t.Context(), ledger.Txn{Put: []ledger.KV{{Key: "fleetpulse/pulse", Value: entry}}})
+	require.NoError(r.t, err)
+	require.NoError(r.t, r.Catalog.Load(r.t.Context()))
 }
 
 // stated returns a statement up to now, after making sure that a new coordinator gives the same.

@@ -7,9 +7,8 @@
 //
 // A coordinator has a Service in each of its two processes. The one in the worker has Mount and Run, which are nearly all
 // of this package. The one in the coordinator's own process has only MountAgents and RunBesideChecks: it gives agents their
-// challenges (ask.go, followup.go, slots.go and noted.go) and records the service's outages (uptime.go). Those need the verifiers'
-// health, and must not wait for the worker. They stay in this package because both sides share the stored servers and
-// outages, the slots, and the rule for which verdicts are a server's.
+// challenges and records the service's own faults, through package serving. That needs the verifiers' health, and must not
+// wait for the worker.
 package watch
 
 import (
@@ -25,6 +24,7 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/worker/watch/serving"
 )
 
 // Ledger is the part of a ledger.Client that a Service needs.
@@ -39,13 +39,8 @@ type Ledger interface {
 
 // Checks is the part of a coordinator that a Service needs.
 type Checks interface {
-	Issue(ctx context.Context, tenant string, ask *api.Ask) (*api.Challenge, error)
-	IssueSlot(ctx context.Context, tenant string, ask *api.Ask, issuedMs int64, first bool) (*api.Challenge, error)
+	serving.Checks
 	FollowUp(ctx context.Context, tenant string, ask *api.Ask, discs []followup.Disc) (*api.Challenge, error)
-	Covers(ctx context.Context, tenant, region string, hint api.Point) bool
-	CutOff(ctx context.Context, tenant, region string, hint api.Point, within time.Duration) time.Duration
-	Coverable(ctx context.Context, tenant, region string, hint api.Point) bool
-	Ready() error
 }
 
 // Config holds what a Service works with. Whoever made each part keeps it running.
@@ -55,6 +50,8 @@ type Config struct {
 	Checks  Checks
 	Keys    *keyring.Ring
 	Log     *slog.Logger
+	// Probe calls the coordinator's public address as an agent would. Only RunBesideChecks needs it.
+	Probe func(context.Context) error
 }
 
 // Service is one coordinator's part in watching all tenants' servers. It is safe for concurrent use.
@@ -62,9 +59,7 @@ type Service struct {
 	Config
 	joins     sync.Map // tenant to *joinQueue
 	followers sync.Map // tenant to *follower
-	refused   sync.Map // the refusals that agents have had since the last uptime entry
-	tried     sync.Map // area to the last border that the verifiers were found to cover
-	given     sync.Map // stamp to the date of the last slot's challenge that was given out here, while that is open
+	serving   *serving.Service
 	// reportVerdicts is about the most that one report reads. It takes a second or two.
 	reportVerdicts int
 	// reportRows is the most former servers that it holds.
@@ -75,7 +70,10 @@ type Service struct {
 
 // New returns a service. Mount gives it routes, and Run must be running for them to be right.
 func New(config Config) *Service {
-	return &Service{Config: config, reportVerdicts: 250_000, reportRows: 3 * api.MaxServers, serverDays: api.MaxServerDays}
+	agents := serving.New(serving.Config{
+		Ledger: config.Ledger, Catalog: config.Catalog, Checks: config.Checks, Fleet: new(enrolled), Keys: config.Keys, Probe: config.Probe, Log: config.Log,
+	})
+	return &Service{Config: config, serving: agents, reportVerdicts: 250_000, reportRows: 3 * api.MaxServers, serverDays: api.MaxServerDays}
 }
 
 // Mount adds the routes for tenants, and the one by which agents join. They belong in the worker, and do not need Checks.
@@ -103,7 +101,7 @@ func (s *Service) MountAgents(router *web.Router) {
 
 // RunBesideChecks records the service's outages until ctx ends.
 func (s *Service) RunBesideChecks(ctx context.Context) {
-	s.every(ctx, uptimeTick, func() bool { return s.Checks.Ready() == nil }, "record uptime", (&uptimeRecorder{Service: s}).tick)
+	s.every(ctx, serving.TickEvery, func() bool { return s.Checks.Ready() == nil }, "record uptime", s.serving.NewRecorder().Tick)
 }
 
 // Run follows the verdicts of tenants with servers whenever the coordinator is ready, until ctx ends.

@@ -1,0 +1,58 @@
+package watch
+
+import (
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/worker/watch/excuse"
+	"regioncheck/internal/worker/watch/serving"
+)
+
+// enrolled shows the servers to package serving. It sums up a tenant's again only when they have changed.
+type enrolled struct {
+	all      summary
+	byTenant map[string]summary
+}
+
+// A summary is of some servers, as of a revision of them.
+type summary struct {
+	serving.Needs
+	revision uint64
+}
+
+func (*enrolled) Server(snapshot *catalog.Snapshot, tenant, name string) (*serving.Server, bool) {
+	s, found := servers.Get(snapshot, scoped(tenant, name))
+	if !found {
+		return nil, false
+	}
+	return s.served(tenant), true
+}
+
+func (e *enrolled) Needs(snapshot *catalog.Snapshot) serving.Needs {
+	if e.byTenant != nil && e.all.revision == servers.Revision(snapshot) {
+		return e.all.Needs
+	}
+	next := enrolled{summary{revision: servers.Revision(snapshot)}, map[string]summary{}}
+	for tenant := range watchers.All(snapshot, "") {
+		own := e.byTenant[tenant]
+		if revision := watchers.RevisionOf(snapshot, tenant); own.revision != revision {
+			own = summary{revision: revision}
+			for _, s := range servers.All(snapshot, scoped(tenant, "")) {
+				own.Add(tenant, &s.Server)
+			}
+		}
+		next.byTenant[tenant] = own
+		next.all.Join(own.Needs)
+	}
+	*e = next
+	return e.all.Needs
+}
+
+// Submits takes note of a server's submission, for coordinator.Config.
+func (s *Service) Submits(terms *challenge.Challenge) (answered func(error)) {
+	return s.serving.Submits(terms)
+}
+
+// excusesOf returns a tenant's excuses up to a steady time.
+func excusesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) excuse.Record {
+	return serving.Excuses(snapshot, tenant, nowMs)
+}

@@ -1,0 +1,218 @@
+package serving
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/worker/watch/state"
+)
+
+const (
+	// verdictWaitMs is how long a submission has to get its verdict, here or at another coordinator.
+	verdictWaitMs = 2000
+	// mostLookUps bounds a tick's reads of the ledger. Submissions beyond it are taken to have no verdict.
+	mostLookUps = 64
+	// debtsKeptMs is how long after its slot a debt is remembered, for another coordinator's late word on that slot.
+	debtsKeptMs = 60_000
+)
+
+// debts is what one coordinator owes to servers, and what it has failed to give them. It is safe for concurrent use.
+//
+// A server is owed one challenge in each of its time slots, and a verdict for each check that it submits. A debt is the
+// service's failure unless it is seen to be paid, or its error is one of the few that hostsDoing and submittersDoing name. So
+// a fault that nobody has foreseen excuses the server. No other ask is owed anything: a host earns no excuse by asking again,
+// and the challenge that is owed draws on a share of the service that its other asks cannot use up.
+//
+// The Recorder takes the failures, and saves them.
+type debts struct {
+	mu          sync.Mutex
+	slots       map[slotID]*debt
+	submissions map[wire.ChallengeID]submission
+	failures    failures
+	sweptMs     int64
+}
+
+// A debt is one slot's challenge.
+type debt struct {
+	slot
+	// claimed is set while an ask is being answered as the one that is owed. lost says that a failure has been noted.
+	claimed, paid, lost bool
+}
+
+// A submission is waiting for its verdict.
+type submission struct {
+	tenant, region string
+	atMs           int64
+	// slot is set for a server with data.
+	slot *debt
+}
+
+// failures have yet to be saved.
+type failures struct {
+	areas map[refusal]bool
+	slots map[string][]lostSlot // by tenant
+}
+
+func newDebts() *debts {
+	return &debts{slots: map[slotID]*debt{}, submissions: map[wire.ChallengeID]submission{}, failures: newFailures()}
+}
+
+func newFailures() failures {
+	return failures{areas: map[refusal]bool{}, slots: map[string][]lostSlot{}}
+}
+
+// claim returns the debt of a slot, and whether the caller now answers for it. If so it must settle it.
+func (d *debts) claim(of slot) (owed *debt, claimed bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	owed = cmp.Or(d.slots[of.slotID], &debt{slot: of})
+	d.slots[owed.slotID] = owed
+	if owed.claimed || owed.paid {
+		return owed, false
+	}
+	owed.claimed = true
+	return owed, true
+}
+
+func (d *debts) settle(owed *debt, paid bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	owed.claimed = false
+	owed.paid = paid
+}
+
+// paid reports whether this coordinator has given out a slot's challenge.
+func (d *debts) paid(id slotID) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.slots[id] != nil && d.slots[id].paid
+}
+
+// refuse notes a failure in an area.
+func (d *debts) refuse(area string, kind outageKind) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.failures.areas[refusal{area, kind}] = true
+}
+
+// lose notes, once, that a slot of a server with data has been refused.
+func (d *debts) lose(tenant, region string, owed *debt, nowMs int64, final bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if owed.lost {
+		return
+	}
+	owed.lost = true
+	d.failures.slots[tenant] = append(d.failures.slots[tenant], lostSlot{
+		slotID: owed.slotID, Region: region, Final: final,
+		FromMs: max(owed.StartMs, nowMs-lostSpanMs), ToMs: min(owed.endMs-1, nowMs+lostSpanMs),
+	})
+}
+
+// take returns the failures, which the caller must save or put back.
+func (d *debts) take() failures {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	taken := d.failures
+	d.failures = newFailures()
+	return taken
+}
+
+func (d *debts) putBack(unsaved failures) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.Copy(d.failures.areas, unsaved.areas)
+	for tenant, lost := range unsaved.slots {
+		d.failures.slots[tenant] = append(lost, d.failures.slots[tenant]...)
+	}
+}
+
+// sweep drops the debts of slots that are long over.
+func (d *debts) sweep(nowMs int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.sweptMs <= nowMs && nowMs < d.sweptMs+debtsKeptMs/2 {
+		return
+	}
+	d.sweptMs = nowMs
+	maps.DeleteFunc(d.slots, func(_ slotID, each *debt) bool { return each.endMs < nowMs-debtsKeptMs })
+}
+
+// overdue removes and returns the submissions that have waited too long.
+func (d *debts) overdue(nowMs int64) map[wire.ChallengeID]submission {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	late := map[wire.ChallengeID]submission{}
+	for id, each := range d.submissions {
+		if each.atMs <= nowMs-verdictWaitMs || each.atMs > nowMs {
+			late[id] = each
+			delete(d.submissions, id)
+		}
+	}
+	return late
+}
+
+// Submits takes note of a server's submission. What it returns takes the answer's error.
+func (s *Service) Submits(terms *challenge.Challenge) (answered func(error)) {
+	if s.Checks.Ready() != nil { // Either another coordinator serves, or no uptime is recorded.
+		return nil
+	}
+	d, id, snapshot := s.debts, terms.ID, s.Catalog.Snapshot()
+	each := submission{tenant: terms.Tenant, region: terms.Region, atMs: s.Catalog.SteadyMs()}
+	if asker, found := s.Fleet.Server(snapshot, terms.Tenant, terms.Subject); found && terms.Slot && api.ServerContext+asker.Stamp == terms.Context {
+		each.slot = &debt{slot: asker.slotAt(snapshot.Timeline().InEpoch(terms.Epoch, terms.IssuedMs+state.LeadMs))}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.submissions[id] = each
+	return func(err error) {
+		if err == nil || submittersDoing(err) {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			delete(d.submissions, id)
+		}
+	}
+}
+
+// collect turns each submission that has got no verdict into a failure.
+func (s *Service) collect(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, TickEvery)
+	defer cancel()
+	lookUps := 0
+	for id, late := range s.debts.overdue(s.Catalog.SteadyMs()) {
+		if lookUps++; lookUps <= mostLookUps {
+			if _, found, _ := s.Ledger.Find(ctx, id); found {
+				continue
+			}
+		}
+		s.debts.refuse(scoped(late.tenant, late.region), overload)
+		if late.slot != nil {
+			s.debts.lose(late.tenant, late.region, late.slot, min(late.atMs, late.slot.endMs-1), true)
+		}
+	}
+}
+
+// submittersDoing reports whether an agent has brought the refusal of its submission about, or can take it elsewhere.
+func submittersDoing(err error) bool {
+	return hasCode(err, api.CodeBadReport, api.CodeExpired, api.CodeSubjectLimit) || servedElsewhere(err) ||
+		errors.Is(err, context.Canceled) || errors.Is(err, catalog.ErrLargeRegions)
+}
+
+func servedElsewhere(err error) bool {
+	_, elsewhere := errors.AsType[coordinator.ElsewhereError](err)
+	return elsewhere
+}
+
+func hasCode(err error, codes ...api.Code) bool {
+	problem, refused := errors.AsType[*api.Problem](err)
+	return refused && slices.Contains(codes, problem.Code)
+}

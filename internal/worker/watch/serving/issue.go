@@ -1,0 +1,159 @@
+package serving
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/agent"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator"
+	"regioncheck/internal/coordinator/web"
+)
+
+// issueWait is how long the making of a challenge may take.
+const issueWait = 5 * time.Second
+
+// Issue answers an agent that has proven who it is, and has signed a date. For a server with data it also returns how long
+// the slot has left. The answer does not depend on the agent's waiting for it, or it could have a failure noted by hanging up.
+func (s *Service) Issue(ctx context.Context, asker *Server, dateMs int64) (issued *api.Challenge, slotLeft time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), issueWait)
+	defer cancel()
+	t := &turn{Server: asker, nowMs: s.Catalog.SteadyMs(), before: s.Catalog.Snapshot()}
+	t.askedMs = dateMs - s.Ledger.Now().Ms + t.nowMs
+	t.border = settingsOf(t.before, t.Tenant, t.Region).Border
+	if t.Data != "" {
+		if slotLeft, err = s.awaitMoment(ctx, t); err != nil {
+			return nil, 0, err
+		}
+	}
+	t.debt, t.owed = s.debts.claim(t.slotAt(t.nowMs))
+	bug := web.Contain(func() { issued, err = s.serve(ctx, t) })
+	if err := s.account(t, cmp.Or(bug, err)); err != nil {
+		return nil, 0, err
+	}
+	return issued, slotLeft, nil
+}
+
+// A turn is one ask of an agent, on its way to an answer. Its times are steady.
+type turn struct {
+	*Server
+	nowMs, askedMs int64
+	before         *catalog.Snapshot
+	// border is the one that the challenge is for.
+	border string
+	// momentMs is that of the slot, for a server with data. It is 0 if the slot has none.
+	momentMs int64
+	debt     *debt
+	// owed says that this ask answers for the debt.
+	owed bool
+}
+
+// awaitMoment refuses an ask that is not in the time for its slot's challenge, and returns how long the slot has left.
+// A refusal tells nothing of a moment that is to come.
+func (s *Service) awaitMoment(ctx context.Context, t *turn) (left time.Duration, err error) {
+	if _, noted := notedTerms.Get(t.before, uptimeID); !noted { // It is the first server, and has just been enrolled.
+		if _, err := s.noted(ctx, t.Tenant, t.Region); err != nil {
+			return 0, err
+		}
+	}
+	slot := t.slotAt(t.nowMs)
+	secret, known := s.secretOf(slot.StartMs)
+	if !known {
+		return 0, nil
+	}
+	t.momentMs = slot.moment(secret)
+	left = time.Duration(slot.endMs-t.nowMs) * time.Millisecond
+	switch {
+	case min(t.askedMs, t.nowMs) < t.momentMs: // Or a copy of an earlier ask could spend the slot's passes.
+		return 0, api.RetryLater(api.CodeNotDue, api.SlotPoll(t.Interval()), "the moment of this slot's challenge has not come")
+	case t.nowMs >= t.momentMs+openMs:
+		return 0, api.RetryLater(api.CodeNotDue, min(left, agent.LongestSleep), "this slot's challenge is over")
+	}
+	return left, nil
+}
+
+func (s *Service) serve(ctx context.Context, t *turn) (issued *api.Challenge, err error) {
+	ask := &coordinator.ServerAsk{Owed: t.owed, Ask: api.Ask{
+		Region: t.Region, Subject: t.Name, SubjectKey: t.Key, Hint: &t.Position, Context: api.ServerContext + t.Stamp, ExpectAddress: t.ExpectAddress, Data: t.Data,
+	}}
+	if t.Data != "" {
+		if t.momentMs == 0 {
+			return nil, errNoSecret
+		}
+		if ask.Slot, err = s.termsAt(ctx, t.Tenant, t.Region, t.momentMs); err != nil {
+			return nil, err
+		}
+		if t.border = ask.Slot.Border; t.border == "" {
+			return nil, catalog.NoRegion(t.Region)
+		}
+	}
+	return s.Checks.IssueForServer(ctx, t.Tenant, ask)
+}
+
+// account notes what an answer shows of the service, and returns the error that the agent gets.
+func (s *Service) account(t *turn, err error) error {
+	if t.owed {
+		s.debts.settle(t.debt, err == nil)
+	}
+	switch {
+	case err == nil:
+		if t.Data != "" || !redrawn(t.before, s.Catalog.Snapshot(), t.Tenant, t.Region) {
+			s.tried.Store(scoped(t.Tenant, t.Region), t.border)
+		}
+		return nil
+	case s.hostsDoing(t, err) || servedElsewhere(err):
+	case s.Checks.Ready() != nil: // Either another coordinator serves, or no uptime is recorded.
+	default:
+		s.fail(t, err)
+	}
+	return t.shortened(err)
+}
+
+// hostsDoing reports whether a refusal follows from the agent's haste or from its tenant's own border.
+func (s *Service) hostsDoing(t *turn, err error) bool {
+	if hasCode(err, api.CodeNoCoverage, api.CodeUnknownRegion) {
+		now := s.Catalog.Snapshot()
+		return redrawn(t.before, now, t.Tenant, t.Region) || t.border != settingsOf(now, t.Tenant, t.Region).Border || !s.owed(now, t.Tenant, t.Region)
+	}
+	return hasCode(err, api.CodeSubjectLimit)
+}
+
+// fail notes a refusal that is the service's.
+func (s *Service) fail(t *turn, err error) {
+	area := scoped(t.Tenant, t.Region)
+	switch {
+	case hasCode(err, api.CodeNoCoverage):
+		s.debts.refuse(area, fault)
+	case errors.Is(err, errNoSecret): // Even a challenge that was given out has lost its key.
+		s.debts.lose(t.Tenant, t.Region, t.debt, t.nowMs, true)
+	case !t.owed:
+	case errors.Is(err, errTermsGone):
+		s.debts.lose(t.Tenant, t.Region, t.debt, t.nowMs, false)
+	case t.Data == "" || errors.Is(err, catalog.ErrLargeRegions): // A tenant can bring that about, so it excuses no slot.
+		s.debts.refuse(area, overload)
+	default:
+		s.debts.refuse(area, overload)
+		s.debts.lose(t.Tenant, t.Region, t.debt, t.nowMs, false)
+	}
+}
+
+// shortened keeps a refusal from putting the agent to sleep through the next challenge that it is owed.
+func (t *turn) shortened(err error) error {
+	problem, refused := errors.AsType[*api.Problem](err)
+	if !refused {
+		return err
+	}
+	leftMs, answer := t.debt.endMs-t.nowMs, *problem
+	switch {
+	case problem.Code == api.CodeNotDue:
+		answer.RetryAfterMs = api.SlotPoll(t.Interval()).Milliseconds()
+	case problem.Code == api.CodeSubjectLimit && problem.RetryAfterMs > leftMs:
+		answer.RetryAfterMs = leftMs
+	default:
+		return err
+	}
+	return &answer
+}

@@ -1,0 +1,142 @@
+package serving
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/worker/watch/excuse"
+)
+
+const (
+	keptOutages = 5000
+	// everywhere is the area of an outage in all regions. Any other is a tenant and a region.
+	everywhere = ""
+	// backdatedMs is how long before its first refusal an outage can be dated.
+	backdatedMs = int64((slowestBeat + time.Second) / time.Millisecond)
+)
+
+// pastOutages have ids that sort by their ends.
+var pastOutages = catalog.NewKind[outage]("fleetoutage").Unlisted()
+
+// outage is a time in which the service could not be relied on in an area.
+type outage struct {
+	Area   string `json:"area"`
+	FromMs int64  `json:"from_ms"`
+	ToMs   int64  `json:"to_ms"`
+	outageKind
+	// Undone is set if clocks that were ahead dated its end.
+	Undone correction `json:"undone,omitzero"`
+}
+
+// outageKind is the zero value for a fault.
+type outageKind struct {
+	// Load says that agents were refused for load, and Slots that this kept some from the challenges of their slots.
+	Load  bool `json:"load,omitzero"`
+	Slots bool `json:"slots,omitzero"`
+	// Terms marks no outage. Release 0.5.1 noted so that the terms of slots were changing.
+	Terms bool `json:"terms,omitzero"`
+}
+
+var (
+	fault     = outageKind{}
+	overload  = outageKind{Load: true}
+	lostSlots = outageKind{Load: true, Slots: true}
+	pause     = outageKind{Terms: true}
+	// widened stands for refused slots that are no longer kept one by one.
+	widened = outageKind{Slots: true}
+	// refusalKinds are those that last until an uptime entry is without them.
+	refusalKinds = []outageKind{fault, overload, lostSlots}
+)
+
+// Excuses returns a tenant's, up to a steady time.
+func Excuses(snapshot *catalog.Snapshot, tenant string, nowMs int64) (record excuse.Record) {
+	for _, o := range pastOutages.All(snapshot, "") {
+		record.All = append(record.All, o.corrected().excuses(tenant)...)
+	}
+	if last, found := uptimes.Get(snapshot, uptimeID); found {
+		record.KnownMs = last.AtMs
+		for _, o := range last.openAt(nowMs) {
+			excuses := o.excuses(tenant)
+			record.All = append(record.All, excuses...)
+			record.Open = append(record.Open, excuses[:min(1, len(excuses))]...)
+		}
+	}
+	record.All = append(record.All, lostSlotsOf(snapshot, tenant)...)
+	byStart := func(a, b excuse.Excuse) int { return cmp.Compare(a.FromMs, b.FromMs) }
+	slices.SortStableFunc(record.All, byStart)
+	slices.SortStableFunc(record.Open, byStart)
+	return record
+}
+
+// excuses returns what an outage means to a tenant. The first is the outage itself, if it is one that is listed.
+func (o outage) excuses(tenant string) []excuse.Excuse {
+	region, own := strings.CutPrefix(o.Area, scoped(tenant, ""))
+	if !own && o.Area != everywhere || o.ToMs < o.FromMs {
+		return nil
+	}
+	as := func(kind excuse.Kind, laterMs int64) excuse.Excuse {
+		return excuse.Excuse{Kind: kind, Region: region, FromMs: o.FromMs + laterMs, ToMs: o.ToMs + laterMs}
+	}
+	switch o.outageKind {
+	case pause:
+		return nil
+	case overload:
+		return []excuse.Excuse{as(excuse.Refusing, 0)}
+	case lostSlots: // A host may have seen the challenge of the slot in which it was refused, so only later ones are excused.
+		return []excuse.Excuse{as(excuse.Refusing, 0), as(excuse.LostSlots, backdatedMs)}
+	case widened:
+		return []excuse.Excuse{as(excuse.LostSlots, 0)}
+	}
+	return []excuse.Excuse{as(excuse.Down, 0)}
+}
+
+func (o outage) put(tx *catalog.Tx) {
+	id := fmt.Sprintf("%015d/%s", o.ToMs, o.Area)
+	switch o.outageKind {
+	case overload:
+		id += "/load"
+	case lostSlots:
+		id += "/slots"
+	case pause:
+		id += "/terms"
+	case widened:
+		id += fmt.Sprintf("/slots/%d", o.FromMs)
+	}
+	pastOutages.Put(tx, id, o)
+}
+
+// forgetOutages keeps the record to keptOutages.
+func forgetOutages(tx *catalog.Tx) {
+	byTenant := map[string][]string{}
+	for id, o := range pastOutages.All(tx.Snapshot(), "") {
+		tenant, _, _ := strings.Cut(o.Area, "/")
+		byTenant[tenant] = append(byTenant[tenant], id)
+	}
+	for _, id := range oldestBeyond(byTenant, keptOutages) {
+		pastOutages.Delete(tx, id)
+	}
+}
+
+// oldestBeyond returns the ids to drop so that so many are left. Whichever tenant has the most loses its first.
+func oldestBeyond(byTenant map[string][]string, kept int) (dropped []string) {
+	lists, excess := slices.Collect(maps.Values(byTenant)), -kept
+	for _, list := range lists {
+		excess += len(list)
+	}
+	for ; excess > 0; excess-- {
+		longest := 0
+		for i := range lists {
+			if len(lists[i]) > len(lists[longest]) {
+				longest = i
+			}
+		}
+		dropped = append(dropped, lists[longest][0])
+		lists[longest] = lists[longest][1:]
+	}
+	return dropped
+}

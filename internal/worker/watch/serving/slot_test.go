@@ -1,0 +1,160 @@
+package serving
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger/steady"
+	"regioncheck/internal/worker/watch/excuse"
+	"regioncheck/internal/worker/watch/state"
+)
+
+func TestASlotHasOneChallengeAtAMomentThatNoAnswerForetells(t *testing.T) {
+	for _, seconds := range []int{5, 60, 300, 3600} {
+		r, moments := newRig(t, seconds), map[int64]bool{}
+		poll := api.SlotPoll(r.db.Interval())
+		for range 30 {
+			slot, dates := r.db.slotAt(r.dateMs), map[int64]bool{}
+			for ; r.dateMs < slot.endMs; r.dateMs += poll.Milliseconds() {
+				_, left, err := r.one.Issue(t.Context(), r.db, r.dateMs)
+				if problem, refused := errors.AsType[*api.Problem](err); refused {
+					if len(dates) == 0 {
+						require.Equal(t, poll, problem.RetryAfter())
+					}
+					continue
+				}
+				issuedMs := r.one.last.Slot.IssuedMs
+				dates[issuedMs], moments[issuedMs-slot.StartMs] = true, true
+				assert.Equal(t, slot.endMs, r.dateMs+left.Milliseconds())
+				assert.Less(t, issuedMs, r.dateMs, "it expires before any of its passes")
+				assert.Greater(t, issuedMs+lifeMs, r.dateMs+3000)
+				_, _, err = r.one.Issue(t.Context(), r.db, issuedMs)
+				require.Error(t, err, "an ask from before the moment")
+			}
+			require.Len(t, dates, 1)
+			assert.NotEqual(t, slot.moment([]byte("a secret")), slot.moment([]byte("another")))
+		}
+		assert.Greater(t, len(moments), 25)
+	}
+}
+
+// changes alter what a slot's id depends on.
+var changes = map[string]func(r *rig, i int){
+	"border": func(r *rig, i int) { r.draw(cobalt, 1+i) },
+	"fresh_seconds": func(r *rig, i int) {
+		r.update(func(tx *catalog.Tx) { catalog.Tenants.Put(tx, cobalt, catalog.Tenant{FreshSeconds: uint32(200 + i)}) })
+	},
+}
+
+func TestNoChangeOfTermsCostsASlotItsChallengeOrGivesItASecond(t *testing.T) {
+	for name, change := range changes {
+		for _, seconds := range []int{5, 120} {
+			r, count := newRig(t, seconds), 0
+			for range 3 {
+				ids := map[string]bool{}
+				r.poll(func() bool {
+					for _, n := range []*node{r.one, r.two} {
+						count++
+						change(r, count)
+						if id, err := n.ask(r.db); err == nil {
+							ids[id] = true
+						}
+					}
+					return true
+				})
+				require.Len(t, ids, 1, name)
+			}
+			assert.Empty(t, r.all(), name)
+			assert.LessOrEqual(t, len(notedArea(r.one.Catalog.Snapshot(), cobalt, region).Earlier), int(lifeMs/noteStepMs)+3)
+		}
+	}
+}
+
+func TestASlotIsServedUnderANewBorderFromBeforeItsMoment(t *testing.T) {
+	r := newRig(t, 60)
+	r.draw(cobalt, 1)
+	r.pass(2 * time.Second)
+	r.endSlot()
+	require.Len(t, r.ids(), 1)
+	assert.Equal(t, "border 1", r.two.last.Slot.Border)
+}
+
+func TestBeforeVersion2AChangeOfTermsGivesNoSecondChallengeAndStoresNothingNew(t *testing.T) {
+	for name, change := range changes {
+		r := newRigAt(t, version.V1, 60)
+		r.untilMoment()
+		_, err := r.one.ask(r.db)
+		require.NoError(t, err)
+		change(r, 0)
+		assert.Empty(t, r.ids(), name)
+		assert.Len(t, r.ids(), 1, name)
+		assert.Empty(t, notedArea(r.one.Catalog.Snapshot(), cobalt, region).Earlier)
+		assert.Zero(t, lostRows.Revision(r.one.Catalog.Snapshot()))
+	}
+}
+
+func TestANewEpochGivesASlotNoSecondChallenge(t *testing.T) {
+	for _, leap := range []time.Duration{0, 24 * time.Hour, -24 * time.Hour} {
+		r := newRig(t, 60)
+		r.untilMoment()
+		_, err := r.one.ask(r.db)
+		require.NoError(t, err)
+		r.dateMs++
+		r.epoch++
+		r.store.RecordStep(t, steady.Between(r.epoch, r.dateMs, true, r.dateMs+leap.Milliseconds()))
+		r.dateMs += leap.Milliseconds()
+		r.pass(TickEvery)
+		assert.Empty(t, r.ids())
+
+		r.untilMoment()
+		_, err = r.two.ask(r.db)
+		require.NoError(t, err)
+		assert.InDelta(t, r.dateMs-state.LeadMs, r.two.last.Slot.IssuedMs, float64(TickEvery.Milliseconds()), "it has the new date")
+		down := r.excuses(excuse.Down, "")
+		require.Len(t, down, 1)
+		assert.LessOrEqual(t, down[0].ToMs-down[0].FromMs, (slowestBeat + time.Second).Milliseconds(), "a step of the date is no outage")
+	}
+}
+
+func TestASlotKeepsItsMomentWhenTheSealingKeyIsReplaced(t *testing.T) {
+	r := newRig(t, 60)
+	r.untilMoment()
+	first, err := r.one.ask(r.db)
+	require.NoError(t, err)
+	r.rotate()
+	assert.Equal(t, []string{first}, r.ids())
+	assert.Len(t, r.ids(), 1)
+	assert.Empty(t, r.all())
+}
+
+func TestASlotWhoseSealingKeyIsGoneIsExcused(t *testing.T) {
+	for name, then := range map[string]func(*rig, string){
+		"revoked": func(r *rig, old string) {
+			require.NoError(t, r.keys.Find(old).Revoke())
+			require.NoError(t, r.ring.Set(r.keys))
+		},
+		"rotated twice": func(r *rig, _ string) { r.rotate() },
+	} {
+		r := newRig(t, 60)
+		old := r.rotate()
+		r.pass(TickEvery)
+		then(r, old)
+		r.pass(TickEvery)
+		refusedMs := r.nowMs()
+		_, err := r.one.ask(r.db)
+		var problem *api.Problem
+		require.ErrorAs(t, err, &problem)
+		assert.Equal(t, api.SlotPoll(r.db.Interval()), problem.RetryAfter(), "agents ask no more often")
+		assert.Empty(t, r.ids(), name)
+		assert.True(t, covers(r.excuses(excuse.Down, r.db.Stamp), refusedMs), name)
+		assert.Len(t, r.ids(), 1, name)
+		assert.Empty(t, r.excuses(excuse.Refusing, ""), "other servers are not excused")
+	}
+}
