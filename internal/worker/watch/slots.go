@@ -43,8 +43,8 @@ func (t slots) excused(record *outages, region, stamp string, sinceMs int64) dow
 	for _, o := range slices.Concat(record.of(fault, region).since(sinceMs), record.of(pause, "/"+stamp).since(sinceMs)) {
 		all = append(all, o.outage)
 	}
-	for _, o := range record.of(pause, "/"+region).since(sinceMs - t.lengthMs) {
-		all = append(all, outage{FromMs: t.start(t.at(o.FromMs-1) + 1), ToMs: o.ToMs})
+	for _, o := range record.of(pause, "/"+region).since(sinceMs - 2*t.lengthMs) {
+		all = append(all, outage{FromMs: t.start(t.at(o.FromMs-1) + 1), ToMs: o.ToMs + t.lengthMs})
 	}
 	slices.SortFunc(all, byStart)
 	return downtimeOf(slices.DeleteFunc(all, func(o outage) bool { return o.ToMs < o.FromMs }), func(outage) bool { return true })

@@ -12,8 +12,7 @@ const (
 	// Refusing is a time in which the service refused some agents. It is as Down, but excuses no slot, because a host can
 	// bring a refusal about after it has seen a slot's challenge.
 	Refusing
-	// LostSlots excuses each slot that begins in its time. With a Stamp it spans one slot, which is no silence of that server.
-	// It is not listed.
+	// LostSlots excuses each slot that begins in its time, and the first that begins after it. It is not listed.
 	LostSlots
 )
 
@@ -22,7 +21,7 @@ type Excuse struct {
 	Kind Kind
 	// Region is empty if it holds in all regions.
 	Region string
-	// Stamp, if set, names the one enrolment that it holds for.
+	// Stamp, if set, names the one enrolment that it holds for. Such an excuse is Down, and is not listed.
 	Stamp        string
 	FromMs, ToMs int64
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -169,7 +170,10 @@ func TestBeforeVersion2RefusedSlotsExcuseTheRegionsLaterOnes(t *testing.T) {
 	}
 	lost := r.excuses(excuse.LostSlots, "")
 	assert.False(t, covers(lost, seen.StartMs))
-	assert.True(t, covers(lost, seen.endMs+2*(seen.endMs-seen.StartMs)))
+	lengthMs := seen.endMs - seen.StartMs
+	for _, startMs := range []int64{seen.endMs + lengthMs, seen.endMs + 2*lengthMs} {
+		assert.True(t, slices.ContainsFunc(lost, func(e excuse.Excuse) bool { return e.FromMs <= startMs && startMs-lengthMs <= e.ToMs }))
+	}
 	assert.Zero(t, lostRows.Revision(r.one.Catalog.Snapshot()))
 }
 
