@@ -33,4 +33,5 @@ valid steady time, and nothing is migrated. The row is in the catalog, so snapsh
 
 - The first draft recorded only leaps. A restart on clocks that are a year ahead, put right afterwards, would then have made every earlier verdict a year older, and retention would have deleted them. So stops are recorded too.
 - The first draft took the age for retention as the ledger's time less the cut-off. If the clocks went back between the two readings, that age was negative. It is now the period itself.
+- A full disk admitted the start of an epoch by its length, so the longer entry stopped reads there. An existing test caught it, and it is now admitted by its kind.
 - `Start` moved a new epoch's time up to the wall clocks. A second leap between proposing and committing would have fallen inside the epoch, unrecorded. It now adds the monotonic time since the proposal.

@@ -12,6 +12,7 @@ import (
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/steady"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/chain"
@@ -78,7 +79,7 @@ func TestBackupAndRestore(t *testing.T) {
 		require.Equal(t, []ledger.Saved{fresh}, readAll(t, c, ledger.Query{Tenant: "north", FromMs: fresh.TimeMs}))
 
 		put("new")
-		changes, err := c.Changes(patient(t), lostRev, 0, entry.VersionKey)
+		changes, err := c.Changes(patient(t), lostRev, 0, entry.VersionKey, steady.Kind+"/")
 		require.NoError(t, err)
 		require.True(t, changes.Full, "a copy of the catalog from before the restore must be dropped")
 		require.Len(t, changes.Put, 2)

@@ -19,8 +19,11 @@ func (m *Message) Inherited() bool {
 
 // hasPayload is false of the few bytes that a new leader must commit.
 func hasPayload(e *raftpb.Entry) bool {
-	const epochBytes = entry.HeaderSize + 8
-	return e.GetType() == raftpb.EntryNormal && len(e.GetData()) > epochBytes
+	if e.GetType() != raftpb.EntryNormal || len(e.GetData()) <= entry.HeaderSize {
+		return false
+	}
+	kind := entry.Kind(e.GetData()[0])
+	return kind != entry.KindEpoch && kind != entry.KindEpochV1 && kind != entry.KindVersion
 }
 
 // PayloadBytes returns the size of the verdicts and catalog changes that the message would add to a log.
