@@ -21,15 +21,15 @@ mkdir -p "$doc" "$units" "$root/usr/lib/sysusers.d"
 packaging/docs.sh "$doc"
 cp packaging/systemd/sysusers.conf "$root/usr/lib/sysusers.d/regioncheck.conf"
 
-# unit ROLE OPS_PORT [DATA_FOLDER]
+# unit ROLE OPS_PORT [DATA_FOLDER [FLAG]]
 unit() {
 	sed -e "s|@FOLDERS@|regioncheck-$1${3:+ $3}|" \
-		-e "s|@FLAGS@|--credentials /var/lib/regioncheck-$1${3:+ --data /var/lib/$3}|" \
+		-e "s|@FLAGS@|--credentials /var/lib/regioncheck-$1${3:+ --data /var/lib/$3}${4:+ $4}|" \
 		-e "s|@OPS_PORT@|$2|" -e "s|@ROLE@|$1|g" \
 		packaging/systemd/regioncheck.service.in >"$units/regioncheck-$1.service"
 }
 unit ledger 9401 regioncheck-data
-unit coordinator 9402
+unit coordinator 9402 "" --max-notice=100s # within the unit's TimeoutStopSec
 unit verifier 9403
 cp packaging/systemd/regioncheck-agent.service "$units/"
 

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -43,6 +44,8 @@ type Config struct {
 	TLSCert, TLSKey string
 	// WithoutWitness lets a coordinator take the ledger's word though it has heard no verifier and no other coordinator.
 	WithoutWitness bool
+	// MaxNotice bounds how long a coordinator that is stopping serves on for its load balancers. 0 means DefaultMaxNotice.
+	MaxNotice time.Duration
 	// OwnsProcess says that nothing else runs in the process, so a coordinator may start the program again as its
 	// worker. Without it, the worker runs in this process.
 	OwnsProcess bool

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -15,9 +16,11 @@ const (
 	noticePolls = 3
 	// noticeSlack covers the requests that it had routed by then.
 	noticeSlack = time.Second
-	// longestNotice is within the time that the systemd unit allows for stopping.
-	longestNotice = 100 * time.Second
-	maxPollers    = 256
+	// DefaultMaxNotice leaves time to stop within the 30 s that Kubernetes and ECS allow by default.
+	DefaultMaxNotice = 25 * time.Second
+	// slowestPoll is the longest gap that is taken for a load balancer's.
+	slowestPoll = 50 * time.Second
+	maxPollers  = 256
 )
 
 // pollers are whoever asks a node whether it is ready, by address. They tell how much notice it must give.
@@ -47,7 +50,7 @@ func (p *pollers) note(remote string, now time.Time) {
 		p.byHost = map[string]poller{}
 	}
 	known := p.byHost[host]
-	if gap := now.Sub(known.last); gap < longestNotice/2 {
+	if gap := now.Sub(known.last); gap < slowestPoll {
 		copy(known.gaps[1:], known.gaps[:])
 		known.gaps[0] = gap
 	}
@@ -64,7 +67,7 @@ func (p *pollers) notice(now time.Time) (longest time.Duration) {
 			longest = max(longest, noticePolls*every+noticeSlack)
 		}
 	}
-	return min(longest, longestNotice)
+	return longest
 }
 
 // afterNotice returns a context that ends once ctx has, and load balancers have had time to see /readyz fail.
@@ -72,7 +75,7 @@ func (n *node) afterNotice(ctx context.Context) (context.Context, context.Cancel
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
 		defer stop()
-		if notice := n.pollers.notice(time.Now()); notice > 0 {
+		if notice := min(n.pollers.notice(time.Now()), cmp.Or(n.MaxNotice, DefaultMaxNotice)); notice > 0 {
 			n.Log.Info("serving on until load balancers have seen that this node is stopping", "for", notice.Round(time.Millisecond).String())
 			_ = sleep.For(serving, notice)
 		}
