@@ -16,8 +16,10 @@ func Read(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	mode := info.Mode().Perm()
+	open := mode&0o007 != 0 || mode&0o070 != 0 && !hasOwnGroup(info)
 	// Windows has access lists, and Go reports every file there as open to all.
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && runtime.GOOS != "windows" {
+	if open && runtime.GOOS != "windows" {
 		return nil, fmt.Errorf("%s holds a secret but is open to other users (mode %03o): run chmod 600 on it", path, mode)
 	}
 	return os.ReadFile(path)

@@ -30,6 +30,7 @@ func TestWriteIsPrivateAndLeavesNothingBehind(t *testing.T) {
 }
 
 func TestReadRefusesAFileThatOthersCanUse(t *testing.T) {
+	t.Setenv("KUBERNETES_SERVICE_HOST", "")
 	path := filepath.Join(t.TempDir(), "key")
 	require.NoError(t, keyfile.Write(path, []byte("secret")))
 	for _, mode := range []os.FileMode{0o640, 0o604, 0o620} {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package keyfile
+
+import "io/fs"
+
+func hasOwnGroup(fs.FileInfo) bool { return false }
