@@ -28,6 +28,7 @@ func (p Prover) resolveAll(ctx context.Context, targets []api.Target) ([][]netip
 	if resolved < 0 {
 		return nil, fmt.Errorf("the address of verifier %q: %w", targets[0].ID, failures[0])
 	}
+	p.addNAT64(ctx, found)
 	preferred, other := make([]netip.AddrPort, len(targets)), make([]netip.AddrPort, len(targets))
 	for i, addrs := range found {
 		for _, addr := range slices.Backward(addrs) {
