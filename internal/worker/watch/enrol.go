@@ -90,7 +90,7 @@ func (s *Service) enrol(r *web.Request, list []listed, ignoredColumns []string) 
 				result.Keyless++
 			}
 		}
-		return result, nil
+		return result, c.checkSpellings()
 	})
 }
 
@@ -116,6 +116,9 @@ func (s *Service) patchServer(r *web.Request) (any, error) {
 			Region: cmp.Or(edit.Region, old.Region), Site: cmp.Or(edit.Site, old.Site), Position: *cmp.Or(edit.Position, &old.Position),
 			IntervalSeconds: cmp.Or(edit.IntervalSeconds, old.IntervalSeconds), ExpectAddress: addresses, Labels: labels,
 		}})
+		if err == nil && edit.Labels != nil {
+			err = c.checkSpellings()
+		}
 		return c.all[old.Name].Server, err
 	})
 }

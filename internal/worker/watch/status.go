@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/spelling"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 )
@@ -27,8 +28,12 @@ func (s *Service) getStatus(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if site != "" && !slices.ContainsFunc(status.Sites, func(s api.SiteStatus) bool { return s.Site == site }) {
-		return nil, api.Refuse(api.CodeNotFound, "there is no site %.80q", site)
+	if site != "" {
+		i := slices.IndexFunc(status.Sites, func(s api.SiteStatus) bool { return spelling.Same(s.Site, site) })
+		if i < 0 {
+			return nil, api.Refuse(api.CodeNotFound, "there is no site %.80q", site)
+		}
+		site = status.Sites[i].Site
 	}
 	status.Servers = slices.DeleteFunc(status.Servers, func(s api.ServerStatus) bool {
 		return site != "" && s.Site != site || state != "" && s.State != state || onlyFlagged == "true" && !s.Flagged
@@ -41,6 +46,7 @@ func (s *Service) status(ctx context.Context, tenant string) (status *api.FleetS
 	now := s.Ledger.Now()
 	err = s.follow(ctx, tenant, func(f *fold, head ledger.Head) error {
 		status = f.status(tenant, now, head)
+		joinSites(status)
 		return nil
 	})
 	return status, err

@@ -43,7 +43,7 @@ func (s *Service) postToken(r *web.Request) (any, error) {
 			}
 		}
 		if token.Placement != nil {
-			if err := checkPlacement(tx, r.Tenant, token.Placement); err != nil {
+			if err := cmp.Or(checkPlacement(tx, r.Tenant, token.Placement), checkTokenLabels(tx.Snapshot(), r.Tenant, token.Placement.Labels)); err != nil {
 				return nil, err
 			}
 		}
