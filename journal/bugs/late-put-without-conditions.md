@@ -1,6 +1,6 @@
 # On a store with no conditional puts, a late upload brought erased data back
 
-**Found by** the developer of the backup fixes. **Mended within seconds. It cannot be prevented.**
+**Found by** the developer of the backup fixes. **Fixed:** [such a store is now refused](../believing-a-bucket.md). The rest describes the first fix.
 
 **How it showed.** A gateway answers a put with 504, and delivers it after an erasure has been purged. The subject was back until the scrub reached that pack, which can take days.
 
@@ -10,4 +10,4 @@
 
 **Cost.** A few reads for each such look. The memory does not outlast a restart, after which only the scrub finds it.
 
-**Test.** `TestAPutThatLandsAfterAPurgeIsPurgedAgain`, `TestAPutOfAPackSaysThatItWasRepeated`. `lab/known/late-put-without-conditions.sh` shows the seconds between, and is expected to fail.
+**Test.** `TestAPutThatLandsAfterAPurgeIsPurgedAgain`, `TestAPutOfAPackSaysThatItWasRepeated`. `TestAStoreThatIgnoresAConditionIsRefused`.

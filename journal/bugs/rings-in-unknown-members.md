@@ -8,6 +8,6 @@
 
 **Fix.** Any unknown member that holds three positions in a row, a WKT polygon, or a list under a name for rings gets the file refused. The refusal names the member.
 
-**Cost.** A file that keeps a copy of its border in such a member is refused too, until that is taken out. Rings under an unknown name and in another notation, such as an encoded polyline, still cannot be told from other data.
+**Cost.** A file that keeps a copy of its border in such a member is refused too, until that is taken out. Rings under an unknown name and in another notation, such as an encoded polyline, were missed until [the test was turned round](../unread-input.md).
 
 **Test.** `TestNoRingOfAJSONFileIsDropped`.
