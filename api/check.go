@@ -106,6 +106,8 @@ type Challenge struct {
 	Verifiers  []Target  `json:"verifiers"`
 	// Data is the ask's commitment, if it had one.
 	Data string `json:"data,omitzero"`
+	// FreshSeconds is set if the ask wanted its verdict fresh for longer than the tenant's setting allows. It is that limit.
+	FreshSeconds int `json:"fresh_seconds,omitzero"`
 }
 
 // Target is one verifier picked for a challenge.

@@ -1856,6 +1856,7 @@ components:
         subject_key: {$ref: '#/components/schemas/PublicKey'}
         expires_at: {type: string, format: date-time}
         verifiers: {type: array, items: {$ref: '#/components/schemas/Target'}}
+        fresh_seconds: {type: integer, description: 'As in a Challenge. An agent asks for no life, so it is absent.'}
         sealed_token:
           description: The token in a NaCl sealed box for the ask's reply_key.
           type: string
@@ -1954,6 +1955,9 @@ components:
         data:
           description: The ask's commitment, if it had one.
           $ref: '#/components/schemas/Commitment'
+        fresh_seconds:
+          description: Present if the ask wanted its verdict fresh for longer than the tenant's setting allows. It is that limit.
+          type: integer
     ChallengeID:
       type: string
       pattern: '^[0-9a-f]{48}$'
@@ -1990,7 +1994,7 @@ components:
         reason: {$ref: '#/components/schemas/Reason'}
         rule:
           description: >-
-            The version of the rules that it was judged by, now 2. It is absent in the first, whose figures hold neither
+            The version of the rules that it was judged by, now 3. It is absent in the first, whose figures hold neither
             against copies of a key nor against a lying verifier.
           type: integer
         waived:
@@ -1999,7 +2003,7 @@ components:
           items: {$ref: '#/components/schemas/Waiver'}
         within:
           description: >-
-            Holds a holder of the subject's key. It is absent if there is no valid report, or the reason is
+            Holds a holder of the subject's key. It is absent with too few reports for the policy, or if the reason is
             discs_disagree or address_mismatch.
           $ref: '#/components/schemas/Circle'
         max_km_outside:
@@ -2726,7 +2730,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        min_verifiers: {type: integer, enum: [0, 4, 5, 6, 7, 8], description: How many reports must count. 0 means 4.}
+        min_verifiers: {type: integer, enum: [0, 4, 5, 6, 7, 8], description: 'How many reports must count, for near and the signed figures too. With 0, CONFIRMED needs 4.'}
         two_anchors: {type: boolean, description: 'Requires two discs wholly inside, which stops one liar together with copies.'}
         waive:
           description: The only way to ask for less. A gate refuses a waiver that it was not told of.
@@ -3344,7 +3348,7 @@ components:
         reason: {$ref: '#/components/schemas/Reason'}
         rule:
           description: >-
-            The version of the rules that it was judged by, now 2. It is absent in the first, whose figures hold neither
+            The version of the rules that it was judged by, now 3. It is absent in the first, whose figures hold neither
             against copies of a key nor against a lying verifier.
           type: integer
         waived:
@@ -3353,7 +3357,7 @@ components:
           items: {$ref: '#/components/schemas/Waiver'}
         within:
           description: >-
-            Holds a holder of the subject's key. It is absent if there is no valid report, or the reason is
+            Holds a holder of the subject's key. It is absent with too few reports for the policy, or if the reason is
             discs_disagree or address_mismatch.
           $ref: '#/components/schemas/Circle'
         max_km_outside:

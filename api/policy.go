@@ -22,7 +22,8 @@ const (
 // Policy changes what CONFIRMED needs. The zero value is the default rule: one disc wholly inside
 // the region (an anchor), and an overlap that stays inside with any one report left out.
 type Policy struct {
-	// MinVerifiers is how many reports must count, from 4 to MaxVerifiers. Zero means 4.
+	// MinVerifiers is how many reports must count, from 4 to MaxVerifiers, for CONFIRMED, for the signed figures and so for near.
+	// Without it CONFIRMED needs 4, and the figures two that may be too slow to count.
 	MinVerifiers int `json:"min_verifiers,omitzero"`
 	// TwoAnchors requires two discs wholly inside, which stops one lying verifier together with copies of the key.
 	// It is off by default because it needs two verifiers inside the region, near the subject: on the lab's first

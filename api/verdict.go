@@ -61,8 +61,8 @@ const (
 	ProofData Proof = "data"
 )
 
-// CurrentRule is the Rule of new verdicts.
-const CurrentRule = 2
+// CurrentRule is the Rule of new verdicts, from cluster version 2 on.
+const CurrentRule = 3
 
 // Finding is what a verdict says. It stands both in the answer and, signed, in its token.
 type Finding struct {
@@ -81,7 +81,7 @@ type Finding struct {
 	Data  string `json:"data,omitzero"`
 	// Waived lists the protections that the ask went without. The figures go without them too.
 	Waived []Waiver `json:"waived,omitempty"`
-	// Within holds a holder of the subject's key. It is absent if there is no valid report, or the
+	// Within holds a holder of the subject's key. It is absent if there are too few reports for the policy, or the
 	// reason is ReasonDiscsDisagree or ReasonAddressMismatch.
 	Within *Circle `json:"within,omitzero"`
 	// MaxKmOutside says that a holder of the key was at most this far from the region. It comes with Within.

@@ -27,7 +27,7 @@ groups:
       - alert: RegioncheckRefusingChecks
         expr: |
           sum by (result) (rate(regioncheck_asks_total{result=~"overloaded|no_coverage|unavailable"}[5m]))
-            / ignoring (result) group_left sum(rate(regioncheck_asks_total[5m])) > 0.01
+            / ignoring (result) group_left sum(rate(regioncheck_asks_total{result!="unauthorized"}[5m])) > 0.01
         for: 5m
         annotations:
           summary: "Over 1% of requests for a challenge get {{ $labels.result }}."

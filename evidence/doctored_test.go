@@ -72,7 +72,7 @@ func TestTheFirstVerdictsCannotBeCutOffAndCalledARestore(t *testing.T) {
 			delete(m, "tree")
 			delete(m, "proof")
 		})
-		for _, member := range []string{`,"rule":"2"`, `,"waived":""`} {
+		for _, member := range []string{`,"rule":"3"`, `,"waived":""`} {
 			export = bytes.ReplaceAll(export, []byte(member), nil)
 		}
 		return edited(t, export, "end", func(m map[string]any) { delete(m, "checkpoint") })

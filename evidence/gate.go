@@ -74,7 +74,7 @@ func (g *Gate) Near(ctx context.Context, token string, want Want, km float64) (*
 		return nil, err
 	}
 	claims, err := g.readAtAddress(ctx, token, &want)
-	if err == nil && decision.BoundKm(&claims.Finding) > km {
+	if err == nil && decision.BoundKm(want.finding(claims)) > km {
 		return nil, &NotNearError{claims, km}
 	}
 	return claims, err
@@ -115,8 +115,11 @@ func (g *Gate) read(ctx context.Context, token string, want *Want) (_ *api.Claim
 	}
 	now, issued := time.Now(), time.Unix(claims.IssuedAt, 0)
 	switch {
-	case !now.Before(time.Unix(claims.Expires, 0)), want.MaxAge != 0 && now.Sub(issued) > want.MaxAge, issued.Sub(now) > clockSlack:
+	case want.MaxAge != 0 && now.Sub(issued) > want.MaxAge, issued.Sub(now) > clockSlack:
 		return nil, nil, fmt.Errorf("%w: its challenge was issued at %s", ErrStale, issued.UTC().Format(time.RFC3339))
+	case !now.Before(time.Unix(claims.Expires, 0)):
+		return nil, nil, fmt.Errorf("%w: its challenge was issued at %s, with a life of %d s, which the tenant's fresh_seconds limits",
+			ErrStale, issued.UTC().Format(time.RFC3339), claims.Expires-claims.IssuedAt)
 	case claims.Speed < api.LeastSpeed && !g.Lab:
 		return nil, nil, ErrLab
 	}

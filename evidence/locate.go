@@ -69,6 +69,6 @@ func (g *Gate) Locate(ctx context.Context, token string, want Want, nearKm float
 		stated = claims.Device
 	}
 	found := &Location{Claims: claims}
-	found.Result, found.Doubt = decision.Of(&claims.Finding, wanted, nearKm, stated)
+	found.Result, found.Doubt = decision.Of(want.finding(claims), wanted, nearKm, stated)
 	return found, nil
 }

@@ -121,7 +121,7 @@ func (b *batch) reopen(e *entry) (saved *record.Record, retrial record.Case, err
 		return nil, retrial, err
 	}
 	terms, finding := &saved.Challenge, saved.Finding()
-	retrial.Record = &record.Record{Challenge: *terms, Measurements: slices.Clone(saved.Measurements)}
+	retrial.Record = &record.Record{Challenge: *terms, Measurements: slices.Clone(saved.Measurements), Tag: saved.Tag}
 	switch retrial.Region = b.regions[terms.RegionHash]; {
 	case e.gist != gistOf(saved), (e.Basis == nil) != (b.start.Version < exportVersion), e.Basis != nil && *e.Basis != basisOf(&finding),
 		!reflect.DeepEqual(e.weighing, weighingOf(&finding)):

@@ -78,3 +78,13 @@ func (w *Want) match(claims *api.Claims) error {
 	}
 	return nil
 }
+
+// finding returns what the claims prove, which is no bound if fewer reports count than are wanted. The ask may have named
+// no number, and before the third rule a bound took no notice of one.
+func (w *Want) finding(claims *api.Claims) *api.Finding {
+	f := claims.Finding
+	if claims.Counted < w.Policy.MinVerifiers {
+		f.MaxKmOutside = nil
+	}
+	return &f
+}

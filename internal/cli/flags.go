@@ -60,7 +60,7 @@ func (g givenTime) Set(text string) error {
 
 func addPolicyFlags(command *cobra.Command, policy *api.Policy) {
 	flags := command.Flags()
-	flags.IntVar(&policy.MinVerifiers, "min-verifiers", 0, "how many reports must count, from 4 (the default) to 8")
+	flags.IntVar(&policy.MinVerifiers, "min-verifiers", 0, "how many reports must count, from 4 to 8, for near too; without it CONFIRMED needs 4")
 	flags.BoolVar(&policy.TwoAnchors, "two-anchors", false, "require two verifiers' discs to lie wholly inside the region")
 	flags.Func("waive", "go without the `PROTECTION` anchor or survive_liar, so that some cheaters pass; may be repeated", func(names string) error {
 		for name := range strings.SplitSeq(names, ",") {

@@ -99,7 +99,7 @@ func (c *Coordinator) refuseUnread(tenant string, asks int) error {
 		return nil
 	}
 	problem := c.refuse(refusal, asks)
-	c.metrics.countAsks(tenant, "", problem, asks)
+	c.metrics.countUnreadAsks(tenant, problem, asks)
 	return problem
 }
 
@@ -180,7 +180,11 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	if terms.Slot = a.slotMs != 0; !terms.Slot {
 		_, _ = rand.Read(terms.Random[:]) // never fails
 	}
-	return c.present(challenge.New(terms), plan, choices, priority), nil
+	issued := c.present(challenge.New(terms), plan, choices, priority)
+	if ask.FreshSeconds != nil && *ask.FreshSeconds > int(terms.FreshSeconds) {
+		issued.FreshSeconds = int(terms.FreshSeconds)
+	}
+	return issued, nil
 }
 
 // planAtHand returns the plan of a region whose asks a loop can answer, or nil.

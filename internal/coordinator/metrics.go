@@ -51,6 +51,15 @@ func (m *metrics) countAsks(tenant, region string, err error, count int) {
 	}
 }
 
+// countUnreadAsks is for those that were refused before their region was known.
+func (m *metrics) countUnreadAsks(tenant string, err error, count int) {
+	m.countAsks(tenant, "", err, count)
+}
+
+func (m *metrics) countUnreadSubmissions(_ string, err error, count int) {
+	m.submissions.WithLabelValues(resultOf(err)).Add(float64(count))
+}
+
 func (m *metrics) countSubmission(wait time.Duration, err error) {
 	m.submissions.WithLabelValues(resultOf(err)).Inc()
 	m.wait.Observe(wait.Seconds())

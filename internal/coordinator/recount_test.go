@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/ledger"
 )
 
@@ -27,37 +30,32 @@ func (l silentLedger) Submit(proposals []ledger.Proposal, done func([]ledger.Res
 
 func TestASaveThatWasGivenUpIsCountedIfItMadeTheVerdict(t *testing.T) {
 	for name, c := range map[string]struct {
+		active  version.Cluster
 		change  func(*ledger.Saved)
 		counted float64
 	}{
-		"it was committed late":        {func(*ledger.Saved) {}, 1},
-		"it was lost":                  {func(s *ledger.Saved) { s.ID[0]++ }, 0},
-		"a later repeat was the first": {func(s *ledger.Saved) { s.TimeMs += 2000 }, 0},
-		"it was a repeat":              {func(s *ledger.Saved) { s.TimeMs -= 2000 }, 0},
-		"a rival was the first":        {func(s *ledger.Saved) { s.Body = []byte("rival") }, 0},
+		"it was committed late":        {version.V1, func(*ledger.Saved) {}, 1},
+		"it was lost":                  {version.V1, func(s *ledger.Saved) { s.ID[0]++ }, 0},
+		"a later repeat was the first": {version.V1, func(s *ledger.Saved) { s.TimeMs += 2000 }, 0},
+		"it was a repeat":              {version.V1, func(s *ledger.Saved) { s.TimeMs -= 2000 }, 0},
+		"a rival was the first":        {version.V1, func(s *ledger.Saved) { s.Body = []byte("rival") }, 0},
+		"its tag arrived very late":    {version.V2, func(s *ledger.Saved) { s.TimeMs += 2000 }, 1},
+		"another tag was the first":    {version.V2, func(s *ledger.Saved) { s.Body[len(s.Body)-1]++ }, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			r := newRig(t)
+			r := newRigOn(t, catalogtest.NewAt(c.active))
 			silent := silentLedger{r.ledger, make(chan []ledger.Proposal, 1)}
 			registry := prometheus.NewRegistry()
 			r.Ledger, r.metrics = silent, newMetrics(registry, r.admission)
 			_, err := r.Submit(t.Context(), r.measure())
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 			p := (<-silent.sent)[0]
-			saved := ledger.Saved{ID: p.ID, TimeMs: silent.Now().Ms, Body: p.Body}
+			saved := ledger.Saved{ID: p.ID, TimeMs: silent.Now().Ms, Body: slices.Clone(p.Body)}
 			c.change(&saved)
 			time.Sleep(5 * recountEvery)
 			r.ledger.saved.Store(saved.ID, saved)
 			time.Sleep(api.ChallengeLife)
-			families, err := registry.Gather()
-			require.NoError(t, err)
-			var counted float64
-			for _, family := range families {
-				if family.GetName() == "regioncheck_verdicts_total" {
-					counted = family.GetMetric()[0].GetCounter().GetValue()
-				}
-			}
-			require.InDelta(t, c.counted, counted, 0, name)
+			require.InDelta(t, c.counted, counts(t, registry, "regioncheck_verdicts_total")["CONFIRMED//US-CO/northline/"], 0, name)
 		})
 	}
 }

@@ -44,6 +44,11 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	t.Helper()
+	return newRigOn(t, catalogtest.New())
+}
+
+func newRigOn(t *testing.T, store catalog.Store) *rig {
+	t.Helper()
 	r := &rig{t: t, colorado: recordtest.NewColorado(t), roster: &fakeRoster{verifiers: map[string]*fakeVerifier{}}, ledger: &fakeLedger{epoch: 1}}
 	keys, err := keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	require.NoError(t, err)
@@ -51,7 +56,7 @@ func newRig(t *testing.T) *rig {
 	require.NoError(t, err)
 	oneCore := queue.New(1, func(resume func()) { resume() })
 	t.Cleanup(oneCore.Close)
-	r.store = catalogtest.New()
+	r.store = store
 	r.Coordinator = newOn(oneCore, Config{Ledger: r.ledger, Catalog: catalog.New(r.store), Keys: ring, Roster: r.roster, Reach: reach.New(reach.Config{})})
 	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
 		catalog.Cluster.Put(tx, catalog.SettingsID, catalog.Settings{Speed: api.LeastSpeed})

@@ -23,6 +23,7 @@ type claims struct {
 	Region       string   `json:"region"`
 	Outcome      string   `json:"outcome"`
 	Reason       string   `json:"reason,omitempty"`
+	Rule         int      `json:"rule,omitempty"`
 	Decision     string   `json:"decision,omitempty"`
 	Doubt        string   `json:"doubt,omitempty"`
 	NearKm       float64  `json:"near_km,omitempty"`

@@ -49,6 +49,11 @@ var decisionPlants = []violation{
 	{decisionRule, func(f *fake) {
 		f.save(f.measure(denver, ring...), confirmed, func(v *claims) { v.Decision = "confirmed" })
 	}},
+	{boundRule, func(f *fake) {
+		c := f.measure(denver, ring...)
+		c.Ask.Policy.MinVerifiers = 8
+		f.save(c, "INCONCLUSIVE", func(v *claims) { v.Rule, v.MaxKmOutside = 3, new(50.0) })
+	}},
 	{"2 a verdict says when verifiers were down", func(f *fake) { f.withNoAnchor("too_few_verifiers") }},
 	{"2 a verdict says when verifiers were down", func(f *fake) {
 		f.save(f.measure(denver, ring...), confirmed, func(v *claims) { v.Reason = "verifiers_down" })

@@ -50,12 +50,17 @@ func (f *findings) judgeTruth(c *check, v *claims) {
 	}
 }
 
+const boundRule = "2 a bound has the verifiers that were asked for"
+
 // judgeProof checks that a CONFIRMED or a REJECTED has the evidence that its policy needs. An overlap that the border does
 // not enter is wholly on one side, and an anchor or the prover's true position tells which.
 func (f *findings) judgeProof(c *check, s *saved, counted []string, discs []disc) {
 	id, wanted, anchors := c.Challenge.ID, c.Ask.Policy, 1
 	if wanted.TwoAnchors {
 		anchors = 2
+	}
+	if s.Rule >= 3 && s.MaxKmOutside != nil && len(counted) < wanted.MinVerifiers {
+		f.breaks(boundRule, "%s: %v", id, counted)
 	}
 	switch s.Outcome {
 	case confirmed:

@@ -27,8 +27,8 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 	if scope == Public {
 		return &Request{Request: r}, nil
 	}
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	secret, given := bearer(r)
+	if !given {
 		return nil, api.Refuse(api.CodeUnauthorized, "send an API key as the header Authorization: Bearer KEY, or with --api-key-file or $REGIONCHECK_API_KEY")
 	}
 	if scope == LastKnownKey {
@@ -38,7 +38,6 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout)
 	defer cancel()
-	secret = strings.TrimSpace(secret)
 	hash := catalog.HashSecret(secret)
 	key, known, err := catalog.APIKeys.Find(ctx, rt.catalog, hash)
 	if err != nil {
@@ -68,6 +67,20 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 		request.Tenant = named
 	}
 	return request, nil
+}
+
+func bearer(r *http.Request) (secret string, given bool) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	return strings.TrimSpace(secret), strings.EqualFold(scheme, "Bearer")
+}
+
+// lastKnownTenant names the tenant of a request's API key, if there is one. The key may not hold, so this grants nothing.
+func (rt *Router) lastKnownTenant(r *http.Request) string {
+	secret, _ := bearer(r)
+	if key, known := catalog.APIKeys.Get(rt.catalog.Snapshot(), catalog.HashSecret(secret)); known {
+		return key.Tenant
+	}
+	return ""
 }
 
 func refuseRevoked(key *catalog.APIKey, known bool) error {

@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,13 +69,16 @@ type Service struct {
 	Scope api.Scope
 	// Take queues some calls of one caller, or refuses them all. It must not block.
 	Take func([]Call) error
+	// Refused, if set, is told of calls that were refused before Take, as all with an API key are while the ledger is down.
+	// A batch that was not read is one call. The tenant is the key's as last known, or empty.
+	Refused func(tenant string, err error, calls int)
 }
 
 // Calls adds a route and a batch route for each service, and the stream that carries them all. A goroutine calls run
 // once it has given them every call that it has read, and run may do a little of the work. The stream's pings ask ready.
 func (rt *Router) Calls(run func(), ready func() error, services ...Service) {
 	for _, service := range services {
-		rt.JSON("POST "+service.Path, service.Scope, func(r *Request) (any, error) {
+		rt.addCalls("POST "+service.Path, service, func(r *Request) (any, error) {
 			body, err := r.readJSON(api.MaxCheckBytes)
 			if err != nil {
 				return nil, err
@@ -85,7 +89,7 @@ func (rt *Router) Calls(run func(), ready func() error, services ...Service) {
 			}
 			return answers[0].Value, answers[0].Err
 		})
-		rt.JSON("POST "+service.Path+"/batch", service.Scope, func(r *Request) (any, error) {
+		rt.addCalls("POST "+service.Path+"/batch", service, func(r *Request) (any, error) {
 			bodies, err := r.DecodeList(api.MaxBatch, api.MaxBatch*(api.MaxCheckBytes+1)+1)
 			if err != nil {
 				return nil, err
@@ -105,10 +109,22 @@ func (rt *Router) Calls(run func(), ready func() error, services ...Service) {
 	rt.addStream(run, ready, services)
 }
 
+func (rt *Router) addCalls(pattern string, service Service, handle func(r *Request) (any, error)) {
+	refused := func(r *http.Request, err error) { rt.tellRefused(service, r, err, 1) }
+	rt.add(pattern, route{scope: service.Scope, pool: rt.limits.transit, handle: withJSON(handle), refused: refused})
+}
+
+func (rt *Router) tellRefused(service Service, r *http.Request, err error, calls int) {
+	if service.Refused != nil {
+		service.Refused(rt.lastKnownTenant(r), err, calls)
+	}
+}
+
 func (r *Request) call(service Service, run func(), bodies [][]byte) ([]Answer, error) {
 	if err := r.NeedTenant(); err != nil && service.Scope != Public {
 		return nil, err
 	}
+	r.exchange.taken = true
 	return service.Await(Caller{Context: r.Context(), Tenant: r.Tenant, Address: Source(r.RemoteAddr)}, run, bodies)
 }
 

@@ -74,6 +74,7 @@ type exchange struct {
 	unread  int64   // what HTTP/2 may hold of its body
 	tenant  *tenant // nil unless it counts as open
 	sent    bool    // the route has streamed its answer
+	taken   bool    // a Service has its calls
 	endTurn func()  // nil outside a turn
 	status  int
 	answer  *bytes.Buffer // nil until it is written, so that a request which waits holds none

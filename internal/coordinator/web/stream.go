@@ -191,6 +191,8 @@ func (s *stream) give(service Service, batch []Call) {
 	if service.Scope != Public {
 		if err = s.authorize(); err == nil {
 			from = s.keyed
+		} else {
+			s.router.tellRefused(service, s.request.Request, err, len(batch))
 		}
 	}
 	var charge int64

@@ -26,11 +26,16 @@ type streamRig struct {
 	t      *testing.T
 	server *httptest.Server
 	taken  chan Call
+	// refused has what the service of asks was told.
+	refused chan string
 }
 
 func newStreamRig(t *testing.T) *streamRig {
 	t.Helper()
-	r := &streamRig{Router: newRouter(t), t: t, taken: make(chan Call, 100_000)}
+	r := &streamRig{Router: newRouter(t), t: t, taken: make(chan Call, 100_000), refused: make(chan string, 100)}
+	refused := func(tenant string, err error, calls int) {
+		r.refused <- fmt.Sprintln(tenant, ProblemOf(err).Code, calls)
+	}
 	take := func(batch []Call) error {
 		for _, call := range batch {
 			r.taken <- call
@@ -38,7 +43,7 @@ func newStreamRig(t *testing.T) *streamRig {
 		return nil
 	}
 	r.Calls(func() {}, func() error { return nil },
-		Service{Word: calls.Ask, Path: "/ask", Scope: api.ScopeCheck, Take: take}, Service{Word: calls.Submit, Path: "/submit", Take: take})
+		Service{Word: calls.Ask, Path: "/ask", Scope: api.ScopeCheck, Take: take, Refused: refused}, Service{Word: calls.Submit, Path: "/submit", Take: take})
 	r.server = httptest.NewUnstartedServer(r.Router)
 	r.server.Listener, r.server.Config.ConnContext = Listener{r.server.Listener}, ConnContext
 	r.server.StartTLS()
@@ -135,6 +140,15 @@ func TestARevocationEndsAnOpenStreamsPower(t *testing.T) {
 		reply(<-r.taken, "a verdict")
 		assert.Equal(t, "ok 3 \"a verdict\"\n", c.receive(), "a submission needs no key")
 	}
+}
+
+func TestAServiceIsToldOfTheCallsThatAStreamRefuses(t *testing.T) {
+	r := newStreamRig(t)
+	c := r.dial("unknown")
+	c.send("ask 1 {}\nask 2 {}")
+	assert.Regexp(t, `^problem 1 `, c.receive())
+	require.Len(t, r.refused, 1)
+	assert.Equal(t, " unauthorized 2\n", <-r.refused)
 }
 
 func TestAClientThatDoesNotReadHoldsUpNobodyAndLosesNothing(t *testing.T) {

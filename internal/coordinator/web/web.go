@@ -75,7 +75,11 @@ func NewRouter(c *catalog.Catalog) *Router {
 // JSON adds a route that answers 200 with what handle returns. Its pattern is one of http.ServeMux.
 // An *api.Problem is sent as it is, and any other error becomes retry-later.
 func (rt *Router) JSON(pattern string, scope api.Scope, handle func(r *Request) (any, error)) {
-	rt.Stream(pattern, scope, func(w http.ResponseWriter, r *Request) error {
+	rt.Stream(pattern, scope, withJSON(handle))
+}
+
+func withJSON(handle func(r *Request) (any, error)) func(http.ResponseWriter, *Request) error {
+	return func(w http.ResponseWriter, r *Request) error {
 		r.untimed = r.Context()
 		r.startClock()
 		answer, err := handle(r)
@@ -83,7 +87,7 @@ func (rt *Router) JSON(pattern string, scope api.Scope, handle func(r *Request) 
 			return err
 		}
 		return WriteJSON(w, answer)
-	})
+	}
 }
 
 // ForTenant is JSON for a route that refuses an operator's request that names no tenant.
@@ -121,6 +125,8 @@ type route struct {
 	pool      *fair.Pool
 	forwarded bool
 	handle    func(http.ResponseWriter, *Request) error
+	// refused, if set, is told of a request that failed before a Service had its calls.
+	refused func(*http.Request, error)
 }
 
 func (rt *Router) add(pattern string, to route) {
@@ -132,7 +138,11 @@ func (rt *Router) add(pattern string, to route) {
 			e.unread = int64(min(uint64(plain.ContentLength), MaxUnreadBytes))
 		}
 		defer e.end()
-		e.send(rt.serve(e, plain.WithContext(ctx), to))
+		err := rt.serve(e, plain.WithContext(ctx), to)
+		if err != nil && to.refused != nil && !e.taken {
+			to.refused(plain, err)
+		}
+		e.send(err)
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
-// An outline is what packing knows of a record of format 4. It is read without package record, since that would
+// An outline is what packing knows of a record of format 4 or 5. It is read without package record, since that would
 // take as long as all the rest of packing, and since what a pack holds must stay readable whatever becomes of it.
 type outline struct {
 	region, subject []byte
@@ -24,7 +24,8 @@ type outline struct {
 	r    codec.Reader
 }
 
-const compactFormat = 4
+// Format 5 differs only in its judgement, and in a tag after that.
+const compactFormat, taggedFormat = 4, 5
 
 // The flags of the terms, of the picks, and of a measurement.
 const (
@@ -45,7 +46,8 @@ var outcomes = [...]api.Outcome{api.Inconclusive, api.Confirmed, api.Rejected}
 // read reports whether the body has the layout of format 4. The outline then shares memory with it.
 func (o *outline) read(body []byte) bool {
 	o.body, o.r, o.pieces = body, codec.NewReader(body), o.pieces[:0]
-	if o.r.Below(256) != compactFormat {
+	format := o.r.Below(256)
+	if format != compactFormat && format != taggedFormat {
 		return false
 	}
 	size := o.r.Uvarint()
@@ -58,7 +60,9 @@ func (o *outline) read(body []byte) bool {
 	head := o.r.Below(256)
 	o.r.Require(head%4 < len(outcomes))
 	o.outcome = outcomes[head%4%len(outcomes)]
-	o.skip(1) // the reason
+	if format == compactFormat || o.outcome != api.Confirmed {
+		o.skip(1) // the reason
+	}
 	o.end(textPiece)
 	o.r.Rest()
 	o.end(randomPiece)

@@ -39,6 +39,8 @@ func varied(tb testing.TB) (bodies [][]byte) {
 		m[3].Health, m[5].Report = api.DiscardSetAside, nil
 		record.Decide(c, odd)
 		bodies = append(bodies, c.Record.Encode(), odd.Record.Encode())
+		c.Record.Tag, odd.Record.Tag = 0, 0
+		bodies = append(bodies, c.Record.Encode(), odd.Record.Encode())
 	}
 	return bodies
 }
@@ -61,7 +63,7 @@ func FuzzAnOutlineAgreesWithTheRecord(f *testing.F) {
 }
 
 func TestTheCurrentFormatHasAnOutline(t *testing.T) {
-	require.Equal(t, compactFormat, challenge.CurrentFormat, "a record without one is packed whole, which is larger and slower")
+	require.Equal(t, taggedFormat, record.CurrentFormat, "a record without one is packed whole, which is larger and slower")
 }
 
 // A pack keeps its name through a purge.

@@ -16,7 +16,7 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
-// A challenge's format is also its record's. Format 1 had one expected address, asked for each protection that it
+// A challenge's format is also its record's, until record.CurrentFormat. Format 1 had one expected address, asked for each protection that it
 // wanted, and is judged by the first rule. Format 2 had no spares and no slots. Format 3 had no device.
 const (
 	FirstFormat  = 1

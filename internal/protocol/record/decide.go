@@ -134,7 +134,7 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 	if terms.VerifiersDown && moreVerifiersMayMend(j.Reason) {
 		j.Reason = api.ReasonVerifiersDown
 	}
-	if result.Within != nil {
+	if result.Within != nil && c.Record.hasReportsForFigures(result.Counted) {
 		j.Within = &api.Circle{Centre: api.Point(result.Within.Centre), RadiusKm: result.Within.RadiusKm}
 		j.MaxKmOutside = result.MaxKmOutside
 	}
@@ -142,6 +142,22 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 		c.weighDevice()
 	}
 	return used
+}
+
+// hasReportsForFigures takes, for each valid report, whether it counts. Since the third rule there are no figures if a lone
+// report may be a liar's, or if fewer count than the ask named. A gate then finds no bound, whatever its release.
+func (rec *Record) hasReportsForFigures(valid []bool) bool {
+	if rec.rule() < 3 {
+		return true
+	}
+	counted := 0
+	for _, counts := range valid {
+		if counts {
+			counted++
+		}
+	}
+	policy := rec.Challenge.Policy
+	return counted >= policy.MinVerifiers && (len(valid) > 1 || !policy.SurvivesLiar())
 }
 
 // moreVerifiersMayMend reports whether more verifiers might have changed the reason. It is false for the reasons that are

@@ -3,6 +3,7 @@ package record_test
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -62,5 +63,43 @@ func TestTheServiceWorksOutHowFarInsideADeviceIs(t *testing.T) {
 		device := c.Record.Finding().Device
 		assert.InDelta(t, km, device.KmInside, 0.1)
 		assert.Equal(t, api.StatedByTenant, device.StatedBy)
+	}
+}
+
+func TestNearNeedsItsReportsSinceTheThirdRule(t *testing.T) {
+	colorado := recordtest.NewColorado(t)
+	wellington := geo.Point{Lat: 40.9, Lon: -104.9}
+	for name, test := range map[string]struct {
+		policy        api.Policy
+		reports, slow int
+		second, third string
+	}{
+		"one report":                {api.Policy{}, 1, 0, "neither too_far", "neither unmeasured"},
+		"one, and no liar expected": {api.Policy{Waive: []api.Waiver{api.WaiveSurviveLiar}}, 1, 0, "near ", "near "},
+		"two by default":            {api.Policy{}, 2, 0, "near ", "near "},
+		"a phone by default":        {api.Policy{}, 6, 6, "near ", "near "},
+		"two of six":                {api.Policy{MinVerifiers: 6}, 2, 0, "near ", "neither unmeasured"},
+		"five of six":               {api.Policy{MinVerifiers: 6}, 5, 0, "near ", "neither unmeasured"},
+		"six, of which five count":  {api.Policy{MinVerifiers: 6}, 6, 1, "near ", "neither unmeasured"},
+		"six of six":                {api.Policy{MinVerifiers: 6}, 6, 0, "near ", "near "},
+	} {
+		for format, want := range map[byte]string{challenge.CompactFormat: test.second, 0: test.third} {
+			colorado.Format = format
+			c := colorado.Check(wellington, withDevice(wellington, 0.05), func(terms *challenge.Terms) {
+				terms.Policy, terms.NearKm = test.policy, new(6000.0)
+			})
+			for i := range test.slow {
+				report := colorado.Report(i, wellington)
+				report.RTT += 40 * time.Millisecond
+				c.Record.Measurements[i].Report = colorado.Sign(i, &c.Record.Challenge, report)
+			}
+			clear(c.Record.Measurements[test.reports:])
+			record.Decide(c)
+			saved, err := record.Decode(c.Record.Encode())
+			require.NoError(t, err)
+			got := saved.Finding()
+			assert.Equal(t, want, string(got.Decision)+" "+string(got.Doubt), "%s, by rule %d", name, got.Rule)
+			assert.Equal(t, want == "neither unmeasured", got.MaxKmOutside == nil && got.Within == nil, "a gate decides by the figures")
+		}
 	}
 }

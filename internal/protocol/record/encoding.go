@@ -1,6 +1,7 @@
 package record
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -9,7 +10,7 @@ import (
 	"regioncheck/internal/protocol/challenge"
 )
 
-// A record is its format, the challenge's body with its length, each measurement, and the judgement.
+// A record is its format, the challenge's body with its length, each measurement, the judgement and any tag.
 
 // These words are stored as their positions, so a new one goes at the end of its list.
 var (
@@ -57,29 +58,39 @@ func readWord[T any](r *codec.Reader, list []T) T { return list[r.Below(len(list
 // Encode returns the record as the ledger stores it.
 func (rec *Record) Encode() []byte {
 	terms := &rec.Challenge
-	b := append(make([]byte, 0, len(terms.Body)+70*len(rec.Measurements)+72), byte(terms.Format()))
+	b := append(make([]byte, 0, len(terms.Body)+70*len(rec.Measurements)+74), byte(rec.Format()))
 	if b = codec.AppendBytes(b, terms.Body); terms.Format() < challenge.CompactFormat {
 		return rec.appendOlder(b)
 	}
-	return rec.appendJudgement(rec.appendMeasurements(b))
+	b = rec.appendJudgement(rec.appendMeasurements(b))
+	if rec.Format() == CurrentFormat {
+		b = binary.BigEndian.AppendUint16(b, rec.Tag)
+	}
+	return b
 }
 
 // Decode reads what Encode wrote. The result shares memory with body.
 func Decode(body []byte) (_ *Record, err error) {
-	if len(body) > 0 && (body[0] < challenge.FirstFormat || body[0] > challenge.CurrentFormat) {
+	if len(body) > 0 && (body[0] < challenge.FirstFormat || body[0] > CurrentFormat) {
 		return nil, fmt.Errorf("record format %d is unknown to this version", body[0])
 	}
 	rec, r := new(Record), codec.NewReader(body)
-	format := r.Below(challenge.CurrentFormat + 1)
+	format := r.Below(CurrentFormat + 1)
 	if rec.Challenge, err = challenge.Decode(r.Bytes()); err != nil {
 		return nil, err
 	}
-	r.Require(format == rec.Challenge.Format())
+	r.Require(min(format, challenge.CompactFormat) == rec.Challenge.Format())
 	if rec.Measurements = make([]Measurement, len(rec.Challenge.Picks)); format < challenge.CompactFormat {
 		rec.readOlder(&r)
 	} else {
 		rec.readMeasurements(&r)
-		rec.readJudgement(&r)
+		rec.readJudgement(&r, format)
+	}
+	if format == CurrentFormat {
+		var tag [2]byte
+		r.Fill(tag[:])
+		rec.Tag = binary.BigEndian.Uint16(tag[:])
+		r.Require(rec.Tag != 0)
 	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("the record is %w", err)
@@ -87,11 +98,23 @@ func Decode(body []byte) (_ *Record, err error) {
 	return rec, nil
 }
 
+// isTerse reports whether a judgement leaves out its reason and its distance outside, which CONFIRMED never has.
+func isTerse(format int, outcome api.Outcome) bool {
+	return format == CurrentFormat && outcome == api.Confirmed
+}
+
 func (rec *Record) appendJudgement(b []byte) []byte {
 	j := &rec.Judgement
-	b = append(b, codeOf(outcomes, j.Outcome)|codec.Flag(j.Anchored, isAnchored)|codec.Flag(j.Within != nil, hasWithin), codeOf(reasons, j.Reason))
+	b = append(b, codeOf(outcomes, j.Outcome)|codec.Flag(j.Anchored, isAnchored)|codec.Flag(j.Within != nil, hasWithin))
+	terse := isTerse(rec.Format(), j.Outcome)
+	if !terse {
+		b = append(b, codeOf(reasons, j.Reason))
+	}
 	if j.Within != nil {
-		b = codec.AppendDecimal(appendCircle(b, j.Within), j.MaxKmOutside)
+		b = appendCircle(b, j.Within)
+	}
+	if j.Within != nil && !terse {
+		b = codec.AppendDecimal(b, j.MaxKmOutside)
 	}
 	if rec.hasDepth() {
 		b = codec.AppendDecimal(b, j.MinKmInside)
@@ -105,11 +128,18 @@ func (rec *Record) appendJudgement(b []byte) []byte {
 	return b
 }
 
-func (rec *Record) readJudgement(r *codec.Reader) {
+func (rec *Record) readJudgement(r *codec.Reader, format int) {
 	j, head := &rec.Judgement, r.Below(2*hasWithin)
-	j.Outcome, j.Anchored, j.Reason = wordOf(r, outcomes, head%isAnchored), head&isAnchored != 0, readWord(r, reasons)
+	j.Outcome, j.Anchored = wordOf(r, outcomes, head%isAnchored), head&isAnchored != 0
+	terse := isTerse(format, j.Outcome)
+	if !terse {
+		j.Reason = readWord(r, reasons)
+	}
 	if head&hasWithin != 0 {
-		j.Within, j.MaxKmOutside = readCircle(r), r.Decimal()
+		j.Within = readCircle(r)
+	}
+	if head&hasWithin != 0 && !terse {
+		j.MaxKmOutside = r.Decimal()
 	}
 	if rec.hasDepth() {
 		j.MinKmInside = r.Decimal()

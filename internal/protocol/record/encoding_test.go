@@ -74,7 +74,8 @@ func TestEveryFormatGivesTheSameFindingAndEvidence(t *testing.T) {
 	colorado := recordtest.NewColorado(t)
 	var findings []api.Finding
 	var radii [][]float64
-	for _, colorado.Format = range []byte{2, 3, 0} {
+	var rules []int
+	for _, colorado.Format = range []byte{2, 3, 4, 0} {
 		c := colorado.Check(recordtest.Denver)
 		record.Decide(c)
 		saved, err := record.Decode(c.Record.Encode())
@@ -83,11 +84,13 @@ func TestEveryFormatGivesTheSameFindingAndEvidence(t *testing.T) {
 		for _, w := range saved.Measurements {
 			km = append(km, w.RadiusKm)
 		}
-		finding.Challenge = ""
+		rules = append(rules, finding.Rule)
+		finding.Challenge, finding.Rule = "", 0
 		findings, radii = append(findings, finding), append(radii, km)
 		assert.Equal(t, findings[0], finding)
 		assert.Equal(t, radii[0], km)
 	}
+	assert.Equal(t, []int{2, 2, 2, 3}, rules)
 }
 
 func TestARebuiltReportVerifiesWithTheStandardLibrary(t *testing.T) {

@@ -61,7 +61,7 @@ func (rec *Record) measured() api.Finding {
 		f.MinKmInside = new(j.MinKmInside)
 	}
 	if !rec.first() {
-		f.Rule, f.Addresses, f.Waived = api.CurrentRule, rec.addresses(), terms.Policy.Waived()
+		f.Rule, f.Addresses, f.Waived = rec.rule(), rec.addresses(), terms.Policy.Waived()
 		if f.Proof = terms.Proof(); terms.Data != nil {
 			f.Data = terms.Data.String()
 		}

@@ -3,16 +3,28 @@
 package record
 
 import (
+	"math"
+	"math/rand/v2"
+
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/protocol/challenge"
 )
 
-// Record is one verdict with its evidence. It has its challenge's format, and is judged by that one's rules.
+// CurrentFormat is judged by the third rule. It is challenge.CompactFormat with a tag, and with a shorter CONFIRMED. A record
+// of an earlier format has its challenge's.
+const CurrentFormat = 5
+
+var currentFormat = version.Since(version.V2, "rule 3, by which near needs min_verifiers, and an exact count of verdicts")
+
+// Record is one verdict with its evidence. Its format says which rule it is judged by.
 type Record struct {
 	Challenge challenge.Challenge
 	// Measurements has an entry for each of the challenge's picks.
 	Measurements []Measurement
 	Judgement    Judgement
+	// Tag is random, so that a coordinator can tell its own record from another's of the same reports. Before CurrentFormat it is zero.
+	Tag uint16
 }
 
 // Measurement is what a coordinator had of one picked verifier, and what it made of that.
@@ -44,6 +56,32 @@ type Judgement struct {
 	Decision       api.Decision
 	Doubt          api.Doubt
 	DeviceKmInside float64
+}
+
+// UseNewestFormat gives an undecided record the last format that a cluster of that version may write.
+func (rec *Record) UseNewestFormat(active version.Cluster) {
+	if currentFormat.On(active) && rec.Challenge.Format() == challenge.CompactFormat {
+		rec.Tag = 1 + rand.N[uint16](math.MaxUint16)
+	}
+}
+
+// Format is the version of the record's encoding.
+func (rec *Record) Format() int {
+	if rec.Tag != 0 {
+		return CurrentFormat
+	}
+	return rec.Challenge.Format()
+}
+
+// rule is the version of the rules that it is judged by.
+func (rec *Record) rule() int {
+	switch rec.Format() {
+	case challenge.FirstFormat:
+		return 1
+	case CurrentFormat:
+		return api.CurrentRule
+	}
+	return 2
 }
 
 func (rec *Record) first() bool { return rec.Challenge.Format() == challenge.FirstFormat }

@@ -135,6 +135,8 @@ export interface Challenge {
   verifiers: Target[];
   /** The ask's commitment, if it had one. */
   data?: string;
+  /** Set if the ask wanted its verdict fresh for longer than the tenant's setting allows. It is that limit. */
+  fresh_seconds?: number;
 }
 
 export interface Submission {
@@ -160,7 +162,7 @@ export interface Finding {
   data?: string;
   /** The protections that the ask went without. The figures go without them too. */
   waived?: Waiver[];
-  /** Holds a holder of the key. It is absent with no valid report, `discs_disagree` or `address_mismatch`. */
+  /** Holds a holder of the key. It is absent with too few reports, `discs_disagree` or `address_mismatch`. */
   within?: Circle;
   /** A holder of the key was at most this far from the region. It comes with `within`. */
   max_km_outside?: number;

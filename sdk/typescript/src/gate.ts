@@ -76,7 +76,7 @@ export class Gate {
       throw new GateError("bad_want", "a device needs a position, an accuracyKm above zero and a kmInside");
     }
     const claims = await this.#read(token, want, options);
-    return weigh(claims, atAddress(claims, want), nearKm, device);
+    return weigh(claims, atAddress(claims, want), boundKm(claims, want.policy?.min_verifiers), nearKm, device);
   }
 
   /**
@@ -100,7 +100,7 @@ export class Gate {
   async near(token: string, want: Want, km: number, options?: CallOptions): Promise<Claims> {
     checkDistance(km);
     const claims = await this.#readAtAddress(token, want, options);
-    if (boundKm(claims) > km) throw new NotNearError(claims, km);
+    if (boundKm(claims, want.policy?.min_verifiers) > km) throw new NotNearError(claims, km);
     return claims;
   }
 
@@ -120,7 +120,8 @@ export class Gate {
     const now = Date.now();
     const age = now - claims.iat * 1000;
     if (!(now < claims.exp * 1000 && age >= -clockSlackMs && age <= (want.maxAgeMs ?? Infinity))) {
-      throw new GateError("stale", `the verdict is not fresh: its challenge was issued ${Math.round(age / 1000)} s ago`);
+      const life = `a life of ${claims.exp - claims.iat} s, which the tenant's fresh_seconds limits`;
+      throw new GateError("stale", `the verdict is not fresh: its challenge was issued ${Math.round(age / 1000)} s ago, with ${life}`);
     }
     if (!(claims.speed >= leastSpeed || this.#lab)) {
       throw new GateError("lab", "the verdict comes from a lab, where signals are taken to be slower than in real fibre");

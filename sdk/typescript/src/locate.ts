@@ -28,9 +28,12 @@ export function isDevice(device: Partial<Device> | null): boolean {
   return [lat, lon, accuracyKm, kmInside].every(Number.isFinite) && Math.abs(lat) <= 90 && Math.abs(lon) <= 180 && accuracyKm > 0;
 }
 
-/** The distance from the region that a verdict proves. Only the first rule's bounds have no protection. */
-export function boundKm({ rule = 1, max_km_outside = Infinity }: Claims): number {
-  return rule < firstNearRule ? Infinity : max_km_outside;
+/**
+ * The distance from the region that a verdict proves, if at least `minVerifiers` reports count. Only the first rule's
+ * bounds have no protection.
+ */
+export function boundKm({ rule = 1, counted, max_km_outside = Infinity }: Claims, minVerifiers = 0): number {
+  return rule < firstNearRule || counted < minVerifiers ? Infinity : max_km_outside;
 }
 
 /** The device that the verdict's ask had, if any. */
@@ -38,13 +41,13 @@ function askedDevice({ device }: Claims): Device | undefined {
   return device && { position: device.position, accuracyKm: device.accuracy_km, kmInside: device.km_inside };
 }
 
-export function weigh(claims: Claims, wantedAddress: boolean, nearKm: number, device = askedDevice(claims)): Location {
+export function weigh(claims: Claims, wantedAddress: boolean, bound: number, nearKm: number, device = askedDevice(claims)): Location {
   const neither = (doubt: Doubt): Location => ({ result: "neither", doubt, claims });
   if (claims.reason === "address_mismatch" || (!wantedAddress && claims.addresses?.length)) return neither("other_address");
   const doubt = doubtOf(claims, device);
   if (claims.outcome === "CONFIRMED" && wantedAddress) return { result: "confirmed", doubt, claims };
-  if (!wantedAddress || boundKm(claims) === Infinity) return neither("unmeasured");
-  if (boundKm(claims) > nearKm) return neither("too_far");
+  if (!wantedAddress || bound === Infinity) return neither("unmeasured");
+  if (bound > nearKm) return neither("too_far");
   return doubt ? neither(doubt) : { result: "near", claims };
 }
 

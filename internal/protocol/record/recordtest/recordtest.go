@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
 	"regioncheck/internal/pki/sig"
@@ -32,7 +33,7 @@ var (
 type Colorado struct {
 	Region    *region.Region
 	Verifiers []*record.Verifier
-	// Format, if set, makes challenges in that older format.
+	// Format, if set, makes records in that older format.
 	Format  byte
 	signers []*sig.Signer
 }
@@ -83,7 +84,9 @@ func (c *Colorado) Check(at geo.Point, edits ...func(*challenge.Terms)) record.C
 		edit(&terms)
 	}
 	rec := &record.Record{Challenge: challenge.New(terms)}
-	if c.Format != 0 {
+	if c.Format == 0 {
+		rec.UseNewestFormat(version.Newest)
+	} else if c.Format < challenge.CompactFormat {
 		rec.Challenge = InOlderFormat(c.Format, terms)
 	}
 	for i := range c.Verifiers {

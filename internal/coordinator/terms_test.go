@@ -1,0 +1,42 @@
+package coordinator
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog/catalogtest"
+	"regioncheck/internal/protocol/challenge"
+)
+
+func TestAChallengeSaysIfItsVerdictsLifeWasCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for asked, told := range map[int]int{60: 0, 300: 0, 1200: 300} {
+			issued, err := r.Issue(t.Context(), northline, &api.Ask{Region: "US-CO", Subject: "ann", SubjectKey: r.colorado.Verifiers[0].Key, FreshSeconds: &asked})
+			require.NoError(t, err)
+			terms, err := challenge.Open(issued.Token, r.Keys.SealKey)
+			require.NoError(t, err)
+			assert.EqualValues(t, min(asked, 300), terms.FreshSeconds)
+			assert.Equal(t, told, issued.FreshSeconds)
+		}
+	})
+}
+
+func TestTheThirdRuleBeginsWithClusterVersion2(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := catalogtest.NewAt(version.V1)
+		r := newRigOn(t, store)
+		assert.EqualValues(t, []int{2, 4}, ruleAndFormat(r.submit(r.measure())))
+		open := r.measure()
+		store.Finish()
+		r.wait(0)
+		assert.EqualValues(t, []int{3, 5}, ruleAndFormat(r.submit(open)))
+	})
+}
+
+func ruleAndFormat(v *api.Verdict) []int { return []int{v.Rule, int(v.Evidence.Record[0])} }
