@@ -25,7 +25,9 @@ declare -A running=() # the steps' names, by process id
 declare -A needs commands networks cores began took
 
 stop_steps() {
-	[ ${#running[@]} = 0 ] || kill -KILL -- "${!running[@]/#/-}" 2>/dev/null
+	for pid in "${!running[@]}"; do
+		kill -KILL -- "-$pid" 2>/dev/null || true
+	done
 	rmdir "$scratch" 2>/dev/null || true
 }
 
@@ -59,7 +61,7 @@ start_step() {
 
 # Prints the id of a step that has ended. `wait -n` can miss one that ended before it was called.
 first_to_end() {
-	while sleep 0.2; do
+	while kill -0 $$ && sleep 0.2; do
 		for pid in "${!running[@]}"; do
 			kill -0 "$pid" 2>/dev/null || { echo "$pid" && return; }
 		done
