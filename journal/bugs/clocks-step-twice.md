@@ -11,9 +11,9 @@ An outage was cut back only once. Silence was counted from where the time had be
 
 **Fix.** Every leap that covers a date excuses it, and the wrong dates begin at the first leap's end. A further step back cuts the outage again. In a status, time that has passed in this epoch counts as silence.
 
-**What is left.** Of 500 seeded runs in a unit test, each with up to five steps, 10 still went wrong. In each the clocks had been wrong for at least as long as they first leapt, and stepped again.
+**What that left,** until [steady time](../server-fold.md) replaced `clocks.go` and fixed it. Of 500 seeded runs in a unit test, each with up to five steps, 10 still went wrong. In each the clocks had been wrong for at least as long as they first leapt, and stepped again.
 In nine a stopped server was unflagged until the true time had passed the later leap. In one an honest server had an incident of 70 s.
-Two such sequences were then played on a cluster, and in both the stopped server was flagged. So it has no case in `lab/known`.
+Two such sequences were then played on a cluster, and in both the stopped server was flagged.
 
 **Tests.** `TestClocksThatLeapTwiceToTheSameDateBlameNoHonestServer`, `TestClocksThatLeapTwiceInARowBlameNoHonestServer`, `TestClocksThatArePutRightInTwoStepsExcuseNoServer`, `TestAStoppedServerStaysFlaggedWhileTheTimeComesToWhereItHadBeen`.
 Each of the four failed on a cluster too, and holds there now.

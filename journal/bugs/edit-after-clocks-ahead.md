@@ -7,9 +7,6 @@ In a test, a stopped server whose interval was shortened was not `silent` ten in
 
 **Cause.** The accounts wait at the wrong date until the true time reaches it, and an edit was applied at that date. All the slots up to it lay in the leap's outage.
 
-**Fix.** After a correction, an edit acts on slots and silence at its own date (`editedAt` in `watch/clocks.go`). On a cluster the same server is then flagged.
+**Fix.** 0.5.1 applied an edit at its own date after a correction, which failed if an earlier edit or the stored progress had a wrong date. Edits are now [in steady time](../server-fold.md).
 
 **Test.** `TestAnEditAfterClocksWereAheadForgivesNoSlot` and `TestAShorterIntervalAfterClocksWereAheadPutsOffNoSilence`.
-
-**Open.** An edit is never dated before the tenant's last edit or stored progress. So if either has a wrong date, later edits have too, and the bug remains until the true time reaches it.
-By reading, the same holds after any statement up to now, which stores the progress. A cure needs a second date in each stored edit, and was not tried. `lab/known/edit-after-clocks-ahead.sh` is expected to fail.

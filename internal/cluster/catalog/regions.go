@@ -103,7 +103,7 @@ func PutRegion(tx *Tx, id string, shape interface{ Encode() []byte }, now time.T
 
 // addVersion gives a region, which may be new, a version whose shape is stored.
 func addVersion(tx *Tx, id string, encoded []byte, now time.Time) {
-	version := RegionVersion{Hash: ShapeID(sha256.Sum256(encoded)), Created: now}
+	version := RegionVersion{Hash: ShapeID(sha256.Sum256(encoded)), Created: now, CreatedAhead: tx.aheadMs()}
 	entry, exists := Regions.Read(tx, id)
 	if !exists {
 		entry, _ = removedRegions.Read(tx, id)
@@ -176,6 +176,7 @@ func (r *Region) replaced(tx *Tx, id string) RegionVersion {
 func (r *Region) remove(tx *Tx, id string, now time.Time) {
 	r.Versions = slices.Clone(r.Versions)
 	r.Versions[len(r.Versions)-1].Removed = now
+	r.Versions[len(r.Versions)-1].RemovedAhead = tx.aheadMs()
 	r.retire(tx, id)
 	removedRegions.Put(tx, id, *r)
 	Regions.Delete(tx, id)

@@ -7,14 +7,13 @@ import (
 	"slices"
 
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/worker/watch/state"
 )
 
-// border is the version of a region that was in force from some time. It has no hash while there was no such region.
+// border is the version of a region that was in force from some time.
 type border struct {
-	hash   [32]byte
+	state.Border
 	fromMs int64
-	// undated is a version that was removed at an unknown time since then. Checks under it count, but earn no confirmed time.
-	undated [32]byte
 }
 
 // borders are those of one region in order, as of a revision of it. There is at least one.
@@ -34,9 +33,9 @@ func (s *Service) bordersOf(ctx context.Context, snapshot *catalog.Snapshot, ten
 	found := borders{revision: catalog.BorderRevision(snapshot, tenant, region)}
 	for _, each := range history {
 		next := border{fromMs: each.From.UnixMilli()}
-		_, _ = hex.Decode(next.hash[:], []byte(each.Hash))
-		_, _ = hex.Decode(next.undated[:], []byte(each.Undated))
-		if next.fromMs > nowMs+clockSlack.Milliseconds() { // Wrong clocks dated it, and it is in force already.
+		_, _ = hex.Decode(next.Hash[:], []byte(each.Hash))
+		_, _ = hex.Decode(next.Undated[:], []byte(each.Undated))
+		if next.fromMs > nowMs+clockSlack.Milliseconds() { // Wrong clocks dated it before version 2, and it is in force already.
 			found.all = nil
 		}
 		found.all = append(found.all, next)

@@ -14,6 +14,7 @@ import (
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/worker/watch/state"
 	"regioncheck/internal/worker/watch/wording"
 )
 
@@ -210,7 +211,7 @@ func TestTheSlotsThatAnAgentSleepsThroughAfterAnEditCountNeitherWay(t *testing.T
 	r.enrol("a")
 	r.change("a", api.ServerChange{Data: commitment(1).String(), IntervalSeconds: 7200})
 	was := slotsOf(r.edited())
-	r.skip(time.Duration(was.start(was.at(r.NowMs())+1)-r.NowMs()) * time.Millisecond)
+	r.skip(time.Duration(was.Start(was.At(r.NowMs())+1)-r.NowMs()) * time.Millisecond)
 	r.check("a", r.slot(0))
 	r.change("a", api.ServerChange{IntervalSeconds: 20})
 	r.skip(api.ChallengeLife + time.Second)
@@ -267,10 +268,10 @@ func TestARemovedServersEvidenceStaysWithItsName(t *testing.T) {
 }
 
 func TestRemovingOtherServersPushesOutNoEvidence(t *testing.T) {
-	removed := func(atMs, outsideMs int64) *memory {
-		return &memory{OutsideMs: outsideMs, carried: carried{RemovedMs: atMs}}
-	}
-	p := progress{Memories: map[string]*memory{"enrolled": {}, "first": removed(1, 1), "second": removed(2, 1), "clean": removed(3, 0)}}
+	outside := state.Proofs{{Kind: state.Outside}}
+	p := progress{Memories: map[string]*state.Server{
+		"enrolled": {}, "first": {RemovedMs: 1, Proofs: outside}, "second": {RemovedMs: 2, Proofs: outside}, "clean": {RemovedMs: 3},
+	}}
 	p.makeRoom(3)
 	assert.Equal(t, []string{"enrolled", "first", "second"}, slices.Sorted(maps.Keys(p.Memories)))
 	p.makeRoom(2)

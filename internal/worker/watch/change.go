@@ -9,6 +9,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger/steady"
 )
 
 // change is one attempt to change a tenant's servers.
@@ -52,9 +53,14 @@ func (s *Service) newChange(ctx context.Context, tx *catalog.Tx, tenant string) 
 	if err != nil {
 		return nil, err
 	}
-	// Clocks that have gone back must not date the edit before time that has passed.
+	// The head's date may be of an epoch that the catalog has yet to hear of, which its own reckoning allows for.
+	nowMs := s.Catalog.SteadyMs()
+	if headMs := tx.Snapshot().Timeline().Latest(head.TimeMs); max(headMs-nowMs, nowMs-headMs) <= steady.MaxSlip.Milliseconds() {
+		nowMs = headMs
+	}
+	// Until version 2 even steady time can go back, and the edit must not come before time that has passed.
 	last := lastEdit(tx.Snapshot(), tenant)
-	at := mark{last.Number + 1, head.Seq, max(head.TimeMs, last.AtMs, sealOf(tx.Snapshot(), tenant).SettledMs)}
+	at := mark{last.Number + 1, head.Seq, max(nowMs, last.AtMs, sealOf(tx.Snapshot(), tenant).SettledMs)}
 	at.AtMs = max(at.AtMs, excusesOf(tx.Snapshot(), tenant, 0).KnownMs)
 	return &change{Tx: tx, plan: plan{Mark: at, NowMs: head.TimeMs}, tenant: tenant, all: serversOf(tx.Snapshot(), tenant)}, nil
 }
@@ -132,10 +138,10 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 		}
 		next.OldSeconds, next.ShortenedMs = old.OldSeconds, old.ShortenedMs
 		if wanted.IntervalSeconds < old.IntervalSeconds {
-			if c.NowMs > old.ShortenedMs+1000*int64(old.OldSeconds) {
+			if c.Mark.AtMs > old.ShortenedMs+1000*int64(old.OldSeconds) {
 				next.OldSeconds = 0
 			}
-			next.OldSeconds, next.ShortenedMs = max(next.OldSeconds, old.IntervalSeconds), c.NowMs
+			next.OldSeconds, next.ShortenedMs = max(next.OldSeconds, old.IntervalSeconds), c.Mark.AtMs
 		}
 	}
 	next.Server = wanted

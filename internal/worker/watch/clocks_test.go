@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/ledger/steady"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/worker/watch/wording"
 )
@@ -17,6 +19,10 @@ import (
 func (r *rig) step(by time.Duration) {
 	r.fail(by)
 	r.epoch++
+	step := steady.Between(r.Now().Epoch, r.NowMs()-by.Milliseconds(), true, r.NowMs())
+	step.Heads = map[string]uint64{cobalt: uint64(len(r.saved))}
+	r.store.RecordStep(r.t, step)
+	require.NoError(r.t, r.Catalog.Load(r.t.Context()))
 	require.NoError(r.t, r.uptimeRecorder.tick(r.t.Context()))
 }
 
@@ -126,12 +132,12 @@ func TestClocksThatWereBehindFlagNoHonestServerAndExcuseNoOther(t *testing.T) {
 	assert.Equal(t, []string{"stopped"}, r.flags())
 	r.step(35 * time.Minute)
 	r.serve(interval / 2)
-	assert.Equal(t, "unprovable service_outage", r.state("running"))
+	assert.Equal(t, "confirmed", r.state("running"), "a leap takes no time")
 	r.rounds(1, running, 0)
 	incidents := r.stated("", fromMs).Incidents
 	require.Len(t, incidents, 1)
 	assert.Equal(t, "stopped", incidents[0].Server)
-	assert.Greater(t, incidents[0].LastedMs, (58 * time.Minute).Milliseconds())
+	assert.Greater(t, incidents[0].LastedMs, (62 * time.Minute).Milliseconds())
 	r.serve(3 * interval)
 	assert.Equal(t, "silent stopped", r.state("running"))
 }
@@ -280,5 +286,74 @@ func (r *rig) editAfterALeap(missed int, whileAhead func()) string {
 
 func TestAnEditAfterClocksWereAheadForgivesNoSlot(t *testing.T) {
 	assert.Equal(t, "unconfirmed slow_answers", newRig(t).editAfterALeap(20, func() {}))
+	r := newRig(t)
+	assert.Equal(t, "unconfirmed slow_answers", r.editAfterALeap(20, func() { r.enrol("other") }))
 	assert.Equal(t, "confirmed", newRig(t).editAfterALeap(0, func() {}))
+}
+
+// Two rigs live through the same events, and only one's clocks are set.
+func TestSettingTheClocksChangesNoStateAndNoLength(t *testing.T) {
+	for seed := range uint64(10) {
+		var told [2][]string
+		for set := range told {
+			r, rng, clocks := newRig(t), rand.New(rand.NewPCG(seed, 7)), rand.New(rand.NewPCG(seed, 8))
+			fromMs, wrongBy := r.NowMs(), time.Duration(0)
+			step := func(to time.Duration) {
+				if set == 1 {
+					r.step(to - wrongBy)
+				} else {
+					r.step(0)
+				}
+				wrongBy = to
+			}
+			for range 120 {
+				if r.stir(rng); clocks.IntN(6) == 0 {
+					step([]time.Duration{0, -30 * time.Hour, -70 * time.Second, 70 * time.Second, 140 * time.Second, 30 * time.Hour}[clocks.IntN(6)])
+				}
+				told[set] = append(told[set], fmt.Sprint(r.state("s0"), r.state("s1"), r.state("s2")))
+			}
+			step(0)
+			r.skip(72 * time.Hour)
+			statement := r.stated("", fromMs)
+			told[set] = append(told[set], fmt.Sprint(statement.Times, statement.GapMs))
+		}
+		require.Equal(t, told[0], told[1], "seed %d", seed)
+	}
+}
+
+func TestTheTrueTimeIsCountedAsSoonAsClocksArePutRight(t *testing.T) {
+	for _, by := range []time.Duration{10 * time.Minute, 400 * 24 * time.Hour} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("a")
+		r.check("a", honest)
+		r.serve(interval)
+		r.leap(by, "a")
+		r.serve(5 * interval)
+		statement := r.stated("", fromMs)
+		assert.Empty(t, statement.Outages)
+		assert.Empty(t, statement.Gaps)
+		assert.Equal(t, []api.ClockStep{
+			{From: instant(fromMs + 60_000), To: instant(fromMs + 60_000).Add(by)}, {From: instant(fromMs + 70_000).Add(by), To: instant(fromMs + 70_000)},
+		}, statement.ClockSteps)
+		require.Len(t, statement.Incidents, 1)
+		stopped := statement.Incidents[0]
+		assert.Equal(t, []any{instant(fromMs + 185_000), instant(r.NowMs()), int64(185_000)}, []any{stopped.From, stopped.To, stopped.LastedMs})
+		assert.Equal(t, r.saved[0].ID.String(), statement.Servers[0].Challenge, "the later confirmation is dated after the period")
+	}
+}
+
+func TestABorderThatIsDrawnWhileClocksAreWrongHoldsFromThen(t *testing.T) {
+	for _, by := range []time.Duration{-time.Hour, 50 * time.Second} {
+		r := newRig(t)
+		fromMs := r.NowMs()
+		r.enrol("a")
+		r.step(by)
+		r.check("a", honest)
+		r.serve(10 * time.Second)
+		r.draw(5)
+		r.step(-by)
+		r.serve(interval)
+		assert.EqualValues(t, 10_000, r.stated("", fromMs).StateMs[api.StateConfirmed], by)
+	}
 }

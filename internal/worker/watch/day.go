@@ -1,8 +1,10 @@
 package watch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,19 +16,29 @@ import (
 
 const dayMs = int64(24 * time.Hour / time.Millisecond)
 
-// days are kept by dayID, and never change.
+// days are kept by their page's id, and never change.
 var days = catalog.NewBulk[packed[day]]("fleetday").Unlisted()
 
 func midnightBefore(ms int64) int64 { return ms - ms%dayMs }
 
-func dayID(tenant string, ms int64) string {
-	return scoped(tenant, time.UnixMilli(ms).UTC().Format(time.DateOnly))
+// id is the day's date alone until the clocks first leap.
+func (p page) id(tenant string) string {
+	id := scoped(tenant, time.UnixMilli(p.dayMs).UTC().Format(time.DateOnly))
+	if p.run > 0 {
+		id += "/" + strconv.Itoa(p.run)
+	}
+	return id
 }
 
-// day is what a statement needs of one day in UTC, so that it reads no verdicts. It names no server, and so outlasts
-// erasure and retention.
+// countingRules is raised by each release that fixes how days are counted.
+const countingRules = 1
+
+// day is what a statement needs of one page of the calendar, so that it reads no verdicts. It names no server, and so
+// outlasts erasure and retention. Its times are steady.
 type day struct {
-	// FromMs is midnight, except on the first day. It is whole up to ToMs, which 0.2.0 did not keep.
+	// Rules is the countingRules of the release that began it. Those up to 0.5.1 have none, and drop it if they go on.
+	Rules int `json:"rules,omitzero"`
+	// FromMs is when its page begins, or later. It is whole up to ToMs, which 0.2.0 did not keep.
 	FromMs int64 `json:"from_ms"`
 	ToMs   int64 `json:"to_ms,omitzero"`
 	// Its verdicts are those after After, up to Last. Erased counts those that had been redacted.
@@ -36,7 +48,7 @@ type day struct {
 	// Accounts are by version.
 	Accounts map[string]*account `json:"accounts"`
 	Borders  []borderUse         `json:"borders"`
-	Outages  []outage            `json:"outages"`
+	Outages  []listedOutage      `json:"outages"`
 }
 
 type borderUse struct {
@@ -47,10 +59,10 @@ type borderUse struct {
 }
 
 func newDay(fromMs int64, after uint64) day {
-	return day{FromMs: fromMs, After: after, Accounts: map[string]*account{}}
+	return day{Rules: countingRules, FromMs: fromMs, After: after, Accounts: map[string]*account{}}
 }
 
-func (d *day) endMs() int64 { return midnightBefore(d.FromMs) + dayMs }
+func (d *day) endMs() int64 { return cmp.Or(d.ToMs, midnightBefore(d.FromMs)+dayMs) }
 
 func stampOf(version string) string {
 	stamp, _, _ := strings.Cut(version, "/")
@@ -66,14 +78,18 @@ func (d *day) enrolments() int {
 }
 
 // put saves a day that has ended, unless it had no servers or 0.2.0 has saved it.
-func (d *day) put(tx *catalog.Tx, tenant string) error {
-	id := dayID(tenant, d.FromMs)
+func (d *day) put(tx *catalog.Tx, id string) error {
 	if _, known := days.Read(tx, id); known || len(d.Accounts) == 0 {
 		return nil
 	}
 	whole, err := pack(d)
 	days.Put(tx, id, whole)
 	return err
+}
+
+// use notes that a border was used at a time.
+func (d *day) use(region string, hash [32]byte, atMs int64) {
+	d.Borders = withUse(d.Borders, borderUse{region, hash, atMs, atMs})
 }
 
 // withUse adds a use of a border to a list.

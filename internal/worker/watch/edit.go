@@ -2,17 +2,19 @@ package watch
 
 import (
 	"cmp"
-	"maps"
-	"slices"
+
+	"regioncheck/internal/worker/watch/state"
 )
 
 // applyEdit takes in the next edit, which must be of Today. The time before it is settled under the versions that it ends.
 func (f *fold) applyEdit() {
 	e := f.edits[0]
-	if f.advance(e.AtMs); f.Edit.Number == 0 {
+	f.advance(e.AtMs)
+	if f.Edit.Number == 0 {
 		f.settleAll(f.LatestMs) // This ends the enrolments that 0.2.0 ended.
 	}
-	f.edits, f.Edit = f.edits[1:], e.mark
+	f.edits = f.edits[1:]
+	f.Edit = e.mark
 	sharing := f.sharingWith(e.ended)
 	begun := make(map[string]*server, len(e.begun))
 	for _, next := range e.begun {
@@ -20,8 +22,9 @@ func (f *fold) applyEdit() {
 	}
 	for _, old := range e.ended {
 		f.end(old, begun[old.Name])
+		delete(begun, old.Name)
 	}
-	for _, next := range e.begun {
+	for _, next := range begun {
 		f.begin(next)
 	}
 	f.keepSharing(sharing)
@@ -32,80 +35,67 @@ func (f *fold) applyEdit() {
 // end settles a version that the current edit replaces with next, or removes if next is nil.
 func (f *fold) end(old, next *server) {
 	m, a := f.settle(old, f.LatestMs)
-	m.IntervalMs = m.intervalMs(old)
-	m.ConfirmedEveryMs = m.confirmedForMs(old) / patience
-	m.dropLapsed(old, f.outages.in(old.Region))
-	nowMs, record := f.editedAt()
-	if !sameSlots(old, next) {
-		a.Slots = a.Slots.plus(m.Slots.stop(old, nowMs, record.excusing(old, m, nowMs)))
-	}
-	if old.Data != "" && (next == nil || next.Data != old.Data) {
-		a.Slots = a.Slots.plus(m.Slots.leave(old, nowMs, record.excusing(old, m, nowMs)))
-	}
 	delete(f.enrolments, old.Stamp)
-	if f.latest[old.Name] = old; next == nil || next.Stamp != old.Stamp {
+	if next == nil || next.Stamp != old.Stamp {
 		f.ended[old.Stamp] = old
 	}
 	if next == nil {
-		m.remove(f.Edit.AtMs)
+		f.latest[old.Name] = old
+		a.Slots = a.Slots.Plus(m.Remove(f.Edit.AtMs, f.excuses(old)))
+	} else {
+		a.Slots = a.Slots.Plus(f.carry(m, old, next))
 	}
 }
 
-// begin starts a version with the memory of its name's previous one, if there is any.
+// begin starts a name that is not enrolled, with its memory if one has been kept.
 func (f *fold) begin(next *server) {
 	old := cmp.Or(f.latest[next.Name], next)
-	f.enrolments[next.Stamp], f.latest[next.Name] = next, next
-	m := f.Memories[old.Stamp]
-	if m == nil || m.RemovedMs != 0 && !m.awaitsReturn(f.LatestMs) {
-		f.Memories[next.Stamp] = &memory{SettledMs: f.LatestMs}
-		return
+	switch m := f.Memories[old.Stamp]; {
+	case m != nil && awaitsReturn(m, f.LatestMs):
+		f.carry(f.removed(old), old, next)
+	case m != nil && old == next: // 0.1.1's progress knew of no edits.
+		f.enrol(next, m)
+	default:
+		f.enrol(next, state.New(next.terms(), f.LatestMs))
 	}
-	returned := m.RemovedMs != 0
-	if old.Stamp != next.Stamp {
-		delete(f.Memories, old.Stamp)
-		f.Memories[next.Stamp] = m
-		m.reenrol(old, next, f.outages.in(old.Region), f.LatestMs)
-	} else if old.Data != next.Data {
-		m.endConfirmation(old, f.LatestMs)
-	}
-	m.Slots.resume(next.Data)
-	nowMs, record := f.editedAt()
-	if m.keepProofs(old, next, f.LatestMs); !sameSlots(old, next) {
-		m.Slots.restart(old, next, nowMs)
-	}
-	if m.expect(next, returned, record.in(next.Region), nowMs); !sameSlots(old, next) || old.Data != next.Data {
-		m.interrupt(next, record.in(next.Region), nowMs, nowMs)
-	}
+}
+
+// carry gives the memory of one version to the next.
+func (f *fold) carry(m *state.Server, old, next *server) state.SlotCounts {
+	delete(f.Memories, old.Stamp)
+	f.enrol(next, m)
+	return m.Edit(next.terms(), f.excuses(old), f.excuses(next))
+}
+
+func (f *fold) enrol(s *server, m *state.Server) {
+	f.enrolments[s.Stamp] = s
+	f.latest[s.Name] = s
+	f.Memories[s.Stamp] = m
 }
 
 // sharingWith returns the servers that have a distant site's address, if ending some versions could change which do.
-func (f *fold) sharingWith(ended []*server) (sharing []*server) {
-	if !slices.ContainsFunc(ended, func(s *server) bool { m := f.Memories[s.Stamp]; return m != nil && m.Address.IsValid() }) {
-		return nil
+func (f *fold) sharingWith(ended []*server) map[*state.Server]bool {
+	for _, s := range ended {
+		if f.memory(s).Site.Address.IsValid() {
+			return state.Sharing(f.enrolled(), f.excuser, f.LatestMs)
+		}
 	}
-	for stamp := range f.sharedNow() {
-		sharing = append(sharing, f.enrolments[stamp])
-	}
-	return sharing
+	return nil
 }
 
 // keepSharing keeps the flag of each of them that the edit has taken it from, until its next check.
-func (f *fold) keepSharing(sharing []*server) {
+func (f *fold) keepSharing(sharing map[*state.Server]bool) {
 	if len(sharing) == 0 {
 		return
 	}
-	still := f.sharedNow()
-	for _, was := range sharing {
-		is := cmp.Or(f.latest[was.Name], was)
-		if m := f.Memories[is.Stamp]; m != nil && !still[is.Stamp] {
-			if f.enrolments[is.Stamp] != nil {
-				f.settle(is, f.LatestMs)
-			}
-			m.SharedMs = m.CheckedMs
+	still := state.Sharing(f.enrolled(), f.excuser, f.LatestMs)
+	for m := range sharing {
+		if still[m] {
+			continue
 		}
+		if s := f.enrolments[m.Terms.Enrolment]; s != nil {
+			f.settle(s, f.LatestMs)
+		}
+		m.KeepShared()
 	}
-}
-
-func (f *fold) sharedNow() map[string]bool {
-	return sharedAddresses(slices.Collect(maps.Values(f.enrolments)), f.Memories, f.outages, f.LatestMs)
 }

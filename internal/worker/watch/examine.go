@@ -9,11 +9,11 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/followup"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/worker/watch/state"
 )
-
-// nearbyKm is how much farther from a site than the nearest a verifier may be, and still speak for it.
-const nearbyKm = 100
 
 // report is what a verifier validly said of a server.
 type report struct {
@@ -54,48 +54,58 @@ func reportsOf(snapshot *catalog.Snapshot, rec *record.Record) (reports []report
 	return reports, spoiled, nil
 }
 
-// findings are what one check shows of a server. All but anchor rest on two verifiers or more.
-type findings struct {
-	// best and second are the quickest readings at two or more verifiers. One verifier's lie can make the best no slower, and
-	// the second no quicker, than an honest one.
-	best, second reading
-	// anchor is the quickest at the healthy verifiers nearest to the site, even if that is one, and nearestKm their distance.
-	anchor    reading
-	nearestKm int
-	// elsewhere says that the site was left out, split that no one place fits the discs, and mismatch that verifiers saw
-	// unexpected or differing addresses. disputed says that one of these rests on one verifier.
-	elsewhere, split, mismatch, disputed bool
-	// address is the one that most verifiers saw.
-	address netip.Addr
-	// noData says that its answers were not from its data.
-	noData  bool
-	spoiled bool
+// verdictOf returns what the rules need of a verdict, which was asked of a version and saved at a steady time.
+func verdictOf(snapshot *catalog.Snapshot, asked *server, saved ledger.Saved, rec *record.Record, atMs int64) (v *state.Verdict, err error) {
+	terms := &rec.Challenge
+	v = &state.Verdict{
+		Cited:    state.Citation{Challenge: saved.ID.String(), Seq: saved.Seq, DateMs: saved.TimeMs},
+		Outcome:  rec.Judgement.Outcome,
+		Asked:    askedOf(asked, rec),
+		FollowUp: isFollowUp(rec),
+	}
+	v.VerifiersDown = terms.VerifiersDown && v.Outcome == api.Inconclusive && !v.FollowUp
+	if terms.Slot && !v.FollowUp { // A challenge ends with its epoch, so the dates of its issue and its verdict are by one clock.
+		v.Slot = answersOf(rec, atMs-(saved.TimeMs-terms.IssuedMs)+state.LeadMs)
+	}
+	v.Findings, err = examine(snapshot, geo.Point(asked.Position), rec, atMs)
+	if terms.Format() != challenge.FirstFormat {
+		v.Within = rec.Judgement.Within
+	}
+	return v, err
 }
 
-func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record, atMs int64) (f findings, err error) {
+func askedOf(s *server, rec *record.Record) state.Asked {
+	asked := state.Asked{Enrolment: s.Stamp, Region: s.Region, Position: s.Position, Border: rec.Challenge.RegionHash}
+	if rec.Challenge.Data != nil {
+		asked.Data = rec.Challenge.Data.String()
+	}
+	return asked
+}
+
+func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record, atMs int64) (f state.Findings, err error) {
 	reports, spoiled, err := reportsOf(snapshot, rec)
 	if err != nil {
 		return f, err
 	}
-	readings, excluding := make([]reading, 0, api.MaxVerifiers), 0
+	readings, excluding := make([]state.Reading, 0, api.MaxVerifiers), 0
 	for _, r := range reports {
 		km := geo.DistanceKm(site, r.Position)
-		if readings = append(readings, reading{AtMs: atMs, NearKm: int(km), ExcessKm: int(r.RadiusKm - km)}); km > r.RadiusKm+api.SiteErrorKm {
+		if readings = append(readings, state.Reading{AtMs: atMs, NearKm: int(km), ExcessKm: int(r.RadiusKm - km)}); km > r.RadiusKm+api.SiteErrorKm {
 			excluding++
 		}
 	}
 	address, dissenting := addressOf(reports, rec.Challenge.Expect)
 	disagree := rec.Judgement.Reason == api.ReasonDiscsDisagree
-	f = findings{spoiled: spoiled, address: address, elsewhere: excluding > 1, mismatch: dissenting > 1}
-	f.split = (disagree || dissenting > 0) && split(reports)
-	f.disputed = excluding == 1 || dissenting == 1 || disagree && !f.split
+	f = state.Findings{Spoiled: spoiled, Address: address, Elsewhere: excluding > 1, Mismatch: dissenting > 1}
+	f.Split = (disagree || dissenting > 0) && split(reports)
+	f.Disputed = excluding == 1 || dissenting == 1 || disagree && !f.Split
 	withoutData := 0
 	for _, m := range rec.Measurements {
 		if m.Discard == api.DiscardNoData {
 			withoutData++
 		}
 	}
-	f.noData = withoutData > 1
+	f.NoData = withoutData > 1
 
 	for i, m := range rec.Measurements {
 		if !withheld(m.Discard) {
@@ -105,29 +115,32 @@ func examine(snapshot *catalog.Snapshot, site geo.Point, rec *record.Record, atM
 		if err != nil {
 			return f, err
 		}
-		readings = append(readings, reading{AtMs: atMs, NearKm: int(geo.DistanceKm(site, geo.Point(listing.Position))), Unreachable: true})
+		readings = append(readings, state.Reading{AtMs: atMs, NearKm: int(geo.DistanceKm(site, geo.Point(listing.Position))), Unreachable: true})
 	}
-	if f.rank(readings); !spoiled && 2*(len(reports)+withoutData) < len(rec.Measurements) {
-		f.best, f.second = reading{AtMs: atMs, Unreachable: true}, reading{}
+	rank(&f, readings)
+	if !spoiled && 2*(len(reports)+withoutData) < len(rec.Measurements) {
+		f.Best, f.Second = state.Reading{AtMs: atMs, Unreachable: true}, state.Reading{}
 	}
 	return f, nil
 }
 
 // rank picks from the readings at all healthy verifiers. One that is withheld keeps its place, or a server could choose
 // the verifiers that it is judged by.
-func (f *findings) rank(readings []reading) {
+func rank(f *state.Findings, readings []state.Reading) {
 	if len(readings) < 2 {
 		return
 	}
-	slices.SortFunc(readings, func(a, b reading) int { return a.NearKm - b.NearKm })
-	f.nearestKm = readings[0].NearKm
-	reach := max(f.nearestKm+nearbyKm, readings[1].NearKm)
-	readings = slices.DeleteFunc(readings, func(r reading) bool { return r.NearKm > reach })
-	slices.SortStableFunc(readings, bySpeed)
-	if f.best = readings[0]; readings[1].measured() {
-		f.second = readings[1]
+	slices.SortFunc(readings, func(a, b state.Reading) int { return a.NearKm - b.NearKm })
+	f.NearestKm = readings[0].NearKm
+	f.LoneAnchor = readings[1].NearKm > f.NearestKm+state.NearbyKm
+	reach := max(f.NearestKm+state.NearbyKm, readings[1].NearKm)
+	readings = slices.DeleteFunc(readings, func(r state.Reading) bool { return r.NearKm > reach })
+	slices.SortStableFunc(readings, state.BySpeed)
+	f.Best = readings[0]
+	if !readings[1].Unreachable {
+		f.Second = readings[1]
 	}
-	f.anchor = readings[slices.IndexFunc(readings, func(r reading) bool { return r.NearKm <= f.nearestKm+nearbyKm })]
+	f.Anchor = readings[slices.IndexFunc(readings, func(r state.Reading) bool { return r.NearKm <= f.NearestKm+state.NearbyKm })]
 }
 
 // addressOf returns the address that most reports have, unless it is only one's, and how many have a wrong one.

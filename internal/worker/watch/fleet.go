@@ -1,6 +1,9 @@
 package watch
 
 import (
+	"cmp"
+	"slices"
+
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/worker/watch/excuse"
@@ -50,6 +53,14 @@ func (e *enrolled) Needs(snapshot *catalog.Snapshot) serving.Needs {
 // Submits takes note of a server's submission, for coordinator.Config.
 func (s *Service) Submits(terms *challenge.Challenge) (answered func(error)) {
 	return s.serving.Submits(terms)
+}
+
+// excusesToCount are those for accounts, which must blame no server for a leap of the clocks before version 2.
+func excusesToCount(snapshot *catalog.Snapshot, tenant string, nowMs int64) excuse.Record {
+	record := excusesOf(snapshot, tenant, nowMs)
+	record.All = append(record.All, serving.Undone(snapshot, tenant)...)
+	slices.SortStableFunc(record.All, func(a, b excuse.Excuse) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	return record
 }
 
 // excusesOf returns a tenant's excuses up to a steady time.

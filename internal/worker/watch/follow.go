@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
 	"regioncheck/internal/protocol/redaction"
+	"regioncheck/internal/worker/watch/excuse"
+	"regioncheck/internal/worker/watch/state"
 )
 
 const (
@@ -34,13 +37,13 @@ type follower struct {
 	// The timeline is as of a revision of the tenant's servers.
 	*timeline
 	revision uint64
-	// assumed are the outages by which its time has been counted.
-	assumed []outage
+	// assumed are the excuses by which its time has been counted.
+	assumed []excuse.Excuse
 	// statements bounds how much its statements store, in servers.
 	statements *rate.Limiter
-	// followed is its Seq, and dayEndMs the end of its day.
-	followed atomic.Uint64
-	dayEndMs atomic.Int64
+	// followed is its Seq, and todayFromMs the start of its day.
+	followed    atomic.Uint64
+	todayFromMs atomic.Int64
 }
 
 func (s *Service) follower(tenant string) *follower {
@@ -64,6 +67,7 @@ func (s *Service) follow(ctx context.Context, tenant string, use func(*fold, led
 }
 
 func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, use func(*fold, ledger.Head) error) error {
+	before := s.Catalog.Snapshot().Timeline().LastEpoch()
 	head, err := s.Ledger.Head(ctx, tenant)
 	if err != nil {
 		return err
@@ -73,87 +77,115 @@ func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, us
 	if err != nil {
 		return err
 	}
-	record := outagesOf(snapshot, tenant, head.TimeMs)
-	if err := s.resume(ctx, snapshot, tenant, f, head, record); err != nil {
+	folding := &fold{progress: &f.progress, tenant: tenant, snapshot: snapshot, calendar: calendarOf(snapshot.Timeline())}
+	if folding.calendar.LastEpoch() != before { // The head's date may be of either epoch.
+		return errOvertaken
+	}
+	folding.nowMs = folding.calendar.Latest(head.TimeMs)
+	folding.record = excusesToCount(snapshot, tenant, folding.nowMs)
+	folding.excuser = state.NewExcuser(folding.record)
+	if err := s.resume(ctx, f, folding, head); err != nil {
 		return err
 	}
-	folding := &fold{progress: &f.progress, timeline: f.timeline, snapshot: snapshot, record: record, outages: record}
-	defer func() { f.assumed = record.until(f.LatestMs) }()
-	if err := s.catchUp(ctx, tenant, folding, head); err != nil {
+	folding.timeline = f.timeline
+	defer func() { f.assumed = folding.assumed() }()
+	if err := s.catchUp(ctx, folding, head); err != nil {
 		return err
 	}
 	f.followed.Store(f.Seq)
-	f.dayEndMs.Store(f.Today.endMs())
+	f.todayFromMs.Store(f.Today.FromMs)
 	return use(folding, head)
 }
 
-func (s *Service) catchUp(ctx context.Context, tenant string, f *fold, head ledger.Head) error {
-	query, first := ledger.Query{Tenant: tenant}, f.Today.FromMs == 0
+func (s *Service) catchUp(ctx context.Context, f *fold, head ledger.Head) error {
+	query, first := ledger.Query{Tenant: f.tenant}, f.Today.FromMs == 0
 	if first && len(f.enrolments)+len(f.edits) == 0 {
 		return nil
 	}
 	if first {
-		if f.Today = newDay(f.firstMs(head.TimeMs), 0); len(f.enrolments) > 0 {
+		f.Today = newDay(f.firstMs(f.nowMs), 0)
+		f.SettledMs = f.Today.FromMs
+		if len(f.enrolments) > 0 { // They are 0.2.0's, and have no place among the verdicts.
 			query.FromMs = f.Today.FromMs - clockSlack.Milliseconds()
 		}
-		f.SettledMs = f.Today.FromMs
 	}
 	if len(f.enrolments)+len(f.ended) == 0 { // No verdict counts before the next edit.
 		nextSeq := head.Seq
 		if len(f.edits) > 0 {
 			nextSeq = min(nextSeq, f.edits[0].Seq)
 		}
-		if f.Seq = max(f.Seq, nextSeq); first {
+		f.Seq = max(f.Seq, nextSeq)
+		if first {
 			f.Today.After = f.Seq
 		}
 	}
+	if f.Seq < head.Expired {
+		if err := s.skipExpired(ctx, f, head); err != nil {
+			return err
+		}
+	}
 	if query.After = f.Seq; f.Seq < head.Seq {
+		erased := sync.OnceValues(func() (erasures, error) { return s.erasuresOf(ctx, f) })
 		err := s.read(ctx, query, func(saved ledger.Saved, rec *record.Record) (more bool, err error) {
 			if saved.Seq > head.Seq {
 				return false, nil
 			}
-			if err := s.reach(ctx, tenant, f, saved.Seq-1, saved.TimeMs); err != nil {
-				return false, err
-			}
-			if err := f.add(saved, rec); err != nil {
-				return false, err
-			}
-			f.Seq = saved.Seq
-			return saved.Seq < head.Seq, nil
+			return saved.Seq < head.Seq, s.take(ctx, f, saved, rec, erased)
 		})
 		if err != nil {
 			return err
 		}
 	}
 	f.Seq = head.Seq
-	return s.reach(ctx, tenant, f, head.Seq, head.TimeMs)
+	return s.reach(ctx, f, head.Seq, f.nowMs)
+}
+
+// take gives the fold its next verdict, after the edits and the ends of days that come before it.
+func (s *Service) take(ctx context.Context, f *fold, saved ledger.Saved, rec *record.Record, erased func() (erasures, error)) error {
+	atMs := f.calendar.SteadyOf(f.tenant, saved.Seq, saved.TimeMs)
+	if err := s.reach(ctx, f, saved.Seq-1, atMs); err != nil {
+		return err
+	}
+	if rec == nil {
+		all, err := erased()
+		if err != nil {
+			return err
+		}
+		f.addRedacted(atMs, all.covering(saved.Seq))
+	} else if err := f.add(saved, rec, atMs); err != nil {
+		return err
+	}
+	f.Seq = saved.Seq
+	return nil
 }
 
 // reach takes in the edits that were made before any verdict after seq, and ends the days that ended by a time.
-func (s *Service) reach(ctx context.Context, tenant string, f *fold, seq uint64, nowMs int64) error {
+func (s *Service) reach(ctx context.Context, f *fold, seq uint64, nowMs int64) error {
 	for len(f.edits) > 0 && f.edits[0].Seq <= seq {
-		if err := s.endDays(ctx, tenant, f, f.edits[0].AtMs); err != nil {
+		if err := s.endDays(ctx, f, f.edits[0].AtMs); err != nil {
 			return err
 		}
 		f.applyEdit()
 	}
-	return s.endDays(ctx, tenant, f, nowMs)
+	return s.endDays(ctx, f, nowMs)
 }
 
 // endDays stores each day that ended by a time. Of several without servers, it stores only that the last has ended.
-func (s *Service) endDays(ctx context.Context, tenant string, f *fold, nowMs int64) error {
-	if f.outages = f.record.at(max(nowMs, f.LatestMs)); f.Today.endMs() <= nowMs {
-		if err := s.dropErased(ctx, tenant, f.progress); err != nil {
-			return err
-		}
+func (s *Service) endDays(ctx context.Context, f *fold, nowMs int64) error {
+	if f.todayEndMs() > nowMs {
+		return nil
 	}
-	for f.Today.endMs() <= nowMs {
-		f.close(f.Today.endMs())
+	if err := s.dropErased(ctx, f.tenant, f.progress); err != nil {
+		return err
+	}
+	for f.todayEndMs() <= nowMs {
+		f.close(f.todayEndMs())
 		ended := f.Today
-		if f.Today = newDay(ended.ToMs, f.Seq); len(ended.Accounts) == 0 && f.Today.endMs() <= nowMs {
+		f.Today = newDay(ended.ToMs, f.Seq)
+		if len(ended.Accounts) == 0 && f.todayEndMs() <= nowMs {
 			continue
 		}
-		if _, err := s.store(ctx, tenant, &ended); err != nil {
+		if _, err := s.store(ctx, f, &ended); err != nil {
 			return err
 		}
 	}
@@ -199,12 +231,13 @@ func (s *Service) keepUp(ctx context.Context, tenant string) error {
 	ctx, cancel := context.WithTimeout(ctx, followWait)
 	defer cancel()
 	f := s.follower(tenant)
-	if head, err := s.Ledger.Head(ctx, tenant); err != nil || head.Seq == f.followed.Load() && head.TimeMs < f.dayEndMs.Load() {
+	dayEndMs := calendarOf(s.Catalog.Snapshot().Timeline()).pageAt(f.todayFromMs.Load()).ToMs
+	if head, err := s.Ledger.Head(ctx, tenant); err != nil || head.Seq == f.followed.Load() && s.Catalog.SteadyMs() < dayEndMs {
 		return err
 	}
-	return s.follow(ctx, tenant, func(folded *fold, head ledger.Head) (err error) {
+	return s.follow(ctx, tenant, func(folded *fold, _ ledger.Head) (err error) {
 		if f.dueToStore() {
-			_, err = s.storeUntil(ctx, tenant, folded, head.TimeMs)
+			_, err = s.storeUntilNow(ctx, folded)
 		}
 		return err
 	})

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,7 +23,7 @@ func (s *Service) Forget(ctx context.Context, tx *catalog.Tx, tenant, subject st
 	err := formerServers.Each(ctx, s.Catalog, scoped(tenant, ""), scoped(tenant, ledger.LastKey), func(id string, former *server) {
 		if former.Name == subject {
 			formerServers.Put(tx, id, former.erased(erasedAs))
-			found, counted = true, counted && former.Ended.Number <= last.Edit && former.UntilMs <= last.SettledMs
+			found, counted = true, counted && former.Ended.Number <= last.Edit && cmp.Or(former.Ended.AtMs, former.UntilMs) <= last.SettledMs
 		}
 	})
 	if err != nil || !found {
@@ -72,9 +73,9 @@ func (s *server) erased(as string) server {
 }
 
 func (s *Service) storeNow(ctx context.Context, tenant string) error {
-	return s.follow(ctx, tenant, func(f *fold, head ledger.Head) (err error) {
+	return s.follow(ctx, tenant, func(f *fold, _ ledger.Head) (err error) {
 		if f.Today.FromMs != 0 {
-			_, err = s.storeUntil(ctx, tenant, f, head.TimeMs)
+			_, err = s.storeUntilNow(ctx, f)
 		}
 		return err
 	})

@@ -151,7 +151,7 @@ func TestTheEvidenceAgainstAnErasedServerIsNotKept(t *testing.T) {
 
 			last, _, err := storedProgress.Get(t.Context(), r.Catalog, cobalt)
 			require.NoError(t, err)
-			kept, err := last.Progress.unpack()
+			kept, err := last.Fold.unpack()
 			require.NoError(t, err)
 			assert.Equal(t, []string{removed.Stamp}, slices.Collect(maps.Keys(kept.Memories)))
 			r.enrol("erased", "removed")

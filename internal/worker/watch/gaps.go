@@ -9,8 +9,9 @@ import (
 )
 
 // gapsOf numbers the servers of rows that are sorted by server and time. It returns the times between from and to in
-// which each server was in no state.
-func gapsOf(rows []*row, from, to time.Time) (gaps []api.Gap) {
+// which each server was in no state. inPeriod says how much of a time is in the period.
+func gapsOf(rows []*row, from, to time.Time, inPeriod func(span) int64) (gaps []api.Gap) {
+	lastedMs := func(from, to time.Time) int64 { return inPeriod(span{from.UnixMilli(), to.UnixMilli()}) }
 	number, covered := 1, from
 	for i, r := range rows {
 		gap := func(from, to time.Time, lastedMs int64) {
@@ -18,7 +19,7 @@ func gapsOf(rows []*row, from, to time.Time) (gaps []api.Gap) {
 				gaps = append(gaps, api.Gap{Server: r.Name, Number: number, From: from, To: to, LastedMs: lastedMs})
 			}
 		}
-		gap(covered, r.From, r.From.Sub(covered).Milliseconds())
+		gap(covered, r.From, lastedMs(covered, r.From))
 		// The row of a server that 0.2.0 erased spans whole days, since only the length of its time in each is known.
 		uncountedMs := r.To.Sub(r.From).Milliseconds()
 		for _, ms := range r.StateMs {
@@ -26,7 +27,7 @@ func gapsOf(rows []*row, from, to time.Time) (gaps []api.Gap) {
 		}
 		gap(r.From, r.To, uncountedMs)
 		if r.Number, covered = number, r.To; i == len(rows)-1 || rows[i+1].Name != r.Name || rows[i+1].owner != r.owner {
-			gap(covered, to, to.Sub(covered).Milliseconds())
+			gap(covered, to, lastedMs(covered, to))
 			number, covered = number+1, from
 		}
 	}
@@ -67,7 +68,7 @@ func editsOf(rows []*row) (edits []api.Edit, absences map[[2]string][]*absence) 
 
 // listEdits gives a statement its servers' edits, the earliest first. Those that were made in a gap begin versions of
 // which it has no account, so they are read from the former servers.
-func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows []*row) (err error) {
+func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows []*row, sinceMs int64) (err error) {
 	edits, absences := editsOf(rows)
 	keepEarliest := func() {
 		slices.SortStableFunc(edits, func(a, b api.Edit) int { return a.At.Compare(b.At) })
@@ -91,7 +92,7 @@ func (s *Service) listEdits(ctx context.Context, statement *api.Statement, rows 
 	if len(absences) > 0 {
 		returns := edits
 		edits = nil // Of two edits at one instant, the one in the gap comes first.
-		err = s.eachFormer(ctx, statement.Tenant, statement.From.UnixMilli()-clockSlack.Milliseconds(), visit)
+		err = s.eachFormer(ctx, statement.Tenant, sinceMs-clockSlack.Milliseconds(), visit)
 		edits = append(edits, returns...)
 	}
 	keepEarliest()

@@ -9,6 +9,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/worker/watch/state"
 	"regioncheck/internal/worker/watch/wording"
 )
 
@@ -49,8 +50,8 @@ func TestAnotherCustomersEnrolmentMakesNoGap(t *testing.T) {
 func TestTheGapOfAServerThatTheSecondReleaseErasedIsListed(t *testing.T) {
 	r := newRig(t)
 	fromMs := r.NowMs()
-	erased := day{FromMs: fromMs, Accounts: map[string]*account{"A": {Spans: []span{{State: api.StateConfirmed, Ms: dayMs / 4}}}}}
-	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return erased.put(tx, cobalt) }))
+	erased := day{FromMs: fromMs, Accounts: map[string]*account{"A": {Spells: []spell{{Standing: state.Standing{State: api.StateConfirmed}, Ms: dayMs / 4}}}}}
+	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error { return erased.put(tx, page{dayMs: fromMs}.id(cobalt)) }))
 	r.fail(25 * time.Hour)
 	statement := facts(t, r.Service, "", fromMs, fromMs+dayMs)
 	assert.Equal(t, 3*dayMs/4, statement.GapMs)

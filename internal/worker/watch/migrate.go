@@ -1,6 +1,6 @@
 package watch
 
-// This file rewrites what 0.1.1 stored of a tenant's servers. That happens before the first read, and not at the start
+// This file rewrites what earlier releases stored of a tenant's servers. That happens before the first read, and not at the start
 // of a coordinator, since a restore can bring it back under one that is running.
 
 import (
@@ -11,7 +11,7 @@ import (
 )
 
 // firstProgress is kept by tenant. It has no accounts.
-var firstProgress = catalog.NewBulk[progress]("fleetcheckpoint").Unlisted()
+var firstProgress = catalog.NewBulk[legacyProgress]("fleetcheckpoint").Unlisted()
 
 // migrateProgress begins the accounts now, unless a later release has.
 func (s *Service) migrateProgress(ctx context.Context, tenant string, nowMs int64) error {
@@ -25,10 +25,25 @@ func (s *Service) migrateProgress(ctx context.Context, tenant string, nowMs int6
 			return nil
 		}
 		old.Today, old.SettledMs = newDay(nowMs, old.Seq), nowMs
-		kept, err := old.stored()
-		storedProgress.Put(tx, tenant, kept)
+		whole, err := pack(&old)
+		storedProgress.Put(tx, tenant, stored{Place: place{old.Seq, nowMs}, SettledMs: nowMs, Legacy: whole})
 		return err
 	})
+}
+
+// migrateLegacy reads the progress of a release up to 0.5.1, whose memories leaned on their servers' versions.
+func (s *Service) migrateLegacy(ctx context.Context, at *fold, kept packed[legacyProgress]) (*progress, error) {
+	old, err := kept.unpack()
+	if err != nil {
+		return nil, err
+	}
+	p := old.outline()
+	t, err := s.timelineOf(ctx, at.snapshot, at.tenant, &p, at.nowMs)
+	if err != nil {
+		return nil, err
+	}
+	old.fillIn(&p, t, at.excuser)
+	return &p, nil
 }
 
 // migrateFormer moves the former servers that are kept by their stamps alone, which sort before any formerID.

@@ -19,7 +19,7 @@ func TestWhatTheFirstReleaseStoredIsRewrittenOnce(t *testing.T) {
 			stamp := fmt.Sprint("S", i)
 			formerServers.Put(tx, scoped(cobalt, stamp), server{Server: api.Server{Name: stamp, Placement: denver}, Stamp: stamp, SinceMs: fromMs, UntilMs: fromMs + 1000})
 		}
-		firstProgress.Put(tx, cobalt, progress{})
+		firstProgress.Put(tx, cobalt, legacyProgress{})
 		return nil
 	}))
 	r.fail(time.Minute)

@@ -118,7 +118,7 @@ func timeNewCoordinator(b *testing.B, start func() *Service, log *longLog, day i
 	_, err := s.status(b.Context(), cobalt)
 	require.NoError(b, err)
 	took := time.Since(began)
-	stored, _, err := days.Get(b.Context(), s.Catalog, dayID(cobalt, log.fromMs+dayMs))
+	stored, _, err := days.Get(b.Context(), s.Catalog, page{dayMs: log.fromMs + dayMs}.id(cobalt))
 	require.NoError(b, err)
 	fmt.Printf("  first status after %v and %d verdicts; it holds %.0f MB; a day takes %d kB packed\n", took, log.read-read, heap()-before, len(stored.Zstd)/1000)
 	for _, label := range []string{"", "", "", "customer-7"} {

@@ -15,6 +15,8 @@ import (
 	"regioncheck/internal/geo"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/worker/watch/excuse"
+	"regioncheck/internal/worker/watch/state"
 	"regioncheck/lab/world"
 )
 
@@ -159,7 +161,7 @@ func TestAServerMovedBehindASitesAddressDoesNotGetTheSiteFlagged(t *testing.T) {
 	r := newRig(t)
 	r.enrol("stray")
 	r.check("stray", honest.from("192.0.2.2"))
-	for i := range strayShare + 1 {
+	for i := range state.StrayShare + 1 {
 		name := fmt.Sprint("s", i)
 		r.enrol(name)
 		_, err := r.tenant.ChangeServer(t.Context(), name, api.ServerChange{Position: (*api.Point)(&pueblo)})
@@ -187,14 +189,13 @@ func TestAServerWithoutItsDataIsFlagged(t *testing.T) {
 }
 
 func TestOneProcessThatAnswersAsAllOfCobaltsServers(t *testing.T) {
-	var all []*server
-	memories := map[string]*memory{}
+	var all []*state.Server
 	for _, site := range world.Sites() {
 		for range site.Servers {
-			s := &server{Stamp: fmt.Sprint(len(all))}
-			s.Position, s.IntervalSeconds = api.Point(site.Position), 300
-			all, memories[s.Stamp] = append(all, s), &memory{Address: netip.MustParseAddr("192.0.2.1"), AddressMs: 1, AddressConfirmed: len(all)%7 > 0}
+			s := state.New(state.Terms{Position: api.Point(site.Position), IntervalMs: 300_000}, 1)
+			s.Site = state.Site{Address: netip.MustParseAddr("192.0.2.1"), AddressMs: 1, AddressConfirmed: len(all)%7 > 0}
+			all = append(all, s)
 		}
 	}
-	assert.Len(t, sharedAddresses(all, memories, &outages{byRegion: map[string]downtime{}}, 2), 9000)
+	assert.Len(t, state.Sharing(all, state.NewExcuser(excuse.Record{}), 2), 9000)
 }

@@ -14,6 +14,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/worker/watch/state"
 	"regioncheck/internal/worker/watch/wording"
 )
 
@@ -189,7 +190,7 @@ func TestAnEditDoesNotReachBackWhenClocksDo(t *testing.T) {
 	r.change("a", api.ServerChange{IntervalSeconds: 86400})
 	r.fail(4 * interval)
 	r.serve(interval)
-	assert.Equal(t, map[api.ServerState]int64{api.StateConfirmed: 120_000, api.StateUnprovable: 1, api.StateSilent: 239_999}, r.stated("", fromMs).StateMs)
+	assert.Equal(t, map[api.ServerState]int64{api.StateConfirmed: 120_000, api.StateSilent: 240_000}, r.stated("", fromMs).StateMs)
 }
 
 func TestALongerIntervalProlongsNoConfirmationAndEndsNoSilence(t *testing.T) {
@@ -255,11 +256,11 @@ func TestWhatTheSecondReleaseStoredIsCarriedOn(t *testing.T) {
 	r := newRig(t)
 	fromMs, today := r.NowMs(), r.NowMs()+dayMs
 	silence := func(ms int64) *account {
-		return &account{Spans: []span{{State: api.StateSilent, Cause: api.CauseNew, Ms: ms}}}
+		return &account{Spells: []spell{{Standing: state.Standing{State: api.StateSilent, Cause: api.CauseNew}, Ms: ms}}}
 	}
 	yesterday := day{FromMs: fromMs, Accounts: map[string]*account{"A": silence(dayMs), "B": silence(hourMs)}}
-	kept, err := pack(&progress{
-		SettledMs: today + hourMs, Memories: map[string]*memory{"A": {SettledMs: today + hourMs}, "B": {SettledMs: today + hourMs}},
+	kept, err := pack(&legacyProgress{
+		SettledMs: today + hourMs, Memories: map[string]*legacyMemory{"A": {SettledMs: today + hourMs}, "B": {SettledMs: today + hourMs}},
 		Today: day{FromMs: today, Accounts: map[string]*account{"A": silence(hourMs), "B": silence(hourMs)}},
 	})
 	require.NoError(t, err)
@@ -268,8 +269,8 @@ func TestWhatTheSecondReleaseStoredIsCarriedOn(t *testing.T) {
 		formerServers.Put(tx, formerID(cobalt, today+2*hourMs, "B"), server{
 			Server: api.Server{Name: "b", Placement: denver}, Stamp: "B", SinceMs: today - hourMs, UntilMs: today + 2*hourMs,
 		})
-		storedProgress.Put(tx, cobalt, stored{Progress: kept})
-		return yesterday.put(tx, cobalt)
+		storedProgress.Put(tx, cobalt, stored{Legacy: kept})
+		return yesterday.put(tx, page{dayMs: fromMs}.id(cobalt))
 	}))
 	r.fail(27 * time.Hour)
 	r.change("a", api.ServerChange{Site: "Hall 2"})

@@ -10,6 +10,8 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/worker/watch/excuse"
+	"regioncheck/internal/worker/watch/state"
 )
 
 // progress is what follows from the tenant's verdicts up to Seq, and its edits up to Edit.
@@ -17,23 +19,33 @@ type progress struct {
 	Seq  uint64 `json:"seq"`
 	Edit mark   `json:"edit,omitzero"`
 	// Memories are by stamp.
-	Memories map[string]*memory `json:"memories"`
+	Memories map[string]*state.Server `json:"memories"`
 	// Every server's time is in Today up to SettledMs at least, and LatestMs at most.
 	Today     day   `json:"today"`
 	SettledMs int64 `json:"settled_ms"`
 	LatestMs  int64 `json:"latest_ms,omitzero"`
 }
 
-// fold adds verdicts, edits and time to a tenant's progress. It does no I/O.
+// fold deals a tenant's verdicts, edits and time to its servers, and keeps their accounts. It does no I/O, and has no rule
+// for a server's state. Times are steady.
+//
+// A server is moved on only when it has an event, or when all are compared. Each event happens at LatestMs, which never
+// goes back. So one that is dated earlier, as an edit that was slow to be saved, comes right after what has been counted.
 type fold struct {
 	*progress
 	*timeline
+	tenant   string
 	snapshot *catalog.Snapshot
-	// outages is the record as it holds for the time that is being counted.
-	record, outages *outages
+	calendar *calendar
+	// nowMs is the time of the head that it is to reach, and record has the excuses up to then.
+	nowMs   int64
+	record  excuse.Record
+	excuser *state.Excuser
+	// rest is what todayEndMs last found.
+	rest span
 }
 
-// advance comes before each verdict and edit. Time that has been counted stays so, even if clocks go back.
+// advance comes before each verdict and edit.
 func (f *fold) advance(toMs int64) {
 	if dueMs := toMs - toMs%f.compareEveryMs; dueMs > f.SettledMs {
 		f.settleAll(dueMs)
@@ -42,109 +54,121 @@ func (f *fold) advance(toMs int64) {
 	f.LatestMs = max(f.LatestMs, f.SettledMs, toMs)
 }
 
-// add takes in the next verdict, which must be of Today. A redacted one has no record.
-func (f *fold) add(saved ledger.Saved, rec *record.Record) error {
-	if f.advance(saved.TimeMs); rec == nil {
-		f.Today.Erased++
-		return nil
-	}
+// add takes in the next verdict, which must be of Today.
+func (f *fold) add(saved ledger.Saved, rec *record.Record, atMs int64) error {
+	f.advance(atMs)
 	stamp := strings.TrimSuffix(strings.TrimPrefix(rec.Challenge.Context, api.ServerContext), followUpSuffix)
-	s := cmp.Or(f.enrolments[stamp], f.ended[stamp])
-	if s == nil || !s.owns(rec) || saved.TimeMs >= s.unmarkedEndMs() {
+	asked := cmp.Or(f.enrolments[stamp], f.ended[stamp])
+	if asked == nil || !asked.owns(rec) || atMs >= asked.unmarkedEndMs() {
 		return nil
 	}
-	if !f.inForce(s, rec) {
-		return f.addLate(s, saved, rec)
-	}
-	m, a := f.settle(s, f.countedMs(saved))
-	record := f.record.at(saved.TimeMs)
-	if !isFollowUp(rec) {
-		f.bridge(s, m, saved)
-	}
-	if err := m.add(f.snapshot, s, saved, rec, record.in(s.Region)); err != nil {
-		return err
-	}
-	f.Today.Borders = withUse(f.Today.Borders, borderUse{s.Region, rec.Challenge.RegionHash, saved.TimeMs, saved.TimeMs})
-	defer f.noteFlag(s, m, a, saved, rec)
-	if isFollowUp(rec) {
-		return nil
-	}
-	a.Slots = a.Slots.plus(m.Slots.add(s, rec, record.excusing(s, m, rec.Challenge.IssuedMs)))
-	if a.Checks++; rec.Judgement.Outcome == api.Confirmed {
-		if a.Confirmed++; saved.TimeMs >= s.SinceMs-clockSlack.Milliseconds() { // or it is misdated, and would fail as evidence
-			a.Confirmation = citation{m.Challenge, m.Seq}
+	now := f.enrolments[stamp]
+	if now == nil { // It goes to whatever has the name now.
+		now = f.latest[asked.Name]
+		if now == nil || f.Memories[now.Stamp] == nil || !asked.endedLately(f.LatestMs) {
+			return nil
 		}
 	}
+	v, err := verdictOf(f.snapshot, asked, saved, rec, atMs)
+	if err != nil {
+		return err
+	}
+	if f.enrolments[now.Stamp] == nil {
+		f.removed(now).Take(v, f.excuses(now))
+		return nil
+	}
+	f.take(now, v)
 	return nil
 }
 
-// noteFlag makes an incident of a flag that a verdict has just left, even if no time is ever counted under it.
-func (f *fold) noteFlag(s *server, m *memory, a *account, saved ledger.Saved, rec *record.Record) {
-	if rec.Judgement.Outcome == api.Rejected && m.OutsideMs == saved.TimeMs {
-		a.add(api.StateOutside, "", m.SettledMs, m.SettledMs, m)
-	} else if f.backdated(saved) {
-		state, cause := stateOf(s, m, &circumstances{nowMs: saved.TimeMs, down: f.record.at(saved.TimeMs).in(s.Region), peers: m.Peers})
-		if flagged(state, cause) && state != api.StateSilent {
-			a.add(state, cause, m.SettledMs, m.SettledMs, m)
+// take gives a verdict to a server that is enrolled.
+func (f *fold) take(s *server, v *state.Verdict) {
+	m, a := f.settle(s, f.LatestMs)
+	if m.InForce(&v.Asked) {
+		f.Today.use(s.Region, v.Asked.Border, m.AtMs)
+	}
+	counts := m.Take(v, f.excuses(s))
+	a.Slots = a.Slots.Plus(counts.Slots)
+	if counts.Check {
+		a.Checks++
+	}
+	if counts.Check && v.Outcome == api.Confirmed {
+		a.Confirmed++
+		a.Confirmation = v.Cited
+	}
+	// A proof is an incident even if no time is ever counted under it.
+	if standing := m.Standing(m.AtMs, f.excuses(s)); standing.Proven() {
+		a.add(state.Stretch{Standing: standing, FromMs: m.AtMs, ToMs: m.AtMs}, m, f.Today.After)
+	}
+}
+
+// addRedacted takes in a verdict that was erased before it could be counted. It may be of any of some names.
+func (f *fold) addRedacted(atMs int64, names []string) {
+	f.advance(atMs)
+	f.Today.Erased++
+	for _, name := range names {
+		if s := f.latest[name]; s != nil && f.enrolments[s.Stamp] != nil {
+			m, _ := f.settle(s, f.LatestMs)
+			m.Unread(f.LatestMs)
 		}
 	}
 }
 
-// excusing returns the outages that bear on a server's slots, from the last that was dealt with up to a time.
-func (record *outages) excusing(s *server, m *memory, nowMs int64) downtime {
-	if s.Data == "" {
-		return nil
-	}
-	times := slotsOf(s)
-	return times.excused(record, s.Region, s.Stamp, times.start(min(m.Slots.Slot, times.at(nowMs))))
-}
+func (f *fold) excuses(s *server) *state.Excuses { return f.excuser.For(s.Region, s.Stamp) }
 
-// addLate gives a verdict whose terms have ended to the server that has its name now.
-func (f *fold) addLate(asked *server, saved ledger.Saved, rec *record.Record) error {
-	now := cmp.Or(f.enrolments[asked.Stamp], f.latest[asked.Name])
-	if now == nil || f.Memories[now.Stamp] == nil || f.enrolments[asked.Stamp] == nil && !asked.endedLately(f.LatestMs) {
-		return nil
-	}
-	if f.enrolments[now.Stamp] != nil {
-		m, a := f.settle(now, f.countedMs(saved))
-		defer f.noteFlag(now, m, a, saved, rec)
-	}
-	return f.Memories[now.Stamp].addLate(f.snapshot, asked, now, saved, rec)
-}
-
-// settle brings a server's account up to a time.
-func (f *fold) settle(s *server, toMs int64) (*memory, *account) {
-	m, a := f.Memories[s.Stamp], f.Today.Accounts[s.version()]
+// memory returns that of an enrolled server, with its terms. One that 0.2.0 enrolled has no edit to begin it.
+func (f *fold) memory(s *server) *state.Server {
+	m := f.Memories[s.Stamp]
 	if m == nil {
-		m = &memory{SettledMs: s.SinceMs}
+		m = state.New(s.terms(), s.SinceMs)
 		f.Memories[s.Stamp] = m
 	}
-	fromMs := max(m.SettledMs, f.Today.FromMs)
+	m.Terms = s.terms()
+	return m
+}
+
+// removed returns the memory of a server that has been removed, as of now.
+func (f *fold) removed(s *server) *state.Server {
+	m := f.memory(s)
+	m.Wait(f.LatestMs)
+	return m
+}
+
+// settle brings a server and its account up to a time.
+func (f *fold) settle(s *server, toMs int64) (*state.Server, *account) {
+	m, a := f.memory(s), f.Today.Accounts[s.version()]
+	m.Wait(f.Today.FromMs)
 	if a == nil {
-		a = &account{FromMs: fromMs, Labels: s.Labels}
+		a = &account{FromMs: m.AtMs, Labels: s.Labels}
 		f.Today.Accounts[s.version()] = a
 	}
-	m.SettledMs = max(fromMs, min(toMs, s.unmarkedEndMs()))
-	m.takePauses(s, f.outages, m.SettledMs)
-	for drawn := f.borders[s.Region].since(fromMs); ; drawn = drawn[1:] {
-		untilMs := never
-		if len(drawn) > 1 {
-			untilMs = drawn[1].fromMs
+	f.pass(s, m, min(toMs, s.unmarkedEndMs()), func(next state.Stretch) {
+		a.add(next, m, f.Today.After)
+		if next.State == api.StateConfirmed {
+			f.Today.use(s.Region, m.Confirmation.Border, m.Confirmation.AtMs)
 		}
-		m.under(s, drawn[0], fromMs)
-		if a.settle(s, m, circumstances{nowMs: fromMs, down: f.outages.in(s.Region), peers: m.Peers, shared: m.Shared}, min(untilMs, m.SettledMs)) {
-			f.Today.Borders = withUse(f.Today.Borders, borderUse{s.Region, m.ConfirmedIn, m.ConfirmedMs, m.ConfirmedMs})
+	})
+	return m, a
+}
+
+// pass moves a memory on to a time, through the borders that its region has had.
+func (f *fold) pass(s *server, m *state.Server, toMs int64, count func(state.Stretch)) {
+	for i, b := range f.borders[s.Region].since(m.AtMs) {
+		if i > 0 && b.fromMs > toMs {
+			break
 		}
-		if fromMs = untilMs; fromMs > m.SettledMs {
-			return m, a
+		if i > 0 {
+			m.Pass(b.fromMs, f.excuses(s), count)
 		}
+		m.Redraw(b.Border)
 	}
+	m.Pass(toMs, f.excuses(s), count)
 }
 
 // settleAll brings every account up to a time, and forgets the enrolments that 0.2.0 had ended by then.
 func (f *fold) settleAll(toMs int64) {
 	for stamp, s := range f.enrolments {
-		if s.SinceMs < toMs {
+		if s.Began.Number != 0 || s.SinceMs < toMs {
 			f.settle(s, toMs)
 		}
 		if s.unmarkedEndMs() <= toMs {
@@ -153,27 +177,44 @@ func (f *fold) settleAll(toMs int64) {
 		}
 	}
 	maps.DeleteFunc(f.ended, func(_ string, s *server) bool { return !s.endedLately(toMs) })
-	f.SettledMs, f.LatestMs = toMs, max(f.LatestMs, toMs)
+	f.SettledMs = toMs
+	f.LatestMs = max(f.LatestMs, toMs)
+}
+
+// enrolled returns the memories of all enrolled servers.
+func (f *fold) enrolled() []*state.Server {
+	all := make([]*state.Server, 0, len(f.enrolments))
+	for _, s := range f.enrolments {
+		all = append(all, f.memory(s))
+	}
+	return all
 }
 
 func (f *fold) compare(nowMs int64) {
-	compared := compare(slices.Collect(maps.Values(f.enrolments)), f.Memories, f.outages, nowMs)
-	for stamp, m := range f.Memories {
-		if s := f.enrolments[stamp]; s != nil {
-			m.Shared = compared.shared[stamp]
-			m.compare(compared.usual[m.site(s)])
-		} else if !m.awaitsReturn(nowMs) {
-			delete(f.Memories, stamp)
-		}
+	all := f.enrolled()
+	for i, neighbours := range state.CompareAll(all, f.excuser, nowMs) {
+		all[i].Compare(neighbours)
 	}
+	maps.DeleteFunc(f.Memories, func(stamp string, m *state.Server) bool { return f.enrolments[stamp] == nil && !awaitsReturn(m, nowMs) })
 }
 
 // close makes Today whole up to a time, or as far as it has come if that is later.
 func (f *fold) close(toMs int64) {
 	f.advance(toMs)
-	toMs = f.LatestMs
-	f.settleAll(toMs)
-	down := slices.DeleteFunc(f.outages.within(cmp.Or(f.Today.ToMs, f.Today.FromMs), toMs), func(o outage) bool { return o.outageKind == pause })
-	f.Today.Outages = joined(append(f.Today.Outages, down...))
-	f.Today.ToMs, f.Today.Last = toMs, f.Seq
+	f.settleAll(f.LatestMs)
+	added := outagesIn(f.record.All, span{cmp.Or(f.Today.ToMs, f.Today.FromMs), f.LatestMs}, f.tenant)
+	f.Today.Outages = joinListed(slices.Concat(f.Today.Outages, added))
+	f.Today.ToMs = f.LatestMs
+	f.Today.Last = f.Seq
+}
+
+// assumed returns all the excuses that the counting so far can have depended on.
+func (f *fold) assumed() []excuse.Excuse { return partsIn(f.record.All, span{0, f.LatestMs}) }
+
+// todayEndMs is when Today's page ends, unless the clocks are set before that.
+func (f *fold) todayEndMs() int64 {
+	if f.rest.FromMs != f.Today.FromMs {
+		f.rest = span{f.Today.FromMs, f.calendar.pageAt(f.Today.FromMs).ToMs}
+	}
+	return f.rest.ToMs
 }

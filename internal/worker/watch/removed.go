@@ -6,10 +6,10 @@ package watch
 import (
 	"cmp"
 	"context"
-	"net/netip"
 	"slices"
 
 	"regioncheck/api"
+	"regioncheck/internal/worker/watch/state"
 )
 
 const (
@@ -21,29 +21,9 @@ const (
 	mostRecalls = 32
 )
 
-// remove drops what tells where the server was, since an erasure leaves its memory until the day ends.
-func (m *memory) remove(atMs int64) {
-	m.RemovedMs, m.Address, m.Place, m.Site, m.Left = atMs, netip.Addr{}, sighting{}, nil, nil
-}
-
-// awaitsReturn reports whether the memory is a removed server's that is still kept.
-func (m *memory) awaitsReturn(nowMs int64) bool {
-	return m.RemovedMs != 0 && (nowMs-m.RemovedMs <= removedKeptMs || m.accuses())
-}
-
-// accuses reports whether the memory holds anything against its server but silence.
-func (m *memory) accuses() bool {
-	return slices.ContainsFunc(m.proofs(), func(ms *int64) bool { return *ms != 0 }) || m.ConfirmedAway ||
-		m.NoData+m.Unanchored+m.Slots.Points+len(m.Slots.Former) > 0 || m.Doubted > 0 && suspicion(m.Recent[0], m.usual(m.Peers)) != ""
-}
-
-// skipAbsence moves the proofs against a server on by the time for which it was removed, so that none lapses meanwhile.
-func (m *memory) skipAbsence(awayMs, nowMs int64) {
-	for _, ms := range append(m.proofs(), &m.LongerUntilMs) {
-		if *ms != 0 && awayMs > 0 {
-			*ms = min(*ms+awayMs, max(*ms, nowMs))
-		}
-	}
+// awaitsReturn reports whether a memory is a removed server's that is still kept.
+func awaitsReturn(m *state.Server, nowMs int64) bool {
+	return m.RemovedMs != 0 && (nowMs-m.RemovedMs <= removedKeptMs || m.Accused())
 }
 
 // makeRoom keeps the memories to a number. Those without evidence go first, and then those that were removed first.
@@ -55,7 +35,7 @@ func (p *progress) makeRoom(most int) {
 	for stamp, m := range p.Memories {
 		switch {
 		case m.RemovedMs == 0:
-		case m.accuses():
+		case m.Accused():
 			accused = append(accused, stamp)
 		default:
 			clean = append(clean, stamp)

@@ -12,6 +12,8 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/worker/watch/excuse"
+	"regioncheck/internal/worker/watch/state"
 )
 
 // reportTime keeps an answer from a busy ledger within the request's time.
@@ -49,7 +51,8 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 	if err != nil {
 		return nil, err
 	}
-	former, earlier, endMs, err := s.formerIn(ctx, tenant, fromMs, toMs)
+	days := calendarOf(snapshot.Timeline())
+	former, earlier, endMs, err := s.formerIn(ctx, tenant, days, fromMs, toMs)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +64,7 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 			Server: enrolled.Server, Enrolment: enrolled.Stamp, From: instant(max(fromMs, enrolled.SinceMs)),
 		}, earlier[enrolled.Stamp]}
 		if _, known := drawn[enrolled.Region]; !known {
-			if drawn[enrolled.Region], err = s.bordersOf(ctx, snapshot, tenant, enrolled.Region, fromMs, s.Ledger.NowMs()); err != nil {
+			if drawn[enrolled.Region], err = s.bordersOf(ctx, snapshot, tenant, enrolled.Region, days.steadyRange(fromMs).FromMs, s.Catalog.SteadyMs()); err != nil {
 				return nil, err
 			}
 		}
@@ -76,7 +79,7 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 			return true, nil
 		}
 		if row := rows[strings.TrimSuffix(rec.Challenge.Context, followUpSuffix)]; row != nil && row.server.owns(rec) {
-			row.count(saved, rec, drawn[row.Region])
+			row.count(saved, rec, drawn[row.Region].since(days.SteadyOf(tenant, saved.Seq, saved.TimeMs))[0])
 		}
 		return true, nil
 	})
@@ -84,11 +87,11 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 		return nil, err
 	}
 	report.To = instant(toMs)
-	outages := outagesOf(snapshot, tenant, s.Ledger.NowMs())
+	outages := state.NewExcuser(dated(excusesOf(snapshot, tenant, s.Catalog.SteadyMs()), days))
 	for _, row := range rows {
 		if row.To = instant(min(toMs, cmp.Or(row.server.UntilMs, toMs))); row.To.After(row.From) {
 			row.noteGap(row.To)
-			row.OutageMs = outages.in(row.Region).between(row.From.UnixMilli(), row.To.UnixMilli())
+			row.OutageMs = outages.For(row.Region, "").DownMs(row.From.UnixMilli(), row.To.UnixMilli())
 			report.Servers = append(report.Servers, row.ServerReport)
 		}
 	}
@@ -96,12 +99,23 @@ func (s *Service) report(ctx context.Context, tenant string, fromMs, toMs int64)
 	return report, nil
 }
 
+// dated returns a record by the dates at which its excuses began.
+func dated(record excuse.Record, days *calendar) excuse.Record {
+	record.All = slices.Clone(record.All)
+	for i, e := range record.All {
+		record.All[i].FromMs = days.DateOf(e.FromMs)
+		record.All[i].ToMs = record.All[i].FromMs + e.ToMs - e.FromMs
+	}
+	slices.SortStableFunc(record.All, func(a, b excuse.Excuse) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	return record
+}
+
 // formerIn returns the enrolments that have ended and were in force in the period, or if those are
 // too many, in the part of it before endMs. It also returns the commitments of versions that ended no enrolment, by stamp.
-func (s *Service) formerIn(ctx context.Context, tenant string, fromMs, toMs int64) (former []*server, earlier map[string][]commitmentUntil, endMs int64, err error) {
+func (s *Service) formerIn(ctx context.Context, tenant string, days *calendar, fromMs, toMs int64) (former []*server, earlier map[string][]commitmentUntil, endMs int64, err error) {
 	endMs, earlier = toMs, map[string][]commitmentUntil{}
 	visit := func(_ string, enrolled *server) {
-		if enrolled.UntilMs == 0 && enrolled.Data != "" && enrolled.Began.AtMs <= endMs+clockSlack.Milliseconds() {
+		if enrolled.UntilMs == 0 && enrolled.Data != "" && enrolled.Began.AtMs <= days.steadyRange(endMs).ToMs+clockSlack.Milliseconds() {
 			list := earlier[enrolled.Stamp]
 			if n := len(list) - 1; n >= 0 && list[n].data == enrolled.soleData() {
 				list = list[:n]
@@ -118,11 +132,11 @@ func (s *Service) formerIn(ctx context.Context, tenant string, fromMs, toMs int6
 			former = slices.DeleteFunc(former, func(later *server) bool { return later.SinceMs >= endMs })
 		}
 	}
-	err = s.eachFormer(ctx, tenant, fromMs, visit)
+	err = s.eachFormer(ctx, tenant, days.steadyRange(fromMs).FromMs, visit)
 	return former, earlier, endMs, err
 }
 
-// eachFormer visits the versions that ended since a time.
+// eachFormer visits the versions that ended since a steady time.
 func (s *Service) eachFormer(ctx context.Context, tenant string, sinceMs int64, visit func(string, *server)) error {
 	if err := s.migrateFormer(ctx, tenant); err != nil {
 		return err
@@ -147,13 +161,15 @@ func (row *tallied) dataAt(seq uint64) string {
 }
 
 // count takes for checks what a statement does. A REJECTED is evidence even if it is no check.
-func (row *tallied) count(saved ledger.Saved, rec *record.Record, drawn borders) {
+func (row *tallied) count(saved ledger.Saved, rec *record.Record, inForce border) {
 	if rec.Judgement.Outcome == api.Rejected {
 		row.Rejected++
 	}
 	last := row.server
 	ended := saved.TimeMs >= last.unmarkedEndMs() || last.Ended.Number != 0 && saved.Seq > last.Ended.Seq
-	if ended || isFollowUp(rec) || !askedUnder(rec, drawn.since(saved.TimeMs)[0], row.dataAt(saved.Seq)) {
+	asked := askedOf(last, rec)
+	then := state.Server{Terms: state.Terms{Enrolment: last.Stamp, Data: cmp.Or(row.dataAt(saved.Seq), asked.Data)}, Border: inForce.Border}
+	if ended || isFollowUp(rec) || !then.InForce(&asked) {
 		return
 	}
 	at := instant(saved.TimeMs)

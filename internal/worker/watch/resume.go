@@ -6,8 +6,10 @@ import (
 	"errors"
 	"slices"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/worker/watch/state"
 )
 
 // Progress is stored for each statement that ends now, each day, and after storeAfter verdicts or storeAfterEach for each
@@ -26,19 +28,46 @@ var (
 	seals = catalog.NewKind[seal]("fleeterasure").Unlisted()
 )
 
-// errOvertaken says that a follower must begin again from the stored progress.
+// errOvertaken says that a follower must look at the ledger again.
 var errOvertaken = errors.New("another coordinator has stored its progress meanwhile")
 
+var dropsLegacy = version.Since(version.V2, "servers' states that wrong clocks cannot disturb")
+
+// stored has a progress as Fold, as Legacy, or as both. Releases up to 0.5.1 read and write only the second.
 type stored struct {
 	// Only 0.2.0 reads Place and SettledMs, which keep it from storing an older progress during an upgrade.
-	Place     place            `json:"place"`
-	SettledMs int64            `json:"settled_ms"`
-	Progress  packed[progress] `json:"progress"`
+	Place     place                  `json:"place"`
+	SettledMs int64                  `json:"settled_ms"`
+	Fold      packed[progress]       `json:"fold,omitzero"`
+	Legacy    packed[legacyProgress] `json:"progress,omitzero"`
 }
 
-func (p *progress) stored() (stored, error) {
-	whole, err := pack(p)
-	return stored{place{p.Seq, p.Today.FromMs}, p.SettledMs, whole}, err
+func (f *fold) stored() (kept stored, err error) {
+	kept = stored{Place: place{f.Seq, f.Today.FromMs}, SettledMs: f.SettledMs}
+	if !dropsLegacy.On(f.snapshot.Version()) {
+		f.enrolled() // This gives each memory its terms.
+		if kept.Legacy, err = pack(f.legacy()); err != nil {
+			return kept, err
+		}
+	}
+	kept.Fold, err = pack(f.progress)
+	return kept, err
+}
+
+// today returns the day that it had reached.
+func (kept *stored) today() (*day, error) {
+	type onlyToday struct {
+		Today day `json:"today"`
+	}
+	whole := packed[onlyToday](kept.Fold)
+	if whole.Zstd == nil {
+		whole = packed[onlyToday](kept.Legacy)
+	}
+	p, err := whole.unpack()
+	if err != nil {
+		return nil, err
+	}
+	return &p.Today, nil
 }
 
 type place struct {
@@ -63,9 +92,10 @@ func sealOf(snapshot *catalog.Snapshot, tenant string) seal {
 
 // resume brings f's timeline up to the snapshot. It first goes back to the stored progress, unless f holds just what
 // reading on from there would give. So what a coordinator says does not depend on when it has looked before.
-func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant string, f *follower, head ledger.Head, record *outages) error {
+func (s *Service) resume(ctx context.Context, f *follower, at *fold, head ledger.Head) error {
+	snapshot, tenant := at.snapshot, at.tenant
 	sound := f.Today.FromMs != 0 && f.timeline != nil && f.seal == sealOf(snapshot, tenant) && !f.redrawn(snapshot, tenant) &&
-		slices.Equal(f.assumed, record.until(f.LatestMs))
+		slices.Equal(f.assumed, at.assumed())
 	if sound && f.Seq > head.Expired {
 		page, err := s.Ledger.Read(ctx, ledger.Query{Tenant: tenant, After: f.Seq - 1, Limit: 1})
 		if err != nil {
@@ -80,11 +110,11 @@ func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant
 	}
 	for ; ; sound = false {
 		if !sound {
-			if err := s.load(ctx, snapshot, tenant, f, head); err != nil {
+			if err := s.load(ctx, f, at, head); err != nil {
 				return err
 			}
 		}
-		next, err := s.timelineOf(ctx, snapshot, tenant, &f.progress, head.TimeMs)
+		next, err := s.timelineOf(ctx, snapshot, tenant, &f.progress, at.nowMs)
 		if err != nil {
 			return err
 		}
@@ -96,22 +126,29 @@ func (s *Service) resume(ctx context.Context, snapshot *catalog.Snapshot, tenant
 }
 
 // load takes up the stored progress.
-func (s *Service) load(ctx context.Context, snapshot *catalog.Snapshot, tenant string, f *follower, head ledger.Head) error {
-	if err := s.migrateProgress(ctx, tenant, head.TimeMs); err != nil {
+func (s *Service) load(ctx context.Context, f *follower, at *fold, head ledger.Head) error {
+	if err := s.migrateProgress(ctx, at.tenant, at.nowMs); err != nil {
+		return err
+	}
+	kept, _, err := storedProgress.Get(ctx, s.Catalog, at.tenant)
+	if err != nil {
 		return err
 	}
 	next := new(progress)
-	kept, found, err := storedProgress.Get(ctx, s.Catalog, tenant)
-	if found {
-		next, err = kept.Progress.unpack()
+	switch {
+	case kept.Fold.Zstd != nil:
+		next, err = kept.Fold.unpack()
+	case kept.Legacy.Zstd != nil:
+		next, err = s.migrateLegacy(ctx, at, kept.Legacy)
 	}
 	if err != nil {
 		return err
 	}
-	if f.progress, f.timeline, f.seal = *next, nil, sealOf(snapshot, tenant); f.Memories == nil {
-		f.Memories = map[string]*memory{}
+	if next.Memories == nil {
+		next.Memories = map[string]*state.Server{}
 	}
-	if f.Seq > head.Seq || f.Edit.Number > lastEdit(snapshot, tenant).Number {
+	f.progress, f.timeline, f.seal = *next, nil, sealOf(at.snapshot, at.tenant)
+	if f.Seq > head.Seq || f.Edit.Number > lastEdit(at.snapshot, at.tenant).Number {
 		return errOvertaken
 	}
 	return nil
@@ -123,7 +160,8 @@ func (f *follower) dueToStore() bool {
 }
 
 // store saves the tenant's progress, in one step with any day that it has just ended. The caller has the follower's turn.
-func (s *Service) store(ctx context.Context, tenant string, ended *day) (kept stored, err error) {
+func (s *Service) store(ctx context.Context, folded *fold, ended *day) (kept stored, err error) {
+	tenant := folded.tenant
 	f := s.follower(tenant)
 	defer func() {
 		if err != nil {
@@ -136,7 +174,7 @@ func (s *Service) store(ctx context.Context, tenant string, ended *day) (kept st
 			return kept, err
 		}
 	}
-	if kept, err = f.stored(); err != nil {
+	if kept, err = folded.stored(); err != nil {
 		return kept, err
 	}
 	next := seal{rand.Text(), f.Seq, f.Edit.Number, f.SettledMs}
@@ -145,7 +183,7 @@ func (s *Service) store(ctx context.Context, tenant string, ended *day) (kept st
 			return errOvertaken
 		}
 		if ended != nil {
-			err = ended.put(tx, tenant)
+			err = ended.put(tx, folded.calendar.pageAt(ended.FromMs).id(tenant))
 		}
 		if idle && f.revision == watchers.RevisionOf(tx.Snapshot(), tenant) {
 			watchers.Read(tx, tenant)
@@ -159,8 +197,8 @@ func (s *Service) store(ctx context.Context, tenant string, ended *day) (kept st
 	return kept, err
 }
 
-// storeUntil closes the fold at a time, and saves it.
-func (s *Service) storeUntil(ctx context.Context, tenant string, f *fold, toMs int64) (stored, error) {
-	f.close(toMs)
-	return s.store(ctx, tenant, nil)
+// storeUntilNow closes the fold at its head, and saves it.
+func (s *Service) storeUntilNow(ctx context.Context, f *fold) (stored, error) {
+	f.close(f.nowMs)
+	return s.store(ctx, f, nil)
 }

@@ -71,9 +71,15 @@ type ticker struct{ tick func(context.Context) error }
 
 func newRig(tb testing.TB) *rig {
 	tb.Helper()
-	r := &rig{t: tb, store: catalogtest.New(), colorado: recordtest.NewColorado(tb), keys: map[string]*sig.Signer{}}
+	return newRigOn(tb, catalogtest.New())
+}
+
+func newRigOn(tb testing.TB, store *catalogtest.Store) *rig {
+	tb.Helper()
+	r := &rig{t: tb, store: store, colorado: recordtest.NewColorado(tb), keys: map[string]*sig.Signer{}}
 	r.nowMs.Store(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
 	r.store.Clock = r.nowMs.Load
+	r.store.Clock = r.NowMs
 	keys, err := keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	require.NoError(tb, err)
 	r.ringKeys = keys
@@ -157,7 +163,7 @@ func (r *rig) Issue(_ context.Context, _ string, ask *api.Ask) (*api.Challenge, 
 func (r *rig) IssueForServer(ctx context.Context, tenant string, ask *coordinator.ServerAsk) (*api.Challenge, error) {
 	issued, err := r.Issue(ctx, tenant, &ask.Ask)
 	if ask.Slot != nil {
-		issued.ExpiresAt = instant(ask.Slot.IssuedMs + lifeMs)
+		issued.ExpiresAt = instant(ask.Slot.IssuedMs + api.ChallengeLife.Milliseconds())
 	}
 	return issued, err
 }

@@ -6,13 +6,14 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/protocol/dataproof"
+	"regioncheck/internal/worker/watch/state"
 )
 
 // history is what a statement says of one enrolment.
 type history struct {
 	stamp     string
 	parts     []*part
-	incidents []span
+	incidents []spell
 }
 
 // part is an unbroken time under one version of an enrolment.
@@ -30,57 +31,60 @@ type part struct {
 type counts struct {
 	api.Times
 	checks, confirmed int
-	confirmation      citation
-	slots             slotCounts
+	confirmation      state.Citation
+	slots             state.SlotCounts
 }
 
 func (c *counts) add(more counts) {
 	if c.StateMs == nil {
 		c.StateMs = map[api.ServerState]int64{}
 	}
-	for state, ms := range more.StateMs {
-		c.StateMs[state] += ms
+	for in, ms := range more.StateMs {
+		c.StateMs[in] += ms
 	}
 	c.FlaggedMs, c.checks, c.confirmed = c.FlaggedMs+more.FlaggedMs, c.checks+more.checks, c.confirmed+more.confirmed
-	c.confirmation, c.slots = cmp.Or(more.confirmation, c.confirmation), c.slots.plus(more.slots)
+	c.confirmation, c.slots = cmp.Or(more.confirmation, c.confirmation), c.slots.Plus(more.slots)
 }
 
 // sampling gives credit for many slots only to a server that was never flagged in them, and none for data that 0.2.0
 // committed, all of which a host may be able to guess.
 func (c *counts) sampling(guessable bool) *api.Sampling {
-	s := &api.Sampling{Slots: c.slots.Counted, Slow: c.slots.Slow, Missed: c.slots.Missed, UnnoticedPercent: unnoticedPercent(c.slots.Counted)}
+	s := &api.Sampling{Slots: c.slots.Counted, Slow: c.slots.Slow, Missed: c.slots.Missed, UnnoticedPercent: state.UnnoticedPercent(c.slots.Counted)}
 	if c.confirmed == 0 || guessable {
 		s.UnnoticedPercent = 100
 	} else if c.FlaggedMs > 0 {
-		s.UnnoticedPercent = unnoticedPercent(0)
+		s.UnnoticedPercent = state.UnnoticedPercent(0)
 	}
 	return s
 }
 
-// add takes in its next account, and reports whether that began a part.
-func (h *history) add(version string, a *account, d *day) (began bool) {
+// add takes in its next account, and reports whether that began a part. It keeps the citations that citable returns.
+func (h *history) add(version string, a *account, d *day, citable func(state.Citation) state.Citation) (began bool) {
 	next := part{version: version, exact: a.FromMs != 0, fromMs: cmp.Or(a.FromMs, d.FromMs), toMs: a.FromMs}
 	if n := len(h.parts); n == 0 || h.parts[n-1].version != version || h.parts[n-1].exact != next.exact || h.parts[n-1].toMs != next.fromMs {
 		h.parts, began = append(h.parts, &next), true
 	}
 	p := h.parts[len(h.parts)-1]
-	p.add(counts{checks: a.Checks, confirmed: a.Confirmed, confirmation: a.Confirmation, slots: a.Slots})
-	for _, s := range a.Spans {
-		if p.StateMs[s.State], p.toMs = p.StateMs[s.State]+s.Ms, p.toMs+s.Ms; flagged(s.State, s.Cause) {
+	p.add(counts{checks: a.Checks, confirmed: a.Confirmed, confirmation: citable(a.Confirmation), slots: a.Slots})
+	for _, s := range a.Spells {
+		p.StateMs[s.State] += s.Ms
+		p.toMs += s.Ms
+		if s.Flagged() {
 			p.FlaggedMs += s.Ms
+			s.Cited = citable(s.Cited)
 			h.note(s, d.FromMs)
 		}
 	}
 	if !p.exact {
-		p.toMs = cmp.Or(d.ToMs, d.endMs())
+		p.toMs = d.endMs()
 	}
 	return began
 }
 
 // note adds flagged time to the incident of that cause on that day or the one before, or else begins one.
-func (h *history) note(s span, dayFromMs int64) {
-	i := slices.IndexFunc(h.incidents, func(open span) bool {
-		return open.ToMs > dayFromMs-dayMs && open.State == s.State && open.Cause == s.Cause
+func (h *history) note(s spell, dayFromMs int64) {
+	i := slices.IndexFunc(h.incidents, func(open spell) bool {
+		return open.ToMs > dayFromMs-dayMs && open.Standing == s.Standing
 	})
 	if i < 0 {
 		h.incidents = append(h.incidents, s)

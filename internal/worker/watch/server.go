@@ -16,6 +16,7 @@ import (
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/worker/watch/state"
 )
 
 var (
@@ -47,7 +48,7 @@ type server struct {
 	// Stamp is random. It is the context of the server's challenges, so that a verdict earned
 	// under another enrolment never counts for this one.
 	Stamp string `json:"stamp"`
-	// The enrolment lasts from SinceMs to UntilMs, which only its last version has.
+	// The enrolment lasts from the date SinceMs to UntilMs, which only its last version has.
 	SinceMs int64 `json:"since_ms"`
 	UntilMs int64 `json:"until_ms,omitzero"`
 	// KeySinceMs is when the name got its key, if that was in an earlier enrolment.
@@ -59,7 +60,7 @@ type server struct {
 	DataSinceMs int64 `json:"data_since_ms,omitzero"`
 	// ErasedAs is the same for all that is left of one name after its erasure.
 	ErasedAs string `json:"erased_as,omitzero"`
-	// OldSeconds is the interval that the agent was told, if it asked before that was shortened at ShortenedMs.
+	// OldSeconds is the interval that the agent was told, if it asked before that was shortened at the steady time ShortenedMs.
 	OldSeconds  int   `json:"old_seconds,omitzero"`
 	ShortenedMs int64 `json:"shortened_ms,omitzero"`
 }
@@ -81,6 +82,13 @@ func (s *server) unmarkedEndMs() int64 {
 		return never
 	}
 	return s.UntilMs
+}
+
+func (s *server) terms() state.Terms {
+	return state.Terms{
+		Enrolment: s.Stamp, Key: s.Key, Region: s.Region, Position: s.Position, Data: s.Data, ExpectAddress: s.ExpectAddress,
+		IntervalMs: s.Interval().Milliseconds(), ShortenedMs: s.ShortenedMs, OldIntervalMs: 1000 * int64(s.OldSeconds),
+	}
 }
 
 func (s *server) context() string { return api.ServerContext + s.Stamp }

@@ -9,7 +9,10 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/worker/watch/state"
 )
+
+func slotsOf(s *server) state.Slots { return state.SlotsOf(s.Stamp, s.Interval()) }
 
 func TestOnlyAServerWithDataWaitsForItsSlot(t *testing.T) {
 	r := newRig(t)
@@ -17,7 +20,7 @@ func TestOnlyAServerWithDataWaitsForItsSlot(t *testing.T) {
 	r.setData("db", commitment(1).String())
 	challenges := func(name string) int {
 		s, _ := servers.Get(r.Catalog.Snapshot(), scoped(cobalt, name))
-		r.nowMs.Store(slotsOf(s).start(slotsOf(s).at(r.NowMs()) + 1))
+		r.nowMs.Store(slotsOf(s).Start(slotsOf(s).At(r.NowMs()) + 1))
 		seen := map[time.Time]bool{}
 		for range interval / time.Second {
 			if issued, _, err := r.issue(t.Context(), s, &api.AgentAsk{Tenant: cobalt, NowMs: r.NowMs()}); err == nil && issued.ExpiresAt.IsZero() {
@@ -45,7 +48,7 @@ func (r *rig) askSlot() (time.Time, error) {
 // untilSlotEnds asks each second, and returns the dates that it got.
 func (r *rig) untilSlotEnds(stopAtFirst bool) map[time.Time]bool {
 	times, dates := slotsOf(serversOf(r.Catalog.Snapshot(), cobalt)["db"]), map[time.Time]bool{}
-	for slot := times.at(r.NowMs()); times.at(r.NowMs()) == slot; r.fail(time.Second) {
+	for slot := times.At(r.NowMs()); times.At(r.NowMs()) == slot; r.fail(time.Second) {
 		if date, err := r.askSlot(); err == nil {
 			if dates[date] = true; stopAtFirst {
 				break

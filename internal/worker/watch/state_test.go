@@ -15,6 +15,13 @@ import (
 	"regioncheck/internal/base/apitest"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/internal/worker/watch/state"
+)
+
+const (
+	patience, proofLasts   = state.Patience, state.ProofLasts
+	flagPoints, slowPoints = state.FlagPoints, state.SlowPoints
+	leastPeers, mostFormer = state.LeastPeers, state.MostFormer
 )
 
 var (
@@ -241,12 +248,4 @@ func BenchmarkStatusOf9000(b *testing.B) {
 		_, err := r.tenant.FleetStatus(b.Context(), api.FleetQuery{})
 		require.NoError(b, err)
 	}
-}
-
-func TestAConfirmationFromTheFutureDoesNotLast(t *testing.T) {
-	r := newRig(t)
-	nowMs := r.NowMs()
-	m := &memory{ConfirmedMs: nowMs + dayMs, CheckedMs: nowMs}
-	state, _ := stateByChecks(&server{}, m, &circumstances{nowMs: nowMs})
-	assert.NotEqual(t, api.StateConfirmed, state)
 }

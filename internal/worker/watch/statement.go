@@ -1,10 +1,12 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,7 +55,7 @@ func (s *Service) getStatement(r *web.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if statement.To.Sub(statement.SignedAt) > mostAhead {
+	if statement.To.Sub(statement.SignedAt) > mostAhead { // Only clocks that were set before version 2 bring this about.
 		return nil, api.Refuse(api.CodeConflict, "after wrong clocks, time has been counted up to %s, which is in the future: until then, end the period at a past midnight",
 			statement.To.Format(time.RFC3339))
 	}
@@ -80,64 +82,51 @@ func periodOf(values url.Values, nowMs int64) (fromMs, toMs int64, err error) {
 	return fromMs, toMs, nil
 }
 
-// statement adds up the days of a period. One that ends today is brought up to the moment of the read.
+// statement adds up the days between two dates. One that ends today is brought up to the moment of the read.
 func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, toMs int64) (*api.Statement, error) {
 	var kept stored
 	var head ledger.Head
 	var snapshot *catalog.Snapshot
+	var days *calendar
+	var countedMs int64
 	err := s.follow(ctx, tenant, func(f *fold, at ledger.Head) (err error) {
-		head, snapshot, kept = at, f.snapshot, stored{} // This runs again if another coordinator overtakes it.
-		if f.Today.FromMs != 0 && (toMs%dayMs != 0 || toMs > midnightBefore(f.Today.FromMs)) {
-			kept, err = s.storeToday(ctx, tenant, f, head.TimeMs)
+		head, snapshot, days = at, f.snapshot, f.calendar
+		kept, countedMs = stored{}, cmp.Or(f.Today.FromMs, f.nowMs)-1 // This runs again if another coordinator overtakes it.
+		if f.Today.FromMs != 0 && (toMs%dayMs != 0 || toMs > days.pageAt(f.Today.FromMs).dayMs) {
+			kept, err = s.storeToday(ctx, f)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	pages := slices.DeleteFunc(days.pagesOf(span{fromMs, toMs}, never), func(p page) bool { return p.FromMs > countedMs })
 	var today *day
-	if kept.Progress.Zstd != nil {
-		p, err := kept.Progress.unpack()
-		if err != nil {
+	if kept.Place.DayFromMs != 0 {
+		if today, err = kept.today(); err != nil {
 			return nil, err
 		}
-		today, toMs = &p.Today, p.Today.ToMs
+		pages = days.pagesOf(span{fromMs, max(toMs, days.pageAt(today.FromMs).dayMs+1)}, today.ToMs)
+		toMs = days.DateOf(today.ToMs)
 	}
-	sum := &total{label: label, untilMs: fromMs, histories: map[string]*history{}}
-	for ms, read := fromMs, 0; ms < toMs; ms += dayMs {
-		d := today
-		if today == nil || ms != midnightBefore(today.FromMs) {
-			if d, err = s.storedDay(ctx, tenant, ms); err != nil {
-				return nil, err
-			}
-		}
-		if d == nil {
-			continue
-		}
-		count := d.enrolments()
-		if read += count; read+count*int((toMs-ms-1)/dayMs) > s.serverDays {
-			return nil, api.Refuse(api.CodeTooLarge, "with %d servers, whatever their labels, a statement covers at most %d days", count, s.serverDays/count)
-		}
-		if sum.add(d); sum.parts > 2*s.reportRows {
-			return nil, api.Refuse(api.CodeTooLarge, "the period has over %d versions of servers: take a shorter one, or a label", 2*s.reportRows)
-		}
+	sum := newTotal(label, days, span{fromMs, toMs})
+	if err := s.addUp(ctx, tenant, sum, pages, today); err != nil {
+		return nil, err
 	}
-	if sum.parts == 0 {
-		return nil, api.Refuse(api.CodeNotFound, "the service has no account of any %s in that period", strings.TrimSuffix("server labelled "+label, " labelled "))
-	}
-	if err := s.name(ctx, snapshot, tenant, fromMs, sum.histories); err != nil {
+	if err := s.name(ctx, snapshot, tenant, pages[0].FromMs, sum.histories); err != nil {
 		return nil, err
 	}
 	erased, err := removal.ErasedUpTo(ctx, s.Catalog, tenant)
 	if err != nil {
 		return nil, err
 	}
-	statement, rows := sum.statement(toMs, func(name string) uint64 { return max(head.Expired, erased(name)) })
+	statement, rows := sum.statement(func(name string) uint64 { return max(head.Expired, erased(name)) })
 	statement.Issuer, statement.Version, statement.Tenant, statement.Label = api.Issuer, api.StatementVersion, tenant, label
 	statement.From, statement.To, statement.SignedAt = instant(fromMs), instant(toMs), instant(head.TimeMs)
-	if err := s.listEdits(ctx, statement, rows); err != nil {
+	if err := s.listEdits(ctx, statement, rows, pages[0].FromMs); err != nil {
 		return nil, err
 	}
+	sum.date(statement)
 	if settings, ok := catalog.Cluster.Get(snapshot, catalog.SettingsID); ok {
 		statement.Speed = settings.Speed
 	}
@@ -153,11 +142,38 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 	return statement, nil
 }
 
-// storeToday returns a stored progress that is closed at nowMs, or else lately.
-func (s *Service) storeToday(ctx context.Context, tenant string, f *fold, nowMs int64) (stored, error) {
+// addUp reads the days of some pages. It is given the one that has not ended, if that is among them.
+func (s *Service) addUp(ctx context.Context, tenant string, sum *total, pages []page, today *day) (err error) {
+	read := 0
+	for _, p := range pages {
+		d := today
+		if today == nil || p.id(tenant) != sum.calendar.pageAt(today.FromMs).id(tenant) {
+			if d, err = s.storedDay(ctx, p.id(tenant)); err != nil {
+				return err
+			}
+		}
+		if d != nil {
+			count := d.enrolments()
+			if read += count; read+count*int(max(0, sum.dates.ToMs-p.dayMs-1)/dayMs) > s.serverDays {
+				return api.Refuse(api.CodeTooLarge, "with %d servers, whatever their labels, a statement covers at most %d days", count, s.serverDays/count)
+			}
+		}
+		if sum.add(p, d); sum.parts > 2*s.reportRows {
+			return api.Refuse(api.CodeTooLarge, "the period has over %d versions of servers: take a shorter one, or a label", 2*s.reportRows)
+		}
+	}
+	if sum.parts == 0 {
+		return api.Refuse(api.CodeNotFound, "the service has no account of any %s in that period", strings.TrimSuffix("server labelled "+sum.label, " labelled "))
+	}
+	return nil
+}
+
+// storeToday returns a stored progress that is closed now, or else lately.
+func (s *Service) storeToday(ctx context.Context, f *fold) (stored, error) {
+	tenant := f.tenant
 	own := s.follower(tenant)
 	if own.statements.AllowN(time.Now(), min(len(f.Today.Accounts)+1, storedAtOnce)) || f.Today.ToMs == 0 {
-		return s.storeUntil(ctx, tenant, f, nowMs)
+		return s.storeUntilNow(ctx, f)
 	}
 	kept, _, err := storedProgress.Get(ctx, s.Catalog, tenant)
 	if err != nil {
@@ -172,8 +188,8 @@ func (s *Service) storeToday(ctx context.Context, tenant string, f *fold, nowMs 
 }
 
 // storedDay returns nil if there is no such day.
-func (s *Service) storedDay(ctx context.Context, tenant string, ms int64) (*day, error) {
-	stored, found, err := days.Get(ctx, s.Catalog, dayID(tenant, ms))
+func (s *Service) storedDay(ctx context.Context, id string) (*day, error) {
+	stored, found, err := days.Get(ctx, s.Catalog, id)
 	if err != nil || !found {
 		return nil, err
 	}
@@ -200,6 +216,6 @@ func (s *Service) name(ctx context.Context, snapshot *catalog.Snapshot, tenant s
 	if err := s.eachFormer(ctx, tenant, fromMs-clockSlack.Milliseconds(), visit); err != nil || len(parts) == 0 {
 		return err
 	}
-	// After clocks were ahead, a version is counted for longer than its end is dated.
+	// If verdicts expired uncounted, or clocks were ahead before version 2, a version is counted for longer than its end is dated.
 	return s.eachFormer(ctx, tenant, 0, visit)
 }

@@ -3,7 +3,6 @@ package watch
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -16,13 +15,14 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/redaction"
+	"regioncheck/internal/worker/watch/state"
 	"regioncheck/internal/worker/watch/wording"
 )
 
 // skip lets a long time pass with the coordinator up.
 func (r *rig) skip(d time.Duration) {
 	r.fail(d)
-	entry := fmt.Appendf([]byte{1}, `{"at_ms":%d,"due_ms":%d}`, r.NowMs(), r.NowMs()+20_000)
+	entry := fmt.Appendf([]byte{1}, `{"at_ms":%d,"due_ms":%d}`, r.Catalog.SteadyMs(), r.Catalog.SteadyMs()+20_000)
 	_, err := r.store.Txn(r.t.Context(), ledger.Txn{Put: []ledger.KV{{Key: "fleetpulse/pulse", Value: entry}}})
 	require.NoError(r.t, err)
 	require.NoError(r.t, r.Catalog.Load(r.t.Context()))
@@ -232,7 +232,7 @@ func TestTheProgressOfTheFirstReleaseIsCarriedOn(t *testing.T) {
 	r.check("a", honest)
 	a, _ := servers.Get(r.Catalog.Snapshot(), scoped(cobalt, "a"))
 	require.NoError(t, r.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
-		firstProgress.Put(tx, cobalt, progress{Seq: 1, Memories: map[string]*memory{a.Stamp: {CheckedMs: fromMs, OutsideMs: fromMs}}})
+		firstProgress.Put(tx, cobalt, legacyProgress{Seq: 1, Memories: map[string]*legacyMemory{a.Stamp: {CheckedMs: fromMs, OutsideMs: fromMs}}})
 		return nil
 	}))
 	r.serve(interval)
@@ -265,11 +265,23 @@ func TestErasingAServerTakesItsNameFromStatementsAndNotItsIncidents(t *testing.T
 
 	last, _, err := storedProgress.Get(t.Context(), r.Catalog, cobalt)
 	require.NoError(t, err)
-	kept, err := last.Progress.unpack()
+	kept, err := last.Fold.unpack()
 	require.NoError(t, err)
 	for _, m := range kept.Memories {
-		assert.Equal(t, []any{netip.Addr{}, sighting{}, (*api.Point)(nil)}, []any{m.Address, m.Place, m.Site}, "nothing says where it was")
+		assert.Equal(t, state.Site{Refuted: true}, m.Site, "nothing says where it was")
 	}
 	_, followed := watchers.Get(r.Catalog.Snapshot(), cobalt)
 	assert.False(t, followed)
+}
+
+func TestAnIncidentCitesOnlyAVerdictOfThePeriod(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.check("a", casper)
+	r.skip(25 * time.Hour)
+	cited := func(fromMs int64) string { return r.stated("", fromMs).Incidents[0].Challenge }
+	assert.Empty(t, cited(fromMs+dayMs))
+	r.check("a", casper)
+	assert.Equal(t, []string{r.saved[0].ID.String(), r.saved[1].ID.String()}, []string{cited(fromMs), cited(fromMs + dayMs)})
 }

@@ -15,6 +15,7 @@ import (
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/dataproof"
+	"regioncheck/internal/worker/watch/state"
 )
 
 // asked returns the terms that a server would get now, for a check that may end later.
@@ -252,7 +253,7 @@ func TestOutagesInARowFlagNoAgentThatCanHaveSleptBetweenThem(t *testing.T) {
 }
 
 func TestARejectionHoldsAgainWhateverBordersCameBetween(t *testing.T) {
-	for between, want := range map[int]string{1: "outside", mostRejections: "outside", mostRejections + 1: "unconfirmed flagged_before_edit"} {
+	for between, want := range map[int]string{1: "outside", state.MostRejections - 1: "outside", state.MostRejections: "unconfirmed two_places"} {
 		r := newRig(t)
 		r.enrol("moved")
 		r.draw(8)

@@ -24,7 +24,7 @@ var lastEdits = catalog.NewKind[mark]("fleetedit").Unlisted()
 // that progress. A follower that has passed it in memory goes back.
 type mark struct {
 	Number uint64 `json:"number"`
-	// The edit comes after the verdict Seq. AtMs is never before the last edit's, whatever the clocks did.
+	// The edit comes after the verdict Seq. AtMs is steady time, and never before the last edit's.
 	Seq  uint64 `json:"seq"`
 	AtMs int64  `json:"at_ms"`
 }

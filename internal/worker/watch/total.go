@@ -5,38 +5,60 @@ import (
 	"encoding/hex"
 	"maps"
 	"slices"
-	"strings"
+	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/worker/watch/state"
 )
 
-// total adds up the days of a statement, which it is given in order.
+// total adds up the pages of a statement, which it is given in order. It works in steady time, and date then labels the result.
 type total struct {
-	label string
-	// begun says that a day has been added, and untilMs is where the last one ends.
+	label    string
+	calendar *calendar
+	// dates are those of the period, and pages the ones so far.
+	dates span
+	pages []page
+	// begun says that a day has been added.
 	begun       bool
-	untilMs     int64
 	after, last uint64
 	erased      int
 	histories   map[string]*history // by stamp
 	parts       int
 	borders     []borderUse
-	outages     []outage
-	unrecorded  []api.Outage
+	// These are by run of the calendar, so that none spans a leap.
+	outages, unrecorded, earlier map[int][]listedOutage
 }
 
-func (t *total) add(d *day) {
-	if t.skipTo(d.FromMs); !t.begun {
+func newTotal(label string, c *calendar, dates span) *total {
+	return &total{
+		label: label, calendar: c, dates: dates, histories: map[string]*history{},
+		outages: map[int][]listedOutage{}, unrecorded: map[int][]listedOutage{}, earlier: map[int][]listedOutage{},
+	}
+}
+
+// add takes in the next page, with its day if it has one.
+func (t *total) add(p page, d *day) {
+	t.pages = append(t.pages, p)
+	if d == nil {
+		t.unrecorded[p.run] = append(t.unrecorded[p.run], listedOutage{FromMs: p.FromMs, ToMs: p.ToMs})
+		return
+	}
+	t.unrecorded[p.run] = append(t.unrecorded[p.run], listedOutage{FromMs: p.FromMs, ToMs: d.FromMs}, listedOutage{FromMs: d.endMs(), ToMs: p.ToMs})
+	if d.Rules < countingRules {
+		t.earlier[p.run] = append(t.earlier[p.run], listedOutage{FromMs: d.FromMs, ToMs: d.endMs()})
+	}
+	if !t.begun {
 		t.begun, t.after = true, d.After
 	}
-	t.untilMs, t.last, t.erased = cmp.Or(d.ToMs, d.endMs()), d.Last, t.erased+d.Erased
+	t.last = d.Last
+	t.erased += d.Erased
 	for _, use := range d.Borders {
 		t.borders = withUse(t.borders, use)
 	}
-	t.outages = append(t.outages, d.Outages...)
+	t.outages[p.run] = append(t.outages[p.run], d.Outages...)
 	var versions []string
 	for version, a := range d.Accounts {
-		if len(a.Spans)+a.Checks > 0 && (t.label == "" || slices.Contains(a.Labels, t.label)) {
+		if len(a.Spells)+a.Checks > 0 && (t.label == "" || slices.Contains(a.Labels, t.label)) {
 			versions = append(versions, version)
 		}
 	}
@@ -47,24 +69,46 @@ func (t *total) add(d *day) {
 		if t.histories[stamp] == nil {
 			t.histories[stamp] = &history{stamp: stamp}
 		}
-		if t.histories[stamp].add(version, d.Accounts[version], d) {
+		if t.histories[stamp].add(version, d.Accounts[version], d, t.citable) {
 			t.parts++
 		}
 	}
 }
 
-func (t *total) skipTo(ms int64) {
-	if ms > t.untilMs {
-		t.unrecorded = append(t.unrecorded, api.Outage{From: instant(t.untilMs), To: instant(ms)})
+// citable returns a citation if it is from the period, and otherwise none.
+func (t *total) citable(c state.Citation) state.Citation {
+	if c.DateMs == 0 && c.Seq > t.after || t.dates.FromMs <= c.DateMs && c.DateMs <= t.dates.ToMs {
+		return c
 	}
+	return state.Citation{}
+}
+
+// lastedMs returns how much of a span is in the period.
+func (t *total) lastedMs(s span) (ms int64) {
+	for _, p := range t.pages {
+		ms += p.overlapMs(s)
+	}
+	return ms
+}
+
+// shown dates those in a list by run that are in all regions, or in one of some.
+func (t *total) shown(byRun map[int][]listedOutage, regions map[string]bool) (all []api.Outage) {
+	for _, run := range slices.Sorted(maps.Keys(byRun)) {
+		for _, o := range joinListed(byRun[run]) {
+			if o.FromMs < o.ToMs && (o.Area == "" || regions[o.region()]) {
+				all = append(all, o.shown(t.calendar))
+			}
+		}
+	}
+	return all
 }
 
 // gravity orders incidents: proof of being outside, proof of something else, suspicion, and silence.
-func gravity(s span) int {
+func gravity(s spell) int {
 	switch {
 	case s.State == api.StateOutside:
 		return 0
-	case s.Cause == api.CauseTwoPlaces, s.Cause == api.CauseNotAtSite:
+	case s.Proven():
 		return 1
 	case s.State != api.StateSilent:
 		return 2
@@ -74,13 +118,12 @@ func gravity(s span) int {
 
 // statement returns the facts of the days that were added, but for the edits, and their rows. It cites no verdict up to
 // the number that gone gives for its server, as the ledger no longer has those whole.
-func (t *total) statement(toMs int64, gone func(name string) uint64) (*api.Statement, []*row) {
+func (t *total) statement(gone func(name string) uint64) (*api.Statement, []*row) {
 	type incident struct {
-		span
+		spell
 		of *row
 	}
-	t.skipTo(toMs)
-	s := &api.Statement{After: t.after, Last: t.last, Erased: t.erased, Unrecorded: t.unrecorded}
+	s := &api.Statement{After: t.after, Last: t.last, Erased: t.erased}
 	var rows []*row
 	var incidents []incident
 	for _, stamp := range slices.Sorted(maps.Keys(t.histories)) {
@@ -101,17 +144,17 @@ func (t *total) statement(toMs int64, gone func(name string) uint64) (*api.State
 	}
 	// The tenant's other servers have no bearing on where the count begins.
 	s.WatchedFrom = slices.MinFunc(rows, func(a, b *row) int { return a.From.Compare(b.From) }).From
-	s.Times, s.Gaps = sum.Times, gapsOf(rows, s.WatchedFrom, instant(toMs))
+	s.Times, s.Gaps = sum.Times, gapsOf(rows, s.WatchedFrom, instant(t.pages[len(t.pages)-1].ToMs), t.lastedMs)
 	for _, gap := range s.Gaps {
 		s.GapMs += gap.LastedMs
 	}
 	slices.SortStableFunc(incidents, func(a, b incident) int {
-		return cmp.Or(gravity(a.span)-gravity(b.span), cmp.Compare(a.FromMs, b.FromMs), a.of.Number-b.of.Number)
+		return cmp.Or(gravity(a.spell)-gravity(b.spell), cmp.Compare(a.FromMs, b.FromMs), a.of.Number-b.of.Number)
 	})
 
 	// Incidents get up to half of the citations, and the rest are spread evenly over the servers.
 	room := api.MaxCited
-	cite := func(c citation, of *row, may bool) string {
+	cite := func(c state.Citation, of *row, may bool) string {
 		if !may || c.Seq <= gone(of.Name) || of.Name == api.ErasedServer {
 			return ""
 		}
@@ -140,10 +183,40 @@ func (t *total) statement(toMs int64, gone func(name string) uint64) (*api.State
 	slices.SortFunc(s.Borders, func(a, b api.BorderUse) int {
 		return cmp.Or(cmp.Compare(a.Region, b.Region), a.From.Compare(b.From), cmp.Compare(a.Hash, b.Hash))
 	})
-	for _, o := range joined(t.outages) {
-		if _, region, _ := strings.Cut(o.Area, "/"); o.Area == everywhere || regions[region] {
-			s.Outages = append(s.Outages, api.Outage{Region: region, From: instant(o.FromMs), To: instant(o.ToMs)})
+	s.Outages, s.Unrecorded, s.CountedEarlier = t.shown(t.outages, regions), t.shown(t.unrecorded, nil), t.shown(t.earlier, nil)
+	s.CitesOnlyPeriod = len(t.earlier) == 0
+	return s, rows
+}
+
+// date turns the steady times of a finished statement into dates, and lists the leaps of the clocks that its pages meet.
+func (t *total) date(s *api.Statement) {
+	moment := func(at *time.Time) { *at = t.calendar.date(at.UnixMilli()) }
+	both := func(from, to *time.Time) { *from, *to = t.calendar.dates(span{from.UnixMilli(), to.UnixMilli()}) }
+	moment(&s.WatchedFrom)
+	for i := range s.Servers {
+		r := &s.Servers[i]
+		both(&r.From, &r.To)
+		for j := range r.Commitments {
+			both(&r.Commitments[j].From, &r.Commitments[j].To)
 		}
 	}
-	return s, rows
+	for i := range s.Incidents {
+		both(&s.Incidents[i].From, &s.Incidents[i].To)
+	}
+	for i := range s.Gaps {
+		both(&s.Gaps[i].From, &s.Gaps[i].To)
+	}
+	for i := range s.Borders {
+		moment(&s.Borders[i].From)
+		moment(&s.Borders[i].To)
+	}
+	for i := range s.Edits {
+		moment(&s.Edits[i].At)
+	}
+	for _, start := range t.calendar.Starts() {
+		meets := func(p page) bool { return p.FromMs == start.SteadyMs || p.ToMs == start.SteadyMs }
+		if start.Leaps() && slices.ContainsFunc(t.pages, meets) {
+			s.ClockSteps = append(s.ClockSteps, api.ClockStep{From: instant(start.BeforeMs), To: instant(start.AfterMs)})
+		}
+	}
 }

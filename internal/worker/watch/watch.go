@@ -3,7 +3,8 @@
 //
 // A server's state is a function of three things in the ledger: the versions of its enrolment, the tenant's
 // verdicts, and the record of the service's own outages. So every coordinator reaches the same
-// one. docs/cobalt.md has the rules.
+// one. Package state has the rules for one server. This one deals events to servers (progress.go), stores how far it has
+// come (resume.go), and adds up days (calendar.go, total.go).
 //
 // A coordinator has a Service in each of its two processes. The one in the worker has Mount and Run, which are nearly all
 // of this package. The one in the coordinator's own process has only MountAgents and RunBesideChecks: it gives agents their

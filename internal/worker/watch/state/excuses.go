@@ -10,7 +10,7 @@ import (
 
 // Excuses are the service's own faults, as they bear on one server. The zero value has none.
 type Excuses struct {
-	// down is the time that is no silence. faults excuses each slot that it touches, and lost each that begins in it.
+	// down is the time that is no silence. faults excuses each slot that it touches, and lost each that begins in it or next after it.
 	down, faults, lost downtime
 	knownMs            int64
 }
@@ -45,7 +45,7 @@ func (e *Excuser) For(region, enrolment string) *Excuses {
 		if each.Region != "" && each.Region != region || each.Stamp != "" && each.Stamp != enrolment {
 			continue
 		}
-		if each.Kind != excuse.LostSlots || each.Stamp != "" {
+		if each.Kind != excuse.LostSlots {
 			x.down = x.down.with(each)
 		}
 		switch each.Kind {
@@ -63,10 +63,10 @@ func (e *Excuser) For(region, enrolment string) *Excuses {
 // DownMs returns how much of a period was an outage.
 func (x *Excuses) DownMs(fromMs, toMs int64) int64 { return x.down.between(fromMs, toMs) }
 
-// excusesSlot reports whether a slot is excused, as far as it has come by some time.
-func (x *Excuses) excusesSlot(startMs, untilMs int64) bool {
-	lost := x.lost.since(startMs)
-	return x.faults.between(startMs, untilMs+1) > 0 || len(lost) > 0 && lost[0].fromMs <= startMs
+// excusesSlot reports whether the slot that has some time is excused, as far as it has come by then.
+func (x *Excuses) excusesSlot(slots Slots, untilMs int64) bool {
+	startMs := slots.Start(slots.At(untilMs))
+	return x.faults.between(startMs, untilMs+1) > 0 || len(x.lost.within(startMs-slots.LengthMs, startMs+1)) > 0
 }
 
 // unexcused counts the slots from first until just before end that are not excused.
@@ -76,8 +76,8 @@ func (x *Excuses) unexcused(slots Slots, first, end int64) int {
 	for _, o := range x.faults.within(slots.Start(first), slots.Start(end)) {
 		runs = append(runs, run{slots.At(o.fromMs), slots.At(o.toMs) + 1})
 	}
-	for _, o := range x.lost.within(slots.Start(first), slots.Start(end)) {
-		runs = append(runs, run{slots.At(o.fromMs-1) + 1, slots.At(o.toMs) + 1})
+	for _, o := range x.lost.within(slots.Start(first-1), slots.Start(end)) {
+		runs = append(runs, run{slots.At(o.fromMs-1) + 1, slots.At(o.toMs) + 2})
 	}
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.first, b.first) })
 	var count int64

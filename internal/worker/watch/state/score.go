@@ -116,7 +116,7 @@ func (s *Server) scoreSlot(v *Verdict, x *Excuses) (counts SlotCounts) {
 	if answers.MomentMs > score.EditedMs+lifeMs+LeadMs { // By then every coordinator knew of the edit.
 		score.LearnsMs, score.EditedMs = 0, 0
 	}
-	if x.excusesSlot(slots.Start(slot), answers.MomentMs) {
+	if x.excusesSlot(slots, answers.MomentMs) {
 		score.addTroubled(answers)
 		return counts
 	}
@@ -170,7 +170,7 @@ func (s *Server) missBefore(slot int64, x *Excuses) SlotCounts {
 func (s *Server) missOpen(x *Excuses) SlotCounts {
 	slots := s.Terms.slots()
 	startMs := slots.Start(slots.At(s.AtMs))
-	if s.Score.DoneMs == 0 || s.Score.DoneMs > startMs || x.excusesSlot(startMs, s.AtMs) {
+	if s.Score.DoneMs == 0 || s.Score.DoneMs > startMs || x.excusesSlot(slots, s.AtMs) {
 		return SlotCounts{}
 	}
 	return s.miss(1)

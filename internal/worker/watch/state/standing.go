@@ -28,6 +28,11 @@ func (s Standing) Flagged() bool {
 	return s.State != api.StateUnprovable && s.Cause != api.CauseNew
 }
 
+// Proven reports whether the flag rests on a proof of where the server is.
+func (s Standing) Proven() bool {
+	return s.State == api.StateOutside || s.Cause == api.CauseNotAtSite || s.Cause == api.CauseTwoPlaces
+}
+
 // A Stretch is a time with one Standing.
 type Stretch struct {
 	Standing

@@ -158,6 +158,12 @@ func summary(w io.Writer, s *api.Statement) {
 			fmt.Fprintf(w, "The service has no account of any of the tenant's servers from %s to %s.\n", moment(gap.From), moment(gap.To))
 		}
 	}
+	for _, part := range s.CountedEarlier {
+		fmt.Fprintf(w, "An earlier release counted the time from %s to %s. Its bugs may have made those figures wrong.\n", moment(part.From), moment(part.To))
+	}
+	for _, step := range s.ClockSteps {
+		fmt.Fprintf(w, "The service's clocks were set from %s to %s. Dates are as they showed, and lengths are true.\n", moment(step.From), moment(step.To))
+	}
 	if s.Erased > 0 {
 		fmt.Fprintf(w, "\nVerdicts that were erased before they could be counted: %d.\n", s.Erased)
 	}

@@ -1,94 +1,99 @@
-package watch
+package state
 
 import (
 	"math"
-	"net/netip"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"regioncheck/api"
-	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/dataproof"
-	"regioncheck/internal/protocol/record"
-	"regioncheck/internal/protocol/wire"
+	"regioncheck/internal/worker/watch/excuse"
 )
 
 // What can become of a verifier's report, in place of a number of slow answers.
 const (
-	leftOut = -1 - iota
-	unfit
-	noAnchor
+	leftOut = math.MaxUint8
+	unfit   = -1
 )
 
 // watched is a server with data whose slots a test plays.
 type watched struct {
-	tally
-	server
+	*Server
 	now    int64
-	record outages
-	counts slotCounts
+	record excuse.Record
+	counts SlotCounts
 }
 
 func newWatched() *watched {
-	w := &watched{server: server{Stamp: "stamp", Server: api.Server{Placement: denver}}, now: 1000}
+	terms := denver
+	terms.Data = "data"
+	w := &watched{Server: New(terms, 1), now: 1000}
 	w.play(1, api.Confirmed, 0, 0, 0)
-	w.counts = slotCounts{}
+	w.counts = SlotCounts{}
 	return w
+}
+
+func (w *watched) excuses() *Excuses {
+	return NewExcuser(w.record).For(w.Terms.Region, w.Terms.Enrolment)
 }
 
 // outage lasts for a second, in the slot that is so many from now.
 func (w *watched) outage(in int64) {
-	fromMs := slotsOf(&w.server).start(w.now + in)
-	w.record.all = append(w.record.all, outage{Area: everywhere, FromMs: fromMs, ToMs: fromMs + 1000, outageKind: fault})
+	fromMs := w.Terms.slots().Start(w.now + in)
+	w.record.All = append(w.record.All, excuse.Excuse{FromMs: fromMs, ToMs: fromMs + 1000})
 }
 
-// play has so many slots in which each verifier has those slow answers. The first is the best anchor.
+// play has so many slots in which each verifier has those slow answers. The first two that report are the best anchors.
 func (w *watched) play(slots int, outcome api.Outcome, slow ...int) {
 	for range slots {
 		w.now++
-		rec := &record.Record{Judgement: record.Judgement{Outcome: outcome}}
-		rec.Challenge.Terms = challenge.Terms{Slot: true, Speed: api.LeastSpeed, IssuedMs: slotsOf(&w.server).start(w.now) + 2000}
+		answers := &Answers{MomentMs: w.Terms.slots().Start(w.now) + 3000, Slow: map[string]uint8{}}
+		var anchors []string
 		for i, n := range slow {
-			report := wire.Report{
-				Verifier: string(rune('a' + i)), Status: wire.Measured, Data: true, Addr: netip.IPv6Loopback(),
-				RTT: time.Duration(i+1) * 100 * time.Microsecond, Limit: time.Millisecond, Slow: uint8(max(n, 0)),
+			name := string(rune('a' + i))
+			if n != unfit {
+				answers.Slow[name] = uint8(n)
 			}
-			if n == noAnchor {
-				report.RTT = 900 * time.Microsecond
+			if n != unfit && n != leftOut && outcome == api.Confirmed {
+				anchors = append(anchors, name)
 			}
-			m := record.Measurement{Report: report.Append(nil)}
-			switch n {
-			case leftOut:
-				m = record.Measurement{Discard: api.DiscardMissing}
-			case unfit:
-				m = record.Measurement{Health: api.DiscardDown, Discard: api.DiscardDown}
-			}
-			rec.Challenge.Picks, rec.Measurements = append(rec.Challenge.Picks, challenge.Pick{Verifier: report.Verifier}), append(rec.Measurements, m)
 		}
-		w.record.byRegion = map[string]downtime{}
-		w.counts = w.counts.plus(w.add(&w.server, rec, w.record.in(denver.Region)))
+		copy(answers.Anchors[:], anchors)
+		w.Wait(answers.MomentMs)
+		v := &Verdict{Outcome: outcome, Asked: Asked{Enrolment: w.Terms.Enrolment, Data: w.Terms.Data}, Slot: answers}
+		w.counts = w.counts.Plus(w.Take(v, w.excuses()).Slots)
 	}
 }
+
+// moveTo enrols it at a position.
+func (w *watched) moveTo(position api.Point) {
+	next := w.Terms
+	next.Enrolment += "+"
+	next.Position = position
+	w.Edit(next, w.excuses(), w.excuses())
+	w.now = next.slots().At(w.AtMs)
+}
+
+func (w *watched) standing() Standing { return w.Standing(w.AtMs, w.excuses()) }
 
 func TestWhatASlotCountsFor(t *testing.T) {
 	for name, c := range map[string]struct {
 		outcome api.Outcome
 		slow    []int
-		want    slotCounts
+		want    SlotCounts
 	}{
-		"a burst or a liar at one witness":       {api.Confirmed, []int{12, 0, 0}, slotCounts{Counted: 1}},
-		"one report lost":                        {api.Confirmed, []int{leftOut, 0, 0}, slotCounts{Counted: 1}},
-		"a slow answer at both":                  {api.Confirmed, []int{1, 1, 1}, slotCounts{Counted: 1, Slow: 1}},
-		"luck at another verifier":               {api.Confirmed, []int{1, 1, 0}, slotCounts{Counted: 1, Slow: 1}},
-		"unlucky reports withheld":               {api.Confirmed, []int{leftOut, leftOut, 0}, slotCounts{Counted: 1, Slow: 1}},
-		"an unlucky check spoiled":               {api.Inconclusive, []int{leftOut, leftOut, leftOut}, slotCounts{Counted: 1, Slow: 1}},
-		"one slow answer at a lone witness":      {api.Confirmed, []int{unfit, 1, 1}, slotCounts{Counted: 1}},
-		"two slow answers at a lone witness":     {api.Confirmed, []int{unfit, 2, 0}, slotCounts{Counted: 1, Slow: 1}},
-		"both witnesses down":                    {api.Inconclusive, []int{unfit, unfit, 31}, slotCounts{}},
-		"both witnesses down, and yet confirmed": {api.Confirmed, []int{unfit, unfit, 2}, slotCounts{Counted: 1, Slow: 1}},
+		"a burst or a liar at one witness":       {api.Confirmed, []int{12, 0, 0}, SlotCounts{Counted: 1}},
+		"one report lost":                        {api.Confirmed, []int{leftOut, 0, 0}, SlotCounts{Counted: 1}},
+		"a slow answer at both":                  {api.Confirmed, []int{1, 1, 1}, SlotCounts{Counted: 1, Slow: 1}},
+		"luck at another verifier":               {api.Confirmed, []int{1, 1, 0}, SlotCounts{Counted: 1, Slow: 1}},
+		"unlucky reports withheld":               {api.Confirmed, []int{leftOut, leftOut, 0}, SlotCounts{Counted: 1, Slow: 1}},
+		"an unlucky check spoiled":               {api.Inconclusive, []int{leftOut, leftOut, leftOut}, SlotCounts{Counted: 1, Slow: 1}},
+		"one slow answer at a lone witness":      {api.Confirmed, []int{unfit, 1, 1}, SlotCounts{Counted: 1}},
+		"two slow answers at a lone witness":     {api.Confirmed, []int{unfit, 2, 0}, SlotCounts{Counted: 1, Slow: 1}},
+		"both witnesses down":                    {api.Inconclusive, []int{unfit, unfit, 31}, SlotCounts{}},
+		"both witnesses down, and yet confirmed": {api.Confirmed, []int{unfit, unfit, 2}, SlotCounts{Counted: 1, Slow: 1}},
 	} {
 		w := newWatched()
 		w.play(1, c.outcome, c.slow...)
@@ -96,25 +101,15 @@ func TestWhatASlotCountsFor(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAnchorIsAWitness(t *testing.T) {
-	w := newWatched()
-	w.play(1, api.Confirmed, 0, noAnchor, noAnchor)
-	assert.Equal(t, [2]string{"a"}, w.Witnesses)
-
-	w.tally = tally{}
-	w.play(30, api.Inconclusive, 31, 31, 31)
-	assert.False(t, w.Flagged, "a server that was never confirmed is not flagged for being far from its verifiers")
-}
-
 func TestAFlagLastsUntilTheScoreIsBackAtNone(t *testing.T) {
 	w := newWatched()
 	w.play(17, api.Confirmed, 1, 1)
-	assert.False(t, w.Flagged)
+	assert.False(t, w.Score.Flagged)
 	w.play(100, api.Confirmed, 1, 1)
-	w.play(flagPoints-1, api.Confirmed, 0, 0)
-	assert.True(t, w.Flagged)
+	w.play(FlagPoints-1, api.Confirmed, 0, 0)
+	assert.True(t, w.Score.Flagged)
 	w.play(1, api.Confirmed, 0, 0)
-	assert.False(t, w.Flagged)
+	assert.False(t, w.Score.Flagged)
 }
 
 func TestAMissedSlotCountsUnlessTheServiceFailed(t *testing.T) {
@@ -124,7 +119,7 @@ func TestAMissedSlotCountsUnlessTheServiceFailed(t *testing.T) {
 	}
 	w.now += 10
 	w.play(1, api.Inconclusive, leftOut, leftOut)
-	assert.Equal(t, slotCounts{Counted: 7, Missed: 7}, w.counts)
+	assert.Equal(t, SlotCounts{Counted: 7, Missed: 7}, w.counts)
 
 	w.now -= 3
 	w.play(3, api.Confirmed, 0, 0)
@@ -132,7 +127,7 @@ func TestAMissedSlotCountsUnlessTheServiceFailed(t *testing.T) {
 
 	w.now += 14
 	w.play(1, api.Confirmed, 1, 1)
-	assert.True(t, w.Flagged)
+	assert.True(t, w.Score.Flagged)
 }
 
 func TestASlotThatAnOutageTouchedCountsOnlyByAConfirmationsSlowAnswers(t *testing.T) {
@@ -148,14 +143,14 @@ func TestASlotThatAnOutageTouchedCountsOnlyByAConfirmationsSlowAnswers(t *testin
 	} {
 		w := newWatched()
 		if c.before {
-			w.play(flagPoints/slowPoints, api.Confirmed, 5, 5)
+			w.play(FlagPoints/SlowPoints, api.Confirmed, 5, 5)
 		}
 		counts := w.counts
-		for range flagPoints {
+		for range FlagPoints {
 			w.outage(1)
 			w.play(1, c.outcome, c.slow...)
 		}
-		assert.Equal(t, c.after, w.Flagged, name)
+		assert.Equal(t, c.after, w.Score.Flagged, name)
 		assert.Equal(t, counts, w.counts, name)
 	}
 }
@@ -168,54 +163,51 @@ func TestLuckySlotsInAnOutageClearNothingThatOtherSlotsAddedToAFullScore(t *test
 			w.play(1, api.Confirmed, slow, slow)
 		}
 	}
-	troubled(flagPoints/slowPoints, 5)
-	w.play(flagPoints/slowPoints, api.Confirmed, 5, 5)
-	troubled(2*flagPoints, 0)
-	assert.True(t, w.Flagged)
-	assert.Equal(t, flagPoints, w.Points)
+	troubled(FlagPoints/SlowPoints, 5)
+	w.play(FlagPoints/SlowPoints, api.Confirmed, 5, 5)
+	troubled(2*FlagPoints, 0)
+	assert.True(t, w.Score.Flagged)
+	assert.Equal(t, FlagPoints, w.Score.Points)
 }
 
-func TestASlotCountsOnceAcrossASettingOfTheTime(t *testing.T) {
+func TestAServerThatWasNeverConfirmedIsNotFlaggedForBeingFarFromItsVerifiers(t *testing.T) {
 	w := newWatched()
-	w.Epoch++
-	w.now--
+	w.Score = Score{}
+	w.play(30, api.Inconclusive, 31, 31, 31)
+	assert.False(t, w.Score.Flagged)
+}
+
+func TestOnlySlotsThatBeginInOrNextAfterLostSlotsAreExcused(t *testing.T) {
+	w := newWatched()
+	slots := w.Terms.slots()
+	w.record.All = []excuse.Excuse{{Kind: excuse.LostSlots, FromMs: slots.Start(w.now+2) + 1, ToMs: slots.Start(w.now + 4)}}
+	w.now += 10
 	w.play(1, api.Confirmed, 0, 0)
+	assert.Equal(t, SlotCounts{Counted: 8, Missed: 7}, w.counts)
+}
+
+func TestTheWitnessesOfAFormerSiteDoNotScoreAServer(t *testing.T) {
+	w := newWatched()
+	w.moveTo(pueblo)
+	w.play(FlagPoints, api.Inconclusive, 31, 31)
+	w.now += FlagPoints
+	w.play(1, api.Inconclusive, 31, 31)
+	assert.False(t, w.standing().Flagged())
 	assert.Zero(t, w.counts)
+
+	w.moveTo(denver.Position)
+	w.play(FlagPoints/SlowPoints, api.Inconclusive, 31, 31)
+	assert.Equal(t, api.CauseSlowAnswers, w.standing().Cause, "they do again once it is back")
 }
 
-func TestNoSlotIsMissedAcrossANewIntervalOrASettingOfTheTime(t *testing.T) {
-	setTime := func(w *watched, jump int64) {
-		if times := slotsOf(&w.server); jump > 0 { // The next uptime entry is late by as much.
-			w.record.all = append(w.record.all, outage{Area: everywhere, FromMs: times.start(w.now), ToMs: times.start(w.now+jump+1) - 1})
-		}
-		w.Epoch++
-	}
-	for _, change := range []func(*watched, int64){func(w *watched, _ int64) { w.IntervalSeconds *= 2 }, setTime} {
-		for _, jump := range []int64{-500, 500} {
-			w := newWatched()
-			change(w, jump)
-			w.now += jump
-			w.play(1, api.Confirmed, 0, 0)
-			assert.Equal(t, slotCounts{Counted: 1}, w.counts)
-		}
-	}
-
+func TestAMoveClearsNoScore(t *testing.T) {
 	w := newWatched()
-	for _, jump := range []int64{-500, 499} { // Putting it right again is no outage.
-		w.Epoch++
-		w.now += jump
-		w.play(1, api.Confirmed, 0, 0)
-	}
-	assert.Equal(t, slotCounts{Counted: 2}, w.counts)
-}
-
-func TestANewEpochForgivesNoMissedSlot(t *testing.T) {
-	w := newWatched()
-	w.now += flagPoints/slowPoints + 1
-	w.Epoch++
+	w.play(FlagPoints/SlowPoints, api.Confirmed, 5, 5)
+	w.moveTo(pueblo)
+	w.play(4, api.Inconclusive, 0, 0)
+	assert.Equal(t, api.CauseFlaggedBeforeEdit, w.standing().Cause)
 	w.play(1, api.Confirmed, 0, 0)
-	assert.True(t, w.Flagged)
-	assert.Equal(t, 19, w.counts.Missed)
+	assert.Equal(t, api.CauseSlowAnswers, w.standing().Cause)
 }
 
 // host gives the chance of each number of points in a slot, in each of its moods, and of the mood in the next slot.
@@ -245,22 +237,22 @@ func moving(share float64, witnesses int) host {
 // bursty is a host with a share of slow slots, after each of which the next is slow with the chance again.
 func bursty(share, again float64) host {
 	begins := share * (1 - again) / (1 - share)
-	return host{[]map[int]float64{{-1: 1}, {slowPoints: 1}}, [][]float64{{1 - begins, begins}, {1 - again, again}}}
+	return host{[]map[int]float64{{-1: 1}, {SlowPoints: 1}}, [][]float64{{1 - begins, begins}, {1 - again, again}}}
 }
 
 // flagged returns the exact chance of a flag within so many slots, and in the last of them.
 func (h host) flagged(slots int) (within, last float64) {
-	chances := make([][flagPoints]float64, len(h.points))
+	chances := make([][FlagPoints]float64, len(h.points))
 	chances[0][0] = 1
 	for range slots {
-		after := make([][flagPoints]float64, len(h.points))
+		after := make([][FlagPoints]float64, len(h.points))
 		last = 0
 		for was := range chances {
 			for mood, moves := range h.next[was] {
 				for points, p := range h.points[mood] {
 					for before, chance := range chances[was] {
-						t := tally{Points: before}
-						if t.score(points); t.Flagged {
+						t := Score{Points: before}
+						if t.add(points); t.Flagged {
 							last += chance * moves * p
 						} else {
 							after[mood][t.Points] += chance * moves * p
@@ -284,7 +276,7 @@ func TestTheChancesOfAFlag(t *testing.T) {
 			t.Logf("%d witnesses, %g%% moved: flagged in an hour %.4g, in a day %.4g", witnesses, 100*share, inAnHour, inADay)
 		}
 		for _, slots := range []int{hour, day} {
-			within, _ := moving(float64(unnoticedPercent(slots))/100, witnesses).flagged(slots)
+			within, _ := moving(float64(UnnoticedPercent(slots))/100, witnesses).flagged(slots)
 			assert.Greater(t, within, 0.99)
 		}
 	}

@@ -1,0 +1,133 @@
+package watch
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"regioncheck/internal/ledger/steady"
+)
+
+// A calendar says which day each moment of steady time is counted in.
+//
+// That is the day of its date, unless the clocks had already run through the end of that day and were then set back. Such
+// a day is finished, and statements of it must not change, so the moment counts in the first day after it that is not.
+// A day that the clocks only leapt over, or out of, is not finished. It takes the true time once they are put right.
+//
+// Invariants: every moment is on exactly one page. A later step of the clocks changes no page of the time before it.
+type calendar struct {
+	steady.Timeline
+	// runs are the times between leaps of the date. There is at least one.
+	runs []run
+}
+
+type run struct {
+	span
+	// aheadMs is the date less steady time, and finished has the days that earlier runs finished, as dates.
+	aheadMs  int64
+	finished []span
+}
+
+// A span lasts from FromMs until just before ToMs.
+type span struct{ FromMs, ToMs int64 }
+
+func (s span) overlapMs(with span) int64 {
+	return max(0, min(s.ToMs, with.ToMs)-max(s.FromMs, with.FromMs))
+}
+
+// A page is the steady time of one day within one run. Until clocks are set, it is the whole day.
+type page struct {
+	span
+	// dayMs is the date at which its day begins.
+	dayMs int64
+	run   int
+}
+
+func calendarOf(timeline steady.Timeline) *calendar {
+	const endless = math.MaxInt64 / 2
+	c := &calendar{Timeline: timeline, runs: []run{{span: span{0, endless}}}}
+	var finished []span
+	var sinceMs int64 // the date since which the clocks have been seen to run
+	for _, start := range timeline.Starts() {
+		if !start.Leaps() && start.UnmeasuredMs == 0 {
+			continue
+		}
+		finished = append(finished, span{midnightBefore(sinceMs), midnightBefore(start.BeforeMs - start.UnmeasuredMs)})
+		sinceMs = start.AfterMs
+		if start.Leaps() {
+			c.runs[len(c.runs)-1].ToMs = start.SteadyMs
+			c.runs = append(c.runs, run{span{start.SteadyMs, endless}, start.AfterMs - start.SteadyMs, finished})
+		}
+	}
+	return c
+}
+
+// finishedWith returns a stretch of finished days that has a day.
+func (r *run) finishedWith(dayMs int64) (span, bool) {
+	i := slices.IndexFunc(r.finished, func(s span) bool { return s.FromMs <= dayMs && dayMs < s.ToMs })
+	if i < 0 {
+		return span{}, false
+	}
+	return r.finished[i], true
+}
+
+// pageOf returns a run's page of a day that is not finished. It is empty if the run does not reach the day.
+func (c *calendar) pageOf(number int, ofDayMs int64) page {
+	r, fromMs := &c.runs[number], ofDayMs
+	for earlier, found := r.finishedWith(fromMs - dayMs); found; earlier, found = r.finishedWith(fromMs - dayMs) {
+		fromMs = earlier.FromMs
+	}
+	return page{span{max(r.FromMs, fromMs-r.aheadMs), min(r.ToMs, ofDayMs+dayMs-r.aheadMs)}, ofDayMs, number}
+}
+
+// pageAt returns the page that has a moment.
+func (c *calendar) pageAt(ms int64) page {
+	number := sort.Search(len(c.runs)-1, func(i int) bool { return c.runs[i].ToMs > ms })
+	r := &c.runs[number]
+	ofDayMs := midnightBefore(ms + r.aheadMs)
+	for over, found := r.finishedWith(ofDayMs); found; over, found = r.finishedWith(ofDayMs) {
+		ofDayMs = over.ToMs
+	}
+	return c.pageOf(number, ofDayMs)
+}
+
+// pagesOf returns the pages of the days that begin between two dates, in steady order and up to a steady time.
+func (c *calendar) pagesOf(dates span, untilMs int64) (pages []page) {
+	for number := range c.runs {
+		for ofDayMs := dates.FromMs; ofDayMs < dates.ToMs; ofDayMs += dayMs {
+			p := c.pageOf(number, ofDayMs)
+			// One that begins at that very time can have verdicts already.
+			if _, over := c.runs[number].finishedWith(ofDayMs); !over && p.FromMs < p.ToMs && p.FromMs <= untilMs {
+				p.ToMs = min(p.ToMs, untilMs)
+				pages = append(pages, p)
+			}
+		}
+	}
+	return pages
+}
+
+// steadyRange bounds the steady times at which the clocks showed a date.
+func (c *calendar) steadyRange(dateMs int64) span {
+	bounds := span{dateMs, dateMs}
+	for _, r := range c.runs {
+		bounds = span{min(bounds.FromMs, dateMs-r.aheadMs), max(bounds.ToMs, dateMs-r.aheadMs)}
+	}
+	return bounds
+}
+
+// date labels a moment of steady time. Zero is the zero time.
+func (c *calendar) date(ms int64) time.Time {
+	if ms == 0 {
+		return time.Time{}
+	}
+	return instant(c.DateOf(ms))
+}
+
+// dates labels a span. One that ends at a leap does so by the date before it.
+func (c *calendar) dates(s span) (from, to time.Time) {
+	if s.ToMs <= s.FromMs {
+		return c.date(s.FromMs), c.date(s.ToMs)
+	}
+	return c.date(s.FromMs), instant(c.DateOf(s.ToMs-1) + 1)
+}

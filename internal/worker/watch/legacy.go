@@ -1,0 +1,252 @@
+package watch
+
+// This file converts a progress from and to the form of releases up to 0.5.1. That is read whenever one of them stored last.
+// It is also written until cluster version 2, so that they can go on from whatever this release has counted and signed.
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/internal/worker/watch/state"
+)
+
+type legacyProgress struct {
+	Seq       uint64                   `json:"seq"`
+	Edit      mark                     `json:"edit,omitzero"`
+	Memories  map[string]*legacyMemory `json:"memories"`
+	Today     day                      `json:"today"`
+	SettledMs int64                    `json:"settled_ms"`
+	LatestMs  int64                    `json:"latest_ms,omitzero"`
+}
+
+// legacyMemory dates each proof, which stands while the last check is within ten intervals of that.
+type legacyMemory struct {
+	Challenge string `json:"challenge"`
+	Seq       uint64 `json:"seq,omitzero"`
+	Spoiled   bool   `json:"spoiled,omitzero"`
+	Disputed  bool   `json:"disputed,omitzero"`
+	NoData    int    `json:"no_data,omitzero"`
+	SettledMs int64  `json:"settled_ms,omitzero"`
+	RemovedMs int64  `json:"removed_ms,omitzero"`
+
+	CheckedMs  int64 `json:"checked_ms"`
+	ReachedMs  int64 `json:"reached_ms,omitzero"`
+	AwaitedMs  int64 `json:"awaited_ms,omitzero"`
+	IntervalMs int64 `json:"interval_ms,omitzero"`
+	WakesMs    int64 `json:"wakes_ms,omitzero"`
+	ResumesMs  int64 `json:"resumes_ms,omitzero"`
+
+	ConfirmedMs      int64      `json:"confirmed_ms,omitzero"`
+	ConfirmedEveryMs int64      `json:"confirmed_every_ms,omitzero"`
+	ConfirmedIn      state.Hash `json:"confirmed_in,omitzero"`
+	TermsEnded       bool       `json:"terms_ended,omitzero"`
+	ConfirmedAway    bool       `json:"confirmed_away,omitzero"`
+
+	OutsideMs     int64             `json:"outside_ms,omitzero"`
+	OverruledMs   int64             `json:"overruled_ms,omitzero"`
+	Rejection     state.Citation    `json:"rejection,omitzero"`
+	RejectedIn    state.Hash        `json:"rejected_in,omitzero"`
+	Rejections    []legacyRejection `json:"rejections,omitempty"`
+	DroppedMs     int64             `json:"dropped_ms,omitzero"`
+	ElsewhereMs   int64             `json:"elsewhere_ms,omitzero"`
+	MismatchMs    int64             `json:"mismatch_ms,omitzero"`
+	TwoPlacesMs   int64             `json:"two_places_ms,omitzero"`
+	OldFlagMs     int64             `json:"old_flag_ms,omitzero"`
+	SharedMs      int64             `json:"shared_ms,omitzero"`
+	LongerMs      int64             `json:"longer_ms,omitzero"`
+	LongerUntilMs int64             `json:"longer_until_ms,omitzero"`
+
+	Site             *api.Point     `json:"site,omitzero"`
+	Left             *api.Point     `json:"left,omitzero"`
+	Place            state.Sighting `json:"place,omitzero"`
+	Address          netip.Addr     `json:"address,omitzero"`
+	AddressMs        int64          `json:"address_ms,omitzero"`
+	AddressConfirmed bool           `json:"address_confirmed,omitzero"`
+	Refuted          bool           `json:"refuted,omitzero"`
+
+	// Trips has the same fields, but for Usual, which this one hides.
+	state.Trips
+	OwnUsual  state.Reading `json:"usual,omitzero"`
+	LeftUsual state.Reading `json:"left_usual,omitzero"`
+	Peers     state.Reading `json:"peers,omitzero"`
+	Shared    bool          `json:"shared,omitzero"`
+	Slots     legacySlots   `json:"slots,omitzero"`
+}
+
+type legacyRejection struct {
+	In    state.Hash     `json:"in"`
+	AtMs  int64          `json:"at_ms"`
+	Cited state.Citation `json:"cited,omitzero"`
+}
+
+// legacySlots has the number of the last slot in place of DoneMs.
+type legacySlots struct {
+	state.Score
+	Slot     int64 `json:"slot,omitzero"`
+	LengthMs int64 `json:"length_ms,omitzero"`
+}
+
+// datedProofs are those that have a field each.
+func (l *legacyMemory) datedProofs() []datedProof {
+	return []datedProof{
+		{state.Dropped, &l.DroppedMs}, {state.Elsewhere, &l.ElsewhereMs}, {state.Mismatch, &l.MismatchMs},
+		{state.TwoPlaces, &l.TwoPlacesMs}, {state.BeforeEdit, &l.OldFlagMs}, {state.Shared, &l.SharedMs},
+	}
+}
+
+type datedProof struct {
+	kind state.Kind
+	atMs *int64
+}
+
+// outline returns as much of the progress as says which versions of servers it needs.
+func (l *legacyProgress) outline() progress {
+	p := progress{Seq: l.Seq, Edit: l.Edit, Memories: map[string]*state.Server{}, Today: l.Today, SettledMs: l.SettledMs, LatestMs: l.LatestMs}
+	for stamp, m := range l.Memories {
+		p.Memories[stamp] = &state.Server{RemovedMs: m.RemovedMs}
+	}
+	return p
+}
+
+// fillIn gives an outline its memories.
+func (l *legacyProgress) fillIn(p *progress, t *timeline, excuser *state.Excuser) {
+	for stamp, old := range l.Memories {
+		s := cmp.Or(t.enrolments[stamp], t.ended[stamp], &server{Stamp: stamp})
+		m := old.migrated(s, excuser.For(s.Region, stamp))
+		if drawn, enrolled := t.borders[s.Region]; enrolled && m.Confirmation.Border == (state.Hash{}) { // 0.4.0 did not keep it.
+			if b := drawn.since(max(m.AtMs, p.Today.FromMs))[0]; old.ConfirmedMs >= max(b.fromMs, 1) {
+				m.Confirmation.Border = b.Hash
+			}
+		}
+		p.Memories[stamp] = m
+	}
+}
+
+func (l *legacyMemory) migrated(s *server, x *state.Excuses) *state.Server {
+	termsMs := cmp.Or(s.Interval().Milliseconds(), l.IntervalMs, api.DefaultInterval.Milliseconds())
+	intervalMs := cmp.Or(l.IntervalMs, termsMs)
+	m := &state.Server{
+		AtMs: max(l.SettledMs, l.CheckedMs), RemovedMs: l.RemovedMs, Trips: l.Trips, Score: l.Slots.Score,
+		Pace: state.Pace{
+			CheckedMs: l.CheckedMs, HeardMs: max(l.CheckedMs, l.ReachedMs, l.AwaitedMs), Fresh: l.CheckedMs == 0 || l.AwaitedMs != 0,
+			IntervalMs: intervalMs, WakesMs: l.WakesMs, GraceMs: l.ResumesMs,
+		},
+		Confirmation: state.Confirmation{AtMs: l.ConfirmedMs, Border: l.ConfirmedIn},
+		Last:         state.LastCheck{Cited: state.Citation{Challenge: l.Challenge, Seq: l.Seq}, Spoiled: l.Spoiled, Disputed: l.Disputed, NoData: l.NoData},
+		Site: state.Site{
+			Home: l.Site, Left: l.Left, Seen: l.Place, Address: l.Address, AddressMs: l.AddressMs, AddressConfirmed: l.AddressConfirmed,
+			Refuted: l.Refuted || l.ConfirmedAway || l.OutsideMs+l.ElsewhereMs+l.OldFlagMs != 0,
+		},
+		Neighbours: state.Neighbours{Usual: l.Peers, Shared: l.Shared},
+	}
+	m.Pace.HeardMs = cmp.Or(m.Pace.HeardMs, s.SinceMs, l.SettledMs)
+	if l.ConfirmedMs != 0 && !l.TermsEnded {
+		m.Confirmation.ForMs = state.Patience * min(termsMs, cmp.Or(l.ConfirmedEveryMs, intervalMs))
+	}
+	m.Trips.Usual.Second = l.OwnUsual
+	if l.Left != nil {
+		m.Trips.Usual.Second = l.LeftUsual
+	}
+	if slots := state.SlotsOf(s.Stamp, time.Duration(termsMs)*time.Millisecond); l.Slots.LengthMs == slots.LengthMs {
+		m.Score.DoneMs = slots.Start(l.Slots.Slot + 1)
+	}
+	lastsMs := func(atMs int64) int64 {
+		if atMs <= l.LongerUntilMs {
+			return state.ProofLasts * max(intervalMs, l.LongerMs)
+		}
+		return state.ProofLasts * intervalMs
+	}
+	if l.Place.AtMs != 0 {
+		m.Site.Seen.LastsMs = lastsMs(l.Place.AtMs)
+	}
+	for _, p := range l.proofs() {
+		p.AgeMs = max(0, l.CheckedMs-p.AtMs-x.DownMs(p.AtMs, l.CheckedMs))
+		p.LastsMs = lastsMs(p.AtMs)
+		if p.AtMs != 0 && p.AgeMs <= p.LastsMs {
+			m.Proofs = append(m.Proofs, p)
+		}
+	}
+	return m
+}
+
+// proofs includes those that have lapsed, and with no AtMs those that it lacks.
+func (l *legacyMemory) proofs() (all []state.Proof) {
+	for _, r := range l.Rejections {
+		all = append(all, state.Proof{Kind: state.Overruled, AtMs: r.AtMs, Border: r.In, Cited: r.Cited})
+	}
+	last := state.Proof{Kind: state.Outside, AtMs: l.OutsideMs, Border: l.RejectedIn, Cited: l.Rejection}
+	if l.OutsideMs == 0 {
+		last.Kind, last.AtMs = state.Overruled, l.OverruledMs
+	}
+	all = append(all, last)
+	if l.ConfirmedAway {
+		all = append(all, state.Proof{Kind: state.ConfirmedAway, AtMs: l.ConfirmedMs})
+	}
+	for _, p := range l.datedProofs() {
+		all = append(all, state.Proof{Kind: p.kind, AtMs: *p.atMs})
+	}
+	return all
+}
+
+// legacy needs the Terms of the servers that are enrolled.
+func (p *progress) legacy() *legacyProgress {
+	l := &legacyProgress{p.Seq, p.Edit, make(map[string]*legacyMemory, len(p.Memories)), p.Today, p.SettledMs, p.LatestMs}
+	l.Today.Rules = 0
+	for stamp, m := range p.Memories {
+		l.Memories[stamp] = legacyOf(m)
+	}
+	return l
+}
+
+func legacyOf(m *state.Server) *legacyMemory {
+	l := &legacyMemory{
+		Challenge: m.Last.Cited.Challenge, Seq: m.Last.Cited.Seq, Spoiled: m.Last.Spoiled, Disputed: m.Last.Disputed, NoData: m.Last.NoData,
+		SettledMs: m.AtMs, RemovedMs: m.RemovedMs,
+		CheckedMs: m.Pace.CheckedMs, IntervalMs: m.Pace.IntervalMs, WakesMs: m.Pace.WakesMs, ResumesMs: m.Pace.GraceMs,
+		ConfirmedMs: m.Confirmation.AtMs, ConfirmedEveryMs: m.Confirmation.ForMs / state.Patience, ConfirmedIn: m.Confirmation.Border,
+		TermsEnded: m.Confirmation.AtMs != 0 && m.Confirmation.ForMs == 0,
+		Site:       m.Site.Home, Left: m.Site.Left, Place: m.Site.Seen, Refuted: m.Site.Refuted,
+		Address: m.Site.Address, AddressMs: m.Site.AddressMs, AddressConfirmed: m.Site.AddressConfirmed,
+		Trips: m.Trips, OwnUsual: m.Trips.Usual.Second, Peers: m.Neighbours.Usual, Shared: m.Neighbours.Shared, Slots: legacySlots{Score: m.Score},
+	}
+	if m.Pace.Fresh {
+		l.AwaitedMs = m.Pace.HeardMs
+	} else if m.Pace.HeardMs > m.Pace.CheckedMs {
+		l.ReachedMs = m.Pace.HeardMs
+	}
+	if m.Site.Left != nil {
+		l.OwnUsual, l.LeftUsual = state.Reading{}, l.OwnUsual
+	}
+	l.Slots.DoneMs = 0
+	if m.Score.DoneMs != 0 {
+		slots := state.SlotsOf(m.Terms.Enrolment, time.Duration(m.Terms.IntervalMs)*time.Millisecond)
+		l.Slots.Slot, l.Slots.LengthMs = slots.At(m.Score.DoneMs)-1, slots.LengthMs
+	}
+	for _, p := range m.Proofs {
+		l.addProof(p, m)
+	}
+	return l
+}
+
+func (l *legacyMemory) addProof(p state.Proof, m *state.Server) {
+	atMs := max(p.AtMs, m.Pace.CheckedMs-p.AgeMs)
+	if p.LastsMs > state.ProofLasts*l.IntervalMs {
+		l.LongerMs, l.LongerUntilMs = max(l.LongerMs, p.LastsMs/state.ProofLasts), max(l.LongerUntilMs, atMs)
+	}
+	switch p.Kind {
+	case state.Outside:
+		l.OutsideMs, l.RejectedIn, l.Rejection = atMs, p.Border, p.Cited
+	case state.Overruled:
+		l.Rejections = append(l.Rejections, legacyRejection{p.Border, atMs, p.Cited})
+	case state.ConfirmedAway:
+		l.ConfirmedAway = true
+	default:
+		for _, dated := range l.datedProofs() {
+			if dated.kind == p.Kind {
+				*dated.atMs = atMs
+			}
+		}
+	}
+}

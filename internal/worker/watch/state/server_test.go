@@ -1,0 +1,202 @@
+package state
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/agent"
+	"regioncheck/internal/worker/watch/excuse"
+)
+
+const minuteMs = 60_000
+
+var (
+	denver = Terms{Enrolment: "stamp", Key: "key", Region: "US-CO", Position: api.Point{Lat: 39.74, Lon: -104.99}, IntervalMs: minuteMs}
+	pueblo = api.Point{Lat: 38.25, Lon: -104.61}
+)
+
+// script plays events to a server, with no excuses.
+type script struct{ *Server }
+
+func newScript() script { return script{New(denver, 1e12)} }
+
+func (s script) wait(ms int64) { s.Pass(s.AtMs+ms, &Excuses{}, func(Stretch) {}) }
+
+func (s script) check(outcome api.Outcome, found Findings) {
+	s.Take(&Verdict{Outcome: outcome, Asked: Asked{Enrolment: s.Terms.Enrolment, Region: s.Terms.Region}, Findings: found}, &Excuses{})
+}
+
+func (s script) setInterval(ms int64) {
+	next := s.Terms
+	next.IntervalMs = ms
+	s.Edit(next, &Excuses{}, &Excuses{})
+}
+
+func (s script) standing() Standing { return s.Standing(s.AtMs, &Excuses{}) }
+
+// trip has a reading at the nearest verifier, and a sound one at a verifier 150 km away.
+func (s script) trip(anchorExcessKm int, lone bool) Findings {
+	anchor, other := Reading{AtMs: s.AtMs, ExcessKm: anchorExcessKm}, Reading{AtMs: s.AtMs, NearKm: 150, ExcessKm: 100}
+	if BySpeed(anchor, other) < 0 {
+		return Findings{Best: anchor, Second: other, Anchor: anchor, LoneAnchor: lone}
+	}
+	return Findings{Best: other, Second: anchor, Anchor: anchor, LoneAnchor: lone}
+}
+
+func TestTheRulesAllowForWhatTheAgentDoes(t *testing.T) {
+	assert.GreaterOrEqual(t, LearnsMs*time.Millisecond, agent.LongestSleep+10*time.Second)
+	assert.GreaterOrEqual(t, time.Duration(ReturnsMs)*time.Millisecond, agent.LongestPause+api.ChallengeLife)
+}
+
+func TestStoppingTheAgentEndsNoProof(t *testing.T) {
+	for want, c := range map[Standing]struct {
+		outcome api.Outcome
+		found   Findings
+	}{
+		{State: api.StateOutside}:                  {api.Rejected, Findings{}},
+		{api.StateUnconfirmed, api.CauseNotAtSite}: {api.Inconclusive, Findings{Elsewhere: true}},
+		{api.StateUnconfirmed, api.CauseTwoPlaces}: {api.Inconclusive, Findings{Split: true}},
+	} {
+		s := newScript()
+		s.check(c.outcome, c.found)
+		for range ProofLasts / Patience {
+			s.wait(100 * minuteMs)
+			require.Equal(t, want, s.standing())
+			s.check(api.Inconclusive, Findings{})
+		}
+		assert.Equal(t, want, s.standing(), "a check stands for two intervals at most")
+		s.wait(minuteMs)
+		s.check(api.Inconclusive, Findings{})
+		assert.False(t, s.standing().Flagged())
+	}
+}
+
+func TestAServerThatIsSlowerAtItsOnlyAnchorIsFlaggedAfterTenRounds(t *testing.T) {
+	for lone, want := range map[bool]api.Cause{true: api.CauseSlower, false: api.CauseFitsSite} {
+		s := newScript()
+		s.check(api.Confirmed, s.trip(5, lone))
+		for range ProofLasts {
+			require.False(t, s.standing().Flagged())
+			s.wait(minuteMs)
+			s.check(api.Inconclusive, s.trip(160, lone))
+		}
+		assert.Equal(t, want, s.standing().Cause, "with two anchors, a liar may have made the first reading too quick")
+	}
+}
+
+func TestANewServersAgentHasTimeToTryAgain(t *testing.T) {
+	terms := denver
+	terms.IntervalMs = 5000
+	s := script{New(terms, 1e12)}
+	s.wait(FirstAskMs + 5000)
+	assert.Equal(t, api.CauseNew, s.standing().Cause)
+	s.wait(1)
+	assert.Equal(t, api.CauseNeverChecked, s.standing().Cause)
+}
+
+func TestEachShorterIntervalGivesTheAgentTimeToLearnOfIt(t *testing.T) {
+	const hourMs = 60 * minuteMs
+	for name, before := range map[string][]int64{
+		"at once": {}, "in two steps": {hourMs}, "after it was put back": {12 * hourMs, 24 * hourMs}, "after several longer": {25 * hourMs, 26 * hourMs, 27 * hourMs},
+	} {
+		s := newScript()
+		s.setInterval(24 * hourMs)
+		s.check(api.Confirmed, Findings{})
+		for _, intervalMs := range before {
+			s.setInterval(intervalMs)
+			s.wait(41_000)
+		}
+		s.wait(minuteMs)
+		s.setInterval(5000)
+		s.wait(LearnsMs + 5000)
+		assert.False(t, s.standing().Flagged(), name)
+		s.wait(1)
+		assert.Equal(t, api.CauseStopped, s.standing().Cause, name)
+	}
+}
+
+func TestChangingTheIntervalToAndFroHidesNoStoppedAgent(t *testing.T) {
+	s := newScript()
+	s.check(api.Confirmed, Findings{})
+	for range 6 {
+		s.setInterval(1440 * minuteMs)
+		s.wait(10)
+		s.setInterval(5000)
+		s.wait(50_000)
+	}
+	assert.Equal(t, api.CauseStopped, s.standing().Cause)
+}
+
+// stir applies one event, which depends only on the seed and the server's time and terms.
+func stir(s *Server, x *Excuses, seed uint64) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	next := s.Terms
+	switch n := rng.IntN(12); {
+	case s.RemovedMs != 0 || n == 0:
+		next.Enrolment += "+"
+		next.Position = []api.Point{denver.Position, pueblo}[rng.IntN(2)]
+		s.Edit(next, x, x)
+	case n == 1:
+		next.IntervalMs = []int64{5000, minuteMs, 10 * minuteMs}[rng.IntN(3)]
+		s.Edit(next, x, x)
+	case n == 2:
+		next.Data = string(rune('a' + rng.IntN(20)))
+		s.Edit(next, x, x)
+	case n == 3:
+		s.Redraw(Border{Hash: Hash{byte(1 + rng.IntN(9))}})
+	case n == 4 && rng.IntN(4) == 0:
+		s.Remove(s.AtMs, x)
+	default:
+		v := &Verdict{
+			Outcome:  []api.Outcome{api.Confirmed, api.Inconclusive, api.Inconclusive, api.Rejected}[rng.IntN(4)],
+			Asked:    Asked{Enrolment: next.Enrolment, Region: next.Region, Border: s.Border.Hash},
+			Findings: script{s}.trip(rng.IntN(900), true),
+			Slot:     &Answers{MomentMs: s.AtMs, Slow: map[string]uint8{"a": uint8(rng.IntN(4))}, Anchors: Witnesses{"a"}},
+		}
+		v.Elsewhere, v.Split, v.Mismatch = rng.IntN(9) == 0, rng.IntN(30) == 0, rng.IntN(9) == 0
+		s.Take(v, x)
+	}
+}
+
+func TestTheInvariantsHoldWhateverHappens(t *testing.T) {
+	for seed := range uint64(40) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		var record excuse.Record
+		for fromMs := int64(1e12); len(record.All) < 100; fromMs += rng.Int64N(10 * minuteMs) {
+			record.All = append(record.All, excuse.Excuse{Kind: excuse.Kind(rng.IntN(3)), FromMs: fromMs, ToMs: fromMs + rng.Int64N(3*minuteMs)})
+		}
+		x := NewExcuser(record).For(denver.Region, "")
+		s := New(denver, 1e12)
+		for range 300 {
+			stored, err := json.Marshal(s)
+			require.NoError(t, err)
+			require.Less(t, len(stored), 4000)
+			loaded, copied := &Server{Terms: s.Terms, Border: s.Border}, s.Copy()
+			require.NoError(t, json.Unmarshal(stored, loaded))
+
+			event, toMs := rng.Uint64(), s.AtMs+rng.Int64N(3*minuteMs)
+			stir(s, x, event)
+			unchanged, err := json.Marshal(copied)
+			require.NoError(t, err)
+			require.Equal(t, string(stored), string(unchanged), "an event has changed a copy")
+			stir(loaded, x, event)
+
+			atOnce, inSteps := map[Standing]int64{}, map[Standing]int64{}
+			s.Pass(toMs, x, func(each Stretch) { atOnce[each.Standing] += each.ToMs - each.FromMs })
+			for loaded.AtMs < toMs {
+				loaded.Pass(min(toMs, loaded.AtMs+1+rng.Int64N(9000)), x, func(each Stretch) {
+					inSteps[each.Standing] += each.ToMs - each.FromMs
+					require.Equal(t, each.Standing, loaded.Standing(each.FromMs+1, x))
+				})
+			}
+			require.Equal(t, atOnce, inSteps)
+			require.Equal(t, s, loaded, "what is stored is all that counts")
+		}
+	}
+}
