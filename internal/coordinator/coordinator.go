@@ -59,7 +59,7 @@ type Config struct {
 	Roster  Roster
 	Reach   *reach.Monitor
 	Metrics prometheus.Registerer
-	// ServerSubmits, if set, is told of each first submission of a watched server's check. What it returns is given the
+	// ServerSubmits, if set, is told of each sound first submission of a watched server's check. What it returns is given the
 	// answer's error, if it comes to an answer. Neither may block.
 	ServerSubmits func(*challenge.Challenge) func(error)
 }

@@ -15,6 +15,7 @@ import (
 	"regioncheck/internal/geo/judge"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/dataproof"
+	"regioncheck/internal/protocol/record"
 )
 
 // owedRate is how often a second an agent may try for a challenge that it is owed. An honest one pauses for longer.
@@ -83,6 +84,17 @@ func (c *Coordinator) planForServer(ctx context.Context, tenant string, ask *Ser
 		return c.freshPlanFor(ctx, tenant, ask.Region)
 	}
 	return c.planOfShape(ctx, tenant, ask.Slot.Border)
+}
+
+// tellOf tells ServerSubmits of a first submission, unless its reports are malformed.
+func (c *Coordinator) tellOf(s *submitting) (answered func(error)) {
+	if c.ServerSubmits == nil || !isServersOwn(s.terms.Context) {
+		return nil
+	}
+	if _, err := record.New(s.terms, s.Reports); err != nil {
+		return nil
+	}
+	return c.ServerSubmits(&s.terms)
 }
 
 // owedAccount is no tenant's name.

@@ -277,13 +277,15 @@ func TestASlotKeepsItsIDWhenTheBorderAndTheTenantChange(t *testing.T) {
 	assert.Equal(t, api.CodeUnavailable, codeOf(err), "in another epoch it would have another id")
 }
 
-func TestOnlyAServersFirstSubmissionIsReported(t *testing.T) {
+func TestOnlyAServersFirstSoundSubmissionIsReported(t *testing.T) {
 	r := newRig(t)
 	var answers []error
 	r.ServerSubmits = func(*challenge.Challenge) func(error) {
 		return func(err error) { answers = append(answers, err) }
 	}
 	issued, _ := r.slot(time.Now().UnixMilli())
+	_, err := r.Submit(t.Context(), &api.Submission{Token: issued.Token, Reports: [][]byte{{0}}})
+	require.Equal(t, api.CodeBadReport, codeOf(err))
 	r.ledger.revokedRev.Store(1)
 	_, failure := r.Submit(t.Context(), &api.Submission{Token: issued.Token})
 	require.Error(t, failure)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -128,9 +129,7 @@ func (c *Coordinator) route(s *submitting, nowMs int64, clock *ledgerClock) bool
 	s.catalogRev, s.clock = c.Keys.CatalogRev.Load(), clock
 	switch err := c.open(s); {
 	case err == nil && c.isFirst(s, nowMs):
-		if c.ServerSubmits != nil && isServersOwn(s.terms.Context) {
-			s.answered = c.ServerSubmits(&s.terms)
-		}
+		s.answered = c.tellOf(s)
 		if c.beginAtOnce(s) {
 			return true
 		}
@@ -249,7 +248,7 @@ func (c *Coordinator) sign(s *submitting) (*api.Verdict, error) {
 func (c *Coordinator) answer(s *submitting, signed *api.Verdict, err error) {
 	c.metrics.countSubmission(time.Since(s.Arrived), err)
 	if s.answered != nil {
-		s.answered(err)
+		s.answered(cmp.Or(s.Context.Err(), err))
 	}
 	if errors.Is(err, errRepeats) {
 		s.RefuseLate(err, repeatPause+rand.N(repeatPause)) // It is spread, or the caller's requests would come in waves.

@@ -13,4 +13,4 @@ In another tester's runs 0.5.0 missed 16 slots of 19. With the fix 6 of 20 and 8
 A slot is still missed if a change falls between 1 s before its moment and its verdict. To excuse it would let a host undo a challenge that it has seen.
 So uploads that go on at that rate still flag an honest server in the end, since a score rises once over a quarter of the slots are missed.
 
-**Test.** `TestABorderFromBeforeASlotsMomentCostsItNoChallenge`. What is left is **open**, and `lab/known/borders-cost-slots.sh` is expected to fail.
+**Test.** `TestABorderFromBeforeASlotsMomentCostsItNoChallenge`. The rest was [fixed later](../own-faults.md): a slot is served under the terms of its moment.

@@ -30,9 +30,10 @@ After, it was flagged with `slow_answers`. With a sound disk it stayed `confirme
 
 **Test.** `TestNoOutageLetsAServerWithSlowAnswersStayConfirmed`, `TestLuckySlotsInAnOutageClearNoFlagFromBeforeIt` and `TestASlotThatAnOutageTouchedCountsOnlyByAConfirmationsSlowAnswers`.
 
-**Open.** A host that withholds its slow slots in such a time is not flagged. It stays `confirmed` only while one slot in four is clean, and with 5% moved few are.
+**Left then.** A host that withholds its slow slots in such a time is not flagged. It stays `confirmed` only while one slot in four is clean, and with 5% moved few are.
 The statement lists the outage, and gives no credit for those slots.
 
 While the ledger is stopped no fix is possible: an honest agent's submission is not saved either, so both leave the same record, and a flag for one is a flag for both.
 The same holds for a slot whose ask was refused. A slot that got its challenge in an overload could be told apart, but only by a write to the ledger for each challenge, just when it is full. That was not built.
-`lab/known/overload-excuses-slots.sh` shows both, and is expected to fail.
+
+**Fixed later** for overload, by [recording which slots were refused](../own-faults.md). The test is `TestAHostThatWithholdsSlotsWhileOthersAreRefusedIsFlagged`.

@@ -70,7 +70,7 @@ func newFailures() failures {
 	return failures{areas: map[refusal]bool{}, slots: map[string][]lostSlot{}}
 }
 
-// claim returns the debt of a slot, and whether the caller now answers for it. If so it must settle it.
+// claim returns the debt of a slot, and whether the caller now answers for it.
 func (d *debts) claim(of slot) (owed *debt, claimed bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -83,11 +83,13 @@ func (d *debts) claim(of slot) (owed *debt, claimed bool) {
 	return owed, true
 }
 
-func (d *debts) settle(owed *debt, paid bool) {
+// settle takes in the end of any ask, and reports whether the debt is paid by now.
+func (d *debts) settle(owed *debt, claimed, served bool) (paid bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	owed.claimed = false
-	owed.paid = paid
+	owed.claimed = owed.claimed && !claimed
+	owed.paid = owed.paid || served
+	return owed.paid
 }
 
 // paid reports whether this coordinator has given out a slot's challenge.
@@ -161,9 +163,13 @@ func (d *debts) overdue(nowMs int64) map[wire.ChallengeID]submission {
 	return late
 }
 
-// Submits takes note of a server's submission. What it returns takes the answer's error.
+// Submits takes note of a server's submission. What it returns takes the answer's error. One that leaves too little
+// time for a verdict is owed none.
 func (s *Service) Submits(terms *challenge.Challenge) (answered func(error)) {
 	if s.Checks.Ready() != nil { // Either another coordinator serves, or no uptime is recorded.
+		return nil
+	}
+	if s.Ledger.Now().Ms > terms.ExpiresMs()-verdictWaitMs {
 		return nil
 	}
 	d, id, snapshot := s.debts, terms.ID, s.Catalog.Snapshot()
@@ -203,7 +209,7 @@ func (s *Service) collect(ctx context.Context) {
 
 // submittersDoing reports whether an agent has brought the refusal of its submission about, or can take it elsewhere.
 func submittersDoing(err error) bool {
-	return hasCode(err, api.CodeBadReport, api.CodeExpired, api.CodeSubjectLimit) || servedElsewhere(err) ||
+	return hasCode(err, api.CodeExpired, api.CodeSubjectLimit) || servedElsewhere(err) ||
 		errors.Is(err, context.Canceled) || errors.Is(err, catalog.ErrLargeRegions)
 }
 

@@ -67,6 +67,15 @@ func TestAHostEarnsNoExcuse(t *testing.T) {
 				return nil
 			}
 		},
+		"by having a second ask served while the first is refused": func(r *rig, s *Server) {
+			r.one.during = func(context.Context) error {
+				r.one.during = nil
+				_, err := r.one.ask(s)
+				require.NoError(t, err)
+				return errFull
+			}
+		},
+		"with an enrolment that no challenge can be made for": func(r *rig, _ *Server) { r.one.refusal = api.Refuse(api.CodeBadKey, "weak") },
 		"by asking in a loop": func(r *rig, _ *Server) {
 			r.one.refusal = api.RetryLater(api.CodeSubjectLimit, time.Second, "slow down")
 		},
@@ -135,13 +144,14 @@ func TestASubmissionWithNoVerdictIsAnExcuseUnlessItIsTheAgentsDoing(t *testing.T
 	for name, c := range map[string]struct {
 		answer                    error
 		unanswered, saved, excuse bool
+		ageMs                     int64
 	}{
 		"it is answered":           {},
 		"it fails":                 {answer: errUnforeseen, excuse: true},
 		"it is never answered":     {unanswered: true, excuse: true},
 		"it is saved all the same": {answer: context.DeadlineExceeded, saved: true},
-		"its reports are bad":      {answer: api.Refuse(api.CodeBadReport, "bad")},
 		"it is late":               {answer: api.Refuse(api.CodeExpired, "late")},
+		"it is nearly late":        {answer: context.DeadlineExceeded, ageMs: 28_500},
 		"the agent hangs up":       {answer: context.Canceled},
 	} {
 		r := newRig(t, 60)
@@ -150,9 +160,9 @@ func TestASubmissionWithNoVerdictIsAnExcuseUnlessItIsTheAgentsDoing(t *testing.T
 		require.NoError(t, err)
 		submittedMs, id := r.nowMs(), wire.ChallengeID{1}
 		answered := r.one.Submits(&challenge.Challenge{ID: id, Terms: challenge.Terms{
-			Tenant: cobalt, Region: region, Subject: "db", Context: api.ServerContext + r.db.Stamp, Slot: true, Epoch: r.epoch, IssuedMs: submittedMs - state.LeadMs,
+			Tenant: cobalt, Region: region, Subject: "db", Context: api.ServerContext + r.db.Stamp, Slot: true, Epoch: r.epoch, IssuedMs: submittedMs - state.LeadMs - c.ageMs,
 		}})
-		if r.saved[id] = c.saved; !c.unanswered {
+		if r.saved[id] = c.saved; !c.unanswered && answered != nil {
 			answered(c.answer)
 		}
 		r.pass(slowestBeat)

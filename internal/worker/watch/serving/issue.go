@@ -95,9 +95,8 @@ func (s *Service) serve(ctx context.Context, t *turn) (issued *api.Challenge, er
 
 // account notes what an answer shows of the service, and returns the error that the agent gets.
 func (s *Service) account(t *turn, err error) error {
-	if t.owed {
-		s.debts.settle(t.debt, err == nil)
-	}
+	paid := s.debts.settle(t.debt, t.owed, err == nil)
+	t.owed = t.owed && !paid
 	switch {
 	case err == nil:
 		if t.Data != "" || !redrawn(t.before, s.Catalog.Snapshot(), t.Tenant, t.Region) {
@@ -112,13 +111,13 @@ func (s *Service) account(t *turn, err error) error {
 	return t.shortened(err)
 }
 
-// hostsDoing reports whether a refusal follows from the agent's haste or from its tenant's own border.
+// hostsDoing reports whether a refusal follows from the agent's haste, or from what its tenant has enrolled or drawn.
 func (s *Service) hostsDoing(t *turn, err error) bool {
 	if hasCode(err, api.CodeNoCoverage, api.CodeUnknownRegion) {
 		now := s.Catalog.Snapshot()
 		return redrawn(t.before, now, t.Tenant, t.Region) || t.border != settingsOf(now, t.Tenant, t.Region).Border || !s.owed(now, t.Tenant, t.Region)
 	}
-	return hasCode(err, api.CodeSubjectLimit)
+	return hasCode(err, api.CodeSubjectLimit, api.CodeBadRequest, api.CodeBadKey)
 }
 
 // fail notes a refusal that is the service's.

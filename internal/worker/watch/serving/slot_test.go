@@ -12,6 +12,7 @@ import (
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger/steady"
+	"regioncheck/internal/protocol/record/recordtest"
 	"regioncheck/internal/worker/watch/excuse"
 	"regioncheck/internal/worker/watch/state"
 )
@@ -98,6 +99,27 @@ func TestBeforeVersion2AChangeOfTermsGivesNoSecondChallengeAndStoresNothingNew(t
 		assert.Empty(t, notedArea(r.one.Catalog.Snapshot(), cobalt, region).Earlier)
 		assert.Zero(t, lostRows.Revision(r.one.Catalog.Snapshot()))
 	}
+}
+
+func TestNoSlotIsServedUnderABorderThatARecoveryHasPutBack(t *testing.T) {
+	r := newRig(t, 60)
+	colorado := recordtest.NewColorado(t).Region
+	correct := func() {
+		r.update(func(tx *catalog.Tx) {
+			require.NoError(t, catalog.PutRegion(tx, catalog.RegionID(cobalt, region), colorado, time.Time{}))
+		})
+	}
+	r.store.Lose(t, correct)()
+	r.store.Recover()
+	r.untilMoment()
+	_, err := r.one.ask(r.db)
+	require.ErrorIs(t, err, catalog.ErrLost)
+
+	require.NoError(t, r.one.Catalog.RedoBorders(t.Context()))
+	assert.Empty(t, r.ids(), "the slot's moment was under the border that came back")
+	assert.Len(t, r.excuses(excuse.Down, r.db.Stamp), 1)
+	require.Len(t, r.ids(), 1)
+	assert.Equal(t, catalog.ShapeID(colorado.Hash()), r.two.last.Slot.Border)
 }
 
 func TestANewEpochGivesASlotNoSecondChallenge(t *testing.T) {

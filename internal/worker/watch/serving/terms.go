@@ -139,6 +139,9 @@ func (s *Service) termsAt(ctx context.Context, tenant, region string, momentMs i
 	if err != nil {
 		return nil, err
 	}
+	if err := snapshot.CheckRegion(tenant, region); err != nil {
+		return nil, err
+	}
 	service, _ := notedTerms.Get(snapshot, uptimeID)
 	area, _ := notedAreas.Get(snapshot, scoped(tenant, region))
 	all := append([]datedSettings{area.datedSettings}, area.Earlier...)
@@ -240,7 +243,8 @@ func (s *Service) noteArea(tx *catalog.Tx, tenant, region string) {
 	catalog.Regions.Read(tx, catalog.RegionID("", region))
 	catalog.Tenants.Read(tx, tenant)
 	notedAreas.Read(tx, scoped(tenant, region))
-	if !slotsOneByOne.On(tx.Version()) {
+	// Settings from before a recovery may have been put back by it, in place of a correction.
+	if !slotsOneByOne.On(tx.Version()) || s.Catalog.RecoveredSince(notedAreas.RevisionOf(tx.Snapshot(), scoped(tenant, region))) {
 		next.Earlier = nil
 	}
 	notedAreas.Put(tx, scoped(tenant, region), next)
