@@ -58,7 +58,7 @@ type submission struct {
 
 // failures have yet to be saved.
 type failures struct {
-	areas map[refusal]bool
+	areas map[refusal]int64     // with the time of the first
 	slots map[string][]lostSlot // by tenant
 }
 
@@ -67,7 +67,7 @@ func newDebts() *debts {
 }
 
 func newFailures() failures {
-	return failures{areas: map[refusal]bool{}, slots: map[string][]lostSlot{}}
+	return failures{areas: map[refusal]int64{}, slots: map[string][]lostSlot{}}
 }
 
 // claim returns the debt of a slot, and whether the caller now answers for it.
@@ -100,10 +100,10 @@ func (d *debts) paid(id slotID) bool {
 }
 
 // refuse notes a failure in an area.
-func (d *debts) refuse(area string, kind outageKind) {
+func (d *debts) refuse(area string, kind outageKind, atMs int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.failures.areas[refusal{area, kind}] = true
+	d.failures.areas[refusal{area, kind}] = cmp.Or(d.failures.areas[refusal{area, kind}], atMs)
 }
 
 // lose notes, once, that a slot of a server with data has been refused.
@@ -200,7 +200,7 @@ func (s *Service) collect(ctx context.Context) {
 				continue
 			}
 		}
-		s.debts.refuse(scoped(late.tenant, late.region), overload)
+		s.debts.refuse(scoped(late.tenant, late.region), overload, late.atMs)
 		if late.slot != nil {
 			s.debts.lose(late.tenant, late.region, late.slot, min(late.atMs, late.slot.endMs-1), true)
 		}

@@ -125,16 +125,16 @@ func (s *Service) fail(t *turn, err error) {
 	area := scoped(t.Tenant, t.Region)
 	switch {
 	case hasCode(err, api.CodeNoCoverage):
-		s.debts.refuse(area, fault)
+		s.debts.refuse(area, fault, t.nowMs)
 	case errors.Is(err, errNoSecret): // Even a challenge that was given out has lost its key.
 		s.debts.lose(t.Tenant, t.Region, t.debt, t.nowMs, true)
 	case !t.owed:
 	case errors.Is(err, errTermsGone):
 		s.debts.lose(t.Tenant, t.Region, t.debt, t.nowMs, false)
 	case t.Data == "" || errors.Is(err, catalog.ErrLargeRegions): // A tenant can bring that about, so it excuses no slot.
-		s.debts.refuse(area, overload)
+		s.debts.refuse(area, overload, t.nowMs)
 	default:
-		s.debts.refuse(area, overload)
+		s.debts.refuse(area, overload, t.nowMs)
 		s.debts.lose(t.Tenant, t.Region, t.debt, t.nowMs, false)
 	}
 }

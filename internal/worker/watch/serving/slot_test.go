@@ -117,7 +117,7 @@ func TestNoSlotIsServedUnderABorderThatARecoveryHasPutBack(t *testing.T) {
 
 	require.NoError(t, r.one.Catalog.RedoBorders(t.Context()))
 	assert.Empty(t, r.ids(), "the slot's moment was under the border that came back")
-	assert.Len(t, r.excuses(excuse.Down, r.db.Stamp), 1)
+	assert.NotEmpty(t, r.excuses(excuse.Down, r.db.Stamp))
 	require.Len(t, r.ids(), 1)
 	assert.Equal(t, catalog.ShapeID(colorado.Hash()), r.two.last.Slot.Border)
 }

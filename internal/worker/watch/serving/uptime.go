@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -170,12 +171,14 @@ func (p *Recorder) unserved(ctx context.Context, failed failures) map[refusal]in
 	enough := time.Now().Add(TickEvery)
 	for area, s := range p.areas {
 		for _, kind := range refusalKinds {
-			if failed.areas[refusal{area, kind}] || kind == fault && time.Now().Before(enough) && p.uncovered(ctx, s) {
+			if atMs, refused := failed.areas[refusal{area, kind}]; refused {
+				unserved[refusal{area, kind}] = atMs
+			} else if kind == fault && time.Now().Before(enough) && p.uncovered(ctx, s) {
 				unserved[refusal{area, kind}] = never
 			}
 		}
 		if fromMs, cut := p.cuts[area]; cut {
-			unserved[refusal{area, fault}] = fromMs
+			unserved[refusal{area, fault}] = min(fromMs, cmp.Or(unserved[refusal{area, fault}], never))
 		}
 	}
 	return unserved
