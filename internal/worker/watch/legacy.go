@@ -2,6 +2,7 @@ package watch
 
 // This file converts a progress from and to the form of releases up to 0.5.1. That is read whenever one of them stored last.
 // It is also written until cluster version 2, so that they can go on from whatever this release has counted and signed.
+// It lacks Pace's counts of edits and the usual reading at a lone anchor, which then begin again.
 
 import (
 	"cmp"

@@ -44,7 +44,13 @@ func TestGoingThroughTheLegacyFormChangesNoState(t *testing.T) {
 		for converted := range told {
 			r, rng := newRigOn(t, catalogtest.NewAt(version.V1)), rand.New(rand.NewPCG(seed, 6))
 			for range 150 {
-				if r.stir(rng); converted == 1 {
+				r.stir(rng)
+				for name, s := range serversOf(r.Catalog.Snapshot(), cobalt) {
+					if s.Data != "" { // Its checks are of this one. The legacy form does not count those of another.
+						r.setData(name, commitment(1).String())
+					}
+				}
+				if converted == 1 {
 					r.storeAsLegacy()
 				}
 				told[converted] = append(told[converted], fmt.Sprint(r.state("s0"), r.state("s1"), r.state("s2")))

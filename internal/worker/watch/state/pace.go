@@ -17,6 +17,8 @@ const (
 	FirstAskMs = 30_000
 	// mostLengthenings is how often between two checks an interval can be lengthened, and then shortened with time to learn of it.
 	mostLengthenings = 2
+	// mostLate is how many checks in a row that an edit overtook are no silence.
+	mostLate = 4
 	// slotsLostMs is how long an edit can keep a server with data from a challenge, at the shortest intervals.
 	slotsLostMs = 10_000
 )
@@ -32,6 +34,8 @@ type Pace struct {
 	HeardMs   int64 `json:"heard_ms"`
 	// Fresh says that it has had no check under its terms.
 	Fresh bool `json:"fresh,omitzero"`
+	// Late counts the checks since CheckedMs that an edit overtook.
+	Late int `json:"late,omitzero"`
 	// IntervalMs is the one in which its next check is due. It is its terms', unless it was silent when they changed.
 	IntervalMs int64 `json:"interval_ms"`
 	// WakesMs is when its agent must have learnt of a shorter interval. It then has one of them for its check.

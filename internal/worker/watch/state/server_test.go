@@ -200,3 +200,31 @@ func TestTheInvariantsHoldWhateverHappens(t *testing.T) {
 		}
 	}
 }
+
+func TestChecksThatEditsOvertakeAreNoSilenceButHideNothing(t *testing.T) {
+	for want, edit := range map[api.Cause]func(script, byte){
+		api.CauseTooFar: func(s script, i byte) { s.Redraw(Border{Hash: Hash{i + 1}, Undated: Hash{i + 1}}) },
+		api.CauseNeverChecked: func(s script, _ byte) {
+			next := s.Terms
+			next.Enrolment += "+"
+			s.Edit(next, &Excuses{}, &Excuses{})
+		},
+	} {
+		for _, excessKm := range []int{0, 900} {
+			s := newScript()
+			for i := range byte(10) {
+				s.wait(minuteMs)
+				require.False(t, s.standing().State == api.StateSilent && s.standing().Flagged() && i <= mostLate)
+				asked := Asked{Enrolment: s.Terms.Enrolment, Border: s.Border.Hash}
+				edit(s, i)
+				slow := Reading{AtMs: s.AtMs, ExcessKm: excessKm}
+				s.Take(&Verdict{Outcome: api.Confirmed, Asked: asked, Findings: Findings{Best: slow, Anchor: slow}}, &Excuses{})
+			}
+			if want == api.CauseTooFar && excessKm == 0 {
+				assert.Equal(t, api.CauseNew, s.standing().Cause)
+			} else {
+				assert.Equal(t, want, s.standing().Cause)
+			}
+		}
+	}
+}

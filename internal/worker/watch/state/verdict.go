@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"net/netip"
 
 	"regioncheck/api"
@@ -68,10 +69,7 @@ func (s *Server) enrolledAs(asked *Asked) bool {
 // Take takes in the name's next verdict. It speaks for the server only if its terms are in force, but against it under any.
 func (s *Server) Take(v *Verdict, x *Excuses) (counts Counts) {
 	if !s.InForce(&v.Asked) {
-		if s.enrolledAs(&v.Asked) && v.Slot != nil { // A slot is served under the border that it had at its moment.
-			s.Pace.HeardMs = max(s.Pace.HeardMs, s.AtMs)
-			counts.Slots = s.scoreSlot(v, x)
-		}
+		counts.Slots = s.hearLate(v, x)
 		s.takeLate(v)
 		return counts
 	}
@@ -154,6 +152,24 @@ func (s *Server) confirm(v *Verdict) {
 		s.Score.Witnesses = Witnesses{}
 	}
 	s.Site.Left = nil
+}
+
+// hearLate takes in that the agent has had a check whose terms ended meanwhile, and now sleeps. If only the border has
+// changed, all that it shows of the server counts, but for a confirmation. Other terms could be changed to hide that.
+func (s *Server) hearLate(v *Verdict, x *Excuses) SlotCounts {
+	switch {
+	case v.FollowUp:
+	case s.enrolledAs(&v.Asked):
+		if !v.VerifiersDown {
+			s.takeCheck(&Verdict{Findings: v.Findings}, x)
+		}
+		s.Pace.HeardMs = max(s.Pace.HeardMs, s.AtMs)
+		return s.scoreSlot(v, x)
+	case s.Pace.Late < mostLate:
+		s.Pace.Late++
+		s.Pace.HeardMs = max(s.Pace.HeardMs, cmp.Or(s.RemovedMs, s.AtMs))
+	}
+	return SlotCounts{}
 }
 
 // takeLate takes in what a verdict proves against a server whose terms have ended.
