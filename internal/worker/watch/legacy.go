@@ -7,6 +7,7 @@ package watch
 import (
 	"cmp"
 	"net/netip"
+	"sort"
 	"time"
 
 	"regioncheck/api"
@@ -192,16 +193,16 @@ func (l *legacyMemory) proofs() (all []state.Proof) {
 }
 
 // legacy needs the Terms of the servers that are enrolled.
-func (p *progress) legacy() *legacyProgress {
+func (p *progress) legacy(excuser *state.Excuser) *legacyProgress {
 	l := &legacyProgress{p.Seq, p.Edit, make(map[string]*legacyMemory, len(p.Memories)), p.Today, p.SettledMs, p.LatestMs}
 	l.Today.Rules = 0
 	for stamp, m := range p.Memories {
-		l.Memories[stamp] = legacyOf(m)
+		l.Memories[stamp] = legacyOf(m, excuser.For(m.Terms.Region, stamp))
 	}
 	return l
 }
 
-func legacyOf(m *state.Server) *legacyMemory {
+func legacyOf(m *state.Server, x *state.Excuses) *legacyMemory {
 	l := &legacyMemory{
 		Challenge: m.Last.Cited.Challenge, Seq: m.Last.Cited.Seq, Spoiled: m.Last.Spoiled, Disputed: m.Last.Disputed, NoData: m.Last.NoData,
 		SettledMs: m.AtMs, RemovedMs: m.RemovedMs,
@@ -226,13 +227,17 @@ func legacyOf(m *state.Server) *legacyMemory {
 		l.Slots.Slot, l.Slots.LengthMs = slots.At(m.Score.DoneMs)-1, slots.LengthMs
 	}
 	for _, p := range m.Proofs {
-		l.addProof(p, m)
+		l.addProof(p, x)
 	}
 	return l
 }
 
-func (l *legacyMemory) addProof(p state.Proof, m *state.Server) {
-	atMs := max(p.AtMs, m.Pace.CheckedMs-p.AgeMs)
+// addProof dates a proof so that the service has worked for its age since.
+func (l *legacyMemory) addProof(p state.Proof, x *state.Excuses) {
+	atMs := p.AtMs + int64(sort.Search(int(l.CheckedMs-p.AtMs), func(laterMs int) bool {
+		fromMs := p.AtMs + int64(laterMs)
+		return l.CheckedMs-fromMs-x.DownMs(fromMs, l.CheckedMs) <= p.AgeMs
+	}))
 	if p.LastsMs > state.ProofLasts*l.IntervalMs {
 		l.LongerMs, l.LongerUntilMs = max(l.LongerMs, p.LastsMs/state.ProofLasts), max(l.LongerUntilMs, atMs)
 	}

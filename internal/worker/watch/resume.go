@@ -46,7 +46,7 @@ func (f *fold) stored() (kept stored, err error) {
 	kept = stored{Place: place{f.Seq, f.Today.FromMs}, SettledMs: f.SettledMs}
 	if !dropsLegacy.On(f.snapshot.Version()) {
 		f.enrolled() // This gives each memory its terms.
-		if kept.Legacy, err = pack(f.legacy()); err != nil {
+		if kept.Legacy, err = pack(f.legacy(f.excuser)); err != nil {
 			return kept, err
 		}
 	}
