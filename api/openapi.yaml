@@ -3242,8 +3242,12 @@ components:
           type: array
           items: {$ref: '#/components/schemas/Drop'}
         troubles: {type: array, items: {$ref: '#/components/schemas/NodeTrouble'}}
-        lost:
-          description: The changes that a recovery has lost, and that only a person can make again. Each says how.
+        lost_borders:
+          description: The regions in which asks are refused, because a recovery has lost their borders. Each says what to do.
+          type: array
+          items: {type: string}
+        lost_edits:
+          description: The servers that are not checked, because a recovery has lost their edits. Each says what their tenant must do.
           type: array
           items: {type: string}
         to_redo:

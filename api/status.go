@@ -25,8 +25,10 @@ type Status struct {
 	Troubles []NodeTrouble `json:"troubles,omitempty"`
 	// ToRedo are the changes that a recovery has lost, and that coordinators have yet to make again.
 	ToRedo []string `json:"to_redo,omitempty"`
-	// Lost are the changes that a recovery has lost, and that only a person can make again. Each says how.
-	Lost []string `json:"lost,omitempty"`
+	// LostBorders and LostEdits are the changes to regions and to watched servers that a recovery has lost, and that only a
+	// person can make again. Each says how.
+	LostBorders []string `json:"lost_borders,omitempty"`
+	LostEdits   []string `json:"lost_edits,omitempty"`
 	// Losses are the regions of which less can be confirmed than if every verifier were in service, the worst first.
 	Losses  []Drop       `json:"losses"`
 	Zones   []ZoneStatus `json:"zones"`

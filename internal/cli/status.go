@@ -43,7 +43,7 @@ nine tenths of its confirmed share. The exit code is 3 if not.`,
 
 // healthy leaves out the regions: a tenant can upload one that no fleet surrounds.
 func healthy(s api.Status) bool {
-	return len(s.RunningTwice) == 0 && len(s.ToRedo) == 0 && len(s.Lost) == 0 && len(s.Troubles) == 0 &&
+	return len(s.RunningTwice) == 0 && len(s.ToRedo) == 0 && len(s.LostBorders) == 0 && len(s.Troubles) == 0 &&
 		!slices.ContainsFunc(s.Replicas, func(r api.ReplicaStatus) bool { return r.Problem+r.ArchiveProblem != "" || len(r.Unheard) > 0 }) &&
 		!slices.ContainsFunc(s.Coordinators, func(c api.CoordinatorStatus) bool { return !c.Ready }) &&
 		!slices.ContainsFunc(s.Verifiers, func(v api.VerifierStatus) bool {
@@ -85,8 +85,8 @@ func writeStatus(w io.Writer, s api.Status) {
 	if len(s.ToRedo) > 0 {
 		fmt.Fprintf(w, "\nLost in a recovery and not yet made again, for the reason in the coordinators' logs: %s.\n", strings.Join(s.ToRedo, "; "))
 	}
-	if len(s.Lost) > 0 {
-		fmt.Fprintf(w, "\nLost in a recovery:\n  %s\n", strings.Join(s.Lost, "\n  "))
+	if lost := slices.Concat(s.LostBorders, s.LostEdits); len(lost) > 0 {
+		fmt.Fprintf(w, "\nLost in a recovery:\n  %s\n", strings.Join(lost, "\n  "))
 	}
 	if len(s.Unsurrounded) > 0 {
 		fmt.Fprintf(w, "\nNot surrounded, so nobody can be confirmed there: %s.\n", strings.Join(s.Unsurrounded, ", "))

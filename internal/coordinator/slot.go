@@ -83,6 +83,9 @@ func (c *Coordinator) planForServer(ctx context.Context, tenant string, ask *Ser
 	if ask.Slot == nil {
 		return c.freshPlanFor(ctx, tenant, ask.Region)
 	}
+	if err := c.Catalog.Snapshot().CheckRegion(tenant, ask.Region); err != nil {
+		return nil, err
+	}
 	return c.planOfShape(ctx, tenant, ask.Slot.Border)
 }
 

@@ -62,6 +62,7 @@ func (f format[T]) Delete(tx *Tx, id string) {
 	part.Delete = append(part.Delete, f.key(id))
 	tx.note(f.name, id, nil)
 	f.list(tx, id, nil, nil)
+	tx.mend(f.key(id))
 }
 
 // Kind is a type of entry that every coordinator keeps in memory, and reads before it starts.

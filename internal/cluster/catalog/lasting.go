@@ -78,9 +78,6 @@ func (p *pendingRule[T]) run(tx *Tx) { p.rule(tx, p.writes) }
 
 // list comes after an entry is put, or with no value deleted.
 func (f format[T]) list(tx *Tx, id string, value *T, stored []byte) {
-	if f.copied || f.rule != nil {
-		tx.mend(f.key(id))
-	}
 	if f.copied {
 		tx.toList.writes = append(tx.toList.writes, entry.Write{Key: f.key(id), Value: stored})
 	}

@@ -88,6 +88,7 @@ func PutRegion(tx *Tx, id string, shape interface{ Encode() []byte }, now time.T
 		// After a recovery, this overrules a change that was lost.
 		if Regions.IsLost(tx.snapshot, id) || tx.catalog.RecoveredSince(asOf) {
 			Regions.Put(tx, id, entry)
+			Regions.Mend(tx, id)
 		}
 		return nil
 	}
@@ -116,6 +117,7 @@ func addVersion(tx *Tx, id string, encoded []byte, now time.Time) {
 	entry.Versions, entry.ShapeBytes = []RegionVersion{version}, entry.ShapeBytes+len(encoded)
 	entry.Centre = new(api.Point(region.CentreOf(encoded)))
 	Regions.Put(tx, id, entry)
+	Regions.Mend(tx, id)
 }
 
 func versionID(id string, number int) string { return fmt.Sprintf("%s/%09d", id, number-1) }
@@ -153,6 +155,7 @@ func WithdrawRegion(tx *Tx, id, hash string, now time.Time) (current string, err
 	back.Created, back.CreatedAhead = now, tx.aheadMs()
 	entry.Versions, entry.Centre = []RegionVersion{back}, new(api.Point(region.CentreOf(encoded)))
 	Regions.Put(tx, id, entry)
+	Regions.Mend(tx, id)
 	return back.Hash, nil
 }
 

@@ -98,7 +98,7 @@ func (c borderChange) redo(tx *Tx) error {
 	entry, exists := Regions.Read(tx, c.ID)
 	switch {
 	case exists && entry.Current() == c.Hash, !exists && c.Hash == "":
-		tx.mend(Regions.key(c.ID))
+		Regions.Mend(tx, c.ID)
 		return nil
 	case c.Hash == "":
 		entry.remove(tx, c.ID, tx.Now())

@@ -50,6 +50,11 @@ func (b borders) refused() bool {
 	return b.Snapshot().CheckRegion("a", "r") != nil
 }
 
+func (b borders) lost() []string {
+	regions, _ := b.Snapshot().Lost()
+	return regions
+}
+
 func (b borders) redo() {
 	b.current()
 	require.NoError(b.t, b.RedoBorders(b.t.Context()))
@@ -83,12 +88,12 @@ func TestARecoveryServesTheLastBorderOrNone(t *testing.T) {
 		require.Equal(t, lost, b.refused(), "seed %d", seed)
 		if everLost = everLost || lost; lost {
 			require.Equal(t, []string{fmt.Sprintf("the border %.12s of the region a/r, where asks are refused: run 'regioncheck region upload' again", large)},
-				b.Snapshot().Lost())
+				b.lost())
 			b.upload(shapes[len(shapes)-1])
 		}
 		require.Equal(t, want, b.current(), "seed %d", seed)
 		require.False(t, b.refused())
-		require.Empty(t, b.Snapshot().Lost())
+		require.Empty(t, b.lost())
 	}
 	require.True(t, everLost)
 }

@@ -60,7 +60,7 @@ func (s *service) status(r *web.Request) (any, error) {
 		v.Coordinators[i].SafeToStop = safeToStop(v.Coordinators[i].Name)
 	}
 	v.Zones, v.ToRedo, v.Troubles = v.zones(anchors), v.snapshot.ToRedo(), v.troubles()
-	v.Lost = v.snapshot.Lost()
+	v.LostBorders, v.LostEdits = v.snapshot.Lost()
 	v.Troubles = append(v.Troubles, v.lateLedger(s.Catalog.Now(), time.UnixMilli(s.Roster.DateMs()))...)
 	v.Troubles = append(v.Troubles, v.tooOld()...)
 	v.showReleases()

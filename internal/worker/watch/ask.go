@@ -53,8 +53,8 @@ func (s *Service) challenge(ctx context.Context, ask *api.AgentAsk) (*api.AgentC
 	if asker == nil {
 		return nil, errStranger
 	}
-	if lossOf(s.Catalog.Snapshot(), ask.Tenant, asker) != nothingLost {
-		return nil, errOutdated
+	if err := checkCurrent(s.Catalog.Snapshot(), ask.Tenant, asker); err != nil {
+		return nil, err
 	}
 	if now, life := s.Ledger.NowMs(), askLife.Milliseconds(); ask.NowMs < now-life || ask.NowMs > now+life {
 		// The agent may have done nothing wrong, since the ledger's time can be set between its two calls.

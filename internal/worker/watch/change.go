@@ -21,6 +21,8 @@ type change struct {
 	all map[string]*server
 	// whole saves each step at once, and all in one part.
 	whole bool
+	// stated names the servers of which the change gives all terms, whether or not they differ.
+	stated []string
 }
 
 // changeFor saves what edit does for a request, unless it refuses any of it.
@@ -76,6 +78,7 @@ func (c *change) set(name string, next *server) {
 }
 
 func (c *change) finish() error {
+	c.mendLosses()
 	if len(c.Steps) == 0 {
 		return nil
 	}

@@ -71,6 +71,7 @@ func (s *Service) enrol(r *web.Request, list []listed, ignoredColumns []string) 
 				return nil, api.Refuse(api.CodeBadRequest, "%s: the key is also at %s, and each server needs its own", item.where, earlier)
 			}
 			names[item.Name], keys[item.Key] = item.where, item.where
+			c.stated = append(c.stated, item.Name)
 			known := c.all[item.Name] != nil
 			changed, err := c.put(item.over(c.all[item.Name]))
 			if problem, ok := errors.AsType[*api.Problem](err); ok {
@@ -133,7 +134,7 @@ func (s *Service) postRemovals(r *web.Request) (any, error) {
 	removed := make([]api.Server, len(names))
 	return s.changeFor(r, func(c *change) (any, error) {
 		for i, name := range names {
-			if giveUpLost(c.Tx, r.Tenant, name) {
+			if c.giveUpLost(name) {
 				removed[i].Name = name
 				continue
 			}

@@ -65,5 +65,5 @@ func excusesToCount(snapshot *catalog.Snapshot, tenant string, nowMs int64) excu
 
 // excusesOf returns a tenant's excuses up to a steady time.
 func excusesOf(snapshot *catalog.Snapshot, tenant string, nowMs int64) excuse.Record {
-	return serving.Excuses(snapshot, tenant, nowMs)
+	return withSuspensions(serving.Excuses(snapshot, tenant, nowMs), snapshot, tenant, nowMs)
 }

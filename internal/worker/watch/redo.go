@@ -14,13 +14,8 @@ import (
 )
 
 // No recovery gives an agent's key, a server's old terms or a join token its power back.
-//
-// A server's name and terms can be erased, so the lists have only their hashes, and a lost edit cannot be made again.
-// Such a server is removed, so that it is neither confirmed under its old terms nor blamed for checks that it is refused.
-// It is marked as lost until its tenant enrols or removes it.
 const (
 	endedKeys     = catalog.Redo[agentKeys]("agentkeys")
-	editedTerms   = catalog.Redo[newTerms]("serverterms")
 	revokedTokens = catalog.Redo[string]("fleettoken")
 )
 
@@ -41,23 +36,11 @@ func (a *agentKeys) has(s *server, key string) bool {
 	return s.keySinceMs() <= a.AtMs && a.Hashes[hashOf(a.Tenant, s.Name, key)]
 }
 
-// newTerms are those that one edit gave to servers that were enrolled already.
-type newTerms struct {
-	Tenant string `json:"tenant"`
-	// After is the revision that the edit was made from.
-	After uint64 `json:"after,string"`
-	// Names has a hash with anyKey for each server, and Terms its termsHash.
-	Names hashSet `json:"names"`
-	Terms hashSet `json:"terms"`
-}
-
-func (n *newTerms) has(s *server) bool { return n.Names[hashOf(n.Tenant, s.Name, anyKey)] }
-
 // listEdits lists what one edit of a tenant's servers ends. A new server is not listed, and is only absent after a restore.
 func listEdits(tx *catalog.Tx, writes []catalog.Write[server]) {
 	tenant := path.Dir(writes[0].ID)
 	ended, count := agentKeys{Tenant: tenant, AtMs: tx.Now().UnixMilli(), Hashes: hashSet{}}, 0
-	edited := newTerms{Tenant: tenant, After: tx.Snapshot().Revision(), Names: hashSet{}, Terms: hashSet{}}
+	edited := newTerms{Tenant: tenant, Terms: map[listedHash]listedHash{}}
 	for _, w := range writes {
 		old, next := w.Before, w.After
 		if old == nil {
@@ -71,15 +54,14 @@ func listEdits(tx *catalog.Tx, writes []catalog.Write[server]) {
 		if next == nil {
 			ended.Hashes[hashOf(tenant, old.Name, anyKey)] = true
 		} else if termsHash(tenant, next) != termsHash(tenant, old) {
-			edited.Names[hashOf(tenant, old.Name, anyKey)] = true
-			edited.Terms[termsHash(tenant, next)] = true
+			edited.Terms[hashOf(tenant, old.Name, anyKey)] = termsHash(tenant, next)
 		}
 	}
 	if count > 0 {
 		endedKeys.List(tx, ended, "removed or gave new keys to watched servers of %s: %d", tenant, count)
 	}
-	if len(edited.Names) > 0 && listedTerms.On(tx.Version()) {
-		editedTerms.List(tx, edited, "edited watched servers of %s: %d", tenant, len(edited.Names))
+	if len(edited.Terms) > 0 && listedTerms.On(tx.Version()) {
+		editedTerms.List(tx, edited, "edited watched servers of %s: %d", tenant, len(edited.Terms))
 	}
 }
 
@@ -92,42 +74,24 @@ func listRevokedTokens(tx *catalog.Tx, writes []catalog.Write[api.FleetToken]) {
 	}
 }
 
-// A loss is what a recovery has undone of an enrolled server.
-type loss int
-
-const (
-	nothingLost loss = iota
-	editLost
-	removalLost
-)
-
-// lossOf reads the changes that have yet to be made again. What the tenant has said of the server since the recovery stands.
-func lossOf(snapshot *catalog.Snapshot, tenant string, s *server) loss {
-	found := nothingLost
-	for _, ended := range endedKeys.Waiting(snapshot) {
-		switch {
-		case ended.Tenant != tenant:
-		case ended.has(s, anyKey):
-			return removalLost
-		case ended.has(s, s.Key):
-			found = editLost
-		}
-	}
-	for _, edit := range slices.Backward(editedTerms.Waiting(snapshot)) { // The last may have put the terms back.
-		if edit.Tenant == tenant && edit.has(s) {
-			if !edit.Terms[termsHash(tenant, s)] && servers.RevisionOf(snapshot, scoped(tenant, s.Name)) <= edit.After {
-				found = editLost
-			}
-			break
-		}
-	}
-	return found
+// lostKeyEdit reports whether one of the edits that wait to be made again ended that key of a server.
+func lostKeyEdit(snapshot *catalog.Snapshot, tenant string, s *server, key string) bool {
+	return slices.ContainsFunc(endedKeys.Waiting(snapshot), func(ended agentKeys) bool { return ended.Tenant == tenant && ended.has(s, key) })
 }
 
-// errOutdated refuses the asks of a server that Redo is about to remove.
-var errOutdated = api.RetryLater(api.CodeUnavailable, time.Second, "a recovery of the service has lost a change to this server")
+var errOutdated = api.RetryLater(api.CodeUnavailable, 10*time.Second,
+	"a recovery of the service has lost an edit of this server: its tenant must repeat that, or enrol it again")
 
-// Redo removes the servers and join tokens that a recovery has brought back, and the servers whose edits it has lost.
+// checkCurrent refuses the asks of a server of which a recovery has lost an edit.
+func checkCurrent(snapshot *catalog.Snapshot, tenant string, s *server) error {
+	_, lost := lostTerms(snapshot, tenant, s)
+	if lost || servers.IsLost(snapshot, scoped(tenant, s.Name)) || lostKeyEdit(snapshot, tenant, s, s.Key) || lostKeyEdit(snapshot, tenant, s, anyKey) {
+		return errOutdated
+	}
+	return nil
+}
+
+// Redo removes the servers and join tokens that a recovery has brought back, and suspends the servers whose edits it has lost.
 func (s *Service) Redo(ctx context.Context) error {
 	return errors.Join(
 		revokedTokens.Run(ctx, s.Catalog, func(tx *catalog.Tx, id string) error {
@@ -136,41 +100,36 @@ func (s *Service) Redo(ctx context.Context) error {
 			}
 			return nil
 		}),
-		endedKeys.Run(ctx, s.Catalog, func(tx *catalog.Tx, ended agentKeys) error {
-			return s.removeOutdated(ctx, tx, ended.Tenant, func(each *server) bool { return ended.has(each, each.Key) || ended.has(each, anyKey) })
-		}),
-		editedTerms.Run(ctx, s.Catalog, func(tx *catalog.Tx, edit newTerms) error { return s.removeOutdated(ctx, tx, edit.Tenant, edit.has) }),
+		endedKeys.Run(ctx, s.Catalog, func(tx *catalog.Tx, ended agentKeys) error { return s.endKeys(ctx, tx, ended) }),
+		editedTerms.Run(ctx, s.Catalog, func(tx *catalog.Tx, edit newTerms) error { return s.suspendOutdated(ctx, tx, edit) }),
 	)
 }
 
-// removeOutdated removes those of the servers that one change concerns of which something is lost.
-func (s *Service) removeOutdated(ctx context.Context, tx *catalog.Tx, tenant string, concerns func(*server) bool) error {
-	c, err := s.newChange(ctx, tx, tenant)
+// endKeys removes the servers whose keys an edit ended. One that was to have another key is marked as lost.
+func (s *Service) endKeys(ctx context.Context, tx *catalog.Tx, ended agentKeys) error {
+	c, err := s.newChange(ctx, tx, ended.Tenant)
 	if err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.all)) {
-		if !concerns(c.all[name]) {
+		each := c.all[name]
+		if !ended.has(each, each.Key) && !ended.has(each, anyKey) {
 			continue
 		}
-		switch lossOf(tx.Snapshot(), tenant, c.all[name]) {
-		case editLost:
-			servers.Lose(tx, scoped(tenant, name),
-				"an edit of the server %s of %s, which is no longer watched: run 'regioncheck fleet enrol' with its present terms, or 'fleet remove'", name, tenant)
-			c.set(name, nil)
-		case removalLost:
-			c.set(name, nil)
-		case nothingLost:
+		c.set(name, nil)
+		if !lostKeyEdit(tx.Snapshot(), c.tenant, each, anyKey) {
+			servers.Lose(tx, scoped(c.tenant, name),
+				"the new key of the server %s of %s, which is no longer watched: run 'regioncheck fleet enrol' again, or 'fleet remove'", name, c.tenant)
 		}
 	}
 	return c.finish()
 }
 
-// giveUpLost ends the loss of a server that its tenant will not enrol again, and reports whether it had one.
-func giveUpLost(tx *catalog.Tx, tenant, name string) bool {
-	lost := servers.IsLost(tx.Snapshot(), scoped(tenant, name))
+// giveUpLost ends the loss of a server that a recovery has removed, and reports whether it had one.
+func (c *change) giveUpLost(name string) bool {
+	lost := c.all[name] == nil && servers.IsLost(c.Snapshot(), scoped(c.tenant, name))
 	if lost {
-		servers.Delete(tx, scoped(tenant, name))
+		servers.Mend(c.Tx, scoped(c.tenant, name))
 	}
 	return lost
 }

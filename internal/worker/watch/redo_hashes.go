@@ -14,6 +14,19 @@ import (
 // A listedHash stands for something of a server in the lists, which must not name it.
 type listedHash [12]byte
 
+func (h listedHash) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, h[:]), nil
+}
+
+func (h *listedHash) UnmarshalText(text []byte) error {
+	decoded, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil || len(decoded) != len(h) {
+		return fmt.Errorf("%.20q is not a hash", text)
+	}
+	*h = listedHash(decoded)
+	return nil
+}
+
 func hashOf(tenant, name, detail string) listedHash {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", tenant, name, detail))
 	return listedHash(sum[:len(listedHash{})])

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,7 +48,7 @@ func TestNoRecoveryGivesAnAgentsKeyItsPowerBack(t *testing.T) {
 	r.enrol("returned")
 	deliver()
 	require.Equal(t, []string{"returned", "untouched"}, r.redo())
-	require.Len(t, r.Catalog.Snapshot().Lost(), 1, "the server with another key is named, and no removed one")
+	require.Len(t, r.lost(), 1, "the server with another key is named, and no removed one")
 }
 
 func TestALateListRevokesAJoinTokenThatHasBeenUsedSince(t *testing.T) {
@@ -144,37 +145,53 @@ func TestAnErasureIsMadeAgainThoughItsServersRemovalIsNot(t *testing.T) {
 	require.NotContains(t, named, "erased")
 }
 
+func (r *rig) lost() []string {
+	_, servers := r.Catalog.Snapshot().Lost()
+	return servers
+}
+
+// outdated names the servers whose asks are refused for a lost edit.
+func (r *rig) outdated() (names []string) {
+	snapshot, err := r.Catalog.Sync(r.t.Context())
+	require.NoError(r.t, err)
+	for _, name := range slices.Sorted(maps.Keys(serversOf(snapshot, cobalt))) {
+		ask := &api.AgentAsk{Tenant: cobalt, Name: name, ReplyKey: make([]byte, 32)} // It is too old to be served.
+		signature := r.key(name).Sign(agent.Signed(ask))
+		ask.Signature = signature[:]
+		if _, err := r.challenge(r.t.Context(), ask); errors.Is(err, errOutdated) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func TestNoRecoveryChecksAServerUnderTermsThatWereReplaced(t *testing.T) {
 	r := newRig(t)
-	r.enrol("enrolled-again", "given-up", "put-back", "said-since", "untouched")
+	edited := []string{"enrolled-again", "given-up", "repeated"}
+	r.enrol(append(edited, "put-back", "untouched")...)
 	saved := len(r.store.Saved)
-	deliver := r.store.Lose(t, func() {
-		for _, name := range []string{"enrolled-again", "given-up", "put-back", "said-since"} {
+	r.store.Lose(t, func() {
+		for _, name := range append(edited, "put-back") {
 			r.change(name, api.ServerChange{Site: "Boulder"})
 		}
 		r.change("put-back", api.ServerChange{Site: denver.Site})
-	})
+	})()
 	for _, txn := range r.store.Saved[saved:] {
 		list, err := txn.List()
 		require.NoError(t, err)
 		require.NotRegexp(t, "Boulder|given-up", fmt.Sprintf("%s", list.Lasting[0].Writes)+list.Lasting[0].What)
 	}
-	r.change("said-since", api.ServerChange{Site: "Golden"})
-	deliver()
-	snapshot, err := r.Catalog.Sync(t.Context())
-	require.NoError(t, err)
-	ask := &api.AgentAsk{Tenant: cobalt, Name: "given-up", NowMs: r.NowMs(), ReplyKey: make([]byte, 32)}
-	signature := r.key("given-up").Sign(agent.Signed(ask))
-	ask.Signature = signature[:]
-	_, err = r.challenge(t.Context(), ask)
-	require.ErrorIs(t, err, errOutdated)
-	require.Empty(t, snapshot.Lost())
+	require.Equal(t, edited, r.outdated())
+	require.Len(t, r.redo(), 5)
+	require.Equal(t, edited, r.outdated())
+	require.Len(t, r.lost(), 3)
+	require.Contains(t, r.lost()[0], "the server enrolled-again of cobalt")
 
-	require.Equal(t, []string{"put-back", "said-since", "untouched"}, r.redo())
-	lost := r.Catalog.Snapshot().Lost()
-	require.Len(t, lost, 2)
-	require.Contains(t, lost[0], "the server enrolled-again of cobalt")
+	r.change("repeated", api.ServerChange{Position: &api.Point{Lat: 39.1, Lon: -105}})
+	require.Equal(t, edited, r.outdated(), "another edit says nothing of the one that was lost")
+	r.change("repeated", api.ServerChange{Site: "Boulder", Position: &denver.Position})
 	r.enrol("enrolled-again")
 	r.remove("given-up")
-	require.Empty(t, r.Catalog.Snapshot().Lost())
+	require.Empty(t, r.outdated())
+	require.Empty(t, r.lost())
 }
