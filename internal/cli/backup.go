@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,14 +17,20 @@ import (
 	"regioncheck/internal/ledger/rpc"
 )
 
+var errLeaderless = &exitError{code: exitNo, message: "no leader confirmed the backup's last run, so it may lack verdicts that were returned before then. " +
+	"Back up again once this machine reaches a leader or, if the other replicas' disks are lost, with --survivor"}
+
 func (a *app) backupCommand() *cobra.Command {
 	var address string
-	var shutOut bool
+	var survivors, shutOut bool
 	command := asReplica(&cobra.Command{
 		Use:   "backup FOLDER",
 		Short: "Bring a backup of the ledger up to date",
 		Long: `Bring a backup of the ledger up to date, while it runs. Only what is new is copied, and a run that
-was stopped is taken up again. With the recovery key, it is all that 'regioncheck recover' needs.`,
+was stopped is taken up again. With the recovery key, it is all that 'regioncheck recover' needs.
+
+If no leader is in reach, it copies what it can and exits with 3, since the other replicas may have gone on.
+If their disks are lost, say so with --survivor.`,
 		Example: "  regioncheck backup /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger",
 		Args:    cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, args []string, _ entry.Replica, replicas *ledger.Client) error {
@@ -32,8 +39,11 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 			return err
 		}
 		report, take := progress(cmd), backup.Take
-		if shutOut {
+		switch {
+		case shutOut:
 			take = backup.TakeShutOut
+		case survivors:
+			take = backup.TakeSurvivors
 		}
 		taken, err := take(cmd.Context(), replicas, vfs.Default, args[0], store, func(done, total uint64) {
 			report("copied %d of %d entries", min(done, total), total)
@@ -43,7 +53,7 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 		} else if err != nil {
 			return err
 		}
-		return a.print(cmd, taken, func(w io.Writer) {
+		err = a.print(cmd, taken, func(w io.Writer) {
 			fmt.Fprintf(w, "The backup has %d entries. %.1f MB were added, from %s.\n", taken.Entries, float64(taken.AddedBytes)/1e6, taken.From)
 			if !taken.Complete {
 				fmt.Fprintln(w, "The ledger has no leader, so replicas that are down may hold later verdicts.")
@@ -55,8 +65,13 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 				fmt.Fprintln(w, "It may still hold data of a recent erasure or expiry. Run this again once the replicas have purged that.")
 			}
 		})
+		if err == nil && !taken.Complete && !survivors && !shutOut {
+			return errLeaderless
+		}
+		return err
 	})
 	command.Flags().StringVar(&address, "archive", "", "`URL` of the replicas' archive, if they have one")
+	command.Flags().BoolVar(&survivors, "survivor", false, "succeed with no leader, because the replicas that answer are all that is left")
 	command.Flags().BoolVar(&shutOut, "shut-out", false, "copy from replicas that are shut out, if no other answers with data")
 	command.AddCommand(a.backupAuditCommand(), a.backupListsCommand(), a.backupCheckCommand())
 	return command
@@ -65,9 +80,10 @@ was stopped is taken up again. With the recovery key, it is all that 'regionchec
 func (a *app) backupCheckCommand() *cobra.Command {
 	var address string
 	command := &cobra.Command{
-		Use:     "check FOLDER",
-		Short:   "Read a whole backup against its checksums",
-		Long:    "Read a whole backup against its checksums. With --archive it also reads every archived pack that a restore needs.",
+		Use:   "check FOLDER",
+		Short: "Read a whole backup against its checksums",
+		Long: "Read a whole backup against its checksums. With --archive it also reads every archived pack that a restore needs.\n" +
+			"It exits with 3 if no leader confirmed the backup's last run.",
 		Example: "  regioncheck backup check /mnt/backup/ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -79,9 +95,12 @@ func (a *app) backupCheckCommand() *cobra.Command {
 			checked, err := backup.Check(cmd.Context(), vfs.Default, args[0], store, func(done, total uint64) {
 				report("checked %d of %d entries", done, total)
 			})
-			if err != nil {
+			switch {
+			case err != nil:
 				return err
-			} else if checked.Unread > 0 {
+			case checked.Source == backup.FromUnknown:
+				return cmp.Or[error](a.say(cmd, checked, "Its %d entries are undamaged.", checked.Entries), errLeaderless)
+			case checked.Unread > 0:
 				return a.say(cmd, checked, "The folder is good, but a restore also needs %d packs in the archive. Add --archive to check those.", checked.Unread)
 			}
 			return a.say(cmd, checked, "All %d entries are good.", checked.Entries)
@@ -103,8 +122,8 @@ others back with 'regioncheck replica replace' and empty data folders. If the ot
 too, use 'regioncheck recover'.
 
 What was saved after the backup is lost. Older challenges get no new verdict, and each tenant's
-sequence numbers jump, so that none is given twice. Later erasures, revocations, holds and changes to
-nodes and keys are applied again, from this replica's list and those given as --erasures. Without every
+sequence numbers jump, so that none is given twice. Later erasures and changes are applied again, from
+this replica's list, those given as --erasures, and the one in --archive. Without every
 replica's list, or if the backup has verdicts that are not known to be committed, it needs
 --accept-loss, and otherwise exits with 3.`,
 		Example: "  regioncheck restore /mnt/backup/ledger --credentials /var/lib/regioncheck-ledger --data /var/lib/regioncheck-data --erasures l2.json --erasures l3.json",
@@ -123,7 +142,7 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		if err != nil {
 			return err
 		}
-		to := backup.Target{FS: vfs.Default, Dir: data, Replica: self, Version: replicas.Version(), Removals: noted, Use: losses.fit(cmd.Context(), folder)}
+		to := backup.Target{FS: vfs.Default, Dir: data, Replica: self, Version: replicas.Version(), Archive: losses.archive, Removals: noted, Use: losses.fit(cmd.Context(), folder)}
 		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], to, restoreProgress(cmd))
 		if err == nil {
 			err = giveToOwner(data)

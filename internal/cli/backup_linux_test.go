@@ -52,6 +52,11 @@ func TestForceBackupAndRestore(t *testing.T) {
 	restore := []string{"restore", "tape", "--credentials", credentials, "--data", data}
 	require.NoError(t, try(1, "a replica is still running", restore...))
 	lab.Injure(scenario.Kill, "replica-2")
+	alone := []string{"backup", "alone", "--credentials", credentials}
+	require.NoError(t, try(3, "--survivor", alone...))
+	require.NoError(t, try(3, "no leader confirmed", "backup", "check", "alone"))
+	require.NoError(t, try(0, "has no leader", append(alone, "--survivor")...))
+	require.NoError(t, try(0, "good", "backup", "check", "alone"))
 	lab.Injure(scenario.Kill, "replica-1")
 	require.NoError(t, os.RemoveAll(data))
 	list := func(name string) string {

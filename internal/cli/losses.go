@@ -6,8 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +18,7 @@ import (
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/worker/removal"
@@ -30,7 +29,12 @@ type lossFlags struct {
 	lists                []string
 	accept, erasuresOnly bool
 	// without is only restore's, since recover gives up every coordinator.
-	without givenUp
+	without        givenUp
+	archiveAddress string
+	// archive is what check has made of that.
+	archive pack.Archive
+	// onlyBackups says that check found no replica's list later than the backup.
+	onlyBackups bool
 	// nodes are what check has found of them in the lists.
 	nodes enrol.ListedNodes
 	// inForce are the listed changes that no earlier restore has left out, and so those that the running nodes have heard of.
@@ -38,30 +42,20 @@ type lossFlags struct {
 }
 
 func (f *lossFlags) add(command *cobra.Command) {
-	command.Flags().StringArrayVar(&f.lists, "erasures", nil, "`FILE`: a replica's "+store.NoteFile+"; give it for each replica")
+	command.Flags().StringArrayVar(&f.lists, "erasures", nil, "`FILE`: a node's "+store.NoteFile+"; give it for each replica")
+	command.Flags().StringVar(&f.archiveAddress, "archive", "", "`URL` of the replicas' archive, if they have one, which has a list too")
 	command.Flags().BoolVar(&f.erasuresOnly, "erasures-only", false, "apply only the lists' erasures, to undo an intruder's changes; revocations and holds are then lost too")
 	command.Flags().BoolVar(&f.accept, "accept-loss", false, "go on without some replicas' lists of erasures, and set unconfirmed verdicts aside")
 }
 
 // check returns all the erasures that it can find, unless a restore would lose something that the operator
-// has not accepted. self is a replica whose credentials are in the given folder, or empty.
-func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *store.Note, err error) {
-	paths, own := f.lists, filepath.Join(folder, store.NoteFile)
-	_, missing := vfs.Default.Stat(own)
-	hasOwn := self != "" && !errors.Is(missing, fs.ErrNotExist)
-	if hasOwn {
-		paths = append(paths, own)
+// has not accepted. The folder has the credentials of the replica self or, if that is empty, of a coordinator or of none.
+func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.Note, error) {
+	all, damaged, err := f.readLists(cmd.Context(), dir, self, folder)
+	if err != nil {
+		return nil, err
 	}
-	if len(paths) > 0 {
-		if all, err = store.ReadNote(vfs.Default, paths...); err != nil {
-			return nil, fmt.Errorf("%w. If no good copy of that list exists, move it away and add --accept-loss", err)
-		}
-	}
-	var damaged []string
 	if all != nil {
-		if damaged, err = all.AddAside(vfs.Default, paths...); err != nil {
-			return nil, err
-		}
 		f.nodes, f.inForce = enrol.NodesIn(all.Lasting), withoutLeftOut(all.Lasting)
 	}
 	if self != "" {
@@ -77,9 +71,6 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *st
 			}
 		}
 	}
-	if hasOwn { // A list of version 1 names no replica.
-		all.Replicas = append(all.Replicas, self)
-	}
 	if f.accept {
 		return all, nil
 	}
@@ -88,7 +79,8 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (all *st
 		return nil, err
 	}
 	var lines []string
-	if len(losses.Unheard) > 0 {
+	f.onlyBackups = self == "" && losses.OwnWillDo // A restore keeps the nodes, so it can have their lists.
+	if len(losses.Unheard) > 0 && !f.onlyBackups {
 		lines = append(lines, fmt.Sprintf("Erasures and revocations could be undone without the lists of %s: give each one's %s, from its credentials folder, as --erasures.",
 			strings.Join(losses.Unheard, ", "), store.NoteFile))
 	}
@@ -182,7 +174,7 @@ func restoredNotes(restored backup.Restored) (notes string) {
 		notes += fmt.Sprintf("\nErasures that were made after the backup, and are applied again: %d.", restored.Erasures)
 	}
 	if restored.Changes > 0 {
-		notes += fmt.Sprintf("\nRevocations, holds and changes to nodes and keys that are applied again: %d.", restored.Changes)
+		notes += fmt.Sprintf("\nRevocations, holds and other changes that are applied again: %d.", restored.Changes)
 	}
 	if restored.Unchecked > 0 {
 		notes += fmt.Sprintf("\nRemovals that have no checksum and are not applied, for 'regioncheck backup lists': %d.", restored.Unchecked)

@@ -30,10 +30,10 @@ The nodes are those of the backup. For new addresses give a plan, as for init: i
 coordinators replace the backup's, and its verifiers are added or replace their namesakes.
 
 The authority is new, so clients need the new ca.pem. Tenants, their API keys, regions, servers and
-signing keys are the backup's. What was saved after the backup is lost, but later erasures, revocations,
-holds and changes to nodes and keys are applied again from --erasures. If the recovery key was replaced
-meanwhile, give the new one. Without every replica's list, or if the backup has verdicts that are not
-known to be committed, it needs --accept-loss, and otherwise exits with 3.`,
+signing keys are the backup's. What was saved after the backup is lost, but later erasures and changes
+are applied again from --erasures and --archive: give every list that you still have, coordinators' too.
+If the recovery key was replaced meanwhile, give the new one. With only some replicas' lists, or if the backup
+has verdicts that are not known to be committed, it needs --accept-loss, and otherwise exits with 3.`,
 		Example: "  regioncheck recover /mnt/backup/ledger cluster --recovery-key recovery.key --data /var/lib/regioncheck-data --plan plan.json",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -54,12 +54,12 @@ known to be committed, it needs --accept-loss, and otherwise exits with 3.`,
 				*recovery.Plan, err = readPlan(cmd, planFile)
 			}
 			if err == nil {
-				recovery.Removals, err = losses.check(cmd, args[0], "", "")
+				recovery.Removals, err = losses.check(cmd, args[0], "", coordinator)
 			}
 			if err != nil {
 				return err
 			}
-			recovery.Backup, recovery.Progress = args[0], restoreProgress(cmd)
+			recovery.Backup, recovery.Archive, recovery.Progress = args[0], losses.archive, restoreProgress(cmd)
 			made, err := install.Recover(cmd.Context(), args[1], recovery)
 			if err == nil {
 				err = giveToOwner(recovery.Data)
@@ -70,6 +70,9 @@ known to be committed, it needs --accept-loss, and otherwise exits with 3.`,
 			return a.print(cmd, made, func(w io.Writer) {
 				fmt.Fprintf(w, "Restored %d verdicts, as of %s. Start %s on %s, and any other replica on an empty folder.%s\n",
 					made.Verdicts, made.AsOf.Format(time.RFC3339), made.Replica, recovery.Data, restoredNotes(made.Restored))
+				if losses.onlyBackups {
+					fmt.Fprintln(w, "No replica's list was given. Before you let clients in, repeat every erasure, revocation and hold since that time.")
+				}
 				writeInstallation(w, made.Installation)
 			})
 		},

@@ -167,3 +167,14 @@ func TestNoRestoreReadsABackupThatIsBeingWritten(t *testing.T) {
 	require.NoError(t, lock.Close())
 	o.must(restore)
 }
+
+func TestABackupAndTheRecoveryKeyAreAllThatARecoveryNeeds(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("backup tape --credentials old/nodes/l1")
+	o.killAll()
+	require.Contains(t, o.must("recover tape new --recovery-key old/recovery.key --data new-data/l1"), "repeat every erasure")
+}

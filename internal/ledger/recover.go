@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
@@ -117,29 +115,4 @@ func (c *Client) ForceRecovery(ctx context.Context, names ...string) error {
 		}
 	}
 	return nil
-}
-
-func (c *Client) spreadErasures(ctx context.Context, from string, to []Member) error {
-	exchange := func(name string, request rpc.Erasures) (page rpc.Erasures, err error) {
-		payload, err := json.Marshal(request)
-		if err == nil {
-			payload, err = c.callOne(ctx, name, rpc.KindErasures, payload)
-		}
-		if err != nil {
-			return page, fmt.Errorf("%s: %w", name, err)
-		}
-		return page, json.Unmarshal(payload, &page)
-	}
-	for skip := 0; ; {
-		page, err := exchange(from, rpc.Erasures{Skip: skip})
-		if page.Len() == 0 {
-			return err
-		}
-		skip += page.Len()
-		for _, m := range to {
-			if _, err := exchange(m.Name, page); err != nil {
-				return err
-			}
-		}
-	}
 }

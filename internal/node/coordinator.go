@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/survey"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/worker/admin"
@@ -68,6 +70,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	verifiers := roster.New(roster.Config{Identity: n.id, Marks: client, Absent: client.Absent, Log: n.Log})
 	p := n.newParts(datedLedger{client, verifiers.NoLater}, catalog.New)
 	p.roster = verifiers
+	keepList := p.catalog.KeepList(client, store.NoteKeeper{FS: vfs.Default, Path: filepath.Join(n.Credentials, store.NoteFile), Replica: n.id.Name}, n.Log)
 	defer background(ctx, func(ctx context.Context) { n.keepCurrent(ctx, p) })()
 	peers, err := n.lookAround(ctx, p.roster)
 	if err != nil || ctx.Err() != nil {
@@ -90,6 +93,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	client.GuardAbsences(ctx, func(ctx context.Context) { p.roster.Relearn(ctx, n.otherCoordinators(p)) })
 	defer background(ctx, client.Attend)()
 	defer background(ctx, p.catalog.Follow)()
+	defer background(ctx, keepList)()
 	defer background(ctx, func(ctx context.Context) {
 		p.catalog.KeepRedoing(ctx, n.Log, p.registry.Redo, p.catalog.RedoBorders, func(ctx context.Context) error { return admin.RedoRetention(ctx, p.catalog) })
 	})()

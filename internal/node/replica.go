@@ -11,6 +11,7 @@ import (
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/replica"
+	"regioncheck/internal/worker/removal"
 )
 
 const leastWindow = 64 << 10
@@ -30,7 +31,7 @@ func (n *node) runReplica(ctx context.Context) error {
 	r, err := replica.Start(replica.Config{
 		Window: window, Archive: bucket,
 		Identity: n.id, Dir: n.Data, Credentials: n.Credentials, Listen: n.Listen, Members: n.keeper.state.Load().Cluster.Replicas, Log: n.Log, Metrics: n.metrics,
-		Founder: func() bool { return n.keeper.state.Load().Founder }, Coordinators: enrol.CoordinatorsIn,
+		Founder: func() bool { return n.keeper.state.Load().Founder }, Coordinators: enrol.CoordinatorsIn, Erases: removal.ErasesAServer,
 	})
 	if err != nil {
 		return err

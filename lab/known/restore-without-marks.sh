@@ -14,7 +14,7 @@ mv verdict.json returned.json
 
 rm cluster/nodes/[cv]*/ledger-marks
 start l2
-must regioncheck backup backup-1 --credentials cluster/nodes/l2
+must regioncheck backup backup-1 --credentials cluster/nodes/l2 --survivor
 stop l2
 mv data/l2 data/l2.old
 regioncheck restore backup-1 --credentials cluster/nodes/l2 --data data/l2 --accept-loss --without-coordinator c1,c2 \

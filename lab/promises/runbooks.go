@@ -15,15 +15,15 @@ import (
 // These are the runbooks of docs/operations-recovery.md and docs/operations-ledger.md.
 
 // backUp begins a new backup. It holds every verdict returned before the instant that it gives.
-func (d *drill) backUp() (folder string, began instant) {
+func (d *drill) backUp(flags ...string) (folder string, began instant) {
 	d.backups++
 	folder = d.site.path(fmt.Sprint("backup-", d.backups))
-	return folder, d.addToBackup(folder)
+	return folder, d.addToBackup(folder, flags...)
 }
 
-func (d *drill) addToBackup(folder string) (began instant) {
+func (d *drill) addToBackup(folder string, flags ...string) (began instant) {
 	began, d.leaderless = now(), false
-	d.run(d.site.archived("backup", folder, "--credentials", d.site.credentials(d.site.operator))...)
+	d.run(append(d.site.archived("backup", folder, "--credentials", d.site.credentials(d.site.operator)), flags...)...)
 	d.run("backup", "check", folder)
 	return began
 }
@@ -33,7 +33,7 @@ func (d *drill) backUpSurvivor(name string) (folder string) {
 	d.revive(name)
 	d.site.operator = name
 	d.stops("with one disk of three left")
-	folder, _ = d.backUp()
+	folder, _ = d.backUp("--survivor")
 	d.leaderless = true
 	return folder
 }

@@ -17,6 +17,7 @@ import (
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/keyring"
@@ -35,6 +36,8 @@ type Recovery struct {
 	// Data is the first replica's data folder.
 	Data     string
 	Progress backup.Progress
+	// Archive, if set, has the backup's older verdicts.
+	Archive pack.Archive
 	// Removals, if set, is the replicas' list, which is applied again.
 	Removals *store.Note
 }
@@ -69,7 +72,7 @@ func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
 		return err
 	}
 	var err error
-	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, backup.Target{FS: vfs.Default, Dir: r.Data, Version: version.Newest, Removals: r.Removals, Use: use}, r.Progress)
+	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, backup.Target{FS: vfs.Default, Dir: r.Data, Archive: r.Archive, Version: version.Newest, Removals: r.Removals, Use: use}, r.Progress)
 	return made, err
 }
 

@@ -41,6 +41,7 @@ type Store interface {
 type Catalog struct {
 	store    Store
 	skip     []string
+	list     *listCopy // nil unless KeepList is called
 	snapshot atomic.Pointer[Snapshot]
 	// confirmed is when the latest successful read began.
 	confirmed atomic.Pointer[time.Time]
@@ -146,7 +147,7 @@ func (c *Catalog) Seek(ctx context.Context, look func(*Snapshot) (found bool)) e
 
 func (c *Catalog) read(ctx context.Context, wait time.Duration) error {
 	began, instant := time.Now(), c.instant()
-	changes, err := c.store.Changes(ctx, c.Snapshot().rev, wait, c.skip...)
+	changes, err := c.readChanges(ctx, wait)
 	if err != nil {
 		return fmt.Errorf("read the catalog: %w", err)
 	}

@@ -17,6 +17,8 @@ type Checked struct {
 	Entries uint64 `json:"entries"`
 	// Unread counts the packs that it leaves to an archive, if that was not given.
 	Unread int `json:"unread_packs,omitzero"`
+	// Source says whether it is known to have had all that the ledger had answered.
+	Source Source `json:"source,omitzero"`
 }
 
 // Check reads a whole backup against its checksums, and the packs that it needs of the archive, unless that is nil.
@@ -32,7 +34,10 @@ func Check(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, pro
 }
 
 func (m *manifest) check(ctx context.Context, fs vfs.FS, dir string, snap *store.Snapshot, archive pack.Archive, progress Progress) (Checked, error) {
-	folder, checked := packsIn(fs, dir), Checked{Entries: snap.Index}
+	if _, err := ListsIn(fs, dir); err != nil {
+		return Checked{}, err
+	}
+	folder, checked := packsIn(fs, dir), Checked{Entries: snap.Index, Source: m.Source}
 	if err := eachPack(fs, dir, snap, func(info *pack.Info) error { return folder.Check(ctx, info) }); err != nil {
 		return checked, err
 	}

@@ -17,6 +17,8 @@ type Losses struct {
 	Unconfirmed int
 	// Unheard names the replicas whose lists of erasures are not among those given.
 	Unheard []string
+	// OwnWillDo says that no replica's list is given, and that the backup has all that each had when it was taken.
+	OwnWillDo bool
 	// Unchecked are removals that the backup lacks, and that would not be applied because they have no checksum.
 	Unchecked []entry.Removal
 }
@@ -47,15 +49,20 @@ func Foresee(ctx context.Context, fs vfs.FS, dir string, lists *store.Note, join
 	for _, replica := range members.Replicas {
 		joined = append(slices.Clip(joined), replica.Name)
 	}
-	if losses.Unheard = slices.Compact(slices.Sorted(slices.Values(joined))); lists != nil {
+	replicas := slices.Compact(slices.Sorted(slices.Values(joined)))
+	losses.Unheard = slices.Clone(replicas)
+	if lists != nil {
 		if lists.Founding != founding {
 			return losses, errAnotherList
 		}
 		losses.Unheard = slices.DeleteFunc(losses.Unheard, func(name string) bool { return slices.Contains(lists.Replicas, name) })
 		losses.Unchecked = made.Lacks(entry.List{Removals: lists.Unchecked}).Removals
 	}
+	copied, err := ListsIn(fs, dir)
+	uncopied := func(name string) bool { return copied == nil || !slices.Contains(copied.Replicas, name) }
+	losses.OwnWillDo = len(losses.Unheard) == len(replicas) && (m.Source == FromLeader || m.Source == FromSurvivors && !slices.ContainsFunc(replicas, uncopied))
 	losses.Unconfirmed = countSaves(unconfirmed)
-	return losses, nil
+	return losses, err
 }
 
 func countSaves(entries []*raftpb.Entry) (count int) {

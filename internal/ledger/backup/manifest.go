@@ -32,6 +32,8 @@ type manifest struct {
 	Offset  uint32 `json:"offset"`
 	// Purged is the revision up to which erased and expired data has left the folder.
 	Purged uint64 `json:"purged,omitzero"`
+	// Source is that of the last run that finished.
+	Source Source `json:"source,omitzero"`
 	// Unheard names the coordinators whose marks might confirm some of the unconfirmed entries. 0.5.1 kept none.
 	Unheard []string `json:"unheard,omitempty"`
 }

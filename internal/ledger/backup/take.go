@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	callTimeout   = 15 * time.Second
-	leaderTimeout = 3 * time.Second
+	callTimeout = 15 * time.Second
+	listTimeout = 5 * time.Minute
+	// leaderTimeout covers an election. Survivors are not expected to hold one.
+	leaderTimeout, survivorsTimeout = 10 * time.Second, 3 * time.Second
 	// purgeTimeout is longer than the purge of a lone erasure takes.
 	purgeTimeout = 15 * time.Second
 	purgePause   = 200 * time.Millisecond
@@ -51,15 +53,20 @@ type Taken struct {
 // Take brings the backup in dir up to date. The client must have a replica's identity,
 // and archive must be the replicas' if they have one.
 func Take(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (Taken, error) {
-	return take(ctx, taker{client: from, archive: archive, fs: fs, dir: dir}, progress)
+	return take(ctx, taker{client: from, archive: archive, fs: fs, dir: dir, leaderless: FromUnknown}, progress)
+}
+
+// TakeSurvivors is Take for an operator who knows that no other replica has gone on without those that answer.
+func TakeSurvivors(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (Taken, error) {
+	return take(ctx, taker{client: from, archive: archive, fs: fs, dir: dir, leaderless: FromSurvivors}, progress)
 }
 
 // ErrShutOut refuses a backup that would not be of the ledger.
 var ErrShutOut = errors.New("every replica that answers with data is shut out, so the backup would be of a ledger that has been replaced or has forked")
 
-// TakeShutOut is Take, but reads replicas that are shut out if no other has data.
+// TakeShutOut is TakeSurvivors, but reads replicas that are shut out if no other has data.
 func TakeShutOut(ctx context.Context, from *ledger.Client, fs vfs.FS, dir string, archive pack.Archive, progress Progress) (Taken, error) {
-	return take(ctx, taker{client: from, archive: archive, fs: fs, dir: dir, shutOut: true}, progress)
+	return take(ctx, taker{client: from, archive: archive, fs: fs, dir: dir, leaderless: FromSurvivors, shutOut: true}, progress)
 }
 
 func take(ctx context.Context, t taker, progress Progress) (Taken, error) {
@@ -113,6 +120,11 @@ func (t *taker) finish(ctx context.Context) error {
 		err = t.purge(ctx)
 	}
 	t.Entries, t.Unpurged = t.manifest.Entries, t.Unpurged || t.snapshot.Rev < t.front.Purged
+	t.manifest.Source = FromLeader
+	if !t.Complete {
+		t.manifest.Source = t.leaderless
+		err = errors.Join(err, t.takeLists(ctx))
+	}
 	return errors.Join(err, unfound, t.takeUnconfirmed(ctx))
 }
 
@@ -127,6 +139,10 @@ type taker struct {
 	snapshot *store.Snapshot
 	last     entry.Position // of the log
 	shutOut  bool           // lets it read replicas that are shut out
+	// leaderless is the backup's Source if no leader confirms it.
+	leaderless Source
+	// answering are the replicas that are up, with or without data.
+	answering []string
 	// sources are the replicas that have data, and front is the one that had the most.
 	sources []string
 	front   ledger.Member
@@ -142,10 +158,14 @@ type taker struct {
 
 // chooseSource spares the leader if it can, and returns the index to reach.
 func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	patience := leaderTimeout
+	if t.leaderless == FromSurvivors {
+		patience = survivorsTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience+callTimeout)
 	defer cancel()
 	// A replica that only says that it leads may have been deposed, or not yet know what is committed.
-	confirming, stop := context.WithTimeout(ctx, leaderTimeout)
+	confirming, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	goal, err := t.client.Applied(confirming)
 	t.Complete = err == nil
@@ -156,6 +176,12 @@ func (t *taker) chooseSource(ctx context.Context) (uint64, error) {
 	status, err := ask(ctx)
 	if err != nil {
 		return 0, err
+	}
+	t.answering = nil
+	for _, m := range status.Members {
+		if m.Up {
+			t.answering = append(t.answering, m.Name)
+		}
 	}
 	// A replica that a restore or a force has left behind may have the longest log.
 	members := slices.DeleteFunc(slices.Clone(status.Members), func(m ledger.Member) bool { return m.Excluded || m.Applied == 0 })

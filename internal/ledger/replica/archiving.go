@@ -58,7 +58,7 @@ func (e *engine) archiveProblem() string {
 		}
 		return ""
 	}
-	for _, name := range []string{claimChore, archiveChore, purgeChore} {
+	for _, name := range []string{claimChore, archiveChore, purgeChore, listChore} {
 		if failure, failed := e.packing.failures.Load(name); failed {
 			return fmt.Sprint(failure)
 		}

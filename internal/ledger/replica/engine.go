@@ -52,6 +52,8 @@ type engine struct {
 	repaid    atomic.Bool
 	repaying  *semaphore.Weighted
 	yieldedAt time.Time // for yieldToLister; turn guards it
+	// lookedInArchive closes after the first try at adding the archive's list to the note.
+	lookedInArchive chan struct{}
 
 	// turn guards the rest.
 	turn      sync.Mutex
@@ -73,7 +75,8 @@ func newEngine(r *Replica) (*engine, error) {
 	e := &engine{
 		Replica: r, distances: placement.Distances{}, progressed: make(chan struct{}, 1),
 		writes: newQueue[consensus.Write](), applies: newQueue[consensus.Apply](), repaying: semaphore.NewWeighted(1),
-		heard: map[string]time.Time{},
+		lookedInArchive: make(chan struct{}),
+		heard:           map[string]time.Time{},
 	}
 	e.ctx, e.fail = context.WithCancelCause(r.ctx)
 	e.packing.offers, e.packing.repairs = make(chan *consensus.Offer, 1), make(chan *pack.Info, 1)
@@ -149,6 +152,7 @@ func (e *engine) run() error {
 	e.users.Go(func() { e.fail(e.watchFolder()) })
 	e.users.Go(e.packLoop)
 	e.users.Go(e.archiveLoop)
+	e.users.Go(e.archivedListLoop)
 	e.users.Go(e.claimLoop)
 	e.users.Go(e.scrubLoop)
 	e.users.Go(e.removalLoop)

@@ -48,6 +48,7 @@ func (e *engine) repay() error {
 	if e.repaid.Load() {
 		return nil
 	}
+	<-e.lookedInArchive
 	_ = e.repaying.Acquire(context.Background(), 1) // fails only if the context ends
 	defer e.repaying.Release(1)
 	for !e.repaid.Load() {
@@ -72,6 +73,7 @@ func (e *engine) repay() error {
 }
 
 func (e *engine) owedLoop() {
+	<-e.lookedInArchive
 	passedOn := false
 	for sleep.For(e.ctx, reapplyPause) == nil {
 		status := e.currentStatus()
@@ -138,18 +140,50 @@ func (e *engine) erasures(_ *call, request []byte) ([]byte, error) {
 	if json.Unmarshal(request, &q) != nil || q.Skip < 0 {
 		return nil, entry.ErrInvalid
 	}
+	if q.Len() > 0 {
+		if err := e.owe(&store.Note{Founding: q.Founding, List: q.List}); err != nil {
+			return nil, err
+		}
+		return json.Marshal(rpc.Erasures{})
+	}
 	e.noting.Lock()
 	defer e.noting.Unlock()
-	if q.Len() == 0 {
-		if err := e.note.Readable(); err != nil {
-			return nil, fmt.Errorf("%w. Erasures that only it has would be undone: note them so that you can repeat them, delete the damaged lines, and try again", err)
-		}
-		list := e.list()
-		return json.Marshal(rpc.Erasures{Founding: list.Founding, List: list.Page(q.Skip)})
+	if err := e.note.Readable(); err != nil {
+		return nil, fmt.Errorf("%w. Erasures that only it has would be undone: note them so that you can repeat them, delete the damaged lines, and try again", err)
 	}
-	if err := e.note.Add(&store.Note{Founding: q.Founding, List: q.List}); err != nil && !errors.Is(err, store.ErrOtherLedger) {
-		return nil, fmt.Errorf("add to the list of erasures: %w", err)
+	list := e.list()
+	return json.Marshal(rpc.Erasures{Founding: list.Founding, List: list.Page(q.Skip)})
+}
+
+// passedOn answers once the ledger has all of a coordinator's list.
+func (e *engine) passedOn(_ *call, request []byte) ([]byte, error) {
+	var q rpc.Erasures
+	if json.Unmarshal(request, &q) != nil {
+		return nil, entry.ErrInvalid
+	}
+	if err := e.linearize(); err != nil {
+		return nil, err
+	}
+	founding, err := e.store.Term(1)
+	if err == nil && q.Len() > 0 && q.Founding == founding {
+		err = e.owe(&store.Note{Founding: founding, List: q.List})
+	}
+	if err == nil {
+		err = e.repay()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(rpc.PassedOn{Founding: founding, Rev: e.store.Applied().Rev})
+}
+
+// owe adds another's list to this replica's, unless it is of another ledger.
+func (e *engine) owe(list *store.Note) error {
+	e.noting.Lock()
+	defer e.noting.Unlock()
+	if err := e.note.Add(list); err != nil && !errors.Is(err, store.ErrOtherLedger) {
+		return fmt.Errorf("add to the list of erasures: %w", err)
 	}
 	e.repaid.Store(false)
-	return json.Marshal(rpc.Erasures{})
+	return nil
 }

@@ -55,7 +55,9 @@ type Config struct {
 	Founder func() bool
 	// Coordinators, if set, names those in the catalog.
 	Coordinators func(Scan) ([]string, error)
-	Log          *slog.Logger
+	// Erases, if set, reports whether a listed change only erases. No other is taken from the archive.
+	Erases func(*entry.Lasting) bool
+	Log    *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	// Window is how many bytes of the log are kept unpacked, or 0 for the default.

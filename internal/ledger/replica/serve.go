@@ -40,6 +40,7 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindAddMember:    (*engine).addMember,
 		rpc.KindRemoveMember: (*engine).removeMember,
 		rpc.KindMarks:        (*engine).hearMarks,
+		rpc.KindPassOn:       (*engine).passedOn,
 		rpc.KindTime:         (*engine).commitTime,
 		rpc.KindRaiseVersion: (*engine).raiseVersion,
 	},

@@ -79,6 +79,7 @@ const (
 	KindErasures     Kind = 61
 	KindTime         Kind = 62
 	KindRaiseVersion Kind = 63
+	KindPassOn       Kind = 70
 )
 
 // Relayed is added to the kind of a coordinator's request that a follower is to pass on to the leader.

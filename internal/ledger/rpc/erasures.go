@@ -10,3 +10,10 @@ type Erasures struct {
 	entry.List
 	Skip int `json:"skip,omitzero"`
 }
+
+// PassedOn is the JSON of the reply to KindPassOn, whose request is a coordinator's Erasures. That may be empty.
+type PassedOn struct {
+	Founding uint64 `json:"founding,string"`
+	// Rev is a revision of the catalog that shows the list.
+	Rev uint64 `json:"rev,string"`
+}

@@ -186,6 +186,17 @@ func (n *Note) Lacks(other entry.List) entry.List {
 	return known.add(other)
 }
 
+// Join adds what another note of the same ledger has.
+func (n *Note) Join(other *Note) error {
+	if n.Founding != other.Founding {
+		return ErrOtherLedger
+	}
+	added := n.Lacks(other.List)
+	n.Removals = append(n.Removals, added.Removals...)
+	n.Lasting = append(n.Lasting, added.Lasting...)
+	return nil
+}
+
 // knownKeys is a set of removals, by name, and of lasting changes, by id. Only a removal's name has a slash.
 type knownKeys map[string]bool
 

@@ -42,8 +42,7 @@ func (n *Note) AddAside(disk vfs.FS, paths ...string) (damaged []string, _ error
 			if err != nil || new(noteReader).read(aside, content) != nil {
 				damaged = append(damaged, aside)
 			}
-			added := n.Lacks(soundLines(content, n.Founding))
-			n.Removals, n.Lasting = append(n.Removals, added.Removals...), append(n.Lasting, added.Lasting...)
+			_ = n.Join(&Note{Founding: n.Founding, List: soundLines(content, n.Founding)}) // It is of the same ledger.
 		}
 	}
 	return damaged, nil

@@ -1,0 +1,180 @@
+package ledger_test
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/ledger/store"
+	"regioncheck/internal/pki/identity"
+)
+
+func backUp(t *testing.T, cluster *ledgertest.Cluster) vfs.FS {
+	t.Helper()
+	tape := vfs.NewMem()
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", cluster.Nodes[0].Archive, quietly)
+	require.NoError(t, err)
+	return tape
+}
+
+// restoreWithoutLists loses all that a ledger of one replica has.
+func restoreWithoutLists(t *testing.T, tape vfs.FS, only *ledgertest.Node) {
+	t.Helper()
+	only.Kill()
+	only.Wipe()
+	require.NoError(t, only.Credentials.RemoveAll("/"+store.NoteFile))
+	_, err := restore(t, tape, only)
+	require.NoError(t, err)
+	only.Start()
+}
+
+func verdictsOfForgotten(t *testing.T, c *ledger.Client) int {
+	t.Helper()
+	page, err := c.Read(patient(t), ledger.Query{Tenant: "north", Subject: forgotten})
+	require.NoError(t, err)
+	return len(page.Saved)
+}
+
+// listing returns a coordinator's catalog, which keeps a list on the disk.
+func listing(t *testing.T, c *ledger.Client, disk vfs.FS) *catalog.Catalog {
+	t.Helper()
+	own := catalog.New(c)
+	keep := own.KeepList(c, store.NoteKeeper{FS: disk, Path: "/list", Replica: "c1"}, slog.New(slog.DiscardHandler))
+	go keep(t.Context())
+	return own
+}
+
+func TestACoordinatorPassesItsListOnBeforeItReadsARestoredCatalog(t *testing.T) {
+	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
+		simtest.Run(t, name, func(t *testing.T) {
+			cluster, disk := ledgertest.Start(t, 1), vfs.NewMem()
+			c := cluster.Client()
+			own := listing(t, c, disk)
+			save(t, c, proposal(c, "north", forgotten))
+			setDays(t, c, false, "north", 1)
+			tape := backUp(t, cluster)
+			remove(t, c, forgotten)
+			setDays(t, c, true, "north", 2)
+			require.NoError(t, own.Load(patient(t)))
+			require.Eventually(t, func() bool {
+				list, err := store.ReadNote(disk, "/list")
+				return err == nil && list.Len() == 2
+			}, ledgertest.Patience, 20*time.Millisecond)
+
+			restoreWithoutLists(t, tape, cluster.Nodes[0])
+			require.Equal(t, 1, verdictsOfForgotten(t, c))
+			if restarts {
+				own = catalog.New(c)
+				own.KeepList(c, store.NoteKeeper{FS: disk, Path: "/list", Replica: "c1"}, slog.New(slog.DiscardHandler))
+			}
+			snapshot, err := own.Sync(patient(t))
+			require.NoError(t, err)
+			tenant, _ := catalog.Tenants.Get(snapshot, "north")
+			require.EqualValues(t, 2, tenant.RetentionDays)
+			require.Zero(t, verdictsOfForgotten(t, c))
+		})
+	}
+}
+
+func TestACoordinatorKeepsNoListWhileThePreviousReleaseMayRun(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster, disk := ledgertest.StartAt(t, 1, version.V1), vfs.NewMem()
+		setDays(t, cluster.Client(), true, "north", 2)
+		require.NoError(t, listing(t, cluster.Client(), disk).Load(patient(t)))
+		time.Sleep(time.Second)
+		names, err := disk.List("/")
+		require.NoError(t, err)
+		require.Empty(t, names)
+	})
+}
+
+func TestARestoredReplicaTakesErasuresAndNothingElseFromTheArchive(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		archive := new(packtest.Archive)
+		cluster := startPacking(t, 1, archive)
+		c := cluster.Client()
+		awaitHolder(t, archive)
+		save(t, c, proposal(c, "north", forgotten))
+		setDays(t, c, false, "north", 1)
+		tape := backUp(t, cluster)
+		remove(t, c, forgotten)
+		setDays(t, c, true, "north", 2)
+		founding, err := c.Founding(patient(t))
+		require.NoError(t, err)
+		archived := func() int {
+			list, damaged, err := store.ReadArchivedList(t.Context(), archive, founding)
+			require.NoError(t, err)
+			require.Empty(t, damaged)
+			return list.Len()
+		}
+		require.Eventually(t, func() bool { return archived() == 2 }, ledgertest.Patience, 20*time.Millisecond)
+		for name, content := range archive.Objects.Range {
+			require.False(t, strings.HasPrefix(name.(string), "list-") && strings.Contains(string(content.([]byte)), forgotten))
+		}
+
+		restoreWithoutLists(t, tape, cluster.Nodes[0])
+		require.Zero(t, verdictsOfForgotten(t, c))
+		require.EqualValues(t, 1, allDays(t, c)["north"], "whoever can write to the archive could make an admin key")
+		require.Contains(t, cluster.Nodes[0].Log(), "set the retention period of north to 2 days")
+
+		setDays(t, c, true, "north", 3)
+		time.Sleep(time.Minute)
+		require.Equal(t, 2, archived(), "it may be a rehearsal")
+		leader := awaitArchiveProblem(t, cluster, "take-archive")
+		require.NoError(t, backup.TakeArchive(t.Context(), cluster.NewClient(identity.Ledger), leader, archive))
+		require.Eventually(t, func() bool { return archived() == 3 }, ledgertest.Patience, 20*time.Millisecond)
+	})
+}
+
+func TestABackupKnowsWhetherItHasAllThatARecoveryNeeds(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		setDays(t, cluster.Client(), true, "north", 1)
+		tape, operator := backUp(t, cluster), cluster.NewClient(identity.Ledger)
+		look := func(lists *store.Note) (backup.Source, bool) {
+			checked, err := backup.Check(t.Context(), tape, "/backup", nil, quietly)
+			require.NoError(t, err)
+			losses, err := backup.Foresee(t.Context(), tape, "/backup", lists, nil)
+			require.NoError(t, err)
+			return checked.Source, losses.OwnWillDo
+		}
+		source, willDo := look(nil)
+		require.Equal(t, backup.FromLeader, source)
+		require.True(t, willDo)
+		leader, followers := cluster.Roles()
+		one, err := store.ReadNote(leader.Credentials, "/"+store.NoteFile)
+		require.NoError(t, err)
+		_, willDo = look(one)
+		require.False(t, willDo, "the other replicas' lists may have survived too")
+
+		for _, n := range followers {
+			n.Kill()
+		}
+		for want, take := range map[backup.Source]func(context.Context, *ledger.Client, vfs.FS, string, pack.Archive, backup.Progress) (backup.Taken, error){
+			backup.FromUnknown: backup.Take, backup.FromSurvivors: backup.TakeSurvivors,
+		} {
+			_, err := take(t.Context(), operator, tape, "/backup", nil, quietly)
+			require.NoError(t, err)
+			source, willDo = look(nil)
+			require.Equal(t, want, source)
+			require.False(t, willDo)
+		}
+		copied, err := backup.ListsIn(tape, "/backup")
+		require.NoError(t, err)
+		require.Equal(t, []string{leader.Name}, copied.Replicas)
+		require.Len(t, copied.Lasting, 1)
+	})
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/store"
+)
+
+// The archive outlives the replicas, so the leader keeps a copy of the list there. After a recovery, each replica adds the
+// erasures in that copy to its own list. A history writes its own copy only after that, which tells later starts that it is done.
+
+var archivedLists = version.Since(version.V2, "copies of the list of erasures in the archive")
+
+const (
+	listChore = "keep the list of erasures in the archive"
+	// firstLookTimeout is how long coordinators wait for an archive when a recovered replica starts.
+	firstLookTimeout = 5 * time.Second
+)
+
+func (e *engine) archivedListLoop() {
+	var read entry.History // the history for which the archive's copy has been read
+	readOnce := func(timeout time.Duration) (err error) {
+		history := e.store.Applied().History
+		if history != read && history.Floor() > 0 {
+			ctx, cancel := context.WithTimeout(e.ctx, timeout)
+			defer cancel()
+			err = e.readArchivedList(ctx, history)
+		}
+		if err == nil {
+			read = history
+		}
+		return err
+	}
+	if e.cfg.Archive != nil {
+		_ = readOnce(firstLookTimeout) // it is tried again
+	}
+	close(e.lookedInArchive)
+
+	lister, archiver := chore{engine: e, name: listChore}, store.ListArchiver{Purger: e.purger}
+	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
+		err := readOnce(store.WholePackTimeout)
+		if err == nil && e.currentStatus().Leader && e.repaid.Load() && archivedLists.On(e.store.Applied().Version) {
+			ctx, cancel := context.WithTimeout(e.ctx, store.WholePackTimeout)
+			err = archiver.Keep(ctx)
+			cancel()
+		}
+		pause = lister.done(err)
+	}
+}
+
+// readArchivedList takes only erasures and expiries from before the recovery. Whoever can write to the archive can delete
+// such verdicts anyway, and must not be able to make a key.
+func (e *engine) readArchivedList(ctx context.Context, history entry.History) error {
+	founding, err := e.store.Term(1)
+	if err != nil {
+		return err
+	}
+	if done, err := store.HasArchivedList(ctx, e.cfg.Archive, founding, history); done || err != nil {
+		return err
+	}
+	list, damaged, err := store.ReadArchivedList(ctx, e.cfg.Archive, founding)
+	if err != nil {
+		return err
+	}
+	if len(damaged) > 0 {
+		e.cfg.Log.Error("the archive's list of erasures is damaged, so some may be undone", "objects", damaged)
+	}
+	if list.List, err = e.store.Lacks(list.List); err != nil {
+		return err
+	}
+	list.Removals = slices.DeleteFunc(list.Removals, func(r entry.Removal) bool { return max(r.UpTo, r.LostUpTo) >= history.Floor() })
+	list.Lasting = slices.DeleteFunc(list.Lasting, func(l entry.Lasting) bool {
+		erases := e.cfg.Erases != nil && e.cfg.Erases(&l)
+		if !erases {
+			e.cfg.Log.Error("the archive lists a change that the recovery lost: unless another list brings it, repeat it, or restore again with --archive",
+				"change", l.What, "made", time.UnixMilli(l.AtMs).UTC())
+		}
+		return !erases
+	})
+	if list.Len() == 0 {
+		return nil
+	}
+	return e.owe(list)
+}
