@@ -16,6 +16,8 @@ The last commit with the unconditional put is 8cff8e7d.
 I first thought that conditions would end late puts, and that the watch on unanswered ones could go. But a first put is on the condition that the pack is absent. That holds until the pack is
 uploaded, so a purge now uploads a pack that has such a put. It holds again once the pack has expired, so the watch stays for that.
 
+My first test of the snapshot passed with the bug planted. Pebble rewrites a file when a snapshot closes if a tenth of it is deletions, as a tiny one's was. Beside 500 other rows, the erased value stays.
+
 A listing of versions now costs two listings, and an empty one a HEAD and a third. A store that hides only earlier versions, and shows current ones, still cannot be told from one that has none.
 
 ## Smaller habits
