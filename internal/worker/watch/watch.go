@@ -102,7 +102,7 @@ func (s *Service) MountAgents(router *web.Router) {
 
 // RunBesideChecks records the service's outages until ctx ends.
 func (s *Service) RunBesideChecks(ctx context.Context) {
-	s.every(ctx, serving.TickEvery, func() bool { return s.Checks.Ready() == nil }, "record uptime", s.serving.NewRecorder().Tick)
+	s.every(ctx, serving.TickEvery, func() bool { return true }, "record uptime", s.serving.NewRecorder().Tick)
 }
 
 // Run follows the verdicts of tenants with servers whenever the coordinator is ready, until ctx ends.

@@ -159,15 +159,13 @@ func (r *rig) rotate() (old string) {
 
 func (r *rig) nowMs() int64 { return r.one.Catalog.SteadyMs() }
 
-// pass lets time pass, with a tick of each coordinator that is ready.
+// pass lets time pass, with a tick of each coordinator.
 func (r *rig) pass(d time.Duration) {
 	for range d / TickEvery {
 		r.dateMs += TickEvery.Milliseconds()
 		for _, n := range []*node{r.one, r.two, r.one} {
 			require.NoError(r.t, n.Catalog.Load(r.t.Context()))
-			if n.unready == nil {
-				require.NoError(r.t, n.Tick(r.t.Context()))
-			}
+			require.NoError(r.t, n.Tick(r.t.Context()))
 		}
 	}
 }

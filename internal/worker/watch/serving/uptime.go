@@ -61,6 +61,8 @@ type Recorder struct {
 	*Service
 	// wroteMs is when it last wrote an entry, and lookedMs when it last looked for a loss of UDP.
 	wroteMs, lookedMs int64
+	// away says that it has been unable to serve since its last tick.
+	away bool
 	// unreachable is why its public address last failed it, at probedMs.
 	unreachable error
 	probedMs    int64
@@ -90,8 +92,12 @@ func (p *Recorder) waited(sinceMs, lengthMs int64) bool {
 	return nowMs < sinceMs || nowMs >= sinceMs+lengthMs
 }
 
-// Tick records what is due. Call it every TickEvery while the coordinator is ready.
+// Tick records what is due. Call it every TickEvery.
 func (p *Recorder) Tick(ctx context.Context) error {
+	if p.Checks.Ready() != nil { // It says why elsewhere.
+		p.away = true
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, uptimeWait)
 	defer cancel()
 	p.survey(p.Catalog.Snapshot())
@@ -111,10 +117,12 @@ func (p *Recorder) record(ctx context.Context) error {
 		len(failed.slots) > 0 && p.waited(p.wroteMs, failuresEveryMs)
 	if !p.due(last) && !hasNews {
 		p.debts.putBack(failed)
+		p.away = p.unreachable != nil
 		return nil
 	}
 	if !p.reachable(ctx) { // Either another coordinator serves, or no uptime is recorded.
 		p.cuts = nil
+		p.away = true
 		return nil
 	}
 	unserved := p.unserved(ctx, failed)
@@ -125,7 +133,7 @@ func (p *Recorder) record(ctx context.Context) error {
 			nowMs := p.Catalog.SteadyMs()
 			p.write(tx, uptime{AtMs: nowMs, DueMs: nowMs + p.beat().Milliseconds()}, unserved)
 		} else if len(unserved) > 0 || p.due(&last) {
-			p.write(tx, last, unserved)
+			p.write(tx, p.shortened(last), unserved)
 		}
 		return nil
 	})
@@ -134,8 +142,18 @@ func (p *Recorder) record(ctx context.Context) error {
 		return err
 	}
 	p.wroteMs = p.Catalog.SteadyMs()
+	p.away = false
 	p.cuts = nil
 	return nil
+}
+
+// shortened takes away an entry's allowance for a slow write, if this coordinator has been away. Had another been serving, it
+// would have written the next by then. So no outage goes unrecorded that is long enough to cost a slot.
+func (p *Recorder) shortened(last uptime) uptime {
+	if p.away {
+		last.DueMs = min(last.DueMs, (last.AtMs+last.DueMs)/2+2*TickEvery.Milliseconds())
+	}
+	return last
 }
 
 // stopRecording is for a service with no servers.

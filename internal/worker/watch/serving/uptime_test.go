@@ -31,6 +31,25 @@ func TestTimeInWhichNoCoordinatorIsAnsweredAtItsAddressIsAnOutage(t *testing.T) 
 	assert.InDelta(t, toMs+500, down[0].ToMs, 500)
 }
 
+func TestAnOutageThatCanCostASlotIsRecorded(t *testing.T) {
+	for phase := range 10 {
+		r := newRig(t, 300)
+		r.pass(time.Duration(phase) * time.Second)
+		r.one.unready = errUnforeseen
+		r.pass(time.Minute)
+		r.one.unready = nil
+		r.pass(time.Second)
+		require.Empty(t, r.all(), "the other has served")
+
+		r.one.unready, r.two.unready = errUnforeseen, errUnforeseen
+		r.pass(11 * time.Second)
+		downMs := r.nowMs()
+		r.one.unready, r.two.unready = nil, nil
+		r.pass(time.Second)
+		assert.True(t, covers(r.all(), downMs))
+	}
+}
+
 func TestALossOfUDPIsRecordedByWhicheverCoordinatorSawIt(t *testing.T) {
 	r := newRig(t, 300)
 	r.pass(slowestBeat)
