@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,7 +31,9 @@ func TestARepeatThatJoinsASaveSeesAnErasureThatCameFirst(t *testing.T) {
 		r := newRig(t)
 		submission := r.measure()
 		r.Ledger = lateReplies{r.ledger}
-		go r.Submit(t.Context(), submission) //nolint:errcheck // only the repeat is looked at
+		var first sync.WaitGroup
+		defer first.Wait()
+		first.Go(func() { _, _ = r.Submit(t.Context(), submission) }) // Only the repeat is looked at.
 		time.Sleep(time.Second / 2)
 		again, err := r.Submit(t.Context(), submission)
 		require.NoError(t, err)
