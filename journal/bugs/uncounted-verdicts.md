@@ -11,6 +11,6 @@ The same fault then counted 503 of 503 and 499 of 499, and a frozen sole replica
 
 **Cost.** One look-up at a time for each coordinator, which gives way to saves.
 
-**What is left.** A verdict does not say which coordinator proposed it. So a request that reaches the leader only after it was given up is still missed, and equal saves that two coordinators give up together count twice. Neither has been seen.
+**What is left.** A verdict does not say which coordinator proposed it. So a request that reaches the leader only after it was given up is still missed, and equal saves that two coordinators give up together count twice. The second was later seen, and [a tag in the record](../third-rule.md#a-verdict-counted-twice) ends both.
 
 **Tests.** `TestASaveThatWasGivenUpIsCountedIfItMadeTheVerdict` and `TestASaveThatIsGivenUpSaysWhenItMayHaveBeenMade`.

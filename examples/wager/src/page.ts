@@ -85,7 +85,7 @@ async function read<T>(response: Response): Promise<T> {
 function describe(bet: string, { taken, result, nearKm, doubt, recheckInSeconds, claims }: Decision, checked: boolean): void {
   const meaning = {
     confirmed: `Confirmed: the key was at least ${Math.floor(claims.min_km_inside ?? 0)} km inside Colorado.`,
-    near: `Near: the device is in Colorado, and the key was within ${nearKm} km of it. That rules out a far proxy, but not a neighbouring state.`,
+    near: `Near: the device is in Colorado, and the key was within ${nearKm} km of it. That rules out a farther proxy, but not a neighbouring state.`,
     neither: "Neither confirmed nor near.",
   };
   const title = result === "confirmed" ? "Bet taken" : "Bet taken on the device's own location";
