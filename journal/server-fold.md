@@ -36,8 +36,8 @@ The state is not much smaller: the rules that the manual promises need about as 
 | The latest that has begun, as before | A year of statements is empty | Right |
 | **Its date's, unless the clocks ran through that day's end** | Right | Right |
 
-The last is a pure function of the ledger's steps. Its price: a statement that is taken while clocks are ahead calls the skipped time unrecorded or leaves it out, and a later one
-has it. No figure that was signed falls. Time in which the ledger was stopped finishes no day, since a start with wrong clocks looks the same.
+The last is a pure function of the ledger's steps. Its price: a statement that is taken while clocks are ahead leaves out the time that they skipped, and a later one
+has it. No figure that was signed falls. At first one that ended now left out what had been dated tomorrow, and so had less than the one before it. Time in which the ledger was stopped finishes no day, since a start with wrong clocks looks the same.
 
 ## The rolling upgrade
 

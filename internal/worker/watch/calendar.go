@@ -72,37 +72,46 @@ func (r *run) finishedWith(dayMs int64) (span, bool) {
 	return r.finished[i], true
 }
 
-// pageOf returns a run's page of a day that is not finished. It is empty if the run does not reach the day.
-func (c *calendar) pageOf(number int, ofDayMs int64) page {
-	r, fromMs := &c.runs[number], ofDayMs
-	for earlier, found := r.finishedWith(fromMs - dayMs); found; earlier, found = r.finishedWith(fromMs - dayMs) {
-		fromMs = earlier.FromMs
-	}
-	return page{span{max(r.FromMs, fromMs-r.aheadMs), min(r.ToMs, ofDayMs+dayMs-r.aheadMs)}, ofDayMs, number}
-}
-
 // pageAt returns the page that has a moment.
 func (c *calendar) pageAt(ms int64) page {
 	number := sort.Search(len(c.runs)-1, func(i int) bool { return c.runs[i].ToMs > ms })
 	r := &c.runs[number]
 	ofDayMs := midnightBefore(ms + r.aheadMs)
+	fromMs := ofDayMs
 	for over, found := r.finishedWith(ofDayMs); found; over, found = r.finishedWith(ofDayMs) {
 		ofDayMs = over.ToMs
 	}
-	return c.pageOf(number, ofDayMs)
+	for over, found := r.finishedWith(fromMs - dayMs); found; over, found = r.finishedWith(fromMs - dayMs) {
+		fromMs = over.FromMs
+	}
+	return page{span{max(r.FromMs, fromMs-r.aheadMs), min(r.ToMs, ofDayMs+dayMs-r.aheadMs)}, ofDayMs, number}
 }
 
-// pagesOf returns the pages of the days that begin between two dates, in steady order and up to a steady time.
+// pagesOf returns the pages of the days that begin between two dates, in steady order and up to a steady time. One that
+// begins at that very time is among them, as it can have verdicts already.
 func (c *calendar) pagesOf(dates span, untilMs int64) (pages []page) {
-	for number := range c.runs {
-		for ofDayMs := dates.FromMs; ofDayMs < dates.ToMs; ofDayMs += dayMs {
-			p := c.pageOf(number, ofDayMs)
-			// One that begins at that very time can have verdicts already.
-			if _, over := c.runs[number].finishedWith(ofDayMs); !over && p.FromMs < p.ToMs && p.FromMs <= untilMs {
-				p.ToMs = min(p.ToMs, untilMs)
+	for _, r := range c.runs {
+		for ms := max(r.FromMs, min(dates.FromMs-r.aheadMs, r.ToMs-1, untilMs)); ms < r.ToMs && ms <= untilMs; {
+			p := c.pageAt(ms)
+			if p.dayMs >= dates.ToMs {
+				break
+			}
+			ms = p.ToMs
+			p.ToMs = min(p.ToMs, untilMs)
+			if p.dayMs >= dates.FromMs {
 				pages = append(pages, p)
 			}
 		}
+	}
+	return pages
+}
+
+// pagesSince returns those of a period that ends at a steady time. It has all the time since it began, even what clocks
+// that were ahead have put in a later day.
+func (c *calendar) pagesSince(fromDateMs, untilMs int64) []page {
+	pages := c.pagesOf(span{fromDateMs, never}, untilMs)
+	for lastDayMs := c.pageAt(untilMs).dayMs; len(pages) > 0 && pages[0].dayMs > lastDayMs; {
+		pages = pages[1:]
 	}
 	return pages
 }

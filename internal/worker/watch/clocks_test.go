@@ -291,6 +291,50 @@ func TestAnEditAfterClocksWereAheadForgivesNoSlot(t *testing.T) {
 	assert.Equal(t, "confirmed", newRig(t).editAfterALeap(0, func() {}))
 }
 
+func (r *rig) states() (all string) {
+	status, err := r.status(r.t.Context(), cobalt)
+	require.NoError(r.t, err)
+	for _, s := range status.Servers {
+		all += fmt.Sprintf("%s %s %s; ", s.Name, s.State, s.Cause)
+	}
+	return all
+}
+
+func TestSettingTheClocksTakesNothingFromWhatWasSigned(t *testing.T) {
+	for seed := range uint64(8) {
+		r, rng := newRig(t), rand.New(rand.NewPCG(seed, 9))
+		fromMs, wrongBy := r.NowMs(), time.Duration(0)
+		r.enrol("s0")
+		r.skip(31 * time.Hour)
+		first, latest := facts(t, r.Service, "", fromMs, fromMs+dayMs), &api.Statement{}
+		stated := func(fromMs, toMs int64) *api.Statement {
+			statement, err := r.coordinator().statement(t.Context(), cobalt, "", fromMs, toMs)
+			require.NoError(t, err)
+			statement.SignedAt, statement.Checkpoint = time.Time{}, api.Checkpoint{}
+			return statement
+		}
+		for range 150 {
+			r.stir(rng)
+			switch n := rng.IntN(10); {
+			case n == 0:
+				next := []time.Duration{0, 0, -30 * time.Hour, -5 * time.Minute, 5 * time.Minute, 30 * time.Hour}[rng.IntN(6)]
+				r.step(next - wrongBy)
+				wrongBy = next
+			case n < 3:
+				now := stated(fromMs, r.NowMs()|1)
+				for _, in := range api.ServerStates {
+					require.GreaterOrEqual(t, now.StateMs[in], latest.StateMs[in], seed)
+				}
+				require.GreaterOrEqual(t, now.GapMs, latest.GapMs)
+				require.Empty(t, now.Unrecorded)
+				latest = now
+			case n == 3 && r.NowMs() > fromMs+dayMs:
+				require.Equal(t, first, stated(fromMs, fromMs+dayMs))
+			}
+		}
+	}
+}
+
 // Two rigs live through the same events, and only one's clocks are set.
 func TestSettingTheClocksChangesNoStateAndNoLength(t *testing.T) {
 	for seed := range uint64(10) {
@@ -310,7 +354,7 @@ func TestSettingTheClocksChangesNoStateAndNoLength(t *testing.T) {
 				if r.stir(rng); clocks.IntN(6) == 0 {
 					step([]time.Duration{0, -30 * time.Hour, -70 * time.Second, 70 * time.Second, 140 * time.Second, 30 * time.Hour}[clocks.IntN(6)])
 				}
-				told[set] = append(told[set], fmt.Sprint(r.state("s0"), r.state("s1"), r.state("s2")))
+				told[set] = append(told[set], r.states())
 			}
 			step(0)
 			r.skip(72 * time.Hour)

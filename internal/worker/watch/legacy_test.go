@@ -53,7 +53,7 @@ func TestGoingThroughTheLegacyFormChangesNoState(t *testing.T) {
 				if converted == 1 {
 					r.storeAsLegacy()
 				}
-				told[converted] = append(told[converted], fmt.Sprint(r.state("s0"), r.state("s1"), r.state("s2")))
+				told[converted] = append(told[converted], r.states())
 			}
 		}
 		require.Equal(t, told[0], told[1], "seed %d", seed)

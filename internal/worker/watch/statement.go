@@ -106,7 +106,7 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 		if today, err = kept.today(); err != nil {
 			return nil, err
 		}
-		pages = days.pagesOf(span{fromMs, max(toMs, days.pageAt(today.FromMs).dayMs+1)}, today.ToMs)
+		pages = days.pagesSince(fromMs, today.ToMs)
 		toMs = days.DateOf(today.ToMs)
 	}
 	sum := newTotal(label, days, span{fromMs, toMs})

@@ -10,6 +10,7 @@ import (
 // Kind is what a proof shows. The values are stored.
 type Kind string
 
+// The kinds of proof.
 const (
 	// Outside is a REJECTED. It is Overruled while the server has since been confirmed under other borders only, or is promised
 	// to another region. That flags nothing, until its border returns.
