@@ -2261,7 +2261,7 @@ components:
       type: object
       required: [size, root, note, verifier_key, head]
       properties:
-        size: {type: integer, format: int64, minimum: 0, description: 'Counts the verdicts from the first. It differs from the last seq after a restore.'}
+        size: {type: integer, format: int64, minimum: 0, description: 'Counts the verdicts from the first. It differs from the last seq once that has jumped.'}
         root: {$ref: '#/components/schemas/TreeHash'}
         note: {type: string, description: 'The signed note, in the form of c2sp.org/tlog-checkpoint.'}
         verifier_key: {type: string, description: The signing key in the form that tools for signed notes take.}

@@ -7,7 +7,7 @@ const MaxInclusions = 500
 
 // Checkpoint is the signed Merkle tree of a tenant's log, as in RFC 6962.
 type Checkpoint struct {
-	// Size counts the log's verdicts, from its first. It differs from Head.Seq after a restore.
+	// Size counts the log's verdicts, from its first. It differs from Head.Seq once that has jumped.
 	Size uint64    `json:"size"`
 	Root tlog.Hash `json:"root"`
 	// Note is the checkpoint as a signed note, in the form of c2sp.org/tlog-checkpoint.

@@ -56,8 +56,8 @@ type Summary struct {
 	// CompleteAt is when the service signed that the log ended at Last. It is zero for the export
 	// of a single verdict, and for an extract.
 	CompleteAt time.Time `json:"complete_at,omitzero"`
-	// RestoredAfter lists the verdicts after which the ledger was restored from a backup. Verdicts
-	// that were returned between the backup and the restore are lost.
+	// RestoredAfter lists the verdicts after which the numbers jump: the ledger was restored or forced, or most
+	// of its replicas started at once. Only a kept verdict shows whether any were lost there.
 	RestoredAfter []uint64 `json:"restored_after,omitzero"`
 	// Extract is what an extract says that it selects. Nothing proves that it has all those verdicts.
 	Extract *Selection `json:"extract,omitzero"`

@@ -45,6 +45,20 @@ Its own marks say nothing of what others were given meanwhile, and a healed cut 
 | Write the coordinator's mark before the verdict leaves, and sync it later | Passes a test that kills processes, and fails in a power cut |
 | **Sync it first** | Built. Requests share a sync |
 
+## A coordinator that is only off
+
+A force waited 3 s for marks, and did not ask whose were missing. A tester (a model) had it set aside a returned verdict whose mark was on a disk that was switched off.
+
+| Option | Result |
+|---|---|
+| Take the verdict back when the mark turns up | It was returned with a number and a chain that the log has left behind, so it would be signed differently. Not built |
+| Accept the force, and let it wait | The command would succeed before it has a result. Not built |
+| Refuse whenever a coordinator is silent | A lost site takes a replica and a coordinator, so operators would learn to give the flag unread. Not built |
+| **Refuse only while verdicts would be set aside, and name those that were not heard** | Built. A backup records them, so `restore` can refuse too |
+
+A coordinator counts as heard only with marks of its own, and once the replica has applied what they confirm. The simulation checks both claims at every mark and force.
+In 800 runs it found that the count of doubtful verdicts read entries that were not yet written.
+
 ## A disk that cannot keep marks
 
 Up to 0.5.1 (8cff8e7d) a coordinator whose sync failed or took 2 s logged that, and returned verdicts anyway. A force then set them aside though it had heard every coordinator.

@@ -127,7 +127,7 @@ func writeSummary(w io.Writer, summary *evidence.Summary) {
 		fmt.Fprintf(w, "The service signed that the verdicts up to %d had passed the tenant's retention period.\n", summary.After)
 	}
 	for _, seq := range summary.RestoredAfter {
-		fmt.Fprintf(w, "The ledger was restored from a backup, or forced, after verdict %d: any returned just after it may be lost.\n", seq)
+		fmt.Fprintf(w, "The numbers jump after verdict %d, where the ledger was restored, forced or restarted. Only --kept shows whether any were lost.\n", seq)
 	}
 	if summary.Extract != nil {
 		fmt.Fprintln(w, "Each is in the tenant's log.", incomplete)

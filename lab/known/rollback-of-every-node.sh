@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Every disk of every node is put back to before a verdict. The cluster serves, and uses that verdict's number again.
+# Every disk of every node is put back to before a verdict. The cluster serves without it.
 . "$(dirname "$0")/lib/cluster.sh"
 up
 nodes=$(ls cluster/nodes)
@@ -15,4 +15,5 @@ start $nodes
 within 60 check $C1 || holds "the cluster does not serve"
 must tenant audit --json >log.json
 grep -q "$(jq -r .challenge lost.json)" log.json && holds "the verdict is in the log"
+[ "$(jq .seq lost.json)" != "$(jq .seq verdict.json)" ] || setup_failed "its number was used again"
 shows "verdict $(jq .seq lost.json) was returned and is gone, and the next has the number $(jq .seq verdict.json)"

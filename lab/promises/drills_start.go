@@ -43,7 +43,7 @@ func (d *drill) startAfterRollback() {
 		d.hold(d.ctx, period{Kind: broughtBack, Each: true}, normalWithin)
 	}
 
-	// Nobody can know of this loss. The service must go on, and still give no second verdict.
+	// Nobody can know of this loss. The service must go on, and still give no second verdict, nor any number twice.
 	others := slices.Concat(coordinatorNames, verifierNames)
 	d.copyNotes(others...)
 	d.accept(loss{From: rollBack(others...), Unnoticed: true})

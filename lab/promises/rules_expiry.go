@@ -42,12 +42,17 @@ func (f *findings) servedAfter(at instant) instant {
 }
 
 // epochEnds gives the instants of restores, forces and steps of clocks, and those at which most replicas were starting at once.
-// It is not enough that most were dead: if the ledger served before the last of a majority started, the others had recovered.
 func (f *findings) epochEnds() []instant {
 	ends := slices.Clone(f.Steps)
 	for _, l := range f.Losses {
 		ends = append(ends, l.To)
 	}
+	return append(ends, f.majorityStarts()...)
+}
+
+// majorityStarts gives the instants at which most replicas were starting at once. It is not enough that most were dead:
+// if the ledger served before the last of a majority started, the others had recovered.
+func (f *findings) majorityStarts() (ends []instant) {
 	dead := slices.DeleteFunc(slices.Clone(f.Faults), func(fault fault) bool { return fault.Kind != killed || !strings.HasPrefix(fault.Node, "l") })
 	for _, death := range dead {
 		var starts []instant

@@ -67,10 +67,15 @@ func (f *findings) forgotten(challenge string) bool {
 	return c != nil && f.savedBy[challenge] == nil && slices.ContainsFunc(f.Losses, func(l loss) bool { return l.Unnoticed && c.Asked.Ended < l.To })
 }
 
-// mayJump says that a new history began between the two verdicts, so that their numbers need not be consecutive.
+// mayJump says that a new history began between the two verdicts, or most replicas started at once, so that their numbers
+// need not be consecutive.
 func (f *findings) mayJump(before, after *saved) bool {
-	return slices.ContainsFunc(f.Losses, func(l loss) bool {
-		return !l.Unnoticed && (before == nil || f.issuedBefore(before, l.To)) && !f.issuedBefore(after, l.To)
+	starts := f.majorityStarts()
+	for _, l := range f.Losses {
+		starts = append(starts, l.To)
+	}
+	return slices.ContainsFunc(starts, func(at instant) bool {
+		return (before == nil || f.issuedBefore(before, at)) && !f.issuedBefore(after, at)
 	})
 }
 

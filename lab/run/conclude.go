@@ -22,6 +22,7 @@ import (
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/run/auditor"
 	"regioncheck/lab/run/report"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 
@@ -84,7 +85,7 @@ func (l *leader) readAudit(ctx context.Context) {
 		l.audit.Verdicts, l.audit.Lines = append(l.audit.Verdicts, log.Verdicts...), append(l.audit.Lines, log.Lines...)
 		if err == nil {
 			var rejudged int
-			rejudged, err = a.Rejudge(ctx, len(log.Verdicts), l.install.AuditKey, l.Out)
+			rejudged, err = a.Rejudge(ctx, log.Verdicts, l.install.AuditKey, l.Out)
 			l.audit.rejudged += rejudged
 		}
 		if err == nil {
@@ -105,7 +106,8 @@ func (l *leader) conclude(ctx context.Context) (*report.Report, error) {
 	l.say("checking %d checks against %d saved verdicts", len(all.Checks), len(l.audit.Verdicts))
 	record := &history.Record{
 		Checks: all.Checks, Audit: l.audit.Verdicts, Reads: l.reads, Faults: all.Faults, SkewMs: history.Ms(2 * all.Doubt),
-		Sites: map[string]history.Site{}, Centres: map[string]geo.Point{}, Regions: map[string]*region.Region{},
+		Replicas: l.Layout.Of(scenario.Replica).Names(),
+		Sites:    map[string]history.Site{}, Centres: map[string]geo.Point{}, Regions: map[string]*region.Region{},
 	}
 	for _, v := range l.Verifiers {
 		record.Sites[v.ID] = history.Site{Metro: v.Metro, Position: v.Position}

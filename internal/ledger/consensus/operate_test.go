@@ -191,7 +191,13 @@ func (s *sim) checkSetAside(m *machine, written []*raftpb.Entry) {
 // tellMark has a coordinator tell a replica its mark, unless none is running.
 func (s *sim) tellMark(m *machine) {
 	if s.without != marks && !s.foreign(m) {
-		s.on(m, func(n *Node) { n.HearMark(s.mark) })
+		s.on(m, func(n *Node) {
+			n.HearMark(s.mark)
+			if at := s.mark.Position; n.HasTakenMarks() && n.applied < at.Index && n.holds(at) &&
+				s.mark.Names(at.Term, m.disk.entries[at.Index-1].GetData()) && !entry.HistoryOf(n.state.Term).Replaces(at.History()) {
+				s.violate("%s counts a coordinator as heard, and has not applied entry %d of its mark", m.name, at.Index)
+			}
+		})
 	}
 }
 
@@ -237,8 +243,11 @@ func (s *sim) flip(m *machine) {
 func (s *sim) force(m *machine) {
 	if !s.foreign(m) {
 		s.on(m, func(n *Node) {
-			term := n.state.Term
+			term, log, inDoubt := n.state.Term, m.disk.entries, n.VerdictsInDoubt()
 			if n.Force(s.clock()) == nil && n.state.Term != term {
+				if !inDoubt && slices.ContainsFunc(log[min(int(n.confirmed()), len(log)):], hasVerdicts) {
+					s.violate("%s had no verdict in doubt, and its force leaves some unconfirmed", m.name)
+				}
 				s.operated = true
 				s.count("forces")
 			}

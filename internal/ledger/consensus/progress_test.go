@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +61,47 @@ func TestRandomRollbacks(t *testing.T) {
 			require.ErrorContains(t, unguarded, "lost entry", "the simulation is too gentle to find what the note prevents")
 		})
 	}
+}
+
+// Whole machines go back, so entries are lost. The next leader must know that they may be, since that makes the numbers jump.
+func TestRandomUnnoticedRollbacksAreDoubted(t *testing.T) {
+	var losses int
+	for seed := *firstSeed; seed < *firstSeed+3**seeds; seed++ {
+		s, machines := serving(t, []int{1, 3, 5}[seed%3], Config{})
+		s.rand, s.keepProgress = rand.New(rand.NewPCG(seed, 0)), true
+		copies, notes := map[*machine]*disk{}, map[*machine]Progress{}
+		for _, m := range machines {
+			copies[m], notes[m] = m.disk.clone(), m.progress
+		}
+		if len(machines) > 1 {
+			s.cutOff(machines[s.rand.IntN(len(machines))])
+		}
+		for range 1 + s.rand.IntN(100) {
+			s.propose(machines[s.rand.IntN(len(machines))])
+			s.step()
+		}
+		require.NoError(t, s.violation, "seed %d", seed)
+		returned := s.mark.Position
+
+		holders := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return !m.node.holds(returned) })
+		for _, m := range holders {
+			s.crash(m)
+			m.disk, m.progress = copies[m], notes[m]
+		}
+		for _, i := range s.rand.Perm(len(holders)) {
+			s.run(s.rand.IntN(30))
+			if s.start(holders[i]); s.rand.IntN(2) == 0 {
+				s.blocked = nil
+			}
+		}
+		s.blocked = nil
+		s.run(400)
+		if leader := s.leader(); leader != nil && !leader.node.holds(returned) {
+			losses++
+			require.True(t, leader.node.MayHaveLost(), "seed %d: %s", seed, s)
+		}
+	}
+	require.Greater(t, losses, int(*seeds))
 }
 
 func TestAnOldDataFolderForgetsNoTerm(t *testing.T) {

@@ -61,6 +61,9 @@ func (n *Node) HasTakenMarks() bool {
 
 // VerdictsInDoubt reports whether a force could set any verdict of this log aside.
 func (n *Node) VerdictsInDoubt() bool {
+	if n.durable != n.last {
+		return true
+	}
 	for next := max(n.confirmed(), n.heldByMajority()) + 1; next <= n.last.Index; {
 		entries, err := n.cfg.Log.Entries(next, n.last.Index+1, maxApplyBytes)
 		if err != nil || len(entries) == 0 || slices.ContainsFunc(entries, hasVerdicts) {

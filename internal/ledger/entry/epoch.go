@@ -14,6 +14,8 @@ type Epoch struct {
 	// otherwise at least. KindEpochV1 has neither.
 	LastMs   int64
 	Measured bool
+	// AfterLoss says that the log may have lost verdicts, whose numbers must not be given again. KindEpochV1 does not say.
+	AfterLoss bool
 }
 
 // Append appends the payload of a command of that kind.
@@ -22,7 +24,8 @@ func (e Epoch) Append(b []byte, kind Kind) []byte {
 	if kind == KindEpochV1 {
 		return b
 	}
-	return codec.AppendBool(binary.BigEndian.AppendUint64(b, uint64(e.LastMs)), e.Measured)
+	b = codec.AppendBool(binary.BigEndian.AppendUint64(b, uint64(e.LastMs)), e.Measured)
+	return codec.AppendBool(b, e.AfterLoss)
 }
 
 // DecodeEpoch reads the payload of a command that starts an epoch.
@@ -32,6 +35,7 @@ func DecodeEpoch(c Command) (Epoch, error) {
 	if c.Kind != KindEpochV1 {
 		e.LastMs = int64(r.Uint64())
 		e.Measured = r.Bool()
+		e.AfterLoss = r.Bool()
 	}
 	return e, r.Close()
 }

@@ -56,10 +56,13 @@ func (h History) Floor() uint64 {
 	return uint64(h) * 1000
 }
 
-// NumberedAfter reports whether a sequence number is of a history that began after the given time.
+// FloorAt returns the Floor of a history that began at the given time.
+func FloorAt(timeMs int64) uint64 { return min(History(max(timeMs, 0)), lastRecovery).Floor() }
+
+// NumberedAfter reports whether a sequence number follows a jump from after the given time.
 func NumberedAfter(seq uint64, timeMs int64) bool { return seq > uint64(timeMs)*1000 }
 
-// NumberedAfterRecovery reports whether a sequence number is of any history but the founding one.
+// NumberedAfterRecovery reports whether a sequence number follows any jump.
 func NumberedAfterRecovery(seq uint64) bool { return NumberedAfter(seq, int64(firstRecovery)) }
 
 // String says how the history began.

@@ -52,7 +52,7 @@ type Proposal struct {
 type Saved struct {
 	ID     wire.ChallengeID
 	Tenant string
-	// Seq counts the tenant's verdicts from 1, and jumps at a restore or a force.
+	// Seq counts the tenant's verdicts from 1, and jumps at a restore, a force, or a start of most replicas.
 	Seq uint64
 	// TimeMs is the ledger's time when the verdict was saved.
 	TimeMs int64

@@ -12,7 +12,7 @@ import (
 	"regioncheck/internal/ledger/rpc"
 )
 
-var steadyTime = version.Since(version.V2, "counting durations in a time that does not step with the clocks")
+var steadyTime = version.Since(version.V2, "counting durations in a time that does not step with the clocks, and giving no number twice after a rollback")
 
 var errNewEpoch = fmt.Errorf("%w: an epoch has just started", rpc.ErrElsewhere)
 
@@ -57,6 +57,7 @@ func (e *engine) proposeEpoch(change clock.Change) {
 		kind = entry.KindEpoch
 	}
 	epoch := entry.Epoch{ID: rand.Uint64() | 1, LastMs: change.Last.Milliseconds(), Measured: change.Measured}
+	epoch.AfterLoss = e.node.MayHaveLost() || e.store.Applied().Epoch == 0
 	command := entry.Command{Kind: kind, TimeMs: change.First.Milliseconds(), Payload: epoch.Append(nil, kind)}
 	ps := &e.proposals
 	ps.epoch = &newEpoch{epoch.ID, &proposal{done: make(chan decision, 1)}}

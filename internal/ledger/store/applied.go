@@ -29,6 +29,9 @@ type Applied struct {
 	Restoring bool
 	// fenceMs does for such a restore what a history and an epoch do for a later one.
 	fenceMs int64
+	// numberedFrom is below every sequence number since they last jumped, and jumpDue says that they must at the next verdict.
+	numberedFrom uint64
+	jumpDue      bool
 	// revokedRev is the revision of entry.LastRevocationKey. It is not encoded, since the catalog has it.
 	revokedRev uint64
 
@@ -59,6 +62,7 @@ func (a *Applied) append(b []byte) []byte {
 	b = appendNumber(appendNumber(b, a.Epoch), uint64(a.History))
 	if layout >= appliedWithVersion {
 		b = appendNumber(b, uint64(a.Version))
+		b = codec.AppendBool(appendNumber(b, a.numberedFrom), a.jumpDue)
 	}
 	return b
 }
@@ -77,6 +81,7 @@ func decodeApplied(b []byte) (Applied, error) {
 	}
 	if layout >= appliedWithVersion {
 		a.Version = version.Cluster(r.Uint64())
+		a.numberedFrom, a.jumpDue = r.Uint64(), r.Bool()
 	}
 	return a, r.Close()
 }

@@ -19,6 +19,7 @@ func (s *Store) applyEpoch(batch *pebble.Batch, next *Applied, command entry.Com
 		return err
 	}
 	next.Epoch = epoch.ID
+	next.jumpDue = next.jumpDue || epoch.AfterLoss
 	next.TimeMs = command.TimeMs
 	set(batch, numberKey(tableEpoch, next.Index), nil)
 

@@ -105,6 +105,11 @@ func (s *Store) taken(id wire.ChallengeID, expired bool) (bool, error) {
 
 // extend numbers a first verdict, extends its tenant's chain, and notes its id.
 func (s *Store) extend(next *Applied, p *entry.Logged) (*tenantLog, error) {
+	if next.jumpDue {
+		if err := s.renumber(next); err != nil {
+			return nil, err
+		}
+	}
 	a := &s.applier.saver
 	t := a.tenants[string(p.Tenant)]
 	if t == nil {
@@ -116,7 +121,7 @@ func (s *Store) extend(next *Applied, p *entry.Logged) (*tenantLog, error) {
 		t.head, a.tenants[t.name] = head{stored.Seq, stored.Chain}, t
 	}
 	s.applier.sum.toggleHead(&t.head)
-	t.seq = max(t.seq, next.floor()) + 1
+	t.seq = max(t.seq, next.floor(), next.numberedFrom) + 1
 	t.chain = chain.Next(t.chain, t.seq, next.TimeMs, sha256.Sum256(p.Body))
 	s.applier.sum.toggleHead(&t.head)
 	next.Verdicts++

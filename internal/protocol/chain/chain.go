@@ -22,6 +22,6 @@ func Next(prev [32]byte, seq uint64, timeMs int64, bodyHash [32]byte) [32]byte {
 	return sha256.Sum256(b)
 }
 
-// FirstRestoredSeq is the least sequence number that a verdict gets after a restore from a backup.
+// FirstRestoredSeq is the least sequence number that a verdict gets after a restore, a force, or a start of most replicas at once.
 // Numbers jump there, past any that may have been returned and lost. A log has no other gaps.
 const FirstRestoredSeq = 1_000_000_000_000_000

@@ -3,7 +3,9 @@ package history
 // This file tests promises 3 and 4: one verdict for each challenge, and an audit log that has them all, in order.
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"sort"
 )
 
@@ -40,20 +42,23 @@ func (r *Record) verifyOnce(found *Violations) {
 // commit is a saved verdict with the time between which it must have been saved.
 type commit struct {
 	challenge string
+	seq       uint64
 	// notBefore is when it was first submitted, and notAfter when it was first returned.
 	notBefore, notAfter float64
 }
 
 func (r *Record) verifyAudit(found *Violations) {
 	logs := map[string][]commit{}
-	last := map[string]uint64{}
+	last, jumps, restarts := map[string]uint64{}, map[string]int{}, r.majorityRestarts()
 	for i := range r.Audit {
 		v := &r.Audit[i]
-		if v.Seq != last[v.Tenant]+1 {
+		if v.Seq > max(last[v.Tenant]+1, firstJumpedSeq) && jumps[v.Tenant] < restarts {
+			jumps[v.Tenant]++
+		} else if v.Seq != last[v.Tenant]+1 {
 			found.Add(AuditGap, "%s: number %d follows number %d", v.Tenant, v.Seq, last[v.Tenant])
 		}
 		last[v.Tenant] = v.Seq
-		logs[v.Tenant] = append(logs[v.Tenant], commit{v.Challenge, math.Inf(-1), math.Inf(1)})
+		logs[v.Tenant] = append(logs[v.Tenant], commit{v.Challenge, v.Seq, math.Inf(-1), math.Inf(1)})
 	}
 	for i, saved := range r.Saved() {
 		c := &r.Checks[i]
@@ -82,12 +87,31 @@ func (r *Record) verifyAudit(found *Violations) {
 	r.verifyReads(logs, found)
 }
 
-// at returns a gapless log's entry with that sequence number, or nil.
+// firstJumpedSeq is below every number that follows a jump.
+const firstJumpedSeq = 1e15
+
+// majorityRestarts counts the times that most replicas were dead at once. Each lets the numbers jump once.
+func (r *Record) majorityRestarts() (restarts int) {
+	deaths := slices.DeleteFunc(slices.Clone(r.Faults), func(f Fault) bool {
+		return !slices.Contains(r.Replicas, f.Node) || !slices.Contains([]string{"kill", "wipe", "rewind"}, f.Do)
+	})
+	slices.SortFunc(deaths, func(a, b Fault) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	for i, death := range deaths {
+		stillDead := slices.DeleteFunc(slices.Clone(deaths[:i]), func(earlier Fault) bool { return earlier.ToMs < death.FromMs })
+		if len(stillDead) == len(r.Replicas)/2 {
+			restarts++
+		}
+	}
+	return restarts
+}
+
+// at returns a log's entry with that sequence number, or nil.
 func at(log []commit, seq uint64) *commit {
-	if seq < 1 || seq > uint64(len(log)) {
+	i, found := slices.BinarySearchFunc(log, seq, func(c commit, seq uint64) int { return cmp.Compare(c.seq, seq) })
+	if !found {
 		return nil
 	}
-	return &log[seq-1]
+	return &log[i]
 }
 
 // verifyRealTime requires that a verdict returned before another was submitted comes first in the log.
@@ -115,8 +139,8 @@ func (r *Record) verifyReads(logs map[string][]commit, found *Violations) {
 	for _, read := range r.Reads {
 		log := logs[read.Tenant]
 		returned := sort.Search(len(log), func(i int) bool { return log[i].notAfter+r.SkewMs >= read.SentMs })
-		if read.Seq < uint64(returned) {
-			found.Add(StaleRead, "%s: a read at %.3f ms ended at number %d, but %d had been returned", read.Tenant, read.SentMs, read.Seq, returned)
+		if returned > 0 && read.Seq < log[returned-1].seq {
+			found.Add(StaleRead, "%s: a read at %.3f ms ended at number %d, but %d had been returned", read.Tenant, read.SentMs, read.Seq, log[returned-1].seq)
 		}
 		if entry := at(log, read.Seq); read.Seq > 0 && (entry == nil || entry.challenge != read.Challenge) {
 			found.Add(VerdictChanged, "%s: a read at %.3f ms showed %s as number %d, and the final log does not", read.Tenant, read.SentMs, read.Challenge, read.Seq)

@@ -72,6 +72,8 @@ type Record struct {
 	Audit  []Verdict
 	Reads  []Read
 	Faults []Fault
+	// Replicas names the ledger's.
+	Replicas []string
 
 	// Sites is keyed by verifier, and Centres and Regions by region.
 	Sites   map[string]Site

@@ -126,14 +126,15 @@ func TestVerifyFindsEachPlantedViolation(t *testing.T) {
 		"outcome changed": {VerdictChanged, func(r *Record) {
 			r.Audit[1].Outcome, r.Audit[1].Reason = Inconclusive, "near_border"
 		}},
-		"in another tenant's log": {VerdictChanged, func(r *Record) { r.Checks[1].Tenant = "other" }},
-		"read then rolled back":   {VerdictChanged, func(r *Record) { r.Reads = []Read{{"t", 300, 4, "gone"}} }},
-		"read then replaced":      {VerdictChanged, func(r *Record) { r.Reads = []Read{{"t", 300, 3, "gone"}} }},
-		"from nowhere":            {VerdictUnasked, func(r *Record) { r.Checks = r.Checks[:2] }},
-		"gap":                     {AuditGap, func(r *Record) { r.Audit[2].Seq, r.Checks[2].Answers[0].Seq = 4, 4 }},
-		"out of order":            {AuditGap, func(r *Record) { r.Audit[1], r.Audit[2] = r.Audit[2], r.Audit[1] }},
-		"against real time":       {AuditAgainstTime, swapFirstTwo},
-		"stale read":              {StaleRead, func(r *Record) { r.Reads = []Read{{"t", 116, 1, "c0"}} }},
+		"in another tenant's log":            {VerdictChanged, func(r *Record) { r.Checks[1].Tenant = "other" }},
+		"read then rolled back":              {VerdictChanged, func(r *Record) { r.Reads = []Read{{"t", 300, 4, "gone"}} }},
+		"read then replaced":                 {VerdictChanged, func(r *Record) { r.Reads = []Read{{"t", 300, 3, "gone"}} }},
+		"from nowhere":                       {VerdictUnasked, func(r *Record) { r.Checks = r.Checks[:2] }},
+		"gap":                                {AuditGap, func(r *Record) { r.Audit[2].Seq, r.Checks[2].Answers[0].Seq = 4, 4 }},
+		"a jump after one replica's restart": {AuditGap, func(r *Record) { r.jumpAfterKilling("r1") }},
+		"out of order":                       {AuditGap, func(r *Record) { r.Audit[1], r.Audit[2] = r.Audit[2], r.Audit[1] }},
+		"against real time":                  {AuditAgainstTime, swapFirstTwo},
+		"stale read":                         {StaleRead, func(r *Record) { r.Reads = []Read{{"t", 116, 1, "c0"}} }},
 		"nobody confirmed": {NobodyConfirmed, func(r *Record) {
 			for i := range r.Checks {
 				r.setOutcome(i, Inconclusive, "too_slow")
@@ -149,10 +150,19 @@ func TestVerifyFindsEachPlantedViolation(t *testing.T) {
 	}
 }
 
+func (r *Record) jumpAfterKilling(replicas ...string) {
+	r.Replicas = []string{"r1", "r2", "r3"}
+	r.Audit[2].Seq, r.Checks[2].Answers[0].Seq = 2e15, 2e15
+	for _, name := range replicas {
+		r.Faults = append(r.Faults, Fault{FromMs: 150, ToMs: 160, Do: "kill", Node: name})
+	}
+}
+
 func TestVerifyAllowsWhatThePromisesAllow(t *testing.T) {
 	for name, change := range map[string]func(r *Record){
-		"nothing":               func(*Record) {},
-		"saved but never heard": func(r *Record) { r.Checks[1].Answers[0] = Answer{SentMs: 110, GotMs: 900, Outcome: Lost} },
+		"nothing":                             func(*Record) {},
+		"a jump after most replicas' restart": func(r *Record) { r.jumpAfterKilling("r1", "r2") },
+		"saved but never heard":               func(r *Record) { r.Checks[1].Answers[0] = Answer{SentMs: 110, GotMs: 900, Outcome: Lost} },
 		"resubmitted": func(r *Record) {
 			r.Checks[0].Answers = append(r.Checks[0].Answers,
 				Answer{SentMs: 500, GotMs: 505, Outcome: Confirmed, Seq: 1}, Answer{SentMs: 600, GotMs: 605, Outcome: Refused})

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"sort"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -26,6 +27,8 @@ const (
 	patience = time.Minute
 	// MaxRejudged is how many of a tenant's newest verdicts are judged again. More would only take time and disk.
 	MaxRejudged = 200_000
+	// spansAtOnce is how many pages are planned on the guess that the numbers do not jump.
+	spansAtOnce = 256
 )
 
 // Auditor reads one tenant's log.
@@ -88,19 +91,29 @@ func (a Auditor) ReadAll(ctx context.Context, tokens *history.Tokens, keepLines 
 	if err != nil {
 		return Log{}, err
 	}
-	// The last span reaches past the head, in case the head is wrong.
-	spans := make([]Log, head.Seq/api.MaxAuditLimit+1)
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(runtime.GOMAXPROCS(0) + 2)
-	for i := range spans {
-		readers.Go(func() error { return a.readSpan(ctx, uint64(i)*api.MaxAuditLimit, tokens, keepLines, &spans[i]) })
+	var all Log
+	for after := uint64(0); ; {
+		// The last span reaches past the head, in case the head is wrong.
+		spans := make([]Log, min(spansAtOnce, (head.Seq-min(after, head.Seq))/api.MaxAuditLimit+1))
+		readers, ctx := errgroup.WithContext(ctx)
+		readers.SetLimit(runtime.GOMAXPROCS(0) + 2)
+		for i := range spans {
+			readers.Go(func() error { return a.readSpan(ctx, after+uint64(i)*api.MaxAuditLimit, tokens, keepLines, &spans[i]) })
+		}
+		if err := readers.Wait(); err != nil {
+			return all, err
+		}
+		for _, span := range spans {
+			all.Verdicts, all.Lines = append(all.Verdicts, span.Verdicts...), append(all.Lines, span.Lines...)
+			if len(span.Verdicts) == 0 || span.Verdicts[len(span.Verdicts)-1].Seq <= after {
+				return all, nil
+			}
+			planned := after + api.MaxAuditLimit
+			if after = span.Verdicts[len(span.Verdicts)-1].Seq; after != planned {
+				break // The log ends here, or its numbers have jumped.
+			}
+		}
 	}
-	err = readers.Wait()
-	all := Log{Verdicts: make([]history.Verdict, 0, head.Seq)}
-	for _, span := range spans {
-		all.Verdicts, all.Lines = append(all.Verdicts, span.Verdicts...), append(all.Lines, span.Lines...)
-	}
-	return all, err
 }
 
 // readSpan reads the api.MaxAuditLimit verdicts after a cursor. The service may cut a page short.
@@ -144,13 +157,16 @@ func (a Auditor) readSpan(ctx context.Context, after uint64, tokens *history.Tok
 
 // Rejudge exports the newest of the log's verdicts to a file in dir, and verifies it as `regioncheck verify` would.
 // It returns how many verdicts passed.
-func (a Auditor) Rejudge(ctx context.Context, verdicts int, auditKey, dir string) (int, error) {
+func (a Auditor) Rejudge(ctx context.Context, verdicts []history.Verdict, auditKey, dir string) (int, error) {
 	file, err := os.CreateTemp(dir, "export-*.jsonl")
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _, _ = file.Close(), os.Remove(file.Name()) }()
-	after := uint64(max(0, verdicts-MaxRejudged))
+	var after uint64
+	if skipped := len(verdicts) - MaxRejudged; skipped > 0 {
+		after, verdicts = verdicts[skipped-1].Seq, verdicts[skipped:]
+	}
 	if _, err := evidence.Export(ctx, a.Client, file.Name(), evidence.ExportOptions{After: after}); err != nil {
 		return 0, err
 	}
@@ -161,5 +177,5 @@ func (a Auditor) Rejudge(ctx context.Context, verdicts int, auditKey, dir string
 	} else if err != nil {
 		return 0, err
 	}
-	return int(summary.Last - summary.After), nil
+	return sort.Search(len(verdicts), func(i int) bool { return verdicts[i].Seq > summary.Last }), nil
 }
