@@ -1,6 +1,6 @@
 # A clone of a ledger that had not run since the copy erased in the real archive
 
-**Found by** the developer of the backup fixes. **Fixed for copies of files. No fix is possible for images of disks.**
+**Found by** the developer of the backup fixes. **Fixed for copies of files, and for folders of 0.4.0. No fix is possible for images of disks.**
 
 **How it showed.** The cluster is stopped and copied. The copy starts, waits 30 s, takes the archive over, and an erasure in it rewrites the only copy.
 
@@ -10,8 +10,9 @@
 
 An image of a disk keeps its inodes. Take two runs: in one the operator moves the images to new machines for good, in the other they are a clone and the old machines start tomorrow. Until tomorrow every node reads the same bytes, so any rule acts alike in both. It could only ask an operator after every restart of all replicas, and then no erasure would be purged after a power cut. Host names and machine ids were rejected: containers change them at each start, and images keep them.
 
-Nor can a clone from folders of 0.4.0 be told from an upgrade while the archive has no holder, since that release noted nothing about its place.
+Nor can a clone from folders of 0.4.0 be told from an upgrade while the archive has no holder, since that release noted nothing about its place. Both used to take the archive.
+Now neither does until `take-archive`. That happens once, so the operator can be asked.
 
 **Cost.** After all replicas are stopped and their folders copied elsewhere, the operator runs `take-archive`, as `status` says.
 
-**Test.** `TestACopyOfAFolderThatHasNotRunSinceDoesNotTakeTheArchiveOver`. For images, `lab/known/clone-of-stopped-ledger.sh` is expected to fail.
+**Test.** `TestACopyOfAFolderThatHasNotRunSinceDoesNotTakeTheArchiveOver` and `TestAFolderOfAReleaseThatWroteNoHolderDoesNotTakeTheArchiveOver`. For images, `lab/known/clone-of-stopped-ledger.sh` is expected to fail.

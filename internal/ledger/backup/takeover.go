@@ -76,10 +76,12 @@ func TakeArchive(ctx context.Context, client *ledger.Client, leader ledger.Membe
 	if err != nil {
 		return err
 	}
-	if _, err := pack.ReadHolder(ctx, archive); errors.Is(err, pack.ErrDamagedHolder) {
-		if err := pack.DeleteHolder(ctx, archive); err != nil {
-			return err
-		}
+	founding, _, err := foundingOf(ctx, client, leader)
+	if err != nil {
+		return err
+	}
+	if err := pack.EnsureHolder(ctx, archive, founding); err != nil {
+		return err
 	}
 	wanted := pack.Claim{Turn: held.Turn + 1, History: leader.History}
 	if held.History == leader.History { // It goes on keeping out any replica that lacks a removal.

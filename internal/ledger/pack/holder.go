@@ -99,5 +99,11 @@ func (h Holder) Write(ctx context.Context, a Archive) error {
 	return nil
 }
 
-// DeleteHolder leaves the archive with none.
-func DeleteHolder(ctx context.Context, a Archive) error { return a.Delete(ctx, holderName) }
+// EnsureHolder comes before a claim of a new turn. It gives an archive that has no sound holder one of no turn, so that only
+// releases before 0.5.0 leave a claim without any.
+func EnsureHolder(ctx context.Context, a Archive, founding uint64) error {
+	if holder, err := ReadHolder(ctx, a); holder.Founding != 0 || err != nil && !errors.Is(err, ErrDamagedHolder) {
+		return err
+	}
+	return Holder{Founding: founding}.Write(ctx, a)
+}

@@ -37,7 +37,7 @@ func (p *Purger) checkArchive(ctx context.Context) (claim pack.Claim, holder pac
 	if err != nil || !sure {
 		return claim, holder, cmp.Or(err, ErrBehind)
 	}
-	holder, unheld := p.checkHolder(ctx, pack.Claim{Turn: max(claim.Turn, 1), History: history})
+	holder, unheld := p.checkHolder(ctx, pack.Claim{Turn: max(claim.Turn, 1), History: history}, claim.Turn > 0 || p.store.Snapshot().Archived > 0)
 	switch {
 	case errors.Is(unheld, pack.ErrForeign):
 	case claim.Turn == 0 && history.Floor() > 0:
@@ -70,6 +70,9 @@ func (p *Purger) checkPacksAreThere(ctx context.Context) (err error) {
 func (p *Purger) claim(ctx context.Context) error {
 	claim, err := p.CheckClaim(ctx)
 	wanted := pack.Claim{Turn: max(claim.Turn, 1), History: claim.History, Rev: p.rev}
+	if err == nil && claim.Turn == 0 { // The leader may have yet to write a holder.
+		err = p.ensureHolder(ctx)
+	}
 	if err == nil && (claim.Turn == 0 || claim.Rev < p.rev) {
 		claim, err = wanted.Make(ctx, p.store.opts.Archive)
 	}

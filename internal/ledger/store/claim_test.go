@@ -71,7 +71,7 @@ type slow struct {
 }
 
 func (s *slow) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
-	if size > 0 {
+	if strings.HasSuffix(name, ".pack") {
 		s.meanwhile()
 	}
 	return s.Archive.Put(ctx, name, content, size)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"path"
+	"strings"
 	"sync"
 	"testing"
 
@@ -21,7 +22,7 @@ type repeating struct {
 }
 
 func (r repeating) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
-	if err := r.Archive.Put(ctx, name, content, size); err != nil || size == 0 || r.late[name] != nil {
+	if err := r.Archive.Put(ctx, name, content, size); err != nil || !strings.HasSuffix(name, ".pack") || r.late[name] != nil {
 		return err
 	}
 	r.late[name], _ = r.Objects.Load(name)

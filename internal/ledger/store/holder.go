@@ -21,12 +21,15 @@ var ErrAhead = fmt.Errorf("%w with the archive's holder", ErrBehind)
 var ErrParted = errors.New("the archive's holder has entries that this ledger lacks, so this is a clone, or was started from older disks: " + TakeOver)
 
 // checkHolder returns the archive's holder, if this ledger has all that it has committed under the claim.
-func (p *Purger) checkHolder(ctx context.Context, claim pack.Claim) (pack.Holder, error) {
+// used says that some ledger has changed the archive.
+func (p *Purger) checkHolder(ctx context.Context, claim pack.Claim, used bool) (pack.Holder, error) {
 	holder, err := pack.ReadHolder(ctx, p.store.opts.Archive)
 	if errors.Is(err, pack.ErrDamagedHolder) {
 		return holder, fmt.Errorf("%w, so the archive may be another ledger's: %s", err, TakeOver)
-	} else if err != nil || holder.Founding == 0 {
+	} else if err != nil {
 		return holder, err
+	} else if holder.Founding == 0 {
+		return holder, p.checkUnheld(used)
 	}
 	if founding, err := p.store.Term(1); err != nil {
 		return holder, err
@@ -43,6 +46,23 @@ func (p *Purger) checkHolder(ctx context.Context, claim pack.Claim) (pack.Holder
 		err = ErrParted
 	}
 	return holder, err
+}
+
+// checkUnheld is for an archive that has no holder. One that has been used is from a release that wrote none, and whose
+// folders do not show whether they are copies.
+func (p *Purger) checkUnheld(used bool) error {
+	if used && !p.store.Original() {
+		return ErrUnplaced
+	}
+	return nil
+}
+
+func (p *Purger) ensureHolder(ctx context.Context) error {
+	founding, err := p.store.Term(1)
+	if err != nil {
+		return err
+	}
+	return pack.EnsureHolder(ctx, p.store.opts.Archive, founding)
 }
 
 // seldom is how many times as long the holder stands still in a bucket that will not delete its earlier versions.

@@ -20,6 +20,9 @@ const placeFile = "archive-place"
 // ErrCopied means that the leader's data folder has been copied or moved, or filled from one that was, and may be a clone's.
 var ErrCopied = errors.New("this data folder was copied from another, so this may be a clone: " + TakeOver)
 
+// ErrUnplaced means that neither the data folder nor the archive shows whether the folder is a copy.
+var ErrUnplaced = errors.New("the archive was last written by a release before 0.5.0, so nothing shows that this is no clone: " + TakeOver)
+
 // notePlace reports whether the folder is an original. With adopt it first makes it one.
 func (s *Store) notePlace(adopt bool) (original bool, err error) {
 	file, err := s.opts.FS.OpenReadWrite(s.path(placeFile), vfs.WriteCategoryUnspecified)
@@ -58,8 +61,8 @@ func (s *Store) loadPlace() error {
 // Original reports whether the store has an archive, and its folder is no copy.
 func (s *Store) Original() bool { return s.opts.Archive != nil && s.copiedBefore.Load() == 0 }
 
-// AdoptPlace is for a folder that is shown to be no clone's: a peer's folder is an original, the archive has no holder under
-// this ledger's claim, or its holder has an entry of this log from after the copy.
+// AdoptPlace is for a folder that is shown to be no clone's: a peer's folder is an original, the archive is unused or has been
+// taken over, or its holder has an entry of this log from after the copy.
 func (s *Store) AdoptPlace() error {
 	if s.copiedBefore.Load() == 0 {
 		return nil

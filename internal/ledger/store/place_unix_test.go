@@ -50,3 +50,19 @@ func TestACopyOfAFolderThatHasNotRunSinceDoesNotTakeTheArchiveOver(t *testing.T)
 	}))
 	require.NoError(t, run(copied, 6, func() {}), "it has become the original")
 }
+
+func TestAFolderOfAReleaseThatWroteNoHolderDoesNotTakeTheArchiveOver(t *testing.T) {
+	t.Parallel()
+	archive := new(packtest.Archive)
+	_, err := pack.Claim{Turn: 1}.Make(t.Context(), archive)
+	require.NoError(t, err)
+	f := &fixture{t: t}
+	f.Store, err = Open(Options{FS: vfs.Default, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Failed: func(error) {}, Archive: archive})
+	require.NoError(t, err)
+	defer f.Close()
+	f.startEpoch(1)
+	purger := f.NewPurger(new(sync.Mutex), in(0))
+	require.ErrorIs(t, purger.Hold(t.Context(), 0), ErrUnplaced)
+	require.ErrorIs(t, purger.claim(t.Context()), ErrUnplaced)
+	require.False(t, f.Original(), "it would vouch for its peers")
+}

@@ -89,7 +89,9 @@ func (l *forcedLedger) force() (aside string) {
 	require.NoError(l.t, l.Close())
 	aside, err := MoveAside(l.disk, "/", 1)
 	require.NoError(l.t, err)
-	l.Store, l.term = mustOpenSmall(l.t, l.disk, l.opts.Archive), laterHistory.FirstTerm()
+	l.Store = mustOpenSmall(l.t, l.disk, l.opts.Archive)
+	l.commit(saves(l.timeMs)) // No force changes the term of the first entry.
+	l.term = laterHistory.FirstTerm()
 	l.commit(saves(l.timeMs))
 	return aside
 }
