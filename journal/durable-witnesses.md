@@ -75,6 +75,19 @@ And a disk at 400 ms was worse than a dead one, since its coordinator stayed rea
 Pages of the audit log wait for their marks too. Changes to the catalog that the coordinator's own process makes do not: a force applies those even if they are unconfirmed.
 The file is read back by name before each write, since a deleted one still takes writes.
 
+## Folders that do not last
+
+A node whose credentials were copied in at each start lost its notes, and a verifier on a read-only folder only logged that. `status` passed both.
+
+| Option | Result |
+|---|---|
+| Complain if a node that has run before finds no notes | Misses a copy that was made after a first run. Not built |
+| Count starts in the folder, and compare with the catalog | Two snapshots of one run have one count, so bringing back the newer disks would raise the alarm. Not built |
+| Compare in coordinators' memory | They restart with the rest. Not built |
+| **Keep in the catalog a digest of what each node found, which no two starts may share** | Built. One write to the catalog for each start |
+
+The first start on a lasting disk is still from the old copy, so the alarm ends at the second. A verifier reports failed writes with its check-ins, and goes on measuring, since its marks are only a second line.
+
 ## What cannot be had
 
 Each case is two runs that leave the same state on every node that can be asked, so no rule can be right in both.

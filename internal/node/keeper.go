@@ -60,7 +60,10 @@ type keeper struct {
 	// failure is why it could not act on its last news, as has been so since failingSince.
 	failure      error
 	failingSince time.Time
+	start        enrol.Start
 
+	// unsaved is set on a verifier. It is called once for each check-in, and says why its marks are not being saved.
+	unsaved func() error
 	// reconnect, if set, replaces the node's long-lived connections without a gap. It is called
 	// before the ones that are open can be cut.
 	reconnect func(context.Context)
@@ -196,15 +199,27 @@ func (k *keeper) ask(ctx context.Context, at registrar, certificateKey []byte) (
 	}
 	in := enrol.CheckIn{PublicKey: public, CertificateKey: certificateKey, Report: enrol.Report{Coordinators: k.state.Load().Cluster.Coordinators}}
 	in.Report.Release, in.Report.Supports = version.String(), version.Newest
-	if k.failure != nil && time.Since(k.failingSince) > failingFor {
-		in.Report.Failing = k.failure.Error()
-	}
+	in.Report.Start, in.Report.Failing = k.start, k.failing()
 	for _, authority := range k.id.Trusted() {
 		in.Trusts = append(in.Trusts, keyring.AuthorityID(authority))
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkInTimeout)
 	defer cancel()
 	return at(ctx, in)
+}
+
+func (k *keeper) failing() string {
+	var err error
+	if k.unsaved != nil {
+		err = k.unsaved()
+	}
+	if k.failure != nil && time.Since(k.failingSince) > failingFor {
+		err = k.failure
+	}
+	if err == nil {
+		return ""
+	}
+	return err.Error()
 }
 
 // learn takes in what has changed in the cluster.

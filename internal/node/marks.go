@@ -1,8 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,28 +18,61 @@ import (
 	"regioncheck/internal/protocol/beat"
 )
 
-// verifierMarksVersion is that of a verifier's ledger.MarksFile, whose note is what beat.Notes.AppendMarks writes.
-const verifierMarksVersion = 1
+const (
+	// verifierMarksVersion is that of a verifier's ledger.MarksFile, whose note is what beat.Notes.AppendMarks writes.
+	verifierMarksVersion = 1
+	// unsavedCheckIns is how many check-ins may pass with no good write of that file. They are counted, and not timed, so
+	// that a machine which was paused reports nothing.
+	unsavedCheckIns = 3
+	cannotKeepMarks = "cannot keep the ledger's marks in the credentials folder"
+)
 
 func (n *node) marksPath() string { return filepath.Join(n.Credentials, ledger.MarksFile) }
 
 // keepMarks gives a verifier the coordinators' marks that it had, and keeps them on disk until stop is called.
-// A disk that fails stops no measuring.
+// A disk that fails stops no measuring, but the verifier reports it when it checks in.
 func (n *node) keepMarks(ctx context.Context, notes *beat.Notes) (stop func()) {
-	const complaint = "cannot keep the ledger's marks in the credentials folder"
-	file, err := notefile.Open(vfs.Default, n.marksPath(), verifierMarksVersion, n.Log, notes.ReadMarks)
-	if err != nil {
-		n.Log.Error(complaint, "error", err)
-		return func() {}
-	}
+	file := &notefile.Mending{Disk: vfs.Default, Path: n.marksPath(), Version: verifierMarksVersion, Log: n.Log}
+	_ = file.Open(notes.ReadMarks) // The first write tries again, and says why not.
+	writes := new(markWrites)
+	n.keeper.unsaved = writes.checkIn
 	return background(ctx, func(ctx context.Context) {
 		defer file.Close()
 		complain := rate.Sometimes{Interval: time.Minute}
 		for ended := false; !ended; {
 			ended = sleep.For(ctx, beat.CallEvery) != nil
-			if err := file.Write(notes.AppendMarks(nil)); err != nil {
-				complain.Do(func() { n.Log.Error(complaint, "error", err) })
+			err := file.Write(notes.AppendMarks(nil))
+			writes.note(err)
+			if err != nil {
+				complain.Do(func() { n.Log.Error(cannotKeepMarks, "error", err) })
 			}
 		}
 	})
+}
+
+// markWrites follows how those writes fare.
+type markWrites struct {
+	mu       sync.Mutex
+	last     error
+	checkIns int // since the last good write
+}
+
+func (w *markWrites) note(err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.last = err
+	if err == nil {
+		w.checkIns = 0
+	}
+}
+
+// checkIn counts one, and returns the failure to report in it, if any.
+func (w *markWrites) checkIn() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.checkIns++
+	if w.checkIns <= unsavedCheckIns {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", cannotKeepMarks, cmp.Or(w.last, errors.New("its disk hangs")))
 }

@@ -104,6 +104,7 @@ func run(ctx context.Context, config Config) error {
 	config.Log = cmp.Or(config.Log, slog.Default()).With("node", id.Name)
 	config.Listen = cmp.Or(config.Listen, listenAddress(state.Spec.Address))
 	n := &node{Config: config, id: id, keeper: newKeeper(config.Credentials, id, state, config.Log)}
+	n.keeper.start = n.noteStart()
 	n.metrics = n.newMetrics()
 	n.part.Store(&part{ready: func() error { return errStarting }})
 

@@ -60,8 +60,7 @@ var errNotAMember = api.Refuse(api.CodeUnauthorized, "this node has been removed
 func (r *Registry) CheckIn(ctx context.Context, peer identity.Peer, in CheckIn) (News, error) {
 	var news News
 	if !r.settled(r.Catalog.Snapshot(), peer, in) {
-		limiter, _ := r.limiters.LoadOrStore(peer.Name, rate.NewLimiter(1, changeBurst))
-		if !limiter.(*rate.Limiter).Allow() {
+		if !r.mayChange(peer.Name) {
 			return news, api.RetryLater(api.CodeOverloaded, time.Second, "this node checks in too often")
 		}
 		err := r.Catalog.Update(ctx, func(tx *catalog.Tx) (err error) {
@@ -72,6 +71,7 @@ func (r *Registry) CheckIn(ctx context.Context, peer identity.Peer, in CheckIn) 
 			return news, err
 		}
 	}
+	r.noteStart(ctx, peer.Name, in.Report.Start)
 	if node, member := Nodes.Get(r.Catalog.Snapshot(), peer.Name); member {
 		news.Spec = &node.Spec
 	}
@@ -84,6 +84,11 @@ func (r *Registry) CheckIn(ctx context.Context, peer identity.Peer, in CheckIn) 
 		r.reports.note(peer.Name, in.Report.kept())
 	}
 	return news, err
+}
+
+func (r *Registry) mayChange(node string) bool {
+	limiter, _ := r.limiters.LoadOrStore(node, rate.NewLimiter(1, changeBurst))
+	return limiter.(*rate.Limiter).Allow()
 }
 
 func (r *Registry) settled(s *catalog.Snapshot, peer identity.Peer, in CheckIn) bool {

@@ -25,6 +25,7 @@ func Rebuild(tx *catalog.Tx, keys *keyring.Encrypted, nodes []Node) {
 		successor := slices.IndexFunc(nodes, func(n Node) bool { return n.Spec.Name == name })
 		if successor < 0 {
 			Nodes.Delete(tx, name)
+			starts.Delete(tx, name)
 		}
 		if old.Role() == identity.Verifier && (successor < 0 || nodes[successor].Role() != identity.Verifier) {
 			catalog.Verifiers.Delete(tx, name)

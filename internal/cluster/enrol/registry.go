@@ -141,6 +141,7 @@ func (r *Registry) remove(tx *catalog.Tx, node Node) error {
 	tx.Describe("removed the node %s", name)
 	revoke(tx, &node, every)
 	Nodes.Delete(tx, name)
+	starts.Delete(tx, name)
 	dropTokensOf(tx, name)
 	switch node.Role() {
 	case identity.Verifier:

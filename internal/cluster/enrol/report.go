@@ -19,7 +19,9 @@ type Report struct {
 	// Coordinators are the addresses that it has saved, and so the only ones at which it will ever check in.
 	// They go to Node.Knows, and coordinators keep the rest only in memory.
 	Coordinators []string `json:"-"`
-	// Failing says why it has been unable to act on its news for some time, if it has.
+	// Start goes to the catalog too.
+	Start Start `json:"-"`
+	// Failing says why it has been unable to act on its news or to save its marks for some time, if it has.
 	Failing string `json:"failing,omitzero"`
 	// Release is its program's, and Supports the newest cluster version of that.
 	Release  string          `json:"release,omitzero"`
@@ -32,13 +34,17 @@ type Report struct {
 func (r Report) Query() string {
 	return url.Values{
 		"knows": r.Coordinators, "failing": {fmt.Sprintf("%.300s", r.Failing)}, "release": {r.Release}, "supports": {fmt.Sprint(r.Supports)},
+		"run": {r.Start.Run}, "found": {r.Start.Found},
 	}.Encode()
 }
 
 // ReportIn returns the report in a check-in's query.
 func ReportIn(query url.Values) Report {
 	supports, _ := strconv.ParseUint(query.Get("supports"), 10, 8) // 0.5.1 does not say.
-	return Report{Coordinators: query["knows"], Failing: query.Get("failing"), Release: query.Get("release"), Supports: version.Cluster(supports)}
+	return Report{
+		Coordinators: query["knows"], Start: Start{Run: query.Get("run"), Found: query.Get("found")},
+		Failing: query.Get("failing"), Release: query.Get("release"), Supports: version.Cluster(supports),
+	}
 }
 
 // kept returns what a coordinator keeps in memory. It stops a node from filling a coordinator's memory, or an operator's terminal, with its own inventions.

@@ -42,7 +42,7 @@ func (v *view) eachNode(yield func(name string, running bool) bool) {
 	}
 }
 
-// troubles names the running nodes that report a failure, or nothing at all.
+// troubles names the running nodes that report a failure or nothing at all, or that lose their notes.
 func (v *view) troubles() (troubles []api.NodeTrouble) {
 	listened := !slices.ContainsFunc(v.heard, func(h enrol.Heard) bool { return h.ForMs < silentAfter.Milliseconds() })
 	for name, running := range v.eachNode {
@@ -54,6 +54,9 @@ func (v *view) troubles() (troubles []api.NodeTrouble) {
 			})
 		case running && !silent && report.Failing != "":
 			troubles = append(troubles, api.NodeTrouble{Node: name, Problem: report.Failing})
+		case running && enrol.LosesNotes(v.snapshot, name):
+			troubles = append(troubles, api.NodeTrouble{Node: name, Problem: "has started twice on the same copy of its credentials folder, " +
+				"so it loses the notes that would reveal a rollback: keep that folder on a disk that lasts, and restart it there twice"})
 		}
 	}
 	return troubles

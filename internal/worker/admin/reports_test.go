@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/cluster/enrol"
 )
 
@@ -22,7 +24,7 @@ func TestNodesThatAreSilentFailingOrAboutToBeStrandedAreNamed(t *testing.T) {
 			"failing": {Failing: "the disk is full"},
 		}},
 		{ForMs: 1e6, Reports: map[string]enrol.Report{"new": {}, "well": {}}},
-	}}
+	}, snapshot: catalog.New(catalogtest.New()).Snapshot()}
 	troubled := func() (names []string) {
 		for _, trouble := range v.troubles() {
 			names = append(names, trouble.Node)

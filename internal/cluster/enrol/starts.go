@@ -1,0 +1,63 @@
+package enrol
+
+import (
+	"context"
+	"time"
+
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/catalog"
+)
+
+// A node notes in its credentials folder what would reveal a rollback. If the folder is copied in afresh at each start, as from
+// a Kubernetes Secret, the notes are lost just when they are needed, and the node cannot know that it has run before.
+// But every run changes the folder. So the catalog keeps what each node found at its last start, and the next must find something else.
+
+var keepingStarts = version.Since(version.V2, "noticing credentials folders that are not kept between starts")
+
+// A Start is a node's account of its own.
+type Start struct {
+	// Run is random, and Found is a digest of the node's certificate and notes as they were. 0.5.1 gives neither.
+	Run   string `json:"run"`
+	Found string `json:"found"`
+}
+
+// maxStartField bounds what a node can put in the catalog.
+const maxStartField = 64
+
+type lastStart struct {
+	Start
+	// Repeats says that the start before found the same.
+	Repeats bool `json:"repeats,omitzero"`
+}
+
+// starts are kept by the node's name.
+var starts = catalog.NewKind[lastStart]("start").Unlisted()
+
+// LosesNotes reports whether a node's last two starts were on copies of one credentials folder.
+func LosesNotes(s *catalog.Snapshot, name string) bool {
+	last, found := starts.Get(s, name)
+	return found && last.Repeats
+}
+
+// startTimeout leaves a check-in time to bring its news while the ledger saves nothing.
+const startTimeout = time.Second
+
+// noteStart records a node's start, unless that has been done.
+func (r *Registry) noteStart(ctx context.Context, name string, start Start) {
+	s := r.Catalog.Snapshot()
+	if last, found := starts.Get(s, name); found && last.Run == start.Run {
+		return
+	}
+	if !keepingStarts.On(s.Version()) || start.Run == "" || max(len(start.Run), len(start.Found)) > maxStartField || !r.mayChange(name) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	_ = r.Catalog.Update(ctx, func(tx *catalog.Tx) error { // The next check-in tries again.
+		last, _ := starts.Read(tx, name)
+		if _, member := Nodes.Read(tx, name); member && last.Run != start.Run {
+			starts.Put(tx, name, lastStart{Start: start, Repeats: last.Found == start.Found})
+		}
+		return nil
+	})
+}
