@@ -11,7 +11,6 @@ import (
 
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
-	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -26,7 +25,7 @@ func (f *lossFlags) readLists(ctx context.Context, dir, self, folder string) (al
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w. Bring the backup up to date, or move that file away", err)
 	}
-	archived, unsound, err := f.readArchive(ctx)
+	archived, unsound, err := f.readArchive(ctx, dir)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -64,16 +63,9 @@ func (f *lossFlags) readFiles(self, folder string) (all *store.Note, damaged []s
 	return all, damaged, err
 }
 
-func (f *lossFlags) readArchive(ctx context.Context) (list *store.Note, damaged []string, err error) {
+func (f *lossFlags) readArchive(ctx context.Context, dir string) (list *store.Note, damaged []string, err error) {
 	if f.archive, err = archive.New(f.archiveAddress); f.archive == nil {
 		return nil, nil, err
 	}
-	holder, err := pack.ReadHolder(ctx, f.archive)
-	if err == nil && holder.Founding == 0 {
-		err = errors.New("no ledger has used that archive: check the address")
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	return store.ReadArchivedList(ctx, f.archive, holder.Founding)
+	return backup.ArchivedList(ctx, vfs.Default, dir, f.archive)
 }

@@ -6,7 +6,9 @@ import (
 	iofs "io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -61,4 +63,40 @@ func ListsIn(fs vfs.FS, dir string) (*store.Note, error) {
 		return nil, nil //nolint:nilnil // most backups need none
 	}
 	return lists, err
+}
+
+// ArchivedList returns the list that an archive has of a backup's ledger, and names those of its objects that are damaged.
+func ArchivedList(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive) (_ *store.Note, damaged []string, _ error) {
+	founding, err := foundingIn(ctx, fs, dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	list, damaged, err := store.ReadArchivedList(ctx, archive, founding)
+	if err != nil || list.Len()+len(damaged) > 0 {
+		return list, damaged, err
+	}
+	// A wrong address must not pass for an empty list.
+	holder, err := pack.ReadHolder(ctx, archive)
+	if err == nil && holder.Founding != founding {
+		err = errors.New("the backup's ledger has not used that archive: check the address")
+	}
+	return list, nil, err
+}
+
+func foundingIn(ctx context.Context, fs vfs.FS, dir string) (term uint64, _ error) {
+	m, snap, err := readBackup(fs, dir)
+	if err != nil {
+		return 0, err
+	}
+	if snap.Index > 0 {
+		return snap.Term(1), nil
+	}
+	_, err = m.walk(ctx, fs, dir, snap, func(_, _ uint64) {}, func(e *raftpb.Entry) error {
+		term = e.GetTerm()
+		return errFound
+	})
+	if errors.Is(err, errFound) {
+		return term, nil
+	}
+	return 0, err
 }
