@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"regioncheck/internal/cli/install"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
@@ -142,7 +143,10 @@ replica's list, or if the backup has verdicts that are not known to be committed
 		if err != nil {
 			return err
 		}
-		to := backup.Target{FS: vfs.Default, Dir: data, Replica: self, Version: replicas.Version(), Archive: losses.archive, Removals: noted, Use: losses.fit(cmd.Context(), folder)}
+		to := backup.Target{
+			FS: vfs.Default, Dir: data, Replica: self, Version: replicas.Version(), Archive: losses.archive,
+			Removals: noted, BeforeRemovals: install.CountWatched, Use: losses.fit(cmd.Context(), folder),
+		}
 		restored, err := backup.Restore(cmd.Context(), vfs.Default, args[0], to, restoreProgress(cmd))
 		if err == nil {
 			err = giveToOwner(data)

@@ -178,3 +178,30 @@ func TestABackupKnowsWhetherItHasAllThatARecoveryNeeds(t *testing.T) {
 		require.Len(t, copied.Lasting, 1)
 	})
 }
+
+func TestARestoreShowsVerdictsBeforeItsListRemovesThem(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 1)
+		c, only := cluster.Client(), cluster.Nodes[0]
+		save(t, c, proposal(c, "north", forgotten))
+		tape := backUp(t, cluster)
+		remove(t, c, "")
+		list, err := store.ReadNote(only.Credentials, "/"+store.NoteFile)
+		require.NoError(t, err)
+		var counts []int
+		count := func(_ context.Context, content *backup.Content) {
+			page, err := content.Read(ledger.Query{Tenant: "north"})
+			require.NoError(t, err)
+			counts = append(counts, len(page.Saved))
+		}
+		to := backup.Target{FS: vfs.NewMem(), Dir: "/data", Removals: list, BeforeRemovals: count}
+		to.Replica.Name, to.Replica.Addr = only.Name, only.Addr
+		to.Use = func(content *backup.Content, _ *backup.Target) error {
+			count(t.Context(), content)
+			return nil
+		}
+		_, err = backup.Restore(t.Context(), tape, "/backup", to, quietly)
+		require.NoError(t, err)
+		require.Equal(t, []int{1, 0}, counts)
+	})
+}

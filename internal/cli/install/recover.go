@@ -72,7 +72,8 @@ func Recover(ctx context.Context, dir string, r Recovery) (*Recovered, error) {
 		return err
 	}
 	var err error
-	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, backup.Target{FS: vfs.Default, Dir: r.Data, Archive: r.Archive, Version: version.Newest, Removals: r.Removals, Use: use}, r.Progress)
+	to := backup.Target{FS: vfs.Default, Dir: r.Data, Archive: r.Archive, Version: version.Newest, Removals: r.Removals, BeforeRemovals: CountWatched, Use: use}
+	made.Restored, err = backup.Restore(ctx, vfs.Default, r.Backup, to, r.Progress)
 	return made, err
 }
 

@@ -20,6 +20,9 @@ type Content struct{ r *restorer }
 // Read returns a page of a tenant's verdicts.
 func (c *Content) Read(q entry.Query) (entry.Page, error) { return c.r.store.Read(q) }
 
+// Head returns the end of a tenant's chain, at the time of the backup's end.
+func (c *Content) Head(tenant string) (entry.Head, error) { return c.r.store.Head(tenant) }
+
 // NowMs is this machine's time, since no replica runs.
 func (*Content) NowMs() int64 { return time.Now().UnixMilli() }
 

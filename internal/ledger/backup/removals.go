@@ -11,7 +11,8 @@ import (
 var errAnotherList = errors.New("the list of erasures is of another ledger than the backup")
 
 // reapply makes the removals and lasting changes that the backup lacks, and counts them.
-func (r *restorer) reapply(noted *store.Note, restored *Restored) error {
+func (r *restorer) reapply(ctx context.Context, to Target, restored *Restored) error {
+	noted := to.Removals
 	if noted == nil {
 		return nil
 	}
@@ -36,8 +37,11 @@ func (r *restorer) reapply(noted *store.Note, restored *Restored) error {
 		return err
 	}
 	restored.Unchecked = unchecked.Len()
+	if len(missing.Removals) > 0 && to.BeforeRemovals != nil {
+		to.BeforeRemovals(ctx, &Content{r})
+	}
 	return r.store.Reapply(missing, func(txn entry.Txn) error {
-		_, err := (&Content{r}).Txn(context.Background(), txn)
+		_, err := (&Content{r}).Txn(ctx, txn)
 		return err
 	})
 }

@@ -48,6 +48,8 @@ type Target struct {
 	Archive pack.Archive
 	// Removals is the replicas' list, which is applied again as far as the backup lacks it. It may be nil.
 	Removals *store.Note
+	// BeforeRemovals, if set, is given the backup's content before the list erases any of it, or lets any expire. It may change the catalog.
+	BeforeRemovals func(context.Context, *Content)
 	// Version is the least cluster version of the new ledger. The list may need it, if the backup is from before an upgrade.
 	Version version.Cluster
 	// Use, if set, is given the backup's content before the new ledger begins, and may change its catalog and the replicas.
@@ -88,7 +90,7 @@ func Restore(ctx context.Context, fs vfs.FS, dir string, to Target, progress Pro
 	var restored Restored
 	unconfirmed, err := m.walk(ctx, fs, dir, snap, progress, r.add)
 	if err == nil {
-		restored, err = r.finish(to, unconfirmed)
+		restored, err = r.finish(ctx, to, unconfirmed)
 	}
 	if err := errors.Join(err, r.store.Close()); err != nil {
 		return Restored{}, err
@@ -132,7 +134,7 @@ func (r *restorer) raise(to version.Cluster) error {
 }
 
 // finish begins the new history: with the old log's unconfirmed end, the removals that it lacks, and the new replicas.
-func (r *restorer) finish(to Target, unconfirmed []*raftpb.Entry) (Restored, error) {
+func (r *restorer) finish(ctx context.Context, to Target, unconfirmed []*raftpb.Entry) (Restored, error) {
 	if err := r.flush(); err != nil {
 		return Restored{}, err
 	}
@@ -150,7 +152,7 @@ func (r *restorer) finish(to Target, unconfirmed []*raftpb.Entry) (Restored, err
 		err = r.raise(to.Version)
 	}
 	if err == nil {
-		err = r.reapply(to.Removals, &restored)
+		err = r.reapply(ctx, to, &restored)
 	}
 	if err == nil && to.Use != nil {
 		err = to.Use(&Content{r}, &to)

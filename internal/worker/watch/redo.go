@@ -38,6 +38,9 @@ func (a *agentKeys) has(s *server, key string) bool {
 
 // listEdits lists what one edit of a tenant's servers ends. A new server is not listed, and is only absent after a restore.
 func listEdits(tx *catalog.Tx, writes []catalog.Write[server]) {
+	if tx.Resumed() { // Its first part has listed all of it.
+		return
+	}
 	tenant := path.Dir(writes[0].ID)
 	ended, count := agentKeys{Tenant: tenant, AtMs: tx.Now().UnixMilli(), Hashes: hashSet{}}, 0
 	edited := newTerms{Tenant: tenant, Terms: map[listedHash]listedHash{}}

@@ -195,3 +195,21 @@ func TestNoRecoveryChecksAServerUnderTermsThatWereReplaced(t *testing.T) {
 	require.Empty(t, r.outdated())
 	require.Empty(t, r.lost())
 }
+
+func TestASuspendedServerKeepsItsRecordAndIsNotSilent(t *testing.T) {
+	r := newRig(t)
+	r.enrol("honest", "abroad", "stopped")
+	r.rounds(2, map[string]attempt{"honest": honest, "abroad": casper, "stopped": honest}, 0)
+	r.store.Lose(t, func() {
+		r.change("honest", api.ServerChange{Site: "Boulder"})
+		r.change("abroad", api.ServerChange{Site: "Boulder"})
+	})()
+	r.redo()
+	r.serve(10 * interval)
+	require.Equal(t, []string{"abroad", "stopped"}, r.flags())
+	require.Equal(t, "unprovable service_outage", r.state("honest"))
+
+	r.change("honest", api.ServerChange{Site: "Boulder"})
+	r.serve(5 * interval)
+	require.ElementsMatch(t, []string{"abroad", "honest", "stopped"}, r.flags(), "silence counts again")
+}
