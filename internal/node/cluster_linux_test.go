@@ -63,11 +63,13 @@ var (
 	subnets              atomic.Int32
 )
 
+func newSubnet() string { return fmt.Sprintf("127.%d.%d", network, (firstSubnet+subnets.Add(1))%250) }
+
 // start installs and runs a cluster. Its verifiers v1, v2 and so on stand evenly around the centre
 // of the region "wide".
 func start(t *testing.T, replicas, coordinators, verifiers int) *cluster {
 	t.Helper()
-	c := &cluster{t: t, subnet: fmt.Sprintf("127.%d.%d", network, (firstSubnet+subnets.Add(1))%250), stops: map[string]func(){}}
+	c := &cluster{t: t, subnet: newSubnet(), stops: map[string]func(){}}
 	plan := install.Plan{Lab: true}
 	for i := range replicas {
 		plan.Nodes = append(plan.Nodes, api.NodeSpec{Name: fmt.Sprint("l", i+1), Role: "ledger", Address: c.host() + ":17400"})

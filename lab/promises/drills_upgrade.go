@@ -2,79 +2,152 @@ package main
 
 import (
 	"context"
-	"slices"
-	"time"
+	"encoding/json"
+	"fmt"
+	"sync"
 )
 
-// upgradeUnderLoad lets the previous release pack, archive, erase and back up. Then it upgrades the verifiers, stops every
-// coordinator and replica, starts them with this release, and has that use what the previous one stored.
-func (d *drill) upgradeUnderLoad() {
-	d.must(d.withServersAndErasures(func(ctx context.Context) error {
-		leavers := d.newLeavers(ctx)
-		d.eraseAll(leavers[1:3]) // which packs the log
-		d.awaitBucket(true, leavers[3:]...)
-		d.wait(purgeBegins)
-		backup, began := d.backUp()
+// An upgrade is a drill that follows docs/operations-upgrade.md, while a customer keeps the previous release's programs.
+type upgrade struct {
+	*drill
+	customer *customer
+}
 
-		d.upgradeNodes("--window", "256KiB") // The previous release cannot bear the reads that so small a window causes.
+// rollBothWaysAndFinish rolls a cluster of the previous release forward, back and forward again, and finishes the upgrade.
+// Then it restores a backup from before that.
+func (d *drill) rollBothWaysAndFinish() {
+	d.must(d.withServersAndErasures(func(ctx context.Context) error {
+		var programs sync.WaitGroup
+		defer programs.Wait()
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		u := &upgrade{drill: d, customer: d.newCustomer()}
+		programs.Go(func() { u.customer.runAgent(ctx) })
+		programs.Go(func() { u.customer.runChecks(ctx) })
+		leavers := d.newLeavers(ctx)
+		backup, _ := d.backUp()
+		d.seamlessly("before the upgrade", u.work)
+
+		// The orders differ, so that each role of each release meets each role of the other.
+		u.roll("while rolling forward", d.load.program, u.rollReplicas, u.rollCoordinators, u.rollVerifiers)
+		d.eraseAll(leavers[1:3])
+		u.roll("while rolling back", d.load.previous, u.rollReplicas, u.rollCoordinators, u.rollVerifiers)
+		u.verifyWithThePreviousRelease()
+		u.roll("while rolling forward again", d.load.program, u.rollVerifiers, u.rollCoordinators, u.rollReplicas)
+
+		u.expectVersion(1)
+		began := d.addToBackup(backup)
+		d.seamlessly("while finishing the upgrade", func() {
+			d.run("upgrade", "finish")
+			u.expectVersion(2)
+			u.work()
+			d.eraseAll(leavers[3:])
+			u.replaceDisk(d.names[0])
+			u.customer.awaitAgent()
+		})
 		d.readBackup(backup, began)
-		d.eraseAll(leavers[3:])
+		stop()
+		programs.Wait()
 
-		leader, _ := d.settled()
-		d.kill(leader)
-		d.wipe(leader)
-		d.revive(leader)
-		d.settled()
-		began = d.addToBackup(backup)
-		d.wait(time.Second)
-		d.restoreInPlaceOfAll(backup, began, leader, func() {})
-		d.normal("after a restore of a backup that the previous release began")
+		d.restoreInPlaceOfAll(backup, began, d.names[1], func() {})
+		u.expectVersion(2)
+		d.normal("after a restore of a backup from before the upgrade was finished")
+		u.customer.expectOneView()
 		return nil
 	})(d.ctx))
 }
 
-// upgradeAndGoBack follows both halves of docs/operations-upgrade.md. Subjects are erased in between, and must stay erased.
-func (d *drill) upgradeAndGoBack() {
-	d.must(d.withServersAndErasures(func(ctx context.Context) error {
-		leavers := d.newLeavers(ctx)
-		backup, began := d.backUp()
-		d.upgradeNodes()
-		d.addToBackup(backup)
-		d.eraseAll(leavers[1:])
-		d.wait(2 * time.Second)
+// seamlessly plays steps during which every check must get its verdict.
+func (d *drill) seamlessly(when string, steps func()) {
+	p := period{Kind: when, From: now(), Seamless: true}
+	steps()
+	p.To = now()
+	d.note(func(t *trace) { t.Periods = append(t.Periods, p) })
+}
 
-		d.addToBackup(backup)
-		d.kill(slices.Concat(coordinatorNames, d.names, verifierNames)...)
-		lists := d.joinLists()
-		d.run("backup", "lists", lists)
-		d.site.upgrade(d.load.previous)
-		d.wipe(d.names...)
-		d.accept(loss{From: began})
-		defer d.excuse(oneVoter)()
-		d.run("restore", backup+"/version-4", "--credentials", d.site.credentials("l1"), "--data", d.data("l1"), "--erasures", lists)
-		d.takeOver = func() {}
-		d.revive(slices.Concat([]string{"l1"}, coordinatorNames, verifierNames)...)
-		d.rejoin()
-		for _, l := range leavers {
-			d.lookAt(ctx, l)
+// roll installs a program, and restarts the nodes. Work is done while a role has both releases.
+func (u *upgrade) roll(when, program string, roles ...func()) {
+	u.site.upgrade(program)
+	u.seamlessly(when, func() {
+		for _, roll := range roles {
+			roll()
 		}
-		d.normal("after going back to the previous release")
-		return nil
-	})(d.ctx))
+		u.customer.awaitAgent()
+	})
 }
 
-// upgradeNodes upgrades the verifiers, stops every coordinator and replica, and starts them with this release. The replicas get these flags.
-func (d *drill) upgradeNodes(flags ...string) {
-	d.site.upgrade(d.load.program)
-	d.restart(verifierNames...)
-	d.normal("with the previous release's coordinators")
-	for _, name := range slices.Concat(coordinatorNames, d.names) {
-		d.stop(name)
+// rollReplicas lets each release lead the other, and copy the ledger from it.
+func (u *upgrade) rollReplicas() {
+	u.replaceDisk(u.names[0])
+	u.workUnder(u.names[0])
+	u.restartGracefully(u.names[1])
+	u.workUnder(u.names[2])
+	u.restartGracefully(u.names[2])
+}
+
+func (u *upgrade) rollCoordinators() {
+	u.restartGracefully(coordinatorNames[0])
+	u.work()
+	for _, name := range coordinatorNames[1:] {
+		u.restartGracefully(name)
 	}
-	for _, name := range d.names {
-		d.byName[name].flags = d.site.archived(flags...)
+}
+
+// rollVerifiers restarts a few at a time, which leave the region surrounded. It drains none, so a check may lose a report.
+func (u *upgrade) rollVerifiers() {
+	for _, together := range [][]string{{"v1", "v5", "v6", "v10"}, {"v2", "v7", "v8"}, {"v3", "v9"}, {"v4", "v11"}} {
+		u.restartGracefully(together...)
 	}
-	d.revive(slices.Concat(d.names, coordinatorNames)...)
-	d.healthy()
-	d.normal("after the upgrade")
+}
+
+func (u *upgrade) restartGracefully(together ...string) {
+	var all sync.WaitGroup
+	for _, name := range together {
+		all.Go(func() {
+			u.stop(name)
+			u.revive(name)
+		})
+	}
+	all.Wait()
+	u.healthy()
+}
+
+// replaceDisk has a replica copy the ledger from the others.
+func (u *upgrade) replaceDisk(name string) {
+	u.stop(name)
+	u.wipe(name)
+	u.revive(name)
+	u.healthy()
+}
+
+// workUnder makes changes while that replica leads.
+func (u *upgrade) workUnder(leader string) {
+	credentials := u.site.credentials(u.site.operator)
+	u.run("replica", "lead", leader, "--credentials", credentials)
+	u.customer.change(u.site.described().URLs[0])
+	u.run("replica", "lead", "--auto", "--credentials", credentials)
+}
+
+// work makes each kind of change through each coordinator.
+func (u *upgrade) work() {
+	for _, url := range u.site.described().URLs {
+		u.customer.change(url)
+	}
+	u.customer.expectOneView()
+}
+
+func (u *upgrade) expectVersion(want int) {
+	var status struct{ Upgrade struct{ Active int } }
+	u.must(json.Unmarshal(u.retry("status", "--json"), &status))
+	u.observe(fmt.Sprint("the cluster version is ", want), status.Upgrade.Active == want, status.Upgrade)
+}
+
+// verifyWithThePreviousRelease shows that nothing which it cannot read has been saved.
+func (u *upgrade) verifyWithThePreviousRelease() {
+	for _, tenant := range tenants {
+		file := u.site.path(tenant + "-after-going-back.jsonl")
+		u.retry("audit", "export", file, "--tenant", tenant)
+		_, err := u.site.commandWith(u.ctx, u.load.previous, nil, "verify", file, "--key", u.site.described().AuditKey, "--lab")
+		u.observe("the previous release verifies what this one saved before the upgrade was finished", err == nil, err)
+	}
 }

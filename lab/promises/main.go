@@ -57,7 +57,7 @@ func run(ctx context.Context, args []string) error {
 	flags.IntVar(&load.rate, "rate", 115, "clients that start each second")
 	flags.Uint64Var(&load.seed, "seed", 1, "draws the clients and the faults")
 	flags.StringVar(&load.scenario, "scenario", "", "play: a scenario; local: some, separated by commas, and by default all")
-	flags.StringVar(&load.previous, "previous", "", "the last release's program, without which local skips upgrade and way-back")
+	flags.StringVar(&load.previous, "previous", "", "the last release's program, without which local skips upgrade")
 	archive := flags.String("bucket", "", "record: serve the replicas' archive, as http://HOST:PORT/packs, at this HOST:PORT")
 	rushes := flags.Bool("rush", false, "record: begin a rush on SIGUSR1, and only then the floods")
 	source := flags.String("source", ".", "local: the product's source")

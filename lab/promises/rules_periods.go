@@ -17,6 +17,8 @@ func (f *findings) judgePeriods() {
 			f.judgeStop(p)
 		case p.ReadsOnly:
 			f.judgeReadsOnly(p)
+		case p.Seamless:
+			f.judgeSeamless(p)
 		case p.Each:
 			for _, via := range coordinatorNames {
 				if !slices.ContainsFunc(f.Checks, func(c *check) bool { return f.confirmedAnew(c, via, p) }) {
@@ -58,6 +60,22 @@ func (f *findings) judgeStop(p period) {
 			if p.Copied != 0 && p.holds(sub.reply) && sub.retryLater() && c.savedBetween(p.Copied, p.From) {
 				f.seen[lostResubmitted]++
 			}
+		}
+	}
+}
+
+const seamlessChecks = "checks during a rolling restart"
+
+// judgeSeamless requires that no restart costs a challenge its verdict. Its client must have the verdict while the challenge lives.
+func (f *findings) judgeSeamless(p period) {
+	const submitsWithin = 20 * second
+	for _, c := range f.Checks {
+		if !p.holds(c.Asked) || len(c.Submissions) == 0 || c.Submissions[0].Sent > min(c.Asked.Sent+submitsWithin, p.To) {
+			continue
+		}
+		f.seen[seamlessChecks]++
+		if _, returned := c.span(); returned > c.Asked.Ended+longestLife {
+			f.breaks("4 a rolling restart costs no verdict", "%s, a check of kind %s %s: %+v", c.Challenge.ID, c.Kind, p.Kind, c.Submissions[0].reply)
 		}
 	}
 }

@@ -307,6 +307,10 @@ var plants = []violation{
 	{"4 the log has no gaps and is in order", func(f *fake) { f.wrongBy = -61 * second; f.confirm(denver, ring, asIs) }},
 	{"4 what was read stays in the log", func(f *fake) { f.restored(); f.Reads[1].Entries = f.Reads[1].Entries[1:] }},
 	{"4 the ledger serves when the docs say so", func(f *fake) { f.Periods = []period{{Each: true, From: 59 * second, To: 69 * second}} }},
+	{"4 a rolling restart costs no verdict", func(f *fake) {
+		f.Periods = []period{{Seamless: true, From: 170 * second, To: 190 * second}}
+		f.measure(denver).Submissions = []submission{{reply: reply{Sent: 183 * second, Ended: 184 * second, Status: 503, Code: "unavailable", RetryAfter: true}}}
+	}},
 	{"4 the ledger serves when the docs say so", func(f *fake) { f.Periods = []period{{ReadsOnly: true, From: 149 * second, To: 159 * second}} }},
 	{"2 too few verifiers never confirm", func(f *fake) { f.confirm(denver, []string{"v1", "v4", "v6"}, asIs) }},
 	{"2 too few verifiers never confirm", func(f *fake) { f.confirm(denver, ring, func(c *check) { c.Ask.Policy.MinVerifiers = 8 }) }},

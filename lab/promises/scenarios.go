@@ -72,10 +72,9 @@ var scenarios = map[string]scenario{
 	"links":        {replicas: 5, drill: (*drill).feedOverBadLinks, cuts: true},
 	"twin":         {replicas: 3, drill: (*drill).runTwice, cuts: true},
 	"revoke":       {replicas: 3, drill: (*drill).revokeUnderWay, cuts: true, tests: []string{heldUp, verifiersDown}},
-	"way-back":     {replicas: 3, drill: (*drill).upgradeAndGoBack, upgrades: true, tests: append([]string{lostExpired}, serversAndErasuresTests...)},
 	"upgrade": {
-		replicas: 3, cores: 6, drill: (*drill).upgradeUnderLoad, archives: true, upgrades: true,
-		tests: append([]string{purgedFromBucket, "reads " + readBackup}, serversAndErasuresTests...),
+		replicas: 3, cores: 6, drill: (*drill).rollBothWaysAndFinish, archives: true, upgrades: true,
+		tests: append([]string{purgedFromBucket, "reads " + readBackup, seamlessChecks, "commands " + oldCheck}, serversAndErasuresTests...),
 	},
 }
 
@@ -86,8 +85,8 @@ func chosen(load workload) []string {
 	}
 	names := slices.Sorted(maps.Keys(scenarios))
 	if load.previous == "" {
-		fmt.Println("=== upgrade and way-back: skipped, as no --previous program was given")
-		return without(names, "upgrade", "way-back")
+		fmt.Println("=== upgrade: skipped, as no --previous program was given")
+		return without(names, "upgrade")
 	}
 	return names
 }

@@ -145,14 +145,19 @@ func (s *site) open() error {
 
 // command runs regioncheck with the admin key, and gives what it printed.
 func (s *site) command(ctx context.Context, input []byte, args ...string) ([]byte, error) {
+	program := s.installed()
+	if args[0] == "verify" {
+		program = cmp.Or(s.latest, program)
+	}
+	return s.commandWith(ctx, program, input, args...)
+}
+
+// commandWith is command with any release's program.
+func (s *site) commandWith(ctx context.Context, program string, input []byte, args ...string) ([]byte, error) {
 	environment, err := s.environment(commandLine, "REGIONCHECK_URL="+strings.Join(s.described().URLs, ","), "REGIONCHECK_API_KEY=", "REGIONCHECK_TENANT=",
 		"REGIONCHECK_CA="+s.path("cluster/ca.pem"), "REGIONCHECK_API_KEY_FILE="+s.path("cluster/admin.key"))
 	if err != nil {
 		return nil, err
-	}
-	program := s.installed()
-	if args[0] == "verify" {
-		program = cmp.Or(s.latest, program)
 	}
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Env = environment
@@ -183,11 +188,15 @@ func (s *site) awaitHealth(ctx context.Context) error {
 	})
 }
 
-// upload draws a region as Colorado, or as its part west of a meridian.
-func (s *site) upload(ctx context.Context, name string, eastEdge float64) error {
-	shape := fmt.Appendf(nil, `{"type":"Polygon","coordinates":[[[%[3]v,%[1]v],[%[4]v,%[1]v],[%[4]v,%[2]v],[%[3]v,%[2]v],[%[3]v,%[1]v]]]}`,
+// colorado gives that state as GeoJSON, or its part west of a meridian.
+func colorado(eastEdge float64) []byte {
+	return fmt.Appendf(nil, `{"type":"Polygon","coordinates":[[[%[3]v,%[1]v],[%[4]v,%[1]v],[%[4]v,%[2]v],[%[3]v,%[2]v],[%[3]v,%[1]v]]]}`,
 		south, north, west, eastEdge)
-	_, err := s.command(ctx, shape, "region", "upload", name, "-", "--centre", fmt.Sprint(centre.Lat, ",", min(centre.Lon, eastEdge-1)))
+}
+
+// upload draws a region as such a shape.
+func (s *site) upload(ctx context.Context, name string, eastEdge float64) error {
+	_, err := s.command(ctx, colorado(eastEdge), "region", "upload", name, "-", "--centre", fmt.Sprint(centre.Lat, ",", min(centre.Lon, eastEdge-1)))
 	return err
 }
 

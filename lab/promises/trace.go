@@ -193,6 +193,7 @@ type period struct {
 	Stops     bool    `json:",omitempty"` // no answer takes the ledger's word
 	ReadsOnly bool    `json:",omitempty"` // reads are answered
 	Each      bool    `json:",omitempty"` // each coordinator returns a new CONFIRMED, with the right date
+	Seamless  bool    `json:",omitempty"` // every challenge that is submitted in time gets its verdict
 	Copied    instant `json:",omitempty"` // of a rollback: when the old disks were current
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 )
 
 // printWaits reports how asks ended, and how long that took. No rule rests on it: it depends on the machine.
@@ -16,6 +17,11 @@ func (t *trace) printWaits(w io.Writer) {
 		took := waits[end]
 		ms := func(p int) instant { return percentile(took, p) / millisecond }
 		fmt.Fprintf(w, "%-32s %9d %9d %9d %9d\n", end, len(took), ms(50), ms(99), ms(100))
+	}
+	for _, p := range t.Periods {
+		if p.Seamless {
+			fmt.Fprintf(w, "Longest pause in verdicts %s: %d ms in %d s\n", p.Kind, t.longestPause(p).Milliseconds(), (p.To-p.From)/second)
+		}
 	}
 }
 
@@ -43,4 +49,20 @@ func (t *trace) waits() map[string][]instant {
 		add("flood: "+cmp.Or(b.Code, "unanswered"), b.reply, b.Asks-b.Issued)
 	}
 	return waits
+}
+
+// longestPause gives the longest time in a period without a new verdict.
+func (t *trace) longestPause(p period) time.Duration {
+	times := []instant{p.From, p.To}
+	for _, c := range t.Checks {
+		if _, returned := c.span(); p.From < returned && returned < p.To {
+			times = append(times, returned)
+		}
+	}
+	slices.Sort(times)
+	var longest instant
+	for i := 1; i < len(times); i++ {
+		longest = max(longest, times[i]-times[i-1])
+	}
+	return time.Duration(longest) * time.Microsecond
 }

@@ -1,0 +1,32 @@
+package released_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/cluster/credentials"
+	"regioncheck/internal/ledger"
+)
+
+func TestDataFoldersReadTheSameOnceTheUpgradeIsFinished(t *testing.T) {
+	forEachRelease(t, func(c *cluster) {
+		t := c.t
+		c.prepare()
+		c.start("l1", "l2", "l3")
+		// The stored verifiers are not run, so the command would refuse.
+		id, state, err := credentials.Load(c.credentials("c1"))
+		require.NoError(t, err)
+		require.Equal(t, version.V1, id.Version.Active())
+		client := ledger.NewClient(id, slices.Collect(maps.Values(state.Cluster.Replicas)))
+		defer client.Close()
+		active, err := client.RaiseVersion(t.Context(), version.Newest)
+		require.NoError(t, err)
+		require.Equal(t, version.Newest, active)
+		c.start("c1")
+		sameAnswers(t, c)
+	})
+}
