@@ -215,6 +215,7 @@ func TestEveryChangeIsLoggedObeysARevocationAndIsMadeOnce(t *testing.T) {
 	c.do("PUT /v1/audit/least-age", `{"days":0}`)
 	c.do("PUT /v1/audit/least-age", `{"days":9}`)
 
+	c.do("POST /v1/upgrade/finish", "")
 	c.do("POST /v1/undrain?node=v1", "")
 	c.do("POST /v1/drain?force=true&node=v1&node=v2&node=v3&node=v4", "")
 	nodes := decoded[[]api.Node](c.cluster, "nodes", "list")

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cli/recall"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
@@ -37,8 +38,9 @@ func (c *cluster) trusted(name string) []*x509.Certificate {
 func (c *cluster) checkInFails(id *identity.Identity) bool {
 	caller := enrol.NewCaller(id)
 	defer caller.Reset()
+	path := enrol.CheckInPath + "?" + enrol.Report{Supports: version.Newest}.Query()
 	return !slices.ContainsFunc(c.URLs, func(url string) bool {
-		return caller.Post(c.t.Context(), strings.TrimPrefix(url, "https://"), enrol.CheckInPath, enrol.CheckIn{}, new(enrol.News)) == nil
+		return caller.Post(c.t.Context(), strings.TrimPrefix(url, "https://"), path, enrol.CheckIn{}, new(enrol.News)) == nil
 	})
 }
 

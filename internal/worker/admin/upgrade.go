@@ -34,27 +34,30 @@ func upgradeAt(snapshot *catalog.Snapshot) api.Upgrade {
 // An earlier word would not do, as the node may have gone back since. One that goes back even later is shut out like any
 // that is too old, and works again when it is upgraded.
 func (s *service) finishUpgrade(r *web.Request) (any, error) {
-	ctx := r.Context()
-	snapshot, err := s.Catalog.Sync(ctx)
+	snapshot, err := s.Catalog.Sync(r.Context())
+	if err == nil && snapshot.Version() < version.Newest {
+		err = s.raiseVersion(r)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if snapshot.Version() < version.Newest {
-		if err := awaitSupport(ctx, s.takeCensus); err != nil {
-			return nil, err
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		if tx.Version() < version.Newest {
+			return nil, web.Unavailable("the ledger does not show the new cluster version")
 		}
-		if _, err := s.Replicas.RaiseVersion(ctx, version.Newest); err != nil {
-			return nil, err
-		}
-		s.Log.Info("raised the cluster version", "to", version.Newest, "key", r.KeyHash[:catalog.IDDigits], "from", r.RemoteAddr)
-		if snapshot, err = s.Catalog.Sync(ctx); err != nil {
-			return nil, err
-		}
+		return upgradeAt(tx.Snapshot()), nil
+	})
+}
+
+func (s *service) raiseVersion(r *web.Request) error {
+	if err := awaitSupport(r.Context(), s.takeCensus); err != nil {
+		return err
 	}
-	if snapshot.Version() < version.Newest {
-		return nil, web.Unavailable("the ledger does not show the new cluster version")
+	if _, err := r.Begin(func(*catalog.Tx) error { return nil }); err != nil { // The key may have been revoked meanwhile.
+		return err
 	}
-	return upgradeAt(snapshot), nil
+	_, err := s.Replicas.RaiseVersion(r.Context(), version.Newest)
+	return err
 }
 
 // A census is what the nodes have said of themselves.
