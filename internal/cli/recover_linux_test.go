@@ -100,6 +100,12 @@ func (o *operator) plan(cluster string, replicas []string, coordinator string, v
 // startAll starts every node that has credentials, and waits for the cluster's health.
 func (o *operator) startAll() {
 	o.t.Helper()
+	o.startNodes()
+	o.await("status")
+}
+
+func (o *operator) startNodes() {
+	o.t.Helper()
 	nodes, err := os.ReadDir(filepath.Join(o.dir, o.cluster, "nodes"))
 	require.NoError(o.t, err)
 	for _, node := range nodes {
@@ -113,7 +119,6 @@ func (o *operator) startAll() {
 		require.NoError(o.t, log.Close())
 		o.running = append(o.running, cmd)
 	}
-	o.await("status")
 }
 
 func (o *operator) killAll() {

@@ -1,14 +1,20 @@
 package cli_test
 
 import (
+	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/internal/ledger/store"
 )
 
@@ -177,4 +183,51 @@ func TestABackupAndTheRecoveryKeyAreAllThatARecoveryNeeds(t *testing.T) {
 	o.must("backup tape --credentials old/nodes/l1")
 	o.killAll()
 	require.Contains(t, o.must("recover tape new --recovery-key old/recovery.key --data new-data/l1"), "repeat every erasure")
+}
+
+func TestARestoreWithOnlyACoordinatorsListBringsBackNoOldBorder(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 6)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("tenants add northline")
+	o.write("wide.json", `{"type":"Polygon","coordinates":[[[-50,-50],[70,-50],[70,70],[-50,70],[-50,-50]]]}`)
+	o.write("square.json", `{"type":"Polygon","coordinates":[[[5,5],[15,5],[15,15],[5,15],[5,5]]]}`)
+	var ring []string
+	for i := range 30_001 {
+		sin, cos := math.Sincos(2 * math.Pi * float64(i%30_000) / 30_000)
+		ring = append(ring, fmt.Sprintf("[%.6f,%.6f]", 10+(9+float64(i%2)/100)*cos, 10+(9+float64(i%2)/100)*sin))
+	}
+	o.write("intricate.json", `{"type":"Polygon","coordinates":[[`+strings.Join(ring, ",")+`]]}`)
+	o.must("region upload small wide.json --centre 10,10")
+	o.must("region upload large wide.json --centre 10,10")
+	o.must("backup tape --credentials old/nodes/l1")
+	o.must("region upload small square.json")
+	const uploadLarge = "region upload large intricate.json --centre 10,10"
+	o.must(uploadLarge)
+	currentHash := func(name string) string {
+		var regions []api.Region
+		require.NoError(t, json.Unmarshal([]byte(o.must("region list --json")), &regions))
+		versions := regions[slices.IndexFunc(regions, func(r api.Region) bool { return r.Name == name })].Versions
+		return versions[len(versions)-1].Hash
+	}
+	small := currentHash("small")
+	require.Eventually(t, func() bool {
+		listed, _ := o.try("backup lists old/nodes/c1/ledger-erasures.json")
+		return strings.Count(listed, "uploaded the region") == 4
+	}, time.Minute, 50*time.Millisecond)
+
+	o.loseTheData()
+	require.NoError(t, os.Remove(filepath.Join(o.dir, "old/nodes/l1/ledger-erasures.json")))
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
+	o.startNodes()
+	require.Eventually(t, func() bool {
+		status, err := o.try("status")
+		return err != nil && strings.Contains(status, "of the region large, where asks are refused")
+	}, time.Minute, 100*time.Millisecond)
+	require.Equal(t, small, currentHash("small"))
+	o.refused("upload the region again", "check large --tenant northline")
+	o.must(uploadLarge)
+	o.await("status")
 }

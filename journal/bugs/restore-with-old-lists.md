@@ -1,9 +1,9 @@
 # A restore that is given only old copies of the lists undoes later erasures
 
-**Found by** a developer (a model), who wrote it into the manual. **Open. No fix is possible.**
+**Found by** a developer (a model), who wrote it into the manual. **Fixed**, unless no coordinator and no archive survives either. The threat model has that as a limit.
 
-**How it shows.** A subject is erased after the backup and after the lists were copied. A restore from those copies brings it back, with no warning.
+**How it showed.** A subject is erased after the backup and after the lists were copied. A restore from those copies brought it back, with no warning.
 
-**Why it stays.** The restore reads the same bytes whether or not there was a later erasure. Any replica that returns with a newer list passes it on. If none does, no record of the erasure exists.
+**Fix.** Coordinators and the archive [keep the list too](../one-way-to-outlast.md#old-copies-of-the-lists).
 
-**Test.** `lab/known/restore-with-old-lists.sh` is expected to fail.
+**Test.** `TestACoordinatorPassesItsListOnBeforeItReadsARestoredCatalog` and `TestARestoredReplicaTakesErasuresAndNothingElseFromTheArchive`.

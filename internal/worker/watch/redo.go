@@ -120,7 +120,8 @@ func (s *Service) endKeys(ctx context.Context, tx *catalog.Tx, ended agentKeys) 
 			continue
 		}
 		c.set(name, nil)
-		if !lostKeyEdit(tx.Snapshot(), c.tenant, each, anyKey) {
+		// The mark names the server, and no erasure by 0.5.1 would delete it.
+		if !lostKeyEdit(tx.Snapshot(), c.tenant, each, anyKey) && listedTerms.On(tx.Version()) {
 			servers.Lose(tx, scoped(c.tenant, name),
 				"the new key of the server %s of %s, which is no longer watched: run 'regioncheck fleet enrol' again, or 'fleet remove'", name, c.tenant)
 		}
