@@ -6,6 +6,7 @@ package reach
 import (
 	"context"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -49,6 +50,21 @@ func (v *Verifier) finishAttending(a attendance) {
 	v.attending = false
 	if a.cut != nil {
 		v.addLoss(*a.cut)
+	}
+}
+
+// attendAll begins the pings that are due.
+func (m *Monitor) attendAll(ctx context.Context, fleet []*Verifier, running *sync.WaitGroup, results chan<- attendance) {
+	now := time.Now()
+	for _, v := range fleet {
+		if a, due := v.beginAttending(now); due {
+			running.Go(func() {
+				select {
+				case results <- m.attend(ctx, a):
+				case <-ctx.Done():
+				}
+			})
+		}
 	}
 }
 

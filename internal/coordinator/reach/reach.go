@@ -122,16 +122,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			if troubled {
 				troubled = m.publish(ctx, record.findings())
 			}
-			for _, v := range fleet {
-				if a, due := v.beginAttending(now); due {
-					running.Go(func() {
-						select {
-						case cuts <- m.attend(ctx, a):
-						case <-ctx.Done():
-						}
-					})
-				}
-			}
+			m.attendAll(ctx, fleet, &running, cuts)
 			for _, v := range due(fleet, now) {
 				s, passed := v.begin(now)
 				running.Go(func() {

@@ -54,9 +54,13 @@ type node struct {
 	last   *coordinator.ServerAsk
 }
 
-func newRig(t *testing.T, seconds int) *rig { return newRigAt(t, version.Newest, seconds) }
+func newRig(t *testing.T, seconds int) *rig {
+	t.Helper()
+	return newRigAt(t, version.Newest, seconds)
+}
 
 func newRigAt(t *testing.T, v version.Cluster, seconds int) *rig {
+	t.Helper()
 	r := &rig{t: t, store: catalogtest.NewAt(v), epoch: 1, dateMs: 1_800_000_000_000, saved: map[wire.ChallengeID]bool{}}
 	r.store.Clock = func() int64 { return r.dateMs }
 	var err error
@@ -129,10 +133,6 @@ func (n *node) ask(s *Server) (id string, err error) {
 	}
 	return issued.ID, nil
 }
-
-type shape int
-
-func (s shape) Encode() []byte { return fmt.Append(nil, int(s)) }
 
 func (r *rig) update(change func(*catalog.Tx)) {
 	require.NoError(r.t, r.one.Catalog.Update(r.t.Context(), func(tx *catalog.Tx) error {
