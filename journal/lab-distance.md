@@ -23,7 +23,8 @@ Now each is an event loop on the link's `line`, in a process of its own, and a d
 | The zone's coordinator reads the catalog again | never | as the cut heals |
 | Wait at p50 before, during and after, ms | 38, 88, 88 | 60, 71, 58 |
 
-The old run ended with `RESULT ok`, since the other zones served everything. 400 verifiers and six coordinators did not start on the four cores at hand, under either lab. So the whole fleet's cut has not been run.
+The old run ended with `RESULT ok`, since the other zones served everything. With all 400 verifiers, three coordinators and 10 checks a second, the new lab's cut healed too, and no check of 720 was missed.
+With six coordinators that fleet did not start on the four cores at hand, under either lab. So `three-sites` has not been run whole, nor at its peak.
 
 **Accuracy and cost.** One process on one core, 1,200 connections with 10 ms each way, and Poisson messages of 64 bytes. Lateness is from the send to the receiver's kernel stamp, less 10 ms.
 These are ranges of three runs in turn, on a crowded virtual machine, which the p99s show.
