@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"regioncheck/internal/base/proxy"
+	"regioncheck/internal/base/sockets"
 )
 
 const (
@@ -73,7 +75,9 @@ func (t *transport) dial(ctx context.Context, network, address string) (net.Conn
 			cancel()
 		}
 	})()
-	conn, err := redial(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, network, address) })
+	conn, err := redial(ctx, func(ctx context.Context) (net.Conn, error) {
+		return sockets.Default.Dial(ctx, netip.Addr{}, network, address)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,12 @@ import (
 )
 
 // spin keeps the core awake until a packet waits, or for so long at most.
-func spin(conn *net.UDPConn, most time.Duration) {
-	raw, err := conn.SyscallConn()
+func spin(conn net.Conn, most time.Duration) {
+	socket, isReal := conn.(*net.UDPConn)
+	if !isReal {
+		return
+	}
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return
 	}

@@ -7,4 +7,4 @@ import (
 	"time"
 )
 
-func spin(*net.UDPConn, time.Duration) {}
+func spin(net.Conn, time.Duration) {}

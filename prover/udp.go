@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/protocol/wire"
 )
 
@@ -26,7 +27,7 @@ var spinning sync.Mutex
 // the same one. A socket for each could leave by different routes, or be given
 // different addresses by a NAT.
 type udpLink struct {
-	conn  *net.UDPConn
+	conn  sockets.UDP
 	addrs []netip.AddrPort // of each verifier; zero if it has none of the socket's IP version
 	claim func() bool      // as a route's
 	heard bool             // some verifier has replied
@@ -64,7 +65,7 @@ func (l *udpLink) open(source netip.Addr) (err error) {
 		if local, err = sourceFor(source, addr); err != nil {
 			continue
 		}
-		if l.conn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0))); err != nil {
+		if l.conn, err = sockets.Default.ListenUDP(netip.AddrPortFrom(local, 0)); err != nil {
 			return fmt.Errorf("open a socket to the verifiers: %w", err)
 		}
 		return nil
@@ -74,7 +75,7 @@ func (l *udpLink) open(source netip.Addr) (err error) {
 
 // sourceFor returns the address from which a packet would leave, if there is a route from source. It sends nothing.
 func sourceFor(source netip.Addr, to netip.AddrPort) (netip.Addr, error) {
-	route, err := net.DialUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), net.UDPAddrFromAddrPort(to))
+	route, err := sockets.Default.DialUDP(source, to)
 	if err != nil {
 		return netip.Addr{}, err
 	}

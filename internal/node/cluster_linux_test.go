@@ -23,12 +23,14 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/cli"
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/node"
+	"regioncheck/internal/verifier/stamp/stamptest"
 )
 
 const (
@@ -42,7 +44,7 @@ const (
 	tick     = 50 * time.Millisecond
 )
 
-// A cluster is nodes that run in this process, each on its own loopback address.
+// A cluster is nodes that run in this process, each on its own loopback address. It can run in fake time.
 type cluster struct {
 	*install.Installation
 	t      *testing.T
@@ -69,6 +71,7 @@ func newSubnet() string { return fmt.Sprintf("127.%d.%d", network, (firstSubnet+
 // of the region "wide".
 func start(t *testing.T, replicas, coordinators, verifiers int) *cluster {
 	t.Helper()
+	stamptest.FollowFakeTime()
 	c := &cluster{t: t, subnet: newSubnet(), stops: map[string]func(){}}
 	plan := install.Plan{Lab: true}
 	for i := range replicas {
@@ -126,6 +129,9 @@ func (c *cluster) run(name string) {
 func (c *cluster) runWith(name string, config node.Config) {
 	ctx, cancel := context.WithCancel(context.Background())
 	config.Log = cmp.Or(config.Log, slog.New(slog.NewTextHandler(c.t.Output(), nil)))
+	if simtest.Current() != nil {
+		config.SourceIP = c.ip(name)
+	}
 	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx, config) }()
 	c.stops[name] = func() {

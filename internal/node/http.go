@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/fair"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/coordinator/web"
 )
 
@@ -46,7 +47,7 @@ var http2 = &http.HTTP2Config{
 
 // serveHTTP serves handler on addr until the server is closed. A nil secure means plain text.
 func (n *node) serveHTTP(ctx context.Context, addr string, secure *tls.Config, handler http.Handler) (*http.Server, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
+	listener, err := sockets.Default.Listen(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net"
 	"net/http"
+	"net/netip"
+
+	"regioncheck/internal/base/sockets"
 )
 
 // probe makes an agent's first call to this coordinator, on a new connection to its public listener.
@@ -18,7 +22,10 @@ func (n *node) probe(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	response, err := (&http.Transport{TLSClientConfig: secure, DisableKeepAlives: true}).RoundTrip(request)
+	dial := func(ctx context.Context, kind, address string) (net.Conn, error) {
+		return sockets.Default.Dial(ctx, netip.Addr{}, kind, address)
+	}
+	response, err := (&http.Transport{DialContext: dial, TLSClientConfig: secure, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return err
 	}

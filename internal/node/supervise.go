@@ -17,6 +17,7 @@ import (
 
 	"regioncheck/internal/base/confine"
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/sockets"
 )
 
 const (
@@ -41,7 +42,7 @@ func (n *node) newSupervisor(ctx context.Context, p *parts) (*supervisor, error)
 	if confine.Self == "" {
 		network, address = "tcp", "127.0.0.1:0"
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, network, address)
+	listener, err := sockets.Default.Listen(ctx, network, address)
 	return &supervisor{node: n, parts: p, listener: listener, secret: rand.Text()}, err
 }
 
@@ -60,7 +61,7 @@ func (s *supervisor) run(ctx context.Context) {
 }
 
 func (s *supervisor) runOnce(ctx context.Context) error {
-	heard, told, err := os.Pipe()
+	heard, told, err := sockets.Default.Pipe()
 	if err != nil {
 		return err
 	}

@@ -52,8 +52,8 @@ type Config struct {
 type Verifier struct {
 	cfg      Config
 	engine   *engine
-	ticks    stamp.Clock  // only its steps matter
-	alarm    *stamp.Alarm // for the engine's ticks
+	ticks    stamp.Clock // only its steps matter
+	alarm    stamp.Timer // for the engine's ticks
 	port     *stamp.Port
 	browsers *browsers // or nil
 	// unstamped is what the log last said of the kernel's stamps.
@@ -75,9 +75,9 @@ func New(cfg Config) (*Verifier, error) {
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
-	v := &Verifier{cfg: cfg, ticks: stamp.SystemClock()}
+	v := &Verifier{cfg: cfg, ticks: stamp.Default.Clock()}
 	var err error
-	if v.alarm, err = stamp.NewAlarm(); err != nil {
+	if v.alarm, err = stamp.Default.NewTimer(); err != nil {
 		return nil, err
 	}
 	if err := v.listen(); err != nil {
@@ -86,7 +86,7 @@ func New(cfg Config) (*Verifier, error) {
 	if ip := v.port.Addr.Addr(); !cfg.SourceIP.IsValid() && !ip.IsUnspecified() {
 		v.cfg.SourceIP = ip
 	}
-	v.engine = newEngine(cfg.Name, sig.NewSigner(cfg.Key), cfg.Slowdown, len(v.port.Devices), stamp.SystemClock(), v.alarm.Set)
+	v.engine = newEngine(cfg.Name, sig.NewSigner(cfg.Key), cfg.Slowdown, len(v.port.Devices), stamp.Default.Clock(), v.alarm.Set)
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(prometheus.CollectorFunc(v.engine.collect))
 	}
@@ -94,7 +94,7 @@ func New(cfg Config) (*Verifier, error) {
 }
 
 func (v *Verifier) listen() (err error) {
-	if v.port, err = stamp.Listen(v.cfg.UDP, min(v.cfg.Cores, mostWorkers), dealBy); err != nil {
+	if v.port, err = stamp.Default.Listen(v.cfg.UDP, min(v.cfg.Cores, mostWorkers), dealBy); err != nil {
 		return err
 	}
 	if err := stamp.CheckTick(v.ticks); err != nil {

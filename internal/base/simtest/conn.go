@@ -3,7 +3,6 @@ package simtest
 import (
 	"bytes"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -12,24 +11,18 @@ import (
 	"time"
 )
 
-// delay is how long a write takes to arrive. It varies, so that the order of events does.
-func delay() time.Duration { return 100*time.Microsecond + rand.N(200*time.Microsecond) }
-
-// A conn is one end of a connection. Write never waits: callers hold a mutex while they write, and a second one that
-// waited for it would stop time. So a test of a full socket needs a real one.
+// A conn is one end of a connection. A write waits only for a full link, and never for the reader: callers hold a mutex
+// while they write, and a second one that wanted it would stop time. So a test of a peer that does not read needs real sockets.
 type conn struct {
-	in, out       *pipe
+	network       *Network
+	peer          *conn
 	local, remote netip.AddrPort
-}
 
-// A pipe carries one direction of a connection. Segments are read in order, and none before it has arrived.
-type pipe struct {
-	mu       sync.Mutex
-	changed  *sync.Cond
-	segments []segment
-	deadline time.Time // of reads
-	// ended says that the writer has closed, and abandoned that the reader has.
-	ended, abandoned bool
+	changed *sync.Cond
+	// segments are on their way to this end. They are read in order, and none before it has arrived.
+	segments                    []segment
+	readDeadline, writeDeadline time.Time
+	closed                      bool
 }
 
 // A segment with no data ends the stream.
@@ -38,103 +31,107 @@ type segment struct {
 	arrives time.Time
 }
 
-func newPipe() *pipe {
-	p := new(pipe)
-	p.changed = sync.NewCond(&p.mu)
-	return p
+func (n *Network) connect(from, to netip.AddrPort) (near, far *conn) {
+	near = &conn{network: n, local: from, remote: to, changed: sync.NewCond(&n.mu)}
+	far = &conn{network: n, local: to, remote: from, changed: sync.NewCond(&n.mu)}
+	near.peer, far.peer = far, near
+	return near, far
 }
 
-func (p *pipe) change(f func()) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	f()
-	p.changed.Broadcast()
-}
-
-func (p *pipe) send(data []byte) {
-	p.segments = append(p.segments, segment{data, time.Now().Add(delay())})
-}
-
-// take moves what has arrived into b.
-func (p *pipe) take(b []byte) (n int, err error) {
-	for n < len(b) && len(p.segments) > 0 && !time.Now().Before(p.segments[0].arrives) {
-		first := &p.segments[0]
-		if first.data == nil {
-			if n == 0 {
-				err = io.EOF
-			}
-			break
-		}
-		copied := copy(b[n:], first.data)
-		n += copied
-		first.data = first.data[copied:]
-		if len(first.data) == 0 {
-			p.segments = p.segments[1:]
-		}
-	}
-	return n, err
-}
-
-// wait returns at a change, an arrival or the deadline.
-func (p *pipe) wait() {
-	until := p.deadline
-	if len(p.segments) > 0 && (until.IsZero() || p.segments[0].arrives.Before(until)) {
-		until = p.segments[0].arrives
-	}
-	if !until.IsZero() {
-		defer time.AfterFunc(time.Until(until), func() { p.change(func() {}) }).Stop()
-	}
-	p.changed.Wait()
-}
+func (c *conn) outward() route { return route{c.local.Addr(), c.remote.Addr()} }
 
 func (c *conn) Read(b []byte) (int, error) {
-	p := c.in
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	c.network.mu.Lock()
+	defer c.network.mu.Unlock()
 	for {
-		if p.abandoned {
+		switch {
+		case c.closed:
 			return 0, net.ErrClosed
-		}
-		if !p.deadline.IsZero() && !time.Now().Before(p.deadline) {
+		case passed(c.readDeadline):
 			return 0, os.ErrDeadlineExceeded
+		case len(c.segments) == 0:
+			c.network.await(c.changed, c.readDeadline)
+		case !c.firstHasArrived():
+			c.network.await(c.changed, c.readDeadline, c.segments[0].arrives)
+		case c.segments[0].data == nil:
+			return 0, io.EOF
+		default:
+			return c.take(b), nil
 		}
-		if n, err := p.take(b); n > 0 || err != nil || len(b) == 0 {
-			return n, err
-		}
-		p.wait()
 	}
 }
 
-func (c *conn) Write(b []byte) (n int, err error) {
-	c.out.change(func() {
-		switch {
-		case c.out.ended:
-			err = net.ErrClosed
-		case c.out.abandoned:
-			err = syscall.EPIPE
-		case len(b) > 0:
-			c.out.send(bytes.Clone(b))
-			n = len(b)
+// firstHasArrived has the first segment sent again if it is lost.
+func (c *conn) firstHasArrived() bool {
+	first := &c.segments[0]
+	if passed(first.arrives) && c.network.loses(c.peer.outward()) {
+		first.arrives = time.Now().Add(resend)
+	}
+	return passed(first.arrives)
+}
+
+// take reads from the first segment.
+func (c *conn) take(b []byte) int {
+	first := &c.segments[0]
+	n := copy(b, first.data)
+	first.data = first.data[n:]
+	if len(first.data) == 0 {
+		c.segments = c.segments[1:]
+	}
+	return n
+}
+
+func (c *conn) Write(b []byte) (int, error) {
+	c.network.mu.Lock()
+	defer c.network.mu.Unlock()
+	for {
+		switch full := c.network.overflow(c.outward()); {
+		case c.closed:
+			return 0, net.ErrClosed
+		case c.peer.closed && c.network.link(c.peer.outward()).Loss < 1:
+			return 0, syscall.EPIPE
+		case passed(c.writeDeadline):
+			return 0, os.ErrDeadlineExceeded
+		case len(b) == 0:
+			return 0, nil
+		case full > 0:
+			c.network.await(c.changed, c.writeDeadline, time.Now().Add(full))
+		default:
+			c.send(bytes.Clone(b))
+			return len(b), nil
 		}
-	})
-	return n, err
+	}
+}
+
+func (c *conn) send(data []byte) {
+	c.peer.segments = append(c.peer.segments, segment{data, c.network.carry(c.outward(), len(data))})
+	if len(c.peer.segments) == 1 {
+		c.peer.changed.Broadcast()
+	}
 }
 
 func (c *conn) Close() error {
-	c.in.change(func() { c.in.abandoned = true })
-	c.out.change(func() {
-		c.out.ended = true
-		c.out.send(nil)
+	c.network.change(c.changed, func() {
+		c.closed = true
+		c.send(nil)
 	})
 	return nil
 }
 
 func (c *conn) SetReadDeadline(t time.Time) error {
-	c.in.change(func() { c.in.deadline = t })
+	c.network.change(c.changed, func() { c.readDeadline = t })
 	return nil
 }
 
-func (c *conn) SetDeadline(t time.Time) error    { return c.SetReadDeadline(t) }
-func (c *conn) SetWriteDeadline(time.Time) error { return nil }
-func (c *conn) LocalAddr() net.Addr              { return net.TCPAddrFromAddrPort(c.local) }
-func (c *conn) RemoteAddr() net.Addr             { return net.TCPAddrFromAddrPort(c.remote) }
+func (c *conn) SetWriteDeadline(t time.Time) error {
+	c.network.change(c.changed, func() { c.writeDeadline = t })
+	return nil
+}
+
+func (c *conn) SetDeadline(t time.Time) error {
+	_ = c.SetReadDeadline(t) // never fails
+	return c.SetWriteDeadline(t)
+}
+
+func (c *conn) LocalAddr() net.Addr  { return net.TCPAddrFromAddrPort(c.local) }
+func (c *conn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.remote) }

@@ -7,7 +7,7 @@
 // Time passes only while every goroutine waits, as in testing/synctest. So:
 //   - A loop that waits for something must sleep.
 //   - A wait for a sync.Mutex does not count. If its holder waits for time or for the network, the test fails, and says so.
-//   - Real sockets and other programs cannot take part, and computing takes no time.
+//   - Only sockets from package sockets take part, and no other program. Computing and disks take no time.
 //
 // Each test has a process of its own. In one process, two tests would meet in package variables, such as a semaphore,
 // and synctest forbids that.
@@ -27,15 +27,18 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"regioncheck/internal/base/confine"
+	"regioncheck/internal/base/sockets"
 )
 
 const modeVariable = "SIMTEST"
 
-// current is set while this process is in fake time.
-var current *Network
-
 // Current returns the network of the test that is running in fake time, or nil.
-func Current() *Network { return current }
+func Current() *Network {
+	inMemory, _ := sockets.Default.(*Network)
+	return inMemory
+}
 
 // Test runs a test in fake time, in parallel with others. The test must call neither t.Parallel nor t.Run.
 func Test(t *testing.T, test func(*testing.T)) {
@@ -65,8 +68,8 @@ func inFakeTime(t *testing.T, test func(*testing.T)) {
 			panic(cause)
 		}
 	}()
-	current = newNetwork()
-	defer func() { current = nil }()
+	_ = confine.Yield() // It computes without a pause, and tests in real time need the cores more.
+	sockets.Default = newNetwork()
 	ended := make(chan struct{})
 	defer close(ended)
 	go exitOnHang(ended)

@@ -16,9 +16,9 @@ import (
 
 func TestAConnectionBehavesLikeTCP(t *testing.T) {
 	test := func(t *testing.T) {
-		listener, err := Current().Listen("127.0.0.1:0")
+		listener, err := Current().Listen(t.Context(), "tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		client, err := Current().Dial(t.Context(), netip.MustParseAddr("127.0.0.9"), listener.Addr().String())
+		client, err := Current().Dial(t.Context(), netip.MustParseAddr("127.0.0.9"), "tcp", listener.Addr().String())
 		require.NoError(t, err)
 		server, err := listener.Accept()
 		require.NoError(t, err)
@@ -43,7 +43,7 @@ func TestAConnectionBehavesLikeTCP(t *testing.T) {
 		require.ErrorIs(t, err, syscall.EPIPE)
 
 		require.NoError(t, listener.Close())
-		_, err = Current().Dial(t.Context(), netip.Addr{}, listener.Addr().String())
+		_, err = Current().Dial(t.Context(), netip.Addr{}, "tcp", listener.Addr().String())
 		assert.ErrorIs(t, err, syscall.ECONNREFUSED)
 	}
 	Test(t, test)
@@ -72,5 +72,46 @@ func TestWhatHappensInFakeTimeIsReported(t *testing.T) {
 	require.Error(t, err)
 	for _, want := range []string{"PASS: " + t.Name() + "/waits", "FAIL: " + t.Name() + "/fails", "on purpose", "fake time cannot pass"} {
 		assert.Contains(t, string(output), want)
+	}
+}
+
+func TestALinkHasItsRateAndItsCutsLoseOnlyDatagrams(t *testing.T) {
+	Test(t, testALinkHasItsRateAndItsCutsLoseOnlyDatagrams)
+}
+
+func testALinkHasItsRateAndItsCutsLoseOnlyDatagrams(t *testing.T) {
+	n, at := Current(), netip.MustParseAddrPort("127.0.0.2:1")
+	set := func(l Link) { n.Shape(func(_, _ netip.Addr) Link { return l }) }
+	near, far := n.connect(netip.MustParseAddrPort("127.0.0.1:1"), at)
+	receiver, err := n.ListenUDP(at)
+	require.NoError(t, err)
+	sender, err := n.DialUDP(netip.Addr{}, at)
+	require.NoError(t, err)
+	buffer := make([]byte, 100)
+
+	set(Link{Rate: 1000, Delay: time.Second})
+	began := time.Now()
+	for range 20 {
+		_, err = near.Write(buffer)
+		require.NoError(t, err)
+	}
+	assert.Equal(t, 1900*time.Millisecond-linkQueue, time.Since(began), "the writer waits for room")
+	_, err = io.ReadFull(far, make([]byte, 2000))
+	require.NoError(t, err)
+	assert.InDelta(t, 3, time.Since(began).Seconds(), 0.001)
+
+	set(Link{Loss: 1})
+	time.AfterFunc(time.Minute, func() {
+		set(Link{})
+		_, _ = sender.Write([]byte("later"))
+	})
+	began = time.Now()
+	_, _ = sender.Write([]byte("lost"))
+	_, _ = near.Write([]byte("held"))
+	for want, from := range map[string]io.Reader{"held": far, "later": receiver} {
+		size, err := from.Read(buffer)
+		require.NoError(t, err)
+		assert.Equal(t, want, string(buffer[:size]))
+		assert.GreaterOrEqual(t, time.Since(began), time.Minute)
 	}
 }

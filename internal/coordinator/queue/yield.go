@@ -1,21 +1,23 @@
 package queue
 
 import (
-	"os"
+	"io"
 	"sync"
+
+	"regioncheck/internal/base/sockets"
 )
 
 // A poller runs functions when a byte has come through a pipe. The byte waits in the runtime's
 // network poller behind every connection that was ready before it. runtime.Gosched and timers do not:
 // a busy scheduler looks at the network only every 10 ms.
 type poller struct {
-	pipe    *os.File
+	pipe    io.Writer
 	resumes chan func()
 }
 
 var thePoller = sync.OnceValue(func() *poller {
 	const cores = 4096 // each has at most one byte in the pipe
-	out, in, err := os.Pipe()
+	out, in, err := sockets.Default.Pipe()
 	if err != nil {
 		return nil
 	}

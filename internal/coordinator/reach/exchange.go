@@ -18,6 +18,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/packets"
@@ -122,11 +123,11 @@ func (o outcome) restsOn(earlier outcome) bool {
 
 // sourceFor asks the system which local address reaches another. It sends nothing.
 func (t *tester) sourceFor(to netip.AddrPort) (netip.Addr, error) {
-	from := &net.UDPAddr{}
+	var from netip.Addr
 	if t.source.Is4() == to.Addr().Is4() {
-		from.IP = t.source.AsSlice()
+		from = t.source
 	}
-	conn, err := net.DialUDP("udp", from, net.UDPAddrFromAddrPort(to))
+	conn, err := sockets.Default.DialUDP(from, to)
 	if err != nil {
 		return netip.Addr{}, err
 	}

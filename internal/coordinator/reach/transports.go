@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/protocol/packets"
 	"regioncheck/internal/protocol/wire"
@@ -82,7 +83,7 @@ func (e *endpoint) tlsConfig() *tls.Config {
 }
 
 func dialUDP(_ context.Context, e *endpoint) (*packets.Conn, error) {
-	conn, err := net.DialUDP("udp", &net.UDPAddr{IP: e.from.AsSlice()}, net.UDPAddrFromAddrPort(e.addr))
+	conn, err := sockets.Default.DialUDP(e.from, e.addr)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +92,7 @@ func dialUDP(_ context.Context, e *endpoint) (*packets.Conn, error) {
 
 // pingUDP sends a hello with no pass, which a verifier refuses at once.
 func pingUDP(ctx context.Context, e *endpoint) error {
-	conn, err := net.DialUDP("udp", &net.UDPAddr{IP: e.from.AsSlice()}, net.UDPAddrFromAddrPort(e.addr))
+	conn, err := sockets.Default.DialUDP(e.from, e.addr)
 	if err != nil {
 		return err
 	}

@@ -118,7 +118,7 @@ func New(cfg Config) *Roster {
 	r.listened, r.opened, r.told = make(chan struct{}), map[[32]byte]bool{}, map[string]told{}
 	r.answerWithin, r.timedOut = answerLimit, map[string]time.Duration{}
 	r.raw, r.after = r.now, func(d time.Duration, f func()) { time.AfterFunc(d, f) }
-	if clock := stamp.SystemClock(); clock != nil {
+	if clock := stamp.Default.Clock(); clock != nil {
 		r.raw = func() time.Duration { return clock().After }
 	}
 	return r

@@ -10,11 +10,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
 
 	"regioncheck/internal/base/fair"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/ledger/entry"
 )
 
@@ -57,7 +59,7 @@ func (rt *Router) Forward(worker *Router, at net.Addr, secret string, marks Kept
 	open := fair.NewPool(maxForwarded * requestBytes)
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, at.Network(), at.String())
+			return sockets.Default.Dial(ctx, netip.Addr{}, at.Network(), at.String())
 		},
 		MaxIdleConnsPerHost: maxOpen, IdleConnTimeout: time.Minute, ExpectContinueTimeout: forwardTimeout, DisableCompression: true,
 	}

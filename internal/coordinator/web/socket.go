@@ -30,8 +30,10 @@ func (l Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	raw, err := conn.(syscall.Conn).SyscallConn()
-	s := &socket{Conn: conn, raw: raw}
+	s := &socket{Conn: conn}
+	if kernels, isReal := conn.(syscall.Conn); isReal {
+		s.raw, err = kernels.SyscallConn()
+	}
 	s.sent.L = &s.mu
 	return s, err
 }
@@ -51,8 +53,8 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 // its answers itself, without waking a writer and without being held by a slow peer.
 type socket struct {
 	net.Conn
-	raw     syscall.RawConn
-	in      *bufio.Reader // nil until it carries a stream
+	raw     syscall.RawConn // nil in fake time
+	in      *bufio.Reader   // nil until it carries a stream
 	drained func()
 	untaken atomic.Int64 // the bytes written that the kernel has not taken
 

@@ -3,6 +3,7 @@ package web
 import (
 	"bytes"
 	"context"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/semaphore"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/buffers"
@@ -35,14 +37,16 @@ const (
 type streams struct {
 	ending context.Context
 	end    context.CancelFunc
-	open   sync.RWMutex // Each stream holds it for reading.
+	open   *semaphore.Weighted // Each stream holds one of allStreams.
 }
+
+const allStreams = math.MaxInt64
 
 // EndStreams tells the client of each stream to leave, and returns when all have left or been cut off.
 func (rt *Router) EndStreams() {
 	rt.streams.end()
-	rt.streams.open.Lock()
-	defer rt.streams.open.Unlock()
+	_ = rt.streams.open.Acquire(context.Background(), allStreams) // fails only if the context ends
+	rt.streams.open.Release(allStreams)
 }
 
 // A stream is one WebSocket that carries calls. Its request's goroutine reads it, and whoever has an answer writes it.
@@ -76,8 +80,8 @@ func (rt *Router) addStream(run func(), ready func() error, services []Service) 
 		if !slices.Contains(strings.FieldsFunc(r.Header.Get("Sec-WebSocket-Protocol"), isListSeparator), calls.Subprotocol) {
 			return api.Refuse(api.CodeBadRequest, "ask for the subprotocol %s", calls.Subprotocol)
 		}
-		rt.streams.open.RLock()
-		defer rt.streams.open.RUnlock()
+		_ = rt.streams.open.Acquire(context.Background(), 1) // fails only if the context ends
+		defer rt.streams.open.Release(1)
 		r.exchange.sent = true
 		conn, err := websocket.Accept(r.exchange.writer, r.Request, &websocket.AcceptOptions{Subprotocols: []string{calls.Subprotocol}})
 		if err == nil { // Otherwise it has answered.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"regioncheck/api"
@@ -68,6 +69,7 @@ type Request struct {
 // NewRouter returns a router with no routes.
 func NewRouter(c *catalog.Catalog) *Router {
 	rt := &Router{Log: slog.Default(), mux: http.NewServeMux(), catalog: c, routes: map[string]api.Scope{}, limits: newLimits()}
+	rt.streams.open = semaphore.NewWeighted(allStreams)
 	rt.streams.ending, rt.streams.end = context.WithCancel(context.Background())
 	return rt
 }

@@ -13,8 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"regioncheck/internal/pki/identity"
-	"regioncheck/internal/pki/identity/identitytest"
+	"regioncheck/internal/base/sockets"
 )
 
 const relayBuffer = 32 << 10
@@ -22,8 +21,6 @@ const relayBuffer = 32 << 10
 // A network relays every connection to a node, so that it can hold bytes back.
 // It knows a connection from a node by its source address.
 type network struct {
-	wires identity.Network
-
 	mu      sync.Mutex
 	changed *sync.Cond
 	frozen  map[netip.Addr]bool
@@ -41,7 +38,6 @@ func newNetwork() *network {
 	n := &network{frozen: map[netip.Addr]bool{}, hidden: map[netip.Addr]bool{}, delays: map[netip.Addr]time.Duration{}, drops: map[netip.Addr]int{}}
 	n.isolated, n.links = map[netip.Addr]bool{}, map[netip.Addr]*rate.Limiter{}
 	n.parted, n.diverted = map[[2]netip.Addr]bool{}, map[[2]netip.Addr]*door{}
-	n.wires = identitytest.Network()
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -58,7 +54,7 @@ type door struct {
 func (n *network) newDoor(tb testing.TB, number int) *door {
 	tb.Helper()
 	ip := netip.AddrFrom4([4]byte{127, 0, 1, byte(number)})
-	listener, err := n.wires.Listen(netip.AddrPortFrom(ip, 0).String())
+	listener, err := sockets.Default.Listen(tb.Context(), "tcp", netip.AddrPortFrom(ip, 0).String())
 	require.NoError(tb, err)
 	tb.Cleanup(func() { _ = listener.Close() })
 	d := &door{network: n, ip: ip, listener: listener}
@@ -125,7 +121,7 @@ func (d *door) relay(outer net.Conn) {
 	if target == nil {
 		return
 	}
-	inner, err := d.network.wires.Dial(context.Background(), netip.Addr{}, *target)
+	inner, err := sockets.Default.Dial(context.Background(), netip.Addr{}, "tcp", *target)
 	if err != nil {
 		return
 	}

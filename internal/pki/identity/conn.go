@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"regioncheck/internal/base/sockets"
 )
 
 const (
@@ -70,7 +72,7 @@ func PeerOfState(state *tls.ConnectionState) (Peer, error) {
 // Listen accepts mutual TLS connections from nodes with an allowed role. Each
 // is a *tls.Conn whose handshake runs on first use.
 func (id *Identity) Listen(addr string, allow ...Role) (net.Listener, error) {
-	inner, err := id.Network.Listen(addr)
+	inner, err := sockets.Default.Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +98,7 @@ func (l *listener) Accept() (net.Conn, error) {
 func (id *Identity) Dial(ctx context.Context, addr string, want Role) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	raw, err := id.Network.Dial(ctx, id.SourceIP, addr)
+	raw, err := sockets.Default.Dial(ctx, id.SourceIP, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

@@ -57,8 +57,6 @@ type Identity struct {
 
 	// SourceIP, if set before the first Dial, is where connections come from.
 	SourceIP netip.Addr
-	// Network may be replaced before the first Listen or Dial.
-	Network Network
 
 	// Version is the cluster version, as far as the node has heard.
 	Version version.Known
@@ -86,7 +84,7 @@ func New(cert *x509.Certificate, key *ecdsa.PrivateKey, trusted []*x509.Certific
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{Name: self.Name, Role: self.Role, Network: TCP{}}
+	id := &Identity{Name: self.Name, Role: self.Role}
 	c, err := id.assemble(cert, key, trusted)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/pki/identity"
 )
@@ -33,15 +32,6 @@ func (a *Authority) Issue(role identity.Role, name string) *identity.Identity {
 	a.tb.Helper()
 	id, err := a.authority.NewIdentity(role, name, []string{"localhost", "127.0.0.1", "::1"})
 	require.NoError(a.tb, err)
-	id.Network = Network()
 	id.Version.Hear(a.Version)
 	return id
-}
-
-// Network returns the one in memory if the test runs in fake time, and otherwise the real one.
-func Network() identity.Network {
-	if inMemory := simtest.Current(); inMemory != nil {
-		return inMemory
-	}
-	return identity.TCP{}
 }
