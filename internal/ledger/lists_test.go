@@ -90,118 +90,126 @@ func TestACoordinatorPassesItsListOnBeforeItReadsARestoredCatalog(t *testing.T) 
 }
 
 func TestACoordinatorKeepsNoListWhileThePreviousReleaseMayRun(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster, disk := ledgertest.StartAt(t, 1, version.V1), vfs.NewMem()
-		setDays(t, cluster.Client(), true, "north", 2)
-		require.NoError(t, listing(t, cluster.Client(), disk).Load(patient(t)))
-		time.Sleep(time.Second)
-		names, err := disk.List("/")
-		require.NoError(t, err)
-		require.Empty(t, names)
-	})
+	simtest.Test(t, testACoordinatorKeepsNoListWhileThePreviousReleaseMayRun)
+}
+
+func testACoordinatorKeepsNoListWhileThePreviousReleaseMayRun(t *testing.T) {
+	cluster, disk := ledgertest.StartAt(t, 1, version.V1), vfs.NewMem()
+	setDays(t, cluster.Client(), true, "north", 2)
+	require.NoError(t, listing(t, cluster.Client(), disk).Load(patient(t)))
+	time.Sleep(time.Second)
+	names, err := disk.List("/")
+	require.NoError(t, err)
+	require.Empty(t, names)
 }
 
 func TestARestoredReplicaTakesErasuresAndNothingElseFromTheArchive(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		archive := new(packtest.Archive)
-		cluster := startPacking(t, 1, archive)
-		c := cluster.Client()
-		awaitHolder(t, archive)
-		save(t, c, proposal(c, "north", forgotten))
-		setDays(t, c, false, "north", 1)
-		tape := backUp(t, cluster)
-		remove(t, c, forgotten)
-		setDays(t, c, true, "north", 2)
-		_, _, err := backup.ArchivedList(t.Context(), tape, "/backup", new(packtest.Archive))
-		require.ErrorContains(t, err, "check the address")
-		archived := func() int {
-			list, damaged, err := backup.ArchivedList(t.Context(), tape, "/backup", archive)
-			require.NoError(t, err)
-			require.Empty(t, damaged)
-			return list.Len()
-		}
-		require.Eventually(t, func() bool { return archived() == 2 }, ledgertest.Patience, 20*time.Millisecond)
-		for name, content := range archive.Objects.Range {
-			require.False(t, strings.HasPrefix(name.(string), "list-") && strings.Contains(string(content.([]byte)), forgotten))
-		}
+	simtest.Test(t, testARestoredReplicaTakesErasuresAndNothingElseFromTheArchive)
+}
 
-		restoreWithoutLists(t, tape, cluster.Nodes[0])
-		require.Zero(t, verdictsOfForgotten(t, c))
-		require.EqualValues(t, 1, allDays(t, c)["north"], "whoever can write to the archive could make an admin key")
-		require.Contains(t, cluster.Nodes[0].Log(), "set the retention period of north to 2 days")
+func testARestoredReplicaTakesErasuresAndNothingElseFromTheArchive(t *testing.T) {
+	archive := new(packtest.Archive)
+	cluster := startPacking(t, 1, archive)
+	c := cluster.Client()
+	awaitHolder(t, archive)
+	save(t, c, proposal(c, "north", forgotten))
+	setDays(t, c, false, "north", 1)
+	tape := backUp(t, cluster)
+	remove(t, c, forgotten)
+	setDays(t, c, true, "north", 2)
+	_, _, err := backup.ArchivedList(t.Context(), tape, "/backup", new(packtest.Archive))
+	require.ErrorContains(t, err, "check the address")
+	archived := func() int {
+		list, damaged, err := backup.ArchivedList(t.Context(), tape, "/backup", archive)
+		require.NoError(t, err)
+		require.Empty(t, damaged)
+		return list.Len()
+	}
+	require.Eventually(t, func() bool { return archived() == 2 }, ledgertest.Patience, 20*time.Millisecond)
+	for name, content := range archive.Objects.Range {
+		require.False(t, strings.HasPrefix(name.(string), "list-") && strings.Contains(string(content.([]byte)), forgotten))
+	}
 
-		setDays(t, c, true, "north", 3)
-		time.Sleep(time.Minute)
-		require.Equal(t, 2, archived(), "it may be a rehearsal")
-		leader := awaitArchiveProblem(t, cluster, "take-archive")
-		require.NoError(t, backup.TakeArchive(t.Context(), cluster.NewClient(identity.Ledger), leader, archive))
-		require.Eventually(t, func() bool { return archived() == 3 }, ledgertest.Patience, 20*time.Millisecond)
-	})
+	restoreWithoutLists(t, tape, cluster.Nodes[0])
+	require.Zero(t, verdictsOfForgotten(t, c))
+	require.EqualValues(t, 1, allDays(t, c)["north"], "whoever can write to the archive could make an admin key")
+	require.Contains(t, cluster.Nodes[0].Log(), "set the retention period of north to 2 days")
+
+	setDays(t, c, true, "north", 3)
+	time.Sleep(time.Minute)
+	require.Equal(t, 2, archived(), "it may be a rehearsal")
+	leader := awaitArchiveProblem(t, cluster, "take-archive")
+	require.NoError(t, backup.TakeArchive(t.Context(), cluster.NewClient(identity.Ledger), leader, archive))
+	require.Eventually(t, func() bool { return archived() == 3 }, ledgertest.Patience, 20*time.Millisecond)
 }
 
 func TestABackupKnowsWhetherItHasAllThatARecoveryNeeds(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.Start(t, 3)
-		setDays(t, cluster.Client(), true, "north", 1)
-		tape, operator := backUp(t, cluster), cluster.NewClient(identity.Ledger)
-		look := func(lists *store.Note) (backup.Source, bool) {
-			checked, err := backup.Check(t.Context(), tape, "/backup", nil, quietly)
-			require.NoError(t, err)
-			losses, err := backup.Foresee(t.Context(), tape, "/backup", lists, nil)
-			require.NoError(t, err)
-			return checked.Source, losses.OwnWillDo
-		}
-		source, willDo := look(nil)
-		require.Equal(t, backup.FromLeader, source)
-		require.True(t, willDo)
-		leader, followers := cluster.Roles()
-		one, err := store.ReadNote(leader.Credentials, "/"+store.NoteFile)
-		require.NoError(t, err)
-		_, willDo = look(one)
-		require.False(t, willDo, "the other replicas' lists may have survived too")
+	simtest.Test(t, testABackupKnowsWhetherItHasAllThatARecoveryNeeds)
+}
 
-		for _, n := range followers {
-			n.Kill()
-		}
-		for want, take := range map[backup.Source]func(context.Context, *ledger.Client, vfs.FS, string, pack.Archive, backup.Progress) (backup.Taken, error){
-			backup.FromUnknown: backup.Take, backup.FromSurvivors: backup.TakeSurvivors,
-		} {
-			_, err := take(t.Context(), operator, tape, "/backup", nil, quietly)
-			require.NoError(t, err)
-			source, willDo = look(nil)
-			require.Equal(t, want, source)
-			require.False(t, willDo)
-		}
-		copied, err := backup.ListsIn(tape, "/backup")
+func testABackupKnowsWhetherItHasAllThatARecoveryNeeds(t *testing.T) {
+	cluster := ledgertest.Start(t, 3)
+	setDays(t, cluster.Client(), true, "north", 1)
+	tape, operator := backUp(t, cluster), cluster.NewClient(identity.Ledger)
+	look := func(lists *store.Note) (backup.Source, bool) {
+		checked, err := backup.Check(t.Context(), tape, "/backup", nil, quietly)
 		require.NoError(t, err)
-		require.Equal(t, []string{leader.Name}, copied.Replicas)
-		require.Len(t, copied.Lasting, 1)
-	})
+		losses, err := backup.Foresee(t.Context(), tape, "/backup", lists, nil)
+		require.NoError(t, err)
+		return checked.Source, losses.OwnWillDo
+	}
+	source, willDo := look(nil)
+	require.Equal(t, backup.FromLeader, source)
+	require.True(t, willDo)
+	leader, followers := cluster.Roles()
+	one, err := store.ReadNote(leader.Credentials, "/"+store.NoteFile)
+	require.NoError(t, err)
+	_, willDo = look(one)
+	require.False(t, willDo, "the other replicas' lists may have survived too")
+
+	for _, n := range followers {
+		n.Kill()
+	}
+	for want, take := range map[backup.Source]func(context.Context, *ledger.Client, vfs.FS, string, pack.Archive, backup.Progress) (backup.Taken, error){
+		backup.FromUnknown: backup.Take, backup.FromSurvivors: backup.TakeSurvivors,
+	} {
+		_, err := take(t.Context(), operator, tape, "/backup", nil, quietly)
+		require.NoError(t, err)
+		source, willDo = look(nil)
+		require.Equal(t, want, source)
+		require.False(t, willDo)
+	}
+	copied, err := backup.ListsIn(tape, "/backup")
+	require.NoError(t, err)
+	require.Equal(t, []string{leader.Name}, copied.Replicas)
+	require.Len(t, copied.Lasting, 1)
 }
 
 func TestARestoreShowsVerdictsBeforeItsListRemovesThem(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.Start(t, 1)
-		c, only := cluster.Client(), cluster.Nodes[0]
-		save(t, c, proposal(c, "north", forgotten))
-		tape := backUp(t, cluster)
-		remove(t, c, "")
-		list, err := store.ReadNote(only.Credentials, "/"+store.NoteFile)
+	simtest.Test(t, testARestoreShowsVerdictsBeforeItsListRemovesThem)
+}
+
+func testARestoreShowsVerdictsBeforeItsListRemovesThem(t *testing.T) {
+	cluster := ledgertest.Start(t, 1)
+	c, only := cluster.Client(), cluster.Nodes[0]
+	save(t, c, proposal(c, "north", forgotten))
+	tape := backUp(t, cluster)
+	remove(t, c, "")
+	list, err := store.ReadNote(only.Credentials, "/"+store.NoteFile)
+	require.NoError(t, err)
+	var counts []int
+	count := func(_ context.Context, content *backup.Content) {
+		page, err := content.Read(ledger.Query{Tenant: "north"})
 		require.NoError(t, err)
-		var counts []int
-		count := func(_ context.Context, content *backup.Content) {
-			page, err := content.Read(ledger.Query{Tenant: "north"})
-			require.NoError(t, err)
-			counts = append(counts, len(page.Saved))
-		}
-		to := backup.Target{FS: vfs.NewMem(), Dir: "/data", Removals: list, BeforeRemovals: count}
-		to.Replica.Name, to.Replica.Addr = only.Name, only.Addr
-		to.Use = func(content *backup.Content, _ *backup.Target) error {
-			count(t.Context(), content)
-			return nil
-		}
-		_, err = backup.Restore(t.Context(), tape, "/backup", to, quietly)
-		require.NoError(t, err)
-		require.Equal(t, []int{1, 0}, counts)
-	})
+		counts = append(counts, len(page.Saved))
+	}
+	to := backup.Target{FS: vfs.NewMem(), Dir: "/data", Removals: list, BeforeRemovals: count}
+	to.Replica.Name, to.Replica.Addr = only.Name, only.Addr
+	to.Use = func(content *backup.Content, _ *backup.Target) error {
+		count(t.Context(), content)
+		return nil
+	}
+	_, err = backup.Restore(t.Context(), tape, "/backup", to, quietly)
+	require.NoError(t, err)
+	require.Equal(t, []int{1, 0}, counts)
 }

@@ -73,10 +73,10 @@ func (f *fleet) settle(tx *catalog.Tx, sightings []sighting, nowMs int64) map[st
 		}
 		entry, _ := catalog.Verifiers.Read(tx, name)
 		verifiers := catalog.Verifiers
-		switch {
-		case finding.Standing == entry.Standing || finding.Standing == catalog.Active: // The next survey finds it again.
+		switch finding.Standing {
+		case entry.Standing, catalog.Active: // The next survey finds it again.
 			verifiers = verifiers.Unlisted()
-		case finding.Standing == catalog.SetAside:
+		case catalog.SetAside:
 			tx.Describe("set the verifier %s aside", name)
 		default:
 			tx.Describe("put the verifier %s back on probation", name)
