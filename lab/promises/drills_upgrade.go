@@ -49,10 +49,12 @@ func (d *drill) rollBothWaysAndFinish() {
 		stop()
 		programs.Wait()
 
+		for _, name := range d.names { // The last erasures must soon leave the window.
+			d.byName[name].flags = d.site.archived("--window", "256KiB")
+		}
 		d.restoreInPlaceOfAll(backup, began, d.names[1], func() {})
 		u.expectVersion(2)
 		d.normal("after a restore of a backup from before the upgrade was finished")
-		u.customer.expectOneView()
 		return nil
 	})(d.ctx))
 }

@@ -73,7 +73,7 @@ var scenarios = map[string]scenario{
 	"twin":         {replicas: 3, drill: (*drill).runTwice, cuts: true},
 	"revoke":       {replicas: 3, drill: (*drill).revokeUnderWay, cuts: true, tests: []string{heldUp, verifiersDown}},
 	"upgrade": {
-		replicas: 3, cores: 6, drill: (*drill).rollBothWaysAndFinish, archives: true, upgrades: true,
+		replicas: 3, cores: 6, drill: (*drill).rollBothWaysAndFinish, window: "4MiB", archives: true, upgrades: true,
 		tests: append([]string{purgedFromBucket, "reads " + readBackup, seamlessChecks, "commands " + oldCheck}, serversAndErasuresTests...),
 	},
 }

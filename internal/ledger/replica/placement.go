@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,11 +38,16 @@ type measurements struct {
 	reports       map[uint64]timed[placement.Coordinator]
 	own           placement.Replica
 	heirs         []string
+	// fitSince has when each peer began to say that it is fit.
+	fitSince map[string]time.Time
 }
 
 func (m *measurements) hear(name string, b *rpc.Announcement) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if before := m.announcements[name].value; before == nil || !before.Measured.Fit {
+		m.fitSince[name] = time.Now()
+	}
 	if m.announcements[name] = (timed[*rpc.Announcement]{b, time.Now()}); b == nil {
 		delete(m.announcements, name)
 	}
@@ -120,7 +126,8 @@ func (e *engine) place() {
 	}
 	name, voters := e.cfg.Identity.Name, e.status.View.Voters()
 	own := placement.Replica{
-		Fit: !e.status.Recovering && !e.full() && e.damage.problem() == "", Sync: e.syncs.usual(), RoundTrips: placement.RoundTrips{},
+		Fit:  !e.status.Recovering && e.settling.over() && !e.full() && e.damage.problem() == "",
+		Sync: e.syncs.usual(), RoundTrips: placement.RoundTrips{},
 	}
 	var longest time.Duration
 	for peer, link := range e.peers.all() {
@@ -154,7 +161,11 @@ func (e *engine) place() {
 	var ranked []placement.Candidate
 	if e.status.Leader {
 		network.Leader, network.Queue = name, max(m.late(now), e.peers.queue())
-		ranked, m.heirs = network.Rank(), nil
+		// Verdicts would wait for an heir that serves nobody yet, and one of 0.5.1 says that it is fit meanwhile.
+		ranked = slices.DeleteFunc(network.Rank(), func(c placement.Candidate) bool {
+			return c.Name != name && now.Sub(m.fitSince[c.Name]) < cmp.Or(e.cfg.Settle, settle)
+		})
+		m.heirs = nil
 		for _, c := range ranked {
 			m.heirs = append(m.heirs, c.Name)
 		}

@@ -140,6 +140,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.free.Store(reserve)
 	r.servedAt.Store(new(time.Time))
 	r.measured.announcements, r.measured.reports = map[string]timed[*rpc.Announcement]{}, map[uint64]timed[placement.Coordinator]{}
+	r.measured.fitSince = map[string]time.Time{}
 	r.metrics = newMetrics(r)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(r.accept)
