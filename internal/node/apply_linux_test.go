@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/cluster/credentials"
 )
@@ -52,7 +53,10 @@ func (d *draft) refused(code int, why string, flags ...string) {
 }
 
 func TestAPlanIsJudgedByTheClusterThatItWouldLeave(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAPlanIsJudgedByTheClusterThatItWouldLeave)
+}
+
+func testAPlanIsJudgedByTheClusterThatItWouldLeave(t *testing.T) {
 	c := start(t, 1, 1, 4)
 	plan := c.draft()
 	plan.spec("v1").Metro = "v2"
@@ -74,7 +78,10 @@ func TestAPlanIsJudgedByTheClusterThatItWouldLeave(t *testing.T) {
 }
 
 func TestANodeThatIsReplacedStaysUntilTheNewOneWorks(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testANodeThatIsReplacedStaysUntilTheNewOneWorks)
+}
+
+func testANodeThatIsReplacedStaysUntilTheNewOneWorks(t *testing.T) {
 	c := start(t, 3, 1, 4)
 	plan := c.draft()
 	for old, successor := range map[string]string{"l1": "l4", "v1": "v5"} {
@@ -148,7 +155,10 @@ func TestAnEditedPlanIsAppliedAndStatusSaysWhichZonesCanBeLost(t *testing.T) {
 }
 
 func TestAPlanCannotRemoveEveryCoordinatorThatItIsSentTo(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAPlanCannotRemoveEveryCoordinatorThatItIsSentTo)
+}
+
+func testAPlanCannotRemoveEveryCoordinatorThatItIsSentTo(t *testing.T) {
 	c := start(t, 1, 2, 0)
 	plan := c.draft()
 	plan.Nodes = slices.DeleteFunc(plan.Nodes, func(s api.NodeSpec) bool { return s.Name == "c1" })
@@ -158,7 +168,10 @@ func TestAPlanCannotRemoveEveryCoordinatorThatItIsSentTo(t *testing.T) {
 }
 
 func TestAPlanCannotHaveMoreReplicasThanALedger(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAPlanCannotHaveMoreReplicasThanALedger)
+}
+
+func testAPlanCannotHaveMoreReplicasThanALedger(t *testing.T) {
 	c := start(t, 1, 1, 0)
 	plan := c.draft()
 	for i := 2; i <= 10; i++ {
@@ -171,7 +184,10 @@ func TestAPlanCannotHaveMoreReplicasThanALedger(t *testing.T) {
 }
 
 func TestAPlanCannotStrandANodeThatIsOff(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAPlanCannotStrandANodeThatIsOff)
+}
+
+func testAPlanCannotStrandANodeThatIsOff(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	plan, host := c.draft(), c.host()
 	c.stop("v5")
@@ -187,7 +203,10 @@ func TestAPlanCannotStrandANodeThatIsOff(t *testing.T) {
 }
 
 func TestAPlanThatGivesUpDeadVerifiersIsNotHeldUpByThem(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAPlanThatGivesUpDeadVerifiersIsNotHeldUpByThem)
+}
+
+func testAPlanThatGivesUpDeadVerifiersIsNotHeldUpByThem(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	c.stop("v4")
 	c.stop("v5")
@@ -204,7 +223,10 @@ func TestAPlanThatGivesUpDeadVerifiersIsNotHeldUpByThem(t *testing.T) {
 }
 
 func TestAPlanMovesAVerifierAfterTheEditsThatMakeThatSafe(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testAPlanMovesAVerifierAfterTheEditsThatMakeThatSafe)
+}
+
+func testAPlanMovesAVerifierAfterTheEditsThatMakeThatSafe(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	plan := c.draft()
 	plan.spec("v3").Metro, plan.spec("v5").Metro = "v2", "v4"

@@ -13,6 +13,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/client/operator"
 	"regioncheck/internal/base/apitest"
+	"regioncheck/internal/base/simtest"
 )
 
 func (c *cluster) activeKey(kind api.KeyKind) string {
@@ -20,8 +21,9 @@ func (c *cluster) activeKey(kind api.KeyKind) string {
 	return keys[slices.IndexFunc(keys, func(k api.Key) bool { return k.Kind == kind && k.State == api.KeyActive })].ID
 }
 
-func TestSharedKeysRotateUnderLoad(t *testing.T) {
-	t.Parallel()
+func TestSharedKeysRotateUnderLoad(t *testing.T) { simtest.Test(t, testSharedKeysRotateUnderLoad) }
+
+func testSharedKeysRotateUnderLoad(t *testing.T) {
 	c := start(t, 1, 2, 5)
 	oldSealing, oldSigning := c.activeKey(api.KeySealing), c.activeKey(api.KeySigning)
 	submission, early := c.confirm()
@@ -71,8 +73,9 @@ func (c *cluster) allPublish(wanted func(api.JWKS) bool) bool {
 	})
 }
 
-func TestAuthorityRotatesUnderLoad(t *testing.T) {
-	t.Parallel()
+func TestAuthorityRotatesUnderLoad(t *testing.T) { simtest.Test(t, testAuthorityRotatesUnderLoad) }
+
+func testAuthorityRotatesUnderLoad(t *testing.T) {
 	c := start(t, 3, 2, 5)
 	old := c.activeKey(api.KeyAuthority)
 	stale, _ := c.credentialsOf("v1")
@@ -119,7 +122,10 @@ func TestForceLeavesOnlyADownVerifierBehind(t *testing.T) {
 }
 
 func TestNodesRotateTheirOwnKeysUnderLoad(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testNodesRotateTheirOwnKeysUnderLoad)
+}
+
+func testNodesRotateTheirOwnKeysUnderLoad(t *testing.T) {
 	c := start(t, 3, 2, 5)
 	stale, before := c.credentialsOf("v1")
 	finish := c.load()

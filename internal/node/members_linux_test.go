@@ -10,6 +10,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client/operator"
 	"regioncheck/internal/base/apitest"
+	"regioncheck/internal/base/simtest"
 )
 
 func TestVerifiersJoinDrainAndRetire(t *testing.T) {
@@ -52,7 +53,10 @@ func TestVerifiersJoinDrainAndRetire(t *testing.T) {
 }
 
 func TestReplicasAndCoordinatorsChangeUnderLoad(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testReplicasAndCoordinatorsChangeUnderLoad)
+}
+
+func testReplicasAndCoordinatorsChangeUnderLoad(t *testing.T) {
 	c := start(t, 3, 2, 5)
 	finish := c.load()
 
@@ -83,7 +87,10 @@ func TestReplicasAndCoordinatorsChangeUnderLoad(t *testing.T) {
 }
 
 func TestFounderWhoseDataIsGoneFoundsNothing(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testFounderWhoseDataIsGoneFoundsNothing)
+}
+
+func testFounderWhoseDataIsGoneFoundsNothing(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	require.Eventually(t, func() bool {
 		_, state := c.credentialsOf("l1")
@@ -99,7 +106,10 @@ func TestFounderWhoseDataIsGoneFoundsNothing(t *testing.T) {
 }
 
 func TestACoordinatorThatWasOffFindsALedgerWithNoneOfItsReplicas(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testACoordinatorThatWasOffFindsALedgerWithNoneOfItsReplicas)
+}
+
+func testACoordinatorThatWasOffFindsALedgerWithNoneOfItsReplicas(t *testing.T) {
 	c := start(t, 1, 2, 0)
 	c.stop("c2")
 	both := c.URLs
@@ -122,7 +132,10 @@ func TestACoordinatorThatWasOffFindsALedgerWithNoneOfItsReplicas(t *testing.T) {
 }
 
 func TestACoordinatorStaysWhileANodeThatIsOffKnowsNoOther(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testACoordinatorStaysWhileANodeThatIsOffKnowsNoOther)
+}
+
+func testACoordinatorStaysWhileANodeThatIsOffKnowsNoOther(t *testing.T) {
 	c := start(t, 1, 1, 1)
 	c.stop("v1")
 	c.stop("c1") // It forgets what it has heard.

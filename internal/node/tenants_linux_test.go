@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/simtest"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/protocol/record"
 )
@@ -55,7 +56,10 @@ func TestAPIKeysAreScopedAndRevocable(t *testing.T) {
 }
 
 func TestRegionsAreVersionedAndPrivate(t *testing.T) {
-	t.Parallel()
+	simtest.Test(t, testRegionsAreVersionedAndPrivate)
+}
+
+func testRegionsAreVersionedAndPrivate(t *testing.T) {
 	c := start(t, 1, 1, 5)
 	c.must("tenants", "add", "cobalt")
 	other := c.must("api-keys", "create", "--tenant", "cobalt", "--scope", "regions")
