@@ -70,13 +70,17 @@ func (c *conn) firstHasArrived() bool {
 	return passed(first.arrives)
 }
 
-// take reads from the first segment.
-func (c *conn) take(b []byte) int {
-	first := &c.segments[0]
-	n := copy(b, first.data)
-	first.data = first.data[n:]
-	if len(first.data) == 0 {
-		c.segments = c.segments[1:]
+// take reads the first segment, and as TCP does, those after it that have arrived too.
+func (c *conn) take(b []byte) (n int) {
+	for more := true; more; {
+		first := &c.segments[0]
+		copied := copy(b[n:], first.data)
+		n += copied
+		first.data = first.data[copied:]
+		if len(first.data) == 0 {
+			c.segments = c.segments[1:]
+		}
+		more = n < len(b) && len(c.segments) > 0 && c.segments[0].data != nil && c.firstHasArrived()
 	}
 	return n
 }

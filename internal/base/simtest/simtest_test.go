@@ -29,16 +29,18 @@ func TestAConnectionBehavesLikeTCP(t *testing.T) {
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		require.NoError(t, server.SetReadDeadline(time.Time{}))
 
-		sent := time.Now()
 		for _, letter := range "in order" {
 			_, err = client.Write([]byte{byte(letter)})
 			require.NoError(t, err)
 		}
 		require.NoError(t, client.Close())
-		got, err := io.ReadAll(server)
+		time.Sleep(time.Millisecond)
+		got := make([]byte, 100)
+		size, err := server.Read(got)
 		require.NoError(t, err)
-		assert.Equal(t, "in order", string(got))
-		assert.Positive(t, time.Since(sent))
+		assert.Equal(t, "in order", string(got[:size]), "one read has all that has arrived")
+		_, err = server.Read(got)
+		require.ErrorIs(t, err, io.EOF)
 		_, err = server.Write(got)
 		require.ErrorIs(t, err, syscall.EPIPE)
 
