@@ -33,7 +33,7 @@ func newBlackout(t *testing.T, onBoth bool) *blackout {
 	b := &blackout{Cluster: ledgertest.Start(t, 3), t: t, disk: vfs.NewMem()}
 	leader, followers := b.Roles()
 	b.Client().Close()
-	c1, stop := b.coordinator("c1", b.disk)
+	c1, stop := b.coordinator(b.disk)
 	_, err := c1.Head(t.Context(), "north")
 	require.NoError(t, err)
 	if !onBoth {
@@ -55,8 +55,8 @@ func newBlackout(t *testing.T, onBoth bool) *blackout {
 	return b
 }
 
-func (b *blackout) coordinator(name string, disk vfs.FS) (c *ledger.Client, stop func()) {
-	c = ledger.NewClient(b.Authority.Issue(identity.Coordinator, name), b.Addrs())
+func (b *blackout) coordinator(disk vfs.FS) (c *ledger.Client, stop func()) {
+	c = ledger.NewClient(b.Authority.Issue(identity.Coordinator, "c1"), b.Addrs())
 	stopKeeping, err := c.KeepMarks(disk, "/"+ledger.MarksFile, slog.Default())
 	require.NoError(b.t, err)
 	stop = func() {
@@ -82,10 +82,10 @@ func TestAForceWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
 		b := newBlackout(t, false)
 		require.ErrorContains(t, b.force(), "--without-coordinator c1")
 		require.ErrorContains(t, b.force("c2"), "--without-coordinator c1")
-		_, stop := b.coordinator("c1", vfs.NewMem())
+		_, stop := b.coordinator(vfs.NewMem())
 		require.ErrorContains(t, b.force(), "--without-coordinator c1", "it has none of its marks")
 		stop()
-		b.coordinator("c1", b.disk)
+		b.coordinator(b.disk)
 		require.NoError(t, b.force())
 		require.True(t, b.hasTheVerdict())
 	})
@@ -102,16 +102,18 @@ func TestAForceWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
 }
 
 func TestARestoreWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		b, tape := newBlackout(t, false), t.TempDir()
-		restore := func(without ...string) error {
-			_, err := backup.Take(t.Context(), b.operator, vfs.Default, tape, nil, func(_, _ uint64) {})
-			require.NoError(t, err)
-			return (&lossFlags{accept: true, without: without}).checkHeard(tape)
-		}
-		require.ErrorContains(t, restore(), "--without-coordinator c1")
-		require.NoError(t, restore("c1"))
-		b.coordinator("c1", b.disk)
-		require.NoError(t, restore())
-	})
+	simtest.Test(t, testARestoreWaitsForTheCoordinatorThatReturnedAVerdict)
+}
+
+func testARestoreWaitsForTheCoordinatorThatReturnedAVerdict(t *testing.T) {
+	b, tape := newBlackout(t, false), t.TempDir()
+	restore := func(without ...string) error {
+		_, err := backup.Take(t.Context(), b.operator, vfs.Default, tape, nil, func(_, _ uint64) {})
+		require.NoError(t, err)
+		return (&lossFlags{accept: true, without: without}).checkHeard(tape)
+	}
+	require.ErrorContains(t, restore(), "--without-coordinator c1")
+	require.NoError(t, restore("c1"))
+	b.coordinator(b.disk)
+	require.NoError(t, restore())
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
@@ -152,10 +153,7 @@ func TestASlowDiskForMarksIsNoticedAndSoIsItsCure(t *testing.T) {
 func testASlowDiskForMarksIsNoticedAndSoIsItsCure(t *testing.T) {
 	cluster, disk := ledgertest.Start(t, 1), &sickDisk{MemFS: vfs.NewMem()}
 	c := keeping(t, cluster, disk.fs())
-	disk.fault.Store(new(func() error {
-		time.Sleep(250 * time.Millisecond)
-		return nil
-	}))
+	disk.fault.Store(new(func() error { return sleep.For(t.Context(), 250*time.Millisecond) }))
 	for range 3 {
 		save(t, c, proposal(c, "north", "ann"))
 	}

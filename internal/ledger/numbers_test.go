@@ -85,37 +85,41 @@ func TestNumbersDoNotJump(t *testing.T) {
 }
 
 func TestAJumpIsNotByTheDateAtWhichTheReplicasBooted(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.Start(t, 3)
-		setClocks(cluster, 40*years)
-		copyMachines(cluster.Nodes...)()
-		saveAsNewcomer(t, cluster)
-		setClocks(cluster, 30*years)
-		time.Sleep(5 * time.Second)
-		numbers := saveAsNewcomer(t, cluster, "north", "south")
-		require.InDelta(t, time.Now().Add(30*years).UnixMicro(), numbers[0], 10e6)
-		require.Equal(t, numbers[0], numbers[1], "each tenant's numbers jump")
-	})
+	simtest.Test(t, testAJumpIsNotByTheDateAtWhichTheReplicasBooted)
+}
+
+func testAJumpIsNotByTheDateAtWhichTheReplicasBooted(t *testing.T) {
+	cluster := ledgertest.Start(t, 3)
+	setClocks(cluster, 40*years)
+	copyMachines(cluster.Nodes...)()
+	saveAsNewcomer(t, cluster)
+	setClocks(cluster, 30*years)
+	time.Sleep(5 * time.Second)
+	numbers := saveAsNewcomer(t, cluster, "north", "south")
+	require.InDelta(t, time.Now().Add(30*years).UnixMicro(), numbers[0], 10e6)
+	require.Equal(t, numbers[0], numbers[1], "each tenant's numbers jump")
 }
 
 func TestARestoreGivesNoNumberAgainAfterAJumpIntoTheFuture(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster, tape := ledgertest.Start(t, 1), vfs.NewMem()
-		cluster.Client().Close()
-		n := cluster.Nodes[0]
-		setClocks(cluster, 40*years)
-		copyMachines(n)()
-		saveAsNewcomer(t, cluster, "north")
-		setClocks(cluster, 0)
-		time.Sleep(5 * time.Second)
-		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
-		require.NoError(t, err)
-		lost := saveAsNewcomer(t, cluster, "north")[0]
-		n.Wipe()
-		_, err = restore(t, tape, n)
-		require.NoError(t, err)
-		n.Start()
-		require.Greater(t, saveAsNewcomer(t, cluster, "north")[0], lost)
-		require.Len(t, readAll(t, cluster.NewClient(identity.Coordinator), ledger.Query{Tenant: "north"}), 2)
-	})
+	simtest.Test(t, testARestoreGivesNoNumberAgainAfterAJumpIntoTheFuture)
+}
+
+func testARestoreGivesNoNumberAgainAfterAJumpIntoTheFuture(t *testing.T) {
+	cluster, tape := ledgertest.Start(t, 1), vfs.NewMem()
+	cluster.Client().Close()
+	n := cluster.Nodes[0]
+	setClocks(cluster, 40*years)
+	copyMachines(n)()
+	saveAsNewcomer(t, cluster, "north")
+	setClocks(cluster, 0)
+	time.Sleep(5 * time.Second)
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+	require.NoError(t, err)
+	lost := saveAsNewcomer(t, cluster, "north")[0]
+	n.Wipe()
+	_, err = restore(t, tape, n)
+	require.NoError(t, err)
+	n.Start()
+	require.Greater(t, saveAsNewcomer(t, cluster, "north")[0], lost)
+	require.Len(t, readAll(t, cluster.NewClient(identity.Coordinator), ledger.Query{Tenant: "north"}), 2)
 }

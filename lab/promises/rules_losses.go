@@ -18,7 +18,7 @@ func (f *findings) findLost() {
 	}
 	numbered := map[numbering]string{}
 	see := func(tenant string, e entry, r reply) {
-		if other, used := numbered[numbering{tenant, e.Seq}]; used && other != e.Challenge && !f.forgotten(other) && !f.forgotten(e.Challenge) {
+		if other, used := numbered[numbering{tenant, e.Seq}]; used && other != e.Challenge {
 			f.breaks("4 a sequence number is used once", "%s %d is both %s and %s", tenant, e.Seq, other, e.Challenge)
 		}
 		numbered[numbering{tenant, e.Seq}] = e.Challenge
@@ -59,12 +59,6 @@ func (f *findings) findLost() {
 // lossBetween says that a loss may have taken what the ledger held at some time between the two instants.
 func (f *findings) lossBetween(from, to instant) bool {
 	return slices.ContainsFunc(f.Losses, func(l loss) bool { return from < l.To && l.From < to })
-}
-
-// forgotten says that a rollback which nobody could notice may have taken the challenge's verdict, and so freed its number.
-func (f *findings) forgotten(challenge string) bool {
-	c := f.checks[challenge]
-	return c != nil && f.savedBy[challenge] == nil && slices.ContainsFunc(f.Losses, func(l loss) bool { return l.Unnoticed && c.Asked.Ended < l.To })
 }
 
 // mayJump says that a new history began between the two verdicts, or most replicas started at once, so that their numbers

@@ -175,7 +175,7 @@ func cheats(copies, liar bool, p policy) func(*check) {
 func TestTheStatedLimitsAreExcused(t *testing.T) {
 	for name, limit := range map[string]func(*fake){
 		"a restore":             func(f *fake) { f.restored() },
-		"an unnoticed rollback": func(f *fake) { f.lose(); f.Losses[0].Unnoticed = true; f.confirm(denver, ring, asIs) },
+		"an unnoticed rollback": func(f *fake) { f.restored(); f.Losses[0].Unnoticed = true },
 		"most replicas start":   func(f *fake) { f.expireBeside(181*second, 182*second) },
 		"copies, waived":        func(f *fake) { f.confirm(denver, ring, cheats(true, false, policy{Waive: []string{waiveAnchor}})) },
 		"a liar, waived":        func(f *fake) { f.confirm(denver, ring, cheats(false, true, policy{Waive: []string{waiveLiar}})) },
@@ -303,6 +303,7 @@ var plants = []violation{
 	}},
 	{"3 a challenge has one verdict", func(f *fake) { f.save(f.restored(), confirmed) }},
 	{"4 a sequence number is used once", func(f *fake) { f.lose(); f.confirm(denver, ring, asIs) }},
+	{"4 a sequence number is used once", func(f *fake) { f.lose(); f.Losses[0].Unnoticed = true; f.confirm(denver, ring, asIs) }},
 	{"4 the log has no gaps and is in order", func(f *fake) { f.restored(); f.jump++; f.confirm(denver, ring, asIs) }},
 	{"4 the log has no gaps and is in order", func(f *fake) { f.wrongBy = -61 * second; f.confirm(denver, ring, asIs) }},
 	{"4 what was read stays in the log", func(f *fake) { f.restored(); f.Reads[1].Entries = f.Reads[1].Entries[1:] }},

@@ -208,7 +208,7 @@ const (
 type loss struct {
 	From, To  instant
 	NewKeys   bool `json:",omitempty"` // the whole cluster was recovered, so old challenges' tokens are refused
-	Unnoticed bool `json:",omitempty"` // it is a rollback that no node outlived, so numbers are used again
+	Unnoticed bool `json:",omitempty"` // it is a rollback that no node outlived
 }
 
 // A change to the catalog had been saved at the instant.

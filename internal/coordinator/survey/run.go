@@ -67,7 +67,8 @@ func (s *surveyor) fleetAt(snapshot *catalog.Snapshot) *fleet {
 // round claims some verifiers that are due, measures them and saves what follows.
 func (s *surveyor) round(ctx context.Context) (worked bool, err error) {
 	snapshot := s.Catalog.Snapshot()
-	if !s.Catalog.Fresh() || !s.Roster.Ready() || s.Roster.ClockDoubt(0) != nil || len(s.fleetAt(snapshot).due(snapshot, s.NowMs())) == 0 {
+	canMeasure := s.Roster.Ready() && s.Roster.ClockDoubt(0) == nil
+	if !s.Catalog.Fresh() || !canMeasure || len(s.fleetAt(snapshot).due(snapshot, s.NowMs())) == 0 {
 		return false, nil
 	}
 	var subjects []*member

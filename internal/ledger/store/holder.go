@@ -24,11 +24,12 @@ var ErrParted = errors.New("the archive's holder has entries that this ledger la
 // used says that some ledger has changed the archive.
 func (p *Purger) checkHolder(ctx context.Context, claim pack.Claim, used bool) (pack.Holder, error) {
 	holder, err := pack.ReadHolder(ctx, p.store.opts.Archive)
-	if errors.Is(err, pack.ErrDamagedHolder) {
+	switch {
+	case errors.Is(err, pack.ErrDamagedHolder):
 		return holder, fmt.Errorf("%w, so the archive may be another ledger's: %s", err, TakeOver)
-	} else if err != nil {
+	case err != nil:
 		return holder, err
-	} else if holder.Founding == 0 {
+	case holder.Founding == 0:
 		return holder, p.checkUnheld(used)
 	}
 	if founding, err := p.store.Term(1); err != nil {
