@@ -9,7 +9,7 @@ import (
 )
 
 // Unconfirmed returns what a force or a restore makes of a command that is not known to be committed.
-// It keeps saves, changes to the catalog and raises of the version, each marked as unconfirmed. Any other data becomes a save of nothing.
+// It keeps saves and all that changes the catalog, each marked as unconfirmed. Any other data becomes a save of nothing.
 func Unconfirmed(data []byte) []byte {
 	c, _ := DecodeCommand(data)
 	switch c.Kind {
@@ -21,6 +21,10 @@ func Unconfirmed(data []byte) []byte {
 		c.Kind = KindUnconfirmedTxn
 	case KindVersion: // The changes that follow count on its revision, and may need its formats.
 		c = Raise{To: RaiseIn(data).To, Unconfirmed: true}.Command(c.TimeMs)
+	case KindEpoch: // They count on its revision too, and have its dates.
+		epoch, _ := DecodeEpoch(c)
+		epoch.Unconfirmed = true
+		c.Payload = epoch.Append(nil, c.Kind)
 	default:
 		c = Command{Kind: KindUnconfirmedSaveV1}
 	}
@@ -30,6 +34,10 @@ func Unconfirmed(data []byte) []byte {
 // IsUnconfirmed reports whether Unconfirmed made the command.
 func IsUnconfirmed(data []byte) bool {
 	c, _ := DecodeCommand(data)
+	if c.Kind == KindEpoch {
+		epoch, _ := DecodeEpoch(c)
+		return epoch.Unconfirmed
+	}
 	return c.Kind.SetsAside() || c.Kind == KindUnconfirmedTxn || RaiseIn(data).Unconfirmed
 }
 

@@ -18,16 +18,21 @@ func (s *Store) applyEpoch(batch *pebble.Batch, next *Applied, command entry.Com
 	if err != nil {
 		return err
 	}
-	next.Epoch = epoch.ID
+	if !epoch.Unconfirmed {
+		next.Epoch = epoch.ID
+	}
 	next.jumpDue = next.jumpDue || epoch.AfterLoss
 	next.TimeMs = command.TimeMs
 	set(batch, numberKey(tableEpoch, next.Index), nil)
 
-	loggedMs := s.Applied().TimeMs
-	if command.Kind == entry.KindEpochV1 || loggedMs == 0 {
+	lastMs := s.Applied().TimeMs
+	if command.Kind == entry.KindEpochV1 || lastMs == 0 {
 		return nil
 	}
-	step := steady.Between(epoch.ID, max(epoch.LastMs, loggedMs), epoch.Measured, command.TimeMs)
+	if epoch.Measured { // Otherwise it may be a date from before an unconfirmed leap.
+		lastMs = max(lastMs, epoch.LastMs)
+	}
+	step := steady.Between(epoch.ID, lastMs, epoch.Measured, command.TimeMs)
 	if step.Leaps() {
 		if step.Heads, err = s.lastNumbers(); err != nil {
 			return err
