@@ -57,10 +57,12 @@ func (c *Catalog) instant() ledger.Instant {
 	return ledger.Instant{Ms: c.store.NowMs()}
 }
 
-// noteSteady takes the time at which a read began, once the snapshot has its result.
+// noteSteady takes the time at which a read began, once the snapshot has its result. It passes over a time of an epoch that has ended:
+// a restore may have lost that epoch's step.
 func (c *Catalog) noteSteady(began ledger.Instant, at time.Time) {
-	if began.Epoch != 0 {
-		c.steady.Store(&steadyReading{began, c.Snapshot().Timeline().InEpoch(began.Epoch, began.Ms), at})
+	timeline := c.Snapshot().Timeline()
+	if began.Epoch != 0 && (timeline.LastEpoch() == 0 || timeline.LastEpoch() == began.Epoch) {
+		c.steady.Store(&steadyReading{began, timeline.Latest(began.Ms), at})
 	}
 }
 
