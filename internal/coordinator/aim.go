@@ -55,7 +55,7 @@ func limitedAs(ask *api.Ask) string {
 // retryHint says where to aim a second look, if a decided case had no hint and other verifiers may confirm it.
 func (c *Coordinator) retryHint(decided record.Case) *api.Point {
 	terms, judgement := &decided.Record.Challenge, &decided.Record.Judgement
-	if terms.Hint != nil || judgement.Outcome != api.Inconclusive || judgement.Within == nil {
+	if terms.Hint != nil || judgement.Outcome != api.Inconclusive || !judge.Locates(judgement.Reason) {
 		return nil
 	}
 	shape, cached := c.Catalog.CachedShape(catalog.ShapeID(terms.RegionHash))

@@ -111,3 +111,15 @@ func TestASecondLookNeedsTheSameChecksTokenAndAReasonToHope(t *testing.T) {
 		assert.Equal(t, c.want, codeOf(err), name)
 	}
 }
+
+func TestAVerdictWithTooFewReportsForFiguresStillSaysWhereToLookAgain(t *testing.T) {
+	r := newRig(t)
+	for _, policy := range []api.Policy{{}, {MinVerifiers: 4}} {
+		first, err := r.Issue(t.Context(), northline, &api.Ask{Region: "US-CO", Subject: "alice", SubjectKey: r.colorado.Verifiers[0].Key, Policy: policy})
+		require.NoError(t, err)
+		verdict, err := r.Submit(t.Context(), &api.Submission{Token: first.Token, Reports: r.reportsFor(first)[:3]})
+		require.NoError(t, err)
+		assert.Equal(t, policy.MinVerifiers == 0, verdict.Within != nil)
+		assert.NotNil(t, verdict.RetryHint, "with %+v", policy)
+	}
+}
