@@ -16,7 +16,7 @@ import (
 func Key(name string) string {
 	var key strings.Builder
 	afterDigit, gap := false, false
-	for _, r := range norm.NFKD.String(cases.Fold().String(norm.NFKD.String(name))) {
+	for _, r := range plainly.Replace(norm.NFKD.String(cases.Fold().String(norm.NFKD.String(name)))) {
 		switch {
 		case isAccent(r) || unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
 		case unicode.In(r, unicode.Z, unicode.P, unicode.Cc):
@@ -29,8 +29,11 @@ func Key(name string) string {
 			afterDigit, gap = unicode.IsDigit(r), false
 		}
 	}
-	return strings.ReplaceAll(key.String(), "ı", "i") // In Turkish it is the small letter of I.
+	return key.String()
 }
+
+// plainly has what people type for letters that Unicode does not take apart, and for signs that it does not call punctuation.
+var plainly = strings.NewReplacer("ı", "i", "ł", "l", "ø", "o", "đ", "d", "ð", "d", "ħ", "h", "æ", "ae", "œ", "oe", "`", "'", "ʻ", "'", "ʼ", "'", "−", "-")
 
 // isAccent knows those of Latin, Greek and Cyrillic. The marks of other scripts are vowels, or change a consonant.
 func isAccent(r rune) bool { return r >= 0x300 && r <= 0x36f }

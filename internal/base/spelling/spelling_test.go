@@ -11,7 +11,8 @@ func TestNamesAreTheSameOnlyWithinTheirGroup(t *testing.T) {
 		{"Denver", "denver", "DENVER", " Denver\u00a0", "Den\u200bver", "Ｄｅｎｖｅｒ"},
 		{"São Paulo", "Sa\u0303o Paulo", "SAO  PAULO", "sao-paulo", "SaoPaulo"},
 		{"St. Louis", "st_louis"}, {"Gießen", "GIESSEN"}, {"İzmir", "izmir", "IZMIR"}, {"Diyarbakır", "DIYARBAKIR"},
-		{"dc-1", "DC1"}, {"dc-1-2", "dc 1.2"}, {"dc-12"}, {"かな"}, {"がな"}, {"東京"}, {"京都"},
+		{"Łódź", "Lodz"}, {"Tromsø", "TROMSO"}, {"Đà Nẵng", "Da Nang"}, {"Coeur d'Alene", "Cœur d`Alene", "Coeur dʼAlene"},
+		{"dc-1", "DC1", "dc−1"}, {"dc-1-2", "dc 1.2"}, {"dc-12"}, {"かな"}, {"がな"}, {"東京"}, {"京都"},
 	}
 	for i, group := range groups {
 		for j, other := range groups {
