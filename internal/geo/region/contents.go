@@ -16,7 +16,7 @@ type contents struct {
 	centres  []geo.Point
 	notes    []string
 	// How many of each have been read.
-	positions, rings, lines, blanks int
+	positions, rings, lines, blanks, hidden int
 }
 
 // collect reads the geometries of the chosen features.
@@ -55,6 +55,9 @@ func collect(features []feature) (*contents, error) {
 	}
 	if c.blanks > 0 {
 		c.notes = append(c.notes, fmt.Sprintf("ignored features that have no geometry: %d", c.blanks))
+	}
+	if c.hidden > 0 {
+		c.notes = append(c.notes, fmt.Sprintf("used placemarks that are hidden: %d", c.hidden))
 	}
 	return c, nil
 }

@@ -21,7 +21,7 @@ type kmlElement struct {
 var (
 	// kmlDescriptions say how a feature is named or shown, or are parts of a track or a model.
 	kmlDescriptions = strings.Fields(`name description Snippet snippet address AddressDetails phoneNumber author link Metadata
-		styleUrl Style StyleMap LookAt Camera Region TimeStamp TimeSpan Carousel Model ExtendedData when coord angles`)
+		styleUrl Style StyleMap styleURL View LookAt Camera Region TimeStamp TimeSpan Carousel Model ExtendedData when coord angles`)
 	// kmlSettings are all that a Polygon may have beside its rings.
 	kmlSettings = []string{"extrude", "tessellate", "altitudeMode", "altitudeOffset", "drawOrder"}
 )
@@ -35,6 +35,12 @@ func (e *kmlElement) addTo(c *contents, name string) error {
 	if err != nil {
 		return fmt.Errorf("%s has %w", name, err)
 	}
+	hides := func(child kmlElement) bool {
+		return child.is("visibility") && slices.Contains([]string{"0", "false"}, strings.TrimSpace(child.Text))
+	}
+	if len(parts) > 0 && slices.ContainsFunc(e.Children, hides) { // Its author may think that it is gone.
+		c.hidden++
+	}
 	return c.addParts(parts, name, byOrder)
 }
 
@@ -44,6 +50,8 @@ func (e *kmlElement) appendParts(parts [][][]position, c *contents, inDescriptio
 		child := &e.Children[i]
 		described := inDescription || slices.Contains(kmlDescriptions, child.XMLName.Local)
 		switch {
+		case child.is("Polygon") && inDescription:
+			return nil, errors.New("a Polygon in its description: move it out if it is part of the border, or remove it")
 		case child.is("Polygon"):
 			rings, err := child.polygon(c)
 			if err != nil {

@@ -18,7 +18,8 @@ var descriptive = slices.Concat(otherCRSMembers, strings.Fields(`
 	bbox bounds boundingbox center centre centroid label style tippecanoe tags
 	name title description metadata source generator attribution copyright copyrighturl licence license url
 	time timestamp when links conformsto featuretype featureschema geometry_name $schema @context
-	assets stac_extensions query context place_type geocoding`))
+	assets stac_extensions query context place_type geocoding
+	author keywords href uuid _id @id columns layer _umap_options _storage`))
 
 // checkMembers refuses an object with a member that its type does not read, unless that is known to hold no part of a border.
 func (o *object) checkMembers() error {
@@ -88,7 +89,7 @@ func (o *object) checkWhole() error {
 	return nil
 }
 
-// signOfMore knows how ArcGIS, WFS, OGC API - Features and Overpass mark an answer that is cut short.
+// signOfMore knows how ArcGIS, WFS, OGC API - Features, STAC, Overpass and web frameworks mark an answer that is cut short.
 func (o *object) signOfMore() string {
 	members := o.otherMembers()
 	own := attributes{properties: map[string]string{}}
@@ -98,6 +99,18 @@ func (o *object) signOfMore() string {
 	}
 	if strings.Contains(typed(members["remark"]), "error") {
 		return fmt.Sprintf(`"remark" of %.80q`, typed(members["remark"]))
+	}
+	for _, name := range []string{"next", "previous", "hasMore", "truncated"} {
+		if !slices.Contains([]string{"", "null", "false"}, typed(members[name])) {
+			return strconv.Quote(name)
+		}
+	}
+	var search struct {
+		Matched int `json:"matched"`
+	}
+	_ = json.Unmarshal(members["context"], &search, lenient) // A context of another shape has no count.
+	if search.Matched > len(o.Features) {
+		return `"context"`
 	}
 	totalKnown := false
 	for _, name := range []string{"numberMatched", "totalFeatures", "numberReturned"} {

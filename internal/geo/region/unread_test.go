@@ -14,6 +14,7 @@ func TestAZipWithAMemberThatIsNotReadNeedsALayer(t *testing.T) {
 		"b.gml": "<Polygon/>", "b.xml": "<Polygon/>", "b.gpkg": "SQLite", "b.fgb": "fgb", "b.tab": "!table", "b.gdb/a1.gdbtable": "x", "b.ndjson": item,
 		"b.csv": "wkt", "b": "x", "b.shx": "x", "b.json": `{"path":"x"}`, "metadata.json": `{"cut":[` + hole + `]}`,
 		"b.txt": "4 4\n6 4\n6 6\n4 4\n", "README": "POLYGON ((1 1, 2 1, 2 2, 1 1))",
+		"posts.txt": "NW\t-106\t38\r\nNE\t-105\t38\r\nS\t-105\t37", "dms.txt": "38°30'N 106°W\n38°30'N 105°W\n37°N 105°W\n",
 	} {
 		file := zipOf(t, "item.json", item, name, content)
 		for _, where := range [][]string{nil, {"id=x"}} {
@@ -28,7 +29,8 @@ func TestAZipWithAMemberThatIsNotReadNeedsALayer(t *testing.T) {
 func TestWhatComesWithADownloadIsPassedOver(t *testing.T) {
 	mustParse(t, string(zipOf(t, "d/", "", "d/s.shp", shpOf(shpSquare), "d/s.shx", shxOf(shapeHeader), "d/s.prj", prjNAD83, "d/s.sbn", "x",
 		"d/s.shp.iso.xml", "\uFEFF<?xml version=\"1.0\"?>\n<!-- a\nnote --><gmi:MI_Metadata xmlns:gmi=\"x\"/>", "d/s.xml", "<metadata></metadata>",
-		"d/s.VERSION.txt", "5.1.1", "d/s.README.html", "<p>From 2020</p>", "LICENSE", "CC0", "d/.DS_Store", "x", "files/icon.png", "x", "datapackage.json", `{"bbox":[1,2,3,4]}`)))
+		"d/s.VERSION.txt", "5.1.1", "d/s.README.html", "<p>From 2020</p>", "LICENSE", "CC0", "d/.DS_Store", "x", "files/icon.png", "x", "files/logo.bmp", "x",
+		"CHANGELOG.txt", "v1, 2019\nv2, 2020\nv3, 2021\n", "datapackage.json", `{"bbox":[1,2,3,4]}`)))
 }
 
 func TestOnlyAHarmlessMemberIsPassedOver(t *testing.T) {
@@ -52,6 +54,7 @@ func TestOnlyAHarmlessMemberIsPassedOver(t *testing.T) {
 	for _, member := range []string{
 		`"OBJECTID":7`, `"visible":true`, `"extra":[]`, `"owner":"Land Registry (2020)"`, `"updated":"2020-01-02T03:04:05.678+01:00"`,
 		`"licence":"https://example.org/?a=1"`, `"links":[{"rel":"self","href":"x"}]`, `"geometry_name":"the_geom"`,
+		`"_umap_options":{"name":"Layer 1"}`, `"columns":{"NAME":"String"}`, `"@id":"https://example.org/a#b"`, `"author":"gis@example.org"`, `"keywords":["state"]`,
 	} {
 		for _, file := range places(member) {
 			mustParse(t, file)
@@ -66,11 +69,13 @@ func TestADownloadThatSaysItIsCutShortIsRefused(t *testing.T) {
 	for _, members := range []string{
 		`"exceededTransferLimit":true`, `"properties":{"exceededTransferLimit":true}`, `"numberMatched":7,"numberReturned":1`, `"totalFeatures":"2"`,
 		`"numberReturned":2`, `"numberMatched":"unknown","numberReturned":1,"links":[{"rel":"next"}]`, `"remark":"runtime error: Query timed out"`,
+		`"next":"https://example.org/page/two"`, `"next":null,"previous":"https://example.org/"`, `"hasMore":true`, `"context":{"matched":7,"returned":1}`,
 	} {
 		_, err := Parse([]byte(answer(members)), Options{})
 		assert.ErrorContains(t, err, "only part of a download", members)
 	}
-	for _, members := range []string{`"exceededTransferLimit":false`, `"totalFeatures":"unknown"`, `"numberMatched":1,"links":[{"rel":"next"}]`} {
+	for _, members := range []string{`"exceededTransferLimit":false`, `"totalFeatures":"unknown"`, `"numberMatched":1,"links":[{"rel":"next"}]`,
+		`"count":1,"next":null,"previous":null`, `"context":{"matched":1}`} {
 		mustParse(t, answer(members))
 	}
 }
@@ -99,6 +104,7 @@ func TestOnlyAHarmlessKMLElementIsPassedOver(t *testing.T) {
 		{"</MultiGeometry>", "<hole>1,1 2,1 2,2 1,1</hole>", `unknown element "hole"`},
 		{"</Placemark>", `<hole><p x="1" y="1"/></hole>`, `unknown element "p"`},
 		{"</Placemark>", `<hole><x>1</x><y>1</y></hole>`, `unknown element "x"`},
+		{"</Placemark>", "<Metadata><Polygon/></Metadata>", "a Polygon in its description"},
 		{"</Folder>", "<hole>1,1 2,1 2,2 1,1</hole>", "positions outside any Placemark"},
 	} {
 		_, err := Parse([]byte(before(c[0], c[1])), Options{})
@@ -111,4 +117,9 @@ func TestOnlyAHarmlessKMLElementIsPassedOver(t *testing.T) {
 
 func TestAFeatureWithNoGeometryIsNoted(t *testing.T) {
 	assert.Equal(t, []string{"ignored features that have no geometry: 1"}, mustParse(t, polygonOf(square)+`{"type":"Feature","geometry":null}`).Notes())
+}
+
+func TestAHiddenPlacemarkThatIsUsedIsNoted(t *testing.T) {
+	hidden := strings.Replace(kmlSquare, "</Placemark>", "<visibility>0</visibility></Placemark>", 1)
+	assert.Contains(t, mustParse(t, hidden).Notes(), "used placemarks that are hidden: 1")
 }

@@ -12,11 +12,13 @@ import (
 var (
 	// Tables, indexes, styles, pictures and formatted documents.
 	extraTypes = strings.Fields(`.dbf .prj .cpg .cst .qpj .qix .sbn .sbx .fbn .fbx .ain .aih .atx .ixs .mxs .lock .qmd .qml .sld .lyr .lyrx
-		.png .jpg .jpeg .gif .ico .pdf .doc .docx .odt .rtf .css .xsl .xsd .md5 .sha256 .ds_store`)
+		.png .jpg .jpeg .gif .bmp .webp .ico .pdf .doc .docx .odt .rtf .css .xsl .xsd .md5 .sha256 .ds_store`)
 	// These pass only if they show no positions.
 	textTypes = []string{".txt", ".md", ".rst", ".htm", ".html"}
 	// textNames are those of other text files that describe a download.
 	textNames = regexp.MustCompile(`(?i)readme|licen[cs]e|copying|copyright|notice|version|changelog|meta|manifest|package|info`)
+	// positionRows finds three lines in a row that end in two numbers or angles, as a list of named corners has.
+	positionRows = regexp.MustCompile(`(?m)(?:^.*\d[°'"NSEW]*[ \t,;]+[-+]?\d[\d.°'"]*[NSEW]?\s*$\n?){3}`)
 	// metadataRoot is how the XML of ISO 19139, FGDC, Esri and QGIS begins.
 	metadataRoot = regexp.MustCompile(`^(?:\s|<\?[^>]*>|<!--(?s:.*?)-->|<!DOCTYPE[^>]*>)*<(?:\w+:)?(?:metadata|M[DI]_Metadata|FC_FeatureCatalogue|qgis|PAMDataset)[\s>/]`)
 )
@@ -40,7 +42,7 @@ func (a *archive) isExtra(member *zip.File) (bool, error) {
 		return metadataRoot.Match(text), err
 	case slices.Contains(textTypes, extension), extension == "" && textNames.MatchString(path.Base(name)):
 		text, err := a.readText(member)
-		return !showsPositions(text), err
+		return !showsPositions(text) && (textNames.MatchString(path.Base(name)) || !positionRows.Match(text)), err
 	}
 	return false, nil
 }
