@@ -43,6 +43,16 @@ An excuse first spanned the whole slot. A host could have lengthened its interva
 
 Serving a slot under earlier terms went round the refusal of a border that a restore has put back, and then kept that border among the earlier terms.
 
+## The model
+
+`watch/modeltest` was written from the manual and the fold's event types, by somebody who had read the old core but not the new. It keeps no state, answers
+from a server's whole history, and allows either answer where the manual leaves room. Its agent keeps the times of 0.5.1's. Whatever the manual says, an honest server may never be flagged.
+
+That last rule found every fault: four ways to flag an honest server as stopped, in 6,000 histories of 20 minutes. They were a verdict that is saved after an edit, the agent's pause
+after a removal, an outage just before a removal, and a shorter interval just after a first commitment. The other disagreements were the model's own mistakes.
+
+By itself it catches 10 of the fold's 20 planted bugs. It has no follow-ups, addresses or neighbours, and scores slots only while a server's interval and data stay the same.
+
 ## Costs and limits
 
 - A coordinator makes one TLS handshake with itself for each uptime entry, which is at most one a second.

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -13,7 +12,7 @@ import (
 )
 
 // Covers reports whether the verifiers that are up could confirm an agent in the tenant's region, through this coordinator
-// or another. They would not if several of them fail every coordinator's tests over UDP, as when a firewall drops the probes to all.
+// or another.
 func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint api.Point) bool {
 	if c.unasked(tenant, region) {
 		return true
@@ -23,12 +22,8 @@ func (c *Coordinator) Covers(ctx context.Context, tenant, region string, hint ap
 		return false
 	}
 	ask := &api.Ask{Hint: &hint, Context: api.ServerContext}
-	choices, down, err := c.pick(plan, ask)
-	if err != nil || down {
-		return c.elsewhere(plan, ask) != nil
-	}
-	cutOff := slices.DeleteFunc(choices, func(picked choice) bool { return !c.Reach.NoUDP(plan.candidates[picked.Index].Listing.Verifier) })
-	return len(cutOff) < 2 // One verifier alone must not be able to declare an outage.
+	_, down, err := c.pick(plan, ask)
+	return err == nil && !down || c.elsewhere(plan, ask) != nil
 }
 
 // CutOff returns how long ago two of the verifiers that would be picked lost UDP, if they have lacked it within some time. Otherwise it is 0.

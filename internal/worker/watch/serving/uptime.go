@@ -111,11 +111,14 @@ func (p *Recorder) record(ctx context.Context) error {
 	if len(p.areas) == 0 {
 		return p.stopRecording(ctx, last)
 	}
-	p.lookForCuts(ctx)
+	due := p.due(last)
+	if due || p.waited(p.lookedMs, failuresEveryMs) {
+		p.lookForCuts(ctx)
+	}
 	failed := p.debts.take()
 	hasNews := len(failed.areas)+len(p.cuts) > 0 && p.waited(p.wroteMs, p.beat().Milliseconds()) ||
 		len(failed.slots) > 0 && p.waited(p.wroteMs, failuresEveryMs)
-	if !p.due(last) && !hasNews {
+	if !due && !hasNews {
 		p.debts.putBack(failed)
 		p.away = p.unreachable != nil
 		return nil
@@ -213,9 +216,6 @@ func (p *Recorder) uncovered(ctx context.Context, s sample) bool {
 
 // lookForCuts finds the areas whose verifiers have lacked UDP since it last looked, and when that began.
 func (p *Recorder) lookForCuts(ctx context.Context) {
-	if !p.waited(p.lookedMs, failuresEveryMs) {
-		return
-	}
 	nowMs, enough := p.Catalog.SteadyMs(), time.Now().Add(TickEvery)
 	within := min(max(0, time.Duration(nowMs-p.lookedMs)*time.Millisecond), slowestBeat) + TickEvery
 	p.lookedMs = nowMs

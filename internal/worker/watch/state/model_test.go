@@ -57,11 +57,11 @@ func (f *folded) Pass(ms int64, down bool) {
 			}
 		}
 	case f.nowMs%3 == 0:
-		f.record.All = append(all,
+		f.record.All = append(f.record.All,
 			excuse.Excuse{Kind: excuse.Refusing, Region: "region", FromMs: f.nowMs, ToMs: f.nowMs + ms},
 			excuse.Excuse{Kind: excuse.Down, Region: "region", Stamp: f.server.Terms.Enrolment, FromMs: f.nowMs, ToMs: f.nowMs + ms})
 	default:
-		f.record.All = append(all, excuse.Excuse{Kind: excuse.Down, FromMs: f.nowMs, ToMs: f.nowMs + ms})
+		f.record.All = append(f.record.All, excuse.Excuse{Kind: excuse.Down, FromMs: f.nowMs, ToMs: f.nowMs + ms})
 	}
 	f.nowMs += ms
 }
