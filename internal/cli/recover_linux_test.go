@@ -257,6 +257,7 @@ func TestAListThatArrivesLateRevokesWhateverHasChangedSince(t *testing.T) {
 	list := filepath.Join(o.dir, "old/nodes/l1/ledger-erasures.json")
 	late, err := os.ReadFile(list)
 	require.NoError(t, errors.Join(err, os.Remove(list), os.RemoveAll(filepath.Join(o.dir, "old-data"))))
+	require.NoError(t, os.Remove(filepath.Join(o.dir, "old/nodes/c1/ledger-erasures.json")), "or it would bring the changes at once")
 	require.NotContains(t, string(late), "stolen")
 	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
 	o.startAll()
