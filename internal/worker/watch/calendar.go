@@ -13,13 +13,24 @@ import (
 //
 // That is the day of its date, unless the clocks had already run through the end of that day and were then set back. Such
 // a day is finished, and statements of it must not change, so the moment counts in the first day after it that is not.
-// A day that the clocks only leapt over, or out of, is not finished. It takes the true time once they are put right.
+// A day that the clocks only leapt over, or out of, is open. It takes the true time once they are put right, unless a
+// statement has had it as a past day meanwhile. That finishes it too.
 //
 // Invariants: every moment is on exactly one page. A later step of the clocks changes no page of the time before it.
 type calendar struct {
 	steady.Timeline
 	// runs are the times between leaps of the date. There is at least one.
 	runs []run
+	// finished has the days that were finished by the date sinceMs, from which the clocks have been seen to run.
+	finished []span
+	sinceMs  int64
+}
+
+// A closing has the days of a statement, which were open when it was made in a run.
+type closing struct {
+	Run    int   `json:"run"`
+	FromMs int64 `json:"from_ms"`
+	ToMs   int64 `json:"to_ms"`
 }
 
 type run struct {
@@ -44,23 +55,40 @@ type page struct {
 	run   int
 }
 
-func calendarOf(timeline steady.Timeline) *calendar {
+func calendarOf(timeline steady.Timeline, closings ...closing) *calendar {
 	const endless = math.MaxInt64 / 2
 	c := &calendar{Timeline: timeline, runs: []run{{span: span{0, endless}}}}
-	var finished []span
-	var sinceMs int64 // the date since which the clocks have been seen to run
+	closeRun := func() {
+		for _, each := range closings {
+			if each.Run == len(c.runs)-1 {
+				c.finished = append(c.finished, span{each.FromMs, each.ToMs})
+			}
+		}
+	}
+	closeRun()
 	for _, start := range timeline.Starts() {
 		if !start.Leaps() && start.UnmeasuredMs == 0 {
 			continue
 		}
-		finished = append(finished, span{midnightBefore(sinceMs), midnightBefore(start.BeforeMs - start.UnmeasuredMs)})
-		sinceMs = start.AfterMs
+		c.finished = append(c.finished, span{midnightBefore(c.sinceMs), midnightBefore(start.BeforeMs - start.UnmeasuredMs)})
+		c.sinceMs = start.AfterMs
 		if start.Leaps() {
 			c.runs[len(c.runs)-1].ToMs = start.SteadyMs
-			c.runs = append(c.runs, run{span{start.SteadyMs, endless}, start.AfterMs - start.SteadyMs, finished})
+			c.runs = append(c.runs, run{span{start.SteadyMs, endless}, start.AfterMs - start.SteadyMs, c.finished})
+			closeRun()
 		}
 	}
 	return c
+}
+
+// closing returns what finishes some days that are past, if any of them is open.
+func (c *calendar) closing(dates span) (closing, bool) {
+	all := run{finished: c.finished}
+	for over, found := all.finishedWith(dates.FromMs); found; over, found = all.finishedWith(dates.FromMs) {
+		dates.FromMs = over.ToMs
+	}
+	dates.ToMs = min(dates.ToMs, midnightBefore(c.sinceMs))
+	return closing{len(c.runs) - 1, dates.FromMs, dates.ToMs}, dates.FromMs < dates.ToMs
 }
 
 // finishedWith returns a stretch of finished days that has a day.

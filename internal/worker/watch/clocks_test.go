@@ -401,3 +401,30 @@ func TestABorderThatIsDrawnWhileClocksAreWrongHoldsFromThen(t *testing.T) {
 		assert.EqualValues(t, 10_000, r.stated("", fromMs).StateMs[api.StateConfirmed], by)
 	}
 }
+
+func TestADayThatWasStatedWhileClocksWereAheadDoesNotChange(t *testing.T) {
+	r := newRig(t)
+	fromMs := r.NowMs()
+	r.enrol("a")
+	r.rounds(2, map[string]attempt{"a": honest}, 0)
+	r.step(48 * time.Hour)
+	stated := func() *api.Statement {
+		statement, err := r.coordinator().statement(t.Context(), cobalt, "", fromMs, fromMs+dayMs)
+		require.NoError(t, err)
+		statement.SignedAt, statement.Checkpoint = time.Time{}, api.Checkpoint{}
+		return statement
+	}
+	first, saved := stated(), len(r.store.Saved)
+	require.Equal(t, first, stated())
+	require.Len(t, r.store.Saved, saved)
+
+	r.step(-48 * time.Hour)
+	r.check("a", casper)
+	r.serve(interval)
+	assert.Len(t, r.stated("", fromMs).Incidents, 1)
+	r.skip(49 * time.Hour)
+	assert.Equal(t, first, stated())
+	next, err := r.statement(t.Context(), cobalt, "", fromMs+dayMs, fromMs+2*dayMs)
+	require.NoError(t, err)
+	assert.Equal(t, instant(fromMs+120_000), next.Incidents[0].From, "the true time is in the next day")
+}

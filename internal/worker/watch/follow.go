@@ -41,9 +41,10 @@ type follower struct {
 	assumed []excuse.Excuse
 	// statements bounds how much its statements store, in servers.
 	statements *rate.Limiter
-	// followed is its Seq, and todayFromMs the start of its day.
-	followed    atomic.Uint64
-	todayFromMs atomic.Int64
+	// followed is its Seq, and dayEndMs the end of its day as of an epoch.
+	followed atomic.Uint64
+	dayEndMs atomic.Int64
+	epoch    atomic.Uint64
 }
 
 func (s *Service) follower(tenant string) *follower {
@@ -88,12 +89,14 @@ func (s *Service) followOnce(ctx context.Context, tenant string, f *follower, us
 		return err
 	}
 	folding.timeline = f.timeline
+	folding.calendar = calendarOf(folding.calendar.Timeline, f.Closings...)
 	defer func() { f.assumed = folding.assumed() }()
 	if err := s.catchUp(ctx, folding, head); err != nil {
 		return err
 	}
 	f.followed.Store(f.Seq)
-	f.todayFromMs.Store(f.Today.FromMs)
+	f.dayEndMs.Store(folding.todayEndMs())
+	f.epoch.Store(before)
 	return use(folding, head)
 }
 
@@ -231,8 +234,8 @@ func (s *Service) keepUp(ctx context.Context, tenant string) error {
 	ctx, cancel := context.WithTimeout(ctx, followWait)
 	defer cancel()
 	f := s.follower(tenant)
-	dayEndMs := calendarOf(s.Catalog.Snapshot().Timeline()).pageAt(f.todayFromMs.Load()).ToMs
-	if head, err := s.Ledger.Head(ctx, tenant); err != nil || head.Seq == f.followed.Load() && s.Catalog.SteadyMs() < dayEndMs {
+	sameDay := s.Catalog.SteadyMs() < f.dayEndMs.Load() && s.Catalog.Snapshot().Timeline().LastEpoch() == f.epoch.Load()
+	if head, err := s.Ledger.Head(ctx, tenant); err != nil || head.Seq == f.followed.Load() && sameDay {
 		return err
 	}
 	return s.follow(ctx, tenant, func(folded *fold, _ ledger.Head) (err error) {

@@ -24,6 +24,8 @@ type progress struct {
 	Today     day   `json:"today"`
 	SettledMs int64 `json:"settled_ms"`
 	LatestMs  int64 `json:"latest_ms,omitzero"`
+	// Closings are the calendar's.
+	Closings []closing `json:"closings,omitempty"`
 }
 
 // fold deals a tenant's verdicts, edits and time to its servers, and keeps their accounts. It does no I/O, and has no rule

@@ -92,8 +92,13 @@ func (s *Service) statement(ctx context.Context, tenant, label string, fromMs, t
 	err := s.follow(ctx, tenant, func(f *fold, at ledger.Head) (err error) {
 		head, snapshot, days = at, f.snapshot, f.calendar
 		kept, countedMs = stored{}, cmp.Or(f.Today.FromMs, f.nowMs)-1 // This runs again if another coordinator overtakes it.
-		if f.Today.FromMs != 0 && (toMs%dayMs != 0 || toMs > days.pageAt(f.Today.FromMs).dayMs) {
+		switch closing, open := days.closing(span{fromMs, toMs}); {
+		case f.Today.FromMs == 0:
+		case toMs%dayMs != 0 || toMs > days.pageAt(f.Today.FromMs).dayMs:
 			kept, err = s.storeToday(ctx, f)
+		case open:
+			f.Closings = append(f.Closings, closing)
+			_, err = s.storeUntilNow(ctx, f)
 		}
 		return err
 	})

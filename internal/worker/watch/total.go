@@ -213,10 +213,12 @@ func (t *total) date(s *api.Statement) {
 	for i := range s.Edits {
 		moment(&s.Edits[i].At)
 	}
-	for _, start := range t.calendar.Starts() {
-		meets := func(p page) bool { return p.FromMs == start.SteadyMs || p.ToMs == start.SteadyMs }
-		if start.Leaps() && slices.ContainsFunc(t.pages, meets) {
-			s.ClockSteps = append(s.ClockSteps, api.ClockStep{From: instant(start.BeforeMs), To: instant(start.AfterMs)})
+	for number, r := range t.calendar.runs {
+		meets := func(p page) bool {
+			return p.run == number && p.FromMs == r.FromMs || p.run == number-1 && p.ToMs == r.FromMs
+		}
+		if number > 0 && slices.ContainsFunc(t.pages, meets) {
+			s.ClockSteps = append(s.ClockSteps, api.ClockStep{From: instant(r.FromMs + t.calendar.runs[number-1].aheadMs), To: instant(r.FromMs + r.aheadMs)})
 		}
 	}
 }
