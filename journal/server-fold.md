@@ -23,7 +23,7 @@ Commit 8cff8e7d last had all of it.
 | Proofs come before silence and suspicion | A page that ends when the agent stops, or when the host adds delay |
 | Usual round trips and witnesses belong to the site of the last confirmation | Witnesses of a former site flagging an honest server |
 | The only anchor is compared with its own earlier reading, over ten rounds | A server 155 km over a border that stayed `unprovable` |
-| Each shorter interval gives time to learn of it, but not after three lengthenings | False `stopped` after an interval was put back, or shortened in two steps |
+| Each shorter interval gives time to learn of it, but only three times to and fro | False `stopped` after an interval was put back, or shortened in two steps |
 | Time whose verdicts went uncounted is unrecorded, and a restore counts first | Silence signed for verdicts that had expired or been erased |
 
 The state is not much smaller: the rules that the manual promises need about as many numbers as before. They are now in five machines, and only their own methods write them.
@@ -36,8 +36,9 @@ The state is not much smaller: the rules that the manual promises need about as 
 | The latest that has begun, as before | A year of statements is empty | Right |
 | **Its date's, unless the clocks ran through that day's end** | Right | Right |
 
-The last is a pure function of the ledger's steps. Its price: a statement that is taken while clocks are ahead leaves out the time that they skipped, and a later one
-has it. No figure that was signed falls. At first one that ended now left out what had been dated tomorrow, and so had less than the one before it. Time in which the ledger was stopped finishes no day, since a start with wrong clocks looks the same.
+The last is a pure function of the ledger's steps, and was built first. The outside check then broke it: a statement of today, taken as a past day while the clocks were
+ahead, grew once they were put right. So such a statement now finishes its days too, in the stored progress. Another first guess was that a statement which ends now
+leaves out what was dated tomorrow. It then had less than the one before it. Time in which the ledger was stopped finishes no day, since a start with wrong clocks looks the same.
 
 ## The rolling upgrade
 
@@ -59,6 +60,8 @@ Days of 0.4.0 cannot be told from those of 0.5.1, which had bugs too, so `counte
 - Dropping the witnesses at a move looked enough. But a move and a move back after each slot would then make missed slots free, so they are kept for the site that was left.
 - Letting answered slots lower the score at a site without witnesses would let a host clear it by an edit. The score rests there instead.
 - A flag for a slow anchor was first compared with the second reading, as others are. That is of a far verifier, and can hide 155 km. With two near verifiers it must be so, or one liar could set the usual.
+- The independent model found four more false silences in 6,000 histories: a check that an edit overtook, a pause after a removal, an outage before a removal, and an agent that waits for its first slot.
+  The first bound on edits counted every return and longer interval, which flagged 6 honest histories. Now only those that add time count.
 
 ## Left
 

@@ -29,9 +29,9 @@ func (s *Server) Wait(toMs int64) { s.AtMs = max(s.AtMs, toMs) }
 // Confirmations do not count under a new enrolment. The evidence against the server does, or a host could avoid every flag
 // by editing its servers.
 func (s *Server) Edit(next Terms, before, after *Excuses) (counts SlotCounts) {
-	old, returned := s.Terms, s.RemovedMs != 0
-	if returned { // That time is a gap in statements, and not silence.
-		s.Pace.skip(s.AtMs - s.RemovedMs)
+	old := s.Terms
+	if s.RemovedMs != 0 {
+		s.Pace.comeBack(s.RemovedMs, s.AtMs, before.down)
 		s.RemovedMs = 0
 	} else {
 		counts = s.leaveSlots(&next, before)
@@ -46,7 +46,7 @@ func (s *Server) Edit(next Terms, before, after *Excuses) (counts SlotCounts) {
 	s.Confirmation.ForMs = min(s.Confirmation.ForMs, Patience*next.IntervalMs)
 	s.prolongProofs()
 	s.enterSlots(&old)
-	s.Pace.expect(next.IntervalMs, returned, s.AtMs, after.down)
+	s.Pace.expect(next.IntervalMs, s.AtMs, after.down)
 	if next.Data != "" && (!sameSlots(&old, &next) || old.Data != next.Data) {
 		s.Pace.interrupt(s.AtMs, after.down)
 	}

@@ -19,7 +19,12 @@ import (
 
 func TestRandomHistoriesStayWithinTheModel(t *testing.T) {
 	required := map[modeltest.Row]int{}
+	// These found false silences after a return from a removal, and after a server got data.
+	seeds := []uint64{444, 634, 782, 1901, 1967, 2584, 2588, 2933, 4375, 4514, 4831, 4877, 4950, 4986, 5041}
 	for seed := range uint64(300) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			modeltest.Play(t, seed, &folded{t: t, nowMs: 1_800_000_000_000}, modeltest.Options{Sites: 2, Seconds: 1200, LookEvery: 3}, required)
 		})

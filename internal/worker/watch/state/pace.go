@@ -15,8 +15,8 @@ const (
 	ReturnsMs = 240_000 + lifeMs
 	// FirstAskMs is how soon one that was refused before its server was enrolled tries again.
 	FirstAskMs = 30_000
-	// mostLengthenings is how often between two checks an interval can be lengthened, and then shortened with time to learn of it.
-	mostLengthenings = 2
+	// mostReprieves is how many a server can have between two checks.
+	mostReprieves = 3
 	// mostLate is how many checks in a row that an edit overtook are no silence.
 	mostLate = 4
 	// slotsLostMs is how long an edit can keep a server with data from a challenge, at the shortest intervals.
@@ -38,10 +38,11 @@ type Pace struct {
 	Late int `json:"late,omitzero"`
 	// IntervalMs is the one in which its next check is due. It is its terms', unless it was silent when they changed.
 	IntervalMs int64 `json:"interval_ms"`
-	// WakesMs is when its agent must have learnt of a shorter interval. It then has one of them for its check.
+	// WakesMs is when its agent must have learnt of a shorter interval or a return. It then has one interval for its check.
 	WakesMs int64 `json:"wakes_ms,omitzero"`
-	// Lengthenings counts those since WakesMs was set, of which the last was at LengthenedMs.
-	Lengthenings int   `json:"lengthenings,omitzero"`
+	// Reprieves counts the edits that have put WakesMs off, and could do so again and again: returns from a removal, and
+	// shorter intervals once one has been made longer again. That was last at LengthenedMs.
+	Reprieves    int   `json:"reprieves,omitzero"`
 	LengthenedMs int64 `json:"lengthened_ms,omitzero"`
 	// GraceMs is when it must have had a check, after an enrolment or an edit that can have cost it one.
 	GraceMs int64 `json:"grace_ms,omitzero"`
@@ -59,38 +60,47 @@ func (p *Pace) hear(terms *Terms, nowMs int64) {
 	}
 }
 
-// skip takes in a time for which the server was removed.
-func (p *Pace) skip(awayMs int64) {
-	for _, ms := range []*int64{&p.HeardMs, &p.WakesMs, &p.GraceMs} {
-		if *ms != 0 {
-			*ms += awayMs
-		}
+// overhear takes in a check whose terms had ended.
+func (p *Pace) overhear(nowMs int64) {
+	p.HeardMs = max(p.HeardMs, nowMs)
+	p.Reprieves = 0
+}
+
+// comeBack takes in the end of a removal. That time is a gap in statements and no silence, so the server has as much working
+// time left as it had. Its agent may have just been refused, and is pausing.
+func (p *Pace) comeBack(removedMs, nowMs int64, down downtime) {
+	if removedMs == nowMs || p.silent(removedMs, down) {
+		return
+	}
+	p.HeardMs = max(p.HeardMs, nowMs-down.working(p.HeardMs, removedMs))
+	p.reprieve(nowMs + LearnsMs)
+}
+
+// reprieve puts WakesMs off, if that gives the server more time and it has not had too much so.
+func (p *Pace) reprieve(wakesMs int64) {
+	if wakesMs-p.IntervalMs > p.waitedMs() && p.Reprieves < mostReprieves {
+		p.Reprieves++
+		p.WakesMs = wakesMs
 	}
 }
 
-// expect takes in another interval. If the server has returned from a removal, its agent may have just been refused.
-func (p *Pace) expect(intervalMs int64, returned bool, nowMs int64, down downtime) {
+// expect takes in another interval. A shorter one gives the agent time to learn of it, but never more than it had.
+func (p *Pace) expect(intervalMs, nowMs int64, down downtime) {
 	wasMs := p.IntervalMs
 	if intervalMs == wasMs || p.silent(nowMs, down) {
 		return
 	}
+	hadMs := down.after(p.waitedMs(), Patience*wasMs)
 	p.IntervalMs = intervalMs
-	if intervalMs > wasMs {
-		if p.WakesMs != 0 {
-			p.Lengthenings++
-			p.LengthenedMs = nowMs
-		}
-		return
+	switch wakesMs := min(hadMs-intervalMs, nowMs+LearnsMs); {
+	case intervalMs > wasMs && p.WakesMs != 0:
+		p.LengthenedMs = nowMs
+	case intervalMs > wasMs, p.LengthenedMs == nowMs: // No agent has been told of an interval that lasted no time.
+	case p.LengthenedMs == 0:
+		p.WakesMs = max(p.WakesMs, wakesMs)
+	default:
+		p.reprieve(wakesMs)
 	}
-	// No agent has been told of an interval that lasted no time.
-	if p.Lengthenings > mostLengthenings || p.LengthenedMs == nowMs {
-		return
-	}
-	dueMs := down.after(p.HeardMs, wasMs)
-	if returned && p.WakesMs == 0 {
-		dueMs = nowMs + wasMs
-	}
-	p.WakesMs = max(p.WakesMs, min(dueMs, nowMs+LearnsMs))
 }
 
 // interrupt takes in an edit that can cost a server with data its slot. Edits in a row put its silence off by under a minute.

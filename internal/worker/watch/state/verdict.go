@@ -163,11 +163,11 @@ func (s *Server) hearLate(v *Verdict, x *Excuses) SlotCounts {
 		if !v.VerifiersDown {
 			s.takeCheck(&Verdict{Findings: v.Findings}, x)
 		}
-		s.Pace.HeardMs = max(s.Pace.HeardMs, s.AtMs)
+		s.Pace.overhear(s.AtMs)
 		return s.scoreSlot(v, x)
 	case s.Pace.Late < mostLate:
 		s.Pace.Late++
-		s.Pace.HeardMs = max(s.Pace.HeardMs, cmp.Or(s.RemovedMs, s.AtMs))
+		s.Pace.overhear(cmp.Or(s.RemovedMs, s.AtMs))
 	}
 	return SlotCounts{}
 }
