@@ -38,7 +38,7 @@ linters:
     rules:
       # What simtest runs is a test, and not a helper.
       - linters: [thelper]
-        source: '(^func test[A-Z]\w*|simtest\.Run\(.*func|\btest := func)\(t \*testing\.T\) \{$'
+        source: '(^func test[A-Z]\w*|simtest\.\w+\(.*func|\btest := func)\(t \*testing\.T\) \{$'
 
 issues:
   max-issues-per-linter: 0
