@@ -74,7 +74,7 @@ func open(b []byte, info *Info) (*Reader, error) {
 
 func TestRecordsComeBackTheSameFromUnder600Bytes(t *testing.T) {
 	t.Parallel()
-	for _, formats := range [][]byte{{0}, {3}, {0, 2, 3}} {
+	for _, formats := range [][]byte{{0}, {3}, {4}, {0, 2, 3}, {0, 4}} {
 		requireTheSameBack(t, recordsIn(t, blockVerdicts+100, formats...))
 	}
 }

@@ -18,7 +18,7 @@ import (
 
 func TestAPurgedPackKeepsItsNameAndCannotMisstateAnOutcome(t *testing.T) {
 	t.Parallel()
-	verdicts := records(t, 20)
+	verdicts := recordsIn(t, 20, 0, 4)
 	b, info := write(t, verdicts)
 	r, err := open(b, info)
 	require.NoError(t, err)
