@@ -20,7 +20,7 @@ No test packed format 4 once format 5 was current. Packs and purges are now test
 
 - Every sample border reads as it did in 0.5.1. None of 48 variants of a GeoJSON and a KML file was misread.
 - A check that straddles `upgrade finish` has one verdict, of the rule at its first submission.
-- `missed_per_million` equalled a separate count from the history of a run in which two of three replicas were paused. No exchange with a far backend was quicker than light in fibre.
+- `missed_per_million` equalled a separate count from the history of a run in which two of three replicas were paused. A backend 2,965 km from its nearest zone had no answer in under 31.5 ms, where fibre needs 29.6. Only the resubmissions after a run skip that distance, and they are in no wait.
 - By reading only: replicas record the same last numbers at a leap, no client follows a redirect, and a purge ends only on a whole listing. No real bucket or 0.5.1 node was run.
 
 ## Left
