@@ -8,3 +8,5 @@
 The wait is thus held only against followers, and outweighs the preference of 150 ms. Of 809 rankings the preferred replica was first in 18. In 235 it was not ranked, as when it has been silent for 200 ms.
 
 **Not changed.** The lead stays where it is, and no verdict is lost. To judge all alike brings back a lead that moves whenever cores are short. The tests need pings that take well under 150 ms.
+
+**The tests** now run in [fake time](../fake-time.md), where no ping waits for a core.

@@ -1,0 +1,71 @@
+# CI's time
+
+`.ci/run` of 0.5.1 took 2,545 s on 32 quiet cores, and rare failures had two of four submissions refused.
+[Fake time](fake-time.md) and [the rare failures](rare-failures.md) have their own files.
+
+## Each step
+
+"Before" is one run of 0.5.1's script with time stamps: 2,703 s, with 32 cores for every step. "After" is single steps on the cores shown.
+Other work shared the machine in both, with load averages of 30 to 350, so neither column is a benchmark.
+
+| Step | Before, s | After, s | On cores |
+|---|---|---|---|
+| `make test` | 322 | 335 without the two scenarios, which took 80 before | 5 |
+| `make test-api` | 44 | 26 | 2 |
+| Planted bugs | 536 | 419, and 84 beside the other compilers | 6 |
+| Lint, cross, arm64, simulations, purges | 10 to 174, beside the planted bugs | The same commands, beside the compilers | all |
+| Race detector | 398 | Over 345 for the tests, and 113 for the cluster | 6 each |
+| S3 server | 247 | 172 | 2 |
+| TypeScript and the console | 495 | 495 | 4 |
+| Real browsers | 127 | 131 | 6 |
+| The lab's browsers | 21 | 22 | 4 |
+| The console at scale | 70 | Not timed | 26 |
+| Libraries, Python, nginx | 37, 31, 22 | 50, 26, 22 | 2 each |
+| Kernel stamps | 27 | 28 | 3 |
+| Known issues | 123, for 21 cases | 117, for nine | 6 |
+| Copies and liars | 58 | 68 | 4 |
+| Old releases, and the upgrade | 20, 98 | 20, and not timed | all, 3 |
+| Promises | 671 | Not timed | 15 |
+
+Most steps wait for timers, and take as long on four cores as on 32. So nearly all the gain is from running them side by side.
+The promises are now the longest path: 33 scenarios at three cores each, five at a time.
+
+## What each change gains by itself
+
+| Change | Before | After |
+|---|---|---|
+| One build for the planted bugs | 819 runs of `go test`, of which 450 compiled and linked. Go's cache grew by about 15 GB. | Nine builds, in 38 s and 690 CPU seconds |
+| Fake time in `internal/ledger` | 100 s with eight tests at once on 32 cores | 23 s with six at once on six |
+| A network for each test of `internal/released` | 225 s | 40 s |
+| Lanes | Each step in turn | By the times above, about 16 minutes after three of compiling |
+
+## Planted bugs
+
+| Option | Result |
+|---|---|
+| An overlay and a build for each bug | Each changes a low package, so all above it is compiled again. |
+| Wrap the changed body in a closure inside the function | Not built. A parameter often has a package's name, as in `record record.Record`, so the closure cannot repeat the signature. |
+| Copy the function with the bug, and have the original call the copy if a variable says so | Taken. 442 of 450 bugs fit, with no change to the lists' format. The other eight change a constant or a tag, and keep a build each. |
+
+The switch is in the environment, so that the programs which a test starts have the bug too. One test cleared its children's environment, and its bug then survived. That fails the run, so it cannot go unseen.
+
+Any panic used to count as a catch, and four bugs named no test. Now each names one, which must fail, or be running when the program panics.
+
+What is left is waiting. A test that catches its bug by running out of patience takes 30 s to 2 min, unless it runs in fake time.
+
+## Lanes
+
+| Option | Why not |
+|---|---|
+| Fixed lanes with fixed cores | They need a second plan for small machines. A pool needs none: on two cores the steps run in turn. |
+| All at once, with priorities | That was the old way for some steps. Verifiers count a stall as a fault, and a coordinator's worker yields to everything. At a load of 350, five scenarios failed because a worker needed over 5 s to enrol seven servers. |
+| Fewer than three cores for a scenario | It would save about four minutes, and has not been shown to be safe. |
+
+A step has its own network and process namespaces, so fixed ports cannot meet and nothing outlives it.
+
+Wrong guesses:
+
+- That namespaces keep everything apart. SeaweedFS also opens sockets in `/tmp`, named by its ports. Two servers in different networks took each other's calls, and reads ended in `unexpected EOF`. `.ci/archive` now picks free ports.
+- That every step can do with a few cores. The console's 400 verifiers and 9,000 servers had not started after seven minutes on four. That step gets 26, and is reported as skipped on a machine with under 16, as the kernel's stamps are with under three.
+
+Commit 8cff8e7d has the old script and the old runner of planted bugs.
