@@ -93,8 +93,9 @@ func (n *Node) refuse(p *peer, m Message) {
 	}
 	// Histories are ordered by clocks, so a later one that has no leader stops nobody.
 	ours := entry.View{History: n.fingerprint(n.final()).History(), Membership: n.membership}
-	// A start can apply less than an earlier run did, so only the known view shows that the peer's own has been replaced.
-	if m.view.After(ours) && !n.known.History.Replaces(m.view.History) && (m.standing.leader || n.alone(n.membership)) {
+	// The peer's word may be old. A start can apply less than an earlier run did, and a force can commit before this replica hears of that.
+	replaced := n.known.History.Replaces(m.view.History) || n.durable.History().Replaces(m.view.History)
+	if m.view.After(ours) && !replaced && (m.standing.leader || n.alone(n.membership)) {
 		n.diverge()
 	}
 }

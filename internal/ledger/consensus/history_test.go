@@ -39,7 +39,7 @@ func TestReturnerFromAForceOnAFastClockStopsNobody(t *testing.T) {
 		early.disk = old
 		s.start(early)
 		s.run(100)
-		require.True(t, early.node.Status().Excluded())
+		require.Equal(t, Conflicting, early.node.Status().Stop, "it cannot know that its own force was not the last to commit")
 		s.crash(early)
 		require.True(t, s.serves(200))
 		require.Equal(t, history, entry.HistoryOf(s.leader().term()))
