@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
@@ -212,4 +214,55 @@ func testARestoreShowsVerdictsBeforeItsListRemovesThem(t *testing.T) {
 	_, err = backup.Restore(t.Context(), tape, "/backup", to, quietly)
 	require.NoError(t, err)
 	require.Equal(t, []int{1, 0}, counts)
+}
+
+// restoreBehind restores a ledger that has lost a list, and returns a coordinator that has it and has yet to read the catalog.
+func restoreBehind(t *testing.T, lost ...entry.Lasting) (*ledgertest.Cluster, *catalog.Catalog) {
+	t.Helper()
+	cluster, disk := ledgertest.Start(t, 1), vfs.NewMem()
+	c := cluster.Client()
+	founding, err := c.Founding(patient(t))
+	require.NoError(t, err)
+	require.NoError(t, (&store.Note{Founding: founding, List: entry.List{Lasting: lost}}).Write(disk, "/list"))
+	restoreWithoutLists(t, backUp(t, cluster), cluster.Nodes[0])
+	require.Empty(t, allDays(t, c))
+	own := catalog.New(c)
+	own.KeepList(c, store.NoteKeeper{FS: disk, Path: "/list", Replica: "c1"}, slog.New(slog.DiscardHandler))
+	return cluster, own
+}
+
+func addsTenant(name string, after uint64) entry.Lasting {
+	return entry.Lasting{ID: name, After: after, Writes: []entry.Write{{Key: "tenant/" + name, Value: []byte("\x01{}")}}}
+}
+
+func TestACoordinatorReadsNothingOfALedgerThatRefusesItsList(t *testing.T) {
+	simtest.Test(t, testACoordinatorReadsNothingOfALedgerThatRefusesItsList)
+}
+
+func testACoordinatorReadsNothingOfALedgerThatRefusesItsList(t *testing.T) {
+	cluster, own := restoreBehind(t, addsTenant("north", 1))
+	cluster.Nodes[0].ReadOnlyCredentials.Store(true)
+	_, err := own.Sync(patient(t))
+	require.ErrorContains(t, err, "pass on")
+
+	cluster.Nodes[0].ReadOnlyCredentials.Store(false)
+	snapshot, err := own.Sync(patient(t))
+	require.NoError(t, err)
+	_, found := catalog.Tenants.Get(snapshot, "north")
+	require.True(t, found)
+}
+
+func TestALongListBringsBackNoChangeThatARestoreLeftOut(t *testing.T) {
+	simtest.Test(t, testALongListBringsBackNoChangeThatARestoreLeftOut)
+}
+
+func testALongListBringsBackNoChangeThatARestoreLeftOut(t *testing.T) {
+	var made, leftOut []entry.Lasting
+	for n := range uint64(300) { // Both together fill more than a page.
+		l := addsTenant(fmt.Sprint("intruder-", n), n+1)
+		made, leftOut = append(made, l), append(leftOut, entry.Lasting{ID: l.ID, After: l.After})
+	}
+	cluster, own := restoreBehind(t, append(made, leftOut...)...)
+	require.NoError(t, own.Load(patient(t)))
+	require.Empty(t, allDays(t, cluster.Client()))
 }

@@ -24,11 +24,13 @@ var coordinatorsLists = version.Since(version.V2, "copies of the list of erasure
 // copyPause is how soon a copy that could not be written is tried again.
 const copyPause = time.Second
 
+var errOwnDisk = errors.New("this coordinator cannot read its list")
+
 // A listCopy is a coordinator's own list of erasures and lasting changes. Coordinators outlive the replicas' disks, and a
 // restore may be given only old copies of the replicas' lists.
 //
 // It follows the ledger by a moment, and only grows. When the ledger has been through a recovery, the catalog reads nothing
-// of it until it has been given what it lacks. A disk that fails stops nothing.
+// of it until it has been given what it lacks. A failure of the coordinator's own disk stops nothing.
 type listCopy struct {
 	client   *ledger.Client
 	log      *slog.Logger
@@ -71,7 +73,9 @@ func (c *Catalog) readChanges(ctx context.Context, wait time.Duration) (ledger.C
 		return changes, err
 	}
 	rev, err := c.list.settle(ctx)
-	c.list.report(ctx, err)
+	if err != nil && !errors.Is(err, errOwnDisk) {
+		return ledger.Changes{}, err
+	}
 	if changes.Rev < rev {
 		return c.store.Changes(ctx, after, 0, c.skip...)
 	}
@@ -135,7 +139,7 @@ func (l *listCopy) passOn(ctx context.Context) error {
 	unkept := l.keep(ctx) // It mends a damaged file.
 	own, err := store.ReadNote(l.file.FS, l.file.Path)
 	if err != nil {
-		return errors.Join(unkept, err)
+		return errors.Join(errOwnDisk, unkept, err)
 	}
 	listed, _, err := l.listedAfter(ctx, 0)
 	if err != nil {

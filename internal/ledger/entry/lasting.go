@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -100,8 +101,12 @@ func (l List) Page(skip int) (page List) {
 	return page
 }
 
-// Pages yields the whole list.
+// Pages yields the whole list, with the changes in the order in which they were made, since a ledger applies each page by itself.
+// The record that a restore left a change out has no writes, and comes before that change.
 func (l List) Pages(yield func(List) bool) {
+	l.Lasting = slices.SortedStableFunc(slices.Values(l.Lasting), func(a, b Lasting) int {
+		return cmp.Or(cmp.Compare(a.After, b.After), cmp.Compare(len(a.Writes), len(b.Writes)))
+	})
 	for skip := 0; skip < l.Len(); {
 		page := l.Page(skip)
 		if skip += page.Len(); !yield(page) {

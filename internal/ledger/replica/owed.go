@@ -165,6 +165,9 @@ func (e *engine) passedOn(_ *call, request []byte) ([]byte, error) {
 		return nil, err
 	}
 	founding, err := e.store.Term(1)
+	if err == nil {
+		q.List, err = e.store.Lacks(q.List)
+	}
 	if err == nil && q.Len() > 0 && q.Founding == founding {
 		err = e.owe(&store.Note{Founding: founding, List: q.List})
 	}
