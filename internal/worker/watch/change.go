@@ -21,8 +21,8 @@ type change struct {
 	all map[string]*server
 	// whole saves each step at once, and all in one part.
 	whole bool
-	// stated names the servers of which the change gives all terms, whether or not they differ.
-	stated []string
+	// stated has the servers that the change lists, whether or not they differ, with the terms that it leaves out.
+	stated map[string]optionalTerms
 }
 
 // changeFor saves what edit does for a request, unless it refuses any of it.
@@ -64,7 +64,7 @@ func (s *Service) newChange(ctx context.Context, tx *catalog.Tx, tenant string) 
 	last := lastEdit(tx.Snapshot(), tenant)
 	at := mark{last.Number + 1, head.Seq, max(nowMs, last.AtMs, sealOf(tx.Snapshot(), tenant).SettledMs)}
 	at.AtMs = max(at.AtMs, excusesOf(tx.Snapshot(), tenant, 0).KnownMs)
-	return &change{Tx: tx, plan: plan{Mark: at, NowMs: head.TimeMs}, tenant: tenant, all: serversOf(tx.Snapshot(), tenant)}, nil
+	return &change{Tx: tx, plan: plan{Mark: at, NowMs: head.TimeMs}, tenant: tenant, all: serversOf(tx.Snapshot(), tenant), stated: map[string]optionalTerms{}}, nil
 }
 
 // set gives a name its next version, or with nil removes it.

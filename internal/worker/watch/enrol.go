@@ -71,7 +71,7 @@ func (s *Service) enrol(r *web.Request, list []listed, ignoredColumns []string) 
 				return nil, api.Refuse(api.CodeBadRequest, "%s: the key is also at %s, and each server needs its own", item.where, earlier)
 			}
 			names[item.Name], keys[item.Key] = item.where, item.where
-			c.stated = append(c.stated, item.Name)
+			c.stated[item.Name] = optional(item.keepsInterval, item.keepsAddresses, item.keepsLabels, item.Data == "")
 			known := c.all[item.Name] != nil
 			changed, err := c.put(item.over(c.all[item.Name]))
 			if problem, ok := errors.AsType[*api.Problem](err); ok {

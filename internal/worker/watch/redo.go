@@ -43,7 +43,7 @@ func listEdits(tx *catalog.Tx, writes []catalog.Write[server]) {
 	}
 	tenant := path.Dir(writes[0].ID)
 	ended, count := agentKeys{Tenant: tenant, AtMs: tx.Now().UnixMilli(), Hashes: hashSet{}}, 0
-	edited := newTerms{Tenant: tenant, Terms: map[listedHash]listedHash{}}
+	edited := newTerms{Tenant: tenant, Terms: map[listedHash]listedHash{}, Optional: map[listedHash]optionalTerms{}}
 	for _, w := range writes {
 		old, next := w.Before, w.After
 		if old == nil {
@@ -57,7 +57,7 @@ func listEdits(tx *catalog.Tx, writes []catalog.Write[server]) {
 		if next == nil {
 			ended.Hashes[hashOf(tenant, old.Name, anyKey)] = true
 		} else if termsHash(tenant, next) != termsHash(tenant, old) {
-			edited.Terms[hashOf(tenant, old.Name, anyKey)] = termsHash(tenant, next)
+			edited.add(old, next)
 		}
 	}
 	if count > 0 {

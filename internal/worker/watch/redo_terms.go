@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"regioncheck/internal/cluster/catalog"
@@ -12,7 +13,7 @@ import (
 
 // A server's terms can be erased, so the lists have only their hashes, and a lost edit cannot be made again. Such a server is
 // marked as lost and suspended: it keeps its record, its asks are refused, and that time is not held against it. That ends when
-// its tenant repeats the edit, enrols it again or removes it. Any other edit leaves it suspended.
+// its tenant repeats the edit, removes it, or enrols it again and leaves out no term that was lost. Any other edit leaves it suspended.
 const editedTerms = catalog.Redo[newTerms]("serverterms")
 
 // newTerms are those that one edit gave to servers that were enrolled already.
@@ -20,6 +21,33 @@ type newTerms struct {
 	Tenant string `json:"tenant"`
 	// Terms has each server's termsHash, by its hash with anyKey.
 	Terms map[listedHash]listedHash `json:"terms"`
+	// Optional has those of each that the edit changed, if any.
+	Optional map[listedHash]optionalTerms `json:"optional,omitempty"`
+}
+
+func (n *newTerms) add(old, next *server) {
+	name := hashOf(n.Tenant, old.Name, anyKey)
+	n.Terms[name] = termsHash(n.Tenant, next)
+	if changed := optionalChanged(old, next); changed != 0 {
+		n.Optional[name] = changed
+	}
+}
+
+// optionalTerms is a set of the terms that a server keeps when it is enrolled without them. It is stored, so each keeps its bit.
+type optionalTerms uint8
+
+func optional(interval, addresses, labels, data bool) (set optionalTerms) {
+	for bit, in := range []bool{interval, addresses, labels, data} {
+		if in {
+			set |= 1 << bit
+		}
+	}
+	return set
+}
+
+func optionalChanged(old, next *server) optionalTerms {
+	return optional(old.IntervalSeconds != next.IntervalSeconds, !slices.Equal(old.ExpectAddress, next.ExpectAddress),
+		!slices.Equal(old.Labels, next.Labels), old.Data != next.Data)
 }
 
 // suspensions are kept by tenant, stamp and start.
@@ -31,6 +59,8 @@ type suspension struct {
 	FromMs int64      `json:"from_ms"`
 	ToMs   int64      `json:"to_ms,omitzero"`
 	Awaits listedHash `json:"awaits,omitzero"`
+	// Stale are the optional terms that were lost, and have not been set since.
+	Stale optionalTerms `json:"stale,omitzero"`
 }
 
 // lostTerms returns the termsHash of a server's last edit among those that wait to be made again, if it has other terms.
@@ -43,68 +73,111 @@ func lostTerms(snapshot *catalog.Snapshot, tenant string, s *server) (terms list
 	return listedHash{}, false
 }
 
-// suspendOutdated suspends those servers of a lost edit that do not have their last terms.
+// suspendOutdated leaves suspended just those servers of a lost edit that do not have their last terms.
 func (s *Service) suspendOutdated(ctx context.Context, tx *catalog.Tx, edit newTerms) error {
 	c, err := s.newChange(ctx, tx, edit.Tenant)
 	if err != nil {
 		return err
 	}
+	taken := 0
 	for name, each := range c.all {
-		if _, edited := edit.Terms[hashOf(c.tenant, name, anyKey)]; !edited {
+		hash := hashOf(c.tenant, name, anyKey)
+		if _, edited := edit.Terms[hash]; !edited {
 			continue
 		}
-		if terms, lost := lostTerms(tx.Snapshot(), c.tenant, each); lost {
+		_, was := c.suspensionOf(each)
+		terms, lost := lostTerms(tx.Snapshot(), c.tenant, each)
+		switch stale := was.Stale | edit.Optional[hash]; {
+		case lost && (terms != was.Awaits || stale != was.Stale):
+			c.suspend(each, terms, stale)
+			servers.Lose(tx, scoped(c.tenant, name), "an edit of the server %s of %s, whose checks are refused: repeat it, "+
+				"or run 'regioncheck fleet enrol' with all its terms, optional ones too", name, c.tenant)
+		case !lost && was.Stamp != "":
 			c.endSuspension(each)
-			c.suspend(each, terms)
-			servers.Lose(tx, scoped(c.tenant, name),
-				"an edit of the server %s of %s, whose checks are refused: repeat it, or run 'regioncheck fleet enrol' with its present terms", name, c.tenant)
+			servers.Mend(tx, scoped(c.tenant, name))
+		default:
+			continue
+		}
+		if taken++; taken%partSize == 1 { // Each part tells other changes of itself.
 			watchers.Put(tx, c.tenant, struct{}{})
+		} else if taken%partSize == 0 {
+			tx.Cut()
 		}
 	}
 	return nil
 }
 
-func (c *change) suspend(s *server, awaits listedHash) {
-	// The revision keeps it apart from one that ends at the same time.
-	id := scoped(c.tenant, fmt.Sprintf("%s/%020d", s.Stamp, c.Snapshot().Revision()))
-	suspensions.Put(c.Tx, id, suspension{Stamp: s.Stamp, FromMs: c.Mark.AtMs, Awaits: awaits})
-}
-
-// endSuspension returns the terms that the server's suspension awaited, if it had one.
-func (c *change) endSuspension(s *server) (awaited listedHash, found bool) {
+// suspensionOf returns the suspension that an enrolment is under, or zero values.
+func (c *change) suspensionOf(s *server) (id string, open suspension) {
 	for id, each := range suspensions.All(c.Snapshot(), scoped(c.tenant, s.Stamp+"/")) {
 		if each.ToMs == 0 {
-			suspensions.Put(c.Tx, id, suspension{Stamp: each.Stamp, FromMs: each.FromMs, ToMs: max(c.Mark.AtMs, each.FromMs)})
-			return each.Awaits, true
+			return id, *each
 		}
 	}
-	return listedHash{}, false
+	return "", suspension{}
+}
+
+// suspend begins an enrolment's suspension, or changes what it waits for.
+func (c *change) suspend(s *server, awaits listedHash, stale optionalTerms) {
+	id, open := c.suspensionOf(s)
+	if id == "" { // The revision keeps it apart from earlier ones.
+		id = scoped(c.tenant, fmt.Sprintf("%s/%020d", s.Stamp, c.Snapshot().Revision()))
+		open = suspension{Stamp: s.Stamp, FromMs: c.Mark.AtMs}
+	}
+	if open.Awaits != awaits || open.Stale != stale {
+		open.Awaits, open.Stale = awaits, stale
+		suspensions.Put(c.Tx, id, open)
+	}
+}
+
+func (c *change) endSuspension(s *server) {
+	if id, open := c.suspensionOf(s); id != "" {
+		suspensions.Put(c.Tx, id, suspension{Stamp: open.Stamp, FromMs: open.FromMs, ToMs: max(c.Mark.AtMs, open.FromMs)})
+	}
 }
 
 // mendLosses ends the losses that the change puts right.
 func (c *change) mendLosses() {
-	touched := map[string]bool{} // true if all of the server's terms were stated
+	touched := slices.Collect(maps.Keys(c.stated))
 	for _, each := range c.Steps {
-		touched[each.Name] = false
+		touched = append(touched, each.Name)
 	}
-	for _, name := range c.stated {
-		touched[name] = true
+	slices.Sort(touched)
+	for _, name := range slices.Compact(touched) {
+		if id := scoped(c.tenant, name); servers.IsLost(c.Snapshot(), id) && !c.keepSuspended(name) {
+			servers.Mend(c.Tx, id)
+		}
 	}
-	for name, stated := range touched {
-		id := scoped(c.tenant, name)
-		if !servers.IsLost(c.Snapshot(), id) {
-			continue
-		}
-		if old, enrolled := servers.Get(c.Snapshot(), id); enrolled {
-			awaited, suspended := c.endSuspension(old)
-			if next := c.all[name]; suspended && next != nil && !stated && termsHash(c.tenant, next) != awaited {
-				c.suspend(next, awaited)
-				continue
-			}
-		}
-		servers.Mend(c.Tx, id)
+	if c.Writes() {
 		watchers.Put(c.Tx, c.tenant, struct{}{})
 	}
+}
+
+// keepSuspended ends a server's suspension, unless the change leaves it with a term that may be out of date.
+func (c *change) keepSuspended(name string) bool {
+	old, enrolled := servers.Get(c.Snapshot(), scoped(c.tenant, name))
+	if !enrolled {
+		return false
+	}
+	id, was := c.suspensionOf(old)
+	next := c.all[name]
+	if id == "" || next == nil {
+		c.endSuspension(old)
+		return false
+	}
+	stale := was.Stale &^ optionalChanged(old, next)
+	leftOut, stated := c.stated[name]
+	if stated {
+		stale &= leftOut
+	}
+	mended := stated && stale == 0 || termsHash(c.tenant, next) == was.Awaits
+	if mended || next.Stamp != old.Stamp {
+		c.endSuspension(old)
+	}
+	if !mended {
+		c.suspend(next, was.Awaits, stale)
+	}
+	return !mended
 }
 
 // withSuspensions adds a tenant's to its other excuses.

@@ -213,3 +213,70 @@ func TestASuspendedServerKeepsItsRecordAndIsNotSilent(t *testing.T) {
 	r.serve(5 * interval)
 	require.ElementsMatch(t, []string{"abroad", "honest", "stopped"}, r.flags(), "silence counts again")
 }
+
+func TestAListThatLeavesOutALostTermDoesNotConfirmTheOldOne(t *testing.T) {
+	r := newRig(t)
+	names := []string{"changed", "stated"}
+	r.enrol(names...)
+	r.store.Lose(t, func() {
+		for _, name := range names {
+			r.change(name, api.ServerChange{Labels: []string{"lost"}})
+			r.change(name, api.ServerChange{Site: "Boulder"})
+		}
+	})()
+	r.redo()
+	saved := len(r.store.Saved)
+	r.enrol(names...)
+	require.Equal(t, names, r.outdated())
+	require.NotContains(t, fmt.Sprint(r.store.Saved[saved:]), "fleetsuspension", "a list that is enrolled daily must not add to them")
+
+	r.change("changed", api.ServerChange{Labels: []string{"other"}})
+	require.Equal(t, names, r.outdated(), "its site is still the old one")
+	r.enrol("changed")
+	stated := api.Server{Name: "stated", Placement: denver}
+	stated.Labels = []string{}
+	_, err := r.tenant.Enrol(t.Context(), []api.Server{stated})
+	require.NoError(t, err)
+	require.Empty(t, r.outdated())
+	require.Empty(t, r.lost())
+}
+
+func TestAFleetIsSuspendedInParts(t *testing.T) {
+	r := newRig(t)
+	var list []api.Server
+	for n := range 2*partSize + 1 {
+		list = append(list, api.Server{Name: fmt.Sprint("s", n), Placement: denver, Key: r.key(fmt.Sprint("s", n)).Public().String()})
+	}
+	enrolAt := func(site string) {
+		for i := range list {
+			list[i].Site = site
+		}
+		_, err := r.tenant.Enrol(t.Context(), list)
+		require.NoError(t, err)
+	}
+	enrolAt("Denver")
+	r.store.Lose(t, func() { enrolAt("Boulder") })()
+	saved := len(r.store.Saved)
+	r.redo()
+	require.Len(t, r.store.Saved[saved:], 3)
+	require.Len(t, r.outdated(), len(list))
+	enrolAt("Boulder")
+	require.Empty(t, r.outdated())
+}
+
+func TestALaterListEndsASuspensionForAnEditThatWasTakenBack(t *testing.T) {
+	r := newRig(t)
+	r.enrol("a")
+	first := r.store.Lose(t, func() { r.change("a", api.ServerChange{Site: "Boulder"}) })
+	second := r.store.Lose(t, func() {
+		r.change("a", api.ServerChange{Site: "Golden"})
+		r.change("a", api.ServerChange{Site: denver.Site})
+	})
+	first()
+	r.redo()
+	require.NotEmpty(t, r.outdated())
+	second()
+	r.redo()
+	require.Empty(t, r.outdated())
+	require.Empty(t, r.lost())
+}

@@ -18,31 +18,34 @@ type Excuses struct {
 // An Excuser sorts a tenant's excuses by server. It belongs to one goroutine.
 type Excuser struct {
 	record excuse.Record
-	// named has the enrolments with excuses of their own. All others in a region have the same.
-	named map[string]bool
+	// named has the places in the record of each enrolment's own excuses, and under "" of the rest. Enrolments with none have the same in a region.
+	named map[string][]int
 	known map[[2]string]*Excuses
 }
 
 // NewExcuser keeps the record, which must not change.
 func NewExcuser(record excuse.Record) *Excuser {
-	e := &Excuser{record: record, named: map[string]bool{}, known: map[[2]string]*Excuses{}}
-	for _, each := range record.All {
-		e.named[each.Stamp] = true
+	e := &Excuser{record: record, named: map[string][]int{}, known: map[[2]string]*Excuses{}}
+	for i, each := range record.All {
+		e.named[each.Stamp] = append(e.named[each.Stamp], i)
 	}
 	return e
 }
 
 // For returns those of an enrolment in a region. With no enrolment, it returns those that hold for all there.
 func (e *Excuser) For(region, enrolment string) *Excuses {
-	if !e.named[enrolment] {
+	if e.named[enrolment] == nil {
 		enrolment = ""
 	}
 	if x := e.known[[2]string{region, enrolment}]; x != nil {
 		return x
 	}
 	x := &Excuses{knownMs: e.record.KnownMs}
-	for _, each := range e.record.All {
-		if each.Region != "" && each.Region != region || each.Stamp != "" && each.Stamp != enrolment {
+	places := slices.Concat(e.named[""], e.named[enrolment])
+	slices.Sort(places)
+	for _, i := range slices.Compact(places) {
+		each := e.record.All[i]
+		if each.Region != "" && each.Region != region {
 			continue
 		}
 		if each.Kind != excuse.LostSlots {
