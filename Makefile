@@ -18,7 +18,7 @@ build:
 	GOGC=400 $(GO) build -o bin/ ./cmd/...
 
 # Built first, the programs are not compiled again by the tests that start them.
-# The tests of released files mostly wait, one after another, so they go first.
+# The tests of released files mostly wait, so they go first.
 # The scenarios go last and alone: smoke needs most of two cores, and checks that wait for one are not confirmed.
 test: build
 	$(GO_TEST) ./internal/released $$($(GO) list ./... | grep -vxE 'regioncheck/(api|cmd/regionlab|internal/released)')
