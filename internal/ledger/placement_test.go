@@ -129,40 +129,44 @@ func TestClientSavesThroughAFollowerThatCannotHearTheLeader(t *testing.T) {
 }
 
 func TestTheLeadIsNotHandedToAReplicaThatServesNobodyYet(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.Start(t, 3)
-		c, chosen := cluster.Client(), cluster.Followers()[0]
-		chosen.Stop()
-		require.NoError(t, cluster.NewClient(identity.Ledger).Prefer(patient(t), chosen.Name))
-		chosen.Settle = 5 * time.Second
-		began := time.Now()
-		chosen.Start()
-		for time.Since(began) < chosen.Settle-time.Second {
-			require.NotContains(t, chosen.Log(), "became the leader")
-			save(t, c, proposal(c, "north", "ann"))
-			time.Sleep(50 * time.Millisecond)
-		}
-		awaitLead(cluster, chosen, true)
-	})
+	simtest.Test(t, testTheLeadIsNotHandedToAReplicaThatServesNobodyYet)
+}
+
+func testTheLeadIsNotHandedToAReplicaThatServesNobodyYet(t *testing.T) {
+	cluster := ledgertest.Start(t, 3)
+	c, chosen := cluster.Client(), cluster.Followers()[0]
+	chosen.Stop()
+	require.NoError(t, cluster.NewClient(identity.Ledger).Prefer(patient(t), chosen.Name))
+	chosen.Settle = 5 * time.Second
+	began := time.Now()
+	chosen.Start()
+	for time.Since(began) < chosen.Settle-time.Second {
+		require.NotContains(t, chosen.Log(), "became the leader")
+		save(t, c, proposal(c, "north", "ann"))
+		time.Sleep(50 * time.Millisecond)
+	}
+	awaitLead(cluster, chosen, true)
 }
 
 // 0.5.1 says that it is fit while it still serves nobody, as does a replica that has no such wait.
 func TestTheLeadIsNotHandedToAReplicaThatHasOnlyJustBecomeFit(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		const settle = 5 * time.Second
-		cluster := ledgertest.New(t, 3)
-		for _, n := range cluster.Nodes {
-			n.Settle = settle
-			n.Start()
-		}
-		cluster.AwaitReady()
-		chosen := cluster.Followers()[0]
-		chosen.Stop()
-		require.NoError(t, cluster.NewClient(identity.Ledger).Prefer(patient(t), chosen.Name))
-		chosen.Settle = 0
-		chosen.Start()
-		time.Sleep(settle - time.Second)
-		require.NotContains(t, chosen.Log(), "became the leader")
-		awaitLead(cluster, chosen, true)
-	})
+	simtest.Test(t, testTheLeadIsNotHandedToAReplicaThatHasOnlyJustBecomeFit)
+}
+
+func testTheLeadIsNotHandedToAReplicaThatHasOnlyJustBecomeFit(t *testing.T) {
+	const settle = 5 * time.Second
+	cluster := ledgertest.New(t, 3)
+	for _, n := range cluster.Nodes {
+		n.Settle = settle
+		n.Start()
+	}
+	cluster.AwaitReady()
+	chosen := cluster.Followers()[0]
+	chosen.Stop()
+	require.NoError(t, cluster.NewClient(identity.Ledger).Prefer(patient(t), chosen.Name))
+	chosen.Settle = 0
+	chosen.Start()
+	time.Sleep(settle - time.Second)
+	require.NotContains(t, chosen.Log(), "became the leader")
+	awaitLead(cluster, chosen, true)
 }

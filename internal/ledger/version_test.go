@@ -26,84 +26,92 @@ func raised(t *testing.T, c *ledger.Client) bool {
 }
 
 func TestFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.NewAt(t, 3, version.V1)
-		for _, n := range cluster.Nodes {
-			n.Window = smallWindow
-			n.Start()
-		}
-		cluster.AwaitReady()
-		c, operator, tape := cluster.Client(), cluster.NewClient(identity.Ledger), vfs.NewMem()
-		// 0.5.1 reads up to 3, 2 and 5, and refuses anything later.
-		requireFormats := func(state, snapshot byte, manifest string) {
-			outgrow(t, cluster)
-			for _, n := range cluster.Nodes {
-				for file, want := range map[string]byte{"state": state, store.SnapshotFile: snapshot} {
-					content, err := disklog.ReadFile(n.Disk, ledgertest.Dir+"/"+file)
-					require.NoError(t, err)
-					require.Equal(t, want, content[0], "%s of %s", file, n.Name)
-				}
-			}
-			_, err := backup.Take(t.Context(), operator, tape, "/backup", nil, quietly)
-			require.NoError(t, err)
-			content, err := disklog.ReadFile(tape, "/backup/backup.json")
-			require.NoError(t, err)
-			require.Contains(t, string(content), `"version":`+manifest)
-		}
-		requireFormats(3, 2, "5")
-		require.False(t, raised(t, c))
+	simtest.Test(t, testFilesAreTheEarlierReleasesUntilTheVersionIsRaised)
+}
 
-		open := proposal(c, "north", "ann")
-		cluster.Finish()
-		save(t, c, open) // An open challenge outlives the raise.
+func testFilesAreTheEarlierReleasesUntilTheVersionIsRaised(t *testing.T) {
+	cluster := ledgertest.NewAt(t, 3, version.V1)
+	for _, n := range cluster.Nodes {
+		n.Window = smallWindow
+		n.Start()
+	}
+	cluster.AwaitReady()
+	c, operator, tape := cluster.Client(), cluster.NewClient(identity.Ledger), vfs.NewMem()
+	// 0.5.1 reads up to 3, 2 and 5, and refuses anything later.
+	requireFormats := func(state, snapshot byte, manifest string) {
 		outgrow(t, cluster)
-		emptied := cluster.Followers()[0]
-		emptied.Wipe()
-		emptied.Start()
-		cluster.AwaitReady()
-		requireFormats(4, 3, "6")
-		require.True(t, raised(t, c))
-	})
+		for _, n := range cluster.Nodes {
+			for file, want := range map[string]byte{"state": state, store.SnapshotFile: snapshot} {
+				content, err := disklog.ReadFile(n.Disk, ledgertest.Dir+"/"+file)
+				require.NoError(t, err)
+				require.Equal(t, want, content[0], "%s of %s", file, n.Name)
+			}
+		}
+		_, err := backup.Take(t.Context(), operator, tape, "/backup", nil, quietly)
+		require.NoError(t, err)
+		content, err := disklog.ReadFile(tape, "/backup/backup.json")
+		require.NoError(t, err)
+		require.Contains(t, string(content), `"version":`+manifest)
+	}
+	requireFormats(3, 2, "5")
+	require.False(t, raised(t, c))
+
+	open := proposal(c, "north", "ann")
+	cluster.Finish()
+	save(t, c, open) // An open challenge outlives the raise.
+	outgrow(t, cluster)
+	emptied := cluster.Followers()[0]
+	emptied.Wipe()
+	emptied.Start()
+	cluster.AwaitReady()
+	requireFormats(4, 3, "6")
+	require.True(t, raised(t, c))
 }
 
 func TestOnlyARaiseToASupportedVersionChangesIt(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		c := ledgertest.StartAt(t, 1, version.V1).Client()
-		_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{entry.VersionKV(version.V2)}})
-		require.ErrorIs(t, err, ledger.ErrInvalid)
-		_, err = c.RaiseVersion(patient(t), version.Newest+1)
-		require.ErrorIs(t, err, ledger.ErrInvalid)
-		require.False(t, raised(t, c))
-	})
+	simtest.Test(t, testOnlyARaiseToASupportedVersionChangesIt)
+}
+
+func testOnlyARaiseToASupportedVersionChangesIt(t *testing.T) {
+	c := ledgertest.StartAt(t, 1, version.V1).Client()
+	_, err := c.Txn(patient(t), ledger.Txn{Put: []ledger.KV{entry.VersionKV(version.V2)}})
+	require.ErrorIs(t, err, ledger.ErrInvalid)
+	_, err = c.RaiseVersion(patient(t), version.Newest+1)
+	require.ErrorIs(t, err, ledger.ErrInvalid)
+	require.False(t, raised(t, c))
 }
 
 func TestALedgerIsRaisedBeforeItAnswersANodeThatHasHeardOfALaterVersion(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster := ledgertest.StartAt(t, 3, version.V1)
-		cluster.Authority.Version = version.V2
-		knowing := cluster.NewClient(identity.Coordinator)
-		rev, err := knowing.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "of version 2"}}})
-		require.NoError(t, err)
-		require.EqualValues(t, 2, rev, "the raise comes first")
-		require.True(t, raised(t, cluster.Client()))
-		require.Equal(t, version.V2, cluster.Client().Version())
-	})
+	simtest.Test(t, testALedgerIsRaisedBeforeItAnswersANodeThatHasHeardOfALaterVersion)
+}
+
+func testALedgerIsRaisedBeforeItAnswersANodeThatHasHeardOfALaterVersion(t *testing.T) {
+	cluster := ledgertest.StartAt(t, 3, version.V1)
+	cluster.Authority.Version = version.V2
+	knowing := cluster.NewClient(identity.Coordinator)
+	rev, err := knowing.Txn(patient(t), ledger.Txn{Put: []ledger.KV{{Key: "of version 2"}}})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, rev, "the raise comes first")
+	require.True(t, raised(t, cluster.Client()))
+	require.Equal(t, version.V2, cluster.Client().Version())
 }
 
 func TestARestoreRaisesTheVersionOnlyIfItIsToldTo(t *testing.T) {
-	simtest.Test(t, func(t *testing.T) {
-		cluster, tape := ledgertest.StartAt(t, 1, version.V1), vfs.NewMem()
-		_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
-		require.NoError(t, err)
-		for _, heard := range []version.Cluster{version.V1, version.V2} {
-			to := backup.Target{FS: vfs.NewMem(), Dir: ledgertest.Dir, Replica: entry.Replica{Name: "l1"}, Version: heard}
-			to.Use = func(content *backup.Content, _ *backup.Target) error {
-				rows, err := content.Scan(t.Context(), ledger.Range{From: entry.VersionKey, To: entry.VersionKey + ledger.LastKey})
-				require.Len(t, rows.Entries, int(heard-version.V1))
-				return err
-			}
-			_, err := backup.Restore(t.Context(), tape, "/backup", to, quietly)
-			require.NoError(t, err)
+	simtest.Test(t, testARestoreRaisesTheVersionOnlyIfItIsToldTo)
+}
+
+func testARestoreRaisesTheVersionOnlyIfItIsToldTo(t *testing.T) {
+	cluster, tape := ledgertest.StartAt(t, 1, version.V1), vfs.NewMem()
+	_, err := backup.Take(t.Context(), cluster.NewClient(identity.Ledger), tape, "/backup", nil, quietly)
+	require.NoError(t, err)
+	for _, heard := range []version.Cluster{version.V1, version.V2} {
+		to := backup.Target{FS: vfs.NewMem(), Dir: ledgertest.Dir, Replica: entry.Replica{Name: "l1"}, Version: heard}
+		to.Use = func(content *backup.Content, _ *backup.Target) error {
+			rows, err := content.Scan(t.Context(), ledger.Range{From: entry.VersionKey, To: entry.VersionKey + ledger.LastKey})
+			require.Len(t, rows.Entries, int(heard-version.V1))
+			return err
 		}
-	})
+		_, err := backup.Restore(t.Context(), tape, "/backup", to, quietly)
+		require.NoError(t, err)
+	}
 }
