@@ -48,7 +48,16 @@ There is no option to finish without a node that is off. It would be safe for a 
 
 It prints the longest time without a new verdict in each phase, at about 150 challenges a second. The mark is 300 ms. All 17 nodes and the clients shared four cores of a busy machine.
 
-TABLE
+| Run | The machine's load | Before | Forward | Back | Forward again | Finishing |
+|---|---|---|---|---|---|---|
+| An earlier drill, which ran out of time | 410 to 530 | 40 ms | 85 ms | 191 ms | 650 ms | |
+| Before the fix below | about 100 | 46 ms | 99 ms | 346 ms | 166 ms | 66 ms |
+| After it | about 90 | 56 ms | 107 ms | 147 ms | 67 ms | 52 ms |
+| After it | about 110 | 37 ms | 85 ms | 91 ms | 147 ms | 339 ms |
+| After it, beside a whole run of CI | about 480 | 47 ms | 466 ms | 2,383 ms | 136 ms | 90 ms |
+
+Every check got its verdict in every run. Only one run met the mark in all phases, so **the mark is not yet shown**: that needs a quiet machine.
+In the last two runs' long pauses no leader changed and no replica was starting, and saves waited at every coordinator while some reads were answered. That fits a stall of the shared disk, which was not measured.
 
 In the 346 ms, and in the 166 ms, the lead had gone to a replica that had just caught up. A replica [serves nobody for its first second](durable-witnesses.md), and said that it was fit to lead meanwhile.
 Now it does not. 0.5.1 still does, so a leader also waits that second before it trusts a peer's word. Between two replicas of 0.5.1 the pause can still reach a second, if they are restarted less than a second apart.
