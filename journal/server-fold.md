@@ -60,6 +60,7 @@ Days of 0.4.0 cannot be told from those of 0.5.1, which had bugs too, so `counte
 - Dropping the witnesses at a move looked enough. But a move and a move back after each slot would then make missed slots free, so they are kept for the site that was left.
 - Letting answered slots lower the score at a site without witnesses would let a host clear it by an edit. The score rests there instead.
 - A flag for a slow anchor was first compared with the second reading, as others are. That is of a far verifier, and can hide 155 km. With two near verifiers it must be so, or one liar could set the usual.
+- That reading was then the last confirmation's alone. On a busy machine the moved server once stayed unflagged, and one reading that is 0.5 ms slow is enough for that, so the quickest of late is kept.
 - The independent model found four more false silences in 6,000 histories: a check that an edit overtook, a pause after a removal, an outage before a removal, and an agent that waits for its first slot.
   The first bound on edits counted every return and longer interval, which flagged 6 honest histories. Now only those that add time count.
 

@@ -81,6 +81,8 @@ func TestAServerThatIsSlowerAtItsOnlyAnchorIsFlaggedAfterTenRounds(t *testing.T)
 	for lone, want := range map[bool]api.Cause{true: api.CauseSlower, false: api.CauseFitsSite} {
 		s := newScript()
 		s.check(api.Confirmed, s.trip(5, lone))
+		s.wait(minuteMs)
+		s.check(api.Confirmed, s.trip(70, lone)) // which is slow by chance
 		for range ProofLasts {
 			require.False(t, s.standing().Flagged())
 			s.wait(minuteMs)

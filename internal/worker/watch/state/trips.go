@@ -14,6 +14,8 @@ const (
 	slowestAccessKm = 460
 	// NearbyKm is how much farther from a site than the nearest a verifier may be, and still speak for it.
 	NearbyKm = 100
+	// anchorLasts is for how many intervals a quick reading at a lone anchor outweighs those of later confirmations.
+	anchorLasts = 100
 )
 
 // A Reading compares one check with the stated site, at one verifier near it. The zero value is none.
@@ -87,7 +89,7 @@ type Trips struct {
 	AnchorSlow bool `json:"anchor_slow,omitzero"`
 }
 
-// Usual has the readings of a server's last confirmation: the second best, and that of its anchor if it had only one.
+// Usual has the second best reading of a server's last confirmation. If that had only one anchor, it also has the quickest of late there.
 type Usual struct {
 	Second Reading `json:"second,omitzero"`
 	Anchor Reading `json:"anchor,omitzero"`
@@ -153,13 +155,18 @@ func (t *Trips) add(best Reading, newRound bool) {
 }
 
 // confirm makes a check the usual one. If it had no second reading the last is kept, unless that is from another site.
-func (t *Trips) confirm(found *Findings, moved bool) {
+func (t *Trips) confirm(found *Findings, moved bool, intervalMs int64) {
+	was := t.Usual
 	if moved {
-		t.Usual = Usual{}
+		was = Usual{}
 	}
-	t.Usual = Usual{Second: cmp.Or(found.Second, t.Usual.Second)}
+	t.Usual = Usual{Second: cmp.Or(found.Second, was.Second)}
 	if found.LoneAnchor && found.Anchor.measured() {
 		t.Usual.Anchor = found.Anchor
+		// One reading can be slow by chance, or be made so just before a move.
+		if was.Anchor.NearKm == found.Anchor.NearKm && found.Anchor.AtMs-was.Anchor.AtMs <= anchorLasts*intervalMs {
+			t.Usual.Anchor = quicker(found.Anchor, was.Anchor)
+		}
 	}
 	t.Doubted, t.HeldRounds, t.Unanchored = 0, 0, 0
 }

@@ -144,7 +144,7 @@ func (s *Server) confirm(v *Verdict) {
 	if v.Elsewhere {
 		s.prove(ConfirmedAway)
 	}
-	s.Trips.confirm(&v.Findings, s.Site.Left != nil)
+	s.Trips.confirm(&v.Findings, s.Site.Left != nil, s.Terms.IntervalMs)
 	switch {
 	case v.Slot != nil:
 		s.Score.Witnesses = v.Slot.Anchors
