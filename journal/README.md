@@ -3,7 +3,7 @@
 Each file is one decision: the problem, the options with their numbers, the choice and the wrong guesses. It describes the code of its
 day, in the words of its day. [The docs](../README.md#documentation) describe the product as it is.
 
-[bugs/](bugs) has one file for each bug that was fixed in 0.5.0 or 0.5.1, or is still open. The testers who found them were models.
+[bugs/](bugs) has one file for each bug that was fixed in 0.5.0 or 0.5.1, or was open then or is now. The testers who found them were models.
 
 ## Geometry and the rule
 
@@ -137,3 +137,21 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 ## Release 0.5.1
 
 - [What the fixes cost](performance-0.5.1.md)
+
+## Release 0.6.0
+
+- [A cluster version](cluster-version.md)
+- [A time that never steps](steady-time.md)
+- [One server's state as a pure fold](server-fold.md)
+- [The service's own faults](own-faults.md)
+- [One way to outlast a restore](one-way-to-outlast.md)
+- [Numbers that jump after a cold start](jumping-numbers.md)
+- [Input that a reader does not use](unread-input.md)
+- [Spellings of a name](spellings.md)
+- [When to believe a bucket](believing-a-bucket.md)
+- [Running in pods](pods.md)
+- [Rule 3, and four other false facts](third-rule.md)
+- [Every link at its distance](lab-distance.md)
+- [The time that CI takes](ci-time.md)
+- [Tests in fake time](fake-time.md)
+- [Rare failures of tests](rare-failures.md)
