@@ -217,6 +217,7 @@ func TestAForceKeepsWhatAMajorityHolds(t *testing.T) {
 	s.force(m[1])
 	s.force(m[2])
 	require.True(t, s.serves(200))
+	require.NoError(t, s.violation)
 	require.Equal(t, returned.Term, s.committed[returned.Index-1].GetTerm())
 }
 

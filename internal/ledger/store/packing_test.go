@@ -326,7 +326,7 @@ func TestACrashOrAnErrorAtAnyStepOfTakingASnapshotLeavesTheOldLogOrTheNew(t *tes
 type forgetful struct{ *packtest.Archive }
 
 func (f forgetful) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
-	if size > 0 {
+	if strings.HasSuffix(name, ".pack") {
 		return nil
 	}
 	return f.Archive.Put(ctx, name, content, size)
@@ -337,7 +337,9 @@ func TestAPackStaysUntilItHasBeenReadBack(t *testing.T) {
 	s := mustOpenSmall(t, disk, forgetful{new(packtest.Archive)})
 	defer s.Close()
 	p.feed(t, s, len(p.entries))
-	require.ErrorContains(t, shrink(t.Context(), s), "in the archive")
+	err := shrink(t.Context(), s)
+	require.ErrorContains(t, err, "in the archive")
+	require.True(t, pack.Lost(err), err)
 	require.Len(t, list(t, disk, "/packs"), len(s.Snapshot().Packs))
 }
 
