@@ -28,7 +28,7 @@ because the ledger must fit each to a log that has lost verdicts. All travel in 
 | Option | Against it |
 |---|---|
 | Copy the region's entries | A version would be dated before the restore, though checks after it had used the old one. A shape that is missing would be the current one, for every reader to trip over. |
-| List every shape | A tenant can have 256 MiB, and a replica reads its whole list back at each change. |
+| List every shape | A tenant can have 256 MiB, and a replica reads its whole list back every few seconds. |
 | List only hashes, and refuse | Every border would need a person, though most are a few kilobytes. |
 | **List the hash, copy a shape of up to 64 KiB, and make a new version** | A larger one needs an upload. Until then asks are refused. |
 

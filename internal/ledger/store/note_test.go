@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -146,5 +148,31 @@ func FuzzNote(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, lines, linesOf(t, *again))
 		}
+	})
+}
+
+func TestALongListIsNotReadAtEachChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened, own := 0, &Note{Founding: 5}
+		keeper := NoteKeeper{Path: "/note", Replica: "l1", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && op.Path == "/note" {
+				opened++
+			}
+			return nil
+		}))}
+		readsFor := func(changes int) int {
+			opened = 0
+			for range changes {
+				own.Removals = append(own.Removals, entry.Removal{ID: fmt.Sprint(len(own.Removals)), Tenant: "north"})
+			}
+			_, err := keeper.Keep(growing{own})
+			require.NoError(t, err)
+			return opened
+		}
+		readsFor(1)
+		whileShort := readsFor(10_000)
+		require.Equal(t, whileShort-1, readsFor(1))
+		time.Sleep(2 * readBackEvery)
+		require.Equal(t, whileShort, readsFor(1))
 	})
 }

@@ -14,8 +14,12 @@ import (
 	"regioncheck/internal/ledger/entry"
 )
 
-// readBackEvery is how long damage to a list that gains nothing can go unnoticed.
-const readBackEvery = 15 * time.Second
+const (
+	// readBackEvery is how long damage to a list can go unnoticed.
+	readBackEvery = 15 * time.Second
+	// shortList bounds the lists that are also read back at each change, so that a change's cost does not grow with history.
+	shortList = 256 << 10
+)
 
 // A NoteKeeper only ever adds to a replica's NoteFile, since the data folder may be behind it. It is for one goroutine at a time.
 type NoteKeeper struct {
@@ -103,7 +107,7 @@ type NoteSource interface {
 // has written. It moves aside a file that is damaged or another ledger's, and returns where to.
 func (k *NoteKeeper) Keep(source NoteSource) (aside string, err error) {
 	own, upTo, err := source.NoteAfter(k.keptRev)
-	if err == nil && (own.Len() > 0 || !k.sameSize() || time.Since(k.readAt) > readBackEvery) && !k.readBack() {
+	if err == nil && (own.Len() > 0 && k.size <= shortList || !k.sameSize() || time.Since(k.readAt) > readBackEvery) && !k.readBack() {
 		own, upTo, err = source.NoteAfter(0)
 	}
 	if err == nil && k.keptRev > 0 {
