@@ -89,6 +89,6 @@ Seconds until the doubt begins, for seven verifiers, as the median and the worst
 
 A queue that grows at the coordinator looks the same, and would turn an overload into an outage: in the simulation one that grew by 11% of the time began a doubt in 1.5 s,
 and one of 0.5% in 25 s. But a queue also lengthens the answers to roll calls, which every submission makes. With their growth taken off, neither did in 20 minutes.
-That costs the worst seed of the fourth row 110 s in place of 65.
+That costs the worst seed of the fourth row 110 s in place of 65. Without submissions there are no roll calls, so the coordinator [calls by itself](review-upgrade-and-guards.md) after any rise.
 
 A challenge that was issued before a doubt ended gets retry-later there until it expires. The doubt is in the coordinator's notes with the verifiers, so its own restart does not end it.

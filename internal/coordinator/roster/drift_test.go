@@ -25,7 +25,7 @@ type world struct {
 	// slew and fast are the shares by which the coordinator's monotonic clock, and both its clocks, gain.
 	slew, fast float64
 	stalled    bool
-	// queue delays every beat. With calling, each beat also answers a call, as under load.
+	// queue delays every beat. With calling, each beat also answers a call, as under load. Without, only the roster's own calls are answered.
 	queue    time.Duration
 	calling  bool
 	time     time.Duration // the truth
@@ -41,7 +41,10 @@ type machine struct {
 	sent     []sentBeat
 }
 
-type sentBeat struct{ clock, arrives, trip time.Duration }
+type sentBeat struct {
+	clock, arrives, trip time.Duration
+	round                uint64
+}
 
 func newWorld(t *testing.T, n int, jitter time.Duration) *world {
 	t.Helper()
@@ -66,26 +69,43 @@ func (w *world) step() {
 	w.time += tick
 	w.clock += scaled(tick, w.fast+w.slew)
 	for _, m := range w.machines {
-		if m.own += scaled(tick, -m.slow); m.own >= m.due && !m.paused {
-			delay := m.path + w.queue + w.upTo(w.jitter)
-			m.sent, m.due = append(m.sent, sentBeat{m.own, w.time + delay, m.path + delay}), m.own+beat.IdleInterval
-			if w.calling {
-				m.sent[len(m.sent)-1].trip += w.upTo(w.jitter)
-			}
+		m.own += scaled(tick, -m.slow)
+		if !m.paused && m.own >= m.due {
+			m.due = m.own + beat.IdleInterval
+			w.send(m)
+		}
+		if !m.paused && !w.calling && m.readCalls() {
+			w.send(m)
 		}
 		for ; len(m.sent) > 0 && m.sent[0].arrives <= w.time && !w.stalled; m.sent = m.sent[1:] {
-			// A beat is heard as it arrives, unless it has lain in a queue.
-			w.rawClock = scaled(max(m.sent[0].arrives, w.time-tick), w.fast)
-			m.born = w.clock - m.sent[0].clock
-			if w.calling {
-				m.stream.round, m.round = w.clock-m.sent[0].trip, uint64(w.clock-m.sent[0].trip)
-			}
-			w.beat(m.fake)
+			w.deliver(m, m.sent[0])
 		}
 	}
 	if !w.stalled {
 		w.watch()
 	}
+}
+
+func (w *world) send(m *machine) {
+	delay := m.path + w.queue + w.upTo(w.jitter)
+	sent := sentBeat{clock: m.own, arrives: w.time + delay, trip: m.path + delay, round: m.round}
+	if w.calling {
+		sent.trip += w.upTo(w.jitter)
+	}
+	m.sent = append(m.sent, sent)
+}
+
+// deliver has a beat heard as it arrives, unless it has lain in a queue.
+func (w *world) deliver(m *machine, sent sentBeat) {
+	w.rawClock = scaled(max(sent.arrives, w.time-tick), w.fast)
+	m.born = w.clock - sent.clock
+	if w.calling {
+		m.stream.round, m.round = w.clock-sent.trip, uint64(w.clock-sent.trip)
+		w.beat(m.fake)
+		return
+	}
+	m.status.Clock = sent.clock
+	require.NoError(w.t, w.hear(m.Member, m.stream, beat.Beat{Status: m.status, Wall: today + w.clock, Round: sent.round}))
 }
 
 // until runs the world until done, and returns how long that took. It gives up after limit.
@@ -269,6 +289,30 @@ func TestDelayPutsNoClocksInDoubt(t *testing.T) {
 				w := newWorld(t, n, 10*ms)
 				require.Equal(t, 20*time.Minute, w.until(20*time.Minute, func() bool {
 					upset(w, w.time)
+					return w.inDoubt()
+				}), n)
+			}
+		})
+	}
+}
+
+// A coordinator may have no submissions to make roll calls for, and one that is in doubt has none.
+func TestDelayPutsNoClocksInDoubtWithoutRollCalls(t *testing.T) {
+	for name, queue := range map[string]func(w *world) time.Duration{
+		"a queue that grows quickly": func(w *world) time.Duration { return w.time % (3 * time.Second) / 9 },
+		"a queue that grows slowly":  func(w *world) time.Duration { return w.time % time.Minute / 200 },
+		"a busy coordinator, which hears all beats late alike": func(w *world) time.Duration {
+			if w.time%beat.IdleInterval != 0 {
+				return w.queue
+			}
+			return w.upTo(300 * ms)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, n := range []int{5, 40} {
+				w := newWorld(t, n, 10*ms)
+				require.Equal(t, 10*time.Minute, w.until(10*time.Minute, func() bool {
+					w.queue = queue(w)
 					return w.inDoubt()
 				}), n)
 			}

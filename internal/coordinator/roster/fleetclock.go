@@ -17,11 +17,14 @@ var ErrClocks = errors.New("most verifiers' clocks run slow, which would shorten
 // leaves the work to the others, and slow verifiers stop them all.
 //
 // A queue that grows on the coordinator's own link or cores also makes every beat later. But that lengthens the answers to
-// its roll calls as much, which no clock does, so their growth is taken off.
+// its calls as much, which no clock does, so their growth is taken off. Roll calls may be too few for that, and a doubt ends them.
+// So for some windows after any rise, it calls every verifier itself.
 type fleetClock struct {
 	// These are guarded by roster.mu. A median that gains only lengthens round trips, so gaining is only logged.
 	losing  gauges
 	gaining gauge
+	// callUntil is when it stops calling, on the roster's clock.
+	callUntil time.Duration
 
 	// doubtedUntil is when the last doubt ended, on the roster's clock. It is 0 before any, and never during one.
 	doubtedUntil atomic.Int64
@@ -50,6 +53,14 @@ func (r *Roster) compareFleet(i int, steps []step) {
 	// A slow clock never makes up what it has lost, so a fall in the lag is no sign that its steadiness is only noise.
 	f.losing[i].count(max(0, drift-queued)*window, limit, noise/math.Sqrt(float64(len(steps))))
 	r.noteFleetClock("verifiers_lose_percent", 100*drift)
+
+	now := r.now()
+	if drift*window > limit {
+		f.callUntil = max(f.callUntil, now+risesToBlame*scales[i].window)
+	}
+	if i == 0 && now < f.callUntil {
+		r.callAll(now)
+	}
 
 	if i == len(scales)-1 {
 		gained := f.gaining.slow
