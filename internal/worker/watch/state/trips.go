@@ -133,7 +133,10 @@ func (s *Server) takeTrip(v *Verdict, down downtime) {
 	}
 	t.NearestKm = max(v.NearestKm, 1)
 	own := s.own()
-	switch cause := suspicion(v.Anchor, cmp.Or(own.Anchor, usual)); {
+	if own.Anchor.measured() && v.Anchor.NearKm <= own.Anchor.NearKm+NearbyKm { // A farther one stands in while that is down.
+		usual = own.Anchor
+	}
+	switch cause := suspicion(v.Anchor, usual); {
 	case cause == "":
 		t.Unanchored = 0
 	case newRound && own.Second.measured():
