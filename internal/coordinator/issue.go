@@ -179,6 +179,7 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	terms.Epoch, terms.IssuedMs = a.now.Epoch, cmp.Or(a.slotMs, a.now.Ms)
 	if terms.Slot = a.slotMs != 0; !terms.Slot {
 		_, _ = rand.Read(terms.Random[:]) // never fails
+		markRepeat(&terms, a.account)
 	}
 	issued := c.present(challenge.New(terms), plan, choices, priority)
 	if ask.FreshSeconds != nil && *ask.FreshSeconds > int(terms.FreshSeconds) {

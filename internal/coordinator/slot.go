@@ -89,9 +89,9 @@ func (c *Coordinator) planForServer(ctx context.Context, tenant string, ask *Ser
 	return c.planOfShape(ctx, tenant, ask.Slot.Border)
 }
 
-// tellOf tells ServerSubmits of a first submission, unless its reports are malformed.
+// tellOf tells ServerSubmits of the first submission of a challenge that was owed, unless its reports are malformed.
 func (c *Coordinator) tellOf(s *submitting) (answered func(error)) {
-	if c.ServerSubmits == nil || !isServersOwn(s.terms.Context) {
+	if c.ServerSubmits == nil || !wasOwed(&s.terms.Terms) {
 		return nil
 	}
 	if _, err := record.New(s.terms, s.Reports); err != nil {
@@ -103,9 +103,28 @@ func (c *Coordinator) tellOf(s *submitting) (answered func(error)) {
 // owedAccount is no tenant's name.
 func owedAccount(tenant string) string { return tenant + "/servers" }
 
-// accountOf is whose share a challenge is taken to have drawn on. A token does not say that it was a repeat.
+// repeatMark begins the random bytes of a server's challenge that was not owed, so that its token says so in a form that
+// every release can open. A host could otherwise save up repeats, and submit them at once to earn an excuse.
+const repeatMark = 0xff
+
+// markRepeat is for a challenge with random bytes, which has drawn on an account.
+func markRepeat(terms *challenge.Terms, account string) {
+	switch {
+	case !isServersOwn(terms.Context):
+	case account == terms.Tenant:
+		terms.Random[0] = repeatMark
+	default:
+		terms.Random[0] %= repeatMark
+	}
+}
+
+func wasOwed(terms *challenge.Terms) bool {
+	return isServersOwn(terms.Context) && terms.Random[0] != repeatMark
+}
+
+// accountOf is whose share a challenge has drawn on.
 func accountOf(terms *challenge.Terms) string {
-	if isServersOwn(terms.Context) {
+	if wasOwed(terms) {
 		return owedAccount(terms.Tenant)
 	}
 	return terms.Tenant

@@ -296,3 +296,25 @@ func TestOnlyAServersFirstSoundSubmissionIsReported(t *testing.T) {
 	}
 	assert.Equal(t, []error{failure, nil}, answers)
 }
+
+func TestAServersRepeatIsOwedNoVerdictAndLeavesTheShareOfThoseThatAre(t *testing.T) {
+	r := newRig(t)
+	told := false
+	r.ServerSubmits = func(*challenge.Challenge) func(error) {
+		told = true
+		return nil
+	}
+	for owed, account := range map[bool]string{true: owedAccount(northline), false: northline} {
+		ask := r.slotAsk(0)
+		ask.Data, ask.Slot, ask.Owed = "", nil, owed
+		issued, err := r.IssueForServer(t.Context(), northline, ask)
+		require.NoError(t, err)
+		terms, err := challenge.Open(issued.Token, r.Keys.SealKey)
+		require.NoError(t, err)
+		assert.Equal(t, account, accountOf(&terms.Terms))
+		told = false
+		_, err = r.Submit(t.Context(), &api.Submission{Token: issued.Token})
+		require.NoError(t, err)
+		assert.Equal(t, owed, told)
+	}
+}

@@ -27,7 +27,7 @@ const (
 
 // debts is what one coordinator owes to servers, and what it has failed to give them. It is safe for concurrent use.
 //
-// A server is owed one challenge in each of its time slots, and a verdict for each check that it submits. A debt is the
+// A server is owed one challenge in each of its time slots, and a verdict if it submits that one. A debt is the
 // service's failure unless it is seen to be paid, or its error is one of the few that hostsDoing and submittersDoing name. So
 // a fault that nobody has foreseen excuses the server. No other ask is owed anything: a host earns no excuse by asking again,
 // and the challenge that is owed draws on a share of the service that its other asks cannot use up.
