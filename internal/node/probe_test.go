@@ -8,6 +8,7 @@ import (
 	"crypto/x509/pkix"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -47,5 +48,16 @@ func TestAProbeFailsWheneverAnAgentsCallWould(t *testing.T) {
 		err := n.probe(t.Context())
 		assert.Equal(t, name == "all is well", err == nil, "%s: %v", name, err)
 		server.Close()
+	}
+}
+
+func TestAProbeReachesAWildcardAddress(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer server.Close()
+	_, port, err := net.SplitHostPort(server.Listener.Addr().String())
+	require.NoError(t, err)
+	for _, host := range []string{"", "0.0.0.0", "::", "localhost"} {
+		n := &node{Config: Config{Listen: net.JoinHostPort(host, port), TLSCert: "public.pem"}}
+		assert.NoError(t, n.probe(t.Context()), host)
 	}
 }

@@ -82,7 +82,7 @@ func (s *Service) issue(ctx context.Context, asker *server, ask *api.AgentAsk) (
 }
 
 func (s *server) served(tenant string) *serving.Server {
-	return &serving.Server{Server: s.Server, Tenant: tenant, Stamp: s.Stamp}
+	return &serving.Server{Server: s.Server, Tenant: tenant, Stamp: s.Stamp, EditedMs: s.Began.AtMs}
 }
 
 // signerOf returns the server that signed the ask, or nil.

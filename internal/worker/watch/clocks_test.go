@@ -428,3 +428,14 @@ func TestADayThatWasStatedWhileClocksWereAheadDoesNotChange(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, instant(fromMs+120_000), next.Incidents[0].From, "the true time is in the next day")
 }
+
+func TestANewEpochForgivesNoMissedSlot(t *testing.T) {
+	r := newRig(t)
+	r.enrol("db")
+	r.setData("db", commitment(1).String())
+	r.slots(4, 0)
+	r.serve(20 * interval / 2)
+	r.step(0)
+	r.slots(1, 0)
+	assert.Equal(t, "unconfirmed slow_answers", r.state("db"))
+}

@@ -78,7 +78,6 @@ func newRigOn(tb testing.TB, store *catalogtest.Store) *rig {
 	tb.Helper()
 	r := &rig{t: tb, store: store, colorado: recordtest.NewColorado(tb), keys: map[string]*sig.Signer{}}
 	r.nowMs.Store(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
-	r.store.Clock = r.nowMs.Load
 	r.store.Clock = r.NowMs
 	keys, err := keyring.NewKeys(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	require.NoError(tb, err)

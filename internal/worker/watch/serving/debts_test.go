@@ -82,6 +82,12 @@ func TestAHostEarnsNoExcuse(t *testing.T) {
 		"at a coordinator that is not ready":     func(r *rig, _ *Server) { r.one.refusal, r.one.unready = errUnforeseen, errUnforeseen },
 		"at one that names a better coordinator": func(r *rig, _ *Server) { r.one.refusal = coordinator.ElsewhereError{} },
 		"by hanging up":                          func(r *rig, _ *Server) { r.one.during = context.Context.Err },
+		"by drawing borders while its challenge is made": func(r *rig, _ *Server) {
+			r.one.during = func(context.Context) error {
+				r.draw(cobalt, 1)
+				return context.DeadlineExceeded
+			}
+		},
 		"with a border that nobody covers": func(r *rig, _ *Server) {
 			r.draw(cobalt, 1)
 			r.one.refusal = api.RetryLater(api.CodeNoCoverage, time.Second, "none")
@@ -185,6 +191,18 @@ func TestBeforeVersion2RefusedSlotsExcuseTheRegionsLaterOnes(t *testing.T) {
 		assert.True(t, slices.ContainsFunc(lost, func(e excuse.Excuse) bool { return e.FromMs <= startMs && startMs-lengthMs <= e.ToMs }))
 	}
 	assert.Zero(t, lostRows.Revision(r.one.Catalog.Snapshot()))
+}
+
+func TestBeforeVersion2AHostEarnsNoExcuseByDrawingABorder(t *testing.T) {
+	for name, excused := range map[string]bool{"border": false, "fresh_seconds": true} {
+		r := newRigAt(t, version.V1, 60)
+		r.untilMoment()
+		changes[name](r, 0)
+		_, err := r.two.ask(r.db)
+		require.Error(t, err)
+		r.pass(slowestBeat)
+		assert.Equal(t, excused, len(r.all()) > 0, name)
+	}
 }
 
 func TestRefusedSlotsThatAreNotKeptStayExcused(t *testing.T) {

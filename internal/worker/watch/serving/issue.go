@@ -113,9 +113,15 @@ func (s *Service) account(t *turn, err error) error {
 
 // hostsDoing reports whether a refusal follows from the agent's haste, or from what its tenant has enrolled or drawn.
 func (s *Service) hostsDoing(t *turn, err error) bool {
-	if hasCode(err, api.CodeNoCoverage, api.CodeUnknownRegion) {
-		now := s.Catalog.Snapshot()
-		return redrawn(t.before, now, t.Tenant, t.Region) || t.border != settingsOf(now, t.Tenant, t.Region).Border || !s.owed(now, t.Tenant, t.Region)
+	switch now := s.Catalog.Snapshot(); {
+	case redrawn(t.before, now, t.Tenant, t.Region): // Uploads in a row can make an ask fail in many ways, and the agent asks again.
+		return true
+	case hasCode(err, api.CodeNoCoverage, api.CodeUnknownRegion):
+		return t.border != settingsOf(now, t.Tenant, t.Region).Border || !s.owed(now, t.Tenant, t.Region)
+	case errors.Is(err, errNoSecret): // A longer interval has a slot that began up to 12 hours ago, which cannot be missed.
+		return t.debt.StartMs < t.EditedMs
+	case errors.Is(err, errTermsGone) && !slotsOneByOne.On(now.Version()): // One upload in each slot would excuse the whole region.
+		return drawnBy(now, t.Tenant, t.Region) || catalog.HasRemovedRegion(now, t.Tenant, t.Region)
 	}
 	return hasCode(err, api.CodeSubjectLimit, api.CodeBadRequest, api.CodeBadKey)
 }

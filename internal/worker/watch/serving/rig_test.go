@@ -68,8 +68,8 @@ func newRigAt(t *testing.T, v version.Cluster, seconds int) *rig {
 	require.NoError(t, err)
 	r.ring, err = keyring.NewRing(r.keys)
 	require.NoError(t, err)
-	r.web = &Server{api.Server{Name: "web", Placement: api.Placement{Region: region, IntervalSeconds: seconds}}, cobalt, "of-web"}
-	r.db = &Server{r.web.Server, cobalt, "of-db"}
+	r.web = &Server{api.Server{Name: "web", Placement: api.Placement{Region: region, IntervalSeconds: seconds}}, cobalt, "of-web", 0}
+	r.db = &Server{r.web.Server, cobalt, "of-db", 0}
 	r.db.Name, r.db.Data = "db", "a commitment"
 	r.one, r.two = r.newNode(), r.newNode()
 	r.draw("", 0)

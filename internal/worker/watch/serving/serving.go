@@ -57,6 +57,8 @@ type Fleet interface {
 type Server struct {
 	api.Server
 	Tenant, Stamp string
+	// EditedMs is when it was last edited.
+	EditedMs int64
 }
 
 // Needs sums up some servers. The zero value is of none.

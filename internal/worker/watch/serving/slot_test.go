@@ -180,3 +180,16 @@ func TestASlotWhoseSealingKeyIsGoneIsExcused(t *testing.T) {
 		assert.Empty(t, r.excuses(excuse.Refusing, ""), "other servers are not excused")
 	}
 }
+
+func TestAHostEarnsNoExcuseByMovingItsSlotBackToASealingKeyThatIsGone(t *testing.T) {
+	r := newRig(t, 60)
+	for range 2 {
+		r.rotate()
+		r.pass(time.Minute)
+	}
+	r.db.IntervalSeconds, r.db.EditedMs = 86_400, r.nowMs()
+	_, err := r.one.ask(r.db)
+	require.ErrorContains(t, err, "sealing key")
+	r.pass(slowestBeat)
+	assert.Empty(t, r.all())
+}

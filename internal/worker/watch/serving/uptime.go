@@ -177,7 +177,7 @@ func (p *Recorder) reachable(ctx context.Context) bool {
 		return false
 	}
 	err := p.Probe(ctx)
-	if err != nil && p.unreachable == nil {
+	if err != nil && p.unreachable == nil && !errors.Is(ctx.Err(), context.Canceled) {
 		p.Log.Warn("watch: agents cannot use this coordinator, so it records no uptime", "error", err)
 	}
 	p.unreachable = err
