@@ -15,9 +15,9 @@ import (
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/condition"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/pki/identity"
-	"regioncheck/internal/worker/admin"
 )
 
 // replicaPatience is how long the replicas have to answer at all.
@@ -69,7 +69,7 @@ func (a *app) replicaStatusCommand() *cobra.Command {
 		return cmp.Or(a.print(cmd, status, func(w io.Writer) {
 			fmt.Fprintln(w, "REPLICA\tADDRESS\tSTATE\tLAG\tVERDICTS\tVERSION")
 			for _, m := range status.Members {
-				r := admin.ReplicaStatus(m, status.Leader)
+				r := condition.Replica(m, status.Leader)
 				state := replicaState(r)
 				if m.Preferred {
 					state += " (preferred)"

@@ -23,7 +23,6 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/identity"
-	"regioncheck/internal/worker/admin"
 )
 
 // contentPolicy lets the page load only from its own coordinator, and run only its own files.
@@ -50,7 +49,8 @@ type Config struct {
 	Ledger   Ledger
 	Catalog  *catalog.Catalog
 	Metrics  prometheus.Gatherer
-	Losses   admin.Losses
+	// Losses returns the regions of which less can be confirmed than if every verifier were in service.
+	Losses func(context.Context) ([]api.Drop, error)
 }
 
 type service struct {

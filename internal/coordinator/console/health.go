@@ -7,7 +7,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
-	"regioncheck/internal/worker/admin"
+	"regioncheck/internal/ledger/condition"
 )
 
 // healthTime bounds the wait for the ledger.
@@ -51,7 +51,7 @@ func (s *service) ledgerHealth(r *web.Request) (any, error) {
 	defer cancel()
 	status, err := s.Ledger.Status(ctx)
 	for _, member := range status.Members {
-		answer.Replicas = append(answer.Replicas, admin.ReplicaStatus(member, status.Leader))
+		answer.Replicas = append(answer.Replicas, condition.Replica(member, status.Leader))
 	}
 	return answer, err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"regioncheck/internal/coordinator/standing"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/condition"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/sig"
 )
@@ -98,7 +98,7 @@ func (s *service) look(ctx context.Context) (*view, error) {
 // replicasAt sets the ledger's members against the nodes that should be.
 func replicasAt(snapshot *catalog.Snapshot, ledgerStatus ledger.Status) (replicas []api.ReplicaStatus) {
 	for _, member := range ledgerStatus.Members {
-		status := ReplicaStatus(member, ledgerStatus.Leader)
+		status := condition.Replica(member, ledgerStatus.Leader)
 		if node, known := enrol.Nodes.Get(snapshot, member.Name); !known {
 			status.Problem = cmp.Or(status.Problem, "has been removed, and is still in the ledger")
 		} else if isLeaving(snapshot, node) {
@@ -122,24 +122,6 @@ func replicasAt(snapshot *catalog.Snapshot, ledgerStatus ledger.Status) (replica
 		}
 	}
 	return replicas
-}
-
-// ReplicaStatus describes a member of a ledger with that leader.
-func ReplicaStatus(m ledger.Member, leader string) api.ReplicaStatus {
-	status := api.ReplicaStatus{
-		Name: m.Name, Address: m.Addr, Up: m.Up, Leader: m.Name == leader, Learner: m.Learner, Problem: m.Problem,
-		Version: releaseOfReplica(m), Lag: m.Lag, Verdicts: m.Verdicts, DiskBytes: m.DiskBytes, ArchiveProblem: m.ArchiveProblem,
-	}
-	switch {
-	case !m.Up:
-		status.Problem = cmp.Or(m.Problem, "does not answer")
-	case m.Problem != "":
-	case len(m.Waiting) > 0:
-		status.Problem = "waiting to hear from " + strings.Join(m.Waiting, ", ")
-	case m.Recovering || m.Learner:
-		status.Problem = "catching up"
-	}
-	return status
 }
 
 // lookAtVerifiers is the part of a look that asks no other node. With an error, the view lacks only its regions.

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -191,11 +190,4 @@ func (h *health) noteOldRelease() {
 		own.Release, own.Supports = h.Version, version.V1
 		h.Heard.Reports[h.Name] = own
 	}
-}
-
-func releaseOfReplica(m ledger.Member) string {
-	if !m.Up {
-		return ""
-	}
-	return cmp.Or(m.Release, version.Unnamed)
 }

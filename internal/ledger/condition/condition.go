@@ -1,0 +1,32 @@
+// Package condition puts a replica's state into the words that status, the console and the command line all use.
+package condition
+
+import (
+	"cmp"
+	"strings"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger"
+)
+
+// Replica describes a member of a ledger with that leader.
+func Replica(m ledger.Member, leader string) api.ReplicaStatus {
+	status := api.ReplicaStatus{
+		Name: m.Name, Address: m.Addr, Up: m.Up, Leader: m.Name == leader, Learner: m.Learner, Problem: m.Problem,
+		Lag: m.Lag, Verdicts: m.Verdicts, DiskBytes: m.DiskBytes, ArchiveProblem: m.ArchiveProblem,
+	}
+	if m.Up {
+		status.Version = cmp.Or(m.Release, version.Unnamed)
+	}
+	switch {
+	case !m.Up:
+		status.Problem = cmp.Or(m.Problem, "does not answer")
+	case m.Problem != "":
+	case len(m.Waiting) > 0:
+		status.Problem = "waiting to hear from " + strings.Join(m.Waiting, ", ")
+	case m.Recovering || m.Learner:
+		status.Problem = "catching up"
+	}
+	return status
+}
