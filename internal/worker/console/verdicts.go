@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"strconv"
+	"strings"
 	"time"
 
 	"regioncheck/api"
@@ -46,11 +47,30 @@ type found struct {
 	Reached time.Time `json:"reached,omitzero"`
 }
 
+// regionMeant returns the name of the tenant's region that was typed, in whatever case. An exact name comes first.
+func regionMeant(snapshot *catalog.Snapshot, tenant, typed string) string {
+	if _, exists := catalog.RegionFor(snapshot, tenant, typed); exists {
+		return typed
+	}
+	for _, owner := range []string{tenant, ""} {
+		prefix := catalog.RegionID(owner, "")
+		for id := range catalog.Regions.All(snapshot, prefix) {
+			if name := strings.TrimPrefix(id, prefix); strings.EqualFold(name, typed) {
+				return name
+			}
+		}
+	}
+	return typed
+}
+
 // search takes the parameters of the audit log, and reads it from its end.
 func (s *service) search(r *web.Request) (any, error) {
 	query, filter, err := audit.ParseQuery(r, "region", "outcome")
 	if err != nil {
 		return nil, err
+	}
+	if filter.Region != "" {
+		filter.Region = regionMeant(s.Catalog.Snapshot(), r.Tenant, filter.Region)
 	}
 	var answer found
 	page, err := audit.Search(r.Context(), func(ctx context.Context, query ledger.Query) (ledger.Page, error) {

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
@@ -71,6 +73,7 @@ func TestASearchReachesBackAcrossRestores(t *testing.T) {
 	for query, want := range map[string]string{
 		"subject=1": " 111 101 91 81 71 61 51 41 31 21 11 1", "subject=none": "", "context=11": " 11", "subject=1&context=12": "",
 		"subject=0&outcome=CONFIRMED&region=US-CO&to=" + times[40]: " 30 20 10", "outcome=REJECTED": "", "region=US": "",
+		"subject=0&region=us-co&to=" + times[40]: " 30 20 10",
 		"from=" + times[69] + "&to=" + times[72]: " 71 70 69",
 	} {
 		require.Equal(t, want, contextsFound(t, c, query), query)
@@ -104,12 +107,32 @@ func TestASearchByTimeGoesOnPastMisdatedVerdicts(t *testing.T) {
 	}
 }
 
+func TestARegionIsFoundInAnyCase(t *testing.T) {
+	snapshot := withRegions(t, "/US-CO", "/Main", "northline/MAIN", "northline/Lake", "cobalt/Secret").Snapshot()
+	for typed, want := range map[string]string{"us-co": "US-CO", "lake": "Lake", "Main": "Main", "main": "MAIN", "secret": "secret", "gone": "gone"} {
+		require.Equal(t, want, regionMeant(snapshot, "northline", typed))
+	}
+}
+
+func withRegions(t *testing.T, ids ...string) *catalog.Catalog {
+	t.Helper()
+	c := catalog.New(catalogtest.New())
+	require.NoError(t, c.Update(t.Context(), func(tx *catalog.Tx) error {
+		for _, id := range ids {
+			catalog.Regions.Put(tx, id, catalog.Region{Versions: []catalog.RegionVersion{{}}})
+		}
+		return nil
+	}))
+	return c
+}
+
 // contextsFound pages through a search.
 func contextsFound(t *testing.T, l Ledger, query string) (all string) {
 	t.Helper()
+	s := service{Config{Ledger: l, Catalog: withRegions(t, "/US-CO")}}
 	for after := "0"; after != ""; {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?limit=2&after="+after+"&"+query, nil)
-		answer, err := (&service{Config: Config{Ledger: l}}).search(&web.Request{Request: request, Tenant: "northline"})
+		answer, err := s.search(&web.Request{Request: request, Tenant: "northline"})
 		require.NoError(t, err)
 		for _, v := range answer.(found).Verdicts {
 			all += " " + v.Context
