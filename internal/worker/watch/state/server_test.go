@@ -2,6 +2,7 @@ package state
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,6 +101,17 @@ func TestANewServersAgentHasTimeToTryAgain(t *testing.T) {
 	assert.Equal(t, api.CauseNew, s.standing().Cause)
 	s.wait(1)
 	assert.Equal(t, api.CauseNeverChecked, s.standing().Cause)
+}
+
+func TestAServerWithNoAgentStaysSilentThroughAnOutage(t *testing.T) {
+	terms := denver
+	terms.Key = ""
+	s := New(terms, 1e12)
+	outage := excuse.Excuse{Kind: excuse.Down, FromMs: s.AtMs + 1000, ToMs: s.AtMs + 10*minuteMs}
+	x := NewExcuser(excuse.Record{All: []excuse.Excuse{outage}}).For(terms.Region, "")
+	var seen []Standing
+	s.Pass(s.AtMs+20*minuteMs, x, func(each Stretch) { seen = append(seen, each.Standing) })
+	assert.Equal(t, []Standing{{api.StateSilent, api.CauseNew}, {api.StateSilent, api.CauseNoKey}}, slices.Compact(seen))
 }
 
 func TestEachShorterIntervalGivesTheAgentTimeToLearnOfIt(t *testing.T) {

@@ -113,6 +113,8 @@ func (s *Server) byChecks(nowMs, knownMs int64, x *Excuses) Standing {
 		return Standing{api.StateUnconfirmed, cause}
 	}
 	switch {
+	case s.Terms.Key == "": // No agent has joined, so it could have had no check, whatever the service did.
+		return Standing{api.StateSilent, api.CauseNew}
 	case s.Pace.silent(nowMs, nil) || s.Last.Spoiled || x.down.covers(nowMs):
 		return Standing{api.StateUnprovable, api.CauseOutage}
 	case s.Pace.Fresh:
