@@ -33,6 +33,12 @@ func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 			switch head, err := s.Head(r.Tenant); {
 			case err != nil:
 				return missing, err
+			case s.coversLaterVerdicts(ctx, &r):
+				earlier, _ := s.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, ToMs: r.AtMs, Limit: 1})
+				if len(earlier.Saved) == 0 {
+					continue
+				}
+				r = r.CutTo(earlier.Saved[0].Seq, earlier.Saved[0].Chain)
 			case r.UpTo > head.Seq: // The chain goes on from what was kept.
 				r = r.CutTo(head.Seq, head.Chain)
 			case r.UpTo < head.Seq && entry.NumberedAfter(head.Seq, r.AtMs): // Its last verdict may have been lost.
@@ -48,6 +54,16 @@ func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 		missing.Removals = append(missing.Removals, r)
 	}
 	return missing, nil
+}
+
+// coversLaterVerdicts reports whether an expiry's numbers take in verdicts that were saved after it was made. That needs
+// numbers which jumped while the clocks were ahead, and a recovery that lost them.
+func (s *Store) coversLaterVerdicts(ctx context.Context, r *entry.Removal) bool {
+	if !entry.NumberedAfter(r.UpTo, r.AtMs) {
+		return false
+	}
+	last, _ := s.ReadsUntil(ctx).Latest(entry.Query{Tenant: r.Tenant, After: r.UpTo + 1, Limit: 1}) // A pack that has gone is an old one.
+	return len(last.Saved) > 0 && last.Saved[0].TimeMs >= r.AtMs && last.Saved[0].Chain != r.Chain
 }
 
 // outOfGap cuts down an expiry that ends in a gap of this log's numbers, since it was made in another history.

@@ -124,6 +124,17 @@ func TestALateExpiryThatEndsInAGapWithinAPackIsCutDown(t *testing.T) {
 	require.Equal(t, []entry.Removal{expiry.CutTo(last.Seq, last.Chain)}, missing.Removals)
 }
 
+// All clocks were a year ahead when most replicas started, so the lost numbers are above those that follow the restore.
+func TestALateExpiryWithNumbersFromAWrongClockSparesLaterVerdicts(t *testing.T) {
+	f := newFixture(t)
+	old := f.commit(saves(1, proposal(1, 1, "ann"))).Results[0].Saved
+	require.True(t, f.commitRecovered(saves(recoveredMs, proposal(recoveredMs, 2, "bob"))).Results[0].Saved.First)
+	expiry := entry.Removal{ID: "late", Tenant: "north", UpTo: entry.FloorAt(recoveredMs + 3e10), Chain: [32]byte{1}, AtMs: recoveredMs - 1}
+	missing, err := f.Missing(&Note{Founding: 1, List: entry.List{Removals: []entry.Removal{expiry}}})
+	require.NoError(t, err)
+	require.Equal(t, []entry.Removal{expiry.CutTo(old.Seq, old.Chain)}, missing.Removals)
+}
+
 func TestOnlyWhatCouldHaveBeenReturnedIsSetAside(t *testing.T) {
 	f := newFixture(t)
 	decided, late, open := proposal(50_000, 1, "ann"), proposal(1, 2, "bob"), proposal(50_000, 3, "cy")
