@@ -80,6 +80,7 @@ func TestOnlyANamedTestCatchesABug(t *testing.T) {
 		"=== RUN   TestA\n--- PASS: TestA (0s)\n=== RUN   TestB\n--- FAIL: TestB (0s)\n": "TestB",
 		"=== RUN   TestA\n=== RUN   TestA/b\npanic: boom\n":                              "TestA, by a panic",
 		"=== RUN   TestA\n--- PASS: TestA (0s)\npanic: boom\n":                           "",
+		"=== RUN   TestA\npanic: test timed out after 3m0s\n":                            "",
 		"=== RUN   TestA\n":   "", // killed
 		"panic: in an init\n": "",
 	} {

@@ -57,7 +57,8 @@ func (t test) run(b *build, number int) (string, error) {
 }
 
 // failedTest returns the first test that failed, or else one that was running when the program panicked.
-// Only the named tests are run. So it returns "" if something else failed, such as the package's start.
+// Only the named tests are run. So it returns "" if something else failed, such as the package's start, or if time ran out,
+// as it can on a busy machine with any bug.
 func failedTest(output string) string {
 	var running []string
 	for _, event := range testEvent.FindAllStringSubmatch(output, -1) {
@@ -71,7 +72,7 @@ func failedTest(output string) string {
 		}
 	}
 	panicked := strings.Contains(output, "\npanic: ") || strings.Contains(output, "\nfatal error: ")
-	if !panicked || len(running) == 0 {
+	if !panicked || len(running) == 0 || strings.Contains(output, "\npanic: test timed out") {
 		return ""
 	}
 	return running[0] + ", by a panic"
