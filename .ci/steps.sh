@@ -5,8 +5,7 @@
 #   run_steps                  runs the steps that were added, and returns once all have ended.
 #   report                     prints each step's result and time, and fails if any step did.
 #
-# A step starts as soon as its cores are free, in the order of the list. On a small machine it gets all that there are,
-# unless `least=N step ...` says that it cannot pass on fewer than N. It is then reported as skipped.
+# A step starts as soon as its cores are free, in the order of the list. On a small machine it gets all that there are.
 # A step with its own cores also has its own processes, so that none outlives it, and its own loopback network, so that
 # no two steps meet at a port. `online=1 step ...` leaves it the machine's network.
 # Its output goes to $logs/NAME.log, and is printed when it ends. Its temporary files are kept only if it fails.
@@ -20,7 +19,7 @@ chmod 755 "$scratch" # some tests change their user
 mapfile -t free < <(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | while IFS=- read -r from to; do seq "$from" "${to:-$from}"; done)
 machine=${#free[@]}
 
-waiting=() ended=() failed=() skipped=()
+waiting=() ended=() failed=()
 declare -A running=() # the steps' names, by process id
 declare -A needs commands networks cores began took
 
@@ -32,10 +31,6 @@ stop_steps() {
 }
 
 step() {
-	if [ "$machine" -lt "${least:-0}" ]; then
-		skipped+=("$1 is SKIPPED: it needs $least cores.")
-		return
-	fi
 	waiting+=("$1")
 	needs[$1]=0
 	[ "$2" = any ] || needs[$1]=$(($2 < machine ? $2 : machine))
@@ -114,7 +109,7 @@ report() {
 		[[ " ${failed[*]} " = *" $name "* ]] && result=FAILED || result=
 		printf '%-18s %6s %6s %8s  %s\n' "$name" "${needs[$name]/#0/any}" "${began[$name]}" "${took[$name]}" $result
 	done
-	printf '%s\n' "${skipped[@]}" "All took $SECONDS s on $machine cores."
-	echo "steps: $((${#ended[@]} - ${#failed[@]})) passed, ${#failed[@]} failed, ${#skipped[@]} skipped"
+	echo "All took $SECONDS s on $machine cores."
+	echo "steps: $((${#ended[@]} - ${#failed[@]})) passed, ${#failed[@]} failed"
 	[ ${#failed[@]} = 0 ]
 }

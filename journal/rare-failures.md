@@ -5,7 +5,7 @@ Each was found in a run of CI on a busy machine, or by running many copies of a 
 | Test | Cause | Change |
 |---|---|---|
 | `TestEveryCoordinatorFindsAForwarderOnceItSpoilsACheckAtOne` | **The product**, probably. A stall voids a coordinator's test of a doubted verifier, and the next came a round of 4 s later. With 12 copies on a core, 48 runs took up to 18.4 s of the 20 allowed. None failed, so the failure itself was not seen. | A void test is repeated at once. Runs that took over 10 s fell from 7 of 48 to none, and the longest to 7.7 s. |
-| `TestReadsLeaveAFullLinkToSaves`, under the race detector | Its cores were full before its link was. | It runs in fake time and on real sockets. The detector gets only the first. [The product's weakness](bugs/full-link-on-starved-cores.md) is still open. |
+| `TestReadsLeaveAFullLinkToSaves`, under the race detector | Its cores were full before its link was. | It runs in fake time and on real sockets. Under the detector, the second has cores of its own. [The product's weakness](bugs/full-link-on-starved-cores.md) is still open. |
 | The tests of the lead's placement | Pings waited for a core, which looks like distance. | Fake time |
 | `TestOldLedgerThatReturnsAfterARestoreIsNotFollowed`, under the detector | On starved cores all the old replicas had stepped down before the client asked, so it was told of no leader, and not of a rollback. | Fake time |
 | The tests of rotations, members and plans | [A stalled coordinator answers retry-later](bugs/rotation-test-on-starved-cores.md). | Fake time |

@@ -20,7 +20,7 @@ Neither was kept. What is left to lengthen is the leader's lease, and every fail
 
 Without the detector, the test passed in one run in which it was stopped for 300 ms after each 20 ms. So that makes no case for `lab/known`.
 
-`.ci/race` ran that test by itself, and now runs it in [fake time](../fake-time.md), with its limits and workload unchanged. Neither is a fix.
+`.ci/race` runs that test by itself, and also in [fake time](../fake-time.md), with its limits and workload unchanged. Neither is a fix.
 
 ## When it runs by itself
 
