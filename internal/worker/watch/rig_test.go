@@ -107,6 +107,7 @@ func newRigOn(tb testing.TB, store *catalogtest.Store) *rig {
 	connect := func(apiKey string) *client.Client {
 		c, err := client.New(client.Config{URLs: []string{https.URL}, RootCAs: roots, APIKey: apiKey})
 		require.NoError(tb, err)
+		tb.Cleanup(c.Close) // before the server, so that no connection closes itself after the test
 		return c
 	}
 	r.tenant, r.other, r.stranger = connect(cobalt), connect("other"), connect("")
