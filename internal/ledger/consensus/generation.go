@@ -104,6 +104,7 @@ func (n *Node) hearGenerations(p *peer, m Message) bool {
 func (n *Node) dropRun(p *peer) {
 	p.run, p.gave, p.got, p.route.orders, p.unanswered = 0, 0, 0, nil, nil
 	delete(n.recovery.answers, p.name)
+	delete(n.recovery.earlier, p.name)
 	delete(n.election.votes, p.name)
 	if n.role == raft.StateLeader {
 		n.forgetProgress(p.name)

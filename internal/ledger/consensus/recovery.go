@@ -28,6 +28,8 @@ const (
 type recovery struct {
 	nonce   uint64 // of the open round, or 0
 	answers map[string]standing
+	// earlier has the answers to the round's previous asking, from the peers that are still in the same run.
+	earlier map[string]standing
 	closed  int // the tick at which the last round closed
 	// diverged is set, for good, once another ledger is known to have replaced this log's.
 	diverged bool
@@ -44,6 +46,27 @@ type recovery struct {
 
 func (n *Node) beginRound() {
 	n.recovery.nonce, n.recovery.answers = n.fresh(), map[string]standing{}
+	n.recovery.earlier = nil
+}
+
+// mustAskAgain reports whether the answers, which are of different moments, could all have missed a commit or an election.
+//
+// A leader counts an earlier run's acknowledgement until it hears of this one. So it can commit with a peer that has already
+// answered, lose its own disk, and answer then. And a peer can catch up after its answer, and another lose its disk before
+// its own. Neither can happen unseen if every voter answers twice in one run. Both take a second lost disk, which
+// fewer than five voters cannot afford anyway.
+func (n *Node) mustAskAgain(voters []string) bool {
+	return len(voters) >= 5 && slices.ContainsFunc(voters, func(name string) bool {
+		_, answered := n.recovery.earlier[name]
+		return !answered && name != n.cfg.Name
+	})
+}
+
+func (n *Node) askAgain() {
+	answers := n.recovery.answers
+	n.beginRound()
+	n.recovery.earlier = answers
+	n.tellAll(Message{kind: kindAsk, nonce: n.recovery.nonce})
 }
 
 func (n *Node) caughtUp() bool { return n.recovery.settled && !n.durable.Behind(n.recovery.floor) }
@@ -180,6 +203,8 @@ func (n *Node) closeRound() {
 	case len(n.awaited(standing.counts)) > 0:
 	case old || n.entriesLost(term, best):
 		r.majorityLost = true
+	case n.mustAskAgain(voters):
+		n.askAgain()
 	default:
 		if best.Index > 0 && n.doubtLog(term) && leader.leader {
 			term++ // so that it is elected again, and hears of the doubt

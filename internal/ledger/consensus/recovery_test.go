@@ -1,0 +1,75 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// putBack restarts a replica on an old disk, with no note to show that.
+func (s *sim) putBack(m *machine, old *disk) {
+	s.crash(m)
+	m.disk, m.progress, m.forgetful = old.clone(), Progress{}, true
+	s.start(m)
+}
+
+func between(from, to string, a, b *machine) bool {
+	return from == a.name && to == b.name || from == b.name && to == a.name
+}
+
+// Only two of five lose their disks, and the third holder of the entry has answered before it got it.
+func TestAnAnswerFromBeforeACommitDoesNotCloseARound(t *testing.T) {
+	s, m := serving(t, 5, Config{})
+	leader, first, holder := m[0], m[1], m[2]
+	old, committed := first.disk.clone(), len(s.committed)
+	s.blocked = func(from, to string, _ Message) bool { return !between(from, to, leader, first) }
+	s.propose(leader)
+	s.run(2)
+
+	s.putBack(first, old)
+	s.blocked = func(from, to string, _ Message) bool { return !between(from, to, first, holder) }
+	require.True(t, s.until(8, func() bool { return len(first.node.recovery.answers) == 1 }))
+
+	// The holder's acknowledgement reaches the leader before its next greeting, which tells of the new run.
+	s.blocked = func(from, to string, sent Message) bool {
+		return !between(from, to, leader, holder) || !sent.kind.replicates()
+	}
+	require.True(t, s.until(8, func() bool { return len(s.committed) > committed }))
+
+	s.putBack(leader, old)
+	s.packets = nil
+	s.cutOff(holder)
+	served := s.serves(200)
+	require.NoError(t, s.violation)
+	require.False(t, served)
+	require.Equal(t, []string{holder.name}, first.node.Waiting())
+
+	s.blocked = nil
+	require.True(t, s.serves(200))
+	require.NoError(t, s.violation)
+}
+
+// Its disk may have been put back, after a peer that had already answered twice caught up from it.
+func TestAVoterThatRestartsBetweenItsAnswersMakesAllAnswerAgain(t *testing.T) {
+	s, m := serving(t, 5, Config{})
+	asker, restarter := m[0], m[1]
+	s.crash(asker)
+	s.start(asker)
+	recovery := &asker.node.recovery
+	s.blocked = func(from, to string, sent Message) bool {
+		return sent.kind.replicates() || recovery.earlier != nil && between(from, to, asker, restarter)
+	}
+	require.True(t, s.until(50, func() bool { return recovery.earlier != nil && len(recovery.answers) == 3 }))
+
+	s.crash(restarter)
+	s.start(restarter)
+	s.packets = nil
+	s.blocked = func(from, to string, _ Message) bool { return !between(from, to, asker, restarter) }
+	s.run(50)
+	require.False(t, recovery.settled)
+
+	s.blocked = nil
+	require.True(t, s.until(50, func() bool { return recovery.settled }))
+	require.True(t, s.serves(200))
+	require.NoError(t, s.violation)
+}
