@@ -26,6 +26,7 @@ Each has a test that failed first.
 - **The upgrade.** A cluster of 0.5.1 with five servers passed a midnight. Its coordinators went to this release, back, and forward again. The past day's statement was the same each time, but for the mark
   on days of an earlier release. Today's counted each millisecond once, and its checks were those of `fleet report`. Both releases verified all eight statements.
 - **The probe** is answered at an empty host, `0.0.0.0`, `::` and `localhost`, and with a lone certificate. It goes to the listener, so no proxy or port mapping is on its way.
+- **A decoy position** makes no outage. In 1,447 random fleets that cover a region, none of 30 hints each made the pick fail.
 - **By reading only:** withdrawing a border after seeing a challenge earns nothing, since shapes are never deleted. Nor does a slow body, a revoked API key or a repeated submission.
 - **The rebuilt tests** are as strict, with two exceptions. That a new epoch forgives no missed slot had lost its test, which is back. The known case of slots that are withheld in an outage
   was deleted, and would still fail: its host leaves the same record as an honest one. The threat model had that for the ledger only, and now has it for verifiers too.
