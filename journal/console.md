@@ -27,7 +27,27 @@ there, matching rows by key. A library for that would need a build step, which t
 
 A list that was scrolled or had the focus was not refreshed, so that rows would not move. It then kept erased subjects, and hid new verdicts. Repeating the search would
 cost up to a second of scanning for each page. So the page asks which of its rows are erased or gone, and reads only the newest page again. Browsers keep the reader's place
-when rows are added above. If more than a page has come, it says so and offers a button.
+when rows are added above.
+
+Up to 0.5.1 (8cff8e7d) a list that was in use stopped once more than a page had come. "In use" was a guess: scrolled, focused, or read in more than one call.
+Back brings each of those about with no act of the reader's, and so does a busy ledger's short page. So under steady traffic the list stopped again and again.
+
+| When over a page has come | Why, or why not |
+|---|---|
+| Guess better when to stop | Tried in 0.5.1. After Back the reader does want the old row, so no guess can serve both |
+| Read all that has come | At 18,000 a second that is 3,600 calls for each refresh |
+| **Show the newest page, a marked gap, and the rows in use** | There is no stopped state. A wrong guess only keeps some old rows. One call for each refresh, or a few if pages are short |
+
+Each page keeps its cursor, so any may be dropped or become the last. Cursors are compared as `BigInt`. The old list also replaced what an unindexed search had found with
+an empty newest page. The browser tests answer for the log themselves, since only so can they say what has arrived by a refresh.
+
+## Smaller faults
+
+- A disabled button and a removed row drop the focus. Buttons now use `aria-disabled`, and a list takes the focus of a row that goes.
+- Signing out empties the address, since a search may name a subject. A link that the key could not read is spared, and only while it is the current step.
+- A region's name is matched without case against the catalog, and not in the scan, which skips most records by their bytes. So a removed region needs its own case.
+- A server with no key turned `unprovable` in an outage, if it was not yet flagged. It now stays `silent`. The first try did that for every server with no check yet.
+  Four tests showed that to be wrong: one with a key may have an agent that the service is refusing.
 
 A call may take 12 s to fail, and a failure was explained by a second call, so a hung coordinator looked live for 26 s. A cheap call every 2 s now greys the page out after 3 s without an answer.
 

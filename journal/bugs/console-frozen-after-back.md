@@ -6,6 +6,6 @@
 
 **Cause.** Back restores the focus inside the list, so `addNewer` in `verdicts.js` takes it to be in use and leaves it.
 
-**Fix.** Back reads the list again from the newest verdict, and restores the focus only if its row is still there. A list that stops because it is being read turns grey.
+**Fix.** Back reads the list again from the newest verdict, and restores the focus only if its row is still there. That left other ways to stop it, so [the list now never stops](../console.md#a-list-that-stays-true).
 
 **Test.** "after Back, a list that is over 50 verdicts behind catches up" in `sdk/typescript/test/console-truth.test.ts`, in Chromium and Firefox.

@@ -71,10 +71,8 @@ for (const [engine, browser] of Object.entries({ Chromium: await launch(), Firef
     assert.ok(Math.abs(((await read.boundingBox())?.y ?? NaN) - top) < 2);
 
     for (let n = 0; n < 110; n++) await saveVerdict("flood", `flood-${engine}-${n}`);
-    await page.getByText("There may be newer ones.").waitFor();
-    await page.locator(".stale table").waitFor();
-    await page.getByRole("button", { name: "Show the newest" }).click();
     await cell(page, `flood-${engine}-109`).waitFor();
+    assert.ok(Math.abs(((await read.boundingBox())?.y ?? NaN) - top) < 2);
   });
 
   test(`${engine}: signing out leaves no subject in the address, nor in those that Back leads to`, async (t) => {

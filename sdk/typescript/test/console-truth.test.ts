@@ -125,7 +125,7 @@ test("after Back, a list that is over 50 verdicts behind catches up, and the rea
   const tops = new Map<Page, number | undefined>();
   await inEach(async (page) => {
     await back(page);
-    await cell(page, "later-59").or(page.getByText("There may be newer ones.")).first().waitFor();
+    await page.getByText("50 found, back to").waitFor();
     assert.ok(await cell(page, "later-59").isVisible());
     await page.getByRole("button", { name: "Look further back" }).click();
     await linkOf(page, "later-5").evaluate((link) => link.scrollIntoView({ block: "center" }));
@@ -195,7 +195,7 @@ test("a hung coordinator that resumes does not blame the ledger", async (t) => {
   await inEach(async (page) => {
     await cell(page, "den-1").waitFor();
     // For a moment it had not heard from the ledger. Whether any call came in that moment is chance, so these two are answered as if they had.
-    await page.route("**/v1/console/key", (route) => route.fulfill({ json: { cut_off: true } }), { times: 1 });
+    await page.route("**/v1/console/key", (route) => route.fulfill({ json: { cut_off: true, tenants: [] } }), { times: 1 });
     await page.route("**/v1/console/activity", (route) => route.fulfill({ status: 503, json: { detail: "this coordinator cannot reach the ledger" } }), { times: 1 });
     await page.getByRole("link", { name: "overview" }).click();
     await page.getByText("Verdicts a second").waitFor();

@@ -36,7 +36,7 @@ export async function openConsole(t: TestContext, browser: Browser, url: string,
   const profile = await browser.newContext({ ignoreHTTPSErrors: true, viewport: { width, height: 900 } });
   const page = await profile.newPage();
   const faults: string[] = [];
-  page.on("pageerror", (error) => faults.push(error.message));
+  page.on("pageerror", (error) => !error.message.includes(screenshotStyle) && faults.push(error.message));
   page.on("console", (message) => /Content.Security.Policy/.test(message.text()) && !message.text().includes(screenshotStyle) && faults.push(message.text()));
   page.on("request", (request) => (!request.url().startsWith(origin) || request.url().includes(key)) && faults.push(request.url()));
   t.after(async () => {

@@ -49,6 +49,11 @@ export function claimStep() {
   return step;
 }
 
+/** Lets this step's address outlast a sign-out. */
+export function releaseStep() {
+  history.replaceState(null, "");
+}
+
 /** Empties the address of a step that belongs to an earlier sign-in, since its search may name a subject. */
 export function forgetOthersStep() {
   if (noted() && noted()?.user !== sessionStorage.getItem("user")) history.replaceState(null, "", location.pathname);

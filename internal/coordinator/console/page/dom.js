@@ -30,14 +30,25 @@ export function el(tag, attributes = {}, ...children) {
 /**
  * Makes a node's content like children. It keeps every node that it can, so the reader's focus, selection and
  * scrolling survive a refresh. A node with a data-key is matched only with its namesake.
- * @param {Element} node
+ * @param {HTMLElement} node
  * @param {Node[]} children They must have no listeners.
  */
 export function fill(node, ...children) {
   const focused = document.activeElement;
+  const hadFocus = focused instanceof HTMLElement && node.contains(focused);
   morph(node, children);
-  // Moving a node takes the focus from it.
-  if (focused instanceof HTMLElement && focused !== document.activeElement && node.contains(focused)) focused.focus({ preventScroll: true });
+  // Moving a node takes the focus from it, and so does removing it.
+  if (hadFocus && focused !== document.activeElement) (focused.isConnected ? focused : focusable(node)).focus({ preventScroll: true });
+}
+
+/**
+ * Lets a node hold the focus once, without changing what Tab reaches afterwards.
+ * @param {HTMLElement} node
+ */
+function focusable(node) {
+  node.tabIndex = -1;
+  node.addEventListener("blur", () => node.removeAttribute("tabindex"), { once: true });
+  return node;
 }
 
 /**
@@ -165,7 +176,7 @@ export function bar(parts) {
  * @template Item
  * @param {string[]} headings A heading that begins with # is for numbers, and one with ~ for sentences.
  * @param {Item[]} items
- * @param {(item: Item) => [string, ...Child[]]} row The row's key, and then its cells.
+ * @param {(item: Item) => [string, ...Child[]]} row The row's key, and then its cells. A lone cell spans the table.
  * @param {string} empty What to say if there is no item.
  */
 export function table(headings, items, row, empty) {
@@ -173,10 +184,19 @@ export function table(headings, items, row, empty) {
   const labels = headings.map((heading) => heading.replace(/^[#~]/, ""));
   const kinds = headings.map((heading) => ({ "#": "number", "~": "sentence" })[heading.charAt(0)] ?? "");
   const head = el("tr", {}, ...labels.map((label, i) => el("th", { class: kinds[i] ?? "", scope: "col" }, label)));
-  const rows = items.map(row).map(([key, ...cells]) =>
-    el("tr", { "data-key": key }, ...cells.map((cell, i) => el("td", { class: kinds[i] ?? "", "data-label": labels[i] ?? "" }, cell))),
-  );
+  const inColumn = (/** @type {Child} */ cell, /** @type {number} */ i) => el("td", { class: kinds[i] ?? "", "data-label": labels[i] ?? "" }, cell);
+  const across = (/** @type {Child} */ cell) => el("td", { class: "across", colspan: headings.length }, cell);
+  const rows = items.map(row).map(([key, ...cells]) => el("tr", { "data-key": key }, ...cells.map(cells.length > 1 ? inColumn : across)));
   return el("table", { class: headings.length > 4 ? "wide" : "" }, el("thead", {}, head), el("tbody", {}, ...rows));
+}
+
+/**
+ * A button that is really disabled would drop the focus.
+ * @param {HTMLButtonElement} button
+ * @param {boolean} enabled
+ */
+export function enable(button, enabled) {
+  button.setAttribute("aria-disabled", String(!enabled));
 }
 
 /**
@@ -187,6 +207,7 @@ export function pager(changed) {
   const [pageSize, said, button] = [100, el("span"), el("button", {}, "Show more")];
   let shown = rowsWanted(pageSize);
   button.addEventListener("click", () => {
+    if (button.ariaDisabled === "true") return;
     shown += pageSize;
     remember("rows", String(shown));
     changed();
@@ -196,7 +217,7 @@ export function pager(changed) {
     /** @type {<Item>(items: Item[]) => Item[]} */
     first(items) {
       said.textContent = items.length > shown ? `The first ${count(shown)} of ${count(items.length)}.` : `${count(items.length)} in all.`;
-      button.disabled = items.length <= shown;
+      enable(button, items.length > shown);
       return items.slice(0, shown);
     },
   };

@@ -2,7 +2,7 @@
 
 /** @import { Key, LedgerHealth, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
-import { fill, listOf, warning } from "./dom.js";
+import { el, fill, listOf, warning } from "./dom.js";
 import { explain, Refusal } from "./session.js";
 
 /** The coordinator is asked this often whether it is there, and may take `answerMs` to say so. */
@@ -37,15 +37,17 @@ async function repeat(signal, step) {
 }
 
 /**
- * Refreshes a view for as long as its session lasts. It is greyed out while it cannot be refreshed. A refresh may be rare or slow,
- * so a cheap call beside it finds out sooner that the coordinator hangs or has lost the ledger.
+ * Shows a view in main, and refreshes it for as long as its session lasts. It is greyed out while it cannot be refreshed.
+ * A refresh may be rare or slow, so a cheap call beside it finds out sooner that the coordinator hangs or has lost the ledger.
  * @param {Session} session
  * @param {HTMLElement} main
  * @param {View} view
- * @param {{ refreshed: () => void, keyRefused: (why: string) => void }} on
+ * @param {{ refreshed: () => void, keyRead: (key: Key) => void, keyRefused: (why: string) => void }} on
  */
 export function keepFresh(session, main, view, on) {
-  const [{ signal }, [alert = main, content = main]] = [session, main.children];
+  const { signal } = session;
+  const [alert, content] = [el("div", { role: "alert" }), el("div", { class: "view" }, ...view.nodes)];
+  main.append(alert, content);
   /** @type {{ ledger: string[], failure: string, silent: boolean, cutOff: boolean, failed: boolean }} */
   const known = { ledger: [], failure: "", silent: false, cutOff: false, failed: false };
   const tell = (/** @type {Partial<typeof known>} */ news) => {
@@ -79,6 +81,7 @@ export function keepFresh(session, main, view, on) {
     const late = setTimeout(tell, answerMs, { silent: true, ledger: [] });
     try {
       const key = await /** @type {Promise<Key>} */ (session.call("console/key").finally(() => clearTimeout(late)));
+      if (!signal.aborted) on.keyRead(key);
       tell({ silent: false, cutOff: key.cut_off });
       tell({ ledger: key.cut_off ? await ledgerFaults(session) : [] });
     } catch (error) {

@@ -1,7 +1,7 @@
 // Signs in, and shows the view that the address names.
 
-/** @import { View } from "./types.js" */
-import { address, claimStep, forgetOthersStep, hashOf, remember } from "./address.js";
+/** @import { Key, View } from "./types.js" */
+import { address, claimStep, forgetOthersStep, hashOf, releaseStep, remember } from "./address.js";
 import { el, fill, note, quoted, select, warning } from "./dom.js";
 import { keepFresh } from "./fresh.js";
 import { overviewView } from "./overview.js";
@@ -12,12 +12,12 @@ import { verdictView } from "./verdict.js";
 import { searchView } from "./verdicts.js";
 import { verifiersView } from "./verifiers.js";
 
-/** @type {{ name: string, scopes: string[], forTenant?: true, make: (session: Session, detail: string) => View }[]} */
+/** @type {{ name: string, scopes: string[], tenant?: "needed" | "optional", make: (session: Session, detail: string) => View }[]} */
 const views = [
-  { name: "overview", scopes: ["monitor", "audit"], make: overviewView },
+  { name: "overview", scopes: ["monitor", "audit"], tenant: "optional", make: overviewView },
   { name: "verifiers", scopes: ["monitor"], make: verifiersView },
-  { name: "servers", scopes: ["audit"], forTenant: true, make: serversView },
-  { name: "verdicts", scopes: ["audit"], forTenant: true, make: (session, id) => (id ? verdictView(session, id) : searchView(session)) },
+  { name: "servers", scopes: ["audit"], tenant: "needed", make: serversView },
+  { name: "verdicts", scopes: ["audit"], tenant: "needed", make: (session, id) => (id ? verdictView(session, id) : searchView(session)) },
 ];
 
 /** Back and Forward keep the reader's place in so many steps of the history. */
@@ -25,6 +25,8 @@ const keptPlaces = 20;
 
 /** Ends what the page does while it is signed in. */
 let showing = new AbortController();
+/** Says that the key cannot read the link in the address, so that the link should be kept for another. */
+let linkUnread = false;
 
 function brand() {
   return el("span", { class: "brand" }, el("img", { src: "icon.svg", alt: "" }), "regioncheck");
@@ -33,6 +35,8 @@ function brand() {
 function signOut(why = "") {
   showing.abort();
   sessionStorage.clear();
+  if (linkUnread) releaseStep();
+  linkUnread = false;
   forgetOthersStep();
   // The field has no name, so no submission of the form could put the key in an address.
   const input = el("input", { type: "password", id: "key", autocomplete: "off", required: "" });
@@ -64,10 +68,16 @@ async function signIn(secret) {
       signOut(explain(error));
       return;
     }
-    if (!document.querySelector(".waiting")) document.body.replaceChildren(top(signOutButton()), el("main", { class: "waiting", role: "alert" }));
-    fill(document.querySelector(".waiting") ?? el("div"), warning(`${explain(error)} Trying again.`));
+    fill(document.querySelector("main") ?? waitingPage(), warning(`${explain(error)} Trying again.`));
     setTimeout(() => !signal.aborted && signIn(secret), 2000);
   }
+}
+
+function waitingPage() {
+  const main = el("main", { role: "alert", tabindex: -1 });
+  document.body.replaceChildren(top(signOutButton()), main);
+  main.focus();
+  return main;
 }
 
 /** @param {Node[]} children */
@@ -86,10 +96,21 @@ function signOutButton() {
  * @param {Session} session
  */
 function account(session) {
-  const choice = select("Tenant", { "": "All tenants", ...Object.fromEntries(session.key.tenants.map((name) => [name, name])) }, session.tenant);
+  const choice = select("Tenant", {}, null);
+  let { tenants } = session.key;
+  const choose = (/** @type {string} */ tenant) => {
+    const names = new Set(["", ...tenants, tenant]);
+    choice.replaceChildren(...Array.from(names, (name) => el("option", { value: name }, name || "All tenants")));
+    choice.value = tenant;
+  };
+  const keyRead = (/** @type {Key} */ key) => {
+    if (String(key.tenants) === String(tenants)) return;
+    tenants = key.tenants;
+    choose(choice.value);
+  };
   choice.addEventListener("change", () => (location.hash = hashOf(address().name, "", [["tenant", choice.value]])));
   const who = session.allows("admin") ? choice : el("strong", {}, session.tenant || "operator");
-  return { choice, node: el("div", { class: "account" }, quoted(session.key.label ?? ""), who, signOutButton()) };
+  return { choose, keyRead, node: el("div", { class: "account" }, quoted(session.key.label ?? ""), who, signOutButton()) };
 }
 
 /**
@@ -98,7 +119,7 @@ function account(session) {
  */
 function show(signedIn) {
   const allowed = views.filter(({ scopes }) => scopes.some((scope) => signedIn.allows(scope)));
-  const [nav, { choice, node }] = [el("nav"), account(signedIn)];
+  const [nav, { choose, keyRead, node }] = [el("nav"), account(signedIn)];
   /** @type {Map<string, ReturnType<typeof placeIn>>} By step. */
   const places = new Map();
   let [shown, visit] = [el("main"), new AbortController()];
@@ -115,49 +136,55 @@ function show(signedIn) {
 
     const [step, { name, query }] = [claimStep(), address()];
     // 0.1.1 called the servers' view "fleet".
-    const chosen = allowed.find((view) => view.name === (name === "fleet" ? "servers" : name)) ?? allowed[0];
+    const chosen = views.find((view) => view.name === (name === "fleet" ? "servers" : name)) ?? allowed[0];
     const session = signedIn.forView(query.get("tenant") ?? "", visit.signal);
-    if (session.allows("admin")) choice.value = session.tenant;
-    else if (!query.has("tenant")) remember("tenant", session.tenant);
+    const refusal = whyNotFor(session, chosen);
+    linkUnread = refusal !== "";
+    choose(session.tenant);
+    if (!refusal && !query.has("tenant")) remember("tenant", session.tenant);
     fill(nav, ...allowed.map((view) => el("a", { href: session.link(view.name), "aria-current": view === chosen ? "page" : "false" }, view.name)));
 
-    const { main, view } = open(session, chosen);
-    const hadFocus = shown.contains(document.activeElement);
+    const main = el("main", { tabindex: -1 });
     shown.replaceWith(main);
     shown = main;
-    if (hadFocus) main.focus({ preventScroll: true });
+    if (document.activeElement === document.body) main.focus({ preventScroll: true });
     window.scrollTo(0, 0);
     const refreshed = () => {
       // A reader who has not waited for the view is left where they are.
       if (!settled && window.scrollY === 0 && !main.querySelector(":focus")) places.get(step)?.(main);
       settled = step;
     };
-    if (view) keepFresh(session, main, view, { refreshed, keyRefused: signOut });
+    keepFresh(session, main, open(session, chosen, refusal), { refreshed, keyRead, keyRefused: signOut });
   }
   window.addEventListener("popstate", navigate, { signal: signedIn.signal });
   navigate();
 }
 
 /**
+ * Says why the key cannot read the link in the address, or nothing if it can.
  * @param {Session} session
  * @param {typeof views[number] | undefined} chosen
- * @returns {{ main: HTMLElement, view?: View }}
  */
-function open(session, chosen) {
-  const [main, { detail, query }] = [el("main", { tabindex: -1 }), address()];
-  const named = query.get("tenant") ?? session.tenant;
-  if (!chosen) {
-    main.append(warning("This key has nothing to see here. The console needs the scope audit, monitor or admin."));
-  } else if (chosen.forTenant && !session.tenant) {
-    main.append(note("Choose a tenant at the top right."));
-  } else if (chosen.forTenant && named !== session.tenant) {
-    main.append(warning(`This link is for the tenant ${named}, and your key is for ${session.tenant}.`));
-  } else {
-    const view = chosen.make(session, detail);
-    main.append(el("div", { role: "alert" }), el("div", { class: "view" }, ...view.nodes));
-    return { main, view };
-  }
-  return { main };
+function whyNotFor(session, chosen) {
+  if (!chosen) return "This key has nothing to see here. The console needs the scope audit, monitor or admin.";
+  const advice = "Sign out to open it with another key.";
+  if (!chosen.scopes.some((scope) => session.allows(scope))) return `This link needs a key with the scope ${chosen.scopes.join(", ")} or admin. ${advice}`;
+  const named = address().query.get("tenant");
+  if (chosen.tenant && named && named !== session.tenant) return `This link is for the tenant ${named}, and your key is for ${session.tenant || "the operator"}. ${advice}`;
+  return "";
+}
+
+/**
+ * @param {Session} session
+ * @param {typeof views[number] | undefined} chosen
+ * @param {string} refusal
+ * @returns {View}
+ */
+function open(session, chosen, refusal) {
+  const only = (/** @type {Node} */ node) => ({ nodes: [node], everyMs: 60_000, refresh: () => Promise.resolve() });
+  if (refusal || !chosen) return only(warning(refusal));
+  if (chosen.tenant === "needed" && !session.tenant) return only(note("Choose a tenant at the top right."));
+  return chosen.make(session, address().detail);
 }
 
 function start() {

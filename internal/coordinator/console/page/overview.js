@@ -55,10 +55,11 @@ function nodeTable({ coordinators, replicas }) {
     ...coordinators.map((node) => ({ ...node, role: "ready" })),
     ...replicas.map((node) => ({ ...node, role: node.leader ? "leading" : "following" })),
   ];
+  const withRelease = (/** @type {typeof nodes[number]} */ { name, version = "" }) => el("span", { class: "names" }, named(name), " ", el("small", {}, named(version)));
   return table(
     ["Node", "~State", "Safe to stop"],
     nodes.sort((a, b) => Number(!a.problem) - Number(!b.problem)),
-    (node) => [node.name, named(node.name), node.problem ? badge("bad", node.problem) : badge("good", node.role), node.safe_to_stop ? "yes" : "no"],
+    (node) => [node.name, withRelease(node), node.problem ? badge("bad", node.problem) : badge("good", node.role), node.safe_to_stop ? "yes" : "no"],
     "There is no node.",
   );
 }

@@ -27,8 +27,8 @@ export interface Verifier {
 }
 
 export interface Status {
-  replicas: { name: string; leader: boolean; problem?: string; safe_to_stop: boolean }[];
-  coordinators: { name: string; problem?: string; safe_to_stop: boolean }[];
+  replicas: { name: string; leader: boolean; version?: string; problem?: string; safe_to_stop: boolean }[];
+  coordinators: { name: string; version?: string; problem?: string; safe_to_stop: boolean }[];
   verifiers: Verifier[];
   unsurrounded: string[];
   unanchored: string[];

@@ -1,7 +1,9 @@
 /** @import { Found, Removal, Tone, Verdict, View } from "./types.js" */
 /** @import { Session } from "./session.js" */
+/** @import { Page } from "./pages.js" */
 import { address, remember, rowsWanted } from "./address.js";
-import { badge, card, count, el, fill, moment, named, quoted, select, table, words } from "./dom.js";
+import { badge, card, count, el, enable, fill, moment, named, quoted, select, table, words } from "./dom.js";
+import { mostRows, pageSize, trimmed, withNewest } from "./pages.js";
 import { explain } from "./session.js";
 
 /** @type {Record<string, Tone>} */
@@ -35,9 +37,6 @@ export function decisionOf({ decision, doubt }) {
   return decision ? `${decision}${decision === "near" ? ", on the device's word" : cause}` : "";
 }
 
-const pageSize = 50;
-/** A list stops taking in new verdicts at this length. */
-const mostRows = 1000;
 /** A search that has no index goes on reading older verdicts for this long, without being asked to. */
 const searchMs = 10_000;
 
@@ -71,7 +70,20 @@ function searchForm(session, query) {
 }
 
 /**
- * The tenant's verdicts that fit a search, the newest first.
+ * The challenges of the rows that have the focus, or that are in sight on a page that is scrolled.
+ * @param {HTMLElement} list
+ */
+function beingRead(list) {
+  const inUse = (/** @type {HTMLElement} */ row) => {
+    const { top, bottom } = row.getBoundingClientRect();
+    return row.contains(document.activeElement) || (window.scrollY > 0 && bottom > 0 && top < window.innerHeight);
+  };
+  return new Set([...list.querySelectorAll("tr")].filter(inUse).map((row) => row.dataset.key));
+}
+
+/**
+ * The tenant's verdicts that fit a search, the newest first. The list never stops: when more have come than a page holds, the
+ * newest are shown, and under a gap those that are being read.
  * @param {Session} session
  * @returns {View}
  */
@@ -83,11 +95,9 @@ export function searchView(session) {
     const time = wanted.get(name);
     if (time) wanted.set(name, `${time}:00`.slice(0, 19) + "Z");
   }
-  const newest = el("button", { hidden: "" }, "Show the newest");
-  /** @type {Found} */
-  let found = { verdicts: [] };
-  /** `pages` counts the calls that the search has taken, and `behind` says that newer verdicts may be missing from it, and `overtaken` that some are. */
-  let [pages, behind, overtaken] = [0, false, false];
+  /** @type {Page[]} */
+  let pages = [];
+  const verdicts = () => pages.flatMap((page) => page.verdicts);
   /** One thing at a time reads or changes the list. */
   let turn = Promise.resolve();
   const inTurn = (/** @type {() => Promise<void>} */ work) => (turn = turn.then(work, work));
@@ -103,13 +113,22 @@ export function searchView(session) {
     verdict.decision ? `${verdict.why} Decision: ${decisionOf(verdict)}.` : verdict.why,
   ];
 
+  /** @type {(page: Page) => [string, Node]} */
+  const gapRow = ({ older: cursor, reached }) => {
+    const to = reached ? new Date(Date.parse(reached) + 1000).toISOString().slice(0, 19) : "";
+    const link = session.link("verdicts", "", { ...Object.fromEntries(query), ...(to && { to }), rows: "" });
+    return [`gap ${cursor}`, el("span", {}, "Verdicts may be missing here. ", el("a", { href: link }, "Search from here back"))];
+  };
+
   function show() {
     const headings = ["Saved, UTC", "Subject", "Context", "Region", "Outcome", "~Reason"];
-    fill(list, table(headings, found.verdicts, row, found.older ? "None so far." : "No verdict was found."));
-    const extent = found.older ? `, back to ${moment(found.reached)}` : behind ? "" : " in all";
-    said.textContent = `${count(found.verdicts.length)} found${extent}.${behind ? " There may be newer ones." : ""}`;
-    [older.disabled, newest.hidden] = [!found.older, !behind];
-    list.classList.toggle("stale", overtaken);
+    const [found, last] = [verdicts().length, pages.at(-1)];
+    const rows = pages.flatMap((page) => [...page.verdicts.map(row), ...(page.gap ? [gapRow(page)] : [])]);
+    fill(list, table(headings, rows, (cells) => cells, last?.older ? "None so far." : "No verdict was found."));
+    const gaps = pages.some((page) => page.gap);
+    const extent = last?.older ? `, back to ${moment(last.reached)}` : gaps ? "" : " in all";
+    said.textContent = `${count(found)} found${extent}.${gaps ? " Some may be missing between them." : ""}`;
+    enable(older, !!last?.older);
   }
 
   /**
@@ -123,25 +142,25 @@ export function searchView(session) {
   }
 
   /**
-   * @param {Found} before What is already known, or nothing to start from the newest.
-   * @param {number} goal How many rows are wanted in all. The address keeps it, so Back and a reload read as far.
+   * @param {Page[]} before What is already known, or nothing to start from the newest.
+   * @param {number} more How many more rows are wanted. The address keeps the total, so Back and a reload read as far.
    */
-  async function readOn(before, goal = before.verdicts.length + pageSize) {
+  async function readOn(before, more = pageSize) {
     const giveUp = Date.now() + searchMs;
+    const goal = before.reduce((n, page) => n + page.verdicts.length, more);
     session.signal.throwIfAborted();
     remember("rows", goal > pageSize ? String(goal) : "");
     do {
-      const page = await read(before.older ?? "0", Math.min(pageSize, goal - before.verdicts.length));
-      if (!before.older) [pages, behind, overtaken] = [0, false, false];
-      found = before = { ...page, verdicts: [...before.verdicts, ...page.verdicts] };
-      pages++;
+      const page = await read(before.at(-1)?.older ?? "0", Math.min(pageSize, more));
+      more -= page.verdicts.length;
+      pages = before = [...before, page];
       show();
-    } while (found.older && found.verdicts.length < goal && Date.now() < giveUp);
+    } while (pages.at(-1)?.older && more > 0 && Date.now() < giveUp);
   }
 
   /** Takes erased subjects and expired verdicts out of the rows. */
   async function dropRemoved() {
-    const whole = found.verdicts.filter((verdict) => !verdict.redacted).map((verdict) => verdict.challenge);
+    const whole = verdicts().filter((verdict) => !verdict.redacted).map((verdict) => verdict.challenge);
     /** @type {Map<string | undefined, Removal>} */
     const removals = new Map();
     for (let some; (some = whole.splice(0, 100)).length; ) {
@@ -150,36 +169,37 @@ export function searchView(session) {
     }
     // A row that stayed in such a search would still tell whose it was.
     const personal = wanted.has("subject") || wanted.has("context");
-    found.verdicts = found.verdicts.flatMap((verdict) => {
-      const { erased, gone } = removals.get(verdict.challenge) ?? {};
-      return gone || (erased && personal) ? [] : (erased ?? verdict);
-    });
+    for (const page of pages) {
+      page.verdicts = page.verdicts.flatMap((verdict) => {
+        const { erased, gone } = removals.get(verdict.challenge) ?? {};
+        return gone || (erased && personal) ? [] : (erased ?? verdict);
+      });
+    }
     show();
   }
 
-  /** Puts new verdicts above the rows. If too many have come for that, it starts afresh unless the rows are being read. */
-  async function addNewer() {
-    const [page, known] = [await read("0", pageSize), new Set(found.verdicts.map((verdict) => verdict.challenge))];
-    const newer = page.verdicts.findIndex((verdict) => known.has(verdict.challenge));
-    const beingRead = list.contains(document.activeElement) || window.scrollY > 0;
-    behind = false;
-    if (!page.older || (pages === 1 && !beingRead)) found = page;
-    else if (newer >= 0 && known.size < mostRows) found.verdicts.unshift(...page.verdicts.slice(0, newer));
-    else behind = true;
-    overtaken = behind && page.verdicts.length > 0 && newer !== 0;
+  /** Reads the newest verdicts. A busy ledger gives short pages, so it reads on while they bring only new ones. */
+  async function addNewest() {
+    const known = new Set(verdicts().map((verdict) => verdict.challenge));
+    const allNew = (/** @type {Found} */ page) => page.verdicts.length > 0 && !page.verdicts.some((verdict) => known.has(verdict.challenge));
+    let page = await read("0", pageSize);
+    let newest = page;
+    while (page.older && allNew(page) && newest.verdicts.length < pageSize) {
+      page = await read(page.older, pageSize - newest.verdicts.length);
+      newest = { ...page, verdicts: [...newest.verdicts, ...page.verdicts] };
+    }
+    pages = trimmed(withNewest(pages, newest), beingRead(list));
     show();
   }
 
   const onRequest = (/** @type {() => Promise<void>} */ work) => () => {
     inTurn(work).catch((/** @type {unknown} */ error) => (said.textContent = explain(error)));
   };
-  const again = onRequest(() => readOn({ verdicts: [] }));
-  older.addEventListener("click", onRequest(() => (found.older ? readOn(found) : Promise.resolve())));
-  newest.addEventListener("click", again);
-  form.addEventListener("again", again);
+  older.addEventListener("click", onRequest(() => (pages.at(-1)?.older ? readOn(pages) : Promise.resolve())));
+  form.addEventListener("again", onRequest(() => readOn([])));
   return {
-    nodes: [card("Verdicts", newest, form, list, el("footer", {}, said, older))],
+    nodes: [card("Verdicts", "", form, list, el("footer", {}, said, older))],
     everyMs: 10_000,
-    refresh: () => inTurn(() => (pages === 0 ? readOn({ verdicts: [] }, Math.min(rowsWanted(pageSize), mostRows)) : dropRemoved().then(addNewer))),
+    refresh: () => inTurn(() => (pages.length ? dropRemoved().then(addNewest) : readOn([], Math.min(rowsWanted(pageSize), mostRows)))),
   };
 }
