@@ -148,6 +148,7 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 		}
 	}
 	next.Server = wanted
+	next.Stated = c.statedAfter(old, &next)
 	c.set(next.Name, &next)
 	return true, nil
 }

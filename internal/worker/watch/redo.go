@@ -43,7 +43,7 @@ func listEdits(tx *catalog.Tx, writes []catalog.Write[server]) {
 	}
 	tenant := path.Dir(writes[0].ID)
 	ended, count := agentKeys{Tenant: tenant, AtMs: tx.Now().UnixMilli(), Hashes: hashSet{}}, 0
-	edited := newTerms{Tenant: tenant, Terms: map[listedHash]listedHash{}, Optional: map[listedHash]optionalTerms{}}
+	edited := newTerms{Tenant: tenant, After: tx.Snapshot().Revision(), Terms: map[listedHash]listedHash{}, Optional: map[listedHash]optionalTerms{}}
 	for _, w := range writes {
 		old, next := w.Before, w.After
 		if old == nil {
@@ -88,6 +88,7 @@ var errOutdated = api.RetryLater(api.CodeUnavailable, 10*time.Second,
 // checkCurrent refuses the asks of a server of which a recovery has lost an edit.
 func checkCurrent(snapshot *catalog.Snapshot, tenant string, s *server) error {
 	_, lost := lostTerms(snapshot, tenant, s)
+	lost = lost && !restated(snapshot, tenant, s, 0)
 	if lost || servers.IsLost(snapshot, scoped(tenant, s.Name)) || lostKeyEdit(snapshot, tenant, s, s.Key) || lostKeyEdit(snapshot, tenant, s, anyKey) {
 		return errOutdated
 	}

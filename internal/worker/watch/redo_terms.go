@@ -14,11 +14,14 @@ import (
 // A server's terms can be erased, so the lists have only their hashes, and a lost edit cannot be made again. Such a server is
 // marked as lost and suspended: it keeps its record, its asks are refused, and that time is not held against it. That ends when
 // its tenant repeats the edit, removes it, or enrols it again and leaves out no term that was lost. Any other edit leaves it suspended.
+// Such an enrolment also counts if it comes before the list does, provided that it changed something.
 const editedTerms = catalog.Redo[newTerms]("serverterms")
 
 // newTerms are those that one edit gave to servers that were enrolled already.
 type newTerms struct {
 	Tenant string `json:"tenant"`
+	// After is the revision of the catalog that the edit was made from.
+	After uint64 `json:"after,string"`
 	// Terms has each server's termsHash, by its hash with anyKey.
 	Terms map[listedHash]listedHash `json:"terms"`
 	// Optional has those of each that the edit changed, if any.
@@ -48,6 +51,41 @@ func optional(interval, addresses, labels, data bool) (set optionalTerms) {
 func optionalChanged(old, next *server) optionalTerms {
 	return optional(old.IntervalSeconds != next.IntervalSeconds, !slices.Equal(old.ExpectAddress, next.ExpectAddress),
 		!slices.Equal(old.Labels, next.Labels), old.Data != next.Data)
+}
+
+// statedTerms dates an enrolment by the revision that it was made from. Revisions jump at a recovery, so one that follows
+// a recovery is later than every edit that was lost.
+type statedTerms struct {
+	After uint64 `json:"after,string"`
+	// LeftOut are the terms that it did not give, and that have not been changed since.
+	LeftOut optionalTerms `json:"left_out,omitzero"`
+}
+
+// statedAfter returns the Stated of a server's next version. old may be nil.
+func (c *change) statedAfter(old, next *server) statedTerms {
+	leftOut, stated := c.stated[next.Name]
+	switch {
+	case !listedTerms.On(c.Version()):
+		return statedTerms{}
+	case old == nil:
+		return statedTerms{After: c.Snapshot().Revision()}
+	case stated:
+		return statedTerms{After: c.Snapshot().Revision(), LeftOut: leftOut}
+	}
+	return statedTerms{After: old.Stated.After, LeftOut: old.Stated.LeftOut &^ optionalChanged(old, next)}
+}
+
+// restated reports whether a server was enrolled after all of its edits that wait to be made again, with each term that they
+// changed and each that is stale.
+func restated(snapshot *catalog.Snapshot, tenant string, s *server, stale optionalTerms) bool {
+	hash := hashOf(tenant, s.Name, anyKey)
+	for _, edit := range editedTerms.Waiting(snapshot) {
+		if _, edited := edit.Terms[hash]; edited && s.Stated.After <= edit.After {
+			return false
+		}
+		stale |= edit.Optional[hash]
+	}
+	return stale&s.Stated.LeftOut == 0
 }
 
 // suspensions are kept by tenant, stamp and start.
@@ -88,6 +126,8 @@ func (s *Service) suspendOutdated(ctx context.Context, tx *catalog.Tx, edit newT
 		_, was := c.suspensionOf(each)
 		terms, lost := lostTerms(tx.Snapshot(), c.tenant, each)
 		switch stale := was.Stale | edit.Optional[hash]; {
+		case restated(tx.Snapshot(), c.tenant, each, was.Stale):
+			continue
 		case lost && (terms != was.Awaits || stale != was.Stale):
 			c.suspend(each, terms, stale)
 			servers.Lose(tx, scoped(c.tenant, name), "an edit of the server %s of %s, whose checks are refused: repeat it, "+

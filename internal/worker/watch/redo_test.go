@@ -280,3 +280,38 @@ func TestALaterListEndsASuspensionForAnEditThatWasTakenBack(t *testing.T) {
 	require.Empty(t, r.outdated())
 	require.Empty(t, r.lost())
 }
+
+func TestALateListLeavesAServerThatWasEnrolledSince(t *testing.T) {
+	r := newRig(t)
+	moved := []string{"added-again", "enrolled", "enrolled-and-edited", "only-edited", "untouched"}
+	labelled := []string{"labels-given", "labels-left-out", "labels-set-later"}
+	r.enrol(slices.Concat(moved, labelled)...)
+	deliver := r.store.Lose(t, func() {
+		for _, name := range labelled {
+			r.change(name, api.ServerChange{Labels: []string{"lost"}})
+		}
+		for _, name := range slices.Concat(moved, labelled) {
+			r.change(name, api.ServerChange{Site: "Boulder"})
+		}
+	})
+	enrolInGolden := func(name string, labels []string) {
+		server := api.Server{Name: name, Placement: denver, Key: r.key(name).Public().String()}
+		server.Site, server.Labels = "Golden", labels
+		_, err := r.tenant.Enrol(t.Context(), []api.Server{server})
+		require.NoError(t, err)
+	}
+	r.remove("added-again")
+	for _, name := range []string{"added-again", "enrolled", "enrolled-and-edited", "labels-left-out", "labels-set-later"} {
+		enrolInGolden(name, nil)
+	}
+	enrolInGolden("labels-given", []string{})
+	for _, name := range []string{"enrolled-and-edited", "only-edited", "labels-set-later"} {
+		r.change(name, api.ServerChange{Labels: []string{"new"}})
+	}
+	deliver()
+	suspended := []string{"labels-left-out", "only-edited", "untouched"}
+	require.Equal(t, suspended, r.outdated())
+	r.redo()
+	require.Equal(t, suspended, r.outdated())
+	require.Len(t, r.lost(), len(suspended))
+}

@@ -63,6 +63,8 @@ type server struct {
 	// OldSeconds is the interval that the agent was told, if it asked before that was shortened at the steady time ShortenedMs.
 	OldSeconds  int   `json:"old_seconds,omitzero"`
 	ShortenedMs int64 `json:"shortened_ms,omitzero"`
+	// Stated is the last enrolment that added or changed it, from cluster version 2 on.
+	Stated statedTerms `json:"stated,omitzero"`
 }
 
 // keySinceMs is when the name was last enrolled afresh or given another key. No other edit changes it.
