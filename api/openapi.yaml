@@ -3247,7 +3247,7 @@ components:
           type: array
           items: {type: string}
         lost_edits:
-          description: The servers that are not checked, because a recovery has lost their edits. Each says what their tenant must do.
+          description: The servers that are not checked, because a recovery has lost their edits. Each says what their tenant must do. Only an admin key is told their names.
           type: array
           items: {type: string}
         to_redo:

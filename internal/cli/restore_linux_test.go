@@ -231,3 +231,35 @@ func TestARestoreWithOnlyACoordinatorsListBringsBackNoOldBorder(t *testing.T) {
 	o.must(uploadLarge)
 	o.await("status")
 }
+
+func TestOnlyAnAdminIsToldWhichServersARestoreHasSuspended(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.plan("old", []string{"l1"}, "c1", 5)
+	o.must("init old --plan plan.json --lab")
+	o.startAll()
+	o.must("tenants add northline")
+	o.write("monitor.key", o.must("api-keys create --scope monitor"))
+	o.write("square.json", `{"type":"Polygon","coordinates":[[[5,5],[15,5],[15,15],[5,15],[5,5]]]}`)
+	o.must("region upload XX square.json")
+	key := o.must("keygen server.key")
+	enrolAt := func(site string) {
+		o.write("servers.csv", "name,country,site,lat,lon,key\nrack-7,XX,"+site+",10,10,"+key)
+		o.must("fleet enrol servers.csv --tenant northline")
+	}
+	enrolAt("Mid")
+	o.must("backup tape --credentials old/nodes/l1")
+	enrolAt("Other")
+	o.killAll()
+	require.NoError(t, os.RemoveAll(filepath.Join(o.dir, "old-data")))
+	o.must("restore tape --credentials old/nodes/l1 --data old-data/l1 --accept-loss")
+	o.startAll()
+
+	require.Eventually(t, func() bool {
+		out, _ := o.try("status")
+		return strings.Contains(out, "the server rack-7 of northline")
+	}, time.Minute, 100*time.Millisecond)
+	out, _ := o.try("status --json --api-key-file monitor.key") // Its exit code is of no account here.
+	require.Contains(t, out, "edits of watched servers")
+	require.NotContains(t, out, "rack-7")
+}

@@ -61,6 +61,9 @@ func (s *service) status(r *web.Request) (any, error) {
 	}
 	v.Zones, v.ToRedo, v.Troubles = v.zones(anchors), v.snapshot.ToRedo(), v.troubles()
 	v.LostBorders, v.LostEdits = v.snapshot.Lost()
+	if len(v.LostEdits) > 0 && !r.Allows(api.ScopeAdmin) { // They name tenants' servers.
+		v.LostEdits = []string{"edits of watched servers, whose checks are refused: run 'regioncheck status' with an admin key for their names"}
+	}
 	v.Troubles = append(v.Troubles, v.lateLedger(s.Catalog.Now(), time.UnixMilli(s.Roster.DateMs()))...)
 	v.Troubles = append(v.Troubles, v.tooOld()...)
 	v.showReleases()
