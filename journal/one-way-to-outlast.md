@@ -51,7 +51,7 @@ The last round called this unfixable, since the restore reads the same bytes whe
 - **A coordinator** follows the listed entries through the calls that it has for the catalog. Its catalog reads nothing of a recovered ledger until that has what it lacked. Writing the copy before a change is answered
   would have put a coordinator's disk on the path of every read of the catalog, so it follows by a moment.
 - **The archive** gets objects that never change, named by history and revisions, from the ledger that holds the claim. A backup that runs all the time can write its pieces in the same way, and a change can then wait for `ListArchiver`.
-  Nothing authenticates them yet. Applying them unasked would let a key that writes to the bucket make an admin key. So a replica takes only erasures and expiries from before the recovery, and `restore --archive` takes all.
+  They were not authenticated at first, and are [now signed](signed-archive-list.md). A replica takes only erasures and expiries from before the recovery, and `restore --archive` takes all.
 
 ## Backups
 

@@ -27,8 +27,7 @@ For the second fault, a second hash of just the optional terms was weighed. It c
 
 ## Left as it is
 
-- `restore --archive` takes every change from the bucket, so a key that writes there can add an admin key. The threat model says so. The cure is to sign the archive's list.
-- A late list suspends a server whose terms differ from the list's last, even if its tenant has set them since. Nothing dates a whole enrolment that changed nothing.
 - API keys are now listed when they are made. A late list from between a key's creation and its revocation brings it back, if no record of the revocation survives.
-- `status` names suspended servers to a key that may only monitor.
 - Each edit of servers adds to the lists for ever, and only the tenant's daily allowance bounds that.
+
+Three more were left open here, and [fixed afterwards](signed-archive-list.md).

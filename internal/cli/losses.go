@@ -21,6 +21,7 @@ import (
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/worker/removal"
 )
 
@@ -33,6 +34,11 @@ type lossFlags struct {
 	archiveAddress string
 	// archive is what check has made of that.
 	archive pack.Archive
+	// open and authorityFile are only recover's, which may have no credentials to verify the archive's list with.
+	open          func(*keyring.Encrypted) (*keyring.Keys, error)
+	authorityFile string
+	// unverified describes what check has found wrong with that list.
+	unverified []string
 	// onlyBackups says that check found no replica's list later than the backup.
 	onlyBackups bool
 	// nodes are what check has found of them in the lists.
@@ -72,6 +78,9 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 		}
 	}
 	if f.accept {
+		if len(f.unverified) > 0 {
+			fmt.Fprintln(cmd.ErrOrStderr(), unverifiedAdvice(f.unverified))
+		}
 		return all, nil
 	}
 	losses, err := backup.Foresee(cmd.Context(), vfs.Default, dir, all, f.nodes.Replicas())
@@ -87,6 +96,9 @@ func (f *lossFlags) check(cmd *cobra.Command, dir, self, folder string) (*store.
 	if len(damaged) > 0 {
 		lines = append(lines, fmt.Sprintf("These lists were moved aside as damaged, and may be the only record of an erasure or a revocation: %s. "+
 			"Their sound lines are applied. If the other lists are whole, move these away.", strings.Join(damaged, ", ")))
+	}
+	if len(f.unverified) > 0 {
+		lines = append(lines, unverifiedAdvice(f.unverified))
 	}
 	if len(losses.Unchecked) > 0 {
 		lines = append(lines, uncheckedAdvice(losses.Unchecked))
@@ -154,6 +166,11 @@ func (f *lossFlags) fit(ctx context.Context, dir string) func(*backup.Content, *
 			return nil
 		})
 	}
+}
+
+func unverifiedAdvice(faults []string) string {
+	return "Part of the archive's list cannot be verified, and is not applied. It may be forged, or be the only record of an erasure or a revocation:\n  " +
+		strings.Join(faults, "\n  ")
 }
 
 func uncheckedAdvice(removals []entry.Removal) string {

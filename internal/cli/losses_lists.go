@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"regioncheck/internal/ledger/archive"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/store"
 )
@@ -25,22 +24,25 @@ func (f *lossFlags) readLists(ctx context.Context, dir, self, folder string) (al
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w. Bring the backup up to date, or move that file away", err)
 	}
-	archived, unsound, err := f.readArchive(ctx, dir)
-	if err != nil {
+	if all, err = joinLists(all, copied); err != nil {
 		return nil, nil, err
 	}
-	for _, other := range []*store.Note{copied, archived} {
-		if other == nil {
-			continue
-		}
-		if all == nil {
-			all = &store.Note{Founding: other.Founding}
-		}
-		if err := all.Join(other); err != nil {
-			return nil, nil, err
-		}
+	archived, err := f.readArchive(ctx, dir, folder, all)
+	if err == nil {
+		all, err = joinLists(all, archived)
 	}
-	return all, append(damaged, unsound...), nil
+	return all, damaged, err
+}
+
+// joinLists adds another list to all. Either may be nil.
+func joinLists(all, other *store.Note) (*store.Note, error) {
+	if other == nil {
+		return all, nil
+	}
+	if all == nil {
+		all = &store.Note{Founding: other.Founding}
+	}
+	return all, all.Join(other)
 }
 
 func (f *lossFlags) readFiles(self, folder string) (all *store.Note, damaged []string, err error) {
@@ -61,11 +63,4 @@ func (f *lossFlags) readFiles(self, folder string) (all *store.Note, damaged []s
 	}
 	damaged, err = all.AddAside(vfs.Default, paths...)
 	return all, damaged, err
-}
-
-func (f *lossFlags) readArchive(ctx context.Context, dir string) (list *store.Note, damaged []string, err error) {
-	if f.archive, err = archive.New(f.archiveAddress); f.archive == nil {
-		return nil, nil, err
-	}
-	return backup.ArchivedList(ctx, vfs.Default, dir, f.archive)
 }

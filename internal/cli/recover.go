@@ -54,6 +54,7 @@ has verdicts that are not known to be committed, it needs --accept-loss, and oth
 				*recovery.Plan, err = readPlan(cmd, planFile)
 			}
 			if err == nil {
+				losses.open = recovery.Open
 				recovery.Removals, err = losses.check(cmd, args[0], "", coordinator)
 			}
 			if err != nil {
@@ -82,10 +83,12 @@ has verdicts that are not known to be committed, it needs --accept-loss, and oth
 	flags.StringVar(&coordinator, "credentials", "", "with no recovery key: the credentials folder, expired or not, of a coordinator that is in the backup")
 	flags.StringVar(&planFile, "plan", "", "JSON file that describes the new nodes; default: the backup's")
 	flags.StringVar(&recovery.Data, "data", "", "the first replica's data folder, which must be empty")
+	flags.StringVar(&losses.authorityFile, "archive-ca", "", "`FILE`: the lost cluster's last ca.pem, to verify the archive's list; default: the backup's authority")
 	losses.add(command)
 	needFlags(command, "data")
 	command.MarkFlagsOneRequired("recovery-key", "credentials")
 	command.MarkFlagsMutuallyExclusive("recovery-key", "credentials")
+	command.MarkFlagsMutuallyExclusive("archive-ca", "credentials")
 	return command
 }
 

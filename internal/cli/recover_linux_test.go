@@ -28,6 +28,7 @@ type operator struct {
 	dir     string
 	cluster string // the folder that init or recover made
 	url     string
+	env     []string
 	running []*exec.Cmd
 }
 
@@ -36,6 +37,7 @@ func (o *operator) command(args ...string) *exec.Cmd {
 	cmd.Dir = o.dir
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "REGIONCHECK_") })
 	cmd.Env = append(cmd.Env, "REGIONCHECK_URL="+o.url, "REGIONCHECK_CA="+o.cluster+"/ca.pem", "REGIONCHECK_API_KEY_FILE="+o.cluster+"/admin.key")
+	cmd.Env = append(cmd.Env, o.env...)
 	return cmd
 }
 

@@ -22,6 +22,7 @@ import (
 	"regioncheck/internal/ledger/pack/packtest"
 	"regioncheck/internal/ledger/store"
 	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/pki/identity/identitytest"
 )
 
 func backUp(t *testing.T, cluster *ledgertest.Cluster) vfs.FS {
@@ -119,10 +120,11 @@ func testARestoredReplicaTakesErasuresAndNothingElseFromTheArchive(t *testing.T)
 	tape := backUp(t, cluster)
 	remove(t, c, forgotten)
 	setDays(t, c, true, "north", 2)
-	_, _, err := backup.ArchivedList(t.Context(), tape, "/backup", new(packtest.Archive))
+	trust := store.ListTrust{Signers: cluster.Authority.Issue(identity.Ledger, "operator").Signers()}
+	_, _, err := backup.ArchivedList(t.Context(), tape, "/backup", new(packtest.Archive), trust)
 	require.ErrorContains(t, err, "check the address")
 	archived := func() int {
-		list, damaged, err := backup.ArchivedList(t.Context(), tape, "/backup", archive)
+		list, damaged, err := backup.ArchivedList(t.Context(), tape, "/backup", archive, trust)
 		require.NoError(t, err)
 		require.Empty(t, damaged)
 		return list.Len()
@@ -134,7 +136,7 @@ func testARestoredReplicaTakesErasuresAndNothingElseFromTheArchive(t *testing.T)
 
 	restoreWithoutLists(t, tape, cluster.Nodes[0])
 	require.Zero(t, verdictsOfForgotten(t, c))
-	require.EqualValues(t, 1, allDays(t, c)["north"], "whoever can write to the archive could make an admin key")
+	require.EqualValues(t, 1, allDays(t, c)["north"], "it may be the change that the operator has restored to undo")
 	require.Contains(t, cluster.Nodes[0].Log(), "set the retention period of north to 2 days")
 
 	setDays(t, c, true, "north", 3)
@@ -143,6 +145,74 @@ func testARestoredReplicaTakesErasuresAndNothingElseFromTheArchive(t *testing.T)
 	leader := awaitArchiveProblem(t, cluster, "take-archive")
 	require.NoError(t, backup.TakeArchive(t.Context(), cluster.NewClient(identity.Ledger), leader, archive))
 	require.Eventually(t, func() bool { return archived() == 3 }, ledgertest.Patience, 20*time.Millisecond)
+}
+
+func TestARestoredReplicaAppliesNoErasureThatAWriterOfTheArchiveMadeUp(t *testing.T) {
+	simtest.Test(t, testARestoredReplicaAppliesNoErasureThatAWriterOfTheArchiveMadeUp)
+}
+
+func testARestoredReplicaAppliesNoErasureThatAWriterOfTheArchiveMadeUp(t *testing.T) {
+	archive := new(packtest.Archive)
+	cluster := startPacking(t, 1, archive)
+	c := cluster.Client()
+	awaitHolder(t, archive)
+	save(t, c, proposal(c, "north", forgotten))
+	tape := backUp(t, cluster)
+	remove(t, c, forgotten)
+	var names []string
+	require.Eventually(t, func() bool {
+		names, _ = archive.List(t.Context(), "list-")
+		return len(names) == 1
+	}, ledgertest.Patience, 20*time.Millisecond)
+	signed, _ := archive.Objects.Load(names[0])
+	forged, err := identitytest.New(t).Issue(identity.Ledger, "ledger-1").Sign("archived list "+names[0], identity.Unverified(signed.([]byte)))
+	require.NoError(t, err)
+	archive.Objects.Store(names[0], forged)
+
+	restoreWithoutLists(t, tape, cluster.Nodes[0])
+	require.Equal(t, 1, verdictsOfForgotten(t, c))
+	require.Contains(t, cluster.Nodes[0].Log(), names[0]+": x509: certificate signed by unknown authority")
+}
+
+func TestEachLeaderBeginsTheArchivesListAfresh(t *testing.T) {
+	simtest.Test(t, testEachLeaderBeginsTheArchivesListAfresh)
+}
+
+func testEachLeaderBeginsTheArchivesListAfresh(t *testing.T) {
+	archive := new(packtest.Archive)
+	cluster := startPacking(t, 3, archive)
+	c := cluster.Client()
+	awaitHolder(t, archive)
+	founding, err := c.Founding(patient(t))
+	require.NoError(t, err)
+	trust := store.ListTrust{
+		Signers: cluster.Authority.Issue(identity.Ledger, "operator").Signers(),
+		Lacks:   func(list entry.List) (entry.List, error) { return list, nil },
+	}
+	for round := range 4 { // One of the three leads twice.
+		leader := cluster.Leader()
+		for n := range 2 {
+			setDays(t, c, false, "unlisted", 1)
+			time.Sleep(10 * time.Second)
+			setDays(t, c, true, fmt.Sprint("tenant-", round, n), 1)
+			time.Sleep(10 * time.Second)
+		}
+		list, faults, err := store.ReadArchivedList(t.Context(), archive, founding, trust)
+		require.NoError(t, err)
+		require.Empty(t, faults)
+		require.Equal(t, 2*round+2, list.Len())
+		signers := map[string]bool{}
+		for name, content := range archive.Objects.Range {
+			if _, signer, err := trust.Signers.Open("archived list "+name.(string), content.([]byte)); err == nil {
+				signers[signer.Name] = true
+			}
+		}
+		require.Len(t, signers, 1, "the others may be removed")
+		leader.Freeze()
+		time.Sleep(10 * time.Second)
+		leader.Thaw()
+		cluster.AwaitReady()
+	}
 }
 
 func TestABackupKnowsWhetherItHasAllThatARecoveryNeeds(t *testing.T) {

@@ -31,7 +31,8 @@ func (n *node) runReplica(ctx context.Context) error {
 	r, err := replica.Start(replica.Config{
 		Window: window, Archive: bucket,
 		Identity: n.id, Dir: n.Data, Credentials: n.Credentials, Listen: n.Listen, Members: n.keeper.state.Load().Cluster.Replicas, Log: n.Log, Metrics: n.metrics,
-		Founder: func() bool { return n.keeper.state.Load().Founder }, Coordinators: enrol.CoordinatorsIn, Erases: removal.ErasesAServer,
+		Founder: func() bool { return n.keeper.state.Load().Founder }, Coordinators: enrol.CoordinatorsIn,
+		Erases: removal.ErasesAServer, Revokes: enrol.Revokes,
 	})
 	if err != nil {
 		return err

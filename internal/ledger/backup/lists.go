@@ -65,15 +65,15 @@ func ListsIn(fs vfs.FS, dir string) (*store.Note, error) {
 	return lists, err
 }
 
-// ArchivedList returns the list that an archive has of a backup's ledger, and names those of its objects that are damaged.
-func ArchivedList(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive) (_ *store.Note, damaged []string, _ error) {
+// ArchivedList returns the list that an archive has of a backup's ledger, and describes what is wrong with it.
+func ArchivedList(ctx context.Context, fs vfs.FS, dir string, archive pack.Archive, trust store.ListTrust) (_ *store.Note, faults []string, _ error) {
 	founding, err := foundingIn(ctx, fs, dir)
 	if err != nil {
 		return nil, nil, err
 	}
-	list, damaged, err := store.ReadArchivedList(ctx, archive, founding)
-	if err != nil || list.Len()+len(damaged) > 0 {
-		return list, damaged, err
+	list, faults, err := store.ReadArchivedList(ctx, archive, founding, trust)
+	if err != nil || list.Len()+len(faults) > 0 {
+		return list, faults, err
 	}
 	// A wrong address must not pass for an empty list.
 	holder, err := pack.ReadHolder(ctx, archive)

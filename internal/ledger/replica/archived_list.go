@@ -41,20 +41,20 @@ func (e *engine) archivedListLoop() {
 	}
 	close(e.lookedInArchive)
 
-	lister, archiver := chore{engine: e, name: listChore}, store.ListArchiver{Purger: e.purger}
+	lister, archiver := chore{engine: e, name: listChore}, store.ListArchiver{Purger: e.purger, Signer: e.cfg.Identity}
 	for pause := packPause; e.cfg.Archive != nil && sleep.For(e.ctx, pause) == nil; {
 		err := readOnce(store.WholePackTimeout)
-		if err == nil && e.currentStatus().Leader && e.repaid.Load() && archivedLists.On(e.store.Applied().Version) {
+		if status := e.currentStatus(); err == nil && status.Leader && e.repaid.Load() && archivedLists.On(e.store.Applied().Version) {
 			ctx, cancel := context.WithTimeout(e.ctx, store.WholePackTimeout)
-			err = archiver.Keep(ctx)
+			err = archiver.Keep(ctx, status.Term)
 			cancel()
 		}
 		pause = lister.done(err)
 	}
 }
 
-// readArchivedList takes only erasures and expiries from before the recovery. Whoever can write to the archive can delete
-// such verdicts anyway, and must not be able to make a key.
+// readArchivedList takes only erasures and expiries from before the recovery. The other changes may be an intruder's, which
+// the operator has restored to undo. And whoever can write to the archive could keep a key's creation, and delete its revocation.
 func (e *engine) readArchivedList(ctx context.Context, history entry.History) error {
 	founding, err := e.store.Term(1)
 	if err != nil {
@@ -63,12 +63,13 @@ func (e *engine) readArchivedList(ctx context.Context, history entry.History) er
 	if done, err := store.HasArchivedList(ctx, e.cfg.Archive, founding, history); done || err != nil {
 		return err
 	}
-	list, damaged, err := store.ReadArchivedList(ctx, e.cfg.Archive, founding)
+	trust := store.ListTrust{Signers: e.cfg.Identity.Signers(), Revokes: e.cfg.Revokes, Lacks: e.store.Lacks}
+	list, faults, err := store.ReadArchivedList(ctx, e.cfg.Archive, founding, trust)
 	if err != nil {
 		return err
 	}
-	if len(damaged) > 0 {
-		e.cfg.Log.Error("the archive's list of erasures is damaged, so some may be undone", "objects", damaged)
+	if len(faults) > 0 {
+		e.cfg.Log.Error("part of the archive's list cannot be verified and is not applied, so some erasures may be undone", "objects", faults)
 	}
 	if list.List, err = e.store.Lacks(list.List); err != nil {
 		return err

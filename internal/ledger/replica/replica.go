@@ -57,7 +57,9 @@ type Config struct {
 	Coordinators func(Scan) ([]string, error)
 	// Erases, if set, reports whether a listed change only erases. No other is taken from the archive.
 	Erases func(*entry.Lasting) bool
-	Log    *slog.Logger
+	// Revokes is as in store.ListTrust.
+	Revokes func([]entry.Lasting, string) bool
+	Log     *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	// Window is how many bytes of the log are kept unpacked, or 0 for the default.

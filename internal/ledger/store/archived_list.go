@@ -3,18 +3,15 @@ package store
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"slices"
 
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/pki/identity"
 )
 
 // An archive has a copy of the ledger's list, as objects in the form of a NoteFile. Each holds what one history listed
-// after one revision and up to another, so none is ever changed, and their union is the list.
+// after one revision and up to another, and their union is the list. The replica that writes one signs it with its name.
 const (
 	// listPrefix has a version, and the ledger's founding term.
 	listPrefix = "list-1-%020d-"
@@ -28,41 +25,57 @@ func historyPrefix(founding uint64, history entry.History) string {
 	return fmt.Sprintf(listPrefix+"%020d-", founding, uint64(history))
 }
 
+func listPurpose(name string) string { return "archived list " + name }
+
 // A ListArchiver keeps the copy up to date. It is for the leader, and for one goroutine.
+//
+// Each series of objects begins with the whole list, and each later piece begins where the last one ended. So the newest series
+// rests on no certificate but the leader's present one, and a reader sees if a piece is missing from its middle.
 type ListArchiver struct {
 	Purger *Purger
+	Signer *identity.Identity
 
-	// prefix is that of the history whose list the archive has up to keptRev, in so many pieces of this archiver's.
-	prefix  string
-	keptRev uint64
-	pieces  int
+	// The series has so many pieces, which end at writtenRev. Nothing was listed between that and keptRev.
+	series              listSeries
+	pieces              int
+	writtenRev, keptRev uint64
+}
+
+// A listSeries is what one leader writes in one term, with one certificate.
+type listSeries struct {
+	prefix, signer string
+	term           uint64
 }
 
 // Keep adds what the ledger has listed since the last call. Only the ledger that holds the archive may, since a
 // rehearsal's changes must never be applied to the real one.
-func (a *ListArchiver) Keep(ctx context.Context) error {
+func (a *ListArchiver) Keep(ctx context.Context, term uint64) error {
 	s := a.Purger.store
 	founding, err := s.Term(1)
 	if err != nil {
 		return err
 	}
-	prefix, after := historyPrefix(founding, s.Applied().History), a.keptRev
-	if prefix != a.prefix || a.pieces >= listPieces {
-		after = 0
+	series := listSeries{historyPrefix(founding, s.Applied().History), a.Signer.Self().Fingerprint, term}
+	if series != a.series || a.pieces >= listPieces {
+		a.series, a.pieces, a.writtenRev, a.keptRev = series, 0, 0, 0
 	}
-	note, upTo, err := s.NoteAfter(after)
+	note, upTo, err := s.NoteAfter(a.keptRev)
 	if err == nil && note.Len() > 0 {
-		err = a.put(ctx, note, prefix, after, upTo)
+		err = a.put(ctx, note, upTo)
 	}
 	if err == nil {
-		a.prefix, a.keptRev = prefix, upTo
+		a.keptRev = upTo
 	}
 	return err
 }
 
-func (a *ListArchiver) put(ctx context.Context, note *Note, prefix string, after, upTo uint64) error {
+func (a *ListArchiver) put(ctx context.Context, note *Note, upTo uint64) error {
+	prefix, after := a.series.prefix, a.writtenRev
 	archive, name := a.Purger.store.opts.Archive, fmt.Sprintf(listName, prefix, upTo, after)
 	content, err := note.lines()
+	if err == nil {
+		content, err = a.Signer.Sign(listPurpose(name), content)
+	}
 	if err != nil {
 		return err
 	}
@@ -73,13 +86,14 @@ func (a *ListArchiver) put(ctx context.Context, note *Note, prefix string, after
 		return fmt.Errorf("put the list of erasures in the archive: %w", err)
 	}
 	a.pieces++
+	a.writtenRev = upTo
 	if after > 0 {
 		return nil
 	}
-	a.pieces = 1
 	names, _ := archive.List(ctx, prefix) // A piece that is left does no harm.
+	last := fmt.Sprintf(listName, prefix, upTo, upTo)
 	for _, earlier := range names {
-		if earlier < name {
+		if earlier != name && earlier < last {
 			_ = archive.Delete(ctx, earlier)
 		}
 	}
@@ -90,32 +104,4 @@ func (a *ListArchiver) put(ctx context.Context, note *Note, prefix string, after
 func HasArchivedList(ctx context.Context, archive pack.Archive, founding uint64, history entry.History) (bool, error) {
 	names, err := archive.List(ctx, historyPrefix(founding, history))
 	return len(names) > 0, err
-}
-
-// ReadArchivedList returns what an archive lists of a ledger, in all of its histories. It also names the objects that are
-// damaged, which are left out.
-func ReadArchivedList(ctx context.Context, archive pack.Archive, founding uint64) (_ *Note, damaged []string, _ error) {
-	names, err := archive.List(ctx, fmt.Sprintf(listPrefix, founding))
-	if err != nil {
-		return nil, nil, fmt.Errorf("list the archive: %w", err)
-	}
-	reader := noteReader{all: Note{Founding: founding}}
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		var content []byte
-		object, size, err := archive.Open(ctx, name)
-		if errors.Is(err, fs.ErrNotExist) { // A whole list has taken its place.
-			return nil, nil, fmt.Errorf("%s has just left the archive: try again", name)
-		} else if err == nil {
-			content, err = io.ReadAll(io.NewSectionReader(object, 0, size))
-		}
-		if err != nil {
-			return nil, nil, fmt.Errorf("read %s in the archive: %w", name, err)
-		}
-		if line := new(noteLine); line.decode(content) && line.Sum != "" && line.Founding == founding {
-			reader.add(name, line)
-		} else {
-			damaged = append(damaged, name)
-		}
-	}
-	return reader.union(), damaged, nil
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 
 	"regioncheck/internal/base/codec"
 )
@@ -31,24 +32,61 @@ func (id *Identity) Sign(purpose string, message []byte) ([]byte, error) {
 // Open returns the message and its signer, if a node of this cluster signed it for that purpose
 // and is not revoked. The certificate may have expired since.
 func (id *Identity) Open(purpose string, signed []byte) ([]byte, Peer, error) {
-	r := codec.NewReader(signed)
-	der, signature, message := r.Bytes(), r.Bytes(), r.Rest()
+	message, signer, err := Signers{Authorities: id.Trusted(), Revoked: id.isRevoked}.Open(purpose, signed)
+	if unknown, ok := errors.AsType[x509.UnknownAuthorityError](err); ok && unknown.Cert.NotAfter.After(id.Certificate().NotAfter) {
+		err = ErrLaterAuthority
+	}
+	return message, signer, err
+}
+
+// Signers are the nodes whose signatures count.
+type Signers struct {
+	Authorities []*x509.Certificate
+	// Since leaves out the certificates that had expired by then. The revocations of those are forgotten.
+	Since   time.Time
+	Revoked func(fingerprint string) bool
+}
+
+// Signers returns the nodes that this one could have met with its present certificate, and has not heard to be revoked.
+func (id *Identity) Signers() Signers {
+	return Signers{Authorities: id.Trusted(), Since: id.Issued(), Revoked: id.isRevoked}
+}
+
+// Open returns the message and its signer, if one of them signed it for that purpose.
+func (s Signers) Open(purpose string, signed []byte) ([]byte, Peer, error) {
+	der, signature, message := splitSigned(signed)
 	cert, err := x509.ParseCertificate(der)
 	if err != nil {
 		return nil, Peer{}, err
 	}
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: id.current.Load().roots, CurrentTime: cert.NotAfter}); err != nil {
-		if errors.As(err, new(x509.UnknownAuthorityError)) && cert.NotAfter.After(id.Certificate().NotAfter) {
-			err = ErrLaterAuthority
-		}
+	roots := x509.NewCertPool()
+	for _, authority := range s.Authorities {
+		roots.AddCert(authority)
+	}
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: cert.NotAfter}); err != nil {
 		return nil, Peer{}, err
 	}
 	if key, ok := cert.PublicKey.(*ecdsa.PublicKey); !ok || !ecdsa.VerifyASN1(key, digest(purpose, message), signature) {
 		return nil, Peer{}, errors.New("the signature is wrong")
 	}
 	signer, err := peerFrom(cert)
-	if err == nil && id.isRevoked(signer.Fingerprint) {
+	switch {
+	case err != nil:
+	case s.Revoked(signer.Fingerprint):
 		err = fmt.Errorf("the certificate of %s %s is revoked", signer.Role, signer.Name)
+	case cert.NotAfter.Before(s.Since):
+		err = fmt.Errorf("the certificate of %s %s had expired", signer.Role, signer.Name)
 	}
 	return message, signer, err
+}
+
+// Unverified returns what a signed message claims.
+func Unverified(signed []byte) []byte {
+	_, _, message := splitSigned(signed)
+	return message
+}
+
+func splitSigned(signed []byte) (certificate, signature, message []byte) {
+	r := codec.NewReader(signed)
+	return r.Bytes(), r.Bytes(), r.Rest()
 }

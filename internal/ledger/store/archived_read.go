@@ -1,0 +1,142 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/pki/identity"
+)
+
+// ListTrust is what a reader of the archive's list knows from elsewhere.
+type ListTrust struct {
+	Signers identity.Signers
+	// Revokes, if set, reports whether one of the changes revokes a certificate. It is asked of the archive's own.
+	Revokes func(changes []entry.Lasting, fingerprint string) bool
+	// Lacks returns what a list would add to all that the reader has.
+	Lacks func(entry.List) (entry.List, error)
+}
+
+// A listObject is one object of the list. Its line is nil if that is damaged, and counts only if it has no fault.
+type listObject struct {
+	name   string
+	line   *noteLine
+	signer identity.Peer
+	fault  error
+}
+
+// ReadArchivedList returns what a ledger's replicas have listed in an archive, in all of its histories. It also describes each
+// object that it leaves out, and each gap. An object that adds nothing is not worth that, since certificates end in the ordinary way.
+func ReadArchivedList(ctx context.Context, archive pack.Archive, founding uint64, trust ListTrust) (_ *Note, faults []string, _ error) {
+	objects, err := readListObjects(ctx, archive, founding, trust.Signers)
+	if err != nil {
+		return nil, nil, err
+	}
+	signed := joinSound(objects, founding)
+	revoked := map[string]bool{}
+	for _, o := range objects {
+		if _, known := revoked[o.signer.Fingerprint]; !known {
+			revoked[o.signer.Fingerprint] = trust.Revokes != nil && trust.Revokes(signed.Lasting, o.signer.Fingerprint)
+		}
+		if o.fault == nil && revoked[o.signer.Fingerprint] {
+			o.fault = fmt.Errorf("the archive lists the certificate of %s as revoked", o.signer.Name)
+		}
+	}
+	list := joinSound(objects, founding)
+	faults, err = leftOut(objects, list, trust)
+	return list, append(faults, gaps(objects, founding)...), err
+}
+
+func readListObjects(ctx context.Context, archive pack.Archive, founding uint64, signers identity.Signers) (objects []*listObject, _ error) {
+	names, err := archive.List(ctx, fmt.Sprintf(listPrefix, founding))
+	if err != nil {
+		return nil, fmt.Errorf("list the archive: %w", err)
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		var content []byte
+		object, size, err := archive.Open(ctx, name)
+		if errors.Is(err, fs.ErrNotExist) { // A whole list has taken its place.
+			return nil, fmt.Errorf("%s has just left the archive: try again", name)
+		} else if err == nil {
+			content, err = io.ReadAll(io.NewSectionReader(object, 0, size))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read %s in the archive: %w", name, err)
+		}
+		objects = append(objects, openListObject(name, content, founding, signers))
+	}
+	return objects, nil
+}
+
+func openListObject(name string, content []byte, founding uint64, signers identity.Signers) *listObject {
+	line := new(noteLine)
+	if !line.decode(identity.Unverified(content)) || line.Sum == "" || line.Founding != founding {
+		return &listObject{name: name, fault: errors.New("it is damaged, or is no signed list of this ledger")}
+	}
+	_, signer, err := signers.Open(listPurpose(name), content)
+	if err == nil && signer.Role != identity.Ledger {
+		err = fmt.Errorf("it is signed by the %s %s, and not by a replica", signer.Role, signer.Name)
+	}
+	return &listObject{name: name, line: line, signer: signer, fault: err}
+}
+
+func joinSound(objects []*listObject, founding uint64) *Note {
+	reader := noteReader{all: Note{Founding: founding}}
+	for _, o := range objects {
+		if o.fault == nil {
+			reader.add(o.name, o.line)
+		}
+	}
+	return reader.union()
+}
+
+// leftOut describes the faulty objects that may hold something which neither the list nor the reader has.
+func leftOut(objects []*listObject, list *Note, trust ListTrust) (faults []string, _ error) {
+	for _, o := range objects {
+		if o.fault == nil {
+			continue
+		}
+		if o.line != nil {
+			if added, err := trust.Lacks(list.Lacks(o.line.List)); err != nil {
+				return nil, err
+			} else if added.Len() == 0 {
+				continue
+			}
+		}
+		faults = append(faults, fmt.Sprintf("%s: %v", o.name, o.fault))
+	}
+	return faults, nil
+}
+
+// gaps describes the sound objects that begin later than all others of their history reach. They are in the order of their ends.
+func gaps(objects []*listObject, founding uint64) (faults []string) {
+	type piece struct {
+		name                 string
+		history, upTo, after uint64
+	}
+	var later piece // the earliest to begin, of those that end later
+	report := func() {
+		if later.after > 0 {
+			faults = append(faults, later.name+": what was listed before it is missing")
+		}
+	}
+	for _, o := range slices.Backward(objects) {
+		p := piece{name: o.name}
+		if _, err := fmt.Sscanf(o.name, fmt.Sprintf(listPrefix, founding)+"%d-%d-%d", &p.history, &p.upTo, &p.after); err != nil || o.fault != nil {
+			continue
+		}
+		if later.name == "" || p.history != later.history || p.upTo < later.after {
+			report()
+			later = p
+		} else if p.after < later.after {
+			later = p
+		}
+	}
+	report()
+	return faults
+}
