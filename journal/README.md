@@ -155,3 +155,7 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [The time that CI takes](ci-time.md)
 - [Tests in fake time](fake-time.md)
 - [Rare failures of tests](rare-failures.md)
+- [Signing the archive's list](signed-archive-list.md)
+- [A restart beside a dead replica: a design, not yet built](restart-beside-a-dead-replica.md)
+- [What the fixes cost](performance-0.6.0.md)
+- Reviews, by testers who were models: [inputs and time](review-inputs.md), [what outlasts a restore](review-lasting-changes.md), [watched servers](review-watch.md), [the upgrade and the guards](review-upgrade-and-guards.md)
