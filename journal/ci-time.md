@@ -5,30 +5,33 @@
 
 ## Each step
 
-"Before" is one run of 0.5.1's script with time stamps: 2,703 s, with 32 cores for every step. "After" is single steps on the cores shown.
-Other work shared the machine in both, with load averages of 30 to 350, so neither column is a benchmark.
+"Before" is one run of 0.5.1's script with time stamps, with 32 cores for every step. "After" is the first whole run of the new one, with more tests.
+Other work shared the machine in both, with load averages of 30 to 350, and some steps failed in both. So neither is a benchmark.
 
 | Step | Before, s | After, s | On cores |
 |---|---|---|---|
-| `make test` | 322 | 335 without the two scenarios, which took 80 before | 5 |
-| `make test-api` | 44 | 26 | 2 |
-| Planted bugs | 536 | 419, and 84 beside the other compilers | 6 |
-| Lint, cross, arm64, simulations, purges | 10 to 174, beside the planted bugs | The same commands, beside the compilers | all |
-| Race detector | 398 | Over 345 for the tests, and 113 for the cluster | 6 each |
-| S3 server | 247 | 172 | 2 |
-| TypeScript and the console | 495 | 495 | 4 |
-| Real browsers | 127 | 131 | 6 |
+| Installing, compiling, lint, cross, arm64, simulations and purges | Within other steps, or beside them | 135 | all |
+| `make test` | 322 | 395 | 5 |
+| `make test-api` | 44 | 28 | 2 |
+| Planted bugs | 536 | 389 | 6 |
+| Race detector | 398 | 740 for the tests, and 47 for the cluster | 6 each |
+| S3 server | 247 | 171 | 2 |
+| TypeScript and the console | 495 | 570 | 4 |
+| Real browsers | 127 | 127 | 6 |
 | The lab's browsers | 21 | 22 | 4 |
-| The console at scale | 70 | Not timed | 26 |
-| Libraries, Python, nginx | 37, 31, 22 | 50, 26, 22 | 2 each |
+| The console at scale | 70 | 79 | 26 |
+| Libraries, Python, nginx | 37, 31, 22 | 64, 28, 23 | 2 each |
 | Kernel stamps | 27 | 28 | 3 |
-| Known issues | 123, for 21 cases | 117, for nine | 6 |
-| Copies and liars | 58 | 68 | 4 |
-| Old releases, and the upgrade | 20, 98 | 20, and not timed | all, 3 |
-| Promises | 671 | Not timed | 15 |
+| Known issues | 123, for 21 cases | 114, for nine | 6 |
+| Copies and liars | 58 | 69 | 4 |
+| The upgrade | 118 | 111 | 3 |
+| Promises | 671 | 944 | 15 |
+| **All** | **2,703** | **1,158** | 32 |
+
+On two cores, with a full build cache, `make test` passed in 479 s.
 
 Most steps wait for timers, and take as long on four cores as on 32. So nearly all the gain is from running them side by side.
-The promises are now the longest path: 33 scenarios at three cores each, five at a time.
+The promises are now the longest path: about 30 scenarios at three cores each, five at a time.
 
 ## What each change gains by itself
 
@@ -37,7 +40,7 @@ The promises are now the longest path: 33 scenarios at three cores each, five at
 | One build for the planted bugs | 819 runs of `go test`, of which 450 compiled and linked. Go's cache grew by about 15 GB. | Nine builds, in 38 s and 690 CPU seconds |
 | Fake time in `internal/ledger` | 100 s with eight tests at once on 32 cores | 23 s with six at once on six |
 | A network for each test of `internal/released` | 225 s | 40 s |
-| Lanes | Each step in turn | By the times above, about 16 minutes after three of compiling |
+| Lanes | Each step in turn | 1,158 s, where the steps add up to 4,524 |
 
 ## Planted bugs
 

@@ -13,6 +13,8 @@ Each was found in a run of CI on a busy machine, or by running many copies of a 
 | The planted bugs of `internal/released` | Its tests took turns at fixed addresses across the machine, and the wait counted against their three minutes. | A network namespace for each |
 | `TestARepeatThatJoinsASaveSeesAnErasureThatCameFirst` | It closed the queue while its first submission might still need it. | It waits for that one. |
 | The planted bug that accepts Multipath TCP | On a kernel that has it off, its test is skipped, so the bug survived. | A second test looks at the listener's settings. The first still runs where it can. |
+| `TestRandomHistoriesOfTheWholeServiceStayWithinTheModel`, under the detector | A client's connection closed itself after its test, while that put the random source back. | The rig closes its clients first. It failed 1 of 5 runs before, and none of 29 after. |
+| The drill `rush` | **The product**, and [still open](bugs/start-in-a-rush.md). It fails about one run in six. | None |
 | `TestARealServer` | [Two SeaweedFS servers met in `/tmp`](ci-time.md#lanes). | Ports of their own |
 
 A test in fake time computes without a pause, so it lowers its own priority. Otherwise it would starve the tests in real time beside it.
