@@ -69,6 +69,6 @@ A step has its own network and process namespaces, so fixed ports cannot meet an
 Wrong guesses:
 
 - That namespaces keep everything apart. SeaweedFS also opens sockets in `/tmp`, named by its ports. Two servers in different networks took each other's calls, and reads ended in `unexpected EOF`. `.ci/archive` now picks free ports.
-- That every step can do with a few cores. The console's 400 verifiers and 9,000 servers had not started after seven minutes on four. That step gets 26. Like the kernel's stamps, which need three, it fails on a small machine.
+- That every step can do with a few cores. The console's 400 verifiers and 9,000 servers had not started after three minutes on four. That step gets 26. Like the kernel's stamps, which need three, it fails on a small machine.
 
 Commit 8cff8e7d has the old script and the old runner of planted bugs.

@@ -9,7 +9,7 @@ A trial had run 135 of 138 under `testing/synctest`. `internal/base/simtest` is 
 | 15 tests of `internal/node` on plans, members and rotations | The package took 76 s | 16 s, and under 2 s for ten of them |
 | Ten nodes, about 1,300 checks and eight random faults | | 7 CPU seconds |
 
-30 runs of the ledger's tests in fake time had no rare failure, at the lowest priority on busy cores. One test failed in all 30, from a bug of that hour.
+With the first form of the network, 30 runs of the ledger's tests in fake time had no rare failure, at the lowest priority on busy cores. One test failed in all 30, from a bug of that hour.
 48 seeds of the whole cluster passed.
 
 ## Options
