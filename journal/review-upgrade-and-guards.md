@@ -37,5 +37,5 @@ Slow clocks are found as soon as before, but for 10% under 20 ms of jitter: 3.9 
 
 - Any replica's or coordinator's credentials that have heard of version 2 raise it with no census, since a restored ledger must be raised so. Those of a finished clone, used on the real cluster, would shut out its nodes of 0.5.1.
 - Whole machines that go back to before the finish use numbers again, as at version 1.
-- An expiry that was itself made while all clocks were ahead can still take later verdicts, if its list arrives late. A late erasure with such numbers takes its subject's later verdicts.
+- A late erasure, or an expiry that was itself made while all clocks were ahead, could still take later verdicts. That has [since been fixed](bugs/late-removal-after-clocks-ahead.md).
 - While coordinators of both releases run, a new border can cost an agent of an old one a slot with no excuse. The new release records no pause for it.

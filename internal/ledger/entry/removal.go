@@ -34,9 +34,11 @@ type Removal struct {
 	LostUpTo uint64 `json:"lost_up_to,omitzero"`
 	// Chain is that of an expiry's last verdict.
 	Chain [32]byte `json:"chain,omitzero"`
-	// WholeUpTo and WholeChain are what UpTo and Chain were, if a recovery has cut an expiry down to the verdicts that it kept.
+	// WholeUpTo and WholeChain are what UpTo and Chain were, if a recovery has cut it down to the verdicts that it kept.
 	WholeUpTo  uint64   `json:"whole_up_to,omitzero"`
 	WholeChain [32]byte `json:"whole_chain,omitzero"`
+	// MadeIn is the history that its numbers are of, from cluster version 2 on. It covers no verdict of a later one.
+	MadeIn History `json:"made_in,omitzero"`
 	// AtMs is the ledger's time, and By the id of the API key that asked for an erasure.
 	AtMs int64  `json:"at_ms"`
 	By   string `json:"by,omitzero"`
@@ -71,7 +73,7 @@ func (r *Removal) CoversUnnumbered(timeMs int64) bool {
 	return !r.Expiry() || NumberedAfter(r.UpTo, timeMs)
 }
 
-// CutTo returns a whole expiry as it applies to a log in which the given verdict is the last that it covers.
+// CutTo returns a whole removal as it applies to a log in which the given verdict is the last that it covers.
 func (r *Removal) CutTo(seq uint64, chain [32]byte) Removal {
 	cut := *r
 	if seq < r.UpTo {

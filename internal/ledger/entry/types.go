@@ -82,6 +82,9 @@ type Head struct {
 	Floor uint64
 }
 
+// History returns the history that it was read in. Any founding counts as 1.
+func (h Head) History() History { return max(History(h.Floor/1000), 1) }
+
 // A Query selects some of one tenant's verdicts, in order.
 type Query struct {
 	Tenant string

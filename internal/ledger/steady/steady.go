@@ -22,6 +22,7 @@
 package steady
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -49,8 +50,11 @@ type Step struct {
 	AfterMs  int64 `json:"after_ms"`
 	// UnmeasuredMs is how long the ledger was stopped before that instant, on the word of the wall clocks alone.
 	UnmeasuredMs int64 `json:"unmeasured_ms,omitzero"`
-	// Heads has the number of each tenant's last verdict before the step, if the date Leaps.
+	// Heads has the number of each tenant's last verdict before the step, if the date Leaps or a history Begins.
 	Heads map[string]uint64 `json:"heads,omitempty"`
+	// Begins is the history of a restore or a force, if this is its first epoch. Chains then has those of the Heads.
+	Begins entry.History       `json:"begins,omitzero"`
+	Chains map[string][32]byte `json:"chains,omitempty"`
 }
 
 // Between returns the step into an epoch that starts at a date. lastMs is what the old epoch's time had reached:
@@ -75,6 +79,15 @@ func (s *Step) Leaps() bool { return s.AfterMs != s.BeforeMs }
 func (s *Step) KV(rev uint64) (entry.KV, error) {
 	encoded, err := json.Marshal(s, json.Deterministic(true))
 	return entry.KV{Key: fmt.Sprintf("%s/%020d", Kind, rev), Value: append([]byte{formatVersion}, encoded...)}, err
+}
+
+// Decode reads the value of such an entry.
+func Decode(value []byte) (step Step, err error) {
+	if len(value) == 0 || value[0] != formatVersion {
+		return step, errors.New("an epoch's entry needs a newer version of this program")
+	}
+	err = json.Unmarshal(value[1:], &step)
+	return step, err
 }
 
 // A Timeline converts between dates and steady time. The zero value has no steps. It is never changed.

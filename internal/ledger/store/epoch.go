@@ -18,6 +18,7 @@ func (s *Store) applyEpoch(batch *pebble.Batch, next *Applied, command entry.Com
 	if err != nil {
 		return err
 	}
+	begins := next.Epoch == 0 && !epoch.Unconfirmed && next.History.Floor() > 0
 	if !epoch.Unconfirmed {
 		next.Epoch = epoch.ID
 	}
@@ -38,12 +39,45 @@ func (s *Store) applyEpoch(batch *pebble.Batch, next *Applied, command entry.Com
 			return err
 		}
 	}
+	if begins {
+		if err := s.noteBeginning(&step, next.History); err != nil {
+			return err
+		}
+	}
 	row, err := step.KV(next.Rev + 1)
 	if err != nil {
 		return err
 	}
 	_, err = s.change(batch, next, entry.Txn{Put: []entry.KV{row}})
 	return err
+}
+
+// noteBeginning records what a history starts from. Numbers cannot say that later, since a wrong clock may have sized a jump.
+func (s *Store) noteBeginning(step *steady.Step, history entry.History) (err error) {
+	step.Begins, step.Chains = history, map[string][32]byte{}
+	if step.Heads, err = s.lastNumbers(); err != nil {
+		return err
+	}
+	for tenant := range step.Heads {
+		head, err := s.Head(tenant)
+		if err != nil {
+			return err
+		}
+		step.Chains[tenant] = head.Chain
+	}
+	return nil
+}
+
+// beginnings returns the steps that began histories, in order.
+func (s *Store) beginnings() (steps []steady.Step, err error) {
+	err = s.eachOfKind(steady.Kind, func(e entry.Entry) error {
+		step, err := steady.Decode(e.Value)
+		if step.Begins != 0 {
+			steps = append(steps, step)
+		}
+		return err
+	})
+	return steps, err
 }
 
 // lastNumbers returns the number of each tenant's last verdict.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/steady"
 )
 
 // Missing returns what a list has and the ledger lacks, with each removal as it applies to this ledger.
@@ -23,13 +24,20 @@ func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 		return missing, err
 	}
 	missing.Lasting = slices.DeleteFunc(lacking.Lasting, func(l entry.Lasting) bool { return !l.Applicable() })
+	beginnings, err := s.beginnings()
+	if err != nil {
+		return missing, err
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), lateReadTimeout)
 	defer cancel()
 	for _, r := range lacking.Removals {
 		if len(entry.RemovalKind+"/"+r.Name())+len(r.By) > entry.MaxName {
 			continue // No ledger made it, and it could not be applied.
 		}
-		if r = r.Whole(); r.Expiry() {
+		r = r.Whole()
+		if cut, reaches := beforeLaterHistories(r, beginnings); reaches {
+			r = cut
+		} else if r.Expiry() {
 			switch head, err := s.Head(r.Tenant); {
 			case err != nil:
 				return missing, err
@@ -56,8 +64,27 @@ func (s *Store) Missing(list *Note) (missing entry.List, err error) {
 	return missing, nil
 }
 
-// coversLaterVerdicts reports whether an expiry's numbers take in verdicts that were saved after it was made. That needs
-// numbers which jumped while the clocks were ahead, and a recovery that lost them.
+// beforeLaterHistories cuts down a removal whose numbers reach into a history that this ledger began after the removal's own.
+// They do if they jumped while all clocks were ahead, and a recovery lost them.
+func beforeLaterHistories(r entry.Removal, beginnings []steady.Step) (cut entry.Removal, reaches bool) {
+	i := slices.IndexFunc(beginnings, func(step steady.Step) bool { return step.Begins > r.MadeIn })
+	if r.MadeIn == 0 || i < 0 {
+		return r, false
+	}
+	later := &beginnings[i]
+	kept := later.Heads[r.Tenant]
+	below := max(kept, later.Begins.Floor()) // every number of that history
+	switch {
+	case r.UpTo <= below:
+		return r, false
+	case r.Expiry():
+		return r.CutTo(kept, later.Chains[r.Tenant]), true
+	}
+	return r.CutTo(below, r.Chain), true
+}
+
+// coversLaterVerdicts reports whether an expiry's numbers take in verdicts that were saved after it was made. It is for
+// those that the order of histories cannot place: of cluster version 1, or of a history that a wrong clock named.
 func (s *Store) coversLaterVerdicts(ctx context.Context, r *entry.Removal) bool {
 	if !entry.NumberedAfter(r.UpTo, r.AtMs) {
 		return false

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
@@ -101,7 +102,7 @@ func (s *Service) erase(r *web.Request) (any, error) {
 			return nil, err
 		}
 		erasure.ID, erasure.AtMs, erasure.By = rand.Text(), s.Ledger.NowMs(), r.KeyHash[:catalog.IDDigits]
-		removals.Put(tx, erasure.Name(), erasure)
+		put(tx, &erasure)
 		// A server's enrolments stay for as long as any of its verdicts may.
 		stay := false
 		if policy.LeastAgeDays > 0 { // It may have been silent, and in a long log no count ever ends.
@@ -127,6 +128,7 @@ func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDay
 		return ledger.Removal{}, err
 	}
 	erasure := ledger.Removal{Tenant: tenant, Subject: entry.SubjectHash(tenant, subject), UpTo: b.last.Seq, KeptFromMs: b.keptFromMs}
+	erasure.MadeIn = head.History()
 	// A later restore may bring back verdicts that an earlier one lost. They are numbered between the head and the floor.
 	if b.last.Seq == head.Seq && (leastAgeDays == 0 || head.Floor/1000 < uint64(b.keptFromMs)) {
 		erasure.UpTo = max(head.Seq, head.Floor)
@@ -160,6 +162,16 @@ func (s *Service) cover(ctx context.Context, tenant, subject string, leastAgeDay
 		query.After, erasure.Counted = page.Next, !page.More
 	}
 	return erasure, nil
+}
+
+var namedHistories = version.Since(version.V2, "removals that name their history")
+
+// put makes a removal, with only the fields that the cluster version has.
+func put(tx *catalog.Tx, r *ledger.Removal) {
+	if !namedHistories.On(tx.Version()) {
+		r.MadeIn = 0
+	}
+	removals.Put(tx, r.Name(), *r)
 }
 
 func (s *Service) getErasure(r *web.Request) (any, error) {

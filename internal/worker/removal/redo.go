@@ -58,12 +58,15 @@ func (s *Service) Redo(ctx context.Context) error {
 		if err != nil || name == "" {
 			return err
 		}
+		if applied, found := removals.Read(tx, erasure.Name()); found { // The ledger may have cut it down.
+			erasure.UpTo = applied.UpTo
+		}
 		// Only a new erasure makes the replicas purge their disks.
 		again := ledger.Removal{
 			ID: rand.Text(), Tenant: erasure.Tenant, Subject: entry.SubjectHash(erasure.Tenant, name), UpTo: erasure.UpTo, KeptFromMs: erasure.KeptFromMs,
-			LostUpTo: erasure.LostUpTo, AtMs: s.Ledger.NowMs(), By: erasure.By,
+			LostUpTo: erasure.LostUpTo, MadeIn: erasure.MadeIn, AtMs: s.Ledger.NowMs(), By: erasure.By,
 		}
-		removals.Put(tx, again.Name(), again)
+		put(tx, &again)
 		erasedAgain.Put(tx, hashedSubjectID(again.Tenant, again.Subject), struct{}{})
 		return s.Forget(ctx, tx, erasure.Tenant, name)
 	})

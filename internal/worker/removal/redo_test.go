@@ -12,6 +12,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/catalog/catalogtest"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/ledgertest"
 )
 
@@ -32,6 +33,7 @@ func recoveredRig(t *testing.T, beforeTheList func(*rig)) (*rig, api.Erasure) {
 	r := newRigOn(t, ledgertest.Start(t, 1).Client(), store)
 	r.service.WatchedSince = func(context.Context, *catalog.Tx, string, string, time.Time) (bool, error) { return true, nil }
 	r.service.Erased = func(context.Context, *catalog.Tx, *ledger.Removal) (string, error) { return "alice", nil }
+	r.save(t, "alice", "alice")
 	var erasure api.Erasure
 	var listed ledger.Removal
 	deliver := store.Lose(t, func() {
@@ -75,6 +77,36 @@ func TestAnErasureReachesAServerThatOnlyALostHistoryHas(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, r.service.Redo(t.Context()))
 	require.EqualValues(t, 1, r.forgotten.Load())
+}
+
+func TestRemovalsNameTheHistoryOfTheirNumbers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.save(t, "alice")
+	r.service.Ledger = restored{r}
+	_, err := r.eraser.Erase(t.Context(), "alice")
+	require.NoError(t, err)
+	require.NoError(t, r.service.expire(t.Context(), "north", dueAt(time.Now().Add(day))))
+	var named []entry.History
+	require.NoError(t, removals.Each(t.Context(), r.service.Catalog, "north/", "north/"+ledger.LastKey, func(_ string, made *ledger.Removal) {
+		named = append(named, made.MadeIn)
+	}))
+	require.Equal(t, []entry.History{1e12, 1e12}, named)
+}
+
+func TestAServerIsErasedAgainOnlyAsFarAsTheLedgerAppliedItsErasure(t *testing.T) {
+	t.Parallel()
+	r, erasure := recoveredRig(t, func(*rig) {})
+	require.NoError(t, r.service.Catalog.Update(t.Context(), func(tx *catalog.Tx) error {
+		whole, _ := removals.Read(tx, "north/"+erasure.ID)
+		removals.Put(tx, whole.Name(), whole.CutTo(erasure.UpTo-1, whole.Chain))
+		return nil
+	}))
+	require.NoError(t, r.service.Redo(t.Context()))
+	require.EqualValues(t, 1, r.forgotten.Load())
+	upTo, err := ErasedUpTo(t.Context(), r.service.Catalog, "north")
+	require.NoError(t, err)
+	require.Equal(t, erasure.UpTo-1, upTo("alice"))
 }
 
 func TestALaterHoldDoesNotBringAnErasedServerBack(t *testing.T) {

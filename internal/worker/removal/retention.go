@@ -107,6 +107,7 @@ func (s *Service) expire(ctx context.Context, name string, due func(*catalog.Sna
 	}
 	expiry := ledger.Removal{
 		ID: before.Format(time.DateOnly), Tenant: name, After: head.Expired, UpTo: b.last.Seq, Chain: b.last.Chain, KeptFromMs: b.keptFromMs, AtMs: s.Ledger.NowMs(),
+		MadeIn: head.History(),
 	}
 	return s.Catalog.Update(ctx, func(tx *catalog.Tx) error {
 		if _, held := firstHold(tx, name, name+"/"); held {
@@ -116,7 +117,7 @@ func (s *Service) expire(ctx context.Context, name string, due func(*catalog.Sna
 			return errNotDue
 		}
 		if _, made := removals.Read(tx, expiry.Name()); !made {
-			removals.Put(tx, expiry.Name(), expiry)
+			put(tx, &expiry)
 		}
 		return nil
 	})

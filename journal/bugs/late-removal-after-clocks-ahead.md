@@ -1,0 +1,28 @@
+# A late erasure or expiry took verdicts that were saved after a restore
+
+**Found by** an independent tester (a model) of [jumping numbers](../jumping-numbers.md), by reading.
+
+**How it showed.** Most replicas started while all clocks were ahead, so numbers jumped into the future. A restore went back to before that, and gave lower ones.
+A removal with the lost numbers then came on a late list, and took the new verdicts. An erasure also took its subject's later ones.
+
+**Cause.** A removal was placed by its numbers alone, and those are ordered between histories only while clocks are right.
+
+**Fix.** From cluster version 2 a removal names its history, and a history's first epoch records each tenant's head. A removal from a list ends where the ledger's
+first later history begins. It keeps its whole extent for further restores. A server is erased again only as far as the ledger applied its erasure.
+
+**Not chosen.** These were reasoned through, and not built.
+
+| Option | Why not |
+|---|---|
+| Jump by chance alone | After a rollback that nobody notices, the lost numbers could be the higher ones even with right clocks |
+| End a removal at the history's floor | A backup can hold verdicts from after the jump, which would come back |
+| Go by the removal's date | That was wrong too. It stays for expiries that the order of histories cannot place |
+
+**Limits,** by reading. Each needs such a jump or a wrong clock at a restore, and then a recovery that loses it.
+
+- Histories are still ordered by the clocks of the machines that began them.
+- A removal that was cut down leaves the verdicts with the future numbers in stray packs and in files that were moved aside, though it is reported as purged. `replica stray-packs` finds the former.
+- A running ledger takes no removal with such numbers from the archive's list. If that is the only list, and a watched server is erased again from it, that goes by the whole numbers.
+- Which enrolments are erased again still goes by the erasure's date.
+
+**Tests.** `TestALateRemovalCoversNoVerdictOfALaterHistory`, `TestALateRemovalCoversTheVerdictsOfItsOwnHistory`, `TestRemovalsNameTheHistoryOfTheirNumbers` and `TestAServerIsErasedAgainOnlyAsFarAsTheLedgerAppliedItsErasure`.
