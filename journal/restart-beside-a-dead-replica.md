@@ -1,7 +1,7 @@
 # A restart beside a dead replica
 
 **The design here is not built yet.** It has been checked in [a model](../lab/check/recovery/README.md), and not in the seeded simulation. Today such a restart still stops the ledger
-until all the replicas are back, or an operator forces it. Only [one bug that the model found](bugs/answer-from-before-a-commit.md) is fixed.
+until all the replicas are back, or an operator forces it. Only [one bug that the model found](bugs/answer-from-before-a-commit.md) is fixed. Testing that fix turned up [another](bugs/emptied-folder-forgets-its-term.md), which is open.
 
 ## The problem
 
@@ -97,16 +97,30 @@ All of it waits for a new cluster version, since an older coordinator neither pr
 A check is safe if no leader lacks a returned verdict of an earlier term, no two returned verdicts conflict, and no term has two leaders. Each entry is a verdict, and may also be an election or a change of who is out or on the roster.
 A restart keeps the disk, or puts back any older one with no note. At most a minority have lost a disk and not yet caught up. Any committed entry may reach any coordinator at any later time.
 
+All of these were safe. Each cell gives entries, restarts and millions of states. A star means that a round was one step. Designs with marks have two coordinators, and three in walks.
+
+| Design | Three replicas, exhaustive | Five, exhaustive | 200,000 walks of 8 entries and 5 restarts, in millions of steps |
+|---|---|---|---|
+| Today, with the second asking | 3, 3: 7.5 | 3, 2\*: 1.9. 2, 1: 0.2 | Three: 7. Five: 14 |
+| Out | 3, 2: 5.5 | 3, 1\*: 3.0 | Five: 13 |
+| Marks | 3, 1: 1.4 | 2, 2\*: 2.1 | Not run |
+| Both | 3, 1\*: 2.0 | 2, 1\*: 0.9 | Five, with two coordinators: 14 |
+| Chosen | 3, 1: 12.4. With one coordinator, 2, 2: 1.1. With three, 2, 1: 5.0 | 2, 2\*: 9.0 | Three: 10. Five: 21 |
+| Strict, while coordinators are put back too | 2, 2\*: 11.9 | Not run | Three, with two coordinators: 10. Five, 50,000 walks: 5 |
+
+The walks of "out" and "both" are from before the second asking had to be of one run. Their reruns were stopped for time, as were the exhaustive search of "chosen" with 2 entries, 2 restarts and two coordinators, and a longer walk of "today" on five.
+The traps that were named with the two ideas were found on three replicas and on five, but for unmarked reads, which was tried only on three.
+
 ## Counter-examples
 
-Each mistake was planted, and the search had to show a lost verdict. Replicas are a, b and c, and coordinators x and y. "Goes back" means that the whole machine is put back.
+Each mistake was planted, and the search had to show a lost verdict, or in the last row a term that is used twice. Replicas are a, b and c, and coordinators x and y. "Goes back" means that the whole machine is put back.
 
 | Mistake | Steps |
 |---|---|
 | Out counts once it is written | a writes "c is out" alone. b and c commit a verdict. b goes back, hears a, and does not wait for c |
 | In counts only once it is committed | a and b commit "c is in", and a does not know it yet. b and c commit a verdict. b goes back, hears a, and does not wait for c |
 | Out is read from its own disk | The same, but b's old disk says that c is out |
-| A replica that is out still votes | c's vote elects a, who goes back and hears only b. The forgotten term's entries later win an election |
+| A replica that is out still votes | c's vote elects b, who writes an entry, goes back and hears only a. a then commits in an earlier term, which that entry would beat on any copy |
 | No refusal, or no barrier | a and b commit, and the reply is late. a goes back, and recovers with c and the marks. x then returns the reply |
 | Reads keep no mark | The same, but x returned the entry before it promised |
 | Enrolments are not marked, or a coordinator takes the leader's word for its admission | a and b commit y's admission, and y returns a verdict. b goes back, and recovers with c and x, who know of no y |
@@ -127,7 +141,7 @@ Each mistake was planted, and the search had to show a lost verdict. Replicas ar
 
 ## The model's limits
 
-- The searches are bounded, and the exhaustive ones of five replicas are shallow. Walks are samples. States are remembered by a hash of 64 bits.
+- The searches are bounded, and the exhaustive ones of five replicas are shallow. Walks are samples, and weak ones on five replicas: in 45 s they missed an admission on the leader's word, which the exhaustive search finds at once. States are remembered by a hash of 64 bits.
 - An election is one step, which leans on the recount. A write and its sync are one step, and so are an append and its acknowledgement.
 - It has no changes of members, forces, restores, snapshots, damaged logs, copies of running machines, epochs or verifiers, and no time. Rule 5's boot id is only a switch, and rule 6 is "the entry was written after the promise".
 - "Resumes" means that some order of steps returns a verdict. It does not show that timers find that order, or how soon. Two replicas that start together may outbid each other's tickets.

@@ -55,7 +55,7 @@ func (c check) print() bool {
 		outcome = r.found.harm().String() + "\n    " + strings.Join(r.steps, "\n    ")
 	}
 	fmt.Printf("%s: %d states in %.0f s: %s\n", c, r.states, time.Since(began).Seconds(), outcome)
-	return c.unsafe == (r.found != nil)
+	return (c.want == harmless) == (r.found == nil)
 }
 
 func printOutages() {

@@ -9,7 +9,7 @@ import (
 func TestSoundDesignsAreSafeAndEachMistakeIsFound(t *testing.T) {
 	for _, c := range quick {
 		r := c.run()
-		require.Equal(t, c.unsafe, r.found != nil, "%s: %q", c, r.steps)
+		require.Equal(t, c.want == harmless, r.found == nil, "%s: %q", c, r.steps)
 	}
 }
 
