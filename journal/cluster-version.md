@@ -46,7 +46,8 @@ There is no option to finish without a node that is off. It would be safe for a 
 
     go run ./lab/promises local --dir /tmp/run --scenario upgrade --previous PROGRAM-OF-0.5.1
 
-It prints the longest time without a new verdict in each phase, at about 150 challenges a second. The mark is 300 ms. All 17 nodes and the clients shared four cores of a busy machine.
+It prints the longest time without a new verdict in each phase, at about 150 challenges a second. The mark is 300 ms. In the first five runs, all 17 nodes and the clients shared four cores of a busy machine.
+The last two, of 8263320f, had [a virtual machine with 32 cores](performance-0.6.0.md#method) to themselves, on a host with other guests. A third was planned, and had no time.
 
 | Run | The machine's load | Before | Forward | Back | Forward again | Finishing |
 |---|---|---|---|---|---|---|
@@ -55,9 +56,11 @@ It prints the longest time without a new verdict in each phase, at about 150 cha
 | After it | about 90 | 56 ms | 107 ms | 147 ms | 67 ms | 52 ms |
 | After it | about 110 | 37 ms | 85 ms | 91 ms | 147 ms | 339 ms |
 | After it, beside a whole run of CI | about 480 | 47 ms | 466 ms | 2,383 ms | 136 ms | 90 ms |
+| On its own machine | nothing else | 51 ms | 81 ms | 58 ms | 68 ms | 57 ms |
+| On its own machine | nothing else | 51 ms | 78 ms | 64 ms | 74 ms | 54 ms |
 
-Every check got its verdict in every run. Only one run met the mark in all phases, so **the mark is not yet shown**: that needs a quiet machine.
-In the last two runs' long pauses no leader changed and no replica was starting, and saves waited at every coordinator while some reads were answered. That fits a stall of the shared disk, which was not measured.
+Every check got its verdict in every run. **On its own machine, both runs met the mark in every phase, with 81 ms at most.** On the busy one, only one run of five did. No upgrade has been timed at the peak, or with distance between the nodes.
+In the fourth and fifth runs' long pauses no leader changed and no replica was starting, and saves waited at every coordinator while some reads were answered. That fits a stall of the shared disk, which was not measured.
 
 In the 346 ms, and in the 166 ms, the lead had gone to a replica that had just caught up. A replica [serves nobody for its first second](durable-witnesses.md), and said that it was fit to lead meanwhile.
 Now it does not. 0.5.1 still does, so a leader also waits that second before it trusts a peer's word. Between two replicas of 0.5.1 the pause can still reach a second, if they are restarted less than a second apart.

@@ -1,0 +1,81 @@
+# What the fixes of 0.6.0 cost
+
+**These runs do not settle it.** Both releases overloaded the machine, and runs of one program differ far more than the programs do. No run met the target for the wait, and none confirmed a cheater or broke a promise.
+
+## Method
+
+0.5.1 (8cff8e7d) and 8263320f took turns three times, 0.5.1 first and with no warm-up. The lab of 8263320f ran both, so only the product differs. Later fixes of 0.6.0 were not timed.
+
+    bin/regionlab run gameday --scale 0.3 --seconds 27 --program PROGRAM --out DIR
+    bin/regionlab run three-sites --scale 0.2 --seconds 30 --program PROGRAM --out DIR
+
+The machine was a fresh AMD EPYC virtual machine with 32 cores and 128 GiB, which ran every node and the lab, and nothing else. Its host had other guests, and its cores often waited for the host's:
+
+| Turn | 0.5.1 | 8263320f |
+|---|---|---|
+| Length, s | 132, 131, 119 | 404, 407, 123 |
+| CPU used, s | 1,881, 1,836, 1,750 | 3,315, 3,470, 1,787 |
+| The cores' wait for the host, s | 408, 431, 227 | 938, 779, 340 |
+
+The first two turns of 8263320f include [the upgrade's drill](cluster-version.md#the-pause-in-verdicts). The third had no time for it. In [the runs of 0.5.1](performance-0.5.1.md) the cores waited 6 to 55 s in a turn.
+
+Each cell has the three runs in order. Misses and shares are of the whole run's honest checks, and the rest is at the peak. A wait is endless if the check got no verdict.
+Asking and submitting count only checks that got one.
+
+## `gameday`, with 5,408 checks a second due
+
+| Figure | 0.5.1 | 8263320f |
+|---|---|---|
+| Verdicts a second | 4,230, 4,949, 5,403 | 5,080, 5,367, 4,905 |
+| Missed in a million, of 91,458 | 691,126, 622,264, 0 | 108,050, 0, 508,037 |
+| With a verdict, % | 82.93, 95.31, 100 | 97.09, 100, 93.38 |
+| Confirmed, % of the provable | 8.22, 14.67, 97.49 | 31.34, 96.64, 11.70 |
+| Cheaters confirmed | 0, 0, 0 | 0, 0, 0 |
+| Wait at p50, ms | 2,084, 1,303, 88.6 | 657, 66.5, 1,175 |
+| Wait at p99, ms | endless, endless, 226 | endless, 217, endless |
+| Asking at p50, ms | 554, 278, 6.0 | 114, 4.0, 230 |
+| Submitting at p50, ms | 460, 317, 37.7 | 283, 26.7, 426 |
+| A replica's sync at p50, ms | 8.4, 8.2, 1.3 | 7.4, 1.2, 10.3 |
+| Coordinators' CPU a check, µs | 955, 915, 1,014 | 941, 1,033, 920 |
+| Verifiers', µs | 2,746, 2,368, 2,462 | 2,465, 2,494, 2,368 |
+| Replicas', µs | 261, 191, 321 | 194, 321, 187 |
+| Cores used by nodes and lab | 21.5, 21.7, 27.1 | 23.2, 27.5, 21.4 |
+
+Each program had one run with no miss. In those two, a check took 2% more of coordinators' CPU with 8263320f, 1% more of verifiers' and the same of replicas'. One pair shows no more than that the cost is probably small.
+
+Those two runs used 27 cores. The four bad ones used only 21 to 23 though work was waiting, and their syncs took about seven times as long. That fits a host that held back CPU or disk, but the wait for the host is known only for whole turns.
+
+## `three-sites`, with 3,625 checks a second due
+
+These are its first runs with the whole fleet, at a fifth of its peak.
+
+| Figure | 0.5.1 | 8263320f |
+|---|---|---|
+| Verdicts a second | 2,775, 2,457, 1,473 | 440, 1,809, 3,601 |
+| Missed in a million, of 71,907 | 196,282, 483,472, 708,972 | 952,300, 726,870, 2,782 |
+| With a verdict, % | 80.66, 80.91, 46.63 | 21.16, 56.15, 100 |
+| Confirmed, % of the provable | 77.74, 70.04, 32.61 | 8.94, 32.95, 98.13 |
+| Cheaters confirmed | 0, 0, 0 | 0, 0, 0 |
+| Wait at p50, ms | 375, 1,035, endless | endless, endless, 310 |
+| Wait at p99, ms | endless, endless, endless | endless, endless, 884 |
+| Asking at p50, ms | 16.5, 56.7, 34.0 | 45.4, 31.2, 11.4 |
+| Submitting at p50, ms | 258, 678, 508 | 4,879, 709, 264 |
+| The roll call at p50, ms | 73, 196, 125 | 245, 174, 63 |
+| A replica's sync at p50, ms | 1.7, 3.5, 3.5 | 7.9, 2.1, 1.4 |
+| Coordinators' CPU a check, µs | 1,691, 1,824, 2,720 | 7,739, 2,462, 1,349 |
+| Verifiers', µs | 3,826, 4,416, 5,468 | 17,669, 5,585, 3,245 |
+| Replicas', µs | 596, 576, 1,005 | 2,390, 749, 424 |
+| Cores used by nodes and lab | 23.7, 22.3, 17.5 | 15.2, 21.2, 25.6 |
+| The proxies' lateness at p50, ms | 2.0, 10.4, 3.6 | 24.3, 8.2, 2.8 |
+| The same at p99, ms | 115, 186, 167 | 266, 220, 113 |
+
+CPU a check is over the verdicts, so it rises as fewer are given.
+
+Even in the best run, the lab's proxies were 53 ms late at p90, and a check crosses them several times. So these waits say little about the product at those distances.
+8263320f had the best run and the two worst. Three runs this noisy neither show that it is worse, nor rule it out.
+
+## Wrong guesses, and what is open
+
+- I guessed that 32 cores would hold both scales. They left no room for a busy host. Next time try `gameday` at 0.15 and `three-sites` at 0.05, and trust a run only if the proxies are on time.
+- Overload did not stay near what the machine could do. In `three-sites`, verdicts fell to as little as an eighth of the best run's, and submitting took seconds, where admission should have refused early. Whether the product or the late proxies caused that was not examined.
+- The question for separate machines: what are the wait and the misses of `three-sites` at its peak, when the lab's links are on time?
