@@ -6,3 +6,4 @@
 - **It is older than [the second asking](answer-from-before-a-commit.md),** which only moved it to this seed. With that rule off, a script of the same steps also gives two leaders in one term.
 - **Harm:** it takes a majority of lost disks. If b's newer folder were then brought back too, two logs would have different entries at one term and index.
 - **To try:** while the log is empty, keep the noted term in the note, and take it up once a log of its history is found.
+- **Test:** `lab/known/emptied-folder-forgets-its-term.sh` is expected to fail.
