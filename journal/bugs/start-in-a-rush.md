@@ -13,6 +13,12 @@ No verdict was wrong or lost. Go by the drill, which fails now and then:
 | 0.6.0, in development | 1 of 9 |
 | The same, waiting at most 250 ms before it limits a rush | 1 of 9 |
 
+| On three or four cores, with other tests on the rest | Runs that fail | Admitted in its first 3 s |
+|---|---|---|
+| 0.6.0, in development | 1 of 9 | 1,192 to 2,096 |
+| A slow start | 1 of 12 | 1,192 to 1,682 |
+| A slow start that holds only after 400 ms | 1 of 3 | Not counted |
+
 **Cause.** The drill restarts a coordinator as the replicas wake. That one has no budget, and admits all it is asked, about 2,000 checks a second, until it has seen the ledger's wait rise.
 In the runs that failed it had admitted over 1,800 checks in its first three seconds, and in the others at most about 1,700. Their saves outlast their 5 s and are sent again, which takes the link from new ones.
 
@@ -21,5 +27,8 @@ In the runs that failed it had admitted over 1,800 checks in its first three sec
 
 **Tried.** The cap in the table addresses the first. Admission's tests pass with it, but the drill failed as often, so it was not kept.
 
-**Not tried.** A coordinator that has just started could bound its open saves by what it has seen served, as TCP's slow start does, or ask a peer for its budget.
-It must not refuse on a long route, or when it takes over a dead peer's load.
+The slow start bounded a new coordinator's open saves, for its first 4 s, by 400 or by one second of what it had seen served. It did cut the worst intake, but the drill still failed, once with only 1,211 admitted.
+So the guess that the count alone decides was wrong. In that run the new coordinator returned about 10 verdicts in each half second while its peers returned 90: its connection seems to have lost the narrow link to theirs.
+Asks also become saves only after a lag, so 1,000 were admitted before the window bound. The first form refused 0.4% of a load that fits in the simulation of a long route, which the second cured. Commit fd6dba47 has the second.
+
+**Not tried.** Credits from the leader, who alone sees all coordinators' queues.

@@ -10,8 +10,6 @@ import (
 type Reading struct {
 	Span            time.Duration
 	Arrived, Served int
-	// Open is how much has arrived, and is neither served nor given up.
-	Open int
 	// Wait is the least that any served work had waited. A hiccup delays only some work, but a queue delays all of it.
 	Wait time.Duration
 	// Busy is the share of its capacity in use, or 0 if it cannot tell.
@@ -69,7 +67,6 @@ func (m *Meter) Read(now time.Time) Reading {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := m.reading
-	r.Open = m.open
 	if r.Span = now.Sub(m.since); m.open > 0 {
 		r.Silent = now.Sub(m.movedAt)
 	}

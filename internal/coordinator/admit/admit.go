@@ -79,11 +79,9 @@ type Controller struct {
 
 // New returns a controller with every limiter open.
 func New(cfg Config) *Controller {
-	ledger := newLimiter(ledgerKind, cfg.Ledger)
-	ledger.start.until = cfg.Now() + startsFor
 	return &Controller{
 		now: cfg.Now, repeats: repeats{most: cfg.RepeatRate, level: cfg.RepeatRate}, subjects: newSubjects(), verifiers: map[Verifier]*limiter{},
-		own: []*limiter{ledger, newLimiter(coresKind, cfg.Cores)}, out: outstanding{tabs: map[string]*tab{}},
+		own: []*limiter{newLimiter(ledgerKind, cfg.Ledger), newLimiter(coresKind, cfg.Cores)}, out: outstanding{tabs: map[string]*tab{}},
 	}
 }
 

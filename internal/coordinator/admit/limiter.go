@@ -41,7 +41,6 @@ type limiter struct {
 	onset
 	control
 	telling
-	start       slowStart
 	interrupted *interruption // nil if there is none
 	read        func() meter.Reading
 
@@ -100,7 +99,7 @@ func (l *limiter) held() bool { return l.stalled || l.queue() > l.long }
 // refuses says why there is no room for a tenant's next ask, or returns nothing.
 func (l *limiter) refuses(now time.Duration, a *account, overdraw bool) Cause {
 	switch {
-	case l.stalled || l.start.full(now, l.proven):
+	case l.stalled:
 		return Stalled
 	case l.hasRoom(now, a, overdraw):
 		return ""
@@ -119,7 +118,6 @@ func (l *limiter) update(now, lag time.Duration) {
 	r := l.read()
 	l.tally(now, elapsed)
 	l.backlog, l.total = r.Backlog, r.Total
-	l.start.note(now, r.Open)
 	smooth(&l.offered, l.demand, elapsed, max(lag-demandHalfLife, 0))
 	switch l.readAt, l.stalled = now, r.Silent > l.longestSilence(); {
 	case l.stalled: // If the stall leaves a backlog, it is drained at once.
