@@ -33,6 +33,9 @@ On two cores, with a full build cache, `make test` passed in 479 s.
 Most steps wait for timers, and take as long on four cores as on 32. So nearly all the gain is from running them side by side.
 The promises are now the longest path: about 30 scenarios at three cores each, five at a time.
 
+With nothing beside it, the new script took 1,065 s. Its longest steps were the promises (846 s), the race detector (616 s) and TypeScript (572 s).
+In that run the drill `catalog` failed: it forces the ledger while a coordinator is cut off, which is now refused whenever a verdict happens to be in doubt. The drill now gives that coordinator up by name, as an operator must.
+
 ## What each change gains by itself
 
 | Change | Before | After |

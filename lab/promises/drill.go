@@ -22,6 +22,9 @@ type drill struct {
 	leaderless bool
 	setAside   []string // the challenges that recoveries have set aside
 	takeOver   func()   // ends the time in which the ledger may only read its archive
+
+	// givenUp names the coordinators that the drill keeps from the replicas, so that a force must go without their marks.
+	givenUp []string
 }
 
 // longestDrill fails a drill that waits for a cluster which never answers.

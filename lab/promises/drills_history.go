@@ -126,6 +126,7 @@ func (d *drill) catalogAfterForce() {
 		addTenants("lost-")
 		d.wait(2 * time.Second)
 		d.cut([]string{"c3"}, d.names)
+		d.givenUp = []string{"c3"}
 	})
 	apply := func(kind, what string, do func()) {
 		do()

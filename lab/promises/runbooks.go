@@ -172,5 +172,9 @@ func (d *drill) force(when string, since instant, names ...string) {
 	d.stops(when)
 	d.expectTrouble(when)
 	d.accept(loss{From: since})
-	d.retry("replica", "force", "--credentials", d.site.credentials(d.site.operator), "--accept-loss")
+	command := []string{"replica", "force", "--credentials", d.site.credentials(d.site.operator), "--accept-loss"}
+	for _, name := range d.givenUp {
+		command = append(command, "--without-coordinator", name)
+	}
+	d.retry(command...)
 }
