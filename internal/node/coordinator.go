@@ -90,7 +90,7 @@ func (n *node) runCoordinator(ctx context.Context) error {
 	if err := n.openCatalog(ctx, p); err != nil || ctx.Err() != nil {
 		return err
 	}
-	client.GuardAbsences(ctx, func(ctx context.Context) { p.roster.Relearn(ctx, n.otherCoordinators(p)) })
+	client.GuardAbsences(ctx, func(ctx context.Context) { p.roster.Witness().Relearn(ctx, n.otherCoordinators(p)) })
 	defer background(ctx, client.Attend)()
 	defer background(ctx, p.catalog.Follow)()
 	defer background(ctx, keepList)()
@@ -162,7 +162,7 @@ func (n *node) lookAround(ctx context.Context, r *roster.Roster) (peers []string
 	p.roster = r
 	err = n.openCatalog(ctx, p)
 	if !n.WithoutWitness && client.Verdicts() > 0 && len(enrol.WithRole(p.catalog.Snapshot(), identity.Verifier)) > 0 {
-		r.RequireWitness()
+		r.Witness().RequireWitness()
 	}
 	return n.otherCoordinators(p), err
 }

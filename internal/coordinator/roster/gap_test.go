@@ -126,7 +126,7 @@ func afterStart(t *testing.T, own, others func(*rig)) api.Discard {
 
 	r := other.next(authority.Issue(identity.Coordinator, "c1"))
 	r.SetCoordinators([]string{l.Addr().String()})
-	r.RequireWitness()
+	r.book.RequireWitness()
 	own(r)
 	r.silenceAll(false)
 	r.run(3 * beat.Interval)
@@ -146,8 +146,8 @@ func TestAStartHidesNoCutThatAnotherCoordinatorRanThrough(t *testing.T) {
 	restartCutOff := func(r *rig) {
 		r.silenceAll(true)
 		next := r.next(r.cfg.Identity)
-		next.RequireWitness()
-		next.heardCoordinator.Store(true)
+		next.book.RequireWitness()
+		next.book.HeardNotes()
 		next.cutOff()
 		next.Learn(r.t.Context(), nil)
 		*r = *next
@@ -171,7 +171,7 @@ func TestAStartHidesNoCutThatAnotherCoordinatorRanThrough(t *testing.T) {
 
 func TestACoordinatorThatStartsCutOffFromAFleetThatHasServedIsNotReady(t *testing.T) {
 	r := coldRig(t, 5)
-	r.RequireWitness()
+	r.book.RequireWitness()
 	r.cutOff()
 	require.True(t, r.hasListened, "it can serve reads")
 	r.clock += time.Second

@@ -2,23 +2,16 @@ package roster
 
 import (
 	"context"
-	"errors"
-	"io"
 	"maps"
 	"math"
-	"net"
 	"slices"
-	"sync"
 	"time"
 
-	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/beat"
 )
 
 const (
-	// askLimit bounds the wait for another coordinator's notes.
-	askLimit = time.Second
-	// One that has run into askLimit within timeoutMemory holds up a grace period only for briefAskLimit.
+	// One that has run into witness.AskLimit within timeoutMemory holds up a grace period only for briefAskLimit.
 	briefAskLimit, timeoutMemory = 100 * time.Millisecond, 10 * time.Second
 )
 
@@ -40,13 +33,13 @@ type gap struct {
 // Learn returns once the roster has what the verifiers, and the coordinators at addrs, can tell of the
 // time before its start. Serve must be running. Config.Marks must not have been used, nor anything answered.
 func (r *Roster) Learn(ctx context.Context, addrs []string) {
-	r.askCoordinators(ctx, addrs)
+	r.book.AskAll(ctx, addrs)
 	select {
 	case <-r.listened:
 	case <-ctx.Done():
 		return
 	}
-	if !r.awaitWitness(ctx, addrs) {
+	if !r.book.Await(ctx, addrs) {
 		return
 	}
 	r.mu.Lock()
@@ -99,12 +92,12 @@ func (r *Roster) askAbout(missed []*Member, now time.Duration) *ask {
 	a := &ask{awaited: map[string]time.Duration{}, vouched: map[*Member]bool{}, doubted: map[*Member]bool{}}
 	maps.DeleteFunc(r.timedOut, func(_ string, at time.Duration) bool { return now-at > timeoutMemory })
 	for _, addr := range r.coordinators {
-		a.awaited[addr] = math.MaxInt64 // askCoordinator has its own limit
+		a.awaited[addr] = math.MaxInt64 // Book.Ask has its own limit
 		if _, lately := r.timedOut[addr]; lately {
 			a.awaited[addr] = now + briefAskLimit
 		}
 		go func() {
-			hearing, _, timedOut := r.askCoordinator(context.Background(), addr)
+			hearing, _, timedOut := r.book.Ask(context.Background(), addr)
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			delete(a.awaited, addr)
@@ -137,60 +130,16 @@ func (r *Roster) adoptAbout(members []*Member) {
 	}
 }
 
-func (r *Roster) askCoordinators(ctx context.Context, addrs []string) {
-	var asking sync.WaitGroup
-	for _, addr := range addrs {
-		asking.Go(func() { r.askCoordinator(ctx, addr) })
-	}
-	asking.Wait()
-}
-
-// askCoordinator takes in a coordinator's notes, and says whether it had any. The hearing is for no time unless that one is Ready.
-func (r *Roster) askCoordinator(ctx context.Context, addr string) (hearing beat.Hearing, noted, timedOut bool) {
-	deadline := time.Now().Add(askLimit)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	conn, err := r.cfg.Identity.Dial(ctx, addr, identity.Coordinator)
-	if err != nil {
-		return hearing, false, time.Now().After(deadline) // the verifiers have its notes
-	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	var absent bool
-	for range beat.Topics + 2 {
-		var msg beat.Message
-		switch msg, err = beat.Read(conn); msg := msg.(type) {
-		case beat.Relay:
-			if absent = len(msg.Note) == 0; !absent {
-				r.takeNote(msg.Note, true)
-				noted = true
-			}
-		case beat.Hearing:
-			hearing = msg
-		}
-	}
-	if noted && !absent && errors.Is(err, io.EOF) { // It has notes only once it has learnt.
-		r.heardCoordinator.Store(true)
-	}
-	return hearing, noted, time.Now().After(deadline)
-}
-
-// answerCoordinator gives one that has not been listening this one's notes, and a hearing.
-// An empty note follows if it may have missed verdicts itself.
-func (r *Roster) answerCoordinator(conn net.Conn) {
-	absent := r.cfg.Absent != nil && r.cfg.Absent()
+// refreshNotes is for an answer to another coordinator. There is no hearing if it would not fit in a frame.
+func (r *Roster) refreshNotes() (hearing *beat.Hearing, learnt bool) {
 	r.mu.Lock()
-	r.notes.due = 0
+	defer r.mu.Unlock()
+	r.notesDue = 0
 	r.writeNotes(r.now())
-	answer := beat.RelaysOf(r.notes.signed)
-	if hearing := r.hearing(r.now()); r.learnt && len(hearing.Unheard) <= maxFindings {
-		answer = append(answer, hearing)
+	if h := r.hearing(r.now()); len(h.Unheard) <= maxFindings {
+		hearing = &h
 	}
-	if absent && r.learnt {
-		answer = append(answer, beat.Relay{})
-	}
-	r.mu.Unlock()
-	_ = conn.SetDeadline(time.Now().Add(askLimit))
-	_ = beat.Write(conn, answer...) // it can do without
+	return hearing, r.learnt
 }
 
 // hearing names the verifiers that the notes do not account for. The caller holds r.mu.

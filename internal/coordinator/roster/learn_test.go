@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/witness"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
-	"regioncheck/internal/protocol/beat"
 )
 
 // marks stands in for a ledger's client.
@@ -35,11 +35,23 @@ func (m *marks) all() []string {
 	return m.required
 }
 
+// become gives the rig what it needs to write and read notes.
+func (r *rig) become(id *identity.Identity, m *marks) {
+	r.cfg.Identity, r.cfg.Marks = id, m
+	r.book = witness.New(r.cfg, fleet{r.Roster})
+}
+
+// notes returns those that the rig has signed, by topic.
+func (r *rig) notes() [][]byte {
+	notes, _ := r.book.Unsent(witness.Versions{})
+	return notes[:]
+}
+
 // learntRig is newRig for a coordinator that leaves notes.
 func learntRig(t *testing.T, id *identity.Identity) *rig {
 	t.Helper()
 	r := newRig(t, 5)
-	r.cfg.Identity, r.cfg.Marks = id, &marks{own: "mark of " + id.Name}
+	r.become(id, &marks{own: "mark of " + id.Name})
 	r.Learn(t.Context(), nil)
 	r.run(time.Second)
 	return r
@@ -48,7 +60,8 @@ func learntRig(t *testing.T, id *identity.Identity) *rig {
 // next returns a coordinator over the same verifiers that has yet to run.
 func (r *rig) next(id *identity.Identity) *rig {
 	next := coldRig(r.t, len(r.fleet))
-	next.cfg.Identity, next.cfg.Marks, next.clock = id, &marks{}, r.clock
+	next.become(id, &marks{})
+	next.clock = r.clock
 	for i, f := range r.fleet {
 		next.fleet[i].status, next.fleet[i].born, next.fleet[i].silent = f.status, f.born, f.silent
 	}
@@ -59,7 +72,7 @@ func (r *rig) next(id *identity.Identity) *rig {
 func (r *rig) successor(id *identity.Identity, notes ...[]byte) *rig {
 	next := r.next(id)
 	for _, note := range notes {
-		require.NoError(r.t, next.readNote(next.fleet[0].stream, note))
+		require.NoError(r.t, next.book.Read(&next.fleet[0].stream.carrier, note))
 	}
 	next.run(2 * time.Second)
 	next.Learn(r.t.Context(), nil)
@@ -69,7 +82,7 @@ func (r *rig) successor(id *identity.Identity, notes ...[]byte) *rig {
 func (r *rig) blameClock(f *fake, slow bool) {
 	f.gauges[0].slow = slow
 	r.noteClock(f.Member, 0)
-	r.notes.due = 0
+	r.notesDue = 0
 	r.writeNotes(r.clock)
 }
 
@@ -83,7 +96,7 @@ func TestANewCoordinatorLearnsWhatAnEarlierOneFound(t *testing.T) {
 	old.run(time.Second)
 	old.blameClock(old.fleet[1], true)
 
-	r := old.successor(id, old.notes.signed[:]...)
+	r := old.successor(id, old.notes()...)
 	require.Equal(t, []string{"mark of c1"}, r.cfg.Marks.(*marks).all())
 	require.Equal(t, api.DiscardDown, r.fleet[0].since(cut))
 	require.Empty(t, r.fleet[0].since(r.lease(r.fleet[0])))
@@ -116,32 +129,32 @@ func TestOnlyACoordinatorsLatestNoteCounts(t *testing.T) {
 		r.blameClock(r.fleet[1], true)
 		return r
 	}
-	altered := blaming(id).notes.signed
+	altered := blaming(id).notes()
 	for _, note := range altered {
 		note[len(note)-2] ^= 1
 	}
 	revoked := authority.Issue(identity.Coordinator, "c2")
 	id.SetRevoked(func(fingerprint string) bool { return fingerprint == revoked.Self().Fingerprint })
 	old := learntRig(t, id)
-	for name, notes := range map[string][beat.Topics][]byte{
-		"a verifier's":      blaming(authority.Issue(identity.Verifier, "liar")).notes.signed,
-		"another cluster's": blaming(identitytest.New(t).Issue(identity.Coordinator, "c1")).notes.signed,
-		"revoked":           blaming(revoked).notes.signed,
+	for name, notes := range map[string][][]byte{
+		"a verifier's":      blaming(authority.Issue(identity.Verifier, "liar")).notes(),
+		"another cluster's": blaming(identitytest.New(t).Issue(identity.Coordinator, "c1")).notes(),
+		"revoked":           blaming(revoked).notes(),
 		"altered":           altered,
 	} {
-		r := old.successor(id, notes[:]...)
+		r := old.successor(id, notes...)
 		require.True(t, r.fleet[1].pickable(), name)
 		require.Empty(t, r.cfg.Marks.(*marks).all(), name)
 	}
 
 	old = blaming(id)
-	outdated := old.notes.signed[topicFindings]
+	outdated := old.notes()[witness.TopicFindings]
 	old.blameClock(old.fleet[1], false)
-	require.True(t, old.successor(id, old.notes.signed[topicFindings], outdated).fleet[1].pickable())
+	require.True(t, old.successor(id, old.notes()[witness.TopicFindings], outdated).fleet[1].pickable())
 
 	r := old.successor(id)
 	r.run(gracePeriodLimit)
-	require.NoError(t, r.readNote(r.fleet[0].stream, outdated))
+	require.NoError(t, r.book.Read(&r.fleet[0].stream.carrier, outdated))
 	require.True(t, r.fleet[1].pickable(), "a running coordinator sees for itself")
 }
 
@@ -177,7 +190,7 @@ func TestACoordinatorThatHearsNoWitnessWaits(t *testing.T) {
 	learn := func(name string, peers ...string) (addr string, learnt chan struct{}) {
 		r, addr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, name), Marks: &marks{own: name}})
 		r.Expect(nil)
-		r.RequireWitness()
+		r.book.RequireWitness()
 		learnt = make(chan struct{})
 		go func() {
 			defer close(learnt)
@@ -270,7 +283,7 @@ func TestAFindingAboutAVerifierThatNeverReturnsIsDropped(t *testing.T) {
 	old := learntRig(t, id)
 	old.fleet[0].silent = true
 	old.run(2 * time.Second)
-	r := old.successor(id, old.notes.signed[:]...)
+	r := old.successor(id, old.notes()...)
 	r.run(api.ChallengeLife)
 	require.Len(t, r.findings(r.clock), 1)
 	r.run(findingLife)
@@ -283,13 +296,13 @@ func TestANoteFromTheFutureHidesNoLaterOne(t *testing.T) {
 	writer := learntRig(t, id)
 	writer.wall = func() time.Time { return time.Now().Add(time.Hour) }
 	writer.blameClock(writer.fleet[0], true)
-	future := writer.notes.signed[topicFindings]
+	future := writer.notes()[witness.TopicFindings]
 	writer.wall = time.Now
 
 	restarted, unaware := writer.successor(id, future), writer.successor(id)
 	for name, r := range map[string]*rig{"the same run": writer, "the next": restarted} {
 		r.blameClock(r.fleet[1], true)
-		require.False(t, r.successor(id, future, r.notes.signed[topicFindings]).fleet[1].pickable(), name)
+		require.False(t, r.successor(id, future, r.notes()[witness.TopicFindings]).fleet[1].pickable(), name)
 	}
 
 	unaware.blameClock(unaware.fleet[1], true)
@@ -301,7 +314,7 @@ func TestANoteFromTheFutureHidesNoLaterOne(t *testing.T) {
 			unaware.serveConn(t.Context(), conn)
 		}
 	}()
-	reader := writer.successor(authority.Issue(identity.Coordinator, "c2"), future, unaware.notes.signed[topicFindings])
-	reader.askCoordinator(t.Context(), l.Addr().String())
+	reader := writer.successor(authority.Issue(identity.Coordinator, "c2"), future, unaware.notes()[witness.TopicFindings])
+	reader.book.Ask(t.Context(), l.Addr().String())
 	require.Equal(t, "v1", reader.told["c1"].findings[0].verifier, "a run that never saw that note is believed first-hand")
 }

@@ -84,12 +84,13 @@ func (m *Member) call(now time.Duration) {
 
 // callOn posts a call with that round. The verifier answers it unless it is the same as the last.
 func (r *Roster) callOn(s *stream, round time.Duration) {
-	call := beat.Call{Round: uint64(round), Notes: r.notes.unsent(s.notes), Coordinators: r.coordinators}
+	notes, versions := r.book.Unsent(s.notes)
+	call := beat.Call{Round: uint64(round), Notes: notes, Coordinators: r.coordinators}
 	if id := r.cfg.Identity; id != nil {
 		call.Version = id.Version.Active()
 	}
 	if s.post(call) {
-		s.round, s.notes = round, r.notes.versions
+		s.round, s.notes = round, versions
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/witness"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
 	"regioncheck/internal/protocol/beat"
@@ -108,7 +109,7 @@ func TestACutThatOnlyAnotherCoordinatorSawCounts(t *testing.T) {
 	other.run(time.Second)
 	r.run(5 * time.Second)
 	heard := r.lease(r.fleet[2])
-	require.NoError(t, r.readNote(r.fleet[0].stream, other.notes.signed[topicFindings]))
+	require.NoError(t, r.book.Read(&r.fleet[0].stream.carrier, other.notes()[witness.TopicFindings]))
 	require.Empty(t, r.fleet[2].since(heard))
 
 	other.run(4 * time.Second)
@@ -151,10 +152,10 @@ func TestACutOutlastsTwoRestarts(t *testing.T) {
 	before := first.lease(first.fleet[0])
 	first.fleet[0].silent = true
 	first.run(time.Second)
-	second := first.successor(id, first.notes.signed[:]...)
+	second := first.successor(id, first.notes()...)
 	second.run(time.Second)
 	second.fleet[0].silent = false
-	third := second.successor(id, second.notes.signed[:]...)
+	third := second.successor(id, second.notes()...)
 	require.True(t, third.fleet[0].pickable())
 	require.Equal(t, api.DiscardDown, third.fleet[0].since(before))
 }

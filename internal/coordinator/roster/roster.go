@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"regioncheck/internal/base/twins"
-	"regioncheck/internal/pki/identity"
+	"regioncheck/internal/coordinator/witness"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/verifier/stamp"
 )
@@ -41,16 +41,8 @@ const (
 	crowd = 3
 )
 
-// Config holds a roster's optional settings.
-type Config struct {
-	// Identity signs and checks notes, and Marks gives and takes those about the ledger. Learn needs both.
-	Identity *identity.Identity
-	Marks    Marks
-	// Absent, if set, is ledger.Client.Absent. While it is true this coordinator is no witness for another.
-	Absent func() bool
-	// Log defaults to slog.Default.
-	Log *slog.Logger
-}
+// Config holds a roster's optional settings. Learn needs Identity and Marks. Log defaults to slog.Default.
+type Config = witness.Config
 
 // Roster tracks verifiers from their beats. It is safe for concurrent use.
 type Roster struct {
@@ -72,12 +64,9 @@ type Roster struct {
 	// listened closes when the first grace period ends, or would end if any verifier had been heard.
 	listened chan struct{}
 
-	needsWitness, heardCoordinator atomic.Bool
+	book *witness.Book
 
 	fleetClock fleetClock
-
-	opening sync.Mutex
-	opened  map[[32]byte]bool // digests of notes
 
 	mu                             sync.Mutex
 	members                        []*Member
@@ -99,10 +88,9 @@ type Roster struct {
 	datesDue                       time.Duration
 	firstHeard                     time.Duration // 0 until a verifier has been
 	expecting, hasListened, learnt bool
-	heardNotes                     bool // a verifier has brought some, and then a beat
 	wasReady                       bool
 	told                           map[string]told // by coordinator
-	notes                          ownNotes
+	notesDue                       time.Duration
 }
 
 type gracePeriod struct {
@@ -115,7 +103,8 @@ func New(cfg Config) *Roster {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	start := time.Now()
 	r := &Roster{cfg: cfg, wall: time.Now, now: func() time.Duration { return time.Since(start) }}
-	r.listened, r.opened, r.told = make(chan struct{}), map[[32]byte]bool{}, map[string]told{}
+	r.book = witness.New(cfg, fleet{r})
+	r.listened, r.told = make(chan struct{}), map[string]told{}
 	r.answerWithin, r.timedOut = answerLimit, map[string]time.Duration{}
 	r.raw, r.after = r.now, func(d time.Duration, f func()) { time.AfterFunc(d, f) }
 	if clock := stamp.Default.Clock(); clock != nil {
@@ -222,7 +211,7 @@ func (r *Roster) watch() {
 
 // startedCutOff reports whether a fleet that has served has been silent as a whole since the roster's start.
 func (r *Roster) startedCutOff() bool {
-	if r.wasReady || !r.needsWitness.Load() {
+	if r.wasReady || !r.book.WitnessIsRequired() {
 		return false
 	}
 	expected := 0

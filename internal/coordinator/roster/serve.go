@@ -8,9 +8,9 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/coordinator/witness"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
@@ -34,13 +34,13 @@ type stream struct {
 	outbox  chan beat.Message
 	ctx     context.Context // ends with the stream
 	stop    context.CancelCauseFunc
-	relayed int                    // counts the notes since the last beat
-	tooNew  atomic.Pointer[[]byte] // a note that it has brought under a later authority
+	relayed int // counts the notes since the last beat
+	carrier witness.Carrier
 
 	// Guarded by roster.mu.
 	round   time.Duration    // of its last call
 	callDue time.Duration    // on the verifier's clock
-	notes   [beat.Topics]int // the versions that it has been sent
+	notes   witness.Versions // the versions that it has been sent
 	waiting map[wire.ChallengeID]chan []byte
 }
 
@@ -96,7 +96,7 @@ func (r *Roster) serveConn(ctx context.Context, conn net.Conn) {
 	context.AfterFunc(s.ctx, func() { _ = conn.Close() })
 	peer, err := identity.PeerOf(conn)
 	if err == nil && peer.Role == identity.Coordinator {
-		r.answerCoordinator(conn)
+		r.book.Answer(conn, r.refreshNotes)
 		return
 	}
 	if err != nil || peer.Role != identity.Verifier {
@@ -149,7 +149,7 @@ func (r *Roster) receive(conn net.Conn, m *Member, s *stream) error {
 		if s.relayed++; s.relayed > beat.MaxRelayed {
 			return fmt.Errorf("%w: a verifier sent too many notes", beat.ErrMalformed)
 		}
-		return r.readNote(s, msg.Note)
+		return r.book.Read(&s.carrier, msg.Note)
 	case beat.Result:
 		r.deliver(s, msg)
 		return nil
@@ -184,7 +184,9 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		defer m.missRolls(now)
 		r.firstHeard = cmp.Or(r.firstHeard, now)
 	}
-	r.heardNotes = r.heardNotes || s.relayed > 0
+	if s.relayed > 0 {
+		r.book.HeardNotes()
+	}
 	m.gauges.hear(heardAt, b.Clock)
 	if !slices.Contains(m.streams, s) {
 		m.keepStreams(maxStreams-1, s)

@@ -9,10 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/codec"
+	"regioncheck/internal/coordinator/witness"
 	"regioncheck/internal/pki/identity"
 	"regioncheck/internal/pki/identity/identitytest"
 	"regioncheck/internal/protocol/beat"
 )
+
+const relearnLimit, witnessPause = 2 * time.Second, 200 * time.Millisecond // as in package witness
 
 func TestAfterAnAbsenceItHearsAllOtherCoordinatorsOrAVerifier(t *testing.T) {
 	t.Parallel()
@@ -24,11 +27,11 @@ func TestAfterAnAbsenceItHearsAllOtherCoordinatorsOrAVerifier(t *testing.T) {
 	told := &marks{}
 	r, addr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c2"), Marks: told})
 	r.Expect([]string{"den-1", "den-2"})
-	r.RequireWitness()
+	r.book.RequireWitness()
 	returns := func(within time.Duration, peers ...string) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), within)
 		defer cancel()
-		r.Relearn(ctx, peers)
+		r.book.Relearn(ctx, peers)
 		return ctx.Err() == nil
 	}
 	require.True(t, returns(patience), "no other coordinator can have been given a verdict")
@@ -52,10 +55,10 @@ func TestACoordinatorThatMayHaveMissedVerdictsIsNoWitness(t *testing.T) {
 	peer.Learn(t.Context(), nil)
 	told := &marks{}
 	r, _ := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c2"), Marks: told})
-	r.RequireWitness()
+	r.book.RequireWitness()
 	witnessed := func() bool {
-		r.askCoordinator(t.Context(), peerAddr)
-		return r.witnessed()
+		r.book.Ask(t.Context(), peerAddr)
+		return r.book.Witnessed()
 	}
 	require.Eventually(t, func() bool { return witnessed() || len(told.all()) > 0 }, patience, poll)
 	require.False(t, witnessed())
@@ -66,12 +69,12 @@ func TestACoordinatorThatMayHaveMissedVerdictsIsNoWitness(t *testing.T) {
 func TestAVerifierWithMarksUnderALaterAuthorityIsNoWitness(t *testing.T) {
 	t.Parallel()
 	noteOfAnother := func() []byte {
-		return learntRig(t, identitytest.New(t).Issue(identity.Coordinator, "c2")).notes.signed[topicMark]
+		return learntRig(t, identitytest.New(t).Issue(identity.Coordinator, "c2")).notes()[beat.TopicMark]
 	}
 	earlier, authority := noteOfAnother(), identitytest.New(t)
 	id := authority.Issue(identity.Coordinator, "c1")
 	r, addr := serve(t, Config{Identity: id, Marks: &marks{}})
-	r.RequireWitness()
+	r.book.RequireWitness()
 	time.Sleep(time.Second) // A certificate's dates are in seconds.
 	later := noteOfAnother()
 	bring := func(note []byte) {
@@ -83,11 +86,11 @@ func TestAVerifierWithMarksUnderALaterAuthorityIsNoWitness(t *testing.T) {
 	}
 	for range 2 {
 		bring(later)
-		require.False(t, r.witnessed())
+		require.False(t, r.book.Witnessed())
 	}
 	bring(earlier)
-	require.Eventually(t, r.witnessed, patience, poll, "a revoked authority's notes stay with the verifiers")
-	require.NoError(t, r.readNote(new(stream), later), "the verifier is of use again")
+	require.Eventually(t, r.book.Witnessed, patience, poll, "a revoked authority's notes stay with the verifiers")
+	require.NoError(t, r.book.Read(new(witness.Carrier), later), "the verifier is of use again")
 }
 
 func TestAfterAnAbsenceAVerifierWithMarksUnderALaterAuthorityIsNoWitness(t *testing.T) {
@@ -96,7 +99,7 @@ func TestAfterAnAbsenceAVerifierWithMarksUnderALaterAuthorityIsNoWitness(t *test
 	r, addr := serve(t, Config{Identity: authority.Issue(identity.Coordinator, "c1"), Marks: &marks{}})
 	r.Expect([]string{"den-1"})
 	time.Sleep(time.Second) // A certificate's dates are in seconds.
-	later := learntRig(t, identitytest.New(t).Issue(identity.Coordinator, "c2")).notes.signed[topicMark]
+	later := learntRig(t, identitytest.New(t).Issue(identity.Coordinator, "c2")).notes()[beat.TopicMark]
 	notes, stored := new(beat.Notes), codec.NewReader(codec.AppendBytes(codec.AppendBytes([]byte{1}, "c2"), later))
 	notes.ReadMarks(&stored)
 	running, stop := context.WithCancel(t.Context())
@@ -110,7 +113,7 @@ func TestAfterAnAbsenceAVerifierWithMarksUnderALaterAuthorityIsNoWitness(t *test
 	returns := func(within time.Duration) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), within)
 		defer cancel()
-		r.Relearn(ctx, []string{unlearnt})
+		r.book.Relearn(ctx, []string{unlearnt})
 		return ctx.Err() == nil
 	}
 	require.False(t, returns(relearnLimit))
@@ -132,12 +135,12 @@ func TestAVerifierWithNoMarksIsAWitnessOnlyIfNoneIsLikelyToHaveAny(t *testing.T)
 		"the coordinator has no mark yet": {"", 1, 0, true},
 	} {
 		r := coldRig(t, 5)
-		r.cfg.Marks = &marks{own: c.ownMark}
-		r.RequireWitness()
+		r.become(nil, &marks{own: c.ownMark})
+		r.book.RequireWitness()
 		for _, f := range r.fleet[:c.heard] {
 			f.stream.relayed = c.relayed
 			r.beat(f)
 		}
-		require.Equal(t, c.want, r.witnessed(), name)
+		require.Equal(t, c.want, r.book.Witnessed(), name)
 	}
 }

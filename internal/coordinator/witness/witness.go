@@ -1,0 +1,199 @@
+// Package witness is a coordinator's evidence that the ledger has not been rolled back.
+//
+// A coordinator's own machine may have been put back with the replicas'. So it takes the ledger's word only once
+// it has heard a witness: a verifier that keeps marks, or a coordinator that has heard one.
+package witness
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/pki/identity"
+)
+
+const (
+	witnessPause = 200 * time.Millisecond
+	// witnessAsks is how many such pauses pass between two complaints.
+	witnessAsks = 50
+	// relearnLimit is how long Relearn waits for the rest once it has heard one verifier. Each dials again within it.
+	relearnLimit = 2 * time.Second
+	// stragglerWait covers a verifier's failed attempt to connect, and its next one.
+	stragglerWait = time.Second
+)
+
+// Marks is the part of a ledger.Client that notices a rollback.
+type Marks interface {
+	Mark() []byte
+	Require(mark []byte)
+}
+
+// Config holds a Book's settings.
+type Config struct {
+	// Identity signs and checks notes, and Marks gives and takes those about the ledger.
+	Identity *identity.Identity
+	Marks    Marks
+	// Absent, if set, is ledger.Client.Absent. While it is true this coordinator is no witness for another.
+	Absent func() bool
+	Log    *slog.Logger
+}
+
+// Fleet is what a Book needs of the roster.
+type Fleet interface {
+	Census() Census
+	// Carriers returns the verifier's open streams.
+	Carriers(verifier string) []*Carrier
+	// Silent calls the verifiers on their streams, and returns those that did not answer. Whatever the others sent
+	// before their answers has been read.
+	Silent(ctx context.Context, verifiers []string) []string
+	// Tell takes the body of a coordinator's note of findings. One that is first-hand is the latest, whatever its stamp.
+	Tell(writer string, stamp uint64, findings []byte, firstHand bool)
+}
+
+// A Census counts the verifiers since this coordinator's start.
+type Census struct {
+	Expected []string // those that should be running
+	Heard    int      // expected or not
+	Missing  int      // expected, and never heard
+}
+
+// A Book holds the notes that this coordinator leaves, and knows whose it has read. It is safe for concurrent use.
+//
+// The roster may hold its own lock when it calls Write or Unsent, so mu is never held across a call of the Fleet.
+type Book struct {
+	cfg   Config
+	fleet Fleet
+
+	needsWitness, heardCoordinator, heardNotes atomic.Bool
+
+	opening sync.Mutex
+	opened  map[[32]byte]bool // digests of notes
+
+	mu  sync.Mutex
+	own ownNotes
+}
+
+// New returns a Book that has read nothing.
+func New(cfg Config, fleet Fleet) *Book {
+	return &Book{cfg: cfg, fleet: fleet, opened: map[[32]byte]bool{}}
+}
+
+// RequireWitness is for a cluster whose verifiers have served. Await then waits for a witness.
+func (b *Book) RequireWitness() { b.needsWitness.Store(true) }
+
+// HeardNotes is for when a verifier has brought notes, and then a beat.
+func (b *Book) HeardNotes() { b.heardNotes.Store(true) }
+
+// WitnessIsRequired reports whether RequireWitness has been called.
+func (b *Book) WitnessIsRequired() bool { return b.needsWitness.Load() }
+
+// Witnessed reports whether a witness has been heard, or none is needed.
+func (b *Book) Witnessed() bool {
+	return !b.needsWitness.Load() || b.heardCoordinator.Load() || b.heardNotes.Load() || b.noNotesAreKept()
+}
+
+// noNotesAreKept reports whether a verifier has come, and it is no use to wait for one that has notes: this coordinator has
+// no mark that it could have left, or most verifiers have come without any.
+func (b *Book) noNotesAreKept() bool {
+	census := b.fleet.Census()
+	return census.Heard > 0 && (census.Heard > census.Missing || len(b.cfg.Marks.Mark()) == 0)
+}
+
+// Await reports whether a witness was heard before ctx ended. The other coordinators are at addrs.
+func (b *Book) Await(ctx context.Context, addrs []string) bool {
+	if b.Witnessed() {
+		return true
+	}
+	for asks := 0; !b.Witnessed(); asks++ {
+		if asks%witnessAsks == 0 {
+			b.warnOfNoWitness()
+		}
+		if sleep.For(ctx, witnessPause) != nil {
+			return false
+		}
+		b.AskAll(ctx, addrs)
+	}
+	return sleep.For(ctx, stragglerWait) == nil // Others may be a moment behind the first.
+}
+
+func (b *Book) warnOfNoWitness() {
+	b.cfg.Log.Warn("answering nothing until a verifier or another coordinator shows that the ledger has not been rolled back; " +
+		"if all are gone for good, start with --without-witness")
+}
+
+// Relearn returns once Config.Marks has been told what the other coordinators, which are at addrs, have been given until now.
+// All of them can tell that, and so can all verifiers. Failing both, it takes the verifiers that answer, but needs one.
+func (b *Book) Relearn(ctx context.Context, addrs []string) {
+	verifiers := b.witnesses()
+	if len(verifiers) == 0 {
+		return
+	}
+	ctx, told := context.WithCancel(ctx)
+	defer told()
+	var asking, askedOnce sync.WaitGroup
+	askedOnce.Add(len(addrs))
+	for _, addr := range addrs {
+		asking.Go(func() { b.awaitNotes(ctx, addr, sync.OnceFunc(askedOnce.Done)) })
+	}
+	go func() {
+		asking.Wait()
+		told()
+	}()
+	complain := rate.Sometimes{Interval: witnessAsks * witnessPause}
+	for !slices.ContainsFunc(b.awaitVerifiers(ctx, verifiers), b.canCheckNotesOf) && sleep.For(ctx, witnessPause) == nil {
+		complain.Do(b.warnOfNoWitness)
+	}
+	askedOnce.Wait() // A coordinator's own mark is later than the verifiers' copies.
+}
+
+// witnesses names the verifiers that should be running. There are none in a cluster that has yet to start any.
+func (b *Book) witnesses() []string {
+	census := b.fleet.Census()
+	if census.Heard == 0 && !b.needsWitness.Load() {
+		return nil
+	}
+	return census.Expected
+}
+
+func (b *Book) awaitNotes(ctx context.Context, addr string, asked func()) {
+	for {
+		_, noted, _ := b.Ask(ctx, addr)
+		if asked(); noted || sleep.For(ctx, witnessPause) != nil {
+			return
+		}
+	}
+}
+
+// canCheckNotesOf reports whether the verifier is connected, and has brought no note under an authority that this coordinator still lacks.
+func (b *Book) canCheckNotesOf(verifier string) bool {
+	carriers := b.fleet.Carriers(verifier)
+	return len(carriers) > 0 && !slices.ContainsFunc(carriers, func(c *Carrier) bool {
+		note := c.tooNew.Load()
+		return note != nil && b.takeNote(*note, false)
+	})
+}
+
+// awaitVerifiers calls the roll, since a beat may be an old one. It returns those that answered.
+func (b *Book) awaitVerifiers(ctx context.Context, names []string) []string {
+	unheard := names
+	for calls, allSilentAt := 1, time.Now(); ; calls++ {
+		if unheard = b.fleet.Silent(ctx, unheard); len(unheard) == len(names) {
+			if allSilentAt = time.Now(); calls%witnessAsks == 0 {
+				b.warnOfNoWitness()
+			}
+		}
+		if len(unheard) == 0 || time.Since(allSilentAt) > relearnLimit || sleep.For(ctx, witnessPause) != nil {
+			break
+		}
+	}
+	// A new stream begins with the marks. An old one brings them after its answer to the second call that finds them unchanged.
+	b.fleet.Silent(ctx, names)
+	b.fleet.Silent(ctx, names)
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(unheard, name) })
+}
