@@ -26,10 +26,25 @@ func (c *Coordinator) pick(plan *plan, ask *api.Ask) (choices []choice, verifier
 	}
 	uncovered, verifiersDown := errors.AsType[pick.UncoveredError](err)
 	if verifiersDown {
-		picked, err = uncovered.Choices, nil
+		picked, err = plan.lastResort(ask, uncovered.Choices), nil
+	} else if err == nil {
+		picked = plan.picker.Avoiding(picked, (*geo.Point)(ask.Hint), ask.Policy, plan.load, plan.suspect)
 	}
 	choices, err = c.leaseChosen(plan, picked, err)
 	return choices, verifiersDown, err
+}
+
+// lastResort is for a region that the verifiers in service do not cover. It returns a set that covers it with the help of some that
+// only this coordinator may be unable to reach, or else the set that it is given.
+func (p *plan) lastResort(ask *api.Ask, uncovered []pick.Choice) []pick.Choice {
+	picked, err := p.picker.Choose((*geo.Point)(ask.Hint), ask.Policy, p.loadAtLastResort)
+	if err != nil {
+		return uncovered
+	}
+	for _, c := range picked {
+		p.candidates[c.Index].score.Trial()
+	}
+	return picked
 }
 
 // leaseChosen takes what a picker returned.

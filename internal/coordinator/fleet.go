@@ -12,6 +12,7 @@ import (
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/followup"
+	"regioncheck/internal/coordinator/outlier"
 	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/coordinator/reach"
 	"regioncheck/internal/coordinator/roster"
@@ -24,13 +25,14 @@ import (
 	"regioncheck/internal/protocol/record"
 )
 
-// listed is a listing made ready for use. A listing never changes, so neither does this, but for past.
+// listed is a listing made ready for use. A listing never changes, so neither does this, but for past and score.
 type listed struct {
 	*record.Verifier
 	id     challenge.ListingID
 	entry  string // its id in the catalog
 	member roster.Verifier
 	past   atomic.Pointer[pastAt]
+	score  outlier.Score
 }
 
 // pastAt is what the catalog had against a listing at one standing.Revision.
@@ -134,6 +136,15 @@ func (f *fleet) loadOverUDP(i int) (busy float64, usable bool) {
 	state, busy := standing.Live(v.member, nil, v.key)
 	return busy, state == standing.InService && v.reach.UsableOverUDP()
 }
+
+// loadAtLastResort is load, but also offers a verifier that provers may reach although this coordinator's tests do not.
+func (f *fleet) loadAtLastResort(i int) (busy float64, usable bool) {
+	v := &f.candidates[i]
+	state, busy := standing.Live(v.member, v.reach, v.key)
+	return busy, state == standing.InService || state == standing.Unreachable && v.reach.OnlySilent() && v.score.MayReachProvers()
+}
+
+func (f *fleet) suspect(i int) bool { return f.candidates[i].score.Suspect() }
 
 // planned is what a catalog.Shape holds as its Plan.
 type planned struct {

@@ -19,6 +19,7 @@ type metrics struct {
 	submissions *prometheus.CounterVec
 	verdicts    *prometheus.CounterVec
 	discards    *prometheus.CounterVec
+	avoided     *prometheus.CounterVec
 	wait        prometheus.Histogram
 	stages      stages.Timer
 }
@@ -38,6 +39,7 @@ func newMetrics(registerer prometheus.Registerer, admission *admit.Controller) *
 			"Verdicts saved. Over all coordinators, asks that were ok less these are the abandoned challenges.",
 			"tenant", "region", "outcome", "reason", "waived"),
 		discards: counter("discards_total", "Picked verifiers that did not count in a saved verdict.", "reason"),
+		avoided:  counter("verifier_avoided_total", "Times that challenges began to avoid a verifier that was up.", "verifier", "cause"),
 		wait: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "regioncheck_submission_seconds", Help: "Time from a submission to its answer.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13),

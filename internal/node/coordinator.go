@@ -191,6 +191,7 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 	servers.MountAgents(router)
 	go servers.RunBesideChecks(ctx)
 	go checks.KeepWarm(ctx)
+	go checks.FindOutliers(ctx, n.Log)
 	p.reach.Mount(router)
 	sight := func() reach.Sight { return checks.Sight(ready() == nil) }
 	reach.MountSight(router, sight)

@@ -14,20 +14,25 @@ const asWell = 1
 // Instead returns a set of verifiers that have room, if one would confirm the prover as well as the given set. Otherwise it
 // returns nil: a refusal can be tried again, but a verdict cannot.
 func (p *Picker) Instead(given []Choice, hint *geo.Point, policy api.Policy, load Load, hasRoom func(i int) bool) []Choice {
+	if choices, asGood := p.among(given, hint, policy, load, hasRoom); asGood {
+		return choices
+	}
+	return nil
+}
+
+// among returns the best set of the allowed verifiers, or nil if they have none. It also compares that with the given set.
+func (p *Picker) among(given []Choice, hint *geo.Point, policy api.Policy, load Load, allowed func(i int) bool) (choices []Choice, asGood bool) {
 	d := p.drafts.Get().(*draft)
 	defer p.drafts.Put(d)
-	roomy := func(i int) (float64, bool) {
+	narrowed := func(i int) (float64, bool) {
 		busy, usable := load(i)
-		return busy, usable && hasRoom(i)
+		return busy, usable && allowed(i)
 	}
-	if d.assemble(hint, policy, roomy) != nil || !d.canAnchor() {
-		return nil
+	if d.assemble(hint, policy, narrowed) != nil || !d.canAnchor() {
+		return nil, false
 	}
-	choices := d.choices()
-	if d.chanceOf(choices, hint, policy, load) < d.chanceOf(given, hint, policy, load)-asWell {
-		return nil
-	}
-	return choices
+	choices = d.choices()
+	return choices, d.chanceOf(choices, hint, policy, load) >= d.chanceOf(given, hint, policy, load)-asWell
 }
 
 // chanceOf estimates the chance that a set confirms the prover, in percentage points. It leaves out a term that is the same

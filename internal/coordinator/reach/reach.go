@@ -91,6 +91,12 @@ func (v *Verifier) Usable() bool { return !v.finding.Load().unusable }
 // UsableOverUDP is Usable for a prover that needs no WebSocket.
 func (v *Verifier) UsableOverUDP() bool { return !v.finding.Load().unusableOverUDP }
 
+// OnlySilent reports whether all that is known against the verifier is that it did not reply. The fault may then lie between it and
+// this coordinator alone.
+func (v *Verifier) OnlySilent() bool {
+	return !slices.ContainsFunc(v.Problems(), func(p api.RouteProblem) bool { return !isSilence(p.Cause) && p.Cause != api.RouteUntested })
+}
+
 // Problems lists the routes that fail. The caller must not change the list.
 func (v *Verifier) Problems() []api.RouteProblem { return v.finding.Load().problems }
 

@@ -160,10 +160,14 @@ func (r *record) isOwn(o outcome) bool {
 
 func isPublic(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !ip.IsPrivate() }
 
+func isSilence(cause api.RouteCause) bool {
+	return cause == api.RouteNoReply || cause == api.RouteNoAddress
+}
+
 // blames reports whether a route's failure is known to be the verifier's. Silence may be this coordinator's own
 // network, so it counts only once another verifier has answered on that route since.
 func (r *record) blames(route route) bool {
-	silent := route.Cause == api.RouteNoReply || route.Cause == api.RouteNoAddress
+	silent := isSilence(route.Cause)
 	return route.failures > 1 && (!silent || !r.worked[route.Route].Before(route.repeated))
 }
 

@@ -1,0 +1,66 @@
+package outlier
+
+import (
+	"slices"
+	"time"
+
+	"regioncheck/internal/geo"
+	"regioncheck/internal/protocol/beat"
+)
+
+// LookEvery is how often Look is to be called.
+const LookEvery = 100 * time.Millisecond
+
+const (
+	// A route may be detour times as long as straight fibre, and take lagSlack more.
+	detour   = 3
+	lagSlack = 30 * time.Millisecond
+)
+
+// A Verifier is one of the fleet, as a coordinator sees it now.
+type Verifier struct {
+	Score  *Score
+	At     geo.Vec
+	Status beat.Status
+	Up     bool
+	// Lag is how long it has lately taken to answer calls, or 0 if that is unknown.
+	Lag time.Duration
+}
+
+// Look brings the fleet's scores up to date, and tells changed of each verifier that has become a suspect, or with no lapse, has
+// ceased to be one. Speed is the cluster's, in km/ms.
+//
+// If most of those that are up have lapsed, the cause is more likely the coordinator's or common to all, and none is a suspect.
+func Look(now time.Time, fleet []Verifier, speed float64, changed func(i int, lapse Lapse)) {
+	up, penalized := 0, 0
+	for _, v := range fleet {
+		v.Score.see(now, sighting{v.Status, v.Up}, v.lags(fleet, speed))
+		if v.Up {
+			up++
+		}
+		if v.Up && v.Score.penalized(now) {
+			penalized++
+		}
+	}
+	for i, v := range fleet {
+		suspect := v.Up && v.Score.penalized(now) && 2*penalized <= up
+		switch was := v.Score.suspect.Swap(suspect); {
+		case suspect && !was:
+			changed(i, v.Score.lapse)
+		case was && !suspect:
+			changed(i, "")
+		}
+	}
+}
+
+// lags reports whether a call would reach v sooner by way of another verifier. So one that is merely far away does not lag.
+func (v *Verifier) lags(fleet []Verifier, speed float64) bool {
+	return v.Lag > lagSlack && slices.ContainsFunc(fleet, func(via Verifier) bool {
+		spare := v.Lag - via.Lag - lagSlack
+		if !via.Up || via.Lag == 0 || spare <= 0 {
+			return false
+		}
+		within := spare.Seconds() * 1000 * speed / (2 * detour * geo.EarthRadiusKm)
+		return v.At.Gap2(via.At) < within*within
+	})
+}

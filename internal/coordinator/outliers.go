@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/coordinator/outlier"
+	"regioncheck/internal/geo"
+	"regioncheck/internal/protocol/record"
+)
+
+// FindOutliers keeps the verifiers' scores until ctx ends.
+func (c *Coordinator) FindOutliers(ctx context.Context, log *slog.Logger) {
+	var seen []outlier.Verifier
+	for sleep.For(ctx, outlier.LookEvery) == nil {
+		f, err := c.currentFleet()
+		if err != nil || !c.Roster.Ready() {
+			continue
+		}
+		seen = seen[:0]
+		for _, v := range f.candidates {
+			status, up := v.member.Status()
+			seen = append(seen, outlier.Verifier{Score: &v.score, At: geo.Point(v.Position).Vec(), Status: status, Up: up})
+		}
+		outlier.Look(time.Now(), seen, f.speed, func(i int, lapse outlier.Lapse) {
+			name := f.candidates[i].Listing.Verifier
+			if lapse == "" {
+				log.Debug("a verifier is no longer avoided", "verifier", name)
+				return
+			}
+			c.metrics.avoided.WithLabelValues(name, string(lapse)).Inc()
+			log.Info("avoiding a verifier where others do as well", "verifier", name, "cause", lapse)
+		})
+	}
+}
+
+// score tells each verifier's score what became of its report.
+func (c *Coordinator) score(rec *record.Record) {
+	for i, w := range rec.Measurements {
+		if known, ok := c.listings.Load(rec.Challenge.Picks[i].Listing); ok && w.Discard == "" {
+			known.(*listed).score.Counted()
+		}
+	}
+}
