@@ -55,6 +55,10 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} cannot reach, write or purge the archive. `regioncheck status` says why."
+      - alert: RegioncheckArchiveLate
+        expr: regioncheck_ledger_archive_wait_seconds > 1800
+        annotations:
+          summary: "{{ $labels.instance }} has a pack that has waited half an hour for the archive, so its disk is filling."
       - alert: RegioncheckPurgeLate
         expr: regioncheck_ledger_pending_removals > 0
         for: 1d

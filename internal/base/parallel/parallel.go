@@ -1,4 +1,4 @@
-// Package parallel runs loops whose steps do not depend on one another and cannot fail.
+// Package parallel runs loops whose steps do not depend on one another.
 package parallel
 
 import (
@@ -22,4 +22,21 @@ func AtMost[T any](workers int, items []T, do func(i int, item *T)) {
 		})
 	}
 	all.Wait()
+}
+
+// Try is AtMost for steps that can fail. It begins no step after one has, and returns that one's error.
+func Try[T any](workers int, items []T, do func(i int, item *T) error) error {
+	var failure atomic.Pointer[error]
+	AtMost(workers, items, func(i int, item *T) {
+		if failure.Load() != nil {
+			return
+		}
+		if err := do(i, item); err != nil {
+			failure.CompareAndSwap(nil, &err)
+		}
+	})
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

@@ -12,7 +12,7 @@ import (
 
 // An Archive is an object store.
 type Archive interface {
-	// Put makes or replaces an object, all or nothing.
+	// Put makes or replaces an object, all or nothing. It replaces a pack only as that was before any of the content was read.
 	Put(ctx context.Context, name string, content io.ReaderAt, size int64) error
 	// Open returns fs.ErrNotExist if there is no such object.
 	Open(ctx context.Context, name string) (content io.ReaderAt, size int64, err error)

@@ -169,3 +169,12 @@ func (f Folder) Purged(ctx context.Context, info *Info, p Purge) (write func(io.
 	}
 	return write, nil
 }
+
+// Stale reports whether a pack holds data that is due to go, wherever it is.
+func (f Folder) Stale(ctx context.Context, info *Info, p Purge) (stale bool, err error) {
+	err = f.Use(ctx, info, func(r *Reader) (err error) {
+		stale, err = p.stale(r)
+		return err
+	})
+	return stale, err
+}

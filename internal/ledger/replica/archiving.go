@@ -19,7 +19,8 @@ const (
 	// uploadRate, in bytes a second, is slower than any leader should be.
 	uploadRate   = 5 << 20
 	claimTimeout = 10 * time.Second
-	archiveTurn  = 2 * time.Second
+	// lateAfter is how long a pack may wait for the archive before that is a problem.
+	lateAfter = time.Hour
 )
 
 // The chores that use the archive.
@@ -29,18 +30,19 @@ const (
 	purgeChore   = "purge"
 )
 
-// archiveLoop is apart from packing, so that a slow archive holds up nothing else.
+// archiveLoop is apart from packing, so that a slow archive holds up nothing else. Purging runs beside it.
 func (e *engine) archiveLoop() {
-	purger, archiver := chore{engine: e, name: purgeChore}, chore{engine: e, name: archiveChore}
-	var nextPurge time.Time
+	e.users.Go(func() { e.repeat(purgeChore, e.purge) })
+	if e.cfg.Archive != nil {
+		e.repeat(archiveChore, e.archiveAll)
+	}
+}
+
+// repeat does a chore until the engine stops.
+func (e *engine) repeat(name string, work func() error) {
+	c := chore{engine: e, name: name}
 	for pause := packPause; sleep.For(e.ctx, pause) == nil; {
-		if time.Now().After(nextPurge) {
-			rest := purger.done(e.purge())
-			nextPurge = time.Now().Add(rest - packPause)
-		}
-		if e.cfg.Archive != nil {
-			pause = archiver.done(e.archiveSome())
-		}
+		pause = c.done(work())
 	}
 }
 
@@ -66,6 +68,9 @@ func (e *engine) archiveProblem() string {
 	for name := range e.packing.lost.Range {
 		return fmt.Sprint(name, " is missing or altered")
 	}
+	if wait := e.store.ArchiveWait(); wait > lateAfter {
+		return fmt.Sprintf("a pack has waited %v for the archive, which takes packs more slowly than they are made", wait.Round(time.Minute))
+	}
 	return ""
 }
 
@@ -81,9 +86,8 @@ func (e *engine) purge() error {
 	return err
 }
 
-// archiveSome leaves time for purges, even if packs come faster than it archives them.
-func (e *engine) archiveSome() error {
-	for began := time.Now(); time.Since(began) < archiveTurn; {
+func (e *engine) archiveAll() error {
+	for {
 		e.letLeaderUpload()
 		info, err := e.purger.Archive(e.ctx)
 		if e.noteLoss(err); info == nil || err != nil {
@@ -91,7 +95,6 @@ func (e *engine) archiveSome() error {
 		}
 		e.packing.lost.Delete(info.Name())
 	}
-	return nil
 }
 
 // letLeaderUpload waits a while for the next pack to be in the archive, or each replica would send it at once.

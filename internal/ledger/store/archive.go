@@ -3,30 +3,49 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/pack"
 )
 
-// Unarchived returns the oldest pack that is on disk or should be, or nil.
+// Unarchived returns the oldest pack that has yet to be archived, or else one whose file is back on disk, or nil.
 func (s *Store) Unarchived() (*pack.Info, error) {
 	snap := s.Snapshot()
+	if snap.Archived < len(snap.Packs) {
+		return &snap.Packs[snap.Archived], nil
+	}
 	names, err := s.packs.Names()
-	if err != nil {
+	if err != nil || len(names) == 0 {
 		return nil, err
 	}
 	slices.Sort(names)
 	for i := range snap.Packs {
-		if i >= snap.Archived {
-			return &snap.Packs[i], nil
-		} else if len(names) == 0 {
-			continue
-		}
 		if _, onDisk := slices.BinarySearch(names, snap.Packs[i].Name()); onDisk {
 			return &snap.Packs[i], nil
 		}
 	}
 	return nil, nil //nolint:nilnil // nothing is due
+}
+
+// ArchiveWait returns how long the oldest pack that has yet to be archived has waited, since it was made or the store was opened.
+func (s *Store) ArchiveWait() time.Duration {
+	snap := s.Snapshot()
+	if s.opts.Archive == nil || snap.Archived == len(snap.Packs) {
+		return 0
+	}
+	if since, waiting := s.waiting.Load(snap.Packs[snap.Archived].Sum); waiting {
+		return time.Since(since.(time.Time))
+	}
+	return 0
+}
+
+// publish makes a snapshot the one that reads use.
+func (s *Store) publish(snap *Snapshot) {
+	for i := snap.Archived; i < len(snap.Packs) && s.opts.Archive != nil; i++ {
+		s.waiting.LoadOrStore(snap.Packs[i].Sum, time.Now())
+	}
+	s.snapshot.Store(snap)
 }
 
 // Packs returns the store's folder of packs.
@@ -47,5 +66,6 @@ func (s *Store) archived(info *pack.Info) error {
 			return err
 		}
 	}
+	s.waiting.Delete(info.Sum)
 	return errors.Join(s.opts.FS.RemoveAll(s.packs.Path(info)), disklog.SyncDir(s.opts.FS, s.packs.Dir))
 }

@@ -52,8 +52,8 @@ func (s *Store) purgedIn(dir string) uint64 {
 }
 
 // notePurged records a whole pass over a snapshot, unless files have come from a peer meanwhile.
-func (p *Purger) notePurged(passed *Snapshot) error {
-	s := p.store
+func (p *pass) notePurged() error {
+	s, passed := p.store, p.snap
 	if s.purgedIn(s.opts.Dir) == p.rev || p.done.Load() != passed || s.fetched.Load() > passed.Index {
 		return nil
 	}
@@ -92,8 +92,8 @@ func (s *Store) DropAside(history entry.History) error {
 
 // purgeAside takes removed data out of the damaged files. Until the replica has caught up, the ledger may still
 // want what a salvager drops, so the purge waits.
-func (p *Purger) purgeAside(ctx context.Context, snap *Snapshot) error {
-	s := p.store
+func (p *pass) purgeAside(ctx context.Context) error {
+	s, snap := p.store, p.snap
 	names, err := s.opts.FS.List(s.opts.Dir)
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return !strings.HasPrefix(name, damagedPrefix) || !strings.HasSuffix(name, ".aside") || s.purgedIn(s.path(name)) >= p.rev
@@ -109,14 +109,14 @@ func (p *Purger) purgeAside(ctx context.Context, snap *Snapshot) error {
 	}
 	s.opts.Log.Warn("purging damaged files that were moved aside; they keep only sound verdicts that are not erased or expired", "names", slices.Concat(names, segments))
 	for _, name := range names {
-		if err := p.newSalvager(snap).folder(ctx, s.path(name)); err != nil {
+		if err := p.newSalvager().folder(ctx, s.path(name)); err != nil {
 			return fmt.Errorf("purge %s: %w", name, err)
 		}
 		if err := disklog.WriteFile(s.opts.FS, s.opts.FS.PathJoin(s.path(name), purgedFile), encodePurged(p.rev)); err != nil {
 			return err
 		}
 	}
-	salvager := p.newSalvager(snap)
+	salvager := p.newSalvager()
 	for _, name := range slices.Sorted(slices.Values(segments)) {
 		if err := salvager.segment(ctx, s.opts.FS.PathJoin(s.path("log"), name)); err != nil {
 			return fmt.Errorf("purge %s: %w", name, err)

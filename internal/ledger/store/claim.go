@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -68,46 +67,19 @@ func (p *Purger) checkPacksAreThere(ctx context.Context) (err error) {
 
 // claim returns nil if the purger may change the archive. From then on no replica that knows of fewer removals may.
 func (p *Purger) claim(ctx context.Context) error {
+	_, rev := p.follow()
 	claim, err := p.CheckClaim(ctx)
-	wanted := pack.Claim{Turn: max(claim.Turn, 1), History: claim.History, Rev: p.rev}
+	wanted := pack.Claim{Turn: max(claim.Turn, 1), History: claim.History, Rev: rev}
 	if err == nil && claim.Turn == 0 { // The leader may have yet to write a holder.
 		err = p.ensureHolder(ctx)
 	}
-	if err == nil && (claim.Turn == 0 || claim.Rev < p.rev) {
+	if err == nil && (claim.Turn == 0 || claim.Rev < rev) {
 		claim, err = wanted.Make(ctx, p.store.opts.Archive)
 	}
 	if err == nil && claim != wanted {
 		return ErrBehind
 	}
 	return err
-}
-
-// claimed is the archive as a purger may use it. A pass can take hours, so it looks at the claim before each change.
-type claimed struct {
-	pack.Archive
-	purger *Purger
-}
-
-func (c claimed) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
-	if err := c.purger.claim(ctx); err != nil {
-		return err
-	}
-	return c.Archive.Put(ctx, name, content, size)
-}
-
-func (c claimed) Delete(ctx context.Context, name string) error {
-	if err := c.purger.claim(ctx); err != nil {
-		return err
-	}
-	return c.Archive.Delete(ctx, name)
-}
-
-func (c claimed) Earlier(ctx context.Context, name string) ([]pack.Version, error) {
-	versions, err := c.Archive.Earlier(ctx, name)
-	if len(versions) > 0 && err == nil {
-		err = c.purger.claim(ctx)
-	}
-	return versions, err
 }
 
 // inherit gives a peer's snapshot the purging that this store still owes. A put that began before the peer's purge may have ended after it.

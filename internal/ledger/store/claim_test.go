@@ -64,7 +64,7 @@ func TestAReturningReplicaPutsNothingBack(t *testing.T) {
 	p.requirePurged(t, returning, archive)
 }
 
-// slow runs something between a put's start and its end.
+// slow runs something after a put has been sent, and before it lands.
 type slow struct {
 	*packtest.Archive
 	meanwhile func()
@@ -72,6 +72,9 @@ type slow struct {
 
 func (s *slow) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
 	if strings.HasSuffix(name, ".pack") {
+		if _, err := io.Copy(io.Discard, io.NewSectionReader(content, 0, size)); err != nil {
+			return err
+		}
 		s.meanwhile()
 	}
 	return s.Archive.Put(ctx, name, content, size)

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,27 +25,42 @@ type doubt struct {
 	since, next time.Time
 }
 
-func (p *Purger) doubt(info *pack.Info) {
-	rev := p.rev
-	if earlier, known := p.doubts[info.Sum]; known {
+func (j job) doubt(info *pack.Info) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	rev := j.rev
+	if earlier, known := j.doubts[info.Sum]; known {
 		rev = earlier.rev
 	}
-	p.doubts[info.Sum] = &doubt{info: *info, rev: rev, since: time.Now()}
+	j.doubts[info.Sum] = &doubt{info: *info, rev: rev, since: time.Now()}
+}
+
+func (p *Purger) inDoubt(info *pack.Info) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.doubts[info.Sum] != nil
+}
+
+// recentDoubts forgets the others.
+func (p *Purger) recentDoubts() []*doubt {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.doubts, func(_ [32]byte, d *doubt) bool { return time.Since(d.since) > doubtFor })
+	return slices.Collect(maps.Values(p.doubts))
 }
 
 // RecheckDoubts purges again each pack that a late put may have brought back. It looks less often as the put gets older.
 func (p *Purger) RecheckDoubts(ctx context.Context) (failures error) {
-	for sum, d := range p.doubts {
-		age := time.Since(d.since)
-		if age > doubtFor {
-			delete(p.doubts, sum)
-		} else if time.Now().After(d.next) && p.since(d.rev).Concerns(&d.info) {
-			d.next = time.Now().Add(max(doubtEvery, age/100))
-			if p.expired(d.info) {
-				failures = errors.Join(failures, p.purgeObject(ctx, &d.info, true, 0))
-			} else if slices.ContainsFunc(p.store.Snapshot().Packs, func(info pack.Info) bool { return info.Sum == sum }) {
-				failures = errors.Join(failures, p.Recheck(ctx, &d.info))
-			}
+	snap, rev := p.follow()
+	for _, d := range p.recentDoubts() {
+		if !time.Now().After(d.next) || !p.between(d.rev, rev).Concerns(&d.info) {
+			continue
+		}
+		d.next = time.Now().Add(max(doubtEvery, time.Since(d.since)/100))
+		if p.expired(d.info) {
+			failures = errors.Join(failures, p.onPack(ctx, &d.info, func(ctx context.Context, j job) error { return j.packs.Discard(ctx, &d.info) }))
+		} else if slices.ContainsFunc(snap.Packs, func(info pack.Info) bool { return info.Sum == d.info.Sum }) {
+			failures = errors.Join(failures, p.Recheck(ctx, &d.info))
 		}
 	}
 	return failures

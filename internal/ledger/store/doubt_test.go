@@ -76,7 +76,7 @@ func TestAPurgeShutsOutAFirstPutThatIsStillOnItsWay(t *testing.T) {
 	p.feed(t, s, 100)
 	s.pack(t)
 	for _, info := range s.Snapshot().Packs {
-		require.Error(t, purger.upload(t.Context(), &info))
+		require.Error(t, purger.newJob().upload(t.Context(), &info))
 	}
 	*archive.on = false
 	p.feed(t, s, len(p.entries))

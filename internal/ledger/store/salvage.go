@@ -42,12 +42,12 @@ type removalTarget struct {
 	subject [32]byte
 }
 
-func (p *Purger) newSalvager(snap *Snapshot) *salvager {
+func (p *pass) newSalvager() *salvager {
 	s := &salvager{
-		disk: p.store.opts.FS, ledger: snap, purge: p.whole(),
+		disk: p.store.opts.FS, ledger: p.snap, purge: p.whole(p.rev),
 		removals: map[removalTarget][]entry.Removal{}, madeAtRev: map[string]uint64{}, madeAtEntry: map[string]entry.Position{},
 	}
-	for _, r := range p.since(0).Due {
+	for _, r := range p.removals.Between(0, p.rev) {
 		target := removalTarget{r.Tenant, r.Subject}
 		s.removals[target] = append(s.removals[target], r)
 	}

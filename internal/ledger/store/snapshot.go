@@ -219,7 +219,7 @@ func (s *Store) loadSnapshot(applied Applied) (Applied, error) {
 	if err != nil {
 		return applied, beyondRepair(err)
 	}
-	s.snapshot.Store(snap)
+	s.publish(snap)
 	if trimmed, err := s.trimmed(); err != nil {
 		return applied, err
 	} else if trimmed > snap.Index {

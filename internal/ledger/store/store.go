@@ -89,6 +89,10 @@ type Store struct {
 	indexDamaged atomic.Bool
 	// fetched is the index of the last peer's snapshot for which packs were copied here.
 	fetched atomic.Uint64
+	// adopted counts the peers' snapshots that the store has taken while it was open.
+	adopted atomic.Uint64
+	// waiting has the time since which each pack has been waiting for the archive.
+	waiting sync.Map
 	// copiedBefore is the first entry that the log lacked when it was opened, unless the folder is an original, and then 0.
 	copiedBefore atomic.Uint64
 }

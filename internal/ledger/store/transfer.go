@@ -40,7 +40,7 @@ func SourceAt(disk vfs.FS, dir string) Source {
 		}
 		defer file.Close()
 		chunk := make([]byte, chunkBytes)
-		n, err := file.ReadAt(chunk, int64(min(offset, math.MaxUint32)))
+		n, err := file.ReadAt(chunk, int64(min(offset, math.MaxInt64-chunkBytes)))
 		if errors.Is(err, io.EOF) {
 			err = nil
 		}
@@ -159,5 +159,6 @@ func (s *Store) Adopt(snap *Snapshot, upTo uint64) error {
 	} else if !same {
 		return errors.New("its snapshot is of other entries than the log here")
 	}
+	defer s.adopted.Add(1)
 	return s.advance(snap)
 }

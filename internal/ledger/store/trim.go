@@ -31,7 +31,7 @@ func (s *Store) replaceSnapshot(snap *Snapshot) error {
 		s.opts.Failed(err)
 		return err
 	}
-	s.snapshot.Store(snap)
+	s.publish(snap)
 	return nil
 }
 
