@@ -30,20 +30,18 @@ type Verifier struct {
 // Look brings the fleet's scores up to date, and tells changed of each verifier that has become a suspect, or with no lapse, has
 // ceased to be one. Speed is the cluster's, in km/ms.
 //
-// If most of those that are up have lapsed, the cause is more likely the coordinator's or common to all, and none is a suspect.
+// A lapse that most share is more likely the coordinator's own, or common to all. So a suspect's penalty must also be above the median.
 func Look(now time.Time, fleet []Verifier, speed float64, changed func(i int, lapse Lapse)) {
-	up, penalized := 0, 0
+	penalties := make([]time.Duration, 0, len(fleet))
 	for _, v := range fleet {
 		v.Score.see(now, sighting{v.Status, v.Up}, v.lags(fleet, speed))
 		if v.Up {
-			up++
-		}
-		if v.Up && v.Score.penalized(now) {
-			penalized++
+			penalties = append(penalties, v.Score.penaltyAt(now))
 		}
 	}
+	slices.Sort(penalties)
 	for i, v := range fleet {
-		suspect := v.Up && v.Score.penalized(now) && 2*penalized <= up
+		suspect := v.Up && v.Score.penaltyAt(now) > penalties[(len(penalties)-1)/2]
 		switch was := v.Score.suspect.Swap(suspect); {
 		case suspect && !was:
 			changed(i, v.Score.lapse)

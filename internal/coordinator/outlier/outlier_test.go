@@ -91,13 +91,16 @@ func TestManyLateReportsAreALapse(t *testing.T) {
 	assert.Equal(t, map[int]outlier.Lapse{0: outlier.Late}, f.lapses)
 }
 
-func TestNobodyIsAvoidedIfMostHaveLapsed(t *testing.T) {
+func TestIfMostHaveLapsedOnlyTheWorstAreAvoided(t *testing.T) {
 	f := newFleet()
 	for i := range 3 {
 		f.all[i].Status.StalledUntil++
 	}
 	f.pass(time.Second)
 	assert.Empty(t, f.lapses)
+	f.all[0].Status.StalledUntil++
+	f.pass(time.Second)
+	assert.Equal(t, map[int]outlier.Lapse{0: outlier.Stalled}, f.lapses)
 }
 
 func TestASilentVerifierIsNamedWhileItsReportsCountAndOtherwiseNowAndThen(t *testing.T) {

@@ -102,7 +102,13 @@ func (s *Score) penalize(now time.Time, lapse Lapse) {
 	s.lapse, s.lapsedAt = lapse, now
 }
 
-func (s *Score) penalized(now time.Time) bool { return now.Sub(s.lapsedAt) < s.penalty }
+// penaltyAt is the whole of the penalty that it is serving, or 0.
+func (s *Score) penaltyAt(now time.Time) time.Duration {
+	if now.Sub(s.lapsedAt) >= s.penalty {
+		return 0
+	}
+	return s.penalty
+}
 
 func (s *Score) vouch(now time.Time, counted bool) {
 	if counted {
