@@ -98,6 +98,19 @@ func (l *listener) Accept() (net.Conn, error) {
 func (id *Identity) Dial(ctx context.Context, addr string, want Role) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	conn, err := id.Connect(ctx, addr, want)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = conn.NetConn().Close()
+		return nil, fmt.Errorf("handshake with %s at %s: %w", want, addr, err)
+	}
+	return conn, nil
+}
+
+// Connect is Dial without the handshake, which PeerOf completes.
+func (id *Identity) Connect(ctx context.Context, addr string, want Role) (*tls.Conn, error) {
 	raw, err := sockets.Default.Dial(ctx, id.SourceIP, "tcp", addr)
 	if err != nil {
 		return nil, err
@@ -105,12 +118,7 @@ func (id *Identity) Dial(ctx context.Context, addr string, want Role) (net.Conn,
 	conn := &watchedConn{Conn: raw, id: id}
 	config := id.mutualTLS([]Role{want}, conn.watch)
 	config.ServerName = want.serverName()
-	secured := tls.Client(conn, config)
-	if err := secured.HandshakeContext(ctx); err != nil {
-		_ = conn.Close()
-		return nil, fmt.Errorf("handshake with %s at %s: %w", want, addr, err)
-	}
-	return secured, nil
+	return tls.Client(conn, config), nil
 }
 
 // PublicTLS configures a server for clients from outside the cluster, which

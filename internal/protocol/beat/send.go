@@ -6,17 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/pki/identity"
 )
@@ -28,21 +25,9 @@ const (
 	// callTimeout gives up a stream that has brought no call. Left alone, TCP
 	// would come back from a partition only after its own long back-off.
 	callTimeout = 1500 * time.Millisecond
-	// redialPause is the longest wait after an attempt to connect has failed. After hastyDials it is latePause if the
-	// attempt was refused, or a whole fleet would dial a dead coordinator thousands of times a second. A coordinator
-	// that starts listens for longer than that.
-	redialPause, latePause = 2 * Interval, 8 * Interval
-	hastyDials             = 15
-	// An attempt that hangs is joined by another after dialEvery, so that a healed
-	// partition is noticed soon. It keeps going for dialTimeout, so that a distant
-	// or busy coordinator can finish.
-	dialEvery   = time.Second
-	dialTimeout = 3 * time.Second
 	// maxOrders bounds the probes that one coordinator can have running.
 	maxOrders = 64
 )
-
-var errNoAnswer = errors.New("no answer yet")
 
 // Config says what a verifier sends, and to whom.
 type Config struct {
@@ -66,7 +51,7 @@ type Config struct {
 func Send(ctx context.Context, cfg Config) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	send(ctx, cfg, func(ctx context.Context, addr string) (net.Conn, error) {
-		return cfg.Identity.Dial(ctx, addr, identity.Coordinator)
+		return cfg.Identity.Connect(ctx, addr, identity.Coordinator)
 	})
 }
 
@@ -166,75 +151,6 @@ func (s *sender) learn(ctx context.Context, from *link, named []string) {
 			s.links[addr] = l
 			s.running.Go(func() { s.keep(linkCtx, l.addr, func(named []string) { s.learn(ctx, l, named) }) })
 		}
-	}
-}
-
-// keep dials addr again whenever its stream ends. It tells learn each list of
-// coordinators, and an empty one once the last has had time to go stale.
-func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
-	const forgetAfter = 100 // failures in a row
-	attempts := make(chan attempt)
-	for failures := 0; ; failures++ {
-		conn, err := s.connect(ctx, addr, attempts)
-		if err == nil {
-			passed := passing{}
-			err = s.stream(ctx, conn, func(c Call) []Message {
-				failures = 0
-				s.Notes.keep(addr, c.Notes)
-				s.known.Hear(c.Version)
-				learn(c.Coordinators)
-				return s.Notes.stalled(addr, passed)
-			})
-		}
-		s.known.HearOf(err)
-		if ctx.Err() != nil {
-			return
-		}
-		switch failures {
-		case 0:
-			s.Log.Warn("no heartbeat stream to a coordinator; retrying", "addr", addr, "error", err)
-		case forgetAfter:
-			learn(nil)
-		}
-		pause := redialPause
-		if failures >= hastyDials && errors.Is(err, syscall.ECONNREFUSED) {
-			pause = latePause
-		}
-		if sleep.For(ctx, pause/2+rand.N(pause/2)) != nil {
-			return
-		}
-	}
-}
-
-type attempt struct {
-	conn net.Conn
-	err  error
-}
-
-// connect starts an attempt, and waits a while for it or an earlier one to end.
-func (s *sender) connect(ctx context.Context, addr string, attempts chan attempt) (net.Conn, error) {
-	s.running.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
-		conn, err := s.dial(ctx, addr)
-		if ctx.Err() == nil {
-			select {
-			case attempts <- attempt{conn, err}:
-				return
-			case <-ctx.Done():
-			}
-		}
-		if err == nil {
-			_ = conn.Close()
-		}
-	})
-	select {
-	case a := <-attempts:
-		return a.conn, a.err
-	case <-time.After(dialEvery):
-		return nil, errNoAnswer
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
 }
 

@@ -1,0 +1,34 @@
+package beat
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"regioncheck/internal/base/sleep"
+)
+
+type slowToShake struct{ net.Conn }
+
+func (slowToShake) HandshakeContext(ctx context.Context) error { return sleep.For(ctx, 8*time.Second) }
+
+func TestABusyCoordinatorIsGivenOneHandshakeAndTimeToFinishIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int32
+		a := &listener{}
+		cfg := Config{Coordinators: []string{"a"}, Log: slog.New(slog.DiscardHandler), Status: func() Status { return Status{Run: 1} }}
+		go send(t.Context(), cfg, func(ctx context.Context, _ string) (net.Conn, error) {
+			dials.Add(1)
+			conn, err := a.dial(ctx)
+			return slowToShake{conn}, err
+		})
+		assert.NotEmpty(t, a.heard(9*time.Second))
+		assert.EqualValues(t, 1, dials.Load())
+	})
+}
