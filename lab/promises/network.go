@@ -116,7 +116,7 @@ func (w *network) parted(a, b string) bool {
 	return slices.ContainsFunc(w.sides, func(s [2][]string) bool { return slices.Contains(s[0], a) && slices.Contains(s[1], b) })
 }
 
-// relay stands in front of every port on which replicas and coordinators hear other nodes, and has those listen behind it.
+// relay stands in front of every port on which nodes hear other nodes, and has those listen behind it.
 func (n *nodes) relay(ctx context.Context) error {
 	bySource := map[string]string{}
 	for name, node := range n.byName {
@@ -141,6 +141,11 @@ func (n *nodes) relay(ctx context.Context) error {
 				go n.forward(caller, from, name, behind)
 			}
 		}()
+	}
+	for _, name := range verifierNames {
+		if err := n.relayDatagrams(ctx, name, bySource); err != nil {
+			return err
+		}
 	}
 	return nil
 }
