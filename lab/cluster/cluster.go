@@ -49,6 +49,7 @@ type Cluster struct {
 	spareCPUs []int
 	linkCPUs  []int
 	guestCPUs []int
+	proxyCPUs []int
 
 	cutting sync.Mutex // guards cuts, and keeps CutUDP's calls in their order
 	cuts    cuts

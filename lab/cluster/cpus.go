@@ -29,6 +29,7 @@ func (c *Cluster) shareCPUs() error {
 	first := rand.N(len(cpus))
 	cpus = slices.Concat(cpus[first:], cpus[:first])
 	c.linkCPUs, cpus = cpus[:c.config.LinkCPUs], cpus[c.config.LinkCPUs:]
+	c.proxyCPUs = cpus
 	cpus = deal(cpus, c.membersOf(scenario.Coordinator), c.config.CoordinatorCPUs)
 	if verifiers := c.membersOf(scenario.Verifier); c.config.VerifierCPUs > 0 {
 		c.spareCPUs = deal(cpus, verifiers, c.config.VerifierCPUs)
@@ -36,6 +37,9 @@ func (c *Cluster) shareCPUs() error {
 		if c.spareCPUs = setApart(cpus, verifiers); c.config.Guest {
 			c.guestCPUs = takeQuarter(verifiers)
 		}
+	}
+	if c.config.VerifierCPUs > 0 || c.config.CoordinatorCPUs > 0 {
+		c.proxyCPUs = c.spareCPUs // The scenario has promised those cores.
 	}
 	for _, m := range c.members {
 		if m.cpus == nil {

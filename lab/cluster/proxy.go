@@ -107,10 +107,10 @@ func (c *Cluster) startProxy(ports []proxiedPort) error {
 	}
 	c.proxies = append(c.proxies, p)
 	setup := &proxySetup{Distances: c.config.Distances, LedgerMbit: c.config.LedgerMbit, Callers: c.callers(), Ports: ports}
-	if _, err := p.Do(&proxyOrder{Setup: setup}); err != nil || c.spareCPUs == nil {
+	if _, err := p.Do(&proxyOrder{Setup: setup}); err != nil || c.proxyCPUs == nil {
 		return err
 	}
-	return eachThread(p.PID(), "choosing cores", func(id int) error { return unix.SchedSetaffinity(id, cpuSet(c.spareCPUs)) })
+	return eachThread(p.PID(), "choosing cores", func(id int) error { return unix.SchedSetaffinity(id, cpuSet(c.proxyCPUs)) })
 }
 
 // proxiedPorts lists what this host's proxies serve.

@@ -31,7 +31,9 @@ func startAlone(name string, cpu int, env []string, files ...*os.File) (*alonePr
 	process.Args = []string{name}
 	process.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1"}, env)
 	process.Stderr = os.Stderr
-	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // It outlasts an interrupt from the terminal.
+	// In a session of its own it outlasts an interrupt from the terminal. With Linux's autogroup it also weighs as much as
+	// all the nodes together, and so gets a core as it wakes. See journal/lab-on-time.md.
+	process.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	stdin, inErr := process.StdinPipe()
 	stdout, outErr := process.StdoutPipe()
 	started := make(chan error)

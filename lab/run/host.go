@@ -163,11 +163,6 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 			return err
 		}
 	}
-	if h.station != nil && !h.Load && len(h.cluster.LinkCPUs()) == 0 {
-		if err := h.cluster.GiveWay(); err != nil {
-			return err
-		}
-	}
 	if h.Load {
 		reads, err := load.TimeReads(ctx, h.Scenario)
 		if err != nil {
@@ -184,10 +179,13 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 		if h.hasStations() {
 			config.LinkCPUs, config.Stations = nil, h.stations()
 		}
-		if h.generator, err = load.New(config); err == nil && len(h.cluster.LinkCPUs()) == 0 {
-			err = h.cluster.GiveWay()
+		if h.generator, err = load.New(config); err != nil {
+			return err
 		}
-		if err != nil {
+	}
+	lineShares := (h.Load || h.station != nil) && len(h.cluster.LinkCPUs()) == 0
+	if lineShares || len(h.cluster.ProxyPIDs()) > 0 {
+		if err := h.cluster.GiveWay(); err != nil {
 			return err
 		}
 	}
