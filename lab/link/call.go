@@ -37,6 +37,7 @@ type Call struct {
 	prover    Prover
 	proxy     Proxy
 
+	began Time
 	now   Time // the prover's present
 	timer Time // the earliest tick that the line holds
 	// slip is the most that the line has been late with the prover's packets. Ticks wait that much longer, or a line that
@@ -122,7 +123,8 @@ func (c *Call) SendAfter(wait time.Duration, verifier int, packet []byte) {
 
 func (c *Call) begin() {
 	c.network.calls[c.challenge] = c
-	c.now = Now()
+	c.began = Now()
+	c.now = c.began
 	c.openStreams()
 	c.prover.Tick(c.now)
 	c.settle()

@@ -13,6 +13,11 @@ type record struct {
 	firstProbe, firstReport Time
 	reported                bool          // the prover waited for the report
 	probes                  []probeRecord // by number
+
+	// unanswered is when the first packet since the verifier's latest left the link, or 0.
+	unanswered Time
+	// inVerifier sums the times from such a packet until the verifier's next, and late how late those packets left.
+	inVerifier, late time.Duration
 }
 
 // probeRecord follows one nonce from its first arrival that reached the prover to the first answer that left the link.
@@ -31,6 +36,10 @@ func (r *record) probe(number uint8) *probeRecord {
 }
 
 func (r *record) noteArrival(kind wire.Kind, arrived Time) {
+	if r.unanswered != 0 && arrived > r.unanswered {
+		r.inVerifier += arrived - r.unanswered
+		r.unanswered = 0
+	}
 	switch {
 	case kind == wire.KindProbe && r.firstProbe == 0:
 		r.firstProbe = arrived
@@ -50,6 +59,10 @@ func (r *record) noteDelivered(packet []byte, arrived Time) {
 }
 
 func (r *record) noteSent(packet []byte, due, now Time) {
+	if r.unanswered == 0 {
+		r.unanswered = now
+		r.late += now - due
+	}
 	if p, err := wire.ParsePacket(packet); err == nil && p.Kind == wire.KindAnswer {
 		if probe := r.probe(p.Number); probe.arrived != 0 && !probe.answered && probe.nonce == p.Nonce {
 			probe.answered, probe.injected, probe.kept = true, due-probe.arrived, now-probe.arrived
@@ -78,7 +91,8 @@ func (r *record) secondShortest() (injected, kept time.Duration, answered int) {
 // Record writes what the link did into a check, with times counted from start. Call it once Run has returned.
 func (c *Call) Record(check *history.Check, start Time) {
 	check.Links = make([]history.Link, 0, len(c.legs))
-	var handshakes time.Duration
+	var flight, handshakes time.Duration
+	last := new(leg) // to report
 	for i := range c.legs {
 		l := &c.legs[i]
 		injected, kept, answered := l.secondShortest()
@@ -94,14 +108,26 @@ func (c *Call) Record(check *history.Check, start Time) {
 		check.Links = append(check.Links, entry)
 		if l.reported {
 			// A hello and its report make one more round trip than there are probes.
-			check.FlightMs = max(check.FlightMs, Millis(time.Duration(answered+1)*2*l.oneWay))
+			flight = max(flight, time.Duration(answered+1)*2*l.oneWay)
+			if l.firstReport+l.oneWay > last.firstReport+last.oneWay {
+				last = l
+			}
 			if l.shookHands {
 				handshakes = max(handshakes, handshakeTrips*2*l.oneWay)
 			}
 		}
 	}
-	check.FlightMs += Millis(handshakes)
+	check.FlightMs = Millis(flight + handshakes)
+
+	// A near verifier's delays are partly hidden by a far one's flight, so each part is at most what is left.
+	over := max(0, c.now-c.began-flight-last.late)
+	inVerifier := min(last.inVerifier, over)
+	check.VerifierMs = Millis(inVerifier)
+	check.ProverMs = Millis(over - inVerifier)
 }
+
+// Ended is when the prover had its last report, or gave up. Call it once Run has returned.
+func (c *Call) Ended() Time { return c.now }
 
 // Millis converts a time for the history, to the microsecond.
 func Millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

@@ -176,8 +176,10 @@ func (c *check) look(ctx context.Context, j job, challenge *api.Challenge) (err 
 	}
 	c.takeLies(j.Cheater, challenge)
 	c.line.QueuedMs = m.QueuedMs
+	c.line.VerifierMs = m.VerifierMs
+	c.line.ProverMs = m.ProverMs
 	c.line.HoldMs = link.Millis(c.hold)
-	// The real trip to a station and back was a part of the one to the backend.
+	// The real trip to a line or a station and back was a part of the one to the backend.
 	if rest := c.hold + max(0, trip-outward-m.Crossed); rest > 0 {
 		_ = sleep.For(ctx, rest)
 	}

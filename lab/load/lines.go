@@ -22,8 +22,10 @@ func (l *lines) prepare(j job, verifiers []api.Likely) { l.Prepare(j.browser(), 
 
 // play has one of the lines do a job.
 func (l *lines) play(ctx context.Context, challenge *api.Challenge, j job) (measured, error) {
-	readyMs := link.Millis(link.Now() - link.FromWall(time.Unix(0, j.OriginNs)))
+	ready := link.Now()
+	readyMs := link.Millis(ready - link.FromWall(time.Unix(0, j.OriginNs)))
 	m, err := l.DoOver(ctx, j.browser(), challenge, j)
 	m.QueuedMs = max(0, math.Round(1000*(m.BeganMs-readyMs))/1000)
+	m.Crossed = link.Now() - ready - m.Took
 	return m, err
 }

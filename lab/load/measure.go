@@ -54,7 +54,9 @@ type measured struct {
 	Copies            []geo.Point
 	BeganMs, FlightMs float64
 	QueuedMs          float64 // set by play
-	// Took is the time at a station, and Crossed what the real links to stations added to that.
+	// VerifierMs and ProverMs are those of history.Check.
+	VerifierMs, ProverMs float64
+	// Took is the prover's time, and Crossed what the way to its line or station and back added to that.
 	Took, Crossed time.Duration
 	// unheard has the verifiers of stations that were visited and gave no reply. They may have measured all the same.
 	unheard []string
@@ -64,7 +66,7 @@ type measured struct {
 func measure(network *link.Network, challenge *api.Challenge, j job) (m measured, err error) {
 	ctx, key := context.Background(), j.Key.signer() // every session ends by itself
 	origin := link.FromWall(time.Unix(0, j.OriginNs))
-	began := link.Millis(link.Now() - network.Connecting() - origin)
+	began := link.Now() - network.Connecting()
 	var attempt cheat.Attempt
 	switch {
 	case j.Cheater != nil:
@@ -81,5 +83,8 @@ func measure(network *link.Network, challenge *api.Challenge, j job) (m measured
 	}
 	var line history.Check
 	attempt.Call.Record(&line, origin)
-	return measured{Submissions: attempt.Submissions, Links: line.Links, Copies: attempt.Copies, BeganMs: began, FlightMs: line.FlightMs}, nil
+	return measured{
+		Submissions: attempt.Submissions, Links: line.Links, Copies: attempt.Copies, BeganMs: link.Millis(began - origin),
+		FlightMs: line.FlightMs, VerifierMs: line.VerifierMs, ProverMs: line.ProverMs, Took: attempt.Call.Ended() - began,
+	}, nil
 }

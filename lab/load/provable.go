@@ -13,20 +13,16 @@ import (
 	"regioncheck/internal/geo/region"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
+	"regioncheck/lab/run/scenario"
 	"regioncheck/lab/world"
 )
 
 // MarkProvable says of each check whether the whole fleet, on that prover's links and without load, could confirm it
-// under the default rule. The fleet is without the verifiers that are blocked when the check is due.
-func (g *Generator) MarkProvable(checks []history.Check, blocked ...history.Fault) {
-	without := func(check *history.Check) (names string) {
-		for _, f := range blocked {
-			if f.FromMs <= check.StartMs && check.StartMs < f.ToMs {
-				names += " " + f.Node
-			}
-		}
-		return names
-	}
+// under the default rule. The fleet is without the verifiers whose probes are blocked when the check is due. Those
+// that have any of the other faults then are left out for NeedsFaulty.
+func (g *Generator) MarkProvable(checks []history.Check, faults ...history.Fault) {
+	faults = slices.DeleteFunc(slices.Clone(faults), func(f history.Fault) bool { return g.config.Fleet.Find(f.Node) == nil })
+	blocked := slices.DeleteFunc(slices.Clone(faults), func(f history.Fault) bool { return f.Do != string(scenario.BlockProbes) })
 	type prover struct {
 		region, without string
 		lat, lon        float64
@@ -35,20 +31,36 @@ func (g *Generator) MarkProvable(checks []history.Check, blocked ...history.Faul
 	// A prover that checks again has the answer of its first check.
 	first, firsts := map[prover]int{}, make([]int, len(checks))
 	for i := range checks {
-		p := prover{checks[i].Region, without(&checks[i]), checks[i].Lat, checks[i].Lon, checks[i].Browser}
+		p := prover{checks[i].Region, hitWhenDue(&checks[i], blocked) + "," + hitWhenDue(&checks[i], faults), checks[i].Lat, checks[i].Lon, checks[i].Browser}
 		if _, seen := first[p]; !seen {
 			first[p] = i
 		}
 		firsts[i] = first[p]
 	}
 	parallel.Each(checks, func(i int, check *history.Check) {
-		if firsts[i] == i {
-			check.Provable = g.provable(check, strings.Fields(without(check))...)
+		if firsts[i] != i {
+			return
+		}
+		check.Provable = g.provable(check, strings.Fields(hitWhenDue(check, blocked))...)
+		if faulty := hitWhenDue(check, faults); check.Provable && faulty != "" {
+			check.NeedsFaulty = !g.provable(check, strings.Fields(faulty)...)
 		}
 	})
 	for i := range checks {
 		checks[i].Provable = checks[firsts[i]].Provable
+		checks[i].NeedsFaulty = checks[firsts[i]].NeedsFaulty
 	}
+}
+
+// hitWhenDue returns the names of the faults' victims at that moment, each after a space.
+func hitWhenDue(check *history.Check, faults []history.Fault) string {
+	var names strings.Builder
+	for _, f := range faults {
+		if f.FromMs <= check.StartMs && check.StartMs < f.ToMs {
+			names.WriteString(" " + f.Node)
+		}
+	}
+	return names.String()
 }
 
 func (g *Generator) provable(check *history.Check, without ...string) bool {

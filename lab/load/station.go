@@ -64,7 +64,6 @@ func (s *Station) Begin(origin time.Time) { s.originNs.Store(origin.UnixNano()) 
 
 // Measure is called by generators.
 func (s *Station) Measure(v Visit, out *Visited) (err error) {
-	began := time.Now()
 	v.Job.OriginNs = s.originNs.Load()
 	if out.Measured, err = s.lines.play(context.Background(), v.Challenge, v.Job); err != nil {
 		return err
@@ -74,7 +73,6 @@ func (s *Station) Measure(v Visit, out *Visited) (err error) {
 		r, _ := wire.ParseReport(b) // the session has accepted it
 		return !slices.Contains(s.here, r.Verifier)
 	})
-	out.Measured.Took = time.Since(began)
 	return nil
 }
 

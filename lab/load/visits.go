@@ -147,5 +147,8 @@ awaiting:
 func (m *measured) join(part measured) {
 	m.Submissions[0].Reports = append(m.Submissions[0].Reports, part.Submissions[0].Reports...)
 	m.Links, m.Copies = append(m.Links, part.Links...), part.Copies
+	if part.Took > m.Took {
+		m.VerifierMs, m.ProverMs = part.VerifierMs, part.ProverMs
+	}
 	m.QueuedMs, m.FlightMs, m.Took = max(m.QueuedMs, part.QueuedMs), max(m.FlightMs, part.FlightMs), max(m.Took, part.Took)
 }

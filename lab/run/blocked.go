@@ -9,7 +9,7 @@ import (
 	"regioncheck/lab/run/scenario"
 )
 
-// blocked lists when verifiers' probes were blocked, on whichever host they ran.
+// blocked lists when nodes were stopped, cut off or blocked, on whichever host they ran.
 type blocked struct {
 	mu     sync.Mutex
 	faults []history.Fault
@@ -21,9 +21,9 @@ func (b *blocked) note(s *scenario.Scenario, victims faults.Victims) faults.Vict
 		names, err := victims(ctx, n)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if f := s.Faults[n]; f.Do == scenario.BlockProbes {
+		if f := s.Faults[n]; f.Do != scenario.Lie && f.Do != scenario.SlowDisk && f.Do != scenario.SlowLink {
 			for _, name := range names {
-				b.faults = append(b.faults, history.Fault{FromMs: 1000 * f.At, ToMs: 1000 * s.End(f), Node: name})
+				b.faults = append(b.faults, history.Fault{FromMs: 1000 * f.At, ToMs: 1000 * s.End(f), Do: string(f.Do), Node: name})
 			}
 		}
 		return names, err

@@ -51,6 +51,8 @@ type Check struct {
 	Unused   int `json:"unused,omitzero"`
 	// Provable says that the whole running fleet, on this prover's links and without load, could confirm it.
 	Provable bool `json:"provable"`
+	// NeedsFaulty says that it is provable only with verifiers that a fault had stopped or cut off when it was due.
+	NeedsFaulty bool `json:"needs_faulty,omitzero"`
 	// StartMs is when the check was due, so that a late generator counts as latency.
 	StartMs float64 `json:"start_ms"`
 	// LateMs is how long after that the generator asked.
@@ -62,6 +64,10 @@ type Check struct {
 	// FlightMs is how long the last look would have taken, with every verifier called at once, if only the map's
 	// delays took time. It includes one round trip to the tenant's backend.
 	FlightMs float64 `json:"flight_ms,omitzero"`
+	// VerifierMs is how much longer measuring took since packets waited in the verifier that reported last. ProverMs is
+	// what the prover added: repeats after a loss, spares that it called late, and its patience with silent verifiers.
+	VerifierMs float64 `json:"verifier_ms,omitzero"`
+	ProverMs   float64 `json:"prover_ms,omitzero"`
 	// HoldMs is how long the prover waited on purpose between measuring and submitting.
 	HoldMs float64 `json:"hold_ms,omitzero"`
 	// Answers has every submission's result, resubmissions included.

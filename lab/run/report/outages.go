@@ -24,8 +24,12 @@ type Outage struct {
 	Nodes  []string `json:"nodes"`
 	// Pause is the longest time with no new verdict that touches the fault or the two seconds after it.
 	Pause Ms `json:"longest_pause_ms"`
-	// Hinted is the confirmed share of the hinted, provable honest checks that were due during it.
-	Hinted Share `json:"confirmed_of_hinted_provable"`
+	// Missed is of the honest checks that were due from just before it until two seconds after it.
+	Missed Share `json:"missed"`
+	// OfProvable is the confirmed share of the honest checks, due during it, that the working verifiers could confirm.
+	// Hinted is that of those with a hint that the whole fleet could.
+	OfProvable Share `json:"confirmed_of_provable"`
+	Hinted     Share `json:"confirmed_of_hinted_provable"`
 	// NormalAfter is from its healing until the start of a window of checks that got normal service.
 	NormalAfter Ms `json:"normal_after_ms"`
 	// Answered is the share of the honest checks, due during it or the two seconds after, that got a verdict.
@@ -71,6 +75,14 @@ func (r *Report) measureOutages(record *history.Record) {
 		o.Pause = Ms(longestPause(verdicts, from, min(to+afterFaultMs, r.Scenario.Seconds*1000-normalWindowMs)))
 		for _, c := range dueBetween(hinted, from, to) {
 			o.Hinted.add(isConfirmed(c.Verdict()))
+		}
+		for _, c := range dueBetween(honest, from, to) {
+			if c.Provable && !c.NeedsFaulty {
+				o.OfProvable.add(isConfirmed(c.Verdict()))
+			}
+		}
+		for _, c := range dueBetween(honest, from-beforeFaultMs, to+afterFaultMs) {
+			o.Missed.add(missed(c, c.Verdict()))
 		}
 		o.NormalAfter = Ms(normalAfter(hinted, to, r.Scenario.Seconds*1000))
 		for _, c := range dueBetween(honest, from, to+afterFaultMs) {

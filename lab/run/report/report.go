@@ -41,6 +41,8 @@ type Report struct {
 	Honest  Group   `json:"honest"`
 	Tenants []Group `json:"tenants"`
 	Regions []Group `json:"regions"`
+	// MissedWithMajority leaves out of Honest.Missed the checks from just before a majority was lost until 2 s after it returned.
+	MissedWithMajority Share `json:"missed_with_majority"`
 
 	Nearness     Nearness    `json:"nearness"`
 	Waits        Waits       `json:"waits"`
@@ -63,7 +65,9 @@ func Build(setting Setting, record *history.Record, usage Usage, broken []histor
 	r := &Report{Version: Version, Setting: setting, Broken: broken, Checks: len(record.Checks), SkewMs: Ms(record.SkewMs)}
 	record.Saved() // Built once, before the passes share it.
 	var passes sync.WaitGroup
-	for _, pass := range []func(*history.Record){r.countOutcomes, r.countPicks, r.measureNearness, r.measureWaits, r.buildTimeline, r.measureInflation} {
+	for _, pass := range []func(*history.Record){
+		r.countOutcomes, r.countMissesWithMajority, r.countPicks, r.measureNearness, r.measureWaits, r.buildTimeline, r.measureInflation,
+	} {
 		passes.Go(func() { pass(record) })
 	}
 	passes.Wait()

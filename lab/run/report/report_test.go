@@ -86,7 +86,8 @@ func TestWhatAFaultCost(t *testing.T) {
 	}
 	r := build(record, nil)
 	assert.Equal(t, []Outage{{
-		FromMs: 3000, ToMs: 3200, Do: "kill", Nodes: []string{"a", "b"}, Pause: 705, Hinted: Share{0, 20}, NormalAfter: 500,
+		FromMs: 3000, ToMs: 3200, Do: "kill", Nodes: []string{"a", "b"}, Pause: 705, Missed: Share{0, 245}, OfProvable: Share{0, 20},
+		Hinted: Share{0, 20}, NormalAfter: 500,
 		Answered: Share{Count: 220, Of: 220}, Before: Spread{Count: 275, Min: 25, P50: 25, P90: 25, P99: 25, P999: 25, Max: 25},
 	}}, r.Faults)
 	assert.Equal(t, Ms(25), r.Waits.OutsideFaults.Max)

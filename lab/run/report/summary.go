@@ -49,6 +49,9 @@ func (r *Report) printGroups(row printer) {
 	line("all", r.Honest)
 	row("Missed: %d of %d honest checks, or %d in a million, had no verdict within 1 s (2 s for a server).",
 		r.Honest.Missed.Count, r.Honest.Missed.Of, r.Honest.MissedPerMillion)
+	if m := r.MissedWithMajority; m.Of < r.Honest.Missed.Of {
+		row("Missed while a majority of the replicas ran: %d of %d, or %d in a million.", m.Count, m.Of, m.perMillion())
+	}
 	row("Of those that got a challenge, %v got a verdict. Of the provable that got a verdict, %v were confirmed.",
 		r.Honest.OfIssued, r.Honest.OfJudged)
 }
@@ -89,7 +92,9 @@ func (r *Report) printTimes(row printer) {
 	line("    asking", r.Waits.Ask)
 	line("      the generator's lateness", r.Waits.Late)
 	line("    measuring, over flight time", r.Waits.Measure)
-	line("      queued for the lab's link", r.Waits.Queued)
+	line("      in the lab", r.Waits.InLab)
+	line("      in the verifier that reported last", r.Waits.InVerifier)
+	line("      in the prover: repeats, spares, patience", r.Waits.InProver)
 	line("    submitting", r.Waits.Submit)
 	if len(r.Faults) > 0 {
 		line("  at the peak, outside faults", r.Waits.OutsideFaults)
@@ -100,6 +105,7 @@ func (r *Report) printTimes(row printer) {
 	line("measured less injected round trip", r.Inflation.Total)
 	line("  the lab's lateness", r.Inflation.Lab)
 	line("  the product's", r.Inflation.Product)
+	line("queued for the lab's link", r.Waits.Queued)
 	line("the proxies' lateness, sampled at the peak", r.ProxiesLate)
 	row("In %d s at the peak, %.0f checks a second were due and %.0f got verdicts (worst second %d, best %d). At most %d were in flight.",
 		r.Peak.Seconds, r.Peak.Due, r.Peak.Verdicts, r.Peak.Worst, r.Peak.Best, r.MostInFlight)
@@ -128,15 +134,16 @@ func (r *Report) printTimeline(row printer) {
 
 func (r *Report) printFaults(row printer) {
 	if len(r.Faults) > 0 {
-		row("\nFault\tfrom s\tto s\tlongest pause ms\thinted, provable\tnormal after ms\tanswered\tp99 before\tduring\tafter")
+		row("\nFault\tfrom s\tto s\tmissed\tof\tof provable\tlongest pause ms\thinted, provable\tnormal after ms\tanswered\tp99 before\tduring\tafter")
 	}
 	for _, o := range r.Faults {
 		nodes := slices.Min(o.Nodes)
 		if len(o.Nodes) > 1 {
 			nodes += fmt.Sprintf(" and %d more", len(o.Nodes)-1)
 		}
-		row("%s %s\t%.2f\t%.2f\t%v\t%v\t%v\t%v\t%v\t%v\t%v",
-			o.Do, nodes, o.FromMs/1000, o.ToMs/1000, o.Pause, o.Hinted, o.NormalAfter, o.Answered, o.Before.P99, o.During.P99, o.After.P99)
+		row("%s %s\t%.2f\t%.2f\t%d\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v",
+			o.Do, nodes, o.FromMs/1000, o.ToMs/1000, o.Missed.Count, o.Missed.Of, o.OfProvable,
+			o.Pause, o.Hinted, o.NormalAfter, o.Answered, o.Before.P99, o.During.P99, o.After.P99)
 	}
 }
 
@@ -188,5 +195,6 @@ func (r *Report) headline() string {
 	for _, c := range r.Costs {
 		line = fmt.Appendf(line, " %s_us=%.0f", c.Role, c.PeakCPUMicros)
 	}
+	line = fmt.Appendf(line, " missed_with_majority=%d proxies_late_p99_ms=%v", r.MissedWithMajority.perMillion(), r.ProxiesLate.P99)
 	return string(line)
 }

@@ -29,7 +29,11 @@ type Waits struct {
 	Ask     Spread `json:"peak_ask"`
 	Measure Spread `json:"peak_measure_over_flight"`
 	Submit  Spread `json:"peak_submit"`
-	// Late is the part of Ask before the generator asked, and Queued the part of Measure that was spent waiting for the lab's link.
+	// These three split up Measure.
+	InLab      Spread `json:"peak_measure_in_lab"`
+	InVerifier Spread `json:"peak_measure_in_verifier"`
+	InProver   Spread `json:"peak_measure_in_prover"`
+	// Late is the part of Ask before the generator asked. Queued is the wait for the lab's link, which is a part of any trip to the backend.
 	Late   Spread `json:"peak_generator_late"`
 	Queued Spread `json:"peak_queued_for_link"`
 	// Unused is of the connections that browsers opened ahead, so as to wait less.
@@ -75,6 +79,7 @@ func outsideFaults(c *history.Check, faults []history.Fault) bool {
 
 func (r *Report) measureWaits(record *history.Record) {
 	var everyone, honest, peak, faultFree, peakOver, faultFreeOver, ask, late, measure, queued, submit, refusal, retryAfter times
+	var inLab, inVerifier, inProver times
 	var prepared, unused int
 	causes := map[string]int{}
 	isPeak := peakSeconds(r.Scenario)
@@ -105,7 +110,11 @@ func (r *Report) measureWaits(record *history.Record) {
 		if verdict != nil && c.FirstLook == nil {
 			ask.add(c.IssuedMs - c.StartMs)
 			late.add(c.LateMs)
-			measure.add(c.FirstSentMs() - c.IssuedMs - c.HoldMs - c.FlightMs)
+			over := c.FirstSentMs() - c.IssuedMs - c.HoldMs - c.FlightMs
+			measure.add(over)
+			inLab.add(over - c.VerifierMs - c.ProverMs)
+			inVerifier.add(c.VerifierMs)
+			inProver.add(c.ProverMs)
 			queued.add(c.QueuedMs)
 			submit.add(verdict.GotMs - c.FirstSentMs())
 		}
@@ -114,6 +123,7 @@ func (r *Report) measureWaits(record *history.Record) {
 		Everyone: everyone.spread(), Honest: honest.spread(), Peak: peak.spread(), OutsideFaults: faultFree.spread(),
 		PeakOverFlight: peakOver.spread(), OutsideFaultsOverFlight: faultFreeOver.spread(),
 		Ask: ask.spread(), Late: late.spread(), Measure: measure.spread(), Submit: submit.spread(), Queued: queued.spread(),
+		InLab: inLab.spread(), InVerifier: inVerifier.spread(), InProver: inProver.spread(),
 		Unused: Share{unused, prepared},
 	}
 	r.RetryLater = RetryLater{Wait: refusal.spread(), After: retryAfter.spread(), Causes: causes}
