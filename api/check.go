@@ -13,6 +13,8 @@ const (
 	MaxVerifiers = 8
 	// MaxCheckBytes bounds the body of one ask or one submission.
 	MaxCheckBytes = 16 << 10
+	// MaxRegions is the most regions that one ask lists.
+	MaxRegions = 64
 	// MaxBatch is the most asks or submissions in one request.
 	MaxBatch = 64
 )
@@ -40,7 +42,10 @@ type Circle struct {
 
 // Ask is a tenant's request for a challenge.
 type Ask struct {
-	Region string `json:"region"`
+	Region string `json:"region,omitzero"`
+	// Regions stands in place of Region, and needs Device. The first that holds the device's position is checked.
+	// If none does, the ask is refused with CodeOutsideRegions.
+	Regions []string `json:"regions,omitzero"`
 	// Subject is the tenant's name for whoever is checked.
 	Subject string `json:"subject"`
 	// SubjectKey is the subject's public key, as "ed25519:" and unpadded base64url.
@@ -58,6 +63,11 @@ type Ask struct {
 	// Device needs NearKm. Its position also serves as the hint, unless the ask has one.
 	Device    *DevicePosition `json:"device,omitzero"`
 	Reference Reference       `json:"reference,omitzero" member:"filled"`
+	// ZonesByDevice lets the Decision take the device's word that it is clear of the region's zones. A gate must be told too.
+	ZonesByDevice bool `json:"zones_by_device,omitzero"`
+	// Previous is the token of the subject's last verdict, of any key and region. It needs NearKm, and can only add DoubtImpossibleTravel.
+	Previous string  `json:"previous,omitzero" member:"filled"`
+	Trigger  Trigger `json:"trigger,omitzero" member:"filled"`
 	// Data, if set, is a commitment from `regioncheck data commit`. Each timed answer must then come from that data.
 	Data string `json:"data,omitzero" member:"filled"`
 	// FreshSeconds, if set, shortens how long after the challenge's issue its verdict is fresh.
@@ -104,6 +114,8 @@ type Challenge struct {
 	SubjectKey string    `json:"subject_key"`
 	ExpiresAt  time.Time `json:"expires_at"`
 	Verifiers  []Target  `json:"verifiers"`
+	// Region is the one that was chosen, if the ask listed several.
+	Region string `json:"region,omitzero"`
 	// Data is the ask's commitment, if it had one.
 	Data string `json:"data,omitzero"`
 	// FreshSeconds is set if the ask wanted its verdict fresh for longer than the tenant's setting allows. It is that limit.

@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // MaxNearKm is the largest Ask.NearKm. It is just short of the distance that all of the Earth is within.
 const MaxNearKm = 20_000
 
@@ -8,13 +10,36 @@ type DevicePosition struct {
 	Position Point `json:"position" member:"required"`
 	// AccuracyKm is how far from Position the device may be.
 	AccuracyKm float64 `json:"accuracy_km" member:"required"`
+	// MeasuredAt is when the position was measured. It can only add DoubtDeviceStale, or shorten the verdict's life.
+	MeasuredAt time.Time `json:"measured_at,omitzero"`
+	// Flags are what the platform knows against the position. Any of them gives DoubtDeviceFlagged.
+	Flags []DeviceFlag `json:"flags,omitempty"`
 }
+
+// MaxDeviceAgeSeconds is how long before or after its challenge a device's position may be dated.
+const MaxDeviceAgeSeconds = 120
+
+// DeviceFlag is something that a platform knows against its own position.
+type DeviceFlag string
+
+// The flags.
+const (
+	// FlagMocked means that software supplied the position.
+	FlagMocked   DeviceFlag = "mocked"
+	FlagEmulator DeviceFlag = "emulator"
+	FlagRooted   DeviceFlag = "rooted"
+	// FlagTampered means that the app failed the platform's check of its integrity.
+	FlagTampered      DeviceFlag = "tampered"
+	FlagRemoteControl DeviceFlag = "remote_control"
+)
 
 // StatedDevice is an ask's Device, as its verdict gives it.
 type StatedDevice struct {
 	DevicePosition
 	// KmInside is how far Position is inside the border, rounded down to a metre. It is zero or less outside.
 	KmInside float64 `json:"km_inside"`
+	// AgeSeconds is from MeasuredAt to the challenge's issue, rounded up. It is negative if the device's clock is ahead.
+	AgeSeconds int64 `json:"age_seconds,omitzero"`
 	// StatedBy is always StatedByTenant, as a reminder that the position was not measured.
 	StatedBy string `json:"stated_by"`
 }
@@ -27,7 +52,7 @@ type Decision string
 
 // The decisions.
 const (
-	// DecisionConfirmed is a CONFIRMED verdict, whatever the device says.
+	// DecisionConfirmed is a CONFIRMED verdict that is clear of any zones, whatever else the device says.
 	DecisionConfirmed Decision = "confirmed"
 	// DecisionNear rests on the device, which says that it is wholly inside. Timing proves the key near, and does not contradict it.
 	DecisionNear    Decision = "near"
@@ -44,13 +69,23 @@ const (
 	// DoubtUnmeasured means that the verdict has no bound, as when probes are blocked.
 	DoubtUnmeasured Doubt = "unmeasured"
 	DoubtTooFar     Doubt = "too_far"
-	DoubtNoDevice   Doubt = "no_device"
+	// DoubtInZone means that the subject is in an exclusion zone.
+	DoubtInZone Doubt = "in_zone"
+	// DoubtImpossibleTravel means that the subject cannot have come from where an earlier verdict put it.
+	DoubtImpossibleTravel Doubt = "impossible_travel"
+	// DoubtDeviceFlagged means that the ask's device has a flag.
+	DoubtDeviceFlagged Doubt = "device_flagged"
+	// DoubtDeviceStale means that the date of its position is more than MaxDeviceAgeSeconds from the challenge's.
+	DoubtDeviceStale Doubt = "device_stale"
+	DoubtNoDevice    Doubt = "no_device"
 	// DoubtDeviceOutside means that the device's position is outside the region.
 	DoubtDeviceOutside Doubt = "device_outside"
 	// DoubtDeviceVague means that the position is inside, but by less than its accuracy.
 	DoubtDeviceVague Doubt = "device_vague"
 	// DoubtDeviceContradicted means that a holder of the key was outside, or where the device cannot be.
 	DoubtDeviceContradicted Doubt = "device_contradicted"
+	// DoubtZonesUnproven means that timing does not rule the zones out, and that the device's word is lacking or not wanted.
+	DoubtZonesUnproven Doubt = "zones_unproven"
 )
 
 // Reference is what a tenant's other location check said of the same subject. It changes nothing in a verdict, and

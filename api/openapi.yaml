@@ -1851,6 +1851,7 @@ components:
       type: object
       required: [challenge, token, subject_key, expires_at, verifiers, sealed_token, interval_seconds]
       properties:
+        region: {type: string, description: 'The one that was chosen, if the ask listed several.'}
         challenge: {$ref: '#/components/schemas/ChallengeID'}
         token: {type: string, description: Always empty.}
         subject_key: {$ref: '#/components/schemas/PublicKey'}
@@ -1881,9 +1882,27 @@ components:
       description: A tenant's request for a challenge.
       type: object
       additionalProperties: false
-      required: [region, subject, subject_key]
+      required: [subject, subject_key]
       properties:
-        region: {type: string}
+        region: {type: string, description: An ask needs either this or regions.}
+        regions:
+          description: >-
+            Needs device. The first that holds the device's position is checked. If none does, the ask is refused with
+            outside_regions, and nothing is saved.
+          type: array
+          items: {type: string}
+          minItems: 1
+          maxItems: 64
+        zones_by_device:
+          description: Lets the decision take the device's word that it is clear of the region's zones. A gate must be told too.
+          type: boolean
+        previous:
+          description: >-
+            The token of the subject's last verdict, of any key and region. It needs near_km, and can only add the doubt
+            impossible_travel. One that is forged, of another subject, or signed by a revoked key gets bad_token.
+          type: string
+          minLength: 1
+        trigger: {$ref: '#/components/schemas/Trigger'}
         subject:
           description: The tenant's name for whoever is checked. The limit is in bytes of UTF-8.
           type: string
@@ -1947,6 +1966,7 @@ components:
       type: object
       required: [challenge, token, subject_key, expires_at, verifiers]
       properties:
+        region: {type: string, description: 'The one that was chosen, if the ask listed several.'}
         challenge: {$ref: '#/components/schemas/ChallengeID'}
         token: {type: string, description: 'Lets its bearer submit. It travels only over TLS, and never to a verifier.'}
         subject_key: {$ref: '#/components/schemas/PublicKey'}
@@ -2022,6 +2042,11 @@ components:
         near_km: {type: number, description: The ask's.}
         device: {$ref: '#/components/schemas/StatedDevice'}
         reference: {$ref: '#/components/schemas/Reference'}
+        trigger: {$ref: '#/components/schemas/Trigger'}
+        zones: {$ref: '#/components/schemas/ZoneFinding'}
+        travel: {$ref: '#/components/schemas/Travel'}
+        recheck: {$ref: '#/components/schemas/Recheck'}
+        life_seconds: {$ref: '#/components/schemas/LifeSeconds'}
         iss: {type: string, const: regioncheck}
         sub: {type: string, description: The subject.}
         subject_key: {$ref: '#/components/schemas/PublicKey'}
@@ -2053,7 +2078,7 @@ components:
       type: string
       enum: [bad_request, bad_subject_key, bad_token, bad_report, bad_region, unauthorized, forbidden, not_found,
         unknown_region, method_not_allowed, conflict, challenge_expired, verdict_set_aside, too_large, wrong_media_type,
-        slow_body, no_second_look, not_due, overloaded, subject_limit, no_coverage, unavailable]
+        slow_body, no_second_look, outside_regions, not_due, overloaded, subject_limit, no_coverage, unavailable]
     CoordinatorStatus:
       description: The state of one coordinator.
       type: object
@@ -2076,9 +2101,75 @@ components:
       type: string
       enum: [confirmed, near, neither]
     Doubt:
-      description: 'The cause of neither, and absent with near. With confirmed it can only be about the device.'
+      description: 'The cause of neither, and absent with near. With confirmed it can only be about the device or travel.'
       type: string
-      enum: [other_address, unmeasured, too_far, no_device, device_outside, device_vague, device_contradicted]
+      enum: [other_address, unmeasured, too_far, in_zone, impossible_travel, device_flagged, device_stale, no_device,
+        device_outside, device_vague, device_contradicted, zones_unproven]
+    DeviceFlag:
+      description: Something that a platform knows against its own position. Any gives the doubt device_flagged.
+      type: string
+      enum: [mocked, emulator, rooted, tampered, remote_control]
+    Trigger:
+      description: Why a check was made. It is the tenant's word, and changes nothing else in a verdict.
+      type: string
+      enum: [sign_in, action, timer, address_change, movement, retry]
+    Recheck:
+      description: A region's rule for how long a verdict is fresh. It only ever shortens the tenant's setting.
+      type: object
+      additionalProperties: false
+      properties:
+        speed_kmh:
+          description: Ends a verdict's life when the subject could have reached the border or a zone at this speed.
+          type: number
+          minimum: 0
+          maximum: 1200
+        max_seconds: {type: integer, minimum: 0, maximum: 86400, description: The longest life.}
+    LifeSeconds:
+      description: >-
+        How long after iat the verdict is fresh. It comes with trigger, zones, travel, recheck, or a device's date or flags.
+        It overrules exp, but only for a reader that weighs all of those. Where another would wrongly take the verdict, exp is 1.
+      type: integer
+      format: int64
+    Origin:
+      description: Where an earlier verdict put its subject.
+      type: object
+      required: [challenge, iat]
+      properties:
+        challenge: {$ref: '#/components/schemas/ChallengeID'}
+        iat: {type: integer, format: int64}
+        within: {$ref: '#/components/schemas/Circle'}
+        device:
+          description: 'Its device''s position and accuracy, unless that was stale or contradicted.'
+          $ref: '#/components/schemas/Circle'
+    Travel:
+      description: Compares a verdict with its ask's previous one, if that is recent enough to rule any place out.
+      type: object
+      required: [from, km, seconds, impossible]
+      properties:
+        from:
+          description: 'That verdict. If it failed, or its own travel was impossible, this is that verdict''s from.'
+          $ref: '#/components/schemas/Origin'
+        km: {type: number, description: The least distance between the two.}
+        seconds: {type: integer, format: int64, description: The most time that can have passed.}
+        impossible: {type: boolean, description: 'It takes more than 1,200 km/h.'}
+    Clearance:
+      description: >-
+        proven_clear is shown by timing, with the protections of CONFIRMED. device_clear is only the device's word, which a
+        gate takes only if told to. inside is by either.
+      type: string
+      enum: [proven_clear, device_clear, inside, unknown]
+    ZoneFinding:
+      description: What a verdict says of its region's exclusion zones. Its outcome takes no notice of them.
+      type: object
+      required: [hash, status]
+      properties:
+        hash:
+          description: The version of the zones. It is no part of region_hash.
+          $ref: '#/components/schemas/Hash'
+        status: {$ref: '#/components/schemas/Clearance'}
+        name: {type: string, description: 'The zone''s, with inside.'}
+        km_clear: {type: number, description: 'The least distance to any zone, on the word of whatever status names.'}
+        by_device: {type: boolean, description: The ask's zones_by_device.}
     DevicePosition:
       description: What the subject's own location check says. The service cannot check it, and takes the tenant's word.
       type: object
@@ -2087,6 +2178,11 @@ components:
       properties:
         position: {$ref: '#/components/schemas/Point'}
         accuracy_km: {type: number, exclusiveMinimum: 0, description: How far from the position the device may be.}
+        measured_at:
+          description: When the position was measured. More than 120 s from the challenge's issue gives the doubt device_stale.
+          type: string
+          format: date-time
+        flags: {type: array, items: {$ref: '#/components/schemas/DeviceFlag'}}
     StatedDevice:
       description: 'An ask''s device, as its verdict gives it.'
       type: object
@@ -2094,6 +2190,9 @@ components:
       properties:
         position: {$ref: '#/components/schemas/Point'}
         accuracy_km: {type: number}
+        measured_at: {type: string, format: date-time}
+        flags: {type: array, items: {$ref: '#/components/schemas/DeviceFlag'}}
+        age_seconds: {type: integer, format: int64, description: 'From measured_at to the challenge''s issue, rounded up.'}
         km_inside:
           description: 'How far the position is inside the border, rounded down to a metre. It is zero or less outside.'
           type: number
@@ -3380,6 +3479,11 @@ components:
         near_km: {type: number, description: The ask's.}
         device: {$ref: '#/components/schemas/StatedDevice'}
         reference: {$ref: '#/components/schemas/Reference'}
+        trigger: {$ref: '#/components/schemas/Trigger'}
+        zones: {$ref: '#/components/schemas/ZoneFinding'}
+        travel: {$ref: '#/components/schemas/Travel'}
+        recheck: {$ref: '#/components/schemas/Recheck'}
+        life_seconds: {$ref: '#/components/schemas/LifeSeconds'}
         subject: {type: string}
         saved_at: {type: string, format: date-time}
         token:

@@ -28,6 +28,7 @@ const (
 	CodeWrongMediaType   Code = "wrong_media_type"
 	CodeSlowBody         Code = "slow_body"
 	CodeNoSecondLook     Code = "no_second_look"
+	CodeOutsideRegions   Code = "outside_regions"
 )
 
 // CodeNotDue tells the agent of a server with data to make a new ask after Problem.RetryAfter. Nothing is wrong.
@@ -54,6 +55,7 @@ var statuses = map[Code]int{
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,
 	CodeConflict:         http.StatusConflict,
 	CodeNoSecondLook:     http.StatusConflict,
+	CodeOutsideRegions:   http.StatusConflict,
 	CodeNotDue:           http.StatusConflict,
 	CodeExpired:          http.StatusGone,
 	CodeSetAside:         http.StatusGone,

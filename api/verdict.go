@@ -94,12 +94,22 @@ type Finding struct {
 	Anchored bool `json:"anchored"`
 	// Decision weighs all the above together with the Device. It comes with NearKm.
 	Decision Decision `json:"decision,omitzero"`
-	// Doubt is the cause of DecisionNeither, and empty with DecisionNear. With DecisionConfirmed it can only be about the device.
+	// Doubt is the cause of DecisionNeither, and empty with DecisionNear. With DecisionConfirmed it can only be about the device or travel.
 	Doubt Doubt `json:"doubt,omitzero"`
-	// NearKm, Device and Reference are the ask's.
+	// NearKm, Device, Reference and Trigger are the ask's.
 	NearKm    *float64      `json:"near_km,omitzero"`
 	Device    *StatedDevice `json:"device,omitzero"`
 	Reference Reference     `json:"reference,omitzero"`
+	Trigger   Trigger       `json:"trigger,omitzero"`
+	// Zones is set if the region has exclusion zones. Outcome takes no notice of them.
+	Zones *ZoneFinding `json:"zones,omitzero"`
+	// Travel is set if the ask had a previous verdict, recent enough to rule any place out.
+	Travel *Travel `json:"travel,omitzero"`
+	// Recheck is the region's rule.
+	Recheck Recheck `json:"recheck,omitzero"`
+	// LifeSeconds is how long after its challenge's issue the verdict is fresh. It comes with any of the four above, and with
+	// a device's date or flags. It overrules "exp", which may be NeverFresh.
+	LifeSeconds *int64 `json:"life_seconds,omitzero"`
 }
 
 // Verdict is the saved answer to a challenge.
@@ -139,7 +149,7 @@ type Claims struct {
 	SubjectKey string `json:"subject_key"`
 	Context    string `json:"context"`
 	// IssuedAt is when the challenge was issued and Expires when the verdict stops being
-	// fresh, in Unix seconds.
+	// fresh, in Unix seconds. See FreshUntil.
 	IssuedAt int64 `json:"iat"`
 	Expires  int64 `json:"exp"`
 	// SavedMs is the ledger's time when it saved the verdict, in Unix milliseconds.

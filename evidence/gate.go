@@ -18,7 +18,7 @@ const (
 	refetchPause = time.Second
 )
 
-// The errors of a Gate, to be tested with errors.Is. See also NotConfirmedError and NotNearError.
+// The errors of a Gate, to be tested with errors.Is. See also NotConfirmedError, NotNearError and NotClearError.
 var (
 	ErrBadWant  = errors.New("what is wanted of the verdict is not valid")
 	ErrForged   = errors.New("the verdict is not one that the service signed")
@@ -44,6 +44,13 @@ func (e *NotNearError) Error() string {
 	return fmt.Sprintf("the verdict (%s) does not prove the key within %v km of the region", e.Claims.Reason, e.Km)
 }
 
+// NotClearError is a verdict that would pass, but for its region's exclusion zones.
+type NotClearError struct{ Claims *api.Claims }
+
+func (e *NotClearError) Error() string {
+	return fmt.Sprintf("the verdict does not prove the key clear of the region's zones: its status is %s", e.Claims.Zones.Status)
+}
+
 // Gate checks verdicts' tokens for a service that relies on them. It is safe for concurrent use.
 type Gate struct {
 	// Keys fetches the published keys, as client.Client.Keys does. The gate uses them for at most api.JWKSLife.
@@ -54,13 +61,16 @@ type Gate struct {
 	published keyCache
 }
 
-// Pass returns the claims of a verdict's token if it is a fresh CONFIRMED for what is wanted,
+// Pass returns the claims of a verdict's token if it is a fresh CONFIRMED for what is wanted, clear of any zones,
 // and otherwise an error. A token passes as often as it is shown: to spend it once, give each
 // challenge a Context that is used once, such as the wager's id.
 func (g *Gate) Pass(ctx context.Context, token string, want Want) (*api.Claims, error) {
 	claims, err := g.readAtAddress(ctx, token, &want)
 	if err == nil && claims.Outcome != api.Confirmed {
 		return nil, &NotConfirmedError{claims}
+	}
+	if err == nil && !decision.ClearOfZones(&claims.Finding, want.ZonesByDevice) {
+		return nil, &NotClearError{claims}
 	}
 	return claims, err
 }
@@ -76,6 +86,9 @@ func (g *Gate) Near(ctx context.Context, token string, want Want, km float64) (*
 	claims, err := g.readAtAddress(ctx, token, &want)
 	if err == nil && decision.BoundKm(want.finding(claims)) > km {
 		return nil, &NotNearError{claims, km}
+	}
+	if err == nil && !decision.ClearOfZones(&claims.Finding, want.ZonesByDevice) {
+		return nil, &NotClearError{claims}
 	}
 	return claims, err
 }
@@ -117,9 +130,9 @@ func (g *Gate) read(ctx context.Context, token string, want *Want) (_ *api.Claim
 	switch {
 	case want.MaxAge != 0 && now.Sub(issued) > want.MaxAge, issued.Sub(now) > clockSlack:
 		return nil, nil, fmt.Errorf("%w: its challenge was issued at %s", ErrStale, issued.UTC().Format(time.RFC3339))
-	case !now.Before(time.Unix(claims.Expires, 0)):
-		return nil, nil, fmt.Errorf("%w: its challenge was issued at %s, with a life of %d s, which the tenant's fresh_seconds limits",
-			ErrStale, issued.UTC().Format(time.RFC3339), claims.Expires-claims.IssuedAt)
+	case !now.Before(claims.FreshUntil()):
+		return nil, nil, fmt.Errorf("%w: its challenge was issued at %s, with a life of %d s, which the tenant's fresh_seconds and the region's rule limit",
+			ErrStale, issued.UTC().Format(time.RFC3339), claims.FreshUntil().Unix()-claims.IssuedAt)
 	case claims.Speed < api.LeastSpeed && !g.Lab:
 		return nil, nil, ErrLab
 	}

@@ -21,13 +21,13 @@ import (
 	"regioncheck/evidence"
 )
 
-// The TypeScript gate runs the same table.
+// Every other gate runs the same table.
 func TestGateStopsAConfirmedThatIsNotTheOneWanted(t *testing.T) {
 	var table struct {
 		Usual json.RawMessage
 		Cases []json.RawMessage
 	}
-	file, err := os.ReadFile("testdata/gate.json")
+	file, err := os.ReadFile("../api/gate-cases.json")
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(file, &table))
 	require.NotEmpty(t, table.Cases)
@@ -50,7 +50,10 @@ func TestGateStopsAConfirmedThatIsNotTheOneWanted(t *testing.T) {
 		}
 		require.NoError(t, errors.Join(json.Unmarshal(table.Usual, &c), json.Unmarshal(text, &c)))
 		want, issued := c.Want.Want, time.Now().Unix()-c.AgeSeconds
-		want.MaxAge, c.Claims["iat"], c.Claims["exp"] = time.Duration(c.Want.MaxAgeMs)*time.Millisecond, issued, issued+300
+		want.MaxAge, c.Claims["iat"] = time.Duration(c.Want.MaxAgeMs)*time.Millisecond, issued
+		if c.Claims["exp"] == nil {
+			c.Claims["exp"] = issued + 300
+		}
 		maps.DeleteFunc(c.Claims, func(_ string, value any) bool { return value == nil })
 		unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c.Claims)
 		unsigned.Header["kid"] = "own"
@@ -77,6 +80,7 @@ func codeOf(err error) string {
 		"stale":         errors.Is(err, evidence.ErrStale),
 		"lab":           errors.Is(err, evidence.ErrLab),
 		"not_confirmed": errors.As(err, new(*evidence.NotConfirmedError)),
+		"not_clear":     errors.As(err, new(*evidence.NotClearError)),
 		"not_near":      errors.As(err, new(*evidence.NotNearError)),
 	} {
 		if is {

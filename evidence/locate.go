@@ -37,19 +37,24 @@ const (
 	DoubtDeviceOutside      = api.DoubtDeviceOutside
 	DoubtDeviceVague        = api.DoubtDeviceVague
 	DoubtDeviceContradicted = api.DoubtDeviceContradicted
+	DoubtDeviceFlagged      = api.DoubtDeviceFlagged
+	DoubtDeviceStale        = api.DoubtDeviceStale
+	DoubtImpossibleTravel   = api.DoubtImpossibleTravel
+	DoubtInZone             = api.DoubtInZone
+	DoubtZonesUnproven      = api.DoubtZonesUnproven
 )
 
 // Location is Locate's answer.
 type Location struct {
 	Result Result
-	// Doubt is the cause of Neither, and empty with Near. With Confirmed it can only be about the device.
+	// Doubt is the cause of Neither, and empty with Near. With Confirmed it can only be about the device or travel.
 	Doubt  Doubt
 	Claims *api.Claims
 }
 
 // Locate weighs a verdict and the subject's device. If device is nil it takes the one that the verdict's ask had, if any.
 // It gives an answer for every true, fresh verdict for what is wanted, even one of another address. Near needs a bound of
-// at most nearKm. Given the ask's own limit and address, the answer is the decision that the service signed.
+// at most nearKm. Given the ask's own limit, address and ZonesByDevice, the answer is the decision that the service signed.
 func (g *Gate) Locate(ctx context.Context, token string, want Want, nearKm float64, device *Device) (*Location, error) {
 	if err := checkDistance(nearKm); err != nil {
 		return nil, err
@@ -69,6 +74,7 @@ func (g *Gate) Locate(ctx context.Context, token string, want Want, nearKm float
 		stated = claims.Device
 	}
 	found := &Location{Claims: claims}
-	found.Result, found.Doubt = decision.Of(want.finding(claims), wanted, nearKm, stated)
+	limits := decision.Limits{Addresses: wanted, NearKm: nearKm, ZonesByDevice: want.ZonesByDevice}
+	found.Result, found.Doubt = decision.Of(want.finding(claims), limits, stated)
 	return found, nil
 }

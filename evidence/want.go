@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -24,6 +25,11 @@ type Want struct {
 	Address api.Addresses
 	// RegionHash is the version of the region's border.
 	RegionHash *string
+	// ZonesHashes are the versions of the region's zones to accept. While the zones change, list the old and the new.
+	ZonesHashes []string
+	// ZonesByDevice takes the device's word that it is clear of the region's zones. It is off because a faked position then
+	// passes from inside a zone. Turn it on if you trust the device: timing seldom rules a zone out. See journal/exclusion-zones.md.
+	ZonesByDevice bool
 	// Data is the commitment whose blocks must have been located too.
 	Data *string
 	// Policy is the least that the challenge must have asked for. Its Waive lists the waivers to accept.
@@ -66,6 +72,9 @@ func (w *Want) match(claims *api.Claims) error {
 		if field.want != nil && field.got != *field.want {
 			return fmt.Errorf("its %s is %q, not %q", field.name, field.got, *field.want)
 		}
+	}
+	if w.ZonesHashes != nil && (claims.Zones == nil || !slices.Contains(w.ZonesHashes, claims.Zones.Hash)) {
+		return errors.New("it was not judged by a version of the zones that is wanted")
 	}
 	// A token states each protection that applied, so one from before they were the default lacks them too.
 	switch got := claims.Policy; {

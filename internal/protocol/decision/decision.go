@@ -3,6 +3,7 @@
 package decision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -31,6 +32,8 @@ func CheckDevice(d api.DevicePosition) error {
 		return errors.New("needs a position with lat from -90 to 90 and lon from -180 to 180")
 	case !(d.AccuracyKm > 0) || math.IsInf(d.AccuracyKm, 1):
 		return errors.New("needs an accuracy above zero")
+	case !d.MeasuredAt.IsZero() && (d.MeasuredAt.UnixMilli() <= 0 || d.MeasuredAt.UTC().Year() > 9999):
+		return errors.New("needs a measured_at in the years from 1970 to 9999")
 	}
 	return nil
 }
@@ -51,26 +54,71 @@ func AtAddress(f *api.Finding, wanted []netip.Prefix) bool {
 	})
 }
 
+// Limits are what an ask, or a gate, will take.
+type Limits struct {
+	// Addresses must hold those that the verifiers saw, unless it is empty.
+	Addresses []netip.Prefix
+	NearKm    float64
+	// ZonesByDevice takes the device's word that it is clear of the zones.
+	ZonesByDevice bool
+}
+
+// ClearOfZones reports whether the region has no zones, or the subject is clear of them on evidence that is wanted.
+func ClearOfZones(f *api.Finding, byDevice bool) bool {
+	return f.Zones == nil || f.Zones.Status == api.ZonesProvenClear || byDevice && f.Zones.Status == api.ZonesDeviceClear
+}
+
 // Of decides by what was measured, and ignores any decision that f already has. The device may be nil.
-// The doubt is the cause of api.DecisionNeither. With api.DecisionConfirmed it can only be about the device.
-func Of(f *api.Finding, wanted []netip.Prefix, nearKm float64, device *api.StatedDevice) (api.Decision, api.Doubt) {
-	switch atAddress := AtAddress(f, wanted); {
+// The doubt is the cause of api.DecisionNeither. With api.DecisionConfirmed it can only be about the device or travel.
+func Of(f *api.Finding, limits Limits, device *api.StatedDevice) (api.Decision, api.Doubt) {
+	switch atAddress := AtAddress(f, limits.Addresses); {
 	case f.Reason == api.ReasonAddressMismatch, !atAddress && len(f.Addresses) > 0:
 		return api.DecisionNeither, api.DoubtOtherAddress
 	case f.Outcome == api.Confirmed && atAddress:
-		return api.DecisionConfirmed, doubtOf(f, device)
+		return limits.exclude(f, api.DecisionConfirmed, DoubtOf(f, device))
 	case !atAddress, math.IsInf(BoundKm(f), 1):
 		return api.DecisionNeither, api.DoubtUnmeasured
-	case BoundKm(f) > nearKm:
+	case BoundKm(f) > limits.NearKm:
 		return api.DecisionNeither, api.DoubtTooFar
 	}
-	if doubt := doubtOf(f, device); doubt != "" {
-		return api.DecisionNeither, doubt
+	if doubt := DoubtOf(f, device); doubt != "" {
+		return limits.exclude(f, api.DecisionNeither, doubt)
 	}
-	return api.DecisionNear, ""
+	return limits.exclude(f, api.DecisionNear, "")
 }
 
-func doubtOf(f *api.Finding, d *api.StatedDevice) api.Doubt {
+// exclude applies the zones to what would be decided without them.
+func (l Limits) exclude(f *api.Finding, without api.Decision, doubt api.Doubt) (api.Decision, api.Doubt) {
+	switch {
+	case ClearOfZones(f, l.ZonesByDevice):
+		return without, doubt
+	case f.Zones.Status == api.ZonesInside:
+		return api.DecisionNeither, api.DoubtInZone
+	}
+	return api.DecisionNeither, cmp.Or(doubt, api.DoubtZonesUnproven)
+}
+
+// StatedDoubt returns any doubt that comes from the ask's previous verdict, or from its device's flags or date.
+// It stands even if a gate is given another device.
+func StatedDoubt(f *api.Finding) api.Doubt {
+	switch {
+	case f.Travel != nil && f.Travel.Impossible:
+		return api.DoubtImpossibleTravel
+	case f.Device == nil:
+		return ""
+	case len(f.Device.Flags) > 0:
+		return api.DoubtDeviceFlagged
+	case max(f.Device.AgeSeconds, -f.Device.AgeSeconds) > api.MaxDeviceAgeSeconds:
+		return api.DoubtDeviceStale
+	}
+	return ""
+}
+
+// DoubtOf returns why the device's word cannot be taken, if it cannot. The device may be nil.
+func DoubtOf(f *api.Finding, d *api.StatedDevice) api.Doubt {
+	if doubt := StatedDoubt(f); doubt != "" {
+		return doubt
+	}
 	switch {
 	case d == nil:
 		return api.DoubtNoDevice

@@ -183,7 +183,7 @@ func (c Case) weighDevice() {
 		j.DeviceKmInside = math.Floor(km*1000) / 1000
 	}
 	finding := c.Record.measured()
-	j.Decision, j.Doubt = decision.Of(&finding, terms.Expect, *terms.NearKm, c.Record.device())
+	j.Decision, j.Doubt = decision.Of(&finding, decision.Limits{Addresses: terms.Expect, NearKm: *terms.NearKm}, c.Record.device())
 }
 
 func discardOf(report wire.Report, signed bool, run uint64, needsData bool) api.Discard {

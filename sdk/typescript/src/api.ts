@@ -42,12 +42,20 @@ export interface DevicePosition {
   position: Point;
   /** How far from the position the device may be. */
   accuracy_km: number;
+  /** When the position was measured, as `Date.toISOString` writes it. More than 120 s ago gives the doubt `device_stale`. */
+  measured_at?: string;
+  flags?: DeviceFlag[];
 }
+
+/** Something that a platform knows against its own position. Any gives the doubt `device_flagged`. */
+export type DeviceFlag = "mocked" | "emulator" | "rooted" | "tampered" | "remote_control";
 
 /** An ask's device, as its verdict gives it. */
 export interface StatedDevice extends DevicePosition {
   /** How far the position is inside the border: zero or less if it is outside. */
   km_inside: number;
+  /** From `measured_at` to the challenge's issue. */
+  age_seconds?: number;
   /** Always `tenant`, as a reminder that the position was not measured. */
   stated_by: string;
 }
@@ -56,13 +64,52 @@ export interface StatedDevice extends DevicePosition {
 export type Decision = "confirmed" | "near" | "neither";
 
 /** What is wrong with a verdict or with a device, in the order in which it is looked for. */
-export type Doubt = "other_address" | "unmeasured" | "too_far" | "no_device" | "device_outside" | "device_vague" | "device_contradicted";
+export type Doubt =
+  | "other_address" | "unmeasured" | "too_far" | "in_zone" | "impossible_travel" | "device_flagged" | "device_stale"
+  | "no_device" | "device_outside" | "device_vague" | "device_contradicted" | "zones_unproven";
+
+/** Why a check was made. It is the tenant's word, and changes nothing else in a verdict. */
+export type Trigger = "sign_in" | "action" | "timer" | "address_change" | "movement" | "retry";
+
+/** A region's rule for how long a verdict is fresh. */
+export interface Recheck {
+  /** A verdict's life ends when the subject could have reached the border or a zone at this speed. */
+  speed_kmh?: number;
+  max_seconds?: number;
+}
+
+/** What a verdict says of its region's exclusion zones. Its outcome takes no notice of them. */
+export interface ZoneFinding {
+  /** The version of the zones. It is no part of `region_hash`. */
+  hash: string;
+  /** `device_clear` is only the device's word, which a gate takes only if told to. */
+  status: "proven_clear" | "device_clear" | "inside" | "unknown";
+  /** The zone's, with `inside`. */
+  name?: string;
+  /** The least distance to any zone, on the word of whatever the status names. */
+  km_clear?: number;
+  /** The ask's `zones_by_device`. */
+  by_device?: boolean;
+}
+
+/** Compares a verdict with its ask's `previous`. */
+export interface Travel {
+  /** Where that put the subject. If it failed, or its own travel was impossible, this is its own `from`. */
+  from: { challenge: string; iat: number; within?: Circle; device?: Circle };
+  /** The least distance between the two, and the most time that can have passed. */
+  km: number;
+  seconds: number;
+  impossible: boolean;
+}
 
 /** What the tenant's other location check said. It changes nothing in a verdict. */
 export type Reference = "pass" | "fail";
 
 export interface Ask {
-  region: string;
+  /** An ask needs either this or `regions`. */
+  region?: string;
+  /** Needs `device`. The first that holds its position is checked. If none does, the ask is refused with `outside_regions`. */
+  regions?: string[];
   /** The tenant's name for whoever is checked. */
   subject: string;
   /** The subject's public key: `Prover.subjectKey()` in a browser. */
@@ -79,6 +126,11 @@ export interface Ask {
   /** Needs `near_km`. Its position also serves as the hint, unless the ask has one. */
   device?: DevicePosition;
   reference?: Reference;
+  /** Lets the decision take the device's word that it is clear of the region's zones. A gate must be told too. */
+  zones_by_device?: boolean;
+  /** The token of the subject's last verdict. It needs `near_km`, and can only add the doubt `impossible_travel`. */
+  previous?: string;
+  trigger?: Trigger;
   /** Shortens how long after the challenge's issue its verdict is fresh. */
   fresh_seconds?: number;
   /** A commitment whose data each answer must come from. A browser cannot prove one. */
@@ -133,6 +185,8 @@ export interface Challenge {
   subject_key: string;
   expires_at: string;
   verifiers: Target[];
+  /** The one that was chosen, if the ask listed several. */
+  region?: string;
   /** The ask's commitment, if it had one. */
   data?: string;
   /** Set if the ask wanted its verdict fresh for longer than the tenant's setting allows. It is that limit. */
@@ -173,12 +227,18 @@ export interface Finding {
   anchored: boolean;
   /** Weighs all the above together with the device. It comes with `near_km`. */
   decision?: Decision;
-  /** The cause of `neither`, and absent with `near`. With `confirmed` it can only be about the device. */
+  /** The cause of `neither`, and absent with `near`. With `confirmed` it can only be about the device or travel. */
   doubt?: Doubt;
-  /** These three are the ask's. */
+  /** These four are the ask's. */
   near_km?: number;
   device?: StatedDevice;
   reference?: Reference;
+  trigger?: Trigger;
+  zones?: ZoneFinding;
+  travel?: Travel;
+  recheck?: Recheck;
+  /** How long after `iat` the verdict is fresh. It overrules `exp`, which is 1 if an older gate would wrongly take the verdict. */
+  life_seconds?: number;
 }
 
 /** One picked verifier's part in a verdict. */

@@ -4,7 +4,7 @@ import { holdAll } from "./addresses.js";
 import type { Claims } from "./api.js";
 import type { CallOptions } from "./deadline.js";
 import { KeyCache, keysLifeMs, refetchPauseMs } from "./keys.js";
-import { boundKm, type Device, isDevice, type Location, weigh } from "./locate.js";
+import { boundKm, clearOfZones, type Device, isDevice, type Location, weigh } from "./locate.js";
 import { mismatchOf, mistakeIn, type Want } from "./want.js";
 
 /** The lowest signal speed, in km per ms, that bounds real fibre. */
@@ -19,7 +19,7 @@ export class GateError extends Error {
   override name = "GateError";
 
   constructor(
-    readonly code: "bad_want" | "forged" | "mismatch" | "stale" | "lab" | "not_confirmed" | "not_near",
+    readonly code: "bad_want" | "forged" | "mismatch" | "stale" | "lab" | "not_confirmed" | "not_near" | "not_clear",
     message: string,
     options?: ErrorOptions,
   ) {
@@ -48,6 +48,20 @@ export class NotNearError extends GateError {
   }
 }
 
+/** A verdict that would pass, but for its region's exclusion zones. */
+export class NotClearError extends GateError {
+  override name = "NotClearError";
+
+  constructor(readonly claims: Claims) {
+    super("not_clear", `the verdict does not prove the key clear of the region's zones: its status is ${String(claims.zones?.status)}`);
+  }
+}
+
+/** When a verdict stops being fresh, in Unix milliseconds. */
+export function freshUntil({ iat, exp, life_seconds }: Claims): number {
+  return 1000 * (life_seconds === undefined ? exp : iat + life_seconds);
+}
+
 export interface GateConfig {
   /** Fetches the published keys, as `Client.keys` does. The gate uses them for at most five minutes. */
   keys: () => Promise<JSONWebKeySet>;
@@ -68,7 +82,7 @@ export class Gate {
   /**
    * Weighs a verdict and the subject's device, which is by default the one that the verdict's ask had. It gives an
    * answer for every true, fresh verdict for what is wanted, even one of another address. `near` needs a bound of at
-   * most `nearKm`. Given the ask's own limit and address, the answer is the decision that the service signed.
+   * most `nearKm`. Given the ask's own limit, address and `zonesByDevice`, the answer is the decision that the service signed.
    */
   async locate(token: string, want: Want, nearKm: number, device?: Device, options?: CallOptions): Promise<Location> {
     checkDistance(nearKm);
@@ -76,7 +90,7 @@ export class Gate {
       throw new GateError("bad_want", "a device needs a position, an accuracyKm above zero and a kmInside");
     }
     const claims = await this.#read(token, want, options);
-    return weigh(claims, atAddress(claims, want), boundKm(claims, want.policy?.min_verifiers), nearKm, device);
+    return weigh(claims, want, atAddress(claims, want), nearKm, device);
   }
 
   /**
@@ -89,6 +103,7 @@ export class Gate {
   async pass(token: string, want: Want, options?: CallOptions): Promise<Claims> {
     const claims = await this.#readAtAddress(token, want, options);
     if (claims.outcome !== "CONFIRMED") throw new NotConfirmedError(claims);
+    if (!clearOfZones(claims, want)) throw new NotClearError(claims);
     return claims;
   }
 
@@ -101,6 +116,7 @@ export class Gate {
     checkDistance(km);
     const claims = await this.#readAtAddress(token, want, options);
     if (boundKm(claims, want.policy?.min_verifiers) > km) throw new NotNearError(claims, km);
+    if (!clearOfZones(claims, want)) throw new NotClearError(claims);
     return claims;
   }
 
@@ -119,8 +135,8 @@ export class Gate {
     if (mismatch) throw new GateError("mismatch", mismatch);
     const now = Date.now();
     const age = now - claims.iat * 1000;
-    if (!(now < claims.exp * 1000 && age >= -clockSlackMs && age <= (want.maxAgeMs ?? Infinity))) {
-      const life = `a life of ${claims.exp - claims.iat} s, which the tenant's fresh_seconds limits`;
+    if (!(now < freshUntil(claims) && age >= -clockSlackMs && age <= (want.maxAgeMs ?? Infinity))) {
+      const life = `a life of ${freshUntil(claims) / 1000 - claims.iat} s, which the tenant's fresh_seconds and the region's rule limit`;
       throw new GateError("stale", `the verdict is not fresh: its challenge was issued ${Math.round(age / 1000)} s ago, with ${life}`);
     }
     if (!(claims.speed >= leastSpeed || this.#lab)) {

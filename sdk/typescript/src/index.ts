@@ -2,6 +2,6 @@
 export type * from "./api.js";
 export { Client, type ClientConfig, ProblemError } from "./client.js";
 export type { CallOptions } from "./deadline.js";
-export { Gate, type GateConfig, GateError, NotConfirmedError, NotNearError } from "./gate.js";
+export { freshUntil, Gate, type GateConfig, GateError, NotClearError, NotConfirmedError, NotNearError } from "./gate.js";
 export type { Device, Location } from "./locate.js";
 export type { Want } from "./want.js";

@@ -1,4 +1,5 @@
 import type { Claims, Decision, Doubt, Point } from "./api.js";
+import type { Want } from "./want.js";
 
 /** What the subject's own location check says. All of it comes from that check, and none from the verdict. */
 export interface Device {
@@ -11,16 +12,17 @@ export interface Device {
 
 export interface Location {
   /**
-   * `confirmed` is a CONFIRMED verdict, whatever the device says. `near` rests on the device, which is wholly inside:
+   * `confirmed` is a CONFIRMED verdict that is clear of any zones. `near` rests on the device, which is wholly inside:
    * timing proves the key near, and does not contradict it.
    */
   result: Decision;
-  /** The cause of `neither`, and absent with `near`. With `confirmed` it can only be about the device. */
+  /** The cause of `neither`, and absent with `near`. With `confirmed` it can only be about the device or travel. */
   doubt?: Doubt;
   claims: Claims;
 }
 
 const firstNearRule = 2;
+const maxDeviceAgeSeconds = 120;
 const earthRadiusKm = 6371.0088;
 
 export function isDevice(device: Partial<Device> | null): boolean {
@@ -41,14 +43,30 @@ function askedDevice({ device }: Claims): Device | undefined {
   return device && { position: device.position, accuracyKm: device.accuracy_km, kmInside: device.km_inside };
 }
 
-export function weigh(claims: Claims, wantedAddress: boolean, bound: number, nearKm: number, device = askedDevice(claims)): Location {
+/** Whether the region has no zones, or the subject is clear of them on evidence that is wanted. */
+export function clearOfZones({ zones }: Claims, { zonesByDevice = false }: Want): boolean {
+  return !zones || zones.status === "proven_clear" || (zonesByDevice && zones.status === "device_clear");
+}
+
+export function weigh(claims: Claims, want: Want, wantedAddress: boolean, nearKm: number, device = askedDevice(claims)): Location {
   const neither = (doubt: Doubt): Location => ({ result: "neither", doubt, claims });
   if (claims.reason === "address_mismatch" || (!wantedAddress && claims.addresses?.length)) return neither("other_address");
-  const doubt = doubtOf(claims, device);
-  if (claims.outcome === "CONFIRMED" && wantedAddress) return { result: "confirmed", doubt, claims };
+  const confirmed = claims.outcome === "CONFIRMED";
+  const bound = confirmed ? 0 : boundKm(claims, want.policy?.min_verifiers);
   if (!wantedAddress || bound === Infinity) return neither("unmeasured");
   if (bound > nearKm) return neither("too_far");
+  if (claims.zones?.status === "inside") return neither("in_zone");
+  const doubt = statedDoubt(claims) ?? doubtOf(claims, device);
+  if (!clearOfZones(claims, want)) return neither(doubt ?? "zones_unproven");
+  if (confirmed) return { result: "confirmed", doubt, claims };
   return doubt ? neither(doubt) : { result: "near", claims };
+}
+
+/** A doubt from the ask's previous verdict, or its device's flags or date. It stands even if the gate is given another device. */
+function statedDoubt({ travel, device }: Claims): Doubt | undefined {
+  if (travel?.impossible) return "impossible_travel";
+  if (device?.flags?.length) return "device_flagged";
+  return Math.abs(device?.age_seconds ?? 0) > maxDeviceAgeSeconds ? "device_stale" : undefined;
 }
 
 function doubtOf({ outcome, within }: Claims, device?: Device): Doubt | undefined {

@@ -29,6 +29,13 @@ interface Wanted {
   address?: Addresses;
   /** The version of the region's border. */
   regionHash?: string;
+  /** The versions of the region's zones to accept. While the zones change, list the old and the new. */
+  zonesHashes?: string[];
+  /**
+   * Takes the device's word that it is clear of the region's zones. It is off because a faked position then passes from
+   * inside a zone. Turn it on if you trust the device: timing seldom rules a zone out. See journal/exclusion-zones.md.
+   */
+  zonesByDevice?: boolean;
   /** The commitment whose blocks must have been located too. */
   data?: string;
   /** The least that the challenge must have asked for. Its `waive` lists the waivers to accept. */
@@ -57,6 +64,8 @@ const wantMembers: Record<keyof Want, Test> = {
   anySubjectKey: flag,
   address: (value) => prefixesOf(value) !== undefined,
   regionHash: text,
+  zonesHashes: (value) => Array.isArray(value) && value.every(text),
+  zonesByDevice: flag,
   data: text,
   policy: record,
   maxAgeMs: (value) => Number.isFinite(value) && Number(value) > 0,
@@ -106,6 +115,9 @@ export function mismatchOf(claims: Claims, want: Want): string | undefined {
     ["data", claims.data ?? noData, want.data ?? claims.data ?? noData],
   ] as const) {
     if (got !== wanted) return `the verdict's ${name} is ${JSON.stringify(got)}, not ${JSON.stringify(wanted)}`;
+  }
+  if (want.zonesHashes && !(claims.zones && want.zonesHashes.includes(claims.zones.hash))) {
+    return "the verdict was not judged by a version of the zones that is wanted";
   }
   // A token states each protection that applied, so one from before they were the default lacks them too.
   const [got, wanted] = [claims.policy ?? {}, want.policy ?? {}];

@@ -19,7 +19,7 @@ interface Case {
   gives: string[];
 }
 
-const { usual, cases } = JSON.parse(readFileSync(inRepository("evidence/testdata/gate.json"), "utf8")) as { usual: Case; cases: Case[] };
+const { usual, cases } = JSON.parse(readFileSync(inRepository("api/gate-cases.json"), "utf8")) as { usual: Case; cases: Case[] };
 const { publicKey, privateKey } = await generateKeyPair("EdDSA");
 const gate = new Gate({ keys: async () => ({ keys: [{ ...(await exportJWK(publicKey)), kid: "own" }] }) });
 
@@ -29,7 +29,7 @@ test("the gate gives the table's answers", async () => {
     const { ageSeconds, nearKm, device } = { ...usual, ...one };
     const want = Object.fromEntries(Object.entries<unknown>({ ...usual.want, ...one.want }).filter(([, value]) => value !== null)) as unknown as Want;
     const iat = Math.floor(Date.now() / 1000) - ageSeconds;
-    const claims = Object.entries<unknown>({ ...usual.claims, ...one.claims, iat, exp: iat + 300 }).filter(([, value]) => value !== null);
+    const claims = Object.entries<unknown>({ iat, exp: iat + 300, ...usual.claims, ...one.claims }).filter(([, value]) => value !== null);
     const token = await new SignJWT(Object.fromEntries(claims)).setProtectedHeader({ alg: "EdDSA", typ: "JWT", kid: "own" }).sign(privateKey);
     const answers = [
       gate.pass(token, want).then(() => "ok"),
