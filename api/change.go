@@ -18,6 +18,8 @@ const (
 	ChangeErasure   ChangeKind = "erasure"
 	ChangeHold      ChangeKind = "hold"
 	ChangeLeastAge  ChangeKind = "least_age"
+	ChangeZones     ChangeKind = "zones"
+	ChangeRecheck   ChangeKind = "recheck"
 )
 
 // Change is one change to a tenant's settings, regions, API keys, servers, join tokens or holds, or an erasure.

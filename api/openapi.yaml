@@ -721,6 +721,115 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/regions/{name}/recheck:
+    put:
+      operationId: putRecheck
+      tags: [regions]
+      summary: Set a region's rule for how long verdicts are fresh
+      description: A tenant's own rule hides a shared one. Challenges in flight keep theirs.
+      security: [{apiKey: [regions]}]
+      parameters:
+        - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/tenant'
+      requestBody:
+        required: true
+        x-max-bytes: 65536
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Recheck'}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Recheck'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+    delete:
+      operationId: removeRecheck
+      tags: [regions]
+      summary: Remove a region's rule
+      description: A shared rule that it hid applies again.
+      security: [{apiKey: [regions]}]
+      parameters:
+        - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Done'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/regions/{name}/zones:
+    get:
+      operationId: getZones
+      tags: [regions]
+      summary: A region's exclusion zones and their versions
+      description: They are the tenant's own, or else the shared ones.
+      security: [{apiKey: []}]
+      parameters:
+        - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ZoneLayer'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+    put:
+      operationId: putZones
+      tags: [regions]
+      summary: Upload a version of a region's exclusion zones
+      description: >-
+        The file is read as a region's is, and replaces all the zones. It may have 2,000, which may overlap. The region's hash
+        stays the same, and challenges in flight keep their version. A tenant's own zones hide shared ones.
+      security: [{apiKey: [regions]}]
+      parameters:
+        - $ref: '#/components/parameters/name'
+        - {name: name_by, in: query, schema: {type: string, default: name}, description: The property that names each zone.}
+        - {name: where, in: query, schema: {type: array, items: {type: string}}, description: As for a region.}
+        - {name: layer, in: query, schema: {type: string}, description: As for a region.}
+        - $ref: '#/components/parameters/tenant'
+      requestBody:
+        required: true
+        x-max-bytes: 67108864
+        content: {application/geo+json: {}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ZoneLayer'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+    delete:
+      operationId: removeZones
+      tags: [regions]
+      summary: Take a region's exclusion zones out of use
+      description: Their versions are kept for the verdicts that name them.
+      security: [{apiKey: [regions]}]
+      parameters:
+        - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Done'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/shapes/{hash}:
     get:
       operationId: getShape
@@ -2301,7 +2410,7 @@ components:
     ChangeKind:
       description: What was changed.
       type: string
-      enum: [region, api_key, server, join_token, tenant, erasure, hold, least_age]
+      enum: [region, api_key, server, join_token, tenant, erasure, hold, least_age, zones, recheck]
     Change:
       description: One change, and who made it.
       type: object
@@ -2955,6 +3064,10 @@ components:
       properties:
         name: {type: string}
         tenant: {type: string, description: Empty for a region that all tenants share.}
+        recheck: {$ref: '#/components/schemas/Recheck'}
+        zones_hash:
+          description: The exclusion zones that the caller's asks get. The answer to an upload leaves out this and recheck.
+          $ref: '#/components/schemas/Hash'
         versions:
           description: In the order of upload. New challenges use the last.
           type: array
@@ -2963,6 +3076,19 @@ components:
           description: In the answer to an upload, what was repaired or ignored.
           type: array
           items: {type: string}
+    ZoneLayer:
+      description: 'A region''s exclusion zones, with their history.'
+      type: object
+      required: [region, hash, count, versions]
+      properties:
+        region: {type: string}
+        tenant: {type: string, description: Absent for zones that all tenants share.}
+        hash:
+          description: The version that new challenges use.
+          $ref: '#/components/schemas/Hash'
+        count: {type: integer, description: How many zones that has.}
+        versions: {type: array, items: {$ref: '#/components/schemas/RegionVersion'}, description: In the order of upload.}
+        notes: {type: array, items: {type: string}, description: 'In the answer to an upload, what was repaired or ignored.'}
     RegionVersion:
       description: One upload of a region.
       type: object

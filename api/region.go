@@ -19,6 +19,9 @@ type Region struct {
 	Tenant string `json:"tenant,omitzero"`
 	// Versions are in the order that they came into use, so a withdrawal adds one again. New challenges use the last.
 	Versions []RegionVersion `json:"versions"`
+	// Recheck and ZonesHash are the rule and the exclusion zones that the caller's asks get. The answer to an upload leaves them out.
+	Recheck   Recheck `json:"recheck,omitzero"`
+	ZonesHash string  `json:"zones_hash,omitzero"`
 	// Notes, in the answer to an upload, say what was repaired or ignored.
 	Notes []string `json:"notes,omitzero"`
 }

@@ -33,6 +33,22 @@ func (s *server) claimsFit(t *testing.T, schema, token string) {
 	assert.Empty(t, faults, "%s", payload)
 }
 
+// besideTheBorder makes a check that has every optional claim.
+func (s *server) besideTheBorder(t *testing.T, previous string) {
+	key := s.tenantKey
+	ok[none](t, s, key, "PUT /v1/regions/US-CO/recheck", api.Recheck{SpeedKmh: 105, MaxSeconds: 200})
+	ok[none](t, s, key, "PUT /v1/regions/US-CO/zones?name_by=name", []byte(recordtest.ZonesFile))
+	ok[none](t, s, key, "GET /v1/regions/US-CO/zones", nil)
+	ok[none](t, s, key, "GET /v1/regions/US-CO", nil)
+	issued := ok[api.Challenge](t, s, key, "POST /v1/challenges", api.Ask{
+		Regions: []string{"US-CO"}, Subject: "alice", SubjectKey: exampleKey, NearKm: new(100.0), Previous: previous, Trigger: api.TriggerTimer, ZonesByDevice: true,
+		Device: &api.DevicePosition{Position: api.Point(recordtest.Stadium), AccuracyKm: 1, MeasuredAt: time.Now(), Flags: []api.DeviceFlag{api.FlagMocked}},
+	})
+	s.claimsFit(t, "Claims", ok[api.Verdict](t, s, "", "POST /v1/verdicts", api.Submission{Token: issued.Token}).Token)
+	ok[none](t, s, key, "DELETE /v1/regions/US-CO/zones", nil)
+	ok[none](t, s, key, "DELETE /v1/regions/US-CO/recheck", nil)
+}
+
 func (s *server) checks(t *testing.T) {
 	key := s.tenantKey
 	ask := api.Ask{
@@ -64,6 +80,7 @@ func (s *server) checks(t *testing.T) {
 	} {
 		ok[none](t, s, key, "GET "+path, nil)
 	}
+	s.besideTheBorder(t, ok[api.Verdict](t, s, "", "POST /v1/verdicts", unmeasured).Token)
 	eraser := ok[api.APIKey](t, s, s.AdminKey, "POST /v1/api-keys", api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeErase, api.ScopeHold}})
 	hold := ok[api.Hold](t, s, eraser.Secret, "POST /v1/audit/holds", api.NewHold{Subject: "alice", Label: "case 1"})
 	ok[none](t, s, eraser.Secret, "GET /v1/audit/holds", nil)

@@ -47,3 +47,44 @@ func (c *Client) Region(ctx context.Context, name string) (api.Region, error) {
 func (c *Client) RegionShape(ctx context.Context, hash string) (api.Shape, error) {
 	return answer[api.Shape](ctx, c, http.MethodGet, "/v1/shapes/"+url.PathEscape(hash), nil)
 }
+
+func besideRegion(name, what string) string {
+	return "/v1/regions/" + url.PathEscape(name) + "/" + what
+}
+
+// PutRecheck sets a region's rule for how long its verdicts are fresh.
+func (c *Client) PutRecheck(ctx context.Context, region string, rule api.Recheck) error {
+	_, err := answer[api.Recheck](ctx, c, http.MethodPut, besideRegion(region, "recheck"), rule)
+	return err
+}
+
+// RemoveRecheck takes back what PutRecheck set.
+func (c *Client) RemoveRecheck(ctx context.Context, region string) error {
+	_, err := answer[struct{}](ctx, c, http.MethodDelete, besideRegion(region, "recheck"), nil)
+	return err
+}
+
+// PutZones uploads a boundary file as the next version of a region's exclusion zones. It replaces all of them.
+func (c *Client) PutZones(ctx context.Context, region string, file []byte, options api.ZoneOptions) (api.ZoneLayer, error) {
+	query := url.Values{"where": options.Where}
+	if options.Layer != "" {
+		query.Set("layer", options.Layer)
+	}
+	if options.NameBy != "" {
+		query.Set("name_by", options.NameBy)
+	}
+	var stored api.ZoneLayer
+	err := c.call(ctx, uploadTimeout, http.MethodPut, besideRegion(region, "zones?"+query.Encode()), file, &stored)
+	return stored, err
+}
+
+// Zones returns the tenant's own exclusion zones for a region, or else the shared ones.
+func (c *Client) Zones(ctx context.Context, region string) (api.ZoneLayer, error) {
+	return answer[api.ZoneLayer](ctx, c, http.MethodGet, besideRegion(region, "zones"), nil)
+}
+
+// RemoveZones takes what PutZones uploaded out of use.
+func (c *Client) RemoveZones(ctx context.Context, region string) error {
+	_, err := answer[struct{}](ctx, c, http.MethodDelete, besideRegion(region, "zones"), nil)
+	return err
+}

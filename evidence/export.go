@@ -13,6 +13,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/signed"
 	"regioncheck/internal/protocol/tree"
 )
 
@@ -109,9 +110,11 @@ func plan(ctx context.Context, service *client.Client, options ExportOptions) (f
 		if v.Redacted != nil {
 			v.Token = v.Redacted.Token
 		}
-		var p payload[api.Claims]
-		_, _, err = parser.ParseUnverified(v.Token, &p)
-		return start{Version: exportVersion, Tenant: v.Tenant, After: v.Seq - 1, Challenge: v.Challenge}, place{v.Seq, p.claims.Chain}, end{Head: v.Token}, err
+		claims, _, err := signed.Peek[api.Claims](v.Token)
+		if err != nil {
+			return first, last, closing, err
+		}
+		return start{Version: exportVersion, Tenant: v.Tenant, After: v.Seq - 1, Challenge: v.Challenge}, place{v.Seq, claims.Chain}, end{Head: v.Token}, nil
 	}
 	c, err := patiently(ctx, service.Checkpoint)
 	if err != nil {
@@ -226,7 +229,7 @@ func (e *exporter) write(ctx context.Context, p page) error {
 
 // keys returns those for the last line. They are read last, since a redaction is signed with the key that is active when it is read.
 func (e *exporter) keys(ctx context.Context, head string) ([]api.JWK, error) {
-	token, _, err := parser.ParseUnverified(head, new(payload[api.Claims]))
+	_, signer, err := signed.Peek[api.Claims](head)
 	if err != nil {
 		return nil, err
 	}
@@ -234,7 +237,6 @@ func (e *exporter) keys(ctx context.Context, head string) ([]api.JWK, error) {
 	if err != nil {
 		return nil, err
 	}
-	signer, _ := token.Header["kid"].(string)
 	for _, used := range append(slices.Collect(maps.Keys(e.written)), keyID(signer)) {
 		if id, isKey := used.(keyID); isKey && !slices.ContainsFunc(set.Keys, func(k api.JWK) bool { return k.ID == string(id) }) {
 			return nil, fmt.Errorf("the service no longer lists the key %.40q, which signed part of this run: try again", id)

@@ -14,6 +14,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/client"
+	"regioncheck/internal/protocol/signed"
 	"regioncheck/internal/protocol/tree"
 )
 
@@ -92,13 +93,13 @@ func lookUp(ctx context.Context, service *client.Client, challenges []string, la
 			records = append(records, stored)
 			return err
 		}
-		var p payload[api.Claims] // Verify checks what is taken from it.
-		if _, _, err := parser.ParseUnverified(v.Token, &p); err != nil {
+		claims, _, err := signed.Peek[api.Claims](v.Token) // Verify checks what is taken from it.
+		if err != nil {
 			return err
 		} else if v.Evidence == nil || v.Seq > last {
 			return fmt.Errorf("verdict %d has no evidence, or was saved after the extract began", v.Seq)
 		}
-		records = append(records, api.Record{Seq: v.Seq, SavedMs: p.claims.SavedMs, Chain: p.claims.Chain, Body: v.Evidence.Record})
+		records = append(records, api.Record{Seq: v.Seq, SavedMs: claims.SavedMs, Chain: claims.Chain, Body: v.Evidence.Record})
 		return nil
 	})
 	slices.SortFunc(records, func(a, b api.Record) int { return cmp.Compare(a.Seq, b.Seq) })

@@ -24,6 +24,7 @@ const (
 
 // line is one line of an export, with exactly one field set. The start comes first and the end
 // last. A listing, region or key comes before the first verdict that needs it, and may come again.
+// Exclusion zones are in a line of the kind region.
 type line struct {
 	Start   *start       `json:"export,omitzero"`
 	Listing *api.Listing `json:"listing,omitzero"`
@@ -99,6 +100,9 @@ func entryOf(stored api.Record) (_ *entry, needs []any, _ error) {
 	for _, pick := range rec.Challenge.Picks {
 		needs = append(needs, pick.Listing)
 	}
+	if rec.Challenge.HasZones() {
+		needs = append(needs, rec.Challenge.ZonesHash)
+	}
 	finding := rec.Finding()
 	return &entry{gist: gistOf(rec), Basis: new(basisOf(&finding)), weighing: weighingOf(&finding), Record: stored}, needs, nil
 }
@@ -110,10 +114,15 @@ type weighing struct {
 	NearKm    *float64          `json:"near_km,omitzero"`
 	Device    *api.StatedDevice `json:"device,omitzero"`
 	Reference api.Reference     `json:"reference,omitzero"`
+	Trigger   api.Trigger       `json:"trigger,omitzero"`
+	Zones     *api.ZoneFinding  `json:"zones,omitzero"`
+	Travel    *api.Travel       `json:"travel,omitzero"`
+	Recheck   api.Recheck       `json:"recheck,omitzero"`
+	Life      *int64            `json:"life_seconds,omitzero"`
 }
 
 func weighingOf(f *api.Finding) weighing {
-	return weighing{f.Decision, f.Doubt, f.NearKm, f.Device, f.Reference}
+	return weighing{f.Decision, f.Doubt, f.NearKm, f.Device, f.Reference, f.Trigger, f.Zones, f.Travel, f.Recheck, f.LifeSeconds}
 }
 
 type gist struct {

@@ -9,6 +9,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/protocol/decision"
+	"regioncheck/internal/protocol/signed"
 )
 
 const (
@@ -117,7 +118,7 @@ func (g *Gate) read(ctx context.Context, token string, want *Want) (_ *api.Claim
 		return nil, nil, fmt.Errorf("%w: %w", ErrBadWant, err)
 	}
 	claims, err := g.open(ctx, token, api.JWKSLife)
-	if errors.Is(err, errUnknownKey) {
+	if errors.Is(err, signed.ErrUnknownKey) {
 		claims, err = g.open(ctx, token, refetchPause)
 	}
 	if err != nil {
@@ -145,7 +146,7 @@ func (g *Gate) open(ctx context.Context, token string, maxAge time.Duration) (*a
 	if err != nil {
 		return nil, fmt.Errorf("fetch the published keys: %w", err)
 	}
-	claims, err := open[api.Claims](token, keys, api.VerdictType)
+	claims, err := signed.Open[api.Claims](token, keys, api.VerdictType)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrForged, err)
 	}

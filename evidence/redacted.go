@@ -12,6 +12,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/protocol/redaction"
+	"regioncheck/internal/protocol/signed"
 )
 
 // A redacted verdict cannot be judged again, and the chain covers only its hash. So the service signs what
@@ -22,13 +23,11 @@ type keyID string
 
 // redactedEntry returns the entry of a record that is redacted, and its key. Verify checks what it takes from the token.
 func redactedEntry(stored api.Record) (*entry, keyID, error) {
-	var p payload[api.RedactionClaims]
-	token, _, err := parser.ParseUnverified(stored.Redacted.Token, &p)
+	claims, id, err := signed.Peek[api.RedactionClaims](stored.Redacted.Token)
 	if err != nil {
 		return nil, "", fmt.Errorf("verdict %d: %w", stored.Seq, err)
 	}
-	id, _ := token.Header["kid"].(string)
-	return &entry{gist: redactedGist(&p.claims), Record: stored}, keyID(id), nil
+	return &entry{gist: redactedGist(claims), Record: stored}, keyID(id), nil
 }
 
 func redactedGist(c *api.RedactionClaims) gist {
@@ -37,11 +36,11 @@ func redactedGist(c *api.RedactionClaims) gist {
 
 // redactedRecord returns the record of a verdict that is redacted.
 func redactedRecord(v *api.Verdict) (api.Record, error) {
-	var p payload[api.RedactionClaims]
-	if _, _, err := parser.ParseUnverified(v.Redacted.Token, &p); err != nil {
+	claims, _, err := signed.Peek[api.RedactionClaims](v.Redacted.Token)
+	if err != nil {
 		return api.Record{}, err
 	}
-	return api.Record{Seq: v.Seq, SavedMs: p.claims.SavedMs, Chain: p.claims.Chain, Body: redactedBody(&p.claims), Redacted: v.Redacted}, nil
+	return api.Record{Seq: v.Seq, SavedMs: claims.SavedMs, Chain: claims.Chain, Body: redactedBody(claims), Redacted: v.Redacted}, nil
 }
 
 func redactedBody(c *api.RedactionClaims) []byte {
@@ -61,7 +60,7 @@ func (id keyID) fetch(ctx context.Context, service *client.Client) (*api.JWK, er
 
 // checkRedacted holds all of a redacted verdict to its token.
 func (b *batch) checkRedacted(e *entry) error {
-	c, err := open[api.RedactionClaims](e.Redacted.Token, b.keys, api.RedactionType)
+	c, err := signed.Open[api.RedactionClaims](e.Redacted.Token, b.keys, api.RedactionType)
 	switch {
 	case err != nil:
 		return fmt.Errorf("the service did not sign its redaction: %w", err)

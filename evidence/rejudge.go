@@ -19,6 +19,7 @@ import (
 type library struct {
 	verifiers map[challenge.ListingID]*record.Verifier
 	regions   map[[32]byte]*region.Region
+	zones     map[[32]byte]*region.Zones
 	// keys are for redactions. The audit key vouches for each.
 	keys []api.JWK
 }
@@ -32,6 +33,13 @@ func (l *library) addListing(listing api.Listing) error {
 }
 
 func (l *library) addRegion(encoded []byte) error {
+	if region.IsZones(encoded) {
+		zones, err := region.DecodeZones(encoded)
+		if err == nil {
+			l.zones = with(l.zones, zones.Hash(), zones)
+		}
+		return err
+	}
 	r, err := region.Decode(encoded)
 	if err == nil {
 		l.regions = with(l.regions, r.Hash(), r)
@@ -122,6 +130,7 @@ func (b *batch) reopen(e *entry) (saved *record.Record, retrial record.Case, err
 	}
 	terms, finding := &saved.Challenge, saved.Finding()
 	retrial.Record = &record.Record{Challenge: *terms, Measurements: slices.Clone(saved.Measurements), Tag: saved.Tag}
+	retrial.Zones = b.zones[terms.ZonesHash]
 	switch retrial.Region = b.regions[terms.RegionHash]; {
 	case e.gist != gistOf(saved), (e.Basis == nil) != (b.start.Version < exportVersion), e.Basis != nil && *e.Basis != basisOf(&finding),
 		!reflect.DeepEqual(e.weighing, weighingOf(&finding)):
@@ -134,6 +143,8 @@ func (b *batch) reopen(e *entry) (saved *record.Record, retrial record.Case, err
 		return nil, retrial, ErrLab
 	case retrial.Region == nil:
 		return nil, retrial, fmt.Errorf("its version of the region %s is missing or altered", terms.Region)
+	case retrial.Zones == nil && terms.HasZones():
+		return nil, retrial, fmt.Errorf("its version of the zones of %s is missing or altered", terms.Region)
 	}
 	for _, pick := range terms.Picks {
 		verifier := b.verifiers[pick.Listing]
@@ -155,6 +166,9 @@ func compare(saved, again *record.Record) error {
 	was, is := saved.Judgement, again.Judgement
 	if was.Outcome != is.Outcome || was.Reason != is.Reason {
 		return fmt.Errorf("it says %s %s, but its evidence gives %s %s", was.Outcome, was.Reason, is.Outcome, is.Reason)
+	}
+	if was.Zones != is.Zones {
+		return errors.New("its evidence and its device do not show what it states of the zones")
 	}
 	if was.Decision != is.Decision || was.Doubt != is.Doubt || was.DeviceKmInside != is.DeviceKmInside {
 		return errors.New("its evidence and its device do not give the decision that it states")

@@ -16,6 +16,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/protocol/record"
+	"regioncheck/internal/protocol/signed"
 )
 
 // A statement's file has its text, statementRule, its token on one line, and an extract of the verdicts that it cites.
@@ -40,27 +41,27 @@ func WriteStatement(ctx context.Context, service *client.Client, to io.Writer, q
 
 // writeStatement writes nothing unless it has every verdict that the statement cites.
 func writeStatement(ctx context.Context, service *client.Client, to io.Writer, query api.StatementQuery) (*api.Statement, error) {
-	signed, err := patiently(ctx, func(ctx context.Context) (api.SignedStatement, error) { return service.FleetStatement(ctx, query) })
+	answer, err := patiently(ctx, func(ctx context.Context) (api.SignedStatement, error) { return service.FleetStatement(ctx, query) })
 	if err != nil {
 		return nil, err
 	}
-	var p payload[api.Statement]
-	if _, _, err := parser.ParseUnverified(signed.Token, &p); err != nil {
+	claims, _, err := signed.Peek[api.Statement](answer.Token)
+	if err != nil {
 		return nil, err
 	}
-	options := ExtractOptions{Checkpoint: &p.claims.Checkpoint}
-	for _, c := range citationsOf(&p.claims) {
+	options := ExtractOptions{Checkpoint: &claims.Checkpoint}
+	for _, c := range citationsOf(claims) {
 		options.Challenges = append(options.Challenges, c.challenge)
 	}
 	if len(options.Challenges) == 0 {
-		options.After = p.claims.Checkpoint.Head.Seq // Selecting nothing would keep all.
+		options.After = claims.Checkpoint.Head.Seq // Selecting nothing would keep all.
 	}
 	extract, err := extractWhole(ctx, service, options)
 	if err != nil {
 		return nil, fmt.Errorf("the verdicts that the statement cites: %w", err)
 	}
-	_, err = io.Copy(to, io.MultiReader(strings.NewReader(signed.Text+statementRule+signed.Token+"\n"), extract))
-	return &p.claims, err
+	_, err = io.Copy(to, io.MultiReader(strings.NewReader(answer.Text+statementRule+answer.Token+"\n"), extract))
+	return claims, err
 }
 
 // extractWhole returns errCitationGone unless it finds each of the challenges' verdicts, unredacted.
@@ -189,7 +190,7 @@ func VerifyStatement(ctx context.Context, file []byte, options VerifyOptions) (*
 		return nil, err
 	}
 	verdicts, keys := contentsOf(extract)
-	s, err := open[api.Statement](string(token), keys, api.StatementType)
+	s, err := signed.Open[api.Statement](string(token), keys, api.StatementType)
 	if err == nil {
 		err = checkStatement(s, text, summary, verdicts, options.Lab)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/protocol/signed"
 	"regioncheck/internal/protocol/tree"
 )
 
@@ -26,11 +27,11 @@ func (v *verification) watchKept() error {
 			}
 			continue
 		}
-		var p payload[api.Claims]
-		if _, _, err := parser.ParseUnverified(token, &p); err != nil {
+		claims, _, err := signed.Peek[api.Claims](token)
+		if err != nil {
 			return fmt.Errorf("a kept verdict is not a token: %w", err)
 		}
-		v.met[p.claims.Seq] = judged{}
+		v.met[claims.Seq] = judged{}
 	}
 	return nil
 }
@@ -103,7 +104,7 @@ func (v *verification) checkHead() error {
 	var tenant string
 	var signed place
 	if v.start.Challenge == "" {
-		head, err := open[api.HeadClaims](v.end.Head, v.end.Keys, api.HeadType)
+		head, err := signed.Open[api.HeadClaims](v.end.Head, v.end.Keys, api.HeadType)
 		if err != nil {
 			return fmt.Errorf("the head: %w", err)
 		} else if err := v.checkStart(head); err != nil {
@@ -111,7 +112,7 @@ func (v *verification) checkHead() error {
 		}
 		tenant, signed, v.summary.CompleteAt = head.Tenant, place{head.Seq, head.Chain}, time.UnixMilli(head.ReadMs).UTC()
 	} else {
-		claims, err := open[api.Claims](v.end.Head, v.end.Keys, api.VerdictType, api.RedactionType)
+		claims, err := signed.Open[api.Claims](v.end.Head, v.end.Keys, api.VerdictType, api.RedactionType)
 		if err != nil {
 			return fmt.Errorf("the verdict's token: %w", err)
 		}
@@ -133,7 +134,7 @@ func (v *verification) checkHead() error {
 
 // checkKept holds the export to a verdict or a head that was signed earlier. Both state a place in the log.
 func (v *verification) checkKept(token string) error {
-	kept, err := open[api.Claims](token, v.end.Keys, api.VerdictType, api.HeadType, api.RedactionType)
+	kept, err := signed.Open[api.Claims](token, v.end.Keys, api.VerdictType, api.HeadType, api.RedactionType)
 	switch met := v.met[kept.Seq]; {
 	case err != nil:
 		return fmt.Errorf("a kept verdict cannot be checked with the export's keys, so it is forged or later than the export: %w", err)

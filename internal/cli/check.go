@@ -4,33 +4,45 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/decision"
 )
 
 func (a *app) checkCommand() *cobra.Command {
 	var ask api.Ask
 	var keyFile string
 	var hint pointFlag
+	var weighing decisionFlags
 	command := &cobra.Command{
-		Use:   "check REGION",
+		Use:   "check REGION...",
 		Short: "Check whether this machine is inside a region",
 		Long: `Ask for a challenge, let its verifiers time this machine, and print the saved verdict.
-With no hint it may check a second time, aimed by the first. The exit code is 0 only for CONFIRMED.`,
+With no hint it may check a second time, aimed by the first. Of several regions, --device chooses one.
+The exit code is 0 only for CONFIRMED, clear of any exclusion zones.`,
 		Example: `  regioncheck check US-OH --subject alice --hint 39.96,-83.00
-  regioncheck check DE --key server.key --json`,
-		Args: cobra.ExactArgs(1),
+  regioncheck check DE --key server.key --json
+  regioncheck check US-CO US-NJ --device 39.74,-104.99 --accuracy-km 0.05 --near-km 2500`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
 			key, err := subjectKey(keyFile)
 			if err != nil {
 				return err
 			}
 			ask.Region, ask.Hint, ask.SubjectKey = args[0], (*api.Point)(hint.point), sig.NewSigner(key).Public().String()
+			if len(args) > 1 {
+				ask.Region, ask.Regions = "", args
+			}
+			if err := weighing.fill(cmd, &ask); err != nil {
+				return err
+			}
 			verdict, err := service.Check(cmd.Context(), ask, func(_ context.Context, challenge *api.Challenge) (api.Submission, error) {
 				return a.prove(cmd, challenge, key)
 			})
@@ -49,7 +61,46 @@ With no hint it may check a second time, aimed by the first. The exit code is 0 
 	flags.StringVar(&ask.Data, "commitment", "", "also prove the data that has this commitment, from 'regioncheck data commit'")
 	a.addDataFlag(command)
 	addPolicyFlags(command, &ask.Policy)
+	flags.StringVar((*string)(&ask.Trigger), "trigger", "", "why the check is made: sign_in, action, timer, address_change, movement or retry")
+	flags.StringVar(&ask.Previous, "previous", "", "the `TOKEN` of the subject's last verdict, to find impossible travel")
+	flags.BoolVar(&ask.ZonesByDevice, "zones-by-device", false, "take the device's word that it is clear of the exclusion zones")
+	weighing.add(command)
 	return command
+}
+
+// decisionFlags give an ask its device and its limit on the distance.
+type decisionFlags struct {
+	nearKm, accuracyKm float64
+	position           pointFlag
+	measuredAt         time.Time
+	flags              []string
+}
+
+func (d *decisionFlags) add(command *cobra.Command) {
+	flags := command.Flags()
+	flags.Float64Var(&d.nearKm, "near-km", 0, "give the verdict a decision, in which near is within this distance of the region")
+	flags.Var(&d.position, "device", "where the subject's device says that it is; it needs --near-km")
+	flags.Float64Var(&d.accuracyKm, "accuracy-km", 0, "how far from there the device may be")
+	flags.TimeVar(&d.measuredAt, "measured-at", time.Time{}, []string{time.RFC3339}, "when the device measured that, as in 2027-01-08T16:00:00Z")
+	flags.StringSliceVar(&d.flags, "device-flag", nil, "what its platform knows against it: mocked, emulator, rooted, tampered or remote_control")
+	command.MarkFlagsRequiredTogether("device", "accuracy-km")
+}
+
+func (d *decisionFlags) fill(cmd *cobra.Command, ask *api.Ask) error {
+	if cmd.Flags().Changed("near-km") {
+		ask.NearKm = &d.nearKm
+	}
+	if d.position.point == nil {
+		if len(d.flags) > 0 || !d.measuredAt.IsZero() {
+			return errors.New("--measured-at and --device-flag need --device")
+		}
+		return nil
+	}
+	ask.Device = &api.DevicePosition{Position: api.Point(*d.position.point), AccuracyKm: d.accuracyKm, MeasuredAt: d.measuredAt}
+	for _, flag := range d.flags {
+		ask.Device.Flags = append(ask.Device.Flags, api.DeviceFlag(flag))
+	}
+	return nil
 }
 
 func (a *app) proveCommand() *cobra.Command {
@@ -59,7 +110,7 @@ func (a *app) proveCommand() *cobra.Command {
 		Short: "Answer a challenge that a tenant has asked for",
 		Long: `Let a challenge's verifiers time this machine, submit their reports, and print the saved verdict.
 It needs no API key. With - the challenge is read from standard input.
-The exit code is 0 only for CONFIRMED.`,
+The exit code is 0 only for CONFIRMED, clear of any exclusion zones.`,
 		Example: `  regioncheck prove challenge.json --key subject.key`,
 		Args:    cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, args []string, service *client.Client) error {
@@ -96,7 +147,8 @@ func (a *app) prove(cmd *cobra.Command, challenge *api.Challenge, key ed25519.Pr
 	return api.Submission{Token: challenge.Token, Reports: reports, WithEvidence: true}, err
 }
 
-// answer prints a verdict, and returns errNo unless it is CONFIRMED.
+// answer prints a verdict, and returns errNo unless it is CONFIRMED and clear of any zones.
 func (a *app) answer(cmd *cobra.Command, service *client.Client, verdict *api.Verdict) error {
-	return cmp.Or(a.printVerdict(cmd, service, verdict), noUnless(verdict.Outcome == api.Confirmed))
+	outOfZones := decision.ClearOfZones(&verdict.Finding, verdict.Zones != nil && verdict.Zones.ByDevice)
+	return cmp.Or(a.printVerdict(cmd, service, verdict), noUnless(verdict.Outcome == api.Confirmed && outOfZones))
 }

@@ -10,5 +10,7 @@ func (a *app) regionCommand() *cobra.Command {
 		a.regionListCommand(),
 		a.regionVersionsCommand(),
 		a.regionFetchCommand(),
+		a.regionRecheckCommand(),
+		a.regionZonesCommand(),
 	)
 }

@@ -73,6 +73,9 @@ func writeRegions(w io.Writer, regions ...api.Region) {
 		current := r.Versions[len(r.Versions)-1]
 		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\n", r.Name, cell(r.Tenant), len(r.Versions), timeCell(current.CreatedAt), current.Hash)
 	}
+	for _, r := range regions {
+		writeBeside(w, r)
+	}
 }
 
 func (a *app) regionVersionsCommand() *cobra.Command {
@@ -86,13 +89,15 @@ func (a *app) regionVersionsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.print(cmd, stored, func(w io.Writer) {
-				fmt.Fprintln(w, "VERSION\tUPLOADED\tHASH")
-				for i, version := range stored.Versions {
-					fmt.Fprintf(w, "%d\t%s\t%s\n", i+1, timeCell(version.CreatedAt), version.Hash)
-				}
-			})
+			return a.print(cmd, stored, func(w io.Writer) { writeVersions(w, stored.Versions) })
 		}),
+	}
+}
+
+func writeVersions(w io.Writer, versions []api.RegionVersion) {
+	fmt.Fprintln(w, "VERSION\tUPLOADED\tHASH")
+	for i, version := range versions {
+		fmt.Fprintf(w, "%d\t%s\t%s\n", i+1, timeCell(version.CreatedAt), version.Hash)
 	}
 }
 
@@ -131,7 +136,11 @@ func writeNotes(w io.Writer, notes []string) {
 
 // addRegionFlags adds the flags that say how to read a boundary file.
 func addRegionFlags(command *cobra.Command, where *[]string, layer *string, centre *pointFlag) {
+	addFeatureFlags(command, where, layer)
+	command.Flags().Var(centre, "centre", "the point that verifiers must surround; default: the file's centre property, or derived")
+}
+
+func addFeatureFlags(command *cobra.Command, where *[]string, layer *string) {
 	command.Flags().StringArrayVar(where, "where", nil, "use the features with this `PROPERTY=VALUE`; more values of a property add features, and more properties narrow them; default: all")
 	command.Flags().StringVar(layer, "layer", "", "use this member of a zip, or object of a TopoJSON file")
-	command.Flags().Var(centre, "centre", "the point that verifiers must surround; default: the file's centre property, or derived")
 }

@@ -59,6 +59,7 @@ func writeVerdict(w io.Writer, v *api.Verdict, why string) {
 		fmt.Fprintf(w, "rule\t%s\nwaived\t%s\n", rule, cmp.Or(waivers, "nothing"))
 	}
 	writeDecision(w, v)
+	writeExtras(w, v)
 	if v.Evidence == nil {
 		return
 	}
@@ -89,8 +90,35 @@ func writeDecision(w io.Writer, v *api.Verdict) {
 		}
 		fmt.Fprintf(w, "device\twithin %g km of %g,%g, which is %g km %s. That position is the tenant's word, and was not measured.\n",
 			d.AccuracyKm, d.Position.Lat, d.Position.Lon, math.Abs(d.KmInside), side)
+		if !d.MeasuredAt.IsZero() {
+			fmt.Fprintf(w, "device's age\t%d s\n", d.AgeSeconds)
+		}
+		for _, flag := range d.Flags {
+			fmt.Fprintf(w, "device's flag\t%s\n", flag)
+		}
 	}
 	if v.Reference != "" {
 		fmt.Fprintf(w, "reference\t%s, by the tenant's other check\n", v.Reference)
+	}
+}
+
+func writeExtras(w io.Writer, v *api.Verdict) {
+	switch z := v.Zones; {
+	case z == nil:
+	case z.Status == api.ZonesInside:
+		fmt.Fprintf(w, "zones\tinside %q\n", z.Name)
+	case z.Status == api.ZonesUnknown:
+		fmt.Fprint(w, "zones\tunknown\n")
+	default:
+		fmt.Fprintf(w, "zones\t%s, by at least %g km\n", z.Status, z.KmClear)
+	}
+	if t := v.Travel; t != nil {
+		fmt.Fprintf(w, "travel\tat least %g km in at most %d s, since %s\n", t.Km, t.Seconds, t.From.Challenge)
+	}
+	if v.Trigger != "" {
+		fmt.Fprintf(w, "trigger\t%s\n", v.Trigger)
+	}
+	if v.LifeSeconds != nil {
+		fmt.Fprintf(w, "fresh for\t%d s from the challenge's issue\n", *v.LifeSeconds)
 	}
 }

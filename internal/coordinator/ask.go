@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"strings"
 
 	"regioncheck/api"
@@ -20,14 +21,23 @@ func checkTenantsAsk(ask *api.Ask) error {
 	if isServer(ask.Context) {
 		return api.Refuse(api.CodeBadRequest, "a context that begins with %q is a server's, and only its agent can ask with it", api.ServerContext)
 	}
+	if ask.Region != "" && ask.Regions != nil {
+		return api.Refuse(api.CodeBadRequest, "an ask may have region or regions, and not both")
+	}
 	return checkAsk(ask)
 }
 
 // checkAsk refuses an ask that is malformed, in all that is cheap to see.
 func checkAsk(ask *api.Ask) error {
 	switch {
-	case ask.Region == "":
+	case ask.Region == "" && len(ask.Regions) == 0:
 		return api.Refuse(api.CodeBadRequest, "region is missing")
+	case len(ask.Regions) > api.MaxRegions:
+		return api.Refuse(api.CodeBadRequest, "regions is over the limit of %d", api.MaxRegions)
+	case len(ask.Regions) > 0 && ask.Device == nil:
+		return api.Refuse(api.CodeBadRequest, "regions needs device, whose position chooses one")
+	case !slices.Contains(challenge.Triggers, ask.Trigger):
+		return api.Refuse(api.CodeBadRequest, "trigger must be one of %q, not %.40q", challenge.Triggers[1:], ask.Trigger)
 	case ask.Subject == "":
 		return api.Refuse(api.CodeBadRequest, "subject is missing")
 	case ask.SubjectKey == "":
@@ -60,8 +70,16 @@ func checkDecisionFields(ask *api.Ask) error {
 			return api.Refuse(api.CodeBadRequest, "near_km %v", err)
 		}
 	}
+	if ask.Previous != "" && ask.NearKm == nil {
+		return api.Refuse(api.CodeBadRequest, "previous needs near_km, without which a verdict has no decision and no doubt")
+	}
 	if ask.Device == nil {
 		return nil
+	}
+	for _, flag := range ask.Device.Flags {
+		if !slices.Contains(challenge.DeviceFlags, flag) {
+			return api.Refuse(api.CodeBadRequest, "device.flags takes %q, not %.40q", challenge.DeviceFlags, flag)
+		}
 	}
 	if ask.NearKm == nil {
 		return api.Refuse(api.CodeBadRequest, "device needs near_km, the distance from the region within which timing must place the key")
@@ -76,7 +94,10 @@ func checkDecisionFields(ask *api.Ask) error {
 func termsOf(ask *api.Ask) (challenge.Terms, error) {
 	terms := challenge.Terms{
 		Region: ask.Region, Subject: ask.Subject, Context: ask.Context, Hint: ask.Hint, Policy: ask.Policy,
-		NearKm: ask.NearKm, Device: ask.Device, Reference: ask.Reference,
+		NearKm: ask.NearKm, Reference: ask.Reference,
+	}
+	if d := ask.Device; d != nil {
+		terms.Device = &api.DevicePosition{Position: d.Position, AccuracyKm: d.AccuracyKm}
 	}
 	var err error
 	if terms.SubjectKey, err = sig.ParsePublicKey(ask.SubjectKey); err != nil {

@@ -29,6 +29,11 @@ func (c *Coordinator) caseOf(ctx context.Context, terms challenge.Challenge, rep
 		return record.Case{}, err
 	}
 	prepared := record.Case{Record: rec, Region: shape.Region}
+	if terms.HasZones() {
+		if prepared.Zones, err = c.zones(ctx, terms.Tenant, catalog.ShapeID(terms.ZonesHash)); err != nil {
+			return record.Case{}, err
+		}
+	}
 	wasReady := c.Roster.Ready()
 	var failure error
 	err = c.Catalog.Seek(ctx, func(snapshot *catalog.Snapshot) bool {

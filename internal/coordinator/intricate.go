@@ -49,7 +49,7 @@ func (c *Coordinator) inQueue(work func()) (err error) {
 }
 
 func (c *Coordinator) judgeAndSaveApart(p *pending) {
-	if err := c.onCore(context.Background(), ledger.SaveLife, accountOf(&p.Record.Challenge.Terms), p.Region, func() { c.judge(p) }); err != nil {
+	if err := c.onCore(context.Background(), ledger.SaveLife, accountOf(&p.Record.Challenge.Terms), p.Largest(), func() { c.judge(p) }); err != nil {
 		c.submitted.end(p, ledger.Result{Err: err})
 	} else {
 		c.save([]*pending{p}, func() {})

@@ -65,7 +65,10 @@ func (c *Coordinator) answerAsk(call web.Call) {
 	}
 	var a *admitted
 	if err == nil {
-		plan := c.planAtHand(call.Tenant, ask.Region)
+		var plan *plan
+		if c.resolveRegion(noWait, call.Tenant, ask) == nil {
+			plan = c.planAtHand(call.Tenant, ask.Region)
+		}
 		if plan == nil {
 			go call.AnswerApart(func(ctx context.Context) (any, error) { return c.Issue(ctx, call.Tenant, ask) })
 			return
@@ -101,6 +104,9 @@ func (c *Coordinator) refuseUnread(tenant string, asks int) error {
 }
 
 func (c *Coordinator) admit(ctx context.Context, tenant string, ask *api.Ask) (*admitted, error) {
+	if err := c.resolveRegion(ctx, tenant, ask); err != nil {
+		return nil, err
+	}
 	plan, err := c.freshPlanFor(ctx, tenant, ask.Region)
 	if err != nil {
 		return nil, err
@@ -136,6 +142,9 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	plan := a.plan
 	terms, err := termsOf(ask)
 	if err != nil {
+		return nil, err
+	}
+	if terms.Extras, err = c.extrasOf(a); err != nil {
 		return nil, err
 	}
 	var choices []choice
@@ -182,6 +191,9 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	if ask.FreshSeconds != nil && *ask.FreshSeconds > int(terms.FreshSeconds) {
 		issued.FreshSeconds = int(terms.FreshSeconds)
 	}
+	if len(ask.Regions) > 0 {
+		issued.Region = ask.Region
+	}
 	return issued, nil
 }
 
@@ -201,6 +213,14 @@ func (c *Coordinator) freshPlanFor(ctx context.Context, tenant, name string) (*p
 }
 
 func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, error) {
+	entry, err := c.regionFor(ctx, tenant, name)
+	if err != nil {
+		return nil, err
+	}
+	return c.planOfShape(ctx, tenant, entry.Current())
+}
+
+func (c *Coordinator) regionFor(ctx context.Context, tenant, name string) (*catalog.Region, error) {
 	var entry *catalog.Region
 	var lost error
 	err := c.Catalog.Seek(ctx, func(s *catalog.Snapshot) (found bool) {
@@ -214,7 +234,7 @@ func (c *Coordinator) planFor(ctx context.Context, tenant, name string) (*plan, 
 	if entry == nil {
 		return nil, api.Refuse(api.CodeUnknownRegion, "there is no region %.80q", name)
 	}
-	return c.planOfShape(ctx, tenant, entry.Current())
+	return entry, nil
 }
 
 func (c *Coordinator) planOfShape(ctx context.Context, tenant, id string) (*plan, error) {

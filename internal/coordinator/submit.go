@@ -165,7 +165,7 @@ func (c *Coordinator) isFirst(s *submitting, nowMs int64) bool {
 // beginAtOnce gives the submission a new save, if that takes no wait and little time.
 func (c *Coordinator) beginAtOnce(s *submitting) bool {
 	p, err := c.newPending(noWait, s)
-	if err != nil || intricate(p.Region) {
+	if err != nil || intricate(p.Largest()) {
 		return false
 	}
 	s.save = c.submitted.begin(p)

@@ -49,6 +49,7 @@ type Search struct {
 
 	listings map[string]listing
 	regions  map[[32]byte]*region.Region
+	zones    map[[32]byte]*region.Zones
 }
 
 type listing struct {
@@ -59,6 +60,7 @@ type listing struct {
 // Run calls found with each verdict, in the order of the log.
 func (s *Search) Run(ctx context.Context, found func(Verdict) error) error {
 	s.regions = map[[32]byte]*region.Region{}
+	s.zones = map[[32]byte]*region.Zones{}
 	query := api.AuditQuery{From: s.From, To: s.To, Limit: api.MaxAuditLimit}
 	for {
 		page, err := s.Client.Records(ctx, query)
@@ -97,8 +99,13 @@ func (s *Search) examine(ctx context.Context, stored api.Record, found func(Verd
 		Subject: terms.Subject, Region: terms.Region, Outcome: rec.Judgement.Outcome, Decision: rec.Finding().Decision,
 	}
 	again := record.Case{Record: rec}
-	if again.Region, err = s.region(ctx, terms.RegionHash); err != nil {
+	if again.Region, err = fetchShape(ctx, s.Client, s.regions, terms.RegionHash, region.Decode); err != nil {
 		return err
+	}
+	if terms.HasZones() {
+		if again.Zones, err = fetchShape(ctx, s.Client, s.zones, terms.ZonesHash, region.DecodeZones); err != nil {
+			return err
+		}
 	}
 	for i, pick := range terms.Picks {
 		listed, err := s.listing(ctx, pick.Listing.String())
@@ -115,15 +122,15 @@ func (s *Search) examine(ctx context.Context, stored api.Record, found func(Verd
 	return found(verdict)
 }
 
-func (s *Search) region(ctx context.Context, hash [32]byte) (*region.Region, error) {
-	if s.regions[hash] != nil {
-		return s.regions[hash], nil
+func fetchShape[T any](ctx context.Context, service *client.Client, known map[[32]byte]*T, hash [32]byte, decode func([]byte) (*T, error)) (*T, error) {
+	if known[hash] != nil {
+		return known[hash], nil
 	}
-	encoded, err := s.Client.Shape(ctx, hex.EncodeToString(hash[:]))
+	encoded, err := service.Shape(ctx, hex.EncodeToString(hash[:]))
 	if err == nil {
-		s.regions[hash], err = region.Decode(encoded)
+		known[hash], err = decode(encoded)
 	}
-	return s.regions[hash], err
+	return known[hash], err
 }
 
 func (s *Search) listing(ctx context.Context, id string) (listing, error) {

@@ -42,7 +42,7 @@ func CheckOf(rec *record.Record, nearKm *float64) (Check, bool) {
 	}
 	f := rec.Finding()
 	c := Check{Challenge: f.Challenge, Region: strings.Clone(f.Region), Reference: f.Reference, LeastKm: math.Inf(1)}
-	c.Decision, c.Doubt = decision.Of(&f, decision.Limits{Addresses: terms.Expect, NearKm: api.MaxNearKm}, f.Device)
+	c.Decision, c.Doubt = decision.Of(&f, rec.Limits(api.MaxNearKm), f.Device)
 	switch c.Decision {
 	case api.DecisionConfirmed:
 		c.LeastKm = 0
@@ -51,7 +51,7 @@ func CheckOf(rec *record.Record, nearKm *float64) (Check, bool) {
 	case api.DecisionNeither:
 	}
 	if nearKm != nil {
-		c.Decision, c.Doubt = decision.Of(&f, decision.Limits{Addresses: terms.Expect, NearKm: *nearKm}, f.Device)
+		c.Decision, c.Doubt = decision.Of(&f, rec.Limits(*nearKm), f.Device)
 	} else if f.NearKm != nil {
 		c.Decision, c.Doubt = f.Decision, f.Doubt
 	}

@@ -92,13 +92,21 @@ func PutRegion(tx *Tx, id string, shape interface{ Encode() []byte }, now time.T
 		}
 		return nil
 	}
+	err := storeShape(tx, id, hash, encoded)
+	if err == nil {
+		addVersion(tx, id, encoded, now)
+	}
+	return err
+}
+
+// storeShape stores a border or zones of the region with that id, within its tenant's room.
+func storeShape(tx *Tx, id, hash string, encoded []byte) error {
 	tenant, _, _ := strings.Cut(id, "/")
 	total := regionBytes(tx.snapshot, tenant) + len(encoded)
 	if tenant != "" && total > maxTenantBytes {
 		return api.Refuse(api.CodeTooLarge, "a tenant's regions, with all their versions, take at most %d MiB", maxTenantBytes>>20)
 	}
 	putShape(tx, hash, encoded, len(encoded) <= listedShapeBytes && total <= listedTenantBytes && listedBorders.On(tx.Version()))
-	addVersion(tx, id, encoded, now)
 	return nil
 }
 
@@ -190,6 +198,9 @@ func regionBytes(s *Snapshot, tenant string) (total int) {
 		for _, entry := range kind.All(s, RegionID(tenant, "")) {
 			total += entry.ShapeBytes + versionOverhead*(entry.Earlier+len(entry.Versions))
 		}
+	}
+	for _, layer := range zoneLayers.All(s, RegionID(tenant, "")) {
+		total += layer.ShapeBytes + versionOverhead*layer.Versions
 	}
 	return total
 }

@@ -42,6 +42,8 @@ func ShapeID(hash [32]byte) string { return hex.EncodeToString(hash[:]) }
 // Shape is the decoded geometry of one version of a region.
 type Shape struct {
 	Region *region.Region
+	// Zones is set if the shape is of exclusion zones. Region is then their union.
+	Zones *region.Zones
 	// Plan is for what the coordinator works out from the region, so that both are dropped together.
 	Plan atomic.Value
 
@@ -120,8 +122,8 @@ func (c *Catalog) Shape(ctx context.Context, tenant, id string) (*Shape, error) 
 	if err != nil {
 		return nil, err
 	}
-	shape := new(Shape)
-	if shape.Region, err = region.Decode(encoded); err != nil {
+	shape, err := decodeShape(encoded)
+	if err != nil {
 		return nil, err
 	}
 	c.shapes.decoding.Charge(tenant, planTime)
@@ -135,11 +137,30 @@ func (c *Catalog) Shape(ctx context.Context, tenant, id string) (*Shape, error) 
 	})
 	known, twice := c.shapes.decoded.LoadOrStore(id, shape)
 	ready.Unlock()
-	if twice || !shape.holding.Grow(int64(shape.Region.Footprint())+planBytes) {
+	if twice || !shape.holding.Grow(int64(shape.footprint())+planBytes) {
 		c.shapes.decoded.CompareAndDelete(id, shape)
 		shape.holding.Release()
 	}
 	return known.(*Shape), nil
+}
+
+func decodeShape(encoded []byte) (*Shape, error) {
+	if !region.IsZones(encoded) {
+		border, err := region.Decode(encoded)
+		return &Shape{Region: border}, err
+	}
+	zones, err := region.DecodeZones(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return &Shape{Region: zones.Union(), Zones: zones}, nil
+}
+
+func (s *Shape) footprint() int {
+	if s.Zones != nil {
+		return 2 * s.Region.Footprint() // Each zone is indexed by itself too.
+	}
+	return s.Region.Footprint()
 }
 
 // Shape is Catalog.Shape within a change.

@@ -16,7 +16,7 @@ func VisiblePrefixes(tenant string) []string {
 	return []string{RegionID(tenant, ""), RegionID("", "")}
 }
 
-// VisibleShape returns a version of a region that the tenant has or had, in its stored form. Another
+// VisibleShape returns a version of a region, or of its zones, that the tenant has or had, in its stored form. Another
 // tenant's is refused just as one that does not exist.
 func (c *Catalog) VisibleShape(ctx context.Context, tenant, hash string) ([]byte, error) {
 	snapshot, err := c.Sync(ctx)
@@ -32,6 +32,13 @@ func (c *Catalog) VisibleShape(ctx context.Context, tenant, hash string) ([]byte
 			if slices.ContainsFunc(versions, func(v RegionVersion) bool { return v.Hash == hash }) {
 				return c.EncodedShape(ctx, hash)
 			}
+		}
+		zones, err := c.ZoneVersions(ctx, prefix)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(zones, func(v api.RegionVersion) bool { return v.Hash == hash }) {
+			return c.EncodedShape(ctx, hash)
 		}
 	}
 	return nil, api.Refuse(api.CodeNotFound, "no version of a region has the hash %.80q", hash)

@@ -24,6 +24,8 @@ const Command = "parse-upload"
 type Parsed struct {
 	Encoded []byte   `json:"encoded"`
 	Notes   []string `json:"notes"`
+	// Zones is how many exclusion zones Encoded has, if the options had NameBy.
+	Zones int `json:"zones"`
 	// Refusal says why there is no region.
 	Refusal string `json:"refusal"`
 }
@@ -32,6 +34,13 @@ type Parsed struct {
 func (p Parsed) Encode() []byte { return p.Encoded }
 
 func parse(file []byte, options region.Options) Parsed {
+	if options.NameBy != "" {
+		zones, err := region.ParseZones(file, options)
+		if err != nil {
+			return Parsed{Refusal: err.Error()}
+		}
+		return Parsed{Encoded: zones.Encode(), Notes: zones.Notes(), Zones: zones.Len()}
+	}
 	r, err := region.Parse(file, options)
 	if err != nil {
 		return Parsed{Refusal: err.Error()}

@@ -17,6 +17,8 @@ type Options struct {
 	Where []string
 	// Layer chooses a member of a zip, or an object of a TopoJSON file.
 	Layer string
+	// NameBy is set only for a file of zones. It is the property that names them.
+	NameBy string
 }
 
 // Parse reads a boundary file as the union of its polygons. Its errors are for
@@ -29,6 +31,10 @@ func Parse(data []byte, options Options) (*Region, error) {
 	if features, err = choose(features, options); err != nil {
 		return nil, err
 	}
+	return fromFeatures(features, options)
+}
+
+func fromFeatures(features []feature, options Options) (*Region, error) {
 	file, err := collect(features)
 	if err != nil {
 		return nil, err

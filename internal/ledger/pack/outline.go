@@ -30,6 +30,7 @@ const compactFormat, taggedFormat = 4, 5
 // The flags of the terms, of the picks, and of a measurement.
 const (
 	hasData, isSlot, hasExpect, hasNearKm, hasDevice = 1, 2, 4, 8, 16
+	hasExtras                                        = 128
 	wideRuns                                         = 2
 	hasHealth, hasDisc                               = 0x40, 0x80
 )
@@ -142,6 +143,9 @@ func (o *outline) options() (slot bool) {
 		for range 3 {
 			o.skipDecimal()
 		}
+	}
+	if has&hasExtras != 0 {
+		o.r.Bytes()
 	}
 	return has&isSlot != 0
 }

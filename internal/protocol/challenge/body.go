@@ -13,7 +13,7 @@ import (
 	"regioncheck/internal/protocol/dataproof"
 )
 
-// One byte says which optional fields follow it, so those that an ask lacks take no room. Its top bits hold the reference.
+// One byte says which optional fields follow it, so those that an ask lacks take no room. Two of its bits hold the reference.
 const (
 	hasData = 1 << iota
 	isSlot
@@ -21,6 +21,7 @@ const (
 	hasNearKm
 	hasDevice
 	referenceShift = iota
+	hasExtras      = 1 << 7
 )
 
 // The picks begin with their number and that of the spares in one byte, and then these flags.
@@ -55,7 +56,8 @@ func (t *Terms) appendFixed(b []byte) []byte {
 
 func (t *Terms) appendOptional(b []byte) []byte {
 	b = append(b, codec.Flag(t.Data != nil, hasData)|codec.Flag(t.Slot, isSlot)|codec.Flag(len(t.Expect) > 0, hasExpect)|
-		codec.Flag(t.NearKm != nil, hasNearKm)|codec.Flag(t.Device != nil, hasDevice)|byte(slices.Index(references[:], t.Reference)<<referenceShift))
+		codec.Flag(t.NearKm != nil, hasNearKm)|codec.Flag(t.Device != nil, hasDevice)|codec.Flag(t.HasExtras(), hasExtras)|
+		byte(slices.Index(references[:], t.Reference)<<referenceShift))
 	if t.Data != nil {
 		b = t.Data.Append(b)
 	}
@@ -69,6 +71,9 @@ func (t *Terms) appendOptional(b []byte) []byte {
 	}
 	if d := t.Device; d != nil {
 		b = codec.AppendDecimal(codec.AppendDecimal(codec.AppendDecimal(b, d.Position.Lat), d.Position.Lon), d.AccuracyKm)
+	}
+	if t.HasExtras() {
+		b = codec.AppendBytes(b, t.encodeExtras())
 	}
 	return b
 }
@@ -137,8 +142,10 @@ func (t *Terms) readFixed(r *codec.Reader, whole string) {
 }
 
 func (t *Terms) readOptional(r *codec.Reader) {
-	has := r.Below(len(references) << referenceShift)
-	t.Reference = references[has>>referenceShift]
+	has := r.Below(256)
+	reference := has &^ hasExtras >> referenceShift
+	r.Require(reference < len(references))
+	t.Reference = references[reference%len(references)]
 	if has&hasData != 0 {
 		t.Data = readData(r)
 	}
@@ -156,6 +163,9 @@ func (t *Terms) readOptional(r *codec.Reader) {
 	if has&hasDevice != 0 {
 		t.Device = &api.DevicePosition{Position: api.Point{Lat: r.Decimal(), Lon: r.Decimal()}, AccuracyKm: r.Decimal()}
 		r.Require(t.NearKm != nil)
+	}
+	if has&hasExtras != 0 {
+		r.Require(t.decodeExtras(r.Bytes()) == nil && !t.Slot)
 	}
 }
 

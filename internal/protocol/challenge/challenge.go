@@ -55,7 +55,7 @@ type Terms struct {
 	Slot   bool
 	Expect []netip.Prefix
 	Policy api.Policy
-	// NearKm, if set, gives the verdict a decision. Device needs it.
+	// NearKm, if set, gives the verdict a decision. Device needs it, and leaves its date and flags to Extras.
 	NearKm    *float64
 	Device    *api.DevicePosition
 	Reference api.Reference
@@ -64,6 +64,7 @@ type Terms struct {
 	Spares int
 	// VerifiersDown says that verifiers which were down put CONFIRMED out of reach. An inconclusive verdict then names that cause.
 	VerifiersDown bool
+	Extras
 }
 
 // IsSpare reports whether the pick with that index is a spare.

@@ -2,7 +2,6 @@ package record
 
 import (
 	"fmt"
-	"math"
 	"sync"
 
 	"regioncheck/api"
@@ -34,8 +33,18 @@ func NewVerifier(listing api.Listing) (*Verifier, error) {
 type Case struct {
 	Record *Record
 	Region *region.Region
+	// Zones must be set if the challenge names any.
+	Zones *region.Zones
 	// Verifiers has an entry for each of the challenge's picks.
 	Verifiers []*Verifier
+}
+
+// Largest returns whichever of the region and its zones has more points, which the work of deciding grows with.
+func (c Case) Largest() *region.Region {
+	if c.Zones != nil && c.Zones.Union().Points() > c.Region.Points() {
+		return c.Zones.Union()
+	}
+	return c.Region
 }
 
 // scratch is the working memory of one call of Decide.
@@ -115,7 +124,7 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 			RTT: report.RTT, Addr: report.Addr,
 		})
 	}
-	in := judge.Input{Region: c.Region, Speed: terms.Speed, Policy: terms.Policy, Expect: terms.Expect, Valid: valid}
+	in := judge.Input{Region: c.Region, Zones: c.Zones, Speed: terms.Speed, Policy: terms.Policy, Expect: terms.Expect, Valid: valid}
 	var result judge.Result
 	if c.Record.first() {
 		result = judge.ByFirstRule(in)
@@ -138,8 +147,9 @@ func (c Case) judge(reports []wire.Report, signed []bool) (used int) {
 		j.Within = &api.Circle{Centre: api.Point(result.Within.Centre), RadiusKm: result.Within.RadiusKm}
 		j.MaxKmOutside = result.MaxKmOutside
 	}
-	if c.Record.Judgement = j; terms.NearKm != nil {
-		c.weighDevice()
+	c.Record.Judgement = j
+	if terms.NearKm != nil || terms.HasZones() {
+		c.weigh(result.Zones)
 	}
 	return used
 }
@@ -171,8 +181,8 @@ func moreVerifiersMayMend(reason api.Reason) bool {
 	}
 }
 
-// weighDevice adds the decision to a judgement.
-func (c Case) weighDevice() {
+// weigh adds to a judgement all that the device has a part in: its depth, the zones and the decision.
+func (c Case) weigh(proof judge.ZoneProof) {
 	terms, j := &c.Record.Challenge, &c.Record.Judgement
 	if terms.Device != nil {
 		at := geo.Point(terms.Device.Position)
@@ -180,10 +190,21 @@ func (c Case) weighDevice() {
 		if !c.Region.Contains(at) {
 			km = -km
 		}
-		j.DeviceKmInside = math.Floor(km*1000) / 1000
+		j.DeviceKmInside = downToMetre(km)
 	}
-	finding := c.Record.measured()
-	j.Decision, j.Doubt = decision.Of(&finding, decision.Limits{Addresses: terms.Expect, NearKm: *terms.NearKm}, c.Record.device())
+	finding := c.Record.measuredAndStated()
+	if terms.HasZones() {
+		j.Zones = c.weighZones(proof, &finding)
+		finding.Zones = c.Record.zones()
+	}
+	if terms.NearKm != nil {
+		j.Decision, j.Doubt = decision.Of(&finding, c.Record.Limits(*terms.NearKm), finding.Device)
+	}
+}
+
+// Limits returns what the ask would take, with that limit on the distance.
+func (rec *Record) Limits(nearKm float64) decision.Limits {
+	return decision.Limits{Addresses: rec.Challenge.Expect, NearKm: nearKm, ZonesByDevice: rec.Challenge.ZonesByDevice}
 }
 
 func discardOf(report wire.Report, signed bool, run uint64, needsData bool) api.Discard {

@@ -29,6 +29,7 @@ var (
 	doubts    = []api.Doubt{
 		"", api.DoubtOtherAddress, api.DoubtUnmeasured, api.DoubtTooFar, api.DoubtNoDevice,
 		api.DoubtDeviceOutside, api.DoubtDeviceVague, api.DoubtDeviceContradicted,
+		api.DoubtInZone, api.DoubtZonesUnproven, api.DoubtImpossibleTravel, api.DoubtDeviceFlagged, api.DoubtDeviceStale,
 	}
 )
 
@@ -125,6 +126,9 @@ func (rec *Record) appendJudgement(b []byte) []byte {
 	if rec.Challenge.Device != nil {
 		b = codec.AppendDecimal(b, j.DeviceKmInside)
 	}
+	if rec.Challenge.HasZones() {
+		b = j.Zones.append(b)
+	}
 	return b
 }
 
@@ -149,6 +153,9 @@ func (rec *Record) readJudgement(r *codec.Reader, format int) {
 	}
 	if rec.Challenge.Device != nil {
 		j.DeviceKmInside = r.Decimal()
+	}
+	if rec.Challenge.HasZones() {
+		j.Zones = readZones(r)
 	}
 }
 

@@ -6,8 +6,11 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"time"
 
 	"regioncheck/api"
+	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/decision"
 )
 
 // Place is where the ledger put a record.
@@ -33,6 +36,11 @@ func (rec *Record) Claims(body []byte, place Place) api.Claims {
 		EvidenceHash: hex.EncodeToString(evidenceHash[:]), Chain: hex.EncodeToString(place.Chain[:]),
 	}
 	claims.Seq = place.Seq
+	if decision.MisleadsOlderGates(&claims.Finding) {
+		claims.Expires = api.NeverFresh
+	} else if claims.LifeSeconds != nil {
+		claims.Expires = claims.IssuedAt + *claims.LifeSeconds
+	}
 	for i := range rec.Measurements {
 		if rec.Measurements[i].Discard == "" {
 			claims.Counted++
@@ -43,10 +51,22 @@ func (rec *Record) Claims(body []byte, place Place) api.Claims {
 
 // Finding returns what a verdict says, but for its Seq.
 func (rec *Record) Finding() api.Finding {
-	terms, f := &rec.Challenge, rec.measured()
+	terms, f := &rec.Challenge, rec.measuredAndStated()
 	f.Challenge, f.Tenant, f.Region = terms.ID.String(), terms.Tenant, terms.Region
 	f.Decision, f.Doubt = rec.Judgement.Decision, rec.Judgement.Doubt
-	f.NearKm, f.Device, f.Reference = terms.NearKm, rec.device(), terms.Reference
+	f.NearKm, f.Reference = terms.NearKm, terms.Reference
+	if terms.HasExtras() {
+		f.Trigger, f.Recheck, f.Zones = terms.Trigger, terms.Recheck, rec.zones()
+		f.LifeSeconds = new(decision.LifeSeconds(&f, int64(terms.FreshSeconds)))
+	}
+	return f
+}
+
+// measuredAndStated adds the ask's device and previous verdict to what the reports prove.
+func (rec *Record) measuredAndStated() api.Finding {
+	f := rec.measured()
+	f.Device = rec.device()
+	f.Travel = decision.TravelOf(rec.Challenge.Origin, &f, rec.Challenge.IssuedMs/1000)
 	return f
 }
 
@@ -73,7 +93,18 @@ func (rec *Record) device() *api.StatedDevice {
 	if rec.Challenge.Device == nil {
 		return nil
 	}
-	return &api.StatedDevice{DevicePosition: *rec.Challenge.Device, KmInside: rec.Judgement.DeviceKmInside, StatedBy: api.StatedByTenant}
+	terms := &rec.Challenge
+	d := &api.StatedDevice{DevicePosition: *terms.Device, KmInside: rec.Judgement.DeviceKmInside, StatedBy: api.StatedByTenant}
+	if terms.MeasuredMs != 0 {
+		d.MeasuredAt = time.UnixMilli(terms.MeasuredMs).UTC()
+		d.AgeSeconds = int64(math.Ceil(float64(terms.IssuedMs-terms.MeasuredMs) / 1000))
+	}
+	for i, flag := range challenge.DeviceFlags {
+		if terms.DeviceFlags&(1<<i) != 0 {
+			d.Flags = append(d.Flags, flag)
+		}
+	}
+	return d
 }
 
 // addresses lists what the valid reports saw. One report alone gives none, since it could be a liar's.

@@ -56,11 +56,14 @@ type Judgement struct {
 	Decision       api.Decision
 	Doubt          api.Doubt
 	DeviceKmInside float64
+	// Zones has a meaning only if the terms have zones.
+	Zones ZoneJudgement
 }
 
 // UseNewestFormat gives an undecided record the last format that a cluster of that version may write.
+// Extras show that the version has been raised, whether or not this coordinator has heard.
 func (rec *Record) UseNewestFormat(active version.Cluster) {
-	if currentFormat.On(active) && rec.Challenge.Format() == challenge.CompactFormat {
+	if (currentFormat.On(active) || rec.Challenge.HasExtras()) && rec.Challenge.Format() == challenge.CompactFormat {
 		rec.Tag = 1 + rand.N[uint16](math.MaxUint16)
 	}
 }

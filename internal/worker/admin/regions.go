@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"strings"
@@ -29,12 +30,17 @@ func MountRegions(rt *web.Router, config Config) {
 	rt.JSON("GET /v1/regions/{name}", web.AnyKey, s.region)
 	rt.JSON("PUT /v1/regions/{name}", api.ScopeRegions, s.putRegion)
 	rt.JSON("DELETE /v1/regions/{name}/versions/{hash}", api.ScopeRegions, s.withdrawRegion)
+	rt.JSON("PUT /v1/regions/{name}/recheck", api.ScopeRegions, putRecheck)
+	rt.JSON("DELETE /v1/regions/{name}/recheck", api.ScopeRegions, removeRecheck)
+	rt.JSON("GET /v1/regions/{name}/zones", web.AnyKey, s.exclusionZones)
+	rt.JSON("PUT /v1/regions/{name}/zones", api.ScopeRegions, s.putExclusionZones)
+	rt.JSON("DELETE /v1/regions/{name}/zones", api.ScopeRegions, removeExclusionZones)
 	rt.JSON("GET /v1/shapes/{hash}", web.AnyKey, s.shape)
 	rt.JSON("GET /v1/listings", web.AnyKey, s.listings)
 }
 
 // describeRegions returns the regions whose ids start with any of the prefixes, in that order.
-func (s *service) describeRegions(ctx context.Context, prefixes ...string) (regions []api.Region, err error) {
+func (s *service) describeRegions(ctx context.Context, tenant string, prefixes ...string) (regions []api.Region, err error) {
 	snapshot, err := s.Catalog.Sync(ctx)
 	if err != nil {
 		return nil, err
@@ -45,7 +51,11 @@ func (s *service) describeRegions(ctx context.Context, prefixes ...string) (regi
 			return nil, err
 		}
 		for id := range catalog.Regions.All(snapshot, prefix) {
-			regions = append(regions, describeRegion(id, histories[id]))
+			described := describeRegion(id, histories[id])
+			asker := cmp.Or(tenant, described.Tenant)
+			layer, _ := catalog.ZonesFor(snapshot, asker, described.Name)
+			described.Recheck, described.ZonesHash = catalog.RecheckFor(snapshot, asker, described.Name), layer.Hash
+			regions = append(regions, described)
 		}
 	}
 	return regions, nil
@@ -60,12 +70,12 @@ func describeRegion(id string, versions []catalog.RegionVersion) (described api.
 }
 
 func (s *service) regions(r *web.Request) (any, error) {
-	return s.describeRegions(r.Context(), catalog.VisiblePrefixes(r.Tenant)...)
+	return s.describeRegions(r.Context(), r.Tenant, catalog.VisiblePrefixes(r.Tenant)...)
 }
 
 func (s *service) region(r *web.Request) (any, error) {
 	name := r.PathValue("name")
-	regions, err := s.describeRegions(r.Context(), catalog.RegionID(r.Tenant, name), catalog.RegionID("", name))
+	regions, err := s.describeRegions(r.Context(), r.Tenant, catalog.RegionID(r.Tenant, name), catalog.RegionID("", name))
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +92,9 @@ func (s *service) shape(r *web.Request) (any, error) {
 	encoded, err := s.Catalog.VisibleShape(r.Context(), r.Tenant, hash)
 	if err != nil {
 		return nil, err
+	}
+	if region.IsZones(encoded) {
+		return nil, api.Refuse(api.CodeNotFound, "that is the hash of exclusion zones, and not of a region")
 	}
 	return api.Shape{Hash: hash, Centre: api.Point(region.CentreOf(encoded)), Encoded: encoded}, nil
 }
@@ -151,6 +164,10 @@ func (s *service) parseUpload(r *web.Request) (*upload.Parsed, error) {
 		}
 		options.Centre = &centre
 	}
+	return s.parseBody(r, options)
+}
+
+func (s *service) parseBody(r *web.Request, options region.Options) (*upload.Parsed, error) {
 	body, err := r.ReadBody(region.MaxBytes)
 	if err != nil {
 		return nil, err

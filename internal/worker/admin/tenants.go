@@ -13,7 +13,7 @@ import (
 
 // Limits on a tenant's settings.
 const (
-	maxFreshSeconds = 24 * 60 * 60
+	maxFreshSeconds = api.MaxLifeSeconds
 	maxSubjectRate  = 1e6
 )
 

@@ -29,6 +29,16 @@ var (
 	Casper   = geo.Point{Lat: 42.85, Lon: -106.32}
 )
 
+// Stadium is in a zone of ZonesFile, 2 km west of Denver. The file's other zone is in the state's far corner.
+var Stadium = geo.Point{Lat: 39.744, Lon: -105.02}
+
+// ZonesFile has two exclusion zones in Colorado.
+const ZonesFile = `{"type": "FeatureCollection", "features": [
+{"type": "Feature", "properties": {"name": "Stadium"}, "geometry": {"type": "Polygon", "coordinates":
+ [[[-105.023, 39.741], [-105.017, 39.741], [-105.017, 39.747], [-105.023, 39.747], [-105.023, 39.741]]]}},
+{"type": "Feature", "properties": {"name": "Ute Mountain"}, "geometry": {"type": "Polygon", "coordinates":
+ [[[-109, 37], [-108.3, 37], [-108.3, 37.3], [-109, 37.3], [-109, 37]]]}}]}`
+
 // Colorado is the state by its corners, and six verifiers around it.
 type Colorado struct {
 	Region    *region.Region

@@ -1,7 +1,5 @@
-// Package evidence is for those who rely on verdicts. Gate decides whether one lets a subject
-// through. Export copies a tenant's history to a file, and Verify checks that file with no access
-// to the service.
-package evidence
+// Package signed reads the tokens that the service signs.
+package signed
 
 import (
 	"errors"
@@ -15,7 +13,8 @@ import (
 	"regioncheck/api"
 )
 
-var errUnknownKey = errors.New("it names an unknown or revoked key")
+// ErrUnknownKey is one of Open's errors.
+var ErrUnknownKey = errors.New("it names an unknown or revoked key")
 
 // payload hands a token's claims to the JWT library, which checks only the signature: a verdict's
 // age matters to a gate, but not to an auditor.
@@ -28,8 +27,8 @@ func (p *payload[T]) UnmarshalJSON(data []byte) error { return json.Unmarshal(da
 
 var parser = jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA"}), jwt.WithoutClaimsValidation(), jwt.WithStrictDecoding())
 
-// open returns the claims of a token of one of those types that one of the keys has signed.
-func open[T any](token string, keys []api.JWK, types ...string) (*T, error) {
+// Open returns the claims of a token of one of those types that one of the keys has signed.
+func Open[T any](token string, keys []api.JWK, types ...string) (*T, error) {
 	var p payload[T]
 	_, err := parser.ParseWithClaims(token, &p, func(t *jwt.Token) (any, error) {
 		if named, _ := t.Header["typ"].(string); !slices.Contains(types, named) {
@@ -37,13 +36,24 @@ func open[T any](token string, keys []api.JWK, types ...string) (*T, error) {
 		}
 		i := slices.IndexFunc(keys, func(k api.JWK) bool { return t.Header["kid"] == k.ID })
 		if i < 0 {
-			return nil, errUnknownKey
+			return nil, ErrUnknownKey
 		}
 		key, ok := keys[i].PublicKey()
 		if !ok {
-			return nil, errUnknownKey
+			return nil, ErrUnknownKey
 		}
 		return key, nil
 	})
 	return &p.claims, err
+}
+
+// Peek returns a token's claims and the id of its key, without checking the signature.
+func Peek[T any](token string) (claims *T, keyID string, _ error) {
+	var p payload[T]
+	parsed, _, err := parser.ParseUnverified(token, &p)
+	if err != nil {
+		return nil, "", err
+	}
+	keyID, _ = parsed.Header["kid"].(string)
+	return &p.claims, keyID, nil
 }

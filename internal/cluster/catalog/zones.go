@@ -1,0 +1,102 @@
+package catalog
+
+// This file has what lies beside a region's border: its exclusion zones and its rule for re-checks. Neither is part of the
+// region's hash, so changing one fails no verdict that is still fresh. Both go by the region's name, and a tenant may
+// have its own for a shared region.
+
+import (
+	"context"
+	"crypto/sha256"
+	"strings"
+
+	"regioncheck/api"
+	"regioncheck/internal/ledger"
+)
+
+var (
+	// Rechecks are kept by RegionID.
+	Rechecks = NewKind[api.Recheck]("recheck").WithQuota(Quota{What: "rules for re-checks", Each: 1000, All: 20_000}).
+			Audited(api.ChangeRecheck, showRecheck)
+	// zoneLayers are kept by RegionID. A recovery puts the latest back. If it has lost that one's shape, asks are
+	// refused until the file is uploaded again.
+	zoneLayers = NewKind[ZoneLayer]("zonelayer").WithQuota(Quota{What: "regions with zones", Each: 1000, All: 20_000}).
+			Audited(api.ChangeZones, showZones)
+	// zoneVersions are kept by RegionID and number.
+	zoneVersions = NewBulk[api.RegionVersion]("zoneversion")
+)
+
+// ZoneLayer is the state of a region's exclusion zones.
+type ZoneLayer struct {
+	// Hash is the version in use, which has Count zones. It is empty once the zones are removed.
+	Hash  string `json:"hash,omitzero"`
+	Count int    `json:"count,omitzero"`
+	// Versions counts the uploads, and ShapeBytes is their size.
+	Versions   int `json:"versions"`
+	ShapeBytes int `json:"shape_bytes"`
+}
+
+func showRecheck(id string, rule *api.Recheck) Shown {
+	tenant, name, _ := strings.Cut(id, "/")
+	return Shown{tenant, name, rule}
+}
+
+func showZones(id string, layer *ZoneLayer) Shown {
+	tenant, name, _ := strings.Cut(id, "/")
+	if layer.Hash == "" {
+		return Shown{tenant, name, nil}
+	}
+	return Shown{tenant, name, map[string]string{"hash": layer.Hash}}
+}
+
+// RecheckFor returns the tenant's own rule for a region, or else the shared one, or else the zero value.
+func RecheckFor(s *Snapshot, tenant, name string) api.Recheck {
+	if s.rows(Rechecks.name).Len() == 0 {
+		return api.Recheck{}
+	}
+	for _, owner := range [...]string{tenant, ""} {
+		if rule, ok := Rechecks.Get(s, RegionID(owner, name)); ok {
+			return *rule
+		}
+	}
+	return api.Recheck{}
+}
+
+// ZonesFor returns the tenant's own zones for a region, or else the shared ones, or else the zero value.
+func ZonesFor(s *Snapshot, tenant, name string) (_ ZoneLayer, owner string) {
+	if s.rows(zoneLayers.name).Len() == 0 {
+		return ZoneLayer{}, ""
+	}
+	for _, owner := range [...]string{tenant, ""} {
+		if layer, ok := zoneLayers.Get(s, RegionID(owner, name)); ok && layer.Hash != "" {
+			return *layer, owner
+		}
+	}
+	return ZoneLayer{}, ""
+}
+
+// PutZones makes encoded, which has count zones, a region's current ones. It returns the version, and whether that is new.
+func PutZones(tx *Tx, id string, encoded []byte, count int) (_ api.RegionVersion, added bool, _ error) {
+	version := api.RegionVersion{Hash: ShapeID(sha256.Sum256(encoded)), CreatedAt: tx.Now()}
+	layer, _ := zoneLayers.Read(tx, id)
+	if err := storeShape(tx, id, version.Hash, encoded); err != nil || layer.Hash == version.Hash {
+		return version, false, err
+	}
+	zoneVersions.Put(tx, versionID(id, layer.Versions+1), version)
+	zoneLayers.Put(tx, id, ZoneLayer{Hash: version.Hash, Count: count, Versions: layer.Versions + 1, ShapeBytes: layer.ShapeBytes + len(encoded)})
+	return version, true, nil
+}
+
+// RemoveZones takes a region's zones out of use, and reports whether it had any. Their versions stay, as verdicts name them.
+func RemoveZones(tx *Tx, id string) bool {
+	layer, _ := zoneLayers.Read(tx, id)
+	if layer.Hash != "" {
+		zoneLayers.Put(tx, id, ZoneLayer{Versions: layer.Versions, ShapeBytes: layer.ShapeBytes})
+	}
+	return layer.Hash != ""
+}
+
+// ZoneVersions returns every version of the zones of the regions whose ids start with prefix. Each region's oldest is first.
+func (c *Catalog) ZoneVersions(ctx context.Context, prefix string) (versions []api.RegionVersion, _ error) {
+	err := zoneVersions.Each(ctx, c, prefix, prefix+ledger.LastKey, func(_ string, v *api.RegionVersion) { versions = append(versions, *v) })
+	return versions, err
+}

@@ -1,0 +1,110 @@
+package challenge
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"regioncheck/api"
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
+)
+
+// ExtrasFeature guards every request that would lead to Extras, which release 0.5.1 cannot read.
+var ExtrasFeature = version.Since(version.V2, "exclusion zones, rules for re-checks, triggers, previous verdicts, and a device's date and flags")
+
+// Extras are the terms that came with cluster version 2. None of them changes an outcome. They are stored as one block
+// with its length, which is left out if they are all zero.
+type Extras struct {
+	Trigger api.Trigger
+	Recheck api.Recheck
+	// ZonesHash is zero if the region has no exclusion zones, and ZonesByDevice is then false.
+	ZonesHash     [32]byte
+	ZonesByDevice bool
+	// MeasuredMs and DeviceFlags are the device's. Bit i of the flags stands for DeviceFlags[i].
+	MeasuredMs  int64
+	DeviceFlags uint64
+	// Origin comes from the ask's previous verdict.
+	Origin *api.Origin
+}
+
+// These words are stored as their positions, so a new one goes at the end of its list.
+var (
+	Triggers = []api.Trigger{
+		"", api.TriggerSignIn, api.TriggerAction, api.TriggerTimer, api.TriggerAddressChange, api.TriggerMovement, api.TriggerRetry,
+	}
+	DeviceFlags = []api.DeviceFlag{api.FlagMocked, api.FlagEmulator, api.FlagRooted, api.FlagTampered, api.FlagRemoteControl}
+)
+
+// The block begins with a byte of these bits, and then the trigger.
+const (
+	hasRecheck = 1 << iota
+	hasZones
+	zonesByDevice
+	hasDeviceNotes
+	hasOrigin
+	endOfExtras
+)
+
+// HasExtras reports whether any is set.
+func (e *Extras) HasExtras() bool { return *e != Extras{} }
+
+// HasZones reports whether the region has exclusion zones.
+func (e *Extras) HasZones() bool { return e.ZonesHash != [32]byte{} }
+
+func (e *Extras) encodeExtras() []byte {
+	has := codec.Flag(e.Recheck != api.Recheck{}, hasRecheck) | codec.Flag(e.HasZones(), hasZones) | codec.Flag(e.ZonesByDevice, zonesByDevice) |
+		codec.Flag(e.MeasuredMs != 0 || e.DeviceFlags != 0, hasDeviceNotes) | codec.Flag(e.Origin != nil, hasOrigin)
+	b := append(make([]byte, 0, 160), has, byte(slices.Index(Triggers, e.Trigger)))
+	if has&hasRecheck != 0 {
+		b = binary.AppendUvarint(codec.AppendDecimal(b, e.Recheck.SpeedKmh), uint64(e.Recheck.MaxSeconds))
+	}
+	if has&hasZones != 0 {
+		b = append(b, e.ZonesHash[:]...)
+	}
+	if has&hasDeviceNotes != 0 {
+		b = codec.AppendUvarints(b, uint64(e.MeasuredMs), e.DeviceFlags)
+	}
+	if from := e.Origin; from != nil {
+		b = binary.AppendUvarint(codec.AppendBytes(b, from.Challenge), uint64(from.IssuedAt))
+		b = appendCircle(appendCircle(b, from.Within), from.Device)
+	}
+	return b
+}
+
+func (e *Extras) decodeExtras(block []byte) error {
+	r := codec.NewReader(block)
+	has := r.Below(endOfExtras)
+	e.Trigger = Triggers[r.Below(len(Triggers))]
+	e.ZonesByDevice = has&zonesByDevice != 0
+	if has&hasRecheck != 0 {
+		e.Recheck = api.Recheck{SpeedKmh: r.Decimal(), MaxSeconds: int(r.Uvarint())}
+		r.Require(e.Recheck.Check() == nil)
+	}
+	if has&hasZones != 0 {
+		r.Fill(e.ZonesHash[:])
+		r.Require(e.HasZones())
+	}
+	if has&hasDeviceNotes != 0 {
+		e.MeasuredMs, e.DeviceFlags = int64(r.Uvarint()), r.Uvarint()
+		r.Require(e.DeviceFlags < 1<<len(DeviceFlags) && (e.MeasuredMs != 0 || e.DeviceFlags != 0))
+	}
+	if has&hasOrigin != 0 {
+		e.Origin = &api.Origin{Challenge: string(r.Bytes()), IssuedAt: int64(r.Uvarint()), Within: readCircle(&r), Device: readCircle(&r)}
+	}
+	r.Require(e.HasExtras())
+	return r.Close()
+}
+
+func appendCircle(b []byte, c *api.Circle) []byte {
+	if b = codec.AppendBool(b, c != nil); c == nil {
+		return b
+	}
+	return codec.AppendDecimal(codec.AppendDecimal(codec.AppendDecimal(b, c.Centre.Lat), c.Centre.Lon), c.RadiusKm)
+}
+
+func readCircle(r *codec.Reader) *api.Circle {
+	if !r.Bool() {
+		return nil
+	}
+	return &api.Circle{Centre: api.Point{Lat: r.Decimal(), Lon: r.Decimal()}, RadiusKm: r.Decimal()}
+}

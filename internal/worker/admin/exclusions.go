@@ -1,0 +1,101 @@
+package admin
+
+// This file has the routes for a region's exclusion zones and its rule for re-checks.
+
+import (
+	"cmp"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/geo/region"
+	"regioncheck/internal/protocol/challenge"
+)
+
+// changeBeside makes a change to what lies beside the border of the request's region, which must exist.
+func changeBeside(r *web.Request, change func(tx *catalog.Tx, id string) (any, error)) (any, error) {
+	name := r.PathValue("name")
+	return r.Change(func(tx *catalog.Tx) (any, error) {
+		if err := challenge.ExtrasFeature.Require(tx.Version()); err != nil {
+			return nil, err
+		}
+		if _, exists := catalog.RegionFor(tx.Snapshot(), r.Tenant, name); !exists {
+			return nil, catalog.NoRegion(name)
+		}
+		return change(tx, catalog.RegionID(r.Tenant, name))
+	})
+}
+
+func putRecheck(r *web.Request) (any, error) {
+	var rule api.Recheck
+	if err := r.Decode(&rule, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	if err := rule.Check(); err != nil {
+		return nil, api.Refuse(api.CodeBadRequest, "%v", err)
+	}
+	return changeBeside(r, func(tx *catalog.Tx, id string) (any, error) {
+		catalog.Rechecks.Read(tx, id)
+		catalog.Rechecks.Put(tx, id, rule)
+		return rule, nil
+	})
+}
+
+func removeRecheck(r *web.Request) (any, error) {
+	return changeBeside(r, func(tx *catalog.Tx, id string) (any, error) {
+		if _, exists := catalog.Rechecks.Read(tx, id); !exists {
+			return nil, api.Refuse(api.CodeNotFound, "you have set no rule for the region %s", r.PathValue("name"))
+		}
+		catalog.Rechecks.Delete(tx, id)
+		return done{}, nil
+	})
+}
+
+func (s *service) exclusionZones(r *web.Request) (any, error) {
+	snapshot, err := s.Catalog.Sync(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	name := r.PathValue("name")
+	layer, owner := catalog.ZonesFor(snapshot, r.Tenant, name)
+	if layer.Hash == "" {
+		return nil, api.Refuse(api.CodeNotFound, "the region %.80q has no exclusion zones", name)
+	}
+	versions, err := s.Catalog.ZoneVersions(r.Context(), catalog.RegionID(owner, name)+"/")
+	return api.ZoneLayer{Region: name, Tenant: owner, Hash: layer.Hash, Count: layer.Count, Versions: versions}, err
+}
+
+func (s *service) putExclusionZones(r *web.Request) (any, error) {
+	query, err := r.QueryWithList([]string{"where"}, "layer", "name_by")
+	if err != nil {
+		return nil, err
+	}
+	parsed, err := s.parseBody(r, region.Options{Where: query["where"], Layer: query.Get("layer"), NameBy: cmp.Or(query.Get("name_by"), "name")})
+	if err != nil {
+		return nil, err
+	}
+	return changeBeside(r, func(tx *catalog.Tx, id string) (any, error) {
+		versions, err := s.Catalog.ZoneVersions(r.Context(), id+"/")
+		if err != nil {
+			return nil, err
+		}
+		version, added, err := catalog.PutZones(tx, id, parsed.Encoded, parsed.Zones)
+		if added {
+			versions = append(versions, version)
+		}
+		stored := api.ZoneLayer{Region: r.PathValue("name"), Tenant: r.Tenant, Hash: version.Hash, Count: parsed.Zones, Versions: versions, Notes: parsed.Notes}
+		if shared, _ := catalog.ZonesFor(tx.Snapshot(), "", stored.Region); shared.Hash != "" && r.Tenant != "" {
+			stored.Notes = append([]string{"these take the place of the zones that the operator shares"}, stored.Notes...)
+		}
+		return stored, err
+	})
+}
+
+func removeExclusionZones(r *web.Request) (any, error) {
+	return changeBeside(r, func(tx *catalog.Tx, id string) (any, error) {
+		if !catalog.RemoveZones(tx, id) {
+			return nil, api.Refuse(api.CodeNotFound, "you have uploaded no zones for the region %s", r.PathValue("name"))
+		}
+		return done{}, nil
+	})
+}
