@@ -67,12 +67,12 @@ func TestAnAuditorSeesWhyABetWasTakenUntilItsSubjectIsErased(t *testing.T) {
 		{"decision", "doubt", "near_km", "stated_device_lat", "stated_device_lon", "stated_device_accuracy_km", "device_km_inside", "reference"},
 		{"near", "", "500", "40.9125", "-104.9", "0.05", "9.729", "pass"},
 		make([]string, 8),
-	}, [][]string{rows[0][18:], rows[1][18:], rows[2][18:]})
+	}, [][]string{rows[0][18:26], rows[1][18:26], rows[2][18:26]})
 
 	s.redact(0)
 	export = s.export(evidence.ExportOptions{})
 	assert.NotContains(t, string(export), "device")
-	assert.Equal(t, make([]string, 8), s.table()[1][18:])
+	assert.Equal(t, make([]string, 8), s.table()[1][18:26])
 	s.requireFlaw(bytes.Replace(export, []byte(`"seq":1,`), []byte(`"decision":"near","seq":1,`), 1), evidence.VerifyOptions{}, "its redaction")
 }
 

@@ -6,8 +6,10 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"sort"
 	"strconv"
 	"sync/atomic"
@@ -21,6 +23,7 @@ import (
 	"regioncheck/client"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/geo/region"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/protocol/chain"
@@ -36,6 +39,7 @@ type service struct {
 	ring    *keyring.Ring
 	log     []ledger.Saved
 	fetches atomic.Int64
+	zones   *region.Zones
 	// leastSeq is raised by a restore.
 	leastSeq uint64
 	// careless makes reads ignore the subject.
@@ -152,7 +156,13 @@ func (s *service) client() *client.Client {
 	for _, v := range s.Verifiers {
 		route("/v1/audit/listings/"+challenge.ListingIDOf(v.Listing).String(), func(*http.Request) (any, error) { return v.Listing, nil })
 	}
-	mux.HandleFunc("/v1/audit/regions/", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(s.Region.Encode()) })
+	mux.HandleFunc("/v1/audit/regions/", func(w http.ResponseWriter, r *http.Request) {
+		encoded := s.Region.Encode()
+		if s.zones != nil && path.Base(r.URL.Path) == fmt.Sprintf("%x", s.zones.Hash()) {
+			encoded = s.zones.Encode()
+		}
+		_, _ = w.Write(encoded)
+	})
 	server := httptest.NewTLSServer(mux)
 	s.t.Cleanup(server.Close)
 	roots := x509.NewCertPool()

@@ -19,7 +19,8 @@ const millisecondTime = "2006-01-02T15:04:05.000Z"
 
 const columns = "seq,saved_at,challenge,subject,region,outcome,reason,context,erased_at,erased_by," +
 	"rule,waived,within_lat,within_lon,within_km,max_km_outside,min_km_inside,addresses," +
-	"decision,doubt,near_km,stated_device_lat,stated_device_lon,stated_device_accuracy_km,device_km_inside,reference"
+	"decision,doubt,near_km,stated_device_lat,stated_device_lon,stated_device_accuracy_km,device_km_inside,reference," +
+	"trigger,life_seconds,zones,zone_name,travel_km,travel_seconds,device_age_seconds,stated_device_flags"
 
 // WriteCSV writes the selected verdicts as a table for a spreadsheet. It has no evidence, so Verify cannot check it.
 func WriteCSV(ctx context.Context, service *client.Client, to io.Writer, options ExtractOptions) (Extracted, error) {
@@ -54,7 +55,7 @@ func rowsOf(_ context.Context, records []api.Record) ([][]string, error) {
 			strconv.FormatUint(e.Seq, 10), time.UnixMilli(e.SavedMs).UTC().Format(millisecondTime), e.Challenge,
 			sheet.Text(e.Subject), e.Region, string(e.Outcome), string(e.Reason), sheet.Text(e.Context), erasedAt, erasedBy,
 		}
-		rows[i] = append(rows[i], proofCells(&v)...)
+		rows[i] = slices.Concat(rows[i], proofCells(&v), extraCells(&v))
 	}
 	return rows, nil
 }
@@ -80,4 +81,27 @@ func proofCells(v *api.Verdict) []string {
 		[]string{rule, waivers, number(lat), number(lon), number(km), number(v.MaxKmOutside), number(v.MinKmInside), strings.Join(v.Addresses, " ")},
 		[]string{string(v.Decision), string(v.Doubt), number(v.NearKm)}, device, []string{string(v.Reference)},
 	)
+}
+
+func extraCells(v *api.Verdict) []string {
+	var life, status, zone, km, seconds, age string
+	var flags []string
+	if v.LifeSeconds != nil {
+		life = strconv.FormatInt(*v.LifeSeconds, 10)
+	}
+	if v.Zones != nil {
+		status, zone = string(v.Zones.Status), sheet.Text(v.Zones.Name)
+	}
+	if v.Travel != nil {
+		km, seconds = strconv.FormatFloat(v.Travel.Km, 'f', -1, 64), strconv.FormatInt(v.Travel.Seconds, 10)
+	}
+	if d := v.Device; d != nil {
+		if !d.MeasuredAt.IsZero() {
+			age = strconv.FormatInt(d.AgeSeconds, 10)
+		}
+		for _, flag := range d.Flags {
+			flags = append(flags, string(flag))
+		}
+	}
+	return []string{string(v.Trigger), life, status, zone, km, seconds, age, strings.Join(flags, " ")}
 }

@@ -102,7 +102,7 @@ func (v *verification) checkStart(head *api.HeadClaims) error {
 
 func (v *verification) checkHead() error {
 	var tenant string
-	var signed place
+	var vouched place
 	if v.start.Challenge == "" {
 		head, err := signed.Open[api.HeadClaims](v.end.Head, v.end.Keys, api.HeadType)
 		if err != nil {
@@ -110,7 +110,7 @@ func (v *verification) checkHead() error {
 		} else if err := v.checkStart(head); err != nil {
 			return err
 		}
-		tenant, signed, v.summary.CompleteAt = head.Tenant, place{head.Seq, head.Chain}, time.UnixMilli(head.ReadMs).UTC()
+		tenant, vouched, v.summary.CompleteAt = head.Tenant, place{head.Seq, head.Chain}, time.UnixMilli(head.ReadMs).UTC()
 	} else {
 		claims, err := signed.Open[api.Claims](v.end.Head, v.end.Keys, api.VerdictType, api.RedactionType)
 		if err != nil {
@@ -119,14 +119,14 @@ func (v *verification) checkHead() error {
 		if claims.Challenge != v.start.Challenge || claims.SavedMs != v.at.savedMs || claims.EvidenceHash != hex.EncodeToString(v.at.bodyHash[:]) {
 			return errors.New("the verdict is not the one that its token was signed for")
 		}
-		tenant, signed = claims.Tenant, place{claims.Seq, claims.Chain}
+		tenant, vouched = claims.Tenant, place{claims.Seq, claims.Chain}
 	}
 	switch {
 	case tenant != v.start.Tenant:
 		return fmt.Errorf("the head is of the tenant %q", tenant)
-	case signed.seq != v.at.seq:
-		return fmt.Errorf("the verdicts end at %d, but the signed head is at %d", v.at.seq, signed.seq)
-	case signed != v.at.place:
+	case vouched.seq != v.at.seq:
+		return fmt.Errorf("the verdicts end at %d, but the signed head is at %d", v.at.seq, vouched.seq)
+	case vouched != v.at.place:
 		return errors.New("the verdicts are not those that the head was signed for")
 	}
 	return nil

@@ -23,6 +23,9 @@ func varied(tb testing.TB) (bodies [][]byte) {
 	for _, edit := range []func(*challenge.Terms){
 		func(*challenge.Terms) {},
 		func(c *challenge.Terms) {
+			c.Trigger, c.Origin = api.TriggerTimer, &api.Origin{Within: &api.Circle{RadiusKm: 9}}
+		},
+		func(c *challenge.Terms) {
 			c.NearKm, c.Device = new(100.0/3), &api.DevicePosition{Position: api.Point(recordtest.Denver), AccuracyKm: 0.05}
 		},
 		func(c *challenge.Terms) { c.Picks[2].Run, c.VerifiersDown, c.Spares, c.Speed = 1<<63, true, 2, 205.0/3 },
