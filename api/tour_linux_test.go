@@ -37,7 +37,7 @@ func (s *server) claimsFit(t *testing.T, schema, token string) {
 func (s *server) besideTheBorder(t *testing.T, previous string) {
 	key := s.tenantKey
 	ok[none](t, s, key, "PUT /v1/regions/US-CO/recheck", api.Recheck{SpeedKmh: 105, MaxSeconds: 200})
-	ok[none](t, s, key, "PUT /v1/regions/US-CO/zones?name_by=name", recordtest.ZonesFile)
+	s.upload(t, "PUT /v1/regions/US-CO/zones?name_by=name", "application/geo+json", recordtest.ZonesFile)
 	ok[none](t, s, key, "GET /v1/regions/US-CO/zones", nil)
 	ok[none](t, s, key, "GET /v1/regions/US-CO", nil)
 	issued := ok[api.Challenge](t, s, key, "POST /v1/challenges", api.Ask{
