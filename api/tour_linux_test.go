@@ -35,6 +35,7 @@ func (s *server) claimsFit(t *testing.T, schema, token string) {
 
 // besideTheBorder makes a check that has every optional claim.
 func (s *server) besideTheBorder(t *testing.T, previous string) {
+	t.Helper()
 	key := s.tenantKey
 	ok[none](t, s, key, "PUT /v1/regions/US-CO/recheck", api.Recheck{SpeedKmh: 105, MaxSeconds: 200})
 	s.upload(t, "PUT /v1/regions/US-CO/zones?name_by=name", "application/geo+json", recordtest.ZonesFile)
