@@ -21,12 +21,19 @@ type service[T any] struct {
 	client     *Client
 	word, path string
 	transport  *transport // for the requests
+	hedger     *hedger    // nil if its calls are not hedged
 }
 
 func (s *service[T]) call(ctx context.Context, in any) (*T, error) {
 	body, err := encode(in)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
+	}
+	if s.hedger != nil {
+		return hedged(ctx, s.client.coordinators, s.hedger, func(ctx context.Context, base string, connected func()) (*T, error) {
+			answer := new(T)
+			return answer, s.attempt(ctx, base, connected, body, answer)
+		})
 	}
 	answer := new(T)
 	err = s.client.coordinators.try(ctx, true, func(ctx context.Context, base string, connected func()) error {

@@ -1,5 +1,5 @@
 // Package client calls a regioncheck cluster. It spreads calls over the nearest coordinators, and tries
-// another when one fails or falls silent. It honours HTTPS_PROXY and NO_PROXY.
+// another when one fails or is slow. It honours HTTPS_PROXY and NO_PROXY.
 // A refusal or a retry-later comes back as an *api.Problem.
 package client
 
@@ -97,6 +97,10 @@ func New(config Config) (*Client, error) {
 	c.preparations = service[api.Preparation]{client: c, word: calls.Prepare, path: "/v1/preparations", transport: usual}
 	c.asks = service[api.Challenge]{client: c, word: calls.Ask, path: "/v1/challenges", transport: usual}
 	c.submissions = service[api.Verdict]{client: c, word: calls.Submit, path: "/v1/verdicts", transport: submissions}
+	if len(urls) > 1 && !config.Sticky {
+		c.asks.hedger, c.submissions.hedger = newHedger(), newHedger()
+		c.coordinators.hedgers = []*hedger{c.asks.hedger, c.submissions.hedger}
+	}
 	if !config.Unbatched && !config.Sticky {
 		c.streams = &streams{transport: usual, header: header, oneURL: len(c.coordinators.pool.members) == 1, current: map[string]*stream{}, plainUntil: map[string]time.Time{}}
 	}

@@ -20,47 +20,68 @@ const (
 
 // failover sends each call to the pool's choice, and on to another if that one fails.
 type failover struct {
-	ping   *transport
-	budget retryBudget
+	ping    *transport
+	retries budget
 
-	mu   sync.Mutex
-	pool *pool
-	stop context.CancelFunc // ends the watch, if there is one
+	mu      sync.Mutex
+	pool    *pool
+	hedgers []*hedger
+	stop    context.CancelFunc // ends the watch, if there is one
 }
 
 // An attempt is one call to the coordinator at base. It calls connected once it has a connection.
 type attempt func(ctx context.Context, base string, connected func()) error
 
+// tries are one call's attempts.
+type tries struct {
+	attempt    attempt
+	repeatable bool
+	// tried have failed the call, and shed says that one was too full for it.
+	tried []*coordinator
+	shed  bool
+	// avoid, if set, names coordinators to take only if no other is left.
+	avoid func(*coordinator) bool
+	// While there is a hedger, it may have hedge called for an attempt.
+	hedger *hedger
+	hedge  func(*flight)
+}
+
 // try makes attempts until a coordinator gives an answer that another would not better. A silent coordinator is left
 // at once if the call is safe to repeat, and otherwise only while nothing has been sent. It may only have been busy, so
 // the call can come back to it. So can a repeatable call whose connection broke, once.
 func (f *failover) try(ctx context.Context, repeatable bool, attempt attempt) error {
-	var tried, broken []*coordinator
+	return f.run(ctx, &tries{attempt: attempt, repeatable: repeatable})
+}
+
+func (f *failover) run(ctx context.Context, t *tries) error {
+	var broken []*coordinator
 	var best error
-	shed := false
 	for range 2 * len(f.pool.members) {
-		next, silent, err := f.once(ctx, tried, shed, repeatable, attempt)
+		next, silent, err := f.once(ctx, t)
 		problem, answered := errors.AsType[*api.Problem](err)
 		switch {
 		case next == nil:
 			return best
 		case err == nil:
-			f.budget.earn()
+			f.retries.earn()
 			return nil
 		case ctx.Err() != nil:
 			return err
 		case answered && onlyThisIsFull(problem): // A change has an Idempotency-Key.
-			shed = true
-		case answered && (problem.Code != api.CodeUnavailable || !f.budget.spend()):
+			t.shed = true
+		case answered && (problem.Code != api.CodeUnavailable || !f.retries.spend(retryBurst, successesPerRetry)):
 			return err
+		}
+		if answered {
+			t.hedger = nil // It has been told to retry later.
 		}
 		if answered || best == nil {
 			best = err
 		}
-		if repeatable && errors.Is(err, errBroken) && !slices.Contains(broken, next) {
+		if t.repeatable && errors.Is(err, errBroken) && !slices.Contains(broken, next) {
 			broken = append(broken, next)
 		} else if !silent {
-			tried = append(tried, next)
+			t.tried = append(t.tried, next)
 		}
 	}
 	return best
@@ -68,11 +89,11 @@ func (f *failover) try(ctx context.Context, repeatable bool, attempt attempt) er
 
 func onlyThisIsFull(p *api.Problem) bool { return p.Code == api.CodeOverloaded && !p.Everywhere }
 
-func (f *failover) once(caller context.Context, tried []*coordinator, shed, repeatable bool, attempt attempt) (c *coordinator, silent bool, err error) {
+func (f *failover) once(caller context.Context, t *tries) (c *coordinator, silent bool, err error) {
 	ctx, end := context.WithCancelCause(caller)
 	defer end(nil)
 	f.mu.Lock()
-	if c = f.pool.take(tried, shed, time.Now()); c == nil {
+	if c = f.pool.take(t.tried, t.shed, t.avoid, time.Now()); c == nil {
 		f.mu.Unlock()
 		return nil, false, errSilent
 	}
@@ -80,10 +101,14 @@ func (f *failover) once(caller context.Context, tried []*coordinator, shed, repe
 		c.owe(&end, time.Now())
 		f.keepWatch()
 	}
+	sent := &flight{to: c, sentAt: time.Now(), hedge: t.hedge}
+	if t.hedger != nil {
+		t.hedger.sent(sent)
+	}
 	f.mu.Unlock()
 
-	err = attempt(ctx, c.url, func() {
-		if !repeatable {
+	err = t.attempt(ctx, c.url, func() {
+		if !t.repeatable {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			delete(c.owed, &end)
@@ -92,13 +117,16 @@ func (f *failover) once(caller context.Context, tried []*coordinator, shed, repe
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if t.hedger != nil {
+		t.hedger.ended(sent, err == nil, time.Now())
+	}
 	c.open--
 	delete(c.owed, &end)
 	switch problem, answered := errors.AsType[*api.Problem](err); {
 	case err == nil || answered:
 		c.waitingSince = time.Now()
 		c.hear(!answered || problem.Code != api.CodeUnavailable, time.Now())
-		if answered && onlyThisIsFull(problem) && repeatable {
+		if answered && onlyThisIsFull(problem) && t.repeatable {
 			c.fullUntil = time.Now().Add(fullFor)
 		}
 	case caller.Err() == nil:
@@ -132,6 +160,11 @@ func (f *failover) watch(ctx context.Context) (again bool) {
 	}
 	for _, c := range f.pool.watch(time.Now()) {
 		go f.pingOne(ctx, c)
+	}
+	for _, h := range f.hedgers {
+		for _, late := range h.due(time.Now()) {
+			go late.hedge(late)
+		}
 	}
 	return true
 }

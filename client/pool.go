@@ -82,7 +82,7 @@ func (c *coordinator) rtt() time.Duration {
 
 // take returns the coordinator for a call that those have failed already, or nil if none is left. One that is down is
 // left only if all are. After one has shed the call, only those that have shed nothing lately are left.
-func (p *pool) take(tried []*coordinator, shed bool, now time.Time) *coordinator {
+func (p *pool) take(tried []*coordinator, shed bool, avoid func(*coordinator) bool, now time.Time) *coordinator {
 	full := func(c *coordinator) bool { return now.Before(c.fullUntil) }
 	left := prefer(slices.Clone(p.members), func(c *coordinator) bool { return !c.down })
 	left = slices.DeleteFunc(left, func(c *coordinator) bool {
@@ -90,6 +90,9 @@ func (p *pool) take(tried []*coordinator, shed bool, now time.Time) *coordinator
 	})
 	if len(left) == 0 {
 		return nil
+	}
+	if avoid != nil {
+		left = prefer(left, func(c *coordinator) bool { return !avoid(c) })
 	}
 	if p.sticky {
 		left = prefer(left, func(c *coordinator) bool { return c == p.home })

@@ -23,7 +23,7 @@ func poolAt(trips ...float64) *pool {
 func shares(p *pool, now time.Time) map[string]float64 {
 	got := map[string]float64{}
 	for range 3000 {
-		c := p.take(nil, false, now)
+		c := p.take(nil, false, nil, now)
 		c.open--
 		got[c.url]++
 	}
@@ -45,7 +45,7 @@ func TestACoordinatorThatShedsSharesItsWorkWithFartherOnes(t *testing.T) {
 	assert.Equal(t, map[string]float64{"a": 3000}, shares(p, noon.Add(fullFor)))
 
 	p.members[1].fullUntil, p.members[2].fullUntil = noon.Add(fullFor), noon.Add(fullFor)
-	assert.Nil(t, p.take(p.members[:1], true, noon), "when all are full, a refusal must stay cheap")
+	assert.Nil(t, p.take(p.members[:1], true, nil, noon), "when all are full, a refusal must stay cheap")
 }
 
 func TestASilentCoordinatorIsLeftUntilItAnswersAgain(t *testing.T) {
@@ -59,7 +59,7 @@ func TestASilentCoordinatorIsLeftUntilItAnswersAgain(t *testing.T) {
 	} {
 		p, now := poolAt(1, 20), noon
 		call, end := context.WithCancelCause(t.Context())
-		p.take(nil, false, now).owe(&end, now)
+		p.take(nil, false, nil, now).owe(&end, now)
 		pass := func(d time.Duration) {
 			for until := now.Add(d); now.Before(until); now = now.Add(watchEvery) {
 				for _, pinged := range p.watch(now) {

@@ -20,26 +20,27 @@ const (
 	retryBurst, successesPerRetry = 1000, 10
 )
 
-// A retryBudget limits how often a call that one coordinator found unavailable goes straight on to another. When the
-// ledger is the cause, each such retry only multiplies the load. The zero value is full.
-type retryBudget struct {
+// A budget limits how often a call goes to a second coordinator. When the ledger is the cause of the trouble, that only
+// multiplies the load. The zero value is full.
+type budget struct {
 	mu   sync.Mutex
 	debt int // successes
 }
 
-func (b *retryBudget) earn() {
+func (b *budget) earn() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.debt = max(b.debt-1, 0)
 }
 
-func (b *retryBudget) spend() bool {
+// spend reports whether one more may go, if burst may at once and each costs so many successes.
+func (b *budget) spend(burst, cost int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.debt+successesPerRetry > retryBurst*successesPerRetry {
+	if b.debt+cost > burst*cost {
 		return false
 	}
-	b.debt += successesPerRetry
+	b.debt += cost
 	return true
 }
 
