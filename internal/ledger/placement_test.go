@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
@@ -27,15 +26,11 @@ func awaitLead(cluster *ledgertest.Cluster, n *ledgertest.Node, leads bool) {
 
 func TestLeadLeavesAPreferredReplicaOnlyWhileItIsUnfit(t *testing.T) {
 	t.Parallel()
-	slow := errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "/log/") {
-			time.Sleep(300 * time.Millisecond)
-		}
-		return nil
-	})
 	for name, fault := range map[string]func(n *ledgertest.Node, on bool){
-		"slow disk": func(n *ledgertest.Node, on bool) { n.Fault.Store(map[bool]*errorfs.InjectorFunc{true: &slow}[on]) },
-		"cut off":   (*ledgertest.Node).Hide,
+		"slow disk": func(n *ledgertest.Node, on bool) {
+			slowSyncs(n, map[bool]time.Duration{true: 300 * time.Millisecond}[on])
+		},
+		"cut off": (*ledgertest.Node).Hide,
 	} {
 		simtest.Run(t, name, func(t *testing.T) {
 			cluster := ledgertest.Start(t, 3)

@@ -39,15 +39,14 @@ func (c *Client) replaced(old *server) bool {
 	return false
 }
 
-// chooseRelay returns the nearest follower that hears a leader which this client does not, or nil.
+// chooseRelay returns the nearest follower that hears a leader which this client does not hear, or cannot send to, or nil.
 func (c *Client) chooseRelay(leader *server, now time.Time) (relay *server) {
 	nearest := time.Duration(0)
 	for _, s := range c.servers {
 		roundTrip, heard := s.link.RoundTrip()
 		// If this process was paused, the leader's announcements are only waiting to be read.
 		steady := now.Sub(s.steadyAt) >= 2*rpc.AnnouncementEvery
-		if !heard || !steady || s.announcement == nil || !s.announcement.Relays || c.id.Role != identity.Coordinator || c.replaced(s) ||
-			leader != nil && leader.announcement.Term >= s.announcement.Term && now.Sub(leader.heardAt) < rpc.Silence {
+		if !heard || !steady || s.announcement == nil || !s.announcement.Relays || c.id.Role != identity.Coordinator || c.replaced(s) || !s.outdoes(leader, now) {
 			continue
 		}
 		if s == c.relay {
@@ -58,6 +57,24 @@ func (c *Client) chooseRelay(leader *server, now time.Time) (relay *server) {
 		}
 	}
 	return relay
+}
+
+// outdoes reports whether a follower is a better way to the ledger than the direct one. The leader may be nil.
+func (s *server) outdoes(leader *server, now time.Time) bool {
+	if s.stalled() {
+		return false
+	}
+	if leader == nil || leader.announcement.Term < s.announcement.Term || now.Sub(leader.heardAt) >= rpc.Silence {
+		return true
+	}
+	// If all links stall together, the cause is at this end.
+	since, stalled := leader.link.Stalled()
+	return stalled && s.link.WorkedSince(since)
+}
+
+func (s *server) stalled() bool {
+	_, stalled := s.link.Stalled()
+	return stalled
 }
 
 // route returns the link for a request, or nil, the kind to send on it, and a channel that closes when those change.
@@ -99,7 +116,7 @@ func (c *Client) report() {
 			if s == c.leader {
 				measure = s.link.RoundTrip
 			}
-			if roundTrip, heard := measure(); heard && s.announcement != nil {
+			if roundTrip, heard := measure(); heard && s.announcement != nil && !s.stalled() {
 				report.RoundTrips[s.name] = roundTrip
 			}
 		}

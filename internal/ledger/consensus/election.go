@@ -34,15 +34,18 @@ const (
 	quorumTicks = 24
 	// stuckTicks in which a leader applies nothing of what is committed make it hand over.
 	stuckTicks = 20
+	// longestWrite bounds what slow disks add to these times, so that one which has hung puts no election off for long.
+	longestWrite = 2 * time.Second
 )
 
 type election struct {
-	silent   int    // ticks since the leader was heard
-	ledIn    uint64 // the term in which it was
-	failed   int    // elections since then
-	patience int    // ticks to wait beyond the lease and its turn
-	longest  int    // silence that the leader then broke
-	yielded  bool   // it has given another's campaign time since the leader was heard
+	silent     int    // ticks since the leader was heard
+	ledIn      uint64 // the term in which it was
+	failed     int    // elections since then
+	patience   int    // ticks to wait beyond the lease and its turn
+	longest    int    // silence that the leader then broke
+	yielded    bool   // it has given another's campaign time since the leader was heard
+	writeTicks int    // that a write takes on a majority's disks
 
 	// A candidate holds its votes back until a majority of them have been given,
 	// then asks each voter once more. That proves a moment at which a whole
@@ -56,6 +59,11 @@ type election struct {
 // SetNetwork gives the longest round trip to a voter, and the order in which voters should lead.
 func (n *Node) SetNetwork(roundTrip time.Duration, heirs []string) {
 	n.roundTripTicks, n.heirs = int(min(roundTrip, time.Second)/TickEvery), heirs
+}
+
+// SetWriteTime gives how long a write takes on the disks of a majority. Whatever waits for such writes gets that much longer.
+func (n *Node) SetWriteTime(took time.Duration) {
+	n.election.writeTicks = int(min(took, longestWrite) / TickEvery)
 }
 
 func (n *Node) lease() int {
@@ -152,7 +160,7 @@ func (n *Node) noteTerm() {
 	n.campaignSoon()
 	patience := voteTicks << min(n.election.failed, maxDoublings)
 	// On slow disks turns are too close to part the candidates, so the growth is drawn at random.
-	n.election.patience = patience + 3*n.roundTripTicks + n.cfg.Rand.IntN(patience-voteTicks+1)
+	n.election.patience = patience + 3*(n.roundTripTicks+n.election.writeTicks) + n.cfg.Rand.IntN(patience-voteTicks+1)
 	n.election.failed++
 }
 
@@ -227,7 +235,7 @@ func (n *Node) tickLeader() {
 	}
 	n.heardLeader(n.state.Term)
 	n.raft.Tick()
-	if n.ticks-n.appliedAt >= stuckTicks {
+	if n.ticks-n.appliedAt >= stuckTicks+2*n.election.writeTicks {
 		n.HandOver()
 	}
 	n.promote()

@@ -26,6 +26,8 @@ type network struct {
 	frozen  map[netip.Addr]bool
 	// hidden nodes are frozen for clients only, and isolated ones for other nodes only.
 	hidden, isolated map[netip.Addr]bool
+	// deaf nodes get nothing from clients, which still hear them.
+	deaf map[netip.Addr]bool
 	// parted pairs of nodes are frozen for each other. diverted gives the door to which a source is led in place of another.
 	parted   map[[2]netip.Addr]bool
 	diverted map[[2]netip.Addr]*door
@@ -38,6 +40,7 @@ func newNetwork() *network {
 	n := &network{frozen: map[netip.Addr]bool{}, hidden: map[netip.Addr]bool{}, delays: map[netip.Addr]time.Duration{}, drops: map[netip.Addr]int{}}
 	n.isolated, n.links = map[netip.Addr]bool{}, map[netip.Addr]*rate.Limiter{}
 	n.parted, n.diverted = map[[2]netip.Addr]bool{}, map[[2]netip.Addr]*door{}
+	n.deaf = map[netip.Addr]bool{}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -103,6 +106,15 @@ func (n *network) awaitThaw(a, b netip.Addr) int {
 	return n.drops[a] + n.drops[b]
 }
 
+// awaitHearing holds back what a client sends to a deaf node.
+func (n *network) awaitHearing(node, sender netip.Addr) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.deaf[node] && sender.As4()[2] == 0 {
+		n.changed.Wait()
+	}
+}
+
 // cross waits for room on the sender's link.
 func (n *network) cross(sender netip.Addr, bytes int) {
 	n.mu.Lock()
@@ -132,6 +144,7 @@ func (d *door) relay(outer net.Conn) {
 		for buffer := make([]byte, relayBuffer); ; {
 			size, err := from.Read(buffer)
 			d.network.cross(sender, size)
+			d.network.awaitHearing(d.ip, sender)
 			if d.network.awaitThaw(d.ip, source) != drops || err != nil {
 				return
 			}

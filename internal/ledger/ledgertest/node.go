@@ -173,6 +173,11 @@ func (n *Node) Hide(hidden bool) {
 	n.door.network.change(func() { n.door.network.hidden[n.door.ip] = hidden })
 }
 
+// Deafen holds back, or lets go, what clients send to the node.
+func (n *Node) Deafen(deaf bool) {
+	n.door.network.change(func() { n.door.network.deaf[n.door.ip] = deaf })
+}
+
 // Isolate holds back, or lets go, all traffic between the node and other nodes.
 func (n *Node) Isolate(isolated bool) {
 	n.door.network.change(func() { n.door.network.isolated[n.door.ip] = isolated })

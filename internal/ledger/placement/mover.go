@@ -6,14 +6,15 @@ import (
 )
 
 const (
-	// A move must gain leastGain, and a fifth of the leader's cost.
+	// A move must gain leastGain, a fifth of the leader's cost, and what slow disks add to its election.
 	leastGain = 8 * time.Millisecond
 	// The usual gain must last a second, and others in proportion, within these bounds.
 	usualGain           = 40 * time.Millisecond
 	leastHold, mostHold = 300 * time.Millisecond, 3 * time.Second
 	// On machines that are short of CPU, whichever replica leads looks slowest. So after manyLeaders within
-	// lately, any gain must last waryHold.
+	// lately, any gain must last waryHold, unless failingDisk of it is in the disks.
 	manyLeaders      = 4
+	failingDisk      = 200 * time.Millisecond
 	lately, waryHold = 30 * time.Second, 10 * time.Second
 )
 
@@ -39,7 +40,7 @@ func (m *Mover) Heir(now time.Time, leader string, ranked []Candidate) (name str
 	m.better = map[string]time.Time{}
 	for _, c := range ranked[:max(own, 0)] {
 		gain := ranked[own].Cost - c.Cost
-		if gain < max(leastGain, ranked[own].Cost/5) {
+		if gain < max(leastGain, ranked[own].Cost/5, c.Election) {
 			break
 		}
 		since, was := before[c.Name]
@@ -48,7 +49,7 @@ func (m *Mover) Heir(now time.Time, leader string, ranked []Candidate) (name str
 		}
 		m.better[c.Name] = since
 		// A worse one whose time is up waits for the best to prove itself.
-		if c == ranked[0] && now.Sub(since) >= m.hold(now, gain) {
+		if c == ranked[0] && now.Sub(since) >= m.hold(now, gain, ranked[own].Sync-c.Sync) {
 			m.better = nil
 			return c.Name, true
 		}
@@ -56,8 +57,8 @@ func (m *Mover) Heir(now time.Time, leader string, ranked []Candidate) (name str
 	return "", false
 }
 
-func (m *Mover) hold(now time.Time, gain time.Duration) time.Duration {
-	if now.Sub(m.began[0]) < lately {
+func (m *Mover) hold(now time.Time, gain, ofDisk time.Duration) time.Duration {
+	if now.Sub(m.began[0]) < lately && ofDisk < failingDisk {
 		return waryHold
 	}
 	return min(max(time.Duration(float64(time.Second)*usualGain.Seconds()/gain.Seconds()), leastHold), mostHold)

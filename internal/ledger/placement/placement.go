@@ -18,6 +18,8 @@ const (
 	preference = 150 * time.Millisecond
 	// longestQueue is the most that load adds to a cost: about the longest queue that admission lets stand.
 	longestQueue = 120 * time.Millisecond
+	// electionWrites come in turn before a new leader saves anything: the votes, and its first entry.
+	electionWrites = 2
 )
 
 // RoundTrips are one node's, to each replica that it hears, by name.
@@ -57,13 +59,19 @@ type Network struct {
 type Candidate struct {
 	Name string
 	Cost time.Duration
+	// Sync is that of its own disk.
+	Sync time.Duration
+	// Election is what the disks would add to the pause of a hand-over to it.
+	Election time.Duration
 }
+
+func (c Candidate) String() string { return "{" + c.Name + " " + c.Cost.String() + "}" }
 
 // Rank returns the replicas that could lead, the best first.
 func (n Network) Rank() (ranked []Candidate) {
 	for name, r := range n.Replicas {
 		if commit, ok := n.Commit(r); ok && r.Fit {
-			c := Candidate{name, commit + n.reach(name)}
+			c := Candidate{Name: name, Cost: commit + n.reach(name), Sync: r.Sync, Election: electionWrites * max(r.Sync, n.QuorumSync())}
 			if name == n.Preferred {
 				c.Cost -= preference
 			}
@@ -75,6 +83,16 @@ func (n Network) Rank() (ranked []Candidate) {
 	}
 	slices.SortFunc(ranked, func(a, b Candidate) int { return cmp.Or(cmp.Compare(a.Cost, b.Cost), cmp.Compare(a.Name, b.Name)) })
 	return ranked
+}
+
+// QuorumSync is how long a write takes on the slowest disk of the quickest majority, or of all if fewer are up.
+func (n Network) QuorumSync() time.Duration {
+	syncs := []time.Duration{0}
+	for _, r := range n.Replicas {
+		syncs = append(syncs, r.Sync)
+	}
+	slices.Sort(syncs)
+	return syncs[min(n.Quorum, len(n.Replicas))]
 }
 
 // Commit is the time for a majority to write an entry. A leader applies only what it has written itself.

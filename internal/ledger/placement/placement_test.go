@@ -58,7 +58,7 @@ func TestALargerGainMovesTheLeadSooner(t *testing.T) {
 		var m Mover
 		var moved time.Duration
 		for began, at := time.Now(), time.Duration(0); at < time.Minute && moved == 0; at += 50 * ms {
-			if heir, move := m.Heir(began.Add(at), "a", []Candidate{{"b", 20 * ms}, {"a", own}}); move {
+			if heir, move := m.Heir(began.Add(at), "a", []Candidate{{Name: "b", Cost: 20 * ms}, {Name: "a", Cost: own}}); move {
 				require.Equal(t, "b", heir)
 				moved = at
 			}
@@ -72,7 +72,7 @@ func TestTheLeadDoesNotGoToAReplicaThatWasBetterForAMoment(t *testing.T) {
 	began := time.Now()
 	for at := time.Duration(0); at < time.Minute; at += 50 * ms {
 		lucky := []string{"b", "c"}[at/(200*ms)%2]
-		_, move := m.Heir(began.Add(at), "a", []Candidate{{lucky, 20 * ms}, {"a", 320 * ms}})
+		_, move := m.Heir(began.Add(at), "a", []Candidate{{Name: lucky, Cost: 20 * ms}, {Name: "a", Cost: 320 * ms}})
 		require.False(t, move)
 	}
 }
@@ -82,7 +82,7 @@ func TestTheLeadRestsIfWhoeverHasItLooksSlowest(t *testing.T) {
 	began, moves := time.Now(), uint64(0)
 	for at := time.Duration(0); at < time.Minute; at += 50 * ms {
 		m.Follow(began.Add(at), 1+moves)
-		if _, move := m.Heir(began.Add(at), "leader", []Candidate{{"other", 20 * ms}, {"leader", 320 * ms}}); move {
+		if _, move := m.Heir(began.Add(at), "leader", []Candidate{{Name: "other", Cost: 20 * ms}, {Name: "leader", Cost: 320 * ms}}); move {
 			moves++
 		}
 	}

@@ -52,7 +52,7 @@ func (e *engine) writeLoop() error {
 			return err
 		}
 		e.post(func() {
-			e.syncs.done(len(writes))
+			e.syncs.done(len(writes), written > 0)
 			for _, w := range writes {
 				e.node.Done(w.Receipt)
 			}

@@ -18,10 +18,6 @@ const (
 	placeTicks = 2
 	// reportLife is how long a coordinator's report counts.
 	reportLife = time.Second
-	// syncSamples, one a tick, give the time of a write as their median. So one slow sync moves nothing.
-	syncSamples = 13
-	// slowSync is more than load can add to that median. Below it only the least of late counts.
-	slowSync = 60 * time.Millisecond
 	// preferredKey holds, in the catalog, the name of the replica that an operator wants to lead.
 	preferredKey = "ledger/preferred"
 )
@@ -85,40 +81,6 @@ func (e *engine) report(_ *call, request []byte) ([]byte, error) {
 	return nil, nil
 }
 
-// syncTimer measures how long writes wait for the disk. It is used only in the node's turn.
-type syncTimer struct {
-	queuedAt []time.Time // of each write that is not done
-	last     time.Duration
-	least    placement.Least
-	samples  [syncSamples]time.Duration
-}
-
-func (t *syncTimer) queued(writes int) {
-	for range writes {
-		t.queuedAt = append(t.queuedAt, time.Now())
-	}
-}
-
-func (t *syncTimer) done(writes int) {
-	t.last, t.queuedAt = time.Since(t.queuedAt[0]), t.queuedAt[writes:]
-}
-
-func (t *syncTimer) sample(tick int) {
-	if t.samples[tick%syncSamples] = t.last; len(t.queuedAt) > 0 {
-		t.samples[tick%syncSamples] = max(t.last, time.Since(t.queuedAt[0]))
-	}
-}
-
-func (t *syncTimer) usual() time.Duration {
-	sorted := t.samples
-	slices.Sort(sorted[:])
-	median := sorted[syncSamples/2]
-	if least := t.least.Note(time.Now(), median); median < slowSync {
-		return least
-	}
-	return median
-}
-
 // place gives the node the measured network. A leader hands over if another would do better.
 func (e *engine) place() {
 	if e.syncs.sample(e.ticks); e.ticks%placeTicks != 0 {
@@ -176,6 +138,7 @@ func (e *engine) place() {
 	e.distances.Note(now, network.Replicas)
 	e.node.SetDistances(e.distances)
 	e.node.SetNetwork(longest, m.heirs)
+	e.node.SetWriteTime(network.QuorumSync())
 	if e.status.Led {
 		e.mover.Follow(now, e.status.Term)
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/base/sleep"
@@ -42,8 +43,9 @@ type Link struct {
 
 // A session is one connection of a Link, and any more that it is spread over.
 type session struct {
-	conn   *Conn
-	number uint32
+	conn      *Conn
+	number    uint32
+	repliedAt atomic.Pointer[time.Time] // of the last reply
 	// The rest is under the link's lock.
 	spread               []*Conn
 	turn                 int    // counts the frames that have been spread
@@ -54,6 +56,7 @@ type session struct {
 	roundTrip            time.Duration
 	lastPing, pingBefore time.Duration
 	pingedAt             time.Time // zero unless a ping is out
+	workedAt             time.Time // when the last ping that has been answered was sent
 }
 
 // NewLink starts connecting. It passes each announcement to heard with the name in
@@ -175,6 +178,7 @@ func (l *Link) forget(s *session, id uint64) func(Frame, error) {
 }
 
 func (l *Link) deliver(s *session, f Frame) {
+	s.repliedAt.Store(new(time.Now()))
 	switch done := l.forget(s, f.ID); {
 	case done == nil:
 	case f.Kind == KindError:

@@ -39,6 +39,7 @@ func (l *Link) ping(ctx context.Context, s *session) {
 		}
 		l.mu.Lock()
 		s.pingBefore, s.lastPing, s.pingedAt = s.lastPing, time.Since(began), time.Time{}
+		s.workedAt = began
 		s.roundTrip = least.Note(time.Now(), s.lastPing)
 		l.mu.Unlock()
 		_ = sleep.For(ctx, pingEvery) // the next exchange fails too

@@ -1,0 +1,111 @@
+package ledger_test
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/ledger/ledgertest"
+)
+
+// These tests run in fake time, so their waits are the design's and not the machine's.
+
+func slowSyncs(n *ledgertest.Node, by time.Duration) {
+	n.Fault.Store(new(errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "/log/") {
+			time.Sleep(by)
+		}
+		return nil
+	})))
+}
+
+// longestSave starts a save every 30 ms for a while, and returns the longest that one took.
+func longestSave(t *testing.T, cluster *ledgertest.Cluster, during time.Duration) (longest time.Duration) {
+	var saves sync.WaitGroup
+	var mu sync.Mutex
+	c := cluster.Client()
+	for end := time.Now().Add(during); time.Now().Before(end); time.Sleep(30 * time.Millisecond) {
+		saves.Go(func() {
+			began := time.Now()
+			_, err := c.Save(patient(t), proposal(c, "north", "ann"))
+			assert.NoError(t, err)
+			mu.Lock()
+			defer mu.Unlock()
+			longest = max(longest, time.Since(began))
+		})
+	}
+	saves.Wait()
+	t.Log("the longest save took", longest)
+	return longest
+}
+
+func leadersSoFar(cluster *ledgertest.Cluster) (leaders int) {
+	for _, n := range cluster.Nodes {
+		leaders += strings.Count(n.Log(), "became the leader")
+	}
+	return leaders
+}
+
+func TestSavesGoRoundALeaderThatIsHeardButNotReached(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		longestSave(t, cluster, time.Second)
+		deaf := cluster.Leader()
+		deaf.Deafen(true)
+		defer deaf.Deafen(false)
+		assert.Less(t, longestSave(t, cluster, 2*time.Second), 500*time.Millisecond)
+		assert.NotSame(t, deaf, cluster.Leader())
+	})
+}
+
+func TestEachLeaderWhoseDiskTurnsSlowHandsOverInTime(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		for range 5 { // more than make placement wary
+			longestSave(t, cluster, 2*time.Second)
+			leader := cluster.Leader()
+			slowSyncs(leader, 300*time.Millisecond)
+			assert.Less(t, longestSave(t, cluster, time.Second), 700*time.Millisecond)
+			require.NotSame(t, leader, cluster.Leader())
+			slowSyncs(leader, 0)
+		}
+	})
+}
+
+func TestTheLeadStaysWhenEveryDiskIsSlow(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		for _, n := range cluster.Nodes {
+			slowSyncs(n, 500*time.Millisecond)
+		}
+		slowSyncs(cluster.Leader(), 900*time.Millisecond)
+		before := leadersSoFar(cluster)
+		assert.Less(t, longestSave(t, cluster, 10*time.Second), 2*time.Second)
+		assert.Equal(t, before, leadersSoFar(cluster))
+	})
+}
+
+func TestSlowDisksElectALeaderAtTheFirstTry(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		const write = 700 * time.Millisecond
+		cluster := ledgertest.Start(t, 3)
+		leader, followers := cluster.Roles()
+		for _, n := range followers {
+			n.Fault.Store(new(errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if (op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync) && (strings.Contains(op.Path, "/log/") || strings.Contains(op.Path, "/state")) {
+					time.Sleep(write)
+				}
+				return nil
+			})))
+		}
+		longestSave(t, cluster, 2*time.Second)
+		leader.Kill()
+		assert.Less(t, longestSave(t, cluster, time.Second), 4*write)
+	})
+}
