@@ -155,12 +155,15 @@ func (n *Node) tickElection() {
 	}
 }
 
+// votingDelay is what distance and slow disks add to an election. A vote waits for the write before it, and takes three syncs.
+func (n *Node) votingDelay() int { return 3*n.roundTripTicks + 4*n.election.writeTicks }
+
 // noteTerm gives an election that has just begun the time to finish.
 func (n *Node) noteTerm() {
 	n.campaignSoon()
 	patience := voteTicks << min(n.election.failed, maxDoublings)
 	// On slow disks turns are too close to part the candidates, so the growth is drawn at random.
-	n.election.patience = patience + 3*(n.roundTripTicks+n.election.writeTicks) + n.cfg.Rand.IntN(patience-voteTicks+1)
+	n.election.patience = patience + n.votingDelay() + n.cfg.Rand.IntN(patience-voteTicks+1)
 	n.election.failed++
 }
 

@@ -81,7 +81,7 @@ func hasVerdicts(e *raftpb.Entry) bool {
 
 // campaigning reports whether the node is a candidate whose voters have yet to have their time.
 func (n *Node) campaigning() bool {
-	return n.role == raft.StateCandidate && n.election.silent-n.lease() < 2*voteTicks+3*n.roundTripTicks
+	return n.role == raft.StateCandidate && n.election.silent-n.lease() < 2*voteTicks+n.votingDelay()
 }
 
 func (n *Node) mayConfirm(at entry.Position) bool {
