@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -50,6 +51,14 @@ func leadersSoFar(cluster *ledgertest.Cluster) (leaders int) {
 		leaders += strings.Count(n.Log(), "became the leader")
 	}
 	return leaders
+}
+
+func latestLeadersTerm(t *testing.T, n *ledgertest.Node) (term int) {
+	const line = `"became the leader" term=`
+	log := n.Log()
+	_, err := fmt.Sscanf(log[strings.LastIndex(log, line):], line+"%d", &term)
+	require.NoError(t, err)
+	return term
 }
 
 func TestSavesGoRoundALeaderThatIsHeardButNotReached(t *testing.T) {
@@ -105,7 +114,9 @@ func TestSlowDisksElectALeaderAtTheFirstTry(t *testing.T) {
 			})))
 		}
 		longestSave(t, cluster, 2*time.Second)
+		term := latestLeadersTerm(t, leader)
 		leader.Kill()
-		assert.Less(t, longestSave(t, cluster, time.Second), 4*write)
+		longestSave(t, cluster, time.Second)
+		assert.Equal(t, term+1, latestLeadersTerm(t, cluster.Leader()))
 	})
 }
