@@ -5,6 +5,7 @@ import type { JSONWebKeySet } from "jose";
 import type { Ask, Challenge, Preparation, PreparationRequest, Problem, Submission, Verdict } from "./api.js";
 import { Batcher, type Item } from "./batch.js";
 import { type CallOptions, defaultTime, within } from "./deadline.js";
+import { Hedger } from "./hedger.js";
 import { type Coordinator, Pool } from "./pool.js";
 import { BrokenConnectionError } from "./stream.js";
 import { type CallKind, Transport } from "./transport.js";
@@ -43,6 +44,9 @@ function isLocal({ code, everywhere }: Problem | ProblemError): boolean {
   return code === "unavailable" || (code === "overloaded" && !everywhere);
 }
 
+/** A call of a batch, with the last retry-later that it got. It is settled once its caller has an answer. */
+type Pending = Item & { problem?: ProblemError; settled?: boolean };
+
 export interface ClientConfig {
   /** The coordinators' URLs, such as https://c1.example.com:8443. */
   urls: string[];
@@ -54,13 +58,14 @@ export interface ClientConfig {
 }
 
 /**
- * Calls a cluster from Node. It spreads calls over the nearest coordinators, and tries another when one fails or falls
- * silent. Its checks share one stream to each coordinator. It honours HTTPS_PROXY and NO_PROXY.
+ * Calls a cluster from Node. It spreads calls over the nearest coordinators, and tries another when one fails or is
+ * slow. Its checks share one stream to each coordinator. It honours HTTPS_PROXY and NO_PROXY.
  */
 export class Client {
   readonly #pool: Pool;
   readonly #timeoutMs: number | undefined;
   #retries = mostRetries;
+  readonly #hedgers: Partial<Record<CallKind, Hedger>>;
   readonly #preparations = new Batcher<Preparation>((items) => void this.#callAll("prepare", items));
   readonly #asks = new Batcher<Challenge>((items) => void this.#callAll("ask", items));
   readonly #submissions = new Batcher<Verdict>((items) => void this.#callAll("submit", items));
@@ -74,6 +79,7 @@ export class Client {
     }
     const distinct = new Set(urls.map((url) => url.trim().replace(/\/$/, "")));
     this.#pool = new Pool([...distinct].map((url) => new Transport(url, apiKey.trim(), ca, distinct.size === 1)));
+    this.#hedgers = distinct.size > 1 ? { ask: new Hedger(), submit: new Hedger() } : {};
     this.#timeoutMs = timeoutMs;
   }
 
@@ -112,7 +118,7 @@ export class Client {
   /** Fetches the keys that verdicts are signed with. */
   keys(options?: CallOptions): Promise<JSONWebKeySet> {
     return within(options, this.#time(options), (left) =>
-      this.#call(left, async (transport, signal) => {
+      this.#call(left, undefined, async ({ transport }, signal) => {
         const { ok, problem } = await transport.fetch("/v1/keys", undefined, signal);
         if (problem) throw new ProblemError(problem);
         return ok as JSONWebKeySet;
@@ -126,41 +132,74 @@ export class Client {
 
   /** Gives each item the tries that it would get alone: those that one coordinator could not serve go on to the next. */
   async #callAll(kind: CallKind, items: Item[]): Promise<void> {
-    let pending: (Item & { problem?: ProblemError })[] = items;
+    let pending: Pending[] = items;
+    const hedger = this.#hedgers[kind];
+    const fail = (item: Pending, error: unknown) => {
+      if (error instanceof ProblemError && error.retryAfterMs !== undefined) hedger?.pause(error.retryAfterMs);
+      item.reject(error);
+    };
     const left = new AbortController();
-    const noteLeaving = () => pending.every(({ signal }) => signal.aborted) && left.abort();
+    const noteLeaving = () => pending.every(({ signal, settled }) => settled ?? signal.aborted) && left.abort();
     for (const { signal } of items) signal.onabort = noteLeaving;
     noteLeaving();
     try {
-      await this.#call(left.signal, async (transport, signal) => {
+      await this.#call(left.signal, hedger, async (coordinator, signal) => {
         for (const item of pending) if (item.signal.aborted) item.reject(item.signal.reason);
-        pending = pending.filter((item) => !item.signal.aborted);
+        pending = pending.filter((item) => !item.signal.aborted && !item.settled);
         const sent = pending;
-        const answers = transport.call(kind, sent.map(({ body }) => body), signal);
+        const sentAt = performance.now();
+        const open = () => sent.filter((item) => !item.settled && !item.problem && !item.signal.aborted);
+        hedger?.watch(coordinator, signal, () => open().length, () => {
+          void this.#overtake(kind, hedger, { coordinator, sentAt }, open(), signal).then(noteLeaving);
+        });
+        const answers = coordinator.transport.call(kind, sent.map(({ body }) => body), signal);
         const outcomes = await Promise.allSettled(
           sent.map(async (item, i) => {
             const { ok, problem } = (await answers[i]) ?? {};
             if (!problem) item.resolve(ok);
-            else if (!isLocal(problem)) item.reject(new ProblemError(problem));
+            else if (!isLocal(problem)) fail(item, new ProblemError(problem));
             else throw (item.problem = new ProblemError(problem));
+            item.settled = true;
           }),
         );
         pending = sent.filter((_, i) => outcomes[i]?.status === "rejected");
         if (pending.length > 0) noteLeaving();
         for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
+        hedger?.answered(coordinator, performance.now() - sentAt, sent.length);
       });
     } catch (error) {
-      for (const item of pending) item.reject(item.problem ?? error);
+      for (const item of pending) fail(item, item.problem ?? error);
     }
   }
 
+  /** Sends late calls to a second coordinator too, if one is well and has room. A failure there counts for nothing. */
+  async #overtake(kind: CallKind, hedger: Hedger, late: { coordinator: Coordinator; sentAt: number }, items: Pending[], signal: AbortSignal): Promise<void> {
+    const slow = this.#pool.members.filter((c) => c === late.coordinator || hedger.slow(c));
+    // One that has said nothing since may be behind the same fault.
+    const second = this.#pool.take(slow, true, (c) => c.heardAt < late.sentAt);
+    if (!second) return;
+    const answers = second.transport.call(kind, items.map(({ body }) => body), signal);
+    await Promise.allSettled(
+      items.map(async (item, i) => {
+        const { ok, problem } = (await answers[i]) ?? {};
+        if (problem?.code === "overloaded") second.shed();
+        second.answer(problem?.code !== "unavailable");
+        if (problem || item.settled) return;
+        item.settled = true;
+        item.resolve(ok);
+        hedger.overtaken(late.coordinator);
+      }),
+    );
+  }
+
   /** Tries coordinators until one gives an answer that another would not better. It can come back to one that was silent, or whose connection broke. */
-  async #call<T>(left: AbortSignal, attempt: (transport: Transport, signal: AbortSignal) => Promise<T>): Promise<T> {
+  async #call<T>(left: AbortSignal, hedger: Hedger | undefined, attempt: (coordinator: Coordinator, signal: AbortSignal) => Promise<T>): Promise<T> {
     const tried: Coordinator[] = [];
     const broken = new Set<Coordinator>();
     let failure: unknown;
     let shed = false;
-    for (let next, tries = 2 * this.#pool.members.length; tries > 0 && (next = this.#pool.take(tried, shed)); tries--) {
+    const avoid = (c: Coordinator) => hedger?.avoids(c) ?? false;
+    for (let next, tries = 2 * this.#pool.members.length; tries > 0 && (next = this.#pool.take(tried, shed, avoid)); tries--) {
       left.throwIfAborted();
       const call = new AbortController();
       left.addEventListener("abort", () => call.abort(), { signal: call.signal });
@@ -175,7 +214,7 @@ export class Client {
       }
       next.open++;
       try {
-        const answer = await attempt(next.transport, call.signal);
+        const answer = await attempt(next, call.signal);
         next.answer(true);
         this.#retries = Math.min(this.#retries + retriesEarned, mostRetries);
         return answer;

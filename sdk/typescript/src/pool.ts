@@ -82,9 +82,10 @@ export class Pool {
    * Returns the coordinator for a call that those have failed already. One that is down is left only if all are. After
    * one has shed the call, only those that have shed nothing lately are left.
    */
-  take(tried: Coordinator[], shed: boolean): Coordinator | undefined {
+  take(tried: Coordinator[], shed: boolean, avoid?: (c: Coordinator) => boolean): Coordinator | undefined {
     this.#pingAll(pingEveryMs);
     let left = prefer(this.members, (c) => !c.down).filter((c) => !tried.includes(c) && !(shed && (c.down || c.full)));
+    if (avoid) left = prefer(left, (c) => !avoid(c));
     const rtt = Math.min(...left.filter((c) => !c.full).map((c) => c.rtt));
     left = prefer(left, (c) => c.rtt <= 1.25 * rtt + nearSlackMs);
     const fewest = Math.min(...left.map((c) => c.open));
