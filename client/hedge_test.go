@@ -29,6 +29,7 @@ type pair struct {
 }
 
 func withPair(t *testing.T, test func(*testing.T, *pair)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		f := &failover{pool: newPool([]string{first, second}, false), ping: &transport{current: new(http.Transport)}, hedgers: []*hedger{newHedger()}}
 		f.ping.current.RegisterProtocol("test", pings(func(string) bool { return true }))
@@ -70,6 +71,7 @@ func TestASlowCoordinatorLosesItsCallsUntilItIsWell(t *testing.T) {
 	// At the higher rate it has far more calls open than the budget covers.
 	for _, gap := range []time.Duration{100 * time.Millisecond, 500 * time.Microsecond} {
 		withPair(t, func(t *testing.T, p *pair) {
+			t.Helper()
 			aSecond := int(time.Second / gap)
 			p.load(aSecond, gap, taking(quick, quick))
 			require.Equal(t, aSecond, p.calls[first]+p.calls[second], "nothing is hedged while all is well")
@@ -87,6 +89,7 @@ func TestASlowCoordinatorLosesItsCallsUntilItIsWell(t *testing.T) {
 
 func TestHedgesKeepToTheirBudgetWhenAllAreSlow(t *testing.T) {
 	withPair(t, func(t *testing.T, p *pair) {
+		t.Helper()
 		const calls = 2000
 		p.load(calls, 2*time.Millisecond, taking(slow, slow))
 		hedges := p.calls[first] + p.calls[second] - calls
@@ -97,6 +100,7 @@ func TestHedgesKeepToTheirBudgetWhenAllAreSlow(t *testing.T) {
 
 func TestNothingIsHedgedAfterARetryLater(t *testing.T) {
 	withPair(t, func(t *testing.T, p *pair) {
+		t.Helper()
 		p.load(1, time.Second, func(context.Context, string) error {
 			problem := api.RetryLater(api.CodeOverloaded, time.Second, "full")
 			problem.Everywhere = true
@@ -112,6 +116,7 @@ func TestNothingIsHedgedAfterARetryLater(t *testing.T) {
 
 func TestAHedgesRefusalDoesNotEndTheCall(t *testing.T) {
 	withPair(t, func(t *testing.T, p *pair) {
+		t.Helper()
 		began := time.Now()
 		answer, err := hedged(t.Context(), p.failover, p.hedgers[0], func(ctx context.Context, _ string, _ func()) (*string, error) {
 			if time.Since(began) > 0 {

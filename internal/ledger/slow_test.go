@@ -28,6 +28,7 @@ func slowSyncs(n *ledgertest.Node, by time.Duration) {
 
 // longestSave starts a save every 30 ms for a while, and returns the longest that one took.
 func longestSave(t *testing.T, cluster *ledgertest.Cluster, during time.Duration) (longest time.Duration) {
+	t.Helper()
 	var saves sync.WaitGroup
 	var mu sync.Mutex
 	c := cluster.Client()
@@ -54,6 +55,7 @@ func leadersSoFar(cluster *ledgertest.Cluster) (leaders int) {
 }
 
 func latestLeadersTerm(t *testing.T, n *ledgertest.Node) (term int) {
+	t.Helper()
 	const line = `"became the leader" term=`
 	log := n.Log()
 	_, err := fmt.Sscanf(log[strings.LastIndex(log, line):], line+"%d", &term)
