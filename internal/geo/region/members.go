@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -100,17 +101,15 @@ func (o *object) signOfMore() string {
 	if strings.Contains(typed(members["remark"]), "error") {
 		return fmt.Sprintf(`"remark" of %.80q`, typed(members["remark"]))
 	}
-	for _, name := range []string{"next", "previous", "hasMore", "truncated"} {
-		if !slices.Contains([]string{"", "null", "false"}, typed(members[name])) {
-			return strconv.Quote(name)
+	if sign := o.signOfPaging(members); sign != "" {
+		return sign
+	}
+	for _, name := range []string{"context", "metadata", "query"} {
+		var inner map[string]jsontext.Value
+		_ = json.Unmarshal(members[name], &inner, lenient) // One of another shape has no count.
+		if sign := o.signOfPaging(inner); sign != "" {
+			return sign
 		}
-	}
-	var search struct {
-		Matched int `json:"matched"`
-	}
-	_ = json.Unmarshal(members["context"], &search, lenient) // A context of another shape has no count.
-	if search.Matched > len(o.Features) {
-		return `"context"`
 	}
 	totalKnown := false
 	for _, name := range []string{"numberMatched", "totalFeatures", "numberReturned"} {
@@ -127,6 +126,32 @@ func (o *object) signOfMore() string {
 	for _, link := range links {
 		if !totalKnown && slices.Contains([]string{"next", "prev", "previous"}, link.Rel) {
 			return fmt.Sprintf("link to a %s page", link.Rel)
+		}
+	}
+	return ""
+}
+
+// Each server has its own names for paging, so these go by the words in a name, in lower case and with nothing between them.
+var (
+	notLetters = regexp.MustCompile(`[^a-z]`)
+	otherPage  = regexp.MustCompile(`^(odata|has|is)?(next|prev|previous|more|truncated|continuation)(page|results)?(token|cursor|link|url|offset)?$`)
+	pageTotal  = regexp.MustCompile(`^((total|num|numberof)pages|pagecount|lastpage)$`)
+	itemTotal  = regexp.MustCompile(`^(odata)?` + itemWord + `(total|count|matched|found|hits|numberof|num)+` + itemWord + `(count)?$`)
+)
+
+const itemWord = `((feature|record|result|row|item|element|object)s?)?`
+
+// signOfPaging finds a member that names another page, or counts more features than a collection has.
+func (o *object) signOfPaging(members map[string]jsontext.Value) string {
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		words, value := notLetters.ReplaceAllString(strings.ToLower(name), ""), typed(members[name])
+		count, _ := strconv.ParseFloat(value, 64)
+		switch {
+		case otherPage.MatchString(words) && !slices.Contains([]string{"", "null", "false", "0"}, value):
+			return strconv.Quote(name)
+		case o.Type != "FeatureCollection" || words == "num": // That alone may be any number.
+		case pageTotal.MatchString(words) && count > 1, itemTotal.MatchString(words) && count > float64(len(o.Features)):
+			return fmt.Sprintf("%.40q of %v, with %d features,", name, count, len(o.Features))
 		}
 	}
 	return ""

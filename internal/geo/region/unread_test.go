@@ -70,12 +70,15 @@ func TestADownloadThatSaysItIsCutShortIsRefused(t *testing.T) {
 		`"exceededTransferLimit":true`, `"properties":{"exceededTransferLimit":true}`, `"numberMatched":7,"numberReturned":1`, `"totalFeatures":"2"`,
 		`"numberReturned":2`, `"numberMatched":"unknown","numberReturned":1,"links":[{"rel":"next"}]`, `"remark":"runtime error: Query timed out"`,
 		`"next":"https://example.org/page/two"`, `"next":null,"previous":"https://example.org/"`, `"hasMore":true`, `"context":{"matched":7,"returned":1}`,
+		`"total_count":2`, `"total":"2"`, `"count":2`, `"totalResults":2`, `"recordsTotal":2`, `"numFound":2`, `"@odata.count":2`, `"metadata":{"totalCount":2}`,
+		`"total_pages":2`, `"has_more":true`, `"nextPageToken":"abc"`, `"metadata":{"next_cursor":"abc"}`,
 	} {
 		_, err := Parse([]byte(answer(members)), Options{})
 		assert.ErrorContains(t, err, "only part of a download", members)
 	}
 	for _, members := range []string{`"exceededTransferLimit":false`, `"totalFeatures":"unknown"`, `"numberMatched":1,"links":[{"rel":"next"}]`,
-		`"count":1,"next":null,"previous":null`, `"context":{"matched":1}`} {
+		`"count":1,"next":null,"previous":null`, `"context":{"matched":1}`,
+		`"total_count":1,"total_pages":1,"has_more":false`, `"total_area":900,"county":31,"country":840`, `"metadata":{"count":1,"status":200}`} {
 		mustParse(t, answer(members))
 	}
 }
