@@ -42,6 +42,29 @@ func (f Folder) PurgeStray(ctx context.Context, info Info, p Purge) error {
 	return err
 }
 
+// RequireNoneIn fails if a stray has data of removals that cannot safely be applied to it. It looks only at a stray with a span that lost picks out.
+func (f Folder) RequireNoneIn(ctx context.Context, info Info, p Purge, lost func(Span) bool) error {
+	if len(p.Due) == 0 {
+		return nil
+	}
+	f.Removals = nil
+	err := f.useArchived(ctx, &info, func(r *Reader) error {
+		for _, block := range r.blocks {
+			if lost(block.Span) {
+				return p.requirePurged(r)
+			}
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, errStale):
+		return fmt.Errorf("%w: the stray pack %s may have erased verdicts of a lost history, so run `regioncheck replica stray-packs`", ErrKept, info.Name())
+	}
+	return err
+}
+
 // replace puts purged content in place of an object, unless there is none.
 func (f Folder) replace(ctx context.Context, info *Info, content []byte, p Purge) error {
 	if len(content) == 0 {

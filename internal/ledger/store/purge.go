@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 )
 
@@ -101,6 +102,23 @@ func (p *Purger) whole(upTo uint64) pack.Purge {
 		}
 	}
 	return pack.Purge{Removals: pack.NewRemovals(due), Due: due}
+}
+
+// wholeErasures returns the erasures that whole leaves cut down, as they were made.
+func (p *Purger) wholeErasures(upTo uint64) pack.Purge {
+	var due []entry.Removal
+	for _, r := range p.removals.Between(0, upTo) {
+		if !r.Expiry() && r.WholeUpTo >= r.Rev {
+			due = append(due, r.Whole())
+		}
+	}
+	return pack.Purge{Removals: pack.NewRemovals(due), Due: due}
+}
+
+// pastHead reports whether a span has numbers that this replica has not reached. They are a lost history's, or a peer is ahead.
+func (p *Purger) pastHead(span pack.Span) bool {
+	head, err := p.store.Head(span.Tenant)
+	return err != nil || span.Last > head.Seq
 }
 
 func (p *Purger) locked(change func() error) error {

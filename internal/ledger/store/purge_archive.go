@@ -64,9 +64,17 @@ func (p *pass) purgeArchive(ctx context.Context) error {
 		visits = append(visits, p.visitNamed(i))
 	}
 	for _, stray := range pack.Unnamed(pack.Unnamed(listed, snap.Packs), p.store.Snapshot().Packs) {
-		visits = append(visits, visit{&stray, func(ctx context.Context, j job) error { return j.packs.PurgeStray(ctx, stray, j.whole(j.rev)) }})
+		visits = append(visits, visit{&stray, func(ctx context.Context, j job) error { return j.purgeStray(ctx, stray) }})
 	}
 	return p.visitAll(ctx, visits)
+}
+
+// purgeStray waits for an operator where a lost history's erasure may apply, since a peer's pack must stay whole.
+func (j job) purgeStray(ctx context.Context, stray pack.Info) error {
+	if err := j.packs.PurgeStray(ctx, stray, j.whole(j.rev)); err != nil {
+		return err
+	}
+	return j.packs.RequireNoneIn(ctx, stray, j.wholeErasures(j.rev), j.pastHead)
 }
 
 // A visit is what a pass has to do for one pack.

@@ -43,8 +43,9 @@ type removalTarget struct {
 }
 
 func (p *pass) newSalvager() *salvager {
+	due := slices.Concat(p.whole(p.rev).Due, p.wholeErasures(p.rev).Due) // No ledger reads these files, so in doubt an erasure applies.
 	s := &salvager{
-		disk: p.store.opts.FS, ledger: p.snap, purge: p.whole(p.rev),
+		disk: p.store.opts.FS, ledger: p.snap, purge: pack.Purge{Removals: pack.NewRemovals(due), Due: due},
 		removals: map[removalTarget][]entry.Removal{}, madeAtRev: map[string]uint64{}, madeAtEntry: map[string]entry.Position{},
 	}
 	for _, r := range p.removals.Between(0, p.rev) {

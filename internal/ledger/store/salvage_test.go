@@ -231,3 +231,39 @@ func TestAnExpiryThatWasCutDownStillReachesStrayPacks(t *testing.T) {
 		require.Equal(t, left, l.leftIn(packtest.Stored{}.AddArchive(t, archive)))
 	}
 }
+
+// A ledger whose numbers jumped while all clocks were ahead is lost, and then an erasure of it comes on a late list.
+func TestAnErasureThatWasCutDownIsNotPurgedWhileItsVerdictsAreStored(t *testing.T) {
+	t.Parallel()
+	eraseLate := func(archive pack.Archive) *forcedLedger {
+		l := newForcedLedger(t, archive)
+		l.startAt(aheadMs)
+		l.save(entry.KindSave, "ann ahead", "bob ahead")
+		erasure := l.removalOfAll()["erasure"]
+		l.purge(erasureOf("nobody", erasure.UpTo))
+		l.timeMs = recoveredMs
+		l.force()
+		l.startAt(recoveredMs)
+		l.save(entry.KindSave, "ann restored")
+		require.NotZero(t, l.takeLate(erasure).WholeUpTo)
+		l.wait()
+		return l
+	}
+	t.Run("moved aside", func(t *testing.T) {
+		l := eraseLate(nil)
+		require.NoError(t, shrink(t.Context(), l.Store))
+		require.Equal(t, []string{"bob ahead", "ann restored"}, l.left())
+	})
+	t.Run("in a stray pack", func(t *testing.T) {
+		archive := new(packtest.Archive)
+		l := eraseLate(archive)
+		require.ErrorIs(t, shrink(t.Context(), l.Store), pack.ErrKept)
+		listed, err := pack.ListVersions(t.Context(), archive)
+		require.NoError(t, err)
+		for _, stray := range pack.Unnamed(listed, l.Snapshot().Packs) {
+			require.NoError(t, archive.Delete(t.Context(), stray.Name()))
+		}
+		require.NoError(t, shrink(t.Context(), l.Store))
+		require.Equal(t, []string{"ann restored"}, l.unremoved())
+	})
+}
