@@ -94,6 +94,7 @@ func coordinatorCommand() *cobra.Command {
 	})
 	command.Flags().StringVar(&config.ListenNodes, "listen-nodes", "", "address for verifiers' heartbeats; default: the port of its node_address")
 	command.Flags().DurationVar(&config.MaxNotice, "max-notice", node.DefaultMaxNotice, "the longest that it serves on after SIGTERM, for load balancers to notice; allow it 5s more to stop")
+	command.Flags().StringVar(&config.PublicURL, "public-url", "", "URL at which agents reach the service, such as a load balancer's; its failures count as outages")
 	command.Flags().BoolVar(&config.WithoutWitness, "without-witness", false, "serve though no verifier or coordinator can show that the ledger is current")
 	addPublicCertificateFlags(command, config)
 	return command

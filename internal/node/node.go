@@ -42,6 +42,8 @@ type Config struct {
 	SourceIP netip.Addr
 	// TLSCert and TLSKey, if set, are PEM files to show clients in place of the node's own certificate.
 	TLSCert, TLSKey string
+	// PublicURL, if set, is where agents reach the coordinators, such as a load balancer. No uptime is recorded while it fails.
+	PublicURL string
 	// WithoutWitness lets a coordinator take the ledger's word though it has heard no verifier and no other coordinator.
 	WithoutWitness bool
 	// MaxNotice bounds how long a coordinator that is stopping serves on for its load balancers. 0 means DefaultMaxNotice.
@@ -91,6 +93,9 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func run(ctx context.Context, config Config) error {
+	if err := checkPublicURL(config.PublicURL); err != nil {
+		return err
+	}
 	id, state, err := credentials.Load(config.Credentials)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,5 +60,32 @@ func TestAProbeReachesAWildcardAddress(t *testing.T) {
 	for _, host := range []string{"", "0.0.0.0", "::", "localhost"} {
 		n := &node{Config: Config{Listen: net.JoinHostPort(host, port), TLSCert: "public.pem"}}
 		assert.NoError(t, n.probe(t.Context()), host)
+	}
+}
+
+func TestAProbeFailsWithItsLoadBalancer(t *testing.T) {
+	t.Parallel()
+	answering := func(status int, kind string) *httptest.Server {
+		server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", kind)
+			w.WriteHeader(status)
+		}))
+		t.Cleanup(server.Close)
+		return server
+	}
+	own, balancer := answering(http.StatusOK, "application/json"), answering(http.StatusOK, "application/json")
+	probe := func(public string) error {
+		assert.NoError(t, checkPublicURL(public))
+		n := &node{Config: Config{Listen: own.Listener.Addr().String(), PublicURL: public}}
+		return n.probe(t.Context())
+	}
+	assert.NoError(t, probe(balancer.URL+"/"))
+	assert.NoError(t, probe(answering(http.StatusTooManyRequests, "application/problem+json").URL), "a host can bring that about")
+	assert.ErrorContains(t, probe(answering(http.StatusServiceUnavailable, "application/problem+json").URL), "503", "nginx reaches no coordinator")
+	assert.ErrorContains(t, probe(strings.Replace(balancer.URL, "127.0.0.1", "localhost", 1)), "not localhost")
+	balancer.Close()
+	assert.Error(t, probe(balancer.URL))
+	for _, wrong := range []string{"localhost:443", "http://localhost", own.URL + "," + own.URL} {
+		assert.Error(t, checkPublicURL(wrong), wrong)
 	}
 }
