@@ -23,6 +23,8 @@ type change struct {
 	whole bool
 	// stated has the servers that the change lists, whether or not they differ, with the terms that it leaves out.
 	stated map[string]optionalTerms
+	// recoveredSince is the catalog's.
+	recoveredSince func(rev uint64) bool
 }
 
 // changeFor saves what edit does for a request, unless it refuses any of it.
@@ -64,7 +66,10 @@ func (s *Service) newChange(ctx context.Context, tx *catalog.Tx, tenant string) 
 	last := lastEdit(tx.Snapshot(), tenant)
 	at := mark{last.Number + 1, head.Seq, max(nowMs, last.AtMs, sealOf(tx.Snapshot(), tenant).SettledMs)}
 	at.AtMs = max(at.AtMs, excusesOf(tx.Snapshot(), tenant, 0).KnownMs)
-	return &change{Tx: tx, plan: plan{Mark: at, NowMs: head.TimeMs}, tenant: tenant, all: serversOf(tx.Snapshot(), tenant), stated: map[string]optionalTerms{}}, nil
+	return &change{
+		Tx: tx, plan: plan{Mark: at, NowMs: head.TimeMs}, tenant: tenant, all: serversOf(tx.Snapshot(), tenant),
+		stated: map[string]optionalTerms{}, recoveredSince: s.Catalog.RecoveredSince,
+	}, nil
 }
 
 // set gives a name its next version, or with nil removes it.
@@ -121,9 +126,11 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 		return false, err
 	}
 	if old != nil {
-		if wanted.Key = cmp.Or(wanted.Key, old.Key); reflect.DeepEqual(wanted, old.Server) {
-			return false, nil
-		}
+		wanted.Key = cmp.Or(wanted.Key, old.Key)
+	}
+	changed = old == nil || !reflect.DeepEqual(wanted, old.Server)
+	if !changed && !c.statesAnew(old) {
+		return false, nil
 	}
 	if wanted.Data != "" {
 		next.DataSinceMs = c.NowMs
@@ -150,7 +157,7 @@ func (c *change) put(wanted api.Server) (changed bool, err error) {
 	next.Server = wanted
 	next.Stated = c.statedAfter(old, &next)
 	c.set(next.Name, &next)
-	return true, nil
+	return changed, nil
 }
 
 func (c *change) find(name string) (*server, error) {

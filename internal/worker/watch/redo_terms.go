@@ -14,7 +14,7 @@ import (
 // A server's terms can be erased, so the lists have only their hashes, and a lost edit cannot be made again. Such a server is
 // marked as lost and suspended: it keeps its record, its asks are refused, and that time is not held against it. That ends when
 // its tenant repeats the edit, removes it, or enrols it again and leaves out no term that was lost. Any other edit leaves it suspended.
-// Such an enrolment also counts if it comes before the list does, provided that it changed something.
+// Such an enrolment also counts if it comes before the list does.
 const editedTerms = catalog.Redo[newTerms]("serverterms")
 
 // newTerms are those that one edit gave to servers that were enrolled already.
@@ -69,10 +69,22 @@ func (c *change) statedAfter(old, next *server) statedTerms {
 		return statedTerms{}
 	case old == nil:
 		return statedTerms{After: c.Snapshot().Revision()}
+	case stated && c.recoveredSince(0) && !c.recoveredSince(old.Stated.After): // Both came after every edit that was lost.
+		return statedTerms{After: old.Stated.After, LeftOut: old.Stated.LeftOut & leftOut}
 	case stated:
 		return statedTerms{After: c.Snapshot().Revision(), LeftOut: leftOut}
 	}
 	return statedTerms{After: old.Stated.After, LeftOut: old.Stated.LeftOut &^ optionalChanged(old, next)}
+}
+
+// statesAnew reports whether the change is the first since a recovery to state some term of a server. It is then saved
+// even if it changes nothing, so a list that is enrolled daily rewrites its servers once for each recovery.
+func (c *change) statesAnew(s *server) bool {
+	leftOut, stated := c.stated[s.Name]
+	if !stated || !listedTerms.On(c.Version()) || !c.recoveredSince(0) {
+		return false
+	}
+	return c.recoveredSince(s.Stated.After) || s.Stated.LeftOut&^leftOut != 0
 }
 
 // restated reports whether a server was enrolled after all of its edits that wait to be made again, with each term that they

@@ -315,3 +315,26 @@ func TestALateListLeavesAServerThatWasEnrolledSince(t *testing.T) {
 	require.Equal(t, suspended, r.outdated())
 	require.Len(t, r.lost(), len(suspended))
 }
+
+func TestALateListLeavesAServerThatWasEnrolledUnchangedSince(t *testing.T) {
+	r := newRig(t)
+	r.enrol("listed", "unlisted")
+	deliver := r.store.Lose(t, func() {
+		r.change("listed", api.ServerChange{Site: "Boulder"})
+		r.change("unlisted", api.ServerChange{Site: "Boulder"})
+	})
+	r.store.Recover()
+	enrolUnchanged := func() (savedAt uint64) {
+		result, err := r.tenant.Enrol(t.Context(), []api.Server{{Name: "listed", Placement: denver, Key: r.key("listed").Public().String()}})
+		require.NoError(t, err)
+		require.Equal(t, 1, result.Unchanged)
+		snapshot, err := r.Catalog.Sync(t.Context())
+		require.NoError(t, err)
+		return servers.RevisionOf(snapshot, scoped(cobalt, "listed"))
+	}
+	first := enrolUnchanged()
+	require.Equal(t, first, enrolUnchanged(), "only the first is saved")
+	deliver()
+	r.redo()
+	require.Equal(t, []string{"unlisted"}, r.outdated())
+}
