@@ -64,6 +64,13 @@ test("after a change of tenant during a refresh, Back shows no other tenant's ro
   });
 });
 
+test("a link's times keep their zones", async (t) => {
+  await saveVerdict("traveller", "zoned-wager");
+  const inHours = (hours: number) => new Date(Date.now() + hours * 3_600_000).toISOString().slice(0, 19);
+  const inEach = await signIn(t, key, `#verdicts?subject=traveller&from=${inHours(8)}+09:00&to=${inHours(-6)}-07:00`);
+  await inEach((page) => cell(page, "zoned-wager").waitFor());
+});
+
 test("while refreshes fail, Back shows nothing of a subject that has been erased", async (t) => {
   await saveVerdict("leaver", "last-wager");
   const inEach = await signIn(t, key, "#verdicts");

@@ -75,6 +75,20 @@ function searchForm(session, query) {
 }
 
 /**
+ * A link from elsewhere may have times in any zone, and an outcome in lower case.
+ * @param {URLSearchParams} query
+ */
+function asTheFormHasIt(query) {
+  for (const [name, value] of [...query]) {
+    const zoned = /:\d\d(\.\d+)?(Z|[-+ ]\d\d:\d\d)$/.test(value);
+    const ms = Date.parse(value.replace(/ (?=\d\d:\d\d$)/, "+")); // An address reads a plus as a space.
+    if (name === "outcome") query.set(name, value.toUpperCase());
+    if (["from", "to"].includes(name) && zoned && !isNaN(ms)) query.set(name, new Date(ms).toISOString().slice(0, 19));
+  }
+  return query;
+}
+
+/**
  * The challenges of the rows that have the focus, or that are in sight on a page that is scrolled.
  * @param {HTMLElement} list
  */
@@ -93,12 +107,12 @@ function beingRead(list) {
  * @returns {View}
  */
 export function searchView(session) {
-  const { query } = address();
+  const query = asTheFormHasIt(address().query);
   const [form, list, said, older] = [searchForm(session, query), el("div"), el("span", { role: "status" }), el("button", {}, "Look further back")];
   const wanted = new URLSearchParams([...query].filter(([name, value]) => value && ["subject", "context", "region", "outcome", "from", "to"].includes(name)));
   for (const name of ["from", "to"]) {
     const time = wanted.get(name);
-    if (time) wanted.set(name, `${time}:00`.slice(0, 19) + "Z");
+    if (time) wanted.set(name, /T\d\d:\d\d$/.test(time) ? `${time}:00Z` : `${time}Z`);
   }
   /** @type {Page[]} */
   let pages = [];
