@@ -21,7 +21,7 @@ first later history begins. It keeps its whole extent for further restores. A se
 **Limits,** by reading. Each needs such a jump or a wrong clock at a restore, and then a recovery that loses it.
 
 - Histories are still ordered by the clocks of the machines that began them.
-- A removal that was cut down leaves the verdicts with the future numbers in stray packs and in files that were moved aside, though it is reported as purged. `replica stray-packs` finds the former.
+- An expiry that was cut down leaves the verdicts with the future numbers in stray packs and in packs that were moved aside. `replica stray-packs` finds the former. For erasures that [is fixed](../review-late-lists.md).
 - A running ledger takes no removal with such numbers from the archive's list. If that is the only list, and a watched server is erased again from it, that goes by the whole numbers.
 - Which enrolments are erased again still goes by the erasure's date.
 

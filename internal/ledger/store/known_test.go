@@ -1,0 +1,28 @@
+//go:build known
+
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/ledger/entry"
+)
+
+// These tests show bugs that are open, so they fail. The scripts in lab/known play them.
+
+func TestALateExpiryReachesALostHistorysPacks(t *testing.T) {
+	l := newForcedLedger(t, nil)
+	l.startAt(aheadMs)
+	l.save(entry.KindSave, "ann ahead")
+	expiry := l.removalOfAll()["expiry"]
+	l.purge(erasureOf("nobody", expiry.UpTo))
+	l.timeMs = recoveredMs
+	l.force()
+	l.startAt(recoveredMs)
+	l.takeLate(expiry)
+	l.wait()
+	require.NoError(t, shrink(t.Context(), l.Store))
+	require.Empty(t, l.left())
+}
