@@ -101,14 +101,14 @@ func (o *object) signOfMore() string {
 	if strings.Contains(typed(members["remark"]), "error") {
 		return fmt.Sprintf(`"remark" of %.80q`, typed(members["remark"]))
 	}
-	if sign := o.signOfPaging(members); sign != "" {
-		return sign
+	if paging := o.signOfPaging(members); paging != "" {
+		return paging
 	}
 	for _, name := range []string{"context", "metadata", "query"} {
 		var inner map[string]jsontext.Value
 		_ = json.Unmarshal(members[name], &inner, lenient) // One of another shape has no count.
-		if sign := o.signOfPaging(inner); sign != "" {
-			return sign
+		if paging := o.signOfPaging(inner); paging != "" {
+			return paging
 		}
 	}
 	totalKnown := false
