@@ -2008,7 +2008,7 @@ components:
         previous:
           description: >-
             The token of the subject's last verdict, of any key and region. It needs near_km, and can only add the doubt
-            impossible_travel. One that is forged, of another subject, or signed by a revoked key gets bad_token.
+            impossible_travel. One that is forged, of another subject, or signed by a revoked key gets bad_previous.
           type: string
           minLength: 1
         trigger: {$ref: '#/components/schemas/Trigger'}
@@ -2187,7 +2187,7 @@ components:
       type: string
       enum: [bad_request, bad_subject_key, bad_token, bad_report, bad_region, unauthorized, forbidden, not_found,
         unknown_region, method_not_allowed, conflict, challenge_expired, verdict_set_aside, too_large, wrong_media_type,
-        slow_body, no_second_look, outside_regions, not_due, overloaded, subject_limit, no_coverage, unavailable]
+        slow_body, no_second_look, outside_regions, bad_previous, not_due, overloaded, subject_limit, no_coverage, unavailable]
     CoordinatorStatus:
       description: The state of one coordinator.
       type: object

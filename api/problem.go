@@ -14,6 +14,7 @@ const (
 	CodeBadRequest       Code = "bad_request"
 	CodeBadKey           Code = "bad_subject_key"
 	CodeBadToken         Code = "bad_token"
+	CodeBadPrevious      Code = "bad_previous"
 	CodeBadReport        Code = "bad_report"
 	CodeBadRegion        Code = "bad_region"
 	CodeUnauthorized     Code = "unauthorized"
@@ -46,6 +47,7 @@ var statuses = map[Code]int{
 	CodeBadRequest:       http.StatusBadRequest,
 	CodeBadKey:           http.StatusBadRequest,
 	CodeBadToken:         http.StatusBadRequest,
+	CodeBadPrevious:      http.StatusBadRequest,
 	CodeBadReport:        http.StatusBadRequest,
 	CodeBadRegion:        http.StatusBadRequest,
 	CodeUnauthorized:     http.StatusUnauthorized,

@@ -1,8 +1,11 @@
-"""Reads the decision in a regioncheck verdict. It needs PyJWT 2.6 or later, with cryptography."""
+"""A gate for regioncheck's verdicts. It needs PyJWT 2.6 or later, with cryptography."""
 
 import ipaddress
+import math
+import re
 import time
 import urllib.request
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,6 +16,25 @@ from jwt.utils import base64url_decode, base64url_encode
 LEAST_SPEED = 205
 # How far ahead of this machine's clock a verdict may be dated, in seconds.
 CLOCK_SLACK = 60
+MAX_DEVICE_AGE = 120
+MAX_NEAR_KM = 20_000
+EARTH_RADIUS_KM = 6371.0088
+WAIVERS = ("anchor", "survive_liar")
+
+Claims = dict[str, Any]
+Network = ipaddress.IPv4Network | ipaddress.IPv6Network
+
+
+@dataclass(frozen=True, kw_only=True)
+class Policy:
+    """The least that the challenge must have asked for. waive lists the waivers to accept."""
+
+    min_verifiers: int = 0
+    two_anchors: bool = False
+    waive: Sequence[str] = ()
+    # These two apply unless they are waived.
+    anchor: bool = False
+    survive_liar: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -21,19 +43,42 @@ class Want:
 
     tenant: str
     subject: str
-    subject_key: str
     region: str
-    region_hash: str
     context: str
-    # The address that the subject's own request came from.
-    address: str
-    near_km: float
-    max_age_seconds: float = 300
-    lab: bool = False
+    # The enrolled key is required. any_subject_key waives it, and lets an accomplice's key pass.
+    subject_key: str | None = None
+    any_subject_key: bool = False
+    # The address that the subject's own request came from, a prefix, or a list of them.
+    address: str | list[str] | None = None
+    region_hash: str | None = None
+    zones_hashes: list[str] | None = None
+    # Takes the device's word that it is clear of the region's exclusion zones. A faked position then passes from inside one.
+    zones_by_device: bool = False
+    data: str | None = None
+    policy: Policy = Policy()
+    max_age_ms: float = math.inf
+
+
+@dataclass(frozen=True, kw_only=True)
+class Device:
+    """What the subject's own location check says. position has lat and lon."""
+
+    position: dict[str, float]
+    accuracy_km: float
+    km_inside: float
 
 
 class Refused(Exception):
-    """The token is stale or about something else, or its signature could not be verified."""
+    """code is bad_want, forged, mismatch, stale, lab, not_confirmed, not_near or not_clear."""
+
+    def __init__(self, code: str, why: str) -> None:
+        super().__init__(why)
+        self.code = code
+
+
+def require(holds: object, code: str, why: str) -> None:
+    if not holds:
+        raise Refused(code, why)
 
 
 class NoRedirect(urllib.request.HTTPRedirectHandler):
@@ -46,46 +91,167 @@ def refuse_redirects() -> None:
     urllib.request.install_opener(urllib.request.build_opener(NoRedirect))
 
 
-def decide(token: str, keys: jwt.PyJWKClient, want: Want) -> tuple[str, str | None]:
-    """Returns the decision, which is confirmed, near or neither, and its doubt."""
-    try:
-        # The same keys sign other things than verdicts, under other types.
-        if jwt.get_unverified_header(token).get("typ") != "JWT":
-            raise Refused("it is not a verdict")
-        # PyJWT reads many spellings of one signature, and each would get past a list of spent tokens.
-        signature = token.rpartition(".")[2]
-        if base64url_encode(base64url_decode(signature)).decode() != signature:
-            raise Refused("its signature has been altered")
-        key = keys.get_signing_key_from_jwt(token).key
-        claims = jwt.decode(token, key, algorithms=["EdDSA"], issuer="regioncheck", leeway=CLOCK_SLACK)
-    except (jwt.InvalidTokenError, jwt.PyJWKClientError) as error:
-        raise Refused(f"it could not be verified: {error}") from error
+@dataclass(frozen=True)
+class Gate:
+    keys: jwt.PyJWKClient
+    lab: bool = False
 
-    for name, wanted in {
-        "tenant": want.tenant,
-        "sub": want.subject,
-        "subject_key": want.subject_key,
-        "region": want.region,
-        "region_hash": want.region_hash,
-        "context": want.context,
-        "near_km": want.near_km,
-    }.items():
-        if name not in claims or claims[name] != wanted:
-            raise Refused(f"its {name} is {claims.get(name)!r}, not {wanted!r}")
-    if time.time() >= min(claims["exp"], claims["iat"] + want.max_age_seconds):
-        raise Refused("it is too old")
-    if claims.get("waived"):
-        raise Refused(f"it waives {claims['waived']}")
-    if claims["speed"] < LEAST_SPEED and not want.lab:
-        raise Refused("it comes from a lab")
+    def confirmed(self, token: str, want: Want) -> Claims:
+        """Returns the claims of a fresh CONFIRMED for what is wanted. Other languages call it pass."""
+        claims = self._read(token, want)
+        require(at_address(claims, want), "mismatch", "its verifiers saw another address")
+        require(claims["outcome"] == "CONFIRMED", "not_confirmed", f"it is {claims['outcome']}")
+        require(clear_of_zones(claims, want), "not_clear", "it is not proven clear of the zones")
+        return claims
 
-    seen = {parse_address(text) for text in claims.get("addresses", [])}
-    if seen != {parse_address(want.address)}:
-        return "neither", "other_address" if seen else "unmeasured"
-    return claims["decision"], claims.get("doubt")
+    def near(self, token: str, want: Want, km: float) -> Claims:
+        """Returns the claims of a fresh verdict that proves the key within km of the region, even if outside it."""
+        check_distance(km)
+        claims = self._read(token, want)
+        require(at_address(claims, want), "mismatch", "its verifiers saw another address")
+        require(bound_km(claims, want) <= km, "not_near", f"it does not prove the key within {km} km")
+        require(clear_of_zones(claims, want), "not_clear", "it is not proven clear of the zones")
+        return claims
+
+    def locate(self, token: str, want: Want, near_km: float, device: Device | None = None) -> tuple[str, str | None]:
+        """Returns confirmed, near or neither, and the doubt. The device is by default the one that the ask had."""
+        check_distance(near_km)
+        if device:
+            on_earth = abs(device.position["lat"]) <= 90 and abs(device.position["lon"]) <= 180
+            valid = on_earth and 0 < device.accuracy_km < math.inf and math.isfinite(device.km_inside)
+            require(valid, "bad_want", "a device needs a position, an accuracy above zero and a distance inside")
+        claims = self._read(token, want)
+        wanted_address, is_confirmed = at_address(claims, want), claims["outcome"] == "CONFIRMED"
+        if claims["reason"] == "address_mismatch" or (claims.get("addresses") and not wanted_address):
+            return "neither", "other_address"
+        bound = 0 if is_confirmed else bound_km(claims, want)
+        if not wanted_address or bound == math.inf:
+            return "neither", "unmeasured"
+        if bound > near_km:
+            return "neither", "too_far"
+        if claims.get("zones", {}).get("status") == "inside":
+            return "neither", "in_zone"
+        doubt = doubt_of(claims, device)
+        if not clear_of_zones(claims, want):
+            return "neither", doubt or "zones_unproven"
+        if is_confirmed:
+            return "confirmed", doubt
+        return "neither" if doubt else "near", doubt
+
+    def _read(self, token: str, want: Want) -> Claims:
+        """Returns the claims of a true, fresh verdict for what is wanted, whatever its outcome and its addresses."""
+        check_want(want)
+        claims = self._open(token)
+        match(claims, want)
+        # exp is 1 where a gate that knew nothing of zones, travel or a device's flags would wrongly take the verdict.
+        life = claims.get("life_seconds", claims["exp"] - claims["iat"])
+        age = time.time() - claims["iat"]
+        require(-CLOCK_SLACK <= age < life and age * 1000 <= want.max_age_ms, "stale", f"it was issued {age:.0f} s ago")
+        require(claims["speed"] >= LEAST_SPEED or self.lab, "lab", "it comes from a lab")
+        return claims
+
+    def _open(self, token: str) -> Claims:
+        try:
+            # The same keys sign other things than verdicts, under other types.
+            require(jwt.get_unverified_header(token).get("typ") == "JWT", "forged", "it is not a verdict")
+            # PyJWT reads many spellings of one signature, and each would get past a list of spent tokens.
+            signature = token.rpartition(".")[2]
+            require(base64url_encode(base64url_decode(signature)).decode() == signature, "forged", "its signature is altered")
+            key = self.keys.get_signing_key_from_jwt(token).key
+            return jwt.decode(token, key, algorithms=["EdDSA"], options={"verify_exp": False, "verify_iat": False})
+        except (jwt.InvalidTokenError, jwt.PyJWKClientError) as error:
+            raise Refused("forged", f"it could not be verified: {error}") from error
 
 
-def parse_address(text: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
+def check_distance(km: float) -> None:
+    require(0 <= km <= MAX_NEAR_KM, "bad_want", f"the distance must be from 0 to {MAX_NEAR_KM} km")
+
+
+def check_want(want: Want) -> None:
+    networks_of(want)
+    policy = want.policy
+    require((want.subject_key is None) == want.any_subject_key, "bad_want", "give either subject_key or any_subject_key")
+    require(want.max_age_ms > 0, "bad_want", "max_age_ms must be above zero")
+    require(policy.min_verifiers in (0, 4, 5, 6, 7, 8), "bad_want", "min_verifiers must be from 4 to 8")
+    for name in policy.waive:
+        require(name in WAIVERS and not getattr(policy, name) and not policy.two_anchors, "bad_want", f"cannot waive {name}")
+
+
+def match(claims: Claims, want: Want) -> None:
+    got = {"data": "none"} | claims
+    required = {"iss": "regioncheck", "tenant": want.tenant, "sub": want.subject, "region": want.region, "context": want.context}
+    optional = {"subject_key": want.subject_key, "region_hash": want.region_hash, "data": want.data}
+    for name, wanted in (required | {name: value for name, value in optional.items() if value is not None}).items():
+        require(name in got and got[name] == wanted, "mismatch", f"its {name} is {got.get(name)!r}, not {wanted!r}")
+    if want.zones_hashes is not None:
+        require("zones" in claims and claims["zones"]["hash"] in want.zones_hashes, "mismatch", "its zones are not those wanted")
+    # A token states each protection that applied.
+    policy = claims.get("policy", {})
+    for name in WAIVERS:
+        require(policy.get(name) or name in want.policy.waive, "mismatch", f"it waives {name}")
+    require(policy.get("two_anchors") or not want.policy.two_anchors, "mismatch", "it needed only one anchor")
+    require(max(policy.get("min_verifiers", 0), 4) >= want.policy.min_verifiers, "mismatch", "it needed too few verifiers")
+
+
+def networks_of(want: Want) -> list[Network]:
+    if want.address is None:
+        return []
+    texts = [want.address] if isinstance(want.address, str) else want.address
+    require(1 <= len(texts) <= 8, "bad_want", "give from 1 to 8 addresses")
+    return [parse_network(text) for text in texts]
+
+
+def parse_network(text: str) -> Network:
     """Reads ::ffff:192.0.2.1, as a socket for both IP versions gives it, as 192.0.2.1."""
-    address = ipaddress.ip_address(text)
-    return getattr(address, "ipv4_mapped", None) or address
+    require(re.fullmatch(r"[^/%]+(/[1-9][0-9]*)?", text), "bad_want", f"{text!r} is no address or prefix")
+    try:
+        given = ipaddress.ip_interface(text)
+        network: Network = given.network
+        if mapped := getattr(given.ip, "ipv4_mapped", None):
+            network = ipaddress.IPv4Network((mapped, network.prefixlen - 96), strict=False)
+    except ValueError as error:
+        raise Refused("bad_want", str(error)) from error
+    require(network.prefixlen >= (16 if network.version == 4 else 32), "bad_want", f"{text} is too wide")
+    return network
+
+
+def at_address(claims: Claims, want: Want) -> bool:
+    networks, seen = networks_of(want), [ipaddress.ip_address(text) for text in claims.get("addresses", [])]
+    return not networks or (bool(seen) and all(any(address in network for network in networks) for address in seen))
+
+
+def bound_km(claims: Claims, want: Want) -> float:
+    """The distance from the region that a verdict proves. The first rule's bounds have no protection."""
+    if claims.get("rule", 1) < 2 or claims["counted"] < want.policy.min_verifiers:
+        return math.inf
+    return float(claims.get("max_km_outside", math.inf))
+
+
+def clear_of_zones(claims: Claims, want: Want) -> bool:
+    status = claims["zones"]["status"] if "zones" in claims else "proven_clear"
+    return bool(status == "proven_clear" or (status == "device_clear" and want.zones_by_device))
+
+
+def doubt_of(claims: Claims, device: Device | None) -> str | None:
+    asked, within = claims.get("device", {}), claims.get("within")
+    if claims.get("travel", {}).get("impossible"):
+        return "impossible_travel"
+    if asked.get("flags"):
+        return "device_flagged"
+    if abs(asked.get("age_seconds", 0)) > MAX_DEVICE_AGE:
+        return "device_stale"
+    if not device and not asked:
+        return "no_device"
+    device = device or Device(position=asked["position"], accuracy_km=asked["accuracy_km"], km_inside=asked["km_inside"])
+    if device.km_inside <= 0:
+        return "device_outside"
+    if device.km_inside < device.accuracy_km:
+        return "device_vague"
+    agrees = within and distance_km(device.position, within["centre"]) <= within["radius_km"] + device.accuracy_km
+    return None if agrees and claims["outcome"] != "REJECTED" else "device_contradicted"
+
+
+def distance_km(a: dict[str, float], b: dict[str, float]) -> float:
+    lat_a, lat_b, apart = math.radians(a["lat"]), math.radians(b["lat"]), math.radians(b["lon"] - a["lon"])
+    haversine = math.sin((lat_b - lat_a) / 2) ** 2 + math.cos(lat_a) * math.cos(lat_b) * math.sin(apart / 2) ** 2
+    return 2 * EARTH_RADIUS_KM * math.asin(min(1, math.sqrt(haversine)))

@@ -10,7 +10,7 @@ from typing import Any
 
 import jwt
 
-from gate import Want, decide, refuse_redirects
+from gate import Gate, Want, refuse_redirects
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--key", required=True, help="the bettor's key file, which is made if it is missing")
@@ -22,7 +22,8 @@ flags = parser.parse_args()
 URL = os.environ["REGIONCHECK_URL"].split(",")[0]
 os.environ["SSL_CERT_FILE"] = os.environ["REGIONCHECK_CA"]  # PyJWT fetches the keys by urllib too.
 refuse_redirects()
-KEYS = jwt.PyJWKClient(URL + "/v1/keys")
+GATE = Gate(jwt.PyJWKClient(URL + "/v1/keys"), lab=flags.lab)
+NEAR_KM = 2500
 
 
 def post(path: str, body: object) -> Any:
@@ -47,8 +48,6 @@ want = Want(
     region_hash=flags.border,
     context=str(uuid.uuid4()),
     address="127.0.0.1",
-    near_km=2500,
-    lab=flags.lab,
 )
 lat, lon = map(float, flags.device.split(","))
 ask = {
@@ -58,9 +57,10 @@ ask = {
     "context": want.context,
     "expect_address": want.address,
     "device": {"position": {"lat": lat, "lon": lon}, "accuracy_km": 0.05},
-    "near_km": want.near_km,
+    "near_km": NEAR_KM,
+    "trigger": "action",
 }
 challenge = json.dumps(post("/v1/challenges", ask))
 verdict = json.loads(bettor("prove", "-", "--key", flags.key, "--json", given=challenge))
-decision, doubt = decide(verdict["token"], KEYS, want)
+decision, doubt = GATE.locate(verdict["token"], want, NEAR_KM)
 print(f"{decision}: {doubt}" if doubt else decision)

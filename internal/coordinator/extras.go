@@ -100,10 +100,10 @@ func (c *Coordinator) extrasOf(a *admitted) (extras challenge.Extras, err error)
 func (c *Coordinator) originOf(a *admitted) (*api.Origin, error) {
 	previous, err := signed.Open[api.Claims](a.Previous, c.Keys.JWKS().Keys, api.VerdictType)
 	if err != nil {
-		return nil, api.Refuse(api.CodeBadToken, "previous is not a verdict that the service signed: %.200v", err)
+		return nil, api.Refuse(api.CodeBadPrevious, "previous is not a verdict that the service signed: %.200v", err)
 	}
 	if previous.Tenant != a.tenant || previous.Subject != a.Subject {
-		return nil, api.Refuse(api.CodeBadToken, "previous is a verdict of another tenant or subject")
+		return nil, api.Refuse(api.CodeBadPrevious, "previous is a verdict of another tenant or subject")
 	}
 	return decision.OriginOf(previous, a.now.Ms/1000), nil
 }

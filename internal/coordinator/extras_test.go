@@ -260,16 +260,16 @@ func TestThePreviousVerdictMustBeTheSubjectsOwn(t *testing.T) {
 		_, foreign := other.prove(other.askFrom(recordtest.Denver), fibre)
 		ask := r.askFrom(durango)
 		for _, ask.Previous = range []string{"x", foreign, token[:len(token)-86] + foreign[len(foreign)-86:]} {
-			assert.Equal(t, api.CodeBadToken, r.refusal(ask))
+			assert.Equal(t, api.CodeBadPrevious, r.refusal(ask))
 		}
 		ask.Previous = token
 		r.change(func(tx *catalog.Tx) {
 			catalog.Tenants.Put(tx, "rival", catalog.Tenant{FreshSeconds: 300, SubjectRate: 10})
 		})
 		_, err := r.Issue(t.Context(), "rival", ask)
-		assert.Equal(t, api.CodeBadToken, codeOf(err))
+		assert.Equal(t, api.CodeBadPrevious, codeOf(err))
 		ask.Subject = "bob"
-		assert.Equal(t, api.CodeBadToken, r.refusal(ask))
+		assert.Equal(t, api.CodeBadPrevious, r.refusal(ask))
 	})
 }
 

@@ -2,7 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 
-import { type Ask, type Client, type Gate, GateError, type Location, type Preparation } from "@regioncheck/sdk";
+import { type Ask, type Client, freshUntil, type Gate, GateError, type Location, type Preparation } from "@regioncheck/sdk";
 import type { Assignment } from "@regioncheck/sdk/browser";
 import { z } from "zod";
 
@@ -11,7 +11,7 @@ const region = "US-CO";
 /** A challenge lives 30 s, and its submission may be repeated for as long again. */
 const openForMs = 60_000;
 
-// These stand for a regulator's rules on rechecks.
+// These stand for a regulator's rules on rechecks. A rule that `regioncheck region recheck` sets applies too, and is signed.
 /** No session outlasts this, however far from the border it is. */
 const longestSeconds = 240;
 /** A session is rechecked before a car at 120 km/h could reach the border, or after the shortest time. */
@@ -133,8 +133,9 @@ export class Book {
       throw error instanceof GateError && ["stale", "mismatch"].includes(error.code) ? new RecheckError(error.message) : error;
     });
 
-    const { iat, exp, min_km_inside = 0 } = found.claims;
-    const leftMs = Math.min(iat * 1000 + Math.max(shortestMs, min_km_inside * msPerKm), exp * 1000) - Date.now();
+    const { iat, min_km_inside, device } = found.claims;
+    const depthKm = min_km_inside ?? (device ? device.km_inside - device.accuracy_km : 0);
+    const leftMs = Math.min(iat * 1000 + Math.max(shortestMs, depthKm * msPerKm), freshUntil(found.claims)) - Date.now();
     if (leftMs <= 0) throw new RecheckError("the bettor may have reached the border since the last check");
     return { ...found, taken: found.result !== "neither", nearKm, recheckInSeconds: Math.floor(leftMs / 1000) };
   }

@@ -15,7 +15,7 @@ const lostPauseMs = 200;
 /** A whole call's time, unless its caller gives another. It outlasts the ledger's election of a new leader. */
 const defaultTimeoutMs = 5000;
 /** A submission that has only a signal is not repeated after a challenge's whole life. */
-const challengeLifeMs = 30_000;
+export const challengeLifeMs = 30_000;
 /** Going on at once after `unavailable` costs 1, and a success earns a tenth, so that retries cannot multiply an outage's load. */
 const [mostRetries, retriesEarned] = [100, 0.1];
 

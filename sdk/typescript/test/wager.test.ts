@@ -110,6 +110,8 @@ test("a session near the border is rechecked sooner", async (t) => {
   await book.bet({ player: "ann", session });
   clock.mock.mockImplementation(() => issued * 1000 + 60_000);
   await assert.rejects(book.bet({ player: "ann", session }), /may have reached the border/);
+  Object.assign(claims, { outcome: "INCONCLUSIVE", min_km_inside: undefined, device: { km_inside: 140, accuracy_km: 0.02 } });
+  await book.bet({ player: "ann", session });
 });
 
 test("a bettor who gives no location gets a second look, whose verdict decides", async () => {
