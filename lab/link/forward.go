@@ -108,16 +108,23 @@ func (p Port) standInFor(caller netip.Addr) netip.Addr {
 	return netip.IPv4Unspecified()
 }
 
+// work reads what has come and passes on what is due. It returns how many sockets were ready.
+func (f *Forwarder) work(events []unix.EpollEvent) int {
+	l := f.line
+	ready := l.poll(events)
+	for l.relaxed.next() <= Now() {
+		l.release(&l.relaxed)
+	}
+	return ready
+}
+
 // run is line.run for traffic that is plentiful and not timed to the microsecond: it never spins, and works in turns.
 func (f *Forwarder) run() {
 	l := f.line
 	var events [256]unix.EpollEvent
 	for !l.stopping {
 		began := Now()
-		ready := l.poll(events[:])
-		for l.relaxed.next() <= Now() {
-			l.release(&l.relaxed)
-		}
+		ready := f.work(events[:])
 		if l.lend() {
 			l.runMail()
 		}
