@@ -53,6 +53,10 @@ func (p *udpPort) openSession(caller netip.AddrPort) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := s.back.connect(p.port.Back); err != nil {
+		s.back.close()
+		return err
+	}
 	p.sessions[caller] = s
 	p.line.holdRelaxed(Now()+sessionLife, s, timeToExpire, nil)
 	return nil
@@ -76,7 +80,7 @@ func (s *udpSession) deliver(tag int, packet []byte, due Time) {
 	}
 	s.noteLateness(Now() - due)
 	if Direction(tag) == ToServer {
-		s.back.send(packet, s.port.Back)
+		s.back.write(packet)
 	} else {
 		s.front.send(packet, s.caller)
 	}
