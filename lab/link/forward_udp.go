@@ -53,10 +53,6 @@ func (p *udpPort) openSession(caller netip.AddrPort) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.back.connect(p.port.Back); err != nil {
-		s.back.close()
-		return err
-	}
 	p.sessions[caller] = s
 	p.line.holdRelaxed(Now()+sessionLife, s, timeToExpire, nil)
 	return nil
@@ -80,7 +76,7 @@ func (s *udpSession) deliver(tag int, packet []byte, due Time) {
 	}
 	s.noteLateness(Now() - due)
 	if Direction(tag) == ToServer {
-		s.back.write(packet)
+		s.back.send(packet, s.port.Back)
 	} else {
 		s.front.send(packet, s.caller)
 	}

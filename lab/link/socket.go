@@ -65,16 +65,6 @@ func (s *socket) send(packet []byte, to netip.AddrPort) {
 		uintptr(len(packet)), 0, uintptr(unsafe.Pointer(&name)), unix.SizeofSockaddrInet4)
 }
 
-// connect fixes the peer for write, which spares the kernel finding a route for each packet.
-func (s *socket) connect(to netip.AddrPort) error { return unix.Connect(s.fd, socketAddress(to)) }
-
-// write is send for a connected socket. The kernel may answer one with the refusal of an earlier packet, so it tries twice.
-func (s *socket) write(packet []byte) {
-	if _, err := transfer(unix.SYS_WRITE, s.fd, packet); errors.Is(err, unix.ECONNREFUSED) {
-		_, _ = transfer(unix.SYS_WRITE, s.fd, packet)
-	}
-}
-
 // close closes the socket. Packets sent afterwards are lost.
 func (s *socket) close() {
 	s.line.unwatch(s.fd)
