@@ -145,8 +145,8 @@ func (p Prover) ping(ctx context.Context, challenge *api.Challenge, signer *keyS
 		}
 		defer link.conn.Close()
 		session, _ := NewSession(challenge, signer, link.send)
-		session.subject, session.troubled = sig.PublicKey{}, true // The spares are pinged too.
-		_ = link.drive(ctx, session)                              // It fails when its time is up.
+		session.subject, session.spares = sig.PublicKey{}, sparesNeeded // The spares are pinged too.
+		_ = link.drive(ctx, session)                                    // It fails when its time is up.
 		for _, e := range session.exchanges {
 			if e.replied {
 				answers[i]++

@@ -49,9 +49,9 @@ type Session struct {
 	data      *dataProof // nil if only the key is proven
 
 	exchanges []exchange
-	open      int  // exchanges that have not ended
-	measured  int  // reports that hold a round trip
-	troubled  bool // a verifier has been late, failed or fallen short, so the spares are wanted
+	open      int // exchanges that have not ended
+	measured  int // reports that hold a round trip
+	spares    sparesState
 	reports   [][]byte
 	// access is the least by which any reply has been later than expected. It
 	// stands for the prover's own link when a verifier has not replied yet.
@@ -112,7 +112,7 @@ func NewSession(challenge *api.Challenge, signer Signer, send func(verifier int,
 			first++
 		}
 	}
-	s.troubled = first < api.MinVerifiers // as in a part of a challenge
+	s.needSparesIf(first < api.MinVerifiers) // as in a part of a challenge
 	return s, nil
 }
 
@@ -122,7 +122,7 @@ func (s *Session) WaitAtLeast(silence time.Duration) { s.patience = max(s.patien
 // Done reports whether waiting longer cannot help.
 func (s *Session) Done() bool {
 	for i := range s.exchanges {
-		if e := &s.exchanges[i]; !e.ended && !s.waiting(e) {
+		if e := &s.exchanges[i]; !e.ended && (!e.target.Spare || s.spares == sparesNeeded) {
 			return false
 		}
 	}
@@ -154,7 +154,7 @@ func (s *Session) Tick(now time.Duration) {
 		case now >= s.leaveAt(e):
 			s.Leave(i)
 		case e.tries == 0 || now >= s.retryAt(e):
-			s.troubled = s.troubled || e.tries > 0
+			s.noteTry(e)
 			s.transmit(now, i)
 		}
 	}
@@ -202,7 +202,7 @@ func (s *Session) Receive(now time.Duration, verifier int, packet []byte) {
 // Leave gives up on a verifier that is known to be out of reach.
 func (s *Session) Leave(verifier int) {
 	if e := &s.exchanges[verifier]; !e.ended {
-		s.troubled = s.troubled || !e.target.Spare
+		s.needSparesIf(!e.target.Spare)
 		s.end(e)
 	}
 }

@@ -48,7 +48,8 @@ func TestSparesAreCalledOnlyWhenAVerifierIsLateFailsOrFallsShort(t *testing.T) {
 		"status short":    {status(1, wire.Short), 6, 2*rtt + clean},
 		"still open":      {status(0, wire.Open), 6, 3*rtt + clean},
 		"a refusal":       {func(_ int, p *wire.Packet) bool { p.Kind = wire.KindRefusal; return true }, 5, rtt + clean},
-		"a lost packet":   {func(n int, _ *wire.Packet) bool { return n > 0 }, 6, rtt*9/8 + 10*ms + clean},
+		"a lost packet":   {func(n int, _ *wire.Packet) bool { return n > 0 }, 4, rtt*9/8 + 10*ms + clean},
+		"a lost answer":   {func(n int, _ *wire.Packet) bool { return n != 2 }, 4, rtt*9/8 + 10*ms + clean},
 		"it never speaks": {func(int, *wire.Packet) bool { return false }, 5, 57 * ms},
 	} {
 		took, reports, _ := playChallenge(t, withSpares(), func(v, n int, p *wire.Packet) []time.Duration {
@@ -104,4 +105,23 @@ func TestASpareThatIsAloneIsCalled(t *testing.T) {
 	c.Verifiers[0].Spare = true
 	_, reports, _ := playChallenge(t, c, unless(func(int, int) bool { return false }))
 	assert.Equal(t, 1, reports)
+}
+
+func TestFarSparesAreNotAwaitedAfterOneLostPacket(t *testing.T) {
+	for lost, want := range map[int]int{1: 4, 2: 6} {
+		c := withSpares()
+		far := 5 * rtt
+		c.Verifiers[4].ExpectMicros, c.Verifiers[5].ExpectMicros = far.Microseconds(), far.Microseconds()
+		took, reports, _ := playChallenge(t, c, func(v, n int, _ *wire.Packet) []time.Duration {
+			switch {
+			case v == 0 && n < lost:
+				return nil
+			case c.Verifiers[v].Spare:
+				return []time.Duration{far}
+			}
+			return []time.Duration{rtt}
+		})
+		assert.Equal(t, want, reports, "%d lost", lost)
+		assert.Equal(t, lost == 1, took < 4*far, "%d lost, and it took %v", lost, took)
+	}
 }
