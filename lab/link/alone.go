@@ -31,9 +31,10 @@ func startAlone(name string, cpu int, env []string, files ...*os.File) (*alonePr
 	process.Args = []string{name}
 	process.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1"}, env)
 	process.Stderr = os.Stderr
-	// In a session of its own it outlasts an interrupt from the terminal. With Linux's autogroup it also weighs as much as
-	// all the nodes together, and so gets a core as it wakes. See journal/lab-on-time.md.
-	process.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// With Linux's autogroup, a session weighs as much as all the nodes together, and so gets a core as it wakes. On two
+	// cores that would starve the nodes: see journal/lab-on-time.md. Either way it outlasts an interrupt from the terminal.
+	ownSession := runtime.NumCPU() > 2
+	process.SysProcAttr = &syscall.SysProcAttr{Setsid: ownSession, Setpgid: !ownSession}
 	stdin, inErr := process.StdinPipe()
 	stdout, outErr := process.StdoutPipe()
 	started := make(chan error)
