@@ -7,14 +7,18 @@ import (
 	"regioncheck/internal/geo"
 )
 
-// Avoiding returns a set that does not depend on suspects, if the others could confirm anybody. Where they would do worse than
+// detourKm is how much farther from the region a suspect's stand-in may be. A check waits for its farthest verifier.
+const detourKm = 400
+
+// Avoiding returns a set that does not depend on suspects, if others nearby could confirm anybody. Where they would do worse than
 // the given set, it keeps that set's suspects beside them, since their reports may still count.
 func (p *Picker) Avoiding(given []Choice, hint *geo.Point, policy api.Policy, load Load, suspect func(i int) bool) []Choice {
 	isSuspect := func(c Choice) bool { return c.Role != Spare && suspect(c.Index) }
 	if !slices.ContainsFunc(given, isSuspect) {
 		return given
 	}
-	others, asGood := p.among(given, hint, policy, load, func(i int) bool { return !suspect(i) })
+	near := p.nearEnough(given)
+	others, asGood := p.among(given, hint, policy, load, func(i int) bool { return !suspect(i) && near(i) })
 	switch {
 	case others == nil:
 		return given
@@ -32,4 +36,13 @@ func (p *Picker) Avoiding(given []Choice, hint *geo.Point, policy api.Policy, lo
 		return given
 	}
 	return both[:min(len(both), api.MaxVerifiers)]
+}
+
+// nearEnough returns a test of whether a verifier is at most detourKm farther from the centre than the farthest of a set.
+func (p *Picker) nearEnough(set []Choice) func(i int) bool {
+	var farthest float32
+	for _, c := range set {
+		farthest = max(farthest, p.centreKm[c.Index])
+	}
+	return func(i int) bool { return p.centreKm[i] <= farthest+detourKm }
 }

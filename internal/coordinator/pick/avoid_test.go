@@ -35,3 +35,12 @@ func TestASuspectIsLeftOutOnlyIfTheProverDoesNotNeedIt(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, given, picker.Avoiding(given, &centre, policy, idle, func(i int) bool { return i > 3 }), "every anchor is a suspect")
 }
+
+func TestASuspectIsNotReplacedFromFarAway(t *testing.T) {
+	centre, fleet := town()
+	fleet = append(fleet, pick.Verifier{Metro: "far", Position: geo.Destination(centre, 315, 3000), ErrorKm: 0.1})
+	picker := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed).Seed(1)
+	given, err := picker.Choose(&centre, waived, idle)
+	require.NoError(t, err)
+	assert.Equal(t, given, picker.Avoiding(given, &centre, waived, idle, func(i int) bool { return i == 0 || i == 3 }))
+}

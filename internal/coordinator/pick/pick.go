@@ -51,6 +51,7 @@ type Picker struct {
 	metros   []metro // nearest to the centre first
 	// members has those of all the metros, in that order, and anchors those whose discs could fit inside the region.
 	members, anchors []*member
+	centreKm         []float32 // to each verifier, by its index in the fleet
 	// The first nearMetros may help a proof, and face nearFaces.
 	nearMetros int
 	nearFaces  approx.Compass
@@ -86,6 +87,10 @@ func New(r *region.Region, fleet []Verifier, speed float64) *Picker {
 		for i := range m.members {
 			p.members = append(p.members, &m.members[i])
 		}
+	}
+	p.centreKm = make([]float32, len(fleet))
+	for _, v := range p.members {
+		p.centreKm[v.index] = v.at.Km(p.centre)
 	}
 	p.anchors = slices.DeleteFunc(slices.Clone(p.members), func(v *member) bool { return v.depthKm <= v.errorKm })
 	p.drafts.New = func() any { return &draft{Picker: p} }
