@@ -30,6 +30,7 @@ const (
 	setAsideByForce
 	setAsideByRestore
 	progress
+	copies
 )
 
 type operations struct {

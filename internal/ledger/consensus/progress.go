@@ -22,6 +22,8 @@ type Progress struct {
 	emptied     bool
 	history     entry.History
 	generations generations
+	// Copy is kept with the note, and is no part of its encoding.
+	Copy Copy
 }
 
 // Append appends the note's encoding.

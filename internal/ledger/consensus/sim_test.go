@@ -52,8 +52,8 @@ func (d *disk) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
 }
 
 func (s *sim) write(m *machine, w Write) {
-	d := m.disk
-	if d.state, m.view, m.progress = w.State, w.View, w.Progress; w.Abandon {
+	d, noted := m.disk, m.noteOf(w)
+	if d.state, m.view, m.progress = w.State, w.View, noted; w.Abandon {
 		d.beyond, d.damaged, m.forgetful = nil, nil, true
 	}
 	if w.Install != nil {
@@ -157,6 +157,7 @@ func (s *sim) violate(format string, v ...any) {
 }
 
 func (s *sim) start(m *machine) {
+	s.finishWrite(m)
 	cfg := s.rules
 	m.checked, cfg.Resume, m.resume = 0, m.resume, nil
 	cfg.Earlier, m.earlier = m.earlier, nil
@@ -191,6 +192,9 @@ func (s *sim) start(m *machine) {
 // crash loses all of the unfinished writes but a random few of the first.
 func (s *sim) crash(m *machine) {
 	for i, w := range m.writes[:s.rand.IntN(len(m.writes)+1)] {
+		if (s.now+i)%3 == 1 && s.tear(m, w) {
+			break
+		}
 		noted := m.progress.Before(m.writes[i : i+1])
 		if s.write(m, w); w.Install != nil {
 			break

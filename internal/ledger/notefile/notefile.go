@@ -27,9 +27,41 @@ const (
 // A File is not safe for concurrent use.
 type File struct {
 	file    vfs.File
-	writes  uint64
 	version byte
-	note    []byte // with its version
+	slot    // the latest
+	size    int
+	// used is how much of each area may be other than zeros, and padded is scratch space.
+	used   [2]int
+	padded []byte
+}
+
+// A slot is what one write left.
+type slot struct {
+	writes     uint64
+	note       []byte // with its version
+	attachment []byte
+}
+
+// readSlot returns the zero slot for one that is damaged.
+func readSlot(b []byte) slot {
+	size := binary.BigEndian.Uint32(b[12:])
+	if size > slotSize-headerSize || binary.BigEndian.Uint32(b) != disklog.Checksum(b[4:headerSize+size]) {
+		return slot{}
+	}
+	return slot{writes: binary.BigEndian.Uint64(b[4:]), note: b[headerSize:][:size]}
+}
+
+// latestSlot returns the last write that was not cut short. The one before it was finished, whatever has become of its attachment.
+func latestSlot(slots, content []byte) slot {
+	last, before := readSlot(slots), readSlot(slots[slotSize:])
+	if before.writes > last.writes {
+		last, before = before, last
+	}
+	if last.detach(content) {
+		return last
+	}
+	before.detach(content)
+	return before
 }
 
 // Open makes the file if need be, and has read take its note, if it has one that is not empty.
@@ -41,12 +73,8 @@ func Open(disk vfs.FS, path string, version byte, log *slog.Logger, read func(*c
 	}
 	f, whole := &File{version: version}, make([]byte, 2*slotSize)
 	copy(whole, content)
-	for slot := range slices.Chunk(whole, slotSize) {
-		writes, size := binary.BigEndian.Uint64(slot[4:]), binary.BigEndian.Uint32(slot[12:])
-		if writes > f.writes && size <= slotSize-headerSize && binary.BigEndian.Uint32(slot) == disklog.Checksum(slot[4:headerSize+size]) {
-			f.writes, f.note = writes, slot[headerSize:][:size]
-		}
-	}
+	f.slot = latestSlot(whole, content)
+	f.findAreas(content)
 	if f.writes == 0 && slices.Max(whole) > 0 {
 		log.Error("a note is damaged; going on without it", "file", path)
 	}
@@ -56,7 +84,7 @@ func Open(disk vfs.FS, path string, version byte, log *slog.Logger, read func(*c
 			return nil, errors.New(path + " needs a newer version of this program")
 		}
 	}
-	if len(content) != len(whole) {
+	if len(content) < len(whole) {
 		if err := disklog.WriteFile(disk, path, whole); err != nil {
 			return nil, err
 		}
@@ -82,21 +110,28 @@ func (f *File) Write(note []byte) error {
 // slotAt returns the offset of the slot that takes the nth write.
 func slotAt(n uint64) int64 { return int64((n + 1) % 2 * slotSize) }
 
-func (f *File) rewrite(note []byte) error {
+func (f *File) rewrite(note []byte) error { return f.write(note, nil) }
+
+func (f *File) write(note, attachment []byte) error {
 	note = append([]byte{f.version}, note...)
-	if len(note) > slotSize-headerSize {
+	if len(note) > slotSize-headerSize-labelSize {
 		return fmt.Errorf("a note of %d bytes does not fit its file", len(note))
 	}
-	slot := binary.BigEndian.AppendUint64(make([]byte, 4, headerSize+len(note)), f.writes+1)
-	slot = append(binary.BigEndian.AppendUint32(slot, uint32(len(note))), note...)
-	binary.BigEndian.PutUint32(slot, disklog.Checksum(slot[4:]))
-	if _, err := f.file.WriteAt(slot, slotAt(f.writes+1)); err != nil {
+	labelled, err := f.attach(note, attachment)
+	if err != nil {
+		return err
+	}
+	b := binary.BigEndian.AppendUint64(make([]byte, 4, headerSize+len(labelled)), f.writes+1)
+	b = append(binary.BigEndian.AppendUint32(b, uint32(len(labelled))), labelled...)
+	binary.BigEndian.PutUint32(b, disklog.Checksum(b[4:]))
+	if _, err := f.file.WriteAt(b, slotAt(f.writes+1)); err != nil {
 		return err
 	}
 	if err := f.file.SyncData(); err != nil {
 		return err
 	}
-	f.writes, f.note = f.writes+1, note
+	f.slot = slot{f.writes + 1, note, attachment}
+	f.used[f.writes%2] = len(attachment)
 	return nil
 }
 

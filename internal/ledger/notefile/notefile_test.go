@@ -45,3 +45,28 @@ func TestANoteOutlastsAPowerCutAndATornWrite(t *testing.T) {
 	open("")
 	require.Contains(t, log.String(), "damaged")
 }
+
+func TestANoteWhoseAttachmentIsTornGivesWayToTheOneBefore(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	open := func(note, attachment string) *notefile.File {
+		var found []byte
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		f, err := notefile.Open(disk, "/note", 1, slog.Default(), func(r *codec.Reader) { found = r.Rest() })
+		require.NoError(t, err)
+		require.Equal(t, []string{note, attachment}, []string{string(found), string(f.Attachment())})
+		return f
+	}
+	require.NoError(t, open("", "").Grow())
+	require.NoError(t, open("", "").WriteWith([]byte("first"), []byte("apples")))
+	require.NoError(t, open("first", "apples").WriteWith([]byte("second"), []byte("pears")))
+	require.Error(t, open("second", "pears").WriteWith(nil, make([]byte, notefile.MostAttached+1)))
+
+	content, err := disklog.ReadFile(disk, "/note")
+	require.NoError(t, err)
+	require.NoError(t, disklog.WriteFile(disk, "/note", bytes.Replace(content, []byte("pears"), []byte("pear\x00"), 1)))
+	require.NoError(t, open("first", "apples").DropAttachments())
+	open("first", "")
+	content, err = disklog.ReadFile(disk, "/note")
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(content, []byte("pear")) || bytes.Contains(content, []byte("apple")))
+}

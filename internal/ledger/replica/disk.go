@@ -62,15 +62,38 @@ func (e *engine) writeLoop() error {
 	return nil
 }
 
-// write syncs the log, and then the note of how far it goes.
+// write syncs the log and the note of how far it goes: at once if the note can carry a copy, and otherwise in turn.
 func (e *engine) write(writes []consensus.Write) error {
-	if err := e.progress.note(e.progress.noted.Before(writes)); err != nil {
+	if copied, ok := e.copyOf(writes); ok {
+		return e.writeTogether(writes, copied)
+	}
+	p := &e.progress
+	if p.unplaced != nil && slices.ContainsFunc(writes, func(w consensus.Write) bool { return len(w.Entries) > 0 }) {
+		if err := p.dropCopies(); err != nil {
+			return err
+		}
+	}
+	if err := p.note(p.noted.Before(writes)); err != nil {
 		return err
 	}
+	if err := e.writeLog(writes); err != nil {
+		return err
+	}
+	if err := p.note(writes[len(writes)-1].Progress); err != nil {
+		return err
+	}
+	// An erasure is applied only after this, so no copy outlives it.
+	if slices.ContainsFunc(writes, func(w consensus.Write) bool { return !w.OnlySaves() }) {
+		return p.dropCopies()
+	}
+	return nil
+}
+
+func (e *engine) writeLog(writes []consensus.Write) error {
 	if err := e.store.Write(writes); err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
-	return e.progress.note(writes[len(writes)-1].Progress)
+	return nil
 }
 
 // awaitApplier holds back acknowledgements, and so the leader, while too much

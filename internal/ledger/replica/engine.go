@@ -129,6 +129,9 @@ func (e *engine) open() (err error) {
 	if err != nil {
 		return errors.Join(err, e.closeNotes())
 	}
+	if err := e.finishWrite(); err != nil {
+		return errors.Join(err, e.store.Close(), e.closeNotes())
+	}
 	return nil
 }
 

@@ -20,6 +20,11 @@ const (
 type progress struct {
 	file  *notefile.File
 	noted consensus.Progress
+	// unplaced is a copy that the log could not take at the start. It stays in the note until the log gains an entry, since
+	// a repair, or an operator who brings the right data folder back, may yet need it.
+	unplaced []byte
+	// cramped says that the file could not grow to hold copies.
+	cramped bool
 }
 
 // openNotes reads what the replica has noted in its credentials folder.
@@ -43,10 +48,26 @@ func (e *engine) closeNotes() error {
 	return errors.Join(e.progress.file.Close(), e.lacks.file.Close())
 }
 
-func (p *progress) note(next consensus.Progress) error {
-	if err := p.file.Write(next.Append(nil)); err != nil {
+func (p *progress) note(next consensus.Progress) error { return p.noteWith(next, p.unplaced) }
+
+// noteWith is note with a copy, which may be nil.
+func (p *progress) noteWith(next consensus.Progress, copied []byte) (err error) {
+	if copied == nil {
+		err = p.file.Write(next.Append(nil))
+	} else {
+		err = p.file.WriteWith(next.Append(nil), copied)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", errCredentials, err)
 	}
 	p.noted = next
+	return nil
+}
+
+func (p *progress) dropCopies() error {
+	p.unplaced = nil
+	if err := p.file.DropAttachments(); err != nil {
+		return fmt.Errorf("%w: %w", errCredentials, err)
+	}
 	return nil
 }

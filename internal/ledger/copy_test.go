@@ -1,0 +1,98 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/ledgertest"
+	"regioncheck/internal/ledger/pack/packtest"
+	"regioncheck/internal/pki/identity"
+)
+
+func notesHolding(t *testing.T, cluster *ledgertest.Cluster, text string) (count int) {
+	t.Helper()
+	time.Sleep(100 * time.Millisecond) // for the last follower
+	for _, n := range cluster.Nodes {
+		count += len(packtest.Stored{}.AddFolder(t, n.Credentials, "/").Holding([]byte(text)))
+	}
+	return count
+}
+
+func TestAPowerCutThatLeavesEveryNoteAheadOfItsLogNeedsNobody(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		for _, replicas := range []int{1, 3} {
+			cluster := ledgertest.Start(t, replicas)
+			c := cluster.Client()
+			save(t, c, proposal(c, "north", "ann"))
+			time.Sleep(100 * time.Millisecond)
+			for _, n := range cluster.Nodes {
+				slowSyncs(n, 200*time.Millisecond)
+			}
+			c.Submit([]ledger.Proposal{proposal(c, "north", "bob")}, func([]ledger.Result) {})
+			time.Sleep(50 * time.Millisecond)
+			ledgertest.PowerCut(0, cluster.Nodes...)
+			for _, n := range cluster.Nodes {
+				n.Fault.Store(nil)
+				n.Start()
+			}
+			save(t, c, proposal(c, "north", "ann"))
+			require.Equal(t, 1, strings.Count(cluster.Nodes[0].Log(), "finished the log's last write"))
+		}
+	})
+}
+
+func TestADataFolderThatLacksOnlyTheLastWriteGetsItBack(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		for _, unmountedFirst := range []bool{false, true} {
+			cluster := ledgertest.Start(t, 1)
+			c, n := cluster.Client(), cluster.Nodes[0]
+			save(t, c, proposal(c, "north", "bob"))
+			rollBack := copyDisks(n)
+			p := proposal(c, "north", "ann")
+			first := save(t, c, p)
+			c.Close()
+			if unmountedFirst {
+				n.Kill()
+				n.Disk = vfs.NewCrashableMem()
+				n.Start()
+				time.Sleep(time.Second)
+			}
+			rollBack()
+			found, _, err := cluster.NewClient(identity.Coordinator).Find(patient(t), p.ID)
+			require.NoError(t, err)
+			require.Equal(t, first.Chain, found.Chain)
+		}
+	})
+}
+
+func TestNoCopyOutlivesAnErasure(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.Start(t, 3)
+		c := cluster.Client()
+		for range 2 { // one for each slot
+			save(t, c, proposal(c, "north", forgotten))
+		}
+		require.Equal(t, 3, notesHolding(t, cluster, forgotten))
+		remove(t, c, forgotten)
+		require.Zero(t, notesHolding(t, cluster, forgotten))
+	})
+}
+
+func TestNotesCarryNoCopyUntilTheUpgradeIsFinished(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		cluster := ledgertest.StartAt(t, 3, version.V1)
+		c := cluster.Client()
+		save(t, c, proposal(c, "north", forgotten))
+		require.Zero(t, notesHolding(t, cluster, forgotten))
+		cluster.Finish()
+		save(t, c, proposal(c, "north", forgotten))
+		require.Equal(t, 3, notesHolding(t, cluster, forgotten))
+	})
+}

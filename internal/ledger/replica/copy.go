@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/ledger/consensus"
+	"regioncheck/internal/ledger/disklog"
+	"regioncheck/internal/ledger/notefile"
+)
+
+// This file syncs the note of progress beside the log, which consensus.Copy explains. A copy is the note's attachment:
+// the cluster (8), and then frames as in the log.
+var syncsTogether = version.Since(version.V2, "replicas' syncing of the log and its note at once")
+
+func encodeCopy(c consensus.Copy) (encoded []byte, fits bool) {
+	encoded = binary.BigEndian.AppendUint64(nil, c.Cluster)
+	for _, e := range c.Entries {
+		encoded = disklog.AppendFrame(encoded, e, c.Commit)
+		if len(encoded) > notefile.MostAttached {
+			return nil, false
+		}
+	}
+	return encoded, true
+}
+
+func decodeCopy(encoded []byte) (c consensus.Copy, err error) {
+	r := bytes.NewReader(encoded)
+	if err := binary.Read(r, binary.BigEndian, &c.Cluster); err != nil {
+		return c, err
+	}
+	for r.Len() > 0 {
+		e, commit, err := disklog.ReadFrame(r)
+		if err != nil {
+			return c, err
+		}
+		c.Entries, c.Commit = append(c.Entries, e), commit
+	}
+	return c, nil
+}
+
+// copyOf returns the copy that lets the writes' note be synced beside them, if there can be one.
+func (e *engine) copyOf(writes []consensus.Write) (encoded []byte, ok bool) {
+	p := &e.progress
+	if !syncsTogether.On(e.cfg.Identity.Version.Active()) || p.unplaced != nil || p.cramped || e.store.Gap() != nil {
+		return nil, false
+	}
+	next, ok := p.noted.Beside(writes, e.store.State(), e.store)
+	if !ok {
+		return nil, false
+	}
+	if err := p.file.Grow(); err != nil {
+		e.cfg.Log.Warn("the credentials folder has no room for a copy of each write, so saves take one more sync", "error", err)
+		p.cramped = true
+		return nil, false
+	}
+	return encodeCopy(next.Copy)
+}
+
+func (e *engine) writeTogether(writes []consensus.Write, copied []byte) error {
+	noted := make(chan error, 1)
+	go func() { noted <- e.progress.noteWith(writes[len(writes)-1].Progress, copied) }()
+	err := e.writeLog(writes)
+	return errors.Join(err, <-noted)
+}
+
+// finishWrite gives the log what it lacks of the note's copy, and then drops every copy, since the log may have an erasure by now.
+func (e *engine) finishWrite() error {
+	p := &e.progress
+	if encoded := p.file.Attachment(); encoded != nil {
+		copied, err := decodeCopy(encoded)
+		if err != nil || len(copied.Entries) == 0 {
+			return fmt.Errorf("%w: %s needs a newer version of this program", errCredentials, ProgressFile)
+		}
+		rest, fits := copied.Rest(e.store.State(), e.store)
+		end, _ := e.store.LastIndex() // It never fails.
+		switch {
+		case end >= copied.Entries[len(copied.Entries)-1].GetIndex():
+		case !fits || e.store.Gap() != nil:
+			p.unplaced = encoded
+			return nil
+		default:
+			if err := e.writeLog([]consensus.Write{rest}); err != nil {
+				return err
+			}
+			e.cfg.Log.Info("finished the log's last write from the note's copy", "entries", len(rest.Entries))
+		}
+	}
+	return p.dropCopies()
+}
