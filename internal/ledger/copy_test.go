@@ -42,7 +42,7 @@ func TestAPowerCutThatLeavesEveryNoteAheadOfItsLogNeedsNobody(t *testing.T) {
 				n.Fault.Store(nil)
 				n.Start()
 			}
-			save(t, c, proposal(c, "north", "ann"))
+			require.Len(t, audit(t, c), 2)
 			require.Equal(t, 1, strings.Count(cluster.Nodes[0].Log(), "finished the log's last write"))
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/backup"
 	"regioncheck/internal/ledger/ledgertest"
@@ -57,11 +58,17 @@ func TestReplicasRefuseTheirOldDataFoldersWithNoClientsHelp(t *testing.T) {
 }
 
 func testReplicasRefuseTheirOldDataFoldersWithNoClientsHelp(t *testing.T) {
-	for _, replicas := range []int{1, 3} {
-		cluster := ledgertest.Start(t, replicas)
+	for _, c := range []struct {
+		replicas int
+		active   version.Cluster
+	}{{1, version.V1}, {3, version.V1}, {1, version.V2}, {3, version.V2}} {
+		cluster := ledgertest.StartAt(t, c.replicas, c.active)
 		rollBack := copyDisks(cluster.Nodes...)
 		p := proposal(cluster.Client(), "north", "ann")
 		first := save(t, cluster.Client(), p)
+		if c.active >= version.V2 { // The note would supply a single write.
+			save(t, cluster.Client(), proposal(cluster.Client(), "north", "bob"))
+		}
 		cluster.Client().Close()
 		bringBack := copyDisks(cluster.Nodes...)
 		rollBack()
