@@ -16,11 +16,11 @@ import (
 	"regioncheck/internal/pki/identity"
 )
 
-func notesHolding(t *testing.T, cluster *ledgertest.Cluster, text string) (count int) {
+func notesWithTheName(t *testing.T, cluster *ledgertest.Cluster) (count int) {
 	t.Helper()
 	time.Sleep(100 * time.Millisecond) // for the last follower
 	for _, n := range cluster.Nodes {
-		count += len(packtest.Stored{}.AddFolder(t, n.Credentials, "/").Holding([]byte(text)))
+		count += len(packtest.Stored{}.AddFolder(t, n.Credentials, "/").Holding([]byte(forgotten)))
 	}
 	return count
 }
@@ -79,9 +79,9 @@ func TestNoCopyOutlivesAnErasure(t *testing.T) {
 		for range 2 { // one for each slot
 			save(t, c, proposal(c, "north", forgotten))
 		}
-		require.Equal(t, 3, notesHolding(t, cluster, forgotten))
+		require.Equal(t, 3, notesWithTheName(t, cluster))
 		remove(t, c, forgotten)
-		require.Zero(t, notesHolding(t, cluster, forgotten))
+		require.Zero(t, notesWithTheName(t, cluster))
 	})
 }
 
@@ -90,9 +90,9 @@ func TestNotesCarryNoCopyUntilTheUpgradeIsFinished(t *testing.T) {
 		cluster := ledgertest.StartAt(t, 3, version.V1)
 		c := cluster.Client()
 		save(t, c, proposal(c, "north", forgotten))
-		require.Zero(t, notesHolding(t, cluster, forgotten))
+		require.Zero(t, notesWithTheName(t, cluster))
 		cluster.Finish()
 		save(t, c, proposal(c, "north", forgotten))
-		require.Equal(t, 3, notesHolding(t, cluster, forgotten))
+		require.Equal(t, 3, notesWithTheName(t, cluster))
 	})
 }

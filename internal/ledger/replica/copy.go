@@ -77,9 +77,10 @@ func (e *engine) finishWrite() error {
 		}
 		rest, fits := copied.Rest(e.store.State(), e.store)
 		end, _ := e.store.LastIndex() // It never fails.
+		damaged := e.store.Gap() != nil
 		switch {
 		case end >= copied.Entries[len(copied.Entries)-1].GetIndex():
-		case !fits || e.store.Gap() != nil:
+		case !fits || damaged:
 			p.unplaced = encoded
 			return nil
 		default:
