@@ -76,7 +76,10 @@ func (e *engine) finishWrite() error {
 			return fmt.Errorf("%w: %s needs a newer version of this program", errCredentials, ProgressFile)
 		}
 		rest, fits := copied.Rest(e.store.State(), e.store)
-		end, _ := e.store.LastIndex() // It never fails.
+		end, err := e.store.LastIndex()
+		if err != nil {
+			return err
+		}
 		damaged := e.store.Gap() != nil
 		switch {
 		case end >= copied.Entries[len(copied.Entries)-1].GetIndex():
