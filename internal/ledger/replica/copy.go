@@ -45,7 +45,7 @@ func decodeCopy(encoded []byte) (c consensus.Copy, err error) {
 // copyOf returns the copy that lets the writes' note be synced beside them, if there can be one.
 func (e *engine) copyOf(writes []consensus.Write) (encoded []byte, ok bool) {
 	p := &e.progress
-	if !syncsTogether.On(e.cfg.Identity.Version.Active()) || p.unplaced != nil || p.cramped || e.store.Gap() != nil {
+	if !syncsTogether.On(e.cfg.Identity.Version.Active()) || p.unplaced != nil || p.cramped || e.endsAtDamage() {
 		return nil, false
 	}
 	next, ok := p.noted.Beside(writes, e.store.State(), e.store)
@@ -59,6 +59,8 @@ func (e *engine) copyOf(writes []consensus.Write) (encoded []byte, ok bool) {
 	}
 	return encodeCopy(next.Copy)
 }
+
+func (e *engine) endsAtDamage() bool { return e.store.Gap() != nil }
 
 func (e *engine) writeTogether(writes []consensus.Write, copied []byte) error {
 	noted := make(chan error, 1)
@@ -80,10 +82,9 @@ func (e *engine) finishWrite() error {
 		if err != nil {
 			return err
 		}
-		damaged := e.store.Gap() != nil
 		switch {
 		case end >= copied.Entries[len(copied.Entries)-1].GetIndex():
-		case !fits || damaged:
+		case !fits || e.endsAtDamage():
 			p.unplaced = encoded
 			return nil
 		default:
