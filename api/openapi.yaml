@@ -328,6 +328,48 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/feed:
+    get:
+      operationId: readFeed
+      tags: [audit]
+      summary: What is new since a cursor
+      description: >-
+        The claims of the verdicts of the API key's regions, and the tenant's erasures. Store a page, and then its cursor.
+        It is compressed if Accept-Encoding has gzip.
+      security: [{apiKey: [feed]}]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}, description: An earlier page's. Without it the feed starts at the first verdict.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
+        - $ref: '#/components/parameters/wait_ms'
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/FeedPage'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
+  /v1/feed/verdicts/{challenge}:
+    get:
+      operationId: getFeedVerdict
+      tags: [audit]
+      summary: 'One of the feed''s verdicts, with its token and evidence'
+      security: [{apiKey: [feed]}]
+      parameters:
+        - $ref: '#/components/parameters/challenge'
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Verdict'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/audit/erasures:
     post:
       operationId: erase
@@ -1924,6 +1966,13 @@ components:
         tenant: {type: string, description: Empty for an operator's key.}
         scopes: {type: array, items: {$ref: '#/components/schemas/Scope'}}
         label: {type: string, maxLength: 200, description: Says what the key is for.}
+        regions:
+          description: The only ones whose verdicts it reads. Its one scope must be feed.
+          type: array
+          items: {type: string}
+          minItems: 1
+          maxItems: 64
+        expires_at: {type: string, format: date-time, description: Ends a tenant's key by the ledger's time.}
         created_at: {type: string, format: date-time}
         revoked_at: {type: string, format: date-time}
         secret:
@@ -2351,6 +2400,34 @@ components:
             health, and the judgement.
           type: string
           contentEncoding: base64
+    FeedPage:
+      description: What is new since a cursor.
+      type: object
+      required: [erasures, verdicts, cursor, more]
+      properties:
+        erasures:
+          description: 'They apply to verdicts of earlier pages. They are the whole tenant''s, so most may match nothing.'
+          type: array
+          items: {$ref: '#/components/schemas/FeedErasure'}
+        verdicts: {type: array, items: {$ref: '#/components/schemas/FeedVerdict'}}
+        cursor: {type: string, description: 'Opaque. It never expires, and works at any coordinator.'}
+        more: {type: boolean, description: Says that the following page is worth reading at once.}
+    FeedVerdict:
+      description: 'What a verdict''s token says. If its subject has already been erased, it has only redacted.'
+      type: object
+      properties:
+        subject_ref: {type: string, description: Stands for the subject in an erasure.}
+        claims: {$ref: '#/components/schemas/Claims'}
+        redacted: {$ref: '#/components/schemas/Verdict'}
+    FeedErasure:
+      description: Tells a reader to erase the verdicts that have this subject_ref and a seq of at most up_to.
+      type: object
+      required: [id, subject_ref, up_to, at]
+      properties:
+        id: {type: string}
+        subject_ref: {type: string, description: 'A keyed hash, so it names the subject only to a reader who has had one of their verdicts.'}
+        up_to: {type: integer, format: int64, minimum: 0}
+        at: {type: string, format: date-time}
     FleetJoin:
       description: An agent's request to enrol its key. It is safe to repeat.
       type: object
@@ -2819,6 +2896,13 @@ components:
         tenant: {type: string, description: Empty for an operator's key.}
         scopes: {type: array, items: {$ref: '#/components/schemas/Scope'}}
         label: {type: string, maxLength: 200, description: Says what the key is for.}
+        regions:
+          description: The only ones whose verdicts it reads. Its one scope must be feed.
+          type: array
+          items: {type: string}
+          minItems: 1
+          maxItems: 64
+        expires_at: {type: string, format: date-time, description: Ends a tenant's key by the ledger's time.}
     NewFleetToken:
       description: 'Asks for a join token, with which agents enrol their own keys.'
       type: object
@@ -3125,9 +3209,9 @@ components:
         disk_bytes: {type: integer, format: int64, minimum: 0}
         safe_to_stop: {type: boolean}
     Scope:
-      description: 'A tenant''s key has any of check, audit, regions, fleet, erase and hold. monitor and admin are the operator''s.'
+      description: 'A tenant''s key has any of check, audit, feed, regions, fleet, erase and hold. monitor and admin are the operator''s.'
       type: string
-      enum: [check, audit, regions, fleet, erase, hold, monitor, admin]
+      enum: [check, audit, feed, regions, fleet, erase, hold, monitor, admin]
     Server:
       description: An enrolled server.
       type: object

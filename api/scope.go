@@ -3,12 +3,14 @@ package api
 // Scope is one thing that an API key may do.
 type Scope string
 
-// A tenant's key has any of the first six. ScopeAdmin and ScopeMonitor belong to the operator.
+// A tenant's key has any of the first seven. ScopeAdmin and ScopeMonitor belong to the operator.
 const (
 	// ScopeCheck asks for challenges.
 	ScopeCheck Scope = "check"
 	// ScopeAudit reads the tenant's verdicts and the state of its servers.
 	ScopeAudit Scope = "audit"
+	// ScopeFeed follows the tenant's verdicts and erasures. A key with no other scope can be held to regions.
+	ScopeFeed Scope = "feed"
 	// ScopeRegions uploads the tenant's regions.
 	ScopeRegions Scope = "regions"
 	// ScopeFleet enrols and removes the tenant's servers.

@@ -28,6 +28,10 @@ type NewAPIKey struct {
 	Scopes []Scope `json:"scopes"`
 	// Label says what the key is for.
 	Label string `json:"label,omitzero"`
+	// Regions, if set, are the only ones whose verdicts it reads. Its one scope must be ScopeFeed.
+	Regions []string `json:"regions,omitzero"`
+	// ExpiresAt, if set, ends a tenant's key by the ledger's time.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
 // APIKey describes an API key.

@@ -9,12 +9,14 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/klauspost/compress/gzip"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/buffers"
@@ -172,7 +174,15 @@ func encode(in any) ([]byte, error) {
 func decode(response *http.Response, out any) error {
 	buffer := buffers.Get()
 	defer buffers.Put(buffer)
-	if _, err := buffer.ReadFrom(response.Body); err != nil {
+	var answer io.Reader = response.Body
+	if response.Header.Get("Content-Encoding") == "gzip" {
+		unpacked, err := gzip.NewReader(answer)
+		if err != nil {
+			return err
+		}
+		answer = unpacked
+	}
+	if _, err := buffer.ReadFrom(answer); err != nil {
 		return err
 	}
 	body := buffer.Bytes()

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/api"
 	"regioncheck/evidence"
 	"regioncheck/lab/cluster/sandbox"
 	"regioncheck/lab/labtest"
@@ -46,6 +47,41 @@ func BenchmarkExport(b *testing.B) {
 	summary, err := evidence.Verify(b.Context(), file, evidence.VerifyOptions{AuditKey: lab.AuditKey})
 	require.NoError(b, err)
 	b.ReportMetric(float64(summary.Last)/time.Since(began).Seconds(), "verified/s")
+}
+
+// BenchmarkFeed fills a real cluster with half a minute of checks. One reader then takes them by the audit route and by the feed in turn.
+func BenchmarkFeed(b *testing.B) {
+	lab := labtest.Start(b, sandbox.Config{Slow: 1})
+	checkFor(b, lab, 30)
+	key, err := lab.Admin().CreateAPIKey(b.Context(), api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeFeed}, Regions: []string{"US-CO"}})
+	require.NoError(b, err)
+	auditor, regulator := lab.As(lab.APIKeys[sandbox.Tenant]), lab.As(key.Secret)
+	head, err := auditor.Head(b.Context())
+	require.NoError(b, err)
+	timeReader := func(name string, readAll func() int) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				require.EqualValues(b, head.Seq, readAll())
+			}
+			b.ReportMetric(float64(head.Seq)*float64(b.N)/b.Elapsed().Seconds(), "verdicts/s")
+		})
+	}
+	for range 3 {
+		timeReader("audit", func() (read int) {
+			for page := (&api.AuditPage{More: true}); page.More; read += len(page.Verdicts) {
+				page, err = auditor.Audit(b.Context(), api.AuditQuery{After: page.Next, Limit: api.MaxAuditLimit})
+				require.NoError(b, err)
+			}
+			return read
+		})
+		timeReader("feed", func() (read int) {
+			for page := (&api.FeedPage{More: true}); page.More; read += len(page.Verdicts) {
+				page, err = regulator.Feed(b.Context(), api.FeedQuery{Cursor: page.Cursor})
+				require.NoError(b, err)
+			}
+			return read
+		})
+	}
 }
 
 // checkFor plays 1,400 checks a second, and returns the 99th percentile of their waits.

@@ -27,6 +27,7 @@ func (a *app) apiKeysCreateCommand() *cobra.Command {
 A key for the tenant that --tenant names can have the scopes:
   check    ask for challenges
   audit    read the tenant's verdicts and the state of its servers
+  feed     follow the tenant's verdicts and erasures; alone, it can be held to regions
   regions  upload the tenant's regions
   fleet    enrol and remove the tenant's servers
   erase    erase the tenant's subjects
@@ -35,6 +36,7 @@ An operator's key names no tenant, and can have:
   monitor  read the cluster's state, and no verdicts
   admin    do everything, for any tenant`,
 		Example: `  (umask 077; regioncheck api-keys create --tenant northline --scope check,audit --label backend > northline.key)
+  regioncheck api-keys create --tenant northline --scope feed --region US-NJ --expires 2028-01-01
   regioncheck api-keys create --scope monitor --label dashboard --json`,
 		Args: cobra.NoArgs,
 		RunE: a.operating(func(cmd *cobra.Command, _ []string, service *operator.Client) error {
@@ -50,6 +52,8 @@ An operator's key names no tenant, and can have:
 	}
 	command.Flags().StringSliceVar(&scopes, "scope", nil, "what the key may do; repeat it, or separate scopes with commas")
 	command.Flags().StringVar(&wanted.Label, "label", "", "what the key is for")
+	command.Flags().StringArrayVar(&wanted.Regions, "region", nil, "a region whose verdicts the key may read; repeat it for more; default: all")
+	timeFlag(command.Flags(), &wanted.ExpiresAt, "expires", "end a tenant's key at this date or time")
 	needFlags(command, "scope")
 	return command
 }
@@ -61,14 +65,15 @@ func (a *app) apiKeysListCommand() *cobra.Command {
 		Example: "  regioncheck api-keys list --tenant northline",
 		Args:    cobra.NoArgs,
 		RunE: showing(a, (*operator.Client).APIKeys, func(w io.Writer, keys []api.APIKey) {
-			fmt.Fprintln(w, "ID\tTENANT\tSCOPES\tCREATED\tREVOKED\tLABEL")
+			fmt.Fprintln(w, "ID\tTENANT\tSCOPES\tCREATED\tREVOKED\tEXPIRES\tREGIONS\tLABEL")
 			for _, key := range keys {
 				var scopes []string
 				for _, scope := range key.Scopes {
 					scopes = append(scopes, string(scope))
 				}
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n",
-					key.ID, cell(key.Tenant), strings.Join(scopes, ","), timeCell(key.CreatedAt), timeCell(key.RevokedAt), key.Label)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+					key.ID, cell(key.Tenant), strings.Join(scopes, ","), timeCell(key.CreatedAt), timeCell(key.RevokedAt),
+					timeCell(key.ExpiresAt), cell(strings.Join(key.Regions, ",")), key.Label)
 			}
 		}),
 	}

@@ -51,7 +51,7 @@ With --json each is one line, with its token and evidence.`,
 	command.MarkFlagsMutuallyExclusive("follow", "to")
 	command.AddCommand(a.auditShowCommand(), a.auditExportCommand(), a.auditCheckpointCommand(), a.auditProveCommand(), a.auditChangesCommand(), a.auditEraseCommand())
 	command.AddCommand(a.auditErasureCommand(), a.auditHoldsCommand())
-	command.AddCommand(a.auditSetAsideCommand(), a.auditCompareCommand())
+	command.AddCommand(a.auditSetAsideCommand(), a.auditCompareCommand(), a.auditFeedCommand())
 	return command
 }
 

@@ -65,7 +65,7 @@ func TestOnlyTheseKindsAreCopiedToTheLists(t *testing.T) {
 	}))
 	require.ElementsMatch(t, []string{
 		"Cluster", "Tenants", "APIKeys", "Verifiers", "Listings", "lastRevocation", "Nodes", "revocations", "keyrings", "policies", "holdChanges", "holds",
-		"Rechecks", "zoneLayers", "zoneVersions",
+		"FeedSalts", "Rechecks", "zoneLayers", "zoneVersions",
 		"shapes", // only small ones
 	}, copied)
 }

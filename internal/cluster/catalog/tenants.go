@@ -58,6 +58,9 @@ type APIKey struct {
 	Scopes  []api.Scope `json:"scopes"`
 	Created time.Time   `json:"created"`
 	Revoked time.Time   `json:"revoked,omitzero"`
+	// Regions and Expires are as in api.NewAPIKey. They need cluster version 2, since release 0.5.1 would ignore them.
+	Regions []string  `json:"regions,omitzero"`
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // NewSecret returns a random API key or join token. The prefix tells people and scanners which.

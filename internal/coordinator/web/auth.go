@@ -43,7 +43,7 @@ func (rt *Router) authorize(r *http.Request, scope api.Scope) (*Request, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := refuseRevoked(key, known); err != nil {
+	if err := refuseEnded(rt.catalog, key, known); err != nil {
 		return nil, err
 	}
 	request := &Request{Request: r, Key: key, KeyHash: hash, Tenant: key.Tenant, catalog: rt.catalog, secret: secret}
@@ -83,9 +83,12 @@ func (rt *Router) lastKnownTenant(r *http.Request) string {
 	return ""
 }
 
-func refuseRevoked(key *catalog.APIKey, known bool) error {
+func refuseEnded(c *catalog.Catalog, key *catalog.APIKey, known bool) error {
 	if !known || !key.Revoked.IsZero() {
 		return api.Refuse(api.CodeUnauthorized, "the API key is unknown or revoked")
+	}
+	if !key.Expires.IsZero() && !c.Now().Before(key.Expires) {
+		return api.Refuse(api.CodeUnauthorized, "the API key expired at %s", key.Expires.UTC().Format(time.RFC3339))
 	}
 	return nil
 }
@@ -100,7 +103,8 @@ func (r *Request) KeyHolds() error {
 }
 
 func (r *Request) keyHoldsIn(s *catalog.Snapshot) error {
-	return refuseRevoked(catalog.APIKeys.Get(s, r.KeyHash))
+	key, known := catalog.APIKeys.Get(s, r.KeyHash)
+	return refuseEnded(r.catalog, key, known)
 }
 
 // ConfirmKey asks the ledger whether the key still holds. If it does, all that the request has read is from before any revocation.

@@ -80,7 +80,7 @@ func (r *Request) update(change func(tx *catalog.Tx) error) (found *receipt, err
 		if found = nil; r.Key != nil {
 			// Reading the key makes the ledger refuse the change if a revocation is saved first.
 			key, known := catalog.APIKeys.Read(tx, r.KeyHash)
-			if err := refuseRevoked(&key, known); err != nil {
+			if err := refuseEnded(r.catalog, &key, known); err != nil {
 				return err
 			}
 			tx.By(api.Actor{APIKey: r.KeyHash[:catalog.IDDigits], Label: r.Key.Label, Operator: r.Key.Tenant == ""})

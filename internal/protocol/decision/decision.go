@@ -1,5 +1,8 @@
 // Package decision weighs a verdict together with the subject's device. Coordinators, the offline check and the Go
 // gate all decide with Of.
+//
+// A verdict's life and travel are not stored, but follow from its record each time that it is signed. So a change to the
+// results of LifeSeconds or TravelOf needs a new rule, as one to the judge's does.
 package decision
 
 import (

@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"regioncheck/api"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/enrol"
 	"regioncheck/internal/coordinator/web"
@@ -18,13 +19,14 @@ const APIKeyPrefix = "rck"
 const maxLabelBytes = 200
 
 var (
-	tenantScopes   = []api.Scope{api.ScopeCheck, api.ScopeAudit, api.ScopeRegions, api.ScopeFleet, api.ScopeErase, api.ScopeHold}
+	tenantScopes   = []api.Scope{api.ScopeCheck, api.ScopeAudit, api.ScopeFeed, api.ScopeRegions, api.ScopeFleet, api.ScopeErase, api.ScopeHold}
 	operatorScopes = []api.Scope{api.ScopeMonitor, api.ScopeAdmin}
 )
 
 func describeAPIKey(hash string, key *catalog.APIKey) api.APIKey {
 	return api.APIKey{
-		ID: hash[:catalog.IDDigits], NewAPIKey: api.NewAPIKey{Tenant: key.Tenant, Scopes: key.Scopes, Label: key.Label},
+		ID:        hash[:catalog.IDDigits],
+		NewAPIKey: api.NewAPIKey{Tenant: key.Tenant, Scopes: key.Scopes, Label: key.Label, Regions: key.Regions, ExpiresAt: key.Expires},
 		CreatedAt: key.Created, RevokedAt: key.Revoked,
 	}
 }
@@ -58,6 +60,31 @@ func checkAPIKey(wanted api.NewAPIKey) error {
 	return nil
 }
 
+var limitedKeys = version.Since(version.V2, "the feed, and API keys that expire")
+
+// checkLimits refuses a key whose regions or expiry would not hold. No operator's key expires, so that no clock can lock the operator out.
+func checkLimits(tx *catalog.Tx, key *catalog.APIKey) error {
+	expires := !key.Expires.IsZero()
+	switch {
+	case key.Regions != nil && !slices.Equal(key.Scopes, []api.Scope{api.ScopeFeed}):
+		return api.Refuse(api.CodeBadRequest, "a key that is held to regions must have the scope feed, and no other")
+	case key.Regions != nil && (len(key.Regions) == 0 || len(key.Regions) > api.MaxRegions):
+		return api.Refuse(api.CodeBadRequest, "regions must have from 1 to %d names", api.MaxRegions)
+	case expires && key.Tenant == "":
+		return api.Refuse(api.CodeBadRequest, "only a tenant's key can expire")
+	case expires && !key.Expires.After(key.Created):
+		return api.Refuse(api.CodeBadRequest, "expires_at must be in the future")
+	case !expires && !slices.Contains(key.Scopes, api.ScopeFeed):
+		return nil
+	}
+	for _, name := range key.Regions {
+		if _, exists := catalog.RegionFor(tx.Snapshot(), key.Tenant, name); !exists {
+			return catalog.NoRegion(name)
+		}
+	}
+	return limitedKeys.Require(tx.Version())
+}
+
 func (s *service) createAPIKey(r *web.Request) (any, error) {
 	var wanted api.NewAPIKey
 	if err := r.Decode(&wanted, maxBodyBytes); err != nil {
@@ -71,10 +98,17 @@ func (s *service) createAPIKey(r *web.Request) (any, error) {
 	hash := catalog.HashSecret(secret)
 	key := catalog.APIKey{
 		Tenant: wanted.Tenant, Label: wanted.Label, Scopes: slices.Compact(slices.Sorted(slices.Values(wanted.Scopes))), Created: s.Catalog.Now(),
+		Regions: wanted.Regions, Expires: wanted.ExpiresAt,
 	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		if _, ok := catalog.Tenants.Read(tx, key.Tenant); !ok && key.Tenant != "" {
 			return nil, api.Refuse(api.CodeNotFound, "there is no tenant %.80q", key.Tenant)
+		}
+		if err := checkLimits(tx, &key); err != nil {
+			return nil, err
+		}
+		if slices.Contains(key.Scopes, api.ScopeFeed) {
+			catalog.EnsureFeedSalt(tx, key.Tenant)
 		}
 		if isAdmin(&key) {
 			tx.Describe("created the admin key %s", hash[:catalog.IDDigits])

@@ -45,6 +45,8 @@ func Mount(router *web.Router, config Config) {
 	router.JSON("GET /v1/verdicts/{challenge}", api.ScopeAudit, s.find)
 	router.Stream("GET /v1/audit", api.ScopeAudit, s.paged(s.verdicts))
 	router.Stream("GET /v1/audit/records", api.ScopeAudit, s.paged(s.records))
+	router.Stream("GET /v1/feed", api.ScopeFeed, s.feed)
+	router.JSON("GET /v1/feed/verdicts/{challenge}", api.ScopeFeed, s.findInFeed)
 	router.JSON("GET /v1/audit/head", api.ScopeAudit, s.head)
 	router.JSON("GET /v1/audit/checkpoint", api.ScopeAudit, s.checkpoint)
 	router.JSON("GET /v1/audit/frontier", api.ScopeAudit, s.frontier)
@@ -84,9 +86,13 @@ func Named(ctx context.Context, from Ledger, r *web.Request) (ledger.Saved, erro
 		return ledger.Saved{}, err
 	}
 	if !found || saved.Tenant != r.Tenant {
-		return ledger.Saved{}, api.Refuse(api.CodeNotFound, "challenge %s has no verdict", id)
+		return ledger.Saved{}, noVerdict(id)
 	}
 	return saved, nil
+}
+
+func noVerdict(id wire.ChallengeID) error {
+	return api.Refuse(api.CodeNotFound, "challenge %s has no verdict", id)
 }
 
 // paged returns a route that reads the page that its query selects, and answers with what present makes of it.

@@ -29,7 +29,7 @@ func ParseQuery(r *web.Request, more ...string) (query ledger.Query, f Filter, e
 	if query.ToMs != 0 && query.ToMs <= query.FromMs {
 		return query, f, api.Refuse(api.CodeBadRequest, "from must be before to, which is the first moment that is left out")
 	}
-	return query, Filter{values.Get("context"), values.Get("region"), values.Get("outcome")}, nil
+	return query, Filter{Context: values.Get("context"), Region: values.Get("region"), Outcome: values.Get("outcome")}, nil
 }
 
 func setParameter(query *ledger.Query, name, value string) (err error) {

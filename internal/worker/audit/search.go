@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"regioncheck/api"
@@ -16,13 +17,20 @@ const searchTime = time.Second
 // Filter keeps verdicts by what the ledger has no index of. An empty field keeps all.
 type Filter struct {
 	Context, Region, Outcome string
+	// Among are the regions that the caller may read.
+	Among []string
+}
+
+func (f Filter) keepsAll() bool {
+	return f.Context == "" && f.Region == "" && f.Outcome == "" && len(f.Among) == 0
 }
 
 // Keeps reports whether the verdict passes.
 func (f Filter) Keeps(saved ledger.Saved) (bool, error) {
 	// A record holds its context and its region as they are, so most need no decoding.
-	if f == (Filter{}) || !bytes.Contains(saved.Body, []byte(f.Context)) || !bytes.Contains(saved.Body, []byte(f.Region)) {
-		return f == Filter{}, nil
+	has := func(text string) bool { return bytes.Contains(saved.Body, []byte(text)) }
+	if f.keepsAll() || !has(f.Context) || !has(f.Region) || len(f.Among) > 0 && !slices.ContainsFunc(f.Among, has) {
+		return f.keepsAll(), nil
 	}
 	if left := verdict.Redacted(saved); left != nil {
 		return f.keeps("", left.Region, left.Outcome), nil
@@ -33,13 +41,13 @@ func (f Filter) Keeps(saved ledger.Saved) (bool, error) {
 
 func (f Filter) keeps(context, region string, outcome api.Outcome) bool {
 	fits := func(wanted, found string) bool { return wanted == "" || wanted == found }
-	return fits(f.Context, context) && fits(f.Region, region) && fits(f.Outcome, string(outcome))
+	return fits(f.Context, context) && fits(f.Region, region) && fits(f.Outcome, string(outcome)) && (len(f.Among) == 0 || slices.Contains(f.Among, region))
 }
 
 // Search is read, for the verdicts that pass a filter. It returns once it has the query's limit, or
 // has read for searchTime, so its page may be short or empty and still have More.
 func Search(ctx context.Context, read func(context.Context, ledger.Query) (ledger.Page, error), query ledger.Query, f Filter) (ledger.Page, error) {
-	if f == (Filter{}) {
+	if f.keepsAll() && query.Limit <= api.MaxAuditLimit {
 		return read(ctx, query)
 	}
 	var found []ledger.Saved

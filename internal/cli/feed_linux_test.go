@@ -1,0 +1,88 @@
+package cli_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/protocol/record/recordtest"
+	"regioncheck/lab/cluster/sandbox"
+	"regioncheck/lab/labtest"
+)
+
+func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
+	lab, dir, ctx := labtest.Start(t, sandbox.Config{}), t.TempDir(), t.Context()
+	run := func(key string, code int, line string) string {
+		t.Helper()
+		command := lab.Command(lab.Env(key), strings.Fields(line)...)
+		var stderr strings.Builder
+		command.Dir, command.Stderr = dir, &stderr
+		out, _ := command.Output()
+		require.Equal(t, code, command.ProcessState.ExitCode(), "%s\n%s", line, &stderr)
+		return strings.TrimSpace(string(out))
+	}
+	refusal := func(_ any, err error) api.Code {
+		if problem, refused := errors.AsType[*api.Problem](err); refused {
+			return problem.Code
+		}
+		return ""
+	}
+	const create = "api-keys create --tenant " + sandbox.Tenant
+	run(lab.AdminKey, 1, create+" --scope feed,audit --region US-CO")
+	run(lab.AdminKey, 1, create+" --scope feed --region US-ZZ")
+	run(lab.AdminKey, 1, create+" --scope feed --expires 2020-01-01")
+	run(lab.AdminKey, 1, "api-keys create --scope admin --expires 2999-01-01")
+	secret := run(lab.AdminKey, 0, create+" --scope feed --region US-CO --expires 2999-01-01")
+	brief := lab.As(run(lab.AdminKey, 0, create+" --scope feed --expires "+time.Now().Add(5*time.Second).UTC().Format(time.RFC3339)))
+	assert.Equal(t, api.CodeBadRequest, refusal(lab.Admin().CreateAPIKey(ctx, api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeFeed}, Regions: []string{}})))
+	regulator, book := lab.As(secret), lab.As(run(lab.AdminKey, 0, create+" --scope check,regions,erase"))
+
+	_, err := book.PutRegion(ctx, "US-CO-2", []byte(`{"type":"Polygon","coordinates":[[[-109,37],[-102,37],[-102,41],[-109,41],[-109,37]]]}`), api.RegionOptions{})
+	require.NoError(t, err)
+	key := recordtest.NewSigner(t).Public().String()
+	check := func(region, subject string) *api.Verdict {
+		issued, err := book.Challenge(ctx, api.Ask{Region: region, Subject: subject, SubjectKey: key, Context: "wager of " + subject})
+		require.NoError(t, err)
+		verdict, err := book.Submit(ctx, api.Submission{Token: issued.Token})
+		require.NoError(t, err)
+		return verdict
+	}
+	own, other := check("US-CO", "ann"), check("US-CO-2", "bob")
+
+	page, err := regulator.Feed(ctx, api.FeedQuery{})
+	require.NoError(t, err)
+	require.Len(t, page.Verdicts, 1)
+	ann := page.Verdicts[0]
+	assert.Equal(t, []any{own.Finding, "wager of ann", key, int64(300)}, []any{ann.Claims.Finding, ann.Claims.Context, ann.Claims.SubjectKey, ann.Claims.Expires - ann.Claims.IssuedAt})
+	signed, err := regulator.FeedVerdict(ctx, own.Challenge)
+	require.NoError(t, err)
+	assert.Equal(t, own.Token, signed.Token)
+	assert.Equal(t, api.CodeNotFound, refusal(regulator.FeedVerdict(ctx, other.Challenge)))
+	for _, path := range []string{"/v1/audit", "/v1/audit/records", "/v1/console/verdicts", "/v1/verdicts/" + other.Challenge} {
+		assert.Equal(t, api.CodeForbidden, refusal(nil, regulator.Do(ctx, http.MethodGet, path, nil, nil)), path)
+	}
+	assert.Equal(t, api.CodeBadRequest, refusal(regulator.Feed(ctx, api.FeedQuery{Cursor: page.Cursor + "x"})))
+
+	check("US-CO", "cy")
+	run(secret, 1, "audit feed --cursor at -- false")
+	run(secret, 0, "audit feed --cursor at -- dd of=copy")
+	copied, err := os.ReadFile(filepath.Join(dir, "copy"))
+	require.NoError(t, err)
+	assert.Regexp(t, `^\{.*"sub":"ann".*\n\{.*"sub":"cy".*\n$`, string(copied), "a page that was not taken comes again")
+
+	_, err = book.Erase(ctx, "ann")
+	require.NoError(t, err)
+	assert.Regexp(t, `^\{"erasure":.*"subject_ref":"`+ann.SubjectRef+`","up_to":3,.*$`, run(secret, 0, "audit feed --cursor at"))
+	assert.Empty(t, run(secret, 0, "audit feed --cursor at"))
+	assert.Regexp(t, `^\{"redacted":.*\n\{.*"sub":"cy".*$`, run(secret, 0, "audit feed --cursor anew"))
+
+	assert.Eventually(t, func() bool { return refusal(brief.Feed(ctx, api.FeedQuery{})) == api.CodeUnauthorized }, time.Minute, 100*time.Millisecond)
+}

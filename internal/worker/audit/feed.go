@@ -1,0 +1,162 @@
+package audit
+
+// This file serves the feed, which is all that a key held to regions can read. It leaves out the tokens and the
+// evidence, since those are most of the cost of an audit page.
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/klauspost/compress/gzip"
+
+	"regioncheck/api"
+	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/verdict"
+	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/ledger"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/pki/mac"
+	"regioncheck/internal/protocol/redaction"
+	"regioncheck/internal/worker/removal"
+)
+
+// compressed fails only for a level that does not exist.
+var compressed, _ = gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed))
+
+// A feedCursor is the last verdict that a reader has passed, and the revision of the catalog up to which it has had the erasures.
+type feedCursor struct{ seq, rev uint64 }
+
+// cursorForm begins with its version.
+const cursorForm = "1.%d.%d"
+
+func (c feedCursor) String() string { return fmt.Sprintf(cursorForm, c.seq, c.rev) }
+
+func parseCursor(text string) (c feedCursor, _ error) {
+	if _, err := fmt.Sscanf(text, cursorForm, &c.seq, &c.rev); err != nil || c.String() != text || c.seq > 1<<63 {
+		return c, errors.New("it must be the cursor of an earlier page")
+	}
+	return c, nil
+}
+
+func (s *service) parseFeedQuery(r *web.Request) (query ledger.Query, cursor feedCursor, _ error) {
+	if err := r.NeedTenant(); err != nil {
+		return query, cursor, err
+	}
+	values, err := r.Query("cursor", "limit", "wait_ms")
+	if err != nil {
+		return query, cursor, err
+	}
+	query = ledger.Query{Tenant: r.Tenant, Limit: api.MaxFeedLimit}
+	cursor.rev = s.Catalog.Snapshot().Rev() // A new reader has nothing to erase.
+	for name, given := range values {
+		switch name {
+		case "cursor":
+			cursor, err = parseCursor(given[0])
+		case "limit":
+			var limit uint64
+			limit, err = number(given[0], 1, api.MaxFeedLimit)
+			query.Limit = int(limit)
+		default:
+			err = setParameter(&query, name, given[0])
+		}
+		if err != nil {
+			return query, cursor, api.Refuse(api.CodeBadRequest, "%.40s=%.80q: %v", name, given[0], err)
+		}
+	}
+	query.After = cursor.seq
+	return query, cursor, nil
+}
+
+// feed reads the erasures before the verdicts. So a verdict is either redacted already, or its erasure is in a later page.
+func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
+	query, cursor, err := s.parseFeedQuery(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), query.Wait+readTimeout)
+	defer cancel()
+	salt, exists, err := catalog.FeedSalts.Find(ctx, s.Catalog, r.Tenant)
+	if err != nil {
+		return err
+	}
+	if !exists {
+		return api.Refuse(api.CodeConflict, "the tenant has no feed: create an API key for it with the scope feed")
+	}
+	refs := subjectRefs(*salt)
+
+	removals, rev, err := removal.Since(ctx, s.Catalog, r.Tenant, cursor.rev, query.Limit)
+	if err != nil {
+		return err
+	}
+	if len(removals) > 0 {
+		query.Wait = 0
+	}
+	saved, err := s.tails.read(ctx, r, query, Filter{Among: r.Key.Regions})
+	if err != nil {
+		return err
+	}
+	page := api.FeedPage{Erasures: refs.erasures(removals), Cursor: feedCursor{saved.Next, rev}.String(), More: saved.More || len(removals) >= query.Limit}
+	if page.Verdicts, err = refs.verdicts(saved.Saved, s.Keys); err != nil {
+		return err
+	}
+	compressed(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { err = web.WriteJSON(w, &page) })).ServeHTTP(w, r.Request)
+	return err
+}
+
+// subjectRefs is a tenant's salt.
+type subjectRefs []byte
+
+func (salt subjectRefs) of(subjectHash [32]byte) string {
+	sum := mac.Sum(salt, subjectHash[:])
+	return hex.EncodeToString(sum[:16])
+}
+
+func (salt subjectRefs) erasures(removals []*ledger.Removal) (erasures []api.FeedErasure) {
+	for _, r := range removals {
+		if !r.Expiry() { // The reader may hold verdicts that a recovery has lost.
+			erasures = append(erasures, api.FeedErasure{ID: r.ID, SubjectRef: salt.of(r.Subject), UpTo: max(r.UpTo, r.WholeUpTo), At: time.UnixMilli(r.AtMs).UTC()})
+		}
+	}
+	return erasures
+}
+
+func (salt subjectRefs) verdicts(page []ledger.Saved, keys *keyring.Ring) ([]api.FeedVerdict, error) {
+	verdicts := make([]api.FeedVerdict, len(page))
+	for i, saved := range page {
+		if redaction.Is(saved.Body) {
+			left, err := verdict.Of(saved, nil, keys, false)
+			if err != nil {
+				return nil, err
+			}
+			verdicts[i].Redacted = left
+			continue
+		}
+		rec, err := verdict.Decode(saved)
+		if err != nil {
+			return nil, err
+		}
+		_, claims := verdict.Unsigned(saved, rec, false)
+		verdicts[i] = api.FeedVerdict{SubjectRef: salt.of(entry.SubjectHash(claims.Tenant, claims.Subject)), Claims: &claims}
+	}
+	return verdicts, nil
+}
+
+// findInFeed refuses another region's verdict just as one that does not exist.
+func (s *service) findInFeed(r *web.Request) (any, error) {
+	saved, err := Named(r.Context(), s.Ledger, r)
+	if err != nil {
+		return nil, err
+	}
+	found, err := verdict.Of(saved, nil, s.Keys, true)
+	if err == nil && len(r.Key.Regions) > 0 && !slices.Contains(r.Key.Regions, found.Region) {
+		return nil, noVerdict(saved.ID)
+	}
+	return found, err
+}
