@@ -48,7 +48,7 @@ type Ask struct {
 	Regions []string `json:"regions,omitzero"`
 	// Subject is the tenant's name for whoever is checked.
 	Subject string `json:"subject"`
-	// SubjectKey is the subject's public key, as "ed25519:" and unpadded base64url.
+	// SubjectKey is the subject's public key: "ed25519:" and its 32 bytes, or "p256:" and its compressed point, in unpadded base64url.
 	SubjectKey string `json:"subject_key"`
 	// Hint is where the subject is thought to be. It steers only which verifiers are picked.
 	Hint *Point `json:"hint,omitzero"`

@@ -2066,9 +2066,7 @@ components:
           type: string
           minLength: 1
           maxLength: 128
-        subject_key:
-          description: 'The subject''s public key, as "ed25519:" and unpadded base64url.'
-          $ref: '#/components/schemas/PublicKey'
+        subject_key: {$ref: '#/components/schemas/SubjectKey'}
         hint:
           description: Where the subject is thought to be. It steers only which verifiers are picked.
           $ref: '#/components/schemas/Point'
@@ -2127,7 +2125,7 @@ components:
         region: {type: string, description: 'The one that was chosen, if the ask listed several.'}
         challenge: {$ref: '#/components/schemas/ChallengeID'}
         token: {type: string, description: 'Lets its bearer submit. It travels only over TLS, and never to a verifier.'}
-        subject_key: {$ref: '#/components/schemas/PublicKey'}
+        subject_key: {$ref: '#/components/schemas/SubjectKey'}
         expires_at: {type: string, format: date-time}
         verifiers: {type: array, items: {$ref: '#/components/schemas/Target'}, minItems: 1, maxItems: 8}
         data:
@@ -2207,7 +2205,7 @@ components:
         life_seconds: {$ref: '#/components/schemas/LifeSeconds'}
         iss: {type: string, const: regioncheck}
         sub: {type: string, description: The subject.}
-        subject_key: {$ref: '#/components/schemas/PublicKey'}
+        subject_key: {$ref: '#/components/schemas/SubjectKey'}
         context: {type: string}
         iat: {type: integer, format: int64, description: 'When the challenge was issued, in Unix seconds.'}
         exp: {type: integer, format: int64, description: 'When the verdict stops being fresh, in Unix seconds.'}
@@ -3091,6 +3089,10 @@ components:
       description: An Ed25519 public key, in unpadded base64url after its prefix.
       type: string
       pattern: '^ed25519:[A-Za-z0-9_-]{43}$'
+    SubjectKey:
+      description: The subject's Ed25519 public key, or its P-256 key as a compressed point, in unpadded base64url after its prefix.
+      type: string
+      pattern: '^(ed25519:[A-Za-z0-9_-]{43}|p256:[A-Za-z0-9_-]{44})$'
     Proof:
       description: What a check located. With data, that is the sampled blocks as well as the key. The first rule has none, and means key.
       type: string

@@ -1,7 +1,6 @@
 package prover
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -48,23 +47,6 @@ func (s *Session) Prove(commitment string, data Data) error {
 		s.exchanges[i].picks = new([1 + wire.MaxWanted]pick)
 	}
 	return nil
-}
-
-// held reports whether an exchange must wait: as a spare, or in a proof of data for that of a nearer verifier. One whose
-// hello is overdue holds up no other.
-func (s *Session) held(verifier int) bool {
-	e := &s.exchanges[verifier]
-	if s.data == nil || e.tries > 0 || s.waiting(e) {
-		return s.waiting(e)
-	}
-	for i := range s.exchanges {
-		other := &s.exchanges[i]
-		first := cmp.Or(cmp.Compare(other.target.ExpectMicros, e.target.ExpectMicros), i-verifier) < 0
-		if first && !other.ended && !s.waiting(other) && (other.answered > 0 || other.tries < 2) {
-			return true
-		}
-	}
-	return false
 }
 
 // signed returns the message that answers a probe.

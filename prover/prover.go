@@ -9,19 +9,15 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
-	"regioncheck/internal/pki/sig"
 )
 
 // ErrWrongKey means that the challenge was issued for another key.
@@ -51,8 +47,9 @@ func Measure(ctx context.Context, challenge *api.Challenge, key crypto.Signer) (
 
 // Measure runs an exchange with each of the challenge's verifiers at once, and
 // returns their reports as soon as waiting longer cannot help. The key is an
-// ed25519.PrivateKey, or a signer for such a key kept elsewhere; the time it
-// takes to sign counts as distance, at 1 km for 10 µs. So for an
+// ed25519.PrivateKey, or any signer of an Ed25519 or a P-256 key. The time it
+// takes to sign counts as distance, at 1 km for 10 µs. So a signer is tried
+// first, and a slow one answers near verifiers in turn. For an
 // ed25519.PrivateKey the signatures' nonces are drawn before the probes come.
 // On a machine whose memory may be cloned in the middle of a check, pass
 // struct{ crypto.Signer }{key}, which signs the usual way.
@@ -88,46 +85,4 @@ func forMost(ctx context.Context, targets []api.Target, step func(context.Contex
 			time.AfterFunc(lateWait, cancel)
 		}
 	})
-}
-
-// keySigner adapts a crypto.Signer, and keeps its first error.
-type keySigner struct {
-	key crypto.Signer
-
-	mu  sync.Mutex
-	err error
-}
-
-func newKeySigner(key crypto.Signer, subjectKey string) (*keySigner, error) {
-	public, ok := key.Public().(ed25519.PublicKey)
-	if !ok || len(public) != ed25519.PublicKeySize || sig.PublicKey(public).String() != subjectKey {
-		return nil, ErrWrongKey
-	}
-	return &keySigner{key: key}, nil
-}
-
-// session starts one for a challenge that Measure has checked, with the data that it may have to prove. The caller must
-// call done, unless there is an error.
-func (s *keySigner) session(challenge *api.Challenge, data Data, send func(verifier int, packet []byte)) (session *Session, done func(), err error) {
-	session, _ = NewSession(challenge, s, send)
-	if data != nil && challenge.Data != "" {
-		if err := session.Prove(challenge.Data, data); err != nil {
-			return nil, nil, err
-		}
-	}
-	if private, ok := s.key.(ed25519.PrivateKey); ok {
-		return session, session.signAhead(private), nil
-	}
-	return session, func() {}, nil
-}
-
-func (s *keySigner) Sign(message []byte) (signature [sig.Size]byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	b, err := s.key.Sign(nil, message, crypto.Hash(0))
-	if err != nil && s.err == nil {
-		s.err = fmt.Errorf("sign an answer: %w", err)
-	}
-	copy(signature[:], b)
-	return signature
 }

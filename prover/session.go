@@ -32,7 +32,7 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
-// Signer signs with the subject's Ed25519 key.
+// Signer signs with the subject's key. A P-256 signature is ECDSA's r and then s, of the message's SHA-256.
 type Signer interface {
 	Sign(message []byte) [64]byte
 }
@@ -46,7 +46,8 @@ type Session struct {
 	subject   sig.PublicKey
 	sign      func(verifier int, number uint8, message []byte) [sig.Size]byte
 	send      func(verifier int, packet []byte)
-	data      *dataProof // nil if only the key is proven
+	data      *dataProof    // nil if only the key is proven
+	signing   time.Duration // how long a signature takes, or 0 if that is too little to matter
 
 	exchanges []exchange
 	open      int // exchanges that have not ended
@@ -87,7 +88,7 @@ func NewSession(challenge *api.Challenge, signer Signer, send func(verifier int,
 	if err != nil {
 		return nil, err
 	}
-	subject, err := sig.ParsePublicKey(challenge.SubjectKey)
+	subject, err := sig.ParseSubjectKey(challenge.SubjectKey)
 	if err != nil {
 		return nil, fmt.Errorf("the challenge's subject key: %w", err)
 	}
@@ -96,7 +97,7 @@ func NewSession(challenge *api.Challenge, signer Signer, send func(verifier int,
 		return nil, errors.New("the challenge names no verifiers")
 	}
 	s := &Session{
-		challenge: id, subject: subject, send: send,
+		challenge: id, subject: subject.Bytes, send: send,
 		sign:      func(_ int, _ uint8, message []byte) [sig.Size]byte { return signer.Sign(message) },
 		exchanges: make([]exchange, n), open: n, reports: make([][]byte, 0, n), access: never,
 		patience: patienceFor(challenge.Verifiers),
@@ -229,15 +230,19 @@ func (s *Session) transmit(now time.Duration, verifier int) {
 	s.send(verifier, p.Append(s.scratch[:0]))
 }
 
-// wait returns how long the given try of a packet waits for its reply.
-func (s *Session) wait(e *exchange, try int) time.Duration {
-	rtt := e.rtt
-	if rtt == never {
-		rtt = micros(e.target.ExpectMicros)
-		if s.access != never {
-			rtt += s.access
-		}
+func (s *Session) likelyRTT(e *exchange) time.Duration {
+	switch {
+	case e.rtt != never:
+		return e.rtt
+	case s.access != never:
+		return micros(e.target.ExpectMicros) + s.access
 	}
+	return micros(e.target.ExpectMicros)
+}
+
+// wait returns how long the given try of a packet waits for its reply. An answer's time runs from before it was signed.
+func (s *Session) wait(e *exchange, try int) time.Duration {
+	rtt := s.likelyRTT(e) + s.signing
 	const maxDoublings = 6
 	return rtt + rtt/8 + retrySlack<<min(try-1, maxDoublings)
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"regioncheck/api"
 	"regioncheck/internal/base/proxy"
 	"regioncheck/internal/protocol/packets"
@@ -21,6 +23,7 @@ const streamPatience = 250 * time.Millisecond
 // overWebSockets runs each exchange on a connection of its own. If proxied, that is by way of any proxy that the environment names.
 func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, targets []api.Target, signer *keySigner, claim func() bool, proxied bool) [][]byte {
 	reports := make([][][]byte, len(targets))
+	turns := semaphore.NewWeighted(wholeTurn)
 	forMost(ctx, targets, func(ctx context.Context, i int, target api.Target) bool {
 		if target.WebSocket == "" {
 			return false
@@ -37,14 +40,16 @@ func (p Prover) overWebSockets(ctx context.Context, challenge *api.Challenge, ta
 			return false
 		}
 		defer conn.Close()
-		if !claim() {
+		weight := weightOf(signer.takes, micros(target.ExpectMicros))
+		if !claim() || turns.Acquire(ctx, weight) != nil {
 			return false
 		}
+		defer turns.Release(weight)
 		alone := *challenge
 		alone.Verifiers = []api.Target{target}
 		session, done, _ := signer.session(&alone, nil, func(_ int, packet []byte) { conn.Send(packet) }) // only data can fail
 		defer done()
-		session.patience = max(patienceFor(challenge.Verifiers), streamPatience)
+		session.patience = max(patienceFor(challenge.Verifiers), streamPatience) + 2*signer.takes
 		_ = conn.Drive(ctx, session) // A verifier that fails gives no report.
 		reports[i] = session.Reports()
 		return len(reports[i]) > 0

@@ -24,7 +24,7 @@ func (c *Coordinator) aimed(a *admitted) (*api.Ask, error) {
 	if err != nil {
 		return nil, api.Refuse(api.CodeBadToken, "after: %v", err)
 	}
-	if first.Tenant != a.tenant || first.Region != a.Region || first.SubjectKey.String() != a.SubjectKey {
+	if first.Tenant != a.tenant || first.Region != a.Region || first.Key().String() != a.SubjectKey {
 		return nil, api.Refuse(api.CodeBadToken, "after: the token is of another tenant, region or subject key")
 	}
 	rec, err := record.New(first, a.After.Reports)

@@ -99,11 +99,15 @@ func termsOf(ask *api.Ask) (challenge.Terms, error) {
 	if d := ask.Device; d != nil {
 		terms.Device = &api.DevicePosition{Position: d.Position, AccuracyKm: d.AccuracyKm}
 	}
-	var err error
-	if terms.SubjectKey, err = sig.ParsePublicKey(ask.SubjectKey); err != nil {
+	key, err := sig.ParseSubjectKey(ask.SubjectKey)
+	if err != nil {
 		return terms, api.Refuse(api.CodeBadKey, "subject_key: %v", err)
 	}
+	terms.SubjectKey, terms.KeyForm = key.Bytes, key.Form
 	if ask.Data != "" {
+		if key.Form.IsP256() { // A verifier would have to check 32 signatures one by one.
+			return terms, api.Refuse(api.CodeBadKey, "subject_key: a proof of data needs an Ed25519 key")
+		}
 		data, err := dataproof.Parse(ask.Data)
 		if err != nil {
 			return terms, api.Refuse(api.CodeBadRequest, "data: %v", err)

@@ -13,6 +13,7 @@ import (
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
+	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/decision"
 	"regioncheck/internal/protocol/signed"
@@ -63,12 +64,13 @@ func (c *Coordinator) chooseRegion(ctx context.Context, tenant string, ask *api.
 	return nil
 }
 
-// extrasOf returns an ask's extra terms. A watched server has none: zones and re-checks are for people.
-func (c *Coordinator) extrasOf(a *admitted) (extras challenge.Extras, err error) {
+// extrasOf returns an ask's extra terms. A watched server has none: zones and re-checks are for people, and its key is Ed25519.
+func (c *Coordinator) extrasOf(a *admitted, form sig.Form) (extras challenge.Extras, err error) {
 	if isServer(a.Context) {
 		return extras, nil
 	}
 	snapshot := c.Catalog.Snapshot()
+	extras.KeyForm = form
 	extras.Trigger = a.Trigger
 	extras.Recheck = catalog.RecheckFor(snapshot, a.tenant, a.Region)
 	if layer, _ := catalog.ZonesFor(snapshot, a.tenant, a.Region); layer.Hash != "" {

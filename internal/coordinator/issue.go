@@ -144,7 +144,7 @@ func (c *Coordinator) issue(a *admitted) (*api.Challenge, error) {
 	if err != nil {
 		return nil, err
 	}
-	if terms.Extras, err = c.extrasOf(a); err != nil {
+	if terms.Extras, err = c.extrasOf(a, terms.KeyForm); err != nil {
 		return nil, err
 	}
 	var choices []choice
@@ -255,6 +255,7 @@ func (c *Coordinator) present(issued challenge.Challenge, plan *plan, choices []
 	for i, choice := range choices {
 		v := plan.candidates[choice.Index]
 		choice.lease.Data, choice.lease.Count = issued.Data != nil, issued.Slot
+		choice.lease.KeyForm = issued.KeyForm
 		targets[i] = api.Target{
 			ID: v.Listing.Verifier, UDP: v.udp, WebSocket: v.webSocket,
 			Pass:         choice.lease.Pass(issued.ID, issued.SubjectKey, priority, choice.Needed, api.ChallengeLife),
@@ -264,7 +265,7 @@ func (c *Coordinator) present(issued challenge.Challenge, plan *plan, choices []
 		}
 	}
 	presented := &api.Challenge{
-		ID: issued.ID.String(), Token: issued.Seal(c.Keys.Seal()), SubjectKey: issued.SubjectKey.String(),
+		ID: issued.ID.String(), Token: issued.Seal(c.Keys.Seal()), SubjectKey: issued.Key().String(),
 		ExpiresAt: time.UnixMilli(issued.ExpiresMs()).UTC(), Verifiers: targets,
 	}
 	if issued.Data != nil {

@@ -82,6 +82,7 @@ func (m *Member) Load(key sig.PublicKey) (busy float64, up bool) {
 type Lease struct {
 	// Data makes its passes allow a proof of data, and Count has that count its slow answers. The caller sets them.
 	Data, Count bool
+	KeyForm     sig.Form // of the subject's key, which the caller sets too
 	Run         uint64
 	Clock       time.Duration // the verifier's, at its last beat
 	Issuer      *wire.PassIssuer
@@ -105,6 +106,7 @@ func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priori
 	return l.Issuer.Issue(wire.Pass{
 		Challenge:    challenge,
 		SubjectKey:   subjectKey,
+		KeyForm:      l.KeyForm,
 		Run:          l.Run,
 		Deadline:     deadline,
 		SignDeadline: l.Count,

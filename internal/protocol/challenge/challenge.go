@@ -44,7 +44,7 @@ type Terms struct {
 	Region     string
 	RegionHash [32]byte
 	Subject    string
-	SubjectKey sig.PublicKey
+	SubjectKey sig.PublicKey // only its bytes: see Key
 	Context    string
 	Hint       *api.Point
 	// Data is the commitment whose blocks the answers must come from, or nil if the key alone is checked.
@@ -66,6 +66,9 @@ type Terms struct {
 	VerifiersDown bool
 	Extras
 }
+
+// Key returns the subject's key.
+func (t *Terms) Key() sig.SubjectKey { return sig.SubjectKey{Form: t.KeyForm, Bytes: t.SubjectKey} }
 
 // IsSpare reports whether the pick with that index is a spare.
 func (t *Terms) IsSpare(i int) bool { return i >= len(t.Picks)-t.Spares }

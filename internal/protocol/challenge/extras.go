@@ -7,10 +7,11 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/version"
+	"regioncheck/internal/pki/sig"
 )
 
 // ExtrasFeature guards every request that would lead to Extras, which release 0.5.1 cannot read.
-var ExtrasFeature = version.Since(version.V2, "exclusion zones, rules for re-checks, triggers, previous verdicts, and a device's date and flags")
+var ExtrasFeature = version.Since(version.V2, "exclusion zones, rules for re-checks, triggers, previous verdicts, p256 keys, and a device's date and flags")
 
 // Extras are the terms that came with cluster version 2. None of them changes an outcome. They are stored as one block
 // with its length, which is left out if they are all zero.
@@ -25,6 +26,8 @@ type Extras struct {
 	DeviceFlags uint64
 	// Origin comes from the ask's previous verdict.
 	Origin *api.Origin
+	// KeyForm says how to read the subject's key.
+	KeyForm sig.Form
 }
 
 // These words are stored as their positions, so a new one goes at the end of its list.
@@ -42,6 +45,7 @@ const (
 	zonesByDevice
 	hasDeviceNotes
 	hasOrigin
+	hasKeyForm
 	endOfExtras
 )
 
@@ -53,7 +57,8 @@ func (e *Extras) HasZones() bool { return e.ZonesHash != [32]byte{} }
 
 func (e *Extras) encodeExtras() []byte {
 	has := codec.Flag(e.Recheck != api.Recheck{}, hasRecheck) | codec.Flag(e.HasZones(), hasZones) | codec.Flag(e.ZonesByDevice, zonesByDevice) |
-		codec.Flag(e.MeasuredMs != 0 || e.DeviceFlags != 0, hasDeviceNotes) | codec.Flag(e.Origin != nil, hasOrigin)
+		codec.Flag(e.MeasuredMs != 0 || e.DeviceFlags != 0, hasDeviceNotes) | codec.Flag(e.Origin != nil, hasOrigin) |
+		codec.Flag(e.KeyForm != sig.Ed25519, hasKeyForm)
 	b := append(make([]byte, 0, 160), has, byte(slices.Index(Triggers, e.Trigger)))
 	if has&hasRecheck != 0 {
 		b = binary.AppendUvarint(codec.AppendDecimal(b, e.Recheck.SpeedKmh), uint64(e.Recheck.MaxSeconds))
@@ -67,6 +72,9 @@ func (e *Extras) encodeExtras() []byte {
 	if from := e.Origin; from != nil {
 		b = binary.AppendUvarint(codec.AppendBytes(b, from.Challenge), uint64(from.IssuedAt))
 		b = appendCircle(appendCircle(b, from.Within), from.Device)
+	}
+	if has&hasKeyForm != 0 {
+		b = append(b, byte(e.KeyForm))
 	}
 	return b
 }
@@ -90,6 +98,10 @@ func (e *Extras) decodeExtras(block []byte) error {
 	}
 	if has&hasOrigin != 0 {
 		e.Origin = &api.Origin{Challenge: string(r.Bytes()), IssuedAt: int64(r.Uvarint()), Within: readCircle(&r), Device: readCircle(&r)}
+	}
+	if has&hasKeyForm != 0 {
+		e.KeyForm = sig.Form(r.Below(256))
+		r.Require(e.KeyForm.IsP256())
 	}
 	r.Require(e.HasExtras())
 	return r.Close()

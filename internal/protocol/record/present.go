@@ -26,7 +26,7 @@ func (rec *Record) Claims(body []byte, place Place) api.Claims {
 	evidenceHash := sha256.Sum256(body)
 	claims := api.Claims{
 		Finding: rec.Finding(),
-		Issuer:  api.Issuer, Subject: terms.Subject, SubjectKey: terms.SubjectKey.String(), Context: terms.Context,
+		Issuer:  api.Issuer, Subject: terms.Subject, SubjectKey: terms.Key().String(), Context: terms.Context,
 		IssuedAt: terms.IssuedMs / 1000, Expires: terms.IssuedMs/1000 + int64(terms.FreshSeconds), SavedMs: place.TimeMs,
 		RegionHash: hex.EncodeToString(terms.RegionHash[:]), Speed: terms.Speed,
 		Policy: api.Policy{

@@ -16,6 +16,7 @@ const (
 	dataFlag      = 2
 	countFlag     = 4
 	deadlineFlag  = 8
+	formShift     = 4  // the key's form is above the flags
 	neededBits    = 24 // of microseconds, under 40 of the deadline's milliseconds
 	mostNeeded    = 1<<neededBits - 1
 
@@ -31,6 +32,8 @@ type PassKey [32]byte
 type Pass struct {
 	Challenge  ChallengeID
 	SubjectKey sig.PublicKey
+	// KeyForm says how to read SubjectKey. It is under the tag, so a prover cannot choose it.
+	KeyForm sig.Form
 	// Run is the verifier's current run, so that a restart voids the pass.
 	Run uint64
 	// Deadline is on the verifier's own monotonic clock. It is rounded down to a millisecond.
@@ -74,8 +77,9 @@ func NewPassIssuer(key PassKey) *PassIssuer {
 // run but omit them, since the verifier has all three.
 func (i *PassIssuer) Issue(p Pass) []byte {
 	b := make([]byte, PassSize)
+	b[0] = byte(p.KeyForm) << formShift
 	if p.Priority {
-		b[0] = priorityFlag
+		b[0] |= priorityFlag
 	}
 	if p.Data {
 		b[0] |= dataFlag
@@ -103,6 +107,7 @@ func (i *PassIssuer) Open(hello *Packet, run uint64) (Pass, bool) {
 	p := Pass{
 		Challenge:    hello.Challenge,
 		SubjectKey:   hello.SubjectKey,
+		KeyForm:      sig.Form(b[0] >> formShift),
 		Run:          run,
 		Deadline:     time.Duration(times>>neededBits) * time.Millisecond,
 		Priority:     b[0]&priorityFlag != 0,

@@ -59,7 +59,7 @@ func (s *Service) followUp(ctx context.Context, asker *server, ask *api.AgentAsk
 // made reports whether a check was its agent's. An edit since then does not cut the follow-ups short.
 func (s *server) made(rec *record.Record) bool {
 	terms := &rec.Challenge
-	return terms.Subject == s.Name && terms.SubjectKey.String() == s.Key && strings.HasPrefix(terms.Context, api.ServerContext)
+	return terms.Subject == s.Name && terms.Key().String() == s.Key && strings.HasPrefix(terms.Context, api.ServerContext)
 }
 
 // networksOf returns what a follow-up expects of a server that was seen at these addresses. What its tenant expects would

@@ -113,7 +113,7 @@ func (s *server) owns(rec *record.Record) bool {
 		return false
 	}
 	return terms.Subject == s.Name && strings.TrimSuffix(terms.Context, followUpSuffix) == s.context() &&
-		terms.Region == s.Region && terms.SubjectKey.String() == s.Key
+		terms.Region == s.Region && terms.Key().String() == s.Key
 }
 
 // checkServer refuses a server that cannot be enrolled, and fills in the default interval.
