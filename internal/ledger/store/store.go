@@ -71,6 +71,8 @@ type Store struct {
 	replacing sync.Mutex
 	installed bool
 	tidied    atomic.Uint64 // the snapshot's index at the last Tidy
+	// lastTrimmed belongs to Tidy, and is nil until that has deleted a snapshot's rows of the index.
+	lastTrimmed *Snapshot
 
 	applied atomic.Pointer[Applied]
 	mark    atomic.Pointer[entry.Mark]

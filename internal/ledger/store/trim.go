@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -62,18 +63,25 @@ func (s *Store) trimIndex(ctx context.Context, snap *Snapshot) error {
 	batch := s.index.NewBatch()
 	defer batch.Close()
 	set(batch, []byte{tableTrimmed}, appendNumber(nil, snap.Index))
+	// Each range starts where the last one ended. Pebble's work on ranges that overlap grows as the square of their number.
+	last := cmp.Or(s.lastTrimmed, new(Snapshot))
 	var err error
 	for _, table := range []byte{tableEntry, tableChange} {
-		err = errors.Join(err, batch.DeleteRange(numberKey(table, 0), numberKey(table, snap.Index+1), nil))
+		err = errors.Join(err, batch.DeleteRange(numberKey(table, last.Index), numberKey(table, snap.Index+1), nil))
 	}
 	for tenant, h := range snap.heads {
+		from := last.heads[tenant].seq
+		if from >= h.seq {
+			continue
+		}
 		for _, table := range []byte{tableRun, tableSubjects} {
-			err = errors.Join(err, batch.DeleteRange(tenantKey(nil, table, tenant, 0), tenantKey(nil, table, tenant, h.seq+1), nil))
+			err = errors.Join(err, batch.DeleteRange(tenantKey(nil, table, tenant, from), tenantKey(nil, table, tenant, h.seq+1), nil))
 		}
 	}
 	if err = errors.Join(err, batch.Commit(pebble.NoSync)); err != nil {
 		return err
 	}
+	s.lastTrimmed = snap
 	return s.trimIDs(ctx, snap)
 }
 
