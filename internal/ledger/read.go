@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/rpc"
 	"regioncheck/internal/protocol/wire"
 )
@@ -39,13 +40,22 @@ func (c *Client) Head(ctx context.Context, tenant string) (Head, error) {
 // Read returns a page of a tenant's verdicts, of about 2 MB at most. A page
 // may be short or empty and still have More.
 func (c *Client) Read(ctx context.Context, q Query) (Page, error) {
-	return c.page(ctx, rpc.KindRead, rpc.EncodeQuery(q))
+	return c.page(ctx, rpc.KindRead, c.encodeQuery(q))
 }
 
 // Latest is Read from the newest verdict back, without the query's wait. Its After and Next are
 // numbers to read before, and zero means the end.
 func (c *Client) Latest(ctx context.Context, q Query) (Page, error) {
-	return c.page(ctx, rpc.KindLatest, rpc.EncodeQuery(q))
+	return c.page(ctx, rpc.KindLatest, c.encodeQuery(q))
+}
+
+var contextQueries = version.Since(version.V2, "quick searches by context")
+
+func (c *Client) encodeQuery(q Query) []byte {
+	if !contextQueries.On(c.Version()) {
+		q.Context = ""
+	}
+	return rpc.EncodeQuery(q)
 }
 
 func (c *Client) page(ctx context.Context, kind rpc.Kind, request []byte) (Page, error) {

@@ -96,6 +96,8 @@ type Query struct {
 	Bytes int
 	// Subject, if not empty, keeps only that subject's verdicts.
 	Subject string
+	// Context, if not empty, lets the ledger leave out verdicts that do not have that context. It may keep some of them.
+	Context string
 	// FromMs and ToMs, if not zero, keep verdicts with FromMs <= TimeMs < ToMs.
 	FromMs, ToMs int64
 	// Wait is how long to wait for a verdict if there is none yet.

@@ -73,7 +73,8 @@ func listPacks(ctx context.Context, list func(context.Context, string) ([]string
 // replacedTries is enough for each replica to purge a pack under a read.
 const replacedTries = 5
 
-func (f Folder) useArchived(ctx context.Context, info *Info, use func(*Reader) error) error {
+// UseArchived is Use for the archive's copy.
+func (f Folder) UseArchived(ctx context.Context, info *Info, use func(*Reader) error) error {
 	for tries := 1; ; tries++ {
 		content, size, err := f.Archive.Open(ctx, info.Name())
 		if err == nil {
@@ -91,7 +92,7 @@ func (f Folder) useArchived(ctx context.Context, info *Info, use func(*Reader) e
 // It calls unanswered if a request to put it may yet land.
 func (f Folder) Upload(ctx context.Context, info *Info, p Purge, unanswered func()) error {
 	readBack := func() error {
-		return f.useArchived(ctx, info, func(r *Reader) error {
+		return f.UseArchived(ctx, info, func(r *Reader) error {
 			if err := p.requirePurged(r); err != nil {
 				return err
 			}
@@ -130,7 +131,7 @@ func (f Folder) Discard(ctx context.Context, info *Info) error {
 	if err := f.Archive.Delete(ctx, info.Name()); err != nil {
 		return fmt.Errorf("delete %s from the archive: %w", info.Name(), err)
 	}
-	if err := f.deleteEarlier(ctx, info, func(Version) (bool, error) { return true, nil }); err != nil {
+	if err := DeleteEarlier(ctx, f.Archive, info.Name()); err != nil {
 		return err
 	}
 	return f.requireGone(ctx, info)
@@ -163,36 +164,36 @@ func (f Folder) PurgeEarlier(ctx context.Context, info *Info, p Purge) error {
 	if !p.Concerns(info) {
 		return nil
 	}
-	return f.deleteEarlier(ctx, info, func(v Version) (stale bool, _ error) {
+	return deleteEarlier(ctx, f.Archive, info.Name(), func(v Version) (stale bool, _ error) {
 		content, size, err := v.Open(ctx)
 		if err == nil {
 			err = f.useContent(ctx, content, size, info, func(r *Reader) (err error) {
-				stale, err = p.stale(r)
+				stale, err = p.Stale(r)
 				return err
 			})
 		}
 		if !stale && !Lost(err) {
 			return false, err
 		}
-		return true, f.useArchived(ctx, info, check(ctx))
+		return true, f.UseArchived(ctx, info, check(ctx))
 	})
 }
 
 // deleteEarlier succeeds only once a listing has no version that is due.
-func (f Folder) deleteEarlier(ctx context.Context, info *Info, due func(Version) (bool, error)) (err error) {
+func deleteEarlier(ctx context.Context, a Archive, name string, due func(Version) (bool, error)) (err error) {
 	for tries, deleted := 0, true; deleted && err == nil; tries++ {
-		if deleted, err = f.deleteListed(ctx, info, due); deleted && err == nil && tries == replacedTries {
+		if deleted, err = deleteListed(ctx, a, name, due); deleted && err == nil && tries == replacedTries {
 			err = errLeft
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%s in the archive: %w", info.Name(), err)
+		return fmt.Errorf("%s in the archive: %w", name, err)
 	}
 	return nil
 }
 
-func (f Folder) deleteListed(ctx context.Context, info *Info, due func(Version) (bool, error)) (deleted bool, _ error) {
-	versions, err := f.Archive.Earlier(ctx, info.Name())
+func deleteListed(ctx context.Context, a Archive, name string, due func(Version) (bool, error)) (deleted bool, _ error) {
+	versions, err := a.Earlier(ctx, name)
 	for i := 0; i < len(versions) && err == nil; i++ {
 		var goes bool
 		if goes, err = due(versions[i]); goes && err == nil {

@@ -50,6 +50,19 @@ type Verdict struct {
 	Subject string
 }
 
+// SubjectHash stands for its tenant and subject.
+func (v *Verdict) SubjectHash() [32]byte { return entry.SubjectHash(v.Tenant, v.Subject) }
+
+// Context returns that of its record. One that is redacted has none.
+func (v *Verdict) Context() string {
+	if o := (outline{pieces: make([]piece, 0, 32)}); o.read(v.Body) {
+		return string(o.context)
+	} else if rec, err := record.Decode(v.Body); err == nil {
+		return rec.Challenge.Context
+	}
+	return ""
+}
+
 // idOf returns the id of the challenge of a record that is split: the time of issue, and a hash of the terms.
 func idOf(body []byte) wire.ChallengeID {
 	r := codec.NewReader(body)

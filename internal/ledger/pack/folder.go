@@ -72,7 +72,7 @@ func (f Folder) Use(ctx context.Context, info *Info, use func(*Reader) error) er
 	case f.Archive == nil:
 		return &Error{Info: info, Err: fmt.Errorf("%w, and no archive is configured", fs.ErrNotExist)}
 	}
-	return f.useArchived(ctx, info, use)
+	return f.UseArchived(ctx, info, use)
 }
 
 func (f Folder) withFile(path string, use func(content io.ReaderAt, size int64) error) error {

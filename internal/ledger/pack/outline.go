@@ -12,9 +12,9 @@ import (
 // An outline is what packing knows of a record of format 4 or 5. It is read without package record, since that would
 // take as long as all the rest of packing, and since what a pack holds must stay readable whatever becomes of it.
 type outline struct {
-	region, subject []byte
-	outcome         api.Outcome
-	issuedMs        uint64
+	region, subject, context []byte
+	outcome                  api.Outcome
+	issuedMs                 uint64
 	// hashed is the part of the terms that the challenge's id covers.
 	hashed []byte
 	// pieces say how each part of the record is best stored.
@@ -112,7 +112,7 @@ func (o *outline) terms() (picks int) {
 	o.end(textPiece)
 	o.skip(32)
 	o.end(randomPiece)
-	o.r.Bytes()
+	o.context = o.r.Bytes()
 	o.skip(1)
 	o.hashed = o.body[start:o.at()]
 	slot := o.options()

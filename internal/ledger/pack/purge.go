@@ -40,8 +40,8 @@ func (p Purge) drops(r *Reader, block int) bool {
 	return p.Expired(r.blocks[block].Span)
 }
 
-// stale reports whether the pack holds data that is due to go.
-func (p Purge) stale(r *Reader) (bool, error) {
+// Stale reports whether the pack holds data that is due to go.
+func (p Purge) Stale(r *Reader) (bool, error) {
 	suspects, err := p.suspects(r)
 	for _, block := range suspects {
 		if r.dropped(block) {
@@ -150,7 +150,7 @@ func (f Folder) Purged(ctx context.Context, info *Info, p Purge) (write func(io.
 	}
 	err = f.Use(ctx, info, func(r *Reader) error {
 		write = nil // This is a second try if another replica has replaced the pack.
-		if stale, err := p.stale(r); !stale {
+		if stale, err := p.Stale(r); !stale {
 			return err
 		}
 		purged := bytes.NewBuffer(make([]byte, 0, info.Bytes))
@@ -170,11 +170,31 @@ func (f Folder) Purged(ctx context.Context, info *Info, p Purge) (write func(io.
 	return write, nil
 }
 
-// Stale reports whether a pack holds data that is due to go, wherever it is.
-func (f Folder) Stale(ctx context.Context, info *Info, p Purge) (stale bool, err error) {
-	err = f.Use(ctx, info, func(r *Reader) (err error) {
-		stale, err = p.stale(r)
-		return err
-	})
-	return stale, err
+// A BlockContext is a context that some verdict of a block has.
+type BlockContext struct {
+	Block           int
+	Tenant, Context string
+}
+
+// ErasedContexts returns those that a block will no longer have once the erasures that are due have been purged.
+func (p Purge) ErasedContexts(r *Reader) (erased []BlockContext, _ error) {
+	p.Due = slices.DeleteFunc(slices.Clone(p.Due), func(r entry.Removal) bool { return r.Expiry() })
+	suspects, err := p.suspects(r)
+	for _, block := range slices.DeleteFunc(suspects, r.dropped) {
+		verdicts, err := r.Read(block)
+		if err != nil {
+			return nil, err
+		}
+		stays := map[string]bool{}
+		for _, v := range verdicts {
+			context := v.Context()
+			stays[context] = stays[context] || context == "" || !p.Cover(v)
+		}
+		for context := range stays {
+			if !stays[context] {
+				erased = append(erased, BlockContext{block, r.blocks[block].Tenant, context})
+			}
+		}
+	}
+	return erased, err
 }

@@ -173,28 +173,48 @@ func (r *Reader) checkSums() error {
 	return nil
 }
 
-// Check reads every verdict against the chain, and both indexes against the verdicts.
-func (r *Reader) Check(ctx context.Context) error {
-	var made indexes
-	whole, blocks := true, newPipeline(ctx)
+// EachBlock visits, in order, the blocks that have not been dropped for an expiry.
+func (r *Reader) EachBlock(ctx context.Context, visit func(block int, verdicts []Verdict) error) error {
+	return r.eachBlock(ctx, func(block int, verdicts []Verdict) func() error {
+		return func() error { return visit(block, verdicts) }
+	})
+}
+
+// eachBlock begins the work on blocks at once, and finishes it in order.
+func (r *Reader) eachBlock(ctx context.Context, begin func(block int, verdicts []Verdict) (finish func() error)) error {
+	blocks := newPipeline(ctx)
 	for block := 0; block < len(r.blocks) && blocks.err == nil; block++ {
 		if r.gone(block) {
-			whole = false
 			continue
 		}
 		blocks.start(func(polite courtesy) func() error {
-			var own indexes
 			verdicts, err := r.read(block, polite)
-			own.add(block, verdicts)
-			return func() error {
-				made.join(own)
-				return cmp.Or(err, context.Cause(ctx))
+			if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+				return func() error { return err }
 			}
+			return begin(block, verdicts)
 		})
 	}
-	if blocks.drain(0); blocks.err != nil {
-		return blocks.err
+	blocks.drain(0)
+	return blocks.err
+}
+
+// Check reads every verdict against the chain, and both indexes against the verdicts.
+func (r *Reader) Check(ctx context.Context) error {
+	var made indexes
+	var blocks int
+	if err := r.eachBlock(ctx, func(block int, verdicts []Verdict) func() error {
+		var own indexes
+		own.add(block, verdicts)
+		return func() error {
+			made.join(own)
+			blocks++
+			return nil
+		}
+	}); err != nil {
+		return err
 	}
+	whole := blocks == len(r.blocks)
 	count := len(r.idPages)
 	for n, want := range append(made.ids.pages(count), made.subjects.pages(count)...) {
 		if page, err := r.page(n); err != nil {

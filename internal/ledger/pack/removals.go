@@ -77,6 +77,12 @@ func (rs *Removals) Redact(v *Verdict) bool {
 	return true
 }
 
+// Cover reports whether a verdict is erased or expired.
+func (rs *Removals) Cover(v Verdict) bool {
+	_, removed := rs.cause(&v)
+	return removed
+}
+
 func (rs *Removals) cause(v *Verdict) (entry.Removal, bool) {
 	rs.mu.RLock()
 	defer rs.mu.RUnlock()

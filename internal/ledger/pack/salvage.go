@@ -25,7 +25,7 @@ func (p Purge) Salvage(ctx context.Context, name string, content io.ReaderAt, si
 	if !slices.ContainsFunc(r.blocks, func(b Block) bool { return !p.Expired(b.Span) }) {
 		return nil, true, nil
 	}
-	if stale, err = p.stale(r); !stale && !errors.Is(err, ErrAltered) {
+	if stale, err = p.Stale(r); !stale && !errors.Is(err, ErrAltered) {
 		return nil, false, err
 	}
 	var b bytes.Buffer

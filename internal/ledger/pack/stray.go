@@ -14,13 +14,13 @@ import (
 func (f Folder) PurgeStray(ctx context.Context, info Info, p Purge) error {
 	f.Removals = nil // A lost history may have had other expiries.
 	var purged bytes.Buffer
-	err := f.useArchived(ctx, &info, func(r *Reader) error {
+	err := f.UseArchived(ctx, &info, func(r *Reader) error {
 		purged.Reset()
 		info.Spans = nil
 		for _, block := range r.blocks {
 			info.Spans = append(info.Spans, block.Span)
 		}
-		if stale, err := p.stale(r); !stale || p.Expired(info.Spans...) {
+		if stale, err := p.Stale(r); !stale || p.Expired(info.Spans...) {
 			return err
 		}
 		return p.rewrite(ctx, r, &purged)
@@ -48,7 +48,7 @@ func (f Folder) RequireNoneIn(ctx context.Context, info Info, p Purge, lost func
 		return nil
 	}
 	f.Removals = nil
-	err := f.useArchived(ctx, &info, func(r *Reader) error {
+	err := f.UseArchived(ctx, &info, func(r *Reader) error {
 		for _, block := range r.blocks {
 			if lost(block.Span) {
 				return p.requirePurged(r)
@@ -77,11 +77,11 @@ func (f Folder) replace(ctx context.Context, info *Info, content []byte, p Purge
 	if err := f.Archive.Put(ctx, info.Name(), reader, reader.Size()); err != nil {
 		return fmt.Errorf("put %s in the archive: %w", info.Name(), err)
 	}
-	return f.useArchived(ctx, info, p.requirePurged)
+	return f.UseArchived(ctx, info, p.requirePurged)
 }
 
 func (p Purge) requirePurged(r *Reader) error {
-	stale, err := p.stale(r)
+	stale, err := p.Stale(r)
 	if stale {
 		return errStale
 	}

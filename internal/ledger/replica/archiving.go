@@ -28,12 +28,14 @@ const (
 	claimChore   = "use the archive"
 	archiveChore = "archive"
 	purgeChore   = "purge"
+	indexChore   = "index"
 )
 
 // archiveLoop is apart from packing, so that a slow archive holds up nothing else. Purging runs beside it.
 func (e *engine) archiveLoop() {
 	e.users.Go(func() { e.repeat(purgeChore, e.purge) })
 	if e.cfg.Archive != nil {
+		e.users.Go(e.indexLoop)
 		e.repeat(archiveChore, e.archiveAll)
 	}
 }
@@ -60,7 +62,7 @@ func (e *engine) archiveProblem() string {
 		}
 		return ""
 	}
-	for _, name := range []string{claimChore, archiveChore, purgeChore, listChore} {
+	for _, name := range []string{claimChore, archiveChore, purgeChore, indexChore, listChore} {
 		if failure, failed := e.packing.failures.Load(name); failed {
 			return fmt.Sprint(failure)
 		}

@@ -152,7 +152,11 @@ func DecodeHead(payload []byte) (entry.Head, error) {
 // EncodeQuery returns the request of KindRead and KindLatest.
 func EncodeQuery(q entry.Query) []byte {
 	b := codec.AppendBytes(codec.AppendBytes(nil, q.Tenant), q.Subject)
-	return codec.AppendUvarints(b, q.After, uint64(q.Limit), uint64(q.FromMs), uint64(q.ToMs), uint64(q.Wait))
+	b = codec.AppendUvarints(b, q.After, uint64(q.Limit), uint64(q.FromMs), uint64(q.ToMs), uint64(q.Wait))
+	if q.Context != "" {
+		b = codec.AppendBytes(b, q.Context)
+	}
+	return b
 }
 
 // DecodeQuery reads what EncodeQuery wrote.
@@ -161,6 +165,9 @@ func DecodeQuery(payload []byte) (entry.Query, error) {
 	q := entry.Query{
 		Tenant: string(r.Bytes()), Subject: string(r.Bytes()), After: r.Uvarint(), Limit: int(r.Uvarint()),
 		FromMs: int64(r.Uvarint()), ToMs: int64(r.Uvarint()), Wait: time.Duration(r.Uvarint()),
+	}
+	if r.Len() > 0 {
+		q.Context = string(r.Bytes())
 	}
 	return q, r.Close()
 }

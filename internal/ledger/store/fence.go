@@ -1,11 +1,9 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -25,7 +23,19 @@ func (j job) fence(ctx context.Context) error {
 	return err
 }
 
-// looks lets writers that run at once share a look at the claim.
+// claimed is the archive for changes that can bring no removed data back, and so need only the claim.
+func (p *Purger) claimed() pack.Archive {
+	return fenced{p.store.opts.Archive, func(ctx context.Context) error {
+		return p.claimLooks.share(ctx, func(ctx context.Context) error {
+			_, err := p.CheckClaim(ctx)
+			return err
+		})
+	}}
+}
+
+func newLooks() looks { return looks{turn: semaphore.NewWeighted(1)} }
+
+// looks lets callers that run at once share a look at the archive.
 type looks struct {
 	turn  *semaphore.Weighted
 	begun atomic.Uint64
@@ -57,33 +67,10 @@ type fenced struct {
 	fence func(context.Context) error
 }
 
-// Put asks when the content is first read, and so after the archive has fixed the version that it replaces. Any purge that
-// the fence does not see comes later than that, and changes the version. So a writer that pauses anywhere undoes none.
+// Put asks after the archive has fixed the version that it replaces. Any purge that the fence does not see
+// comes later than that, and changes the version. So a writer that pauses anywhere undoes none.
 func (f fenced) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
-	var refusal atomic.Pointer[error]
-	leave := sync.OnceValue(func() error {
-		err := f.fence(ctx)
-		refusal.Store(&err)
-		return err
-	})
-	err := f.Archive.Put(ctx, name, guardedContent{content, leave}, size)
-	if asked := refusal.Load(); asked != nil {
-		return cmp.Or(*asked, err)
-	}
-	return err
-}
-
-// guardedContent must not be empty, or nothing would ask.
-type guardedContent struct {
-	content io.ReaderAt
-	leave   func() error
-}
-
-func (g guardedContent) ReadAt(b []byte, offset int64) (int, error) {
-	if err := g.leave(); err != nil {
-		return 0, err
-	}
-	return g.content.ReadAt(b, offset)
+	return pack.PutIf(ctx, f.Archive, name, content, size, f.fence)
 }
 
 func (f fenced) Delete(ctx context.Context, name string) error {

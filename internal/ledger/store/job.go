@@ -85,7 +85,7 @@ func (j job) purgeObject(ctx context.Context, info *pack.Info, archived bool, si
 
 // purgeArchived is for a pack that is only in the archive.
 func (j job) purgeArchived(ctx context.Context, info *pack.Info, since uint64) error {
-	if stale, err := j.packs.Stale(ctx, info, j.since(since)); err != nil {
+	if stale, err := j.prepareObject(ctx, info, j.since(since)); err != nil {
 		return fmt.Errorf("purge %s: %w", info.Name(), err)
 	} else if !stale {
 		return nil
@@ -96,6 +96,21 @@ func (j job) purgeArchived(ctx context.Context, info *pack.Info, since uint64) e
 	}
 	defer j.rewriting.Release(size)
 	return j.archive(ctx, info)
+}
+
+// prepareObject comes before any purge of a pack's object. It reports whether that must be written again.
+func (j job) prepareObject(ctx context.Context, info *pack.Info, purge pack.Purge) (stale bool, _ error) {
+	err := j.packs.UseArchived(ctx, info, func(r *pack.Reader) (err error) {
+		if stale, err = purge.Stale(r); !stale {
+			return err
+		}
+		erased, err := purge.ErasedContexts(r)
+		if err != nil {
+			return err
+		}
+		return j.forgetContexts(ctx, info, erased)
+	})
+	return stale, err
 }
 
 // purgeFile leaves a purged file in the folder, if the pack holds removed data.
@@ -137,6 +152,11 @@ func (j job) upload(ctx context.Context, info *pack.Info) error {
 	j.clean.Delete(info.Sum) // An operator may have put back an older file.
 	if err := j.purgeFile(ctx, info); err != nil {
 		return err
+	}
+	if j.since(0).Concerns(info) { // A peer may have archived and indexed it.
+		if _, err := j.prepareObject(ctx, info, j.since(0)); err != nil && !pack.Lost(err) {
+			return err
+		}
 	}
 	return j.packs.Upload(ctx, info, j.since(0), func() { j.doubt(info) })
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -29,10 +30,15 @@ type Reads struct {
 func (s *Store) ReadsUntil(ctx context.Context) Reads { return Reads{s, ctx} }
 
 func (rs Reads) usePack(info *pack.Info, use func(*pack.Reader) error) error {
+	return rs.waiting(func(ctx context.Context) error { return rs.store.packs.Use(ctx, info, use) })
+}
+
+// waiting runs a part of a read that may wait for the archive.
+func (rs Reads) waiting(read func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(rs.ctx, readTimeout)
 	defer cancel()
 	defer context.AfterFunc(rs.store.opts.Context, cancel)()
-	return rs.store.packs.Use(ctx, info, use)
+	return read(ctx)
 }
 
 // inLog runs the part of a read that needs no pack.
@@ -120,14 +126,25 @@ func (r *reader) readPacks(snap *Snapshot) error {
 	if !r.back && r.page.Next >= snap.heads[r.query.Tenant].seq {
 		return nil
 	}
+	f, err := r.newFinder(snap)
+	if err != nil {
+		return err
+	}
 	for i := range r.inOrder(len(snap.Packs)) {
 		info := &snap.Packs[i]
-		if at := slices.IndexFunc(info.Spans, r.wants); at >= 0 && r.afford(packCost) {
-			if err := r.usePack(info, r.readPack); err != nil {
-				return err
-			}
-			r.pass(info.Spans[at])
+		at := slices.IndexFunc(info.Spans, r.wants)
+		if at < 0 || !r.afford(0) {
+			continue
 		}
+		l, err := f.lead(i)
+		if err == nil && (!l.indexed() || len(l.blocks) > 0) {
+			r.cost += packCost
+			err = r.usePack(info, func(p *pack.Reader) error { return r.readPack(p, f, l) })
+		}
+		if err != nil {
+			return err
+		}
+		r.pass(info.Spans[at])
 	}
 	if !r.back && !r.page.More {
 		r.page.Next = snap.heads[r.query.Tenant].seq
@@ -135,26 +152,29 @@ func (r *reader) readPacks(snap *Snapshot) error {
 	return nil
 }
 
-func (r *reader) readPack(p *pack.Reader) (err error) {
-	var withSubject []int
-	subject, blocks := r.query.Subject, p.Blocks()
-	if subject != "" {
-		if withSubject, err = p.WithSubject(r.query.Tenant, subject); err != nil {
+func (r *reader) readPack(p *pack.Reader, f *finder, l lead) (err error) {
+	subject, blocks, narrowed := r.query.Subject, p.Blocks(), l.indexed()
+	if subject != "" && !narrowed && !l.unproven {
+		narrowed = true
+		if l.blocks, err = p.WithSubject(r.query.Tenant, subject); err != nil {
 			return err
 		}
 	}
 	for block := range r.inOrder(len(blocks)) {
-		if !r.wants(blocks[block].Span) || subject != "" && !slices.Contains(withSubject, block) || !r.afford(1) {
+		if !r.wants(blocks[block].Span) || narrowed && !slices.Contains(l.blocks, block) || !r.afford(1) {
 			continue
 		}
 		verdicts, err := p.Read(block)
+		if err == nil {
+			err = f.confirm(&l, block, verdicts)
+		}
 		if err != nil {
 			return err
 		}
 		for i := range r.inOrder(len(verdicts)) {
 			v := &verdicts[i]
 			one := pack.Span{Tenant: v.Tenant, First: v.Seq, Last: v.Seq, LeastMs: v.TimeMs, MostMs: v.TimeMs}
-			if r.wants(one) && (subject == "" || subject == v.Subject) {
+			if r.wants(one) && (subject == "" || subject == v.Subject) && bytes.Contains(v.Body, []byte(r.query.Context)) {
 				if r.page.More = !r.hasRoom(); !r.page.More {
 					r.add(v.Saved, v.Subject)
 				}

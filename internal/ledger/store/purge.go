@@ -35,16 +35,16 @@ type Purger struct {
 	doubts   map[[32]byte]*doubt
 
 	// busy has a channel for each pack that has a job, which is closed when that ends.
-	busy      sync.Map
-	rewriting *semaphore.Weighted
-	looks     looks
+	busy              sync.Map
+	rewriting         *semaphore.Weighted
+	looks, claimLooks looks
 	// clean has the revision that each pack's file is known to be purged to.
 	clean sync.Map
 
 	blanked uint64
 	// interrupted is a pass that the archive's failure has stopped.
 	interrupted *pass
-	// passed has the passage of each object that a pass up to passedRev has visited, so that one which is tried again goes on.
+	// passed has the passage of each object and segment that a pass up to passedRev has visited, so that one which is tried again goes on.
 	passed    sync.Map
 	passedRev uint64
 	// done is the snapshot that a whole pass last succeeded for, and doneRev its last removal.
@@ -59,7 +59,7 @@ type Purger struct {
 func (s *Store) NewPurger(changing sync.Locker, standing Standing) *Purger {
 	return &Purger{
 		store: s, changing: changing, standing: standing, removals: new(pack.Removals), doubts: map[[32]byte]*doubt{},
-		rewriting: semaphore.NewWeighted(rewriteBytes), looks: looks{turn: semaphore.NewWeighted(1)},
+		rewriting: semaphore.NewWeighted(rewriteBytes), looks: newLooks(), claimLooks: newLooks(),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/search"
 )
 
 const (
@@ -55,15 +56,37 @@ func (p *pass) purgeArchive(ctx context.Context) error {
 	if err := p.claim(ctx); err != nil {
 		return err
 	}
-	listed, err := pack.ListVersions(ctx, archive)
+	known := p.knownIn(snap, p.rev)
+	view, failure := p.purgeIndexed(ctx, known)
+	if failure == nil {
+		failure = p.settleIndex(ctx, known, view)
+	}
+	if !holdsUpOnlyItself(failure) {
+		return failure
+	}
+	err := p.purgeUnindexed(ctx, known, view)
+	return cmp.Or(err, failure)
+}
+
+// purgeUnindexed visits the packs for which a view that has been purged does not vouch.
+func (p *pass) purgeUnindexed(ctx context.Context, known knownPacks, view *search.View) error {
+	believed, err := p.believesIndex()
+	if err != nil {
+		return err
+	}
+	listed, err := pack.ListVersions(ctx, p.store.opts.Archive)
 	if err != nil {
 		return err
 	}
 	var visits []visit
-	for i := range snap.Packs {
-		visits = append(visits, p.visitNamed(i))
+	for i := range p.snap.Packs {
+		info := &p.snap.Packs[i]
+		_, covered := view.Cover(info.Sum)
+		if !believed || !covered || i >= p.snap.Archived || p.discarded[info.Sum] || (pack.Purge{Due: known.expiries}).Concerns(info) {
+			visits = append(visits, p.visitNamed(i))
+		}
 	}
-	for _, stray := range pack.Unnamed(pack.Unnamed(listed, snap.Packs), p.store.Snapshot().Packs) {
+	for _, stray := range pack.Unnamed(pack.Unnamed(listed, p.snap.Packs), p.store.Snapshot().Packs) {
 		visits = append(visits, visit{&stray, func(ctx context.Context, j job) error { return j.purgeStray(ctx, stray) }})
 	}
 	return p.visitAll(ctx, visits)
@@ -71,7 +94,11 @@ func (p *pass) purgeArchive(ctx context.Context) error {
 
 // purgeStray waits for an operator where a lost history's erasure may apply, since a peer's pack must stay whole.
 func (j job) purgeStray(ctx context.Context, stray pack.Info) error {
-	if err := j.packs.PurgeStray(ctx, stray, j.whole(j.rev)); err != nil {
+	purge := j.whole(j.rev)
+	if _, err := j.prepareObject(ctx, &stray, purge); err != nil && !pack.Lost(err) {
+		return err
+	}
+	if err := j.packs.PurgeStray(ctx, stray, purge); err != nil {
 		return err
 	}
 	return j.packs.RequireNoneIn(ctx, stray, j.wholeErasures(j.rev), j.pastHead)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 
 	"regioncheck/internal/ledger/entry"
@@ -150,7 +151,7 @@ func (r *reader) add(saved entry.Saved, subject string) {
 	r.page.Next, r.bytes = saved.Seq, r.bytes+len(saved.Body)+128
 	// The index holds only a short hash of a subject, and a redacted verdict is nobody's.
 	shown, kept := r.store.shown(pack.Verdict{Saved: saved, Subject: subject})
-	if kept && (r.query.Subject == "" || r.query.Subject == subject && !redaction.Is(shown.Body)) {
+	if kept && bytes.Contains(shown.Body, []byte(r.query.Context)) && (r.query.Subject == "" || r.query.Subject == subject && !redaction.Is(shown.Body)) {
 		r.page.Saved = append(r.page.Saved, shown)
 	}
 }

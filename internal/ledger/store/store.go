@@ -64,7 +64,8 @@ type Store struct {
 	gap           *disklog.GapError
 	packs         pack.Folder
 
-	removals pack.Removals
+	removals  pack.Removals
+	searching searching
 
 	snapshot atomic.Pointer[Snapshot]
 	// replacing is held to write the snapshot's file, and guards installed.
@@ -127,6 +128,7 @@ func Lock(fs vfs.FS, dir string) (io.Closer, error) {
 func open(opts Options) (*Store, error) {
 	opts.Context = cmp.Or(opts.Context, context.Background())
 	s := &Store{opts: opts, folderVersion: version.V1, pace: rate.NewLimiter(indexRate, indexBurst)}
+	s.searching.looks = newLooks()
 	s.Reads = Reads{s, opts.Context}
 	s.log = disklog.Open(opts.FS, s.path("log"), cmp.Or(opts.SegmentSize, uint32(opts.packBytes())))
 	s.log.PrepareSegments()

@@ -14,7 +14,7 @@ import (
 // searchTime is how long one request reads on through verdicts that its filter drops.
 const searchTime = time.Second
 
-// Filter keeps verdicts by what the ledger has no index of. An empty field keeps all.
+// Filter keeps verdicts by what the ledger does not select exactly. An empty field keeps all.
 type Filter struct {
 	Context, Region, Outcome string
 	// Among are the regions that the caller may read.
@@ -53,6 +53,7 @@ func Search(ctx context.Context, read func(context.Context, ledger.Query) (ledge
 	var found []ledger.Saved
 	limit := query.Limit
 	query.Limit = 0
+	query.Context = f.Context
 	for enough := time.Now().Add(searchTime); ; {
 		page, err := read(ctx, query)
 		if err != nil {

@@ -25,7 +25,8 @@ type Archive struct {
 	// Deaf reports that it has deleted an earlier version, and keeps it.
 	Deaf atomic.Bool
 
-	earlier sync.Map // of *version
+	replacing sync.Mutex
+	earlier   sync.Map // of *version
 }
 
 type version struct {
@@ -97,13 +98,26 @@ func (a *Archive) Put(ctx context.Context, name string, content io.ReaderAt, siz
 	if err := a.fault(ctx); err != nil {
 		return err
 	}
+	before, _ := a.Objects.Load(name)
 	b, err := io.ReadAll(io.NewSectionReader(content, 0, size))
 	if err != nil {
 		return err
 	}
-	old, _ := a.Objects.Swap(name, b)
-	a.keep(name, old)
+	a.replace(name, before, b)
 	return a.fault(ctx)
+}
+
+// replace is conditional for the objects that many jobs change at once. A pack is replaced regardless, as by a put that lands late.
+func (a *Archive) replace(name string, before any, content []byte) {
+	a.replacing.Lock()
+	defer a.replacing.Unlock()
+	now, _ := a.Objects.Load(name)
+	was, _ := before.([]byte)
+	if is, _ := now.([]byte); strings.HasSuffix(name, pack.ShardSuffix) && !bytes.Equal(was, is) {
+		return
+	}
+	old, _ := a.Objects.Swap(name, content)
+	a.keep(name, old)
 }
 
 // Delete may delete the object and still fail.

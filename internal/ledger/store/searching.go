@@ -1,0 +1,213 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/go-json-experiment/json"
+
+	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/pack"
+	"regioncheck/internal/ledger/search"
+)
+
+// searchKind is the kind of the catalog's one entry with searchSettings. It has a version (1) and JSON.
+const searchKind = "searchindex"
+
+// searchSettings are what the ledger itself keeps of the search index.
+type searchSettings struct {
+	// Secret is zero until the index has been begun.
+	Secret search.Secret `json:"secret"`
+	// BegunIn is the archive and the history in which it was.
+	BegunIn string `json:"begun_in"`
+	// CaughtUp is set once it has covered the archive. No search relies on an archived pack's own
+	// pages of subjects after that, or deleting the index would let a writer of the bucket falsify one.
+	CaughtUp bool `json:"caught_up,omitzero"`
+}
+
+func (s *Store) searchSettings() (settings searchSettings, err error) {
+	err = s.eachOfKind(searchKind, func(e entry.Entry) error {
+		if len(e.Value) == 0 || e.Value[0] != 1 {
+			return errors.New("the search index needs a newer version of this program")
+		}
+		return json.Unmarshal(e.Value[1:], &settings)
+	})
+	return settings, err
+}
+
+// searching is what a store remembers of the search index.
+type searching struct {
+	view  atomic.Pointer[search.View]
+	looks looks
+	// damaged has the ids of the segments in which a shard was found missing or altered, and damages counts them.
+	damaged sync.Map
+	damages atomic.Int64
+}
+
+// lookAtSegments returns a view from a listing that began after the call.
+func (s *Store) lookAtSegments(ctx context.Context) (*search.View, error) {
+	err := s.searching.looks.share(ctx, func(ctx context.Context) error {
+		settings, err := s.searchSettings()
+		if err != nil {
+			return err
+		}
+		view, err := settings.Secret.Look(ctx, s.opts.Archive, s.searching.view.Load())
+		if err == nil {
+			s.searching.view.Store(view)
+		}
+		return err
+	})
+	return s.searching.view.Load(), err
+}
+
+// noteLostShard has a segment made again, unless it has merely been retired.
+func (s *Store) noteLostShard(ctx context.Context, segment *search.Segment, cause error) (*search.View, error) {
+	view, err := s.lookAtSegments(ctx)
+	if err == nil && slices.Contains(view.Segments[search.Ready], segment) {
+		if _, known := s.searching.damaged.Swap(segment.ID, true); !known {
+			s.searching.damages.Add(1)
+			s.opts.Log.Error("part of the search index is missing or altered; searches are slow until it has been made again", "error", cause)
+		}
+	}
+	return view, err
+}
+
+// segmentsAtOnce is the most that a search looks up in one round. It starts with fewer, since a page may fill in the first.
+const segmentsAtOnce = 32
+
+// A finder tells the reader of one page which blocks of a pack have its subject or context.
+type finder struct {
+	*reader
+	snap     *Snapshot
+	settings searchSettings
+	key      search.Key
+	view     *search.View
+	// fresh is set once the view has been listed for this page.
+	fresh bool
+	// found has the blocks in each pack of the segments that have been looked up. A damaged segment has nil.
+	found map[*search.Segment]map[uint32][]int
+}
+
+// A lead is what is known of a pack before it is opened.
+type lead struct {
+	// cover is set if blocks are all that have the key.
+	cover  search.Cover
+	blocks []int
+	// unproven means that the pack's pages of subjects must not be used.
+	unproven bool
+}
+
+func (l *lead) indexed() bool { return l.cover.Segment != nil }
+
+func (r *reader) newFinder(snap *Snapshot) (f *finder, err error) {
+	f = &finder{reader: r, snap: snap, view: r.store.searching.view.Load(), found: map[*search.Segment]map[uint32][]int{}}
+	if r.store.opts.Archive == nil || r.query.Subject+r.query.Context == "" {
+		return f, nil
+	}
+	f.settings, err = r.store.searchSettings()
+	if r.query.Subject != "" {
+		f.key = f.settings.Secret.Subject(entry.SubjectHash(r.query.Tenant, r.query.Subject))
+	} else {
+		f.key = f.settings.Secret.Context(r.query.Tenant, r.query.Context)
+	}
+	return f, err
+}
+
+// lead is for the pack at a place in the snapshot.
+func (f *finder) lead(at int) (lead, error) {
+	if f.settings.Secret == (search.Secret{}) || at >= f.snap.Archived {
+		return lead{}, nil
+	}
+	for info := &f.snap.Packs[at]; ; {
+		cover, covered := f.view.Cover(info.Sum)
+		blocks, asked := f.found[cover.Segment]
+		var err error
+		switch {
+		case blocks != nil:
+			return lead{cover: cover, blocks: blocks[cover.Pack]}, nil
+		case covered && !asked:
+			err = f.waiting(func(ctx context.Context) error { return f.lookUp(ctx, f.segmentsFrom(at)) })
+		case !f.fresh:
+			f.fresh = true
+			err = f.waiting(func(ctx context.Context) (err error) {
+				f.view, err = f.store.lookAtSegments(ctx)
+				return err
+			})
+		default:
+			return lead{unproven: f.settings.CaughtUp}, nil
+		}
+		if err != nil {
+			return lead{}, &pack.Error{Info: info, Archived: true, Err: err}
+		}
+	}
+}
+
+// segmentsFrom returns the next ones that the reader will need.
+func (f *finder) segmentsFrom(at int) (segments []*search.Segment) {
+	step, most := 1, min(4+4*len(f.found), segmentsAtOnce)
+	if f.back {
+		step = -1
+	}
+	for ; at >= 0 && at < f.snap.Archived && len(segments) < most; at += step {
+		info := &f.snap.Packs[at]
+		cover, covered := f.view.Cover(info.Sum)
+		if _, asked := f.found[cover.Segment]; covered && !asked && !slices.Contains(segments, cover.Segment) && slices.ContainsFunc(info.Spans, f.wants) {
+			segments = append(segments, cover.Segment)
+		}
+	}
+	return segments
+}
+
+func (f *finder) lookUp(ctx context.Context, segments []*search.Segment) (err error) {
+	f.cost++
+	entries, failures := make([][]search.Entry, len(segments)), make([]error, len(segments))
+	parallel.AtMost(segmentsAtOnce, segments, func(i int, s **search.Segment) {
+		entries[i], failures[i] = (*s).Find(ctx, f.store.opts.Archive, f.key)
+	})
+	for i, segment := range segments {
+		f.found[segment] = nil
+		if err = failures[i]; pack.Lost(err) {
+			f.view, err = f.store.noteLostShard(ctx, segment, err)
+		} else if err == nil {
+			f.found[segment] = blocksByPack(entries[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func blocksByPack(entries []search.Entry) map[uint32][]int {
+	blocks := map[uint32][]int{}
+	for _, e := range entries {
+		blocks[e.Pack] = append(blocks[e.Pack], int(e.Block))
+	}
+	return blocks
+}
+
+// confirm fails if a block lacks the verdict that the index says it has, and no removal explains that.
+// A writer of the bucket can make a verdict look redacted, which the pack's name does not show.
+func (f *finder) confirm(l *lead, block int, verdicts []pack.Verdict) error {
+	q := &f.query
+	if !l.indexed() || slices.ContainsFunc(verdicts, func(v pack.Verdict) bool {
+		if q.Subject == "" {
+			return v.Context() == q.Context || f.store.removals.Expired(pack.Span{Tenant: v.Tenant, Last: v.Seq})
+		}
+		return v.Subject == q.Subject || f.store.removals.Cover(pack.Verdict{Saved: v.Saved, Subject: q.Subject})
+	}) {
+		return nil
+	}
+	// A purge takes a context out of the index before it redacts the verdict, and may have done both since the lookup.
+	return f.waiting(func(ctx context.Context) error {
+		entries, err := l.cover.Find(ctx, f.store.opts.Archive, f.key)
+		if err == nil && slices.Contains(blocksByPack(entries)[l.cover.Pack], block) {
+			return pack.ErrAltered
+		}
+		return l.cover.Blame(err)
+	})
+}
