@@ -82,6 +82,9 @@ func (x *Indexer) step(ctx context.Context, snap *Snapshot) (bool, error) {
 		return false, err
 	}
 	view, err := s.lookAtSegments(ctx)
+	if err == nil {
+		_, err = x.Purger.CheckClaim(ctx)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -97,7 +100,7 @@ func (x *Indexer) step(ctx context.Context, snap *Snapshot) (bool, error) {
 		}
 		rand.Read(settings.Secret[:])
 		settings.BegunIn = s.whereabouts()
-		return true, x.put(ctx, settings, entry.Cond{Key: searchKind + "/"})
+		return true, x.put(settings, entry.Cond{Key: searchKind + "/"})
 	}
 	known := x.Purger.knownPacks()
 	for _, segment := range view.Segments[search.Ready] {
@@ -113,7 +116,7 @@ func (x *Indexer) step(ctx context.Context, snap *Snapshot) (bool, error) {
 	}
 	if !settings.CaughtUp {
 		settings.CaughtUp = true
-		return true, x.put(ctx, settings)
+		return true, x.put(settings)
 	}
 	return false, nil
 }
@@ -155,10 +158,9 @@ func (x *Indexer) archive() pack.Archive {
 	return fenced{x.Purger.claimed(), func(context.Context) error { return x.Leading() }}
 }
 
-// put needs the claim, so that a rehearsal begins no index of its own.
-func (x *Indexer) put(ctx context.Context, settings searchSettings, conditions ...entry.Cond) error {
+func (x *Indexer) put(settings searchSettings, conditions ...entry.Cond) error {
 	encoded, err := json.Marshal(settings)
-	if err = cmp.Or(err, x.Purger.claim(ctx)); err != nil {
+	if err != nil {
 		return err
 	}
 	return x.Commit(entry.Txn{If: conditions, Put: []entry.KV{{Key: searchKind + "/", Value: append([]byte{1}, encoded...)}}})

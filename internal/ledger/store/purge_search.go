@@ -62,10 +62,11 @@ func (k knownPacks) current(s *search.Segment) [][32]byte {
 
 // awaitsLeader reports whether a segment may have entries that a purge cannot take out: of expired verdicts, or of a lost history's.
 // Any other pack that the snapshot lacks is one that another replica has, and purges.
-func (k knownPacks) awaitsLeader(s *search.Segment, history entry.History) bool {
+func (k knownPacks) awaitsLeader(s *search.Segment, now knownPacks, history entry.History) bool {
 	return slices.ContainsFunc(s.Packs, func(sum [32]byte) bool {
 		at, known := k.places[sum]
-		return known && k.outdated(s, at) || !known && s.History != history
+		_, madeSince := now.places[sum]
+		return known && k.outdated(s, at) || !known && !madeSince && s.History != history
 	})
 }
 
@@ -169,9 +170,9 @@ func (p *pass) erased(ctx context.Context, secret *search.Secret, info *pack.Inf
 
 // settleIndex succeeds if a view in which every ready segment has been purged has nothing else that may hold removed data.
 func (p *pass) settleIndex(ctx context.Context, known knownPacks, view *search.View) error {
-	history := p.store.Applied().History
+	now, history := p.knownPacks(), p.store.Applied().History
 	if slices.ContainsFunc(view.Segments[search.Begun], func(s *search.Segment) bool { return min(s.ErasedRev, s.ExpiredRev) < p.rev }) ||
-		slices.ContainsFunc(view.Segments[search.Ready], func(s *search.Segment) bool { return known.awaitsLeader(s, history) }) {
+		slices.ContainsFunc(view.Segments[search.Ready], func(s *search.Segment) bool { return known.awaitsLeader(s, now, history) }) {
 		return errIndexing
 	}
 	return p.deleteSegments(ctx, view.Segments[search.Retired])
