@@ -53,6 +53,7 @@ func TestAReaderOfWhatIsWrittenMissesNothingAcrossARecovery(t *testing.T) {
 	}
 	assert.Equal(t, []int{2, 1, 0}, []int{read(2), read(2), read(2)})
 	deliver := b.store.Lose(t, func() { b.putZones([]byte("d")) })
+	b.store.Recover()
 	assert.Zero(t, read(2))
 	deliver()
 	assert.Equal(t, []int{1, 0}, []int{read(2), read(2)}, "its list came late")
