@@ -191,3 +191,20 @@ func TestTheTripToTheBackendCountsInTheWaitAndTheFlight(t *testing.T) {
 		assert.Greater(t, c.FirstSentMs()-c.IssuedMs, c.FlightMs-0.01)
 	}
 }
+
+func TestOnlyAFaultThatSpoilsTheProofExcusesACheck(t *testing.T) {
+	cluster, g := start(t)
+	faults := []history.Fault{{FromMs: 0, ToMs: 30, Do: "kill", Node: "replica-1"}}
+	for i := range cluster.Fleet.Len() {
+		id := cluster.Fleet.At(i).ID
+		faults = append(faults, history.Fault{FromMs: 10, ToMs: 20, Do: "pause", Node: id}, history.Fault{FromMs: 20, ToMs: 30, Do: "block_probes", Node: id})
+	}
+	var checks []history.Check
+	for _, due := range []float64{5, 15, 25} {
+		checks = append(checks, history.Check{Kind: history.Honest, Region: "US-CO", Lat: 39.74, Lon: -104.99, StartMs: due})
+	}
+	g.MarkProvable(checks, faults...)
+	for i, want := range [][2]bool{{true, false}, {true, true}, {false, false}} {
+		assert.Equal(t, want, [2]bool{checks[i].Provable, checks[i].NeedsFaulty}, i)
+	}
+}
