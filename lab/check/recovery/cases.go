@@ -16,6 +16,7 @@ var designs = []struct {
 	{"marks", secondIdea},
 	{"both", firstIdea | secondIdea},
 	{"chosen", chosen},
+	{"built", built},
 }
 
 // strict is the chosen design where no coordinator's disk is believed.
@@ -90,6 +91,9 @@ var quick = []check{
 	{"chosen, letting new reads pass", verdictLost, on3(chosen|readsPass, 2, 1).inOneStep()},
 	{"chosen, admitted by the leader alone", verdictLost, on3(chosen|admitAlone, 2, 1).inOneStep()},
 	{"chosen, a coordinator put back too", verdictLost, on3(chosen, 2, 1).inOneStep().among(1).puttingBack(1)},
+
+	{"built", harmless, on3(built, 2, 1).inOneStep()},
+	{"built, with no barrier", verdictLost, on3(built&^barrier, 2, 1).inOneStep()},
 }
 
 var thorough = []check{
@@ -120,6 +124,16 @@ var thorough = []check{
 	{"chosen", harmless, on3(chosen, 2, 1).among(3)},
 	{"chosen", harmless, on5(chosen, 2, 2)},
 	{"strict, coordinators put back", harmless, on3(strict|clockTickets, 2, 2).inOneStep().puttingBack(2)},
+
+	{"built, admitted by the leader alone", verdictLost, on3(built|admitAlone, 3, 1).inOneStep()},
+	{"built, forgetting tickets", termReused, on3(built|ticketsForgotten, 2, 2).inOneStep().among(1)},
+	{"built, with the roster from the log alone", verdictLost, on3(built|rosterFromLog, 3, 2).inOneStep()},
+	{"built", harmless, on3(built, 3, 1)},
+	{"built", harmless, on3(built, 3, 2).inOneStep()},
+	{"built", harmless, on3(built, 2, 2).among(1)},
+	{"built", harmless, on5(built, 2, 2)},
+	{"walk: built", harmless, on3(built, 8, 5).among(3).walking(walks)},
+	{"walk: built", harmless, on5(built, 8, 5).among(3).walking(walks)},
 
 	{"walk: chosen, with no barrier at admission", verdictLost, on3(chosen|admitWithoutWait, 8, 5).among(3).walking(walks)},
 	{"walk: chosen, with the roster from marks alone", verdictLost, on3(chosen|rosterFromMarks, 8, 5).among(3).walking(walks)},

@@ -10,6 +10,10 @@ func (m *model) promise(s *state, r, c int) bool {
 	if round.heard.size() < m.majority() || m.asksTwice() && round.earlier == 0 {
 		return false
 	}
+	if m.with(leaderAdmits) {
+		m.give(s, r, c)
+		return true
+	}
 	if round.ticket <= co.ticket {
 		past := max(round.term, co.ticket, s.clock)
 		ticket := (past>>countBits + 1) << countBits

@@ -20,6 +20,8 @@ const (
 	trustNotes
 	// clockTickets: a ticket is also later than every earlier one by the clocks.
 	clockTickets
+	// leaderAdmits: the steps in built.go.
+	leaderAdmits
 
 	// The rest are mistakes, which the search must find.
 
@@ -35,6 +37,8 @@ const (
 	admitAlone       // a coordinator takes the leader's word that it has been admitted
 	admitWithoutWait // an admission raises no barrier
 	rosterFromMarks  // a round ignores the rosters in the logs that it hears
+	rosterFromLog    // a round ignores the rosters that promises name
+	ticketsForgotten // a round ignores the tickets of earlier ones
 )
 
 const (
@@ -44,6 +48,7 @@ const (
 	firstIdea  = today | replicasOut
 	secondIdea = today | marks | refuseOlder | trustNotes
 	chosen     = today | marks | rosterChanges | barrier | trustNotes
+	built      = chosen | leaderAdmits
 )
 
 // A model is a design, a cluster and the bounds of a search.
@@ -125,10 +130,15 @@ func (m *model) moves(s *state, next visit) {
 		m.crash(s, r, next)
 	}
 	for c := range m.coordinators {
-		if m.presentCoordinators().has(c) {
+		if !m.presentCoordinators().has(c) {
+			continue
+		}
+		if m.with(leaderAdmits) {
+			m.replyIfListed(s, c, next)
+		} else {
 			m.reply(s, c, next)
 			m.admit(s, c, next)
-			m.putCoordinatorBack(s, c, next)
 		}
+		m.putCoordinatorBack(s, c, next)
 	}
 }

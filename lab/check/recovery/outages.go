@@ -99,7 +99,7 @@ func (p phase) finish(m model, from state) *state {
 
 func (p phase) over(m *model, firstNew ref, s *state) bool {
 	if p.untilPromise {
-		return !m.with(marks) || s.coordinators[0].ticket > 0
+		return !m.with(marks) || s.replicas[1].round.promised.has(0)
 	}
 	last := s.written - 1
 	e := s.entries[last]
@@ -108,6 +108,6 @@ func (p phase) over(m *model, firstNew ref, s *state) bool {
 			return false
 		}
 	}
-	recorded := (!m.with(replicasOut) || e.out == p.away) && (!m.with(rosterChanges) || e.roster == m.presentCoordinators())
+	recorded := (!m.with(replicasOut) || e.out == p.away) && (!m.with(rosterChanges) || e.roster == e.listed() && e.roster == m.presentCoordinators())
 	return last >= firstNew && e.returned && (recorded || !p.lasts)
 }

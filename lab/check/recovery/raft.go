@@ -15,6 +15,7 @@ func (m *model) mayWrite(s *state) bool { return int(s.written) <= m.entries }
 func (s *state) write(r int, out, roster set) ref {
 	l, e := &s.replicas[r], s.written
 	s.entries[e] = entry{parent: l.log, term: l.term, index: s.entries[l.log].index + 1, out: out, roster: roster, acks: only(r)}
+	s.entries[e].joining, s.entries[e].ticket = s.entries[l.log].joining, s.entries[l.log].ticket
 	s.written++
 	l.log = e
 	return e
@@ -89,7 +90,10 @@ func (m *model) propose(s *state, r int, next visit) {
 		e := t.write(r, out, roster)
 		next(step{spends: true, text: "{r} writes {e}", r: r, e: e}, &t)
 	}
-	write(last.out, last.roster)
+	if write(last.out, last.roster); m.with(leaderAdmits) {
+		m.proposeRosters(s, r, next)
+		return
+	}
 	for p := range m.replicas {
 		if out := last.out ^ only(p); m.with(replicasOut) && p != r && out.size() < m.majority() {
 			write(out, last.roster)
@@ -127,11 +131,13 @@ func (m *model) replicate(s *state, l int, next visit) {
 
 func (m *model) acknowledge(s *state, l, f int, upTo ref) {
 	uncounted := s.uncounted(s.replicas[l].log)
-	for at := upTo; !s.entries[at].committed && s.entries[at].term == s.replicas[l].term; at = s.entries[at].parent {
+	for at := upTo; (!s.entries[at].committed || s.entries[at].joining != 0) && s.entries[at].term == s.replicas[l].term; at = s.entries[at].parent {
 		e := &s.entries[at]
 		e.acks |= only(f)
-		if (e.acks &^ uncounted).size() >= m.majority() {
-			e.acks = 0
+		if !e.committed && (e.acks&^uncounted).size() >= m.majority() {
+			if e.joining == 0 {
+				e.acks = 0
+			}
 			e.committed = true
 			e.returned = m.coordinators == 0 // With none in the model, all that is committed counts as returned.
 		}

@@ -121,12 +121,16 @@ func (m *model) owing(s *state, round *round) set {
 	return roster &^ round.promised
 }
 
+func (s *state) settle(r int, term uint8, floor ref) {
+	s.replicas[r] = replica{role: follower, term: term, log: s.replicas[r].log, floor: floor, forgot: s.replicas[r].forgot}
+	s.noteCaughtUp(r)
+}
+
 func (m *model) closeRound(s *state, r int, next visit) {
 	round := &s.replicas[r].round
 	settle := func(text string, term uint8, floor ref) {
 		t := *s
-		t.replicas[r] = replica{role: follower, term: term, log: s.replicas[r].log, floor: floor, forgot: s.replicas[r].forgot}
-		t.noteCaughtUp(r)
+		t.settle(r, term, floor)
 		next(step{text: text, r: r, s: round.heard, e: floor}, &t)
 	}
 	counted := round.heard
@@ -140,6 +144,8 @@ func (m *model) closeRound(s *state, r int, next visit) {
 		settle("{r} closes its round on a leader and a majority, with the floor {e}", round.term, round.leaders)
 	case m.covers(s, round, counted):
 		settle("{r} closes its round on {s}, with the floor {e}", round.term, round.best)
+	case counted.size() >= m.majority() && m.with(leaderAdmits):
+		m.closeOnPromises(s, r, next)
 	case counted.size() >= m.majority() && m.with(marks) && m.owing(s, round) == 0 && !s.behind(round.best, round.mark):
 		settle("{r} closes its round on {s} and the marks, with the floor {e}", max(round.term, round.ticket), round.best)
 	}

@@ -26,9 +26,11 @@ type ref uint8
 type entry struct {
 	parent      ref
 	term, index uint8
-	out         set // the replicas that count in no quorum, from this entry on
-	roster      set // the coordinators that may return verdicts, from this entry on
-	acks        set // what its leader has counted, until it is committed
+	out         set   // the replicas that count in no quorum, from this entry on
+	roster      set   // the coordinators that may return verdicts, from this entry on
+	joining     set   // those on the roster that may not do so yet
+	ticket      uint8 // the latest that a coordinator had when it vouched for another
+	acks        set   // what its leader has counted, until it is committed and nobody is joining
 	// committed is set once its own leader has counted a majority. The reply may then arrive at any time.
 	committed bool
 	returned  bool
@@ -69,6 +71,7 @@ type round struct {
 	promised set   // the coordinators that have promised the ticket
 	ticket   uint8 // a term
 	mark     ref   // the latest that they gave
+	named    set   // the rosters of their marks
 }
 
 type coordinator struct {
