@@ -19,6 +19,7 @@ import (
 
 // MarksFile is where a coordinator keeps its marks, in its credentials folder.
 // The note is a version (1), its own marks, and the latest of another's that the ledger has yet to show.
+// From cluster version 2, its barrier's ticket and list follow.
 const (
 	MarksFile    = "ledger-marks"
 	marksVersion = 1
@@ -44,6 +45,8 @@ type keptMarks struct {
 	log    *slog.Logger
 	wake   chan struct{}
 
+	barrier barrier
+
 	// These belong to the writer. against counts the writes in a row that contradict slow.
 	file    notefile.Mending
 	against int
@@ -54,6 +57,7 @@ type keptMarks struct {
 	mu sync.Mutex
 	// own is the latest of the client's own marks that is on disk, and told the latest of any.
 	own, told entry.Mark
+	ticket    uint64 // the barrier's, as it is on disk
 	// numbered has, for each tenant, a verdict's number that own is known to be past.
 	numbered map[string]uint64
 	changed  chan struct{} // closes when a write ends or hangs
@@ -66,7 +70,12 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 		memory: &c.memory, log: log, wake: make(chan struct{}, 1), numbered: map[string]uint64{}, changed: make(chan struct{}),
 		file: notefile.Mending{Disk: disk, Path: path, Version: marksVersion, Log: log},
 	}
-	if err := k.file.Open(c.memory.read); err != nil {
+	k.barrier = barrier{wake: make(chan struct{}, 1), raised: 1, changed: make(chan struct{})}
+	read := func(r *codec.Reader) {
+		c.memory.read(r)
+		k.barrier.readNote(r)
+	}
+	if err := k.file.Open(read); err != nil {
 		return nil, fmt.Errorf("keep the ledger's marks: %w", err)
 	}
 	c.kept.Store(k)
@@ -76,6 +85,8 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 		defer close(stopped)
 		k.run(ctx)
 	}()
+	go c.checkIn(ctx, k)
+	go c.offerPromises(ctx, k)
 	return func() {
 		cancel()
 		select {
@@ -109,6 +120,12 @@ func (k *keptMarks) err() error {
 		return *failure
 	}
 	return nil
+}
+
+func (k *keptMarks) latest() entry.Mark {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.own
 }
 
 // keep returns nil once the file has one of the client's own marks, or a later one.
@@ -159,10 +176,7 @@ func (k *keptMarks) await(ctx context.Context, kept func(*keptMarks) bool) error
 		} else if err != nil {
 			return err
 		}
-		select {
-		case k.wake <- struct{}{}:
-		default:
-		}
+		nudge(k.wake)
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -197,12 +211,13 @@ func (k *keptMarks) write() {
 	if told.Compare(latest) > 0 {
 		others = []entry.Mark{told}
 	}
-	err := k.sync(entry.AppendMarks(entry.AppendMarks(nil, own), others), latest != k.own || told != k.told)
+	note, ticket := k.barrier.appendNote(entry.AppendMarks(entry.AppendMarks(nil, own), others))
+	err := k.sync(note, latest != k.own || told != k.told)
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if err == nil {
-		k.own, k.told = latest, told
+		k.own, k.told, k.ticket = latest, told, ticket
 	}
 	k.announce(err)
 }

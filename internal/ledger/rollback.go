@@ -39,6 +39,13 @@ func (m *memory) latest() entry.Mark {
 	return m.seen
 }
 
+// passed reports whether the leader that gave a mark has given this client that one or a later.
+func (m *memory) passed(mark entry.Mark) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.ContainsFunc(m.own, func(own entry.Mark) bool { return own == mark || own.Term == mark.Term && own.Index > mark.Index })
+}
+
 func (m *memory) all() (own, others []entry.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -86,7 +93,12 @@ func (c *Client) RequireAndKeep(ctx context.Context, encoded []byte) error {
 	if !ok {
 		return nil
 	}
-	c.memory.require(mark)
+	if !c.memory.passed(mark) {
+		c.memory.require(mark)
+	}
+	if err := c.cover(ctx, mark); err != nil {
+		return err
+	}
 	return c.keepTold(ctx, mark)
 }
 
@@ -113,6 +125,11 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 	if kind == rpc.KindApplied {
 		return link.Call(ctx, abort, kind, payload) // a backup has no marks of its own
 	}
+	direct := kind &^ rpc.Relayed
+	raised, err := c.awaitOpen(ctx, abort, direct)
+	if err != nil {
+		return nil, err
+	}
 	marks, _ := c.memory.recall()
 	reply, err := link.Exchange(ctx, abort, rpc.Frame{Kind: kind, Marks: marks, Payload: payload})
 	if errors.Is(err, rpc.ErrRolledBack) {
@@ -120,15 +137,27 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 		return nil, rpc.ErrElsewhere
 	}
 	// A ledger that is asked for its time may be a rollback, whose mark would make the client refuse the newer disks.
-	if len(reply.Marks) == 0 || kind&^rpc.Relayed == rpc.KindTime {
+	if len(reply.Marks) == 0 || direct == rpc.KindTime {
 		return reply.Payload, err
 	}
 	c.answered.Store(true)
-	if c.memory.note(reply.Marks[0], marks); err == nil && kind&^rpc.Relayed == rpc.KindSave {
+	if direct == rpc.KindCheckIn {
+		if err != nil {
+			return nil, err
+		}
+		return nil, c.admitCheckIn(raised, reply, marks)
+	}
+	if err := c.admitReply(ctx, abort, raised, reply, marks); err != nil {
+		return nil, err
+	}
+	if err == nil && slices.Contains(keptKinds, direct) {
 		err = c.keep(ctx, reply.Marks[0])
 	}
 	return reply.Payload, err
 }
+
+// keptKinds are the requests whose replies wait here until their mark is on disk. Verdicts wait where they are decoded.
+var keptKinds = []rpc.Kind{rpc.KindSave, rpc.KindTxn, rpc.KindHead, rpc.KindProve, rpc.KindAddMember, rpc.KindRemoveMember, rpc.KindRaiseVersion}
 
 // refuse says what to do about a ledger that lacks a mark.
 func (m *memory) refuse() {

@@ -3,7 +3,6 @@ package condition
 
 import (
 	"cmp"
-	"strings"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/version"
@@ -24,7 +23,7 @@ func Replica(m ledger.Member, leader string) api.ReplicaStatus {
 		status.Problem = cmp.Or(m.Problem, "does not answer")
 	case m.Problem != "":
 	case len(m.Waiting) > 0:
-		status.Problem = "waiting to hear from " + strings.Join(m.Waiting, ", ")
+		status.Problem = m.WaitsFor()
 	case m.Recovering || m.Learner:
 		status.Problem = "catching up"
 	}

@@ -10,6 +10,7 @@ import (
 // If a majority of the voters start at once, their whole machines may have been put back, and no replica can tell.
 // A verdict that they have lost must not be given again, though a replica that kept running still counts its epoch.
 // So the first of them to recover notes the term, and each passes that on. A later leader hears of it in its recount.
+// Only the coordinators' word can spare them that: see saveEpoch.
 
 // Earlier is what a run that had an intact log leaves to the next in its process. That process was not put back,
 // so a log that still has all of it is intact too.
@@ -37,16 +38,21 @@ func (n *Node) intact() bool { return n.reopened || n.caughtUp() }
 // doubtLog is called as a round closes on the answers of all voters, who know of no later term than the given one.
 // It reports whether a majority were recovering.
 func (n *Node) doubtLog(term uint64) bool {
-	var recovering int
-	for _, name := range n.known.Voters() {
-		if !n.recovery.answers[name].intact && (name != n.cfg.Name || !n.reopened) {
-			recovering++
-		}
-	}
-	if recovering >= n.known.Quorum() {
+	most := n.starting() >= n.known.Quorum()
+	if most {
 		n.doubted = max(n.doubted, term)
 	}
-	return recovering >= n.known.Quorum()
+	return most
+}
+
+// starting counts the voters whose logs, by the round's answers, may be old copies.
+func (n *Node) starting() (count int) {
+	for _, name := range n.known.Voters() {
+		if !n.recovery.answers[name].intact && (name != n.cfg.Name || !n.reopened) {
+			count++
+		}
+	}
+	return count
 }
 
 // hearDoubt takes a peer's. Only the leader of a later term can settle it, so a campaign or a lead in any other ends.

@@ -14,6 +14,9 @@ const keepsUpWithin = 64
 // ProposeMembership proposes the next membership, which must differ from the current one
 // in a single replica. It has no effect while another change is on its way.
 func (n *Node) ProposeMembership(next entry.Membership) (entry.Position, error) {
+	if !n.mayChangeMembers() {
+		return entry.Position{}, ErrNotLeader
+	}
 	return n.propose(func() error { return n.raft.ProposeConfChange(next.Change()) })
 }
 

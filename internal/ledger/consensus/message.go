@@ -68,6 +68,9 @@ type standing struct {
 	// changing says that its log has a change of the membership that it has not applied.
 	changing bool
 	damaged  bool // its log goes on beyond last, after entries that it cannot read
+	// listed and ticket are from the lists of coordinators at the end of its log, and machine is Config.Machine.
+	listed          []string
+	ticket, machine uint64
 }
 
 // Append appends the message's encoding, which leaves out To.
@@ -87,7 +90,11 @@ func (m *Message) Append(b []byte) ([]byte, error) {
 		}
 		b = m.generations.append(m.view.Append(b))
 	}
-	return proto.MarshalOptions{}.MarshalAppend(b, m.raft)
+	tail := m.raft
+	if s := m.standing; m.kind == kindAnswer { // Raft's message takes up the rest, so these go in it. Release 0.5.1 ignores them there.
+		tail = &raftpb.Message{Context: codec.AppendList(codec.AppendUvarints(nil, s.ticket, s.machine), s.listed, codec.AppendBytes[string])}
+	}
+	return proto.MarshalOptions{}.MarshalAppend(b, tail)
 }
 
 func readPosition(r *codec.Reader) entry.Position {
@@ -111,5 +118,13 @@ func Decode(b []byte) (Message, error) {
 		m.view, m.generations = entry.ReadView(&r), readGenerations(&r)
 	}
 	r.Require(proto.Unmarshal(r.Rest(), m.raft) == nil)
+	if more := codec.NewReader(m.raft.GetContext()); m.kind == kindAnswer && more.Len() > 0 {
+		m.standing.ticket, m.standing.machine = more.Uvarint(), more.Uvarint()
+		m.standing.listed = codec.List(&more, func() string { return string(more.Bytes()) })
+		r.Require(more.Close() == nil)
+	}
+	if m.kind == kindAnswer {
+		m.raft.Reset()
+	}
 	return m, r.Close()
 }

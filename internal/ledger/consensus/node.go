@@ -80,6 +80,10 @@ type Config struct {
 	// Applied is the last applied index, and Membership the membership at that index.
 	Applied    uint64
 	Membership entry.Membership
+	// Coordinators is the catalog's list at that index.
+	Coordinators entry.Coordinators
+	// Machine is as in a coordinator's Promise.
+	Machine uint64
 	// Remembered is the View of the last Write, kept apart from the log. An old or half-copied log
 	// cannot tell that the cluster has grown since, or been restored.
 	Remembered entry.View
@@ -100,7 +104,7 @@ type Config struct {
 	Logger *slog.Logger
 
 	// The simulation turns rules off, to show that it finds what they prevent.
-	skipRecovery, skipRecount, skipConflicts, skipSetAside, skipGenerations bool
+	skipRecovery, skipRecount, skipConflicts, skipSetAside, skipGenerations, skipMarks, skipVouching bool
 }
 
 // A Node is one run of one replica.
@@ -139,6 +143,7 @@ type Node struct {
 	progress   noting
 	recovery   recovery
 	election   election
+	listing    listing
 
 	// doubted is the last term that may have lost entries, and commandTerm that of the last command handed out to apply.
 	doubted, commandTerm uint64
@@ -161,7 +166,7 @@ func New(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, id: entry.RaftID(cfg.Name), run: cfg.Rand.Uint64(),
 		state: cfg.State, written: cfg.State, commit: cfg.Applied, applied: cfg.Applied, membership: cfg.Membership, peers: map[uint64]*peer{},
-		known: cfg.Remembered, saved: cfg.Remembered,
+		known: cfg.Remembered, saved: cfg.Remembered, listing: listing{applied: cfg.Coordinators, hungUp: map[string]bool{}},
 	}
 	if cfg.Gap != nil {
 		n.gap = &gap{Gap: cfg.Gap, nonce: n.fresh(), lacking: map[string]bool{}}
@@ -216,6 +221,7 @@ func (n *Node) readLog() (err error) {
 	}
 	n.last.Index = n.applied
 	n.noteApplied(n.last.Term)
+	n.listing.noteApplied(n.last)
 	end, err := log.LastIndex()
 	for err == nil && n.last.Index < end {
 		var entries []*raftpb.Entry

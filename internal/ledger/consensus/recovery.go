@@ -24,7 +24,7 @@ const (
 // recovery replaces what a replica may have forgotten. A replica cannot see
 // a rollback of its whole machine, so every start is a recovery. It asks its peers, with a
 // fresh nonce, until the answers bound every vote and acknowledgement that its
-// earlier runs can have given.
+// earlier runs can have given. If too few answer for that, it needs a proof from the coordinators.
 type recovery struct {
 	nonce   uint64 // of the open round, or 0
 	answers map[string]standing
@@ -35,6 +35,9 @@ type recovery struct {
 	diverged bool
 	// majorityLost is set while it is what keeps a round open.
 	majorityLost bool
+	// majorityAt is the tick at which a majority had answered, or 0.
+	majorityAt int
+	proof      proof
 
 	// settled is set once a round has closed. Until then Raft hears nothing.
 	settled bool
@@ -46,7 +49,11 @@ type recovery struct {
 
 func (n *Node) beginRound() {
 	n.recovery.nonce, n.recovery.answers = n.fresh(), map[string]standing{}
-	n.recovery.earlier = nil
+	n.recovery.earlier, n.recovery.proof = nil, proof{}
+}
+
+func (r *recovery) endRound() {
+	r.nonce, r.majorityLost, r.majorityAt, r.proof = 0, false, 0, proof{}
 }
 
 // mustAskAgain reports whether the answers, which are of different moments, could all have missed a commit or an election.
@@ -95,7 +102,7 @@ func (n *Node) tickRecovery() {
 	switch {
 	case r.diverged:
 	case n.caughtUp() && n.last.Index > 0 && !n.outdated():
-		r.nonce, r.majorityLost = 0, false
+		r.endRound()
 	case r.nonce == 0 && n.leader == raft.None && n.ticks-r.closed >= roundTicks:
 		n.beginRound()
 	}
@@ -110,6 +117,9 @@ func (n *Node) tickRecovery() {
 
 func (n *Node) hearStanding(p *peer, m Message) {
 	if r := &n.recovery; r.nonce != 0 && m.nonce == r.nonce {
+		if _, again := r.answers[p.name]; !again && !m.standing.intact {
+			r.proof = proof{} // Promises vouch only for the runs that began before them.
+		}
 		r.answers[p.name] = m.standing
 		n.closeRound()
 	}
@@ -201,10 +211,14 @@ func (n *Node) closeRound() {
 		n.settle(term, leader.last)
 	case n.ticks < aloneTicks && (best.Index == 0 || n.alone(n.known.Membership)):
 	case len(n.awaited(standing.counts)) > 0:
+		if !old && !n.entriesLost(term, best) {
+			n.closeOnMajority(term, best, trusted)
+		}
 	case old || n.entriesLost(term, best):
 		r.majorityLost = true
 	case n.mustAskAgain(voters):
 		n.askAgain()
+	case n.saveEpoch(term, best):
 	default:
 		if best.Index > 0 && n.doubtLog(term) && leader.leader {
 			term++ // so that it is elected again, and hears of the doubt
@@ -221,7 +235,8 @@ func (n *Node) settle(term uint64, floor entry.Position) {
 	if n.cfg.skipRecovery {
 		term, floor = 0, entry.Position{}
 	}
-	r.nonce, r.closed, r.settled, r.spent, r.floor, r.majorityLost = 0, n.ticks, true, max(r.spent, term), floor, false
+	r.endRound()
+	r.closed, r.settled, r.spent, r.floor = n.ticks, true, max(r.spent, term), floor
 	n.raiseTerm(term)
 	n.campaignSoon()
 }

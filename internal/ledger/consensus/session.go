@@ -254,6 +254,7 @@ func (n *Node) standing() standing {
 		owed: n.progress.owed, applied: n.progress.applied, led: n.progress.led, doubt: n.doubt(),
 		leader: n.role == raft.StateLeader, settled: n.recovery.settled, intact: n.intact(),
 		emptied: n.emptied, changing: n.membershipIndex > n.applied, damaged: n.gap != nil,
+		listed: n.listing.named(), ticket: n.listing.latest().Ticket, machine: n.cfg.Machine,
 	}
 }
 

@@ -170,6 +170,9 @@ type Member struct {
 	Recovering bool `json:"recovering,omitempty"`
 	// Waiting names the replicas that it must hear from before it takes part.
 	Waiting []string `json:"waiting,omitempty"`
+	// Unpromised names the coordinators whose word would let it go on without them, and MarksAhead those whose word rules that out.
+	Unpromised []string `json:"unpromised,omitempty"`
+	MarksAhead []string `json:"marks_ahead,omitempty"`
 	// Problem says why it cannot work, such as a full disk.
 	Problem string `json:"problem,omitempty"`
 	// Leads says that it takes itself for the leader.

@@ -16,8 +16,8 @@ func (e *engine) txn(_ *call, request []byte) ([]byte, error) {
 	if _, err := txn.List(); err != nil {
 		return nil, fmt.Errorf("%w: %w", entry.ErrInvalid, err)
 	}
-	if txn.Writes(entry.VersionKey) {
-		return nil, fmt.Errorf("%w: only the ledger writes the cluster version", entry.ErrInvalid)
+	if txn.Writes(entry.VersionKey) || txn.Writes(entry.CoordinatorsKey) {
+		return nil, fmt.Errorf("%w: only the ledger writes the cluster version and the list of coordinators", entry.ErrInvalid)
 	}
 	outcome, err := e.propose(entry.KindTxn, request)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"regioncheck/internal/base/machine"
 	"regioncheck/internal/ledger/consensus"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
@@ -45,6 +46,7 @@ type engine struct {
 	progress   progress
 	lacks      lacks
 	settling   settling
+	listing    listing
 	// told is the latest mark that a coordinator gave before it could be served, until the log is known to have it.
 	told atomic.Pointer[entry.Mark]
 
@@ -108,10 +110,15 @@ func newEngine(r *Replica) (*engine, error) {
 		cfg.Gap = gap
 		e.metrics.damaged.Inc()
 	}
-	if e.node, err = consensus.New(cfg); err != nil {
+	cfg.Machine = machine.ID()
+	if cfg.Coordinators, err = e.storedList(); err == nil {
+		e.node, err = consensus.New(cfg)
+	}
+	if err != nil {
 		e.close()
 		return nil, err
 	}
+	e.publishList()
 	e.status = e.node.Status()
 	r.cfg.Log.Info("opened the data folder", "verdicts", applied.Verdicts, "entries", applied.Index, "took", time.Since(began))
 	return e, nil
@@ -171,6 +178,7 @@ func (e *engine) run() error {
 				e.node.Tick()
 				e.settling.tick()
 				e.reportWaiting()
+				e.keepList()
 				e.place()
 			})
 		case <-e.proposals.pacer.C:
@@ -215,6 +223,7 @@ func (e *engine) dispatch(out consensus.Output) error {
 	}
 	e.syncs.queued(len(out.Writes))
 	e.writes.push(out.Writes)
+	e.publishList()
 	e.applies.push(out.Applies)
 	e.reads.confirmed(out.Reads)
 	if out.Offer != nil {
@@ -271,7 +280,8 @@ func (e *engine) reportWaiting() {
 		return
 	}
 	if waiting := e.node.Waiting(); len(waiting) > 0 && e.status.Stop == consensus.Running {
-		e.cfg.Log.Warn("taking no part until these replicas answer; if they are gone for good, see `regioncheck replica force`", "replicas", waiting)
+		lacking, _ := e.node.Unproven()
+		e.cfg.Log.Warn("taking no part until these replicas answer; if they are gone for good, see `regioncheck replica force`", "replicas", waiting, "or_coordinators", lacking)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +88,7 @@ type Replica struct {
 	measured measurements
 	twins    twins.Watch
 	forks    forks
+	callers  callers
 	// supersededAt is when it last learned that its peers have met a later run of it.
 	supersededAt atomic.Pointer[time.Time]
 	throttle     *throttle.Throttle
@@ -270,6 +270,7 @@ func (r *Replica) member() entry.Member {
 		applied := e.store.Applied()
 		m.History, m.Applied, m.Verdicts, m.DiskBytes = applied.History, applied.Index, applied.Verdicts, e.store.DiskBytes()
 		own, _ := ask(e, func() entry.Member {
+			m.Unpromised, m.MarksAhead = e.node.Unproven()
 			return entry.Member{Waiting: e.node.Waiting(), Problem: e.node.Problem(), Unconfirmed: e.node.Unconfirmed(), Behind: e.node.Behind()}
 		}) // none if the engine has stopped
 		m.Packed, m.Purging, m.ArchiveProblem = e.store.Snapshot().Index, e.purger.Pending(), e.archiveProblem()
@@ -301,7 +302,7 @@ func (r *Replica) Ready() error {
 	case m.Problem != "":
 		return errors.New(m.Problem)
 	case len(m.Waiting) > 0:
-		return fmt.Errorf("waiting to hear from %s", strings.Join(m.Waiting, ", "))
+		return errors.New(m.WaitsFor())
 	}
 	status := r.currentStatus()
 	switch _, isMember := status.View.Replica(r.cfg.Identity.Name); {

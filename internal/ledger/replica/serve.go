@@ -40,6 +40,8 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindAddMember:    (*engine).addMember,
 		rpc.KindRemoveMember: (*engine).removeMember,
 		rpc.KindMarks:        (*engine).hearMarks,
+		rpc.KindCheckIn:      (*engine).checkIn,
+		rpc.KindPromise:      (*engine).hearPromise,
 		rpc.KindPassOn:       (*engine).passedOn,
 		rpc.KindTime:         (*engine).commitTime,
 		rpc.KindRaiseVersion: (*engine).raiseVersion,
@@ -83,6 +85,9 @@ func (r *Replica) serve(raw net.Conn) {
 	conn := rpc.NewConn(raw, 0, &r.cfg.Identity.Version) // only now, so that a stranger costs no memory
 	working.Go(func() { r.sendAnnouncements(ctx, conn) })
 	working.Go(func() { conn.Drain(ctx) })
+
+	r.countCaller(peer.Name, 1)
+	defer r.countCaller(peer.Name, -1)
 
 	var fromReplica bool // and not from a tool with its credentials
 	inlet := r.arrivals.Connect(func(payload []byte) error { return r.receive(peer.Name, payload) })
@@ -139,7 +144,7 @@ func (r *Replica) serveSave(conn *rpc.Conn, request rpc.Frame, open <-chan struc
 	id := request.ID
 	_ = r.use(func(e *engine) { // with no engine the request gets its error the usual way
 		started = e.saveAtOnce(request, func(payload []byte, err error) {
-			conn.Queue(replyFrame(id, []entry.Mark{e.store.Mark()}, payload, err))
+			conn.Queue(replyFrame(id, e.replyMarks(), payload, err))
 			<-open
 		})
 	})
@@ -199,7 +204,8 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 	}
 	problem := r.use(func(e *engine) {
 		marks := f.Marks
-		if f.Kind == rpc.KindApplied || f.Kind != rpc.KindMarks && role == identity.Coordinator {
+		forLeader := role == identity.Coordinator && f.Kind != rpc.KindMarks && f.Kind != rpc.KindPromise
+		if f.Kind == rpc.KindApplied || forLeader {
 			if err = e.awaitMarks(c, marks); err != nil {
 				return
 			}
@@ -210,7 +216,7 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 				return
 			}
 		}
-		if role == identity.Coordinator && f.Kind != rpc.KindMarks {
+		if forLeader {
 			if err = e.forks.err(); err != nil {
 				err = fmt.Errorf("%w: %w", rpc.ErrElsewhere, err)
 				return
@@ -220,7 +226,7 @@ func (r *Replica) answer(c *call, role identity.Role, f rpc.Frame) (reply []byte
 			}
 		}
 		reply, err = handle(e, c, f.Payload)
-		c.marks = []entry.Mark{e.store.Mark()}
+		c.marks = e.replyMarks()
 	})
 	if problem != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrElsewhere, problem)

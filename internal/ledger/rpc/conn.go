@@ -80,6 +80,8 @@ const (
 	KindTime         Kind = 62
 	KindRaiseVersion Kind = 63
 	KindPassOn       Kind = 70
+	KindCheckIn      Kind = 80
+	KindPromise      Kind = 81
 )
 
 // Relayed is added to the kind of a coordinator's request that a follower is to pass on to the leader.
@@ -105,7 +107,7 @@ type Frame struct {
 	Kind Kind
 	ID   uint64
 	// Marks of a request are commands that the ledger must have. A reply has one, at or past
-	// all that it shows, if the request was carried out.
+	// all that it shows, if the request was carried out. A second names the entry of the list of coordinators.
 	Marks   []entry.Mark
 	Payload []byte
 }

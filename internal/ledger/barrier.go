@@ -1,0 +1,225 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/ledger/entry"
+	"regioncheck/internal/ledger/rpc"
+)
+
+// A barrier keeps a coordinator from using a reply that a recovery may have overlooked. A reply counts only if
+//
+//   - the barrier was down from the request until the reply's mark was noted, and
+//   - the log listed this coordinator at that mark, and has done so ever since.
+//
+// The barrier is up at each start and after each promise. It comes down when an entry that was asked for afterwards has been committed.
+// Only a client that keeps its marks has one.
+type barrier struct {
+	wake chan struct{} // asks for a check-in at once
+
+	mu sync.Mutex
+	// raised counts the start and the promises, and passed is how many of them a commit has followed.
+	raised, passed uint64
+	// wanted is set by the first request. Until then the coordinator may still be learning others' marks.
+	wanted bool
+	// list is at or past that of every mark that has been noted. It and ticket are kept with the marks.
+	list    entry.Coordinators
+	ticket  uint64
+	changed chan struct{} // closes at each check-in's reply
+}
+
+// guard returns the client's barrier, or nil.
+func (c *Client) guard() *barrier {
+	if k := c.kept.Load(); k != nil && entry.Listing.On(c.id.Version.Active()) {
+		return &k.barrier
+	}
+	return nil
+}
+
+// open reports whether the named coordinator's requests may go. It needs the lock.
+func (b *barrier) open(name string) bool {
+	return b.passed == b.raised && (!b.list.Exists() || b.list.Serves(name, b.list.At))
+}
+
+// awaitCheckIns returns nil once done is true, which it calls under the barrier's lock.
+func (c *Client) awaitCheckIns(ctx context.Context, b *barrier, abort <-chan struct{}, done func() bool) error {
+	for first := true; ; first = false {
+		b.mu.Lock()
+		b.wanted = true
+		over, changed, list := done(), b.changed, b.list
+		b.mu.Unlock()
+		if over {
+			return nil
+		}
+		if first {
+			nudge(b.wake)
+		}
+		select {
+		case <-changed:
+		case <-abort:
+			return rpc.ErrElsewhere
+		case <-c.closed:
+			return ErrClosed
+		case <-ctx.Done():
+			if list.Exists() && !list.Serves(c.id.Name, list.At) {
+				return fmt.Errorf("this coordinator was away or is new, and can serve once every replica runs, or another of %s: %w",
+					strings.Join(list.Names(), ", "), c.gaveUp(ctx))
+			}
+			return c.gaveUp(ctx)
+		}
+	}
+}
+
+func nudge(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// awaitOpen holds a request until its reply could count, and returns what admitReply needs.
+func (c *Client) awaitOpen(ctx context.Context, abort <-chan struct{}, kind rpc.Kind) (raised uint64, err error) {
+	b := c.guard()
+	if b == nil || kind == rpc.KindTime {
+		return 0, nil
+	}
+	err = c.awaitCheckIns(ctx, b, abort, func() bool {
+		raised = b.raised
+		return kind == rpc.KindCheckIn || b.open(c.id.Name)
+	})
+	return raised, err
+}
+
+// listOf returns the entry of the list that a reply was given under, if there was one.
+func listOf(reply rpc.Frame) (at entry.Position, listed bool) {
+	if len(reply.Marks) < 2 {
+		return at, false
+	}
+	return reply.Marks[1].Position, true
+}
+
+// admitReply notes the mark of a reply from a ledger that had the given ones. It returns ErrElsewhere if the reply does not count.
+func (c *Client) admitReply(ctx context.Context, abort <-chan struct{}, raised uint64, reply rpc.Frame, had []entry.Mark) error {
+	b := c.guard()
+	if b == nil {
+		c.memory.note(reply.Marks[0], had)
+		return nil
+	}
+	at, listed := listOf(reply)
+	outcome := rpc.ErrElsewhere
+	err := c.awaitCheckIns(ctx, b, abort, func() bool {
+		if raised != b.raised {
+			return true
+		}
+		if listed && (b.list.At.Behind(at) || b.list.At.History() != at.History()) {
+			return false
+		}
+		if !listed || b.list.Serves(c.id.Name, at) {
+			c.memory.note(reply.Marks[0], had)
+			outcome = nil
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return outcome
+}
+
+// admitCheckIn takes the reply to a check-in, which brings the list and may lower the barrier.
+func (c *Client) admitCheckIn(raised uint64, reply rpc.Frame, had []entry.Mark) error {
+	r := codec.NewReader(reply.Payload)
+	committed, list := r.Uvarint(), entry.ReadCoordinators(&r)
+	if err := r.Close(); err != nil {
+		return err
+	}
+	b := c.guard()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if at, _ := listOf(reply); at != list.At || raised != b.raised || max(b.passed, committed) != raised {
+		return rpc.ErrElsewhere
+	}
+	if b.list.At.Behind(list.At) || b.list.At.History() != reply.Marks[0].History() {
+		b.list = list
+	}
+	b.passed = raised
+	c.memory.note(reply.Marks[0], had)
+	close(b.changed)
+	b.changed = make(chan struct{})
+	return nil
+}
+
+// checkIn keeps this coordinator on the leader's list and lowers its barrier, until ctx ends.
+func (c *Client) checkIn(ctx context.Context, k *keptMarks) {
+	b := &k.barrier
+	for pause := tellEvery; ; {
+		select {
+		case <-time.After(pause):
+		case <-b.wake:
+		case <-ctx.Done():
+			return
+		}
+		request := entry.CheckIn{Name: c.id.Name, Kept: k.latest().Position}
+		b.mu.Lock()
+		wanted := b.wanted
+		if request.Ticket = b.ticket; b.passed != b.raised {
+			request.Barrier = b.raised
+		}
+		b.mu.Unlock()
+		if !wanted {
+			continue
+		}
+		_, _, err := c.try(ctx, rpc.KindCheckIn, request.Append(nil))
+		switch pause = tellEvery; {
+		case errors.Is(err, rpc.ErrElsewhere): // It has paused already.
+			pause = 0
+		case b.anyJoining(c.id.Name): // That waits for a mark to be kept and reported.
+			nudge(k.wake)
+			pause = retryPause
+		}
+	}
+}
+
+// anyJoining reports whether the named coordinator, or another, is waiting to serve.
+func (b *barrier) anyJoining(name string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !b.open(name) || slices.ContainsFunc(b.list.Members, func(m entry.Listed) bool { return m.Joining })
+}
+
+// cover returns nil once a reply that counts has been at or past another client's mark, which must have been required.
+func (c *Client) cover(ctx context.Context, mark entry.Mark) error {
+	b := c.guard()
+	if b == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, hungAfter)
+	defer cancel()
+	return c.awaitCheckIns(ctx, b, nil, func() bool {
+		required, _ := c.memory.recall()
+		return !slices.Contains(required[1:], mark) && (!b.list.Exists() || b.list.Serves(c.id.Name, b.list.At))
+	})
+}
+
+// appendNote adds what the barrier keeps to the note of MarksFile. At cluster version 1 that is nothing.
+func (b *barrier) appendNote(note []byte) (_ []byte, ticket uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.list.Exists() || b.ticket != 0 {
+		note = b.list.Append(codec.AppendUvarints(note, b.ticket))
+	}
+	return note, b.ticket
+}
+
+func (b *barrier) readNote(r *codec.Reader) {
+	if r.Len() > 0 {
+		b.ticket, b.list = r.Uvarint(), entry.ReadCoordinators(r)
+	}
+}
