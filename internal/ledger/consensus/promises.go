@@ -83,6 +83,9 @@ func (n *Node) closeOnMajority(term uint64, best entry.Position, trusted int) {
 // saveEpoch is called when all voters have answered. If most were starting, that ends the epoch, unless coordinators that
 // have run throughout prove that nothing is lost. It reports whether they have, or still may.
 func (n *Node) saveEpoch(term uint64, best entry.Position) bool {
+	if n.recovery.settled { // A ticket for each of its rounds would keep the best log's holder from ever being elected.
+		return false
+	}
 	// If every voter was starting, none has kept the epoch's time, and all may have forgotten a coordinator.
 	if starting := n.starting(); starting < n.known.Quorum() || starting == len(n.known.Voters()) || !n.provable(term, best) {
 		return false

@@ -113,6 +113,9 @@ type sim struct {
 	// hears, if set, loses the packets between some machines, and can tell a twin from its original.
 	hears func(from, to *machine) bool
 
+	// onApply, if set, takes the place of the check that no committed entry is lost.
+	onApply func(*machine, *raftpb.Entry)
+
 	// keepProgress spares the notes when disks are lost.
 	keepProgress bool
 
@@ -337,6 +340,10 @@ func (s *sim) work(m *machine) {
 }
 
 func (s *sim) checkApplied(m *machine, e *raftpb.Entry) {
+	if s.onApply != nil {
+		s.onApply(m, e)
+		return
+	}
 	s.checkSigned(m, e)
 	if m.used = true; !s.ofTheLedger(m, e) {
 		return
