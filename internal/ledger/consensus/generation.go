@@ -108,5 +108,6 @@ func (n *Node) dropRun(p *peer) {
 	delete(n.election.votes, p.name)
 	if n.role == raft.StateLeader {
 		n.forgetProgress(p.name)
+		n.listing.again = 0
 	}
 }

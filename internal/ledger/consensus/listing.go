@@ -25,7 +25,7 @@ const (
 //
 // Taking a coordinator off is always safe: a log that holds that entry holds all that it returned. Putting one on takes two
 // entries. It first joins, and serves only once no recovery can miss that: a serving coordinator has kept a mark
-// past the entry, or every voter holds it.
+// past the entry, or every voter has held it at one moment.
 type listing struct {
 	applied entry.Coordinators
 	pending []entry.Coordinators // in the log after that
@@ -37,6 +37,9 @@ type listing struct {
 	checkIns map[string]checkIn
 	// attendedFrom is the last tick at which no serving coordinator was present. Until then the silence may have been the leader's fault.
 	attendedFrom int
+	// Every voter has acknowledged the entry at acked. Once the same runs acknowledge the one at again, which
+	// was written after that, there was a moment at which all held the first. Its index then moves to heldByAll.
+	acked, again, heldByAll uint64
 }
 
 type checkIn struct {
@@ -99,6 +102,7 @@ func (n *Node) HearCheckIn(c entry.CheckIn) error {
 func (n *Node) leadsListing() bool {
 	if l := &n.listing; n.role == raft.StateLeader && l.term != n.state.Term {
 		l.term, l.checkIns, l.attendedFrom = n.state.Term, map[string]checkIn{}, n.ticks
+		l.acked, l.again, l.heldByAll = 0, 0, 0
 	}
 	return n.role == raft.StateLeader
 }
@@ -108,6 +112,9 @@ func (n *Node) KeepList(timeMs int64, enrolled []string) {
 	l := &n.listing
 	if !n.leadsListing() || len(l.checkIns) == 0 || len(l.pending) > 0 || n.applied < n.ledFrom {
 		return
+	}
+	if slices.ContainsFunc(l.applied.Members, func(m entry.Listed) bool { return m.Joining }) {
+		n.countHolders(timeMs)
 	}
 	next := entry.Coordinators{At: entry.Position{Term: n.state.Term, Index: n.last.Index + 1}, Members: slices.Clone(l.applied.Members), Ticket: l.applied.Ticket}
 	if l.applied.Exists() {
@@ -133,7 +140,7 @@ func (n *Node) admit(next *entry.Coordinators) {
 		if !m.Joining {
 			continue
 		}
-		if voucher, vouched := n.markedPast(m.Since); vouched || n.heldByAll(m.Since.Index) || n.cfg.skipVouching {
+		if voucher, vouched := n.markedPast(m.Since); vouched || m.Since.Index <= n.listing.heldByAll || n.cfg.skipVouching {
 			next.Members[i] = entry.Listed{Name: m.Name, Since: next.At}
 			next.Ticket = max(next.Ticket, voucher.Ticket)
 		}
@@ -156,7 +163,18 @@ func (n *Node) markedPast(at entry.Position) (checkIn, bool) {
 	return checkIn{}, false
 }
 
-func (n *Node) heldByAll(index uint64) bool {
+// countHolders takes two rounds, since a voter may lose an entry after it has acknowledged it, and before the next has it.
+func (n *Node) countHolders(timeMs int64) {
+	switch l := &n.listing; {
+	case l.again == 0 && n.ackedByAll(l.applied.At.Index):
+		at, _ := n.Propose(entry.Command{Kind: entry.KindSave, TimeMs: timeMs}.Append(nil)) // tried again at the next call
+		l.acked, l.again = l.applied.At.Index, at.Index
+	case l.again != 0 && n.ackedByAll(l.again):
+		l.heldByAll, l.again = l.acked, 0
+	}
+}
+
+func (n *Node) ackedByAll(index uint64) bool {
 	all := true
 	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
 		all = all && (p.IsLearner || p.Match >= index)

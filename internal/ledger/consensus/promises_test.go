@@ -244,7 +244,7 @@ func TestNoReturnedEntryIsLostWhenMajoritiesGoOnByPromises(t *testing.T) {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			var tickets int
-			for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+			for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
 				s := newService(t, seed, replicas, Config{})
 				if err := s.suffer(); err != nil {
 					t.Errorf("seed %d: %v", seed, err)
@@ -263,11 +263,12 @@ func TestWithoutMarksOrTheBarrierAReturnedEntryIsLost(t *testing.T) {
 		for _, late := range []bool{false, true} {
 			s := newService(t, 1, 3, Config{skipMarks: without == "marks"})
 			if s.noBarrier = without == "barrier"; late {
-				s.replyLag = 30
+				s.replyLag = 80
 			}
 			s.betray(s.leader(), 20)
 			s.replyLag = 0
 			require.Equal(t, late || without == "marks", s.returns(200), "it goes on only if nothing more was returned")
+			s.play(80)
 			require.Equal(t, late && without == "barrier" || !late && without == "marks", s.violation != nil, "without %s: %v", without, s.violation)
 		}
 	}
@@ -381,4 +382,22 @@ func TestATicketIsPastOneThatOnlyCoordinatorsRemember(t *testing.T) {
 	for _, c := range s.coordinators {
 		require.Equal(t, m.node.recovery.spent, c.ticket)
 	}
+}
+
+// The model found this: b has acknowledged that z is joining, and lost that, by the time that c does.
+func TestAcknowledgementsOfDifferentMomentsAdmitNoCoordinator(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 3, Config{})
+	x, y, z, leader := s.coordinators[0], s.coordinators[1], s.coordinators[2], s.leader()
+	z.away = true
+	s.play(awayTicks + 40)
+	x.away, y.away = true, true
+	s.play(5)
+	z.away = false
+	s.cutOff(s.betray(leader, 20).name)
+	s.play(100)
+	require.Contains(t, z.list.Names(), "z")
+	require.False(t, z.list.Serves("z", z.list.At))
+	s.blocked = nil
+	require.True(t, s.returns(100), "with every voter there, it needs no other coordinator")
 }

@@ -65,7 +65,8 @@ func (m *model) proposeRosters(s *state, r int, next visit) {
 		}
 		joined, heldByAll := log, false
 		for e := log; s.entries[e].joining.has(c); e = s.entries[e].parent {
-			joined, heldByAll = e, heldByAll || s.entries[e].acks == firstOf(m.replicas) && s.entries[e].term == last.term
+			held := s.entries[e].heldByAll || m.with(acksOfAnyTime) && s.entries[e].acks == firstOf(m.replicas)
+			joined, heldByAll = e, heldByAll || held && s.entries[e].term == last.term
 		}
 		if heldByAll || m.with(admitAlone) {
 			write(last.roster, last.joining&^only(c), 0)

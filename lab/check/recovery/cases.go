@@ -128,6 +128,7 @@ var thorough = []check{
 	{"built, admitted by the leader alone", verdictLost, on3(built|admitAlone, 3, 1).inOneStep()},
 	{"built, forgetting tickets", termReused, on3(built|ticketsForgotten, 2, 2).inOneStep().among(1)},
 	{"built, with the roster from the log alone", verdictLost, on3(built|rosterFromLog, 3, 2).inOneStep()},
+	{"built, admitted on acknowledgements of any time", verdictLost, on3(built|acksOfAnyTime, 3, 2).inOneStep()},
 	{"built", harmless, on3(built, 3, 1)},
 	{"built", harmless, on3(built, 3, 2).inOneStep()},
 	{"built", harmless, on3(built, 2, 2).among(1)},

@@ -38,6 +38,7 @@ const (
 	admitWithoutWait // an admission raises no barrier
 	rosterFromMarks  // a round ignores the rosters in the logs that it hears
 	rosterFromLog    // a round ignores the rosters that promises name
+	acksOfAnyTime    // a coordinator serves once each replica has acknowledged its joining, at whatever time
 	ticketsForgotten // a round ignores the tickets of earlier ones
 )
 

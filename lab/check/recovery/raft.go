@@ -121,6 +121,9 @@ func (m *model) replicate(s *state, l int, next visit) {
 			}
 			t.noteCaughtUp(f)
 			m.acknowledge(&t, l, f, upTo)
+			for e := upTo; t.entries[e].joining != 0; e = t.entries[e].parent {
+				t.entries[e].heldByAll = t.entries[e].heldByAll || m.allFollow(&t, e)
+			}
 			next(step{text: "{p} takes {e} from {r}", r: l, p: f, e: upTo}, &t)
 			if upTo == 0 {
 				break
@@ -131,11 +134,11 @@ func (m *model) replicate(s *state, l int, next visit) {
 
 func (m *model) acknowledge(s *state, l, f int, upTo ref) {
 	uncounted := s.uncounted(s.replicas[l].log)
-	for at := upTo; (!s.entries[at].committed || s.entries[at].joining != 0) && s.entries[at].term == s.replicas[l].term; at = s.entries[at].parent {
+	for at := upTo; (!s.entries[at].committed || m.with(acksOfAnyTime) && s.entries[at].joining != 0) && s.entries[at].term == s.replicas[l].term; at = s.entries[at].parent {
 		e := &s.entries[at]
 		e.acks |= only(f)
 		if !e.committed && (e.acks&^uncounted).size() >= m.majority() {
-			if e.joining == 0 {
+			if e.joining == 0 || !m.with(acksOfAnyTime) {
 				e.acks = 0
 			}
 			e.committed = true

@@ -30,10 +30,12 @@ type entry struct {
 	roster      set   // the coordinators that may return verdicts, from this entry on
 	joining     set   // those on the roster that may not do so yet
 	ticket      uint8 // the latest that a coordinator had when it vouched for another
-	acks        set   // what its leader has counted, until it is committed and nobody is joining
+	acks        set   // what its leader has counted, until it is committed
 	// committed is set once its own leader has counted a majority. The reply may then arrive at any time.
 	committed bool
 	returned  bool
+	// heldByAll is set if somebody is joining, and there has been a moment at which every replica followed with this entry.
+	heldByAll bool
 }
 
 type role uint8
