@@ -189,6 +189,7 @@ func (s *service) betray(leader *machine, steps int) *machine {
 		traitor.progress = traitor.oldProgress
 		s.forget(traitor, traitor.old)
 		s.cutOff(behind + traitor.name)
+		s.play(3) // The leader applies the last that it could commit.
 	}
 	return traitor
 }
@@ -267,7 +268,7 @@ func TestWithoutMarksOrTheBarrierAReturnedEntryIsLost(t *testing.T) {
 			}
 			s.betray(s.leader(), 20)
 			s.replyLag = 0
-			require.Equal(t, late || without == "marks", s.returns(200), "it goes on only if nothing more was returned")
+			require.Equal(t, late || without == "marks", s.returns(200), "without %s, late %v: %s", without, late, s.sim)
 			s.play(80)
 			require.Equal(t, late && without == "barrier" || !late && without == "marks", s.violation != nil, "without %s: %v", without, s.violation)
 		}
