@@ -93,10 +93,20 @@ func (d *drill) shutOut(name string) {
 func (d *drill) returnAfterForce() {
 	_, followers := d.settled()
 	d.kill(followers...)
-	d.revive(followers[0]) // while the leader is still in office
-	d.stops("while the leader has only a restarted follower")
-	d.force(twoWait, 0, followers[0])
+	d.revive(followers[0])
+	d.settled(followers[1])
+	d.serves("after a restart beside a dead replica, on the coordinators' word")
 	d.revive(followers[1])
+
+	_, followers = d.settled()
+	d.pause("c3")
+	d.kill(followers...)
+	d.revive(followers[0]) // while the leader is still in office
+	d.stops("while the leader has only a restarted follower, and a coordinator is silent")
+	d.givenUp = []string{"c3"}
+	d.force(twoWait, 0, followers[0])
+	d.givenUp = nil
+	d.revive(followers[1], "c3")
 	d.settled()
 	d.serves("after a force that lost nothing")
 

@@ -107,12 +107,16 @@ func (n *Node) settleProven(term uint64, best entry.Position) {
 	n.settle(term, best)
 }
 
-// isMajority reports whether this replica is a voter, and makes a majority with those that have answered undamaged and are among the given.
+// isMajority reports whether this replica is a voter, and makes a majority with those that have answered and are among the given.
+// One that knows that it has lost entries does not count: it must catch up before it votes.
 func (n *Node) isMajority(among map[string]standing) bool {
 	heard := slices.DeleteFunc(n.known.Voters(), func(name string) bool {
 		a, answered := n.recovery.answers[name]
 		_, included := among[name]
-		return name != n.cfg.Name && (!answered || !included || a.damaged)
+		if name == n.cfg.Name {
+			return n.standing().lost()
+		}
+		return !answered || !included || a.damaged || a.lost()
 	})
 	return slices.Contains(heard, n.cfg.Name) && len(heard) >= n.known.Quorum()
 }

@@ -55,6 +55,7 @@ func newService(t *testing.T, seed uint64, replicas int, rules Config) *service 
 		s.coordinators = append(s.coordinators, &simCoordinator{name: name, raised: 1, machine: 7})
 	}
 	require.True(t, s.returns(100))
+	s.play(10) // until followers know that the first list is committed
 	return s
 }
 
@@ -401,4 +402,11 @@ func TestAcknowledgementsOfDifferentMomentsAdmitNoCoordinator(t *testing.T) {
 	require.False(t, z.list.Serves("z", z.list.At))
 	s.blocked = nil
 	require.True(t, s.returns(100), "with every voter there, it needs no other coordinator")
+}
+
+func TestAnEmptiedReplicaMakesNoMajority(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 3, Config{})
+	s.forget(s.restartBesideTheDead(10), &disk{})
+	require.False(t, s.returns(200))
 }
