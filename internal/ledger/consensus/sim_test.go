@@ -173,6 +173,9 @@ func (s *sim) start(m *machine) {
 		cfg.Members, cfg.Founder = s.founders, !m.used
 	}
 	for _, e := range m.disk.entries[:cfg.Applied] {
+		if list, ok := entry.CoordinatorsIn(e.GetData()); ok {
+			cfg.Coordinators = list
+		}
 		if cfg.Membership = cfg.Membership.After(e); !s.excused {
 			s.checkApplied(m, e) // a start applies what its log shows to be committed
 		}
