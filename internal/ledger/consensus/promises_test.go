@@ -43,6 +43,7 @@ type awaitedEntry struct {
 }
 
 func newService(t *testing.T, seed uint64, replicas int, rules Config) *service {
+	t.Helper()
 	s := &service{sim: newSim(seed, replicas, 0, rules), events: map[int][]func(){}, replies: map[awaitedEntry]func(){}}
 	require.True(t, s.serves(1000))
 	s.excused = true
