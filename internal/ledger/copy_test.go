@@ -96,3 +96,18 @@ func TestNotesCarryNoCopyUntilTheUpgradeIsFinished(t *testing.T) {
 		require.Equal(t, 3, notesWithTheName(t, cluster))
 	})
 }
+
+// A save waits for the batch before it, and then for its own.
+func TestABatchTakesTheTimeOfOneSyncOnceNotesCarryCopies(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		const sync = 100 * time.Millisecond
+		for active, syncs := range map[version.Cluster]float64{version.V1: 4, version.V2: 2} {
+			cluster := ledgertest.StartAt(t, 3, active)
+			for _, n := range cluster.Nodes {
+				slowSyncs(n, sync)
+				n.CredentialsSync.Store(int64(sync))
+			}
+			require.InDelta(t, syncs, float64(longestSave(t, cluster, 2*time.Second))/float64(sync), 0.3)
+		}
+	})
+}

@@ -39,6 +39,8 @@ type Node struct {
 	Credentials *vfs.MemFS
 	// ReadOnlyCredentials makes writes to that disk fail.
 	ReadOnlyCredentials atomic.Bool
+	// CredentialsSync is how long a sync of a note takes on that disk, as a time.Duration.
+	CredentialsSync atomic.Int64
 	// Fault, if set, is asked about each operation on the disk.
 	Fault atomic.Pointer[errorfs.InjectorFunc]
 	// Window and Archive are as for a replica, and may be set while the node is stopped.
@@ -85,6 +87,9 @@ func (n *Node) Start() {
 		return nil
 	}))
 	credentials := errorfs.Wrap(n.Credentials, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			time.Sleep(time.Duration(n.CredentialsSync.Load()))
+		}
 		if n.ReadOnlyCredentials.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return fs.ErrPermission
 		}
