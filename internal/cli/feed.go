@@ -33,7 +33,7 @@ and gives only the verdicts of the API key's regions.
 COMMAND is run for each page, with the lines as its input, and the cursor is saved once it has succeeded. So after
 a crash a page may come twice, but none is lost. With no COMMAND the lines are printed.`,
 		Example: `  regioncheck audit feed --cursor feed.cursor >> verdicts.jsonl
-  regioncheck audit feed --cursor feed.cursor --follow -- kcat -P -b kafka:9092 -t checks`,
+  regioncheck audit feed --cursor feed.cursor --follow -- kcat -P -b kafka:9092 -t checks -p 0`,
 		Args: cobra.ArbitraryArgs,
 		RunE: a.connected(func(cmd *cobra.Command, sink []string, service *client.Client) error {
 			if len(sink) > 0 && cmd.ArgsLenAtDash() != 0 {
