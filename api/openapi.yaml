@@ -2361,7 +2361,7 @@ components:
       description: Why a picked verifier did not count. Only a too_slow report still bounds where the subject can be.
       type: string
       enum: [missing, bad_signature, down, restarted, paused, revoked, set_aside, clock_jumped, too_few_answers,
-        too_slow, no_data, not_called]
+        too_slow, no_data, not_called, late]
     Done:
       description: An empty object.
       type: object

@@ -48,6 +48,8 @@ const (
 	DiscardNoData        Discard = "no_data"
 	// DiscardNotCalled is a spare with no report. It says nothing of that verifier's health.
 	DiscardNotCalled Discard = "not_called"
+	// DiscardLate had not yet answered the roll call when the others gave CONFIRMED.
+	DiscardLate Discard = "late"
 )
 
 // Proof says what a check located.

@@ -48,7 +48,7 @@ type Roster interface {
 	DateMs() int64
 	ClockDoubt(span time.Duration) error
 	Verifier(name string) roster.Verifier
-	RollCall(names []string, done func(silent []string, err error))
+	Call(rolls ...roster.Roll)
 }
 
 // Config holds what a coordinator works with. Whoever made each part keeps it running.
@@ -77,10 +77,10 @@ type Coordinator struct {
 	turns      *fair.Turns // for intricate regions
 	cold       atomic.Bool // it has yet to plan for its regions
 
-	// These are the queue's lines. A submission passes through three: to be opened, to be judged once its verifiers have
-	// answered a roll call, and to be signed once it is saved.
+	// These are the queue's lines. A submission passes through four: to be opened, to be judged while its roll call is
+	// out, to be saved once its verifiers have answered, and to be signed once it is saved.
 	asks, preparations, submissions *queue.Line[web.Call]
-	called, saved                   *queue.Line[*submitting]
+	opened, called, saved           *queue.Line[*submitting]
 
 	fleet     atomic.Pointer[fleet]
 	refreshed sync.Mutex
@@ -111,7 +111,9 @@ func newOn(q *queue.Queue, config Config) *Coordinator {
 	c := &Coordinator{Config: config, sets: pick.NewMemory(), queue: q}
 	c.asks, c.preparations = queue.NewLine(q, 1, c.answerAsks), queue.NewLine(q, 1, c.answerPreparations)
 	c.submissions = queue.NewLine(q, opening, c.openSubmissions)
-	c.called, c.saved = queue.NewLine(q, judging, c.judgeSubmissions), queue.NewLine(q, 1, c.signVerdicts)
+	c.opened = queue.NewLine(q, judging, c.judgeSubmissions)
+	c.opened.Pace = rate.NewLimiter(batchRate, batchBurst)
+	c.called, c.saved = queue.NewLine(q, 1, c.saveSubmissions), queue.NewLine(q, 1, c.signVerdicts)
 	c.called.Pace = rate.NewLimiter(batchRate, batchBurst)
 	c.submitted.waiting, c.turns, c.lookups = map[wire.ChallengeID]*pending{}, newIntricateTurns(), semaphore.NewWeighted(maxLookups)
 	began := time.Now()

@@ -48,10 +48,23 @@ func (c *Coordinator) inQueue(work func()) (err error) {
 	return err
 }
 
+// judgeAndSaveApart does the work of the queue's lines for one submission, whose roll has been called.
 func (c *Coordinator) judgeAndSaveApart(p *pending) {
-	if err := c.onCore(context.Background(), ledger.SaveLife, accountOf(&p.Record.Challenge.Terms), p.Largest(), func() { c.judge(p) }); err != nil {
+	onCore := func(work func()) error {
+		return c.onCore(context.Background(), ledger.SaveLife, accountOf(&p.Record.Challenge.Terms), p.Largest(), work)
+	}
+	if err := onCore(func() { c.judge(p) }); err != nil {
 		c.submitted.end(p, ledger.Result{Err: err})
-	} else {
-		c.save([]*pending{p}, func() {})
+		return
+	}
+	for news := make(chan struct{}, 1); ; <-news {
+		switch c.settle(p, onCore, func() { news <- struct{}{} }) {
+		case settled:
+			c.save([]*pending{p}, func() {})
+			return
+		case failed:
+			return
+		case unsettled:
+		}
 	}
 }

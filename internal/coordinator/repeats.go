@@ -78,13 +78,8 @@ func (c *Coordinator) begin(ctx context.Context, s *submitting) (first bool, err
 	}
 	switch s.save = c.submitted.begin(p); s.save {
 	case p:
-		c.callRoll(p, func() {
-			go func() {
-				if c.endRoll(p) {
-					c.judgeAndSaveApart(p)
-				}
-			}()
-		})
+		c.Roster.Call(rollOf(p))
+		go c.judgeAndSaveApart(p)
 	case nil:
 		return false, web.Unavailable("too many verdicts are waiting to be saved")
 	}

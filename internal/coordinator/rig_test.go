@@ -157,11 +157,20 @@ func (r *fakeRoster) ClockDoubt(span time.Duration) error {
 	return nil
 }
 
-func (r *fakeRoster) RollCall(names []string, done func([]string, error)) {
-	if r.onRollCall == nil {
-		done(nil, nil)
-	} else {
-		go func() { done(r.onRollCall(names)) }()
+func (r *fakeRoster) Call(rolls ...roster.Roll) {
+	for _, roll := range rolls {
+		if r.onRollCall == nil {
+			roll.Tell(roster.Attendance{})
+			continue
+		}
+		var names []string
+		for _, callee := range roll.Callees {
+			names = append(names, callee.Name)
+		}
+		go func() {
+			silent, err := r.onRollCall(names)
+			roll.Tell(roster.Attendance{Silent: silent, Err: err})
+		}()
 	}
 }
 
@@ -182,6 +191,16 @@ func (v *fakeVerifier) Status() (beat.Status, bool) {
 }
 func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)      { return v.busy, !v.down }
 func (v *fakeVerifier) Fault(uint64, time.Duration) api.Discard { return v.health }
+
+func (v *fakeVerifier) Lag() time.Duration { return 0 }
+
+// FaultOfExchange takes any exchange whose beginning is known to be later than the stall.
+func (v *fakeVerifier) FaultOfExchange(_ uint64, _, began time.Duration) api.Discard {
+	if v.health == api.DiscardPaused && began > 0 {
+		return ""
+	}
+	return v.health
+}
 
 func (v *fakeVerifier) Lease() (roster.Lease, bool) {
 	return roster.Lease{Run: 1, Issuer: wire.NewPassIssuer(wire.PassKey{})}, true

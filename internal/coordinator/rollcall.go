@@ -1,18 +1,49 @@
 package coordinator
 
+// A report counts only if its verifier has answered a call that was made after the submission arrived. The record is judged
+// while the calls are out, and judged again if they void a report. Nothing is saved before it is settled.
+
 import (
 	"slices"
+	"sync"
 
 	"regioncheck/api"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/protocol/record"
 )
 
-// A roll is the result of a roll call.
+// A roll passes the news of a roll call to the one goroutine that has its submission. Later news replaces earlier.
 type roll struct {
-	silent []string
-	err    error
+	mu   sync.Mutex
+	news *roster.Attendance
+	wake func() // set while nobody has the submission
+
+	// compared says that the other coordinators have been asked about its verifiers that are down.
+	compared bool
+}
+
+func (r *roll) post(news roster.Attendance) {
+	r.mu.Lock()
+	wake := r.wake
+	r.news, r.wake = &news, nil
+	r.mu.Unlock()
+	if wake != nil {
+		wake()
+	}
+}
+
+// take returns the news. If there is none, the caller must let go of the submission, and wake is called when there is.
+func (r *roll) take(wake func()) *roster.Attendance {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	news := r.news
+	r.news = nil
+	if news == nil {
+		r.wake = wake
+	}
+	return news
 }
 
 func mayCount(w *record.Measurement) bool { return w.Report != nil && w.Health == "" }
@@ -21,56 +52,122 @@ func reportedButDown(w record.Measurement) bool {
 	return w.Report != nil && w.Health == api.DiscardDown
 }
 
-// callRoll asks each verifier whose report may count for a sign of life from after the submission. If one is down, it also
-// waits to learn whether the other coordinators hear it. then must not block.
-func (c *Coordinator) callRoll(p *pending, then func()) {
-	names := make([]string, 0, len(p.Record.Measurements))
-	for i, pick := range p.Record.Challenge.Picks {
-		if mayCount(&p.Record.Measurements[i]) {
-			names = append(names, pick.Verifier)
+// rollOf names each verifier whose report may count. One that has stalled since it was picked may have done so before the
+// exchange, so it is asked. A server's check is left out of that, since a slot's challenge can have several passes.
+func rollOf(p *pending) roster.Roll {
+	rec := p.Record
+	callees := make([]roster.Callee, 0, len(rec.Measurements))
+	for i, pick := range rec.Challenge.Picks {
+		w := &rec.Measurements[i]
+		ask := w.Report != nil && w.Health == api.DiscardPaused && rec.Format() >= record.CurrentFormat && !isServer(rec.Challenge.Context)
+		if ask {
+			w.Health = ""
+		}
+		if mayCount(w) {
+			callees = append(callees, roster.Callee{Name: pick.Verifier, AskBegan: ask})
 		}
 	}
-	c.Roster.RollCall(names, func(silent []string, err error) {
-		if p.roll = (roll{silent, err}); err != nil || len(silent) == 0 && !slices.ContainsFunc(p.Record.Measurements, reportedButDown) {
-			then()
-			return
+	return roster.Roll{Challenge: rec.Challenge.ID, Callees: callees, Tell: p.roll.post}
+}
+
+// A settlement is where a judged submission stands with its roll call.
+type settlement int
+
+const (
+	unsettled settlement = iota // it waits for news
+	settled                     // its record may be saved
+	failed                      // it has been ended with an error
+)
+
+// settle takes in the news of a judged submission's roll call. If that leaves it unsettled, wake is called once there is
+// more, and must not block. onCore runs any further judging.
+func (c *Coordinator) settle(p *pending, onCore func(work func()) error, wake func()) settlement {
+	for {
+		news := p.roll.take(wake)
+		if news == nil {
+			return unsettled
 		}
+		var done bool
+		var err error
+		if bug := web.Contain(func() { done, err = c.takeNews(p, news, onCore) }); bug != nil {
+			err = bug
+		}
+		if err != nil {
+			c.submitted.end(p, ledger.Result{Err: err})
+			return failed
+		}
+		if done {
+			return settled
+		}
+	}
+}
+
+// takeNews reports whether the news settles p.
+func (c *Coordinator) takeNews(p *pending, news *roster.Attendance, onCore func(func()) error) (bool, error) {
+	anyDown := len(news.Silent) > 0 || slices.ContainsFunc(p.Record.Measurements, reportedButDown)
+	switch {
+	case news.Err != nil:
+		return false, web.Unavailable(news.Err.Error())
+	case len(news.Late) > 0:
+		return !anyDown && c.doWithoutLate(p, news, onCore), nil
+	case anyDown && !p.roll.compared:
+		p.roll.compared = true
 		go func() {
 			c.awaitComparison(p.Record)
-			then()
+			p.roll.post(*news)
 		}()
-	})
+		return false, nil
+	}
+	voided, err := c.applyRoll(p.Record, news)
+	if voided && err == nil {
+		err = onCore(func() { c.judge(p) })
+	}
+	return true, err
 }
 
-// endRoll voids the reports that the roll call has shown anything against. It reports whether p can be judged, and otherwise ends it.
-func (c *Coordinator) endRoll(p *pending) bool {
-	var err error
-	if bug := web.Contain(func() { err = c.applyRoll(p.Record, p.roll) }); bug != nil {
-		err = bug
+// doWithoutLate leaves out the late verifiers' reports, if p is CONFIRMED both with and without them. It reports whether it has.
+func (c *Coordinator) doWithoutLate(p *pending, news *roster.Attendance, onCore func(func()) error) bool {
+	with := &p.Record.Judgement
+	if with.Outcome != api.Confirmed || p.Record.Format() < record.CurrentFormat {
+		return false
 	}
-	if err != nil {
-		c.submitted.end(p, ledger.Result{Err: err})
+	trial := &pending{Case: p.Case}
+	trial.Record = new(*p.Record)
+	trial.Record.Measurements = slices.Clone(p.Record.Measurements)
+	if _, err := c.applyRoll(trial.Record, news); err != nil || onCore(func() { c.judge(trial) }) != nil {
+		return false
 	}
-	return err == nil
+	without := &trial.Record.Judgement
+	if without.Outcome != api.Confirmed || without.Anchored != with.Anchored || without.Decision != with.Decision || without.Doubt != with.Doubt {
+		return false
+	}
+	p.Record.Measurements = trial.Record.Measurements
+	p.Record.Judgement = *without
+	p.proposed = trial.proposed
+	return true
 }
 
-func (c *Coordinator) applyRoll(rec *record.Record, result roll) error {
-	if result.err != nil {
-		return web.Unavailable(result.err.Error())
-	}
+// applyRoll voids the reports that the roll call has shown anything against, and reports whether there were any.
+func (c *Coordinator) applyRoll(rec *record.Record, news *roster.Attendance) (voided bool, err error) {
 	wasReady, unheard := c.Roster.Ready(), slices.ContainsFunc(rec.Measurements, reportedButDown)
 	for i, pick := range rec.Challenge.Picks {
 		w := &rec.Measurements[i]
 		if !mayCount(w) {
 			continue
 		}
-		if w.Health = c.Roster.Verifier(pick.Verifier).Fault(pick.Run, pick.Clock); w.Health == "" && slices.Contains(result.silent, pick.Verifier) {
+		w.Health = c.Roster.Verifier(pick.Verifier).FaultOfExchange(pick.Run, pick.Clock, news.Began(pick.Verifier))
+		switch {
+		case w.Health != "":
+		case slices.Contains(news.Silent, pick.Verifier):
 			w.Health = api.DiscardDown
+		case slices.Contains(news.Late, pick.Verifier):
+			w.Health = api.DiscardLate
 		}
+		voided = voided || w.Health != ""
 		unheard = unheard || w.Health == api.DiscardDown
 	}
 	if unheard {
-		return c.mayBlame(rec, wasReady)
+		err = c.mayBlame(rec, wasReady)
 	}
-	return nil
+	return voided, err
 }

@@ -57,11 +57,11 @@ func TestASlowRollCallUsesUpOnlyItsOwnSubmissionsTime(t *testing.T) {
 		slow, prompt := r.measure(), r.measure()
 		r.ledger.delay = ledgerWait / 2
 		// Both are ready to be judged before the queue looks again, so they share a batch.
-		var ends []func([]string, error)
-		r.Roster = heldRolls{r.roster, func(done func([]string, error)) {
-			if ends = append(ends, done); len(ends) == 2 {
-				ends[0](nil, nil)
-				ends[1](nil, nil)
+		var ends []roster.Roll
+		r.Roster = heldRolls{r.roster, func(roll roster.Roll) {
+			if ends = append(ends, roll); len(ends) == 2 {
+				ends[0].Tell(roster.Attendance{})
+				ends[1].Tell(roster.Attendance{})
 			}
 		}}
 		var callers sync.WaitGroup
@@ -77,7 +77,11 @@ func TestASlowRollCallUsesUpOnlyItsOwnSubmissionsTime(t *testing.T) {
 
 type heldRolls struct {
 	Roster
-	hold func(done func([]string, error))
+	hold func(roll roster.Roll)
 }
 
-func (h heldRolls) RollCall(_ []string, done func([]string, error)) { h.hold(done) }
+func (h heldRolls) Call(rolls ...roster.Roll) {
+	for _, roll := range rolls {
+		h.hold(roll)
+	}
+}

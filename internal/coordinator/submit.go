@@ -12,6 +12,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/stages"
+	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/verdict"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
@@ -32,7 +33,7 @@ type submitting struct {
 	catalogRev uint64
 	save       *pending
 	clock      *ledgerClock
-	opened     time.Time
+	staged     time.Time // when its latest stage ended
 	// answered, if set, is told how a watched server's submission ended.
 	answered func(error)
 }
@@ -67,39 +68,57 @@ func (c *Coordinator) openSubmissions(calls []web.Call) {
 	}
 	web.Flush(calls)
 	opened := c.metrics.stages.Done(stages.Open, began, len(firsts))
+	rolls := make([]roster.Roll, len(firsts))
+	for i, s := range firsts {
+		s.staged = opened
+		rolls[i] = rollOf(s.save)
+	}
+	c.Roster.Call(rolls...)
 	for _, s := range firsts {
-		s.opened = opened
-		c.callRoll(s.save, func() {
-			c.called.AddFor(s.Caller, s)
-			c.queue.Wake()
-		})
+		c.opened.AddFor(s.Caller, s)
 	}
 }
 
-// judgeSubmissions judges a batch and sends it to the ledger, without leaving its core. Together, signatures are cheaper to
-// check and records are cheaper to save.
+// judgeSubmissions judges a batch as if all its verifiers will answer. Together, signatures are cheaper to check.
 func (c *Coordinator) judgeSubmissions(batch []*submitting) {
-	began := time.Now()
-	firsts, saves := make([]*submitting, 0, len(batch)), make([]*pending, 0, len(batch))
-	for _, s := range batch {
-		c.metrics.stages.Done(stages.Call, s.opened, 1)
-		if c.endRoll(s.save) {
-			firsts, saves = append(firsts, s), append(saves, s.save)
-		} else {
-			go c.answerApart(s, c.await)
-		}
-	}
-	if len(firsts) == 0 {
-		return
+	saves := make([]*pending, len(batch))
+	for i, s := range batch {
+		saves[i] = s.save
 	}
 	if web.Contain(func() { c.judge(saves...) }) != nil {
-		for _, s := range firsts { // Judged one by one, only the submission that caused the panic fails.
+		for _, s := range batch { // Judged one by one, only the submission that caused the panic fails.
 			go c.judgeAndSaveApart(s.save)
 			go c.answerApart(s, c.await)
 		}
 		return
 	}
-	judged := c.metrics.stages.Done(stages.Judge, began, len(firsts))
+	for _, s := range batch {
+		s.staged = c.metrics.stages.Done(stages.Judge, s.staged, 1)
+	}
+	c.saveSubmissions(batch)
+}
+
+// saveSubmissions sends to the ledger those that their roll calls have settled. The rest return to it when there is news.
+func (c *Coordinator) saveSubmissions(batch []*submitting) {
+	var firsts []*submitting
+	var saves []*pending
+	for _, s := range batch {
+		switch c.settle(s.save, web.Contain, func() {
+			c.called.Add(s)
+			c.queue.Wake()
+		}) {
+		case settled:
+			c.metrics.stages.Done(stages.Call, s.staged, 1)
+			firsts, saves = append(firsts, s), append(saves, s.save)
+		case failed:
+			go c.answerApart(s, c.await)
+		case unsettled:
+		}
+	}
+	if len(firsts) == 0 {
+		return
+	}
+	judged := time.Now()
 	oldest := slices.MinFunc(firsts, func(a, b *submitting) int { return a.Arrived.Compare(b.Arrived) })
 	late := time.AfterFunc(time.Until(oldest.Arrived.Add(ledgerWait)), func() {
 		for _, s := range firsts { // One may have spent its time on a slow roll call, so each waits out its own.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"regioncheck/internal/base/sleep"
+	"regioncheck/internal/base/sockets"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/cluster/credentials"
 	"regioncheck/internal/cluster/enrol"
@@ -85,6 +87,14 @@ func (n *node) runCoordinator(ctx context.Context) error {
 		if err := p.roster.Serve(beats); err != nil {
 			n.Log.Error("no longer taking heartbeats", "error", err)
 		}
+	})()
+	calls, err := sockets.Default.ListenUDP(netip.AddrPortFrom(n.SourceIP, 0))
+	if err != nil {
+		return err
+	}
+	defer background(ctx, func(ctx context.Context) {
+		context.AfterFunc(ctx, func() { _ = calls.Close() })
+		p.roster.ServeDatagrams(calls)
 	})()
 	p.roster.Learn(ctx, peers)
 	if err := n.openCatalog(ctx, p); err != nil || ctx.Err() != nil {

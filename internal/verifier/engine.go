@@ -53,6 +53,9 @@ type engine struct {
 	run     uint64
 	passKey wire.PassKey
 	passes  *wire.PassIssuer
+	rollKey wire.RollKey
+	// checkTick is Verifier.checkTick.
+	checkTick func(*beat.Status)
 	// These are exchangeLife, agreement and probeBudget, on this map.
 	life, agreement, budget time.Duration
 	// These limits on browsers' connections are fields so that tests can change them. Only mostKept is for all loops together.
@@ -61,18 +64,19 @@ type engine struct {
 	connections                      websocket.Counts
 	// wake asks for one call of tick, in place of any that was asked for before.
 	wake func(after time.Duration)
-	// stalled asks for a beat once a stall is noticed, and untold is set until one is made.
+	// stalled asks for a beat once a stall or a rush is noticed. After a stall, untold is set until one is made.
 	stalled chan struct{}
 	untold  atomic.Bool
 
-	mu        sync.Mutex
-	now       time.Duration // of the latest reading
-	watch     watch
-	load      load
-	tickAfter time.Duration     // as given to wake, or never once that tick has come
-	pacing    [mostWorkers]bool // a worker will turn soon, packets or none, and so does for ticks
-	stopping  bool
-	counts    counts
+	mu           sync.Mutex
+	now          time.Duration // of the latest reading
+	watch        watch
+	load         load
+	tickAfter    time.Duration     // as given to wake, or never once that tick has come
+	pacing       [mostWorkers]bool // a worker will turn soon, packets or none, and so does for ticks
+	beatInterval time.Duration     // what the last beat promised
+	stopping     bool
+	counts       counts
 
 	open       map[wire.ChallengeID]*exchange
 	spare      []*exchange
@@ -112,6 +116,8 @@ func newEngine(name string, signer *sig.Signer, slowdown float64, workers int, c
 	_, _ = rand.Read(run[4:]) // It never fails. Four bytes are enough, and every record stores the runs of its verifiers.
 	_, _ = rand.Read(e.passKey[:])
 	e.run, e.passes = binary.BigEndian.Uint64(run[:]), wire.NewPassIssuer(e.passKey)
+	e.rollKey = e.passKey.RollKey()
+	e.checkTick = func(*beat.Status) {}
 	return e
 }
 
@@ -124,15 +130,19 @@ func (e *engine) look(due time.Duration) {
 	r := e.clock()
 	if e.watch.observe(r, due) {
 		e.untold.Store(true)
-		select {
-		case e.stalled <- struct{}{}:
-		default:
-		}
+		e.urgeBeat()
 	}
 	e.now = r.After
 	e.load.advance(e.now)
 	for _, id := range e.expiries.due(e.now, forgetBatch) {
 		delete(e.remembered, id)
+	}
+}
+
+func (e *engine) urgeBeat() {
+	select {
+	case e.stalled <- struct{}{}:
+	default:
 	}
 }
 
@@ -157,6 +167,7 @@ func (e *engine) receive(in []stamp.Datagram, out *outbox) {
 			e.answer(&p, d, out)
 		case err == nil && p.Kind == wire.KindOpening:
 			e.takeOpening(&p, d.Path, out)
+		case e.answerRollCall(d, out):
 		default:
 			e.counts.junk++
 		}
@@ -282,7 +293,7 @@ func (e *engine) departed(packets []stamp.Datagram) {
 
 func (e *engine) end(x *exchange, out *outbox) {
 	x.ended = true
-	x.outcome = outcome{status: e.watch.voids(x.faults), addr: x.peer.Remote.Addr().As16(), reachable: x.answered > 0, data: x.data != nil}
+	x.outcome = outcome{began: x.began, status: e.watch.voids(x.faults), addr: x.peer.Remote.Addr().As16(), reachable: x.answered > 0, data: x.data != nil}
 	if x.data != nil {
 		x.outcome.limit, x.outcome.slow = x.data.limit, x.data.slow
 	}
@@ -331,6 +342,7 @@ func (e *engine) status() beat.Status {
 	defer e.mu.Unlock()
 	e.look(never)
 	e.untold.Store(false)
+	e.beatInterval = beat.Status{Busy: e.load.steadyBusy()}.Interval()
 	return beat.Status{
 		Run: e.run, PassKey: e.passKey, Key: e.signer.Public(),
 		Clock: e.now, StalledUntil: e.watch.stalledUntil,

@@ -59,6 +59,7 @@ func (p *probe) trip() time.Duration { return p.arrived - p.left }
 // no pointer, so the collector never walks the table of them.
 type outcome struct {
 	rtt, limit time.Duration
+	began      time.Duration
 	addr       [16]byte
 	signature  [sig.Size]byte
 	status     wire.Status

@@ -14,8 +14,13 @@ type outbox struct {
 }
 
 func (o *outbox) send(to peer, p wire.Packet, timed bool) {
+	o.add(to, p.Append(o.buffer), timed)
+}
+
+// add takes the buffer with one more packet appended.
+func (o *outbox) add(to peer, grown []byte, timed bool) {
 	start := len(o.buffer)
-	o.buffer = p.Append(o.buffer)
+	o.buffer = grown
 	o.packets = append(o.packets, stamp.Datagram{Path: to, Data: o.buffer[start:], Timed: timed})
 }
 

@@ -87,6 +87,7 @@ func New(cfg Config) (*Verifier, error) {
 		v.cfg.SourceIP = ip
 	}
 	v.engine = newEngine(cfg.Name, sig.NewSigner(cfg.Key), cfg.Slowdown, len(v.port.Devices), stamp.Default.Clock(), v.alarm.Set)
+	v.engine.checkTick = v.checkTick
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(prometheus.CollectorFunc(v.engine.collect))
 	}

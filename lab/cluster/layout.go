@@ -41,8 +41,8 @@ type Node struct {
 	// Lagging says that the lab can slow its links.
 	Lagging bool   `json:"lagging,omitzero"`
 	Zone    string `json:"zone,omitzero"`
-	// Placed says that a verifier's links to coordinators have a length, so a proxy has its listed UDP port.
-	Placed bool `json:"placed,omitzero"`
+	// CallsProxied says that a proxy has a verifier's listed UDP port, so that roll calls meet the same distance and faults as its streams.
+	CallsProxied bool `json:"calls_proxied,omitzero"`
 	// Backends is for how many tenants' backends a coordinator has a port, by which a proxy knows their distance.
 	Backends int `json:"backends,omitzero"`
 	// Source is a loopback address that tells a placed verifier from the others on its host.
@@ -129,12 +129,15 @@ func (l Layout) each(text func(Node) string) []string {
 	return texts
 }
 
-// AllowCuts puts a proxy in front of every node that one of this role has a TCP connection to. Other nodes go
+// AllowCuts puts a proxy in front of every node that one of this role talks to. Other nodes go
 // without, since a proxy costs time.
 func (l Layout) AllowCuts(role scenario.Role) {
 	for i, n := range l {
 		if n.Role == scenario.Replica && role != scenario.Verifier || n.Role == scenario.Coordinator && role != scenario.Replica {
 			l[i].Proxied = true
+		}
+		if n.Role == scenario.Verifier && role != scenario.Replica {
+			l[i].CallsProxied = true
 		}
 	}
 }
@@ -162,7 +165,7 @@ func (l Layout) Deal(zones scenario.Zones, backends int) {
 	for i := range l {
 		n := &l[i]
 		if n.Role == scenario.Verifier {
-			n.Placed = zones.OnMap()
+			n.CallsProxied = n.CallsProxied || zones.OnMap() || len(zones) > 1
 			continue
 		}
 		n.Zone = zones.Of(dealt[n.Role])
@@ -199,7 +202,7 @@ func (l Layout) BackendURLs(backend int) []string {
 // behindProxy reports whether a proxy on the node's own host has one of its public ports.
 func (n Node) behindProxy(offset int) bool {
 	if offset == portService {
-		return n.Proxied || n.Placed
+		return n.Proxied || n.CallsProxied
 	}
 	return n.Proxied && n.Role != scenario.Replica && !n.Door.IsValid()
 }

@@ -20,8 +20,8 @@ const (
 	Ask    Stage = "ask"    // from reading an ask to sending its challenge
 	Queue  Stage = "queue"  // a submission's wait for a core
 	Open   Stage = "open"   // decoding it, opening its token, and finding what the judge needs
-	Call   Stage = "call"   // the wait for a sign of life from the verifiers that reported, and then for a core
-	Judge  Stage = "judge"  // checking the reports' signatures, and judging
+	Judge  Stage = "judge"  // waiting for a core, checking the reports' signatures and judging, while the roll call is out
+	Call   Stage = "call"   // the rest of the wait for a sign of life from the verifiers that reported, and then for a core
 	Save   Stage = "save"   // from sending records to the ledger until its answer
 	Sign   Stage = "sign"   // signing and sending verdicts
 	Gather Stage = "gather" // the leader's wait for other saves
@@ -31,7 +31,7 @@ const (
 )
 
 // All lists the stages in the order that a check meets them.
-var All = []Stage{Ask, Queue, Open, Call, Judge, Save, Gather, Commit, Sync, Apply, Sign}
+var All = []Stage{Ask, Queue, Open, Judge, Call, Save, Gather, Commit, Sync, Apply, Sign}
 
 // Timer is safe for concurrent use.
 type Timer struct{ histogram *prometheus.HistogramVec }

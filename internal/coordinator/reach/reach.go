@@ -118,6 +118,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			record.add(t)
 			m.Verifier(t.name).noteLatest(t.outcomes)
 			m.Verifier(t.name).finish(t, record.failures(t.name))
+			m.cfg.Roster.Member(t.name).SetRoute(m.Verifier(t.name).overUDPAt.to)
 			troubled = troubled || record.troubled(t.name)
 		case a := <-cuts:
 			m.Verifier(a.name).finishAttending(a)

@@ -16,13 +16,15 @@ type Verifier interface {
 	Load(key sig.PublicKey) (busy float64, up bool)
 	Lease() (Lease, bool)
 	Fault(run uint64, issuedClock time.Duration) api.Discard
+	FaultOfExchange(run uint64, issuedClock, began time.Duration) api.Discard
+	Lag() time.Duration
 }
 
 // Verifier returns the Member of that name.
 func (r *Roster) Verifier(name string) Verifier { return r.Member(name) }
 
-// Member is one verifier, whether or not it has ever been heard. Its methods
-// take no lock.
+// Member is one verifier, whether or not it has ever been heard. Those of its methods
+// that a check needs take no lock.
 type Member struct {
 	name   string
 	roster *Roster
@@ -32,8 +34,12 @@ type Member struct {
 	streams   []*stream     // of the current run, oldest first
 	aliveAt   time.Duration // when the latest call that it has answered was sent
 	ranAtBeat time.Duration // roster.ran at its last beat
-	rolls     []*roll       // those that wait for it, oldest first
+	rolls     []*seat       // those that wait for it, oldest first
 	wanted    bool          // it is in roster.wanted
+	awaited   bool          // it is in roster.awaited
+	batch     uint64        // the latest of roster.batches that has sent it a datagram
+	path      path
+	trips     trips
 	expected  bool
 	hearsay   hearsay
 	gap       gap // in its beats, until catchUp has settled whose fault that was
@@ -119,9 +125,15 @@ func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priori
 
 // Fault says why the verifier's report does not count, if its heartbeats have shown anything against it since any
 // coordinator's Lease gave run and issuedClock. It compares only readings of the verifier's own clock. Ask Ready after
-// it: while that is false, api.DiscardDown may only mean that this coordinator has not been listening. Only a RollCall
+// it: while that is false, api.DiscardDown may only mean that this coordinator has not been listening. Only a Call
 // shows that the heartbeats are up to date.
 func (m *Member) Fault(run uint64, issuedClock time.Duration) api.Discard {
+	return m.FaultOfExchange(run, issuedClock, 0)
+}
+
+// FaultOfExchange is Fault for an exchange that the verifier says began at that time. A stall that was over by then
+// touched no measurement, and is not held against it.
+func (m *Member) FaultOfExchange(run uint64, issuedClock, began time.Duration) api.Discard {
 	switch v := m.view.Load(); {
 	case !v.up() || v.missed:
 		return api.DiscardDown
@@ -129,7 +141,7 @@ func (m *Member) Fault(run uint64, issuedClock time.Duration) api.Discard {
 		return api.DiscardDown // a grace period gives nobody up, but must not vouch for the silent either
 	case v.Run != run:
 		return api.DiscardRestarted
-	case v.StalledUntil > issuedClock:
+	case v.StalledUntil > max(issuedClock, began):
 		return api.DiscardPaused
 	case v.slow || v.slowUntil > issuedClock:
 		return api.DiscardClockJumped

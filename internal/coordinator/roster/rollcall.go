@@ -1,121 +1,253 @@
 package roster
 
 import (
-	"runtime"
 	"slices"
 	"time"
 
-	"regioncheck/internal/protocol/beat"
+	"regioncheck/api"
+	"regioncheck/internal/protocol/wire"
 )
 
 // A beat may have lain in a buffer for any time, so reading one proves nothing about the present. Only a call does: its
-// round is the time at which it was sent, and a beat that repeats that round was made afterwards.
+// round is the time at which it was made, and an answer that repeats that round was made afterwards. So an answer serves
+// every roll call that began by its round. A call goes by datagram where it can, and otherwise on the verifier's stream.
 
 const (
 	// answerLimit is how long a verifier has to answer a call, unless most are slow. It allows for the longest route, and a lost packet.
 	answerLimit = time.Second
-	// Under load, roll calls share their calls. Between two sets of calls there is a gap, of callShare for each call and
-	// core, so that they take under a tenth of the cores' time. journal/roll-call.md has the cost.
-	leastGap, mostGap, callShare = 5 * time.Millisecond, 100 * time.Millisecond, 800 * time.Microsecond
+	// A verifier is late once lateAfter has passed since its answer was due, and since the roll call's latest answer.
+	// No answer is due more than farLimit after that one, however long its verifier usually takes.
+	lateAfter, farLimit = 20 * time.Millisecond, 50 * time.Millisecond
+	// sweepEvery is how often lost calls and late verifiers are looked for, while any roll call is open.
+	sweepEvery = 4 * time.Millisecond
 )
+
+// A Roll names the verifiers of which one submission needs a sign of life.
+type Roll struct {
+	Challenge wire.ChallengeID
+	Callees   []Callee
+	// Tell is called once all have answered or are down, and before that whenever all the rest are late.
+	// It must not block, or use the roster.
+	Tell func(Attendance)
+}
+
+// A Callee is a verifier in a Roll.
+type Callee struct {
+	Name string
+	// AskBegan also asks it when the challenge's exchange began. Only a datagram can.
+	AskBegan bool
+}
+
+// Attendance is what a roll call has found. Fault knows of any stall, from before the roll call, of those that answered.
+type Attendance struct {
+	// Silent names those that are down, and Late those that may yet answer. The roll call is over if none is Late.
+	Silent, Late []string
+	Exchanges    []Exchange
+	// Err is ErrGracePeriod if the silence may be this coordinator's fault.
+	Err error
+}
+
+// An Exchange says when a verifier began to measure, on its own clock.
+type Exchange struct {
+	Verifier string
+	Began    time.Duration
+}
+
+// Began returns when the verifier's exchange began, or 0 if it has not said.
+func (a *Attendance) Began(verifier string) time.Duration {
+	for _, x := range a.Exchanges {
+		if x.Verifier == verifier {
+			return x.Began
+		}
+	}
+	return 0
+}
 
 // A roll is a roll call that is under way. It is guarded by roster.mu.
 type roll struct {
-	began  time.Duration
-	left   int
-	silent []string
-	err    error
-	done   func(silent []string, err error)
+	challenge wire.ChallengeID
+	began     time.Duration
+	seats     []seat
+	left      int           // seats that have not ended
+	lateAt    time.Duration // when those are late, or never
+	found     Attendance
+	tell      func(Attendance)
 }
 
-// RollCall asks each named verifier for a sign of life from after this moment. Once all have answered or are down, it gives
-// done the names of those that did not answer. Fault then knows of any pause before the roll call. The error is
-// ErrGracePeriod if the silence may be this coordinator's fault. done must not block, or use the roster.
+// A seat is one member's part in a roll.
+type seat struct {
+	*roll
+	member                       *Member
+	byDatagram, asksBegan, ended bool
+}
+
+// Call asks each verifier of each roll for a sign of life from after this moment.
+func (r *Roster) Call(rolls ...Roll) { r.begin(rolls, r.takesDatagrams) }
+
+// RollCall is Call on the streams alone, so that whatever a verifier sent before its answer has been read.
+// It gives done the Silent and Err of the last Attendance.
 func (r *Roster) RollCall(names []string, done func(silent []string, err error)) {
-	members := make([]*Member, len(names))
-	for i, name := range names {
-		members[i] = r.Member(name)
+	roll := Roll{Tell: func(a Attendance) {
+		if len(a.Late) == 0 {
+			done(a.Silent, a.Err)
+		}
+	}}
+	for _, name := range names {
+		roll.Callees = append(roll.Callees, Callee{Name: name})
+	}
+	r.begin([]Roll{roll}, func(*Member) bool { return false })
+}
+
+func (r *Roster) newRoll(of Roll) *roll {
+	call := &roll{challenge: of.Challenge, seats: make([]seat, len(of.Callees)), left: len(of.Callees), lateAt: never, tell: of.Tell}
+	for i, callee := range of.Callees {
+		call.seats[i] = seat{roll: call, member: r.Member(callee.Name), asksBegan: callee.AskBegan}
+	}
+	return call
+}
+
+func (r *Roster) begin(rolls []Roll, byDatagram func(*Member) bool) {
+	calls := make([]*roll, len(rolls))
+	for i, roll := range rolls {
+		calls[i] = r.newRoll(roll)
 	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(members) == 0 {
-		done(nil, nil)
-		return
-	}
-	call := &roll{began: r.now(), left: len(members), done: done}
-	for _, m := range members {
-		if m.rolls = append(m.rolls, call); !m.view.Load().up() {
-			m.missRolls(call.began)
-		} else if !m.wanted {
-			m.wanted, r.wanted = true, append(r.wanted, m)
+	defer r.unlockAndSend()
+	now := r.now()
+	r.batches++
+	r.outbox = make([]datagram, 0, api.MaxVerifiers)
+	for _, call := range calls {
+		call.began = now
+		if call.left == 0 {
+			call.tell(call.found)
+		}
+		for i := range call.seats {
+			s := &call.seats[i]
+			s.byDatagram = byDatagram(s.member)
+			r.callSeat(s)
 		}
 	}
+	r.followUp(now)
+}
+
+// callSeat calls a member for a roll that has just begun. The rolls of one batch share their datagrams.
+func (r *Roster) callSeat(s *seat) {
+	m := s.member
+	m.rolls = append(m.rolls, s)
+	if !m.view.Load().up() {
+		m.missRolls(s.began)
+		return
+	}
+	if !m.awaited {
+		m.awaited = true
+		r.awaited = append(r.awaited, m)
+	}
+	if !s.byDatagram || m.path.mayBeBlocked() {
+		r.want(m)
+	}
+	switch {
+	case !s.byDatagram:
+	case s.asksBegan:
+		r.postCall(m, s.challenge, s.began)
+	case m.batch != r.batches:
+		m.batch = r.batches
+		r.postCall(m, wire.ChallengeID{}, s.began)
+	}
+}
+
+// followUp makes the calls that are wanted on streams, and sees to the next sweep. The caller holds r.mu.
+func (r *Roster) followUp(now time.Duration) {
 	if !r.callsHeld {
 		r.callWanted()
 	}
+	if len(r.awaited) > 0 && r.sweepDue == 0 {
+		r.sweepDue = now + sweepEvery
+		r.after(sweepEvery, r.sweep)
+	}
 }
 
-// callWanted calls the verifiers that roll calls are waiting for, and holds back the next such calls. The caller holds r.mu.
-func (r *Roster) callWanted() {
-	if r.callsHeld = len(r.wanted) > 0; !r.callsHeld {
+// sweep repeats the calls that seem lost, and tells of the verifiers that are late.
+func (r *Roster) sweep() {
+	r.mu.Lock()
+	defer r.unlockAndSend()
+	now := r.now()
+	r.awaited = slices.DeleteFunc(r.awaited, func(m *Member) bool {
+		m.awaited = len(m.rolls) > 0
+		return !m.awaited
+	})
+	punctual := now-r.sweepDue < lateAfter/2 // If not, answers may be waiting to be read.
+	for _, m := range r.awaited {
+		r.repeatCall(m, now)
+		for _, s := range m.rolls {
+			if punctual && now >= s.lateAt {
+				s.tellOfLate()
+			}
+		}
+	}
+	r.sweepDue = 0
+	r.followUp(now)
+}
+
+func (call *roll) tellOfLate() {
+	found := call.found
+	for i := range call.seats {
+		if s := &call.seats[i]; !s.ended {
+			found.Late = append(found.Late, s.member.name)
+		}
+	}
+	call.lateAt = never
+	call.tell(found)
+}
+
+// end takes the seat out of its roll.
+func (s *seat) end(now time.Duration) {
+	s.ended = true
+	s.left--
+	if s.left == 0 {
+		s.tell(s.found)
 		return
 	}
-	now := r.now()
-	for _, m := range r.wanted {
-		m.wanted = false
-		m.call(now)
+	if len(s.seats)-s.left < api.MinVerifiers { // So few can confirm nothing.
+		return
 	}
-	gap := callShare * time.Duration(len(r.wanted)) / time.Duration(runtime.GOMAXPROCS(0))
-	r.after(min(max(gap, leastGap), mostGap), func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.callWanted()
-	})
-	r.wanted = r.wanted[:0]
-}
-
-// call makes the verifier beat at once.
-func (m *Member) call(now time.Duration) {
-	m.lag.call(now)
-	for _, s := range m.streams {
-		m.roster.callOn(s, now)
+	due := now
+	for i := range s.seats {
+		if other := &s.seats[i]; !other.ended {
+			due = max(due, s.began+other.member.Lag())
+		}
 	}
-}
-
-// callOn posts a call with that round. The verifier answers it unless it is the same as the last.
-func (r *Roster) callOn(s *stream, round time.Duration) {
-	notes, versions := r.book.Unsent(s.notes)
-	call := beat.Call{Round: uint64(round), Notes: notes, Coordinators: r.coordinators}
-	if id := r.cfg.Identity; id != nil {
-		call.Version = id.Version.Active()
-	}
-	if s.post(call) {
-		s.round, s.notes = round, versions
-	}
+	s.lateAt = min(due, now+farLimit) + lateAfter
 }
 
 // answerRolls ends the member's part in the roll calls that began by the time at which it is known to have run.
-func (m *Member) answerRolls() { m.endRolls(m.aliveAt, func(*roll) {}) }
+func (m *Member) answerRolls() { m.endRolls(m.aliveAt, func(*seat) bool { return true }) }
 
 // missRolls counts the member as silent in the roll calls that began by then.
 func (m *Member) missRolls(until time.Duration) {
-	m.endRolls(until, func(call *roll) {
-		if call.silent = append(call.silent, m.name); !m.roster.Ready() {
-			call.err = ErrGracePeriod
+	m.endRolls(until, func(s *seat) bool {
+		s.found.Silent = append(s.found.Silent, m.name)
+		if !m.roster.Ready() {
+			s.found.Err = ErrGracePeriod
 		}
+		return true
 	})
 }
 
-func (m *Member) endRolls(until time.Duration, note func(*roll)) {
-	n := 0
+// endRolls ends each of the member's seats whose roll began by then, and which settles says is settled.
+func (m *Member) endRolls(until time.Duration, settles func(*seat) bool) {
+	if len(m.rolls) == 0 {
+		return
+	}
+	now, kept, n := m.roster.now(), 0, 0
 	for ; n < len(m.rolls) && m.rolls[n].began <= until; n++ {
-		call := m.rolls[n]
-		note(call)
-		if call.left--; call.left == 0 {
-			call.done(call.silent, call.err)
+		if s := m.rolls[n]; settles(s) {
+			s.end(now)
+		} else {
+			m.rolls[kept] = s
+			kept++
 		}
 	}
-	m.rolls = slices.Delete(m.rolls, 0, n)
+	m.rolls = slices.Delete(m.rolls, kept, n)
 }
 
 // owesAnswer reports whether a roll call has waited too long for the member.

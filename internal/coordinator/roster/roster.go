@@ -82,6 +82,12 @@ type Roster struct {
 	allCalled                      time.Duration            // when all were last called
 	ask                            *ask                     // nil unless the other coordinators have been asked since a verifier was last missed
 	timedOut                       map[string]time.Duration // when each coordinator's address last did
+	awaited                        []*Member                // roll calls are waiting for their answers, or were at the last sweep
+	sweepDue                       time.Duration            // 0 unless a sweep is to come
+	batches                        uint64                   // counts the batches of roll calls
+	byCaller                       map[uint64]*Member       // by the caller of its path
+	send                           func([]datagram)         // nil without a socket
+	outbox                         []datagram               // empty whenever mu is free
 	callsHeld                      bool
 	accepted                       uint64 // numbers the streams
 	windowEnds                     [len(scales)]time.Duration
@@ -105,6 +111,7 @@ func New(cfg Config) *Roster {
 	r := &Roster{cfg: cfg, wall: time.Now, now: func() time.Duration { return time.Since(start) }}
 	r.book = witness.New(cfg, fleet{r})
 	r.listened, r.told = make(chan struct{}), map[string]told{}
+	r.byCaller = map[uint64]*Member{}
 	r.answerWithin, r.timedOut = answerLimit, map[string]time.Duration{}
 	r.raw, r.after = r.now, func(d time.Duration, f func()) { time.AfterFunc(d, f) }
 	if clock := stamp.Default.Clock(); clock != nil {

@@ -191,6 +191,7 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	if !slices.Contains(m.streams, s) {
 		m.keepStreams(maxStreams-1, s)
 		m.streams = append(m.streams, s)
+		r.renewPath(m, b.PassKey)
 	}
 	if v.present && v.overdue(now) > silenceLimit && !r.Ready() {
 		v.missed, r.ask = true, nil
@@ -200,12 +201,14 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 		m.gap = gap{began: cmp.Or(m.gap.began, now-lost), until: b.Clock, running: m.gap.running || r.ranThrough(m, lost, now)}
 	}
 	if b.Clock >= v.Clock { // beats on two streams can cross
+		b.StalledUntil = max(b.StalledUntil, v.StalledUntil) // and a datagram can overtake a beat
 		v.Status, v.wall, v.heardAt = b.Status, b.Wall, now
 		m.ranAtBeat = r.ran
 	}
 	called := time.Duration(min(b.Round, uint64(s.round)))
 	if called > m.lag.round {
 		m.gauges.hearAnswer(now - called)
+		m.trips.add(now-called, now)
 	}
 	m.lag.answer(called, now)
 	if !v.present && called > m.aliveAt && now-called <= r.answerWithin {
@@ -218,6 +221,8 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	switch {
 	case s.round == 0 || !v.present && called == s.round:
 		m.lag.call(now)
+		r.callOn(s, now)
+	case b.Clock >= s.callDue && now >= m.trips.due:
 		r.callOn(s, now)
 	case b.Clock >= s.callDue:
 		r.callOn(s, s.round)

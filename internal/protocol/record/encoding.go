@@ -23,7 +23,7 @@ var (
 	discards = []api.Discard{
 		"", api.DiscardMissing, api.DiscardBadSignature, api.DiscardDown, api.DiscardRestarted, api.DiscardPaused,
 		api.DiscardRevoked, api.DiscardSetAside, api.DiscardClockJumped, api.DiscardTooFewAnswers, api.DiscardTooSlow,
-		api.DiscardNoData, api.DiscardNotCalled,
+		api.DiscardNoData, api.DiscardNotCalled, api.DiscardLate,
 	}
 	decisions = []api.Decision{"", api.DecisionConfirmed, api.DecisionNear, api.DecisionNeither}
 	doubts    = []api.Doubt{

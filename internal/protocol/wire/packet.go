@@ -115,6 +115,9 @@ const (
 	KindDemand
 	KindOpening
 	KindKeep // only over WebSocket, where the transport reads it
+	// A coordinator sends a KindRollCall, and is answered with a KindPresent. See RollPacket.
+	KindRollCall
+	KindPresent
 )
 
 // Refusal says why a verifier will not start an exchange.

@@ -1,0 +1,43 @@
+package roster
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+
+	"regioncheck/internal/base/sockets"
+	"regioncheck/internal/protocol/wire"
+)
+
+type datagram struct {
+	to   netip.AddrPort
+	data [wire.RollPacketSize]byte
+}
+
+// A port is the socket for roll calls.
+type port interface {
+	// send is safe for concurrent use. What it cannot send at once is lost.
+	send([]datagram)
+	// receive hands on what arrives, until the socket is closed.
+	receive(take func(packets [][]byte))
+}
+
+// A plainPort makes a system call for each datagram.
+type plainPort struct{ sockets.UDP }
+
+func (p plainPort) send(out []datagram) {
+	for i := range out {
+		_, _ = p.WriteToUDPAddrPort(out[i].data[:], out[i].to)
+	}
+}
+
+func (p plainPort) receive(take func([][]byte)) {
+	buffer := make([]byte, wire.MaxPacket)
+	for {
+		n, _, err := p.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		take([][]byte{buffer[:n]})
+	}
+}

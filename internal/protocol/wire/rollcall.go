@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"time"
+
+	"regioncheck/internal/pki/mac"
+)
+
+const (
+	rollTagSize = 16
+	// RollPacketSize is the length of a roll call and of its answer, so a verifier is no use as an amplifier.
+	RollPacketSize = HeaderSize + 4*8 + rollTagSize
+)
+
+// A RollPacket is a coordinator's call for a sign of life, or a verifier's answer, which repeats the call's fields.
+type RollPacket struct {
+	// Kind is KindRollCall or KindPresent.
+	Kind Kind
+	// Challenge, unless it is zero, asks when that challenge's exchange began.
+	Challenge ChallengeID
+	// Caller is random. It tells the coordinator which verifier answers, and that the call was its own.
+	Caller uint64
+	// Round is when the call was made, on the coordinator's clock.
+	Round time.Duration
+
+	// StalledUntil and Began are on the verifier's clock, and zero in a call. Began is also zero for an unknown exchange.
+	StalledUntil, Began time.Duration
+}
+
+// A RollKey authenticates the roll calls of one run of one verifier, in both directions.
+type RollKey [32]byte
+
+// RollKey derives the run's key for roll calls.
+func (k PassKey) RollKey() RollKey { return mac.Sum(k[:], []byte("roll call")) }
+
+// Append appends the packet and its tag.
+func (k *RollKey) Append(b []byte, p RollPacket) []byte {
+	start := len(b)
+	b = append(append(b, Version, byte(p.Kind)), p.Challenge[:]...)
+	for _, field := range [...]uint64{p.Caller, uint64(p.Round), uint64(p.StalledUntil), uint64(p.Began)} {
+		b = binary.BigEndian.AppendUint64(b, field)
+	}
+	tag := mac.Sum(k[:], b[start:])
+	return append(b, tag[:rollTagSize]...)
+}
+
+// Made reports whether b was appended with this key.
+func (k *RollKey) Made(b []byte) bool {
+	const body = RollPacketSize - rollTagSize
+	if len(b) != RollPacketSize {
+		return false
+	}
+	tag := mac.Sum(k[:], b[:body])
+	return subtle.ConstantTimeCompare(tag[:rollTagSize], b[body:]) == 1
+}
+
+// ParseRollPacket reads a packet of that kind. Believe nothing in it before RollKey.Made.
+func ParseRollPacket(b []byte, want Kind) (RollPacket, bool) {
+	kind, challenge, _ := Peek(b)
+	if kind != want || len(b) != RollPacketSize {
+		return RollPacket{}, false
+	}
+	field := func(i int) uint64 { return binary.BigEndian.Uint64(b[HeaderSize+8*i:]) }
+	return RollPacket{kind, challenge, field(0), time.Duration(field(1)), time.Duration(field(2)), time.Duration(field(3))}, true
+}
