@@ -138,13 +138,17 @@ func (c *Coordinator) doWithoutLate(p *pending, news *roster.Attendance, onCore 
 		return false
 	}
 	without := &trial.Record.Judgement
-	if without.Outcome != api.Confirmed || without.Anchored != with.Anchored || without.Decision != with.Decision || without.Doubt != with.Doubt {
+	if !differOnlyInFigures(with, without) {
 		return false
 	}
 	p.Record.Measurements = trial.Record.Measurements
 	p.Record.Judgement = *without
 	p.proposed = trial.proposed
 	return true
+}
+
+func differOnlyInFigures(a, b *record.Judgement) bool {
+	return a.Outcome == b.Outcome && a.Anchored == b.Anchored && a.Decision == b.Decision && a.Doubt == b.Doubt && a.Zones.Status == b.Zones.Status
 }
 
 // applyRoll voids the reports that the roll call has shown anything against, and reports whether there were any.

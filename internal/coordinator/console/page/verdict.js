@@ -12,6 +12,7 @@ const discards = {
   too_slow: "too slow",
   clock_jumped: "its clock jumped",
   set_aside: "set aside",
+  late: "late for the roll call",
 };
 
 /** @type {(m: Measurement) => [string, ...(Node | string)[]]} */
