@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -34,6 +35,7 @@ func needBindings(t *testing.T) {
 	if *built == "" {
 		t.Skip("it needs C and Java: run .ci/apps")
 	}
+	t.Parallel()
 }
 
 func output(t *testing.T, env []string, args ...string) string {
@@ -100,5 +102,7 @@ func TestABettingDayFromJava(t *testing.T) {
 	require.NoError(t, err)
 	_, shown, _ := strings.Cut(string(guide), "```text\n")
 	shown, _, _ = strings.Cut(shown, "\n```")
-	assert.Equal(t, shown, printed)
+	// The age of the device's position comes off each life.
+	lives := regexp.MustCompile(`lasts (\d|1[0-6]) s, where at home it lasted ([2-4]\d|5[0-2]) s`)
+	assert.Equal(t, lives.Split(shown, -1), lives.Split(printed, -1))
 }
