@@ -42,6 +42,18 @@ A check costs at most one datagram each way for each verifier that reported, unl
 - **Stalls.** The report does not say when its exchange began, and old provers parse reports. So the answer to the call says it. A watched server's check is left out, since a slot's
   challenge can have several passes, and the answer might be about a later exchange.
 
+## What was measured
+
+Little: the four cores at hand lost up to 70% of their time to other guests. `three-sites`, cut to 30 verifiers and 150 checks a second, was overloaded both ways, and ran once each.
+It shows no more than a direction.
+
+| | Submitting, p50 | The wait for the call after judging, p50 and p99 | Coordinators' and verifiers' CPU a check |
+|---|---|---|---|
+| Calls on the stream | 1,339 ms | 101, 683 ms | 6,314, 6,680 µs |
+| Calls by datagram | 682 ms | 45, 444 ms | 5,365, 5,409 µs |
+
+With one verifier of nine stalling for 80 ms a second, 95.5% were confirmed in one run, where 0.5.1 had 23 to 64%. That build also had other work on verifiers' health, so the gain is not this change's alone.
+
 ## What it costs elsewhere
 
 - Roll calls used to bring fresh beats. A verifier that is called while its load rises now beats at once, so that admission hears of a rush.
