@@ -3,6 +3,8 @@ package prover_test
 import (
 	"crypto"
 	"crypto/ed25519"
+	"io"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -77,6 +79,30 @@ func TestExchangesOverlapWhileTheKeyIsMostlyIdle(t *testing.T) {
 	worst, took := playSlowKey(t, 10*ms, 60*ms)
 	assert.Equal(t, 70*ms, worst, "a slow link")
 	assert.Less(t, took, 700*ms, "one after another they would take 1,620 ms")
+}
+
+// notingKey is slow, and notes the last letter of each message, which ends with its verifier's name.
+type notingKey struct {
+	crypto.Signer
+	order []byte
+}
+
+func (k *notingKey) Sign(random io.Reader, message []byte, opts crypto.SignerOpts) ([]byte, error) {
+	time.Sleep(2 * ms)
+	k.order = append(k.order, message[len(message)-1])
+	return k.Signer.Sign(random, message, opts)
+}
+
+func TestASlowKeyTakesWebSocketsInTurnToo(t *testing.T) {
+	f := newFleet(t, loopback, func(int, netip.Addr, wire.Packet) (out, back bool) { return false, false })
+	for i := range 4 { // The fifth stays far, so that the prover is patient with a busy machine.
+		f.challenge.Verifiers[i].ExpectMicros = 1000
+	}
+	slow := &notingKey{Signer: key}
+	reports, err := f.prover.Measure(t.Context(), f.challenge, slow)
+	require.NoError(t, err)
+	require.Len(t, reports, 5)
+	assert.Len(t, slices.Compact(slow.order), 1+5, "the trial, and then each verifier's answers together")
 }
 
 type mislabelled struct{ crypto.Signer }
