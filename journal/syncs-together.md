@@ -29,8 +29,8 @@ An earlier prototype took a save's p50 on journalled ext4 from 7.2 and 6.3 ms to
 
 In fake time, with syncs of 100 ms on both disks of three replicas and a save every 30 ms, the longest save takes 401 ms at cluster version 1 and 192 ms at version 2.
 
-Three runs in real time, with syncs of 50 ms, gave a check's p50 as 233 ms without the copy, 416 with it, and 581 without. They show nothing: the cores were overloaded, and
-the last two had a p50 of 400 ms before the fault.
+Six runs in turn on real processes, with syncs of 50 ms, gave a check's p50 as 233, 581 and 482 ms without the copy, and 416, 315 and 722 with it. They show nothing: the cores were overloaded, and
+p50 before the fault was anything from 53 to 976 ms.
 
 ## What it costs
 
