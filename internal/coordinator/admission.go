@@ -67,7 +67,7 @@ func (c *Coordinator) refuse(refusal admit.Refusal, asks int) *api.Problem {
 		code = api.CodeSubjectLimit
 	}
 	problem := api.RetryLater(code, refusal.RetryAfter, refusalDetails[refusal.Cause])
-	problem.Everywhere = refusal.Cause == admit.LedgerBusy || refusal.Cause == admit.VerifiersBusy || refusal.Cause == admit.TooManyOut
+	problem.Everywhere = refusal.Cause == admit.LedgerBusy && !c.Ledger.Hindered() || refusal.Cause == admit.VerifiersBusy || refusal.Cause == admit.TooManyOut
 	return problem
 }
 

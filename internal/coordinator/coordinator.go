@@ -39,6 +39,7 @@ type Ledger interface {
 	Now() ledger.Instant
 	Load() meter.Reading
 	MarksDisk() (slow bool, err error)
+	Hindered() bool
 }
 
 // Roster is the part of a roster.Roster that a check needs.

@@ -273,6 +273,8 @@ func (l *fakeLedger) Head(context.Context, string) (ledger.Head, error) {
 	return ledger.Head{TimeMs: l.Now().Ms - l.lagMs}, nil
 }
 
+func (l *fakeLedger) Hindered() bool { return l.slowDisk }
+
 func (l *fakeLedger) MarksDisk() (bool, error) { return l.slowDisk, l.diskErr }
 
 func (l *fakeLedger) Load() meter.Reading { return l.load.Read(time.Now()) }

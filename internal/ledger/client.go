@@ -33,6 +33,8 @@ type Client struct {
 	kept   atomic.Pointer[keptMarks]
 	// answered says that a leader has carried out a request, and so has checked the marks that the client began with.
 	answered atomic.Bool
+	// hinderedAt is when its own route or disk was last seen to be slow.
+	hinderedAt atomic.Pointer[time.Time]
 	// savedBytes counts saves since the last report.
 	savedBytes atomic.Uint64
 	outbox     outbox
@@ -166,6 +168,7 @@ func (c *Client) hear(from *server, name string, b *rpc.Announcement) {
 		c.changed = make(chan struct{})
 	}
 	c.leader, c.relay = leader, relay
+	c.noteHindrance(now)
 	if b == nil {
 		return
 	}

@@ -102,3 +102,16 @@ func TestLosingTheLeadersDataCentreMissesNoCheck(t *testing.T) {
 		})
 	}
 }
+
+func TestACoordinatorWithASlowLinkMissesNoCheck(t *testing.T) {
+	simtest.Test(t, func(t *testing.T) {
+		s := startSites(t, nearSites)
+		slow := s.ip("c1")
+		s.injure(func(from, to netip.Addr, link *simtest.Link) {
+			if _, inner := s.zone[to]; inner && from == slow {
+				link.Delay += 1100 * time.Millisecond
+			}
+		})
+		s.checkFor(3 * time.Second)
+	})
+}
