@@ -37,3 +37,4 @@ The loser still counts once against its tenant's rate, and as a pick of its veri
 
 A slow coordinator that says `overloaded` with `everywhere` is believed, and its limiter takes its own wait for the ledger's. With 1.1 s added to one coordinator's link, in fake time,
 hedging kept every wait under 221 ms, and still 19 asks of 150 were refused. So a coordinator now leaves `everywhere` out for 3 s after its pings have queued for 200 ms, its disk has been slow, or it has needed a relay.
+None is then refused, and the longest wait is 214 ms. Its effect on a ledger whose link is full, where every coordinator's pings queue, has not been measured.
