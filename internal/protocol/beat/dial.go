@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"syscall"
 	"time"
 
@@ -32,21 +33,22 @@ var errNoAnswer = errors.New("no answer yet")
 // coordinators, and an empty one once the last has had time to go stale.
 func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 	const forgetAfter = 100 // failures in a row
-	attempts := make(chan attempt)
+	attempts, patience := make(chan attempt), callTimeout
 	for failures := 0; ; failures++ {
 		conn, err := s.connect(ctx, addr, attempts)
 		if err == nil {
 			err = shakeHands(ctx, conn)
 		}
 		if err == nil {
-			passed := passing{}
-			err = s.stream(ctx, conn, func(c Call) []Message {
+			passed, began := passing{}, time.Now()
+			err = s.stream(ctx, conn, patience, func(c Call) []Message {
 				failures = 0
 				s.Notes.keep(addr, c.Notes)
 				s.known.Hear(c.Version)
 				learn(c.Coordinators)
 				return s.Notes.stalled(addr, passed)
 			})
+			patience = nextPatience(patience, time.Since(began), err)
 		}
 		s.known.HearOf(err)
 		if ctx.Err() != nil {
@@ -66,6 +68,15 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 			return
 		}
 	}
+}
+
+// nextPatience is how long the next stream may go without a call. One that timed out soon after it began suggests a
+// coordinator that is short of cores, which new handshakes would only make slower.
+func nextPatience(last, lasted time.Duration, err error) time.Duration {
+	if errors.Is(err, os.ErrDeadlineExceeded) && lasted < 10*last {
+		return min(2*last, 4*callTimeout)
+	}
+	return callTimeout
 }
 
 type attempt struct {

@@ -155,9 +155,9 @@ func (s *sender) learn(ctx context.Context, from *link, named []string) {
 }
 
 // stream has beats sent on conn and obeys what comes back, until either fails.
-func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call) (relays []Message)) error {
+func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Duration, called func(Call) (relays []Message)) error {
 	out := &outlet{conn: conn}
-	err := conn.SetDeadline(time.Now().Add(callTimeout))
+	err := conn.SetDeadline(time.Now().Add(patience))
 	if err == nil {
 		err = Write(conn, append(s.Notes.relays(), s.beat(0))...)
 	}
@@ -175,7 +175,7 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, called func(Call) (r
 	})
 	g.Go(func() error {
 		for {
-			if err := conn.SetDeadline(time.Now().Add(callTimeout)); err != nil {
+			if err := conn.SetDeadline(time.Now().Add(patience)); err != nil {
 				return err
 			}
 			m, err := Read(conn)
