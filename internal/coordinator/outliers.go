@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/coordinator/outlier"
 	"regioncheck/internal/geo"
@@ -22,7 +23,7 @@ func (c *Coordinator) FindOutliers(ctx context.Context, log *slog.Logger) {
 		seen = seen[:0]
 		for _, v := range f.candidates {
 			status, up := v.member.Status()
-			seen = append(seen, outlier.Verifier{Score: &v.score, At: geo.Point(v.Position).Vec(), Status: status, Up: up})
+			seen = append(seen, outlier.Verifier{Score: &v.score, At: geo.Point(v.Position).Vec(), Status: status, Up: up, Lag: v.member.Lag()})
 		}
 		outlier.Look(time.Now(), seen, f.speed, func(i int, lapse outlier.Lapse) {
 			name := f.candidates[i].Listing.Verifier
@@ -39,8 +40,11 @@ func (c *Coordinator) FindOutliers(ctx context.Context, log *slog.Logger) {
 // score tells each verifier's score what became of its report.
 func (c *Coordinator) score(rec *record.Record) {
 	for i, w := range rec.Measurements {
-		if known, ok := c.listings.Load(rec.Challenge.Picks[i].Listing); ok && w.Discard == "" {
+		switch known, ok := c.listings.Load(rec.Challenge.Picks[i].Listing); {
+		case ok && w.Discard == "":
 			known.(*listed).score.Counted()
+		case ok && w.Discard == api.DiscardLate:
+			known.(*listed).score.WasLate()
 		}
 	}
 }

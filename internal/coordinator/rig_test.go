@@ -177,7 +177,8 @@ func (r *fakeRoster) Call(rolls ...roster.Roll) {
 type fakeVerifier struct {
 	busy     float64
 	down     bool
-	refusing bool // half of its provers
+	refusing bool        // half of its provers
+	gone     atomic.Bool // as down, for a test in which Status is polled
 	health   api.Discard
 }
 
@@ -187,7 +188,7 @@ func (v *fakeVerifier) Status() (beat.Status, bool) {
 	if v.refusing {
 		status.Refused = uint64(now)
 	}
-	return status, !v.down
+	return status, !v.down && !v.gone.Load()
 }
 func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)      { return v.busy, !v.down }
 func (v *fakeVerifier) Fault(uint64, time.Duration) api.Discard { return v.health }

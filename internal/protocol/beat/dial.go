@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"syscall"
 	"time"
 
@@ -40,15 +39,15 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 			err = shakeHands(ctx, conn)
 		}
 		if err == nil {
-			passed, began := passing{}, time.Now()
+			passed, began, called := passing{}, time.Now(), time.Now()
 			err = s.stream(ctx, conn, patience, func(c Call) []Message {
-				failures = 0
+				failures, called = 0, time.Now()
 				s.Notes.keep(addr, c.Notes)
 				s.known.Hear(c.Version)
 				learn(c.Coordinators)
 				return s.Notes.stalled(addr, passed)
 			})
-			patience = nextPatience(patience, time.Since(began), err)
+			patience = nextPatience(patience, time.Since(began), time.Since(called))
 		}
 		s.known.HearOf(err)
 		if ctx.Err() != nil {
@@ -72,8 +71,8 @@ func (s *sender) keep(ctx context.Context, addr string, learn func([]string)) {
 
 // nextPatience is how long the next stream may go without a call. One that timed out soon after it began suggests a
 // coordinator that is short of cores, which new handshakes would only make slower.
-func nextPatience(last, lasted time.Duration, err error) time.Duration {
-	if errors.Is(err, os.ErrDeadlineExceeded) && lasted < 10*last {
+func nextPatience(last, lasted, uncalled time.Duration) time.Duration {
+	if uncalled >= last && lasted < 10*last {
 		return min(2*last, 4*callTimeout)
 	}
 	return callTimeout

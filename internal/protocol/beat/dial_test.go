@@ -2,6 +2,7 @@ package beat
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -30,5 +31,25 @@ func TestABusyCoordinatorIsGivenOneHandshakeAndTimeToFinishIt(t *testing.T) {
 		})
 		assert.NotEmpty(t, a.heard(9*time.Second))
 		assert.EqualValues(t, 1, dials.Load())
+	})
+}
+
+func TestACoordinatorThatIsSlowToCallKeepsItsStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int32
+		cfg := Config{Coordinators: []string{"a"}, Log: slog.New(slog.DiscardHandler), Status: func() Status { return Status{Run: 1} }}
+		go send(t.Context(), cfg, func(context.Context, string) (net.Conn, error) {
+			dials.Add(1)
+			ours, theirs := net.Pipe()
+			go func() { _, _ = io.Copy(io.Discard, ours) }()
+			go func() {
+				for sleep.For(t.Context(), 4*time.Second) == nil {
+					_ = Write(ours, Call{})
+				}
+			}()
+			return theirs, nil
+		})
+		time.Sleep(time.Minute)
+		assert.EqualValues(t, 3, dials.Load())
 	})
 }
