@@ -35,7 +35,7 @@ func (b *bucket) Put(ctx context.Context, name string, content io.ReaderAt, size
 	if err := b.requireConditions(ctx); err != nil {
 		return err
 	}
-	if !slices.Contains([]string{".pack", pack.ShardSuffix}, path.Ext(name)) {
+	if !slices.Contains([]string{".pack", pack.SliceSuffix, pack.ShardSuffix}, path.Ext(name)) {
 		_, err := b.put(ctx, name, content, size, minio.PutObjectOptions{})
 		return err
 	}

@@ -116,18 +116,34 @@ func (f Folder) Upload(ctx context.Context, info *Info, p Purge, unanswered func
 	if err := f.Use(ctx, info, (*Reader).checkSums); err != nil {
 		return err
 	}
-	err := f.withFile(f.Path(info), func(content io.ReaderAt, size int64) error { return f.Archive.Put(ctx, info.Name(), content, size) })
+	err := f.withFile(f.Path(info), func(content io.ReaderAt, size int64) error { return f.put(ctx, info, content, size) })
 	if err != nil {
 		unanswered()
 	}
 	if err != nil && !errors.Is(err, ErrRepeated) {
 		return fmt.Errorf("put %s in the archive: %w", info.Name(), err)
 	}
+	if f.slices(info) { // Each has been read back.
+		return nil
+	}
 	return readBack()
+}
+
+func (f Folder) slices(info *Info) bool { return f.Slicing && f.large(info) }
+
+// put uploads a whole pack, as it is or as slices.
+func (f Folder) put(ctx context.Context, info *Info, content io.ReaderAt, size int64) error {
+	if !f.slices(info) {
+		return f.Archive.Put(ctx, info.Name(), content, size)
+	}
+	return Folder{}.useContent(ctx, content, size, info, func(whole *Reader) error { return f.putSlices(ctx, info, whole) })
 }
 
 // Discard deletes every version of a pack from the archive.
 func (f Folder) Discard(ctx context.Context, info *Info) error {
+	if err := DiscardAll(ctx, f.Archive, slicePrefix(info)); err != nil {
+		return err
+	}
 	if err := f.Archive.Delete(ctx, info.Name()); err != nil {
 		return fmt.Errorf("delete %s from the archive: %w", info.Name(), err)
 	}
@@ -163,6 +179,11 @@ func (f Folder) Archived(ctx context.Context, info *Info) (bool, error) {
 func (f Folder) PurgeEarlier(ctx context.Context, info *Info, p Purge) error {
 	if !p.Concerns(info) {
 		return nil
+	}
+	if f.large(info) || f.strays {
+		if err := f.purgeEarlierSlices(ctx, info); err != nil {
+			return err
+		}
 	}
 	return deleteEarlier(ctx, f.Archive, info.Name(), func(v Version) (stale bool, _ error) {
 		content, size, err := v.Open(ctx)

@@ -50,6 +50,11 @@ type Folder struct {
 	Archive Archive
 	// Removals, if set, let a read tell a block that has expired from one that is lost.
 	Removals *Removals
+	// Slicing makes it upload large packs as slices. LeastSliced, if not zero, is how many verdicts make a pack large.
+	Slicing     bool
+	LeastSliced uint64
+	// strays is set for packs that no snapshot here names, whose upload may not have ended.
+	strays bool
 }
 
 // Path returns that of a pack's file.
@@ -89,15 +94,19 @@ func (f Folder) withFile(path string, use func(content io.ReaderAt, size int64) 
 }
 
 func (f Folder) useFile(ctx context.Context, path string, info *Info, use func(*Reader) error) error {
+	f.Archive = nil // A file is never a head.
 	return f.withFile(path, func(content io.ReaderAt, size int64) error { return f.useContent(ctx, content, size, info, use) })
 }
 
 func (f Folder) useContent(ctx context.Context, content io.ReaderAt, size int64, info *Info, use func(*Reader) error) error {
-	r, err := openUntil(ctx, content, size, info)
+	r, err := openUntil(ctx, content, size, info, f.Archive)
 	if err != nil {
 		return err
 	}
 	r.removals = f.Removals
+	if r.Sliced() {
+		r.sliced.unfinished = f.strays
+	}
 	return use(r)
 }
 

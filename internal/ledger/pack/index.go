@@ -62,17 +62,31 @@ func (x *indexes) pages() [][]byte {
 	return append(x.ids.pages(count), x.subjects.pages(count)...)
 }
 
-// lookUp returns, in order, the blocks that a page gives for the hashes that are wanted.
-func lookUp(page []byte, wanted func(hash uint64) bool, blocks int) (found []int, err error) {
-	for at := uint64(0); len(page) > 0; {
+// has is for an index that is sorted.
+func (x index) has(e uint64) bool {
+	_, found := slices.BinarySearch(x, e)
+	return found
+}
+
+func decodePage(page []byte, blocks int) (entries index, _ error) {
+	for hash := uint64(0); len(page) > 0; {
 		step, n := binary.Uvarint(page)
 		block, m := binary.Uvarint(page[max(n, 0):])
-		if n <= 0 || m <= 0 || block >= uint64(blocks) {
+		if hash += step; n <= 0 || m <= 0 || block >= uint64(blocks) || hash>>hashBits != 0 {
 			return nil, ErrAltered
 		}
-		if page, at = page[n+m:], at+step; wanted(at) {
-			found = append(found, int(block))
+		page, entries = page[n+m:], append(entries, hash<<32|block)
+	}
+	return entries, nil
+}
+
+// lookUp returns, in order, the blocks that a page gives for the hashes that are wanted.
+func lookUp(page []byte, wanted func(hash uint64) bool, blocks int) (found []int, _ error) {
+	entries, err := decodePage(page, blocks)
+	for _, e := range entries {
+		if wanted(e >> 32) {
+			found = append(found, int(uint32(e)))
 		}
 	}
-	return found, nil
+	return found, err
 }

@@ -125,19 +125,28 @@ func (d *directory) encode() []byte {
 	})
 }
 
-func decodeDirectory(b []byte, sum [32]byte) (d directory, err error) {
+func (d *directory) partCount() int { return len(d.blocks) + 2*len(d.idPages) + len(d.trees) }
+
+func appendTrailer(dir []byte, magic string) []byte {
+	return append(binary.BigEndian.AppendUint64(dir, uint64(len(dir))<<32|uint64(crc32.Checksum(dir, castagnoli))), magic...)
+}
+
+// decodeDirectory also reads a head, which has no list of parts.
+func decodeDirectory(b []byte, sum [32]byte, head bool) (d directory, err error) {
 	r := codec.NewReader(b)
 	content := r.Bytes()
 	if sha256.Sum256(content) != sum {
 		return d, ErrAltered
 	}
 	var offset uint64
-	d.parts = codec.List(&r, func() part {
-		p := part{offset: offset, size: r.Uvarint(), sum: uint32(r.Uvarint())}
-		offset += p.size
-		r.Require(p.size <= maxPart)
-		return p
-	})
+	if !head {
+		d.parts = codec.List(&r, func() part {
+			p := part{offset: offset, size: r.Uvarint(), sum: uint32(r.Uvarint())}
+			offset += p.size
+			r.Require(p.size <= maxPart)
+			return p
+		})
+	}
 	c := codec.NewReader(content)
 	d.blocks = codec.List(&c, func() Block {
 		block := Block{Span: readSpan(&c), count: int(c.Uvarint())}
@@ -151,7 +160,7 @@ func decodeDirectory(b []byte, sum [32]byte) (d directory, err error) {
 		return sum
 	})
 	d.trees = codec.List(&c, func() treeSum { return readTreeSum(&c) })
-	if r.Close() != nil || c.Close() != nil || len(d.parts) != len(d.blocks)+2*len(d.idPages)+len(d.trees) {
+	if r.Close() != nil || c.Close() != nil || !head && len(d.parts) != d.partCount() {
 		return d, ErrAltered
 	}
 	return d, nil

@@ -18,6 +18,8 @@ type Purge struct {
 	*Removals
 	// Due are those latest.
 	Due []entry.Removal
+	// Consistent says that no slice can be older than the others of its pack, so tombstones need not be followed.
+	Consistent bool
 }
 
 // concerns reports whether a removal applies to any number of the span.
@@ -42,7 +44,7 @@ func (p Purge) drops(r *Reader, block int) bool {
 
 // Stale reports whether the pack holds data that is due to go.
 func (p Purge) Stale(r *Reader) (bool, error) {
-	suspects, err := p.suspects(r)
+	suspects, _, err := p.suspects(r)
 	for _, block := range suspects {
 		if r.dropped(block) {
 			continue
@@ -50,39 +52,49 @@ func (p Purge) Stale(r *Reader) (bool, error) {
 			return true, nil
 		}
 		verdicts, err := r.Read(block)
-		if err != nil || p.redactAll(verdicts) {
+		if err != nil && !r.notUploaded(err) || p.redactAll(verdicts) {
 			return err == nil, err
 		}
 	}
 	return false, err
 }
 
-// suspects returns the blocks that may have a verdict that is due to go. It reads each page of subjects at most once.
-func (p Purge) suspects(r *Reader) ([]int, error) {
-	found, hashes, pages := map[int]bool{}, map[uint64]bool{}, map[int]bool{}
+// suspects returns the blocks that may have a verdict that is due to go, and the pages of subjects that may list one. It reads each page at most once.
+func (p Purge) suspects(r *Reader) (blocks, pages []int, _ error) {
+	found, hashes, listing, count := map[int]bool{}, map[uint64]bool{}, map[int]bool{}, len(r.idPages)
+	var expiries bool
 	for i := range p.Due {
 		due := &p.Due[i]
 		if !due.Expiry() {
 			hash := shorten(due.Subject)
-			hashes[hash], pages[pageOf(hash, len(r.idPages))] = true, true
+			hashes[hash], listing[pageOf(hash, count)] = true, true
 			continue
 		}
 		for block := range r.blocks {
 			if concerns(due, r.blocks[block].Span) {
-				found[block] = true
+				found[block], expiries = true, true
 			}
 		}
 	}
-	for n := range pages {
-		blocks, err := r.blocksIn(len(r.idPages)+n, func(hash uint64) bool { return hashes[hash] })
-		if err != nil {
-			return nil, err
+	for n := range count {
+		if expiries || listing[n] {
+			pages = append(pages, n)
 		}
-		for _, block := range blocks {
+	}
+	for n := range listing {
+		listed, err := r.blocksIn(count+n, func(hash uint64) bool { return hashes[hash] || !p.Consistent && hash == tombstoneOf(n, count) })
+		if r.notUploaded(err) {
+			for block := range r.blocks {
+				found[block] = true
+			}
+		} else if err != nil {
+			return nil, nil, err
+		}
+		for _, block := range listed {
 			found[block] = true
 		}
 	}
-	return slices.Sorted(maps.Keys(found)), nil
+	return slices.Sorted(maps.Keys(found)), pages, nil
 }
 
 func (p Purge) redactAll(verdicts []Verdict) (changed bool) {
@@ -106,7 +118,7 @@ func (p Purge) rewrite(ctx context.Context, r *Reader, to io.Writer) error {
 			return err
 		}
 		var verdicts []Verdict
-		encoded, err := r.readPart(r.parts[block])
+		encoded, err := r.part(block)
 		if err == nil {
 			verdicts, err = r.decode(block, encoded, false)
 		}
@@ -179,7 +191,7 @@ type BlockContext struct {
 // ErasedContexts returns those that a block will no longer have once the erasures that are due have been purged.
 func (p Purge) ErasedContexts(r *Reader) (erased []BlockContext, _ error) {
 	p.Due = slices.DeleteFunc(slices.Clone(p.Due), func(r entry.Removal) bool { return r.Expiry() })
-	suspects, err := p.suspects(r)
+	suspects, _, err := p.suspects(r)
 	for _, block := range slices.DeleteFunc(suspects, r.dropped) {
 		verdicts, err := r.Read(block)
 		if err != nil {

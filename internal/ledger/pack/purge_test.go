@@ -25,7 +25,7 @@ func TestAPurgedPackKeepsItsNameAndCannotMisstateAnOutcome(t *testing.T) {
 	tenant, erased := verdicts[1].Tenant, verdicts[1]
 	due := []entry.Removal{{Tenant: tenant, Subject: entry.SubjectHash(tenant, erased.Subject), UpTo: 14, AtMs: 5, By: "key"}}
 	var file bytes.Buffer
-	require.NoError(t, Purge{NewRemovals(due), due}.rewrite(t.Context(), r, &file))
+	require.NoError(t, Purge{Removals: NewRemovals(due), Due: due}.rewrite(t.Context(), r, &file))
 
 	r, err = open(file.Bytes(), info)
 	require.NoError(t, err)
@@ -77,7 +77,7 @@ func TestAPackThatAnotherReplicaPurgesMeanwhileIsLeftAlone(t *testing.T) {
 	r, err := open(b, info)
 	require.NoError(t, err)
 	due := []entry.Removal{{Tenant: verdicts[1].Tenant, Subject: entry.SubjectHash(verdicts[1].Tenant, verdicts[1].Subject), UpTo: 3}}
-	purge := Purge{NewRemovals(due), due}
+	purge := Purge{Removals: NewRemovals(due), Due: due}
 	var purged bytes.Buffer
 	require.NoError(t, purge.rewrite(t.Context(), r, &purged))
 	for reads := range 6 {

@@ -15,7 +15,7 @@ import (
 	"regioncheck/internal/protocol/wire"
 )
 
-// A Reader reads one pack. It keeps nothing but the directory.
+// A Reader reads one pack. It keeps nothing but the directory, and a few slices.
 type Reader struct {
 	from io.ReaderAt
 	// ctx ends its reads, and says whose turns they take.
@@ -25,26 +25,33 @@ type Reader struct {
 	removals *Removals
 	// salvaging lets a rewrite go on past damage.
 	salvaging bool
+	// sliced is nil if the pack is whole.
+	sliced *sliced
 }
 
 // Open reads the directory of a pack of the given size, which must be the one that info names.
 func Open(from io.ReaderAt, size int64, info *Info) (*Reader, error) {
-	return openUntil(context.Background(), from, size, info)
+	return openUntil(context.Background(), from, size, info, nil)
 }
 
-func openUntil(ctx context.Context, from io.ReaderAt, size int64, info *Info) (*Reader, error) {
+// openUntil opens a head too, if it is given the archive that has the slices.
+func openUntil(ctx context.Context, from io.ReaderAt, size int64, info *Info, a Archive) (*Reader, error) {
 	r, end := &Reader{from: from, ctx: ctx}, size-int64(trailerBytes)
 	trailer, err := r.readAt(end, uint64(trailerBytes))
 	if err != nil {
 		return nil, err
 	}
 	length := binary.BigEndian.Uint32(trailer)
-	if string(trailer[8:]) != magic && string(trailer[8:]) != magicV1 {
+	head := a != nil && string(trailer[8:]) == magicHead
+	if !head && string(trailer[8:]) != magic && string(trailer[8:]) != magicV1 {
 		return nil, ErrAltered
 	}
 	dir, err := r.readPart(part{uint64(end - int64(length)), uint64(length), binary.BigEndian.Uint32(trailer[4:])})
 	if err == nil {
-		r.directory, err = decodeDirectory(dir, info.Sum)
+		r.directory, err = decodeDirectory(dir, info.Sum, head)
+	}
+	if err == nil && head {
+		r.sliced = newSliced(a, info, &r.directory)
 	}
 	return r, err
 }
@@ -77,11 +84,28 @@ func (r *Reader) readPart(p part) ([]byte, error) {
 	return b, err
 }
 
+func (r *Reader) part(n int) ([]byte, error) {
+	if r.sliced == nil {
+		return r.readPart(r.parts[n])
+	}
+	s, err := r.sliced.with(r.ctx, n)
+	if err != nil {
+		return nil, err
+	}
+	return s.parts[n-s.first], nil
+}
+
 // Blocks lists the pack's blocks. Each tenant's are together, and in order.
 func (r *Reader) Blocks() []Block { return r.blocks }
 
 // dropped reports whether the block's verdicts have been taken out.
-func (r *Reader) dropped(block int) bool { return r.parts[block].size == 0 }
+func (r *Reader) dropped(block int) bool {
+	if r.sliced == nil {
+		return r.parts[block].size == 0
+	}
+	encoded, err := r.part(block)
+	return err == nil && len(encoded) == 0 // A read meets the error again.
+}
 
 // gone reports whether the block was rightly dropped.
 func (r *Reader) gone(block int) bool {
@@ -92,7 +116,7 @@ func (r *Reader) gone(block int) bool {
 func (r *Reader) Read(block int) ([]Verdict, error) { return r.read(block, false) }
 
 func (r *Reader) read(block int, polite courtesy) ([]Verdict, error) {
-	encoded, err := r.readPart(r.parts[block])
+	encoded, err := r.part(block)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +131,7 @@ func (r *Reader) decode(block int, encoded []byte, polite courtesy) (verdicts []
 }
 
 func (r *Reader) page(n int) ([]byte, error) {
-	page, err := r.readPart(r.parts[len(r.blocks)+n])
+	page, err := r.part(len(r.blocks) + n)
 	if err == nil && n < len(r.idPages) && sha256.Sum256(page) != r.idPages[n] {
 		return nil, ErrAltered
 	}
@@ -148,6 +172,9 @@ func (r *Reader) Find(id wire.ChallengeID) (*Verdict, error) {
 
 // sameAs reports whether two copies of a pack have the same bytes, and those fit their checksums.
 func (r *Reader) sameAs(other *Reader) (bool, error) {
+	if r.Sliced() {
+		return other.eachSlice(r.sliced, func(name string, object []byte) error { return requireObject(r.ctx, r.sliced.archive, name, object) }) == nil, nil
+	}
 	if !slices.Equal(r.parts, other.parts) {
 		return false, nil
 	}
@@ -216,7 +243,13 @@ func (r *Reader) Check(ctx context.Context) error {
 	}
 	whole := blocks == len(r.blocks)
 	count := len(r.idPages)
-	for n, want := range append(made.ids.pages(count), made.subjects.pages(count)...) {
+	wanted := made.ids.pages(count)
+	if !r.Sliced() {
+		wanted = append(wanted, made.subjects.pages(count)...)
+	} else if err := r.checkSlicedSubjects(made.subjects); err != nil {
+		return err
+	}
+	for n, want := range wanted {
 		if page, err := r.page(n); err != nil {
 			return err
 		} else if (whole || n >= count) && !bytes.Equal(page, want) { // The pages of ids still list the dropped.

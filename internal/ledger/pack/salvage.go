@@ -16,7 +16,7 @@ func (p Purge) Salvage(ctx context.Context, name string, content io.ReaderAt, si
 	var info Info
 	sum, _ := hex.DecodeString(strings.TrimSuffix(name, ".pack")) // No directory fits any other name.
 	copy(info.Sum[:], sum)
-	r, err := openUntil(ctx, content, size, &info)
+	r, err := openUntil(ctx, content, size, &info, nil)
 	if errors.Is(err, ErrAltered) {
 		return nil, true, nil
 	} else if err != nil {

@@ -13,6 +13,7 @@ import (
 // may, or it may be the only copy of a lost history's verdicts, so all the rest of it stays. Only the sum need be known.
 func (f Folder) PurgeStray(ctx context.Context, info Info, p Purge) error {
 	f.Removals = nil // A lost history may have had other expiries.
+	f.strays = true
 	var purged bytes.Buffer
 	err := f.UseArchived(ctx, &info, func(r *Reader) error {
 		purged.Reset()
@@ -20,7 +21,12 @@ func (f Folder) PurgeStray(ctx context.Context, info Info, p Purge) error {
 		for _, block := range r.blocks {
 			info.Spans = append(info.Spans, block.Span)
 		}
-		if stale, err := p.Stale(r); !stale || p.Expired(info.Spans...) {
+		if p.Expired(info.Spans...) {
+			return nil
+		} else if r.Sliced() {
+			return p.PurgeSlices(r)
+		}
+		if stale, err := p.Stale(r); !stale {
 			return err
 		}
 		return p.rewrite(ctx, r, &purged)
@@ -47,7 +53,7 @@ func (f Folder) RequireNoneIn(ctx context.Context, info Info, p Purge, lost func
 	if len(p.Due) == 0 {
 		return nil
 	}
-	f.Removals = nil
+	f.Removals, f.strays = nil, true
 	err := f.UseArchived(ctx, &info, func(r *Reader) error {
 		for _, block := range r.blocks {
 			if lost(block.Span) {
@@ -74,7 +80,7 @@ func (f Folder) replace(ctx context.Context, info *Info, content []byte, p Purge
 	if err := f.useContent(ctx, reader, reader.Size(), info, check(ctx)); err != nil {
 		return err
 	}
-	if err := f.Archive.Put(ctx, info.Name(), reader, reader.Size()); err != nil {
+	if err := f.put(ctx, info, reader, reader.Size()); err != nil {
 		return fmt.Errorf("put %s in the archive: %w", info.Name(), err)
 	}
 	return f.UseArchived(ctx, info, p.requirePurged)

@@ -34,7 +34,7 @@ func (r *Reader) Tree(tenant string) ([]byte, error) {
 	if i < 0 {
 		return nil, nil
 	}
-	section, err := r.readPart(r.parts[len(r.parts)-len(r.trees)+i])
+	section, err := r.part(r.partCount() - len(r.trees) + i)
 	if err == nil && sha256.Sum256(section) != r.trees[i].sum {
 		return nil, ErrAltered
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"hash/crc32"
 	"io"
 	"math"
@@ -108,9 +107,7 @@ func (w *Writer) Close() (Info, error) {
 }
 
 func (w *Writer) end() (Info, error) {
-	dir := w.dir.encode()
-	trailer := binary.BigEndian.AppendUint64(nil, uint64(len(dir))<<32|uint64(crc32.Checksum(dir, castagnoli)))
-	w.write(append(append(dir, trailer...), magic...))
+	w.write(appendTrailer(w.dir.encode(), magic))
 	w.info.Sum = sha256.Sum256(w.dir.content())
 	return w.info, w.err
 }

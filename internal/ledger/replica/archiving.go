@@ -109,7 +109,7 @@ func (e *engine) letLeaderUpload() {
 	ctx, cancel := context.WithTimeout(e.ctx, patience)
 	defer cancel()
 	for ctx.Err() == nil && !e.currentStatus().Leader {
-		if _, _, err := e.cfg.Archive.Open(ctx, info.Name()); !pack.Lost(err) {
+		if err := e.store.Packs().Uploaded(ctx, info); !pack.Lost(err) {
 			return
 		}
 		_ = sleep.For(ctx, patience/20)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/ledger/pack"
 )
 
@@ -15,17 +16,22 @@ const WholePackTimeout = 15 * time.Minute
 // rewriteBytes bounds the packs that are being written again at once, each of which is in memory and then on disk.
 const rewriteBytes = 256 << 20
 
+var slicedPacks = version.Since(version.V2, "packs that an erasure writes again only in part")
+
 // A job is a purger's work on one pack, which no other job has meanwhile. It applies the removals up to rev,
 // and changes the archive only for as long as no replica has begun to purge a later one.
 type job struct {
 	*Purger
 	rev   uint64
 	packs pack.Folder
+	// consistent is as in pack.Purge.
+	consistent bool
 }
 
 func (p *Purger) newJob() job {
 	_, rev := p.follow()
 	j := job{Purger: p, rev: rev, packs: p.store.packs}
+	j.packs.Slicing = slicedPacks.On(p.store.Applied().Version)
 	if j.packs.Archive != nil {
 		j.packs.Archive = fenced{j.packs.Archive, j.fence}
 	}
@@ -57,7 +63,11 @@ func (p *Purger) onPack(ctx context.Context, info *pack.Info, work func(context.
 	}
 }
 
-func (j job) since(rev uint64) pack.Purge { return j.between(rev, j.rev) }
+func (j job) since(rev uint64) pack.Purge {
+	purge := j.between(rev, j.rev)
+	purge.Consistent = j.consistent
+	return purge
+}
 
 // purgeObject takes the removals after a revision out of every version of a pack's object.
 func (j job) purgeObject(ctx context.Context, info *pack.Info, archived bool, since uint64) (err error) {
@@ -98,17 +108,22 @@ func (j job) purgeArchived(ctx context.Context, info *pack.Info, since uint64) e
 	return j.archive(ctx, info)
 }
 
-// prepareObject comes before any purge of a pack's object. It reports whether that must be written again.
+// prepareObject comes before any other purge of a pack's object. It purges a sliced one, and reports whether a whole one must be written again.
 func (j job) prepareObject(ctx context.Context, info *pack.Info, purge pack.Purge) (stale bool, _ error) {
 	err := j.packs.UseArchived(ctx, info, func(r *pack.Reader) (err error) {
-		if stale, err = purge.Stale(r); !stale {
-			return err
+		if stale = false; !r.Sliced() {
+			if stale, err = purge.Stale(r); !stale {
+				return err
+			}
 		}
 		erased, err := purge.ErasedContexts(r)
-		if err != nil {
-			return err
+		if err == nil {
+			err = j.forgetContexts(ctx, info, erased)
 		}
-		return j.forgetContexts(ctx, info, erased)
+		if err == nil && r.Sliced() {
+			err = purge.PurgeSlices(r)
+		}
+		return err
 	})
 	return stale, err
 }

@@ -30,6 +30,8 @@ type pass struct {
 	adopted uint64
 	// discarded has the packs that had expired by then.
 	discarded map[[32]byte]bool
+	// believed is the answer of believesIndex.
+	believed bool
 }
 
 // A passage is how the purge of an object ended, and when to try again if it failed.
@@ -56,6 +58,10 @@ func (p *pass) purgeArchive(ctx context.Context) error {
 	if err := p.claim(ctx); err != nil {
 		return err
 	}
+	var err error
+	if p.believed, err = p.believesIndex(); err != nil {
+		return err
+	}
 	known := p.knownIn(snap, p.rev)
 	view, failure := p.purgeIndexed(ctx, known)
 	if failure == nil {
@@ -64,16 +70,12 @@ func (p *pass) purgeArchive(ctx context.Context) error {
 	if !holdsUpOnlyItself(failure) {
 		return failure
 	}
-	err := p.purgeUnindexed(ctx, known, view)
+	err = p.purgeUnindexed(ctx, known, view)
 	return cmp.Or(err, failure)
 }
 
 // purgeUnindexed visits the packs for which a view that has been purged does not vouch.
 func (p *pass) purgeUnindexed(ctx context.Context, known knownPacks, view *search.View) error {
-	believed, err := p.believesIndex()
-	if err != nil {
-		return err
-	}
 	listed, err := pack.ListVersions(ctx, p.store.opts.Archive)
 	if err != nil {
 		return err
@@ -82,7 +84,7 @@ func (p *pass) purgeUnindexed(ctx context.Context, known knownPacks, view *searc
 	for i := range p.snap.Packs {
 		info := &p.snap.Packs[i]
 		_, covered := view.Cover(info.Sum)
-		if !believed || !covered || i >= p.snap.Archived || p.discarded[info.Sum] || (pack.Purge{Due: known.expiries}).Concerns(info) {
+		if !p.believed || !covered || i >= p.snap.Archived || p.discarded[info.Sum] || (pack.Purge{Due: known.expiries}).Concerns(info) {
 			visits = append(visits, p.visitNamed(i))
 		}
 	}
@@ -113,6 +115,7 @@ type visit struct {
 func (p *pass) visitNamed(i int) visit {
 	info := &p.snap.Packs[i]
 	return visit{info, func(ctx context.Context, j job) error {
+		j.consistent = p.believed
 		return j.purgeObject(ctx, info, i < p.snap.Archived, p.snap.Purged)
 	}}
 }

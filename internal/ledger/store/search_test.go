@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"regioncheck/internal/base/version"
@@ -229,6 +230,9 @@ func TestTheSearchIndexFollowsRemovalsThroughCrashes(t *testing.T) {
 			t.Parallel()
 			l, random := newIndexed(t), rand.New(rand.NewPCG(seed, 5))
 			for round := range 6 {
+				if seed%2 == 1 && round > 0 { // The first packs are whole, and are sliced by a purge.
+					l.packs.LeastSliced = 1
+				}
 				l.fill(3 + random.IntN(4))
 				if round%3 == 2 {
 					l.remove("", 3*round+random.IntN(3))
@@ -361,3 +365,64 @@ func TestTheFirstPurgeOfAMovedArchiveDoesNotBelieveItsIndex(t *testing.T) {
 type elsewhere struct{ pack.Archive }
 
 func (elsewhere) String() string { return "elsewhere" }
+
+func TestAnErasureWritesOnlyItsSlices(t *testing.T) {
+	t.Parallel()
+	l, wagers := newIndexed(t), make([]wager, 5000)
+	for i := range wagers {
+		wagers[i] = wager{subject: fmt.Sprintf("guest %d.", i), context: fmt.Sprintf("wager %d.", i)}
+	}
+	l.packs.LeastSliced = 1e9 // as an earlier release would
+	l.save(wagers...)
+	l.fill(0)
+	require.NoError(t, l.settle())
+	l.packs.LeastSliced = 0
+	info := &l.Snapshot().Packs[0]
+	erase := func(subject string) map[any]any {
+		var replaced sync.Map
+		l.archive.before = func(method, name string) {
+			if method == "put" && strings.HasSuffix(name, pack.SliceSuffix) {
+				old, _ := l.archive.Objects.Load(name)
+				replaced.Store(name, old)
+				assert.NoError(t, l.packs.Check(t.Context(), info), "it is whole at every step")
+			}
+		}
+		l.remove(subject, len(wagers))
+		require.NoError(t, l.settle())
+		l.requireForgotten()
+		return maps.Collect(replaced.Range)
+	}
+	require.Len(t, erase("guest 7."), 8)
+	replaced := erase("guest 2000.")
+	require.Len(t, replaced, 2, "a block and a page")
+	require.NoError(t, l.packs.Use(t.Context(), info, func(r *pack.Reader) error {
+		blocks, err := r.WithSubject("north", "guest 2000.")
+		require.Empty(t, blocks)
+		return err
+	}))
+
+	name := fmt.Sprintf("slice-%x-1.slice", info.Sum)
+	l.archive.Objects.Store(name, replaced[name])
+	require.NoError(t, l.newIndexer().Purger.Recheck(t.Context(), info))
+	l.requireForgotten()
+
+	l.archive.Objects.Delete(name)
+	require.True(t, pack.Lost(l.packs.Check(t.Context(), info)))
+}
+
+func TestAStrayWhoseUploadWasCutShortIsPurged(t *testing.T) {
+	t.Parallel()
+	l := newIndexed(t)
+	l.packs.LeastSliced = 1
+	l.fill(1)
+	require.NoError(t, l.settle())
+	stray := pack.Info{Sum: l.Snapshot().Packs[0].Sum}
+	l.archive.Objects.Delete(fmt.Sprintf("slice-%x-2.slice", stray.Sum)) // its page of subjects
+	due := []entry.Removal{{Tenant: "north", Subject: entry.SubjectHash("north", "bettor 0."), UpTo: 9}}
+	holding := func() []string {
+		return packtest.Stored{}.AddArchive(t, l.archive.Archive).Holding([]byte("bettor 0."))
+	}
+	require.NotEmpty(t, holding())
+	require.NoError(t, l.packs.PurgeStray(t.Context(), stray, pack.Purge{Removals: pack.NewRemovals(due), Due: due}))
+	require.Empty(t, holding())
+}

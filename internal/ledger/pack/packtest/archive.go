@@ -113,7 +113,7 @@ func (a *Archive) replace(name string, before any, content []byte) {
 	defer a.replacing.Unlock()
 	now, _ := a.Objects.Load(name)
 	was, _ := before.([]byte)
-	if is, _ := now.([]byte); strings.HasSuffix(name, pack.ShardSuffix) && !bytes.Equal(was, is) {
+	if is, _ := now.([]byte); (strings.HasSuffix(name, pack.ShardSuffix) || strings.HasSuffix(name, pack.SliceSuffix)) && !bytes.Equal(was, is) {
 		return
 	}
 	old, _ := a.Objects.Swap(name, content)
