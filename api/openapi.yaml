@@ -1880,7 +1880,7 @@ components:
     context:
       name: context
       in: query
-      description: Keeps verdicts with exactly this context. It has no index, so a page may be empty and still have `more`.
+      description: Keeps verdicts with exactly this context. Only archived verdicts are indexed by it, so a page may be empty and still have `more`.
       schema: {type: string, minLength: 1, maxLength: 256}
     from:
       name: from

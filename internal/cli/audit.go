@@ -62,7 +62,7 @@ func auditFlags(flags *pflag.FlagSet, query *api.AuditQuery) {
 	timeFlag(flags, &query.To, "to", "only those saved before this date or time")
 }
 
-// searchFlags are for what the ledger has no index of.
+// searchFlags select verdicts by what their records hold.
 func searchFlags(flags *pflag.FlagSet, query *api.AuditQuery) {
 	const narrow = "; with a long log, give --subject or --from too"
 	flags.StringVar(&query.Region, "region", "", "only those about this region"+narrow)

@@ -7,10 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regioncheck/internal/base/parallel"
 	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/store"
 )
+
+// packsAtOnce is how many archived packs a check reads. Each waits for one request at a time.
+const packsAtOnce = 32
 
 // Checked describes a backup that is good.
 type Checked struct {
@@ -57,10 +61,12 @@ func (m *manifest) check(ctx context.Context, fs vfs.FS, dir string, snap *store
 		checked.Unread = len(needed)
 		return checked, err
 	}
-	for i := 0; i < len(needed) && err == nil; i++ {
-		if err = folder.Check(ctx, &needed[i]); pack.Lost(err) {
-			err = fmt.Errorf("the backup cannot be restored whole, unless the pack has expired since it was taken: %w", err)
-		}
+	if err != nil {
+		return checked, err
+	}
+	err = parallel.Try(packsAtOnce, needed, func(_ int, info *pack.Info) error { return folder.Check(ctx, info) })
+	if pack.Lost(err) {
+		err = fmt.Errorf("the backup cannot be restored whole, unless the pack has expired since it was taken: %w", err)
 	}
 	return checked, err
 }

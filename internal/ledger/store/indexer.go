@@ -248,7 +248,7 @@ func (x *Indexer) merge(ctx context.Context, known knownPacks, from []*search.Se
 	d := search.Description{History: x.Purger.store.Applied().History, ErasedRev: math.MaxUint64, ExpiredRev: known.rev}
 	taken := map[[32]byte]*search.Segment{}
 	for _, old := range from {
-		d.ErasedRev = min(d.ErasedRev, max(old.ErasedRev, known.snap.Purged))
+		d.ErasedRev = min(d.ErasedRev, max(x.Purger.erasedRev(old), known.snap.Purged))
 		for _, sum := range known.current(old) {
 			if taken[sum] == nil {
 				taken[sum] = old

@@ -151,6 +151,10 @@ func (j job) archive(ctx context.Context, info *pack.Info) error {
 	if err := j.upload(ctx, info); err != nil {
 		return err
 	}
+	return j.giveUpFile(info)
+}
+
+func (j job) giveUpFile(info *pack.Info) error {
 	j.clean.Delete(info.Sum)
 	return j.locked(func() error { return j.store.archived(info) })
 }

@@ -269,7 +269,17 @@ func (p *Purger) Archive(ctx context.Context) (*pack.Info, error) {
 	if info == nil {
 		return nil, err
 	}
-	return info, p.onPack(ctx, info, func(ctx context.Context, j job) error { return j.archive(ctx, info) })
+	return info, p.onPack(ctx, info, func(ctx context.Context, j job) error {
+		err := j.archive(ctx, info)
+		if !errors.Is(err, errIndexing) && !errors.Is(err, pack.ErrKept) {
+			return err
+		}
+		// A peer has archived it, and the search index holds up its purge. That is for a pass to wait for.
+		if err := j.packs.UseArchived(ctx, info, func(r *pack.Reader) error { return r.Check(ctx) }); err != nil {
+			return err
+		}
+		return j.giveUpFile(info)
+	})
 }
 
 // PurgeCopy purges a folder that is laid out like a data folder, and that no store has open.

@@ -70,6 +70,14 @@ func (k knownPacks) awaitsLeader(s *search.Segment, now knownPacks, history entr
 	})
 }
 
+// erasedRev is a segment's, unless it is of another history, which may have lacked some earlier erasures.
+func (p *Purger) erasedRev(s *search.Segment) uint64 {
+	if s.History != p.store.Applied().History {
+		return 0
+	}
+	return s.ErasedRev
+}
+
 // believesIndex reports whether a pack needs no visit if the index does not find the subject in it. An archive that has been moved or
 // restored may have packs from before a purge and an index from after it, so there the first pass visits every pack.
 func (p *pass) believesIndex() (bool, error) {
@@ -111,7 +119,7 @@ func (p *pass) purgeIndexed(ctx context.Context, known knownPacks) (view *search
 
 func (p *pass) purgeSegment(ctx context.Context, known knownPacks, secret *search.Secret, s *search.Segment) error {
 	erasures := map[search.Key][]entry.Removal{}
-	for _, r := range p.removals.Between(max(p.snap.Purged, s.ErasedRev), p.rev) {
+	for _, r := range p.removals.Between(max(p.snap.Purged, p.erasedRev(s)), p.rev) {
 		if !r.Expiry() {
 			key := secret.Subject(r.Subject)
 			erasures[key] = append(erasures[key], r)
@@ -171,7 +179,7 @@ func (p *pass) erased(ctx context.Context, secret *search.Secret, info *pack.Inf
 // settleIndex succeeds if a view in which every ready segment has been purged has nothing else that may hold removed data.
 func (p *pass) settleIndex(ctx context.Context, known knownPacks, view *search.View) error {
 	now, history := p.knownPacks(), p.store.Applied().History
-	if slices.ContainsFunc(view.Segments[search.Begun], func(s *search.Segment) bool { return min(s.ErasedRev, s.ExpiredRev) < p.rev }) ||
+	if slices.ContainsFunc(view.Segments[search.Begun], func(s *search.Segment) bool { return min(p.erasedRev(s), s.ExpiredRev) < p.rev }) ||
 		slices.ContainsFunc(view.Segments[search.Ready], func(s *search.Segment) bool { return known.awaitsLeader(s, now, history) }) {
 		return errIndexing
 	}
@@ -211,7 +219,7 @@ func (j job) forgetContexts(ctx context.Context, info *pack.Info, contexts []pac
 			return err
 		}
 		due := func(s *search.Segment) bool {
-			return s.ErasedRev < j.rev && !cleaned[s] && (len(s.Packs) == 0 || slices.Contains(s.Packs, info.Sum))
+			return j.erasedRev(s) < j.rev && !cleaned[s] && (len(s.Packs) == 0 || slices.Contains(s.Packs, info.Sum))
 		}
 		if slices.ContainsFunc(view.Segments[search.Begun], due) {
 			return errIndexing

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 
 	"regioncheck/internal/base/version"
 	"regioncheck/internal/geo"
+	"regioncheck/internal/ledger/disklog"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/pack/packtest"
@@ -282,11 +284,16 @@ func TestAWriterOfTheBucketCannotHideAVerdictFromASearch(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			l := newIndexed(t)
+			l.packs.LeastSliced = 1
 			for _, packs := range []int{leastIndexed, 2} {
 				l.fill(packs)
 				require.NoError(t, l.settle())
 			}
 			tamper(l)
+			each("-2.slice", func(l *indexed, name string) { // Each pack's own page of subjects is emptied too.
+				sum := sha256.Sum256(append([]byte{1, 1, 0}, name...))
+				l.archive.Objects.Store(name, append([]byte{1, 1, 0}, sum[:]...))
+			})(l)
 			l.searching.view.Store(nil)
 			l.requireFound()
 			require.Equal(t, strings.HasPrefix(name, "shards"), l.IndexDamages() > 0)
@@ -425,4 +432,24 @@ func TestAStrayWhoseUploadWasCutShortIsPurged(t *testing.T) {
 	require.NotEmpty(t, holding())
 	require.NoError(t, l.packs.PurgeStray(t.Context(), stray, pack.Purge{Removals: pack.NewRemovals(due), Due: due}))
 	require.Empty(t, holding())
+}
+
+func TestALockedSearchIndexHoldsUpAPurgeAndNotArchiving(t *testing.T) {
+	t.Parallel()
+	l := newIndexed(t)
+	l.fill(leastIndexed)
+	require.NoError(t, l.settle())
+	behind, err := l.wholeSnapshot() // as a follower that has yet to archive the last pack
+	require.NoError(t, err)
+	behind.Archived--
+	last := &behind.Packs[behind.Archived]
+	object, err := pack.ReadObject(t.Context(), l.archive, last.Name())
+	require.NoError(t, errors.Join(err, disklog.WriteFile(l.opts.FS, l.packs.Path(last), object), l.replaceSnapshot(behind)))
+	l.archive.Locked.Store(true)
+	l.remove("bettor 0.", len(l.wagers))
+	require.ErrorIs(t, l.settle(), pack.ErrKept)
+	archiveAll(t, l.newIndexer().Purger)
+	l.archive.Locked.Store(false)
+	require.NoError(t, l.settle())
+	l.requireForgotten()
 }
