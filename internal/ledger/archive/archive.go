@@ -92,7 +92,14 @@ func encryption(query string) (encrypt.ServerSide, error) {
 // String returns the archive's address.
 func (b *bucket) String() string { return b.client.EndpointURL().JoinPath(b.name, b.prefix).String() }
 
-func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
+// key gives each pack's slices, and each segment's shards, a folder of their own. To list the versions of one
+// object, SeaweedFS reads all of its folder. A prefix of such names must therefore reach the second hyphen.
+func (b *bucket) key(name string) string {
+	if words := strings.SplitN(name, "-", 3); len(words) == 3 && (words[0] == "slice" || words[0] == "shard") {
+		return path.Join(b.prefix, words[0]+"s", words[1], name)
+	}
+	return path.Join(b.prefix, name)
+}
 
 func (b *bucket) current(name string) version { return version{bucket: b, key: b.key(name)} }
 

@@ -26,6 +26,7 @@ func TestARealServer(t *testing.T) {
 	require.NoError(t, err)
 	_, _, err = bucket.Open(t.Context(), "one")
 	require.ErrorIs(t, err, fs.ErrNotExist)
+	requireSlicesAreSwappedAndDiscarded(t, bucket)
 
 	content := make([]byte, 9<<20)
 	rand.Read(content)
@@ -99,4 +100,19 @@ func TestMistakesAreNamed(t *testing.T) {
 		_, err := archive.New(address)
 		require.ErrorContains(t, err, want)
 	}
+}
+
+func requireSlicesAreSwappedAndDiscarded(t *testing.T, bucket pack.Archive) {
+	t.Helper()
+	const name = "slice-ab-0.slice"
+	first, second := bytes.Repeat([]byte{1}, 40), bytes.Repeat([]byte{2}, 40)
+	require.NoError(t, pack.PutObject(t.Context(), bucket, name, first))
+	for _, wanted := range []bool{true, false} {
+		swapped, err := pack.SwapObject(t.Context(), bucket, name, first, second)
+		require.NoError(t, err)
+		require.Equal(t, wanted, swapped)
+	}
+	require.NoError(t, pack.DiscardAll(t.Context(), bucket, "slice-ab-"))
+	_, _, err := bucket.Open(t.Context(), name)
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }
