@@ -13,7 +13,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
-	"regioncheck/internal/coordinator/admit"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
@@ -212,10 +211,12 @@ func TestATenantsFloodDoesNotCrowdOutItsSlots(t *testing.T) {
 
 func TestASubmittedSlotIsNoLongerOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const mostOut, atOnce = 25_000, 2 * api.MaxBatch
+		const atOnce = 2 * api.MaxBatch
 		r := newRig(t)
-		for range mostOut - atOnce {
-			admit.Place(r.admission, owedAccount(northline), []admit.Verifier{})
+		reserved := func() int64 {
+			time.Sleep(50 * time.Millisecond)
+			r.admission.Full(northline, 0)
+			return r.ledger.reserved.Load()
 		}
 		for range 2 {
 			var submissions []*api.Submission
@@ -226,9 +227,11 @@ func TestASubmittedSlotIsNoLongerOut(t *testing.T) {
 				require.NoError(t, err)
 				submissions = append(submissions, &api.Submission{Token: issued.Token})
 			}
+			require.EqualValues(t, atOnce, reserved())
 			for _, submission := range submissions {
 				r.submit(submission)
 			}
+			require.Zero(t, reserved())
 		}
 	})
 }

@@ -12,8 +12,8 @@ import (
 	"regioncheck/internal/pki/identity"
 )
 
-// peers keeps a link to each other replica. Messages go out on it, and that
-// replica's announcements come back.
+// peers keeps two links to each other replica. Entries go out on one, and that replica's announcements come back.
+// The other carries Raft's other messages, so that no heartbeat or vote waits behind entries, or for one that was lost.
 type peers struct {
 	identity *identity.Identity
 	hear     func(name string, b *rpc.Announcement)
@@ -22,8 +22,10 @@ type peers struct {
 	// heardAt has the time of each replica's last announcement, by name.
 	heardAt sync.Map
 
-	mu    sync.Mutex
-	links map[string]*rpc.Link
+	mu              sync.Mutex
+	links, controls map[string]*rpc.Link
+	// appended has where the last entries for each peer began.
+	appended map[string]entry.Position
 	// relays carry coordinators' requests to the leader, apart from Raft's: small ones, and bulk.
 	relays [2]*rpc.Link
 }
@@ -51,10 +53,10 @@ func (p *peers) relay(name string, bulk bool) *rpc.Link {
 func (p *peers) follow(membership entry.Membership) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	links := map[string]*rpc.Link{}
+	links, controls := map[string]*rpc.Link{}, map[string]*rpc.Link{}
 	for _, replica := range membership.Replicas {
 		if old := p.links[replica.Name]; old != nil && old.Addr() == replica.Addr {
-			links[replica.Name] = old
+			links[replica.Name], controls[replica.Name] = old, p.controls[replica.Name]
 		} else if replica.Name != p.identity.Name {
 			links[replica.Name] = rpc.NewLink(p.identity, replica.Addr, func(name string, b *rpc.Announcement) {
 				if b != nil {
@@ -62,14 +64,17 @@ func (p *peers) follow(membership entry.Membership) {
 				}
 				p.hear(name, b)
 			})
+			controls[replica.Name] = rpc.NewLink(p.identity, replica.Addr, func(string, *rpc.Announcement) {})
 		}
 	}
 	for name, old := range p.links {
 		if links[name] != old {
 			old.Stop()
+			p.controls[name].Stop()
 		}
 	}
-	p.links = links
+	p.links, p.controls = links, controls
+	p.appended = map[string]entry.Position{}
 }
 
 // all returns the links by name. The map is never changed after it is handed out.
@@ -119,8 +124,29 @@ func (p *peers) congested(name string) bool {
 	return queue > congestedAt
 }
 
+// linkFor returns the link for a message, or nil if it is to be dropped. Raft repeats an append that it is unsure of
+// at each answer to a heartbeat. Heartbeats overtake entries, so on a full link the repeats would pile up.
+func (p *peers) linkFor(m *consensus.Message) *rpc.Link {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	link := p.links[m.To]
+	switch {
+	case link == nil:
+		return nil
+	case !m.Appends():
+		return p.controls[m.To]
+	}
+	if from, has := m.FirstEntry(); has {
+		if queue, _ := link.Queue(); from == p.appended[m.To] && queue > congestedAt {
+			return nil
+		}
+		p.appended[m.To] = from
+	}
+	return link
+}
+
 func (p *peers) send(m *consensus.Message) error {
-	link := p.all()[m.To]
+	link := p.linkFor(m)
 	if link == nil {
 		return nil
 	}
@@ -139,6 +165,9 @@ func (p *peers) send(m *consensus.Message) error {
 
 func (p *peers) close() {
 	for _, link := range p.all() {
+		link.Close()
+	}
+	for _, link := range p.controls {
 		link.Close()
 	}
 	for _, link := range p.relays {
