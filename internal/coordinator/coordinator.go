@@ -25,7 +25,6 @@ import (
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/ledger/credit"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/protocol/challenge"
 	"regioncheck/internal/protocol/wire"
@@ -38,7 +37,7 @@ type Ledger interface {
 	FindOwed(ctx context.Context, id wire.ChallengeID) (ledger.Saved, bool, error)
 	Head(ctx context.Context, tenant string) (ledger.Head, error)
 	Now() ledger.Instant
-	Allowance(demand float64, reserved int) credit.Allowance
+	Load() meter.Reading
 	MarksDisk() (slow bool, err error)
 	Hindered() bool
 }
@@ -122,7 +121,7 @@ func newOn(q *queue.Queue, config Config) *Coordinator {
 	c.admission = admit.New(admit.Config{
 		Now:        func() time.Duration { return time.Since(began) },
 		Cores:      func() meter.Reading { return c.queue.Reading() },
-		Ledger:     c.Ledger.Allowance,
+		Ledger:     c.Ledger.Load,
 		RepeatRate: float64(repeatRate()),
 	})
 	c.metrics = newMetrics(config.Metrics, c.admission)

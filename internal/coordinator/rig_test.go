@@ -22,7 +22,6 @@ import (
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
-	"regioncheck/internal/ledger/credit"
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/beat"
@@ -218,7 +217,6 @@ type fakeLedger struct {
 	// proposals counts those that it was sent, and lagMs is how far its last entry is behind its clock.
 	proposals atomic.Int64
 	lagMs     int64
-	reserved  atomic.Int64
 	finds     atomic.Int64
 	heads     atomic.Int64
 	findDelay time.Duration
@@ -280,7 +278,4 @@ func (l *fakeLedger) Hindered() bool { return l.slowDisk }
 
 func (l *fakeLedger) MarksDisk() (bool, error) { return l.slowDisk, l.diskErr }
 
-func (l *fakeLedger) Allowance(_ float64, reserved int) credit.Allowance {
-	l.reserved.Store(int64(reserved))
-	return credit.Allowance{Silent: l.load.Read(time.Now()).Silent}
-}
+func (l *fakeLedger) Load() meter.Reading { return l.load.Read(time.Now()) }

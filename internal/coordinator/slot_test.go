@@ -13,6 +13,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/cluster/catalog"
+	"regioncheck/internal/coordinator/admit"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
@@ -211,12 +212,10 @@ func TestATenantsFloodDoesNotCrowdOutItsSlots(t *testing.T) {
 
 func TestASubmittedSlotIsNoLongerOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const atOnce = 2 * api.MaxBatch
+		const mostOut, atOnce = 25_000, 2 * api.MaxBatch
 		r := newRig(t)
-		reserved := func() int64 {
-			time.Sleep(50 * time.Millisecond)
-			r.admission.Full(northline, 0)
-			return r.ledger.reserved.Load()
+		for range mostOut - atOnce {
+			admit.Place(r.admission, owedAccount(northline), []admit.Verifier{})
 		}
 		for range 2 {
 			var submissions []*api.Submission
@@ -227,11 +226,9 @@ func TestASubmittedSlotIsNoLongerOut(t *testing.T) {
 				require.NoError(t, err)
 				submissions = append(submissions, &api.Submission{Token: issued.Token})
 			}
-			require.EqualValues(t, atOnce, reserved())
 			for _, submission := range submissions {
 				r.submit(submission)
 			}
-			require.Zero(t, reserved())
 		}
 	})
 }

@@ -131,3 +131,19 @@ func awaitVote(t *testing.T, cluster *ledgertest.Cluster, n *ledgertest.Node) {
 		return err
 	})
 }
+
+func TestAClientLearnsWhatTheLedgerHasCarriedForOthers(t *testing.T) {
+	simtest.Test(t, testAClientLearnsWhatTheLedgerHasCarriedForOthers)
+}
+
+func testAClientLearnsWhatTheLedgerHasCarriedForOthers(t *testing.T) {
+	cluster := ledgertest.Start(t, 3)
+	idle := cluster.NewClient(identity.Coordinator)
+	l := startLoad(t, cluster)
+	for range 3 {
+		time.Sleep(300 * time.Millisecond)
+		l.progress()
+	}
+	l.stop()
+	require.Eventually(t, func() bool { return idle.Load().Spare > 0 }, ledgertest.Patience, 10*time.Millisecond)
+}

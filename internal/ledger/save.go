@@ -10,11 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/meter"
-	"regioncheck/internal/ledger/credit"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
+	"regioncheck/internal/ledger/window"
 )
 
 const (
@@ -61,23 +60,31 @@ func (e UnansweredError) Covers(timeMs int64) bool {
 	return e.FromMs-slackMs <= timeMs && timeMs <= e.ToMs+slackMs
 }
 
-// The outbox holds saves until the leader's credit lets a sender take them. Tenants take turns.
+// The outbox holds saves, first come, first served, until a sender takes them.
 type outbox struct {
 	mu       sync.Mutex
-	waiting  fair.Queue[save]
+	waiting  []save
 	starting bool // a sender is on its way to take them
-	account  credit.Account
-	// need is what admission last said, at neededAt.
-	need     credit.Claim
-	neededAt time.Time
+	window   window.Window
 }
 
-// A saveRequest is some saves on their way. It has no payload if their life is over.
-type saveRequest struct {
-	saves   []save
-	payload []byte
-	until   time.Time // when to give them up
-	flight  credit.Flight
+func (o *outbox) backlog() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.waiting) == 0 {
+		return 0
+	}
+	return time.Since(o.waiting[0].came)
+}
+
+// Load is the reading of the saves since it was last called. Their wait includes the way to the ledger and back.
+func (c *Client) Load() meter.Reading {
+	r := c.admitted.Read(time.Now())
+	r.Backlog = c.outbox.backlog()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r.Spare, r.Total = c.total.Spare(), c.total.Rate()
+	return r
 }
 
 // Submit is Save for several proposals, without waiting. They are sent at once, with whatever else is waiting. It calls
@@ -119,8 +126,7 @@ func (c *Client) submit(proposals []Proposal, until time.Time, done func([]Resul
 	valid := 0
 	for i := range proposals {
 		if b.results[i].Err = proposals[i].Check(); b.results[i].Err == nil {
-			c.outbox.waiting.Push(proposals[i].Tenant, save{batch: b, index: i})
-			valid++
+			c.outbox.waiting, valid = append(c.outbox.waiting, save{batch: b, index: i}), valid+1
 		}
 	}
 	if valid == 0 {
@@ -136,50 +142,47 @@ func (c *Client) submit(proposals []Proposal, until time.Time, done func([]Resul
 
 // startSender has the waiting saves sent, if the window has room. It needs the outbox's lock.
 func (c *Client) startSender() {
-	if o := &c.outbox; !o.starting && o.waiting.Len() > 0 && o.account.HasRoom() {
+	if o := &c.outbox; !o.starting && len(o.waiting) > 0 && o.window.Room() > 0 {
 		o.starting = true
 		go c.send()
 	}
 }
 
-// nextRequest takes the saves whose turn it is from the outbox.
-func (c *Client) nextRequest() saveRequest {
+// nextRequest takes the oldest saves from the outbox, and says when to give them up. If their life is over, there is no request.
+func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
 	o := &c.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	now, size := time.Now(), 0
-	r := saveRequest{until: o.waiting.Peek().until}
-	alive, most := now.Before(r.until), min(o.account.Piece(), requestBytes)
-	for o.waiting.Len() > 0 && size < most && now.Before(o.waiting.Peek().until) == alive {
-		s := o.waiting.Pop()
+	now, count, size := time.Now(), 0, 0
+	until = o.waiting[0].until
+	alive, most := now.Before(until), min(max(o.window.Room(), 1), requestBytes)
+	for ; count < len(o.waiting) && size < most && now.Before(o.waiting[count].until) == alive; count++ {
+		s := o.waiting[count]
 		p := &s.proposals[s.index]
-		r.saves = append(r.saves, s)
-		size += len(p.Body) + len(p.Tenant) + len(p.Subject) + 2*len(p.ID) + 16
-		if s.until.Before(r.until) {
-			r.until = s.until
+		if size += len(p.Body) + len(p.Tenant) + len(p.Subject) + 2*len(p.ID) + 16; s.until.Before(until) {
+			until = s.until
 		}
 	}
-	if alive {
-		r.until = now.Add(max(r.until.Sub(now), leastPatience))
-		r.payload = make([]byte, 0, size)
-		for _, s := range r.saves {
-			r.payload = rpc.AppendSave(r.payload, &s.proposals[s.index])
+	if saves = slices.Clone(o.waiting[:count]); alive {
+		request, until = make([]byte, 0, size), now.Add(max(until.Sub(now), leastPatience))
+		for _, s := range saves {
+			request = rpc.AppendSave(request, &s.proposals[s.index])
 		}
-		r.flight = o.account.Send(now, len(r.payload))
 	}
-	o.starting = false
+	clear(o.waiting[:count])
+	o.waiting, o.starting = o.waiting[count:], false
+	o.window.Take(len(request))
 	c.startSender()
-	return r
+	return saves, request, until
 }
 
 // send makes one request, and passes on its results. Saves that must be sent again go back to the outbox.
 func (c *Client) send() {
-	request := c.nextRequest()
-	saves := request.saves
-	ctx, cancel := context.WithDeadline(context.Background(), request.until)
+	saves, request, until := c.nextRequest()
+	ctx, cancel := context.WithDeadline(context.Background(), until)
 	defer cancel()
 	began := time.Now()
-	reply, sent, err := c.try(ctx, rpc.KindSave, request.payload)
+	reply, sent, err := c.try(ctx, rpc.KindSave, request)
 	var results []Result
 	if err == nil {
 		results, err = rpc.DecodeResults(reply, len(saves))
@@ -188,24 +191,24 @@ func (c *Client) send() {
 		if sent {
 			c.noteTried(saves, began)
 		}
-		c.putBack(request, err)
+		c.putBack(saves, len(request), err)
 		return
 	}
-	// The ledger has done its part. The wait for this coordinator's own disk is none of its load.
-	now := time.Now()
-	c.savedBytes.Add(uint64(len(request.payload)))
+	c.noteKept(saves, results)
+	now, firsts := time.Now(), 0
+	for _, r := range results {
+		if r.Saved.First {
+			firsts++
+		}
+	}
+	c.savedBytes.Add(uint64(len(request)))
 	for _, m := range c.meters() {
 		m.Leave(now, len(saves), now.Sub(saves[len(saves)-1].came))
 	}
 	c.outbox.mu.Lock()
-	c.outbox.account.Saved(now, request.flight, len(saves))
+	c.outbox.window.Answer(began, now, len(request), len(request)*firsts/len(saves))
 	c.startSender()
 	c.outbox.mu.Unlock()
-	if err := c.keep(ctx, c.memory.latest()); err != nil {
-		c.noteTried(saves, began)
-		results = slices.Repeat([]Result{{Err: err}}, len(saves))
-	}
-	c.noteKept(saves, results)
 	for i, s := range saves {
 		s.finish(results[i])
 	}
@@ -220,27 +223,25 @@ func (c *Client) noteTried(saves []save, began time.Time) {
 }
 
 // putBack ends a request that failed. Its deadline was that of its oldest save, so the others may have time left.
-func (c *Client) putBack(request saveRequest, err error) {
-	again, ended := map[string][]save{}, 0
-	for _, s := range request.saves {
+func (c *Client) putBack(saves []save, bytes int, err error) {
+	var again []save
+	for _, s := range saves {
 		if errors.Is(err, rpc.ErrElsewhere) || errors.Is(err, context.DeadlineExceeded) && time.Now().Before(s.until) {
-			tenant := s.proposals[s.index].Tenant
-			again[tenant] = append(again[tenant], s)
+			again = append(again, s)
 		} else {
-			ended++
 			s.finish(Result{Err: err})
 		}
 	}
 	for _, m := range c.meters() {
-		m.Drop(ended)
+		m.Drop(len(saves) - len(again))
 	}
 	o := &c.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.account.Drop(request.flight)
-	for tenant, saves := range again {
-		o.waiting.Return(tenant, saves...)
+	if bytes > 0 {
+		o.window.Drop(bytes)
 	}
+	o.waiting = slices.Insert(o.waiting, 0, again...)
 	c.startSender()
 }
 

@@ -12,8 +12,14 @@ type Reading struct {
 	Arrived, Served int
 	// Wait is the least that any served work had waited. A hiccup delays only some work, but a queue delays all of it.
 	Wait time.Duration
-	// Capacity is how much it could serve in a second, or 0 if it cannot tell.
-	Capacity float64
+	// Busy is the share of its capacity in use, or 0 if it cannot tell.
+	Busy float64
+	// Spare is how much more a second it has lately served than it serves now, counting what others send it.
+	Spare float64
+	// Total is how much it serves a second, counting what others send it, or 0 if it cannot tell.
+	Total float64
+	// Backlog is how long the oldest work that has not been sent to it has been held back.
+	Backlog time.Duration
 	// Silent is how long work has waited with none served.
 	Silent time.Duration
 }

@@ -1,11 +1,12 @@
 // Package admit decides which asks a coordinator takes on. It touches no socket or clock.
 //
-// The coordinator's cores, the ledger and each verifier state how many checks a second they can take. A limiter for each
-// divides that fairly between tenants. A challenge reserves its save, and a tenant with many reservations is held to
-// what is known to fit, since its load shows only seconds later. See journal/credits.md.
+// The coordinator's cores, the ledger and each verifier have a limiter, and all work alike. A limiter is open until it
+// suspects a queue. It then hands out a little less than the resource serves, divided fairly between tenants, for as
+// long as that shortens the wait. After that its budget rises until a queue forms again, or nothing is refused.
 package admit
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +14,7 @@ import (
 	"time"
 
 	"regioncheck/internal/base/meter"
-	"regioncheck/internal/ledger/credit"
+	"regioncheck/internal/protocol/beat"
 )
 
 // Cause says why an ask was refused. It is also a label of metrics.
@@ -26,7 +27,7 @@ const (
 	Stalled         Cause = "stalled" // the ledger or the cores serve nothing, perhaps only for this coordinator
 	LedgerBusy      Cause = "ledger"
 	VerifiersBusy   Cause = "verifiers"
-	TooManyOut      Cause = "unsubmitted" // the tenant reserves saves faster than the ledger could make them
+	TooManyOut      Cause = "unsubmitted" // the tenant has more challenges out than the ledger is known to save in time
 )
 
 // Refusal is the answer to an ask. The zero value admits it.
@@ -38,6 +39,9 @@ type Refusal struct {
 // Refused reports whether the ask must be answered with retry-later.
 func (r Refusal) Refused() bool { return r.Cause != "" }
 
+// The lag is a mean of about lagChecks checks, in which none counts for more than longestLag.
+const lagChecks, longestLag = 200, 3 * time.Second
+
 // retrySpread is how many different waits are handed out, a second apart.
 const retrySpread = 5
 
@@ -46,13 +50,16 @@ func refuse(cause Cause, atLeast time.Duration) Refusal {
 	return Refusal{cause, atLeast.Truncate(time.Second) + time.Duration(1+rand.IntN(retrySpread))*time.Second}
 }
 
+// Verifier is a verifier's last word on its load. A *roster.Member is one.
+type Verifier interface {
+	Status() (status beat.Status, up bool)
+}
+
 // Config holds what a controller reads. None of it may block.
 type Config struct {
 	// Now is the time since any fixed moment.
-	Now   func() time.Duration
-	Cores func() meter.Reading
-	// Ledger is told the saves a second that asks would lead to, and how many are reserved.
-	Ledger func(demand float64, reserved int) credit.Allowance
+	Now           func() time.Duration
+	Cores, Ledger func() meter.Reading
 	// RepeatRate is the most that Repeat allows one address in a second.
 	RepeatRate float64
 }
@@ -64,33 +71,25 @@ type Controller struct {
 	mu        sync.Mutex
 	subjects  *subjects
 	repeats   repeats
-	reserved  reservations
+	out       outstanding
 	own       []*limiter // the ledger and the cores
 	verifiers map[Verifier]*limiter
+	lag       time.Duration // from an ask to its submission
 }
 
 // New returns a controller with every limiter open.
 func New(cfg Config) *Controller {
-	c := &Controller{
+	return &Controller{
 		now: cfg.Now, repeats: repeats{most: cfg.RepeatRate, level: cfg.RepeatRate}, subjects: newSubjects(), verifiers: map[Verifier]*limiter{},
-		reserved: reservations{tabs: map[string]*tab{}},
+		own: []*limiter{newLimiter(ledgerKind, cfg.Ledger), newLimiter(coresKind, cfg.Cores)}, out: outstanding{tabs: map[string]*tab{}},
 	}
-	ledger := func(_ time.Duration, demand float64, _ int) credit.Allowance {
-		yield := c.reserved.yield()
-		allowed := cfg.Ledger(demand*yield, max(c.reserved.total, 0))
-		allowed.Rate /= yield
-		allowed.Ceiling /= yield
-		return allowed
-	}
-	c.own = []*limiter{newLimiter(LedgerBusy, ledger), newLimiter(CoordinatorBusy, coresOf(cfg.Cores, &c.reserved))}
-	return c
 }
 
 // Full refuses so many asks, before they are decoded, if there is no room for the first. It takes no room.
 func (c *Controller) Full(tenant string, asks int) Refusal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	refusal := c.refusalOf(c.now(), tenant, c.own, false)
+	refusal := cmp.Or(c.refusalOf(c.now(), tenant, c.own, false), c.tooManyOut(c.now(), tenant))
 	if refusal.Refused() {
 		for _, l := range c.own {
 			l.account(tenant).asked += asks
@@ -109,15 +108,28 @@ func (c *Controller) Admit(tenant, subject string, subjectRate float64) Refusal 
 	if wait := c.subjects.take(now, tenant, subject, subjectRate); wait > 0 {
 		return refuse(SubjectLimit, wait)
 	}
+	if r := c.tooManyOut(now, tenant); r.Refused() {
+		return r
+	}
 	// A batch that Full let in may overdraw. Otherwise every batch would be decoded, for the sake of its first few asks.
 	return c.take(now, tenant, c.own, true)
 }
 
-// Submitted ends the reservation of a tenant's challenge of that age.
-func (c *Controller) Submitted(tenant string, age time.Duration) {
+func (c *Controller) tooManyOut(now time.Duration, tenant string) Refusal {
+	if c.out.hasRoom(now, tenant, c.own[0]) {
+		return Refusal{}
+	}
+	return refuse(TooManyOut, 0)
+}
+
+// Submitted notes how long after its ask a tenant's check was first submitted.
+func (c *Controller) Submitted(tenant string, lag time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.reserved.submitted(c.now(), tenant, age)
+	c.out.submitted(c.now(), tenant, lag)
+	if !c.own[0].held() && !c.own[1].held() { // Checks that a pause or a queue has held up would slow its draining.
+		c.lag += (min(max(lag, 0), longestLag) - c.lag) / lagChecks
+	}
 }
 
 // Work takes room on the cores alone, for a request that leads to no check.
@@ -150,12 +162,12 @@ func Place[V Verifier](c *Controller, tenant string, picked []V) (priority bool,
 	}
 	now := c.now()
 	if r = c.take(now, tenant, limiters, false); !r.Refused() {
-		c.reserved.issued(now, tenant)
+		c.out.issued(now, tenant)
 	}
 	busiest := -1.0
 	for _, l := range limiters {
-		if l.demand > busiest {
-			busiest, priority = l.demand, l.modest(l.account(tenant))
+		if l.served > busiest {
+			busiest, priority = l.served, l.modest(l.account(tenant))
 		}
 	}
 	return priority, r
@@ -166,21 +178,44 @@ func (c *Controller) HasRoom(tenant string, verifier Verifier) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.verifiers[verifier]
-	return l == nil || l.level == 0 || !c.refusalOf(c.now(), tenant, []*limiter{l}, false).Refused()
+	return l == nil || l.budget == 0 || !c.refusalOf(c.now(), tenant, []*limiter{l}, false).Refused()
 }
 
 func (c *Controller) limiterOf(verifier Verifier) *limiter {
 	l := c.verifiers[verifier]
 	if l == nil {
-		l = newLimiter(VerifiersBusy, newVerifierLoad(c.now(), verifier).allowance)
-		c.verifiers[verifier] = l
+		l = newLimiter(verifierKind, readingsOf(verifier))
+		l.takenSince, c.verifiers[verifier] = c.now(), l
 	}
 	return l
 }
 
+// fullAt is the share of a verifier that can be used before its provers wait.
+const fullAt = 0.93
+
+// What a verifier has turned away over more than staleAfter says nothing of its load now.
+const staleAfter = time.Second
+
+// readingsOf reads a verifier's beats. It keeps its own queue short by turning provers away, so its wait is taken to be
+// the time that it lacked in one step.
+func readingsOf(verifier Verifier) func() meter.Reading {
+	last, _ := verifier.Status()
+	return func() (r meter.Reading) {
+		status, _ := verifier.Status()
+		if status.Run == last.Run && status.Exchanges > last.Exchanges && status.Clock-last.Clock < staleAfter {
+			served, refused := int(status.Exchanges-last.Exchanges), int(status.Refused-last.Refused)
+			excess := float64(refused)/float64(served+refused) + max(min(status.Busy, 1)-fullAt, 0)
+			wait := time.Duration(excess * float64(verifierKind.step))
+			r = meter.Reading{Span: status.Clock - last.Clock, Arrived: served + refused, Served: served, Wait: wait, Busy: status.Busy}
+		}
+		last = status
+		return r
+	}
+}
+
 // A Load is what a controller knows of one kind of resource.
 type Load struct {
-	// Wait is how long work takes, and Floor the part of that which is no queue.
+	// Wait is the last reading, and Floor the part of it that is taken for delay.
 	Wait, Floor time.Duration
 	// Budget is in asks a second, or 0 if there is no limit.
 	Budget float64
@@ -196,11 +231,9 @@ func (c *Controller) Load(resource Cause) (most Load) {
 		if l.cause != resource {
 			continue
 		}
-		l.update(c.now(), &c.reserved)
-		const mostUnlimited = 0.95
-		a := l.allowed
-		load := Load{a.Delay + a.Queue, a.Delay, a.Rate, min(a.Queue.Seconds()/credit.Tolerance.Seconds(), mostUnlimited)}
-		if a.Rate > 0 || l.stalled() {
+		c.update(c.now(), l)
+		load := Load{l.wait, l.floor, l.budget, min(float64(l.queue())/float64(l.long), mostShare)}
+		if l.budget > 0 || l.stalled {
 			load.Pressure = 1
 		}
 		if load.Pressure >= most.Pressure {
@@ -210,14 +243,18 @@ func (c *Controller) Load(resource Cause) (most Load) {
 	return most
 }
 
+func (c *Controller) update(now time.Duration, l *limiter) {
+	if l.cause == VerifiersBusy {
+		l.update(now, 0)
+	} else {
+		l.update(now, c.lag)
+	}
+}
+
 func (c *Controller) refusalOf(now time.Duration, tenant string, limiters []*limiter, overdraw bool) (r Refusal) {
 	for _, l := range limiters {
-		l.update(now, &c.reserved)
-		a := l.account(tenant)
-		if l.ceiling > 0 {
-			a.reserved = c.reserved.of(tenant)
-		}
-		if cause := l.refuses(now, a, overdraw); cause != "" && !r.Refused() {
+		c.update(now, l)
+		if cause := l.refuses(now, l.account(tenant), overdraw); cause != "" && !r.Refused() {
 			r = refuse(cause, 0)
 		}
 	}

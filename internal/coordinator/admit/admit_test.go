@@ -12,7 +12,6 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/meter"
-	"regioncheck/internal/ledger/credit"
 	"regioncheck/internal/protocol/beat"
 )
 
@@ -130,13 +129,7 @@ func TestAFullTownDoesNotTurnAwayTheRestOfItsRegion(t *testing.T) {
 
 func stopped() (*Controller, *time.Duration) {
 	now, idle := new(time.Duration), func() meter.Reading { return meter.Reading{} }
-	open := func(float64, int) credit.Allowance { return credit.Allowance{} }
-	return New(Config{Now: func() time.Duration { return *now }, Cores: idle, Ledger: open, RepeatRate: 100}), now
-}
-
-// allowing is a resource that always states one rate.
-func allowing(rate float64) resource {
-	return func(time.Duration, float64, int) credit.Allowance { return credit.Allowance{Rate: rate} }
+	return New(Config{Now: func() time.Duration { return *now }, Cores: idle, Ledger: idle, RepeatRate: 100}), now
 }
 
 func TestASubjectIsToldHowLongToWait(t *testing.T) {
@@ -158,7 +151,7 @@ func TestAFloodOfBatchesIsRefusedUndecoded(t *testing.T) {
 	c, now := stopped()
 	admitted := 0
 	for ; *now < time.Second; *now += ms {
-		c.own[1].read = allowing(4000)
+		c.own[1].divide(*now, 4000)
 		if c.Full("northline", 20).Refused() {
 			continue
 		}
@@ -168,6 +161,14 @@ func TestAFloodOfBatchesIsRefusedUndecoded(t *testing.T) {
 		}
 	}
 	assert.InEpsilon(t, 4000, admitted, 0.05)
+}
+
+func TestAQueueIsNotTakenForSlowChecks(t *testing.T) {
+	c, _ := stopped()
+	c.Submitted("northline", time.Hour)
+	c.own[1].wait = time.Second
+	c.Submitted("northline", time.Hour)
+	assert.Equal(t, longestLag/lagChecks, c.lag)
 }
 
 func TestMemoryDoesNotGrowWithPastTenants(t *testing.T) {
@@ -184,7 +185,13 @@ func TestMemoryDoesNotGrowWithPastTenants(t *testing.T) {
 }
 
 func TestABudgetIsDividedMaxMinFairly(t *testing.T) {
-	level := func(demands ...float64) float64 { return credit.FairShare(1000, demands) }
+	level := func(demands ...float64) float64 {
+		s := shares{accounts: map[string]*account{}}
+		for i, demand := range demands {
+			s.account(strconv.Itoa(i)).demand = demand
+		}
+		return s.levelFor(1000)
+	}
 	assert.Equal(t, 450.0, level(5000, 100, 600))
 	assert.Equal(t, 900.0, level(100, 200), "the largest may grow into what is left")
 	assert.Equal(t, 1000.0, level())
@@ -245,7 +252,7 @@ func TestATenantUnderItsShareGetsWholeBatches(t *testing.T) {
 	admitted := func(budget float64, every time.Duration) (perSecond float64) {
 		c, now := stopped()
 		for ; *now < seconds*time.Second; *now += ms {
-			c.own[0].read = allowing(budget)
+			c.own[0].divide(*now, budget)
 			c.Admit("greedy", now.String(), 200)
 			if *now%every != time.Second%every || c.Full("small", api.MaxBatch).Refused() {
 				continue
@@ -268,7 +275,7 @@ func TestASmallTenantsBatchFitsOnAFullVerifier(t *testing.T) {
 	five, asked, refused := models(5, 500), 0, 0
 	for ; *now < 20*time.Second; *now += ms {
 		for _, m := range five {
-			c.limiterOf(m).read = allowing(m.capacity)
+			c.limiterOf(m).divide(*now, m.capacity)
 		}
 		if Place(c, "greedy", five); *now%(2*time.Second) != time.Second {
 			continue

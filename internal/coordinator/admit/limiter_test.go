@@ -2,11 +2,12 @@ package admit
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"regioncheck/internal/base/meter"
 )
 
 // surge is the shape of scenarios/thin-ledger.json, ten seconds sooner.
@@ -84,6 +85,22 @@ func TestALinkThatNarrowsIsFollowed(t *testing.T) {
 	t.Log(large.verdicts[4:26], large.p99(4, 18), large.p99(18, 26))
 	assert.Greater(t, large.worstSecond(12, 26), 0.85*s.narrowed)
 	assert.Less(t, large.p99(18, 26), 300*ms)
+}
+
+func TestACoordinatorThatWasCutOffTakesItsLoadBackAtOnce(t *testing.T) {
+	l, now := newLimiter(ledgerKind, nil), time.Duration(0)
+	play := func(span time.Duration, r meter.Reading) {
+		r.Span = l.step
+		l.read = func() meter.Reading { return r }
+		for end := now + span; now < end; now += l.step {
+			l.taken += r.Arrived
+			l.update(now, 0)
+		}
+	}
+	play(3*time.Second, meter.Reading{Arrived: 100, Served: 100, Wait: 20 * ms})
+	play(5*time.Second, meter.Reading{Silent: time.Second})
+	play(l.step, meter.Reading{Arrived: 2, Served: 2, Wait: 50 * ms})
+	assert.Zero(t, l.budget)
 }
 
 func TestLoadThatMovesToOtherCoordinatorsIsNoRush(t *testing.T) {
@@ -228,52 +245,4 @@ func TestLongSpikesDoNotKeepTheBudgetOfAPause(t *testing.T) {
 	}
 	large, _ := s.beside(steady(0, 30, 900))
 	assert.Equal(t, 1.0, large.admittedShare(20, 30))
-}
-
-func TestSlowSyncsAreNotLoad(t *testing.T) {
-	for _, rate := range []float64{1, 4000} {
-		s := sim{link: 12000, trouble: trouble{span: span{3 * time.Second, 10 * time.Second}, sync: 600 * ms}, patient: true}
-		large, small := s.beside(steady(0, 15, rate))
-		assert.Equal(t, 1.0, small.admittedShare(0, 15), rate)
-		assert.Empty(t, large.waits, rate)
-	}
-}
-
-func TestAHerdThatFitsIsNoOverload(t *testing.T) {
-	t.Parallel()
-	s := sim{link: 130_000, coordinators: 12, distance: 22 * ms, hold: 100 * ms, pauses: []span{{5 * time.Second, 300 * ms}}}
-	large, _ := s.beside([][2]float64{{0, 5000}, {2, 5000}, {4, 60000}, {6, 60000}})
-	t.Log(large.p99(2, 5), large.p99(5, 7))
-	assert.Equal(t, 1.0, large.goodShare(0, 6))
-	assert.Less(t, large.p99(2, 5), 40*ms)
-	assert.Less(t, large.p99(5, 7), 500*ms)
-}
-
-func TestAFallOfTheCapacityCostsSecondsAndNoElection(t *testing.T) {
-	s := sim{link: 12000, narrowed: 600, coordinators: 2, hold: 80 * ms}
-	large, small := s.beside(steady(0, 20, 3000))
-	t.Log(large.verdicts[4:20], large.p99(4, 20), small.p99(4, 20))
-	assert.Less(t, large.p99(4, 20), 4*time.Second)
-	assert.Less(t, small.p99(4, 20), time.Second, "tenants take turns")
-	assert.Less(t, large.p99(14, 20), 300*ms)
-	assert.Greater(t, large.worstSecond(5, 20)+small.worstSecond(5, 20), 0.8*s.narrowed)
-	assert.Zero(t, s.elections)
-}
-
-func TestANewLeaderLetsNoFloodIn(t *testing.T) {
-	s := sim{link: 2000, pauses: []span{{6 * time.Second, 300 * ms}}}
-	large, _ := s.beside(steady(0, 9, 20000))
-	assert.Less(t, float64(slices.Max(large.admitted[6:9])), 1.3*s.link)
-}
-
-func TestALeaderThatGrantsNothingIsStillProtected(t *testing.T) {
-	t.Parallel()
-	s := sim{link: 4700, oldLeader: true, pauses: []span{{2 * time.Second, 500 * ms}}}
-	large, small := s.beside(surge(0.6*s.link, 3*s.link))
-	t.Log(large.verdicts[:20], large.p99(6, 14))
-	assert.Equal(t, 1.0, large.admittedShare(0, 5))
-	assert.Greater(t, large.worstSecond(9, 14), 0.8*s.link)
-	assert.Less(t, large.p99(6, 14), time.Second)
-	assert.Greater(t, small.admittedShare(7, 20), 0.99)
-	assert.Zero(t, s.elections)
 }

@@ -2,12 +2,12 @@ package admit
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"regioncheck/api"
-	"regioncheck/internal/ledger/credit"
 )
 
 const (
@@ -16,18 +16,15 @@ const (
 	leastBurst = 8
 	// The asks of one batch are placed within batchSpan.
 	batchSpan = 20 * time.Millisecond
-	// A tenant's provers are slow if it has reserved more than its share of the ceiling for so long.
-	slowAfter = 2 * time.Second
 	// demandHalfLife is how soon a tenant's demand is forgotten.
 	demandHalfLife = 100 * time.Millisecond
 )
 
 // An account is one tenant's use of a limiter.
 type account struct {
-	bucket   *rate.Limiter // nil while there is no limit
-	asked    int           // since the last tally
-	demand   float64       // asks a second
-	reserved int           // its challenges that may yet be submitted
+	bucket *rate.Limiter // nil while there is no limit
+	asked  int           // since the last tally
+	demand float64       // asks a second
 	// Until batchUntil, it may overdraw a shallow resource by a batch.
 	batchUntil time.Duration
 }
@@ -37,9 +34,8 @@ type shares struct {
 	accounts map[string]*account
 	shallow  bool    // the resource turns a batch away, unless that has priority
 	level    float64 // asks a second for any one tenant, or 0 for no limit
-	ceiling  float64 // the same for one whose provers are slow
 	demand   float64 // of all tenants
-	taken    int     // in all
+	taken    int     // since its reader last cleared it
 }
 
 func instant(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
@@ -53,38 +49,30 @@ func (s *shares) account(tenant string) *account {
 	return a
 }
 
-// rateOf is a tenant's limit in asks a second, or 0 for none.
-func (s *shares) rateOf(a *account) float64 {
-	if float64(a.reserved) > s.ceiling*slowAfter.Seconds() {
-		return credit.Least(s.level, s.ceiling)
+func (s *shares) burst() int { return max(int(s.level*burst.Seconds()), leastBurst) }
+
+// burstOf lets a tenant that is under its share ask in whole batches.
+func (s *shares) burstOf(a *account) int {
+	if a.demand < s.level && !s.shallow {
+		return max(s.burst(), api.MaxBatch)
 	}
-	return s.level
+	return s.burst()
 }
 
 // hasRoom reports whether the tenant is within its rate. If it may overdraw, it gets a second burst.
 // A modest tenant's passes have priority, so a shallow resource takes one batch of them from a tenant that owes nothing.
 func (s *shares) hasRoom(now time.Duration, a *account, overdraw bool) bool {
-	limit := s.rateOf(a)
-	if limit == 0 {
-		a.bucket = nil
+	if s.level == 0 {
 		return true
 	}
-	ahead := max(int(limit*burst.Seconds()), leastBurst)
-	depth := ahead
-	if a.demand < limit && !s.shallow { // A tenant that is under its share may ask in whole batches.
-		depth = max(ahead, api.MaxBatch)
-	}
 	if a.bucket == nil {
-		a.bucket = rate.NewLimiter(rate.Limit(limit), depth)
-	} else if a.bucket.Limit() != rate.Limit(limit) || a.bucket.Burst() != depth {
-		a.bucket.SetLimitAt(instant(now), rate.Limit(limit))
-		a.bucket.SetBurstAt(instant(now), depth)
+		a.bucket = rate.NewLimiter(rate.Limit(s.level), s.burstOf(a))
 	}
 	tokens := a.bucket.TokensAt(instant(now))
 	if s.shallow && tokens >= float64(a.bucket.Burst()) && s.modest(a) {
 		a.batchUntil = now + batchSpan
 	}
-	return tokens > 0 || overdraw && tokens > -float64(ahead) || now < a.batchUntil && tokens > -api.MaxBatch
+	return tokens > 0 || overdraw && tokens > -float64(s.burst()) || now < a.batchUntil && tokens > -api.MaxBatch
 }
 
 func (s *shares) take(now time.Duration, a *account) {
@@ -113,15 +101,35 @@ func (s *shares) tally(now, elapsed time.Duration) {
 	s.demand = total
 }
 
-// divide gives every tenant the same share of each rate.
-func (s *shares) divide(budget, ceiling float64) {
-	s.level, s.ceiling = 0, 0
-	if budget == 0 && ceiling == 0 {
+// divide gives every tenant the same rate, or none if the budget is 0.
+func (s *shares) divide(now time.Duration, budget float64) {
+	if budget == 0 && s.level == 0 {
 		return
 	}
+	s.level = s.levelFor(budget)
+	for _, a := range s.accounts {
+		if budget == 0 {
+			a.bucket = nil
+		} else if a.bucket != nil {
+			a.bucket.SetLimitAt(instant(now), rate.Limit(s.level))
+			a.bucket.SetBurstAt(instant(now), s.burstOf(a))
+		}
+	}
+}
+
+// levelFor returns the rate at which those who ask for less get all of it, and the others share the rest equally.
+func (s *shares) levelFor(budget float64) (level float64) {
 	demands := make([]float64, 0, len(s.accounts))
 	for _, a := range s.accounts {
 		demands = append(demands, a.demand)
 	}
-	s.level, s.ceiling = credit.FairShare(budget, demands), credit.FairShare(ceiling, demands)
+	slices.Sort(demands)
+	level = budget
+	for i, demand := range demands {
+		if level = budget / float64(len(demands)-i); demand >= level {
+			break
+		}
+		budget -= demand
+	}
+	return level
 }

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"cmp"
 	"flag"
 	"math"
 	"math/rand/v2"
@@ -9,13 +8,12 @@ import (
 	"strconv"
 	"time"
 
-	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/meter"
-	"regioncheck/internal/ledger/credit"
+	"regioncheck/internal/ledger/window"
 	"regioncheck/internal/protocol/beat"
 )
 
-// The simulation has real controllers, accounts and a real bank, and models of all else. A check is good if every verifier picked for it
+// The simulation has real controllers and windows, and models of all else. A check is good if every verifier picked for it
 // served it, which is the worst case, and it was saved.
 const (
 	tick   = time.Millisecond
@@ -129,18 +127,13 @@ type save struct {
 	came time.Duration
 }
 
-// A proposal is a save at the leader.
-type proposal struct{ answer, lose func() }
-
 // A site is a coordinator.
 type site struct {
 	*Controller
 	cores, ledger     meter.Meter
 	asks, submissions line
-	account           credit.Account
-	need              credit.Claim
-	claiming          bool
-	unsent            fair.Queue[save]
+	window            window.Window
+	unsent            []save
 	up, down          pipe
 }
 
@@ -150,7 +143,6 @@ type flow struct {
 	rate      [][2]float64 // [second, asks a second], joined by straight lines
 	subject   string       // empty for a new subject each time
 	verifiers []*model
-	leaves    bool // it submits nothing
 	retries   bool // it comes back when it is told to
 
 	asked, admitted, good [64]int // by the second of the ask
@@ -201,7 +193,6 @@ func (p span) has(now time.Duration) bool { return now >= p.from && now < p.from
 type trouble struct {
 	span
 	delay, jitter, detour time.Duration
-	sync                  time.Duration // of the disks
 	loss                  float64
 	// window, if set, is the share of the link that TCP carries at first. It doubles in opening, while it holds saves back.
 	window  float64
@@ -246,8 +237,6 @@ type sim struct {
 	// coldTrips is how many round trips the link then takes to reach its rate, as new TCP connections do.
 	coldTrips float64
 	noWindow  bool
-	// An oldLeader has no window, and grants nothing.
-	oldLeader bool
 	// narrowed, if set, is the link's capacity from the fourth second. Patient followers hold no elections.
 	narrowed float64
 	patient  bool
@@ -265,15 +254,13 @@ type sim struct {
 	rng       *rand.Rand
 	sites     []*site
 	wire      line
-	bank      *credit.Bank
-	rehearsal *credit.Rehearsal
-	pending   []proposal      // which wait for the window
 	sent      []func()        // for each save that has reached the link, what becomes of it if the leader changes
 	queued    []time.Duration // the link's queue, tick by tick
+	saved     uint64
+	total     meter.Total
 	elections int
 	elected   []span
 	pausedAt  time.Duration
-	syncedAt  time.Duration
 	requests  int
 	later     map[time.Duration][]func()
 }
@@ -294,7 +281,6 @@ func (s *sim) any() *site {
 
 func (s *sim) run() {
 	s.rng, s.later, s.distance = rand.New(rand.NewPCG(s.seed, *otherSeed)), map[time.Duration][]func(){}, max(s.distance, 4*ms)
-	s.bank = credit.NewBank()
 	if s.coordinators == 0 {
 		s.coordinators = 3
 	}
@@ -303,11 +289,12 @@ func (s *sim) run() {
 		c.Controller = New(Config{
 			Now:   func() time.Duration { return s.now },
 			Cores: func() meter.Reading { return c.cores.Read(s.clock()) },
-			Ledger: func(demand float64, reserved int) credit.Allowance {
-				c.need = credit.Claim{Demand: demand, Reserved: reserved, Waiting: c.unsent.Len()}
-				allowed := c.account.Allowance(s.clock(), c.need)
-				allowed.Silent = c.ledger.Read(s.clock()).Silent
-				return allowed
+			Ledger: func() meter.Reading {
+				r := c.ledger.Read(s.clock())
+				if r.Spare, r.Total = s.total.Spare(), s.total.Rate(); len(c.unsent) > 0 {
+					r.Backlog = s.now - c.unsent[0].came
+				}
+				return r
 			},
 		})
 		s.sites = append(s.sites, c)
@@ -355,24 +342,17 @@ func (s *sim) work() {
 	for i, m := range s.fleet {
 		m.advance((s.now+time.Duration(17*i)*tick)%beat.Interval == 0, s.rng)
 	}
+	s.total.Note(s.clock(), s.saved)
 	paused := s.during(s.pauses)
-	for i, c := range s.sites {
+	for _, c := range s.sites {
 		if !s.during(s.coreStalls) {
 			c.submissions.serve(c.asks.serve(s.inATick(s.cores)))
 		}
-		for !paused && c.unsent.Len() > 0 && (s.noWindow || c.account.HasRoom()) {
-			s.send(c, c.unsent.Pop())
-		}
-		if !paused && !s.oldLeader && !c.claiming && (s.now+time.Duration(7*i+3)*tick)%credit.ClaimEvery == 0 {
-			s.claim(uint64(i), c)
+		for ; !paused && len(c.unsent) > 0 && (s.noWindow || c.window.Room() > 0); c.unsent = c.unsent[1:] {
+			s.send(c, c.unsent[0])
 		}
 	}
 	if paused {
-		for _, p := range slices.Backward(s.pending) {
-			p.lose()
-		}
-		s.pending, s.rehearsal = nil, nil
-		s.bank.Resign()
 		for _, lost := range slices.Backward(s.sent[len(s.sent)-len(s.wire.jobs):]) {
 			lost()
 		}
@@ -383,7 +363,6 @@ func (s *sim) work() {
 	if s.narrowed > 0 && s.now == 4*time.Second {
 		s.link = s.narrowed
 	}
-	s.lead()
 	warmth := 1.0
 	if s.pausedAt > 0 {
 		warmth = min(math.Pow(1.5, float64(s.now-s.pausedAt)/float64(s.distance)-s.coldTrips), 1)
@@ -408,7 +387,7 @@ func (s *sim) work() {
 }
 
 func (s *sim) onCore(c *site, l *line, cost float64, done func()) {
-	asks := int(math.Round(cost * checkCost))
+	asks := int(math.Round(cost / askCost))
 	c.cores.Enter(s.clock(), asks)
 	l.jobs = append(l.jobs, job{cost, s.now, func() {
 		c.cores.Leave(s.clock(), asks, max(c.asks.wait(s.now), c.submissions.wait(s.now)))
@@ -443,7 +422,7 @@ func (s *sim) ask(f *flow) {
 		for _, m := range f.verifiers {
 			k.measured = m.serve(priority) && k.measured
 		}
-		if s.rng.Float64() < s.abandoned || f.leaves {
+		if s.rng.Float64() < s.abandoned {
 			return
 		}
 		s.after(flight/2+s.hold+time.Duration(s.rng.Int64N(int64((flight+s.hold/2)/tick)))*tick, func() {
@@ -469,114 +448,41 @@ func (s *sim) submit(k *check) {
 	c.Submitted(k.tenant, s.now-k.asked)
 	s.onCore(c, &c.submissions, 1-askCost, func() {
 		c.ledger.Enter(s.clock(), 1)
-		c.unsent.Push(k.tenant, save{k, s.now})
+		c.unsent = append(c.unsent, save{k, s.now})
 	})
 }
 
-// toLeader carries a request, and toSite its answer.
-func (s *sim) toLeader(c *site, arrive func()) {
-	way := s.distance / 4
-	if c == s.sites[0] && s.has(s.now) {
-		way += s.detour
-	}
-	s.cross(&c.up, way, false, arrive)
-}
-
-func (s *sim) toSite(c *site, arrive func()) { s.cross(&c.down, s.distance/4, true, arrive) }
-
-func (s *sim) claim(id uint64, c *site) {
-	claim, sent := c.need, s.clock()
-	claim.Client, claim.Waiting, claim.Capacity = id, c.unsent.Len(), c.account.Capacity()
-	c.claiming = true
-	s.toLeader(c, func() {
-		if s.during(s.pauses) {
-			c.claiming = false
-			return
-		}
-		grant := s.bank.Grant(s.clock(), claim)
-		s.toSite(c, func() {
-			c.claiming = false
-			c.account.Granted(sent, s.clock(), grant)
-		})
-	})
-}
-
-// send takes a save to the leader.
+// send takes a save to the leader, over the ledger's link to a follower, and back.
 func (s *sim) send(c *site, k save) {
-	flight := c.account.Send(s.clock(), saveBytes)
-	answered := func() {
-		c.account.Saved(s.clock(), flight, 1)
+	cost, sent, hop, detour := 1.0, s.clock(), s.distance/4, time.Duration(0)
+	if k.saved {
+		cost = 0.2 // It reaches the leader, and goes no further.
+	}
+	if c == s.sites[0] && s.has(s.now) {
+		detour = s.detour
+	}
+	c.window.Take(saveBytes)
+	answer := func() {
+		c.window.Answer(sent, s.clock(), saveBytes, int(cost)*saveBytes)
 		c.ledger.Leave(s.clock(), 1, s.now-k.came)
 		if second := s.now / time.Second; !k.saved && k.measured {
 			k.good[k.asked/time.Second]++
 			k.verdicts[second]++
 			k.delays[second] = append(k.delays[second], s.now-k.submitted)
 		}
-		k.saved = true
-	}
-	p := proposal{
-		answer: func() { s.toSite(c, answered) },
-		lose: func() {
-			c.account.Drop(flight)
-			c.unsent.Return(k.tenant, k)
-		},
-	}
-	s.toLeader(c, func() {
-		if k.saved {
-			s.transmit(0.2, p.lose, p.answer) // Only its answer takes the link.
-		} else {
-			s.pending = append(s.pending, p)
+		if !k.saved {
+			k.saved, s.saved = true, s.saved+1
 		}
-	})
-}
-
-func (s *sim) transmit(cost float64, lose, arrive func()) {
-	s.sent = append(s.sent, lose)
-	s.wire.jobs = append(s.wire.jobs, job{cost, s.now, arrive})
-}
-
-// replicate takes a save's bytes over the ledger's link to a follower, and its answer back.
-func (s *sim) replicate(lose, done func()) {
-	s.transmit(1, lose, func() {
-		s.cross(&s.out, s.distance/4, true, func() { s.cross(&s.back, s.distance/4+s.syncWait(), true, done) })
-	})
-}
-
-// syncWait is how long a write that comes now takes. It waits for the sync that is under way, and shares the next.
-func (s *sim) syncWait() time.Duration {
-	if !s.has(s.now) || s.sync == 0 {
-		return 0
 	}
-	if s.now > s.syncedAt-s.sync {
-		s.syncedAt = max(s.syncedAt, s.now) + s.sync
-	}
-	return s.syncedAt - s.now
-}
-
-// lead is the leader's work in one tick.
-func (s *sim) lead() {
-	window := &s.bank.Window
-	for ; len(s.pending) > 0 && (s.noWindow || s.oldLeader || window.HasRoom()); s.pending = s.pending[1:] {
-		p, flight := s.pending[0], window.Send(s.clock(), saveBytes)
-		s.replicate(func() {
-			window.Drop(flight)
-			p.lose()
-		}, func() {
-			s.bank.Saved(s.clock(), flight, 1)
-			p.answer()
+	s.cross(&c.up, hop+detour, false, func() {
+		s.sent = append(s.sent, func() {
+			c.window.Drop(saveBytes)
+			c.unsent = slices.Insert(c.unsent, 0, k)
 		})
-	}
-	if s.now%(25*ms) == 0 {
-		s.bank.Tick(s.clock(), len(s.pending))
-		s.rehearsal = cmp.Or(s.rehearsal, s.bank.Rehearsal(s.clock()))
-	}
-	r := s.rehearsal
-	if r != nil && r.Over(s.clock()) {
-		s.bank.Rehearsed(r)
-		s.rehearsal = nil
-	}
-	for s.rehearsal != nil && r.HasRoom() {
-		flight := r.Send(s.clock(), saveBytes)
-		s.replicate(func() {}, func() { r.Answer(s.clock(), flight) })
-	}
+		s.wire.jobs = append(s.wire.jobs, job{cost, s.now, func() {
+			s.cross(&s.out, hop, true, func() {
+				s.cross(&s.back, hop, true, func() { s.cross(&c.down, hop, true, answer) })
+			})
+		}})
+	})
 }

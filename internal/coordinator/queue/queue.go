@@ -22,8 +22,6 @@ const (
 	backlog = 16
 	// largestBatch is enough for nearly all that checking signatures together can gain.
 	largestBatch = 128
-	// costMemory is how much work the capacity is judged by. It is stated from a quarter of that.
-	costMemory = 1 << 16
 )
 
 const (
@@ -51,10 +49,6 @@ type Queue struct {
 	gave    time.Duration // how long that took
 	unread  time.Duration // how long a request waits to be read: the less of the last two of those, since one may be a stall
 	resumed time.Time
-
-	// spent is the time that the last so many units took. Both halve when the units reach costMemory.
-	spent time.Duration
-	units int
 }
 
 // New returns a queue for so many cores, which give way by calling yield. That is AfterPendingReads, except in tests.
@@ -271,11 +265,6 @@ func (q *Queue) finish(began time.Time, units int) (gaveWay bool) {
 	q.load.Leave(now, units, q.Wait())
 	q.mu.Lock()
 	q.worked += now.Sub(began)
-	q.spent += now.Sub(began)
-	q.units += units
-	if q.units >= costMemory {
-		q.spent, q.units = q.spent/2, q.units/2
-	}
 	if gaveWay = q.worked >= time.Duration(q.cores)*max(slice, q.unread/2); gaveWay {
 		q.worked = 0
 	}
@@ -293,15 +282,7 @@ func (q *Queue) finish(began time.Time, units int) (gaveWay bool) {
 }
 
 // Reading is the load on the cores. It includes a backlog in the kernel.
-func (q *Queue) Reading() meter.Reading {
-	r := q.load.Read(time.Now())
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.units >= costMemory/4 && q.spent > 0 {
-		r.Capacity = float64(q.cores*q.units) / q.spent.Seconds()
-	}
-	return r
-}
+func (q *Queue) Reading() meter.Reading { return q.load.Read(time.Now()) }
 
 // Wait is how long the oldest work has waited for a core, including its time in the kernel.
 func (q *Queue) Wait() (longest time.Duration) {

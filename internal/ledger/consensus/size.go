@@ -12,15 +12,6 @@ import (
 // may overtake them.
 func (m *Message) Appends() bool { return m.kind.replicates() && m.raft.GetType() == raftpb.MsgApp }
 
-// FirstEntry returns the message's term and the index of its first entry, if it has any.
-func (m *Message) FirstEntry() (entry.Position, bool) {
-	entries := m.raft.GetEntries()
-	if len(entries) == 0 {
-		return entry.Position{}, false
-	}
-	return entry.Position{Term: m.raft.GetTerm(), Index: entries[0].GetIndex()}, true
-}
-
 // Inherited reports whether the message's verdicts and catalog changes are all from before its leader's term.
 func (m *Message) Inherited() bool {
 	return !slices.ContainsFunc(m.raft.GetEntries(), func(e *raftpb.Entry) bool { return hasPayload(e) && e.GetTerm() == m.raft.GetTerm() })

@@ -122,7 +122,7 @@ func (e *engine) applyLoop() error {
 			offer(e.progressed, struct{}{})
 			e.post(func() {
 				for i, next := range a.Entries {
-					e.applied(entry.Position{Term: next.GetTerm(), Index: next.GetIndex()}, len(next.GetData()), outcomes[i])
+					e.applied(entry.Position{Term: next.GetTerm(), Index: next.GetIndex()}, outcomes[i])
 				}
 				e.node.Done(a.Receipt)
 			})

@@ -15,7 +15,6 @@ import (
 
 	"regioncheck/internal/base/machine"
 	"regioncheck/internal/ledger/consensus"
-	"regioncheck/internal/ledger/credit"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/pack"
 	"regioncheck/internal/ledger/placement"
@@ -86,7 +85,7 @@ func newEngine(r *Replica) (*engine, error) {
 	e.note = store.NoteKeeper{FS: r.cfg.CredentialsFS, Path: r.cfg.CredentialsFS.PathJoin(r.cfg.Credentials, store.NoteFile), Replica: r.cfg.Identity.Name}
 	resume := r.resume
 	r.resume = nil
-	e.proposals = proposals{proposed: map[entry.Position]*proposal{}, bank: credit.NewBank(), pacer: time.NewTimer(0), finish: e.finishSave}
+	e.proposals = proposals{proposed: map[entry.Position]*proposal{}, pacer: time.NewTimer(0), finish: e.finishSave}
 	began := time.Now()
 	err := e.open()
 	if err != nil {
@@ -181,7 +180,6 @@ func (e *engine) run() error {
 				e.reportWaiting()
 				e.keepList()
 				e.place()
-				e.tickCredits()
 			})
 		case <-e.proposals.pacer.C:
 			e.post(func() { e.proposals.pacing = false })

@@ -12,8 +12,8 @@ import (
 	"regioncheck/internal/pki/identity"
 )
 
-// peers keeps two links to each other replica. Entries go out on one, and that replica's announcements come back.
-// The other carries Raft's other messages, so that no heartbeat or vote waits behind entries, or for one that was lost.
+// peers keeps a link to each other replica. Messages go out on it, and that
+// replica's announcements come back.
 type peers struct {
 	identity *identity.Identity
 	hear     func(name string, b *rpc.Announcement)
@@ -22,10 +22,8 @@ type peers struct {
 	// heardAt has the time of each replica's last announcement, by name.
 	heardAt sync.Map
 
-	mu              sync.Mutex
-	links, controls map[string]*rpc.Link
-	// appended has where the last entries for each peer began.
-	appended map[string]entry.Position
+	mu    sync.Mutex
+	links map[string]*rpc.Link
 	// relays carry coordinators' requests to the leader, apart from Raft's: small ones, and bulk.
 	relays [2]*rpc.Link
 }
@@ -53,10 +51,10 @@ func (p *peers) relay(name string, bulk bool) *rpc.Link {
 func (p *peers) follow(membership entry.Membership) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	links, controls := map[string]*rpc.Link{}, map[string]*rpc.Link{}
+	links := map[string]*rpc.Link{}
 	for _, replica := range membership.Replicas {
 		if old := p.links[replica.Name]; old != nil && old.Addr() == replica.Addr {
-			links[replica.Name], controls[replica.Name] = old, p.controls[replica.Name]
+			links[replica.Name] = old
 		} else if replica.Name != p.identity.Name {
 			links[replica.Name] = rpc.NewLink(p.identity, replica.Addr, func(name string, b *rpc.Announcement) {
 				if b != nil {
@@ -64,17 +62,14 @@ func (p *peers) follow(membership entry.Membership) {
 				}
 				p.hear(name, b)
 			})
-			controls[replica.Name] = rpc.NewLink(p.identity, replica.Addr, func(string, *rpc.Announcement) {})
 		}
 	}
 	for name, old := range p.links {
 		if links[name] != old {
 			old.Stop()
-			p.controls[name].Stop()
 		}
 	}
-	p.links, p.controls = links, controls
-	p.appended = map[string]entry.Position{}
+	p.links = links
 }
 
 // all returns the links by name. The map is never changed after it is handed out.
@@ -124,29 +119,8 @@ func (p *peers) congested(name string) bool {
 	return queue > congestedAt
 }
 
-// linkFor returns the link for a message, or nil if it is to be dropped. Raft repeats an append that it is unsure of
-// at each answer to a heartbeat. Heartbeats overtake entries, so on a full link the repeats would pile up.
-func (p *peers) linkFor(m *consensus.Message) *rpc.Link {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	link := p.links[m.To]
-	switch {
-	case link == nil:
-		return nil
-	case !m.Appends():
-		return p.controls[m.To]
-	}
-	if from, has := m.FirstEntry(); has {
-		if queue, _ := link.Queue(); from == p.appended[m.To] && queue > congestedAt {
-			return nil
-		}
-		p.appended[m.To] = from
-	}
-	return link
-}
-
 func (p *peers) send(m *consensus.Message) error {
-	link := p.linkFor(m)
+	link := p.all()[m.To]
 	if link == nil {
 		return nil
 	}
@@ -165,9 +139,6 @@ func (p *peers) send(m *consensus.Message) error {
 
 func (p *peers) close() {
 	for _, link := range p.all() {
-		link.Close()
-	}
-	for _, link := range p.controls {
 		link.Close()
 	}
 	for _, link := range p.relays {

@@ -5,7 +5,6 @@ import (
 
 	"regioncheck/internal/base/stages"
 	"regioncheck/internal/ledger/consensus"
-	"regioncheck/internal/ledger/credit"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/store"
 )
@@ -28,7 +27,6 @@ type proposal struct {
 
 	saves      []*saveRequest // all of one epoch
 	bytes      int            // of their payloads
-	flight     credit.Flight
 	proposedAt time.Time
 }
 
@@ -46,8 +44,6 @@ func newTimeProposal() *proposal {
 type proposals struct {
 	pending  []*proposal
 	proposed map[entry.Position]*proposal
-	// bank has the window, which bounds the saves that are proposed and not yet applied.
-	bank *credit.Bank
 	// movedAt is when an entry was last applied, or proposed with none before it.
 	movedAt time.Time
 	// appliedTerm is that of the last entry applied.
@@ -84,29 +80,14 @@ func (e *engine) decided(p *proposal) (store.Outcome, error) {
 
 // addSaves puts a request's saves in the entry that is waiting, or starts another.
 func (ps *proposals) addSaves(s *saveRequest) {
-	if last := len(ps.pending) - 1; last < 0 || !ps.hasRoom(ps.pending[last]) || ps.pending[last].saves[0].epoch != s.epoch {
+	if last := len(ps.pending) - 1; last < 0 || !ps.pending[last].hasRoom() || ps.pending[last].saves[0].epoch != s.epoch {
 		ps.pending = append(ps.pending, &proposal{kind: entry.KindSave})
 	}
 	p := ps.pending[len(ps.pending)-1]
 	p.saves, p.bytes = append(p.saves, s), p.bytes+len(s.payload)
 }
 
-func (ps *proposals) hasRoom(p *proposal) bool {
-	return p.saves != nil && p.bytes < min(ps.bank.Window.Piece(), entryBytes)
-}
-
-// heldBack counts the saves that wait for the window.
-func (ps *proposals) heldBack() (saves int) {
-	if ps.bank.Window.HasRoom() && len(ps.proposed) < entriesInFlight {
-		return 0
-	}
-	for _, p := range ps.pending {
-		for _, s := range p.saves {
-			saves += len(s.undecided)
-		}
-	}
-	return saves
-}
+func (p *proposal) hasRoom() bool { return p.saves != nil && p.bytes < entryBytes }
 
 // paced reports whether the entry that is waiting should wait longer for company.
 func (ps *proposals) paced(now time.Time) bool {
@@ -130,10 +111,7 @@ func (e *engine) proposePending() {
 	ps.refuseIfStalled()
 	for ; len(ps.pending) > 0 && len(ps.proposed) < entriesInFlight; ps.pending = ps.pending[1:] {
 		p, now := ps.pending[0], time.Now()
-		if p.saves != nil && !ps.bank.Window.HasRoom() {
-			return
-		}
-		if len(ps.pending) == 1 && ps.hasRoom(p) && ps.paced(now) {
+		if len(ps.pending) == 1 && p.hasRoom() && ps.paced(now) {
 			return
 		}
 		if p.saves != nil && p.saves[0].epoch != e.store.Applied().Epoch { // It ended while they waited.
@@ -162,25 +140,19 @@ func (ps *proposals) track(at entry.Position, err error, p *proposal) {
 	if p.proposedAt = time.Now(); len(ps.proposed) == 0 {
 		ps.movedAt = p.proposedAt
 	}
-	if p.saves != nil {
-		p.flight = ps.bank.Window.Send(p.proposedAt, p.bytes)
-	}
 	ps.proposed[at] = p
 }
 
 // applied answers the proposer of an entry, if that is this replica.
-func (e *engine) applied(at entry.Position, bytes int, outcome store.Outcome) {
+func (e *engine) applied(at entry.Position, outcome store.Outcome) {
 	ps := &e.proposals
 	if p := ps.proposed[at]; p != nil {
 		delete(ps.proposed, at)
 		ps.decide(p, decision{outcome: outcome})
 		if p.saves != nil {
-			ps.bank.Saved(time.Now(), p.flight, len(outcome.Results))
 			e.metrics.stages.Done(stages.Commit, p.proposedAt, len(outcome.Results))
 			e.metrics.commits.Observe(time.Since(p.saves[0].came).Seconds())
 		}
-	} else if len(outcome.Results) > 0 {
-		ps.bank.Window.Witness(time.Now(), bytes)
 	}
 	ps.appliedTerm, ps.movedAt, e.reads.applied = at.Term, time.Now(), at.Index
 }
@@ -213,9 +185,7 @@ func (ps *proposals) refusePending(err error) {
 // abandon sends every proposer to the next leader. Their entries may yet be committed.
 func (ps *proposals) abandon() {
 	for _, p := range ps.proposed {
-		ps.bank.Window.Drop(p.flight)
 		ps.decide(p, decision{err: consensus.ErrNotLeader})
 	}
-	ps.bank.Resign()
 	clear(ps.proposed)
 }

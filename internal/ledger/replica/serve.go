@@ -37,7 +37,6 @@ var handlers = map[identity.Role]map[rpc.Kind]handler{
 		rpc.KindScan:         (*engine).scan,
 		rpc.KindAttend:       (*engine).attend,
 		rpc.KindReport:       (*engine).report,
-		rpc.KindCredit:       (*engine).grant,
 		rpc.KindAddMember:    (*engine).addMember,
 		rpc.KindRemoveMember: (*engine).removeMember,
 		rpc.KindMarks:        (*engine).hearMarks,

@@ -1,0 +1,91 @@
+// Package window says how many bytes of saves a client may have unanswered. It keeps a backlog, such as that of a
+// pause, from reaching the ledger's links all at once, where heartbeats would wait behind it. It follows the round trip
+// wherever that goes, so a longer route costs no throughput. Ending a lasting queue is the job of admission.
+package window
+
+import "time"
+
+const (
+	// slack is how much a burst may add to a short round trip. It is far less than the silence that starts an election.
+	slack = 40 * time.Millisecond
+	// Every window has least bytes, and up to extra more: what was lately saved in extraSpan. A new leader gets that
+	// much from every coordinator at once, so on a thin link more would hold its heartbeats up.
+	least, extra = 16 << 10, 48 << 10
+	extraSpan    = 100 * time.Millisecond
+	// kept is how much of the rate is remembered from one round to the next.
+	kept = 0.9
+	// The window grows by at most so many times what is answered. A leap would reach the link as one burst.
+	growth = 2
+	// A round trip that has grown by deep, in so many rounds, is following the window, so a link is full.
+	deep, mostRises = 400 * time.Millisecond, 2
+)
+
+// A Window holds what the ledger has lately answered in one round trip and the slack. While the round trip is not
+// growing, the links have room, and it holds half a round trip more. If the round trip keeps growing, the window
+// shrinks, or a backlog would move into the network bit by bit. The zero value is ready.
+type Window struct {
+	open, size, goal int     // bytes
+	rate             float64 // bytes a second
+	trend            trend
+
+	// A round ends when a request that was sent during it is answered, and lasts at least the slack. So its fastest
+	// answer shows the route, even if the round began with a pause.
+	began                  time.Time
+	answers, saved         int
+	fastest, before, total time.Duration
+}
+
+// Room is how many more bytes may be sent. One save may overdraw it.
+func (w *Window) Room() int {
+	return least + min(int(w.rate*extraSpan.Seconds()), extra) + w.size - w.open
+}
+
+// Take counts a request that is sent.
+func (w *Window) Take(bytes int) { w.open += bytes }
+
+// Drop ends a request that got no answer. The window starts small again, so that a new leader gets no burst.
+func (w *Window) Drop(bytes int) { w.open, w.size, w.goal = w.open-bytes, 0, 0 }
+
+// Answer ends a request, of which so many bytes were saved. The rest were repeats, which cost the ledger far less.
+func (w *Window) Answer(sent, now time.Time, bytes, saved int) {
+	took := now.Sub(sent)
+	if w.began.IsZero() {
+		w.began = sent
+	}
+	if w.answers == 0 || took < w.fastest {
+		w.fastest = took
+	}
+	w.open, w.answers, w.saved, w.total = w.open-bytes, w.answers+1, w.saved+saved, w.total+took
+	w.size = min(w.size+growth*bytes, w.goal)
+	round := now.Sub(w.began)
+	if round < slack || sent.Before(w.began) {
+		return
+	}
+	mean, rate := w.total/time.Duration(w.answers), float64(w.saved)/round.Seconds()
+	span := min(mean, w.fastest+slack) + slack
+	if w.trend.follow(mean) {
+		span, w.trend.rises = w.fastest/2, 0 // Only new rises halve it again, or others' queue would starve this client.
+	} else if rate = max(kept*w.rate, rate); w.trend.rises < mostRises && (w.fastest-w.before).Abs() < slack/4 {
+		span += w.fastest
+	}
+	goal := int(rate * span.Seconds())
+	*w = Window{open: w.open, size: min(w.size+growth*bytes, goal), goal: goal, rate: rate, trend: w.trend, began: now, before: w.fastest}
+}
+
+// A trend tells a full link from a longer route. A route raises the round trip once, and a full link as often as the window grows.
+type trend struct {
+	// The round trip last held still at still, and has since grown in so many rounds.
+	last, still time.Duration
+	rises       int
+}
+
+// follow takes a round's mean round trip, and reports whether the window has put a deep queue on a link.
+func (t *trend) follow(roundTrip time.Duration) bool {
+	if rise := roundTrip - t.last; rise > slack/2 {
+		t.rises++
+	} else if rise > -slack/2 {
+		t.rises, t.still = 0, roundTrip
+	}
+	t.last = roundTrip
+	return t.rises >= mostRises && roundTrip > t.still+deep
+}

@@ -1,0 +1,91 @@
+package window
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const request = 8 << 10
+
+// play sends a request each millisecond, as far as the window allows, and returns how many were left waiting.
+func play(w *Window, from time.Time, span, roundTrip time.Duration) (waiting int) {
+	var out []time.Time
+	for now := from; now.Sub(from) < span; now = now.Add(time.Millisecond) {
+		for ; len(out) > 0 && now.Sub(out[0]) >= roundTrip; out = out[1:] {
+			w.Answer(out[0], now, request, request)
+		}
+		for waiting++; waiting > 0 && w.Room() > 0; waiting-- {
+			w.Take(request)
+			out = append(out, now)
+		}
+	}
+	w.open = 0
+	return waiting
+}
+
+func TestALongerRouteHoldsSavesBackForOnlyAFewRoundTrips(t *testing.T) {
+	var w Window
+	start := time.Now()
+	require.Zero(t, play(&w, start, time.Second, 3*time.Millisecond))
+	require.Zero(t, play(&w, start.Add(time.Second), 2*time.Second, 200*time.Millisecond))
+}
+
+func TestAPauseDoesNotOpenTheWindow(t *testing.T) {
+	var w Window
+	start := time.Now()
+	play(&w, start, time.Second, 3*time.Millisecond)
+	before, paused, resumed := w.Room(), start.Add(time.Second), start.Add(1700*time.Millisecond)
+	for range before / request {
+		w.Take(request)
+		w.Answer(paused, resumed, request, request)
+	}
+	require.LessOrEqual(t, w.Room(), 2*before)
+}
+
+func TestABacklogDoesNotMoveIntoAFullLink(t *testing.T) {
+	var w Window
+	start := time.Now()
+	play(&w, start, time.Second, 3*time.Millisecond)
+	const each = 16 * time.Millisecond // The link has fallen to a sixteenth of the load.
+	var out []time.Time
+	for now := start.Add(time.Second); now.Sub(start) < time.Minute; now = now.Add(each) {
+		for ; w.Room() > 0; out = append(out, now) {
+			w.Take(request)
+		}
+		if now.Sub(start) > 20*time.Second {
+			require.Less(t, time.Duration(len(out))*each, 1500*time.Millisecond, "the queue on the link is less than a caller waits")
+		}
+		w.Answer(out[0], now.Add(each), request, request)
+		out = out[1:]
+	}
+}
+
+func TestOneRiseOfOthersQueueHalvesTheWindowOnce(t *testing.T) {
+	var w Window
+	now := time.Now()
+	play(&w, now, time.Second, 3*time.Millisecond)
+	now = now.Add(time.Second)
+	var rooms []int
+	for _, roundTrip := range []int{100, 300, 900, 870, 840, 810} {
+		sent, room := now, w.Room()
+		now = now.Add(time.Duration(roundTrip) * time.Millisecond)
+		w.Take(room)
+		w.Answer(sent, now, room, room)
+		rooms = append(rooms, w.Room())
+	}
+	require.GreaterOrEqual(t, rooms[5], rooms[2], rooms)
+}
+
+func TestTheWindowDoesNotLeap(t *testing.T) {
+	var w Window
+	start := time.Now()
+	play(&w, start, time.Second, 3*time.Millisecond)
+	before := w.Room()
+	w.Take(request)
+	w.Answer(start.Add(time.Second), start.Add(1300*time.Millisecond), request, request)
+	w.Take(request)
+	w.Answer(start.Add(1300*time.Millisecond), start.Add(1600*time.Millisecond), request, request)
+	require.LessOrEqual(t, w.Room(), before+(2*growth+1)*request)
+}
