@@ -79,6 +79,25 @@ func awaitDisk(cluster *ledgertest.Cluster, c *ledger.Client, slow bool) {
 	})
 }
 
+func TestASlowMarksDiskIsNotTheLedgersWait(t *testing.T) {
+	simtest.Test(t, testASlowMarksDiskIsNotTheLedgersWait)
+}
+
+func testASlowMarksDiskIsNotTheLedgersWait(t *testing.T) {
+	const slowSync = 900 * time.Millisecond
+	cluster, disk := ledgertest.Start(t, 1), &sickDisk{MemFS: vfs.NewCrashableMem()}
+	c := keeping(t, cluster, disk.fs())
+	save(t, c, proposal(c, "north", "ann"))
+	c.Load()
+	disk.fault.Store(new(func() error { return sleep.For(t.Context(), slowSync) }))
+	began := time.Now()
+	save(t, c, proposal(c, "north", "bob"))
+	require.GreaterOrEqual(t, time.Since(began), slowSync, "the verdict waits for its mark")
+	load := c.Load()
+	require.Equal(t, 1, load.Served)
+	require.Less(t, load.Wait, slowSync/2)
+}
+
 func TestNoVerdictIsReturnedWithoutItsMark(t *testing.T) {
 	t.Parallel()
 	for _, hangs := range []bool{false, true} {

@@ -157,7 +157,7 @@ func (c *Client) callMarked(ctx context.Context, link *rpc.Link, abort <-chan st
 }
 
 // keptKinds are the requests whose replies wait here until their mark is on disk. Verdicts wait where they are decoded.
-var keptKinds = []rpc.Kind{rpc.KindSave, rpc.KindTxn, rpc.KindHead, rpc.KindProve, rpc.KindAddMember, rpc.KindRemoveMember, rpc.KindRaiseVersion}
+var keptKinds = []rpc.Kind{rpc.KindTxn, rpc.KindHead, rpc.KindProve, rpc.KindAddMember, rpc.KindRemoveMember, rpc.KindRaiseVersion}
 
 // refuse says what to do about a ledger that lacks a mark.
 func (m *memory) refuse() {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regioncheck/internal/base/fair"
 	"regioncheck/internal/base/meter"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/rpc"
@@ -60,21 +61,30 @@ func (e UnansweredError) Covers(timeMs int64) bool {
 	return e.FromMs-slackMs <= timeMs && timeMs <= e.ToMs+slackMs
 }
 
-// The outbox holds saves, first come, first served, until a sender takes them.
+// The outbox holds saves until a sender takes them. Tenants take turns, so one's backlog does not hold up another's saves.
 type outbox struct {
 	mu       sync.Mutex
-	waiting  []save
+	waiting  fair.Queue[save]
 	starting bool // a sender is on its way to take them
 	window   window.Window
 }
 
+// backlog is how long the oldest save has waited, whoever's turn it is.
 func (o *outbox) backlog() time.Duration {
+	now := time.Now()
+	return now.Sub(o.oldest(now))
+}
+
+// oldest returns when the oldest save that waits came, if that is before the given time.
+func (o *outbox) oldest(came time.Time) time.Time {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.waiting) == 0 {
-		return 0
+	for s := range o.waiting.Firsts() {
+		if s.came.Before(came) {
+			came = s.came
+		}
 	}
-	return time.Since(o.waiting[0].came)
+	return came
 }
 
 // Load is the reading of the saves since it was last called. Their wait includes the way to the ledger and back.
@@ -126,7 +136,8 @@ func (c *Client) submit(proposals []Proposal, until time.Time, done func([]Resul
 	valid := 0
 	for i := range proposals {
 		if b.results[i].Err = proposals[i].Check(); b.results[i].Err == nil {
-			c.outbox.waiting, valid = append(c.outbox.waiting, save{batch: b, index: i}), valid+1
+			c.outbox.waiting.Push(proposals[i].Tenant, save{batch: b, index: i})
+			valid++
 		}
 	}
 	if valid == 0 {
@@ -142,35 +153,36 @@ func (c *Client) submit(proposals []Proposal, until time.Time, done func([]Resul
 
 // startSender has the waiting saves sent, if the window has room. It needs the outbox's lock.
 func (c *Client) startSender() {
-	if o := &c.outbox; !o.starting && len(o.waiting) > 0 && o.window.Room() > 0 {
+	if o := &c.outbox; !o.starting && o.waiting.Len() > 0 && o.window.Room() > 0 {
 		o.starting = true
 		go c.send()
 	}
 }
 
-// nextRequest takes the oldest saves from the outbox, and says when to give them up. If their life is over, there is no request.
+// nextRequest takes the saves whose turn it is from the outbox, and says when to give them up. If their life is over, there is no request.
 func (c *Client) nextRequest() (saves []save, request []byte, until time.Time) {
 	o := &c.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	now, count, size := time.Now(), 0, 0
-	until = o.waiting[0].until
+	now, size := time.Now(), 0
+	until = o.waiting.Peek().until
 	alive, most := now.Before(until), min(max(o.window.Room(), 1), requestBytes)
-	for ; count < len(o.waiting) && size < most && now.Before(o.waiting[count].until) == alive; count++ {
-		s := o.waiting[count]
+	for o.waiting.Len() > 0 && size < most && now.Before(o.waiting.Peek().until) == alive {
+		s := o.waiting.Pop()
 		p := &s.proposals[s.index]
-		if size += len(p.Body) + len(p.Tenant) + len(p.Subject) + 2*len(p.ID) + 16; s.until.Before(until) {
+		saves = append(saves, s)
+		size += len(p.Body) + len(p.Tenant) + len(p.Subject) + 2*len(p.ID) + 16
+		if s.until.Before(until) {
 			until = s.until
 		}
 	}
-	if saves = slices.Clone(o.waiting[:count]); alive {
+	if alive {
 		request, until = make([]byte, 0, size), now.Add(max(until.Sub(now), leastPatience))
 		for _, s := range saves {
 			request = rpc.AppendSave(request, &s.proposals[s.index])
 		}
 	}
-	clear(o.waiting[:count])
-	o.waiting, o.starting = o.waiting[count:], false
+	o.starting = false
 	o.window.Take(len(request))
 	c.startSender()
 	return saves, request, until
@@ -181,6 +193,8 @@ func (c *Client) send() {
 	saves, request, until := c.nextRequest()
 	ctx, cancel := context.WithDeadline(context.Background(), until)
 	defer cancel()
+	// Admission goes by the least wait. So a request is metered from any save that it has overtaken, or it would hide their queue.
+	came := c.outbox.oldest(saves[len(saves)-1].came)
 	began := time.Now()
 	reply, sent, err := c.try(ctx, rpc.KindSave, request)
 	var results []Result
@@ -194,7 +208,7 @@ func (c *Client) send() {
 		c.putBack(saves, len(request), err)
 		return
 	}
-	c.noteKept(saves, results)
+	mark := c.memory.latest() // which is at or past that of the reply
 	now, firsts := time.Now(), 0
 	for _, r := range results {
 		if r.Saved.First {
@@ -203,12 +217,18 @@ func (c *Client) send() {
 	}
 	c.savedBytes.Add(uint64(len(request)))
 	for _, m := range c.meters() {
-		m.Leave(now, len(saves), now.Sub(saves[len(saves)-1].came))
+		m.Leave(now, len(saves), now.Sub(came))
 	}
 	c.outbox.mu.Lock()
 	c.outbox.window.Answer(began, now, len(request), len(request)*firsts/len(saves))
 	c.startSender()
 	c.outbox.mu.Unlock()
+	// The wait for this coordinator's own disk comes only now, so that admission does not take it for the ledger's.
+	if err := c.keep(ctx, mark); err != nil {
+		c.noteTried(saves, began)
+		results = slices.Repeat([]Result{{Err: err}}, len(saves))
+	}
+	c.noteKept(saves, results)
 	for i, s := range saves {
 		s.finish(results[i])
 	}
@@ -224,16 +244,18 @@ func (c *Client) noteTried(saves []save, began time.Time) {
 
 // putBack ends a request that failed. Its deadline was that of its oldest save, so the others may have time left.
 func (c *Client) putBack(saves []save, bytes int, err error) {
-	var again []save
+	again, ended := map[string][]save{}, 0
 	for _, s := range saves {
 		if errors.Is(err, rpc.ErrElsewhere) || errors.Is(err, context.DeadlineExceeded) && time.Now().Before(s.until) {
-			again = append(again, s)
+			tenant := s.proposals[s.index].Tenant
+			again[tenant] = append(again[tenant], s)
 		} else {
+			ended++
 			s.finish(Result{Err: err})
 		}
 	}
 	for _, m := range c.meters() {
-		m.Drop(len(saves) - len(again))
+		m.Drop(ended)
 	}
 	o := &c.outbox
 	o.mu.Lock()
@@ -241,7 +263,9 @@ func (c *Client) putBack(saves []save, bytes int, err error) {
 	if bytes > 0 {
 		o.window.Drop(bytes)
 	}
-	o.waiting = slices.Insert(o.waiting, 0, again...)
+	for tenant, saves := range again {
+		o.waiting.Return(tenant, saves...)
+	}
 	c.startSender()
 }
 

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,4 +70,58 @@ func testASaveThatIsGivenUpSaysWhenItMayHaveBeenMade(t *testing.T) {
 	assert.GreaterOrEqual(t, unanswered.FromMs, sentMs-100)
 	assert.LessOrEqual(t, unanswered.FromMs, unanswered.ToMs)
 	assert.False(t, unanswered.Covers(client.NowMs()+1000))
+}
+
+func TestATenantsSaveDoesNotWaitBehindAnothersBacklog(t *testing.T) {
+	simtest.Test(t, testATenantsSaveDoesNotWaitBehindAnothersBacklog)
+}
+
+func testATenantsSaveDoesNotWaitBehindAnothersBacklog(t *testing.T) {
+	const backlog = 5000
+	cluster := ledgertest.Start(t, 1)
+	client, leader := cluster.Client(), cluster.Leader()
+	save(t, client, proposal(client, "north", "ann"))
+	leader.Delay(10 * time.Millisecond)
+	var saved atomic.Int64
+	var all sync.WaitGroup
+	all.Add(backlog)
+	for range backlog {
+		client.Submit([]ledger.Proposal{proposal(client, "north", "ann")}, func(r []ledger.Result) {
+			assert.NoError(t, r[0].Err)
+			saved.Add(1)
+			all.Done()
+		})
+	}
+	save(t, client, proposal(client, "east", "bob"))
+	t.Log("saved before the other tenant's:", saved.Load())
+	assert.Less(t, saved.Load(), int64(backlog/2))
+	all.Wait()
+}
+
+func TestASaveThatOvertakesABacklogDoesNotHideItFromAdmission(t *testing.T) {
+	simtest.Test(t, testASaveThatOvertakesABacklogDoesNotHideItFromAdmission)
+}
+
+func testASaveThatOvertakesABacklogDoesNotHideItFromAdmission(t *testing.T) {
+	const queue = 500 * time.Millisecond
+	cluster := ledgertest.Start(t, 1)
+	client, leader := cluster.Client(), cluster.Leader()
+	save(t, client, proposal(client, "north", "ann"))
+	client.Load()
+	var all sync.WaitGroup
+	submit := func(tenant string, count int) {
+		all.Add(count)
+		for range count {
+			client.Submit([]ledger.Proposal{proposal(client, tenant, "ann")}, func([]ledger.Result) { all.Done() })
+		}
+	}
+	leader.Freeze()
+	submit("north", 3000)
+	time.Sleep(queue)
+	for _, tenant := range []string{"east", "south", "west"} {
+		submit(tenant, 300)
+	}
+	leader.Thaw()
+	all.Wait()
+	assert.GreaterOrEqual(t, client.Load().Wait, queue)
 }

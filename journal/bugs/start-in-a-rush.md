@@ -31,4 +31,4 @@ The slow start bounded a new coordinator's open saves, for its first 4 s, by 400
 So the guess that the count alone decides was wrong. In that run the new coordinator returned about 10 verdicts in each half second while its peers returned 90: its connection seems to have lost the narrow link to theirs.
 Asks also become saves only after a lag, so 1,000 were admitted before the window bound. The first form refused 0.4% of a load that fits in the simulation of a long route, which the second cured. Commit fd6dba47 has the second.
 
-**Not tried.** Credits from the leader, who alone sees all coordinators' queues.
+[Credits from the leader](../credits.md), who alone sees all coordinators' queues, were built and taken out again. They failed on thin links before they reached this drill.
