@@ -391,7 +391,7 @@ func TestAnErasureWritesOnlyItsSlices(t *testing.T) {
 			if method == "put" && strings.HasSuffix(name, pack.SliceSuffix) {
 				old, _ := l.archive.Objects.Load(name)
 				replaced.Store(name, old)
-				assert.NoError(t, l.packs.Check(t.Context(), info), "it is whole at every step")
+				assert.NoError(t, l.packs.UseArchived(t.Context(), info, func(r *pack.Reader) error { return r.Check(t.Context()) }), "it is whole at every step")
 			}
 		}
 		l.remove(subject, len(wagers))
