@@ -11,6 +11,7 @@ import (
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/coordinator/web"
 	"regioncheck/internal/ledger"
+	"regioncheck/internal/protocol/decision"
 	"regioncheck/internal/protocol/record"
 )
 
@@ -126,9 +127,9 @@ func (c *Coordinator) takeNews(p *pending, news *roster.Attendance, onCore func(
 }
 
 // doWithoutLate leaves out the late verifiers' reports, if p is CONFIRMED both with and without them. It reports whether it has.
+// A watched server's check always waits, since single reports of a CONFIRMED verdict can be evidence against the server.
 func (c *Coordinator) doWithoutLate(p *pending, news *roster.Attendance, onCore func(func()) error) bool {
-	with := &p.Record.Judgement
-	if with.Outcome != api.Confirmed || p.Record.Format() < record.CurrentFormat {
+	if p.Record.Judgement.Outcome != api.Confirmed || p.Record.Format() < record.CurrentFormat || isServer(p.Record.Challenge.Context) {
 		return false
 	}
 	trial := &pending{Case: p.Case}
@@ -137,18 +138,22 @@ func (c *Coordinator) doWithoutLate(p *pending, news *roster.Attendance, onCore 
 	if _, err := c.applyRoll(trial.Record, news); err != nil || onCore(func() { c.judge(trial) }) != nil {
 		return false
 	}
-	without := &trial.Record.Judgement
+	with, without := new(p.Record.Finding()), new(trial.Record.Finding())
 	if !differOnlyInFigures(with, without) {
 		return false
 	}
 	p.Record.Measurements = trial.Record.Measurements
-	p.Record.Judgement = *without
+	p.Record.Judgement = trial.Record.Judgement
 	p.proposed = trial.proposed
 	return true
 }
 
-func differOnlyInFigures(a, b *record.Judgement) bool {
-	return a.Outcome == b.Outcome && a.Anchored == b.Anchored && a.Decision == b.Decision && a.Doubt == b.Doubt && a.Zones.Status == b.Zones.Status
+// differOnlyInFigures also compares the doubts that a gate would find, since a verdict has its own only if the ask had near_km.
+func differOnlyInFigures(a, b *api.Finding) bool {
+	return a.Outcome == b.Outcome && a.Anchored == b.Anchored && a.Decision == b.Decision && a.Doubt == b.Doubt &&
+		(a.Zones == nil || a.Zones.Status == b.Zones.Status) &&
+		slices.Equal(a.Addresses, b.Addresses) &&
+		decision.DoubtOf(a, a.Device) == decision.DoubtOf(b, b.Device)
 }
 
 // applyRoll voids the reports that the roll call has shown anything against, and reports whether there were any.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"net/netip"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/internal/coordinator/roster"
 	"regioncheck/internal/protocol/challenge"
+	"regioncheck/internal/protocol/decision"
 	"regioncheck/internal/protocol/record/recordtest"
 )
 
@@ -115,13 +117,65 @@ func TestAVerdictDoesWithoutALateVerifierOnlyIfItIsStillConfirmed(t *testing.T) 
 	}
 }
 
+func TestAVerdictWaitsForALateReportThatMayBeEvidenceAgainstItsSubject(t *testing.T) {
+	const late = 5
+	usual := netip.MustParseAddr("192.0.2.1")
+	for name, c := range map[string]struct {
+		edit func(*challenge.Terms)
+		seen netip.Addr
+	}{
+		"a server":         {func(terms *challenge.Terms) { terms.Context = api.ServerContext }, usual},
+		"a second address": {func(terms *challenge.Terms) { terms.Expect = []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")} }, usual.Next()},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			submission := r.withAllPicked(r.measure(), c.edit)
+			terms, err := challenge.Open(submission.Token, r.Keys.SealKey)
+			require.NoError(t, err)
+			report := r.colorado.Report(late, recordtest.Denver)
+			report.Addr = c.seen
+			submission.Reports[late] = r.colorado.Sign(late, &terms, report)
+			r.Roster = heldRolls{r.roster, func(roll roster.Roll) {
+				roll.Tell(roster.Attendance{Late: []string{report.Verifier}})
+				time.AfterFunc(time.Second, func() { roll.Tell(roster.Attendance{}) })
+			}}
+			verdict := r.submit(submission)
+			assert.Equal(t, api.Confirmed, verdict.Outcome, name)
+			assert.Empty(t, reasonOf(verdict, report.Verifier), name)
+		})
+	}
+}
+
+func TestAWiderCircleMayNotClearADoubtThatOnlyAGateWouldFind(t *testing.T) {
+	casper := api.Point(recordtest.Casper)
+	for name, state := range map[string]func(*api.Finding){
+		"travel": func(f *api.Finding) {
+			f.Travel = decision.TravelOf(&api.Origin{Within: &api.Circle{Centre: casper}}, f, 0)
+		},
+		"device": func(f *api.Finding) {
+			f.Device = &api.StatedDevice{DevicePosition: api.DevicePosition{Position: casper, AccuracyKm: 1}, KmInside: 50}
+		},
+	} {
+		within := func(km float64) *api.Finding {
+			f := &api.Finding{Outcome: api.Confirmed, Within: &api.Circle{Centre: api.Point(recordtest.Denver), RadiusKm: km}}
+			state(f)
+			return f
+		}
+		assert.True(t, differOnlyInFigures(within(10), within(20)), name)
+		assert.False(t, differOnlyInFigures(within(10), within(400)), name)
+	}
+}
+
 // withAllPicked returns a submission like that one, for a challenge that names every verifier.
-func (r *rig) withAllPicked(like *api.Submission) *api.Submission {
+func (r *rig) withAllPicked(like *api.Submission, edits ...func(*challenge.Terms)) *api.Submission {
 	issued, err := challenge.Open(like.Token, r.Keys.SealKey)
 	require.NoError(r.t, err)
 	rec := r.colorado.Check(recordtest.Denver, func(terms *challenge.Terms) {
 		issued.Picks, issued.Spares = terms.Picks, 0
 		*terms = issued.Terms
+		for _, edit := range edits {
+			edit(terms)
+		}
 	}).Record
 	submission := &api.Submission{Token: rec.Challenge.Seal(r.Keys.Seal()), WithEvidence: true}
 	for _, w := range rec.Measurements {
