@@ -8,7 +8,32 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"regioncheck/api"
+	"regioncheck/internal/coordinator/outlier"
+	"regioncheck/internal/protocol/record/recordtest"
 )
+
+func TestAVerifierThatLagsOrIsLateBecomesASuspect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.roster.verifiers["cpr-1"].lag = 10 * time.Millisecond
+		r.roster.verifiers["cpr-2"].lag = 300 * time.Millisecond
+		go r.FindOutliers(t.Context(), slog.New(slog.DiscardHandler))
+		time.Sleep(outlier.LookEvery * 3 / 2)
+		rec := r.colorado.Check(recordtest.Denver).Record
+		rec.Measurements[0].Discard = api.DiscardLate
+		r.score(rec)
+		r.score(rec)
+		time.Sleep(outlier.LookEvery)
+
+		f, err := r.currentFleet()
+		require.NoError(t, err)
+		for name, i := range f.indexes {
+			assert.Equal(t, name == "den-1" || name == "cpr-2", f.suspect(i), name)
+		}
+	})
+}
 
 func TestAVerifierThatComesAndGoesIsASuspectButIsPickedWhereItIsNeeded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -180,6 +180,7 @@ type fakeVerifier struct {
 	refusing bool        // half of its provers
 	gone     atomic.Bool // as down, for a test in which Status is polled
 	health   api.Discard
+	lag      time.Duration
 }
 
 func (v *fakeVerifier) Status() (beat.Status, bool) {
@@ -193,7 +194,7 @@ func (v *fakeVerifier) Status() (beat.Status, bool) {
 func (v *fakeVerifier) Load(sig.PublicKey) (float64, bool)      { return v.busy, !v.down }
 func (v *fakeVerifier) Fault(uint64, time.Duration) api.Discard { return v.health }
 
-func (v *fakeVerifier) Lag() time.Duration { return 0 }
+func (v *fakeVerifier) Lag() time.Duration { return v.lag }
 
 // FaultOfExchange takes any exchange whose beginning is known to be later than the stall.
 func (v *fakeVerifier) FaultOfExchange(_ uint64, _, began time.Duration) api.Discard {

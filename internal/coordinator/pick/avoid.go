@@ -27,7 +27,8 @@ func (p *Picker) Avoiding(given []Choice, hint *geo.Point, policy api.Policy, lo
 	}
 	both := make([]Choice, 0, 2*api.MaxVerifiers)
 	for _, c := range given {
-		if isSuspect(c) {
+		// One of the others may have become a suspect just now.
+		if isSuspect(c) && !slices.ContainsFunc(others, func(other Choice) bool { return other.Index == c.Index }) {
 			both = append(both, c)
 		}
 	}

@@ -44,3 +44,23 @@ func TestASuspectIsNotReplacedFromFarAway(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, given, picker.Avoiding(given, &centre, waived, idle, func(i int) bool { return i == 0 || i == 3 }))
 }
+
+func TestAVerifierThatBecomesASuspectDuringAPickIsNamedOnce(t *testing.T) {
+	centre, fleet := town()
+	edge, hint := len(fleet), geo.Destination(centre, 90, 120)
+	fleet = append(fleet, pick.Verifier{Metro: "edge", Position: geo.Destination(centre, 90, 110), ErrorKm: 0.1})
+	picker := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed).Seed(1)
+	policy := api.Policy{Waive: []api.Waiver{api.WaiveSurviveLiar}}
+	given, err := picker.Choose(&hint, policy, idle)
+	require.NoError(t, err)
+	for _, lapsing := range given {
+		looks := 0
+		picked := pick.Indexes(picker.Avoiding(given, &hint, policy, idle, func(i int) bool {
+			if i == lapsing.Index {
+				looks++
+			}
+			return i == edge || i == lapsing.Index && looks > 1
+		}))
+		assert.Len(t, slices.Compact(slices.Sorted(slices.Values(picked))), len(picked))
+	}
+}
