@@ -36,6 +36,7 @@ type path struct {
 	caller uint64
 
 	round      time.Duration // of the latest call
+	answered   time.Duration // the latest round that has been answered
 	repeatedAt time.Duration
 	repeats    int // since the last answer
 }
@@ -142,8 +143,11 @@ func (m *Member) hearPresent(answer *wire.RollPacket, now time.Duration) {
 	if answer.StalledUntil > m.view.Load().StalledUntil {
 		m.change(func(v *view) { v.StalledUntil = answer.StalledUntil })
 	}
-	m.path.repeats = 0
-	m.trips.add(now-answer.Round, now)
+	if answer.Round > m.path.answered { // Anyone on the route can replay an old answer.
+		m.path.answered = answer.Round
+		m.path.repeats = 0
+		m.trips.add(now-answer.Round, now)
+	}
 	m.endRolls(answer.Round, func(s *seat) bool {
 		if !s.byDatagram || s.asksBegan && s.challenge != answer.Challenge {
 			return false

@@ -171,3 +171,31 @@ func TestAVerifierIsLateOnlyWellAfterItsAnswerWasDue(t *testing.T) {
 		require.Equal(t, &Attendance{}, news())
 	}
 }
+
+func TestADatagramHidesNoCutBehindTheCoordinatorsStall(t *testing.T) {
+	r := newUDPRig(t, version.V2)
+	f := r.fleet[0]
+	lease, buffered := r.lease(f), r.nextBeat(f)
+	r.clock += 10 * time.Second // The verifier is cut off meanwhile, and TCP has yet to notice the healing.
+	require.NoError(t, r.hear(f.Member, f.stream, buffered))
+	r.watch()
+	news := r.call(v0)
+	r.answerLast(f)
+	require.NotNil(t, news())
+	require.Equal(t, api.DiscardDown, f.since(lease))
+}
+
+func TestAReplayedAnswerSaysNothingOfTheRoute(t *testing.T) {
+	r := newUDPRig(t, version.V2)
+	f := r.fleet[0]
+	r.call(v0)
+	old := r.lastCall(f)
+	r.answerLast(f)
+	r.call(v0)
+	for range 5 {
+		r.sweepFor(sweepEvery)
+		r.reply(f.status.PassKey, old)
+	}
+	require.Zero(t, f.Lag())
+	require.True(t, f.readCalls(), "the stream is used")
+}
