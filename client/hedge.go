@@ -13,7 +13,7 @@ import (
 var errOvertaken = errors.New("another coordinator answered first")
 
 // hedged is failover.try for an ask or a submission. If the call is slow, a second coordinator gets it too, and the
-// first answer is returned. A failure of the second counts for nothing.
+// first answer is returned. A failure of the second does not end the call.
 func hedged[T any](ctx context.Context, f *failover, h *hedger, call func(context.Context, string, func()) (*T, error)) (*T, error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(errOvertaken)
@@ -37,11 +37,15 @@ func hedged[T any](ctx context.Context, f *failover, h *hedger, call func(contex
 		return answer, nil
 	}
 	if problem, answered := errors.AsType[*api.Problem](err); answered && problem.Temporary() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		h.pause(time.Now().Add(problem.RetryAfter()))
+		f.pauseHedging(h, problem)
 	}
 	return nil, err
+}
+
+func (f *failover) pauseHedging(h *hedger, retryLater *api.Problem) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	h.pause(time.Now().Add(retryLater.RetryAfter()))
 }
 
 // overtake makes one attempt beside a slow one, at a coordinator that is well and has room. It reports whether that succeeded.
@@ -53,6 +57,9 @@ func (f *failover) overtake(ctx context.Context, h *hedger, slow *flight, attemp
 	t.tried = slices.DeleteFunc(slices.Clone(f.pool.members), func(c *coordinator) bool { return c != slow.to && !h.slow(c) })
 	f.mu.Unlock()
 	if _, _, err := f.once(ctx, t); err != nil {
+		if problem, answered := errors.AsType[*api.Problem](err); answered && problem.Everywhere {
+			f.pauseHedging(h, problem)
+		}
 		return false
 	}
 	f.mu.Lock()

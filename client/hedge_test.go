@@ -128,3 +128,21 @@ func TestAHedgesRefusalDoesNotEndTheCall(t *testing.T) {
 		assert.Equal(t, "verdict", *answer)
 	})
 }
+
+func TestAHedgeThatFindsTheClusterFullIsTheLast(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		t.Helper()
+		began := time.Now()
+		p.load(1, 0, func(ctx context.Context, _ string) error {
+			if time.Since(began) == 0 {
+				return sleep.For(ctx, slow)
+			}
+			problem := api.RetryLater(api.CodeOverloaded, time.Second, "full")
+			problem.Everywhere = true
+			return problem
+		})
+		require.Len(t, p.calls, 2)
+		p.load(1, 0, taking(slow, slow))
+		assert.Len(t, p.calls, 1)
+	})
+}

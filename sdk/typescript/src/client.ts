@@ -172,7 +172,7 @@ export class Client {
     }
   }
 
-  /** Sends late calls to a second coordinator too, if one is well and has room. A failure there counts for nothing. */
+  /** Sends late calls to a second coordinator too, if one is well and has room. A failure there ends no call. */
   async #overtake(kind: CallKind, hedger: Hedger, late: { coordinator: Coordinator; sentAt: number }, items: Pending[], signal: AbortSignal): Promise<void> {
     const slow = this.#pool.members.filter((c) => c === late.coordinator || hedger.slow(c));
     // One that has said nothing since may be behind the same fault.
@@ -183,6 +183,7 @@ export class Client {
       items.map(async (item, i) => {
         const { ok, problem } = (await answers[i]) ?? {};
         if (problem?.code === "overloaded") second.shed();
+        if (problem?.everywhere) hedger.pause(problem.retry_after_ms ?? 0);
         second.answer(problem?.code !== "unavailable");
         if (problem || item.settled) return;
         item.settled = true;

@@ -54,3 +54,19 @@ test("nothing is hedged after a retry-later", async () => {
   await client.challenge(ask);
   assert.equal(calls.length, 1);
 });
+
+test("a hedge that finds the cluster full is the last", async () => {
+  const client = newClient();
+  const full = { problem: { status: 429, code: "overloaded", everywhere: true, retry_after_ms: 60_000 } } as Answer;
+  let answerFirst: (answer: Answer) => void;
+  calls = [];
+  serve = () => {
+    if (calls.length === 1) return new Promise((resolve) => (answerFirst = resolve));
+    setImmediate(answerFirst, { ok: "late" });
+    return Promise.resolve(full);
+  };
+  await client.challenge(ask);
+  [calls, serve] = [[], () => sleep(400, { ok: "late" })];
+  await client.challenge(ask);
+  assert.equal(calls.length, 1);
+});
