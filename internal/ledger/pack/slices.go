@@ -223,6 +223,20 @@ func (f Folder) putSlices(ctx context.Context, info *Info, whole *Reader) error 
 	return err
 }
 
+// ReplaceOldSlices slices a whole object that has been put in place of a head. No purge would reach that head's slices otherwise.
+func (f Folder) ReplaceOldSlices(ctx context.Context, info *Info, whole *Reader) error {
+	if stray := len(info.Spans) == 0; !f.Slicing || !stray && !f.large(info) {
+		return nil
+	}
+	if names, err := f.Archive.ListVersions(ctx, slicePrefix(info)); err != nil || len(names) == 0 {
+		return err
+	}
+	if err := whole.Check(ctx); err != nil {
+		return err
+	}
+	return f.putSlices(ctx, info, whole)
+}
+
 // Uploaded returns nil once the archive has a pack's last part.
 func (f Folder) Uploaded(ctx context.Context, info *Info) error {
 	return f.UseArchived(ctx, info, func(r *Reader) (err error) {

@@ -110,12 +110,8 @@ func (r *Reader) checkSlicedSubjects(needed index) error {
 
 // purgeEarlierSlices deletes each earlier version of a slice that differs from the current one, once it has checked that.
 func (f Folder) purgeEarlierSlices(ctx context.Context, info *Info) error {
-	names, err := f.Archive.ListVersions(ctx, slicePrefix(info))
-	versions := map[string]int{}
-	for _, name := range names {
-		versions[name]++
-	}
-	if err != nil || len(versions) == len(names) {
+	replaced, err := f.replacedSlices(ctx, info)
+	if err != nil || len(replaced) == 0 {
 		return err
 	}
 	return f.UseArchived(ctx, info, func(r *Reader) error {
@@ -123,7 +119,7 @@ func (f Folder) purgeEarlierSlices(ctx context.Context, info *Info) error {
 			r.sliced = newSliced(f.Archive, info, &r.directory)
 		}
 		for _, end := range r.sliced.ends {
-			if versions[r.sliced.empty(end-1).name] > 1 {
+			if slices.Contains(replaced, r.sliced.empty(end-1).name) {
 				if err := r.purgeEarlierSlice(end - 1); err != nil {
 					return err
 				}
@@ -131,6 +127,22 @@ func (f Folder) purgeEarlierSlices(ctx context.Context, info *Info) error {
 		}
 		return nil
 	})
+}
+
+// replacedSlices names those that have an earlier version. A stray's purge passes over missing slices, so there a deleted one counts too.
+func (f Folder) replacedSlices(ctx context.Context, info *Info) (replaced []string, _ error) {
+	names, err := f.Archive.ListVersions(ctx, slicePrefix(info))
+	current := names
+	if f.strays && err == nil && len(names) > 0 {
+		current, err = f.Archive.List(ctx, slicePrefix(info))
+	}
+	slices.Sort(names)
+	for i, name := range names {
+		if i > 0 && name == names[i-1] || !slices.Contains(current, name) {
+			replaced = append(replaced, name)
+		}
+	}
+	return replaced, err
 }
 
 func (r *Reader) purgeEarlierSlice(part int) error {

@@ -112,8 +112,10 @@ func (j job) purgeArchived(ctx context.Context, info *pack.Info, since uint64) e
 func (j job) prepareObject(ctx context.Context, info *pack.Info, purge pack.Purge) (stale bool, _ error) {
 	err := j.packs.UseArchived(ctx, info, func(r *pack.Reader) (err error) {
 		if stale = false; !r.Sliced() {
-			if stale, err = purge.Stale(r); !stale {
+			if stale, err = purge.Stale(r); err != nil {
 				return err
+			} else if !stale {
+				return j.packs.ReplaceOldSlices(ctx, info, r)
 			}
 		}
 		erased, err := purge.ErasedContexts(r)

@@ -27,6 +27,7 @@ const purgedSegmentsAtOnce = 4
 type knownPacks struct {
 	snap     *Snapshot
 	rev      uint64
+	history  entry.History
 	places   map[[32]byte]int
 	expiries []entry.Removal
 }
@@ -34,7 +35,7 @@ type knownPacks struct {
 func (p *Purger) knownPacks() knownPacks { return p.knownIn(p.follow()) }
 
 func (p *Purger) knownIn(snap *Snapshot, rev uint64) knownPacks {
-	k := knownPacks{snap: snap, rev: rev, places: make(map[[32]byte]int, len(snap.Packs))}
+	k := knownPacks{snap: snap, rev: rev, history: p.store.Applied().History, places: make(map[[32]byte]int, len(snap.Packs))}
 	for i := range snap.Packs {
 		k.places[snap.Packs[i].Sum] = i
 	}
@@ -46,9 +47,9 @@ func (p *Purger) knownIn(snap *Snapshot, rev uint64) knownPacks {
 	return k
 }
 
-// outdated reports whether verdicts of a pack have expired since a segment was made.
+// outdated reports whether verdicts of a pack have expired since a segment was made. Another history's revisions say nothing of that.
 func (k knownPacks) outdated(s *search.Segment, at int) bool {
-	later := slices.IndexFunc(k.expiries, func(r entry.Removal) bool { return r.Rev > s.ExpiredRev })
+	later := slices.IndexFunc(k.expiries, func(r entry.Removal) bool { return r.Rev > s.ExpiredRev || s.History != k.history })
 	return later >= 0 && pack.Purge{Due: k.expiries[later:]}.Concerns(&k.snap.Packs[at])
 }
 
@@ -140,7 +141,9 @@ func (p *pass) purgeSegment(ctx context.Context, known knownPacks, secret *searc
 	for at := range byPack {
 		visits = append(visits, p.visitNamed(at))
 	}
-	if err := p.visitAll(ctx, visits); err != nil {
+	if err := p.visitAll(ctx, visits); pack.Lost(err) { // The pack may come back purged, and no longer tell its contexts.
+		return cmp.Or(s.Retire(ctx, p.claimed()), err)
+	} else if err != nil {
 		return err
 	}
 	going := map[search.Entry]bool{}
@@ -173,7 +176,20 @@ func (p *pass) erased(ctx context.Context, secret *search.Secret, info *pack.Inf
 		gone = !slices.Contains(secret.Entries(e.Place, verdicts), e)
 		return err
 	})
-	return gone, err
+	if !gone || err != nil {
+		return false, err
+	}
+	return p.erasedLast(ctx, erasures[0].Subject)
+}
+
+// erasedLast reports whether no replica has begun to purge a later erasure of a subject. That may have
+// emptied the current version of a block, and still need the entry to find the earlier ones.
+func (p *pass) erasedLast(ctx context.Context, subject [32]byte) (bool, error) {
+	if err := p.looks.share(ctx, p.claim); err != nil {
+		return false, err
+	}
+	_, latest := p.follow()
+	return !slices.ContainsFunc(p.removals.Between(p.rev, latest), func(r entry.Removal) bool { return r.Subject == subject }), nil
 }
 
 // settleIndex succeeds if a view in which every ready segment has been purged has nothing else that may hold removed data.
