@@ -23,6 +23,8 @@ type NodeSpec struct {
 	Hosts []string `json:"hosts,omitempty"`
 	// Zone names the data centre of a replica or a coordinator: nodes that may fail together.
 	Zone string `json:"zone,omitzero"`
+	// Spare keeps a replica out of the ledger until one of its zone has been dead for five minutes, whose place it then takes.
+	Spare bool `json:"spare,omitzero"`
 
 	// NodeAddress is the HOST:PORT at which a coordinator takes verifiers' heartbeats.
 	NodeAddress string `json:"node_address,omitzero"`

@@ -2933,6 +2933,7 @@ components:
           type: array
           items: {type: string}
         zone: {type: string, description: 'The data centre of a replica or a coordinator: nodes that may fail together.'}
+        spare: {type: boolean, description: 'A replica that waits to take the place of a dead one in its zone.'}
         node_address: {type: string, description: 'The HOST:PORT at which a coordinator takes verifiers'' heartbeats.'}
         websocket: {type: string, description: 'The wss:// URL at which browsers reach a verifier.'}
         peer_udp: {type: string, description: 'Where other verifiers reach it, if that is not address.'}
@@ -2967,6 +2968,7 @@ components:
           type: array
           items: {type: string}
         zone: {type: string, description: 'The data centre of a replica or a coordinator: nodes that may fail together.'}
+        spare: {type: boolean, description: 'A replica that waits to take the place of a dead one in its zone.'}
         node_address: {type: string, description: 'The HOST:PORT at which a coordinator takes verifiers'' heartbeats.'}
         websocket: {type: string, description: 'The wss:// URL at which browsers reach a verifier.'}
         peer_udp: {type: string, description: 'Where other verifiers reach it, if that is not address.'}

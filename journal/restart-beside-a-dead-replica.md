@@ -1,7 +1,7 @@
 # A restart beside a dead replica
 
-**The design here is not built yet.** It has been checked in [a model](../lab/check/recovery/README.md), and not in the seeded simulation. Today such a restart still stops the ledger
-until all the replicas are back, or an operator forces it. Only [one bug that the model found](bugs/answer-from-before-a-commit.md) is fixed. Testing that fix turned up [another](bugs/emptied-folder-forgets-its-term.md), which is open.
+A majority now goes on beside an absent replica, once the coordinators prove that it holds all that they returned. The design was first chosen in [a model](../lab/check/recovery/README.md), and then
+[simplified as it was built](#what-was-built). The model also found [a bug](bugs/answer-from-before-a-commit.md) in the old rules, which are called "today" below, and testing that fix found [another](bugs/emptied-folder-forgets-its-term.md).
 
 ## The problem
 
@@ -45,7 +45,7 @@ It has one mechanism where "both" has two, and leaves Raft's quorums alone. Mark
 Today a minority of the replicas may lose their disks, whatever happens to coordinators. That stays true while every coordinator that promises has had a reply from the ledger since it started (**strict**, below).
 
 After a power cut none has, so their notes must be believed. A verdict is then lost if the replica that stays off had it, all others that had it were put back, **and the coordinator that returned it was put back too**.
-No design can tell that from a clean power cut. It must not be one machine's fault, hence rule 5. Verifiers' marks remain as a further check. docs/ledger.md must say this when the design ships.
+No design can tell that from a clean power cut. It must not be one machine's fault, hence rule 5. Verifiers' marks remain as a further check.
 
 ## The rules
 
@@ -77,20 +77,47 @@ These were **not modelled**, and the simulation must check them:
 11. The new history ends the epoch, and sequence numbers jump, as after a force. Keeping open challenges would be safe only if no promise came from a note alone. It is left for later, as is the spare that replaces a dead replica.
 12. An absent replica may have applied entries that nobody was given. If a disk really was old, they are lost, and that replica is shut out as after a force. With whole disks it just catches up.
 
-## What it touches
+## What was built
 
-All of it waits for a new cluster version, since an older coordinator neither promises nor keeps to a roster. The first roster is every coordinator in the catalog, and rule 3 is off until each has kept a mark with it.
+The rules above are the design as first chosen. The code calls the roster "the list of coordinators", and differs in these ways. The model's design `built` has the first three, and ends the same outages as `chosen`.
 
-| Where | Change |
-|---|---|
-| `entry/history.go` | The top bit of a term's 22 election bits says that marks proved its history. A ticket has it |
-| `consensus/unconfirmed.go`, `store/mark.go` | Such a history sets nothing aside (`crossing`), and excuses no missing mark (`Honours`). An earlier force still does. Read the other 20 uses of `Replaces` |
-| `consensus/recovery.go`, `message.go`, `status.go` | Rules 1 to 3. `standing` gains the rosters from the last applied entry to the end of the log, each with its position |
-| `entry/command.go`, `store` | A kind of entry that holds a whole roster, and the roster in the snapshot |
-| `rpc`, `replica/rollback.go`, `replica/unheard.go` | Announcements carry the ticket, the nonce and the boot id, and `KindMarks` the promise. Coordinators already attend every replica, so none needs an address. A reply's mark carries the position of its roster |
-| `keep.go`, `rollback.go`, `absence.go` | `ledger-marks` version 2 adds the ticket and the roster. Rules 4 to 8. The barrier can be `KindTime`, if its mark is kept |
-| `coordinator/roster/notes.go` | Coordinators tell each other their kept mark, roster and ticket. That package has the word "roster" for verifiers, so the code needs another |
-| `consensus/sim_test.go` | Coordinators with late replies. The promise becomes "no returned entry is lost", where it is now "no committed one" |
+| First chosen | Built | Why |
+|---|---|---|
+| A coordinator takes up its admission from a peer (rule 8) | The leader admits it in two entries: joining, then serving | Coordinators need no protocol between them. One check-in every 100 ms is sign of life, voucher and barrier |
+| Tickets outbid each other (rules 2 and 4) | A round reads the coordinators' tickets, draws one past them, and has them keep it | Replicas that start together cannot starve each other |
+| The rosters of all logs heard (rule 3) | Those of the best log, and of every promise | An answer carries only names |
+| A ticket begins a history | It is 256 terms ahead | `seq` does not jump, open challenges live, and 20 uses of `Replaces` stay as they are |
+| A new kind of entry | An entry of the catalog | Snapshots, backups and packs need no change |
+| Off the list after 1 s | After 10 s. While a voter is absent, after 2 s, or at once if it has hung up | A healthy cluster's restarts change no list |
+| Any undamaged majority | No replica that knows that it has lost entries | It must catch up before it votes. The model does not need this |
+
+**The stride is an assumption,** which the model shares, since its eras never overflow. It fails if a replica that is then put back took part in 256 elections of which no answering replica and no listed coordinator has heard.
+A replica still never replaces an entry that it has applied, so we expect a stop then, and no loss. That was not tested. A history has room for about 12,000 tickets, after which restarts wait for all voters as before.
+
+**Open challenges** live if every needed promise came from a coordinator that has had a reply since it started. When most voters restart and all answer, the round waits a second for such a proof before it ends the epoch.
+
+**Marks** are now on disk before a change to the catalog or the members is answered, and before a head or a proof is. A worker's answer waits for its coordinator's barrier. A coordinator's own copy of the catalog can be 100 ms ahead of its disk, which matters only after a power cut with a replica put back.
+
+| Fault, at 60 checks a second | Longest gap in 0.5.1 | Now, in one run on a crowded machine |
+|---|---|---|
+| Two of five dead and a third restarts; one dead and two restart; a follower hangs or is cut off, and the leader restarts | Until all are back | 1.0 to 1.6 s |
+| Two of three restart | Every open challenge expires | 1.8 s, and none expires |
+
+### What went wrong while building it
+
+- **"Every voter has acknowledged it" is not "every voter holds it".** We had an argument that acknowledgements of different moments were enough to admit a coordinator. 400,000 walks agreed, and so did the search with one restart.
+  The search with two restarts broke it after 42 million states: b acknowledges, goes back and recovers without the entry, and only then does c acknowledge. The leader now needs the same runs to acknowledge a second, later entry.
+- **The best log's list is not enough.** That log may end in entries that an earlier proof gave up, one of which dropped a coordinator. The model shows it in 32 million states.
+- **A ticket for every round is a livelock.** In 7 of 400 simulated runs, settled replicas that were behind asked again every half second, each time with a new ticket, and the one with the best log never won. Only a first round now tries to save the epoch.
+
+After the first repair, three replicas with 3 entries and 2 restarts are safe in 54 million states. The other searches of `built` were safe before it, and were not run again: the repair only admits less.
+The seeded simulation (`consensus/promises_test.go`) adds time, lost and late replies, and whole machines that are put back. It has no forces or changes of members beside promises. One case is known to be uncovered: a replica
+that is put back to before a force, beside one that missed the force, can be given a proof by the old history's coordinators if none of them has seen the new one.
+
+### Spares
+
+`replica add --spare` enrols a replica and leaves it out of the ledger. As a standing learner it would be ready sooner, but would cost a follower's traffic for ever and hold up every purge. That was not built or measured.
+Coordinators replace a voter that neither they nor the leader have heard for five minutes, which outlasts a reboot: the old one is revoked for good. One entry of the catalog keeps replacements to one at a time.
 
 ## What was searched
 

@@ -30,7 +30,7 @@ func (a *app) nodesListCommand() *cobra.Command {
 			fmt.Fprintln(w, "NODE\tROLE\tZONE\tADDRESS\tAUTHORITY\tCERTIFICATE EXPIRES\tROTATING\tVERSION")
 			for _, n := range nodes {
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-					n.Name, n.Role, cell(n.Zone), n.Address, n.Authority, timeCell(n.CertificateExpires), yesNo(n.Rotating), cell(n.Version))
+					n.Name, roleCell(n.NodeSpec), cell(n.Zone), n.Address, n.Authority, timeCell(n.CertificateExpires), yesNo(n.Rotating), cell(n.Version))
 			}
 		}),
 	}
@@ -173,6 +173,13 @@ func (a *app) inviting(command *cobra.Command, describe func(*cobra.Command, str
 	})
 	command.Flags().DurationVar(&life, "token-life", api.DefaultJoinLife, "how long the token is good for")
 	return command
+}
+
+func roleCell(spec api.NodeSpec) string {
+	if spec.Spare {
+		return "spare"
+	}
+	return spec.Role
 }
 
 // adding completes a command that invites a new node. Its own flags fill in the rest of spec.

@@ -20,12 +20,15 @@ func (a *app) replicaCommand() *cobra.Command {
 }
 
 func (a *app) replicaAddCommand() *cobra.Command {
-	return a.adding(identity.Ledger, new(api.NodeSpec), &cobra.Command{
+	spec := new(api.NodeSpec)
+	command := a.adding(identity.Ledger, spec, &cobra.Command{
 		Use:     "add NAME --address HOST:PORT",
 		Short:   "Invite a new replica",
 		Long:    "Invite a new replica. Once started it copies the ledger, and has no vote until it has caught up.",
 		Example: "  regioncheck replica add l4 --address l4.example.com:7400 > token",
 	})
+	command.Flags().BoolVar(&spec.Spare, "spare", false, "have it wait, and replace a replica of its zone that has been dead for five minutes")
+	return command
 }
 
 func (a *app) replicaRemoveCommand() *cobra.Command {

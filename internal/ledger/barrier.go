@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/internal/base/codec"
@@ -23,12 +24,12 @@ import (
 // Only a client that keeps its marks has one.
 type barrier struct {
 	wake chan struct{} // asks for a check-in at once
+	// wanted is set by the first request. Until then the coordinator may still be learning others' marks.
+	wanted atomic.Bool
 
 	mu sync.Mutex
 	// raised counts the start and the promises, and passed is how many of them a commit has followed.
 	raised, passed uint64
-	// wanted is set by the first request. Until then the coordinator may still be learning others' marks.
-	wanted bool
 	// list is at or past that of every mark that has been noted. It and ticket are kept with the marks.
 	list    entry.Coordinators
 	ticket  uint64
@@ -43,6 +44,13 @@ func (c *Client) guard() *barrier {
 	return nil
 }
 
+// noteWanted is called for each request, even one that has no leader to go to.
+func (c *Client) noteWanted(kind rpc.Kind) {
+	if b := c.guard(); b != nil && kind != rpc.KindTime {
+		b.wanted.Store(true)
+	}
+}
+
 // open reports whether the named coordinator's requests may go. It needs the lock.
 func (b *barrier) open(name string) bool {
 	return b.passed == b.raised && (!b.list.Exists() || b.list.Serves(name, b.list.At))
@@ -50,9 +58,9 @@ func (b *barrier) open(name string) bool {
 
 // awaitCheckIns returns nil once done is true, which it calls under the barrier's lock.
 func (c *Client) awaitCheckIns(ctx context.Context, b *barrier, abort <-chan struct{}, done func() bool) error {
+	b.wanted.Store(true)
 	for first := true; ; first = false {
 		b.mu.Lock()
-		b.wanted = true
 		over, changed, list := done(), b.changed, b.list
 		b.mu.Unlock()
 		if over {
@@ -168,12 +176,11 @@ func (c *Client) checkIn(ctx context.Context, k *keptMarks) {
 		}
 		request := entry.CheckIn{Name: c.id.Name, Kept: k.latest().Position}
 		b.mu.Lock()
-		wanted := b.wanted
 		if request.Ticket = b.ticket; b.passed != b.raised {
 			request.Barrier = b.raised
 		}
 		b.mu.Unlock()
-		if !wanted {
+		if !b.wanted.Load() {
 			continue
 		}
 		_, _, err := c.try(ctx, rpc.KindCheckIn, request.Append(nil))

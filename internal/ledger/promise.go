@@ -35,7 +35,7 @@ func (c *Client) leaderless() (links []*rpc.Link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range c.servers {
-		if b := s.announcement; b != nil && !b.Leader && !b.HearsLeader && !b.Excluded && c.guard() != nil {
+		if b := s.announcement; b != nil && b.View.Version > 0 && !b.Leader && !b.HearsLeader && !b.Excluded && c.guard() != nil {
 			links = append(links, s.link)
 		}
 	}
@@ -65,7 +65,7 @@ func (c *Client) answerPleas(ctx context.Context, k *keptMarks, link *rpc.Link) 
 func (c *Client) promise(b *barrier, plea entry.Plea) (entry.Promise, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.wanted || b.passed == 0 && !b.list.Exists() {
+	if !b.wanted.Load() || b.passed == 0 && !b.list.Exists() {
 		return entry.Promise{}, errNoWord
 	}
 	b.raised++

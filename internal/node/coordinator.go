@@ -210,6 +210,7 @@ func (s *supervisor) routes(ctx context.Context) *web.Router {
 		Identity: n.id, Catalog: p.catalog, Registry: p.registry, Roster: p.roster, Replicas: p.ledger, Ready: ready, Log: n.Log,
 		Reach: p.reach, Metrics: n.metrics, RestsOnOne: checks.RestsOnOne, Unreachable: n.publicProblem,
 	})
+	go admin.KeepReplicas(ctx, admin.Config{Catalog: p.catalog, Registry: p.registry, Replicas: p.ledger, Log: n.Log})
 	console.Mount(ctx, router, console.Config{Identity: n.id, Ledger: p.ledger, Catalog: p.catalog, Metrics: n.metrics, Losses: losses})
 	forwarded, _ := (&worker{node: n}).routes(p)
 	router.Forward(forwarded, s.listener.Addr(), s.secret, p.ledger)

@@ -106,6 +106,11 @@ func Init(dir string, plan Plan) (*Installation, error) {
 	if err := cmp.Or(plan.check(), credentials.Vacant(dir)); err != nil {
 		return nil, err
 	}
+	for _, spec := range plan.Nodes {
+		if spec.Spare {
+			return nil, api.Refuse(api.CodeBadRequest, "%s is a spare: add it once the cluster runs", spec.Name)
+		}
+	}
 	in := newInstallation(dir)
 	in.AuditKeyFile = filepath.Join(dir, "audit.key")
 	auditKey, err := keyfile.EnsureEd25519(in.AuditKeyFile)

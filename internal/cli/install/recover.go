@@ -140,7 +140,7 @@ func (in *Installation) rebuild(ctx context.Context, c *catalog.Catalog, r Recov
 	if r.Plan != nil && r.Plan.Speed != 0 && r.Plan.Speed != settings.Speed {
 		return nil, fmt.Errorf("the backup's speed is %v km/ms, and a plan cannot change it", settings.Speed)
 	}
-	specs := r.nodes(before)
+	specs := slices.DeleteFunc(slices.Clone(r.nodes(before)), func(spec api.NodeSpec) bool { return spec.Spare }) // They are added afterwards.
 	if err := cmp.Or(checkNodes(specs), keys.Renew(api.KeyAuthority), keys.Renew(api.KeySealing)); err != nil {
 		return nil, err
 	}

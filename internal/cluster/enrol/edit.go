@@ -15,6 +15,8 @@ func CheckEdit(old, spec api.NodeSpec) error {
 		return api.Refuse(api.CodeConflict, "%s is a %s node, and cannot become a %s node: give the new one another name", old.Name, old.Role, spec.Role)
 	case old.Role != string(identity.Verifier) && (old.Address != spec.Address || old.NodeAddress != spec.NodeAddress):
 		return api.Refuse(api.CodeConflict, "a %s node keeps its addresses: add one under a new name, then remove %s", old.Role, old.Name)
+	case old.Spare != spec.Spare:
+		return api.Refuse(api.CodeConflict, "spare is %v for %s, and changes only when a spare takes a dead replica's place", old.Spare, old.Name)
 	}
 	return CheckSpec(spec)
 }

@@ -80,6 +80,7 @@ func faultOf(spec api.NodeSpec) string {
 		return err.Error()
 	}
 	fault := cmp.Or(addressFault("address", spec.Address), unless(len(spec.Hosts) <= maxHosts, "there are over 16 hosts"))
+	fault = cmp.Or(fault, unless(!spec.Spare || role == identity.Ledger, "only a replica can be a spare"))
 	for _, host := range spec.Hosts {
 		fault = cmp.Or(fault, unless(isHost(host), "each of hosts must be a host name or an IP address"))
 	}

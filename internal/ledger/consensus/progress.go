@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -66,6 +67,16 @@ type noting struct {
 	last    entry.Position // of the log, after the last write that was handed out
 	applied entry.Position
 	led     uint64
+	// term is an earlier run's, if this one began with no log that could say whether that is of the ledger's history.
+	term uint64
+}
+
+// atLeast returns a term, or the earlier run's if that is a later one of the same history.
+func (p *noting) atLeast(term uint64) uint64 {
+	if entry.HistoryOf(p.term) == entry.HistoryOf(term) {
+		return max(term, p.term)
+	}
+	return term
 }
 
 // recall compares the log with what the last run noted.
@@ -78,6 +89,9 @@ func (n *Node) recall(noted Progress) {
 	}
 	if entry.HistoryOf(noted.term) == entry.HistoryOf(n.state.Term) { // A majority may have forgotten an election, and no entry.
 		n.state.Term = max(n.state.Term, noted.term)
+	}
+	if n.last.Index == 0 {
+		n.progress.term = noted.term
 	}
 	n.progress.noted.owes = n.progress.owed.Index > 0
 	n.emptied = n.emptied || noted.emptied && !n.last.History().Replaces(noted.history)
@@ -126,7 +140,7 @@ func (n *Node) noteProgress(w *Write) {
 	// A log that is still empty shows that by itself. If the next start finds one, an operator has brought the folder back.
 	refilling := n.emptied && (n.last.Index > 0 || w.Install != nil || p.noted.emptied)
 	w.Progress = Progress{
-		acknowledged: later(end, p.owed), applied: p.applied, term: n.state.Term, led: p.led, owes: p.owed.Index > 0,
+		acknowledged: later(end, p.owed), applied: p.applied, term: cmp.Or(p.atLeast(n.state.Term), p.term), led: p.led, owes: p.owed.Index > 0,
 		emptied: refilling, history: n.known.History, generations: n.generations,
 	}
 	w.noted, p.due, p.last = w.Progress, false, n.last

@@ -178,7 +178,7 @@ func (n *Node) tally(names []string) (term uint64, best entry.Position) {
 			best = a.last
 		}
 	}
-	return term, best
+	return n.progress.atLeast(term), best
 }
 
 // closeRound settles if the answers allow it.

@@ -73,3 +73,22 @@ func TestAVoterThatRestartsBetweenItsAnswersMakesAllAnswerAgain(t *testing.T) {
 	require.True(t, s.serves(200))
 	require.NoError(t, s.violation)
 }
+
+func TestAnEmptiedReplicaKeepsTheTermOfItsNote(t *testing.T) {
+	t.Parallel()
+	s := newSim(1, 3, 0, Config{})
+	require.True(t, s.serves(1000))
+	m := s.machine("a")
+	won := m.node.state.Term + 5 // Only its note remembers that.
+	s.crash(m)
+	m.disk, m.progress.term = &disk{}, won
+	s.blocked = func(string, string, Message) bool { return true }
+	for range 2 {
+		s.crash(m)
+		s.start(m)
+		s.run(5)
+	}
+	s.blocked = nil
+	require.True(t, s.serves(1000))
+	require.GreaterOrEqual(t, m.node.recovery.spent, won)
+}

@@ -276,7 +276,7 @@ func (e *engine) noteStatus() {
 const waitingTicks = 200
 
 func (e *engine) reportWaiting() {
-	if e.ticks++; e.ticks%waitingTicks != 0 {
+	if e.ticks++; e.ticks%waitingTicks != 0 || e.standsBy() {
 		return
 	}
 	if waiting := e.node.Waiting(); len(waiting) > 0 && e.status.Stop == consensus.Running {

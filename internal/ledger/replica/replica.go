@@ -52,6 +52,8 @@ type Config struct {
 	// Founder reports whether this is a founder of which Used has never been true. Only
 	// then is an empty Dir no loss, and only such replicas can found a ledger.
 	Founder func() bool
+	// Spare, if set, reports whether it is meant to wait outside the ledger.
+	Spare func() bool
 	// Coordinators, if set, names those in the catalog.
 	Coordinators func(Scan) ([]string, error)
 	// Erases, if set, reports whether a listed change only erases. No other is taken from the archive.
@@ -296,11 +298,18 @@ func (r *Replica) member() entry.Member {
 	return m
 }
 
+// standsBy reports whether this is a spare that no ledger has yet called on.
+func (r *Replica) standsBy() bool {
+	return r.cfg.Spare != nil && r.cfg.Spare() && r.currentStatus().View.Version == 0
+}
+
 // Ready returns nil if the replica has caught up and has a leader, and otherwise why not.
 func (r *Replica) Ready() error {
 	switch m := r.member(); {
 	case m.Problem != "":
 		return errors.New(m.Problem)
+	case r.standsBy():
+		return nil
 	case len(m.Waiting) > 0:
 		return errors.New(m.WaitsFor())
 	}

@@ -64,7 +64,7 @@ func (s *service) join(r *web.Request) (any, error) {
 		return nil, err
 	}
 	spec := welcome.Spec
-	if spec.Role == string(identity.Ledger) {
+	if spec.Role == string(identity.Ledger) && !spec.Spare {
 		// It has no vote until it has started and copied the ledger.
 		if err := s.setMember(r.Context(), spec, true); err != nil {
 			return nil, err
