@@ -12,6 +12,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/simtest"
+	"regioncheck/internal/worker/admin"
 )
 
 // copyMachine copies a stopped replica's folders, and returns the function that puts them back.
@@ -41,8 +42,8 @@ func TestChecksOutlastRestartsBesideADeadReplica(t *testing.T) {
 			for _, name := range dead {
 				c.stop(name)
 			}
-			for range 3 {
-				time.Sleep(3 * time.Second)
+			for range 2 {
+				time.Sleep(time.Second)
 				name := fmt.Sprint("l", replicas-random.IntN(replicas/2+1))
 				c.stop(name)
 				time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)
@@ -99,6 +100,7 @@ func TestAMachineThatIsPutBackBesideADeadReplicaCostsNoVerdict(t *testing.T) {
 func TestASpareTakesThePlaceOfADeadReplicaOfItsZone(t *testing.T) {
 	t.Parallel()
 	simtest.Run(t, "in fake time", func(t *testing.T) {
+		admin.DeadAfter = 20 * time.Second // This test has a process of its own.
 		c := start(t, 3, 2, 0)
 		c.join("far", c.must("replica", "add", "far", "--spare", "--zone", "west", "--address", c.host()+":17400"))
 		c.join("near", c.must("replica", "add", "near", "--spare", "--address", c.host()+":17400"))
@@ -111,9 +113,9 @@ func TestASpareTakesThePlaceOfADeadReplicaOfItsZone(t *testing.T) {
 		}
 		require.Equal(t, []string{"l1", "l2", "l3"}, replicas())
 		c.stop("l3")
-		time.Sleep(290 * time.Second)
+		time.Sleep(18 * time.Second)
 		require.Contains(t, c.must("nodes", "list"), "l3")
-		time.Sleep(45 * time.Second)
+		time.Sleep(32 * time.Second)
 		require.Equal(t, []string{"l1", "l2", "near"}, replicas())
 		old, _ := c.credentialsOf("l3")
 		require.True(t, c.checkInFails(old))

@@ -12,9 +12,10 @@ import (
 	"regioncheck/internal/pki/identity"
 )
 
+// DeadAfter outlasts a reboot, since a replica that is replaced is revoked for good. Only tests change it.
+var DeadAfter = 5 * time.Minute
+
 const (
-	// deadAfter outlasts a reboot, since a replica that is replaced is revoked for good.
-	deadAfter   = 5 * time.Minute
 	sparesEvery = 5 * time.Second
 	stepTimeout = 30 * time.Second
 )
@@ -91,7 +92,7 @@ func memberOf(status ledger.Status, name string) (ledger.Member, bool) {
 
 func (s *spares) begin(ctx context.Context, snapshot *catalog.Snapshot, status ledger.Status) error {
 	for _, dead := range enrol.WithRole(snapshot, identity.Ledger) {
-		if since, silent := s.deadSince[dead.Spec.Name]; !silent || time.Since(since) < deadAfter {
+		if since, silent := s.deadSince[dead.Spec.Name]; !silent || time.Since(since) < DeadAfter {
 			continue
 		}
 		for _, spare := range sparesIn(snapshot) {
