@@ -44,13 +44,6 @@ func (c *Client) guard() *barrier {
 	return nil
 }
 
-// noteWanted is called for each request, even one that has no leader to go to.
-func (c *Client) noteWanted(kind rpc.Kind) {
-	if b := c.guard(); b != nil && kind != rpc.KindTime {
-		b.wanted.Store(true)
-	}
-}
-
 // open reports whether the named coordinator's requests may go. It needs the lock.
 func (b *barrier) open(name string) bool {
 	return b.passed == b.raised && (!b.list.Exists() || b.list.Serves(name, b.list.At))

@@ -211,7 +211,6 @@ func (c *Client) try(ctx context.Context, kind rpc.Kind, payload []byte) (reply 
 	if ctx.Err() != nil {
 		return nil, false, c.gaveUp(ctx)
 	}
-	c.noteWanted(kind)
 	link, routed, changed := c.route(kind)
 	if link != nil {
 		if reply, err = c.callMarked(ctx, link, changed, routed, payload); !errors.Is(err, rpc.ErrElsewhere) {
