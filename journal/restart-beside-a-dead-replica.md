@@ -110,6 +110,7 @@ A replica still never replaces an entry that it has applied, so we expect a stop
 - **The best log's list is not enough.** That log may end in entries that an earlier proof gave up, one of which dropped a coordinator. The model shows it in 32 million states.
 - **A ticket for every round is a livelock.** In 7 of 400 simulated runs, settled replicas that were behind asked again every half second, each time with a new ticket, and the one with the best log never won. Only a first round now tries to save the epoch.
 - **A coordinator cannot wait for verifiers' marks before it promises.** That looked like a free extra check. But one that starts asks the ledger which verifiers to expect, so no power cut ended. The whole cluster's test in fake time showed it.
+- **The ticket and the list first went into `ledger-marks`.** A coordinator that went back to 0.5.1 during `finish` then could not start, so `status` could not call it too old. They are in `ledger-promises`.
 
 After the first repair, three replicas with 3 entries and 2 restarts are safe in 54 million states. The other searches of `built` were safe before it, and were not run again: the repair only admits less.
 The seeded simulation (`consensus/promises_test.go`) adds time, lost and late replies, and whole machines that are put back. It has no forces or changes of members beside promises. One case is known to be uncovered: a replica

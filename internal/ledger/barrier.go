@@ -208,7 +208,7 @@ func (c *Client) cover(ctx context.Context, mark entry.Mark) error {
 	})
 }
 
-// appendNote adds what the barrier keeps to the note of MarksFile. At cluster version 1 that is nothing.
+// appendNote appends the note of PromisesFile. At cluster version 1 that is nothing.
 func (b *barrier) appendNote(note []byte) (_ []byte, ticket uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -219,7 +219,5 @@ func (b *barrier) appendNote(note []byte) (_ []byte, ticket uint64) {
 }
 
 func (b *barrier) readNote(r *codec.Reader) {
-	if r.Len() > 0 {
-		b.ticket, b.list = r.Uvarint(), entry.ReadCoordinators(r)
-	}
+	b.ticket, b.list = r.Uvarint(), entry.ReadCoordinators(r)
 }

@@ -19,9 +19,10 @@ import (
 
 // MarksFile is where a coordinator keeps its marks, in its credentials folder.
 // The note is a version (1), its own marks, and the latest of another's that the ledger has yet to show.
-// From cluster version 2, its barrier's ticket and list follow.
+// PromisesFile has a version (1), and its barrier's ticket and list. It is written first, so its list is never behind the marks.
 const (
 	MarksFile    = "ledger-marks"
+	PromisesFile = "ledger-promises"
 	marksVersion = 1
 )
 
@@ -48,8 +49,8 @@ type keptMarks struct {
 	barrier barrier
 
 	// These belong to the writer. against counts the writes in a row that contradict slow.
-	file    notefile.Mending
-	against int
+	file, promises notefile.Mending
+	against        int
 
 	failure atomic.Pointer[error] // nil unless the last write failed or the present one hangs
 	slow    atomic.Bool
@@ -71,12 +72,12 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 		file: notefile.Mending{Disk: disk, Path: path, Version: marksVersion, Log: log},
 	}
 	k.barrier = barrier{wake: make(chan struct{}, 1), raised: 1, changed: make(chan struct{})}
-	read := func(r *codec.Reader) {
-		c.memory.read(r)
-		k.barrier.readNote(r)
-	}
-	if err := k.file.Open(read); err != nil {
+	if err := k.file.Open(c.memory.read); err != nil {
 		return nil, fmt.Errorf("keep the ledger's marks: %w", err)
+	}
+	k.promises = notefile.Mending{Disk: disk, Path: disk.PathJoin(disk.PathDir(path), PromisesFile), Version: marksVersion, Log: log}
+	if err := k.promises.Open(k.barrier.readNote); err != nil {
+		return nil, fmt.Errorf("keep the ledger's marks: %w", errors.Join(err, k.file.Close()))
 	}
 	c.kept.Store(k)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -194,7 +195,7 @@ func (k *keptMarks) run(ctx context.Context) {
 		}
 		k.write()
 	}
-	_ = k.file.Close() // All is synced.
+	_ = errors.Join(k.file.Close(), k.promises.Close()) // All is synced.
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.announce(ErrClosed)
@@ -211,8 +212,8 @@ func (k *keptMarks) write() {
 	if told.Compare(latest) > 0 {
 		others = []entry.Mark{told}
 	}
-	note, ticket := k.barrier.appendNote(entry.AppendMarks(entry.AppendMarks(nil, own), others))
-	err := k.sync(note, latest != k.own || told != k.told)
+	promises, ticket := k.barrier.appendNote(nil)
+	err := k.sync(promises, entry.AppendMarks(entry.AppendMarks(nil, own), others), latest != k.own || told != k.told)
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -223,7 +224,7 @@ func (k *keptMarks) write() {
 }
 
 // sync writes a note, and judges the disk by that. One that is not well is tested even if the marks have not moved.
-func (k *keptMarks) sync(note []byte, moved bool) error {
+func (k *keptMarks) sync(promises, note []byte, moved bool) error {
 	began, flagged := time.Now(), make(chan struct{})
 	hanging := time.AfterFunc(hungAfter, func() {
 		defer close(flagged)
@@ -232,10 +233,15 @@ func (k *keptMarks) sync(note []byte, moved bool) error {
 		k.announce(errHung)
 	})
 	var err error
-	if moved || k.slow.Load() || k.err() != nil {
+	if len(promises) > 0 {
+		err = k.promises.Write(promises)
+	}
+	switch {
+	case err != nil:
+	case moved || k.slow.Load() || k.err() != nil:
 		err = k.file.Rewrite(note)
 		k.judgeSpeed(time.Since(began))
-	} else {
+	default:
 		err = k.file.Write(note)
 	}
 	if !hanging.Stop() {

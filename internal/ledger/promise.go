@@ -65,7 +65,7 @@ func (c *Client) answerPleas(ctx context.Context, k *keptMarks, link *rpc.Link) 
 func (c *Client) promise(b *barrier, plea entry.Plea) (entry.Promise, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.passed == 0 && !b.list.Exists() {
+	if b.passed == 0 && (!b.list.Exists() || c.memory.latest().Index == 0) {
 		return entry.Promise{}, errNoWord
 	}
 	b.raised++
