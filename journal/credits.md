@@ -1,6 +1,6 @@
 # Credits from the leader: built, and not kept
 
-The limiter of [onset.md](onset.md) stays. The commit "Try admission by credits that the leader grants" has the design below, untuned. Two small parts of it were kept.
+The limiter of [onset.md](onset.md) stays. Commit e479e217 has the design below, untuned. Two small parts of it were kept.
 
 ## The problem
 
