@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"regioncheck/internal/base/machine"
@@ -71,8 +70,14 @@ func (c *Client) promise(b *barrier, plea entry.Plea) (entry.Promise, error) {
 	b.raised++
 	b.ticket = max(b.ticket, plea.Ticket)
 	marks, _ := c.memory.recall()
+	latest := b.list.At
+	for _, mark := range marks { // Terms come first, since an earlier proof may have given up a longer log.
+		if latest.Behind(mark.Position) {
+			latest = mark.Position
+		}
+	}
 	return entry.Promise{
-		Nonce: plea.Nonce, Ticket: b.ticket, Mark: slices.MaxFunc(append(marks, entry.Mark{Position: b.list.At}), entry.Mark.Compare).Position,
+		Nonce: plea.Nonce, Ticket: b.ticket, Mark: latest,
 		Listed: b.list.Names(), FromDisk: b.passed == 0, Machine: machine.ID(),
 	}, nil
 }
