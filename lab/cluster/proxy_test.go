@@ -134,6 +134,23 @@ func TestACutIsSilenceForItsVictimAlone(t *testing.T) {
 	}
 }
 
+func TestACutOfEitherEndStopsRollCalls(t *testing.T) {
+	for role, victim := range map[scenario.Role]string{scenario.Verifier: "den-1", scenario.Coordinator: "coordinator-1"} {
+		c := newCluster(t, Config{}, role)
+		denver := c.member("den-1")
+		verifier, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(denver.listen(portService))))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = verifier.Close() })
+		calls := dial(t, "udp", c.addresses["coordinator-1"], denver.Address())
+		c.Injure(scenario.Cut, victim)
+		say(t, calls, "x")
+		assert.False(t, hears(t, verifier, silence), victim)
+		require.NoError(t, c.Heal(scenario.Cut, victim))
+		say(t, calls, "x")
+		assert.True(t, hears(t, verifier, patience), victim)
+	}
+}
+
 func TestCallersThatGiveUpDuringACutLeaveNothingBehind(t *testing.T) {
 	c := newCluster(t, Config{}, scenario.Coordinator)
 	coordinator := c.member("coordinator-1")
