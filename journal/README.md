@@ -156,6 +156,23 @@ day, in the words of its day. [The docs](../README.md#documentation) describe th
 - [Tests in fake time](fake-time.md)
 - [Rare failures of tests](rare-failures.md)
 - [Signing the archive's list](signed-archive-list.md)
-- [A restart beside a dead replica: a design, not yet built](restart-beside-a-dead-replica.md)
-- [What the fixes cost](performance-0.6.0.md)
-- Reviews, by testers who were models: [inputs and time](review-inputs.md), [what outlasts a restore](review-lasting-changes.md), [watched servers](review-watch.md), [the upgrade and the guards](review-upgrade-and-guards.md)
+- [A restart beside a dead replica](restart-beside-a-dead-replica.md)
+- [A roll call that waits only for light](roll-call-datagrams.md)
+- [Syncing the note beside the log](syncs-together.md)
+- [Stalled routes, slow disks and a lost data centre](slow-parts.md)
+- [Hedging](hedging.md)
+- [Verifiers that are up but unwell](outliers.md)
+- [A whole cluster starting at once](handshake-storm.md)
+- [Credits from the leader: built, and not kept](credits.md)
+- [Why the lab's proxies were late](lab-on-time.md)
+- [Purging beside archiving](purging-beside-archiving.md)
+- [An index of subjects and contexts](search-index.md)
+- [Packs in slices](sliced-packs.md)
+- [Exclusion zones](exclusion-zones.md)
+- [Re-checks and impossible travel](rechecks-and-travel.md)
+- [A regulator's feed](feed.md)
+- [P-256 and slow keys](slow-keys.md)
+- [One prover for apps, C and Java](one-prover.md)
+- [Speed beside 0.5.1](performance-0.6.0.md)
+- Reviews, by testers who were models: [inputs and time](review-inputs.md), [what outlasts a restore](review-lasting-changes.md), [watched servers](review-watch.md), [the upgrade and the guards](review-upgrade-and-guards.md),
+  [late lists](review-late-lists.md), [the roll call](review-roll-call.md), [promises and copies](review-promises-and-copies.md), [the sportsbook](review-sportsbook.md)

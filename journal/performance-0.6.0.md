@@ -79,3 +79,32 @@ Even in the best run, the lab's proxies were 53 ms late at p90, and a check cros
 - I guessed that 32 cores would hold both scales. They left no room for a busy host. Next time try `gameday` at 0.15 and `three-sites` at 0.05, and trust a run only if the proxies are on time.
 - Overload did not stay near what the machine could do. In `three-sites`, verdicts fell to as little as an eighth of the best run's, and submitting took seconds, where admission should have refused early. Whether the product or the late proxies caused that was not examined.
 - The question for separate machines: what are the wait and the misses of `three-sites` at its peak, when the lab's links are on time?
+
+## After the roll call by datagram
+
+4a96b382 and 0.5.1 ran in turn, three times each, on an idle machine with 32 cores. Both ran under the lab of 4a96b382, so both had its client and prover. The proxies were under 0.6 ms late at p99, and no cheater passed.
+The new side has [the roll call](roll-call-datagrams.md), [two syncs](syncs-together.md) and all else of its day. These runs do not part their gains, except for the stage `call`.
+
+| `gameday --scale 0.3 --seconds 27` | 0.5.1 | 4a96b382 |
+|---|---|---|
+| The wait at p50, ms | 194, 72, 63 | 40, 40, 37 |
+| At p99 | 575, 173, 140 | 90, 87, 82 |
+| Submitting at p50 | 82.1, 30.4, 26.2 | 13.6, 13.7, 11.9 |
+| The stage `call` at p50 | 21.4, 10.2, 9.0 | 1.3, 1.4, 1.1 |
+| Confirmed, of the provable with a hint | 87.3, 98.1, 98.5% | 97.1, 99.0, 97.5% |
+| Missed in a million | 1,345, 0, 0 | 0, 0, 0 |
+| Coordinators' CPU a check, µs | 977, 1,031, 1,016 | 979, 961, 973 |
+| Replicas', µs | 329, 333, 332 | 382, 382, 389 |
+
+| `three-sites --scale 0.1 --seconds 25` | 0.5.1 | 4a96b382 |
+|---|---|---|
+| The wait at p50, ms | 66.5, 67.7, 63.0 | 60.3, 58.6, 58.5 |
+| At p99 | 126, 125, 121 | 118, 116, 116 |
+| Submitting at p50 | 44.4, 44.3, 42.5 | 39.4, 38.3, 38.4 |
+| The stage `call` at p50 and p99 | 11.1 and 42 | 7.4 and 37 |
+| Confirmed, of the provable with a hint | 98.0, 94.3, 98.3% | 98.3, 98.5, 98.6% |
+
+Judging now comes before `call`, and overlaps the flight, so that stage overstates the gain a little. The new side missed no check in `three-sites`, nor did the old.
+
+Submitting in `gameday` takes 0.45 times as long, by the medians. Coordinators' CPU has barely moved, and replicas use 15% more, probably for the note's copy.
+`three-sites` misses 100 ms even at a tenth of its peak. Its calls are now near light's 7 and 29 ms, so what is left is the rest of submitting: about 31 ms at p50, where a majority is 11 ms away. That has not been split yet.
