@@ -62,7 +62,7 @@ type Origin struct {
 // Travel compares a verdict with the one that its ask gave as Previous.
 type Travel struct {
 	// From is that verdict. If it failed, or its own travel was impossible, it is that verdict's From, so that trying
-	// again does not clear a doubt.
+	// again does not clear a doubt. A place that says more is kept: a narrower one, or a CONFIRMED against a device's word.
 	From Origin `json:"from"`
 	// Km is the least distance between the two, and Seconds the most time that can have passed.
 	Km      float64 `json:"km"`

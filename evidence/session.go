@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regioncheck/api"
@@ -50,11 +51,14 @@ type Session struct {
 	held   *heldVerdict
 	timer  *time.Timer
 	closed bool
+	// news counts the calls of Recheck. A verdict whose check began before the latest is never held.
+	news atomic.Uint64
 }
 
 type heldVerdict struct {
 	token, address string
 	want           Want
+	news           uint64
 }
 
 // ErrSessionClosed is the error of a Session after Close.
@@ -97,9 +101,10 @@ func (s *Session) Locate(ctx context.Context, address string) (*Location, error)
 
 // Recheck drops any pass and checks now. It is for news that only the tenant has, such as that the device has moved.
 func (s *Session) Recheck(ctx context.Context, address string, trigger api.Trigger) (*Location, error) {
+	s.news.Add(1)
 	s.hold(nil, 0)
 	return s.inTurn(ctx, func() (*Location, error) {
-		s.hold(nil, 0) // A check that was under way began before the news.
+		s.hold(nil, 0)
 		return s.check(ctx, address, trigger)
 	})
 }
@@ -125,7 +130,7 @@ func (s *Session) hold(verdict *heldVerdict, wait time.Duration) {
 	if s.timer != nil {
 		s.timer.Stop()
 	}
-	if s.closed {
+	if s.closed || verdict != nil && verdict.news != s.news.Load() {
 		s.held = nil
 		return
 	}
@@ -181,6 +186,7 @@ func (s *Session) afterFailure(ctx context.Context, pass *heldVerdict, failure e
 
 // check needs the turn. After an error it leaves the held verdict as it was.
 func (s *Session) check(ctx context.Context, address string, trigger api.Trigger) (*Location, error) {
+	news := s.news.Load()
 	verdict, err := s.config.Check(ctx, s.ask(address, trigger))
 	if problem, _ := errors.AsType[*api.Problem](err); problem != nil && problem.Code == api.CodeBadPrevious {
 		s.previous = "" // Its signing key has been revoked.
@@ -190,7 +196,7 @@ func (s *Session) check(ctx context.Context, address string, trigger api.Trigger
 		return nil, err
 	}
 	chosen := slices.IndexFunc(s.config.Wants, func(w Want) bool { return w.Region == verdict.Region })
-	next := &heldVerdict{token: verdict.Token, address: address, want: s.config.Wants[max(chosen, 0)]}
+	next := &heldVerdict{token: verdict.Token, address: address, want: s.config.Wants[max(chosen, 0)], news: news}
 	next.want.Address = api.Addresses{address}
 	found, err := s.weigh(ctx, next)
 	if err == nil || errors.Is(err, ErrStale) { // At the border a true verdict has no life at all.

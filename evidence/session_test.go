@@ -180,3 +180,18 @@ func TestASessionGoesOnWithoutAPreviousVerdictThatIsRefused(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestACheckThatBeganBeforeTheNewsBringsNoPassBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBettor(t, newService(t))
+		go func() { _, _ = b.Recheck(t.Context(), homeAddress, api.TriggerTimer) }()
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), checkTime/2)
+		defer cancel()
+		_, err := b.Recheck(ctx, homeAddress, api.TriggerMovement)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		time.Sleep(checkTime)
+		b.with(func() { b.at = recordtest.Cheyenne })
+		assert.Equal(t, "neither after a check", b.bet(homeAddress))
+	})
+}

@@ -84,5 +84,24 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 	assert.Empty(t, run(secret, 0, "audit feed --cursor at"))
 	assert.Regexp(t, `^\{"redacted":.*\n\{.*"sub":"cy".*$`, run(secret, 0, "audit feed --cursor anew"))
 
+	var previous string
+	move := func(region string, lat float64) string {
+		device := &api.DevicePosition{Position: api.Point{Lat: lat, Lon: -105}, AccuracyKm: 0.02}
+		issued, err := book.Challenge(ctx, api.Ask{Region: region, Subject: "di", SubjectKey: key, NearKm: new(500.0), Device: device, Previous: previous})
+		require.NoError(t, err)
+		verdict, err := book.Submit(ctx, api.Submission{Token: issued.Token})
+		require.NoError(t, err)
+		previous = verdict.Token
+		return verdict.Challenge
+	}
+	move("US-CO-2", 38.123456)
+	assert.Equal(t, api.CodeForbidden, refusal(regulator.FeedVerdict(ctx, move("US-CO", 40))), "its token has a place from another region's verdict")
+	arrival := run(secret, 0, "audit feed --cursor at")
+	assert.Contains(t, arrival, `"impossible":true`)
+	assert.NotContains(t, arrival, `"lat":38.123456`)
+	previous = ""
+	move("US-CO", 39)
+	assert.Empty(t, refusal(regulator.FeedVerdict(ctx, move("US-CO", 40))))
+
 	assert.Eventually(t, func() bool { return refusal(brief.Feed(ctx, api.FeedQuery{})) == api.CodeUnauthorized }, time.Minute, 100*time.Millisecond)
 }

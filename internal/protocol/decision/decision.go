@@ -111,10 +111,14 @@ func StatedDoubt(f *api.Finding) api.Doubt {
 		return ""
 	case len(f.Device.Flags) > 0:
 		return api.DoubtDeviceFlagged
-	case max(f.Device.AgeSeconds, -f.Device.AgeSeconds) > api.MaxDeviceAgeSeconds:
+	case isStale(f.Device):
 		return api.DoubtDeviceStale
 	}
 	return ""
+}
+
+func isStale(d *api.StatedDevice) bool {
+	return d != nil && max(d.AgeSeconds, -d.AgeSeconds) > api.MaxDeviceAgeSeconds
 }
 
 // DoubtOf returns why the device's word cannot be taken, if it cannot. The device may be nil.

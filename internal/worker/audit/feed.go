@@ -24,6 +24,7 @@ import (
 	"regioncheck/internal/pki/keyring"
 	"regioncheck/internal/pki/mac"
 	"regioncheck/internal/protocol/redaction"
+	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/worker/removal"
 )
 
@@ -106,8 +107,21 @@ func (s *service) feed(w http.ResponseWriter, r *web.Request) error {
 	if page.Verdicts, err = refs.verdicts(saved.Saved, s.Keys); err != nil {
 		return err
 	}
+	if len(r.Key.Regions) != 0 {
+		hideOrigins(page.Verdicts)
+	}
 	compressed(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { err = web.WriteJSON(w, &page) })).ServeHTTP(w, r.Request)
 	return err
+}
+
+// hideOrigins leaves out the places that come from earlier verdicts, which may be of any region.
+func hideOrigins(verdicts []api.FeedVerdict) {
+	for _, v := range verdicts {
+		if v.Claims != nil && v.Claims.Travel != nil {
+			from := &v.Claims.Travel.From
+			*from = api.Origin{Challenge: from.Challenge, IssuedAt: from.IssuedAt}
+		}
+	}
 }
 
 // subjectRefs is a tenant's salt.
@@ -158,5 +172,29 @@ func (s *service) findInFeed(r *web.Request) (any, error) {
 	if err == nil && len(r.Key.Regions) > 0 && !slices.Contains(r.Key.Regions, found.Region) {
 		return nil, noVerdict(saved.ID)
 	}
-	return found, err
+	if err == nil && len(r.Key.Regions) != 0 && found.Travel != nil {
+		err = s.mayReadOrigin(r, &found.Travel.From)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+// mayReadOrigin refuses unless the origin is a verdict of the key's regions. Nothing can be left out of a token or a record.
+func (s *service) mayReadOrigin(r *web.Request, from *api.Origin) error {
+	id, err := wire.ParseChallengeID(from.Challenge)
+	if err != nil {
+		return err
+	}
+	return r.Aside(func() error {
+		saved, readable, err := s.Ledger.Find(r.Context(), id)
+		if err == nil && readable {
+			readable, err = Filter{Among: r.Key.Regions}.Keeps(saved)
+		}
+		if err == nil && !readable {
+			return api.Refuse(api.CodeForbidden, "this verdict's token and evidence have a place from one that the API key cannot read: ask the tenant for an extract")
+		}
+		return err
+	})
 }
