@@ -356,6 +356,7 @@ paths:
       operationId: getFeedVerdict
       tags: [audit]
       summary: 'One of the feed''s verdicts, with its token and evidence'
+      description: A key that is held to regions gets forbidden unless it can also read the verdict in travel.from.
       security: [{apiKey: [feed]}]
       parameters:
         - $ref: '#/components/parameters/challenge'
@@ -2303,7 +2304,9 @@ components:
       required: [from, km, seconds, impossible]
       properties:
         from:
-          description: 'That verdict. If it failed, or its own travel was impossible, this is that verdict''s from.'
+          description: >-
+            That verdict. If it failed, or its own travel was impossible, this is that verdict's from, unless its own place is
+            narrower, or is CONFIRMED against only a device's word. In the feed, a key that is held to regions gets no place.
           $ref: '#/components/schemas/Origin'
         km: {type: number, description: The least distance between the two.}
         seconds: {type: integer, format: int64, description: The most time that can have passed.}
