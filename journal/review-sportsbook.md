@@ -29,5 +29,6 @@ It ran single Go tests, and no Java, C, Python or TypeScript. Each fault below h
 The four gates weigh in the same order. A P-256 key's form is under the pass's tag, and what would let a proxy finish an ECDSA signature gives away the key.
 The C and JNI code bounds a signature's length and frees its results. The Java client takes only HTTPS and follows no redirect.
 
-No changed test is weaker. The lab now counts its own queueing as part of the emulated trip to the backend. A wait still has the whole trip and the prover's whole time,
+The Python gate's tests had lost their cases of missing claims and of a lab that is asked for, which are back. No other changed test is weaker.
+The lab now counts its own queueing as part of the emulated trip to the backend. A wait still has the whole trip and the prover's whole time,
 but is shorter than the older lab would report, so compare two releases only under one lab.

@@ -88,6 +88,18 @@ class GateTest(unittest.TestCase):
         for respelt in [good[:-1] + chr(ord(good[-1]) + 1), good[:-8] + "!!!!" + good[-8:], good + "=="]:
             self.assert_refused("altered|could not be verified", respelt)
 
+    def test_a_claim_that_is_empty_or_missing_matches_nothing(self) -> None:
+        for name in ["tenant", "sub", "subject_key", "region", "region_hash", "context"]:
+            want = Want(**fields(USUAL["want"] | {"regionHash": USUAL["claims"]["region_hash"]}))
+            for other in ["", None]:
+                changes: dict[str, Any] = {name: other}
+                with self.assertRaisesRegex(Refused, f"its {name} is"):
+                    Gate(self.keys).locate(sign(**changes), want, 2500)
+
+    def test_a_lab_can_be_asked_for(self) -> None:
+        gate, want = Gate(self.keys, lab=True), Want(**fields(USUAL["want"]))
+        self.assertEqual(answer(gate.confirmed, sign(speed=20.5), want), "ok")
+
     def test_a_forgery_is_refused(self) -> None:
         good, bad = sign().split("."), sign(outcome="REJECTED").split(".")
         unsigned = jwt.encode({}, "", algorithm="none", headers={"kid": "own"}).split(".")[0]
