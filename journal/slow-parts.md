@@ -51,6 +51,21 @@ After four leaders in 30 s, placement demanded that any gain last 10 s, so a fai
 The mark of 300 ms is met between near sites, and **missed between far ones**. The last three rows are one run each, and neither trial was kept. We expected about 75 and 45 ms of them, and did not find out why they gave less.
 The floor there is the lease of 175 ms and five round trips of 45: pre-vote, vote, recount, first entry and save. Even three would be over the mark.
 
+### A new region made the pause longer
+
+With three coordinators, some runs paused for 305 to 336 ms. The election took as long as in the others. We suspected the winner's place, its first entry, the relays and the client's hedging, all wrongly.
+A trace showed every surviving coordinator routed to the new leader within 10 ms, and then no save for 70 ms more. In another, a coordinator that had served no check held its first asks until after the election.
+
+It lacked the region's border, which it reads from the leader. Coordinators fetch borders ahead for just this case, but looked for new regions only every 2 s, and the test's region is about 1.2 s old at the cut.
+Now a change of the regions starts that work at once. Rounds stay 100 ms apart, so that a run of uploads cannot keep it busy.
+
+| | Runs | Over 300 ms | Longest pause, ms |
+|---|---|---|---|
+| Before, traced | 27 | 4 | 247 to 320 |
+| After | 36 | 0 | 243 to 276 |
+
+A region beyond the limits in `coordinator/warm.go` is still fetched at its first ask, which waits for a leader.
+
 ## The lab
 
 A copy of `bad-night` with eleven verifiers, and only the faults of disks, links, zones and single kills, ran three times. No two runs can be compared.

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	warmEvery = 2 * time.Second
+	// Warming is repeated after warmEvery, or after as little as leastWarmGap if a region changes.
+	warmEvery, leastWarmGap = 2 * time.Second, 100 * time.Millisecond
 	// These bound the memory of regions that nobody has asked for. The rest are planned at their first ask.
 	mostWarm, mostWarmOfATenant, mostWarmBytes = 256, 32, 2 << 20
 	// warmRest is how many times longer warming rests than it works.
@@ -34,7 +35,9 @@ func (c *Coordinator) KeepWarm(ctx context.Context) {
 	for ctx.Err() == nil && c.cold.Load() && !c.Roster.Ready() { // Plans depend on who is up.
 		_ = sleep.For(ctx, firstWarming/100)
 	}
-	for warmed := [2]uint64{}; ctx.Err() == nil; _ = sleep.For(ctx, warmEvery) {
+	var regions uint64
+	for warmed := [2]uint64{}; ctx.Err() == nil; c.awaitNextWarming(ctx, regions) {
+		regions = catalog.Regions.Revision(c.Catalog.Snapshot())
 		if err := enrol.RespellMetros(ctx, c.Catalog); err != nil {
 			slog.Warn("cannot give each metro one spelling", "error", err)
 		}
@@ -47,6 +50,20 @@ func (c *Coordinator) KeepWarm(ctx context.Context) {
 			warmed = revisions
 		}
 		c.cold.Store(false)
+	}
+}
+
+// awaitNextWarming waits for warmEvery, or until the regions have changed from that revision.
+func (c *Coordinator) awaitNextWarming(ctx context.Context, regions uint64) {
+	ctx, cancel := context.WithTimeout(ctx, warmEvery)
+	defer cancel()
+	_ = sleep.For(ctx, leastWarmGap)
+	for snapshot := c.Catalog.Snapshot(); catalog.Regions.Revision(snapshot) == regions; snapshot = c.Catalog.Snapshot() {
+		select {
+		case <-snapshot.Superseded():
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

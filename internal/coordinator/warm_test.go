@@ -32,6 +32,36 @@ func TestARegionIsPlannedBeforeItsFirstAskAndAgainWhenTheFleetChanges(t *testing
 	})
 }
 
+func TestANewRegionIsPlannedWithoutWaitingForTheNextRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		before := r.Catalog.Snapshot()
+		colorado, _ := catalog.RegionFor(before, northline, "US-CO")
+		require.NoError(t, r.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+			for id := range catalog.Regions.All(before, "") {
+				catalog.Regions.Delete(tx, id)
+			}
+			return nil
+		}))
+		go r.KeepWarm(ctx)
+		time.Sleep(warmEvery / 4)
+		_, decoded := r.Catalog.CachedShape(colorado.Current())
+		require.False(t, decoded)
+
+		require.NoError(t, r.Catalog.Update(ctx, func(tx *catalog.Tx) error {
+			for id, entry := range catalog.Regions.All(before, "") {
+				catalog.Regions.Put(tx, id, *entry)
+			}
+			return nil
+		}))
+		time.Sleep(warmEvery / 20)
+		_, decoded = r.Catalog.CachedShape(colorado.Current())
+		require.True(t, decoded)
+	})
+}
+
 func TestANewCoordinatorIsNotReadyUntilItHasPlanned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
