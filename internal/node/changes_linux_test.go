@@ -27,6 +27,7 @@ import (
 	"regioncheck/internal/node"
 	"regioncheck/internal/pki/keyfile"
 	"regioncheck/internal/pki/keyring"
+	"regioncheck/internal/protocol/record/recordtest"
 )
 
 // A change is one request, with an Idempotency-Key of its own.
@@ -202,6 +203,10 @@ func TestEveryChangeIsLoggedObeysARevocationAndIsMadeOnce(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(c.made[len(c.made)-1].answer), &uploaded))
 	assert.JSONEq(t, c.succeed(change{method: "GET", path: "/v1/regions/own"}), c.made[len(c.made)-1].answer)
 	c.do("DELETE /v1/regions/{name}/versions/{hash}", "", "own", uploaded.Versions[2].Hash)
+	c.do("PUT /v1/regions/{name}/recheck", api.Recheck{SpeedKmh: 105, MaxSeconds: 1200}, "own")
+	c.do("DELETE /v1/regions/{name}/recheck", "", "own")
+	c.do("PUT /v1/regions/{name}/zones", recordtest.ZonesFile, "own")
+	c.do("DELETE /v1/regions/{name}/zones", "", "own")
 
 	servers := []api.Server{{Name: "a", Placement: api.Placement{Region: "wide", Site: "here", Position: api.Point{Lat: 10, Lon: 10}}}}
 	c.do("POST /v1/audit/erasures", `{"subject":"alice"}`)
