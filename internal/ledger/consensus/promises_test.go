@@ -390,19 +390,34 @@ func TestATicketIsPastOneThatOnlyCoordinatorsRemember(t *testing.T) {
 // The model found this: b has acknowledged that z is joining, and lost that, by the time that c does.
 func TestAcknowledgementsOfDifferentMomentsAdmitNoCoordinator(t *testing.T) {
 	t.Parallel()
-	s := newService(t, 1, 3, Config{})
-	x, y, z, leader := s.coordinators[0], s.coordinators[1], s.coordinators[2], s.leader()
-	z.away = true
-	s.play(awayTicks + 40)
-	x.away, y.away = true, true
-	s.play(5)
-	z.away = false
-	s.cutOff(s.betray(leader, 20).name)
-	s.play(100)
-	require.Contains(t, z.list.Names(), "z")
-	require.False(t, z.list.Serves("z", z.list.At))
-	s.blocked = nil
-	require.True(t, s.returns(100), "with every voter there, it needs no other coordinator")
+	for _, restarted := range []bool{true, false} {
+		s := newService(t, 1, 3, Config{})
+		x, y, z, leader := s.coordinators[0], s.coordinators[1], s.coordinators[2], s.leader()
+		z.away = true
+		s.play(awayTicks + 40)
+		x.away, y.away = true, true
+		s.play(5)
+		z.away = false
+		if restarted {
+			s.cutOff(s.betray(leader, 20).name)
+		} else { // With no new run to hear of, the leader still counts what b acknowledged.
+			names := s.followers(leader)
+			b := s.machine(names)
+			old, noted := b.disk.clone(), b.progress
+			s.cutOff(names[1:])
+			s.play(20)
+			require.Contains(t, z.list.Names(), "z", "b has acknowledged it")
+			s.crash(b)
+			b.disk, b.progress, b.forgetful = old, noted, true
+			s.blocked = nil
+		}
+		s.play(100)
+		require.Contains(t, z.list.Names(), "z")
+		require.False(t, z.list.Serves("z", z.list.At))
+		s.blocked = nil
+		s.revive()
+		require.True(t, s.returns(100), "with every voter there, it needs no other coordinator")
+	}
 }
 
 func TestAnEmptiedReplicaMakesNoMajority(t *testing.T) {
