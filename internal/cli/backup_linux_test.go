@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,13 +31,33 @@ func TestForceBackupAndRestore(t *testing.T) {
 	}
 	await := func(code int, want string, args ...string) {
 		t.Helper()
-		require.NoError(t, lab.Await(t.Context(), func(context.Context) error { return try(code, want, args...) }))
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		require.NoError(t, lab.Await(ctx, func(context.Context) error { return try(code, want, args...) }))
 	}
 	check := []string{"check", "US-CO", "--subject", "alice", "--hint", "39.74,-104.99"}
 	await(0, "CONFIRMED", check...)
 
+	// A restart beside a dead replica needs no force, since the coordinator proves that nothing is lost.
 	lab.Injure(scenario.Kill, "replica-3")
 	lab.Injure(scenario.Kill, "replica-2")
+	require.NoError(t, lab.Heal(scenario.Kill, "replica-2"))
+	await(0, "CONFIRMED", check...)
+
+	// It needs one if the coordinator is dead too.
+	lab.Injure(scenario.Kill, "coordinator-1")
+	lab.Injure(scenario.Kill, "replica-2")
+	require.NoError(t, lab.Heal(scenario.Kill, "replica-2"))
+	await(3, "waiting to hear from replica-3, or for proof from coordinator coordinator-1 ", "replica", "status", "--credentials", credentials)
+	await(3, "is waiting for replica-3.", "replica", "force", "--credentials", credentials)
+	require.NoError(t, try(0, "goes on without replica-3",
+		"replica", "force", "--credentials", credentials, "--accept-loss", "--without-coordinator", "coordinator-1"))
+	require.NoError(t, lab.Heal(scenario.Kill, "coordinator-1"))
+	await(0, "CONFIRMED", check...)
+
+	// And if the replica has lost its data.
+	lab.Injure(scenario.Kill, "replica-2")
+	require.NoError(t, os.RemoveAll(filepath.Join(lab.Dir, "nodes/replica-2/data")))
 	require.NoError(t, lab.Heal(scenario.Kill, "replica-2"))
 	await(3, "waiting to hear from replica-3 ", "replica", "status", "--credentials", credentials)
 	await(3, "is waiting for replica-3.", "replica", "force", "--credentials", credentials)

@@ -245,14 +245,12 @@ func TestPeersThatRestartStillRefuseTheOlderCopy(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and journal/bugs/dead-and-restarted.md says why.
-func TestARestartBesideADeadReplicaNeedsNoOperator(t *testing.T) {
+func TestARestartBesideADeadReplicaWaitsIfNoCoordinatorPromises(t *testing.T) {
 	s, m := serving(t, 3, Config{})
 	s.crash(m[2])
 	s.crash(m[1])
 	s.start(m[1])
-	require.False(t, s.serves(200), "it now passes, so it is no known issue")
-	t.Skip("known issue: the restarted replica waits for the dead one")
+	require.False(t, s.serves(200), "nothing proves that its disk was not put back")
 }
 
 // A process that opens its folder again vouches for the log, unless the disk was put back under it.
