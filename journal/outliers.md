@@ -37,5 +37,7 @@ The machine's noise may be part of the step from 72 to 90.
 
 - The first form avoided nobody once most verifiers had lapsed. On a busy host all stall now and then, which probably hid the one that stalled every second. Comparing penalties with the median keeps both rules.
 - The estimate of a set's chance ignores the wait. In the lab, Salt Lake City then stood in for Michigan's verifiers, and Sydney was waited for in Arizona. A stand-in may now be at most 400 km farther away.
+- A suspect was dropped even if that left a bare quorum. Of Colorado's five, the estimate put Wichita's worth to Denver at 0.6 points, but clean round trips from the other four gave `rests_on_one_verifier`.
+  So one stall cost 6 s of checks. A suspect now stays unless the others have a report to lose. The estimate itself is unchanged.
 
 **Not measured:** the picker's CPU while a suspect is avoided. That set is searched for at each ask, as it is when a verifier is down.

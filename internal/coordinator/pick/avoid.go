@@ -11,7 +11,7 @@ import (
 const detourKm = 400
 
 // Avoiding returns a set that does not depend on suspects, if others nearby could confirm anybody. Where they would do worse than
-// the given set, it keeps that set's suspects beside them, since their reports may still count.
+// the given set, or have no report to lose, it keeps that set's suspects beside them, since their reports may still count.
 func (p *Picker) Avoiding(given []Choice, hint *geo.Point, policy api.Policy, load Load, suspect func(i int) bool) []Choice {
 	isSuspect := func(c Choice) bool { return c.Role != Spare && suspect(c.Index) }
 	if !slices.ContainsFunc(given, isSuspect) {
@@ -22,7 +22,7 @@ func (p *Picker) Avoiding(given []Choice, hint *geo.Point, policy api.Policy, lo
 	switch {
 	case others == nil:
 		return given
-	case asGood:
+	case asGood && len(others) > max(policy.MinVerifiers, api.MinVerifiers):
 		return others
 	}
 	both := make([]Choice, 0, 2*api.MaxVerifiers)

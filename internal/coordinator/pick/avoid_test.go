@@ -11,6 +11,7 @@ import (
 	"regioncheck/internal/coordinator/pick"
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/judge"
+	"regioncheck/lab/world"
 )
 
 func TestASuspectIsLeftOutOnlyIfTheProverDoesNotNeedIt(t *testing.T) {
@@ -62,5 +63,22 @@ func TestAVerifierThatBecomesASuspectDuringAPickIsNamedOnce(t *testing.T) {
 			return i == edge || i == lapsing.Index && looks > 1
 		}))
 		assert.Len(t, slices.Compact(slices.Sorted(slices.Values(picked))), len(picked))
+	}
+}
+
+func TestAvoidingASuspectNeverLeavesABareQuorum(t *testing.T) {
+	fleet, err := world.Fleet("first", "den-1", "slc-1", "abq-1", "cpr-1", "ict-1")
+	require.NoError(t, err)
+	colorado, err := world.Region("US-CO")
+	require.NoError(t, err)
+	picker := pick.New(colorado, world.Listed(fleet), judge.DefaultSpeed).Seed(1)
+	for _, hint := range []*geo.Point{{Lat: 39.74, Lon: -104.99}, nil} {
+		given, err := picker.Choose(hint, api.Policy{}, idle)
+		require.NoError(t, err)
+		for suspect, v := range fleet {
+			picked := picker.Avoiding(given, hint, api.Policy{}, idle, func(i int) bool { return i == suspect })
+			assert.ElementsMatch(t, pick.Indexes(given), pick.Indexes(picked), "%s, with the hint %v", v.ID, hint)
+			assert.False(t, slices.ContainsFunc(picked, func(c pick.Choice) bool { return c.Role == pick.Spare }), "Denver needs all five")
+		}
 	}
 }
