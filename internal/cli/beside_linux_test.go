@@ -17,7 +17,8 @@ import (
 )
 
 func TestZonesRechecksAndTravelFromUploadToVerify(t *testing.T) {
-	lab, dir := labtest.Start(t, sandbox.Config{}), t.TempDir()
+	// At the usual slowing, Denver is confirmed only if a busy machine adds less than 10 ms to the round trip from Albuquerque.
+	lab, dir := labtest.Start(t, sandbox.Config{Slow: 3 * labtest.Slow}), t.TempDir()
 	denver := lab.EnvAt(labtest.Denver)
 	run := func(code int, line string) string {
 		t.Helper()
