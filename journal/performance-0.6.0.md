@@ -108,3 +108,20 @@ Judging now comes before `call`, and overlaps the flight, so that stage overstat
 
 Submitting in `gameday` takes 0.45 times as long, by the medians. Coordinators' CPU has barely moved, and replicas use 15% more, probably for the note's copy.
 `three-sites` misses 100 ms even at a tenth of its peak. Its calls are now near light's 7 and 29 ms, so what is left is the rest of submitting: about 31 ms at p50, where a majority is 11 ms away. That has not been split yet.
+
+## `bad-night`
+
+Each side ran three times at `--scale 0.3`, which is 930 checks a second, on 27 cores, with the new lab and so with clients that hedge. No cheater passed.
+**The sides did not run in turn, or on one machine.** In the turns that were planned, the new side also played the upgrade's drill, and all three reached their limit of 200 s with nothing printed.
+
+| | 0.5.1 | 5eaf2eaf |
+|---|---|---|
+| Missed in a million, leaving out the loss of a majority and the 2 s after it | 112,642, 112,789, 113,608 | 11, 0, 0 |
+| Missed in a million, in all | 151,118, 151,199, 152,023 | 10,922, 5,776, 4,444 |
+| The longest pause, s | 16.3, 16.3, 16.4 | 1.5, 1.3, 1.2 |
+| The pause when the leader's disk slows, ms | 556, 568, 556 | 363, 367, 331 |
+| Confirmed, of the provable with a hint | 86.0, 86.0, 85.7% | 93.1, 98.9, 99.4% |
+| The cores' wait for their host, s | 25, 64, 218 | 935, 178, 6 |
+
+Nearly all of the gain is [the restart beside an absent replica](restart-beside-a-dead-replica.md). With hedging clients, 0.5.1 too missed nothing while a coordinator's disk or link was slow.
+The first new run, on a busy host, confirmed under 95% of the provable, so its 11 does not meet the target.
