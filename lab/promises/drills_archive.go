@@ -18,7 +18,7 @@ func (d *drill) archiveAmidFaults() {
 	_, followers := d.settled()
 	stale := followers[0]
 	b.down.Store(true)
-	leavers := d.newLeavers(d.ctx)
+	leavers := d.savedLeavers()
 	d.serves("while the archive was down") // which is long enough to pack them
 	d.wait(periodLength)
 	d.expect(false, "while the archive was down", "status")
@@ -50,7 +50,7 @@ func (d *drill) archiveAmidFaults() {
 	backup, began := d.backUp()
 	d.rehearse(backup, leavers[0])
 	d.lookAt(d.ctx, leavers[0])
-	lost := d.newLeavers(d.ctx) // whose packs the restored ledger will not know
+	lost := d.savedLeavers() // whose packs the restored ledger will not know
 	d.awaitBucket(true, lost...)
 	d.eraseAll(slices.Concat(leavers[3:], lost))
 	d.restoreInPlaceOfAll(backup, began, d.names[0], func() { d.wait(purgeBegins) })
@@ -59,6 +59,34 @@ func (d *drill) archiveAmidFaults() {
 
 // purgeBegins is the 5 s that docs/erasure.md has a purge wait, and time for its first writes.
 const purgeBegins = 8 * time.Second
+
+// savedLeavers gives new leavers who each have a returned verdict. All of one's checks may be refused, as in an election.
+func (d *drill) savedLeavers() []*leaver {
+	leavers := d.newLeavers(d.ctx)
+	d.must(until(d.ctx, func() error {
+		for _, l := range leavers {
+			if !d.hasVerdict(l) {
+				d.checkLeaver(d.ctx, l)
+			}
+			if !d.hasVerdict(l) {
+				return fmt.Errorf("no check of %s has returned a verdict", l.name)
+			}
+		}
+		return nil
+	}))
+	return leavers
+}
+
+func (d *drill) hasVerdict(l *leaver) (has bool) {
+	d.note(func(*trace) {
+		for _, c := range l.checks {
+			for _, s := range c.Submissions {
+				has = has || s.Verdict != nil
+			}
+		}
+	})
+	return has
+}
 
 func (d *drill) eraseAll(leavers []*leaver) {
 	for _, l := range leavers {
