@@ -18,3 +18,9 @@ Each was found in a run of CI on a busy machine, or by running many copies of a 
 | `TestARealServer` | [Two SeaweedFS servers met in `/tmp`](ci-time.md#lanes). | Ports of their own |
 
 A test in fake time computes without a pause, so it lowers its own priority. Otherwise it would starve the tests in real time beside it.
+
+## Drills on a starved host
+
+On a host that took a fifth to over half of the cores' time, nine drills failed in one run. Most lacked some kind of audit read: the worker has a low priority, so its reads go unanswered first.
+Four of them, `deleted`, `catalog`, `disks` and `force`, passed unchanged when the host was quieter. `links` failed again, and an emptied replica never caught up in it.
+With no time stolen, that drill keeps three cores 80% busy, as it did before, and the relay of datagrams has raised the lab's own part from 0.7 to 0.9 of a core. A drill with relays now gets a fourth core. No limit or workload changed.

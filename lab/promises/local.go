@@ -43,7 +43,11 @@ func runLocally(ctx context.Context, dir, source string, names []string, load wo
 	var failed []string
 	free := semaphore.NewWeighted(int64(runtime.NumCPU()))
 	for _, name := range names {
-		cores := int64(min(cmp.Or(scenarios[name].cores, coresEach), runtime.NumCPU()))
+		wanted := cmp.Or(scenarios[name].cores, coresEach)
+		if scenarios[name].cuts {
+			wanted++ // for the relays
+		}
+		cores := int64(min(wanted, runtime.NumCPU()))
 		if free.Acquire(ctx, cores) != nil {
 			break
 		}
