@@ -32,3 +32,36 @@ So the guess that the count alone decides was wrong. In that run the new coordin
 Asks also become saves only after a lag, so 1,000 were admitted before the window bound. The first form refused 0.4% of a load that fits in the simulation of a long route, which the second cured. Commit fd6dba47 has the second.
 
 [Credits from the leader](../credits.md), who alone sees all coordinators' queues, were built and taken out again. They failed on thin links before they reached this drill.
+
+## Did the changes after 7bf409d5 make it worse?
+
+Not that these runs show: b1a95883 failed 3 of 7, and 7bf409d5 failed 3 of 6. So few runs would miss a moderate change. Nothing was fixed or reverted.
+The two took turns under b1a95883's drill, on four cores each and up to three at once. The host's load average was 43 to 309.
+All but the first run of b1a95883 had one line added, which logged each change of relay. The first row is the whole check's run, which raised the question.
+
+| Began | Build | Result | Verdicts in the worst second | The other tenant's asks refused, if too many | Admitted in its first 3 s |
+|---|---|---|---|---|---|
+| 18:19 | ac9fee57 | **Failed** | 49 | 31% | 2,378 |
+| 18:22 | b1a95883 | Passed | 509 | | 1,537 |
+| 18:24 | b1a95883 | Passed | 374 | | 1,001 |
+| 18:26 | 7bf409d5 | Passed | 286 | | 1,319 |
+| 18:27 | b1a95883 | Passed | 455 | | 1,042 |
+| 18:28 | 7bf409d5 | Passed | 426 | | 1,815 |
+| 18:29 | 7bf409d5 | **Failed** | 205 | | 2,094 |
+| 18:29 | b1a95883 | **Failed** | 84 | 26% | 2,593 |
+| 18:29 | b1a95883 | Passed | 450 | | 985 |
+| 18:30 | 7bf409d5 | **Failed** | 41 | 21% | 2,058 |
+| 18:30 | b1a95883 | **Failed** | 140 | | 1,975 |
+| 18:31 | 7bf409d5 | **Failed** | 193 | | 1,382 |
+| 18:31 | b1a95883 | **Failed** | 91 | 17% | Not counted |
+| 18:32 | 7bf409d5 | Passed | 515 | | Not counted |
+
+| Suspect | Finding |
+|---|---|
+| A hindered coordinator's refusal lacks `everywhere` | The drill's clients never read that field |
+| Relaying when the leader's link is stalled | It began none of 60 relays. The older rules began all: 44 for a leader that was silent for 200 ms, and 16 with no leader known |
+| The barrier, and the outbox's turns and meter | Not tried singly. 7bf409d5 has neither, and fails in the same way |
+
+**A lead, not tried.** On the full link the leader does fall silent for 200 ms. In the run with a worst second of 84, coordinators took a relay and left it 11 times in three seconds.
+By reading, each change abandons the requests that are out and sends them again, while their replies still take the link. A run that passed had 13 such relays too, but later and over 17 s.
+Try letting those requests finish when the leader is the same.
