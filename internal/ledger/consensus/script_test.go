@@ -146,6 +146,8 @@ func TestForgottenVoteIsNotCounted(t *testing.T) {
 			return from == candidate.name || to == candidate.name || from == leader.name && to == slow.name
 		}
 		candidate.frozen, leader.frozen, loyal.frozen = true, false, false
+		s.crash(forgetter)
+		forgetter.progress = Progress{} // Its note would remind it of the term.
 		s.forget(forgetter, &disk{})
 		require.True(t, s.until(100, func() bool { return !forgetter.forgetful }))
 		s.run(2)
