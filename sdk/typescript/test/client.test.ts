@@ -122,8 +122,13 @@ test("the proxy in the environment is used", async (t) => {
 test("a submission rides out an outage, and a repeat gets the same verdict", async () => {
   let refusals = 3;
   const flaky = createServer((socket) => {
-    if (refusals-- > 0) socket.destroy();
-    else socket.unref().pipe(connect(Number(new URL(coordinator).port), "127.0.0.1").unref()).pipe(socket);
+    if (refusals-- > 0) {
+      socket.destroy();
+      return;
+    }
+    const far = connect(port, "127.0.0.1").unref();
+    for (const end of [socket.unref(), far]) end.on("error", () => undefined);
+    socket.pipe(far).pipe(socket);
   });
   const { token } = await client.challenge(ask);
   const verdict = await new Client({ ...config, urls: [`https://${await listen(flaky)}`] }).submit({ token, reports: [] });
