@@ -24,3 +24,5 @@ A test in fake time computes without a pause, so it lowers its own priority. Oth
 On a host that took a fifth to over half of the cores' time, nine drills failed in one run. Most lacked some kind of audit read: the worker has a low priority, so its reads go unanswered first.
 Four of them, `deleted`, `catalog`, `disks` and `force`, passed unchanged when the host was quieter. `links` failed again, and an emptied replica never caught up in it.
 With no time stolen, that drill keeps three cores 80% busy, as it did before, and the relay of datagrams has raised the lab's own part from 0.7 to 0.9 of a core. A drill with relays now gets a fourth core. No limit or workload changed.
+
+On a quiet host, with that core, `links`, `mixed` and `archive` each passed. With three cores and a busy host, `links` had failed at 7bf409d5 too.
