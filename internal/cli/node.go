@@ -80,6 +80,7 @@ func verifierCommand() *cobra.Command {
 		Long:    "Run a verifier, which times provers and signs what it measured. It needs Linux.",
 		Example: "  regioncheck verifier --credentials /var/lib/regioncheck-verifier --listen-ops 127.0.0.1:9403",
 	})
+	command.Flags().StringArrayVar(&config.OtherCells, "other-cell", nil, "its credentials `folder` in another cell that it serves; may be repeated; needs --listen")
 	command.Flags().StringVar(&config.ListenWebSocket, "listen-websocket", "", "address for browsers; default: the port of its enrolled URL")
 	addPublicCertificateFlags(command, config)
 	return command

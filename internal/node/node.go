@@ -26,6 +26,8 @@ import (
 type Config struct {
 	// Credentials is the folder that init or join made. The node changes it as its keys are renewed.
 	Credentials string
+	// OtherCells are a verifier's credentials folders in further cells.
+	OtherCells []string
 	// Role, if set, is the role that the credentials must have.
 	Role identity.Role
 	// Data is a replica's data folder.
@@ -69,6 +71,8 @@ type node struct {
 	public atomic.Pointer[func() *tls.Certificate]
 	// part is the role's own code, once it has started.
 	part atomic.Pointer[part]
+	// outdated says that it is stopping because its release is too old for the cluster.
+	outdated atomic.Bool
 }
 
 type part struct {
@@ -85,6 +89,9 @@ var (
 
 // Run runs a node until ctx ends, and then stops it gracefully.
 func Run(ctx context.Context, config Config) error {
+	if len(config.OtherCells) > 0 {
+		return runCells(ctx, config)
+	}
 	err := run(ctx, config)
 	if errors.Is(err, errRedescribed) {
 		return run(ctx, config)
@@ -92,37 +99,53 @@ func Run(ctx context.Context, config Config) error {
 	return err
 }
 
-func run(ctx context.Context, config Config) error {
-	if err := checkPublicURL(config.PublicURL); err != nil {
-		return err
-	}
+// load reads a node's credentials folder.
+func load(config Config) (*node, error) {
 	id, state, err := credentials.Load(config.Credentials)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if config.Role != "" && config.Role != id.Role {
-		return fmt.Errorf("%s holds the credentials of %s %s: run regioncheck %[2]s", config.Credentials, id.Role, id.Name)
+		return nil, fmt.Errorf("%s holds the credentials of %s %s: run regioncheck %[2]s", config.Credentials, id.Role, id.Name)
 	}
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	id.SourceIP, id.Version.TooOld = config.SourceIP, stop
+	id.SourceIP = config.SourceIP
 	config.Log = cmp.Or(config.Log, slog.Default()).With("node", id.Name)
 	config.Listen = cmp.Or(config.Listen, listenAddress(state.Spec.Address))
 	n := &node{Config: config, id: id, keeper: newKeeper(config.Credentials, id, state, config.Log)}
 	n.keeper.start = n.noteStart()
-	n.metrics = n.newMetrics()
 	n.part.Store(&part{ready: func() error { return errStarting }})
+	return n, nil
+}
 
+func run(ctx context.Context, config Config) error {
+	if err := checkPublicURL(config.PublicURL); err != nil {
+		return err
+	}
+	n, err := load(config)
+	if err != nil {
+		return err
+	}
+	n.metrics = n.newMetrics()
 	stopOps, err := n.serveOps(ctx)
 	if err != nil {
 		return err
 	}
 	defer stopOps()
-	n.Log.Info("starting", "role", id.Role, "version", version.String(), "listen", n.Listen)
-	play := map[identity.Role]func(context.Context) error{
+	return n.play(ctx, map[identity.Role]func(context.Context) error{
 		identity.Verifier: n.runVerifier, identity.Coordinator: n.runCoordinator, identity.Ledger: n.runReplica,
-	}[id.Role]
-	if err := play(ctx); err != nil {
+	}[n.id.Role])
+}
+
+// play runs a role until ctx ends, or the cluster moves to a version that this release does not support.
+func (n *node) play(ctx context.Context, role func(context.Context) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	n.id.Version.TooOld = func(cause error) {
+		n.outdated.Store(true)
+		stop(cause)
+	}
+	n.Log.Info("starting", "role", n.id.Role, "version", version.String(), "listen", n.Listen)
+	if err := role(ctx); err != nil {
 		return err
 	}
 	if tooOld, is := errors.AsType[version.TooOldError](context.Cause(ctx)); is {
@@ -134,7 +157,7 @@ func run(ctx context.Context, config Config) error {
 
 // ready says why the node should be given no work, if it should not.
 func (n *node) ready(ctx context.Context) error {
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || n.outdated.Load() {
 		return errStopping
 	}
 	return n.part.Load().ready()

@@ -16,29 +16,42 @@ import (
 	"regioncheck/internal/base/version"
 )
 
+func processMetrics() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
 func (n *node) newMetrics() *prometheus.Registry {
+	registry := processMetrics()
+	registry.MustRegister(readyGauge(func() bool { return n.part.Load().ready() == nil }))
+	n.describe(registry)
+	return registry
+}
+
+func readyGauge(ready func() bool) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "regioncheck_node_ready", Help: "1 if the node can do its work."}, func() float64 {
+		if ready() {
+			return 1
+		}
+		return 0
+	})
+}
+
+// describe exports who the node is, and how current its credentials are.
+func (n *node) describe(registry prometheus.Registerer) {
 	gauge := func(name, help string, labels prometheus.Labels, read func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "regioncheck_node_" + name, Help: help, ConstLabels: labels}, read)
 	}
-	registry := prometheus.NewRegistry()
 	registry.MustRegister(
-		collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		gauge("info", "Always 1. The labels describe the node.",
 			prometheus.Labels{"node": n.id.Name, "role": string(n.id.Role), "version": version.String()}, func() float64 { return 1 }),
-		gauge("ready", "1 if the node can do its work.", nil, func() float64 {
-			if n.part.Load().ready() != nil {
-				return 0
-			}
-			return 1
-		}),
 		gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", nil,
 			func() float64 { return float64(n.id.Certificate().NotAfter.Unix()) }),
 		gauge("time_seconds", "The node's wall clock. Less the time of the scrape, it is the clock's offset.", nil, wallSeconds),
 		gauge("check_in_timestamp_seconds", "When the node last heard whom to trust, or 0.", nil,
 			func() float64 { return float64(n.keeper.heard.Load()) }),
 	)
-	return registry
 }
 
 // serveOps serves health and metrics. On loopback that is in plain text and with profiles.

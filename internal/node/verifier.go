@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/sleep"
@@ -30,7 +31,7 @@ const (
 	notice = time.Second
 )
 
-// runVerifier makes one run with each report key.
+// runVerifier runs a verifier of one cell, which says where it listens. cells.go runs one of several.
 func (n *node) runVerifier(ctx context.Context) error {
 	if spec := n.keeper.state.Load().Spec; spec.WebSocket != "" && n.ListenWebSocket == "" {
 		dialled, err := url.Parse(spec.WebSocket)
@@ -39,27 +40,8 @@ func (n *node) runVerifier(ctx context.Context) error {
 		}
 		n.ListenWebSocket = listenAddress(net.JoinHostPort(dialled.Hostname(), cmp.Or(dialled.Port(), "443")))
 	}
-	notes := new(beat.Notes)
-	defer n.keepMarks(ctx, notes)()
-	for ctx.Err() == nil {
-		if err := n.runWithKey(ctx, notes); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// runWithKey returns when ctx ends, or when the report key is no longer needed.
-func (n *node) runWithKey(ctx context.Context, notes *beat.Notes) error {
-	secure, err := n.publicTLS()
-	if err != nil {
-		return err
-	}
-	state, metrics := n.keeper.state.Load(), prometheus.NewRegistry()
-	v, err := verifier.New(verifier.Config{
-		Name: n.id.Name, Key: ed25519.NewKeyFromSeed(state.Secrets[0]), UDP: n.Listen, WebSocket: n.ListenWebSocket, TLS: secure,
-		SourceIP: n.SourceIP, Slowdown: judge.Slowdown(state.Cluster.Speed), Log: n.Log, Metrics: metrics,
-	})
+	state := n.keeper.state.Load()
+	v, err := n.openVerifier(judge.Slowdown(state.Cluster.Speed))
 	if err != nil {
 		// It could never hear that a wrong port has been corrected.
 		if n.keeper.checkInAnywhere(ctx); !reflect.DeepEqual(state.Spec, n.keeper.state.Load().Spec) {
@@ -67,18 +49,63 @@ func (n *node) runWithKey(ctx context.Context, notes *beat.Notes) error {
 		}
 		return err
 	}
-	n.part.Store(&part{ready: func() error { return nil }, metrics: prometheus.Gatherers{metrics}})
+	return whileRunning(ctx, v, func(ctx context.Context) error { return n.serveCell(ctx, v, n.metrics) })
+}
 
+// openVerifier opens the sockets.
+func (n *node) openVerifier(slowdown float64) (*verifier.Verifier, error) {
+	secure, err := n.publicTLS()
+	if err != nil {
+		return nil, err
+	}
+	return verifier.New(verifier.Config{
+		UDP: n.Listen, WebSocket: n.ListenWebSocket, TLS: secure, SourceIP: n.SourceIP, Slowdown: slowdown, Log: n.Log, Metrics: n.metrics,
+	})
+}
+
+// whileRunning runs v until serve returns, and ends serve's context if v fails.
+func whileRunning(ctx context.Context, v *verifier.Verifier, serve func(context.Context) error) error {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return v.Run(running) })
+	g.Go(func() error {
+		defer stop()
+		return serve(ctx)
+	})
+	return g.Wait()
+}
+
+// serveCell has v serve this node's cell until ctx ends. It makes one run with each report key.
+func (n *node) serveCell(ctx context.Context, v *verifier.Verifier, metrics prometheus.Registerer) error {
+	notes := new(beat.Notes)
+	defer n.keepMarks(ctx, notes)()
+	for ctx.Err() == nil {
+		secret := n.keeper.state.Load().Secrets[0]
+		cell, err := v.Join(n.id.Name, ed25519.NewKeyFromSeed(secret))
+		if err != nil {
+			return err
+		}
+		n.part.Store(&part{ready: func() error { return nil }})
+		exchanges := cell.Metrics()
+		metrics.MustRegister(exchanges)
+		n.runWithKey(ctx, cell, secret, notes)
+		metrics.Unregister(exchanges)
+	}
+	return nil
+}
+
+// runWithKey leaves the cell when ctx ends, or when the report key is no longer needed.
+func (n *node) runWithKey(ctx context.Context, cell *verifier.Cell, key credentials.Secret, notes *beat.Notes) {
 	status := func() beat.Status {
-		s := v.Status()
+		s := cell.Status()
 		s.Stopping = s.Stopping || ctx.Err() != nil
 		return s
 	}
 	startBeats := func() (stop func()) {
 		return background(ctx, func(ctx context.Context) {
 			beat.Send(ctx, beat.Config{
-				Identity: n.id, Coordinators: n.keeper.state.Load().Cluster.Heartbeats, Status: status, Urgent: v.Stalled(),
-				Probe: v.Probe, Notes: notes, Log: n.Log,
+				Identity: n.id, Coordinators: n.keeper.state.Load().Cluster.Heartbeats, Status: status, Urgent: cell.Stalled(),
+				Probe: cell.Probe, Notes: notes, Log: n.Log,
 			})
 		})
 	}
@@ -103,10 +130,11 @@ func (n *node) runWithKey(ctx context.Context, notes *beat.Notes) error {
 	// that name it already.
 	endLater := sync.OnceFunc(func() { time.AfterFunc(api.ChallengeLife, end) })
 	n.keeper.listed = func(secret credentials.Secret) {
-		if !bytes.Equal(secret, state.Secrets[0]) {
+		if !bytes.Equal(secret, key) {
 			endLater()
 		}
 	}
 	defer background(ctx, n.keeper.runRemote)()
-	return v.Run(run)
+	<-run.Done()
+	cell.Leave()
 }

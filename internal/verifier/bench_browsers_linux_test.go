@@ -44,7 +44,7 @@ func init() {
 		key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 		der, _ := x509.CreateCertificate(rand.Reader, &x509.Certificate{NotAfter: time.Now().Add(time.Hour)}, &x509.Certificate{}, key.Public(), key)
 		config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}}
-		v, err := New(Config{Name: name, Key: testKey(0), UDP: "127.0.0.1:0", WebSocket: "127.0.0.1:0", TLS: config})
+		v, err := newSingle(name, testKey(0), Config{UDP: "127.0.0.1:0", WebSocket: "127.0.0.1:0", TLS: config})
 		if err != nil {
 			panic(err)
 		}

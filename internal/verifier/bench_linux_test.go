@@ -42,7 +42,7 @@ func TestMain(m *testing.M) {
 		return
 	}
 	_, key, _ := ed25519.GenerateKey(nil)
-	v, err := New(Config{Name: name, Key: key, UDP: "127.0.0.1:0"})
+	v, err := newSingle(name, key, Config{UDP: "127.0.0.1:0"})
 	if err != nil {
 		panic(err)
 	}

@@ -134,8 +134,19 @@ func (e *engine) admitConnection(waited time.Duration) bool {
 		e.counts.stale++
 	case !admitted:
 		e.counts.busy++
+		e.chargeConnection()
 	case waited >= longQueue && !stalled && e.load.busy() > saturated:
-		e.counts.late++
+		e.chargeConnection() // it is served, but late
 	}
 	return admitted
+}
+
+// chargeConnection counts a browser that was refused or kept waiting. Its cell is not known before its hello, so
+// those cells are told that have filled their part of the verifier.
+func (e *engine) chargeConnection() {
+	for _, a := range e.accounts {
+		if e.load.fullness(a.share, 1) > saturated {
+			a.refused++
+		}
+	}
 }

@@ -25,7 +25,7 @@ import (
 
 // site is a verifier for browsers, on one core.
 type site struct {
-	*Verifier
+	single
 	t      *testing.T
 	client *http.Client
 	header http.Header
@@ -42,7 +42,7 @@ func startSite(t *testing.T, adjust ...func(*engine)) *site {
 		time.Sleep(time.Duration(s.handshake.Load()))
 		return &certified.TLS.Certificates[0], nil
 	}}
-	s.Verifier = start(t, Config{WebSocket: "127.0.0.1:0", TLS: config, Cores: 1}, func(v *Verifier) {
+	s.single = start(t, Config{WebSocket: "127.0.0.1:0", TLS: config, Cores: 1}, func(v *Verifier) {
 		v.engine.life = time.Minute // no connection expires
 		for _, f := range adjust {
 			f(v.engine)
@@ -141,10 +141,10 @@ func TestAQueueOfBrowsersIsToldOfBeforeAnyIsRefused(t *testing.T) {
 	}{{longQueue / 2, 1, true, 0}, {longQueue, 0.5, true, 0}, {longQueue, 1, true, 1}, {longestQueue, 0.5, false, 1}} {
 		r := newRig(t)
 		r.Pass(time.Second)
-		r.engine.status()
+		r.status()
 		r.engine.load.cores = c.busy
 		assert.Equal(t, c.admitted, r.engine.admitConnection(c.waited), "%+v", c)
-		assert.Equal(t, c.told, r.engine.status().Refused, "%+v", c)
+		assert.Equal(t, c.told, r.status().Refused, "%+v", c)
 	}
 }
 
@@ -161,17 +161,17 @@ func TestIdleConnectionsMakeWay(t *testing.T) {
 		for range 64 {
 			s.idle()
 		}
-		unstalled(t, s.Verifier, s.exchange)
+		unstalled(t, s.single, s.exchange)
 	}
 	assert.Eventually(t, func() bool { s.idle(); return closedWithin(first, 10*ms) }, 10*time.Second, ms)
-	unstalled(t, s.Verifier, s.exchange)
+	unstalled(t, s.single, s.exchange)
 }
 
 func TestAnIdleConnectionExpires(t *testing.T) {
 	t.Parallel()
 	certified := httptest.NewTLSServer(nil)
 	defer certified.Close()
-	s := &site{t: t, Verifier: start(t, Config{WebSocket: "127.0.0.1:0", TLS: certified.TLS}, func(v *Verifier) { v.engine.life = 50 * ms })}
+	s := &site{t: t, single: start(t, Config{WebSocket: "127.0.0.1:0", TLS: certified.TLS}, func(v *Verifier) { v.engine.life = 50 * ms })}
 	assert.True(t, closedWithin(s.idle(), 20*time.Second))
 }
 
@@ -180,7 +180,7 @@ func TestTheURLMayCarryTheHello(t *testing.T) {
 	s := startSite(t)
 	for subprotocol, heeded := range map[string]bool{wire.EarlySubprotocol: true, wire.Subprotocol: false} {
 		for _, damage := range []string{"", "%", "AAAA"} {
-			unstalled(t, s.Verifier, func(hello wire.Packet) []byte {
+			unstalled(t, s.single, func(hello wire.Packet) []byte {
 				conn, err := s.dialWith("/?x=1&hello="+base64.RawURLEncoding.EncodeToString(hello.Append(nil))+damage, subprotocol, wire.Subprotocol)
 				if err != nil {
 					return nil
@@ -206,7 +206,7 @@ func TestPreparedConnectionsHaveARoomOfTheirOwn(t *testing.T) {
 	require.Error(t, err, "the oldest makes way")
 	assert.EqualValues(t, 1, s.engine.connections.Unused.Load())
 
-	unstalled(t, s.Verifier, func(hello wire.Packet) []byte { return s.exchangeOn(s.prepared(), hello, false) })
+	unstalled(t, s.single, func(hello wire.Packet) []byte { return s.exchangeOn(s.prepared(), hello, false) })
 	assert.EqualValues(t, 2, s.engine.connections.Unused.Load(), "one that was used does not count")
 }
 
@@ -218,7 +218,7 @@ func TestJunkOnPreparedConnectionsPushesOutNoExchange(t *testing.T) {
 		defer s.engine.mu.Unlock()
 		return s.engine.counts.junk
 	}
-	unstalled(t, s.Verifier, func(hello wire.Packet) []byte {
+	unstalled(t, s.single, func(hello wire.Packet) []byte {
 		gathered, conn := []*websocket.Conn{s.prepared(), s.prepared()}, s.prepared()
 		return converse(t, hello, 0, func(b []byte) []byte {
 			require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, b))
@@ -295,7 +295,7 @@ func TestOnlyFirefoxIsLeftToCloseAndIsThenUnheard(t *testing.T) {
 	afterReport := func(agent string, patience time.Duration) error {
 		s.header = http.Header{"User-Agent": {agent}}
 		var conn *websocket.Conn
-		unstalled(t, s.Verifier, func(hello wire.Packet) []byte { conn = s.prepared(); return s.exchangeOn(conn, hello, false) })
+		unstalled(t, s.single, func(hello wire.Packet) []byte { conn = s.prepared(); return s.exchangeOn(conn, hello, false) })
 		_ = conn.Write(t.Context(), websocket.MessageBinary, []byte("junk")) // fails if it has been closed
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()

@@ -102,8 +102,8 @@ func (d *dataProof) opened() bool { return slices.Max(d.missing) == 0 }
 
 // takeOpening adds a block to its answer's digest. The last block ends the exchange, and so does a false one.
 func (e *engine) takeOpening(p *wire.Packet, from peer, out *outbox) {
-	x := e.open[p.Challenge]
-	if x == nil || x.ended || x.peer != from || !x.opening() {
+	x := e.exchangeWith(from, p.Challenge)
+	if x == nil || x.ended || !x.opening() {
 		return
 	}
 	d := x.data

@@ -95,7 +95,7 @@ func (h *holder) open(d []uint8, except ...int) {
 func (h *holder) dataReport() wire.Report {
 	report, err := wire.ParseReport(h.last().Report)
 	require.NoError(h.rig.tb, err)
-	key := h.rig.engine.signer.Public()
+	key := h.rig.account.signer.Public()
 	signed := report.AppendSignedOver(nil, h.pass.Challenge, h.pass.SubjectKey, &testData.Commitment)
 	require.True(h.rig.tb, report.Data && ed25519.Verify(key[:], signed, report.Signature[:]))
 	return report

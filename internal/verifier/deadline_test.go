@@ -14,7 +14,7 @@ import (
 // A time slot's passes all name one challenge, so the report must say which of them bought the exchange.
 func TestAReportSignsTheDeadlineIfItsPassSaysSo(t *testing.T) {
 	r := newRig(t)
-	c, key := r.client(5*ms), r.engine.signer.Public()
+	c, key := r.client(5*ms), r.account.signer.Public()
 	c.pass.SignDeadline = true
 	first := c.pass
 	for range 2 {

@@ -1,7 +1,6 @@
 package verifier
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
@@ -47,13 +46,7 @@ const (
 // gets one reply at most, and none is longer than a hello, so a forged source
 // address is never sent more than was sent in its name.
 type engine struct {
-	name    string
-	signer  *sig.Signer
-	clock   stamp.Clock
-	run     uint64
-	passKey wire.PassKey
-	passes  *wire.PassIssuer
-	rollKey wire.RollKey
+	clock stamp.Clock
 	// checkTick is Verifier.checkTick.
 	checkTick func(*beat.Status)
 	// These are exchangeLife, agreement and probeBudget, on this map.
@@ -64,26 +57,20 @@ type engine struct {
 	connections                      websocket.Counts
 	// wake asks for one call of tick, in place of any that was asked for before.
 	wake func(after time.Duration)
-	// stalled asks for a beat once a stall or a rush is noticed. After a stall, untold is set until one is made.
-	stalled chan struct{}
-	untold  atomic.Bool
+	// untold is set after a stall, until a beat has been made for every account.
+	untold atomic.Bool
 
-	mu           sync.Mutex
-	now          time.Duration // of the latest reading
-	watch        watch
-	load         load
-	tickAfter    time.Duration     // as given to wake, or never once that tick has come
-	pacing       [mostWorkers]bool // a worker will turn soon, packets or none, and so does for ticks
-	beatInterval time.Duration     // what the last beat promised
-	stopping     bool
-	counts       counts
+	mu        sync.Mutex
+	now       time.Duration // of the latest reading
+	watch     watch
+	load      load
+	tickAfter time.Duration     // as given to wake, or never once that tick has come
+	pacing    [mostWorkers]bool // a worker will turn soon, packets or none, and so does for ticks
+	counts    counts
 
-	open       map[wire.ChallengeID]*exchange
-	spare      []*exchange
-	timeouts   calendar // of open
-	remembered map[wire.ChallengeID]outcome
-	expiries   calendar      // of remembered
-	refused    [4096]refusal // the latest, by the end of the challenge's id
+	accounts []*account // one for each cell
+	spare    []*exchange
+	refused  [4096]refusal // the latest, by the end of the challenge's id
 }
 
 // refusal is when a challenge was told busy.
@@ -92,33 +79,24 @@ type refusal struct {
 	at        time.Duration
 }
 
-// counts are totals for this run.
+// counts are totals for all cells.
 type counts struct {
-	late                                       uint64 // browsers that were served, but waited for a saturated verifier
 	begun, busy, stale, badPasses, pings, junk uint64
 	reports                                    [wire.NoData + 1]uint64 // by status
 	stamps                                     stampCounts
 }
 
-func newEngine(name string, signer *sig.Signer, slowdown float64, workers int, clock stamp.Clock, wake func(time.Duration)) *engine {
-	e := &engine{
-		name: name, signer: signer, clock: clock, wake: wake, stalled: make(chan struct{}, 1), tickAfter: never,
+func newEngine(slowdown float64, workers int, clock stamp.Clock, wake func(time.Duration)) *engine {
+	return &engine{
+		clock: clock, wake: wake, tickAfter: never,
 		mostWorking: loopConnections, mostIdle: loopIdle, idleLife: api.IdleLife, keptLife: KeptLife, longestQueue: longestQueue,
-		life:       time.Duration(float64(exchangeLife) * max(1, slowdown)),
-		agreement:  time.Duration(float64(agreement) * max(1, slowdown)),
-		budget:     time.Duration(float64(probeBudget) * max(1, slowdown)),
-		watch:      watch{last: clock()},
-		load:       load{workers: workers},
-		open:       map[wire.ChallengeID]*exchange{},
-		remembered: map[wire.ChallengeID]outcome{},
+		life:      time.Duration(float64(exchangeLife) * max(1, slowdown)),
+		agreement: time.Duration(float64(agreement) * max(1, slowdown)),
+		budget:    time.Duration(float64(probeBudget) * max(1, slowdown)),
+		watch:     watch{last: clock()},
+		load:      load{workers: workers},
+		checkTick: func(*beat.Status) {},
 	}
-	var run [8]byte
-	_, _ = rand.Read(run[4:]) // It never fails. Four bytes are enough, and every record stores the runs of its verifiers.
-	_, _ = rand.Read(e.passKey[:])
-	e.run, e.passes = binary.BigEndian.Uint64(run[:]), wire.NewPassIssuer(e.passKey)
-	e.rollKey = e.passKey.RollKey()
-	e.checkTick = func(*beat.Status) {}
-	return e
 }
 
 // look reads the clocks, and forgets passes that have expired. The argument is
@@ -130,19 +108,17 @@ func (e *engine) look(due time.Duration) {
 	r := e.clock()
 	if e.watch.observe(r, due) {
 		e.untold.Store(true)
-		e.urgeBeat()
+		for _, a := range e.accounts {
+			a.untold = true
+			a.urgeBeat()
+		}
 	}
 	e.now = r.After
 	e.load.advance(e.now)
-	for _, id := range e.expiries.due(e.now, forgetBatch) {
-		delete(e.remembered, id)
-	}
-}
-
-func (e *engine) urgeBeat() {
-	select {
-	case e.stalled <- struct{}{}:
-	default:
+	for _, a := range e.accounts {
+		for _, id := range a.expiries.due(e.now, forgetBatch) {
+			delete(a.remembered, id)
+		}
 	}
 }
 
@@ -191,29 +167,31 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 		refuse(wire.BadPass, &e.counts.pings)
 		return
 	}
-	pass, ok := e.passes.Open(p, e.run)
-	if !ok || e.now >= pass.Deadline {
+	a, pass := e.openPass(p)
+	if a == nil || e.now >= pass.Deadline {
 		refuse(wire.BadPass, &e.counts.badPasses)
 		return
 	}
-	if x := e.open[p.Challenge]; x != nil {
+	if x := a.open[p.Challenge]; x != nil {
 		if x.timing() && x.peer == from {
 			x.repeat(arrived, out)
 		}
 		return
 	}
-	if o, ok := e.remembered[p.Challenge]; ok {
-		e.sendReport(from, p.Challenge, &o, out)
+	if o, ok := a.remembered[p.Challenge]; ok {
+		a.sendReport(from, p.Challenge, &o, out)
 		return
 	}
+	e.load.asked(a.share, arrived)
 	admitted := from.Stream != 0 // a browser was, before its connection was read
-	if e.stopping || len(e.open) >= maxOpen || len(e.remembered) >= maxRemembered || !admitted && !e.load.admit(e.now, e.now-arrived, pass.Priority) {
+	if a.stopping || !e.hasRoom(a) || !admitted && !e.load.admit(a.share, e.now, e.now-arrived, pass.Priority) {
 		*recent = refusal{p.Challenge, e.now}
-		count := &e.counts.busy
 		if arrived < e.watch.stalledUntil {
-			count = &e.counts.stale // beats leave these out, since they say nothing of the load
+			refuse(wire.Busy, &e.counts.stale) // beats leave these out, since they say nothing of the load
+			return
 		}
-		refuse(wire.Busy, count)
+		a.refused++
+		refuse(wire.Busy, &e.counts.busy)
 		return
 	}
 
@@ -222,35 +200,35 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	}
 	x := e.spare[len(e.spare)-1]
 	e.spare = e.spare[:len(e.spare)-1]
-	*x = exchange{pass: pass, peer: from, began: e.now, faults: e.watch.faults, tell: p.WantStatus, probes: x.probes[:0]}
-	if x.spare = e.load.busy() < spareLoad; x.spare {
+	*x = exchange{account: a, pass: pass, peer: from, began: e.now, faults: e.watch.faults, tell: p.WantStatus, probes: x.probes[:0]}
+	x.spare = e.load.fullness(a.share, e.load.busy()) < spareLoad
+	if x.spare {
 		x.wanted = min(p.Wanted, wire.MaxWanted)
 	}
 	x.prove(p)
-	e.open[p.Challenge] = x
-	e.timeouts.add(e.now+e.life, p.Challenge)
+	a.open[p.Challenge] = x
+	a.timeouts.add(e.now+e.life, p.Challenge)
+	a.begun++
+	a.share.begun++
 	e.counts.begun++
 	e.probe(x, out)
 }
 
 func (e *engine) answer(p *wire.Packet, d *stamp.Datagram, out *outbox) {
-	x, from, arrived := e.open[p.Challenge], d.Path, d.At
+	from, arrived := d.Path, d.At
+	x := e.exchangeWith(from, p.Challenge)
 	if x == nil {
-		// The report was lost. It is longer than an answer, so it goes only to an
-		// address that is known to be real.
-		if o, ok := e.remembered[p.Challenge]; ok && o.reachable && o.addr == from.Remote.Addr().As16() {
-			e.sendReport(from, p.Challenge, &o, out)
-		}
+		e.repeatReport(from, p.Challenge, out)
 		return
 	}
 	if x.opening() {
-		if !x.ended && x.peer == from {
+		if !x.ended {
 			x.sendDemand(out)
 		}
 		return
 	}
 	n := int(p.Number) - 1
-	if x.ended || x.peer != from || n > x.answered || x.probes[n].nonce != p.Nonce {
+	if x.ended || n > x.answered || x.probes[n].nonce != p.Nonce {
 		return
 	}
 	if n < x.answered {
@@ -281,9 +259,13 @@ func (e *engine) departed(packets []stamp.Datagram) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for i := range packets {
-		if d := &packets[i]; d.Timed {
-			p, _ := wire.ParsePacket(d.Data)
-			if x := e.open[p.Challenge]; x != nil && x.timing() && x.probes[x.answered].nonce == p.Nonce {
+		d := &packets[i]
+		if !d.Timed {
+			continue
+		}
+		p, _ := wire.ParsePacket(d.Data)
+		for _, a := range e.accounts {
+			if x := a.open[p.Challenge]; x != nil && x.timing() && x.probes[x.answered].nonce == p.Nonce {
 				sent := &x.probes[x.answered]
 				sent.left, sent.sent, sent.stamped = d.At, true, d.Stamped
 			}
@@ -317,44 +299,32 @@ func (e *engine) conclude(out *outbox) bool {
 		return false
 	}
 	for _, x := range out.ended {
-		id := x.pass.Challenge
+		a, id := x.account, x.pass.Challenge
 		if !x.silent {
-			e.sendReport(x.peer, id, &x.outcome, out)
+			a.sendReport(x.peer, id, &x.outcome, out)
 		}
 		e.load.reported(e.now - x.began)
 		e.counts.reports[x.outcome.status]++
-		e.remembered[id] = x.outcome
-		e.expiries.add(x.pass.Deadline, id)
-		delete(e.open, id)
+		a.remembered[id] = x.outcome
+		a.expiries.add(x.pass.Deadline, id)
+		delete(a.open, id)
 	}
 	e.spare, out.ended = append(e.spare, out.ended...), out.ended[:0]
 	return true
 }
 
-func (e *engine) sendReport(to peer, id wire.ChallengeID, o *outcome, out *outbox) {
-	var buffer [wire.MaxReport]byte
-	out.send(to, wire.Packet{Kind: wire.KindReport, Challenge: id, Report: o.report(e.name, e.run).Append(buffer[:0])}, false)
-}
-
-// status looks at the clocks first, so that the beat after a stall tells of it.
-func (e *engine) status() beat.Status {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.look(never)
-	e.untold.Store(false)
-	e.beatInterval = beat.Status{Busy: e.load.steadyBusy()}.Interval()
-	return beat.Status{
-		Run: e.run, PassKey: e.passKey, Key: e.signer.Public(),
-		Clock: e.now, StalledUntil: e.watch.stalledUntil,
-		Busy: e.load.steadyBusy(), Exchanges: e.counts.begun, Refused: e.counts.busy + e.counts.late,
-		Stopping: e.stopping, Unstamped: e.counts.stamps.missing,
+// repeatReport is for an answer that shows that a report was lost. A report is longer than an answer, so it goes only
+// to an address that is known to be real.
+func (e *engine) repeatReport(to peer, id wire.ChallengeID, out *outbox) {
+	for _, a := range e.accounts {
+		if o, ok := a.remembered[id]; ok && o.reachable && o.addr == to.Remote.Addr().As16() {
+			a.sendReport(to, id, &o, out)
+			return
+		}
 	}
 }
 
-// stop refuses new exchanges from now on, and returns how many are open.
-func (e *engine) stop() int {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.stopping = true
-	return len(e.open)
+func (a *account) sendReport(to peer, id wire.ChallengeID, o *outcome, out *outbox) {
+	var buffer [wire.MaxReport]byte
+	out.send(to, wire.Packet{Kind: wire.KindReport, Challenge: id, Report: o.report(a.name, a.run).Append(buffer[:0])}, false)
 }

@@ -20,7 +20,7 @@ func TestAReportSaysWhoWasSeenWhere(t *testing.T) {
 	report := c.measure()
 	requireMeasured(t, 10*ms, report)
 	assert.Equal(t, name, report.Verifier)
-	assert.Equal(t, r.engine.status().Run, report.Run)
+	assert.Equal(t, r.status().Run, report.Run)
 	assert.Equal(t, c.addr.Addr(), report.Addr)
 	assert.Len(t, c.got, wire.UsualProbes+1)
 }
@@ -37,8 +37,8 @@ func TestOnePassBuysOneExchange(t *testing.T) {
 	}
 	r.run(time.Second)
 	assert.Equal(t, wire.BadPass, nearer.greet().Refusal)
-	assert.EqualValues(t, 1, r.engine.status().Exchanges)
-	assert.Empty(t, r.engine.remembered)
+	assert.EqualValues(t, 1, r.status().Exchanges)
+	assert.Empty(t, r.account.remembered)
 }
 
 func TestAnAbandonedExchangeSpendsItsPassAndIsForgotten(t *testing.T) {
@@ -53,14 +53,14 @@ func TestAnAbandonedExchangeSpendsItsPassAndIsForgotten(t *testing.T) {
 		}
 		c.greet()
 		r.run(exchangeLife)
-		assert.Empty(t, r.engine.open)
+		assert.Empty(t, r.account.open)
 		assert.Len(t, c.got, answers+1, "nothing is sent unasked")
 		assert.Equal(t, want, c.measure().Status)
 
 		r.run(api.ChallengeLife)
-		r.engine.status()
-		assert.Empty(t, r.engine.remembered)
-		assert.Empty(t, r.engine.expiries.pages)
+		r.status()
+		assert.Empty(t, r.account.remembered)
+		assert.Empty(t, r.account.expiries.pages)
 	}
 }
 
@@ -82,7 +82,7 @@ func TestBadPassesAreRefused(t *testing.T) {
 		c.send(spoil(c), 0)
 		r.run(time.Second)
 		assert.Equal(t, wire.BadPass, c.last().Refusal, name)
-		assert.Zero(t, r.engine.status().Exchanges, name)
+		assert.Zero(t, r.status().Exchanges, name)
 	}
 }
 
@@ -179,8 +179,8 @@ func TestJunkAndForgedPassesLeaveNothingBehind(t *testing.T) {
 	requireMeasured(t, 10*ms, honest.measure())
 	assert.NotEmpty(t, flooder.got)
 	assert.Less(t, flooder.bytesGot, flooder.bytesSent)
-	assert.Empty(t, r.engine.open)
-	assert.Len(t, r.engine.remembered, 1)
+	assert.Empty(t, r.account.open)
+	assert.Len(t, r.account.remembered, 1)
 }
 
 func TestAFloodOfHellosCannotOpenMoreThanTheLimit(t *testing.T) {
@@ -194,8 +194,8 @@ func TestAFloodOfHellosCannotOpenMoreThanTheLimit(t *testing.T) {
 		}
 	}
 	r.run(10 * ms)
-	assert.Len(t, r.engine.open, maxOpen)
-	assert.EqualValues(t, 1000, r.engine.status().Refused)
+	assert.Len(t, r.account.open, maxOpen)
+	assert.EqualValues(t, 1000, r.status().Refused)
 }
 
 func TestStoppingFinishesWhatItBegan(t *testing.T) {
@@ -203,11 +203,11 @@ func TestStoppingFinishesWhatItBegan(t *testing.T) {
 	begun := r.client(10 * ms)
 	begun.send(begun.hello(), 0)
 	r.run(ms)
-	assert.Equal(t, 1, r.engine.stop())
-	assert.True(t, r.engine.status().Stopping)
+	assert.Equal(t, 1, r.engine.stop(r.account))
+	assert.True(t, r.status().Stopping)
 	assert.Equal(t, wire.Busy, r.client(ms).greet().Refusal)
 	requireMeasured(t, 10*ms, begun.report())
-	assert.Zero(t, r.engine.stop())
+	assert.Zero(t, r.engine.stop(r.account))
 }
 
 // FuzzEngine sends two packets of the fuzzer's making from the address of an

@@ -23,14 +23,15 @@ const spareLoad = 0.5
 // exchange is what one pass buys: probes one after another, then a report.
 // Once it has ended it belongs to whoever settles it, and nobody else changes it.
 type exchange struct {
-	pass   wire.Pass
-	peer   peer
-	began  time.Duration
-	faults faults     // when it began
-	wanted uint8      // probes, by the hello, if there was time to spare
-	spare  bool       // there was
-	tell   bool       // the prover wants the status on each probe
-	data   *dataProof // nil if only the key is proven
+	account *account
+	pass    wire.Pass
+	peer    peer
+	began   time.Duration
+	faults  faults     // when it began
+	wanted  uint8      // probes, by the hello, if there was time to spare
+	spare   bool       // there was
+	tell    bool       // the prover wants the status on each probe
+	data    *dataProof // nil if only the key is proven
 
 	probes   []probe
 	progress wire.Progress // as the outstanding probe tells it

@@ -23,6 +23,8 @@ const (
 	targetWait = 3 * time.Millisecond
 	// burst is how far ahead of the ration hellos may run.
 	burst = 10 * time.Millisecond
+	// overdraft is how much further priority passes may, on a verifier that cells share. Any cell can give all its passes priority.
+	overdraft = 20 * time.Millisecond
 	// leastRation is in exchanges a second.
 	leastRation = 100
 	// rationHold is how long rationing goes on after it last refused a hello.
@@ -50,6 +52,8 @@ const (
 // rate instead: what the verifier has lately got through for each second worked.
 type load struct {
 	workers int
+	shares  []*share
+	askedAt time.Duration // the arrival up to which their askedRate has counted
 
 	// Since the last step.
 	stepped          time.Duration
@@ -68,7 +72,6 @@ type load struct {
 
 	roomAt      time.Duration // when it was last not saturated
 	rationUntil time.Duration
-	ration      rate.Limiter // of exchanges begun
 }
 
 // settling is the time over which the ration is corrected. Doing so faster than
@@ -81,6 +84,11 @@ func (l *load) reported(lasted time.Duration) {
 	l.lasting += (min(lasted, rationHold) - l.lasting) / 64
 }
 
+// smoothed returns a mean rate, once it has taken in an amount that came in the elapsed time.
+func smoothed(mean, amount float64, elapsed, memory time.Duration) float64 {
+	return mean - math.Expm1(-float64(elapsed)/float64(memory))*(amount/elapsed.Seconds()-mean)
+}
+
 // advance brings the rates up to date.
 func (l *load) advance(now time.Duration) {
 	elapsed := now - l.stepped
@@ -88,13 +96,17 @@ func (l *load) advance(now time.Duration) {
 		return
 	}
 	smooth := func(mean *float64, amount float64, memory time.Duration) {
-		*mean += -math.Expm1(-float64(elapsed)/float64(memory)) * (amount/elapsed.Seconds() - *mean)
+		*mean = smoothed(*mean, amount, elapsed, memory)
 	}
 	smooth(&l.cores, l.worked.Seconds(), memory)
 	smooth(&l.packetRate, float64(l.packets), memory)
 	smooth(&l.longCores, l.worked.Seconds(), l.settling())
 	smooth(&l.reportRate, float64(l.reports), l.settling())
 	smooth(&l.starved, l.unserved, starvedMemory)
+	for _, s := range l.shares {
+		smooth(&s.begunRate, float64(s.begun), l.settling())
+		s.begun = 0
+	}
 	if l.busy() < saturated {
 		l.roomAt = now
 	}
@@ -104,12 +116,12 @@ func (l *load) advance(now time.Duration) {
 // busy returns the share of its capacity that is in use.
 func (l *load) busy() float64 { return l.cores / float64(l.workers) }
 
-// steadyBusy is busy over the settling time, so that a hiccup closes no limiter. A verifier that other programs keep
+// steadyBusy is a cell's fullness over the settling time, so that a hiccup closes no limiter. A verifier that other programs keep
 // from a core is nearly full however little it works, once that puts it as far behind as a queue would. So the picker
 // avoids it, but no ask is refused for it, which would not get it a core.
-func (l *load) steadyBusy() float64 {
+func (l *load) steadyBusy(s *share) float64 {
 	behind := min(1, l.starved/behindWait.Seconds())
-	return max(l.longCores/float64(l.workers), beat.Starved*behind*behind)
+	return max(l.fullness(s, l.longCores/float64(l.workers)), beat.Starved*behind*behind)
 }
 
 // period returns the time from one of a worker's turns to the next, or 0 to wait for a packet.
@@ -122,30 +134,40 @@ func (l *load) period() time.Duration {
 	return min(longest, time.Duration(gatherPackets/packets*float64(time.Second)))
 }
 
+// ration returns how many exchanges a second a cell may begin, while hellos wait so long to be read.
+func (l *load) ration(s *share, waited time.Duration) float64 {
+	capacity := l.reportRate / l.longCores * float64(l.workers)
+	whole := max(leastRation, capacity*(1+float64(targetWait-waited)/float64(l.settling())))
+	return l.fairPart(s, whole, func(other *share) float64 { return other.askedRate })
+}
+
 // admit decides on a hello that has waited so long to be read. A priority pass
-// uses up the ration but is not held to it.
-func (l *load) admit(now, waited time.Duration, priority bool) bool {
-	if waited >= stallLimit {
+// uses up its cell's ration but is not held to it.
+func (l *load) admit(s *share, now, waited time.Duration, priority bool) bool {
+	rationing := now < l.rationUntil
+	switch {
+	case !rationing && waited < behindWait:
+		return true
+	case waited < longestQueue && l.modest(s, l.ration(s, targetWait)):
+		return true
+	case waited >= stallLimit:
 		return false // its prover has probably given up
-	}
-	if now >= l.rationUntil {
-		if now-l.roomAt < hiccupLimit || waited < behindWait {
-			return true
-		}
+	case !rationing && now-l.roomAt < hiccupLimit:
+		return true
+	case !rationing:
 		l.rationUntil = now + rationHold
 	}
 	at := time.Time{}.Add(now)
-	tokens := l.ration.TokensAt(at)
-	if !priority && tokens < 0 {
+	tokens, ration := s.ration.TokensAt(at), l.ration(s, waited)
+	exempt := priority && (len(l.shares) == 1 || tokens > -ration*overdraft.Seconds())
+	if !exempt && tokens < 0 {
 		l.rationUntil = now + rationHold
 		return false
 	}
-	capacity := l.reportRate / l.longCores * float64(l.workers)
-	ration := max(leastRation, capacity*(1+float64(targetWait-waited)/float64(l.settling())))
-	l.ration.SetLimitAt(at, rate.Limit(ration))
-	l.ration.SetBurstAt(at, int(math.Ceil(ration*burst.Seconds())))
+	s.ration.SetLimitAt(at, rate.Limit(ration))
+	s.ration.SetBurstAt(at, int(math.Ceil(ration*burst.Seconds())))
 	if tokens > -ration*rationHold.Seconds() { // which bounds the debt that priority passes leave
-		l.ration.ReserveN(at, 1)
+		s.ration.ReserveN(at, 1)
 	}
 	return true
 }

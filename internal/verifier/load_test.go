@@ -22,11 +22,8 @@ type offered struct {
 // capacity is how many exchanges a second the simulated verifier can serve.
 const capacity = 2000
 
-// offer sends Poisson hellos for three seconds, one in fifty with priority.
-// Costs are in the proportions of a real verifier's, where a refusal is about a
-// fifteenth of an exchange. Answers go unsigned, since they cost the same.
-// The verifier loses its core for each of the hiccups, in the middle of a turn.
-func offer(t *testing.T, rate float64, rtt time.Duration, hiccups ...time.Duration) (o offered) {
+// newCostlyRig has costs in the proportions of a real verifier's, where a refusal is about a fifteenth of an exchange.
+func newCostlyRig(t *testing.T) *rig {
 	t.Helper()
 	const cost = time.Second / capacity
 	r := newRig(t)
@@ -36,6 +33,24 @@ func offer(t *testing.T, rate float64, rtt time.Duration, hiccups ...time.Durati
 		if sent(d); wire.Kind(d.Data[1]) == wire.KindReport {
 			r.Pass(cost - (wire.UsualProbes+1)*r.SendTime)
 		}
+	}
+	return r
+}
+
+// skipSigning leaves the client's answers unsigned, which costs the simulated verifier the same.
+func (c *client) skipSigning(rtt time.Duration) {
+	c.pass.SubjectKey = [32]byte{1}
+	c.onProbe = func(p wire.Packet) { p.Kind = wire.KindAnswer; c.send(p, rtt+time.Duration(p.Number)*ms/10) }
+}
+
+// offer sends Poisson hellos for three seconds, one in fifty with priority.
+// The verifier loses its core for each of the hiccups, in the middle of a turn.
+func offer(t *testing.T, rate float64, rtt time.Duration, hiccups ...time.Duration) (o offered) {
+	t.Helper()
+	r := newCostlyRig(t)
+	sent := r.Sent
+	r.Sent = func(d stamp.Datagram) {
+		sent(d)
 		if len(hiccups) > 0 && r.Now > 3*time.Second-time.Duration(len(hiccups))*300*ms {
 			r.Pass(hiccups[0])
 			hiccups = hiccups[1:]
@@ -47,14 +62,14 @@ func offer(t *testing.T, rate float64, rtt time.Duration, hiccups ...time.Durati
 	for at := time.Duration(0); at < 3*time.Second; at += time.Duration(random.ExpFloat64() / rate * 1e9) {
 		r.run(at - ahead - r.Now)
 		c := r.client(0)
-		c.pass.SubjectKey, c.pass.Priority = [32]byte{1}, len(r.clients)%50 == 0
-		c.onProbe = func(p wire.Packet) { p.Kind = wire.KindAnswer; c.send(p, rtt+time.Duration(p.Number)*ms/10) }
+		c.skipSigning(rtt)
+		c.pass.Priority = len(r.clients)%50 == 0
 		c.send(c.hello(), at-r.Now)
 		if at > 2*time.Second {
 			counted = append(counted, c)
 		}
 	}
-	o.busy = r.engine.status().Busy
+	o.busy = r.status().Busy
 	r.run(time.Second)
 	for _, c := range counted {
 		switch last := c.last(); {
@@ -71,7 +86,7 @@ func offer(t *testing.T, rate float64, rtt time.Duration, hiccups ...time.Durati
 		}
 	}
 	r.client(ms).measure()
-	assert.Zero(t, r.engine.status().StalledUntil)
+	assert.Zero(t, r.status().StalledUntil)
 	return o
 }
 
@@ -115,12 +130,12 @@ func TestLastingWaitsForACoreAreToldAsLoad(t *testing.T) {
 			r.Pass(30 * ms)
 			r.run(ms / 2)
 		}
-		return r.engine.status().Busy
+		return r.status().Busy
 	}
 	assert.Less(t, busyAfter(1), 0.1)
 	assert.Greater(t, busyAfter(30), saturated)
 	r.run(time.Second)
-	assert.Less(t, r.engine.status().Busy, 0.1)
+	assert.Less(t, r.status().Busy, 0.1)
 }
 
 func TestTurnsAreFurtherApartWhereCoresAreShort(t *testing.T) {
@@ -147,7 +162,7 @@ func TestAPauseIsNotToldAsOverload(t *testing.T) {
 	r.run(3*time.Second + 2*step)
 
 	assert.Equal(t, wire.Busy, waiting.last().Refusal)
-	status := r.engine.status()
+	status := r.status()
 	assert.NotZero(t, status.StalledUntil)
 	assert.Zero(t, status.Refused)
 	assert.Less(t, status.Busy, 0.45)

@@ -10,7 +10,8 @@ import (
 func (e *engine) collect(ch chan<- prometheus.Metric) {
 	e.mu.Lock()
 	e.look(never)
-	counts, faults, open, remembered, busy := e.counts, e.watch.faults, len(e.open), len(e.remembered), e.load.busy()
+	counts, faults, busy := e.counts, e.watch.faults, e.load.busy()
+	open, remembered := e.held()
 	e.mu.Unlock()
 
 	export := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
@@ -42,4 +43,15 @@ func (e *engine) collect(ch chan<- prometheus.Metric) {
 	export(prometheus.GaugeValue, "open_exchanges", "Exchanges under way.", float64(open), nil)
 	export(prometheus.GaugeValue, "remembered_passes", "Spent passes that have not expired.", float64(remembered), nil)
 	export(prometheus.GaugeValue, "busy_ratio", "The recent share of its capacity in use.", busy, nil)
+}
+
+// Metrics tells how much of the verifier the cell takes.
+func (c *Cell) Metrics() prometheus.Collector {
+	return prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "regioncheck_verifier_cell_exchanges_total", Help: "Exchanges begun for one cell, with its present report key.",
+	}, func() float64 {
+		c.verifier.engine.mu.Lock()
+		defer c.verifier.engine.mu.Unlock()
+		return float64(c.account.begun)
+	})
 }

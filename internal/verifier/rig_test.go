@@ -11,6 +11,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/verifier/stamp"
 	"regioncheck/internal/verifier/stamp/stamptest"
@@ -32,6 +33,7 @@ type rig struct {
 	*stamptest.Kernel
 	tb      testing.TB
 	engine  *engine
+	account *account // of its first cell
 	worker  worker
 	tickAt  time.Duration
 	turnAt  time.Duration // or 0 while the loop waits for a packet
@@ -41,7 +43,8 @@ type rig struct {
 func newRig(tb testing.TB) *rig {
 	tb.Helper()
 	r := &rig{Kernel: stamptest.New(), tb: tb, tickAt: never, clients: map[netip.AddrPort]*client{}}
-	r.engine = newEngine(name, sig.NewSigner(testKey(0)), 1, 1, r.Clock, func(after time.Duration) { r.tickAt = r.Now + after })
+	r.engine = newEngine(1, 1, r.Clock, func(after time.Duration) { r.tickAt = r.Now + after })
+	r.account = r.engine.join(name, sig.NewSigner(testKey(0)))
 	r.worker = worker{engine: r.engine, socket: stamp.NewSocket(r.Kernel, r.Clock)}
 	r.Sent = func(d stamp.Datagram) {
 		if c := r.clients[d.Remote]; c != nil {
@@ -50,6 +53,8 @@ func newRig(tb testing.TB) *rig {
 	}
 	return r
 }
+
+func (r *rig) status() beat.Status { return r.engine.status(r.account) }
 
 // run serves for so much true time.
 func (r *rig) run(d time.Duration) {
@@ -72,10 +77,11 @@ func (r *rig) run(d time.Duration) {
 // client is a prover at one address. It has the verifier's packets as they
 // leave, and its own arrive a whole round trip later.
 type client struct {
-	rig    *rig
-	addr   netip.AddrPort
-	signer *sig.Signer
-	pass   wire.Pass
+	rig     *rig
+	account *account
+	addr    netip.AddrPort
+	signer  *sig.Signer
+	pass    wire.Pass
 	// onProbe replies to a probe. It starts as an honest answer after rtt.
 	onProbe func(probe wire.Packet)
 	// coldStart delays the first answer, so that all three probes are needed.
@@ -85,12 +91,14 @@ type client struct {
 	bytesSent, bytesGot int
 }
 
-func (r *rig) client(rtt time.Duration) *client {
+func (r *rig) client(rtt time.Duration) *client { return r.clientOf(r.account, rtt) }
+
+func (r *rig) clientOf(a *account, rtt time.Duration) *client {
 	n := uint32(len(r.clients))
 	c := &client{
-		rig: r, signer: subject, coldStart: ms,
+		rig: r, account: a, signer: subject, coldStart: ms,
 		addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), 4000),
-		pass: wire.Pass{SubjectKey: subject.Public(), Run: r.engine.run, Deadline: r.engine.now + api.ChallengeLife},
+		pass: wire.Pass{SubjectKey: subject.Public(), Run: a.run, Deadline: r.engine.now + api.ChallengeLife},
 	}
 	binary.BigEndian.PutUint32(c.pass.Challenge[20:], n)
 	c.onProbe = func(probe wire.Packet) {
@@ -105,7 +113,7 @@ func (r *rig) client(rtt time.Duration) *client {
 }
 
 func (c *client) hello() wire.Packet {
-	return wire.Packet{Kind: wire.KindHello, Challenge: c.pass.Challenge, SubjectKey: c.pass.SubjectKey, Pass: c.rig.engine.passes.Issue(c.pass)}
+	return wire.Packet{Kind: wire.KindHello, Challenge: c.pass.Challenge, SubjectKey: c.pass.SubjectKey, Pass: c.account.passes.Issue(c.pass)}
 }
 
 func (c *client) answer(probe wire.Packet) wire.Packet {
@@ -155,7 +163,7 @@ func (c *client) report() wire.Report {
 	require.Equal(tb, wire.KindReport, last.Kind)
 	report, err := wire.ParseReport(last.Report)
 	require.NoError(tb, err)
-	key := c.rig.engine.signer.Public()
+	key := c.account.signer.Public()
 	require.True(tb, ed25519.Verify(key[:], report.AppendSigned(nil, c.pass.Challenge, c.pass.SubjectKey), report.Signature[:]))
 	return report
 }

@@ -1,6 +1,8 @@
 package verifier
 
 import (
+	"slices"
+
 	"regioncheck/internal/protocol/beat"
 	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/verifier/stamp"
@@ -10,19 +12,24 @@ import (
 // answer tells of any stall before the call, as a beat would.
 func (e *engine) answerRollCall(d *stamp.Datagram, out *outbox) bool {
 	p, ok := wire.ParseRollPacket(d.Data, wire.KindRollCall)
-	if !ok || d.Stream != 0 || !e.rollKey.Made(d.Data) {
+	if !ok || d.Stream != 0 {
 		return false
 	}
-	status := beat.Status{Clock: e.now, StalledUntil: e.watch.stalledUntil, Busy: e.load.steadyBusy()}
+	caller := slices.IndexFunc(e.accounts, func(a *account) bool { return a.rollKey.Made(d.Data) })
+	if caller < 0 {
+		return false
+	}
+	a := e.accounts[caller]
+	status := beat.Status{Clock: e.now, StalledUntil: e.watch.stalledUntil, Busy: e.load.steadyBusy(a.share)}
 	e.checkTick(&status)
 	p.Kind = wire.KindPresent
 	p.StalledUntil = status.StalledUntil
-	p.Began = e.remembered[p.Challenge].began
-	out.add(d.Path, e.rollKey.Append(out.buffer, p), false)
+	p.Began = a.remembered[p.Challenge].began
+	out.add(d.Path, a.rollKey.Append(out.buffer, p), false)
 
-	if status.Interval() < e.beatInterval { // Admission should hear of a rush before an idle verifier's next beat.
-		e.beatInterval = status.Interval()
-		e.urgeBeat()
+	if status.Interval() < a.beatInterval { // Admission should hear of a rush before an idle verifier's next beat.
+		a.beatInterval = status.Interval()
+		a.urgeBeat()
 	}
 	return true
 }

@@ -31,12 +31,12 @@ func (r *rig) rollCall(key wire.RollKey, call wire.RollPacket) (answer wire.Roll
 
 func TestOnlyACallUnderThisRunsKeyIsAnswered(t *testing.T) {
 	r := newRig(t)
-	key, call := r.engine.passKey.RollKey(), wire.RollPacket{Kind: wire.KindRollCall, Caller: 7, Round: 9}
+	key, call := r.account.passKey.RollKey(), wire.RollPacket{Kind: wire.KindRollCall, Caller: 7, Round: 9}
 	answer, _ := r.rollCall(key, call)
 	require.Equal(t, wire.RollPacket{Kind: wire.KindPresent, Caller: 7, Round: 9}, answer)
 	_, answered := r.rollCall(key, answer)
 	require.False(t, answered, "an answer is no call")
-	_, answered = r.rollCall(newRig(t).engine.passKey.RollKey(), call)
+	_, answered = r.rollCall(newRig(t).account.passKey.RollKey(), call)
 	require.False(t, answered)
 }
 
@@ -44,7 +44,7 @@ func TestAnAnswerTellsOfStallsAndOfWhenTheExchangeBegan(t *testing.T) {
 	r := newRig(t)
 	first, second := r.client(ms), r.client(ms)
 	ask := func(c *client) wire.RollPacket {
-		answer, _ := r.rollCall(r.engine.rollKey, wire.RollPacket{Kind: wire.KindRollCall, Challenge: c.pass.Challenge})
+		answer, _ := r.rollCall(r.account.rollKey, wire.RollPacket{Kind: wire.KindRollCall, Challenge: c.pass.Challenge})
 		return answer
 	}
 	first.greet()

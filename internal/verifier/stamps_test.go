@@ -24,7 +24,7 @@ func TestMissingStampsAreToldOf(t *testing.T) {
 				c.send(c.hello(), 0)
 				r.run(20 * time.Millisecond)
 			}
-			return v.Status().Unstamped
+			return (&Cell{verifier: v, account: r.account}).Status().Unstamped
 		}
 		assert.False(t, unstamped(), missing)
 		assert.Empty(t, log.String(), missing)
@@ -52,18 +52,18 @@ func steps(tick time.Duration) stamp.Clock {
 func TestAClockThatTurnsCoarseVoidsWhatItMeasured(t *testing.T) {
 	r := newRig(t)
 	v := &Verifier{engine: r.engine, ticks: steps(1), cfg: Config{Log: slog.New(slog.DiscardHandler)}}
-	picked := v.Status()
+	picked := (&Cell{verifier: v, account: r.account}).Status()
 	assert.False(t, picked.Stopping)
 	assert.LessOrEqual(t, picked.StalledUntil, picked.Clock)
 
 	v.ticks = steps(4 * ms)
-	during := v.Status()
+	during := (&Cell{verifier: v, account: r.account}).Status()
 	assert.True(t, during.Stopping)
 	assert.Greater(t, during.StalledUntil, during.Clock)
 
 	v.ticks = steps(1)
 	r.run(time.Second)
-	after := v.Status()
+	after := (&Cell{verifier: v, account: r.account}).Status()
 	assert.False(t, after.Stopping)
 	assert.Greater(t, after.StalledUntil, during.Clock)
 	assert.Less(t, after.StalledUntil, after.Clock)

@@ -37,10 +37,10 @@ func (e *engine) rest(worker int, turn time.Duration) (pause time.Duration) {
 
 // lookEvery returns how often the clocks must be watched.
 func (e *engine) lookEvery() time.Duration {
-	switch {
-	case len(e.open) > 0:
+	switch open, remembered := e.held(); {
+	case open > 0:
 		return tickEvery
-	case len(e.remembered) > 0:
+	case remembered > 0:
 		return glanceEvery
 	}
 	return never
@@ -69,13 +69,19 @@ func (e *engine) tick() {
 // expire ends exchanges that have run out of time, though not so many at once
 // that a flood of them would hold up the rest.
 func (e *engine) expire(out *outbox) {
-	for len(out.ended) < expireBatch {
-		ids := e.timeouts.due(e.now, expireBatch)
+	for _, a := range e.accounts {
+		e.expireOf(a, out)
+	}
+}
+
+func (e *engine) expireOf(a *account, out *outbox) {
+	for most := len(out.ended) + expireBatch/len(e.accounts); len(out.ended) < most; {
+		ids := a.timeouts.due(e.now, expireBatch/len(e.accounts))
 		if len(ids) == 0 {
 			return
 		}
 		for _, id := range ids {
-			if x := e.open[id]; x != nil && !x.ended {
+			if x := a.open[id]; x != nil && !x.ended {
 				x.silent = true
 				e.end(x, out)
 			}

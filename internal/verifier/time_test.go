@@ -140,11 +140,11 @@ func TestAStallVoidsOpenExchangesAndIsInTheNextBeat(t *testing.T) {
 	near.send(near.hello(), 0)
 	far.send(far.hello(), 0)
 	r.run(15 * ms)
-	issued := r.engine.status()
+	issued := r.status()
 	assert.Zero(t, issued.StalledUntil)
 
 	r.Pass(80 * ms)
-	assert.Greater(t, r.engine.status().StalledUntil, issued.Clock)
+	assert.Greater(t, r.status().StalledUntil, issued.Clock)
 	r.run(time.Second)
 	for _, c := range []*client{near, far} {
 		assert.Equal(t, wire.Stalled, c.report().Status)
@@ -172,9 +172,9 @@ func TestAPauseAsAReportLeavesAsksForABeatAtOnce(t *testing.T) {
 	r := newRig(t)
 	c := r.client(10 * ms)
 	r.Between = func() {
-		if len(r.engine.remembered) > 0 {
+		if len(r.account.remembered) > 0 {
 			r.Between = nil
-			assert.Empty(t, r.engine.stalled)
+			assert.Empty(t, r.account.stalled)
 			r.Pass(60 * ms)
 		}
 	}
@@ -183,8 +183,8 @@ func TestAPauseAsAReportLeavesAsksForABeatAtOnce(t *testing.T) {
 		r.run(ms)
 	}
 	requireMeasured(t, 10*ms, c.report())
-	assert.Len(t, r.engine.stalled, 1)
-	assert.NotZero(t, r.engine.status().StalledUntil)
+	assert.Len(t, r.account.stalled, 1)
+	assert.NotZero(t, r.status().StalledUntil)
 }
 
 func TestAPauseAfterAnExchangeIsInTheNextBeat(t *testing.T) {
@@ -192,10 +192,10 @@ func TestAPauseAfterAnExchangeIsInTheNextBeat(t *testing.T) {
 		r := newRig(t)
 		r.client(10 * ms).measure()
 		r.run(idle)
-		issued := r.engine.status()
+		issued := r.status()
 		require.Zero(t, issued.StalledUntil)
 		r.Pass(glanceEvery + stallLimit + ms)
-		require.Greater(t, r.engine.status().StalledUntil, issued.Clock, "after %v idle", idle)
+		require.Greater(t, r.status().StalledUntil, issued.Clock, "after %v idle", idle)
 	}
 }
 
@@ -205,7 +205,7 @@ func TestAnIdleVerifierSleepsAndHasNotStalled(t *testing.T) {
 	r.run(time.Minute) // until its report is of no use
 	assert.Equal(t, never, r.tickAt)
 	r.Pass(time.Hour)
-	assert.Zero(t, r.engine.status().StalledUntil)
+	assert.Zero(t, r.status().StalledUntil)
 	requireMeasured(t, 10*ms, r.client(10*ms).measure())
 }
 
@@ -216,7 +216,7 @@ func TestAHelloThatLayThroughAPauseIsRefused(t *testing.T) {
 	r.Pass(200 * ms)
 	r.run(time.Second)
 	assert.Equal(t, wire.Busy, c.last().Refusal)
-	assert.NotZero(t, r.engine.status().StalledUntil)
+	assert.NotZero(t, r.status().StalledUntil)
 }
 
 func TestAnEarlyEchoLendsItsTimeToNoSignature(t *testing.T) {

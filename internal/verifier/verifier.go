@@ -2,16 +2,15 @@
 //
 // The engine holds every rule of an exchange and touches no socket. The UDP
 // workers and the WebSocket loops carry packets to it, and Verifier runs them.
+// Each cluster that it serves is a Cell, with keys and exchanges of its own.
 // docs/protocol.md and docs/time.md describe the rules.
 package verifier
 
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/netip"
 	"runtime"
@@ -21,17 +20,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"regioncheck/internal/pki/sig"
 	"regioncheck/internal/protocol/beat"
-	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/verifier/stamp"
 )
 
 // Config describes one verifier.
 type Config struct {
-	Name string
-	// Key signs reports, and answers the probes of peers in a survey.
-	Key ed25519.PrivateKey
 	// UDP is the address to listen on.
 	UDP string
 	// WebSocket, if set, is the address on which browsers are served, with TLS.
@@ -48,7 +42,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Verifier is one run of a verifier. Passes for another run are void.
+// Verifier is what the cells that use one machine share: its sockets, its clocks and its cores.
 type Verifier struct {
 	cfg      Config
 	engine   *engine
@@ -65,12 +59,7 @@ type Verifier struct {
 
 // New opens the verifier's sockets. Run closes them.
 func New(cfg Config) (*Verifier, error) {
-	switch {
-	case cfg.Name == "" || len(cfg.Name) > wire.MaxName:
-		return nil, fmt.Errorf("a verifier's name has 1 to %d bytes, and %q does not", wire.MaxName, cfg.Name)
-	case len(cfg.Key) != ed25519.PrivateKeySize:
-		return nil, errors.New("a verifier needs an Ed25519 key")
-	case cfg.WebSocket != "" && cfg.TLS == nil:
+	if cfg.WebSocket != "" && cfg.TLS == nil {
 		return nil, errors.New("a WebSocket listener needs a TLS certificate")
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
@@ -86,7 +75,7 @@ func New(cfg Config) (*Verifier, error) {
 	if ip := v.port.Addr.Addr(); !cfg.SourceIP.IsValid() && !ip.IsUnspecified() {
 		v.cfg.SourceIP = ip
 	}
-	v.engine = newEngine(cfg.Name, sig.NewSigner(cfg.Key), cfg.Slowdown, len(v.port.Devices), stamp.Default.Clock(), v.alarm.Set)
+	v.engine = newEngine(cfg.Slowdown, len(v.port.Devices), stamp.Default.Clock(), v.alarm.Set)
 	v.engine.checkTick = v.checkTick
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(prometheus.CollectorFunc(v.engine.collect))
@@ -120,20 +109,17 @@ func (v *Verifier) WebSocketAddr() netip.AddrPort {
 	return v.browsers.addr()
 }
 
-// Status returns what its next heartbeat would say.
-func (v *Verifier) Status() beat.Status {
-	s := v.engine.status()
-	v.checkTick(&s)
+// logStamps says when the kernel's stamps have gone missing, and when they are back.
+func (v *Verifier) logStamps(missing bool) {
 	switch {
-	case v.unstamped.Swap(s.Unstamped) == s.Unstamped:
-	case s.Unstamped:
+	case v.unstamped.Swap(missing) == missing:
+	case missing:
 		v.cfg.Log.Warn("packets have no kernel stamps that can be used, so round trips are longer and fewer honest provers are confirmed",
 			"causes", "a kernel without SO_TIMESTAMPING, net.core.tstamp_allow_data=0, packets that come through a tunnel or a bridge, "+
 				"an ingress or clsact qdisc, IPv6 segment routing, or a full receive buffer")
 	default:
 		v.cfg.Log.Info("packets have kernel stamps again")
 	}
-	return s
 }
 
 // checkTick withdraws the verifier while its clock moves in coarse steps, and voids what it has measured, as a stall does. The
@@ -153,22 +139,11 @@ func (v *Verifier) checkTick(s *beat.Status) {
 	s.StalledUntil, s.Stopping = max(s.StalledUntil, time.Duration(v.coarseUntil.Load())), s.Stopping || err != nil
 }
 
-// Stalled yields when a stall has been noticed. A beat should then go at once: a report
-// that was about to leave as the stall began says nothing of it.
-func (v *Verifier) Stalled() <-chan struct{} { return v.engine.stalled }
-
-// Run serves until ctx ends. It then refuses new exchanges, says so in its
-// Status, and finishes those that it began. Keep sending beats until it returns.
+// Run serves the cells that join, until ctx ends. For a graceful stop, have each Leave first.
 func (v *Verifier) Run(ctx context.Context) error {
-	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
-	g, serving := errgroup.WithContext(serving)
+	g, serving := errgroup.WithContext(ctx)
 	g.Go(func() error {
-		select {
-		case <-ctx.Done():
-			v.drain()
-		case <-serving.Done():
-		}
-		stop()
+		<-serving.Done()
 		return errors.Join(v.port.Close(), v.alarm.Close())
 	})
 	go v.alarm.Run(v.engine.tick)
@@ -177,14 +152,4 @@ func (v *Verifier) Run(ctx context.Context) error {
 		g.Go(func() error { return v.browsers.serve(serving) })
 	}
 	return g.Wait()
-}
-
-// drain waits for the open exchanges, though not for abandoned ones on a slowed
-// map. It then stays up a little longer, because a coordinator does not count
-// the report of a verifier that has gone.
-func (v *Verifier) drain() {
-	for began := time.Now(); v.engine.stop() > 0 && time.Since(began) < exchangeLife; {
-		time.Sleep(tickEvery)
-	}
-	time.Sleep(2 * beat.IdleInterval)
 }

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"net"
 	"net/http"
@@ -28,14 +29,29 @@ import (
 // These tests use real sockets and clocks. A busy machine can stall a verifier,
 // which must then void or refuse the exchange, so they ask until it has not.
 
-func start(t *testing.T, cfg Config, edits ...func(*Verifier)) *Verifier {
-	t.Helper()
-	cfg.Name, cfg.Key, cfg.UDP = name, testKey(0), "127.0.0.1:0"
+// single is a verifier with one cell.
+type single struct {
+	*Verifier
+	*Cell
+}
+
+func newSingle(name string, key ed25519.PrivateKey, cfg Config) (single, error) {
 	v, err := New(cfg)
+	if err != nil {
+		return single{}, err
+	}
+	cell, err := v.Join(name, key)
+	return single{v, cell}, err
+}
+
+func start(t *testing.T, cfg Config, edits ...func(*Verifier)) single {
+	t.Helper()
+	cfg.UDP = "127.0.0.1:0"
+	v, err := newSingle(name, testKey(0), cfg)
 	require.NoError(t, err)
 	v.engine.longestQueue = time.Hour // or a busy machine would make it shed a connection
 	for _, edit := range edits {
-		edit(v)
+		edit(v.Verifier)
 	}
 	done := make(chan error)
 	go func() { done <- v.Run(t.Context()) }()
@@ -51,7 +67,7 @@ func issue(s beat.Status, key sig.PublicKey) wire.Packet {
 }
 
 // unstalled returns the report of the first exchange that no stall touched.
-func unstalled(t *testing.T, v *Verifier, exchange func(hello wire.Packet) []byte) wire.Report {
+func unstalled(t *testing.T, v single, exchange func(hello wire.Packet) []byte) wire.Report {
 	t.Helper()
 	for {
 		before := v.Status()
@@ -130,7 +146,7 @@ func TestUDP(t *testing.T) {
 func TestAPeerIsSurveyedWithItsOwnKey(t *testing.T) {
 	t.Parallel()
 	timer := start(t, Config{})
-	timed, err := New(Config{Name: "slc-1", Key: testKey(1), UDP: "127.0.0.1:0"})
+	timed, err := newSingle("slc-1", testKey(1), Config{UDP: "127.0.0.1:0"})
 	require.NoError(t, err)
 	defer timed.port.Close()
 	unstalled(t, timer, func(hello wire.Packet) []byte {
@@ -203,14 +219,16 @@ func TestAProcessPausedMidExchangeSaysSo(t *testing.T) {
 	}
 }
 
-func TestRunFinishesOpenExchangesBeforeItReturns(t *testing.T) {
+func TestLeaveFinishesOpenExchangesBeforeItReturns(t *testing.T) {
 	t.Parallel()
-	v, err := New(Config{Name: name, Key: testKey(0), UDP: "127.0.0.1:0", Slowdown: 10})
-	require.NoError(t, err)
+	v := start(t, Config{Slowdown: 10})
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	done := make(chan error, 1)
-	go func() { done <- v.Run(ctx) }()
+	done := make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		v.Leave()
+		close(done)
+	})
 
 	call := dialUDP(t, v.UDPAddr().String())
 	for ctx.Err() == nil {
@@ -222,18 +240,21 @@ func TestRunFinishesOpenExchangesBeforeItReturns(t *testing.T) {
 		})
 		assert.True(t, ctx.Err() == nil || report != nil)
 	}
-	require.NoError(t, <-done)
+	<-done
 	assert.True(t, v.Status().Stopping)
 }
 
 func TestNewRefusesWhatCannotWork(t *testing.T) {
 	for want, cfg := range map[string]Config{
-		"name":        {Name: strings.Repeat("v", wire.MaxName+1), Key: testKey(0)},
-		"key":         {Name: name},
-		"certificate": {Name: name, Key: testKey(0), WebSocket: "127.0.0.1:0"},
-		"port":        {Name: name, Key: testKey(0), UDP: "127.0.0.1"},
+		"certificate": {WebSocket: "127.0.0.1:0"},
+		"port":        {UDP: "127.0.0.1"},
 	} {
 		_, err := New(cfg)
 		assert.ErrorContains(t, err, want)
 	}
+	v := start(t, Config{})
+	_, err := v.Join(strings.Repeat("v", wire.MaxName+1), testKey(0))
+	assert.ErrorContains(t, err, "name")
+	_, err = v.Join(name, nil)
+	assert.ErrorContains(t, err, "key")
 }

@@ -44,13 +44,15 @@ func start(tb testing.TB, expires time.Time) *target {
 	t := &target{tester: New(Config{}).prover}
 	t.authorities = func() []*x509.Certificate { return []*x509.Certificate{cert} }
 	v, err := verifier.New(verifier.Config{
-		Name: "v", Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), UDP: "127.0.0.1:0", WebSocket: "127.0.0.1:0",
+		UDP: "127.0.0.1:0", WebSocket: "127.0.0.1:0",
 		Log: slog.New(slog.DiscardHandler),
 		TLS: &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			t.handshakes.Add(1)
 			return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, nil
 		}},
 	})
+	require.NoError(tb, err)
+	cell, err := v.Join("v", ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	require.NoError(tb, err)
 	ctx, cancel := context.WithCancel(tb.Context())
 	ended := make(chan struct{})
@@ -59,7 +61,7 @@ func start(tb testing.TB, expires time.Time) *target {
 	tb.Cleanup(t.stop)
 	t.subject = subject{name: "v", entry: &catalog.Verifier{UDP: v.UDPAddr().String(), WebSocket: "wss://" + v.WebSocketAddr().String()}}
 	t.pass = func(id wire.ChallengeID, key sig.PublicKey, _ bool, _, life time.Duration) []byte {
-		status := v.Status()
+		status := cell.Status()
 		return wire.NewPassIssuer(status.PassKey).Issue(wire.Pass{Challenge: id, SubjectKey: key, Run: status.Run, Deadline: status.Clock + life})
 	}
 	return t

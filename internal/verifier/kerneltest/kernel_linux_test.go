@@ -48,14 +48,16 @@ func tell(t *testing.T, errs []time.Duration) {
 
 func everywhere(listen netip.AddrPort) string { return fmt.Sprint(":", listen.Port()) }
 
-func start(t *testing.T, listen netip.AddrPort) *verifier.Verifier {
+func start(t *testing.T, listen netip.AddrPort) *verifier.Cell {
 	t.Helper()
 	_, key, _ := ed25519.GenerateKey(nil)
-	v, err := verifier.New(verifier.Config{Name: "v", Key: key, UDP: everywhere(listen)})
+	v, err := verifier.New(verifier.Config{UDP: everywhere(listen)})
 	require.NoError(t, err)
 	go func() { _ = v.Run(t.Context()) }()
 	change(t)
-	return v
+	cell, err := v.Join("v", key)
+	require.NoError(t, err)
+	return cell
 }
 
 // change alters the kernel's settings, once the verifier is running.
@@ -72,7 +74,7 @@ func change(t *testing.T) {
 // cheater has a socket to one verifier.
 type cheater struct {
 	*far
-	verifier *verifier.Verifier
+	verifier *verifier.Cell
 	conn     *net.UDPConn
 	mode     string
 	burst    func()
@@ -81,7 +83,7 @@ type cheater struct {
 	id       uint16
 }
 
-func newCheater(t *testing.T, v *verifier.Verifier, to netip.AddrPort, mode string) *cheater {
+func newCheater(t *testing.T, v *verifier.Cell, to netip.AddrPort, mode string) *cheater {
 	t.Helper()
 	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(to))
 	require.NoError(t, err)

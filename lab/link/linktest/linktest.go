@@ -44,10 +44,16 @@ type Cluster struct {
 	// Intercept, if set, sees each request first, and may answer it with a problem.
 	Intercept func(*http.Request) *api.Problem
 
-	verifiers []*verifier.Verifier
+	verifiers []served
 	mu        sync.Mutex
 	asks      map[string]api.Ask // by challenge, which is also the token
 	verdicts  map[string]*api.Verdict
+}
+
+// served is a verifier and its one cell.
+type served struct {
+	*verifier.Verifier
+	*verifier.Cell
 }
 
 // Start starts a cluster that lasts until the test ends.
@@ -68,12 +74,14 @@ func Start(t *testing.T) *Cluster {
 	for i, at := range five {
 		_, key, _ := ed25519.GenerateKey(nil)
 		v, err := verifier.New(verifier.Config{
-			Name: at.ID, Key: key, UDP: netip.AddrFrom4([4]byte{127, 0, 9, byte(i + 1)}).String() + ":0",
+			UDP:       netip.AddrFrom4([4]byte{127, 0, 9, byte(i + 1)}).String() + ":0",
 			WebSocket: "127.0.0.1:0", TLS: server.TLS, Log: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
+		cell, err := v.Join(at.ID, key)
+		require.NoError(t, err)
 		running.Go(func() { _ = v.Run(ctx) })
-		c.verifiers = append(c.verifiers, v)
+		c.verifiers = append(c.verifiers, served{v, cell})
 		fleet = append(fleet, link.Verifier{ID: at.ID, Metro: at.Metro, Position: at.Position, UDP: v.UDPAddr()})
 	}
 	c.Fleet = link.NewFleet(fleet)
@@ -100,7 +108,7 @@ func (c *Cluster) Challenge(ask api.Ask) *api.Challenge {
 	return challenge
 }
 
-func webSocketOf(v *verifier.Verifier) string { return "wss://" + v.WebSocketAddr().String() + "/" }
+func webSocketOf(v served) string { return "wss://" + v.WebSocketAddr().String() + "/" }
 
 // Undisturbed calls measure again if a verifier stalled or refused a hello meanwhile, as they rightly do on a busy machine.
 // What must hold even then, such as that no trip is too short, is to be asserted inside measure.

@@ -1,0 +1,143 @@
+package verifier
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/beat"
+	"regioncheck/internal/protocol/wire"
+)
+
+// An account is all that the engine holds for one cell.
+//
+// Cells do not trust each other, and whoever has stolen one can issue any pass under its key. So:
+//
+//   - A hello or a roll call belongs to the account whose key made its tag. No packet names a cell.
+//   - Exchanges are kept by account. A pass that repeats another cell's challenge id neither spends that cell's pass nor
+//     fetches its report.
+//   - A report is signed with its own account's key, and so counts in no other cell.
+//   - Memory and time run out only for a cell that has more than its share.
+//
+// The first group of fields never changes. The engine's lock guards the rest.
+type account struct {
+	name    string
+	signer  *sig.Signer
+	run     uint64
+	passKey wire.PassKey
+	passes  *wire.PassIssuer
+	rollKey wire.RollKey
+	// stalled asks for a beat once a stall or a rush is noticed.
+	stalled chan struct{}
+
+	untold         bool          // no beat has been made since the last stall
+	beatInterval   time.Duration // what the last beat promised
+	stopping       bool
+	begun, refused uint64 // as beats tell them
+	share          *share
+
+	open       map[wire.ChallengeID]*exchange
+	timeouts   calendar // of open
+	remembered map[wire.ChallengeID]outcome
+	expiries   calendar // of remembered
+}
+
+func (a *account) urgeBeat() {
+	select {
+	case a.stalled <- struct{}{}:
+	default:
+	}
+}
+
+// join opens an account with a fresh run and pass key.
+func (e *engine) join(name string, signer *sig.Signer) *account {
+	var run [8]byte
+	var key wire.PassKey
+	_, _ = rand.Read(run[4:]) // It never fails. Four bytes are enough, and every record stores the runs of its verifiers.
+	_, _ = rand.Read(key[:])
+	a := &account{
+		name: name, signer: signer, run: binary.BigEndian.Uint64(run[:]),
+		passKey: key, passes: wire.NewPassIssuer(key), rollKey: key.RollKey(),
+		stalled:    make(chan struct{}, 1),
+		share:      new(share),
+		open:       map[wire.ChallengeID]*exchange{},
+		remembered: map[wire.ChallengeID]outcome{},
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.accounts = append(e.accounts, a)
+	e.load.shares = append(e.load.shares, a.share)
+	return a
+}
+
+// stop refuses the account's new exchanges from now on, and returns how many are open.
+func (e *engine) stop(a *account) int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	a.stopping = true
+	return len(a.open)
+}
+
+// leave forgets the account, which voids its passes.
+func (e *engine) leave(a *account) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.accounts = slices.DeleteFunc(e.accounts, func(other *account) bool { return other == a })
+	e.load.shares = slices.DeleteFunc(e.load.shares, func(other *share) bool { return other == a.share })
+}
+
+// status looks at the clocks first, so that the beat after a stall tells of it.
+func (e *engine) status(a *account) beat.Status {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.look(never)
+	a.untold = false
+	e.untold.Store(slices.ContainsFunc(e.accounts, func(other *account) bool { return other.untold }))
+	status := beat.Status{
+		Run: a.run, PassKey: a.passKey, Key: a.signer.Public(),
+		Clock: e.now, StalledUntil: e.watch.stalledUntil,
+		Busy: e.load.steadyBusy(a.share), Exchanges: a.begun, Refused: a.refused,
+		Stopping: a.stopping, Unstamped: e.counts.stamps.missing,
+	}
+	a.beatInterval = status.Interval()
+	return status
+}
+
+// held counts the exchanges of all accounts.
+func (e *engine) held() (open, remembered int) {
+	for _, a := range e.accounts {
+		open += len(a.open)
+		remembered += len(a.remembered)
+	}
+	return open, remembered
+}
+
+// hasRoom reports whether there is memory for another exchange. An account may use whatever is free, and always its
+// equal part. So all together hold less than twice the limits.
+func (e *engine) hasRoom(a *account) bool {
+	fits := func(own, all, limit int) bool { return all < limit || own < limit/len(e.accounts) }
+	open, remembered := e.held()
+	return fits(len(a.open), open, maxOpen) && fits(len(a.remembered), remembered, maxRemembered)
+}
+
+// openPass returns a hello's pass and the account that it was issued for, or nil.
+func (e *engine) openPass(hello *wire.Packet) (*account, wire.Pass) {
+	for _, a := range e.accounts {
+		if pass, ok := a.passes.Open(hello, a.run); ok {
+			return a, pass
+		}
+	}
+	return nil, wire.Pass{}
+}
+
+// exchangeWith returns the peer's open exchange for the challenge, or nil.
+func (e *engine) exchangeWith(from peer, id wire.ChallengeID) *exchange {
+	for _, a := range e.accounts {
+		if x := a.open[id]; x != nil && x.peer == from {
+			return x
+		}
+	}
+	return nil
+}

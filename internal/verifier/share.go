@@ -1,0 +1,74 @@
+package verifier
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A share is one cell's part of the load, counted in exchanges.
+//
+// Cells share a verifier by max-min fairness: one that wants less than an equal part gets all that it wants, and the
+// others divide the rest equally. That is applied twice. Beats tell each cell how full its own part is, so only the
+// coordinators of a cell that has filled it refuse asks. And if they send more all the same, only its hellos are rationed.
+// A cell that is alone has the whole verifier.
+type share struct {
+	// Since the last step.
+	asked, begun int
+	// These are a second.
+	askedRate, begunRate float64
+
+	ration rate.Limiter // of exchanges begun
+}
+
+// asked counts a hello. The rates go by when hellos arrive, since a queue is read far faster or slower than it grew.
+func (l *load) asked(by *share, arrived time.Duration) {
+	if elapsed := arrived - l.askedAt; elapsed >= step {
+		for _, s := range l.shares {
+			s.askedRate = smoothed(s.askedRate, float64(s.asked), elapsed, memory)
+			s.asked = 0
+		}
+		l.askedAt = arrived
+	}
+	by.asked++
+}
+
+// fairPart returns how much of a whole one share may have, given what each of the others wants.
+func (l *load) fairPart(own *share, whole float64, wants func(*share) float64) float64 {
+	part := whole / float64(len(l.shares))
+	for range len(l.shares) - 1 {
+		left, rivals := whole, 1
+		for _, other := range l.shares {
+			switch {
+			case other == own:
+			case wants(other) < part:
+				left -= wants(other)
+			default:
+				rivals++
+			}
+		}
+		larger := left / float64(rivals)
+		if larger <= part {
+			break
+		}
+		part = larger
+	}
+	return part
+}
+
+// fullness returns how much of its fair part a cell uses, when the whole verifier is that busy.
+func (l *load) fullness(s *share, busy float64) float64 {
+	// Each counts one more, so that work is divided equally when none of it begins an exchange.
+	all := 0.0
+	for _, each := range l.shares {
+		all += each.begunRate + 1
+	}
+	uses := func(s *share) float64 { return busy * ((s.begunRate + 1) / all) }
+	return uses(s) / l.fairPart(s, 1, uses)
+}
+
+// modest reports whether a queue is another cell's doing: this one asks for less than its ration, and that one for more.
+func (l *load) modest(s *share, ration float64) bool {
+	return s.askedRate < ration && slices.ContainsFunc(l.shares, func(other *share) bool { return other.askedRate > ration })
+}
