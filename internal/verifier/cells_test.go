@@ -113,7 +113,7 @@ func offerToCells(t *testing.T, priority bool, rates ...float64) []sharing {
 	const instant = 20 * time.Microsecond
 	clients, early := make([][]*client, len(rates)), make([]int, len(rates))
 	for at := time.Duration(0); at < 3*time.Second; at += instant {
-		r.run(at - 10*ms - r.Now)
+		r.run(at - 500*ms - r.Now) // so far ahead that a long turn delays no hello
 		for cell, rate := range rates {
 			if at < time.Second {
 				rate = min(rate, 0.1)

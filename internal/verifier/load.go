@@ -148,11 +148,11 @@ func (l *load) admit(s *share, now, waited time.Duration, priority bool) bool {
 	switch {
 	case !rationing && waited < behindWait:
 		return true
-	case waited < longestQueue && l.modest(s, l.ration(s, targetWait)):
+	case waited < longestQueue && l.modest(s):
 		return true
 	case waited >= stallLimit:
 		return false // its prover has probably given up
-	case !rationing && now-l.roomAt < hiccupLimit:
+	case !rationing && now-l.roomAt < hiccupLimit && !l.floods(s):
 		return true
 	case !rationing:
 		l.rationUntil = now + rationHold

@@ -69,6 +69,13 @@ func (l *load) fullness(s *share, busy float64) float64 {
 }
 
 // modest reports whether a queue is another cell's doing: this one asks for less than its ration, and that one for more.
-func (l *load) modest(s *share, ration float64) bool {
+func (l *load) modest(s *share) bool {
+	ration := l.ration(s, targetWait)
 	return s.askedRate < ration && slices.ContainsFunc(l.shares, func(other *share) bool { return other.askedRate > ration })
+}
+
+// floods reports whether a cell asks for so much that others cannot wait to see if the queue is a hiccup. A hiccup
+// makes the capacity seem smaller, but by half at most.
+func (l *load) floods(s *share) bool {
+	return len(l.shares) > 1 && s.askedRate > 2*l.ration(s, targetWait)
 }
