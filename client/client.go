@@ -101,7 +101,7 @@ func New(config Config) (*Client, error) {
 	c.submissions = service[api.Verdict]{client: c, word: calls.Submit, path: "/v1/verdicts", transport: submissions}
 	if len(urls) > 1 && !config.Sticky {
 		c.asks.hedger, c.submissions.hedger = newHedger(), newHedger()
-		c.coordinators.hedgers = []*hedger{c.asks.hedger, c.submissions.hedger}
+		c.coordinators.asks, c.coordinators.submissions = c.asks.hedger, c.submissions.hedger
 	}
 	if !config.Unbatched && !config.Sticky {
 		c.streams = &streams{transport: usual, header: header, oneURL: len(c.coordinators.pool.members) == 1, current: map[string]*stream{}, plainUntil: map[string]time.Time{}}

@@ -23,10 +23,10 @@ type failover struct {
 	ping    *transport
 	retries budget
 
-	mu      sync.Mutex
-	pool    *pool
-	hedgers []*hedger
-	stop    context.CancelFunc // ends the watch, if there is one
+	mu                sync.Mutex
+	pool              *pool
+	asks, submissions *hedger            // nil if calls are not hedged
+	stop              context.CancelFunc // ends the watch, if there is one
 }
 
 // An attempt is one call to the coordinator at base. It calls connected once it has a connection.
@@ -119,6 +119,9 @@ func (f *failover) once(caller context.Context, t *tries) (c *coordinator, silen
 	defer f.mu.Unlock()
 	if t.hedger != nil {
 		t.hedger.ended(sent, err == nil, time.Now())
+		if t.hedger == f.asks && err == nil {
+			c.backlog.note(time.Since(sent.sentAt)-c.rtt(), time.Now())
+		}
 	}
 	c.open--
 	delete(c.owed, &end)
@@ -161,8 +164,8 @@ func (f *failover) watch(ctx context.Context) (again bool) {
 	for _, c := range f.pool.watch(time.Now()) {
 		go f.pingOne(ctx, c)
 	}
-	for _, h := range f.hedgers {
-		for _, late := range h.due(time.Now()) {
+	if f.asks != nil {
+		for _, late := range append(f.asks.due(time.Now()), f.submissions.due(time.Now())...) {
 			go late.hedge(late)
 		}
 	}

@@ -2,14 +2,16 @@ package client
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 const (
-	// Coordinators are equally near if their round trips are within nearSlack and a quarter of the shortest.
-	nearSlack = 5 * time.Millisecond
+	// Coordinators are equally near if their round trips are within nearSlack and a quarter of the shortest. It is small
+	// because a check makes the trip twice, and its save may have to come all the way back. See journal/nearest-zone.md.
+	nearSlack = time.Millisecond
 	// A coordinator with spareCalls more than twice the open calls of another is falling behind.
 	spareCalls = 8
 	// A coordinator that shed a call shares its work with farther ones for fullFor.
@@ -58,6 +60,7 @@ type coordinator struct {
 	down      bool
 	downUntil time.Time
 	fullUntil time.Time
+	backlog   backlog
 
 	pinging  bool
 	pingedAt time.Time
@@ -108,18 +111,19 @@ func (p *pool) inUse(now time.Time) bool {
 	return now.Sub(p.usedAt) <= inUseFor || slices.ContainsFunc(p.members, func(c *coordinator) bool { return len(c.owed) > 0 })
 }
 
-// nearest returns those that are about as near as the nearest with room, and are keeping up.
+// nearest returns those that are about as near as the nearest with room, and are keeping up. A random part of a
+// coordinator's backlog counts as distance, so the longer that is, the more of its calls it shares with farther ones.
 func nearest(from []*coordinator, full func(*coordinator) bool) []*coordinator {
 	if !slices.ContainsFunc(from, func(c *coordinator) bool { return !full(c) }) {
 		return from
 	}
-	rtt := time.Hour
+	reach, part := time.Duration(math.MaxInt64), rand.Float64()
 	for _, c := range from {
 		if !full(c) {
-			rtt = min(rtt, c.rtt())
+			reach = min(reach, c.rtt()*5/4+nearSlack+time.Duration(part*float64(c.backlog.wait)))
 		}
 	}
-	from = prefer(from, func(c *coordinator) bool { return c.rtt() <= rtt+rtt/4+nearSlack })
+	from = prefer(from, func(c *coordinator) bool { return c.rtt() <= reach })
 	fewest := slices.MinFunc(from, func(a, b *coordinator) int { return a.open - b.open }).open
 	return prefer(from, func(c *coordinator) bool { return c.open <= 2*fewest+spareCalls })
 }

@@ -31,11 +31,57 @@ func shares(p *pool, now time.Time) map[string]float64 {
 }
 
 func TestCallsAreSpreadEvenlyOverTheNearest(t *testing.T) {
-	p := poolAt(0.2, 1.5, 20, 3)
+	p := poolAt(0.2, 0.5, 4.5, 1.2)
 	p.members[0].open = 4 // as when it has the longer way to the ledger's leader
 	assert.InDeltaMapValues(t, map[string]float64{"a": 1000, "b": 1000, "d": 1000}, shares(p, noon), 200)
 	p.members[0].open = 40
 	assert.InDeltaMapValues(t, map[string]float64{"b": 1500, "d": 1500}, shares(p, noon), 200)
+}
+
+// playQueues has 1,000 asks a second served by coordinators that can each take so many. It returns the nearest one's share
+// of the last ten seconds' asks, and the longest wait of any of those.
+func playQueues(p *pool, from time.Time, capacity int) (share float64, longest time.Duration) {
+	const asks, counted = 20_000, 10_000
+	freeAt := map[*coordinator]time.Time{}
+	for i := range asks {
+		now := from.Add(time.Duration(i) * time.Millisecond)
+		c := p.take(nil, false, nil, now)
+		c.open--
+		waited := max(freeAt[c].Sub(now), 0)
+		freeAt[c] = now.Add(waited + time.Second/time.Duration(capacity))
+		c.backlog.note(waited, now)
+		if i >= asks-counted {
+			longest = max(longest, waited)
+			if c == p.members[0] {
+				share++
+			}
+		}
+	}
+	return share / counted, longest
+}
+
+func TestAFullZoneSpillsOverBeforeItShedsAndThenGetsItsCallsBack(t *testing.T) {
+	p := poolAt(0.2, 4.5, 5, 300)
+	share, longest := playQueues(p, noon, 600)
+	assert.InDelta(t, 0.53, share, 0.1, "it keeps nearly all that it can take")
+	assert.Less(t, longest, 80*time.Millisecond)
+	assert.NotContains(t, shares(p, noon), "d", "which is farther than any queue is long")
+
+	share, _ = playQueues(p, noon.Add(time.Minute), 1200)
+	assert.InDelta(t, 1, share, 0)
+}
+
+func TestOneStallIsNoBacklog(t *testing.T) {
+	var b backlog
+	stalled, resumed := noon.Add(120*time.Millisecond), noon.Add(400*time.Millisecond)
+	for sent := noon; sent.Before(noon.Add(time.Second)); sent = sent.Add(time.Millisecond) {
+		answered := sent
+		if sent.After(stalled) && sent.Before(resumed) {
+			answered = resumed
+		}
+		b.note(answered.Sub(sent), answered)
+		assert.Zero(t, b.wait)
+	}
 }
 
 func TestACoordinatorThatShedsSharesItsWorkWithFartherOnes(t *testing.T) {

@@ -165,7 +165,9 @@ export class Client {
         pending = sent.filter((_, i) => outcomes[i]?.status === "rejected");
         if (pending.length > 0) noteLeaving();
         for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
-        hedger?.answered(coordinator, performance.now() - sentAt, sent.length);
+        const now = performance.now();
+        hedger?.answered(coordinator, now - sentAt, sent.length);
+        if (kind === "ask") coordinator.backlog.note(now - sentAt - coordinator.rtt, now);
       });
     } catch (error) {
       for (const item of pending) fail(item, item.problem ?? error);

@@ -2,10 +2,11 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { Backlog } from "./backlog.js";
 import type { Transport } from "./transport.js";
 
 /** Coordinators are equally near if their round trips are within this and a quarter of the shortest. */
-const nearSlackMs = 5;
+const nearSlackMs = 1;
 /** One with this many more than twice the open calls of another is falling behind. */
 const spareCalls = 8;
 /** One that shed a call shares its work with farther ones for this long. */
@@ -33,6 +34,7 @@ export class Coordinator {
   pingedAt = -Infinity;
   pinging = false;
   trips: number[] = [];
+  readonly backlog = new Backlog();
 
   constructor(readonly transport: Transport) {}
 
@@ -86,8 +88,10 @@ export class Pool {
     this.#pingAll(pingEveryMs);
     let left = prefer(this.members, (c) => !c.down).filter((c) => !tried.includes(c) && !(shed && (c.down || c.full)));
     if (avoid) left = prefer(left, (c) => !avoid(c));
-    const rtt = Math.min(...left.filter((c) => !c.full).map((c) => c.rtt));
-    left = prefer(left, (c) => c.rtt <= 1.25 * rtt + nearSlackMs);
+    // A random part of a backlog counts as distance, so the longer it is, the more calls are shared with farther ones.
+    const part = Math.random();
+    const reach = Math.min(...left.filter((c) => !c.full).map((c) => 1.25 * c.rtt + nearSlackMs + part * c.backlog.waitMs));
+    left = prefer(left, (c) => c.rtt <= reach);
     const fewest = Math.min(...left.map((c) => c.open));
     left = prefer(left, (c) => c.open <= 2 * fewest + spareCalls);
     return left[Math.floor(Math.random() * left.length)];
