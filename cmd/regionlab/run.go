@@ -65,6 +65,7 @@ func planFlags(cmd *cobra.Command) func(scenarioName string) (*run.Plan, error) 
 	slow := flags.Float64("slow", 1, "multiply every delay, and divide the cluster's signal speed")
 	seconds := flags.Float64("seconds", 0, "play this long instead, without the faults that come later")
 	delays := flags.String("map", "", "use this delay map instead: fibre, backbone, internet or broadband")
+	fleet := flags.String("fleet", "", "use this fleet instead: a built-in one, or a file")
 	browsers := flags.Bool("browsers", false, "give every stream of bettors the transport browser")
 	returning := flags.Float64("returning", 0, "have this `share` of every stream of browsers return to verifiers that have lately checked them")
 	coordinators := flags.Uint("coordinators", 0, "run this many coordinators instead")
@@ -76,6 +77,7 @@ func planFlags(cmd *cobra.Command) func(scenarioName string) (*run.Plan, error) 
 			return nil, err
 		}
 		s.Map = cmp.Or(*delays, s.Map)
+		s.Fleet = cmp.Or(*fleet, s.Fleet)
 		s.Coordinators, s.Replicas = cmp.Or(int(*coordinators), s.Coordinators), cmp.Or(int(*replicas), s.Replicas)
 		for i, stream := range s.Load {
 			if *browsers && stream.From == scenario.FromPlaces {

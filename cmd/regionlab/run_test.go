@@ -172,6 +172,16 @@ func TestSeveralHosts(t *testing.T) {
 	assert.ElementsMatch(t, []string{"cut cpr", "cut replica", "kill coordinator"}, faultsDone(t, out))
 }
 
+func TestARunWithChoresIsCheckedAsItGoes(t *testing.T) {
+	scenario := writeFile(t, `{"seconds": 6, "coordinators": 1, "replicas": 1, "verifiers": ["den-1", "slc-1", "abq-1", "cpr-1", "ict-1"],
+		"chores": {"tenant": "book-1", "erase_every": 1},
+		"load": [{"tenant": "book", "tenants": 10, "rate": [[0, 60]], "regions": {"US-CO": 1}, "cheaters": {"outside": 0.5}}]}`)
+	summary := succeed(t, regionlab(t, "run", scenario, slowed, "--out", results(t)))
+	assert.Contains(t, summary, "tenants that fared worst")
+	assert.Contains(t, summary, "verdicts not yet read from the feed")
+	assert.Regexp(t, `erasures so far[ 0]+[1-9]`, summary)
+}
+
 func TestExitCodes(t *testing.T) {
 	const colorado = `"seconds": 1.5, "coordinators": 1, "replicas": 1, "verifiers": ["den-1", "slc-1", "abq-1", "cpr-1", "ict-1"],
 		"load": [{"tenant": "t", "rate": [[0, 0], [1, 0], [1.5, 80]], "regions": {"US-CO": 1}}]`

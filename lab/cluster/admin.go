@@ -63,6 +63,20 @@ func addTenants(ctx context.Context, admin *operator.Client, tenants []string) (
 	return keys, nil
 }
 
+// NewKeyClient returns a client with a new API key of a tenant. The caller must close it.
+func (in *Installation) NewKeyClient(ctx context.Context, tenant string, scopes []api.Scope) (*client.Client, error) {
+	admin, err := in.Client(in.AdminKey)
+	if err != nil {
+		return nil, err
+	}
+	defer admin.Close()
+	key, err := operator.For(admin).CreateAPIKey(ctx, api.NewAPIKey{Tenant: tenant, Scopes: scopes, Label: "lab"})
+	if err != nil {
+		return nil, err
+	}
+	return in.Client(key.Secret)
+}
+
 func addRegion(ctx context.Context, admin *client.Client, id string) error {
 	geoJSON, err := world.GeoJSON(id)
 	if err == nil {

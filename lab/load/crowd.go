@@ -163,6 +163,9 @@ func (c *crowd) prover(m member) Prover {
 		}
 	}
 	p.Region = h.id
+	if c.stream.Tenants > 0 {
+		p.Tenant = c.stream.TenantName(zipf(rng, c.stream.Tenants, 1))
+	}
 	return p
 }
 

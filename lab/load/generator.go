@@ -17,7 +17,6 @@ import (
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/link"
 	"regioncheck/lab/run/scenario"
-	"regioncheck/lab/world"
 )
 
 // Config describes a running cluster, and the links to its verifiers.
@@ -56,8 +55,7 @@ type Config struct {
 
 // Generator plays provers. It is safe for concurrent use.
 type Generator struct {
-	config   Config
-	delays   world.Map
+	*Geography
 	lines    *lines
 	stations *stations // or nil
 	tenants  map[caller]*tenant
@@ -104,12 +102,11 @@ func Lines(s *scenario.Scenario, scale float64) int {
 
 // New starts the link. It does not call the cluster yet.
 func New(config Config) (*Generator, error) {
-	config.Slow = cmp.Or(config.Slow, 1)
-	g := &Generator{config: config, tenants: map[caller]*tenant{}}
-	var err error
-	if g.delays, err = world.MapNamed(cmp.Or(config.Map, "fibre")); err != nil {
+	geography, err := NewGeography(config)
+	if err != nil {
 		return nil, err
 	}
+	g := &Generator{Geography: geography, tenants: map[caller]*tenant{}}
 	for name, apiKey := range config.APIKeys {
 		if g.tenants[caller{tenant: name}], err = newTenant(config, apiKey, config.URLs); err != nil {
 			return nil, err
@@ -124,7 +121,7 @@ func New(config Config) (*Generator, error) {
 		return nil, err
 	}
 	if len(config.Stations.Of) > 0 {
-		g.stations = config.Stations.connect(config.Slow)
+		g.stations = config.Stations.connect(g.config.Slow)
 	}
 	return g, nil
 }
@@ -206,10 +203,4 @@ func (g *Generator) One(ctx context.Context, p Prover) (Result, error) {
 	}
 	result.Check.Provable = g.provable(&c.line)
 	return result, nil
-}
-
-// path returns an honest prover's links. They follow from its position, so that a history line is enough to find them.
-func (g *Generator) path(at geo.Point) link.Path {
-	seed := link.Mix(link.Mix(g.config.Seed, math.Float64bits(at.Lat)), math.Float64bits(at.Lon))
-	return link.Path{Map: g.delays, Position: at, Seed: seed, Slow: g.config.Slow}
 }

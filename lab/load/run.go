@@ -39,6 +39,8 @@ type Plan struct {
 	Start time.Time
 	// Healed is closed when the last fault has healed. Nil means that there is none.
 	Healed <-chan struct{}
+	// Ended, if set, takes each check as it ends, on any goroutine, and Run then returns none.
+	Ended func(*history.Check)
 }
 
 // run is a load being played.
@@ -175,7 +177,9 @@ func (r *run) end(c *check, err error) {
 }
 
 func (r *run) file(c *check) {
-	if err := r.ended.add(&c.line); err != nil {
+	if r.Ended != nil {
+		r.Ended(&c.line)
+	} else if err := r.ended.add(&c.line); err != nil {
 		r.fail(err)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/run/bulletin"
@@ -29,6 +29,9 @@ const (
 	factSecret  fact[[]byte]        = "secret"  // of a verifier that lies
 	factPlayed  fact[bool]          = "played"  // of a host: its last check has ended
 	factQuiet   fact[bool]          = "quiet"   // all load has ended
+	factAccount fact[account]       = "account" // of a host
+	factWanted  fact[bool]          = "wanted"  // of a second: the first host is ready for its sheets
+	factSheet   fact[sheet]         = "sheet"   // of a host and a second
 	factEnd     fact[bool]          = "end"     // the nodes may stop, or the run has failed
 	factResult  fact[result]        = "result"  // of a host
 )
@@ -38,19 +41,19 @@ type welcome struct {
 	APIKeys, JoinTokens map[string]string
 }
 
-// result is what one host saw.
-type result struct {
-	Checks  []history.Check
-	Faults  []history.Fault
-	Usage   report.Usage
-	Stages  report.StageCounts
-	Packing report.PackingLog
-	// ProxiesLate is a sample of its proxies' lateness at the peak.
-	ProxiesLate []time.Duration
-	Broken      []history.Violation
-	Cores       int
+// account is what the checking needs to know of a host.
+type account struct {
+	Checks int
+	Faults []history.Fault
 	// Doubt bounds how far its times are from the first host's.
 	Doubt time.Duration
+}
+
+// result is the rest of what one host saw.
+type result struct {
+	report.Readings
+	Broken []history.Violation
+	Cores  int
 }
 
 // envelope carries a fact, or why there is none.
@@ -63,33 +66,38 @@ func (f fact[T]) of(subject any) fact[T] { return fact[T](fmt.Sprint(f, " ", sub
 
 // post tells the other hosts a value, or that failure kept this one from it. It returns failure too.
 func (f fact[T]) post(ctx context.Context, board bulletin.Board, value T, failure error) error {
-	e := envelope[T]{Value: value}
-	if failure != nil {
-		e.Failure = failure.Error()
-	}
-	var packed bytes.Buffer
-	packer, err := zstd.NewWriter(&packed, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	packed, err := pack(value, failure)
 	if err == nil {
-		err = errors.Join(gob.NewEncoder(packer).Encode(&e), packer.Close())
-	}
-	if err == nil {
-		err = board.Post(ctx, string(f), packed.Bytes())
+		err = board.Post(ctx, string(f), packed)
 	}
 	return errors.Join(failure, err)
 }
 
-func (f fact[T]) await(ctx context.Context, board bulletin.Board) (T, error) {
-	var e envelope[T]
+func (f fact[T]) await(ctx context.Context, board bulletin.Board) (none T, _ error) {
 	packed, err := board.Await(ctx, string(f))
 	if err != nil {
-		return e.Value, fmt.Errorf("waiting for %q: %w", string(f), err)
+		return none, fmt.Errorf("waiting for %q: %w", string(f), err)
 	}
-	unpacker, err := zstd.NewReader(bytes.NewReader(packed))
-	if err != nil {
-		return e.Value, err
+	return unpack[T](packed)
+}
+
+func pack[T any](value T, failure error) ([]byte, error) {
+	e := envelope[T]{Value: value}
+	if failure != nil {
+		e.Failure = failure.Error()
 	}
-	defer unpacker.Close()
-	if err = gob.NewDecoder(unpacker).Decode(&e); err == nil && e.Failure != "" {
+	var plain bytes.Buffer
+	err := gob.NewEncoder(&plain).Encode(&e)
+	return s2.Encode(nil, plain.Bytes()), err
+}
+
+func unpack[T any](packed []byte) (T, error) {
+	var e envelope[T]
+	plain, err := s2.Decode(nil, packed)
+	if err == nil {
+		err = gob.NewDecoder(bytes.NewReader(plain)).Decode(&e)
+	}
+	if err == nil && e.Failure != "" {
 		err = errors.New(e.Failure)
 	}
 	return e.Value, err

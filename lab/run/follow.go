@@ -42,7 +42,7 @@ func (h *host) follow(ctx context.Context) error {
 		return err
 	}
 	h.result.Broken = h.found.List()
-	h.say("handing %d checks to %s", len(h.result.Checks), h.Hosts[0].Name)
+	h.say("handing the readings to %s", h.Hosts[0].Name)
 	handing, cancel := h.within(ctx, 0)
 	defer cancel()
 	return factResult.of(h.Name).post(handing, h.board, h.result, nil)

@@ -71,7 +71,12 @@ type host struct {
 	station   *load.Station   // nil unless it plays others' exchanges
 	epoch     time.Time
 	blocked   blocked
+	account   account
 	result    result
+
+	// These are nil unless it plays load.
+	spool      *spool
+	closeSpool func()
 }
 
 func newHost(plan *Plan, n int, install *cluster.Installation, board bulletin.Board, options Options) *host {
@@ -82,7 +87,7 @@ func newHost(plan *Plan, n int, install *cluster.Installation, board bulletin.Bo
 // open starts the host's replicas and coordinators. The caller must close it, even after an error.
 func (h *host) open(runID string) (err error) {
 	h.dir = filepath.Join(cmp.Or(h.Data, h.Out), "nodes-"+runID+h.Name)
-	h.result.Cores, h.result.Stages = runtime.NumCPU(), report.StageCounts{}
+	h.result = result{Readings: report.NewReadings(), Cores: runtime.NumCPU()}
 	if h.fleet, err = h.Layout.Fleet(h.Verifiers); err != nil {
 		return err
 	}
@@ -182,6 +187,9 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 		if h.generator, err = load.New(config); err != nil {
 			return err
 		}
+		if err := h.openSpool(); err != nil {
+			return err
+		}
 	}
 	lineShares := (h.Load || h.station != nil) && len(h.cluster.LinkCPUs()) == 0
 	if lineShares || len(h.cluster.ProxyPIDs()) > 0 {
@@ -189,7 +197,7 @@ func (h *host) getReady(ctx context.Context, w welcome) (err error) {
 			return err
 		}
 	}
-	h.epoch, h.result.Doubt, err = h.board.Epoch(ctx)
+	h.epoch, h.account.Doubt, err = h.board.Epoch(ctx)
 	return err
 }
 
@@ -199,7 +207,7 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	if h.station != nil {
 		h.station.Begin(start)
 	}
-	if len(h.Hosts) > 1 {
+	if len(h.Hosts) > 1 && (h.Load || h.station != nil) {
 		// Each collection holds up this host's provers. On one machine the nodes need the memory.
 		defer debug.SetGCPercent(debug.SetGCPercent(600))
 	}
@@ -208,7 +216,7 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	ctx, cancel := h.within(ctx, h.length()+h.Wait)
 	defer cancel()
 
-	watchers.Go(func() { h.result.Usage = h.sample(ctx, start) })
+	watchers.Go(func() { h.sample(ctx, start) })
 	watchers.Go(func() { h.timeStages(ctx, start) })
 	watchers.Go(func() { h.result.ProxiesLate = h.timeProxies(ctx, start) })
 	if h.Window != "" {
@@ -226,16 +234,11 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	watchers.Go(func() {
 		defer close(healed)
 		var err error
-		h.result.Faults, err = faults.Play(ctx, h.Scenario, start, lyingStage{h.cluster, h, ctx}, h.blocked.note(h.Scenario, victims))
+		h.account.Faults, err = faults.Play(ctx, h.Scenario, start, lyingStage{h.cluster, h, ctx}, h.blocked.note(h.Scenario, victims))
 		h.found.AddEach(history.FaultNotDone, err)
 	})
-	var err error
 	if h.Load {
-		shares := h.loadHosts()
-		h.result.Checks, err = h.generator.Run(ctx, load.Plan{
-			Scenario: h.Scenario, Scale: h.Scale, Share: slices.Index(shares, h.Host), Shares: len(shares), Start: start, Healed: healed,
-		})
-		if err = factPlayed.of(h.Name).post(ctx, h.board, true, err); err != nil {
+		if err := factPlayed.of(h.Name).post(ctx, h.board, true, h.playLoad(ctx, start, healed)); err != nil {
 			return err
 		}
 	}
@@ -245,12 +248,15 @@ func (h *host) play(ctx context.Context, start time.Time, victims faults.Victims
 	}
 	// Clocks drift, and the most that this one did is the change in its epoch.
 	epoch, doubt, err := h.board.Epoch(ctx)
-	h.result.Doubt = max(h.result.Doubt, doubt+epoch.Sub(h.epoch).Abs())
-	return err
+	h.account.Doubt = max(h.account.Doubt, doubt+epoch.Sub(h.epoch).Abs())
+	return factAccount.of(h.Name).post(ctx, h.board, h.account, err)
 }
 
 // close stops all that the host started, and completes its result.
 func (h *host) close() {
+	if h.spool != nil {
+		h.closeSpool()
+	}
 	if h.cluster != nil {
 		h.say("stopping the nodes")
 		h.found.AddEach(history.NodeDied, h.cluster.Stop())
@@ -265,6 +271,5 @@ func (h *host) close() {
 	}
 	if h.generator != nil {
 		h.generator.Close()
-		h.generator.MarkProvable(h.result.Checks, h.blocked.faults...)
 	}
 }

@@ -1,10 +1,12 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"regioncheck/lab/load/greedy"
 	"regioncheck/lab/run/auditor"
 	"regioncheck/lab/run/bulletin"
+	"regioncheck/lab/run/chores"
 	"regioncheck/lab/run/report"
 )
 
@@ -50,9 +53,13 @@ type leader struct {
 	*host
 	auditors []auditor.Auditor
 	reads    []history.Read
-	audit    audit
 	apiKeys  map[string]string
 	acts     []report.Act
+	chores   *chores.Tenant // nil unless the scenario has some
+	lost     sync.Map       // the names of the hosts that have not answered
+
+	accounts   account // of all hosts
+	inspection *inspection
 }
 
 func (l *leader) lead(ctx context.Context) (*report.Report, error) {
@@ -64,6 +71,9 @@ func (l *leader) lead(ctx context.Context) (*report.Report, error) {
 	err = factEnd.post(ctx, l.board, true, err)
 	for _, a := range l.auditors {
 		a.Client.Close()
+	}
+	if l.chores != nil {
+		l.chores.Client.Close()
 	}
 	l.close()
 	if err != nil {
@@ -80,6 +90,9 @@ func (l *leader) conduct(ctx context.Context) error {
 		return err
 	}
 	if err := l.welcome(ctx); err != nil {
+		return err
+	}
+	if err := l.prepareChores(ctx); err != nil {
 		return err
 	}
 	var start time.Time
@@ -102,12 +115,51 @@ func (l *leader) conduct(ctx context.Context) error {
 		job := greedy.Job{Greedy: *g, Cluster: l.install, APIKey: l.apiKeys[g.Tenant], Start: start, To: l.Scenario.Seconds}
 		playing.Go(func() (err error) { l.acts, err = greedy.Play(playingCtx, job, l.cluster.StartGuest); return err })
 	}
+	if l.chores != nil {
+		playing.Go(func() error { return l.inspection.drain(playingCtx) })
+		playing.Go(func() error { l.result.Chores = l.chores.Do(playingCtx, start, l.Scenario.Seconds); return nil })
+	}
 	if err := playing.Wait(); err != nil {
 		return err
 	}
+	return cmp.Or(l.check(ctx), context.Cause(ctx))
+}
+
+// prepareChores readies any chores, and the inspection that then goes on beside the load.
+func (l *leader) prepareChores(ctx context.Context) error {
+	c := l.Scenario.Chores
+	if c == nil {
+		return nil
+	}
+	client, err := l.install.NewKeyClient(ctx, c.Tenant, chores.Scopes)
+	if err != nil {
+		return fmt.Errorf("making a key for the chores: %w", err)
+	}
+	l.chores = &chores.Tenant{Chores: *c, Client: client, Found: &l.found}
+	l.inspection, err = l.inspect(ctx, account{})
+	return err
+}
+
+// check tests the promises once the load has ended, or what is left of that.
+func (l *leader) check(ctx context.Context) (err error) {
 	l.say("reading the audit log")
-	l.readAudit(ctx)
-	return context.Cause(ctx)
+	l.accounts = l.gatherAccounts(ctx)
+	if l.chores != nil {
+		l.inspection.reread(ctx)
+		return l.inspection.finish(ctx, l.accounts)
+	}
+	if l.inspection, err = l.inspect(ctx, l.accounts); err != nil {
+		return err
+	}
+	l.inspection.checker.Expect(l.reads)
+	if err := l.inspection.drain(ctx); err != nil {
+		return err
+	}
+	return l.inspection.finish(ctx, l.accounts)
+}
+
+func (l *leader) auditorOf(tenant string) auditor.Auditor {
+	return l.auditors[slices.IndexFunc(l.auditors, func(a auditor.Auditor) bool { return a.Tenant == tenant })]
 }
 
 // welcome sets up tenants and regions, and invites the verifiers.
@@ -119,15 +171,16 @@ func (l *leader) welcome(ctx context.Context) error {
 		return err
 	}
 	var w welcome
-	if w.APIKeys, w.JoinTokens, err = l.cluster.SetUp(ctx, l.install, l.tenants(), regions, cluster.Listings(l.Verifiers)); err != nil {
+	tenants := l.Scenario.Tenants()
+	if w.APIKeys, w.JoinTokens, err = l.cluster.SetUp(ctx, l.install, tenants, regions, cluster.Listings(l.Verifiers)); err != nil {
 		return err
 	}
-	for _, tenant := range l.tenants() {
+	for _, tenant := range tenants {
 		client, err := l.install.Client(w.APIKeys[tenant])
 		if err != nil {
 			return err
 		}
-		l.auditors = append(l.auditors, auditor.Auditor{Tenant: tenant, Client: client, Found: &l.found})
+		l.auditors = append(l.auditors, auditor.Auditor{Tenant: tenant, Client: client, Tenants: len(tenants), Found: &l.found})
 	}
 	if l.apiKeys = w.APIKeys; l.Scenario.Greedy != nil {
 		if err := greedy.SetUp(ctx, l.install); err != nil {

@@ -61,7 +61,7 @@ func NewPlan(s *scenario.Scenario, scale, slow float64) (*Plan, error) {
 	if s.LedgerMbit > 0 {
 		p.Layout.ThinLedger()
 	}
-	if err := faults.Check(s, p.Layout); err != nil {
+	if err := errors.Join(faults.Check(s, p.Layout), s.CheckChores()); err != nil {
 		return nil, err
 	}
 	for _, action := range scenario.Actions {
@@ -86,15 +86,6 @@ func (p *Plan) rolesHit(action scenario.Action) []scenario.Role {
 	}
 	slices.Sort(roles)
 	return slices.Compact(roles)
-}
-
-func (p *Plan) tenants() []string {
-	var tenants []string
-	for _, stream := range p.Scenario.Load {
-		tenants = append(tenants, stream.Tenant)
-	}
-	slices.Sort(tenants)
-	return slices.Compact(tenants)
 }
 
 func (p *Plan) loadHosts() []Host {

@@ -23,13 +23,13 @@ import (
 const maxProfileSeconds = 10
 
 // sample reads every process's usage once a second, from start until ctx ends.
-func (h *host) sample(ctx context.Context, start time.Time) report.Usage {
+func (h *host) sample(ctx context.Context, start time.Time) {
 	const megabyte = 1e6
-	usage, before := report.Usage{}, map[string]time.Duration{}
+	before, span := map[string]time.Duration{}, report.SpanSeconds(h.Scenario)
 	note := func(second int, role, name string, now cluster.Usage) {
 		cores := (now.CPU - before[name]).Seconds()
 		if before[name] = now.CPU; second >= 0 {
-			usage.Add(role, second, report.Sample{
+			h.result.Usage.Add(role, second, report.Sample{
 				Cores: cores, Busiest: cores, MemoryMB: float64(now.Memory) / megabyte, PeakMB: float64(now.PeakMemory) / megabyte,
 			})
 		}
@@ -49,7 +49,12 @@ func (h *host) sample(ctx context.Context, start time.Time) report.Usage {
 			ended = -1 // The first reading only sets the base.
 		}
 		for _, n := range nodes {
-			note(ended, string(n.Role), n.Name, h.cluster.Usage(n.Name))
+			used := h.cluster.Usage(n.Name)
+			note(ended, string(n.Role), n.Name, used)
+			h.result.Memory.Add(n.Name, max(0, ended)/span, float64(used.Memory)/megabyte)
+		}
+		if own, err := cluster.ProcessUsage(os.Getpid()); err == nil && h.Host == h.Hosts[0] {
+			h.result.Memory.Add(report.Lab, max(0, ended)/span, float64(own.Memory)/megabyte)
 		}
 		for role, pids := range helpers {
 			for _, pid := range pids {
@@ -59,7 +64,6 @@ func (h *host) sample(ctx context.Context, start time.Time) report.Usage {
 			}
 		}
 	}
-	return usage
 }
 
 // timeStages notes what the nodes' stages took during the peak. It leaves out a node that is silent at either end, or restarts.

@@ -37,7 +37,7 @@ func (r *Record) kmInside(region string, p geo.Point) float64 {
 }
 
 func (r *Record) verifyFigures(found *Violations) {
-	for i, v := range r.Saved() {
+	for i, v := range r.Saved {
 		if v == nil {
 			continue
 		}
@@ -59,7 +59,7 @@ func (r *Record) verifyFigures(found *Violations) {
 func (r *Record) verifyProtections(found *Violations) {
 	type place struct{ region, verifier string }
 	depths := map[place]float64{}
-	for i, v := range r.Saved() {
+	for i, v := range r.Saved {
 		if v == nil || v.Outcome != Confirmed && v.Outcome != Rejected {
 			continue
 		}

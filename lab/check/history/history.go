@@ -76,6 +76,8 @@ type Check struct {
 	Links []Link `json:"links,omitempty"`
 	// FirstLook is an earlier challenge, whose reports aimed this one. The check's wait covers both.
 	FirstLook *Check `json:"first_look,omitzero"`
+
+	isFirstLook bool
 }
 
 // Answer is the result of one request.

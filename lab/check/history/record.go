@@ -1,8 +1,6 @@
 package history
 
 import (
-	"slices"
-
 	"regioncheck/internal/geo"
 	"regioncheck/internal/geo/region"
 )
@@ -11,6 +9,7 @@ import (
 type Verdict struct {
 	Challenge    string   `json:"challenge"`
 	Tenant       string   `json:"tenant"`
+	Subject      string   `json:"subject,omitzero"`
 	Seq          uint64   `json:"seq"`
 	Region       string   `json:"region"`
 	Outcome      string   `json:"outcome"`
@@ -65,12 +64,8 @@ type Site struct {
 	Position geo.Point
 }
 
-// Record is everything that is known about a run.
-type Record struct {
-	Checks []Check
-	// Audit has each tenant's verdicts in the order that the audit API gave them.
-	Audit  []Verdict
-	Reads  []Read
+// Truth is what the lab knows of the world, and of what it did to the cluster.
+type Truth struct {
 	Faults []Fault
 	// Replicas names the ledger's.
 	Replicas []string
@@ -79,29 +74,23 @@ type Record struct {
 	Sites   map[string]Site
 	Centres map[string]geo.Point
 	Regions map[string]*region.Region
-	// SkewMs bounds how far apart two machines' times for one moment can be.
+	// SkewMs bounds how far a fault's times can be from a check's times for the same moments.
 	SkewMs float64
-
-	saved []*Verdict
 }
 
-// Saved returns, for each of Checks, the first verdict in Audit for its challenge, or nil.
-// Neither list may change after the first call.
-func (r *Record) Saved() []*Verdict {
-	if r.saved != nil {
-		return r.saved
-	}
-	byChallenge := make(map[string]*Verdict, len(r.Audit))
-	for i := range slices.Backward(r.Audit) {
-		byChallenge[r.Audit[i].Challenge] = &r.Audit[i]
-	}
-	r.saved = make([]*Verdict, len(r.Checks))
-	for i := range r.Checks {
-		if id := r.Checks[i].Challenge; id != "" {
-			r.saved[i] = byChallenge[id]
-		}
-	}
-	return r.saved
+// Record is a part of a run.
+type Record struct {
+	Truth
+	Checks []Check
+	// Saved has, for each of Checks, its verdict in the audit log, or nil.
+	Saved []*Verdict
+	// Audit has the next verdicts of the logs, which need not be those of Checks.
+	Audit []Verdict
+}
+
+func (r *Record) add(c *Check, saved *Verdict) {
+	r.Checks = append(r.Checks, *c)
+	r.Saved = append(r.Saved, saved)
 }
 
 // Link returns the check's exchange with a verifier, or nil if there was none.

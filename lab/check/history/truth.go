@@ -20,21 +20,18 @@ const (
 	noticedDeathMs = 2000
 )
 
-// verifyOutcomes looks at what was returned as well as what was saved, since either could be the wrong one.
+// got looks at what was returned as well as what was saved, since either could be the wrong one.
+func (c *Check) got(outcome string, saved *Verdict) bool {
+	return saved != nil && saved.Outcome == outcome || slices.ContainsFunc(c.Answers, func(a Answer) bool { return a.Outcome == outcome })
+}
+
 func (r *Record) verifyOutcomes(found *Violations) {
-	anyone := false
-	for i, saved := range r.Saved() {
+	for i, saved := range r.Saved {
 		c := &r.Checks[i]
-		got := func(outcome string) bool {
-			return saved != nil && saved.Outcome == outcome ||
-				slices.ContainsFunc(c.Answers, func(a Answer) bool { return a.Outcome == outcome })
-		}
-		confirmed := got(Confirmed)
-		anyone = anyone || confirmed
-		if confirmed && c.Kind != Honest && !c.hidden() {
+		if c.got(Confirmed, saved) && c.Kind != Honest && !c.hidden() {
 			found.Add(CheaterConfirmed, "%s: %s at %.5f,%.5f was confirmed in %s", c.Challenge, c.Kind, c.Lat, c.Lon, c.Region)
 		}
-		if c.Kind == Honest && got(Rejected) {
+		if c.Kind == Honest && c.got(Rejected, saved) {
 			found.Add(HonestRejected, "%s: a prover at %.5f,%.5f was rejected from %s", c.Challenge, c.Lat, c.Lon, c.Region)
 		}
 		if saved != nil && (saved.Proof == "data") != c.Data {
@@ -44,9 +41,6 @@ func (r *Record) verifyOutcomes(found *Violations) {
 			found.Add(NoReason, "%s: %s with no reason", c.Challenge, saved.Outcome)
 		}
 	}
-	if !anyone && slices.ContainsFunc(r.Checks, func(c Check) bool { return c.Provable }) {
-		found.Add(NobodyConfirmed, "none of %d checks was confirmed, though some could be", len(r.Checks))
-	}
 }
 
 func (r *Record) verifyEvidence(found *Violations) {
@@ -55,7 +49,7 @@ func (r *Record) verifyEvidence(found *Violations) {
 		faults[f.Node] = append(faults[f.Node], f)
 	}
 	var counted []string
-	for i, saved := range r.Saved() {
+	for i, saved := range r.Saved {
 		if saved == nil {
 			continue
 		}

@@ -6,6 +6,8 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -20,10 +22,44 @@ import (
 // square reaches 425 km or more from 40,-83.
 var square, _ = region.Parse([]byte(`{"type":"Polygon","coordinates":[[[-88,35],[-78,35],[-78,45],[-88,45],[-88,35]]]}`), region.Options{})
 
+// run is a whole one.
+type run struct {
+	Truth
+	Checks []Check
+	Audit  []Verdict
+	Reads  []Read
+}
+
+// feeds are ways to give a run to a checker, which must all find the same.
+var feeds = map[string]func(*run, *Checker){
+	"at once": func(r *run, k *Checker) { k.Add(r.Checks, r.Audit) },
+	"the log last": func(r *run, k *Checker) {
+		k.Add(r.Checks, nil)
+		for one := range slices.Chunk(r.Audit, 1) {
+			k.Add(nil, one)
+		}
+	},
+	"the checks last, and backwards": func(r *run, k *Checker) {
+		k.Add(nil, r.Audit)
+		for _, c := range slices.Backward(r.Checks) {
+			k.Add([]Check{c}, nil)
+		}
+	},
+}
+
+func (r *run) broken(feed string) []Rule {
+	found := new(Violations)
+	k := NewChecker(r.Truth, found)
+	k.Expect(r.Reads)
+	feeds[feed](r, k)
+	k.Finish(r.Reads, r.SkewMs)
+	return rulesIn(found)
+}
+
 // soundRecord has n confirmed checks, 100 ms apart, each measured by four verifiers 100 km around it.
-func soundRecord(n int) *Record {
+func soundRecord(n int) *run {
 	centre := geo.Point{Lat: 40, Lon: -83}
-	r := &Record{Centres: map[string]geo.Point{"R": centre}, Sites: map[string]Site{}}
+	r := &run{Truth: Truth{Centres: map[string]geo.Point{"R": centre}, Sites: map[string]Site{}}}
 	r.Regions = map[string]*region.Region{"R": square}
 	names := []string{"north", "east", "south", "west"}
 	for i, name := range names {
@@ -53,31 +89,31 @@ func rulesIn(found *Violations) []Rule {
 	return rules
 }
 
-func (r *Record) setOutcome(i int, outcome, reason string) {
+func (r *run) setOutcome(i int, outcome, reason string) {
 	r.Audit[i].Outcome, r.Audit[i].Reason = outcome, reason
 	r.Checks[i].Answers[0].Outcome, r.Checks[i].Answers[0].Reason = outcome, reason
 }
 
 // reject has a check claim a region that is 1,000 km away, and be rejected.
-func (r *Record) reject(i int) {
+func (r *run) reject(i int) {
 	r.Regions["far"], _ = region.Parse([]byte(`{"type":"Polygon","coordinates":[[[-88,50],[-78,50],[-78,55],[-88,55],[-88,50]]]}`), region.Options{})
 	r.Checks[i].Region, r.Audit[i].Region = "far", "far"
 	r.setOutcome(i, Rejected, "outside")
 }
 
-func (r *Record) setRadii(i int, radii ...float64) {
+func (r *run) setRadii(i int, radii ...float64) {
 	for j, km := range radii {
 		r.Audit[i].Evidence.Measurements[j].RadiusKm = km
 	}
 }
 
 // holdLast makes the last check's reports from "east", and its submission, come at the given time.
-func (r *Record) holdLast(reportMs, sentMs float64) {
+func (r *run) holdLast(reportMs, sentMs float64) {
 	r.Checks[2].Link("east").ReportMs = reportMs
 	r.Checks[2].Answers[0].SentMs, r.Checks[2].Answers[0].GotMs = sentMs, sentMs+5
 }
 
-func swapFirstTwo(r *Record) {
+func swapFirstTwo(r *run) {
 	r.Audit[0].Challenge, r.Audit[1].Challenge = "c1", "c0"
 	r.Checks[0].Answers[0].Seq, r.Checks[1].Answers[0].Seq = 2, 1
 }
@@ -85,72 +121,77 @@ func swapFirstTwo(r *Record) {
 func TestVerifyFindsEachPlantedViolation(t *testing.T) {
 	for name, test := range map[string]struct {
 		want  Rule
-		plant func(r *Record)
+		plant func(r *run)
 	}{
-		"cheater confirmed":   {CheaterConfirmed, func(r *Record) { r.Checks[1].Kind = "relay" }},
-		"misplaced confirmed": {CheaterConfirmed, func(r *Record) { r.Checks[1].Kind = Misplaced }},
-		"cheater confirmed unseen": {CheaterConfirmed, func(r *Record) {
+		"cheater confirmed":   {CheaterConfirmed, func(r *run) { r.Checks[1].Kind = "relay" }},
+		"misplaced confirmed": {CheaterConfirmed, func(r *run) { r.Checks[1].Kind = Misplaced }},
+		"cheater confirmed unseen": {CheaterConfirmed, func(r *run) {
 			r.Checks[1].Kind, r.Checks[1].Answers[0].Outcome = "delay", Lost
 		}},
-		"honest rejected":       {HonestRejected, func(r *Record) { r.reject(1) }},
-		"outside its circle":    {FalseFigure, func(r *Record) { r.Audit[1].Within = &Circle{Place{40, -84}, 85} }},
-		"not so deep":           {FalseFigure, func(r *Record) { r.Audit[1].MinKmInside = new(430.0) }},
-		"farther out":           {FalseFigure, func(r *Record) { r.Checks[1].Kind = "outside"; r.reject(1); r.Audit[1].MaxKmOutside = new(500.0) }},
-		"no anchor":             {NoAnchor, func(r *Record) { r.setRadii(1, 430, 345, 435, 345) }},
-		"rests on one":          {RestsOnOne, func(r *Record) { r.setRadii(1, 104, 900, 900, 900) }},
-		"no reason":             {NoReason, func(r *Record) { r.setOutcome(1, Inconclusive, "") }},
-		"a microsecond short":   {ShortRoundTrip, func(r *Record) { r.Audit[1].Evidence.Measurements[2].RTTUs = 999 }},
-		"disc too small":        {DiscMissesProver, func(r *Record) { r.Audit[1].Evidence.Measurements[2].RadiusKm = 99 }},
-		"borrowed report":       {NeverMeasured, func(r *Record) { r.Checks[1].Links = r.Checks[1].Links[1:] }},
-		"cut throughout":        {FaultyCounted, func(r *Record) { r.Faults = []Fault{{90, 150, "cut", "east"}} }},
-		"paused throughout":     {FaultyCounted, func(r *Record) { r.Faults = []Fault{{90, 150, "pause", "east"}} }},
-		"dead throughout":       {FaultyCounted, func(r *Record) { r.Faults = []Fault{{90, 150, "kill", "east"}} }},
-		"paused in the middle":  {FaultyCounted, func(r *Record) { r.Faults = []Fault{{204, 404, "pause", "east"}}; r.holdLast(406, 410) }},
-		"dead before judgement": {FaultyCounted, func(r *Record) { r.Faults = []Fault{{300, 900, "kill", "east"}}; r.holdLast(208, 9000) }},
-		"cut off at judgement":  {FaultyCounted, func(r *Record) { r.Faults = []Fault{{300, 9900, "cut", "east"}}; r.holdLast(208, 9000) }},
-		"three verifiers":       {ConfirmedOnTooFew, func(r *Record) { r.Audit[1].Evidence.Measurements[0].Counted = false }},
-		"one verifier twice":    {ConfirmedOnTooFew, func(r *Record) { r.Audit[1].Evidence.Measurements[0].Verifier = "east" }},
-		"two metros": {ConfirmedOnTooFew, func(r *Record) {
+		"honest rejected":       {HonestRejected, func(r *run) { r.reject(1) }},
+		"outside its circle":    {FalseFigure, func(r *run) { r.Audit[1].Within = &Circle{Place{40, -84}, 85} }},
+		"not so deep":           {FalseFigure, func(r *run) { r.Audit[1].MinKmInside = new(430.0) }},
+		"farther out":           {FalseFigure, func(r *run) { r.Checks[1].Kind = "outside"; r.reject(1); r.Audit[1].MaxKmOutside = new(500.0) }},
+		"no anchor":             {NoAnchor, func(r *run) { r.setRadii(1, 430, 345, 435, 345) }},
+		"rests on one":          {RestsOnOne, func(r *run) { r.setRadii(1, 104, 900, 900, 900) }},
+		"no reason":             {NoReason, func(r *run) { r.setOutcome(1, Inconclusive, "") }},
+		"a microsecond short":   {ShortRoundTrip, func(r *run) { r.Audit[1].Evidence.Measurements[2].RTTUs = 999 }},
+		"disc too small":        {DiscMissesProver, func(r *run) { r.Audit[1].Evidence.Measurements[2].RadiusKm = 99 }},
+		"borrowed report":       {NeverMeasured, func(r *run) { r.Checks[1].Links = r.Checks[1].Links[1:] }},
+		"cut throughout":        {FaultyCounted, func(r *run) { r.Faults = []Fault{{90, 150, "cut", "east"}} }},
+		"paused throughout":     {FaultyCounted, func(r *run) { r.Faults = []Fault{{90, 150, "pause", "east"}} }},
+		"dead throughout":       {FaultyCounted, func(r *run) { r.Faults = []Fault{{90, 150, "kill", "east"}} }},
+		"paused in the middle":  {FaultyCounted, func(r *run) { r.Faults = []Fault{{204, 404, "pause", "east"}}; r.holdLast(406, 410) }},
+		"dead before judgement": {FaultyCounted, func(r *run) { r.Faults = []Fault{{300, 900, "kill", "east"}}; r.holdLast(208, 9000) }},
+		"cut off at judgement":  {FaultyCounted, func(r *run) { r.Faults = []Fault{{300, 9900, "cut", "east"}}; r.holdLast(208, 9000) }},
+		"three verifiers":       {ConfirmedOnTooFew, func(r *run) { r.Audit[1].Evidence.Measurements[0].Counted = false }},
+		"one verifier twice":    {ConfirmedOnTooFew, func(r *run) { r.Audit[1].Evidence.Measurements[0].Verifier = "east" }},
+		"two metros": {ConfirmedOnTooFew, func(r *run) {
 			r.Sites["north"], r.Sites["south"] = Site{"east", r.Sites["north"].Position}, Site{"west", r.Sites["south"].Position}
 		}},
-		"all on one side": {ConfirmedFromASide, func(r *Record) { r.Centres["R"] = geo.Point{Lat: 40, Lon: -85} }},
-		"second outcome": {TwoVerdicts, func(r *Record) {
+		"all on one side": {ConfirmedFromASide, func(r *run) { r.Centres["R"] = geo.Point{Lat: 40, Lon: -85} }},
+		"second outcome": {TwoVerdicts, func(r *run) {
 			r.Checks[1].Answers = append(r.Checks[1].Answers, Answer{SentMs: 500, GotMs: 505, Outcome: Inconclusive, Reason: "too_slow", Seq: 2})
 		}},
-		"second number": {TwoVerdicts, func(r *Record) {
+		"second number": {TwoVerdicts, func(r *run) {
 			r.Checks[1].Answers = append(r.Checks[1].Answers, Answer{SentMs: 500, GotMs: 505, Outcome: Confirmed, Seq: 4})
 		}},
-		"saved twice":  {TwoVerdicts, func(r *Record) { r.Audit = append(r.Audit, r.Audit[0]); r.Audit[3].Seq = 4 }},
-		"issued twice": {ChallengeRepeated, func(r *Record) { r.Checks = append(r.Checks, r.Checks[0]) }},
-		"tail lost":    {VerdictLost, func(r *Record) { r.Audit = r.Audit[:2] }},
-		"outcome changed": {VerdictChanged, func(r *Record) {
+		"saved twice":  {TwoVerdicts, func(r *run) { r.Audit = append(r.Audit, r.Audit[0]); r.Audit[3].Seq = 4 }},
+		"issued twice": {ChallengeRepeated, func(r *run) { r.Checks = append(r.Checks, r.Checks[0]) }},
+		"tail lost":    {VerdictLost, func(r *run) { r.Audit = r.Audit[:2] }},
+		"a first look lost": {VerdictLost, func(r *run) {
+			r.Checks[1].FirstLook = &r.Checks[2]
+			r.Checks, r.Audit = r.Checks[:2], r.Audit[:2]
+		}},
+		"outcome changed": {VerdictChanged, func(r *run) {
 			r.Audit[1].Outcome, r.Audit[1].Reason = Inconclusive, "near_border"
 		}},
-		"in another tenant's log":            {VerdictChanged, func(r *Record) { r.Checks[1].Tenant = "other" }},
-		"read then rolled back":              {VerdictChanged, func(r *Record) { r.Reads = []Read{{"t", 300, 4, "gone"}} }},
-		"read then replaced":                 {VerdictChanged, func(r *Record) { r.Reads = []Read{{"t", 300, 3, "gone"}} }},
-		"from nowhere":                       {VerdictUnasked, func(r *Record) { r.Checks = r.Checks[:2] }},
-		"gap":                                {AuditGap, func(r *Record) { r.Audit[2].Seq, r.Checks[2].Answers[0].Seq = 4, 4 }},
-		"a jump after one replica's restart": {AuditGap, func(r *Record) { r.jumpAfterKilling("r1") }},
-		"out of order":                       {AuditGap, func(r *Record) { r.Audit[1], r.Audit[2] = r.Audit[2], r.Audit[1] }},
+		"in another tenant's log":            {VerdictChanged, func(r *run) { r.Checks[1].Tenant = "other" }},
+		"read then rolled back":              {VerdictChanged, func(r *run) { r.Reads = []Read{{"t", 300, 4, "gone"}} }},
+		"read then replaced":                 {VerdictChanged, func(r *run) { r.Reads = []Read{{"t", 300, 3, "gone"}} }},
+		"from nowhere":                       {VerdictUnasked, func(r *run) { r.Checks = r.Checks[:2] }},
+		"gap":                                {AuditGap, func(r *run) { r.Audit[2].Seq, r.Checks[2].Answers[0].Seq = 4, 4 }},
+		"a jump after one replica's restart": {AuditGap, func(r *run) { r.jumpAfterKilling("r1") }},
+		"out of order":                       {AuditGap, func(r *run) { r.Audit[1], r.Audit[2] = r.Audit[2], r.Audit[1] }},
 		"against real time":                  {AuditAgainstTime, swapFirstTwo},
-		"stale read":                         {StaleRead, func(r *Record) { r.Reads = []Read{{"t", 116, 1, "c0"}} }},
-		"nobody confirmed": {NobodyConfirmed, func(r *Record) {
+		"stale read":                         {StaleRead, func(r *run) { r.Reads = []Read{{"t", 116, 1, "c0"}} }},
+		"nobody confirmed": {NobodyConfirmed, func(r *run) {
 			for i := range r.Checks {
 				r.setOutcome(i, Inconclusive, "too_slow")
 			}
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, found := soundRecord(3), &Violations{}
+			r := soundRecord(3)
 			test.plant(r)
-			r.Verify(found)
-			assert.Equal(t, []Rule{test.want}, rulesIn(found))
+			for feed := range feeds {
+				assert.Equal(t, []Rule{test.want}, r.broken(feed), feed)
+			}
 		})
 	}
 }
 
-func (r *Record) jumpAfterKilling(replicas ...string) {
+func (r *run) jumpAfterKilling(replicas ...string) {
 	r.Replicas = []string{"r1", "r2", "r3"}
 	r.Audit[2].Seq, r.Checks[2].Answers[0].Seq = 2e15, 2e15
 	for _, name := range replicas {
@@ -159,43 +200,44 @@ func (r *Record) jumpAfterKilling(replicas ...string) {
 }
 
 func TestVerifyAllowsWhatThePromisesAllow(t *testing.T) {
-	for name, change := range map[string]func(r *Record){
-		"nothing":                             func(*Record) {},
-		"a jump after most replicas' restart": func(r *Record) { r.jumpAfterKilling("r1", "r2") },
-		"saved but never heard":               func(r *Record) { r.Checks[1].Answers[0] = Answer{SentMs: 110, GotMs: 900, Outcome: Lost} },
-		"resubmitted": func(r *Record) {
+	for name, change := range map[string]func(r *run){
+		"nothing":                             func(*run) {},
+		"a jump after most replicas' restart": func(r *run) { r.jumpAfterKilling("r1", "r2") },
+		"saved but never heard":               func(r *run) { r.Checks[1].Answers[0] = Answer{SentMs: 110, GotMs: 900, Outcome: Lost} },
+		"resubmitted": func(r *run) {
 			r.Checks[0].Answers = append(r.Checks[0].Answers,
 				Answer{SentMs: 500, GotMs: 505, Outcome: Confirmed, Seq: 1}, Answer{SentMs: 600, GotMs: 605, Outcome: Refused})
 		},
-		"nobody provable": func(r *Record) {
+		"nobody provable": func(r *run) {
 			for i := range r.Checks {
 				r.Checks[i].Provable = false
 				r.setOutcome(i, Inconclusive, "too_slow")
 			}
 		},
-		"no challenge": func(r *Record) {
+		"no challenge": func(r *run) {
 			r.Checks = append(r.Checks, Check{Kind: Honest, Answers: []Answer{{Outcome: RetryLater}}})
 		},
-		"overlapping either way":  func(r *Record) { swapFirstTwo(r); r.Checks[0].Answers[0].GotMs = 112 },
-		"within the clocks' skew": func(r *Record) { swapFirstTwo(r); r.SkewMs = 96 },
-		"read beside a commit":    func(r *Record) { r.Reads = []Read{{"t", 114, 1, "c0"}, {"t", 114, 2, "c1"}, {"t", 1, 0, ""}} },
-		"fault between checks":    func(r *Record) { r.Faults = []Fault{{20, 90, "kill", "east"}} },
-		"back before judgement":   func(r *Record) { r.Faults = []Fault{{300, 8000, "cut", "east"}}; r.holdLast(208, 9000) },
-		"cheater rejected":        func(r *Record) { r.Checks[1].Kind = "outside"; r.reject(1) },
-		"a lie": func(r *Record) {
+		"overlapping either way":  func(r *run) { swapFirstTwo(r); r.Checks[0].Answers[0].GotMs = 112 },
+		"within the clocks' skew": func(r *run) { swapFirstTwo(r); r.SkewMs = 96 },
+		"read beside a commit":    func(r *run) { r.Reads = []Read{{"t", 114, 1, "c0"}, {"t", 114, 2, "c1"}, {"t", 1, 0, ""}} },
+		"fault between checks":    func(r *run) { r.Faults = []Fault{{20, 90, "kill", "east"}} },
+		"back before judgement":   func(r *run) { r.Faults = []Fault{{300, 8000, "cut", "east"}}; r.holdLast(208, 9000) },
+		"cheater rejected":        func(r *run) { r.Checks[1].Kind = "outside"; r.reject(1) },
+		"a lie": func(r *run) {
 			r.Checks[1].Liars, r.Audit[1].Evidence.Measurements[1] = []string{"east"}, Measurement{Verifier: "east", Counted: true, RTTUs: 9, RadiusKm: 2}
 			r.Faults = []Fault{{0, 900, "lie", "east"}}
 		},
-		"true figures": func(r *Record) { r.Audit[1].Within, r.Audit[1].MinKmInside = &Circle{Place{40, -84}, 86}, new(425.0) },
-		"true of one copy": func(r *Record) {
+		"true figures": func(r *run) { r.Audit[1].Within, r.Audit[1].MinKmInside = &Circle{Place{40, -84}, 86}, new(425.0) },
+		"true of one copy": func(r *run) {
 			r.Checks[1].Copies, r.Audit[1].Within = [][2]float64{{50, 8}}, &Circle{Place{50, 8}, 1}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, found := soundRecord(3), &Violations{}
+			r := soundRecord(3)
 			change(r)
-			r.Verify(found)
-			assert.Empty(t, found.List())
+			for feed := range feeds {
+				assert.Empty(t, r.broken(feed), feed)
+			}
 		})
 	}
 }
@@ -242,8 +284,7 @@ func BenchmarkWholeKickOff(b *testing.B) {
 	r := soundRecord(1_500_000)
 	b.Run("verify", func(b *testing.B) {
 		for b.Loop() {
-			r.saved = nil
-			r.Verify(&Violations{})
+			r.broken("at once")
 		}
 	})
 	b.Run("write", func(b *testing.B) {
@@ -251,4 +292,34 @@ func BenchmarkWholeKickOff(b *testing.B) {
 			require.NoError(b, WriteLines(io.Discard, r.Checks))
 		}
 	})
+}
+
+func TestAPairIsSettledOnceAndThenForgotten(t *testing.T) {
+	r := soundRecord(100)
+	k := NewChecker(r.Truth, new(Violations))
+	assert.Empty(t, k.Add(r.Checks[:10], nil).Checks)
+	assert.Len(t, k.Add(r.Checks[10:50], r.Audit[:60]).Checks, 50)
+	assert.Len(t, k.Add(r.Checks[50:], r.Audit[60:99]).Checks, 49)
+	assert.Empty(t, k.verdicts)
+	assert.Equal(t, r.Checks[99:], k.Finish(nil, 0).Checks)
+}
+
+func TestAFrontierAnswersAsAllItsEventsWould(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	var f frontier
+	var all []event
+	for _, n := range rng.Perm(5000) {
+		all = append(all, event{float64(n + rng.IntN(500)), uint64(n + 1)})
+		f.add(all[len(all)-1])
+	}
+	for ms := 0.0; ms < 5600; ms += 7 {
+		var highest uint64
+		for _, e := range all {
+			if e.ms < ms {
+				highest = max(highest, e.seq)
+			}
+		}
+		require.Equal(t, highest, f.highestBefore(ms).seq)
+	}
+	assert.Less(t, len(f.events), len(all)/10)
 }

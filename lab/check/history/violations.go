@@ -118,22 +118,3 @@ func (v *Violations) List() []Violation {
 	})
 	return list
 }
-
-// Verify tests the record against all four promises, and adds what is broken to found.
-func (r *Record) Verify(found *Violations) {
-	// A first look has a challenge and a verdict of its own, and is held to the same promises.
-	whole := *r
-	whole.Checks, whole.saved = slices.Clip(r.Checks), nil
-	for i := range r.Checks {
-		if first := r.Checks[i].FirstLook; first != nil {
-			whole.Checks = append(whole.Checks, *first)
-		}
-	}
-	r = &whole
-	r.Saved() // Built once, before the passes share it.
-	var passes sync.WaitGroup
-	for _, pass := range []func(*Violations){r.verifyOutcomes, r.verifyEvidence, r.verifyFigures, r.verifyProtections, r.verifyOnce, r.verifyAudit} {
-		passes.Go(func() { pass(found) })
-	}
-	passes.Wait()
-}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"runtime"
@@ -18,6 +20,7 @@ import (
 	"regioncheck/api"
 	"regioncheck/client"
 	"regioncheck/evidence"
+	"regioncheck/internal/base/sleep"
 	"regioncheck/lab/check/history"
 )
 
@@ -35,14 +38,24 @@ const (
 type Auditor struct {
 	Tenant string
 	Client *client.Client
+	// Tenants is how many the run has. Beyond a few they share the watching and the judging again, which would otherwise be a load of their own.
+	Tenants int
 	// Found gets what is wrong with the log.
 	Found *history.Violations
 }
 
-// Watch notes where the log ends, ten times a second until ctx ends. A read that fails promised nothing.
+// thinning is by how much this auditor does less than one alone.
+func (a Auditor) thinning() int {
+	const few = 4
+	return max(1, a.Tenants/few)
+}
+
+// Watch notes where the log ends, up to ten times a second until ctx ends. A read that fails promised nothing.
 func (a Auditor) Watch(ctx context.Context, start time.Time) []history.Read {
 	var reads []history.Read
-	for tick := time.Tick(watchEvery); ; {
+	every := watchEvery * time.Duration(a.thinning())
+	_ = sleep.For(ctx, rand.N(every)) // Tenants do not read in step.
+	for tick := time.Tick(every); ; {
 		select {
 		case <-ctx.Done():
 			return reads
@@ -68,7 +81,7 @@ func (a Auditor) Watch(ctx context.Context, start time.Time) []history.Read {
 	}
 }
 
-// Log is a tenant's whole log, in the order that the API gave it.
+// Log is a part of a tenant's log, in the order that the API gave it.
 type Log struct {
 	Verdicts []history.Verdict
 	// Lines has the same verdicts in the API's own form, if that was asked for.
@@ -85,41 +98,90 @@ func (a Auditor) get(ctx context.Context, path string) ([]byte, error) {
 	})
 }
 
-// ReadAll reads the whole log, many pages at once, and checks every token.
-func (a Auditor) ReadAll(ctx context.Context, tokens *history.Tokens, keepLines bool) (Log, error) {
-	head, err := client.Retry(ctx, patience, a.Client.Head)
+// A Reader goes through a log once, from its start, many pages at a time. It checks every token.
+type Reader struct {
+	Auditor
+	Tokens *history.Tokens
+	// KeepLines asks for Log.Lines.
+	KeepLines bool
+
+	// after is the last number read. newest has the numbers that Rejudge would try, which all follow skipped.
+	after, skipped uint64
+	newest         []uint64
+}
+
+// ReadTo reads on, at least as far as a number that has been returned to a client.
+func (r *Reader) ReadTo(ctx context.Context, returned uint64) (Log, error) {
+	log, err := r.read(ctx, returned, returned)
+	if err == nil && r.after < returned {
+		r.Found.Add(history.StaleRead, "%s: a read ended at number %d, but %d had been returned", r.Tenant, r.after, returned)
+	}
+	return log, err
+}
+
+// ReadRest reads to the end, and looks past the head in case that is wrong.
+func (r *Reader) ReadRest(ctx context.Context) (Log, error) {
+	head, err := client.Retry(ctx, patience, r.Client.Head)
 	if err != nil {
 		return Log{}, err
 	}
-	var all Log
-	for after := uint64(0); ; {
-		// The last span reaches past the head, in case the head is wrong.
-		spans := make([]Log, min(spansAtOnce, (head.Seq-min(after, head.Seq))/api.MaxAuditLimit+1))
+	return r.read(ctx, head.Seq, math.MaxUint64)
+}
+
+// read plans its pages for a log that reaches the number expected, and goes on until it has enough.
+func (r *Reader) read(ctx context.Context, expected, enough uint64) (all Log, _ error) {
+	for r.after < enough {
+		spans := make([]Log, min(spansAtOnce, (expected-min(r.after, expected))/api.MaxAuditLimit+1))
 		readers, ctx := errgroup.WithContext(ctx)
 		readers.SetLimit(runtime.GOMAXPROCS(0) + 2)
 		for i := range spans {
-			readers.Go(func() error { return a.readSpan(ctx, after+uint64(i)*api.MaxAuditLimit, tokens, keepLines, &spans[i]) })
+			readers.Go(func() error { return r.readSpan(ctx, r.after+uint64(i)*api.MaxAuditLimit, &spans[i]) })
 		}
 		if err := readers.Wait(); err != nil {
 			return all, err
 		}
 		for _, span := range spans {
 			all.Verdicts, all.Lines = append(all.Verdicts, span.Verdicts...), append(all.Lines, span.Lines...)
-			if len(span.Verdicts) == 0 || span.Verdicts[len(span.Verdicts)-1].Seq <= after {
+			if len(span.Verdicts) == 0 || span.Verdicts[len(span.Verdicts)-1].Seq <= r.after {
 				return all, nil
 			}
-			planned := after + api.MaxAuditLimit
-			if after = span.Verdicts[len(span.Verdicts)-1].Seq; after != planned {
+			planned := r.after + api.MaxAuditLimit
+			r.pass(span.Verdicts)
+			if r.after != planned {
 				break // The log ends here, or its numbers have jumped.
 			}
 		}
 	}
+	return all, nil
+}
+
+// pass moves the reader past some verdicts.
+func (r *Reader) pass(verdicts []history.Verdict) {
+	for i := range verdicts {
+		r.after = verdicts[i].Seq
+		r.newest = append(r.newest, r.after)
+	}
+	if extra := len(r.newest) - MaxRejudged/r.thinning(); extra > 0 {
+		r.skipped = r.newest[extra-1]
+		r.newest = r.newest[extra:]
+	}
+}
+
+// ChallengeAt returns the challenge of the verdict with a number, or nothing if there is none.
+func (a Auditor) ChallengeAt(ctx context.Context, seq uint64) (string, error) {
+	page, err := client.Retry(ctx, patience, func(ctx context.Context) (*api.AuditPage, error) {
+		return a.Client.Audit(ctx, api.AuditQuery{After: seq - 1, Limit: 1})
+	})
+	if err != nil || len(page.Verdicts) == 0 || page.Verdicts[0].Seq != seq {
+		return "", err
+	}
+	return page.Verdicts[0].Challenge, nil
 }
 
 // readSpan reads the api.MaxAuditLimit verdicts after a cursor. The service may cut a page short.
-func (a Auditor) readSpan(ctx context.Context, after uint64, tokens *history.Tokens, keepLines bool, span *Log) error {
+func (r *Reader) readSpan(ctx context.Context, after uint64, span *Log) error {
 	for end, more := after+api.MaxAuditLimit, true; more && after < end; {
-		body, err := a.get(ctx, fmt.Sprintf("/v1/audit?after=%d&limit=%d", after, end-after))
+		body, err := r.get(ctx, fmt.Sprintf("/v1/audit?after=%d&limit=%d", after, end-after))
 		if err != nil {
 			return err
 		}
@@ -135,10 +197,10 @@ func (a Auditor) readSpan(ctx context.Context, after uint64, tokens *history.Tok
 			return err
 		}
 		for _, v := range page.Verdicts {
-			tokens.Verify(v.Token, &v.Verdict, a.Found)
+			r.Tokens.Verify(v.Token, &v.Verdict, r.Found)
 			span.Verdicts = append(span.Verdicts, v.Verdict)
 		}
-		if keepLines {
+		if r.KeepLines {
 			var raw struct {
 				Verdicts []jsontext.Value `json:"verdicts"`
 			}
@@ -157,25 +219,21 @@ func (a Auditor) readSpan(ctx context.Context, after uint64, tokens *history.Tok
 
 // Rejudge exports the newest of the log's verdicts to a file in dir, and verifies it as `regioncheck verify` would.
 // It returns how many verdicts passed.
-func (a Auditor) Rejudge(ctx context.Context, verdicts []history.Verdict, auditKey, dir string) (int, error) {
+func (r *Reader) Rejudge(ctx context.Context, auditKey, dir string) (int, error) {
 	file, err := os.CreateTemp(dir, "export-*.jsonl")
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _, _ = file.Close(), os.Remove(file.Name()) }()
-	var after uint64
-	if skipped := len(verdicts) - MaxRejudged; skipped > 0 {
-		after, verdicts = verdicts[skipped-1].Seq, verdicts[skipped:]
-	}
-	if _, err := evidence.Export(ctx, a.Client, file.Name(), evidence.ExportOptions{After: after}); err != nil {
+	if _, err := evidence.Export(ctx, r.Client, file.Name(), evidence.ExportOptions{After: r.skipped}); err != nil {
 		return 0, err
 	}
-	summary, err := evidence.Verify(ctx, file, evidence.VerifyOptions{AuditKey: auditKey, After: after, Lab: true})
+	summary, err := evidence.Verify(ctx, file, evidence.VerifyOptions{AuditKey: auditKey, After: r.skipped, Lab: true})
 	if flaw, ok := errors.AsType[*evidence.FlawError](err); ok {
-		a.Found.Add(history.JudgedDifferently, "%s: %v", a.Tenant, flaw)
+		r.Found.Add(history.JudgedDifferently, "%s: %v", r.Tenant, flaw)
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	return sort.Search(len(verdicts), func(i int) bool { return verdicts[i].Seq > summary.Last }), nil
+	return sort.Search(len(r.newest), func(i int) bool { return r.newest[i] > summary.Last }), nil
 }

@@ -45,12 +45,17 @@ func auditorOf(t *testing.T, verdicts uint64, head func() uint64) Auditor {
 	return Auditor{Tenant: "t", Client: c, Found: &history.Violations{}}
 }
 
-func TestReadAllKeepsOrderAndLooksPastTheHead(t *testing.T) {
+func TestAReaderKeepsOrderAndLooksPastTheHead(t *testing.T) {
 	a := auditorOf(t, 2005, func() uint64 { return 2000 })
 	tokens, err := history.NewTokens([]byte(`{}`))
 	require.NoError(t, err)
-	log, err := a.ReadAll(t.Context(), tokens, true)
+	reader := &Reader{Auditor: a, Tokens: tokens, KeepLines: true}
+	log, err := reader.ReadTo(t.Context(), 700)
 	require.NoError(t, err)
+	require.Len(t, log.Verdicts, api.MaxAuditLimit)
+	rest, err := reader.ReadRest(t.Context())
+	require.NoError(t, err)
+	log = Log{append(log.Verdicts, rest.Verdicts...), append(log.Lines, rest.Lines...)}
 	require.Len(t, log.Verdicts, 2005)
 	require.Len(t, log.Lines, 2005)
 	for i, v := range log.Verdicts {

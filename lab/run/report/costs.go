@@ -1,6 +1,10 @@
 package report
 
-import "regioncheck/lab/run/scenario"
+import (
+	"slices"
+
+	"regioncheck/lab/run/scenario"
+)
 
 // These stand beside the kinds of node for the lab's own processes.
 const (
@@ -66,4 +70,9 @@ func (r *Report) measureCosts(usage Usage) {
 		cost.PeakCPUMicros = 1e6 * cost.PeakCores / max(1, r.Peak.Verdicts)
 		r.Costs = append(r.Costs, cost)
 	}
+}
+
+// coresOf returns the cores that a role used at the peak.
+func (r *Report) coresOf(role scenario.Role) float64 {
+	return r.Costs[slices.IndexFunc(r.Costs, func(c Cost) bool { return c.Role == string(role) })].PeakCores
 }

@@ -20,22 +20,27 @@ type Act struct {
 	Wait     Spread `json:"wait"`
 }
 
-// MeasureActs adds the acts, with what each did to the other tenants.
-func (r *Report) MeasureActs(record *history.Record, acts []Act) {
-	for _, act := range acts {
-		var waits times
+// countActs counts what each act did to the other tenants.
+func (t *Tally) countActs(record *history.Record) {
+	for n := range t.report.Greedy {
+		act := &t.report.Greedy[n]
 		for i := range record.Checks {
 			c := &record.Checks[i]
-			if c.Kind != history.Honest || c.Tenant == r.Scenario.Greedy.Tenant || c.StartMs < act.FromMs || c.StartMs >= act.ToMs {
+			if c.Kind != history.Honest || c.Tenant == t.report.Scenario.Greedy.Tenant || c.StartMs < act.FromMs || c.StartMs >= act.ToMs {
 				continue
 			}
 			verdict := c.Verdict()
-			if act.Verdicts.add(verdict != nil); verdict != nil {
-				waits.add(wait(c, verdict))
+			act.Verdicts.add(verdict != nil)
+			if verdict != nil {
+				t.actWaits[n].add(wait(c, verdict))
 			}
 		}
-		act.Wait = waits.spread()
-		r.Greedy = append(r.Greedy, act)
+	}
+}
+
+func (t *Tally) measureActs() {
+	for n := range t.actWaits {
+		t.report.Greedy[n].Wait = t.actWaits[n].spread()
 	}
 }
 

@@ -1,11 +1,12 @@
 package report
 
 import (
-	"maps"
+	"cmp"
 	"math"
 	"slices"
 
 	"regioncheck/lab/check/history"
+	"regioncheck/lab/run/scenario"
 )
 
 // Excess is how much longer than its injected delay each round trip of an honest prover was measured to be.
@@ -40,44 +41,53 @@ func (e *excesses) spread() Excess {
 	return Excess{Total: e.total.spread(), Lab: e.lab.spread(), Product: e.product.spread()}
 }
 
-func (r *Report) measureInflation(record *history.Record) {
-	const levels = 20
-	due, most := map[int]int{}, 0
-	for i := range record.Checks {
-		second := secondOf(record.Checks[i].StartMs)
-		due[second]++
-		most = max(most, due[second])
-	}
-	levelOf := func(second int) int { return int(math.Round(levels * float64(due[second]) / float64(most))) }
+// loadLevels is the level of a scenario's highest rate.
+const loadLevels = 20
 
-	var all excesses
-	byLevel := map[int]*excesses{}
-	for i, saved := range record.Saved() {
+// levelsOf returns the level of load in each second.
+func levelsOf(s *scenario.Scenario) []int {
+	rates := make([]float64, int(math.Ceil(s.Seconds)))
+	for i := range rates {
+		rates[i] = s.RateAt(float64(i) + 0.5)
+	}
+	levels, highest := make([]int, len(rates)), cmp.Or(slices.Max(rates), 1)
+	for i, rate := range rates {
+		levels[i] = int(math.Round(loadLevels * rate / highest))
+	}
+	return levels
+}
+
+func (t *Tally) countInflation(record *history.Record) {
+	for i, saved := range record.Saved {
 		c := &record.Checks[i]
 		if saved == nil || c.Kind != history.Honest {
 			continue
 		}
-		level := levelOf(secondOf(c.StartMs))
+		level := &t.excesses[t.levels[min(secondOf(c.StartMs), len(t.levels)-1)]]
 		for _, m := range saved.Evidence.Measurements {
 			// Reports that were too slow to count are in, since they are the worst cases.
 			if link := c.Link(m.Verifier); link != nil && m.RTTUs > 0 {
-				if byLevel[level] == nil {
-					byLevel[level] = &excesses{}
-				}
-				total, lab := (float64(m.RTTUs)-link.InjectedUs)/1000, link.LateUs/1000
-				all.add(total, lab)
-				byLevel[level].add(total, lab)
+				level.add((float64(m.RTTUs)-link.InjectedUs)/1000, link.LateUs/1000)
 			}
 		}
 	}
-	r.Inflation.Excess = all.spread()
-	for _, level := range slices.Sorted(maps.Keys(byLevel)) {
-		var checks, seconds float64
-		for second, n := range due {
-			if levelOf(second) == level {
-				checks, seconds = checks+float64(n), seconds+1
-			}
-		}
-		r.Inflation.ByLoad = append(r.Inflation.ByLoad, LoadLevel{Due: math.Round(checks / seconds), Excess: byLevel[level].spread()})
+}
+
+func (t *Tally) measureInflation() {
+	var checks, seconds [loadLevels + 1]float64
+	for second, level := range t.levels {
+		checks[level] += float64(t.report.second(float64(1000 * second)).Due)
+		seconds[level]++
 	}
+	var all excesses
+	inflation := &t.report.Inflation
+	for level, e := range t.excesses {
+		if e.total.count > 0 {
+			inflation.ByLoad = append(inflation.ByLoad, LoadLevel{Due: math.Round(checks[level] / seconds[level]), Excess: e.spread()})
+		}
+		all.total.merge(&e.total)
+		all.lab.merge(&e.lab)
+		all.product.merge(&e.product)
+	}
+	inflation.Excess = all.spread()
 }

@@ -25,33 +25,55 @@ type Passing struct {
 	FarthestKm float64 `json:"farthest_km"`
 }
 
-func (r *Report) measureNearness(record *history.Record) {
-	bound := func(v *history.Verdict) float64 {
-		if v.MaxKmOutside == nil {
-			return geo.HalfTurnKm
-		}
-		return *v.MaxKmOutside
-	}
-	var honest times
-	for i, v := range record.Saved() {
-		if v != nil && record.Checks[i].Kind == history.Honest {
-			honest.add(math.Ceil(bound(v)))
-		}
-	}
-	spread := honest.spread()
-	r.Nearness = Nearness{MedianKm: float64(spread.P50), Km: float64(spread.P99), Kinds: map[string]Passing{}}
-	for i, v := range record.Saved() {
-		c := &record.Checks[i]
-		if v == nil || c.Kind == history.Honest {
+// nearnessTally keeps the provers that are not honest by their signed distance, since the gate's is known only at the end.
+type nearnessTally struct {
+	honest times
+	others map[nearKey]nearBin
+}
+
+type nearKey struct {
+	kind string
+	km   float64 // max_km_outside, rounded up, or endless
+}
+
+type nearBin struct {
+	count      int
+	farthestKm float64
+}
+
+func (t *Tally) countNearness(record *history.Record) {
+	for i, v := range record.Saved {
+		if v == nil {
 			continue
 		}
-		kind, near := r.Nearness.Kinds[c.Kind], v.MaxKmOutside != nil && bound(v) <= r.Nearness.Km
-		if kind.Near.add(near); near {
-			_, km := record.Regions[c.Region].NearestBorder(geo.Point{Lat: c.Lat, Lon: c.Lon})
-			kind.FarthestKm = max(kind.FarthestKm, math.Ceil(km))
+		c := &record.Checks[i]
+		key := nearKey{c.Kind, endless}
+		if v.MaxKmOutside != nil {
+			key.km = math.Ceil(*v.MaxKmOutside)
 		}
-		r.Nearness.Kinds[c.Kind] = kind
+		if c.Kind == history.Honest {
+			t.nearness.honest.add(min(key.km, math.Ceil(geo.HalfTurnKm)))
+			continue
+		}
+		_, km := record.Regions[c.Region].NearestBorder(geo.Point{Lat: c.Lat, Lon: c.Lon})
+		was := t.nearness.others[key]
+		t.nearness.others[key] = nearBin{was.count + 1, max(was.farthestKm, math.Ceil(km))}
 	}
+}
+
+func (t *Tally) measureNearness() {
+	spread := t.nearness.honest.spread()
+	n := Nearness{MedianKm: float64(spread.P50), Km: float64(spread.P99), Kinds: map[string]Passing{}}
+	for key, b := range t.nearness.others {
+		kind := n.Kinds[key.kind]
+		kind.Near.Of += b.count
+		if key.km <= n.Km {
+			kind.Near.Count += b.count
+			kind.FarthestKm = max(kind.FarthestKm, b.farthestKm)
+		}
+		n.Kinds[key.kind] = kind
+	}
+	t.report.Nearness = n
 }
 
 func (r *Report) printNearness(row printer) {

@@ -1,9 +1,8 @@
 package report
 
 import (
-	"cmp"
+	"math"
 	"slices"
-	"sort"
 
 	"regioncheck/lab/check/history"
 )
@@ -14,7 +13,11 @@ const (
 	normalWindowMs = 500
 	normalShare    = 0.9
 	normalWaitMs   = 1000
+	normalStepMs   = 100 // from one window to the next
 )
+
+// Waits are given for aroundMs before a fault, and for as long from settleMs after it.
+const aroundMs, settleMs = 5000, 10_000
 
 // Outage is what one fault cost. Victims that were hit together share one.
 type Outage struct {
@@ -41,108 +44,114 @@ type Outage struct {
 	After  Spread `json:"wait_after"`
 }
 
-func (r *Report) measureOutages(record *history.Record) {
+// outagesOf joins the faults that hit their victims together.
+func outagesOf(faults []history.Fault) (outages []Outage) {
 	const togetherMs = 100
-	for _, f := range record.Faults {
-		i := slices.IndexFunc(r.Faults, func(o Outage) bool {
-			return o.Do == f.Do && f.FromMs-float64(o.FromMs) < togetherMs && max(f.ToMs-float64(o.ToMs), float64(o.ToMs)-f.ToMs) < togetherMs
+	for _, f := range faults {
+		i := slices.IndexFunc(outages, func(o Outage) bool {
+			return o.Do == f.Do && f.FromMs-float64(o.FromMs) < togetherMs && math.Abs(f.ToMs-float64(o.ToMs)) < togetherMs
 		})
 		if i < 0 {
-			i, r.Faults = len(r.Faults), append(r.Faults, Outage{FromMs: Ms(f.FromMs), ToMs: Ms(f.ToMs), Do: f.Do})
+			i = len(outages)
+			outages = append(outages, Outage{FromMs: Ms(f.FromMs), ToMs: Ms(f.ToMs), Do: f.Do})
 		}
-		r.Faults[i].Nodes = append(r.Faults[i].Nodes, f.Node)
+		outages[i].Nodes = append(outages[i].Nodes, f.Node)
 	}
-	if len(r.Faults) == 0 {
-		return
-	}
-	var verdicts []float64
-	var honest []*history.Check
-	for i := range record.Checks {
-		c := &record.Checks[i]
-		if verdict := c.Verdict(); verdict != nil {
-			verdicts = append(verdicts, verdict.GotMs)
-		}
-		if c.Kind == history.Honest {
-			honest = append(honest, c)
-		}
-	}
-	slices.Sort(verdicts)
-	slices.SortFunc(honest, func(a, b *history.Check) int { return cmp.Compare(a.StartMs, b.StartMs) })
-	hinted := slices.DeleteFunc(slices.Clone(honest), func(c *history.Check) bool { return !c.Hint || !c.Provable })
-	for i := range r.Faults {
-		o := &r.Faults[i]
-		from, to := float64(o.FromMs), float64(o.ToMs)
-		o.Pause = Ms(longestPause(verdicts, from, min(to+afterFaultMs, r.Scenario.Seconds*1000-normalWindowMs)))
-		for _, c := range dueBetween(hinted, from, to) {
-			o.Hinted.add(isConfirmed(c.Verdict()))
-		}
-		for _, c := range dueBetween(honest, from, to) {
-			if c.Provable && !c.NeedsFaulty {
-				o.OfProvable.add(isConfirmed(c.Verdict()))
+	return outages
+}
+
+type outageTally struct {
+	before, during, after times
+	// served has, for each normalStepMs after the healing, the share that got normal service.
+	served []Share
+}
+
+func (t *Tally) countOutages(record *history.Record) {
+	for n := range t.outages {
+		o, calmUntil := &t.report.Faults[n], endless
+		for _, next := range t.report.Faults {
+			if began := float64(next.FromMs) - beforeFaultMs; began > float64(o.ToMs)+settleMs {
+				calmUntil = min(calmUntil, began)
 			}
 		}
-		for _, c := range dueBetween(honest, from-beforeFaultMs, to+afterFaultMs) {
-			o.Missed.add(missed(c, c.Verdict()))
-		}
-		o.NormalAfter = Ms(normalAfter(hinted, to, r.Scenario.Seconds*1000))
-		for _, c := range dueBetween(honest, from, to+afterFaultMs) {
-			o.Answered.add(c.Verdict() != nil)
-		}
-		const spanMs, settleMs = 5000, 10_000
-		o.Before = waitsOf(dueBetween(honest, from-beforeFaultMs-spanMs, from-beforeFaultMs))
-		o.During = waitsOf(dueBetween(honest, min(from+afterFaultMs, to), to))
-		end := to + settleMs + spanMs
-		for _, next := range r.Faults {
-			if began := float64(next.FromMs) - beforeFaultMs; began > to+settleMs {
-				end = min(end, began)
+		for i := range record.Checks {
+			if c := &record.Checks[i]; c.Kind == history.Honest {
+				t.outages[n].add(o, c, calmUntil)
 			}
 		}
-		o.After = waitsOf(dueBetween(honest, to+settleMs, end))
 	}
 }
 
-func waitsOf(checks []*history.Check) Spread {
-	var waits times
-	for _, c := range checks {
-		waits.add(wait(c, c.Verdict()))
+func (t *outageTally) add(o *Outage, c *history.Check, calmUntil float64) {
+	from, to, verdict := float64(o.FromMs), float64(o.ToMs), c.Verdict()
+	due := func(from, to float64) bool { return from <= c.StartMs && c.StartMs < to }
+	hinted := c.Hint && c.Provable
+	if due(from, to) && hinted {
+		o.Hinted.add(isConfirmed(verdict))
 	}
-	return waits.spread()
+	if due(from, to) && c.Provable && !c.NeedsFaulty {
+		o.OfProvable.add(isConfirmed(verdict))
+	}
+	if due(from-beforeFaultMs, to+afterFaultMs) {
+		o.Missed.add(missed(c, verdict))
+	}
+	if due(from, to+afterFaultMs) {
+		o.Answered.add(verdict != nil)
+	}
+	if due(to, endless) && hinted {
+		grown(&t.served, int((c.StartMs-to)/normalStepMs)).add(isConfirmed(verdict) && wait(c, verdict)-c.FlightMs <= normalWaitMs)
+	}
+	switch {
+	case due(from-beforeFaultMs-aroundMs, from-beforeFaultMs):
+		t.before.add(wait(c, verdict))
+	case due(from+afterFaultMs, to):
+		t.during.add(wait(c, verdict))
+	case due(to+settleMs, min(to+settleMs+aroundMs, calmUntil)):
+		t.after.add(wait(c, verdict))
+	}
+}
+
+func (t *Tally) measureOutages() {
+	end := t.report.Scenario.Seconds * 1000
+	for n, tally := range t.outages {
+		o := &t.report.Faults[n]
+		o.Pause = Ms(t.timeline.longestPause(float64(o.FromMs), min(float64(o.ToMs)+afterFaultMs, end-normalWindowMs)))
+		o.NormalAfter = Ms(tally.normalAfter())
+		o.Before = tally.before.spread()
+		o.During = tally.during.spread()
+		o.After = tally.after.spread()
+	}
 }
 
 // longestPause looks at the gaps between verdicts that touch a span. It is endless if the verdicts ended within it.
-func longestPause(verdicts []float64, from, to float64) float64 {
+func (t *timeline) longestPause(from, to float64) float64 {
 	longest, last := 0.0, from
-	next := sort.SearchFloat64s(verdicts, from)
-	if next > 0 {
-		last = verdicts[next-1]
-	}
-	for ; last < to; next++ {
-		if next == len(verdicts) {
-			return endless
+	for ms, m := range t.milliseconds {
+		at := float64(ms)
+		switch {
+		case !m.verdict:
+		case at < from:
+			last = at
+		case last < to:
+			longest = max(longest, at-last)
+			last = at
 		}
-		longest, last = max(longest, verdicts[next]-last), verdicts[next]
+	}
+	if last < to {
+		return endless
 	}
 	return longest
 }
 
-func dueBetween(checks []*history.Check, from, to float64) []*history.Check {
-	index := func(ms float64) int {
-		return sort.Search(len(checks), func(i int) bool { return checks[i].StartMs >= ms })
-	}
-	return checks[index(from):index(to)]
-}
-
 // normalAfter is endless if no normal window was seen before the load ended.
-func normalAfter(checks []*history.Check, healed, end float64) float64 {
-	const stepMs = 100
-	for after := 0.0; healed+after < end; after += stepMs {
-		var served Share
-		for _, c := range dueBetween(checks, healed+after, healed+after+normalWindowMs) {
-			verdict := c.Verdict()
-			served.add(isConfirmed(verdict) && wait(c, verdict)-c.FlightMs <= normalWaitMs)
+func (t *outageTally) normalAfter() float64 {
+	for first := range t.served {
+		var window Share
+		for _, step := range t.served[first:min(first+normalWindowMs/normalStepMs, len(t.served))] {
+			window.merge(step)
 		}
-		if served.Of > 0 && float64(served.Count) >= normalShare*float64(served.Of) {
-			return after
+		if window.Of > 0 && float64(window.Count) >= normalShare*float64(window.Of) {
+			return float64(first * normalStepMs)
 		}
 	}
 	return endless

@@ -90,10 +90,11 @@ func ending(c *history.Check, verdict *history.Answer) string {
 	return strings.TrimSpace(last.Outcome + " " + last.Reason)
 }
 
-func (r *Report) countOutcomes(record *history.Record) {
-	type key struct{ tenant, region string }
-	groups := map[key]*Group{{}: {}}
-	r.Kinds = map[string]map[string]int{}
+// A groupKey leaves empty what its group does not depend on.
+type groupKey struct{ tenant, region string }
+
+func (t *Tally) countOutcomes(record *history.Record) {
+	r, groups := t.report, t.groups
 	for i := range record.Checks {
 		c := &record.Checks[i]
 		verdict := c.Verdict()
@@ -107,15 +108,19 @@ func (r *Report) countOutcomes(record *history.Record) {
 		if c.Kind != history.Honest {
 			continue
 		}
-		for _, k := range [...]key{{}, {tenant: c.Tenant}, {c.Tenant, c.Region}} {
+		for _, k := range [...]groupKey{{}, {tenant: c.Tenant}, {c.Tenant, c.Region}} {
 			if groups[k] == nil {
 				groups[k] = &Group{Tenant: k.tenant, Region: k.region}
 			}
 			groups[k].add(c, verdict)
 		}
 	}
-	for _, g := range groups {
-		g.Wait, g.waits = g.waits.spread(), nil
+}
+
+func (t *Tally) measureOutcomes() {
+	r := t.report
+	for _, g := range t.groups {
+		g.Wait = g.waits.spread()
 		g.MissedPerMillion = g.Missed.perMillion()
 		switch {
 		case g.Region != "":

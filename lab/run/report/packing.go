@@ -3,7 +3,6 @@ package report
 import (
 	"slices"
 
-	"regioncheck/lab/check/history"
 	"regioncheck/lab/run/scenario"
 )
 
@@ -18,18 +17,24 @@ type PackingSample struct {
 	Unpacked int `json:"unpacked"`
 	Packs    int `json:"packs"`
 	Archived int `json:"archived"`
+	// ArchiveWait is how many seconds a pack has waited for the archive.
+	ArchiveWait int `json:"archive_wait_seconds"`
+	// BackupAgeMs is how far the backup in the archive is behind the log.
+	BackupAgeMs int `json:"backup_age_ms"`
 }
 
 // ReadPacking takes a sample from a replica's metrics.
 func ReadPacking(metrics []byte, archives bool) PackingSample {
 	families, _ := parseMetrics(metrics) // What cannot be read counts as nothing.
-	gauge := func(name string) (value int) {
+	exact := func(name string) (value float64) {
 		for _, m := range families["regioncheck_ledger_"+name].GetMetric() {
-			value = int(m.GetGauge().GetValue())
+			value = m.GetGauge().GetValue()
 		}
 		return value
 	}
-	s := PackingSample{Unpacked: gauge("unpacked_verdicts"), Packs: gauge("packs"), Archived: gauge("archived_packs")}
+	gauge := func(name string) int { return int(exact(name)) }
+	s := PackingSample{Unpacked: gauge("unpacked_verdicts"), Packs: gauge("packs"), Archived: gauge("archived_packs"), ArchiveWait: gauge("archive_wait_seconds")}
+	s.BackupAgeMs = int(1000 * exact("backup_age_seconds"))
 	s.Busy = gauge("packing") > 0 || archives && s.Archived < s.Packs
 	return s
 }
@@ -38,12 +43,15 @@ func ReadPacking(metrics []byte, archives bool) PackingSample {
 type PackingLog []PackingSample
 
 // Add counts some replicas' sample in with the rest.
-func (l *PackingLog) Add(second int, s PackingSample) {
-	for len(*l) <= second {
-		*l = append(*l, PackingSample{})
-	}
-	was := (*l)[second]
-	(*l)[second] = PackingSample{was.Busy || s.Busy, max(was.Unpacked, s.Unpacked), max(was.Packs, s.Packs), max(was.Archived, s.Archived)}
+func (l *PackingLog) Add(second int, s PackingSample) { grown(l, second).raise(s) }
+
+func (s *PackingSample) raise(to PackingSample) {
+	s.Busy = s.Busy || to.Busy
+	s.Unpacked = max(s.Unpacked, to.Unpacked)
+	s.Packs = max(s.Packs, to.Packs)
+	s.Archived = max(s.Archived, to.Archived)
+	s.ArchiveWait = max(s.ArchiveWait, to.ArchiveWait)
+	s.BackupAgeMs = max(s.BackupAgeMs, to.BackupAgeMs)
 }
 
 // during reports whether there was packing at either end of a second.
@@ -60,30 +68,27 @@ type Packing struct {
 	spans []times
 }
 
-// MeasurePacking adds the figures of a run whose packing was watched.
-func (r *Report) MeasurePacking(record *history.Record, log PackingLog) {
+// measurePacking adds the figures of a run whose packing was watched.
+func (t *Tally) measurePacking(log PackingLog) {
 	if len(log) == 0 {
 		return
 	}
-	p, isPeak := &Packing{Seconds: log, spans: make([]times, packingRows)}, peakSeconds(r.Scenario)
+	p := &Packing{Seconds: log, spans: make([]times, packingRows)}
 	var with, without times
-	for i := range record.Checks {
-		c := &record.Checks[i]
-		second := secondOf(c.StartMs)
-		if c.Kind != history.Honest || second >= len(log) {
-			continue
-		}
-		waited := wait(c, c.Verdict())
-		p.spans[second/p.span()].add(waited)
+	for second := range log {
+		waits := &grown(&t.timeline.seconds, second).waits
+		p.spans[second/p.span()].merge(waits)
 		switch {
-		case second >= len(isPeak) || !isPeak[second]:
+		case second >= len(t.isPeak) || !t.isPeak[second]:
 		case log.during(second):
-			with.add(waited)
+			with.merge(waits)
 		default:
-			without.add(waited)
+			without.merge(waits)
 		}
 	}
-	p.With, p.Without, r.Packing = with.spread(), without.spread(), p
+	p.With = with.spread()
+	p.Without = without.spread()
+	t.report.Packing = p
 }
 
 func (p *Packing) span() int { return (len(p.Seconds) + packingRows - 1) / packingRows }

@@ -2,6 +2,8 @@
 package report
 
 import (
+	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -53,6 +55,7 @@ type Report struct {
 	Faults       []Outage    `json:"faults"`
 	Greedy       []Act       `json:"greedy,omitzero"`
 	Packing      *Packing    `json:"packing,omitzero"`
+	Spans        []Span      `json:"spans,omitzero"`
 	Costs        []Cost      `json:"costs"`
 	Inflation    Inflation   `json:"inflation"`
 	ProxiesLate  Spread      `json:"peak_proxies_late"`
@@ -60,28 +63,104 @@ type Report struct {
 	SkewMs       Ms          `json:"clock_skew_ms"`
 }
 
-// Build works out a run's figures.
-func Build(setting Setting, record *history.Record, usage Usage, broken []history.Violation) *Report {
-	r := &Report{Version: Version, Setting: setting, Broken: broken, Checks: len(record.Checks), SkewMs: Ms(record.SkewMs)}
-	record.Saved() // Built once, before the passes share it.
+// Readings are what the lab measured beside the checks.
+type Readings struct {
+	Usage   Usage
+	Memory  Memory
+	Stages  StageCounts
+	Packing PackingLog
+	Chores  Chores
+	// ProxiesLate is a sample of the proxies' lateness at the peak.
+	ProxiesLate []time.Duration
+}
+
+// NewReadings returns empty ones.
+func NewReadings() Readings { return Readings{Usage: Usage{}, Memory: Memory{}, Stages: StageCounts{}} }
+
+// Add counts in another host's, which does no chores.
+func (r *Readings) Add(theirs *Readings) {
+	for role, samples := range theirs.Usage {
+		for second, sample := range samples {
+			r.Usage.Add(role, second, sample)
+		}
+	}
+	for second, sample := range theirs.Packing {
+		r.Packing.Add(second, sample)
+	}
+	maps.Copy(r.Memory, theirs.Memory)
+	r.Stages.Add(theirs.Stages, 1)
+	r.ProxiesLate = append(r.ProxiesLate, theirs.ProxiesLate...)
+}
+
+// A Tally works out a run's figures from its checks, which it takes in any order and does not keep. Its memory grows
+// with the run's seconds, and not with its rate.
+//
+// Each count method writes only its own fields, here and in the report, so that all can run at once. The measure
+// methods then turn counts into figures.
+type Tally struct {
+	report *Report
+	isPeak []bool
+
+	groups   map[groupKey]*Group
+	waits    waitTimes
+	timeline timeline
+	outages  []outageTally
+	nearness nearnessTally
+	// excesses is by level of load, and levels has the level of each second.
+	excesses [loadLevels + 1]excesses
+	levels   []int
+	actWaits []times
+}
+
+// NewTally begins the figures of a run with those faults and acts.
+func NewTally(setting Setting, faults []history.Fault, acts []Act) *Tally {
+	r := &Report{Version: Version, Setting: setting, Greedy: acts, Kinds: map[string]map[string]int{}, Picks: map[string]int{}}
+	r.RetryLater.Causes = map[string]int{}
+	r.Faults = outagesOf(faults)
+	return &Tally{
+		report: r, isPeak: peakSeconds(r.Scenario), levels: levelsOf(r.Scenario), groups: map[groupKey]*Group{{}: {}},
+		outages: make([]outageTally, len(r.Faults)), actWaits: make([]times, len(acts)), nearness: nearnessTally{others: map[nearKey]nearBin{}},
+	}
+}
+
+// Add counts in a part of the run.
+func (t *Tally) Add(record *history.Record) {
+	t.report.Checks += len(record.Checks)
 	var passes sync.WaitGroup
 	for _, pass := range []func(*history.Record){
-		r.countOutcomes, r.countMissesWithMajority, r.countPicks, r.measureNearness, r.measureWaits, r.buildTimeline, r.measureInflation,
+		t.countOutcomes, t.report.countMissesWithMajority, t.report.countPicks, t.countNearness, t.countWaits, t.countTimeline,
+		t.countInflation, t.countOutages, t.countActs,
 	} {
 		passes.Go(func() { pass(record) })
 	}
 	passes.Wait()
-	r.measurePeak()
-	r.measureOutages(record)
-	r.measureCosts(usage)
-	return r
 }
 
-// MeasureProxies takes a sample of how late the lab's proxies passed things on at the peak.
-func (r *Report) MeasureProxies(late []time.Duration) {
-	var sample times
-	for _, d := range late {
-		sample.add(history.Ms(d))
+// Progress sums up the run so far, in a few words.
+func (t *Tally) Progress() string {
+	honest := t.groups[groupKey{}]
+	return fmt.Sprintf("%d checks, %d missed, p99 %v ms", t.report.Checks, honest.Missed.Count, honest.waits.spread().P99)
+}
+
+// Finish returns the figures. It may be called once.
+func (t *Tally) Finish(readings *Readings) *Report {
+	r := t.report
+	t.measureOutcomes()
+	t.measureNearness()
+	t.measureWaits()
+	t.measureTimeline()
+	t.measureInflation()
+	t.measureOutages()
+	t.measureActs()
+	r.measurePeak()
+	r.measureCosts(readings.Usage)
+	t.measurePacking(readings.Packing)
+	t.measureSpans(readings)
+	r.Stages = readings.Stages.Times()
+	var late times
+	for _, d := range readings.ProxiesLate {
+		late.add(history.Ms(d))
 	}
-	r.ProxiesLate = sample.spread()
+	r.ProxiesLate = late.spread()
+	return r
 }

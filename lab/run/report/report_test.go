@@ -2,6 +2,8 @@ package report
 
 import (
 	"encoding/xml"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,13 +12,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"regioncheck/internal/geo/region"
 	"regioncheck/lab/check/history"
 	"regioncheck/lab/run/scenario"
+	"regioncheck/lab/world"
 )
 
 // steady is ten seconds of confirmed checks, evenly spaced. Each waits 25 ms, of which 20 are flight.
 func steady(checks int) *history.Record {
-	r := &history.Record{}
+	colorado, _ := world.Region("US-CO")
+	r := &history.Record{Truth: history.Truth{Regions: map[string]*region.Region{"R": colorado}}}
 	for i := range checks {
 		at, id := float64(10_000*i)/float64(checks), strconv.Itoa(i)
 		r.Checks = append(r.Checks, history.Check{
@@ -34,7 +39,17 @@ func steady(checks int) *history.Record {
 
 func build(record *history.Record, usage Usage) *Report {
 	s := &scenario.Scenario{Seconds: 10, Load: []scenario.Stream{{Rate: scenario.Rate{{0, 50}, {2, 100}}}}}
-	return Build(Setting{Scenario: s, Scale: 1, Slow: 1}, record, usage, nil)
+	tally := NewTally(Setting{Scenario: s, Scale: 1, Slow: 1}, record.Faults, nil)
+	// The figures must not depend on how the run is cut up, or on the order of the parts.
+	for to := len(record.Checks); to > 0; to -= 333 {
+		from := max(0, to-333)
+		part := &history.Record{Truth: record.Truth, Checks: record.Checks[from:to], Audit: record.Audit[from:to]}
+		for i := range part.Audit {
+			part.Saved = append(part.Saved, &part.Audit[i])
+		}
+		tally.Add(part)
+	}
+	return tally.Finish(&Readings{Usage: usage})
 }
 
 func TestFiguresOfASteadyRun(t *testing.T) {
@@ -138,4 +153,44 @@ func TestAMissIsAnHonestCheckWithNoVerdictInTime(t *testing.T) {
 	assert.Equal(t, Share{4, 2999}, r.Honest.Missed)
 	assert.Equal(t, 1334, r.Honest.MissedPerMillion)
 	assert.Contains(t, string(r.Summary()), " missed_per_million=1334 ")
+}
+
+func TestAPercentileErrsUpwardsAndLittle(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	var halves [2]times
+	all := make([]float64, 100_000)
+	for i := range all {
+		all[i] = 50*rng.ExpFloat64() - 40
+		halves[i%2].add(all[i])
+	}
+	halves[0].merge(&halves[1])
+	slices.Sort(all)
+	s := halves[0].spread()
+	assert.Equal(t, []Ms{Ms(all[0]), Ms(all[len(all)-1])}, []Ms{s.Min, s.Max})
+	for rank, got := range map[int]Ms{50_000: s.P50, 90_000: s.P90, 99_000: s.P99} {
+		assert.GreaterOrEqual(t, float64(got), all[rank-1])
+		assert.InEpsilon(t, all[rank-1], float64(got), 0.004)
+	}
+}
+
+func TestSpansShowWhatGrows(t *testing.T) {
+	s := &scenario.Scenario{Seconds: 1200, Chores: &scenario.Chores{}, Load: []scenario.Stream{{Rate: scenario.Rate{{0, 1}}}}}
+	tally, readings, record := NewTally(Setting{Scenario: s}, nil, nil), NewReadings(), new(history.Record)
+	for second := range 1200 {
+		due, span := float64(1000*second), second/300
+		answers := []history.Answer{{Outcome: history.Confirmed, GotMs: due + float64(90+10*span)}}
+		record.Checks = append(record.Checks, history.Check{Kind: history.Honest, StartMs: due, Answers: answers})
+		readings.Usage.Add("replica", second, Sample{})
+		readings.Memory.Add("replica-1", span, float64(second+1))
+		readings.Packing.Add(second, PackingSample{Unpacked: 1000 + second%100, Packs: second / 100})
+		readings.Chores = append(readings.Chores, ChoreSample{FeedBehind: second / 2})
+	}
+	tally.Add(record)
+	summary := strings.Join(strings.Fields(string(tally.Finish(&readings).Summary())), " ")
+	for _, want := range []string{
+		"wait at p99, ms 90 100 110 120 +20.0%", "replica-1, MB 300 600 900 1200 +100.0%",
+		"Packing kept up. Archiving did not run.", "The feed FELL BEHIND.",
+	} {
+		assert.Contains(t, summary, want)
+	}
 }

@@ -3,7 +3,6 @@ package report
 import (
 	"fmt"
 	"math"
-	"slices"
 )
 
 // Ms is a time in milliseconds. It is endless for what never happened, and then "endless" in JSON.
@@ -32,7 +31,7 @@ func (m Ms) String() string {
 	}
 }
 
-// Spread sums up a set of times. Each figure is one of the times, never a blend of two.
+// Spread sums up a set of times. Each figure is one of the times, and a percentile errs upwards by under 0.4%.
 type Spread struct {
 	Count int `json:"count"`
 	Min   Ms  `json:"min_ms"`
@@ -41,20 +40,6 @@ type Spread struct {
 	P99   Ms  `json:"p99_ms"`
 	P999  Ms  `json:"p999_ms"`
 	Max   Ms  `json:"max_ms"`
-}
-
-// times collects milliseconds for a Spread.
-type times []float64
-
-func (t *times) add(ms float64) { *t = append(*t, ms) }
-
-func (t times) spread() Spread {
-	if len(t) == 0 {
-		return Spread{}
-	}
-	slices.Sort(t)
-	at := func(perMille int) Ms { return Ms(t[(len(t)*perMille+999)/1000-1]) }
-	return Spread{Count: len(t), Min: Ms(t[0]), P50: at(500), P90: at(900), P99: at(990), P999: at(999), Max: at(1000)}
 }
 
 // Share is how many of some checks had a property.
@@ -68,6 +53,11 @@ func (s *Share) add(has bool) {
 	if has {
 		s.Count++
 	}
+}
+
+func (s *Share) merge(other Share) {
+	s.Count += other.Count
+	s.Of += other.Of
 }
 
 // perMillion rounds up, as it counts failures.

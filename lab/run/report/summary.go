@@ -10,10 +10,11 @@ import (
 	"text/tabwriter"
 
 	"regioncheck/lab/check/history"
+	"regioncheck/lab/run/scenario"
 )
 
-// These bound the summary's timeline and its list of verifiers. report.json has them whole.
-const maxRows, mostPicked = 30, 5
+// These bound the summary's timeline and its lists of verifiers and tenants. report.json has them whole.
+const maxRows, mostPicked, mostTenants = 30, 5, 8
 
 // Summary returns the report for people. Its last line starts with "RESULT", and has the headline figures.
 func (r *Report) Summary() []byte {
@@ -22,7 +23,7 @@ func (r *Report) Summary() []byte {
 	row := func(format string, args ...any) { _, _ = fmt.Fprintf(table, format+"\n", args...) }
 	row("%d checks and %d verdicts in %g s, on the %s map at scale %g and slowed %g times. Hosts: %d. Cores: %d. %s.",
 		r.Checks, r.Verdicts, r.Scenario.Seconds, r.Scenario.Map, r.Scale, r.Slow, r.Hosts, r.Cores, r.Program)
-	for _, section := range []func(printer){r.printGroups, r.printKinds, r.printNearness, r.printTimes, r.printStages, r.printTimeline, r.printFaults, r.printActs, r.printPacking, r.printCosts, r.printBroken} {
+	for _, section := range []func(printer){r.printGroups, r.printKinds, r.printNearness, r.printTimes, r.printStages, r.printTimeline, r.printFaults, r.printActs, r.printPacking, r.printSpans, r.printCosts, r.printBroken} {
 		section(row)
 	}
 	row("\n%s", r.headline())
@@ -38,15 +39,24 @@ func (r *Report) printGroups(row printer) {
 		row("%s\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%d",
 			name, g.Confirmed.Of, g.Verdicts, g.Confirmed, g.Provable, g.OfProvable, g.Hinted, g.Unhinted, g.Wait.P50, g.Wait.P99, g.MissedPerMillion)
 	}
-	for _, tenant := range r.Tenants {
+	tenants, few := r.Tenants, len(r.Tenants) <= mostTenants
+	if !few {
+		tenants = slices.SortedStableFunc(slices.Values(tenants), func(a, b Group) int {
+			return cmp.Or(b.MissedPerMillion-a.MissedPerMillion, cmp.Compare(b.Wait.P99, a.Wait.P99))
+		})[:mostTenants]
+	}
+	for _, tenant := range tenants {
 		line(tenant.Tenant, tenant)
 		for _, g := range r.Regions {
-			if g.Tenant == tenant.Tenant {
+			if few && g.Tenant == tenant.Tenant {
 				line("  "+g.Region, g)
 			}
 		}
 	}
 	line("all", r.Honest)
+	if !few {
+		row("Those are the %d of %d tenants that fared worst.", mostTenants, len(r.Tenants))
+	}
 	row("Missed: %d of %d honest checks, or %d in a million, had no verdict within 1 s (2 s for a server).",
 		r.Honest.Missed.Count, r.Honest.Missed.Of, r.Honest.MissedPerMillion)
 	if m := r.MissedWithMajority; m.Of < r.Honest.Missed.Of {
@@ -196,5 +206,6 @@ func (r *Report) headline() string {
 		line = fmt.Appendf(line, " %s_us=%.0f", c.Role, c.PeakCPUMicros)
 	}
 	line = fmt.Appendf(line, " missed_with_majority=%d proxies_late_p99_ms=%v", r.MissedWithMajority.perMillion(), r.ProxiesLate.P99)
-	return string(line)
+	cores := r.coresOf(scenario.Coordinator) + r.coresOf(scenario.Replica)
+	return string(fmt.Appendf(line, " of_provable=%v coordinator_and_replica_cores=%.2f", r.Honest.OfProvable, cores))
 }

@@ -19,6 +19,8 @@ type Second struct {
 	NoVerdict  int    `json:"no_verdict"`
 	Wait       Spread `json:"wait"`
 	Hinted     Share  `json:"confirmed_of_hinted_provable"`
+	// Missed is out of the honest checks that were due in it.
+	Missed Share `json:"missed"`
 	// The next three are about the honest checks that were due in it and got a verdict.
 	Served Spread `json:"wait_for_verdicts"`
 	Submit Spread `json:"submit"`
@@ -44,55 +46,93 @@ func (r *Report) second(ms float64) *Second {
 	return &r.Timeline[secondOf(ms)]
 }
 
-func (r *Report) buildTimeline(record *history.Record) {
-	r.second(r.Scenario.Seconds*1000 - 1)
-	waits, served, submits := map[int]times{}, map[int]times{}, map[int]times{}
-	var issued, settled []float64
+// grown returns an item of a list, which it makes long enough.
+func grown[List ~[]T, T any](list *List, i int) *T {
+	if more := i + 1 - len(*list); more > 0 {
+		*list = append(*list, make(List, more)...)
+	}
+	return &(*list)[i]
+}
+
+// timeline is what the figures of each second are made from.
+type timeline struct {
+	seconds      []secondTimes
+	milliseconds []millisecond
+}
+
+type secondTimes struct{ waits, served, submits times }
+
+type millisecond struct {
+	// opened is the challenges issued in it, less those settled.
+	opened  int32
+	verdict bool
+}
+
+func (t *timeline) at(ms float64) *millisecond { return grown(&t.milliseconds, max(0, int(ms))) }
+
+func refusedAtTheAsk(c *history.Check) bool {
+	return c.Challenge == "" && len(c.Answers) > 0 && c.Answers[0].Outcome == history.RetryLater
+}
+
+func (t *Tally) countTimeline(record *history.Record) {
 	for i := range record.Checks {
 		c := &record.Checks[i]
 		verdict := c.Verdict()
 		if verdict != nil {
-			r.second(verdict.GotMs).Verdicts++
+			t.report.second(verdict.GotMs).Verdicts++
+			t.timeline.at(verdict.GotMs).verdict = true
 		}
-		s := r.second(c.StartMs)
+		s := t.report.second(c.StartMs)
 		s.Due++
 		switch {
-		case c.Challenge == "" && len(c.Answers) > 0 && c.Answers[0].Outcome == history.RetryLater:
+		case refusedAtTheAsk(c):
 			s.RetryLater++
 		case verdict == nil:
 			s.NoVerdict++
 		}
 		if c.Kind == history.Honest {
-			waits[s.Second] = append(waits[s.Second], wait(c, verdict))
-			if c.Hint && c.Provable {
-				s.Hinted.add(isConfirmed(verdict))
-			}
-		}
-		if c.Kind == history.Honest && verdict != nil {
-			served[s.Second] = append(served[s.Second], wait(c, verdict))
-			submits[s.Second] = append(submits[s.Second], verdict.GotMs-c.FirstSentMs())
-			if c.Provable {
-				s.Judged.add(isConfirmed(verdict))
-			}
+			grown(&t.timeline.seconds, s.Second).addHonest(s, c, verdict)
 		}
 		if c.Challenge != "" {
-			issued, settled = append(issued, c.IssuedMs), append(settled, settledMs(c))
+			t.timeline.at(c.IssuedMs).opened++
+			t.timeline.at(settledMs(c)).opened--
 		}
 	}
-	for second, waited := range waits {
+}
+
+func (t *secondTimes) addHonest(s *Second, c *history.Check, verdict *history.Answer) {
+	t.waits.add(wait(c, verdict))
+	s.Missed.add(missed(c, verdict))
+	if c.Hint && c.Provable {
+		s.Hinted.add(isConfirmed(verdict))
+	}
+	if verdict == nil {
+		return
+	}
+	t.served.add(wait(c, verdict))
+	t.submits.add(verdict.GotMs - c.FirstSentMs())
+	if c.Provable {
+		s.Judged.add(isConfirmed(verdict))
+	}
+}
+
+func (t *Tally) measureTimeline() {
+	r := t.report
+	r.second(r.Scenario.Seconds*1000 - 1)
+	for second, waited := range t.timeline.seconds {
 		s := &r.Timeline[second]
-		s.Wait, s.Served, s.Submit = waited.spread(), served[second].spread(), submits[second].spread()
+		s.Wait = waited.waits.spread()
+		s.Served = waited.served.spread()
+		s.Submit = waited.submits.spread()
 	}
-	slices.Sort(issued)
-	slices.Sort(settled)
-	gone := 0
-	for n, at := range issued {
-		for gone < n && settled[gone] <= at {
-			gone++
+	open := 0
+	for ms, m := range t.timeline.milliseconds {
+		open += int(m.opened)
+		if m.opened > 0 {
+			s := r.second(float64(ms))
+			s.InFlight = max(s.InFlight, open)
+			r.MostInFlight = max(r.MostInFlight, open)
 		}
-		s := r.second(at)
-		s.InFlight = max(s.InFlight, n+1-gone)
-		r.MostInFlight = max(r.MostInFlight, s.InFlight)
 	}
 }
 

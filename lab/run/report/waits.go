@@ -77,54 +77,64 @@ func outsideFaults(c *history.Check, faults []history.Fault) bool {
 	})
 }
 
-func (r *Report) measureWaits(record *history.Record) {
-	var everyone, honest, peak, faultFree, peakOver, faultFreeOver, ask, late, measure, queued, submit, refusal, retryAfter times
-	var inLab, inVerifier, inProver times
-	var prepared, unused int
-	causes := map[string]int{}
-	isPeak := peakSeconds(r.Scenario)
+// waitTimes is what Waits and RetryLater are made from.
+type waitTimes struct {
+	everyone, honest, peak, faultFree, peakOver, faultFreeOver times
+	ask, late, measure, queued, submit                         times
+	inLab, inVerifier, inProver                                times
+	refusal, retryAfter                                        times
+	unused                                                     Share
+}
+
+func (t *Tally) countWaits(record *history.Record) {
+	w := &t.waits
 	for i := range record.Checks {
 		c := &record.Checks[i]
-		prepared, unused = prepared+c.Prepared, unused+c.Unused
+		w.unused.merge(Share{c.Unused, c.Prepared})
 		verdict := c.Verdict()
 		waited := wait(c, verdict)
-		everyone.add(waited)
-		if c.Challenge == "" && len(c.Answers) > 0 && c.Answers[0].Outcome == history.RetryLater {
-			refusal.add(c.Answers[0].GotMs - c.StartMs)
-			retryAfter.add(c.Answers[0].RetryAfterMs)
-			causes[c.Answers[0].Detail]++
+		w.everyone.add(waited)
+		if refusedAtTheAsk(c) {
+			w.refusal.add(c.Answers[0].GotMs - c.StartMs)
+			w.retryAfter.add(c.Answers[0].RetryAfterMs)
+			t.report.RetryLater.Causes[c.Answers[0].Detail]++
 		}
 		if c.Kind != history.Honest {
 			continue
 		}
-		honest.add(waited)
-		if second := secondOf(c.StartMs); second >= len(isPeak) || !isPeak[second] {
+		w.honest.add(waited)
+		if second := secondOf(c.StartMs); second >= len(t.isPeak) || !t.isPeak[second] {
 			continue
 		}
-		peak.add(waited)
-		peakOver.add(waited - c.FlightMs)
+		w.peak.add(waited)
+		w.peakOver.add(waited - c.FlightMs)
 		if outsideFaults(c, record.Faults) {
-			faultFree.add(waited)
-			faultFreeOver.add(waited - c.FlightMs)
+			w.faultFree.add(waited)
+			w.faultFreeOver.add(waited - c.FlightMs)
 		}
 		if verdict != nil && c.FirstLook == nil {
-			ask.add(c.IssuedMs - c.StartMs)
-			late.add(c.LateMs)
+			w.ask.add(c.IssuedMs - c.StartMs)
+			w.late.add(c.LateMs)
 			over := c.FirstSentMs() - c.IssuedMs - c.HoldMs - c.FlightMs
-			measure.add(over)
-			inLab.add(over - c.VerifierMs - c.ProverMs)
-			inVerifier.add(c.VerifierMs)
-			inProver.add(c.ProverMs)
-			queued.add(c.QueuedMs)
-			submit.add(verdict.GotMs - c.FirstSentMs())
+			w.measure.add(over)
+			w.inLab.add(over - c.VerifierMs - c.ProverMs)
+			w.inVerifier.add(c.VerifierMs)
+			w.inProver.add(c.ProverMs)
+			w.queued.add(c.QueuedMs)
+			w.submit.add(verdict.GotMs - c.FirstSentMs())
 		}
 	}
+}
+
+func (t *Tally) measureWaits() {
+	r, w := t.report, &t.waits
 	r.Waits = Waits{
-		Everyone: everyone.spread(), Honest: honest.spread(), Peak: peak.spread(), OutsideFaults: faultFree.spread(),
-		PeakOverFlight: peakOver.spread(), OutsideFaultsOverFlight: faultFreeOver.spread(),
-		Ask: ask.spread(), Late: late.spread(), Measure: measure.spread(), Submit: submit.spread(), Queued: queued.spread(),
-		InLab: inLab.spread(), InVerifier: inVerifier.spread(), InProver: inProver.spread(),
-		Unused: Share{unused, prepared},
+		Everyone: w.everyone.spread(), Honest: w.honest.spread(), Peak: w.peak.spread(), OutsideFaults: w.faultFree.spread(),
+		PeakOverFlight: w.peakOver.spread(), OutsideFaultsOverFlight: w.faultFreeOver.spread(),
+		Ask: w.ask.spread(), Late: w.late.spread(), Measure: w.measure.spread(), Submit: w.submit.spread(), Queued: w.queued.spread(),
+		InLab: w.inLab.spread(), InVerifier: w.inVerifier.spread(), InProver: w.inProver.spread(),
+		Unused: w.unused,
 	}
-	r.RetryLater = RetryLater{Wait: refusal.spread(), After: retryAfter.spread(), Causes: causes}
+	r.RetryLater.Wait = w.refusal.spread()
+	r.RetryLater.After = w.retryAfter.spread()
 }

@@ -16,7 +16,7 @@ type Greedy struct {
 func (g *Greedy) check(s *Scenario) error {
 	switch {
 	case g == nil:
-	case !slices.ContainsFunc(s.Load, func(stream Stream) bool { return stream.Tenant == g.Tenant }):
+	case !slices.Contains(s.Tenants(), g.Tenant):
 		return errors.New("greedy.tenant must be the tenant of a stream, so that it has verdicts to read")
 	case g.From < 0 || g.From >= s.Seconds:
 		return errors.New("greedy.from must be from 0 to before the scenario's seconds")

@@ -15,8 +15,11 @@ import (
 	"regioncheck/scenarios"
 )
 
-// maxSeconds is a day. A run keeps its whole history in memory.
+// maxSeconds is a day.
 const maxSeconds = 86400
+
+// maxTenants is the most that a cluster takes.
+const maxTenants = 10_000
 
 // Load reads a scenario file. A bare name that is not a file, such as smoke.json or smoke, is a built-in scenario.
 func Load(name string) (*Scenario, error) {
@@ -64,9 +67,6 @@ func (s *Scenario) check() error {
 	case len(s.Load) == 0:
 		return errors.New("load must have at least one stream")
 	}
-	if err := errors.Join(s.Zones.check(), s.Greedy.check(s)); err != nil {
-		return err
-	}
 	for i, stream := range s.Load {
 		if err := stream.check(); err != nil {
 			return fmt.Errorf("stream %d: %w", i+1, err)
@@ -77,13 +77,15 @@ func (s *Scenario) check() error {
 			return fmt.Errorf("fault %d: %w", i+1, err)
 		}
 	}
-	return nil
+	return errors.Join(s.Zones.check(), s.Greedy.check(s), s.CheckChores())
 }
 
 func (s *Stream) check() error {
 	switch {
 	case s.Tenant == "":
 		return errors.New("tenant is missing")
+	case s.Tenants < 0 || s.Tenants > maxTenants || s.Tenants > 0 && s.Trial != nil:
+		return fmt.Errorf("tenants is from 1 to %d, and does not go with a trial", maxTenants)
 	case s.From != FromPlaces && s.From != FromSites:
 		return fmt.Errorf("from is %q, not places or sites", s.From)
 	case s.Transport != UDP && s.Transport != Browser:

@@ -3,6 +3,8 @@ package scenario
 
 import (
 	"math/rand/v2"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -28,6 +30,7 @@ type Scenario struct {
 	LedgerMbit      float64  `json:"ledger_mbit,omitzero"`
 	Zones           Zones    `json:"zones,omitempty"`
 	Greedy          *Greedy  `json:"greedy,omitzero"`
+	Chores          *Chores  `json:"chores,omitzero"`
 	Load            []Stream `json:"load"`
 	Faults          []Fault  `json:"faults,omitempty"`
 }
@@ -50,8 +53,10 @@ var CheaterKinds = []string{"outside", "delay", "relay", "guess", "replay", "wit
 // Stream is one tenant's open-loop load.
 type Stream struct {
 	Tenant string `json:"tenant"`
-	From   string `json:"from"`
-	Rate   Rate   `json:"rate"`
+	// Tenants, if set, divides the subjects between so many tenants, whose names are Tenant and a number.
+	Tenants int    `json:"tenants,omitzero"`
+	From    string `json:"from"`
+	Rate    Rate   `json:"rate"`
 	// Regions weighs region ids. Empty means all that From has, by population or servers.
 	Regions     map[string]float64 `json:"regions,omitempty"`
 	Subjects    int                `json:"subjects"`
@@ -73,6 +78,26 @@ type Stream struct {
 	Policy   api.Policy         `json:"policy,omitzero"`
 	Cheaters map[string]float64 `json:"cheaters,omitempty"`
 	Trial    *Trial             `json:"trial,omitzero"`
+}
+
+// TenantName names the stream's nth tenant, counting from 1.
+func (s *Stream) TenantName(n int) string {
+	if s.Tenants == 0 {
+		return s.Tenant
+	}
+	return s.Tenant + "-" + strconv.Itoa(n)
+}
+
+// Tenants returns the names of all the streams' tenants, in order.
+func (s *Scenario) Tenants() []string {
+	var tenants []string
+	for _, stream := range s.Load {
+		for n := range max(1, stream.Tenants) {
+			tenants = append(tenants, stream.TenantName(n+1))
+		}
+	}
+	slices.Sort(tenants)
+	return slices.Compact(tenants)
 }
 
 // Trial has each ask carry a device, near_km and a reference. An honest device gives its true position, and a cheater's

@@ -1,0 +1,163 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/base/sleep"
+	"regioncheck/lab/check/history"
+	"regioncheck/lab/load"
+	"regioncheck/lab/run/bulletin"
+)
+
+// A sheet has the checks that ended on one host in one second of the run.
+type sheet struct {
+	Checks []history.Check
+	Last   bool
+}
+
+// A spool keeps a host's history on disk until the first host wants it. Memory holds only the current second.
+//
+// Players call add, one goroutine runs write, and another handOver. Each sheet is a file, which is named by its second,
+// appears whole, and is removed once it has been posted.
+type spool struct {
+	dir string
+	// written has a fact for each file, which says whether it is the last, or why it is missing.
+	written *bulletin.Local
+
+	mu    sync.Mutex
+	ended []history.Check
+}
+
+const factWritten fact[bool] = "written"
+
+func (s *spool) path(second int) string { return filepath.Join(s.dir, fmt.Sprint("history.", second)) }
+
+func (s *spool) add(c *history.Check) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ended = append(s.ended, *c)
+}
+
+// swap returns the checks that have ended, and collects the next in a list that is no longer needed.
+func (s *spool) swap(spare []history.Check) []history.Check {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ended := s.ended
+	s.ended = spare[:0]
+	return ended
+}
+
+// write makes a sheet at the end of each second, and the last when ctx ends. It returns how many checks they hold.
+func (s *spool) write(ctx context.Context, start time.Time) (checks int, err error) {
+	var next sheet
+	for second := 0; !next.Last && err == nil; second++ {
+		next.Last = sleep.Until(ctx, start.Add(time.Duration(second+1)*time.Second)) != nil
+		next.Checks = s.swap(next.Checks)
+		checks += len(next.Checks)
+		var packed []byte
+		if packed, err = pack(next, nil); err == nil {
+			err = os.WriteFile(s.path(second), packed, 0o600)
+		}
+		clear(next.Checks)
+		err = factWritten.of(second).post(ctx, s.written, next.Last, err)
+	}
+	return checks, err
+}
+
+// handOver posts each of a host's sheets once it is wanted.
+func (s *spool) handOver(ctx context.Context, board bulletin.Board, host string) error {
+	for second, last := 0, false; !last; second++ {
+		_, err := factWanted.of(second).await(ctx, board)
+		if err != nil {
+			return err
+		}
+		var packed []byte
+		if last, err = factWritten.of(second).await(ctx, s.written); err == nil {
+			packed, err = os.ReadFile(s.path(second))
+		}
+		name := factSheet.of(host).of(second)
+		if err != nil {
+			return name.post(ctx, board, sheet{}, err)
+		}
+		if err := errors.Join(board.Post(ctx, string(name), packed), os.Remove(s.path(second))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// playLoad plays this host's share of the load, and spools its history.
+func (h *host) playLoad(ctx context.Context, start time.Time, healed <-chan struct{}) error {
+	steps, ctx := errgroup.WithContext(ctx)
+	writing, ended := context.WithCancel(ctx)
+	steps.Go(func() (err error) { h.account.Checks, err = h.spool.write(writing, start); return err })
+	steps.Go(func() error {
+		defer ended()
+		shares := h.loadHosts()
+		_, err := h.generator.Run(ctx, load.Plan{
+			Scenario: h.Scenario, Scale: h.Scale, Share: slices.Index(shares, h.Host), Shares: len(shares),
+			Start: start, Healed: healed, Ended: h.spool.add,
+		})
+		return err
+	})
+	return steps.Wait()
+}
+
+// openSpool offers this host's history to the first, until the host is closed.
+func (h *host) openSpool() error {
+	h.spool = &spool{dir: h.dir, written: bulletin.New()}
+	ctx, cancel := context.WithCancel(context.Background())
+	var handing sync.WaitGroup
+	handing.Go(func() {
+		if err := h.spool.handOver(ctx, h.board, h.Name); err != nil && ctx.Err() == nil {
+			h.say("cannot hand over the history: %v", err)
+		}
+	})
+	h.closeSpool = func() { cancel(); handing.Wait() }
+	return os.MkdirAll(h.dir, 0o700)
+}
+
+// collect yields the checks that ended in each second, on all hosts.
+func (l *leader) collect(ctx context.Context) iter.Seq[[]history.Check] {
+	return func(yield func([]history.Check) bool) {
+		hosts := l.loadHosts()
+		_ = factWanted.of(0).post(ctx, l.board, true, nil) // The leader's own board never fails.
+		for second := 0; len(hosts) > 0 && ctx.Err() == nil; second++ {
+			_ = factWanted.of(second+1).post(ctx, l.board, true, nil)
+			sheets := make([]sheet, len(hosts))
+			parallel.AtMost(len(hosts), hosts, func(i int, h *Host) { sheets[i] = l.takeSheet(ctx, h.Name, second) })
+			var checks []history.Check
+			var unfinished []Host
+			for i, s := range sheets {
+				checks = append(checks, s.Checks...)
+				if !s.Last {
+					unfinished = append(unfinished, hosts[i])
+				}
+			}
+			hosts = unfinished
+			if !yield(checks) {
+				return
+			}
+		}
+	}
+}
+
+// takeSheet takes a sheet off the board. A host that is lost has no more.
+func (l *leader) takeSheet(ctx context.Context, host string, second int) sheet {
+	name := factSheet.of(host).of(second)
+	s, ok := hear(ctx, l, host, name)
+	_ = l.board.Post(ctx, string(name), nil)
+	s.Last = s.Last || !ok
+	return s
+}
