@@ -111,6 +111,10 @@ func (s *Stream) check() error {
 	case s.Trial != nil && (min(s.Trial.PassHonest, s.Trial.PassCheaters) < 0 || max(s.Trial.PassHonest, s.Trial.PassCheaters) > 1):
 		return errors.New("a trial's pass_honest and pass_cheaters are shares, from 0 to 1")
 	}
+	return s.checkLists()
+}
+
+func (s *Stream) checkLists() error {
 	for i, point := range s.Rate {
 		if point[0] < 0 || point[1] < 0 || i > 0 && point[0] < s.Rate[i-1][0] {
 			return fmt.Errorf("rate point %d is negative, or earlier than the one before", i+1)
