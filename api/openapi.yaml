@@ -1573,7 +1573,8 @@ paths:
       operationId: drain
       tags: [operator]
       summary: Keep verifiers out of new challenges
-      security: [{apiKey: [admin]}]
+      description: Only an admin key can force it.
+      security: [{apiKey: [drain]}]
       parameters:
         - $ref: '#/components/parameters/node'
         - $ref: '#/components/parameters/force'
@@ -1599,7 +1600,7 @@ paths:
       operationId: undrain
       tags: [operator]
       summary: 'Put drained verifiers back, and name them'
-      security: [{apiKey: [admin]}]
+      security: [{apiKey: [drain]}]
       parameters:
         - $ref: '#/components/parameters/node'
       responses:
@@ -1973,7 +1974,7 @@ components:
           items: {type: string}
           minItems: 1
           maxItems: 64
-        expires_at: {type: string, format: date-time, description: Ends a tenant's key by the ledger's time.}
+        expires_at: {type: string, format: date-time, description: Ends the key by the ledger's time.}
         created_at: {type: string, format: date-time}
         revoked_at: {type: string, format: date-time}
         secret:
@@ -2903,7 +2904,7 @@ components:
           items: {type: string}
           minItems: 1
           maxItems: 64
-        expires_at: {type: string, format: date-time, description: Ends a tenant's key by the ledger's time.}
+        expires_at: {type: string, format: date-time, description: Ends the key by the ledger's time.}
     NewFleetToken:
       description: 'Asks for a join token, with which agents enrol their own keys.'
       type: object
@@ -3216,9 +3217,9 @@ components:
         disk_bytes: {type: integer, format: int64, minimum: 0}
         safe_to_stop: {type: boolean}
     Scope:
-      description: 'A tenant''s key has any of check, audit, feed, regions, fleet, erase and hold. monitor and admin are the operator''s.'
+      description: 'A tenant''s key has any of check, audit, feed, regions, fleet, erase and hold. monitor, drain and admin are the operator''s, and each includes the one before.'
       type: string
-      enum: [check, audit, feed, regions, fleet, erase, hold, monitor, admin]
+      enum: [check, audit, feed, regions, fleet, erase, hold, monitor, drain, admin]
     Server:
       description: An enrolled server.
       type: object
@@ -3553,6 +3554,13 @@ components:
         verifiers: {type: array, items: {$ref: '#/components/schemas/VerifierStatus'}}
         zones: {type: array, items: {$ref: '#/components/schemas/ZoneStatus'}}
         upgrade: {$ref: '#/components/schemas/Upgrade'}
+        failure_tolerance:
+          description: How many more nodes of each role can fail before checks stop.
+          type: object
+          required: [replicas, coordinators]
+          properties:
+            replicas: {type: integer}
+            coordinators: {type: integer}
         losses:
           description: 'The regions of which less can be confirmed than if every verifier were in service, the worst first.'
           type: array
@@ -3780,6 +3788,7 @@ components:
         note: {type: string}
         draining: {type: boolean}
         busy: {type: number, description: The share of its capacity in use.}
+        run: {type: string, description: It changes each time that its process starts.}
         unstamped: {type: boolean, description: 'Its host gives it no usable packet stamps, so its round trips come out longer.'}
     Waiver:
       description: >-

@@ -3,7 +3,7 @@ package api
 // Scope is one thing that an API key may do.
 type Scope string
 
-// A tenant's key has any of the first seven. ScopeAdmin and ScopeMonitor belong to the operator.
+// A tenant's key has any of the first seven. The others belong to the operator.
 const (
 	// ScopeCheck asks for challenges.
 	ScopeCheck Scope = "check"
@@ -21,6 +21,8 @@ const (
 	ScopeHold Scope = "hold"
 	// ScopeMonitor reads the cluster's state, and no tenant's verdicts.
 	ScopeMonitor Scope = "monitor"
+	// ScopeDrain is ScopeMonitor, and also drains and undrains verifiers, though never by force.
+	ScopeDrain Scope = "drain"
 	// ScopeAdmin does everything, for any tenant that the request names.
 	ScopeAdmin Scope = "admin"
 )

@@ -33,6 +33,24 @@ type Status struct {
 	Losses  []Drop       `json:"losses"`
 	Zones   []ZoneStatus `json:"zones"`
 	Upgrade Upgrade      `json:"upgrade,omitzero"`
+	// FailureTolerance is absent from the answers of release 0.5.1.
+	FailureTolerance *FailureTolerance `json:"failure_tolerance,omitzero"`
+}
+
+// Draining names the verifiers that are.
+func (s Status) Draining() (names []string) {
+	for _, v := range s.Verifiers {
+		if v.Draining {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
+// FailureTolerance is how many more nodes of each role can fail before checks stop.
+type FailureTolerance struct {
+	Replicas     int `json:"replicas"`
+	Coordinators int `json:"coordinators"`
 }
 
 // NodeTrouble is why a running node may not obey a revocation, renew its certificate or date verdicts rightly.
@@ -95,6 +113,8 @@ type VerifierStatus struct {
 	Position Point  `json:"position"`
 	// Version is its release, if it has checked in lately.
 	Version string `json:"version,omitzero"`
+	// Run changes each time that its process starts.
+	Run string `json:"run,omitzero"`
 	// Up says that its heartbeats arrive, that it is not stopping and that it has its listed key.
 	Up bool `json:"up"`
 	// InService says that new challenges may name it.

@@ -30,7 +30,7 @@ type NewAPIKey struct {
 	Label string `json:"label,omitzero"`
 	// Regions, if set, are the only ones whose verdicts it reads. Its one scope must be ScopeFeed.
 	Regions []string `json:"regions,omitzero"`
-	// ExpiresAt, if set, ends a tenant's key by the ledger's time.
+	// ExpiresAt, if set, ends the key by the ledger's time.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 

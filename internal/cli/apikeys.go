@@ -34,6 +34,7 @@ A key for the tenant that --tenant names can have the scopes:
   hold     keep the tenant's subjects from erasure
 An operator's key names no tenant, and can have:
   monitor  read the cluster's state, and no verdicts
+  drain    also drain and undrain verifiers, though never by force
   admin    do everything, for any tenant`,
 		Example: `  (umask 077; regioncheck api-keys create --tenant northline --scope check,audit --label backend > northline.key)
   regioncheck api-keys create --tenant northline --scope feed --region US-NJ --expires 2028-01-01
@@ -53,7 +54,7 @@ An operator's key names no tenant, and can have:
 	command.Flags().StringSliceVar(&scopes, "scope", nil, "what the key may do; repeat it, or separate scopes with commas")
 	command.Flags().StringVar(&wanted.Label, "label", "", "what the key is for")
 	command.Flags().StringArrayVar(&wanted.Regions, "region", nil, "a region whose verdicts the key may read; repeat it for more; default: all")
-	timeFlag(command.Flags(), &wanted.ExpiresAt, "expires", "end a tenant's key at this date or time")
+	timeFlag(command.Flags(), &wanted.ExpiresAt, "expires", "end the key at this date or time")
 	needFlags(command, "scope")
 	return command
 }

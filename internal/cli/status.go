@@ -68,6 +68,9 @@ func writeStatus(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", cmp.Or(z.Name, "(none)"), strings.Join(z.Nodes, ", "),
 			strings.TrimSuffix(yesNo(z.SafeToLose)+": "+strings.Join(z.Reasons, "; "), ": "))
 	}
+	if t := s.FailureTolerance; t != nil {
+		fmt.Fprintf(w, "\nChecks go on if %d more of the replicas fail, and %d more of the coordinators.\n", t.Replicas, t.Coordinators)
+	}
 	out := slices.DeleteFunc(slices.Clone(s.Verifiers), func(v api.VerifierStatus) bool { return v.InService })
 	fmt.Fprintf(w, "\n%d of %d verifiers are in service, as %s sees them.\n", len(s.Verifiers)-len(out), len(s.Verifiers), s.Coordinator)
 	if len(out) > 0 {

@@ -14,11 +14,12 @@ import (
 )
 
 func (a *app) verifiersCommand() *cobra.Command {
-	return parent("verifiers", "Add, drain, retire and revoke verifiers",
+	return parent("verifiers", "Add, drain, restart, retire and revoke verifiers",
 		a.verifiersAddCommand(),
 		a.verifiersListCommand(),
 		a.verifiersDrainCommand(),
 		a.verifiersUndrainCommand(),
+		a.verifiersRollCommand(),
 		a.verifiersResurveyCommand(),
 		addPeopleFlag(a.verifiersRetireCommand()),
 		a.verifiersRevokeCommand(),
@@ -139,13 +140,7 @@ func drain(cmd *cobra.Command, service *operator.Client, force bool, verifiers .
 	} else if peopleFile(cmd) == "" {
 		return service.Drain(ctx, false, verifiers...)
 	}
-	var draining []string
-	for _, v := range status.Verifiers {
-		if v.Draining {
-			draining = append(draining, v.Name)
-		}
-	}
-	return service.DrainWeighed(ctx, draining, verifiers...)
+	return service.DrainWeighed(ctx, status.Draining(), verifiers...)
 }
 
 func (a *app) verifiersUndrainCommand() *cobra.Command {

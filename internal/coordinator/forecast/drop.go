@@ -13,6 +13,9 @@ import (
 // A drop is set against these shares of those who are confirmed, and of all.
 const leastOfConfirmed, leastOfAll = 0.1, 0.02
 
+// WeighedPlaces stand for a region's area when a change is weighed.
+const WeighedPlaces = 400
+
 // Fleet gives listings as the picker wants them.
 func Fleet(listings []api.Listing) []pick.Verifier {
 	fleet := make([]pick.Verifier, len(listings))

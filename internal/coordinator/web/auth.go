@@ -132,6 +132,9 @@ func (r *Request) mayAnswer(ctx context.Context, to route) error {
 
 // Allows reports whether the request's key has the scope.
 func (r *Request) Allows(scope api.Scope) bool {
+	if scope == api.ScopeMonitor && slices.Contains(r.Key.Scopes, api.ScopeDrain) {
+		return true
+	}
 	return slices.Contains(r.Key.Scopes, scope) || slices.Contains(r.Key.Scopes, api.ScopeAdmin)
 }
 

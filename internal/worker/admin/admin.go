@@ -83,8 +83,8 @@ func Mount(rt *web.Router, config Config) Losses {
 	rt.JSON("POST /v1/nodes/{name}/rotate", api.ScopeAdmin, s.rotateNode)
 	rt.JSON("POST /v1/nodes/{name}/revoke", api.ScopeAdmin, s.revokeVerifier)
 	rt.JSON("POST /v1/nodes/{name}/resurvey", api.ScopeAdmin, s.resurvey)
-	rt.JSON("POST /v1/drain", api.ScopeAdmin, s.drain)
-	rt.JSON("POST /v1/undrain", api.ScopeAdmin, s.undrain)
+	rt.JSON("POST /v1/drain", api.ScopeDrain, s.drain)
+	rt.JSON("POST /v1/undrain", api.ScopeDrain, s.undrain)
 	rt.JSON("POST /v1/upgrade/finish", api.ScopeAdmin, s.finishUpgrade)
 
 	rt.JSON("GET /v1/keyring", api.ScopeMonitor, s.keyring)

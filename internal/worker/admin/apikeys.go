@@ -20,7 +20,7 @@ const maxLabelBytes = 200
 
 var (
 	tenantScopes   = []api.Scope{api.ScopeCheck, api.ScopeAudit, api.ScopeFeed, api.ScopeRegions, api.ScopeFleet, api.ScopeErase, api.ScopeHold}
-	operatorScopes = []api.Scope{api.ScopeMonitor, api.ScopeAdmin}
+	operatorScopes = []api.Scope{api.ScopeMonitor, api.ScopeDrain, api.ScopeAdmin}
 )
 
 func describeAPIKey(hash string, key *catalog.APIKey) api.APIKey {
@@ -60,9 +60,9 @@ func checkAPIKey(wanted api.NewAPIKey) error {
 	return nil
 }
 
-var limitedKeys = version.Since(version.V2, "the feed, and API keys that expire")
+var limitedKeys = version.Since(version.V2, "the feed, and API keys that expire or only drain")
 
-// checkLimits refuses a key whose regions or expiry would not hold. No operator's key expires, so that no clock can lock the operator out.
+// checkLimits refuses a key whose regions or expiry would not hold.
 func checkLimits(tx *catalog.Tx, key *catalog.APIKey) error {
 	expires := !key.Expires.IsZero()
 	switch {
@@ -70,11 +70,9 @@ func checkLimits(tx *catalog.Tx, key *catalog.APIKey) error {
 		return api.Refuse(api.CodeBadRequest, "a key that is held to regions must have the scope feed, and no other")
 	case key.Regions != nil && (len(key.Regions) == 0 || len(key.Regions) > api.MaxRegions):
 		return api.Refuse(api.CodeBadRequest, "regions must have from 1 to %d names", api.MaxRegions)
-	case expires && key.Tenant == "":
-		return api.Refuse(api.CodeBadRequest, "only a tenant's key can expire")
 	case expires && !key.Expires.After(key.Created):
 		return api.Refuse(api.CodeBadRequest, "expires_at must be in the future")
-	case !expires && !slices.Contains(key.Scopes, api.ScopeFeed):
+	case !expires && !slices.Contains(key.Scopes, api.ScopeFeed) && !slices.Contains(key.Scopes, api.ScopeDrain):
 		return nil
 	}
 	for _, name := range key.Regions {
@@ -110,7 +108,7 @@ func (s *service) createAPIKey(r *web.Request) (any, error) {
 		if slices.Contains(key.Scopes, api.ScopeFeed) {
 			catalog.EnsureFeedSalt(tx, key.Tenant)
 		}
-		if isAdmin(&key) {
+		if slices.Contains(key.Scopes, api.ScopeAdmin) {
 			tx.Describe("created the admin key %s", hash[:catalog.IDDigits])
 		}
 		tx.Describe("created the API key %s", hash[:catalog.IDDigits])
@@ -129,8 +127,8 @@ func (s *service) revokeAPIKey(r *web.Request) (any, error) {
 				break
 			}
 			key, _ := catalog.APIKeys.Read(tx, hash)
-			if isAdmin(&key) && !hasOtherAdmin(tx, hash) {
-				return nil, api.Refuse(api.CodeConflict, "this is the last admin key: create another first")
+			if isLastingAdmin(&key) && !hasOtherAdmin(tx, hash) {
+				return nil, api.Refuse(api.CodeConflict, "this is the last admin key that does not expire: create another first")
 			}
 			key.Revoked = cmp.Or(key.Revoked, tx.Now())
 			catalog.APIKeys.Put(tx, hash, key)
@@ -142,15 +140,16 @@ func (s *service) revokeAPIKey(r *web.Request) (any, error) {
 	})
 }
 
-func isAdmin(key *catalog.APIKey) bool {
-	return key.Revoked.IsZero() && slices.Contains(key.Scopes, api.ScopeAdmin)
+// isLastingAdmin holds for at least one key, so that no clock can lock the operator out.
+func isLastingAdmin(key *catalog.APIKey) bool {
+	return key.Revoked.IsZero() && key.Expires.IsZero() && slices.Contains(key.Scopes, api.ScopeAdmin)
 }
 
 // hasOtherAdmin also makes the change depend on the key that it finds, so two admin keys cannot
 // revoke each other.
 func hasOtherAdmin(tx *catalog.Tx, except string) bool {
 	for hash, key := range catalog.APIKeys.All(tx.Snapshot(), "") {
-		if hash != except && isAdmin(key) {
+		if hash != except && isLastingAdmin(key) {
 			catalog.APIKeys.Read(tx, hash)
 			return true
 		}

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// mostWeighed bounds the work of one question to about a second: so many regions, with so many places in each.
-	mostWeighed, weighedPlaces = 32, 400
+	// mostWeighed bounds the work of one question to about a second: so many regions.
+	mostWeighed = 32
 	// weighedKm is how far from a region's centre a stopped verifier may still matter.
 	weighedKm = 3000
 )
@@ -46,7 +46,7 @@ func (s *service) drop(ctx context.Context, v *view, r centred, before, after []
 		return api.Drop{}, err
 	}
 	service := api.InService{Speed: v.Speed, Verifiers: bare(before)}
-	drop := forecast.Changing(shape.Region, forecast.Evenly(shape.Region, weighedPlaces), service, bare(after))
+	drop := forecast.Changing(shape.Region, forecast.Evenly(shape.Region, forecast.WeighedPlaces), service, bare(after))
 	drop.Region, drop.Of = r.name, api.OfArea
 	return drop, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -66,6 +67,7 @@ func (s *service) status(r *web.Request) (any, error) {
 	}
 	v.Troubles = append(v.Troubles, v.lateLedger(s.Catalog.Now(), time.UnixMilli(s.Roster.DateMs()))...)
 	v.Troubles = append(v.Troubles, v.tooOld()...)
+	v.FailureTolerance = v.failureTolerance()
 	v.showReleases()
 	return v.Status, nil
 }
@@ -152,7 +154,7 @@ func (s *service) verifiersAt(snapshot *catalog.Snapshot) *view {
 		heard, up := s.Roster.Member(name).Status()
 		v.Verifiers = append(v.Verifiers, api.VerifierStatus{
 			Name: name, Address: verifier.UDP, Metro: listing.Metro, Position: listing.Position, Up: live != standing.Down,
-			InService: state == standing.InService, Problems: routes.Problems(),
+			InService: state == standing.InService, Problems: routes.Problems(), Run: strconv.FormatUint(heard.Run, 16),
 			Standing: string(verifier.Standing), Note: verifier.Note, Draining: verifier.Draining, Busy: busy, Unstamped: up && heard.Unstamped,
 		})
 	}

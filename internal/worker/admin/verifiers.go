@@ -29,6 +29,9 @@ func (s *service) listings(r *web.Request) (any, error) {
 }
 
 func (s *service) drain(r *web.Request) (any, error) {
+	if forced(r) && !r.Allows(api.ScopeAdmin) {
+		return nil, api.Refuse(api.CodeForbidden, "only an admin key can force a drain")
+	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		takeTurn(tx)
 		view, impact, err := s.impactOfNamed(r)

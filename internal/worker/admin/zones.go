@@ -35,6 +35,31 @@ func (v *view) zones(anchors map[string][]string) (zones []api.ZoneStatus) {
 	return zones
 }
 
+// failureTolerance takes the worst case, since replicas that do not all hear each other are not alike.
+func (v *view) failureTolerance() *api.FailureTolerance {
+	var working []string
+	for _, r := range v.Replicas {
+		if r.Problem == "" {
+			working = append(working, r.Name)
+		}
+	}
+	tolerance := &api.FailureTolerance{Replicas: len(working)}
+	for chosen := 1; chosen < 1<<len(working); chosen++ { // A ledger has at most nine.
+		var failed []string
+		for i, name := range working {
+			if chosen>>i&1 == 1 {
+				failed = append(failed, name)
+			}
+		}
+		if v.ledgerHarm(failed) != "" {
+			tolerance.Replicas = min(tolerance.Replicas, len(failed)-1)
+		}
+	}
+	ready := slices.DeleteFunc(slices.Clone(v.Coordinators), func(c api.CoordinatorStatus) bool { return !c.Ready })
+	tolerance.Coordinators = max(len(ready)-1, 0)
+	return tolerance
+}
+
 // ready answers clients' pings, and so must cost next to nothing.
 func (s *service) ready(r *web.Request) (any, error) {
 	r.Pad()

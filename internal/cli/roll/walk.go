@@ -1,0 +1,156 @@
+package roll
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"regioncheck/api"
+	"regioncheck/client/operator"
+	"regioncheck/internal/base/parallel"
+	"regioncheck/internal/base/sleep"
+)
+
+const (
+	// pollInterval is how often the cluster is asked whether a wave is back.
+	pollInterval = time.Second
+	// undoTimeout bounds the undraining of a wave that has failed or was interrupted.
+	undoTimeout = 30 * time.Second
+)
+
+// Walk restarts waves, one after another. Each is drained, left until no challenge names it, restarted, seen to run
+// again and undrained.
+//
+// The service has the last word on every drain, since it knows tenants' own regions and what has failed since the plan
+// was made. A wave that it refuses is halved.
+//
+// However a walk ends, it undrains what it drained. A verifier that did not come back is then down, and alerts say so.
+type Walk struct {
+	// Cells are the clusters that use the verifiers.
+	Cells   []*operator.Client
+	Restart func(ctx context.Context, verifier string) error
+	// Timeout is how long a wave may take to restart and come back.
+	Timeout time.Duration
+	// Tell reports progress.
+	Tell func(format string, args ...any)
+
+	// Restarted and Refused grow as it goes. Refused are the verifiers that the service could not spare even alone.
+	Restarted, Refused []string
+}
+
+// Roll restarts one wave.
+func (w *Walk) Roll(ctx context.Context, wave Wave) error {
+	safe, err := w.isSafe(ctx, wave)
+	switch half := len(wave.Verifiers) / 2; {
+	case err != nil:
+		return err
+	case safe:
+		return w.rollTogether(ctx, wave)
+	case half == 0:
+		w.Refused = append(w.Refused, wave.Verifiers...)
+		return nil
+	default:
+		if err := w.Roll(ctx, Wave{wave.Verifiers[:half], wave.Costly}); err != nil {
+			return err
+		}
+		return w.Roll(ctx, Wave{wave.Verifiers[half:], wave.Costly})
+	}
+}
+
+func (w *Walk) isSafe(ctx context.Context, wave Wave) (bool, error) {
+	for _, cell := range w.Cells {
+		impact, err := cell.Impact(ctx, wave.Verifiers...)
+		if err != nil {
+			return false, err
+		}
+		onlyDrops := len(impact.Reasons) == len(impact.Drops)
+		if accepted := impact.Safe || wave.unavoidable() && onlyDrops; !accepted {
+			w.Tell("Not safe to stop %s: %s.", strings.Join(wave.Verifiers, ", "), strings.Join(impact.Reasons, "; "))
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// unavoidable reports whether no smaller wave would cost a region less of its confirmed share.
+func (w Wave) unavoidable() bool { return w.Costly || len(w.Verifiers) == 1 }
+
+func (w *Walk) rollTogether(ctx context.Context, wave Wave) error {
+	failure := w.drainAndRestart(ctx, wave)
+	undoing, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoTimeout)
+	defer cancel()
+	for _, cell := range w.Cells {
+		if _, err := cell.Undrain(undoing, wave.Verifiers...); err != nil {
+			failure = errors.Join(failure, fmt.Errorf("%s may still be drained: %w", strings.Join(wave.Verifiers, ", "), err))
+		}
+	}
+	if failure != nil {
+		return failure
+	}
+	ctx, cancel = context.WithTimeout(ctx, w.Timeout)
+	defer cancel()
+	for _, cell := range w.Cells {
+		if err := await(ctx, cell, wave, "back in service", func(v api.VerifierStatus) bool { return v.InService }); err != nil {
+			return err
+		}
+	}
+	w.Restarted = append(w.Restarted, wave.Verifiers...)
+	return nil
+}
+
+func (w *Walk) drainAndRestart(ctx context.Context, wave Wave) error {
+	for _, cell := range w.Cells {
+		if err := drain(ctx, cell, wave); err != nil {
+			return err
+		}
+	}
+	if err := sleep.For(ctx, api.ChallengeLife); err != nil {
+		return err
+	}
+	before, err := w.Cells[0].Status(ctx)
+	if err != nil {
+		return err
+	}
+	runs := map[string]string{}
+	for _, v := range before.Verifiers {
+		runs[v.Name] = v.Run
+	}
+	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
+	defer cancel()
+	if err := parallel.Try(len(wave.Verifiers), wave.Verifiers, func(_ int, name *string) error { return w.Restart(ctx, *name) }); err != nil {
+		return err
+	}
+	return await(ctx, w.Cells[0], wave, "seen to start again", func(v api.VerifierStatus) bool { return v.Up && v.Run != runs[v.Name] })
+}
+
+func drain(ctx context.Context, cell *operator.Client, wave Wave) error {
+	if !wave.unavoidable() {
+		_, err := cell.Drain(ctx, false, wave.Verifiers...)
+		return err
+	}
+	status, err := cell.Status(ctx)
+	if err == nil {
+		_, err = cell.DrainWeighed(ctx, status.Draining(), wave.Verifiers...)
+	}
+	return err
+}
+
+// await returns once every verifier of a wave is as wanted. It rides out a coordinator's faults.
+func await(ctx context.Context, cell *operator.Client, wave Wave, wanted string, is func(api.VerifierStatus) bool) error {
+	waiting := slices.Clone(wave.Verifiers)
+	for {
+		status, _ := cell.Status(ctx)
+		for _, v := range status.Verifiers {
+			waiting = slices.DeleteFunc(waiting, func(name string) bool { return name == v.Name && is(v) })
+		}
+		if len(waiting) == 0 {
+			return nil
+		}
+		if sleep.For(ctx, pollInterval) != nil {
+			return fmt.Errorf("not %s in time: %s", wanted, strings.Join(waiting, ", "))
+		}
+	}
+}
