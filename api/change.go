@@ -20,6 +20,8 @@ const (
 	ChangeLeastAge  ChangeKind = "least_age"
 	ChangeZones     ChangeKind = "zones"
 	ChangeRecheck   ChangeKind = "recheck"
+	// ChangeReading begins an hour in which one of the operator's keys reads the tenant's verdicts or servers.
+	ChangeReading ChangeKind = "reading"
 )
 
 // Change is one change to a tenant's settings, regions, API keys, servers, join tokens or holds, or an erasure.

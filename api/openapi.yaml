@@ -610,6 +610,26 @@ paths:
         4XX: {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/RetryLater'}
 
+  /v1/usage:
+    get:
+      operationId: getUsage
+      tags: [audit]
+      summary: The tenant's verdicts, counted by day and outcome
+      description: The counts come from the audit log, and include verdicts that have since been erased or have expired.
+      security: [{apiKey: [audit]}]
+      parameters:
+        - {name: from, in: query, schema: {type: string, format: date}, description: 'The first day, in UTC.'}
+        - {name: to, in: query, schema: {type: string, format: date}, description: The day after the last.}
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Usage'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/RetryLater'}
+
   /v1/audit/shared-changes:
     get:
       operationId: readSharedChanges
@@ -2489,7 +2509,7 @@ components:
     ChangeKind:
       description: What was changed.
       type: string
-      enum: [region, api_key, server, join_token, tenant, erasure, hold, least_age, zones, recheck]
+      enum: [region, api_key, server, join_token, tenant, erasure, hold, least_age, zones, recheck, reading]
     Change:
       description: One change, and who made it.
       type: object
@@ -3637,6 +3657,7 @@ components:
           minimum: 0
           maximum: 1000000
         created_at: {type: string, format: date-time}
+        closed: {type: boolean, description: It gets no challenges.}
         retention_days: {type: integer, description: How long its verdicts are kept. It is absent if that is for ever.}
     TenantSettings:
       description: >-
@@ -3654,6 +3675,7 @@ components:
           type: number
           minimum: 0
           maximum: 1000000
+        closed: {type: boolean, description: 'A closed tenant gets no challenges, and its verdicts stay. Leave it out to keep the present value.'}
         retention_days:
           description: How long its verdicts are kept, or 0 for ever. Leave it out to keep the present value. A change takes effect after a day.
           type: integer
@@ -3766,6 +3788,18 @@ components:
         active: {type: integer, format: int64, minimum: 0, description: The cluster version.}
         supported: {type: integer, format: int64, minimum: 0, description: The newest that the answering coordinator supports.}
         waiting: {type: array, items: {type: string}, description: The fixes and features that begin when the upgrade is finished.}
+    Usage:
+      type: object
+      required: [days, complete]
+      properties:
+        days: {type: array, items: {$ref: '#/components/schemas/DayUsage'}, description: In order. A day with no verdict is left out.}
+        complete: {type: boolean, description: 'Every verdict that was returned before the request is counted. If not, ask again.'}
+    DayUsage:
+      type: object
+      required: [day, outcomes]
+      properties:
+        day: {type: string, format: date}
+        outcomes: {type: object, additionalProperties: {type: integer, format: int64}, description: The number of verdicts with each outcome.}
     VerifierStatus:
       description: The state of one verifier.
       type: object

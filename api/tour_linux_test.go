@@ -153,6 +153,7 @@ func (s *server) fleet(t *testing.T) {
 	ok[none](t, s, key, "POST /v1/fleet/removals", []string{"a", "b"})
 	ok[none](t, s, key, "GET /v1/audit/changes?after=1", nil)
 	ok[none](t, s, key, "GET /v1/audit/shared-changes", nil)
+	ok[none](t, s, key, "GET /v1/usage?from=2020-01-01", nil)
 	ok[none](t, s, key, "GET /v1/audit/set-aside?cursor=", nil)
 }
 

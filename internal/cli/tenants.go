@@ -13,7 +13,29 @@ import (
 )
 
 func (a *app) tenantsCommand() *cobra.Command {
-	return parent("tenants", "Add, change and list tenants", a.tenantsAddCommand(), a.tenantsSetCommand(), a.tenantsListCommand())
+	return parent("tenants", "Add, change, close and list tenants, and count their verdicts",
+		a.tenantsAddCommand(), a.tenantsSetCommand(), a.tenantsListCommand(), a.tenantsUsageCommand(),
+		a.settingClosed(true, &cobra.Command{
+			Use: "close NAME", Short: "Refuse a tenant all further challenges", Example: "  regioncheck tenants close northline",
+			Long: `Refuse a tenant, and the agents of its servers, all further challenges. Its verdicts stay until their retention ends,
+and its API keys can read and erase them until they are revoked.`,
+		}),
+		a.settingClosed(false, &cobra.Command{Use: "reopen NAME", Short: "Serve a closed tenant again", Example: "  regioncheck tenants reopen northline"}))
+}
+
+func (a *app) settingClosed(closed bool, command *cobra.Command) *cobra.Command {
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+		if err := checkTenantExists(cmd.Context(), service, args[0]); err != nil {
+			return err
+		}
+		tenant, err := service.PutTenant(cmd.Context(), args[0], api.TenantSettings{Closed: &closed})
+		if err != nil {
+			return err
+		}
+		return a.print(cmd, tenant, func(w io.Writer) { writeTenants(w, tenant) })
+	})
+	return command
 }
 
 func (a *app) tenantsAddCommand() *cobra.Command {
@@ -82,6 +104,9 @@ func (a *app) tenantsListCommand() *cobra.Command {
 func writeTenants(w io.Writer, tenants ...api.Tenant) {
 	fmt.Fprintln(w, "TENANT\tFRESH FOR\tSUBJECT RATE\tADDED\tKEPT FOR")
 	for _, t := range tenants {
+		if t.Closed != nil {
+			t.Name += " (closed)"
+		}
 		kept := "ever"
 		if t.RetentionDays != nil {
 			kept = fmt.Sprint(*t.RetentionDays, " days")

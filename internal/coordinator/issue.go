@@ -123,6 +123,9 @@ func (c *Coordinator) admitFor(plan *plan, tenantName, account string, ask *api.
 	if !ok {
 		return nil, api.Refuse(api.CodeForbidden, "there is no tenant %.80q", tenantName)
 	}
+	if tenant.Closed {
+		return nil, api.Refuse(api.CodeForbidden, "the tenant %s is closed", tenantName)
+	}
 	subjectRate := tenant.SubjectRate
 	if account != tenantName {
 		subjectRate = owedRate

@@ -28,6 +28,7 @@ import (
 	"regioncheck/internal/worker/audit"
 	"regioncheck/internal/worker/console"
 	"regioncheck/internal/worker/removal"
+	"regioncheck/internal/worker/usage"
 	"regioncheck/internal/worker/watch"
 )
 
@@ -160,8 +161,10 @@ func (w *worker) routes(p *parts) (*web.Router, []func(context.Context)) {
 	removals.Mount(router)
 	admin.MountRegions(router, admin.Config{Catalog: p.catalog, Program: program, Log: w.Log})
 	console.Mount(router, console.Config{Ledger: p.ledger, Catalog: p.catalog})
+	counts := &usage.Service{Ledger: p.ledger, Catalog: p.catalog, Log: w.Log}
+	counts.Mount(router)
 	ready := func() bool { return w.latest.Load().Ready && p.catalog.Fresh() }
-	return router, []func(context.Context){removals.Run, func(ctx context.Context) { servers.Run(ctx, ready) }}
+	return router, []func(context.Context){removals.Run, counts.Run, func(ctx context.Context) { servers.Run(ctx, ready) }}
 }
 
 // follow takes in news until it ends, as it does when the coordinator dies.

@@ -83,7 +83,7 @@ func (r *Request) update(change func(tx *catalog.Tx) error) (found *receipt, err
 			if err := refuseEnded(r.catalog, &key, known); err != nil {
 				return err
 			}
-			tx.By(api.Actor{APIKey: r.KeyHash[:catalog.IDDigits], Label: r.Key.Label, Operator: r.Key.Tenant == ""})
+			tx.By(r.actor())
 		}
 		if id == "" {
 			return change(tx)

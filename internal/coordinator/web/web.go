@@ -164,6 +164,9 @@ func (rt *Router) serve(e *exchange, plain *http.Request, to route) error {
 	if err == nil && to.scope != Public && to.scope != api.ScopeCheck {
 		err = r.admit(to.forwarded)
 	}
+	if err == nil {
+		err = r.recordReading(to)
+	}
 	if err != nil {
 		return err
 	}

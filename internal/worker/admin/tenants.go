@@ -7,6 +7,7 @@ import (
 
 	"regioncheck/api"
 	"regioncheck/internal/base/spelling"
+	"regioncheck/internal/base/version"
 	"regioncheck/internal/cluster/catalog"
 	"regioncheck/internal/coordinator/web"
 )
@@ -17,10 +18,15 @@ const (
 	maxSubjectRate  = 1e6
 )
 
+var closing = version.Since(version.V2, "closing a tenant")
+
 func describeTenant(name string, t *catalog.Tenant) api.Tenant {
 	settings := api.TenantSettings{FreshSeconds: t.FreshSeconds, SubjectRate: t.SubjectRate}
 	if t.RetentionDays != 0 {
 		settings.RetentionDays = &t.RetentionDays
+	}
+	if t.Closed {
+		settings.Closed = &t.Closed
 	}
 	return api.Tenant{Name: name, TenantSettings: settings, CreatedAt: t.Created}
 }
@@ -63,6 +69,12 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 		// The first setting after a recovery counts even if it is the same, or a late list would replace it.
 		if days != nil && (*days != tenant.RetentionDays || s.Catalog.RecoveredSince(uint64(max(tenant.RetentionSet.UnixMicro(), 0)))) {
 			tenant.RetentionDays, tenant.RetentionSet = *days, laterClock(tx)
+		}
+		if settings.Closed != nil {
+			if err := closing.Require(tx.Version()); err != nil {
+				return nil, err
+			}
+			tenant.Closed = *settings.Closed
 		}
 		catalog.Tenants.Put(tx, name, tenant)
 		return describeTenant(name, &tenant), nil
