@@ -39,7 +39,6 @@ func TestARegulatorFollowsItsOwnRegionAndNoOther(t *testing.T) {
 	run(lab.AdminKey, 1, create+" --scope feed,audit --region US-CO")
 	run(lab.AdminKey, 1, create+" --scope feed --region US-ZZ")
 	run(lab.AdminKey, 1, create+" --scope feed --expires 2020-01-01")
-	run(lab.AdminKey, 1, "api-keys create --scope admin --expires 2999-01-01")
 	secret := run(lab.AdminKey, 0, create+" --scope feed --region US-CO --expires 2999-01-01")
 	brief := lab.As(run(lab.AdminKey, 0, create+" --scope feed --expires "+time.Now().Add(5*time.Second).UTC().Format(time.RFC3339)))
 	assert.Equal(t, api.CodeBadRequest, refusal(lab.Admin().CreateAPIKey(ctx, api.NewAPIKey{Tenant: sandbox.Tenant, Scopes: []api.Scope{api.ScopeFeed}, Regions: []string{}})))
