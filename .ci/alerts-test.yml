@@ -11,8 +11,10 @@ tests:
       - eval_time: 10m
         alertname: RegioncheckWorkerFailing
         exp_alerts:
-          - exp_labels: {instance: c2}
-            exp_annotations: {summary: c2 keeps losing the process that serves reads. Its log says why.}
+          - exp_labels: {severity: ticket, instance: c2}
+            exp_annotations:
+              summary: c2 keeps losing the process that serves reads. Its log says why.
+              runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#a-node-is-down
   - name: probes are blocked to two of five verifiers at the tenth minute
     interval: 1m
     input_series:
@@ -34,23 +36,31 @@ tests:
       - eval_time: 11m
         alertname: RegioncheckVerifierUnreachable
         exp_alerts:
-          - exp_labels: {verifier: den-1, route: udp/ipv4, cause: no_reply}
-            exp_annotations: {summary: "Provers cannot use den-1 by udp/ipv4: no_reply. See regioncheck status."}
+          - exp_labels: {severity: ticket, verifier: den-1, route: udp/ipv4, cause: no_reply}
+            exp_annotations:
+              summary: "Provers cannot use den-1 by udp/ipv4: no_reply. See regioncheck status."
+              runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#a-verifier-is-unwell
       - eval_time: 11m
         alertname: RegioncheckRegionNotSurrounded
         exp_alerts:
-          - exp_labels: {region: US-CO}
-            exp_annotations: {summary: "US-CO has stopped being surrounded, so nobody can be confirmed there."}
+          - exp_labels: {severity: ticket, region: US-CO}
+            exp_annotations:
+              summary: "US-CO has stopped being surrounded, so nobody can be confirmed there."
+              runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#a-region-confirms-fewer
       - eval_time: 13m
         alertname: RegioncheckFewVerifiers
         exp_alerts:
-          - exp_labels: {instance: c1}
-            exp_annotations: {summary: c1 has under 90% of the verifiers in service. See regioncheck status.}
+          - exp_labels: {severity: ticket, instance: c1}
+            exp_annotations:
+              summary: c1 has under 90% of the verifiers in service. See regioncheck status.
+              runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#a-region-confirms-fewer
       - eval_time: 16m
         alertname: RegioncheckFewerConfirmed
         exp_alerts:
-          - exp_labels: {tenant: northline, region: US-CO}
-            exp_annotations: {summary: Only 0% of northline's checks in US-CO are confirmed.}
+          - exp_labels: {severity: page, tenant: northline, region: US-CO}
+            exp_annotations:
+              summary: Only 0% of northline's checks in US-CO are confirmed.
+              runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#a-region-confirms-fewer
   - name: one replica's disk is nearly full and its clock is two seconds fast
     interval: 1m
     input_series:
@@ -64,10 +74,14 @@ tests:
       - eval_time: 15m
         alertname: RegioncheckDiskFilling
         exp_alerts:
-          - exp_labels: {instance: l1}
-            exp_annotations: {summary: "The disk of l1 is 90% full, or will be full within a week."}
+          - exp_labels: {severity: ticket, instance: l1}
+            exp_annotations:
+              summary: "The disk of l1 is 90% full, or will be full within a week."
+              runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#storage
       - eval_time: 15m
         alertname: RegioncheckClockOffset
         exp_alerts:
-          - exp_labels: {instance: l1}
-            exp_annotations: {summary: "The clock of l1 is over a second from Prometheus's. Is its time daemon running?"}
+          - exp_labels: {severity: ticket, instance: l1}
+            exp_annotations:
+              summary: "The clock of l1 is over a second from Prometheus's. Is its time daemon running?"
+              runbook_url: file:///usr/share/doc/regioncheck/docs/operations-alerts.md#certificates-and-clocks

@@ -68,6 +68,11 @@ func TestEveryAlertFiresOnARealScrape(t *testing.T) {
 	const route = `regioncheck_verifier_route_failing{instance="c1",route="udp/ipv4",verifier="v1",cause=`
 	const rising, ending = "0+600x1500", "1x5 0x20"
 	alerttest.Check(t, "../../docs/operations-alerts.yml", healthy, map[string]alerttest.Case{
+		"RegioncheckNoLeader":                  with("regioncheck_ledger_leader", "0x10", 1),
+		"RegioncheckNoCoordinator":             with(`regioncheck_node_ready{.*"c1"`, "0x10", 1),
+		"RegioncheckBudgetBurningFast":         another("regioncheck_asks_total", `result="ok"`, `result="unavailable"`, rising, 3),
+		"RegioncheckBudgetBurning":             {Scrape: healthy.With(t, "regioncheck_(submission_seconds_count|asks_total)", rising), After: 3 * time.Minute},
+		"RegioncheckNoReplicaToSpare":          with("regioncheck_ledger_(ready|quorum)", "2x20", 10),
 		"RegioncheckNodeDown":                  with("regioncheck_node_ready", "0x10", 2),
 		"RegioncheckWorkerFailing":             with("regioncheck_worker_failures_total", rising, 10),
 		"RegioncheckNodeNotCheckingIn":         with("regioncheck_node_check_in_timestamp_seconds", "0x20", 10),

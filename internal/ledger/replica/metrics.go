@@ -44,6 +44,13 @@ func newMetrics(r *Replica) *metrics {
 	}
 	flag("leader", "1 if this replica leads.", func() bool { return r.currentStatus().Leader })
 	flag("ready", "1 if this replica has caught up and has a leader.", func() bool { return r.Ready() == nil })
+	gauge("quorum", "How many replicas the ledger needs, or 0 if this one has no vote.", func() float64 {
+		view := r.currentStatus().View
+		if self, member := view.Replica(r.cfg.Identity.Name); !member || self.Learner {
+			return 0
+		}
+		return float64(view.Quorum())
+	})
 	gauge("term", "Elections since the founding, or the last restore or force.", func() float64 { return float64(entry.Elections(r.currentStatus().Term)) })
 	gauge("applied_index", "The last applied entry of the log.", func() float64 { return float64(r.member().Applied) })
 	gauge("verdicts", "Verdicts stored.", func() float64 { return float64(r.member().Verdicts) })
