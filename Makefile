@@ -11,7 +11,7 @@ export CGO_ENABLED := 0
 at_least = $(shell share=$$(($$(nproc) / 4)); echo $$((share > $(1) ? share : $(1))))
 GO_TEST = $(GO) test -p $(call at_least,3) -parallel $(call at_least,6) -short -vet=off
 
-.PHONY: build test test-api lint cross test-arm64 demo promises sdk test-sdk package clean
+.PHONY: build test test-api lint cross test-arm64 demo promises sdk test-sdk package image clean
 
 # Builds bin/regioncheck and bin/regionlab. The compiler needs a sixth less time if it collects its garbage less often.
 build:
@@ -67,6 +67,10 @@ node_modules/.package-lock.json: package-lock.json
 # Writes a tarball and a .deb to dist/.
 package:
 	GO=$(GO) packaging/build.sh dist
+
+# Writes a container image to dist/. It needs umoci.
+image:
+	GO=$(GO) packaging/image.sh dist
 
 clean:
 	rm -rf bin dist

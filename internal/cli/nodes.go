@@ -17,7 +17,8 @@ import (
 
 func (a *app) nodesCommand() *cobra.Command {
 	return parent("nodes", "List nodes, rotate their own keys, and replace their machines",
-		a.nodesListCommand(), a.nodesWaitCommand(), a.nodesRotateCommand(), a.replaceCommand("", "nodes replace den-1"), a.nodesTokensCommand(), a.nodesRevokeTokenCommand())
+		a.nodesListCommand(), a.nodesWaitCommand(), a.nodesRotateCommand(), a.replaceCommand("", "nodes replace den-1"), a.nodesTokensCommand(), a.nodesRevokeTokenCommand(),
+		nodesCopyCommand())
 }
 
 func (a *app) nodesListCommand() *cobra.Command {
