@@ -116,7 +116,9 @@ func NewPlan(fleet api.InService, regions []*region.Region, names []string) (pla
 			needs[name] = max(needs[name], a.needs[name])
 		}
 	}
-	order := func(a, b string) int { return cmp.Or(cmp.Compare(needs[a], needs[b]), users[b]-users[a], cmp.Compare(a, b)) }
+	order := func(a, b string) int {
+		return cmp.Or(cmp.Compare(needs[a], needs[b]), users[b]-users[a], cmp.Compare(a, b))
+	}
 	for _, name := range slices.SortedFunc(slices.Values(names), order) {
 		if needs[name] == essential {
 			plan.Left = append(plan.Left, name)
