@@ -1,0 +1,25 @@
+# Restarting 400 verifiers
+
+One at a time takes 3.6 hours, since each waits 30 s for its challenges to end. The manual's shortcut, one from each metro, was refused: it takes the only verifier of some metros. The mark is 15 minutes.
+
+| Option | Result |
+|---|---|
+| The service works out the waves | Not built. It has every tenant's regions, but weighing the lab's 30 takes about 30 s, beside the checks. |
+| Ask the service about ever smaller halves, with no plan | Not built. A question weighs only the 32 nearest regions, and one needed verifier would break its half down to single ones. It is kept as the fallback. |
+| The command plans by first fit, on the regions that its key can read, and the service still judges each drain | Taken. |
+
+On the planned fleet of 400 and the lab's 30 regions, planning took 29 s on three busy cores:
+
+| Waves | Verifiers |
+|---|---|
+| Eight that cost no region over a tenth of its confirmed share | 80, 55, 62, 66, 80, 31, 6, 1 |
+| Four whose verifiers each cost more even alone | 7, 5, 4, 2 |
+| Left, since Colorado would confirm nobody | den-1 |
+
+A wave has at most a fifth of the fleet, and of the verifiers that any region uses. That is a guess at the room that a peak leaves, and was not measured.
+
+## Wrong guesses
+
+- That a planned fleet can spare any one verifier. Nineteen cost some region over a tenth of its area. The first design left them all behind a flag, so no roll would have finished an upgrade.
+  They must restart some day, and no smaller wave costs less. Now they go last, and only one whose loss ends a region's service is left to a person.
+- That the command's exit code shows a restart. One that reaches the wrong machine also exits with 0. The roll waits to see another run of the process.
