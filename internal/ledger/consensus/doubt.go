@@ -47,12 +47,27 @@ func (n *Node) doubtLog(term uint64) bool {
 
 // starting counts the voters whose logs, by the round's answers, may be old copies.
 func (n *Node) starting() (count int) {
+	if n.clusterOfRuns() == n.state.Cluster { // Every voter has run without a break since before the first entry.
+		return 0
+	}
 	for _, name := range n.known.Voters() {
 		if !n.recovery.answers[name].intact && (name != n.cfg.Name || !n.reopened) {
 			count++
 		}
 	}
 	return count
+}
+
+// clusterOfRuns returns the id of a cluster that the voters' current runs found. All must have answered the open round.
+// Runs are random and live only in memory, so no restart on any disk can give the same id again.
+func (n *Node) clusterOfRuns() uint64 {
+	sum := n.run
+	for _, name := range n.known.Voters() {
+		if name != n.cfg.Name {
+			sum += n.peer(name).run
+		}
+	}
+	return sum | 1
 }
 
 // hearDoubt takes a peer's. Only the leader of a later term can settle it, so a campaign or a lead in any other ends.

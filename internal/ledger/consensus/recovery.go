@@ -252,7 +252,7 @@ func (n *Node) raiseTerm(term uint64) {
 // sorts first does so, and only when every founder's log is empty. The
 // membership may be known even so, if it crashed before that entry was on disk.
 func (n *Node) found() {
-	n.state.Cluster = n.fresh()
+	n.state.Cluster = n.clusterOfRuns()
 	n.recovery.spent = max(n.recovery.spent, entry.Founded(n.cfg.Rand).FirstTerm())
 	first := entry.Membership{Version: 1, Replicas: n.known.Replicas}.Entry(n.recovery.spent, 1)
 	if n.known.Version > 0 { // Peers that were told of the earlier founding would wait for its entry.
