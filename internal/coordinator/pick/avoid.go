@@ -33,10 +33,13 @@ func (p *Picker) Avoiding(given []Choice, hint *geo.Point, policy api.Policy, lo
 		}
 	}
 	both = append(both, others...)
-	if len(both) > api.MaxVerifiers && both[api.MaxVerifiers].Role != Spare {
-		return given
+	switch {
+	case len(both) <= api.MaxVerifiers || both[api.MaxVerifiers].Role == Spare:
+		return both[:min(len(both), api.MaxVerifiers)]
+	case asGood: // There is no room for both.
+		return others
 	}
-	return both[:min(len(both), api.MaxVerifiers)]
+	return given
 }
 
 // nearEnough returns a test of whether a verifier is at most detourKm farther from the centre than the farthest of a set.

@@ -1,6 +1,7 @@
 package pick_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -81,4 +82,19 @@ func TestAvoidingASuspectNeverLeavesABareQuorum(t *testing.T) {
 			assert.False(t, slices.ContainsFunc(picked, func(c pick.Choice) bool { return c.Role == pick.Spare }), "Denver needs all five")
 		}
 	}
+}
+
+func TestAPolicyThatNeedsEveryPlaceGetsNoSuspect(t *testing.T) {
+	centre, fleet := town()
+	for bearing := 0.0; bearing < 360; bearing += 30 {
+		fleet = append(fleet, pick.Verifier{Metro: fmt.Sprint("suburb ", bearing), Position: geo.Destination(centre, bearing, 40), ErrorKm: 0.1})
+	}
+	picker := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed).Seed(1)
+	policy := api.Policy{MinVerifiers: api.MaxVerifiers}
+	given, err := picker.Choose(&centre, policy, idle)
+	require.NoError(t, err)
+	suspect := given[len(given)-1].Index
+	picked := pick.Indexes(picker.Avoiding(given, &centre, policy, idle, func(i int) bool { return i == suspect }))
+	assert.Len(t, picked, api.MaxVerifiers)
+	assert.NotContains(t, picked, suspect)
 }
