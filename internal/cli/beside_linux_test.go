@@ -48,7 +48,7 @@ func TestZonesRechecksAndTravelFromUploadToVerify(t *testing.T) {
 	assert.Contains(t, run(0, "region recheck US-CO --speed-kmh 100 --max-seconds 200"), "at most 200 s")
 	run(0, "region upload stadium zones.json --where name=Stadium")
 
-	// Denver needs all five reports. A check in which a busy machine has stalled a verifier is made again, whatever its outcome.
+	// Denver needs all five reports. A check in which a busy machine has stalled a verifier is made again. A stall excuses no pass.
 	saved := 0
 	check := func(want int, rest string) string {
 		t.Helper()
@@ -59,6 +59,7 @@ func TestZonesRechecksAndTravelFromUploadToVerify(t *testing.T) {
 				require.Equal(t, want, code, "%s\n%s%s", rest, out, stderr)
 				return out
 			}
+			require.Contains(t, []int{want, 3}, code, "%s\n%s%s", rest, out, stderr)
 			t.Logf("a verifier stalled in check %d", saved)
 			require.Less(t, saved, 30, "too many checks were spoiled\n%s", out)
 		}
