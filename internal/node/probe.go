@@ -16,6 +16,10 @@ import (
 )
 
 // probe makes an agent's first call to this coordinator's listener, and then to the public URL if it has one.
+//
+// With --public-url, a dead load balancer is an outage in statements, and not the fault of the watched servers. It has no default,
+// since only the operator knows the URL: one learned from agents could be a host's own proxy. Set it on every coordinator
+// that agents reach through a balancer or a DNS name. See journal/bugs/dead-balancer-blames-servers.md.
 func (n *node) probe(ctx context.Context) error {
 	if err := n.probeListener(ctx); err != nil || n.PublicURL == "" {
 		return err
