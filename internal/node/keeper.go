@@ -322,7 +322,10 @@ func (k *keeper) remote(caller *enrol.Caller) registrar {
 	return func(ctx context.Context, in enrol.CheckIn) (news enrol.News, err error) {
 		addrs := in.Report.Coordinators
 		if err = caller.Post(ctx, addrs[turn%len(addrs)], enrol.CheckInPath+"?"+in.Report.Query(), &in, &news); err != nil {
-			caller.Reset()
+			// A call that has run out of time leaves no idle connection. It may leave a handshake, which is finished for later.
+			if ctx.Err() == nil {
+				caller.Reset()
+			}
 			turn++
 		}
 		return news, err

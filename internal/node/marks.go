@@ -40,7 +40,7 @@ func (n *node) keepMarks(ctx context.Context, notes *beat.Notes) (stop func()) {
 		defer file.Close()
 		complain := rate.Sometimes{Interval: time.Minute}
 		for ended := false; !ended; {
-			ended = sleep.For(ctx, beat.CallEvery) != nil
+			ended = sleep.For(ctx, notes.Interval()) != nil
 			err := file.Write(notes.AppendMarks(nil))
 			writes.note(err)
 			if err != nil {

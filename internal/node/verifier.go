@@ -124,7 +124,10 @@ func (n *node) runWithKey(ctx context.Context, cell *verifier.Cell, key credenti
 
 	run, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(notice, end) })()
+	defer context.AfterFunc(ctx, func() {
+		v.StayAwake() // so that coordinators hear of the stop
+		time.AfterFunc(notice, end)
+	})()
 
 	// Once another key is listed, coordinators stop picking this run. It stays for the challenges
 	// that name it already.

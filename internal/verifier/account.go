@@ -34,6 +34,7 @@ type account struct {
 
 	untold         bool          // no beat has been made since the last stall
 	beatInterval   time.Duration // what the last beat promised
+	awakeUntil time.Duration // after that it is beat.Status.Resting
 	stopping       bool
 	begun, refused uint64 // as beats tell them
 	share          *share
@@ -49,6 +50,14 @@ func (a *account) urgeBeat() {
 	case a.stalled <- struct{}{}:
 	default:
 	}
+}
+
+// stayAwake ends any rest at once, and allows none until that time.
+func (a *account) stayAwake(now, until time.Duration) {
+	if now >= a.awakeUntil {
+		a.urgeBeat()
+	}
+	a.awakeUntil = max(a.awakeUntil, until)
 }
 
 // join opens an account with a fresh run and pass key.
@@ -102,6 +111,7 @@ func (e *engine) status(a *account) beat.Status {
 		Stopping: a.stopping, Unstamped: e.counts.stamps.missing,
 	}
 	a.beatInterval = status.Interval()
+	status.Resting = e.now >= a.awakeUntil
 	return status
 }
 

@@ -45,6 +45,14 @@ func (c *Cell) Status() beat.Status {
 // that was about to leave as the stall began says nothing of it.
 func (c *Cell) Stalled() <-chan struct{} { return c.account.stalled }
 
+// StayAwake has it beat at once if it is resting, and rest no more.
+func (c *Cell) StayAwake() {
+	e := c.verifier.engine
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	c.account.stayAwake(e.now, never)
+}
+
 // Leave refuses the cell's new exchanges, says so in its Status, and waits for the open ones, though not for abandoned
 // ones on a slowed map. It then stays a little longer, because a coordinator does not count the report of a verifier
 // that has gone. Keep sending beats until it returns.

@@ -67,6 +67,8 @@ type engine struct {
 	tickAfter time.Duration     // as given to wake, or never once that tick has come
 	pacing    [mostWorkers]bool // a worker will turn soon, packets or none, and so does for ticks
 	counts    counts
+	// submittable is until when a prover could submit a report of any account's.
+	submittable time.Duration
 
 	accounts []*account // one for each cell
 	spare    []*exchange
@@ -211,6 +213,10 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	a.begun++
 	a.share.begun++
 	e.counts.begun++
+	if !pass.Test {
+		a.stayAwake(e.now, pass.Deadline)
+		e.submittable = max(e.submittable, pass.Deadline)
+	}
 	e.probe(x, out)
 }
 

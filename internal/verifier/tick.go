@@ -40,7 +40,7 @@ func (e *engine) lookEvery() time.Duration {
 	switch open, remembered := e.held(); {
 	case open > 0:
 		return tickEvery
-	case remembered > 0:
+	case remembered > 0 && e.now < e.submittable:
 		return glanceEvery
 	}
 	return never

@@ -38,7 +38,7 @@ func (v *Verifier) beginAttending(now time.Time) (a attendance, due bool) {
 	if v.wanted.Swap(false) {
 		v.attendedUntil = now.Add(attendFor)
 	}
-	if v.attending || now.After(v.attendedUntil) || now.Sub(v.pinged) < attendEvery || now.Sub(v.answered) > noticeLimit {
+	if v.attending || now.After(v.attendedUntil) || now.Sub(v.pinged) < attendEvery || !v.AnswersOverUDP() && now.Sub(v.answered) > noticeLimit {
 		return a, false
 	}
 	v.attending = true

@@ -41,6 +41,8 @@ type subject struct {
 	pass  func(id wire.ChallengeID, key sig.PublicKey, priority bool, needed, life time.Duration) []byte
 	// passed has the outcomes of its last test, unless there is reason to distrust them.
 	passed []outcome
+	// unused is the roster's Unused, outside a sweep.
+	unused bool
 }
 
 // A tester is the prover that a coordinator plays.
@@ -93,7 +95,7 @@ func (t *tester) try(ctx context.Context, s subject, by *transport, end *endpoin
 		o.Route = ipv4.route(by)
 	}
 	var err error
-	if i := slices.IndexFunc(s.passed, o.restsOn); i >= 0 {
+	if i := slices.IndexFunc(s.passed, func(earlier outcome) bool { return o.restsOn(earlier, s.unused) }); i >= 0 {
 		if end.from = s.passed[i].sent; by.ping(ctx, end) == nil {
 			return s.passed[i]
 		}
@@ -117,7 +119,10 @@ func (t *tester) try(ctx context.Context, s subject, by *transport, end *endpoin
 }
 
 // restsOn reports whether an earlier exchange still speaks for this route, if it answers a ping.
-func (o outcome) restsOn(earlier outcome) bool {
+func (o outcome) restsOn(earlier outcome, unused bool) bool {
+	if unused {
+		earlier.holdsUntil = earlier.holdsUntil.Add((unusedFactor - 1) * exchangeEvery)
+	}
 	return earlier.Route == o.Route && earlier.listed == o.listed && earlier.to == o.to && time.Now().Before(earlier.holdsUntil)
 }
 

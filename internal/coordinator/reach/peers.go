@@ -45,3 +45,10 @@ func (m *Monitor) tellPeers(ctx context.Context, verifier string) {
 		}
 	}
 }
+
+// usedOnlyHere reports whether the other coordinators may take the verifier for unused, and so be slow to test it.
+func (m *Monitor) usedOnlyHere(verifier string) bool {
+	member := m.cfg.Roster.Member(verifier)
+	status, _ := member.Status()
+	return status.Resting && !member.Unused()
+}

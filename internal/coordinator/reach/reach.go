@@ -110,6 +110,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	record, results, cuts := newRecord(), make(chan test), make(chan attendance)
 	var snapshot *catalog.Snapshot
 	var fleet []*Verifier
+	var sweep sweep
 	for ticks, troubled := time.Tick(tick), false; ; {
 		select {
 		case <-ctx.Done():
@@ -127,7 +128,12 @@ func (m *Monitor) Run(ctx context.Context) {
 				snapshot, fleet = current, m.listed(current, record)
 			}
 			if troubled {
-				troubled = m.publish(ctx, record.findings())
+				findings := record.findings()
+				troubled = m.publish(ctx, findings)
+				sweep.follow(findings, now)
+			}
+			for _, v := range fleet {
+				v.subject.unused = v.member.Unused() && !v.began.Before(sweep.began)
 			}
 			m.attendAll(ctx, fleet, &running, cuts)
 			for _, v := range due(fleet, now) {
@@ -155,6 +161,7 @@ func (m *Monitor) listed(snapshot *catalog.Snapshot, record *record) (fleet []*V
 	})
 	for name, entry := range catalog.Verifiers.All(snapshot, "") {
 		v := m.Verifier(name)
+		v.member = m.cfg.Roster.Member(name)
 		v.subject, fleet = subject{name: name, entry: entry}, append(fleet, v)
 	}
 	return fleet
@@ -164,8 +171,8 @@ func (m *Monitor) listed(snapshot *catalog.Snapshot, record *record) (fleet []*V
 func (m *Monitor) test(ctx context.Context, s subject, passed test) test {
 	t, member := test{name: s.name, began: time.Now()}, m.cfg.Roster.Member(s.name)
 	listing, listed := catalog.Listings.Get(m.cfg.Catalog.Snapshot(), s.entry.Listing)
-	lease, up := member.Lease()
-	if !listed || !up {
+	lease, up := member.LeaseForTest()
+	if !listed || !up || !m.cfg.Roster.Ready() {
 		return t
 	}
 	ctx, cancel := context.WithTimeout(ctx, testTimeout)
@@ -207,7 +214,7 @@ func (m *Monitor) publish(ctx context.Context, findings map[string]*finding) (tr
 			m.cfg.Log.Info("provers can use the verifier again", "verifier", name)
 		default:
 			m.cfg.Log.Warn("a route to a verifier fails", "verifier", name, "problems", now.problems, "still_picked", !now.unusable)
-			if slices.ContainsFunc(now.problems, passesAPing) {
+			if slices.ContainsFunc(now.problems, passesAPing) || m.usedOnlyHere(name) {
 				m.tellPeers(ctx, name)
 			}
 		}

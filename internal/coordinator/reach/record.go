@@ -35,6 +35,8 @@ type outcome struct {
 // A finding is what the tests say of one verifier.
 type finding struct {
 	problems []api.RouteProblem
+	// fails says that one of its routes keeps failing.
+	fails bool
 	// unusable leaves it out of challenges, and unusableOverUDP does so even for provers that need no WebSocket.
 	unusable, unusableOverUDP bool
 	// noUDP and noWebSocket say that none of its routes on that transport works, whoever is to blame.
@@ -207,6 +209,7 @@ func (r *record) findings() map[string]*finding {
 			if route.failures > 1 || route.Cause == api.RouteUntested {
 				f.problems = append(f.problems, route.RouteProblem)
 			}
+			f.fails = f.fails || route.failures > 1
 			if r.blames(route) && (!works || 2*failing[route.Route] <= len(r.verifiers)) {
 				f.leaveOut(route.Route)
 			}

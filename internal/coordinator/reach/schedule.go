@@ -3,6 +3,8 @@ package reach
 import (
 	"slices"
 	"time"
+
+	"regioncheck/internal/coordinator/roster"
 )
 
 const (
@@ -15,17 +17,21 @@ const (
 	// exchangeEvery is the most time between two exchanges on a route. The tests between are pings, which cost far less.
 	exchangeEvery = time.Minute
 	pingAgain     = testTimeout / 5
+	// A verifier that is unused and well is tested so many times less often.
+	unusedFactor = 5
 )
 
 // A schedule is where one verifier stands in the round of tests.
 type schedule struct {
 	subject  subject
+	member   *roster.Member
 	began    time.Time // the latest test
 	answered time.Time // the latest that worked over UDP
 	testing  bool
 	asked    bool // the latest was for a doubt, or at a peer's urging
 	failures int  // in a row
-	passed   test // the latest, if it did
+	passed   test // the latest that was not void, if it did
+	well     bool // the latest passed, and was not void
 
 	// overUDPAt is the route on which it last answered.
 	overUDPAt outcome
@@ -36,18 +42,46 @@ type schedule struct {
 
 // due returns those whose first failure needs its repeat, those urged, and a tick's share of the rest, so that tests are spread evenly.
 func due(fleet []*Verifier, now time.Time) []*Verifier {
-	var repeats, rest []*Verifier
+	var repeats, rest, unused []*Verifier
 	for _, v := range fleet {
 		switch {
 		case v.testing:
 		case v.failures == 1 || v.urged.Load():
 			repeats = append(repeats, v)
-		case now.Sub(v.began) >= testEvery:
+		case now.Sub(v.began) < testEvery:
+		case !v.subject.unused || v.failures > 0 || v.doubted.Load():
 			rest = append(rest, v)
+		case !v.well || now.Sub(v.began) >= unusedFactor*testEvery:
+			unused = append(unused, v)
 		}
 	}
-	slices.SortFunc(rest, func(a, b *Verifier) int { return a.began.Compare(b.began) })
-	return append(repeats, rest[:min(len(rest), 1+len(fleet)/int(testEvery/tick))]...)
+	share := len(fleet) / int(testEvery/tick)
+	return slices.Concat(repeats, oldest(rest, 1+share), oldest(unused, 1+share/unusedFactor))
+}
+
+func oldest(verifiers []*Verifier, most int) []*Verifier {
+	slices.SortFunc(verifiers, func(a, b *Verifier) int { return a.began.Compare(b.began) })
+	return verifiers[:min(len(verifiers), most)]
+}
+
+// A sweep tests even the unused verifiers, since a fault that most of the fleet shares is judged differently. One begins
+// whenever the number that fail has more than doubled.
+type sweep struct {
+	began   time.Time
+	failing int // the fewest since then
+}
+
+func (s *sweep) follow(findings map[string]*finding, now time.Time) {
+	failing := 0
+	for _, f := range findings {
+		if f.fails {
+			failing++
+		}
+	}
+	if failing > 2*s.failing+1 {
+		*s = sweep{now, failing}
+	}
+	s.failing = min(s.failing, failing)
 }
 
 // begin returns what to test, and the earlier test that this one may rest on.
@@ -71,7 +105,13 @@ func (v *Verifier) finish(t test, failures int) {
 	if i := slices.IndexFunc(t.outcomes, outcome.workedOverUDP); i >= 0 {
 		v.overUDPAt = t.outcomes[i]
 	}
-	if v.testing, v.failures, v.passed = false, failures, t; failures > 0 {
+	v.testing = false
+	v.failures = failures
+	v.well = failures == 0 && len(t.outcomes) > 0
+	switch {
+	case v.well:
+		v.passed = t
+	case failures > 0:
 		v.passed = test{}
 	}
 }

@@ -11,7 +11,7 @@ import (
 //
 // Delay adds to the lag too. But queues leave the least lag of a window alone, and a new route or a
 // pause raises it only once. So a clock is slow if its least lag rises window after window. The rise
-// is taken against the median of all clocks, since it may be the coordinator's that is wrong. A fleetClock follows that median.
+// is taken against the median of the sentinels' clocks, since it may be the coordinator's that is wrong. A fleetClock follows that median.
 
 // A scale is a length of window, and the rise in one that counts.
 type scale struct{ window, rise time.Duration }
@@ -136,14 +136,15 @@ func (r *Roster) endWindows(i int) {
 			steps = append(steps, s)
 		}
 	}
-	drift := median(steps, func(s step) float64 { return s.rise / s.took })
-	noise := aboveNoise * median(steps, func(s step) float64 { return math.Abs(s.rise - drift*s.took) })
+	sample := slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return !s.member.sentinel })
+	drift := median(sample, func(s step) float64 { return s.rise / s.took })
+	noise := aboveNoise * median(sample, func(s step) float64 { return math.Abs(s.rise - drift*s.took) })
 	window, limit := float64(scales[i].window), float64(scales[i].rise)
 	for _, s := range steps {
 		s.member.gauges[i].count(s.rise-drift*s.took, limit*max(1, s.took/window), noise)
 		r.noteClock(s.member, s.rise/s.took-drift)
 	}
-	r.compareFleet(i, steps)
+	r.compareFleet(i, sample)
 }
 
 // median includes the coordinator's own clock, as a zero, and gives it the last word in a tie.

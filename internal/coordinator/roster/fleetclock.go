@@ -12,13 +12,13 @@ import (
 var ErrClocks = errors.New("most verifiers' clocks run slow, which would shorten round trips, or else this coordinator's runs fast: " +
 	"check its clock source if the other coordinators are ready, and the verifiers' if none is")
 
-// A fleetClock follows the median of the verifiers' clocks against the coordinator's own. If the median falls behind, one
+// A fleetClock follows the median of the sentinels' clocks against the coordinator's own. If the median falls behind, one
 // coordinator cannot tell which end is wrong, so it doubts every round trip. Each decides alone: one whose own clock is fast
 // leaves the work to the others, and slow verifiers stop them all.
 //
 // A queue that grows on the coordinator's own link or cores also makes every beat later. But that lengthens the answers to
 // its calls as much, which no clock does, so their growth is taken off. Roll calls may be too few for that, and a doubt ends them.
-// So for some windows after any rise, it calls every verifier itself.
+// So for some windows after any rise, it calls the sentinels itself.
 type fleetClock struct {
 	// These are guarded by roster.mu. A median that gains only lengthens round trips, so gaining is only logged.
 	losing  gauges
@@ -59,7 +59,7 @@ func (r *Roster) compareFleet(i int, steps []step) {
 		f.callUntil = max(f.callUntil, now+risesToBlame*scales[i].window)
 	}
 	if i == 0 && now < f.callUntil {
-		r.callAll(now)
+		r.callSentinels(now)
 	}
 
 	if i == len(scales)-1 {

@@ -36,20 +36,22 @@ func (l *lag) at(now time.Duration) time.Duration {
 	return max(l.took, now-l.owedSince)
 }
 
-// followLag sets answerWithin to twice the median lag of the verifiers that beat, within answerLimit and gracePeriodLimit.
+// followLag sets answerWithin to twice the median lag of the sentinels that beat, within answerLimit and gracePeriodLimit.
 // It reports whether a roll call has run out of time while that lag was too long to follow. The caller holds r.mu.
 func (r *Roster) followLag(now time.Duration) (tooLong bool) {
-	lags, oldest := make([]time.Duration, 0, len(r.members)), now
+	lags, oldest := make([]time.Duration, 0, sentinels), now
 	for _, m := range r.members {
 		if v := m.view.Load(); v.connected && v.overdue(now) <= silenceLimit {
-			lags = append(lags, m.lag.at(now))
+			if m.sentinel {
+				lags = append(lags, m.lag.at(now))
+			}
 			if len(m.rolls) > 0 {
 				oldest = min(oldest, m.rolls[0].began)
 			}
 		}
 	}
-	if now-oldest > silenceLimit && r.allCalled < oldest {
-		r.callAll(now) // to have the others' lag before this one's time is up
+	if now-oldest > silenceLimit && r.sentinelsCalled < oldest {
+		r.callSentinels(now) // to have the others' lag before this one's time is up
 	}
 	var wanted time.Duration
 	if len(lags) >= crowd {
@@ -58,11 +60,4 @@ func (r *Roster) followLag(now time.Duration) (tooLong bool) {
 	}
 	r.answerWithin = min(max(wanted, answerLimit), gracePeriodLimit)
 	return min(wanted, now-oldest) > gracePeriodLimit
-}
-
-func (r *Roster) callAll(now time.Duration) {
-	r.allCalled = now
-	for _, m := range r.members {
-		m.call(now)
-	}
 }

@@ -29,6 +29,8 @@ type Member struct {
 	name   string
 	roster *Roster
 	view   atomic.Pointer[view]
+	// usedUntil is about usedFor after its last Lease, on the roster's clock.
+	usedUntil atomic.Int64
 
 	// Guarded by roster.mu.
 	streams   []*stream     // of the current run, oldest first
@@ -41,6 +43,7 @@ type Member struct {
 	path      path
 	trips     trips
 	expected  bool
+	sentinel  bool // it is in roster.sentinels
 	hearsay   hearsay
 	gap       gap // in its beats, until catchUp has settled whose fault that was
 	gauges    gauges
@@ -93,13 +96,27 @@ type Lease struct {
 	Clock       time.Duration // the verifier's, at its last beat
 	Issuer      *wire.PassIssuer
 
-	age time.Duration // of that beat
+	age  time.Duration // of that beat
+	test bool
 }
 
 // Lease returns a lease, to be used at once, if the verifier can be picked.
 func (m *Member) Lease() (Lease, bool) {
+	now := m.roster.now()
+	m.noteUse(now)
+	return m.lease(now)
+}
+
+func (m *Member) lease(now time.Duration) (Lease, bool) {
 	v := m.view.Load()
-	return Lease{Run: v.Run, Clock: v.Clock, Issuer: v.issuer, age: m.roster.now() - v.heardAt}, v.usable()
+	return Lease{Run: v.Run, Clock: v.Clock, Issuer: v.issuer, age: now - v.heardAt}, v.usable()
+}
+
+// LeaseForTest is Lease for a coordinator's own test, which does not end the verifier's rest.
+func (m *Member) LeaseForTest() (Lease, bool) {
+	lease, usable := m.lease(m.roster.now())
+	lease.test = resting.On(m.roster.activeVersion())
+	return lease, usable
 }
 
 // Pass makes a pass that is good for at most life. The beat's time in transit
@@ -120,6 +137,7 @@ func (l Lease) Pass(challenge wire.ChallengeID, subjectKey sig.PublicKey, priori
 		Data:         l.Data,
 		Count:        l.Count,
 		Needed:       needed,
+		Test:         l.test,
 	})
 }
 

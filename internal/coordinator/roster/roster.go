@@ -70,16 +70,18 @@ type Roster struct {
 
 	mu                             sync.Mutex
 	members                        []*Member
+	ranked                         []*Member // the same, in the order in which they become sentinels
 	coordinators                   []string
 	lastTick                       time.Duration
-	resumed                        time.Duration            // when it started, or its last stall ended
-	ran                            time.Duration            // in all, without its stalls
-	graces                         int                      // counts the grace periods
-	graceBegan                     time.Duration            // the latest
-	call                           *gracePeriod             // nil when none is under way
-	wanted                         []*Member                // roll calls are waiting for them to be called
-	answerWithin                   time.Duration            // the time that a verifier has to answer a call
-	allCalled                      time.Duration            // when all were last called
+	resumed                        time.Duration // when it started, or its last stall ended
+	ran                            time.Duration // in all, without its stalls
+	graces                         int           // counts the grace periods
+	graceBegan                     time.Duration // the latest
+	call                           *gracePeriod  // nil when none is under way
+	wanted                         []*Member     // roll calls are waiting for them to be called
+	answerWithin                   time.Duration // the time that a verifier has to answer a call
+	sentinels                      []*Member
+	sentinelsCalled                time.Duration            // when they last all were
 	ask                            *ask                     // nil unless the other coordinators have been asked since a verifier was last missed
 	timedOut                       map[string]time.Duration // when each coordinator's address last did
 	awaited                        []*Member                // roll calls are waiting for their answers, or were at the last sweep
@@ -142,6 +144,7 @@ func (r *Roster) Member(name string) *Member {
 		return first.(*Member)
 	}
 	r.members = append(r.members, m)
+	r.rank(m)
 	return m
 }
 
@@ -173,6 +176,7 @@ func (r *Roster) watch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.now()
+	r.chooseSentinels()
 	lagging := r.followLag(now)
 	stalled := r.graces == 0 || now-r.lastTick >= stallLimit
 	if stalled {
@@ -239,25 +243,17 @@ func (r *Roster) ranThrough(m *Member, lost, now time.Duration) bool {
 	return r.ran-m.ranAtBeat > gracePeriodLimit || now-r.lastTick < stallLimit && now-r.resumed > min(lost, gracePeriodLimit)
 }
 
-func (r *Roster) mostAreLate(now time.Duration) bool {
-	present, late := 0, 0
-	for _, m := range r.members {
-		// Those that the last grace period missed are known to be silent already.
-		if v := m.view.Load(); v.present && !v.Stopping && m.aliveAt >= r.graceBegan {
-			present++
-			if !v.connected || v.overdue(now) > lateLimit {
-				late++
-			}
-		}
-	}
-	return late >= crowd && 2*late > present
-}
-
 func (r *Roster) beginGracePeriod(now time.Duration) {
 	r.readyUntil.Store(0)
 	r.graces++
 	r.call, r.graceBegan = &gracePeriod{}, now
-	r.callAll(now)
+	r.callSentinels(now)
+	for _, m := range r.members {
+		// One that owes an answer is called when that comes. More calls would only slow a coordinator that is behind.
+		if !m.sentinel && m.lag.owedSince == 0 {
+			m.call(now)
+		}
+	}
 }
 
 // answer notes that a verifier has answered a call that was sent at that time.

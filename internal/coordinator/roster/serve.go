@@ -41,6 +41,7 @@ type stream struct {
 	round   time.Duration    // of its last call
 	callDue time.Duration    // on the verifier's clock
 	notes   witness.Versions // the versions that it has been sent
+	mayRest bool             // as of its last beat
 	waiting map[wire.ChallengeID]chan []byte
 }
 
@@ -218,8 +219,9 @@ func (r *Roster) hear(m *Member, s *stream, b beat.Beat) error {
 	if m.view.Store(&v); v.present {
 		r.answer(m, called, now)
 	}
+	s.mayRest = !m.sentinel && len(r.sentinels) >= sentinels
 	switch {
-	case s.round == 0 || !v.present && called == s.round:
+	case s.round == 0 || called == s.round && (!v.present || r.call != nil && called < r.graceBegan):
 		m.lag.call(now)
 		r.callOn(s, now)
 	case b.Clock >= s.callDue && now >= m.trips.due:

@@ -49,10 +49,8 @@ func (m *Member) call(now time.Duration) {
 // callOn posts a call with that round. The verifier answers it unless it is the same as the last.
 func (r *Roster) callOn(s *stream, round time.Duration) {
 	notes, versions := r.book.Unsent(s.notes)
-	call := beat.Call{Round: uint64(round), Notes: notes, Coordinators: r.coordinators}
-	if id := r.cfg.Identity; id != nil {
-		call.Version = id.Version.Active()
-	}
+	call := beat.Call{Round: uint64(round), Notes: notes, Coordinators: r.coordinators, Version: r.activeVersion()}
+	call.MayRest = s.mayRest && resting.On(call.Version)
 	if s.post(call) {
 		s.round, s.notes = round, versions
 	}

@@ -130,7 +130,7 @@ func (f *fleet) timeFrom(ctx context.Context, metro []*member, subject *member) 
 // report is signed by the timer, so the prover that carries it cannot alter it.
 // It counts only if it would in a verdict.
 func (f *fleet) exchange(ctx context.Context, timer, prover *member) (Trip, bool) {
-	lease, up := timer.live.Lease()
+	lease, up := timer.live.LeaseForTest()
 	checker, err := timer.checker()
 	if !up || err != nil {
 		return Trip{}, false

@@ -118,6 +118,7 @@ func (id *Identity) Connect(ctx context.Context, addr string, want Role) (*tls.C
 	conn := &watchedConn{Conn: raw, id: id}
 	config := id.mutualTLS([]Role{want}, conn.watch)
 	config.ServerName = want.serverName()
+	config.ClientSessionCache = ticketsAt{config.ClientSessionCache, addr}
 	return tls.Client(conn, config), nil
 }
 
@@ -173,14 +174,14 @@ func (id *Identity) stillAdmits(peer Peer) bool {
 // peer whose certificate is acceptable.
 func (id *Identity) mutualTLS(allow []Role, admitted func(Peer)) *tls.Config {
 	c := id.current.Load()
-	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{*c.pair()},
-		RootCAs:                c.roots,
-		ClientCAs:              c.roots,
-		ClientAuth:             tls.RequireAndVerifyClientCert,
-		SessionTicketsDisabled: true,
-		Time:                   id.now,
+	config := &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		Certificates:       []tls.Certificate{*c.pair()},
+		RootCAs:            c.roots,
+		ClientCAs:          c.roots,
+		ClientAuth:         tls.RequireAndVerifyClientCert,
+		ClientSessionCache: c.sessions.tickets,
+		Time:               id.now,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			peer, err := PeerOfState(&state)
 			switch {
@@ -196,6 +197,8 @@ func (id *Identity) mutualTLS(allow []Role, admitted func(Peer)) *tls.Config {
 			return nil
 		},
 	}
+	config.SetSessionTicketKeys([][32]byte{c.sessions.ticketKey})
+	return config
 }
 
 // A watchedConn closes itself once its peer would no longer be admitted.

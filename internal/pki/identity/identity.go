@@ -68,10 +68,11 @@ type Identity struct {
 
 // credentials is never changed once it is published.
 type credentials struct {
-	cert    *x509.Certificate
-	key     *ecdsa.PrivateKey
-	trusted []*x509.Certificate
-	roots   *x509.CertPool
+	cert     *x509.Certificate
+	key      *ecdsa.PrivateKey
+	trusted  []*x509.Certificate
+	roots    *x509.CertPool
+	sessions *sessions
 }
 
 func (c *credentials) pair() *tls.Certificate {
@@ -182,7 +183,7 @@ func (id *Identity) assemble(cert *x509.Certificate, key *ecdsa.PrivateKey, trus
 	for _, authority := range trusted {
 		roots.AddCert(authority)
 	}
-	return &credentials{cert: cert, key: key, trusted: slices.Clone(trusted), roots: roots}, nil
+	return &credentials{cert: cert, key: key, trusted: slices.Clone(trusted), roots: roots, sessions: newSessions()}, nil
 }
 
 // Self returns the node as its peers see it.

@@ -25,7 +25,9 @@ const (
 	// IdleInterval is the time between two beats of any other. Most of a large
 	// fleet is idle, and each beat wakes a process at both ends.
 	IdleInterval = 3 * Interval
-	// idleBelow is the Busy at which a verifier changes from one to the other.
+	// RestInterval is that of a verifier that is Resting.
+	RestInterval = 8 * IdleInterval
+	// idleBelow is the Busy at which a verifier changes between the first two.
 	idleBelow = 0.25
 )
 
@@ -42,14 +44,20 @@ type Status struct {
 	Refused      uint64        // provers told "busy" or kept waiting in this run, but not by a stall
 	Stopping     bool          // it wants no new exchanges
 	Unstamped    bool          // its recent round trips were timed by the clock, for want of the kernel's stamps
+	// Resting says that none of its reports could still be submitted, so that no verdict depends on its beats. It beats at
+	// once when that ends. A beat says so only to a coordinator whose last Call allowed it.
+	Resting bool
 }
 
 // Interval returns how soon the beat after this one is due.
 func (s Status) Interval() time.Duration {
-	if s.Busy < idleBelow {
-		return IdleInterval
+	switch {
+	case s.Busy >= idleBelow:
+		return Interval
+	case s.Resting:
+		return RestInterval
 	}
-	return Interval
+	return IdleInterval
 }
 
 // Starved is how Busy a verifier says that it is while other programs keep it from a core.
@@ -77,6 +85,7 @@ type Call struct {
 	Notes        [Topics][]byte  // each is empty if it has not changed
 	Coordinators []string        // where every coordinator takes beats
 	Version      version.Cluster // the active one
+	MayRest      bool            // never set before cluster version 2
 }
 
 // Relay carries a coordinator's note to another. All come before a stream's first beat, and marks also later.
@@ -132,10 +141,14 @@ const (
 // roundMarks are set in every call's round. Without them, a verifier of 0.5.1 would hold back flags and relays.
 const roundMarks = 1<<63 | 1<<62
 
+// roundMayRest is set in a call's round for Call.MayRest.
+const roundMayRest = 1 << 61
+
 // The flags of a beat.
 const (
 	flagStopping = 1 << iota
 	flagUnstamped
+	flagResting
 )
 
 // ErrMalformed marks a frame that is no message of this version.
@@ -157,6 +170,9 @@ func (m Beat) build(b *cryptobyte.Builder) {
 	if m.Unstamped {
 		flags |= flagUnstamped
 	}
+	if m.Resting {
+		flags |= flagResting
+	}
 	b.AddUint8(flags)
 }
 
@@ -167,12 +183,16 @@ func (m *Beat) parse(s *cryptobyte.String) bool {
 		readDuration(s, &m.Clock) && readDuration(s, &m.Wall) && readDuration(s, &m.StalledUntil) && s.ReadUint64(&busy) &&
 		s.ReadUint64(&m.Exchanges) && s.ReadUint64(&m.Refused) && s.ReadUint8(&flags)
 	m.Busy, m.Stopping, m.Unstamped = math.Float64frombits(busy), flags&flagStopping != 0, flags&flagUnstamped != 0
+	m.Resting = flags&flagResting != 0
 	// The comparisons also keep NaN out of admission's arithmetic.
-	return ok && flags <= flagStopping|flagUnstamped && m.Busy >= 0 && m.Busy <= math.MaxFloat32
+	return ok && flags <= flagStopping|flagUnstamped|flagResting && m.Busy >= 0 && m.Busy <= math.MaxFloat32
 }
 
 func (m Call) build(b *cryptobyte.Builder) {
 	b.AddUint8(kindCall)
+	if m.MayRest {
+		m.Round |= roundMayRest
+	}
 	b.AddUint64(m.Round | roundMarks)
 	for _, note := range m.Notes {
 		addField(b, note)
@@ -186,7 +206,8 @@ func (m *Call) parse(s *cryptobyte.String) bool {
 	if !s.ReadUint64(&m.Round) || m.Round&roundMarks != roundMarks {
 		return false
 	}
-	m.Round &^= roundMarks
+	m.MayRest = m.Round&roundMayRest != 0
+	m.Round &^= roundMarks | roundMayRest
 	for topic := range m.Notes {
 		if !readField(s, &m.Notes[topic]) {
 			return false

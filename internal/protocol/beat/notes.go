@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"regioncheck/internal/base/codec"
 )
@@ -27,6 +29,16 @@ const (
 type Notes struct {
 	mu   sync.Mutex
 	kept []left // in the order in which their marks last changed
+
+	resting atomic.Bool
+}
+
+// Interval is how often new notes are now coming.
+func (n *Notes) Interval() time.Duration {
+	if n.resting.Load() {
+		return RestInterval
+	}
+	return CallEvery
 }
 
 type left struct {

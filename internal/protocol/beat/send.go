@@ -9,7 +9,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,7 +58,7 @@ type dialer func(ctx context.Context, addr string) (net.Conn, error)
 
 func send(ctx context.Context, cfg Config, dial dialer) {
 	cfg.Notes = cmp.Or(cfg.Notes, new(Notes))
-	s := &sender{Config: cfg, dial: dial, known: new(version.Known), links: map[string]*link{}}
+	s := &sender{Config: cfg, dial: dial, known: new(version.Known), links: map[string]*link{}, roused: make(chan struct{}, 1)}
 	if cfg.Identity != nil {
 		s.known = &cfg.Identity.Version
 	}
@@ -74,45 +73,10 @@ type sender struct {
 	known   *version.Known
 	running sync.WaitGroup
 	outlets sync.Map // the set of open *outlet
+	roused  chan struct{}
 
 	mu    sync.Mutex
 	links map[string]*link // by address
-}
-
-// An outlet is the sending side of one stream.
-type outlet struct {
-	conn  net.Conn
-	round atomic.Uint64 // of the last call
-}
-
-// pace beats on all streams from one goroutine, since waking threads is most of
-// an idle verifier's cost. No stream can hold up another: one that is not read
-// brings no calls, and is closed long before its buffer fills.
-func (s *sender) pace(ctx context.Context) {
-	rounds := map[*outlet]uint64{}
-	for next := time.NewTimer(0); ; clear(rounds) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-next.C:
-		case <-s.Urgent:
-		}
-		for key := range s.outlets.Range { // first, since a round vouches that the status is no older
-			o, _ := key.(*outlet)
-			rounds[o] = o.round.Load()
-		}
-		beat := s.beat(0)
-		next.Reset(beat.Interval())
-		for o, round := range rounds {
-			if beat.Round = round; Write(o.conn, beat) != nil {
-				_ = o.conn.Close() // its reader reports the failure
-			}
-		}
-	}
-}
-
-func (s *sender) beat(round uint64) Beat {
-	return Beat{Status: s.Status(), Wall: time.Duration(max(0, time.Now().UnixNano())), Round: round}
 }
 
 // A link is the lasting attempt to reach one coordinator.
@@ -156,16 +120,17 @@ func (s *sender) learn(ctx context.Context, from *link, named []string) {
 
 // stream has beats sent on conn and obeys what comes back, until either fails.
 func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Duration, called func(Call) (relays []Message)) error {
-	out := &outlet{conn: conn}
-	err := conn.SetDeadline(time.Now().Add(patience))
+	out := &outlet{conn: conn, patience: patience}
+	err := out.awaitCall()
 	if err == nil {
-		err = Write(conn, append(s.Notes.relays(), s.beat(0))...)
+		err = Write(conn, append(s.Notes.relays(), out.tailor(s.beat(0)))...)
 	}
 	if err != nil {
 		return errors.Join(err, conn.Close())
 	}
 	s.outlets.Store(out, nil)
 	defer s.outlets.Delete(out)
+	s.rouse()
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(2 + maxOrders)
@@ -175,15 +140,18 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Durati
 	})
 	g.Go(func() error {
 		for {
-			if err := conn.SetDeadline(time.Now().Add(patience)); err != nil {
+			if err := out.awaitCall(); err != nil {
 				return err
 			}
 			m, err := Read(conn)
 			switch m := m.(type) {
 			case Call:
 				relays := called(m)
+				if out.mayRest.Swap(m.MayRest) && !m.MayRest {
+					s.rouse()
+				}
 				if out.round.Swap(m.Round) != m.Round {
-					err = Write(conn, s.beat(m.Round))
+					err = Write(conn, out.tailor(s.beat(m.Round)))
 				}
 				if err == nil && len(relays) > 0 {
 					err = Write(conn, relays...)

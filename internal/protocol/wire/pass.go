@@ -16,7 +16,8 @@ const (
 	dataFlag      = 2
 	countFlag     = 4
 	deadlineFlag  = 8
-	formShift     = 4  // the key's form is above the flags
+	formShift     = 4 // the key's form is above those flags
+	testFlag      = 128
 	neededBits    = 24 // of microseconds, under 40 of the deadline's milliseconds
 	mostNeeded    = 1<<neededBits - 1
 
@@ -46,6 +47,8 @@ type Pass struct {
 	Count bool
 	// SignDeadline has the report's signature cover Deadline too. See AppendSigned.
 	SignDeadline bool
+	// Test marks a coordinator's own test, whose report is never submitted for a verdict. It needs cluster version 2.
+	Test bool
 	// Needed is about the longest round trip that would prove the prover's claim, or 0. Near it, the verifier makes up
 	// to MaxProbes. It is rounded down to a microsecond, and is at most 16 s.
 	Needed time.Duration
@@ -90,6 +93,9 @@ func (i *PassIssuer) Issue(p Pass) []byte {
 	if p.SignDeadline {
 		b[0] |= deadlineFlag
 	}
+	if p.Test {
+		b[0] |= testFlag
+	}
 	binary.BigEndian.PutUint64(b[1:], uint64(max(p.Deadline.Milliseconds(), 0))<<neededBits|uint64(min(max(p.Needed.Microseconds(), 0), mostNeeded)))
 	tag := i.tag(&p, b[:passTermsSize])
 	copy(b[passTermsSize:], tag[:])
@@ -107,13 +113,14 @@ func (i *PassIssuer) Open(hello *Packet, run uint64) (Pass, bool) {
 	p := Pass{
 		Challenge:    hello.Challenge,
 		SubjectKey:   hello.SubjectKey,
-		KeyForm:      sig.Form(b[0] >> formShift),
+		KeyForm:      sig.Form(b[0] &^ testFlag >> formShift),
 		Run:          run,
 		Deadline:     time.Duration(times>>neededBits) * time.Millisecond,
 		Priority:     b[0]&priorityFlag != 0,
 		Data:         b[0]&dataFlag != 0,
 		Count:        b[0]&countFlag != 0,
 		SignDeadline: b[0]&deadlineFlag != 0,
+		Test:         b[0]&testFlag != 0,
 		Needed:       time.Duration(times&mostNeeded) * time.Microsecond,
 	}
 	if tag := i.tag(&p, b[:passTermsSize]); !hmac.Equal(tag[:], b[passTermsSize:]) {
