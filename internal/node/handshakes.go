@@ -11,6 +11,7 @@ import (
 	"regioncheck/internal/base/fair"
 	"regioncheck/internal/coordinator/queue"
 	"regioncheck/internal/coordinator/web"
+	"regioncheck/internal/pki/identity"
 )
 
 // handshakeOwners bounds the accounts, which addresses share by their hash.
@@ -18,15 +19,21 @@ const handshakeOwners = 1024
 
 // inTurns lets only so many of a listener's TLS handshakes compute at once. Thousands that arrive together would
 // otherwise stand in the scheduler's queues, ahead of checks on open connections. Addresses alternate, and
-// between two handshakes the requests that have arrived are read.
+// between two handshakes the requests that have arrived are read. Nodes have a queue of their own, so that no client
+// waits behind a whole fleet that is connecting.
 //
 // A turn lasts from the reading of the client's hello to the first write, so no peer can hold one by being slow.
 func inTurns(listener net.Listener, secure *tls.Config, atOnce int) (net.Listener, *tls.Config) {
 	secure = secure.Clone()
 	choose, turns, seed := secure.GetConfigForClient, fair.NewTurns(fair.Limits{Each: atOnce, All: atOnce}), maphash.MakeSeed()
+	nodesTurns := fair.NewTurns(fair.Limits{Each: 1, All: 1})
 	secure.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		conn := hello.Conn.(*turnConn)
 		owner := maphash.String(seed, web.Source(conn.RemoteAddr().String())) % handshakeOwners
+		turns := turns
+		if identity.CallsAsNode(hello) {
+			turns = nodesTurns
+		}
 		end, err := turns.Take(conn.open, strconv.FormatUint(owner, 10))
 		if err != nil {
 			return nil, err

@@ -125,7 +125,7 @@ func (n *node) runWithKey(ctx context.Context, cell *verifier.Cell, key credenti
 	run, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	defer context.AfterFunc(ctx, func() {
-		v.StayAwake() // so that coordinators hear of the stop
+		cell.StayAwake() // so that coordinators hear of the stop
 		time.AfterFunc(notice, end)
 	})()
 

@@ -34,7 +34,8 @@ type account struct {
 
 	untold         bool          // no beat has been made since the last stall
 	beatInterval   time.Duration // what the last beat promised
-	awakeUntil time.Duration // after that it is beat.Status.Resting
+	awakeUntil     time.Duration // after that it is beat.Status.Resting
+	resting        bool          // as the last beat said
 	stopping       bool
 	begun, refused uint64 // as beats tell them
 	share          *share
@@ -53,8 +54,8 @@ func (a *account) urgeBeat() {
 }
 
 // stayAwake ends any rest at once, and allows none until that time.
-func (a *account) stayAwake(now, until time.Duration) {
-	if now >= a.awakeUntil {
+func (a *account) stayAwake(until time.Duration) {
+	if a.resting {
 		a.urgeBeat()
 	}
 	a.awakeUntil = max(a.awakeUntil, until)
@@ -111,7 +112,8 @@ func (e *engine) status(a *account) beat.Status {
 		Stopping: a.stopping, Unstamped: e.counts.stamps.missing,
 	}
 	a.beatInterval = status.Interval()
-	status.Resting = e.now >= a.awakeUntil
+	a.resting = e.now >= a.awakeUntil
+	status.Resting = a.resting
 	return status
 }
 

@@ -50,7 +50,7 @@ func (c *Cell) StayAwake() {
 	e := c.verifier.engine
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	c.account.stayAwake(e.now, never)
+	c.account.stayAwake(never)
 }
 
 // Leave refuses the cell's new exchanges, says so in its Status, and waits for the open ones, though not for abandoned

@@ -214,7 +214,7 @@ func (e *engine) hello(p *wire.Packet, from peer, arrived time.Duration, out *ou
 	a.share.begun++
 	e.counts.begun++
 	if !pass.Test {
-		a.stayAwake(e.now, pass.Deadline)
+		a.stayAwake(pass.Deadline)
 		e.submittable = max(e.submittable, pass.Deadline)
 	}
 	e.probe(x, out)

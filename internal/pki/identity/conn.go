@@ -148,6 +148,11 @@ func (id *Identity) AlsoForNodes(public *tls.Config) *tls.Config {
 	return config
 }
 
+// CallsAsNode reports whether a client of a coordinator's public server says that it is a node. Anyone can.
+func CallsAsNode(hello *tls.ClientHelloInfo) bool {
+	return hello.ServerName == Coordinator.serverName()
+}
+
 // CheckingPeers makes a stranger of a node that would no longer be admitted, and closes its connection after the answer.
 func (id *Identity) CheckingPeers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

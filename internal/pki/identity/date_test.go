@@ -102,7 +102,10 @@ func acceptItself(t *testing.T, id *Identity) *watchedConn {
 	config := id.mutualTLS([]Role{Ledger}, func(Peer) {})
 	config.ServerName = Ledger.serverName()
 	dialed := make(chan error, 1)
-	go func() { dialed <- tls.Client(near, config).Handshake() }()
+	go func() {
+		dialed <- tls.Client(near, config).Handshake()
+		_, _ = io.Copy(io.Discard, near) // the ticket
+	}()
 	require.NoError(t, tls.Server(conn, id.mutualTLS([]Role{Ledger}, conn.watch)).Handshake())
 	require.NoError(t, <-dialed)
 	return conn

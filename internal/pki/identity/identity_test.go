@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"io"
 	"net"
@@ -69,6 +70,24 @@ func TestRolesAndAuthoritiesAreCheckedAtBothEnds(t *testing.T) {
 	require.NoError(t, stranger.Trust(t.TempDir(), coordinator.Trusted()))
 	_, err = greet(t, stranger, addr, identity.Ledger)
 	require.Error(t, err, "another cluster's certificate")
+}
+
+func TestASessionIsResumedAtEachAddressUntilTheCredentialsChange(t *testing.T) {
+	cluster := identitytest.New(t)
+	client := cluster.Issue(identity.Verifier, "v1")
+	first := greeter(t, cluster.Issue(identity.Coordinator, "c1"), identity.Verifier)
+	second := greeter(t, cluster.Issue(identity.Coordinator, "c2"), identity.Verifier)
+	resumes := func(addr string) bool {
+		conn, err := greet(t, client, addr, identity.Coordinator)
+		require.NoError(t, err)
+		return conn.(*tls.Conn).ConnectionState().DidResume
+	}
+	require.False(t, resumes(first))
+	require.False(t, resumes(second))
+	require.True(t, resumes(first))
+	require.True(t, resumes(second))
+	require.NoError(t, client.Trust(t.TempDir(), client.Trusted()))
+	require.False(t, resumes(first))
 }
 
 func TestOpenConnectionsEndWithTheRightToThem(t *testing.T) {

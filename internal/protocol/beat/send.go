@@ -26,6 +26,8 @@ const (
 	callTimeout = 1500 * time.Millisecond
 	// maxOrders bounds the probes that one coordinator can have running.
 	maxOrders = 64
+	// maxLinks keeps one cell's list of coordinators from using up a shared verifier's sockets.
+	maxLinks = 256
 )
 
 // Config says what a verifier sends, and to whom.
@@ -109,7 +111,7 @@ func (s *sender) learn(ctx context.Context, from *link, named []string) {
 		}
 	}
 	for _, addr := range wanted {
-		if s.links[addr] == nil {
+		if s.links[addr] == nil && len(s.links) < maxLinks {
 			linkCtx, stop := context.WithCancel(ctx)
 			l := &link{addr: addr, stop: stop}
 			s.links[addr] = l

@@ -24,6 +24,7 @@ type listener struct {
 	handshake time.Duration
 	names     []string // the coordinators that it lists
 	round     uint64
+	mayRest   bool
 	conn      net.Conn
 	beats     []Beat
 	results   []Result
@@ -79,7 +80,7 @@ func (l *listener) serve(conn net.Conn) {
 			case Result:
 				l.results = append(l.results, m)
 			}
-			if call := (Call{Round: l.round, Coordinators: l.names}); n%int(CallEvery/IdleInterval) == 0 {
+			if call := (Call{Round: l.round, Coordinators: l.names, MayRest: l.mayRest}); l.mayRest || n%int(CallEvery/IdleInterval) == 0 {
 				go func() { _ = Write(conn, call) }()
 			}
 		})
@@ -254,5 +255,31 @@ func TestOrdersAreBoundedAndDoNotHoldUpBeats(t *testing.T) {
 			require.Len(t, a.results, maxOrders+3)
 			require.Equal(t, "peer", string(a.results[maxOrders].Report))
 		})
+	})
+}
+
+func TestAVerifierRestsOnlyWhileEveryCoordinatorAllowsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := &listener{mayRest: true}, &listener{cut: true}
+		var dials atomic.Int64
+		cfg := Config{Coordinators: []string{"a", "b"}, Log: slog.New(slog.DiscardHandler), Status: func() Status { return Status{Resting: true} }}
+		go send(t.Context(), cfg, func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "b" {
+				return b.dial(ctx)
+			}
+			dials.Add(1)
+			return a.dial(ctx)
+		})
+		time.Sleep(time.Second)
+		require.Len(t, a.heard(10*RestInterval), 10)
+		require.EqualValues(t, 1, dials.Load(), "the stream outlasts a rest")
+
+		b.with(func() { b.cut = false })
+		beats := b.heard(2 * RestInterval)
+		require.Greater(t, len(beats), 10)
+		for i, beat := range beats {
+			require.False(t, beat.Resting, "a coordinator of 0.5.1 would refuse the flag")
+			require.LessOrEqual(t, beat.Wall-beats[max(0, i-1)].Wall, IdleInterval)
+		}
 	})
 }
