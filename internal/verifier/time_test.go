@@ -261,3 +261,18 @@ func TestARepeatedProbeIsTimedFromItsFirstCopy(t *testing.T) {
 	require.Equal(t, wire.Measured, report.Status)
 	assert.GreaterOrEqual(t, report.RTT, 30*ms)
 }
+
+func TestItRestsOnlyWhileNoReportCouldBeSubmitted(t *testing.T) {
+	r := newRig(t)
+	tester := r.client(ms)
+	tester.pass.Test = true
+	requireMeasured(t, ms, tester.measure())
+	assert.True(t, r.status().Resting)
+
+	r.client(ms).greet()
+	assert.Len(t, r.account.stalled, 1, "it beats as the exchange begins")
+	r.run(28 * time.Second)
+	assert.False(t, r.status().Resting)
+	r.run(2 * time.Second)
+	assert.True(t, r.status().Resting)
+}
