@@ -148,16 +148,7 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Durati
 			m, err := Read(conn)
 			switch m := m.(type) {
 			case Call:
-				relays := called(m)
-				if out.mayRest.Swap(m.MayRest) && !m.MayRest {
-					s.rouse()
-				}
-				if out.round.Swap(m.Round) != m.Round {
-					err = Write(conn, out.tailor(s.beat(m.Round)))
-				}
-				if err == nil && len(relays) > 0 {
-					err = Write(conn, relays...)
-				}
+				err = s.answer(out, m, called(m))
 			case Order:
 				if s.Probe == nil || !g.TryGo(func() error { return Write(conn, Result{m.Challenge, s.Probe(ctx, m)}) }) {
 					err = Write(conn, Result{Challenge: m.Challenge})
@@ -171,4 +162,18 @@ func (s *sender) stream(ctx context.Context, conn net.Conn, patience time.Durati
 		}
 	})
 	return g.Wait()
+}
+
+// answer obeys a call, and sends the relays after any beat.
+func (s *sender) answer(out *outlet, call Call, relays []Message) (err error) {
+	if out.mayRest.Swap(call.MayRest) && !call.MayRest {
+		s.rouse()
+	}
+	if out.round.Swap(call.Round) != call.Round {
+		err = Write(out.conn, out.tailor(s.beat(call.Round)))
+	}
+	if err == nil && len(relays) > 0 {
+		err = Write(out.conn, relays...)
+	}
+	return err
 }
