@@ -74,7 +74,7 @@ func (m *member) end(gracefully bool) {
 	default:
 		p.kill()
 	}
-	m.process, m.earlierCPU = nil, m.earlierCPU+p.usage().CPU
+	m.process, m.earlierCPU = nil, m.earlierCPU+p.usage(false).CPU
 }
 
 func (m *member) death() error {
@@ -112,7 +112,7 @@ func (m *member) usage() Usage {
 	defer m.mu.Unlock()
 	var usage Usage
 	if m.process != nil {
-		usage = m.process.usage()
+		usage = m.process.usage(m.Role != scenario.Verifier)
 	}
 	usage.CPU += m.earlierCPU
 	return usage

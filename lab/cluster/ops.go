@@ -13,8 +13,9 @@ import (
 	"regioncheck/internal/base/sleep"
 )
 
-// pollEvery is the wait between two looks at something that is starting.
-const pollEvery = 25 * time.Millisecond
+// The wait between two looks at something that is starting grows from firstPoll to lastPoll. A look can cost a
+// handshake and the status of every verifier, which a machine that is slow to start cannot spare.
+const firstPoll, lastPoll = 25 * time.Millisecond, 250 * time.Millisecond
 
 var opsClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
@@ -52,11 +53,12 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 
 // Await repeats try until it succeeds, ctx ends, or a node here dies.
 func (c *Cluster) Await(ctx context.Context, try func(context.Context) error) error {
-	for last := try(ctx); last != nil; {
+	pause := firstPoll
+	for last := try(ctx); last != nil; pause = min(pause*5/4, lastPoll) {
 		if err := c.Failures(); err != nil {
 			return err
 		}
-		if sleep.For(ctx, pollEvery) != nil {
+		if sleep.For(ctx, pause) != nil {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), last)
 		}
 		// An attempt that ctx cut short says less than the one before it.

@@ -111,9 +111,12 @@ func (p *process) running() bool {
 	}
 }
 
-// usage returns what the process has used so far.
-func (p *process) usage() Usage {
+// usage returns what the process has used so far. Finding its children takes a read for each of its threads.
+func (p *process) usage(withChildren bool) Usage {
 	if usage, err := ProcessUsage(p.cmd.Process.Pid); err == nil && p.running() {
+		if !withChildren {
+			return usage
+		}
 		for _, child := range family(p.cmd.Process.Pid)[1:] {
 			more, _ := ProcessUsage(child) // It may have ended.
 			usage = Usage{usage.CPU + more.CPU, usage.Memory + more.Memory, usage.PeakMemory + more.PeakMemory}

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"regioncheck/api"
 	"regioncheck/internal/base/parallel"
@@ -95,29 +96,71 @@ func (g *Geography) provable(check *history.Check, without ...string) bool {
 	}
 	path := g.path(geo.Point{Lat: check.Lat, Lon: check.Lon})
 	path.Browser = check.Browser
-	return g.wholeFleet(r, path, without) == api.Confirmed
+	return confirms(g.wholeFleet(r, path, without))
+}
+
+// confirms is judge.Confirms for hundreds of true reports, fastest first. More true reports never undo a confirmation,
+// and there is none without an anchor, so few provers need the whole fleet to be judged.
+func confirms(all judge.Input) bool {
+	for _, metros := range []int{6, 24} {
+		some := all
+		some.Valid = nearest(all.Valid, metros)
+		if judge.Confirms(some) {
+			return true
+		}
+	}
+	return mayAnchor(all) && judge.Confirms(all)
+}
+
+// nearest returns the first n reports, and the first of each of the next n metros.
+func nearest(all []judge.Measurement, n int) []judge.Measurement {
+	some := make([]judge.Measurement, 0, 2*n)
+	for i := 0; i < len(all) && len(some) < 2*n; i++ {
+		if i < n || !slices.ContainsFunc(some, func(m judge.Measurement) bool { return m.Metro == all[i].Metro }) {
+			some = append(some, all[i])
+		}
+	}
+	return some
+}
+
+// mayAnchor is false if no disc comes near to lying wholly inside the region.
+func mayAnchor(in judge.Input) bool {
+	const doubtKm = 1
+	return slices.ContainsFunc(in.Valid, func(m judge.Measurement) bool {
+		radius := judge.RadiusKm(m.RTT, in.Speed, m.ErrorKm) - doubtKm
+		if radius > in.Region.ReachKm() {
+			return false
+		}
+		site := in.Region.Site(m.Position)
+		return site.Inside && radius <= site.BorderKm
+	})
 }
 
 // WholeFleet returns the outcome that the reports of all verifiers would give an honest prover, without load.
 func (g *Geography) WholeFleet(r *region.Region, at geo.Point) api.Outcome {
-	return g.wholeFleet(r, g.path(at), nil)
+	return judge.Judge(g.wholeFleet(r, g.path(at), nil)).Outcome
 }
 
-func (g *Geography) wholeFleet(r *region.Region, path link.Path, without []string) api.Outcome {
+func (g *Geography) wholeFleet(r *region.Region, path link.Path, without []string) judge.Input {
 	fleet := g.config.Fleet
-	all := make([]judge.Measurement, 0, fleet.Len())
-	for i := range fleet.Len() {
-		v := fleet.At(i)
-		if slices.Contains(without, v.ID) {
-			continue
-		}
-		all = append(all, judge.Measurement{
-			Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm, RTT: path.TypicalRoundTrip(v), Addr: netip.IPv6Loopback(),
-		})
+	type trip struct { // It is quicker to sort than a measurement.
+		to  int
+		rtt time.Duration
 	}
-	slices.SortFunc(all, func(a, b judge.Measurement) int { return cmp.Compare(a.RTT, b.RTT) })
+	trips := make([]trip, 0, fleet.Len())
+	for i := range fleet.Len() {
+		if v := fleet.At(i); !slices.Contains(without, v.ID) {
+			trips = append(trips, trip{i, path.TypicalRoundTrip(v)})
+		}
+	}
+	slices.SortFunc(trips, func(a, b trip) int { return cmp.Compare(a.rtt, b.rtt) })
+	all := make([]judge.Measurement, len(trips))
+	for i, t := range trips {
+		v := fleet.At(t.to)
+		all[i] = judge.Measurement{Metro: v.Metro, Position: v.Position, ErrorKm: v.ErrorKm, RTT: t.rtt, Addr: netip.IPv6Loopback()}
+	}
 	rule := api.Policy{Anchor: true, SurviveLiar: true}
-	return judge.Judge(judge.Input{Region: r, Speed: judge.DefaultSpeed / g.config.Slow, Policy: rule, Valid: all}).Outcome
+	return judge.Input{Region: r, Speed: judge.DefaultSpeed / g.config.Slow, Policy: rule, Valid: all}
 }
 
 // path returns an honest prover's links. They follow from its position, so that a history line is enough to find them.

@@ -70,7 +70,7 @@ func (l *leader) lead(ctx context.Context) (*report.Report, error) {
 	}
 	err = factEnd.post(ctx, l.board, true, err)
 	for _, a := range l.auditors {
-		a.Client.Close()
+		a.Close()
 	}
 	if l.chores != nil {
 		l.chores.Client.Close()
@@ -136,6 +136,15 @@ func (l *leader) prepareChores(ctx context.Context) error {
 		return fmt.Errorf("making a key for the chores: %w", err)
 	}
 	l.chores = &chores.Tenant{Chores: *c, Client: client, Found: &l.found}
+	// A coordinator computes only two of a tenant's reads at once, and the nearest ones have its feed to serve.
+	for _, url := range l.install.URLs {
+		one, err := l.install.Client(l.apiKeys[c.Tenant], url)
+		if err != nil {
+			return err
+		}
+		a := l.auditorOf(c.Tenant)
+		a.Each = append(a.Each, one)
+	}
 	l.inspection, err = l.inspect(ctx, account{})
 	return err
 }
@@ -158,8 +167,8 @@ func (l *leader) check(ctx context.Context) (err error) {
 	return l.inspection.finish(ctx, l.accounts)
 }
 
-func (l *leader) auditorOf(tenant string) auditor.Auditor {
-	return l.auditors[slices.IndexFunc(l.auditors, func(a auditor.Auditor) bool { return a.Tenant == tenant })]
+func (l *leader) auditorOf(tenant string) *auditor.Auditor {
+	return &l.auditors[slices.IndexFunc(l.auditors, func(a auditor.Auditor) bool { return a.Tenant == tenant })]
 }
 
 // welcome sets up tenants and regions, and invites the verifiers.

@@ -38,10 +38,20 @@ const (
 type Auditor struct {
 	Tenant string
 	Client *client.Client
+	// Each, if set, has a client of each coordinator, over which the pages are spread.
+	Each []*client.Client
 	// Tenants is how many the run has. Beyond a few they share the watching and the judging again, which would otherwise be a load of their own.
 	Tenants int
 	// Found gets what is wrong with the log.
 	Found *history.Violations
+}
+
+// Close closes its clients.
+func (a Auditor) Close() {
+	a.Client.Close()
+	for _, c := range a.Each {
+		c.Close()
+	}
 }
 
 // thinning is by how much this auditor does less than one alone.
@@ -93,7 +103,11 @@ func (a Auditor) Keys(ctx context.Context) ([]byte, error) { return a.get(ctx, "
 
 func (a Auditor) get(ctx context.Context, path string) ([]byte, error) {
 	return client.Retry(ctx, patience, func(ctx context.Context) (body []byte, err error) {
-		err = a.Client.Do(ctx, http.MethodGet, path, nil, &body)
+		from := a.Client
+		if len(a.Each) > 0 {
+			from = a.Each[rand.N(len(a.Each))]
+		}
+		err = from.Do(ctx, http.MethodGet, path, nil, &body)
 		return body, err
 	})
 }
@@ -112,7 +126,8 @@ type Reader struct {
 
 // ReadTo reads on, at least as far as a number that has been returned to a client.
 func (r *Reader) ReadTo(ctx context.Context, returned uint64) (Log, error) {
-	log, err := r.read(ctx, returned, returned)
+	ahead := uint64(runtime.GOMAXPROCS(0) / r.thinning() * api.MaxAuditLimit) // so that every core has a page
+	log, err := r.read(ctx, returned+ahead, returned)
 	if err == nil && r.after < returned {
 		r.Found.Add(history.StaleRead, "%s: a read ended at number %d, but %d had been returned", r.Tenant, r.after, returned)
 	}
