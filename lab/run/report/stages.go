@@ -13,8 +13,14 @@ import (
 	"regioncheck/internal/base/stages"
 )
 
-// StageCounts has, for each stage and each upper bound in seconds, how many times it took no longer.
-type StageCounts map[stages.Stage]map[float64]float64
+// StageCounts has a histogram of each stage's times.
+type StageCounts map[stages.Stage]*Histogram
+
+// Histogram has, for each upper bound in seconds, how many times were no longer. It also has their sum.
+type Histogram struct {
+	Buckets map[float64]float64
+	Seconds float64
+}
 
 func parseMetrics(metrics []byte) (map[string]*dto.MetricFamily, error) {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
@@ -30,45 +36,47 @@ func ReadStages(metrics []byte) (StageCounts, error) {
 		for _, b := range m.GetHistogram().GetBucket() {
 			buckets[b.GetUpperBound()] = float64(b.GetCumulativeCount())
 		}
-		counts[stages.Stage(m.GetLabel()[0].GetValue())] = buckets
+		counts[stages.Stage(m.GetLabel()[0].GetValue())] = &Histogram{buckets, m.GetHistogram().GetSampleSum()}
 	}
 	return counts, err
 }
 
 // Add adds other's counts, or with a sign of -1 takes them away.
 func (s StageCounts) Add(other StageCounts, sign float64) {
-	for stage, buckets := range other {
+	for stage, h := range other {
 		if s[stage] == nil {
-			s[stage] = map[float64]float64{}
+			s[stage] = &Histogram{Buckets: map[float64]float64{}}
 		}
-		for bound, count := range buckets {
-			s[stage][bound] += sign * count
+		s[stage].Seconds += sign * h.Seconds
+		for bound, count := range h.Buckets {
+			s[stage].Buckets[bound] += sign * count
 		}
 	}
 }
 
 // Negative reports whether more was taken away than there was, as after a node's restart.
 func (s StageCounts) Negative() bool {
-	for _, buckets := range s {
-		if slices.Min(slices.Collect(maps.Values(buckets))) < 0 {
+	for _, h := range s {
+		if slices.Min(slices.Collect(maps.Values(h.Buckets))) < 0 {
 			return true
 		}
 	}
 	return false
 }
 
-// StageTime is a stage at the peak, by the nodes' own metrics. Its times are interpolated within a bucket.
+// StageTime is a stage at the peak, by the nodes' own metrics. Its percentiles are interpolated within a bucket.
 type StageTime struct {
 	Stage stages.Stage `json:"stage"`
 	P50   Ms           `json:"p50_ms"`
 	P99   Ms           `json:"p99_ms"`
+	Mean  Ms           `json:"mean_ms"`
 }
 
 // Times sums up each stage that happened.
 func (s StageCounts) Times() (all []StageTime) {
 	for _, stage := range stages.All {
-		if buckets := s[stage]; buckets[endless] > 0 {
-			all = append(all, StageTime{stage, quantile(buckets, 0.5), quantile(buckets, 0.99)})
+		if h := s[stage]; h != nil && h.Buckets[endless] > 0 {
+			all = append(all, StageTime{stage, quantile(h.Buckets, 0.5), quantile(h.Buckets, 0.99), Ms(1000 * h.Seconds / h.Buckets[endless])})
 		}
 	}
 	return all
@@ -87,9 +95,9 @@ func quantile(buckets map[float64]float64, share float64) Ms {
 
 func (r *Report) printStages(row printer) {
 	if len(r.Stages) > 0 {
-		row("\nStage in the nodes, at the peak\tp50 ms\tp99 ms")
+		row("\nStage in the nodes, at the peak\tp50 ms\tp99 ms\tmean ms")
 	}
 	for _, s := range r.Stages {
-		row("%s\t%v\t%v", s.Stage, s.P50, s.P99)
+		row("%s\t%v\t%v\t%v", s.Stage, s.P50, s.P99, s.Mean)
 	}
 }

@@ -37,4 +37,5 @@ func TestStageTimesAreThoseBetweenTwoReadings(t *testing.T) {
 	assert.Equal(t, stages.Judge, times[0].Stage)
 	assert.InDelta(t, 760, float64(times[0].P50), 260)
 	assert.Equal(t, "endless", times[0].P99.String())
+	assert.GreaterOrEqual(t, float64(times[0].Mean), 0.98*520+0.02*3_600_000)
 }
