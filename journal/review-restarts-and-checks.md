@@ -13,7 +13,7 @@ A checker that was written for 0.5.0 records what clients see while three replic
 | Numbers have no gaps | 8 of 5,043 | They [jump](jumping-numbers.md) when most replicas start together |
 
 A copy was changed to require rule 3, figures exactly where that rule gives them, and a jump only across such a start. It found nothing in 70 s of faults and 3,372 challenges.
-That run had only two cases of `verifiers_down`, and neither had a report without figures. The first run's record was not kept, so the second row's cause is by reading.
+Nor did it in 80 s of faults of verifiers and coordinators. There, 11 verdicts were `verifiers_down`, and the only one with a report and no figures had just that one report.
 
 ## Fixed
 
