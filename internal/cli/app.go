@@ -18,6 +18,8 @@ type app struct {
 	ca         string
 	tenant     string
 	json       bool
+	// cells is the file of cells, and cell the one of them that url and ca have been taken from.
+	cells, cell string
 	// data is the index, or the folder of them, of the commands that prove.
 	data string
 }
@@ -29,6 +31,8 @@ func (a *app) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&a.apiKeyFile, "api-key-file", "", "file that holds the API key ($REGIONCHECK_API_KEY_FILE)")
 	flags.StringVar(&a.ca, "ca", "", "PEM file of the cluster's authority; default: the system's ($REGIONCHECK_CA)")
 	flags.StringVar(&a.tenant, "tenant", "", "tenant that an admin key acts for ($REGIONCHECK_TENANT)")
+	flags.StringVar(&a.cells, "cells", "", "file of cells, in place of --url, --ca and a key ($REGIONCHECK_CELLS)")
+	flags.StringVar(&a.cell, "cell", "", "the one cell of that file to act on")
 	flags.BoolVar(&a.json, "json", false, "print JSON")
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -18,7 +19,7 @@ import (
 
 func (a *app) applyCommand() *cobra.Command {
 	var planFile string
-	var dryRun, remove, force bool
+	var job applying
 	command := &cobra.Command{
 		Use:   "apply DIR --plan FILE",
 		Short: "Make a running cluster's nodes match an edited plan",
@@ -31,54 +32,93 @@ after each edit, or after a failure: it does only what is left to do.
 
 A node that is being replaced stays until the new one works. The exit code is then 4: start the new
 one, and run this again. If the cluster that the plan would leave is worse for the service, it says
-why, changes nothing and exits with code 3.`,
+why, changes nothing and exits with code 3.
+
+With a file of cells it does so in each, and new credentials go to DIR/CELL/nodes/NAME.`,
 		Example: "  regioncheck apply cluster --plan plan.json --remove --dry-run\n  regioncheck apply cluster --plan plan.json --remove",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
-			in := &install.Installation{Dir: args[0]}
-			changes, impact, err := compareWithPlan(cmd, service, planFile, in, force)
-			if err != nil {
-				return err
-			}
-			if err := changes.CheckAsked(a.urls()); err != nil && remove && impact.Safe {
-				return err
-			}
-			var outcome error
-			switch {
-			case len(changes.Remove)+len(changes.Later) > 0 && !remove:
-				outcome = &exitError{code: exitNo, message: "nothing was changed: the plan leaves out nodes, and only --remove removes them"}
-			case !impact.Safe:
-				fmt.Fprintf(cmd.ErrOrStderr(), "Not safe: %s.\n", strings.Join(impact.Reasons, "; "))
-				outcome = errUnsafe
-			case !dryRun:
-				if err := applyChanges(cmd, service, changes, in, force); err != nil {
-					return err
-				}
-				if len(changes.Later) > 0 {
-					outcome = &exitError{code: exitRetryLater, message: "start " + listOf(changes.Awaited) + ", and then run this again to remove " + listOf(changes.Later)}
-				}
-			}
-			return cmp.Or(a.print(cmd, changes, func(w io.Writer) { writeChanges(w, changes, in) }), outcome)
-		}),
+		RunE:    func(cmd *cobra.Command, args []string) error { return job.run(a, cmd, args, planFile) },
 	}
 	flags := command.Flags()
 	flags.StringVar(&planFile, "plan", "", "JSON file that describes every node, or - for standard input")
-	flags.BoolVar(&dryRun, "dry-run", false, "print the changes and refuse what a real run would, but change nothing")
-	flags.BoolVar(&remove, "remove", false, "remove the nodes that the plan leaves out")
-	flags.BoolVar(&force, "force", false, "go on at once, even if the service suffers")
+	flags.BoolVar(&job.dryRun, "dry-run", false, "print the changes and refuse what a real run would, but change nothing")
+	flags.BoolVar(&job.remove, "remove", false, "remove the nodes that the plan leaves out")
+	flags.BoolVar(&job.force, "force", false, "go on at once, even if the service suffers")
 	addPatienceFlag(command)
 	needFlags(command, "plan")
 	return command
 }
 
+// applying is one use of that command.
+type applying struct {
+	plan                  install.Plan
+	dryRun, remove, force bool
+}
+
+func (job applying) run(a *app, cmd *cobra.Command, args []string, planFile string) (err error) {
+	if job.plan, err = readPlan(cmd, planFile); err != nil {
+		return err
+	}
+	if a.cellsPath() != "" {
+		file, err := readCells(cmd, a.cellsPath())
+		if err != nil {
+			return err
+		}
+		planned, listed := slices.Sorted(slices.Values(job.plan.CellNames())), slices.Sorted(slices.Values(file.names()))
+		if !slices.Equal(planned, listed) {
+			return fmt.Errorf("the plan has the cells %q, and %s has %q: make a new cell with init, or name one with --cell", planned, file.path, listed)
+		}
+	}
+	if job.dryRun {
+		return a.inEveryCell(job.inCell)(cmd, args)
+	}
+	return a.inEveryCell(job.inCell, job.rehearse)(cmd, args)
+}
+
+// rehearse is a dry run.
+func (job applying) rehearse(c *cellCall) error {
+	job.dryRun = true
+	return job.inCell(c.app, c.cmd, c.args, c.service)
+}
+
+func (job applying) inCell(a *app, cmd *cobra.Command, args []string, service *operator.Client) error {
+	plan, err := a.ownPlan(job.plan)
+	if err != nil {
+		return err
+	}
+	in := &install.Installation{Dir: args[0]}
+	if len(job.plan.Cells) > 0 {
+		in.Dir = filepath.Join(in.Dir, a.cell)
+	}
+	changes, impact, err := compareWithPlan(cmd, service, plan, in, job.force)
+	if err != nil {
+		return err
+	}
+	if err := changes.CheckAsked(a.urls()); err != nil && job.remove && impact.Safe {
+		return err
+	}
+	var outcome error
+	switch {
+	case len(changes.Remove)+len(changes.Later) > 0 && !job.remove:
+		outcome = &exitError{code: exitNo, message: "nothing was changed: the plan leaves out nodes, and only --remove removes them"}
+	case !impact.Safe:
+		fmt.Fprintf(cmd.ErrOrStderr(), "Not safe: %s.\n", strings.Join(impact.Reasons, "; "))
+		outcome = errUnsafe
+	case !job.dryRun:
+		if err := applyChanges(cmd, service, changes, in, job.force); err != nil {
+			return err
+		}
+		if len(changes.Later) > 0 {
+			outcome = &exitError{code: exitRetryLater, message: "start " + listOf(changes.Awaited) + ", and then run this again to remove " + listOf(changes.Later)}
+		}
+	}
+	return cmp.Or(a.print(cmd, changes, func(w io.Writer) { writeChanges(w, changes, in) }), outcome)
+}
+
 // compareWithPlan finds all that could refuse the changes, so that a dry run finds it too.
 func compareWithPlan(
-	cmd *cobra.Command, service *operator.Client, file string, in *install.Installation, force bool,
+	cmd *cobra.Command, service *operator.Client, plan install.Plan, in *install.Installation, force bool,
 ) (changes install.Changes, impact api.Impact, err error) {
-	plan, err := readPlan(cmd, file)
-	if err != nil {
-		return changes, impact, err
-	}
 	status, err := service.Status(cmd.Context())
 	if err != nil {
 		return changes, impact, err

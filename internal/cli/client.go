@@ -21,6 +21,9 @@ func (a *app) client(cmd *cobra.Command) (*client.Client, error) {
 
 func (a *app) clientWith(cmd *cobra.Command, apiKey string) (*client.Client, error) {
 	config := client.Config{URLs: a.urls(), APIKey: apiKey, Tenant: a.tenantName(), Sticky: true}
+	if a.cellsPath() != "" && (a.cells != "" || len(config.URLs) == 0) {
+		return nil, usageErrorf("this command acts on one cell: name it with --cell")
+	}
 	if len(config.URLs) == 0 {
 		return nil, usageErrorf("name a coordinator with --url or $REGIONCHECK_URL")
 	}

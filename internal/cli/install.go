@@ -38,7 +38,10 @@ The plan is JSON. It needs a replica and a coordinator at least, and other nodes
      "metro": "Denver", "position": {"lat": 39.74, "lon": -104.99}, "error_km": 1}]}
 
 "speed" beside "nodes" is the fastest that a signal is taken to travel, in km/ms. The default, 205,
-holds for fibre. Up to 300 also holds against microwave links, and confirms fewer.`,
+holds for fibre. Up to 300 also holds against microwave links, and confirms fewer.
+
+"cells" beside "nodes" makes several clusters that share those verifiers, each in DIR/NAME. Cells that
+DIR/cells.json lists already are left alone. See docs/cells.md.`,
 		Example: "  regioncheck init cluster --plan plan.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -47,6 +50,9 @@ holds for fibre. Up to 300 also holds against microwave links, and confirms fewe
 				return err
 			}
 			plan.Lab = lab
+			if len(plan.Cells) > 0 {
+				return a.initCells(cmd, args[0], plan)
+			}
 			in, err := install.Init(args[0], plan)
 			if err != nil {
 				return err
@@ -60,12 +66,17 @@ holds for fibre. Up to 300 also holds against microwave links, and confirms fewe
 	return command
 }
 
-func writeInstallation(w io.Writer, in *install.Installation) {
+func writeKeys(w io.Writer, in *install.Installation) {
 	fmt.Fprintf(w, "Made credentials for every node. Move each of %s to its machine.\n", in.Credentials("*"))
 	if in.RecoveryKeyFile != "" {
 		fmt.Fprintf(w, "Keep %s offline: with a backup, it makes the whole cluster again.\n", in.RecoveryKeyFile)
 	}
-	fmt.Fprintf(w, "Give auditors this key to pin: %s\nOnce the nodes run, use:\n\n", in.AuditKey)
+	fmt.Fprintf(w, "Give auditors this key to pin: %s\n", in.AuditKey)
+}
+
+func writeInstallation(w io.Writer, in *install.Installation) {
+	writeKeys(w, in)
+	fmt.Fprint(w, "Once the nodes run, use:\n\n")
 	fmt.Fprintf(w, "  export REGIONCHECK_URL=%s\n", shellWord(strings.Join(in.URLs, ",")))
 	fmt.Fprintf(w, "  export REGIONCHECK_CA=%s\n", shellWord(in.CAFile))
 	fmt.Fprintf(w, "  export REGIONCHECK_API_KEY_FILE=%s\n", shellWord(in.AdminKeyFile))
@@ -73,15 +84,33 @@ func writeInstallation(w io.Writer, in *install.Installation) {
 
 // readPlan is as strict as the API, so that a position with no longitude is not put at Greenwich.
 func readPlan(cmd *cobra.Command, file string) (plan install.Plan, err error) {
-	text, err := readText(cmd, file)
-	if err != nil {
+	if err := readStrictJSON(cmd, file, "the plan", &plan); err != nil {
 		return plan, err
 	}
-	err = web.Unmarshal(text, &plan)
-	if problem, refused := errors.AsType[*api.Problem](err); refused {
-		return plan, fmt.Errorf("%s: %s", file, strings.Replace(problem.Detail, "the body", "the plan", 1))
+	return plan, plan.CheckCells()
+}
+
+// readStrictJSON refuses unknown and missing fields, as the API does. Its messages call the content what.
+func readStrictJSON(cmd *cobra.Command, file, what string, value any) error {
+	text, err := readText(cmd, file)
+	if err != nil {
+		return err
 	}
-	return plan, err
+	err = web.Unmarshal(text, value)
+	if problem, refused := errors.AsType[*api.Problem](err); refused {
+		return fmt.Errorf("%s: %s", file, strings.Replace(problem.Detail, "the body", what, 1))
+	}
+	return err
+}
+
+// ownPlan returns the chosen cell's part of a plan that has cells.
+func (a *app) ownPlan(plan install.Plan) (install.Plan, error) {
+	if len(plan.Cells) == 0 {
+		return plan, nil
+	} else if a.cell == "" {
+		return plan, usageErrorf("the plan has cells: name their file with --cells, and for this one alone its name with --cell")
+	}
+	return plan.Cell(a.cell)
 }
 
 func (a *app) joinCommand() *cobra.Command {

@@ -15,7 +15,10 @@ import (
 
 // caFile names the file of the cluster's authority, if any, and says whether it can be read again, as a pipe cannot.
 func (a *app) caFile() (file string, lasting bool) {
-	file = cmp.Or(a.ca, os.Getenv("REGIONCHECK_CA"))
+	file = a.ca
+	if a.cell == "" { // The environment's may be another cell's.
+		file = cmp.Or(file, os.Getenv("REGIONCHECK_CA"))
+	}
 	info, err := os.Stat(file)
 	return file, err == nil && info.Mode().IsRegular() && file != "-"
 }

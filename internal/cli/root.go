@@ -37,7 +37,12 @@ Exit codes:
 		SilenceErrors: true,
 		SilenceUsage:  true,
 
-		PersistentPreRunE: refuseEmptyFlags,
+		PersistentPreRunE: func(cmd *cobra.Command, args []string) error {
+			if err := refuseEmptyFlags(cmd, args); err != nil {
+				return err
+			}
+			return a.chooseCell(cmd)
+		},
 	}
 	a.addFlags(root.PersistentFlags())
 	root.AddGroup(

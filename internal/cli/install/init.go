@@ -39,7 +39,10 @@ type Plan struct {
 	// Lab allows a lower speed, and verifiers that are not surveyed. It is never read from a file.
 	Lab bool `json:"-"`
 	// Nodes are the founders: a replica or more, a coordinator or more, and any verifiers.
-	Nodes []api.NodeSpec `json:"nodes"`
+	// Beside Cells, they are the verifiers that every cell uses.
+	Nodes []api.NodeSpec `json:"nodes,omitzero"`
+	// Cells make it a plan of several clusters. Take each one's own with Cell.
+	Cells []CellPlan `json:"cells,omitzero"`
 }
 
 // Installation is what Init or Recover made.
@@ -64,6 +67,8 @@ func (in *Installation) Credentials(node string) string { return filepath.Join(i
 
 func (p *Plan) check() error {
 	switch {
+	case len(p.Cells) > 0:
+		return errors.New("the plan has cells, and one cell's is needed")
 	case !(p.Speed > 0 && p.Speed <= maxSpeed):
 		return fmt.Errorf("the speed must be above 0 and at most %d km/ms", maxSpeed)
 	case p.Speed < judge.DefaultSpeed && !p.Lab:
