@@ -103,12 +103,21 @@ func readStrictJSON(cmd *cobra.Command, file, what string, value any) error {
 	return err
 }
 
+// readOwnPlan is readPlan for a command that acts on one cell.
+func (a *app) readOwnPlan(cmd *cobra.Command, file string) (install.Plan, error) {
+	plan, err := readPlan(cmd, file)
+	if err != nil {
+		return plan, err
+	}
+	return a.ownPlan(plan)
+}
+
 // ownPlan returns the chosen cell's part of a plan that has cells.
 func (a *app) ownPlan(plan install.Plan) (install.Plan, error) {
 	if len(plan.Cells) == 0 {
 		return plan, nil
 	} else if a.cell == "" {
-		return plan, usageErrorf("the plan has cells: name their file with --cells, and for this one alone its name with --cell")
+		return plan, usageErrorf("the plan has cells: name their file with --cells, and if the command is for one of them, that one with --cell")
 	}
 	return plan.Cell(a.cell)
 }

@@ -51,7 +51,7 @@ has verdicts that are not known to be committed, it needs --accept-loss, and oth
 			}
 			if err == nil && planFile != "" {
 				recovery.Plan = new(install.Plan)
-				*recovery.Plan, err = readPlan(cmd, planFile)
+				*recovery.Plan, err = a.readOwnPlan(cmd, planFile)
 			}
 			if err == nil {
 				losses.open = recovery.Open

@@ -15,10 +15,11 @@ import (
 	"regioncheck/internal/base/codec"
 	"regioncheck/internal/ledger/entry"
 	"regioncheck/internal/ledger/notefile"
+	"regioncheck/internal/pki/identity"
 )
 
 // MarksFile is where a coordinator keeps its marks, in its credentials folder.
-// The note is a version (1), its own marks, and the latest of another's that the ledger has yet to show.
+// The note is a version (1), its own marks, the latest of another's that the ledger has yet to show, and AppendOwner's list.
 // PromisesFile has a version (1), and its barrier's ticket and list. It is written first, so its list is never behind the marks.
 const (
 	MarksFile    = "ledger-marks"
@@ -42,6 +43,7 @@ var errHung = fmt.Errorf("%w: its disk hangs", entry.ErrMarkNotKept)
 // One goroutine writes, and callers share its next write. It also writes every tellEvery: that keeps the marks which reads
 // and other nodes bring, and finds out when a disk that failed or was slow is well again.
 type keptMarks struct {
+	id     *identity.Identity
 	memory *memory
 	log    *slog.Logger
 	wake   chan struct{}
@@ -68,12 +70,15 @@ type keptMarks struct {
 // A request that would return a verdict then fails with entry.ErrMarkNotKept, unless its mark is on disk.
 func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop func(), err error) {
 	k := &keptMarks{
-		memory: &c.memory, log: log, wake: make(chan struct{}, 1), numbered: map[string]uint64{}, changed: make(chan struct{}),
+		id: c.id, memory: &c.memory, log: log, wake: make(chan struct{}, 1), numbered: map[string]uint64{}, changed: make(chan struct{}),
 		file: notefile.Mending{Disk: disk, Path: path, Version: marksVersion, Log: log},
 	}
 	k.barrier = barrier{wake: make(chan struct{}, 1), raised: 1, changed: make(chan struct{})}
-	if err := k.file.Open(c.memory.read); err != nil {
+	var foreign error
+	if err := k.file.Open(func(r *codec.Reader) { foreign = k.read(r) }); err != nil {
 		return nil, fmt.Errorf("keep the ledger's marks: %w", err)
+	} else if foreign != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w: put this coordinator's own file back", path, foreign), k.file.Close())
 	}
 	k.promises = notefile.Mending{Disk: disk, Path: disk.PathJoin(disk.PathDir(path), PromisesFile), Version: marksVersion, Log: log}
 	if err := k.promises.Open(k.barrier.readNote); err != nil {
@@ -98,13 +103,19 @@ func (c *Client) KeepMarks(disk vfs.FS, path string, log *slog.Logger) (stop fun
 }
 
 // read takes up the note of MarksFile.
-func (m *memory) read(r *codec.Reader) {
-	for _, mark := range entry.ReadMarks(r) {
-		m.note(mark, nil)
+func (k *keptMarks) read(r *codec.Reader) error {
+	own := entry.ReadMarks(r)
+	others := entry.ReadMarks(r)
+	if err := ReadOwner(r, k.id); err != nil {
+		return err
 	}
-	for _, mark := range entry.ReadMarks(r) {
-		m.require(mark)
+	for _, mark := range own {
+		k.memory.note(mark, nil)
 	}
+	for _, mark := range others {
+		k.memory.require(mark)
+	}
+	return nil
 }
 
 // MarksDisk says whether the disk that keeps the marks is slow, and why it cannot keep them, if it cannot.
@@ -213,7 +224,8 @@ func (k *keptMarks) write() {
 		others = []entry.Mark{told}
 	}
 	promises, ticket := k.barrier.appendNote(nil)
-	err := k.sync(promises, entry.AppendMarks(entry.AppendMarks(nil, own), others), latest != k.own || told != k.told)
+	note := AppendOwner(entry.AppendMarks(entry.AppendMarks(nil, own), others), k.id)
+	err := k.sync(promises, note, latest != k.own || told != k.told)
 
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -73,6 +73,19 @@ func start(t *testing.T, replicas, coordinators, verifiers int) *cluster {
 	t.Helper()
 	stamptest.FollowFakeTime()
 	c := &cluster{t: t, subnet: newSubnet(), stops: map[string]func(){}}
+	plan := c.plan(replicas, coordinators, verifiers)
+	var err error
+	c.Installation, err = install.Init(t.TempDir(), plan)
+	require.NoError(t, err)
+	t.Cleanup(c.stopAll)
+	for _, spec := range plan.Nodes {
+		c.run(spec.Name)
+	}
+	c.open()
+	return c
+}
+
+func (c *cluster) plan(replicas, coordinators, verifiers int) install.Plan {
 	plan := install.Plan{Lab: true}
 	for i := range replicas {
 		plan.Nodes = append(plan.Nodes, api.NodeSpec{Name: fmt.Sprint("l", i+1), Role: "ledger", Address: c.host() + ":17400"})
@@ -87,26 +100,24 @@ func start(t *testing.T, replicas, coordinators, verifiers int) *cluster {
 			Name: name, Role: "verifier", Address: c.host() + ":17402", Metro: name, Position: api.Point(at), ErrorKm: 10,
 		})
 	}
-	var err error
-	c.Installation, err = install.Init(t.TempDir(), plan)
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		var stopping sync.WaitGroup
-		for _, stop := range c.stops {
-			stopping.Go(stop)
-		}
-		stopping.Wait()
-	})
-	for _, spec := range plan.Nodes {
-		c.run(spec.Name)
-	}
-	c.awaitHealth()
+	return plan
+}
 
+func (c *cluster) stopAll() {
+	var stopping sync.WaitGroup
+	for _, stop := range c.stops {
+		stopping.Go(stop)
+	}
+	stopping.Wait()
+}
+
+// open waits for the nodes, and adds the tenant and the region.
+func (c *cluster) open() {
+	c.awaitHealth()
 	c.must("tenants", "add", tenant)
 	c.tenantKey = c.must("api-keys", "create", "--tenant", tenant, "--scope", "check,audit,regions")
 	c.must("region", "upload", "wide", c.file(wide))
 	c.shared.Store(c.client(c.tenantKey))
-	return c
 }
 
 func (c *cluster) host() string {

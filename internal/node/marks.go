@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"regioncheck/internal/base/codec"
 	"regioncheck/internal/base/sleep"
 	"regioncheck/internal/ledger"
 	"regioncheck/internal/ledger/notefile"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// verifierMarksVersion is that of a verifier's ledger.MarksFile, whose note is what beat.Notes.AppendMarks writes.
+	// verifierMarksVersion is that of a verifier's ledger.MarksFile, whose note is what beat.Notes.AppendMarks and ledger.AppendOwner write.
 	verifierMarksVersion = 1
 	// unsavedCheckIns is how many check-ins may pass with no good write of that file. They are counted, and not timed, so
 	// that a machine which was paused reports nothing.
@@ -31,17 +32,24 @@ func (n *node) marksPath() string { return filepath.Join(n.Credentials, ledger.M
 
 // keepMarks gives a verifier the coordinators' marks that it had, and keeps them on disk until stop is called.
 // A disk that fails stops no measuring, but the verifier reports it when it checks in.
-func (n *node) keepMarks(ctx context.Context, notes *beat.Notes) (stop func()) {
+func (n *node) keepMarks(ctx context.Context) (notes *beat.Notes, stop func()) {
+	notes = new(beat.Notes)
 	file := &notefile.Mending{Disk: vfs.Default, Path: n.marksPath(), Version: verifierMarksVersion, Log: n.Log}
-	_ = file.Open(notes.ReadMarks) // The first write tries again, and says why not.
+	_ = file.Open(func(r *codec.Reader) { // The first write tries again, and says why not.
+		notes.ReadMarks(r)
+		if err := ledger.ReadOwner(r, n.id); err != nil {
+			n.Log.Error("going on without the saved marks", "file", file.Path, "error", err)
+			notes = new(beat.Notes)
+		}
+	})
 	writes := new(markWrites)
 	n.keeper.unsaved = writes.checkIn
-	return background(ctx, func(ctx context.Context) {
+	return notes, background(ctx, func(ctx context.Context) {
 		defer file.Close()
 		complain := rate.Sometimes{Interval: time.Minute}
 		for ended := false; !ended; {
 			ended = sleep.For(ctx, notes.Interval()) != nil
-			err := file.Write(notes.AppendMarks(nil))
+			err := file.Write(ledger.AppendOwner(notes.AppendMarks(nil), n.id))
 			writes.note(err)
 			if err != nil {
 				complain.Do(func() { n.Log.Error(cannotKeepMarks, "error", err) })

@@ -77,8 +77,8 @@ func whileRunning(ctx context.Context, v *verifier.Verifier, serve func(context.
 
 // serveCell has v serve this node's cell until ctx ends. It makes one run with each report key.
 func (n *node) serveCell(ctx context.Context, v *verifier.Verifier, metrics prometheus.Registerer) error {
-	notes := new(beat.Notes)
-	defer n.keepMarks(ctx, notes)()
+	notes, stopKeeping := n.keepMarks(ctx)
+	defer stopKeeping()
 	for ctx.Err() == nil {
 		secret := n.keeper.state.Load().Secrets[0]
 		cell, err := v.Join(n.id.Name, ed25519.NewKeyFromSeed(secret))

@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"regioncheck/internal/base/codec"
+	"regioncheck/internal/base/version"
+	"regioncheck/internal/pki/identity"
+)
+
+// A ledger takes a mark that it lacks as proof of a rollback, and stops until it is restored. So a mark must never reach
+// another cell's ledger, and wherever it goes it names its own by that cell's authority:
+//
+//   - Between a coordinator and a replica, by the connection's mutual TLS.
+//   - On its way through a verifier, by the certificate and signature of the coordinator.
+//   - In a MarksFile, by the list that AppendOwner adds.
+//
+// That list has every authority that the node trusts. It outlasts a rotation, in which the old and the new are trusted together.
+var ownedMarks = version.Since(version.V2, "files of marks that name their cell")
+
+// ErrForeignMarks is the error for a MarksFile that another cell's node wrote.
+var ErrForeignMarks = errors.New("the marks are of another cell's ledger")
+
+// AppendOwner ends the note of a MarksFile with the cell that the node belongs to.
+func AppendOwner(note []byte, id *identity.Identity) []byte {
+	if !ownedMarks.On(id.Version.Active()) {
+		return note
+	}
+	return codec.AppendList(note, authorities(id), codec.AppendBytes[string])
+}
+
+// ReadOwner reads that ending, and returns ErrForeignMarks if it names another cell. A note without one is taken to be the node's own.
+func ReadOwner(r *codec.Reader, id *identity.Identity) error {
+	if r.Len() == 0 {
+		return nil
+	}
+	named := codec.List(r, func() string { return string(r.Bytes()) })
+	if !slices.ContainsFunc(authorities(id), func(own string) bool { return slices.Contains(named, own) }) {
+		return ErrForeignMarks
+	}
+	return nil
+}
+
+func authorities(id *identity.Identity) (fingerprints []string) {
+	for _, authority := range id.Trusted() {
+		fingerprints = append(fingerprints, identity.Fingerprint(authority))
+	}
+	return fingerprints
+}
