@@ -109,6 +109,7 @@ func (c *cluster) stopAll() {
 		stopping.Go(stop)
 	}
 	stopping.Wait()
+	clear(c.stops)
 }
 
 // open waits for the nodes, and adds the tenant and the region.

@@ -68,6 +68,9 @@ type load struct {
 	longCores, reportRate float64
 	lasting               time.Duration // how long an exchange takes
 
+	// These are smoothed over usualMemory. The rate is of exchanges begun.
+	usualCores, usualRate float64
+
 	usualWait time.Duration // for a core, at the start of a turn
 
 	roomAt      time.Duration // when it was last not saturated
@@ -103,10 +106,14 @@ func (l *load) advance(now time.Duration) {
 	smooth(&l.longCores, l.worked.Seconds(), l.settling())
 	smooth(&l.reportRate, float64(l.reports), l.settling())
 	smooth(&l.starved, l.unserved, starvedMemory)
+	begun := 0
 	for _, s := range l.shares {
 		smooth(&s.begunRate, float64(s.begun), l.settling())
+		begun += s.begun
 		s.begun = 0
 	}
+	smooth(&l.usualRate, float64(begun), usualMemory)
+	smooth(&l.usualCores, l.worked.Seconds(), usualMemory)
 	if l.busy() < saturated {
 		l.roomAt = now
 	}
@@ -138,7 +145,7 @@ func (l *load) period() time.Duration {
 func (l *load) ration(s *share, waited time.Duration) float64 {
 	capacity := l.reportRate / l.longCores * float64(l.workers)
 	whole := max(leastRation, capacity*(1+float64(targetWait-waited)/float64(l.settling())))
-	return l.fairPart(s, whole, func(other *share) float64 { return other.askedRate })
+	return l.fairPart(s, whole, (*share).asks)
 }
 
 // admit decides on a hello that has waited so long to be read. A priority pass

@@ -7,6 +7,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// usualMemory outlasts the start of a flood, when much is begun and little reported, so that the ration is far too low.
+const usualMemory = 2 * time.Second
+
 // A share is one cell's part of the load, counted in exchanges.
 //
 // Cells share a verifier by max-min fairness: one that wants less than an equal part gets all that it wants, and the
@@ -68,10 +71,13 @@ func (l *load) fullness(s *share, busy float64) float64 {
 	return uses(s) / l.fairPart(s, 1, uses)
 }
 
-// modest reports whether a queue is another cell's doing: this one asks for less than its ration, and that one for more.
+func (s *share) asks() float64 { return s.askedRate }
+
+// modest reports whether a queue is another cell's doing: this one asks for less than its fair part of the usual
+// capacity, and that one for more.
 func (l *load) modest(s *share) bool {
-	ration := l.ration(s, targetWait)
-	return s.askedRate < ration && slices.ContainsFunc(l.shares, func(other *share) bool { return other.askedRate > ration })
+	part := l.fairPart(s, l.usualRate/l.usualCores*float64(l.workers), (*share).asks)
+	return s.askedRate < part && slices.ContainsFunc(l.shares, func(other *share) bool { return other.askedRate > part })
 }
 
 // floods reports whether a cell asks for so much that others cannot wait to see if the queue is a hiccup. A hiccup
