@@ -26,6 +26,7 @@ import (
 	"regioncheck/internal/cli/install"
 	"regioncheck/internal/node"
 	"regioncheck/internal/pki/sig"
+	"regioncheck/internal/protocol/wire"
 	"regioncheck/internal/verifier/stamp"
 	"regioncheck/internal/verifier/stamp/stamptest"
 	"regioncheck/prover"
@@ -116,8 +117,13 @@ func (c *cluster) cutOff() (heal func()) {
 	}
 }
 
-// packetCost leaves a verifier time for about verifierCapacity checks a second.
-const packetCost, verifierCapacity = 500 * time.Microsecond, 500
+const (
+	// verifierCapacity is how many checks a second a verifier has time for.
+	verifierCapacity = 2000
+	// As on a real one, a packet costs a fifteenth of a check, and a report with its signatures most of the rest.
+	packetCost = time.Second / verifierCapacity / 15
+	reportCost = 12 * packetCost
+)
 
 // smallMachine takes time to send. Work is free in fake time, so no verifier would otherwise be full.
 type smallMachine struct{ stamp.Machine }
@@ -134,7 +140,11 @@ type slowDevice struct{ stamp.Device }
 
 func (d slowDevice) Send(out []stamp.Datagram) {
 	for i := range out {
-		time.Sleep(packetCost)
+		if kind, _, _ := wire.Peek(out[i].Data); kind == wire.KindReport {
+			time.Sleep(reportCost)
+		} else {
+			time.Sleep(packetCost)
+		}
 		d.Device.Send(out[i : i+1])
 	}
 }

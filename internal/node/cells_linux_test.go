@@ -33,14 +33,13 @@ func TestACellIsFloodedCutOffAndRestoredAndTheOthersMissNothing(t *testing.T) {
 		backup := filepath.Join(victim.Dir, "backup")
 		victim.must("backup", backup, "--credentials", victim.Credentials("l1"))
 
-		missNothing(verifierCapacity/10, others, func() {
-			const seconds = 4
-			time.Sleep(time.Second)
+		missNothing(verifierCapacity/20, others, func() {
+			time.Sleep(time.Second / 2)
 			finish := victim.offer(3 * verifierCapacity)
-			time.Sleep(seconds * time.Second)
+			time.Sleep(time.Second)
 			flood := finish()
-			assert.Greater(t, len(flood.missed), seconds*verifierCapacity, "the verifiers were full")
-			assert.Greater(t, flood.confirmed, seconds*verifierCapacity/3, "it has more than an equal part")
+			assert.Greater(t, len(flood.missed), verifierCapacity, "the verifiers were full")
+			assert.Greater(t, flood.confirmed, verifierCapacity/3, "it has more than an equal part")
 		})
 		missNothing(10, others, func() {
 			heal := victim.cutOff()

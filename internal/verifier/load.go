@@ -68,7 +68,7 @@ type load struct {
 	longCores, reportRate float64
 	lasting               time.Duration // how long an exchange takes
 
-	// These are smoothed over usualMemory. The rate is of exchanges begun.
+	// These are smoothed over usualMemory. The rate is of reports.
 	usualCores, usualRate float64
 
 	usualWait time.Duration // for a core, at the start of a turn
@@ -106,13 +106,11 @@ func (l *load) advance(now time.Duration) {
 	smooth(&l.longCores, l.worked.Seconds(), l.settling())
 	smooth(&l.reportRate, float64(l.reports), l.settling())
 	smooth(&l.starved, l.unserved, starvedMemory)
-	begun := 0
 	for _, s := range l.shares {
 		smooth(&s.begunRate, float64(s.begun), l.settling())
-		begun += s.begun
 		s.begun = 0
 	}
-	smooth(&l.usualRate, float64(begun), usualMemory)
+	smooth(&l.usualRate, float64(l.reports), usualMemory)
 	smooth(&l.usualCores, l.worked.Seconds(), usualMemory)
 	if l.busy() < saturated {
 		l.roomAt = now
@@ -153,13 +151,15 @@ func (l *load) ration(s *share, waited time.Duration) float64 {
 func (l *load) admit(s *share, now, waited time.Duration, priority bool) bool {
 	rationing := now < l.rationUntil
 	switch {
-	case !rationing && waited < behindWait:
-		return true
 	case waited < longestQueue && l.modest(s):
+		return true
+	case !l.pace(s, now-waited):
+		return false
+	case !rationing && waited < behindWait:
 		return true
 	case waited >= stallLimit:
 		return false // its prover has probably given up
-	case !rationing && now-l.roomAt < hiccupLimit && !l.floods(s):
+	case !rationing && now-l.roomAt < hiccupLimit:
 		return true
 	case !rationing:
 		l.rationUntil = now + rationHold

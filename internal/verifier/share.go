@@ -7,14 +7,20 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// usualMemory outlasts the start of a flood, when much is begun and little reported, so that the ration is far too low.
-const usualMemory = 2 * time.Second
+const (
+	// usualMemory outlasts the start of a flood, when much is begun and little reported, so that the ration is far too low.
+	usualMemory = 2 * time.Second
+	// A verifier that has been idle goes by priorReports that each took priorCost, which is several times the usual.
+	priorReports, priorCost = 4, 500 * time.Microsecond
+	// surgeLimit is how much work a cell may begin ahead of its part. The queue that this leaves is shorter than a prover's patience.
+	surgeLimit = 20 * time.Millisecond
+)
 
 // A share is one cell's part of the load, counted in exchanges.
 //
 // Cells share a verifier by max-min fairness: one that wants less than an equal part gets all that it wants, and the
 // others divide the rest equally. That is applied twice. Beats tell each cell how full its own part is, so only the
-// coordinators of a cell that has filled it refuse asks. And if they send more all the same, only its hellos are rationed.
+// coordinators of a cell that has filled it refuse asks. And if they send more all the same, only its hellos are refused.
 // A cell that is alone has the whole verifier.
 type share struct {
 	// Since the last step.
@@ -22,7 +28,8 @@ type share struct {
 	// These are a second.
 	askedRate, begunRate float64
 
-	ration rate.Limiter // of exchanges begun
+	spentUntil time.Duration // of its usual part
+	ration     rate.Limiter  // of exchanges begun
 }
 
 // asked counts a hello. The rates go by when hellos arrive, since a queue is read far faster or slower than it grew.
@@ -73,15 +80,31 @@ func (l *load) fullness(s *share, busy float64) float64 {
 
 func (s *share) asks() float64 { return s.askedRate }
 
-// modest reports whether a queue is another cell's doing: this one asks for less than its fair part of the usual
-// capacity, and that one for more.
-func (l *load) modest(s *share) bool {
-	part := l.fairPart(s, l.usualRate/l.usualCores*float64(l.workers), (*share).asks)
-	return s.askedRate < part && slices.ContainsFunc(l.shares, func(other *share) bool { return other.askedRate > part })
+// usualCapacity is in exchanges a second. It errs low while the load rises.
+func (l *load) usualCapacity() float64 {
+	reports := l.usualRate*usualMemory.Seconds() + priorReports
+	worked := l.usualCores*usualMemory.Seconds() + priorReports*priorCost.Seconds()
+	return max(leastRation, reports/worked*float64(l.workers))
 }
 
-// floods reports whether a cell asks for so much that others cannot wait to see if the queue is a hiccup. A hiccup
-// makes the capacity seem smaller, but by half at most.
-func (l *load) floods(s *share) bool {
-	return len(l.shares) > 1 && s.askedRate > 2*l.ration(s, targetWait)
+// usualPart returns a cell's fair part of that.
+func (l *load) usualPart(s *share) float64 { return l.fairPart(s, l.usualCapacity(), (*share).asks) }
+
+// modest reports whether any queue is another cell's doing: this one asks for less than its part, and less than that one.
+func (l *load) modest(s *share) bool {
+	return slices.ContainsFunc(l.shares, func(other *share) bool { return other.askedRate > s.askedRate }) && s.askedRate < l.usualPart(s)
+}
+
+// pace charges a hello to its cell's part, as a leaky bucket does, and reports whether it fits. Rationing begins only at a
+// queue. By then a sudden flood has begun so much work that other cells' provers would give up behind it.
+func (l *load) pace(s *share, arrived time.Duration) bool {
+	if len(l.shares) == 1 {
+		return true
+	}
+	part := l.usualPart(s)
+	if ahead := (s.spentUntil - arrived).Seconds() * part; ahead > surgeLimit.Seconds()*l.usualCapacity() {
+		return false
+	}
+	s.spentUntil = max(s.spentUntil, arrived) + time.Duration(float64(time.Second)/part)
+	return true
 }
