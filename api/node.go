@@ -37,6 +37,8 @@ type NodeSpec struct {
 	Position Point  `json:"position,omitzero"`
 	// ErrorKm is how far from Position the verifier can be.
 	ErrorKm float64 `json:"error_km,omitzero"`
+	// Country is where a verifier is, as a code of ISO 3166-1 such as DE. One with none serves no tenant that has Countries.
+	Country string `json:"country,omitzero"`
 }
 
 // Node is a member of the cluster, with the state of its keys.

@@ -2964,6 +2964,7 @@ components:
         metro: {type: string}
         position: {$ref: '#/components/schemas/Point'}
         error_km: {type: number, description: How far from position the verifier can be.}
+        country: {type: string, pattern: '^[A-Z]{2}$', description: 'Where a verifier is, as in ISO 3166-1. One with none serves no tenant that has countries.'}
         authority: {type: string, description: The id of the key that issued the certificate that it uses.}
         certificate_expires: {type: string, format: date-time}
         rotating: {type: boolean, description: Says that it has yet to replace keys that it was told to.}
@@ -2999,6 +3000,7 @@ components:
         metro: {type: string}
         position: {$ref: '#/components/schemas/Point'}
         error_km: {type: number, description: How far from position the verifier can be.}
+        country: {type: string, pattern: '^[A-Z]{2}$', description: 'Where a verifier is, as in ISO 3166-1. One with none serves no tenant that has countries.'}
     Outage:
       description: A time in which the service could not be relied on to check servers.
       type: object
@@ -3659,6 +3661,10 @@ components:
         created_at: {type: string, format: date-time}
         closed: {type: boolean, description: It gets no challenges.}
         retention_days: {type: integer, description: How long its verdicts are kept. It is absent if that is for ever.}
+        countries:
+          description: The only countries whose verifiers time its provers. It is absent if all may.
+          type: array
+          items: {type: string}
     TenantSettings:
       description: >-
         What the operator sets for a tenant. A zero field keeps its present value, or the default for a new tenant.
@@ -3676,6 +3682,10 @@ components:
           minimum: 0
           maximum: 1000000
         closed: {type: boolean, description: 'A closed tenant gets no challenges, and its verdicts stay. Leave it out to keep the present value.'}
+        countries:
+          description: The only countries whose verifiers may time its provers, as in ISO 3166-1. Leave it out to keep the present value. An empty list allows all.
+          type: array
+          items: {type: string, pattern: '^[A-Z]{2}$'}
         retention_days:
           description: How long its verdicts are kept, or 0 for ever. Leave it out to keep the present value. A change takes effect after a day.
           type: integer

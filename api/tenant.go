@@ -12,6 +12,9 @@ type TenantSettings struct {
 	// RetentionDays is how long its verdicts are kept, or 0 for ever. Here it is nil that keeps the present value.
 	// A change takes effect after a day.
 	RetentionDays *uint32 `json:"retention_days,omitzero"`
+	// Countries, if there are any, are the only ones whose verifiers time its provers. Here nil keeps the present value,
+	// and an empty list allows all.
+	Countries []string `json:"countries,omitzero"`
 	// Closed refuses it all challenges. Its verdicts can still be read and erased. Nil keeps the present value.
 	Closed *bool `json:"closed,omitzero"`
 }

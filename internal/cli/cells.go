@@ -41,18 +41,21 @@ var (
 	errHeldBack = &exitError{code: exitNo, message: "nothing was changed, since another cell refuses"}
 )
 
+func (a *app) inOneCell(work cellWork) func(*cobra.Command, []string) error {
+	return a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+		return work(a, cmd, args, service)
+	})
+}
+
 // inEveryCell is operating for a command that acts on every cell, if a file of cells is given and no --cell.
 //
 // No cell can commit for another, so the work must be safe to repeat. It runs in all cells at once, so that one which is out
 // of reach delays no other's, and the command succeeds only if it does in each. The checks come first, and only with
 // cells. If one answers no in any cell, no cell is changed.
 func (a *app) inEveryCell(work cellWork, checks ...cellStep) func(*cobra.Command, []string) error {
-	alone := a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
-		return work(a, cmd, args, service)
-	})
 	return func(cmd *cobra.Command, args []string) error {
 		if a.cellsPath() == "" {
-			return alone(cmd, args)
+			return a.inOneCell(work)(cmd, args)
 		}
 		calls, err := a.callCells(cmd, args)
 		if err != nil {

@@ -218,7 +218,7 @@ A coordinator's replacement needs another coordinator that works.`,
 func (a *app) removing(role identity.Role, command *cobra.Command) *cobra.Command {
 	var force bool
 	command.Args = cobra.ExactArgs(1)
-	command.RunE = a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+	remove := func(a *app, cmd *cobra.Command, args []string, service *operator.Client) error {
 		node, err := findNode(cmd, service, args[0], role)
 		if err == nil && role == identity.Verifier {
 			_, err = drain(cmd, service, force, node.Name)
@@ -232,7 +232,11 @@ func (a *app) removing(role identity.Role, command *cobra.Command) *cobra.Comman
 			return err
 		}
 		return a.say(cmd, node, "%s has left the cluster, and its certificates are revoked. Stop its process.", node.Name)
-	})
+	}
+	command.RunE = a.inOneCell(remove)
+	if role == identity.Verifier {
+		command.RunE = a.inEveryCell(remove, ownNodes, safeToStop)
+	}
 	command.Flags().BoolVar(&force, "force", false, "do it at once, even if the service suffers")
 	addPatienceFlag(command)
 	return command

@@ -24,7 +24,7 @@ Given nodes, or patterns such as 'abq-*', say whether they can be stopped togeth
 a majority, a coordinator stays ready, and every region stays surrounded, keeps a verifier inside and keeps
 nine tenths of its confirmed share. The exit code is 3 if not.`,
 		Example: "  regioncheck status\n  regioncheck status l2 && systemctl restart regioncheck-ledger",
-		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+		RunE: a.inEveryCell(func(a *app, cmd *cobra.Command, args []string, service *operator.Client) error {
 			if len(args) > 0 {
 				impact, err := impactOf(cmd, service, args...)
 				if err != nil {
@@ -37,7 +37,7 @@ nine tenths of its confirmed share. The exit code is 3 if not.`,
 				return err
 			}
 			return cmp.Or(a.print(cmd, status, func(w io.Writer) { writeStatus(w, status) }), noUnless(healthy(status)))
-		}),
+		}, ownNodes),
 	})
 }
 

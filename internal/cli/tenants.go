@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -74,6 +76,7 @@ func (a *app) putTenantCommand() *cobra.Command {
 			if cmd.Flags().Changed("retention-days") {
 				settings.RetentionDays = &days
 			}
+			settings.Countries = countryCodes(settings.Countries)
 			tenant, err := service.PutTenant(cmd.Context(), args[0], settings)
 			if err != nil {
 				return err
@@ -87,8 +90,20 @@ func (a *app) putTenantCommand() *cobra.Command {
 	}
 	command.Flags().Uint32Var(&settings.FreshSeconds, "fresh-seconds", 0, "how long its verdicts are fresh; 300 for a new tenant")
 	command.Flags().Float64Var(&settings.SubjectRate, "subject-rate", 0, "challenges a second for one subject at one coordinator; 200 for a new tenant")
+	command.Flags().StringSliceVar(&settings.Countries, "countries", nil, "let only verifiers in these countries, such as DE,AT, time its provers; \"all\" lifts that")
 	command.Flags().Uint32Var(&days, "retention-days", 0, "delete its verdicts after so many days; 0, as for a new tenant, keeps them for ever")
 	return command
+}
+
+// countryCodes returns what --countries means to the API.
+func countryCodes(typed []string) (codes []string) {
+	for _, code := range typed {
+		codes = append(codes, strings.ToUpper(strings.TrimSpace(code)))
+	}
+	if slices.Equal(codes, []string{"ALL"}) {
+		return []string{}
+	}
+	return codes
 }
 
 func (a *app) tenantsListCommand() *cobra.Command {
@@ -102,7 +117,7 @@ func (a *app) tenantsListCommand() *cobra.Command {
 }
 
 func writeTenants(w io.Writer, tenants ...api.Tenant) {
-	fmt.Fprintln(w, "TENANT\tFRESH FOR\tSUBJECT RATE\tADDED\tKEPT FOR")
+	fmt.Fprintln(w, "TENANT\tFRESH FOR\tSUBJECT RATE\tADDED\tKEPT FOR\tCOUNTRIES")
 	for _, t := range tenants {
 		if t.Closed != nil {
 			t.Name += " (closed)"
@@ -111,6 +126,6 @@ func writeTenants(w io.Writer, tenants ...api.Tenant) {
 		if t.RetentionDays != nil {
 			kept = fmt.Sprint(*t.RetentionDays, " days")
 		}
-		fmt.Fprintf(w, "%s\t%d s\t%v/s\t%s\t%s\n", t.Name, t.FreshSeconds, t.SubjectRate, timeCell(t.CreatedAt), kept)
+		fmt.Fprintf(w, "%s\t%d s\t%v/s\t%s\t%s\t%s\n", t.Name, t.FreshSeconds, t.SubjectRate, timeCell(t.CreatedAt), kept, cmp.Or(strings.Join(t.Countries, ","), "all"))
 	}
 }

@@ -44,6 +44,7 @@ Every verdict rests on its position, so give that of the building, and let --err
 	})
 	flags.Float64Var(&spec.ErrorKm, "error-km", 0, "how far from that position it can be")
 	flags.StringVar(&spec.Metro, "metro", "", "its metro")
+	flags.StringVar(&spec.Country, "country", "", "the two-letter code of its country, such as DE")
 	flags.StringVar(&spec.WebSocket, "websocket", "", "wss:// `URL` at which browsers reach it")
 	flags.StringVar(&spec.PeerUDP, "peer-udp", "", "`HOST:PORT` at which other verifiers reach it; default: --address")
 	planFile := flags.String("plan", "", "take the metro from NAME's row in this `FILE`, as \"regioncheck plan\" writes it")
@@ -71,7 +72,7 @@ func (a *app) verifiersListCommand() *cobra.Command {
 		Short:   "List the verifiers and their health",
 		Example: "  regioncheck verifiers list",
 		Args:    cobra.NoArgs,
-		RunE: a.operating(func(cmd *cobra.Command, _ []string, service *operator.Client) error {
+		RunE: a.inEveryCell(func(a *app, cmd *cobra.Command, _ []string, service *operator.Client) error {
 			status, err := service.Status(cmd.Context())
 			if err != nil {
 				return err
@@ -102,7 +103,7 @@ check depends on them. If a region would stop being surrounded, lose its last ve
 over a tenth of its confirmed share, say which, change nothing and exit with code 3. To ask without draining, use "regioncheck status NAME".`,
 		Example: "  regioncheck verifiers drain cmh-1\n  regioncheck verifiers drain 'abq-*' --force",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+		RunE: a.inEveryCell(func(a *app, cmd *cobra.Command, args []string, service *operator.Client) error {
 			impact, err := drain(cmd, service, force, args...)
 			if err != nil {
 				return err
@@ -115,7 +116,7 @@ over a tenth of its confirmed share, say which, change nothing and exit with cod
 				effect += ". No verifier is left inside " + strings.Join(impact.Unanchored, ", ")
 			}
 			return a.say(cmd, impact, "%s. Draining %s: challenges in flight end within %v.", effect, strings.Join(impact.Nodes, ", "), api.ChallengeLife)
-		}),
+		}, ownNodes, safeToStop),
 	}
 	command.Flags().BoolVar(&force, "force", false, "drain them even if a region stops being served")
 	return addPeopleFlag(command)
@@ -149,13 +150,13 @@ func (a *app) verifiersUndrainCommand() *cobra.Command {
 		Short:   "Let new challenges name verifiers again",
 		Example: "  regioncheck verifiers undrain 'abq-*'",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+		RunE: a.inEveryCell(func(a *app, cmd *cobra.Command, args []string, service *operator.Client) error {
 			names, err := service.Undrain(cmd.Context(), args...)
 			if err != nil {
 				return err
 			}
 			return a.say(cmd, names, "No longer draining: %s.", strings.Join(names, ", "))
-		}),
+		}, ownNodes),
 	}
 }
 
@@ -195,10 +196,10 @@ func (a *app) verifiersRevokeCommand() *cobra.Command {
 once, in challenges in flight too, and it is removed whatever that does to coverage.`,
 		Example: "  regioncheck verifiers revoke den-2 && regioncheck verifiers verdicts den-2 --from 2027-01-01",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.operating(func(cmd *cobra.Command, args []string, service *operator.Client) error {
+		RunE: a.inEveryCell(func(a *app, cmd *cobra.Command, args []string, service *operator.Client) error {
 			listings, err := service.RevokeVerifier(cmd.Context(), args[0])
 			if err != nil {
-				return err
+				return unlessUnknown(cmd, service, args[0], err)
 			}
 			return a.say(cmd, listings, "Revoked %s. To list what rested on it: regioncheck verifiers verdicts %[1]s", args[0])
 		}),

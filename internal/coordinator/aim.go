@@ -63,7 +63,8 @@ func (c *Coordinator) retryHint(decided record.Case) *api.Point {
 	if !cached || err != nil {
 		return nil
 	}
-	return fleet.plan(shape).aim(fleet.measurementsOf(decided.Record), terms.Policy)
+	plan := fleet.plan(shape).within(c.Catalog.Snapshot().CountriesOf(terms.Tenant))
+	return plan.aim(fleet.measurementsOf(decided.Record), terms.Policy)
 }
 
 // measurementsOf returns a record's round trips, but for those that are discarded or whose verifier has left the fleet.

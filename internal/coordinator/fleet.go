@@ -48,6 +48,7 @@ type candidate struct {
 	// key is the listing's. A pick reads it dozens of times, and would miss the cache twice on the way there.
 	key            sig.PublicKey
 	udp, webSocket string
+	country        string
 }
 
 // fleet is the candidates at one revision of the catalog.
@@ -66,6 +67,7 @@ type plan struct {
 	follower func() *followup.Picker
 	bounds   []atomic.Int64 // for each candidate, once needed
 	vain     *rate.Limiter  // of searches for verifiers that have room
+	narrowed sync.Map       // what within has made, by its countries
 }
 
 var errUnknownListing = errors.New("the catalog does not have the listing")
@@ -117,7 +119,7 @@ func (c *Coordinator) currentFleet() (*fleet, error) {
 			return nil, err
 		}
 		f.indexes[entry.Verifier] = len(f.candidates)
-		f.candidates = append(f.candidates, candidate{listing, c.Reach.Verifier(entry.Verifier), listing.Checker.Key(), v.UDP, v.WebSocket})
+		f.candidates = append(f.candidates, candidate{listing, c.Reach.Verifier(entry.Verifier), listing.Checker.Key(), v.UDP, v.WebSocket, v.Country})
 	}
 	c.fleet.Store(f)
 	return f, nil

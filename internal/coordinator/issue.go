@@ -249,7 +249,7 @@ func (c *Coordinator) planOfShape(ctx context.Context, tenant, id string) (*plan
 	if err != nil {
 		return nil, err
 	}
-	return fleet.plan(shape), nil
+	return fleet.plan(shape).within(c.Catalog.Snapshot().CountriesOf(tenant)), nil
 }
 
 // present returns the challenge as the prover gets it: sealed, with a pass for each verifier.

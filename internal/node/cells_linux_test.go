@@ -25,6 +25,9 @@ import (
 )
 
 func TestACellIsFloodedCutOffAndRestoredAndTheOthersMissNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the flood is of thousands of checks")
+	}
 	simtest.Test(t, func(t *testing.T) {
 		s := startCells(t)
 		victim, others := s.us, []*cluster{s.eu, s.br}

@@ -23,8 +23,6 @@ const (
 	targetWait = 3 * time.Millisecond
 	// burst is how far ahead of the ration hellos may run.
 	burst = 10 * time.Millisecond
-	// overdraft is how much further priority passes may, on a verifier that cells share. Any cell can give all its passes priority.
-	overdraft = 20 * time.Millisecond
 	// leastRation is in exchanges a second.
 	leastRation = 100
 	// rationHold is how long rationing goes on after it last refused a hello.
@@ -153,7 +151,7 @@ func (l *load) admit(s *share, now, waited time.Duration, priority bool) bool {
 	switch {
 	case waited < longestQueue && l.modest(s):
 		return true
-	case !l.pace(s, now-waited):
+	case !l.pace(s, now-waited, waited):
 		return false
 	case !rationing && waited < behindWait:
 		return true
@@ -165,12 +163,12 @@ func (l *load) admit(s *share, now, waited time.Duration, priority bool) bool {
 		l.rationUntil = now + rationHold
 	}
 	at := time.Time{}.Add(now)
-	tokens, ration := s.ration.TokensAt(at), l.ration(s, waited)
-	exempt := priority && (len(l.shares) == 1 || tokens > -ration*overdraft.Seconds())
-	if !exempt && tokens < 0 {
+	tokens := s.ration.TokensAt(at)
+	if !priority && tokens < 0 {
 		l.rationUntil = now + rationHold
 		return false
 	}
+	ration := l.ration(s, waited)
 	s.ration.SetLimitAt(at, rate.Limit(ration))
 	s.ration.SetBurstAt(at, int(math.Ceil(ration*burst.Seconds())))
 	if tokens > -ration*rationHold.Seconds() { // which bounds the debt that priority passes leave

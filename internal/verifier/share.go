@@ -13,7 +13,7 @@ const (
 	// A verifier that has been idle goes by priorReports that each took priorCost, which is several times the usual.
 	priorReports, priorCost = 4, 500 * time.Microsecond
 	// surgeLimit is how much work a cell may begin ahead of its part. The queue that this leaves is shorter than a prover's patience.
-	surgeLimit = 20 * time.Millisecond
+	surgeLimit = 10 * time.Millisecond
 )
 
 // A share is one cell's part of the load, counted in exchanges.
@@ -78,7 +78,8 @@ func (l *load) fullness(s *share, busy float64) float64 {
 	return uses(s) / l.fairPart(s, 1, uses)
 }
 
-func (s *share) asks() float64 { return s.askedRate }
+// asks is askedRate with the latest hellos, so that a flood shows at once.
+func (s *share) asks() float64 { return s.askedRate + float64(s.asked)/memory.Seconds() }
 
 // usualCapacity is in exchanges a second. It errs low while the load rises.
 func (l *load) usualCapacity() float64 {
@@ -92,16 +93,20 @@ func (l *load) usualPart(s *share) float64 { return l.fairPart(s, l.usualCapacit
 
 // modest reports whether any queue is another cell's doing: this one asks for less than its part, and less than that one.
 func (l *load) modest(s *share) bool {
-	return slices.ContainsFunc(l.shares, func(other *share) bool { return other.askedRate > s.askedRate }) && s.askedRate < l.usualPart(s)
+	return slices.ContainsFunc(l.shares, func(other *share) bool { return other.asks() > s.asks() }) && s.asks() < l.usualPart(s)
 }
 
 // pace charges a hello to its cell's part, as a leaky bucket does, and reports whether it fits. Rationing begins only at a
-// queue. By then a sudden flood has begun so much work that other cells' provers would give up behind it.
-func (l *load) pace(s *share, arrived time.Duration) bool {
+// queue. By then a sudden flood has begun so much work that other cells' provers would give up behind it. Priority
+// does not count here, since any cell can give it to all its passes.
+func (l *load) pace(s *share, arrived, waited time.Duration) bool {
 	if len(l.shares) == 1 {
 		return true
 	}
 	part := l.usualPart(s)
+	if waited >= behindWait && s.askedRate > part {
+		return false // or the queue would never drain
+	}
 	if ahead := (s.spentUntil - arrived).Seconds() * part; ahead > surgeLimit.Seconds()*l.usualCapacity() {
 		return false
 	}

@@ -48,6 +48,8 @@ type Tenant struct {
 	// RetentionDays is how long its verdicts are kept, or 0 for ever. RetentionSet is when that last changed.
 	RetentionDays uint32    `json:"retention_days,omitzero"`
 	RetentionSet  time.Time `json:"retention_set,omitzero"`
+	// Countries are as in api.TenantSettings, sorted and each once.
+	Countries Countries `json:"countries,omitempty"`
 	// Closed is as in api.TenantSettings. It needs cluster version 2.
 	Closed bool `json:"closed,omitzero"`
 }

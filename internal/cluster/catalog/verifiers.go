@@ -45,6 +45,8 @@ type Verifier struct {
 	WebSocket string   `json:"websocket,omitzero"`
 	PeerUDP   string   `json:"peer_udp,omitzero"`
 	Standing  Standing `json:"standing"`
+	// Country is as its operator states it, or empty.
+	Country string `json:"country,omitzero"`
 	// Note says why it is set aside or still on probation, or with whom it is in dispute.
 	Note string `json:"note,omitzero"`
 	// Draining keeps it out of new challenges. Its reports still count.

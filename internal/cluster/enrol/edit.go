@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"cmp"
 	"slices"
 
 	"regioncheck/api"
@@ -28,7 +29,7 @@ func Edit(tx *catalog.Tx, spec api.NodeSpec) error {
 	if err != nil {
 		return err
 	}
-	if err := CheckEdit(node.Spec, spec); err != nil {
+	if err := cmp.Or(CheckEdit(node.Spec, spec), checkSupported(tx, spec)); err != nil {
 		return err
 	}
 	for _, other := range Nodes.All(tx.Snapshot(), "") {

@@ -131,6 +131,7 @@ func list(tx *catalog.Tx, node *Node, settings *catalog.Settings) {
 		verifier.Note = ""
 	}
 	verifier.UDP, verifier.WebSocket, verifier.PeerUDP = spec.Address, spec.WebSocket, spec.PeerUDP
+	verifier.Country = spec.Country
 	verifier.Listing = catalog.PutListing(tx, api.Listing{
 		Verifier: spec.Name, Metro: usualMetros(tx.Snapshot(), spec).Of(spec.Metro), Position: spec.Position, ErrorKm: spec.ErrorKm,
 		Key: sig.PublicKey(node.PublicKey).String(),

@@ -33,10 +33,23 @@ func CheckSpec(spec api.NodeSpec) error {
 			return err
 		}
 	}
+	if spec.Country != "" {
+		if err := catalog.CheckCountry(spec.Country); err != nil {
+			return err
+		}
+	}
 	if fault := faultOf(spec); fault != "" {
 		return api.Refuse(api.CodeBadRequest, "node %s: %s", spec.Name, fault)
 	}
 	return nil
+}
+
+// checkSupported refuses a description that a coordinator of an earlier release would drop a part of.
+func checkSupported(tx *catalog.Tx, spec api.NodeSpec) error {
+	if spec.Country == "" {
+		return nil
+	}
+	return catalog.CountriesFeature.Require(tx.Version())
 }
 
 // publicHosts returns the names under which clients from outside the cluster accept the node.
@@ -92,8 +105,8 @@ func faultOf(spec api.NodeSpec) string {
 	if role == identity.Verifier {
 		return cmp.Or(fault, unless(spec.Zone == "", "a verifier has a metro, and no zone"), verifierFault(spec))
 	}
-	placed := spec.Metro+spec.WebSocket+spec.PeerUDP != "" || spec.Position != api.Point{} || spec.ErrorKm != 0
-	return cmp.Or(fault, unless(!placed, "only a verifier has a metro, position, error_km, websocket or peer_udp"))
+	placed := spec.Metro+spec.Country+spec.WebSocket+spec.PeerUDP != "" || spec.Position != api.Point{} || spec.ErrorKm != 0
+	return cmp.Or(fault, unless(!placed, "only a verifier has a metro, country, position, error_km, websocket or peer_udp"))
 }
 
 func verifierFault(spec api.NodeSpec) string {

@@ -137,6 +137,9 @@ func (t *token) predecessor(tx *catalog.Tx) (Node, error) {
 	if err := spareReplicas.Require(tx.Version()); err != nil && t.Spec.Spare {
 		return Node{}, err
 	}
+	if err := checkSupported(tx, t.Spec); err != nil {
+		return Node{}, err
+	}
 	old, err := Read(tx, t.Spec.Name)
 	switch {
 	case !t.Replace && err == nil:

@@ -166,8 +166,12 @@ func (s *service) withDrops(ctx context.Context, v *view, after []api.ListingRec
 // impact sets the cluster that a proposal would leave against the one that there is.
 func (s *service) impact(ctx context.Context, v *view, p api.Proposal) api.Impact {
 	impact, left, anchors := api.Impact{Nodes: p.Stop}, v.after(p), findAnchors(ctx, v.snapshot)
-	impact.Unsurrounded = newly(v.unsurrounded(), left.unsurrounded())
-	impact.Unanchored = newly(v.unanchored(anchors), s.stillUnanchored(ctx, left, anchors))
+	impact.Unsurrounded, impact.Unanchored = s.newlyUnserved(ctx, v, left, anchors)
+	for _, held := range v.heldTenants() {
+		unsurrounded, unanchored := s.newlyUnserved(ctx, held.view(v, nil), held.view(left, p.Run), anchors)
+		impact.Unsurrounded = held.add(impact.Unsurrounded, unsurrounded)
+		impact.Unanchored = held.add(impact.Unanchored, unanchored)
+	}
 	if len(impact.Unsurrounded) > 0 {
 		impact.Reasons = append(impact.Reasons, strings.Join(impact.Unsurrounded, ", ")+" would stop being surrounded"+left.shortage())
 	}
@@ -181,6 +185,11 @@ func (s *service) impact(ctx context.Context, v *view, p api.Proposal) api.Impac
 	}
 	impact.Safe = len(impact.Reasons) == 0
 	return impact
+}
+
+// newlyUnserved returns the regions that one view can serve, and a later one cannot.
+func (s *service) newlyUnserved(ctx context.Context, before, after *view, anchors map[string][]string) (unsurrounded, unanchored []string) {
+	return newly(before.unsurrounded(), after.unsurrounded()), newly(before.unanchored(anchors), s.stillUnanchored(ctx, after, anchors))
 }
 
 // newly returns the names that are in after and not in before.

@@ -221,5 +221,5 @@ func (s *service) inService(r *web.Request) (any, error) {
 		return nil, web.Unavailable(roster.ErrGracePeriod.Error())
 	}
 	v := s.verifiersAt(snapshot)
-	return api.InService{Speed: v.Speed, Verifiers: bare(v.serving)}, nil
+	return api.InService{Speed: v.Speed, Verifiers: bare(v.servingWithin(snapshot.CountriesOf(r.Tenant), nil))}, nil
 }

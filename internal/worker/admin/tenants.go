@@ -21,7 +21,7 @@ const (
 var closing = version.Since(version.V2, "closing a tenant")
 
 func describeTenant(name string, t *catalog.Tenant) api.Tenant {
-	settings := api.TenantSettings{FreshSeconds: t.FreshSeconds, SubjectRate: t.SubjectRate}
+	settings := api.TenantSettings{FreshSeconds: t.FreshSeconds, SubjectRate: t.SubjectRate, Countries: t.Countries}
 	if t.RetentionDays != 0 {
 		settings.RetentionDays = &t.RetentionDays
 	}
@@ -56,6 +56,10 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 	if days != nil && *days > api.MaxRetentionDays {
 		return nil, api.Refuse(api.CodeBadRequest, "retention_days is at most %d, or 0 for ever", api.MaxRetentionDays)
 	}
+	countries, err := catalog.NewCountries(settings.Countries)
+	if err != nil {
+		return nil, err
+	}
 	return r.Change(func(tx *catalog.Tx) (any, error) {
 		tenant, exists := catalog.Tenants.Read(tx, name)
 		for other := range catalog.Tenants.All(tx.Snapshot(), "") {
@@ -69,6 +73,12 @@ func (s *service) putTenant(r *web.Request) (any, error) {
 		// The first setting after a recovery counts even if it is the same, or a late list would replace it.
 		if days != nil && (*days != tenant.RetentionDays || s.Catalog.RecoveredSince(uint64(max(tenant.RetentionSet.UnixMicro(), 0)))) {
 			tenant.RetentionDays, tenant.RetentionSet = *days, laterClock(tx)
+		}
+		if settings.Countries != nil {
+			if err := checkCountries(tx, countries); err != nil {
+				return nil, err
+			}
+			tenant.Countries = countries
 		}
 		if settings.Closed != nil {
 			if err := closing.Require(tx.Version()); err != nil {
