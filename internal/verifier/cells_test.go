@@ -81,7 +81,7 @@ func TestEveryCellIsToldOfAStall(t *testing.T) {
 
 func TestACellThatFillsTheMemoryLeavesOthersTheirPart(t *testing.T) {
 	r := newRig(t)
-	other, c, sent := r.anotherCell(), r.client(0), r.Sent
+	c, sent := r.client(0), r.Sent
 	r.Sent = func(stamp.Datagram) {}
 	for i := range maxOpen + 1 {
 		c.pass.Challenge[0], c.pass.Challenge[1], c.pass.Challenge[2] = byte(i), byte(i>>8), byte(i>>16)
@@ -91,6 +91,7 @@ func TestACellThatFillsTheMemoryLeavesOthersTheirPart(t *testing.T) {
 	}
 	r.run(10 * ms)
 	r.Sent = sent
+	other := r.anotherCell() // only now, or the first would have been paced
 	assert.EqualValues(t, 1, r.status().Refused)
 	requireMeasured(t, ms, r.clientOf(other, ms).measure())
 	assert.Zero(t, r.engine.status(other).Refused)
