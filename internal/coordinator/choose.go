@@ -28,7 +28,7 @@ func (c *Coordinator) pick(plan *plan, ask *api.Ask) (choices []choice, verifier
 	if verifiersDown {
 		picked, err = plan.lastResort(ask, uncovered.Choices), nil
 	} else if err == nil {
-		picked = plan.picker.Avoiding(picked, (*geo.Point)(ask.Hint), ask.Policy, plan.load, plan.suspect)
+		picked = c.sets.Avoiding(plan.picker, picked, (*geo.Point)(ask.Hint), ask.Policy, plan.load, plan.suspect)
 	}
 	choices, err = c.leaseChosen(plan, picked, err)
 	return choices, verifiersDown, err

@@ -22,7 +22,7 @@ func (p *Picker) Avoiding(given []Choice, hint *geo.Point, policy api.Policy, lo
 	switch {
 	case others == nil:
 		return given
-	case asGood && len(others) > max(policy.MinVerifiers, api.MinVerifiers):
+	case asGood && len(others) > quorumOf(policy):
 		return others
 	}
 	both := make([]Choice, 0, 2*api.MaxVerifiers)

@@ -17,7 +17,7 @@ type draft struct {
 	prepared []int // verifiers that the prover has connected to; reset leaves them
 	salt     uint64
 	busiest  float32 // of the verifiers that it has priced
-	metDown  bool    // it has passed over a verifier that it might have taken
+	passed   passedOver
 
 	prover  approx.Vec
 	metroKm []float32 // from the prover to each metro
@@ -35,9 +35,11 @@ type draft struct {
 	complete bool
 }
 
+func quorumOf(policy api.Policy) int { return max(policy.MinVerifiers, api.MinVerifiers) }
+
 func (d *draft) reset(policy api.Policy, load Load) {
 	*d = draft{
-		Picker: d.Picker, needs: needsOf(policy), quorum: max(policy.MinVerifiers, api.MinVerifiers), load: load, prepared: d.prepared, busiest: 1e-6, salt: d.random(),
+		Picker: d.Picker, needs: needsOf(policy), quorum: quorumOf(policy), load: load, prepared: d.prepared, busiest: 1e-6, salt: d.random(),
 		metroKm: d.metroKm[:0], threats: d.threats[:0], trial: d.trial, promises: d.promises, urgency: 1,
 		set: set{chosen: d.chosen[:0], holds: d.holds[:0], farthestKm: freeKm},
 	}
@@ -102,7 +104,9 @@ func (d *draft) isUp(m *metro) bool {
 			return true
 		}
 	}
-	d.metDown = true
+	for i := range m.members {
+		d.passed.add(m.members[i].index)
+	}
 	return false
 }
 
@@ -119,8 +123,9 @@ func (d *draft) price(v *member) (points float32, free bool) {
 	}
 	if usable {
 		d.busiest = max(d.busiest, float32(min(busy, 1)))
+	} else {
+		d.passed.add(v.index)
 	}
-	d.metDown = d.metDown || !usable
 	if busy < tooFullToPrefer && slices.Contains(d.prepared, v.index) {
 		return -preparedPrice, usable
 	}

@@ -17,7 +17,7 @@ const (
 	// A set that was chosen under load is reused for at most loadedUses picks, and only while the load of its busiest member
 	// has changed by less than loadDrift. So the work of a crowded cell is still spread, and moves as the load does.
 	loadedUses, loadDrift = 16, 0.15
-	// memorySlots take 15 MiB.
+	// memorySlots take 19 MiB.
 	memorySlots = 1 << 17
 )
 
@@ -43,8 +43,8 @@ func cellSizeAt(centre geo.Point, reachKm float64) geo.Point {
 	return geo.Point{Lat: degrees, Lon: degrees / max(math.Cos(centre.Lat*geo.RadiansPerDegree), 0.2)}
 }
 
-// Memory spares the search for a set in a cell that has had one, for any number of pickers. It keeps only sets that were
-// chosen with no verifier down in the way, so it gives what a search might while their members stay as they were. It is
+// Memory spares the search for a set in a cell that has had one, for any number of pickers. It gives what a search might:
+// a set is reused only while its members stay as they were, and those that the search found down are still down. It is
 // safe for concurrent use.
 type Memory struct {
 	seed  maphash.Seed
@@ -58,6 +58,7 @@ type question struct {
 	picker uint64
 	cell
 	anchors, discs, quorum uint8
+	avoiding               bool // it asks for the set that replaces one with a suspect
 }
 
 type remembered struct {
@@ -66,8 +67,35 @@ type remembered struct {
 	loaded  bool // a busy verifier had a part in the choice
 	uses    uint8
 	busiest float32 // of its members, when it was chosen
+	passed  passedOver
+	grounds uint64 // if it is avoiding
 	roles   [api.MaxVerifiers]Role
 	choices [api.MaxVerifiers]struct{ index, neededMicros uint32 }
+}
+
+// passedOver lists the verifiers that a search might have taken, had they been usable.
+type passedOver struct {
+	indexes [4]uint32
+	count   uint8
+	tooMany bool // to list
+}
+
+func (p *passedOver) add(index int) {
+	switch {
+	case slices.Contains(p.indexes[:p.count], uint32(index)):
+	case int(p.count) == len(p.indexes):
+		p.tooMany = true
+	default:
+		p.indexes[p.count] = uint32(index)
+		p.count++
+	}
+}
+
+func (p *passedOver) anyIsBack(load Load) bool {
+	return slices.ContainsFunc(p.indexes[:p.count], func(index uint32) bool {
+		_, usable := load(int(index))
+		return usable
+	})
 }
 
 // NewMemory returns an empty memory.
@@ -100,31 +128,91 @@ func (m *Memory) Choose(p *Picker, hint *geo.Point, policy api.Policy, load Load
 // usual returns the cell's set, and searches for one if it has none that is still good.
 func (m *Memory) usual(d *draft, c cell, hint *geo.Point, policy api.Policy, load Load) ([]Choice, error) {
 	d.reset(policy, load)
-	q := question{d.id, c, uint8(d.needs.anchors), uint8(d.needs.discs), uint8(d.quorum)}
-	slot := &m.slots[maphash.Comparable(m.seed, q)%memorySlots]
-	slot.Lock()
-	known := slot.remembered
-	slot.uses = min(slot.uses+1, loadedUses)
-	slot.Unlock()
-	if known.question == q && known.stillGood(load) && d.fleetFault() == nil {
+	q := d.question(c, policy)
+	if known := m.lookUp(q); known.question == q && known.stillGood(load) && d.fleetFault() == nil {
 		return known.recall(), nil
 	}
 	if err := d.choose(hint, policy, load); err != nil {
 		return nil, err
 	}
 	choices := d.choices()
-	if !d.metDown {
-		known = remembered{question: q, count: uint8(len(choices)), loaded: d.busiest >= lightLoad}
-		for i, choice := range choices {
-			known.roles[i] = choice.Role
-			known.choices[i].index, known.choices[i].neededMicros = uint32(choice.Index), uint32(choice.Needed.Microseconds())
-		}
-		known.busiest, _ = known.load(load)
-		slot.Lock()
-		slot.remembered = known
-		slot.Unlock()
+	if !d.passed.tooMany {
+		m.keep(remembered{question: q, loaded: d.busiest >= lightLoad, passed: d.passed}, choices, load)
 	}
 	return choices, nil
+}
+
+// Avoiding is p.Avoiding for the middle of the hint's cell. Its result is reused like a set that was chosen under load, while
+// the given set and the suspects in both stay the same.
+func (m *Memory) Avoiding(p *Picker, given []Choice, hint *geo.Point, policy api.Policy, load Load, suspect func(i int) bool) []Choice {
+	if suspectsIn(given, suspect) == 0 {
+		return given
+	}
+	c, middle := p.cellOf(hint)
+	if c.hinted {
+		hint = &middle
+	}
+	q := p.question(c, policy)
+	q.avoiding = true
+	if known := m.lookUp(q); known.question == q && known.stillGood(load) {
+		if choices := known.recall(); known.grounds == m.groundsOf(given, choices, suspect) {
+			return choices
+		}
+	}
+	choices := p.Avoiding(given, hint, policy, load, suspect)
+	m.keep(remembered{question: q, loaded: true, grounds: m.groundsOf(given, choices, suspect)}, choices, load)
+	return choices
+}
+
+// groundsOf is a digest of a given set, and of who is a suspect in that and in the set that replaces it.
+func (m *Memory) groundsOf(given, choices []Choice, suspect func(i int) bool) uint64 {
+	var grounds struct {
+		indexes            [api.MaxVerifiers]int
+		inGiven, inChoices places
+	}
+	for i, c := range given {
+		grounds.indexes[i] = c.Index + 1
+	}
+	grounds.inGiven, grounds.inChoices = suspectsIn(given, suspect), suspectsIn(choices, suspect)
+	return maphash.Comparable(m.seed, grounds)
+}
+
+// suspectsIn leaves out spares, which no proof depends on.
+func suspectsIn(set []Choice, suspect func(i int) bool) (found places) {
+	for place, c := range set {
+		if c.Role != Spare && suspect(c.Index) {
+			found |= 1 << place
+		}
+	}
+	return found
+}
+
+func (p *Picker) question(c cell, policy api.Policy) question {
+	needs, quorum := needsOf(policy), quorumOf(policy)
+	return question{picker: p.id, cell: c, anchors: uint8(needs.anchors), discs: uint8(needs.discs), quorum: uint8(quorum)}
+}
+
+// lookUp counts a use of the question's slot, and returns what that held, which may answer another question.
+func (m *Memory) lookUp(q question) remembered {
+	slot := &m.slots[maphash.Comparable(m.seed, q)%memorySlots]
+	slot.Lock()
+	defer slot.Unlock()
+	known := slot.remembered
+	slot.uses = min(slot.uses+1, loadedUses)
+	return known
+}
+
+func (m *Memory) keep(r remembered, choices []Choice, load Load) {
+	r.count = uint8(len(choices))
+	for i, choice := range choices {
+		r.roles[i] = choice.Role
+		r.choices[i].index, r.choices[i].neededMicros = uint32(choice.Index), uint32(choice.Needed.Microseconds())
+	}
+	r.busiest, _ = r.load(load)
+	slot := &m.slots[maphash.Comparable(m.seed, r.question)%memorySlots]
+	slot.Lock()
+	defer slot.Unlock()
+	slot.remembered = r
 }
 
 // load is that of the set's busiest member, and says whether all are usable.
@@ -140,6 +228,9 @@ func (r *remembered) load(load Load) (busiest float32, usable bool) {
 }
 
 func (r *remembered) stillGood(load Load) bool {
+	if r.passed.anyIsBack(load) {
+		return false
+	}
 	busiest, usable := r.load(load)
 	if r.loaded {
 		return usable && r.uses < loadedUses && max(busiest-r.busiest, r.busiest-busiest) < loadDrift

@@ -88,3 +88,78 @@ func TestAMemoryIsKeptUnderLoadAndStillSpreadsTheWork(t *testing.T) {
 	assert.InDelta(t, 100, searches, 20)
 	assert.Less(t, slices.Max(picks[4:]), 2*slices.Min(picks[4:]), "the town's picks are %v", picks[4:])
 }
+
+// counting is a load under which those verifiers are down. It counts how often it is asked.
+func counting(looks *int, down ...int) pick.Load {
+	return func(i int) (float64, bool) {
+		*looks++
+		return 0, !slices.Contains(down, i)
+	}
+}
+
+func TestASetIsRememberedWhileTheVerifiersThatItPassedOverAreDown(t *testing.T) {
+	centre, fleet := town()
+	fleet = append(fleet, pick.Verifier{Metro: "edge", Position: geo.Destination(centre, 90, 110), ErrorKm: 0.1})
+	edge, hint := len(fleet)-1, geo.Destination(centre, 90, 120)
+	picker := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed).Seed(1)
+	choose := func(memory *pick.Memory, down ...int) (picked []int, looks int) {
+		choices, err := memory.Choose(picker, &hint, waived, counting(&looks, down...))
+		require.NoError(t, err)
+		return pick.Indexes(choices), looks
+	}
+	memory := pick.NewMemory()
+	first, searched := choose(memory, edge)
+	again, recalled := choose(memory, edge)
+	assert.Equal(t, first, again)
+	assert.Less(t, 2*recalled, searched)
+	back, _ := choose(memory)
+	assert.Contains(t, back, edge)
+}
+
+func TestASetIsNotRememberedIfItPassedOverTooManyToWatch(t *testing.T) {
+	centre, fleet := town()
+	var edge []int
+	for range 6 {
+		edge = append(edge, len(fleet))
+		fleet = append(fleet, pick.Verifier{Metro: "edge", Position: geo.Destination(centre, 90, 110), ErrorKm: 0.1})
+	}
+	picker, hint := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed).Seed(1), geo.Destination(centre, 90, 120)
+	memory := pick.NewMemory()
+	for i, back := range edge {
+		_, err := memory.Choose(picker, &hint, waived, counting(new(int), edge...))
+		require.NoError(t, err)
+		choices, err := memory.Choose(picker, &hint, waived, counting(new(int), slices.Delete(slices.Clone(edge), i, i+1)...))
+		require.NoError(t, err)
+		assert.Contains(t, pick.Indexes(choices), back)
+	}
+}
+
+func TestASuspectsStandInIsRememberedUntilTheSuspectsChange(t *testing.T) {
+	centre, fleet := town()
+	picker, memory := pick.New(box(t, centre, 2), fleet, judge.DefaultSpeed).Seed(1), pick.NewMemory()
+	policy := api.Policy{Waive: []api.Waiver{api.WaiveSurviveLiar}}
+	given, err := memory.Choose(picker, &centre, policy, idle)
+	require.NoError(t, err)
+	avoid := func(suspects []int, down ...int) (picked []int, looks int) {
+		choices := memory.Avoiding(picker, given, &centre, policy, counting(&looks, down...), func(i int) bool { return slices.Contains(suspects, i) })
+		return pick.Indexes(choices), looks
+	}
+	usual := pick.Indexes(given)
+	newcomer := func(picked []int) int {
+		return picked[slices.IndexFunc(picked, func(i int) bool { return fleet[i].Metro == "town" && !slices.Contains(usual, i) })]
+	}
+	suspect := usual[slices.IndexFunc(usual, func(i int) bool { return fleet[i].Metro == "town" })]
+
+	first, searched := avoid([]int{suspect})
+	again, recalled := avoid([]int{suspect})
+	assert.NotContains(t, first, suspect)
+	assert.Equal(t, first, again)
+	assert.Less(t, 2*recalled, searched)
+
+	second, _ := avoid([]int{suspect, newcomer(first)})
+	assert.NotContains(t, second, newcomer(first), "it is now a suspect too")
+	third, _ := avoid([]int{suspect}, newcomer(second))
+	assert.NotContains(t, third, newcomer(second), "it is down")
+	cleared, _ := avoid(nil)
+	assert.Equal(t, usual, cleared)
+}
